@@ -1,0 +1,78 @@
+package model
+
+import (
+	"net/netip"
+	"time"
+)
+
+// UnlimitedAge is the age of an event that never happened. Sums of a few ages do not overflow.
+const UnlimitedAge = 20 * 365 * 24 * time.Hour
+
+// Reason says why a host's spans are, or may be, missing from a trace.
+type Reason string
+
+// The reasons of docs/api.md.
+const (
+	ReasonEvicted        Reason = "evicted"
+	ReasonHistoryExpired Reason = "history_expired"
+	ReasonUnreachable    Reason = "unreachable"
+	ReasonBufferLost     Reason = "buffer_lost"
+	ReasonSpansDropped   Reason = "spans_dropped"
+	ReasonStillRunning   Reason = "still_running"
+	ReasonCallUnresolved Reason = "call_unresolved"
+	ReasonPinCapacity    Reason = "pin_capacity"
+	ReasonSizeLimit      Reason = "size_limit"
+	ReasonNotFound       Reason = "not_found"
+)
+
+// HostInfo is what an agent announces and what the host registry keeps.
+type HostInfo struct {
+	Name        string       `json:"name"`
+	Addresses   []netip.Addr `json:"addresses,omitempty"`
+	Services    []string     `json:"services,omitempty"`
+	Incarnation uint64       `json:"incarnation,string"` // Random. It changes when the buffer is lost.
+}
+
+// HostStatus is the content of an agent's heartbeat.
+type HostStatus struct {
+	SpanHistory      time.Duration // Age of the oldest span in the ring.
+	Wrapped          bool          // The ring has overwritten spans, so SpanHistory is limited by its size.
+	PinCount         uint64
+	PinnedBytes      uint64 // Firm pins, in the arena and spilled.
+	PinCapacityBytes uint64
+	// PinPressure is the used share, from 0 to 1, of the scarcest pin resource.
+	PinPressure float64
+}
+
+// LossInterval is a period in which a host may have lost input. StartAge >= EndAge.
+type LossInterval struct {
+	StartAge time.Duration // UnlimitedAge if the start is unknown.
+	EndAge   time.Duration
+	Reason   Reason // ReasonSpansDropped or ReasonBufferLost.
+	// OTLPOnly says that producer queues lost nothing, as when an agent restarts with its buffer.
+	OTLPOnly bool
+}
+
+// Coverage states the times for which "this is all I had" is proof. Ages are relative to the moment it was read.
+type Coverage struct {
+	HistoryAge time.Duration // Age of the newest evicted summary, or UnlimitedAge.
+	Losses     []LossInterval
+}
+
+// Broadcast asks every host which of these traces it holds.
+type Broadcast struct {
+	Shard        uint32
+	Term         uint64
+	Sequence     uint64
+	Fingerprints []Fingerprint
+}
+
+// BroadcastReply lists every trace with a summary or a non-empty pin that matches a fingerprint of the Broadcast.
+// The host drains its producer queues first. It pins nothing: the leader sends a PinRequest for each true match.
+type BroadcastReply struct {
+	Shard    uint32
+	Term     uint64
+	Sequence uint64
+	Matches  []TraceID
+	Coverage Coverage
+}

@@ -1,0 +1,82 @@
+package model
+
+import "time"
+
+// Status is the state of a trace. Its values are stored.
+type Status uint8
+
+// StatusComplete and StatusIncomplete are finished.
+const (
+	StatusCollecting Status = iota + 1
+	StatusComplete
+	StatusIncomplete
+)
+
+// String returns the name that the HTTP API uses.
+func (status Status) String() string {
+	switch status {
+	case StatusComplete:
+		return "complete"
+	case StatusIncomplete:
+		return "incomplete"
+	default:
+		return "collecting"
+	}
+}
+
+// TraceHeader holds the searchable fields of a trace, as of one revision.
+type TraceHeader struct {
+	TraceID TraceID
+	// Revision is 1 for a revision that depends on no earlier one, and otherwise one more than its predecessor.
+	Revision            uint32
+	Status              Status
+	ConfirmedLoss       bool
+	AcceptedAtUnixMicro int64 // Of the first trigger.
+	StartUnixNano       uint64
+	EndUnixNano         uint64
+	SpanCount           uint32
+	HostCount           uint32
+	Terms               Terms // May repeat a term.
+}
+
+// HostData is a sequence of whole blocks (package block) from one host.
+type HostData struct {
+	// HostIndex is an index into the manifest's host list of the same revision.
+	HostIndex uint32
+	Blocks    []byte
+}
+
+// Revision is the unit that the store writes. Header and Manifest describe the whole trace. Data holds only what
+// earlier revisions lack, but may repeat spans: readers remove spans with equal content.
+type Revision struct {
+	Header   TraceHeader
+	Manifest []byte // Encoded by package manifest.
+	Data     []HostData
+}
+
+// StoredTrace is the result of a linearizable read. The trace is unknown if both lists are empty.
+type StoredTrace struct {
+	// Pending lists the accepted triggers that are not finished. If there is one, the status is collecting.
+	Pending []Trigger
+	// Revisions is in commit order and starts with a revision numbered 1.
+	Revisions []Revision
+}
+
+// Query selects traces. A zero field matches every trace.
+type Query struct {
+	From, To      time.Time // Bounds on the acceptance time: From <= accepted < To.
+	Terms         Terms     // The trace must have all of them.
+	Status        Status
+	ConfirmedLoss *bool
+	MinDuration   time.Duration
+	MaxDuration   time.Duration
+	// After continues a search. Results are in descending order of (AcceptedAtUnixMicro, TraceID).
+	After *Cursor
+	Limit int
+}
+
+// Cursor is the sort key of the last result of a page. It is valid on every shard.
+type Cursor struct {
+	AcceptedAtUnixMicro int64
+	TraceID             TraceID
+}

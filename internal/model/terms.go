@@ -1,0 +1,63 @@
+package model
+
+import (
+	"encoding/binary"
+	"iter"
+)
+
+// TermKind says what a search term describes. Its values are stored.
+type TermKind uint8
+
+// TermSeparator joins the two parts of a term value.
+const TermSeparator = "\x00"
+
+const (
+	// TermService has a service.name as its value.
+	TermService TermKind = iota + 1
+	// TermOperation has the service, TermSeparator and the name of a span whose parent is not in the same process.
+	TermOperation
+	// TermRoot has the service, TermSeparator and the name of a span with no parent.
+	TermRoot
+	// TermAttribute has the key, TermSeparator and the text value of an indexed attribute.
+	TermAttribute
+	// TermTrigger has a trigger name as its value.
+	TermTrigger
+	// TermError has an empty value. Some span has status ERROR.
+	TermError
+)
+
+// Terms is an encoded list of search terms: for each, the kind, the value's length as a uvarint, and the value.
+// The concatenation of two lists is a list.
+type Terms []byte
+
+// AppendTerm appends one term to terms.
+func AppendTerm[Text string | []byte](terms Terms, kind TermKind, value Text) Terms {
+	return append(binary.AppendUvarint(append(terms, byte(kind)), uint64(len(value))), value...)
+}
+
+// All iterates over the terms. The values alias terms. It stops at a truncated term.
+func (terms Terms) All() iter.Seq2[TermKind, []byte] {
+	return func(yield func(TermKind, []byte) bool) {
+		for rest := terms; len(rest) >= 2; {
+			length, size := binary.Uvarint(rest[1:])
+			if size <= 0 || length > uint64(len(rest)-1-size) {
+				return
+			}
+			end := 1 + size + int(length)
+			if !yield(TermKind(rest[0]), rest[1+size:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
+}
+
+// Contains reports whether the list has this term.
+func (terms Terms) Contains(kind TermKind, value []byte) bool {
+	for listedKind, listedValue := range terms.All() {
+		if listedKind == kind && string(listedValue) == string(value) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,90 @@
+package model
+
+import (
+	"errors"
+	"fmt"
+	"unicode/utf8"
+)
+
+// MaxTriggerNameBytes is the length limit of a trigger name.
+const MaxTriggerNameBytes = 128
+
+// ValidateTriggerName returns an error unless name is 1 to MaxTriggerNameBytes bytes of UTF-8.
+func ValidateTriggerName(name string) error {
+	if name == "" || len(name) > MaxTriggerNameBytes {
+		return fmt.Errorf("trigger name has %d bytes, expected 1 to %d", len(name), MaxTriggerNameBytes)
+	}
+	if !utf8.ValidString(name) {
+		return errors.New("trigger name is not valid UTF-8")
+	}
+	return nil
+}
+
+// Outcome is the answer to a trigger.
+type Outcome uint8
+
+const (
+	// OutcomeUnknown says that the trigger may or may not be recorded (HTTP 503). A retry is safe.
+	OutcomeUnknown Outcome = iota
+	// OutcomeAccepted says that a majority of the shard has fsynced the trigger (HTTP 202).
+	OutcomeAccepted
+	// OutcomeOverloaded says that admission refused the trigger and did not record it (HTTP 429).
+	OutcomeOverloaded
+	// OutcomeStorageFull says that the trigger was refused for lack of disk space and not recorded (HTTP 429).
+	OutcomeStorageFull
+	// OutcomeInvalid says that the trace ID or the name is invalid (HTTP 400).
+	OutcomeInvalid
+	// OutcomeNotLeader says that the node does not lead the shard and recorded nothing. Users never see it.
+	OutcomeNotLeader
+)
+
+// String returns the error code of the HTTP API, which is also the metric label.
+func (outcome Outcome) String() string {
+	names := [...]string{"unavailable", "accepted", "overloaded", "storage_full", "invalid", "not_leader"}
+	if int(outcome) >= len(names) {
+		return names[OutcomeUnknown]
+	}
+	return names[outcome]
+}
+
+// TriggerRequest submits a trigger to a shard leader.
+type TriggerRequest struct {
+	RequestID uint64 // Chosen by the sender and repeated in the TriggerResult.
+	TraceID   TraceID
+	Name      string
+	Service   string // The triggering service, for fair admission. May be empty.
+}
+
+// TriggerResult answers a TriggerRequest.
+type TriggerResult struct {
+	RequestID uint64
+	Outcome   Outcome
+}
+
+// MaxTriggersPerTrace bounds the triggers that are listed for a trace.
+const MaxTriggersPerTrace = 64
+
+// Trigger is an accepted trigger.
+type Trigger struct {
+	// Name is empty if a host reopened a finished trace with late spans. Such a trigger is not shown to users.
+	Name string
+	// Host names the node that received the trigger.
+	Host string
+	// FromCoordinator says that Host is a coordinator, so the trigger has no origin host.
+	FromCoordinator     bool
+	AcceptedAtUnixMicro int64
+}
+
+// MergeTrigger appends trigger unless the list has one with the same name and host. Past half of
+// MaxTriggersPerTrace it appends only new names, so that many hosts with one name do not displace another name.
+func MergeTrigger(triggers []Trigger, trigger Trigger) []Trigger {
+	if len(triggers) >= MaxTriggersPerTrace {
+		return triggers
+	}
+	for _, listed := range triggers {
+		if listed.Name == trigger.Name && (listed.Host == trigger.Host || len(triggers) >= MaxTriggersPerTrace/2) {
+			return triggers
+		}
+	}
+	return append(triggers, trigger)
+}
