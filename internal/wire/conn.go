@@ -1,0 +1,242 @@
+package wire
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Lane says how soon a message is written. All lanes except Bulk share one queue and keep their order.
+type Lane uint8
+
+const (
+	// Immediate messages are written at once.
+	Immediate Lane = iota
+	// Paced messages are written at once on a quiet connection, and once per PaceInterval on a busy one.
+	Paced
+	// Lazy messages go with the next frame, or after LazyDelay.
+	Lazy
+	// Bulk messages are written at once, but each frame takes all other messages first and few bulk bytes.
+	Bulk
+)
+
+const (
+	// PaceInterval is the time between frames on a connection that has used up its burst.
+	PaceInterval = 4 * time.Millisecond
+	// LazyDelay is the longest delay of a Lazy message.
+	LazyDelay = 200 * time.Millisecond
+	// MaxFrameBytes limits a frame and the bytes queued on one connection.
+	MaxFrameBytes = 64 << 20
+
+	paceBurst           = 16
+	bulkBytesPerFrame   = 256 << 10
+	retainedBufferBytes = 1 << 20
+	frameHeaderBytes    = 4
+	readBufferBytes     = 16 << 10
+)
+
+// Conn batches messages into frames. Any goroutine may send; one goroutine reads. A failed write or a full queue
+// closes the connection, which the reader sees as an error, so every message may be lost.
+type Conn struct {
+	socket net.Conn
+	reader *bufio.Reader
+
+	wake      chan struct{}
+	timer     *time.Timer
+	closed    chan struct{}
+	closeOnce sync.Once
+	writer    sync.WaitGroup
+
+	writeMutex sync.Mutex // Held during a write. Acquired before queueMutex.
+	spare      []byte
+
+	queueMutex sync.Mutex
+	control    []byte    // A frame under construction: room for the header, then messages.
+	bulk       [][]byte  // Groups of whole messages.
+	bulkBytes  int       // Total size of bulk.
+	scheduled  Lane      // The most urgent lane for which the writer is due to run, or Bulk if there is none.
+	paceTime   time.Time // Runs ahead of the clock by PaceInterval for each recent frame.
+}
+
+// NewConn starts a writer goroutine, which Close stops.
+func NewConn(socket net.Conn) *Conn {
+	conn := &Conn{
+		socket:    socket,
+		reader:    bufio.NewReaderSize(socket, readBufferBytes),
+		wake:      make(chan struct{}, 1),
+		timer:     time.NewTimer(LazyDelay),
+		closed:    make(chan struct{}),
+		control:   make([]byte, frameHeaderBytes),
+		spare:     make([]byte, frameHeaderBytes),
+		scheduled: Bulk,
+	}
+	conn.writer.Go(conn.runWriter)
+	return conn
+}
+
+// Send copies whole encoded messages into the queue. It never blocks.
+func (c *Conn) Send(lane Lane, messages []byte) {
+	c.queueMutex.Lock()
+	if c.enqueueLocked(lane, messages) {
+		c.scheduleLocked(lane)
+	}
+	c.queueMutex.Unlock()
+}
+
+// SendInline is Send with Immediate, but it writes on the calling goroutine if no write is in progress. That saves a
+// goroutine wake-up, and may block until the connection is closed.
+func (c *Conn) SendInline(messages []byte) {
+	if len(messages) == 0 || !c.writeMutex.TryLock() {
+		c.Send(Immediate, messages)
+		return
+	}
+	defer c.writeMutex.Unlock()
+	c.queueMutex.Lock()
+	c.enqueueLocked(Immediate, messages)
+	c.queueMutex.Unlock()
+	c.writeFrameLocked()
+}
+
+// GetQueuedBytes returns the size of the messages that wait for a frame.
+func (c *Conn) GetQueuedBytes() int {
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	return len(c.control) - frameHeaderBytes + c.bulkBytes
+}
+
+func (c *Conn) enqueueLocked(lane Lane, messages []byte) bool {
+	switch last := len(c.bulk) - 1; {
+	case len(messages) == 0:
+		return false
+	case len(c.control)+c.bulkBytes+len(messages) > MaxFrameBytes:
+		c.abort()
+		return false
+	case lane != Bulk:
+		c.control = append(c.control, messages...)
+		return true
+	case last >= 0 && len(c.bulk[last])+len(messages) <= bulkBytesPerFrame:
+		c.bulk[last] = append(c.bulk[last], messages...)
+	default:
+		c.bulk = append(c.bulk, slices.Clone(messages))
+	}
+	c.bulkBytes += len(messages)
+	return true
+}
+
+func (c *Conn) scheduleLocked(lane Lane) {
+	if lane == Bulk {
+		lane = Immediate
+	}
+	if lane >= c.scheduled {
+		return
+	}
+	c.scheduled = lane
+	var delay time.Duration
+	switch lane {
+	case Lazy:
+		delay = LazyDelay
+	case Paced:
+		delay = time.Until(c.paceTime) - (paceBurst-1)*PaceInterval
+	}
+	if delay > 0 {
+		c.timer.Reset(delay)
+		return
+	}
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Conn) runWriter() {
+	for {
+		select {
+		case <-c.closed:
+			return
+		case <-c.wake:
+		case <-c.timer.C:
+		}
+		c.writeMutex.Lock()
+		c.writeFrameLocked()
+		c.writeMutex.Unlock()
+	}
+}
+
+// writeFrameLocked writes the control queue and the first bulk group. The caller holds writeMutex.
+func (c *Conn) writeFrameLocked() {
+	frame := c.takeFrame(c.spare[:frameHeaderBytes])
+	if c.spare = frame; cap(frame) > retainedBufferBytes {
+		c.spare = make([]byte, frameHeaderBytes)
+	}
+	if len(frame) == frameHeaderBytes {
+		return
+	}
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
+	if _, err := c.socket.Write(frame); err != nil {
+		c.abort()
+	}
+}
+
+func (c *Conn) takeFrame(emptyFrame []byte) []byte {
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	frame := c.control
+	c.control = emptyFrame
+	if c.scheduled == Paced || c.scheduled == Lazy {
+		c.timer.Stop()
+	}
+	c.scheduled = Bulk
+	now := time.Now()
+	c.paceTime = now.Add(min(max(c.paceTime.Sub(now), 0)+PaceInterval, paceBurst*PaceInterval))
+	if len(c.bulk) > 0 {
+		frame = append(frame, c.bulk[0]...)
+		c.bulkBytes -= len(c.bulk[0])
+		c.bulk[0], c.bulk = nil, c.bulk[1:]
+	}
+	if len(c.bulk) > 0 {
+		c.scheduleLocked(Bulk)
+	}
+	return frame
+}
+
+// ReadFrame returns the messages of the next frame. It reads into buffer if that is large enough, so a caller that
+// keeps parts of a frame passes nil.
+func (c *Conn) ReadFrame(buffer []byte) ([]byte, error) {
+	header, err := c.reader.Peek(frameHeaderBytes)
+	if err != nil {
+		return nil, fmt.Errorf("read frame header: %w", err)
+	}
+	length := int(binary.LittleEndian.Uint32(header))
+	if length > MaxFrameBytes {
+		return nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d", length, MaxFrameBytes)
+	}
+	_, _ = c.reader.Discard(frameHeaderBytes) // Cannot fail after Peek.
+	if cap(buffer) < length {
+		buffer = make([]byte, length)
+	}
+	if _, err := io.ReadFull(c.reader, buffer[:length]); err != nil {
+		return nil, fmt.Errorf("read frame of %d bytes: %w", length, err)
+	}
+	return buffer[:length], nil
+}
+
+// abort makes current and future reads and writes fail. Unlike closing a TLS socket, it does not block.
+func (c *Conn) abort() {
+	c.closeOnce.Do(func() {
+		close(c.closed)
+		_ = c.socket.SetDeadline(time.Unix(1, 0)) // Fails only on a closed socket.
+	})
+}
+
+// Close discards queued messages, closes the socket and waits for the writer. It may be called more than once.
+func (c *Conn) Close() error {
+	c.abort()
+	err := c.socket.Close()
+	c.writer.Wait()
+	return err
+}

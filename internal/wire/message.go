@@ -1,0 +1,133 @@
+// Package wire is the protocol between agents and coordinators (docs/formats/wire.md).
+//
+// An agent upgrades an HTTP request for Path on each coordinator's cluster listener to a stream of frames. A frame
+// is a 4-byte little-endian length and that many bytes of messages. A message is a type byte, a 4-byte length and a
+// body. The agent's first message is a Hello, and the coordinator's is a Routing; each is sent again when it changes.
+// The agent sends a Heartbeat every HeartbeatInterval, and the coordinator answers it with a HeartbeatAck.
+//
+// Append functions append one whole message. Decode functions reuse the slices of their target, and byte fields of
+// the result alias the body.
+package wire
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	// Path is the HTTP path of the agent stream. It carries the protocol version.
+	Path = "/agent/v1"
+	// HeartbeatInterval is the period of an agent's heartbeats on each connection.
+	HeartbeatInterval = time.Second
+
+	messageHeaderBytes = 5
+)
+
+// Type identifies a message.
+type Type uint8
+
+// TypeMalformed is never sent: Messages yields it for a truncated frame.
+const (
+	TypeMalformed Type = iota
+	TypeHello
+	TypeRouting
+	TypeHeartbeat
+	TypeHeartbeatAck
+	TypeTriggerRequest
+	TypeTriggerResult
+	TypePinRequest
+	TypeReport
+	TypeRelease
+	TypeBroadcast
+	TypeBroadcastReply
+)
+
+// Hello announces an agent.
+type Hello struct {
+	model.HostInfo
+}
+
+// Routing tells an agent about the cluster and about the coordinator that sends it.
+type Routing struct {
+	ClusterID  string `json:"cluster_id"`
+	ShardCount int    `json:"shard_count"`
+	// Sender is the name of the sending coordinator, so that an agent keeps one connection to a node with two addresses.
+	Sender            string        `json:"sender"`
+	Coordinators      []Coordinator `json:"coordinators"`
+	Leading           []Leadership  `json:"leading,omitempty"`
+	IndexedAttributes []string      `json:"indexed_attributes,omitempty"`
+}
+
+// Coordinator is a node that agents must connect to.
+type Coordinator struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+}
+
+// Leadership is a claim to lead a shard. Of several claims, the one with the highest term holds.
+type Leadership struct {
+	Shard int    `json:"shard"`
+	Term  uint64 `json:"term"`
+}
+
+// Messages iterates over the type and body of each message in frame.
+func Messages(frame []byte) iter.Seq2[Type, []byte] {
+	return func(yield func(Type, []byte) bool) {
+		for rest := frame; len(rest) > 0; {
+			if len(rest) < messageHeaderBytes || int(binary.LittleEndian.Uint32(rest[1:])) > len(rest)-messageHeaderBytes {
+				yield(TypeMalformed, nil)
+				return
+			}
+			end := messageHeaderBytes + int(binary.LittleEndian.Uint32(rest[1:]))
+			if !yield(Type(rest[0]), rest[messageHeaderBytes:end:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
+}
+
+// beginMessage appends a header and returns the offset of the body, for endMessage.
+func beginMessage(dst []byte, messageType Type) ([]byte, int) {
+	dst = append(dst, byte(messageType), 0, 0, 0, 0)
+	return dst, len(dst)
+}
+
+func endMessage(dst []byte, bodyOffset int) []byte {
+	binary.LittleEndian.PutUint32(dst[bodyOffset-4:], uint32(len(dst)-bodyOffset))
+	return dst
+}
+
+func appendJSONMessage(dst []byte, messageType Type, value any) []byte {
+	body, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode message of type %d: %v", messageType, err))
+	}
+	dst, bodyOffset := beginMessage(dst, messageType)
+	return endMessage(append(dst, body...), bodyOffset)
+}
+
+// AppendHello appends a TypeHello message.
+func AppendHello(dst []byte, hello *Hello) []byte { return appendJSONMessage(dst, TypeHello, hello) }
+
+// DecodeHello decodes the body of a TypeHello message.
+func DecodeHello(body []byte, hello *Hello) error {
+	*hello = Hello{}
+	return json.Unmarshal(body, hello)
+}
+
+// AppendRouting appends a TypeRouting message.
+func AppendRouting(dst []byte, routing *Routing) []byte {
+	return appendJSONMessage(dst, TypeRouting, routing)
+}
+
+// DecodeRouting decodes the body of a TypeRouting message.
+func DecodeRouting(body []byte, routing *Routing) error {
+	*routing = Routing{}
+	return json.Unmarshal(body, routing)
+}

@@ -1,0 +1,169 @@
+package wire
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// appendAge encodes an age as its microseconds plus one, and model.UnlimitedAge as zero.
+func appendAge(dst []byte, age time.Duration) []byte {
+	if age >= model.UnlimitedAge {
+		return append(dst, 0)
+	}
+	return binary.AppendUvarint(dst, uint64(max(age, 0)/time.Microsecond)+1)
+}
+
+func readAge(reader *codec.Reader) time.Duration {
+	microseconds := reader.ReadUvarint() - 1
+	return time.Duration(min(microseconds, uint64(model.UnlimitedAge/time.Microsecond))) * time.Microsecond
+}
+
+// PeekTraceID returns the trace ID that starts the body of a trigger request, pin request, report or release.
+// It is zero if the body is too short.
+func PeekTraceID(body []byte) model.TraceID {
+	reader := codec.NewReader(body)
+	return reader.ReadTraceID()
+}
+
+// AppendPinRequest appends a TypePinRequest message.
+func AppendPinRequest(dst []byte, request *model.PinRequest) []byte {
+	dst, bodyOffset := beginMessage(dst, TypePinRequest)
+	dst = append(dst, request.TraceID[:]...)
+	dst = binary.AppendUvarint(dst, request.TriggerIndex)
+	dst = binary.AppendUvarint(dst, request.PinID)
+	dst = binary.AppendUvarint(dst, request.Offset)
+	dst = binary.AppendUvarint(dst, uint64(request.Credit))
+	return endMessage(codec.AppendBool(dst, request.Fetch), bodyOffset)
+}
+
+// DecodePinRequest decodes the body of a TypePinRequest message.
+func DecodePinRequest(body []byte, request *model.PinRequest) error {
+	reader := codec.NewReader(body)
+	request.TraceID = reader.ReadTraceID()
+	request.TriggerIndex = reader.ReadUvarint()
+	request.PinID = reader.ReadUvarint()
+	request.Offset = reader.ReadUvarint()
+	request.Credit = reader.ReadUvarint32()
+	request.Fetch = reader.ReadBool()
+	return reader.Finish()
+}
+
+// AppendRelease appends a TypeRelease message.
+func AppendRelease(dst []byte, release *model.Release) []byte {
+	dst, bodyOffset := beginMessage(dst, TypeRelease)
+	dst = append(dst, release.TraceID[:]...)
+	dst = binary.AppendUvarint(dst, release.TriggerIndex)
+	dst = binary.AppendUvarint(dst, release.PinID)
+	dst = binary.AppendUvarint(dst, uint64(release.Version))
+	dst = binary.AppendUvarint(dst, release.Offset)
+	return endMessage(codec.AppendBool(dst, release.Final), bodyOffset)
+}
+
+// DecodeRelease decodes the body of a TypeRelease message.
+func DecodeRelease(body []byte, release *model.Release) error {
+	reader := codec.NewReader(body)
+	release.TraceID = reader.ReadTraceID()
+	release.TriggerIndex = reader.ReadUvarint()
+	release.PinID = reader.ReadUvarint()
+	release.Version = reader.ReadUvarint32()
+	release.Offset = reader.ReadUvarint()
+	release.Final = reader.ReadBool()
+	return reader.Finish()
+}
+
+// AppendReport appends a TypeReport message.
+func AppendReport(dst []byte, report *model.Report) []byte {
+	dst, bodyOffset := beginMessage(dst, TypeReport)
+	dst = append(dst, report.TraceID[:]...)
+	dst = binary.AppendUvarint(dst, report.TriggerIndex)
+	dst = binary.LittleEndian.AppendUint64(dst, report.PinID)
+	dst = binary.AppendUvarint(dst, uint64(report.Version))
+	dst = binary.AppendUvarint(dst, uint64(report.Flags))
+	dst = binary.LittleEndian.AppendUint64(dst, report.SummaryID)
+	dst = binary.AppendUvarint(dst, uint64(report.SeenSpanCount))
+	dst = binary.AppendUvarint(dst, uint64(report.EvictedSpanCount))
+	dst = binary.AppendUvarint(dst, report.SpanBytes)
+	dst = appendAge(dst, report.TraceAge)
+	dst = appendAge(dst, report.HistoryAge)
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(report.PinnedAtUnixMicro))
+	dst = appendBreadcrumbs(dst, report)
+	dst = binary.LittleEndian.AppendUint64(dst, report.StartUnixNano)
+	dst = binary.LittleEndian.AppendUint64(dst, report.EndUnixNano)
+	dst = codec.AppendBytes(dst, report.Terms)
+	dst = binary.AppendUvarint(dst, report.ReleasedOffset)
+	dst = binary.AppendUvarint(dst, report.EndOffset)
+	dst = binary.AppendUvarint(dst, report.DataOffset)
+	return endMessage(codec.AppendBytes(dst, report.Data), bodyOffset)
+}
+
+// DecodeReport decodes the body of a TypeReport message.
+func DecodeReport(body []byte, report *model.Report) error {
+	reader := codec.NewReader(body)
+	report.TraceID = reader.ReadTraceID()
+	report.TriggerIndex = reader.ReadUvarint()
+	report.PinID = reader.ReadFixed64()
+	report.Version = reader.ReadUvarint32()
+	report.Flags = model.ReportFlags(reader.ReadUvarint())
+	report.SummaryID = reader.ReadFixed64()
+	report.SeenSpanCount = reader.ReadUvarint32()
+	report.EvictedSpanCount = reader.ReadUvarint32()
+	report.SpanBytes = reader.ReadUvarint()
+	report.TraceAge = readAge(&reader)
+	report.HistoryAge = readAge(&reader)
+	report.PinnedAtUnixMicro = int64(reader.ReadFixed64())
+	readBreadcrumbs(&reader, report)
+	report.StartUnixNano = reader.ReadFixed64()
+	report.EndUnixNano = reader.ReadFixed64()
+	report.Terms = reader.ReadBytes()
+	report.ReleasedOffset = reader.ReadUvarint()
+	report.EndOffset = reader.ReadUvarint()
+	report.DataOffset = reader.ReadUvarint()
+	report.Data = reader.ReadBytes()
+	return reader.Finish()
+}
+
+// breadcrumbBytes is the encoded size of a visit or a call.
+const breadcrumbBytes = 17
+
+func appendBreadcrumb(dst []byte, id model.CallID, peer model.HostKey, flags uint8) []byte {
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(id))
+	return append(binary.LittleEndian.AppendUint64(dst, uint64(peer)), flags)
+}
+
+func readBreadcrumb(reader *codec.Reader) (id model.CallID, peer model.HostKey, flags uint8) {
+	return model.CallID(reader.ReadFixed64()), model.HostKey(reader.ReadFixed64()), reader.ReadUint8()
+}
+
+func appendBreadcrumbs(dst []byte, report *model.Report) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(report.Visits)))
+	for _, visit := range report.Visits {
+		dst = appendBreadcrumb(dst, visit.CallID, visit.Caller, uint8(visit.Flags))
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(report.Calls)))
+	for _, call := range report.Calls {
+		dst = appendBreadcrumb(dst, call.ID, call.Callee, uint8(call.Flags))
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(report.Hints)))
+	for _, hint := range report.Hints {
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(hint))
+	}
+	return dst
+}
+
+func readBreadcrumbs(reader *codec.Reader, report *model.Report) {
+	report.Visits, report.Calls, report.Hints = report.Visits[:0], report.Calls[:0], report.Hints[:0]
+	for range reader.ReadCount(breadcrumbBytes) {
+		id, caller, flags := readBreadcrumb(reader)
+		report.Visits = append(report.Visits, model.Visit{CallID: id, Caller: caller, Flags: model.VisitFlags(flags)})
+	}
+	for range reader.ReadCount(breadcrumbBytes) {
+		id, callee, flags := readBreadcrumb(reader)
+		report.Calls = append(report.Calls, model.Call{ID: id, Callee: callee, Flags: model.CallFlags(flags)})
+	}
+	for range reader.ReadCount(8) {
+		report.Hints = append(report.Hints, model.HostKey(reader.ReadFixed64()))
+	}
+}
