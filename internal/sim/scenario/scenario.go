@@ -1,0 +1,186 @@
+// Package scenario parses and validates the files that scenarios/FORMAT.md specifies. Every field of a loaded Scenario
+// is in range and has its default applied.
+package scenario
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// Values of Scenario.Payload.
+const (
+	PayloadRandom     = "random"
+	PayloadAttributes = "attributes"
+)
+
+// Values of Scenario.Ingest.
+const (
+	IngestLibrary = "library"
+	IngestOTLP    = "otlp"
+)
+
+// Values of Phase.Source.
+const (
+	SourceRoot = "root"
+	SourceLeaf = "leaf"
+	SourceAny  = "any"
+)
+
+// Values of Fault.Action.
+const (
+	ActionKill      = "kill"
+	ActionRestart   = "restart"
+	ActionPause     = "pause"
+	ActionPartition = "partition"
+)
+
+// Values of Fault.Target.
+const (
+	TargetCoordinatorLeader   = "coordinator_leader"
+	TargetCoordinatorFollower = "coordinator_follower"
+	TargetCoordinator         = "coordinator"
+	TargetHotAgent            = "hot_agent"
+	TargetRandomAgent         = "random_agent"
+	TargetStorageNode         = "storage_node"
+)
+
+// Values of Fault.Disk.
+const (
+	DiskKept  = "kept"
+	DiskEmpty = "empty"
+	DiskOld   = "old"
+)
+
+// Scenario describes traffic, triggers and faults. Times are relative to the end of the warmup.
+type Scenario struct {
+	Seed       int64
+	WarmupS    float64
+	DurationS  float64
+	DrainS     float64
+	Payload    string
+	Ingest     string
+	Fleet      Fleet
+	Background Background
+	Classes    []Class
+	Triggers   []Phase
+	Faults     []Fault
+}
+
+// Fleet describes the hosts.
+type Fleet struct {
+	Hosts       int
+	Services    int
+	BufferBytes int64
+	Skew        float64
+	HotHosts    int
+}
+
+// Background describes the single-visit requests that make each buffer wrap.
+type Background struct {
+	WrapS         float64
+	HotWrapS      float64
+	SpansPerVisit Distribution
+	SpanBytes     Distribution
+}
+
+// Class describes the shape of a request.
+type Class struct {
+	Name               string
+	RatePerS           float64
+	Hosts              Distribution
+	Depth              Distribution
+	FanOut             Distribution
+	SpansPerVisit      Distribution
+	SpanBytes          Distribution
+	DurationMS         Distribution
+	RevisitProbability float64
+	RetryProbability   float64
+	AsyncProbability   float64
+	TimeoutProbability float64
+	ProxyProbability   float64
+	QueueMS            Distribution
+	OverrunMS          Distribution
+}
+
+// Phase describes a stream of triggered requests.
+type Phase struct {
+	Name string
+	// ClassWeights has one relative weight for each element of Scenario.Classes.
+	ClassWeights []float64
+	StartS       float64
+	EndS         float64
+	RatePerS     float64
+	RampS        float64
+	Source       string
+	SourceCount  Distribution
+	DelayMS      Distribution
+	HotShare     float64
+}
+
+// All is the value of Fault.Shard and Fault.Count that the file spells "all".
+const All = -1
+
+// Fault describes one injected failure.
+type Fault struct {
+	AtS       float64
+	Action    string
+	Target    string
+	Shard     int
+	Count     int
+	DurationS float64
+	Disk      string
+}
+
+// DistributionKind selects the fields of a Distribution that are set.
+type DistributionKind uint8
+
+const (
+	// Constant sets Low and High to the same value.
+	Constant DistributionKind = iota
+	// Uniform sets Low and High.
+	Uniform
+	// Lognormal sets Median, Sigma and High, which is the cap.
+	Lognormal
+)
+
+// Distribution is a field that FORMAT.md marks as dist. No draw exceeds High.
+type Distribution struct {
+	Kind          DistributionKind
+	Low, High     float64
+	Median, Sigma float64
+}
+
+// GetHostNames returns the name of each host index. The names are a seeded shuffle, so a name reveals neither the
+// service of a host nor whether it is hot.
+func (s *Scenario) GetHostNames() []string {
+	names := make([]string, s.Fleet.Hosts)
+	for index, number := range rand.New(rand.NewPCG(uint64(s.Seed), 0)).Perm(len(names)) {
+		names[index] = fmt.Sprintf("host-%d", number)
+	}
+	return names
+}
+
+// GetTriggerNames returns the distinct trigger names in the order of their first phases.
+func (s *Scenario) GetTriggerNames() []string {
+	var names []string
+	for _, phase := range s.Triggers {
+		if !slices.Contains(names, phase.Name) {
+			names = append(names, phase.Name)
+		}
+	}
+	return names
+}
+
+// GetEndTime returns the end of the drain.
+func (s *Scenario) GetEndTime() time.Duration { return ToDuration(s.DurationS + s.DrainS) }
+
+// GetService returns the index of the service that hostIndex runs.
+func (f *Fleet) GetService(hostIndex int) int { return hostIndex * f.Services / f.Hosts }
+
+// GetFirstHost returns the lowest host index of a service. For service f.Services it returns f.Hosts.
+func (f *Fleet) GetFirstHost(service int) int { return (service*f.Hosts + f.Services - 1) / f.Services }
+
+// ToDuration converts seconds to a duration.
+func ToDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
