@@ -1,0 +1,126 @@
+// Package admission decides which triggers a shard leader proposes. It is pure: the caller passes the time and
+// serializes calls.
+//
+// The load of a shard is its backlog divided by the work it recently cleared in targetDelay, in traces and in bytes,
+// so there is no capacity setting. The trigger name with the highest admitted rate is refused from load 1, and a name
+// with a rate near zero from load 2. Refusing the heaviest name first holds the load near 1, keeps every stage busy,
+// and converges to max-min fair shares. Services within a name are ordered in the same way.
+package admission
+
+import (
+	"time"
+)
+
+const (
+	// targetDelay is the backlog, as time to clear it, at which the heaviest name is refused.
+	targetDelay = 1500 * time.Millisecond
+	// A shard that has cleared nothing recently accepts this backlog. The limit grows from there with throughput.
+	initialBacklogTraces = 2048
+	initialBacklogBytes  = 32 << 20
+
+	// maxActiveTraces bounds the leader's memory. The heaviest name is refused at this count, and all at twice that.
+	maxActiveTraces = 250_000
+	// pressureThreshold is the pin pressure at which the heaviest name is refused. All are refused at twice that.
+	pressureThreshold = 0.4
+	// pressureChargeDuration is how long a pin on a host makes the trigger name answer for that host's pressure.
+	pressureChargeDuration = time.Second
+)
+
+// Backlog is the work that a leader has admitted and not yet done.
+type Backlog struct {
+	// Traces counts those that wait for the cluster: for the log, a responsive agent or the store. It excludes those
+	// that wait for a running request, a settle window or a silent host.
+	Traces int
+	// Bytes is the pinned data that is not yet stored.
+	Bytes int64
+	// ActiveTraces counts all unfinished traces.
+	ActiveTraces int
+	// BroadcastDelay is the time that the broadcast budget needs for the fingerprints that are due.
+	BroadcastDelay time.Duration
+}
+
+// Controller holds the admission state of one shard replica. A follower reports commits to it too, so that it knows
+// the shard's throughput when it becomes the leader.
+type Controller struct {
+	backlog    Backlog
+	traceRate  peakRate
+	byteRate   peakRate
+	traceLimit float64
+	byteLimit  float64
+	shares     shareTable
+	// bytesPerTrace estimates the size of an admitted trace until its hosts have reported.
+	bytesPerTrace float64
+}
+
+// NewController returns a Controller with no history.
+func NewController() *Controller {
+	return &Controller{traceLimit: initialBacklogTraces, byteLimit: initialBacklogBytes}
+}
+
+// Admit reports whether to propose a trigger, and if so adds it to the backlog. originPressure is the pin pressure of
+// the host that submitted it.
+func (c *Controller) Admit(now time.Duration, name, service string, originPressure float64) bool {
+	nameShare := c.shares.getChild(name)
+	serviceShare := nameShare.getChild(service)
+	pressure := originPressure
+	if now < nameShare.pressureExpiry {
+		pressure = max(pressure, nameShare.pressure)
+	}
+	weight := c.shares.getRelativeUsage(nameShare) * (0.9 + 0.1*nameShare.getRelativeUsage(serviceShare))
+	if max(c.GetLoad(), pressure/pressureThreshold) >= 2-weight {
+		return false
+	}
+	c.shares.chargeChild(nameShare)
+	nameShare.chargeChild(serviceShare)
+	c.backlog.Traces++
+	c.backlog.ActiveTraces++
+	return true
+}
+
+// ChargePressure records that a trace with this trigger name was pinned on a host with this pin pressure.
+func (c *Controller) ChargePressure(now time.Duration, name string, pressure float64) {
+	nameShare := c.shares.getChild(name)
+	if now >= nameShare.pressureExpiry || pressure > nameShare.pressure {
+		nameShare.pressure, nameShare.pressureExpiry = pressure, now+pressureChargeDuration
+	}
+}
+
+// IsChargeable reports whether a host with this pin pressure can cause a refusal.
+func IsChargeable(pressure float64) bool { return pressure >= pressureThreshold }
+
+// RecordForeignTriggers counts triggers that another replica admitted as cleared.
+func (c *Controller) RecordForeignTriggers(now time.Duration, count int) {
+	c.traceRate.add(now, float64(count))
+}
+
+// RecordStored counts a committed segment.
+func (c *Controller) RecordStored(now time.Duration, traceCount int, byteCount int64) {
+	const averagedTraceCount = 1000
+	c.byteRate.add(now, float64(byteCount))
+	c.bytesPerTrace = (c.bytesPerTrace*averagedTraceCount + float64(byteCount)) / float64(averagedTraceCount+traceCount)
+}
+
+// SetBacklog replaces the backlog with a measurement. What has left the backlog counts as cleared.
+func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
+	c.traceRate.add(now, float64(c.backlog.Traces-backlog.Traces))
+	c.ResetBacklog(now, backlog)
+}
+
+// ResetBacklog replaces the backlog and counts nothing as cleared, as after a change of leader.
+func (c *Controller) ResetBacklog(now time.Duration, backlog Backlog) {
+	c.backlog = backlog
+	c.traceLimit = initialBacklogTraces + c.traceRate.getPerSecond(now)*targetDelay.Seconds()
+	c.byteLimit = initialBacklogBytes + c.byteRate.getPerSecond(now)*targetDelay.Seconds()
+	c.shares.decayUntil(now)
+}
+
+// GetLoad returns the highest ratio of a backlog measure to its limit.
+func (c *Controller) GetLoad() float64 {
+	traces := float64(c.backlog.Traces)
+	return max(
+		traces/c.traceLimit,
+		max(float64(c.backlog.Bytes), traces*c.bytesPerTrace)/c.byteLimit,
+		float64(c.backlog.ActiveTraces)/maxActiveTraces,
+		c.backlog.BroadcastDelay.Seconds()/targetDelay.Seconds(),
+	)
+}

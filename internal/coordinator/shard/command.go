@@ -1,0 +1,98 @@
+package shard
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// formatVersion is the first byte of every command and snapshot.
+const formatVersion = 1
+
+// Submission is a trigger for one trace.
+type Submission struct {
+	TraceID model.TraceID
+	Trigger model.Trigger
+}
+
+// Completion says that a stored revision finishes every trigger of a trace up to the Raft index TriggerIndex.
+type Completion struct {
+	TraceID      model.TraceID
+	TriggerIndex uint64
+}
+
+// Command is one entry of a shard's Raft log. Its parts take effect atomically.
+type Command struct {
+	// Sequence lets the proposing leader recognize the command. Commands with submissions and commands with a
+	// segment are numbered separately, from 1 in each term. It is zero for the store's own commands.
+	Sequence     uint64
+	Submissions  []Submission
+	StoreCommand []byte
+	Completions  []Completion
+}
+
+// Encode returns the command as a log entry.
+func (c *Command) Encode() []byte {
+	dst := make([]byte, 0, 128+len(c.StoreCommand)+24*(len(c.Submissions)+len(c.Completions)))
+	dst = binary.AppendUvarint(append(dst, formatVersion), c.Sequence)
+	dst = binary.AppendUvarint(dst, uint64(len(c.Submissions)))
+	var previous model.Trigger
+	for i := range c.Submissions {
+		dst = appendTrigger(append(dst, c.Submissions[i].TraceID[:]...), c.Submissions[i].Trigger, &previous)
+	}
+	dst = codec.AppendBytes(dst, c.StoreCommand)
+	dst = binary.AppendUvarint(dst, uint64(len(c.Completions)))
+	for i := range c.Completions {
+		dst = binary.AppendUvarint(append(dst, c.Completions[i].TraceID[:]...), c.Completions[i].TriggerIndex)
+	}
+	return dst
+}
+
+// Decode replaces c with the command in entry. It reuses the slices of c, and StoreCommand aliases entry.
+func (c *Command) Decode(entry []byte) error {
+	reader := codec.NewReader(entry)
+	if err := checkVersion(&reader); err != nil {
+		return err
+	}
+	c.Sequence = reader.ReadUvarint()
+	c.Submissions, c.Completions = c.Submissions[:0], c.Completions[:0]
+	var previous model.Trigger
+	for range reader.ReadCount(len(model.TraceID{})) {
+		c.Submissions = append(c.Submissions, Submission{reader.ReadTraceID(), readTrigger(&reader, &previous)})
+	}
+	c.StoreCommand = reader.ReadBytes()
+	for range reader.ReadCount(len(model.TraceID{})) {
+		c.Completions = append(c.Completions, Completion{reader.ReadTraceID(), reader.ReadUvarint()})
+	}
+	return reader.Finish()
+}
+
+func checkVersion(reader *codec.Reader) error {
+	if version := reader.ReadUint8(); version != formatVersion {
+		return fmt.Errorf("shard format version is %d, expected %d", version, formatVersion)
+	}
+	return nil
+}
+
+// appendTrigger encodes a trigger that equals *previous as one byte, which is the common case in a storm.
+func appendTrigger(dst []byte, trigger model.Trigger, previous *model.Trigger) []byte {
+	if trigger == *previous {
+		return codec.AppendBool(dst, false)
+	}
+	*previous = trigger
+	dst = codec.AppendBytes(codec.AppendBool(dst, true), trigger.Name)
+	dst = codec.AppendBool(codec.AppendBytes(dst, trigger.Host), trigger.FromCoordinator)
+	return binary.LittleEndian.AppendUint64(dst, uint64(trigger.AcceptedAtUnixMicro))
+}
+
+func readTrigger(reader *codec.Reader, previous *model.Trigger) model.Trigger {
+	if reader.ReadBool() {
+		reader.ReadStringInto(&previous.Name)
+		reader.ReadStringInto(&previous.Host)
+		previous.FromCoordinator = reader.ReadBool()
+		previous.AcceptedAtUnixMicro = int64(reader.ReadFixed64())
+	}
+	return *previous
+}

@@ -1,0 +1,148 @@
+// Package shard is the replicated state of one shard: the pending triggers, beside the store's segment catalog
+// (docs/formats/shard.md). It reads no clock and performs no I/O.
+//
+// Invariant: a trace is pending from its first submission until a completion names the index of its latest
+// submission. The catalog change of that command is applied first, so a reader that finds a trace not pending and
+// then reads the store sees the finishing revision.
+package shard
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// Catalog is the store's part of the replicated state.
+type Catalog interface {
+	Apply(index, term uint64, command []byte)
+	Snapshot() ([]byte, error)
+	Restore(snapshot []byte) error
+}
+
+// PendingTrace is a trace with unfinished triggers.
+type PendingTrace struct {
+	TraceID      model.TraceID
+	TriggerIndex uint64 // The Raft index of the latest submission.
+	Triggers     []model.Trigger
+}
+
+// pendingEntry shares its triggers slice with other entries, so the slice is never modified in place.
+type pendingEntry struct {
+	triggerIndex uint64
+	triggers     []model.Trigger
+}
+
+// State is written by one goroutine, in log order, and read by any.
+type State struct {
+	catalog Catalog
+
+	mutex   sync.RWMutex
+	pending map[model.TraceID]pendingEntry
+}
+
+// NewState returns the state before the first log entry.
+func NewState(catalog Catalog) *State {
+	return &State{catalog: catalog, pending: map[model.TraceID]pendingEntry{}}
+}
+
+// Apply applies the committed command at index.
+func (s *State) Apply(index, term uint64, command *Command) {
+	if len(command.StoreCommand) > 0 {
+		s.catalog.Apply(index, term, command.StoreCommand)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var shared []model.Trigger
+	for _, submission := range command.Submissions {
+		if entry, found := s.pending[submission.TraceID]; found {
+			s.pending[submission.TraceID] = pendingEntry{index, model.MergeTrigger(slices.Clip(entry.triggers), submission.Trigger)}
+			continue
+		}
+		if shared == nil || shared[0] != submission.Trigger {
+			shared = []model.Trigger{submission.Trigger}
+		}
+		s.pending[submission.TraceID] = pendingEntry{index, shared}
+	}
+	for _, completion := range command.Completions {
+		if s.pending[completion.TraceID].triggerIndex <= completion.TriggerIndex {
+			delete(s.pending, completion.TraceID)
+		}
+	}
+}
+
+// GetTriggers returns the unfinished triggers of a trace. The caller must not modify them.
+func (s *State) GetTriggers(id model.TraceID) []model.Trigger {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Clip(s.pending[id].triggers)
+}
+
+// CountPending returns the number of traces with unfinished triggers.
+func (s *State) CountPending() int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.pending)
+}
+
+// ListPending returns every pending trace, oldest submission first.
+func (s *State) ListPending() []PendingTrace {
+	s.mutex.RLock()
+	traces := make([]PendingTrace, 0, len(s.pending))
+	for id, entry := range s.pending {
+		traces = append(traces, PendingTrace{id, entry.triggerIndex, entry.triggers})
+	}
+	s.mutex.RUnlock()
+	slices.SortFunc(traces, func(a, b PendingTrace) int { return int(a.TriggerIndex - b.TriggerIndex) })
+	return traces
+}
+
+// Snapshot encodes the catalog and the pending traces.
+func (s *State) Snapshot() ([]byte, error) {
+	catalog, err := s.catalog.Snapshot()
+	if err != nil {
+		return nil, fmt.Errorf("snapshot segment catalog: %w", err)
+	}
+	traces := s.ListPending()
+	dst := binary.AppendUvarint(codec.AppendBytes([]byte{formatVersion}, catalog), uint64(len(traces)))
+	var previous model.Trigger
+	for _, trace := range traces {
+		dst = binary.AppendUvarint(append(dst, trace.TraceID[:]...), trace.TriggerIndex)
+		dst = binary.AppendUvarint(dst, uint64(len(trace.Triggers)))
+		for _, trigger := range trace.Triggers {
+			dst = appendTrigger(dst, trigger, &previous)
+		}
+	}
+	return dst, nil
+}
+
+// Restore replaces the state with a result of Snapshot.
+func (s *State) Restore(snapshot []byte) error {
+	reader := codec.NewReader(snapshot)
+	if err := checkVersion(&reader); err != nil {
+		return err
+	}
+	catalog := reader.ReadBytes()
+	pending := map[model.TraceID]pendingEntry{}
+	var previous model.Trigger
+	for range reader.ReadCount(len(model.TraceID{})) {
+		id, entry := reader.ReadTraceID(), pendingEntry{triggerIndex: reader.ReadUvarint()}
+		for range reader.ReadCount(1) {
+			entry.triggers = append(entry.triggers, readTrigger(&reader, &previous))
+		}
+		pending[id] = entry
+	}
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("decode shard snapshot of %d bytes: %w", len(snapshot), err)
+	}
+	if err := s.catalog.Restore(catalog); err != nil {
+		return fmt.Errorf("restore segment catalog: %w", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pending = pending
+	return nil
+}
