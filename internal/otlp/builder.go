@@ -1,0 +1,76 @@
+package otlp
+
+import (
+	"bytes"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Builder groups spans into a request. Consecutive spans with equal sources share one ResourceSpans and ScopeSpans.
+// The zero value is ready. It is not thread-safe.
+type Builder struct {
+	data      []byte // For each group: Source.Resource, Source.Scope and the spans as ScopeSpans fields.
+	groups    []builderGroup
+	spanCount int
+}
+
+// builderGroup holds offsets into Builder.data.
+type builderGroup struct{ resource, scope, spans, end int }
+
+// Add copies a span and its source.
+func (builder *Builder) Add(source *Source, span []byte) {
+	if !builder.isLastSource(source) {
+		start := len(builder.data)
+		builder.data = append(append(builder.data, source.Resource...), source.Scope...)
+		builder.groups = append(builder.groups,
+			builderGroup{resource: start, scope: start + len(source.Resource), spans: len(builder.data)})
+	}
+	builder.data = appendChild(builder.data, groupChildren, span)
+	builder.groups[len(builder.groups)-1].end = len(builder.data)
+	builder.spanCount++
+}
+
+func (builder *Builder) isLastSource(source *Source) bool {
+	if len(builder.groups) == 0 {
+		return false
+	}
+	last := builder.groups[len(builder.groups)-1]
+	return bytes.Equal(builder.data[last.scope:last.spans], source.Scope) &&
+		bytes.Equal(builder.getResource(last), source.Resource)
+}
+
+func (builder *Builder) getResource(group builderGroup) []byte {
+	return builder.data[group.resource:group.scope]
+}
+
+// Count returns the number of spans.
+func (builder *Builder) Count() int { return builder.spanCount }
+
+// Size returns an upper bound of the encoded size in bytes.
+func (builder *Builder) Size() int {
+	const maxGroupFramingBytes = 2 * (1 + 5)
+	return len(builder.data) + len(builder.groups)*maxGroupFramingBytes
+}
+
+// Reset removes all spans and keeps the memory.
+func (builder *Builder) Reset() {
+	*builder = Builder{data: builder.data[:0], groups: builder.groups[:0]}
+}
+
+// AppendRequest appends the encoded request. The concatenation of two requests is a request.
+func (builder *Builder) AppendRequest(destination []byte) []byte {
+	for groups := builder.groups; len(groups) > 0; {
+		resource := builder.getResource(groups[0])
+		size, groupCount := len(resource), 0
+		for ; groupCount < len(groups) && bytes.Equal(builder.getResource(groups[groupCount]), resource); groupCount++ {
+			size += protowire.SizeTag(groupChildren) + protowire.SizeBytes(groups[groupCount].end-groups[groupCount].scope)
+		}
+		destination = protowire.AppendTag(destination, requestResourceSpans, protowire.BytesType)
+		destination = append(protowire.AppendVarint(destination, uint64(size)), resource...)
+		for _, group := range groups[:groupCount] {
+			destination = appendChild(destination, groupChildren, builder.data[group.scope:group.end])
+		}
+		groups = groups[groupCount:]
+	}
+	return destination
+}

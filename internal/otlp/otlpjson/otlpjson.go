@@ -1,0 +1,42 @@
+// Package otlpjson converts OTLP trace requests between protobuf and OTLP/JSON.
+package otlpjson
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"unicode/utf8"
+
+	"go.opentelemetry.io/collector/pdata/ptrace"
+)
+
+// ConvertToJSON returns the OTLP/JSON object {"resourceSpans": [...]} of a protobuf request, or {} if it is empty.
+// JSON cannot hold invalid UTF-8, so each run of it becomes U+FFFD. The request's spans and sources must have passed
+// otlp.ValidateSpan and otlp.ValidateSource; otherwise the conversion may fail as a whole.
+func ConvertToJSON(request []byte) ([]byte, error) {
+	traces, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(request)
+	if err != nil {
+		return nil, fmt.Errorf("decode OTLP protobuf: %w", err)
+	}
+	document, err := new(ptrace.JSONMarshaler).MarshalTraces(traces)
+	if err != nil {
+		return nil, fmt.Errorf("encode OTLP/JSON: %w", err)
+	}
+	if !utf8.Valid(document) {
+		document = bytes.ToValidUTF8(document, []byte(string(utf8.RuneError)))
+	}
+	return document, nil
+}
+
+// ConvertToProtobuf returns the protobuf request of an OTLP/JSON object. Unknown keys are ignored.
+func ConvertToProtobuf(document []byte) ([]byte, error) {
+	// The pdata decoder accepts trailing text and has no nesting limit. encoding/json checks both.
+	if err := json.Unmarshal(document, &struct{}{}); err != nil {
+		return nil, fmt.Errorf("decode OTLP/JSON: %w", err)
+	}
+	traces, err := new(ptrace.JSONUnmarshaler).UnmarshalTraces(document)
+	if err != nil {
+		return nil, fmt.Errorf("decode OTLP/JSON: %w", err)
+	}
+	return new(ptrace.ProtoMarshaler).MarshalTraces(traces)
+}

@@ -1,0 +1,106 @@
+package otlp
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// Rewriter copies messages and replaces strings and attribute values in them, at any depth. A function returns its
+// argument to keep it, and a nil function keeps everything. Bytes from a malformed field on are omitted.
+type Rewriter struct {
+	// ReplaceName maps attribute keys, scope names and versions, entity references and schema URLs.
+	ReplaceName func(name []byte) []byte
+	// ReplaceText maps string values, span and event names, status messages and trace states.
+	ReplaceText func(text []byte) []byte
+	// ReplaceBytes maps bytes values.
+	ReplaceBytes func(content []byte) []byte
+	// ReplaceValue is called first for each value; key is nil for an array element. It returns the replacement, which
+	// is not rewritten further, or nil to continue with the content of the value.
+	ReplaceValue func(key []byte, value Value) Value
+}
+
+// AppendSpan appends the rewritten span.
+func (rewriter *Rewriter) AppendSpan(destination, span []byte) []byte {
+	return rewriter.appendFields(destination, span, typeSpan, 0)
+}
+
+// RewriteSource overwrites destination, whose memory it reuses, with the rewritten source.
+func (rewriter *Rewriter) RewriteSource(destination, source *Source) {
+	destination.Resource = rewriter.appendFields(destination.Resource[:0], source.Resource, typeResourceSpans, 0)
+	destination.Scope = rewriter.appendFields(destination.Scope[:0], source.Scope, typeScopeSpans, 0)
+}
+
+func (rewriter *Rewriter) appendFields(destination, data []byte, message fieldType, depth int) []byte {
+	if depth > MaxNestingDepth {
+		return destination
+	}
+	var key []byte
+	if message == typeKeyValue {
+		key, _ = splitKeyValue(data)
+	}
+	var f field
+	for size := f.read(data); size > 0; size = f.read(data) {
+		child := message.getFieldType(f.number)
+		if f.bytes == nil {
+			destination = append(destination, data[:size]...)
+		} else if content, final := rewriter.replaceContent(key, f.bytes, child); final {
+			destination = appendChild(destination, f.number, content)
+		} else {
+			// One byte is reserved for the length. A longer length moves the child.
+			destination = append(protowire.AppendTag(destination, f.number, protowire.BytesType), 0)
+			start := len(destination)
+			destination = rewriter.appendFields(destination, content, child, depth+1)
+			var length [binary.MaxVarintLen64]byte
+			lengthSize := binary.PutUvarint(length[:], uint64(len(destination)-start))
+			destination = slices.Replace(destination, start-1, start, length[:lengthSize]...)
+		}
+		data = data[size:]
+	}
+	return destination
+}
+
+// replaceContent maps a length-delimited field. final is false for a message whose fields remain to be rewritten.
+func (rewriter *Rewriter) replaceContent(key, content []byte, contentType fieldType) (result []byte, final bool) {
+	switch {
+	case contentType == typeName && rewriter.ReplaceName != nil:
+		return rewriter.ReplaceName(content), true
+	case contentType == typeText && rewriter.ReplaceText != nil:
+		return rewriter.ReplaceText(content), true
+	case contentType == typeBytes && rewriter.ReplaceBytes != nil:
+		return rewriter.ReplaceBytes(content), true
+	case contentType == typeAnyValue && rewriter.ReplaceValue != nil:
+		if replacement := rewriter.ReplaceValue(key, content); replacement != nil {
+			return replacement, true
+		}
+	}
+	return content, !contentType.isMessage()
+}
+
+// RepairUTF8 returns a copy of request that a strict protobuf decoder accepts: each run of invalid UTF-8 in a string
+// is replaced by U+FFFD. Malformed spans are omitted, and the error describes the first of them.
+func RepairUTF8(request []byte) ([]byte, error) {
+	repair := func(text []byte) []byte {
+		if utf8.Valid(text) {
+			return text
+		}
+		return bytes.ToValidUTF8(text, []byte(string(utf8.RuneError)))
+	}
+	var (
+		rewriter       = Rewriter{ReplaceName: repair, ReplaceText: repair}
+		builder        Builder
+		repairedSource Source
+		repairedSpan   []byte
+	)
+	err := ScanRequest(request, func(source *Source, _ model.TraceID, span []byte) {
+		rewriter.RewriteSource(&repairedSource, source)
+		repairedSpan = rewriter.AppendSpan(repairedSpan[:0], span)
+		builder.Add(&repairedSource, repairedSpan)
+	})
+	return builder.AppendRequest(make([]byte, 0, builder.Size())), err
+}

@@ -1,0 +1,157 @@
+package otlp
+
+import (
+	"errors"
+	"iter"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// SpanID is a W3C span ID. The zero value means none.
+type SpanID [8]byte
+
+// SpanKind is Span.kind.
+type SpanKind int32
+
+// The values of SpanKind.
+const (
+	SpanKindUnspecified SpanKind = iota
+	SpanKindInternal
+	SpanKindServer
+	SpanKindClient
+	SpanKindProducer
+	SpanKindConsumer
+)
+
+// StatusCode is Status.code.
+type StatusCode int32
+
+// The values of StatusCode.
+const (
+	StatusUnset StatusCode = iota
+	StatusOK
+	StatusError
+)
+
+// The bits of Span.flags above the W3C trace flags.
+const (
+	FlagHasIsRemote uint32 = 0x100
+	FlagIsRemote    uint32 = 0x200
+)
+
+// SpanFields holds the scalar fields of a Span. Its slices alias the span.
+type SpanFields struct {
+	TraceID       model.TraceID
+	SpanID        SpanID
+	ParentSpanID  SpanID
+	Name          []byte
+	TraceState    []byte
+	StartUnixNano uint64
+	EndUnixNano   uint64
+	Kind          SpanKind
+	Flags         uint32
+	StatusCode    StatusCode
+}
+
+var (
+	errMalformedSpan = errors.New("span has a truncated or malformed protobuf field")
+	errZeroTraceID   = errors.New("span has no trace ID, or a trace ID of all zeros")
+	errZeroSpanID    = errors.New("span has no span ID, or a span ID of all zeros")
+)
+
+// ScanSpan overwrites fields with the scalar fields of an encoded Span. It checks only the framing of those fields.
+func ScanSpan(span []byte, fields *SpanFields) error { return scanSpan(span, fields, false) }
+
+// ValidateSpan is ScanSpan with a check that the IDs are not zero and that an OTLP decoder accepts the span and all
+// messages in it. It accepts invalid UTF-8; see RepairUTF8.
+func ValidateSpan(span []byte, fields *SpanFields) error {
+	switch err := scanSpan(span, fields, true); {
+	case err != nil:
+		return err
+	case fields.TraceID == model.TraceID{}:
+		return errZeroTraceID
+	case fields.SpanID == SpanID{}:
+		return errZeroSpanID
+	}
+	return nil
+}
+
+func scanSpan(span []byte, fields *SpanFields, validate bool) error {
+	*fields = SpanFields{}
+	var f field
+	for len(span) > 0 {
+		if keyValue, rest := cutShortField(span, spanAttributes); keyValue != nil && (!validate || isShortStringAttribute(keyValue)) {
+			span = rest
+			continue
+		}
+		size := f.read(span)
+		if size == 0 {
+			return errMalformedSpan
+		}
+		if validate {
+			if err := validateField(&f, typeSpan, 0); err != nil {
+				return err
+			}
+		}
+		fields.setField(&f)
+		span = span[size:]
+	}
+	return nil
+}
+
+func (fields *SpanFields) setField(f *field) {
+	switch f.number {
+	case spanTraceID:
+		fields.TraceID = convertTraceID(f.bytes)
+	case spanSpanID:
+		fields.SpanID = convertSpanID(f.bytes)
+	case spanParentID:
+		fields.ParentSpanID = convertSpanID(f.bytes)
+	case spanTraceState:
+		fields.TraceState = f.bytes
+	case spanName:
+		fields.Name = f.bytes
+	case spanKind:
+		fields.Kind = SpanKind(f.integer)
+	case spanStart:
+		fields.StartUnixNano = f.integer
+	case spanEnd:
+		fields.EndUnixNano = f.integer
+	case spanFlags:
+		fields.Flags = uint32(f.integer)
+	case spanStatus:
+		var child field
+		status := f.bytes
+		for size := child.read(status); size > 0; size = child.read(status) {
+			if status = status[size:]; child.number == statusCode {
+				fields.StatusCode = StatusCode(child.integer)
+			}
+		}
+	}
+}
+
+func convertTraceID(bytes []byte) (id model.TraceID) {
+	if len(bytes) == len(id) {
+		id = model.TraceID(bytes)
+	}
+	return id
+}
+
+func convertSpanID(bytes []byte) (id SpanID) {
+	if len(bytes) == len(id) {
+		id = SpanID(bytes)
+	}
+	return id
+}
+
+// LinkedTraceIDs iterates over the non-zero trace IDs of the links of an encoded Span.
+func LinkedTraceIDs(span []byte) iter.Seq[model.TraceID] {
+	return func(yield func(model.TraceID) bool) {
+		for link := range iterateChildren(span, spanLinks) {
+			bytes, _ := findChild(link, linkTraceID)
+			if id := convertTraceID(bytes); id != (model.TraceID{}) && !yield(id) {
+				return
+			}
+		}
+	}
+}
