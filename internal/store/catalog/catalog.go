@@ -1,0 +1,113 @@
+// Package catalog is the replicated state of one shard's store. It is a pure state machine.
+//
+// A leader appends segments to a pack, which has the same bytes on every replica. The catalog lists packs and their
+// committed lengths, not segments, so its size follows the stored bytes and not the count of writes. The committed
+// bytes of all packs, in order, form one log; a position is an offset in that log.
+//
+// Invariants: pack IDs increase in commit order, each pack starts at the end position of its predecessor, a sealed
+// pack never grows, and only sealed packs expire, oldest first.
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+)
+
+// PackID names a pack by the Raft term of the leader that wrote it and a number that counts from 1 in that term.
+type PackID struct {
+	Term   uint64 `json:"term"`
+	Number uint32 `json:"number"`
+}
+
+const packIDFormat = "%016x-%08x"
+
+// String returns a fixed-width name that sorts in commit order.
+func (id PackID) String() string { return fmt.Sprintf(packIDFormat, id.Term, id.Number) }
+
+// ParsePackID is the inverse of PackID.String.
+func ParsePackID(text string) (PackID, error) {
+	var id PackID
+	if _, err := fmt.Sscanf(text, packIDFormat, &id.Term, &id.Number); err != nil || id.String() != text {
+		return PackID{}, fmt.Errorf("%q is not a pack ID", text)
+	}
+	return id, nil
+}
+
+// Compare orders pack IDs by commit order.
+func (id PackID) Compare(other PackID) int {
+	return cmp.Or(cmp.Compare(id.Term, other.Term), cmp.Compare(id.Number, other.Number))
+}
+
+// Pack describes the committed part of a pack.
+type Pack struct {
+	ID       PackID
+	Position int64 // Of its first byte.
+	Length   int64
+	// WrittenAtUnixMicro is the leader's clock at the latest write. Retention counts from it.
+	WrittenAtUnixMicro int64
+	// MinAcceptedAt and MaxAcceptedAt bound TraceHeader.AcceptedAtUnixMicro of its revisions.
+	MinAcceptedAt, MaxAcceptedAt int64
+	// Lost lists the segments of which no valid copy remains.
+	Lost ExtentSet
+}
+
+// GetEndPosition returns the position after the pack's last committed byte.
+func (pack Pack) GetEndPosition() int64 { return pack.Position + pack.Length }
+
+// GetExtents returns the committed bytes that are not lost.
+func (pack Pack) GetExtents() ExtentSet { return ExtentSet{{0, pack.Length}}.Subtract(pack.Lost) }
+
+// Loss identifies committed segments of which no valid copy remains.
+type Loss struct {
+	Pack   PackID
+	Extent Extent
+}
+
+// Catalog is the state. A copy is an immutable snapshot: Apply never modifies memory that a copy can read.
+type Catalog struct {
+	Sealed   []Pack
+	Open     Pack   // The pack that may still grow. Its Length is zero if there is none.
+	LatestID PackID // Of the latest pack that had a commit, even if it has expired.
+	// StartPosition and EndPosition bound the bytes that are committed and not expired.
+	StartPosition, EndPosition int64
+	// ExportPosition is the position below which finished traces were exported.
+	ExportPosition int64
+}
+
+// ListPacks returns all packs in commit order, in a new slice.
+func (c *Catalog) ListPacks() []Pack {
+	if c.Open.Length == 0 {
+		return slices.Clone(c.Sealed)
+	}
+	return append(slices.Clip(c.Sealed), c.Open)
+}
+
+// FindPackAt returns the pack that contains position, for StartPosition <= position < EndPosition.
+func (c *Catalog) FindPackAt(position int64) (pack Pack, sealed bool) {
+	index := sort.Search(len(c.Sealed), func(index int) bool { return c.Sealed[index].GetEndPosition() > position })
+	if index == len(c.Sealed) {
+		return c.Open, false
+	}
+	return c.Sealed[index], true
+}
+
+// FindPack returns the pack with this ID.
+func (c *Catalog) FindPack(id PackID) (Pack, bool) {
+	if index, found := c.findSealedIndex(id); found {
+		return c.Sealed[index], true
+	}
+	return c.Open, c.Open.Length > 0 && c.Open.ID == id
+}
+
+func (c *Catalog) findSealedIndex(id PackID) (int, bool) {
+	return slices.BinarySearchFunc(c.Sealed, id, func(pack Pack, id PackID) int { return pack.ID.Compare(id) })
+}
+
+// IsGarbage reports whether the pack has expired or can never be committed. A true result holds for every later
+// state, so it is safe to act on while Raft replays the log.
+func (c *Catalog) IsGarbage(id PackID) bool {
+	_, found := c.FindPack(id)
+	return !found && id.Compare(c.LatestID) <= 0
+}

@@ -1,0 +1,92 @@
+package index
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/table"
+)
+
+// FindPages returns, for each ID, the pages in state that may hold its revisions, in commit order. Two IDs with the
+// same 64-bit hash share their pages.
+func (x *Index) FindPages(state *catalog.Catalog, ids []model.TraceID) ([][]Location, error) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if x.position < state.EndPosition {
+		return nil, ErrBehind
+	}
+	isOutside := func(page Location) bool {
+		return page.Position < state.StartPosition || page.Position >= state.EndPosition
+	}
+	result := make([][]Location, len(ids))
+	pages := make([]Location, 0, len(ids))
+	for index, id := range ids {
+		hash, first := id.Hash(), len(pages)
+		for _, searched := range x.runs {
+			var err error
+			if pages, err = searched.appendLocations(pages, hash); err != nil {
+				return nil, x.reportCorruption(searched.end-1, err)
+			}
+		}
+		pages = x.openEntries.appendLocations(pages, hash)
+		result[index] = slices.DeleteFunc(pages[first:], isOutside)
+	}
+	return result, nil
+}
+
+// GetTablePath returns the file that holds the table of a sealed pack, once it is indexed.
+func (x *Index) GetTablePath(id catalog.PackID) string {
+	return filepath.Join(x.directory, id.String()+tableSuffix)
+}
+
+// ReadTable calls read with the table of a pack. The table may have rows beyond pack.Length.
+func (x *Index) ReadTable(pack catalog.Pack, read func(*table.Reader) error) error {
+	encoded, err := x.encodeTableIfOpen(pack)
+	if err != nil {
+		return err
+	}
+	if encoded == nil {
+		if err := readTableFile(x.GetTablePath(pack.ID), read); err != nil {
+			return x.reportIfDamaged(pack.Position, fmt.Errorf("read table of pack %s: %w", pack.ID, err))
+		}
+		return nil
+	}
+	reader, err := table.NewBytesReader(encoded)
+	if err != nil {
+		return err
+	}
+	return read(reader)
+}
+
+func (x *Index) encodeTableIfOpen(pack catalog.Pack) ([]byte, error) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if x.position < pack.GetEndPosition() {
+		return nil, ErrBehind
+	}
+	if pack.Position < x.sealedPosition {
+		return nil, nil
+	}
+	return x.openTable.AppendTo(nil), nil
+}
+
+func readTableFile(path string, read func(*table.Reader) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	status, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	reader, err := table.NewReader(file, status.Size())
+	if err != nil {
+		return err
+	}
+	return read(reader)
+}

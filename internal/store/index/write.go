@@ -1,0 +1,120 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/table"
+)
+
+// AddTable indexes extent of pack, which starts at the index's position. Page offsets in rows are relative to extent.
+func (x *Index) AddTable(pack catalog.Pack, extent catalog.Extent, rows table.Decoded) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	firstRow := x.openTable.Count()
+	x.openTable.Merge(rows, extent.Start)
+	for index := firstRow; index < x.openTable.Count(); index++ {
+		row := x.openTable.GetRow(index)
+		x.openEntries.add(entry{row.TraceID.Hash(), Location{pack.Position + int64(row.PageOffset), row.PageLength}})
+	}
+	x.position = pack.Position + extent.End
+}
+
+// Skip advances the position over lost segments of the pack that is being indexed.
+func (x *Index) Skip(position int64) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.position = position
+}
+
+// SealPack moves the index of a sealed pack, which ends at the index's position, from memory to files.
+func (x *Index) SealPack(pack catalog.Pack) error {
+	// The rename keeps a concurrent reader from seeing a partial file during a rebuild.
+	path := x.GetTablePath(pack.ID)
+	err := os.WriteFile(path+temporarySuffix, x.openTable.AppendTo(nil), 0o600)
+	if err == nil {
+		err = os.Rename(path+temporarySuffix, path)
+	}
+	if err != nil {
+		return fmt.Errorf("write table of pack %s: %w", pack.ID, err)
+	}
+	sealed, err := writeRun(x.directory, runInfo{start: pack.Position, end: x.position, lastPack: pack.ID}, x.openEntries.iterateSorted())
+	if err != nil {
+		return err
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.runs = append(x.runs, sealed)
+	x.restartAtLocked(x.position)
+	return nil
+}
+
+func (x *Index) restartAtLocked(position int64) {
+	x.position, x.sealedPosition = position, position
+	x.openEntries.reset()
+	x.openTable.Reset()
+}
+
+// Reconcile moves the position back before files that are damaged or disagree with state, and forward over packs
+// that expired before they were indexed.
+func (x *Index) Reconcile(state *catalog.Catalog) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	damaged := x.damagedPosition.Swap(noDamage)
+	if damaged < state.StartPosition {
+		damaged = noDamage
+	}
+	firstInvalid := slices.IndexFunc(x.runs, func(r *run) bool { return r.end > damaged || hasDiverged(r.runInfo, state) })
+	if firstInvalid >= 0 {
+		x.restartAtLocked(x.runs[firstInvalid].start)
+		for _, invalid := range x.runs[firstInvalid:] {
+			invalid.remove()
+		}
+		x.runs = x.runs[:firstInvalid]
+	}
+	if x.sealedPosition < state.StartPosition {
+		x.restartAtLocked(state.StartPosition)
+	}
+}
+
+// hasDiverged detects a run of commits that a forced recovery discarded. A catalog that has not sealed the run's last
+// pack proves nothing, because Raft may still be replaying its log.
+func hasDiverged(info runInfo, state *catalog.Catalog) bool {
+	if info.end <= state.StartPosition || info.lastPack.Compare(state.LatestID) > 0 || info.lastPack == state.Open.ID {
+		return false
+	}
+	pack, found := state.FindPack(info.lastPack)
+	return !found || pack.GetEndPosition() != info.end
+}
+
+// RemoveExpired deletes the files that describe only expired packs.
+func (x *Index) RemoveExpired(state *catalog.Catalog) error {
+	if state.StartPosition <= x.removedPosition {
+		return nil
+	}
+	files, err := os.ReadDir(x.directory)
+	for _, file := range files {
+		name, isTable := strings.CutSuffix(file.Name(), tableSuffix)
+		if id, parseErr := catalog.ParsePackID(name); isTable && parseErr == nil && state.IsGarbage(id) {
+			err = errors.Join(err, os.Remove(x.GetTablePath(id)))
+		}
+	}
+	start := strconv.AppendInt(nil, state.StartPosition, 10)
+	if err := errors.Join(err, os.WriteFile(filepath.Join(x.directory, startFileName), start, 0o600)); err != nil {
+		return fmt.Errorf("remove index files below position %d: %w", state.StartPosition, err)
+	}
+	x.removedPosition = state.StartPosition
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for len(x.runs) > 0 && x.runs[0].end <= state.StartPosition {
+		x.runs[0].remove()
+		x.runs = x.runs[1:]
+	}
+	return nil
+}

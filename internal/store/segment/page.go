@@ -1,0 +1,74 @@
+package segment
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/checksum"
+)
+
+// A page is an encoding byte, records and a checksum.
+const encodingPlain = 0
+
+func appendRecord(dst []byte, revision *model.Revision) []byte {
+	header := &revision.Header
+	dst = binary.AppendUvarint(append(dst, header.TraceID[:]...), uint64(header.Revision))
+	dst = codec.AppendBool(append(dst, byte(header.Status)), header.ConfirmedLoss)
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(header.AcceptedAtUnixMicro))
+	dst = binary.LittleEndian.AppendUint64(dst, header.StartUnixNano)
+	dst = binary.AppendUvarint(dst, header.EndUnixNano-header.StartUnixNano)
+	dst = binary.AppendUvarint(dst, uint64(header.SpanCount))
+	dst = binary.AppendUvarint(dst, uint64(header.HostCount))
+	dst = codec.AppendBytes(codec.AppendBytes(dst, header.Terms), revision.Manifest)
+	dst = binary.AppendUvarint(dst, uint64(len(revision.Data)))
+	for _, data := range revision.Data {
+		dst = codec.AppendBytes(binary.AppendUvarint(dst, uint64(data.HostIndex)), data.Blocks)
+	}
+	return dst
+}
+
+func readTraceHeader(reader *codec.Reader, header *model.TraceHeader) {
+	header.TraceID = reader.ReadTraceID()
+	header.Revision = reader.ReadUvarint32()
+	header.Status = model.Status(reader.ReadUint8())
+	header.ConfirmedLoss = reader.ReadBool()
+	header.AcceptedAtUnixMicro = int64(reader.ReadFixed64())
+	header.StartUnixNano = reader.ReadFixed64()
+	header.EndUnixNano = header.StartUnixNano + reader.ReadUvarint()
+	header.SpanCount = reader.ReadUvarint32()
+	header.HostCount = reader.ReadUvarint32()
+	header.Terms = reader.ReadBytes()
+}
+
+func readRecord(reader *codec.Reader) model.Revision {
+	var revision model.Revision
+	readTraceHeader(reader, &revision.Header)
+	revision.Manifest = reader.ReadBytes()
+	const minHostDataBytes = 2
+	if count := reader.ReadCount(minHostDataBytes); count > 0 {
+		revision.Data = make([]model.HostData, count)
+	}
+	for index := range revision.Data {
+		revision.Data[index] = model.HostData{HostIndex: reader.ReadUvarint32(), Blocks: reader.ReadBytes()}
+	}
+	return revision
+}
+
+// DecodePage verifies a page and returns its revision, which aliases page.
+func DecodePage(page []byte) (model.Revision, error) {
+	payload, err := checksum.Verify(page)
+	if err != nil {
+		return model.Revision{}, fmt.Errorf("decode page: %w", err)
+	}
+	reader := codec.NewReader(payload)
+	if encoding := reader.ReadUint8(); encoding != encodingPlain {
+		return model.Revision{}, fmt.Errorf("%w: page has encoding %d", checksum.ErrCorrupt, encoding)
+	}
+	revision := readRecord(&reader)
+	if err := reader.Finish(); err != nil {
+		return model.Revision{}, fmt.Errorf("%w: page of %d bytes: %w", checksum.ErrCorrupt, len(page), err)
+	}
+	return revision, nil
+}

@@ -1,0 +1,136 @@
+package table
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/checksum"
+)
+
+// postingList holds the rows that have one term.
+type postingList struct {
+	hash uint64
+	// nextRow is one more than the last row. Each uvarint in deltas is a row minus the value of nextRow before it.
+	nextRow int
+	deltas  []byte
+}
+
+func (list *postingList) addRow(row int) {
+	if row >= list.nextRow {
+		list.deltas = binary.AppendUvarint(list.deltas, uint64(row-list.nextRow))
+		list.nextRow = row + 1
+	}
+}
+
+// Builder accumulates rows. The zero value is empty. After Reset it reuses all its memory.
+type Builder struct {
+	keys, filters []byte
+	names         model.Terms
+	lists         []postingList
+	listIndexes   map[uint64]int32
+}
+
+// Count returns the number of rows.
+func (b *Builder) Count() int { return len(b.keys) / keyBytes }
+
+// GetRow returns the row at index.
+func (b *Builder) GetRow(index int) Row { return decodeRow(b.keys, index) }
+
+// Reset removes all rows.
+func (b *Builder) Reset() {
+	b.keys, b.filters, b.names, b.lists = b.keys[:0], b.filters[:0], b.names[:0], b.lists[:0]
+	clear(b.listIndexes)
+}
+
+// Add appends the row of one revision.
+func (b *Builder) Add(header *model.TraceHeader, pageOffset, pageLength int) {
+	row := b.Count()
+	b.keys = appendRow(b.keys, Row{header.TraceID, header.AcceptedAtUnixMicro, uint32(pageOffset), uint32(pageLength)})
+	b.filters = binary.LittleEndian.AppendUint64(b.filters, encodeFilter(header))
+	for kind, value := range header.Terms.All() {
+		b.addTerm(kind, value).addRow(row)
+	}
+}
+
+// addTerm keeps the text of a new term, except that of an attribute, which is often unique to one trace.
+func (b *Builder) addTerm(kind model.TermKind, value []byte) *postingList {
+	list, isNew := b.getPostingList(hashTerm(kind, value))
+	if isNew && kind != model.TermAttribute {
+		b.names = model.AppendTerm(b.names, kind, value)
+	}
+	return list
+}
+
+func (b *Builder) getPostingList(hash uint64) (list *postingList, isNew bool) {
+	if index, found := b.listIndexes[hash]; found {
+		return &b.lists[index], false
+	}
+	if b.listIndexes == nil {
+		b.listIndexes = make(map[uint64]int32)
+	}
+	index := len(b.lists)
+	b.listIndexes[hash] = int32(index)
+	b.lists = slices.Grow(b.lists, 1)[:index+1]
+	b.lists[index] = postingList{hash: hash, deltas: b.lists[index].deltas[:0]}
+	return &b.lists[index], true
+}
+
+// Merge appends the rows of source, and adds baseOffset to their page offsets.
+func (b *Builder) Merge(source Decoded, baseOffset int64) {
+	firstRow := b.Count()
+	keys := source.sections[sectionKeys]
+	rowCount := len(keys) / keyBytes
+	for index := range rowCount {
+		row := decodeRow(keys, index)
+		row.PageOffset += uint32(baseOffset)
+		b.keys = appendRow(b.keys, row)
+	}
+	b.filters = append(b.filters, source.sections[sectionFilters]...)
+	for kind, value := range model.Terms(source.sections[sectionNames]).All() {
+		b.addTerm(kind, value)
+	}
+	for _, bucket := range source.sections[firstBucketSection:] {
+		for hash, deltas := range iterateBucket(bucket) {
+			list, _ := b.getPostingList(hash)
+			for row := range iteratePostings(deltas, rowCount) {
+				list.addRow(firstRow + row)
+			}
+		}
+	}
+}
+
+// AppendTo appends the encoded table to dst. It does not modify the Builder.
+func (b *Builder) AppendTo(dst []byte) []byte {
+	bucketCount := min(maxBucketCount, 1+min(len(b.lists), b.Count())/termsPerBucket)
+	start := len(dst)
+	dst = append(dst, make([]byte, getDirectorySize(firstBucketSection+bucketCount))...)
+	directory := append(make([]byte, 0, len(dst)-start), formatVersion, byte(bucketCount))
+	sectionStart := len(dst)
+	endSection := func() {
+		dst = checksum.Append(dst, sectionStart)
+		sectionStart = len(dst)
+		directory = binary.LittleEndian.AppendUint32(directory, uint32(len(dst)-start))
+	}
+	for _, section := range [...][]byte{b.keys, b.filters, b.names} {
+		dst = append(dst, section...)
+		endSection()
+	}
+	// Each bucket is a linked list of indexes into b.lists, stored plus one.
+	var heads [maxBucketCount]int32
+	next := make([]int32, len(b.lists))
+	for index := range b.lists {
+		head := &heads[b.lists[index].hash%uint64(bucketCount)]
+		next[index], *head = *head, int32(index+1)
+	}
+	for _, link := range heads[:bucketCount] {
+		for ; link != 0; link = next[link-1] {
+			list := &b.lists[link-1]
+			dst = codec.AppendBytes(binary.LittleEndian.AppendUint64(dst, list.hash), list.deltas)
+		}
+		endSection()
+	}
+	copy(dst[start:], checksum.Append(directory, 0))
+	return dst
+}

@@ -1,0 +1,90 @@
+package table
+
+import (
+	"encoding/binary"
+	"iter"
+	"math/bits"
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// rowSet is a bitmap of row indexes.
+type rowSet []uint64
+
+func newFullRowSet(rowCount int) rowSet {
+	return append(slices.Repeat(rowSet{^uint64(0)}, rowCount/64), 1<<(rowCount%64)-1)
+}
+
+func (set rowSet) isEmpty() bool {
+	return !slices.ContainsFunc(set, func(word uint64) bool { return word != 0 })
+}
+
+func (set rowSet) iterate() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for index, word := range set {
+			for ; word != 0; word &= word - 1 {
+				if !yield(index<<6 + bits.TrailingZeros64(word)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Match returns the rows that satisfy the query's terms, status, loss and duration, in the order they were added.
+// It ignores the query's time bounds, cursor and limit.
+func (r *Reader) Match(query *model.Query) ([]Row, error) {
+	matches := newFullRowSet(r.rowCount)
+	for kind, value := range query.Terms.All() {
+		var err error
+		if matches, err = r.intersectTerm(matches, hashTerm(kind, value)); err != nil || matches.isEmpty() {
+			return nil, err
+		}
+	}
+	if hasFilter(query) {
+		if err := r.applyFilter(matches, query); err != nil || matches.isEmpty() {
+			return nil, err
+		}
+	}
+	keys, err := r.readSection(sectionKeys)
+	if err != nil {
+		return nil, err
+	}
+	var rows []Row
+	for row := range matches.iterate() {
+		rows = append(rows, decodeRow(keys, row))
+	}
+	return rows, nil
+}
+
+func (r *Reader) intersectTerm(matches rowSet, termHash uint64) (rowSet, error) {
+	bucketCount := uint64(len(r.offsets) - 1 - firstBucketSection)
+	bucket, err := r.readSection(firstBucketSection + int(termHash%bucketCount))
+	if err != nil {
+		return nil, err
+	}
+	for hash, deltas := range iterateBucket(bucket) {
+		if hash == termHash {
+			intersection := make(rowSet, len(matches))
+			for row := range iteratePostings(deltas, r.rowCount) {
+				intersection[row>>6] |= matches[row>>6] & (1 << (row & 63))
+			}
+			return intersection, nil
+		}
+	}
+	return nil, nil
+}
+
+func (r *Reader) applyFilter(matches rowSet, query *model.Query) error {
+	filters, err := r.readSection(sectionFilters)
+	if err != nil {
+		return err
+	}
+	for row := range matches.iterate() {
+		if !matchesFilter(binary.LittleEndian.Uint64(filters[row*filterBytes:]), query) {
+			matches[row>>6] &^= 1 << (row & 63)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"iter"
+
+	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/checksum"
+)
+
+// Reader reads the sections of an encoded table on demand.
+type Reader struct {
+	source   io.ReaderAt
+	offsets  []int64 // Section i is [offsets[i], offsets[i+1]).
+	rowCount int
+}
+
+// NewReader reads and validates the directory of a table of size bytes.
+func NewReader(source io.ReaderAt, size int64) (*Reader, error) {
+	prefix := make([]byte, min(size, int64(getDirectorySize(firstBucketSection+maxBucketCount))))
+	if len(prefix) < 2 {
+		return nil, fmt.Errorf("%w: table has %d bytes", checksum.ErrCorrupt, size)
+	}
+	if _, err := source.ReadAt(prefix, 0); err != nil {
+		return nil, fmt.Errorf("read table directory: %w", err)
+	}
+	directorySize := getDirectorySize(firstBucketSection + int(prefix[1]))
+	if prefix[0] != formatVersion || prefix[1] == 0 || directorySize > len(prefix) {
+		return nil, fmt.Errorf("%w: table of %d bytes has version %d and %d buckets", checksum.ErrCorrupt, size, prefix[0], prefix[1])
+	}
+	directory, err := checksum.Verify(prefix[:directorySize])
+	if err != nil {
+		return nil, fmt.Errorf("read table directory: %w", err)
+	}
+	offsets := append(make([]int64, 0, directorySize/4), int64(directorySize))
+	for ends := directory[2:]; len(ends) > 0; ends = ends[4:] {
+		end := int64(binary.LittleEndian.Uint32(ends))
+		if end < offsets[len(offsets)-1]+checksum.Size || end > size {
+			return nil, fmt.Errorf("%w: table of %d bytes has a section that ends at %d", checksum.ErrCorrupt, size, end)
+		}
+		offsets = append(offsets, end)
+	}
+	r := &Reader{source: source, offsets: offsets}
+	r.rowCount = r.getSectionSize(sectionKeys) / keyBytes
+	if r.getSectionSize(sectionFilters) != r.rowCount*filterBytes {
+		return nil, fmt.Errorf("%w: filter column does not have %d rows", checksum.ErrCorrupt, r.rowCount)
+	}
+	return r, nil
+}
+
+// NewBytesReader is NewReader for a table in memory.
+func NewBytesReader(encoded []byte) (*Reader, error) {
+	return NewReader(bytes.NewReader(encoded), int64(len(encoded)))
+}
+
+func (r *Reader) getSectionSize(section int) int {
+	return int(r.offsets[section+1]-r.offsets[section]) - checksum.Size
+}
+
+func (r *Reader) readSection(section int) ([]byte, error) {
+	data := make([]byte, r.getSectionSize(section)+checksum.Size)
+	_, err := r.source.ReadAt(data, r.offsets[section])
+	if err == nil {
+		data, err = checksum.Verify(data)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read table section %d: %w", section, err)
+	}
+	return data, nil
+}
+
+// ReadNames returns the distinct terms of the table, without those of kind model.TermAttribute.
+func (r *Reader) ReadNames() (model.Terms, error) { return r.readSection(sectionNames) }
+
+// Decoded is a whole table with verified checksums.
+type Decoded struct{ sections [][]byte }
+
+// Decode verifies and copies all sections of an encoded table.
+func Decode(encoded []byte) (Decoded, error) {
+	reader, err := NewBytesReader(encoded)
+	if err != nil {
+		return Decoded{}, err
+	}
+	sections := make([][]byte, len(reader.offsets)-1)
+	for index := range sections {
+		if sections[index], err = reader.readSection(index); err != nil {
+			return Decoded{}, err
+		}
+	}
+	return Decoded{sections}, nil
+}
+
+// iterateBucket yields the hash and the posting list of each term. A truncated list is empty.
+func iterateBucket(bucket []byte) iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		for reader := codec.NewReader(bucket); reader.HasMore(); {
+			if !yield(reader.ReadFixed64(), reader.ReadBytes()) {
+				return
+			}
+		}
+	}
+}
+
+// iteratePostings yields increasing row indexes. It stops at one that is not below rowCount.
+func iteratePostings(deltas []byte, rowCount int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for row, rest := 0, deltas; len(rest) > 0; row++ {
+			delta, size := binary.Uvarint(rest)
+			if size <= 0 || delta >= uint64(rowCount-row) {
+				return
+			}
+			row += int(delta)
+			rest = rest[size:]
+			if !yield(row) {
+				return
+			}
+		}
+	}
+}
