@@ -1,0 +1,59 @@
+// Package durable has file operations whose result survives a power loss once they return.
+package durable
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// SyncDirectory makes the creation, renaming and deletion of the directory's entries durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// CreateDirectory creates path and its missing parents, private to their owner.
+func CreateDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := CreateDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(parent)
+}
+
+// WriteFile replaces path atomically. Calls for one path must not overlap.
+func WriteFile(path string, data []byte) error {
+	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// GetFreeBytes returns the space that an unprivileged process can still use on the file system of path.
+func GetFreeBytes(path string) (uint64, error) {
+	var status syscall.Statfs_t
+	if err := syscall.Statfs(path, &status); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	return status.Bavail * uint64(status.Bsize), nil
+}
