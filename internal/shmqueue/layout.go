@@ -1,0 +1,163 @@
+// Package shmqueue carries spans and breadcrumbs from a service process to its agent through shared memory, and
+// triggers through a Unix socket. Client is the service's end and Server is the agent's.
+//
+// The agent creates one file per process and passes its descriptor over the socket. The file holds a header, a table
+// of span sources and several lanes. A lane is a byte ring with one writer (under a mutex of the service process) and
+// one reader. The trace ID selects the lane, so the records of one trace keep their order.
+// docs/formats/queue.md gives the byte layout.
+//
+// Invariants:
+//   - tail <= head <= tail + capacity in each lane. Only the client writes head and only the server writes tail.
+//   - The client advances head after it has copied a whole record, so a crash publishes no partial record.
+//   - The server advances tail before it delivers a record. A crash of the agent loses at most that record, which the
+//     counts of its visit reveal. Redelivery was rejected: a repeated span could hide a dropped one in those counts.
+//   - The server copies bytes out of the mapping before it validates them, and recovers from a memory fault.
+//   - A record that does not fit waits in a bounded backlog in the client's heap. The server cannot read it there, so
+//     it reports possible loss for as long as a backlog exists.
+package shmqueue
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	formatVersion = 1
+	fileMagic     = "RTRQ"
+
+	geometryBytes    = 16
+	headerBytes      = 8 << 10
+	sourceTableBytes = 16 << 10
+	lanesOffset      = headerBytes + sourceTableBytes
+
+	maxLaneCount       = 32
+	minQueueBytes      = 64 << 10
+	maxQueueBytes      = 64 << 20
+	minLaneBytes       = minQueueBytes - lanesOffset
+	preferredLaneBytes = 128 << 10
+)
+
+// sharedHeader is the start of a queue file. Words with different writers are on different cache lines.
+type sharedHeader struct {
+	_ [64]byte // The geometry, which never changes.
+	// doorbellArmed is set by the server when it drains, and cleared by the client when it sends a doorbell.
+	doorbellArmed atomic.Uint32
+	// backlogLaneCount counts the lanes with records in the client's backlog.
+	backlogLaneCount atomic.Int32
+	// lossSinceUnixNano is the start of the possible loss that the server has not yet reported, or zero.
+	lossSinceUnixNano atomic.Int64
+	_                 [48]byte
+	lanes             [maxLaneCount]laneCursors
+}
+
+// laneCursors counts the bytes written to and read from a lane since the file was created.
+type laneCursors struct {
+	head atomic.Uint64
+	_    [56]byte
+	tail atomic.Uint64
+	_    [56]byte
+}
+
+// geometry is the shape of a queue file.
+type geometry struct {
+	laneCount int
+	laneBytes int
+}
+
+// planGeometry divides at most sizeBytes into at most requestedLaneCount lanes.
+func planGeometry(sizeBytes int64, requestedLaneCount int) geometry {
+	dataBytes := int(min(max(sizeBytes, minQueueBytes), maxQueueBytes)) - lanesOffset
+	laneCount := 1
+	for 2*laneCount <= min(requestedLaneCount, maxLaneCount, dataBytes/preferredLaneBytes) {
+		laneCount *= 2
+	}
+	return geometry{laneCount: laneCount, laneBytes: dataBytes / laneCount &^ 63}
+}
+
+func (g geometry) getFileBytes() int { return lanesOffset + g.laneCount*g.laneBytes }
+
+func (g geometry) encode() []byte {
+	encoded := binary.LittleEndian.AppendUint32([]byte(fileMagic), formatVersion)
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(g.laneCount))
+	return binary.LittleEndian.AppendUint32(encoded, uint32(g.laneBytes))
+}
+
+func readGeometry(file *os.File) (geometry, error) {
+	var encoded [geometryBytes]byte
+	if _, err := file.ReadAt(encoded[:], 0); err != nil {
+		return geometry{}, fmt.Errorf("read queue header: %w", err)
+	}
+	magic, version := string(encoded[:4]), binary.LittleEndian.Uint32(encoded[4:])
+	if magic != fileMagic || version != formatVersion {
+		return geometry{}, fmt.Errorf("queue has magic=%q version=%d, expected %q and %d", magic, version, fileMagic, formatVersion)
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return geometry{}, err
+	}
+	g := geometry{int(binary.LittleEndian.Uint32(encoded[8:])), int(binary.LittleEndian.Uint32(encoded[12:]))}
+	if g.laneCount < 1 || g.laneCount > maxLaneCount || g.laneCount&(g.laneCount-1) != 0 ||
+		g.laneBytes < minLaneBytes || g.getFileBytes() > maxQueueBytes || int64(g.getFileBytes()) != info.Size() {
+		return geometry{}, fmt.Errorf("queue of %d bytes has invalid lane_count=%d lane_bytes=%d", info.Size(), g.laneCount, g.laneBytes)
+	}
+	return g, nil
+}
+
+// mapping is a queue file in memory.
+type mapping struct {
+	geometry
+	file   *os.File
+	data   []byte
+	header *sharedHeader
+}
+
+// mapQueue validates and maps file. On success the mapping owns the file.
+func mapQueue(file *os.File) (*mapping, error) {
+	g, err := readGeometry(file)
+	if err != nil {
+		return nil, err
+	}
+	data, err := unix.Mmap(int(file.Fd()), 0, g.getFileBytes(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map queue of %d bytes: %w", g.getFileBytes(), err)
+	}
+	return &mapping{geometry: g, file: file, data: data, header: (*sharedHeader)(unsafe.Pointer(&data[0]))}, nil
+}
+
+func (m *mapping) getSourceTable() []byte { return m.data[headerBytes:lanesOffset] }
+
+func (m *mapping) getRing(laneIndex int) ring {
+	start := lanesOffset + laneIndex*m.laneBytes
+	return ring{laneCursors: &m.header.lanes[laneIndex], data: m.data[start : start+m.laneBytes]}
+}
+
+func (m *mapping) containsAddress(address uintptr) bool {
+	return address-uintptr(unsafe.Pointer(m.header)) < uintptr(len(m.data))
+}
+
+func (m *mapping) close() {
+	_ = unix.Munmap(m.data) // It fails only for a range that is not mapped.
+	_ = m.file.Close()
+}
+
+// ring is one lane of a mapping.
+type ring struct {
+	*laneCursors
+	data []byte
+}
+
+func (r ring) copyIn(position uint64, source []byte) {
+	if copied := copy(r.data[position%uint64(len(r.data)):], source); copied < len(source) {
+		copy(r.data, source[copied:])
+	}
+}
+
+func (r ring) copyOut(destination []byte, position uint64) {
+	copied := copy(destination, r.data[position%uint64(len(r.data)):])
+	copy(destination[copied:], r.data)
+}

@@ -1,0 +1,120 @@
+package shmqueue
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	maxTriggerBatchSize = 1024
+	// maxUnsentResultBytes bounds the memory for a producer that does not read. Its triggers then time out.
+	maxUnsentResultBytes = maxPendingTriggers * resultBytes
+)
+
+// Producer is the server's connection to one service process.
+type Producer struct {
+	conn *net.UnixConn
+	wake signal
+
+	mutex  sync.Mutex
+	unsent []byte
+}
+
+// SendResults answers triggers. It copies results, never blocks and may be called after the process has disconnected.
+func (p *Producer) SendResults(results []model.TriggerResult) {
+	p.mutex.Lock()
+	if len(p.unsent) < maxUnsentResultBytes {
+		for _, result := range results {
+			p.unsent = appendResult(p.unsent, result)
+		}
+	}
+	p.mutex.Unlock()
+	p.wake.notify()
+}
+
+func (p *Producer) writeResults(ctx context.Context) {
+	var batch []byte
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.wake:
+		}
+		p.mutex.Lock()
+		batch, p.unsent = p.unsent, batch[:0]
+		p.mutex.Unlock()
+		if len(batch) == 0 {
+			continue
+		}
+		if _, err := p.conn.Write(batch); err != nil {
+			return
+		}
+	}
+}
+
+func (s *Server) serveProducer(serverContext context.Context, conn *net.UnixConn) {
+	ctx, cancel := context.WithCancel(serverContext)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+
+	reader := bufio.NewReaderSize(conn, socketBufferBytes)
+	handshakeTimer := time.AfterFunc(handshakeTimeout, cancel)
+	request, err := readHello(reader)
+	handshakeTimer.Stop()
+	if err != nil {
+		if !errors.Is(err, io.EOF) {
+			s.options.Logger.Warn("producer handshake failed", "error", err)
+		}
+		return
+	}
+	producer := &Producer{conn: conn, wake: newSignal()}
+	q, file, err := s.attachQueue(producer, request)
+	if err != nil {
+		// The process records spans that this agent cannot read. It retries more often than unreadRecordAge.
+		s.pendingLossAge.CompareAndSwap(0, int64(unreadRecordAge))
+		s.options.Logger.Warn("producer has no queue", "service", request.service, "error", err)
+		return
+	}
+	err = welcome{queueID: q.id, host: model.HashHostName(s.options.HostName), file: file}.send(conn)
+	_ = file.Close()
+	if err == nil {
+		s.group.Go(func() { producer.writeResults(ctx) })
+		s.options.OnDoorbell()
+		s.readMessages(reader, producer, strings.ToValidUTF8(request.service, ""))
+	}
+	s.detachQueue(q, producer)
+	if serverContext.Err() == nil {
+		s.reapQueues()
+	}
+}
+
+// readMessages returns when the connection ends or carries an unknown message.
+func (s *Server) readMessages(reader *bufio.Reader, producer *Producer, service string) {
+	var batch []model.TriggerRequest
+	request := model.TriggerRequest{Service: service}
+	for {
+		messageType, err := reader.ReadByte()
+		switch {
+		case err == nil && messageType == messageDoorbell:
+			s.options.OnDoorbell()
+		case err != nil || messageType != messageTrigger || readTrigger(reader, &request) != nil:
+			return
+		case validateTrigger(request.TraceID, request.Name) != nil:
+			producer.SendResults([]model.TriggerResult{{RequestID: request.RequestID, Outcome: model.OutcomeInvalid}})
+		default:
+			batch = append(batch, request)
+		}
+		if len(batch) >= maxTriggerBatchSize || len(batch) > 0 && reader.Buffered() == 0 {
+			s.options.OnTriggers(producer, batch)
+			batch = batch[:0]
+		}
+	}
+}

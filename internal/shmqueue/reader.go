@@ -1,0 +1,243 @@
+package shmqueue
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+const (
+	chunkBytes = 2 * maxPayloadBytes
+	// maxAssemblyBytes bounds the incomplete fragmented spans of all queues together.
+	maxAssemblyBytes = 48 << 20
+)
+
+var errMemoryFault = errors.New("memory fault: the queue file was truncated")
+
+// Sink receives the records of the queues. Arguments are valid only during the call, except that a Source is
+// immutable. Records of one trace and one process arrive in the order they were written, at most once.
+type Sink interface {
+	// AddSpan receives an encoded OTLP Span, whose content is not validated.
+	AddSpan(source *otlp.Source, id model.TraceID, span []byte)
+	// AddEvent receives a valid breadcrumb.
+	AddEvent(event *model.Event)
+	// RecordDrop says that records written between `since` ago and now may be missing.
+	RecordDrop(since time.Duration)
+}
+
+// queueReader is the server's view of one queue. It trusts nothing in the mapping.
+type queueReader struct {
+	*mapping
+	id    uint64
+	lanes []laneReader
+	// maxUnreadAge bounds the age of the unread records. It is unknown for a recovered queue until its first drain.
+	maxUnreadAge time.Duration
+
+	sources          map[uint16]*otlp.Source
+	sourceBytes      int // Size of the cached scopes.
+	resource         []byte
+	lastSource       *otlp.Source
+	lastSourceOffset uint16
+
+	producer  *Producer   // Guarded by Server.mutex. Nil while the process is not connected.
+	abandoned atomic.Bool // No process holds the file any more.
+}
+
+type laneReader struct {
+	ring
+	position uint64 // The private copy of tail.
+	assembly []byte // The fragments of an incomplete span.
+}
+
+func newQueueReader(id uint64, m *mapping) (*queueReader, error) {
+	q := &queueReader{mapping: m, id: id, maxUnreadAge: unreadRecordAge, lanes: make([]laneReader, m.laneCount), sources: map[uint16]*otlp.Source{}}
+	return q, q.guardAccess(func() {
+		for index := range q.lanes {
+			r := m.getRing(index)
+			q.lanes[index] = laneReader{ring: r, position: r.tail.Load()}
+		}
+	})
+}
+
+// guardAccess runs access and turns a memory fault inside the mapping into an error. Other panics continue.
+func (q *queueReader) guardAccess(access func()) (err error) {
+	previous := debug.SetPanicOnFault(true)
+	defer func() {
+		debug.SetPanicOnFault(previous)
+		if cause := recover(); cause != nil {
+			if fault, ok := cause.(interface{ Addr() uintptr }); !ok || !q.containsAddress(fault.Addr()) {
+				panic(cause)
+			}
+			err = errMemoryFault
+		}
+	}()
+	access()
+	return nil
+}
+
+// resolveSource returns the source whose scope is at offset in the source table, or nil if the table is invalid.
+func (q *queueReader) resolveSource(offset uint16) *otlp.Source {
+	if q.lastSource != nil && offset == q.lastSourceOffset {
+		return q.lastSource
+	}
+	source := q.sources[offset]
+	if source == nil {
+		if int(offset) >= sourceTableBytes {
+			return nil
+		}
+		table := bytes.Clone(q.getSourceTable())
+		resource, resourceBytes := protowire.ConsumeBytes(table)
+		scope, scopeBytes := protowire.ConsumeBytes(table[offset:])
+		if resourceBytes < 0 || scopeBytes < 0 || q.sourceBytes+scopeBytes > sourceTableBytes {
+			return nil
+		}
+		if q.resource == nil {
+			q.resource = bytes.Clone(resource)
+		}
+		source = &otlp.Source{Resource: q.resource, Scope: bytes.Clone(scope)}
+		q.sources[offset] = source
+		q.sourceBytes += scopeBytes
+	}
+	q.lastSource, q.lastSourceOffset = source, offset
+	return source
+}
+
+// drainer holds the state that all queues share during a drain.
+type drainer struct {
+	chunk              [chunkBytes]byte
+	event              model.Event
+	assemblyBytes      int
+	invalidRecordCount atomic.Uint64
+}
+
+// drainQueue delivers the records that were published before the call. The caller guards against memory faults.
+// After an error the queue is unusable.
+func (d *drainer) drainQueue(q *queueReader, sink Sink) error {
+	if q.header.doorbellArmed.Load() == 0 {
+		q.header.doorbellArmed.Store(1)
+	}
+	// Loss is read first: a backlog that ends after this point has been reported.
+	if q.header.lossSinceUnixNano.Load() != 0 {
+		since := q.header.lossSinceUnixNano.Swap(0)
+		now := time.Now()
+		if q.header.backlogLaneCount.Load() > 0 {
+			q.header.lossSinceUnixNano.CompareAndSwap(0, now.UnixNano())
+		}
+		sink.RecordDrop(min(max(now.Sub(time.Unix(0, since)), 0), model.UnlimitedAge))
+	}
+	for index := range q.lanes {
+		lane := &q.lanes[index]
+		head := lane.head.Load()
+		if head-lane.position > uint64(len(lane.data)) {
+			return fmt.Errorf("lane %d has head=%d, tail=%d and capacity=%d", index, head, lane.position, len(lane.data))
+		}
+		for lane.position != head {
+			if err := d.drainChunk(q, lane, head, sink); err != nil {
+				return fmt.Errorf("lane %d: %w", index, err)
+			}
+		}
+	}
+	return nil
+}
+
+// drainChunk copies the next bytes of a lane into private memory and delivers the whole records among them.
+func (d *drainer) drainChunk(q *queueReader, lane *laneReader, head uint64, sink Sink) error {
+	start := lane.position
+	chunk := d.chunk[:min(head-start, chunkBytes)]
+	lane.copyOut(chunk, start)
+	for len(chunk) >= recordHeaderBytes {
+		kind, recordBytes := parseRecordHeader(chunk)
+		if recordBytes > len(chunk) {
+			break
+		}
+		lane.position += uint64(recordBytes)
+		lane.tail.Store(lane.position)
+		if !d.deliverRecord(q, lane, kind, chunk[recordHeaderBytes:recordBytes], sink) {
+			d.invalidRecordCount.Add(1)
+			sink.RecordDrop(unreadRecordAge)
+		}
+		chunk = chunk[recordBytes:]
+	}
+	if lane.position == start {
+		return fmt.Errorf("record at position=%d exceeds head=%d or the size limit", start, head)
+	}
+	return nil
+}
+
+// deliverRecord reports whether the record was valid.
+func (d *drainer) deliverRecord(q *queueReader, lane *laneReader, kind recordKind, payload []byte, sink Sink) bool {
+	switch kind {
+	case recordSpan:
+		return deliverSpan(q, payload, sink)
+	case recordEvent:
+		if !decodeEvent(payload, &d.event) {
+			return false
+		}
+		sink.AddEvent(&d.event)
+		return true
+	case recordFirstFragment:
+		interrupted := d.takeAssembly(lane) != nil
+		return d.appendFragment(lane, payload) && !interrupted
+	case recordMiddleFragment:
+		return lane.assembly != nil && d.appendFragment(lane, payload)
+	case recordLastFragment:
+		return lane.assembly != nil && d.appendFragment(lane, payload) && deliverSpan(q, d.takeAssembly(lane), sink)
+	default:
+		return false
+	}
+}
+
+func (d *drainer) appendFragment(lane *laneReader, fragment []byte) bool {
+	if len(lane.assembly)+len(fragment) > maxAssembledBytes || d.assemblyBytes+len(fragment) > maxAssemblyBytes {
+		d.takeAssembly(lane)
+		return false
+	}
+	lane.assembly = append(lane.assembly, fragment...)
+	d.assemblyBytes += len(fragment)
+	return true
+}
+
+func (d *drainer) takeAssembly(lane *laneReader) []byte {
+	assembly := lane.assembly
+	lane.assembly = nil
+	d.assemblyBytes -= len(assembly)
+	return assembly
+}
+
+func deliverSpan(q *queueReader, payload []byte, sink Sink) bool {
+	if len(payload) < spanPrefixBytes {
+		return false
+	}
+	id, span := model.TraceID(payload), payload[spanPrefixBytes:]
+	var source *otlp.Source
+	if offset := uint16(payload[traceIDBytes]) | uint16(payload[traceIDBytes+1])<<8; offset == inlineSourceOffset {
+		source, span = splitInlineSource(span)
+	} else {
+		source = q.resolveSource(offset)
+	}
+	if source == nil || id == (model.TraceID{}) {
+		return false
+	}
+	sink.AddSpan(source, id, span)
+	return true
+}
+
+func splitInlineSource(body []byte) (source *otlp.Source, span []byte) {
+	resource, resourceBytes := protowire.ConsumeBytes(body)
+	if resourceBytes < 0 {
+		return nil, nil
+	}
+	scope, scopeBytes := protowire.ConsumeBytes(body[resourceBytes:])
+	if scopeBytes < 0 || len(resource)+len(scope) > MaxSourceBytes {
+		return nil, nil
+	}
+	return &otlp.Source{Resource: bytes.Clone(resource), Scope: bytes.Clone(scope)}, body[resourceBytes+scopeBytes:]
+}

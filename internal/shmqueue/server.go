@@ -1,0 +1,266 @@
+package shmqueue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	// MaxProducerCount is the limit on the queues of one agent.
+	MaxProducerCount = 1024
+
+	reapInterval     = 5 * time.Second
+	acceptRetryDelay = 100 * time.Millisecond
+	// unreadRecordAge bounds the age of an unread record, given that the agent drains at least this often.
+	unreadRecordAge = 2 * time.Second
+)
+
+// Options configures a Server. All fields are required.
+type Options struct {
+	SocketPath string
+	// Directory holds the queue files. It should be on tmpfs and as durable as the agent's buffer.
+	Directory string
+	// BudgetBytes is shared by the queues: with n queues present, a new one gets 1/(n+2) of the unused bytes. A queue
+	// has at least 64 KiB, even if the budget is exhausted.
+	BudgetBytes int64
+	HostName    string
+	Logger      *slog.Logger
+	// OnDoorbell asks for a Drain, which it may call itself. Producers send a doorbell only when a lane fills, so the
+	// owner also drains on a timer, at least once a second.
+	OnDoorbell func()
+	// OnTriggers receives valid triggers on the goroutine of their connection. The slice is reused after the call.
+	// The owner drains before it pins, and answers each request with Producer.SendResults.
+	OnTriggers func(*Producer, []model.TriggerRequest)
+}
+
+// Stats describes the queues of a Server.
+type Stats struct {
+	QueueCount         int
+	QueueBytes         int64
+	InvalidRecordCount uint64
+}
+
+// Server is the agent's end of all producer queues. The callbacks may run before Listen returns.
+type Server struct {
+	options   Options
+	directory directory
+	listener  *net.UnixListener
+	cancel    context.CancelFunc
+	group     sync.WaitGroup
+
+	mutex  sync.Mutex                     // Serializes changes of queues. It is never held during a callback.
+	queues atomic.Pointer[[]*queueReader] // The slice is immutable.
+
+	drainMutex sync.Mutex // Taken before mutex. It guards drainer and the read state of each queue.
+	drainer    drainer
+
+	// pendingLossAge is a time.Duration: the start of a loss that no queue header records, or zero.
+	pendingLossAge atomic.Int64
+}
+
+// Listen recovers the queues in options.Directory and accepts producers on options.SocketPath.
+func Listen(options Options) (*Server, error) {
+	listener, err := listenUnix(options.SocketPath)
+	if err != nil {
+		return nil, fmt.Errorf("listen on socket %s: %w", options.SocketPath, err)
+	}
+	s := &Server{options: options, directory: directory(options.Directory), listener: listener}
+	queues, lost, err := s.directory.recoverQueues(options.Logger)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("recover producer queues: %w", err), listener.Close())
+	}
+	s.queues.Store(&queues)
+	if lost {
+		s.pendingLossAge.Store(int64(model.UnlimitedAge))
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s.cancel = cancel
+	s.group.Go(func() { s.acceptProducers(ctx) })
+	s.group.Go(func() { s.reapPeriodically(ctx) })
+	return s, nil
+}
+
+// listenUnix replaces a stale socket. Any user who can enter the socket's directory may connect.
+func listenUnix(path string) (*net.UnixListener, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return nil, err
+	}
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == os.ModeSocket {
+		if conn, err := net.Dial("unix", path); err == nil {
+			return nil, errors.Join(errors.New("another process is listening"), conn.Close())
+		}
+		if err := os.Remove(path); err != nil {
+			return nil, err
+		}
+	}
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path, Net: "unix"})
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Chmod(path, 0o666); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
+}
+
+// Drain passes to sink every record that was published before the call. After Close it does nothing.
+func (s *Server) Drain(sink Sink) {
+	s.drainMutex.Lock()
+	defer s.drainMutex.Unlock()
+	if s.pendingLossAge.Load() != 0 {
+		sink.RecordDrop(time.Duration(s.pendingLossAge.Swap(0)))
+	}
+	for _, q := range *s.queues.Load() {
+		abandoned := q.abandoned.Load()
+		var err error
+		if fault := q.guardAccess(func() { err = s.drainer.drainQueue(q, sink) }); fault != nil {
+			err = fault
+		}
+		if err != nil {
+			s.options.Logger.Warn("discarding a corrupt producer queue", "path", s.directory.getPath(q.id), "error", err)
+			s.drainer.invalidRecordCount.Add(1)
+			sink.RecordDrop(q.maxUnreadAge)
+		}
+		q.maxUnreadAge = unreadRecordAge
+		if err != nil || abandoned {
+			s.removeQueue(q)
+		}
+	}
+}
+
+// GetStats may be called concurrently with Drain.
+func (s *Server) GetStats() Stats {
+	queues := *s.queues.Load()
+	stats := Stats{QueueCount: len(queues), InvalidRecordCount: s.drainer.invalidRecordCount.Load()}
+	for _, q := range queues {
+		stats.QueueBytes += int64(q.getFileBytes())
+	}
+	return stats
+}
+
+// Close disconnects the producers and waits for running callbacks. The queue files stay, and producers keep writing
+// to them, for the next Server.
+func (s *Server) Close() error {
+	s.cancel()
+	err := s.listener.Close()
+	s.group.Wait()
+	s.drainMutex.Lock()
+	defer s.drainMutex.Unlock()
+	for _, q := range *s.queues.Swap(new([]*queueReader)) {
+		q.close()
+	}
+	return err
+}
+
+func (s *Server) acceptProducers(ctx context.Context) {
+	for {
+		conn, err := s.listener.AcceptUnix()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			s.options.Logger.Warn("accepting a producer failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		s.group.Go(func() { s.serveProducer(ctx, conn) })
+	}
+}
+
+// attachQueue gives a producer the queue that it names, or else a new one, and returns the descriptor to send to it.
+func (s *Server) attachQueue(producer *Producer, request hello) (*queueReader, *os.File, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queues := *s.queues.Load()
+	for _, q := range queues {
+		if q.id != request.queueID {
+			continue
+		}
+		if file, err := s.directory.openForProducer(q.id); err == nil {
+			q.producer = producer
+			return q, file, nil
+		}
+	}
+	if len(queues) >= MaxProducerCount {
+		return nil, nil, fmt.Errorf("queue_count=%d has reached the limit", len(queues))
+	}
+	sizeBytes := (s.options.BudgetBytes - s.GetStats().QueueBytes) / int64(len(queues)+2)
+	q, err := s.directory.createQueue(planGeometry(sizeBytes, request.laneCount))
+	if err != nil {
+		return nil, nil, fmt.Errorf("create queue: %w", err)
+	}
+	s.queues.Store(new(append(slices.Clone(queues), q)))
+	file, err := s.directory.openForProducer(q.id)
+	if err == nil {
+		q.producer = producer
+	}
+	return q, file, err
+}
+
+func (s *Server) detachQueue(q *queueReader, producer *Producer) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if q.producer == producer {
+		q.producer = nil
+	}
+}
+
+// removeQueue deletes a queue. A producer that is still connected reconnects and gets a new one.
+func (s *Server) removeQueue(q *queueReader) {
+	for index := range q.lanes {
+		s.drainer.takeAssembly(&q.lanes[index])
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queues.Store(new(slices.DeleteFunc(slices.Clone(*s.queues.Load()), func(other *queueReader) bool { return other == q })))
+	if q.producer != nil {
+		_ = q.producer.conn.Close()
+	}
+	q.close()
+	if err := os.Remove(s.directory.getPath(q.id)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		s.options.Logger.Warn("deleting a producer queue failed", "error", err)
+	}
+}
+
+func (s *Server) reapPeriodically(ctx context.Context) {
+	for sleep(ctx, reapInterval) {
+		s.reapQueues()
+	}
+}
+
+// reapQueues marks the queues of processes that have exited. The next Drain reads and deletes them.
+func (s *Server) reapQueues() {
+	found := false
+	s.mutex.Lock()
+	for _, q := range *s.queues.Load() {
+		if q.producer == nil && q.lockIfUnused() {
+			q.abandoned.Store(true)
+			found = true
+		}
+	}
+	s.mutex.Unlock()
+	if found {
+		s.options.OnDoorbell()
+	}
+}
+
+// sleep waits for duration and reports whether ctx is still active.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

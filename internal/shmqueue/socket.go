@@ -1,0 +1,153 @@
+package shmqueue
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	handshakeTimeout    = 10 * time.Second
+	socketBufferBytes   = 16 << 10
+	maxServiceNameBytes = 255
+
+	helloPrefixBytes   = 11
+	welcomeBytes       = 17
+	triggerPrefixBytes = 8 + traceIDBytes + 1
+	resultBytes        = 9
+)
+
+// After its hello, a client sends messages that start with one of these bytes.
+const (
+	messageDoorbell = iota + 1
+	messageTrigger
+)
+
+// hello is the first message of a client.
+type hello struct {
+	queueID   uint64 // The queue that the client already writes to, or zero.
+	laneCount int
+	service   string
+}
+
+func (h hello) encode() []byte {
+	encoded := binary.LittleEndian.AppendUint64([]byte{formatVersion}, h.queueID)
+	return append(append(encoded, byte(h.laneCount), byte(len(h.service))), h.service...)
+}
+
+func readHello(reader io.Reader) (hello, error) {
+	var prefix [helloPrefixBytes]byte
+	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
+		return hello{}, fmt.Errorf("read hello: %w", err)
+	}
+	if prefix[0] != formatVersion {
+		return hello{}, fmt.Errorf("hello has version=%d, expected %d", prefix[0], formatVersion)
+	}
+	service := make([]byte, prefix[10])
+	if _, err := io.ReadFull(reader, service); err != nil {
+		return hello{}, fmt.Errorf("read service name: %w", err)
+	}
+	return hello{queueID: binary.LittleEndian.Uint64(prefix[1:]), laneCount: int(prefix[9]), service: string(service)}, nil
+}
+
+// welcome answers a hello.
+type welcome struct {
+	queueID uint64
+	host    model.HostKey
+	file    *os.File
+}
+
+func (w welcome) send(conn *net.UnixConn) error {
+	encoded := binary.LittleEndian.AppendUint64([]byte{formatVersion}, w.queueID)
+	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(w.host))
+	_, _, err := conn.WriteMsgUnix(encoded, unix.UnixRights(int(w.file.Fd())), nil)
+	return err
+}
+
+func receiveWelcome(conn *net.UnixConn) (welcome, error) {
+	var encoded [welcomeBytes]byte
+	control := make([]byte, unix.CmsgSpace(4))
+	byteCount, controlBytes, _, _, err := conn.ReadMsgUnix(encoded[:], control)
+	if err != nil {
+		return welcome{}, fmt.Errorf("read welcome: %w", err)
+	}
+	messages, err := unix.ParseSocketControlMessage(control[:controlBytes])
+	if err != nil || len(messages) == 0 {
+		return welcome{}, errors.New("welcome has no control message")
+	}
+	descriptors, err := unix.ParseUnixRights(&messages[0])
+	if err != nil || len(descriptors) == 0 {
+		return welcome{}, errors.New("welcome has no file descriptor")
+	}
+	file := os.NewFile(uintptr(descriptors[0]), "retrace-queue")
+	if byteCount != welcomeBytes || encoded[0] != formatVersion {
+		_ = file.Close()
+		return welcome{}, fmt.Errorf("welcome has %d bytes and version=%d, expected %d and %d", byteCount, encoded[0], welcomeBytes, formatVersion)
+	}
+	return welcome{
+		queueID: binary.LittleEndian.Uint64(encoded[1:]),
+		host:    model.HostKey(binary.LittleEndian.Uint64(encoded[9:])),
+		file:    file,
+	}, nil
+}
+
+func appendTrigger(destination []byte, requestID uint64, id model.TraceID, name string) []byte {
+	destination = binary.LittleEndian.AppendUint64(append(destination, messageTrigger), requestID)
+	return append(append(append(destination, id[:]...), byte(len(name))), name...)
+}
+
+// readTrigger reads a trigger after its type byte. It allocates only if the name differs from request.Name.
+func readTrigger(reader *bufio.Reader, request *model.TriggerRequest) error {
+	encoded, err := reader.Peek(triggerPrefixBytes)
+	if err != nil {
+		return err
+	}
+	if encoded, err = reader.Peek(triggerPrefixBytes + int(encoded[triggerPrefixBytes-1])); err != nil {
+		return err
+	}
+	request.RequestID = binary.LittleEndian.Uint64(encoded)
+	request.TraceID = model.TraceID(encoded[8:])
+	if name := encoded[triggerPrefixBytes:]; string(name) != request.Name {
+		request.Name = string(name)
+	}
+	_, err = reader.Discard(len(encoded))
+	return err
+}
+
+func appendResult(destination []byte, result model.TriggerResult) []byte {
+	return append(binary.LittleEndian.AppendUint64(destination, result.RequestID), byte(result.Outcome))
+}
+
+// readResults waits for one result, then appends all that have arrived.
+func readResults(reader *bufio.Reader, results []model.TriggerResult) ([]model.TriggerResult, error) {
+	for len(results) == 0 || reader.Buffered() >= resultBytes {
+		encoded, err := reader.Peek(resultBytes)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, model.TriggerResult{RequestID: binary.LittleEndian.Uint64(encoded), Outcome: model.Outcome(encoded[8])})
+		_, _ = reader.Discard(resultBytes) // Peek has buffered these bytes.
+	}
+	return results, nil
+}
+
+// signal wakes one goroutine. Notifications coalesce.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

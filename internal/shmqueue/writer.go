@@ -1,0 +1,278 @@
+package shmqueue
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// maxUndrainedBytes is the fill of all lanes together at which a doorbell is due, unless a quarter of the queue is
+// less. It trades wake-ups of the agent against the time for which one drain holds the agent's lock.
+const maxUndrainedBytes = 1 << 20
+
+// Scope is a registered instrumentation scope.
+type Scope struct {
+	offset uint16
+	inline []byte // The resource and scope, if the source table had no room for them.
+}
+
+// writer is the client's view of its queue.
+type writer struct {
+	lanes    [maxLaneCount]laneWriter
+	laneMask atomic.Uint32 // Changed only while every lane is locked.
+	// header and queue are changed only while every lane is locked. Without a queue, header is in the heap, and lane
+	// 0 has no capacity and takes all records into its backlog.
+	header *sharedHeader
+	queue  *mapping
+
+	maxBacklogBytes int64
+	backlogBytes    atomic.Int64
+	droppedCount    atomic.Uint64
+	doorbellDue     atomic.Bool
+	wake            signal
+
+	sourceMutex sync.Mutex // Taken before the lane mutexes.
+	resource    []byte     // With its length prefix.
+	sourceTable []byte
+}
+
+type laneWriter struct {
+	mutex sync.Mutex
+	ring
+	position  uint64 // The private copy of head.
+	knownTail uint64 // At most tail. It avoids reading the server's cache line for each record.
+	watermark uint64
+	backlog   backlog
+	_         [40]byte // Pads the struct to two cache lines.
+}
+
+func newWriter(resource []byte, maxBacklogBytes int64, wake signal) *writer {
+	prefixed := protowire.AppendBytes(nil, resource)
+	return &writer{header: new(sharedHeader), maxBacklogBytes: maxBacklogBytes, wake: wake, resource: prefixed, sourceTable: slices.Clone(prefixed)}
+}
+
+// RegisterScope returns the handle for the encoded fields of a ScopeSpans message other than its spans. Each call
+// uses space in the source table, so the caller keeps the handle.
+func (w *writer) RegisterScope(scope []byte) Scope {
+	w.sourceMutex.Lock()
+	defer w.sourceMutex.Unlock()
+	offset, entry := len(w.sourceTable), protowire.AppendBytes(nil, scope)
+	if offset+len(entry) > sourceTableBytes {
+		return Scope{offset: inlineSourceOffset, inline: slices.Concat(w.resource, entry)}
+	}
+	w.sourceTable = append(w.sourceTable, entry...)
+	if w.queue != nil {
+		copy(w.queue.getSourceTable()[offset:], entry)
+	}
+	return Scope{offset: uint16(offset)}
+}
+
+// WriteSpan copies an encoded OTLP Span into the queue, or drops and counts it. It never waits for the agent.
+func (w *writer) WriteSpan(scope *Scope, id model.TraceID, span []byte) {
+	var prefix [recordHeaderBytes + spanPrefixBytes]byte
+	*(*model.TraceID)(prefix[recordHeaderBytes:]) = id
+	binary.LittleEndian.PutUint16(prefix[recordHeaderBytes+traceIDBytes:], scope.offset)
+	if payloadBytes := spanPrefixBytes + len(span); payloadBytes <= maxPayloadBytes && scope.inline == nil {
+		putRecordHeader(prefix[:], recordSpan, payloadBytes)
+		w.writeRecords(id, prefix[:], span)
+		return
+	}
+	if len(span) > MaxSpanBytes || len(scope.inline) > MaxSourceBytes {
+		lane := w.lockLane(id)
+		w.dropRecordLocked()
+		lane.mutex.Unlock()
+		return
+	}
+	w.writeRecords(id, nil, encodeFragments(slices.Concat(prefix[recordHeaderBytes:], scope.inline, span)))
+}
+
+// WriteEvent copies a breadcrumb into the queue, or drops and counts it. It never waits for the agent.
+func (w *writer) WriteEvent(event *model.Event) {
+	var record [recordHeaderBytes + eventBytes]byte
+	putRecordHeader(record[:], recordEvent, eventBytes)
+	encodeEvent((*[eventBytes]byte)(record[recordHeaderBytes:]), event)
+	w.writeRecords(event.TraceID, record[:], nil)
+}
+
+// GetDroppedCount returns the number of records that were too large or found the queue and the backlog full.
+func (w *writer) GetDroppedCount() uint64 { return w.droppedCount.Load() }
+
+func selectLane(id model.TraceID, laneMask uint32) uint32 {
+	const multiplier = 0x9e3779b97f4a7c15 // Fibonacci hashing.
+	return uint32((binary.LittleEndian.Uint64(id[:])^binary.BigEndian.Uint64(id[8:]))*multiplier>>56) & laneMask
+}
+
+func (w *writer) lockLane(id model.TraceID) *laneWriter {
+	for {
+		laneMask := w.laneMask.Load()
+		lane := &w.lanes[selectLane(id, laneMask)]
+		lane.mutex.Lock()
+		if w.laneMask.Load() == laneMask {
+			return lane
+		}
+		lane.mutex.Unlock()
+	}
+}
+
+// writeRecords writes the concatenation of prefix and body: one record, or all fragments of one span.
+func (w *writer) writeRecords(id model.TraceID, prefix, body []byte) {
+	lane := w.lockLane(id)
+	if !lane.backlog.isEmpty() {
+		w.flushLaneLocked(lane)
+	}
+	switch byteCount := len(prefix) + len(body); {
+	case lane.backlog.isEmpty() && lane.hasRoom(byteCount):
+		w.publishLocked(lane, prefix, body)
+	case w.backlogBytes.Load()+int64(byteCount) <= w.maxBacklogBytes:
+		w.deferLocked(lane, prefix, body)
+	default:
+		w.dropRecordLocked()
+	}
+	lane.mutex.Unlock()
+}
+
+func (lane *laneWriter) hasRoom(byteCount int) bool {
+	end := lane.position + uint64(byteCount)
+	if end-lane.knownTail > uint64(len(lane.data)) && lane.data != nil {
+		lane.knownTail = lane.tail.Load()
+	}
+	return end-lane.knownTail <= uint64(len(lane.data))
+}
+
+func (w *writer) publishLocked(lane *laneWriter, prefix, body []byte) {
+	lane.copyIn(lane.position, prefix)
+	lane.position += uint64(len(prefix))
+	if len(body) > 0 {
+		lane.copyIn(lane.position, body)
+		lane.position += uint64(len(body))
+	}
+	lane.head.Store(lane.position)
+	if lane.position-lane.knownTail >= lane.watermark && w.header.doorbellArmed.Load() != 0 {
+		lane.knownTail = lane.tail.Load()
+		if lane.position-lane.knownTail >= lane.watermark {
+			w.requestDoorbellLocked()
+		}
+	}
+}
+
+func (w *writer) requestDoorbellLocked() {
+	if w.header.doorbellArmed.Load() != 0 && w.header.doorbellArmed.Swap(0) != 0 {
+		w.doorbellDue.Store(true)
+		w.wake.notify()
+	}
+}
+
+func (w *writer) deferLocked(lane *laneWriter, prefix, body []byte) {
+	w.backlogBytes.Add(int64(len(prefix) + len(body)))
+	if lane.backlog.isEmpty() {
+		w.header.backlogLaneCount.Add(1)
+		w.markLossLocked()
+		w.wake.notify()
+	}
+	lane.backlog.push(prefix, body)
+}
+
+func (w *writer) dropRecordLocked() {
+	w.droppedCount.Add(1)
+	w.markLossLocked()
+}
+
+func (w *writer) markLossLocked() {
+	if w.header.lossSinceUnixNano.Load() == 0 {
+		w.header.lossSinceUnixNano.CompareAndSwap(0, time.Now().UnixNano())
+	}
+}
+
+// flushLaneLocked moves records from a backlog that is not empty to the lane, while they fit.
+func (w *writer) flushLaneLocked(lane *laneWriter) {
+	for !lane.backlog.isEmpty() {
+		record := lane.backlog.peekRecord()
+		if !lane.hasRoom(len(record)) {
+			w.requestDoorbellLocked()
+			return
+		}
+		w.publishLocked(lane, record, nil)
+		lane.backlog.discard(len(record))
+		w.backlogBytes.Add(-int64(len(record)))
+	}
+	w.header.backlogLaneCount.Add(-1)
+}
+
+// flushBacklog reports whether the backlog is empty afterwards.
+func (w *writer) flushBacklog() bool {
+	for index := 0; index < maxLaneCount && w.backlogBytes.Load() > 0; index++ {
+		lane := &w.lanes[index]
+		lane.mutex.Lock()
+		if !lane.backlog.isEmpty() {
+			w.flushLaneLocked(lane)
+		}
+		lane.mutex.Unlock()
+	}
+	return w.backlogBytes.Load() == 0
+}
+
+// replaceQueue switches to queue, or to no queue if it is nil. The unread records of the previous queue, which were
+// written after unreadSince, are reported as lost. The backlog is kept.
+func (w *writer) replaceQueue(queue *mapping, unreadSince time.Time) {
+	w.sourceMutex.Lock()
+	defer w.sourceMutex.Unlock()
+	var backlogs [maxLaneCount]backlog
+	for index := range w.lanes {
+		lane := &w.lanes[index]
+		lane.mutex.Lock()
+		defer lane.mutex.Unlock()
+		backlogs[index] = lane.backlog
+		lane.ring, lane.backlog, lane.position, lane.knownTail = ring{}, backlog{}, 0, 0
+	}
+	lossSince := w.header.lossSinceUnixNano.Load()
+	if w.queue != nil {
+		if lossSince == 0 || lossSince > unreadSince.UnixNano() {
+			lossSince = unreadSince.UnixNano()
+		}
+		w.queue.close()
+	}
+	w.backlogBytes.Store(0)
+	w.queue = queue
+	if queue == nil {
+		w.header, w.maxBacklogBytes = new(sharedHeader), 0
+		return
+	}
+	w.adoptQueueLocked(lossSince)
+	for index := range backlogs {
+		w.redistributeLocked(&backlogs[index])
+	}
+}
+
+func (w *writer) adoptQueueLocked(lossSinceUnixNano int64) {
+	w.header = w.queue.header
+	w.header.backlogLaneCount.Store(0)
+	w.header.lossSinceUnixNano.Store(lossSinceUnixNano)
+	copy(w.queue.getSourceTable(), w.sourceTable)
+	w.laneMask.Store(uint32(w.queue.laneCount - 1))
+	for index := range w.queue.laneCount {
+		lane := &w.lanes[index]
+		lane.ring = w.queue.getRing(index)
+		lane.position, lane.knownTail = lane.head.Load(), lane.tail.Load()
+		lane.watermark = uint64(min(w.queue.laneBytes/4, maxUndrainedBytes/w.queue.laneCount))
+	}
+}
+
+// redistributeLocked moves the records of a previous backlog to the lanes of the current queue.
+func (w *writer) redistributeLocked(previous *backlog) {
+	lane := &w.lanes[0]
+	for !previous.isEmpty() {
+		record := previous.peekRecord()
+		// A later fragment has no trace ID. It follows the first fragment.
+		if kind, _ := parseRecordHeader(record); kind != recordMiddleFragment && kind != recordLastFragment {
+			lane = &w.lanes[selectLane(model.TraceID(record[recordHeaderBytes:]), w.laneMask.Load())]
+		}
+		w.deferLocked(lane, record, nil)
+		previous.discard(len(record))
+	}
+}
