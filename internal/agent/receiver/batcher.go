@@ -1,0 +1,70 @@
+package receiver
+
+import (
+	"cmp"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+// A batch is small enough to stay in the CPU cache between validation and copy, and to delay no pin noticeably.
+const (
+	maxBatchSpans = 128
+	maxBatchBytes = 128 << 10
+)
+
+// batcher is the otlp.Visitor that passes spans to the sink, so that validation runs outside the sink's lock.
+type batcher struct {
+	sink          Sink
+	source        otlp.Source
+	spans         []Span
+	spanBytes     int
+	rejectedCount int64
+	firstCause    error
+}
+
+func (b *batcher) VisitSource(source *otlp.Source) {
+	b.flush()
+	b.source.Resource = append(b.source.Resource[:0], source.Resource...)
+	b.source.Scope = append(b.source.Scope[:0], source.Scope...)
+}
+
+func (b *batcher) VisitSpan(span []byte, fields *otlp.SpanFields) {
+	b.spans = append(b.spans, Span{Data: span, Fields: *fields})
+	if b.spanBytes += len(span); len(b.spans) == maxBatchSpans || b.spanBytes >= maxBatchBytes {
+		b.flush()
+	}
+}
+
+func (b *batcher) RejectSpan(id model.TraceID, cause error) {
+	b.rejectedCount++
+	b.firstCause = cmp.Or(b.firstCause, cause)
+	if id != (model.TraceID{}) {
+		b.sink.MarkDropped(id)
+	}
+}
+
+func (b *batcher) flush() {
+	if len(b.spans) > 0 {
+		b.sink.AddSpans(&b.source, b.spans)
+		clear(b.spans) // Drops the references to the request.
+		b.spans, b.spanBytes = b.spans[:0], 0
+	}
+}
+
+// finish ends a request. It returns the count of rejected spans and the cause of the first.
+func (b *batcher) finish() (rejectedCount int64, firstCause error) {
+	b.flush()
+	rejectedCount, firstCause = b.rejectedCount, b.firstCause
+	b.rejectedCount, b.firstCause = 0, nil
+	return rejectedCount, firstCause
+}
+
+// traceIDSet is the otlp.Visitor that collects trace IDs.
+type traceIDSet map[model.TraceID]struct{}
+
+func (traceIDSet) VisitSource(*otlp.Source) {}
+
+func (set traceIDSet) VisitSpan(_ []byte, fields *otlp.SpanFields) { set[fields.TraceID] = struct{}{} }
+
+func (set traceIDSet) RejectSpan(id model.TraceID, _ error) { set[id] = struct{}{} }

@@ -1,0 +1,117 @@
+package receiver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	contentTypeProtobuf = "application/x-protobuf"
+	contentTypeJSON     = "application/json"
+	// unreservedBytes of a body are read without a reservation, so a stalled client delays no request of usual size.
+	unreservedBytes = 512 << 10
+	bodyReadTimeout = 30 * time.Second
+)
+
+// ServeHTTP implements POST /v1/traces.
+func (receiver *Receiver) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	body, err := parseContentHeaders(request.Header)
+	if err != nil {
+		receiver.countFailure(err)
+		writeStatus(writer, http.StatusUnsupportedMediaType, body.isJSON, convertError(err))
+		return
+	}
+	buffer := receiver.getBuffer()
+	defer receiver.buffers.Put(buffer)
+	// The deadline is best effort: not every ResponseWriter supports one.
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyReadTimeout))
+	reservedBytes, err := receiver.readBody(request, buffer)
+	defer receiver.httpBytes.Release(reservedBytes)
+	body.data, body.readErr = buffer.Bytes(), err
+
+	switch response, err := receiver.export(body); {
+	case errors.Is(err, errTooLarge):
+		writeStatus(writer, http.StatusRequestEntityTooLarge, body.isJSON, convertError(err))
+	case errors.Is(err, errBusy):
+		writer.Header().Set("Retry-After", "1")
+		writeStatus(writer, http.StatusServiceUnavailable, body.isJSON, convertError(err))
+	case err != nil:
+		writeStatus(writer, http.StatusBadRequest, body.isJSON, convertError(err))
+	case body.isJSON:
+		writeMessage(writer, http.StatusOK, contentTypeJSON, response.MarshalJSON)
+	default:
+		writeMessage(writer, http.StatusOK, contentTypeProtobuf, response.MarshalProto)
+	}
+}
+
+func parseContentHeaders(header http.Header) (payload, error) {
+	contentType, _, _ := mime.ParseMediaType(header.Get("Content-Type")) // A malformed type is empty.
+	encoding := strings.ToLower(header.Get("Content-Encoding"))
+	body := payload{isJSON: contentType == contentTypeJSON, isGzip: encoding == "gzip"}
+	if !body.isJSON && contentType != contentTypeProtobuf {
+		return body, fmt.Errorf("header Content-Type is %q, expected %s or %s", header.Get("Content-Type"), contentTypeProtobuf, contentTypeJSON)
+	}
+	if !body.isGzip && encoding != "" && encoding != "identity" {
+		return body, fmt.Errorf("header Content-Encoding is %q, expected gzip or none", encoding)
+	}
+	return body, nil
+}
+
+// readBody reads as much of the body as it can. The caller releases reservedBytes, also after an error.
+func (receiver *Receiver) readBody(request *http.Request, buffer *bytes.Buffer) (reservedBytes int64, err error) {
+	readUpTo := func(limit int) error {
+		if _, err := buffer.ReadFrom(io.LimitReader(request.Body, int64(limit-buffer.Len()))); err != nil {
+			return fmt.Errorf("read body: %w", err)
+		}
+		return nil
+	}
+	if err := readUpTo(unreservedBytes); err != nil || buffer.Len() < unreservedBytes {
+		return 0, err
+	}
+	if reservedBytes = request.ContentLength; reservedBytes > MaxRequestBytes {
+		return 0, errTooLarge
+	} else if reservedBytes < 0 {
+		reservedBytes = MaxRequestBytes
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), admissionTimeout)
+	defer cancel()
+	if receiver.httpBytes.Acquire(ctx, reservedBytes) != nil {
+		return 0, errBusy
+	}
+	buffer.Grow(max(int(request.ContentLength)-buffer.Len(), 0) + bytes.MinRead)
+	if err = readUpTo(MaxRequestBytes + 1); buffer.Len() > MaxRequestBytes {
+		err = errTooLarge
+	}
+	return reservedBytes, err
+}
+
+// writeStatus sends a google.rpc.Status in the encoding of the request.
+func writeStatus(writer http.ResponseWriter, statusCode int, isJSON bool, failure *status.Status) {
+	contentType, marshal := contentTypeProtobuf, proto.Marshal
+	if isJSON {
+		contentType, marshal = contentTypeJSON, protojson.Marshal
+	}
+	writeMessage(writer, statusCode, contentType, func() ([]byte, error) { return marshal(failure.Proto()) })
+}
+
+func writeMessage(writer http.ResponseWriter, statusCode int, contentType string, marshal func() ([]byte, error)) {
+	message, err := marshal()
+	if err != nil {
+		http.Error(writer, "encode response: "+err.Error(), http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Type", contentType)
+	writer.WriteHeader(statusCode)
+	_, _ = writer.Write(message) // The status is sent, so a write error cannot be reported.
+}

@@ -1,0 +1,219 @@
+package uplink
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+const (
+	// All connections share totalBacklogBytes of unsent span data. A connection above its share answers pins without
+	// data and defers fetches. At stallFactor times its share it stops reading.
+	totalBacklogBytes = 3 << 20
+	minBacklogBytes   = 256 << 10
+	stallFactor       = 3
+	// backlogPollInterval is the period at which a congested connection checks its send queue.
+	backlogPollInterval = time.Millisecond
+	maxDeferredFetches  = 1 << 16
+)
+
+var (
+	errSilent    = fmt.Errorf("coordinator answered none of the last %d heartbeats", maxUnansweredHeartbeats)
+	errDuplicate = errors.New("coordinator is connected under another address")
+)
+
+// connection is one stream to a coordinator node.
+type connection struct {
+	uplink *Uplink
+	peer   *peer
+	conn   *wire.Conn
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	// Guarded by Uplink.mutex.
+	routing              *wire.Routing
+	unansweredHeartbeats int
+	deferredFetches      []model.PinRequest // While it is not empty, one goroutine runs serveDeferredFetches.
+
+	// Used only by the reader goroutine.
+	answers    []byte
+	dataLimit  int // The size up to which answers may grow by span data.
+	pinRequest model.PinRequest
+	release    model.Release
+	broadcast  model.Broadcast
+	matches    []model.TraceID
+}
+
+// serveConnection handles frames until the connection fails or ctx ends, and returns the cause.
+func (u *Uplink) serveConnection(ctx context.Context, p *peer, socket net.Conn) error {
+	c := &connection{uplink: u, peer: p, conn: wire.NewConn(socket)}
+	c.ctx, c.cancel = context.WithCancelCause(ctx)
+	// Closing a TLS socket may block, so it must not delay the next connection attempt.
+	u.goroutines.Add(1)
+	context.AfterFunc(c.ctx, func() {
+		defer u.goroutines.Done()
+		c.conn.Close()
+	})
+
+	u.lockAll()
+	u.announceServicesLocked()
+	u.connections = append(u.connections, c)
+	status := u.buffer.GetStatus()
+	c.conn.Send(wire.Immediate, wire.AppendHeartbeat(wire.AppendHello(nil, &u.hello), &status))
+	u.unlockAll()
+
+	c.cancel(c.readFrames())
+
+	now := u.lockAll()
+	defer u.unlockAll()
+	u.connections = slices.DeleteFunc(u.connections, func(other *connection) bool { return other == c })
+	u.updateRoutesLocked()
+	u.retryTriggersLocked(now)
+	u.metrics.disconnects.Inc()
+	return context.Cause(c.ctx)
+}
+
+func (c *connection) readFrames() error {
+	var frame []byte
+	for {
+		var err error
+		if frame, err = c.conn.ReadFrame(resetScratch(frame)); err != nil {
+			return err
+		}
+		backlogLimit, err := c.handleFrame(frame)
+		if err != nil {
+			return err
+		}
+		if len(c.answers) == 0 {
+			continue
+		}
+		c.conn.SendInline(c.answers)
+		c.answers = resetScratch(c.answers)
+		c.waitForBacklog(stallFactor * backlogLimit)
+	}
+}
+
+func (c *connection) waitForBacklog(maxBytes int) {
+	for c.conn.GetQueuedBytes() > maxBytes && c.ctx.Err() == nil {
+		time.Sleep(backlogPollInterval)
+	}
+}
+
+func (u *Uplink) getBacklogLimitLocked() int {
+	return max(totalBacklogBytes/cmp.Or(len(u.connections), 1), minBacklogBytes)
+}
+
+// handleFrame applies all messages of a frame under one lock and one queue drain, and collects c.answers.
+func (c *connection) handleFrame(frame []byte) (backlogLimit int, err error) {
+	u := c.uplink
+	now := u.lockAll()
+	defer u.unlockAll()
+	u.announceServicesLocked()
+	backlogLimit = u.getBacklogLimitLocked()
+	c.unansweredHeartbeats, c.dataLimit = 0, backlogLimit-c.conn.GetQueuedBytes()
+	for messageType, body := range wire.Messages(frame) {
+		if err := c.handleMessageLocked(now, messageType, body); err != nil {
+			return 0, fmt.Errorf("handle message of type %d: %w", messageType, err)
+		}
+	}
+	if len(c.answers) > 0 && !now.Before(u.activeUntil) && u.buffer.GetStatus().PinCount > 0 {
+		u.activateLocked(now)
+	}
+	return backlogLimit, nil
+}
+
+func (c *connection) handleMessageLocked(now time.Time, messageType wire.Type, body []byte) (err error) {
+	switch u := c.uplink; messageType {
+	case wire.TypePinRequest:
+		if err = wire.DecodePinRequest(body, &c.pinRequest); err == nil {
+			err = c.handlePinLocked(&c.pinRequest)
+		}
+	case wire.TypeRelease:
+		if err = wire.DecodeRelease(body, &c.release); err == nil {
+			u.buffer.Release(&c.release)
+		}
+	case wire.TypeTriggerResult:
+		var result model.TriggerResult
+		if err = wire.DecodeTriggerResult(body, &result); err == nil {
+			u.handleResultLocked(&result)
+		}
+	case wire.TypeBroadcast:
+		if err = wire.DecodeBroadcast(body, &c.broadcast); err == nil {
+			c.answerBroadcastLocked()
+		}
+	case wire.TypeRouting:
+		routing := new(wire.Routing)
+		if err = wire.DecodeRouting(body, routing); err == nil {
+			err = u.applyRoutingLocked(c, routing)
+			u.retryTriggersLocked(now)
+		}
+	case wire.TypeHeartbeatAck:
+	default:
+		err = errors.New("message is truncated or has an unexpected type")
+	}
+	return err
+}
+
+func (c *connection) answerBroadcastLocked() {
+	buffer := c.uplink.buffer
+	c.matches = buffer.Match(c.broadcast.Fingerprints, c.matches[:0])
+	c.answers = wire.AppendBroadcastReply(c.answers, &model.BroadcastReply{
+		Shard: c.broadcast.Shard, Term: c.broadcast.Term, Sequence: c.broadcast.Sequence,
+		Matches: c.matches, Coverage: buffer.GetCoverage(),
+	})
+	c.uplink.metrics.broadcasts.Inc()
+}
+
+func (c *connection) handlePinLocked(request *model.PinRequest) error {
+	u := c.uplink
+	u.metrics.pinRequests.Inc()
+	switch freeBytes := max(c.dataLimit-len(c.answers), 0); {
+	case !request.Fetch:
+		request.Credit = min(request.Credit, uint32(freeBytes))
+		c.answers = wire.AppendReport(c.answers, u.buffer.Pin(request))
+	case freeBytes > 0 && len(c.deferredFetches) == 0:
+		c.dataLimit -= c.answerFetchLocked(request)
+	case len(c.deferredFetches) == maxDeferredFetches:
+		return fmt.Errorf("more than %d fetches wait for the connection", maxDeferredFetches)
+	default:
+		if c.deferredFetches = append(c.deferredFetches, *request); len(c.deferredFetches) == 1 {
+			u.goroutines.Go(c.serveDeferredFetches)
+		}
+	}
+	return nil
+}
+
+// answerFetchLocked returns the size of the answer.
+func (c *connection) answerFetchLocked(request *model.PinRequest) int {
+	u := c.uplink
+	request.Credit = min(request.Credit, uint32(u.getBacklogLimitLocked()))
+	answer := wire.AppendReport(u.message[:0], u.buffer.Pin(request))
+	c.conn.Send(wire.Bulk, answer)
+	u.message = resetScratch(answer)
+	return len(answer)
+}
+
+// serveDeferredFetches answers fetches at the rate at which the connection takes them, until none remains.
+func (c *connection) serveDeferredFetches() {
+	for u := c.uplink; c.ctx.Err() == nil; {
+		u.lockAll()
+		backlogLimit := u.getBacklogLimitLocked()
+		for len(c.deferredFetches) > 0 && c.conn.GetQueuedBytes() <= backlogLimit {
+			c.answerFetchLocked(&c.deferredFetches[0])
+			c.deferredFetches = c.deferredFetches[1:]
+		}
+		isDone := len(c.deferredFetches) == 0
+		u.unlockAll()
+		if isDone {
+			return
+		}
+		c.waitForBacklog(backlogLimit)
+	}
+}

@@ -1,0 +1,160 @@
+package uplink
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+const (
+	// triggerTimeout is checked at each heartbeat, so every trigger is answered within 10 s.
+	triggerTimeout = 7500 * time.Millisecond
+	// Past sharedPendingTriggers, only names with under rarePendingTriggers are queued, so that a storm does not
+	// displace a rare trigger before the leader's fair admission sees it.
+	sharedPendingTriggers = 24576
+	rarePendingTriggers   = 512
+	maxPendingTriggers    = 28672
+)
+
+// Requester receives the outcomes of its triggers. Its dynamic type must be comparable.
+type Requester interface {
+	// SendResults must not block. It is called with no lock held, possibly from several goroutines at once.
+	SendResults(results []model.TriggerResult)
+}
+
+type trigger struct {
+	request   model.TriggerRequest // With the requester's RequestID.
+	requester Requester
+	deadline  time.Time
+	sentTo    route // The attempt that awaits its result, if sentTo.leader is not nil.
+	uncertain bool  // An earlier attempt may have been recorded.
+	pinned    bool  // The trigger holds a provisional pin.
+}
+
+type resultBatch struct {
+	requester Requester
+	results   []model.TriggerResult
+}
+
+type triggerTable struct {
+	// pending is keyed by the RequestID on the wire. Each attempt has a new one, so a stale result finds nothing.
+	pending       map[uint64]trigger
+	countByName   map[string]int
+	lastRequestID uint64
+	needsRetry    bool // A leader returned a trigger undecided.
+	finished      []resultBatch
+}
+
+// SubmitTriggers pins each trace provisionally and submits its trigger. requester gets one result for each request
+// within 10 s, never model.OutcomeNotLeader. A refusal means that no attempt was recorded.
+func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerRequest) {
+	now := u.lockAll()
+	defer u.unlockAll()
+	u.activateLocked(now)
+	table := &u.triggers
+	for _, request := range requests {
+		t := trigger{request: request, requester: requester, deadline: now.Add(triggerTimeout)}
+		switch pendingCount := len(table.pending); {
+		case request.TraceID == model.TraceID{} || model.ValidateTriggerName(request.Name) != nil:
+			u.answerTriggerLocked(&t, model.OutcomeInvalid)
+		case u.ctx.Err() != nil:
+			u.answerTriggerLocked(&t, model.OutcomeUnknown)
+		case pendingCount >= maxPendingTriggers,
+			pendingCount >= sharedPendingTriggers && table.countByName[request.Name] >= rarePendingTriggers:
+			u.answerTriggerLocked(&t, model.OutcomeOverloaded)
+		default:
+			table.countByName[request.Name]++
+			t.pinned = u.buffer.PinProvisional(request.TraceID)
+			u.sendTriggerLocked(&t, u.getRouteLocked(request.TraceID))
+		}
+	}
+}
+
+// SubmitTrigger submits one trigger and waits for its outcome, which is model.OutcomeUnknown if ctx ends first.
+func (u *Uplink) SubmitTrigger(ctx context.Context, id model.TraceID, name string) model.Outcome {
+	outcomes := make(outcomeChannel, 1)
+	u.SubmitTriggers(outcomes, []model.TriggerRequest{{TraceID: id, Name: name}})
+	select {
+	case outcome := <-outcomes:
+		return outcome
+	case <-ctx.Done():
+		return model.OutcomeUnknown
+	}
+}
+
+// outcomeChannel is the Requester of a single trigger.
+type outcomeChannel chan model.Outcome
+
+func (outcomes outcomeChannel) SendResults(results []model.TriggerResult) {
+	outcomes <- results[0].Outcome
+}
+
+// sendTriggerLocked adds the trigger to the table, and sends it if the shard has a leader.
+func (u *Uplink) sendTriggerLocked(t *trigger, target route) {
+	u.triggers.lastRequestID++
+	request := t.request
+	request.RequestID, t.sentTo = u.triggers.lastRequestID, target
+	u.triggers.pending[request.RequestID] = *t
+	if target.leader != nil {
+		u.message = wire.AppendTriggerRequest(u.message[:0], &request)
+		target.leader.conn.Send(wire.Paced, u.message)
+	}
+}
+
+func (u *Uplink) handleResultLocked(result *model.TriggerResult) {
+	t, found := u.triggers.pending[result.RequestID]
+	if !found {
+		return
+	}
+	if result.Outcome != model.OutcomeNotLeader && result.Outcome != model.OutcomeUnknown {
+		u.finishTriggerLocked(result.RequestID, &t, result.Outcome)
+		return
+	}
+	t.sentTo, t.uncertain = route{}, t.uncertain || result.Outcome == model.OutcomeUnknown
+	u.triggers.pending[result.RequestID], u.triggers.needsRetry = t, true
+}
+
+// retryTriggersLocked expires triggers, and sends those that the current leader of their shard does not have.
+func (u *Uplink) retryTriggersLocked(now time.Time) {
+	u.triggers.needsRetry = false
+	for requestID, t := range u.triggers.pending {
+		if !now.Before(t.deadline) {
+			u.finishTriggerLocked(requestID, &t, model.OutcomeUnknown)
+		} else if target := u.getRouteLocked(t.request.TraceID); target.leader != nil && target != t.sentTo {
+			delete(u.triggers.pending, requestID)
+			t.uncertain = t.uncertain || t.sentTo.leader != nil
+			u.sendTriggerLocked(&t, target)
+		}
+	}
+}
+
+func (u *Uplink) finishTriggerLocked(requestID uint64, t *trigger, outcome model.Outcome) {
+	table := &u.triggers
+	delete(table.pending, requestID)
+	if count := table.countByName[t.request.Name]; count > 1 {
+		table.countByName[t.request.Name] = count - 1
+	} else {
+		delete(table.countByName, t.request.Name)
+	}
+	if t.uncertain && outcome != model.OutcomeAccepted || outcome > model.OutcomeInvalid {
+		outcome = model.OutcomeUnknown
+	}
+	if t.pinned {
+		u.buffer.ResolveProvisional(t.request.TraceID, outcome)
+	}
+	u.answerTriggerLocked(t, outcome)
+}
+
+func (u *Uplink) answerTriggerLocked(t *trigger, outcome model.Outcome) {
+	u.metrics.triggers[outcome].Inc()
+	table := &u.triggers
+	index := slices.IndexFunc(table.finished, func(batch resultBatch) bool { return batch.requester == t.requester })
+	if index < 0 {
+		index, table.finished = len(table.finished), append(table.finished, resultBatch{requester: t.requester})
+	}
+	batch := &table.finished[index]
+	batch.results = append(batch.results, model.TriggerResult{RequestID: t.request.RequestID, Outcome: outcome})
+}

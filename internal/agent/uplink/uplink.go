@@ -1,0 +1,251 @@
+// Package uplink connects an agent to every coordinator node. It submits triggers, answers pins and broadcasts, and
+// sends heartbeats, updates and reminders.
+//
+// Answers return on the connection that asked. Everything else about a trace goes to the node that claims its shard
+// with the highest term. Any message may be lost: triggers are submitted again until their deadline, a leader repeats
+// its requests to a host that reconnects, and the buffer repeats reminders.
+//
+// Each connection has a reader and a writer goroutine, and one timer drives all periodic work. Uplink.mutex guards
+// all state and is acquired before the Buffer's lock. Neither is held during a blocking write.
+package uplink
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+const (
+	// activeInterval is the period of updates and trigger retries while a pin or a trigger exists, and for
+	// activeDuration afterwards. At other times the uplink wakes only for heartbeats.
+	activeInterval = 25 * time.Millisecond
+	activeDuration = 2 * time.Second
+	// pressureStep is the change of pin pressure that is reported without waiting for the next heartbeat.
+	pressureStep = 0.05
+	// maxUnansweredHeartbeats closes a silent connection. A count, unlike a timeout, does not expire while the agent
+	// itself is paused.
+	maxUnansweredHeartbeats = 3
+)
+
+// Buffer is the host's span buffer. Its other methods are called only between Lock and Unlock.
+type Buffer interface {
+	// Lock acquires exclusive access, sets the buffer's clock and drains the producer queues.
+	Lock(now time.Time)
+	Unlock()
+
+	PinProvisional(id model.TraceID) bool
+	ResolveProvisional(id model.TraceID, outcome model.Outcome)
+	Pin(request *model.PinRequest) *model.Report
+	Release(release *model.Release)
+	FlushReports(send func(*model.Report))
+	Match(fingerprints []model.Fingerprint, matches []model.TraceID) []model.TraceID
+	GetCoverage() model.Coverage
+	GetStatus() model.HostStatus
+	SetIndexedAttributes(keys []string)
+	// GetServices returns the names of the host's services. The list only grows.
+	GetServices() []string
+}
+
+// Options configures an Uplink.
+type Options struct {
+	Host model.HostInfo
+	// Addresses are the cluster addresses of some coordinators. The others are learned from them.
+	Addresses []string
+	// DialStream is transport.Network.DialStream.
+	DialStream func(ctx context.Context, address, path string) (net.Conn, error)
+	Buffer     Buffer
+	Logger     *slog.Logger
+	Registry   prometheus.Registerer
+}
+
+// Uplink is the agent's side of the wire protocol. It is safe for concurrent use.
+type Uplink struct {
+	options    Options
+	buffer     Buffer
+	metrics    metrics
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	timer      *time.Timer
+
+	mutex            sync.Mutex
+	hello            wire.Hello
+	peers            map[string]*peer // By address.
+	connections      []*connection
+	routes           []route // By shard. Empty until a coordinator has sent its Routing.
+	triggers         triggerTable
+	message          []byte // Scratch space for one message.
+	nextTick         time.Time
+	nextHeartbeat    time.Time
+	activeUntil      time.Time
+	reportedPressure float64
+}
+
+// New returns an Uplink that queues triggers and uses no connection until Start.
+func New(options Options) *Uplink {
+	u := &Uplink{
+		options:  options,
+		buffer:   options.Buffer,
+		hello:    wire.Hello{HostInfo: options.Host},
+		peers:    map[string]*peer{},
+		triggers: triggerTable{pending: map[uint64]trigger{}, countByName: map[string]int{}},
+	}
+	u.metrics = newMetrics(options.Registry, u.GetStatus)
+	u.ctx, u.cancel = context.WithCancel(context.Background())
+	// A random phase spreads the heartbeats of agents that start together.
+	u.nextHeartbeat = time.Now().Add(rand.N(wire.HeartbeatInterval))
+	u.nextTick = u.nextHeartbeat
+	u.timer = time.NewTimer(time.Until(u.nextTick))
+	return u
+}
+
+// Start connects to the coordinators in the background.
+func (u *Uplink) Start() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for _, address := range u.options.Addresses {
+		u.addPeerLocked(address).configured = true
+	}
+	u.goroutines.Go(u.runTimer)
+}
+
+// Close answers pending triggers with model.OutcomeUnknown, closes all connections and waits for the goroutines.
+func (u *Uplink) Close() {
+	u.cancel()
+	u.goroutines.Wait()
+	now := u.lockAll()
+	u.retryTriggersLocked(now.Add(triggerTimeout))
+	u.unlockAll()
+}
+
+// Activate says that the buffer has received spans, which may need an update or a reminder.
+func (u *Uplink) Activate() {
+	now := u.lockAll()
+	defer u.unlockAll()
+	if u.buffer.GetStatus().PinCount > 0 {
+		u.activateLocked(now)
+	}
+}
+
+// lockAll acquires the mutex and the buffer's lock, and returns the time.
+func (u *Uplink) lockAll() time.Time {
+	u.mutex.Lock()
+	now := time.Now()
+	u.buffer.Lock(now)
+	return now
+}
+
+// unlockAll releases both locks, then delivers the results of the triggers that were finished under them.
+func (u *Uplink) unlockAll() {
+	u.buffer.Unlock()
+	finished := u.triggers.finished
+	u.triggers.finished = nil
+	u.mutex.Unlock()
+	for _, batch := range finished {
+		batch.requester.SendResults(batch.results)
+	}
+}
+
+func (u *Uplink) activateLocked(now time.Time) {
+	u.activeUntil = now.Add(activeDuration)
+	if u.nextTick.Sub(now) > activeInterval {
+		u.nextTick = now.Add(activeInterval)
+		u.timer.Reset(activeInterval)
+	}
+}
+
+func (u *Uplink) runTimer() {
+	defer u.timer.Stop()
+	for {
+		select {
+		case <-u.ctx.Done():
+			return
+		case <-u.timer.C:
+			u.handleTick()
+		}
+	}
+}
+
+func (u *Uplink) handleTick() {
+	now := u.lockAll()
+	defer u.unlockAll()
+	u.announceServicesLocked()
+	u.buffer.FlushReports(u.sendUpdateLocked)
+	status := u.buffer.GetStatus()
+	isHeartbeatDue := !now.Before(u.nextHeartbeat)
+	if isHeartbeatDue {
+		u.nextHeartbeat = now.Add(wire.HeartbeatInterval)
+		u.closeSilentConnectionsLocked()
+	}
+	if isHeartbeatDue || math.Abs(status.PinPressure-u.reportedPressure) >= pressureStep {
+		u.reportedPressure = status.PinPressure
+		u.message = wire.AppendHeartbeat(u.message[:0], &status)
+		u.sendToAllLocked(u.message)
+	}
+	if isHeartbeatDue || u.triggers.needsRetry {
+		u.retryTriggersLocked(now)
+	}
+	if status.PinCount > 0 || len(u.triggers.pending) > 0 {
+		u.activeUntil = now.Add(activeDuration)
+	}
+	if u.nextTick = u.nextHeartbeat; now.Before(u.activeUntil) {
+		u.nextTick = now.Add(activeInterval)
+	}
+	u.timer.Reset(u.nextTick.Sub(now))
+}
+
+func (u *Uplink) announceServicesLocked() {
+	if services := u.buffer.GetServices(); len(services) != len(u.hello.Services) {
+		u.hello.Services = services
+		u.sendToAllLocked(wire.AppendHello(nil, &u.hello))
+	}
+}
+
+func (u *Uplink) sendToAllLocked(message []byte) {
+	for _, c := range u.connections {
+		c.conn.Send(wire.Immediate, message)
+	}
+}
+
+func (u *Uplink) closeSilentConnectionsLocked() {
+	for _, c := range u.connections {
+		if c.unansweredHeartbeats++; c.unansweredHeartbeats > maxUnansweredHeartbeats {
+			c.cancel(errSilent)
+		}
+	}
+}
+
+// sendUpdateLocked sends an update or a reminder. On a congested connection it omits the data, which the leader
+// then fetches.
+func (u *Uplink) sendUpdateLocked(report *model.Report) {
+	leader := u.getRouteLocked(report.TraceID).leader
+	if leader == nil {
+		return
+	}
+	update := *report
+	if len(update.Data) > 0 && leader.conn.GetQueuedBytes() > u.getBacklogLimitLocked() {
+		update.Data = nil
+	}
+	u.message = wire.AppendReport(u.message[:0], &update)
+	leader.conn.Send(wire.Paced, u.message)
+	u.message = resetScratch(u.message)
+	u.metrics.updates.Inc()
+}
+
+// resetScratch empties a buffer, and frees one that an unusually large message has grown.
+func resetScratch(scratch []byte) []byte {
+	const maxRetainedBytes = 512 << 10
+	if cap(scratch) > maxRetainedBytes {
+		return nil
+	}
+	return scratch[:0]
+}
