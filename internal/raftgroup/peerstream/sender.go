@@ -1,0 +1,196 @@
+// Package peerstream carries Raft messages between nodes over one-directional streams. Delivery is best effort:
+// Raft tolerates loss and reordering, so a message is dropped when its stream is down or its queue is full.
+//
+// A frame is a 4-byte little-endian length and a raftpb.Message. Length 0 is a keepalive, which the receiver answers
+// with one byte; it also sends that byte while it is reading other frames. A sender that gets no such byte redials,
+// because after a silent partition TCP's retransmission backoff would stall the old connection for as long again.
+package peerstream
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	lengthBytes       = 4
+	maxFrameBytes     = 32 << 20
+	bufferBytes       = 64 << 10
+	queueLength       = 4096
+	keepaliveInterval = 250 * time.Millisecond
+	livenessTimeout   = 1500 * time.Millisecond
+	dialTimeout       = time.Second
+	redialInterval    = 50 * time.Millisecond
+	idleTimeout       = time.Minute
+)
+
+// DialFunc opens a stream to the Receive call of the node at address.
+type DialFunc func(ctx context.Context, address string) (net.Conn, error)
+
+// Sender keeps two streams to each peer, so that heartbeats and votes never wait behind entries.
+type Sender struct {
+	dial       DialFunc
+	logger     *slog.Logger
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex   sync.Mutex
+	streams map[streamKey]*stream
+}
+
+type streamKey struct {
+	address    string
+	forEntries bool
+}
+
+type stream struct {
+	queue  chan *raftpb.Message
+	cancel context.CancelFunc
+	used   bool // Guarded by Sender.mutex.
+}
+
+// NewSender returns a Sender that dials on demand.
+func NewSender(dial DialFunc, logger *slog.Logger) *Sender {
+	s := &Sender{dial: dial, logger: logger, streams: map[streamKey]*stream{}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.goroutines.Go(s.closeIdleStreams)
+	return s
+}
+
+// Send queues message, which must not change afterwards. It never blocks.
+func (s *Sender) Send(address string, message *raftpb.Message) {
+	select {
+	case s.getStream(streamKey{address, message.GetType() == raftpb.MsgApp}).queue <- message:
+	default:
+	}
+}
+
+// Connect opens the streams to address, or keeps them open, so that an election does not wait for a dial.
+func (s *Sender) Connect(address string) {
+	s.getStream(streamKey{address, false})
+	s.getStream(streamKey{address, true})
+}
+
+// Close closes all streams. No other call may be in progress or follow.
+func (s *Sender) Close() {
+	s.cancel()
+	s.goroutines.Wait()
+}
+
+func (s *Sender) getStream(key streamKey) *stream {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if existing := s.streams[key]; existing != nil {
+		existing.used = true
+		return existing
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	created := &stream{queue: make(chan *raftpb.Message, queueLength), cancel: cancel, used: true}
+	s.streams[key] = created
+	s.goroutines.Go(func() { s.runStream(ctx, key.address, created.queue) })
+	return created
+}
+
+func (s *Sender) closeIdleStreams() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-time.After(idleTimeout):
+		}
+		s.mutex.Lock()
+		for key, stream := range s.streams {
+			if !stream.used {
+				stream.cancel()
+				delete(s.streams, key)
+			}
+			stream.used = false
+		}
+		s.mutex.Unlock()
+	}
+}
+
+func (s *Sender) runStream(ctx context.Context, address string, queue chan *raftpb.Message) {
+	for {
+		dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+		conn, err := s.dial(dialContext, address)
+		cancel()
+		if err == nil {
+			if err := serveConnection(ctx, conn, queue); ctx.Err() == nil {
+				s.logger.Info("raft stream closed", "peer", address, "error", err)
+			}
+		}
+		for len(queue) > 0 {
+			<-queue
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(redialInterval):
+		}
+	}
+}
+
+// serveConnection writes messages until ctx ends, a write fails or the receiver stops acknowledging.
+func serveConnection(ctx context.Context, conn net.Conn, queue <-chan *raftpb.Message) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	context.AfterFunc(ctx, func() { abortConnection(conn) })
+	var reader sync.WaitGroup
+	reader.Go(func() { cancel(readAcknowledgements(conn)) })
+	cancel(writeFrames(ctx, conn, queue))
+	reader.Wait()
+	return context.Cause(ctx)
+}
+
+// abortConnection closes conn below TLS, whose close alert would block on a full socket buffer.
+func abortConnection(conn net.Conn) {
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+		abortConnection(wrapper.NetConn())
+	}
+	conn.Close()
+}
+
+func readAcknowledgements(conn net.Conn) error {
+	buffer := make([]byte, 16)
+	for {
+		if err := conn.SetReadDeadline(time.Now().Add(livenessTimeout)); err != nil {
+			return err
+		}
+		if _, err := conn.Read(buffer); err != nil {
+			return err
+		}
+	}
+}
+
+func writeFrames(ctx context.Context, conn io.Writer, queue <-chan *raftpb.Message) (err error) {
+	writer := bufio.NewWriterSize(conn, bufferBytes)
+	keepalive := time.NewTicker(keepaliveInterval)
+	defer keepalive.Stop()
+	frame := make([]byte, lengthBytes)
+	for err == nil {
+		frame = frame[:lengthBytes]
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-keepalive.C:
+		case message := <-queue:
+			if frame, err = (proto.MarshalOptions{}).MarshalAppend(frame, message); err != nil {
+				return err
+			}
+		}
+		binary.LittleEndian.PutUint32(frame, uint32(len(frame)-lengthBytes))
+		if _, err = writer.Write(frame); err == nil && len(queue) == 0 {
+			err = writer.Flush()
+		}
+	}
+	return err
+}

@@ -1,0 +1,277 @@
+package raftgroup
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dalmora-pay/retrace/internal/raftgroup/raftlog"
+)
+
+const (
+	tickInterval   = 20 * time.Millisecond
+	heartbeatTicks = 4
+	electionTicks  = 25 // A silent leader is replaced after 500 to 1,000 ms.
+
+	maxMessageBytes     = 1 << 20
+	maxInflightMessages = 1024
+	maxInflightBytes    = 16 << 20
+	maxApplyingBytes    = 16 << 20
+	maxUncommittedBytes = 256 << 20
+)
+
+// replica is a group's member on this node under one Raft ID.
+type replica struct {
+	group         *Group
+	host          *Host
+	id            uint64
+	log           *raftlog.Log // Owned by the writer goroutine while the replica runs.
+	writeQueue    *batchQueue[writeTask]
+	applyQueue    *batchQueue[func()]
+	applier       applier // Owned by the applier goroutine while the replica runs.
+	ctx           context.Context
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
+	writerStopped chan struct{}
+
+	mutex          sync.Mutex // Guards the fields below.
+	node           *raft.RawNode
+	config         *configuration // As of applied.
+	term           uint64
+	role           raft.StateType
+	leaderID       uint64
+	leaderAddress  string   // From the last heartbeat. The leader may be missing from an old or empty config.
+	last           position // The last entry, durable or not.
+	commitIndex    uint64
+	snapshotIndex  uint64 // Of the last snapshot from a leader, durable or not.
+	applied        position
+	electedTerm    uint64 // The term in which raft is leader, or 0.
+	leading        bool   // Proposals are accepted: electedTerm has an applied entry and is not being given up.
+	caughtUp       bool   // A linearizable read has succeeded.
+	currency       currency
+	currencyReason string // Why currency is not currencyCurrent.
+	floor          votingFloor
+	proposals      []pendingProposal // Ordered by index.
+	reads          readState
+	disk           diskHealth
+	tickCount      uint64
+	lastHeardTicks map[uint64]uint64 // By member ID.
+	campaign       scheduledCampaign
+	resignTick     uint64 // When an unfinished leadership transfer becomes a resignation, or 0.
+}
+
+// storage gives raft the metadata of a snapshot that does not exist yet. The applier takes the snapshot when raft
+// sends one, so none is kept in memory and it always includes the member that it is sent to.
+type storage struct {
+	raft.Storage
+	replica *replica
+}
+
+// Snapshot implements raft.Storage. Raft calls it with the replica's mutex held.
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	return &raftpb.Snapshot{Metadata: s.replica.config.newSnapshotMetadata(s.replica.applied)}, nil
+}
+
+func openReplica(g *Group) (*replica, error) {
+	log, err := raftlog.Open(g.host.getLogOptions(g.key.Name))
+	if err != nil {
+		return nil, err
+	}
+	r := &replica{
+		group: g, host: g.host, id: log.GetReplicaID(), log: log, config: &configuration{},
+		writeQueue: newBatchQueue[writeTask](), applyQueue: newBatchQueue[func()](),
+		lastHeardTicks: map[uint64]uint64{}, tickCount: 1, writerStopped: make(chan struct{}),
+	}
+	r.applier.replica = r
+	if err := r.load(); err != nil {
+		log.Close()
+		return nil, err
+	}
+	r.ctx, r.cancel = context.WithCancel(g.ctx)
+	return r, nil
+}
+
+// load runs before any other goroutine can reach r.
+func (r *replica) load() (err error) {
+	snapshot := r.log.TakeSnapshot()
+	r.classifyLogLocked(snapshot == nil)
+	if snapshot == nil {
+		r.id = generateReplicaID()
+	} else if err := r.applier.restoreSnapshot(snapshot); err != nil {
+		return err
+	}
+	durableState := r.log.GetStorage()
+	r.node, err = raft.NewRawNode(&raft.Config{
+		ID: r.id, Storage: storage{durableState, r}, Applied: r.applied.Index, Logger: newRaftLogger(r.group.logger),
+		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
+		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+		MaxCommittedSizePerReady: maxApplyingBytes, MaxUncommittedEntriesSize: maxUncommittedBytes,
+		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+	})
+	if err != nil {
+		return fmt.Errorf("create raft node: %w", err)
+	}
+	status := r.node.BasicStatus()
+	r.term, r.commitIndex = status.GetTerm(), status.GetCommit()
+	r.last.Index, _ = durableState.LastIndex()
+	r.last.Term, err = durableState.Term(r.last.Index)
+	return err
+}
+
+func (r *replica) start() {
+	r.goroutines.Go(newLogWriter(r).run)
+	r.goroutines.Go(r.applier.run)
+	r.host.replicas.Store(r.id, r)
+	r.tick()
+}
+
+// stop waits for the replica's goroutines and leaves the log open.
+func (r *replica) stop() {
+	r.host.replicas.CompareAndDelete(r.id, r)
+	r.mutex.Lock()
+	r.cancel()
+	r.leading, r.electedTerm = false, 0
+	r.mutex.Unlock()
+	r.goroutines.Wait()
+}
+
+func (r *replica) tick() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.tickCount++
+	r.disk.update(r.tickCount)
+	if r.currency.participates() {
+		r.tickElectionLocked()
+		r.retryReadLocked()
+	}
+	r.dispatchLocked()
+}
+
+// receiveMessage steps a message from a peer, and reports whether the replica was in a state to accept it.
+func (r *replica) receiveMessage(message *raftpb.Message) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.admitMessageLocked(message) {
+		return false
+	}
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		if message.GetTerm() >= r.term && len(message.Entries) == 1 {
+			r.leaderAddress = string(message.Entries[0].Data)
+		}
+	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:
+		r.lastHeardTicks[message.GetFrom()] = r.tickCount
+	case raftpb.MsgReadIndex:
+		if !r.leading {
+			return false // See sendReadLocked.
+		}
+	case raftpb.MsgApp, raftpb.MsgSnap, raftpb.MsgPreVote, raftpb.MsgVote:
+		if r.disk.err != nil {
+			return false // The response needs a write, so the message would only lengthen the write queue.
+		}
+	}
+	r.stepLocked(message)
+	r.dispatchLocked()
+	return true
+}
+
+func (r *replica) stepLocked(message *raftpb.Message) {
+	if err := r.node.Step(message); err != nil {
+		r.group.logger.Debug("raft message ignored", "type", message.GetType(), "error", err)
+	}
+}
+
+// routeResponsesLocked delivers the messages that waited for a write or an apply.
+func (r *replica) routeResponsesLocked(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetTo() == r.id {
+			r.stepLocked(response)
+		} else {
+			r.sendLocked(response)
+		}
+	}
+}
+
+// dispatchLocked moves raft's output to the queues. It follows every call that changes r.node.
+func (r *replica) dispatchLocked() {
+	for r.ctx.Err() == nil && r.node.HasReady() {
+		ready := r.node.Ready()
+		r.observeStateLocked(&ready)
+		r.updateLeadershipLocked()
+		for _, message := range ready.Messages {
+			switch message.GetType() {
+			case raftpb.MsgStorageAppend:
+				r.queueWriteLocked(message, ready.MustSync)
+			case raftpb.MsgStorageApply:
+				electedTerm := r.electedTerm
+				r.applyQueue.push(func() { r.applier.applyEntries(message, electedTerm) })
+			case raftpb.MsgSnap:
+				r.applyQueue.push(func() { r.applier.sendSnapshot(message) })
+			default:
+				r.sendLocked(message)
+			}
+		}
+		r.checkFloorReachedLocked()
+		for _, state := range ready.ReadStates {
+			r.confirmReadLocked(state)
+		}
+	}
+}
+
+func (r *replica) observeStateLocked(ready *raft.Ready) {
+	if ready.SoftState != nil {
+		r.role, r.leaderID = ready.RaftState, ready.Lead
+	}
+	if ready.HardState != nil {
+		r.term, r.commitIndex = ready.GetTerm(), ready.GetCommit()
+	}
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		r.last = getPosition(ready.Snapshot.Metadata)
+		r.snapshotIndex = r.last.Index
+	}
+	if count := len(ready.Entries); count > 0 {
+		r.last = getPosition(ready.Entries[count-1])
+	}
+}
+
+func (r *replica) sendLocked(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if r.currency != currencyCurrent {
+			return // A campaign includes this replica's own vote.
+		}
+	case raftpb.MsgHeartbeat:
+		// Raft leaves both fields of a heartbeat unused. See isRolledBackLocked and leaderAddress.
+		commitTerm, _ := r.log.GetStorage().Term(message.GetCommit())
+		self, _ := r.config.findMemberByID(r.id)
+		message.LogTerm, message.Entries = &commitTerm, []*raftpb.Entry{{Data: []byte(self.Address)}}
+	}
+	if member, found := r.config.findMemberByID(message.GetTo()); found {
+		r.host.sender.Send(member.Address, message)
+	} else if message.GetTo() == r.leaderID && r.leaderAddress != "" {
+		r.host.sender.Send(r.leaderAddress, message)
+	}
+}
+
+func (r *replica) getUnreadyReasonLocked() string {
+	self, _ := r.config.findMemberByID(r.id)
+	switch {
+	case r.ctx.Err() != nil:
+		return "replica is stopped"
+	case r.disk.err != nil:
+		return "storage operation failed: " + r.disk.err.Error()
+	case r.currency != currencyCurrent:
+		return r.currencyReason
+	case !self.Voter:
+		return "replica is not a voter"
+	case r.leaderID == raft.None:
+		return "group has no leader"
+	case !r.caughtUp:
+		return "replica is catching up with the leader"
+	}
+	return ""
+}

@@ -1,0 +1,130 @@
+package raftgroup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/peerrpc"
+)
+
+const (
+	requestTimeout        = 2 * time.Second
+	confirmTimeout        = 1500 * time.Millisecond
+	snapshotRetryInterval = 500 * time.Millisecond
+)
+
+type reportRequest struct {
+	Group    GroupKey `json:"group"`
+	NodeName string   `json:"node_name"` // The node that the caller expects at this address.
+	Confirm  bool     `json:"confirm"`   // Asks a leader to commit an entry before it answers.
+}
+
+// report is the state of one replica. It is the input of every decision that raft itself cannot make.
+type report struct {
+	ID       uint64        `json:"id,string"`
+	Name     string        `json:"name"`
+	Currency currency      `json:"currency"`
+	Term     uint64        `json:"term"`
+	Last     position      `json:"last"`
+	Config   configuration `json:"config"`
+	// ConfirmedLeader says that the replica committed an entry that it appended after it got the request.
+	ConfirmedLeader bool `json:"confirmed_leader"`
+	// Healthy says that the replica is ready, holds all data, and has a disk that has not stalled recently.
+	Healthy bool `json:"healthy"`
+}
+
+func (h *Host) serveReport(ctx context.Context, request reportRequest) (*report, error) {
+	if request.NodeName != h.options.NodeName {
+		return nil, fmt.Errorf("node is named %q, expected %q", h.options.NodeName, request.NodeName)
+	}
+	r, err := h.findReplica(request.Group)
+	if err != nil {
+		return nil, err
+	}
+	isConfirmed := false
+	if request.Confirm {
+		ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+		defer cancel()
+		isConfirmed = r.proposeAndWait(ctx, func() error { return r.node.Propose(nil) }) == nil
+	}
+	result, err := r.buildReport()
+	if err != nil {
+		return nil, err
+	}
+	result.ConfirmedLeader = isConfirmed
+	result.Healthy = result.Healthy && r.group.holdsAllData()
+	return result, nil
+}
+
+func (r *replica) buildReport() (*report, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ctx.Err() != nil || !r.currency.participates() && r.applied.Index < r.commitIndex {
+		return nil, errors.New("replica is loading its log") // r.config may be older than the log.
+	}
+	return &report{
+		ID: r.id, Name: r.host.options.NodeName, Currency: r.currency, Term: r.term, Last: r.last, Config: *r.config,
+		Healthy: r.getUnreadyReasonLocked() == "" && r.tickCount >= r.disk.degradedUntilTick,
+	}, nil
+}
+
+// reportSet holds the reports of the nodes that answered, by node name.
+type reportSet map[string]*report
+
+// fetchReports asks all peers in parallel. A confirmed leader's answer ends the wait for the others.
+func (h *Host) fetchReports(ctx context.Context, key GroupKey, peers []Peer, confirm bool) reportSet {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	reports := reportSet{}
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	for _, peer := range peers {
+		requests.Go(func() {
+			request := reportRequest{Group: key, NodeName: peer.Name, Confirm: confirm}
+			result, err := peerrpc.Call[report](ctx, h.options.Network.Client(), peer.Address, reportPath, request)
+			if err != nil {
+				h.options.Logger.Debug("fetch replica report", "group", key.Name, "peer", peer.Name, "error", err)
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if reports[peer.Name] = &result; result.ConfirmedLeader {
+				cancel()
+			}
+		})
+	}
+	requests.Wait()
+	return reports
+}
+
+func (s reportSet) findConfirmedLeader() *report {
+	for _, candidate := range s {
+		if candidate.ConfirmedLeader {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// findNewest returns the report with the newest log, or a zero report if no replica has a log.
+func (s reportSet) findNewest() *report {
+	newest := &report{}
+	for _, candidate := range s {
+		if cmp.Or(cmp.Compare(candidate.Config.Epoch, newest.Config.Epoch), candidate.Last.compare(newest.Last)) > 0 {
+			newest = candidate
+		}
+	}
+	return newest
+}
+
+func (s reportSet) computeFloor() votingFloor {
+	floor := votingFloor{Last: s.findNewest().Last}
+	for _, peer := range s {
+		floor.Term = max(floor.Term, peer.Term, peer.Last.Term)
+	}
+	return floor
+}

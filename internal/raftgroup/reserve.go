@@ -1,0 +1,53 @@
+package raftgroup
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/durable"
+)
+
+const (
+	reserveBytes         = 8 << 20
+	reserveCheckInterval = 5 * time.Second
+)
+
+// diskReserve is a file that is deleted when a log write finds the disk full. The commands that free space, such as
+// retention, must themselves be committed, so without it a full disk could not recover.
+type diskReserve struct {
+	directory string
+	logger    *slog.Logger
+}
+
+func (r *diskReserve) getPath() string { return filepath.Join(r.directory, "reserve") }
+
+func (r *diskReserve) release() {
+	if os.Remove(r.getPath()) == nil {
+		r.logger.Warn("disk is full: released the space reserved for raft logs", "bytes", reserveBytes)
+	}
+}
+
+// maintain creates the file whenever it is missing and the disk has space to spare.
+func (r *diskReserve) maintain(ctx context.Context) {
+	for running := true; running; running = sleep(ctx, reserveCheckInterval) {
+		if err := r.allocate(); err != nil {
+			r.logger.Warn("reserve disk space for raft logs", "error", err)
+		}
+	}
+}
+
+func (r *diskReserve) allocate() error {
+	if _, err := os.Stat(r.getPath()); err == nil {
+		return nil
+	}
+	if freeBytes, err := durable.GetFreeBytes(r.directory); err != nil || freeBytes < 3*reserveBytes {
+		return err
+	}
+	content := make([]byte, reserveBytes)
+	rand.Read(content) // A compressing file system would allocate nothing for zeros.
+	return durable.WriteFile(r.getPath(), content)
+}

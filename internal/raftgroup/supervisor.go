@@ -1,0 +1,106 @@
+package raftgroup
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const supervisionInterval = 100 * time.Millisecond
+
+// runSupervisor makes the decisions that need requests to other nodes: as leader, membership changes and leadership
+// transfers; otherwise, verifying or discarding the local log.
+func (g *Group) runSupervisor() {
+	balancer := &leaderBalancer{}
+	for running := true; running; running = sleep(g.ctx, supervisionInterval) {
+		r := g.replica.Load()
+		if r.ctx.Err() != nil {
+			g.retryFailedRestart(r)
+			continue
+		}
+		peers := r.listPeers()
+		for _, peer := range peers {
+			g.host.sender.Connect(peer.Address)
+		}
+		if view := r.getLeaderView(); view != nil {
+			r.reconcileMembers(view)
+			balancer.balanceLeadership(r, view)
+		} else {
+			r.superviseFollower(peers)
+		}
+		r.confirmCaughtUp()
+	}
+}
+
+func (g *Group) retryFailedRestart(r *replica) {
+	if err := g.restartReplica(r, func() error { return nil }); err != nil && g.ctx.Err() == nil && g.replica.Load() == r {
+		g.logger.Error("restart replica", "error", err)
+		sleep(g.ctx, time.Second)
+	}
+}
+
+// listPeers returns the other nodes of the placement and of the configuration.
+func (r *replica) listPeers() []Peer {
+	placement := r.group.placement.Load()
+	peers := slices.Clone(placement.Peers)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, member := range r.config.Members {
+		if !placement.contains(member.Name) {
+			peers = append(peers, Peer{member.Name, member.Address})
+		}
+	}
+	return slices.DeleteFunc(peers, func(peer Peer) bool { return peer.Name == r.host.options.NodeName })
+}
+
+func (r *replica) superviseFollower(peers []Peer) {
+	own, err := r.buildReport()
+	if err != nil {
+		return
+	}
+	needsLeader := !own.Currency.participates() || !r.group.placement.Load().contains(own.Name)
+	r.mutex.Lock()
+	hasLeader := r.leaderID != raft.None
+	r.mutex.Unlock()
+	if !needsLeader && (hasLeader && own.Healthy || own.Currency == currencyEmpty) {
+		r.group.removed.Store(false)
+		return
+	}
+	reports := r.host.fetchReports(r.ctx, r.group.key, peers, needsLeader)
+	leader := reports.findConfirmedLeader()
+	if leader != nil {
+		_, isMember := leader.Config.findMemberByName(own.Name)
+		r.group.removed.Store(!isMember)
+	}
+	switch {
+	case own.Currency == currencyEmpty:
+	case reports.findNewest().Config.Epoch > own.Config.Epoch:
+		r.discardLog("a forced recovery replaced the group")
+	case own.Currency == currencyStale && leader != nil:
+		r.discardLog("the log is stale and the group has a leader")
+	case own.Currency == currencyUnverified:
+		reports[own.Name] = own
+		r.verifyLog(reports)
+	}
+}
+
+// discardLog replaces r with an empty replica under a new ID, which the leader then adds as a learner.
+func (r *replica) discardLog(reason string) {
+	r.group.logger.Warn("discarding raft log in order to rejoin", "reason", reason)
+	r.host.metrics.logsDiscarded.Inc()
+	err := r.group.restartReplica(r, func() error { return r.host.RemoveLog(r.group.key.Name) })
+	if err != nil && r.group.ctx.Err() == nil {
+		r.group.logger.Error("discard raft log", "error", err)
+	}
+}
+
+// confirmCaughtUp makes the linearizable read that readiness waits for.
+func (r *replica) confirmCaughtUp() {
+	r.mutex.Lock()
+	caughtUp := r.caughtUp
+	r.mutex.Unlock()
+	if !caughtUp {
+		_, _ = r.joinReadBatch() // Fails while the replica is not current; the next round repeats it.
+	}
+}
