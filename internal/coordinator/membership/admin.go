@@ -1,0 +1,224 @@
+package membership
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dalmora-pay/retrace/internal/raftgroup"
+)
+
+const (
+	initializeTimeout = time.Minute
+	maxParallelGroups = 32
+	// recoveryVersionGap puts a recovered state above any version that an unreachable node may have cached.
+	recoveryVersionGap = 1 << 20
+)
+
+type nodeIdentity struct {
+	Node      Node   `json:"node"`
+	ClusterID string `json:"cluster_id"` // Empty if the node knows no cluster.
+}
+
+func (c *Cluster) serveIdentity(context.Context, struct{}) (nodeIdentity, error) {
+	identity := nodeIdentity{Node: c.GetSelf()}
+	if topology := c.GetTopology(); topology != nil {
+		identity.ClusterID = topology.ClusterID
+	}
+	return identity, nil
+}
+
+// serveInstall gives the node a cluster state, unless it belongs to another cluster.
+func (c *Cluster) serveInstall(_ context.Context, state clusterState) (struct{}, error) {
+	if state.Topology == nil || state.Version == 0 {
+		return struct{}{}, fmt.Errorf("%w: state has no topology or version", ErrInvalidRequest)
+	}
+	c.cache.publish(&state)
+	if actual := c.GetTopology().ClusterID; actual != state.Topology.ClusterID {
+		return struct{}{}, fmt.Errorf("%w: coordinator %s belongs to cluster %s", ErrInvalidRequest, c.config.Name, actual)
+	}
+	return struct{}{}, c.cache.persist()
+}
+
+// Initialize creates a cluster from this node and Config.Peers. All of them must answer, and none may know a cluster.
+// A shardCount of 0 selects two shards per node, and a replicaCount of 0 selects three or the node count.
+func (c *Cluster) Initialize(ctx context.Context, shardCount, replicaCount int) error {
+	nodes, err := c.listUninitializedNodes(ctx)
+	if err != nil {
+		return err
+	}
+	topology, err := newTopology(rand.Text(), nodes, shardCount, replicaCount)
+	if err != nil {
+		return err
+	}
+	// From here on, a caller that disconnects must not leave half a cluster.
+	ctx, cancel := context.WithTimeout(c.ctx, initializeTimeout)
+	defer cancel()
+	// Concurrent calls all start with the first node, which accepts only one of them.
+	state := &clusterState{Version: 1, Topology: topology}
+	if _, err = callNode[struct{}](ctx, c, topology.Nodes[0].Address, installPath, state); errors.Is(err, ErrInvalidRequest) {
+		return fmt.Errorf("%w by a concurrent request", ErrAlreadyInitialized)
+	}
+	if err == nil {
+		err = c.createGroups(ctx, state)
+	}
+	if err != nil {
+		return fmt.Errorf("initialization was interrupted; finish it with `retrace admin force-recovery --accept-data-loss`: %w", err)
+	}
+	return nil
+}
+
+func (c *Cluster) listUninitializedNodes(ctx context.Context) ([]Node, error) {
+	addresses := append([]string{c.config.AdvertiseAddress}, c.config.Peers...)
+	identities, err := callNodes[nodeIdentity](ctx, c, addresses, identityPath, struct{}{})
+	var nodes []Node
+	for _, identity := range identities {
+		if identity.ClusterID != "" {
+			return nil, fmt.Errorf("%w: coordinator %s belongs to cluster %s", ErrAlreadyInitialized, identity.Node.Name, identity.ClusterID)
+		}
+		if !slices.Contains(nodes, identity.Node) {
+			nodes = append(nodes, identity.Node)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: every coordinator in --peers must be running: %w", ErrUnavailable, err)
+	}
+	return nodes, nil
+}
+
+func (c *Cluster) createGroups(ctx context.Context, state *clusterState) error {
+	topology := state.Topology
+	if _, err := callNodes[struct{}](ctx, c, topology.listAddresses(), installPath, state); err != nil {
+		return err
+	}
+	err := topology.forEachGroup(func(index int) error {
+		return c.raftHost.Bootstrap(ctx, topology.getGroupKey(index), topology.getPlacement(index).Peers)
+	})
+	if err != nil {
+		return err
+	}
+	return c.commitChange(ctx, changeRequest{Command: command{Reset: state}})
+}
+
+// forEachGroup calls visit concurrently for every group, and returns the first error.
+func (t *Topology) forEachGroup(visit func(index int) error) error {
+	var calls errgroup.Group
+	calls.SetLimit(maxParallelGroups)
+	for index := metadataGroup; index < len(t.Shards); index++ {
+		calls.Go(func() error { return visit(index) })
+	}
+	return calls.Wait()
+}
+
+// AddNode adds the running coordinator at address. It returns when the topology is committed; replicas move afterwards.
+func (c *Cluster) AddNode(ctx context.Context, address string) error {
+	return c.admitNode(ctx, address, "")
+}
+
+// RemoveNode removes the named coordinator, which may be down. It returns when the topology is committed.
+func (c *Cluster) RemoveNode(ctx context.Context, name string) error {
+	if err := c.checkNodeExists(ctx, name); err != nil {
+		return err
+	}
+	return c.commitChange(ctx, changeRequest{RemoveNode: name})
+}
+
+// ReplaceNode gives the replicas of the named coordinator to the one running at newAddress. If that one has the same
+// name, only the address and zone change.
+func (c *Cluster) ReplaceNode(ctx context.Context, name, newAddress string) error {
+	if err := c.checkNodeExists(ctx, name); err != nil {
+		return err
+	}
+	return c.admitNode(ctx, newAddress, name)
+}
+
+func (c *Cluster) checkNodeExists(ctx context.Context, name string) error {
+	return c.checkExists(ctx, fmt.Sprintf("coordinator %q", name), func(state *clusterState) bool {
+		_, found := state.Topology.FindNode(name)
+		return found
+	})
+}
+
+// checkExists asks the metadata nodes before it reports that subject is unknown, because the cache may lag.
+func (c *Cluster) checkExists(ctx context.Context, subject string, exists func(*clusterState) bool) error {
+	state := c.cache.getState()
+	if state.Topology == nil {
+		return errNotInitialized
+	}
+	for _, peer := range state.Topology.getPlacement(metadataGroup).Peers {
+		if !exists(c.cache.getState()) {
+			c.refreshState(ctx, []string{peer.Address})
+		}
+	}
+	if !exists(c.cache.getState()) {
+		return fmt.Errorf("%w: the cluster has no %s", ErrInvalidRequest, subject)
+	}
+	return nil
+}
+
+func (c *Cluster) admitNode(ctx context.Context, address, replacedName string) error {
+	state := c.cache.getState()
+	if state.Topology == nil {
+		return errNotInitialized
+	}
+	identity, err := callNode[nodeIdentity](ctx, c, address, identityPath, struct{}{})
+	if err == nil {
+		// This also shows that the advertised address works.
+		_, err = callNode[struct{}](ctx, c, identity.Node.Address, installPath, state)
+	}
+	if errors.Is(err, ErrInvalidRequest) {
+		return err
+	}
+	if err != nil {
+		return fmt.Errorf("%w: the new coordinator must be running at %s: %w", ErrUnavailable, address, err)
+	}
+	return c.commitChange(ctx, changeRequest{AddNode: &identity.Node, RemoveNode: replacedName})
+}
+
+// ForceRecovery restores every group that has no leader from the replicas that answer. A group without a majority of
+// intact voters is restored only if acceptDataLoss is set. The result lists the groups that did not fail, even with
+// an error.
+func (c *Cluster) ForceRecovery(ctx context.Context, acceptDataLoss bool) ([]raftgroup.Recovery, error) {
+	topology := c.GetTopology()
+	if topology == nil {
+		return nil, errNotInitialized
+	}
+	c.refreshState(ctx, topology.listAddresses())
+	topology = c.GetTopology()
+	results := make([]raftgroup.Recovery, len(topology.Shards)+1)
+	err := topology.forEachGroup(func(index int) error {
+		result, err := c.raftHost.ForceRecovery(ctx, topology.getGroupKey(index), topology.getPlacement(index).Peers, acceptDataLoss)
+		if err == nil && index == metadataGroup {
+			err = c.restoreMetadata(ctx, result.Action)
+		}
+		if err == nil {
+			results[index-metadataGroup] = result
+		}
+		return err
+	})
+	results = slices.DeleteFunc(results, func(result raftgroup.Recovery) bool { return result.Group == "" })
+	if errors.Is(err, raftgroup.ErrDataLossNotAccepted) {
+		return results, fmt.Errorf("%w: %w; pass --accept-data-loss to continue", ErrInvalidRequest, err)
+	}
+	if err != nil {
+		return results, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return results, nil
+}
+
+// restoreMetadata commits the newest cached state, which may be ahead of a recovered log. The command has no effect
+// on a group that lost nothing.
+func (c *Cluster) restoreMetadata(ctx context.Context, action raftgroup.RecoveryAction) error {
+	state := *c.cache.getState()
+	if action == raftgroup.RecoveryRebuilt || action == raftgroup.RecoveryRecreated {
+		topology := *state.Topology
+		topology.Version += recoveryVersionGap
+		state.Version, state.Topology = state.Version+recoveryVersionGap, &topology
+	}
+	return c.commitChange(ctx, changeRequest{Command: command{Reset: &state}})
+}

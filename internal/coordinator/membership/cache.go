@@ -1,0 +1,142 @@
+package membership
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/durable"
+)
+
+const (
+	pollInterval    = 250 * time.Millisecond
+	persistInterval = 500 * time.Millisecond
+)
+
+// stateCache is the newest cluster state that this node has seen.
+type stateCache struct {
+	path        string
+	fileMutex   sync.Mutex
+	fileVersion uint64
+	current     atomic.Pointer[cacheEntry]
+}
+
+type cacheEntry struct {
+	state    *clusterState
+	replaced chan struct{}
+}
+
+// loadStateCache reads a CRC-32 and an encoded state. A corrupt file is ignored, because peers supply the state again.
+func loadStateCache(path string, logger *slog.Logger) (*stateCache, error) {
+	state := &clusterState{}
+	switch data, err := os.ReadFile(path); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return nil, err
+	case len(data) < crc32.Size || binary.LittleEndian.Uint32(data) != crc32.ChecksumIEEE(data[crc32.Size:]):
+		logger.Warn("cached cluster state is corrupt and will be fetched from a peer", "path", path)
+	default:
+		if state, err = decodeVersioned[clusterState](data[crc32.Size:]); err != nil {
+			return nil, fmt.Errorf("load %s: %w", path, err)
+		}
+	}
+	cache := &stateCache{path: path, fileVersion: state.Version}
+	cache.current.Store(&cacheEntry{state, make(chan struct{})})
+	return cache, nil
+}
+
+// persist makes the current state durable.
+func (s *stateCache) persist() error {
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	state := s.getState()
+	if state.Version == s.fileVersion {
+		return nil
+	}
+	data := encodeVersioned(state)
+	if err := durable.WriteFile(s.path, append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...)); err != nil {
+		return err
+	}
+	s.fileVersion = state.Version
+	return nil
+}
+
+func (s *stateCache) getState() *clusterState { return s.current.Load().state }
+
+// publish adopts state if it is newer and belongs to the same cluster, or if the node has no cluster yet.
+func (s *stateCache) publish(state *clusterState) {
+	for {
+		old := s.current.Load()
+		if state.Topology == nil || state.Version <= old.state.Version ||
+			old.state.Topology != nil && old.state.Topology.ClusterID != state.Topology.ClusterID {
+			return
+		}
+		if s.current.CompareAndSwap(old, &cacheEntry{state, make(chan struct{})}) {
+			close(old.replaced)
+			return
+		}
+	}
+}
+
+// persistState writes each new state, at most once per persistInterval and once more when the cluster closes.
+func (c *Cluster) persistState() {
+	for running := true; running; {
+		running = c.wait(nil, persistInterval)
+		if err := c.cache.persist(); err != nil {
+			c.logger.Error("cache cluster state", "error", err)
+		}
+	}
+}
+
+// pollState asks a random node for a newer state. Requests overlap, so that a silent node delays no other poll.
+func (c *Cluster) pollState() {
+	for interval := time.Duration(0); c.wait(nil, interval); {
+		addresses := c.config.Peers
+		interval = retryInterval
+		if topology := c.GetTopology(); topology != nil {
+			interval, addresses = pollInterval, []string{c.choosePollAddress(topology)}
+		}
+		for _, index := range rand.Perm(len(addresses))[:min(len(addresses), 3)] {
+			c.goroutines.Go(func() { c.refreshState(c.ctx, addresses[index:index+1]) })
+		}
+	}
+}
+
+// choosePollAddress picks a metadata node half of the time. The other choices reach a node whose cached metadata
+// nodes have all been replaced.
+func (c *Cluster) choosePollAddress(topology *Topology) string {
+	if voters := topology.getPlacement(metadataGroup).Peers; rand.IntN(2) == 0 {
+		return voters[rand.IntN(len(voters))].Address
+	}
+	addresses := slices.Concat(topology.listAddresses(), c.config.Peers)
+	return addresses[rand.IntN(len(addresses))]
+}
+
+// refreshState adopts the newest state among the nodes that answer.
+func (c *Cluster) refreshState(ctx context.Context, addresses []string) {
+	states, err := callNodes[clusterState](ctx, c, addresses, statePath, c.cache.getState().Version)
+	if err != nil {
+		c.logger.Debug("poll cluster state", "error", err)
+	}
+	for _, state := range states {
+		c.cache.publish(&state)
+	}
+}
+
+// serveState returns the cached state if it is newer than the caller's, and otherwise nil.
+func (c *Cluster) serveState(_ context.Context, knownVersion uint64) (newer *clusterState, _ error) {
+	if state := c.cache.getState(); state.Version > knownVersion {
+		newer = state
+	}
+	return newer, nil
+}

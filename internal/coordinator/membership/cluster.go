@@ -1,0 +1,190 @@
+// Package membership keeps a coordinator's view of the cluster, and runs the Raft replicas that the view assigns to it.
+//
+// The metadata group, a Raft group of at most five nodes, holds the topology (nodes and shard map) and the host
+// registry. Every node keeps a copy of that state in memory and on disk, which it updates from its own replica or by
+// polling other nodes. The copy's version only increases. Shards use nothing but the copy, so they keep running while
+// the metadata group has no leader.
+//
+// A topology is a target: committing one moves no data. Each shard's leader then changes its own members, one at a
+// time, and a node deletes a replica only after that leader has removed it.
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/peerrpc"
+	"github.com/dalmora-pay/retrace/internal/raftgroup"
+	"github.com/dalmora-pay/retrace/internal/transport"
+)
+
+const (
+	pathPrefix         = "/membership/v1/"
+	identityPath       = pathPrefix + "identity"
+	statePath          = pathPrefix + "state"
+	installPath        = pathPrefix + "install"
+	changePath         = pathPrefix + "change"
+	connectedHostsPath = pathPrefix + "connected-hosts"
+
+	requestTimeout = 3 * time.Second
+	retryInterval  = 100 * time.Millisecond
+)
+
+var (
+	// ErrInvalidRequest means that an operation was refused because of its arguments, and changed nothing.
+	ErrInvalidRequest = peerrpc.ErrInvalidRequest
+	// ErrAlreadyInitialized is returned by Initialize if a peer already belongs to a cluster.
+	ErrAlreadyInitialized = errors.New("cluster is already initialized")
+	// ErrUnavailable means that a node or a quorum did not answer. The operation may have taken effect.
+	ErrUnavailable = errors.New("cluster is unavailable")
+
+	errNotInitialized = fmt.Errorf("%w: no peer has supplied the cluster state; a new cluster needs `retrace admin init`", ErrUnavailable)
+)
+
+// ReplicaHost owns the state machines of this node's shard replicas.
+type ReplicaHost interface {
+	// OpenReplica is called before group starts, possibly before Open returns. directory exists and belongs to the
+	// state machine; it is deleted when the replica leaves the node.
+	OpenReplica(shard int, directory string, group *raftgroup.Group) (raftgroup.StateMachine, error)
+	// HoldsAllData reports whether the replica has all data that its log refers to. It is called concurrently.
+	HoldsAllData(shard int) bool
+	// CloseReplica is called after the group has stopped.
+	CloseReplica(shard int)
+}
+
+// Cluster is one coordinator's membership in a cluster. Its methods are safe for concurrent use.
+type Cluster struct {
+	config        Config
+	client        *http.Client
+	logger        *slog.Logger
+	directoryLock *os.File
+	raftHost      *raftgroup.Host
+	cache         *stateCache
+	metadata      *metadataMachine
+	replicas      *replicaSet
+	registrations registrationQueue
+	listConnected atomic.Pointer[func() []string]
+	ctx           context.Context
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
+}
+
+// Open registers the handlers for other coordinators on mux, and starts this node's replicas in the background.
+func Open(config Config, network *transport.Network, mux *http.ServeMux, host ReplicaHost, logger *slog.Logger,
+	registry prometheus.Registerer) (*Cluster, error) {
+	if err := config.resolve(); err != nil {
+		return nil, err
+	}
+	lock, err := lockDataDirectory(config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{config: config, client: network.Client(), logger: logger, directoryLock: lock}
+	if c.cache, err = loadStateCache(filepath.Join(config.DataDirectory, "cluster-state"), logger); err == nil {
+		c.raftHost, err = raftgroup.NewHost(raftgroup.HostOptions{
+			NodeName: config.Name, LogDirectory: filepath.Join(config.DataDirectory, "raft"), MarkDirectory: config.MarkDirectory,
+			Network: network, Logger: logger, Registry: registry,
+		})
+	}
+	if err != nil {
+		lock.Close()
+		return nil, err
+	}
+	c.registrations.announced, c.registrations.pending = map[string]model.HostInfo{}, map[string]bool{}
+	c.metadata = newMetadataMachine(c.cache)
+	c.replicas = &replicaSet{cluster: c, host: host, groups: map[int]*raftgroup.Group{}}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	mux.Handle(raftgroup.PathPrefix, transport.RequireRole(transport.RoleCoordinator, c.raftHost.NewHandler()))
+	mux.Handle(pathPrefix, transport.RequireRole(transport.RoleCoordinator, c.newHandler()))
+	for _, task := range []func(){c.replicas.followTopology, c.pollState, c.persistState, c.submitRegistrations, c.expireHosts} {
+		c.goroutines.Go(task)
+	}
+	return c, nil
+}
+
+func (c *Cluster) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+identityPath, peerrpc.NewHandler(c.serveIdentity))
+	mux.Handle("POST "+statePath, peerrpc.NewHandler(c.serveState))
+	mux.Handle("POST "+installPath, peerrpc.NewHandler(c.serveInstall))
+	mux.Handle("POST "+changePath, peerrpc.NewHandler(c.serveChange))
+	mux.Handle("POST "+connectedHostsPath, peerrpc.NewHandler(c.serveConnectedHosts))
+	return mux
+}
+
+// Close stops all replicas and waits for the background work.
+func (c *Cluster) Close() {
+	c.cancel()
+	c.goroutines.Wait()
+	c.raftHost.Close()
+	c.directoryLock.Close()
+}
+
+// GetSelf returns this node, with the defaults of Config filled in.
+func (c *Cluster) GetSelf() Node {
+	return Node{Name: c.config.Name, Zone: c.config.Zone, Address: c.config.AdvertiseAddress}
+}
+
+// GetTopology returns the cached topology, which is immutable, or nil if the node knows no cluster yet.
+func (c *Cluster) GetTopology() *Topology { return c.cache.getState().Topology }
+
+// GetHosts returns the cached host registry, which is immutable and sorted by name.
+func (c *Cluster) GetHosts() []model.HostInfo { return c.cache.getState().Hosts }
+
+// Changed returns a channel that is closed at the next change of the topology or the registry.
+// Call it before reading them, and again after each change.
+func (c *Cluster) Changed() <-chan struct{} { return c.cache.current.Load().replaced }
+
+// CheckReady returns nil if the node is a member, and each of its shard replicas is a current voter with all data.
+func (c *Cluster) CheckReady() error {
+	topology := c.GetTopology()
+	if topology == nil {
+		return errNotInitialized
+	}
+	return c.replicas.checkReady(topology)
+}
+
+// wait waits for wake, which may be nil, or for timeout. It returns false once the cluster is closed.
+func (c *Cluster) wait(wake <-chan struct{}, timeout time.Duration) bool {
+	select {
+	case <-c.ctx.Done():
+	case <-wake:
+	case <-time.After(timeout):
+	}
+	return c.ctx.Err() == nil
+}
+
+func callNode[Response any](ctx context.Context, c *Cluster, address, path string, request any) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return peerrpc.Call[Response](ctx, c.client, address, path, request)
+}
+
+// callNodes calls all addresses in parallel. It returns the responses that arrived, and the errors of the other calls.
+func callNodes[Response any](ctx context.Context, c *Cluster, addresses []string, path string, request any) (responses []Response, err error) {
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, address := range addresses {
+		calls.Go(func() {
+			response, callError := callNode[Response](ctx, c, address, path, request)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err = errors.Join(err, callError); callError == nil {
+				responses = append(responses, response)
+			}
+		})
+	}
+	calls.Wait()
+	return responses, err
+}

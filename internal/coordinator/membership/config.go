@@ -1,0 +1,117 @@
+package membership
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/dalmora-pay/retrace/internal/durable"
+)
+
+const (
+	defaultHostExpiry = time.Hour
+	maxNameBytes      = 253
+	sharedMemoryRoot  = "/dev/shm"
+)
+
+// Config identifies a coordinator and its peers. It is the same at every start, including the first.
+type Config struct {
+	Name             string
+	Zone             string
+	Peers            []string
+	DataDirectory    string
+	MarkDirectory    string // Empty selects a directory on tmpfs that is derived from DataDirectory.
+	AdvertiseAddress string
+	HostExpiry       time.Duration // Zero selects one hour.
+}
+
+// RegisterFlags binds the fields to flags.
+func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.Name, "name", "", "unique and stable name of this coordinator (default: the host name)")
+	flags.StringVar(&c.Zone, "zone", "", "failure domain; the replicas of a shard are placed in distinct zones")
+	flags.StringSliceVar(&c.Peers, "peers", nil, "cluster addresses of the coordinators to create the cluster from, or to find it through")
+	flags.StringVar(&c.DataDirectory, "data-dir", "", "directory for Raft logs and stored traces (required)")
+	flags.StringVar(&c.MarkDirectory, "mark-dir", "",
+		"directory on tmpfs, outside --data-dir, for the marks that detect a rolled-back disk (default: under /dev/shm)")
+	flags.StringVar(&c.AdvertiseAddress, "advertise-address", "",
+		"stable host:port at which other nodes reach the cluster listener (default: its listen address)")
+	flags.DurationVar(&c.HostExpiry, "host-expiry", defaultHostExpiry, "time after which a host with no connected agent leaves the registry")
+}
+
+// resolve fills in the defaults and validates the result.
+func (c *Config) resolve() (err error) {
+	if c.Name == "" {
+		if c.Name, err = os.Hostname(); err != nil {
+			return fmt.Errorf("derive --name: %w", err)
+		}
+	}
+	if c.HostExpiry == 0 {
+		c.HostExpiry = defaultHostExpiry
+	}
+	host, _, addressError := net.SplitHostPort(c.AdvertiseAddress)
+	switch {
+	case len(c.Name) > maxNameBytes || len(c.Zone) > maxNameBytes:
+		return fmt.Errorf("--name and --zone must have at most %d bytes", maxNameBytes)
+	case c.DataDirectory == "":
+		return errors.New("--data-dir is required")
+	case c.HostExpiry < time.Second:
+		return fmt.Errorf("--host-expiry is %s, expected at least 1s", c.HostExpiry)
+	case addressError != nil || host == "" || net.ParseIP(host).IsUnspecified():
+		return fmt.Errorf("--advertise-address is %q, expected a host:port that other nodes can dial", c.AdvertiseAddress)
+	case c.MarkDirectory == "":
+		c.MarkDirectory, err = createDefaultMarkDirectory(c.DataDirectory)
+		return err
+	}
+	return checkSeparateDirectories(c.DataDirectory, c.MarkDirectory)
+}
+
+func checkSeparateDirectories(dataDirectory, markDirectory string) error {
+	dataPath, dataError := filepath.Abs(dataDirectory)
+	markPath, markError := filepath.Abs(markDirectory)
+	if relative, err := filepath.Rel(dataPath, markPath); err == nil && filepath.IsLocal(relative) {
+		return fmt.Errorf("--mark-dir %s is inside --data-dir, where it cannot detect a rollback", markDirectory)
+	}
+	return errors.Join(dataError, markError)
+}
+
+// createDefaultMarkDirectory returns a path below a directory that it checks to be private, because the root
+// is writable by every user.
+func createDefaultMarkDirectory(dataDirectory string) (string, error) {
+	root := sharedMemoryRoot
+	if _, err := os.Stat(root); err != nil {
+		root = os.TempDir()
+	}
+	parent := filepath.Join(root, fmt.Sprintf("retrace-marks-%d", os.Getuid()))
+	if err := os.Mkdir(parent, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return "", fmt.Errorf("create the default --mark-dir: %w", err)
+	}
+	if info, err := os.Lstat(parent); err != nil || !info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
+		return "", fmt.Errorf("%s is not a directory of this user: set --mark-dir", parent)
+	}
+	dataPath, err := filepath.Abs(dataDirectory)
+	return filepath.Join(parent, fmt.Sprintf("%.8x", sha256.Sum256([]byte(dataPath)))), err
+}
+
+// lockDataDirectory keeps two processes from writing the same logs. Closing the file releases the lock.
+func lockDataDirectory(path string) (*os.File, error) {
+	if err := durable.CreateDirectory(path); err != nil {
+		return nil, fmt.Errorf("create --data-dir: %w", err)
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		directory.Close()
+		return nil, fmt.Errorf("lock --data-dir %s, which another coordinator may be using: %w", path, err)
+	}
+	return directory, nil
+}

@@ -1,0 +1,174 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	registrationInterval = 50 * time.Millisecond
+	// registrationJitterPerNode spreads the coordinators' submissions, so that most find a host already registered.
+	registrationJitterPerNode = 20 * time.Millisecond
+	maxRegistrationBytes      = 512 << 10
+	// expiryRoundCount is the number of consecutive surveys, spread over Config.HostExpiry, that a host must miss.
+	// Counting surveys instead of reading the clock excludes time in which the leader was paused.
+	expiryRoundCount = 60
+)
+
+// registrationQueue holds what agents announced to this node.
+type registrationQueue struct {
+	mutex     sync.Mutex
+	announced map[string]model.HostInfo
+	pending   map[string]bool // Names that are yet to be compared with the registry.
+}
+
+// RegisterHost records host in the registry, asynchronously and with retries. The caller must not modify its slices.
+func (c *Cluster) RegisterHost(host model.HostInfo) {
+	q := &c.registrations
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.announced[host.Name], q.pending[host.Name] = host, true
+}
+
+// takeBatch returns pending hosts that differ from the registry.
+func (q *registrationQueue) takeBatch(state *clusterState) (hosts []model.HostInfo) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batchBytes := 0
+	for name := range q.pending {
+		delete(q.pending, name)
+		if host, found := q.announced[name]; found && !state.containsHost(host) {
+			hosts = append(hosts, host)
+			if batchBytes += estimateEncodedBytes(host); batchBytes > maxRegistrationBytes {
+				break
+			}
+		}
+	}
+	return hosts
+}
+
+func estimateEncodedBytes(host model.HostInfo) int {
+	byteCount := 80 + len(host.Name) + 42*len(host.Addresses)
+	for _, service := range host.Services {
+		byteCount += 3 + len(service)
+	}
+	return byteCount
+}
+
+func (q *registrationQueue) requeue(hosts []model.HostInfo) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, host := range hosts {
+		q.pending[host.Name] = true
+	}
+}
+
+// recheckConnected queues the connected hosts again and forgets the others. That repairs a record that a delayed
+// submission overwrote, and one that expired while this node was cut off from the leader.
+func (q *registrationQueue) recheckConnected(names []string) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, name := range names {
+		q.pending[name] = true
+	}
+	for name := range q.announced {
+		if !q.pending[name] {
+			delete(q.announced, name)
+		}
+	}
+}
+
+func (c *Cluster) submitRegistrations() {
+	for delay := registrationInterval; c.wait(nil, delay); {
+		state := c.cache.getState()
+		if state.Topology == nil {
+			continue
+		}
+		delay = registrationInterval + rand.N(time.Duration(len(state.Topology.Nodes))*registrationJitterPerNode)
+		hosts := c.registrations.takeBatch(state)
+		if len(hosts) == 0 {
+			continue
+		}
+		if _, err := c.submitChange(c.ctx, changeRequest{Command: command{RegisterHosts: hosts}}); err != nil && c.ctx.Err() == nil {
+			c.logger.Warn("register hosts", "host_count", len(hosts), "error", err)
+			c.registrations.requeue(hosts)
+		}
+	}
+}
+
+// SetConnectedHosts sets the function that lists the hosts whose agents are connected to this node.
+func (c *Cluster) SetConnectedHosts(list func() []string) { c.listConnected.Store(&list) }
+
+func (c *Cluster) listConnectedHosts() []string {
+	if list := c.listConnected.Load(); list != nil {
+		return (*list)()
+	}
+	return nil
+}
+
+func (c *Cluster) serveConnectedHosts(context.Context, struct{}) ([]string, error) {
+	names := c.listConnectedHosts()
+	c.registrations.recheckConnected(names)
+	return names, nil
+}
+
+// DecommissionHost removes a stopped host from the registry, so that no trace waits for it or lists it as unverified.
+func (c *Cluster) DecommissionHost(ctx context.Context, name string) error {
+	if slices.Contains(c.listConnectedHosts(), name) {
+		return fmt.Errorf("%w: the agent of host %q is connected: stop it first", ErrInvalidRequest, name)
+	}
+	err := c.checkExists(ctx, fmt.Sprintf("host %q", name), func(state *clusterState) bool {
+		_, found := state.findHost(name)
+		return found
+	})
+	if err != nil {
+		return err
+	}
+	return c.commitChange(ctx, changeRequest{Command: command{RemoveHosts: []string{name}}})
+}
+
+// expireHosts runs on the metadata leader. A new leader starts counting from zero, so no host expires early.
+func (c *Cluster) expireHosts() {
+	var missedCounts map[string]int
+	for c.wait(nil, c.config.HostExpiry/expiryRoundCount) {
+		group := c.replicas.getGroup(metadataGroup)
+		if group == nil || !group.GetStatus().Leading {
+			missedCounts = nil
+			continue
+		}
+		missedCounts = c.surveyHosts(missedCounts)
+		var expired []string
+		for name, missedCount := range missedCounts {
+			if missedCount > expiryRoundCount {
+				expired = append(expired, name)
+			}
+		}
+		if len(expired) > 0 {
+			err := group.ProposeAndWait(c.ctx, encodeVersioned(&command{RemoveHosts: expired}))
+			c.logger.Info("expire hosts", "host_count", len(expired), "error", err)
+		}
+	}
+}
+
+// surveyHosts returns the new count of missed surveys for each registered host that is connected to no coordinator.
+func (c *Cluster) surveyHosts(previousCounts map[string]int) map[string]int {
+	state := c.cache.getState()
+	missedCounts := map[string]int{}
+	for _, host := range state.Hosts {
+		missedCounts[host.Name] = previousCounts[host.Name] + 1
+	}
+	connected, err := callNodes[[]string](c.ctx, c, state.Topology.listAddresses(), connectedHostsPath, struct{}{})
+	if err != nil {
+		c.logger.Debug("list connected hosts", "error", err)
+	}
+	for _, name := range slices.Concat(connected...) {
+		delete(missedCounts, name)
+	}
+	return missedCounts
+}
