@@ -20,8 +20,10 @@ func (x *Index) AddTable(pack catalog.Pack, extent catalog.Extent, rows table.De
 	firstRow := x.openTable.Count()
 	x.openTable.Merge(rows, extent.Start)
 	for index := firstRow; index < x.openTable.Count(); index++ {
-		row := x.openTable.GetRow(index)
-		x.openEntries.add(entry{row.TraceID.Hash(), Location{pack.Position + int64(row.PageOffset), row.PageLength}})
+		// A table from before a forced recovery may describe a longer pack.
+		if row := x.openTable.GetRow(index); int64(row.PageOffset) < extent.End {
+			x.openEntries.add(entry{row.TraceID.Hash(), Location{pack.Position + int64(row.PageOffset), row.PageLength}})
+		}
 	}
 	x.position = pack.Position + extent.End
 }

@@ -1,0 +1,77 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/dalmora-pay/retrace/internal/bytesize"
+	"github.com/dalmora-pay/retrace/internal/store/peer"
+)
+
+const (
+	defaultReserveDivisor = 5
+	maxDefaultReserve     = 4 * bytesize.GB
+	// logReserveDivisor gives the part of the reserve that segments may not use, because Raft and the index need it.
+	logReserveDivisor = 8
+	maxLogReserve     = 256 * bytesize.MB
+)
+
+type diskUsage struct{ totalBytes, freeBytes int64 }
+
+func measureDisk(directory string) (diskUsage, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(directory, &status); err != nil {
+		return diskUsage{}, fmt.Errorf("measure free space of %s: %w", directory, err)
+	}
+	blockBytes := uint64(status.Bsize)
+	return diskUsage{int64(status.Blocks * blockBytes), int64(status.Bavail * blockBytes)}, nil
+}
+
+// capacity holds the latest results of the background checks.
+type capacity struct {
+	diskLow       atomic.Bool // Free space is below the reserve, which is for the triggers already accepted.
+	diskExhausted atomic.Bool // This replica takes no more segments.
+	voterDiskLow  atomic.Bool // diskLow of another voter.
+	overSizeCap   atomic.Bool
+}
+
+// HasCapacity reports whether the leader may accept triggers: no reachable voter is low on disk space, and the shard
+// is within its size cap or can delete enough.
+func (s *Shard) HasCapacity() bool {
+	return !s.capacity.diskLow.Load() && !s.capacity.voterDiskLow.Load() && !s.capacity.overSizeCap.Load()
+}
+
+func (s *Shard) checkLocalDisk() error {
+	usage, err := s.node.measureDisk(s.directory)
+	if err != nil {
+		return err
+	}
+	reserve := cmp.Or(s.node.config.MinFreeDiskBytes, min(usage.totalBytes/defaultReserveDivisor, maxDefaultReserve))
+	isLow := usage.freeBytes < reserve
+	if wasLow := s.capacity.diskLow.Swap(isLow); isLow && !wasLow {
+		s.logger.Warn("free disk space is below --min-free-disk, so the shard refuses triggers", "free_bytes", usage.freeBytes, "min_free_bytes", reserve)
+	} else if wasLow && !isLow {
+		s.logger.Info("free disk space is above --min-free-disk again", "free_bytes", usage.freeBytes)
+	}
+	s.capacity.diskExhausted.Store(usage.freeBytes < min(reserve/logReserveDivisor, maxLogReserve))
+	return nil
+}
+
+func (s *Shard) checkVoterDisks() error {
+	anyLow := false
+	if s.group.IsLeading() {
+		for replica, isLow := range peer.QueryAll[bool](s.ctx, s.peers, s.peers.ListPeers(), "/disk-low") {
+			anyLow = anyLow || isLow && replica.Voter
+		}
+	}
+	s.capacity.voterDiskLow.Store(anyLow)
+	return nil
+}
+
+func (s *Shard) serveDiskLow(writer http.ResponseWriter, _ *http.Request) {
+	peer.WriteAnswer(writer, s.capacity.diskLow.Load())
+}

@@ -1,0 +1,82 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/dalmora-pay/retrace/internal/bytesize"
+	"github.com/dalmora-pay/retrace/internal/store/s3"
+)
+
+// The values of Config.Backend.
+const (
+	BackendReplicated = "replicated"
+	BackendS3         = "s3"
+)
+
+const (
+	defaultRetention     = 7 * 24 * time.Hour
+	defaultScrubInterval = 7 * 24 * time.Hour
+	defaultPackBytes     = 64 << 20
+	// minPacksPerLimit keeps packs, the unit of deletion, small against the retention and the size cap.
+	minPacksPerLimit = 8
+)
+
+// Config configures the store. A zero Backend, Retention, ScrubInterval or MinFreeDiskBytes selects the default.
+type Config struct {
+	Backend   string
+	Retention time.Duration
+	// MaxShardBytes is the size cap of one shard's segments. Zero means no cap.
+	MaxShardBytes int64
+	// MinRetention is the age below which the size cap deletes nothing.
+	MinRetention     time.Duration
+	MinFreeDiskBytes int64
+	ScrubInterval    time.Duration
+	S3               s3.Config
+	// RetainUnexported suspends expiry at the export position. It must be set exactly if an exporter runs.
+	RetainUnexported bool
+}
+
+// RegisterFlags binds the fields to flags.
+func (config *Config) RegisterFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&config.Backend, "store", BackendReplicated, "where spans are stored: replicated (the coordinators' disks) or s3")
+	flags.DurationVar(&config.Retention, "retention", defaultRetention, "age at which stored traces are deleted")
+	bytesize.RegisterFlag(flags, &config.MaxShardBytes, "max-shard-size", 0, "size cap of one shard's stored traces; 0 means no cap")
+	flags.DurationVar(&config.MinRetention, "min-retention", time.Hour, "age below which --max-shard-size deletes nothing and refuses triggers instead")
+	bytesize.RegisterFlag(flags, &config.MinFreeDiskBytes, "min-free-disk", 0, "free disk space below which triggers are refused; 0 means a fifth of the file system, at most 4GB")
+	flags.DurationVar(&config.ScrubInterval, "scrub-interval", defaultScrubInterval, "time in which every checksum of the replicated store is verified")
+	config.S3.RegisterFlags(flags)
+}
+
+func (config *Config) setDefaults() {
+	config.Backend = cmp.Or(config.Backend, BackendReplicated)
+	config.Retention = cmp.Or(config.Retention, defaultRetention)
+	config.ScrubInterval = cmp.Or(config.ScrubInterval, defaultScrubInterval)
+}
+
+func (config *Config) validate() error {
+	if config.Backend != BackendReplicated && config.Backend != BackendS3 {
+		return fmt.Errorf("--store=%q, expected %s or %s", config.Backend, BackendReplicated, BackendS3)
+	}
+	if min(config.Retention, config.MinRetention, config.ScrubInterval) < 0 {
+		return fmt.Errorf("--retention=%s, --min-retention=%s and --scrub-interval=%s must not be negative",
+			config.Retention, config.MinRetention, config.ScrubInterval)
+	}
+	return nil
+}
+
+// getPackBytes returns the length at which the leader starts a new pack.
+func (config *Config) getPackBytes() int64 {
+	if config.MaxShardBytes > 0 {
+		return min(defaultPackBytes, config.MaxShardBytes/minPacksPerLimit)
+	}
+	return defaultPackBytes
+}
+
+// getPackDuration returns the time after which the leader seals a pack of any length.
+func (config *Config) getPackDuration() time.Duration {
+	return min(time.Hour, config.Retention/minPacksPerLimit)
+}

@@ -1,0 +1,138 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/checksum"
+	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/store/table"
+)
+
+const tableFetchTimeout = 2 * time.Second
+
+// indexer coordinates readers with the goroutine that writes the index. That goroutine runs on a timer and when a
+// reader needs it, but not after each commit: a follower's copy of a segment may still be on its way then.
+type indexer struct {
+	demand   chan struct{}
+	advanced notifier
+}
+
+// readIndexed calls read with the current catalog, and repeats it until the index covers that catalog.
+func (s *Shard) readIndexed(ctx context.Context, read func(*catalog.Catalog) error) error {
+	state := s.getCatalog()
+	for {
+		advanced := s.indexer.advanced.getChannel()
+		err := read(state)
+		// Files of packs that expired during the read may be gone.
+		if latest := s.getCatalog(); err != nil && latest.StartPosition != state.StartPosition {
+			state = latest
+			continue
+		}
+		if !errors.Is(err, index.ErrBehind) {
+			return err
+		}
+		select {
+		case s.indexer.demand <- struct{}{}:
+		default:
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", err, ctx.Err())
+		case <-s.ctx.Done():
+			return fmt.Errorf("store of shard %s is closed", s.label)
+		}
+	}
+}
+
+// advanceIndex indexes the log up to the end of the current catalog.
+func (s *Shard) advanceIndex() error {
+	state := s.getCatalog()
+	s.index.Reconcile(state)
+	reader := s.backend.NewReader()
+	defer reader.Close()
+	for s.ctx.Err() == nil {
+		position, sealedPosition := s.index.GetPositions()
+		pack, isSealed := state.FindPackAt(sealedPosition)
+		var err error
+		switch {
+		case isSealed && position == pack.GetEndPosition():
+			err = s.index.SealPack(pack)
+		case position >= state.EndPosition:
+			s.indexer.advanced.notifyAll()
+			return s.index.RemoveExpired(state)
+		case isSealed && position == pack.Position && s.indexWholePack(pack) == nil:
+		default:
+			err = s.indexSegment(reader, pack, position-pack.Position)
+		}
+		if err != nil {
+			return err
+		}
+		s.indexer.advanced.notifyAll()
+	}
+	return nil
+}
+
+// indexWholePack uses an existing table of the pack, so that a new replica serves reads long before it has
+// fetched the segments.
+func (s *Shard) indexWholePack(pack catalog.Pack) error {
+	addTable := func(encoded []byte) error {
+		rows, err := table.Decode(encoded)
+		if err == nil {
+			s.index.AddTable(pack, catalog.Extent{End: pack.Length}, rows)
+		}
+		return err
+	}
+	if encoded, err := os.ReadFile(s.index.GetTablePath(pack.ID)); err == nil && addTable(encoded) == nil {
+		return nil
+	}
+	return s.peers.FetchFromAny(s.ctx, "/tables/"+pack.ID.String(), tableFetchTimeout, addTable)
+}
+
+func (s *Shard) serveTable(writer http.ResponseWriter, request *http.Request) {
+	id, err := catalog.ParsePackID(request.PathValue("pack"))
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	http.ServeFile(writer, request, s.index.GetTablePath(id))
+}
+
+func (s *Shard) indexSegment(reader segment.PackReader, pack catalog.Pack, offset int64) error {
+	if lost, isLost := pack.Lost.Find(offset); isLost {
+		s.index.Skip(pack.Position + lost.End)
+		return nil
+	}
+	extent, rows, err := s.readFooter(s.ctx, reader, pack.ID, offset)
+	if err == nil {
+		s.index.AddTable(pack, extent, rows)
+	}
+	return err
+}
+
+// readFooter returns the extent and the footer of the segment that starts at offset.
+func (s *Shard) readFooter(ctx context.Context, reader segment.PackReader, id catalog.PackID, offset int64) (catalog.Extent, table.Decoded, error) {
+	var header segment.Header
+	var rows table.Decoded
+	err := reader.Read(ctx, id, offset, make([]byte, segment.HeaderBytes), func(data []byte) (err error) {
+		expected := segment.Location{LogID: s.logID, Pack: id, Offset: offset}
+		if header, err = segment.DecodeHeader(data); err == nil && header.Location != expected {
+			return fmt.Errorf("%w: segment has location %v, expected %v", checksum.ErrCorrupt, header.Location, expected)
+		}
+		return err
+	})
+	if err == nil {
+		err = reader.Read(ctx, id, header.GetExtent().End-header.FooterLength, make([]byte, header.FooterLength), func(data []byte) (err error) {
+			rows, err = table.Decode(data)
+			return err
+		})
+	}
+	return header.GetExtent(), rows, err
+}

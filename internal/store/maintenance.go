@@ -1,0 +1,104 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+)
+
+const (
+	proposalTimeout  = 5 * time.Second
+	failureLogPeriod = 10 * time.Second
+	retryDelay       = 20 * time.Millisecond
+)
+
+// startMaintenance runs each task on its own goroutine, so that one that waits for a peer delays no other.
+func (s *Shard) startMaintenance() {
+	_ = s.checkLocalDisk() // HasCapacity is valid from the start. The periodic check logs a failure.
+	retention := retentionEnforcer{shard: s}
+	previousState := s.getCatalog()
+	s.startTask("advance index", s.indexer.demand, s.advanceIndex)
+	s.startTask("compact index", nil, s.compactIndex)
+	s.startTask("check local disk", nil, s.checkLocalDisk)
+	s.startTask("check voter disks", nil, s.checkVoterDisks)
+	s.startTask("enforce retention", nil, func() error {
+		s.updateGauges()
+		return retention.enforce(time.Now())
+	})
+	s.startTask("maintain back end", nil, func() error {
+		// A catalog from the previous round does not list the segments that are still arriving from the leader.
+		err := s.maintainBackend(previousState)
+		previousState = s.getCatalog()
+		return err
+	})
+}
+
+// startTask calls run after each maintenance interval, or earlier on demand, until the shard closes.
+func (s *Shard) startTask(name string, demand <-chan struct{}, run func() error) {
+	s.goroutines.Go(func() {
+		failureLog := rate.Sometimes{Interval: failureLogPeriod}
+		for {
+			select {
+			case <-s.ctx.Done():
+				return
+			case <-demand:
+			case <-time.After(s.node.maintenanceInterval):
+			}
+			if err := run(); err != nil && s.ctx.Err() == nil {
+				failureLog.Do(func() { s.logger.Warn("store task failed and will be retried", "task", name, "error", err) })
+				time.Sleep(retryDelay)
+			}
+		}
+	})
+}
+
+// compactIndex pauses on a full disk, because a merge needs space for a second copy of its runs.
+func (s *Shard) compactIndex() error {
+	if s.capacity.diskLow.Load() {
+		return nil
+	}
+	return s.index.Compact(s.ctx, s.getCatalog().StartPosition)
+}
+
+func (s *Shard) maintainBackend(state *catalog.Catalog) error {
+	leading := s.group.IsLeading()
+	losses, err := s.backend.Maintain(s.ctx, state, leading)
+	if leading {
+		for _, loss := range losses {
+			s.logger.Error("no replica has a valid copy of these segments, so their traces are lost",
+				"pack", loss.Pack, "offset", loss.Extent.Start, "length", loss.Extent.Length())
+			err = errors.Join(err, s.propose(s.ctx, catalog.EncodeLoss(loss)))
+		}
+	}
+	return err
+}
+
+func (s *Shard) propose(ctx context.Context, command []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
+	defer cancel()
+	return s.group.ProposeAndWait(ctx, command)
+}
+
+func (s *Shard) updateGauges() {
+	state, gauges := s.getCatalog(), s.node.metrics
+	var lostBytes, full int64
+	for _, pack := range state.ListPacks() {
+		for _, extent := range pack.Lost {
+			lostBytes += extent.Length()
+		}
+	}
+	if !s.HasCapacity() {
+		full = 1
+	}
+	gauges.storedBytes.WithLabelValues(s.label).Set(float64(state.EndPosition - state.StartPosition))
+	gauges.missingBytes.WithLabelValues(s.label).Set(float64(s.backend.CountMissingBytes(state)))
+	gauges.lostBytes.WithLabelValues(s.label).Set(float64(lostBytes))
+	gauges.full.WithLabelValues(s.label).Set(float64(full))
+	if s.node.config.RetainUnexported {
+		gauges.unexportedBytes.WithLabelValues(s.label).Set(float64(state.EndPosition - max(state.ExportPosition, state.StartPosition)))
+	}
+}

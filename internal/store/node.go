@@ -1,0 +1,79 @@
+// Package store keeps the revisions of triggered traces, and finds them by ID or by query.
+//
+// Span data does not pass through Raft. Shard.Write makes a segment durable in a back end and returns a small
+// command. The segment becomes visible when that command is applied to the catalog. Each replica then indexes it
+// from its footer. Retention, repair, scrub and garbage collection run in the background.
+//
+// Nothing is deleted unless the applied catalog rules out its use in every later state, so the store is safe while
+// Raft replays its log after a restart.
+package store
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/dalmora-pay/retrace/internal/store/s3"
+	"github.com/dalmora-pay/retrace/internal/transport"
+)
+
+const pathPrefix = "/store/v1/"
+
+// Node holds what the shards of one coordinator share.
+type Node struct {
+	config  Config
+	name    string
+	network *transport.Network
+	logger  *slog.Logger
+	metrics *metrics
+	bucket  *s3.Bucket // Nil for the replicated back end.
+
+	// Tests replace these before OpenShard.
+	packBytes           int64
+	maintenanceInterval time.Duration
+	lossTimeout         time.Duration
+	measureDisk         func(directory string) (diskUsage, error)
+
+	mutex  sync.Mutex
+	shards map[string]*Shard // The open shards, by the text of their log ID.
+}
+
+// NewNode validates config and registers the handler for other coordinators on mux.
+func NewNode(config Config, nodeName string, network *transport.Network, mux *http.ServeMux, logger *slog.Logger, registry prometheus.Registerer) (*Node, error) {
+	config.setDefaults()
+	if err := config.validate(); err != nil {
+		return nil, fmt.Errorf("configure store: %w", err)
+	}
+	node := &Node{
+		config: config, name: nodeName, network: network, logger: logger, metrics: newMetrics(registry),
+		packBytes: config.getPackBytes(), maintenanceInterval: 250 * time.Millisecond, lossTimeout: 30 * time.Second,
+		measureDisk: measureDisk, shards: make(map[string]*Shard),
+	}
+	if config.Backend == BackendS3 {
+		var err error
+		if node.bucket, err = s3.NewBucket(config.S3); err != nil {
+			return nil, fmt.Errorf("configure store: %w", err)
+		}
+	}
+	mux.Handle(pathPrefix+"{log}/", transport.RequireRole(transport.RoleCoordinator, http.HandlerFunc(node.routeRequest)))
+	return node, nil
+}
+
+func (node *Node) routeRequest(writer http.ResponseWriter, request *http.Request) {
+	node.mutex.Lock()
+	shard := node.shards[request.PathValue("log")]
+	if shard != nil {
+		shard.goroutines.Add(1)
+	}
+	node.mutex.Unlock()
+	if shard == nil {
+		http.Error(writer, "this node has no replica of the shard", http.StatusServiceUnavailable)
+		return
+	}
+	defer shard.goroutines.Done()
+	shard.serveRequest(writer, request)
+}

@@ -1,0 +1,172 @@
+// Package peer sends requests to the store of one shard on its other replicas.
+package peer
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/transport"
+)
+
+const (
+	// hedgeDelay is how long FetchFromAny waits for one replica before it also asks the next.
+	hedgeDelay   = 100 * time.Millisecond
+	queryTimeout = time.Second
+)
+
+// GetTransferTimeout returns the time allowed for moving size bytes to or from the disk of another node.
+func GetTransferTimeout(size int64) time.Duration {
+	const minBytesPerSecond = 2 << 20
+	return 10*time.Second + time.Duration(size/minBytesPerSecond)*time.Second
+}
+
+// Replica is a member of a shard's Raft group.
+type Replica struct {
+	Name    string
+	Address string // Of the node's cluster listener.
+	Voter   bool
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	LocalName   string
+	Network     *transport.Network
+	PathPrefix  string // Selects the shard on the other node.
+	GetReplicas func() []Replica
+
+	// preferredName is the replica that served the last FetchFromAny, so a paused replica delays only one read.
+	preferredName atomic.Pointer[string]
+}
+
+// ListNodes returns one Replica per node. A node that rejoins is briefly in the group twice, and it has one disk.
+func (c *Client) ListNodes() []Replica {
+	var nodes []Replica
+	for _, replica := range c.GetReplicas() {
+		if index := slices.IndexFunc(nodes, func(node Replica) bool { return node.Name == replica.Name }); index >= 0 {
+			nodes[index].Voter = nodes[index].Voter || replica.Voter
+		} else {
+			nodes = append(nodes, replica)
+		}
+	}
+	return nodes
+}
+
+// ListPeers is ListNodes without the local node.
+func (c *Client) ListPeers() []Replica {
+	return slices.DeleteFunc(c.ListNodes(), func(node Replica) bool { return node.Name == c.LocalName })
+}
+
+// DialStream opens a byte stream to a handler of the replica.
+func (c *Client) DialStream(ctx context.Context, replica Replica, path string) (net.Conn, error) {
+	return c.Network.DialStream(ctx, replica.Address, c.PathPrefix+path)
+}
+
+// Fetch returns the body of a GET response, which must state a length of at most segment.MaxBytes. It reuses the
+// memory of buffer.
+func (c *Client) Fetch(ctx context.Context, replica Replica, path string, buffer []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+replica.Address+c.PathPrefix+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.Network.Client().Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	length := int(response.ContentLength)
+	if response.StatusCode != http.StatusOK || length < 0 || length > segment.MaxBytes {
+		return nil, fmt.Errorf("get %s from %s: status %d, content length %d", path, replica.Name, response.StatusCode, length)
+	}
+	body := slices.Grow(buffer[:0], length)[:length]
+	if _, err := io.ReadFull(response.Body, body); err != nil {
+		return nil, fmt.Errorf("get %s from %s: %w", path, replica.Name, err)
+	}
+	return body, nil
+}
+
+// FetchFromAny fetches path from peers until accept, which runs on the calling goroutine, returns nil for a body.
+func (c *Client) FetchFromAny(ctx context.Context, path string, timeout time.Duration, accept func([]byte) error) error {
+	type result struct {
+		name string
+		body []byte
+		err  error
+	}
+	peers := c.ListPeers()
+	if preferred := c.preferredName.Load(); preferred != nil {
+		if index := slices.IndexFunc(peers, func(node Replica) bool { return node.Name == *preferred }); index > 0 {
+			peers[0], peers[index] = peers[index], peers[0]
+		}
+	}
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	results := make(chan result, len(peers))
+	failure := fmt.Errorf("none of %d peers served %s", len(peers), path)
+	for pendingCount := 0; len(peers) > 0 || pendingCount > 0; {
+		if len(peers) > 0 {
+			next := peers[0]
+			peers, pendingCount = peers[1:], pendingCount+1
+			requests.Go(func() {
+				body, err := c.Fetch(ctx, next, path, nil)
+				results <- result{next.Name, body, err}
+			})
+		}
+		select {
+		case <-time.After(hedgeDelay):
+		case response := <-results:
+			if pendingCount--; response.err == nil {
+				response.err = accept(response.body)
+			}
+			if response.err == nil {
+				c.preferredName.Store(new(response.name))
+				return nil
+			}
+			failure = errors.Join(failure, response.err)
+		}
+	}
+	return failure
+}
+
+// QueryAll fetches JSON from each of replicas in parallel, and returns the answers that arrive within a second.
+func QueryAll[Answer any](ctx context.Context, c *Client, replicas []Replica, path string) map[Replica]Answer {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	answers := make(map[Replica]Answer)
+	for _, replica := range replicas {
+		requests.Go(func() {
+			var answer Answer
+			if body, err := c.Fetch(ctx, replica, path, nil); err == nil && json.Unmarshal(body, &answer) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				answers[replica] = answer
+			}
+		})
+	}
+	requests.Wait()
+	return answers
+}
+
+// WriteAnswer responds to a request from QueryAll.
+func WriteAnswer(writer http.ResponseWriter, answer any) {
+	body, err := json.Marshal(answer)
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	_, _ = writer.Write(body) // The client detects a short body.
+}

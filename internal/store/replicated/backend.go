@@ -1,0 +1,110 @@
+// Package replicated is the store back end that keeps every pack on the disk of every replica of the shard.
+//
+// Write sends a segment to all replicas in parallel and returns once a majority of the voters has fsynced it.
+// A replica that missed a segment has a hole in its pack file, which Maintain fills from a peer. Damage that a read
+// or the scrub finds becomes such a hole. Because a pack has the same bytes everywhere, any peer serves any range.
+//
+// Invariant: an extent is held only if whole, valid segments were written there and fsync succeeded.
+package replicated
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/peer"
+)
+
+// Options configures a Backend.
+type Options struct {
+	Directory string
+	LogID     uint64
+	Peers     *peer.Client
+	// HasSpace reports whether the disk can take segments without endangering the Raft log.
+	HasSpace func() bool
+	// ScrubInterval is the longest time in which every pack is verified once.
+	ScrubInterval time.Duration
+	// LossTimeout is how long all replicas must deny holding a segment before it counts as lost.
+	LossTimeout   time.Duration
+	Logger        *slog.Logger
+	RepairedBytes prometheus.Counter
+	CorruptBytes  prometheus.Counter
+}
+
+// Backend is one replica of one shard. It is safe for concurrent use.
+type Backend struct {
+	Options
+	disk           *disk
+	receiveBuffers sync.Pool
+	rejectionLog   rate.Sometimes
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex   sync.Mutex
+	targets map[string]*target // By node name.
+
+	// Only Maintain uses these fields.
+	suspectedLosses map[catalog.Loss]time.Time
+	scrubCount      uint32
+	scrubbedAt      time.Time
+}
+
+// Open recovers the packs in options.Directory and registers the handlers for peers on mux. A handler returns once
+// its request's context ends.
+func Open(options Options, mux *http.ServeMux) (*Backend, error) {
+	local, err := openDisk(options.Directory, options.LogID)
+	if err != nil {
+		return nil, err
+	}
+	b := &Backend{Options: options, disk: local, targets: make(map[string]*target)}
+	b.ctx, b.cancel = context.WithCancel(context.Background())
+	b.receiveBuffers.New = func() any { return new([]byte) }
+	b.rejectionLog.Interval = 10 * time.Second
+	// A random start keeps frequent restarts from leaving the same packs unverified.
+	b.scrubCount, b.scrubbedAt = rand.Uint32(), time.Now()
+	mux.HandleFunc("/segments", b.serveSegmentStream)
+	mux.HandleFunc("GET /packs/{pack}", b.serveRange)
+	mux.HandleFunc("GET /extents", b.serveExtents)
+	return b, nil
+}
+
+// CountMissingBytes returns the bytes of state that this replica neither holds nor is receiving.
+func (b *Backend) CountMissingBytes(state *catalog.Catalog) int64 {
+	var count int64
+	for _, pack := range state.ListPacks() {
+		for _, extent := range pack.GetExtents().Subtract(b.disk.getHeldOrIncoming(pack.ID)) {
+			count += extent.Length()
+		}
+	}
+	return count
+}
+
+// Maintain performs one round of garbage collection, verification and repair. It returns the segments that no
+// replica has held for LossTimeout. Calls must not overlap.
+func (b *Backend) Maintain(ctx context.Context, state *catalog.Catalog, _ bool) ([]catalog.Loss, error) {
+	if err := b.disk.reconcile(state); err != nil {
+		b.Logger.Warn("pack cleanup failed", "error", err)
+	}
+	b.scrub(state)
+	return b.repair(ctx, state)
+}
+
+// Close ends the writes in progress and waits for them.
+func (b *Backend) Close() {
+	b.mutex.Lock()
+	b.cancel()
+	b.mutex.Unlock()
+	b.goroutines.Wait()
+	for _, destination := range b.targets {
+		destination.closeIdleStreams()
+	}
+}

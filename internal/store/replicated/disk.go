@@ -1,0 +1,238 @@
+package replicated
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
+)
+
+const (
+	packSuffix = ".pack"
+	// completeSuffix names an empty file that says that the pack file has no holes, so a restart need not scan it.
+	completeSuffix = ".complete"
+)
+
+type packState struct {
+	held     catalog.ExtentSet
+	incoming catalog.ExtentSet // Segments from the leader that are being received or written.
+	complete bool
+	suspect  bool // A read of held bytes failed.
+}
+
+// disk is the directory of pack files.
+type disk struct {
+	directory string
+	logID     uint64
+	syncFile  func(*os.File) error
+
+	mutex sync.Mutex
+	packs map[catalog.PackID]packState
+}
+
+func openDisk(directory string, logID uint64) (*disk, error) {
+	d := &disk{directory: directory, logID: logID, syncFile: (*os.File).Sync, packs: make(map[catalog.PackID]packState)}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create pack directory: %w", err)
+	}
+	files, err := os.ReadDir(directory)
+	parent := filepath.Dir(directory)
+	if err := errors.Join(err, d.syncPath(directory), d.syncPath(parent), d.syncPath(filepath.Dir(parent))); err != nil {
+		return nil, fmt.Errorf("open pack directory: %w", err)
+	}
+	for _, file := range files {
+		name, isPack := strings.CutSuffix(file.Name(), packSuffix)
+		if id, err := catalog.ParsePackID(strings.TrimSuffix(name, completeSuffix)); err == nil {
+			if err := d.recoverFile(id, isPack); err != nil {
+				return nil, fmt.Errorf("recover pack %s: %w", id, err)
+			}
+		}
+	}
+	return d, nil
+}
+
+func (d *disk) recoverFile(id catalog.PackID, isPack bool) error {
+	status, err := os.Stat(d.getPath(id, packSuffix))
+	if errors.Is(err, fs.ErrNotExist) {
+		return os.Remove(d.getPath(id, completeSuffix))
+	}
+	if err != nil || !isPack {
+		return err
+	}
+	if _, err := os.Stat(d.getPath(id, completeSuffix)); err == nil {
+		d.packs[id] = packState{held: catalog.Pack{Length: status.Size()}.GetExtents(), complete: true}
+		return nil
+	}
+	// The process may have stopped between a write and its fsync.
+	if err := d.syncPath(d.getPath(id, packSuffix)); err != nil {
+		return err
+	}
+	held, err := d.scanPack(id)
+	d.packs[id] = packState{held: held}
+	return err
+}
+
+func (d *disk) getPath(id catalog.PackID, suffix string) string {
+	return filepath.Join(d.directory, id.String()+suffix)
+}
+
+func (d *disk) syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.syncFile(file), file.Close())
+}
+
+func (d *disk) getState(id catalog.PackID) packState {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.packs[id]
+}
+
+func (d *disk) updateState(id catalog.PackID, update func(*packState)) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	state := d.packs[id]
+	update(&state)
+	d.packs[id] = state
+}
+
+// listPacks returns the packs for which include is true, in commit order.
+func (d *disk) listPacks(include func(catalog.PackID, packState) bool) []catalog.PackID {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var ids []catalog.PackID
+	for id, state := range d.packs {
+		if include(id, state) {
+			ids = append(ids, id)
+		}
+	}
+	slices.SortFunc(ids, catalog.PackID.Compare)
+	return ids
+}
+
+func (d *disk) getHeldOrIncoming(id catalog.PackID) catalog.ExtentSet {
+	state := d.getState(id)
+	for _, extent := range state.incoming {
+		state.held = state.held.Add(extent)
+	}
+	return state.held
+}
+
+// markIncoming lists a segment as incoming until the returned function is called.
+func (d *disk) markIncoming(header segment.Header) (unmark func()) {
+	d.updateState(header.Pack, func(state *packState) { state.incoming = state.incoming.Add(header.GetExtent()) })
+	return func() {
+		d.updateState(header.Pack, func(state *packState) {
+			state.incoming = state.incoming.Subtract(catalog.ExtentSet{header.GetExtent()})
+		})
+	}
+}
+
+// write makes whole, valid segments durable. Each call opens its own descriptor: the kernel reports a writeback
+// error once per descriptor, so with a shared one a concurrent fsync could consume the error of this write.
+func (d *disk) write(id catalog.PackID, offset int64, data []byte) error {
+	extent := catalog.Extent{Start: offset, End: offset + int64(len(data))}
+	held := d.getState(id).held
+	if held.Contains(extent) {
+		return nil
+	}
+	flags := os.O_WRONLY
+	if len(held) == 0 {
+		flags |= os.O_CREATE
+	}
+	file, err := os.OpenFile(d.getPath(id, packSuffix), flags, 0o600)
+	if err != nil {
+		d.markSuspect(id)
+		return err
+	}
+	if _, err = file.WriteAt(data, offset); err == nil {
+		err = d.syncFile(file)
+	}
+	if err == nil && len(held) == 0 {
+		err = d.syncPath(d.directory)
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	d.updateState(id, func(state *packState) { state.held = state.held.Add(extent) })
+	return nil
+}
+
+// scanPack returns the valid segments of a pack file. A missing file or an I/O error means that the rest is invalid.
+func (d *disk) scanPack(id catalog.PackID) (catalog.ExtentSet, error) {
+	data, err := os.ReadFile(d.getPath(id, packSuffix))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
+		return nil, err
+	}
+	return segment.FindValidExtents(data, segment.Location{LogID: d.logID, Pack: id}), nil
+}
+
+func (d *disk) markSuspect(id catalog.PackID) {
+	d.updateState(id, func(state *packState) { state.suspect = true })
+}
+
+// verifyPack stops holding the damaged segments of a pack, and returns them.
+func (d *disk) verifyPack(id catalog.PackID) (catalog.ExtentSet, error) {
+	held := d.getState(id).held
+	valid, err := d.scanPack(id)
+	if err != nil {
+		return nil, err
+	}
+	damaged := held.Subtract(valid)
+	if len(damaged) > 0 {
+		err = d.unmarkComplete(id)
+	}
+	d.updateState(id, func(state *packState) { state.held, state.suspect = state.held.Subtract(damaged), false })
+	return damaged, err
+}
+
+func (d *disk) unmarkComplete(id catalog.PackID) error {
+	d.updateState(id, func(state *packState) { state.complete = false })
+	return os.RemoveAll(d.getPath(id, completeSuffix))
+}
+
+// reconcile deletes the packs that state rules out, and updates the completeness markers of sealed packs.
+func (d *disk) reconcile(state *catalog.Catalog) error {
+	var err error
+	for _, id := range d.listPacks(func(id catalog.PackID, _ packState) bool { return state.IsGarbage(id) }) {
+		d.mutex.Lock()
+		delete(d.packs, id)
+		d.mutex.Unlock()
+		err = errors.Join(err, os.RemoveAll(d.getPath(id, completeSuffix)), os.RemoveAll(d.getPath(id, packSuffix)))
+	}
+	for _, pack := range state.Sealed {
+		local := d.getState(pack.ID)
+		switch holdsAll := local.held.Contains(catalog.Extent{End: pack.Length}); {
+		case holdsAll && !local.complete:
+			err = errors.Join(err, d.markComplete(pack))
+		case !holdsAll && local.complete: // The file was truncated, possibly within a segment.
+			d.markSuspect(pack.ID)
+			err = errors.Join(err, d.unmarkComplete(pack.ID))
+		}
+	}
+	return err
+}
+
+// markComplete also removes the segments that a former leader wrote beyond the committed length.
+func (d *disk) markComplete(pack catalog.Pack) error {
+	if held := d.getState(pack.ID).held; held[len(held)-1].End > pack.Length {
+		if err := os.Truncate(d.getPath(pack.ID, packSuffix), pack.Length); err != nil {
+			return err
+		}
+	}
+	if err := os.WriteFile(d.getPath(pack.ID, completeSuffix), nil, 0o600); err != nil {
+		return err
+	}
+	d.updateState(pack.ID, func(state *packState) { state.held, state.complete = catalog.ExtentSet{{End: pack.Length}}, true })
+	return nil
+}

@@ -1,0 +1,138 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/checksum"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
+)
+
+const (
+	// fullSweepInterval is the time between listings of the whole shard, which find late writes of former leaders.
+	fullSweepInterval = 24 * time.Hour
+	sweepTimeout      = 30 * time.Minute
+	// A sealed pack is merged if its mean object size is below minMeanObjectBytes.
+	minMeanObjectBytes = 1 << 20
+)
+
+// Maintain, on the leader, deletes the objects that state rules out and merges sealed packs of small objects.
+// It sends requests only after a pack was sealed or has expired. Calls must not overlap.
+func (b *Backend) Maintain(ctx context.Context, state *catalog.Catalog, leading bool) ([]catalog.Loss, error) {
+	b.dropLargeListings(state)
+	if !leading {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
+	defer cancel()
+	if time.Since(b.sweptAt) > fullSweepInterval {
+		b.sweptAt, b.sweptState = time.Now(), catalog.Catalog{}
+	}
+	var err error
+	if state.StartPosition > b.sweptState.StartPosition {
+		err = b.sweep(ctx, state, catalog.PackID{}, state.IsGarbage)
+	}
+	if state.LatestID != b.sweptState.LatestID || state.Open.ID != b.sweptState.Open.ID {
+		isFinal := func(id catalog.PackID) bool { return id.Compare(state.LatestID) <= 0 && id != state.Open.ID }
+		err = errors.Join(err, b.sweep(ctx, state, b.sweptState.LatestID, isFinal))
+	}
+	// A retry does not help against a corrupt object. The next full sweep reports it again.
+	if err == nil || errors.Is(err, checksum.ErrCorrupt) {
+		b.sweptState = *state
+	}
+	return nil, err
+}
+
+// dropLargeListings bounds the cache: the listing of a sealed pack of small objects is obsolete after its merge.
+func (b *Backend) dropLargeListings(state *catalog.Catalog) {
+	const maxSealedObjectCount = 128
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for id, listing := range b.listings {
+		if last := len(state.Sealed) - 1; len(listing) > maxSealedObjectCount && last >= 0 && id.Compare(state.Sealed[last].ID) < 0 {
+			delete(b.listings, id)
+		}
+	}
+}
+
+// sweep cleans the packs from first on, and stops at the first one for which include is false.
+func (b *Backend) sweep(ctx context.Context, state *catalog.Catalog, first catalog.PackID, include func(catalog.PackID) bool) error {
+	var objects []object
+	var failures error
+	err := b.listObjects(ctx, b.prefix, b.formatKey(object{pack: first}), func(item object) bool {
+		if !include(item.pack) {
+			return false
+		}
+		if len(objects) > 0 && objects[0].pack != item.pack {
+			failures, objects = errors.Join(failures, b.cleanPack(ctx, state, objects)), nil
+		}
+		objects = append(objects, item)
+		return true
+	})
+	if err == nil && len(objects) > 0 {
+		err = b.cleanPack(ctx, state, objects)
+	}
+	return errors.Join(failures, err)
+}
+
+// cleanPack processes all objects of one pack that is sealed or garbage.
+func (b *Backend) cleanPack(ctx context.Context, state *catalog.Catalog, objects []object) error {
+	pack, found := state.FindPack(objects[0].pack)
+	if !found {
+		return b.deleteObjects(ctx, objects)
+	}
+	merged := object{pack.ID, catalog.Extent{End: pack.Length}}
+	if !slices.Contains(objects, merged) {
+		committedCount := len(objects)
+		for committedCount > 0 && objects[committedCount-1].extent.End > pack.Length {
+			committedCount--
+		}
+		if pack.Length >= int64(committedCount)*minMeanObjectBytes {
+			return b.deleteObjects(ctx, objects[committedCount:])
+		}
+		if err := b.mergeObjects(ctx, objects[:committedCount], merged); err != nil {
+			return err
+		}
+	}
+	return b.deleteObjects(ctx, slices.DeleteFunc(objects, func(item object) bool { return item == merged }))
+}
+
+func (b *Backend) mergeObjects(ctx context.Context, objects []object, merged object) error {
+	data := make([]byte, merged.extent.Length())
+	err := forEachObject(ctx, objects, func(ctx context.Context, item object) error {
+		return b.getObjectRange(ctx, item, item.extent.Start, data[item.extent.Start:item.extent.End])
+	})
+	if err != nil {
+		return err
+	}
+	if !segment.FindValidExtents(data, segment.Location{LogID: b.logID, Pack: merged.pack}).Contains(merged.extent) {
+		return fmt.Errorf("merge %d objects of pack %s: %w", len(objects), merged.pack, checksum.ErrCorrupt)
+	}
+	return b.putObject(ctx, merged, data)
+}
+
+func (b *Backend) deleteObjects(ctx context.Context, objects []object) error {
+	return forEachObject(ctx, objects, func(ctx context.Context, item object) error {
+		key := b.formatKey(item)
+		if err := b.bucket.client.RemoveObject(ctx, b.bucket.name, key, minio.RemoveObjectOptions{}); err != nil {
+			return fmt.Errorf("delete object %s: %w", key, err)
+		}
+		return nil
+	})
+}
+
+func forEachObject(ctx context.Context, objects []object, process func(context.Context, object) error) error {
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(requestConcurrency)
+	for _, item := range objects {
+		requests.Go(func() error { return process(ctx, item) })
+	}
+	return requests.Wait()
+}

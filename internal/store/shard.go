@@ -1,0 +1,168 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/peer"
+	"github.com/dalmora-pay/retrace/internal/store/replicated"
+	"github.com/dalmora-pay/retrace/internal/store/s3"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
+)
+
+// Replica is a member of a shard's Raft group.
+type Replica = peer.Replica
+
+// Group is the Raft group of a shard. Its methods are called concurrently.
+type Group interface {
+	// ProposeAndWait commits a command for Shard.Apply. It fails unless this node leads.
+	ProposeAndWait(ctx context.Context, command []byte) error
+	// IsLeading reports whether this node leads and has applied an entry of its own term.
+	IsLeading() bool
+	GetReplicas() []Replica
+}
+
+// backend keeps the bytes of packs.
+type backend interface {
+	// Write is idempotent, and the segment is durable when it returns nil.
+	Write(ctx context.Context, written *segment.Segment) error
+	NewReader() segment.PackReader
+	GetReadConcurrency() int
+	// Maintain brings the stored bytes closer to state, which may be out of date. It returns irrecoverable losses.
+	Maintain(ctx context.Context, state *catalog.Catalog, leading bool) ([]catalog.Loss, error)
+	CountMissingBytes(state *catalog.Catalog) int64
+	Close()
+}
+
+// Shard is one replica of one shard's store. It is safe for concurrent use.
+type Shard struct {
+	node      *Node
+	label     string // The shard number.
+	logID     uint64
+	directory string
+	group     Group
+	logger    *slog.Logger
+	peers     *peer.Client
+	mux       *http.ServeMux
+	backend   backend
+	index     *index.Index
+	indexer   indexer
+	allocator allocator
+	capacity  capacity
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	catalogMutex sync.Mutex
+	catalog      catalog.Catalog
+}
+
+// OpenShard opens the replica in directory, with an empty catalog. Raft then restores and replays the catalog.
+func (node *Node) OpenShard(shard int, directory, clusterID string, group Group) (*Shard, error) {
+	s := &Shard{node: node, label: strconv.Itoa(shard), directory: directory, group: group, mux: http.NewServeMux()}
+	s.logger = node.logger.With("shard", shard)
+	s.logID = xxhash.Sum64String(clusterID + "/" + s.label)
+	s.peers = &peer.Client{LocalName: node.name, Network: node.network, PathPrefix: pathPrefix + s.formatLogID(), GetReplicas: group.GetReplicas}
+	s.allocator.packBytes = node.packBytes
+	s.indexer.demand = make(chan struct{}, 1)
+	var err error
+	if s.index, err = index.Open(filepath.Join(directory, "index"), s.logger); err != nil {
+		return nil, fmt.Errorf("open store of shard %d: %w", shard, err)
+	}
+	if s.backend, err = s.openBackend(); err != nil {
+		s.index.Close()
+		return nil, fmt.Errorf("open store of shard %d: %w", shard, err)
+	}
+	s.mux.HandleFunc("GET /tables/{pack}", s.serveTable)
+	s.mux.HandleFunc("GET /disk-low", s.serveDiskLow)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.startMaintenance()
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	node.shards[s.formatLogID()] = s
+	return s, nil
+}
+
+func (s *Shard) formatLogID() string { return fmt.Sprintf("%016x", s.logID) }
+
+func (s *Shard) openBackend() (backend, error) {
+	if s.node.bucket != nil {
+		return s3.NewBackend(s.node.bucket, s.logID), nil
+	}
+	return replicated.Open(replicated.Options{
+		Directory: filepath.Join(s.directory, "packs"), LogID: s.logID, Peers: s.peers, Logger: s.logger,
+		HasSpace:      func() bool { return !s.capacity.diskExhausted.Load() },
+		ScrubInterval: s.node.config.ScrubInterval, LossTimeout: s.node.lossTimeout,
+		RepairedBytes: s.node.metrics.repairedBytes, CorruptBytes: s.node.metrics.corruptBytes,
+	}, s.mux)
+}
+
+// serveRequest runs a handler for a peer. Close interrupts it, even if the peer has stopped reading.
+func (s *Shard) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(s.ctx, func() {
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now()) // Fails only if the connection is closed.
+		close(interrupted)
+	})
+	http.StripPrefix(s.peers.PathPrefix, s.mux).ServeHTTP(writer, request.WithContext(s.ctx))
+	if !stop() {
+		<-interrupted
+	}
+}
+
+func (s *Shard) getCatalog() *catalog.Catalog {
+	s.catalogMutex.Lock()
+	defer s.catalogMutex.Unlock()
+	return new(s.catalog)
+}
+
+// Apply executes a committed command of the store. It performs no I/O. It panics on a command that this version
+// cannot execute, because the replica would otherwise diverge.
+func (s *Shard) Apply(logIndex, term uint64, command []byte) {
+	s.catalogMutex.Lock()
+	defer s.catalogMutex.Unlock()
+	if err := s.catalog.Apply(command); err != nil {
+		panic(fmt.Sprintf("shard %s: apply store command at index %d of term %d: %v", s.label, logIndex, term, err))
+	}
+}
+
+// Snapshot encodes the catalog.
+func (s *Shard) Snapshot() ([]byte, error) { return s.getCatalog().Encode(), nil }
+
+// Restore replaces the catalog by a newer one from Snapshot.
+func (s *Shard) Restore(snapshot []byte) error {
+	restored, err := catalog.Decode(snapshot)
+	if err != nil {
+		return err
+	}
+	s.catalogMutex.Lock()
+	defer s.catalogMutex.Unlock()
+	s.catalog = restored
+	return nil
+}
+
+// HoldsAllSegments reports whether this replica holds every segment of its catalog, or is receiving it from the leader.
+func (s *Shard) HoldsAllSegments() bool { return s.backend.CountMissingBytes(s.getCatalog()) == 0 }
+
+// Close stops the background work and waits for it. Calls in progress fail.
+func (s *Shard) Close() {
+	s.node.mutex.Lock()
+	delete(s.node.shards, s.formatLogID())
+	s.node.mutex.Unlock()
+	s.cancel()
+	s.goroutines.Wait()
+	s.backend.Close()
+	s.index.Close()
+	s.node.metrics.deleteShard(s.label)
+}
