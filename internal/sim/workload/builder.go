@@ -1,0 +1,223 @@
+package workload
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/sim/scenario"
+)
+
+// maxHostRejections bounds rejection sampling, which is slow once a request has used most of the weight.
+const maxHostRejections = 64
+
+const noRetry = -1
+
+// hostDraw is the host of one base visit, and the host of its retry or noRetry.
+type hostDraw struct{ host, retryHost int32 }
+
+// Builder builds requests without allocation. It is not safe for concurrent use.
+//
+// It draws the hosts before the tree. That gives the distribution of FORMAT.md, because the sequence of hosts does not
+// depend on the tree, and it lets a generator reject a request that visits none of its hosts at two draws per visit.
+type Builder struct {
+	workload *Workload
+	request  Request
+	class    *scenario.Class
+	random   random
+
+	draws       []hostDraw
+	isSourceHot bool     // draws[0] belongs to the first source.
+	generation  uint64   // Counts requests.
+	usedIn      []uint64 // By host: the latest generation that used it.
+	depths      []int    // By base visit.
+	hasChildren []bool   // By base visit.
+	candidates  []int
+}
+
+// NewBuilder returns a builder of the workload's requests.
+func (w *Workload) NewBuilder() *Builder {
+	return &Builder{workload: w, usedIn: make([]uint64, w.Scenario.Fleet.Hosts)}
+}
+
+// BuildRequest returns the request of an arrival. The result is valid until the builder's next call.
+func (b *Builder) BuildRequest(arrival Arrival) *Request {
+	b.drawHosts(arrival)
+	return b.finishRequest(arrival)
+}
+
+// BuildRequestOnHosts is like BuildRequest, but may return nil if the request visits no host h with isSelected[h].
+func (b *Builder) BuildRequestOnHosts(arrival Arrival, isSelected []bool) *Request {
+	b.drawHosts(arrival)
+	for _, draw := range b.draws {
+		if isSelected[draw.host] || draw.retryHost != noRetry && isSelected[draw.retryHost] {
+			return b.finishRequest(arrival)
+		}
+	}
+	return nil
+}
+
+func (b *Builder) drawHosts(arrival Arrival) {
+	fleet, phase := &b.workload.Scenario.Fleet, arrival.Stream.Phase
+	b.random = random(arrival.getSeed())
+	b.class = &b.workload.Scenario.Classes[arrival.Stream.classTable.drawIndex(&b.random)]
+	b.isSourceHot = phase != nil && b.random.drawBernoulli(phase.HotShare)
+	b.generation++
+	b.draws = b.draws[:0]
+	for index := range min(b.random.drawCount(&b.class.Hosts), fleet.Hosts) {
+		var host int
+		if index == 0 && b.isSourceHot {
+			host = b.random.drawIndex(fleet.HotHosts)
+		} else {
+			host = b.drawUnusedHost()
+		}
+		b.usedIn[host] = b.generation
+		retryHost := noRetry
+		if b.random.drawBernoulli(b.class.RetryProbability) {
+			service := fleet.GetService(host)
+			firstHost := fleet.GetFirstHost(service)
+			retryHost = firstHost + b.random.drawIndex(fleet.GetFirstHost(service+1)-firstHost)
+		}
+		b.draws = append(b.draws, hostDraw{int32(host), int32(retryHost)})
+	}
+}
+
+func (b *Builder) drawUnusedHost() int {
+	for range maxHostRejections {
+		if host := b.workload.hostTable.drawIndex(&b.random); b.usedIn[host] != b.generation {
+			return host
+		}
+	}
+	var selected int
+	var total float64
+	for host, weight := range b.workload.hostWeights {
+		if b.usedIn[host] != b.generation {
+			if total += weight; b.random.drawFraction()*total <= weight {
+				selected = host
+			}
+		}
+	}
+	return selected
+}
+
+func (b *Builder) finishRequest(arrival Arrival) *Request {
+	request := &b.request
+	request.Arrival, request.TraceID = arrival, arrival.GetTraceID()
+	request.Visits, request.Sources = request.Visits[:0], request.Sources[:0]
+	b.buildTree()
+	phase := arrival.Stream.Phase
+	if phase != nil {
+		b.chooseSources(phase)
+	}
+	b.assignHosts()
+	b.drawTimes()
+	for index := range request.Sources {
+		source := &request.Sources[index]
+		visit := &request.Visits[source.visit]
+		source.Host, source.Time = int(visit.Host), visit.End+b.random.drawDuration(&phase.DelayMS)
+	}
+	return request
+}
+
+func (b *Builder) addVisit(parent, host int32) {
+	b.request.Visits = append(b.request.Visits, Visit{})
+	index := len(b.request.Visits) - 1
+	visit := &b.request.Visits[index]
+	visit.TraceID, visit.Index, visit.Parent, visit.Host = b.request.TraceID, int32(index), parent, host
+	visit.SpanCount, visit.spanBytes = int32(b.random.drawCount(&b.class.SpansPerVisit)), &b.class.SpanBytes
+}
+
+// addBaseVisit also lists the visit as a candidate parent if its depth is below maxDepth.
+func (b *Builder) addBaseVisit(parent, maxDepth int) {
+	depth := 0
+	if parent != NoParent {
+		depth, b.hasChildren[parent] = b.depths[parent]+1, true
+	}
+	if depth < maxDepth {
+		b.candidates = append(b.candidates, len(b.depths))
+	}
+	b.depths, b.hasChildren = append(b.depths, depth), append(b.hasChildren, false)
+	b.addVisit(int32(parent), 0)
+}
+
+func (b *Builder) buildTree() {
+	visitCount := len(b.draws)
+	maxDepth := min(b.random.drawCount(&b.class.Depth), visitCount-1)
+	b.depths, b.hasChildren, b.candidates = b.depths[:0], b.hasChildren[:0], b.candidates[:0]
+	for parent := NoParent; parent < maxDepth; parent++ {
+		b.addBaseVisit(parent, maxDepth)
+	}
+	for len(b.depths) < visitCount {
+		parent := b.candidates[b.random.drawIndex(len(b.candidates))]
+		for range min(b.random.drawCount(&b.class.FanOut), visitCount-len(b.depths)) {
+			b.addBaseVisit(parent, maxDepth)
+		}
+	}
+}
+
+func (b *Builder) chooseSources(phase *scenario.Phase) {
+	visitCount, first := len(b.draws), 0
+	if phase.Source != scenario.SourceRoot {
+		first = b.random.drawIndex(visitCount)
+		for phase.Source == scenario.SourceLeaf && b.hasChildren[first] {
+			first = b.random.drawIndex(visitCount)
+		}
+	}
+	b.candidates = b.candidates[:0]
+	for visit := range visitCount {
+		b.candidates = append(b.candidates, visit)
+	}
+	for index := range min(b.random.drawCount(&phase.SourceCount), visitCount) {
+		chosen := first
+		if index > 0 {
+			chosen = index + b.random.drawIndex(visitCount-index)
+		}
+		b.request.Sources = append(b.request.Sources, Source{visit: b.candidates[chosen]})
+		b.candidates[chosen] = b.candidates[index]
+	}
+}
+
+// assignHosts gives the drawn hosts to the base visits, then adds revisits and retries.
+func (b *Builder) assignHosts() {
+	if b.isSourceHot {
+		hot := b.draws[0]
+		b.draws = slices.Insert(slices.Delete(b.draws, 0, 1), b.request.Sources[0].visit, hot)
+	}
+	visitCount := len(b.draws)
+	for index, draw := range b.draws {
+		b.request.Visits[index].Host = draw.host
+		if visitCount > 1 && b.random.drawBernoulli(b.class.RevisitProbability) {
+			b.addVisit(int32(index), b.draws[(index+1+b.random.drawIndex(visitCount-1))%visitCount].host)
+		}
+		if index > 0 && draw.retryHost != noRetry {
+			b.addVisit(b.request.Visits[index].Parent, draw.retryHost)
+		}
+	}
+}
+
+func (b *Builder) drawTimes() {
+	class, visits := b.class, b.request.Visits
+	visits[0].Start = b.request.Start
+	visits[0].End = b.request.Start + b.random.drawDuration(&class.DurationMS)
+	for index := 1; index < len(visits); index++ {
+		visit := &visits[index]
+		parent := &visits[visit.Parent]
+		if draw := b.random.drawFraction(); draw < class.AsyncProbability {
+			visit.CallKind = CallAsync
+		} else if draw < class.AsyncProbability+class.TimeoutProbability {
+			visit.CallKind = CallTimedOut
+		}
+		visit.Proxied = b.random.drawBernoulli(class.ProxyProbability)
+		visit.CallTime = interpolateTime(parent.Start, parent.End, b.random.drawFraction()/2)
+		if visit.CallKind == CallSynchronous {
+			visit.Start = visit.CallTime
+			visit.End = interpolateTime(visit.CallTime, parent.End, (1+b.random.drawFraction())/2)
+		} else {
+			visit.Start = visit.CallTime + b.random.drawDuration(&class.QueueMS)
+			visit.End = max(visit.Start, parent.End) + b.random.drawDuration(&class.OverrunMS)
+		}
+	}
+}
+
+func interpolateTime(start, end time.Duration, fraction float64) time.Duration {
+	return start + time.Duration(fraction*float64(end-start))
+}
