@@ -17,6 +17,8 @@ import (
 )
 
 const (
+	// DefaultSocketPath is the socket that the Go library uses unless it is configured otherwise.
+	DefaultSocketPath = "/run/retrace/agent.sock"
 	// MaxProducerCount is the limit on the queues of one agent.
 	MaxProducerCount = 1024
 

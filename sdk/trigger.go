@@ -1,0 +1,60 @@
+package sdk
+
+import (
+	"context"
+	"fmt"
+
+	"go.opentelemetry.io/otel/trace"
+
+	"github.com/dalmora-pay/retrace/internal/shmqueue"
+)
+
+// The errors of a trigger. Test for them with errors.Is.
+var (
+	// ErrOverloaded says that the trigger was refused and not recorded. A later retry may succeed.
+	ErrOverloaded = shmqueue.ErrOverloaded
+	// ErrStorageFull says that the trigger was refused for lack of disk space and not recorded.
+	ErrStorageFull = shmqueue.ErrStorageFull
+	// ErrUnavailable says that the trigger may or may not be recorded. A retry is safe.
+	ErrUnavailable = shmqueue.ErrUnavailable
+	// ErrInvalidTrigger says that there is no trace ID, or that the name is not 1 to 128 bytes of UTF-8.
+	ErrInvalidTrigger = shmqueue.ErrInvalidTrigger
+	// ErrClosed says that the trigger was submitted after Shutdown.
+	ErrClosed = shmqueue.ErrClosed
+)
+
+// TriggerCallback receives the trace ID and the token of SubmitTrigger, and nil if the trigger was accepted.
+type TriggerCallback = shmqueue.TriggerCallback
+
+// Trigger asks Retrace to store the trace of the span in ctx, and waits for the answer, at most 10 s. A nil error
+// means that the trigger is durable. If ctx ends first, the trigger is still submitted, and the error wraps both
+// ErrUnavailable and the context's error.
+func (p *Provider) Trigger(ctx context.Context, name string) error {
+	result := make(chan error, 1)
+	p.TriggerAsync(ctx, name, func(err error) { result <- err })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+	}
+}
+
+// TriggerAsync is Trigger without the wait. It calls onResult as SubmitTrigger calls its callback. If onResult is
+// nil, an error goes to the provider's error handler. Cancelling ctx has no effect.
+func (p *Provider) TriggerAsync(ctx context.Context, name string, onResult func(error)) {
+	p.SubmitTrigger(TraceID(trace.SpanContextFromContext(ctx).TraceID()), name, 0, func(id TraceID, _ uint64, err error) {
+		if onResult != nil {
+			onResult(err)
+		} else if err != nil {
+			p.config.onError(fmt.Errorf("trigger %q for trace %s: %w", name, id, err))
+		}
+	})
+}
+
+// SubmitTrigger triggers any trace, and neither blocks nor allocates. It calls callback exactly once, within 10 s:
+// on a goroutine of the provider, or before it returns if the trigger fails locally. callback must not block. token is
+// passed through, so that one callback can serve all triggers.
+func (p *Provider) SubmitTrigger(id TraceID, name string, token uint64, callback TriggerCallback) {
+	p.client.SubmitTrigger(id, name, token, callback)
+}
