@@ -1,0 +1,172 @@
+package rules
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	maxPendingPerRule = 4096
+	maxPendingTotal   = 16384
+	minRetryDelay     = 500 * time.Millisecond
+	maxRetryDelay     = 8 * time.Second
+	relatedSuffix     = ".related"
+)
+
+// The values of the result label.
+const (
+	resultAccepted    = "accepted"
+	resultDryRun      = "dry_run"
+	resultRateLimited = "rate_limited"
+	resultExpired     = "expired"
+	resultQueueFull   = "queue_full"
+)
+
+type pendingTrigger struct {
+	request  model.TriggerRequest
+	ruleName string
+	origin   model.TraceID // The trace that matched. The trigger is retried while the buffer has spans of it.
+	delay    time.Duration
+	retryAt  time.Time
+}
+
+// Dispatcher submits the triggers of an Evaluator outside the ingest path. It is safe for concurrent use.
+type Dispatcher struct {
+	results *prometheus.CounterVec
+	wake    chan struct{}
+
+	mutex         sync.Mutex
+	pending       map[uint64]*pendingTrigger // By RequestID. Each is in flight, in unsent or in refused.
+	unsent        []model.TriggerRequest
+	refused       []*pendingTrigger
+	countByRule   map[string]int
+	lastRequestID uint64
+}
+
+// NewDispatcher returns a Dispatcher that queues triggers until Run.
+func NewDispatcher(registry prometheus.Registerer) *Dispatcher {
+	return &Dispatcher{
+		results: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+			Name: "retrace_agent_rule_triggers_total",
+			Help: "Traces that a rule selected, by result: accepted, dry_run, rate_limited, expired or queue_full.",
+		}, []string{"rule", "result"}),
+		wake:        make(chan struct{}, 1),
+		pending:     map[uint64]*pendingTrigger{},
+		countByRule: map[string]int{},
+	}
+}
+
+// Run submits triggers until ctx ends. submit must lead to one result for each request, through SendResults. A
+// trigger that is not accepted is submitted again, with exponential backoff, while holdsSpans is true for its trace.
+func (d *Dispatcher) Run(ctx context.Context, submit func([]model.TriggerRequest), holdsSpans func(model.TraceID) bool) {
+	var retryTimer <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.wake:
+		case now := <-retryTimer:
+			retryTimer = nil
+			d.requeueRefused(now, holdsSpans)
+		}
+		d.mutex.Lock()
+		requests := d.unsent
+		if d.unsent = nil; retryTimer == nil && len(d.refused) > 0 {
+			retryTimer = time.After(minRetryDelay)
+		}
+		d.mutex.Unlock()
+		if len(requests) > 0 {
+			submit(requests)
+		}
+	}
+}
+
+// SendResults receives the outcomes of submitted triggers. It does not block.
+func (d *Dispatcher) SendResults(results []model.TriggerResult) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, result := range results {
+		trigger := d.pending[result.RequestID]
+		if result.Outcome == model.OutcomeAccepted {
+			d.finishTriggerLocked(trigger, resultAccepted)
+			continue
+		}
+		trigger.delay = min(max(2*trigger.delay, minRetryDelay), maxRetryDelay)
+		trigger.retryAt = time.Now().Add(trigger.delay/2 + rand.N(trigger.delay/2))
+		d.refused = append(d.refused, trigger)
+		d.wakeRunner()
+	}
+}
+
+func (d *Dispatcher) requeueRefused(now time.Time, holdsSpans func(model.TraceID) bool) {
+	var due []*pendingTrigger
+	d.mutex.Lock()
+	d.refused = slices.DeleteFunc(d.refused, func(trigger *pendingTrigger) bool {
+		if trigger.retryAt.After(now) {
+			return false
+		}
+		due = append(due, trigger)
+		return true
+	})
+	d.mutex.Unlock()
+	for _, trigger := range due {
+		isBuffered := holdsSpans(trigger.origin) // Takes the buffer's lock, under which addTrigger is called.
+		d.mutex.Lock()
+		if isBuffered {
+			d.unsent = append(d.unsent, trigger.request)
+		} else {
+			d.finishTriggerLocked(trigger, resultExpired)
+		}
+		d.mutex.Unlock()
+	}
+}
+
+func (d *Dispatcher) addTrigger(ruleName string, request model.TriggerRequest, origin model.TraceID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.pending) == maxPendingTotal || d.countByRule[ruleName] == maxPendingPerRule {
+		d.countResult(ruleName, resultQueueFull)
+		return
+	}
+	d.lastRequestID++
+	request.RequestID = d.lastRequestID
+	d.pending[request.RequestID] = &pendingTrigger{request: request, ruleName: ruleName, origin: origin}
+	d.countByRule[ruleName]++
+	d.unsent = append(d.unsent, request)
+	d.wakeRunner()
+}
+
+func (d *Dispatcher) addRelated(ruleName string, origin model.TriggerRequest, ids []model.TraceID) {
+	request := origin
+	if len(origin.Name)+len(relatedSuffix) <= model.MaxTriggerNameBytes {
+		request.Name += relatedSuffix
+	}
+	for _, request.TraceID = range ids {
+		d.addTrigger(ruleName, request, origin.TraceID)
+	}
+}
+
+func (d *Dispatcher) finishTriggerLocked(trigger *pendingTrigger, result string) {
+	delete(d.pending, trigger.request.RequestID)
+	d.countByRule[trigger.ruleName]--
+	d.countResult(trigger.ruleName, result)
+}
+
+func (d *Dispatcher) countResult(ruleName, result string) {
+	d.results.WithLabelValues(ruleName, result).Inc()
+}
+
+func (d *Dispatcher) wakeRunner() {
+	select {
+	case d.wake <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,136 @@
+package rules
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+// Evaluator applies rules to spans, and remembers the latest requests of each operation. It is not thread-safe.
+type Evaluator struct {
+	dispatcher *Dispatcher
+	view       spanView
+	rules      []*compiledRule
+	histories  operationTable[requestHistory]
+}
+
+type compiledRule struct {
+	conditions []condition
+	definition Rule
+	limiter    *rate.Limiter
+	// matchedTraces is a direct-mapped set of trace ID hashes, so that further spans of a trace do not match again.
+	matchedTraces [2048]uint64
+}
+
+// NewEvaluator returns an Evaluator with no rules.
+func NewEvaluator(dispatcher *Dispatcher) *Evaluator { return &Evaluator{dispatcher: dispatcher} }
+
+// SetRules replaces the rules by the result of Load. An unchanged rule keeps its statistics and its rate cap's state.
+func (evaluator *Evaluator) SetRules(definitions []Rule) {
+	previous := evaluator.rules
+	evaluator.rules = nil
+	for _, definition := range definitions {
+		index := slices.IndexFunc(previous, func(rule *compiledRule) bool { return reflect.DeepEqual(rule.definition, definition) })
+		if index >= 0 {
+			evaluator.rules = append(evaluator.rules, previous[index])
+		} else {
+			evaluator.rules = append(evaluator.rules, evaluator.compileRule(definition))
+		}
+	}
+}
+
+// GetRuleCount returns the number of rules in force.
+func (evaluator *Evaluator) GetRuleCount() int { return len(evaluator.rules) }
+
+func (evaluator *Evaluator) compileRule(definition Rule) *compiledRule {
+	conditions := evaluator.view.compileFilters(&definition)
+	if definition.Related.LastRequests > 0 {
+		conditions = append(conditions, func() bool {
+			evaluator.getHistory().addTrace(evaluator.view.fields.TraceID)
+			return true
+		})
+	}
+	maxPerSecond := float64(defaultMaxPerSecond)
+	if definition.MaxPerSecond != nil {
+		maxPerSecond = *definition.MaxPerSecond
+	}
+	return &compiledRule{
+		conditions: append(conditions, evaluator.view.compileConditions(&definition)...),
+		definition: definition,
+		// Stock SDKs export every 5 s, so the burst holds the matches of one such batch.
+		limiter: rate.NewLimiter(rate.Limit(maxPerSecond), int(math.Ceil(5*maxPerSecond))),
+	}
+}
+
+// EvaluateSpan passes the triggers for a valid span to the dispatcher.
+func (evaluator *Evaluator) EvaluateSpan(now time.Time, service string, span []byte, fields *otlp.SpanFields) {
+	evaluator.view.setSpan(service, span, fields)
+	if isEntrySpan(fields) {
+		evaluator.getHistory().addTrace(fields.TraceID)
+	}
+	for _, rule := range evaluator.rules {
+		if rule.matchSpan() {
+			evaluator.handleMatch(now, rule)
+		}
+	}
+}
+
+func isEntrySpan(fields *otlp.SpanFields) bool {
+	return fields.ParentSpanID == otlp.SpanID{} || fields.Kind == otlp.SpanKindServer || fields.Kind == otlp.SpanKindConsumer
+}
+
+func (rule *compiledRule) matchSpan() bool {
+	for _, holds := range rule.conditions {
+		if !holds() {
+			return false
+		}
+	}
+	return true
+}
+
+// getHistory returns the history of the current span's operation.
+func (evaluator *Evaluator) getHistory() *requestHistory {
+	history, isNew := evaluator.histories.getValue(evaluator.view.getOperationHash())
+	if isNew {
+		history.count = 0
+	}
+	return history
+}
+
+func (evaluator *Evaluator) handleMatch(now time.Time, rule *compiledRule) {
+	view, definition := &evaluator.view, &rule.definition
+	hash := view.fields.TraceID.Hash()
+	slot := &rule.matchedTraces[hash%uint64(len(rule.matchedTraces))]
+	if *slot == hash {
+		return
+	}
+	switch *slot = hash; {
+	case !rule.limiter.AllowN(now, 1):
+		evaluator.dispatcher.countResult(definition.Name, resultRateLimited)
+	case definition.DryRun:
+		evaluator.dispatcher.countResult(definition.Name, resultDryRun)
+	default:
+		origin := model.TriggerRequest{TraceID: view.fields.TraceID, Name: evaluator.getTriggerName(definition), Service: view.service}
+		evaluator.dispatcher.addTrigger(definition.Name, origin, origin.TraceID)
+		related := relatedSet{origin: origin.TraceID, remaining: definition.Related}
+		evaluator.collectRelated(&related, true)
+		evaluator.dispatcher.addRelated(definition.Name, origin, related.ids)
+	}
+}
+
+// getTriggerName returns the rule's name, unless the span's trigger attribute holds a name.
+func (evaluator *Evaluator) getTriggerName(definition *Rule) string {
+	if view := &evaluator.view; definition.TriggerAttribute != nil {
+		text, _ := view.getAttribute(view.registerKey(triggerAttributeKey)).GetString()
+		if name := string(text); name != "true" && name != "1" && model.ValidateTriggerName(name) == nil {
+			return name
+		}
+	}
+	return definition.Name
+}

@@ -1,0 +1,115 @@
+package rules
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+const (
+	maxFileBytes = 1 << 20
+	maxRuleCount = 256
+)
+
+// File is the top level of a rule file.
+type File struct {
+	Rules []Rule `yaml:"rules"`
+}
+
+// Load reads and checks a rule file. An error names the file and the line.
+func Load(path string) ([]Rule, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read rules: %w", err)
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	if err != nil {
+		return nil, fmt.Errorf("read rules: %w", err)
+	}
+	rules, err := parseRules(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return rules, nil
+}
+
+func parseRules(text []byte) ([]Rule, error) {
+	if len(text) > maxFileBytes {
+		return nil, fmt.Errorf("file exceeds the limit of %d bytes", maxFileBytes)
+	}
+	var (
+		file         File
+		root, second yaml.Node
+	)
+	if err := yaml.Unmarshal(text, &root); err != nil {
+		return nil, err
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&file); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if file.Rules == nil {
+		return nil, errors.New(`line 1: expected a list under "rules"; write "rules: []" for no rules`)
+	}
+	if err := decoder.Decode(&second); err == nil && second.Content[0].Tag != "!!null" {
+		return nil, fmt.Errorf("line %d: expected one YAML document, found a second", second.Line)
+	} else if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	// A null would decode as an absent field, which silently widens a rule.
+	if null := findNull(&root); null != nil {
+		return nil, fmt.Errorf("line %d: value is missing", null.Line)
+	}
+	return file.Rules, validateRules(file.Rules, findNode(root.Content[0], "rules"))
+}
+
+func validateRules(rules []Rule, list *yaml.Node) error {
+	for index, rule := range rules {
+		path, problem := rule.validate()
+		if slices.ContainsFunc(rules[:index], func(earlier Rule) bool { return earlier.Name == rule.Name }) {
+			path, problem = "name", "is used by an earlier rule"
+		} else if index == maxRuleCount {
+			path, problem = "", fmt.Sprintf("exceeds the limit of %d rules", maxRuleCount)
+		}
+		if problem == "" {
+			continue
+		}
+		node := list
+		if list.Kind == yaml.SequenceNode {
+			node = findNode(list.Content[index], path)
+		}
+		return fmt.Errorf("line %d: rule %q: %s", node.Line, rule.Name, strings.TrimSpace(path+" "+problem))
+	}
+	return nil
+}
+
+// findNode returns the value at a dotted path below node, or the closest ancestor that exists.
+func findNode(node *yaml.Node, path string) *yaml.Node {
+	key, rest, _ := strings.Cut(path, ".")
+	for index := 0; node.Kind == yaml.MappingNode && index+1 < len(node.Content); index += 2 {
+		if node.Content[index].Value == key {
+			return findNode(node.Content[index+1], rest)
+		}
+	}
+	return node
+}
+
+func findNull(node *yaml.Node) *yaml.Node {
+	if node.Tag == "!!null" {
+		return node
+	}
+	for _, child := range node.Content {
+		if null := findNull(child); null != nil {
+			return null
+		}
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package rules
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+// relatedSet collects distinct traces other than origin.
+type relatedSet struct {
+	origin    model.TraceID
+	remaining Related
+	ids       []model.TraceID
+}
+
+func (set *relatedSet) addTraces(candidates iter.Seq[model.TraceID], remaining *int) {
+	for id := range candidates {
+		if *remaining <= 0 {
+			return
+		}
+		if id != set.origin && !slices.Contains(set.ids, id) {
+			set.ids = append(set.ids, id)
+			*remaining--
+		}
+	}
+}
+
+// collectRelated adds the links of the current span and, with includeHistory, the earlier requests of its operation.
+func (evaluator *Evaluator) collectRelated(set *relatedSet, includeHistory bool) {
+	set.addTraces(otlp.LinkedTraceIDs(evaluator.view.span), &set.remaining.Links)
+	if includeHistory && set.remaining.LastRequests > 0 {
+		set.addTraces(slices.Values(evaluator.getHistory().listPredecessors(set.origin)), &set.remaining.LastRequests)
+	}
+}
+
+// TriggerRelated triggers the traces that are related to the trace id, whose spans on this host are given, and
+// returns their IDs. The operations are those of the trace's root, server and consumer spans.
+func (evaluator *Evaluator) TriggerRelated(id model.TraceID, name string, limits Related, spans iter.Seq2[*otlp.Source, []byte]) []model.TraceID {
+	related := relatedSet{origin: id, remaining: limits}
+	var fields otlp.SpanFields
+	for source, span := range spans {
+		if otlp.ScanSpan(span, &fields) == nil {
+			evaluator.view.setSpan(GetService(source), span, &fields)
+			evaluator.collectRelated(&related, isEntrySpan(&fields))
+		}
+	}
+	evaluator.dispatcher.addRelated("", model.TriggerRequest{TraceID: id, Name: name}, related.ids)
+	return related.ids
+}
+
+// GetService returns the service argument of EvaluateSpan: the first 255 bytes of the source's service name.
+func GetService(source *otlp.Source) string {
+	name := otlp.GetServiceName(source)
+	return string(name[:min(len(name), 255)])
+}

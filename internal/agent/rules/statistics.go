@@ -1,0 +1,113 @@
+package rules
+
+import (
+	"math"
+
+	"github.com/DataDog/sketches-go/ddsketch"
+	"github.com/DataDog/sketches-go/ddsketch/mapping"
+	"github.com/DataDog/sketches-go/ddsketch/store"
+)
+
+const (
+	latencyAccuracy = 0.02
+	latencyBinCount = 256
+	// minSampleCount is the least count of spans that a statistic needs before it matches.
+	minSampleCount = 100
+	// windowFactor times the minimum sample count is the count at which the weight of earlier samples is halved.
+	windowFactor = 100
+)
+
+// getMinSampleCount returns the count of samples that is needed to judge an event with this share.
+func getMinSampleCount(share float64) uint32 { return max(uint32(math.Round(1/share)), minSampleCount) }
+
+// latencyTracker estimates a latency quantile of each operation.
+type latencyTracker struct {
+	quantile       float64
+	minSampleCount uint32
+	indexMapping   mapping.IndexMapping
+	operations     operationTable[operationLatency]
+}
+
+type operationLatency struct {
+	sketch      *ddsketch.DDSketch
+	sampleCount uint32
+	nextUpdate  uint32 // The sampleCount at which threshold is computed again.
+	threshold   float64
+}
+
+func newLatencyTracker(percentile float64) *latencyTracker {
+	indexMapping, _ := mapping.NewLinearlyInterpolatedMapping(latencyAccuracy) // The accuracy is a valid constant.
+	quantile := percentile / 100
+	return &latencyTracker{quantile: quantile, minSampleCount: getMinSampleCount(1 - quantile), indexMapping: indexMapping}
+}
+
+// addSample reports whether the duration is above the quantile of the operation's earlier durations.
+func (tracker *latencyTracker) addSample(operation uint64, nanoseconds float64) bool {
+	latency, isNew := tracker.operations.getValue(operation)
+	if isNew {
+		if latency.sketch == nil {
+			latency.sketch = ddsketch.NewDDSketch(tracker.indexMapping, store.NewCollapsingLowestDenseStore(latencyBinCount), store.NewDenseStore())
+		}
+		latency.sketch.Clear()
+		*latency = operationLatency{sketch: latency.sketch, nextUpdate: tracker.minSampleCount, threshold: math.Inf(1)}
+	}
+	isSlow := nanoseconds > latency.threshold
+	// The sketch fails only for a value that is not finite, an empty sketch or a weight that is not positive.
+	_ = latency.sketch.Add(nanoseconds)
+	if latency.sampleCount++; latency.sampleCount == latency.nextUpdate {
+		estimate, _ := latency.sketch.GetValueAtQuantile(tracker.quantile)
+		// The upper bound of the estimate keeps an operation with constant latency from matching.
+		latency.threshold = estimate / (1 - latencyAccuracy)
+		if latency.sampleCount >= windowFactor*tracker.minSampleCount {
+			_ = latency.sketch.Reweight(0.5)
+			latency.sampleCount /= 2
+		}
+		latency.nextUpdate = latency.sampleCount + latency.sampleCount/32
+	}
+	return isSlow
+}
+
+// frequencyTracker is a count-min sketch of the values of one attribute.
+type frequencyTracker struct {
+	maxShare       float64
+	minSampleCount uint32
+	sampleCount    uint32
+	counters       [2][1 << 13]uint32
+}
+
+// addSample reports whether the value with this hash has at most maxShare of the samples.
+func (tracker *frequencyTracker) addSample(hash uint64) bool {
+	const width = uint64(len(tracker.counters[0]))
+	first, second := &tracker.counters[0][hash%width], &tracker.counters[1][hash>>32%width]
+	*first++
+	*second++
+	tracker.sampleCount++
+	isRare := tracker.sampleCount >= tracker.minSampleCount && float64(min(*first, *second)) <= tracker.maxShare*float64(tracker.sampleCount)
+	if tracker.sampleCount == windowFactor*tracker.minSampleCount {
+		tracker.sampleCount /= 2
+		for column := range width {
+			tracker.counters[0][column] /= 2
+			tracker.counters[1][column] /= 2
+		}
+	}
+	return isRare
+}
+
+// callCounter counts equal calls among the latest 262,144 distinct ones. Each set is a FIFO queue, and each entry has
+// the upper 56 bits of a hash and an 8-bit count.
+type callCounter [1 << 15][8]uint64
+
+// addCall returns how often the call with this hash has been added, at most maxRepeatedCalls.
+func (counter *callCounter) addCall(hash uint64) int {
+	set, tag := &counter[hash%uint64(len(counter))], hash&^maxRepeatedCalls
+	for index, entry := range set {
+		if entry&^maxRepeatedCalls == tag {
+			count := min(entry&maxRepeatedCalls+1, maxRepeatedCalls)
+			set[index] = tag | count
+			return int(count)
+		}
+	}
+	copy(set[1:], set[:])
+	set[0] = tag | 1
+	return 1
+}

@@ -1,0 +1,72 @@
+package rules
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	operationSetCount = 128
+	operationWayCount = 8
+	// agingPeriod is the mean count of evictions after which the use counts of a set are halved.
+	agingPeriod = 256
+)
+
+// operationTable is a fixed-size, set-associative map from the hash of an operation to a value. It evicts the least
+// used entry, so span names with unbounded cardinality do not displace frequent operations.
+type operationTable[Value any] [operationSetCount][operationWayCount]struct {
+	key      uint64
+	useCount uint64
+	value    *Value
+}
+
+// getValue returns the value of key. If isNew, the caller resets the value, which may be that of an evicted key.
+func (table *operationTable[Value]) getValue(key uint64) (value *Value, isNew bool) {
+	set := &table[key%operationSetCount]
+	victim := &set[0]
+	for index := range set {
+		entry := &set[index]
+		if entry.key == key && entry.value != nil {
+			entry.useCount++
+			return entry.value, false
+		}
+		if entry.useCount < victim.useCount {
+			victim = entry
+		}
+	}
+	if victim.value == nil {
+		victim.value = new(Value)
+	} else if rand.N(agingPeriod) == 0 {
+		for index := range set {
+			set[index].useCount /= 2
+		}
+	}
+	victim.key, victim.useCount = key, 1
+	return victim.value, true
+}
+
+// requestHistory is a ring of the latest traces of one operation.
+type requestHistory struct {
+	count uint64
+	ids   [128]model.TraceID
+}
+
+func (history *requestHistory) addTrace(id model.TraceID) {
+	const capacity = uint64(len(history.ids))
+	if history.count == 0 || history.ids[(history.count-1)%capacity] != id {
+		history.ids[history.count%capacity] = id
+		history.count++
+	}
+}
+
+// listPredecessors returns the traces before id, newest first, or all traces if id has left the ring.
+func (history *requestHistory) listPredecessors(id model.TraceID) []model.TraceID {
+	const capacity = uint64(len(history.ids))
+	var ids []model.TraceID
+	for age := range min(history.count, capacity) {
+		ids = append(ids, history.ids[(history.count-1-age)%capacity])
+	}
+	return ids[slices.Index(ids, id)+1:]
+}
