@@ -1,5 +1,12 @@
 package redaction
 
+import (
+	"bytes"
+	"regexp"
+)
+
+var hexIdentifierPattern = regexp.MustCompile(`\b(?:[[:xdigit:]]{32}|[[:xdigit:]]{8}(?:-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12})\b`)
+
 const (
 	minCardDigits = 13
 	maxCardDigits = 19
@@ -13,7 +20,7 @@ func findCardNumbers(text []byte) (ranges [][]int) {
 		if first := text[start]; first < '2' || first > '9' || first == '7' || start > 0 && isDigit(text[start-1]) && !followsPercentEscape(text, start) {
 			continue
 		}
-		if length := measureCardNumber(text[start:]); length > 0 {
+		if length := measureCardNumber(text[start:]); length > 0 && !isInHexIdentifier(text, start, length) {
 			ranges = append(ranges, []int{start, start + length})
 		}
 	}
@@ -51,3 +58,17 @@ func measureSeparator(text []byte) int {
 }
 
 func isDigit(character byte) bool { return '0' <= character && character <= '9' }
+
+// isInHexIdentifier reports whether a range of text is inside a 128-bit hexadecimal ID or a UUID, whose digits may
+// pass the Luhn check by chance.
+func isInHexIdentifier(text []byte, offset, length int) bool {
+	const margin = 37 // The length of a UUID and one delimiter.
+	start := max(offset-margin, 0)
+	for _, match := range hexIdentifierPattern.FindAllIndex(text[start:min(offset+margin, len(text))], -1) {
+		identifier := text[start+match[0] : start+match[1]]
+		if match[0] <= offset-start && offset-start+length <= match[1] && bytes.ContainsAny(identifier, "abcdefABCDEF") {
+			return true
+		}
+	}
+	return false
+}

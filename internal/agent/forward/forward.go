@@ -1,0 +1,182 @@
+// Package forward sends a trace-ID ratio of all spans to an existing OTLP pipeline, whether or not they are triggered.
+// Forwarding is best effort: spans that do not fit in the queue are dropped and counted, and ingest never waits.
+package forward
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/spf13/pflag"
+
+	"github.com/dalmora-pay/retrace/internal/agent/redaction"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlpclient"
+)
+
+const (
+	batchBytes       = 512 << 10
+	maxQueuedBytes   = 8 << 20
+	flushInterval    = time.Second
+	attemptTimeout   = 10 * time.Second
+	maxRetryDelay    = 5 * time.Second
+	shutdownDuration = 2 * time.Second
+)
+
+// Config selects the destination and the ratio. Forwarding is off unless Endpoint is set.
+type Config struct {
+	Endpoint string
+	Headers  []string
+	Ratio    float64
+}
+
+// RegisterFlags binds the fields to flags.
+func (config *Config) RegisterFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&config.Endpoint, "forward-endpoint", "",
+		"OTLP destination for a ratio of all traces, triggered or not: http(s)://HOST:4318 or grpc(s)://HOST:4317")
+	flags.StringArrayVar(&config.Headers, "forward-header", nil, "NAME=VALUE header for --forward-endpoint; repeatable")
+	flags.Float64Var(&config.Ratio, "forward-ratio", 0.01, "share of trace IDs, from 0 to 1, sent to --forward-endpoint")
+}
+
+// Forwarder batches and sends spans. It is safe for concurrent use.
+type Forwarder struct {
+	ratio    float64
+	client   *otlpclient.Client
+	redactor *redaction.Redactor // Used only by the sender goroutine.
+	logger   *slog.Logger
+	wake     chan struct{}
+	closing  chan struct{}
+	cancel   context.CancelFunc
+	sender   sync.WaitGroup
+
+	sentSpans, rejectedSpans, droppedSpans prometheus.Counter
+
+	mutex       sync.Mutex
+	batches     []*otlp.Builder // The last one is open.
+	queuedBytes int
+}
+
+// Start returns a Forwarder that applies redactionConfig to every span that it sends.
+func Start(config Config, redactionConfig redaction.Config, logger *slog.Logger, registry prometheus.Registerer) (*Forwarder, error) {
+	if isValid := config.Ratio >= 0 && config.Ratio <= 1; !isValid {
+		return nil, fmt.Errorf("--forward-ratio is %v, expected 0 to 1", config.Ratio)
+	}
+	redactor, err := redaction.New(redactionConfig)
+	if err != nil {
+		return nil, err
+	}
+	client, err := otlpclient.New(config.Endpoint, config.Headers)
+	if err != nil {
+		return nil, fmt.Errorf("configure --forward-endpoint: %w", err)
+	}
+	spans := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+		Name: "retrace_agent_forwarded_spans_total", Help: "Spans selected for forwarding, by result: sent, rejected or dropped.",
+	}, []string{"result"})
+	ctx, cancel := context.WithCancel(context.Background())
+	forwarder := &Forwarder{
+		ratio: config.Ratio, client: client, redactor: redactor, logger: logger,
+		wake: make(chan struct{}, 1), closing: make(chan struct{}), cancel: cancel,
+		sentSpans:     spans.WithLabelValues("sent"),
+		rejectedSpans: spans.WithLabelValues("rejected"),
+		droppedSpans:  spans.WithLabelValues("dropped"),
+	}
+	forwarder.sender.Go(func() { forwarder.runSender(ctx) })
+	return forwarder, nil
+}
+
+// AddSpan copies a valid span into the queue if its trace is in the ratio.
+func (forwarder *Forwarder) AddSpan(source *otlp.Source, id model.TraceID, span []byte) {
+	if !otlp.IsInRatio(id, forwarder.ratio) {
+		return
+	}
+	forwarder.mutex.Lock()
+	defer forwarder.mutex.Unlock()
+	if forwarder.queuedBytes+len(span) > maxQueuedBytes {
+		forwarder.droppedSpans.Inc()
+		return
+	}
+	if count := len(forwarder.batches); count == 0 || forwarder.batches[count-1].Size()+len(span) > batchBytes {
+		forwarder.batches = append(forwarder.batches, new(otlp.Builder))
+		if count > 0 && len(forwarder.wake) == 0 {
+			forwarder.wake <- struct{}{}
+		}
+	}
+	batch := forwarder.batches[len(forwarder.batches)-1]
+	forwarder.queuedBytes -= batch.Size()
+	batch.Add(source, span)
+	forwarder.queuedBytes += batch.Size()
+}
+
+// Close sends the queued spans for a short time and stops.
+func (forwarder *Forwarder) Close() error {
+	defer forwarder.cancel()
+	defer time.AfterFunc(shutdownDuration, forwarder.cancel).Stop()
+	close(forwarder.closing)
+	forwarder.sender.Wait()
+	return forwarder.client.Close()
+}
+
+func (forwarder *Forwarder) runSender(ctx context.Context) {
+	for isClosing := false; !isClosing; {
+		select {
+		case <-forwarder.wake:
+		case <-time.After(flushInterval):
+		case <-forwarder.closing:
+			isClosing = true
+		}
+		forwarder.mutex.Lock()
+		batches := forwarder.batches
+		forwarder.batches = nil
+		forwarder.mutex.Unlock()
+		for index, batch := range batches {
+			forwarder.sendBatch(ctx, batch)
+			forwarder.mutex.Lock()
+			forwarder.queuedBytes -= batch.Size()
+			forwarder.mutex.Unlock()
+			batches[index] = nil
+		}
+	}
+}
+
+// sendBatch retries until the destination accepts or rejects the batch, or ctx ends.
+func (forwarder *Forwarder) sendBatch(ctx context.Context, batch *otlp.Builder) {
+	request, spanCount := forwarder.encodeBatch(batch), int64(batch.Count())
+	for attempt := 0; ctx.Err() == nil; attempt++ {
+		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		rejectedCount, err := forwarder.client.Send(attemptCtx, request)
+		cancel()
+		if err != nil && attempt == 0 {
+			forwarder.logger.Warn("forwarding failed", "span_count", spanCount, "error", err)
+		}
+		if errors.Is(err, otlpclient.ErrRejected) {
+			rejectedCount, err = spanCount, nil
+		}
+		if err == nil {
+			rejectedCount = min(max(rejectedCount, 0), spanCount)
+			forwarder.rejectedSpans.Add(float64(rejectedCount))
+			forwarder.sentSpans.Add(float64(spanCount - rejectedCount))
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(min(100*time.Millisecond<<min(attempt, 10), maxRetryDelay)):
+		}
+	}
+}
+
+// encodeBatch redacts the spans and repairs their UTF-8, outside the ingest path. Neither scan can fail, because
+// AddSpan takes only valid spans.
+func (forwarder *Forwarder) encodeBatch(batch *otlp.Builder) []byte {
+	var redacted otlp.Builder
+	_ = otlp.ScanRequest(batch.AppendRequest(nil), func(source *otlp.Source, _ model.TraceID, span []byte) {
+		redacted.Add(forwarder.redactor.Redact(source, span))
+	})
+	request, _ := otlp.RepairUTF8(redacted.AppendRequest(nil))
+	return request
+}
