@@ -1,0 +1,51 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// Recovery is the outcome of a forced recovery for one Raft group.
+type Recovery struct {
+	Group  string `json:"group"`
+	Action string `json:"action"`
+	Source string `json:"source,omitempty"` // The coordinator whose log was adopted.
+}
+
+// Initialize creates a cluster from the coordinator's --peers. A count of zero selects the default.
+// Status 409 means that the cluster exists, and 503 that a peer is not running yet.
+func (c *Client) Initialize(ctx context.Context, shardCount, replicaCount int) error {
+	return c.callAdmin(ctx, "init", map[string]any{"shards": shardCount, "replicas": replicaCount}, nil)
+}
+
+// AddCoordinator adds the running coordinator with this cluster address. Replicas move after the call returns.
+func (c *Client) AddCoordinator(ctx context.Context, address string) error {
+	return c.callAdmin(ctx, "add", map[string]any{"address": address}, nil)
+}
+
+// RemoveCoordinator assigns the replicas of a coordinator to the others. They move after the call returns.
+func (c *Client) RemoveCoordinator(ctx context.Context, name string) error {
+	return c.callAdmin(ctx, "remove", map[string]any{"name": name}, nil)
+}
+
+// ReplaceCoordinator assigns the replicas of a coordinator to the running coordinator at address.
+func (c *Client) ReplaceCoordinator(ctx context.Context, name, address string) error {
+	return c.callAdmin(ctx, "replace", map[string]any{"name": name, "address": address}, nil)
+}
+
+// DecommissionHost removes a host from the registry, so that traces no longer wait for it or list it as unverified.
+func (c *Client) DecommissionHost(ctx context.Context, name string) error {
+	return c.callAdmin(ctx, "decommission", map[string]any{"name": name}, nil)
+}
+
+// ForceRecovery restarts the Raft groups that wait for a replica which will not return, from the newest log of a
+// majority. With acceptDataLoss it also recovers a group from a minority, which may lose accepted triggers.
+func (c *Client) ForceRecovery(ctx context.Context, acceptDataLoss bool) ([]Recovery, error) {
+	var result struct{ Groups []Recovery }
+	err := c.callAdmin(ctx, "force-recovery", map[string]any{"accept_data_loss": acceptDataLoss}, &result)
+	return result.Groups, err
+}
+
+func (c *Client) callAdmin(ctx context.Context, operation string, parameters map[string]any, result any) error {
+	return c.callJSON(ctx, http.MethodPost, "/api/v1/admin/"+operation, parameters, result)
+}

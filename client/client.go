@@ -1,0 +1,130 @@
+// Package client calls the HTTP API of Retrace, which docs/api.md specifies.
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	maxErrorBodyBytes  = 16 << 10
+	maxIdleConnections = 128
+)
+
+// TraceID is a W3C trace ID. An OpenTelemetry trace.TraceID converts to it.
+type TraceID = model.TraceID
+
+// ClusterStatus describes the coordinators, shards, hosts and trigger counts of a cluster.
+type ClusterStatus = model.ClusterStatus
+
+// ParseTraceID parses 1 to 32 hexadecimal digits in either case.
+func ParseTraceID(text string) (TraceID, error) { return model.ParseTraceID(text) }
+
+// Error is a response with a status other than 2xx.
+type Error struct {
+	StatusCode int    `json:"-"`
+	Code       string `json:"code"`
+	Message    string `json:"message"`
+}
+
+func (err *Error) Error() string { return fmt.Sprintf("%s (HTTP %d)", err.Message, err.StatusCode) }
+
+// HasStatus reports whether err is an *Error with this HTTP status code.
+func HasStatus(err error, statusCode int) bool {
+	responseError, ok := errors.AsType[*Error](err)
+	return ok && responseError.StatusCode == statusCode
+}
+
+// Client calls one node. Trigger and CheckReady work on any node, the other methods on a coordinator.
+// It is safe for concurrent use, never retries, and has no timeout other than that of each call's context.
+type Client struct {
+	// HTTPClient may be replaced before the first call.
+	HTTPClient *http.Client
+	baseURL    string
+	token      string
+}
+
+// New returns a client for the node at baseURL, such as http://127.0.0.1:7480. token may be empty.
+func New(baseURL, token string) *Client {
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: time.Minute}
+	return &Client{HTTPClient: &http.Client{Transport: transport}, baseURL: strings.TrimRight(baseURL, "/"), token: token}
+}
+
+// Close closes idle connections. The client stays usable.
+func (c *Client) Close() { c.HTTPClient.CloseIdleConnections() }
+
+// Trigger returns nil once the trigger is durably accepted. After status 429 or 400 it is not recorded.
+// After any other error the outcome is unknown and a retry is safe.
+func (c *Client) Trigger(ctx context.Context, id TraceID, name string) error {
+	return c.callJSON(ctx, http.MethodPost, "/api/v1/triggers", map[string]string{"trace_id": id.String(), "name": name}, nil)
+}
+
+// CheckReady returns nil if the node is caught up and connected.
+func (c *Client) CheckReady(ctx context.Context) error {
+	return c.callJSON(ctx, http.MethodGet, "/readyz", nil, nil)
+}
+
+// GetStatus describes the cluster.
+func (c *Client) GetStatus(ctx context.Context) (status ClusterStatus, err error) {
+	err = c.callJSON(ctx, http.MethodGet, "/api/v1/status", nil, &status)
+	return status, err
+}
+
+// callJSON is call with a JSON response, which it decodes into result unless that is nil.
+func (c *Client) callJSON(ctx context.Context, method, path string, body, result any) error {
+	content, err := c.call(ctx, method, path, body)
+	if err != nil || result == nil {
+		return err
+	}
+	if err := json.Unmarshal(content, result); err != nil {
+		return fmt.Errorf("decode response of %s %s: %w", method, path, err)
+	}
+	return nil
+}
+
+// call sends body as JSON unless it is nil, and returns the body of a 2xx response.
+func (c *Client) call(ctx context.Context, method, path string, body any) ([]byte, error) {
+	var encoded bytes.Buffer
+	if body != nil {
+		if err := json.NewEncoder(&encoded).Encode(body); err != nil {
+			return nil, err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, &encoded)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	response, err := c.HTTPClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		return nil, readError(response)
+	}
+	return io.ReadAll(response.Body)
+}
+
+// readError also accepts a body that is not error JSON, such as a proxy's.
+func readError(response *http.Response) error {
+	content, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
+	var body struct{ Error Error }
+	if json.Unmarshal(content, &body) != nil || body.Error.Message == "" {
+		body.Error.Message = string(bytes.TrimSpace(content))
+	}
+	body.Error.StatusCode = response.StatusCode
+	return &body.Error
+}

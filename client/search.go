@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// Query selects stored traces. A zero field matches every trace.
+type Query struct {
+	From, To      time.Time // From <= time of the first accepted trigger < To.
+	Trigger       string
+	Service       string
+	Operation     string // The name of an entry span of Service.
+	Status        string
+	ConfirmedLoss *bool
+	HasError      bool
+	MinDuration   time.Duration
+	MaxDuration   time.Duration
+	Attributes    []string // Each is KEY=VALUE, for a key in the coordinators' --indexed-attributes.
+	Limit         int
+	PageToken     string // The NextPageToken of the previous page.
+}
+
+// Page is one page of search results, newest first.
+type Page struct {
+	Traces        []Summary `json:"traces"`
+	NextPageToken string    `json:"next_page_token,omitempty"` // Empty on the last page.
+}
+
+// Summary describes a trace in search results.
+type Summary struct {
+	TraceID       TraceID   `json:"trace_id"`
+	Status        string    `json:"status"`
+	ConfirmedLoss bool      `json:"confirmed_loss"`
+	HasError      bool      `json:"has_error"`
+	AcceptedAt    time.Time `json:"accepted_at"`
+	DurationMS    float64   `json:"duration_ms"`
+	SpanCount     int       `json:"span_count"`
+	HostCount     int       `json:"host_count"`
+	RootService   string    `json:"root_service,omitempty"`
+	RootName      string    `json:"root_name,omitempty"`
+	Services      []string  `json:"services"`
+	TriggerNames  []string  `json:"trigger_names"`
+}
+
+// ListTraces returns one page of the traces that match query.
+func (c *Client) ListTraces(ctx context.Context, query Query) (page Page, err error) {
+	err = c.callJSON(ctx, http.MethodGet, "/api/v1/traces?"+query.encode(), nil, &page)
+	return page, err
+}
+
+func (query Query) encode() string {
+	values := url.Values{"attribute": query.Attributes}
+	setIf := func(isSet bool, name, value string) {
+		if isSet {
+			values.Set(name, value)
+		}
+	}
+	setIf(!query.From.IsZero(), "from", query.From.Format(time.RFC3339Nano))
+	setIf(!query.To.IsZero(), "to", query.To.Format(time.RFC3339Nano))
+	setIf(query.Trigger != "", "trigger", query.Trigger)
+	setIf(query.Service != "", "service", query.Service)
+	setIf(query.Operation != "", "operation", query.Operation)
+	setIf(query.Status != "", "status", query.Status)
+	setIf(query.HasError, "has_error", "true")
+	setIf(query.MinDuration != 0, "min_duration", query.MinDuration.String())
+	setIf(query.MaxDuration != 0, "max_duration", query.MaxDuration.String())
+	setIf(query.Limit != 0, "limit", strconv.Itoa(query.Limit))
+	setIf(query.PageToken != "", "page_token", query.PageToken)
+	if query.ConfirmedLoss != nil {
+		values.Set("confirmed_loss", strconv.FormatBool(*query.ConfirmedLoss))
+	}
+	return values.Encode()
+}

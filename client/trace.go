@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// The values of Trace.Status. StatusComplete and StatusIncomplete are finished.
+const (
+	StatusCollecting = "collecting"
+	StatusComplete   = "complete"
+	StatusIncomplete = "incomplete"
+)
+
+const (
+	minPollInterval = 5 * time.Millisecond
+	maxPollInterval = 250 * time.Millisecond
+)
+
+// Trace is a triggered request with the spans collected so far.
+type Trace struct {
+	TraceID   TraceID `json:"trace_id"`
+	Status    string  `json:"status"`
+	Evidence  string  `json:"evidence"`  // "exact" or "inferred".
+	Revision  int     `json:"revision"`  // Zero until something is stored.
+	Broadcast bool    `json:"broadcast"` // Breadcrumbs left doubt, so every host was asked.
+	// FinishedAt is the time of the latest revision. It is zero while the trace is collecting.
+	FinishedAt time.Time `json:"finished_at,omitzero"`
+	Triggers   []Trigger `json:"triggers"`
+	Hosts      []Host    `json:"hosts"`
+	Missing    []Missing `json:"missing"` // Not empty exactly when Status is StatusIncomplete.
+	Warnings   []Warning `json:"warnings"`
+	// ResourceSpans is the spans as an OTLP/JSON array. GetTrace sets it.
+	ResourceSpans json.RawMessage `json:"resourceSpans"`
+	// Protobuf is the spans as an OTLP TracesData message. GetTraces sets it.
+	Protobuf []byte `json:"-"`
+}
+
+// Trigger is an accepted trigger. Host names the node that received it.
+type Trigger struct {
+	Name       string    `json:"name"`
+	Host       string    `json:"host"`
+	AcceptedAt time.Time `json:"accepted_at"`
+}
+
+// Host is one host's part of a trace. PinnedAt is on that host's clock.
+type Host struct {
+	Host      string    `json:"host"`
+	SpanCount int       `json:"span_count"`
+	PinnedAt  time.Time `json:"pinned_at"`
+}
+
+// Missing names a host whose spans are, or may be, absent.
+type Missing struct {
+	Host      string `json:"host"`
+	Reason    string `json:"reason"`
+	Confirmed bool   `json:"confirmed"` // The host is known to be on the request's path.
+	Detail    string `json:"detail"`
+}
+
+// Warning is an unverified host, or a structural gap that no host accounts for.
+type Warning struct {
+	Kind   string `json:"kind"`
+	Host   string `json:"host,omitempty"`
+	SpanID string `json:"span_id,omitempty"`
+}
+
+// GetTrace reads one trace. Status 404 means that no trigger was accepted or that retention expired it.
+func (c *Client) GetTrace(ctx context.Context, id TraceID) (*Trace, error) {
+	trace := new(Trace)
+	if err := c.callJSON(ctx, http.MethodGet, "/api/v1/traces/"+id.String(), nil, trace); err != nil {
+		return nil, err
+	}
+	return trace, nil
+}
+
+// WaitForTrace polls until the trace is finished. It returns every error of GetTrace except status 503.
+func (c *Client) WaitForTrace(ctx context.Context, id TraceID) (*Trace, error) {
+	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
+		trace, err := c.GetTrace(ctx, id)
+		if err == nil && trace.Status != StatusCollecting || err != nil && !HasStatus(err, http.StatusServiceUnavailable) {
+			return trace, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("wait for trace %s to finish: %w", id, ctx.Err())
+		case <-time.After(interval):
+		}
+	}
+}

@@ -1,0 +1,150 @@
+// Package assembly turns the stored revisions and pending triggers of a trace into the trace that users read.
+//
+// Revisions may repeat spans. Two spans are duplicates if their bytes, resource and scope are equal; the first is
+// kept and counted for its host. Spans that only share a span ID are both kept.
+package assembly
+
+import (
+	"encoding/hex"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/block"
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+// maxReusedDigestCount bounds the map that is reused, because clearing a map costs time in its peak size.
+const maxReusedDigestCount = 512
+
+// Assembler reuses memory between traces. The zero value is ready. It is not safe for concurrent use.
+type Assembler struct {
+	decoder  block.Decoder
+	builder  otlp.Builder
+	digests  map[xxh3.Uint128]struct{}
+	protobuf []byte
+}
+
+// Assemble returns the trace, or nil if it is unknown. It sets Protobuf, which is valid until the next call, and
+// not ResourceSpans. No list of the result is nil.
+func (a *Assembler) Assemble(id model.TraceID, stored model.StoredTrace) (*client.Trace, error) {
+	if len(stored.Pending) == 0 && len(stored.Revisions) == 0 {
+		return nil, nil
+	}
+	a.reset()
+	latest, hosts, revisionNumber := manifest.Manifest{Evidence: manifest.EvidenceInferred}, []client.Host{}, 0
+	for _, revision := range stored.Revisions {
+		var err error
+		revisionNumber = int(revision.Header.Revision)
+		if latest, err = manifest.Decode(revision.Manifest); err == nil {
+			hosts = listHosts(latest.Hosts, hosts)
+			err = a.addSpans(revision.Data, hosts[:len(latest.Hosts)])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("assemble revision %d of trace %s: %w", revisionNumber, id, err)
+		}
+	}
+	a.protobuf = a.builder.AppendRequest(a.protobuf[:0])
+	trace := describeTrace(&latest, stored.Pending)
+	trace.TraceID, trace.Revision, trace.Hosts, trace.Protobuf = id, revisionNumber, hosts, a.protobuf
+	return trace, nil
+}
+
+func (a *Assembler) reset() {
+	a.builder.Reset()
+	if a.digests == nil || len(a.digests) > maxReusedDigestCount {
+		a.digests = map[xxh3.Uint128]struct{}{}
+	}
+	clear(a.digests)
+}
+
+// listHosts returns the hosts of a manifest, in its order and with the span counts of earlier revisions, followed
+// by the earlier hosts that it lacks.
+func listHosts(current []manifest.Host, earlier []client.Host) []client.Host {
+	hosts := make([]client.Host, len(current))
+	for index, host := range current {
+		hosts[index] = client.Host{Host: host.Name, PinnedAt: convertTime(host.PinnedAtUnixMicro)}
+	}
+	if len(earlier) == 0 {
+		return hosts
+	}
+	indexByName := make(map[string]int, len(hosts))
+	for index, host := range hosts {
+		indexByName[host.Host] = index
+	}
+	for _, host := range earlier {
+		if index, found := indexByName[host.Host]; found {
+			hosts[index].SpanCount = host.SpanCount
+		} else {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+func (a *Assembler) addSpans(data []model.HostData, hosts []client.Host) error {
+	for _, part := range data {
+		if int(part.HostIndex) >= len(hosts) {
+			return fmt.Errorf("host index is %d, but the manifest has %d hosts", part.HostIndex, len(hosts))
+		}
+		err := a.decoder.ForEachSpan(part.Blocks, func(source *otlp.Source, span []byte) error {
+			digest := xxh3.Hash128Seed(span, xxh3.HashSeed(source.Scope, xxh3.Hash(source.Resource)))
+			if _, isDuplicate := a.digests[digest]; !isDuplicate {
+				a.digests[digest] = struct{}{}
+				a.builder.Add(source, span)
+				hosts[part.HostIndex].SpanCount++
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func describeTrace(latest *manifest.Manifest, pending []model.Trigger) *client.Trace {
+	trace := &client.Trace{
+		Status:    client.StatusCollecting,
+		Evidence:  string(latest.Evidence),
+		Broadcast: latest.Broadcast,
+		Triggers:  listTriggers(latest.Triggers, pending),
+		Missing:   []client.Missing{},
+		Warnings:  []client.Warning{},
+	}
+	if len(pending) > 0 || latest.Status == model.StatusCollecting {
+		return trace
+	}
+	trace.Status, trace.FinishedAt = latest.Status.String(), convertTime(latest.StoredAtUnixMicro)
+	for _, missing := range latest.Missing {
+		trace.Missing = append(trace.Missing,
+			client.Missing{Host: missing.Host, Reason: string(missing.Reason), Confirmed: missing.Confirmed, Detail: missing.Detail})
+	}
+	for _, warning := range latest.Warnings {
+		converted := client.Warning{Kind: string(warning.Kind), Host: warning.Host}
+		if warning.SpanID != [8]byte{} {
+			converted.SpanID = hex.EncodeToString(warning.SpanID[:])
+		}
+		trace.Warnings = append(trace.Warnings, converted)
+	}
+	return trace
+}
+
+func listTriggers(stored, pending []model.Trigger) []client.Trigger {
+	for _, trigger := range pending {
+		if trigger.Name != "" {
+			stored = model.MergeTrigger(stored, trigger)
+		}
+	}
+	triggers := make([]client.Trigger, len(stored))
+	for index, trigger := range stored {
+		triggers[index] = client.Trigger{Name: trigger.Name, Host: trigger.Host, AcceptedAt: convertTime(trigger.AcceptedAtUnixMicro)}
+	}
+	return triggers
+}
+
+func convertTime(unixMicro int64) time.Time { return time.UnixMicro(unixMicro).UTC() }

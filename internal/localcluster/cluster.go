@@ -1,0 +1,187 @@
+// Package localcluster runs a cluster on one machine, each node as a child process.
+//
+// Options.DataDirectory holds one directory per node, logs/NAME.log and cluster.json. Buffers, Raft marks and agent
+// sockets are in a runtime directory on tmpfs, which Close deletes. On Linux the kernel kills the nodes when the
+// launcher dies, and the next Start deletes the runtime directory that it left.
+package localcluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/httpapi"
+	"github.com/dalmora-pay/retrace/internal/transport"
+)
+
+const (
+	descriptionFile = "cluster.json"
+	initializedFile = "initialized"
+)
+
+// Options describes a cluster.
+type Options struct {
+	Binary        string // Path of the retrace executable.
+	DataDirectory string
+	HostNames     []string // One agent each.
+	BufferBytes   int64    // Per agent.
+	Coordinators  int
+	Shards        int // Zero selects the default.
+	// CoordinatorAddresses, with Coordinators zero, connects the agents to coordinators that run elsewhere.
+	CoordinatorAddresses []string
+	// BasePort selects consecutive ports. Otherwise DefaultPorts selects ports from 7480 and 4317, and with
+	// neither, free ports are reserved. A cluster can be resumed only on the same coordinator ports.
+	BasePort     int
+	DefaultPorts bool
+	// Partitionable routes cluster traffic through relays in this process, for Cluster.Partition. Linux only.
+	Partitionable bool
+	// CredentialsDirectory is the output of "retrace admin credentials". It enables mutual TLS and tokens.
+	CredentialsDirectory string
+	AgentFlags           []string
+	CoordinatorFlags     []string
+	CPUList              string // Restricts all nodes to these CPUs, in the syntax of taskset. Linux only.
+}
+
+// Cluster is a running local cluster. Its methods are safe for concurrent use.
+type Cluster struct {
+	Coordinators []*Node `json:"coordinators"`
+	Agents       []*Node `json:"agents"` // In the order of Options.HostNames.
+	// AdminToken is empty without Options.CredentialsDirectory.
+	AdminToken string `json:"-"`
+
+	options          Options
+	runtimeDirectory string
+	relay            *relay // Nil unless Options.Partitionable.
+	cleanups         []func()
+	closeOnce        sync.Once
+}
+
+// GetHostNames returns the names agent-0 to agent-(count-1).
+func GetHostNames(count int) []string {
+	names := make([]string, count)
+	for index := range names {
+		names[index] = fmt.Sprintf("agent-%d", index)
+	}
+	return names
+}
+
+// Start creates or resumes a cluster and returns once every node is ready. ctx bounds only the start.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	cluster := &Cluster{options: options}
+	err := cluster.prepare()
+	if err == nil {
+		err = cluster.launch(ctx)
+	}
+	if err != nil {
+		cluster.Close()
+		return nil, err
+	}
+	return cluster, nil
+}
+
+// prepare acquires the directories and ports, and defines the nodes.
+func (c *Cluster) prepare() (err error) {
+	for _, path := range []*string{&c.options.Binary, &c.options.DataDirectory, &c.options.CredentialsDirectory} {
+		if *path != "" {
+			if *path, err = filepath.Abs(*path); err != nil {
+				return err
+			}
+		}
+	}
+	if c.options.CredentialsDirectory != "" && c.options.Coordinators > 0 {
+		token, err := os.ReadFile(httpapi.GetTokenPath(c.getCredentialsDirectory(transport.RoleCoordinator), httpapi.ScopeAdmin))
+		if err != nil {
+			return err
+		}
+		c.AdminToken, _, _ = strings.Cut(string(token), "\n")
+	}
+	if err := c.acquireDataDirectory(); err != nil {
+		return err
+	}
+	if err := c.acquireRuntimeDirectory(); err != nil {
+		return fmt.Errorf("create the directory for buffers: %w", err)
+	}
+	return c.defineNodes()
+}
+
+func (c *Cluster) launch(ctx context.Context) error {
+	if err := startNodes(ctx, c.Coordinators); err != nil {
+		return err
+	}
+	if err := c.initialize(ctx); err != nil {
+		return err
+	}
+	if err := WaitUntilReady(ctx, c.Coordinators...); err != nil {
+		return err
+	}
+	if err := startNodes(ctx, c.Agents); err != nil {
+		return err
+	}
+	if err := WaitUntilReady(ctx, c.Agents...); err != nil {
+		return err
+	}
+	description, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(c.options.DataDirectory, descriptionFile), append(description, '\n'))
+}
+
+func startNodes(ctx context.Context, nodes []*Node) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.NumCPU())
+	for _, node := range nodes {
+		if groupContext.Err() == nil {
+			group.Go(node.Start)
+		}
+	}
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+// initialize creates the cluster on the first start only, so that emptied disks never silently become a new cluster.
+func (c *Cluster) initialize(ctx context.Context) error {
+	markerPath := filepath.Join(c.options.DataDirectory, initializedFile)
+	if _, err := os.Stat(markerPath); err == nil || len(c.Coordinators) == 0 {
+		return nil
+	}
+	const defaultReplicaCount = 3
+	err := pollWhileRunning(ctx, c.Coordinators, func(ctx context.Context) error {
+		err := c.Coordinators[0].Client.Initialize(ctx, c.options.Shards, min(defaultReplicaCount, len(c.Coordinators)))
+		if client.HasStatus(err, http.StatusConflict) {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("initialize the cluster: %w", err)
+	}
+	return durable.WriteFile(markerPath, nil)
+}
+
+// Close stops the nodes and deletes the runtime directory and cluster.json. It keeps the data directory.
+func (c *Cluster) Close() {
+	c.closeOnce.Do(func() {
+		for _, nodes := range [][]*Node{c.Agents, c.Coordinators} {
+			var group sync.WaitGroup
+			for _, node := range nodes {
+				group.Go(node.Stop)
+			}
+			group.Wait()
+		}
+		for _, cleanup := range slices.Backward(c.cleanups) {
+			cleanup()
+		}
+	})
+}

@@ -1,0 +1,104 @@
+package localcluster
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/dalmora-pay/retrace/internal/durable"
+)
+
+const (
+	sharedMemoryRoot = "/dev/shm"
+	logDirectoryName = "logs"
+)
+
+// lockDirectory takes an exclusive lock, which ends when the file is closed or the process exits.
+func lockDirectory(path string, flags int) (*os.File, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|flags); err != nil {
+		directory.Close()
+		return nil, err
+	}
+	return directory, nil
+}
+
+func (c *Cluster) acquireDataDirectory() error {
+	path := c.options.DataDirectory
+	if err := durable.CreateDirectory(filepath.Join(path, logDirectoryName)); err != nil {
+		return fmt.Errorf("create the data directory: %w", err)
+	}
+	lock, err := lockDirectory(path, syscall.LOCK_NB)
+	if err != nil {
+		return fmt.Errorf("lock data directory %s, which another cluster may be using: %w", path, err)
+	}
+	descriptionPath := filepath.Join(path, descriptionFile)
+	c.cleanups = append(c.cleanups, func() {
+		os.Remove(descriptionPath)
+		lock.Close()
+	})
+	return os.RemoveAll(descriptionPath)
+}
+
+// acquireRuntimeDirectory derives the name from the data directory, so that a resumed cluster has the same socket
+// paths. The name is short because a socket path has at most 103 bytes on macOS.
+func (c *Cluster) acquireRuntimeDirectory() error {
+	parent, err := createRuntimeParent(uint64(c.options.BufferBytes) * uint64(len(c.options.HostNames)))
+	if err != nil {
+		return err
+	}
+	// The parent's lock keeps another launcher from seeing the new directory before it is locked.
+	parentLock, err := lockDirectory(parent, 0)
+	if err != nil {
+		return err
+	}
+	defer parentLock.Close()
+	path := filepath.Join(parent, fmt.Sprintf("%.6x", sha256.Sum256([]byte(c.options.DataDirectory))))
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	lock, err := lockDirectory(path, syscall.LOCK_NB)
+	if err != nil {
+		return fmt.Errorf("lock %s: %w", path, err)
+	}
+	c.runtimeDirectory = path
+	c.cleanups = append(c.cleanups, func() {
+		os.RemoveAll(path)
+		lock.Close()
+	})
+	return removeUnlockedDirectories(parent)
+}
+
+// createRuntimeParent uses the temporary directory if tmpfs is absent, as on macOS, or small, as in a container.
+func createRuntimeParent(requiredBytes uint64) (string, error) {
+	root := sharedMemoryRoot
+	if freeBytes, err := durable.GetFreeBytes(root); err != nil || freeBytes < requiredBytes {
+		root = os.TempDir()
+	}
+	parent := filepath.Join(root, fmt.Sprintf("retrace-clusters-%d", os.Getuid()))
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return "", err
+	}
+	if info, err := os.Lstat(parent); err != nil || !info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
+		return "", fmt.Errorf("%s is not a directory of this user", parent)
+	}
+	return parent, nil
+}
+
+// removeUnlockedDirectories frees the memory of clusters whose launcher was killed.
+func removeUnlockedDirectories(parent string) error {
+	entries, err := os.ReadDir(parent)
+	for _, entry := range entries {
+		path := filepath.Join(parent, entry.Name())
+		if lock, err := lockDirectory(path, syscall.LOCK_NB); err == nil {
+			os.RemoveAll(path)
+			lock.Close()
+		}
+	}
+	return err
+}
