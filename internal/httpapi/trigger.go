@@ -1,7 +1,10 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 
 const (
 	maxTriggerBodyBytes = 4 << 10
+	maxRelatedTraces    = 100
 	// triggerTimeout leaves a margin below the 10 s in which the endpoint answers.
 	triggerTimeout = 8 * time.Second
 )
@@ -17,36 +21,65 @@ const (
 // SubmitFunc submits a valid trigger. It returns model.OutcomeUnknown if ctx ends first.
 type SubmitFunc func(ctx context.Context, id model.TraceID, name string) model.Outcome
 
-// RegisterTriggers adds POST /api/v1/triggers to mux.
-func RegisterTriggers(mux *http.ServeMux, guard *Guard, submit SubmitFunc) {
-	mux.Handle("POST /api/v1/triggers", guard.Require(ScopeTrigger, http.HandlerFunc(submit.handleTrigger)))
+// Related bounds the further traces that are triggered together with a trace.
+type Related struct {
+	Links        int `json:"links"`
+	LastRequests int `json:"last_requests"`
 }
 
-func (submit SubmitFunc) handleTrigger(writer http.ResponseWriter, request *http.Request) {
+// SubmitRelatedFunc submits the traces that are related to an accepted trigger, without waiting, and returns their IDs.
+type SubmitRelatedFunc func(id model.TraceID, name string, related Related) []model.TraceID
+
+type triggerHandler struct {
+	submit        SubmitFunc
+	submitRelated SubmitRelatedFunc
+}
+
+// RegisterTriggers adds POST /api/v1/triggers to mux. submitRelated is nil on a node that holds no spans.
+func RegisterTriggers(mux *http.ServeMux, guard *Guard, submit SubmitFunc, submitRelated SubmitRelatedFunc) {
+	mux.Handle("POST /api/v1/triggers", guard.Require(ScopeTrigger, triggerHandler{submit, submitRelated}))
+}
+
+func (handler triggerHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	var body struct {
-		TraceID string `json:"trace_id"`
-		Name    string `json:"name"`
+		TraceID string  `json:"trace_id"`
+		Name    string  `json:"name"`
+		Related Related `json:"related"`
 	}
 	if !ReadJSON(writer, request, maxTriggerBodyBytes, &body) {
 		return
 	}
 	id, err := model.ParseTraceID(body.TraceID)
-	if err == nil {
-		err = model.ValidateTriggerName(body.Name)
-	}
-	if err != nil {
+	if err = cmp.Or(err, model.ValidateTriggerName(body.Name), handler.validateRelated(body.Related)); err != nil {
 		WriteError(writer, http.StatusBadRequest, CodeInvalid, err.Error())
 		return
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), triggerTimeout)
 	defer cancel()
-	writeOutcome(writer, id, submit(ctx, id, body.Name))
+	outcome := handler.submit(ctx, id, body.Name)
+	if outcome != model.OutcomeAccepted {
+		writeFailure(writer, outcome)
+		return
+	}
+	response := map[string]any{"trace_id": id, "status": outcome.String()}
+	if body.Related != (Related{}) {
+		response["related_trace_ids"] = append([]model.TraceID{}, handler.submitRelated(id, body.Name, body.Related)...)
+	}
+	WriteJSON(writer, http.StatusAccepted, response)
 }
 
-func writeOutcome(writer http.ResponseWriter, id model.TraceID, outcome model.Outcome) {
+func (handler triggerHandler) validateRelated(related Related) error {
+	if related != (Related{}) && handler.submitRelated == nil {
+		return errors.New(`"related" needs the spans of the trace: send the trigger to the agent that holds them`)
+	}
+	if min(related.Links, related.LastRequests) < 0 || max(related.Links, related.LastRequests) > maxRelatedTraces {
+		return fmt.Errorf("related.links=%d and related.last_requests=%d must be from 0 to %d", related.Links, related.LastRequests, maxRelatedTraces)
+	}
+	return nil
+}
+
+func writeFailure(writer http.ResponseWriter, outcome model.Outcome) {
 	switch outcome {
-	case model.OutcomeAccepted:
-		WriteJSON(writer, http.StatusAccepted, map[string]string{"trace_id": id.String(), "status": outcome.String()})
 	case model.OutcomeOverloaded:
 		writer.Header().Set("Retry-After", "1")
 		WriteError(writer, http.StatusTooManyRequests, outcome.String(), "trigger refused and not recorded: the cluster is overloaded")

@@ -35,17 +35,19 @@ func (evaluator *Evaluator) collectRelated(set *relatedSet, includeHistory bool)
 	}
 }
 
-// TriggerRelated triggers the traces that are related to the trace id, whose spans on this host are given, and
+// TriggerRelated triggers the traces that are related to the trace id, whose spans forEachSpan reads, and
 // returns their IDs. The operations are those of the trace's root, server and consumer spans.
-func (evaluator *Evaluator) TriggerRelated(id model.TraceID, name string, limits Related, spans iter.Seq2[*otlp.Source, []byte]) []model.TraceID {
+func (evaluator *Evaluator) TriggerRelated(
+	id model.TraceID, name string, limits Related, forEachSpan func(model.TraceID, func(*otlp.Source, []byte)),
+) []model.TraceID {
 	related := relatedSet{origin: id, remaining: limits}
 	var fields otlp.SpanFields
-	for source, span := range spans {
+	forEachSpan(id, func(source *otlp.Source, span []byte) {
 		if otlp.ScanSpan(span, &fields) == nil {
 			evaluator.view.setSpan(GetService(source), span, &fields)
 			evaluator.collectRelated(&related, isEntrySpan(&fields))
 		}
-	}
+	})
 	evaluator.dispatcher.addRelated("", model.TriggerRequest{TraceID: id, Name: name}, related.ids)
 	return related.ids
 }

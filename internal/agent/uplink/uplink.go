@@ -127,7 +127,7 @@ func (u *Uplink) Close() {
 	u.unlockAll()
 }
 
-// Activate says that the buffer has received spans, which may need an update or a reminder.
+// Activate drains the producer queues, and schedules the updates and reminders that new spans may need.
 func (u *Uplink) Activate() {
 	now := u.lockAll()
 	defer u.unlockAll()
