@@ -31,6 +31,8 @@ type HostInfo struct {
 	Addresses   []netip.Addr `json:"addresses,omitempty"`
 	Services    []string     `json:"services,omitempty"`
 	Incarnation uint64       `json:"incarnation,string"` // Random. It changes when the buffer is lost.
+	// Reincarnated says that the registry has known another incarnation of the host. Agents leave it false.
+	Reincarnated bool `json:"reincarnated,omitempty"`
 }
 
 // HostStatus is the content of an agent's heartbeat.

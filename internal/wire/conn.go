@@ -74,6 +74,7 @@ func NewConn(socket net.Conn) *Conn {
 		control:   make([]byte, frameHeaderBytes),
 		spare:     make([]byte, frameHeaderBytes),
 		scheduled: Bulk,
+		paceTime:  time.Now(),
 	}
 	conn.writer.Go(conn.runWriter)
 	return conn
@@ -114,7 +115,7 @@ func (c *Conn) enqueueLocked(lane Lane, messages []byte) bool {
 	case len(messages) == 0:
 		return false
 	case len(c.control)+c.bulkBytes+len(messages) > MaxFrameBytes:
-		c.abort()
+		c.Abort()
 		return false
 	case lane != Bulk:
 		c.control = append(c.control, messages...)
@@ -178,7 +179,7 @@ func (c *Conn) writeFrameLocked() {
 	}
 	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
 	if _, err := c.socket.Write(frame); err != nil {
-		c.abort()
+		c.Abort()
 	}
 }
 
@@ -225,8 +226,8 @@ func (c *Conn) ReadFrame(buffer []byte) ([]byte, error) {
 	return buffer[:length], nil
 }
 
-// abort makes current and future reads and writes fail. Unlike closing a TLS socket, it does not block.
-func (c *Conn) abort() {
+// Abort makes current and future reads and writes fail. Unlike Close, which must follow, it never blocks.
+func (c *Conn) Abort() {
 	c.closeOnce.Do(func() {
 		close(c.closed)
 		_ = c.socket.SetDeadline(time.Unix(1, 0)) // Fails only on a closed socket.
@@ -235,7 +236,7 @@ func (c *Conn) abort() {
 
 // Close discards queued messages, closes the socket and waits for the writer. It may be called more than once.
 func (c *Conn) Close() error {
-	c.abort()
+	c.Abort()
 	err := c.socket.Close()
 	c.writer.Wait()
 	return err

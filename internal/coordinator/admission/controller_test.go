@@ -1,0 +1,122 @@
+package admission
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+)
+
+type flow struct {
+	name, service string
+	perSecond     int
+}
+
+// shardModel is a queue that clears a fixed number of traces per second, which the controller is not told.
+type shardModel struct {
+	controller        *Controller
+	capacityPerSecond int
+	now               time.Duration
+	queued            int
+	maxQueued         int
+}
+
+// run offers the flows for duration and returns the admitted rate of each.
+func (m *shardModel) run(duration time.Duration, flows ...flow) []float64 {
+	const stepsPerSecond = 1000
+	rates := make([]float64, len(flows))
+	for step := range int(duration.Seconds() * stepsPerSecond) {
+		m.now += time.Second / stepsPerSecond
+		for i, flow := range flows {
+			for range (step+1)*flow.perSecond/stepsPerSecond - step*flow.perSecond/stepsPerSecond {
+				if m.controller.Admit(m.now, flow.name, flow.service, 0) {
+					rates[i] += 1 / duration.Seconds()
+					m.queued++
+				}
+			}
+		}
+		m.maxQueued = max(m.maxQueued, m.queued)
+		if step%10 == 0 {
+			m.queued = max(m.queued-m.capacityPerSecond/100, 0)
+			m.controller.SetBacklog(m.now, Backlog{Traces: m.queued, ActiveTraces: m.queued})
+		}
+	}
+	return rates
+}
+
+func checkRates(t *testing.T, actual []float64, expected ...float64) {
+	t.Helper()
+	for i := range expected {
+		if math.Abs(actual[i]-expected[i]) > 0.08*expected[i] {
+			t.Fatalf("admitted rates are %.0f, expected %.0f", actual, expected)
+		}
+	}
+}
+
+func TestOverloadSharesCapacityMaxMinFairly(t *testing.T) {
+	for _, capacity := range []int{2_000, 40_000} {
+		shard := &shardModel{controller: NewController(), capacityPerSecond: capacity}
+		flows := []flow{{"storm", "", 10 * capacity}, {"error", "", 2 * capacity}, {"slow", "", capacity / 10}, {"rare", "", 1}}
+		shard.run(5*time.Second, flows...)
+		checkRates(t, shard.run(5*time.Second, flows...), 0.45*float64(capacity), 0.45*float64(capacity), 0.1*float64(capacity), 1)
+		if limit := 2 * (initialBacklogTraces + float64(capacity)*targetDelay.Seconds()); float64(shard.maxQueued) > limit {
+			t.Errorf("capacity %d: backlog reached %d traces, expected at most %.0f", capacity, shard.maxQueued, limit)
+		}
+		shard.run(time.Second)
+		checkRates(t, shard.run(time.Second, flow{"storm", "", capacity / 2}), float64(capacity)/2)
+	}
+}
+
+func TestStormOfOneServiceSparesAnotherWithTheSameName(t *testing.T) {
+	shard := &shardModel{controller: NewController(), capacityPerSecond: 5000}
+	flows := []flow{{"error", "ledger", 50_000}, {"error", "gateway", 100}}
+	shard.run(3*time.Second, flows...)
+	checkRates(t, shard.run(3*time.Second, flows...), 4900, 100)
+}
+
+func TestSuddenStormBelowCapacityIsAdmittedInFull(t *testing.T) {
+	shard := &shardModel{controller: NewController(), capacityPerSecond: 100_000}
+	if actual := shard.run(time.Second, flow{"storm", "", 90_000})[0]; math.Round(actual) != 90_000 {
+		t.Errorf("admitted %.0f per second, expected 90000", actual)
+	}
+}
+
+func TestPinPressureIsChargedToTheNameThatPinsThere(t *testing.T) {
+	controller := NewController()
+	controller.Admit(0, "storm", "", 0)
+	controller.Admit(0, "slow", "", 0)
+	controller.ChargePressure(0, "storm", 0.5)
+	if controller.Admit(0, "storm", "", 0) || !controller.Admit(0, "slow", "", 0) {
+		t.Error("expected a refusal for the charged name only")
+	}
+	if !controller.Admit(pressureChargeDuration, "storm", "", 0) {
+		t.Error("the charge did not expire")
+	}
+	if !controller.Admit(0, "rare", "", 0.5) || controller.Admit(0, "new", "", 2*pressureThreshold) {
+		t.Error("expected a new name to be admitted from a host under pressure, but not from a nearly full one")
+	}
+}
+
+func TestEachBacklogMeasureCanRefuseEveryName(t *testing.T) {
+	for _, backlog := range []Backlog{
+		{Traces: 2 * initialBacklogTraces}, {Bytes: 2 * initialBacklogBytes}, {ActiveTraces: 2 * maxActiveTraces}, {BroadcastDelay: 2 * targetDelay},
+	} {
+		controller := NewController()
+		if controller.SetBacklog(0, backlog); controller.Admit(0, "rare", "", 0) {
+			t.Errorf("admitted a trigger with backlog %+v", backlog)
+		}
+	}
+}
+
+func TestDistinctNamesUseBoundedMemory(t *testing.T) {
+	controller := NewController()
+	for i := range 10 * maxChildren {
+		controller.Admit(0, fmt.Sprint(i), "", 0)
+	}
+	if actual := len(controller.shares.children); actual > maxChildren+1 {
+		t.Errorf("table has %d names, expected at most %d", actual, maxChildren+1)
+	}
+	if controller.SetBacklog(time.Minute, Backlog{}); len(controller.shares.children) != 0 {
+		t.Errorf("table has %d names after a minute, expected 0", len(controller.shares.children))
+	}
+}

@@ -1,0 +1,55 @@
+package hub
+
+import (
+	"sync/atomic"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+// Host is a registered or connected agent. It outlives its connections, and all its methods are thread-safe.
+type Host struct {
+	Key  model.HostKey
+	Name string
+
+	conn         atomic.Pointer[wire.Conn]
+	info         atomic.Pointer[model.HostInfo]
+	status       atomic.Pointer[model.HostStatus]
+	frameCount   atomic.Uint64
+	reincarnated atomic.Bool
+}
+
+func newHost(name string) *Host {
+	host := &Host{Key: model.HashHostName(name), Name: name}
+	host.status.Store(&model.HostStatus{})
+	return host
+}
+
+// noteIncarnation compares an announcement or a registry entry with what is known of the host.
+func (h *Host) noteIncarnation(info *model.HostInfo) {
+	if known := h.info.Load(); info.Reincarnated || known != nil && known.Incarnation != info.Incarnation {
+		h.reincarnated.Store(true)
+	}
+}
+
+// IsReincarnated reports whether the host is known to have had another buffer than its current one.
+func (h *Host) IsReincarnated() bool { return h.reincarnated.Load() }
+
+// Send queues messages for the agent, or discards them if it is not connected.
+func (h *Host) Send(lane wire.Lane, messages []byte) {
+	if conn := h.conn.Load(); conn != nil {
+		conn.Send(lane, messages)
+	}
+}
+
+// IsConnected reports whether the agent has a connection to this node.
+func (h *Host) IsConnected() bool { return h.conn.Load() != nil }
+
+// GetInfo returns the agent's last announcement, or its registry entry if it is not connected.
+func (h *Host) GetInfo() *model.HostInfo { return h.info.Load() }
+
+// GetStatus returns the agent's last heartbeat.
+func (h *Host) GetStatus() *model.HostStatus { return h.status.Load() }
+
+// CountFrames returns the number of frames received from the agent. A change shows that it is alive.
+func (h *Host) CountFrames() uint64 { return h.frameCount.Load() }

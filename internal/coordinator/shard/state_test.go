@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// logCatalog is a catalog whose state is the concatenation of its commands.
+type logCatalog struct{ commands string }
+
+func (c *logCatalog) Apply(_, _ uint64, command []byte) { c.commands += string(command) }
+func (c *logCatalog) Snapshot() ([]byte, error)         { return []byte(c.commands), nil }
+func (c *logCatalog) Restore(snapshot []byte) error     { c.commands = string(snapshot); return nil }
+
+func newSubmission(trace byte, name, host string) Submission {
+	return Submission{model.TraceID{trace}, model.Trigger{Name: name, Host: host, FromCoordinator: host == "coordinator", AcceptedAtUnixMicro: 7}}
+}
+
+func applyEncoded(t *testing.T, state *State, index uint64, command Command) {
+	t.Helper()
+	var decoded Command
+	if err := decoded.Decode(command.Encode()); err != nil {
+		t.Fatal(err)
+	}
+	state.Apply(index, 1, &decoded)
+}
+
+func TestCompletionLeavesLaterTriggerPending(t *testing.T) {
+	state, id := NewState(&logCatalog{}), model.TraceID{1}
+	applyEncoded(t, state, 10, Command{Submissions: []Submission{newSubmission(1, "slow", "a")}})
+	applyEncoded(t, state, 11, Command{Submissions: []Submission{newSubmission(1, "slow", "a")}})
+	applyEncoded(t, state, 12, Command{Completions: []Completion{{id, 10}}})
+	if actual := state.GetTriggers(id); len(actual) != 1 {
+		t.Fatalf("pending triggers are %v, expected one", actual)
+	}
+	applyEncoded(t, state, 13, Command{Completions: []Completion{{id, 11}}})
+	if actual := state.CountPending(); actual != 0 {
+		t.Errorf("%d traces are pending, expected 0", actual)
+	}
+}
+
+func TestSnapshotRestoresTriggersAndCatalog(t *testing.T) {
+	state := NewState(&logCatalog{})
+	first, second, added := newSubmission(1, "slow", "a"), newSubmission(2, "slow", "a"), newSubmission(2, "error", "coordinator")
+	applyEncoded(t, state, 1, Command{Submissions: []Submission{first, second}})
+	applyEncoded(t, state, 2, Command{Submissions: []Submission{added}, StoreCommand: []byte("segment")})
+	snapshot, err := state.Snapshot()
+	if err != nil {
+		t.Fatal(err)
+	}
+	catalog := &logCatalog{}
+	restored := NewState(catalog)
+	applyEncoded(t, restored, 1, Command{Submissions: []Submission{newSubmission(3, "replaced", "a")}})
+	if err := restored.Restore(snapshot); err != nil {
+		t.Fatal(err)
+	}
+	expected := []PendingTrace{
+		{first.TraceID, 1, []model.Trigger{first.Trigger}},
+		{second.TraceID, 2, []model.Trigger{second.Trigger, added.Trigger}},
+	}
+	if actual := restored.ListPending(); !reflect.DeepEqual(actual, expected) || catalog.commands != "segment" {
+		t.Errorf("restored %v with catalog %q, expected %v", actual, catalog.commands, expected)
+	}
+	snapshot[0]++
+	if err := restored.Restore(snapshot); err == nil || !strings.Contains(err.Error(), "version is 2") {
+		t.Errorf("error is %v, expected it to name the version", err)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add((&Command{1, []Submission{newSubmission(1, "slow", "a")}, []byte("s"), []Completion{{model.TraceID{2}, 3}}}).Encode())
+	f.Fuzz(func(t *testing.T, input []byte) {
+		_ = NewState(&logCatalog{}).Restore(input)
+		var expected, actual Command
+		if expected.Decode(input) == nil && (actual.Decode(expected.Encode()) != nil || !reflect.DeepEqual(actual, expected)) {
+			t.Errorf("second decoding is %+v, expected %+v", actual, expected)
+		}
+	})
+}

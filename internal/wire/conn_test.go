@@ -1,0 +1,106 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// runWithPair runs test on a simulated clock with both ends of an unbuffered connection.
+func runWithPair(t *testing.T, test func(t *testing.T, sender, receiver *Conn)) {
+	synctest.Test(t, func(t *testing.T) {
+		left, right := net.Pipe()
+		sender, receiver := NewConn(left), NewConn(right)
+		defer sender.Close()
+		defer receiver.Close()
+		test(t, sender, receiver)
+	})
+}
+
+func readFrame(t *testing.T, conn *Conn) []byte {
+	t.Helper()
+	frame, err := conn.ReadFrame(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return frame
+}
+
+func TestLaneSelectsDelayOnQuietConnection(t *testing.T) {
+	runWithPair(t, func(t *testing.T, sender, receiver *Conn) {
+		for lane, expected := range map[Lane]time.Duration{Immediate: 0, Paced: 0, Bulk: 0, Lazy: LazyDelay} {
+			start := time.Now()
+			sender.Send(lane, []byte("m"))
+			if frame := readFrame(t, receiver); string(frame) != "m" || time.Since(start) != expected {
+				t.Errorf("lane %d: frame %q after %v, expected \"m\" after %v", lane, frame, time.Since(start), expected)
+			}
+		}
+	})
+}
+
+func TestLazyMessageGoesWithNextFrameInOrder(t *testing.T) {
+	runWithPair(t, func(t *testing.T, sender, receiver *Conn) {
+		sender.Send(Lazy, []byte("release,"))
+		go sender.SendInline([]byte("pin"))
+		if frame := readFrame(t, receiver); string(frame) != "release,pin" {
+			t.Errorf("frame is %q, expected both messages", frame)
+		}
+	})
+}
+
+func TestBusyConnectionCoalescesPacedMessages(t *testing.T) {
+	runWithPair(t, func(t *testing.T, sender, receiver *Conn) {
+		const messageCount, messagesPerInterval = 2000, 20
+		go func() {
+			for range messageCount {
+				time.Sleep(PaceInterval / messagesPerInterval)
+				sender.Send(Paced, []byte("m"))
+			}
+		}()
+		frameCount := 0
+		for received := 0; received < messageCount; frameCount++ {
+			received += len(readFrame(t, receiver))
+		}
+		if expected := messageCount / messagesPerInterval; frameCount < expected || frameCount > expected+paceBurst+1 {
+			t.Errorf("received %d frames, expected %d plus at most the burst of %d", frameCount, expected, paceBurst)
+		}
+	})
+}
+
+func TestControlMessageOvertakesQueuedBulkData(t *testing.T) {
+	runWithPair(t, func(t *testing.T, sender, receiver *Conn) {
+		for range 10 {
+			sender.Send(Bulk, make([]byte, bulkBytesPerFrame))
+		}
+		synctest.Wait()
+		sender.Send(Paced, []byte("control"))
+		readFrame(t, receiver)
+		if !bytes.HasPrefix(readFrame(t, receiver), []byte("control")) {
+			t.Error("the second frame does not start with the control message")
+		}
+	})
+}
+
+func TestFullQueueEndsConnection(t *testing.T) {
+	runWithPair(t, func(t *testing.T, sender, _ *Conn) {
+		for range 6 {
+			sender.Send(Bulk, make([]byte, MaxFrameBytes/4))
+		}
+		if _, err := sender.ReadFrame(nil); err == nil || sender.GetQueuedBytes() > MaxFrameBytes {
+			t.Errorf("read error is %v with %d queued bytes, expected an error", err, sender.GetQueuedBytes())
+		}
+	})
+}
+
+func TestOversizedFrameIsRefusedBeforeItsBody(t *testing.T) {
+	runWithPair(t, func(t *testing.T, sender, receiver *Conn) {
+		go func() { _, _ = sender.socket.Write(binary.LittleEndian.AppendUint32(nil, MaxFrameBytes+1)) }()
+		if _, err := receiver.ReadFrame(nil); err == nil || !strings.Contains(err.Error(), "exceeds the limit") {
+			t.Errorf("error is %v, expected the frame limit", err)
+		}
+	})
+}

@@ -1,0 +1,107 @@
+package wire
+
+import (
+	"net/netip"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+type sample struct {
+	encoded []byte
+	value   any
+	// reencode decodes a body, and returns the value and its encoding.
+	reencode func(body []byte) (any, []byte, error)
+}
+
+func newSample[T any](value T, appendMessage func([]byte, *T) []byte, decode func([]byte, *T) error) sample {
+	return sample{appendMessage(nil, &value), value, func(body []byte) (any, []byte, error) {
+		var decoded T
+		if err := decode(body, &decoded); err != nil {
+			return nil, nil, err
+		}
+		return decoded, appendMessage(nil, &decoded), nil
+	}}
+}
+
+func newSampleReport() model.Report {
+	return model.Report{
+		TraceID: model.TraceID{1, 15: 2}, TriggerIndex: 300, PinID: 1 << 60, Version: 4, Flags: model.ReportAnswer | model.ReportReminder,
+		SummaryID: 5, SeenSpanCount: 6, EvictedSpanCount: 3, SpanBytes: 7000, TraceAge: time.Second, HistoryAge: model.UnlimitedAge,
+		PinnedAtUnixMicro: 8, Visits: []model.Visit{{CallID: 9, Caller: 10, Flags: model.VisitOpen}},
+		Calls: []model.Call{{ID: 11, Callee: 12, Flags: model.CallDirect}}, Hints: []model.HostKey{13},
+		StartUnixNano: 14, EndUnixNano: 15, Terms: model.AppendTerm(nil, model.TermService, "ledger"),
+		ReleasedOffset: 16, EndOffset: 400, DataOffset: 17, Data: make([]byte, 280),
+	}
+}
+
+func newSamples() map[Type]sample {
+	id := model.TraceID{1, 15: 2}
+	return map[Type]sample{
+		TypeHello:   newSample(Hello{model.HostInfo{Name: "a", Addresses: []netip.Addr{netip.IPv6Loopback()}, Incarnation: 1<<63 + 1}}, AppendHello, DecodeHello),
+		TypeRouting: newSample(Routing{ClusterID: "c", ShardCount: 2, Leading: []Leadership{{1, 7}}}, AppendRouting, DecodeRouting),
+		TypeHeartbeat: newSample(model.HostStatus{SpanHistory: time.Minute, Wrapped: true, PinCount: 1, PinnedBytes: 2, PinCapacityBytes: 3, PinPressure: 0.5},
+			AppendHeartbeat, DecodeHeartbeat),
+		TypeTriggerRequest: newSample(model.TriggerRequest{RequestID: 1, TraceID: id, Name: "slow", Service: "ledger"}, AppendTriggerRequest, DecodeTriggerRequest),
+		TypeTriggerResult:  newSample(model.TriggerResult{RequestID: 1, Outcome: model.OutcomeOverloaded}, AppendTriggerResult, DecodeTriggerResult),
+		TypePinRequest:     newSample(model.PinRequest{TraceID: id, TriggerIndex: 1, PinID: 2, Offset: 3, Credit: 4, Fetch: true}, AppendPinRequest, DecodePinRequest),
+		TypeReport:         newSample(newSampleReport(), AppendReport, DecodeReport),
+		TypeRelease:        newSample(model.Release{TraceID: id, TriggerIndex: 1, PinID: 2, Version: 3, Offset: 4, Final: true}, AppendRelease, DecodeRelease),
+		TypeBroadcast:      newSample(model.Broadcast{Shard: 1, Term: 2, Sequence: 3, Fingerprints: []model.Fingerprint{4, 5}}, AppendBroadcast, DecodeBroadcast),
+		TypeBroadcastReply: newSample(model.BroadcastReply{Shard: 1, Term: 2, Sequence: 3, Matches: []model.TraceID{id}, Coverage: model.Coverage{
+			Losses: []model.LossInterval{
+				{StartAge: model.UnlimitedAge, EndAge: time.Second, Reason: model.ReasonBufferLost},
+				{StartAge: time.Second, Reason: model.ReasonSpansDropped, OTLPOnly: true},
+			}}}, AppendBroadcastReply, DecodeBroadcastReply),
+	}
+}
+
+func TestMessagesRoundTrip(t *testing.T) {
+	for messageType, expected := range newSamples() {
+		body := expected.encoded[messageHeaderBytes:]
+		actual, _, err := expected.reencode(body)
+		if err != nil || Type(expected.encoded[0]) != messageType || !reflect.DeepEqual(actual, expected.value) {
+			t.Errorf("type %d: decoded %+v with error %v, expected %+v", messageType, actual, err, expected.value)
+		}
+		for length := range len(body) {
+			if _, _, err := expected.reencode(body[:length]); err == nil {
+				t.Errorf("type %d: the first %d of %d bytes decode without an error", messageType, length, len(body))
+			}
+		}
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	samples := newSamples()
+	for _, sample := range samples {
+		f.Add(sample.encoded)
+		f.Add(sample.encoded[:len(sample.encoded)-1])
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		for messageType, body := range Messages(frame) {
+			sample, known := samples[messageType]
+			if !known {
+				continue
+			}
+			if _, expected, err := sample.reencode(body); err == nil {
+				if _, actual, err := sample.reencode(expected[messageHeaderBytes:]); err != nil || string(actual) != string(expected) {
+					t.Fatalf("type %d: second encoding is %x with error %v, expected %x", messageType, actual, err, expected)
+				}
+			}
+		}
+	})
+}
+
+func BenchmarkReportRoundTrip(b *testing.B) {
+	report, decoded := newSampleReport(), model.Report{}
+	var message []byte
+	b.ReportAllocs()
+	for b.Loop() {
+		message = AppendReport(message[:0], &report)
+		if err := DecodeReport(message[messageHeaderBytes:], &decoded); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
