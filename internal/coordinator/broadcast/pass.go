@@ -1,0 +1,88 @@
+package broadcast
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// Pass is one broadcast message and the replies to it.
+type Pass struct {
+	Sequence uint64
+	SentAt   time.Duration
+	TraceIDs []model.TraceID
+	// ShortestHistory is the lowest history age among the replies. It is set when the pass ends.
+	ShortestHistory time.Duration
+
+	replies       []reply      // Indexed by slot.
+	order         []orderEntry // In descending order of horizon, so unanswered hosts are first.
+	expectedCount int
+}
+
+type replyState uint8
+
+const (
+	replyNotRequested replyState = iota
+	replyExpected
+	replyNotExpected
+	replyReceived
+)
+
+type reply struct {
+	state   replyState
+	horizon time.Duration
+}
+
+type orderEntry struct {
+	horizon time.Duration
+	slot    int32
+}
+
+func (p *Pass) getReply(slot int32) reply {
+	if int(slot) >= len(p.replies) {
+		return reply{}
+	}
+	return p.replies[slot]
+}
+
+func (p *Pass) setReply(slot int32, value reply) {
+	for int(slot) >= len(p.replies) {
+		p.replies = append(p.replies, reply{})
+	}
+	p.replies[slot] = value
+}
+
+func (p *Pass) addHost(slot int32, isExpected bool) {
+	state := replyNotExpected
+	if isExpected {
+		state = replyExpected
+		p.expectedCount++
+	}
+	p.setReply(slot, reply{state: state, horizon: model.UnlimitedAge})
+}
+
+func (p *Pass) recordReply(slot int32, horizon time.Duration) {
+	previous := p.getReply(slot).state
+	if previous == replyExpected {
+		p.expectedCount--
+	}
+	if previous != replyReceived {
+		p.setReply(slot, reply{state: replyReceived, horizon: horizon})
+	}
+}
+
+func (p *Pass) sortReplies() {
+	p.ShortestHistory = model.UnlimitedAge
+	p.order = make([]orderEntry, 0, len(p.replies))
+	for slot, reply := range p.replies {
+		if reply.state != replyNotRequested {
+			p.order = append(p.order, orderEntry{reply.horizon, int32(slot)})
+		}
+		if reply.state == replyReceived {
+			p.ShortestHistory = min(p.ShortestHistory, p.SentAt-reply.horizon)
+		}
+	}
+	slices.SortFunc(p.order, func(a, b orderEntry) int { return cmp.Compare(b.horizon, a.horizon) })
+}

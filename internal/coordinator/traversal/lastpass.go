@@ -1,0 +1,128 @@
+package traversal
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/broadcast"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	// probeTriggerIndex marks a PinRequest for a finished trace. Its answer is handled like a reminder.
+	probeTriggerIndex = 0
+	// lastPassResolution is the width of the deadlines that share a batch.
+	lastPassResolution = 100 * time.Millisecond
+)
+
+// lastPassQueue holds finished traces until one more pass has looked for spans that arrived late on a host with no
+// watch. An entry takes 28 bytes and 4 for each host, and holds no pointer.
+type lastPassQueue struct {
+	waiting  map[int64]*lastPassBatch // By deadline, in units of lastPassResolution.
+	nextSlot int64                    // The lowest key that waiting may have.
+	running  []*lastPassBatch         // In order of sequence.
+}
+
+type lastPassBatch struct {
+	entries []lastPassEntry
+	peers   []uint32 // The numbers of the peers that watch the traces.
+
+	startedAt                   time.Duration
+	firstSequence, lastSequence uint64
+	indexes                     map[model.TraceID]int // Built at the first match.
+}
+
+type lastPassEntry struct {
+	id           model.TraceID
+	requestStart int32 // In units of lastPassResolution since the engine started, rounded down.
+	peersStart   uint32
+	peersEnd     uint32
+}
+
+func (e *Engine) scheduleLastPass(t *trace) {
+	queue := &e.lastPasses
+	if len(queue.waiting) == 0 {
+		queue.waiting, queue.nextSlot = make(map[int64]*lastPassBatch), int64(e.now/lastPassResolution)
+	}
+	deadline := max(t.triggeredAt+e.options.LastPassDelay, e.now+broadcast.PassTimeout)
+	slot := int64(deadline/lastPassResolution) + 1
+	batch := queue.waiting[slot]
+	if batch == nil {
+		batch = new(lastPassBatch)
+		queue.waiting[slot] = batch
+	}
+	entry := lastPassEntry{
+		id: t.id, requestStart: int32((t.requestStart-e.startedAt)/lastPassResolution - 1), peersStart: uint32(len(batch.peers)),
+	}
+	for _, m := range t.members {
+		if m.hasAge && !m.isAwaited() {
+			batch.peers = append(batch.peers, m.peer.number)
+		}
+	}
+	entry.peersEnd = uint32(len(batch.peers))
+	batch.entries = append(batch.entries, entry)
+	e.stats.LastPassBacklog++
+}
+
+func (e *Engine) startLastPasses() {
+	queue := &e.lastPasses
+	for len(queue.running) > 0 && e.now-queue.running[0].startedAt > broadcast.ReplyTimeout {
+		popFront(&queue.running)
+	}
+	for ; len(queue.waiting) > 0 && queue.nextSlot <= int64(e.now/lastPassResolution); queue.nextSlot++ {
+		batch := queue.waiting[queue.nextSlot]
+		if batch == nil {
+			continue
+		}
+		delete(queue.waiting, queue.nextSlot)
+		batch.startedAt, batch.firstSequence = e.now, e.broadcasts.GetNextSequence()
+		for _, entry := range batch.entries {
+			batch.lastSequence = e.broadcasts.Join(entry.id).Sequence
+		}
+		e.stats.LastPassBacklog -= len(batch.entries)
+		queue.running = append(queue.running, batch)
+	}
+}
+
+// findEntry returns the entry of a trace in the pass with this sequence and the peers that watch it, or nil.
+func (q *lastPassQueue) findEntry(id model.TraceID, sequence uint64) (*lastPassEntry, []uint32) {
+	for _, batch := range slices.Backward(q.running) {
+		if batch.lastSequence < sequence {
+			break
+		}
+		if batch.firstSequence > sequence {
+			continue
+		}
+		if batch.indexes == nil {
+			batch.indexes = make(map[model.TraceID]int, len(batch.entries))
+			for index, entry := range batch.entries {
+				batch.indexes[entry.id] = index
+			}
+		}
+		if index, exists := batch.indexes[id]; exists {
+			entry := &batch.entries[index]
+			return entry, batch.peers[entry.peersStart:entry.peersEnd]
+		}
+	}
+	return nil, nil
+}
+
+// handleLastPassMatch pins a finished trace on a host that holds it, unless the host still has the summary whose watch
+// bit reports late spans.
+func (e *Engine) handleLastPassMatch(id model.TraceID, host model.HostKey, reply *model.BroadcastReply) {
+	entry, watchers := e.lastPasses.findEntry(id, reply.Sequence)
+	if entry == nil {
+		return // Another trace has the same fingerprint.
+	}
+	requestAge := e.getRealTime() - e.startedAt - time.Duration(entry.requestStart)*lastPassResolution
+	isBufferNewer := func(loss model.LossInterval) bool {
+		return loss.Reason == model.ReasonBufferLost && loss.EndAge < requestAge
+	}
+	hasSummary := reply.Coverage.HistoryAge > requestAge && !slices.ContainsFunc(reply.Coverage.Losses, isBufferNewer)
+	if p := e.peers[host]; p != nil && hasSummary && slices.Contains(watchers, p.number) {
+		return
+	}
+	e.stats.PinRequests++
+	e.request = model.PinRequest{TraceID: id, TriggerIndex: probeTriggerIndex}
+	e.effects.SendPin(host, &e.request)
+}

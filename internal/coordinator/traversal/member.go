@@ -1,0 +1,214 @@
+package traversal
+
+import (
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	// A connection loses messages only when it breaks, and a new connection repeats requests at once. These timeouts
+	// are therefore long, so that retries add little load to a slow host. They double up to maxRetryShift times.
+	pinRetryTimeout   = time.Second
+	fetchRetryTimeout = 3 * time.Second
+	maxRetryShift     = 2
+)
+
+// peer is the engine's state for one host, over all traces.
+type peer struct {
+	key             model.HostKey
+	name            string
+	number          uint32 // Unique among the peers.
+	connectionCount uint32
+	isAwaited       bool // A request was sent at awaitedSince, and no report has arrived since.
+	awaitedSince    time.Duration
+
+	requestedBytes int64
+	blockedFetches []memberReference // Waiting until requestedBytes is below the cap for one host.
+	isUnblocked    bool              // The peer is in fetcher.unblockedPeers.
+}
+
+// member is a host that takes part in a trace.
+type member struct {
+	manifest.Host
+	peer *peer
+
+	// The pin. offset <= endOffset, and the stream below offset is held or stored.
+	incarnation   uint64
+	pinID         uint64
+	version       uint32
+	seenSpanCount uint32
+	offset        uint64
+	endOffset     uint64
+	horizon       time.Duration // Real time of the newest summary that the host evicted before the pin.
+	passCount     int           // Passes that ended before the host became a member.
+
+	readIndex       uint64 // The highest trigger index in a report.
+	requestedIndex  uint64
+	awaitedSince    time.Duration // Of the first request that is unanswered.
+	requestedAt     time.Duration
+	earliestRead    time.Duration // Real time. No report on the current connection was read before it.
+	connectionCount uint32
+	credit          uint32 // Included in Stats.RequestedBytes.
+	retryCount      uint8
+
+	isUnanswered bool
+	isUnfetched  bool
+	isRunning    bool
+	isFetching   bool
+	isQueued     bool
+	// isSealed says that the host had ended its part at its last report or in a revision, and no more is expected.
+	isSealed      bool
+	wasStored     bool // An earlier revision holds the whole part that the host had then.
+	hasHintSpans  bool
+	hasAge        bool
+	hasSkipped    bool // The host had released data that this traversal did not receive.
+	manifestIndex uint32
+	release       model.Release // Sent when the revision in flight is committed, unless PinID is zero.
+}
+
+// isDelivered reports whether the trace loses nothing if the host never answers again.
+func (m *member) isDelivered() bool { return m.isSealed && !m.isUnfetched }
+
+// isAwaited reports whether the trace needs an answer or data from the host.
+func (m *member) isAwaited() bool { return m.isUnanswered || m.isUnfetched }
+
+func (e *Engine) getPeer(key model.HostKey, name string) *peer {
+	p := e.peers[key]
+	if p == nil {
+		p = &peer{key: key, name: name, number: uint32(len(e.peers))}
+		e.peers[key] = p
+	}
+	return p
+}
+
+// getSilence returns how long the host, which may be nil, has sent nothing to this leader.
+func (e *Engine) getSilence(host *Host) time.Duration {
+	if host == nil {
+		return e.now - e.startedAt
+	}
+	return e.now - max(host.LastHeard, e.startedAt)
+}
+
+func (e *Engine) isResponsive(host *Host) bool {
+	return host != nil && host.Connected && e.getSilence(host) < e.options.HeartbeatTimeout
+}
+
+// isUnreachable reports whether the trace stops waiting for an awaited member. That includes a host that sends
+// heartbeats but answers no request, as in a one-way partition.
+func (e *Engine) isUnreachable(m *member, host *Host) bool {
+	waitingTime := e.now - m.awaitedSince
+	isStalled := m.peer.isAwaited && e.now-m.peer.awaitedSince >= e.options.UnreachableTimeout
+	return e.getSilence(host) >= e.options.UnreachableTimeout ||
+		isStalled && waitingTime >= e.options.HeartbeatTimeout ||
+		(m.isUnanswered || m.isFetching) && waitingTime >= e.options.TraceTimeout
+}
+
+// appendMember adds a host that is not a member yet, and sends nothing.
+func (e *Engine) appendMember(t *trace, key model.HostKey, name string) *member {
+	index, _ := t.memberIndex.addKey(uint64(key))
+	if index < cap(t.members) && t.members[:index+1][index] != nil {
+		t.members = t.members[:index+1]
+	} else {
+		t.members = append(t.members, new(member))
+	}
+	m := t.members[index]
+	*m = member{}
+	m.Name, m.peer, m.passCount = name, e.getPeer(key, name), len(t.passes)
+	m.horizon, m.earliestRead, m.connectionCount = -model.UnlimitedAge, e.getRealTime(), m.peer.connectionCount
+	return m
+}
+
+// addMember pins the host with this name key or address key, unless it is a member. It returns nil for an unknown host.
+func (e *Engine) addMember(t *trace, key model.HostKey) *member {
+	if m := t.findMember(key); m != nil || key == 0 {
+		return m
+	}
+	host := e.fleet.Resolve(key)
+	if host == nil {
+		return nil
+	}
+	if !e.isResponsive(host) {
+		e.timers.schedule(t, e.now) // The review broadcasts for the hosts behind this one.
+	}
+	return e.addNamedMember(t, host.Key, host.Name)
+}
+
+// addNamedMember is addMember for a host that the fleet may not list.
+func (e *Engine) addNamedMember(t *trace, key model.HostKey, name string) *member {
+	m := t.findMember(key)
+	if m == nil {
+		m = e.appendMember(t, key, name)
+		e.requestState(t, m)
+	}
+	return m
+}
+
+func (e *Engine) addOrigin(t *trace, trigger model.Trigger) {
+	if trigger.FromCoordinator {
+		return
+	}
+	m := e.addNamedMember(t, model.HashHostName(trigger.Host), trigger.Host)
+	if trigger.Name == "" {
+		m.isSealed = false // The host reopened the trace, so it holds something new.
+	}
+}
+
+// requestState asks the member for its state as of the trace's latest trigger.
+func (e *Engine) requestState(t *trace, m *member) {
+	e.sendRequest(t, m, e.getInlineCredit(m.peer), false)
+	if !m.isUnanswered {
+		m.requestedIndex = t.triggerIndex
+	}
+	setCounted(&m.isUnanswered, true, &t.unansweredCount)
+}
+
+// refreshMembers repeats the request to each member whose answer is older than the latest trigger. At most one request
+// to a member is outstanding, so many triggers for one trace cost few rounds.
+func (e *Engine) refreshMembers(t *trace) {
+	t.needsRefresh = false
+	for _, m := range t.members {
+		if !m.isUnanswered && m.readIndex < t.triggerIndex {
+			e.requestState(t, m)
+		}
+	}
+}
+
+func (e *Engine) sendRequest(t *trace, m *member, credit uint32, isFetch bool) {
+	p := m.peer
+	if !m.isUnanswered && !m.isFetching {
+		m.awaitedSince, m.retryCount = e.now, 0
+	}
+	if !p.isAwaited {
+		p.isAwaited, p.awaitedSince = true, e.now
+	}
+	m.requestedAt, m.isFetching = e.now, isFetch
+	e.reserveCredit(m, credit)
+	e.stats.PinRequests++
+	e.request = model.PinRequest{
+		TraceID: t.id, TriggerIndex: t.triggerIndex, PinID: m.pinID, Offset: m.offset, Credit: credit, Fetch: isFetch,
+	}
+	e.effects.SendPin(p.key, &e.request)
+}
+
+// retryRequest repeats a request whose answer, or a later update, may have been lost.
+func (e *Engine) retryRequest(t *trace, m *member, host *Host) {
+	timeout := pinRetryTimeout
+	if m.isFetching {
+		timeout = fetchRetryTimeout
+	}
+	isOverdue := (m.isUnanswered || m.isFetching) && e.now-m.requestedAt >= timeout<<m.retryCount
+	switch {
+	case !e.isResponsive(host):
+		e.returnCredit(m)
+	case m.connectionCount != m.peer.connectionCount:
+		m.connectionCount, m.earliestRead = m.peer.connectionCount, e.getRealTime()
+		e.stats.Retries++
+		e.requestState(t, m)
+	case isOverdue:
+		m.retryCount = min(m.retryCount+1, maxRetryShift)
+		e.stats.Retries++
+		e.requestState(t, m)
+	}
+}

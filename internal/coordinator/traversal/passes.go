@@ -1,0 +1,103 @@
+package traversal
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	// A trace with an unknown callee repeats its pass after firstPassBackoff, doubled for each earlier pass.
+	firstPassBackoff = 50 * time.Millisecond
+	minPassInterval  = 500 * time.Millisecond
+	maxPassInterval  = 8 * time.Second
+	maxPassesKept    = 96
+)
+
+// HandleBroadcastReply pins the host for each trace that it holds, and records what its reply proves.
+func (e *Engine) HandleBroadcastReply(now time.Duration, host model.HostKey, incarnation uint64, reply *model.BroadcastReply) {
+	e.setTime(now)
+	if reply.Shard != e.options.Shard || reply.Term != e.options.Term {
+		return
+	}
+	for _, id := range reply.Matches {
+		t := e.traces[id]
+		if t == nil {
+			e.handleLastPassMatch(id, host, reply)
+			continue
+		}
+		if m := e.addMember(t, host); m != nil && !m.isUnanswered && (m.SummaryTag == 0 || m.incarnation != incarnation) {
+			e.requestState(t, m) // The host holds something that it has not reported.
+		}
+		e.updatePinningCount(t)
+	}
+	e.broadcasts.RecordReply(e.getRealTime(), host, reply.Sequence, reply.Coverage)
+	e.endPasses()
+}
+
+func (e *Engine) joinPass(t *trace) {
+	if t.joinedPass == nil {
+		t.joinedPass, t.hasBroadcast = e.broadcasts.Join(t.id), true
+	}
+}
+
+// invalidatePasses says that the request may have reached further hosts since the passes that were sent.
+func (e *Engine) invalidatePasses(t *trace) { t.minSequence = e.broadcasts.GetNextSequence() }
+
+func (t *trace) hasCurrentPass() bool {
+	return len(t.passes) > 0 && t.passes[len(t.passes)-1].Sequence >= t.minSequence
+}
+
+// getNextPassTime returns when a waiting trace that is in doubt broadcasts again. Passes are less than a third of the
+// fleet's shortest history apart, so that late spans are pinned in time and the replies leave no unproven interval.
+func (e *Engine) getNextPassTime(t *trace) time.Duration {
+	if len(t.passes) == 0 {
+		return e.now
+	}
+	last := t.passes[len(t.passes)-1]
+	interval := min(max(last.ShortestHistory/3, minPassInterval), maxPassInterval)
+	if t.graph.unlocatedCount > 0 {
+		interval = min(interval, firstPassBackoff<<min(len(t.passes), 16))
+	} else if !t.mayHideHosts() {
+		interval = maxPassInterval
+	}
+	return last.SentAt - e.pausedTime + interval
+}
+
+func (e *Engine) sendPasses() {
+	if !e.broadcasts.AdvanceTick(e.now) {
+		return
+	}
+	hosts := func(yield func(model.HostKey, bool) bool) {
+		for _, host := range e.fleet.GetHosts() {
+			if !yield(host.Key, e.isResponsive(host)) {
+				return
+			}
+		}
+	}
+	e.broadcasts.SendPasses(e.getRealTime(), hosts, func(sequence uint64, fingerprints []model.Fingerprint) {
+		e.stats.BroadcastPasses++
+		e.stats.BroadcastFingerprints += uint64(len(fingerprints))
+		e.effects.SendBroadcast(&model.Broadcast{
+			Shard: e.options.Shard, Term: e.options.Term, Sequence: sequence, Fingerprints: fingerprints,
+		})
+	})
+}
+
+func (e *Engine) endPasses() {
+	for pass := e.broadcasts.PopEnded(e.getRealTime()); pass != nil; pass = e.broadcasts.PopEnded(e.getRealTime()) {
+		for _, id := range pass.TraceIDs {
+			t := e.traces[id]
+			if t == nil || t.joinedPass != pass {
+				continue
+			}
+			if len(t.passes) == maxPassesKept {
+				t.passes = slices.Delete(t.passes, maxPassesKept-1, maxPassesKept) // Fewer passes only weaken the proof.
+			}
+			t.passes, t.joinedPass = append(t.passes, pass), nil
+			e.reviewTrace(t)
+		}
+		pass.TraceIDs = nil
+	}
+}

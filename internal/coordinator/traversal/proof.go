@@ -1,0 +1,197 @@
+package traversal
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/broadcast"
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// maxUnverifiedHosts bounds the unverified hosts of one trace that no breadcrumb names. At the bound all are required,
+// because an unlisted one might be.
+const maxUnverifiedHosts = 256
+
+// explainMissingRecord returns why a member may lack its end of a call, or the empty reason if it reports no loss.
+func (e *Engine) explainMissingRecord(t *trace, m *member) model.Reason {
+	if reason, _ := (m.Flags &^ manifest.HostRunning).Explain(); reason != "" {
+		return reason
+	}
+	if m.isUnanswered || e.isDown(m.peer.key) {
+		return model.ReasonUnreachable
+	}
+	since := t.requestStart
+	if t.isAgeUnknown {
+		since = -model.UnlimitedAge / 2
+	}
+	if reason := e.findLoss(t, m.peer.key, since); reason != "" {
+		return reason
+	}
+	if m.horizon > since {
+		return model.ReasonHistoryExpired
+	}
+	return ""
+}
+
+func (e *Engine) findLoss(t *trace, key model.HostKey, since time.Duration) model.Reason {
+	host := e.fleet.Resolve(key)
+	return e.broadcasts.FindLoss(key, broadcast.LossFilter{
+		Since: since, IncludeOTLP: t.needsSettling(), IgnoreStart: host != nil && host.FirstIncarnation,
+	})
+}
+
+func (e *Engine) listUnmatchedCalls(t *trace) []manifest.UnmatchedCall {
+	if t.graph.unmatchedCount == 0 {
+		return nil
+	}
+	var calls []manifest.UnmatchedCall
+	for index := range t.graph.edges {
+		edge := &t.graph.edges[index]
+		if !edge.isUnmatched {
+			continue
+		}
+		reporterKey := edge.Caller
+		if !edge.Recorded {
+			reporterKey = edge.Visited
+		}
+		call := manifest.UnmatchedCall{Inbound: !edge.Recorded}
+		if reporter := t.findMember(reporterKey); reporter != nil {
+			call.Reporter = reporter.Name
+		}
+		if edge.peer != nil {
+			call.Peer, call.PeerLoss = edge.peer.Name, e.explainMissingRecord(t, edge.peer)
+		}
+		calls = append(calls, call)
+	}
+	return calls
+}
+
+// listUnverifiedHosts returns the hosts that have not proved that they lost nothing of a trace with a current pass.
+func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.UnverifiedHost {
+	var hosts []manifest.UnverifiedHost
+	hasSpans, mayHideHosts := false, t.mayHideHosts()
+	for _, m := range t.members {
+		hasSpans = hasSpans || m.SpanCount > 0
+		if !mayHideHosts || m.isAwaited() {
+			continue // Exact counts prove the member's part, or it is listed as unreachable.
+		}
+		if reason := e.verifyMember(t, m); reason != "" {
+			hosts = append(hosts, manifest.UnverifiedHost{Name: m.Name, Reason: reason, Confirmed: true, Required: true})
+		}
+	}
+	hosts = append(hosts, e.listUnnamedHosts(t, hasGap || !hasSpans || t.flags&manifest.TraceProducerSpan != 0)...)
+	if t.wasVerified {
+		return t.mergeStoredUnverified(hosts)
+	}
+	return hosts
+}
+
+// verifyMember returns why a member may have lost a part of the trace without a record of it. The pin is the proof from
+// the member's horizon on, and the passes before the pin are the proof up to it.
+func (e *Engine) verifyMember(t *trace, m *member) model.Reason {
+	if reason := e.verifyReply(t, m.peer.key); reason != "" {
+		return reason
+	}
+	if m.horizon > t.requestStart && m.horizon > e.broadcasts.GetProvenTime(t.passes[:min(m.passCount, maxPassesKept-1)], m.peer.key, t.requestStart) {
+		return model.ReasonHistoryExpired
+	}
+	return ""
+}
+
+// verifyReply returns a reason if the host has not answered the last pass or reports a loss during the request.
+func (e *Engine) verifyReply(t *trace, key model.HostKey) model.Reason {
+	if e.broadcasts.IsUnanswered(t.passes[len(t.passes)-1], key) {
+		return model.ReasonUnreachable
+	}
+	return e.findLoss(t, key, t.requestStart)
+}
+
+// listUnnamedHosts returns the unverified hosts that are not members.
+func (e *Engine) listUnnamedHosts(t *trace, areAllRequired bool) []manifest.UnverifiedHost {
+	var hosts []manifest.UnverifiedHost
+	var visited keyIndex
+	for key := range e.broadcasts.Suspects(t.passes, t.requestStart) {
+		host := e.fleet.Resolve(key)
+		if _, isNew := visited.addKey(uint64(key)); !isNew || host == nil || t.findMember(key) != nil {
+			continue
+		}
+		reason := e.verifyReply(t, key)
+		if reason == "" && e.broadcasts.GetProvenTime(t.passes, key, t.requestStart) < t.passes[len(t.passes)-1].SentAt {
+			reason = model.ReasonHistoryExpired
+		}
+		if reason == "" {
+			continue
+		}
+		hosts = append(hosts, manifest.UnverifiedHost{
+			Name: host.Name, Reason: reason, Required: areAllRequired || t.usesServiceOf(host),
+		})
+		if len(hosts) == maxUnverifiedHosts {
+			for index := range hosts {
+				hosts[index].Required = true
+			}
+			break
+		}
+	}
+	return hosts
+}
+
+func (t *trace) usesServiceOf(host *Host) bool {
+	areTermsTruncated := len(t.terms) >= maxTermBytes
+	return areTermsTruncated || slices.ContainsFunc(host.Services, func(service string) bool {
+		return t.terms.Contains(model.TermService, []byte(service))
+	})
+}
+
+// mergeStoredUnverified judges the current unverified hosts against the revision that finished earlier. That revision
+// proved the time that has since left the hosts' histories, and a new failure matters only if the trace has new spans.
+func (t *trace) mergeStoredUnverified(current []manifest.UnverifiedHost) []manifest.UnverifiedHost {
+	var merged []manifest.UnverifiedHost
+	isCurrentPartial := t.isAgeUnknown || len(current) >= maxUnverifiedHosts
+	for _, stored := range t.storedUnverified {
+		index := slices.IndexFunc(current, func(host manifest.UnverifiedHost) bool { return host.Name == stored.Name })
+		if index >= 0 {
+			host := current[index]
+			host.Required = stored.Required || host.Required && t.hasGrown
+			merged, current = append(merged, host), slices.Delete(current, index, index+1)
+		} else if isCurrentPartial {
+			merged = append(merged, stored)
+		}
+	}
+	for _, host := range current {
+		if t.hasGrown && host.Reason != model.ReasonHistoryExpired {
+			merged = append(merged, host)
+		}
+	}
+	return merged
+}
+
+// awaitReplies reports whether the trace waits for an unverified host to answer a pass, and repeats the pass if the
+// host can answer. A host that misses heartbeats delays only the traces that require it.
+func (e *Engine) awaitReplies(t *trace, hosts []manifest.UnverifiedHost) bool {
+	isWaiting := false
+	for _, unverified := range hosts {
+		if unverified.Reason != model.ReasonUnreachable {
+			continue
+		}
+		host, timeout := e.fleet.Resolve(model.HashHostName(unverified.Name)), e.options.HeartbeatTimeout
+		if unverified.Required {
+			timeout = e.options.UnreachableTimeout
+		}
+		isWaiting = isWaiting || e.getSilence(host) < timeout
+		if e.isResponsive(host) && e.getRealTime()-t.passes[len(t.passes)-1].SentAt >= broadcast.PassTimeout {
+			e.joinPass(t)
+		}
+	}
+	return isWaiting
+}
+
+// hasDownHost reports whether a host that did not answer the trace's last pass is down.
+func (e *Engine) hasDownHost(t *trace) bool {
+	for key := range e.broadcasts.Suspects(t.passes[max(len(t.passes)-1, 0):], e.getRealTime()) {
+		if e.isDown(key) {
+			return true
+		}
+	}
+	return false
+}

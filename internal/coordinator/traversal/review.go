@@ -1,0 +1,212 @@
+package traversal
+
+import (
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/broadcast"
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	// A trace that waits for a host or a call is reviewed after a quarter of its age, within these bounds.
+	minReviewInterval = 250 * time.Millisecond
+	maxReviewInterval = time.Second
+	// maxHeldBytes is the size at which a trace stores a collecting revision at once.
+	maxHeldBytes = 4 << 20
+)
+
+// assessment is the result of one pass over the members and the unmatched calls of a trace.
+type assessment struct {
+	isWaitingForHost  bool // Some awaited member may still answer.
+	hasUnreachable    bool // The trace has stopped waiting for some host that it needs.
+	hasLoss           bool
+	mayHaveLostCallee bool // Some host cannot be relied on to name the hosts behind it.
+	explainedCalls    int  // Unmatched calls whose missing end is on a host that reports a loss.
+}
+
+// advanceTrace takes the steps that need no timer, in constant time unless the trace can finish.
+func (e *Engine) advanceTrace(t *trace) {
+	if t.needsRefresh && t.unansweredCount == 0 {
+		e.refreshMembers(t)
+	}
+	if t.isQuiescent() && (t.isSettled || !t.needsSettling()) || t.heldBytes >= maxHeldBytes && t.storingStatus == 0 {
+		e.reviewTrace(t)
+		return
+	}
+	hasNoLead := t.unansweredCount == 0 && (t.needsSettling() || t.graph.unlocatedCount > 0)
+	if len(t.passes) == 0 && (hasNoLead || t.flags&manifest.TraceHintSpans != 0) {
+		e.joinPass(t)
+	}
+	e.updatePinningCount(t)
+}
+
+// reviewTrace repeats lost requests, broadcasts, and stores the trace if it is finished or has waited long enough.
+func (e *Engine) reviewTrace(t *trace) {
+	defer e.updatePinningCount(t)
+	if t.storingStatus > model.StatusCollecting {
+		return
+	}
+	if t.needsRefresh {
+		e.refreshMembers(t)
+	}
+	if !t.isSettled && e.now-t.triggeredAt >= e.options.SettleWindow {
+		t.isSettled = true
+		e.invalidatePasses(t)
+	}
+	state := e.assessMembers(t)
+	e.assessCalls(t, &state)
+	isInDoubt := state.mayHaveLostCallee || t.graph.unlocatedCount > 0 || t.mayHideHosts()
+	isReady := !state.isWaitingForHost && (t.isSettled || !t.needsSettling()) && e.hasRequestEnded(t, state)
+	if isReady && e.tryFinish(t, isInDoubt, state.hasLoss) {
+		return
+	}
+	if isInDoubt && !isReady && e.now >= e.getNextPassTime(t) {
+		e.joinPass(t)
+	}
+	if e.isCollectingRevisionDue(t) && e.prepareStore(t) {
+		e.storeCollectingRevision(t)
+	}
+	t.copyChunks()
+	e.scheduleReview(t, isInDoubt)
+}
+
+func (e *Engine) assessMembers(t *trace) assessment {
+	var state assessment
+	t.silentCount = 0
+	for _, m := range t.members {
+		lossFlags := m.Flags &^ manifest.HostRunning
+		state.hasLoss = state.hasLoss || lossFlags != 0 || m.EvictedSpanCount > 0
+		state.mayHaveLostCallee = state.mayHaveLostCallee || lossFlags != 0
+		if m.isAwaited() || m.connectionCount != m.peer.connectionCount {
+			e.assessAwaitedMember(t, m, &state)
+		} else if m.isRunning {
+			e.assessSilence(m, &state)
+		}
+	}
+	return state
+}
+
+func (e *Engine) assessAwaitedMember(t *trace, m *member, state *assessment) {
+	host := e.fleet.Resolve(m.peer.key)
+	e.retryRequest(t, m, host)
+	isUnreachable := e.isUnreachable(m, host)
+	switch {
+	case !m.isAwaited():
+	case e.isResponsive(host) && !isUnreachable:
+		state.isWaitingForHost = true
+	case m.isDelivered():
+		m.readIndex = t.triggerIndex
+		setCounted(&m.isUnanswered, false, &t.unansweredCount)
+	default:
+		if m.isUnanswered {
+			t.silentCount++
+		}
+		state.mayHaveLostCallee = true
+		state.hasUnreachable = state.hasUnreachable || isUnreachable
+		state.isWaitingForHost = state.isWaitingForHost || !isUnreachable
+	}
+}
+
+// assessSilence handles a member from which the trace expects an update.
+func (e *Engine) assessSilence(m *member, state *assessment) {
+	state.mayHaveLostCallee = state.mayHaveLostCallee || !e.isResponsive(e.fleet.Resolve(m.peer.key))
+	state.hasUnreachable = state.hasUnreachable || e.isDown(m.peer.key)
+}
+
+// isDown reports whether the host has been silent for Options.UnreachableTimeout.
+func (e *Engine) isDown(key model.HostKey) bool {
+	return e.getSilence(e.fleet.Resolve(key)) >= e.options.UnreachableTimeout
+}
+
+func (e *Engine) assessCalls(t *trace, state *assessment) {
+	if t.graph.unmatchedCount == 0 {
+		return
+	}
+	if t.flags&manifest.TraceHintSpans != 0 {
+		e.matchCallsWithSpans(t)
+	}
+	if e.now-t.triggeredAt >= broadcast.PassTimeout {
+		e.broadcasts.RefreshLosses(e.getRealTime())
+	}
+	for index := range t.graph.edges {
+		edge := &t.graph.edges[index]
+		if !edge.isUnmatched || edge.peer == nil || edge.peer.isUnanswered {
+			continue
+		}
+		e.assessSilence(edge.peer, state)
+		if e.explainMissingRecord(t, edge.peer) != "" {
+			state.explainedCalls++
+			state.mayHaveLostCallee = true
+		}
+	}
+}
+
+// hasRequestEnded reports whether the trace stops waiting for open visits and unmatched calls.
+func (e *Engine) hasRequestEnded(t *trace, state assessment) bool {
+	age := e.now - t.triggeredAt
+	switch {
+	case t.runningCount+t.graph.unmatchedCount == 0 || age >= e.options.TraceTimeout:
+		return true
+	case state.hasUnreachable || t.runningCount == 0 && state.explainedCalls == t.graph.unmatchedCount:
+		return age >= e.options.CollectingDelay
+	default:
+		// A host that is down may be the unknown callee.
+		return age >= e.options.UnreachableTimeout && t.runningCount == 0 && t.graph.unlocatedCount > 0 && e.hasDownHost(t)
+	}
+}
+
+// tryFinish stores the finished revision, unless the trace needs another pass, a host's reply or a load first.
+func (e *Engine) tryFinish(t *trace, isInDoubt, hasLoss bool) bool {
+	if isInDoubt && !t.hasCurrentPass() {
+		e.loadRevisions(t)
+		e.joinPass(t)
+		return false
+	}
+	isClean := !isInDoubt && !hasLoss && t.isQuiescent() && t.load == loadNotStarted
+	if !isClean && !e.prepareStore(t) {
+		return false
+	}
+	findings := manifest.Findings{TriggerNode: t.triggers[0].Host, UnmatchedCalls: e.listUnmatchedCalls(t)}
+	if t.needsSettling() {
+		e.scanSpans(t)
+		findings.Gaps = t.structure.findGaps()
+	}
+	var unverified []manifest.UnverifiedHost
+	if isInDoubt {
+		unverified = e.listUnverifiedHosts(t, len(findings.Gaps)+len(findings.UnmatchedCalls) > 0)
+		if e.now-t.triggeredAt < e.options.TraceTimeout && e.awaitReplies(t, unverified) {
+			return false
+		}
+	}
+	e.storeFinishedRevision(t, findings, unverified)
+	return true
+}
+
+// prepareStore loads the earlier revisions if necessary, and reports whether a revision can be stored now.
+func (e *Engine) prepareStore(t *trace) bool {
+	e.loadRevisions(t)
+	return t.load == loadDone && t.storingStatus == 0
+}
+
+func (e *Engine) isCollectingRevisionDue(t *trace) bool {
+	delay := e.options.CollectingDelay
+	if e.stats.HeldBytes >= e.fetcher.budget && e.fetcher.budget > 0 {
+		delay = minReviewInterval // Waiting traces hold the whole budget.
+	}
+	return t.heldBytes >= maxHeldBytes || t.heldBytes > 0 && e.now-t.heldSince >= delay
+}
+
+func (e *Engine) scheduleReview(t *trace, isInDoubt bool) {
+	deadline := e.now + min(max((e.now-t.triggeredAt)/4, minReviewInterval), maxReviewInterval)
+	candidates := [...]time.Duration{t.triggeredAt + e.options.SettleWindow, t.heldSince + e.options.CollectingDelay, 0}
+	if isInDoubt {
+		candidates[2] = e.getNextPassTime(t)
+	}
+	for _, candidate := range candidates {
+		if candidate > e.now {
+			deadline = min(deadline, candidate)
+		}
+	}
+	e.timers.schedule(t, deadline)
+}
