@@ -1,0 +1,73 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/collector"
+	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
+	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+// agentRouter implements hub.Handler. It passes agents' messages to the shards that the node leads.
+type agentRouter struct{ node *Node }
+
+func (r agentRouter) HandleHello(host *hub.Host, connected bool) {
+	r.node.cluster.RegisterHost(*host.GetInfo())
+	if !connected {
+		return
+	}
+	for shard := range r.node.replicas.Range {
+		if leader := r.node.getLeader(shard.(int)); leader != nil {
+			leader.HandleHostConnected(host)
+		}
+	}
+}
+
+func (r agentRouter) HandleShardMessages(shard int, sender hub.Sender, messages []hub.Message) error {
+	if leader := r.node.getLeader(shard); leader != nil {
+		return leader.HandleMessages(sender, messages)
+	}
+	return collector.RedirectTriggers(sender, messages)
+}
+
+// publishRouting keeps the hub's registry and routing up to date until ctx ends.
+func (n *Node) publishRouting(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed := n.cluster.Changed()
+		n.hub.SetRegistry(n.cluster.GetHosts())
+		if topology := n.cluster.GetTopology(); topology != nil {
+			n.hub.SetRouting(n.buildRouting(topology))
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-n.leadershipChanged:
+		}
+	}
+}
+
+func (n *Node) buildRouting(topology *membership.Topology) *wire.Routing {
+	routing := &wire.Routing{
+		ClusterID: topology.ClusterID, ShardCount: len(topology.Shards),
+		Sender: n.cluster.GetSelf().Name, IndexedAttributes: n.config.IndexedAttributes,
+	}
+	for _, node := range topology.Nodes {
+		routing.Coordinators = append(routing.Coordinators, wire.Coordinator{Name: node.Name, Address: node.Address})
+	}
+	for shard := range topology.Shards {
+		if leader := n.getLeader(shard); leader != nil {
+			routing.Leading = append(routing.Leading, wire.Leadership{Shard: shard, Term: leader.term})
+		}
+	}
+	return routing
+}
+
+func (n *Node) listConnectedHosts() (names []string) {
+	for _, host := range n.hub.ListHosts() {
+		if host.IsConnected() {
+			names = append(names, host.Name)
+		}
+	}
+	return names
+}

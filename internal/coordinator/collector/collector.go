@@ -1,0 +1,140 @@
+// Package collector runs one shard for one term of leadership. It connects the pure traversal engine to agents, the
+// Raft log and the store.
+//
+// One goroutine owns the engine and consumes an inbox. Applied log entries enter the inbox in log order, so the
+// engine sees a trigger that committed before a revision, or before a linearizable read, ahead of that event. Pins
+// are released only after the engine has seen the revision's commit. The inbox has no fixed size: admission bounds
+// the active traces, and credit bounds the data that hosts send for them.
+//
+// Nothing here is replicated. When the term ends, the next leader starts again from the pending triggers.
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
+	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
+	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/raftgroup"
+	"github.com/dalmora-pay/retrace/internal/store"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+const (
+	retryInterval    = 50 * time.Millisecond
+	errorLogInterval = 5 * time.Second
+)
+
+// Options holds the dependencies of a Collector.
+type Options struct {
+	Shard int
+	Term  uint64
+	Group *raftgroup.Group
+	State *shard.State
+	Store *store.Shard
+	Hub   *hub.Hub
+	// Admission belongs to the Collector from Start until Stop. Its clock counts from AdmissionEpoch.
+	Admission      *admission.Controller
+	AdmissionEpoch time.Time
+	// BroadcastBytesPerSecond is the budget for broadcasts, summed over agents.
+	BroadcastBytesPerSecond int64
+	Metrics                 *Metrics
+	Logger                  *slog.Logger
+}
+
+// proposeCommand reports whether the command was appended. Otherwise the term is over.
+func (o *Options) proposeCommand(command *shard.Command) bool {
+	err := o.Group.Propose(o.Term, command.Encode())
+	if err != nil && !errors.Is(err, raftgroup.ErrNotLeader) {
+		panic(fmt.Sprintf("propose command %d of term %d to shard %d: %v", command.Sequence, o.Term, o.Shard, err))
+	}
+	return err == nil
+}
+
+// Collector is the leader of a shard. Its methods are thread-safe and do not block.
+type Collector struct {
+	cancel context.CancelFunc
+	intake *intake
+	inbox  *inbox
+}
+
+// Start resumes every pending trigger. The caller must not apply a log entry during the call. The Collector's
+// goroutines are added to goroutines, and end after Stop.
+func Start(options Options, goroutines *sync.WaitGroup) *Collector {
+	ctx, cancel := context.WithCancel(context.Background())
+	collector := &Collector{
+		cancel: cancel,
+		intake: &intake{options: &options, wake: make(chan struct{}, 1)},
+		inbox:  &inbox{wake: make(chan struct{}, 1)},
+	}
+	loop := newEventLoop(ctx, &options, collector, goroutines)
+	pending := options.State.ListPending()
+	options.Admission.ResetBacklog(time.Since(options.AdmissionEpoch), admission.Backlog{ActiveTraces: len(pending)})
+	goroutines.Go(func() { loop.run(pending) })
+	goroutines.Go(func() { loop.loader.run(ctx) })
+	goroutines.Go(func() { collector.intake.runProposer(ctx) })
+	return collector
+}
+
+// Stop answers the triggers that wait, and ends the goroutines.
+func (c *Collector) Stop() {
+	c.cancel()
+	c.intake.close()
+}
+
+// HandleMessages handles an agent's trigger requests, reports and broadcast replies.
+func (c *Collector) HandleMessages(sender hub.Sender, messages []hub.Message) error {
+	if c.inbox.addMessages(sender, messages) == len(messages) {
+		return nil
+	}
+	return c.intake.submitRequests(sender, messages)
+}
+
+// SubmitTrigger handles a trigger that the coordinator named receiver got from a client.
+func (c *Collector) SubmitTrigger(request *model.TriggerRequest, receiver string) <-chan model.Outcome {
+	return c.intake.submit(request, receiver)
+}
+
+// HandleHostConnected repeats the requests that the host may have missed.
+func (c *Collector) HandleHostConnected(host *hub.Host) {
+	c.inbox.addAction(func(loop *eventLoop) { loop.connectedHosts = append(loop.connectedHosts, host.Key) })
+}
+
+// HandleApplied is called in log order for each command of this term, after State has applied it.
+func (c *Collector) HandleApplied(index uint64, command *shard.Command) {
+	switch {
+	case len(command.Submissions) > 0:
+		submissions := c.intake.acceptOldestBatch()
+		c.inbox.addAction(func(loop *eventLoop) { loop.startTraversals(index, submissions) })
+	case command.Sequence > 0:
+		c.inbox.addAction((*eventLoop).finishOldestSegment)
+	}
+}
+
+// GetLoad returns the admission load.
+func (c *Collector) GetLoad() (load float64) {
+	c.intake.updateAdmission(func(controller *admission.Controller, _ time.Duration) { load = controller.GetLoad() })
+	return load
+}
+
+// RedirectTriggers answers the trigger requests among messages on a node that does not lead their shard.
+func RedirectTriggers(sender hub.Sender, messages []hub.Message) error {
+	var request model.TriggerRequest
+	var results []byte
+	for _, message := range messages {
+		if message.Type == wire.TypeTriggerRequest {
+			if err := wire.DecodeTriggerRequest(message.Body, &request); err != nil {
+				return err
+			}
+			results = wire.AppendTriggerResult(results, &model.TriggerResult{RequestID: request.RequestID, Outcome: model.OutcomeNotLeader})
+		}
+	}
+	sender.Conn.Send(wire.Paced, results)
+	return nil
+}

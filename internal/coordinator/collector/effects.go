@@ -1,0 +1,66 @@
+package collector
+
+import (
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+// This file implements traversal.Effects.
+
+func (l *eventLoop) SendPin(key model.HostKey, request *model.PinRequest) {
+	host := l.fleet.byKey[key]
+	if host == nil {
+		return
+	}
+	l.message = wire.AppendPinRequest(l.message[:0], request)
+	host.agent.Send(wire.Paced, l.message)
+	l.pinRequestCount++
+	if pressure := host.agent.GetStatus().PinPressure; admission.IsChargeable(pressure) && host.view.Connected {
+		triggers := l.options.State.GetTriggers(request.TraceID)
+		l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
+			for _, trigger := range triggers {
+				controller.ChargePressure(now, trigger.Name, pressure)
+			}
+		})
+	}
+}
+
+func (l *eventLoop) SendRelease(key model.HostKey, release *model.Release) {
+	if host := l.fleet.byKey[key]; host != nil {
+		l.message = wire.AppendRelease(l.message[:0], release)
+		host.agent.Send(wire.Lazy, l.message)
+	}
+}
+
+// SendBroadcast never waits for the budget, because accepted triggers are racing the buffers. An overdraft is
+// charged to admission.
+func (l *eventLoop) SendBroadcast(message *model.Broadcast) {
+	l.message = wire.AppendBroadcast(l.message[:0], message)
+	for _, host := range l.fleet.hosts {
+		host.agent.Send(wire.Paced, l.message)
+	}
+	byteCount := float64(len(l.message) * len(l.fleet.hosts))
+	cost := time.Duration(byteCount / float64(l.options.BroadcastBytesPerSecond) * float64(time.Second))
+	l.broadcastPaidAt = max(l.broadcastPaidAt, l.now) + cost
+	l.options.Metrics.broadcastBytes.Add(byteCount)
+	l.options.Metrics.broadcastFingerprints.Add(float64(len(message.Fingerprints)))
+}
+
+func (l *eventLoop) LoadRevisions(id model.TraceID) {
+	l.loadingCount++
+	l.loader.queueLoads(id)
+}
+
+func (l *eventLoop) StoreRevision(revision *model.Revision, triggerIndex uint64) {
+	l.options.Metrics.revisions[revision.Header.Status].Inc()
+	l.segments.addRevision(l.ctx, revision, triggerIndex)
+}
+
+func (l *eventLoop) Reopen(id model.TraceID, key model.HostKey) {
+	if host := l.fleet.byKey[key]; host != nil {
+		l.intake.reopen(id, host.view.Name)
+	}
+}

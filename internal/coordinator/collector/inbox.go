@@ -1,0 +1,74 @@
+package collector
+
+import (
+	"context"
+	"sync"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+// event is a message from an agent, or an action to run on the event loop.
+type event struct {
+	sender  hub.Sender
+	message hub.Message
+	action  func(*eventLoop)
+}
+
+// inbox is the ordered queue of the event loop. Producers never block, and the consumer takes all events at once.
+type inbox struct {
+	wake   chan struct{}
+	mutex  sync.Mutex
+	events []event
+}
+
+// addMessages queues all messages except trigger requests, and returns their count.
+func (q *inbox) addMessages(sender hub.Sender, messages []hub.Message) (count int) {
+	q.mutex.Lock()
+	for _, message := range messages {
+		if message.Type != wire.TypeTriggerRequest {
+			q.events = append(q.events, event{sender: sender, message: message})
+			count++
+		}
+	}
+	q.mutex.Unlock()
+	if count > 0 {
+		notify(q.wake)
+	}
+	return count
+}
+
+func (q *inbox) addAction(action func(*eventLoop)) {
+	q.mutex.Lock()
+	q.events = append(q.events, event{action: action})
+	q.mutex.Unlock()
+	notify(q.wake)
+}
+
+// takeEvents returns the queued events, and reuses the slice that it returned before.
+func (q *inbox) takeEvents(previous []event) []event {
+	clear(previous)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	events := q.events
+	q.events = previous[:0]
+	return events
+}
+
+// notify leaves a signal in a channel of capacity 1.
+func notify(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+// waitForSignal reports whether signal delivered a value or was closed before ctx ended.
+func waitForSignal[T any](ctx context.Context, signal <-chan T) bool {
+	select {
+	case <-signal:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,206 @@
+package collector
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
+	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
+	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+// A quiet shard proposes each trigger at once, and a busy one a batch per proposalInterval.
+const (
+	proposalInterval       = 4 * time.Millisecond
+	proposalBurst          = 8
+	maxTriggersPerProposal = 8192
+)
+
+// waiter is the recipient of a trigger's outcome: an agent's connection, a channel, or nobody.
+type waiter struct {
+	conn      *wire.Conn
+	requestID uint64
+	outcome   chan<- model.Outcome
+}
+
+// triggerBatch is one log entry. waiters is parallel to submissions.
+type triggerBatch struct {
+	submissions []shard.Submission
+	waiters     []waiter
+}
+
+// intake admits triggers, proposes them in batches and answers them. It does not depend on the traversal goroutine,
+// so a backlog there delays neither acceptance nor refusal.
+type intake struct {
+	options *Options
+	wake    chan struct{}
+
+	mutex  sync.Mutex // Also guards options.Admission.
+	closed bool
+	// batches holds the uncommitted batches in order. The first proposedCount of them are proposed.
+	batches       []*triggerBatch
+	proposedCount int
+	// submittedCount counts the triggers that were ever added to a batch.
+	submittedCount int
+	request        model.TriggerRequest
+	refusals       []byte
+}
+
+// submitRequests handles the trigger requests among messages.
+func (in *intake) submitRequests(sender hub.Sender, messages []hub.Message) error {
+	now := time.Now()
+	pressure := sender.Host.GetStatus().PinPressure
+	trigger := model.Trigger{Host: sender.Host.Name, AcceptedAtUnixMicro: now.UnixMicro()}
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	in.refusals = in.refusals[:0]
+	for _, message := range messages {
+		if message.Type != wire.TypeTriggerRequest {
+			continue
+		}
+		if err := wire.DecodeTriggerRequest(message.Body, &in.request); err != nil {
+			return err
+		}
+		trigger.Name = in.request.Name
+		if outcome := in.admitLocked(now, &in.request, pressure); outcome != model.OutcomeAccepted {
+			in.refusals = wire.AppendTriggerResult(in.refusals, &model.TriggerResult{RequestID: in.request.RequestID, Outcome: outcome})
+			continue
+		}
+		in.appendLocked(in.request.TraceID, trigger, waiter{conn: sender.Conn, requestID: in.request.RequestID})
+	}
+	sender.Conn.Send(wire.Paced, in.refusals)
+	return nil
+}
+
+// submit handles a trigger that the coordinator named receiver got over HTTP.
+func (in *intake) submit(request *model.TriggerRequest, receiver string) <-chan model.Outcome {
+	now, result := time.Now(), make(chan model.Outcome, 1)
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	if outcome := in.admitLocked(now, request, 0); outcome != model.OutcomeAccepted {
+		result <- outcome
+		return result
+	}
+	trigger := model.Trigger{Name: request.Name, Host: receiver, FromCoordinator: true, AcceptedAtUnixMicro: now.UnixMicro()}
+	in.appendLocked(request.TraceID, trigger, waiter{outcome: result})
+	return result
+}
+
+// reopen submits a nameless trigger, which is exempt from admission.
+func (in *intake) reopen(id model.TraceID, hostName string) {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	if !in.closed {
+		in.appendLocked(id, model.Trigger{Host: hostName, AcceptedAtUnixMicro: time.Now().UnixMicro()}, waiter{})
+	}
+}
+
+// admitLocked returns OutcomeAccepted if the request is to be proposed, and otherwise the answer.
+func (in *intake) admitLocked(now time.Time, request *model.TriggerRequest, originPressure float64) model.Outcome {
+	outcome := model.OutcomeOverloaded
+	switch {
+	case in.closed:
+		return model.OutcomeNotLeader
+	case request.TraceID == model.TraceID{} || model.ValidateTriggerName(request.Name) != nil:
+		return model.OutcomeInvalid
+	case !in.options.Store.HasCapacity():
+		outcome = model.OutcomeStorageFull
+	case in.options.Admission.Admit(now.Sub(in.options.AdmissionEpoch), request.Name, request.Service, originPressure):
+		return model.OutcomeAccepted
+	}
+	in.options.Metrics.countTriggers(request.Name, outcome, 1)
+	return outcome
+}
+
+func (in *intake) appendLocked(id model.TraceID, trigger model.Trigger, recipient waiter) {
+	if len(in.batches) == in.proposedCount || len(in.batches[len(in.batches)-1].waiters) == maxTriggersPerProposal {
+		in.batches = append(in.batches, &triggerBatch{})
+		notify(in.wake)
+	}
+	batch := in.batches[len(in.batches)-1]
+	batch.submissions = append(batch.submissions, shard.Submission{TraceID: id, Trigger: trigger})
+	batch.waiters = append(batch.waiters, recipient)
+	in.submittedCount++
+}
+
+func (in *intake) runProposer(ctx context.Context) {
+	limiter := rate.NewLimiter(rate.Every(proposalInterval), proposalBurst)
+	var sequence uint64
+	for waitForSignal(ctx, in.wake) && limiter.Wait(ctx) == nil {
+		in.mutex.Lock()
+		batches := in.batches[in.proposedCount:]
+		in.proposedCount = len(in.batches)
+		in.mutex.Unlock()
+		for _, batch := range batches {
+			sequence++
+			if !in.options.proposeCommand(&shard.Command{Sequence: sequence, Submissions: batch.submissions}) {
+				return
+			}
+		}
+	}
+}
+
+// acceptOldestBatch answers the batch that has just been applied, and returns its triggers.
+func (in *intake) acceptOldestBatch() []shard.Submission {
+	in.mutex.Lock()
+	batch := in.batches[0]
+	in.batches = in.batches[1:]
+	in.proposedCount--
+	in.mutex.Unlock()
+	batch.sendOutcome(model.OutcomeAccepted)
+	runLength := 0
+	for i, submission := range batch.submissions {
+		runLength++
+		if i+1 == len(batch.submissions) || batch.submissions[i+1].Trigger.Name != submission.Trigger.Name {
+			in.options.Metrics.countTriggers(submission.Trigger.Name, model.OutcomeAccepted, runLength)
+			runLength = 0
+		}
+	}
+	return batch.submissions
+}
+
+func (b *triggerBatch) sendOutcome(outcome model.Outcome) {
+	var results []byte
+	for i, recipient := range b.waiters {
+		if recipient.outcome != nil {
+			recipient.outcome <- outcome
+		}
+		if recipient.conn == nil {
+			continue
+		}
+		results = wire.AppendTriggerResult(results, &model.TriggerResult{RequestID: recipient.requestID, Outcome: outcome})
+		if i+1 == len(b.waiters) || b.waiters[i+1].conn != recipient.conn {
+			recipient.conn.Send(wire.Paced, results)
+			results = results[:0]
+		}
+	}
+}
+
+// updateAdmission runs update on the controller, unless the term has ended and the replica owns it again.
+func (in *intake) updateAdmission(update func(controller *admission.Controller, now time.Duration)) {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	if !in.closed {
+		update(in.options.Admission, time.Since(in.options.AdmissionEpoch))
+	}
+}
+
+// close answers every waiter. A proposed batch may still commit under the next leader.
+func (in *intake) close() {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	in.closed = true
+	for i, batch := range in.batches {
+		if i < in.proposedCount {
+			batch.sendOutcome(model.OutcomeUnknown)
+		} else {
+			batch.sendOutcome(model.OutcomeNotLeader)
+		}
+	}
+	in.batches, in.proposedCount = nil, 0
+}

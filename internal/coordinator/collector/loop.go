@@ -1,0 +1,185 @@
+package collector
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
+	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
+	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+const (
+	tickInterval         = 10 * time.Millisecond
+	fleetRefreshInterval = 100 * time.Millisecond
+	// maxClockStep limits how far the engine's clock advances at once, so that timeouts exclude a pause of the process.
+	maxClockStep = 250 * time.Millisecond
+	// eventsPerClockRead is the number of events between checks of the clock.
+	eventsPerClockRead = 256
+)
+
+// eventLoop is the goroutine that owns the engine.
+type eventLoop struct {
+	ctx      context.Context
+	options  *Options
+	intake   *intake
+	inbox    *inbox
+	engine   *traversal.Engine
+	fleet    fleet
+	segments *segmentWriter
+	loader   *loader
+
+	now                          time.Duration // Time for which the leader has been running.
+	clockReadAt                  time.Time
+	nextTickAt, fleetRefreshedAt time.Duration
+	broadcastPaidAt              time.Duration // When the budget will have covered all broadcasts so far.
+
+	connectedHosts  []model.HostKey // Those that the engine has not been told about.
+	startedCount    int             // Triggers of this term that the engine has received.
+	loadingCount    int
+	pinRequestCount int // Not yet added to the metric.
+
+	message []byte
+	report  model.Report
+	reply   model.BroadcastReply
+}
+
+func newEventLoop(ctx context.Context, options *Options, collector *Collector, goroutines *sync.WaitGroup) *eventLoop {
+	loop := &eventLoop{
+		ctx: ctx, options: options, intake: collector.intake, inbox: collector.inbox,
+		fleet:    fleet{hub: options.Hub},
+		segments: newSegmentWriter(options, goroutines),
+		loader: &loader{
+			options: options, inbox: collector.inbox,
+			wake: make(chan struct{}, 1), errorLog: rate.Sometimes{Interval: errorLogInterval},
+		},
+		clockReadAt: time.Now(),
+	}
+	loop.engine = traversal.NewEngine(traversal.Options{Shard: uint32(options.Shard), Term: options.Term}, &loop.fleet, loop)
+	return loop
+}
+
+func (l *eventLoop) run(pending []shard.PendingTrace) {
+	defer l.options.Metrics.removeShard(strconv.Itoa(l.options.Shard))
+	l.fleet.refresh(l.now)
+	for _, trace := range pending {
+		for _, trigger := range trace.Triggers {
+			l.engine.AddTrigger(l.now, trace.TraceID, trace.TriggerIndex, trigger, true)
+		}
+	}
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	var events []event
+	for l.ctx.Err() == nil {
+		select {
+		case <-l.inbox.wake:
+		case <-ticker.C:
+		}
+		events = l.inbox.takeEvents(events)
+		l.advanceClock()
+		for i := range events {
+			if l.handleEvent(&events[i]); i%eventsPerClockRead == eventsPerClockRead-1 {
+				l.advanceClock()
+				l.runDueTasks()
+			}
+		}
+		l.runDueTasks()
+	}
+}
+
+func (l *eventLoop) advanceClock() {
+	now := time.Now()
+	elapsed := now.Sub(l.clockReadAt)
+	l.now, l.clockReadAt = l.now+min(elapsed, maxClockStep), now
+	if elapsed > maxClockStep {
+		l.engine.HandlePause(elapsed - maxClockStep)
+	}
+}
+
+func (l *eventLoop) runDueTasks() {
+	sinceRefresh := l.now - l.fleetRefreshedAt
+	if sinceRefresh >= fleetRefreshInterval || sinceRefresh >= tickInterval && len(l.connectedHosts) > 0 {
+		l.fleetRefreshedAt = l.now
+		l.fleet.refresh(l.now)
+		for _, key := range l.connectedHosts {
+			l.engine.HandleHostConnected(l.now, key)
+		}
+		l.connectedHosts = nil
+	}
+	if l.now >= l.nextTickAt {
+		l.nextTickAt = l.now.Truncate(tickInterval) + tickInterval
+		l.engine.Tick(l.now)
+		l.reportBacklog()
+	}
+	l.segments.sealIfDue(l.ctx)
+}
+
+func (l *eventLoop) handleEvent(event *event) {
+	if event.action != nil {
+		event.action(l)
+		return
+	}
+	var err error
+	sender := &event.sender
+	if event.message.Type == wire.TypeReport {
+		if err = wire.DecodeReport(event.message.Body, &l.report); err == nil {
+			l.engine.HandleReport(l.now, sender.Host.Key, sender.Incarnation, &l.report)
+		}
+	} else if err = wire.DecodeBroadcastReply(event.message.Body, &l.reply); err == nil {
+		l.engine.HandleBroadcastReply(l.now, sender.Host.Key, sender.Incarnation, &l.reply)
+	}
+	if err != nil {
+		l.options.Logger.Warn("agent sent an invalid message", "host", sender.Host.Name, "type", event.message.Type, "error", err)
+		sender.Conn.Abort()
+	}
+}
+
+func (l *eventLoop) startTraversals(index uint64, submissions []shard.Submission) {
+	l.startedCount += len(submissions)
+	for i := range submissions {
+		l.engine.AddTrigger(l.now, submissions[i].TraceID, index, submissions[i].Trigger, false)
+	}
+}
+
+func (l *eventLoop) finishOldestSegment() {
+	committed := l.segments.takeOldest()
+	defer l.segments.recycle(committed)
+	l.options.Metrics.storedBytes.Add(float64(committed.byteCount))
+	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
+		controller.RecordStored(now, len(committed.traceIDs), committed.byteCount)
+	})
+	for _, id := range committed.traceIDs {
+		l.engine.HandleCommitted(l.now, id)
+	}
+}
+
+// dataBudgetBytes bounds the span data that one leader holds in traversals and unwritten segments.
+const dataBudgetBytes = 256 << 20
+
+func (l *eventLoop) reportBacklog() {
+	l.engine.SetDataBudget(max(dataBudgetBytes-l.segments.countBytes(), 0))
+	stats := l.engine.GetStats()
+	backlog := admission.Backlog{
+		Traces:         stats.PinningTraces + l.loadingCount + l.segments.traceCount,
+		Bytes:          stats.UnfetchedBytes + l.segments.countBytes(),
+		ActiveTraces:   stats.ActiveTraces,
+		BroadcastDelay: l.broadcastPaidAt - l.now,
+	}
+	var load float64
+	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
+		unstartedCount := l.intake.submittedCount - l.startedCount
+		backlog.Traces += unstartedCount
+		backlog.ActiveTraces += unstartedCount
+		controller.SetBacklog(now, backlog)
+		load = controller.GetLoad()
+	})
+	l.options.Metrics.recordBacklog(strconv.Itoa(l.options.Shard), load, backlog)
+	l.options.Metrics.pinRequests.Add(float64(l.pinRequestCount))
+	l.pinRequestCount = 0
+}

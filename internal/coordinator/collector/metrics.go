@@ -1,0 +1,118 @@
+package collector
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	// maxCountedNames bounds the label values of the trigger counter. Further names count as overflowName.
+	maxCountedNames = 1000
+	overflowName    = "(other)"
+)
+
+// outcomeCounts is indexed by model.Outcome.
+type outcomeCounts [model.OutcomeStorageFull + 1]atomic.Uint64
+
+// Metrics is shared by all collectors of a node.
+type Metrics struct {
+	triggers *prometheus.Desc
+	byName   sync.Map // Trigger name to *outcomeCounts.
+	// nameCount is the size of byName.
+	nameCount atomic.Int64
+
+	reopened, pinRequests, storedBytes, broadcastFingerprints, broadcastBytes prometheus.Counter
+	revisions                                                                 [model.StatusIncomplete + 1]prometheus.Counter
+	load, activeTraces, backlogBytes                                          *prometheus.GaugeVec
+}
+
+// NewMetrics registers the metrics of docs/monitoring.md.
+func NewMetrics(registerer prometheus.Registerer) *Metrics {
+	registerer = prometheus.WrapRegistererWithPrefix("retrace_coordinator_", registerer)
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	newShardGauge := func(name, help string) *prometheus.GaugeVec {
+		return factory.NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, []string{"shard"})
+	}
+	metrics := &Metrics{
+		triggers:              prometheus.NewDesc("triggers_total", "Admission decisions.", []string{"name", "outcome"}, nil),
+		reopened:              newCounter("reopened_traces_total", "Finished traces that a host reopened."),
+		pinRequests:           newCounter("pin_requests_total", "Pin and fetch requests sent to agents."),
+		storedBytes:           newCounter("stored_bytes_total", "Bytes of committed segments, before replication."),
+		broadcastFingerprints: newCounter("broadcast_fingerprints_total", "Trace fingerprints broadcast to the fleet."),
+		broadcastBytes:        newCounter("broadcast_bytes_total", "Broadcast bytes, summed over agents."),
+		load:                  newShardGauge("load_ratio", "Backlog of a led shard relative to its limit. Refusals start at 1."),
+		activeTraces:          newShardGauge("active_traces", "Unfinished traces of a led shard."),
+		backlogBytes:          newShardGauge("backlog_bytes", "Pinned bytes that a led shard has not stored yet."),
+	}
+	revisions := factory.NewCounterVec(prometheus.CounterOpts{Name: "revisions_total", Help: "Trace revisions written."}, []string{"status"})
+	for status := model.StatusCollecting; status <= model.StatusIncomplete; status++ {
+		metrics.revisions[status] = revisions.WithLabelValues(status.String())
+	}
+	registerer.MustRegister(metrics)
+	return metrics
+}
+
+func (m *Metrics) countTriggers(name string, outcome model.Outcome, count int) {
+	if name == "" {
+		m.reopened.Add(float64(count))
+		return
+	}
+	counts, found := m.byName.Load(name)
+	if !found {
+		if m.nameCount.Load() >= maxCountedNames {
+			name = overflowName
+		}
+		if counts, found = m.byName.LoadOrStore(name, &outcomeCounts{}); !found {
+			m.nameCount.Add(1)
+		}
+	}
+	counts.(*outcomeCounts)[outcome].Add(uint64(count))
+}
+
+// ListTriggerCounts returns the decisions since the node started, in no order.
+func (m *Metrics) ListTriggerCounts() []model.TriggerCounts {
+	var list []model.TriggerCounts
+	for name, value := range m.byName.Range {
+		counts := value.(*outcomeCounts)
+		list = append(list, model.TriggerCounts{
+			Name:     name.(string),
+			Accepted: counts[model.OutcomeAccepted].Load(),
+			Refused:  counts[model.OutcomeOverloaded].Load() + counts[model.OutcomeStorageFull].Load(),
+		})
+	}
+	return list
+}
+
+// Describe implements prometheus.Collector for the trigger counter.
+func (m *Metrics) Describe(descriptions chan<- *prometheus.Desc) { descriptions <- m.triggers }
+
+// Collect implements prometheus.Collector for the trigger counter.
+func (m *Metrics) Collect(samples chan<- prometheus.Metric) {
+	for name, value := range m.byName.Range {
+		for outcome := model.OutcomeAccepted; outcome <= model.OutcomeStorageFull; outcome++ {
+			count := float64(value.(*outcomeCounts)[outcome].Load())
+			samples <- prometheus.MustNewConstMetric(m.triggers, prometheus.CounterValue, count, name.(string), outcome.String())
+		}
+	}
+}
+
+func (m *Metrics) recordBacklog(shard string, load float64, backlog admission.Backlog) {
+	m.load.WithLabelValues(shard).Set(load)
+	m.activeTraces.WithLabelValues(shard).Set(float64(backlog.ActiveTraces))
+	m.backlogBytes.WithLabelValues(shard).Set(float64(backlog.Bytes))
+}
+
+func (m *Metrics) removeShard(shard string) {
+	for _, gauge := range []*prometheus.GaugeVec{m.load, m.activeTraces, m.backlogBytes} {
+		gauge.DeleteLabelValues(shard)
+	}
+}

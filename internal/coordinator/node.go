@@ -1,0 +1,107 @@
+// Package coordinator is one coordinator node: the cluster listener, the node's shard replicas, and the routing of
+// triggers and reads to whichever node can serve them.
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/collector"
+	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
+	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
+	"github.com/dalmora-pay/retrace/internal/store"
+	"github.com/dalmora-pay/retrace/internal/transport"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+// Node is a running coordinator. Its methods are thread-safe.
+type Node struct {
+	config  Config
+	logger  *slog.Logger
+	network *transport.Network
+	server  *http.Server
+	cluster *membership.Cluster
+	store   *store.Node
+	hub     *hub.Hub
+	metrics *collector.Metrics
+
+	replicas          sync.Map // Shard index to *replica.
+	leadershipChanged chan struct{}
+	cancel            context.CancelFunc
+	goroutines        sync.WaitGroup
+}
+
+// Start opens the node's data directory and cluster listener. The node joins its cluster in the background.
+func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (*Node, error) {
+	network, err := transport.New(config.Transport, transport.RoleCoordinator)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := network.Listen(config.ClusterAddress)
+	if err != nil {
+		return nil, err
+	}
+	config.Membership.AdvertiseAddress = cmp.Or(config.Membership.AdvertiseAddress, listener.Addr().String())
+	config.BroadcastBytesPerSecond = cmp.Or(config.BroadcastBytesPerSecond, defaultBroadcastBytesPerSecond)
+	node := &Node{
+		config: config, logger: logger, network: network,
+		metrics: collector.NewMetrics(registry), leadershipChanged: make(chan struct{}, 1),
+	}
+	node.hub = hub.New(agentRouter{node}, logger)
+	peerMux := http.NewServeMux()
+	node.store, err = store.NewNode(config.Store, config.Membership.Name, network, peerMux, logger, registry)
+	if err == nil {
+		node.cluster, err = membership.Open(config.Membership, network, peerMux, replicaHost{node}, logger, registry)
+	}
+	if err != nil {
+		node.hub.Close()
+		return nil, errors.Join(err, listener.Close())
+	}
+	node.cluster.SetConnectedHosts(node.listConnectedHosts)
+	node.registerPeerHandlers(peerMux)
+	node.registerFleetMetrics(promauto.With(registry))
+
+	mux := http.NewServeMux()
+	mux.Handle("/", transport.RequireRole(transport.RoleCoordinator, peerMux))
+	mux.Handle(wire.Path, transport.RequireRole(transport.RoleAgent, node.hub))
+	node.server = network.NewServer(mux)
+	ctx, cancel := context.WithCancel(context.Background())
+	node.cancel = cancel
+	node.goroutines.Go(func() { node.publishRouting(ctx) })
+	node.goroutines.Go(func() {
+		if err := node.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			logger.Error("cluster listener failed", "error", err)
+		}
+	})
+	return node, nil
+}
+
+func (n *Node) registerFleetMetrics(factory promauto.Factory) {
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "retrace_coordinator_hosts", Help: "Registered or connected hosts."},
+		func() float64 { return float64(len(n.hub.ListHosts())) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "retrace_coordinator_connected_hosts", Help: "Hosts whose agent is connected to this node."},
+		func() float64 { return float64(len(n.listConnectedHosts())) })
+}
+
+// Membership returns the interface for administrative operations.
+func (n *Node) Membership() *membership.Cluster { return n.cluster }
+
+// CheckReady returns nil if every replica of the node has caught up, and otherwise the reason.
+func (n *Node) CheckReady() error { return n.cluster.CheckReady() }
+
+// Close stops the node and waits for its goroutines.
+func (n *Node) Close() {
+	n.cancel()
+	_ = n.server.Close() // Fails only if the listener is already closed.
+	n.hub.Close()
+	n.cluster.Close()
+	n.goroutines.Wait()
+	n.network.Close()
+}

@@ -1,0 +1,125 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
+	"github.com/dalmora-pay/retrace/internal/coordinator/collector"
+	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
+	"github.com/dalmora-pay/retrace/internal/raftgroup"
+	"github.com/dalmora-pay/retrace/internal/store"
+)
+
+// leadership is one term in which this node leads a shard.
+type leadership struct {
+	*collector.Collector
+	term uint64
+}
+
+// replica is this node's copy of one shard. It implements raftgroup.StateMachine.
+type replica struct {
+	*shard.State
+	node       *Node
+	shardIndex int
+	group      *raftgroup.Group
+	store      *store.Shard
+	leadership atomic.Pointer[leadership]
+	collectors sync.WaitGroup
+
+	openedAt  time.Time
+	admission *admission.Controller
+	command   shard.Command
+}
+
+func (r *replica) Apply(index, term uint64, entry []byte) {
+	if err := r.command.Decode(entry); err != nil {
+		panic(fmt.Sprintf("apply entry %d of shard %d: %v", index, r.shardIndex, err))
+	}
+	r.State.Apply(index, term, &r.command)
+	if leader := r.leadership.Load(); leader != nil {
+		leader.HandleApplied(index, &r.command)
+	} else if r.group.GetStatus().Ready { // A replica that is catching up applies faster than the shard ever worked.
+		r.admission.RecordForeignTriggers(time.Since(r.openedAt), len(r.command.Completions))
+	}
+}
+
+func (r *replica) SetLeadership(term uint64, leading bool) {
+	if previous := r.leadership.Swap(nil); previous != nil {
+		previous.Stop()
+	}
+	if leading {
+		r.leadership.Store(&leadership{term: term, Collector: collector.Start(collector.Options{
+			Shard: r.shardIndex, Term: term, Group: r.group, State: r.State, Store: r.store, Hub: r.node.hub,
+			Admission: r.admission, AdmissionEpoch: r.openedAt, BroadcastBytesPerSecond: r.node.config.BroadcastBytesPerSecond,
+			Metrics: r.node.metrics, Logger: r.node.logger.With("shard", r.shardIndex, "term", term),
+		}, &r.collectors)})
+	}
+	select {
+	case r.node.leadershipChanged <- struct{}{}:
+	default:
+	}
+}
+
+// storeGroup implements store.Group.
+type storeGroup struct{ group *raftgroup.Group }
+
+func (g storeGroup) ProposeAndWait(ctx context.Context, command []byte) error {
+	return g.group.ProposeAndWait(ctx, (&shard.Command{StoreCommand: command}).Encode())
+}
+
+func (g storeGroup) IsLeading() bool { return g.group.GetStatus().Leading }
+
+func (g storeGroup) GetReplicas() (replicas []store.Replica) {
+	for _, member := range g.group.GetStatus().Members {
+		replicas = append(replicas, store.Replica{Name: member.Name, Address: member.Address, Voter: member.Voter})
+	}
+	return replicas
+}
+
+// replicaHost implements membership.ReplicaHost.
+type replicaHost struct{ node *Node }
+
+func (h replicaHost) OpenReplica(shardIndex int, directory string, group *raftgroup.Group) (raftgroup.StateMachine, error) {
+	shardStore, err := h.node.store.OpenShard(shardIndex, directory, group.GetClusterID(), storeGroup{group})
+	if err != nil {
+		return nil, err
+	}
+	opened := &replica{
+		State: shard.NewState(shardStore), node: h.node, shardIndex: shardIndex, group: group, store: shardStore,
+		openedAt: time.Now(), admission: admission.NewController(),
+	}
+	h.node.replicas.Store(shardIndex, opened)
+	return opened, nil
+}
+
+func (h replicaHost) HoldsAllData(shardIndex int) bool {
+	replica := h.node.getReplica(shardIndex)
+	return replica != nil && replica.store.HoldsAllSegments()
+}
+
+func (h replicaHost) CloseReplica(shardIndex int) {
+	replica := h.node.getReplica(shardIndex)
+	h.node.replicas.Delete(shardIndex)
+	replica.SetLeadership(0, false)
+	replica.collectors.Wait()
+	replica.store.Close()
+}
+
+// getReplica returns nil if the node holds no replica of the shard.
+func (n *Node) getReplica(shardIndex int) *replica {
+	value, _ := n.replicas.Load(shardIndex)
+	found, _ := value.(*replica)
+	return found
+}
+
+// getLeader returns nil unless the node leads the shard.
+func (n *Node) getLeader(shardIndex int) *leadership {
+	if replica := n.getReplica(shardIndex); replica != nil {
+		return replica.leadership.Load()
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/peerrpc"
+)
+
+const (
+	nodeStatusPath    = "/node/v1/status"
+	nodeStatusTimeout = time.Second
+)
+
+// nodeStatus is what one node knows first-hand.
+type nodeStatus struct {
+	UnreadyReason string
+	LedShards     []model.ShardStatus
+	Triggers      []model.TriggerCounts
+}
+
+func (n *Node) getNodeStatus(context.Context, struct{}) (*nodeStatus, error) {
+	status := &nodeStatus{Triggers: n.metrics.ListTriggerCounts()}
+	if err := n.CheckReady(); err != nil {
+		status.UnreadyReason = err.Error()
+	}
+	for _, value := range n.replicas.Range {
+		replica := value.(*replica)
+		leader := replica.leadership.Load()
+		if leader == nil {
+			continue
+		}
+		shard := model.ShardStatus{
+			Shard: replica.shardIndex, Leader: n.cluster.GetSelf().Name, Term: leader.term,
+			PendingCount: replica.CountPending(), Load: leader.GetLoad(),
+		}
+		for _, member := range replica.group.GetStatus().Members {
+			shard.Replicas = append(shard.Replicas, member.Name)
+		}
+		status.LedShards = append(status.LedShards, shard)
+	}
+	return status, nil
+}
+
+// GetClusterStatus asks every coordinator for its state. One that does not answer is listed as unreachable.
+func (n *Node) GetClusterStatus(ctx context.Context) model.ClusterStatus {
+	status := model.ClusterStatus{
+		Coordinators: []model.CoordinatorStatus{}, Shards: []model.ShardStatus{},
+		Hosts: n.listAgentStatuses(), Triggers: []model.TriggerCounts{},
+	}
+	topology := n.cluster.GetTopology()
+	if topology == nil {
+		return status
+	}
+	status.ClusterID = topology.ClusterID
+	for shard, names := range topology.Shards {
+		status.Shards = append(status.Shards, model.ShardStatus{Shard: shard, Replicas: names})
+	}
+	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
+	defer cancel()
+	status.Coordinators = make([]model.CoordinatorStatus, len(topology.Nodes))
+	answers := make([]nodeStatus, len(topology.Nodes))
+	var calls sync.WaitGroup
+	for i, node := range topology.Nodes {
+		calls.Go(func() {
+			answer, err := peerrpc.Call[nodeStatus](ctx, n.network.Client(), node.Address, nodeStatusPath, struct{}{})
+			if err != nil {
+				answer = nodeStatus{UnreadyReason: err.Error()}
+			}
+			answers[i], status.Coordinators[i] = answer, model.CoordinatorStatus{
+				Name: node.Name, Zone: node.Zone, Address: node.Address,
+				Reachable: err == nil, Ready: answer.UnreadyReason == "", Reason: answer.UnreadyReason,
+			}
+		})
+	}
+	calls.Wait()
+	mergeNodeStatuses(&status, answers)
+	return status
+}
+
+func mergeNodeStatuses(status *model.ClusterStatus, answers []nodeStatus) {
+	totals := map[string]model.TriggerCounts{}
+	for _, answer := range answers {
+		for _, shard := range answer.LedShards {
+			if shard.Shard < len(status.Shards) && shard.Term > status.Shards[shard.Shard].Term {
+				status.Shards[shard.Shard] = shard
+			}
+		}
+		for _, counts := range answer.Triggers {
+			counts.Accepted += totals[counts.Name].Accepted
+			counts.Refused += totals[counts.Name].Refused
+			totals[counts.Name] = counts
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		status.Triggers = append(status.Triggers, totals[name])
+	}
+}
+
+func (n *Node) listAgentStatuses() []model.AgentStatus {
+	agents := []model.AgentStatus{}
+	for _, host := range n.hub.ListHosts() {
+		heartbeat := host.GetStatus()
+		agents = append(agents, model.AgentStatus{
+			Host: host.Name, Services: append([]string{}, host.GetInfo().Services...), Connected: host.IsConnected(),
+			HistorySeconds: heartbeat.SpanHistory.Seconds(), Wrapped: heartbeat.Wrapped,
+			PinCount: heartbeat.PinCount, PinnedBytes: heartbeat.PinnedBytes, PinPressure: heartbeat.PinPressure,
+		})
+	}
+	slices.SortFunc(agents, func(a, b model.AgentStatus) int { return cmp.Compare(a.Host, b.Host) })
+	return agents
+}

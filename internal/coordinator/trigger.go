@@ -1,0 +1,60 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/raftgroup"
+)
+
+// clientTrigger is a trigger that the coordinator named Receiver got over HTTP.
+type clientTrigger struct {
+	Request  model.TriggerRequest
+	Receiver string
+}
+
+var triggerOperation = shardOperation[clientTrigger, model.Outcome]{
+	path: "/shard/v1/trigger",
+	prepare: func(r *replica, _ context.Context) error {
+		if r.leadership.Load() == nil {
+			return raftgroup.ErrNotLeader
+		}
+		return nil
+	},
+	serve: (*replica).submitTrigger,
+}
+
+func (r *replica) submitTrigger(ctx context.Context, trigger clientTrigger) (model.Outcome, error) {
+	leader := r.leadership.Load()
+	if leader == nil {
+		return model.OutcomeUnknown, raftgroup.ErrNotLeader
+	}
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	select {
+	case outcome := <-leader.SubmitTrigger(&trigger.Request, trigger.Receiver):
+		if outcome == model.OutcomeUnknown || outcome == model.OutcomeNotLeader {
+			return model.OutcomeUnknown, raftgroup.ErrLeadershipLost
+		}
+		return outcome, nil
+	case <-ctx.Done():
+		return model.OutcomeUnknown, ctx.Err()
+	}
+}
+
+// SubmitTrigger submits a trigger that has no origin host to the leader of its shard.
+func (n *Node) SubmitTrigger(ctx context.Context, id model.TraceID, name string) model.Outcome {
+	topology := n.cluster.GetTopology()
+	if topology == nil {
+		return model.OutcomeUnknown
+	}
+	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	defer cancel()
+	trigger := clientTrigger{model.TriggerRequest{TraceID: id, Name: name}, n.cluster.GetSelf().Name}
+	outcome, repeated, err := triggerOperation.run(ctx, n, id.Shard(len(topology.Shards)), trigger)
+	// A refusal promises that the trigger was not recorded, which an earlier attempt may have done.
+	if err != nil || repeated && outcome != model.OutcomeAccepted {
+		return model.OutcomeUnknown
+	}
+	return outcome
+}
