@@ -1,0 +1,63 @@
+package arena
+
+import "math/bits"
+
+const unitsPerWord = 64
+
+// region allocates runs of units by next fit, so consecutive writes are close to each other.
+type region struct {
+	data      []byte
+	used      []uint64 // One bit per unit.
+	usedCount int
+	cursor    int // The unit at which the next search starts.
+}
+
+// extend replaces the region's memory with a longer slice of it.
+func (r *region) extend(data []byte) {
+	wordCount := len(data) / unitBytes / unitsPerWord
+	r.data = data[:wordCount*unitsPerWord*unitBytes]
+	r.used = append(r.used, make([]uint64, wordCount-len(r.used))...)
+}
+
+func (r *region) getUnitCount() int { return len(r.used) * unitsPerWord }
+
+func (r *region) getFreeCount() int { return r.getUnitCount() - r.usedCount }
+
+// allocateRun allocates the next run of 1 to maxCount free units. At least one unit must be free.
+func (r *region) allocateRun(maxCount int) (first, count int) {
+	if r.usedCount == 0 {
+		r.cursor = 0 // A lightly used arena then touches few pages.
+	}
+	for first = r.cursor; ; first += unitsPerWord - first%unitsPerWord {
+		if first == r.getUnitCount() {
+			first = 0
+		}
+		if free := ^r.used[first/unitsPerWord] >> (first % unitsPerWord); free != 0 {
+			first += bits.TrailingZeros64(free)
+			break
+		}
+	}
+	count = r.markFreeRun(first, maxCount)
+	r.cursor = first + count
+	return first, count
+}
+
+// markFreeRun marks up to maxCount consecutive free units as used, starting at first, and returns their number.
+func (r *region) markFreeRun(first, maxCount int) int {
+	unit, end := uint(first), uint(min(first+maxCount, r.getUnitCount()))
+	for ; unit < end && r.used[unit/unitsPerWord]&(1<<(unit%unitsPerWord)) == 0; unit++ {
+		r.used[unit/unitsPerWord] |= 1 << (unit % unitsPerWord)
+	}
+	r.usedCount += int(unit) - first
+	return int(unit) - first
+}
+
+// claimRun marks units as used and reports whether they all existed and were free.
+func (r *region) claimRun(first, count int) bool { return r.markFreeRun(first, count) == count }
+
+func (r *region) freeRun(first, count int) {
+	for unit := uint(first); unit < uint(first+count); unit++ {
+		r.used[unit/unitsPerWord] &^= 1 << (unit % unitsPerWord)
+	}
+	r.usedCount -= count
+}

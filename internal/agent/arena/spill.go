@@ -1,0 +1,73 @@
+package arena
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+)
+
+const (
+	spillGrowthBytes = 256 << 10
+	// Linux maps up to 64 KiB around a faulting address, so residency is tracked in windows of that size.
+	windowBytes            = 64 << 10
+	maxResidentWindowCount = 128
+)
+
+// spillFile is a region in a file on disk. The file is never synced: the page cache outlives a crash of the agent,
+// and a power loss also destroys the memory that refers to the file.
+type spillFile struct {
+	region
+	file            *mapped.File
+	maxBytes        int
+	growthErr       error // Of the last attempt to grow the file.
+	residentWindows map[int]struct{}
+	zeros           []byte
+}
+
+// reserveUnits reports whether unitCount units are free. It first grows the file until a quarter is free besides,
+// which keeps runs long and searches short.
+func (s *spillFile) reserveUnits(unitCount int) bool {
+	for s.getFreeCount() < unitCount+s.getUnitCount()/4 && len(s.data)+spillGrowthBytes <= s.maxBytes && s.growthErr == nil {
+		s.growFile()
+	}
+	return s.getFreeCount() >= unitCount
+}
+
+// growFile writes zeros, so that a full disk is an error here and not a SIGBUS on a later store.
+func (s *spillFile) growFile() {
+	if s.zeros == nil {
+		s.zeros = make([]byte, spillGrowthBytes)
+	}
+	if _, s.growthErr = s.file.WriteAt(s.zeros, int64(len(s.data))); s.growthErr == nil {
+		s.extend(s.file.Data[:len(s.data)+spillGrowthBytes])
+	}
+}
+
+// recordAccess bounds the part of the file that counts as the agent's resident memory.
+func (s *spillFile) recordAccess(offset, length int) {
+	if len(s.residentWindows) >= maxResidentWindowCount {
+		_ = unix.Madvise(s.data, unix.MADV_DONTNEED) // The mapping is shared, so no content is lost. Failure only costs memory.
+		clear(s.residentWindows)
+	}
+	for window := offset / windowBytes; window*windowBytes < offset+length; window++ {
+		s.residentWindows[window] = struct{}{}
+	}
+}
+
+// MaintainSpillFile retries a growth of the spill file that failed, and truncates the file if it is unused.
+// The owner calls it periodically.
+func (a *Arena) MaintainSpillFile() error {
+	s := &a.spill
+	if s.growthErr != nil {
+		if s.growFile(); s.growthErr != nil {
+			return fmt.Errorf("grow spill file from %d bytes: %w", len(s.data), s.growthErr)
+		}
+	}
+	if s.usedCount > 0 || len(s.data) == 0 {
+		return nil
+	}
+	s.region = region{}
+	return s.file.Truncate(0)
+}

@@ -1,0 +1,22 @@
+package buffer
+
+// The range of Options.SizeBytes.
+const (
+	MinSizeBytes = 8_000_000
+	MaxSizeBytes = 1 << 40
+)
+
+// A small budget gives a larger share to queues and pins, because their need depends on rates, not on history.
+
+// GetQueueBudget returns the part of an agent's budget that is left for producer queues: 10% of up to 91 MB, and
+// 36 MB of 1 GB.
+func GetQueueBudget(sizeBytes int64) int64 { return min(sizeBytes/10, 6_400_000+sizeBytes*3/100) }
+
+// getArenaBudget returns the memory of the pin arena: 12% of up to 66 MB, and 36 MB of 1 GB.
+func getArenaBudget(sizeBytes int64) int {
+	return int(min(sizeBytes*12/100, 6_000_000+sizeBytes*3/100))
+}
+
+// getMaxPinCount limits the number of pins, each of which takes about 60 bytes of Go heap: 250,000 for 64 MB, and
+// about 690,000 for 1 GB.
+func getMaxPinCount(sizeBytes int64) int { return int(min(sizeBytes/256, 220_000+sizeBytes/2125)) }

@@ -1,0 +1,166 @@
+// Package buffer is an agent's memory: the ring, the trace summaries and the pins, within one budget and in one mapped
+// file, so that they survive a crash or an upgrade of the agent. See docs/formats/buffer.md.
+//
+// A Buffer is not safe for concurrent use, starts no goroutine and reads the clock only in Open.
+package buffer
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/agent/arena"
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+	"github.com/dalmora-pay/retrace/internal/agent/pin"
+	"github.com/dalmora-pay/retrace/internal/agent/ring"
+	"github.com/dalmora-pay/retrace/internal/agent/summary"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+const spillMaintenanceInterval = 5 * time.Second
+
+// Compression selects when the ring compresses spans. The zero value is the default.
+type Compression = ring.Compression
+
+// Options configures a Buffer.
+type Options struct {
+	// Directory holds the buffer file. It should be on tmpfs.
+	Directory string
+	// SpillDirectory holds the file for firm pins that do not fit in memory. It should be on disk.
+	SpillDirectory string
+	// SizeBytes is the agent's whole budget. The Buffer leaves GetQueueBudget(SizeBytes) of it to producer queues.
+	SizeBytes int64
+	// SpillBytes limits the spill file. Zero disables spilling.
+	SpillBytes  int64
+	Compression Compression
+	// Redact, if not nil, rewrites each span as it is pinned.
+	Redact pin.RedactFunc
+	Logger *slog.Logger
+}
+
+// Buffer holds the spans, summaries and pins of one host.
+type Buffer struct {
+	options   Options
+	file      *mapped.File
+	spillFile *mapped.File
+	header    *header
+	ring      *ring.Ring
+	arena     *arena.Arena
+	pins      *pin.Table
+
+	clock             pin.Clock
+	openedAt          time.Time
+	openedAtClock     summary.Time
+	nextMaintenanceAt summary.Time
+	losses            []model.LossInterval
+}
+
+// Close unmaps the buffer and leaves its content for the next Open.
+func (b *Buffer) Close() error { return errors.Join(b.spillFile.Close(), b.file.Close()) }
+
+// Incarnation returns a random number that changes whenever the content of the buffer is lost.
+func (b *Buffer) Incarnation() uint64 { return b.header.incarnation }
+
+// SetTime sets the time for the calls that follow. Call it before each batch of calls.
+func (b *Buffer) SetTime(now time.Time) {
+	b.clock = pin.Clock{Now: max(b.clock.Now, b.openedAtClock.Add(now.Sub(b.openedAt))), UnixMicro: now.UnixMicro()}
+	b.header.usedAt, b.header.usedAtUnixMicro = b.clock.Now, max(b.header.usedAtUnixMicro, b.clock.UnixMicro)
+}
+
+// AddSpan copies a valid span into the buffer. exact says that it came from the Go library, which also sends events.
+// A span that is too large for the buffer has the effect of MarkDropped.
+func (b *Buffer) AddSpan(source *otlp.Source, id model.TraceID, span []byte, exact bool) {
+	b.pins.HandleRecord(id, b.ring.AddSpan(b.clock.Now, id, source, span, exact))
+}
+
+// AddEvent records an exact breadcrumb.
+func (b *Buffer) AddEvent(event *model.Event) {
+	b.pins.HandleRecord(event.TraceID, b.ring.AddEvent(b.clock.Now, event))
+}
+
+// MarkDropped records that the agent rejected a span of the trace.
+func (b *Buffer) MarkDropped(id model.TraceID) {
+	b.pins.HandleRecord(id, b.ring.AddRejection(b.clock.Now, id))
+}
+
+// RecordLoss records that input of unknown traces may have been lost during the last period of length since.
+// otlpOnly says that producer queues lost nothing.
+func (b *Buffer) RecordLoss(since time.Duration, otlpOnly bool) {
+	kind := summary.LossDropped
+	if otlpOnly {
+		kind = summary.LossDroppedOTLP
+	}
+	b.header.losses.Add(kind, b.clock.Now.Add(-max(since, 0)), b.clock.Now)
+}
+
+// PinProvisional pins a trace whose trigger is not yet accepted. It returns false if provisional pins are at their
+// cap. Otherwise the caller must call ResolveProvisional once.
+func (b *Buffer) PinProvisional(id model.TraceID) bool { return b.pins.PinProvisional(id) }
+
+// ResolveProvisional applies the outcome of the trigger for which PinProvisional returned true.
+func (b *Buffer) ResolveProvisional(id model.TraceID, outcome model.Outcome) {
+	b.pins.ResolveProvisional(id, outcome)
+}
+
+// Pin answers a leader's request. The report is valid until the next call of any method.
+func (b *Buffer) Pin(request *model.PinRequest) *model.Report { return b.pins.Pin(request) }
+
+// Release frees what a committed revision holds.
+func (b *Buffer) Release(release *model.Release) { b.pins.Release(release) }
+
+// FlushReports passes the updates and reminders that are due to send, and performs periodic work. A report is valid
+// until send returns. send must not use the Buffer.
+func (b *Buffer) FlushReports(send func(*model.Report)) {
+	b.pins.FlushReports(send)
+	if b.clock.Now >= b.nextMaintenanceAt {
+		b.nextMaintenanceAt = b.clock.Now.Add(spillMaintenanceInterval)
+		if err := b.arena.MaintainSpillFile(); err != nil {
+			b.options.Logger.Warn("pin spill file is not writable", "error", err)
+		}
+	}
+}
+
+// Match appends to dst each trace with a summary or a non-empty pin that has one of the fingerprints.
+func (b *Buffer) Match(fingerprints []model.Fingerprint, dst []model.TraceID) []model.TraceID {
+	for _, fingerprint := range fingerprints {
+		start := len(dst)
+		dst = b.pins.AppendMatches(b.ring.AppendMatches(dst, fingerprint), start, fingerprint)
+	}
+	return dst
+}
+
+// GetCoverage returns the times for which the buffer's content is complete. The next call reuses Losses.
+func (b *Buffer) GetCoverage() model.Coverage {
+	b.losses = b.header.losses.AppendIntervals(b.losses[:0], b.clock.Now)
+	return model.Coverage{HistoryAge: b.ring.GetEvictionTime().GetAge(b.clock.Now), Losses: b.losses}
+}
+
+// GetStatus returns the content of a heartbeat.
+func (b *Buffer) GetStatus() model.HostStatus {
+	status := model.HostStatus{Wrapped: b.ring.HasWrapped()}
+	if oldest := b.ring.GetOldestTime(); oldest != 0 {
+		status.SpanHistory = oldest.GetAge(b.clock.Now)
+	}
+	b.pins.FillStatus(&status)
+	return status
+}
+
+// ForEachSpan visits the trace's spans that the ring still holds, without redaction. The arguments of visit are valid
+// until it returns, and it must not use the Buffer.
+func (b *Buffer) ForEachSpan(id model.TraceID, visit func(source *otlp.Source, span []byte)) {
+	b.ring.ReadTrace(id, summary.Summary{}, spanVisitor(visit))
+}
+
+// HoldsSpans reports whether the ring still holds a span of the trace.
+func (b *Buffer) HoldsSpans(id model.TraceID) (found bool) {
+	b.ForEachSpan(id, func(*otlp.Source, []byte) { found = true })
+	return found
+}
+
+// spanVisitor is a ring.Visitor that ignores breadcrumbs.
+type spanVisitor func(source *otlp.Source, span []byte)
+
+func (spanVisitor) VisitBreadcrumbs([]byte) {}
+
+func (visit spanVisitor) VisitSpan(span *ring.Span) { visit(&span.Source, span.Data) }

@@ -1,0 +1,213 @@
+package buffer
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/dalmora-pay/retrace/internal/agent/arena"
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+	"github.com/dalmora-pay/retrace/internal/agent/pin"
+	"github.com/dalmora-pay/retrace/internal/agent/ring"
+	"github.com/dalmora-pay/retrace/internal/agent/summary"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	bufferFileName = "buffer"
+	spillFileName  = "pins"
+	formatMagic    = 0x46425452 // "RTBF" in little-endian order.
+	formatVersion  = 1
+
+	maxRecoveryDuration = 5 * time.Second
+)
+
+// identity is the part of the header that is constant during an incarnation.
+type identity struct {
+	magic, version uint32
+	sizeBytes      int64
+	bootIDHash     uint64
+	bufferInode    uint64
+	incarnation    uint64
+}
+
+// header is the start of the buffer file.
+type header struct {
+	identity
+	identityChecksum uint32 // Committed last when a buffer is created.
+	usedAt           summary.Time
+	usedAtUnixMicro  int64
+	spillInode       uint64
+	lastPinID        uint64
+	losses           summary.LossLog
+}
+
+func (i *identity) computeChecksum() uint32 { return mapped.Checksum(0, mapped.ViewBytes(i)) }
+
+// Open locks and maps the buffer in options.Directory. If it can verify the content that an earlier process left, it
+// keeps that and records the downtime as a loss of OTLP input. Otherwise it starts a new incarnation and records that
+// everything before now is lost.
+func Open(options Options) (*Buffer, error) {
+	if options.SizeBytes < MinSizeBytes || options.SizeBytes > MaxSizeBytes {
+		return nil, fmt.Errorf("buffer size is %d bytes, expected %d to %d", options.SizeBytes, MinSizeBytes, MaxSizeBytes)
+	}
+	if options.SpillBytes < 0 || options.SpillBytes > arena.MaxRegionBytes {
+		return nil, fmt.Errorf("spill size is %d bytes, expected 0 to %d", options.SpillBytes, arena.MaxRegionBytes)
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	b := &Buffer{options: options}
+	var err error
+	if b.file, err = mapped.Open(options.Directory, bufferFileName); err != nil {
+		return nil, fmt.Errorf("open buffer: %w", err)
+	}
+	if b.spillFile, err = mapped.Open(options.SpillDirectory, spillFileName); err != nil {
+		return nil, errors.Join(fmt.Errorf("open pin spill file: %w", err), b.file.Close())
+	}
+	if err := b.recoverOrCreate(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open buffer in %s: %w", options.Directory, err), b.Close())
+	}
+	return b, nil
+}
+
+func (b *Buffer) getFileBytes() int64 {
+	return b.options.SizeBytes - GetQueueBudget(b.options.SizeBytes)
+}
+
+func (b *Buffer) recoverOrCreate() error {
+	bufferMetadata, bufferErr := b.file.GetMetadata()
+	spillMetadata, spillErr := b.spillFile.GetMetadata()
+	if err := errors.Join(bufferErr, spillErr, b.startClock(), b.file.Map(int(b.getFileBytes()))); err != nil {
+		return err
+	}
+	b.header = mapped.View[header](b.file.Data)
+	if bufferMetadata.SizeBytes > 0 {
+		err := b.recoverContent(bufferMetadata, spillMetadata)
+		if err == nil {
+			return nil
+		}
+		b.options.Logger.Warn("buffer cannot be recovered; starting a new incarnation", "directory", b.options.Directory, "error", err)
+	}
+	return b.createContent(bufferMetadata, spillMetadata)
+}
+
+// startClock relates time.Time to the machine's monotonic clock. The offset makes room for times before the boot.
+func (b *Buffer) startClock() error {
+	var sinceBoot unix.Timespec
+	b.openedAt = time.Now()
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &sinceBoot); err != nil {
+		return fmt.Errorf("read monotonic clock: %w", err)
+	}
+	b.openedAtClock = summary.Time(sinceBoot.Nano()).Add(model.UnlimitedAge)
+	return nil
+}
+
+// assembleParts divides the mapping among the parts of the buffer.
+func (b *Buffer) assembleParts(spillFileBytes int64) (err error) {
+	memory := b.file.Data
+	mapped.Cut[header](&memory, 1)
+	roots := mapped.Cut[uint32](&memory, getMaxPinCount(b.options.SizeBytes)+1)
+	arenaMemory := mapped.Cut[byte](&memory, getArenaBudget(b.options.SizeBytes))
+	if b.arena, err = arena.New(arenaMemory, b.spillFile, int(spillFileBytes), int(b.options.SpillBytes)); err != nil {
+		return err
+	}
+	b.ring = ring.New(memory, b.options.Compression)
+	b.pins = pin.NewTable(pin.Options{
+		Ring: b.ring, Arena: b.arena, Clock: &b.clock, Roots: roots, LastPinID: &b.header.lastPinID, Redact: b.options.Redact,
+	})
+	return nil
+}
+
+func (b *Buffer) createContent(bufferMetadata, spillMetadata mapped.Metadata) error {
+	if err := errors.Join(b.file.Truncate(0), b.spillFile.Truncate(0), b.checkFreeSpace()); err != nil {
+		return err
+	}
+	if err := b.file.Truncate(b.getFileBytes()); err != nil {
+		return err
+	}
+	if err := b.assembleParts(0); err != nil {
+		return err
+	}
+	b.ring.Initialize()
+	b.SetTime(time.Now())
+	b.header.losses.Add(summary.LossBuffer, 0, b.clock.Now)
+	b.header.identity = identity{
+		magic: formatMagic, version: formatVersion, sizeBytes: b.options.SizeBytes, bootIDHash: xxhash.Sum64String(mapped.GetBootID()),
+		bufferInode: bufferMetadata.Inode, incarnation: rand.Uint64() | 1,
+	}
+	b.header.spillInode = spillMetadata.Inode
+	mapped.Commit(&b.header.identityChecksum, b.header.computeChecksum())
+	return nil
+}
+
+// checkFreeSpace refuses a file system that is too small. The file is sparse, so a later lack of space is a SIGBUS.
+func (b *Buffer) checkFreeSpace() error {
+	var stat unix.Statfs_t
+	if err := unix.Fstatfs(int(b.file.Fd()), &stat); err != nil {
+		return fmt.Errorf("read free space: %w", err)
+	}
+	// A tmpfs without a size limit reports no blocks.
+	if freeBytes := stat.Bavail * uint64(stat.Bsize); stat.Blocks > 0 && freeBytes < uint64(b.getFileBytes()) {
+		return fmt.Errorf("file system has %d free bytes and the buffer needs %d: enlarge it or lower --buffer-size", freeBytes, b.getFileBytes())
+	}
+	return nil
+}
+
+func (b *Buffer) verifyHeader(metadata mapped.Metadata) error {
+	switch stored := b.header; {
+	case metadata.SizeBytes != b.getFileBytes():
+		return fmt.Errorf("file has %d bytes, expected %d", metadata.SizeBytes, b.getFileBytes())
+	case stored.magic != formatMagic || stored.version != formatVersion:
+		return fmt.Errorf("file has magic %#x and format version %d, expected %#x and %d", stored.magic, stored.version, formatMagic, formatVersion)
+	case stored.identityChecksum != stored.computeChecksum() || !stored.losses.IsValid():
+		return errors.New("header is corrupt")
+	case stored.sizeBytes != b.options.SizeBytes:
+		return fmt.Errorf("buffer size changed from %d to %d bytes", stored.sizeBytes, b.options.SizeBytes)
+	case stored.bootIDHash != xxhash.Sum64String(mapped.GetBootID()):
+		return errors.New("machine has restarted")
+	case metadata.MayBeRestored(stored.bufferInode, time.UnixMicro(stored.usedAtUnixMicro)):
+		return errors.New("file was replaced or changed after its last use")
+	}
+	return nil
+}
+
+func (b *Buffer) recoverContent(bufferMetadata, spillMetadata mapped.Metadata) error {
+	if err := b.verifyHeader(bufferMetadata); err != nil {
+		return err
+	}
+	if spillMetadata.MayBeRestored(b.header.spillInode, time.UnixMicro(b.header.usedAtUnixMicro)) {
+		// Recovery then fails only if a pin was spilled.
+		if err := b.spillFile.Truncate(0); err != nil {
+			return err
+		}
+		spillMetadata.SizeBytes, b.header.spillInode = 0, spillMetadata.Inode
+	}
+	if err := b.assembleParts(min(spillMetadata.SizeBytes, arena.MaxRegionBytes)); err != nil {
+		return err
+	}
+	// Recovery writes to the file. If it is interrupted, the next process must not take that for a restored copy.
+	b.header.usedAtUnixMicro = time.Now().Add(maxRecoveryDuration).UnixMicro()
+	lateTraces, err := b.ring.Recover()
+	if err != nil {
+		return err
+	}
+	b.openedAtClock = max(b.openedAtClock, b.header.usedAt)
+	b.clock.Now = b.openedAtClock
+	if err := b.pins.Recover(); err != nil {
+		return err
+	}
+	now := time.Now()
+	b.header.losses.Add(summary.LossDroppedOTLP, b.header.usedAt, b.openedAtClock.Add(now.Sub(b.openedAt)))
+	b.header.usedAtUnixMicro = now.UnixMicro()
+	b.SetTime(now)
+	for _, id := range lateTraces {
+		b.pins.HandleRecord(id, ring.WatchLate)
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+// Package mapped provides files that are mapped into memory, so that their content survives a crash of the process.
+//
+// The failure model is SIGKILL: every store that the process executed reaches the file, and no later one does. A
+// structure therefore stays consistent if it writes new data first and then publishes it with one call of Commit.
+package mapped
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// File is a file that one process has locked and may map.
+type File struct {
+	*os.File
+	// Data is the mapping. Access past the end of the file raises SIGBUS.
+	Data []byte
+}
+
+// Open opens or creates a file that is private to its owner, and locks it.
+func Open(directory, name string) (*File, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(directory, name), os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s, which another agent may be using: %w", file.Name(), err), file.Close())
+	}
+	return &File{File: file}, nil
+}
+
+// Map sets Data to the first sizeBytes bytes of the file.
+func (f *File) Map(sizeBytes int) (err error) {
+	if err := f.unmap(); err != nil {
+		return err
+	}
+	if f.Data, err = unix.Mmap(int(f.Fd()), 0, sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
+		return fmt.Errorf("map %d bytes of %s: %w", sizeBytes, f.Name(), err)
+	}
+	return nil
+}
+
+func (f *File) unmap() (err error) {
+	if f.Data != nil {
+		err, f.Data = unix.Munmap(f.Data), nil
+	}
+	return err
+}
+
+// Close removes the mapping and the lock.
+func (f *File) Close() error { return errors.Join(f.unmap(), f.File.Close()) }
+
+// Metadata is what the file system knows about a File.
+type Metadata struct {
+	Inode     uint64
+	SizeBytes int64
+	changedAt time.Time
+}
+
+// GetMetadata returns the current metadata of the file.
+func (f *File) GetMetadata() (Metadata, error) {
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(f.Fd()), &stat); err != nil {
+		return Metadata{}, fmt.Errorf("stat %s: %w", f.Name(), err)
+	}
+	return Metadata{Inode: stat.Ino, SizeBytes: stat.Size, changedAt: time.Unix(stat.Ctim.Unix())}, nil
+}
+
+// ChangeTolerance is how long after recording the time a process may still write to the file.
+const ChangeTolerance = 250 * time.Millisecond
+
+// MayBeRestored reports whether the file may be a restored copy, given the inode and the time that its last user
+// recorded. A copy has another inode, or else it was written over the original after that time.
+func (m Metadata) MayBeRestored(inode uint64, lastUse time.Time) bool {
+	return m.Inode != inode || changeTimeIsSynchronous && m.changedAt.After(lastUse.Add(ChangeTolerance))
+}
+
+// Commit stores value after all earlier stores of this goroutine. The call keeps the compiler from reordering them.
+// An atomic store would also wait for the processor's store buffer, which only a concurrent reader needs.
+//
+//go:noinline
+func Commit[Word uint32 | uint64](word *Word, value Word) { *word = value }
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum returns the CRC-32C of data. A seed that depends on the location also detects stale and misplaced data.
+func Checksum(seed uint32, data []byte) uint32 { return crc32.Update(seed, castagnoliTable, data) }
+
+// View interprets the start of data as a T, which must contain no pointers. data must be aligned for T.
+func View[T any](data []byte) *T {
+	var value T
+	return (*T)(unsafe.Pointer(unsafe.SliceData(data[:unsafe.Sizeof(value)])))
+}
+
+// ViewBytes returns the memory of *value, which must contain no pointers.
+func ViewBytes[T any](value *T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+}
+
+// Alignment is the granularity of Cut in bytes: one cache line.
+const Alignment = 64
+
+// Cut removes an array of count values from the start of *memory. T must contain no pointers.
+func Cut[T any](memory *[]byte, count int) []T {
+	first := View[T](*memory)
+	*memory = (*memory)[(count*int(unsafe.Sizeof(*first))+Alignment-1)&^(Alignment-1):]
+	return unsafe.Slice(first, count)
+}

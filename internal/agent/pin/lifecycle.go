@@ -1,0 +1,228 @@
+package pin
+
+import (
+	"math"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/agent/arena"
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+	"github.com/dalmora-pay/retrace/internal/agent/ring"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	// provisionalTimeout is the lifetime of a provisional pin whose trigger has no known outcome.
+	provisionalTimeout = 30 * time.Second
+	// provisionalShare is the inverse of the share of the arena's memory that provisional pins may use.
+	provisionalShare = 4
+)
+
+// PinProvisional pins a trace whose trigger is not yet accepted. It returns false if provisional pins are at their
+// cap. Otherwise the caller must call ResolveProvisional once.
+func (t *Table) PinProvisional(id model.TraceID) bool {
+	index := t.findSlot(id)
+	if index == 0 {
+		if t.getProvisionalRoom() <= 0 {
+			return false
+		}
+		index = t.createPin(id)
+		if !t.refreshAndCommit(index) {
+			return false
+		}
+	}
+	if pinned := &t.slots[index]; !pinned.firm {
+		pinned.triggerCount = min(pinned.triggerCount, math.MaxUint16-1) + 1
+		pinned.deadline = t.Clock.Now.Add(provisionalTimeout)
+	}
+	return true
+}
+
+// ResolveProvisional makes a provisional pin firm if its trigger was accepted, and discards it once all its triggers
+// are refused. After an unknown outcome the pin waits for a PinRequest until provisionalTimeout.
+func (t *Table) ResolveProvisional(id model.TraceID, outcome model.Outcome) {
+	index := t.findSlot(id)
+	if index == 0 || t.slots[index].firm || outcome == model.OutcomeUnknown {
+		return
+	}
+	if outcome != model.OutcomeAccepted && t.slots[index].triggerCount > 1 {
+		t.slots[index].triggerCount--
+		return
+	}
+	if t.loadPin(index); outcome == model.OutcomeAccepted {
+		t.makeFirm(index)
+		t.refreshAndCommit(index)
+	} else {
+		t.deletePin(index)
+	}
+}
+
+// Pin handles a PinRequest. The report is valid until the next call of any method.
+func (t *Table) Pin(request *model.PinRequest) *model.Report {
+	x, index := &t.current, t.openFirmPin(request.TraceID)
+	if request.TriggerIndex > x.triggerIndex {
+		x.triggerIndex, x.modified = request.TriggerIndex, true
+	}
+	if !t.refreshAndCommit(index) {
+		index = 0
+	}
+	pinned := &t.slots[index]
+	pinned.requested, pinned.reminded, pinned.deadline = true, false, t.Clock.Now.Add(firstReminderDelay)
+	pinned.credit, pinned.sentOffset = request.Credit, 0
+	if request.PinID == x.pinID {
+		pinned.sentOffset = uint32(min(request.Offset, uint64(x.endOffset)))
+	}
+	return t.buildReport(index, model.ReportAnswer, request.Fetch)
+}
+
+// Release handles a Release.
+func (t *Table) Release(release *model.Release) {
+	x, index := &t.current, t.findSlot(release.TraceID)
+	if index == 0 {
+		return
+	}
+	if t.loadPin(index); x.pinID != release.PinID {
+		return
+	}
+	t.refreshPin(index)
+	if release.Final && x.triggerIndex <= release.TriggerIndex {
+		if x.version <= release.Version {
+			t.Ring.MarkStored(t.Clock.Now, x.traceID) // Before the deletion, so that a crash cannot lose the watch.
+			t.deletePin(index)
+			return
+		}
+		t.slots[index].requested = false
+		t.markUnreported(index)
+	}
+	x.releaseBlocks(release.Offset)
+	t.commitPin(index)
+}
+
+// HandleRecord must follow each record that is added to the ring. watch is the state that the ring returned.
+func (t *Table) HandleRecord(id model.TraceID, watch ring.Watch) {
+	index := t.findSlot(id)
+	if index != 0 {
+		t.markStale(index)
+	}
+	if watch == ring.WatchLate && (index == 0 || !t.slots[index].firm) {
+		if index = t.openFirmPin(id); t.refreshAndCommit(index) {
+			t.markUnreported(index)
+		} else {
+			t.deferLateTrace(id)
+		}
+	}
+	if t.Ring.GetWrittenBytes()-t.refreshedAtBytes > t.Ring.GetPoolBytes()/4 {
+		t.refreshStalePins()
+	}
+}
+
+// refreshStalePins copies new records into their pins before the ring evicts them.
+func (t *Table) refreshStalePins() {
+	t.refreshedAtBytes = t.Ring.GetWrittenBytes()
+	for _, index := range t.queue {
+		if t.slots[index].stale {
+			t.loadPin(index)
+			t.refreshAndCommit(index)
+		}
+	}
+}
+
+// createPin makes a new provisional pin the current one. It returns its slot, or zero if there is no free slot.
+func (t *Table) createPin(id model.TraceID) uint32 {
+	mapped.Commit(t.LastPinID, *t.LastPinID+1)
+	t.current.reset(stateHeader{
+		traceID: id, pinID: *t.LastPinID, version: 1, historyStartAt: t.Ring.GetEvictionTime(), pinnedAtUnixMicro: t.Clock.UnixMicro,
+	})
+	t.current.begin(0)
+	index := t.allocateSlot(id)
+	t.slots[index].stale = true
+	return index
+}
+
+// loadPin makes a committed pin the current one.
+func (t *Table) loadPin(index uint32) {
+	if err := t.current.load(arena.Reference(t.Roots[index])); err != nil {
+		panic(err) // This process wrote or verified the record.
+	}
+}
+
+// openFirmPin loads or creates the trace's pin, makes it firm and returns its slot as createPin does.
+func (t *Table) openFirmPin(id model.TraceID) uint32 {
+	index := t.findSlot(id)
+	if index == 0 {
+		index = t.createPin(id)
+	} else {
+		t.loadPin(index)
+	}
+	t.makeFirm(index)
+	return index
+}
+
+func (t *Table) makeFirm(index uint32) {
+	if !t.current.firm {
+		t.current.firm, t.current.modified = true, true
+		t.slots[index].firm, t.slots[index].deadline = true, t.Clock.Now.Add(firstReminderDelay)
+	}
+}
+
+// refreshPin reads the ring if the current pin is stale.
+func (t *Table) refreshPin(index uint32) {
+	x, pinned := &t.current, &t.slots[index]
+	if pinned.firm && index != 0 {
+		t.makeFirm(index) // The commit that made the pin firm may have failed.
+	}
+	if !pinned.stale {
+		return
+	}
+	pinned.stale = false
+	if x.readRing(t.Ring); x.version != x.committedVersion && pinned.requested {
+		t.markUnreported(index)
+	}
+}
+
+func (t *Table) refreshAndCommit(index uint32) bool {
+	t.refreshPin(index)
+	return t.commitPin(index)
+}
+
+// commitPin commits the current pin and reports whether it still exists. If there is no room, a new or provisional
+// pin is deleted, and a firm pin keeps its committed state and tries again later.
+func (t *Table) commitPin(index uint32) bool {
+	x := &t.current
+	if !x.modified {
+		return true
+	}
+	chargedBytes := x.chargedBytes
+	isWithinCap := x.firm || x.flags&model.ReportPinCapacity == 0 && int(x.endOffset)-chargedBytes <= t.getProvisionalRoom()
+	if index != 0 && isWithinCap && x.commit(&t.Roots[index]) {
+		t.chargeProvisional(chargedBytes, x.chargedBytes)
+		return true
+	}
+	x.abort()
+	if x.firm && x.root != 0 {
+		t.slots[index].nextRefreshAt = t.Clock.Now.Add(sweepInterval)
+		t.markStale(index)
+		return true
+	}
+	if index != 0 {
+		t.deletePin(index)
+	}
+	return false
+}
+
+// deletePin deletes the current pin.
+func (t *Table) deletePin(index uint32) {
+	mapped.Commit(&t.Roots[index], 0)
+	t.current.freeAll()
+	t.chargeProvisional(t.current.chargedBytes, 0)
+	t.freeSlot(index)
+}
+
+func (t *Table) getProvisionalRoom() int {
+	return t.Arena.GetMemoryBytes()/provisionalShare - t.provisionalBytes
+}
+
+// chargeProvisional accounts for a change in the size of one pin. The size of a firm or absent pin is zero.
+func (t *Table) chargeProvisional(oldBytes, newBytes int) {
+	t.provisionalBytes += newBytes - oldBytes
+	t.provisionalCount += min(newBytes, 1) - min(oldBytes, 1)
+}

@@ -1,0 +1,258 @@
+package pin
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/dalmora-pay/retrace/internal/agent/arena"
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+	"github.com/dalmora-pay/retrace/internal/agent/ring"
+	"github.com/dalmora-pay/retrace/internal/agent/summary"
+	"github.com/dalmora-pay/retrace/internal/block"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+const (
+	targetBlockBytes = 60 << 10
+	// maxBreadcrumbCount limits the visits and calls of one pin. A pin with more has model.ReportSizeLimit.
+	maxBreadcrumbCount = 1 << 16
+	// maxStreamBytes limits a pin's stream, which repeats sources that model.MaxTraceBytes does not count.
+	maxStreamBytes = 2 * model.MaxTraceBytes
+	// A pin recognizes a resent span among the last maxStoredHashCount OTLP spans of earlier reads, and among
+	// maxHashSetCount spans of one read. Readers of the stored trace remove any other duplicate.
+	maxStoredHashCount = 128
+	maxHashSetCount    = 1 << 17
+)
+
+// transaction is the decoded state of the one pin that the Table is working on, with its uncommitted changes.
+type transaction struct {
+	state
+	arena  *arena.Arena
+	redact RedactFunc
+
+	root             arena.Reference // Of the committed state, or zero.
+	committedVersion uint32
+	chargedBytes     int // What the committed state counts toward the cap of provisional pins.
+	addedBlockCount  int
+	releasedBlocks   []storedBlock
+	modified         bool
+
+	encoded   []byte // The state record.
+	encoder   block.Encoder
+	block     []byte
+	hashSet   map[uint64]struct{} // Of hashes that overflowed spanHashes during this read.
+	extractor extractor
+}
+
+// begin starts a transaction on the committed state in x.state.
+func (x *transaction) begin(root arena.Reference) {
+	x.root, x.committedVersion, x.modified = root, x.version, root == 0
+	x.addedBlockCount, x.releasedBlocks, x.chargedBytes = 0, x.releasedBlocks[:0], 0
+	if root != 0 && !x.firm {
+		x.chargedBytes = len(x.encoded) + int(x.endOffset)
+	}
+}
+
+func (x *transaction) load(root arena.Reference) error {
+	x.encoded = x.arena.AppendContent(x.encoded[:0], root)
+	if err := x.decode(x.encoded); err != nil {
+		return fmt.Errorf("decode pin state %#x: %w", root, err)
+	}
+	x.begin(root)
+	return nil
+}
+
+// claim loads a pin of an earlier process and claims its space in the arena.
+func (x *transaction) claim(root arena.Reference) error {
+	if err := x.arena.Claim(root); err != nil {
+		return err
+	}
+	if err := x.load(root); err != nil {
+		return err
+	}
+	for _, stored := range x.blocks {
+		if err := x.arena.Claim(stored.reference); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *transaction) getPriority(isReplacement bool) arena.Priority {
+	switch {
+	case !x.firm:
+		return arena.MemoryOnly
+	case isReplacement:
+		return arena.Essential
+	default:
+		return arena.Normal
+	}
+}
+
+// commit stores the state and points *rootWord to it. It returns false if the arena has no room.
+func (x *transaction) commit(rootWord *uint32) bool {
+	x.encoded = x.appendTo(x.encoded[:0])
+	root := x.arena.Write(x.encoded, x.getPriority(x.root != 0))
+	if root == 0 {
+		return false
+	}
+	mapped.Commit(rootWord, uint32(root))
+	x.arena.Free(x.root)
+	x.freeBlocks(x.releasedBlocks)
+	x.begin(root)
+	return true
+}
+
+// abort frees the blocks that the transaction added. The state remains fit for a report, which admits the loss.
+func (x *transaction) abort() {
+	keptCount := len(x.blocks) - x.addedBlockCount
+	x.endOffset -= x.freeBlocks(x.blocks[keptCount:])
+	x.blocks, x.addedBlockCount = x.blocks[:keptCount], 0
+	x.flags |= model.ReportPinCapacity
+	x.version = x.committedVersion + 1
+}
+
+// freeAll frees the committed state and every block. Nothing may refer to the committed state.
+func (x *transaction) freeAll() {
+	x.arena.Free(x.root)
+	x.freeBlocks(x.releasedBlocks)
+	x.freeBlocks(x.blocks)
+}
+
+func (x *transaction) freeBlocks(blocks []storedBlock) (sizeBytes uint32) {
+	for _, stored := range blocks {
+		x.arena.Free(stored.reference)
+		sizeBytes += stored.sizeBytes
+	}
+	return sizeBytes
+}
+
+// releaseBlocks removes the committed blocks that end at or below offset.
+func (x *transaction) releaseBlocks(offset uint64) {
+	count := 0
+	for ; count < len(x.blocks)-x.addedBlockCount && uint64(x.releasedOffset+x.blocks[count].sizeBytes) <= offset; count++ {
+		x.releasedOffset += x.blocks[count].sizeBytes
+		x.modified = true
+	}
+	x.releasedBlocks = append(x.releasedBlocks, x.blocks[:count]...)
+	x.blocks = slices.Delete(x.blocks, 0, count)
+}
+
+// readRing adds the records that arrived after the cursor.
+func (x *transaction) readRing(source *ring.Ring) {
+	result := source.ReadTrace(x.traceID, x.cursor, x)
+	if result.Watch != ring.WatchNone {
+		x.flags |= model.ReportPreviouslyStored
+	}
+	if result.Summary.ID != 0 && result.Summary != x.cursor {
+		x.flushBlock()
+		x.advanceCursor(&result)
+		x.hashSet, x.modified = nil, true
+		x.version++
+	}
+}
+
+// advanceCursor updates counts and flags. If the ring evicted the summary and began another while the pin existed,
+// the counts continue under the first summary's ID.
+func (x *transaction) advanceCursor(result *ring.ReadResult) {
+	previous, current := x.cursor, result.Summary
+	if previous.ID != current.ID {
+		previous = summary.Summary{}
+	}
+	if x.summaryID == 0 {
+		x.summaryID = current.ID
+		x.recordSign(current.ID)
+	}
+	if result.LastEvictedSpan != 0 {
+		x.evictedSpanCount = x.seenSpanCount - previous.SpanCount + result.LastEvictedSpan
+	}
+	x.cursor = current
+	x.seenSpanCount += current.SpanCount - previous.SpanCount
+	x.exactSpanCount += current.SpanCount - previous.SpanCount - (current.HintSpanCount - previous.HintSpanCount)
+	if current.HintSpanCount > 0 {
+		x.flags |= model.ReportHintSpans
+	}
+	if current.RejectedSpanCount > 0 {
+		x.flags |= model.ReportRecordsDropped
+	}
+	if result.Truncated {
+		x.flags |= model.ReportSummaryTruncated
+	}
+}
+
+func (x *transaction) recordSign(at summary.Time) {
+	if x.earliestSignAt == 0 || at < x.earliestSignAt {
+		x.earliestSignAt = at
+	}
+}
+
+// VisitBreadcrumbs implements ring.Visitor.
+func (x *transaction) VisitBreadcrumbs(encoded []byte) {
+	if x.breadcrumbs.Merge(encoded); x.breadcrumbs.Truncate(maxBreadcrumbCount) {
+		x.flags |= model.ReportSizeLimit
+	}
+}
+
+// VisitSpan implements ring.Visitor.
+func (x *transaction) VisitSpan(span *ring.Span) {
+	if span.IsHint && !x.rememberSpan(span) {
+		return
+	}
+	if int(x.spanBytes)+len(span.Data) > model.MaxTraceBytes || x.endOffset > maxStreamBytes {
+		x.flags |= model.ReportSizeLimit
+		return
+	}
+	if !x.firm && x.flags&model.ReportPinCapacity != 0 {
+		return // The pin will be discarded.
+	}
+	source, data := &span.Source, span.Data
+	if x.redact != nil {
+		source, data = x.redact(source, data)
+	}
+	var fields otlp.SpanFields
+	if otlp.ScanSpan(data, &fields) == nil {
+		x.extractor.describeSpan(&x.state, span, source, data, &fields)
+		if span.IsHint && fields.StartUnixNano != 0 && fields.EndUnixNano > fields.StartUnixNano {
+			x.recordSign(span.ArrivedAt.Add(-time.Duration(min(fields.EndUnixNano-fields.StartUnixNano, uint64(model.UnlimitedAge)))))
+		}
+	}
+	x.spanBytes += uint32(len(data))
+	if x.encoder.AddSpan(source, data); x.encoder.Len() >= targetBlockBytes {
+		x.flushBlock()
+	}
+}
+
+// rememberSpan records the span's content and reports whether it is new to the pin.
+func (x *transaction) rememberSpan(span *ring.Span) bool {
+	hash := xxhash.Sum64(span.Data) + 3*xxhash.Sum64(span.Source.Resource) + 5*xxhash.Sum64(span.Source.Scope)
+	if _, found := x.hashSet[hash]; found || slices.Contains(x.spanHashes, hash) {
+		return false
+	}
+	if len(x.spanHashes) == maxStoredHashCount {
+		if x.hashSet == nil || len(x.hashSet) == maxHashSetCount {
+			x.hashSet = map[uint64]struct{}{}
+		}
+		x.hashSet[x.spanHashes[0]] = struct{}{}
+		x.spanHashes = slices.Delete(x.spanHashes, 0, 1)
+	}
+	x.spanHashes = append(x.spanHashes, hash)
+	return true
+}
+
+func (x *transaction) flushBlock() {
+	if x.block = x.encoder.AppendBlock(x.block[:0]); len(x.block) == 0 {
+		return
+	}
+	reference := x.arena.Write(x.block, x.getPriority(false))
+	if reference == 0 {
+		x.flags |= model.ReportPinCapacity
+		return
+	}
+	x.blocks = append(x.blocks, storedBlock{reference, uint32(len(x.block))})
+	x.addedBlockCount++
+	x.endOffset += uint32(len(x.block))
+}

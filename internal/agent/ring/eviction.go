@@ -1,0 +1,39 @@
+package ring
+
+import "github.com/dalmora-pay/retrace/internal/agent/mapped"
+
+// retainedSummaryShare is the inverse of the share of the pool that holds fragments whose spans are evicted.
+const retainedSummaryShare = 32
+
+// appendFrame evicts until the pool has room, then appends a frame to log and returns its position.
+func (r *Ring) appendFrame(log *pagedLog, kind frameKind, watch Watch, body []byte) uint64 {
+	for !r.pool.hasRoom(frameHeaderBytes + len(body)) {
+		if r.spans.tail == r.spans.head || r.liveFragment-r.summaries.tail > r.GetPoolBytes()/retainedSummaryShare {
+			r.evictSummaryFrame()
+		} else {
+			r.spans.evictOldest()
+			r.skipEvictedFragments()
+		}
+	}
+	return log.appendFrame(kind, watch, body)
+}
+
+func (r *Ring) evictSummaryFrame() {
+	if r.summaries.readFrame(r.summaries.tail).kind == frameFragment {
+		// The time is committed before the tail, so a crash between the two cannot overstate the history.
+		mapped.Commit(&r.header.evictedAt, max(r.header.evictedAt, uint64(r.readFragment(r.summaries.tail).lastArrivedAt)))
+	}
+	r.summaries.evictOldest()
+	r.liveFragment = max(r.liveFragment, r.summaries.tail)
+}
+
+// skipEvictedFragments advances liveFragment to the first fragment whose block is still held, or to the head.
+func (r *Ring) skipEvictedFragments() {
+	for r.liveFragment < r.summaries.head {
+		next := r.summaries.readFrame(r.liveFragment)
+		if next.kind == frameFragment && r.readFragment(r.liveFragment).blockPosition >= r.spans.tail {
+			return
+		}
+		r.liveFragment = next.getEnd()
+	}
+}

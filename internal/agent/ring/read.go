@@ -1,0 +1,215 @@
+package ring
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/minio/minlz"
+
+	"github.com/dalmora-pay/retrace/internal/agent/summary"
+	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+// Span is a span that the ring holds.
+type Span struct {
+	Source otlp.Source
+	// SourceID is equal for two spans only if their sources are equal. It is not zero.
+	SourceID uint64
+	Data     []byte
+	// ArrivedAt is at most the span's arrival time.
+	ArrivedAt summary.Time
+	IsHint    bool
+}
+
+// Visitor receives the records of a trace. Arguments are valid only during the call, which must not use the Ring.
+type Visitor interface {
+	// VisitBreadcrumbs receives input for summary.Breadcrumbs.Merge. It may repeat what an earlier read delivered.
+	VisitBreadcrumbs(encoded []byte)
+	// VisitSpan receives spans in arrival order.
+	VisitSpan(span *Span)
+}
+
+// ReadResult is the state of a trace after ReadTrace.
+type ReadResult struct {
+	Summary summary.Summary // The zero value if the ring knows nothing of the trace.
+	Watch   Watch
+	// LastEvictedSpan is the number, from 1 in arrival order, of the last requested span that is evicted, or zero.
+	LastEvictedSpan uint32
+	// Truncated says that the fragment of some requested record is evicted, so breadcrumbs may be missing.
+	Truncated bool
+}
+
+// traceReader is the state of one call of ReadTrace, and memory that calls reuse.
+type traceReader struct {
+	visitor Visitor
+	result  ReadResult
+	// The numbers of the last record and the last span that were delivered, skipped or found evicted.
+	recordNumber, spanNumber uint32
+
+	span          Span
+	positions     []uint64
+	blockPosition uint64 // Of the block in decompressed.
+	decompressed  []byte
+	blockScratch  []byte
+	sourceScratch []byte
+}
+
+// ReadTrace passes to visitor the records of a trace that after does not count. after is the Summary of an earlier
+// result, or the zero value. The time is proportional to the records that it passes.
+func (r *Ring) ReadTrace(id model.TraceID, after summary.Summary, visitor Visitor) ReadResult {
+	reader, fingerprint := &r.reader, id.Fingerprint()
+	newest, _ := r.recent.findNewest(id, fingerprint)
+	current, watch := r.getState(id, fingerprint, newest)
+	if after.ID != current.ID {
+		after = summary.Summary{}
+	}
+	reader.visitor, reader.result = visitor, ReadResult{Summary: current, Watch: watch}
+	reader.recordNumber, reader.spanNumber = after.RecordCount, after.SpanCount
+
+	r.collectRecentPositions(newest)
+	recentCount := len(reader.positions)
+	if uint32(recentCount) < current.RecordCount-after.RecordCount {
+		r.collectFragmentPositions(id, fingerprint)
+	}
+	for index, position := range slices.Backward(reader.positions) {
+		if index < recentCount {
+			r.deliverRecord(r.recent.getRecord(position))
+		} else {
+			r.deliverFragment(position)
+		}
+	}
+	reader.skipRecordsThrough(current.RecordCount)
+	reader.skipSpansThrough(current.SpanCount)
+	return reader.result
+}
+
+// collectRecentPositions lists the requested records that are not sealed, newest first.
+func (r *Ring) collectRecentPositions(position uint64) {
+	r.reader.positions = r.reader.positions[:0]
+	for position >= r.recent.tail {
+		record := r.recent.getRecord(position)
+		if record.sealed || record.summary.RecordCount <= r.reader.recordNumber {
+			return
+		}
+		r.reader.positions = append(r.reader.positions, position)
+		position = followLink(position, record.previous)
+	}
+}
+
+// collectFragmentPositions adds the fragments that hold requested records, newest first.
+func (r *Ring) collectFragmentPositions(id model.TraceID, fingerprint model.Fingerprint) {
+	reader := &r.reader
+	r.forEachFragment(fingerprint, func(candidate model.TraceID, position uint64) bool {
+		if candidate != id {
+			return true
+		}
+		found := r.readFragment(position)
+		if found.summary.ID != reader.result.Summary.ID || found.summary.RecordCount <= reader.recordNumber {
+			return false
+		}
+		reader.positions = append(reader.positions, position)
+		return found.summary.RecordCount-found.recordCount > reader.recordNumber
+	})
+}
+
+func (reader *traceReader) skipRecordsThrough(number uint32) {
+	if number > reader.recordNumber {
+		reader.result.Truncated = true
+	}
+}
+
+func (reader *traceReader) skipSpansThrough(number uint32) {
+	if number > reader.spanNumber {
+		reader.result.LastEvictedSpan = number
+	}
+}
+
+func (r *Ring) deliverRecord(record *recordHeader) {
+	reader, payload := &r.reader, record.getPayload()
+	reader.skipRecordsThrough(record.summary.RecordCount - 1)
+	reader.recordNumber = record.summary.RecordCount
+	switch record.kind {
+	case kindEvent:
+		reader.visitor.VisitBreadcrumbs(payload)
+	case kindExactSpan, kindHintSpan:
+		reader.span.Data, reader.span.ArrivedAt, reader.span.IsHint = payload[sourcePositionBytes:], record.arrivedAt, record.kind == kindHintSpan
+		r.deliverSpan(record.summary.SpanCount, binary.LittleEndian.Uint64(payload))
+	}
+}
+
+func (r *Ring) deliverFragment(position uint64) {
+	reader, found := &r.reader, r.readFragment(position)
+	reader.skipRecordsThrough(found.summary.RecordCount - found.recordCount)
+	reader.recordNumber = found.summary.RecordCount
+	reader.visitor.VisitBreadcrumbs(found.breadcrumbs)
+
+	number, sourcePosition := found.summary.SpanCount-found.spanCount, uint64(0)
+	for entries := codec.NewReader(r.readEntries(&found)); entries.HasMore(); {
+		descriptor := entries.ReadUvarint32()
+		if descriptor&entryHasSource != 0 {
+			sourcePosition = entries.ReadUvarint()
+		}
+		reader.span.Data = entries.ReadRaw(int(descriptor >> entryFlagCount))
+		reader.span.ArrivedAt, reader.span.IsHint = found.firstArrivedAt, descriptor&entryIsHint != 0
+		number++
+		r.deliverSpan(number, sourcePosition)
+	}
+}
+
+// readEntries returns the span entries of a fragment, or nil if its block is evicted or unreadable.
+func (r *Ring) readEntries(f *fragment) []byte {
+	if f.length == 0 || f.blockPosition < r.spans.tail {
+		return nil
+	}
+	reader, stored := &r.reader, r.spans.readFrame(f.blockPosition)
+	if stored.kind == frameRawBlock {
+		return r.spans.readBytes(stored.bodyPosition+uint64(f.offset), int(f.length), &reader.blockScratch)
+	}
+	if reader.blockPosition != f.blockPosition {
+		reader.blockPosition = 0
+		decompressed, err := minlz.Decode(reader.decompressed, r.spans.readBody(stored, &reader.blockScratch))
+		if err != nil {
+			return nil
+		}
+		reader.decompressed, reader.blockPosition = decompressed, f.blockPosition
+	}
+	return reader.decompressed[f.offset:][:f.length]
+}
+
+// deliverSpan passes reader.span to the visitor, unless it was not requested or its source is evicted.
+func (r *Ring) deliverSpan(number uint32, sourcePosition uint64) {
+	reader := &r.reader
+	if number <= reader.spanNumber || sourcePosition < r.summaries.tail {
+		return
+	}
+	if reader.span.SourceID != sourcePosition {
+		reader.span.Source = decodeSource(r.summaries.readBody(r.summaries.readFrame(sourcePosition), &reader.sourceScratch))
+		reader.span.SourceID = sourcePosition
+	}
+	reader.skipSpansThrough(number - 1)
+	reader.spanNumber = number
+	reader.visitor.VisitSpan(&reader.span)
+}
+
+// AppendMatches appends the ID of each trace that has this fingerprint and at least one record, once.
+func (r *Ring) AppendMatches(dst []model.TraceID, fingerprint model.Fingerprint) []model.TraceID {
+	start := len(dst)
+	if chain := r.recent.index.getBucket(fingerprint); chain.mayContain(fingerprint) {
+		for position := chain.getNewest(r.recent.head); position >= r.recent.tail; {
+			record := r.recent.getRecord(position)
+			if record.kind != kindWatch && record.traceID.Fingerprint() == fingerprint {
+				dst = append(dst, record.traceID)
+			}
+			position = followLink(position, record.nextInBucket)
+		}
+	}
+	r.forEachFragment(fingerprint, func(id model.TraceID, position uint64) bool {
+		if !slices.Contains(dst[start:], id) && r.readFragment(position).summary.ID != 0 {
+			dst = append(dst, id)
+		}
+		return true
+	})
+	return dst
+}

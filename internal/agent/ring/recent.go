@@ -1,0 +1,149 @@
+package ring
+
+import (
+	"math"
+	"unsafe"
+
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+	"github.com/dalmora-pay/retrace/internal/agent/summary"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+type recordKind uint8
+
+const (
+	kindExactSpan recordKind = iota + 1 // The payload is a source position and a span.
+	kindHintSpan                        // The same, for a span that arrived over OTLP.
+	kindEvent                           // The payload is the output of summary.AppendEvent.
+	kindRejection                       // No payload.
+	kindWatch                           // No payload. It carries the watch state of a trace that has no other record.
+)
+
+const (
+	recordHeaderBytes   = uint64(unsafe.Sizeof(recordHeader{}))
+	recordAlignment     = 8
+	sourcePositionBytes = 8
+	// paddingMarker in place of payloadBytes says that the next record is at the start of the log's memory.
+	paddingMarker = math.MaxUint32
+)
+
+// recordHeader precedes each payload in the recent log.
+type recordHeader struct {
+	payloadBytes uint32
+	checksum     uint32 // Of the bytes from kind to the end of the payload.
+
+	// Derived fields. Each link is a distance in bytes, or zero.
+	nextInBucket uint32 // To an older record. A chain holds only the newest record of each trace.
+	previous     uint32 // To the previous record of this trace.
+	successor    uint32 // To the next record of this trace.
+	sealed       bool   // A fragment holds this record.
+
+	watch     Watch
+	_         uint8
+	kind      recordKind
+	traceID   model.TraceID
+	summary   summary.Summary // It includes this record.
+	arrivedAt summary.Time
+}
+
+func getRecordSize(payloadBytes int) uint64 {
+	return (recordHeaderBytes + uint64(payloadBytes) + recordAlignment - 1) &^ (recordAlignment - 1)
+}
+
+// getBytes returns the header and the payload of a record that is in the log.
+func (h *recordHeader) getBytes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(h)), recordHeaderBytes+uint64(h.payloadBytes))
+}
+
+func (h *recordHeader) getPayload() []byte { return h.getBytes()[recordHeaderBytes:] }
+
+func (h *recordHeader) computeChecksum(position uint64) uint32 {
+	return mapped.Checksum(uint32(position), h.getBytes()[unsafe.Offsetof(h.kind):])
+}
+
+// applyKind turns the state of the trace before this record into the state after it.
+func (h *recordHeader) applyKind() {
+	switch h.kind {
+	case kindWatch:
+		h.watch = WatchStored
+		return
+	case kindExactSpan:
+		h.summary.SpanCount++
+	case kindHintSpan:
+		h.summary.SpanCount++
+		h.summary.HintSpanCount++
+	case kindRejection:
+		h.summary.RejectedSpanCount++
+	}
+	h.summary.RecordCount++
+	if h.watch != WatchNone {
+		h.watch = WatchLate
+	}
+}
+
+// recentLog is a circular log in which every record is contiguous.
+type recentLog struct {
+	*bounds
+	data  []byte
+	index index
+}
+
+func (l *recentLog) getBytesFrom(position uint64) []byte {
+	return l.data[position%uint64(len(l.data)):]
+}
+
+func (l *recentLog) getRecord(position uint64) *recordHeader {
+	return mapped.View[recordHeader](l.getBytesFrom(position))
+}
+
+func (l *recentLog) appendPadding() {
+	remainder := l.getBytesFrom(l.head)
+	*mapped.View[uint32](remainder) = paddingMarker
+	mapped.Commit(&l.head, l.head+uint64(len(remainder)))
+}
+
+// skipPadding returns the position of the first record at or after position, or the head.
+func (l *recentLog) skipPadding(position uint64) uint64 {
+	if remainder := l.getBytesFrom(position); position < l.head && *mapped.View[uint32](remainder) == paddingMarker {
+		return position + uint64(len(remainder))
+	}
+	return position
+}
+
+// findNewest returns the position of the trace's newest record and of the record before it in the bucket's chain.
+// Either is zero if there is none.
+func (l *recentLog) findNewest(id model.TraceID, fingerprint model.Fingerprint) (position, referrer uint64) {
+	chain := l.index.getBucket(fingerprint)
+	if !chain.mayContain(fingerprint) {
+		return 0, 0
+	}
+	var filter uint16
+	for position = chain.getNewest(l.head); position >= l.tail; {
+		record := l.getRecord(position)
+		if record.traceID == id {
+			return position, referrer
+		}
+		filter |= getFilterBits(record.traceID.Fingerprint())
+		position, referrer = followLink(position, record.nextInBucket), position
+	}
+	chain.setFilter(filter)
+	return 0, 0
+}
+
+// linkRecord makes the record at position the newest of its trace. previous and referrer come from findNewest.
+func (l *recentLog) linkRecord(position uint64, fingerprint model.Fingerprint, previous, referrer uint64) {
+	chain, record := l.index.getBucket(fingerprint), l.getRecord(position)
+	next := chain.getNewest(l.head)
+	record.previous, record.successor = uint32(l.getDistance(position, previous)), 0
+	if previous != 0 {
+		replaced := l.getRecord(previous)
+		replaced.successor = record.previous
+		if rest := followLink(previous, replaced.nextInBucket); referrer == 0 {
+			next = rest
+		} else {
+			l.getRecord(referrer).nextInBucket = uint32(l.getDistance(referrer, rest))
+		}
+	}
+	record.nextInBucket = uint32(l.getDistance(position, next))
+	chain.setNewest(position, fingerprint)
+}

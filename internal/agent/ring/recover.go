@@ -1,0 +1,124 @@
+package ring
+
+import (
+	"fmt"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// Recover verifies every record and rebuilds the derived state. It returns the traces in the recent log whose watch
+// state is WatchLate. After an error the Ring is unusable.
+func (r *Ring) Recover() (lateTraces []model.TraceID, err error) {
+	usedPages := make([]bool, r.pool.getPageCount())
+	if err := r.spans.verify(usedPages); err != nil {
+		return nil, fmt.Errorf("recover span log: %w", err)
+	}
+	if err := r.summaries.verify(usedPages); err != nil {
+		return nil, fmt.Errorf("recover summary log: %w", err)
+	}
+	r.pool.collectFreePages(usedPages)
+	if err := r.indexFragments(); err != nil {
+		return nil, fmt.Errorf("recover summary log: %w", err)
+	}
+	if lateTraces, err = r.indexRecentLog(); err != nil {
+		return nil, fmt.Errorf("recover recent log: %w", err)
+	}
+	return lateTraces, nil
+}
+
+// verify checks the page table and all checksums, and marks the log's pages in usedPages.
+func (l *pagedLog) verify(usedPages []bool) error {
+	if l.tail < firstPagedPosition || l.head < l.tail || l.head-l.tail > uint64(len(l.pool.data)) {
+		return fmt.Errorf("tail=%d and head=%d are out of range", l.tail, l.head)
+	}
+	for position := l.tail - l.tail%pageBytes; position < l.head; position += pageBytes {
+		page := *l.getPageEntry(position)
+		if int(page) >= len(usedPages) || usedPages[page] {
+			return fmt.Errorf("page %d at position %d is out of range or used twice", page, position)
+		}
+		usedPages[page] = true
+	}
+	var scratch []byte
+	for position := l.tail; position < l.head; {
+		if position+frameHeaderBytes > l.head || l.readFrame(position).getEnd() > l.head {
+			return fmt.Errorf("frame at position %d ends past head=%d", position, l.head)
+		}
+		var header [frameHeaderBytes]byte
+		l.copyBytes(header[:], position)
+		stored := l.readFrame(position)
+		if stored.watch > WatchLate || header != encodeFrameHeader(position, stored.kind, stored.watch, l.readBody(stored, &scratch)) {
+			return fmt.Errorf("frame at position %d is corrupt", position)
+		}
+		position = stored.getEnd()
+	}
+	return nil
+}
+
+func (r *Ring) indexFragments() error {
+	clear(r.fragments)
+	r.liveFragment = r.summaries.tail
+	for position := r.summaries.tail; position < r.summaries.head; {
+		stored := r.summaries.readFrame(position)
+		if stored.kind == frameFragment {
+			found := r.readFragment(position)
+			if found.blockPosition >= r.spans.head {
+				return fmt.Errorf("fragment at position %d refers to block %d past head=%d", position, found.blockPosition, r.spans.head)
+			}
+			fingerprint := found.traceID.Fingerprint()
+			r.fragments.getBucket(fingerprint).setNewest(position, fingerprint)
+			r.lastSummaryID = max(r.lastSummaryID, found.summary.ID)
+		}
+		position = stored.getEnd()
+	}
+	return nil
+}
+
+func (r *Ring) indexRecentLog() (lateTraces []model.TraceID, err error) {
+	log := &r.recent
+	if log.tail == 0 || (log.tail|log.head)%recordAlignment != 0 || log.head < log.tail || log.head-log.tail > uint64(len(log.data)) {
+		return nil, fmt.Errorf("tail=%d and head=%d are out of range", log.tail, log.head)
+	}
+	clear(log.index)
+	var lateRecords []*recordHeader
+	for position := log.skipPadding(log.tail); position != log.head; {
+		if !log.isRecordValid(position) {
+			return nil, fmt.Errorf("record at position %d is corrupt", position)
+		}
+		record := log.getRecord(position)
+		r.indexRecord(position, record)
+		if record.watch == WatchLate {
+			lateRecords = append(lateRecords, record)
+		}
+		position = log.skipPadding(position + getRecordSize(int(record.payloadBytes)))
+	}
+	for _, record := range lateRecords {
+		if record.successor == 0 {
+			lateTraces = append(lateTraces, record.traceID)
+		}
+	}
+	return lateTraces, nil
+}
+
+func (l *recentLog) isRecordValid(position uint64) bool {
+	available := min(uint64(len(l.getBytesFrom(position))), l.head-min(position, l.head))
+	if available < recordHeaderBytes {
+		return false
+	}
+	record := l.getRecord(position)
+	return getRecordSize(int(record.payloadBytes)) <= available && record.watch <= WatchLate &&
+		record.checksum == record.computeChecksum(position)
+}
+
+// indexRecord rebuilds the derived fields of a record. All older records must be indexed.
+func (r *Ring) indexRecord(position uint64, record *recordHeader) {
+	fingerprint := record.traceID.Fingerprint()
+	previous, referrer := r.recent.findNewest(record.traceID, fingerprint)
+	r.recent.linkRecord(position, fingerprint, previous, referrer)
+	r.lastSummaryID = max(r.lastSummaryID, record.summary.ID)
+
+	record.sealed = false
+	if newest := r.findFragment(record.traceID, fingerprint); newest != 0 {
+		sealed := r.readFragment(newest).summary
+		record.sealed = sealed.ID > record.summary.ID || sealed.ID == record.summary.ID && sealed.RecordCount >= record.summary.RecordCount
+	}
+}

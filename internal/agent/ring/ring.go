@@ -1,0 +1,221 @@
+// Package ring holds a host's latest spans and trace summaries in a fixed amount of mapped memory.
+//
+// It consists of three append-only logs, each addressed by a byte position that only grows:
+//
+//   - The recent log holds uncompressed records in arrival order. Most pins read only this log.
+//   - The span log holds blocks of spans, grouped by trace and compressed.
+//   - The summary log holds fragments and sources. A fragment has the counts and breadcrumbs of a run of records of
+//     one trace, and the location of its spans. A source is an interned resource and scope.
+//
+// When the recent log is full, the trace of its oldest record is sealed: all its records move to the other two logs.
+// Those share one pool of pages and are evicted oldest first, blocks before the fragments that refer to them.
+//
+// Invariants: in each log, tail <= head, and the bytes between them are whole records with correct checksums. A
+// record is published by committing the head, and after that only its watch state and derived fields change. The two
+// hash indexes and the links between recent records are derived, and Recover rebuilds them. A crash during sealing
+// leaves records in both tiers; their record counts tell the copies apart.
+//
+// A Ring is not safe for concurrent use. See docs/formats/buffer.md for the byte layout.
+package ring
+
+import (
+	"encoding/binary"
+
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+	"github.com/dalmora-pay/retrace/internal/agent/summary"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+const (
+	// The recent log takes an eighth of the memory within these bounds. Its size also limits the size of a span.
+	minRecentBytes = 1280 << 10
+	maxRecentBytes = 16 << 20
+
+	recentBytesPerBucket = 512
+	poolBytesPerBucket   = 1024
+)
+
+// Watch says whether a finished trace has changed. Its values are stored.
+type Watch uint8
+
+const (
+	// WatchNone says that no pin of the trace has had a final release.
+	WatchNone Watch = iota
+	// WatchStored says that no record has arrived since the last final release.
+	WatchStored
+	// WatchLate says that a record has arrived since the last final release.
+	WatchLate
+)
+
+// bounds is the committed extent of a log. Position zero is never used, so it can mean none.
+type bounds struct{ tail, head uint64 }
+
+// header is the state of a Ring that is not in a log.
+type header struct {
+	recent, spans, summaries bounds
+	// evictedAt is the summary.Time of the newest record whose fragment was evicted.
+	evictedAt uint64
+}
+
+// Ring is the span buffer.
+type Ring struct {
+	header    *header
+	recent    recentLog
+	pool      pagePool
+	spans     pagedLog
+	summaries pagedLog
+	fragments index // Over the summary log.
+	sources   sourceTable
+	sealer    sealer
+	reader    traceReader
+
+	// liveFragment is the position in the summary log below which no fragment has spans left.
+	liveFragment    uint64
+	lastSummaryID   summary.Time
+	eventScratch    []byte
+	fragmentScratch []byte
+}
+
+// New divides memory, which must hold at least 4 MiB, among the parts of a Ring. The caller must then call Initialize
+// if memory is zeroed, or Recover if an earlier Ring used it.
+func New(memory []byte, compression Compression) *Ring {
+	recentBytes := min(max(len(memory)/8, minRecentBytes), maxRecentBytes) &^ (mapped.Alignment - 1)
+	r := &Ring{header: &mapped.Cut[header](&memory, 1)[0]}
+	r.recent = recentLog{
+		bounds: &r.header.recent,
+		index:  mapped.Cut[bucket](&memory, recentBytes/recentBytesPerBucket),
+		data:   mapped.Cut[byte](&memory, recentBytes),
+	}
+	r.fragments = mapped.Cut[bucket](&memory, len(memory)/poolBytesPerBucket)
+	r.spans = pagedLog{bounds: &r.header.spans, pool: &r.pool, pages: mapped.Cut[uint32](&memory, len(memory)/pageBytes)}
+	r.summaries = pagedLog{bounds: &r.header.summaries, pool: &r.pool, pages: mapped.Cut[uint32](&memory, len(memory)/pageBytes)}
+	r.pool.data = memory[:len(memory)/pageBytes*pageBytes]
+	r.sealer.compressor.mode = compression
+	return r
+}
+
+// Initialize makes zeroed memory an empty ring.
+func (r *Ring) Initialize() {
+	recentStart := uint64(len(r.recent.data))
+	*r.header = header{
+		recent:    bounds{recentStart, recentStart},
+		spans:     bounds{firstPagedPosition, firstPagedPosition},
+		summaries: bounds{firstPagedPosition, firstPagedPosition},
+	}
+	r.pool.collectFreePages(make([]bool, r.pool.getPageCount()))
+	r.liveFragment = firstPagedPosition
+}
+
+// AddSpan appends a span. exact says that it came from the Go library. A span that is larger than the recent log
+// is recorded as rejected. AddSpan returns the trace's watch state.
+func (r *Ring) AddSpan(now summary.Time, id model.TraceID, source *otlp.Source, span []byte, exact bool) Watch {
+	if getRecordSize(sourcePositionBytes+len(span)+len(source.Resource)+len(source.Scope)) > uint64(len(r.recent.data)) {
+		return r.AddRejection(now, id)
+	}
+	kind := kindHintSpan
+	if exact {
+		kind = kindExactSpan
+	}
+	sourcePosition := r.internSource(source)
+	payload := r.reserveRecord(sourcePositionBytes + len(span))
+	binary.LittleEndian.PutUint64(payload, sourcePosition)
+	copy(payload[sourcePositionBytes:], span)
+	return r.commitRecord(now, id, kind, len(payload))
+}
+
+// AddEvent appends a breadcrumb event and returns the trace's watch state.
+func (r *Ring) AddEvent(now summary.Time, event *model.Event) Watch {
+	r.eventScratch = summary.AppendEvent(r.eventScratch[:0], event)
+	return r.commitRecord(now, event.TraceID, kindEvent, copy(r.reserveRecord(len(r.eventScratch)), r.eventScratch))
+}
+
+// AddRejection records that the agent refused a span of the trace, and returns the trace's watch state.
+func (r *Ring) AddRejection(now summary.Time, id model.TraceID) Watch {
+	return r.commitRecord(now, id, kindRejection, len(r.reserveRecord(0)))
+}
+
+// MarkStored sets the trace's watch state to WatchStored, even if nothing has arrived for it.
+func (r *Ring) MarkStored(now summary.Time, id model.TraceID) {
+	fingerprint := id.Fingerprint()
+	position, _ := r.recent.findNewest(id, fingerprint)
+	if position != 0 {
+		record := r.recent.getRecord(position)
+		if record.watch = WatchStored; !record.sealed {
+			return
+		}
+	}
+	if fragmentPosition := r.findFragment(id, fingerprint); fragmentPosition != 0 {
+		r.summaries.setWatch(fragmentPosition, WatchStored)
+	} else if position == 0 {
+		r.commitRecord(now, id, kindWatch, len(r.reserveRecord(0)))
+	}
+}
+
+// reserveRecord seals traces until the recent log has contiguous room for a record, and returns its payload.
+func (r *Ring) reserveRecord(payloadBytes int) []byte {
+	size, capacity := getRecordSize(payloadBytes), uint64(len(r.recent.data))
+	offset := r.recent.head % capacity
+	if remainder := capacity - offset; remainder < size {
+		r.sealUntil(capacity - remainder)
+		r.recent.appendPadding()
+		offset = 0
+	}
+	r.sealUntil(min(capacity-size, r.sealer.compressor.mode.getMaxRecentBytes()))
+	return r.recent.data[offset+recordHeaderBytes:][:payloadBytes]
+}
+
+// commitRecord publishes the record that reserveRecord made room for.
+func (r *Ring) commitRecord(now summary.Time, id model.TraceID, kind recordKind, payloadBytes int) Watch {
+	fingerprint, position := id.Fingerprint(), r.recent.head
+	record := r.recent.getRecord(position)
+	*record = recordHeader{payloadBytes: uint32(payloadBytes), kind: kind, traceID: id, arrivedAt: now}
+
+	previous, referrer := r.recent.findNewest(id, fingerprint)
+	record.summary, record.watch = r.getState(id, fingerprint, previous)
+	if record.summary.ID == 0 && kind != kindWatch {
+		r.lastSummaryID = max(r.lastSummaryID+1, now)
+		record.summary.ID = r.lastSummaryID
+	}
+	record.applyKind()
+	record.checksum = record.computeChecksum(position)
+	r.recent.linkRecord(position, fingerprint, previous, referrer)
+	mapped.Commit(&r.recent.head, position+getRecordSize(payloadBytes))
+	return record.watch
+}
+
+// getState returns the latest state of a trace, given the position of its newest recent record or zero.
+func (r *Ring) getState(id model.TraceID, fingerprint model.Fingerprint, newest uint64) (summary.Summary, Watch) {
+	if newest != 0 {
+		record := r.recent.getRecord(newest)
+		return record.summary, record.watch
+	}
+	if position := r.findFragment(id, fingerprint); position != 0 {
+		found := r.readFragment(position)
+		return found.summary, found.watch
+	}
+	return summary.Summary{}, WatchNone
+}
+
+// GetWrittenBytes returns a counter of the bytes appended to the span and summary logs.
+func (r *Ring) GetWrittenBytes() uint64 { return r.spans.head + r.summaries.head }
+
+// GetPoolBytes returns the capacity that the span and summary logs share.
+func (r *Ring) GetPoolBytes() uint64 { return uint64(len(r.pool.data)) }
+
+// GetEvictionTime returns the arrival time of the newest record whose summary was evicted, or zero.
+func (r *Ring) GetEvictionTime() summary.Time { return summary.Time(r.header.evictedAt) }
+
+// HasWrapped reports whether spans have been evicted.
+func (r *Ring) HasWrapped() bool { return r.spans.tail > firstPagedPosition }
+
+// GetOldestTime returns the arrival time of the oldest record whose spans are still held, or zero.
+func (r *Ring) GetOldestTime() summary.Time {
+	if r.skipEvictedFragments(); r.liveFragment < r.summaries.head {
+		return r.readFragment(r.liveFragment).firstArrivedAt
+	}
+	if position := r.recent.skipPadding(r.recent.tail); position < r.recent.head {
+		return r.recent.getRecord(position).arrivedAt
+	}
+	return 0
+}

@@ -1,0 +1,56 @@
+package ring
+
+import (
+	"bytes"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+const (
+	maxInternedSourceCount = 4096
+	// A source is appended again once the summary log has grown by the pool size divided by sourceRenewalShare. That
+	// is well below the share of fragments that outlive their spans, so a source outlives the spans that refer to it.
+	sourceRenewalShare = 8 * retainedSummaryShare
+)
+
+// sourceTable remembers where in the summary log the recently used sources are.
+type sourceTable struct {
+	positions    map[uint64]uint64 // By hash of the content.
+	lastPosition uint64
+	last         otlp.Source // It aliases encoded.
+	encoded      []byte
+	scratch      []byte
+}
+
+func decodeSource(body []byte) otlp.Source {
+	reader := codec.NewReader(body)
+	return otlp.Source{Resource: reader.ReadBytes(), Scope: reader.ReadBytes()}
+}
+
+// internSource returns the position of a recent frame that holds source.
+func (r *Ring) internSource(source *otlp.Source) uint64 {
+	table := &r.sources
+	if r.isSourceRecent(table.lastPosition) && bytes.Equal(source.Scope, table.last.Scope) && bytes.Equal(source.Resource, table.last.Resource) {
+		return table.lastPosition
+	}
+	table.encoded = codec.AppendBytes(codec.AppendBytes(table.encoded[:0], source.Resource), source.Scope)
+	hash := xxhash.Sum64(table.encoded)
+	position := table.positions[hash]
+	if !r.isSourceRecent(position) || !bytes.Equal(r.summaries.readBody(r.summaries.readFrame(position), &table.scratch), table.encoded) {
+		if table.positions == nil || len(table.positions) >= maxInternedSourceCount {
+			table.positions = map[uint64]uint64{}
+		}
+		position = r.appendFrame(&r.summaries, frameSource, WatchNone, table.encoded)
+		table.positions[hash] = position
+	}
+	table.lastPosition, table.last = position, decodeSource(table.encoded)
+	return position
+}
+
+func (r *Ring) isSourceRecent(position uint64) bool {
+	return position >= r.summaries.tail &&
+		r.summaries.head-position <= r.GetPoolBytes()/sourceRenewalShare+uint64(len(r.sources.encoded))
+}

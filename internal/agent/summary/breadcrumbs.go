@@ -1,0 +1,186 @@
+package summary
+
+import (
+	"encoding/binary"
+
+	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// The bits of an encoded entry's tag.
+const (
+	tagCall = 1 << iota
+	tagEnded
+	tagHasInboundCall
+	tagHasHost
+)
+
+// maxLinearSearchCount is the entry count above which Breadcrumbs builds a hash index.
+const maxLinearSearchCount = 32
+
+type entryKey struct {
+	id     uint64 // A visit ID or a call ID.
+	isCall bool
+}
+
+// entry is the latest state of one visit or one outbound call.
+type entry struct {
+	entryKey
+	inboundCall          model.CallID
+	host                 model.HostKey
+	spanCount, callCount uint32
+	flags                uint8
+	ended                bool
+}
+
+// AppendEvent appends the encoding of one event. The concatenation of encodings, in arrival order, is valid input
+// for Breadcrumbs.Merge.
+func AppendEvent(dst []byte, event *model.Event) []byte {
+	if event.Kind == model.EventCall {
+		call := entry{entryKey: entryKey{uint64(event.Call.ID), true}, host: event.Call.Callee, flags: uint8(event.Call.Flags)}
+		return call.appendTo(dst)
+	}
+	visit := entry{
+		entryKey: entryKey{id: event.VisitID}, inboundCall: event.Visit.CallID, host: event.Visit.Caller,
+		spanCount: event.SpanCount, callCount: event.CallCount,
+		flags: uint8(event.Visit.Flags &^ model.VisitOpen), ended: event.Kind == model.EventVisitEnd,
+	}
+	return visit.appendTo(dst)
+}
+
+func (e *entry) appendTo(dst []byte) []byte {
+	tagOffset := len(dst)
+	dst = binary.LittleEndian.AppendUint64(append(dst, 0, e.flags), e.id)
+	if e.isCall {
+		dst[tagOffset] |= tagCall
+	}
+	if e.inboundCall != 0 {
+		dst[tagOffset] |= tagHasInboundCall
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(e.inboundCall))
+	}
+	if e.host != 0 {
+		dst[tagOffset] |= tagHasHost
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(e.host))
+	}
+	if e.ended {
+		dst[tagOffset] |= tagEnded
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(e.spanCount)), uint64(e.callCount))
+	}
+	return dst
+}
+
+func readEntry(reader *codec.Reader) entry {
+	tag := reader.ReadUint8()
+	e := entry{flags: reader.ReadUint8(), entryKey: entryKey{reader.ReadFixed64(), tag&tagCall != 0}, ended: tag&tagEnded != 0}
+	if tag&tagHasInboundCall != 0 {
+		e.inboundCall = model.CallID(reader.ReadFixed64())
+	}
+	if tag&tagHasHost != 0 {
+		e.host = model.HostKey(reader.ReadFixed64())
+	}
+	if e.ended {
+		e.spanCount, e.callCount = reader.ReadUvarint32(), reader.ReadUvarint32()
+	}
+	return e
+}
+
+// Breadcrumbs holds the visits and outbound calls of one trace on one host. The zero value is empty.
+type Breadcrumbs struct {
+	entries []entry
+	indexes map[entryKey]int // Of a prefix of entries. It is nil until the list is long.
+}
+
+// Reset removes all entries.
+func (b *Breadcrumbs) Reset() { b.entries, b.indexes = b.entries[:0], nil }
+
+// Truncate keeps the first maxCount entries and reports whether there were more.
+func (b *Breadcrumbs) Truncate(maxCount int) bool {
+	if len(b.entries) <= maxCount {
+		return false
+	}
+	for _, removed := range b.entries[maxCount:] {
+		delete(b.indexes, removed.entryKey)
+	}
+	b.entries = b.entries[:maxCount]
+	return true
+}
+
+// Len returns the number of visits and calls.
+func (b *Breadcrumbs) Len() int { return len(b.entries) }
+
+// Merge applies the output of AppendEvent or AppendTo. A later entry replaces an earlier one with the same ID, except
+// that an ended visit stays ended. Merging a suffix of the input again therefore changes nothing.
+func (b *Breadcrumbs) Merge(encoded []byte) {
+	for reader := codec.NewReader(encoded); reader.HasMore(); {
+		update := readEntry(&reader)
+		if existing := b.findEntry(update.entryKey); existing == nil {
+			b.entries = append(b.entries, update)
+		} else if update.ended || !existing.ended {
+			*existing = update
+		}
+	}
+}
+
+func (b *Breadcrumbs) findEntry(key entryKey) *entry {
+	if len(b.entries) <= maxLinearSearchCount {
+		for index := range b.entries {
+			if b.entries[index].entryKey == key {
+				return &b.entries[index]
+			}
+		}
+		return nil
+	}
+	if b.indexes == nil {
+		b.indexes = make(map[entryKey]int, len(b.entries))
+	}
+	for index := len(b.indexes); index < len(b.entries); index++ {
+		b.indexes[b.entries[index].entryKey] = index
+	}
+	if index, found := b.indexes[key]; found {
+		return &b.entries[index]
+	}
+	return nil
+}
+
+// AppendTo appends the encoding of all entries.
+func (b *Breadcrumbs) AppendTo(dst []byte) []byte {
+	for index := range b.entries {
+		dst = b.entries[index].appendTo(dst)
+	}
+	return dst
+}
+
+// Load replaces the entries with the output of one call of AppendTo.
+func (b *Breadcrumbs) Load(encoded []byte) {
+	b.Reset()
+	for reader := codec.NewReader(encoded); reader.HasMore(); {
+		b.entries = append(b.entries, readEntry(&reader))
+	}
+}
+
+// FillReport appends to report.Visits and report.Calls. It sets model.ReportRecordsDropped if the end records of the
+// visits disagree with the calls and with exactSpanCount, the number of spans that arrived from the Go library.
+// report.Flags must already say whether breadcrumbs were evicted or cut.
+func (b *Breadcrumbs) FillReport(report *model.Report, exactSpanCount uint32) {
+	allVisitsCounted := report.Flags&(model.ReportSummaryTruncated|model.ReportSizeLimit) == 0
+	missingSpanCount, missingCallCount := -int64(exactSpanCount), int64(0)
+	for index := range b.entries {
+		e := &b.entries[index]
+		if e.isCall {
+			missingCallCount--
+			report.Calls = append(report.Calls, model.Call{ID: model.CallID(e.id), Callee: e.host, Flags: model.CallFlags(e.flags)})
+			continue
+		}
+		visit := model.Visit{CallID: e.inboundCall, Caller: e.host, Flags: model.VisitFlags(e.flags)}
+		if !e.ended {
+			visit.Flags |= model.VisitOpen
+			allVisitsCounted = false
+		}
+		missingSpanCount += int64(e.spanCount)
+		missingCallCount += int64(e.callCount)
+		report.Visits = append(report.Visits, visit)
+	}
+	if missingSpanCount > 0 || missingCallCount > 0 || allVisitsCounted && (missingSpanCount < 0 || missingCallCount < 0) {
+		report.Flags |= model.ReportRecordsDropped
+	}
+}
