@@ -68,7 +68,7 @@ func (e *SpanEncoder) EncodeSpan(visit *Visit, spanIndex int32) (encoded []byte,
 	span = binary.LittleEndian.AppendUint64(append(span, tagEndTime), uint64(e.epochUnixNano+int64(end)))
 
 	r := random(spanID)
-	spanBytes = min(max(r.drawCount(visit.spanBytes), fixedSpanBytes), maxSpanBytes)
+	spanBytes = r.drawSpanBytes(visit)
 	if e.hasAttributes {
 		span = e.workload.appendHTTPAttributes(span, visit, spanBytes-fixedSpanBytes, r)
 	} else {
@@ -76,6 +76,16 @@ func (e *SpanEncoder) EncodeSpan(visit *Visit, spanIndex int32) (encoded []byte,
 	}
 	e.buffer = span
 	return span, spanBytes
+}
+
+// GetSpanBytes returns the size of a span as FORMAT.md counts it.
+func (visit *Visit) GetSpanBytes(spanIndex int32) int {
+	r := random(computeSpanID(&visit.TraceID, visit.Index, visit.SpanCount-1-spanIndex))
+	return r.drawSpanBytes(visit)
+}
+
+func (r *random) drawSpanBytes(visit *Visit) int {
+	return min(max(r.drawCount(visit.spanBytes), fixedSpanBytes), maxSpanBytes)
 }
 
 func appendRandomAttribute(span []byte, payloadBytes int, r random) []byte {
