@@ -73,6 +73,9 @@ func (w *Workload) addStream(stream *Stream, classWeights []float64) {
 	w.Streams = append(w.Streams, stream)
 }
 
+// GetPhaseStreams returns the streams of triggered requests.
+func (w *Workload) GetPhaseStreams() []*Stream { return w.Streams[:len(w.Scenario.Triggers)] }
+
 // GetServiceName returns the service.name of a host.
 func (w *Workload) GetServiceName(host int) string {
 	return w.services[w.Scenario.Fleet.GetService(host)].name

@@ -1,0 +1,154 @@
+// Package checker classifies every triggered request of a run by the outcome table of scenarios/FORMAT.md.
+//
+// It rebuilds the expected spans from the seed and reads the stored traces through the public API. It imports nothing
+// of the coordinator, so a mistake in the coordinator's completeness logic cannot hide itself.
+//
+// A request is classified on the machine of its first source. That machine does not see the answers to other machines'
+// triggers, so it takes one as accepted if the trace lists it. A machine whose later source was accepted checks the one
+// case that this leaves open: that the trace exists.
+package checker
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/sim/clock"
+	"github.com/dalmora-pay/retrace/internal/sim/ledger"
+	"github.com/dalmora-pay/retrace/internal/sim/report"
+	"github.com/dalmora-pay/retrace/internal/sim/workload"
+)
+
+const (
+	targetBatchBytes = 4 << 20
+	sizeSampleCount  = 200
+	// faultMargin is the time after a request's last span or trigger in which an agent fault still affects it.
+	faultMargin = 5 * time.Second
+)
+
+// TraceReader has the contract of client.Client.GetTraces.
+type TraceReader interface {
+	GetTraces(ctx context.Context, ids []client.TraceID) ([]*client.Trace, error)
+}
+
+// Checker checks the requests that one machine triggered.
+type Checker struct {
+	workload     *workload.Workload
+	machine      workload.Machine
+	answers      *ledger.Ledger
+	clock        *clock.Clock
+	endTime      time.Duration
+	hostIndexes  map[string]int
+	isLocal      []bool // By host index.
+	checkedCount atomic.Int64
+}
+
+// New returns the checker of a machine whose generator records into answers.
+func New(w *workload.Workload, machine workload.Machine, answers *ledger.Ledger, runClock *clock.Clock) *Checker {
+	c := &Checker{workload: w, machine: machine, answers: answers, clock: runClock, endTime: w.Scenario.GetEndTime(), hostIndexes: map[string]int{}}
+	for index, name := range w.HostNames {
+		c.hostIndexes[name] = index
+		c.isLocal = append(c.isLocal, machine.HasHost(index))
+	}
+	return c
+}
+
+// GetCheckedCount returns the number of requests that CheckRequests has read so far.
+func (c *Checker) GetCheckedCount() int64 { return c.checkedCount.Load() }
+
+// CheckRequests returns the outcomes as of the end of the drain, and must not start before it. An accepted request
+// whose read fails is a violation, so reader should retry. newOutcomes returns an empty accumulator.
+func (c *Checker) CheckRequests(ctx context.Context, reader TraceReader, faults []report.Fault, workerCount int, newOutcomes func() *report.Outcomes) *report.Outcomes {
+	hostFaults := make([][]report.Fault, len(c.isLocal))
+	for _, fault := range faults {
+		for _, name := range fault.Nodes {
+			if host, found := c.hostIndexes[name]; found && fault.Agent {
+				hostFaults[host] = append(hostFaults[host], fault)
+			}
+		}
+	}
+	ranges := make(chan arrivalRange)
+	workers := make([]*worker, workerCount)
+	var running sync.WaitGroup
+	for index := range workers {
+		workers[index] = c.newWorker(hostFaults, newOutcomes())
+		running.Go(func() {
+			for next := range ranges {
+				workers[index].checkRange(ctx, reader, next)
+			}
+		})
+	}
+	c.splitArrivals(ctx, ranges)
+	running.Wait()
+	outcomes := newOutcomes()
+	for _, finished := range workers {
+		outcomes.Merge(finished.outcomes)
+	}
+	return outcomes
+}
+
+// arrivalRange is up to count consecutive arrivals of a phase.
+type arrivalRange struct {
+	cursor workload.Cursor
+	count  int
+	// batchSize is the number of traces in one read.
+	batchSize int
+}
+
+func (c *Checker) splitArrivals(ctx context.Context, ranges chan<- arrivalRange) {
+	defer close(ranges)
+	for _, stream := range c.workload.GetPhaseStreams() {
+		batchSize := c.chooseBatchSize(stream)
+		count := batchSize * c.machine.Count
+		for cursor := stream.NewCursor(); cursor.IsValid() && ctx.Err() == nil; {
+			ranges <- arrivalRange{*cursor, count, batchSize}
+			for range count {
+				cursor.Advance()
+			}
+		}
+	}
+}
+
+func (c *Checker) chooseBatchSize(stream *workload.Stream) int {
+	builder := c.workload.NewBuilder()
+	requestCount, spanBytes := 0, 1
+	for cursor := stream.NewCursor(); cursor.IsValid() && requestCount < sizeSampleCount; cursor.Advance() {
+		requestCount++
+		for _, visit := range builder.BuildRequest(cursor.Arrival).Visits {
+			spanBytes += int(visit.SpanCount) * visit.GetSpanBytes(0)
+		}
+	}
+	return min(max(1, targetBatchBytes*requestCount/spanBytes), client.MaxBatchSize)
+}
+
+func (c *Checker) isFinished(trace *client.Trace) bool {
+	return trace != nil && trace.Status != client.StatusCollecting && c.clock.ConvertTimestamp(trace.FinishedAt) <= c.endTime
+}
+
+func (c *Checker) isAccepted(request *workload.Request, sourceIndex int, trace *client.Trace) bool {
+	if host := request.Sources[sourceIndex].Host; !c.isLocal[host] {
+		return c.hasTriggerFrom(trace, host)
+	}
+	return c.answers.GetAnswer(ledger.NewKey(request.Index, sourceIndex)) == ledger.Accepted
+}
+
+func (c *Checker) hasTriggerFrom(trace *client.Trace, host int) bool {
+	return trace != nil && slices.ContainsFunc(trace.Triggers, func(trigger client.Trigger) bool {
+		return trigger.Host == c.workload.HostNames[host]
+	})
+}
+
+// findFirstTrigger returns the scheduled time of the first accepted trigger, or else of the first trigger.
+func (c *Checker) findFirstTrigger(request *workload.Request, trace *client.Trace) (triggerTime time.Duration, isAccepted bool) {
+	triggerTime = request.Sources[0].Time
+	for index, source := range request.Sources {
+		accepted := c.isAccepted(request, index, trace)
+		if accepted && !isAccepted || accepted == isAccepted && source.Time < triggerTime {
+			triggerTime, isAccepted = source.Time, accepted
+		}
+	}
+	return triggerTime, isAccepted
+}

@@ -1,0 +1,200 @@
+package report
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/sim/scenario"
+)
+
+const (
+	maxSamplesPerKind = 4
+	// faultWindowS is the length of the period after each fault that gets its own figures.
+	faultWindowS = 5
+)
+
+// Counts counts triggered requests. Offered = Complete + Incomplete + Refused + Violations.
+type Counts struct {
+	Offered    int64 `json:"offered"`
+	Accepted   int64 `json:"accepted"`
+	Refused    int64 `json:"refused"`
+	Complete   int64 `json:"complete"`
+	Incomplete int64 `json:"incomplete"`
+	Violations int64 `json:"violations"`
+	Broadcast  int64 `json:"broadcast"`
+	// HostPins and SpanBytes are sums over the complete requests. SpanBytes counts as the scenario format does.
+	HostPins  int64 `json:"host_pins"`
+	SpanBytes int64 `json:"span_bytes"`
+}
+
+// Merge adds the counts of other.
+func (c *Counts) Merge(other *Counts) {
+	c.Offered += other.Offered
+	c.Accepted += other.Accepted
+	c.Refused += other.Refused
+	c.Complete += other.Complete
+	c.Incomplete += other.Incomplete
+	c.Violations += other.Violations
+	c.Broadcast += other.Broadcast
+	c.HostPins += other.HostPins
+	c.SpanBytes += other.SpanBytes
+}
+
+// GetCompleteRatio returns complete over offered requests, or 1 if none was offered.
+func (c *Counts) GetCompleteRatio() float64 {
+	if c.Offered == 0 {
+		return 1
+	}
+	return float64(c.Complete) / float64(c.Offered)
+}
+
+// TriggerOutcomes accumulates the requests of one trigger name.
+type TriggerOutcomes struct {
+	Counts
+	Unaffected      Counts    `json:"unaffected"`
+	PinLatency      Histogram `json:"pin_latency"`
+	ReadableLatency Histogram `json:"readable_latency"`
+}
+
+// Interval is the scenario time from StartS up to EndS.
+type Interval struct {
+	StartS float64 `json:"start_s"`
+	EndS   float64 `json:"end_s"`
+}
+
+// PeriodOutcomes accumulates the requests whose first trigger is scheduled in an interval.
+type PeriodOutcomes struct {
+	Interval
+	Counts
+	PinLatency Histogram `json:"pin_latency"`
+}
+
+// Sample is an example of a finding.
+type Sample struct {
+	TraceID model.TraceID `json:"trace_id"`
+	Trigger string        `json:"trigger"`
+	AtS     float64       `json:"at_s"`
+	Detail  string        `json:"detail,omitempty"`
+}
+
+// Finding counts the requests with one kind of violation, incompleteness or refusal.
+type Finding struct {
+	Count   int64    `json:"count"`
+	Samples []Sample `json:"samples"`
+}
+
+// Findings is indexed by kind.
+type Findings map[string]Finding
+
+// AddRequest counts one request. It calls buildSample only while the kind needs more samples.
+func (findings Findings) AddRequest(kind string, buildSample func() Sample) {
+	finding := findings[kind]
+	if finding.Count++; len(finding.Samples) < maxSamplesPerKind {
+		finding.Samples = append(finding.Samples, buildSample())
+	}
+	findings[kind] = finding
+}
+
+func (findings Findings) merge(others Findings) {
+	for kind, other := range others {
+		samples := append(findings[kind].Samples, other.Samples...)
+		findings[kind] = Finding{Count: findings[kind].Count + other.Count, Samples: samples[:min(len(samples), maxSamplesPerKind)]}
+	}
+}
+
+// Outcomes is what the checker finds.
+type Outcomes struct {
+	Triggers map[string]*TriggerOutcomes `json:"triggers"`
+	// Windows are the periods between changes of the offered rate, and the periods after faults. They may overlap.
+	Windows []PeriodOutcomes `json:"windows"`
+	// Seconds has one element for each second from time 0 to the end of the drain.
+	Seconds           []PeriodOutcomes `json:"seconds"`
+	Violations        Findings         `json:"violations"`
+	IncompleteReasons Findings         `json:"incomplete_reasons"`
+	RefusalReasons    Findings         `json:"refusal_reasons"`
+}
+
+// NewOutcomes returns empty outcomes. externalFaults are the faults that the scenario does not list.
+func NewOutcomes(s *scenario.Scenario, externalFaults []Fault) *Outcomes {
+	outcomes := &Outcomes{Triggers: map[string]*TriggerOutcomes{}, Violations: Findings{}, IncompleteReasons: Findings{}, RefusalReasons: Findings{}}
+	for _, name := range s.GetTriggerNames() {
+		outcomes.Triggers[name] = &TriggerOutcomes{}
+	}
+	for _, window := range listWindows(s, externalFaults) {
+		outcomes.Windows = append(outcomes.Windows, PeriodOutcomes{Interval: window})
+	}
+	for second := range int(math.Ceil(s.DurationS + s.DrainS)) {
+		outcomes.Seconds = append(outcomes.Seconds, PeriodOutcomes{Interval: Interval{float64(second), float64(second + 1)}})
+	}
+	return outcomes
+}
+
+// listRateIntervals splits the scenario at each start and end of a phase or a ramp.
+func listRateIntervals(s *scenario.Scenario) []Interval {
+	boundaries := []float64{0, s.DurationS}
+	for _, phase := range s.Triggers {
+		boundaries = append(boundaries, phase.StartS, min(phase.StartS+phase.RampS, phase.EndS), phase.EndS)
+	}
+	slices.Sort(boundaries)
+	boundaries = slices.Compact(boundaries)
+	var intervals []Interval
+	for index, end := range boundaries[1:] {
+		intervals = append(intervals, Interval{boundaries[index], end})
+	}
+	return intervals
+}
+
+func listWindows(s *scenario.Scenario, externalFaults []Fault) []Interval {
+	windows := listRateIntervals(s)
+	for _, fault := range s.Faults {
+		windows = append(windows, Interval{fault.AtS, fault.AtS + faultWindowS})
+	}
+	for _, fault := range externalFaults {
+		windows = append(windows, Interval{fault.StartS, fault.StartS + faultWindowS})
+	}
+	slices.SortFunc(windows, func(a, b Interval) int { return cmp.Or(cmp.Compare(a.StartS, b.StartS), cmp.Compare(a.EndS, b.EndS)) })
+	return slices.Compact(windows)
+}
+
+// FindPeak returns the first interval with the highest mean offered trigger rate.
+func FindPeak(s *scenario.Scenario) Interval {
+	var peak Interval
+	peakRate := -1.0
+	for _, interval := range listRateIntervals(s) {
+		var rate float64
+		for _, phase := range s.Triggers {
+			if middle := (interval.StartS + interval.EndS) / 2; middle > phase.StartS && middle < phase.EndS {
+				rate += phase.RatePerS * min(1, (middle-phase.StartS)/phase.RampS)
+			}
+		}
+		if rate > peakRate {
+			peak, peakRate = interval, rate
+		}
+	}
+	return peak
+}
+
+// Merge adds other, which must come from NewOutcomes with equal arguments.
+func (o *Outcomes) Merge(other *Outcomes) {
+	for name, added := range other.Triggers {
+		trigger := o.Triggers[name]
+		trigger.Merge(&added.Counts)
+		trigger.Unaffected.Merge(&added.Unaffected)
+		trigger.PinLatency.Merge(&added.PinLatency)
+		trigger.ReadableLatency.Merge(&added.ReadableLatency)
+	}
+	mergePeriods(o.Windows, other.Windows)
+	mergePeriods(o.Seconds, other.Seconds)
+	o.Violations.merge(other.Violations)
+	o.IncompleteReasons.merge(other.IncompleteReasons)
+	o.RefusalReasons.merge(other.RefusalReasons)
+}
+
+func mergePeriods(periods, others []PeriodOutcomes) {
+	for index := range others {
+		periods[index].Merge(&others[index].Counts)
+		periods[index].PinLatency.Merge(&others[index].PinLatency)
+	}
+}

@@ -1,0 +1,158 @@
+package report
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+)
+
+// Report is the final result of a run. docs/simulator.md describes its fields.
+type Report struct {
+	Valid          bool     `json:"valid"`
+	InvalidReasons []string `json:"invalid_reasons,omitempty"`
+	ViolationCount int64    `json:"violation_count"`
+	Deployment
+	Seed         int64   `json:"seed"`
+	MachineCount int     `json:"machine_count"`
+	RunS         float64 `json:"run_s"`
+	Resources
+	BroadcastShare    float64                  `json:"broadcast_share"`
+	Goodput           Goodput                  `json:"goodput"`
+	Traffic           Traffic                  `json:"traffic"`
+	Triggers          map[string]TriggerReport `json:"triggers"`
+	Violations        Findings                 `json:"violations"`
+	IncompleteReasons Findings                 `json:"incomplete_reasons"`
+	RefusalReasons    Findings                 `json:"refusal_reasons"`
+	Faults            []Fault                  `json:"faults"`
+	Windows           []PeriodReport           `json:"windows"`
+	Seconds           []PeriodReport           `json:"seconds"`
+}
+
+// Goodput holds the rates in the interval of FindPeak.
+type Goodput struct {
+	Interval
+	OfferedPerS   float64 `json:"offered_per_s"`
+	TracesPerS    float64 `json:"traces_per_s"`
+	HostPinsPerS  float64 `json:"host_pins_per_s"`
+	MegabytesPerS float64 `json:"megabytes_per_s"`
+}
+
+// TriggerReport describes the requests of one trigger name.
+type TriggerReport struct {
+	Counts
+	Unaffected        Counts      `json:"unaffected"`
+	PinLatencyMS      Percentiles `json:"pin_latency_ms"`
+	ReadableLatencyMS Percentiles `json:"readable_latency_ms"`
+}
+
+// PeriodReport describes the requests whose first trigger is scheduled in an interval.
+type PeriodReport struct {
+	Interval
+	Counts
+	PinLatencyMS Percentiles `json:"pin_latency_ms"`
+}
+
+// BuildReport computes the report of the result.
+func (r *Result) BuildReport() *Report {
+	s, outcomes := &r.Run.Scenario, r.Outcomes
+	report := &Report{
+		InvalidReasons: r.listInvalidReasons(), Deployment: r.Deployment, Seed: s.Seed, MachineCount: r.Run.MachineCount,
+		RunS: s.WarmupS + s.DurationS + s.DrainS, Resources: r.Resources, Traffic: r.Traffic,
+		Triggers:   map[string]TriggerReport{},
+		Violations: outcomes.Violations, IncompleteReasons: outcomes.IncompleteReasons, RefusalReasons: outcomes.RefusalReasons,
+		Faults:  append(append([]Fault{}, r.Faults...), r.Run.ExternalFaults...),
+		Windows: buildPeriodReports(outcomes.Windows), Seconds: buildPeriodReports(outcomes.Seconds),
+	}
+	report.Valid = len(report.InvalidReasons) == 0
+	slices.SortStableFunc(report.Faults, func(a, b Fault) int { return cmp.Compare(a.StartS, b.StartS) })
+	for _, finding := range outcomes.Violations {
+		report.ViolationCount += finding.Count
+	}
+	var total Counts
+	for name, trigger := range outcomes.Triggers {
+		total.Merge(&trigger.Counts)
+		report.Triggers[name] = TriggerReport{trigger.Counts, trigger.Unaffected, trigger.PinLatency.GetPercentiles(), trigger.ReadableLatency.GetPercentiles()}
+	}
+	report.BroadcastShare = float64(total.Broadcast) / float64(max(1, total.Complete+total.Incomplete))
+	peak := FindPeak(s)
+	for _, window := range report.Windows {
+		if lengthS := peak.EndS - peak.StartS; window.Interval == peak {
+			report.Goodput = Goodput{
+				Interval: peak, OfferedPerS: float64(window.Offered) / lengthS, TracesPerS: float64(window.Complete) / lengthS,
+				HostPinsPerS: float64(window.HostPins) / lengthS, MegabytesPerS: float64(window.SpanBytes) / 1e6 / lengthS,
+			}
+		}
+	}
+	return report
+}
+
+func buildPeriodReports(periods []PeriodOutcomes) []PeriodReport {
+	reports := make([]PeriodReport, len(periods))
+	for index, period := range periods {
+		reports[index] = PeriodReport{period.Interval, period.Counts, period.PinLatency.GetPercentiles()}
+	}
+	return reports
+}
+
+func (r *Result) listInvalidReasons() []string {
+	reasons := slices.Clone(r.Errors)
+	for name, lateness := range map[string]Lateness{"spans": r.Traffic.Spans, "triggers": r.Traffic.Triggers} {
+		if share := lateness.getLateShare(); share > maxLateShare {
+			reasons = append(reasons, fmt.Sprintf("%.1f%% of %s were submitted over %v late", 100*share, name, lateThreshold))
+		}
+	}
+	var missing []int
+	for index := range r.Run.MachineCount {
+		if !slices.Contains(r.MachineIndexes, index) {
+			missing = append(missing, index)
+		}
+	}
+	if len(missing) > 0 {
+		reasons = append(reasons, fmt.Sprintf("the results of machines %v are missing", missing))
+	}
+	slices.Sort(reasons)
+	return reasons
+}
+
+// CheckPassed returns an error unless the run is valid and has no violation.
+func (r *Report) CheckPassed() error {
+	var problems []error
+	if r.ViolationCount > 0 {
+		problems = append(problems, fmt.Errorf("the run has %d violations", r.ViolationCount))
+	}
+	if !r.Valid {
+		problems = append(problems, fmt.Errorf("the run is invalid: %s", strings.Join(r.InvalidReasons, "; ")))
+	}
+	return errors.Join(problems...)
+}
+
+// WriteFile writes the report as JSON.
+func (r *Report) WriteFile(path string) error {
+	content, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode report: %w", err)
+	}
+	return os.WriteFile(path, append(content, '\n'), 0o644)
+}
+
+// ReadReport reads a file that Report.WriteFile wrote.
+func ReadReport(path string) (*Report, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read report: %w", err)
+	}
+	defer file.Close()
+	var report Report
+	if err := json.NewDecoder(io.LimitReader(file, maxResultBytes)).Decode(&report); err != nil {
+		return nil, fmt.Errorf("read report %s: %w", path, err)
+	}
+	if report.Triggers == nil {
+		return nil, fmt.Errorf("read report %s: the field triggers is missing", path)
+	}
+	return &report, nil
+}

@@ -1,0 +1,72 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"text/tabwriter"
+)
+
+// PrintSummary writes the main figures as text, with the verdict last.
+func (r *Report) PrintSummary(output io.Writer) {
+	fmt.Fprintf(output, "%s, seed %d: %d agents, %d coordinators (%s), %d shards with %d replicas, %d cores\n",
+		r.ScenarioName, r.Seed, r.AgentCount, r.CoordinatorCount, r.CoordinatorStorage, r.ShardCount, r.ReplicaCount, r.CoreCount)
+	printFindings(output, "violation", r.Violations)
+	printFindings(output, "incomplete", r.IncompleteReasons)
+	printFindings(output, "refused", r.RefusalReasons)
+	r.printTable(output)
+	fmt.Fprintf(output, "CPU s (cores at peak): agents %.1f (%.2f), coordinators %.1f (%.2f), generator %.1f (%.2f)\n",
+		r.CPUSeconds.Agents, r.PeakCores.Agents, r.CPUSeconds.Coordinators, r.PeakCores.Coordinators, r.CPUSeconds.Generator, r.PeakCores.Generator)
+	fmt.Fprintf(output, "peak RSS: agent %d MB, coordinator %d MB; min history %.1f s; pins at end %d; broadcast %.2f%%\n",
+		r.AgentPeakRSSBytes/1e6, r.CoordinatorPeakRSSBytes/1e6, r.MinHistoryS, r.FinalPinCount, 100*r.BroadcastShare)
+	fmt.Fprintf(output, "late: spans %.2f%%, triggers %.2f%%, max %.0f ms; dropped records %d; check %.1f s\n",
+		100*r.Traffic.Spans.getLateShare(), 100*r.Traffic.Triggers.getLateShare(), max(r.Traffic.Spans.MaxMS, r.Traffic.Triggers.MaxMS),
+		r.Traffic.DroppedRecordCount, r.CheckS)
+	fmt.Fprintf(output, "goodput from %g s to %g s: %.0f traces/s of %.0f offered, %.0f host pins/s, %.1f MB/s\n",
+		r.Goodput.StartS, r.Goodput.EndS, r.Goodput.TracesPerS, r.Goodput.OfferedPerS, r.Goodput.HostPinsPerS, r.Goodput.MegabytesPerS)
+	fmt.Fprintf(output, "valid: %t, violations: %d\n", r.Valid, r.ViolationCount)
+}
+
+func (r *Report) printTable(output io.Writer) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\toffered\trefused\tincomplete\tcomplete\tpin p50/p99 ms\treadable p50/p99 ms")
+	printRow := func(label string, counts Counts, pinLatency, readableLatency string) {
+		// Rounding down keeps a ratio below 1 from printing as 100%.
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.3f%%\t%s\t%s\n", label, counts.Offered, counts.Refused, counts.Incomplete,
+			math.Floor(1e5*counts.GetCompleteRatio())/1e3, pinLatency, readableLatency)
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Triggers)) {
+		trigger := r.Triggers[name]
+		printRow(fmt.Sprintf("%q", name), trigger.Counts, formatPercentiles(trigger.PinLatencyMS), formatPercentiles(trigger.ReadableLatencyMS))
+		if trigger.Unaffected.Offered < trigger.Offered {
+			printRow("  unaffected", trigger.Unaffected, "", "")
+		}
+	}
+	for _, window := range r.Windows {
+		printRow(fmt.Sprintf("%g-%g s", window.StartS, window.EndS), window.Counts, formatPercentiles(window.PinLatencyMS), "")
+	}
+	table.Flush()
+}
+
+func formatPercentiles(percentiles Percentiles) string {
+	return formatLatency(percentiles.P50) + "/" + formatLatency(percentiles.P99)
+}
+
+func formatLatency(milliseconds *float64) string {
+	if milliseconds == nil {
+		return "inf"
+	}
+	return fmt.Sprintf("%.1f", *milliseconds)
+}
+
+func printFindings(output io.Writer, label string, findings Findings) {
+	for _, kind := range slices.Sorted(maps.Keys(findings)) {
+		fmt.Fprintf(output, "%s %s: %d", label, kind, findings[kind].Count)
+		if samples := findings[kind].Samples; len(samples) > 0 {
+			fmt.Fprintf(output, ", such as %v at %.1f s %.160s", samples[0].TraceID, samples[0].AtS, samples[0].Detail)
+		}
+		fmt.Fprintln(output)
+	}
+}
