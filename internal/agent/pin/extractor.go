@@ -104,7 +104,7 @@ func findAttributeHint(key []byte, value otlp.Value) model.HostKey {
 		if name, _ := value.GetString(); len(name) > 0 {
 			return model.HashHostName(string(name))
 		}
-	case "network.peer.address", "net.sock.peer.addr", "net.peer.ip":
+	case "network.peer.address", "server.address", "client.address", "net.sock.peer.addr", "net.peer.ip":
 		text, _ := value.GetString()
 		if address, err := netip.ParseAddr(string(text)); err == nil {
 			return model.HashHostAddress(address)

@@ -88,7 +88,7 @@ type Table struct {
 // NewTable returns a table with no pins.
 func NewTable(options Options) *Table {
 	t := &Table{Options: options, slots: make([]slot, 1), buckets: make([]uint32, 1024), deferredTraces: map[model.TraceID]struct{}{}}
-	t.current.arena, t.current.redact = options.Arena, options.Redact
+	t.current.arena, t.current.clock, t.current.redact = options.Arena, options.Clock, options.Redact
 	return t
 }
 

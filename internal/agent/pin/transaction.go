@@ -18,6 +18,7 @@ import (
 
 const (
 	targetBlockBytes = 60 << 10
+	maxExportDelay   = time.Minute
 	// maxBreadcrumbCount limits the visits and calls of one pin. A pin with more has model.ReportSizeLimit.
 	maxBreadcrumbCount = 1 << 16
 	// maxStreamBytes limits a pin's stream, which repeats sources that model.MaxTraceBytes does not count.
@@ -32,6 +33,7 @@ const (
 type transaction struct {
 	state
 	arena  *arena.Arena
+	clock  *Clock
 	redact RedactFunc
 
 	root             arena.Reference // Of the committed state, or zero.
@@ -216,14 +218,25 @@ func (x *transaction) VisitSpan(span *ring.Span) {
 	var fields otlp.SpanFields
 	if otlp.ScanSpan(data, &fields) == nil {
 		x.extractor.describeSpan(&x.state, span, source, data, &fields)
-		if span.IsHint && fields.StartUnixNano != 0 && fields.EndUnixNano > fields.StartUnixNano {
-			x.recordSign(span.ArrivedAt.Add(-time.Duration(min(fields.EndUnixNano-fields.StartUnixNano, uint64(model.UnlimitedAge)))))
+		if span.IsHint && fields.StartUnixNano != 0 && fields.EndUnixNano >= fields.StartUnixNano {
+			x.recordSign(x.estimateStartTime(span.ArrivedAt, &fields))
 		}
 	}
 	x.spanBytes += uint32(len(data))
 	if x.encoder.AddSpan(source, data); x.encoder.Len() >= targetBlockBytes {
 		x.flushBlock()
 	}
+}
+
+// estimateStartTime returns when an OTLP span started. Its timestamps are trusted if it ended at most maxExportDelay
+// before it arrived. Otherwise its clock is taken to be wrong, and only its duration counts.
+func (x *transaction) estimateStartTime(arrivedAt summary.Time, fields *otlp.SpanFields) summary.Time {
+	arrivedAtUnixNano := uint64(x.clock.UnixMicro*1000 - int64(arrivedAt.GetAge(x.clock.Now)))
+	age := min(fields.EndUnixNano-fields.StartUnixNano, uint64(model.UnlimitedAge))
+	if fields.EndUnixNano < arrivedAtUnixNano && arrivedAtUnixNano-fields.EndUnixNano <= uint64(maxExportDelay) {
+		age += arrivedAtUnixNano - fields.EndUnixNano
+	}
+	return arrivedAt.Add(-time.Duration(age))
 }
 
 // rememberSpan records the span's content and reports whether it is new to the pin.
