@@ -6,6 +6,9 @@ import "time"
 // restarts repeatedly from interrupting the group each time, and lets agents reconnect to it first.
 const transferDelay = 2 * time.Second
 
+// slowWriteLatency is the mean log write latency from which a node yields leadership to one with a faster disk.
+const slowWriteLatency = 100 * time.Millisecond
+
 // leaderBalancer moves leadership to the first healthy node of the placement. Placements spread their first nodes
 // evenly, so leaders spread without coordination between groups.
 type leaderBalancer struct {
@@ -28,22 +31,34 @@ func (b *leaderBalancer) balanceLeadership(r *replica, view *leaderView) {
 	}
 }
 
-// findTransferTarget returns the first healthy voter that precedes this node in the placement, or any healthy voter
-// if this node's disk is degraded. It returns the zero Member if there is none.
+// findTransferTarget returns the first healthy voter that should lead instead of this node, or the zero Member.
 func (r *replica) findTransferTarget(view *leaderView) Member {
-	candidates := view.placement.Peers
-	if !view.diskDegraded {
-		candidates = candidates[:view.placement.getRank(r.host.options.NodeName)]
-	}
-	for _, peer := range candidates {
+	ownRank := view.placement.getRank(r.host.options.NodeName)
+	for rank, peer := range view.placement.Peers {
+		if rank >= ownRank && !view.diskDegraded && view.writeLatency < slowWriteLatency {
+			break
+		}
 		member, _ := view.config.findMemberByName(peer.Name)
 		if member.ID == r.id || !member.Voter || !view.responsive[member.ID] {
 			continue
 		}
 		peerReport := r.host.fetchReports(r.ctx, r.group.key, []Peer{peer}, false)[peer.Name]
-		if peerReport != nil && peerReport.ID == member.ID && peerReport.Healthy {
+		if peerReport != nil && peerReport.ID == member.ID && peerReport.Healthy && view.prefersPeer(rank, ownRank, peerReport.WriteLatency) {
 			return member
 		}
 	}
 	return Member{}
+}
+
+// prefersPeer compares disks, because a leader applies an entry only after its own fsync. The two ratios differ,
+// so that leadership does not alternate between similar disks.
+func (v *leaderView) prefersPeer(peerRank, ownRank int, peerLatency time.Duration) bool {
+	switch {
+	case v.diskDegraded || ownRank == len(v.placement.Peers):
+		return true
+	case peerRank < ownRank:
+		return peerLatency < max(slowWriteLatency, 2*v.writeLatency)
+	default:
+		return 4*peerLatency < v.writeLatency
+	}
 }

@@ -63,6 +63,17 @@ func (c *configuration) findMemberByName(name string) (Member, bool) {
 	return c.findMember(func(member Member) bool { return member.Name == name })
 }
 
+// extendPeers returns a copy of peers, followed by the members that it does not name.
+func (c *configuration) extendPeers(peers []Peer) []Peer {
+	all := Placement{Peers: slices.Clone(peers)}
+	for _, member := range c.Members {
+		if !all.contains(member.Name) {
+			all.Peers = append(all.Peers, Peer{member.Name, member.Address})
+		}
+	}
+	return all.Peers
+}
+
 func (c *configuration) encode() []byte {
 	data, _ := json.Marshal(c) // Cannot fail: the fields are numbers and strings.
 	return data

@@ -100,9 +100,9 @@ func (r *replica) verifyLog(reports reportSet) {
 	}
 	// Every vote and committed entry is on a majority. Unless a majority was rolled back, one member still has it.
 	var missingNames []string
-	for _, member := range reports.findNewest().Config.Members {
-		if reports[member.Name] == nil {
-			missingNames = append(missingNames, member.Name)
+	for _, peer := range reports.findNewest().Config.extendPeers(r.group.placement.Load().Peers) {
+		if reports[peer.Name] == nil {
+			missingNames = append(missingNames, peer.Name)
 		}
 	}
 	if len(missingNames) == 0 {

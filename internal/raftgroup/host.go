@@ -45,8 +45,9 @@ type HostOptions struct {
 	Logger        *slog.Logger
 	Registry      prometheus.Registerer
 
-	// Tests set these to inject faults and to force checkpoints. The zero values select production behavior.
+	// Tests set these to inject faults and to keep files small. The zero values select production behavior.
 	checkpointBytes int
+	reserveBytes    uint64
 	syncFile        func(*os.File) error
 	filterMessage   func(*raftpb.Message) bool
 }
@@ -73,7 +74,8 @@ func NewHost(options HostOptions) (*Host, error) {
 	if options.syncFile == nil {
 		options.syncFile = (*os.File).Sync
 	}
-	h := &Host{options: options, reserve: &diskReserve{directory: options.LogDirectory, logger: options.Logger}}
+	h := &Host{options: options}
+	h.reserve = &diskReserve{options.LogDirectory, cmp.Or(options.reserveBytes, defaultReserveBytes), options.Logger}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.metrics = newMetrics(options.Registry)
 	h.sender = peerstream.NewSender(func(ctx context.Context, address string) (net.Conn, error) {

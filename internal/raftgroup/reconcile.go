@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,6 +18,7 @@ type leaderView struct {
 	config       *configuration
 	placement    *Placement
 	diskDegraded bool
+	writeLatency time.Duration
 	responsive   map[uint64]bool // Members that answered a heartbeat within the election timeout, and the leader.
 	replicating  map[uint64]bool // Responsive members that have been sent every entry within the flow control window.
 }
@@ -30,7 +32,8 @@ func (r *replica) getLeaderView() *leaderView {
 	}
 	view := &leaderView{
 		selfID: r.id, term: r.term, config: r.config, placement: r.group.placement.Load(),
-		diskDegraded: r.tickCount < r.disk.degradedUntilTick, responsive: map[uint64]bool{}, replicating: map[uint64]bool{},
+		diskDegraded: r.tickCount < r.disk.degradedUntilTick, writeLatency: r.disk.writeLatency,
+		responsive: map[uint64]bool{}, replicating: map[uint64]bool{},
 	}
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		heardTick, wasHeard := r.lastHeardTicks[id]

@@ -50,6 +50,9 @@ type recoveryRequest struct {
 // nodes will not return with their logs, and that no log without a mark was rolled back.
 func (h *Host) ForceRecovery(ctx context.Context, key GroupKey, peers []Peer, acceptDataLoss bool) (Recovery, error) {
 	reports := h.fetchReports(ctx, key, peers, true)
+	if extended := reports.findNewest().Config.extendPeers(peers); len(extended) > len(peers) { // A move was in progress.
+		peers, reports = extended, h.fetchReports(ctx, key, extended, true)
+	}
 	if reports.findConfirmedLeader() != nil {
 		return Recovery{Group: key.Name, Action: RecoveryNone}, nil
 	}

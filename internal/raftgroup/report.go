@@ -34,7 +34,8 @@ type report struct {
 	// ConfirmedLeader says that the replica committed an entry that it appended after it got the request.
 	ConfirmedLeader bool `json:"confirmed_leader"`
 	// Healthy says that the replica is ready, holds all data, and has a disk that has not stalled recently.
-	Healthy bool `json:"healthy"`
+	Healthy      bool          `json:"healthy"`
+	WriteLatency time.Duration `json:"write_latency_ns"`
 }
 
 func (h *Host) serveReport(ctx context.Context, request reportRequest) (*report, error) {
@@ -63,12 +64,12 @@ func (h *Host) serveReport(ctx context.Context, request reportRequest) (*report,
 func (r *replica) buildReport() (*report, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.ctx.Err() != nil || !r.currency.participates() && r.applied.Index < r.commitIndex {
+	if r.ctx.Err() != nil || r.applied.Index < r.snapshotIndex || !r.currency.participates() && r.applied.Index < r.commitIndex {
 		return nil, errors.New("replica is loading its log") // r.config may be older than the log.
 	}
 	return &report{
 		ID: r.id, Name: r.host.options.NodeName, Currency: r.currency, Term: r.term, Last: r.last, Config: *r.config,
-		Healthy: r.getUnreadyReasonLocked() == "" && r.tickCount >= r.disk.degradedUntilTick,
+		Healthy: r.getUnreadyReasonLocked() == "" && r.tickCount >= r.disk.degradedUntilTick, WriteLatency: r.disk.writeLatency,
 	}, nil
 }
 

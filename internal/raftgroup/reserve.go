@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	reserveBytes         = 8 << 20
+	defaultReserveBytes  = 8 << 20
 	reserveCheckInterval = 5 * time.Second
 )
 
@@ -20,6 +20,7 @@ const (
 // retention, must themselves be committed, so without it a full disk could not recover.
 type diskReserve struct {
 	directory string
+	sizeBytes uint64
 	logger    *slog.Logger
 }
 
@@ -27,7 +28,7 @@ func (r *diskReserve) getPath() string { return filepath.Join(r.directory, "rese
 
 func (r *diskReserve) release() {
 	if os.Remove(r.getPath()) == nil {
-		r.logger.Warn("disk is full: released the space reserved for raft logs", "bytes", reserveBytes)
+		r.logger.Warn("disk is full: released the space reserved for raft logs", "bytes", r.sizeBytes)
 	}
 }
 
@@ -44,10 +45,10 @@ func (r *diskReserve) allocate() error {
 	if _, err := os.Stat(r.getPath()); err == nil {
 		return nil
 	}
-	if freeBytes, err := durable.GetFreeBytes(r.directory); err != nil || freeBytes < 3*reserveBytes {
+	if freeBytes, err := durable.GetFreeBytes(r.directory); err != nil || freeBytes < 3*r.sizeBytes {
 		return err
 	}
-	content := make([]byte, reserveBytes)
+	content := make([]byte, r.sizeBytes)
 	rand.Read(content) // A compressing file system would allocate nothing for zeros.
 	return durable.WriteFile(r.getPath(), content)
 }

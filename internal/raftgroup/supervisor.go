@@ -42,15 +42,9 @@ func (g *Group) retryFailedRestart(r *replica) {
 
 // listPeers returns the other nodes of the placement and of the configuration.
 func (r *replica) listPeers() []Peer {
-	placement := r.group.placement.Load()
-	peers := slices.Clone(placement.Peers)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, member := range r.config.Members {
-		if !placement.contains(member.Name) {
-			peers = append(peers, Peer{member.Name, member.Address})
-		}
-	}
+	peers := r.config.extendPeers(r.group.placement.Load().Peers)
 	return slices.DeleteFunc(peers, func(peer Peer) bool { return peer.Name == r.host.options.NodeName })
 }
 

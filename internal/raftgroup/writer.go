@@ -23,6 +23,7 @@ type diskHealth struct {
 	progressTick      uint64 // When the writer was last idle or finished a task.
 	err               error  // The failure that is being retried.
 	degradedUntilTick uint64
+	writeLatency      time.Duration // Moving average.
 }
 
 func (d *diskHealth) update(tick uint64) {
@@ -118,15 +119,20 @@ func (w *logWriter) processTask(task writeTask) bool {
 // flush makes the batch durable, and only then releases its acknowledgements and votes.
 func (w *logWriter) flush() bool {
 	r := w.replica
+	var latency time.Duration
 	if w.mustSync && w.hasFile {
 		start := time.Now()
 		if !r.retryUntilSuccess(func() error { return r.log.Append(w.state, w.entries) }) {
 			return false
 		}
-		r.host.metrics.writeSeconds.Observe(time.Since(start).Seconds())
+		latency = time.Since(start)
+		r.host.metrics.writeSeconds.Observe(latency.Seconds())
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if latency > 0 {
+		r.disk.writeLatency += (min(latency, time.Second) - r.disk.writeLatency) / 16 // One outlier stays below slowWriteLatency.
+	}
 	r.disk.pendingCount -= w.taskCount
 	r.disk.progressTick = r.tickCount
 	r.routeResponsesLocked(w.responses)

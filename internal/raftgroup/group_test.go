@@ -1,0 +1,226 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestProposeKeepsOrderAndChecksTerm(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	leader, term := c.nodes[0].getGroup(), c.nodes[0].getStatus().Term
+	for name, err := range map[string]error{
+		"old term": leader.Propose(term-1, []byte("refused")),
+		"follower": c.nodes[1].getGroup().Propose(term, []byte("refused")),
+	} {
+		if !errors.Is(err, ErrNotLeader) {
+			t.Errorf("%s: expected ErrNotLeader, actual %v", name, err)
+		}
+	}
+	if leader.Propose(term, nil) == nil || leader.Propose(term, make([]byte, MaxCommandBytes+1)) == nil {
+		t.Error("a command outside the size limits was accepted")
+	}
+	var expected []string
+	var reusedBuffer []byte
+	for i := range 500 {
+		expected = append(expected, fmt.Sprint("command-", i))
+		reusedBuffer = append(reusedBuffer[:0], expected[i]...)
+		c.requireNoError(leader.Propose(term, reusedBuffer))
+	}
+	for _, node := range c.nodes {
+		c.waitUntil("all commands are applied in order", func() bool { return slices.Equal(expected, node.process.Load().machine.getCommands()) })
+	}
+}
+
+func TestLogIsTruncatedAndLaggingFollowerGetsSnapshot(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	expectedID := c.nodes[2].getReplicaID()
+	stopNodes(c.nodes[2])
+	const commandBytes, commandCount = 256 << 10, 40
+	for i := range commandCount {
+		c.requireNoError(c.waitForLeader(c.nodes...).getGroup().ProposeAndWait(t.Context(), fmt.Appendf(nil, "large-%-*d", commandBytes, i)))
+	}
+	c.waitUntil("the log is truncated", func() bool {
+		c.commitCommands(20, c.nodes...)
+		return len(c.nodes[0].readFile(logFile)) < commandBytes
+	})
+	startNodes(c.nodes[2])
+	c.verifyReplicas(c.nodes...)
+	stopNodes(c.nodes...)
+	startNodes(c.nodes...)
+	c.verifyReplicas(c.nodes...)
+	if actual := c.nodes[2].getReplicaID(); actual != expectedID {
+		t.Errorf("an intact replica changed its ID from %x to %x", expectedID, actual)
+	}
+}
+
+func TestLeadershipReturnsOnlyToNodeWithAllData(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	preferred := c.nodes[0]
+	stopNodes(preferred)
+	c.commitCommands(5, c.nodes...)
+	preferred.lacksData.Store(true)
+	startNodes(preferred)
+	c.waitForReady(preferred)
+	c.requireStable("a node that lacks data does not lead", func() bool { return !preferred.getStatus().Leading })
+	preferred.lacksData.Store(false)
+	c.waitForLeader(preferred)
+	c.verifyReplicas(c.nodes...)
+}
+
+func TestFailedTransferEndsTerm(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	before := c.nodes[0].getStatus()
+	stopNodes(c.nodes[2])
+	c.nodes[0].getGroup().replica.Load().transferLeadership(before.Members[2])
+	if actual := c.waitForLeader(c.nodes...).getStatus().Term; actual == before.Term {
+		t.Errorf("term %d accepts proposals after it refused them", actual)
+	}
+}
+
+func TestPausedLeaderIsFenced(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	paused := c.nodes[0]
+	func() {
+		r := paused.getGroup().replica.Load()
+		r.mutex.Lock() // Stops ticks and messages, as SIGSTOP does.
+		defer r.mutex.Unlock()
+		c.isolateNode(paused)
+		c.commitCommands(3, c.nodes[1:]...)
+	}()
+	proposalResult := make(chan error)
+	go func() {
+		_, err := paused.proposeCommand(testTimeout)
+		proposalResult <- err
+	}()
+	if commands, err := paused.readCommands(time.Second); err == nil {
+		t.Errorf("the deposed leader answered a read with %v", commands)
+	}
+	if err := <-proposalResult; !errors.Is(err, ErrLeadershipLost) && !errors.Is(err, ErrNotLeader) {
+		t.Errorf("proposal on the deposed leader: expected a leadership error, actual %v", err)
+	}
+	c.clearFaults()
+	c.verifyReplicas(c.nodes...)
+}
+
+func TestOneWayPartitionOfLeader(t *testing.T) {
+	t.Parallel()
+	for name, partition := range map[string]func(*testCluster){
+		"cannot send":    func(c *testCluster) { c.dropMessages(c.nodes[:1], c.nodes) },
+		"cannot receive": func(c *testCluster) { c.dropMessages(c.nodes, c.nodes[:1]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, 3)
+			partition(c)
+			c.commitCommands(3, c.nodes[1:]...)
+			c.clearFaults()
+			c.verifyReplicas(c.nodes...)
+		})
+	}
+}
+
+func TestFaultCausesNoElection(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range map[string]func(*testCluster){
+		"follower cannot hear the leader": func(c *testCluster) { c.dropMessages(c.nodes[:1], c.nodes[1:2]) },
+		"follower loses its stream": func(c *testCluster) {
+			c.nodes[1].getGroup().replica.Load().handleDisconnect(c.nodes[0].getReplicaID())
+		},
+		"fsync exceeds the election timeout": func(c *testCluster) {
+			for _, node := range c.nodes {
+				node.syncDelay.Store(int64(3 * electionTicks * tickInterval))
+				node.lacksData.Store(true) // Rules out a deliberate transfer.
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, 3)
+			term := c.nodes[0].getStatus().Term
+			injectFault(c)
+			c.requireNoError(c.nodes[0].getGroup().Propose(term, []byte("command")))
+			c.requireStable("the term is unchanged", func() bool { return c.nodes[0].getStatus().Term == term })
+		})
+	}
+}
+
+func TestFailedSyncIsNotAcknowledged(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	reserveExists := func() bool {
+		_, err := os.Stat(c.nodes[1].process.Load().host.reserve.getPath())
+		return err == nil
+	}
+	c.waitUntil("the reserve is allocated", reserveExists)
+	c.nodes[1].failSync.Store(true)
+	c.nodes[2].failSync.Store(true)
+	if _, err := c.nodes[0].proposeCommand(time.Second); err == nil {
+		t.Fatal("a command was acknowledged although fsync failed on a majority")
+	}
+	c.waitForReason(c.nodes[1], "no space left")
+	c.waitUntil("the reserve is released", func() bool { return !reserveExists() })
+	c.clearFaults()
+	c.verifyReplicas(c.nodes...)
+	stopNodes(c.nodes...)
+	startNodes(c.nodes[1:]...)
+	c.verifyReplicas(c.nodes[1:]...)
+}
+
+func TestLeaderWithFailingDiskTransfersLeadership(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	c.nodes[0].failSync.Store(true)
+	if _, err := c.nodes[0].proposeCommand(testTimeout); !errors.Is(err, ErrLeadershipLost) {
+		t.Fatalf("expected ErrLeadershipLost, actual %v", err)
+	}
+	c.commitCommands(3, c.nodes[1:]...)
+	c.clearFaults()
+	c.verifyReplicas(c.nodes...)
+}
+
+func TestLeaderWithSlowDiskTransfersLeadership(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	defer c.startWorkload()()
+	c.nodes[0].syncDelay.Store(int64(5 * slowWriteLatency))
+	c.waitForLeader(c.nodes[1:]...)
+	c.clearFaults()
+	c.waitForLeader(c.nodes[0])
+}
+
+func TestSingleVoterReadsAllCommandsAfterRestart(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	c.commitCommands(3, c.nodes...)
+	c.simulatePowerLoss()
+	c.nodes[0].syncDelay.Store(int64(200 * time.Millisecond))
+	startNodes(c.nodes...)
+	c.waitUntil("a read succeeds", func() bool {
+		commands, err := c.nodes[0].readCommands(testTimeout)
+		if err == nil && len(commands) != 3 {
+			t.Errorf("expected 3 commands, actual %v", commands)
+		}
+		return err == nil
+	})
+}
+
+func TestReplicaMoveWaitsForData(t *testing.T) {
+	c := startCluster(t, 6, 3)
+	stopWorkload := c.startWorkload()
+	defer stopWorkload()
+	incoming := c.nodes[3]
+	incoming.lacksData.Store(true)
+	c.setPlacement(c.nodes[3:]...)
+	c.waitForReady(incoming)
+	c.requireStable("one member is added and none removed", func() bool { return len(incoming.getStatus().Members) == 4 })
+	incoming.lacksData.Store(false)
+	for _, node := range c.nodes[:3] {
+		c.waitUntil(node.peer.Name+" is removed", func() bool {
+			if members := incoming.getStatus().Members; len(members) < 3 || len(members) > 4 {
+				t.Fatalf("expected 3 or 4 members, actual %v", members)
+			}
+			return node.getGroup().IsRemoved()
+		})
+		stopNodes(node)
+	}
+	stopWorkload()
+	c.verifyReplicas(c.nodes[3:]...)
+}
