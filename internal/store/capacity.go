@@ -16,7 +16,7 @@ const (
 	defaultReserveDivisor = 5
 	maxDefaultReserve     = 4 * bytesize.GB
 	// logReserveDivisor gives the part of the reserve that segments may not use, because Raft and the index need it.
-	logReserveDivisor = 8
+	logReserveDivisor = 2
 	maxLogReserve     = 256 * bytesize.MB
 )
 

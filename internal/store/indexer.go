@@ -107,7 +107,7 @@ func (s *Shard) serveTable(writer http.ResponseWriter, request *http.Request) {
 
 func (s *Shard) indexSegment(reader segment.PackReader, pack catalog.Pack, offset int64) error {
 	if lost, isLost := pack.Lost.Find(offset); isLost {
-		s.index.Skip(pack.Position + lost.End)
+		s.index.Skip(pack, lost)
 		return nil
 	}
 	extent, rows, err := s.readFooter(s.ctx, reader, pack.ID, offset)

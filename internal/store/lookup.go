@@ -21,7 +21,7 @@ const MaxLookupBytes = 1 << 30
 // or starts with a revision numbered 1: a trace whose first revision has expired is expired as a whole. Without
 // withData, Revision.Data is nil. Bytes that are missing or corrupt on this replica are read from another.
 func (s *Shard) Lookup(ctx context.Context, ids []model.TraceID, withData bool) ([][]model.Revision, error) {
-	traces := make([][]model.Revision, len(ids))
+	var traces [][]model.Revision
 	err := s.readIndexed(ctx, func(state *catalog.Catalog) error {
 		pages, err := s.index.FindPages(state, ids)
 		if err != nil {
@@ -30,28 +30,34 @@ func (s *Shard) Lookup(ctx context.Context, ids []model.TraceID, withData bool) 
 		if size := sumPageLengths(pages); withData && len(ids) > 1 && size > MaxLookupBytes {
 			return fmt.Errorf("they have %d stored bytes, expected at most %d in one request", size, MaxLookupBytes)
 		}
-		stride := max(1, min(len(ids), s.backend.GetReadConcurrency()))
-		readShare := func(first int) (err error) {
-			reader := traceReader{packs: s.backend.NewReader(), state: state, withData: withData}
-			defer reader.packs.Close()
-			for index := first; index < len(ids) && err == nil; index += stride {
-				traces[index], err = reader.readRevisions(ctx, ids[index], pages[index])
-			}
-			return err
-		}
-		if stride == 1 {
-			return readShare(0)
-		}
-		var readers errgroup.Group
-		for first := range stride {
-			readers.Go(func() error { return readShare(first) })
-		}
-		return readers.Wait()
+		traces, err = s.readTraces(ctx, state, ids, pages, withData)
+		return err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("look up %d traces in shard %s: %w", len(ids), s.label, err)
 	}
 	return traces, nil
+}
+
+func (s *Shard) readTraces(ctx context.Context, state *catalog.Catalog, ids []model.TraceID, pages [][]index.Location, withData bool) ([][]model.Revision, error) {
+	traces := make([][]model.Revision, len(ids))
+	stride := max(1, min(len(ids), s.backend.GetReadConcurrency()))
+	readShare := func(first int) (err error) {
+		reader := traceReader{packs: s.backend.NewReader(), state: state, withData: withData}
+		defer reader.packs.Close()
+		for index := first; index < len(ids) && err == nil; index += stride {
+			traces[index], err = reader.readRevisions(ctx, ids[index], pages[index])
+		}
+		return err
+	}
+	if stride == 1 {
+		return traces, readShare(0)
+	}
+	var readers errgroup.Group
+	for first := range stride {
+		readers.Go(func() error { return readShare(first) })
+	}
+	return traces, readers.Wait()
 }
 
 func sumPageLengths(traces [][]index.Location) (size int64) {

@@ -21,13 +21,18 @@ func (s *Shard) startMaintenance() {
 	_ = s.checkLocalDisk() // HasCapacity is valid from the start. The periodic check logs a failure.
 	retention := retentionEnforcer{shard: s}
 	previousState := s.getCatalog()
+	samples := []*catalog.Catalog{previousState, previousState, previousState}
+	s.delayedCatalog.Store(previousState)
 	s.startTask("advance index", s.indexer.demand, s.advanceIndex)
 	s.startTask("compact index", nil, s.compactIndex)
 	s.startTask("check local disk", nil, s.checkLocalDisk)
 	s.startTask("check voter disks", nil, s.checkVoterDisks)
-	s.startTask("enforce retention", nil, func() error {
+	s.startTask("enforce retention", nil, func() error { return retention.enforce(time.Now()) })
+	s.startTask("sample catalog", nil, func() error {
+		s.delayedCatalog.Store(samples[0])
+		samples = append(samples[1:], s.getCatalog())
 		s.updateGauges()
-		return retention.enforce(time.Now())
+		return nil
 	})
 	s.startTask("maintain back end", nil, func() error {
 		// A catalog from the previous round does not list the segments that are still arriving from the leader.

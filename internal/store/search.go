@@ -100,7 +100,7 @@ func (s *searcher) searchPacks(ctx context.Context, packs []catalog.Pack) error 
 
 func (s *searcher) searchPack(ctx context.Context, pack catalog.Pack) error {
 	var rows []table.Row
-	err := s.shard.index.ReadTable(pack, func(reader *table.Reader) (err error) {
+	err := s.shard.index.ReadTable(s.reader.state, pack, func(reader *table.Reader) (err error) {
 		rows, err = reader.Match(s.query)
 		return err
 	})
@@ -166,7 +166,7 @@ func (s *Shard) ListTerms(ctx context.Context, kind model.TermKind, prefix strin
 	err := s.readIndexed(ctx, func(state *catalog.Catalog) error {
 		packs := state.ListPacks()
 		for _, pack := range slices.Backward(packs[max(0, len(packs)-maxListedPacks):]) {
-			if err := s.index.ReadTable(pack, addValues); err != nil {
+			if err := s.index.ReadTable(state, pack, addValues); err != nil {
 				return err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -66,6 +67,8 @@ type Shard struct {
 
 	catalogMutex sync.Mutex
 	catalog      catalog.Catalog
+	// delayedCatalog is the catalog as of about a second ago.
+	delayedCatalog atomic.Pointer[catalog.Catalog]
 }
 
 // OpenShard opens the replica in directory, with an empty catalog. Raft then restores and replays the catalog.
@@ -152,8 +155,18 @@ func (s *Shard) Restore(snapshot []byte) error {
 	return nil
 }
 
-// HoldsAllSegments reports whether this replica holds every segment of its catalog, or is receiving it from the leader.
-func (s *Shard) HoldsAllSegments() bool { return s.backend.CountMissingBytes(s.getCatalog()) == 0 }
+// HoldsAllSegments reports whether this replica holds every segment of its catalog. Under continuous writes it
+// disregards those of the last second, because a commit needs only a majority and the last copy is often in flight.
+func (s *Shard) HoldsAllSegments() bool {
+	const maxWriteTimeDifference = 2 * time.Second
+	state, delayed := s.getCatalog(), s.delayedCatalog.Load()
+	// The leader's clock distinguishes new commits from old ones that this replica has only just applied.
+	difference := time.Duration(state.Open.WrittenAtUnixMicro-delayed.Open.WrittenAtUnixMicro) * time.Microsecond
+	if difference > 0 && difference <= maxWriteTimeDifference && delayed.StartPosition == state.StartPosition {
+		state = delayed
+	}
+	return s.backend.CountMissingBytes(state) == 0
+}
 
 // Close stops the background work and waits for it. Calls in progress fail.
 func (s *Shard) Close() {

@@ -105,9 +105,12 @@ func (c *Catalog) findSealedIndex(id PackID) (int, bool) {
 	return slices.BinarySearchFunc(c.Sealed, id, func(pack Pack, id PackID) int { return pack.ID.Compare(id) })
 }
 
+// IsFinal reports whether no further segment of the pack can be committed.
+func (c *Catalog) IsFinal(id PackID) bool { return id.Compare(c.LatestID) <= 0 && id != c.Open.ID }
+
 // IsGarbage reports whether the pack has expired or can never be committed. A true result holds for every later
 // state, so it is safe to act on while Raft replays the log.
 func (c *Catalog) IsGarbage(id PackID) bool {
 	_, found := c.FindPack(id)
-	return !found && id.Compare(c.LatestID) <= 0
+	return !found && c.IsFinal(id)
 }

@@ -24,6 +24,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/checksum"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
@@ -53,13 +55,14 @@ type Index struct {
 	runs           []*run
 	sealedPosition int64
 	position       int64
+	openPack       catalog.PackID
 	openEntries    memtable
 	openTable      table.Builder
 }
 
 // Open loads the index in directory, which it creates if necessary. It reads no entries.
 func Open(directory string, logger *slog.Logger) (*Index, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(directory); err != nil {
 		return nil, fmt.Errorf("open index: %w", err)
 	}
 	files, err := os.ReadDir(directory)

@@ -16,7 +16,7 @@ import (
 func (x *Index) FindPages(state *catalog.Catalog, ids []model.TraceID) ([][]Location, error) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	if x.position < state.EndPosition {
+	if x.position < state.EndPosition || x.hasDivergedLocked(state) {
 		return nil, ErrBehind
 	}
 	isOutside := func(page Location) bool {
@@ -43,9 +43,9 @@ func (x *Index) GetTablePath(id catalog.PackID) string {
 	return filepath.Join(x.directory, id.String()+tableSuffix)
 }
 
-// ReadTable calls read with the table of a pack. The table may have rows beyond pack.Length.
-func (x *Index) ReadTable(pack catalog.Pack, read func(*table.Reader) error) error {
-	encoded, err := x.encodeTableIfOpen(pack)
+// ReadTable calls read with the table of a pack of state. The table may have rows beyond pack.Length.
+func (x *Index) ReadTable(state *catalog.Catalog, pack catalog.Pack, read func(*table.Reader) error) error {
+	encoded, err := x.encodeTableIfOpen(state, pack)
 	if err != nil {
 		return err
 	}
@@ -62,10 +62,10 @@ func (x *Index) ReadTable(pack catalog.Pack, read func(*table.Reader) error) err
 	return read(reader)
 }
 
-func (x *Index) encodeTableIfOpen(pack catalog.Pack) ([]byte, error) {
+func (x *Index) encodeTableIfOpen(state *catalog.Catalog, pack catalog.Pack) ([]byte, error) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	if x.position < pack.GetEndPosition() {
+	if x.position < pack.GetEndPosition() || x.hasDivergedLocked(state) {
 		return nil, ErrBehind
 	}
 	if pack.Position < x.sealedPosition {

@@ -25,14 +25,14 @@ func (x *Index) AddTable(pack catalog.Pack, extent catalog.Extent, rows table.De
 			x.openEntries.add(entry{row.TraceID.Hash(), Location{pack.Position + int64(row.PageOffset), row.PageLength}})
 		}
 	}
-	x.position = pack.Position + extent.End
+	x.openPack, x.position = pack.ID, pack.Position+extent.End
 }
 
 // Skip advances the position over lost segments of the pack that is being indexed.
-func (x *Index) Skip(position int64) {
+func (x *Index) Skip(pack catalog.Pack, lost catalog.Extent) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.position = position
+	x.openPack, x.position = pack.ID, pack.Position+lost.End
 }
 
 // SealPack moves the index of a sealed pack, which ends at the index's position, from memory to files.
@@ -80,15 +80,24 @@ func (x *Index) Reconcile(state *catalog.Catalog) {
 		}
 		x.runs = x.runs[:firstInvalid]
 	}
-	if x.sealedPosition < state.StartPosition {
-		x.restartAtLocked(state.StartPosition)
+	if x.sealedPosition < state.StartPosition || x.hasDivergedLocked(state) {
+		x.restartAtLocked(max(x.sealedPosition, state.StartPosition))
 	}
+}
+
+// hasDivergedLocked reports whether the newest part of the index has commits that a forced recovery discarded.
+func (x *Index) hasDivergedLocked(state *catalog.Catalog) bool {
+	if x.position == x.sealedPosition {
+		return len(x.runs) > 0 && hasDiverged(x.runs[len(x.runs)-1].runInfo, state)
+	}
+	pack, found := state.FindPack(x.openPack)
+	return state.IsFinal(x.openPack) && (!found || pack.Position != x.sealedPosition || pack.GetEndPosition() < x.position)
 }
 
 // hasDiverged detects a run of commits that a forced recovery discarded. A catalog that has not sealed the run's last
 // pack proves nothing, because Raft may still be replaying its log.
 func hasDiverged(info runInfo, state *catalog.Catalog) bool {
-	if info.end <= state.StartPosition || info.lastPack.Compare(state.LatestID) > 0 || info.lastPack == state.Open.ID {
+	if info.end <= state.StartPosition || !state.IsFinal(info.lastPack) {
 		return false
 	}
 	pack, found := state.FindPack(info.lastPack)

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/dalmora-pay/retrace/internal/durable"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
@@ -40,12 +41,11 @@ type disk struct {
 
 func openDisk(directory string, logID uint64) (*disk, error) {
 	d := &disk{directory: directory, logID: logID, syncFile: (*os.File).Sync, packs: make(map[catalog.PackID]packState)}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(directory); err != nil {
 		return nil, fmt.Errorf("create pack directory: %w", err)
 	}
 	files, err := os.ReadDir(directory)
-	parent := filepath.Dir(directory)
-	if err := errors.Join(err, d.syncPath(directory), d.syncPath(parent), d.syncPath(filepath.Dir(parent))); err != nil {
+	if err := errors.Join(err, durable.SyncDirectory(directory)); err != nil {
 		return nil, fmt.Errorf("open pack directory: %w", err)
 	}
 	for _, file := range files {
@@ -72,7 +72,7 @@ func (d *disk) recoverFile(id catalog.PackID, isPack bool) error {
 		return nil
 	}
 	// The process may have stopped between a write and its fsync.
-	if err := d.syncPath(d.getPath(id, packSuffix)); err != nil {
+	if err := d.syncPack(id); err != nil {
 		return err
 	}
 	held, err := d.scanPack(id)
@@ -84,8 +84,8 @@ func (d *disk) getPath(id catalog.PackID, suffix string) string {
 	return filepath.Join(d.directory, id.String()+suffix)
 }
 
-func (d *disk) syncPath(path string) error {
-	file, err := os.Open(path)
+func (d *disk) syncPack(id catalog.PackID) error {
+	file, err := os.Open(d.getPath(id, packSuffix))
 	if err != nil {
 		return err
 	}
@@ -159,7 +159,7 @@ func (d *disk) write(id catalog.PackID, offset int64, data []byte) error {
 		err = d.syncFile(file)
 	}
 	if err == nil && len(held) == 0 {
-		err = d.syncPath(d.directory)
+		err = durable.SyncDirectory(d.directory)
 	}
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err

@@ -40,8 +40,7 @@ func (b *Backend) Maintain(ctx context.Context, state *catalog.Catalog, leading 
 		err = b.sweep(ctx, state, catalog.PackID{}, state.IsGarbage)
 	}
 	if state.LatestID != b.sweptState.LatestID || state.Open.ID != b.sweptState.Open.ID {
-		isFinal := func(id catalog.PackID) bool { return id.Compare(state.LatestID) <= 0 && id != state.Open.ID }
-		err = errors.Join(err, b.sweep(ctx, state, b.sweptState.LatestID, isFinal))
+		err = errors.Join(err, b.sweep(ctx, state, b.sweptState.LatestID, state.IsFinal))
 	}
 	// A retry does not help against a corrupt object. The next full sweep reports it again.
 	if err == nil || errors.Is(err, checksum.ErrCorrupt) {

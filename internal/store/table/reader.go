@@ -94,6 +94,17 @@ func Decode(encoded []byte) (Decoded, error) {
 	return Decoded{sections}, nil
 }
 
+// ListFinishedTraces returns the traces of the rows whose status is not model.StatusCollecting.
+func (d Decoded) ListFinishedTraces() []model.TraceID {
+	var ids []model.TraceID
+	for row := range len(d.sections[sectionKeys]) / keyBytes {
+		if model.Status(d.sections[sectionFilters][row*filterBytes]&statusMask) != model.StatusCollecting {
+			ids = append(ids, decodeRow(d.sections[sectionKeys], row).TraceID)
+		}
+	}
+	return ids
+}
+
 // iterateBucket yields the hash and the posting list of each term. A truncated list is empty.
 func iterateBucket(bucket []byte) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {

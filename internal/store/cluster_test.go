@@ -1,0 +1,232 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/testserver"
+	"github.com/dalmora-pay/retrace/internal/transport"
+)
+
+const testDiskBytes = 1 << 40
+
+// testCluster is three replicas of one shard on real sockets and files. An in-memory log takes the role of Raft.
+type testCluster struct {
+	t         testing.TB
+	config    Config
+	configure func(*Node)
+	replicas  [3]*testReplica
+	leader    atomic.Pointer[testReplica]
+	builder   segment.Builder
+	sequence  uint64
+
+	mutex sync.Mutex // Guards the fields below, and each replica's address and shard.
+	term  uint64
+	log   [][]byte
+}
+
+// testReplica implements Group.
+type testReplica struct {
+	cluster   *testCluster
+	name      string
+	directory string
+	address   string
+	freeBytes atomic.Int64
+	server    *http.Server
+	shard     *Shard // Nil while stopped.
+}
+
+func useSmallLimits(node *Node) {
+	node.packBytes = min(node.packBytes, 32<<10)
+	node.maintenanceInterval, node.lossTimeout = 10*time.Millisecond, 200*time.Millisecond
+}
+
+func startCluster(t testing.TB, config Config, configure func(*Node)) *testCluster {
+	c := &testCluster{t: t, config: config, configure: configure}
+	for index := range c.replicas {
+		c.replicas[index] = &testReplica{cluster: c, name: fmt.Sprint("node-", index), directory: t.TempDir(), address: "127.0.0.1:0"}
+		c.replicas[index].freeBytes.Store(testDiskBytes)
+	}
+	for _, replica := range c.replicas {
+		replica.start()
+		t.Cleanup(replica.stop)
+	}
+	c.electLeader(0)
+	return c
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	testserver.WaitUntil(t, func() error {
+		if !condition() {
+			return errors.New("expected that " + description)
+		}
+		return nil
+	})
+}
+
+// start opens the replica on a new port and replays the whole log.
+func (r *testReplica) start() { r.startWithReplayDelay(0) }
+
+func (r *testReplica) startWithReplayDelay(delay time.Duration) {
+	c, mux := r.cluster, http.NewServeMux()
+	network, err := transport.New(transport.Config{}, transport.RoleCoordinator)
+	requireNoError(c.t, err)
+	node, err := NewNode(c.config, r.name, network, mux, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+	requireNoError(c.t, err)
+	node.measureDisk = func(string) (diskUsage, error) { return diskUsage{testDiskBytes, r.freeBytes.Load()}, nil }
+	c.configure(node)
+	shard, err := node.OpenShard(0, r.directory, filepath.Dir(r.directory), r)
+	requireNoError(c.t, err)
+	server, listener := network.NewServer(mux), r.listen()
+	r.server = server
+	go func() { _ = server.Serve(listener) }()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := 0; index < len(c.log); index++ {
+		shard.Apply(uint64(index), c.term, c.log[index])
+		c.mutex.Unlock()
+		time.Sleep(delay)
+		c.mutex.Lock()
+	}
+	r.shard = shard
+}
+
+// listen gives the replica a new address. Without a server on the listener, the replica behaves as a paused process.
+func (r *testReplica) listen() net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(r.cluster.t, err)
+	r.cluster.mutex.Lock()
+	defer r.cluster.mutex.Unlock()
+	r.address = listener.Addr().String()
+	return listener
+}
+
+func (r *testReplica) stop() {
+	r.cluster.mutex.Lock()
+	shard := r.shard
+	r.shard, r.address = nil, "127.0.0.1:0"
+	r.cluster.mutex.Unlock()
+	if shard != nil {
+		r.server.Close()
+		shard.Close()
+		shard.node.network.Close()
+	}
+}
+
+func (r *testReplica) restartEmpty() {
+	r.stop()
+	requireNoError(r.cluster.t, os.RemoveAll(r.directory))
+	r.start()
+}
+
+func (r *testReplica) listFiles(pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(r.directory, pattern))
+	requireNoError(r.cluster.t, err)
+	return paths
+}
+
+func (r *testReplica) IsLeading() bool { return r.cluster.leader.Load() == r }
+
+func (r *testReplica) ProposeAndWait(_ context.Context, command []byte) error {
+	if !r.IsLeading() {
+		return errors.New("not the leader")
+	}
+	r.cluster.commit(command)
+	return nil
+}
+
+func (r *testReplica) GetReplicas() (replicas []Replica) {
+	r.cluster.mutex.Lock()
+	defer r.cluster.mutex.Unlock()
+	for _, replica := range r.cluster.replicas {
+		replicas = append(replicas, Replica{Name: replica.name, Address: replica.address, Voter: true})
+	}
+	return replicas
+}
+
+func (c *testCluster) electLeader(index int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.leader.Store(c.replicas[index])
+	c.term, c.sequence = c.term+1, 0
+}
+
+func (c *testCluster) getLeaderShard() *Shard { return c.leader.Load().shard }
+
+func (c *testCluster) commit(command []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.log = append(c.log, command)
+	for _, replica := range c.replicas {
+		if replica.shard != nil {
+			replica.shard.Apply(uint64(len(c.log)), c.term, command)
+		}
+	}
+}
+
+// write makes the first attempt to write the next segment.
+func (c *testCluster) write(revisions ...model.Revision) ([]byte, error) {
+	c.builder.Reset()
+	for index := range revisions {
+		c.builder.Add(&revisions[index])
+	}
+	c.sequence++
+	return c.retryWrite()
+}
+
+func (c *testCluster) retryWrite() ([]byte, error) {
+	return c.getLeaderShard().Write(c.t.Context(), c.term, c.sequence, &c.builder)
+}
+
+// storeSegments writes and commits revisions, batchSize to a segment.
+func (c *testCluster) storeSegments(batchSize int, revisions ...model.Revision) {
+	c.t.Helper()
+	for start := 0; start < len(revisions); start += batchSize {
+		command, err := c.write(revisions[start:min(start+batchSize, len(revisions))]...)
+		requireNoError(c.t, err)
+		c.commit(command)
+	}
+}
+
+func (c *testCluster) listRunningReplicas() (running []*testReplica) {
+	for _, replica := range c.replicas {
+		if replica.shard != nil {
+			running = append(running, replica)
+		}
+	}
+	return running
+}
+
+// commitAfterRetries repeats the failed write until it succeeds, and commits it.
+func (c *testCluster) commitAfterRetries() {
+	c.t.Helper()
+	testserver.WaitUntil(c.t, func() error {
+		command, err := c.retryWrite()
+		if err == nil {
+			c.commit(command)
+		}
+		return err
+	})
+}

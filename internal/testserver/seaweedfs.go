@@ -1,0 +1,49 @@
+package testserver
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// The settings of the server that StartS3 runs.
+const (
+	S3Bucket          = "traces"
+	S3Region          = "us-east-1"
+	S3AccessKeyID     = "test-key"
+	S3SecretAccessKey = "test-secret"
+)
+
+// StartS3 runs SeaweedFS, and returns a client once the empty bucket S3Bucket accepts writes.
+func StartS3(t testing.TB) *minio.Client {
+	t.Helper()
+	arguments := []string{"server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.peers=none",
+		"-master.volumeSizeLimitMB=256", "-volume.max=64", "-volume.minFreeSpace=0", "-s3", "-s3.config=config",
+		"-s3.port.iceberg=0", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"}
+	components := []string{"s3", "master", "volume", "filer"}
+	ports := findFreePorts(t, 2*len(components))
+	for index, component := range components {
+		arguments = append(arguments, "-"+component+".port="+ports[2*index], "-"+component+".port.grpc="+ports[2*index+1])
+	}
+	config := fmt.Sprintf(`{"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
+		"credentials": [{"accessKey": %q, "secretKey": %q}]}]}`, S3AccessKeyID, S3SecretAccessKey)
+	startProcess(t, "weed", config, arguments...)
+
+	client, err := minio.New("127.0.0.1:"+ports[0], &minio.Options{
+		Creds: credentials.NewStaticV4(S3AccessKeyID, S3SecretAccessKey, ""), Region: S3Region, MaxRetries: 1,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	WaitUntil(t, func() error { return client.MakeBucket(t.Context(), S3Bucket, minio.MakeBucketOptions{}) })
+	WaitUntil(t, func() error {
+		if _, err := client.PutObject(t.Context(), S3Bucket, "probe", strings.NewReader("x"), 1, minio.PutObjectOptions{}); err != nil {
+			return err
+		}
+		return client.RemoveObject(t.Context(), S3Bucket, "probe", minio.RemoveObjectOptions{})
+	})
+	return client
+}

@@ -1,0 +1,75 @@
+// Package testserver runs third-party servers on loopback for tests. .ci/install-test-servers installs them.
+package testserver
+
+import (
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+)
+
+const waitTimeout = 2 * time.Minute
+
+// WaitUntil calls check until it returns nil. After two minutes it fails the test with the last error.
+func WaitUntil(t testing.TB, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(waitTimeout)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout after %s: %v", waitTimeout, err)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// findFreePorts returns distinct loopback ports, in decimal.
+func findFreePorts(t testing.TB, count int) []string {
+	t.Helper()
+	ports := make([]string, count)
+	for index := range ports {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+		ports[index] = strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
+	}
+	return ports
+}
+
+// startProcess runs a program from PATH until the test ends, in a new directory that has config in the file "config".
+// If the program is absent the test is skipped, or fails if CI=true.
+func startProcess(t testing.TB, program, config string, arguments ...string) {
+	t.Helper()
+	if _, err := exec.LookPath(program); err != nil {
+		stopTest := t.Skipf
+		if os.Getenv("CI") == "true" {
+			stopTest = t.Fatalf
+		}
+		stopTest("%v: install it with .ci/install-test-servers", err)
+	}
+	directory := t.TempDir()
+	if err := os.WriteFile(filepath.Join(directory, "config"), []byte(config), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	logFile, err := os.Create(filepath.Join(directory, "log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer logFile.Close()
+	command := exec.CommandContext(t.Context(), program, arguments...)
+	command.Dir, command.Stdout, command.Stderr = directory, logFile, logFile
+	command.Env = []string{"HOME=" + directory, "TMPDIR=" + directory, "OTEL_TRACES_SAMPLER=always_off"}
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if exitErr := command.Wait(); t.Failed() {
+			output, _ := os.ReadFile(logFile.Name())
+			t.Logf("%s ended with %v; end of its output:\n%s", program, exitErr, output[max(0, len(output)-4000):])
+		}
+	})
+}
