@@ -90,7 +90,7 @@ func (n *Node) Start() error {
 	defer logFile.Close()
 	command := exec.Command(n.Command[0], n.Command[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, getProcessAttributes()
-	// The launcher's configuration file has no node settings.
+	// One configuration file cannot be valid for both roles.
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "RETRACE_CONFIG=") })
 	started, exited := make(chan error), make(chan struct{})
 	go n.superviseProcess(command, started, exited)

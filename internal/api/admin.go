@@ -1,0 +1,65 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
+	"github.com/dalmora-pay/retrace/internal/httpapi"
+	"github.com/dalmora-pay/retrace/internal/raftgroup"
+)
+
+const maxAdminRequestBytes = 4 << 10
+
+// Membership is the part of *membership.Cluster that operators call.
+type Membership interface {
+	Initialize(ctx context.Context, shardCount, replicaCount int) error
+	AddNode(ctx context.Context, address string) error
+	RemoveNode(ctx context.Context, name string) error
+	ReplaceNode(ctx context.Context, name, newAddress string) error
+	DecommissionHost(ctx context.Context, name string) error
+	ForceRecovery(ctx context.Context, acceptDataLoss bool) ([]raftgroup.Recovery, error)
+}
+
+type adminRequest struct {
+	Shards         int    `json:"shards"`
+	Replicas       int    `json:"replicas"`
+	Name           string `json:"name"`
+	Address        string `json:"address"`
+	AcceptDataLoss bool   `json:"accept_data_loss"`
+}
+
+func (e endpoints) runAdminOperation(writer http.ResponseWriter, request *http.Request) (err error) {
+	var body adminRequest
+	if request.ContentLength != 0 && !httpapi.ReadJSON(writer, request, maxAdminRequestBytes, &body) {
+		return nil
+	}
+	ctx, result := request.Context(), map[string]any{}
+	switch operation := request.PathValue("operation"); operation {
+	case "init":
+		err = e.membership.Initialize(ctx, body.Shards, body.Replicas)
+	case "add":
+		err = e.membership.AddNode(ctx, body.Address)
+	case "remove":
+		err = e.membership.RemoveNode(ctx, body.Name)
+	case "replace":
+		err = e.membership.ReplaceNode(ctx, body.Name, body.Address)
+	case "decommission":
+		err = e.membership.DecommissionHost(ctx, body.Name)
+	case "force-recovery":
+		result["groups"], err = e.membership.ForceRecovery(ctx, body.AcceptDataLoss)
+	default:
+		err = newNotFoundError("unknown admin operation %q", operation)
+	}
+	switch {
+	case errors.Is(err, membership.ErrAlreadyInitialized):
+		return &client.Error{StatusCode: http.StatusConflict, Code: httpapi.CodeConflict, Message: err.Error()}
+	case errors.Is(err, membership.ErrInvalidRequest):
+		return newInvalidError("%v", err)
+	case err == nil:
+		httpapi.WriteJSON(writer, http.StatusOK, result)
+	}
+	return err
+}

@@ -1,0 +1,97 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/httpapi"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const requestTimeout = time.Minute
+
+// Backend is the coordinator. An error from a read means that a shard cannot answer.
+type Backend interface {
+	SubmitTrigger(ctx context.Context, id model.TraceID, name string) model.Outcome
+	GetTraces(ctx context.Context, ids []model.TraceID) ([]model.StoredTrace, error)
+	Search(ctx context.Context, query model.Query) ([]model.TraceHeader, error)
+	// ListTerms returns the distinct values of a kind of term that start with prefix.
+	ListTerms(ctx context.Context, kind model.TermKind, prefix string) ([]string, error)
+	GetClusterStatus(ctx context.Context) model.ClusterStatus
+	CheckReady() error
+}
+
+type endpoints struct {
+	backend    Backend
+	membership Membership
+}
+
+// NewHandler returns the handler of every route.
+func NewHandler(backend Backend, membership Membership, guard *httpapi.Guard, metrics prometheus.Gatherer) http.Handler {
+	e := endpoints{backend: backend, membership: membership}
+	mux := http.NewServeMux()
+	for pattern, handler := range map[string]http.Handler{
+		"GET /api/v1/traces":            endpoint(e.listTraces),
+		"GET /api/v1/traces/{trace_id}": endpoint(e.getTrace),
+		"POST /api/v1/traces/batch":     endpoint(e.getTraceBatch),
+		"GET /api/v1/services":          endpoint(e.listServices),
+		"GET /api/v1/status":            endpoint(e.getStatus),
+	} {
+		mux.Handle(pattern, guard.Require(httpapi.ScopeRead, handler))
+	}
+	mux.Handle("POST /api/v1/admin/{operation}", guard.Require(httpapi.ScopeAdmin, endpoint(e.runAdminOperation)))
+	httpapi.RegisterTriggers(mux, guard, backend.SubmitTrigger, nil)
+	httpapi.RegisterMonitoring(mux, guard, metrics, backend.CheckReady)
+	httpapi.RegisterFallback(mux)
+	return mux
+}
+
+// endpoint is a handler that returns an error instead of writing it. It returns nil once it has started a response.
+type endpoint func(http.ResponseWriter, *http.Request) error
+
+func (handle endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if failure := handle.run(writer, request); failure != nil {
+		httpapi.WriteError(writer, failure.StatusCode, failure.Code, failure.Message)
+	}
+}
+
+// run applies the timeout. An error that names no status comes from the backend and becomes 503.
+func (handle endpoint) run(writer http.ResponseWriter, request *http.Request) *client.Error {
+	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
+	defer cancel()
+	writer.Header().Set("Cache-Control", "no-store")
+	err := handle(writer, request.WithContext(ctx))
+	if failure, hasStatus := errors.AsType[*client.Error](err); hasStatus || err == nil {
+		return failure
+	}
+	return &client.Error{StatusCode: http.StatusServiceUnavailable, Code: httpapi.CodeUnavailable, Message: err.Error()}
+}
+
+func newInvalidError(format string, arguments ...any) error {
+	return &client.Error{StatusCode: http.StatusBadRequest, Code: httpapi.CodeInvalid, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func newNotFoundError(format string, arguments ...any) error {
+	return &client.Error{StatusCode: http.StatusNotFound, Code: httpapi.CodeNotFound, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func newInternalError(cause error) error {
+	return &client.Error{StatusCode: http.StatusInternalServerError, Code: httpapi.CodeInternal, Message: cause.Error()}
+}
+
+// writeBody sends a 200 response. A write error means that the client is gone, so it is not reported.
+func writeBody(writer http.ResponseWriter, contentType string, body []byte) {
+	writer.Header().Set("Content-Type", contentType)
+	_, _ = writer.Write(body)
+}
+
+func (e endpoints) getStatus(writer http.ResponseWriter, request *http.Request) error {
+	httpapi.WriteJSON(writer, http.StatusOK, e.backend.GetClusterStatus(request.Context()))
+	return nil
+}

@@ -1,0 +1,61 @@
+package terminal
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// PrintStatus writes the tables of coordinators, shards, hosts and trigger counts.
+func PrintStatus(output io.Writer, status model.ClusterStatus) error {
+	table := NewTable(output, "Cluster", cmp.Or(status.ClusterID, "not initialized: run 'retrace admin init'"))
+	table.AddSection("COORDINATOR", "ADDRESS", "ZONE", "STATE")
+	for _, node := range status.Coordinators {
+		table.AddRow(node.Name, node.Address, cmp.Or(node.Zone, "-"), describeCoordinator(node))
+	}
+	table.AddSection("SHARD", "LEADER", "TERM", "PENDING", "LOAD", "REPLICAS")
+	for _, shard := range status.Shards {
+		table.AddRow(shard.Shard, cmp.Or(shard.Leader, "none"), shard.Term, shard.PendingCount, formatShare(shard.Load), strings.Join(shard.Replicas, ", "))
+	}
+	table.AddSection("HOST", "STATE", "HISTORY", "PINS", "PINNED", "PRESSURE", "SERVICES")
+	for _, host := range status.Hosts {
+		addHostRow(table, host)
+	}
+	if len(status.Triggers) > 0 {
+		table.AddSection("TRIGGER", "ACCEPTED", "REFUSED")
+	}
+	for _, counts := range status.Triggers {
+		table.AddRow(counts.Name, counts.Accepted, counts.Refused)
+	}
+	return table.Flush()
+}
+
+func describeCoordinator(node model.CoordinatorStatus) string {
+	switch {
+	case !node.Reachable:
+		return "unreachable"
+	case !node.Ready:
+		return "not ready: " + node.Reason
+	}
+	return "ready"
+}
+
+func addHostRow(table Table, host model.AgentStatus) {
+	services := truncateText(strings.Join(host.Services, ", "), maxNameCharacters)
+	if !host.Connected {
+		table.AddRow(host.Host, "disconnected", "-", "-", "-", "-", services)
+		return
+	}
+	history := fmt.Sprintf("%.0fs", host.HistorySeconds)
+	if !host.Wrapped {
+		history += " (not full)"
+	}
+	table.AddRow(host.Host, "connected", history, host.PinCount, humanize.Bytes(host.PinnedBytes), formatShare(host.PinPressure), services)
+}
+
+func formatShare(share float64) string { return fmt.Sprintf("%.0f%%", 100*share) }
