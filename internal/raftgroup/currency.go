@@ -117,14 +117,14 @@ func (r *replica) verifyLog(reports reportSet) {
 	}
 }
 
-// adoptFloor lets an unverified replica take part. A forced recovery may also lower an existing floor.
+// adoptFloor lets an unverified replica take part, or replaces a floor that has not been reached.
 func (r *replica) adoptFloor(floor votingFloor) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.currency != currencyUnverified && r.currency != currencyBelowFloor {
 		return
 	}
-	r.floor = floor
+	r.floor = votingFloor{Term: max(r.floor.Term, floor.Term), Last: floor.Last}
 	if floor.Term > r.term {
 		r.forgetLeaderLocked(floor.Term)
 		r.dispatchLocked()
@@ -140,6 +140,7 @@ func (r *replica) checkFloorReachedLocked() {
 		return
 	}
 	r.setCurrencyLocked(currencyCurrent, "")
+	r.floor.Last = position{} // From here on, raft compares candidates with the log itself.
 	floorTerm := r.floor.Term
 	r.queueWriteTaskLocked(writeTask{operation: func(state *raftpb.HardState) error {
 		if state.GetTerm() == floorTerm && state.GetVote() == 0 {

@@ -116,6 +116,26 @@ func TestPowerLossWithRollbackElectsOnlyNewestLog(t *testing.T) {
 	c.verifyReplicas(c.nodes...)
 }
 
+func TestPowerLossThenLossOfLongestLog(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	longest := c.nodes[0]
+	c.commitCommands(5, longest)
+	stopNodes(c.nodes[1:]...)
+	c.isolateNode(longest)
+	if _, err := longest.proposeCommand(testTimeout); err == nil {
+		t.Fatal("an isolated leader acknowledged a command")
+	}
+	c.simulatePowerLoss()
+	startNodes(c.nodes...)
+	c.waitForReason(c.nodes[1], "which a peer holds")
+	c.waitForReason(c.nodes[2], "which a peer holds")
+	stopNodes(longest)
+	longest.removeFiles(logFile, markFile)
+	c.clearFaults()
+	startNodes(longest)
+	c.verifyReplicas(c.nodes...)
+}
+
 func (c *testCluster) forceRecovery(node *testNode, acceptDataLoss bool, expected RecoveryAction) error {
 	process := node.process.Load()
 	var result Recovery

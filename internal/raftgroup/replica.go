@@ -97,6 +97,7 @@ func openReplica(g *Group) (*replica, error) {
 
 // load runs before any other goroutine can reach r.
 func (r *replica) load() (err error) {
+	r.queueWriteTaskLocked(writeTask{operation: func(*raftpb.HardState) error { return r.log.Stabilize() }})
 	snapshot := r.log.TakeSnapshot()
 	r.classifyLogLocked(snapshot == nil)
 	if snapshot == nil {

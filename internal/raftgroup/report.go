@@ -122,10 +122,14 @@ func (s reportSet) findNewest() *report {
 	return newest
 }
 
-func (s reportSet) computeFloor() votingFloor {
-	floor := votingFloor{Last: s.findNewest().Last}
+// computeFloor leaves out the entries of a stale replica, which can never lead and so could not supply them.
+// That replica is part of the tolerated minority, so another one has every committed entry.
+func (s reportSet) computeFloor() (floor votingFloor) {
 	for _, peer := range s {
 		floor.Term = max(floor.Term, peer.Term, peer.Last.Term)
+		if peer.Currency != currencyStale && peer.Last.compare(floor.Last) > 0 {
+			floor.Last = peer.Last
+		}
 	}
 	return floor
 }

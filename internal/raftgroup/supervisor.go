@@ -73,7 +73,8 @@ func (r *replica) superviseFollower(peers []Peer) {
 		r.discardLog("a forced recovery replaced the group")
 	case own.Currency == currencyStale && leader != nil:
 		r.discardLog("the log is stale and the group has a leader")
-	case own.Currency == currencyUnverified:
+	case own.Currency == currencyUnverified || own.Currency == currencyBelowFloor && !hasLeader:
+		// A floor is computed again, because the only replica that could supply its entries may have lost its disk.
 		reports[own.Name] = own
 		r.verifyLog(reports)
 	}

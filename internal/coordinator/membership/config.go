@@ -35,7 +35,8 @@ type Config struct {
 
 // RegisterFlags binds the fields to flags.
 func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&c.Name, "name", "", "unique and stable name of this coordinator (default: the host name)")
+	hostName, _ := os.Hostname() // Without one, --name is required.
+	flags.StringVar(&c.Name, "name", hostName, "unique and stable name of this coordinator")
 	flags.StringVar(&c.Zone, "zone", "", "failure domain; the replicas of a shard are placed in distinct zones")
 	flags.StringSliceVar(&c.Peers, "peers", nil, "cluster addresses of the coordinators to create the cluster from, or to find it through")
 	flags.StringVar(&c.DataDirectory, "data-dir", "", "directory for Raft logs and stored traces (required)")
@@ -48,16 +49,13 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 
 // resolve fills in the defaults and validates the result.
 func (c *Config) resolve() (err error) {
-	if c.Name == "" {
-		if c.Name, err = os.Hostname(); err != nil {
-			return fmt.Errorf("derive --name: %w", err)
-		}
-	}
 	if c.HostExpiry == 0 {
 		c.HostExpiry = defaultHostExpiry
 	}
 	host, _, addressError := net.SplitHostPort(c.AdvertiseAddress)
 	switch {
+	case c.Name == "":
+		return errors.New("--name is required")
 	case len(c.Name) > maxNameBytes || len(c.Zone) > maxNameBytes:
 		return fmt.Errorf("--name and --zone must have at most %d bytes", maxNameBytes)
 	case c.DataDirectory == "":

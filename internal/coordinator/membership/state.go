@@ -47,7 +47,7 @@ func (s *clusterState) findHost(name string) (index int, found bool) {
 	return slices.BinarySearchFunc(s.Hosts, name, func(host model.HostInfo, name string) int { return cmp.Compare(host.Name, name) })
 }
 
-// containsHost reports whether the registry has exactly this record.
+// containsHost reports whether the registry has what the agent announced.
 func (s *clusterState) containsHost(host model.HostInfo) bool {
 	index, found := s.findHost(host.Name)
 	return found && s.Hosts[index].Incarnation == host.Incarnation &&
@@ -70,6 +70,8 @@ func (s *clusterState) applyCommand(c *command) *clusterState {
 	next.Hosts = slices.Clone(next.Hosts)
 	for _, host := range c.RegisterHosts {
 		if index, found := next.findHost(host.Name); found {
+			previous := next.Hosts[index]
+			host.Reincarnated = host.Reincarnated || previous.Reincarnated || previous.Incarnation != host.Incarnation
 			next.Hosts[index] = host
 		} else {
 			next.Hosts = slices.Insert(next.Hosts, index, host)

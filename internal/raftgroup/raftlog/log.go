@@ -13,6 +13,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -48,7 +49,9 @@ type Log struct {
 	file           *os.File // Nil while the log is empty or damaged.
 	size           int64
 	sequence       uint64
-	mark           *markFile // Nil until the log is known to be current.
+	mark           *markFile // Nil until writes update the mark.
+	hadMark        bool
+	lastRecord     []byte // As Open read it.
 	damage         error
 	buffer         []byte
 }
@@ -84,13 +87,21 @@ func (l *Log) load() error {
 		return fmt.Errorf("%w: log has replica %x at sequence %d, mark has replica %x at sequence %d",
 			ErrRolledBack, l.replicaID, l.sequence, marked.replicaID, marked.sequence)
 	}
-	if l.file, err = os.OpenFile(l.options.Path, os.O_WRONLY, 0); err != nil {
-		return err
+	l.hadMark, l.lastRecord = hasMark, bytes.Clone(data[lastOffset:l.size])
+	l.file, err = os.OpenFile(l.options.Path, os.O_WRONLY, 0)
+	return err
+}
+
+// Stabilize must succeed before a loaded log is appended to, or any of its entries is acknowledged. It removes a torn
+// record. After a process crash or a failed fsync, the last record and the file's name may exist only in the page
+// cache, so it also writes them again.
+func (l *Log) Stabilize() error {
+	if l.file == nil {
+		return nil
 	}
-	// After a process crash, the last record and the file's name may exist only in the page cache.
-	err = errors.Join(l.file.Truncate(l.size), l.writeAndSync(l.file, data[lastOffset:l.size], lastOffset),
+	err := errors.Join(l.file.Truncate(l.size), l.writeAndSync(l.file, l.lastRecord, l.size-int64(len(l.lastRecord))),
 		durable.SyncDirectory(filepath.Dir(l.options.Path)))
-	if err != nil || !hasMark {
+	if err != nil || !l.hadMark {
 		return err
 	}
 	return l.EnableMark()
@@ -105,8 +116,8 @@ func (l *Log) GetStorage() raft.Storage { return l.memory }
 // GetDamage returns why the log is known to have lost records, or nil. A damaged log accepts no Append.
 func (l *Log) GetDamage() error { return l.damage }
 
-// IsMarked reports whether a mark shows that the log holds every record that it ever acknowledged.
-func (l *Log) IsMarked() bool { return l.mark != nil }
+// IsMarked reports whether Open found a mark that shows that the log holds every record that it ever acknowledged.
+func (l *Log) IsMarked() bool { return l.hadMark }
 
 // TakeSnapshot returns the snapshot that Open loaded, and releases it. It is nil for an empty log.
 func (l *Log) TakeSnapshot() *raftpb.Snapshot {

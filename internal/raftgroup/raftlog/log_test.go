@@ -27,6 +27,7 @@ func openLog(t testing.TB, options Options) *Log {
 	log, err := Open(options)
 	requireNoError(t, err)
 	t.Cleanup(log.Close)
+	requireNoError(t, log.Stabilize())
 	return log
 }
 
