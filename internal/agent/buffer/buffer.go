@@ -121,6 +121,9 @@ func (b *Buffer) FlushReports(send func(*model.Report)) {
 	}
 }
 
+// SetIndexedAttributes sets the attribute keys that yield search terms for spans that are pinned from now on.
+func (b *Buffer) SetIndexedAttributes(keys []string) { b.pins.SetIndexedAttributes(keys) }
+
 // Match appends to dst each trace with a summary or a non-empty pin that has one of the fingerprints.
 func (b *Buffer) Match(fingerprints []model.Fingerprint, dst []model.TraceID) []model.TraceID {
 	for _, fingerprint := range fingerprints {

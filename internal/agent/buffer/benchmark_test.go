@@ -1,0 +1,165 @@
+package buffer
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/agent/ring"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/sim/scenario"
+	"github.com/dalmora-pay/retrace/internal/sim/workload"
+)
+
+// traffic replays visits of the simulator under fresh trace IDs, with many visits in progress at once.
+type traffic struct {
+	*fixture
+	visits [][][]byte
+	// spanStride is the number of visits that start between two spans of one visit.
+	spanStride    uint64
+	visitInterval time.Duration
+	nextVisit     uint64
+}
+
+type trafficShape struct {
+	payload                  string
+	spansPerVisit, spanBytes int
+	visitsPerSecond          int
+}
+
+func newTraffic(b *testing.B, shape trafficShape, sizeBytes int64, compression Compression) *traffic {
+	const visitDuration = 100 * time.Millisecond
+	if _, err := os.Stat("/dev/shm"); err == nil {
+		b.Setenv("TMPDIR", "/dev/shm")
+	}
+	load := &traffic{
+		fixture:       newFixture(b, func(o *Options) { o.SizeBytes, o.Compression = sizeBytes, compression }),
+		visitInterval: time.Second / time.Duration(shape.visitsPerSecond), nextVisit: 1 << 20,
+	}
+	load.spanStride = uint64(visitDuration/load.visitInterval) / uint64(shape.spansPerVisit)
+	parsed, err := scenario.Parse(fmt.Appendf(nil, "{duration_s: 1, payload: %s, fleet: {hosts: 1}, background: {spans_per_visit: %d, span_bytes: %d}}",
+		shape.payload, shape.spansPerVisit, shape.spanBytes), nil)
+	requireNoError(b, err)
+	generator := workload.New(parsed)
+	background, encoder := generator.NewBackground(0), generator.NewSpanEncoder(time.Unix(1_800_000_000, 0))
+	for index := range 509 {
+		start := time.Duration(index) * 100_003
+		visit, spans := background.DrawVisit(start, start+visitDuration), [][]byte(nil)
+		for spanIndex := range visit.SpanCount {
+			span, _ := encoder.EncodeSpan(&visit, spanIndex)
+			spans = append(spans, slices.Clone(span))
+		}
+		load.visits = append(load.visits, spans)
+	}
+	for load.ring.GetEvictionTime() == 0 {
+		load.writeStep()
+	}
+	return load
+}
+
+// writeStep writes one visit's worth of records, each for another visit, and returns the number of the visit that ended.
+func (load *traffic) writeStep() (number uint64) {
+	if load.nextVisit++; load.nextVisit%16 == 0 {
+		load.advanceTime(16 * load.visitInterval)
+	}
+	number = load.nextVisit
+	load.startVisit(makeTraceID(number), number)
+	for index := range load.visits[0] {
+		number -= load.spanStride
+		id, span := makeTraceID(number), load.visits[number%uint64(len(load.visits))][index]
+		copy(span[2:], id[:])
+		load.AddSpan(load.source, id, span, true)
+	}
+	load.endVisit(makeTraceID(number), number, len(load.visits[0]), 0)
+	return number
+}
+
+func forEachCompression(b *testing.B, name string, run func(*testing.B, Compression)) {
+	for _, compression := range []Compression{ring.CompressionDelayed, ring.CompressionImmediate, ring.CompressionNone} {
+		b.Run(name+"/"+compression.String(), func(b *testing.B) { run(b, compression) })
+	}
+}
+
+// BenchmarkIngest writes 50 MB/s into a full 1 GB buffer. One operation is a visit of 10 spans.
+func BenchmarkIngest(b *testing.B) {
+	for _, payload := range []string{"attributes", "random"} {
+		forEachCompression(b, payload, func(b *testing.B, compression Compression) {
+			load := newTraffic(b, trafficShape{payload, 10, 500, 10_000}, 1e9, compression)
+			b.ReportAllocs()
+			for b.Loop() {
+				load.writeStep()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(10*b.N), "ns/span")
+			b.ReportMetric(load.GetStatus().SpanHistory.Seconds(), "history_s")
+		})
+	}
+}
+
+// BenchmarkPin measures pin, report and final release of visits that ended some time ago, amid ingest.
+func BenchmarkPin(b *testing.B) {
+	for _, test := range []struct {
+		name      string
+		shape     trafficShape
+		sizeBytes int64
+		age       time.Duration
+	}{
+		{"small_20ms", trafficShape{"random", 2, 112, 80_000}, 64e6, 20 * time.Millisecond},
+		{"small_500ms", trafficShape{"random", 2, 112, 80_000}, 64e6, 500 * time.Millisecond},
+		{"5KB_20ms", trafficShape{"attributes", 10, 500, 10_000}, 64e6, 20 * time.Millisecond},
+		{"5KB_500ms", trafficShape{"attributes", 10, 500, 10_000}, 64e6, 500 * time.Millisecond},
+	} {
+		forEachCompression(b, test.name, func(b *testing.B, compression Compression) {
+			const batchSize, visitsPerPin = 16, 8
+			load := newTraffic(b, test.shape, test.sizeBytes, compression)
+			var pinTime time.Duration
+			b.ReportAllocs()
+			for b.Loop() {
+				var ended uint64
+				for range batchSize * visitsPerPin {
+					ended = load.writeStep()
+				}
+				start := time.Now()
+				var releases [batchSize]model.Release
+				for index := range uint64(batchSize) {
+					id := makeTraceID(ended - uint64(test.age/load.visitInterval) - index*7%batchSize*visitsPerPin)
+					report := load.Pin(&model.PinRequest{TraceID: id, Credit: unlimitedCredit})
+					if len(report.Data) == 0 {
+						b.Fatalf("report has no data: %+v", report)
+					}
+					releases[index] = model.Release{TraceID: id, PinID: report.PinID, Version: report.Version, Final: true}
+				}
+				for index := range releases {
+					load.Release(&releases[index])
+				}
+				pinTime += time.Since(start)
+			}
+			b.ReportMetric(float64(pinTime)/float64(b.N*batchSize), "ns/pin")
+		})
+	}
+}
+
+// BenchmarkMatch looks up one fingerprint that a full 1 GB buffer does not hold.
+func BenchmarkMatch(b *testing.B) {
+	load := newTraffic(b, trafficShape{"attributes", 10, 500, 10_000}, 1e9, ring.CompressionDelayed)
+	fingerprints, matches, next := make([]model.Fingerprint, 256), []model.TraceID(nil), model.Fingerprint(0)
+	for b.Loop() {
+		for index := range fingerprints {
+			next += 0x9e3779b9
+			fingerprints[index] = next
+		}
+		matches = load.Match(fingerprints, matches[:0])
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(fingerprints)), "ns/fingerprint")
+}
+
+// BenchmarkRecovery reopens a full 1 GB buffer.
+func BenchmarkRecovery(b *testing.B) {
+	load := newTraffic(b, trafficShape{"attributes", 10, 500, 10_000}, 1e9, ring.CompressionDelayed)
+	incarnation := load.Incarnation()
+	for b.Loop() {
+		load.restartBuffer()
+	}
+	requireEqual(b, "incarnation", incarnation, load.Incarnation())
+}

@@ -1,0 +1,107 @@
+package buffer
+
+import (
+	"bufio"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	crashDirectoryVariable = "RETRACE_TEST_CRASH_DIRECTORY"
+	// The writer pins every pinnedTraceStride-th trace and releases it pinLifetime traces later, which is after the
+	// ring has evicted it. The ring holds the last bufferedTraceCount traces.
+	pinnedTraceStride  = 4
+	pinLifetime        = 2000
+	bufferedTraceCount = 600
+)
+
+func makeCrashSpans(number uint64) [][]byte {
+	id := makeTraceID(number)
+	return [][]byte{makeSpan(id, 0, int(number%100), false), makeSpan(id, 1, 4000, number/100%4 == 0)}
+}
+
+// mapProgress maps the number of the first trace that the writer has not finished.
+func mapProgress(t *testing.T, directory string) (*mapped.File, *uint64) {
+	file, err := mapped.Open(directory, "progress")
+	requireNoError(t, err)
+	requireNoError(t, file.Truncate(8))
+	requireNoError(t, file.Map(8))
+	return file, mapped.View[uint64](file.Data)
+}
+
+func runCrashWriter(t *testing.T, directory string) {
+	_, progress := mapProgress(t, directory)
+	fmt.Println("opening")
+	f := &fixture{t: t, source: makeSource("checkout")}
+	f.openBuffer(makeOptions(directory))
+	for number, parentID := *progress, os.Getppid(); os.Getppid() == parentID; number++ {
+		f.SetTime(time.Now().Add(time.Minute)) // A busy machine may delay the writes past mapped.ChangeTolerance.
+		for _, span := range makeCrashSpans(number) {
+			f.AddSpan(f.source, makeTraceID(number), span, false)
+		}
+		if number%pinnedTraceStride == 0 {
+			f.Pin(&model.PinRequest{TraceID: makeTraceID(number)})
+			f.releaseReport(f.Pin(&model.PinRequest{TraceID: makeTraceID(number - pinLifetime), TriggerIndex: 2}), true)
+		}
+		if mapped.Commit(progress, number+1); number%500 == 0 {
+			fmt.Println("writing")
+		}
+	}
+}
+
+// killWriter starts a writer, and kills it shortly after it has printed lineCount lines.
+func killWriter(t *testing.T, directory string, lineCount int, delay time.Duration) {
+	command := exec.Command(os.Args[0], "-test.run=^TestRecoveryAfterSIGKILL$")
+	command.Env, command.Stderr = append(os.Environ(), crashDirectoryVariable+"="+directory), os.Stderr
+	output, err := command.StdoutPipe()
+	requireNoError(t, err)
+	requireNoError(t, command.Start())
+	for lines := bufio.NewScanner(output); lineCount > 0 && lines.Scan(); {
+		lineCount--
+	}
+	time.Sleep(delay)
+	requireNoError(t, command.Process.Kill())
+	if err := command.Wait(); command.ProcessState.Exited() {
+		t.Fatalf("writer exited before it was killed: %v", err)
+	}
+}
+
+func TestRecoveryAfterSIGKILL(t *testing.T) {
+	if directory := os.Getenv(crashDirectoryVariable); directory != "" {
+		runCrashWriter(t, directory)
+		return
+	}
+	t.Parallel()
+	directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 2))
+	f := newFixture(t, func(o *Options) { *o = makeOptions(directory) })
+	incarnation := f.Incarnation()
+	for range 30 {
+		f.restartBuffer(func() {
+			killWriter(t, directory, 1+min(random.IntN(4), 1), time.Duration(random.IntN(4000))*time.Microsecond)
+		})
+		requireEqual(t, "incarnation", incarnation, f.Incarnation())
+		file, progress := mapProgress(t, directory)
+		finishedCount := *progress
+		requireNoError(t, file.Close())
+
+		for number := finishedCount - min(finishedCount, pinLifetime-1); number < finishedCount; number++ {
+			if number%pinnedTraceStride == 0 {
+				requireSpans(t, makeCrashSpans(number), f.pinTrace(makeTraceID(number)).Data)
+			} else if finishedCount-number <= bufferedTraceCount {
+				report := f.pinTrace(makeTraceID(number))
+				requireSpans(t, makeCrashSpans(number), report.Data)
+				f.releaseReport(report, true)
+			}
+		}
+		if actual := f.GetStatus().PinCount; actual > pinLifetime/pinnedTraceStride+1 {
+			t.Fatalf("%d pins exist, expected at most %d", actual, pinLifetime/pinnedTraceStride+1)
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package buffer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/agent/ring"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+func TestSummaryOutlivesSpans(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	fingerprints := []model.Fingerprint{id.Fingerprint()}
+	call := model.Call{ID: 7, Callee: model.HashHostName("b"), Flags: model.CallDirect}
+	f.addVisit(id, 1, 5, 100)
+	f.AddEvent(&model.Event{TraceID: id, Kind: model.EventCall, Call: call})
+	f.endVisit(id, 2, 0, 1)
+	requireEqual(t, "wrapped", false, f.GetStatus().Wrapped)
+	f.fillUntil(5000, func() bool { return !f.HoldsSpans(id) })
+	requireEqual(t, "wrapped", true, f.GetStatus().Wrapped)
+	requireEqual(t, "matches", []model.TraceID{id}, f.Match(fingerprints, nil))
+
+	expected := f.addVisit(id, 3, 7, 100)
+	report := f.pinTrace(id)
+	requireEqual(t, "flags", model.ReportAnswer, report.Flags)
+	requireEqual(t, "seen and evicted spans", []uint32{12, 5}, []uint32{report.SeenSpanCount, report.EvictedSpanCount})
+	requireEqual(t, "calls", []model.Call{call}, report.Calls)
+	requireSpans(t, expected, report.Data)
+	requireEqual(t, "matches with a summary and a pin", []model.TraceID{id}, f.Match(fingerprints, nil))
+
+	lastRecordAt := f.now
+	f.evictEverything()
+	requireEqual(t, "matches with only a pin", []model.TraceID{id}, f.Match(fingerprints, nil))
+	f.releaseReport(report, true)
+	requireEqual(t, "match count", 0, len(f.Match(fingerprints, nil)))
+	report = f.pinTrace(id)
+	if report.SummaryID != 0 || report.HistoryAge > f.now.Sub(lastRecordAt) || f.GetCoverage().HistoryAge != report.HistoryAge {
+		t.Fatalf("expected no summary and a history of at most %v, actual %+v", f.now.Sub(lastRecordAt), report)
+	}
+}
+
+func TestMatchReturnsAllTracesWithOneFingerprint(t *testing.T) {
+	f, seen := newFixture(t), map[model.Fingerprint]model.TraceID{}
+	second := makeTraceID(0)
+	for number := uint64(1); seen[second.Fingerprint()] == (model.TraceID{}); number++ {
+		seen[second.Fingerprint()], second = second, makeTraceID(number)
+	}
+	first := seen[second.Fingerprint()]
+	firstSpans, secondSpans := f.addVisit(first, 1, 2, 100), f.addVisit(second, 1, 3, 100)
+	for range 2 {
+		requireEqual(t, "matches", []model.TraceID{second, first}, f.Match([]model.Fingerprint{first.Fingerprint()}, nil))
+		f.addVisit(makeTraceID(1<<50), 1, 15, 100_000) // Seals both traces.
+	}
+	requireSpans(t, firstSpans, f.pinTrace(first).Data)
+	requireSpans(t, secondSpans, f.pinTrace(second).Data)
+}
+
+func TestPinnedTraceLargerThanRingIsComplete(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	f.pinTrace(id)
+	expected := f.addVisit(id, 1, 20, 1<<20)
+	report := f.pinTrace(id)
+	requireEqual(t, "evicted span count", 0, report.EvictedSpanCount)
+	requireSpans(t, expected, append(report.Data, f.requireOneReport(flushInterval).Data...))
+}
+
+func TestCompressionExtendsHistory(t *testing.T) {
+	t.Parallel()
+	var histories []time.Duration
+	for _, compression := range []Compression{ring.CompressionNone, ring.CompressionImmediate, ring.CompressionDelayed} {
+		f := newFixture(t, func(o *Options) { o.Compression = compression })
+		for number := uint64(0); !f.GetStatus().Wrapped; number++ {
+			f.advanceTime(time.Millisecond)
+			id := makeTraceID(number)
+			f.addVisitSpans(id, 1, [][]byte{makeSpan(id, 1, 1000, false), makeSpan(id, 2, 4000, true)})
+		}
+		histories = append(histories, f.GetStatus().SpanHistory)
+	}
+	if !slices.IsSorted(histories) || histories[1] < 2*histories[0] {
+		t.Fatalf("history without, with immediate and with delayed compression is %v, expected at least twice as much with it", histories)
+	}
+}
+
+func TestIngestAndPinDoNotAllocate(t *testing.T) {
+	f := newFixture(t, func(o *Options) { o.Compression = ring.CompressionNone }) // The race detector makes MinLZ's pools allocate.
+	f.evictEverything()
+	spans, number := [][]byte{makeSpan(makeTraceID(1), 1, 500, false)}, uint64(0)
+	requireEqual(t, "allocations per trace", 0, testing.AllocsPerRun(20_000, func() {
+		number++
+		f.addVisitSpans(makeTraceID(number), 1, spans)
+		f.releaseReport(f.Pin(&model.PinRequest{TraceID: makeTraceID(number), Credit: unlimitedCredit}), true)
+	}))
+}

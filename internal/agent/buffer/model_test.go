@@ -1,0 +1,165 @@
+package buffer
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/dalmora-pay/retrace/internal/agent/summary"
+	"github.com/dalmora-pay/retrace/internal/block"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+type modelSpan struct {
+	hash    uint64 // Of the source and the span.
+	addedAt summary.Time
+	// protected says that the trace had a firm pin when the span arrived.
+	protected bool
+}
+
+// modelTrace is what was written for a trace, and what a leader has received of it.
+type modelTrace struct {
+	id       model.TraceID
+	spans    []modelSpan
+	received map[uint64]bool
+	latest   *model.Report // Nil unless the trace has a firm pin that was requested.
+	// admittedCount is the number of leading spans that a report has either delivered or admitted to be lost.
+	admittedCount int
+}
+
+// modelRun applies random operations to a buffer, and checks that it loses no span without saying so.
+type modelRun struct {
+	*fixture
+	random  *rand.Rand
+	traces  []*modelTrace
+	byID    map[model.TraceID]*modelTrace
+	visitID uint64
+}
+
+func hashSpan(source *otlp.Source, span []byte) uint64 {
+	return xxhash.Sum64(slices.Concat(source.Resource, source.Scope, span))
+}
+
+func (run *modelRun) drawSize(typicalBytes int) int {
+	if run.random.IntN(200) == 0 {
+		return run.random.IntN(500_000)
+	}
+	return run.random.IntN(typicalBytes)
+}
+
+func (run *modelRun) writeVisit(trace *modelTrace) {
+	run.visitID++
+	exact, spanCount, source := run.random.IntN(3) > 0, run.random.IntN(4), run.source
+	if run.random.IntN(4) == 0 {
+		source = makeSource(strings.Repeat("s", run.drawSize(20)))
+	}
+	for range spanCount {
+		span := makeSpan(trace.id, uint64(len(trace.spans)), run.drawSize(3000), run.visitID/500%3 == 0)
+		trace.spans = append(trace.spans, modelSpan{hashSpan(source, span), run.clock.Now, trace.latest != nil})
+		run.AddSpan(source, trace.id, span, exact)
+	}
+	if exact {
+		run.endVisit(trace.id, run.visitID, spanCount, 0)
+	}
+}
+
+func (run *modelRun) receiveReport(report *model.Report) {
+	trace := run.byID[report.TraceID]
+	previousIndex := -1
+	requireNoError(run.t, new(block.Decoder).ForEachSpan(report.Data, func(source *otlp.Source, span []byte) error {
+		hash := hashSpan(source, span)
+		index := slices.IndexFunc(trace.spans, func(written modelSpan) bool { return written.hash == hash })
+		if index <= previousIndex {
+			return fmt.Errorf("trace %v: span %d follows span %d, so it is altered, foreign or repeated", trace.id, index, previousIndex)
+		}
+		trace.received[hash], previousIndex = true, index
+		return nil
+	}))
+}
+
+func (run *modelRun) pinAndCheck(trace *modelTrace) {
+	report := run.pinTrace(trace.id)
+	run.receiveReport(report)
+	hasCapacity := report.Flags&model.ReportPinCapacity == 0
+	if !hasCapacity && run.options.SpillBytes > 0 {
+		run.t.Fatalf("trace %v: no pin capacity at status %+v", trace.id, run.GetStatus())
+	}
+	forgottenCount := len(trace.spans) - int(report.SeenSpanCount)
+	for index := trace.admittedCount; index < len(trace.spans) && hasCapacity; index++ {
+		switch span := trace.spans[index]; {
+		case trace.received[span.hash]:
+		case span.protected && run.options.SpillBytes > 0:
+			run.t.Fatalf("trace %v: span %d arrived during a pin and is lost", trace.id, index)
+		case index < forgottenCount && span.addedAt.GetAge(run.clock.Now) >= report.HistoryAge:
+		case index >= forgottenCount && index < forgottenCount+int(report.EvictedSpanCount):
+		default:
+			report.Data = nil
+			run.t.Fatalf("trace %v: span %d of %d is silently lost: %+v", trace.id, index, len(trace.spans), report)
+		}
+	}
+	if hasCapacity && report.SeenSpanCount > 0 {
+		requireEqual(run.t, "matches", []model.TraceID{trace.id}, run.Match([]model.Fingerprint{trace.id.Fingerprint()}, nil))
+	}
+	trace.latest, trace.admittedCount = report, len(trace.spans)
+}
+
+// drawTrace returns a new trace, or an earlier one with a bias toward the latest.
+func (run *modelRun) drawTrace() *modelTrace {
+	if len(run.traces) == 0 || run.random.IntN(3) == 0 {
+		trace := &modelTrace{id: makeTraceID(uint64(len(run.traces))), received: map[uint64]bool{}}
+		run.traces, run.byID[trace.id] = append(run.traces, trace), trace
+	}
+	return run.traces[len(run.traces)-1-run.random.IntN(min(len(run.traces), 1<<run.random.IntN(14)))]
+}
+
+func (run *modelRun) applyOperation() {
+	run.advanceTime(time.Duration(run.random.IntN(2)) * time.Millisecond)
+	switch trace, draw := run.drawTrace(), run.random.IntN(2000); {
+	case draw < 1600:
+		run.writeVisit(trace)
+	case draw < 1720:
+		run.pinAndCheck(trace)
+	case draw < 1900 && trace.latest != nil:
+		final := draw%2 == 0
+		if run.releaseReport(trace.latest, final); final {
+			trace.latest = nil
+		}
+	case draw >= 1900 && draw < 1950 && run.PinProvisional(trace.id):
+		run.ResolveProvisional(trace.id, model.Outcome(draw%3))
+	case draw >= 1950 && draw < 1999:
+		run.FlushReports(run.receiveReport)
+	case draw == 1999:
+		incarnation := run.Incarnation()
+		run.options.Compression = Compression(run.random.IntN(3))
+		run.restartBuffer()
+		requireEqual(run.t, "incarnation", incarnation, run.Incarnation())
+	}
+}
+
+func FuzzNoSilentLoss(f *testing.F) {
+	for seed := range uint64(6) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		t.Parallel()
+		run := &modelRun{
+			fixture: newFixture(t, func(o *Options) { o.SpillBytes = int64(seed%3) << 28 }),
+			random:  rand.New(rand.NewPCG(seed, 0)), byID: map[model.TraceID]*modelTrace{},
+		}
+		for range 12_000 {
+			run.applyOperation()
+		}
+		requireEqual(t, "summaries were evicted", true, run.ring.GetEvictionTime() != 0)
+		for _, trace := range run.traces {
+			run.pinAndCheck(trace)
+			run.releaseReport(trace.latest, true)
+		}
+		run.requireNoPins()
+	})
+}

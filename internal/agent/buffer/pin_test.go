@@ -1,0 +1,346 @@
+package buffer
+
+import (
+	"bytes"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+const flushInterval = 10 * time.Millisecond
+
+func TestPinOfRunningVisitReportsLaterRecords(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	first, second := makeSpan(id, 1, 100, false), makeSpan(id, 2, 100, false)
+	f.startVisit(id, 1)
+	f.AddEvent(&model.Event{TraceID: id, Kind: model.EventCall, Call: model.Call{ID: 7, Flags: model.CallAwaitingResult}})
+	f.AddSpan(f.source, id, first, true)
+	f.advanceTime(time.Second)
+	answer := f.pinTrace(id)
+	requireEqual(t, "flags", model.ReportAnswer, answer.Flags)
+	requireEqual(t, "visits", []model.Visit{{Flags: model.VisitRoot | model.VisitOpen}}, answer.Visits)
+	requireEqual(t, "trace age", time.Second, answer.TraceAge)
+	requireEqual(t, "history age", model.UnlimitedAge, answer.HistoryAge)
+	requireSpans(t, [][]byte{first}, answer.Data)
+	requireEqual(t, "repeated answer", answer, f.pinTrace(id))
+	requireEqual(t, "reports without a change", 0, len(f.collectReports(flushInterval)))
+
+	call := model.Call{ID: 7, Callee: model.HashHostName("b"), Flags: model.CallDirect}
+	f.AddEvent(&model.Event{TraceID: id, Kind: model.EventCall, Call: call})
+	f.AddSpan(f.source, id, second, true)
+	f.endVisit(id, 1, 2, 1)
+	update := f.requireOneReport(flushInterval)
+	requireEqual(t, "flags", 0, update.Flags)
+	requireEqual(t, "version", answer.Version+1, update.Version)
+	requireEqual(t, "visits", []model.Visit{{Flags: model.VisitRoot}}, update.Visits)
+	requireEqual(t, "calls", []model.Call{call}, update.Calls)
+	requireEqual(t, "data offset", answer.EndOffset, update.DataOffset)
+	requireSpans(t, [][]byte{second}, update.Data)
+
+	f.releaseReport(update, true)
+	f.requireNoPins()
+}
+
+func TestCreditLimitsData(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	expected := f.addVisit(id, 1, 300, 1000)
+	report := f.Pin(&model.PinRequest{TraceID: id, Credit: 1000})
+	requireEqual(t, "data bytes within a credit below one block", 0, len(report.Data))
+
+	var stream []byte
+	for fetchCount := 0; uint64(len(stream)) < report.EndOffset; fetchCount++ {
+		report = f.Pin(&model.PinRequest{TraceID: id, PinID: report.PinID, Offset: uint64(len(stream)), Credit: 1, Fetch: true})
+		requireEqual(t, "data offset", uint64(len(stream)), report.DataOffset)
+		if len(report.Data) == 0 || len(report.Data) > 64<<10 {
+			t.Fatalf("fetch %d returned %d bytes, expected one block", fetchCount, len(report.Data))
+		}
+		stream = append(stream, report.Data...)
+	}
+	requireSpans(t, expected, stream)
+	requireSpans(t, expected, f.Pin(&model.PinRequest{TraceID: id, PinID: report.PinID + 1, Offset: report.EndOffset, Credit: unlimitedCredit}).Data)
+}
+
+func TestFinalReleaseKeepsPinThatItDoesNotCover(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	f.addVisit(id, 1, 2, 100)
+	stored := f.pinTrace(id)
+
+	f.Release(&model.Release{TraceID: id, TriggerIndex: 9, PinID: stored.PinID + 1, Version: 9, Offset: stored.EndOffset, Final: true})
+	requireEqual(t, "report after a release of another pin", stored, f.pinTrace(id))
+
+	late := f.addVisit(id, 2, 1, 100)
+	f.releaseReport(stored, true)
+	reminder := f.requireOneReport(flushInterval)
+	requireEqual(t, "flags", model.ReportReminder, reminder.Flags)
+	requireEqual(t, "released offset", stored.EndOffset, reminder.ReleasedOffset)
+	requireSpans(t, nil, reminder.Data)
+
+	requireSpans(t, late, f.Pin(&model.PinRequest{TraceID: id, TriggerIndex: 2, Credit: unlimitedCredit}).Data)
+	f.releaseReport(reminder, true)
+	requireEqual(t, "pin count after a release for an earlier trigger", 1, f.GetStatus().PinCount)
+	f.releaseReport(f.pinTrace(id), true)
+	f.requireNoPins()
+}
+
+func TestFirmPinRemindsUntilReleased(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	expected := f.addVisit(id, 1, 1, 100)
+	f.pinTrace(id)
+	requireEqual(t, "reports after 4 s", 0, len(f.collectReports(4*time.Second)))
+	for range 100 {
+		requireEqual(t, "flags", model.ReportReminder, f.requireOneReport(10*time.Second).Flags)
+	}
+	report := f.pinTrace(id)
+	requireSpans(t, expected, report.Data)
+	f.releaseReport(report, true)
+	requireEqual(t, "reports after the release", 0, len(f.collectReports(time.Minute)))
+}
+
+func TestLateSpanReopensFinishedTrace(t *testing.T) {
+	sealAll := func(f *fixture) { f.addVisit(makeTraceID(2), 1, 15, 100_000) }
+	for name, test := range map[string]struct {
+		earlySpanCount              int
+		beforeRelease, afterRelease func(*fixture)
+	}{
+		"recent":                {1, nil, nil},
+		"sealed before release": {1, sealAll, nil},
+		"sealed after release":  {1, nil, sealAll},
+		"empty pin":             {0, nil, nil},
+		"sealed empty pin":      {0, nil, sealAll},
+		"restart":               {1, nil, func(f *fixture) { f.restartBuffer() }},
+		"summary evicted":       {0, (*fixture).evictEverything, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, id := newFixture(t), makeTraceID(1)
+			var expected [][]byte
+			if test.earlySpanCount > 0 {
+				expected = f.addVisit(id, 1, test.earlySpanCount, 100)
+			}
+			first := f.pinTrace(id)
+			for _, step := range []func(*fixture){test.beforeRelease, func(f *fixture) { f.releaseReport(first, true) }, test.afterRelease} {
+				if step != nil {
+					step(f)
+				}
+			}
+			requireEqual(t, "match count", test.earlySpanCount, len(f.Match([]model.Fingerprint{id.Fingerprint()}, nil)))
+			expected = append(expected, f.addVisit(id, 2, 1, 100)...)
+			requireEqual(t, "flags", model.ReportReminder|model.ReportPreviouslyStored, f.requireOneReport(flushInterval).Flags)
+			f.evictEverything()
+			second := f.pinTrace(id)
+			requireEqual(t, "pin ID is higher", true, second.PinID > first.PinID)
+			requireSpans(t, expected, second.Data)
+		})
+	}
+}
+
+func TestProvisionalPinOutcomes(t *testing.T) {
+	for name, test := range map[string]struct {
+		outcomes                   []model.Outcome
+		expectedNow, expectedLater uint64
+	}{
+		"accepted":              {[]model.Outcome{model.OutcomeAccepted}, 1, 1},
+		"refused":               {[]model.Outcome{model.OutcomeOverloaded}, 0, 0},
+		"refused twice":         {[]model.Outcome{model.OutcomeOverloaded, model.OutcomeStorageFull}, 0, 0},
+		"refused then accepted": {[]model.Outcome{model.OutcomeOverloaded, model.OutcomeAccepted}, 1, 1},
+		"accepted then refused": {[]model.Outcome{model.OutcomeAccepted, model.OutcomeOverloaded}, 1, 1},
+		"unknown then refused":  {[]model.Outcome{model.OutcomeUnknown, model.OutcomeOverloaded}, 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, id := newFixture(t), makeTraceID(1)
+			expected := f.addVisit(id, 1, 2, 100)
+			for range test.outcomes {
+				requireEqual(t, "pinned", true, f.PinProvisional(id))
+			}
+			f.fillUntil(100_000, func() bool { return !f.HoldsSpans(id) })
+			for _, outcome := range test.outcomes {
+				f.ResolveProvisional(id, outcome)
+			}
+			requireEqual(t, "pin count", test.expectedNow, f.GetStatus().PinCount)
+			requireEqual(t, "reminder count", int(test.expectedLater), len(f.collectReports(time.Minute)))
+			if test.expectedLater == 0 {
+				f.requireNoPins()
+			} else {
+				requireSpans(t, expected, f.pinTrace(id).Data)
+			}
+		})
+	}
+}
+
+func TestRefusalKeepsLateSpanOfFinishedTrace(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	f.releaseReport(f.pinTrace(id), true)
+	f.PinProvisional(id)
+	f.addVisit(id, 1, 1, 100)
+	f.ResolveProvisional(id, model.OutcomeOverloaded)
+	requireEqual(t, "seen span count", 1, f.requireOneReport(flushInterval).SeenSpanCount)
+}
+
+func (f *fixture) getSpillFileBytes() int64 {
+	info, err := os.Stat(filepath.Join(f.options.SpillDirectory, spillFileName))
+	requireNoError(f.t, err)
+	return info.Size()
+}
+
+func TestProvisionalPinsAreCappedAndNeverSpilled(t *testing.T) {
+	f, pinnedCount := newFixture(t), 0
+	for number := range uint64(200) {
+		f.addVisit(makeTraceID(number), 1, 1, 10_000)
+		if f.PinProvisional(makeTraceID(number)) {
+			pinnedCount++
+		}
+	}
+	requireEqual(t, "provisional pins of 10 KB in a quarter of the arena", 23, pinnedCount)
+	f.addVisit(makeTraceID(0), 2, 20, 100_000)
+	f.collectReports(flushInterval)
+	requireEqual(t, "pin count after one pin outgrew the cap", 22, f.GetStatus().PinCount)
+	requireEqual(t, "spill file bytes", 0, f.getSpillFileBytes())
+	requireEqual(t, "pin pressure", 0, f.GetStatus().PinPressure)
+}
+
+func TestFirmPinsSpillAndThenReportCapacity(t *testing.T) {
+	f := newFixture(t, func(o *Options) { o.SpillBytes = 12 << 20 })
+	var expected [][][]byte
+	for number := uint64(0); ; number++ {
+		spans := f.addVisit(makeTraceID(number), 1, 3, 10_000)
+		if report := f.pinTrace(makeTraceID(number)); report.Flags&model.ReportPinCapacity != 0 {
+			f.releaseReport(report, true)
+			break
+		}
+		expected = append(expected, spans)
+	}
+	if pressure := f.GetStatus().PinPressure; pressure < 0.95 {
+		t.Fatalf("first pin without capacity at pressure %.2f, expected at least 0.95", pressure)
+	}
+	f.restartBuffer()
+	for number, spans := range expected {
+		report := f.pinTrace(makeTraceID(uint64(number)))
+		requireSpans(t, spans, report.Data)
+		f.releaseReport(report, true)
+	}
+	f.requireNoPins()
+	f.collectReports(time.Minute)
+	requireEqual(t, "spill file bytes", 0, f.getSpillFileBytes())
+}
+
+func TestLateSpanWaitsForPinCapacity(t *testing.T) {
+	for name, spillBytes := range map[string]int64{"arena full": 0, "all roots in use": 64 << 20} {
+		t.Run(name, func(t *testing.T) {
+			f, id := newFixture(t, func(o *Options) { o.SpillBytes = spillBytes }), makeTraceID(0)
+			f.releaseReport(f.pinTrace(id), true)
+			reports := []*model.Report{f.pinTrace(makeTraceID(1))}
+			for reports[len(reports)-1].Flags&model.ReportPinCapacity == 0 {
+				reports = append(reports, f.pinTrace(makeTraceID(uint64(len(reports)+1))))
+			}
+			expected := f.addVisit(id, 1, 1, 1000)
+			requireEqual(t, "reports while full", 0, len(f.collectReports(time.Second)))
+			for _, report := range reports {
+				f.releaseReport(report, true)
+			}
+			requireEqual(t, "trace of the reminder", id, f.requireOneReport(time.Second).TraceID)
+			requireSpans(t, expected, f.pinTrace(id).Data)
+		})
+	}
+}
+
+func TestDroppedRecordsAreDetected(t *testing.T) {
+	id := makeTraceID(1)
+	for name, addRecords := range map[string]func(*fixture){
+		"span":                func(f *fixture) { f.endVisit(id, 2, 1, 0) },
+		"call":                func(f *fixture) { f.endVisit(id, 2, 0, 1) },
+		"visit start and end": func(f *fixture) { f.AddSpan(f.source, id, makeSpan(id, 9, 10, false), true) },
+		"rejected span":       func(f *fixture) { f.MarkDropped(id) },
+		"oversized span":      func(f *fixture) { f.AddSpan(f.source, id, makeSpan(id, 9, 2<<20, false), false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.addVisit(id, 1, 2, 100)
+			addRecords(f)
+			requireEqual(t, "flags", model.ReportAnswer|model.ReportRecordsDropped, f.pinTrace(id).Flags)
+		})
+	}
+}
+
+func TestResentBatchIsPinnedOnce(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	var batch [][]byte
+	for number := range uint64(300) {
+		batch = append(batch, makeSpan(id, number/2, 50+int(number%2), false)) // Pairs share a span ID and differ in content.
+	}
+	for _, span := range slices.Concat(batch, batch) {
+		f.AddSpan(f.source, id, span, false)
+	}
+	requireSpans(t, batch, f.pinTrace(id).Data)
+	for _, span := range batch[200:] {
+		f.AddSpan(f.source, id, span, false)
+	}
+	f.AddSpan(makeSource("other"), id, batch[299], false)
+	requireSpans(t, append(batch, batch[299]), f.pinTrace(id).Data)
+}
+
+func TestPinRedactsAndDescribesSpans(t *testing.T) {
+	f, id := newFixture(t, func(o *Options) {
+		o.Redact = func(source *otlp.Source, span []byte) (*otlp.Source, []byte) {
+			return source, bytes.ReplaceAll(span, []byte("secret"), []byte("******"))
+		}
+	}), makeTraceID(1)
+	f.SetIndexedAttributes([]string{"payment.id", "token"})
+	start, end := uint64(f.now.Add(-8*time.Second).UnixMicro()*1000), uint64(f.now.Add(-5*time.Second).UnixMicro()*1000)
+	f.AddSpan(f.source, id, marshalMessage(&tracepb.Span{
+		TraceId: id[:], SpanId: []byte("12345678"), Name: "publish", Kind: tracepb.Span_SPAN_KIND_PRODUCER, TraceState: "retrace=host-a",
+		StartTimeUnixNano: start, EndTimeUnixNano: end, Status: &tracepb.Status{Code: tracepb.Status_STATUS_CODE_ERROR},
+		Attributes: []*commonpb.KeyValue{
+			makeAttribute("payment.id", "p-1"), makeAttribute("token", "secret"), makeAttribute("retrace.breadcrumb", "host-b"),
+			makeAttribute("server.address", "example.com"), makeAttribute("network.peer.address", "10.0.0.7"),
+		},
+	}), false)
+
+	report := f.pinTrace(id)
+	requireEqual(t, "flags", model.ReportAnswer|model.ReportHintSpans|model.ReportProducerSpan, report.Flags)
+	requireEqual(t, "times", []uint64{start, end}, []uint64{report.StartUnixNano, report.EndUnixNano})
+	requireEqual(t, "trace age", 8*time.Second, report.TraceAge)
+	requireEqual(t, "hints", []model.HostKey{
+		model.HashHostName("host-a"), model.HashHostName("host-b"), model.HashHostAddress(netip.MustParseAddr("10.0.0.7")),
+	}, report.Hints)
+	terms := model.AppendTerm(model.AppendTerm(nil, model.TermService, "checkout"), model.TermError, "")
+	terms = model.AppendTerm(model.AppendTerm(terms, model.TermOperation, "checkout\x00publish"), model.TermRoot, "checkout\x00publish")
+	terms = model.AppendTerm(model.AppendTerm(terms, model.TermAttribute, "payment.id\x00p-1"), model.TermAttribute, "token\x00******")
+	requireEqual(t, "terms", string(terms), string(report.Terms))
+	requireEqual(t, "data contains the secret", false, bytes.Contains(decodeSpans(t, report.Data)[0], []byte("secret")))
+}
+
+func TestEndlessTraceHasBoundedReportVolume(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	f.pinTrace(id)
+	const callCount = 70_000
+	reportedCallCount := 0
+	for number := range model.CallID(callCount) {
+		f.AddEvent(&model.Event{TraceID: id, Kind: model.EventCall, Call: model.Call{ID: number + 1}})
+		for _, report := range f.collectReports(50 * time.Microsecond) {
+			reportedCallCount += len(report.Calls)
+		}
+	}
+	if reportedCallCount > 10*callCount {
+		t.Fatalf("updates for %d calls listed %d calls, expected at most 10 times as many", callCount, reportedCallCount)
+	}
+	requireEqual(t, "flags", model.ReportAnswer|model.ReportSizeLimit, f.pinTrace(id).Flags)
+}
+
+func TestPinStopsAtTraceSizeLimit(t *testing.T) {
+	t.Parallel()
+	f, id := newFixture(t), makeTraceID(1)
+	f.pinTrace(id)
+	span := makeSpan(id, 1, 1<<20, true)
+	f.addVisitSpans(id, 1, slices.Repeat([][]byte{span}, 257))
+	report := f.pinTrace(id)
+	requireEqual(t, "flags", model.ReportAnswer|model.ReportSizeLimit, report.Flags)
+	requireEqual(t, "span bytes", uint64(255*len(span)), report.SpanBytes)
+}
