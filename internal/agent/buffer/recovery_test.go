@@ -63,7 +63,9 @@ func TestDamagedBufferStartsNewIncarnation(t *testing.T) {
 	flipBit := func(memory, content []byte) { memory[bytes.LastIndex(memory, content)] ^= 1 }
 	pinnedID := makeTraceID(3)
 	for name, damage := range map[string]func(f *fixture, spans [3][][]byte){
-		"spilled block": func(f *fixture, spans [3][][]byte) { flipBit(f.spillFile.Data, spans[0][0][100:120]) },
+		"spilled block": func(f *fixture, spans [3][][]byte) {
+			flipBit(f.spillFile.Data[:f.getSpillFileBytes()], spans[0][0][100:120])
+		},
 		"sealed block":  func(f *fixture, spans [3][][]byte) { flipBit(f.file.Data, spans[1][0][100:120]) },
 		"recent record": func(f *fixture, spans [3][][]byte) { flipBit(f.file.Data, spans[2][199][100:120]) },
 		"pin state":     func(f *fixture, _ [3][][]byte) { flipBit(f.file.Data, pinnedID[:]) },
