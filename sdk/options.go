@@ -37,6 +37,7 @@ func newConfig(options []Option) config {
 	for _, option := range options {
 		option(&c)
 	}
+	c.limits.AttributeValueDepthLimit = cmp.Or(c.limits.AttributeValueDepthLimit, sdktrace.DefaultAttributeValueDepthLimit)
 	return c
 }
 

@@ -10,25 +10,37 @@ package sdk
 
 import (
 	"context"
+	"reflect"
+	"sync"
 
+	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/sdk/resource"
+	"go.opentelemetry.io/otel/trace/embedded"
 
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
 )
 
 const serviceNameKey = attribute.Key("service.name")
 
-// Provider is a process's connection to its agent. It is safe for concurrent use.
+// Provider is a process's connection to its agent, and a trace.TracerProvider. It is safe for concurrent use.
 type Provider struct {
+	embedded.TracerProvider
 	config       config
 	client       *shmqueue.Client
 	defaultScope shmqueue.Scope
+	tracers      sync.Map // From instrumentation.Scope to func() *tracer.
+	builders     sync.Pool
+	connections  connectionCache
+
+	currentSpanKey      any
+	attributeOptionType reflect.Type
 }
 
 // NewProvider returns at once. It connects to the agent in the background, and again whenever the agent restarts.
 func NewProvider(options ...Option) *Provider {
-	p := &Provider{config: newConfig(options)}
+	p := &Provider{config: newConfig(options), currentSpanKey: findCurrentSpanKey(), attributeOptionType: findAttributeOptionType()}
+	p.builders.New = func() any { return &spanBuilder{limits: &p.config.limits} }
 	merged, err := resource.Merge(resource.Environment(), p.config.resource)
 	if err == nil && p.config.serviceName != "" {
 		merged, err = resource.Merge(merged, resource.NewSchemaless(serviceNameKey.String(p.config.serviceName)))
@@ -47,6 +59,12 @@ func NewProvider(options ...Option) *Provider {
 	})
 	p.defaultScope = p.client.RegisterScope(nil)
 	return p
+}
+
+// SetGlobal installs the provider and its propagator as OpenTelemetry's global ones.
+func (p *Provider) SetGlobal() {
+	otel.SetTextMapPropagator(p.Propagator())
+	otel.SetTracerProvider(p)
 }
 
 // GetHost returns the key of this host, which a response carries to the caller. It is zero until the first connection.

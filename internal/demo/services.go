@@ -1,0 +1,91 @@
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/trace"
+)
+
+const slowThreshold = 300 * time.Millisecond
+
+var errIssuerUnavailable = errors.New("issuer did not answer the authorization request")
+
+// paymentNumber is the sequence number of a request. It determines whether the request is slow or fails.
+type paymentNumber int64
+
+func (n paymentNumber) formatID() string { return fmt.Sprintf("pay_%06d", n) }
+
+// startPaymentServices returns the URL of the checkout service.
+func startPaymentServices(ctx context.Context, d *deployment) string {
+	checkout, payments := d.addService(ctx, "checkout"), d.addService(ctx, "payments")
+	fraud, gateway, ledger := d.addService(ctx, "fraud"), d.addService(ctx, "card-gateway"), d.addService(ctx, "ledger")
+
+	steps := []operation{
+		payments.connectGRPC(fraud.serveGRPC("payments.Fraud", "Score", fraud.scorePayment)),
+		payments.connectHTTP(gateway.serveHTTP("/authorizations", gateway.authorizeCard)),
+		payments.connectGRPC(ledger.serveGRPC("payments.Ledger", "Post", ledger.postEntries)),
+	}
+	charge := checkout.connectHTTP(payments.serveHTTP("/charges", func(ctx context.Context, payment paymentNumber) error {
+		payments.simulateQuery(ctx, "INSERT", "charges", 2*time.Millisecond)
+		for _, step := range steps {
+			if err := step(ctx, payment); err != nil {
+				return err
+			}
+		}
+		return nil
+	}))
+	return checkout.serveHTTP("/checkouts", func(ctx context.Context, payment paymentNumber) error {
+		start := time.Now()
+		checkout.simulateQuery(ctx, "SELECT", "carts", 2*time.Millisecond)
+		err := charge(ctx, payment)
+		if time.Since(start) > slowThreshold {
+			checkout.submitTrigger(ctx, "slow", start)
+		}
+		return err
+	})
+}
+
+func (s *service) scorePayment(ctx context.Context, payment paymentNumber) error {
+	s.simulateQuery(ctx, "SELECT", "risk_features", 3*time.Millisecond)
+	if payment%cycleRequestCount == slowRequestIndex {
+		trace.SpanFromContext(ctx).AddEvent("feature cache miss")
+		s.simulateQuery(ctx, "SELECT", "card_history", slowThreshold)
+	}
+	s.simulateWork(ctx, "evaluate risk model", 5*time.Millisecond, trace.WithAttributes(attribute.Int("fraud.score", rand.IntN(40))))
+	return nil
+}
+
+func (s *service) authorizeCard(ctx context.Context, payment paymentNumber) error {
+	start := time.Now()
+	s.simulateWork(ctx, "request issuer authorization", 15*time.Millisecond)
+	if payment%cycleRequestCount == failedRequestIndex {
+		s.submitTrigger(ctx, "payment_failed", start)
+		return errIssuerUnavailable
+	}
+	return nil
+}
+
+func (s *service) postEntries(ctx context.Context, _ paymentNumber) error {
+	s.simulateQuery(ctx, "INSERT", "ledger_entries", 3*time.Millisecond)
+	s.simulateQuery(ctx, "UPDATE", "balances", 2*time.Millisecond)
+	return nil
+}
+
+func (s *service) simulateQuery(ctx context.Context, verb, table string, minDuration time.Duration) {
+	s.simulateWork(ctx, verb+" "+table, minDuration, trace.WithSpanKind(trace.SpanKindClient), trace.WithAttributes(
+		attribute.String("db.system.name", "postgresql"),
+		attribute.String("db.operation.name", verb),
+		attribute.String("db.collection.name", table),
+	))
+}
+
+func (s *service) simulateWork(ctx context.Context, name string, minDuration time.Duration, options ...trace.SpanStartOption) {
+	_, span := s.provider.Tracer("retrace/demo").Start(ctx, name, options...)
+	defer span.End()
+	time.Sleep(minDuration + rand.N(minDuration))
+}

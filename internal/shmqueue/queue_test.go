@@ -1,0 +1,343 @@
+package shmqueue_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/shmqueue"
+	"github.com/dalmora-pay/retrace/internal/shmqueue/queuetest"
+)
+
+const producerSocketVariable = "SHMQUEUE_TEST_PRODUCER_SOCKET"
+
+func TestMain(m *testing.M) {
+	if socketPath := os.Getenv(producerSocketVariable); socketPath != "" {
+		for p := newProducer(socketPath, 64<<20); p.Flush(context.Background()) == nil; {
+			p.writeSpans(1, 1, 9000)
+		}
+	}
+	goleak.VerifyTestMain(m)
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// producer writes spans whose content is a function of the trace and of their sequence number in it.
+type producer struct {
+	*shmqueue.Client
+	scope     shmqueue.Scope
+	sequences [256]uint32
+}
+
+func newProducer(socketPath string, backlogBytes int64) *producer {
+	client := shmqueue.NewClient(shmqueue.ClientOptions{
+		SocketPath: socketPath, Service: "checkout", Resource: []byte("resource"), LaneCount: 4, MaxBacklogBytes: backlogBytes, OnError: func(error) {},
+	})
+	return &producer{Client: client, scope: client.RegisterScope([]byte("scope"))}
+}
+
+func startProducer(t testing.TB, agent *queuetest.Agent, backlogBytes int64) *producer {
+	p := newProducer(agent.Options.SocketPath, backlogBytes)
+	t.Cleanup(func() { _ = p.Close(t.Context()) })
+	if agent.Server != nil {
+		requireNoError(t, p.WaitUntilConnected(t.Context()))
+	}
+	return p
+}
+
+func generateSpan(trace byte, sequence uint32, spanBytes int) []byte {
+	seed := [32]byte{4: trace}
+	binary.LittleEndian.PutUint32(seed[:], sequence)
+	span := make([]byte, spanBytes)
+	_, _ = rand.NewChaCha8(seed).Read(span)
+	binary.LittleEndian.PutUint32(span, uint32(spanBytes))
+	return span
+}
+
+func (p *producer) writeSpans(trace byte, spanCount, spanBytes int) {
+	for range spanCount {
+		p.WriteSpan(&p.scope, model.TraceID{trace}, generateSpan(trace, p.sequences[trace], spanBytes))
+		p.sequences[trace]++
+	}
+}
+
+// checkSpans fails unless each trace's spans are an unaltered prefix of what its producer wrote.
+func checkSpans(t *testing.T, records *queuetest.Records, expectedCount int) {
+	t.Helper()
+	if len(records.Spans) != expectedCount {
+		t.Fatalf("expected %d spans, actual %d", expectedCount, len(records.Spans))
+	}
+	var sequences [256]uint32
+	for _, span := range records.Spans {
+		trace := span.TraceID[0]
+		if !bytes.Equal(span.Encoded, generateSpan(trace, sequences[trace], len(span.Encoded))) {
+			t.Fatalf("span %d of trace %d is altered, repeated or out of order", sequences[trace], trace)
+		}
+		if string(span.Source.Resource) != "resource" || string(span.Source.Scope) != "scope" {
+			t.Fatalf("unexpected source %q", span.Source)
+		}
+		sequences[trace]++
+	}
+}
+
+func listQueueFiles(t *testing.T, agent *queuetest.Agent) []string {
+	paths, err := filepath.Glob(filepath.Join(agent.Options.Directory, "*"))
+	requireNoError(t, err)
+	return paths
+}
+
+func TestConcurrentWritersLoseNothingAcrossAgentRestarts(t *testing.T) {
+	const writerCount, spanCount = 16, 2000
+	agent := queuetest.NewAgent(t, "host").Start()
+	p := startProducer(t, agent, 64<<20)
+	var group sync.WaitGroup
+	for trace := range byte(writerCount) {
+		group.Go(func() {
+			for batch := range spanCount / 20 {
+				p.writeSpans(trace+1, 20, 16+7*batch)
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+	for step := 1; step < 8; step++ {
+		agent.WaitForSpans(step * writerCount * spanCount / 8)
+		agent.Stop()
+		agent.Start()
+	}
+	group.Wait()
+	checkSpans(t, agent.WaitForSpans(writerCount*spanCount), writerCount*spanCount)
+	if actual := agent.Server.GetStats(); actual.QueueCount != 1 || actual.InvalidRecordCount != 0 {
+		t.Fatalf("expected one queue and no invalid record, actual %+v", actual)
+	}
+}
+
+func TestRecordsOutliveProducerWhileAgentIsDown(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host").Start()
+	p := startProducer(t, agent, 0)
+	agent.Stop()
+	p.writeSpans(1, 100, 200)
+	requireNoError(t, p.Close(t.Context()))
+	records := agent.Start().Drain()
+	checkSpans(t, records, 100)
+	if len(records.Drops) > 0 {
+		t.Fatalf("expected no loss, actual %v", records.Drops)
+	}
+	queuetest.WaitUntil(t, "the queue file is deleted", func() bool {
+		agent.Drain()
+		return len(listQueueFiles(t, agent)) == 0
+	})
+}
+
+func TestAgentStartsAfterProducer(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host")
+	p := startProducer(t, agent, 64<<20)
+	for trace := range byte(8) {
+		p.writeSpans(trace+1, 9, 300)
+		p.writeSpans(trace+1, 1, 100_000)
+	}
+	checkSpans(t, agent.Start().WaitForSpans(80), 80)
+	if p.GetHost() != model.HashHostName("host") {
+		t.Fatalf("unexpected host key %x", p.GetHost())
+	}
+}
+
+func TestSpansLargerThanQueue(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host")
+	agent.Options.BudgetBytes = 0
+	p := startProducer(t, agent.Start(), 64<<20)
+	sizes := []int{16<<10 - 19, 16<<10 - 18, 16<<10 - 17, 32<<10 - 18, 1 << 20, 100, shmqueue.MaxSpanBytes}
+	for _, spanBytes := range sizes {
+		p.writeSpans(1, 1, spanBytes)
+	}
+	p.writeSpans(1, 1, shmqueue.MaxSpanBytes+1)
+	checkSpans(t, agent.WaitForSpans(len(sizes)), len(sizes))
+	if actual := p.GetDroppedCount(); actual != 1 {
+		t.Fatalf("expected 1 dropped span, actual %d", actual)
+	}
+}
+
+func TestFullQueueDropsCountsAndRecovers(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host").Start()
+	p := startProducer(t, agent, 0)
+	p.writeSpans(1, 1000, 1000)
+	droppedCount := int(p.GetDroppedCount())
+	checkSpans(t, agent.Drain(), 1000-droppedCount)
+	p.writeSpans(2, 10, 1000)
+	records := agent.Drain()
+	checkSpans(t, records, 1010-droppedCount)
+	if droppedCount == 0 || len(records.Drops) != 1 {
+		t.Fatalf("expected drops and one report, actual dropped_count=%d reports=%v", droppedCount, records.Drops)
+	}
+}
+
+func TestBacklogIsReportedAsPossibleLoss(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host").Start()
+	p := startProducer(t, agent, 64<<20)
+	p.writeSpans(1, 2000, 1000)
+	for previous := (&queuetest.Records{}); len(previous.Spans) < 2000; time.Sleep(time.Millisecond) {
+		records := agent.Drain()
+		if len(records.Spans) < 2000 && len(records.Drops) == len(previous.Drops) {
+			t.Fatalf("a drain returned %d of 2000 written spans and reported no possible loss", len(records.Spans))
+		}
+		previous = records
+	}
+	if expected, actual := len(agent.Drain().Drops), len(agent.Drain().Drops); expected != actual {
+		t.Fatal("loss is still reported after the backlog has ended")
+	}
+}
+
+func TestLostOrRolledBackDirectoryIsReported(t *testing.T) {
+	for _, rolledBack := range []bool{false, true} {
+		t.Run(fmt.Sprint("rolled_back=", rolledBack), func(t *testing.T) {
+			agent := queuetest.NewAgent(t, "host").Start()
+			directory := agent.Options.Directory
+			p := startProducer(t, agent, 0)
+			requireNoError(t, os.CopyFS(directory+".old", os.DirFS(directory)))
+			agent.Stop()
+			p.writeSpans(1, 10, 100)
+			writtenAt := time.Now()
+			queuetest.WaitUntil(t, "the producer disconnects", func() bool { return !p.IsConnected() })
+			requireNoError(t, os.RemoveAll(directory))
+			if rolledBack {
+				requireNoError(t, os.Rename(directory+".old", directory))
+			}
+			agent.Start()
+			requireNoError(t, p.WaitUntilConnected(t.Context()))
+			p.writeSpans(2, 5, 100)
+			minAge, records := time.Since(writtenAt), agent.Drain()
+			checkSpans(t, records, 5)
+			if len(records.Drops) == 0 || slices.Max(records.Drops) < minAge {
+				t.Fatalf("expected a loss interval of at least %v, actual %v", minAge, records.Drops)
+			}
+		})
+	}
+}
+
+func TestKilledProducerLeavesOnlyWholeRecords(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host").Start()
+	process := exec.CommandContext(t.Context(), os.Args[0])
+	process.Env = append(os.Environ(), producerSocketVariable+"="+agent.Options.SocketPath)
+	requireNoError(t, process.Start())
+	agent.WaitForSpans(500)
+	requireNoError(t, process.Process.Kill())
+	_ = process.Wait()
+	queuetest.WaitUntil(t, "the queue file is deleted", func() bool {
+		agent.Drain()
+		return len(listQueueFiles(t, agent)) == 0
+	})
+	records := agent.Drain()
+	checkSpans(t, records, len(records.Spans))
+	if actual := agent.Server.GetStats(); actual != (shmqueue.Stats{}) {
+		t.Fatalf("expected no queue and no invalid record, actual %+v", actual)
+	}
+}
+
+func TestCorruptQueueHarmsNoOtherProducer(t *testing.T) {
+	const firstHeadOffset = 128
+	writeHead := func(head uint64) func(*os.File) error {
+		return func(file *os.File) error {
+			_, err := file.WriteAt(binary.LittleEndian.AppendUint64(nil, head), firstHeadOffset)
+			return err
+		}
+	}
+	for name, corrupt := range map[string]func(*os.File) error{
+		"truncated file":       func(file *os.File) error { return file.Truncate(0) },
+		"head beyond capacity": writeHead(1 << 40),
+		"head inside a record": writeHead(2),
+	} {
+		t.Run(name, func(t *testing.T) {
+			agent := queuetest.NewAgent(t, "host").Start()
+			first := startProducer(t, agent, 0)
+			agent.Stop()
+			requireNoError(t, first.Close(t.Context()))
+			file, err := os.OpenFile(listQueueFiles(t, agent)[0], os.O_RDWR, 0)
+			requireNoError(t, err)
+			defer file.Close()
+			second := startProducer(t, agent.Start(), 0)
+			requireNoError(t, corrupt(file))
+			second.writeSpans(1, 10, 100)
+			records := agent.Drain()
+			checkSpans(t, records, 10)
+			if len(records.Drops) != 1 || agent.Server.GetStats().QueueCount != 1 {
+				t.Fatalf("expected one loss report and one queue, actual %v and %+v", records.Drops, agent.Server.GetStats())
+			}
+		})
+	}
+}
+
+func TestScopesBeyondSourceTable(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host").Start()
+	p := startProducer(t, agent, 64<<20)
+	for index := range 400 {
+		name := fmt.Appendf(nil, "%0100d", index)
+		p.WriteSpan(new(p.RegisterScope(name)), model.TraceID{1}, name)
+		agent.Drain()
+	}
+	for _, span := range agent.WaitForSpans(400).Spans {
+		if !bytes.Equal(span.Source.Scope, span.Encoded) || string(span.Source.Resource) != "resource" {
+			t.Fatalf("expected scope %s, actual source %q", span.Encoded, span.Source)
+		}
+	}
+}
+
+func TestProducersShareBudget(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host")
+	agent.Options.BudgetBytes = 8 << 20
+	agent.Start()
+	for trace := range byte(16) {
+		startProducer(t, agent, 0).writeSpans(trace+1, 10, 100)
+	}
+	checkSpans(t, agent.Drain(), 160)
+	if actual := agent.Server.GetStats(); actual.QueueCount != 16 || actual.QueueBytes > agent.Options.BudgetBytes {
+		t.Fatalf("expected 16 queues inside the budget, actual %+v", actual)
+	}
+}
+
+func TestDoorbellIsSentOncePerDrain(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host")
+	var doorbellCount atomic.Int32
+	agent.Options.OnDoorbell = func() { doorbellCount.Add(1) }
+	p := startProducer(t, agent.Start(), 0)
+	checkDoorbells := func(expected int32) {
+		t.Helper()
+		// The second trigger follows any doorbell on the socket.
+		requireNoError(t, <-submitTrigger(p, "first"))
+		requireNoError(t, <-submitTrigger(p, "second"))
+		if actual := doorbellCount.Swap(0); actual != expected {
+			t.Fatalf("expected %d doorbells, actual %d", expected, actual)
+		}
+	}
+	checkDoorbells(1) // For the connection.
+	agent.Drain()
+	p.writeSpans(1, 10, 1000)
+	checkDoorbells(0)
+	for range 2 {
+		p.writeSpans(1, 200, 1000)
+		checkDoorbells(1)
+		agent.Drain()
+	}
+}
+
+func TestListenRefusesSocketInUse(t *testing.T) {
+	if _, err := shmqueue.Listen(queuetest.NewAgent(t, "host").Start().Options); err == nil {
+		t.Fatal("expected an error")
+	}
+}

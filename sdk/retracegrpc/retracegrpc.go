@@ -1,0 +1,103 @@
+// Package retracegrpc instruments gRPC. Stock otelgrpc creates the spans; this package adds what proves that a call
+// was direct, so that Retrace collects the trace without a broadcast. Each attempt of a retried RPC is its own call.
+package retracegrpc
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"go.opentelemetry.io/contrib/instrumentation/google.golang.org/grpc/otelgrpc"
+	"go.opentelemetry.io/otel/propagation"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/stats"
+
+	"github.com/dalmora-pay/retrace/sdk"
+)
+
+type (
+	callKey        struct{}
+	destinationKey struct{}
+)
+
+func addProviderOptions(provider *sdk.Provider, options []otelgrpc.Option) []otelgrpc.Option {
+	return slices.Concat([]otelgrpc.Option{otelgrpc.WithTracerProvider(provider), otelgrpc.WithPropagators(provider.Propagator())}, options)
+}
+
+// NewServerOptions replaces grpc.StatsHandler(otelgrpc.NewServerHandler(options...)).
+func NewServerOptions(provider *sdk.Provider, options ...otelgrpc.Option) []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.StatsHandler(otelgrpc.NewServerHandler(addProviderOptions(provider, options)...)),
+		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+			defer receiveCall(ctx, provider)()
+			return handler(ctx, request)
+		}),
+		grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+			defer receiveCall(stream.Context(), provider)()
+			return handler(server, stream)
+		}),
+	}
+}
+
+// receiveCall names the callee in a trailer. A header would commit the RPC and so disable the client's retry policy.
+func receiveCall(ctx context.Context, provider *sdk.Provider) (finish func()) {
+	request := propagation.MapCarrier{}
+	for _, key := range (propagation.TraceContext{}).Fields() {
+		request[key] = strings.Join(metadata.ValueFromIncomingContext(ctx, key), ",")
+	}
+	var clientAddress string
+	if client, ok := peer.FromContext(ctx); ok && client.Addr != nil {
+		clientAddress = client.Addr.String()
+	}
+	callee, finish := provider.ReceiveCall(request, clientAddress)
+	if callee != "" {
+		_ = grpc.SetTrailer(ctx, metadata.Pairs(sdk.CalleeHeader, callee)) // It fails only if the RPC has ended.
+	}
+	return finish
+}
+
+// NewDialOptions replaces grpc.WithStatsHandler(otelgrpc.NewClientHandler(options...)).
+func NewDialOptions(provider *sdk.Provider, options ...otelgrpc.Option) []grpc.DialOption {
+	return []grpc.DialOption{
+		grpc.WithStatsHandler(clientHandler{Handler: otelgrpc.NewClientHandler(addProviderOptions(provider, options)...), provider: provider}),
+		grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, callOptions ...grpc.CallOption) error {
+			return invoke(addDestination(ctx, conn), method, request, reply, conn, callOptions...)
+		}),
+		grpc.WithChainStreamInterceptor(func(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, openStream grpc.Streamer, callOptions ...grpc.CallOption) (grpc.ClientStream, error) {
+			return openStream(addDestination(ctx, conn), description, conn, method, callOptions...)
+		}),
+	}
+}
+
+// addDestination passes the endpoint of a target such as "dns:///host:port" to the stats handler.
+func addDestination(ctx context.Context, conn *grpc.ClientConn) context.Context {
+	target := conn.Target()
+	return context.WithValue(ctx, destinationKey{}, target[strings.LastIndexByte(target, '/')+1:])
+}
+
+type clientHandler struct {
+	stats.Handler
+	provider *sdk.Provider
+}
+
+func (h clientHandler) TagRPC(ctx context.Context, info *stats.RPCTagInfo) context.Context {
+	destination, _ := ctx.Value(destinationKey{}).(string)
+	ctx, call := h.provider.TrackCall(ctx, destination)
+	return h.Handler.TagRPC(context.WithValue(ctx, callKey{}, call), info)
+}
+
+func (h clientHandler) HandleRPC(ctx context.Context, event stats.RPCStats) {
+	if call, ok := ctx.Value(callKey{}).(*sdk.Call); ok {
+		switch event := event.(type) {
+		case *stats.OutHeader:
+			call.RecordConnection(event.LocalAddr, event.RemoteAddr)
+		case *stats.InTrailer:
+			call.Finish(event.Trailer.Get(sdk.CalleeHeader))
+		case *stats.End:
+			call.FinishFailed() // No effect after a trailer.
+		}
+	}
+	h.Handler.HandleRPC(ctx, event)
+}

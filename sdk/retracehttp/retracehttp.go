@@ -1,0 +1,64 @@
+// Package retracehttp instruments net/http. Stock otelhttp creates the spans; this package adds what proves that a
+// call was direct, so that Retrace collects the trace without a broadcast.
+package retracehttp
+
+import (
+	"net/http"
+	"net/http/httptrace"
+	"slices"
+	"sync/atomic"
+
+	"go.opentelemetry.io/contrib/instrumentation/net/http/otelhttp"
+	"go.opentelemetry.io/otel/propagation"
+
+	"github.com/dalmora-pay/retrace/sdk"
+)
+
+func addProviderOptions(provider *sdk.Provider, options []otelhttp.Option) []otelhttp.Option {
+	return slices.Concat([]otelhttp.Option{otelhttp.WithTracerProvider(provider), otelhttp.WithPropagators(provider.Propagator())}, options)
+}
+
+// NewHandler replaces otelhttp.NewHandler. It also names this host in the response to a request with a breadcrumb.
+func NewHandler(provider *sdk.Provider, handler http.Handler, operation string, options ...otelhttp.Option) http.Handler {
+	traced := otelhttp.NewHandler(handler, operation, addProviderOptions(provider, options)...)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		callee, finish := provider.ReceiveCall(propagation.HeaderCarrier(request.Header), request.RemoteAddr)
+		defer finish()
+		if callee != "" {
+			writer.Header().Set(sdk.CalleeHeader, callee)
+		}
+		traced.ServeHTTP(writer, request)
+	})
+}
+
+type transport struct {
+	provider *sdk.Provider
+	traced   http.RoundTripper
+}
+
+// NewTransport replaces otelhttp.NewTransport. A nil base means http.DefaultTransport.
+func NewTransport(provider *sdk.Provider, base http.RoundTripper, options ...otelhttp.Option) http.RoundTripper {
+	return &transport{provider: provider, traced: otelhttp.NewTransport(base, addProviderOptions(provider, options)...)}
+}
+
+func (t *transport) RoundTrip(request *http.Request) (response *http.Response, err error) {
+	ctx, call := t.provider.TrackCall(request.Context(), request.URL.Host)
+	var reportsConnections atomic.Bool // A base transport need not support httptrace.
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn: func(string) { reportsConnections.Store(true) },
+		GotConn: func(info httptrace.GotConnInfo) { call.RecordConnection(info.Conn.LocalAddr(), info.Conn.RemoteAddr()) },
+	})
+	defer func() {
+		switch {
+		case response != nil:
+			call.Finish(response.Header.Values(sdk.CalleeHeader))
+			// A reverse proxy would copy the header into its own response, where it describes another call.
+			response.Header.Del(sdk.CalleeHeader)
+		case reportsConnections.Load():
+			call.FinishFailed()
+		default:
+			call.Finish(nil)
+		}
+	}()
+	return t.traced.RoundTrip(request.WithContext(ctx))
+}

@@ -1,0 +1,189 @@
+package sdk
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/codes"
+	"go.opentelemetry.io/otel/trace"
+	"go.opentelemetry.io/otel/trace/embedded"
+)
+
+const (
+	maxPooledBuilderBytes = 64 << 10
+	maxStackTraceBytes    = 2048 // As in the OpenTelemetry SDK.
+)
+
+// span implements trace.Span. It is never pooled, because a context may refer to it after its end.
+type span struct {
+	embedded.Span
+	parentContext   context.Context
+	tracer          *tracer
+	visit           *sharedVisit
+	id              trace.SpanID
+	parentID        trace.SpanID
+	hasRemoteParent bool
+	injected        atomic.Bool // The provider's propagator has injected this span or a child.
+
+	mutex   sync.Mutex
+	builder *spanBuilder // Nil after End.
+}
+
+func (s *span) SpanContext() trace.SpanContext {
+	return trace.NewSpanContext(trace.SpanContextConfig{
+		TraceID:    trace.TraceID(s.visit.traceID),
+		SpanID:     s.id,
+		TraceFlags: s.visit.traceFlags,
+		TraceState: s.visit.traceState,
+	})
+}
+
+func (s *span) TracerProvider() trace.TracerProvider { return s.tracer.provider }
+
+// updateBuilder calls update with the lock held, unless the span has ended.
+func (s *span) updateBuilder(update func(*spanBuilder)) {
+	s.mutex.Lock()
+	if s.builder != nil {
+		update(s.builder)
+	}
+	s.mutex.Unlock()
+}
+
+func (s *span) IsRecording() (recording bool) {
+	s.updateBuilder(func(*spanBuilder) { recording = true })
+	return recording
+}
+
+func (s *span) SetName(name string) {
+	s.updateBuilder(func(b *spanBuilder) { b.name = name })
+}
+
+func (s *span) SetAttributes(attributes ...attribute.KeyValue) {
+	s.updateBuilder(func(b *spanBuilder) { b.setAttributes(attributes) })
+}
+
+func (s *span) SetStatus(code codes.Code, description string) {
+	s.updateBuilder(func(b *spanBuilder) {
+		if code >= b.statusCode {
+			b.statusCode, b.statusMessage = code, description
+		}
+	})
+}
+
+func (s *span) AddEvent(name string, options ...trace.EventOption) {
+	config := trace.NewEventConfig(options...)
+	s.updateBuilder(func(b *spanBuilder) { b.addEvent(name, config.Timestamp(), config.Attributes()) })
+}
+
+func (s *span) AddLink(link trace.Link) {
+	s.updateBuilder(func(b *spanBuilder) { b.addLink(link) })
+	if TraceID(link.SpanContext.TraceID()) != s.visit.traceID || link.SpanContext.SpanID() != s.parentID {
+		s.tracer.provider.acknowledgeCall(link.SpanContext)
+	}
+}
+
+func (s *span) RecordError(err error, options ...trace.EventOption) {
+	if err != nil && s.IsRecording() {
+		config := trace.NewEventConfig(options...)
+		s.addException(err, err.Error(), config.Timestamp(), config.Attributes(), config.StackTrace())
+	}
+}
+
+func (s *span) addException(cause any, message string, t time.Time, attributes []attribute.KeyValue, withStackTrace bool) {
+	causeType := reflect.TypeOf(cause)
+	typeName := causeType.String()
+	if causeType.Name() != "" {
+		typeName = causeType.PkgPath() + "." + causeType.Name()
+	}
+	attributes = append(attributes, attribute.String("exception.type", typeName), attribute.String("exception.message", message))
+	if withStackTrace {
+		stack := make([]byte, maxStackTraceBytes)
+		attributes = append(attributes, attribute.String("exception.stacktrace", string(stack[:runtime.Stack(stack, false)])))
+	}
+	s.updateBuilder(func(b *spanBuilder) { b.addEvent("exception", t, attributes) })
+}
+
+// End writes the span to the queue. If it is deferred and the goroutine panics, it records the panic as an event.
+func (s *span) End(options ...trace.SpanEndOption) {
+	var endTime time.Time
+	withStackTrace := false
+	if len(options) > 0 {
+		config := trace.NewSpanEndConfig(options...)
+		endTime, withStackTrace = config.Timestamp(), config.StackTrace()
+	}
+	cause := recover()
+	if cause != nil {
+		s.addException(cause, fmt.Sprint(cause), time.Now(), nil, withStackTrace)
+	}
+	s.writeSpan(endTime)
+	if cause != nil {
+		panic(cause)
+	}
+}
+
+func (s *span) writeSpan(endTime time.Time) {
+	s.mutex.Lock()
+	builder := s.builder
+	s.builder = nil
+	s.mutex.Unlock()
+	if builder == nil {
+		return
+	}
+	if endTime.IsZero() {
+		endTime = builder.startTime.Add(time.Since(builder.startTime)) // Monotonic.
+	}
+	if !s.injected.Load() && builder.expectsCallee() {
+		// Another propagator may have sent the context. A visit with an unknown caller makes the trace broadcast.
+		unknown := s.tracer.provider.StartVisit(CallContext{TraceID: s.visit.traceID})
+		unknown.End()
+	}
+	encoded := builder.finishSpan(endTime)
+	s.visit.writeScopedSpan(&s.tracer.scope, encoded)
+	s.visit.release()
+	if cap(encoded) <= maxPooledBuilderBytes {
+		s.tracer.provider.builders.Put(builder)
+	}
+}
+
+// contextWithSpan is a span viewed as the context that carries it, which saves the allocation of context.WithValue.
+type contextWithSpan span
+
+func (c *contextWithSpan) Deadline() (time.Time, bool) { return c.parentContext.Deadline() }
+func (c *contextWithSpan) Done() <-chan struct{}       { return c.parentContext.Done() }
+func (c *contextWithSpan) Err() error                  { return c.parentContext.Err() }
+
+// String keeps fmt from reading the span's fields without the lock.
+func (c *contextWithSpan) String() string {
+	return fmt.Sprintf("%v.WithSpan(%s)", c.parentContext, c.id)
+}
+
+func (c *contextWithSpan) Value(key any) any {
+	if key == c.tracer.provider.currentSpanKey {
+		return (*span)(c)
+	}
+	return c.parentContext.Value(key)
+}
+
+// keyRecorder is a context that records the key of the last lookup.
+type keyRecorder struct {
+	context.Context
+	key any
+}
+
+func (r *keyRecorder) Value(key any) any {
+	r.key = key
+	return nil
+}
+
+// findCurrentSpanKey returns the unexported context key under which OpenTelemetry looks for the current span.
+func findCurrentSpanKey() any {
+	recorder := &keyRecorder{Context: context.Background()}
+	trace.SpanFromContext(recorder)
+	return recorder.key
+}

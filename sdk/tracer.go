@@ -1,0 +1,189 @@
+package sdk
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/sdk/instrumentation"
+	"go.opentelemetry.io/otel/trace"
+	"go.opentelemetry.io/otel/trace/embedded"
+
+	"github.com/dalmora-pay/retrace/internal/breadcrumb"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/shmqueue"
+)
+
+// defaultScopeName is what the OpenTelemetry SDK uses for an empty tracer name.
+const defaultScopeName = "go.opentelemetry.io/otel/sdk/tracer"
+
+// sharedVisit is the visit of a span and its local descendants. It ends with the last of them.
+type sharedVisit struct {
+	Visit
+	traceState     trace.TraceState
+	traceFlags     trace.TraceFlags
+	referenceCount atomic.Int32 // Open spans and tracked calls.
+}
+
+// retain adds a reference and reports true, unless the visit has ended.
+func (v *sharedVisit) retain() bool {
+	for count := v.referenceCount.Load(); count > 0; count = v.referenceCount.Load() {
+		if v.referenceCount.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *sharedVisit) release() {
+	if v.referenceCount.Add(-1) == 0 {
+		v.End()
+	}
+}
+
+// retainVisit returns current with a new reference to its visit, or nil if it is not in an open visit of this provider.
+func (p *Provider) retainVisit(current trace.Span) *span {
+	if local, ok := current.(*span); ok && local.tracer.provider == p && local.visit.retain() {
+		return local
+	}
+	return nil
+}
+
+// openVisit initializes visit, with one reference, as the child of a parent that is in no open visit.
+func (p *Provider) openVisit(visit *sharedVisit, parent trace.SpanContext) {
+	visit.referenceCount.Store(1)
+	visit.traceFlags, visit.traceState = parent.TraceFlags(), parent.TraceState()
+	if visit.traceState.Len() > 0 {
+		visit.traceState = visit.traceState.Delete(breadcrumb.TraceStateKey)
+	}
+	switch id := TraceID(parent.TraceID()); {
+	case id == TraceID{}:
+		binary.LittleEndian.PutUint64(id[:], generateID())
+		binary.LittleEndian.PutUint64(id[8:], generateID())
+		visit.traceFlags |= trace.FlagsSampled // So that stock SDKs downstream record the trace.
+		visit.Visit = p.StartRootVisit(id)
+	case parent.IsRemote():
+		visit.Visit = p.StartVisit(getInboundCall(parent))
+	default:
+		visit.Visit = p.startVisit(id, model.Visit{Flags: model.VisitContinuation})
+	}
+}
+
+// acknowledgeCall records an empty visit for a call whose trace this host does not continue, as when a consumer
+// links to a message from a new trace. Otherwise the caller's trace would wait for a callee.
+func (p *Provider) acknowledgeCall(remote trace.SpanContext) {
+	if call := getInboundCall(remote); call.CallID != 0 {
+		visit := p.StartVisit(call)
+		visit.End()
+	}
+}
+
+type tracer struct {
+	embedded.Tracer
+	provider *Provider
+	scope    shmqueue.Scope
+}
+
+// Tracer implements trace.TracerProvider.
+func (p *Provider) Tracer(name string, options ...trace.TracerOption) trace.Tracer {
+	config := trace.NewTracerConfig(options...)
+	scope := instrumentation.Scope{
+		Name:       cmp.Or(name, defaultScopeName),
+		Version:    config.InstrumentationVersion(),
+		SchemaURL:  config.SchemaURL(),
+		Attributes: config.InstrumentationAttributes(),
+	}
+	getTracer, found := p.tracers.Load(scope)
+	if !found {
+		getTracer, _ = p.tracers.LoadOrStore(scope, sync.OnceValue(func() *tracer { return p.createTracer(scope) }))
+	}
+	return getTracer.(func() *tracer)()
+}
+
+func (p *Provider) createTracer(scope instrumentation.Scope) *tracer {
+	scope.Attributes = attribute.NewSet(limitValues(scope.Attributes.ToSlice(), p.config.limits.AttributeValueDepthLimit, unlimited)...)
+	return &tracer{provider: p, scope: p.client.RegisterScope(encodeScope(scope))}
+}
+
+// Start makes one allocation, which holds the span, its context and, for the first span of a visit, the visit.
+func (t *tracer) Start(ctx context.Context, name string, options ...trace.SpanStartOption) (context.Context, trace.Span) {
+	if ctx == nil {
+		ctx = context.Background()
+	}
+	var config trace.SpanConfig
+	if len(options) > 0 {
+		config = t.provider.applyOtherOptions(options)
+	}
+	startTime := config.Timestamp()
+	if startTime.IsZero() {
+		startTime = time.Now()
+	}
+	s := t.provider.allocateSpan(trace.SpanFromContext(ctx), config.NewRoot())
+	s.parentContext, s.tracer = ctx, t
+	binary.LittleEndian.PutUint64(s.id[:], generateID())
+	s.builder = t.provider.builders.Get().(*spanBuilder)
+	s.builder.beginSpan(s, name, config.SpanKind(), startTime)
+	for _, option := range options {
+		if attributes, ok := t.provider.viewAttributes(option); ok {
+			s.builder.setAttributes(attributes)
+		}
+	}
+	s.builder.setAttributes(config.Attributes())
+	for _, link := range config.Links() {
+		s.AddLink(link)
+	}
+	return (*contextWithSpan)(s), s
+}
+
+func (p *Provider) allocateSpan(current trace.Span, newRoot bool) *span {
+	var parent trace.SpanContext
+	if newRoot {
+		p.acknowledgeCall(current.SpanContext())
+	} else if local := p.retainVisit(current); local != nil {
+		return &span{visit: local.visit, parentID: local.id}
+	} else {
+		parent = current.SpanContext()
+	}
+	first := new(struct {
+		span  span
+		visit sharedVisit
+	})
+	p.openVisit(&first.visit, parent)
+	first.span.visit, first.span.parentID, first.span.hasRemoteParent = &first.visit, parent.SpanID(), parent.IsRemote()
+	return &first.span
+}
+
+// findAttributeOptionType returns the type of trace.WithAttributes if it is a slice of attributes, or else nil.
+func findAttributeOptionType() reflect.Type {
+	optionType := reflect.TypeOf(trace.WithAttributes())
+	if optionType.Kind() != reflect.Slice || optionType.Elem() != reflect.TypeFor[attribute.KeyValue]() {
+		return nil
+	}
+	return optionType
+}
+
+// viewAttributes returns the argument of trace.WithAttributes, which trace.NewSpanStartConfig would copy to the heap.
+func (p *Provider) viewAttributes(option trace.SpanStartOption) ([]attribute.KeyValue, bool) {
+	if reflect.TypeOf(option) != p.attributeOptionType {
+		return nil, false
+	}
+	slice := reflect.ValueOf(option)
+	return unsafe.Slice((*attribute.KeyValue)(slice.UnsafePointer()), slice.Len()), true
+}
+
+// applyOtherOptions returns the configuration of the options that viewAttributes does not read.
+func (p *Provider) applyOtherOptions(options []trace.SpanStartOption) trace.SpanConfig {
+	others := make([]trace.SpanStartOption, 0, 4)
+	for _, option := range options {
+		if reflect.TypeOf(option) != p.attributeOptionType {
+			others = append(others, option)
+		}
+	}
+	return trace.NewSpanStartConfig(others...)
+}
