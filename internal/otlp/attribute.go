@@ -11,12 +11,13 @@ import (
 // Value is an encoded AnyValue.
 type Value []byte
 
-// The alternatives of AnyValue that have a text form.
+// The alternatives of AnyValue that are not messages.
 const (
 	valueString protowire.Number = 1
 	valueBool   protowire.Number = 2
 	valueInt    protowire.Number = 3
 	valueDouble protowire.Number = 4
+	valueBytes  protowire.Number = 7
 )
 
 // getAlternative returns the last field, which is the one that a decoder keeps of a oneof.

@@ -12,6 +12,12 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
+// The low bits of a one-byte tag. Those of a varint field are zero.
+const (
+	bytesTag   = byte(protowire.BytesType)
+	fixed64Tag = byte(protowire.Fixed64Type)
+)
+
 // field is one protobuf field.
 type field struct {
 	number   protowire.Number
@@ -24,7 +30,12 @@ type field struct {
 // because proto3 has none. After a truncated length-delimited field, bytes holds the part that is present.
 func (f *field) read(data []byte) int {
 	f.integer, f.bytes = 0, nil
-	tag, tagSize := readVarint(data)
+	if len(data) >= 2 && data[0]&0x87 == bytesTag && data[0] != bytesTag && data[1] < 0x80 && int(data[1]) <= len(data)-2 {
+		end := 2 + int(data[1]) // The tag and the length have one byte each.
+		f.number, f.wireType, f.bytes = protowire.Number(data[0]>>3), protowire.BytesType, data[2:end]
+		return end
+	}
+	tag, tagSize := binary.Uvarint(data)
 	if tagSize <= 0 || tag>>3 == 0 || tag>>3 > uint64(protowire.MaxValidNumber) {
 		return 0
 	}
@@ -32,7 +43,7 @@ func (f *field) read(data []byte) int {
 	data = data[tagSize:]
 	switch f.wireType {
 	case protowire.BytesType:
-		length, size := readVarint(data)
+		length, size := binary.Uvarint(data)
 		if size <= 0 {
 			return 0
 		}
@@ -41,7 +52,7 @@ func (f *field) read(data []byte) int {
 			return tagSize + size + int(length)
 		}
 	case protowire.VarintType:
-		if value, size := readVarint(data); size > 0 {
+		if value, size := binary.Uvarint(data); size > 0 {
 			f.integer = value
 			return tagSize + size
 		}
@@ -57,14 +68,6 @@ func (f *field) read(data []byte) int {
 		}
 	}
 	return 0
-}
-
-// readVarint is protowire.ConsumeVarint with a fast path for one byte.
-func readVarint(data []byte) (uint64, int) {
-	if len(data) > 0 && data[0] < 0x80 {
-		return uint64(data[0]), 1
-	}
-	return protowire.ConsumeVarint(data)
 }
 
 // iterateChildren yields the values of the length-delimited fields with this number. It stops at a malformed field.
@@ -95,7 +98,7 @@ func appendChild(destination []byte, number protowire.Number, child []byte) []by
 // cutShortField returns the value of the first field of data and the fields after it, if that field has this number,
 // which must be below 16, and a length below 128. Otherwise value is nil. The compiler inlines it.
 func cutShortField(data []byte, number protowire.Number) (value, rest []byte) {
-	if len(data) < 2 || data[0] != byte(number)<<3|byte(protowire.BytesType) || data[1] >= 0x80 || int(data[1]) > len(data)-2 {
+	if len(data) < 2 || data[0] != byte(number)<<3|bytesTag || data[1] >= 0x80 || int(data[1]) > len(data)-2 {
 		return nil, data
 	}
 	end := 2 + int(data[1])

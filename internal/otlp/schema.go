@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -140,7 +141,7 @@ func validateField(f *field, message fieldType, depth int) error {
 	case f.wireType != expected.getWireType():
 		return fmt.Errorf("%s field %d has wire type %d, expected %d",
 			messageNames[message], f.number, f.wireType, expected.getWireType())
-	case expected == typeKeyValue && isShortStringAttribute(f.bytes):
+	case expected == typeKeyValue && isShortScalarAttribute(f.bytes):
 	case expected.isMessage():
 		return validateMessage(f.bytes, expected, depth+1)
 	case expected == typeTraceID && len(f.bytes) != 16 && len(f.bytes) != 0:
@@ -151,12 +152,22 @@ func validateField(f *field, message fieldType, depth int) error {
 	return nil
 }
 
-// isShortStringAttribute recognizes the most common KeyValue, a key and a string value of under 128 bytes together:
-// 0x0a, key length, key, 0x12, value length, 0x0a, text length, text.
-func isShortStringAttribute(keyValue []byte) bool {
+// isShortScalarAttribute recognizes the most common valid KeyValue: under 128 bytes, with a key and then a string,
+// bytes, integer or Boolean value. Its layout is 0x0a, key length, key, 0x12, value length, the value's tag, content.
+func isShortScalarAttribute(keyValue []byte) bool {
 	if len(keyValue) < 6 || len(keyValue) >= 0x80 || keyValue[0] != 0x0a || int(keyValue[1]) > len(keyValue)-6 {
 		return false
 	}
 	value := keyValue[2+keyValue[1]:]
-	return value[0] == 0x12 && int(value[1]) == len(value)-2 && value[2] == 0x0a && int(value[3]) == len(value)-4
+	if value[0] != 0x12 || int(value[1]) != len(value)-2 {
+		return false
+	}
+	switch value[2] {
+	case byte(valueString)<<3 | bytesTag, byte(valueBytes)<<3 | bytesTag:
+		return int(value[3]) == len(value)-4
+	case byte(valueInt) << 3, byte(valueBool) << 3:
+		_, size := binary.Uvarint(value[3:])
+		return size == len(value)-3
+	}
+	return false
 }

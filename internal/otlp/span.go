@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"encoding/binary"
 	"errors"
 	"iter"
 
@@ -79,11 +80,7 @@ func ValidateSpan(span []byte, fields *SpanFields) error {
 func scanSpan(span []byte, fields *SpanFields, validate bool) error {
 	*fields = SpanFields{}
 	var f field
-	for len(span) > 0 {
-		if keyValue, rest := cutShortField(span, spanAttributes); keyValue != nil && (!validate || isShortStringAttribute(keyValue)) {
-			span = rest
-			continue
-		}
+	for span = fields.readCommonFields(span, validate); len(span) > 0; span = fields.readCommonFields(span, validate) {
 		size := f.read(span)
 		if size == 0 {
 			return errMalformedSpan
@@ -97,6 +94,39 @@ func scanSpan(span []byte, fields *SpanFields, validate bool) error {
 		span = span[size:]
 	}
 	return nil
+}
+
+// readCommonFields is the fast path of scanSpan. It consumes valid fields that have a one-byte tag and a one-byte
+// length or value, or are timestamps, and returns the span from the first other field on.
+func (fields *SpanFields) readCommonFields(span []byte, validate bool) []byte {
+	for len(span) >= 2 {
+		tag, size := span[0], 2+int(span[1])
+		isShort := span[1] < 0x80 && size <= len(span)
+		switch {
+		case tag == byte(spanAttributes)<<3|bytesTag:
+			if !isShort || validate && !isShortScalarAttribute(span[2:size]) {
+				return span
+			}
+		case tag == byte(spanTraceID)<<3|bytesTag && isShort && span[1] == 16:
+			fields.TraceID = model.TraceID(span[2:])
+		case tag == byte(spanSpanID)<<3|bytesTag && isShort && span[1] == 8:
+			fields.SpanID = SpanID(span[2:])
+		case tag == byte(spanParentID)<<3|bytesTag && isShort && span[1] == 8:
+			fields.ParentSpanID = SpanID(span[2:])
+		case tag == byte(spanName)<<3|bytesTag && isShort:
+			fields.Name = span[2:size]
+		case tag == byte(spanKind)<<3 && span[1] < 0x80:
+			fields.Kind, size = SpanKind(span[1]), 2
+		case tag == byte(spanStart)<<3|fixed64Tag && len(span) >= 9:
+			fields.StartUnixNano, size = binary.LittleEndian.Uint64(span[1:]), 9
+		case tag == byte(spanEnd)<<3|fixed64Tag && len(span) >= 9:
+			fields.EndUnixNano, size = binary.LittleEndian.Uint64(span[1:]), 9
+		default:
+			return span
+		}
+		span = span[size:]
+	}
+	return span
 }
 
 func (fields *SpanFields) setField(f *field) {

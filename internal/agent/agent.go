@@ -1,0 +1,173 @@
+// Package agent assembles the process that runs on every host: the buffer, its two inputs (OTLP and the producer
+// queues of the Go library), trigger rules, forwarding, the uplink to the coordinators and the HTTP API.
+//
+// Lock order: the receiver's decode mutex, the uplink's mutex, the pipeline's mutex, then the mutex of the queue
+// server, the rule dispatcher or the forwarder.
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/dalmora-pay/retrace/internal/agent/buffer"
+	"github.com/dalmora-pay/retrace/internal/agent/forward"
+	"github.com/dalmora-pay/retrace/internal/agent/redaction"
+	"github.com/dalmora-pay/retrace/internal/agent/rules"
+	"github.com/dalmora-pay/retrace/internal/agent/uplink"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/shmqueue"
+	"github.com/dalmora-pay/retrace/internal/transport"
+)
+
+// Agent is a running agent.
+type Agent struct {
+	config     Config
+	logger     *slog.Logger
+	registry   *prometheus.Registry
+	pipeline   pipeline
+	dispatcher *rules.Dispatcher
+	uplink     *uplink.Uplink
+
+	httpAddress, grpcAddress net.Addr
+	closers                  []func() error // In the order in which the components started.
+}
+
+// Start opens the buffer and the listeners. It does not wait for a coordinator.
+func Start(config Config, logger *slog.Logger, registry *prometheus.Registry) (*Agent, error) {
+	a := &Agent{config: config, logger: logger, registry: registry, dispatcher: rules.NewDispatcher(registry)}
+	a.pipeline.evaluator = rules.NewEvaluator(a.dispatcher)
+	a.pipeline.library = librarySink{pipeline: &a.pipeline, sources: map[*otlp.Source]checkedSource{}}
+	for _, start := range []func() error{
+		a.config.complete, a.loadRules, a.startForwarder, a.openBuffer, a.startUplink, a.startDispatcher, a.startServers,
+	} {
+		if err := start(); err != nil {
+			return nil, errors.Join(err, a.Close())
+		}
+	}
+	registry.MustRegister(statusCollector{a})
+	logger.Info("agent started", "host", a.config.Host, "http_address", a.httpAddress.String(),
+		"grpc_address", a.grpcAddress.String(), "socket", a.config.SocketPath, "buffer_dir", a.config.BufferDirectory)
+	return a, nil
+}
+
+// Close stops the components in reverse order and waits for them. The buffer's files stay for the next Start.
+func (a *Agent) Close() (err error) {
+	for _, closeComponent := range slices.Backward(a.closers) {
+		err = errors.Join(err, closeComponent())
+	}
+	a.closers = nil
+	return err
+}
+
+// ReloadRules reads the rule file again, and logs the result. After an error the earlier rules stay in force.
+func (a *Agent) ReloadRules() error {
+	err := errors.New("the agent was started without --rules")
+	if a.config.RulesPath != "" {
+		err = a.loadRules()
+	}
+	if err != nil {
+		a.logger.Error("rules are unchanged", "error", err)
+	}
+	return err
+}
+
+func (a *Agent) loadRules() error {
+	if a.config.RulesPath == "" {
+		return nil
+	}
+	definitions, err := rules.Load(a.config.RulesPath)
+	if err != nil {
+		return err
+	}
+	a.pipeline.mutex.Lock()
+	a.pipeline.evaluator.SetRules(definitions)
+	a.pipeline.mutex.Unlock()
+	a.logger.Info("rules loaded", "path", a.config.RulesPath, "rule_count", len(definitions))
+	return nil
+}
+
+func (a *Agent) startForwarder() (err error) {
+	if a.config.Forward.Endpoint == "" {
+		return nil
+	}
+	if a.pipeline.forwarder, err = forward.Start(a.config.Forward, a.config.Redaction, a.logger, a.registry); err == nil {
+		a.closers = append(a.closers, a.pipeline.forwarder.Close)
+	}
+	return err
+}
+
+func (a *Agent) openBuffer() (err error) {
+	options := buffer.Options{
+		Directory: a.config.BufferDirectory, SizeBytes: a.config.BufferBytes, Compression: a.config.Compression,
+		SpillDirectory: filepath.Join(a.config.DataDirectory, "spill"), SpillBytes: a.config.SpillBytes, Logger: a.logger,
+	}
+	if a.config.Redaction.IsEnabled() {
+		redactor, err := redaction.New(a.config.Redaction)
+		if err != nil {
+			return err
+		}
+		options.Redact = redactor.Redact
+	}
+	if a.pipeline.Buffer, err = buffer.Open(options); err != nil {
+		return fmt.Errorf("open buffer in --buffer-dir=%s: %w", a.config.BufferDirectory, err)
+	}
+	a.pipeline.now = time.Now()
+	a.closers = append(a.closers, a.pipeline.Close)
+	return nil
+}
+
+// startUplink opens the producer queues first, so that no answer omits the records that a restart recovers.
+func (a *Agent) startUplink() error {
+	network, err := transport.New(a.config.Transport, transport.RoleAgent)
+	if err != nil {
+		return err
+	}
+	addresses, err := a.config.getHostAddresses()
+	if err != nil {
+		return err
+	}
+	a.uplink = uplink.New(uplink.Options{
+		Host:      model.HostInfo{Name: a.config.Host, Addresses: addresses, Incarnation: a.pipeline.Incarnation()},
+		Addresses: a.config.Coordinators, DialStream: network.DialStream,
+		Buffer: &a.pipeline, Logger: a.logger, Registry: a.registry,
+	})
+	a.pipeline.mutex.Lock() // The callbacks wait here until the pipeline has the queues.
+	a.pipeline.queues, err = shmqueue.Listen(shmqueue.Options{
+		SocketPath: a.config.SocketPath, Directory: filepath.Join(a.config.BufferDirectory, "queues"),
+		BudgetBytes: buffer.GetQueueBudget(a.config.BufferBytes), HostName: a.config.Host, Logger: a.logger,
+		OnDoorbell: a.uplink.Activate,
+		OnTriggers: func(producer *shmqueue.Producer, requests []model.TriggerRequest) {
+			a.uplink.SubmitTriggers(producer, requests)
+		},
+	})
+	a.pipeline.mutex.Unlock()
+	if err != nil {
+		return fmt.Errorf("open --socket: %w", err)
+	}
+	a.uplink.Start()
+	a.closers = append(a.closers, a.pipeline.queues.Close, func() error { a.uplink.Close(); return nil })
+	return nil
+}
+
+func (a *Agent) startDispatcher() error {
+	submit := func(requests []model.TriggerRequest) { a.uplink.SubmitTriggers(a.dispatcher, requests) }
+	holdsSpans := func(id model.TraceID) (holds bool) {
+		a.pipeline.runLocked(func() { holds = a.pipeline.HoldsSpans(id) })
+		return holds
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var runner sync.WaitGroup
+	runner.Go(func() { a.dispatcher.Run(ctx, submit, holdsSpans) })
+	a.closers = append(a.closers, func() error { cancel(); runner.Wait(); return nil })
+	return nil
+}

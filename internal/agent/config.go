@@ -1,0 +1,157 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"syscall"
+	"unicode/utf8"
+
+	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
+
+	"github.com/dalmora-pay/retrace/internal/agent/buffer"
+	"github.com/dalmora-pay/retrace/internal/agent/forward"
+	"github.com/dalmora-pay/retrace/internal/agent/redaction"
+	"github.com/dalmora-pay/retrace/internal/bytesize"
+	"github.com/dalmora-pay/retrace/internal/shmqueue"
+	"github.com/dalmora-pay/retrace/internal/transport"
+)
+
+const (
+	maxHostNameBytes    = 253
+	maxHostAddressCount = 64
+)
+
+// Config holds the settings of docs/agent.md. RegisterFlags sets the defaults.
+type Config struct {
+	Host            string
+	HostAddresses   []string
+	Coordinators    []string
+	HTTPAddress     string
+	GRPCAddress     string
+	InsecureHTTP    bool
+	InsecureGRPC    bool
+	SocketPath      string
+	BufferBytes     int64
+	BufferDirectory string
+	Compression     buffer.Compression
+	DataDirectory   string
+	SpillBytes      int64
+	RulesPath       string
+	Transport       transport.Config
+	Redaction       redaction.Config
+	Forward         forward.Config
+}
+
+// RegisterFlags binds the fields to flags.
+func (config *Config) RegisterFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&config.Host, "host", "", "name of this host, unique in the fleet (default: the system's host name)")
+	flags.StringSliceVar(&config.HostAddresses, "host-addresses", nil,
+		"IP addresses at which other hosts call this host's services (default: the global unicast addresses of its interfaces)")
+	flags.StringSliceVar(&config.Coordinators, "coordinators", []string{"127.0.0.1:7481"},
+		"cluster addresses of some coordinators; the agent learns the others")
+	flags.StringVar(&config.HTTPAddress, "http-address", "127.0.0.1:4318", "listen address for OTLP/HTTP, triggers and metrics")
+	flags.StringVar(&config.GRPCAddress, "grpc-address", "127.0.0.1:4317", "listen address for OTLP/gRPC")
+	flags.BoolVar(&config.InsecureHTTP, "insecure-http", false, "allow a non-loopback --http-address without a bearer token")
+	flags.BoolVar(&config.InsecureGRPC, "insecure-grpc", false, "allow a non-loopback --grpc-address without a bearer token")
+	flags.StringVar(&config.SocketPath, "socket", "",
+		"Unix socket for the Go library (default: "+shmqueue.DefaultSocketPath+" if writable, otherwise agent.sock in --data-dir)")
+	bytesize.RegisterFlag(flags, &config.BufferBytes, "buffer-size", bytesize.GB, "memory for spans, summaries, pins and producer queues together")
+	flags.StringVar(&config.BufferDirectory, "buffer-dir", "",
+		"directory on tmpfs for the buffer (default: under /dev/shm, or else the temporary directory)")
+	flags.Var(&config.Compression, "ring-compression", "when blocks of the ring are compressed")
+	flags.StringVar(&config.DataDirectory, "data-dir", "retrace-agent-data", "directory on disk for pins that exceed the buffer")
+	bytesize.RegisterFlag(flags, &config.SpillBytes, "spill-size", 4*bytesize.GB, "limit of the pins in --data-dir")
+	flags.StringVar(&config.RulesPath, "rules", "", "YAML file of trigger rules, read again on SIGHUP")
+	config.Transport.RegisterFlags(flags)
+	config.Redaction.RegisterFlags(flags)
+	config.Forward.RegisterFlags(flags)
+}
+
+// complete fills in the defaults that depend on the machine, and validates the fields that no component does.
+func (config *Config) complete() (err error) {
+	if config.Host == "" {
+		if config.Host, err = os.Hostname(); err != nil {
+			return fmt.Errorf("get the default of --host: %w", err)
+		}
+	}
+	if len(config.Host) > maxHostNameBytes || !utf8.ValidString(config.Host) {
+		return fmt.Errorf("--host=%q is not UTF-8 of at most %d bytes", config.Host, maxHostNameBytes)
+	}
+	if len(config.Coordinators) == 0 {
+		return errors.New("--coordinators is empty")
+	}
+	for _, address := range config.Coordinators {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("--coordinators expects HOST:PORT: %w", err)
+		}
+	}
+	if config.SocketPath == "" {
+		config.SocketPath = shmqueue.DefaultSocketPath
+		if directory := filepath.Dir(config.SocketPath); os.MkdirAll(directory, 0o755) != nil || unix.Access(directory, unix.W_OK) != nil {
+			config.SocketPath = filepath.Join(config.DataDirectory, "agent.sock")
+		}
+	}
+	if config.BufferDirectory == "" {
+		config.BufferDirectory, err = createDefaultBufferDirectory(config.Host)
+	}
+	return err
+}
+
+func createDefaultBufferDirectory(host string) (string, error) {
+	parent := "/dev/shm"
+	if _, err := os.Stat(parent); err != nil {
+		parent = os.TempDir()
+	}
+	directory := filepath.Join(parent, fmt.Sprintf("retrace-%d-%s", os.Getuid(), url.PathEscape(host)))
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return "", fmt.Errorf("create the default --buffer-dir: %w", err)
+	}
+	// Every user can write to the parent, so another user may have created the directory first.
+	if info, err := os.Lstat(directory); err != nil || int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
+		return "", fmt.Errorf("%s does not belong to this user: set --buffer-dir", directory)
+	}
+	return directory, nil
+}
+
+func (config *Config) getHostAddresses() ([]netip.Addr, error) {
+	var addresses []netip.Addr
+	for _, text := range config.HostAddresses {
+		address, err := netip.ParseAddr(text)
+		if err != nil {
+			return nil, fmt.Errorf("parse --host-addresses: %w", err)
+		}
+		addresses = append(addresses, address)
+	}
+	if len(addresses) > maxHostAddressCount {
+		return nil, fmt.Errorf("--host-addresses has %d addresses, expected at most %d", len(addresses), maxHostAddressCount)
+	} else if len(addresses) > 0 {
+		return addresses, nil
+	}
+	// Addresses only shorten the search for a host, so the agent runs without them where they cannot be listed.
+	interfaceAddresses, _ := net.InterfaceAddrs()
+	for _, interfaceAddress := range interfaceAddresses {
+		if prefix, err := netip.ParsePrefix(interfaceAddress.String()); err == nil && prefix.Addr().IsGlobalUnicast() {
+			addresses = append(addresses, prefix.Addr())
+		}
+	}
+	return addresses[:min(len(addresses), maxHostAddressCount)], nil
+}
+
+// TuneRuntime sets the process-wide scheduler and heap limits for an agent, unless the GOMAXPROCS and GOMEMLIMIT
+// variables do. One lock serializes most of the work, so more threads would only add wake-ups (journal/agent-uplink.md).
+func TuneRuntime(config Config) {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(2, runtime.NumCPU()))
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(config.BufferBytes/10 + 24*bytesize.MB)
+	}
+}

@@ -1,0 +1,160 @@
+package agent
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/agent/buffer"
+	"github.com/dalmora-pay/retrace/internal/agent/forward"
+	"github.com/dalmora-pay/retrace/internal/agent/receiver"
+	"github.com/dalmora-pay/retrace/internal/agent/rules"
+	"github.com/dalmora-pay/retrace/internal/agent/uplink"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/shmqueue"
+)
+
+const (
+	maxServiceCount      = 256
+	maxCachedSourceCount = 256
+	// exportTimeout is the default timeout of OTLP exporters, after which they discard a batch.
+	exportTimeout = 10 * time.Second
+)
+
+// pipeline is the buffer and everything that sees each span on its way there. Its mutex guards all of them.
+// It implements uplink.Buffer.
+type pipeline struct {
+	mutex sync.Mutex
+	*buffer.Buffer
+	queues    *shmqueue.Server // Nil until the socket is open.
+	evaluator *rules.Evaluator
+	forwarder *forward.Forwarder // Nil if forwarding is off.
+
+	now          time.Time
+	services     []string
+	library      librarySink
+	librarySpans spanCounts
+	otlpSpans    spanCounts
+}
+
+type spanCounts struct{ count, bytes uint64 }
+
+// Lock acquires the mutex and brings the buffer up to date with the clock and the producer queues.
+func (p *pipeline) Lock(now time.Time) {
+	p.mutex.Lock()
+	if gap := now.Sub(p.now); gap > 0 {
+		p.now = now
+		p.SetTime(now)
+		// The uplink locks every second, so the process was paused for long enough that exporters gave up.
+		if gap > exportTimeout {
+			p.RecordLoss(gap, true)
+		}
+	}
+	if p.queues != nil {
+		p.queues.Drain(&p.library)
+	}
+}
+
+func (p *pipeline) Unlock() { p.mutex.Unlock() }
+
+func (p *pipeline) GetServices() []string { return p.services }
+
+// runLocked calls action between Lock and Unlock.
+func (p *pipeline) runLocked(action func()) {
+	p.Lock(time.Now())
+	defer p.Unlock()
+	action()
+}
+
+// registerService returns the service name of a source.
+func (p *pipeline) registerService(source *otlp.Source) string {
+	service := rules.GetService(source)
+	if service != "" && len(p.services) < maxServiceCount && !slices.Contains(p.services, service) {
+		p.services = append(p.services, service)
+	}
+	return service
+}
+
+func (p *pipeline) addValidSpan(source *otlp.Source, service string, span []byte, fields *otlp.SpanFields, exact bool) {
+	counts := &p.otlpSpans
+	if exact {
+		counts = &p.librarySpans
+	}
+	counts.count++
+	counts.bytes += uint64(len(span))
+	p.AddSpan(source, fields.TraceID, span, exact)
+	p.evaluator.EvaluateSpan(p.now, service, span, fields)
+	if p.forwarder != nil {
+		p.forwarder.AddSpan(source, fields.TraceID, span)
+	}
+}
+
+// otlpSink implements receiver.Sink.
+type otlpSink struct {
+	pipeline *pipeline
+	uplink   *uplink.Uplink
+}
+
+func (sink otlpSink) AddSpans(source *otlp.Source, spans []receiver.Span) {
+	sink.pipeline.runLocked(func() {
+		service := sink.pipeline.registerService(source)
+		for index := range spans {
+			sink.pipeline.addValidSpan(source, service, spans[index].Data, &spans[index].Fields, false)
+		}
+	})
+}
+
+func (sink otlpSink) MarkDropped(id model.TraceID) {
+	sink.pipeline.runLocked(func() { sink.pipeline.MarkDropped(id) })
+}
+
+func (sink otlpSink) RecordLoss() {
+	sink.pipeline.runLocked(func() { sink.pipeline.RecordLoss(exportTimeout, true) })
+}
+
+func (sink otlpSink) FinishRequest() { sink.uplink.Activate() }
+
+// librarySink implements shmqueue.Sink. It runs under the pipeline's mutex.
+type librarySink struct {
+	pipeline     *pipeline
+	fields       otlp.SpanFields
+	invalidCount uint64
+	// Sources of the queues are immutable, so they are validated once.
+	sources    map[*otlp.Source]checkedSource
+	lastSource checkedSource
+}
+
+type checkedSource struct {
+	source  *otlp.Source
+	service string
+	isValid bool
+}
+
+func (sink *librarySink) AddSpan(source *otlp.Source, id model.TraceID, span []byte) {
+	if source != sink.lastSource.source {
+		sink.lastSource = sink.checkSource(source)
+	}
+	if !sink.lastSource.isValid || otlp.ValidateSpan(span, &sink.fields) != nil || sink.fields.TraceID != id {
+		sink.invalidCount++
+		sink.pipeline.MarkDropped(id)
+		return
+	}
+	sink.pipeline.addValidSpan(source, sink.lastSource.service, span, &sink.fields, true)
+}
+
+func (sink *librarySink) checkSource(source *otlp.Source) checkedSource {
+	checked, found := sink.sources[source]
+	if !found {
+		if len(sink.sources) == maxCachedSourceCount {
+			clear(sink.sources)
+		}
+		checked = checkedSource{source: source, service: sink.pipeline.registerService(source), isValid: otlp.ValidateSource(source) == nil}
+		sink.sources[source] = checked
+	}
+	return checked
+}
+
+func (sink *librarySink) AddEvent(event *model.Event) { sink.pipeline.AddEvent(event) }
+
+func (sink *librarySink) RecordDrop(since time.Duration) { sink.pipeline.RecordLoss(since, false) }

@@ -1,0 +1,238 @@
+package receiver
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/prometheus/client_golang/prometheus"
+	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
+	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	grpcgzip "google.golang.org/grpc/encoding/gzip"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+)
+
+const exportMethod = "/opentelemetry.proto.collector.trace.v1.TraceService/Export"
+
+// effects is what one request did, as its client and the sink saw it.
+type effects struct {
+	Code          codes.Code
+	RejectedCount int64
+	SpanCount     int
+	Dropped       []model.TraceID
+	HostLoss      bool
+}
+
+type recordingSink struct {
+	mutex sync.Mutex
+	effects
+}
+
+func (sink *recordingSink) update(change func()) effects {
+	sink.mutex.Lock()
+	defer sink.mutex.Unlock()
+	change()
+	return sink.effects
+}
+
+func (sink *recordingSink) AddSpans(_ *otlp.Source, spans []Span) {
+	sink.update(func() { sink.SpanCount += len(spans) })
+}
+
+func (sink *recordingSink) MarkDropped(id model.TraceID) {
+	sink.update(func() {
+		if !slices.Contains(sink.Dropped, id) {
+			sink.Dropped = append(sink.Dropped, id)
+		}
+	})
+}
+
+func (sink *recordingSink) RecordLoss() { sink.update(func() { sink.HostLoss = true }) }
+
+func (*recordingSink) FinishRequest() {}
+
+func compressBody(body []byte) []byte {
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, _ = writer.Write(body)
+	writer.Close()
+	return compressed.Bytes()
+}
+
+func postBody(sink Sink, contentType, encoding string, body io.Reader) *httptest.ResponseRecorder {
+	request := httptest.NewRequest(http.MethodPost, "/v1/traces", body)
+	request.Header = http.Header{"Content-Type": {contentType}, "Content-Encoding": {encoding}}
+	recorder := httptest.NewRecorder()
+	New(sink, prometheus.NewRegistry()).ServeHTTP(recorder, request)
+	return recorder
+}
+
+func exportHTTP(t *testing.T, body []byte, useGzip bool) effects {
+	sink, encoding := new(recordingSink), ""
+	if useGzip {
+		body, encoding = compressBody(body), "gzip"
+	}
+	recorder := postBody(sink, contentTypeProtobuf, encoding, bytes.NewReader(body))
+	var (
+		response collectorpb.ExportTraceServiceResponse
+		failure  statuspb.Status
+		message  proto.Message = &failure
+	)
+	if recorder.Code == http.StatusOK {
+		message = &response
+	}
+	err := proto.Unmarshal(recorder.Body.Bytes(), message)
+	sink.Code, sink.RejectedCount = codes.Code(failure.Code), response.GetPartialSuccess().GetRejectedSpans()
+	if expected := map[codes.Code]int{codes.OK: 200, codes.InvalidArgument: 400, codes.ResourceExhausted: 413}[sink.Code]; err != nil || recorder.Code != expected {
+		t.Errorf("expected status %d, actual %d and error %v", expected, recorder.Code, err)
+	}
+	return sink.effects
+}
+
+func startGRPC(t *testing.T, sink Sink, authorize func(string) error) *grpc.ClientConn {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := New(sink, prometheus.NewRegistry()).NewGRPCServer(authorize)
+	go func() { _ = server.Serve(listener) }()
+	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		connection.Close()
+		server.Stop()
+	})
+	return connection
+}
+
+func exportGRPC(t *testing.T, body []byte, useGzip bool) effects {
+	var (
+		sink     recordingSink
+		request  emptypb.Empty
+		response collectorpb.ExportTraceServiceResponse
+		options  []grpc.CallOption
+	)
+	if useGzip {
+		options = append(options, grpc.UseCompressor(grpcgzip.Name))
+	}
+	request.ProtoReflect().SetUnknown(body)
+	var err error
+	// The subtest's cleanup waits for the handler: grpc-go answers an oversized message before the handler sees it.
+	t.Run("export", func(t *testing.T) {
+		err = startGRPC(t, &sink, func(string) error { return nil }).Invoke(t.Context(), exportMethod, &request, &response, options...)
+	})
+	return sink.update(func() {
+		sink.Code, sink.RejectedCount = status.Code(err), response.GetPartialSuccess().GetRejectedSpans()
+	})
+}
+
+func TestExport(t *testing.T) {
+	valid, other := otlptest.Marshal(otlptest.NewSpan(1, "valid")), otlptest.Marshal(otlptest.NewSpan(2, "other"))
+	large := otlptest.NewRequest("service", otlptest.Marshal(otlptest.NewSpan(1, strings.Repeat("x", 16000))))
+	pair := otlptest.NewRequest("service", valid, valid)
+	for name, test := range map[string]struct {
+		body     []byte
+		expected effects
+	}{
+		"valid":         {pair, effects{SpanCount: 2}},
+		"empty":         {nil, effects{}},
+		"16 MB":         {bytes.Repeat(large, 1050), effects{SpanCount: 1050}},
+		"invalid UTF-8": {bytes.Replace(pair, []byte("valid"), []byte("va\xffid"), 1), effects{SpanCount: 2}},
+		"malformed span": {
+			otlptest.NewRequest("service", valid, other[:len(other)-1], valid),
+			effects{RejectedCount: 1, SpanCount: 2, Dropped: []model.TraceID{otlptest.NewTraceID(2)}},
+		},
+		"truncated":                {pair[:len(pair)-1], effects{Code: codes.InvalidArgument, SpanCount: 1, Dropped: []model.TraceID{otlptest.NewTraceID(1)}}},
+		"not protobuf":             {[]byte("not protobuf"), effects{Code: codes.InvalidArgument}},
+		"spans above the size cap": {bytes.Repeat(large, 2100), effects{Code: codes.ResourceExhausted, HostLoss: true}},
+	} {
+		for protocol, export := range map[string]func(*testing.T, []byte, bool) effects{"http": exportHTTP, "grpc": exportGRPC} {
+			t.Run(name+"/"+protocol, func(t *testing.T) {
+				for _, useGzip := range []bool{false, true} {
+					if actual := export(t, test.body, useGzip); !reflect.DeepEqual(test.expected, actual) {
+						t.Errorf("gzip=%t: expected %+v, actual %+v", useGzip, test.expected, actual)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestInflatingBodyIsRefusedWithoutBuffering(t *testing.T) {
+	var buffer bytes.Buffer
+	sink := new(recordingSink)
+	receiver := New(sink, prometheus.NewRegistry())
+	body := receiver.decompress(payload{data: compressBody(make([]byte, 2*MaxRequestBytes))}, &buffer)
+	if err := receiver.storeSpans(body); !errors.Is(err, errTooLarge) || buffer.Cap() > 1<<20 || sink.HostLoss {
+		t.Errorf("error %v, buffer of %d bytes, host loss %t", err, buffer.Cap(), sink.HostLoss)
+	}
+}
+
+func TestHTTPContent(t *testing.T) {
+	const document = `{"resourceSpans":[{"scopeSpans":[{"spans":[{"traceId":"00000000000000000000000000000001","spanId":"0000000000000001"}]}]}]}`
+	for name, test := range map[string]struct {
+		contentType, encoding, body string
+		expectedStatus              int
+		expectedText                string
+		expected                    effects
+	}{
+		"JSON":            {"application/json; charset=utf-8", "", document, 200, "{", effects{SpanCount: 1}},
+		"compressed JSON": {contentTypeJSON, "GZIP", string(compressBody([]byte(document))), 200, "{", effects{SpanCount: 1}},
+		"malformed span":  {contentTypeJSON, "", strings.Replace(document, `"spans":[`, `"spans":[{"traceId":"x"},`, 1), 200, `"rejectedSpans":"1"`, effects{SpanCount: 1}},
+		"truncated JSON":  {contentTypeJSON, "", document[:100], 400, "decode OTLP/JSON", effects{Dropped: []model.TraceID{otlptest.NewTraceID(1)}}},
+		"not gzip":        {contentTypeJSON, "gzip", document, 400, "decompress gzip", effects{}},
+		"content type":    {"text/plain", "", document, 415, "Content-Type", effects{}},
+		"encoding":        {contentTypeJSON, "br", document, 415, "Content-Encoding", effects{}},
+		"unknown length":  {contentTypeProtobuf, "", strings.Repeat("\x00", MaxRequestBytes+1), 413, "smaller batches", effects{}},
+	} {
+		sink := new(recordingSink)
+		recorder := postBody(sink, test.contentType, test.encoding, io.MultiReader(strings.NewReader(test.body)))
+		if recorder.Code != test.expectedStatus || !strings.Contains(recorder.Body.String(), test.expectedText) || !reflect.DeepEqual(test.expected, sink.effects) {
+			t.Errorf("%s: status %d, body %q, effects %+v", name, recorder.Code, recorder.Body, sink.effects)
+		}
+	}
+}
+
+func TestGRPCAuthorization(t *testing.T) {
+	connection := startGRPC(t, new(recordingSink), func(authorization string) error {
+		if authorization != "Bearer valid" {
+			return errors.New("invalid token")
+		}
+		return nil
+	})
+	for token, expected := range map[string]codes.Code{"valid": codes.OK, "other": codes.Unauthenticated} {
+		ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+token)
+		if actual := status.Code(connection.Invoke(ctx, exportMethod, new(emptypb.Empty), new(emptypb.Empty))); actual != expected {
+			t.Errorf("token %s: expected %s, actual %s", token, expected, actual)
+		}
+	}
+}
+
+func TestExportAllocatesNothingPerSpan(t *testing.T) {
+	receiver := New(new(recordingSink), prometheus.NewRegistry())
+	body := payload{data: otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 2000)...)}
+	if allocationCount := testing.AllocsPerRun(5, func() { _, _ = receiver.export(body) }); allocationCount > 10 {
+		t.Errorf("a request with 2000 spans made %v allocations", allocationCount)
+	}
+}

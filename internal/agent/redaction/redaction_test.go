@@ -1,0 +1,103 @@
+package redaction
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+
+	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+)
+
+func newRedactor(t testing.TB) *Redactor {
+	redactor, err := New(Config{Keys: []string{"user.email", "*password*"}, Patterns: []string{`sk_live_\w+`, `token=\S+`}, CardNumbers: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return redactor
+}
+
+func TestRedactText(t *testing.T) {
+	redactor := newRedactor(t)
+	for text, expected := range map[string]string{
+		"4111111111111111":                        "[REDACTED]",
+		"card 5555-5555-5555-4444.":               "card [REDACTED].",
+		"amex3782 822463 10005":                   "amex[REDACTED]",
+		"7 4111 1111 1111 1111 12/29":             "7 [REDACTED] 12/29",
+		"pan%3D%204111%201111%201111%201111%22":   "pan%3D%20[REDACTED]%22",
+		"4111111111111111,4012888888881881":       "[REDACTED],[REDACTED]",
+		"a sk_live_x1 b":                          "a [REDACTED] b",
+		"token=4111 1111 1111 1111 end":           "[REDACTED] end",
+		"\xff4111111111111111":                    "\xff[REDACTED]",
+		"4111111111111112":                        "4111111111111112",
+		"41111111111111110000000":                 "41111111111111110000000",
+		"1800000000000000007":                     "1800000000000000007",
+		"id=abcdef4111111111111111abcdefabcd":     "id=abcdef4111111111111111abcdefabcd",
+		"id=41111111-1111-1111-abcd-abcdefabcdef": "id=41111111-1111-1111-abcd-abcdefabcdef",
+	} {
+		if actual := string(redactor.redactText([]byte(text))); actual != expected {
+			t.Errorf("%q: expected %q, actual %q", text, expected, actual)
+		}
+	}
+}
+
+// newSensitiveSpan puts text, number and keyedValue in every position that can hold them.
+func newSensitiveSpan(text string, number, keyedValue any) (*otlp.Source, []byte) {
+	attributes := []*commonpb.KeyValue{
+		otlptest.NewAttribute("kept", "value"), otlptest.NewAttribute("user.email.verified", true),
+		otlptest.NewAttribute("User.Email", keyedValue), otlptest.NewAttribute("note", text),
+		otlptest.NewAttribute("number", number), otlptest.NewAttribute("body", []byte(text)),
+		otlptest.NewAttribute("list", []any{text, number, 7, otlptest.NewAttribute("db.password", keyedValue)}),
+	}
+	span := otlptest.NewSpan(1, text, attributes...)
+	span.Status = &tracepb.Status{Message: text}
+	span.Events = []*tracepb.Span_Event{{Name: text, Attributes: attributes}}
+	span.Links = []*tracepb.Span_Link{{Attributes: attributes}}
+	return otlptest.NewSource("service", attributes...), otlptest.Marshal(span)
+}
+
+func TestRedactCoversEveryPosition(t *testing.T) {
+	redactor := newRedactor(t)
+	expectedSource, expectedSpan := newSensitiveSpan("pay "+Placeholder, Placeholder, Placeholder)
+	for _, keyedValue := range []any{"a@example.com", 5, []any{"x"}} {
+		actualSource, actualSpan := redactor.Redact(newSensitiveSpan("pay 4111111111111111", 4111111111111111, keyedValue))
+		if !bytes.Equal(expectedSpan, actualSpan) || !reflect.DeepEqual(expectedSource, actualSource) {
+			t.Errorf("expected %q and %q, actual %q and %q", expectedSource, expectedSpan, actualSource, actualSpan)
+		}
+	}
+}
+
+func TestInvalidPatternIsAnError(t *testing.T) {
+	for _, pattern := range []string{"(", "a*"} {
+		if _, err := New(Config{Patterns: []string{pattern}}); err == nil {
+			t.Errorf("expected an error for %q", pattern)
+		}
+	}
+}
+
+func FuzzRedactKeepsSpansValid(f *testing.F) {
+	source, span := newSensitiveSpan("4111%201111-1111 1111", 4111111111111111, "x")
+	f.Add(span)
+	redactor := newRedactor(f)
+	f.Fuzz(func(t *testing.T, span []byte) {
+		var expected, actual otlp.SpanFields
+		if otlp.ValidateSpan(span, &expected) != nil {
+			return
+		}
+		_, redacted := redactor.Redact(source, span)
+		if err := otlp.ValidateSpan(redacted, &actual); err != nil || actual.TraceID != expected.TraceID || actual.SpanID != expected.SpanID {
+			t.Fatalf("expected %+v, actual %+v and error %v", expected, actual, err)
+		}
+	})
+}
+
+func BenchmarkRedact(b *testing.B) {
+	redactor, source, spans := newRedactor(b), otlptest.NewSource("service"), otlptest.GenerateHTTPSpans(1, 1024)
+	b.ReportAllocs()
+	for index := 0; b.Loop(); index++ {
+		redactor.Redact(source, spans[index%len(spans)])
+	}
+}

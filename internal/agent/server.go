@@ -1,0 +1,118 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dalmora-pay/retrace/internal/agent/receiver"
+	"github.com/dalmora-pay/retrace/internal/agent/rules"
+	"github.com/dalmora-pay/retrace/internal/httpapi"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+func (a *Agent) startServers() error {
+	httpGuard, httpErr := a.newGuard(a.config.HTTPAddress, a.config.InsecureHTTP, "--insecure-http")
+	grpcGuard, grpcErr := a.newGuard(a.config.GRPCAddress, a.config.InsecureGRPC, "--insecure-grpc")
+	err := errors.Join(httpErr, grpcErr)
+	if err != nil {
+		return err
+	}
+	otlpReceiver := receiver.New(otlpSink{pipeline: &a.pipeline, uplink: a.uplink}, a.registry)
+	grpcServer := otlpReceiver.NewGRPCServer(func(authorization string) error {
+		return grpcGuard.Authorize(httpapi.ScopeTrigger, authorization)
+	})
+	if a.grpcAddress, err = a.startServer(a.config.GRPCAddress, grpcServer.Serve, grpcServer.Stop); err != nil {
+		return fmt.Errorf("open --grpc-address: %w", err)
+	}
+	handler := &closableHandler{handler: a.newMux(httpGuard, otlpReceiver)}
+	httpServer := httpGuard.NewServer(handler)
+	stopHTTP := func() {
+		httpServer.Close()
+		handler.close()
+	}
+	if a.httpAddress, err = a.startServer(a.config.HTTPAddress, httpServer.Serve, stopHTTP); err != nil {
+		return fmt.Errorf("open --http-address: %w", err)
+	}
+	return nil
+}
+
+func (a *Agent) newGuard(address string, insecure bool, insecureFlag string) (*httpapi.Guard, error) {
+	return httpapi.NewGuard(httpapi.GuardOptions{
+		Address: address, CredentialsDirectory: a.config.Transport.CredentialsDirectory,
+		Insecure: insecure, InsecureFlag: insecureFlag, TrustLoopback: true,
+	})
+}
+
+func (a *Agent) startServer(address string, serve func(net.Listener) error, stop func()) (net.Addr, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	var (
+		server    sync.WaitGroup
+		isStopped atomic.Bool
+	)
+	server.Go(func() {
+		if err := serve(listener); !isStopped.Load() {
+			a.logger.Error("listener failed", "address", address, "error", err)
+		}
+	})
+	a.closers = append(a.closers, func() error {
+		isStopped.Store(true)
+		stop()
+		server.Wait()
+		return nil
+	})
+	return listener.Addr(), nil
+}
+
+func (a *Agent) newMux(guard *httpapi.Guard, otlpReceiver http.Handler) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("POST /v1/traces", guard.Require(httpapi.ScopeTrigger, otlpReceiver))
+	mux.Handle("GET /api/v1/status", guard.Require(httpapi.ScopeMonitor, http.HandlerFunc(a.handleStatus)))
+	mux.Handle("POST /api/v1/rules/reload", guard.Require(httpapi.ScopeTrigger, http.HandlerFunc(a.handleReload)))
+	httpapi.RegisterTriggers(mux, guard, a.uplink.SubmitTrigger, a.submitRelated)
+	httpapi.RegisterMonitoring(mux, guard, a.registry, a.uplink.CheckReady)
+	httpapi.RegisterFallback(mux)
+	return mux
+}
+
+func (a *Agent) handleStatus(writer http.ResponseWriter, _ *http.Request) {
+	httpapi.WriteJSON(writer, http.StatusOK, a.getStatus())
+}
+
+func (a *Agent) handleReload(writer http.ResponseWriter, _ *http.Request) {
+	if err := a.ReloadRules(); err != nil {
+		httpapi.WriteError(writer, http.StatusBadRequest, httpapi.CodeInvalid, "rules are unchanged: "+err.Error())
+		return
+	}
+	httpapi.WriteJSON(writer, http.StatusOK, map[string]int{"rule_count": a.getStatus().RuleCount})
+}
+
+func (a *Agent) submitRelated(id model.TraceID, name string, related httpapi.Related) (ids []model.TraceID) {
+	a.pipeline.runLocked(func() {
+		ids = a.pipeline.evaluator.TriggerRelated(id, name, rules.Related(related), a.pipeline.ForEachSpan)
+	})
+	return ids
+}
+
+// closableHandler lets the agent wait for running handlers before it unmaps the buffer. http.Server.Close does not.
+type closableHandler struct {
+	handler http.Handler
+	running sync.RWMutex // Each request holds a read lock. close takes the write lock for good.
+}
+
+func (h *closableHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if !h.running.TryRLock() {
+		httpapi.WriteError(writer, http.StatusServiceUnavailable, httpapi.CodeUnavailable, "the agent is stopping")
+		return
+	}
+	defer h.running.RUnlock()
+	h.handler.ServeHTTP(writer, request)
+}
+
+func (h *closableHandler) close() { h.running.Lock() }

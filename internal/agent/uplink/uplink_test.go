@@ -1,0 +1,166 @@
+package uplink
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+func TestOneConnectionPerNode(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Minute)
+		if err := f.CheckReady(); err != nil || len(f.a.inbox[wire.TypeHello]) != 1 || len(f.b.inbox[wire.TypeHello]) != 1 {
+			t.Errorf("expected one hello at each node, actual %d and %d; readiness: %v", len(f.a.inbox[wire.TypeHello]), len(f.b.inbox[wire.TypeHello]), err)
+		}
+		f.a.claimShard(0)
+		if time.Sleep(time.Millisecond); f.CheckReady() == nil {
+			t.Error("ready without a leader")
+		}
+	})
+}
+
+func TestTriggerOutcome(t *testing.T) {
+	for name, test := range map[string]struct {
+		script   func(*testing.T, *fixture)
+		expected model.Outcome
+	}{
+		"accepted":  {func(t *testing.T, f *fixture) { f.a.answerTrigger(t, model.OutcomeAccepted) }, model.OutcomeAccepted},
+		"no answer": {func(*testing.T, *fixture) {}, model.OutcomeUnknown},
+		"refused after not leader": {func(t *testing.T, f *fixture) {
+			f.a.answerTrigger(t, model.OutcomeNotLeader)
+			f.a.answerTrigger(t, model.OutcomeOverloaded)
+		}, model.OutcomeOverloaded},
+		"refused after unknown": {func(t *testing.T, f *fixture) {
+			f.a.answerTrigger(t, model.OutcomeUnknown)
+			f.a.answerTrigger(t, model.OutcomeStorageFull)
+		}, model.OutcomeUnknown},
+		"refused after a lost connection": {func(t *testing.T, f *fixture) {
+			<-f.a.inbox[wire.TypeTriggerRequest]
+			f.a.conn.Load().Close()
+			f.a.answerTrigger(t, model.OutcomeOverloaded)
+		}, model.OutcomeUnknown},
+		"accepted by a leader with a higher term": {func(t *testing.T, f *fixture) {
+			f.b.claimShard(2)
+			time.Sleep(time.Millisecond)
+			f.a.answerTrigger(t, model.OutcomeOverloaded)
+			f.b.answerTrigger(t, model.OutcomeAccepted)
+		}, model.OutcomeAccepted},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				start, outcomes := time.Now(), f.startTrigger("slow")
+				test.script(t, f)
+				if actual := <-outcomes; actual != test.expected || time.Since(start) >= 10*time.Second {
+					t.Errorf("expected %s, actual %s after %s", test.expected, actual, time.Since(start))
+				}
+				if f.GetStatus().PendingTriggerCount != 0 || f.fake.provisionalCount != 0 {
+					t.Errorf("%d provisional pins remain, status %+v", f.fake.provisionalCount, f.GetStatus())
+				}
+			})
+		})
+	}
+}
+
+func TestStormDoesNotDisplaceARareTrigger(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for range sharedPendingTriggers {
+			f.startTrigger("storm")
+		}
+		if actual := <-f.startTrigger("storm"); actual != model.OutcomeOverloaded {
+			t.Errorf("expected a refusal, actual %s", actual)
+		}
+		if len(f.startTrigger("rare")) > 0 {
+			t.Error("the rare trigger was not queued")
+		}
+	})
+}
+
+func TestSilentPartitionHealsWithinASecond(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for duration := 6 * time.Second; duration < 20*time.Second; duration += 1300 * time.Millisecond {
+			f.a.isSilent.Store(true)
+			if time.Sleep(duration); f.CheckReady() == nil {
+				t.Fatalf("still ready after %s of silence", duration)
+			}
+			f.a.isSilent.Store(false)
+			if time.Sleep(time.Second); f.CheckReady() != nil {
+				t.Fatalf("not ready 1 s after a partition of %s: %v", duration, f.CheckReady())
+			}
+		}
+	})
+}
+
+func TestAnswersReturnToTheSenderAndUpdatesGoToTheLeader(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		id, release := model.TraceID{7}, model.Release{TraceID: model.TraceID{8}, Final: true}
+		frame := wire.AppendPinRequest(wire.AppendRelease(nil, &release), &model.PinRequest{TraceID: id, Credit: 100})
+		f.b.send(wire.AppendBroadcast(frame, &model.Broadcast{Sequence: 5, Fingerprints: []model.Fingerprint{7}}))
+		if report := receiveMessage(t, f.b, wire.TypeReport, wire.DecodeReport); report.TraceID != id || len(report.Data) != 100 {
+			t.Errorf("unexpected answer %+v", report)
+		}
+		reply := receiveMessage(t, f.b, wire.TypeBroadcastReply, wire.DecodeBroadcastReply)
+		if reply.Sequence != 5 || !slices.Equal(reply.Matches, []model.TraceID{id}) || reply.Coverage.HistoryAge != time.Minute {
+			t.Errorf("unexpected reply %+v", reply)
+		}
+		<-f.b.inbox[wire.TypeHello]
+		start := time.Now()
+		f.accessBuffer(func(buffer *fakeBuffer) {
+			if !slices.Equal(buffer.releases, []model.Release{release}) {
+				t.Errorf("unexpected releases %+v", buffer.releases)
+			}
+			buffer.updates, buffer.services, buffer.status.PinPressure = []model.Report{{TraceID: id, Version: 2}}, []string{"shop"}, 0.5
+		})
+		update := receiveMessage(t, f.a, wire.TypeReport, wire.DecodeReport)
+		hello := receiveMessage(t, f.b, wire.TypeHello, wire.DecodeHello)
+		for pressure := 0.0; pressure != 0.5; {
+			pressure = receiveMessage(t, f.b, wire.TypeHeartbeat, wire.DecodeHeartbeat).PinPressure
+		}
+		if update.Version != 2 || len(hello.Services) != 1 || time.Since(start) > activeInterval {
+			t.Errorf("update %+v and hello %+v after %s", update, hello, time.Since(start))
+		}
+	})
+}
+
+func TestStalledCoordinatorBoundsQueuedBytes(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const requestCount, credit = 400, 500_000
+		var frame []byte
+		for index := range requestCount {
+			frame = wire.AppendPinRequest(frame, &model.PinRequest{TraceID: model.TraceID{byte(index % 2)}, Credit: credit, Fetch: index%2 == 1})
+		}
+		f.a.isSilent.Store(true)
+		f.a.send(frame)
+		time.Sleep(time.Second)
+		f.accessBuffer(func(buffer *fakeBuffer) {
+			if queuedBytes := f.routes[0].leader.conn.GetQueuedBytes(); queuedBytes > totalBacklogBytes || buffer.status.PinCount < requestCount/2 {
+				t.Errorf("%d bytes are queued and %d pins are made", queuedBytes, buffer.status.PinCount)
+			}
+		})
+		f.a.isSilent.Store(false)
+		for range requestCount {
+			if report := receiveMessage(t, f.a, wire.TypeReport, wire.DecodeReport); report.TraceID[0] == 1 && len(report.Data) != credit {
+				t.Fatalf("a fetch returned %d bytes, expected %d", len(report.Data), credit)
+			}
+		}
+	})
+}
+
+func TestInvalidMessageClosesOnlyItsConnection(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		<-f.b.inbox[wire.TypeHello]
+		for _, message := range [][]byte{
+			{byte(wire.TypePinRequest), 1, 0, 0, 0, 0},
+			wire.AppendRouting(nil, &wire.Routing{ClusterID: "other", ShardCount: 1}),
+			wire.AppendRouting(nil, &wire.Routing{ClusterID: "cluster", ShardCount: 1, Leading: []wire.Leadership{{Shard: 1}}}),
+		} {
+			f.b.send(message)
+			receiveMessage(t, f.b, wire.TypeHello, wire.DecodeHello)
+		}
+		if err := f.CheckReady(); err != nil || len(f.a.inbox[wire.TypeHello]) != 1 {
+			t.Errorf("the connection to the leader was disturbed: %v", err)
+		}
+	})
+}
