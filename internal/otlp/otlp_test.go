@@ -69,7 +69,7 @@ func checkSpanFields(t *testing.T, span []byte) {
 	for _, attribute := range expected.Attributes {
 		expectedAttributes = append(expectedAttributes, attribute.Key, attribute.GetValue().GetStringValue())
 	}
-	for key, value := range otlp.SpanAttributes(span) {
+	for key, value := range otlp.SpanAttributes(actual.Attributes) {
 		text, _ := value.GetString()
 		actualAttributes = append(actualAttributes, string(key), string(text))
 	}

@@ -47,6 +47,7 @@ type SpanFields struct {
 	ParentSpanID  SpanID
 	Name          []byte
 	TraceState    []byte
+	Attributes    []byte // The span from its first attribute on, in which attributes are found sooner.
 	StartUnixNano uint64
 	EndUnixNano   uint64
 	Kind          SpanKind
@@ -90,7 +91,9 @@ func scanSpan(span []byte, fields *SpanFields, validate bool) error {
 				return err
 			}
 		}
-		fields.setField(&f)
+		if fields.setField(&f); f.number == spanAttributes {
+			fields.markAttributes(span)
+		}
 		span = span[size:]
 	}
 	return nil
@@ -104,6 +107,7 @@ func (fields *SpanFields) readCommonFields(span []byte, validate bool) []byte {
 		isShort := span[1] < 0x80 && size <= len(span)
 		switch {
 		case tag == byte(spanAttributes)<<3|bytesTag:
+			fields.markAttributes(span)
 			if !isShort || validate && !isShortScalarAttribute(span[2:size]) {
 				return span
 			}
@@ -127,6 +131,12 @@ func (fields *SpanFields) readCommonFields(span []byte, validate bool) []byte {
 		span = span[size:]
 	}
 	return span
+}
+
+func (fields *SpanFields) markAttributes(rest []byte) {
+	if fields.Attributes == nil {
+		fields.Attributes = rest
+	}
 }
 
 func (fields *SpanFields) setField(f *field) {

@@ -2,7 +2,6 @@ package rules
 
 import (
 	"regexp"
-	"slices"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
@@ -24,22 +23,10 @@ type spanView struct {
 	operationHash uint64 // Zero until it is computed.
 	callCount     int    // Zero until it is computed.
 	hasAttributes bool
-	values        []otlp.Value // By index in keys. Nil for an absent attribute.
 
-	keys       []string
-	keyLengths uint64 // Bit n%64 is set if a key has length n.
+	attributes otlp.AttributeSelector
 	text       []byte
 	calls      *callCounter
-}
-
-// registerKey returns the index by which getAttribute finds the attribute.
-func (view *spanView) registerKey(key string) int {
-	if index := slices.Index(view.keys, key); index >= 0 {
-		return index
-	}
-	view.keys, view.values = append(view.keys, key), append(view.values, nil)
-	view.keyLengths |= 1 << (len(key) % 64)
-	return len(view.keys) - 1
 }
 
 func (view *spanView) setSpan(service string, span []byte, fields *otlp.SpanFields) {
@@ -49,31 +36,20 @@ func (view *spanView) setSpan(service string, span []byte, fields *otlp.SpanFiel
 
 func (view *spanView) getAttribute(index int) otlp.Value {
 	if !view.hasAttributes {
-		view.readAttributes()
+		view.hasAttributes = true
+		view.attributes.ReadSpan(view.fields.Attributes)
 	}
-	return view.values[index]
-}
-
-func (view *spanView) readAttributes() {
-	view.hasAttributes = true
-	clear(view.values)
-	for key, value := range otlp.SpanAttributes(view.span) {
-		if view.keyLengths&(1<<(len(key)%64)) == 0 {
-			continue
-		}
-		for index, registered := range view.keys {
-			if registered == string(key) {
-				view.values[index] = value
-			}
-		}
-	}
+	return view.attributes.GetValue(index)
 }
 
 // getText returns the text form of a scalar attribute. It is valid until the next call.
 func (view *spanView) getText(index int) (text []byte, ok bool) {
 	value := view.getAttribute(index)
-	if text, ok = value.GetString(); ok || value == nil {
-		return text, ok
+	if value == nil {
+		return nil, false
+	}
+	if text, ok = value.GetString(); ok {
+		return text, true
 	}
 	view.text, ok = value.AppendText(view.text[:0])
 	return view.text, ok
@@ -137,7 +113,7 @@ func (view *spanView) compileConditions(rule *Rule) (conditions []condition) {
 		conditions = append(conditions, view.compileAttributeMatch(rule.Attribute)...)
 	}
 	if rule.TriggerAttribute != nil {
-		index := view.registerKey(triggerAttributeKey)
+		index := view.attributes.AddKey(triggerAttributeKey)
 		conditions = append(conditions, func() bool {
 			text, _ := view.getText(index)
 			return len(text) > 0 && string(text) != "false" && string(text) != "0"
@@ -158,7 +134,7 @@ func (view *spanView) compileConditions(rule *Rule) (conditions []condition) {
 }
 
 func (view *spanView) compileAttributeMatch(match *AttributeMatch) (conditions []condition) {
-	index := view.registerKey(match.Key)
+	index := view.attributes.AddKey(match.Key)
 	if match.Equals != nil {
 		conditions = append(conditions, func() bool {
 			text, ok := view.getText(index)
@@ -185,7 +161,7 @@ func (view *spanView) compileAttributeMatch(match *AttributeMatch) (conditions [
 }
 
 func (view *spanView) compileRareAttribute(rare *RareAttribute) condition {
-	index := view.registerKey(rare.Key)
+	index := view.attributes.AddKey(rare.Key)
 	tracker := &frequencyTracker{maxShare: rare.MaxShare, minSampleCount: getMinSampleCount(rare.MaxShare)}
 	return func() bool {
 		value := view.getAttribute(index)
@@ -200,7 +176,7 @@ func (view *spanView) compileRepeatedCalls(minCount int) condition {
 	}
 	var targetIndexes []int
 	for _, key := range callTargetKeys {
-		targetIndexes = append(targetIndexes, view.registerKey(key))
+		targetIndexes = append(targetIndexes, view.attributes.AddKey(key))
 	}
 	return func() bool {
 		if kind := view.fields.Kind; view.callCount == 0 && (kind == otlp.SpanKindClient || kind == otlp.SpanKindProducer) {

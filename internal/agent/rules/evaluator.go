@@ -127,7 +127,7 @@ func (evaluator *Evaluator) handleMatch(now time.Time, rule *compiledRule) {
 // getTriggerName returns the rule's name, unless the span's trigger attribute holds a name.
 func (evaluator *Evaluator) getTriggerName(definition *Rule) string {
 	if view := &evaluator.view; definition.TriggerAttribute != nil {
-		text, _ := view.getAttribute(view.registerKey(triggerAttributeKey)).GetString()
+		text, _ := view.getAttribute(view.attributes.AddKey(triggerAttributeKey)).GetString()
 		if name := string(text); name != "true" && name != "1" && model.ValidateTriggerName(name) == nil {
 			return name
 		}
