@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/api/webui"
 	"github.com/dalmora-pay/retrace/internal/httpapi"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
@@ -42,6 +43,17 @@ func NewHandler(backend Backend, membership Membership, guard *httpapi.Guard, me
 		"POST /api/v1/traces/batch":     endpoint(e.getTraceBatch),
 		"GET /api/v1/services":          endpoint(e.listServices),
 		"GET /api/v1/status":            endpoint(e.getStatus),
+
+		"GET /jaeger/api/services":           newJaegerHandler(e.listJaegerServices),
+		"GET /jaeger/api/services/{path...}": newJaegerHandler(e.listJaegerOperations),
+		"GET /jaeger/api/traces/{trace_id}":  newJaegerHandler(e.getJaegerTrace),
+		"GET /jaeger/api/traces":             newJaegerHandler(e.searchJaegerTraces),
+		// Some Grafana versions drop the path of the data source URL in a search.
+		"GET /api/traces": newJaegerHandler(e.searchJaegerTraces),
+
+		"GET /tempo/api/echo":                 endpoint(echoTempo),
+		"GET /tempo/api/traces/{trace_id}":    endpoint(e.getTempoTraceV1),
+		"GET /tempo/api/v2/traces/{trace_id}": endpoint(e.getTempoTraceV2),
 	} {
 		mux.Handle(pattern, guard.Require(httpapi.ScopeRead, handler))
 	}
@@ -49,6 +61,7 @@ func NewHandler(backend Backend, membership Membership, guard *httpapi.Guard, me
 	httpapi.RegisterTriggers(mux, guard, backend.SubmitTrigger, nil)
 	httpapi.RegisterMonitoring(mux, guard, metrics, backend.CheckReady)
 	httpapi.RegisterFallback(mux)
+	webui.Register(mux)
 	return mux
 }
 

@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/spf13/cobra"
+
+	"github.com/dalmora-pay/retrace/internal/agent"
+	"github.com/dalmora-pay/retrace/internal/api"
+	"github.com/dalmora-pay/retrace/internal/config"
+	"github.com/dalmora-pay/retrace/internal/coordinator"
+)
+
+// newNodeCommand returns a command that reads its settings and calls run, which returns when ctx ends.
+func newNodeCommand(name, summary string, run func(context.Context, *slog.Logger, *prometheus.Registry) error) *cobra.Command {
+	var logLevel, logFormat string
+	command := newCommand(name, summary, func(command *cobra.Command, _ []string) error {
+		if err := config.Apply(command.Flags()); err != nil {
+			return err
+		}
+		logger, err := newLogger(command.ErrOrStderr(), logLevel, logFormat)
+		if err != nil {
+			return err
+		}
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+		return run(command.Context(), logger, registry)
+	})
+	command.Long = summary + ".\n\nA flag such as --data-dir overrides the variable RETRACE_DATA_DIR, which overrides the key data-dir in --config."
+	config.RegisterFileFlag(command.Flags())
+	command.Flags().StringVar(&logLevel, "log-level", "info", "lowest level to log: debug, info, warn or error")
+	command.Flags().StringVar(&logFormat, "log-format", "text", "format of the log on standard error: text or json")
+	return command
+}
+
+func newLogger(output io.Writer, levelName, format string) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(levelName)); err != nil {
+		return nil, fmt.Errorf("--log-level is %q, expected debug, info, warn or error", levelName)
+	}
+	switch options := (&slog.HandlerOptions{Level: level}); format {
+	case "text":
+		return slog.New(slog.NewTextHandler(output, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(output, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format is %q, expected text or json", format)
+}
+
+func newAgentCommand() *cobra.Command {
+	var agentConfig agent.Config
+	command := newNodeCommand("agent", "Run the agent that buffers the spans of this host",
+		func(ctx context.Context, logger *slog.Logger, registry *prometheus.Registry) error {
+			return runAgent(ctx, agentConfig, logger, registry)
+		})
+	agentConfig.RegisterFlags(command.Flags())
+	return command
+}
+
+func runAgent(ctx context.Context, agentConfig agent.Config, logger *slog.Logger, registry *prometheus.Registry) error {
+	reloads := make(chan os.Signal, 1)
+	signal.Notify(reloads, syscall.SIGHUP)
+	defer signal.Stop(reloads)
+	agent.TuneRuntime(agentConfig)
+	node, err := agent.Start(agentConfig, logger, registry)
+	if err != nil {
+		return err
+	}
+	defer node.Close()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-reloads:
+			_ = node.ReloadRules() // It logs a failure and keeps the old rules.
+		}
+	}
+}
+
+func newCoordinatorCommand() *cobra.Command {
+	var nodeConfig coordinator.Config
+	var apiConfig api.Config
+	command := newNodeCommand("coordinator", "Run a coordinator, which accepts triggers and collects, stores and serves traces",
+		func(ctx context.Context, logger *slog.Logger, registry *prometheus.Registry) error {
+			server, err := api.Listen(apiConfig, nodeConfig.Transport.CredentialsDirectory)
+			if err != nil {
+				return err
+			}
+			node, err := coordinator.Start(nodeConfig, logger, registry)
+			if err == nil {
+				defer node.Close()
+				server.Serve(node, node.Membership(), registry, logger)
+				logger.Info("coordinator started", "api_address", apiConfig.Address, "cluster_address", nodeConfig.ClusterAddress)
+				<-ctx.Done()
+			}
+			server.Close()
+			return err
+		})
+	nodeConfig.RegisterFlags(command.Flags())
+	apiConfig.RegisterFlags(command.Flags())
+	return command
+}

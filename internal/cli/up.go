@@ -1,0 +1,163 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dalmora-pay/retrace/internal/bytesize"
+	"github.com/dalmora-pay/retrace/internal/cli/terminal"
+	"github.com/dalmora-pay/retrace/internal/config"
+	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/localcluster"
+)
+
+const (
+	minBufferBytes       = 8 * bytesize.MB
+	maxLocalAgents       = 1500
+	maxLocalCoordinators = 64
+	startTimeout         = 3 * time.Minute
+	layoutFile           = "layout.yaml"
+)
+
+// clusterLayout holds the flags of "up" that the data directory saves.
+type clusterLayout struct {
+	agents, coordinators, shards, basePort int
+	bufferBytes                            int64
+}
+
+func (l *clusterLayout) registerFlags(flags *pflag.FlagSet) {
+	flags.IntVar(&l.agents, "agents", 4, "count of agents")
+	flags.IntVar(&l.coordinators, "coordinators", 3, "count of coordinators")
+	flags.IntVar(&l.shards, "shards", 0, "count of shards (default: chosen from the count of coordinators)")
+	flags.IntVar(&l.basePort, "base-port", 0, "use consecutive ports from this one (default: from 7480 and from 4317)")
+	bytesize.RegisterFlag(flags, &l.bufferBytes, "buffer-size", 64*bytesize.MB, "memory budget of each agent, at least 8MB")
+}
+
+// restore fills the flags that are not set from the layout of an earlier start, if there was one.
+func (l *clusterLayout) restore(flags *pflag.FlagSet, path string) error {
+	var saved clusterLayout
+	savedFlags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	saved.registerFlags(savedFlags)
+	if err := config.ApplyFile(savedFlags, path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := config.ApplyFile(flags, path); err != nil {
+		return err
+	}
+	if l.coordinators != saved.coordinators || l.shards != saved.shards || l.basePort != saved.basePort {
+		return fmt.Errorf("%s holds a cluster with --coordinators=%d --shards=%d --base-port=%d, which cannot change: omit these flags or use another --data-dir",
+			filepath.Dir(path), saved.coordinators, saved.shards, saved.basePort)
+	}
+	return nil
+}
+
+func (l *clusterLayout) save(path string) error {
+	return durable.WriteFile(path, fmt.Appendf(nil, "agents: %d\ncoordinators: %d\nshards: %d\nbase-port: %d\nbuffer-size: %d\n",
+		l.agents, l.coordinators, l.shards, l.basePort, l.bufferBytes))
+}
+
+func (l *clusterLayout) validate() error {
+	switch {
+	case l.agents < 1 || l.agents > maxLocalAgents:
+		return fmt.Errorf("--agents is %d, expected 1 to %d", l.agents, maxLocalAgents)
+	case l.coordinators < 1 || l.coordinators > maxLocalCoordinators:
+		return fmt.Errorf("--coordinators is %d, expected 1 to %d", l.coordinators, maxLocalCoordinators)
+	case l.bufferBytes < minBufferBytes:
+		return fmt.Errorf("--buffer-size is %s, expected at least %s", bytesize.Size(l.bufferBytes), bytesize.Size(minBufferBytes))
+	}
+	return nil
+}
+
+func newUpCommand() *cobra.Command {
+	var layout clusterLayout
+	var withDemo bool
+	options := localcluster.Options{DefaultPorts: true}
+	command := newCommand("up", "Run a local cluster until SIGINT or SIGTERM", func(command *cobra.Command, _ []string) error {
+		// A closed terminal or pipe must not skip the cleanup. Under nohup, SIGHUP stays ignored.
+		ctx, stop := signal.NotifyContext(command.Context(), slices.DeleteFunc([]os.Signal{syscall.SIGHUP, syscall.SIGPIPE}, signal.Ignored)...)
+		defer stop()
+		cluster, err := startCluster(ctx, command.Flags(), &layout, options)
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		printCluster(command.OutOrStdout(), cluster, options.DataDirectory)
+		return superviseCluster(ctx, command.OutOrStdout(), cluster, withDemo)
+	})
+	flags := command.Flags()
+	layout.registerFlags(flags)
+	flags.StringVar(&options.DataDirectory, "data-dir", "retrace-data", "directory for traces, logs and cluster.json; the same one resumes the cluster")
+	flags.BoolVar(&withDemo, "demo", false, "also run sample services that trigger their slow and failed requests")
+	flags.StringArrayVar(&options.AgentFlags, "agent-flag", nil, "flag for every agent, as in --agent-flag=--rules=rules.yaml; repeatable")
+	flags.StringArrayVar(&options.CoordinatorFlags, "coordinator-flag", nil, "flag for every coordinator, as in --coordinator-flag=--retention=1h; repeatable")
+	return command
+}
+
+func startCluster(ctx context.Context, flags *pflag.FlagSet, layout *clusterLayout, options localcluster.Options) (*localcluster.Cluster, error) {
+	if options.DataDirectory == "" {
+		return nil, errors.New("--data-dir is empty")
+	}
+	layoutPath := filepath.Join(options.DataDirectory, layoutFile)
+	binary, err := os.Executable()
+	if err := errors.Join(err, layout.restore(flags, layoutPath), layout.validate()); err != nil {
+		return nil, err
+	}
+	options.Binary, options.HostNames, options.BufferBytes = binary, localcluster.GetHostNames(layout.agents), layout.bufferBytes
+	options.Coordinators, options.Shards, options.BasePort = layout.coordinators, layout.shards, layout.basePort
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	cluster, err := localcluster.Start(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := layout.save(layoutPath); err != nil {
+		cluster.Close()
+		return nil, err
+	}
+	return cluster, nil
+}
+
+func printCluster(output io.Writer, cluster *localcluster.Cluster, dataDirectory string) {
+	const maxListedAgents = 8
+	fmt.Fprintf(output, "Retrace is ready (coordinators: %d, agents: %d). Press Ctrl-C to stop it.\n\n", len(cluster.Coordinators), len(cluster.Agents))
+	fmt.Fprintf(output, "Web UI and API  %s\nAll nodes       %s\n\n", cluster.Coordinators[0].APIURL, filepath.Join(dataDirectory, "cluster.json"))
+	table := terminal.NewTable(output, "AGENT", "OTLP/HTTP", "OTLP/GRPC", "RETRACE_SOCKET (GO LIBRARY)")
+	for _, node := range cluster.Agents[:min(len(cluster.Agents), maxListedAgents)] {
+		table.AddRow(node.Name, node.HTTPURL, node.GRPCAddress, node.SocketPath)
+	}
+	table.Flush()
+	fmt.Fprintln(output)
+}
+
+// superviseCluster reports the nodes that exit, and runs the demo, until ctx ends.
+func superviseCluster(ctx context.Context, output io.Writer, cluster *localcluster.Cluster, withDemo bool) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, node := range slices.Concat(cluster.Coordinators, cluster.Agents) {
+		group.Go(func() error {
+			select {
+			case <-ctx.Done():
+			case <-node.Exited():
+				fmt.Fprintf(output, "%s exited and is not restarted. Its log is %s, and cluster.json has its command.\n", node.Name, node.LogPath)
+			}
+			return nil
+		})
+	}
+	if withDemo {
+		group.Go(func() error { return runDemo(ctx, output, cluster) })
+	}
+	<-ctx.Done()
+	return group.Wait()
+}
