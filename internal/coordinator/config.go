@@ -5,6 +5,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/bytesize"
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
+	"github.com/dalmora-pay/retrace/internal/export"
 	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/transport"
 )
@@ -20,6 +21,7 @@ type Config struct {
 	Transport               transport.Config
 	Membership              membership.Config
 	Store                   store.Config
+	Export                  export.Config
 }
 
 // RegisterFlags binds the fields to flags.
@@ -32,4 +34,5 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	c.Transport.RegisterFlags(flags)
 	c.Membership.RegisterFlags(flags)
 	c.Store.RegisterFlags(flags)
+	c.Export.RegisterFlags(flags)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/collector"
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
+	"github.com/dalmora-pay/retrace/internal/export"
 	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/transport"
 	"github.com/dalmora-pay/retrace/internal/wire"
@@ -29,6 +30,7 @@ type Node struct {
 	server  *http.Server
 	cluster *membership.Cluster
 	store   *store.Node
+	export  *export.Exporter
 	hub     *hub.Hub
 	metrics *collector.Metrics
 
@@ -56,7 +58,11 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	}
 	node.hub = hub.New(agentRouter{node}, logger)
 	peerMux := http.NewServeMux()
+	config.Store.RetainUnexported = config.Export.Endpoint != ""
 	node.store, err = store.NewNode(config.Store, config.Membership.Name, network, peerMux, logger, registry)
+	if err == nil {
+		node.export, err = export.New(config.Export, logger, registry)
+	}
 	if err == nil {
 		node.cluster, err = membership.Open(config.Membership, network, peerMux, replicaHost{node}, logger, registry)
 	}
@@ -103,5 +109,6 @@ func (n *Node) Close() {
 	n.hub.Close()
 	n.cluster.Close()
 	n.goroutines.Wait()
+	n.export.Close()
 	n.network.Close()
 }

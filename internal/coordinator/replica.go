@@ -27,6 +27,7 @@ type replica struct {
 	shardIndex int
 	group      *raftgroup.Group
 	store      *store.Shard
+	stopExport func()
 	leadership atomic.Pointer[leadership]
 	collectors sync.WaitGroup
 
@@ -90,7 +91,7 @@ func (h replicaHost) OpenReplica(shardIndex int, directory string, group *raftgr
 	}
 	opened := &replica{
 		State: shard.NewState(shardStore), node: h.node, shardIndex: shardIndex, group: group, store: shardStore,
-		openedAt: time.Now(), admission: admission.NewController(),
+		openedAt: time.Now(), admission: admission.NewController(), stopExport: h.node.export.StartShard(shardStore),
 	}
 	h.node.replicas.Store(shardIndex, opened)
 	return opened, nil
@@ -106,6 +107,7 @@ func (h replicaHost) CloseReplica(shardIndex int) {
 	h.node.replicas.Delete(shardIndex)
 	replica.SetLeadership(0, false)
 	replica.collectors.Wait()
+	replica.stopExport()
 	replica.store.Close()
 }
 

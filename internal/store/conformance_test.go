@@ -25,6 +25,7 @@ type backendFixture struct {
 func runConformanceSuite(t *testing.T, fixture backendFixture) {
 	for name, test := range map[string]func(*testing.T, backendFixture){
 		"LookupAcrossTermsAndRestarts":      testLookupAcrossTermsAndRestarts,
+		"ExportResumesAfterFailover":        testExportResumesAfterFailover,
 		"ConcurrentWrites":                  testConcurrentWrites,
 		"UncommittedSegmentsAreDeleted":     testUncommittedSegmentsAreDeleted,
 		"SlowLogReplayDeletesNothing":       testSlowLogReplayDeletesNothing,

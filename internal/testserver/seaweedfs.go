@@ -2,6 +2,7 @@ package testserver
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -21,16 +22,19 @@ const (
 func StartS3(t testing.TB) *minio.Client {
 	t.Helper()
 	arguments := []string{"server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.peers=none",
-		"-master.volumeSizeLimitMB=256", "-volume.max=64", "-volume.minFreeSpace=0", "-s3", "-s3.config=config",
+		"-volume.minFreeSpace=0", "-s3", "-s3.config=config",
 		"-s3.port.iceberg=0", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"}
 	components := []string{"s3", "master", "volume", "filer"}
 	ports := findFreePorts(t, 2*len(components))
 	for index, component := range components {
 		arguments = append(arguments, "-"+component+".port="+ports[2*index], "-"+component+".port.grpc="+ports[2*index+1])
+		// The server leaves this socket behind, and no flag moves it.
+		t.Cleanup(func() { os.Remove("/tmp/seaweedfs-" + component + "-grpc-" + ports[2*index+1] + ".sock") })
 	}
 	config := fmt.Sprintf(`{"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
 		"credentials": [{"accessKey": %q, "secretKey": %q}]}]}`, S3AccessKeyID, S3SecretAccessKey)
-	startProcess(t, "weed", config, arguments...)
+	// By default a bucket gets seven volumes, and writes block for 15 s after the start while it waits for the second.
+	startProcess(t, "weed", config, "WEED_MASTER_VOLUME_GROWTH_COPY_1=1", arguments...)
 
 	client, err := minio.New("127.0.0.1:"+ports[0], &minio.Options{
 		Creds: credentials.NewStaticV4(S3AccessKeyID, S3SecretAccessKey, ""), Region: S3Region, MaxRetries: 1,

@@ -41,8 +41,9 @@ func findFreePorts(t testing.TB, count int) []string {
 }
 
 // startProcess runs a program from PATH until the test ends, in a new directory that has config in the file "config".
+// variable, as NAME=VALUE, is added to its otherwise minimal environment.
 // If the program is absent the test is skipped, or fails if CI=true.
-func startProcess(t testing.TB, program, config string, arguments ...string) {
+func startProcess(t testing.TB, program, config, variable string, arguments ...string) {
 	t.Helper()
 	if _, err := exec.LookPath(program); err != nil {
 		stopTest := t.Skipf
@@ -62,7 +63,7 @@ func startProcess(t testing.TB, program, config string, arguments ...string) {
 	defer logFile.Close()
 	command := exec.CommandContext(t.Context(), program, arguments...)
 	command.Dir, command.Stdout, command.Stderr = directory, logFile, logFile
-	command.Env = []string{"HOME=" + directory, "TMPDIR=" + directory, "OTEL_TRACES_SAMPLER=always_off"}
+	command.Env = []string{"HOME=" + directory, "TMPDIR=" + directory, variable}
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}

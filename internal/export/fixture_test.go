@@ -1,0 +1,159 @@
+package export
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dalmora-pay/retrace/internal/block"
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/store"
+)
+
+// testSource is a shard whose log is one batch.
+type testSource struct {
+	histories map[model.TraceID][]model.Revision
+	finished  [][]model.Revision
+	spanCount uint64
+	exported  chan struct{}
+}
+
+func newTestSource() *testSource {
+	return &testSource{histories: make(map[model.TraceID][]model.Revision), exported: make(chan struct{})}
+}
+
+// addRevision appends a revision with one span for each name. An incomplete one lacks the host agent-9.
+func (s *testSource) addRevision(id model.TraceID, status model.Status, spanNames ...string) {
+	const nameField = 5
+	var encoder block.Encoder
+	var blocks []byte
+	for _, name := range spanNames {
+		s.spanCount++
+		span := encodeMessage(&tracepb.Span{TraceId: id[:], SpanId: binary.BigEndian.AppendUint64(nil, s.spanCount)})
+		span = protowire.AppendString(protowire.AppendTag(span, nameField, protowire.BytesType), name)
+		encoder.AddSpan(&otlp.Source{Resource: encodeResource(newAttribute("service.name", "checkout"))}, span)
+		blocks = encoder.AppendBlock(blocks)
+	}
+	described := manifest.Manifest{Status: status, Evidence: manifest.EvidenceExact,
+		Triggers: []model.Trigger{{Name: "slow", Host: "agent-0"}}, Hosts: []manifest.Host{{Name: "agent-0"}}}
+	if status == model.StatusIncomplete {
+		described.Missing = []manifest.Missing{{Host: "agent-9", Reason: model.ReasonEvicted, Confirmed: true}}
+	}
+	s.histories[id] = append(s.histories[id], model.Revision{
+		Header:   model.TraceHeader{TraceID: id, Revision: uint32(len(s.histories[id]) + 1), Status: status},
+		Manifest: described.Append(nil), Data: []model.HostData{{Blocks: blocks}},
+	})
+	if status != model.StatusCollecting {
+		s.finished = append(s.finished, s.histories[id])
+	}
+}
+
+func (s *testSource) IsLeading() bool { return s.finished != nil }
+
+func (s *testSource) ExportBatch(ctx context.Context, sink store.ExportSink) (bool, error) {
+	for _, revisions := range s.finished {
+		if err := sink.AddTrace(ctx, revisions); err != nil {
+			return false, err
+		}
+	}
+	if err := sink.Flush(ctx); err != nil {
+		return false, err
+	}
+	s.finished = nil
+	close(s.exported)
+	return false, nil
+}
+
+func (s *testSource) exportAll(t *testing.T, endpoint string) {
+	t.Helper()
+	exporter, err := New(Config{Endpoint: endpoint}, slog.New(slog.NewTextHandler(t.Output(), nil)), prometheus.NewRegistry())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer exporter.Close()
+	defer exporter.StartShard(s)()
+	select {
+	case <-s.exported:
+	case <-time.After(2 * time.Minute):
+		t.Fatal("export did not finish")
+	}
+}
+
+// receivedSpan is the name of a span and the string attributes of its resource.
+type receivedSpan struct {
+	name       string
+	attributes map[string]string
+}
+
+// testDestination is an OTLP/HTTP server with a strict decoder and the default size limit of gRPC.
+type testDestination struct {
+	url   string
+	mutex sync.Mutex
+	spans []receivedSpan
+}
+
+func startDestination(t *testing.T, chooseStatus func([]receivedSpan) int) *testDestination {
+	d := &testDestination{}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		var data tracepb.TracesData
+		if err := proto.Unmarshal(body, &data); err != nil || len(body) >= 4<<20 {
+			t.Errorf("request has %d bytes and decoding error %v", len(body), err)
+		}
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		spans := listSpans(&data)
+		status := chooseStatus(spans)
+		if status == http.StatusOK {
+			d.spans = append(d.spans, spans...)
+		}
+		writer.WriteHeader(status)
+	}))
+	t.Cleanup(server.Close)
+	d.url = server.URL
+	return d
+}
+
+func acceptAll([]receivedSpan) int { return http.StatusOK }
+
+func listSpans(data *tracepb.TracesData) (spans []receivedSpan) {
+	for _, resourceSpans := range data.ResourceSpans {
+		attributes := make(map[string]string)
+		for _, attribute := range resourceSpans.Resource.Attributes {
+			attributes[attribute.Key] = attribute.Value.GetStringValue()
+		}
+		for _, scopeSpans := range resourceSpans.ScopeSpans {
+			for _, span := range scopeSpans.Spans {
+				spans = append(spans, receivedSpan{span.Name, attributes})
+			}
+		}
+	}
+	return spans
+}
+
+// describeSpans returns, for each accepted span, its name followed by the values of these attributes.
+func (d *testDestination) describeSpans(keys ...string) (descriptions []string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, span := range d.spans {
+		description := span.name
+		for _, key := range keys {
+			description += "|" + span.attributes[key]
+		}
+		descriptions = append(descriptions, description)
+	}
+	return descriptions
+}
