@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/DataDog/sketches-go/ddsketch"
-	"github.com/DataDog/sketches-go/ddsketch/store"
 )
 
 // relativeAccuracy bounds the error of a percentile.
 const relativeAccuracy = 0.01
+
+// maxBinCount covers 1 microsecond to years at that accuracy.
+const maxBinCount = 2048
 
 // InfiniteLatency is the latency of a request that lost a span or never became readable.
 const InfiniteLatency = time.Duration(math.MaxInt64)
@@ -39,7 +41,7 @@ func requireNoError(err error) {
 
 func (h *Histogram) getSketch() *ddsketch.DDSketch {
 	if h.sketch == nil {
-		sketch, err := ddsketch.LogUnboundedDenseDDSketch(relativeAccuracy)
+		sketch, err := ddsketch.LogCollapsingLowestDenseDDSketch(relativeAccuracy, maxBinCount)
 		requireNoError(err)
 		h.sketch = sketch
 	}
@@ -105,7 +107,6 @@ func (h *Histogram) UnmarshalJSON(content []byte) error {
 	if err := json.Unmarshal(content, &encoded); err != nil {
 		return err
 	}
-	sketch, err := ddsketch.DecodeDDSketch(encoded.Sketch, store.DenseStoreConstructor, h.getSketch().IndexMapping)
-	*h = Histogram{sketch: sketch, infiniteCount: encoded.InfiniteCount, maxMS: encoded.MaxMS}
-	return err
+	*h = Histogram{infiniteCount: encoded.InfiniteCount, maxMS: encoded.MaxMS}
+	return h.getSketch().DecodeAndMergeWith(encoded.Sketch)
 }

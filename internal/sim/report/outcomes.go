@@ -125,11 +125,13 @@ func NewOutcomes(s *scenario.Scenario, externalFaults []Fault) *Outcomes {
 	for _, window := range listWindows(s, externalFaults) {
 		outcomes.Windows = append(outcomes.Windows, PeriodOutcomes{Interval: window})
 	}
-	for second := range int(math.Ceil(s.DurationS + s.DrainS)) {
+	for second := range countSeconds(s) {
 		outcomes.Seconds = append(outcomes.Seconds, PeriodOutcomes{Interval: Interval{float64(second), float64(second + 1)}})
 	}
 	return outcomes
 }
+
+func countSeconds(s *scenario.Scenario) int { return int(math.Ceil(s.DurationS + s.DrainS)) }
 
 // listRateIntervals splits the scenario at each start and end of a phase or a ramp.
 func listRateIntervals(s *scenario.Scenario) []Interval {

@@ -106,15 +106,6 @@ func (r *Result) listInvalidReasons() []string {
 			reasons = append(reasons, fmt.Sprintf("%.1f%% of %s were submitted over %v late", 100*share, name, lateThreshold))
 		}
 	}
-	var missing []int
-	for index := range r.Run.MachineCount {
-		if !slices.Contains(r.MachineIndexes, index) {
-			missing = append(missing, index)
-		}
-	}
-	if len(missing) > 0 {
-		reasons = append(reasons, fmt.Sprintf("the results of machines %v are missing", missing))
-	}
 	slices.Sort(reasons)
 	return reasons
 }

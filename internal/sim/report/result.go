@@ -3,23 +3,12 @@
 package report
 
 import (
-	"compress/gzip"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
-	"maps"
-	"os"
-	"reflect"
-	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 )
 
 const (
-	resultVersion  = 1
-	maxResultBytes = 256 << 20
 	// A run is invalid if more than maxLateShare of its spans or triggers are more than lateThreshold late.
 	lateThreshold = 100 * time.Millisecond
 	maxLateShare  = 0.01
@@ -153,75 +142,4 @@ type Result struct {
 	Outcomes       *Outcomes   `json:"outcomes"`
 	// Errors make the run invalid, such as a fault that could not be injected.
 	Errors []string `json:"errors"`
-}
-
-// Merge adds the result of other machines of the same run.
-func (r *Result) Merge(other *Result) error {
-	if !reflect.DeepEqual(r.Run, other.Run) {
-		return errors.New("the scenario, start time, machine count or declared faults differ from those of the first result")
-	}
-	for _, index := range other.MachineIndexes {
-		if slices.Contains(r.MachineIndexes, index) {
-			return fmt.Errorf("machine %d appears in two results", index)
-		}
-	}
-	r.MachineIndexes = append(r.MachineIndexes, other.MachineIndexes...)
-	r.Deployment.CoreCount += other.Deployment.CoreCount
-	r.Traffic.Merge(&other.Traffic)
-	r.Resources.merge(&other.Resources)
-	r.Faults = append(r.Faults, other.Faults...)
-	r.Outcomes.Merge(other.Outcomes)
-	r.Errors = append(r.Errors, other.Errors...)
-	return nil
-}
-
-// WriteFile writes the result as gzip-compressed JSON.
-func (r *Result) WriteFile(path string) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return fmt.Errorf("write result: %w", err)
-	}
-	r.Version = resultVersion
-	compressor := gzip.NewWriter(file)
-	return errors.Join(json.NewEncoder(compressor).Encode(r), compressor.Close(), file.Close())
-}
-
-// ReadResult reads a file that Result.WriteFile wrote.
-func ReadResult(path string) (*Result, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, fmt.Errorf("read result: %w", err)
-	}
-	defer file.Close()
-	result, err := decodeResult(file)
-	if err != nil {
-		return nil, fmt.Errorf("read result %s: %w", path, err)
-	}
-	return result, nil
-}
-
-func decodeResult(compressed io.Reader) (*Result, error) {
-	decompressor, err := gzip.NewReader(compressed)
-	if err != nil {
-		return nil, err
-	}
-	content, err := io.ReadAll(io.LimitReader(decompressor, maxResultBytes))
-	if err != nil {
-		return nil, err
-	}
-	var result Result
-	if err := json.Unmarshal(content, &result); err != nil {
-		return nil, err
-	}
-	if result.Version != resultVersion {
-		return nil, fmt.Errorf("format version is %d, expected %d", result.Version, resultVersion)
-	}
-	expected, actual := NewOutcomes(&result.Run.Scenario, result.Run.ExternalFaults), result.Outcomes
-	if actual == nil || len(actual.Windows) != len(expected.Windows) || len(actual.Seconds) != len(expected.Seconds) ||
-		!maps.EqualFunc(expected.Triggers, actual.Triggers, func(_, trigger *TriggerOutcomes) bool { return trigger != nil }) {
-		return nil, errors.New("the outcomes do not match the scenario")
-	}
-	expected.Merge(actual)
-	result.Outcomes = expected
-	return &result, nil
 }

@@ -13,6 +13,7 @@ import (
 const (
 	requestRandomBytes = 23
 	spanRandomBytes    = 8
+	uniqueLocalPrefix  = 0xfd
 	// pathIDLength is the count of the request's hexadecimal digits that go in url.path. The rest is the request ID.
 	pathIDLength = 14
 	// stringAttributeOverhead is the encoded size of a string attribute with an empty key and value.
@@ -21,14 +22,12 @@ const (
 
 // serviceText holds the constant attribute values of one service.
 type serviceText struct {
-	name    string
-	address []byte
-	routes  []string // The 24 route prefixes, each of which an ID follows.
+	name   string
+	routes []string // The 24 route prefixes, each of which an ID follows.
 }
 
 func newServiceText(service int) serviceText {
 	text := serviceText{name: fmt.Sprintf("service-%d", service)}
-	text.address = []byte(text.name + ".example.com")
 	for _, resource := range []string{"payments", "refunds", "accounts", "invoices", "disputes", "payouts"} {
 		for _, action := range []string{"create", "confirm", "cancel", "status"} {
 			text.routes = append(text.routes, fmt.Sprintf("/%s/%s/%s/", text.name, resource, action))
@@ -48,20 +47,19 @@ func (w *Workload) appendHTTPAttributes(span []byte, visit *Visit, payloadBytes 
 	for set := int64(1); writer.limit-len(span) > stringAttributeOverhead; set++ {
 		hex.Encode(requestText[:], requestRandom.appendBytes(raw[:0], requestRandomBytes))
 		route := service.routes[r.drawIndex(len(service.routes))]
-		peer := r.drawBits()
-		peerAddress := netip.AddrFrom4([4]byte{10, byte(peer), byte(peer >> 8), byte(peer >> 16)})
+		// With an IPv4 address, the payload compresses more than the scenario format allows.
+		peerAddress := netip.AddrFrom16([16]byte(r.appendBytes(append(raw[:0], uniqueLocalPrefix), 15)))
 
 		span = writer.appendString(span, "url.query", hex.AppendEncode(append(value, "cursor="...), r.appendBytes(raw[:0], spanRandomBytes)))
 		span = writer.appendString(span, "network.peer.address", peerAddress.AppendTo(value))
 		span = writer.appendInteger(span, "network.peer.port", 1024+r.drawIndex(64512))
-		span = writer.appendInteger(span, "http.request.body.size", r.drawIndex(1<<16))
+		span = writer.appendInteger(span, "http.request.body.size", r.drawIndex(1<<24))
 		span = writer.appendString(span, "url.path", append(append(value, route...), requestText[:pathIDLength]...))
 		span = writer.appendString(span, "http.request.header.x-request-id", requestText[pathIDLength:])
 		span = writer.appendString(span, "http.route", append(append(value, route...), "{id}"...))
 		span = writer.appendString(span, "http.request.method", append(value, "POST"...))
 		span = writer.appendInteger(span, "http.response.status_code", 200)
 		span = writer.appendString(span, "url.scheme", append(value, "https"...))
-		span = writer.appendString(span, "server.address", service.address)
 		writer.suffixLength = len(strconv.AppendInt(append(writer.suffix[:0], '.'), set, 10))
 	}
 	return span

@@ -116,10 +116,13 @@ func (w *Workload) GetBackgroundRate(host int) float64 {
 	return float64(w.Scenario.Fleet.BufferBytes) / wrapS
 }
 
-// DrawVisit returns the only visit of the next background request.
+// DrawVisit returns the only visit of the next background request. It starts in the first half of the time from start
+// to end and ends in the second, so that its timestamps are as incompressible as real ones.
 func (background *Background) DrawVisit(start, end time.Duration) Visit {
 	return Visit{
-		TraceID: background.random.drawTraceID(), Start: start, End: end, Parent: NoParent, Host: background.host,
+		TraceID: background.random.drawTraceID(), Parent: NoParent, Host: background.host,
+		Start:     interpolateTime(start, end, background.random.drawFraction()/2),
+		End:       interpolateTime(start, end, (1+background.random.drawFraction())/2),
 		SpanCount: int32(background.random.drawCount(&background.settings.SpansPerVisit)),
 		spanBytes: &background.settings.SpanBytes,
 	}

@@ -1,0 +1,239 @@
+package checker
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
+	resourcepb "go.opentelemetry.io/proto/otlp/resource/v1"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/sim/clock"
+	"github.com/dalmora-pay/retrace/internal/sim/ledger"
+	"github.com/dalmora-pay/retrace/internal/sim/report"
+	"github.com/dalmora-pay/retrace/internal/sim/scenario"
+	"github.com/dalmora-pay/retrace/internal/sim/workload"
+)
+
+// Each request is a chain of 4 visits with 2 spans each, triggered at its root.
+const chainScenario = `
+warmup_s: 0
+duration_s: 2
+drain_s: 3
+fleet: {hosts: 8}
+classes: [{name: chain, hosts: 4, depth: 3, spans_per_visit: 2}]
+triggers: [{name: slow, classes: {chain: 1}, rate_per_s: 30}]
+`
+
+const (
+	pinDelay    = 7 * time.Millisecond
+	finishDelay = 200 * time.Millisecond
+)
+
+type storedSpan struct {
+	service string
+	encoded []byte
+}
+
+type storedTrace struct {
+	client.Trace
+	spans []storedSpan
+}
+
+// fakeStore starts with a correct trace for each request. Hosts and spans are in the order of the visits.
+type fakeStore struct {
+	workload *workload.Workload
+	clock    *clock.Clock
+	traces   []*storedTrace // By request index.
+	refused  map[ledger.Key]bool
+	faults   []report.Fault
+	readErr  error
+	isLive   bool // A trace is collecting until its FinishedAt.
+}
+
+func newFakeStore(t *testing.T, overrides ...string) *fakeStore {
+	parsed, err := scenario.Parse([]byte(chainScenario), overrides)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, epoch := workload.New(parsed), time.Now()
+	store := &fakeStore{workload: w, clock: clock.New(epoch, 0), refused: map[ledger.Key]bool{}}
+	builder, encoder := w.NewBuilder(), w.NewSpanEncoder(epoch)
+	for cursor := w.Streams[0].NewCursor(); cursor.IsValid(); cursor.Advance() {
+		request := builder.BuildRequest(cursor.Arrival)
+		triggeredAt := epoch.Add(request.Sources[0].Time)
+		trace := &storedTrace{Trace: client.Trace{TraceID: request.TraceID, Status: client.StatusComplete, FinishedAt: triggeredAt.Add(finishDelay)}}
+		for _, source := range request.Sources {
+			trace.Triggers = append(trace.Triggers, client.Trigger{Name: "slow", Host: w.HostNames[source.Host]})
+		}
+		for _, visit := range request.Visits {
+			trace.Hosts = append(trace.Hosts, client.Host{Host: w.HostNames[visit.Host], PinnedAt: triggeredAt.Add(pinDelay)})
+			for spanIndex := range visit.SpanCount {
+				encoded, _ := encoder.EncodeSpan(&visit, spanIndex)
+				trace.spans = append(trace.spans, storedSpan{w.GetServiceName(int(visit.Host)), bytes.Clone(encoded)})
+			}
+		}
+		store.traces = append(store.traces, trace)
+	}
+	return store
+}
+
+func (s *fakeStore) GetTraces(_ context.Context, ids []client.TraceID) ([]*client.Trace, error) {
+	traces := make([]*client.Trace, len(ids))
+	for _, stored := range s.traces {
+		index := slices.Index(ids, stored.TraceID)
+		if index < 0 {
+			continue
+		}
+		var builder otlp.Builder
+		for _, span := range stored.spans {
+			resource, _ := proto.Marshal(&tracepb.ResourceSpans{Resource: &resourcepb.Resource{Attributes: []*commonpb.KeyValue{
+				{Key: "service.name", Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: span.service}}},
+			}}})
+			builder.Add(&otlp.Source{Resource: resource}, span.encoded)
+		}
+		traces[index] = new(stored.Trace)
+		traces[index].Protobuf = builder.AppendRequest(nil)
+		if s.isLive && time.Now().Before(stored.FinishedAt) {
+			traces[index].Status = client.StatusCollecting
+		}
+	}
+	return traces, s.readErr
+}
+
+func (s *fakeStore) newChecker(machine workload.Machine) *Checker {
+	answers := ledger.New(s.workload.TriggeredCount)
+	builder := s.workload.NewBuilder()
+	for cursor := s.workload.Streams[0].NewCursor(); cursor.IsValid(); cursor.Advance() {
+		for sourceIndex, source := range builder.BuildRequest(cursor.Arrival).Sources {
+			key, answer := ledger.NewKey(cursor.Index, sourceIndex), ledger.Accepted
+			if s.refused[key] {
+				answer = ledger.Overloaded
+			}
+			if machine.HasHost(source.Host) {
+				answers.RecordAnswer(key, answer)
+			}
+		}
+	}
+	return New(s.workload, machine, answers, s.clock)
+}
+
+func (s *fakeStore) checkRequests(t *testing.T, machineCount int) *report.Outcomes {
+	newOutcomes := func() *report.Outcomes { return report.NewOutcomes(s.workload.Scenario, nil) }
+	outcomes := newOutcomes()
+	for index := range machineCount {
+		outcomes.Merge(s.newChecker(workload.Machine{Index: index, Count: machineCount}).CheckRequests(t.Context(), s, s.faults, 2, newOutcomes))
+	}
+	return outcomes
+}
+
+// markIncomplete removes the spans of the visits from firstLostVisit on, and lists the host of listedVisit.
+func (trace *storedTrace) markIncomplete(firstLostVisit, listedVisit int) {
+	trace.Status, trace.spans = client.StatusIncomplete, trace.spans[:2*firstLostVisit]
+	trace.Missing = []client.Missing{{Host: trace.Hosts[listedVisit].Host, Reason: "evicted"}}
+}
+
+func TestCheckerClassifiesEachDefect(t *testing.T) {
+	for _, test := range []struct {
+		name, expected string
+		modify         func(store *fakeStore, first *storedTrace)
+	}{
+		{"dropped span", "violation silently_partial", func(_ *fakeStore, first *storedTrace) { first.spans = first.spans[1:] }},
+		{"duplicated span", "violation duplicate_span", func(_ *fakeStore, first *storedTrace) { first.spans = append(first.spans, first.spans[3]) }},
+		{"altered payload", "violation altered_span", func(_ *fakeStore, first *storedTrace) { first.spans[5].encoded[200] ^= 1 }},
+		{"altered service", "violation altered_span", func(_ *fakeStore, first *storedTrace) { first.spans[5].service = "other" }},
+		{"truncated span", "violation altered_span", func(_ *fakeStore, first *storedTrace) { first.spans[5].encoded = first.spans[5].encoded[:99] }},
+		{"span of another trace", "violation foreign_span", func(store *fakeStore, first *storedTrace) {
+			first.spans = append(first.spans, store.traces[1].spans[0])
+		}},
+		{"unknown span ID", "violation foreign_span", func(_ *fakeStore, first *storedTrace) { first.spans[0].encoded[21] ^= 1 }},
+		{"lost accepted trigger", "violation lost_trigger", func(store *fakeStore, _ *storedTrace) { store.traces = store.traces[1:] }},
+		{"still collecting", "violation unfinished", func(_ *fakeStore, first *storedTrace) { first.Status = client.StatusCollecting }},
+		{"finished after the drain", "violation unfinished", func(_ *fakeStore, first *storedTrace) { first.FinishedAt = first.FinishedAt.Add(5 * time.Second) }},
+		{"incomplete with no host", "violation invalid_status", func(_ *fakeStore, first *storedTrace) { first.Status = client.StatusIncomplete }},
+		{"loss before the listed host", "violation unlisted_host", func(_ *fakeStore, first *storedTrace) { first.markIncomplete(2, 3) }},
+		{"loss behind the listed host", "incomplete evicted", func(_ *fakeStore, first *storedTrace) { first.markIncomplete(2, 2) }},
+		{"refused and not stored", "refused overloaded", func(store *fakeStore, _ *storedTrace) { store.traces, store.refused[0] = store.traces[1:], true }},
+		{"refused but partial", "violation silently_partial", func(store *fakeStore, first *storedTrace) { first.spans, store.refused[0] = nil, true }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			store := newFakeStore(t)
+			firstID := store.traces[0].TraceID
+			test.modify(store, store.traces[0])
+			outcomes := store.checkRequests(t, 1)
+			actual := map[string]client.TraceID{}
+			for outcome, findings := range map[string]report.Findings{"violation": outcomes.Violations, "incomplete": outcomes.IncompleteReasons, "refused": outcomes.RefusalReasons} {
+				for kind, finding := range findings {
+					actual[outcome+" "+kind] = finding.Samples[0].TraceID
+				}
+			}
+			if expected := map[string]client.TraceID{test.expected: firstID}; !maps.Equal(expected, actual) {
+				t.Errorf("expected %v, actual %v", expected, actual)
+			}
+			if counts, offered := outcomes.Triggers["slow"].Counts, int64(store.workload.TriggeredCount); counts.Offered != offered || counts.Complete != offered-1 {
+				t.Errorf("expected all but one of %d requests complete, actual %+v", offered, counts)
+			}
+		})
+	}
+}
+
+func TestUnreadableTracesAreViolations(t *testing.T) {
+	store := newFakeStore(t)
+	store.readErr = errors.New("shard unavailable")
+	if actual := store.checkRequests(t, 1).Violations[violationUnreadable].Count; actual != int64(len(store.traces)) {
+		t.Errorf("expected %d violations, actual %d", len(store.traces), actual)
+	}
+}
+
+func TestPinLatencyIsInfiniteForALostSpanUnlessAFaultAffectsIt(t *testing.T) {
+	store := newFakeStore(t)
+	store.traces[0].markIncomplete(3, 3)
+	if actual := store.checkRequests(t, 1).Triggers["slow"].PinLatency.GetPercentiles(); *actual.P50 < 6.9 || *actual.P50 > 7 || actual.Max != nil {
+		t.Errorf("expected a median of 7 ms and an infinite maximum, actual %v and %v", *actual.P50, actual.Max)
+	}
+	// The fault begins after every request has ended, but within 5 s of each.
+	store.faults = []report.Fault{{Agent: true, Nodes: []string{store.traces[0].Hosts[3].Host}, StartS: 4, EndS: 5}}
+	var expected int64
+	for _, trace := range store.traces {
+		if !slices.ContainsFunc(trace.Hosts, func(host client.Host) bool { return host.Host == store.faults[0].Nodes[0] }) {
+			expected++
+		}
+	}
+	trigger := store.checkRequests(t, 1).Triggers["slow"]
+	if actual := trigger.PinLatency.GetPercentiles(); trigger.Unaffected.Complete != expected || actual.SampleCount != expected || actual.Max == nil {
+		t.Errorf("expected %d unaffected requests with finite latency, actual %+v and %+v", expected, trigger.Unaffected, actual)
+	}
+}
+
+func TestMachinesCountEachRequestOnceAndFindALostLaterTrigger(t *testing.T) {
+	store := newFakeStore(t, "triggers.0.source_count=2")
+	offered := int64(len(store.traces))
+	store.traces, store.refused[ledger.NewKey(0, 0)], store.refused[ledger.NewKey(1, 0)] = store.traces[1:], true, true
+	for _, machineCount := range []int{1, 3, 8} {
+		outcomes := store.checkRequests(t, machineCount)
+		counts := outcomes.Triggers["slow"].Counts
+		if counts.Offered != offered || counts.Complete != offered-1 || counts.Accepted < offered-1 || outcomes.Violations[violationLostTrigger].Count != 1 {
+			t.Errorf("%d machines: expected 1 lost trigger in %d requests, actual %+v and %+v", machineCount, offered, counts, outcomes.Violations)
+		}
+	}
+}
+
+func TestReadableLatencyIsMeasuredByPolling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newFakeStore(t)
+		store.isLive, store.traces = true, store.traces[1:]
+		actual := store.newChecker(workload.Machine{Count: 1}).MeasureReadableLatency(t.Context(), store)["slow"].GetPercentiles()
+		if *actual.P50 < 198 || *actual.P50 > 216 || actual.Max != nil || actual.SampleCount != int64(store.workload.TriggeredCount) {
+			t.Errorf("expected a median just over %v and an infinite maximum, actual %v in %+v", finishDelay, *actual.P50, actual)
+		}
+	})
+}

@@ -1,0 +1,85 @@
+package command
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/dalmora-pay/retrace/internal/sim/runner"
+)
+
+func newRunCommand() *cobra.Command {
+	var options runner.Options
+	var reportPath, resultPath string
+	command := &cobra.Command{
+		Use:     "run SCENARIO",
+		Short:   "Run a scenario; the exit status is 0 only for a valid run with no violation",
+		Example: "  retrace-sim run scenarios/storm.yaml --set triggers.1.rate_per_s=118000 --report storm.json",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options.ScenarioPath = arguments[0]
+			return runScenario(command, options, reportPath, resultPath)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&reportPath, "report", "", "write the JSON report to this `file`")
+	registerRunFlags(flags, &options)
+	flags.StringVar(&resultPath, "result", "", "write this machine's input to \"retrace-sim merge\" to this `file`")
+	registerDistributedFlags(flags, &options)
+	return command
+}
+
+func runScenario(command *cobra.Command, options runner.Options, reportPath, resultPath string) error {
+	if options.Machine.Count > 1 && resultPath == "" {
+		return errors.New("--machine-count above 1 requires --result")
+	}
+	for _, path := range []string{reportPath, resultPath} {
+		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+			return fmt.Errorf("create the directory of %s: %w", path, err)
+		}
+	}
+	result, err := runner.Run(command.Context(), options, command.ErrOrStderr(), newLogger(command))
+	if err != nil {
+		return err
+	}
+	if resultPath != "" {
+		err = result.WriteFile(resultPath)
+	}
+	built := result.BuildReport()
+	return errors.Join(err, publishReport(command, built, reportPath), built.CheckPassed())
+}
+
+func registerRunFlags(flags *pflag.FlagSet, options *runner.Options) {
+	flags.SortFlags = false
+	flags.StringArrayVar(&options.Overrides, "set", nil, "override a scenario field, as `PATH=VALUE` with a YAML value (repeatable)")
+	flags.BoolVar(&options.RandomFaults, "random-faults", false, "replace the scenario's faults with overlapping faults drawn from its seed")
+	flags.StringVar(&options.Binary, "binary", "", "`path` of the retrace executable (default: beside this one)")
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "`directory` in which the run creates its data directory (default: /dev/shm, or else the temporary directory)")
+	flags.BoolVar(&options.KeepData, "keep-data", false, "keep the data directory, with the nodes' logs, after the run")
+	flags.IntVar(&options.CoordinatorCount, "coordinators", 3, "coordinator `count`")
+	flags.IntVar(&options.ShardCount, "shards", 0, "shard `count` (default: that of a new cluster)")
+	flags.StringVar(&options.NodeCPUs, "node-cpus", "", "restrict agents and coordinators to this CPU `list`, such as 0-10 (Linux)")
+	flags.StringArrayVar(&options.AgentFlags, "agent-flag", nil, "add this `argument` to each agent's command line (repeatable)")
+	flags.StringArrayVar(&options.CoordinatorFlags, "coordinator-flag", nil, "add this `argument` to each coordinator's command line (repeatable)")
+	flags.StringVar(&options.CredentialsDirectory, "credentials-dir", "", "output `directory` of \"retrace admin credentials\"; enables mutual TLS and tokens")
+	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "save profiles of a coordinator, two agents and the generator at the peak in this `directory`")
+	flags.DurationVar(&options.Generator.Tick, "tick", 2*time.Millisecond, "interval at which the generator writes due events; latencies include the wait for it")
+	flags.IntVar(&options.Generator.WorkerCount, "generator-workers", 0, "`count` of goroutines that write traffic (default: by the scenario's load)")
+	flags.IntVar(&options.CheckWorkerCount, "check-workers", 0, "`count` of concurrent reads in the check (default: by the core and coordinator counts)")
+}
+
+func registerDistributedFlags(flags *pflag.FlagSet, options *runner.Options) {
+	flags.StringSliceVar(&options.CoordinatorAddresses, "coordinator-addresses", nil, "cluster `addresses` of running coordinators; the run then starts only agents")
+	flags.StringSliceVar(&options.APIURLs, "api-urls", nil, "API `URLs` of those coordinators")
+	flags.StringVar(&options.TokenFile, "token-file", "", "`file` with a read token for those coordinators; profiles need an admin token")
+	flags.IntVar(&options.Machine.Index, "machine-index", 0, "`index` of this machine, from 0")
+	flags.IntVar(&options.Machine.Count, "machine-count", 1, "`count` of machines that run agents")
+	flags.Int64Var(&options.StartUnixS, "start-time", 0, "start of the warmup in Unix `seconds`, equal on all machines")
+	flags.DurationVar(&options.ClockOffset, "clock-offset", 0, "declare that the clocks of some machines are wrong by this much, such as 1h or -1h")
+	flags.StringArrayVar(&options.DeclaredFaults, "declare-fault", nil, "declare a fault that is injected from outside, as `ACTION,ROLE=NAME,START_S,END_S` with ROLE coordinator, host or machine (repeatable)")
+}

@@ -1,0 +1,118 @@
+package report
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"reflect"
+	"slices"
+)
+
+const (
+	resultVersion  = 1
+	maxResultBytes = 256 << 20
+)
+
+// MergeResultFiles merges one or more results of a run. The merged run is invalid unless every machine is present.
+func MergeResultFiles(paths []string) (*Result, error) {
+	var merged *Result
+	for _, path := range paths {
+		result, err := readResult(path)
+		if err != nil {
+			return nil, err
+		}
+		if merged == nil {
+			merged = result
+		} else if err := merged.merge(result); err != nil {
+			return nil, fmt.Errorf("merge %s: %w", path, err)
+		}
+	}
+	if count := len(merged.MachineIndexes); count < merged.Run.MachineCount {
+		firstMissing := 0
+		for slices.Contains(merged.MachineIndexes, firstMissing) {
+			firstMissing++
+		}
+		merged.Errors = append(merged.Errors, fmt.Sprintf("only %d of %d machines have a result; the first missing is machine %d",
+			count, merged.Run.MachineCount, firstMissing))
+	}
+	return merged, nil
+}
+
+// merge adds the result of other machines of the same run.
+func (r *Result) merge(other *Result) error {
+	if !reflect.DeepEqual(r.Run, other.Run) {
+		return errors.New("the scenario, start time, machine count or declared faults differ from those of the first result")
+	}
+	for _, index := range other.MachineIndexes {
+		if slices.Contains(r.MachineIndexes, index) {
+			return fmt.Errorf("machine %d appears in two results", index)
+		}
+	}
+	r.MachineIndexes = append(r.MachineIndexes, other.MachineIndexes...)
+	r.Deployment.CoreCount += other.Deployment.CoreCount
+	r.Traffic.Merge(&other.Traffic)
+	r.Resources.merge(&other.Resources)
+	r.Faults = append(r.Faults, other.Faults...)
+	r.Outcomes.Merge(other.Outcomes)
+	r.Errors = append(r.Errors, other.Errors...)
+	return nil
+}
+
+// WriteFile writes the result as gzip-compressed JSON.
+func (r *Result) WriteFile(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return fmt.Errorf("write result: %w", err)
+	}
+	r.Version = resultVersion
+	compressor := gzip.NewWriter(file)
+	return errors.Join(json.NewEncoder(compressor).Encode(r), compressor.Close(), file.Close())
+}
+
+// readResult reads a file that Result.WriteFile wrote.
+func readResult(path string) (*Result, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read result: %w", err)
+	}
+	defer file.Close()
+	result, err := decodeResult(file)
+	if err != nil {
+		return nil, fmt.Errorf("read result %s: %w", path, err)
+	}
+	return result, nil
+}
+
+func decodeResult(compressed io.Reader) (*Result, error) {
+	decompressor, err := gzip.NewReader(compressed)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(io.LimitReader(decompressor, maxResultBytes))
+	if err != nil {
+		return nil, err
+	}
+	var result Result
+	if err := json.Unmarshal(content, &result); err != nil {
+		return nil, err
+	}
+	if result.Version != resultVersion {
+		return nil, fmt.Errorf("format version is %d, expected %d", result.Version, resultVersion)
+	}
+	actual := result.Outcomes
+	if actual == nil || len(actual.Seconds) != countSeconds(&result.Run.Scenario) {
+		return nil, errors.New("the time series does not match the length of the scenario")
+	}
+	expected := NewOutcomes(&result.Run.Scenario, result.Run.ExternalFaults)
+	if len(actual.Windows) != len(expected.Windows) ||
+		!maps.EqualFunc(expected.Triggers, actual.Triggers, func(_, trigger *TriggerOutcomes) bool { return trigger != nil }) {
+		return nil, errors.New("the outcomes do not match the scenario")
+	}
+	expected.Merge(actual)
+	result.Outcomes = expected
+	return &result, nil
+}

@@ -1,0 +1,128 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/sim/fault"
+	"github.com/dalmora-pay/retrace/internal/sim/report"
+	"github.com/dalmora-pay/retrace/internal/sim/scenario"
+)
+
+const (
+	tmpfsDirectory = "/dev/shm"
+	// minTmpfsBytes rules out the 64 MB that containers have by default.
+	minTmpfsBytes = 1 << 30
+	tmpfsMagic    = 0x01021994
+)
+
+// createDataDirectory creates a new directory in parent, because stored traces of an earlier run have the same IDs.
+func createDataDirectory(parent string) (string, error) {
+	if parent == "" {
+		parent = os.TempDir()
+		if freeBytes, err := durable.GetFreeBytes(tmpfsDirectory); err == nil && freeBytes >= minTmpfsBytes {
+			parent = tmpfsDirectory
+		}
+	}
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return "", fmt.Errorf("create --data-dir: %w", err)
+	}
+	return os.MkdirTemp(parent, "retrace-sim-")
+}
+
+func findBinary(path string) (string, error) {
+	if path == "" {
+		executable, err := os.Executable()
+		if err != nil {
+			return "", err
+		}
+		path = filepath.Join(filepath.Dir(executable), "retrace")
+	}
+	found, err := exec.LookPath(path)
+	if err != nil {
+		return "", fmt.Errorf("find the retrace binary (build both with \"go build -o bin/ ./cmd/...\", or set --binary): %w", err)
+	}
+	return found, nil
+}
+
+func (r *run) startCluster(ctx context.Context) (*localcluster.Cluster, error) {
+	binary, err := findBinary(r.options.Binary)
+	if err != nil {
+		return nil, err
+	}
+	options := localcluster.Options{
+		Binary: binary, DataDirectory: r.dataDirectory, BufferBytes: r.scenario.Fleet.BufferBytes,
+		Shards: r.options.ShardCount, CoordinatorAddresses: r.options.CoordinatorAddresses,
+		Partitionable: fault.NeedsPartitions(r.scenario), CredentialsDirectory: r.options.CredentialsDirectory,
+		AgentFlags: r.options.AgentFlags, CoordinatorFlags: r.options.CoordinatorFlags, CPUList: r.options.NodeCPUs,
+	}
+	if !r.options.hasExternalCoordinators() {
+		options.Coordinators = r.options.CoordinatorCount
+	}
+	for _, host := range r.hosts {
+		options.HostNames = append(options.HostNames, r.workload.HostNames[host])
+	}
+	r.progress.printLine("starting %d agents and %d coordinators in %s", len(r.hosts), options.Coordinators, r.dataDirectory)
+	return localcluster.Start(ctx, options)
+}
+
+func (r *run) connectAPI() (*coordinatorAPI, error) {
+	urls, token := slices.Clone(r.options.APIURLs), r.cluster.AdminToken
+	for _, node := range r.cluster.Coordinators {
+		urls = append(urls, node.APIURL)
+	}
+	if r.options.TokenFile != "" {
+		content, err := os.ReadFile(r.options.TokenFile)
+		if err != nil {
+			return nil, fmt.Errorf("read --token-file: %w", err)
+		}
+		token, _, _ = strings.Cut(string(content), "\n")
+	}
+	return newCoordinatorAPI(urls, token, r.options.Machine.Index), nil
+}
+
+func (r *run) describeDeployment(ctx context.Context) (report.Deployment, error) {
+	status, err := r.api.getStatus(ctx)
+	if err != nil {
+		return report.Deployment{}, fmt.Errorf("read the cluster status: %w", err)
+	}
+	deployment := report.Deployment{
+		ScenarioName: filepath.Base(r.options.ScenarioPath), Overrides: r.options.Overrides,
+		CoordinatorCount: len(status.Coordinators), ShardCount: len(status.Shards), CoordinatorStorage: "disk",
+		CoreCount: runtime.NumCPU(), NodeCPUs: r.options.NodeCPUs, TickMS: 1000 * r.options.Generator.Tick.Seconds(),
+	}
+	for _, shard := range status.Shards {
+		deployment.ReplicaCount = max(deployment.ReplicaCount, len(shard.Replicas))
+	}
+	var fileSystem syscall.Statfs_t
+	if r.options.hasExternalCoordinators() {
+		deployment.CoordinatorStorage = "external"
+	} else if syscall.Statfs(r.dataDirectory, &fileSystem) == nil && fileSystem.Type == tmpfsMagic {
+		deployment.CoordinatorStorage = "tmpfs"
+	}
+	return deployment, nil
+}
+
+// reportCrashes invalidates the run if a node that no fault killed has exited.
+func (r *run) reportCrashes() {
+	for _, node := range slices.Concat(r.cluster.Coordinators, r.cluster.Agents) {
+		wasKilled := slices.ContainsFunc(r.result.Faults, func(injected report.Fault) bool {
+			return injected.Action == scenario.ActionKill && slices.Contains(injected.Nodes, node.Name)
+		})
+		if !node.IsRunning() && !wasKilled {
+			if len(r.result.Errors) == 0 {
+				r.progress.printLine("the log of %s ends with:\n%s", node.Name, node.ReadLogTail())
+			}
+			r.result.Errors = append(r.result.Errors, node.Name+" exited unexpectedly")
+		}
+	}
+}

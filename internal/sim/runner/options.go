@@ -1,0 +1,106 @@
+package runner
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/sim/generator"
+	"github.com/dalmora-pay/retrace/internal/sim/report"
+	"github.com/dalmora-pay/retrace/internal/sim/scenario"
+	"github.com/dalmora-pay/retrace/internal/sim/workload"
+)
+
+const (
+	minTick = 100 * time.Microsecond
+	maxTick = 50 * time.Millisecond
+)
+
+// Options describes a run. docs/simulator.md explains each field under the name of its flag.
+type Options struct {
+	ScenarioPath string
+	Overrides    []string
+	RandomFaults bool
+
+	Binary               string
+	DataDirectory        string
+	KeepData             bool
+	CoordinatorCount     int
+	ShardCount           int
+	NodeCPUs             string
+	AgentFlags           []string
+	CoordinatorFlags     []string
+	CredentialsDirectory string
+
+	Generator        generator.Options
+	CheckWorkerCount int
+	ProfileDirectory string
+
+	// The remaining fields are for a run against coordinators that are already running.
+	Machine              workload.Machine
+	CoordinatorAddresses []string
+	APIURLs              []string
+	TokenFile            string
+	StartUnixS           int64 // The start of the warmup. With 0 it is as soon as the agents are ready.
+	ClockOffset          time.Duration
+	DeclaredFaults       []string
+}
+
+func (o *Options) hasExternalCoordinators() bool { return len(o.CoordinatorAddresses) > 0 }
+
+func (o *Options) validate(s *scenario.Scenario) error {
+	isExternal := o.hasExternalCoordinators()
+	switch {
+	case o.Generator.Tick < minTick || o.Generator.Tick > maxTick:
+		return fmt.Errorf("--tick is %v, expected %v to %v", o.Generator.Tick, minTick, maxTick)
+	case min(o.Generator.WorkerCount, o.CheckWorkerCount, o.ShardCount) < 0:
+		return errors.New("--generator-workers, --check-workers and --shards must not be negative")
+	case o.CoordinatorCount < 1:
+		return fmt.Errorf("--coordinators is %d, expected at least 1", o.CoordinatorCount)
+	case o.Machine.Count < 1 || o.Machine.Count > s.Fleet.Hosts:
+		return fmt.Errorf("--machine-count is %d, expected 1 to fleet.hosts (%d)", o.Machine.Count, s.Fleet.Hosts)
+	case o.Machine.Index < 0 || o.Machine.Index >= o.Machine.Count:
+		return fmt.Errorf("--machine-index is %d, expected 0 to %d", o.Machine.Index, o.Machine.Count-1)
+	case isExternal != (len(o.APIURLs) > 0):
+		return errors.New("--coordinator-addresses and --api-urls must be set together")
+	case o.Machine.Count > 1 && (!isExternal || o.StartUnixS == 0):
+		return errors.New("--machine-count above 1 requires --coordinator-addresses, --api-urls and --start-time")
+	case isExternal && len(s.Faults) > 0:
+		return errors.New("faults cannot be injected with --coordinator-addresses: pass --set 'faults=[]', " +
+			"inject them from outside, and describe each with --declare-fault")
+	case o.ClockOffset != 0 && o.ClockOffset.Abs() < 4*(scenario.ToDuration(s.WarmupS)+s.GetEndTime()):
+		return fmt.Errorf("--clock-offset is %v, expected at least 4 times the length of the run", o.ClockOffset)
+	}
+	return nil
+}
+
+// parseDeclaredFault parses ACTION,ROLE=NAME,START_S,END_S, where ROLE is coordinator, host or machine.
+func parseDeclaredFault(text string, hostNames []string, machineCount int) (report.Fault, error) {
+	fields := strings.Split(text, ",")
+	if len(fields) != 4 {
+		return report.Fault{}, errors.New("expected ACTION,ROLE=NAME,START_S,END_S, such as partition,machine=3,40,46")
+	}
+	startS, startErr := strconv.ParseFloat(fields[2], 64)
+	endS, endErr := strconv.ParseFloat(fields[3], 64)
+	if isOrdered := 0 <= startS && startS <= endS && endS < math.MaxInt32; startErr != nil || endErr != nil || !isOrdered {
+		return report.Fault{}, errors.New("expected numbers with 0 <= START_S <= END_S")
+	}
+	role, name, _ := strings.Cut(fields[1], "=")
+	fault := report.Fault{Action: fields[0], Target: fields[1], Nodes: []string{name}, Agent: role != "coordinator", StartS: startS, EndS: endS}
+	machineIndex, indexErr := strconv.Atoi(name)
+	switch {
+	case role == "coordinator", role == "host" && slices.Contains(hostNames, name):
+	case role == "machine" && indexErr == nil && machineIndex >= 0 && machineIndex < machineCount:
+		fault.Nodes = nil
+		for _, host := range (workload.Machine{Index: machineIndex, Count: machineCount}).ListHosts(len(hostNames)) {
+			fault.Nodes = append(fault.Nodes, hostNames[host])
+		}
+	default:
+		return report.Fault{}, fmt.Errorf("%q is not coordinator=NAME, or host=NAME or machine=INDEX of this run", fields[1])
+	}
+	return fault, nil
+}

@@ -1,0 +1,215 @@
+// Package runner performs one machine's part of a run: it starts the processes, runs the generator, the faults and the
+// monitors on one clock, and then checks every request.
+package runner
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/sim/checker"
+	"github.com/dalmora-pay/retrace/internal/sim/clock"
+	"github.com/dalmora-pay/retrace/internal/sim/fault"
+	"github.com/dalmora-pay/retrace/internal/sim/generator"
+	"github.com/dalmora-pay/retrace/internal/sim/ledger"
+	"github.com/dalmora-pay/retrace/internal/sim/report"
+	"github.com/dalmora-pay/retrace/internal/sim/scenario"
+	"github.com/dalmora-pay/retrace/internal/sim/workload"
+)
+
+const (
+	// startDelay lets the goroutines of a run start before its first event is due.
+	startDelay = 100 * time.Millisecond
+	// readsPerCoordinator bounds the concurrent reads of all machines' checkers together.
+	readsPerCoordinator = 12
+)
+
+type run struct {
+	options  Options
+	progress progressWriter
+	logger   *slog.Logger
+	scenario *scenario.Scenario
+	workload *workload.Workload
+	hosts    []int // This machine's host indexes, in the order of cluster.Agents.
+	answers  *ledger.Ledger
+	result   report.Result
+
+	dataDirectory string
+	cluster       *localcluster.Cluster
+	api           *coordinatorAPI
+	clock         *clock.Clock
+}
+
+// Run returns the result of this machine. An invalid run or a violation is not an error.
+func Run(ctx context.Context, options Options, progress io.Writer, logger *slog.Logger) (*report.Result, error) {
+	r := &run{options: options, progress: newProgressWriter(progress), logger: logger}
+	err := r.loadScenario()
+	if err != nil {
+		return nil, err
+	}
+	if r.dataDirectory, err = createDataDirectory(options.DataDirectory); err != nil {
+		return nil, err
+	}
+	if !options.KeepData {
+		defer os.RemoveAll(r.dataDirectory)
+	}
+	if r.cluster, err = r.startCluster(ctx); err != nil {
+		return nil, err
+	}
+	defer r.cluster.Close()
+	if r.api, err = r.connectAPI(); err != nil {
+		return nil, err
+	}
+	defer r.api.close()
+	if r.result.Deployment, err = r.describeDeployment(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.checkSeedIsUnused(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.runScenario(ctx); err != nil {
+		return nil, err
+	}
+	return &r.result, nil
+}
+
+func (r *run) loadScenario() (err error) {
+	if r.scenario, err = scenario.Load(r.options.ScenarioPath, r.options.Overrides); err != nil {
+		return err
+	}
+	if r.options.RandomFaults {
+		r.scenario.Faults = fault.GenerateSchedule(r.scenario)
+	}
+	if err := r.options.validate(r.scenario); err != nil {
+		return err
+	}
+	machine := r.options.Machine
+	r.workload = workload.New(r.scenario)
+	r.hosts, r.answers = machine.ListHosts(r.scenario.Fleet.Hosts), ledger.New(r.workload.TriggeredCount)
+	r.result = report.Result{Run: report.RunIdentity{Scenario: *r.scenario, MachineCount: machine.Count}, MachineIndexes: []int{machine.Index}}
+	for _, text := range r.options.DeclaredFaults {
+		declared, err := parseDeclaredFault(text, r.workload.HostNames, machine.Count)
+		if err != nil {
+			return fmt.Errorf("--declare-fault %q: %w", text, err)
+		}
+		r.result.Run.ExternalFaults = append(r.result.Run.ExternalFaults, declared)
+	}
+	return nil
+}
+
+// checkSeedIsUnused fails early if the coordinators hold an earlier run, whose spans would count as altered.
+func (r *run) checkSeedIsUnused(ctx context.Context) error {
+	for _, stream := range r.workload.GetPhaseStreams() {
+		id := stream.NewCursor().GetTraceID()
+		traces, err := r.newRetryingReader().GetTraces(ctx, []client.TraceID{id})
+		if err != nil {
+			return fmt.Errorf("read from the coordinators: %w", err)
+		}
+		if traces[0] != nil {
+			return fmt.Errorf("the coordinators already hold trace %v of seed %d: pass another with --set seed=N", id, r.scenario.Seed)
+		}
+	}
+	return nil
+}
+
+func (r *run) newRetryingReader() *traceReader {
+	return &traceReader{api: r.api, attemptTimeout: readTimeout, retryTimeout: readRetryTimeout}
+}
+
+func (r *run) runScenario(ctx context.Context) error {
+	var agents []generator.Agent
+	for index, node := range r.cluster.Agents {
+		agents = append(agents, generator.Agent{Host: r.hosts[index], SocketPath: node.SocketPath, GRPCAddress: node.GRPCAddress})
+	}
+	traffic, err := generator.Connect(ctx, r.workload, agents, r.answers, r.options.Generator, r.logger)
+	if err != nil {
+		return err
+	}
+	defer traffic.Close()
+	if err := r.startClock(); err != nil {
+		return err
+	}
+	requestChecker := checker.New(r.workload, r.options.Machine, r.answers, r.clock)
+	readableLatencies := r.generateTraffic(ctx, traffic, requestChecker)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	r.checkRequests(ctx, requestChecker)
+	for name, latencies := range readableLatencies {
+		r.result.Outcomes.Triggers[name].ReadableLatency = *latencies
+	}
+	r.reportCrashes()
+	return context.Cause(ctx)
+}
+
+func (r *run) startClock() error {
+	start, warmup := time.Now().Add(startDelay), scenario.ToDuration(r.scenario.WarmupS)
+	if r.options.StartUnixS != 0 {
+		start = time.Unix(r.options.StartUnixS, 0)
+	}
+	r.clock = clock.New(start.Add(warmup), r.options.ClockOffset)
+	r.result.Run.EpochUnixNano = r.clock.Epoch.UnixNano()
+	if lateness := r.clock.GetTime() + warmup; lateness > 0 && r.options.StartUnixS != 0 {
+		return fmt.Errorf("the agents became ready %v after --start-time", lateness.Round(time.Millisecond))
+	}
+	return nil
+}
+
+// generateTraffic returns at the end of the drain, once every fault has ended. Each goroutine sets its own fields.
+func (r *run) generateTraffic(ctx context.Context, traffic *generator.Generator, requestChecker *checker.Checker) (readableLatencies map[string]*report.Histogram) {
+	defer r.progress.startUpdates(func() string {
+		now := r.clock.GetTime()
+		progress := traffic.GetProgress(min(now, r.scenario.GetEndTime()))
+		return fmt.Sprintf("%4.0f s of %.0f s: %d triggers, %d accepted, %d refused, generator lag %d ms", now.Seconds(),
+			r.scenario.GetEndTime().Seconds(), progress.Submitted, progress.Accepted, progress.Refused, progress.Lag.Milliseconds())
+	})()
+	resources := &r.result.Resources
+	var running sync.WaitGroup
+	running.Go(func() { r.result.Traffic = traffic.Run(ctx, r.clock) })
+	running.Go(func() { resources.CPUSeconds, resources.PeakCores = r.measureCPU(ctx) })
+	running.Go(func() { r.sampleHosts(ctx) })
+	running.Go(func() { r.injectFaults(ctx) })
+	running.Go(func() {
+		readableLatencies = requestChecker.MeasureReadableLatency(ctx, &traceReader{api: r.api, attemptTimeout: pollTimeout})
+	})
+	if r.options.ProfileDirectory != "" {
+		if err := r.saveProfiles(ctx); err != nil {
+			r.logger.Warn("some profiles were not saved", "error", err)
+		}
+	}
+	running.Wait()
+	resources.AgentCount = len(r.hosts)
+	resources.AgentPeakRSSBytes = localcluster.GetUsage(r.cluster.Agents...).PeakRSSBytes
+	resources.CoordinatorPeakRSSBytes = localcluster.GetUsage(r.cluster.Coordinators...).PeakRSSBytes
+	return readableLatencies
+}
+
+func (r *run) injectFaults(ctx context.Context) {
+	var err error
+	if r.result.Faults, err = fault.Run(ctx, r.cluster, r.scenario, r.clock.Epoch); err != nil {
+		r.result.Errors = append(r.result.Errors, fmt.Sprintf("inject faults: %v", err))
+	}
+}
+
+func (r *run) checkRequests(ctx context.Context, requestChecker *checker.Checker) {
+	machineCount := r.options.Machine.Count
+	defer r.progress.startUpdates(func() string {
+		return fmt.Sprintf("checked %d requests; the run has %d", requestChecker.GetCheckedCount(), r.workload.TriggeredCount)
+	})()
+	workerCount := r.options.CheckWorkerCount
+	if workerCount == 0 {
+		workerCount = max(2, min(runtime.GOMAXPROCS(0), readsPerCoordinator*len(r.api.urls)/machineCount))
+	}
+	start, externalFaults := time.Now(), r.result.Run.ExternalFaults
+	r.result.Outcomes = requestChecker.CheckRequests(ctx, r.newRetryingReader(), slices.Concat(r.result.Faults, externalFaults), workerCount,
+		func() *report.Outcomes { return report.NewOutcomes(r.scenario, externalFaults) })
+	r.result.Resources.CheckS = time.Since(start).Seconds()
+}

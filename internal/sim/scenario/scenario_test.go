@@ -1,0 +1,103 @@
+package scenario
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const minimalScenario = `
+duration_s: 10
+fleet: {hosts: 6}
+classes: [{name: a}]
+triggers: [{name: slow, classes: {a: 1}, rate_per_s: 5}]
+faults: [{at_s: 1, action: pause, target: hot_agent}]
+`
+
+func TestParseAppliesDefaultsAfterOverrides(t *testing.T) {
+	constant := func(value float64) Distribution { return Distribution{Low: value, High: value} }
+	expected := &Scenario{
+		Seed: 1, WarmupS: 20, DurationS: 30, DrainS: 20, Payload: PayloadRandom, Ingest: IngestLibrary,
+		Fleet:      Fleet{Hosts: 6, Services: 6, BufferBytes: 1e9, HotHosts: 1},
+		Background: Background{WrapS: 7, HotWrapS: 7, SpansPerVisit: constant(12), SpanBytes: constant(426)},
+		Classes: []Class{{
+			Name: "a", Hosts: constant(1), Depth: constant(4), FanOut: constant(2), SpansPerVisit: constant(12),
+			SpanBytes: constant(426), DurationMS: constant(100), OverrunMS: constant(100),
+			QueueMS: Distribution{Kind: Lognormal, Median: 2, Sigma: 0.5, High: 9},
+		}},
+		Triggers: []Phase{{Name: "slow", ClassWeights: []float64{1}, EndS: 30, RatePerS: 118000, Source: SourceRoot, SourceCount: constant(1)}},
+		Faults: []Fault{
+			{AtS: 1, Action: ActionPause, Target: TargetHotAgent, Count: 1, DurationS: 5, Disk: DiskKept},
+			{AtS: 2, Action: ActionRestart, Target: TargetCoordinator, Shard: All, Count: All, DurationS: 5, Disk: DiskOld},
+		},
+	}
+	actual, err := Parse([]byte(minimalScenario), []string{
+		"duration_s=30", "background.wrap_s=7", "triggers.0.rate_per_s=118000", "classes.0.queue_ms={lognormal: [2, 0.5, 9]}",
+		"faults.1={at_s: 2, action: restart, target: coordinator, shard: all, count: all, disk: old}",
+	})
+	if err != nil || !reflect.DeepEqual(expected, actual) {
+		t.Fatalf("expected %+v\nactual %+v\nerror %v", expected, actual, err)
+	}
+}
+
+func TestParseNamesTheInvalidField(t *testing.T) {
+	for override, expected := range map[string]string{
+		"fleet={}":                          "fleet.hosts: required",
+		"fleet.host=3":                      `unknown field "fleet.host"`,
+		"fleet.hosts=2.5":                   "fleet.hosts: expected an integer",
+		"fleet.services=7":                  "fleet.services: expected an integer from 1 to 6",
+		"fleet=3":                           "expected a map",
+		"drain_s=.nan":                      "drain_s: expected a number",
+		"drain_s=":                          "drain_s: expected a number",
+		"payload=text":                      "payload: expected one of random, attributes",
+		"classes=3":                         "classes: expected a list",
+		"classes.1.name=a":                  "classes.1.name: \"a\" is not unique",
+		"classes.0.hosts={uniform: [3, 2]}": "classes.0.hosts: expected a number, {uniform",
+		"classes.0.hosts={lognormal: [3]}":  "classes.0.hosts: expected a number, {uniform",
+		"classes.0.retry_probability=1.1":   "classes.0.retry_probability: expected a number from 0 to 1",
+		"triggers.0.classes.b=1":            `unknown field "triggers.0.classes.b"`,
+		"triggers.0.classes.a=0":            "triggers.0.classes: expected at least one",
+		"triggers.0.end_s=11":               "triggers.0.end_s: expected a number from 0 to 10",
+		"faults.0.shard=1":                  "faults.0.shard: applies only to coordinator targets",
+		"faults.0.disk=old":                 "faults.0.disk: applies only to restart",
+		"faults.0.count=0":                  "faults.0.count: expected an integer from 1",
+		"triggers.5.rate_per_s=1":           "not an index of a list with 1 elements",
+		"duration_s.unit=1":                 "neither a map nor a list",
+		"seed":                              "expected PATH=VALUE",
+
+		"classes.0={name: a, async_probability: 0.6, timeout_probability: 0.5}": "exceeds 1 - async_probability",
+	} {
+		if _, actual := Parse([]byte(minimalScenario), []string{override}); actual == nil || !strings.Contains(actual.Error(), expected) {
+			t.Errorf("%s: expected an error with %q, actual %v", override, expected, actual)
+		}
+	}
+}
+
+func TestHostNamesAreASeededShuffle(t *testing.T) {
+	getNames := func(seed int64) []string { return (&Scenario{Seed: seed, Fleet: Fleet{Hosts: 50}}).GetHostNames() }
+	if !slices.Equal(getNames(1), getNames(1)) || slices.Equal(getNames(1), getNames(2)) {
+		t.Error("expected equal names exactly for equal seeds")
+	}
+	if actual := len(slices.Compact(slices.Sorted(slices.Values(getNames(1))))); actual != 50 {
+		t.Errorf("expected 50 distinct names, actual %d", actual)
+	}
+}
+
+func TestGetFirstHostInvertsGetService(t *testing.T) {
+	fleet := Fleet{Hosts: 128, Services: 20}
+	for host := range fleet.Hosts {
+		if service := fleet.GetService(host); host < fleet.GetFirstHost(service) || host >= fleet.GetFirstHost(service+1) {
+			t.Errorf("host %d is outside the range of its service %d", host, service)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte(minimalScenario), "classes.0.hosts={uniform: [1, 3]}")
+	f.Fuzz(func(t *testing.T, content []byte, override string) {
+		if parsed, err := Parse(content, []string{override}); err == nil && (parsed.Fleet.Services < 1 || parsed.Fleet.Services > parsed.Fleet.Hosts) {
+			t.Fatalf("accepted the invalid fleet %+v", parsed.Fleet)
+		}
+	})
+}

@@ -1,0 +1,158 @@
+package workload
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/sim/scenario"
+)
+
+const scenarioDirectory = "../../../scenarios"
+
+func loadWorkload(t testing.TB, name string, overrides ...string) *Workload {
+	t.Helper()
+	loaded, err := scenario.Load(filepath.Join(scenarioDirectory, name), overrides)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return New(loaded)
+}
+
+func assertClose(t *testing.T, name string, expected, actual, tolerance float64) {
+	t.Helper()
+	if math.Abs(actual-expected) > tolerance*expected {
+		t.Errorf("%s: expected %v within %v%%, actual %v", name, expected, 100*tolerance, actual)
+	}
+}
+
+// The expected values are the reference means in the comments of the scenario files.
+func TestRequestsMatchReferenceMeans(t *testing.T) {
+	pattern := regexp.MustCompile(`#   (\w+): ([\d.]+) hosts, ([\d.]+) visits, ([\d,]+) bytes`)
+	paths, _ := filepath.Glob(scenarioDirectory + "/*.yaml")
+	referenceCount := 0
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		w := loadWorkload(t, filepath.Base(path))
+		for _, match := range pattern.FindAllStringSubmatch(string(content), -1) {
+			referenceCount++
+			stream := w.Streams[slices.IndexFunc(w.Streams, func(stream *Stream) bool { return stream.Phase.Name == match[1] })]
+			for index, actual := range measureMeans(w, stream) {
+				expected, _ := strconv.ParseFloat(strings.ReplaceAll(match[2+index], ",", ""), 64)
+				assertClose(t, path+" "+match[1], expected, actual, 0.03)
+			}
+		}
+	}
+	if referenceCount == 0 {
+		t.Error("found no reference means")
+	}
+}
+
+// measureMeans returns hosts, visits and bytes per request.
+func measureMeans(w *Workload, stream *Stream) [3]float64 {
+	builder := w.NewBuilder()
+	lastRequest := make([]float64, len(w.HostNames))
+	var requestCount, hostCount, visitCount, spanBytes float64
+	for visitCount < 300000 {
+		requestCount++
+		for _, visit := range builder.BuildRequest(Arrival{Stream: stream, Index: int(requestCount)}).Visits {
+			if visitCount++; lastRequest[visit.Host] != requestCount {
+				lastRequest[visit.Host] = requestCount
+				hostCount++
+			}
+			for spanIndex := range visit.SpanCount {
+				spanBytes += float64(visit.GetSpanBytes(spanIndex))
+			}
+		}
+	}
+	return [3]float64{hostCount / requestCount, visitCount / requestCount, spanBytes / requestCount}
+}
+
+func TestArrivalsFollowTheRamp(t *testing.T) {
+	w := loadWorkload(t, "storm.yaml", "triggers.1.end_s=20")
+	actual := map[int]float64{}
+	for cursor := w.Streams[1].NewCursor(); cursor.IsValid(); cursor.Advance() {
+		actual[int(cursor.Start.Seconds())]++
+	}
+	for second, share := range map[int]float64{14: 0, 15: 1.0 / 6, 16: 0.5, 17: 5.0 / 6, 18: 1, 19: 1, 20: 0} {
+		assertClose(t, "arrivals in second "+strconv.Itoa(second), 58000*share, actual[second], 0.03)
+	}
+}
+
+func TestHostsFollowSkewAndHotShare(t *testing.T) {
+	w := loadWorkload(t, "smoke.yaml", "fleet={hosts: 4, services: 2, skew: 2}", "classes.0.hosts=1")
+	const requestCount = 100000
+	builder := w.NewBuilder()
+	var actual [4]float64
+	for index := range requestCount {
+		actual[builder.BuildRequest(Arrival{Stream: w.Streams[1], Index: index}).Sources[0].Host] += 1.0 / requestCount
+	}
+	for host, expected := range []float64{0.5 + 0.2, 0.2, 0.05, 0.05} {
+		assertClose(t, "share of host "+strconv.Itoa(host), expected, actual[host], 0.05)
+	}
+}
+
+func TestRequestsFollowTheTimingRules(t *testing.T) {
+	w := loadWorkload(t, "smoke.yaml", "classes.0.queue_ms=7", "triggers.1.delay_ms=3", "fleet.skew=20")
+	builder := w.NewBuilder()
+	for index := range 5000 {
+		request := builder.BuildRequest(Arrival{Stream: w.Streams[1], Index: index})
+		for _, visit := range request.Visits[1:] {
+			parent := request.Visits[visit.Parent]
+			isValid := visit.Start == visit.CallTime && visit.End <= parent.End && visit.End-visit.Start >= (parent.End-visit.Start)/2
+			if visit.CallKind != CallSynchronous {
+				isValid = visit.Start == visit.CallTime+7*time.Millisecond && visit.End == max(visit.Start, parent.End)+100*time.Millisecond
+			}
+			if !isValid || visit.CallTime < parent.Start || visit.CallTime > (parent.Start+parent.End)/2 || visit.GetSpanTime(visit.SpanCount-1) != visit.End {
+				t.Fatalf("visit %+v does not fit its parent %+v", visit, parent)
+			}
+		}
+		for sourceIndex, source := range request.Sources {
+			if source.Time != request.Visits[source.visit].End+3*time.Millisecond || sourceIndex > 0 && source.Host == request.Sources[0].Host {
+				t.Fatalf("invalid sources %+v", request.Sources)
+			}
+		}
+	}
+}
+
+func TestHostFilterKeepsEveryRequestThatVisitsASelectedHost(t *testing.T) {
+	w := loadWorkload(t, "storm.yaml", "classes.0.retry_probability=0.5", "triggers.1.rate_per_s=100")
+	isSelected := make([]bool, len(w.HostNames))
+	isSelected[40] = true
+	full, filtering := w.NewBuilder(), w.NewBuilder()
+	rejectedCount := 0
+	for cursor := w.Streams[1].NewCursor(); cursor.IsValid(); cursor.Advance() {
+		expected, actual := full.BuildRequest(cursor.Arrival), filtering.BuildRequestOnHosts(cursor.Arrival, isSelected)
+		if actual == nil && !slices.ContainsFunc(expected.Visits, func(visit Visit) bool { return isSelected[visit.Host] }) {
+			rejectedCount++
+		} else if actual == nil || !reflect.DeepEqual(expected.Visits, actual.Visits) {
+			t.Fatalf("expected %+v, actual %+v", expected, actual)
+		}
+	}
+	if rejectedCount < 5000 {
+		t.Errorf("expected at least 5000 rejected requests, actual %d", rejectedCount)
+	}
+}
+
+// BenchmarkFleetRequest is the cost of one request of the whole fleet on one of 100 machines.
+func BenchmarkFleetRequest(b *testing.B) {
+	w := loadWorkload(b, "fleet.yaml")
+	isSelected := make([]bool, len(w.HostNames))
+	for _, host := range (Machine{Index: 1, Count: 100}).ListHosts(len(isSelected)) {
+		isSelected[host] = true
+	}
+	builder := w.NewBuilder()
+	for cursor := w.Streams[1].NewCursor(); b.Loop(); cursor.Advance() {
+		builder.BuildRequestOnHosts(cursor.Arrival, isSelected)
+	}
+}
