@@ -126,6 +126,7 @@ func TestLostSpillFileWithoutSpilledPinsCostsNothing(t *testing.T) {
 }
 
 func TestOpenRefusesInvalidOptions(t *testing.T) {
+	t.Parallel()
 	inUse := newFixture(t).options
 	for expected, change := range map[string]func(*Options){
 		"another agent": func(o *Options) { *o = inUse },

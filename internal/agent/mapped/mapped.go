@@ -32,10 +32,20 @@ func Open(directory, name string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := lockFile(file); err != nil {
 		return nil, errors.Join(fmt.Errorf("lock %s, which another agent may be using: %w", file.Name(), err), file.Close())
 	}
 	return &File{File: file}, nil
+}
+
+// lockFile retries for some time, because the kernel may release the lock of a killed process after it has exited.
+func lockFile(file *os.File) error {
+	const timeout, retryInterval = 3 * time.Second, 2 * time.Millisecond
+	for deadline := time.Now().Add(timeout); ; time.Sleep(retryInterval) {
+		if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 // Map sets Data to the first sizeBytes bytes of the file.

@@ -2,6 +2,7 @@ package ring
 
 import (
 	"math"
+	"slices"
 	"unsafe"
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
@@ -86,6 +87,19 @@ type recentLog struct {
 	*bounds
 	data  []byte
 	index index
+	// traceStarts[poppedCount:] is a queue of the position of each trace's oldest unsealed record, in ascending order.
+	traceStarts []uint64
+	poppedCount int
+}
+
+func (l *recentLog) getUnsealedTraces() []uint64 { return l.traceStarts[l.poppedCount:] }
+
+func (l *recentLog) popUnsealedTrace() uint64 {
+	position := l.traceStarts[l.poppedCount]
+	if l.poppedCount++; l.poppedCount > len(l.traceStarts)/4 {
+		l.traceStarts, l.poppedCount = slices.Delete(l.traceStarts, 0, l.poppedCount), 0
+	}
+	return position
 }
 
 func (l *recentLog) getBytesFrom(position uint64) []byte {
@@ -146,4 +160,7 @@ func (l *recentLog) linkRecord(position uint64, fingerprint model.Fingerprint, p
 	}
 	record.nextInBucket = uint32(l.getDistance(position, next))
 	chain.setNewest(position, fingerprint)
+	if !record.sealed && (previous == 0 || l.getRecord(previous).sealed) {
+		l.traceStarts = append(l.traceStarts, position)
+	}
 }

@@ -112,13 +112,12 @@ func (l *recentLog) isRecordValid(position uint64) bool {
 // indexRecord rebuilds the derived fields of a record. All older records must be indexed.
 func (r *Ring) indexRecord(position uint64, record *recordHeader) {
 	fingerprint := record.traceID.Fingerprint()
-	previous, referrer := r.recent.findNewest(record.traceID, fingerprint)
-	r.recent.linkRecord(position, fingerprint, previous, referrer)
-	r.lastSummaryID = max(r.lastSummaryID, record.summary.ID)
-
 	record.sealed = false
 	if newest := r.findFragment(record.traceID, fingerprint); newest != 0 {
 		sealed := r.readFragment(newest).summary
 		record.sealed = sealed.ID > record.summary.ID || sealed.ID == record.summary.ID && sealed.RecordCount >= record.summary.RecordCount
 	}
+	previous, referrer := r.recent.findNewest(record.traceID, fingerprint)
+	r.recent.linkRecord(position, fingerprint, previous, referrer)
+	r.lastSummaryID = max(r.lastSummaryID, record.summary.ID)
 }

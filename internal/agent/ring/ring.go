@@ -32,6 +32,9 @@ const (
 	minRecentBytes = 1280 << 10
 	maxRecentBytes = 16 << 20
 
+	// writeAheadBytes is how far past its head the recent log is prefetched.
+	writeAheadBytes = 4096
+
 	recentBytesPerBucket = 512
 	poolBytesPerBucket   = 1024
 )
@@ -162,6 +165,9 @@ func (r *Ring) reserveRecord(payloadBytes int) []byte {
 		offset = 0
 	}
 	r.sealUntil(min(capacity-size, r.sealer.compressor.mode.getMaxRecentBytes()))
+	if ahead := offset + max(size, writeAheadBytes); ahead+writeAheadBytes <= capacity {
+		mapped.Prefetch(r.recent.data[ahead : offset+size+writeAheadBytes])
+	}
 	return r.recent.data[offset+recordHeaderBytes:][:payloadBytes]
 }
 
@@ -214,8 +220,8 @@ func (r *Ring) GetOldestTime() summary.Time {
 	if r.skipEvictedFragments(); r.liveFragment < r.summaries.head {
 		return r.readFragment(r.liveFragment).firstArrivedAt
 	}
-	if position := r.recent.skipPadding(r.recent.tail); position < r.recent.head {
-		return r.recent.getRecord(position).arrivedAt
+	if unsealed := r.recent.getUnsealedTraces(); len(unsealed) > 0 {
+		return r.recent.getRecord(unsealed[0]).arrivedAt
 	}
 	return 0
 }
