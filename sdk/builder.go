@@ -1,9 +1,9 @@
 package sdk
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
-	"strings"
 	"time"
 
 	"go.opentelemetry.io/otel/attribute"
@@ -55,21 +55,22 @@ type spanBuilder struct {
 
 	buffer                []byte // The fields that are fixed at the start, then the attributes.
 	attributes            []encodedAttribute
-	keyFilter             uint64 // A Bloom filter of the keys, which avoids most searches for a duplicate.
+	keyFilter             [4]uint64 // A Bloom filter of the keys, which avoids most searches for a duplicate.
 	droppedAttributeCount int
 	events                messageList
 	links                 messageList
 
 	name          string
 	kind          trace.SpanKind
-	startTime     time.Time
+	clock         spanClock
 	statusCode    codes.Code
 	statusMessage string
 }
 
+// encodedAttribute holds no pointer, so storing it needs no write barrier.
 type encodedAttribute struct {
-	key    attribute.Key
-	offset int // In spanBuilder.buffer.
+	keyHash uint32
+	offset  uint32 // In spanBuilder.buffer.
 }
 
 // messageList holds the newest encoded events or links of a span.
@@ -107,8 +108,8 @@ func appendCount(buffer []byte, tag byte, count int) []byte {
 	return binary.AppendUvarint(append(buffer, tag), uint64(count))
 }
 
-func appendTime(buffer []byte, tag byte, t time.Time) []byte {
-	return appendFixed64(buffer, tag, uint64(max(t.UnixNano(), 0)))
+func appendTime(buffer []byte, tag byte, unixNano int64) []byte {
+	return appendFixed64(buffer, tag, uint64(max(unixNano, 0)))
 }
 
 func appendIdentity(buffer []byte, traceID trace.TraceID, spanID trace.SpanID, state trace.TraceState) []byte {
@@ -131,58 +132,80 @@ func encodeFlags(flags trace.TraceFlags, remote bool) uint32 {
 	return uint32(flags) | otlp.FlagHasIsRemote
 }
 
-func (b *spanBuilder) beginSpan(s *span, name string, kind trace.SpanKind, startTime time.Time) {
+func (b *spanBuilder) beginSpan(s *span, name string, kind trace.SpanKind, startUnixNano int64) {
 	buffer := appendIdentity(b.buffer[:0], trace.TraceID(s.visit.traceID), s.id, s.visit.traceState)
 	if s.parentID.IsValid() {
 		buffer = appendSpanID(buffer, tagParentSpanID, s.parentID)
 	}
-	buffer = appendTime(append(buffer, tagSpanKind, byte(trace.ValidateSpanKind(kind))), tagStartTime, startTime)
+	buffer = appendTime(append(buffer, tagSpanKind, byte(trace.ValidateSpanKind(kind))), tagStartTime, startUnixNano)
 	b.buffer = binary.LittleEndian.AppendUint32(append(buffer, tagSpanFlags...), encodeFlags(s.visit.traceFlags, s.hasRemoteParent))
-	b.name, b.kind, b.startTime = name, kind, startTime
+	b.name, b.kind = name, kind
 }
 
 // expectsCallee reports whether the span describes a request or a message to something other than a database.
 func (b *spanBuilder) expectsCallee() bool {
 	return (b.kind == trace.SpanKindClient || b.kind == trace.SpanKindProducer) &&
-		!slices.ContainsFunc(b.attributes, func(a encodedAttribute) bool { return strings.HasPrefix(string(a.key), "db.") })
+		!slices.ContainsFunc(b.attributes, func(a encodedAttribute) bool { return bytes.HasPrefix(b.getKey(a), []byte("db.")) })
+}
+
+// hashKey reads only the length and three bytes of a key that is not empty.
+func hashKey(key attribute.Key) uint32 {
+	const multiplier = 0x9e3779b1 // Fibonacci hashing.
+	return (uint32(len(key)) | uint32(key[0])<<8 | uint32(key[len(key)/2])<<16 | uint32(key[len(key)-1])<<24) * multiplier
+}
+
+func (b *spanBuilder) getKey(encoded encodedAttribute) []byte {
+	message, _ := protowire.ConsumeBytes(b.buffer[encoded.offset+1:])
+	key, _ := protowire.ConsumeBytes(message[1:])
+	return key
 }
 
 func (b *spanBuilder) setAttributes(attributes []attribute.KeyValue) {
 	for index := range attributes {
 		pair := &attributes[index]
-		if valueType := pair.Value.Type(); b.limits.AttributeValueLengthLimit >= 0 || valueType == attribute.SLICE || valueType == attribute.MAP {
-			pair = &attribute.KeyValue{Key: pair.Key, Value: limitValue(pair.Value, b.limits.AttributeValueDepthLimit, b.limits.AttributeValueLengthLimit)}
-		}
-		key := pair.Key
-		if key == "" {
+		if pair.Key == "" {
 			b.droppedAttributeCount++
 			continue
 		}
-		filterBit := uint64(1) << ((uint(len(key))*7 + uint(key[len(key)-1]) + uint(key[len(key)/2])) % 64)
-		switch {
-		case b.keyFilter&filterBit != 0 && b.replaceAttribute(pair):
-		case len(b.attributes) == b.limits.AttributeCountLimit:
-			b.droppedAttributeCount++
-		default:
-			b.keyFilter |= filterBit
-			b.attributes = append(b.attributes, encodedAttribute{key: key, offset: len(b.buffer)})
-			b.buffer = appendAttribute(b.buffer, tagSpanAttribute, pair)
+		keyHash := hashKey(pair.Key)
+		filterWord, filterBit := &b.keyFilter[keyHash>>30], uint64(1)<<(keyHash>>24%64)
+		if *filterWord&filterBit != 0 && b.replaceAttribute(pair, keyHash) {
+			continue
 		}
+		if len(b.attributes) == b.limits.AttributeCountLimit {
+			b.droppedAttributeCount++
+			continue
+		}
+		*filterWord |= filterBit
+		offset := len(b.buffer)
+		b.attributes = append(b.attributes, encodedAttribute{keyHash: keyHash, offset: uint32(offset)})
+		if cap(b.buffer)-offset >= shortAttributeBytes && b.limits.AttributeValueLengthLimit < 0 {
+			if byteCount := putShortAttribute((*[shortAttributeBytes]byte)(b.buffer[offset:offset+shortAttributeBytes]), pair); byteCount > 0 {
+				b.buffer = b.buffer[:offset+byteCount]
+				continue
+			}
+		}
+		b.buffer = slices.Grow(b.appendSpanAttribute(b.buffer, pair), shortAttributeBytes)
 	}
 }
 
+func (b *spanBuilder) appendSpanAttribute(buffer []byte, pair *attribute.KeyValue) []byte {
+	value := limitValue(pair.Value, b.limits.AttributeValueDepthLimit, b.limits.AttributeValueLengthLimit)
+	return appendAttribute(buffer, tagSpanAttribute, &attribute.KeyValue{Key: pair.Key, Value: value})
+}
+
 // replaceAttribute overwrites the attribute with the same key, in its position, and reports whether there was one.
-func (b *spanBuilder) replaceAttribute(pair *attribute.KeyValue) bool {
-	for index := range b.attributes {
-		if b.attributes[index].key != pair.Key {
+func (b *spanBuilder) replaceAttribute(pair *attribute.KeyValue, keyHash uint32) bool {
+	for index, previous := range b.attributes {
+		if previous.keyHash != keyHash || string(b.getKey(previous)) != string(pair.Key) {
 			continue
 		}
-		offset := b.attributes[index].offset
+		offset := int(previous.offset)
 		_, _, previousBytes := protowire.ConsumeField(b.buffer[offset:])
-		replacement := appendAttribute(nil, tagSpanAttribute, pair)
+		replacement := b.appendSpanAttribute(nil, pair)
 		b.buffer = slices.Replace(b.buffer, offset, offset+previousBytes, replacement...)
 		for later := index + 1; later < len(b.attributes); later++ {
-			b.attributes[later].offset += len(replacement) - previousBytes
+			b.attributes[later].offset += uint32(len(replacement) - previousBytes)
 		}
 		return true
 	}
@@ -203,7 +226,7 @@ func (b *spanBuilder) appendLimitedAttributes(buffer []byte, tag, droppedCountTa
 
 func (b *spanBuilder) addEvent(name string, t time.Time, attributes []attribute.KeyValue) {
 	buffer, offset := beginMessage(b.events.buffer, tagEvent)
-	buffer = appendOptionalString(appendTime(buffer, tagEventTime, t), tagEventName, name)
+	buffer = appendOptionalString(appendTime(buffer, tagEventTime, t.UnixNano()), tagEventName, name)
 	buffer = b.appendLimitedAttributes(buffer, tagEventAttribute, tagEventDroppedAttributeCount, attributes, b.limits.AttributePerEventCountLimit)
 	b.events.buffer = endMessage(buffer, offset)
 	b.events.commitMessage(b.limits.EventCountLimit)
@@ -223,7 +246,7 @@ func (b *spanBuilder) addLink(link trace.Link) {
 }
 
 // finishSpan returns the encoded span, which is valid until the next beginSpan, and resets the builder.
-func (b *spanBuilder) finishSpan(endTime time.Time) []byte {
+func (b *spanBuilder) finishSpan(endUnixNano int64) []byte {
 	buffer := appendCount(b.buffer, tagDroppedAttributeCount, b.droppedAttributeCount)
 	buffer = b.links.moveTo(b.events.moveTo(buffer, tagDroppedEventCount), tagDroppedLinkCount)
 	buffer, offset := beginMessage(appendOptionalString(buffer, tagSpanName, b.name), tagStatus)
@@ -233,7 +256,7 @@ func (b *spanBuilder) finishSpan(endTime time.Time) []byte {
 	case codes.Error:
 		buffer = append(appendOptionalString(buffer, tagStatusMessage, b.statusMessage), tagStatusCode, byte(otlp.StatusError))
 	}
-	b.buffer = appendTime(endMessage(buffer, offset), tagEndTime, endTime)
-	b.attributes, b.keyFilter, b.droppedAttributeCount, b.statusCode = b.attributes[:0], 0, 0, codes.Unset
+	b.buffer = appendTime(endMessage(buffer, offset), tagEndTime, endUnixNano)
+	b.attributes, b.keyFilter, b.droppedAttributeCount, b.statusCode = b.attributes[:0], [4]uint64{}, 0, codes.Unset
 	return b.buffer
 }

@@ -132,6 +132,15 @@ func drawOperation(t *rapid.T) func(trace.Span) {
 
 type deliberatePanic string
 
+// clearPanicTime removes the only timestamp that a program cannot set.
+func clearPanicTime(spans *tracepb.ResourceSpans) {
+	for _, event := range spans.ScopeSpans[0].Spans[0].Events {
+		if event.Name == "exception" && time.Since(time.Unix(0, int64(event.TimeUnixNano))).Abs() < time.Minute {
+			event.TimeUnixNano = 0
+		}
+	}
+}
+
 // drawProgram returns API calls that record one span.
 func drawProgram(t *rapid.T) func(trace.TracerProvider) (trace.SpanContext, any) {
 	scopeName, spanName, parent, endTime := drawText(t), drawText(t), drawSpanContext(t), drawTime(t)
@@ -191,7 +200,10 @@ func TestSpansEqualThoseOfStockSDK(t *testing.T) {
 		if !expectedIDs.Equal(actualIDs) || expectedPanic != actualPanic || len(records.Spans) != 1 {
 			r.Fatalf("expected one span, context %v and panic %v; actual %d, %v and %v", expectedIDs, expectedPanic, len(records.Spans), actualIDs, actualPanic)
 		}
-		if expected, actual := stock.exported[0], decodeSpan(t, records.Spans[0]); !proto.Equal(expected, actual) {
+		expected, actual := stock.exported[0], decodeSpan(t, records.Spans[0])
+		clearPanicTime(expected)
+		clearPanicTime(actual)
+		if !proto.Equal(expected, actual) {
 			r.Fatalf("expected %v\nactual   %v", expected, actual)
 		}
 	})

@@ -84,14 +84,6 @@ func appendAttributes(buffer []byte, tag byte, attributes []attribute.KeyValue) 
 }
 
 func appendAttribute(buffer []byte, tag byte, pair *attribute.KeyValue) []byte {
-	const framingBytes = 6 // The tags and one-byte lengths of the key, the value and the string.
-	if pair.Value.Type() == attribute.STRING {
-		text := pair.Value.AsString()
-		if length := framingBytes + len(pair.Key) + len(text); length <= maxOneByteLength {
-			buffer = append(append(buffer, tag, byte(length), tagKey, byte(len(pair.Key))), pair.Key...)
-			return append(append(buffer, tagValue, byte(len(text)+2), tagStringValue, byte(len(text))), text...)
-		}
-	}
 	buffer, offset := beginMessage(buffer, tag)
 	buffer = appendString(buffer, tagKey, string(pair.Key))
 	return endMessage(appendValue(buffer, tagValue, &pair.Value), offset)

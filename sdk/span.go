@@ -135,15 +135,16 @@ func (s *span) writeSpan(endTime time.Time) {
 	if builder == nil {
 		return
 	}
-	if endTime.IsZero() {
-		endTime = builder.startTime.Add(time.Since(builder.startTime)) // Monotonic.
+	endUnixNano := builder.clock.getEndUnixNano()
+	if !endTime.IsZero() {
+		endUnixNano = endTime.UnixNano()
 	}
 	if !s.injected.Load() && builder.expectsCallee() {
 		// Another propagator may have sent the context. A visit with an unknown caller makes the trace broadcast.
 		unknown := s.tracer.provider.StartVisit(CallContext{TraceID: s.visit.traceID})
 		unknown.End()
 	}
-	encoded := builder.finishSpan(endTime)
+	encoded := builder.finishSpan(endUnixNano)
 	s.visit.writeScopedSpan(&s.tracer.scope, encoded)
 	s.visit.release()
 	if cap(encoded) <= maxPooledBuilderBytes {

@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"go.opentelemetry.io/otel/attribute"
@@ -120,15 +119,15 @@ func (t *tracer) Start(ctx context.Context, name string, options ...trace.SpanSt
 	if len(options) > 0 {
 		config = t.provider.applyOtherOptions(options)
 	}
-	startTime := config.Timestamp()
-	if startTime.IsZero() {
-		startTime = time.Now()
-	}
 	s := t.provider.allocateSpan(trace.SpanFromContext(ctx), config.NewRoot())
 	s.parentContext, s.tracer = ctx, t
 	binary.LittleEndian.PutUint64(s.id[:], generateID())
 	s.builder = t.provider.builders.Get().(*spanBuilder)
-	s.builder.beginSpan(s, name, config.SpanKind(), startTime)
+	startUnixNano := s.builder.clock.getStartUnixNano()
+	if timestamp := config.Timestamp(); !timestamp.IsZero() {
+		startUnixNano = timestamp.UnixNano()
+	}
+	s.builder.beginSpan(s, name, config.SpanKind(), startUnixNano)
 	for _, option := range options {
 		if attributes, ok := t.provider.viewAttributes(option); ok {
 			s.builder.setAttributes(attributes)

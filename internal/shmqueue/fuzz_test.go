@@ -44,7 +44,7 @@ func FuzzDrain(f *testing.F) {
 		m := &mapping{geometry: planGeometry(minQueueBytes, 1), data: data, header: (*sharedHeader)(unsafe.Pointer(&data[0]))}
 		copy(m.getSourceTable(), sourceTable)
 		lane := m.getRing(0)
-		lane.copyIn(tail, records)
+		lane.copyIn(int(tail%minLaneBytes), records)
 		lane.tail.Store(tail)
 		lane.head.Store(tail + uint64(len(records)))
 		q, err := newQueueReader(1, m)

@@ -151,13 +151,15 @@ type ring struct {
 	data []byte
 }
 
-func (r ring) copyIn(position uint64, source []byte) {
-	if copied := copy(r.data[position%uint64(len(r.data)):], source); copied < len(source) {
-		copy(r.data, source[copied:])
+// copyIn writes source at offset, wrapping around, and returns the offset that follows it.
+func (r *ring) copyIn(offset int, source []byte) int {
+	if copied := copy(r.data[offset:], source); copied < len(source) {
+		return copy(r.data, source[copied:])
 	}
+	return offset + len(source)
 }
 
-func (r ring) copyOut(destination []byte, position uint64) {
+func (r *ring) copyOut(destination []byte, position uint64) {
 	copied := copy(destination, r.data[position%uint64(len(r.data)):])
 	copy(destination[copied:], r.data)
 }

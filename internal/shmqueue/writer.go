@@ -16,6 +16,10 @@ import (
 // less. It trades wake-ups of the agent against the time for which one drain holds the agent's lock.
 const maxUndrainedBytes = 1 << 20
 
+// prefetchDistanceBytes is how far ahead of head the lane is prefetched. The store of head waits for the record's
+// cache lines, which the agent's core read last. See journal/go-library.md.
+const prefetchDistanceBytes = 2 << 10
+
 // Scope is a registered instrumentation scope.
 type Scope struct {
 	offset uint16
@@ -46,10 +50,11 @@ type laneWriter struct {
 	mutex sync.Mutex
 	ring
 	position  uint64 // The private copy of head.
+	offset    int    // position modulo the capacity.
 	knownTail uint64 // At most tail. It avoids reading the server's cache line for each record.
 	watermark uint64
 	backlog   backlog
-	_         [40]byte // Pads the struct to two cache lines.
+	_         [32]byte // Pads the struct to two cache lines.
 }
 
 func newWriter(resource []byte, maxBacklogBytes int64, wake signal) *writer {
@@ -146,13 +151,13 @@ func (lane *laneWriter) hasRoom(byteCount int) bool {
 }
 
 func (w *writer) publishLocked(lane *laneWriter, prefix, body []byte) {
-	lane.copyIn(lane.position, prefix)
-	lane.position += uint64(len(prefix))
-	if len(body) > 0 {
-		lane.copyIn(lane.position, body)
-		lane.position += uint64(len(body))
-	}
+	byteCount := len(prefix) + len(body)
+	lane.offset = lane.copyIn(lane.copyIn(lane.offset, prefix), body)
+	lane.position += uint64(byteCount)
 	lane.head.Store(lane.position)
+	if end := lane.offset + prefetchDistanceBytes; end <= len(lane.data) {
+		prefetchForWrite(lane.data[end-min(byteCount, prefetchDistanceBytes) : end])
+	}
 	if lane.position-lane.knownTail >= lane.watermark && w.header.doorbellArmed.Load() != 0 {
 		lane.knownTail = lane.tail.Load()
 		if lane.position-lane.knownTail >= lane.watermark {
@@ -259,6 +264,7 @@ func (w *writer) adoptQueueLocked(lossSinceUnixNano int64) {
 		lane := &w.lanes[index]
 		lane.ring = w.queue.getRing(index)
 		lane.position, lane.knownTail = lane.head.Load(), lane.tail.Load()
+		lane.offset = int(lane.position % uint64(len(lane.data)))
 		lane.watermark = uint64(min(w.queue.laneBytes/4, maxUndrainedBytes/w.queue.laneCount))
 	}
 }
