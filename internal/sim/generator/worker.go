@@ -56,7 +56,7 @@ type worker struct {
 func (g *Generator) newWorker(index int, hostIndexes []int) *worker {
 	w := &worker{
 		Generator: g, index: index, isOwned: make([]bool, len(g.hosts)),
-		builder: g.workload.NewBuilder(), encoder: g.workload.NewSpanEncoder(g.clock.Epoch),
+		builder: g.workload.NewBuilder(),
 	}
 	for _, hostIndex := range hostIndexes {
 		w.owned, w.isOwned[hostIndex] = append(w.owned, g.hosts[hostIndex]), true
@@ -68,6 +68,7 @@ func (g *Generator) newWorker(index int, hostIndexes []int) *worker {
 }
 
 func (w *worker) runTicks(ctx context.Context) {
+	w.encoder = w.workload.NewSpanEncoder(w.clock.Epoch)
 	for tick := 0; tick <= w.getTick(w.endTime) && ctx.Err() == nil; tick++ {
 		tickTime := w.startTime + time.Duration(tick)*w.options.Tick
 		for _, cursor := range w.cursors {
