@@ -27,7 +27,7 @@ import (
 const (
 	testTimeout = 30 * time.Second
 	// electionWindow is how long a test observes a group to show that it elects no leader.
-	electionWindow = 5 * electionTicks * tickInterval
+	electionWindow = 4 * electionTicks * tickInterval
 	testGroupName  = "group"
 )
 

@@ -11,7 +11,7 @@ import (
 // campaignStaggerTicks separates the early campaigns of two followers by more than a round trip, to avoid a split vote.
 const campaignStaggerTicks = 6
 
-// scheduledCampaign is a campaign before the election timeout. It lapses if the term changes or a leader is heard.
+// scheduledCampaign is this replica's turn to campaign. It lapses if the term changes or a leader is heard.
 type scheduledCampaign struct{ term, tick uint64 }
 
 type pendingProposal struct {
@@ -24,11 +24,16 @@ type pendingProposal struct {
 func (r *replica) handleDisconnect(peerID uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.leaderID != peerID {
-		return
+	if r.leaderID == peerID {
+		r.scheduleCampaignLocked()
 	}
+}
+
+// scheduleCampaignLocked gives up on the leader. Followers campaign in the order of the placement, which splits fewer
+// votes than raft's random timeouts do. Those remain for the case that this round elects no leader.
+func (r *replica) scheduleCampaignLocked() {
 	placement := r.group.placement.Load()
-	leader, _ := r.config.findMemberByID(peerID)
+	leader, _ := r.config.findMemberByID(r.leaderID)
 	rank := placement.getRank(r.host.options.NodeName)
 	if placement.getRank(leader.Name) < rank {
 		rank--
@@ -54,6 +59,10 @@ func (r *replica) tickElectionLocked() {
 		r.forgetLeaderLocked(r.term)
 	case r.isCampaignDueLocked():
 		_ = r.node.Campaign() // Never fails. A learner ignores it.
+	case r.leaderID == raft.None && r.campaign.term == r.term && r.tickCount < r.campaign.tick:
+		// Raft's own timeout must not start a campaign out of turn.
+	case r.role == raft.StateFollower && r.leaderID != raft.None && r.tickCount >= r.leaderHeardTick+electionTicks:
+		r.scheduleCampaignLocked()
 	default:
 		r.node.Tick()
 	}

@@ -15,7 +15,7 @@ import (
 const (
 	tickInterval   = 20 * time.Millisecond
 	heartbeatTicks = 4
-	electionTicks  = 25 // A silent leader is replaced after 500 to 1,000 ms.
+	electionTicks  = 32
 
 	maxMessageBytes     = 1 << 20
 	maxInflightMessages = 1024
@@ -38,30 +38,32 @@ type replica struct {
 	goroutines    sync.WaitGroup
 	writerStopped chan struct{}
 
-	mutex          sync.Mutex // Guards the fields below.
-	node           *raft.RawNode
-	config         *configuration // As of applied.
-	term           uint64
-	role           raft.StateType
-	leaderID       uint64
-	leaderAddress  string   // From the last heartbeat. The leader may be missing from an old or empty config.
-	last           position // The last entry, durable or not.
-	commitIndex    uint64
-	snapshotIndex  uint64 // Of the last snapshot from a leader, durable or not.
-	applied        position
-	electedTerm    uint64 // The term in which raft is leader, or 0.
-	leading        bool   // Proposals are accepted: electedTerm has an applied entry and is not being given up.
-	caughtUp       bool   // A linearizable read has succeeded.
-	currency       currency
-	currencyReason string // Why currency is not currencyCurrent.
-	floor          votingFloor
-	proposals      []pendingProposal // Ordered by index.
-	reads          readState
-	disk           diskHealth
-	tickCount      uint64
-	lastHeardTicks map[uint64]uint64 // By member ID.
-	campaign       scheduledCampaign
-	resignTick     uint64 // When an unfinished leadership transfer becomes a resignation, or 0.
+	mutex           sync.Mutex // Guards the fields below.
+	node            *raft.RawNode
+	config          *configuration // As of applied.
+	term            uint64
+	role            raft.StateType
+	leaderID        uint64
+	leaderAddress   string   // From the last heartbeat. The leader may be missing from an old or empty config.
+	last            position // The last entry, durable or not.
+	commitIndex     uint64
+	snapshotIndex   uint64 // Of the last snapshot from a leader, durable or not.
+	applied         position
+	electedTerm     uint64 // The term in which raft is leader, or 0.
+	leading         bool   // Proposals are accepted: electedTerm has an applied entry and is not being given up.
+	caughtUp        bool   // A linearizable read has succeeded.
+	currency        currency
+	currencyReason  string // Why currency is not currencyCurrent.
+	floor           votingFloor
+	proposals       []pendingProposal // Ordered by index.
+	reads           readState
+	disk            diskHealth
+	tickCount       uint64
+	lastHeardTicks  map[uint64]uint64 // By follower ID.
+	leaderHeardTick uint64
+	deferredAppends map[uint64]*raftpb.Message // By follower ID.
+	campaign        scheduledCampaign
+	resignTick      uint64 // When an unfinished leadership transfer becomes a resignation, or 0.
 }
 
 // storage gives raft the metadata of a snapshot that does not exist yet. The applier takes the snapshot when raft
@@ -84,7 +86,8 @@ func openReplica(g *Group) (*replica, error) {
 	r := &replica{
 		group: g, host: g.host, id: log.GetReplicaID(), log: log, config: &configuration{},
 		writeQueue: newBatchQueue[writeTask](), applyQueue: newBatchQueue[func()](),
-		lastHeardTicks: map[uint64]uint64{}, tickCount: 1, writerStopped: make(chan struct{}),
+		lastHeardTicks: map[uint64]uint64{}, deferredAppends: map[uint64]*raftpb.Message{},
+		tickCount: 1, writerStopped: make(chan struct{}),
 	}
 	r.applier.replica = r
 	if err := r.load(); err != nil {
@@ -145,117 +148,12 @@ func (r *replica) tick() {
 	defer r.mutex.Unlock()
 	r.tickCount++
 	r.disk.update(r.tickCount)
+	r.flushAppendsLocked()
 	if r.currency.participates() {
 		r.tickElectionLocked()
 		r.retryReadLocked()
 	}
 	r.dispatchLocked()
-}
-
-// receiveMessage steps a message from a peer, and reports whether the replica was in a state to accept it.
-func (r *replica) receiveMessage(message *raftpb.Message) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if !r.admitMessageLocked(message) {
-		return false
-	}
-	switch message.GetType() {
-	case raftpb.MsgHeartbeat:
-		if message.GetTerm() >= r.term && len(message.Entries) == 1 {
-			r.leaderAddress = string(message.Entries[0].Data)
-		}
-	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:
-		r.lastHeardTicks[message.GetFrom()] = r.tickCount
-	case raftpb.MsgReadIndex:
-		if !r.leading {
-			return false // See sendReadLocked.
-		}
-	case raftpb.MsgApp, raftpb.MsgSnap, raftpb.MsgPreVote, raftpb.MsgVote:
-		if r.disk.err != nil {
-			return false // The response needs a write, so the message would only lengthen the write queue.
-		}
-	}
-	r.stepLocked(message)
-	r.dispatchLocked()
-	return true
-}
-
-func (r *replica) stepLocked(message *raftpb.Message) {
-	if err := r.node.Step(message); err != nil {
-		r.group.logger.Debug("raft message ignored", "type", message.GetType(), "error", err)
-	}
-}
-
-// routeResponsesLocked delivers the messages that waited for a write or an apply.
-func (r *replica) routeResponsesLocked(responses []*raftpb.Message) {
-	for _, response := range responses {
-		if response.GetTo() == r.id {
-			r.stepLocked(response)
-		} else {
-			r.sendLocked(response)
-		}
-	}
-}
-
-// dispatchLocked moves raft's output to the queues. It follows every call that changes r.node.
-func (r *replica) dispatchLocked() {
-	for r.ctx.Err() == nil && r.node.HasReady() {
-		ready := r.node.Ready()
-		r.observeStateLocked(&ready)
-		r.updateLeadershipLocked()
-		for _, message := range ready.Messages {
-			switch message.GetType() {
-			case raftpb.MsgStorageAppend:
-				r.queueWriteLocked(message, ready.MustSync)
-			case raftpb.MsgStorageApply:
-				electedTerm := r.electedTerm
-				r.applyQueue.push(func() { r.applier.applyEntries(message, electedTerm) })
-			case raftpb.MsgSnap:
-				r.applyQueue.push(func() { r.applier.sendSnapshot(message) })
-			default:
-				r.sendLocked(message)
-			}
-		}
-		r.checkFloorReachedLocked()
-		for _, state := range ready.ReadStates {
-			r.confirmReadLocked(state)
-		}
-	}
-}
-
-func (r *replica) observeStateLocked(ready *raft.Ready) {
-	if ready.SoftState != nil {
-		r.role, r.leaderID = ready.RaftState, ready.Lead
-	}
-	if ready.HardState != nil {
-		r.term, r.commitIndex = ready.GetTerm(), ready.GetCommit()
-	}
-	if !raft.IsEmptySnap(ready.Snapshot) {
-		r.last = getPosition(ready.Snapshot.Metadata)
-		r.snapshotIndex = r.last.Index
-	}
-	if count := len(ready.Entries); count > 0 {
-		r.last = getPosition(ready.Entries[count-1])
-	}
-}
-
-func (r *replica) sendLocked(message *raftpb.Message) {
-	switch message.GetType() {
-	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if r.currency != currencyCurrent {
-			return // A campaign includes this replica's own vote.
-		}
-	case raftpb.MsgHeartbeat:
-		// Raft leaves both fields of a heartbeat unused. See isRolledBackLocked and leaderAddress.
-		commitTerm, _ := r.log.GetStorage().Term(message.GetCommit())
-		self, _ := r.config.findMemberByID(r.id)
-		message.LogTerm, message.Entries = &commitTerm, []*raftpb.Entry{{Data: []byte(self.Address)}}
-	}
-	if member, found := r.config.findMemberByID(message.GetTo()); found {
-		r.host.sender.Send(member.Address, message)
-	} else if message.GetTo() == r.leaderID && r.leaderAddress != "" {
-		r.host.sender.Send(r.leaderAddress, message)
-	}
 }
 
 func (r *replica) getUnreadyReasonLocked() string {

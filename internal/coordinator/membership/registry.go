@@ -33,6 +33,9 @@ func (c *Cluster) RegisterHost(host model.HostInfo) {
 	q := &c.registrations
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if previous, found := q.announced[host.Name]; found { // The previous incarnation may not have been submitted yet.
+		host = supersedeHost(previous, host)
+	}
 	q.announced[host.Name], q.pending[host.Name] = host, true
 }
 

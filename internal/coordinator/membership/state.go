@@ -54,6 +54,11 @@ func (s *clusterState) containsHost(host model.HostInfo) bool {
 		slices.Equal(s.Hosts[index].Addresses, host.Addresses) && slices.Equal(s.Hosts[index].Services, host.Services)
 }
 
+func supersedeHost(previous, host model.HostInfo) model.HostInfo {
+	host.Reincarnated = host.Reincarnated || previous.Reincarnated || previous.Incarnation != host.Incarnation
+	return host
+}
+
 // applyCommand returns the state after c.
 func (s *clusterState) applyCommand(c *command) *clusterState {
 	next := *s
@@ -70,9 +75,7 @@ func (s *clusterState) applyCommand(c *command) *clusterState {
 	next.Hosts = slices.Clone(next.Hosts)
 	for _, host := range c.RegisterHosts {
 		if index, found := next.findHost(host.Name); found {
-			previous := next.Hosts[index]
-			host.Reincarnated = host.Reincarnated || previous.Reincarnated || previous.Incarnation != host.Incarnation
-			next.Hosts[index] = host
+			next.Hosts[index] = supersedeHost(next.Hosts[index], host)
 		} else {
 			next.Hosts = slices.Insert(next.Hosts, index, host)
 		}
