@@ -48,6 +48,7 @@ func testExportResumesAfterFailover(t *testing.T, fixture backendFixture) {
 	if _, err := cluster.getLeaderShard().ExportBatch(t.Context(), sink); !errors.Is(err, sink.flushErr) {
 		t.Fatalf("export returned %v, expected the error of the sink", err)
 	}
+	waitUntil(t, "all packs are sealed", func() bool { return cluster.getLeaderShard().getCatalog().Open.Length == 0 })
 	time.Sleep(4 * fixture.config.Retention)
 	sink.flushErr = nil
 	batchCount := 0

@@ -33,7 +33,6 @@ func StartS3(t testing.TB) *minio.Client {
 	}
 	config := fmt.Sprintf(`{"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
 		"credentials": [{"accessKey": %q, "secretKey": %q}]}]}`, S3AccessKeyID, S3SecretAccessKey)
-	// By default a bucket gets seven volumes, and writes block for 15 s after the start while it waits for the second.
 	startProcess(t, "weed", config, "WEED_MASTER_VOLUME_GROWTH_COPY_1=1", arguments...)
 
 	client, err := minio.New("127.0.0.1:"+ports[0], &minio.Options{
@@ -44,8 +43,11 @@ func StartS3(t testing.TB) *minio.Client {
 	}
 	WaitUntil(t, func() error { return client.MakeBucket(t.Context(), S3Bucket, minio.MakeBucketOptions{}) })
 	WaitUntil(t, func() error {
-		if _, err := client.PutObject(t.Context(), S3Bucket, "probe", strings.NewReader("x"), 1, minio.PutObjectOptions{}); err != nil {
-			return err
+		// The server takes one write at once, and no further one until it has run for 15 s.
+		for range 2 {
+			if _, err := client.PutObject(t.Context(), S3Bucket, "probe", strings.NewReader("x"), 1, minio.PutObjectOptions{}); err != nil {
+				return err
+			}
 		}
 		return client.RemoveObject(t.Context(), S3Bucket, "probe", minio.RemoveObjectOptions{})
 	})

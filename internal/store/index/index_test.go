@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
@@ -118,5 +119,30 @@ func TestCommitsDiscardedByForcedRecoveryAreRemoved(t *testing.T) {
 		if expected := [][]Location{{{0, 1}}, {}, {{1, 1}}}; !reflect.DeepEqual(actual, expected) {
 			t.Errorf("isSealed=%t: pages are %v with error %v, expected %v", isSealed, actual, err, expected)
 		}
+	}
+}
+
+// BenchmarkIndex indexes 10 million traces without terms, merges included, and then finds random ones.
+func BenchmarkIndex(b *testing.B) {
+	const packCount, packSize, lookupCount = 305, 1 << 15, 300_000
+	for b.Loop() {
+		x, ids, startTime := openTestIndex(b, b.TempDir()), make([]model.TraceID, packSize), time.Now()
+		var state catalog.Catalog
+		for pack := range packCount {
+			for offset := range ids {
+				ids[offset] = makeTraceID(pack*packSize + offset)
+			}
+			requireNoError(b, x.SealPack(addPack(b, x, &state, uint64(pack+1), ids...)))
+			requireNoError(b, x.Compact(b.Context(), 0))
+		}
+		b.ReportMetric(float64(time.Since(startTime))/(packCount*packSize), "ns/insert")
+		startTime = time.Now()
+		for number := range lookupCount {
+			pages, err := x.FindPages(&state, []model.TraceID{makeTraceID(number * 33)})
+			if err != nil || len(pages[0]) != 1 {
+				b.Fatalf("pages are %v with error %v, expected one", pages, err)
+			}
+		}
+		b.ReportMetric(float64(time.Since(startTime))/lookupCount, "ns/lookup")
 	}
 }

@@ -23,7 +23,7 @@ const (
 	minMeanObjectBytes = 1 << 20
 )
 
-// Maintain, on the leader, deletes the objects that state rules out and merges sealed packs of small objects.
+// Maintain deletes the objects that state rules out and merges sealed packs of small objects, if leading is set.
 // It sends requests only after a pack was sealed or has expired. Calls must not overlap.
 func (b *Backend) Maintain(ctx context.Context, state *catalog.Catalog, leading bool) ([]catalog.Loss, error) {
 	b.dropLargeListings(state)
