@@ -16,7 +16,6 @@ rules:
     attribute: {key: payment.result, equals: declined}
   - name: lock_timeout
     attribute: {key: error.type, matches: "(?i)lock.*timeout"}
-    dry_run: true
   - name: rare_client
     rare_attribute: {key: user_agent.original, max_share: 0.001}
   - name: retries

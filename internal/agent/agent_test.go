@@ -1,0 +1,123 @@
+package agent
+
+import (
+	"bytes"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/pflag"
+	"go.uber.org/goleak"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+	"github.com/dalmora-pay/retrace/internal/shmqueue"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// newConfig returns the settings of an agent whose coordinator never answers.
+func newConfig(t *testing.T, arguments ...string) (config Config) {
+	directory, err := os.MkdirTemp("", "agent") // The path of t.TempDir may be too long for a Unix socket.
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(directory) })
+	coordinator, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { coordinator.Close() })
+	flags := pflag.NewFlagSet("agent", pflag.ContinueOnError)
+	config.RegisterFlags(flags)
+	if err := flags.Parse(append([]string{
+		"--http-address=127.0.0.1:0", "--grpc-address=127.0.0.1:0", "--buffer-size=8MB", "--coordinators", coordinator.Addr().String(),
+		"--data-dir", directory, "--buffer-dir", filepath.Join(directory, "buffer"), "--socket", filepath.Join(directory, "socket"),
+	}, arguments...)); err != nil {
+		t.Fatal(err)
+	}
+	return config
+}
+
+func startAgent(t *testing.T, config Config) *Agent {
+	a, err := Start(config, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := a.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return a
+}
+
+func requireResponse(t *testing.T, a *Agent, method, path string, body []byte, expectedStatus int, expectedText string) {
+	t.Helper()
+	request, _ := http.NewRequest(method, "http://"+a.httpAddress.String()+path, bytes.NewReader(body))
+	request.Header.Set("Content-Type", "application/x-protobuf")
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if text, _ := io.ReadAll(response.Body); response.StatusCode != expectedStatus || !strings.Contains(string(text), expectedText) {
+		t.Errorf("%s: expected status %d and %q, actual %d and %q", path, expectedStatus, expectedText, response.StatusCode, text)
+	}
+}
+
+func TestRestartKeepsSpansOfBothInputs(t *testing.T) {
+	config := newConfig(t)
+	a, source := startAgent(t, config), otlptest.NewSource("library")
+	producer := shmqueue.NewClient(shmqueue.ClientOptions{SocketPath: config.SocketPath, Resource: source.Resource, LaneCount: 1, OnError: func(error) {}})
+	defer producer.Close(t.Context())
+	if err := producer.WaitUntilConnected(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	span := otlptest.Marshal(otlptest.NewSpan(1, "name"))
+	requireResponse(t, a, http.MethodPost, "/v1/traces", otlptest.NewRequest("stock", span), http.StatusOK, "")
+	if err := a.Close(); err != nil {
+		t.Fatal(err)
+	}
+	scope := producer.RegisterScope(source.Scope)
+	producer.WriteSpan(&scope, otlptest.NewTraceID(1), span)
+	producer.WriteSpan(&scope, otlptest.NewTraceID(2), span) // The span belongs to another trace.
+	producer.WriteSpan(&scope, otlptest.NewTraceID(3), []byte("malformed"))
+
+	a = startAgent(t, config)
+	for number, expectedCount := range map[int]uint32{1: 2, 2: 0, 3: 0} {
+		a.pipeline.runLocked(func() {
+			report := a.pipeline.Pin(&model.PinRequest{TraceID: otlptest.NewTraceID(number)})
+			if report.SeenSpanCount != expectedCount || (report.Flags&model.ReportRecordsDropped != 0) != (expectedCount == 0) {
+				t.Errorf("trace %d: expected %d spans, actual report %+v", number, expectedCount, report)
+			}
+		})
+	}
+	if services := a.getStatus().Services; !slices.Contains(services, "library") {
+		t.Errorf("unexpected services %q", services)
+	}
+	requireResponse(t, a, http.MethodGet, "/api/v1/status", nil, http.StatusOK, `"pin_count":3`)
+	requireResponse(t, a, http.MethodGet, "/metrics", nil, http.StatusOK, "retrace_agent_invalid_queue_records_total 2")
+	requireResponse(t, a, http.MethodGet, "/readyz", nil, http.StatusServiceUnavailable, "no coordinator is connected")
+	requireResponse(t, a, http.MethodPost, "/api/v1/rules/reload", nil, http.StatusBadRequest, "without --rules")
+}
+
+func TestStartNamesTheInvalidSetting(t *testing.T) {
+	for _, argument := range []string{
+		"--coordinators=no-port", "--host-addresses=name", "--redact-pattern=(", "--forward-endpoint=no-scheme",
+		"--http-address=127.0.0.1:65536", "--grpc-address=127.0.0.1:65536",
+	} {
+		expected, _, _ := strings.Cut(argument, "=")
+		if _, err := Start(newConfig(t, argument), slog.New(slog.DiscardHandler), prometheus.NewRegistry()); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("expected an error that names %s, actual %v", expected, err)
+		}
+	}
+}
