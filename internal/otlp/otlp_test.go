@@ -153,15 +153,16 @@ func TestMalformedSpanCostsNoOtherSpan(t *testing.T) {
 	}
 }
 
-func TestTruncatedRequestYieldsOnlyWholeSpans(t *testing.T) {
-	spans := otlptest.GenerateHTTPSpans(1, 3)
-	request := otlptest.NewRequest("service", spans...)
-	for length := 1; length < len(request); length++ {
+func TestTruncatedRequestYieldsOnlyWholeResources(t *testing.T) {
+	spans := otlptest.GenerateHTTPSpans(1, 4)
+	whole, truncated := otlptest.NewRequest("first", spans[:2]...), otlptest.NewRequest("second", spans[2:]...)
+	for length := 1; length < len(truncated); length++ {
 		var actual [][]byte
-		err := otlp.ScanRequest(request[:length], func(_ *otlp.Source, _ model.TraceID, span []byte) { actual = append(actual, span) })
-		expected := slices.DeleteFunc(slices.Clone(spans), func(span []byte) bool { return !bytes.Contains(request[:length], span) })
-		if !errors.Is(err, otlp.ErrMalformedRequest) || !slices.EqualFunc(expected, actual, bytes.Equal) {
-			t.Fatalf("length %d: expected %d spans, actual %d and error %v", length, len(expected), len(actual), err)
+		err := otlp.ScanRequest(slices.Concat(whole, truncated[:length]), func(_ *otlp.Source, _ model.TraceID, span []byte) {
+			actual = append(actual, span)
+		})
+		if !errors.Is(err, otlp.ErrMalformedRequest) || !slices.EqualFunc(spans[:2], actual, bytes.Equal) {
+			t.Fatalf("length %d: expected 2 spans, actual %d and error %v", length, len(actual), err)
 		}
 	}
 }

@@ -50,17 +50,17 @@ type Scanner struct {
 	source    Source
 	fields    SpanFields
 	malformed bool // The request has broken framing.
-	truncated bool // The child that is being visited is incomplete.
 }
 
-// Scan passes every readable span of request to visitor, even if it returns ErrMalformedRequest.
+// Scan passes every readable span of request to visitor, even if it returns ErrMalformedRequest. The spans of a group
+// with broken framing are rejected, because the unreadable part may hold their resource or scope.
 func (scanner *Scanner) Scan(request []byte, visitor Visitor) error {
 	scanner.malformed = false
-	source := &scanner.source
-	scanner.visitChildren(request, requestResourceSpans, func(resourceSpans []byte) {
-		source.Resource = appendHeader(source.Resource[:0], resourceSpans)
-		resourceErr := validateMessage(source.Resource, typeResourceSpans, 0)
-		scanScope := func(scopeSpans []byte) { scanner.scanScopeSpans(scopeSpans, resourceErr, visitor) }
+	scanner.visitChildren(request, requestResourceSpans, func(resourceSpans []byte, framingErr error) {
+		resourceErr := cmp.Or(framingErr, readHeader(&scanner.source.Resource, resourceSpans, typeResourceSpans))
+		scanScope := func(scopeSpans []byte, framingErr error) {
+			scanner.scanScopeSpans(scopeSpans, cmp.Or(resourceErr, framingErr), visitor)
+		}
 		if scanner.visitChildren(resourceSpans, groupChildren, scanScope) == 0 {
 			scanner.visitChildren(resourceSpans, legacyScopeSpans, scanScope)
 		}
@@ -72,61 +72,71 @@ func (scanner *Scanner) Scan(request []byte, visitor Visitor) error {
 	return nil
 }
 
-func (scanner *Scanner) scanScopeSpans(scopeSpans []byte, resourceErr error, visitor Visitor) {
-	scanner.source.Scope = appendHeader(scanner.source.Scope[:0], scopeSpans)
-	sourceErr := cmp.Or(resourceErr, validateMessage(scanner.source.Scope, typeScopeSpans, 0))
-	if sourceErr == nil {
+func (scanner *Scanner) scanScopeSpans(scopeSpans []byte, groupErr error, visitor Visitor) {
+	if groupErr = cmp.Or(groupErr, readHeader(&scanner.source.Scope, scopeSpans, typeScopeSpans)); groupErr == nil {
 		visitor.VisitSource(&scanner.source)
 	}
-	scanner.visitChildren(scopeSpans, groupChildren, func(span []byte) {
-		err := sourceErr
-		if scanner.truncated {
-			err = errMalformedSpan
-		} else if err == nil {
+	// A truncated span implies groupErr.
+	scanner.visitChildren(scopeSpans, groupChildren, func(span []byte, _ error) {
+		err := groupErr
+		if err == nil {
 			err = ValidateSpan(span, &scanner.fields)
 		}
 		if err != nil {
-			id, _ := findChild(span, spanTraceID)
-			visitor.RejectSpan(convertTraceID(id), err)
+			visitor.RejectSpan(recoverTraceID(span), err)
 			return
 		}
 		visitor.VisitSpan(span, &scanner.fields)
 	})
 }
 
-// visitChildren visits the fields with this number and returns their count. It also visits what is present of a
-// truncated last field, so that the spans before the truncation are found.
-func (scanner *Scanner) visitChildren(message []byte, number protowire.Number, visit func(child []byte)) (childCount int) {
+// recoverTraceID returns the trace ID of a malformed span, or zero. Most encoders write it first, but the
+// OpenTelemetry Collector writes fields in descending order, so there it follows the damage.
+func recoverTraceID(span []byte) model.TraceID {
+	const fieldSize = 2 + len(model.TraceID{})
+	id, _ := findChild(span, spanTraceID)
+	if id == nil && len(span) > fieldSize {
+		id, _ = cutShortField(span[len(span)-fieldSize:], spanTraceID)
+	}
+	return convertTraceID(id)
+}
+
+// visitChildren visits the fields with this number and returns their count. It passes what is present of a truncated
+// last field together with ErrMalformedRequest, so that the traces in it are found.
+func (scanner *Scanner) visitChildren(message []byte, number protowire.Number, visit func(child []byte, framingErr error)) (childCount int) {
 	var f field
 	for len(message) > 0 {
+		var framingErr error
 		size := f.read(message)
-		isChild := f.number == number
-		if size == 0 || isChild && f.bytes == nil {
+		if message = message[size:]; size == 0 {
+			message, framingErr = nil, ErrMalformedRequest
+		}
+		if size == 0 || f.number == number && f.bytes == nil {
 			scanner.malformed = true
 		}
-		if isChild && f.bytes != nil {
-			scanner.truncated = size == 0
-			visit(f.bytes)
+		if f.number == number && f.bytes != nil {
+			visit(f.bytes, framingErr)
 			childCount++
 		}
-		if size == 0 {
-			break
-		}
-		message = message[size:]
 	}
 	return childCount
 }
 
-// appendHeader appends the fields of a ResourceSpans or a ScopeSpans other than its children.
-func appendHeader(destination, group []byte) []byte {
+// readHeader overwrites header with the fields of a ResourceSpans or a ScopeSpans other than its children, and
+// validates them.
+func readHeader(header *[]byte, group []byte, message fieldType) error {
 	var f field
-	for size := f.read(group); size > 0; size = f.read(group) {
+	for *header = (*header)[:0]; len(group) > 0; {
+		size := f.read(group)
+		if size == 0 {
+			return ErrMalformedRequest
+		}
 		if f.number != groupChildren && f.number != legacyScopeSpans {
-			destination = append(destination, group[:size]...)
+			*header = append(*header, group[:size]...)
 		}
 		group = group[size:]
 	}
-	return destination
+	return validateMessage(*header, message, 0)
 }
 
 // ScanRequest calls visit for each valid span of request, and returns an error if anything in it is malformed.

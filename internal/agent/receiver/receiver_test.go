@@ -163,7 +163,7 @@ func TestExport(t *testing.T) {
 			otlptest.NewRequest("service", valid, other[:len(other)-1], valid),
 			effects{RejectedCount: 1, SpanCount: 2, Dropped: []model.TraceID{otlptest.NewTraceID(2)}},
 		},
-		"truncated":                {pair[:len(pair)-1], effects{Code: codes.InvalidArgument, SpanCount: 1, Dropped: []model.TraceID{otlptest.NewTraceID(1)}}},
+		"truncated":                {pair[:len(pair)-1], effects{Code: codes.InvalidArgument, Dropped: []model.TraceID{otlptest.NewTraceID(1)}}},
 		"not protobuf":             {[]byte("not protobuf"), effects{Code: codes.InvalidArgument}},
 		"spans above the size cap": {bytes.Repeat(large, 2100), effects{Code: codes.ResourceExhausted, HostLoss: true}},
 	} {
