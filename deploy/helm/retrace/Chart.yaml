@@ -1,0 +1,5 @@
+apiVersion: v2
+name: retrace
+description: Retrace agents and coordinators
+version: 0.1.0
+appVersion: v0.1.0

@@ -1,0 +1,56 @@
+{{- $labels := include "retrace.labels" (list . "agent") -}}
+apiVersion: apps/v1
+kind: DaemonSet
+metadata:
+  name: {{ .Release.Name }}-agent
+spec:
+  selector: {matchLabels: {{ $labels }}}
+  template:
+    metadata:
+      labels: {{ $labels }}
+      annotations: {checksum/settings: {{ list .Values.agent.settings .Values.agent.rules | toYaml | sha256sum | quote }}}
+    spec:
+      enableServiceLinks: false # Their RETRACE_* variables would be read as settings.
+      automountServiceAccountToken: false
+      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+      tolerations: {{ toJson .Values.agent.tolerations }}
+      securityContext: {runAsUser: 0} # The kubelet creates host paths as root.
+      containers:
+        - {{ include "retrace.container" . | indent 10 | trim }}
+          args:
+            - agent
+            - --config=/settings/agent.yaml
+            - --credentials-dir=/credentials
+            - --data-dir=/data
+            - --buffer-dir=/buffer/agent
+            - --socket=/run/retrace/agent.sock
+            - --host=$(HOST_NAME)
+            - --host-addresses=$(HOST_IP)
+            - --grpc-address=0.0.0.0:4317
+            - --http-address=0.0.0.0:4318
+            - --coordinators={{ include "retrace.peers" . }}
+            {{- if .Values.agent.rules }}
+            - --rules=/settings/rules.yaml
+            {{- end }}
+          env:
+            - {name: HOST_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
+          ports:
+            - {name: grpc, containerPort: 4317, hostPort: 4317}
+            - {name: http, containerPort: 4318, hostPort: 4318}
+          livenessProbe: {httpGet: {path: /healthz, port: http}, failureThreshold: 6}
+          readinessProbe: {httpGet: {path: /readyz, port: http}}
+          resources: {{ toJson .Values.agent.resources }}
+          volumeMounts:
+            - {name: buffer, mountPath: /buffer}
+            - {name: socket, mountPath: /run/retrace}
+            - {name: data, mountPath: /data}
+            - {name: settings, mountPath: /settings}
+            - {name: credentials, mountPath: /credentials}
+      volumes:
+        # The host's tmpfs keeps the buffer when the pod is replaced.
+        - {name: buffer, hostPath: {path: /dev/shm/{{ .Release.Name }}-agent, type: DirectoryOrCreate}}
+        - {name: socket, hostPath: {path: /run/retrace, type: DirectoryOrCreate}}
+        - {name: data, hostPath: {path: /var/lib/{{ .Release.Name }}-agent, type: DirectoryOrCreate}}
+        - {name: settings, configMap: {name: {{ .Release.Name }}-settings}}
+        - {name: credentials, secret: {secretName: {{ .Values.agent.credentialsSecret }}}}

@@ -1,0 +1,59 @@
+groups:
+  - name: retrace
+    rules:
+      - alert: RetraceTriggersUnavailable
+        expr: sum(rate(retrace_agent_triggers_total{outcome="unavailable"}[2m])) / sum(rate(retrace_agent_triggers_total[2m])) > 0.01
+        for: 3m
+        labels: {severity: critical}
+        annotations: {summary: "Triggers get no answer. Run `retrace status` and look for a shard without a leader."}
+      - alert: RetraceStoredDataLost
+        expr: retrace_store_lost_bytes > 0
+        labels: {severity: critical}
+        annotations: {summary: "No replica of shard {{ $labels.shard }} has a valid copy of some segments."}
+      - alert: RetraceStorageFull
+        expr: retrace_store_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Shard {{ $labels.shard }} refuses triggers. Add disk space or shorten --retention."}
+      - alert: RetraceWritesFailing
+        expr: rate(retrace_raft_write_failures_total[2m]) > 0 or rate(retrace_store_write_failures_total[2m]) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot write its Raft log or segments."}
+      - alert: RetraceTriggersRefused
+        expr: |
+          sum by (name) (rate(retrace_coordinator_triggers_total{outcome="overloaded"}[5m]))
+            / sum by (name) (rate(retrace_coordinator_triggers_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Admission refuses {{ $labels.name }} triggers."}
+      - alert: RetraceTracesIncomplete
+        expr: |
+          sum(rate(retrace_coordinator_revisions_total{status="incomplete"}[10m]))
+            / sum(rate(retrace_coordinator_revisions_total{status!="collecting"}[10m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Over 5% of traces are incomplete. Run `retrace list --status incomplete`."}
+      - alert: RetraceReplicaBehind
+        expr: min_over_time(retrace_store_missing_bytes[30m]) > 100e6
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has lacked segments of shard {{ $labels.shard }} for 30 minutes."}
+      - alert: RetraceSegmentsCorrupt
+        expr: increase(retrace_store_corrupt_bytes_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} returned corrupt data."}
+      - alert: RetraceAgentsDisconnected
+        expr: retrace_coordinator_connected_hosts / retrace_coordinator_hosts < 0.98
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Over 2% of the registered hosts are not connected to {{ $labels.instance }}."}
+      - alert: RetraceHistoryShort
+        expr: retrace_agent_history_seconds < 10 and retrace_agent_ring_wrapped == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} holds under 10 s of spans. Raise --buffer-size."}
+      - alert: RetracePinPressureHigh
+        expr: retrace_agent_pin_pressure_ratio > 0.4
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Pins on {{ $labels.instance }} cause refusals: coordinators do not store them fast enough."}
