@@ -31,7 +31,7 @@ duration_s: 2
 drain_s: 3
 fleet: {hosts: 8}
 classes: [{name: chain, hosts: 4, depth: 3, spans_per_visit: 2}]
-triggers: [{name: slow, classes: {chain: 1}, rate_per_s: 30}]
+triggers: [{name: slow, classes: {chain: 1}, rate_per_s: 20}]
 `
 
 const (

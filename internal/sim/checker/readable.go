@@ -13,10 +13,12 @@ import (
 
 const (
 	// samplesPerS is the highest rate, over the whole fleet, at which the requests of one phase are sampled.
-	samplesPerS     = 50
+	samplesPerS     = 20
 	minPollInterval = 4 * time.Millisecond
-	// pollBackoffDivisor makes the poll interval this fraction of a sample's age, which bounds the relative error.
+	// pollBackoffDivisor makes the poll interval this fraction of a sample's age, or of the lowest of the latest
+	// recentLatencyCount latencies. That bounds both the relative error and the load that polling adds to the cluster.
 	pollBackoffDivisor = 20
+	recentLatencyCount = 32
 )
 
 type readableSample struct {
@@ -24,6 +26,8 @@ type readableSample struct {
 	nextPoll time.Duration
 	latency  time.Duration // InfiniteLatency until a read returns the finished trace.
 }
+
+func (sample *readableSample) isReadable() bool { return sample.latency != report.InfiniteLatency }
 
 // MeasureReadableLatency polls for a sample of the accepted requests until the end of the drain. By trigger name, it
 // returns the times from the trigger until a read returned the finished trace. Polling can only overestimate them.
@@ -36,13 +40,20 @@ func (c *Checker) MeasureReadableLatency(ctx context.Context, reader TraceReader
 		cursors = append(cursors, stream.NewCursor())
 	}
 	var samples, pending []*readableSample
-	for now := time.Duration(0); now < c.endTime && c.clock.WaitUntil(ctx, now); now = max(now+minPollInterval, c.clock.GetTime()) {
+	recentLatencies := make([]time.Duration, recentLatencyCount)
+	for now := time.Duration(0); now < c.endTime && c.clock.WaitUntil(ctx, now); {
 		for _, cursor := range cursors {
 			added := c.selectSamples(builder, cursor, now)
 			samples, pending = append(samples, added...), append(pending, added...)
 		}
 		c.pollSamples(ctx, reader, pending, now)
-		pending = slices.DeleteFunc(pending, func(sample *readableSample) bool { return sample.latency != report.InfiniteLatency })
+		for _, sample := range pending {
+			if sample.isReadable() {
+				recentLatencies = append(recentLatencies[1:], sample.latency)
+			}
+		}
+		pending = slices.DeleteFunc(pending, (*readableSample).isReadable)
+		now = max(now+max(minPollInterval, slices.Min(recentLatencies)/pollBackoffDivisor), c.clock.GetTime())
 	}
 	for _, sample := range samples {
 		if _, isAccepted := c.findFirstTrigger(&sample.request, nil); isAccepted {

@@ -59,7 +59,6 @@ func (w *Workload) appendHTTPAttributes(span []byte, visit *Visit, payloadBytes 
 		span = writer.appendString(span, "http.route", append(append(value, route...), "{id}"...))
 		span = writer.appendString(span, "http.request.method", append(value, "POST"...))
 		span = writer.appendInteger(span, "http.response.status_code", 200)
-		span = writer.appendString(span, "url.scheme", append(value, "https"...))
 		writer.suffixLength = len(strconv.AppendInt(append(writer.suffix[:0], '.'), set, 10))
 	}
 	return span

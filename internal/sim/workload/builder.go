@@ -22,7 +22,7 @@ type hostDraw struct{ host, retryHost int32 }
 type Builder struct {
 	workload *Workload
 	request  Request
-	class    *scenario.Class
+	class    *class
 	random   random
 
 	draws       []hostDraw
@@ -59,11 +59,11 @@ func (b *Builder) BuildRequestOnHosts(arrival Arrival, isSelected []bool) *Reque
 func (b *Builder) drawHosts(arrival Arrival) {
 	fleet, phase := &b.workload.Scenario.Fleet, arrival.Stream.Phase
 	b.random = random(arrival.getSeed())
-	b.class = &b.workload.Scenario.Classes[arrival.Stream.classTable.drawIndex(&b.random)]
+	b.class = &b.workload.classes[arrival.Stream.classTable.selectIndex(b.random.drawBits())]
 	b.isSourceHot = phase != nil && b.random.drawBernoulli(phase.HotShare)
 	b.generation++
 	b.draws = b.draws[:0]
-	for index := range min(b.random.drawCount(&b.class.Hosts), fleet.Hosts) {
+	for index := range min(b.random.drawCount(b.class.hostCounts), fleet.Hosts) {
 		var host int
 		if index == 0 && b.isSourceHot {
 			host = b.random.drawIndex(fleet.HotHosts)
@@ -83,7 +83,7 @@ func (b *Builder) drawHosts(arrival Arrival) {
 
 func (b *Builder) drawUnusedHost() int {
 	for range maxHostRejections {
-		if host := b.workload.hostTable.drawIndex(&b.random); b.usedIn[host] != b.generation {
+		if host := b.workload.hostTable.selectIndex(b.random.drawBits()); b.usedIn[host] != b.generation {
 			return host
 		}
 	}
@@ -123,7 +123,7 @@ func (b *Builder) addVisit(parent, host int32) {
 	index := len(b.request.Visits) - 1
 	visit := &b.request.Visits[index]
 	visit.TraceID, visit.Index, visit.Parent, visit.Host = b.request.TraceID, int32(index), parent, host
-	visit.SpanCount, visit.spanBytes = int32(b.random.drawCount(&b.class.SpansPerVisit)), &b.class.SpanBytes
+	visit.SpanCount, visit.spanBytes = int32(b.random.drawCount(b.class.spanCounts)), b.class.spanBytes
 }
 
 // addBaseVisit also lists the visit as a candidate parent if its depth is below maxDepth.
@@ -141,14 +141,14 @@ func (b *Builder) addBaseVisit(parent, maxDepth int) {
 
 func (b *Builder) buildTree() {
 	visitCount := len(b.draws)
-	maxDepth := min(b.random.drawCount(&b.class.Depth), visitCount-1)
+	maxDepth := min(b.random.drawCount(b.class.depths), visitCount-1)
 	b.depths, b.hasChildren, b.candidates = b.depths[:0], b.hasChildren[:0], b.candidates[:0]
 	for parent := NoParent; parent < maxDepth; parent++ {
 		b.addBaseVisit(parent, maxDepth)
 	}
 	for len(b.depths) < visitCount {
 		parent := b.candidates[b.random.drawIndex(len(b.candidates))]
-		for range min(b.random.drawCount(&b.class.FanOut), visitCount-len(b.depths)) {
+		for range min(b.random.drawCount(b.class.fanOuts), visitCount-len(b.depths)) {
 			b.addBaseVisit(parent, maxDepth)
 		}
 	}
@@ -166,7 +166,7 @@ func (b *Builder) chooseSources(phase *scenario.Phase) {
 	for visit := range visitCount {
 		b.candidates = append(b.candidates, visit)
 	}
-	for index := range min(b.random.drawCount(&phase.SourceCount), visitCount) {
+	for index := range min(b.random.drawCount(b.request.Stream.sourceCounts), visitCount) {
 		chosen := first
 		if index > 0 {
 			chosen = index + b.random.drawIndex(visitCount-index)

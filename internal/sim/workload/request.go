@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 )
 
 // CallKind says how a call ends.
@@ -26,7 +25,7 @@ type Visit struct {
 	TraceID    model.TraceID
 	Start, End time.Duration
 	CallTime   time.Duration // When the parent issues the call.
-	spanBytes  *scenario.Distribution
+	spanBytes  *countDistribution
 	Index      int32 // In Request.Visits.
 	Parent     int32 // Lower than Index.
 	Host       int32
@@ -94,14 +93,14 @@ func (visit *Visit) GetSpanTime(spanIndex int32) time.Duration {
 
 // Background draws the background requests of one host.
 type Background struct {
-	settings *scenario.Background
+	workload *Workload
 	host     int32
 	random   random
 }
 
 // NewBackground returns the background requests of a host.
 func (w *Workload) NewBackground(host int) Background {
-	return Background{settings: &w.Scenario.Background, host: int32(host), random: deriveRandom(^w.seed, uint64(host))}
+	return Background{workload: w, host: int32(host), random: deriveRandom(^w.seed, uint64(host))}
 }
 
 // GetBackgroundRate returns the span bytes per second that background traffic tops a host up to.
@@ -123,7 +122,7 @@ func (background *Background) DrawVisit(start, end time.Duration) Visit {
 		TraceID: background.random.drawTraceID(), Parent: NoParent, Host: background.host,
 		Start:     interpolateTime(start, end, background.random.drawFraction()/2),
 		End:       interpolateTime(start, end, (1+background.random.drawFraction())/2),
-		SpanCount: int32(background.random.drawCount(&background.settings.SpansPerVisit)),
-		spanBytes: &background.settings.SpanBytes,
+		SpanCount: int32(background.random.drawCount(background.workload.backgroundSpanCounts)),
+		spanBytes: background.workload.backgroundSpanBytes,
 	}
 }

@@ -70,7 +70,7 @@ func TestPayloadCompressesWithinTheBound(t *testing.T) {
 		t.Fatal(err)
 	}
 	for payload, maxRatio := range map[string]float64{"random": 1.01, "attributes": 7} {
-		for _, spanBytes := range []int{200, 426, 500, 1000, 8000} {
+		for spanBytes := 100; spanBytes <= 8000; spanBytes += spanBytes / 20 {
 			w := loadWorkload(t, "host-cost.yaml", "payload="+payload, fmt.Sprintf("background.span_bytes=%d", spanBytes))
 			encoder, background := w.NewSpanEncoder(time.Now()), w.NewBackground(0)
 			var content []byte
@@ -85,9 +85,8 @@ func TestPayloadCompressesWithinTheBound(t *testing.T) {
 				}
 			}
 			actual := float64(len(content)) / float64(len(compressor.EncodeAll(content, nil)))
-			t.Logf("%s, %d bytes: ratio %.2f", payload, spanBytes, actual)
 			if actual > maxRatio {
-				t.Errorf("expected a ratio of at most %v", maxRatio)
+				t.Errorf("%s, %d bytes: expected a ratio of at most %v, actual %.2f", payload, spanBytes, maxRatio, actual)
 			}
 		}
 	}

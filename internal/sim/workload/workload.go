@@ -21,10 +21,17 @@ type Workload struct {
 	// TriggeredCount is the number of requests in all phases.
 	TriggeredCount int
 
-	seed        uint64
-	hostWeights []float64
-	hostTable   aliasTable
-	services    []serviceText
+	seed                                      uint64
+	hostWeights                               []float64
+	hostTable                                 aliasTable
+	services                                  []serviceText
+	classes                                   []class
+	backgroundSpanCounts, backgroundSpanBytes *countDistribution
+}
+
+type class struct {
+	*scenario.Class
+	hostCounts, depths, fanOuts, spanCounts, spanBytes *countDistribution
 }
 
 // Stream is one Poisson process of requests.
@@ -36,11 +43,15 @@ type Stream struct {
 	startS, endS, rampS float64
 	classTable          aliasTable
 	firstIndex          int
+	sourceCounts        *countDistribution
 }
 
 // New builds the workload of a scenario.
 func New(s *scenario.Scenario) *Workload {
-	w := &Workload{Scenario: s, HostNames: s.GetHostNames(), seed: mixBits(uint64(s.Seed))}
+	w := &Workload{
+		Scenario: s, HostNames: s.GetHostNames(), seed: mixBits(uint64(s.Seed)),
+		backgroundSpanCounts: newCountDistribution(s.Background.SpansPerVisit), backgroundSpanBytes: newCountDistribution(s.Background.SpanBytes),
+	}
 	for host := range s.Fleet.Hosts {
 		w.hostWeights = append(w.hostWeights, math.Pow(float64(s.Fleet.GetService(host)+1), -s.Fleet.Skew))
 	}
@@ -51,7 +62,7 @@ func New(s *scenario.Scenario) *Workload {
 	for index := range s.Triggers {
 		phase := &s.Triggers[index]
 		stream := &Stream{
-			Phase: phase, RatePerS: phase.RatePerS,
+			Phase: phase, RatePerS: phase.RatePerS, sourceCounts: newCountDistribution(phase.SourceCount),
 			startS: phase.StartS, endS: phase.EndS, rampS: phase.RampS, firstIndex: w.TriggeredCount,
 		}
 		w.addStream(stream, phase.ClassWeights)
@@ -59,10 +70,16 @@ func New(s *scenario.Scenario) *Workload {
 			w.TriggeredCount++
 		}
 	}
-	for index, class := range s.Classes {
+	for index := range s.Classes {
+		settings := &s.Classes[index]
+		w.classes = append(w.classes, class{
+			Class: settings, hostCounts: newCountDistribution(settings.Hosts), depths: newCountDistribution(settings.Depth),
+			fanOuts: newCountDistribution(settings.FanOut), spanCounts: newCountDistribution(settings.SpansPerVisit),
+			spanBytes: newCountDistribution(settings.SpanBytes),
+		})
 		weights := make([]float64, len(s.Classes))
 		weights[index] = 1
-		w.addStream(&Stream{RatePerS: class.RatePerS, startS: -s.WarmupS, endS: s.DurationS + s.DrainS}, weights)
+		w.addStream(&Stream{RatePerS: settings.RatePerS, startS: -s.WarmupS, endS: s.DurationS + s.DrainS}, weights)
 	}
 	return w
 }
