@@ -1,0 +1,104 @@
+package block
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+type sourcedSpan struct{ resource, scope, span string }
+
+func encodeBlocks(blocks ...[]sourcedSpan) (stream []byte) {
+	var encoder Encoder
+	for _, spans := range blocks {
+		for _, s := range spans {
+			encoder.AddSpan(&otlp.Source{Resource: []byte(s.resource), Scope: []byte(s.scope)}, []byte(s.span))
+		}
+		stream = encoder.AppendBlock(stream)
+	}
+	return stream
+}
+
+func decodeBlocks(stream []byte) (spans []sourcedSpan, err error) {
+	err = new(Decoder).ForEachSpan(stream, func(source *otlp.Source, span []byte) error {
+		spans = append(spans, sourcedSpan{string(source.Resource), string(source.Scope), string(span)})
+		return nil
+	})
+	return spans, err
+}
+
+func TestRoundTrip(t *testing.T) {
+	random := make([]byte, 5000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
+	for name, test := range map[string]struct {
+		spans    []sourcedSpan
+		maxBytes int
+	}{
+		"no spans":             {nil, 0},
+		"empty source":         {[]sourcedSpan{{"", "", "a"}}, 6},
+		"source stored once":   {[]sourcedSpan{{"resource", "scope", "a"}, {"resource", "scope", "b"}}, 21},
+		"changing source":      {[]sourcedSpan{{"r", "s", "a"}, {"r", "t", "b"}, {"rt", "", "c"}, {"r", "s", "d"}}, 26},
+		"compressible":         {slices.Repeat([]sourcedSpan{{"r", "s", string(random[:500])}}, 10), 600},
+		"incompressible":       {[]sourcedSpan{{"r", "s", string(random)}}, 5009},
+		"past the MinLZ limit": {[]sourcedSpan{{"r", "s", strings.Repeat("a", 9<<20)}}, 9<<20 + 13},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if actual := len(encodeBlocks(test.spans)); actual > test.maxBytes {
+				t.Errorf("expected at most %d bytes, actual %d", test.maxBytes, actual)
+			}
+			expected := slices.Concat(test.spans, test.spans)
+			if actual, err := decodeBlocks(encodeBlocks(test.spans, test.spans)); err != nil || !slices.Equal(expected, actual) {
+				t.Errorf("expected %d equal spans, actual %d spans and error %v", len(expected), len(actual), err)
+			}
+		})
+	}
+}
+
+func TestVersion1Layout(t *testing.T) {
+	expected := []byte("\x10\x07\x03r\x01s\x04ab")
+	if actual := encodeBlocks([]sourcedSpan{{"r", "s", "ab"}}); !bytes.Equal(expected, actual) {
+		t.Errorf("expected %q, actual %q", expected, actual)
+	}
+}
+
+func TestMalformedStreamIsAnError(t *testing.T) {
+	for name, stream := range map[string]string{
+		"unknown version":       "\x20\x00",
+		"missing length":        "\x10",
+		"truncated payload":     "\x10\x07\x03r\x01s\x04a",
+		"truncated span":        "\x10\x06\x03r\x01s\x04a",
+		"span without a source": "\x10\x02\x02a",
+		"corrupt MinLZ":         "\x11\x04\x00\x64\xff\xff",
+		"Snappy header of 1 GB": "\x11\x06\x80\x80\x80\x80\x04\x00",
+	} {
+		if spans, err := decodeBlocks([]byte(stream)); err == nil || len(spans) > 0 {
+			t.Errorf("%s: expected only an error, actual %q and %v", name, spans, err)
+		}
+	}
+}
+
+func TestVisitErrorStopsDecoding(t *testing.T) {
+	expected, visitCount := errors.New("stop"), 0
+	actual := new(Decoder).ForEachSpan(encodeBlocks([]sourcedSpan{{span: "a"}, {span: "b"}}), func(*otlp.Source, []byte) error {
+		visitCount++
+		return expected
+	})
+	if !errors.Is(actual, expected) || visitCount != 1 {
+		t.Errorf("expected %v after 1 span, actual %v after %d", expected, actual, visitCount)
+	}
+}
+
+func FuzzDecoder(f *testing.F) {
+	f.Add(encodeBlocks([]sourcedSpan{{"r", "s", "a"}}, []sourcedSpan{{"r", "", strings.Repeat("ab", 1000)}}))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		expected, _ := decodeBlocks(stream)
+		if actual, err := decodeBlocks(encodeBlocks(expected)); err != nil || !slices.Equal(expected, actual) {
+			t.Errorf("expected %q after encoding again, actual %q and error %v", expected, actual, err)
+		}
+	})
+}
