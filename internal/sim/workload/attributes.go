@@ -50,15 +50,16 @@ func (w *Workload) appendHTTPAttributes(span []byte, visit *Visit, payloadBytes 
 		// With an IPv4 address, the payload compresses more than the scenario format allows.
 		peerAddress := netip.AddrFrom16([16]byte(r.appendBytes(append(raw[:0], uniqueLocalPrefix), 15)))
 
-		span = writer.appendString(span, "url.query", hex.AppendEncode(append(value, "cursor="...), r.appendBytes(raw[:0], spanRandomBytes)))
 		span = writer.appendString(span, "network.peer.address", peerAddress.AppendTo(value))
+		span = writer.appendString(span, "url.query", hex.AppendEncode(append(value, "cursor="...), r.appendBytes(raw[:0], spanRandomBytes)))
 		span = writer.appendInteger(span, "network.peer.port", 1024+r.drawIndex(64512))
 		span = writer.appendInteger(span, "http.request.body.size", r.drawIndex(1<<24))
 		span = writer.appendString(span, "url.path", append(append(value, route...), requestText[:pathIDLength]...))
 		span = writer.appendString(span, "http.request.header.x-request-id", requestText[pathIDLength:])
 		span = writer.appendString(span, "http.route", append(append(value, route...), "{id}"...))
 		span = writer.appendString(span, "http.request.method", append(value, "POST"...))
-		span = writer.appendInteger(span, "http.response.status_code", 200)
+		span = writer.appendInteger(span, "http.response.status_code", 200+r.drawIndex(3))
+		span = writer.appendString(span, "url.scheme", append(value, "https"...))
 		writer.suffixLength = len(strconv.AppendInt(append(writer.suffix[:0], '.'), set, 10))
 	}
 	return span
