@@ -50,6 +50,7 @@ func (a *Agent) newGuard(address string, insecure bool, insecureFlag string) (*h
 func (a *Agent) startServer(address string, serve func(net.Listener) error, stop func()) (net.Addr, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
+		stop()
 		return nil, err
 	}
 	var (
