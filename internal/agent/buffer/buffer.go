@@ -7,6 +7,7 @@ package buffer
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/agent/arena"
@@ -152,7 +153,7 @@ func (b *Buffer) GetStatus() model.HostStatus {
 // ForEachSpan visits the trace's spans that the ring still holds, without redaction. The arguments of visit are valid
 // until it returns, and it must not use the Buffer.
 func (b *Buffer) ForEachSpan(id model.TraceID, visit func(source *otlp.Source, span []byte)) {
-	b.ring.ReadTrace(id, summary.Summary{}, spanVisitor(visit))
+	b.ring.ReadTrace(id, summary.Summary{}, math.MaxInt, spanVisitor(visit))
 }
 
 // HoldsSpans reports whether the ring still holds a span of the trace.

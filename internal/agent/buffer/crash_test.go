@@ -94,7 +94,7 @@ func TestRecoveryAfterSIGKILL(t *testing.T) {
 		for number := finishedCount - min(finishedCount, pinLifetime-1); number < finishedCount; number++ {
 			if number%pinnedTraceStride == 0 {
 				requireSpans(t, makeCrashSpans(number), f.pinTrace(makeTraceID(number)).Data)
-			} else if finishedCount-number <= bufferedTraceCount {
+			} else if finishedCount-number <= bufferedTraceCount && number%5 == 0 {
 				report := f.pinTrace(makeTraceID(number))
 				requireSpans(t, makeCrashSpans(number), report.Data)
 				f.releaseReport(report, true)

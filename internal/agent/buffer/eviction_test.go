@@ -65,6 +65,21 @@ func TestPinnedTraceLargerThanRingIsComplete(t *testing.T) {
 	requireSpans(t, expected, append(report.Data, f.requireOneReport(flushInterval).Data...))
 }
 
+func TestHugeTraceIsPinnedInSteps(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	expected := slices.Repeat([][]byte{makeSpan(id, 1, 1<<20, true)}, 20)
+	f.addVisitSpans(id, 1, expected)
+	first := f.pinTrace(id)
+	if first.TriggerIndex != 0 || first.Flags != 0 || first.SeenSpanCount != 8 || len(first.Data) != 0 {
+		t.Fatalf("expected a report of 8 spans that is no answer, actual %+v", first)
+	}
+	requireEqual(t, "reports after the second step", 0, len(f.collectReports(0)))
+	answer := f.requireOneReport(0)
+	requireEqual(t, "flags", model.ReportAnswer, answer.Flags)
+	requireEqual(t, "trigger index", 1, answer.TriggerIndex)
+	requireSpans(t, expected, answer.Data)
+}
+
 func TestCompressionExtendsHistory(t *testing.T) {
 	t.Parallel()
 	var histories []time.Duration

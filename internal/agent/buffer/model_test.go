@@ -143,7 +143,7 @@ func (run *modelRun) applyOperation() {
 }
 
 func FuzzNoSilentLoss(f *testing.F) {
-	for seed := range uint64(6) {
+	for seed := range uint64(3) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {

@@ -207,7 +207,7 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata mapped.Metadata) e
 	b.header.usedAtUnixMicro = now.UnixMicro()
 	b.SetTime(now)
 	for _, id := range lateTraces {
-		b.pins.HandleRecord(id, ring.WatchLate)
+		b.pins.HandleRecord(id, ring.LateRecord{IsLate: true})
 	}
 	return nil
 }

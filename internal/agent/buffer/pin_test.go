@@ -121,9 +121,8 @@ func TestLateSpanReopensFinishedTrace(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, id := newFixture(t), makeTraceID(1)
-			var expected [][]byte
 			if test.earlySpanCount > 0 {
-				expected = f.addVisit(id, 1, test.earlySpanCount, 100)
+				f.addVisit(id, 1, test.earlySpanCount, 100)
 			}
 			first := f.pinTrace(id)
 			for _, step := range []func(*fixture){test.beforeRelease, func(f *fixture) { f.releaseReport(first, true) }, test.afterRelease} {
@@ -132,11 +131,13 @@ func TestLateSpanReopensFinishedTrace(t *testing.T) {
 				}
 			}
 			requireEqual(t, "match count", test.earlySpanCount, len(f.Match([]model.Fingerprint{id.Fingerprint()}, nil)))
-			expected = append(expected, f.addVisit(id, 2, 1, 100)...)
+			expected := f.addVisit(id, 2, 1, 100)
 			requireEqual(t, "flags", model.ReportReminder|model.ReportPreviouslyStored, f.requireOneReport(flushInterval).Flags)
 			f.evictEverything()
 			second := f.pinTrace(id)
 			requireEqual(t, "pin ID is higher", true, second.PinID > first.PinID)
+			requireEqual(t, "count of omitted spans", uint32(test.earlySpanCount), second.EvictedSpanCount)
+			requireEqual(t, "visit count", test.earlySpanCount+1, len(second.Visits))
 			requireSpans(t, expected, second.Data)
 		})
 	}
@@ -341,6 +342,9 @@ func TestPinStopsAtTraceSizeLimit(t *testing.T) {
 	span := makeSpan(id, 1, 1<<20, true)
 	f.addVisitSpans(id, 1, slices.Repeat([][]byte{span}, 257))
 	report := f.pinTrace(id)
+	for report.TriggerIndex == 0 {
+		report = f.pinTrace(id)
+	}
 	requireEqual(t, "flags", model.ReportAnswer|model.ReportSizeLimit, report.Flags)
 	requireEqual(t, "span bytes", uint64(255*len(span)), report.SpanBytes)
 }

@@ -56,7 +56,8 @@ func (t *Table) ResolveProvisional(id model.TraceID, outcome model.Outcome) {
 	}
 }
 
-// Pin handles a PinRequest. The report is valid until the next call of any method.
+// Pin handles a PinRequest. The report is valid until the next call of any method. If the trace is too large to copy
+// in one call, the report has TriggerIndex zero, so it proves nothing, and FlushReports later sends the answer.
 func (t *Table) Pin(request *model.PinRequest) *model.Report {
 	x, index := &t.current, t.openFirmPin(request.TraceID)
 	if request.TriggerIndex > x.triggerIndex {
@@ -67,11 +68,11 @@ func (t *Table) Pin(request *model.PinRequest) *model.Report {
 	}
 	pinned := &t.slots[index]
 	pinned.requested, pinned.reminded, pinned.deadline = true, false, t.Clock.Now.Add(firstReminderDelay)
-	pinned.credit, pinned.sentOffset = request.Credit, 0
+	pinned.credit, pinned.fetch, pinned.unanswered, pinned.sentOffset = request.Credit, request.Fetch, true, 0
 	if request.PinID == x.pinID {
 		pinned.sentOffset = uint32(min(request.Offset, uint64(x.endOffset)))
 	}
-	return t.buildReport(index, model.ReportAnswer, request.Fetch)
+	return t.buildReport(index)
 }
 
 // Release handles a Release.
@@ -97,14 +98,17 @@ func (t *Table) Release(release *model.Release) {
 	t.commitPin(index)
 }
 
-// HandleRecord must follow each record that is added to the ring. watch is the state that the ring returned.
-func (t *Table) HandleRecord(id model.TraceID, watch ring.Watch) {
+// HandleRecord must follow each record that is added to the ring. late is what the ring returned.
+func (t *Table) HandleRecord(id model.TraceID, late ring.LateRecord) {
 	index := t.findSlot(id)
 	if index != 0 {
 		t.markStale(index)
 	}
-	if watch == ring.WatchLate && (index == 0 || !t.slots[index].firm) {
-		if index = t.openFirmPin(id); t.refreshAndCommit(index) {
+	if late.IsLate && (index == 0 || !t.slots[index].firm) {
+		if index = t.openFirmPin(id); t.current.root == 0 {
+			t.current.skipStoredSpans(late.Stored)
+		}
+		if t.refreshAndCommit(index) {
 			t.markUnreported(index)
 		} else {
 			t.deferLateTrace(id)
@@ -119,7 +123,7 @@ func (t *Table) HandleRecord(id model.TraceID, watch ring.Watch) {
 func (t *Table) refreshStalePins() {
 	t.refreshedAtBytes = t.Ring.GetWrittenBytes()
 	for _, index := range t.queue {
-		if t.slots[index].stale {
+		for hasBacklog := t.slots[index].stale; hasBacklog; hasBacklog = t.slots[index].partial {
 			t.loadPin(index)
 			t.refreshAndCommit(index)
 		}
@@ -173,8 +177,11 @@ func (t *Table) refreshPin(index uint32) {
 	if !pinned.stale {
 		return
 	}
-	pinned.stale = false
-	if x.readRing(t.Ring); x.version != x.committedVersion && pinned.requested {
+	if pinned.stale, pinned.partial = false, x.readRing(t.Ring); pinned.partial {
+		pinned.nextRefreshAt = 0
+		t.markStale(index)
+	}
+	if x.version != x.committedVersion && pinned.requested {
 		t.markUnreported(index)
 	}
 }
@@ -198,6 +205,7 @@ func (t *Table) commitPin(index uint32) bool {
 		return true
 	}
 	x.abort()
+	t.slots[index].partial = false
 	if x.firm && x.root != 0 {
 		t.slots[index].nextRefreshAt = t.Clock.Now.Add(sweepInterval)
 		t.markStale(index)

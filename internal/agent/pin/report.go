@@ -64,16 +64,18 @@ func (t *Table) flushPin(index uint32, send func(*model.Report)) {
 	t.loadPin(index)
 	pinned.nextRefreshAt = t.Clock.Now.Add(time.Duration(len(t.current.encoded)) * refreshDelayPerByte)
 	switch exists := t.refreshAndCommit(index); {
-	case !exists || !pinned.unreported:
+	case !exists || !pinned.unreported || pinned.partial:
 	case pinned.requested && pinned.deadline > t.Clock.Now:
-		send(t.buildReport(index, 0, false))
+		send(t.buildReport(index))
 	default:
 		delay := firstReminderDelay
 		if pinned.reminded {
 			delay = repeatedReminderDelay
 		}
 		pinned.reminded, pinned.deadline = true, t.Clock.Now.Add(delay)
-		send(t.buildReport(index, model.ReportReminder, false))
+		// The reminder may have replaced a report with data.
+		pinned.unreported = pinned.requested && (pinned.unanswered || pinned.credit > 0 && pinned.sentOffset < t.current.endOffset)
+		send(t.describePin(model.ReportReminder))
 	}
 }
 
@@ -106,14 +108,29 @@ func (t *Table) deferLateTrace(id model.TraceID) {
 func (t *Table) retryLateTraces() {
 	for id := range t.deferredTraces {
 		delete(t.deferredTraces, id)
-		if t.HandleRecord(id, ring.WatchLate); t.findSlot(id) == 0 {
+		if t.HandleRecord(id, ring.LateRecord{IsLate: true}); t.findSlot(id) == 0 {
 			return
 		}
 	}
 }
 
-// buildReport describes the current pin. kind is model.ReportAnswer, model.ReportReminder or zero for an update.
-func (t *Table) buildReport(index uint32, kind model.ReportFlags, fetch bool) *model.Report {
+// buildReport returns the answer or the update of the current pin.
+func (t *Table) buildReport(index uint32) *model.Report {
+	report, pinned := t.describePin(0), &t.slots[index]
+	if pinned.unreported = pinned.partial; pinned.partial {
+		report.TriggerIndex = 0
+		return report
+	}
+	if pinned.unanswered {
+		report.Flags |= model.ReportAnswer
+	}
+	t.attachData(index, pinned.unanswered && pinned.fetch)
+	pinned.unanswered = false
+	return report
+}
+
+// describePin returns a report of the current pin without data.
+func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 	x, report := &t.current, &t.report
 	*report = model.Report{
 		TraceID: x.traceID, TriggerIndex: x.triggerIndex, PinID: x.pinID, Version: x.version, Flags: x.flags | kind,
@@ -128,14 +145,6 @@ func (t *Table) buildReport(index uint32, kind model.ReportFlags, fetch bool) *m
 		report.TraceAge = max(x.earliestSignAt.GetAge(t.Clock.Now), time.Microsecond)
 	}
 	x.breadcrumbs.FillReport(report, x.exactSpanCount)
-
-	pinned := &t.slots[index]
-	pinned.unreported = false
-	if kind != model.ReportReminder {
-		t.attachData(index, fetch)
-	} else if pinned.requested && pinned.credit > 0 && pinned.sentOffset < x.endOffset {
-		t.markUnreported(index) // The reminder may have replaced an update that had data.
-	}
 	return report
 }
 

@@ -61,6 +61,9 @@ type slot struct {
 	requested     bool // A leader expects updates.
 	reminded      bool // The last report was a reminder.
 	stale         bool // The ring has records that the pin has not read.
+	partial       bool // The last read of the ring stopped at maxReadBytes.
+	unanswered    bool // The next report with data is the answer to a request.
+	fetch         bool // That request had PinRequest.Fetch.
 	unreported    bool // A report is due.
 	queued        bool // The slot is in Table.queue. This outlives the pin.
 }

@@ -19,6 +19,8 @@ import (
 const (
 	targetBlockBytes = 60 << 10
 	maxExportDelay   = time.Minute
+	// maxReadBytes limits the spans that one call copies into a pin, so that a huge trace does not delay others.
+	maxReadBytes = 8 << 20
 	// maxBreadcrumbCount limits the visits and calls of one pin. A pin with more has model.ReportSizeLimit.
 	maxBreadcrumbCount = 1 << 16
 	// maxStreamBytes limits a pin's stream, which repeats sources that model.MaxTraceBytes does not count.
@@ -144,9 +146,9 @@ func (x *transaction) releaseBlocks(offset uint64) {
 	x.blocks = slices.Delete(x.blocks, 0, count)
 }
 
-// readRing adds the records that arrived after the cursor.
-func (x *transaction) readRing(source *ring.Ring) {
-	result := source.ReadTrace(x.traceID, x.cursor, x)
+// readRing adds the records that arrived after the cursor, up to maxReadBytes, and reports whether more remain.
+func (x *transaction) readRing(source *ring.Ring) (isPartial bool) {
+	result := source.ReadTrace(x.traceID, x.cursor, maxReadBytes, x)
 	if result.Watch != ring.WatchNone {
 		x.flags |= model.ReportPreviouslyStored
 	}
@@ -156,6 +158,14 @@ func (x *transaction) readRing(source *ring.Ring) {
 		x.hashSet, x.modified = nil, true
 		x.version++
 	}
+	return result.Partial
+}
+
+// skipStoredSpans makes a new pin omit the spans that stored counts, so that a trace that is reopened many times is not
+// stored many times. The pin reports them as evicted, which is no loss because a revision holds them.
+func (x *transaction) skipStoredSpans(stored summary.Summary) {
+	stored.RecordCount = 0 // The breadcrumbs are still read from the start.
+	x.advanceCursor(&ring.ReadResult{Summary: stored, LastEvictedSpan: stored.SpanCount})
 }
 
 // advanceCursor updates counts and flags. If the ring evicted the summary and began another while the pin existed,

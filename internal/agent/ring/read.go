@@ -43,6 +43,8 @@ type ReadResult struct {
 	LastEvictedSpan uint32
 	// Truncated says that the fragment of some requested record is evicted, so breadcrumbs may be missing.
 	Truncated bool
+	// Partial says that the read stopped at its limit. Summary is then that of the last record that it passed.
+	Partial bool
 }
 
 // traceReader is the state of one call of ReadTrace, and memory that calls reuse.
@@ -51,6 +53,7 @@ type traceReader struct {
 	result  ReadResult
 	// The numbers of the last record and the last span that were delivered, skipped or found evicted.
 	recordNumber, spanNumber uint32
+	remainingBytes           int
 
 	span          Span
 	positions     []uint64
@@ -61,8 +64,8 @@ type traceReader struct {
 }
 
 // ReadTrace passes to visitor the records of a trace that after does not count. after is the Summary of an earlier
-// result, or the zero value. The time is proportional to the records that it passes.
-func (r *Ring) ReadTrace(id model.TraceID, after summary.Summary, visitor Visitor) ReadResult {
+// result, or the zero value. It stops soon after it has passed maxBytes of spans.
+func (r *Ring) ReadTrace(id model.TraceID, after summary.Summary, maxBytes int, visitor Visitor) ReadResult {
 	reader, fingerprint := &r.reader, id.Fingerprint()
 	newest, _ := r.recent.findNewest(id, fingerprint)
 	current, watch := r.getState(id, fingerprint, newest)
@@ -70,7 +73,7 @@ func (r *Ring) ReadTrace(id model.TraceID, after summary.Summary, visitor Visito
 		after = summary.Summary{}
 	}
 	reader.visitor, reader.result = visitor, ReadResult{Summary: current, Watch: watch}
-	reader.recordNumber, reader.spanNumber = after.RecordCount, after.SpanCount
+	reader.recordNumber, reader.spanNumber, reader.remainingBytes = after.RecordCount, after.SpanCount, maxBytes
 
 	r.collectRecentPositions(newest)
 	recentCount := len(reader.positions)
@@ -78,14 +81,19 @@ func (r *Ring) ReadTrace(id model.TraceID, after summary.Summary, visitor Visito
 		r.collectFragmentPositions(id, fingerprint)
 	}
 	for index, position := range slices.Backward(reader.positions) {
+		var delivered summary.Summary
 		if index < recentCount {
-			r.deliverRecord(r.recent.getRecord(position))
+			delivered = r.deliverRecord(r.recent.getRecord(position))
 		} else {
-			r.deliverFragment(position)
+			delivered = r.deliverFragment(position)
+		}
+		if reader.remainingBytes <= 0 && index > 0 {
+			reader.result.Summary, reader.result.Partial = delivered, true
+			break
 		}
 	}
-	reader.skipRecordsThrough(current.RecordCount)
-	reader.skipSpansThrough(current.SpanCount)
+	reader.skipRecordsThrough(reader.result.Summary.RecordCount)
+	reader.skipSpansThrough(reader.result.Summary.SpanCount)
 	return reader.result
 }
 
@@ -131,7 +139,7 @@ func (reader *traceReader) skipSpansThrough(number uint32) {
 	}
 }
 
-func (r *Ring) deliverRecord(record *recordHeader) {
+func (r *Ring) deliverRecord(record *recordHeader) summary.Summary {
 	reader, payload := &r.reader, record.getPayload()
 	reader.skipRecordsThrough(record.summary.RecordCount - 1)
 	reader.recordNumber = record.summary.RecordCount
@@ -142,9 +150,10 @@ func (r *Ring) deliverRecord(record *recordHeader) {
 		reader.span.Data, reader.span.ArrivedAt, reader.span.IsHint = payload[sourcePositionBytes:], record.arrivedAt, record.kind == kindHintSpan
 		r.deliverSpan(record.summary.SpanCount, binary.LittleEndian.Uint64(payload))
 	}
+	return record.summary
 }
 
-func (r *Ring) deliverFragment(position uint64) {
+func (r *Ring) deliverFragment(position uint64) summary.Summary {
 	reader, found := &r.reader, r.readFragment(position)
 	reader.skipRecordsThrough(found.summary.RecordCount - found.recordCount)
 	reader.recordNumber = found.summary.RecordCount
@@ -161,11 +170,12 @@ func (r *Ring) deliverFragment(position uint64) {
 		number++
 		r.deliverSpan(number, sourcePosition)
 	}
+	return found.summary
 }
 
-// readEntries returns the span entries of a fragment, or nil if its block is evicted or unreadable.
+// readEntries returns the span entries of a fragment, or nil if none is requested or its block is unreadable.
 func (r *Ring) readEntries(f *fragment) []byte {
-	if f.length == 0 || f.blockPosition < r.spans.tail {
+	if f.length == 0 || f.summary.SpanCount <= r.reader.spanNumber || f.blockPosition < r.spans.tail {
 		return nil
 	}
 	reader, stored := &r.reader, r.spans.readFrame(f.blockPosition)
@@ -195,6 +205,7 @@ func (r *Ring) deliverSpan(number uint32, sourcePosition uint64) {
 	}
 	reader.skipSpansThrough(number - 1)
 	reader.spanNumber = number
+	reader.remainingBytes -= len(reader.span.Data)
 	reader.visitor.VisitSpan(&reader.span)
 }
 

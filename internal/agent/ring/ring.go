@@ -51,6 +51,13 @@ const (
 	WatchLate
 )
 
+// LateRecord is the result of adding a record. It is the zero value unless the trace was finished.
+type LateRecord struct {
+	IsLate bool
+	// Stored is the summary at the final release, if this is the first record since then.
+	Stored summary.Summary
+}
+
 // bounds is the committed extent of a log. Position zero is never used, so it can mean none.
 type bounds struct{ tail, head uint64 }
 
@@ -111,8 +118,8 @@ func (r *Ring) Initialize() {
 }
 
 // AddSpan appends a span. exact says that it came from the Go library. A span that is larger than the recent log
-// is recorded as rejected. AddSpan returns the trace's watch state.
-func (r *Ring) AddSpan(now summary.Time, id model.TraceID, source *otlp.Source, span []byte, exact bool) Watch {
+// is recorded as rejected.
+func (r *Ring) AddSpan(now summary.Time, id model.TraceID, source *otlp.Source, span []byte, exact bool) LateRecord {
 	if getRecordSize(sourcePositionBytes+len(span)+len(source.Resource)+len(source.Scope)) > uint64(len(r.recent.data)) {
 		return r.AddRejection(now, id)
 	}
@@ -127,14 +134,14 @@ func (r *Ring) AddSpan(now summary.Time, id model.TraceID, source *otlp.Source, 
 	return r.commitRecord(now, id, kind, len(payload))
 }
 
-// AddEvent appends a breadcrumb event and returns the trace's watch state.
-func (r *Ring) AddEvent(now summary.Time, event *model.Event) Watch {
+// AddEvent appends a breadcrumb event.
+func (r *Ring) AddEvent(now summary.Time, event *model.Event) LateRecord {
 	r.eventScratch = summary.AppendEvent(r.eventScratch[:0], event)
 	return r.commitRecord(now, event.TraceID, kindEvent, copy(r.reserveRecord(len(r.eventScratch)), r.eventScratch))
 }
 
-// AddRejection records that the agent refused a span of the trace, and returns the trace's watch state.
-func (r *Ring) AddRejection(now summary.Time, id model.TraceID) Watch {
+// AddRejection records that the agent refused a span of the trace.
+func (r *Ring) AddRejection(now summary.Time, id model.TraceID) LateRecord {
 	return r.commitRecord(now, id, kindRejection, len(r.reserveRecord(0)))
 }
 
@@ -172,13 +179,17 @@ func (r *Ring) reserveRecord(payloadBytes int) []byte {
 }
 
 // commitRecord publishes the record that reserveRecord made room for.
-func (r *Ring) commitRecord(now summary.Time, id model.TraceID, kind recordKind, payloadBytes int) Watch {
+func (r *Ring) commitRecord(now summary.Time, id model.TraceID, kind recordKind, payloadBytes int) LateRecord {
 	fingerprint, position := id.Fingerprint(), r.recent.head
 	record := r.recent.getRecord(position)
 	*record = recordHeader{payloadBytes: uint32(payloadBytes), kind: kind, traceID: id, arrivedAt: now}
 
 	previous, referrer := r.recent.findNewest(id, fingerprint)
 	record.summary, record.watch = r.getState(id, fingerprint, previous)
+	late := LateRecord{IsLate: record.watch != WatchNone}
+	if record.watch == WatchStored {
+		late.Stored = record.summary
+	}
 	if record.summary.ID == 0 && kind != kindWatch {
 		r.lastSummaryID = max(r.lastSummaryID+1, now)
 		record.summary.ID = r.lastSummaryID
@@ -187,7 +198,7 @@ func (r *Ring) commitRecord(now summary.Time, id model.TraceID, kind recordKind,
 	record.checksum = record.computeChecksum(position)
 	r.recent.linkRecord(position, fingerprint, previous, referrer)
 	mapped.Commit(&r.recent.head, position+getRecordSize(payloadBytes))
-	return record.watch
+	return late
 }
 
 // getState returns the latest state of a trace, given the position of its newest recent record or zero.
