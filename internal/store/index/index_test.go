@@ -124,7 +124,7 @@ func TestCommitsDiscardedByForcedRecoveryAreRemoved(t *testing.T) {
 
 // BenchmarkIndex indexes 10 million traces without terms, merges included, and then finds random ones.
 func BenchmarkIndex(b *testing.B) {
-	const packCount, packSize, lookupCount = 305, 1 << 15, 300_000
+	const packCount, packSize, lookupCount, batchSize = 305, 1 << 15, 1_000_000, 100
 	for b.Loop() {
 		x, ids, startTime := openTestIndex(b, b.TempDir()), make([]model.TraceID, packSize), time.Now()
 		var state catalog.Catalog
@@ -137,8 +137,11 @@ func BenchmarkIndex(b *testing.B) {
 		}
 		b.ReportMetric(float64(time.Since(startTime))/(packCount*packSize), "ns/insert")
 		startTime = time.Now()
-		for number := range lookupCount {
-			pages, err := x.FindPages(&state, []model.TraceID{makeTraceID(number * 33)})
+		for first := 0; first < lookupCount; first += batchSize {
+			for offset := range batchSize {
+				ids[offset] = makeTraceID((first + offset) * 9)
+			}
+			pages, err := x.FindPages(&state, ids[:batchSize])
 			if err != nil || len(pages[0]) != 1 {
 				b.Fatalf("pages are %v with error %v, expected one", pages, err)
 			}

@@ -22,13 +22,20 @@ func (x *Index) FindPages(state *catalog.Catalog, ids []model.TraceID) ([][]Loca
 	isOutside := func(page Location) bool {
 		return page.Position < state.StartPosition || page.Position >= state.EndPosition
 	}
+	hashes, estimates := make([]uint64, len(ids)), make([]int, len(x.runs)*len(ids))
+	for index, id := range ids {
+		hashes[index] = id.Hash()
+	}
+	for runIndex, searched := range x.runs {
+		searched.estimateIndexes(hashes, estimates[runIndex*len(ids):])
+	}
 	result := make([][]Location, len(ids))
 	pages := make([]Location, 0, len(ids))
-	for index, id := range ids {
-		hash, first := id.Hash(), len(pages)
-		for _, searched := range x.runs {
+	for index, hash := range hashes {
+		first := len(pages)
+		for runIndex, searched := range x.runs {
 			var err error
-			if pages, err = searched.appendLocations(pages, hash); err != nil {
+			if pages, err = searched.appendLocations(pages, hash, estimates[runIndex*len(ids)+index]); err != nil {
 				return nil, x.reportCorruption(searched.end-1, err)
 			}
 		}

@@ -119,22 +119,28 @@ func (r *run) verifyEntries(first, last int) error {
 	return nil
 }
 
-// findLowerBound returns the index of the first entry whose hash is at least hash. Hashes are uniform, so
-// interpolation comes within a few entries in three probes; binary search covers any other distribution.
-func (r *run) findLowerBound(hash uint64) int {
-	const probeCount, windowRadius = 3, 6
-	scale := func(distance uint64) int {
-		scaled, _ := bits.Mul64(distance, uint64(r.entryCount))
+// estimateIndexes sets estimates to the approximate entry index of each hash. Hashes are uniform, so interpolation
+// comes within a few entries in three probes. Each probe is made for all hashes in turn, so their cache misses overlap.
+func (r *run) estimateIndexes(hashes []uint64, estimates []int) {
+	const probeCount = 3
+	scale := func(hash uint64) int {
+		scaled, _ := bits.Mul64(hash, uint64(r.entryCount))
 		return int(scaled)
 	}
-	estimate := scale(hash)
+	for index, hash := range hashes {
+		estimates[index] = scale(hash)
+	}
 	for range min(probeCount, r.entryCount) {
-		if probed := r.getHash(estimate); probed < hash {
-			estimate = min(estimate+scale(hash-probed), r.entryCount-1)
-		} else {
-			estimate = max(estimate-scale(probed-hash), 0)
+		for index, hash := range hashes {
+			corrected := estimates[index] + scale(hash) - scale(r.getHash(estimates[index]))
+			estimates[index] = max(0, min(corrected, r.entryCount-1))
 		}
 	}
+}
+
+// findLowerBound returns the index of the first entry whose hash is at least hash, also if estimate is far from it.
+func (r *run) findLowerBound(hash uint64, estimate int) int {
+	const windowRadius = 8
 	low, high := estimate-windowRadius, estimate+windowRadius
 	if low < 0 || r.getHash(low) >= hash {
 		low = 0
@@ -147,8 +153,8 @@ func (r *run) findLowerBound(hash uint64) int {
 
 // appendLocations appends the locations with this hash. The probes are not verified: valid entries on both sides
 // of the result prove it, because the run is sorted.
-func (r *run) appendLocations(dst []Location, hash uint64) ([]Location, error) {
-	first := r.findLowerBound(hash)
+func (r *run) appendLocations(dst []Location, hash uint64, estimate int) ([]Location, error) {
+	first := r.findLowerBound(hash, estimate)
 	end := first
 	for ; end < r.entryCount && r.getHash(end) == hash; end++ {
 		dst = append(dst, r.getLocation(end))
