@@ -143,6 +143,14 @@ func (a *Arena) AppendContent(dst []byte, reference Reference) []byte {
 	return dst
 }
 
+// Prefetch loads the start of a string into the CPU cache, unless it is spilled.
+func (a *Arena) Prefetch(reference Reference) {
+	if reference != 0 && reference&spillBit == 0 {
+		start := a.memory.data[reference.getUnit()*unitBytes:]
+		mapped.Prefetch(start[:min(len(start), 4*unitBytes)])
+	}
+}
+
 // Free releases a stored string. It ignores the zero Reference.
 func (a *Arena) Free(reference Reference) {
 	for reference != 0 {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
@@ -21,6 +22,7 @@ type traffic struct {
 	spanStride    uint64
 	visitInterval time.Duration
 	nextVisit     uint64
+	ids           []model.TraceID
 }
 
 type trafficShape struct {
@@ -59,10 +61,29 @@ func newTraffic(b *testing.B, shape trafficShape, sizeBytes int64, compression C
 	return load
 }
 
+// stepsPerBatch makes a batch about as large as a chunk of a producer queue.
+const stepsPerBatch = 8
+
+// prefetchBatch does what the agent does for a chunk: it has the input in the CPU cache, and announces the traces.
+func (load *traffic) prefetchBatch() {
+	load.ids = load.ids[:0]
+	for step := range uint64(stepsPerBatch) {
+		number := load.nextVisit + step
+		load.ids = append(load.ids, makeTraceID(number))
+		for index := range load.visits[0] {
+			number -= load.spanStride
+			load.ids = append(load.ids, makeTraceID(number))
+			mapped.Prefetch(load.visits[number%uint64(len(load.visits))][index])
+		}
+	}
+	load.PrefetchForIngest(load.ids)
+}
+
 // writeStep writes one visit's worth of records, each for another visit, and returns the number of the visit that ended.
 func (load *traffic) writeStep() (number uint64) {
-	if load.nextVisit++; load.nextVisit%16 == 0 {
-		load.advanceTime(16 * load.visitInterval)
+	if load.nextVisit++; load.nextVisit%stepsPerBatch == 0 {
+		load.advanceTime(stepsPerBatch * load.visitInterval)
+		load.prefetchBatch()
 	}
 	number = load.nextVisit
 	load.startVisit(makeTraceID(number), number)
@@ -122,8 +143,12 @@ func BenchmarkPin(b *testing.B) {
 				}
 				start := time.Now()
 				var releases [batchSize]model.Release
+				var ids [batchSize]model.TraceID
 				for index := range uint64(batchSize) {
-					id := makeTraceID(ended - uint64(test.age/load.visitInterval) - index*7%batchSize*visitsPerPin)
+					ids[index] = makeTraceID(ended - uint64(test.age/load.visitInterval) - index*7%batchSize*visitsPerPin)
+				}
+				load.PrefetchForPins(ids[:])
+				for index, id := range ids {
 					report := load.Pin(&model.PinRequest{TraceID: id, Credit: unlimitedCredit})
 					if len(report.Data) == 0 {
 						b.Fatalf("report has no data: %+v", report)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/agent/arena"
@@ -19,7 +20,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 
-const spillMaintenanceInterval = 5 * time.Second
+const (
+	spillMaintenanceInterval = 5 * time.Second
+	matchBatchSize           = 128
+)
 
 // Compression selects when the ring compresses spans. The zero value is the default.
 type Compression = ring.Compression
@@ -54,6 +58,7 @@ type Buffer struct {
 	openedAt          time.Time
 	openedAtClock     summary.Time
 	nextMaintenanceAt summary.Time
+	fingerprints      []model.Fingerprint
 	losses            []model.LossInterval
 }
 
@@ -67,6 +72,27 @@ func (b *Buffer) Incarnation() uint64 { return b.header.incarnation }
 func (b *Buffer) SetTime(now time.Time) {
 	b.clock = pin.Clock{Now: max(b.clock.Now, b.openedAtClock.Add(now.Sub(b.openedAt))), UnixMicro: now.UnixMicro()}
 	b.header.usedAt, b.header.usedAtUnixMicro = b.clock.Now, max(b.header.usedAtUnixMicro, b.clock.UnixMicro)
+}
+
+// PrefetchForIngest prepares the CPU cache for records of these traces. It is optional, and pays for a batch of
+// about 4 to 500 traces.
+func (b *Buffer) PrefetchForIngest(ids []model.TraceID) { b.prefetchRing(ids, false) }
+
+// PrefetchForPins is like PrefetchForIngest, for calls of Pin, Release, PinProvisional and ResolveProvisional.
+func (b *Buffer) PrefetchForPins(ids []model.TraceID) {
+	b.prefetchRing(ids, true)
+	b.pins.PrefetchPins(b.fingerprints)
+}
+
+func (b *Buffer) prefetchRing(ids []model.TraceID, wholeTraces bool) {
+	b.fingerprints = b.fingerprints[:0]
+	for index := range ids {
+		if index == 0 || ids[index] != ids[index-1] {
+			b.fingerprints = append(b.fingerprints, ids[index].Fingerprint())
+		}
+	}
+	b.pins.PrefetchBuckets(b.fingerprints)
+	b.ring.Prefetch(b.fingerprints, wholeTraces)
 }
 
 // AddSpan copies a valid span into the buffer. exact says that it came from the Go library, which also sends events.
@@ -127,9 +153,13 @@ func (b *Buffer) SetIndexedAttributes(keys []string) { b.pins.SetIndexedAttribut
 
 // Match appends to dst each trace with a summary or a non-empty pin that has one of the fingerprints.
 func (b *Buffer) Match(fingerprints []model.Fingerprint, dst []model.TraceID) []model.TraceID {
-	for _, fingerprint := range fingerprints {
-		start := len(dst)
-		dst = b.pins.AppendMatches(b.ring.AppendMatches(dst, fingerprint), start, fingerprint)
+	for batch := range slices.Chunk(fingerprints, matchBatchSize) {
+		b.pins.PrefetchBuckets(batch)
+		b.ring.Prefetch(batch, false)
+		for _, fingerprint := range batch {
+			start := len(dst)
+			dst = b.pins.AppendMatches(b.ring.AppendMatches(dst, fingerprint), start, fingerprint)
+		}
 	}
 	return dst
 }

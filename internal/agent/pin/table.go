@@ -18,6 +18,7 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/agent/arena"
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -183,6 +184,28 @@ func (t *Table) freeSlot(index uint32) {
 	*link = t.slots[index].next
 	t.slots[index], t.firstFree = slot{next: t.firstFree, queued: t.slots[index].queued}, index
 	t.pinCount--
+}
+
+// PrefetchBuckets starts to load the hash buckets of these fingerprints into the CPU cache.
+func (t *Table) PrefetchBuckets(fingerprints []model.Fingerprint) {
+	if t.pinCount == 0 {
+		return
+	}
+	for _, fingerprint := range fingerprints {
+		mapped.Prefetch(mapped.ViewBytes(t.getBucket(fingerprint)))
+	}
+}
+
+// PrefetchPins loads the first pin in each of those buckets.
+func (t *Table) PrefetchPins(fingerprints []model.Fingerprint) {
+	for _, fingerprint := range fingerprints {
+		index := *t.getBucket(fingerprint)
+		mapped.Prefetch(mapped.ViewBytes(&t.slots[index]))
+		mapped.Prefetch(mapped.ViewBytes(&t.Roots[index]))
+	}
+	for _, fingerprint := range fingerprints {
+		t.Arena.Prefetch(arena.Reference(t.Roots[*t.getBucket(fingerprint)]))
+	}
 }
 
 // AppendMatches appends each trace with this fingerprint that has a non-empty pin and is not in dst[start:].

@@ -6,15 +6,11 @@ import (
 
 	"github.com/minio/minlz"
 
-	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
-
-// maxPayloadPrefetchBytes is enough for the CPU to detect the sequential read of a longer payload.
-const maxPayloadPrefetchBytes = 1024
 
 // Span is a span that the ring holds.
 type Span struct {
@@ -106,7 +102,7 @@ func (r *Ring) collectRecentPositions(position uint64) {
 			return
 		}
 		r.reader.positions = append(r.reader.positions, position)
-		mapped.Prefetch(record.getPayload()[:min(record.payloadBytes, maxPayloadPrefetchBytes)])
+		record.prefetchPayload()
 		position = followLink(position, record.previous)
 	}
 }

@@ -85,6 +85,9 @@ type Ring struct {
 	lastSummaryID   summary.Time
 	eventScratch    []byte
 	fragmentScratch []byte
+
+	prefetchPositions    []uint64
+	prefetchFingerprints []model.Fingerprint
 }
 
 // New divides memory, which must hold at least 4 MiB, among the parts of a Ring. The caller must then call Initialize

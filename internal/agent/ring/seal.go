@@ -15,9 +15,6 @@ const (
 	maxFragmentsPerBlock      = 512
 	maxBreadcrumbsPerFragment = 1024
 
-	prefetchTraceCount = 16
-	maxPrefetchBytes   = 128 << 10
-
 	// A span entry is a uvarint (span length<<entryFlagCount | flags), an optional uvarint source position and the span.
 	entryHasSource = 1 // Otherwise the source is that of the previous entry of the fragment.
 	entryIsHint    = 2
@@ -31,7 +28,7 @@ type sealer struct {
 	fragments          []fragment
 	breadcrumbs        summary.Breadcrumbs
 	encodedBreadcrumbs []byte // Of all fragments.
-	prefetchedCount    int    // The number of unsealed traces, from the oldest, that prefetchTraces has covered.
+	prefetchedCount    int    // The number of unsealed traces, from the oldest, that prefetchOldestTraces has covered.
 	encodedFragment    []byte
 }
 
@@ -47,7 +44,7 @@ func (r *Ring) sealBlock() {
 	log, s := &r.recent, &r.sealer
 	for len(log.getUnsealedTraces()) > 0 && len(s.block) < targetBlockBytes && len(s.fragments) < maxFragmentsPerBlock {
 		if s.prefetchedCount == 0 {
-			s.prefetchedCount = r.prefetchTraces()
+			s.prefetchedCount = r.prefetchOldestTraces()
 		}
 		s.prefetchedCount--
 		for rest := r.stageFragment(log.popUnsealedTrace()); rest != 0; rest = r.stageFragment(rest) {
@@ -60,30 +57,6 @@ func (r *Ring) sealBlock() {
 		tail = unsealed[0]
 	}
 	mapped.Commit(&log.tail, tail)
-}
-
-// prefetchTraces loads the oldest unsealed traces into the CPU cache and returns their number. Each link of a trace
-// is a cache miss that depends on the one before, so it follows the links of several traces in turn.
-func (r *Ring) prefetchTraces() int {
-	var storage [prefetchTraceCount]uint64
-	traceCount := copy(storage[:], r.recent.getUnsealedTraces())
-	for positions, totalBytes := storage[:traceCount], 0; len(positions) > 0 && totalBytes < maxPrefetchBytes; {
-		successors := positions[:0]
-		for _, position := range positions {
-			record := r.recent.getRecord(position)
-			if record.successor != 0 {
-				successors = append(successors, position+uint64(record.successor))
-				mapped.Prefetch(r.recent.getBytesFrom(position + uint64(record.successor))[:recordHeaderBytes])
-			} else {
-				mapped.Prefetch(mapped.ViewBytes(r.fragments.getBucket(record.traceID.Fingerprint())))
-			}
-			if totalBytes += len(record.getBytes()); totalBytes < maxPrefetchBytes {
-				mapped.Prefetch(record.getPayload())
-			}
-		}
-		positions = successors
-	}
-	return traceCount
 }
 
 // stageFragment adds the record at position and its successors to the block. If the block fills first, it returns the
