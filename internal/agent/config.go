@@ -8,8 +8,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
 	"syscall"
 	"unicode/utf8"
 
@@ -143,15 +141,4 @@ func (config *Config) getHostAddresses() ([]netip.Addr, error) {
 		}
 	}
 	return addresses[:min(len(addresses), maxHostAddressCount)], nil
-}
-
-// TuneRuntime sets the process-wide scheduler and heap limits for an agent, unless the GOMAXPROCS and GOMEMLIMIT
-// variables do. One lock serializes most of the work, so more threads would only add wake-ups (journal/agent-uplink.md).
-func TuneRuntime(config Config) {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(2, runtime.NumCPU()))
-	}
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(config.BufferBytes/10 + 24*bytesize.MB)
-	}
 }

@@ -19,11 +19,12 @@ import (
 
 const (
 	maxConcurrentGRPCRequests = 4
-	maxStreamsPerConnection   = 16
-	// streamWindowBytes is the most that a request which waits for a slot holds in memory.
-	streamWindowBytes     = 512 << 10
+	maxStreamsPerConnection   = 8
+	// streamWindowBytes is the most that a request which waits for a slot holds in memory. A request below a
+	// quarter of it causes no window update, which would cost a write.
+	streamWindowBytes     = 2 << 20
 	connectionWindowBytes = 16 << 20
-	readBufferBytes       = 128 << 10
+	readBufferBytes       = 256 << 10
 	// keepaliveInterval bounds the time for which a paused client holds a slot.
 	keepaliveInterval = 15 * time.Second
 	// gzipMagic starts a gzip stream. No protobuf message starts with it, because 0x1f has the invalid wire type 7.
