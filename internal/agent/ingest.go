@@ -33,6 +33,7 @@ type pipeline struct {
 
 	now          time.Time
 	services     []string
+	prefetchIDs  []model.TraceID
 	library      librarySink
 	librarySpans spanCounts
 	otlpSpans    spanCounts
@@ -97,10 +98,16 @@ type otlpSink struct {
 }
 
 func (sink otlpSink) AddSpans(source *otlp.Source, spans []receiver.Span) {
-	sink.pipeline.runLocked(func() {
-		service := sink.pipeline.registerService(source)
+	p := sink.pipeline
+	p.runLocked(func() {
+		p.prefetchIDs = p.prefetchIDs[:0]
 		for index := range spans {
-			sink.pipeline.addValidSpan(source, service, spans[index].Data, &spans[index].Fields, false)
+			p.prefetchIDs = append(p.prefetchIDs, spans[index].Fields.TraceID)
+		}
+		p.PrefetchForIngest(p.prefetchIDs)
+		service := p.registerService(source)
+		for index := range spans {
+			p.addValidSpan(source, service, spans[index].Data, &spans[index].Fields, false)
 		}
 	})
 }

@@ -118,7 +118,18 @@ func (c *connection) handleFrame(frame []byte) (backlogLimit int, err error) {
 	u.announceServicesLocked()
 	backlogLimit = u.getBacklogLimitLocked()
 	c.unansweredHeartbeats, c.dataLimit = 0, backlogLimit-c.conn.GetQueuedBytes()
+	u.prefetchIDs = u.prefetchIDs[:0]
 	for messageType, body := range wire.Messages(frame) {
+		if accessesPin(messageType) {
+			u.prefetchIDs = append(u.prefetchIDs, wire.PeekTraceID(body))
+		}
+	}
+	pinIndex := 0
+	for messageType, body := range wire.Messages(frame) {
+		if accessesPin(messageType) {
+			u.prefetchLocked(pinIndex)
+			pinIndex++
+		}
 		if err := c.handleMessageLocked(now, messageType, body); err != nil {
 			return 0, fmt.Errorf("handle message of type %d: %w", messageType, err)
 		}
@@ -127,6 +138,10 @@ func (c *connection) handleFrame(frame []byte) (backlogLimit int, err error) {
 		u.activateLocked(now)
 	}
 	return backlogLimit, nil
+}
+
+func accessesPin(messageType wire.Type) bool {
+	return messageType == wire.TypePinRequest || messageType == wire.TypeRelease
 }
 
 func (c *connection) handleMessageLocked(now time.Time, messageType wire.Type, body []byte) (err error) {

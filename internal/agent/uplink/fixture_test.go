@@ -26,6 +26,7 @@ type fakeBuffer struct {
 }
 
 func (*fakeBuffer) Lock(time.Time)                                    {}
+func (*fakeBuffer) PrefetchForPins([]model.TraceID)                   {}
 func (*fakeBuffer) Unlock()                                           {}
 func (*fakeBuffer) SetIndexedAttributes([]string)                     {}
 func (*fakeBuffer) GetCoverage() model.Coverage                       { return model.Coverage{HistoryAge: time.Minute} }

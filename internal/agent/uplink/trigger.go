@@ -55,7 +55,12 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 	defer u.unlockAll()
 	u.activateLocked(now)
 	table := &u.triggers
-	for _, request := range requests {
+	u.prefetchIDs = u.prefetchIDs[:0]
+	for index := range requests {
+		u.prefetchIDs = append(u.prefetchIDs, requests[index].TraceID)
+	}
+	for index, request := range requests {
+		u.prefetchLocked(index)
 		t := trigger{request: request, requester: requester, deadline: now.Add(triggerTimeout)}
 		switch pendingCount := len(table.pending); {
 		case request.TraceID == model.TraceID{} || model.ValidateTriggerName(request.Name) != nil:

@@ -42,6 +42,7 @@ type Buffer interface {
 	Lock(now time.Time)
 	Unlock()
 
+	PrefetchForPins(ids []model.TraceID)
 	PinProvisional(id model.TraceID) bool
 	ResolveProvisional(id model.TraceID, outcome model.Outcome)
 	Pin(request *model.PinRequest) *model.Report
@@ -83,7 +84,8 @@ type Uplink struct {
 	connections      []*connection
 	routes           []route // By shard. Empty until a coordinator has sent its Routing.
 	triggers         triggerTable
-	message          []byte // Scratch space for one message.
+	message          []byte          // Scratch space for one message.
+	prefetchIDs      []model.TraceID // The traces of the current frame or trigger batch.
 	nextTick         time.Time
 	nextHeartbeat    time.Time
 	activeUntil      time.Time
@@ -152,6 +154,14 @@ func (u *Uplink) unlockAll() {
 	u.mutex.Unlock()
 	for _, batch := range finished {
 		batch.requester.SendResults(batch.results)
+	}
+}
+
+// prefetchLocked is called before the work on prefetchIDs[index]. It overlaps the cache misses of the next traces.
+func (u *Uplink) prefetchLocked(index int) {
+	const batchSize = 64
+	if index%batchSize == 0 {
+		u.buffer.PrefetchForPins(u.prefetchIDs[index:min(index+batchSize, len(u.prefetchIDs))])
 	}
 }
 
