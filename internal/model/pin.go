@@ -44,7 +44,8 @@ const (
 	ReportPreviouslyStored
 	// ReportSummaryTruncated says that an older part of the summary was evicted, so the counts are lower bounds.
 	ReportSummaryTruncated
-	// ReportAnswer marks the answer to a PinRequest, as opposed to an update or a reminder.
+	// ReportAnswer marks the answer to a PinRequest, as opposed to an update or a reminder. A host copies a large
+	// trace in steps, and until the last one reports it with no data, no TriggerIndex and without this flag.
 	ReportAnswer
 	// ReportReminder marks a report that asks the shard about a pin: a late span created it, it changed after the
 	// version of a final release, or it has had no request for some seconds. It carries no data.
@@ -67,7 +68,7 @@ type Report struct {
 	// of the trace, and it changes if the summary is evicted and the trace appears again.
 	SummaryID uint64
 	// SeenSpanCount counts the spans that arrived. The first EvictedSpanCount of them, in arrival order, were
-	// overwritten before this pin.
+	// overwritten before this pin, or were left out because the final release of an earlier pin covered them.
 	SeenSpanCount    uint32
 	EvictedSpanCount uint32
 	SpanBytes        uint64 // Uncompressed size of the pinned spans.
