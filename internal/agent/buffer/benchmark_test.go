@@ -128,8 +128,8 @@ func BenchmarkPin(b *testing.B) {
 	}{
 		{"small_20ms", trafficShape{"random", 2, 112, 80_000}, 64e6, 20 * time.Millisecond},
 		{"small_500ms", trafficShape{"random", 2, 112, 80_000}, 64e6, 500 * time.Millisecond},
-		{"5KB_20ms", trafficShape{"attributes", 10, 500, 10_000}, 64e6, 20 * time.Millisecond},
-		{"5KB_500ms", trafficShape{"attributes", 10, 500, 10_000}, 64e6, 500 * time.Millisecond},
+		{"5KB_20ms", trafficShape{"attributes", 10, 500, 4000}, 64e6, 20 * time.Millisecond},
+		{"5KB_500ms", trafficShape{"attributes", 10, 500, 4000}, 64e6, 500 * time.Millisecond},
 	} {
 		forEachCompression(b, test.name, func(b *testing.B, compression Compression) {
 			const batchSize, visitsPerPin = 16, 8

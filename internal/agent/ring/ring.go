@@ -35,8 +35,10 @@ const (
 	// writeAheadBytes is how far past its head the recent log is prefetched.
 	writeAheadBytes = 4096
 
-	recentBytesPerBucket = 512
+	recentBytesPerBucket = 192
 	poolBytesPerBucket   = 1024
+	// The first denseIndexBytes of the pool have three times the buckets, for busy hosts with small traces.
+	denseIndexBytes = 64 << 20
 )
 
 // Watch says whether a finished trace has changed. Its values are stored.
@@ -100,7 +102,7 @@ func New(memory []byte, compression Compression) *Ring {
 		index:  mapped.Cut[bucket](&memory, recentBytes/recentBytesPerBucket),
 		data:   mapped.Cut[byte](&memory, recentBytes),
 	}
-	r.fragments = mapped.Cut[bucket](&memory, len(memory)/poolBytesPerBucket)
+	r.fragments = mapped.Cut[bucket](&memory, (len(memory)+2*min(len(memory), denseIndexBytes))/poolBytesPerBucket)
 	r.spans = pagedLog{bounds: &r.header.spans, pool: &r.pool, pages: mapped.Cut[uint32](&memory, len(memory)/pageBytes)}
 	r.summaries = pagedLog{bounds: &r.header.summaries, pool: &r.pool, pages: mapped.Cut[uint32](&memory, len(memory)/pageBytes)}
 	r.pool.data = memory[:len(memory)/pageBytes*pageBytes]
