@@ -20,14 +20,16 @@ const (
 	valueBytes  protowire.Number = 7
 )
 
-// getAlternative returns the last field, which is the one that a decoder keeps of a oneof.
+// getAlternative returns the last known field, which is the one that a decoder keeps of a oneof.
 func (value Value) getAlternative() (last field) {
-	for len(value) > 0 {
-		size := last.read(value)
+	for f := (field{}); len(value) > 0; {
+		size := f.read(value)
 		if size == 0 {
 			return field{}
 		}
-		value = value[size:]
+		if value = value[size:]; typeAnyValue.getFieldType(f.number) != typeUnknown {
+			last = f
+		}
 	}
 	return last
 }
@@ -131,7 +133,9 @@ func splitKeyValue(keyValue []byte) (key []byte, value Value) {
 		case keyValueKey:
 			key = f.bytes
 		case keyValueValue:
-			value = f.bytes
+			if value == nil || Value(f.bytes).getAlternative().number != 0 { // A decoder merges repeated messages.
+				value = f.bytes
+			}
 		}
 	}
 	return key, value

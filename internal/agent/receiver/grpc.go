@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"sync"
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
@@ -18,14 +19,15 @@ import (
 )
 
 const (
-	maxConcurrentGRPCRequests = 4
+	maxConcurrentGRPCRequests = 2
 	maxStreamsPerConnection   = 8
 	// streamWindowBytes is the most that a request which waits for a slot holds in memory. A request below a
 	// quarter of it causes no window update, which would cost a write.
 	streamWindowBytes     = 2 << 20
 	connectionWindowBytes = 16 << 20
 	readBufferBytes       = 256 << 10
-	// keepaliveInterval bounds the time for which a paused client holds a slot.
+	// slotTimeout bounds the time for which a client that stalls within a message delays the others.
+	slotTimeout       = time.Second
 	keepaliveInterval = 15 * time.Second
 	// gzipMagic starts a gzip stream. No protobuf message starts with it, because 0x1f has the invalid wire type 7.
 	gzipMagic = "\x1f\x8b"
@@ -74,10 +76,14 @@ func (receiver *Receiver) receiveMessage(ctx context.Context, decode func(any) e
 	if receiver.grpcSlots.Acquire(ctx, 1) != nil {
 		return refuseUnread(errBusy)
 	}
-	defer receiver.grpcSlots.Release(1)
+	releaseSlot := sync.OnceFunc(func() { receiver.grpcSlots.Release(1) })
+	defer releaseSlot()
 	buffer := receiver.getBuffer()
 	defer receiver.buffers.Put(buffer)
-	if err := decode(buffer); status.Code(err) == codes.ResourceExhausted {
+	stallTimer := time.AfterFunc(slotTimeout, releaseSlot)
+	err := decode(buffer)
+	stallTimer.Stop()
+	if status.Code(err) == codes.ResourceExhausted {
 		return refuseUnread(errTooLarge)
 	} else if err != nil {
 		return refuseUnread(err)

@@ -35,10 +35,12 @@ const (
 	admissionTimeout = 5 * time.Second
 	// prefixBytes is the part of a refused request that is searched for spans.
 	prefixBytes = 64 << 10
+	// maxJSONBraces limits the memory of the JSON decoder, which allocates up to 300 bytes for an empty object.
+	maxJSONBraces = 1 << 20
 )
 
 var (
-	errTooLarge = fmt.Errorf("request exceeds the limit of %d bytes after decompression: send smaller batches", MaxRequestBytes)
+	errTooLarge = fmt.Errorf("request exceeds %d bytes after decompression, or %d JSON objects: send smaller batches", MaxRequestBytes, maxJSONBraces)
 	errBusy     = errors.New("too many requests are in progress: retry later")
 )
 
@@ -165,6 +167,9 @@ func (receiver *Receiver) decompress(body payload, buffer *bytes.Buffer) payload
 }
 
 func (receiver *Receiver) storeSpans(body payload) error {
+	if body.isJSON && bytes.Count(body.data, []byte("{")) > maxJSONBraces {
+		body.readErr = errTooLarge
+	}
 	if body.readErr != nil {
 		// Input without any span is not a loss, so that stray requests do not make the host's traces incomplete.
 		if len(receiver.findTraceIDs(body)) > 0 {

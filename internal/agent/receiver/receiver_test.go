@@ -201,6 +201,7 @@ func TestHTTPContent(t *testing.T) {
 		"compressed JSON": {contentTypeJSON, "GZIP", string(compressBody([]byte(document))), 200, "{", effects{SpanCount: 1}},
 		"malformed span":  {contentTypeJSON, "", strings.Replace(document, `"spans":[`, `"spans":[{"traceId":"x"},`, 1), 200, `"rejectedSpans":"1"`, effects{SpanCount: 1}},
 		"truncated JSON":  {contentTypeJSON, "", document[:100], 400, "decode OTLP/JSON", effects{Dropped: []model.TraceID{otlptest.NewTraceID(1)}}},
+		"empty objects":   {contentTypeJSON, "", `{"resourceSpans":[` + strings.Repeat("{},", maxJSONBraces) + "{}]}", 413, "JSON objects", effects{}},
 		"not gzip":        {contentTypeJSON, "gzip", document, 400, "decompress gzip", effects{}},
 		"content type":    {"text/plain", "", document, 415, "Content-Type", effects{}},
 		"encoding":        {contentTypeJSON, "br", document, 415, "Content-Encoding", effects{}},
@@ -234,5 +235,19 @@ func TestExportAllocatesNothingPerSpan(t *testing.T) {
 	body := payload{data: otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 2000)...)}
 	if allocationCount := testing.AllocsPerRun(5, func() { _, _ = receiver.export(body) }); allocationCount > 10 {
 		t.Errorf("a request with 2000 spans made %v allocations", allocationCount)
+	}
+}
+
+func TestStalledGRPCClientsBlockNoOtherRequest(t *testing.T) {
+	started := make(chan struct{}, maxConcurrentGRPCRequests+1)
+	connection := startGRPC(t, new(recordingSink), func(string) error { started <- struct{}{}; return nil })
+	for range maxConcurrentGRPCRequests {
+		if _, err := connection.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, exportMethod); err != nil {
+			t.Fatal(err)
+		}
+		<-started
+	}
+	if err := connection.Invoke(t.Context(), exportMethod, new(emptypb.Empty), new(emptypb.Empty)); err != nil {
+		t.Error(err)
 	}
 }
