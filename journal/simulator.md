@@ -16,10 +16,10 @@ A request is a pure function of its stream and index, and a span is a pure funct
 | Question | Chosen | Rejected without building |
 |---|---|---|
 | How does a callee get its call context? | It derives the call ID and the caller from the seed. The library lets the caller choose the call ID. | Messages between generators: 3 million per second in `fleet.yaml`, and a fault on one machine would stall the others. |
-| How do goroutines share the work? | Each owns hosts and filters all arrivals, as a machine does. One lock per tick, for triggers. | One builder that sends events to writers: a second code path, and a cache transfer for each event. |
+| How do goroutines share the work? | Each owns hosts and filters all arrivals, as a machine does. One lock per tick. | One builder that sends events to writers: a second code path, and a cache transfer for each event. |
 | How does a machine skip requests? | It draws the hosts before the tree, and builds the rest only if one is its own. The sequence of hosts does not depend on the tree, so the distribution is unchanged. | An arrival process per machine would make the cost constant, but the machines of one request could not agree on it. |
 | How does the checker find a span? | The span ID is an invertible hash of visit and index. It regenerates the span and compares bytes. | A record of spans or of their hashes: gigabytes, on other machines. |
-| Causal order between goroutines | A trigger waits until every worker has finished its tick; the last one submits it. | A barrier per tick, which stalls all workers when one is descheduled. |
+| Causal order between goroutines | A trigger waits until every worker has finished its tick, and no worker leads another by more than 20 ms. | A full barrier per tick: late workers would catch up at one scheduling delay per tick. |
 
 The cost of skipping still grows with the fleet's request rate: about 1 µs per request on one of 100 machines, which
 includes building the requests that do visit it. That is 0.14 core at 140,000 requests/s.
@@ -41,4 +41,10 @@ the sizes from 100 to 8,000 bytes.
 
 **Polling is not free.** Readable latency first polled every 4 ms for 50 requests/s per phase. Each poll is a linearizable
 read, and with `ingest: otlp` each sample is pending for 6 s. It now samples 20 requests/s per phase, and the interval
-follows the recent latencies.
+follows the recent latencies. Its batch also had no byte limit: in `wide-fanout.yaml` one timeout made the next batch
+larger, and no poll succeeded again.
+
+**Ordering triggers alone does not keep causal order.** At first workers were independent, and the last to finish a tick
+submitted all of its triggers. On a starved machine at 200,000 triggers/s the slowest worker fell 23 s behind, partly
+because it also did all the submitting. The others kept writing in real time, so hosts of one request saw it seconds apart,
+and the coordinator's comparison of ages no longer held. Each worker now submits its own triggers, and the lead is bounded.

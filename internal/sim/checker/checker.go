@@ -117,9 +117,7 @@ func (c *Checker) chooseBatchSize(stream *workload.Stream) int {
 	requestCount, spanBytes := 0, 1
 	for cursor := stream.NewCursor(); cursor.IsValid() && requestCount < sizeSampleCount; cursor.Advance() {
 		requestCount++
-		for _, visit := range builder.BuildRequest(cursor.Arrival).Visits {
-			spanBytes += int(visit.SpanCount) * visit.GetSpanBytes(0)
-		}
+		spanBytes += builder.BuildRequest(cursor.Arrival).EstimateSpanBytes()
 	}
 	return min(max(1, targetBatchBytes*requestCount/spanBytes), client.MaxBatchSize)
 }

@@ -22,9 +22,10 @@ const (
 )
 
 type readableSample struct {
-	request  workload.Request // Without visits.
-	nextPoll time.Duration
-	latency  time.Duration // InfiniteLatency until a read returns the finished trace.
+	request   workload.Request // Without visits.
+	spanBytes int
+	nextPoll  time.Duration
+	latency   time.Duration // InfiniteLatency until a read returns the finished trace.
 }
 
 func (sample *readableSample) isReadable() bool { return sample.latency != report.InfiniteLatency }
@@ -71,25 +72,28 @@ func (c *Checker) selectSamples(builder *workload.Builder, cursor *workload.Curs
 			continue
 		}
 		if request := *builder.BuildRequest(cursor.Arrival); c.isLocal[request.Sources[0].Host] {
+			spanBytes := request.EstimateSpanBytes()
 			request.Visits, request.Sources = nil, slices.Clone(request.Sources)
-			samples = append(samples, &readableSample{request: request, latency: report.InfiniteLatency})
+			samples = append(samples, &readableSample{request: request, spanBytes: spanBytes, latency: report.InfiniteLatency})
 		}
 	}
 	return samples
 }
 
-// pollSamples reads the samples that are due, in one request.
+// pollSamples reads the samples that are due, as many as fit in one request.
 func (c *Checker) pollSamples(ctx context.Context, reader TraceReader, pending []*readableSample, now time.Duration) {
 	var due []*readableSample
 	var ids []client.TraceID
+	var batchBytes int
 	for _, sample := range pending {
-		if sample.nextPoll > now || len(ids) == client.MaxBatchSize {
+		if sample.nextPoll > now || len(ids) == client.MaxBatchSize || batchBytes >= targetBatchBytes {
 			continue
 		}
 		triggerTime, isAccepted := c.findFirstTrigger(&sample.request, nil)
 		sample.nextPoll = max(triggerTime, now+(now-triggerTime)/pollBackoffDivisor)
 		if isAccepted {
 			due, ids = append(due, sample), append(ids, sample.request.TraceID)
+			batchBytes += sample.spanBytes
 		}
 	}
 	if len(due) == 0 {

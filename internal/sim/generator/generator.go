@@ -3,7 +3,8 @@
 //
 // Each worker goroutine owns some hosts, derives their events from the seed as another machine would, and writes them
 // once per tick. An event is never written before its scheduled time. The events of one visit keep their order, and a
-// trigger follows every event on this machine that was scheduled before it.
+// trigger follows every event on this machine that was scheduled before it. Other events of different workers are
+// reordered by at most maxWorkerLead plus one tick.
 package generator
 
 import (
@@ -57,7 +58,7 @@ type Generator struct {
 	clock              *clock.Clock
 	startTime, endTime time.Duration
 	hasEnded           atomic.Bool
-	triggers           *triggerQueue
+	barrier            *tickBarrier
 	submittedCount     atomic.Int64
 }
 
@@ -154,7 +155,7 @@ func (g *Generator) createWorkers() {
 	for index, group := range partitionHosts(g.workload, hostIndexes, g.options.WorkerCount) {
 		g.workers = append(g.workers, g.newWorker(index, group))
 	}
-	g.triggers = &triggerQueue{nextTicks: make([]int, len(g.workers))}
+	g.barrier = newTickBarrier(len(g.workers))
 }
 
 // getTick returns the first tick that is not before eventTime.
@@ -171,9 +172,7 @@ type Progress struct {
 
 // GetProgress may be called during Run. now is the scenario time.
 func (g *Generator) GetProgress(now time.Duration) Progress {
-	g.triggers.mutex.Lock()
-	nextTick := g.triggers.pending.nextTick
-	g.triggers.mutex.Unlock()
+	nextTick := g.barrier.getCommonCount()
 	progress := Progress{Submitted: g.submittedCount.Load(), Lag: max(0, now-g.startTime-time.Duration(nextTick)*g.options.Tick)}
 	for _, h := range g.local {
 		progress.Accepted += h.acceptedCount.Load()

@@ -55,6 +55,11 @@ func (wheel *timingWheel[T]) growSlots() {
 	wheel.slots = grown
 }
 
+// hasItems reports whether tick, which must be at least nextTick, has an item.
+func (wheel *timingWheel[T]) hasItems(tick int) bool {
+	return tick-wheel.nextTick < len(wheel.slots) && wheel.slots[tick&(len(wheel.slots)-1)].head != nil
+}
+
 // drainTick removes the items of nextTick, passes them to handle in batches, and advances nextTick.
 func (wheel *timingWheel[T]) drainTick(handle func([]T)) {
 	var drained *chunk[T]

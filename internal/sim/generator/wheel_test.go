@@ -26,14 +26,3 @@ func TestTimingWheelKeepsTickAndOrderWhileItGrows(t *testing.T) {
 		}
 	}
 }
-
-func TestTriggerWaitsForTheSlowestWorker(t *testing.T) {
-	queue := triggerQueue{nextTicks: make([]int, 2)}
-	early := slices.Concat(queue.finishTick(0, 0, []trigger{{tick: 1, host: 7}}), queue.finishTick(0, 1, nil), queue.finishTick(1, 0, nil))
-	if len(early) != 0 {
-		t.Fatalf("expected no trigger before worker 1 finishes tick 1, actual %v", early)
-	}
-	if actual := queue.finishTick(1, 1, nil); len(actual) != 1 || actual[0].host != 7 {
-		t.Fatalf("expected the trigger of host 7, actual %v", actual)
-	}
-}

@@ -10,7 +10,13 @@ import (
 	"github.com/dalmora-pay/retrace/sdk"
 )
 
-const backgroundInterval = 10 * time.Millisecond
+const (
+	backgroundInterval = 10 * time.Millisecond
+	// maxWorkerLead bounds how far one worker runs ahead of another. Without a bound, a starved worker would write a
+	// caller's records seconds after those of its callee. With no lead, late workers could catch up only at one
+	// scheduling delay per tick.
+	maxWorkerLead = 20 * time.Millisecond
+)
 
 type eventKind uint8
 
@@ -35,7 +41,7 @@ type activeVisit struct {
 	recording sdk.Visit
 }
 
-// worker writes all traffic of some hosts. It shares only the trigger queue with other workers.
+// worker writes all traffic of some hosts. It shares only the barrier with other workers.
 type worker struct {
 	*Generator
 	index   int
@@ -48,7 +54,8 @@ type worker struct {
 	events        timingWheel[event]
 	freeVisits    []*activeVisit
 	requestVisits []*activeVisit // By visit index in the request being scheduled; nil on other workers' hosts.
-	newTriggers   []trigger
+	triggers      timingWheel[trigger]
+	dueTriggers   []trigger
 	tickSpanCount int64
 	traffic       report.Traffic
 }
@@ -69,7 +76,9 @@ func (g *Generator) newWorker(index int, hostIndexes []int) *worker {
 
 func (w *worker) runTicks(ctx context.Context) {
 	w.encoder = w.workload.NewSpanEncoder(w.clock.Epoch)
-	for tick := 0; tick <= w.getTick(w.endTime) && ctx.Err() == nil; tick++ {
+	tickCount := w.getTick(w.endTime) + 1
+	defer w.barrier.publishAndWait(w.index, tickCount, 0)
+	for tick := 0; tick < tickCount && ctx.Err() == nil; tick++ {
 		tickTime := w.startTime + time.Duration(tick)*w.options.Tick
 		for _, cursor := range w.cursors {
 			for ; cursor.Start <= tickTime; cursor.Advance() {
@@ -86,10 +95,18 @@ func (w *worker) runTicks(ctx context.Context) {
 			host.ingest.finishTick(tickTime)
 		}
 		w.traffic.Spans.AddSamples(w.clock.GetTime()-tickTime+w.options.Tick, w.tickSpanCount)
-		w.newTriggers = w.triggers.finishTick(w.index, tick, w.newTriggers)
-		w.submitTriggers(w.newTriggers, &w.traffic.Triggers)
-		w.newTriggers = w.newTriggers[:0]
+		w.submitTriggers(w.waitForWorkers(tick, tickTime))
 	}
+}
+
+// waitForWorkers returns the count of ticks that all workers have written. A worker that has a trigger in tick and is on
+// schedule waits for that tick, so that the trigger is not left for the next one.
+func (w *worker) waitForWorkers(tick int, tickTime time.Duration) int {
+	requiredCount := tick + 1
+	if !w.triggers.hasItems(tick) || w.clock.GetTime() >= tickTime+w.options.Tick {
+		requiredCount -= int(maxWorkerLead / w.options.Tick)
+	}
+	return w.barrier.publishAndWait(w.index, tick+1, requiredCount)
 }
 
 // scheduleRequest adds spans last, so that within a tick a visit's end follows its calls.
@@ -118,9 +135,9 @@ func (w *worker) scheduleRequest(request *workload.Request) {
 	}
 	for index, source := range request.Sources {
 		if w.isOwned[source.Host] && source.Time <= w.endTime {
-			w.newTriggers = append(w.newTriggers, trigger{
+			w.triggers.addItem(w.getTick(source.Time), trigger{
 				traceID: request.TraceID, phase: request.Stream.Phase, key: ledger.NewKey(request.Index, index),
-				time: source.Time, tick: w.getTick(source.Time), host: source.Host,
+				time: source.Time, host: source.Host,
 			})
 		}
 	}

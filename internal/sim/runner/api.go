@@ -21,7 +21,7 @@ const (
 	maxDownloadBytes  = 64 << 20
 )
 
-// coordinatorAPI spreads requests over the coordinators. It is safe for concurrent use.
+// coordinatorAPI calls any coordinator that answers. It is safe for concurrent use.
 type coordinatorAPI struct {
 	urls      []string
 	token     string
@@ -38,9 +38,10 @@ func newCoordinatorAPI(urls []string, token string, firstIndex int) *coordinator
 	return api
 }
 
-// callAnyCoordinator tries each coordinator at most once, each for at most timeout.
+// callAnyCoordinator tries each coordinator at most once, each for at most timeout. The next call starts at the one
+// that answered, so a paused coordinator costs one timeout.
 func (api *coordinatorAPI) callAnyCoordinator(ctx context.Context, timeout time.Duration, call func(context.Context, *client.Client) error) (err error) {
-	first := int(api.nextIndex.Add(1))
+	first := int(api.nextIndex.Load())
 	for offset := range api.clients {
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		err = call(attemptContext, api.clients[(first+offset)%len(api.clients)])
@@ -48,6 +49,7 @@ func (api *coordinatorAPI) callAnyCoordinator(ctx context.Context, timeout time.
 		if err == nil {
 			break
 		}
+		api.nextIndex.Store(int64(first + offset + 1))
 	}
 	return err
 }
@@ -93,11 +95,16 @@ type traceReader struct {
 	api            *coordinatorAPI
 	attemptTimeout time.Duration
 	retryTimeout   time.Duration
+	// isRoundRobin starts each read at the next coordinator.
+	isRoundRobin bool
 	// hasTimedOut stops all retries, so that a lost shard does not cost retryTimeout for each batch.
 	hasTimedOut atomic.Bool
 }
 
 func (reader *traceReader) GetTraces(ctx context.Context, ids []client.TraceID) (traces []*client.Trace, err error) {
+	if reader.isRoundRobin {
+		reader.api.nextIndex.Add(1)
+	}
 	for start := time.Now(); ; time.Sleep(readRetryInterval) {
 		err = reader.api.callAnyCoordinator(ctx, reader.attemptTimeout, func(ctx context.Context, node *client.Client) (err error) {
 			traces, err = node.GetTraces(ctx, ids)

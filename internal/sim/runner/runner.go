@@ -121,7 +121,7 @@ func (r *run) checkSeedIsUnused(ctx context.Context) error {
 }
 
 func (r *run) newRetryingReader() *traceReader {
-	return &traceReader{api: r.api, attemptTimeout: readTimeout, retryTimeout: readRetryTimeout}
+	return &traceReader{api: r.api, attemptTimeout: readTimeout, retryTimeout: readRetryTimeout, isRoundRobin: true}
 }
 
 func (r *run) runScenario(ctx context.Context) error {

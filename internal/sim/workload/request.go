@@ -83,6 +83,14 @@ func (request *Request) FindSpan(spanID [8]byte) (*Visit, int32) {
 	return visit, visit.SpanCount - 1 - int32(position)
 }
 
+// EstimateSpanBytes extrapolates the size of the request from the first span of each visit.
+func (request *Request) EstimateSpanBytes() (spanBytes int) {
+	for _, visit := range request.Visits {
+		spanBytes += int(visit.SpanCount) * visit.GetSpanBytes(0)
+	}
+	return spanBytes
+}
+
 // GetCallID returns the ID of the call that leads to the visit.
 func (visit *Visit) GetCallID() uint64 { return computeSpanID(&visit.TraceID, visit.Index, 0) }
 
