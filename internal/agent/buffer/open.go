@@ -142,6 +142,8 @@ func (b *Buffer) createContent(bufferMetadata, spillMetadata mapped.Metadata) er
 		bufferInode: bufferMetadata.Inode, incarnation: rand.Uint64() | 1,
 	}
 	b.header.spillInode = spillMetadata.Inode
+	// A delayed release for a pin of an earlier incarnation must not match a new pin of the same trace.
+	b.header.lastPinID = rand.Uint64N(1 << 34)
 	mapped.Commit(&b.header.identityChecksum, b.header.computeChecksum())
 	return nil
 }

@@ -117,6 +117,17 @@ func TestLostOrRestoredFilesStartNewIncarnation(t *testing.T) {
 	}
 }
 
+func TestReleaseForEarlierIncarnationIsIgnored(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	f.addVisit(id, 1, 1, 100)
+	earlier := f.pinTrace(id)
+	f.restartBuffer(func() { requireNoError(t, os.RemoveAll(f.options.Directory)) })
+	f.addVisit(id, 2, 1, 100)
+	f.pinTrace(id)
+	f.releaseReport(earlier, true)
+	requireEqual(t, "pin count", 1, f.GetStatus().PinCount)
+}
+
 func TestLostSpillFileWithoutSpilledPinsCostsNothing(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
 	expected := f.addVisit(id, 1, 2, 100)
