@@ -12,8 +12,8 @@ const MaxWarnings = 64
 
 // Findings is the evidence that Finish needs and that a manifest does not store.
 type Findings struct {
-	// TriggerNode names the node that received the first trigger.
-	TriggerNode string
+	// Triggers lists all triggers of the trace, including nameless ones. It is not empty.
+	Triggers []model.Trigger
 	// UnmatchedCalls has one element for each call that only one end reported.
 	UnmatchedCalls []UnmatchedCall
 	// Gaps lists the structural gaps among the spans.
@@ -42,8 +42,12 @@ func (m *Manifest) Finish(findings Findings) {
 	for _, call := range findings.UnmatchedCalls {
 		m.addMissing(explainUnmatchedCall(call))
 	}
-	if !hasSpans && len(m.Missing) == 0 {
-		m.addMissing(Missing{findings.TriggerNode, model.ReasonNotFound, false, "no host holds a span of this trace"})
+	if len(m.Hosts) == 0 || !hasSpans && len(m.Missing) == 0 {
+		for _, trigger := range findings.Triggers {
+			if !slices.Contains(m.Progress.AwaitedHosts, trigger.Host) {
+				m.addMissing(Missing{trigger.Host, model.ReasonNotFound, false, "no host holds a span of this trace"})
+			}
+		}
 	}
 	for _, host := range m.Progress.Unverified {
 		if host.Required {
@@ -58,7 +62,6 @@ func (m *Manifest) Finish(findings Findings) {
 		m.Warnings = append(m.Warnings, findings.Gaps...) // No missing host accounts for them.
 	}
 	m.Warnings = m.Warnings[:min(len(m.Warnings), MaxWarnings)]
-	m.Progress.Flags |= TraceFinished
 }
 
 // HasConfirmedLoss reports whether a host that is known to be on the request's path is missing.

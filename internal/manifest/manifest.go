@@ -98,8 +98,8 @@ type TraceFlags uint8
 const (
 	// TraceRootFound says that some visit started the trace.
 	TraceRootFound TraceFlags = 1 << iota
-	// TraceFinished says that this revision or an earlier one is finished.
-	TraceFinished
+	// TraceVerified says that a finished revision has checked the hosts' histories against the age of the request.
+	TraceVerified
 	// TraceHintSpans says that some span arrived over OTLP.
 	TraceHintSpans
 	// TraceRemoteParent says that some visit has a remote parent that sent no breadcrumb.

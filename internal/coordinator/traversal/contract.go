@@ -18,6 +18,8 @@ type Host struct {
 	FirstIncarnation bool
 	Connected        bool
 	LastHeard        time.Duration // On the engine's clock.
+	// SpanHistory is the age of the oldest span in the host's ring, or zero if the ring has not wrapped.
+	SpanHistory time.Duration
 }
 
 // Fleet lists the hosts that are registered or connected.

@@ -49,6 +49,8 @@ type Engine struct {
 	lastPasses lastPassQueue
 	stats      Stats
 
+	shortestSpanHistory time.Duration // Among the responsive hosts, at the latest pass.
+
 	// Reused, so that the arguments of effects are not allocated.
 	request  model.PinRequest
 	manifest manifest.Manifest

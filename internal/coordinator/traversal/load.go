@@ -103,10 +103,15 @@ func (t *trace) restoreFields(stored *manifest.Manifest, revisions []model.Revis
 	t.flags, t.spanBytes = stored.Progress.Flags, uint64(stored.Progress.SpanKibibytes)<<10
 	t.hasBroadcast = t.hasBroadcast || stored.Broadcast
 	t.storedUnverified = stored.Progress.Unverified
-	if len(stored.Hosts) == 0 {
-		t.flags &^= manifest.TraceFinished // The revision knew no request whose time it could verify.
+	t.wasVerified = t.flags&manifest.TraceVerified != 0
+	for _, name := range stored.Progress.AwaitedHosts {
+		isListed := slices.ContainsFunc(t.storedUnverified, func(host manifest.UnverifiedHost) bool { return host.Name == name })
+		if stored.Status == model.StatusIncomplete && !isListed { // The revision proved nothing about this host's history.
+			t.storedUnverified = append(t.storedUnverified, manifest.UnverifiedHost{
+				Name: name, Reason: model.ReasonUnreachable, Confirmed: true, Required: true,
+			})
+		}
 	}
-	t.wasVerified = t.flags&manifest.TraceFinished != 0
 	t.structure.unscanned = revisions
 }
 

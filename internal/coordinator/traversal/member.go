@@ -17,12 +17,13 @@ const (
 
 // peer is the engine's state for one host, over all traces.
 type peer struct {
-	key             model.HostKey
-	name            string
-	number          uint32 // Unique among the peers.
-	connectionCount uint32
-	isAwaited       bool // A request was sent at awaitedSince, and no report has arrived since.
-	awaitedSince    time.Duration
+	key              model.HostKey
+	name             string
+	number           uint32 // Unique among the peers.
+	replyIncarnation uint64 // In the latest broadcast reply.
+	connectionCount  uint32
+	isAwaited        bool // A request was sent at awaitedSince, and no report has arrived since.
+	awaitedSince     time.Duration
 
 	requestedBytes int64
 	blockedFetches []memberReference // Waiting until requestedBytes is below the cap for one host.

@@ -10,9 +10,11 @@ import (
 const (
 	// A trace with an unknown callee repeats its pass after firstPassBackoff, doubled for each earlier pass.
 	firstPassBackoff = 50 * time.Millisecond
-	minPassInterval  = 500 * time.Millisecond
+	minPassInterval  = 300 * time.Millisecond
 	maxPassInterval  = 8 * time.Second
-	maxPassesKept    = 96
+	// secondPassDelay pins the spans of SDKs with a short export interval soon after they arrive.
+	secondPassDelay = time.Second
+	maxPassesKept   = 96
 )
 
 // HandleBroadcastReply pins the host for each trace that it holds, and records what its reply proves.
@@ -32,6 +34,9 @@ func (e *Engine) HandleBroadcastReply(now time.Duration, host model.HostKey, inc
 		}
 		e.updatePinningCount(t)
 	}
+	if p := e.peers[host]; p != nil {
+		p.replyIncarnation = incarnation
+	}
 	e.broadcasts.RecordReply(e.getRealTime(), host, reply.Sequence, reply.Coverage)
 	e.endPasses()
 }
@@ -49,20 +54,27 @@ func (t *trace) hasCurrentPass() bool {
 	return len(t.passes) > 0 && t.passes[len(t.passes)-1].Sequence >= t.minSequence
 }
 
-// getNextPassTime returns when a waiting trace that is in doubt broadcasts again. Passes are less than a third of the
+// getNextPassTime returns when a waiting trace that is in doubt broadcasts again. Passes are at most half of the
 // fleet's shortest history apart, so that late spans are pinned in time and the replies leave no unproven interval.
 func (e *Engine) getNextPassTime(t *trace) time.Duration {
 	if len(t.passes) == 0 {
 		return e.now
 	}
 	last := t.passes[len(t.passes)-1]
-	interval := min(max(last.ShortestHistory/3, minPassInterval), maxPassInterval)
-	if t.graph.unlocatedCount > 0 {
+	interval := min(max(min(last.ShortestHistory, e.shortestSpanHistory)/2, minPassInterval), maxPassInterval)
+	switch {
+	case t.graph.unlocatedCount > 0:
 		interval = min(interval, firstPassBackoff<<min(len(t.passes), 16))
-	} else if !t.mayHideHosts() {
+	case !t.mayHideHosts():
 		interval = maxPassInterval
+	case len(t.passes) == 1 && t.needsSettling():
+		interval = min(interval, secondPassDelay)
 	}
-	return last.SentAt - e.pausedTime + interval
+	sentAt, settleTime := last.SentAt-e.pausedTime, t.triggeredAt+e.options.SettleWindow
+	if sentAt < settleTime && t.needsSettling() {
+		return min(sentAt+interval, settleTime)
+	}
+	return sentAt + interval
 }
 
 func (e *Engine) sendPasses() {
@@ -70,8 +82,13 @@ func (e *Engine) sendPasses() {
 		return
 	}
 	hosts := func(yield func(model.HostKey, bool) bool) {
+		e.shortestSpanHistory = model.UnlimitedAge
 		for _, host := range e.fleet.GetHosts() {
-			if !yield(host.Key, e.isResponsive(host)) {
+			isResponsive := e.isResponsive(host)
+			if isResponsive && host.SpanHistory > 0 {
+				e.shortestSpanHistory = min(e.shortestSpanHistory, host.SpanHistory)
+			}
+			if !yield(host.Key, isResponsive) {
 				return
 			}
 		}

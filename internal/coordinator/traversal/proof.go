@@ -70,11 +70,11 @@ func (e *Engine) listUnmatchedCalls(t *trace) []manifest.UnmatchedCall {
 // listUnverifiedHosts returns the hosts that have not proved that they lost nothing of a trace with a current pass.
 func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.UnverifiedHost {
 	var hosts []manifest.UnverifiedHost
-	hasSpans, mayHideHosts := false, t.mayHideHosts()
+	hasSpans := false
 	for _, m := range t.members {
 		hasSpans = hasSpans || m.SpanCount > 0
-		if !mayHideHosts || m.isAwaited() {
-			continue // Exact counts prove the member's part, or it is listed as unreachable.
+		if m.isAwaited() {
+			continue // The manifest lists it as unreachable.
 		}
 		if reason := e.verifyMember(t, m); reason != "" {
 			hosts = append(hosts, manifest.UnverifiedHost{Name: m.Name, Reason: reason, Confirmed: true, Required: true})
@@ -92,6 +92,9 @@ func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.Unverifie
 func (e *Engine) verifyMember(t *trace, m *member) model.Reason {
 	if reason := e.verifyReply(t, m.peer.key); reason != "" {
 		return reason
+	}
+	if m.SummaryTag == 0 && t.isAgeUnknown && !t.wasVerified {
+		return e.explainMissingRecord(t, m)
 	}
 	if m.horizon > t.requestStart && m.horizon > e.broadcasts.GetProvenTime(t.passes[:min(m.passCount, maxPassesKept-1)], m.peer.key, t.requestStart) {
 		return model.ReasonHistoryExpired

@@ -57,7 +57,9 @@ func (e *Engine) applyAnswer(t *trace, m *member, report *model.Report) {
 		setCounted(&m.isUnanswered, false, &t.unansweredCount)
 		t.needsRefresh = t.needsRefresh || m.readIndex < t.triggerIndex
 	}
-	if report.Flags&model.ReportAnswer != 0 || !m.isFetching {
+	// A repeated answer must not end the current fetch, or each one would start another chain of fetches.
+	isProgress := report.DataOffset+uint64(len(report.Data)) > m.offset || !m.isUnfetched
+	if report.Flags&model.ReportAnswer != 0 && isProgress || !m.isFetching {
 		m.isFetching = false
 		e.returnCredit(m)
 	}
@@ -78,6 +80,7 @@ func (e *Engine) applyState(t *trace, m *member, incarnation uint64, report *mod
 		flags &^= manifest.HostHistoryExpired | manifest.HostRecordsDropped
 		t.flags |= manifest.TraceIndirectCall
 	}
+	t.isAgeUnknown = t.isAgeUnknown || flags&(manifest.HostHistoryExpired|manifest.HostRecordsDropped) != 0
 	m.Flags = m.Flags&^manifest.HostRunning | flags
 	setCounted(&m.isRunning, flags&manifest.HostRunning != 0, &t.runningCount)
 	if report.SummaryID == 0 {
@@ -103,6 +106,9 @@ func (e *Engine) replacePin(t *trace, m *member, incarnation uint64, report *mod
 	if report.Flags&model.ReportPreviouslyStored != 0 {
 		e.loadRevisions(t)
 	}
+	if incarnation != m.peer.replyIncarnation {
+		e.invalidatePasses(t) // The known loss intervals belong to another buffer.
+	}
 	var offset uint64
 	switch {
 	case m.SummaryTag == 0:
@@ -113,6 +119,7 @@ func (e *Engine) replacePin(t *trace, m *member, incarnation uint64, report *mod
 		offset = report.EndOffset // The pin repeats spans that are stored.
 	}
 	m.incarnation, m.pinID, m.horizon, m.seenSpanCount = incarnation, report.PinID, model.UnlimitedAge, 0
+	m.isFetching = false
 	e.setStream(t, m, offset, report.EndOffset)
 }
 

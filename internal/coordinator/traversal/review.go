@@ -64,7 +64,7 @@ func (e *Engine) reviewTrace(t *trace) {
 	if isInDoubt && !isReady && e.now >= e.getNextPassTime(t) {
 		e.joinPass(t)
 	}
-	if e.isCollectingRevisionDue(t) && e.prepareStore(t) {
+	if e.isCollectingRevisionDue(t, isReady) && e.prepareStore(t) {
 		e.storeCollectingRevision(t)
 	}
 	t.copyChunks()
@@ -167,7 +167,7 @@ func (e *Engine) tryFinish(t *trace, isInDoubt, hasLoss bool) bool {
 	if !isClean && !e.prepareStore(t) {
 		return false
 	}
-	findings := manifest.Findings{TriggerNode: t.triggers[0].Host, UnmatchedCalls: e.listUnmatchedCalls(t)}
+	findings := manifest.Findings{Triggers: t.triggers, UnmatchedCalls: e.listUnmatchedCalls(t)}
 	if t.needsSettling() {
 		e.scanSpans(t)
 		findings.Gaps = t.structure.findGaps()
@@ -189,10 +189,13 @@ func (e *Engine) prepareStore(t *trace) bool {
 	return t.load == loadDone && t.storingStatus == 0
 }
 
-func (e *Engine) isCollectingRevisionDue(t *trace) bool {
+func (e *Engine) isCollectingRevisionDue(t *trace, isReady bool) bool {
 	delay := e.options.CollectingDelay
 	if e.stats.HeldBytes >= e.fetcher.budget && e.fetcher.budget > 0 {
 		delay = minReviewInterval // Waiting traces hold the whole budget.
+	}
+	if isReady {
+		delay += minReviewInterval // The finished revision probably follows the next pass.
 	}
 	return t.heldBytes >= maxHeldBytes || t.heldBytes > 0 && e.now-t.heldSince >= delay
 }

@@ -1,6 +1,7 @@
 package traversal
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/manifest"
@@ -57,6 +58,11 @@ func (e *Engine) storeCollectingRevision(t *trace) {
 }
 
 func (e *Engine) storeFinishedRevision(t *trace, findings manifest.Findings, unverified []manifest.UnverifiedHost) {
+	hasAge := func(m *member) bool { return m.hasAge }
+	lacksAge := func(m *member) bool { return m.SummaryTag != 0 && !m.hasAge && !m.isDelivered() }
+	if slices.ContainsFunc(t.members, hasAge) && !slices.ContainsFunc(t.members, lacksAge) {
+		t.flags |= manifest.TraceVerified
+	}
 	e.describeTrace(t, true)
 	e.manifest.Progress.Unverified = unverified
 	e.manifest.Finish(findings)

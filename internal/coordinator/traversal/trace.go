@@ -86,7 +86,7 @@ type evidence struct {
 	storedUnverified []manifest.UnverifiedHost
 	wasVerified      bool // An earlier revision finished with some host's part.
 	hasGrown         bool // Some span is in no earlier revision.
-	isAgeUnknown     bool // A host forgot its stored part, so the request may be older than requestStart.
+	isAgeUnknown     bool // A host lost records, so the request may be older than requestStart.
 }
 
 // chunk is a sequence of whole blocks from one member.
