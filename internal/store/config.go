@@ -35,7 +35,10 @@ type Config struct {
 	MinRetention     time.Duration
 	MinFreeDiskBytes int64
 	ScrubInterval    time.Duration
-	S3               s3.Config
+	// DisableCompression saves leader CPU for spans that do not compress. It is off because compression otherwise
+	// stores a quarter to a third fewer bytes for about the same total CPU: see journal/stored-bytes.md.
+	DisableCompression bool
+	S3                 s3.Config
 	// RetainUnexported suspends expiry at the export position. It must be set exactly if an exporter runs.
 	RetainUnexported bool
 }
@@ -48,6 +51,7 @@ func (config *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&config.MinRetention, "min-retention", time.Hour, "age below which --max-shard-size deletes nothing and refuses triggers instead")
 	bytesize.RegisterFlag(flags, &config.MinFreeDiskBytes, "min-free-disk", 0, "free disk space below which triggers are refused; 0 means a fifth of the file system, at most 4GB")
 	flags.DurationVar(&config.ScrubInterval, "scrub-interval", defaultScrubInterval, "time in which every checksum of the replicated store is verified")
+	flags.BoolVar(&config.DisableCompression, "no-store-compression", false, "store traces as the agents sent them, without a second compression")
 	config.S3.RegisterFlags(flags)
 }
 

@@ -74,7 +74,7 @@ type traceReader struct {
 	packs    segment.PackReader
 	state    *catalog.Catalog
 	withData bool
-	buffer   []byte // Reused if withData is false.
+	buffer   []byte
 }
 
 func (r *traceReader) readRevisions(ctx context.Context, id model.TraceID, pages []index.Location) ([]model.Revision, error) {
@@ -95,7 +95,7 @@ func (r *traceReader) readRevisions(ctx context.Context, id model.TraceID, pages
 }
 
 func (r *traceReader) readPage(ctx context.Context, id model.TraceID, page index.Location) (revision model.Revision, err error) {
-	if r.withData || len(r.buffer) < int(page.Length) {
+	if len(r.buffer) < int(page.Length) {
 		r.buffer = make([]byte, page.Length)
 	}
 	pack, _ := r.state.FindPackAt(page.Position)

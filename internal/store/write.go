@@ -20,7 +20,7 @@ const maxPackRevisionCount = 1 << 16
 // empty, and may be reset once Write has returned.
 func (s *Shard) Write(ctx context.Context, term, sequence uint64, builder *segment.Builder) ([]byte, error) {
 	startTime := time.Now()
-	sealed := builder.Seal()
+	sealed := builder.Seal(!s.node.config.DisableCompression)
 	err := s.allocator.assignLocation(ctx, s.logID, term, sequence, sealed)
 	if err == nil {
 		err = s.backend.Write(ctx, sealed)

@@ -3,14 +3,52 @@ package segment
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+
+	"github.com/minio/minlz"
 
 	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/checksum"
 )
 
-// A page is an encoding byte, records and a checksum.
-const encodingPlain = 0
+// A page is an encoding byte, the record of one revision in that encoding, and a checksum.
+const (
+	encodingPlain = 0
+	encodingMinLZ = 1
+)
+
+// appendPage compresses each revision by itself: what its hosts repeat is most of the gain, and a lookup decodes no
+// other trace. See journal/stored-bytes.md.
+func appendPage(dst, record []byte, compress bool) []byte {
+	start := len(dst)
+	if compress && len(record) <= minlz.MaxBlockSize {
+		dst = append(slices.Grow(dst, 1+minlz.MaxEncodedLen(len(record))), encodingMinLZ)
+		if compressed := minlz.TryEncode(dst[len(dst):cap(dst)], record, minlz.LevelFastest); compressed != nil {
+			return checksum.Append(append(dst, compressed...), start)
+		}
+	}
+	return checksum.Append(append(append(dst[:start], encodingPlain), record...), start)
+}
+
+// extractRecord returns the record of a page, in new memory.
+func extractRecord(page []byte) ([]byte, error) {
+	payload, err := checksum.Verify(page)
+	if err != nil || len(payload) == 0 {
+		return nil, err
+	}
+	encoding, body := payload[0], payload[1:]
+	if encoding == encodingPlain {
+		return slices.Clone(body), nil
+	}
+	// Decode also accepts S2 blocks, whose size has no limit.
+	if isMinLZ, _, _ := minlz.IsMinLZ(body); encoding == encodingMinLZ && isMinLZ {
+		if record, err := minlz.Decode(nil, body); err == nil {
+			return record, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: body is not valid for encoding %d", checksum.ErrCorrupt, encoding)
+}
 
 func appendRecord(dst []byte, revision *model.Revision) []byte {
 	header := &revision.Header
@@ -56,16 +94,13 @@ func readRecord(reader *codec.Reader) model.Revision {
 	return revision
 }
 
-// DecodePage verifies a page and returns its revision, which aliases page.
+// DecodePage verifies a page and returns its revision, which does not alias page.
 func DecodePage(page []byte) (model.Revision, error) {
-	payload, err := checksum.Verify(page)
+	record, err := extractRecord(page)
 	if err != nil {
 		return model.Revision{}, fmt.Errorf("decode page: %w", err)
 	}
-	reader := codec.NewReader(payload)
-	if encoding := reader.ReadUint8(); encoding != encodingPlain {
-		return model.Revision{}, fmt.Errorf("%w: page has encoding %d", checksum.ErrCorrupt, encoding)
-	}
+	reader := codec.NewReader(record)
 	revision := readRecord(&reader)
 	if err := reader.Finish(); err != nil {
 		return model.Revision{}, fmt.Errorf("%w: page of %d bytes: %w", checksum.ErrCorrupt, len(page), err)

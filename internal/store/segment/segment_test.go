@@ -25,10 +25,11 @@ func getTestLocation(offset int64) Location {
 	return Location{LogID: 7, Pack: catalog.PackID{Term: 2, Number: 1}, Offset: offset}
 }
 
+// buildSegment compresses if number is even.
 func buildSegment(builder *Builder, number byte, location Location) *Segment {
 	builder.Reset()
 	builder.Add(makeRevision(number))
-	sealed := builder.Seal()
+	sealed := builder.Seal(number%2 == 0)
 	sealed.SetLocation(location)
 	return sealed
 }
@@ -102,7 +103,7 @@ func FuzzDecodePage(f *testing.F) {
 		}
 		var builder Builder
 		builder.Add(&expected)
-		if actual, err := DecodePage(getOnlyPage(builder.Seal())); err != nil || !reflect.DeepEqual(actual, expected) {
+		if actual, err := DecodePage(getOnlyPage(builder.Seal(true))); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("page decodes to %+v with error %v, expected %+v", actual, err, expected)
 		}
 	})
