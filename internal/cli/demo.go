@@ -49,9 +49,9 @@ func (p *demoPrinter) printTrigger(ctx context.Context, trigger demo.Trigger) {
 		fmt.Fprintln(p.output)
 	}
 	if err == nil {
-		fmt.Fprintf(p.output, "%-8s %8s  %-10s  %d hosts  %s/traces/%s\n",
+		fmt.Fprintf(p.output, "%-16s %8s  %-10s  %d hosts  %s/traces/%s\n",
 			trigger.Name, terminal.FormatDuration(trigger.Duration), trace.Status, len(trace.Hosts), p.coordinator.APIURL, trace.TraceID)
 	} else if ctx.Err() == nil {
-		fmt.Fprintf(p.output, "%-8s %s: %v\n", trigger.Name, trigger.TraceID, err)
+		fmt.Fprintf(p.output, "%-16s %s: %v\n", trigger.Name, trigger.TraceID, err)
 	}
 }

@@ -52,6 +52,7 @@ type Options struct {
 	AgentFlags           []string
 	CoordinatorFlags     []string
 	CPUList              string // Restricts all nodes to these CPUs, in the syntax of taskset. Linux only.
+	Niceness             int    // A positive value lowers the scheduling priority of all nodes.
 }
 
 // Cluster is a running local cluster. Its methods are safe for concurrent use.

@@ -99,6 +99,9 @@ func (c *Cluster) buildCommandPrefix(node *Node, role transport.Role) []string {
 	if c.options.CPUList != "" {
 		command = slices.Insert(command, 0, "taskset", "--cpu-list", c.options.CPUList)
 	}
+	if c.options.Niceness > 0 {
+		command = slices.Insert(command, 0, "nice", "-n", fmt.Sprint(c.options.Niceness))
+	}
 	if c.options.CredentialsDirectory != "" {
 		command = append(command, "--credentials-dir", c.getCredentialsDirectory(role))
 	}
