@@ -83,7 +83,7 @@ func (a *applier) applyConfigurationChange(entry *raftpb.Entry) {
 		// Otherwise raft already has the later configuration of a snapshot that arrived after the entry was queued.
 		r.node.ApplyConfChange(change)
 	}
-	r.config, r.applied = config, getPosition(entry)
+	r.config, r.applied, r.configTick = config, getPosition(entry), r.tickCount
 	r.dispatchLocked()
 }
 

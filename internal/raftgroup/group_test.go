@@ -203,16 +203,17 @@ func TestSingleVoterReadsAllCommandsAfterRestart(t *testing.T) {
 }
 
 func TestReplicaMoveWaitsForData(t *testing.T) {
-	c := startCluster(t, 6, 3)
+	c := startCluster(t, 5, 3)
 	stopWorkload := c.startWorkload()
 	defer stopWorkload()
 	incoming := c.nodes[3]
 	incoming.lacksData.Store(true)
-	c.setPlacement(c.nodes[3:]...)
+	c.setPlacement(c.nodes[2:]...)
 	c.waitForReady(incoming)
+	time.Sleep(time.Duration(removalDelayTicks) * tickInterval)
 	c.requireStable("one member is added and none removed", func() bool { return len(incoming.getStatus().Members) == 4 })
 	incoming.lacksData.Store(false)
-	for _, node := range c.nodes[:3] {
+	for _, node := range c.nodes[:2] {
 		c.waitUntil(node.peer.Name+" is removed", func() bool {
 			if members := incoming.getStatus().Members; len(members) < 3 || len(members) > 4 {
 				t.Fatalf("expected 3 or 4 members, actual %v", members)
@@ -222,5 +223,5 @@ func TestReplicaMoveWaitsForData(t *testing.T) {
 		stopNodes(node)
 	}
 	stopWorkload()
-	c.verifyReplicas(c.nodes[3:]...)
+	c.verifyReplicas(c.nodes[2:]...)
 }

@@ -11,16 +11,21 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
+// removalDelayTicks separates a promotion from the removal that it allows. Under load, holdsAllData disregards the
+// newest writes, and those must all have counted the new voter in their majority.
+const removalDelayTicks = uint64(3 * time.Second / tickInterval)
+
 // leaderView is a leader's knowledge of its group at one moment.
 type leaderView struct {
-	selfID       uint64
-	term         uint64
-	config       *configuration
-	placement    *Placement
-	diskDegraded bool
-	writeLatency time.Duration
-	responsive   map[uint64]bool // Members that answered a heartbeat within the election timeout, and the leader.
-	replicating  map[uint64]bool // Responsive members that have been sent every entry within the flow control window.
+	selfID         uint64
+	term           uint64
+	config         *configuration
+	placement      *Placement
+	configIsRecent bool
+	diskDegraded   bool
+	writeLatency   time.Duration
+	responsive     map[uint64]bool // Members that answered a heartbeat within the election timeout, and the leader.
+	replicating    map[uint64]bool // Responsive members that have been sent every entry within the flow control window.
 }
 
 // getLeaderView returns nil unless r is leading.
@@ -33,7 +38,8 @@ func (r *replica) getLeaderView() *leaderView {
 	view := &leaderView{
 		selfID: r.id, term: r.term, config: r.config, placement: r.group.placement.Load(),
 		diskDegraded: r.tickCount < r.disk.degradedUntilTick, writeLatency: r.disk.writeLatency,
-		responsive: map[uint64]bool{}, replicating: map[uint64]bool{},
+		configIsRecent: r.tickCount < r.configTick+removalDelayTicks,
+		responsive:     map[uint64]bool{}, replicating: map[uint64]bool{},
 	}
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		heardTick, wasHeard := r.lastHeardTicks[id]
@@ -118,6 +124,9 @@ func (v *leaderView) planMemberUpdate(member Member, memberReport *report) *memb
 // planRemoval removes a voter that is outside the placement, an unresponsive one first. Every placed member must be a
 // voter, those that answer must hold all data, and the responsive voters that remain must be a majority.
 func (v *leaderView) planRemoval(reports reportSet) *memberChange {
+	if v.configIsRecent {
+		return nil
+	}
 	var outgoing *Member
 	responsiveCount := 0
 	for _, member := range v.config.Members {

@@ -41,6 +41,7 @@ type replica struct {
 	mutex           sync.Mutex // Guards the fields below.
 	node            *raft.RawNode
 	config          *configuration // As of applied.
+	configTick      uint64         // When a change was last applied to config.
 	term            uint64
 	role            raft.StateType
 	leaderID        uint64

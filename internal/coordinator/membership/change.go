@@ -42,13 +42,18 @@ func (c *Cluster) submitChange(ctx context.Context, request changeRequest) (stri
 	}
 }
 
-// commitChange submits request, then updates the cache, so that the caller reads its own change.
+// commitChange submits request, then sends the new state to all nodes, so that the change is in effect on return.
 func (c *Cluster) commitChange(ctx context.Context, request changeRequest) error {
 	leaderAddress, err := c.submitChange(ctx, request)
-	if err == nil {
-		c.refreshState(ctx, []string{leaderAddress})
+	if err != nil {
+		return err
 	}
-	return err
+	c.refreshState(ctx, []string{leaderAddress})
+	state := c.cache.getState()
+	if _, err := callNodes[struct{}](ctx, c, state.Topology.listAddresses(), installPath, state); err != nil {
+		c.logger.Info("some coordinators will get the new cluster state by polling", "error", err)
+	}
+	return nil
 }
 
 func (c *Cluster) serveChange(ctx context.Context, request changeRequest) (struct{}, error) {

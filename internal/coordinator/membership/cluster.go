@@ -35,6 +35,7 @@ const (
 	statePath          = pathPrefix + "state"
 	installPath        = pathPrefix + "install"
 	changePath         = pathPrefix + "change"
+	forgetHostPath     = pathPrefix + "forget-host"
 	connectedHostsPath = pathPrefix + "connected-hosts"
 
 	requestTimeout = 3 * time.Second
@@ -120,6 +121,7 @@ func (c *Cluster) newHandler() http.Handler {
 	mux.Handle("POST "+installPath, peerrpc.NewHandler(c.serveInstall))
 	mux.Handle("POST "+changePath, peerrpc.NewHandler(c.serveChange))
 	mux.Handle("POST "+connectedHostsPath, peerrpc.NewHandler(c.serveConnectedHosts))
+	mux.Handle("POST "+forgetHostPath, peerrpc.NewHandler(c.serveForgetHost))
 	return mux
 }
 

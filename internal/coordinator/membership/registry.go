@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -123,17 +124,34 @@ func (c *Cluster) serveConnectedHosts(context.Context, struct{}) ([]string, erro
 
 // DecommissionHost removes a stopped host from the registry, so that no trace waits for it or lists it as unverified.
 func (c *Cluster) DecommissionHost(ctx context.Context, name string) error {
-	if slices.Contains(c.listConnectedHosts(), name) {
+	topology := c.GetTopology()
+	if topology == nil {
+		return errNotInitialized
+	}
+	wasAnnounced, err := callNodes[bool](ctx, c, topology.listAddresses(), forgetHostPath, name)
+	if errors.Is(err, ErrInvalidRequest) {
 		return fmt.Errorf("%w: the agent of host %q is connected: stop it first", ErrInvalidRequest, name)
 	}
-	err := c.checkExists(ctx, fmt.Sprintf("host %q", name), func(state *clusterState) bool {
+	err = c.checkExists(ctx, fmt.Sprintf("host %q", name), func(state *clusterState) bool {
 		_, found := state.findHost(name)
-		return found
+		return found || slices.Contains(wasAnnounced, true)
 	})
 	if err != nil {
 		return err
 	}
 	return c.commitChange(ctx, changeRequest{Command: command{RemoveHosts: []string{name}}})
+}
+
+// serveForgetHost cancels a queued registration, which would undo a decommissioning. It refuses for a connected host.
+func (c *Cluster) serveForgetHost(_ context.Context, name string) (wasAnnounced bool, err error) {
+	if slices.Contains(c.listConnectedHosts(), name) {
+		return false, ErrInvalidRequest
+	}
+	c.registrations.mutex.Lock()
+	defer c.registrations.mutex.Unlock()
+	_, wasAnnounced = c.registrations.announced[name]
+	delete(c.registrations.announced, name)
+	return wasAnnounced, nil
 }
 
 // expireHosts runs on the metadata leader. A new leader starts counting from zero, so no host expires early.
