@@ -41,7 +41,10 @@ func (f *fleet) refresh(now time.Duration) {
 		f.copyHosts(now)
 	}
 	for _, host := range f.hosts {
-		host.view.Connected = host.agent.IsConnected()
+		host.view.Connected, host.view.SpanHistory = host.agent.IsConnected(), 0
+		if status := host.agent.GetStatus(); status.Wrapped {
+			host.view.SpanHistory = status.SpanHistory
+		}
 		if frameCount := host.agent.CountFrames(); frameCount != host.frameCount {
 			host.frameCount, host.view.LastHeard = frameCount, now
 		}

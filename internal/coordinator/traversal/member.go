@@ -7,13 +7,9 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-const (
-	// A connection loses messages only when it breaks, and a new connection repeats requests at once. These timeouts
-	// are therefore long, so that retries add little load to a slow host. They double up to maxRetryShift times.
-	pinRetryTimeout   = time.Second
-	fetchRetryTimeout = 3 * time.Second
-	maxRetryShift     = 2
-)
+// retryTimeout is long, so that retries add little load to a slow host. A connection loses messages only when it
+// breaks, and a new connection repeats requests without this timeout.
+const retryTimeout = 5 * time.Second
 
 // peer is the engine's state for one host, over all traces.
 type peer struct {
@@ -52,7 +48,6 @@ type member struct {
 	earliestRead    time.Duration // Real time. No report on the current connection was read before it.
 	connectionCount uint32
 	credit          uint32 // Included in Stats.RequestedBytes.
-	retryCount      uint8
 
 	isUnanswered bool
 	isUnfetched  bool
@@ -179,7 +174,7 @@ func (e *Engine) refreshMembers(t *trace) {
 func (e *Engine) sendRequest(t *trace, m *member, credit uint32, isFetch bool) {
 	p := m.peer
 	if !m.isUnanswered && !m.isFetching {
-		m.awaitedSince, m.retryCount = e.now, 0
+		m.awaitedSince = e.now
 	}
 	if !p.isAwaited {
 		p.isAwaited, p.awaitedSince = true, e.now
@@ -195,11 +190,7 @@ func (e *Engine) sendRequest(t *trace, m *member, credit uint32, isFetch bool) {
 
 // retryRequest repeats a request whose answer, or a later update, may have been lost.
 func (e *Engine) retryRequest(t *trace, m *member, host *Host) {
-	timeout := pinRetryTimeout
-	if m.isFetching {
-		timeout = fetchRetryTimeout
-	}
-	isOverdue := (m.isUnanswered || m.isFetching) && e.now-m.requestedAt >= timeout<<m.retryCount
+	isOverdue := (m.isUnanswered || m.isFetching) && e.now-m.requestedAt >= retryTimeout
 	switch {
 	case !e.isResponsive(host):
 		e.returnCredit(m)
@@ -208,7 +199,6 @@ func (e *Engine) retryRequest(t *trace, m *member, host *Host) {
 		e.stats.Retries++
 		e.requestState(t, m)
 	case isOverdue:
-		m.retryCount = min(m.retryCount+1, maxRetryShift)
 		e.stats.Retries++
 		e.requestState(t, m)
 	}

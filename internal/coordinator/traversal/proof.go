@@ -13,8 +13,16 @@ import (
 // because an unlisted one might be.
 const maxUnverifiedHosts = 256
 
-// explainMissingRecord returns why a member may lack its end of a call, or the empty reason if it reports no loss.
-func (e *Engine) explainMissingRecord(t *trace, m *member) model.Reason {
+// explainUnmatchedCall returns why the peer of an edge may lack its end, or the empty reason.
+func (e *Engine) explainUnmatchedCall(t *trace, edge *edge) model.Reason {
+	// A call precedes its visit by an unknown time in a queue. Until the delay, the caller's update may be in flight.
+	isCallOverdue := !edge.Recorded && e.now-t.triggeredAt >= e.options.CollectingDelay
+	return e.explainMissingRecord(t, edge.peer, t.isAgeUnknown || isCallOverdue && !edge.peer.isRunning)
+}
+
+// explainMissingRecord returns why a member may lack a record, or the empty reason if it reports no loss.
+// isTimeUnknown says that the record may be older than every report.
+func (e *Engine) explainMissingRecord(t *trace, m *member, isTimeUnknown bool) model.Reason {
 	if reason, _ := (m.Flags &^ manifest.HostRunning).Explain(); reason != "" {
 		return reason
 	}
@@ -22,7 +30,7 @@ func (e *Engine) explainMissingRecord(t *trace, m *member) model.Reason {
 		return model.ReasonUnreachable
 	}
 	since := t.requestStart
-	if t.isAgeUnknown {
+	if isTimeUnknown {
 		since = -model.UnlimitedAge / 2
 	}
 	if reason := e.findLoss(t, m.peer.key, since); reason != "" {
@@ -60,7 +68,7 @@ func (e *Engine) listUnmatchedCalls(t *trace) []manifest.UnmatchedCall {
 			call.Reporter = reporter.Name
 		}
 		if edge.peer != nil {
-			call.Peer, call.PeerLoss = edge.peer.Name, e.explainMissingRecord(t, edge.peer)
+			call.Peer, call.PeerLoss = edge.peer.Name, e.explainUnmatchedCall(t, edge)
 		}
 		calls = append(calls, call)
 	}
@@ -73,6 +81,7 @@ func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.Unverifie
 	hasSpans := false
 	for _, m := range t.members {
 		hasSpans = hasSpans || m.SpanCount > 0
+		t.isAgeUnknown = t.isAgeUnknown || m.SummaryTag != 0 && !m.hasAge
 		if m.isAwaited() {
 			continue // The manifest lists it as unreachable.
 		}
@@ -94,7 +103,7 @@ func (e *Engine) verifyMember(t *trace, m *member) model.Reason {
 		return reason
 	}
 	if m.SummaryTag == 0 && t.isAgeUnknown && !t.wasVerified {
-		return e.explainMissingRecord(t, m)
+		return e.explainMissingRecord(t, m, true)
 	}
 	if m.horizon > t.requestStart && m.horizon > e.broadcasts.GetProvenTime(t.passes[:min(m.passCount, maxPassesKept-1)], m.peer.key, t.requestStart) {
 		return model.ReasonHistoryExpired

@@ -12,6 +12,9 @@ const (
 	// A trace that waits for a host or a call is reviewed after a quarter of its age, within these bounds.
 	minReviewInterval = 250 * time.Millisecond
 	maxReviewInterval = time.Second
+	// backlogDelayFactor postpones the collecting revision of a trace that waits for slow but responsive hosts, because
+	// an extra revision and its load would add to the overload.
+	backlogDelayFactor = 5
 	// maxHeldBytes is the size at which a trace stores a collecting revision at once.
 	maxHeldBytes = 4 << 20
 )
@@ -64,7 +67,7 @@ func (e *Engine) reviewTrace(t *trace) {
 	if isInDoubt && !isReady && e.now >= e.getNextPassTime(t) {
 		e.joinPass(t)
 	}
-	if e.isCollectingRevisionDue(t, isReady) && e.prepareStore(t) {
+	if e.isCollectingRevisionDue(t, state, isReady) && e.prepareStore(t) {
 		e.storeCollectingRevision(t)
 	}
 	t.copyChunks()
@@ -129,13 +132,15 @@ func (e *Engine) assessCalls(t *trace, state *assessment) {
 	if e.now-t.triggeredAt >= broadcast.PassTimeout {
 		e.broadcasts.RefreshLosses(e.getRealTime())
 	}
+	// The trace will be incomplete, so other hosts may be missing too.
+	state.mayHaveLostCallee = state.mayHaveLostCallee || e.now-t.triggeredAt >= e.options.TraceTimeout
 	for index := range t.graph.edges {
 		edge := &t.graph.edges[index]
 		if !edge.isUnmatched || edge.peer == nil || edge.peer.isUnanswered {
 			continue
 		}
 		e.assessSilence(edge.peer, state)
-		if e.explainMissingRecord(t, edge.peer) != "" {
+		if e.explainUnmatchedCall(t, edge) != "" {
 			state.explainedCalls++
 			state.mayHaveLostCallee = true
 		}
@@ -189,10 +194,12 @@ func (e *Engine) prepareStore(t *trace) bool {
 	return t.load == loadDone && t.storingStatus == 0
 }
 
-func (e *Engine) isCollectingRevisionDue(t *trace, isReady bool) bool {
+func (e *Engine) isCollectingRevisionDue(t *trace, state assessment, isReady bool) bool {
 	delay := e.options.CollectingDelay
 	if e.stats.HeldBytes >= e.fetcher.budget && e.fetcher.budget > 0 {
 		delay = minReviewInterval // Waiting traces hold the whole budget.
+	} else if state.isWaitingForHost && !state.mayHaveLostCallee {
+		delay *= backlogDelayFactor
 	}
 	if isReady {
 		delay += minReviewInterval // The finished revision probably follows the next pass.
