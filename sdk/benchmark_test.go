@@ -4,6 +4,8 @@ package sdk_test
 
 import (
 	"context"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,6 +23,7 @@ const spansPerVisit = 12
 
 type discardSink struct{}
 
+func (discardSink) PrefetchForIngest([]model.TraceID)           {}
 func (discardSink) AddSpan(*otlp.Source, model.TraceID, []byte) {}
 func (discardSink) AddEvent(*model.Event)                       {}
 func (discardSink) RecordDrop(time.Duration)                    {}
@@ -92,4 +95,32 @@ func BenchmarkSpan(b *testing.B) {
 		b.ReportMetric(float64(provider.GetStats().DroppedRecordCount)/float64(b.N), "drops/op")
 	})
 	b.Run("stock_without_exporter", func(b *testing.B) { recordSpans(b, sdktrace.NewTracerProvider()) })
+}
+
+// BenchmarkTrigger measures the CPU of both ends of the socket at 30,000 triggers per second.
+func BenchmarkTrigger(b *testing.B) {
+	const triggersPerTick, tickInterval = 120, 4 * time.Millisecond
+	readCPUNanoseconds := func() int64 {
+		var usage syscall.Rusage
+		requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	provider := connectDiscardingProvider(b)
+	var pending sync.WaitGroup
+	pending.Add(b.N)
+	callback := func(_ sdk.TraceID, _ uint64, err error) {
+		if err != nil {
+			b.Error(err)
+		}
+		pending.Done()
+	}
+	ticks, startCPU := time.Tick(tickInterval), readCPUNanoseconds()
+	for index := range b.N {
+		if index%triggersPerTick == 0 {
+			<-ticks
+		}
+		provider.SubmitTrigger(sdk.TraceID{1}, "slow", 0, callback)
+	}
+	pending.Wait()
+	b.ReportMetric(float64(readCPUNanoseconds()-startCPU)/float64(b.N), "cpu-ns/op")
 }

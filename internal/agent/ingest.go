@@ -162,6 +162,8 @@ func (sink *librarySink) checkSource(source *otlp.Source) checkedSource {
 	return checked
 }
 
+func (sink *librarySink) PrefetchForIngest(ids []model.TraceID) { sink.pipeline.PrefetchForIngest(ids) }
+
 func (sink *librarySink) AddEvent(event *model.Event) { sink.pipeline.AddEvent(event) }
 
 func (sink *librarySink) RecordDrop(since time.Duration) { sink.pipeline.RecordLoss(since, false) }

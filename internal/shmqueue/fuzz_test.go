@@ -17,6 +17,8 @@ type checkingSink struct {
 	callCount int
 }
 
+func (s *checkingSink) PrefetchForIngest([]model.TraceID) {}
+
 func (s *checkingSink) AddSpan(source *otlp.Source, id model.TraceID, _ []byte) {
 	if s.callCount++; source == nil || id == (model.TraceID{}) {
 		s.t.Fatalf("invalid span: source=%v trace_id=%s", source, id)

@@ -25,6 +25,8 @@ var errMemoryFault = errors.New("memory fault: the queue file was truncated")
 // Sink receives the records of the queues. Arguments are valid only during the call, except that a Source is
 // immutable. Records of one trace and one process arrive in the order they were written, at most once.
 type Sink interface {
+	// PrefetchForIngest announces the traces of the next records, so that the sink can overlap its cache misses.
+	PrefetchForIngest(ids []model.TraceID)
 	// AddSpan receives an encoded OTLP Span, whose content is not validated.
 	AddSpan(source *otlp.Source, id model.TraceID, span []byte)
 	// AddEvent receives a valid breadcrumb.
@@ -114,6 +116,7 @@ func (q *queueReader) resolveSource(offset uint16) *otlp.Source {
 type drainer struct {
 	chunk              [chunkBytes]byte
 	event              model.Event
+	traceIDs           []model.TraceID
 	assemblyBytes      int
 	invalidRecordCount atomic.Uint64
 }
@@ -150,26 +153,43 @@ func (d *drainer) drainQueue(q *queueReader, sink Sink) error {
 
 // drainChunk copies the next bytes of a lane into private memory and delivers the whole records among them.
 func (d *drainer) drainChunk(q *queueReader, lane *laneReader, head uint64, sink Sink) error {
-	start := lane.position
-	chunk := d.chunk[:min(head-start, chunkBytes)]
-	lane.copyOut(chunk, start)
-	for len(chunk) >= recordHeaderBytes {
+	chunk := d.chunk[:min(head-lane.position, chunkBytes)]
+	lane.copyOut(chunk, lane.position)
+	if chunk = d.scanChunk(chunk); len(chunk) == 0 {
+		return fmt.Errorf("record at position=%d exceeds head=%d or the size limit", lane.position, head)
+	}
+	sink.PrefetchForIngest(d.traceIDs)
+	for len(chunk) > 0 {
 		kind, recordBytes := parseRecordHeader(chunk)
-		if recordBytes > len(chunk) {
-			break
-		}
 		lane.position += uint64(recordBytes)
 		lane.tail.Store(lane.position)
 		if !d.deliverRecord(q, lane, kind, chunk[recordHeaderBytes:recordBytes], sink) {
 			d.invalidRecordCount.Add(1)
-			sink.RecordDrop(unreadRecordAge)
+			sink.RecordDrop(q.maxUnreadAge)
 		}
 		chunk = chunk[recordBytes:]
 	}
-	if lane.position == start {
-		return fmt.Errorf("record at position=%d exceeds head=%d or the size limit", start, head)
-	}
 	return nil
+}
+
+// scanChunk returns the whole records at the start of chunk, and sets traceIDs without consecutive repeats.
+func (d *drainer) scanChunk(chunk []byte) []byte {
+	ids, offset := d.traceIDs[:0], 0
+	for offset+recordHeaderBytes <= len(chunk) {
+		_, recordBytes := parseRecordHeader(chunk[offset:])
+		if offset+recordBytes > len(chunk) {
+			break
+		}
+		// A later fragment has no trace ID, so it costs one useless prefetch.
+		if recordBytes >= recordHeaderBytes+traceIDBytes {
+			if id := model.TraceID(chunk[offset+recordHeaderBytes:]); len(ids) == 0 || id != ids[len(ids)-1] {
+				ids = append(ids, id)
+			}
+		}
+		offset += recordBytes
+	}
+	d.traceIDs = ids
+	return chunk[:offset]
 }
 
 // deliverRecord reports whether the record was valid.

@@ -29,6 +29,9 @@ type Records struct {
 	Drops  []time.Duration
 }
 
+// PrefetchForIngest implements shmqueue.Sink.
+func (r *Records) PrefetchForIngest([]model.TraceID) {}
+
 // AddSpan implements shmqueue.Sink.
 func (r *Records) AddSpan(source *otlp.Source, id model.TraceID, span []byte) {
 	r.Spans = append(r.Spans, Span{Source: source, TraceID: id, Encoded: bytes.Clone(span)})
