@@ -1,0 +1,96 @@
+// Command benchmarks measures, in one run on Linux, what tracing costs a host: the Retrace agent beside the
+// OpenTelemetry Collector, and the Go library beside the stock Go SDK. README.md describes the method.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"text/tabwriter"
+
+	"github.com/dalmora-pay/retrace/internal/localcluster"
+)
+
+const bufferBytes = 1_000_000_000
+
+func main() {
+	only := flag.String("only", "", "run one part: library, agent or collector")
+	flag.Parse()
+	if *only != "" && *only != "library" && *only != "agent" && *only != "collector" {
+		log.Fatalf("-only=%q is not library, agent or collector", *only)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := runBenchmarks(ctx, func(part string) bool { return *only == "" || *only == part }); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runBenchmarks(ctx context.Context, isSelected func(part string) bool) error {
+	directory, err := os.MkdirTemp("", "retrace-benchmark-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	retraceBinary, collectorBinary := filepath.Join(directory, "retrace"), filepath.Join(directory, "collector")
+	if err := buildBinary(ctx, retraceBinary, "..", "./cmd/retrace"); err != nil {
+		return err
+	}
+	cluster, err := localcluster.Start(ctx, localcluster.Options{
+		Binary: retraceBinary, DataDirectory: filepath.Join(directory, "data"), HostNames: localcluster.GetHostNames(1), Coordinators: 1, BufferBytes: bufferBytes,
+	})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+
+	var libraryRows, agentRows, collectorRows []string
+	if isSelected("library") {
+		if libraryRows, err = measureLibraries(ctx, cluster.Agents[0]); err != nil {
+			return err
+		}
+	}
+	if isSelected("agent") {
+		if agentRows, err = measureAgent(ctx, cluster.Agents[0]); err != nil {
+			return err
+		}
+	}
+	if isSelected("collector") {
+		if err := buildBinary(ctx, collectorBinary, ".", "./collector"); err != nil {
+			return err
+		}
+		if collectorRows, err = measureCollector(ctx, collectorBinary); err != nil {
+			return err
+		}
+	}
+	printTable(libraryHeader, libraryRows)
+	printTable(ingestHeader, append(agentRows, collectorRows...))
+	return nil
+}
+
+func buildBinary(ctx context.Context, outputPath, moduleDirectory, packagePath string) error {
+	log.Printf("building %s", packagePath)
+	if output, err := exec.CommandContext(ctx, "go", "build", "-C", moduleDirectory, "-o", outputPath, packagePath).CombinedOutput(); err != nil {
+		return fmt.Errorf("build %s: %w: %s", packagePath, err, output)
+	}
+	return nil
+}
+
+// printTable aligns tab-separated cells.
+func printTable(header string, rows []string) {
+	if len(rows) == 0 {
+		return
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "\n%s\n", header)
+	for _, row := range rows {
+		fmt.Fprintln(table, row)
+	}
+	_ = table.Flush()
+}
