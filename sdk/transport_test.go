@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/shmqueue/queuetest"
 	"github.com/dalmora-pay/retrace/sdk"
 	"github.com/dalmora-pay/retrace/sdk/retracegrpc"
 	"github.com/dalmora-pay/retrace/sdk/retracehttp"
@@ -189,7 +190,7 @@ func (s *failingHealthServer) Check(context.Context, *healthpb.HealthCheckReques
 	return &healthpb.HealthCheckResponse{}, nil
 }
 
-func callGRPC(t *testing.T, serverOptions []grpc.ServerOption, dialOptions []grpc.DialOption, failureCount int32) {
+func connectGRPC(t *testing.T, serverOptions []grpc.ServerOption, dialOptions []grpc.DialOption, failureCount int32) healthpb.HealthClient {
 	const retryPolicy = `{"methodConfig": [{"name": [{}], "retryPolicy": {"maxAttempts": 3, "initialBackoff": "0.001s",
 		"maxBackoff": "0.001s", "backoffMultiplier": 1, "retryableStatusCodes": ["UNAVAILABLE"]}}]}`
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -198,13 +199,28 @@ func callGRPC(t *testing.T, serverOptions []grpc.ServerOption, dialOptions []grp
 	service.failureCount.Store(failureCount)
 	healthpb.RegisterHealthServer(server, service)
 	go func() { _ = server.Serve(listener) }()
-	defer server.GracefulStop()
+	t.Cleanup(server.GracefulStop)
 	conn, err := grpc.NewClient(listener.Addr().String(),
 		append(dialOptions, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultServiceConfig(retryPolicy))...)
 	requireNoError(t, err)
-	defer conn.Close()
-	_, err = healthpb.NewHealthClient(conn).Check(t.Context(), &healthpb.HealthCheckRequest{})
+	t.Cleanup(func() { _ = conn.Close() })
+	return healthpb.NewHealthClient(conn)
+}
+
+func callGRPC(t *testing.T, serverOptions []grpc.ServerOption, dialOptions []grpc.DialOption, failureCount int32) {
+	_, err := connectGRPC(t, serverOptions, dialOptions, failureCount).Check(t.Context(), &healthpb.HealthCheckRequest{})
 	requireNoError(t, err)
+}
+
+func TestGRPCStreamIsDirect(t *testing.T) {
+	caller, callee := startHost(t, "caller"), startHost(t, "callee")
+	client := connectGRPC(t, retracegrpc.NewServerOptions(callee.Provider), retracegrpc.NewDialOptions(caller.Provider), 0)
+	stream, err := client.Watch(t.Context(), &healthpb.HealthCheckRequest{})
+	requireNoError(t, err)
+	if _, err := stream.Recv(); status.Code(err) != codes.Unimplemented {
+		t.Fatalf("expected Unimplemented, actual %v", err)
+	}
+	checkMatchedCall(t, caller, callee, newDirectCall(callee))
 }
 
 func TestGRPCRetryMakesOneDirectCallPerAttempt(t *testing.T) {
@@ -226,4 +242,22 @@ func TestStockOtelGRPC(t *testing.T) {
 	clientHandler := otelgrpc.NewClientHandler(otelgrpc.WithTracerProvider(caller.Provider), otelgrpc.WithPropagators(caller.Propagator()))
 	callGRPC(t, []grpc.ServerOption{grpc.StatsHandler(serverHandler)}, []grpc.DialOption{grpc.WithStatsHandler(clientHandler)}, 0)
 	checkMatchedCall(t, caller, callee, model.Call{})
+}
+
+func FuzzCalleeHeader(f *testing.F) {
+	caller := startHost(f, "caller")
+	f.Add("01" + "00000000000000ab" + "0000000000000000")
+	f.Add("01" + "00000000000000ab" + "0123456789abcdef")
+	f.Add("02")
+	f.Fuzz(func(t *testing.T, header string) {
+		ctx, call := caller.TrackCall(caller.recordSpan(t.Context()), "ledger")
+		caller.injectContext(ctx)
+		call.RecordConnection(&net.UnixAddr{}, &net.UnixAddr{})
+		call.Finish([]string{header})
+		var records queuetest.Records
+		caller.agent.DrainTo(&records)
+		if calls := records.GetCalls(); len(calls) != 1 || calls[0].Flags != 0 {
+			t.Fatalf("expected one indirect call, actual %+v", calls)
+		}
+	})
 }

@@ -139,18 +139,20 @@ func postPayment(ctx context.Context, client *http.Client, url string, payment p
 // serveGRPC returns the arguments for connectGRPC.
 func (s *service) serveGRPC(serviceName, methodName string, handler operation) (address, fullMethod string) {
 	server := grpc.NewServer(retracegrpc.NewServerOptions(s.provider)...)
-	method := grpc.StreamDesc{StreamName: methodName, Handler: func(_ any, stream grpc.ServerStream) error {
-		var request wrapperspb.Int64Value
-		if err := stream.RecvMsg(&request); err != nil {
-			return err
+	fullMethod = "/" + serviceName + "/" + methodName
+	invoke := func(ctx context.Context, request any) (any, error) {
+		return &emptypb.Empty{}, runHandler(ctx, handler, paymentNumber(request.(*wrapperspb.Int64Value).Value))
+	}
+	// This is what protoc generates for a unary method.
+	method := grpc.MethodDesc{MethodName: methodName, Handler: func(_ any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
+		request := &wrapperspb.Int64Value{}
+		if err := decode(request); err != nil {
+			return nil, err
 		}
-		if err := runHandler(stream.Context(), handler, paymentNumber(request.Value)); err != nil {
-			return err
-		}
-		return stream.SendMsg(&emptypb.Empty{})
+		return intercept(ctx, request, &grpc.UnaryServerInfo{FullMethod: fullMethod}, invoke)
 	}}
-	server.RegisterService(&grpc.ServiceDesc{ServiceName: serviceName, Streams: []grpc.StreamDesc{method}}, nil)
-	return s.startServer(server.Serve, server.Stop), "/" + serviceName + "/" + methodName
+	server.RegisterService(&grpc.ServiceDesc{ServiceName: serviceName, Methods: []grpc.MethodDesc{method}}, nil)
+	return s.startServer(server.Serve, server.Stop), fullMethod
 }
 
 func (s *service) connectGRPC(address, fullMethod string) operation {
