@@ -39,17 +39,17 @@ func (e endpoints) runAdminOperation(writer http.ResponseWriter, request *http.R
 	ctx, result := request.Context(), map[string]any{}
 	switch operation := request.PathValue("operation"); operation {
 	case "init":
-		err = e.membership.Initialize(ctx, body.Shards, body.Replicas)
+		err = e.Membership.Initialize(ctx, body.Shards, body.Replicas)
 	case "add":
-		err = e.membership.AddNode(ctx, body.Address)
+		err = e.Membership.AddNode(ctx, body.Address)
 	case "remove":
-		err = e.membership.RemoveNode(ctx, body.Name)
+		err = e.Membership.RemoveNode(ctx, body.Name)
 	case "replace":
-		err = e.membership.ReplaceNode(ctx, body.Name, body.Address)
+		err = e.Membership.ReplaceNode(ctx, body.Name, body.Address)
 	case "decommission":
-		err = e.membership.DecommissionHost(ctx, body.Name)
+		err = e.Membership.DecommissionHost(ctx, body.Name)
 	case "force-recovery":
-		result["groups"], err = e.membership.ForceRecovery(ctx, body.AcceptDataLoss)
+		result["groups"], err = e.Membership.ForceRecovery(ctx, body.AcceptDataLoss)
 	default:
 		err = newNotFoundError("unknown admin operation %q", operation)
 	}

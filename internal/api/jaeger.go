@@ -62,7 +62,7 @@ func (e endpoints) searchJaegerTraces(request *http.Request) ([]jaegerjson.Trace
 	if err != nil {
 		return nil, err
 	}
-	headers, err := e.backend.Search(request.Context(), query)
+	headers, err := e.searchTraces(request.Context(), query)
 	if err != nil {
 		return nil, err
 	}

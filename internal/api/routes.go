@@ -28,14 +28,19 @@ type Backend interface {
 	CheckReady() error
 }
 
-type endpoints struct {
-	backend    Backend
-	membership Membership
+// Dependencies is what the API serves.
+type Dependencies struct {
+	Backend    Backend
+	Membership Membership
+	Metrics    prometheus.Gatherer
+	// IndexedAttributes lists the attribute keys that a search may name.
+	IndexedAttributes []string
 }
 
-// NewHandler returns the handler of every route.
-func NewHandler(backend Backend, membership Membership, guard *httpapi.Guard, metrics prometheus.Gatherer) http.Handler {
-	e := endpoints{backend: backend, membership: membership}
+type endpoints Dependencies
+
+func newHandler(dependencies Dependencies, guard *httpapi.Guard) http.Handler {
+	e := endpoints(dependencies)
 	mux := http.NewServeMux()
 	for pattern, handler := range map[string]http.Handler{
 		"GET /api/v1/traces":            endpoint(e.listTraces),
@@ -58,8 +63,8 @@ func NewHandler(backend Backend, membership Membership, guard *httpapi.Guard, me
 		mux.Handle(pattern, guard.Require(httpapi.ScopeRead, handler))
 	}
 	mux.Handle("POST /api/v1/admin/{operation}", guard.Require(httpapi.ScopeAdmin, endpoint(e.runAdminOperation)))
-	httpapi.RegisterTriggers(mux, guard, backend.SubmitTrigger, nil)
-	httpapi.RegisterMonitoring(mux, guard, metrics, backend.CheckReady)
+	httpapi.RegisterTriggers(mux, guard, e.Backend.SubmitTrigger, nil)
+	httpapi.RegisterMonitoring(mux, guard, e.Metrics, e.Backend.CheckReady)
 	httpapi.RegisterFallback(mux)
 	webui.Register(mux)
 	return mux
@@ -105,6 +110,6 @@ func writeBody(writer http.ResponseWriter, contentType string, body []byte) {
 }
 
 func (e endpoints) getStatus(writer http.ResponseWriter, request *http.Request) error {
-	httpapi.WriteJSON(writer, http.StatusOK, e.backend.GetClusterStatus(request.Context()))
+	httpapi.WriteJSON(writer, http.StatusOK, e.Backend.GetClusterStatus(request.Context()))
 	return nil
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -18,7 +19,7 @@ func (e endpoints) listTraces(writer http.ResponseWriter, request *http.Request)
 	}
 	pageSize := query.Limit
 	query.Limit++ // One more result shows whether another page exists.
-	headers, err := e.backend.Search(request.Context(), query)
+	headers, err := e.searchTraces(request.Context(), query)
 	if err != nil {
 		return err
 	}
@@ -32,6 +33,16 @@ func (e endpoints) listTraces(writer http.ResponseWriter, request *http.Request)
 	}
 	httpapi.WriteJSON(writer, http.StatusOK, page)
 	return nil
+}
+
+// searchTraces rejects an attribute that is not indexed, because an empty result would read as "no such trace".
+func (e endpoints) searchTraces(ctx context.Context, query model.Query) ([]model.TraceHeader, error) {
+	for _, term := range listTermValues(query.Terms, model.TermAttribute) {
+		if key, _, _ := strings.Cut(term, model.TermSeparator); !slices.Contains(e.IndexedAttributes, key) {
+			return nil, newInvalidError("attribute %q is not searchable: the coordinator's --indexed-attributes is %q", key, e.IndexedAttributes)
+		}
+	}
+	return e.Backend.Search(ctx, query)
 }
 
 func summarizeTrace(header *model.TraceHeader) client.Summary {
@@ -76,7 +87,7 @@ func (e endpoints) listServices(writer http.ResponseWriter, request *http.Reques
 
 // listTermSuffixes returns what follows prefix in each stored term of a kind. The result is not nil.
 func (e endpoints) listTermSuffixes(request *http.Request, kind model.TermKind, prefix string) ([]string, error) {
-	values, err := e.backend.ListTerms(request.Context(), kind, prefix)
+	values, err := e.Backend.ListTerms(request.Context(), kind, prefix)
 	suffixes := make([]string, len(values))
 	for index, value := range values {
 		suffixes[index] = strings.TrimPrefix(value, prefix)

@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/pflag"
 
 	"github.com/dalmora-pay/retrace/internal/httpapi"
@@ -72,8 +71,8 @@ func openListener(config Config) (net.Listener, error) {
 }
 
 // Serve answers requests in the background until Close.
-func (s *Server) Serve(backend Backend, membership Membership, metrics prometheus.Gatherer, logger *slog.Logger) {
-	s.httpServer = s.guard.NewServer(NewHandler(backend, membership, s.guard, metrics))
+func (s *Server) Serve(dependencies Dependencies, logger *slog.Logger) {
+	s.httpServer = s.guard.NewServer(newHandler(dependencies, s.guard))
 	s.httpServer.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
 	s.goroutines.Go(func() {
 		if err := s.httpServer.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {

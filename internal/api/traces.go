@@ -27,7 +27,7 @@ func (e endpoints) forEachTrace(ctx context.Context, ids []model.TraceID, visit 
 	var assembler assembly.Assembler
 	spanBytes := 0
 	for chunk := range slices.Chunk(ids, maxReadCount) {
-		stored, err := e.backend.GetTraces(ctx, chunk)
+		stored, err := e.Backend.GetTraces(ctx, chunk)
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ package bytesize
 import (
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
@@ -32,7 +33,8 @@ func RegisterFlag(flags *pflag.FlagSet, target *int64, name string, defaultValue
 // Set parses text such as 4096, 64MB or 1.5GiB.
 func (size *Size) Set(text string) error {
 	count, err := humanize.ParseBytes(text)
-	if err != nil || count > math.MaxInt64 {
+	// The library ignores commas, so it would read a decimal comma in 1,5GB as 15GB.
+	if err != nil || count > math.MaxInt64 || strings.Contains(text, ",") {
 		return fmt.Errorf("%q is not a size, expected a value such as 4096, 64MB or 1GiB", text)
 	}
 	*size = Size(count)

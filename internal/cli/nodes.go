@@ -97,7 +97,9 @@ func newCoordinatorCommand() *cobra.Command {
 			node, err := coordinator.Start(nodeConfig, logger, registry)
 			if err == nil {
 				defer node.Close()
-				server.Serve(node, node.Membership(), registry, logger)
+				server.Serve(api.Dependencies{
+					Backend: node, Membership: node.Membership(), Metrics: registry, IndexedAttributes: nodeConfig.IndexedAttributes,
+				}, logger)
 				logger.Info("coordinator started", "api_address", apiConfig.Address, "cluster_address", nodeConfig.ClusterAddress)
 				<-ctx.Done()
 			}

@@ -8,12 +8,10 @@ import (
 	"syscall"
 
 	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/tmpfs"
 )
 
-const (
-	sharedMemoryRoot = "/dev/shm"
-	logDirectoryName = "logs"
-)
+const logDirectoryName = "logs"
 
 // lockDirectory takes an exclusive lock, which ends when the file is closed or the process exits.
 func lockDirectory(path string, flags int) (*os.File, error) {
@@ -48,7 +46,7 @@ func (c *Cluster) acquireDataDirectory() error {
 // acquireRuntimeDirectory derives the name from the data directory, so that a resumed cluster has the same socket
 // paths. The name is short because a socket path has at most 103 bytes on macOS.
 func (c *Cluster) acquireRuntimeDirectory() error {
-	parent, err := createRuntimeParent(uint64(c.options.BufferBytes) * uint64(len(c.options.HostNames)))
+	parent, err := tmpfs.CreateDirectory("local.clusters", uint64(c.options.BufferBytes)*uint64(len(c.options.HostNames)))
 	if err != nil {
 		return err
 	}
@@ -72,22 +70,6 @@ func (c *Cluster) acquireRuntimeDirectory() error {
 		lock.Close()
 	})
 	return removeUnlockedDirectories(parent)
-}
-
-// createRuntimeParent uses the temporary directory if tmpfs is absent, as on macOS, or small, as in a container.
-func createRuntimeParent(requiredBytes uint64) (string, error) {
-	root := sharedMemoryRoot
-	if freeBytes, err := durable.GetFreeBytes(root); err != nil || freeBytes < requiredBytes {
-		root = os.TempDir()
-	}
-	parent := filepath.Join(root, fmt.Sprintf("retrace-clusters-%d", os.Getuid()))
-	if err := os.MkdirAll(parent, 0o700); err != nil {
-		return "", err
-	}
-	if info, err := os.Lstat(parent); err != nil || !info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
-		return "", fmt.Errorf("%s is not a directory of this user", parent)
-	}
-	return parent, nil
 }
 
 // removeUnlockedDirectories frees the memory of clusters whose launcher was killed.

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func buildBatch() (traces []*Trace, ids []TraceID, encoded []byte) {
+	at := time.UnixMicro(1_800_000_000_000_001).UTC()
+	traces = []*Trace{nil, {
+		TraceID: TraceID{2}, Status: StatusIncomplete, Evidence: "exact", Revision: 300, Broadcast: true, FinishedAt: at.Add(time.Second),
+		Triggers: []Trigger{{"slow", "a", at}},
+		Hosts:    []Host{{"a", 2, at.Add(time.Millisecond)}, {"b", 1000, at}},
+		Missing:  []Missing{{"c", "evicted", true, "1 of 2 spans overwritten"}},
+		Warnings: []Warning{{Kind: "host_unverified", Host: "d"}, {Kind: "parent_not_found", SpanID: "01"}},
+		Protobuf: []byte("spans"),
+	}}
+	return traces, []TraceID{{1}, {2}}, encodeBatch(traces)
+}
+
+func encodeBatch(traces []*Trace) []byte {
+	encoded := []byte{BatchFormatVersion}
+	for _, trace := range traces {
+		encoded = AppendBatchRecord(encoded, trace)
+	}
+	return encoded
+}
+
+func TestBatchRoundTripAndTruncation(t *testing.T) {
+	expected, ids, encoded := buildBatch()
+	if actual, err := decodeBatch(encoded, ids); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("decoded %+v, %v; expected %+v", actual, err, expected)
+	}
+	for length := range encoded {
+		if _, err := decodeBatch(encoded[:length], ids); err == nil {
+			t.Fatalf("a response cut to %d of %d bytes was accepted", length, len(encoded))
+		}
+	}
+}
+
+func FuzzDecodeBatch(f *testing.F) {
+	_, ids, encoded := buildBatch()
+	f.Add(encoded)
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if expected, err := decodeBatch(content, ids); err == nil {
+			if actual, err := decodeBatch(encodeBatch(expected), ids); err != nil || !reflect.DeepEqual(actual, expected) {
+				t.Fatalf("round trip gave %+v, %v; expected %+v", actual, err, expected)
+			}
+		}
+	})
+}
+
+func TestWaitForTraceContinuesThroughUnavailability(t *testing.T) {
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		switch requestCount.Add(1) {
+		case 1:
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		case 2:
+			_, _ = io.WriteString(writer, `{"status": "collecting"}`)
+		case 3:
+			_, _ = io.WriteString(writer, `{"status": "complete"}`)
+		default:
+			http.Error(writer, "text from a proxy", http.StatusBadGateway)
+		}
+	}))
+	defer server.Close()
+	client := New(server.URL, "")
+	if trace, err := client.WaitForTrace(t.Context(), TraceID{1}); err != nil || trace.Status != StatusComplete {
+		t.Fatalf("got %+v, %v; expected a complete trace", trace, err)
+	}
+	if _, err := client.WaitForTrace(t.Context(), TraceID{1}); !HasStatus(err, http.StatusBadGateway) || !strings.Contains(err.Error(), "text from a proxy") {
+		t.Fatalf("error is %v, expected status 502 with the body", err)
+	}
+}

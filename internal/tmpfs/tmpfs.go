@@ -1,0 +1,31 @@
+// Package tmpfs creates directories in memory that outlive a process.
+package tmpfs
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/dalmora-pay/retrace/internal/durable"
+)
+
+const sharedMemoryRoot = "/dev/shm"
+
+// CreateDirectory creates or reuses the private directory /dev/shm/retrace-UID-NAME and returns its path. It uses the
+// temporary directory instead if /dev/shm is absent, as on macOS, or has less than requiredBytes free.
+func CreateDirectory(name string, requiredBytes uint64) (string, error) {
+	root := sharedMemoryRoot
+	if freeBytes, err := durable.GetFreeBytes(root); err != nil || freeBytes < requiredBytes {
+		root = os.TempDir()
+	}
+	path := filepath.Join(root, fmt.Sprintf("retrace-%d-%s", os.Getuid(), name))
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return "", err
+	}
+	// Every user can write to the root, so another user may have created the path first.
+	if info, err := os.Lstat(path); err != nil || !info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
+		return "", fmt.Errorf("%s is not a directory of this user", path)
+	}
+	return path, nil
+}
