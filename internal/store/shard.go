@@ -2,9 +2,12 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -99,7 +102,23 @@ func (node *Node) OpenShard(shard int, directory, clusterID string, group Group)
 
 func (s *Shard) formatLogID() string { return fmt.Sprintf("%016x", s.logID) }
 
+// checkBackendUnchanged records the back end on first use. Another back end would find every segment missing.
+func (s *Shard) checkBackendUnchanged() error {
+	path, configured := filepath.Join(s.directory, "backend"), s.node.config.Backend
+	recorded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return durable.WriteFile(path, []byte(configured))
+	}
+	if err == nil && string(recorded) != configured {
+		return fmt.Errorf("--store=%s, but %s was created with --store=%s", configured, s.directory, recorded)
+	}
+	return err
+}
+
 func (s *Shard) openBackend() (backend, error) {
+	if err := s.checkBackendUnchanged(); err != nil {
+		return nil, err
+	}
 	if s.node.bucket != nil {
 		return s3.NewBackend(s.node.bucket, s.logID), nil
 	}
@@ -143,7 +162,7 @@ func (s *Shard) Apply(logIndex, term uint64, command []byte) {
 // Snapshot encodes the catalog.
 func (s *Shard) Snapshot() ([]byte, error) { return s.getCatalog().Encode(), nil }
 
-// Restore replaces the catalog by a newer one from Snapshot.
+// Restore replaces the catalog by the result of a Snapshot.
 func (s *Shard) Restore(snapshot []byte) error {
 	restored, err := catalog.Decode(snapshot)
 	if err != nil {
