@@ -22,6 +22,18 @@ import (
 // maxListedMissingCount bounds retrace.missing, which every resource of the trace repeats.
 const maxListedMissingCount = 32
 
+const revisionKey = "retrace.revision"
+
+// isAnnotated detects spans that a destination passed back to an agent. Exporting them again would never end.
+func isAnnotated(source *otlp.Source) bool {
+	for key := range otlp.ResourceAttributes(source) {
+		if string(key) == revisionKey {
+			return true
+		}
+	}
+	return false
+}
+
 func newAttribute(key, value string) *commonpb.KeyValue {
 	text := &commonpb.AnyValue_StringValue{StringValue: strings.ToValidUTF8(value, "\uFFFD")}
 	return &commonpb.KeyValue{Key: key, Value: &commonpb.AnyValue{Value: text}}
@@ -52,7 +64,7 @@ func encodeAnnotation(trace *client.Trace) []byte {
 	attributes := []*commonpb.KeyValue{
 		newAttribute("retrace.status", trace.Status),
 		newAttribute("retrace.evidence", trace.Evidence),
-		newAttribute("retrace.revision", strconv.Itoa(trace.Revision)),
+		newAttribute(revisionKey, strconv.Itoa(trace.Revision)),
 		newAttribute("retrace.triggers", strings.Join(triggerNames, ",")),
 	}
 	if len(trace.Missing) > 0 {

@@ -38,6 +38,16 @@ func TestEachSpanIsSentOnceWithItsCompleteness(t *testing.T) {
 	})
 }
 
+func TestSpansThatReturnFromTheDestinationAreNotExportedAgain(t *testing.T) {
+	t.Parallel()
+	source, destination := newTestSource(), startDestination(t, acceptAll)
+	source.addRevision(model.TraceID{1}, model.StatusComplete, "original")
+	source.resource = append(source.resource, encodeResource(newAttribute(revisionKey, "1"))...)
+	source.addRevision(model.TraceID{1}, model.StatusComplete, "returned")
+	source.exportAll(t, destination.url)
+	requireEqual(t, destination.describeSpans(), []string{"original"})
+}
+
 func TestLargeTraceWithInvalidUTF8IsSplit(t *testing.T) {
 	t.Parallel()
 	source, destination := newTestSource(), startDestination(t, acceptAll)

@@ -27,12 +27,14 @@ import (
 type testSource struct {
 	histories map[model.TraceID][]model.Revision
 	finished  [][]model.Revision
+	resource  []byte
 	spanCount uint64
 	exported  chan struct{}
 }
 
 func newTestSource() *testSource {
-	return &testSource{histories: make(map[model.TraceID][]model.Revision), exported: make(chan struct{})}
+	return &testSource{histories: make(map[model.TraceID][]model.Revision), exported: make(chan struct{}),
+		resource: encodeResource(newAttribute("service.name", "checkout"))}
 }
 
 // addRevision appends a revision with one span for each name. An incomplete one lacks the host agent-9.
@@ -44,7 +46,7 @@ func (s *testSource) addRevision(id model.TraceID, status model.Status, spanName
 		s.spanCount++
 		span := encodeMessage(&tracepb.Span{TraceId: id[:], SpanId: binary.BigEndian.AppendUint64(nil, s.spanCount)})
 		span = protowire.AppendString(protowire.AppendTag(span, nameField, protowire.BytesType), name)
-		encoder.AddSpan(&otlp.Source{Resource: encodeResource(newAttribute("service.name", "checkout"))}, span)
+		encoder.AddSpan(&otlp.Source{Resource: s.resource}, span)
 		blocks = encoder.AppendBlock(blocks)
 	}
 	described := manifest.Manifest{Status: status, Evidence: manifest.EvidenceExact,

@@ -60,7 +60,7 @@ func countSpans(trace *client.Trace) (count int) {
 // addSpans skips the first skipCount spans: an assembled trace starts with the spans of its earlier revisions.
 func (s *traceSink) addSpans(ctx context.Context, protobuf []byte, skipCount int, annotation []byte) (err error) {
 	scanErr := otlp.ScanRequest(protobuf, func(source *otlp.Source, _ model.TraceID, span []byte) {
-		if skipCount--; skipCount < 0 && err == nil {
+		if skipCount--; skipCount < 0 && err == nil && !isAnnotated(source) {
 			err = s.addSpan(ctx, source, span, annotation)
 		}
 	})

@@ -81,8 +81,13 @@ func (r *traceReader) readRevisions(ctx context.Context, id model.TraceID, pages
 	var revisions []model.Revision
 	var highestNumber uint32
 	for _, page := range pages {
-		revision, err := r.readPage(ctx, id, page)
+		pack, _ := r.state.FindPackAt(page.Position)
+		revision, err := r.readPage(ctx, id, pack, page)
 		if err != nil {
+			// A recorded loss is permanent, so an error would block every search and export that reaches this page.
+			if _, isLost := pack.Lost.Find(page.Position - pack.Position); isLost {
+				continue
+			}
 			return nil, fmt.Errorf("read trace %s: %w", id, err)
 		}
 		// A revision whose predecessor has expired or is lost would give a partial trace.
@@ -94,11 +99,10 @@ func (r *traceReader) readRevisions(ctx context.Context, id model.TraceID, pages
 	return revisions, nil
 }
 
-func (r *traceReader) readPage(ctx context.Context, id model.TraceID, page index.Location) (revision model.Revision, err error) {
+func (r *traceReader) readPage(ctx context.Context, id model.TraceID, pack catalog.Pack, page index.Location) (revision model.Revision, err error) {
 	if len(r.buffer) < int(page.Length) {
 		r.buffer = make([]byte, page.Length)
 	}
-	pack, _ := r.state.FindPackAt(page.Position)
 	err = r.packs.Read(ctx, pack.ID, page.Position-pack.Position, r.buffer[:page.Length], func(data []byte) (err error) {
 		revision, err = segment.DecodePage(data)
 		if actual := revision.Header.TraceID; err == nil && actual != id && actual.Hash() != id.Hash() {

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 func TestReplicatedConformance(t *testing.T) {
@@ -134,19 +136,22 @@ func TestSegmentLostOnAllReplicasDoesNotBlockOthers(t *testing.T) {
 	revisions := newTraceGenerator(500).generateTraces(3)
 	cluster.storeSegments(1, revisions...)
 	cluster.waitForEqualPackFiles()
-	for _, replica := range cluster.replicas {
-		replica.stop()
+	cluster.requireStored(revisions)
+	cluster.replicas[1].stop()
+	cluster.replicas[2].stop()
+	corruptFile(t, cluster.replicas[0].listFiles("packs/*.pack")[0], 0.1)
+	if _, err := cluster.getLeaderShard().Lookup(t.Context(), listTraceIDs(revisions), true); err == nil {
+		t.Fatal("a lookup of a corrupt page succeeded without peers")
 	}
-	corruptFile(t, cluster.replicas[0].listFiles("packs/*.pack")[0], 0)
-	cluster.replicas[0].start()
 	cluster.replicas[1].restartEmpty()
 	time.Sleep(3 * cluster.getLeaderShard().node.lossTimeout)
 	if lost := cluster.getLeaderShard().getCatalog().Open.Lost; len(lost) > 0 {
 		t.Fatalf("extents %v are recorded as lost, although a stopped replica may hold them", lost)
 	}
 	cluster.replicas[2].restartEmpty()
-	cluster.requireLookup(revisions, revisions[1:])
 	waitUntil(t, "the replica holds all remaining segments", cluster.replicas[2].shard.HoldsAllSegments)
+	cluster.requireLookup(revisions, revisions[1:])
+	requireSearch(t, cluster.getLeaderShard(), revisions[1:], model.Query{})
 }
 
 func TestLowDiskRefusesTriggersBeforeSegments(t *testing.T) {
