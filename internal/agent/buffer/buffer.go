@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	spillMaintenanceInterval = 5 * time.Second
-	matchBatchSize           = 128
+	maintenanceInterval = 5 * time.Second
+	matchBatchSize      = 128
 )
 
 // Compression selects when the ring compresses spans. The zero value is the default.
@@ -141,7 +141,9 @@ func (b *Buffer) Release(release *model.Release) { b.pins.Release(release) }
 func (b *Buffer) FlushReports(send func(*model.Report)) {
 	b.pins.FlushReports(send)
 	if b.clock.Now >= b.nextMaintenanceAt {
-		b.nextMaintenanceAt = b.clock.Now.Add(spillMaintenanceInterval)
+		b.nextMaintenanceAt = b.clock.Now.Add(maintenanceInterval)
+		b.ring.ReleaseScratch()
+		b.pins.ReleaseScratch()
 		if err := b.arena.MaintainSpillFile(); err != nil {
 			b.options.Logger.Warn("pin spill file is not writable", "error", err)
 		}

@@ -133,6 +133,7 @@ func (run *modelRun) applyOperation() {
 	case draw >= 1900 && draw < 1950 && run.PinProvisional(trace.id):
 		run.ResolveProvisional(trace.id, model.Outcome(draw%3))
 	case draw >= 1950 && draw < 1999:
+		run.advanceTime(time.Duration(run.random.IntN(1000)) * time.Millisecond)
 		run.FlushReports(run.receiveReport)
 	case draw == 1999:
 		incarnation := run.Incarnation()

@@ -223,6 +223,12 @@ func (t *Table) AppendMatches(dst []model.TraceID, start int, fingerprint model.
 // SetIndexedAttributes sets the attribute keys that yield search terms for spans that are pinned from now on.
 func (t *Table) SetIndexedAttributes(keys []string) { t.current.extractor.setIndexedKeys(keys) }
 
+// ReleaseScratch drops the heap buffers that grow with the largest span, pin or report.
+func (t *Table) ReleaseScratch() {
+	t.current = transaction{arena: t.Arena, clock: t.Clock, redact: t.Redact, extractor: extractor{indexedKeys: t.current.extractor.indexedKeys}}
+	t.report = model.Report{}
+}
+
 // FillStatus sets the fields of status that describe pins.
 func (t *Table) FillStatus(status *model.HostStatus) {
 	status.PinCount = uint64(t.pinCount)

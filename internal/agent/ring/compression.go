@@ -15,7 +15,9 @@ type Compression uint8
 const (
 	// CompressionDelayed, the default, compresses spans when they leave the recent log, grouped by trace.
 	CompressionDelayed Compression = iota
-	// CompressionImmediate compresses as soon as a block's worth of records has arrived, while they are in the CPU cache.
+	// CompressionImmediate compresses as soon as a block's worth of records has arrived, while they are in the CPU
+	// cache. It is not the default because interleaved traces then compress worse and nearly every pin decodes a block
+	// per span. Use it only where the spans of a trace arrive together and triggers are rare.
 	CompressionImmediate
 	// CompressionNone saves the CPU time of compression. It is not the default because typical spans then have a
 	// fraction of the history. Use it where CPU is scarcer than memory.

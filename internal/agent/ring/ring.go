@@ -219,6 +219,12 @@ func (r *Ring) getState(id model.TraceID, fingerprint model.Fingerprint, newest 
 	return summary.Summary{}, WatchNone
 }
 
+// ReleaseScratch drops the heap buffers that grow with the largest span.
+func (r *Ring) ReleaseScratch() {
+	r.reader, r.sealer.block, r.sealer.compressor.output = traceReader{}, nil, nil
+	r.sources = sourceTable{positions: r.sources.positions}
+}
+
 // GetWrittenBytes returns a counter of the bytes appended to the span and summary logs.
 func (r *Ring) GetWrittenBytes() uint64 { return r.spans.head + r.summaries.head }
 
