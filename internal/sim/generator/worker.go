@@ -172,9 +172,13 @@ func (w *worker) allocateVisit(visit *workload.Visit) *activeVisit {
 }
 
 func (w *worker) writeEvents(events []event) {
-	for _, due := range events {
-		visit := due.visit
-		host := w.hosts[visit.Host]
+	// Each visit is a cache miss. In a loop of their own, the misses overlap.
+	var hosts [chunkCapacity]*host
+	for index := range events {
+		hosts[index] = w.hosts[events[index].visit.Host]
+	}
+	for index, due := range events {
+		visit, host := due.visit, hosts[index]
 		switch due.kind {
 		case eventStartVisit:
 			host.ingest.startVisit(visit, w.hostKeys[due.argument])

@@ -1,0 +1,113 @@
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/sim/command"
+	"github.com/dalmora-pay/retrace/internal/sim/report"
+	"github.com/dalmora-pay/retrace/internal/sim/scenario"
+	"github.com/dalmora-pay/retrace/internal/sim/workload"
+)
+
+const (
+	smokeScenario       = "../../scenarios/smoke.yaml"
+	smokeFaultsScenario = "../../scenarios/smoke-faults.yaml"
+)
+
+func runSimulator(t *testing.T, arguments ...string) error {
+	root := command.NewRoot()
+	root.SetArgs(arguments)
+	root.SetOut(t.Output())
+	root.SetErr(t.Output())
+	return root.ExecuteContext(t.Context())
+}
+
+// requireSimulatorReport tolerates a late generator, which depends on the machine's speed, and no other failure.
+func requireSimulatorReport(t *testing.T, arguments ...string) *report.Report {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "report.json")
+	runErr := runSimulator(t, append(arguments, "--report", path)...)
+	actual, err := report.ReadReport(path)
+	requireNoError(t, err)
+	if actual.ViolationCount != 0 || actual.Valid != (runErr == nil) {
+		t.Fatalf("valid %t, error %v, violations %+v", actual.Valid, runErr, actual.Violations)
+	}
+	for _, reason := range actual.InvalidReasons {
+		if !strings.HasSuffix(reason, " late") {
+			t.Fatalf("the run is invalid: %s", reason)
+		}
+	}
+	return actual
+}
+
+func requireSmokeComplete(t *testing.T, actual *report.Report) {
+	t.Helper()
+	smoke, err := scenario.Load(smokeScenario, actual.Overrides)
+	requireNoError(t, err)
+	var total report.Counts
+	for name, trigger := range actual.Triggers {
+		total.Merge(&trigger.Counts)
+		if trigger.PinLatencyMS.Max == nil || trigger.ReadableLatencyMS.P50 == nil || *trigger.ReadableLatencyMS.P50 == 0 {
+			t.Errorf("%s: expected finite measured latencies, actual %+v", name, trigger)
+		}
+	}
+	if expected := int64(workload.New(smoke).TriggeredCount); total.Offered != expected || total.Complete != expected {
+		t.Errorf("expected %d complete requests, actual %+v", expected, total)
+	}
+	if actual.AgentCount != smoke.Fleet.Hosts || min(actual.CPUSeconds.Agents, actual.CPUSeconds.Coordinators, actual.CPUSeconds.Generator) <= 0 {
+		t.Errorf("expected %d agents and CPU time for each role, actual %+v", smoke.Fleet.Hosts, actual.Resources)
+	}
+}
+
+func TestSimulatorCompletesSmokeOnBothIngestPaths(t *testing.T) {
+	t.Parallel()
+	for _, ingest := range []string{scenario.IngestLibrary, scenario.IngestOTLP} {
+		t.Run(ingest, func(t *testing.T) {
+			t.Parallel()
+			requireSmokeComplete(t, requireSimulatorReport(t, "run", smokeScenario, "--binary", retraceBinary,
+				"--set", "ingest="+ingest, "--set", "drain_s=12"))
+		})
+	}
+}
+
+func TestSimulatorFindsNoViolationUnderFaults(t *testing.T) {
+	t.Parallel()
+	actual := requireSimulatorReport(t, "run", smokeFaultsScenario, "--binary", retraceBinary)
+	if len(actual.Faults) != 5 || actual.Triggers["error"].Complete == 0 {
+		t.Errorf("expected 5 faults and some complete traces, actual %+v and %+v", actual.Faults, actual.Triggers)
+	}
+}
+
+func TestSimulatorMergesTheResultsOfThreeMachines(t *testing.T) {
+	t.Parallel()
+	resultPaths := make([]string, 3)
+	arguments := []string{
+		"run", smokeScenario, "--binary", retraceBinary, "--set", "warmup_s=0", "--set", "drain_s=10", "--set", "payload=attributes",
+		"--set", "classes.0.proxy_probability=0.2", "--machine-count", fmt.Sprint(len(resultPaths)), "--declare-fault", "pause,machine=2,1,2",
+	}
+	for _, node := range startCluster(t, localcluster.Options{HostNames: []string{}}).Coordinators {
+		arguments = append(arguments, "--coordinator-addresses", node.ClusterAddress, "--api-urls", node.APIURL)
+	}
+	arguments = append(arguments, "--start-time", fmt.Sprint(time.Now().Add(15*time.Second).Unix()))
+	var running sync.WaitGroup
+	for index := range resultPaths {
+		resultPaths[index] = filepath.Join(t.TempDir(), "result.json.gz")
+		running.Go(func() {
+			// The merged report shows any failure of a machine.
+			_ = runSimulator(t, slices.Concat(arguments, []string{"--machine-index", fmt.Sprint(index), "--result", resultPaths[index]})...)
+		})
+	}
+	running.Wait()
+	actual := requireSimulatorReport(t, append([]string{"merge"}, resultPaths...)...)
+	requireSmokeComplete(t, actual)
+	if slow := actual.Triggers["slow"]; len(actual.Faults) != 1 || slow.Unaffected.Offered == slow.Offered {
+		t.Errorf("expected the declared fault to affect some requests, actual %+v and %+v", actual.Faults, slow)
+	}
+}
