@@ -36,14 +36,15 @@ type TraceReader interface {
 
 // Checker checks the requests that one machine triggered.
 type Checker struct {
-	workload     *workload.Workload
-	machine      workload.Machine
-	answers      *ledger.Ledger
-	clock        *clock.Clock
-	endTime      time.Duration
-	hostIndexes  map[string]int
-	isLocal      []bool // By host index.
-	checkedCount atomic.Int64
+	workload       *workload.Workload
+	machine        workload.Machine
+	answers        *ledger.Ledger
+	clock          *clock.Clock
+	endTime        time.Duration
+	drainExtension time.Duration
+	hostIndexes    map[string]int
+	isLocal        []bool // By host index.
+	checkedCount   atomic.Int64
 }
 
 // New returns the checker of a machine whose generator records into answers.
@@ -54,6 +55,12 @@ func New(w *workload.Workload, machine workload.Machine, answers *ledger.Ledger,
 		c.isLocal = append(c.isLocal, machine.HasHost(index))
 	}
 	return c
+}
+
+// ExtendDrain waits until extension after the end of the drain, and accepts traces that finished by then.
+func (c *Checker) ExtendDrain(ctx context.Context, extension time.Duration) {
+	c.drainExtension = extension
+	c.clock.WaitUntil(ctx, c.endTime+extension)
 }
 
 // GetCheckedCount returns the number of requests that CheckRequests has read so far.
@@ -123,7 +130,7 @@ func (c *Checker) chooseBatchSize(stream *workload.Stream) int {
 }
 
 func (c *Checker) isFinished(trace *client.Trace) bool {
-	return trace != nil && trace.Status != client.StatusCollecting && c.clock.ConvertTimestamp(trace.FinishedAt) <= c.endTime
+	return trace != nil && trace.Status != client.StatusCollecting && c.clock.ConvertTimestamp(trace.FinishedAt) <= c.endTime+c.drainExtension
 }
 
 func (c *Checker) isAccepted(request *workload.Request, sourceIndex int, trace *client.Trace) bool {

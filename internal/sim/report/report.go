@@ -102,8 +102,8 @@ func buildPeriodReports(periods []PeriodOutcomes) []PeriodReport {
 func (r *Result) listInvalidReasons() []string {
 	reasons := slices.Clone(r.Errors)
 	for name, lateness := range map[string]Lateness{"spans": r.Traffic.Spans, "triggers": r.Traffic.Triggers} {
-		if share := lateness.getLateShare(); share > maxLateShare {
-			reasons = append(reasons, fmt.Sprintf("%.1f%% of %s were submitted over %v late", 100*share, name, lateThreshold))
+		if lateness.IsInvalid() {
+			reasons = append(reasons, fmt.Sprintf("%.1f%% of %s were submitted over %v late", 100*lateness.getLateShare(), name, lateThreshold))
 		}
 	}
 	slices.Sort(reasons)

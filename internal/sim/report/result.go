@@ -51,6 +51,9 @@ func (l *Lateness) merge(other *Lateness) {
 
 func (l *Lateness) getLateShare() float64 { return float64(l.LateCount) / float64(max(1, l.Count)) }
 
+// IsInvalid reports whether too many submissions were late for a valid run.
+func (l *Lateness) IsInvalid() bool { return l.getLateShare() > maxLateShare }
+
 // Traffic describes all that the generator submitted.
 type Traffic struct {
 	Spans     Lateness `json:"spans"`

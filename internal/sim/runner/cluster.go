@@ -63,7 +63,8 @@ func (r *run) startCluster(ctx context.Context) (*localcluster.Cluster, error) {
 		Binary: binary, DataDirectory: r.dataDirectory, BufferBytes: r.scenario.Fleet.BufferBytes,
 		Shards: r.options.ShardCount, CoordinatorAddresses: r.options.CoordinatorAddresses,
 		Partitionable: fault.NeedsPartitions(r.scenario), CredentialsDirectory: r.options.CredentialsDirectory,
-		AgentFlags: r.options.AgentFlags, CoordinatorFlags: r.options.CoordinatorFlags, CPUList: r.options.NodeCPUs,
+		AgentFlags: r.options.AgentFlags, CoordinatorFlags: r.options.CoordinatorFlags,
+		CPUList: r.options.NodeCPUs, Niceness: r.options.NodeNiceness,
 	}
 	if !r.options.hasExternalCoordinators() {
 		options.Coordinators = r.options.CoordinatorCount

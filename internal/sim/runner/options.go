@@ -32,6 +32,7 @@ type Options struct {
 	CoordinatorCount     int
 	ShardCount           int
 	NodeCPUs             string
+	NodeNiceness         int
 	AgentFlags           []string
 	CoordinatorFlags     []string
 	CredentialsDirectory string
@@ -57,8 +58,8 @@ func (o *Options) validate(s *scenario.Scenario) error {
 	switch {
 	case o.Generator.Tick < minTick || o.Generator.Tick > maxTick:
 		return fmt.Errorf("--tick is %v, expected %v to %v", o.Generator.Tick, minTick, maxTick)
-	case min(o.Generator.WorkerCount, o.CheckWorkerCount, o.ShardCount) < 0:
-		return errors.New("--generator-workers, --check-workers and --shards must not be negative")
+	case min(o.Generator.WorkerCount, o.CheckWorkerCount, o.ShardCount, o.NodeNiceness) < 0:
+		return errors.New("--generator-workers, --check-workers, --shards and --node-niceness must not be negative")
 	case o.CoordinatorCount < 1:
 		return fmt.Errorf("--coordinators is %d, expected at least 1", o.CoordinatorCount)
 	case o.Machine.Count < 1 || o.Machine.Count > s.Fleet.Hosts:

@@ -142,6 +142,10 @@ func (r *run) runScenario(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
+	if triggers := r.result.Traffic.Triggers; triggers.IsInvalid() {
+		// The run fails anyway. The generator's lateness must not also appear as violations of the cluster.
+		requestChecker.ExtendDrain(ctx, scenario.ToDuration(triggers.MaxMS/1000))
+	}
 	r.checkRequests(ctx, requestChecker)
 	for name, latencies := range readableLatencies {
 		r.result.Outcomes.Triggers[name].ReadableLatency = *latencies
