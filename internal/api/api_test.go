@@ -1,0 +1,175 @@
+package api
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+	"github.com/dalmora-pay/retrace/internal/transport"
+)
+
+func TestGetTrace(t *testing.T) {
+	url := startServer(t, newFakeBackend(), "") + "/api/v1/traces/"
+	checkResponse(t, url+"1", 200, `{"trace_id":"00000000000000000000000000000001","status":"complete","evidence":"exact","revision":1,`,
+		`"triggers":[{"name":"slow","host":"agent-0","accepted_at":"1970-01-01T00:00:00.123Z"}]`,
+		`"hosts":[{"host":"agent-0","span_count":1,`, `"missing":[],"warnings":[],"resourceSpans":[{`, `"spanId":"0000000000000001"`)
+	checkResponse(t, url+"2", 200, `{"host":"agent-3","reason":"evicted","confirmed":true,"detail":"5 of 12 spans overwritten"}`,
+		`"warnings":[{"kind":"parent_not_found","span_id":"0000000000000009"}]`)
+	checkResponse(t, url+"3", 200, `"status":"collecting"`, `"hosts":[],"missing":[],"warnings":[],"resourceSpans":[]`)
+	checkResponse(t, url+"4", 503, `{"error":{"code":"unavailable","message":"shard 1 has no leader"}}`)
+	checkResponse(t, url+"5", 404, `"code":"not_found"`)
+	checkResponse(t, url+"xyz", 400, `"code":"invalid"`)
+}
+
+func TestBatchEqualsSingleReads(t *testing.T) {
+	api := client.New(startServer(t, newFakeBackend(), ""), "")
+	var ids []model.TraceID
+	for _, number := range []int{completeTrace, unknownTrace, incompleteTrace, pendingTrace} {
+		ids = append(ids, otlptest.NewTraceID(number))
+	}
+	traces, err := api.GetTraces(t.Context(), slices.Repeat(ids, client.MaxBatchSize/len(ids)))
+	requireNoError(t, err)
+	for index, actual := range traces[len(traces)-len(ids):] {
+		if actual != nil {
+			actual.ResourceSpans, err = convertResourceSpans(actual.Protobuf)
+			requireNoError(t, err)
+		}
+		expected, _ := api.GetTrace(t.Context(), ids[index])
+		if formatJSON(t, actual) != formatJSON(t, expected) {
+			t.Errorf("batch has %s, expected %s", formatJSON(t, actual), formatJSON(t, expected))
+		}
+	}
+	if _, err := api.GetTraces(t.Context(), slices.Repeat(ids[:1], client.MaxBatchSize+1)); !client.HasStatus(err, 400) {
+		t.Errorf("error for too many IDs is %v, expected status 400", err)
+	}
+	if _, err := api.GetTraces(t.Context(), append(ids, otlptest.NewTraceID(unavailableTrace))); !client.HasStatus(err, 503) {
+		t.Errorf("error with an unavailable shard is %v, expected status 503", err)
+	}
+}
+
+func formatJSON(t *testing.T, value any) string {
+	encoded, err := json.Marshal(value)
+	requireNoError(t, err)
+	return string(encoded)
+}
+
+func TestSearchPages(t *testing.T) {
+	api := client.New(startServer(t, newFakeBackend(), ""), "")
+	first, err := api.ListTraces(t.Context(), client.Query{Limit: 1})
+	requireNoError(t, err)
+	actual, err := api.ListTraces(t.Context(), client.Query{Limit: 1, PageToken: first.NextPageToken})
+	requireNoError(t, err)
+	expected := client.Page{Traces: []client.Summary{{
+		TraceID: otlptest.NewTraceID(completeTrace), Status: "complete", AcceptedAt: time.UnixMicro(1).UTC(), DurationMS: 1.5,
+		RootService: "shop/web", RootName: "checkout", Services: []string{"shop/web"}, TriggerNames: []string{},
+	}}}
+	if len(first.Traces) != 1 || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("pages are %+v and %+v, expected one trace and %+v", first, actual, expected)
+	}
+}
+
+// checkQuery ignores the order of terms.
+func checkQuery(t *testing.T, actual, expected model.Query, expectedTerms map[model.TermKind]string) {
+	t.Helper()
+	actualTerms := map[model.TermKind]string{}
+	for kind, value := range actual.Terms.All() {
+		actualTerms[kind] += string(value)
+	}
+	if actual.Terms = nil; !reflect.DeepEqual(actual, expected) || !reflect.DeepEqual(actualTerms, expectedTerms) {
+		t.Fatalf("query is %+v with terms %v, expected %+v with %v", actual, actualTerms, expected, expectedTerms)
+	}
+}
+
+func TestEverySearchFieldReachesTheBackend(t *testing.T) {
+	backend, from, to := newFakeBackend(), time.UnixMilli(1001).UTC(), time.UnixMilli(2002).UTC()
+	_, err := client.New(startServer(t, backend, ""), "").ListTraces(t.Context(), client.Query{
+		From: from, To: to, Trigger: "a&b", Service: "web", Operation: "GET /", Status: "incomplete", ConfirmedLoss: new(false),
+		HasError: true, MinDuration: time.Microsecond, MaxDuration: time.Hour, Attributes: []string{"payment.id=x=="}, Limit: 7,
+	})
+	requireNoError(t, err)
+	checkQuery(t, *backend.lastQuery.Load(),
+		model.Query{From: from, To: to, Status: model.StatusIncomplete, ConfirmedLoss: new(false), MinDuration: time.Microsecond, MaxDuration: time.Hour, Limit: 8},
+		map[model.TermKind]string{
+			model.TermTrigger: "a&b", model.TermService: "web", model.TermOperation: "web\x00GET /", model.TermError: "", model.TermAttribute: "payment.id\x00x==",
+		})
+}
+
+func TestInvalidSearchNamesTheCause(t *testing.T) {
+	url := startServer(t, newFakeBackend(), "") + "/api/v1/traces?"
+	for query, expected := range map[string]string{
+		"services=web": "unknown parameter", "limit=1001": "1 to 1000", "from=yesterday": "RFC 3339", "min_duration=5": "250ms",
+		"status=done": "collecting, complete or incomplete", "operation=x": "requires the parameter service", "attribute=x": "KEY=VALUE",
+		"attribute=user.id=1": "--indexed-attributes", "page_token=1": "next_page_token", "confirmed_loss=yes": "true or false", "trigger=%zz": "escape",
+	} {
+		checkResponse(t, url+query, 400, expected)
+	}
+}
+
+func FuzzParseQuery(f *testing.F) {
+	f.Add("service=a&operation=b&limit=3&page_token=5_ab&attribute=k%3Dv&from=2027-01-08T10:00:00Z")
+	f.Fuzz(func(t *testing.T, rawQuery string) {
+		query, err := parseQuery(rawQuery)
+		if err == nil && (query.Limit < 1 || query.Limit > maxPageSize) || err != nil && !client.HasStatus(err, 400) {
+			t.Fatalf("limit is %d and error is %v", query.Limit, err)
+		}
+	})
+}
+
+func TestServerUsesHTTPSWithACertificate(t *testing.T) {
+	directory := t.TempDir()
+	requireNoError(t, transport.CreateCertificates(directory, time.Hour))
+	directory = filepath.Join(directory, "coordinator")
+	server, err := Listen(Config{Address: "127.0.0.1:0", CertificateFile: filepath.Join(directory, "tls.crt"), KeyFile: filepath.Join(directory, "tls.key")}, "")
+	requireNoError(t, err)
+	server.Serve(Dependencies{Backend: newFakeBackend(), Metrics: prometheus.NewRegistry()}, slog.New(slog.DiscardHandler))
+	defer server.Close()
+	authority, err := os.ReadFile(filepath.Join(directory, "ca.crt"))
+	requireNoError(t, err)
+	tlsConfig := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "coordinator.retrace.internal"}
+	tlsConfig.RootCAs.AppendCertsFromPEM(authority)
+	api := client.New("https://"+server.listener.Addr().String(), "")
+	api.HTTPClient.Transport = &http.Transport{TLSClientConfig: tlsConfig}
+	_, err = api.GetTrace(t.Context(), otlptest.NewTraceID(completeTrace))
+	requireNoError(t, err)
+}
+
+// BenchmarkReadTraces measures server and client together for traces of 10 spans, without the store.
+func BenchmarkReadTraces(b *testing.B) {
+	backend, ids := newFakeBackend(), make([]model.TraceID, client.MaxBatchSize)
+	var spans []*tracepb.Span
+	for number := range 10 {
+		spans = append(spans, newSpan("operation", number+1, number))
+	}
+	for index := range ids {
+		ids[index] = otlptest.NewTraceID(100 + index)
+		backend.addTrace(100+index, nil, spans...)
+	}
+	api := client.New(startServer(b, backend, ""), "")
+	b.Run("json", func(b *testing.B) {
+		for b.Loop() {
+			_, err := api.GetTrace(b.Context(), ids[0])
+			requireNoError(b, err)
+		}
+	})
+	b.Run("batch", func(b *testing.B) {
+		for b.Loop() {
+			_, err := api.GetTraces(b.Context(), ids)
+			requireNoError(b, err)
+		}
+		b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(ids)), "ns/trace")
+	})
+}

@@ -1,0 +1,160 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+
+	"github.com/dalmora-pay/retrace/internal/block"
+	"github.com/dalmora-pay/retrace/internal/httpapi"
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+)
+
+// The trace numbers of newFakeBackend.
+const (
+	completeTrace = iota + 1
+	incompleteTrace
+	pendingTrace
+	unavailableTrace
+	unknownTrace
+)
+
+const markupName = `<img src=x onerror="document.title='markup'">`
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+type fakeBackend struct {
+	Backend   // Nil: a call of any other method is a bug in the test.
+	traces    map[model.TraceID]model.StoredTrace
+	headers   []model.TraceHeader // Newest first.
+	status    model.ClusterStatus
+	lastQuery atomic.Pointer[model.Query]
+}
+
+func newSpan(name string, number, parentNumber int) *tracepb.Span {
+	span := otlptest.NewSpan(0, name, otlptest.NewAttribute("attempt", 3))
+	id, parentID := otlptest.NewTraceID(number), otlptest.NewTraceID(parentNumber)
+	if span.SpanId = id[8:]; parentNumber != 0 {
+		span.ParentSpanId = parentID[8:]
+	}
+	span.StartTimeUnixNano = 1_800_000_000_000_000_000 + uint64(number)*1_000_000
+	span.EndTimeUnixNano = span.StartTimeUnixNano + 5_000_000
+	return span
+}
+
+func newFakeBackend() *fakeBackend {
+	backend := &fakeBackend{traces: map[model.TraceID]model.StoredTrace{
+		otlptest.NewTraceID(pendingTrace): {Pending: []model.Trigger{{Name: "slow", Host: "agent-0"}}},
+	}}
+	failed := newSpan(markupName, 2, 1)
+	failed.Kind, failed.Status = tracepb.Span_SPAN_KIND_CLIENT, &tracepb.Status{Code: tracepb.Status_STATUS_CODE_ERROR, Message: "declined"}
+	failed.Events = []*tracepb.Span_Event{{Name: "retry", TimeUnixNano: failed.EndTimeUnixNano}}
+	backend.addTrace(completeTrace, nil, newSpan("checkout", 1, 0))
+	backend.addTrace(incompleteTrace, []manifest.Missing{
+		{Host: "agent-3", Reason: model.ReasonEvicted, Confirmed: true, Detail: "5 of 12 spans overwritten"},
+		{Host: "agent-4", Reason: model.ReasonUnreachable},
+	}, newSpan("checkout", 1, 0), failed)
+	return backend
+}
+
+func (b *fakeBackend) addTrace(number int, missing []manifest.Missing, spans ...*tracepb.Span) {
+	id := otlptest.NewTraceID(number)
+	description := manifest.Manifest{
+		Status: model.StatusComplete, Evidence: manifest.EvidenceExact, StoredAtUnixMicro: 2_000_000, Missing: missing,
+		Triggers: []model.Trigger{{Name: "slow", Host: "agent-0", AcceptedAtUnixMicro: 123_000}},
+		Hosts:    []manifest.Host{{Name: "agent-0", PinnedAtUnixMicro: 1_000_000}},
+	}
+	if len(missing) > 0 {
+		description.Status = model.StatusIncomplete
+		description.Warnings = []manifest.Warning{{Kind: manifest.WarningParentNotFound, SpanID: [8]byte{7: 9}}}
+	}
+	var encoder block.Encoder
+	for _, span := range spans {
+		span.TraceId = id[:]
+		encoder.AddSpan(otlptest.NewSource("shop/web"), otlptest.Marshal(span))
+	}
+	header := model.TraceHeader{TraceID: id, Revision: 1, Status: description.Status, AcceptedAtUnixMicro: int64(number), EndUnixNano: 1_500_000}
+	header.Terms = model.AppendTerm(header.Terms, model.TermService, "shop/web")
+	header.Terms = model.AppendTerm(header.Terms, model.TermOperation, "shop/web\x00checkout")
+	header.Terms = model.AppendTerm(header.Terms, model.TermRoot, "shop/web\x00checkout")
+	b.headers = slices.Insert(b.headers, 0, header)
+	b.traces[id] = model.StoredTrace{Revisions: []model.Revision{
+		{Header: header, Manifest: description.Append(nil), Data: []model.HostData{{Blocks: encoder.AppendBlock(nil)}}},
+	}}
+}
+
+func (b *fakeBackend) GetTraces(_ context.Context, ids []model.TraceID) ([]model.StoredTrace, error) {
+	if slices.Contains(ids, otlptest.NewTraceID(unavailableTrace)) {
+		return nil, errors.New("shard 1 has no leader")
+	}
+	traces := make([]model.StoredTrace, len(ids))
+	for index, id := range ids {
+		traces[index] = b.traces[id]
+	}
+	return traces, nil
+}
+
+// Search applies only the cursor and the limit.
+func (b *fakeBackend) Search(_ context.Context, query model.Query) (headers []model.TraceHeader, _ error) {
+	b.lastQuery.Store(&query)
+	for _, header := range b.headers {
+		if len(headers) < query.Limit && (query.After == nil || header.AcceptedAtUnixMicro < query.After.AcceptedAtUnixMicro) {
+			headers = append(headers, header)
+		}
+	}
+	return headers, nil
+}
+
+func (b *fakeBackend) ListTerms(_ context.Context, kind model.TermKind, prefix string) ([]string, error) {
+	return slices.DeleteFunc(listTermValues(b.headers[0].Terms, kind), func(value string) bool { return !strings.HasPrefix(value, prefix) }), nil
+}
+
+func (b *fakeBackend) GetClusterStatus(context.Context) model.ClusterStatus { return b.status }
+
+// startServer returns the base URL. It requires tokens if credentialsDirectory is not empty.
+func startServer(t testing.TB, backend Backend, credentialsDirectory string) string {
+	guard, err := httpapi.NewGuard(httpapi.GuardOptions{Address: "127.0.0.1:0", CredentialsDirectory: credentialsDirectory})
+	requireNoError(t, err)
+	server := httptest.NewServer(newHandler(Dependencies{Backend: backend, Metrics: prometheus.NewRegistry(), IndexedAttributes: []string{"payment.id"}}, guard))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func getResponse(t *testing.T, url, acceptedType string) (int, []byte) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+	requireNoError(t, err)
+	request.Header.Set("Accept", acceptedType)
+	response, err := http.DefaultClient.Do(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	requireNoError(t, err)
+	return response.StatusCode, body
+}
+
+func checkResponse(t *testing.T, url string, expectedStatus int, expectedParts ...string) {
+	t.Helper()
+	status, body := getResponse(t, url, "*/*")
+	for _, expected := range expectedParts {
+		if status != expectedStatus || !strings.Contains(string(body), expected) {
+			t.Errorf("GET %s gave %d %s\nexpected %d with %s", url, status, body, expectedStatus, expected)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package api
+
+import (
+	"math"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+)
+
+func TestJaegerTrace(t *testing.T) {
+	backend, unusual := newFakeBackend(), newSpan("unusual", 1, 0)
+	unusual.Attributes = append(unusual.Attributes, otlptest.NewAttribute("nan", math.NaN()), otlptest.NewAttribute("large", 1<<53+1))
+	unusual.EndTimeUnixNano = 0
+	backend.addTrace(9, nil, unusual)
+	base := startServer(t, backend, "") + "/jaeger/api/traces/"
+	checkResponse(t, base+"2?start=1&end=2", 200,
+		`"references":[{"refType":"CHILD_OF","traceID":"00000000000000000000000000000002","spanID":"0000000000000001"}]`,
+		`"startTime":1800000000002000,"duration":5000`, `{"key":"attempt","type":"int64","value":3}`, `{"key":"error","type":"bool","value":true}`,
+		`{"key":"span.kind","type":"string","value":"client"}`, `"fields":[{"key":"event","type":"string","value":"retry"}]`,
+		`"processes":{"p1":{"serviceName":"shop/web"`, `"processID":"p1","warnings":["Incomplete trace: host agent-3, evicted`)
+	checkResponse(t, base+"9", 200, `"key":"nan","type":"string"`, `"value":"9007199254740993"`, `"duration":0`)
+	checkResponse(t, base+"5", 404, `{"data":null,"errors":[{"code":404,"msg":`)
+}
+
+func TestJaegerSearch(t *testing.T) {
+	backend := newFakeBackend()
+	base := startServer(t, backend, "")
+	checkResponse(t, base+"/jaeger/api/services", 200, `"data":["shop/web"]`)
+	checkResponse(t, base+"/jaeger/api/services/shop/web/operations", 200, `"data":["checkout"]`)
+	checkResponse(t, base+"/jaeger/api/services/shop%2Fweb/operations", 200, `"data":["checkout"]`)
+	checkResponse(t, base+"/jaeger/api/services/shop/operations", 200, `"data":[]`)
+	checkResponse(t, base+"/jaeger/api/traces?tags=error", 400, "JSON object")
+	checkResponse(t, base+"/api/traces?service=web&limit=0", 200, `"total":2`)
+	checkResponse(t, base+"/jaeger/api/traces?service=web&start=1000001&end=2000000&lookback=custom&minDuration=1.2s&maxDuration=&limit=1"+
+		"&tag=retrace.trigger:slow&tags="+url.QueryEscape(`{"error":"true","payment.id":"7"}`), 200, `"total":1`, `"operationName":"checkout"`)
+	checkQuery(t, *backend.lastQuery.Load(),
+		model.Query{From: time.UnixMicro(1000001).UTC(), To: time.UnixMicro(2000000).UTC(), MinDuration: 1200 * time.Millisecond, Limit: 1},
+		map[model.TermKind]string{model.TermService: "web", model.TermTrigger: "slow", model.TermError: "", model.TermAttribute: "payment.id\x007"})
+}
+
+func TestTempoTrace(t *testing.T) {
+	base := startServer(t, newFakeBackend(), "") + "/tempo/api/"
+	checkResponse(t, base+"echo", 200, "echo")
+	checkResponse(t, base+"v2/traces/2", 200, `"status":"PARTIAL"`, `"spanId":"AAAAAAAAAAE="`, "agent-3")
+	checkResponse(t, base+"v2/traces/3", 200, `"status":"PARTIAL"`, "still collecting")
+	checkResponse(t, base+"v2/traces/5", 404, "not_found")
+	for id, isPartial := range map[string]bool{"1": false, "2": true} {
+		_, expected := getResponse(t, base+"traces/"+id, "application/protobuf")
+		var traces tracepb.TracesData
+		requireNoError(t, proto.Unmarshal(expected, &traces))
+		_, body := getResponse(t, base+"v2/traces/"+id, "application/protobuf")
+		actual, length := protowire.ConsumeBytes(body[1:])
+		if body[0] != 0x0a || string(actual) != string(expected) || traces.ResourceSpans[0].ScopeSpans[0].Spans[0].Name != "checkout" {
+			t.Fatalf("response %q does not start with the trace in field 1", body)
+		}
+		// Field 3 has the value PARTIAL, and field 4 follows.
+		if rest := string(body[1+length:]); strings.HasPrefix(rest, "\x18\x01\x22") != isPartial {
+			t.Errorf("trace %s is followed by %q; expected partial: %t", id, rest, isPartial)
+		}
+	}
+}
