@@ -28,7 +28,7 @@ Most of that is the leader waiting out the election timeout before it treats the
   A leaderless replica now computes its floor again, and leaves out logs that are known to be stale (`TestPowerLossThenLossOfLongestLog`).
 - A replica could not start while fsync failed, because opening the log rewrote its last record. That is now the writer's first task, with the usual retry.
 
-After the fixes, 400 seeds passed. An end-to-end test also showed a decommissioned host in a later trace. Another node's cache could lag, or its queued registration could undo the removal.
+After the fixes, 400 seeds passed, and so did 200 new ones after the election timing changed. An end-to-end test also showed a decommissioned host in a later trace. Another node's cache could lag, or its queued registration could undo the removal.
 The command now cancels queued registrations and sends the new state to every node.
 
 ## Deliberately broken builds

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -14,12 +13,12 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/tmpfs"
 )
 
 const (
 	defaultHostExpiry = time.Hour
 	maxNameBytes      = 253
-	sharedMemoryRoot  = "/dev/shm"
 )
 
 // Config identifies a coordinator and its peers. It is the same at every start, including the first.
@@ -80,22 +79,12 @@ func checkSeparateDirectories(dataDirectory, markDirectory string) error {
 	return errors.Join(dataError, markError)
 }
 
-// createDefaultMarkDirectory returns a path below a directory that it checks to be private, because the root
-// is writable by every user.
 func createDefaultMarkDirectory(dataDirectory string) (string, error) {
-	root := sharedMemoryRoot
-	if _, err := os.Stat(root); err != nil {
-		root = os.TempDir()
-	}
-	parent := filepath.Join(root, fmt.Sprintf("retrace-marks-%d", os.Getuid()))
-	if err := os.Mkdir(parent, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return "", fmt.Errorf("create the default --mark-dir: %w", err)
-	}
-	if info, err := os.Lstat(parent); err != nil || !info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
-		return "", fmt.Errorf("%s is not a directory of this user: set --mark-dir", parent)
-	}
 	dataPath, err := filepath.Abs(dataDirectory)
-	return filepath.Join(parent, fmt.Sprintf("%.8x", sha256.Sum256([]byte(dataPath)))), err
+	if err != nil {
+		return "", err
+	}
+	return tmpfs.CreateDirectory(fmt.Sprintf("marks-%.8x", sha256.Sum256([]byte(dataPath))), 0)
 }
 
 // lockDataDirectory keeps two processes from writing the same logs. Closing the file releases the lock.
