@@ -113,7 +113,7 @@ func (c *Catalog) appendSegment(segment Append) error {
 		c.LatestID = segment.Pack
 		c.Open = Pack{ID: segment.Pack, Position: c.EndPosition, MinAcceptedAt: segment.MinAcceptedAt, MaxAcceptedAt: segment.MaxAcceptedAt}
 	}
-	if segment.Pack != c.Open.ID || segment.Extent.Start != c.Open.Length {
+	if segment.Pack.Number == 0 || segment.Pack != c.Open.ID || segment.Extent.Start != c.Open.Length {
 		return fmt.Errorf("segment at offset %d of pack %s does not follow offset %d of pack %s",
 			segment.Extent.Start, segment.Pack, c.Open.Length, c.Open.ID)
 	}

@@ -16,8 +16,11 @@ func newFullRowSet(rowCount int) rowSet {
 	return append(slices.Repeat(rowSet{^uint64(0)}, rowCount/64), 1<<(rowCount%64)-1)
 }
 
-func (set rowSet) isEmpty() bool {
-	return !slices.ContainsFunc(set, func(word uint64) bool { return word != 0 })
+func (set rowSet) countRows() (count int) {
+	for _, word := range set {
+		count += bits.OnesCount64(word)
+	}
+	return count
 }
 
 func (set rowSet) iterate() iter.Seq[int] {
@@ -38,12 +41,12 @@ func (r *Reader) Match(query *model.Query) ([]Row, error) {
 	matches := newFullRowSet(r.rowCount)
 	for kind, value := range query.Terms.All() {
 		var err error
-		if matches, err = r.intersectTerm(matches, hashTerm(kind, value)); err != nil || matches.isEmpty() {
+		if matches, err = r.intersectTerm(matches, hashTerm(kind, value)); err != nil || matches.countRows() == 0 {
 			return nil, err
 		}
 	}
 	if hasFilter(query) {
-		if err := r.applyFilter(matches, query); err != nil || matches.isEmpty() {
+		if err := r.applyFilter(matches, query); err != nil || matches.countRows() == 0 {
 			return nil, err
 		}
 	}
@@ -51,7 +54,7 @@ func (r *Reader) Match(query *model.Query) ([]Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	var rows []Row
+	rows := make([]Row, 0, matches.countRows())
 	for row := range matches.iterate() {
 		rows = append(rows, decodeRow(keys, row))
 	}

@@ -1,0 +1,34 @@
+# The index is sorted runs and per-pack tables, not Pebble
+
+## Problem
+
+Every replica indexes every trace, at up to 200,000 traces/s, with about 14 search terms each. Trace IDs are random,
+which is the worst case for the compaction of a general log-structured store. The first design used Pebble.
+
+## Lookup by ID
+
+10 million random keys on tmpfs, shared machine (load average 10 to 90, so only the ratios are meaningful). Pebble v2
+had no write-ahead log, no compression, Bloom filters, a 32 MB memtable and a 256 MB cache, and ran once per row.
+
+| Option | Insert, merges included | Lookup |
+|---|---|---|
+| Pebble, one sorted batch per segment (660 keys) | 4.8 us of CPU | 19 us |
+| Pebble, one sorted batch per pack (32,768 keys) | 1.9 us of CPU | 25 us |
+| Memory-mapped runs with interpolation search (`BenchmarkIndex`, three runs) | 0.78 to 0.90 us of wall time | 5.6 to 5.9 us |
+| The same, with each probe made for 100 IDs in turn (alternating with the row above) | 0.74 to 0.89 us | 2.6 to 3.0 us |
+
+The figures for runs include building the search tables' columns. Ingestion of finished tables into Pebble was not
+measured. The runs cost a few hundred lines more than the library would. They need no log and no deletions, and a
+damaged one is rebuilt.
+
+A wrong guess: a lookup would take under 1 us per run. The profile showed nearly all of it in the load of the probed
+hash, that is, in cache and TLB misses. Interleaving the probes of a batch halved the time by itself.
+
+Probes are not checksummed. Only the blocks around the result are, which proves the result because the run is sorted.
+
+## Search
+
+One key per term and trace would multiply the insert cost above by 15. Instead the leader computes posting lists once,
+in the segment footer, and replicas only concatenate them into one table per pack. A query visits packs from the newest
+and reads one hash bucket per term. The price is that a query with few matches is linear in the number of packs.
+
