@@ -20,6 +20,8 @@ type peer struct {
 	connectionCount  uint32
 	isAwaited        bool // A request was sent at awaitedSince, and no report has arrived since.
 	awaitedSince     time.Duration
+	reportedAt       time.Duration // Of the latest report.
+	answerDelay      time.Duration // Of the latest answer.
 
 	requestedBytes int64
 	blockedFetches []memberReference // Waiting until requestedBytes is below the cap for one host.
@@ -190,7 +192,9 @@ func (e *Engine) sendRequest(t *trace, m *member, credit uint32, isFetch bool) {
 
 // retryRequest repeats a request whose answer, or a later update, may have been lost.
 func (e *Engine) retryRequest(t *trace, m *member, host *Host) {
-	isOverdue := (m.isUnanswered || m.isFetching) && e.now-m.requestedAt >= retryTimeout
+	// A host that answers other requests is working through a queue.
+	isOverdue := (m.isUnanswered || m.isFetching) &&
+		(e.now-max(m.requestedAt, m.peer.reportedAt) >= retryTimeout || e.now-m.requestedAt >= e.options.UnreachableTimeout)
 	switch {
 	case !e.isResponsive(host):
 		e.returnCredit(m)

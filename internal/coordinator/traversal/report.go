@@ -51,10 +51,11 @@ func (e *Engine) isCurrentReport(m *member, incarnation uint64, report *model.Re
 }
 
 func (e *Engine) applyAnswer(t *trace, m *member, report *model.Report) {
-	m.peer.isAwaited = false
+	m.peer.isAwaited, m.peer.reportedAt = false, e.now
 	m.readIndex = max(m.readIndex, report.TriggerIndex)
 	if m.isUnanswered && m.readIndex >= m.requestedIndex {
 		setCounted(&m.isUnanswered, false, &t.unansweredCount)
+		m.peer.answerDelay = e.now - m.requestedAt
 		t.needsRefresh = t.needsRefresh || m.readIndex < t.triggerIndex
 	}
 	// A repeated answer must not end the current fetch, or each one would start another chain of fetches.

@@ -21,11 +21,12 @@ const (
 
 // assessment is the result of one pass over the members and the unmatched calls of a trace.
 type assessment struct {
-	isWaitingForHost  bool // Some awaited member may still answer.
-	hasUnreachable    bool // The trace has stopped waiting for some host that it needs.
-	hasLoss           bool
-	mayHaveLostCallee bool // Some host cannot be relied on to name the hosts behind it.
-	explainedCalls    int  // Unmatched calls whose missing end is on a host that reports a loss.
+	isWaitingForHost   bool // Some awaited member may still answer.
+	hasUnreachable     bool // The trace has stopped waiting for some host that it needs.
+	hasLoss            bool
+	mayHaveLostCallee  bool          // Some host cannot be relied on to name the hosts behind it.
+	longestAnswerDelay time.Duration // Among the latest answers of the members, to any trace.
+	explainedCalls     int           // Unmatched calls whose missing end is on a host that reports a loss.
 }
 
 // advanceTrace takes the steps that need no timer, in constant time unless the trace can finish.
@@ -78,6 +79,7 @@ func (e *Engine) assessMembers(t *trace) assessment {
 	var state assessment
 	t.silentCount = 0
 	for _, m := range t.members {
+		state.longestAnswerDelay = max(state.longestAnswerDelay, m.peer.answerDelay)
 		lossFlags := m.Flags &^ manifest.HostRunning
 		state.hasLoss = state.hasLoss || lossFlags != 0 || m.EvictedSpanCount > 0
 		state.mayHaveLostCallee = state.mayHaveLostCallee || lossFlags != 0
@@ -140,7 +142,7 @@ func (e *Engine) assessCalls(t *trace, state *assessment) {
 			continue
 		}
 		e.assessSilence(edge.peer, state)
-		if e.explainUnmatchedCall(t, edge) != "" {
+		if !state.isWaitingForHost && e.explainUnmatchedCall(t, edge) != "" {
 			state.explainedCalls++
 			state.mayHaveLostCallee = true
 		}
@@ -200,6 +202,8 @@ func (e *Engine) isCollectingRevisionDue(t *trace, state assessment, isReady boo
 		delay = minReviewInterval // Waiting traces hold the whole budget.
 	} else if state.isWaitingForHost && !state.mayHaveLostCallee {
 		delay *= backlogDelayFactor
+	} else {
+		delay = min(delay+2*state.longestAnswerDelay.Truncate(minReviewInterval), delay*backlogDelayFactor) // Updates wait in the same queues.
 	}
 	if isReady {
 		delay += minReviewInterval // The finished revision probably follows the next pass.

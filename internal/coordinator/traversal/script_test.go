@@ -140,6 +140,8 @@ func (s *script) applyClusterStep(step scriptStep) bool {
 		s.runFor(step.getDuration())
 	case "pause-leader":
 		s.pauseLeader(step.getDuration())
+	case "set-max-delay":
+		s.maxDelay = step.getDuration()
 	case "failover":
 		s.electLeader()
 	case "set-budget":

@@ -30,7 +30,7 @@ func TestSimulation(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
 		schedule := runSchedule(seed)
 		if len(schedule.violations) > 0 {
-			t.Errorf("reproduce with -seed %d -schedules 1\n%s\nviolations:\n%s",
+			t.Fatalf("reproduce with -seed %d -schedules 1\n%s\nviolations:\n%s",
 				seed, strings.Join(schedule.history, "\n"), strings.Join(schedule.violations, "\n"))
 		}
 		for _, trace := range schedule.traces {

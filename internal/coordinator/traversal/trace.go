@@ -124,7 +124,7 @@ func (t *trace) isQuiescent() bool {
 
 // needsSettling reports whether a stock SDK may take part in the trace, so that spans may arrive seconds late.
 func (t *trace) needsSettling() bool {
-	lacksRoot := t.flags&manifest.TraceRootFound == 0 && t.graph.unmatchedCount == 0
+	lacksRoot := t.flags&manifest.TraceRootFound == 0 && t.graph.unmatchedCount == 0 && t.unansweredCount <= t.silentCount
 	return lacksRoot || t.flags&(manifest.TraceHintSpans|manifest.TraceRemoteParent) != 0
 }
 
