@@ -12,6 +12,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
 	"github.com/dalmora-pay/retrace/internal/httpapi"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/rawsocket"
 )
 
 func (a *Agent) startServers() error {
@@ -25,7 +26,8 @@ func (a *Agent) startServers() error {
 	grpcServer := otlpReceiver.NewGRPCServer(func(authorization string) error {
 		return grpcGuard.Authorize(httpapi.ScopeTrigger, authorization)
 	})
-	if a.grpcAddress, err = a.startServer(a.config.GRPCAddress, grpcServer.Serve, grpcServer.Stop); err != nil {
+	serveGRPC := func(listener net.Listener) error { return grpcServer.Serve(rawsocket.Listener{Listener: listener}) }
+	if a.grpcAddress, err = a.startServer(a.config.GRPCAddress, serveGRPC, grpcServer.Stop); err != nil {
 		return fmt.Errorf("open --grpc-address: %w", err)
 	}
 	handler := &closableHandler{handler: a.newMux(httpGuard, otlpReceiver)}

@@ -25,7 +25,7 @@ const (
 	// quarter of it causes no window update, which would cost a write.
 	streamWindowBytes     = 2 << 20
 	connectionWindowBytes = 16 << 20
-	readBufferBytes       = 256 << 10
+	readBufferBytes       = 64 << 10
 	// slotTimeout bounds the time for which a client that stalls within a message delays the others.
 	slotTimeout       = time.Second
 	keepaliveInterval = 15 * time.Second
