@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/shmqueue"
 )
 
 // Protobuf tags of opentelemetry-proto 1.x, trace/v1/trace.proto. A link shares the first three with a span.
@@ -60,11 +61,15 @@ type spanBuilder struct {
 	events                messageList
 	links                 messageList
 
-	name          string
-	kind          trace.SpanKind
-	clock         spanClock
-	statusCode    codes.Code
-	statusMessage string
+	scope           *shmqueue.Scope
+	parentID        trace.SpanID
+	hasRemoteParent bool
+	injected        bool // The provider's propagator has injected this span or a child.
+	name            string
+	kind            trace.SpanKind
+	clock           spanClock
+	statusCode      codes.Code
+	statusMessage   string
 }
 
 // encodedAttribute holds no pointer, so storing it needs no write barrier.
@@ -134,12 +139,12 @@ func encodeFlags(flags trace.TraceFlags, remote bool) uint32 {
 
 func (b *spanBuilder) beginSpan(s *span, name string, kind trace.SpanKind, startUnixNano int64) {
 	buffer := appendIdentity(b.buffer[:0], trace.TraceID(s.visit.traceID), s.id, s.visit.traceState)
-	if s.parentID.IsValid() {
-		buffer = appendSpanID(buffer, tagParentSpanID, s.parentID)
+	if b.parentID.IsValid() {
+		buffer = appendSpanID(buffer, tagParentSpanID, b.parentID)
 	}
 	buffer = appendTime(append(buffer, tagSpanKind, byte(trace.ValidateSpanKind(kind))), tagStartTime, startUnixNano)
-	b.buffer = binary.LittleEndian.AppendUint32(append(buffer, tagSpanFlags...), encodeFlags(s.visit.traceFlags, s.hasRemoteParent))
-	b.name, b.kind = name, kind
+	b.buffer = binary.LittleEndian.AppendUint32(append(buffer, tagSpanFlags...), encodeFlags(s.visit.traceFlags, b.hasRemoteParent))
+	b.name, b.kind, b.injected = name, kind, false
 }
 
 // expectsCallee reports whether the span describes a request or a message to something other than a database.

@@ -61,9 +61,10 @@ func (p propagator) Inject(ctx context.Context, carrier propagation.TextMapCarri
 
 func markInjected(current trace.Span) {
 	if local, ok := current.(*span); ok {
-		local.injected.Store(true)
-		if parent, ok := trace.SpanFromContext(local.parentContext).(*span); ok {
-			parent.injected.Store(true)
+		mark := func(b *spanBuilder) { b.injected = true }
+		local.updateBuilder(mark)
+		if parent := local.getLocalParent(); parent != nil {
+			parent.updateBuilder(mark)
 		}
 	}
 }
@@ -75,8 +76,8 @@ func findInjectedCall(current trace.Span, carrier propagation.TextMapCarrier) Ca
 	if !ok {
 		return 0
 	}
-	injected := extractSpanContext(carrier)
-	if injected.SpanID() == local.id || injected.SpanID() == local.parentID && !local.hasRemoteParent {
+	injected, parent := extractSpanContext(carrier), local.getLocalParent()
+	if injected.SpanID() == local.id || parent != nil && injected.SpanID() == parent.id {
 		return getInboundCall(injected).CallID
 	}
 	return 0

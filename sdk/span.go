@@ -6,7 +6,6 @@ import (
 	"reflect"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.opentelemetry.io/otel/attribute"
@@ -21,15 +20,12 @@ const (
 )
 
 // span implements trace.Span. It is never pooled, because a context may refer to it after its end.
+// It fills one 64-byte size class: anything that is not needed after End belongs in spanBuilder.
 type span struct {
 	embedded.Span
-	parentContext   context.Context
-	tracer          *tracer
-	visit           *sharedVisit
-	id              trace.SpanID
-	parentID        trace.SpanID
-	hasRemoteParent bool
-	injected        atomic.Bool // The provider's propagator has injected this span or a child.
+	parentContext context.Context
+	visit         *sharedVisit
+	id            trace.SpanID
 
 	mutex   sync.Mutex
 	builder *spanBuilder // Nil after End.
@@ -44,7 +40,13 @@ func (s *span) SpanContext() trace.SpanContext {
 	})
 }
 
-func (s *span) TracerProvider() trace.TracerProvider { return s.tracer.provider }
+func (s *span) TracerProvider() trace.TracerProvider { return s.visit.provider }
+
+// getLocalParent returns the span of this library that was current when s started, or nil.
+func (s *span) getLocalParent() *span {
+	parent, _ := trace.SpanFromContext(s.parentContext).(*span)
+	return parent
+}
 
 // updateBuilder calls update with the lock held, unless the span has ended.
 func (s *span) updateBuilder(update func(*spanBuilder)) {
@@ -83,9 +85,7 @@ func (s *span) AddEvent(name string, options ...trace.EventOption) {
 
 func (s *span) AddLink(link trace.Link) {
 	s.updateBuilder(func(b *spanBuilder) { b.addLink(link) })
-	if TraceID(link.SpanContext.TraceID()) != s.visit.traceID || link.SpanContext.SpanID() != s.parentID {
-		s.tracer.provider.acknowledgeCall(link.SpanContext)
-	}
+	s.visit.provider.acknowledgeCall(link.SpanContext)
 }
 
 func (s *span) RecordError(err error, options ...trace.EventOption) {
@@ -139,16 +139,16 @@ func (s *span) writeSpan(endTime time.Time) {
 	if !endTime.IsZero() {
 		endUnixNano = endTime.UnixNano()
 	}
-	if !s.injected.Load() && builder.expectsCallee() {
+	if !builder.injected && builder.expectsCallee() {
 		// Another propagator may have sent the context. A visit with an unknown caller makes the trace broadcast.
-		unknown := s.tracer.provider.StartVisit(CallContext{TraceID: s.visit.traceID})
+		unknown := s.visit.provider.StartVisit(CallContext{TraceID: s.visit.traceID})
 		unknown.End()
 	}
 	encoded := builder.finishSpan(endUnixNano)
-	s.visit.writeScopedSpan(&s.tracer.scope, encoded)
+	s.visit.writeScopedSpan(builder.scope, encoded)
 	s.visit.release()
 	if cap(encoded) <= maxPooledBuilderBytes {
-		s.tracer.provider.builders.Put(builder)
+		s.visit.provider.builders.Put(builder)
 	}
 }
 
@@ -165,7 +165,7 @@ func (c *contextWithSpan) String() string {
 }
 
 func (c *contextWithSpan) Value(key any) any {
-	if key == c.tracer.provider.currentSpanKey {
+	if key == c.visit.provider.currentSpanKey {
 		return (*span)(c)
 	}
 	return c.parentContext.Value(key)

@@ -48,7 +48,7 @@ func (v *sharedVisit) release() {
 
 // retainVisit returns current with a new reference to its visit, or nil if it is not in an open visit of this provider.
 func (p *Provider) retainVisit(current trace.Span) *span {
-	if local, ok := current.(*span); ok && local.tracer.provider == p && local.visit.retain() {
+	if local, ok := current.(*span); ok && local.visit.provider == p && local.visit.retain() {
 		return local
 	}
 	return nil
@@ -119,10 +119,11 @@ func (t *tracer) Start(ctx context.Context, name string, options ...trace.SpanSt
 	if len(options) > 0 {
 		config = t.provider.applyOtherOptions(options)
 	}
-	s := t.provider.allocateSpan(trace.SpanFromContext(ctx), config.NewRoot())
-	s.parentContext, s.tracer = ctx, t
+	s, parentID, hasRemoteParent := t.provider.allocateSpan(trace.SpanFromContext(ctx), config.NewRoot())
+	s.parentContext = ctx
 	binary.LittleEndian.PutUint64(s.id[:], generateID())
 	s.builder = t.provider.builders.Get().(*spanBuilder)
+	s.builder.scope, s.builder.parentID, s.builder.hasRemoteParent = &t.scope, parentID, hasRemoteParent
 	startUnixNano := s.builder.clock.getStartUnixNano()
 	if timestamp := config.Timestamp(); !timestamp.IsZero() {
 		startUnixNano = timestamp.UnixNano()
@@ -140,12 +141,12 @@ func (t *tracer) Start(ctx context.Context, name string, options ...trace.SpanSt
 	return (*contextWithSpan)(s), s
 }
 
-func (p *Provider) allocateSpan(current trace.Span, newRoot bool) *span {
+func (p *Provider) allocateSpan(current trace.Span, newRoot bool) (s *span, parentID trace.SpanID, hasRemoteParent bool) {
 	var parent trace.SpanContext
 	if newRoot {
 		p.acknowledgeCall(current.SpanContext())
 	} else if local := p.retainVisit(current); local != nil {
-		return &span{visit: local.visit, parentID: local.id}
+		return &span{visit: local.visit}, local.id, false
 	} else {
 		parent = current.SpanContext()
 	}
@@ -154,8 +155,8 @@ func (p *Provider) allocateSpan(current trace.Span, newRoot bool) *span {
 		visit sharedVisit
 	})
 	p.openVisit(&first.visit, parent)
-	first.span.visit, first.span.parentID, first.span.hasRemoteParent = &first.visit, parent.SpanID(), parent.IsRemote()
-	return &first.span
+	first.span.visit = &first.visit
+	return &first.span, parent.SpanID(), parent.IsRemote()
 }
 
 // findAttributeOptionType returns the type of trace.WithAttributes if it is a slice of attributes, or else nil.

@@ -40,21 +40,27 @@ func (p *Provider) Trigger(ctx context.Context, name string) error {
 	}
 }
 
-// TriggerAsync is Trigger without the wait. It calls onResult as SubmitTrigger calls its callback. If onResult is
-// nil, an error goes to the provider's error handler. Cancelling ctx has no effect.
+// TriggerAsync is Trigger without the wait. It calls onResult as SubmitTrigger calls its callback.
+// Cancelling ctx has no effect.
 func (p *Provider) TriggerAsync(ctx context.Context, name string, onResult func(error)) {
-	p.SubmitTrigger(TraceID(trace.SpanContextFromContext(ctx).TraceID()), name, 0, func(id TraceID, _ uint64, err error) {
-		if onResult != nil {
-			onResult(err)
-		} else if err != nil {
-			p.config.onError(fmt.Errorf("trigger %q for trace %s: %w", name, id, err))
-		}
-	})
+	var callback TriggerCallback
+	if onResult != nil {
+		callback = func(_ TraceID, _ uint64, err error) { onResult(err) }
+	}
+	p.SubmitTrigger(TraceID(trace.SpanContextFromContext(ctx).TraceID()), name, 0, callback)
 }
 
 // SubmitTrigger triggers any trace, and neither blocks nor allocates. It calls callback exactly once, within 10 s:
 // on a goroutine of the provider, or before it returns if the trigger fails locally. callback must not block. token is
-// passed through, so that one callback can serve all triggers.
+// passed through, so that one callback can serve all triggers. If callback is nil, an error goes to the provider's
+// error handler.
 func (p *Provider) SubmitTrigger(id TraceID, name string, token uint64, callback TriggerCallback) {
+	if callback == nil {
+		callback = func(id TraceID, _ uint64, err error) {
+			if err != nil {
+				p.config.onError(fmt.Errorf("trigger %q for trace %s: %w", name, id, err))
+			}
+		}
+	}
 	p.client.SubmitTrigger(id, name, token, callback)
 }

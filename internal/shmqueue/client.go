@@ -16,7 +16,7 @@ import (
 
 const (
 	minReconnectDelay = 5 * time.Millisecond
-	maxReconnectDelay = 250 * time.Millisecond
+	maxReconnectDelay = 50 * time.Millisecond
 	// triggerBatchInterval is the minimum time between two writes of triggers. The first after a pause leaves at once.
 	triggerBatchInterval = 4 * time.Millisecond
 	// maxTriggerDeferral bounds the time for which triggers wait for a backlog, which may hold their spans.
