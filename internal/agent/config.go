@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"syscall"
 	"unicode/utf8"
 
 	"github.com/spf13/pflag"
@@ -19,6 +18,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/redaction"
 	"github.com/dalmora-pay/retrace/internal/bytesize"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
+	"github.com/dalmora-pay/retrace/internal/tmpfs"
 	"github.com/dalmora-pay/retrace/internal/transport"
 )
 
@@ -98,25 +98,9 @@ func (config *Config) complete() (err error) {
 		}
 	}
 	if config.BufferDirectory == "" {
-		config.BufferDirectory, err = createDefaultBufferDirectory(config.Host)
+		config.BufferDirectory, err = tmpfs.CreateDirectory(url.PathEscape(config.Host), 0)
 	}
 	return err
-}
-
-func createDefaultBufferDirectory(host string) (string, error) {
-	parent := "/dev/shm"
-	if _, err := os.Stat(parent); err != nil {
-		parent = os.TempDir()
-	}
-	directory := filepath.Join(parent, fmt.Sprintf("retrace-%d-%s", os.Getuid(), url.PathEscape(host)))
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return "", fmt.Errorf("create the default --buffer-dir: %w", err)
-	}
-	// Every user can write to the parent, so another user may have created the directory first.
-	if info, err := os.Lstat(directory); err != nil || int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
-		return "", fmt.Errorf("%s does not belong to this user: set --buffer-dir", directory)
-	}
-	return directory, nil
 }
 
 func (config *Config) getHostAddresses() ([]netip.Addr, error) {

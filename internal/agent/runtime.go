@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/bytesize"
+	"github.com/dalmora-pay/retrace/internal/sysmon"
 )
 
 const (
@@ -21,6 +22,7 @@ const (
 // TuneRuntime sets the process-wide scheduler and heap limits for an agent, unless the GOMAXPROCS and GOMEMLIMIT
 // variables do. Call it once. It starts a goroutine that runs until the process exits.
 func TuneRuntime(config Config) {
+	_ = sysmon.ReduceWakeups() // Best effort. It covers the system calls that do not use package rawsocket.
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(config.BufferBytes/10 + 24*bytesize.MB)
 	}

@@ -1,0 +1,33 @@
+# Trigger rules and redaction
+
+Goal: ten rules add at most 20% to ingest. That is 400 ns for each span at the OTLP target, and 200 ns at the Go
+library's. All figures are from a shared machine.
+
+Rules run at ingest, on the fields that validation has already read. Running them later from the ring would decode every
+span again. `BenchmarkEvaluateSpan` uses ten rules of all kinds, six of which read attributes:
+
+| Version | Per span |
+|---|---|
+| No rules (only the history for `last_requests`) | 14 to 19 ns |
+| One shared pass that splits every attribute and compares keys of equal length | 516 to 708 ns |
+| Start at the first attribute; skip a key by its length and last byte | 297 to 476 ns |
+
+On a whole agent at 50 MB/s over gRPC, in dry run, the rules raised 0.41 and 0.42 cores to 0.44 and 0.48 (10%). After
+ingest became cheaper, one run at load average 110 gave 0.24 and 0.32 (32%). So the goal is borderline for OTLP. By the
+per-span figure it is missed for the library with this rule set, which was not measured on a whole process. The next step
+would be to select attributes during validation, which removes the second pass.
+
+## Fixed memory
+
+Span names and attribute values have unbounded cardinality. Percentiles use a DDSketch for each of 1,024 operations, in a
+set-associative table that evicts the least used; with least recently used, a stream of unique names would evict every
+real operation. Rare values use a count-min sketch, and repeated calls a 2 MiB table of hashes.
+
+A threshold at the sketch's estimate would match every span of an operation with constant latency whenever the estimate
+is low. The threshold is the estimate's upper bound.
+
+## Redaction
+
+Two keys, two patterns and card numbers cost 4.9 µs for each span, over twice the whole ingest budget. So redaction
+runs at pin time, and for forwarding on the sender's goroutine. All matches are found in the original text and then
+merged: applied in sequence, `token=\S+` would remove the first group of a card number and leave the other twelve digits.
