@@ -65,8 +65,6 @@ type Options struct {
 	LastPassDelay time.Duration
 	// MaxTraceBytes caps the uncompressed spans of one trace (model.MaxTraceBytes).
 	MaxTraceBytes uint64
-	// FollowBreadcrumbs pins the hosts that breadcrumbs name. Without it, only broadcasts find hosts.
-	FollowBreadcrumbs bool
 	// GetWallTime supplies the time that a manifest displays (time.Now). No decision depends on it.
 	GetWallTime func() time.Time
 }

@@ -88,9 +88,6 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 		e.loadRevisions(t)
 	}
 	e.addOrigin(t, trigger)
-	if !e.options.FollowBreadcrumbs {
-		e.joinPass(t)
-	}
 	e.advanceTrace(t)
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
-	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
 const tickInterval = 10 * time.Millisecond
@@ -40,11 +39,6 @@ type simulatedCluster struct {
 	onCommit   func(model.TraceID, *committedTrace)
 	loadCount  int
 	violations []string
-
-	hostsByKey              map[model.HostKey]*simulatedHost
-	fixedDelay, engineTime  time.Duration
-	messageCount, byteCount int
-	lastPinnedAt            map[model.TraceID]time.Duration
 }
 
 type simulatedEvent struct {
@@ -67,7 +61,6 @@ func newSimulatedCluster(seed uint64) *simulatedCluster {
 		random: rand.New(rand.NewPCG(seed, 0)), budget: 64 << 20, traces: make(map[model.TraceID]*committedTrace),
 	}
 	c.options.GetWallTime = func() time.Time { return time.Unix(0, int64(c.now)) }
-	c.options.FollowBreadcrumbs, c.hostsByKey = true, make(map[model.HostKey]*simulatedHost)
 	c.electLeader()
 	return c
 }
@@ -76,7 +69,7 @@ func (c *simulatedCluster) addHost(name, service string) *simulatedHost {
 	host := &simulatedHost{cluster: c}
 	host.Host = traversal.Host{Key: model.HashHostName(name), Name: name, Services: []string{service}, Connected: true}
 	host.loseBuffer()
-	c.hosts, c.hostsByKey[host.Key] = append(c.hosts, host), host
+	c.hosts = append(c.hosts, host)
 	return host
 }
 
@@ -141,10 +134,6 @@ func (c *simulatedCluster) transmit(host *simulatedHost, deliver func()) {
 	if !host.Connected || c.drawBool(c.lossProbability) {
 		return
 	}
-	if c.fixedDelay > 0 {
-		c.schedule(c.fixedDelay, deliver)
-		return
-	}
 	c.schedule(c.drawDuration(c.maxDelay), deliver)
 	if c.drawBool(c.duplicateProbability) {
 		c.schedule(c.drawDuration(10*c.maxDelay), deliver)
@@ -167,9 +156,7 @@ func (c *simulatedCluster) sendToHost(key model.HostKey, handle func(*simulatedH
 func (c *simulatedCluster) sendToLeader(host *simulatedHost, term uint64, handle func(now time.Duration)) {
 	c.transmit(host, func() {
 		if c.term == term {
-			start := time.Now()
 			handle(c.getEngineTime())
-			c.engineTime += time.Since(start)
 		}
 	})
 }
@@ -246,7 +233,10 @@ func (c *simulatedCluster) countPins() int {
 }
 
 func (c *simulatedCluster) findHost(key model.HostKey) *simulatedHost {
-	return c.hostsByKey[key]
+	if index := slices.IndexFunc(c.hosts, func(host *simulatedHost) bool { return host.Key == key }); index >= 0 {
+		return c.hosts[index]
+	}
+	return nil
 }
 
 func (c *simulatedCluster) Resolve(key model.HostKey) *traversal.Host {
@@ -265,13 +255,11 @@ func (c *simulatedCluster) GetHosts() []*traversal.Host {
 }
 
 func (c *simulatedCluster) SendPin(key model.HostKey, request *model.PinRequest) {
-	c.countMessage(wire.AppendPinRequest(nil, request))
 	term, copied := c.term, *request
 	c.sendToHost(key, func(host *simulatedHost) { host.handlePin(term, copied) })
 }
 
 func (c *simulatedCluster) SendRelease(key model.HostKey, release *model.Release) {
-	c.countMessage(wire.AppendRelease(nil, release))
 	copied := *release
 	c.sendToHost(key, func(host *simulatedHost) { host.handleRelease(copied) })
 }
@@ -280,7 +268,6 @@ func (c *simulatedCluster) SendBroadcast(message *model.Broadcast) {
 	copied := *message
 	copied.Fingerprints = slices.Clone(copied.Fingerprints)
 	for _, host := range c.hosts {
-		c.countMessage(wire.AppendBroadcast(nil, message))
 		c.sendToHost(host.Key, func(host *simulatedHost) { host.handleBroadcast(copied) })
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
-	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
 const reminderInterval = 5 * time.Second
@@ -39,7 +38,6 @@ type simulatedSummary struct {
 	id           uint64
 	createdAt    time.Duration
 	spans        []simulatedSpan
-	hints        []model.HostKey
 	evictedCount int
 	visits       []model.Visit
 	calls        []model.Call
@@ -185,9 +183,6 @@ func (h *simulatedHost) createPin(id model.TraceID) *simulatedPin {
 		pin.evictedCount = summary.evictedCount
 	}
 	h.pins[id] = pin
-	if h.cluster.lastPinnedAt != nil {
-		h.cluster.lastPinnedAt[id] = h.cluster.now
-	}
 	h.scheduleReminder(id, pin)
 	return pin
 }
@@ -230,7 +225,6 @@ func (h *simulatedHost) sendReport(id model.TraceID, pin *simulatedPin, kind mod
 	report.DataOffset = pin.sentOffset
 	if summary := h.summaries[id]; summary != nil {
 		report.Flags |= summary.flags
-		report.Hints = summary.hints
 		report.SummaryID, report.TraceAge = summary.id, h.cluster.now-summary.createdAt
 		report.SeenSpanCount, report.EvictedSpanCount = uint32(len(summary.spans)), uint32(pin.evictedCount)
 		report.Visits, report.Calls = slices.Clone(summary.visits), slices.Clone(summary.calls)
@@ -245,7 +239,6 @@ func (h *simulatedHost) sendReport(id model.TraceID, pin *simulatedPin, kind mod
 		}
 	}
 	report.SpanBytes = report.EndOffset
-	h.cluster.countMessage(wire.AppendReport(nil, &report)[len(report.Data):])
 	term, incarnation := pin.term, h.Incarnation
 	if kind != model.ReportAnswer {
 		term = h.cluster.term
@@ -296,7 +289,6 @@ func (h *simulatedHost) handleBroadcast(message model.Broadcast) {
 		}
 	}
 	slices.SortFunc(reply.Matches, compareTraceIDs)
-	h.cluster.countMessage(wire.AppendBroadcastReply(nil, &reply))
 	incarnation := h.Incarnation
 	h.cluster.sendToLeader(h, message.Term, func(now time.Duration) {
 		h.cluster.engine.HandleBroadcastReply(now, h.Key, incarnation, &reply)
