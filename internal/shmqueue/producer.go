@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/rawsocket"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 
 // Producer is the server's connection to one service process.
 type Producer struct {
-	conn *net.UnixConn
+	conn net.Conn
 	wake signal
 
 	mutex  sync.Mutex
@@ -65,7 +66,8 @@ func (s *Server) serveProducer(serverContext context.Context, conn *net.UnixConn
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 
-	reader := bufio.NewReaderSize(conn, socketBufferBytes)
+	stream := rawsocket.Wrap(conn)
+	reader := bufio.NewReaderSize(stream, socketBufferBytes)
 	handshakeTimer := time.AfterFunc(handshakeTimeout, cancel)
 	request, err := readHello(reader)
 	handshakeTimer.Stop()
@@ -75,7 +77,7 @@ func (s *Server) serveProducer(serverContext context.Context, conn *net.UnixConn
 		}
 		return
 	}
-	producer := &Producer{conn: conn, wake: newSignal()}
+	producer := &Producer{conn: stream, wake: newSignal()}
 	q, file, err := s.attachQueue(producer, request)
 	if err != nil {
 		// The process records spans that this agent cannot read. It retries more often than unreadRecordAge.
