@@ -32,3 +32,19 @@ One key per term and trace would multiply the insert cost above by 15. Instead t
 in the segment footer, and replicas only concatenate them into one table per pack. A query visits packs from the newest
 and reads one hash bucket per term. The price is that a query with few matches is linear in the number of packs.
 
+`BenchmarkRead` with 10 million small traces in one shard, which is the worst case because shards are searched in
+parallel. One run on tmpfs, on a shared machine whose load average rose to about 150 on 32 cores.
+
+| Operation | Mean | p99 |
+|---|---|---|
+| Lookup of one trace | 24 us | 0.07 ms |
+| Lookup of 1,000 traces | 8.6 ms | 47 ms |
+| Newest 100 | 55 ms | 372 ms |
+| 100 by service and status | 27 ms | 229 ms |
+| One payment ID | 31 ms | 194 ms |
+| A duration with no match | 90 ms | 136 ms |
+| Seven common terms with no match | 280 ms | 901 ms |
+
+Lookup meets its goal of 10 ms. Three searches miss the goal of 200 ms in this run. The first two read only the newest
+packs, and had a p99 of 11 and 5 ms with 1 million traces at a load average of 8, so their miss is probably
+scheduling delay. The last one decodes 19 million postings, and took 16 ms per million traces in that quieter run.

@@ -48,3 +48,6 @@ keeps four writes in flight. These runs were too short to saturate the disk.
 
 Compression per revision is the default, because production stores terabytes a day and the cost in CPU is small.
 `--no-store-compression` keeps the other design, for spans that do not compress.
+
+The effect on storm goodput is not established. Alternating runs of `storm.yaml` on disk were invalid with both
+settings, because other work overloaded the machine and the generator fell behind.
