@@ -21,8 +21,11 @@ const (
 	// Every host replies to every pass, so the interval grows by baseInterval for each hostsPerInterval hosts.
 	baseInterval     = 50 * time.Millisecond
 	hostsPerInterval = 1024
-	// PassTimeout ends a pass that an expected host has not answered. A later reply still counts as proof.
+	// PassTimeout ends a pass that a few expected hosts have not answered. A later reply still counts as proof.
 	PassTimeout = time.Second
+	// A pass that lacks more than one reply, plus one for each hostsPerStraggler hosts, runs until ReplyTimeout. The
+	// leader or the network is then slow, and ending the pass would make every trace in it examine all those hosts.
+	hostsPerStraggler = 32
 	// ReplyTimeout is the age of a pass after which replies to it are ignored.
 	ReplyTimeout    = 8 * time.Second
 	maxFingerprints = 1 << 15
@@ -118,7 +121,11 @@ func (t *Tracker) PopEnded(now time.Duration) *Pass {
 		t.recent = t.recent[1:]
 	}
 	for index, pass := range t.running {
-		if pass.expectedCount == 0 || now-pass.SentAt >= PassTimeout {
+		timeout := ReplyTimeout
+		if pass.expectedCount <= 1+len(pass.replies)/hostsPerStraggler {
+			timeout = PassTimeout
+		}
+		if pass.expectedCount == 0 || now-pass.SentAt >= timeout {
 			t.running = slices.Delete(t.running, index, index+1)
 			t.backlog -= len(pass.TraceIDs)
 			pass.sortReplies()
@@ -168,6 +175,11 @@ func (t *Tracker) GetProvenTime(passes []*Pass, host model.HostKey, since time.D
 func (t *Tracker) IsUnanswered(pass *Pass, host model.HostKey) bool {
 	state := pass.getReply(t.getSlot(host)).state
 	return state == replyExpected || state == replyNotExpected
+}
+
+// IsReplyExpected reports whether the host was responsive when the pass was sent, and has not replied.
+func (t *Tracker) IsReplyExpected(pass *Pass, host model.HostKey) bool {
+	return pass.getReply(t.getSlot(host)).state == replyExpected
 }
 
 // LossFilter selects the loss intervals that concern a trace.

@@ -181,7 +181,7 @@ func (t *trace) mergeStoredUnverified(current []manifest.UnverifiedHost) []manif
 // awaitReplies reports whether the trace waits for an unverified host to answer a pass, and repeats the pass if the
 // host can answer. A host that misses heartbeats delays only the traces that require it.
 func (e *Engine) awaitReplies(t *trace, hosts []manifest.UnverifiedHost) bool {
-	isWaiting := false
+	isWaiting, last := false, t.passes[len(t.passes)-1]
 	for _, unverified := range hosts {
 		if unverified.Reason != model.ReasonUnreachable {
 			continue
@@ -191,7 +191,11 @@ func (e *Engine) awaitReplies(t *trace, hosts []manifest.UnverifiedHost) bool {
 			timeout = e.options.UnreachableTimeout
 		}
 		isWaiting = isWaiting || e.getSilence(host) < timeout
-		if e.isResponsive(host) && e.getRealTime()-t.passes[len(t.passes)-1].SentAt >= broadcast.PassTimeout {
+		if !e.isResponsive(host) {
+			continue
+		}
+		// A new pass would discard a reply that is only late.
+		if !e.broadcasts.IsReplyExpected(last, host.Key) || e.getRealTime()-last.SentAt >= retryTimeout {
 			e.joinPass(t)
 		}
 	}

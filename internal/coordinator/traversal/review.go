@@ -15,6 +15,7 @@ const (
 	// backlogDelayFactor postpones the collecting revision of a trace that waits for slow but responsive hosts, because
 	// an extra revision and its load would add to the overload.
 	backlogDelayFactor = 5
+	stormTraceCount    = 8192
 	// maxHeldBytes is the size at which a trace stores a collecting revision at once.
 	maxHeldBytes = 4 << 20
 )
@@ -200,7 +201,7 @@ func (e *Engine) isCollectingRevisionDue(t *trace, state assessment, isReady boo
 	delay := e.options.CollectingDelay
 	if e.stats.HeldBytes >= e.fetcher.budget && e.fetcher.budget > 0 {
 		delay = minReviewInterval // Waiting traces hold the whole budget.
-	} else if state.isWaitingForHost && !state.mayHaveLostCallee {
+	} else if state.isWaitingForHost && !state.mayHaveLostCallee || e.isSettlingInStorm(t) {
 		delay *= backlogDelayFactor
 	} else {
 		delay = min(delay+2*state.longestAnswerDelay.Truncate(minReviewInterval), delay*backlogDelayFactor) // Updates wait in the same queues.
@@ -211,8 +212,17 @@ func (e *Engine) isCollectingRevisionDue(t *trace, state assessment, isReady boo
 	return t.heldBytes >= maxHeldBytes || t.heldBytes > 0 && e.now-t.heldSince >= delay
 }
 
+// isSettlingInStorm reports whether the trace is one of many that finish at the end of their settle window, and there is
+// room to hold their spans until then. Storing each of them once halves the revisions.
+func (e *Engine) isSettlingInStorm(t *trace) bool {
+	return len(e.traces) >= stormTraceCount && t.needsSettling() && e.stats.HeldBytes < e.fetcher.budget/2
+}
+
 func (e *Engine) scheduleReview(t *trace, isInDoubt bool) {
 	deadline := e.now + min(max((e.now-t.triggeredAt)/4, minReviewInterval), maxReviewInterval)
+	if t.isQuiescent() && !t.isSettled && e.isSettlingInStorm(t) {
+		deadline = t.triggeredAt + e.options.SettleWindow
+	}
 	candidates := [...]time.Duration{t.triggeredAt + e.options.SettleWindow, t.heldSince + e.options.CollectingDelay, 0}
 	if isInDoubt {
 		candidates[2] = e.getNextPassTime(t)
