@@ -142,6 +142,10 @@ func (s *script) applyClusterStep(step scriptStep) bool {
 		s.pauseLeader(step.getDuration())
 	case "set-max-delay":
 		s.maxDelay = step.getDuration()
+	case "wait-for-store":
+		for count := s.storeCount; s.storeCount == count; {
+			s.runFor(time.Millisecond)
+		}
 	case "failover":
 		s.electLeader()
 	case "set-budget":

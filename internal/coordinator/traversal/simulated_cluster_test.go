@@ -38,6 +38,7 @@ type simulatedCluster struct {
 	traces     map[model.TraceID]*committedTrace
 	onCommit   func(model.TraceID, *committedTrace)
 	loadCount  int
+	storeCount int
 	violations []string
 }
 
@@ -279,6 +280,7 @@ func (c *simulatedCluster) LoadRevisions(id model.TraceID) {
 }
 
 func (c *simulatedCluster) StoreRevision(revision *model.Revision, triggerIndex uint64) {
+	c.storeCount++
 	copied := model.Revision{Header: revision.Header, Manifest: slices.Clone(revision.Manifest)}
 	copied.Header.Terms = slices.Clone(copied.Header.Terms)
 	for _, data := range revision.Data {

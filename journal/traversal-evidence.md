@@ -1,0 +1,41 @@
+# What a traversal stores, and when it reads it back
+
+## Problem
+
+A new leader, a repeated trigger and a late span must continue from a stored trace, when its hosts may have forgotten
+it. Every manifest byte is stored three times, and a typical storm trace has only 1,080 bytes of spans.
+
+## Options
+
+| Evidence in the manifest | Size for 6 hosts | Outcome |
+|---|---|---|
+| Call graph, incarnation, summary ID, pin ID and offset per host | About 400 B (calculated) | Not built |
+| Names and span counts only | About 100 B (calculated) | Not built: every lost release would reopen its trace, and stored spans that are later overwritten would count as lost |
+| Per host, a 4-byte summary tag and the lengths of the traversed prefixes; only unmatched calls | 137 B (measured) | Chosen |
+
+Spans and breadcrumbs have a stable order within a summary, so a count identifies a prefix. Loss is whatever was
+evicted beyond that prefix. A reminder with equal counts is released without a Raft entry.
+
+Loading is lazy. A trace that breadcrumbs close without loss holds everything, so it is stored as revision 1 with no
+read. Any other trace loads before its first store. If the load finds a revision, the trace discards what it has and asks
+its hosts again. That costs one more round on a rare path, and avoids code that merges two states.
+
+## Proof without breadcrumbs
+
+A broadcast reply proves the time from the host's horizon to the pass. The last pass alone is not enough when a hot
+host's history is shorter than the settle window, so a trace keeps pointers to all its passes and chains them. Replies
+are sorted once per pass, and a trace reads only the prefix of doubtful hosts.
+
+Timeouts exclude pauses of the leader, but ages must not: on the timeout clock, a request seems 25 s younger after a
+25 s pause, and a host that has wrapped since would seem to prove it.
+
+## Cost
+
+`go test ./internal/coordinator/traversal -bench Trace`, one run on a shared machine at load 90:
+
+| Trace | Per trace | Per host | Allocations |
+|---|---|---|---|
+| Exact, 6 hosts | 2.4 µs | 0.40 µs | 0 |
+| Exact, 300 hosts | 571 µs | 1.9 µs | 379 |
+| Inferred, 6 of 128 hosts | 27 µs | 4.5 µs | 43 |
+| Inferred, 6 of 4,000 hosts, including all replies | 36 µs | 6.1 µs | 43 |

@@ -1,0 +1,45 @@
+# Seeded simulation of traversal
+
+## Problem
+
+P2 depends on the order of reports, releases, loads, evictions and elections. Real clusters reach few of those orders.
+
+## Method
+
+`TestSimulation` runs the production engine against simulated hosts, a lossy network and a log. Its oracle knows only
+what each request wrote. A schedule takes about 0.7 ms, and the default is 3,000. To run more, or to reproduce one:
+
+    go test ./internal/coordinator/traversal -run 'Simulation$' -seed 1 -schedules 100000
+
+## Bugs that it found
+
+All the scripted cases passed before these were found.
+
+| Bug | Fix |
+|---|---|
+| Each repeated answer started another chain of fetches, so messages grew exponentially. | Only an answer with new data ends a fetch. |
+| Pin IDs restarted with a new incarnation, so a release for the lost buffer freed unstored spans. The real agent had this too. | Pin IDs start at a random value. |
+| A host answered a pass, lost its buffer, then answered its pin with nothing. The trace was `complete`. | A change of incarnation invalidates the passes. |
+| A host that was unreachable at the finish came back with expired history. The next revision was `complete`. | It stays unverified. |
+| After a failover, the only host that knew the request's age was down, and histories were checked against a younger age. | Such a revision does not count as verified. |
+| A caller forgot a call that waited in a queue. The trace waited 35 s and never broadcast. | An inbound call has an unknown age. |
+| Hosts with a loss were left out of an incomplete trace (three variants). | Every member of a trace in doubt is verified. |
+
+The oracle was relaxed once. It first required an incomplete trace to list every discoverable host with missing spans.
+Schedules in which a host lost only records older than all that survives anywhere, or in which the spans were not yet
+written, cannot meet that without listing every host that has ever wrapped. They were at most 53 of 200,000.
+`docs/completeness.md` states the limit. The rule for `complete` was not changed.
+
+## Broken builds
+
+Each row is one edit to the engine, run against 3,000 schedules and the six script files.
+
+| Edit | Failing schedules | First seed | Failing script files |
+|---|---|---|---|
+| Release pins when the store starts, before the commit | 2,752 | 1 | 6 |
+| Ignore the count of evicted spans | 155 | 24 | 2 |
+| Treat every call as direct | 110 | 12 | 1 |
+| Ignore open visits | 267 | 20 | 4 |
+| Ignore loss intervals | 67 | 95 | 1 |
+| Ignore loaded revisions | 499 | 1 | 4 |
+| Send a final release for unfetched data | 1 | 1,767 | 0; a script for it was then added |
