@@ -89,6 +89,9 @@ func newUpCommand() *cobra.Command {
 		// A closed terminal or pipe must not skip the cleanup. Under nohup, SIGHUP stays ignored.
 		ctx, stop := signal.NotifyContext(command.Context(), slices.DeleteFunc([]os.Signal{syscall.SIGHUP, syscall.SIGPIPE}, signal.Ignored)...)
 		defer stop()
+		if withDemo {
+			options.CoordinatorFlags = append(options.CoordinatorFlags, "--indexed-attributes=payment.id")
+		}
 		cluster, err := startCluster(ctx, command.Flags(), &layout, options)
 		if err != nil {
 			return err

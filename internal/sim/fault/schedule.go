@@ -46,9 +46,12 @@ func GenerateSchedule(s *scenario.Scenario) []scenario.Fault {
 }
 
 func drawTimes(random *rand.Rand, fault *scenario.Fault, runSeconds float64) {
-	fault.DurationS = min(minDurationSeconds+random.Float64()*(maxDurationSeconds-minDurationSeconds), runSeconds/4)
-	fault.AtS = random.Float64() * (runSeconds - fault.DurationS)
+	fault.DurationS = roundDownSeconds(min(minDurationSeconds+random.Float64()*(maxDurationSeconds-minDurationSeconds), runSeconds/4))
+	fault.AtS = roundDownSeconds(random.Float64() * (runSeconds - fault.DurationS))
 }
+
+// roundDownSeconds keeps the times in reports short.
+func roundDownSeconds(seconds float64) float64 { return math.Floor(100*seconds) / 100 }
 
 // competesForTargets reports whether fault would exempt a coordinator from fullRestart, or find no target during it.
 func competesForTargets(fault, fullRestart scenario.Fault) bool {
