@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/dalmora-pay/retrace/internal/rawsocket"
 )
 
 const (
@@ -56,7 +58,7 @@ type Network struct {
 
 // New loads the credentials of config, which must have been issued for role.
 func New(config Config, role Role) (*Network, error) {
-	network := &Network{insecure: config.Insecure, dialer: net.Dialer{Timeout: dialTimeout}}
+	network := &Network{insecure: config.Insecure}
 	if config.SourceAddress != "" {
 		source, err := netip.ParseAddr(config.SourceAddress)
 		if err != nil {
@@ -99,11 +101,21 @@ func (network *Network) Listen(address string) (net.Listener, error) {
 
 // Dial connects to the cluster listener of a coordinator.
 func (network *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
-	if network.tlsConfig == nil {
-		return network.dialer.DialContext(ctx, "tcp", address)
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	socket, err := network.dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
 	}
-	dialer := tls.Dialer{NetDialer: &network.dialer, Config: network.tlsConfig}
-	return dialer.DialContext(ctx, "tcp", address)
+	if socket = rawsocket.Wrap(socket); network.tlsConfig == nil {
+		return socket, nil
+	}
+	connection := tls.Client(socket, network.tlsConfig)
+	if err := connection.HandshakeContext(ctx); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return connection, nil
 }
 
 // Client returns the shared client for cluster listeners. URLs have the form http://ADDRESS/PATH, also with TLS.

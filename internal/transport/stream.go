@@ -19,7 +19,7 @@ const (
 )
 
 // DialStream connects to a handler that calls AcceptStream. path may have a query. ctx bounds only the setup.
-// The result is the TCP or TLS connection itself, with no buffered data.
+// The result is the connection from Dial, with no buffered data.
 func (network *Network) DialStream(ctx context.Context, address, path string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, upgradeTimeout)
 	defer cancel()
