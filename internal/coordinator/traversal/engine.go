@@ -49,6 +49,7 @@ type Engine struct {
 	lastPasses lastPassQueue
 	stats      Stats
 
+	connectionCount     uint32        // The sum over all peers.
 	shortestSpanHistory time.Duration // Among the responsive hosts, at the latest pass.
 
 	// Reused, so that the arguments of effects are not allocated.
@@ -84,7 +85,7 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 	t.triggers = model.MergeTrigger(t.triggers, trigger)
 	t.triggeredAt, t.isSettled = now, false
 	e.invalidatePasses(t)
-	if resumed {
+	if resumed || trigger.Name == "" {
 		e.loadRevisions(t)
 	}
 	e.addOrigin(t, trigger)
@@ -97,6 +98,7 @@ func (e *Engine) HandleHostConnected(now time.Duration, host model.HostKey) {
 	e.setTime(now)
 	if p := e.peers[host]; p != nil {
 		p.connectionCount++
+		e.connectionCount++
 		p.isAwaited = false
 	}
 }
@@ -146,6 +148,7 @@ func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger mode
 	}
 	t.id, t.firstTriggerIndex, t.triggerIndex = id, triggerIndex, triggerIndex
 	t.acceptedAtUnixMicro, t.requestStart = trigger.AcceptedAtUnixMicro, e.getRealTime()
+	t.connectionCount = e.connectionCount
 	e.traces[id] = t
 	e.timers.schedule(t, e.now+minReviewInterval)
 	if len(e.loads) > 0 {

@@ -112,6 +112,9 @@ func (e *Engine) endPasses() {
 			if len(t.passes) == maxPassesKept {
 				t.passes = slices.Delete(t.passes, maxPassesKept-1, maxPassesKept) // Fewer passes only weaken the proof.
 			}
+			if len(t.passes) == 0 {
+				t.isFirstPassLate = e.now-t.triggeredAt > e.options.CollectingDelay
+			}
 			t.passes, t.joinedPass = append(t.passes, pass), nil
 			e.reviewTrace(t)
 		}

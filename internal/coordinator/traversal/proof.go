@@ -128,15 +128,12 @@ func (e *Engine) listUnnamedHosts(t *trace, areAllRequired bool) []manifest.Unve
 		if _, isNew := visited.addKey(uint64(key)); !isNew || host == nil || t.findMember(key) != nil {
 			continue
 		}
-		reason := e.verifyReply(t, key)
-		if reason == "" && e.broadcasts.GetProvenTime(t.passes, key, t.requestStart) < t.passes[len(t.passes)-1].SentAt {
-			reason = model.ReasonHistoryExpired
-		}
+		reason, isLeaderLate := e.verifyUnnamedHost(t, key)
 		if reason == "" {
 			continue
 		}
 		hosts = append(hosts, manifest.UnverifiedHost{
-			Name: host.Name, Reason: reason, Required: areAllRequired || t.usesServiceOf(host),
+			Name: host.Name, Reason: reason, Required: areAllRequired || isLeaderLate || t.usesServiceOf(host),
 		})
 		if len(hosts) == maxUnverifiedHosts {
 			for index := range hosts {
@@ -146,6 +143,19 @@ func (e *Engine) listUnnamedHosts(t *trace, areAllRequired bool) []manifest.Unve
 		}
 	}
 	return hosts
+}
+
+// verifyUnnamedHost returns why a host that is not a member lacks proof. isLeaderLate says that the host's history
+// expired while the trace waited for a pass, so it may have held spans when the trigger was accepted.
+func (e *Engine) verifyUnnamedHost(t *trace, key model.HostKey) (reason model.Reason, isLeaderLate bool) {
+	if reason = e.verifyReply(t, key); reason != "" {
+		return reason, false
+	}
+	provenTime := e.broadcasts.GetProvenTime(t.passes, key, t.requestStart)
+	if provenTime >= t.passes[len(t.passes)-1].SentAt {
+		return "", false
+	}
+	return model.ReasonHistoryExpired, provenTime > t.requestStart || t.isFirstPassLate
 }
 
 func (t *trace) usesServiceOf(host *Host) bool {

@@ -79,6 +79,10 @@ func (e *Engine) reviewTrace(t *trace) {
 func (e *Engine) assessMembers(t *trace) assessment {
 	var state assessment
 	t.silentCount = 0
+	if t.isQuiescent() && t.needsSettling() && t.connectionCount == e.connectionCount {
+		return state // The trace is in doubt anyway. Reading its members would cost a cache miss for each.
+	}
+	hasNewConnection := false
 	for _, m := range t.members {
 		state.longestAnswerDelay = max(state.longestAnswerDelay, m.peer.answerDelay)
 		lossFlags := m.Flags &^ manifest.HostRunning
@@ -89,6 +93,10 @@ func (e *Engine) assessMembers(t *trace) assessment {
 		} else if m.isRunning {
 			e.assessSilence(m, &state)
 		}
+		hasNewConnection = hasNewConnection || m.connectionCount != m.peer.connectionCount
+	}
+	if !hasNewConnection {
+		t.connectionCount = e.connectionCount
 	}
 	return state
 }

@@ -47,13 +47,15 @@ type lifecycle struct {
 	storingStatus      model.Status // Of the revision in flight, or zero.
 	storedTriggerIndex uint64
 
-	passes       []*broadcast.Pass // Ended passes, in order.
-	joinedPass   *broadcast.Pass   // The pass that has not ended, or nil.
-	minSequence  uint64            // An earlier pass was sent before the trace last changed.
-	hasBroadcast bool
-	isSettled    bool // The settle window of the latest trigger has ended.
-	needsRefresh bool // Some member may have answered only for an earlier trigger.
-	isPinning    bool
+	passes          []*broadcast.Pass // Ended passes, in order.
+	joinedPass      *broadcast.Pass   // The pass that has not ended, or nil.
+	minSequence     uint64            // An earlier pass was sent before the trace last changed.
+	connectionCount uint32            // Engine.connectionCount when no member had a newer connection.
+	isFirstPassLate bool
+	hasBroadcast    bool
+	isSettled       bool // The settle window of the latest trigger has ended.
+	needsRefresh    bool // Some member may have answered only for an earlier trigger.
+	isPinning       bool
 }
 
 // evidence is what hosts and earlier revisions say about a trace.
