@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	firstReminderDelay    = 5 * time.Second
+	// firstReminderDelay exceeds the settle window, for which a leader holds the pins of an OTLP trace.
+	firstReminderDelay    = 8 * time.Second
 	repeatedReminderDelay = 10 * time.Second
 	sweepInterval         = 100 * time.Millisecond
 	// maxRemindersPerSweep spreads the reminders of many pins, as after a restart, over several sweeps.
