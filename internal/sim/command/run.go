@@ -63,6 +63,7 @@ func registerRunFlags(flags *pflag.FlagSet, options *runner.Options) {
 	flags.BoolVar(&options.KeepData, "keep-data", false, "keep the data directory, with the nodes' logs, after the run")
 	flags.IntVar(&options.CoordinatorCount, "coordinators", 3, "coordinator `count`")
 	flags.IntVar(&options.ShardCount, "shards", 0, "shard `count` (default: that of a new cluster)")
+	flags.IntVar(&options.BasePort, "base-port", 0, "give the nodes consecutive ports from this `port` (default: free ports)")
 	flags.StringVar(&options.NodeCPUs, "node-cpus", "", "restrict agents and coordinators to this CPU `list`, such as 0-10 (Linux)")
 	flags.IntVar(&options.NodeNiceness, "node-niceness", 10, "lower the priority of agents and coordinators by this `increment`, so that they cannot delay the generator")
 	flags.StringArrayVar(&options.AgentFlags, "agent-flag", nil, "add this `argument` to each agent's command line (repeatable)")

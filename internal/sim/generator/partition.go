@@ -10,9 +10,10 @@ import (
 
 // An estimate of the CPU cost of writing traffic. It only sizes and balances the workers.
 const (
-	secondsPerVisit = 600e-9
-	secondsPerSpan  = 100e-9
-	secondsPerByte  = 0.5e-9
+	secondsPerVisit   = 600e-9
+	secondsPerTrigger = 1000e-9
+	secondsPerSpan    = 100e-9
+	secondsPerByte    = 0.5e-9
 	// coresPerWorker leaves a worker time to catch up after a stall, and room for cores that are slower than estimated.
 	coresPerWorker = 0.15
 	// loadSampleVisitCount is the number of visits of each stream that the estimate is based on.
@@ -45,10 +46,15 @@ func estimateLoads(w *workload.Workload) []float64 {
 	builder := w.NewBuilder()
 	for _, stream := range w.Streams {
 		var visits []workload.Visit
+		var sources []workload.Source
 		var requestCount float64
 		for cursor := stream.NewCursor(); cursor.IsValid() && len(visits) < loadSampleVisitCount; cursor.Advance() {
-			visits = append(visits, builder.BuildRequest(cursor.Arrival).Visits...)
+			request := builder.BuildRequest(cursor.Arrival)
+			visits, sources = append(visits, request.Visits...), append(sources, request.Sources...)
 			requestCount++
+		}
+		for _, source := range sources {
+			loads[source.Host] += secondsPerTrigger * stream.RatePerS / requestCount
 		}
 		for _, visit := range visits {
 			seconds, _ := estimateVisitCost(&visit)

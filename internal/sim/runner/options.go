@@ -31,6 +31,7 @@ type Options struct {
 	KeepData             bool
 	CoordinatorCount     int
 	ShardCount           int
+	BasePort             int
 	NodeCPUs             string
 	NodeNiceness         int
 	AgentFlags           []string
