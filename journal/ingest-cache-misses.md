@@ -1,0 +1,44 @@
+# Ingest cost: cache misses and the runtime's monitor thread
+
+**Problem.** The target for an agent at 50 MB/s (100,000 spans/s in `host-cost.yaml`) is 0.10 core, or 1 µs per span.
+The first buffer took 1.5 µs per span alone, and the whole agent about 0.2 core.
+
+**Roofline** per 517-byte span, measured on the shared machine: MinLZ 383 ns, CRC-32C 43 ns, and 43 ns for each of three
+copies (queue, recent log, block). That is 0.56 µs, or 0.056 core, before validation, indexing and wake-ups.
+
+The wrong guess was that a 16 MiB recent log would behave like cache. The mapping has 4 KiB pages (`shmem_enabled` is
+`never`), and following a trace's links is a chain of dependent cache and TLB misses. Compression was only a fifth of
+the first profile.
+
+## Changes
+
+Shared machine. The versions in one comparison ran at the same time, once unless noted.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Queue of trace starts instead of a scan for unsealed records | `BenchmarkIngest`, per span | 1,474 ns | 1,506 ns |
+| Prefetch 16 traces in turn before sealing (needs that queue) | same | 1,506 ns | 1,470 ns |
+| Prefetch 4 KiB past the head of the recent log | same | 1,470 ns | 1,188 ns |
+| Prefetch the index for a batch of trace IDs | same, in a quieter period | 770 ns | 784 ns |
+| | Cores of a real agent | 0.268 | 0.236 |
+| About three times the buckets for 64 MB | `BenchmarkPin/small_500ms`, per batch, twice | 250-280 µs | 207-212 µs |
+| Timer slack of 2 ms for the monitor thread | Cores of 3 agents, switched 3 times in one run | 0.674-0.685 | 0.565-0.581 |
+
+The batch prefetch shows nothing in the benchmark, but saves 12% of a real agent. The likely reason is that an agent
+sleeps between drains and wakes with cold caches.
+
+The Go runtime's monitor thread was 19% of the agent's samples, nearly all in `nanosleep`. `internal/sysmon` gives that
+thread 1 ms of timer slack. Linux allows this only with `CAP_SYS_NICE`, so an agent without it does not get that gain.
+
+## Result: the target is missed
+
+On a dedicated 32-core machine, three alternating runs of a shortened `host-cost.yaml` (3 hosts, 250 MB each) gave
+0.227, 0.204 and 0.193 core per agent at `4d2fa95`. They gave 0.196, 0.181 and 0.191 at `688c88b`, which has the batch
+prefetch but not the timer slack. With that too, the full scenario took 0.177 core on the loaded shared machine. Its
+profile is MinLZ 28%, prefetch instructions 10%, copies 10%, span validation 9%, and nothing else over 3%.
+
+At ten times the rate the agent saturated one core and the library dropped records. Memory stayed in budget and the
+checker found no violation, but the generator was late too, so the run is not a valid measure of the highest rate.
+Runs with 48-byte spans, 1 MiB spans and one-span traces were complete. One-span traces leave 35 s of history.
+
+Not tried: huge pages for the mapping, and validating a span when it is pinned instead of when it arrives.
