@@ -1,0 +1,141 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// The kinds of violation. docs/guarantees.md maps them to the promises.
+const (
+	lostTrigger      = "lost_trigger"
+	unfinishedTrace  = "unfinished_trace"
+	silentlyPartial  = "silently_partial"
+	unlistedHost     = "unlisted_host"
+	unexplainedLoss  = "unexplained_loss"
+	invalidResponse  = "invalid_response"
+	duplicateSpan    = "duplicate_span"
+	foreignSpan      = "foreign_span"
+	alteredSpan      = "altered_span"
+	refusalRecorded  = "refusal_recorded"
+	lateAnswer       = "late_answer"
+	untriggeredTrace = "untriggered_trace"
+	readRegression   = "read_regression"
+	blockedService   = "blocked_service"
+	memoryExceeded   = "memory_exceeded"
+	leakedPin        = "leaked_pin"
+	unusableRecord   = "unusable_record"
+)
+
+const (
+	maxAnswerTime = 10 * time.Second
+	// maxLibraryWriteTime separates a wait for the agent from scheduling delay on a busy machine.
+	maxLibraryWriteTime = 2 * time.Second
+	// maxProbeTime is the latency above which a node counts as paused.
+	maxProbeTime    = time.Second
+	maxExampleCount = 3
+)
+
+type violation struct {
+	Count    int      `json:"count"`
+	Examples []string `json:"examples"`
+}
+
+// verdict is the result of a check. Counts shows what the record exercised.
+type verdict struct {
+	Violations       map[string]*violation `json:"violations"`
+	Counts           map[string]int        `json:"counts"`
+	MaxAnswerSeconds float64               `json:"max_answer_s"`
+	MaxAgentRSSBytes float64               `json:"max_agent_rss_bytes"`
+}
+
+// history holds the events of one trace.
+type history struct {
+	traceID  string
+	writes   []*writeEvent
+	triggers []*triggerEvent
+	reads    []*readEvent
+}
+
+type checker struct {
+	verdict
+	probes map[string][]*probeEvent // By node, in time order.
+}
+
+func (c *checker) reportViolation(kind, format string, arguments ...any) {
+	if c.Violations[kind] == nil {
+		c.Violations[kind] = &violation{}
+	}
+	entry := c.Violations[kind]
+	if entry.Count++; entry.Count <= maxExampleCount {
+		entry.Examples = append(entry.Examples, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// checkRecord is a pure function of the record.
+func checkRecord(events []event) verdict {
+	c := checker{verdict{Violations: map[string]*violation{}, Counts: map[string]int{}}, map[string][]*probeEvent{}}
+	histories := map[string]*history{}
+	for _, e := range events {
+		if e.Probe != nil {
+			c.probes[e.Probe.Node] = append(c.probes[e.Probe.Node], e.Probe)
+			continue
+		}
+		if histories[e.TraceID] == nil {
+			histories[e.TraceID] = &history{traceID: e.TraceID}
+		}
+		switch h := histories[e.TraceID]; {
+		case e.Write != nil:
+			h.writes = append(h.writes, e.Write)
+		case e.Trigger != nil:
+			h.triggers = append(h.triggers, e.Trigger)
+		case e.Read != nil:
+			h.reads = append(h.reads, e.Read)
+		}
+	}
+	for _, node := range slices.Sorted(maps.Keys(c.probes)) {
+		c.checkResources(c.probes[node])
+	}
+	for _, traceID := range slices.Sorted(maps.Keys(histories)) {
+		c.checkHistory(histories[traceID])
+	}
+	if c.Counts["final_complete"] == 0 || c.Counts["final_probes"] == 0 {
+		c.reportViolation(unusableRecord, "the record has no complete trace or no final probe")
+	}
+	return c.verdict
+}
+
+func (c *checker) checkResources(probes []*probeEvent) {
+	for _, probe := range probes {
+		c.MaxAgentRSSBytes = max(c.MaxAgentRSSBytes, probe.RSSBytes)
+		if limit := 1.1*probe.BufferBytes + 32e6; probe.RSSBytes > limit {
+			c.reportViolation(memoryExceeded, "agent %s at %s: rss_bytes=%.0f exceeds %.0f", probe.Node, probe.Start, probe.RSSBytes, limit)
+		}
+		if !probe.Final {
+			continue
+		}
+		c.Counts["final_probes"]++
+		if probe.Status != http.StatusOK {
+			c.reportViolation(unusableRecord, "agent %s did not answer after the drain: %s", probe.Node, probe.Error)
+		} else if probe.PinCount > 0 || probe.PinnedBytes > 0 {
+			c.reportViolation(leakedPin, "agent %s after the drain: pin_count=%d pinned_bytes=%d", probe.Node, probe.PinCount, probe.PinnedBytes)
+		}
+	}
+}
+
+// getProbes returns the node's probes that overlap [start, end], and one more on each side.
+func (c *checker) getProbes(node string, start, end time.Duration) []*probeEvent {
+	probes := c.probes[node]
+	first, _ := slices.BinarySearchFunc(probes, start, func(probe *probeEvent, at time.Duration) int { return int(probe.End - at) })
+	last, _ := slices.BinarySearchFunc(probes, end, func(probe *probeEvent, at time.Duration) int { return int(probe.Start - at) })
+	return probes[max(first-1, 0):min(last+1, len(probes))]
+}
+
+// hasOutage reports whether the probes show that a node was down, paused, restarted or cut off from the client.
+func hasOutage(probes []*probeEvent) bool {
+	return slices.ContainsFunc(probes, func(probe *probeEvent) bool {
+		return probe.Status == 0 || probe.End-probe.Start > maxProbeTime || probe.ProcessStart != probes[0].ProcessStart
+	})
+}

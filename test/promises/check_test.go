@@ -1,0 +1,117 @@
+package main
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+)
+
+// sampleRecord is a correct history: spans on hosts a and b, one accepted and one refused trigger, and two reads.
+type sampleRecord struct {
+	writeA, writeB    writeEvent
+	accepted, refused triggerEvent
+	early, final      readEvent
+	probeA, probeB    probeEvent
+}
+
+func newExchange(node string, second, status int) exchange {
+	start := time.Duration(second) * time.Second
+	return exchange{Node: node, Start: start, End: start + time.Millisecond, Status: status}
+}
+
+func newSampleRecord() *sampleRecord {
+	spanA, spanB := span{"0a", 1}, span{"0b", 2}
+	return &sampleRecord{
+		writeA:   writeEvent{newExchange("a", 1, 200), true, []span{spanA}},
+		writeB:   writeEvent{newExchange("b", 1, 200), true, []span{spanB}},
+		accepted: triggerEvent{newExchange("a", 2, 202), "first"},
+		refused:  triggerEvent{newExchange("a", 2, 429), "second"},
+		early:    readEvent{exchange: newExchange("c", 3, 200), TraceStatus: "collecting", TriggerNames: []string{"first"}},
+		final: readEvent{
+			exchange: newExchange("c", 30, 200), Final: true, TraceStatus: "complete", Revision: 1,
+			TriggerNames: []string{"first"}, Spans: []span{spanA, spanB},
+		},
+		probeA: probeEvent{exchange: newExchange("a", 31, 200), agentStatus: agentStatus{BufferBytes: 10e6}, Final: true, Ready: true, RSSBytes: 43e6},
+		probeB: probeEvent{exchange: newExchange("b", 31, 200), Final: true, Ready: true},
+	}
+}
+
+func (r *sampleRecord) listEvents() []event {
+	return []event{
+		{Write: &r.writeA}, {Write: &r.writeB}, {Trigger: &r.accepted}, {Trigger: &r.refused},
+		{Read: &r.early}, {Read: &r.final}, {Probe: &r.probeA}, {Probe: &r.probeB},
+	}
+}
+
+// removeSpansOfB makes the final read incomplete, with one entry in missing.
+func (r *sampleRecord) removeSpansOfB(listedHost, reason string) {
+	r.final.Spans, r.final.TraceStatus, r.final.Missing = r.final.Spans[:1], "incomplete", []missingHost{{listedHost, reason}}
+}
+
+func TestCheckerDetectsEachViolation(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		modify   func(*sampleRecord)
+		expected []string // In alphabetical order.
+	}{
+		{"correct record", func(*sampleRecord) {}, nil},
+		{"404 after 202", func(r *sampleRecord) { r.early = readEvent{exchange: newExchange("c", 3, 404)} }, []string{lostTrigger}},
+		{"404 concurrent with 202", func(r *sampleRecord) { r.early = readEvent{exchange: newExchange("c", 2, 404)} }, nil},
+		{"second accepted trigger is absent", func(r *sampleRecord) { r.refused.Status = 202 }, []string{lostTrigger}},
+		{"collecting after the drain", func(r *sampleRecord) { r.final.TraceStatus = "collecting" }, []string{unfinishedTrace}},
+		{"503 after the drain", func(r *sampleRecord) { r.final = readEvent{exchange: newExchange("c", 30, 503), Final: true} }, []string{unfinishedTrace}},
+		{"complete without a span", func(r *sampleRecord) { r.final.Spans = r.final.Spans[:1] }, []string{silentlyPartial}},
+		{"complete without a refused span", func(r *sampleRecord) { r.final.Spans, r.writeB.Status = r.final.Spans[:1], 503 }, nil},
+		{"wrong host listed", func(r *sampleRecord) { r.removeSpansOfB("a", "evicted") }, []string{unlistedHost}},
+		{"healthy host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable") }, []string{unexplainedLoss}},
+		{"disconnected host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable"); r.probeB.Ready = false }, nil},
+		{"wrapped host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "evicted"); r.probeB.Wrapped = true }, nil},
+		{"incomplete without a host", func(r *sampleRecord) { r.final.TraceStatus = "incomplete" }, []string{invalidResponse}},
+		{"read status 500", func(r *sampleRecord) { r.early.Status = 500 }, []string{invalidResponse}},
+		{"trigger status 500", func(r *sampleRecord) { r.refused.Status = 500 }, []string{invalidResponse}},
+		{"span twice", func(r *sampleRecord) { r.final.Spans = append(r.final.Spans, r.final.Spans[0]) }, []string{duplicateSpan}},
+		{"span of another request", func(r *sampleRecord) { r.final.Spans = append(r.final.Spans, span{"0c", 3}) }, []string{foreignSpan}},
+		{"changed content", func(r *sampleRecord) { r.final.Spans[0].Digest++ }, []string{alteredSpan, silentlyPartial}},
+		{"refused trigger listed", func(r *sampleRecord) { r.final.TriggerNames = []string{"first", "second"} }, []string{refusalRecorded}},
+		{"stored after refusals only", func(r *sampleRecord) { r.accepted.Status = 429 }, []string{refusalRecorded, untriggeredTrace}},
+		{"answer after 10 s", func(r *sampleRecord) { r.refused.End += maxAnswerTime }, []string{lateAnswer}},
+		{"late answer of a paused node", func(r *sampleRecord) { r.refused.End += maxAnswerTime; r.probeA.Start = 0 }, nil},
+		{"404 after 200", func(r *sampleRecord) {
+			r.accepted.Status, r.final = 503, readEvent{exchange: newExchange("c", 30, 404), Final: true}
+		}, []string{readRegression}},
+		{"revision decreases", func(r *sampleRecord) { r.early.Revision = 2 }, []string{readRegression}},
+		{"span disappears", func(r *sampleRecord) {
+			r.early.Spans, r.probeB.Wrapped = r.final.Spans, true
+			r.removeSpansOfB("b", "evicted")
+		}, []string{readRegression}},
+		{"complete becomes incomplete", func(r *sampleRecord) {
+			r.early.Spans, r.early.TraceStatus = r.final.Spans, "complete"
+			r.final.TraceStatus, r.final.Missing = "incomplete", []missingHost{{"b", "unreachable"}}
+		}, []string{readRegression}},
+		{"library write waits", func(r *sampleRecord) { r.writeA.End += maxLibraryWriteTime }, []string{blockedService}},
+		{"memory over budget", func(r *sampleRecord) { r.probeA.RSSBytes = 44e6 }, []string{memoryExceeded}},
+		{"pin after the drain", func(r *sampleRecord) { r.probeB.PinCount = 1 }, []string{leakedPin}},
+		{"no final read", func(r *sampleRecord) { r.final.Final = false }, []string{unusableRecord}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			record := newSampleRecord()
+			test.modify(record)
+			events := record.listEvents()
+			for _, e := range newSampleRecord().listEvents() { // A usable record needs one complete trace.
+				if e.TraceID = "correct"; e.Probe == nil {
+					events = append(events, e)
+				}
+			}
+			if actual := slices.Sorted(maps.Keys(checkRecord(events).Violations)); !slices.Equal(actual, test.expected) {
+				t.Errorf("expected violations %v, actual %v", test.expected, actual)
+			}
+		})
+	}
+}
+
+func TestEmptyRecordIsUnusable(t *testing.T) {
+	if actual := checkRecord(nil).Violations; actual[unusableRecord] == nil {
+		t.Errorf("expected %s, actual %v", unusableRecord, actual)
+	}
+}

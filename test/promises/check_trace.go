@@ -1,0 +1,174 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+)
+
+func (c *checker) checkHistory(h *history) {
+	c.Counts["requests"]++
+	for _, write := range h.writes {
+		if write.Library && write.End-write.Start > maxLibraryWriteTime {
+			c.reportViolation(blockedService, "trace %s: a library write on %s took %s", h.traceID, write.Node, write.End-write.Start)
+		}
+	}
+	for _, trigger := range h.triggers {
+		c.checkTriggerAnswer(h, trigger)
+	}
+	for _, read := range h.reads {
+		c.Counts[fmt.Sprint("read_", read.Status)]++
+		(&readChecker{c, h, read}).checkRead()
+	}
+	index := slices.IndexFunc(h.reads, func(read *readEvent) bool { return read.Final })
+	if index < 0 {
+		c.reportViolation(unusableRecord, "trace %s has no final read", h.traceID)
+	} else if final := h.reads[index]; final.isFinished() {
+		c.Counts["final_"+final.TraceStatus]++
+		for _, missing := range final.Missing {
+			c.Counts["missing_"+missing.Reason]++
+		}
+	}
+}
+
+func (c *checker) checkTriggerAnswer(h *history, trigger *triggerEvent) {
+	c.Counts[fmt.Sprint("trigger_", trigger.Status)]++
+	if !slices.Contains([]int{0, http.StatusAccepted, http.StatusTooManyRequests, http.StatusServiceUnavailable}, trigger.Status) {
+		c.reportViolation(invalidResponse, "trace %s: %s answered a trigger with status %d", h.traceID, trigger.Node, trigger.Status)
+	}
+	if hasOutage(c.getProbes(trigger.Node, trigger.Start, trigger.End)) {
+		return
+	}
+	latency := trigger.End - trigger.Start
+	c.MaxAnswerSeconds = max(c.MaxAnswerSeconds, latency.Seconds())
+	if latency > maxAnswerTime {
+		c.reportViolation(lateAnswer, "trace %s: the trigger sent to %s at %s took %s", h.traceID, trigger.Node, trigger.Start, latency)
+	}
+}
+
+// readChecker compares one read with the other events of its trace. An event constrains the read only if it ended
+// before the read started.
+type readChecker struct {
+	*checker
+	*history
+	read *readEvent
+}
+
+func (c *readChecker) reportRead(kind, format string, arguments ...any) {
+	c.reportViolation(kind, "trace %s from %s at %s: %s", c.traceID, c.read.Node, c.read.Start, fmt.Sprintf(format, arguments...))
+}
+
+func (c *readChecker) checkRead() {
+	read := c.read
+	if read.Final && read.Status != http.StatusNotFound && !read.isFinished() {
+		c.reportRead(unfinishedTrace, "status %d %q after the drain", read.Status, read.TraceStatus)
+	}
+	switch read.Status {
+	case 0, http.StatusServiceUnavailable:
+	case http.StatusOK, http.StatusNotFound:
+		c.checkTriggers()
+		c.checkEarlierReads()
+		c.checkSpans()
+		c.checkCompleteness()
+	default:
+		c.reportRead(invalidResponse, "status %d: %s", read.Status, read.Error)
+	}
+}
+
+func (c *readChecker) checkTriggers() {
+	wasTriggered := false
+	for _, trigger := range c.triggers {
+		wasTriggered = wasTriggered || trigger.Start < c.read.End && trigger.Status != http.StatusTooManyRequests
+		isListed := slices.Contains(c.read.TriggerNames, trigger.Name)
+		if trigger.Status == http.StatusAccepted && trigger.End < c.read.Start && !isListed {
+			c.reportRead(lostTrigger, "status %d without trigger %q, accepted at %s", c.read.Status, trigger.Name, trigger.End)
+		}
+		if trigger.Status == http.StatusTooManyRequests && isListed {
+			c.reportRead(refusalRecorded, "refused trigger %q is listed", trigger.Name)
+		}
+	}
+	if c.read.Status == http.StatusOK && !wasTriggered {
+		c.reportRead(untriggeredTrace, "status 200, but no trigger can have been accepted")
+	}
+}
+
+func (c *readChecker) checkEarlierReads() {
+	read := c.read
+	for _, earlier := range c.reads {
+		if earlier.Status != http.StatusOK || earlier.End >= read.Start {
+			continue
+		}
+		if read.Status == http.StatusNotFound || read.Revision < earlier.Revision ||
+			!containsAll(read.Spans, earlier.Spans) || !containsAll(read.TriggerNames, earlier.TriggerNames) ||
+			earlier.TraceStatus == "complete" && read.TraceStatus == "incomplete" {
+			c.reportRead(readRegression, "%s follows %s at %s", describeRead(read), describeRead(earlier), earlier.End)
+			return
+		}
+	}
+}
+
+func describeRead(read *readEvent) string {
+	return fmt.Sprintf("(status=%d %s revision=%d span_count=%d triggers=%v missing=%v)",
+		read.Status, read.TraceStatus, read.Revision, len(read.Spans), read.TriggerNames, read.Missing)
+}
+
+func containsAll[Element comparable](set, subset []Element) bool {
+	return !slices.ContainsFunc(subset, func(element Element) bool { return !slices.Contains(set, element) })
+}
+
+func (c *readChecker) checkSpans() {
+	digests := map[string]uint32{}
+	for _, write := range c.writes {
+		for _, sent := range write.Spans {
+			digests[sent.ID] = sent.Digest
+		}
+	}
+	for index, stored := range c.read.Spans {
+		switch digest, wasSent := digests[stored.ID]; {
+		case !wasSent:
+			c.reportRead(foreignSpan, "span %s is not part of the request", stored.ID)
+		case digest != stored.Digest:
+			c.reportRead(alteredSpan, "span %s has digest %d, expected %d", stored.ID, stored.Digest, digest)
+		case slices.Contains(c.read.Spans[:index], stored):
+			c.reportRead(duplicateSpan, "span %s is stored twice", stored.ID)
+		}
+	}
+}
+
+// checkCompleteness requires every acknowledged span of the request, whatever the time of the read: the client exports
+// OTLP spans before it triggers, and a library trace must not be complete while a visit is open.
+func (c *readChecker) checkCompleteness() {
+	read := c.read
+	if read.Status == http.StatusOK && !read.isFinished() && read.TraceStatus != "collecting" ||
+		(read.TraceStatus == "incomplete") != (len(read.Missing) > 0) {
+		c.reportRead(invalidResponse, "%s %s", describeRead(read), read.Error)
+	}
+	for _, write := range c.writes {
+		switch {
+		case !read.isFinished() || write.Status != http.StatusOK || containsAll(read.Spans, write.Spans):
+		case read.TraceStatus == "complete":
+			c.reportRead(silentlyPartial, "complete without the spans written to %s at %s; warnings=%v", write.Node, write.End, read.Warnings)
+		case write.End >= read.Start:
+		case !slices.ContainsFunc(read.Missing, func(missing missingHost) bool { return missing.Host == write.Node }):
+			c.reportRead(unlistedHost, "%s lacks the spans written to %s at %s", describeRead(read), write.Node, write.End)
+		case !c.isLossExplained(write):
+			c.reportRead(unexplainedLoss, "%s, but %s was reachable and held its spans", describeRead(read), write.Node)
+		}
+	}
+}
+
+// isLossExplained reports whether the host failed, lost its coordinators or overwrote the spans between the write and
+// the first read that showed the trace as finished.
+func (c *readChecker) isLossExplained(write *writeEvent) bool {
+	finishedAt := c.read.End
+	for _, read := range c.reads {
+		if read.isFinished() && read.End > write.End {
+			finishedAt = min(finishedAt, read.End)
+		}
+	}
+	probes := c.getProbes(write.Node, write.Start, finishedAt)
+	isUnreachable := slices.Contains(c.read.Missing, missingHost{Host: write.Node, Reason: "unreachable"})
+	return hasOutage(probes) || slices.ContainsFunc(probes, func(probe *probeEvent) bool {
+		return isUnreachable && !probe.Ready || probe.Wrapped && probe.HistorySeconds < (probe.End-write.Start).Seconds()
+	})
+}

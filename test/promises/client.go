@@ -1,0 +1,149 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dalmora-pay/retrace/sdk"
+)
+
+const (
+	probeInterval        = 250 * time.Millisecond
+	finalReadConcurrency = 64
+)
+
+type agentAddress struct{ host, url, socketPath string }
+
+type clientConfig struct {
+	recordPath              string
+	coordinatorURLs         []string
+	agents                  []agentAddress
+	readToken, triggerToken string
+	seed                    uint64
+	requestsPerSecond       uint
+	duration, drainTimeout  time.Duration
+}
+
+type agent struct {
+	agentAddress
+	provider *sdk.Provider // Nil without a socket.
+}
+
+func (a *agent) getService() string { return "service-on-" + a.host }
+
+// client generates load and records it.
+type client struct {
+	clientConfig
+	allAgents, libraryAgents []*agent
+	http                     *http.Client
+	record                   *recordWriter
+	startTime                time.Time
+}
+
+func (c *client) getElapsed() time.Duration { return time.Since(c.startTime) }
+
+func (c *client) isPastDrain() bool { return c.getElapsed() > c.duration+c.drainTimeout }
+
+// recordRun sends the load, waits for it to drain, reads every trace again from every coordinator and writes the record.
+func recordRun(ctx context.Context, config clientConfig) error {
+	c := &client{clientConfig: config, http: &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 256}}}
+	defer c.http.CloseIdleConnections()
+	connectCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for _, address := range config.agents {
+		target := &agent{agentAddress: address}
+		c.allAgents = append(c.allAgents, target)
+		if address.socketPath == "" {
+			continue
+		}
+		// Faults cause connection errors. The record has their effects.
+		target.provider = sdk.NewProvider(sdk.WithSocketPath(address.socketPath), sdk.WithServiceName(target.getService()), sdk.WithErrorHandler(func(error) {}))
+		defer target.provider.Shutdown(ctx) //nolint:errcheck // Every trigger has its answer by then.
+		if err := target.provider.WaitUntilConnected(connectCtx); err != nil {
+			return fmt.Errorf("connect to socket %s: %w", address.socketPath, err)
+		}
+		c.libraryAgents = append(c.libraryAgents, target)
+	}
+	var err error
+	if c.record, err = createRecord(config.recordPath); err != nil {
+		return err
+	}
+	c.startTime = time.Now()
+	stopProbes := c.startProbes(ctx)
+	c.readFinalTraces(ctx, c.runRequests(ctx))
+	stopProbes()
+	c.waitForPinRelease(ctx)
+	return c.record.Close()
+}
+
+func (c *client) startProbes(ctx context.Context) (stop func()) {
+	var probes sync.WaitGroup
+	running, cancel := context.WithCancel(ctx)
+	repeatProbe := func(probe func() *probeEvent) {
+		probes.Go(func() {
+			for ; running.Err() == nil; time.Sleep(probeInterval) {
+				c.record.appendEvent(event{Probe: probe()})
+			}
+		})
+	}
+	for _, target := range c.allAgents {
+		repeatProbe(func() *probeEvent { return c.probeAgent(ctx, target) })
+	}
+	for _, url := range c.coordinatorURLs {
+		repeatProbe(func() *probeEvent { return c.probeCoordinator(ctx, url) })
+	}
+	return func() {
+		cancel()
+		probes.Wait()
+	}
+}
+
+// runRequests starts requests on a schedule that never waits for the cluster, and returns their trace IDs.
+func (c *client) runRequests(ctx context.Context) []string {
+	var requests sync.WaitGroup
+	traceIDs := make([]string, int(c.duration.Seconds()*float64(c.requestsPerSecond)))
+	for index := range traceIDs {
+		time.Sleep(time.Duration(index)*time.Second/time.Duration(c.requestsPerSecond) - c.getElapsed())
+		r := newRequest(c, uint64(index))
+		traceIDs[index] = r.traceID.String()
+		requests.Go(func() { r.execute(ctx) })
+	}
+	requests.Wait()
+	return traceIDs
+}
+
+func (c *client) readFinalTraces(ctx context.Context, traceIDs []string) {
+	var readers errgroup.Group
+	readers.SetLimit(finalReadConcurrency)
+	for _, traceID := range traceIDs {
+		for _, url := range c.coordinatorURLs {
+			readers.Go(func() error {
+				for ; ; time.Sleep(probeInterval) {
+					read := c.readTrace(ctx, url, traceID)
+					read.Final = read.isFinished() || read.Status == http.StatusNotFound || c.isPastDrain()
+					if c.record.appendEvent(event{TraceID: traceID, Read: read}); read.Final {
+						return nil
+					}
+				}
+			})
+		}
+	}
+	_ = readers.Wait() // A failed read is an event, not an error.
+}
+
+func (c *client) waitForPinRelease(ctx context.Context) {
+	for _, target := range c.allAgents {
+		for ; ; time.Sleep(probeInterval) {
+			probe := c.probeAgent(ctx, target)
+			probe.Final = probe.Status == http.StatusOK && probe.PinCount == 0 || c.isPastDrain()
+			if c.record.appendEvent(event{Probe: probe}); probe.Final {
+				break
+			}
+		}
+	}
+}

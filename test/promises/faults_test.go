@@ -1,0 +1,145 @@
+package main
+
+import (
+	"encoding/json"
+	"flag"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	_ "github.com/dalmora-pay/retrace/internal/cli" // A change to the binary must invalidate cached test results.
+	"github.com/dalmora-pay/retrace/internal/localcluster"
+)
+
+var (
+	faultSeed       = flag.Uint64("seed", 1, "selects the requests and the faults")
+	faultRate       = flag.Uint("rate", 40, "requests per second")
+	faultDuration   = flag.Duration("duration", 20*time.Second, "time in which requests and faults start")
+	maxFaultTime    = flag.Duration("max-fault-time", 4*time.Second, "longest duration of one fault")
+	outputDirectory = flag.String("output-directory", "", "keep the record and the nodes' logs in this directory")
+)
+
+// fault starts a failure of one node and returns the function that ends it.
+type fault struct {
+	name  string
+	start func(*localcluster.Node) (end func())
+}
+
+func listFaults(t *testing.T, cluster *localcluster.Cluster) (agentFaults, coordinatorFaults []fault) {
+	reportError := func(err error) {
+		if err != nil {
+			t.Error(err)
+		}
+	}
+	killNodes := func(nodes ...*localcluster.Node) func() {
+		for _, node := range nodes {
+			if !node.IsRunning() {
+				t.Errorf("%s exited by itself:\n%s", node.Name, node.ReadLogTail())
+			}
+			node.Kill()
+		}
+		return func() {
+			for _, node := range nodes {
+				reportError(node.Start())
+			}
+		}
+	}
+	agentFaults = []fault{
+		{"restart", func(node *localcluster.Node) func() { return killNodes(node) }},
+		{"pause", func(node *localcluster.Node) func() {
+			node.Pause()
+			return node.Resume
+		}},
+		{"partition", func(node *localcluster.Node) func() {
+			heal, err := cluster.Partition(node)
+			if reportError(err); err != nil {
+				return func() {}
+			}
+			return heal
+		}},
+		{"empty disk", func(node *localcluster.Node) func() {
+			if node.APIURL != "" { // P6 covers the loss of a minority of disks, so an earlier loss must be repaired.
+				reportError(localcluster.WaitUntilReady(t.Context(), cluster.Coordinators...))
+			}
+			restart := killNodes(node)
+			reportError(os.RemoveAll(node.DataDirectory))
+			reportError(os.RemoveAll(node.BufferDirectory))
+			return restart
+		}},
+	}
+	restartAll := fault{"restart of all coordinators", func(*localcluster.Node) func() { return killNodes(cluster.Coordinators...) }}
+	return agentFaults, append(slices.Clone(agentFaults), restartAll)
+}
+
+// injectFaults applies one fault at a time to random nodes, and uses each kind before it repeats any.
+func injectFaults(t *testing.T, random *rand.Rand, nodes []*localcluster.Node, faults []fault) {
+	start := time.Now()
+	for {
+		for _, index := range random.Perm(len(faults)) {
+			if time.Sleep(time.Second); time.Since(start) > *faultDuration {
+				return
+			}
+			node, duration := drawElement(random, nodes), time.Duration(random.Int64N(int64(*maxFaultTime)))
+			t.Logf("%.1f s: %s on %s for %.1f s", time.Since(start).Seconds(), faults[index].name, node.Name, duration.Seconds())
+			endFault := faults[index].start(node)
+			time.Sleep(duration)
+			endFault()
+		}
+	}
+}
+
+func TestPromisesHoldWhileNodesFail(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("partitions require Linux")
+	}
+	binary, directory := filepath.Join(t.TempDir(), "retrace"), *outputDirectory
+	if directory == "" {
+		directory = t.TempDir()
+	}
+	// The race detector's shadow memory would count toward the agents' budget.
+	if output, err := exec.Command("go", "build", "-race=false", "-o", binary, "github.com/dalmora-pay/retrace/cmd/retrace").CombinedOutput(); err != nil {
+		t.Fatalf("build retrace: %v\n%s", err, output)
+	}
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{
+		Binary: binary, DataDirectory: directory, HostNames: localcluster.GetHostNames(5), BufferBytes: 8e6, Coordinators: 3, Partitionable: true,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cluster.Close()
+	config := clientConfig{
+		recordPath: filepath.Join(directory, "record.jsonl.gz"), seed: *faultSeed,
+		requestsPerSecond: *faultRate, duration: *faultDuration, drainTimeout: 2 * time.Minute,
+	}
+	for _, node := range cluster.Coordinators {
+		config.coordinatorURLs = append(config.coordinatorURLs, node.APIURL)
+	}
+	for _, node := range cluster.Agents {
+		config.agents = append(config.agents, agentAddress{host: node.Host, url: node.HTTPURL, socketPath: node.SocketPath})
+	}
+
+	var injectors sync.WaitGroup
+	agentFaults, coordinatorFaults := listFaults(t, cluster)
+	injectors.Go(func() { injectFaults(t, rand.New(rand.NewPCG(*faultSeed, 0)), cluster.Agents, agentFaults) })
+	injectors.Go(func() { injectFaults(t, rand.New(rand.NewPCG(*faultSeed, 1)), cluster.Coordinators, coordinatorFaults) })
+	err = recordRun(t.Context(), config)
+	if injectors.Wait(); err != nil {
+		t.Fatal(err)
+	}
+
+	events, err := readRecord(config.recordPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result := checkRecord(events)
+	text, _ := json.MarshalIndent(result, "", "  ")
+	if t.Logf("%s", text); len(result.Violations) > 0 {
+		t.Errorf("seed %d: expected no violation, actual %d kinds", *faultSeed, len(result.Violations))
+	}
+}

@@ -1,0 +1,161 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// requestTimeout exceeds maxAnswerTime, so that a late answer is recorded as late.
+const requestTimeout = 15 * time.Second
+
+// sendRequest performs a GET, or a POST if body is not nil. It never retries.
+func (c *client) sendRequest(ctx context.Context, node, url, token, contentType string, body []byte) (exchange, []byte) {
+	result := exchange{Node: node, Start: c.getElapsed()}
+	status, content, err := c.fetchResponse(ctx, url, token, contentType, body)
+	result.End = c.getElapsed()
+	if err != nil {
+		result.Error = err.Error()
+		return result, nil
+	}
+	if result.Status = status; status > http.StatusNotFound {
+		result.Error = string(content)
+	}
+	return result, content
+}
+
+func (c *client) fetchResponse(ctx context.Context, url, token, contentType string, body []byte) (int, []byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, bytes.NewReader(body))
+	if err != nil {
+		return 0, nil, err
+	}
+	if body != nil {
+		request.Method = http.MethodPost
+		request.Header.Set("Content-Type", contentType)
+	}
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	return response.StatusCode, content, err
+}
+
+func (c *client) postTrigger(ctx context.Context, node, url, traceID, name string) exchange {
+	body := fmt.Appendf(nil, `{"trace_id": %q, "name": %q}`, traceID, name)
+	result, _ := c.sendRequest(ctx, node, url+"/api/v1/triggers", c.triggerToken, "application/json", body)
+	return result
+}
+
+type jsonAttributes []struct {
+	Key   string
+	Value struct{ StringValue string }
+}
+
+func (attributes jsonAttributes) getValue(key string) string {
+	for _, attribute := range attributes {
+		if attribute.Key == key {
+			return attribute.Value.StringValue
+		}
+	}
+	return ""
+}
+
+// jsonTrace is the body of GET /api/v1/traces/{trace_id}.
+type jsonTrace struct {
+	Status        string
+	Revision      int
+	Triggers      []struct{ Name string }
+	Missing       []missingHost
+	Warnings      []warning
+	ResourceSpans []struct {
+		Resource   struct{ Attributes jsonAttributes }
+		ScopeSpans []struct {
+			Spans []struct {
+				spanContent
+				Attributes jsonAttributes
+			}
+		}
+	}
+}
+
+// spanContent holds the scalar fields that the client sets in a span.
+type spanContent struct {
+	TraceID, SpanID, ParentSpanID, Name string
+	Kind                                int
+	StartTimeUnixNano                   uint64 `json:",string"`
+	EndTimeUnixNano                     uint64 `json:",string"`
+}
+
+func (content spanContent) computeDigest(service, payload string) span {
+	return span{ID: content.SpanID, Digest: crc32.ChecksumIEEE(fmt.Appendln(nil, content, service, payload))}
+}
+
+// readTrace returns a read with an empty TraceStatus if the body of a 200 response is not a trace.
+func (c *client) readTrace(ctx context.Context, url, traceID string) *readEvent {
+	result, content := c.sendRequest(ctx, url, url+"/api/v1/traces/"+traceID, c.readToken, "", nil)
+	read := &readEvent{exchange: result}
+	if read.Status != http.StatusOK {
+		return read
+	}
+	var trace jsonTrace
+	if err := json.Unmarshal(content, &trace); err != nil {
+		read.Error = err.Error()
+		return read
+	}
+	read.TraceStatus, read.Revision, read.Missing, read.Warnings = trace.Status, trace.Revision, trace.Missing, trace.Warnings
+	for _, trigger := range trace.Triggers {
+		read.TriggerNames = append(read.TriggerNames, trigger.Name)
+	}
+	for _, resource := range trace.ResourceSpans {
+		service := resource.Resource.Attributes.getValue(serviceKey)
+		for _, scope := range resource.ScopeSpans {
+			for _, stored := range scope.Spans {
+				read.Spans = append(read.Spans, stored.computeDigest(service, stored.Attributes.getValue(payloadKey)))
+			}
+		}
+	}
+	return read
+}
+
+func (c *client) probeCoordinator(ctx context.Context, url string) *probeEvent {
+	result, _ := c.sendRequest(ctx, url, url+"/healthz", "", "", nil)
+	return &probeEvent{exchange: result}
+}
+
+func (c *client) probeAgent(ctx context.Context, target *agent) *probeEvent {
+	result, content := c.sendRequest(ctx, target.host, target.url+"/api/v1/status", c.triggerToken, "", nil)
+	probe := &probeEvent{exchange: result}
+	if probe.Status != http.StatusOK {
+		return probe
+	}
+	if err := json.Unmarshal(content, &probe.agentStatus); err != nil {
+		probe.Status, probe.Error = 0, err.Error()
+		return probe
+	}
+	_, metrics := c.sendRequest(ctx, target.host, target.url+"/metrics", c.triggerToken, "", nil)
+	probe.RSSBytes = parseMetric(string(metrics), "process_resident_memory_bytes")
+	probe.ProcessStart = parseMetric(string(metrics), "process_start_time_seconds")
+	readiness, _ := c.sendRequest(ctx, target.host, target.url+"/readyz", "", "", nil)
+	probe.Ready, probe.End = readiness.Status == http.StatusOK, readiness.End
+	return probe
+}
+
+// parseMetric returns the value of a metric without labels, or zero if it is absent.
+func parseMetric(metrics, name string) float64 {
+	_, rest, _ := strings.Cut(metrics, "\n"+name+" ")
+	text, _, _ := strings.Cut(rest, "\n")
+	value, _ := strconv.ParseFloat(text, 64)
+	return value
+}

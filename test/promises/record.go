@@ -1,0 +1,147 @@
+package main
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+)
+
+// event is one line of a record, which is gzip-compressed JSON Lines. Exactly one pointer is set.
+type event struct {
+	TraceID string        `json:"trace_id,omitempty"`
+	Write   *writeEvent   `json:"write,omitempty"`
+	Trigger *triggerEvent `json:"trigger,omitempty"`
+	Read    *readEvent    `json:"read,omitempty"`
+	Probe   *probeEvent   `json:"probe,omitempty"`
+}
+
+// exchange is one request and its response. Times are on the client's monotonic clock, from the start of the run.
+type exchange struct {
+	Node   string        `json:"node"` // An agent's host name or a coordinator's URL.
+	Start  time.Duration `json:"start_ns"`
+	End    time.Duration `json:"end_ns"`
+	Status int           `json:"status"` // The HTTP status or the library's equivalent. Zero if there was no response.
+	Error  string        `json:"error,omitempty"`
+}
+
+// span identifies a span and its content.
+type span struct {
+	ID     string `json:"id"`
+	Digest uint32 `json:"digest"`
+}
+
+// writeEvent is the submission of spans to one host. Status 200 means that the host has them.
+type writeEvent struct {
+	exchange
+	Library bool   `json:"library,omitempty"`
+	Spans   []span `json:"spans"`
+}
+
+// triggerEvent is one trigger. Its name is unique within the trace, so a read shows which triggers were recorded.
+type triggerEvent struct {
+	exchange
+	Name string `json:"name"`
+}
+
+// readEvent is one GET of a trace.
+type readEvent struct {
+	exchange
+	Final        bool          `json:"final,omitempty"` // The last read of this trace from this coordinator.
+	TraceStatus  string        `json:"trace_status,omitempty"`
+	Revision     int           `json:"revision,omitempty"`
+	TriggerNames []string      `json:"trigger_names,omitempty"`
+	Missing      []missingHost `json:"missing,omitempty"`
+	Warnings     []warning     `json:"warnings,omitempty"`
+	Spans        []span        `json:"spans,omitempty"`
+}
+
+func (read *readEvent) isFinished() bool {
+	return read.TraceStatus == "complete" || read.TraceStatus == "incomplete"
+}
+
+type missingHost struct {
+	Host   string `json:"host"`
+	Reason string `json:"reason"`
+}
+
+type warning struct {
+	Kind string `json:"kind"`
+	Host string `json:"host,omitempty"`
+}
+
+// probeEvent is a periodic sample of a node. The checker learns of faults only from these.
+type probeEvent struct {
+	exchange
+	agentStatus
+	Final    bool    `json:"final,omitempty"` // The last sample of an agent, after the drain.
+	Ready    bool    `json:"ready,omitempty"`
+	RSSBytes float64 `json:"rss_bytes,omitempty"`
+	// ProcessStart is the metric process_start_time_seconds, which reveals a restart between two samples.
+	ProcessStart float64 `json:"process_start,omitempty"`
+}
+
+// agentStatus is part of an agent's GET /api/v1/status.
+type agentStatus struct {
+	BufferBytes    float64 `json:"buffer_bytes,omitempty"`
+	HistorySeconds float64 `json:"history_s,omitempty"`
+	Wrapped        bool    `json:"wrapped,omitempty"`
+	PinCount       int     `json:"pin_count,omitempty"`
+	PinnedBytes    int     `json:"pinned_bytes,omitempty"`
+}
+
+// recordWriter appends events to a file. It is safe for concurrent use.
+type recordWriter struct {
+	mutex      sync.Mutex
+	file       *os.File
+	compressor *gzip.Writer
+	err        error // The first write error.
+}
+
+func createRecord(path string) (*recordWriter, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	compressor, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // It fails only for an invalid level.
+	return &recordWriter{file: file, compressor: compressor}, nil
+}
+
+func (w *recordWriter) appendEvent(e event) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.err == nil {
+		w.err = json.NewEncoder(w.compressor).Encode(e)
+	}
+}
+
+// Close flushes the record and returns any error of an earlier write.
+func (w *recordWriter) Close() error {
+	return errors.Join(w.err, w.compressor.Close(), w.file.Close())
+}
+
+func readRecord(path string) ([]event, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decompressor, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, fmt.Errorf("read record %s: %w", path, err)
+	}
+	var events []event
+	for decoder := json.NewDecoder(decompressor); ; {
+		var e event
+		if err := decoder.Decode(&e); errors.Is(err, io.EOF) {
+			return events, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("read event %d of record %s: %w", len(events), path, err)
+		}
+		events = append(events, e)
+	}
+}
