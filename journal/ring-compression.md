@@ -58,3 +58,12 @@ small to fill a block, so production may see less than 60 s.
 A hot 64 MB host in `storm.yaml` at 50,000 triggers/s holds 4.1 s, where `hot_wrap_s` is 8 s. Queues and pins take a
 quarter of so small a budget, the payload is incompressible, and the OTLP framing and the fragment of a 165-byte visit
 are about as large as its spans.
+
+## Triggered spans are compressed twice
+
+In `full-size-traces.yaml` every request is triggered. With 6 hosts at 3,750 visits/s each (shared machine, one run), an
+agent spent 51 µs per 5 KB visit: 13% to compress the pin's block, 12% to compress the same spans for the ring, and 21%
+in system calls. A run with `--ring-compression none` took 50 µs, which is within the noise.
+
+Sealing could discard the spans of a trace that has had a final release. That was not built: such a release also answers
+a reminder for a trace that retention has expired, and the ring's copy is what lets a new trigger store it again.
