@@ -42,7 +42,7 @@ only also costs one or two hash probes per trace on every agent: 4,000 to 7,918 
 ## Decision
 
 Traversal. Within one region it is the fastest at 4,000 hosts, and sends a fifth of the bytes of a broadcast. Most of
-the broadcast's latency is its interval (50 ms, and 200 ms at 4,000 hosts); a shorter one costs a reply from every
+the broadcast's latency is its interval (then 50 ms, and 200 ms at 4,000 hosts); a shorter one costs a reply from every
 agent each time.
 
 The root hint lowers p99 by 10 to 26%, less than the halving that we guessed: a random leaf is close to the root, and

@@ -49,13 +49,7 @@ func (m *Manifest) Finish(findings Findings) {
 			}
 		}
 	}
-	for _, host := range m.Progress.Unverified {
-		if host.Required {
-			m.addMissing(Missing{host.Name, host.Reason, host.Confirmed, "no proof that the host lost no span"})
-		} else {
-			m.Warnings = append(m.Warnings, Warning{Kind: WarningHostUnverified, Host: host.Name})
-		}
-	}
+	m.addUnverifiedHosts()
 	m.Status = model.StatusIncomplete
 	if len(m.Missing) == 0 {
 		m.Status = model.StatusComplete
@@ -67,6 +61,18 @@ func (m *Manifest) Finish(findings Findings) {
 // HasConfirmedLoss reports whether a host that is known to be on the request's path is missing.
 func (m *Manifest) HasConfirmedLoss() bool {
 	return slices.ContainsFunc(m.Missing, func(missing Missing) bool { return missing.Confirmed })
+}
+
+func (m *Manifest) addUnverifiedHosts() {
+	earlier := m.Missing // Unverified hosts are distinct and may be many, so only these entries can repeat one.
+	for _, host := range m.Progress.Unverified {
+		missing := Missing{host.Name, host.Reason, host.Confirmed, "no proof that the host lost no span"}
+		if !host.Required {
+			m.Warnings = append(m.Warnings, Warning{Kind: WarningHostUnverified, Host: host.Name})
+		} else if !slices.ContainsFunc(earlier, missing.isSameEntry) {
+			m.Missing = append(m.Missing, missing)
+		}
+	}
 }
 
 func (m *Manifest) addHostLosses(host *Host) {
@@ -118,10 +124,13 @@ func explainUnmatchedCall(call UnmatchedCall) Missing {
 	}
 }
 
+func (m Missing) isSameEntry(other Missing) bool {
+	return m.Host == other.Host && m.Reason == other.Reason
+}
+
 // addMissing keeps one entry for each host and reason.
 func (m *Manifest) addMissing(missing Missing) {
-	isListed := func(listed Missing) bool { return listed.Host == missing.Host && listed.Reason == missing.Reason }
-	if !slices.ContainsFunc(m.Missing, isListed) {
+	if !slices.ContainsFunc(m.Missing, missing.isSameEntry) {
 		m.Missing = append(m.Missing, missing)
 	}
 }

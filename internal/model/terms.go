@@ -24,6 +24,8 @@ const (
 	TermTrigger
 	// TermError has an empty value. Some span has status ERROR.
 	TermError
+	// TermLastPass has an empty value. A new leader finds by it the finished traces that await their last broadcast.
+	TermLastPass
 )
 
 // Terms is an encoded list of search terms: for each, the kind, the value's length as a uvarint, and the value.

@@ -248,3 +248,15 @@ func TestFreshClusterCompletesOldAndLongSpans(t *testing.T) {
 		t.Errorf("expected one parent_not_found warning, actual %+v", trace.Warnings)
 	}
 }
+
+func TestLastPassSurvivesCoordinatorRestart(t *testing.T) {
+	t.Parallel()
+	cluster, id := startCollectionCluster(t), newTraceID()
+	sendTraces(t, cluster.Agents[0], buildTraces(id, "front", testSpan{name: "root", id: 1}))
+	first := cluster.collectTrace(t, id)
+	cluster.Coordinators[0].Kill()
+	sendTraces(t, cluster.Agents[1], buildTraces(id, "back", testSpan{name: "late", id: 2, parentID: 1}))
+	requireNoError(t, cluster.Coordinators[0].Start())
+	cluster.waitForRevision(t, id, first.Revision+1)
+	requireTrace(t, waitForTrace(t, cluster.Coordinators[0], id), client.StatusComplete, "root", "late")
+}

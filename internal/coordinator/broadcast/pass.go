@@ -19,6 +19,8 @@ type Pass struct {
 	replies       []reply      // Indexed by slot.
 	order         []orderEntry // In descending order of horizon, so unanswered hosts are first.
 	expectedCount int
+	// sortedExpectedCount is expectedCount at the last sort. Late replies sort again each time that it halves.
+	sortedExpectedCount int
 }
 
 type replyState uint8
@@ -39,6 +41,9 @@ type orderEntry struct {
 	horizon time.Duration
 	slot    int32
 }
+
+// ExpectsReplies reports whether a host that was responsive when the pass was sent has not replied.
+func (p *Pass) ExpectsReplies() bool { return p.expectedCount > 0 }
 
 func (p *Pass) getReply(slot int32) reply {
 	if int(slot) >= len(p.replies) {
@@ -71,10 +76,13 @@ func (p *Pass) recordReply(slot int32, horizon time.Duration) {
 	if previous != replyReceived {
 		p.setReply(slot, reply{state: replyReceived, horizon: horizon})
 	}
+	if p.expectedCount < p.sortedExpectedCount && p.expectedCount <= p.sortedExpectedCount/2 {
+		p.sortReplies()
+	}
 }
 
 func (p *Pass) sortReplies() {
-	p.ShortestHistory = model.UnlimitedAge
+	p.ShortestHistory, p.sortedExpectedCount = model.UnlimitedAge, p.expectedCount
 	p.order = make([]orderEntry, 0, len(p.replies))
 	for slot, reply := range p.replies {
 		if reply.state != replyNotRequested {

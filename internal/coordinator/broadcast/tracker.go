@@ -20,7 +20,7 @@ import (
 const (
 	// Every host replies to every pass, so the interval grows by baseInterval for each hostsPerInterval hosts.
 	baseInterval     = 50 * time.Millisecond
-	hostsPerInterval = 1024
+	hostsPerInterval = 512
 	// PassTimeout ends a pass that a few expected hosts have not answered. A later reply still counts as proof.
 	PassTimeout = time.Second
 	// A pass that lacks more than one reply, plus one for each hostsPerStraggler hosts, runs until ReplyTimeout. The
@@ -136,8 +136,8 @@ func (t *Tracker) PopEnded(now time.Duration) *Pass {
 }
 
 // Suspects yields every host for which the ended passes may lack proof from since on: GetProvenTime is before the last
-// pass, or FindLoss finds an interval. It may yield other hosts too, and one host several times.
-func (t *Tracker) Suspects(passes []*Pass, since time.Duration) iter.Seq[model.HostKey] {
+// pass, or FindLoss finds an interval after lossesSince. It may yield other hosts too, and one host several times.
+func (t *Tracker) Suspects(passes []*Pass, since, lossesSince time.Duration) iter.Seq[model.HostKey] {
 	return func(yield func(model.HostKey) bool) {
 		provenTime := since
 		for _, pass := range passes {
@@ -153,7 +153,7 @@ func (t *Tracker) Suspects(passes []*Pass, since time.Duration) iter.Seq[model.H
 		}
 		t.sortLosses()
 		for _, slot := range t.lossOrder {
-			if t.hosts[slot].sortKey <= since || !yield(t.hosts[slot].key) {
+			if t.hosts[slot].sortKey <= lossesSince || !yield(t.hosts[slot].key) {
 				return
 			}
 		}

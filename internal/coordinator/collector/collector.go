@@ -78,6 +78,7 @@ func Start(options Options, goroutines *sync.WaitGroup) *Collector {
 	options.Admission.ResetBacklog(time.Since(options.AdmissionEpoch), admission.Backlog{ActiveTraces: len(pending)})
 	goroutines.Go(func() { loop.run(pending) })
 	goroutines.Go(func() { loop.loader.run(ctx) })
+	goroutines.Go(func() { loop.loader.resumeLastPasses(ctx, loop.engine.GetLastPassWindow()) })
 	goroutines.Go(func() { collector.intake.runProposer(ctx) })
 	return collector
 }

@@ -65,7 +65,7 @@ type Options struct {
 	LastPassDelay time.Duration
 	// MaxTraceBytes caps the uncompressed spans of one trace (model.MaxTraceBytes).
 	MaxTraceBytes uint64
-	// GetWallTime supplies the time that a manifest displays (time.Now). No decision depends on it.
+	// GetWallTime supplies the time that a manifest displays (time.Now). No status depends on it.
 	GetWallTime func() time.Time
 }
 

@@ -39,12 +39,40 @@ type lastPassEntry struct {
 	peersEnd     uint32
 }
 
-func (e *Engine) scheduleLastPass(t *trace) {
+// GetLastPassWindow returns the age of the oldest trigger whose last pass an earlier leader may not have completed.
+func (e *Engine) GetLastPassWindow() time.Duration {
+	return e.options.LastPassDelay + broadcast.ReplyTimeout
+}
+
+// ResumeLastPass schedules the last pass of a trace that an earlier leader finished. revisions are those of a trace
+// that has model.TermLastPass, and need no data.
+func (e *Engine) ResumeLastPass(now time.Duration, id model.TraceID, revisions []model.Revision) {
+	e.setTime(now)
+	stored, isValid := decodeLastManifest(revisions)
+	if !isValid || e.traces[id] != nil {
+		return
+	}
+	// These times are estimates from the earlier leader's wall clock. They affect no status.
+	header := &revisions[len(revisions)-1].Header
+	triggeredAt := now - max(e.options.GetWallTime().Sub(time.UnixMicro(header.AcceptedAtUnixMicro)), 0)
+	duration := time.Duration(min(header.EndUnixNano-header.StartUnixNano, uint64(time.Hour)))
+	e.scheduleLastPass(id, triggeredAt, triggeredAt-duration-e.options.SettleWindow, func(peers []uint32) []uint32 {
+		for _, host := range stored.Hosts {
+			if !slices.Contains(stored.Progress.AwaitedHosts, host.Name) {
+				peers = append(peers, e.getPeer(model.HashHostName(host.Name), host.Name).number)
+			}
+		}
+		return peers
+	})
+}
+
+// scheduleLastPass adds an entry. appendWatchers appends the numbers of the peers that watch the trace.
+func (e *Engine) scheduleLastPass(id model.TraceID, triggeredAt, requestStart time.Duration, appendWatchers func([]uint32) []uint32) {
 	queue := &e.lastPasses
 	if len(queue.waiting) == 0 {
 		queue.waiting, queue.nextSlot = make(map[int64]*lastPassBatch), int64(e.now/lastPassResolution)
 	}
-	deadline := max(t.triggeredAt+e.options.LastPassDelay, e.now+broadcast.PassTimeout)
+	deadline := max(triggeredAt+e.options.LastPassDelay, e.now+broadcast.PassTimeout)
 	slot := int64(deadline/lastPassResolution) + 1
 	batch := queue.waiting[slot]
 	if batch == nil {
@@ -52,13 +80,9 @@ func (e *Engine) scheduleLastPass(t *trace) {
 		queue.waiting[slot] = batch
 	}
 	entry := lastPassEntry{
-		id: t.id, requestStart: int32((t.requestStart-e.startedAt)/lastPassResolution - 1), peersStart: uint32(len(batch.peers)),
+		id: id, requestStart: int32((requestStart-e.startedAt)/lastPassResolution - 1), peersStart: uint32(len(batch.peers)),
 	}
-	for _, m := range t.members {
-		if m.hasAge && !m.isAwaited() {
-			batch.peers = append(batch.peers, m.peer.number)
-		}
-	}
+	batch.peers = appendWatchers(batch.peers)
 	entry.peersEnd = uint32(len(batch.peers))
 	batch.entries = append(batch.entries, entry)
 	e.stats.LastPassBacklog++

@@ -13,6 +13,17 @@ import (
 // because an unlisted one might be.
 const maxUnverifiedHosts = 256
 
+// unknownRequestAge is how far back loss intervals count for a request whose start is lost.
+const unknownRequestAge = 70 * time.Second
+
+// lacksRequestStart reports whether the trace is incomplete in a way that may hide its earliest records.
+func (t *trace) lacksRequestStart() bool {
+	const hidingFlags = manifest.HostRecordsDropped | manifest.HostHistoryExpired | manifest.HostBufferLost
+	return t.flags&manifest.TraceRootFound == 0 && t.graph.unmatchedCount > 0 ||
+		!slices.ContainsFunc(t.members, func(m *member) bool { return m.SummaryTag != 0 }) ||
+		slices.ContainsFunc(t.members, func(m *member) bool { return m.Flags&hidingFlags != 0 })
+}
+
 // explainUnmatchedCall returns why the peer of an edge may lack its end, or the empty reason.
 func (e *Engine) explainUnmatchedCall(t *trace, edge *edge) model.Reason {
 	// A call precedes its visit by an unknown time in a queue. Until the delay, the caller's update may be in flight.
@@ -78,18 +89,21 @@ func (e *Engine) listUnmatchedCalls(t *trace) []manifest.UnmatchedCall {
 // listUnverifiedHosts returns the hosts that have not proved that they lost nothing of a trace with a current pass.
 func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.UnverifiedHost {
 	var hosts []manifest.UnverifiedHost
-	hasSpans := false
+	hasSpans := slices.ContainsFunc(t.members, func(m *member) bool { return m.SpanCount > 0 })
+	lossesSince := t.requestStart
+	if t.lacksRequestStart() {
+		lossesSince -= unknownRequestAge
+	}
 	for _, m := range t.members {
-		hasSpans = hasSpans || m.SpanCount > 0
 		t.isAgeUnknown = t.isAgeUnknown || m.SummaryTag != 0 && !m.hasAge
 		if m.isAwaited() {
 			continue // The manifest lists it as unreachable.
 		}
-		if reason := e.verifyMember(t, m); reason != "" {
+		if reason := e.verifyMember(t, m, lossesSince); reason != "" {
 			hosts = append(hosts, manifest.UnverifiedHost{Name: m.Name, Reason: reason, Confirmed: true, Required: true})
 		}
 	}
-	hosts = append(hosts, e.listUnnamedHosts(t, hasGap || !hasSpans || t.flags&manifest.TraceProducerSpan != 0)...)
+	hosts = append(hosts, e.listUnnamedHosts(t, lossesSince, hasGap || !hasSpans || t.flags&manifest.TraceProducerSpan != 0)...)
 	if t.wasVerified {
 		return t.mergeStoredUnverified(hosts)
 	}
@@ -98,8 +112,8 @@ func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.Unverifie
 
 // verifyMember returns why a member may have lost a part of the trace without a record of it. The pin is the proof from
 // the member's horizon on, and the passes before the pin are the proof up to it.
-func (e *Engine) verifyMember(t *trace, m *member) model.Reason {
-	if reason := e.verifyReply(t, m.peer.key); reason != "" {
+func (e *Engine) verifyMember(t *trace, m *member, lossesSince time.Duration) model.Reason {
+	if reason := e.verifyReply(t, m.peer.key, lossesSince); reason != "" {
 		return reason
 	}
 	if m.SummaryTag == 0 && t.isAgeUnknown && !t.wasVerified {
@@ -112,23 +126,23 @@ func (e *Engine) verifyMember(t *trace, m *member) model.Reason {
 }
 
 // verifyReply returns a reason if the host has not answered the last pass or reports a loss during the request.
-func (e *Engine) verifyReply(t *trace, key model.HostKey) model.Reason {
+func (e *Engine) verifyReply(t *trace, key model.HostKey, lossesSince time.Duration) model.Reason {
 	if e.broadcasts.IsUnanswered(t.passes[len(t.passes)-1], key) {
 		return model.ReasonUnreachable
 	}
-	return e.findLoss(t, key, t.requestStart)
+	return e.findLoss(t, key, lossesSince)
 }
 
 // listUnnamedHosts returns the unverified hosts that are not members.
-func (e *Engine) listUnnamedHosts(t *trace, areAllRequired bool) []manifest.UnverifiedHost {
+func (e *Engine) listUnnamedHosts(t *trace, lossesSince time.Duration, areAllRequired bool) []manifest.UnverifiedHost {
 	var hosts []manifest.UnverifiedHost
 	var visited keyIndex
-	for key := range e.broadcasts.Suspects(t.passes, t.requestStart) {
+	for key := range e.broadcasts.Suspects(t.passes, t.requestStart, lossesSince) {
 		host := e.fleet.Resolve(key)
 		if _, isNew := visited.addKey(uint64(key)); !isNew || host == nil || t.findMember(key) != nil {
 			continue
 		}
-		reason, isLeaderLate := e.verifyUnnamedHost(t, key)
+		reason, isLeaderLate := e.verifyUnnamedHost(t, key, lossesSince)
 		if reason == "" {
 			continue
 		}
@@ -147,8 +161,8 @@ func (e *Engine) listUnnamedHosts(t *trace, areAllRequired bool) []manifest.Unve
 
 // verifyUnnamedHost returns why a host that is not a member lacks proof. isLeaderLate says that the host's history
 // expired while the trace waited for a pass, so it may have held spans when the trigger was accepted.
-func (e *Engine) verifyUnnamedHost(t *trace, key model.HostKey) (reason model.Reason, isLeaderLate bool) {
-	if reason = e.verifyReply(t, key); reason != "" {
+func (e *Engine) verifyUnnamedHost(t *trace, key model.HostKey, lossesSince time.Duration) (reason model.Reason, isLeaderLate bool) {
+	if reason = e.verifyReply(t, key, lossesSince); reason != "" {
 		return reason, false
 	}
 	provenTime := e.broadcasts.GetProvenTime(t.passes, key, t.requestStart)
@@ -188,6 +202,12 @@ func (t *trace) mergeStoredUnverified(current []manifest.UnverifiedHost) []manif
 	return merged
 }
 
+// areRepliesInFlight is a constant-time test for the common reason why awaitReplies would wait.
+func (e *Engine) areRepliesInFlight(t *trace) bool {
+	last := t.passes[len(t.passes)-1]
+	return last.ExpectsReplies() && e.getRealTime()-last.SentAt < e.options.HeartbeatTimeout
+}
+
 // awaitReplies reports whether the trace waits for an unverified host to answer a pass, and repeats the pass if the
 // host can answer. A host that misses heartbeats delays only the traces that require it.
 func (e *Engine) awaitReplies(t *trace, hosts []manifest.UnverifiedHost) bool {
@@ -214,7 +234,7 @@ func (e *Engine) awaitReplies(t *trace, hosts []manifest.UnverifiedHost) bool {
 
 // hasDownHost reports whether a host that did not answer the trace's last pass is down.
 func (e *Engine) hasDownHost(t *trace) bool {
-	for key := range e.broadcasts.Suspects(t.passes[max(len(t.passes)-1, 0):], e.getRealTime()) {
+	for key := range e.broadcasts.Suspects(t.passes[max(len(t.passes)-1, 0):], e.getRealTime(), e.getRealTime()) {
 		if e.isDown(key) {
 			return true
 		}

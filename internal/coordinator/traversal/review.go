@@ -179,6 +179,9 @@ func (e *Engine) tryFinish(t *trace, isInDoubt, hasLoss bool) bool {
 		e.joinPass(t)
 		return false
 	}
+	if isInDoubt && e.areRepliesInFlight(t) {
+		return false
+	}
 	isClean := !isInDoubt && !hasLoss && t.isQuiescent() && t.load == loadNotStarted
 	if !isClean && !e.prepareStore(t) {
 		return false

@@ -85,6 +85,9 @@ func (c *simulatedCluster) electLeader() {
 		for _, trigger := range c.traces[id].pending {
 			c.engine.AddTrigger(c.getEngineTime(), id, c.traces[id].triggerIndex, trigger, true)
 		}
+		if revisions := c.traces[id].revisions; len(revisions) > 0 && revisions[len(revisions)-1].Header.Terms.Contains(model.TermLastPass, nil) {
+			c.engine.ResumeLastPass(c.getEngineTime(), id, revisions)
+		}
 	}
 }
 

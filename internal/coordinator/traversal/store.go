@@ -67,7 +67,15 @@ func (e *Engine) storeFinishedRevision(t *trace, findings manifest.Findings, unv
 	e.manifest.Progress.Unverified = unverified
 	e.manifest.Finish(findings)
 	if t.needsSettling() || len(unverified) > 0 || !t.isQuiescent() {
-		e.scheduleLastPass(t)
+		t.addTerm(model.TermLastPass, nil)
+		e.scheduleLastPass(t.id, t.triggeredAt, t.requestStart, func(peers []uint32) []uint32 {
+			for _, m := range t.members {
+				if m.hasAge && !m.isAwaited() {
+					peers = append(peers, m.peer.number)
+				}
+			}
+			return peers
+		})
 	}
 	e.storeRevision(t)
 }
