@@ -36,21 +36,24 @@ func (a *Assembler) Assemble(id model.TraceID, stored model.StoredTrace) (*clien
 		return nil, nil
 	}
 	a.reset()
-	latest, hosts, revisionNumber := manifest.Manifest{Evidence: manifest.EvidenceInferred}, []client.Host{}, 0
+	latest, hosts := manifest.Manifest{Evidence: manifest.EvidenceInferred}, []client.Host{}
+	// A traversal that meets no host of an earlier one starts again at revision 1 and lists only its own triggers.
+	var triggers []model.Trigger
 	for _, revision := range stored.Revisions {
 		var err error
-		revisionNumber = int(revision.Header.Revision)
 		if latest, err = manifest.Decode(revision.Manifest); err == nil {
 			hosts = listHosts(latest.Hosts, hosts)
 			err = a.addSpans(revision.Data, hosts[:len(latest.Hosts)])
 		}
 		if err != nil {
-			return nil, fmt.Errorf("assemble revision %d of trace %s: %w", revisionNumber, id, err)
+			return nil, fmt.Errorf("assemble revision %d of trace %s: %w", revision.Header.Revision, id, err)
 		}
+		triggers = mergeTriggers(triggers, latest.Triggers)
 	}
 	a.protobuf = a.builder.AppendRequest(a.protobuf[:0])
-	trace := describeTrace(&latest, stored.Pending)
-	trace.TraceID, trace.Revision, trace.Hosts, trace.Protobuf = id, revisionNumber, hosts, a.protobuf
+	trace := describeTrace(&latest, len(stored.Pending) > 0)
+	trace.Triggers = convertTriggers(mergeTriggers(triggers, stored.Pending))
+	trace.TraceID, trace.Revision, trace.Hosts, trace.Protobuf = id, len(stored.Revisions), hosts, a.protobuf
 	return trace, nil
 }
 
@@ -107,16 +110,15 @@ func (a *Assembler) addSpans(data []model.HostData, hosts []client.Host) error {
 	return nil
 }
 
-func describeTrace(latest *manifest.Manifest, pending []model.Trigger) *client.Trace {
+func describeTrace(latest *manifest.Manifest, isPending bool) *client.Trace {
 	trace := &client.Trace{
 		Status:    client.StatusCollecting,
 		Evidence:  string(latest.Evidence),
 		Broadcast: latest.Broadcast,
-		Triggers:  listTriggers(latest.Triggers, pending),
 		Missing:   []client.Missing{},
 		Warnings:  []client.Warning{},
 	}
-	if len(pending) > 0 || latest.Status == model.StatusCollecting {
+	if isPending || latest.Status == model.StatusCollecting {
 		return trace
 	}
 	trace.Status, trace.FinishedAt = latest.Status.String(), convertTime(latest.StoredAtUnixMicro)
@@ -134,12 +136,16 @@ func describeTrace(latest *manifest.Manifest, pending []model.Trigger) *client.T
 	return trace
 }
 
-func listTriggers(stored, pending []model.Trigger) []client.Trigger {
-	for _, trigger := range pending {
+func mergeTriggers(merged, added []model.Trigger) []model.Trigger {
+	for _, trigger := range added {
 		if trigger.Name != "" {
-			stored = model.MergeTrigger(stored, trigger)
+			merged = model.MergeTrigger(merged, trigger)
 		}
 	}
+	return merged
+}
+
+func convertTriggers(stored []model.Trigger) []client.Trigger {
 	triggers := make([]client.Trigger, len(stored))
 	for index, trigger := range stored {
 		triggers[index] = client.Trigger{Name: trigger.Name, Host: trigger.Host, AcceptedAt: convertTime(trigger.AcceptedAtUnixMicro)}

@@ -75,6 +75,16 @@ func TestPendingTriggerMakesAFinishedTraceCollecting(t *testing.T) {
 	}
 }
 
+func TestIndependentRevisionKeepsEarlierTriggersAndRaisesTheNumber(t *testing.T) {
+	independent := manifest.Manifest{Status: model.StatusComplete, Evidence: manifest.EvidenceExact, Triggers: []model.Trigger{{Name: "error", Host: "b"}}}
+	trace, err := new(Assembler).Assemble(model.TraceID{1}, model.StoredTrace{Revisions: []model.Revision{
+		buildRevision(1, nil), buildRevision(2, nil), {Header: model.TraceHeader{Revision: 1}, Manifest: independent.Append(nil)},
+	}})
+	if err != nil || trace.Revision != 3 || len(trace.Triggers) != 2 || trace.Status != client.StatusComplete {
+		t.Fatalf("got %+v, %v; expected the complete revision 3 with the triggers slow and error", trace, err)
+	}
+}
+
 func TestDamagedRevisionIsAnErrorAndNotAPartialTrace(t *testing.T) {
 	truncated := buildData(0, "web", "x")
 	truncated.Blocks = truncated.Blocks[:len(truncated.Blocks)-1]

@@ -40,7 +40,8 @@ const (
 	ReportPinCapacity
 	// ReportSizeLimit says that spans or breadcrumbs were not pinned because the trace passed a size cap.
 	ReportSizeLimit
-	// ReportPreviouslyStored says that an earlier pin of this trace on this host had a final release.
+	// ReportPreviouslyStored says that the trace may have a revision: an earlier pin on this host had a final release,
+	// or this pin was requested for an earlier trigger.
 	ReportPreviouslyStored
 	// ReportSummaryTruncated says that an older part of the summary was evicted, so the counts are lower bounds.
 	ReportSummaryTruncated

@@ -91,6 +91,15 @@ func TestFinalReleaseKeepsPinThatItDoesNotCover(t *testing.T) {
 	f.requireNoPins()
 }
 
+func TestLaterTriggerBeforeReleaseReportsThatTheTraceMayBeStored(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	f.addVisit(id, 1, 1, 100)
+	f.pinTrace(id)
+	requireEqual(t, "flags for the same trigger", model.ReportAnswer, f.pinTrace(id).Flags)
+	later := f.Pin(&model.PinRequest{TraceID: id, TriggerIndex: 2})
+	requireEqual(t, "flags for a later trigger", model.ReportAnswer|model.ReportPreviouslyStored, later.Flags)
+}
+
 func TestFirmPinRemindsUntilReleased(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
 	expected := f.addVisit(id, 1, 1, 100)

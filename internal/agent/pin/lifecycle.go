@@ -61,6 +61,9 @@ func (t *Table) ResolveProvisional(id model.TraceID, outcome model.Outcome) {
 func (t *Table) Pin(request *model.PinRequest) *model.Report {
 	x, index := &t.current, t.openFirmPin(request.TraceID)
 	if request.TriggerIndex > x.triggerIndex {
+		if x.triggerIndex != 0 {
+			x.flags |= model.ReportPreviouslyStored // The final release for the earlier trigger may be lost or delayed.
+		}
 		x.triggerIndex, x.modified = request.TriggerIndex, true
 	}
 	if !t.refreshAndCommit(index) {
