@@ -7,9 +7,10 @@ import (
 
 // Recovery is the outcome of a forced recovery for one Raft group.
 type Recovery struct {
-	Group  string `json:"group"`
-	Action string `json:"action"`
-	Source string `json:"source,omitempty"` // The coordinator whose log was adopted.
+	Group     string `json:"group"`
+	Action    string `json:"action"`
+	Source    string `json:"source,omitempty"` // The coordinator whose log was adopted.
+	LostBytes int64  `json:"lost_bytes"`       // Stored segments that no replica held and that were given up.
 }
 
 // Initialize creates a cluster from the coordinator's --peers. A count of zero selects the default.
@@ -39,7 +40,8 @@ func (c *Client) DecommissionHost(ctx context.Context, name string) error {
 }
 
 // ForceRecovery restarts the Raft groups that wait for a replica which will not return, from the newest log of a
-// majority. With acceptDataLoss it also recovers a group from a minority, which may lose accepted triggers.
+// majority. With acceptDataLoss it also recovers a group from a minority, which may lose accepted triggers,
+// and gives up the stored segments that no replica holds.
 func (c *Client) ForceRecovery(ctx context.Context, acceptDataLoss bool) ([]Recovery, error) {
 	var result struct{ Groups []Recovery }
 	err := c.callAdmin(ctx, "force-recovery", map[string]any{"accept_data_loss": acceptDataLoss}, &result)

@@ -7,7 +7,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Triggers get no answer. Run `retrace status` and look for a shard without a leader."}
       - alert: RetraceStoredDataLost
-        expr: retrace_store_lost_bytes > 0
+        expr: max by (shard) (retrace_store_lost_bytes) > 0 or min by (shard) (min_over_time(retrace_store_missing_bytes[5m])) > 0
         labels: {severity: critical}
         annotations: {summary: "No replica of shard {{ $labels.shard }} has a valid copy of some segments."}
       - alert: RetraceStorageFull

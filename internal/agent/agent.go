@@ -48,7 +48,7 @@ func Start(config Config, logger *slog.Logger, registry *prometheus.Registry) (*
 	a.pipeline.evaluator = rules.NewEvaluator(a.dispatcher)
 	a.pipeline.library = librarySink{pipeline: &a.pipeline, sources: map[*otlp.Source]checkedSource{}}
 	for _, start := range []func() error{
-		a.config.complete, a.loadRules, a.startForwarder, a.openBuffer, a.startUplink, a.startDispatcher, a.startServers,
+		a.config.complete, a.loadRules, a.startForwarder, a.openBuffer, a.openQueues, a.startDispatcher, a.startServers, a.startUplink,
 	} {
 		if err := start(); err != nil {
 			return nil, errors.Join(err, a.Close())
@@ -126,8 +126,8 @@ func (a *Agent) openBuffer() (err error) {
 	return nil
 }
 
-// startUplink opens the producer queues first, so that no answer omits the records that a restart recovers.
-func (a *Agent) startUplink() error {
+// openQueues also creates the uplink, which holds triggers until it is started.
+func (a *Agent) openQueues() error {
 	network, err := transport.New(a.config.Transport, transport.RoleAgent)
 	if err != nil {
 		return err
@@ -154,7 +154,6 @@ func (a *Agent) startUplink() error {
 	if err != nil {
 		return fmt.Errorf("open --socket: %w", err)
 	}
-	a.uplink.Start()
 	a.closers = append(a.closers, a.pipeline.queues.Close, func() error { a.uplink.Close(); return nil })
 	return nil
 }
@@ -169,5 +168,13 @@ func (a *Agent) startDispatcher() error {
 	var runner sync.WaitGroup
 	runner.Go(func() { a.dispatcher.Run(ctx, submit, holdsSpans) })
 	a.closers = append(a.closers, func() error { cancel(); runner.Wait(); return nil })
+	return nil
+}
+
+// startUplink first lets running services connect. One that started before this host's first agent, or whose queue
+// was deleted, has records that the agent cannot know of until then.
+func (a *Agent) startUplink() error {
+	time.Sleep(shmqueue.ConnectDelay)
+	a.uplink.Start()
 	return nil
 }

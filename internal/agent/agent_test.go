@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/pflag"
 	"go.uber.org/goleak"
+	"golang.org/x/sys/unix"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
@@ -119,5 +120,22 @@ func TestStartNamesTheInvalidSetting(t *testing.T) {
 		if _, err := Start(newConfig(t, argument), slog.New(slog.DiscardHandler), prometheus.NewRegistry()); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("expected an error that names %s, actual %v", expected, err)
 		}
+	}
+}
+
+func TestCoverageReportsProducerWithoutQueue(t *testing.T) {
+	config := newConfig(t)
+	a := startAgent(t, config)
+	presence, err := os.Open(config.SocketPath + ".presence")
+	if err != nil || unix.Flock(int(presence.Fd()), unix.LOCK_SH) != nil {
+		t.Fatal("lock the presence file:", err)
+	}
+	for _, expected := range []model.Reason{model.ReasonSpansDropped, model.ReasonBufferLost} {
+		a.pipeline.runLocked(func() {
+			if losses := a.pipeline.GetCoverage().Losses; losses[len(losses)-1].Reason != expected {
+				t.Errorf("expected the last interval to be %s, actual %+v", expected, losses)
+			}
+		})
+		presence.Close()
 	}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	maxServiceCount      = 256
+	maxServiceCount      = 1000 // With names of 255 bytes, that many still fit in a hello.
 	maxCachedSourceCount = 256
 	// exportTimeout is the default timeout of OTLP exporters, after which they discard a batch.
 	exportTimeout = 10 * time.Second
@@ -37,6 +37,8 @@ type pipeline struct {
 	library      librarySink
 	librarySpans spanCounts
 	otlpSpans    spanCounts
+	// The check costs system calls, so it runs at most once between Lock and Unlock.
+	isPresenceChecked, hasUnattachedProducer bool
 }
 
 type spanCounts struct{ count, bytes uint64 }
@@ -44,6 +46,7 @@ type spanCounts struct{ count, bytes uint64 }
 // Lock acquires the mutex and brings the buffer up to date with the clock and the producer queues.
 func (p *pipeline) Lock(now time.Time) {
 	p.mutex.Lock()
+	p.isPresenceChecked = false
 	if gap := now.Sub(p.now); gap > 0 {
 		p.now = now
 		p.SetTime(now)
@@ -60,6 +63,19 @@ func (p *pipeline) Lock(now time.Time) {
 func (p *pipeline) Unlock() { p.mutex.Unlock() }
 
 func (p *pipeline) GetServices() []string { return p.services }
+
+// GetCoverage adds an interval for as long as a process records spans that have no queue yet.
+func (p *pipeline) GetCoverage() model.Coverage {
+	if !p.isPresenceChecked {
+		p.isPresenceChecked, p.hasUnattachedProducer = true, p.queues.HasUnattachedProducer()
+		p.queues.Drain(&p.library)
+	}
+	coverage := p.Buffer.GetCoverage()
+	if p.hasUnattachedProducer {
+		coverage.Losses = append(coverage.Losses, model.LossInterval{StartAge: model.UnlimitedAge, Reason: model.ReasonSpansDropped})
+	}
+	return coverage
+}
 
 // runLocked calls action between Lock and Unlock.
 func (p *pipeline) runLocked(action func()) {

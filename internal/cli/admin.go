@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -95,14 +96,14 @@ func newForceRecoveryCommand() *cobra.Command {
 			return err
 		}
 		return s.printResult(map[string]any{"groups": recoveries}, func() error {
-			table := terminal.NewTable(s.output, "GROUP", "ACTION", "SOURCE")
+			table := terminal.NewTable(s.output, "GROUP", "ACTION", "SOURCE", "LOST BYTES")
 			for _, recovery := range recoveries {
-				table.AddRow(recovery.Group, recovery.Action, recovery.Source)
+				table.AddRow(recovery.Group, recovery.Action, recovery.Source, strconv.FormatInt(recovery.LostBytes, 10))
 			}
 			return table.Flush()
 		})
 	})
-	command.Flags().BoolVar(&acceptDataLoss, "accept-data-loss", false, "also recover from a minority of replicas, which may lose accepted triggers and stored traces")
+	command.Flags().BoolVar(&acceptDataLoss, "accept-data-loss", false, "also recover from a minority of replicas, which may lose accepted triggers and stored traces, and give up segments that no replica holds")
 	return command
 }
 

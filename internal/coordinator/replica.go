@@ -102,6 +102,14 @@ func (h replicaHost) HoldsAllData(shardIndex int) bool {
 	return replica != nil && replica.store.HoldsAllSegments()
 }
 
+func (h replicaHost) AcceptDataLoss(ctx context.Context, shardIndex int) (int64, error) {
+	replica := h.node.getReplica(shardIndex)
+	if replica == nil {
+		return 0, fmt.Errorf("this node holds no replica of shard %d", shardIndex)
+	}
+	return replica.store.AcceptDataLoss(ctx)
+}
+
 func (h replicaHost) CloseReplica(shardIndex int) {
 	replica := h.node.getReplica(shardIndex)
 	h.node.replicas.Delete(shardIndex)

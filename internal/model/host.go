@@ -23,6 +23,7 @@ const (
 	ReasonPinCapacity    Reason = "pin_capacity"
 	ReasonSizeLimit      Reason = "size_limit"
 	ReasonNotFound       Reason = "not_found"
+	ReasonStorageLost    Reason = "storage_lost"
 )
 
 // HostInfo is what an agent announces and what the host registry keeps.

@@ -35,6 +35,8 @@ type Recovery struct {
 	Group  string         `json:"group"`
 	Action RecoveryAction `json:"action"`
 	Source string         `json:"source,omitempty"` // The node whose log was chosen.
+	// LostBytes is the size of the data outside the log that was given up. The owner of the state machine sets it.
+	LostBytes int64 `json:"lost_bytes"`
 }
 
 type recoveryRequest struct {
@@ -72,7 +74,7 @@ func (h *Host) ForceRecovery(ctx context.Context, key GroupKey, peers []Peer, ac
 		for _, peer := range peers {
 			err = errors.Join(err, sendRequest(peer, 0))
 		}
-		return Recovery{key.Name, RecoveryAdopted, newest.Name}, err
+		return Recovery{Group: key.Name, Action: RecoveryAdopted, Source: newest.Name}, err
 	}
 	if !acceptDataLoss {
 		return Recovery{}, fmt.Errorf("%w: %s has %d intact voters, which is not a majority", ErrDataLossNotAccepted, key.Name, intactCount)
@@ -80,7 +82,7 @@ func (h *Host) ForceRecovery(ctx context.Context, key GroupKey, peers []Peer, ac
 	// The clock orders two recoveries that had no surviving replica in common.
 	epoch := max(newest.Config.Epoch+1, uint64(time.Now().UnixMilli()))
 	if index := slices.IndexFunc(peers, func(peer Peer) bool { return peer.Name == newest.Name }); index >= 0 {
-		return Recovery{key.Name, RecoveryRebuilt, newest.Name}, sendRequest(peers[index], epoch)
+		return Recovery{Group: key.Name, Action: RecoveryRebuilt, Source: newest.Name}, sendRequest(peers[index], epoch)
 	}
 	return Recovery{Group: key.Name, Action: RecoveryRecreated}, sendRequest(peers[0], epoch)
 }

@@ -14,6 +14,9 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
+// ConnectDelay is the time after Listen by which every running producer has made several attempts to connect.
+const ConnectDelay = 4 * maxReconnectDelay
+
 const (
 	minReconnectDelay = 5 * time.Millisecond
 	maxReconnectDelay = 50 * time.Millisecond
@@ -54,6 +57,7 @@ type Client struct {
 	queueID        uint64
 	queueInfo      os.FileInfo
 	disconnectedAt time.Time
+	presence       *os.File // Nil once the client has a queue.
 }
 
 // NewClient returns at once, whether or not an agent is running.
@@ -65,6 +69,7 @@ func NewClient(options ClientOptions) *Client {
 		triggers:   triggerTable{epoch: time.Now()},
 		expiryWake: newSignal(),
 		cancel:     cancel,
+		presence:   lockPresence(options.SocketPath),
 	}
 	c.group.Go(func() { c.maintainConnection(ctx) })
 	c.group.Go(func() { c.expireTriggers(ctx) })
@@ -127,6 +132,10 @@ func (c *Client) Close(ctx context.Context) error {
 	c.cancel()
 	c.group.Wait()
 	runCallbacks(c.triggers.takeExpired(model.UnlimitedAge))
+	if c.backlogBytes.Load() > 0 {
+		c.markFailedConnection()
+	}
+	c.releasePresence()
 	c.replaceQueue(nil, time.Time{})
 	return err
 }
@@ -149,6 +158,8 @@ func (c *Client) maintainConnection(ctx context.Context) {
 		err := c.runConnection(ctx)
 		if c.connected.Swap(false) {
 			c.disconnectedAt, delay = time.Now(), 0
+		} else if ctx.Err() == nil {
+			c.markFailedConnection()
 		}
 		if delay == 0 && ctx.Err() == nil {
 			c.options.OnError(fmt.Errorf("no connection to the Retrace agent at %s, retrying: %w", c.options.SocketPath, err))
@@ -200,6 +211,7 @@ func (c *Client) performHandshake(conn *net.UnixConn) error {
 	}
 	c.queueID, c.queueInfo = answer.queueID, info
 	c.replaceQueue(queue, c.disconnectedAt.Add(-unreadRecordAge))
+	c.releasePresence()
 	return nil
 }
 

@@ -82,7 +82,7 @@ func (s *Server) serveProducer(serverContext context.Context, conn *net.UnixConn
 	if err != nil {
 		// The process records spans that this agent cannot read. It retries more often than unreadRecordAge.
 		s.pendingLossAge.CompareAndSwap(0, int64(unreadRecordAge))
-		s.options.Logger.Warn("producer has no queue", "service", request.service, "error", err)
+		s.refusalLog.Do(func() { s.options.Logger.Warn("producer has no queue", "service", request.service, "error", err) })
 		return
 	}
 	err = welcome{queueID: q.id, host: model.HashHostName(s.options.HostName), file: file}.send(conn)

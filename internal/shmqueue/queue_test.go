@@ -161,7 +161,7 @@ func TestAgentStartsAfterProducer(t *testing.T) {
 
 func TestSpansLargerThanQueue(t *testing.T) {
 	agent := queuetest.NewAgent(t, "host")
-	agent.Options.BudgetBytes = 0
+	agent.Options.BudgetBytes = 64 << 10
 	p := startProducer(t, agent.Start(), 64<<20)
 	sizes := []int{16<<10 - 19, 16<<10 - 18, 16<<10 - 17, 32<<10 - 18, 1 << 20, 100, shmqueue.MaxSpanBytes}
 	for _, spanBytes := range sizes {
@@ -339,5 +339,53 @@ func TestDoorbellIsSentOncePerDrain(t *testing.T) {
 func TestListenRefusesSocketInUse(t *testing.T) {
 	if _, err := shmqueue.Listen(queuetest.NewAgent(t, "host").Start().Options); err == nil {
 		t.Fatal("expected an error")
+	}
+}
+
+func TestProducerBeyondBudgetWaitsAndIsReported(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host")
+	agent.Options.BudgetBytes = 100 << 10
+	first, second := startProducer(t, agent.Start(), 0), newProducer(agent.Options.SocketPath, 1<<20)
+	defer second.Close(t.Context())
+	second.writeSpans(1, 10, 100)
+	queuetest.WaitUntil(t, "possible loss is reported", func() bool { return len(agent.Drain().Drops) > 0 })
+	if actual := agent.Server.GetStats(); actual.QueueBytes > agent.Options.BudgetBytes || !agent.Server.HasUnattachedProducer() {
+		t.Fatalf("expected a waiting producer and queues inside the budget, actual %+v", actual)
+	}
+	requireNoError(t, first.Close(t.Context()))
+	checkSpans(t, agent.WaitForSpans(10), 10)
+}
+
+func TestRecordsBeforeFirstConnectionAreNeverHidden(t *testing.T) {
+	for round := range 20 {
+		agent, isAgentDown := queuetest.NewAgent(t, "host").Start(), round%2 == 0
+		if isAgentDown {
+			agent.Stop()
+		}
+		p := newProducer(agent.Options.SocketPath, 1<<20)
+		p.writeSpans(1, 1, 100)
+		if isAgentDown {
+			agent.Start()
+		}
+		if isUnattached, records := agent.Server.HasUnattachedProducer(), agent.Drain(); !isUnattached && len(records.Spans)+len(records.Drops) == 0 {
+			t.Errorf("round %d: the agent saw neither the span nor possible loss", round)
+		}
+		requireNoError(t, p.WaitUntilConnected(t.Context()))
+		if agent.Server.HasUnattachedProducer() {
+			t.Errorf("round %d: a connected producer counts as unattached", round)
+		}
+		requireNoError(t, p.Close(t.Context()))
+	}
+}
+
+func TestProducerThatNeverConnectedIsReportedAsLoss(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host").Start()
+	agent.Stop()
+	p := newProducer(agent.Options.SocketPath, 1<<20)
+	p.writeSpans(1, 1, 100)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if p.Close(ctx) == nil || len(agent.Start().Drain().Drops) != 1 {
+		t.Fatal("expected an error from Close and one loss report")
 	}
 }

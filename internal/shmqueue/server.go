@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -22,8 +24,9 @@ const (
 	// MaxProducerCount is the limit on the queues of one agent.
 	MaxProducerCount = 1024
 
-	reapInterval     = 5 * time.Second
-	acceptRetryDelay = 100 * time.Millisecond
+	reapInterval       = 5 * time.Second
+	refusalLogInterval = 10 * time.Second
+	acceptRetryDelay   = 100 * time.Millisecond
 	// unreadRecordAge bounds the age of an unread record, given that the agent drains at least this often.
 	unreadRecordAge = 2 * time.Second
 )
@@ -33,8 +36,7 @@ type Options struct {
 	SocketPath string
 	// Directory holds the queue files. It should be on tmpfs and as durable as the agent's buffer.
 	Directory string
-	// BudgetBytes is shared by the queues: with n queues present, a new one gets 1/(n+2) of the unused bytes. A queue
-	// has at least 64 KiB, even if the budget is exhausted.
+	// BudgetBytes bounds all queues together. A producer that finds it exhausted waits, and counts as loss meanwhile.
 	BudgetBytes int64
 	HostName    string
 	Logger      *slog.Logger
@@ -55,11 +57,13 @@ type Stats struct {
 
 // Server is the agent's end of all producer queues. The callbacks may run before Listen returns.
 type Server struct {
-	options   Options
-	directory directory
-	listener  *net.UnixListener
-	cancel    context.CancelFunc
-	group     sync.WaitGroup
+	options    Options
+	directory  directory
+	listener   *net.UnixListener
+	presence   *os.File
+	refusalLog rate.Sometimes
+	cancel     context.CancelFunc
+	group      sync.WaitGroup
 
 	mutex  sync.Mutex                     // Serializes changes of queues. It is never held during a callback.
 	queues atomic.Pointer[[]*queueReader] // The slice is immutable.
@@ -78,12 +82,17 @@ func Listen(options Options) (*Server, error) {
 		return nil, fmt.Errorf("listen on socket %s: %w", options.SocketPath, err)
 	}
 	s := &Server{options: options, directory: directory(options.Directory), listener: listener}
+	s.refusalLog.Interval = refusalLogInterval
+	var wasMarked bool
+	if s.presence, wasMarked, err = openPresence(options.SocketPath); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
 	queues, lost, err := s.directory.recoverQueues(options.Logger)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("recover producer queues: %w", err), listener.Close())
+		return nil, errors.Join(fmt.Errorf("recover producer queues: %w", err), listener.Close(), s.presence.Close())
 	}
 	s.queues.Store(&queues)
-	if lost {
+	if lost || wasMarked {
 		s.pendingLossAge.Store(int64(model.UnlimitedAge))
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -162,7 +171,7 @@ func (s *Server) Close() error {
 	for _, q := range *s.queues.Swap(new([]*queueReader)) {
 		q.close()
 	}
-	return err
+	return errors.Join(err, s.presence.Close())
 }
 
 func (s *Server) acceptProducers(ctx context.Context) {
@@ -194,10 +203,12 @@ func (s *Server) attachQueue(producer *Producer, request hello) (*queueReader, *
 			return q, file, nil
 		}
 	}
-	if len(queues) >= MaxProducerCount {
-		return nil, nil, fmt.Errorf("queue_count=%d has reached the limit", len(queues))
+	usedBytes := s.GetStats().QueueBytes
+	if len(queues) >= MaxProducerCount || usedBytes+minQueueBytes > s.options.BudgetBytes {
+		return nil, nil, fmt.Errorf("%d of at most %d queues use %d of %d bytes: raise --buffer-size", len(queues), MaxProducerCount, usedBytes, s.options.BudgetBytes)
 	}
-	sizeBytes := (s.options.BudgetBytes - s.GetStats().QueueBytes) / int64(len(queues)+2)
+	// The first queue gets half of the budget. The last quarter is left for queues of the minimum size.
+	sizeBytes := (s.options.BudgetBytes*3/4 - usedBytes) * 2 / int64(2*len(queues)+3)
 	q, err := s.directory.createQueue(planGeometry(sizeBytes, request.laneCount))
 	if err != nil {
 		return nil, nil, fmt.Errorf("create queue: %w", err)

@@ -52,7 +52,7 @@ type testReplica struct {
 
 func useSmallLimits(node *Node) {
 	node.packBytes = min(node.packBytes, 32<<10)
-	node.maintenanceInterval, node.lossTimeout = 10*time.Millisecond, 200*time.Millisecond
+	node.maintenanceInterval = 10 * time.Millisecond
 }
 
 func startCluster(t testing.TB, config Config, configure func(*Node)) *testCluster {

@@ -52,7 +52,7 @@ func (s *Shard) ExportBatch(ctx context.Context, sink ExportSink) (hasMore bool,
 // exportSegment returns the position of the next segment.
 func (s *Shard) exportSegment(ctx context.Context, state *catalog.Catalog, reader segment.PackReader, position int64, sink ExportSink) (int64, error) {
 	pack, _ := state.FindPackAt(position)
-	if lost, isLost := pack.Lost.Find(position - pack.Position); isLost {
+	if lost, isLost := pack.GetLostExtents().Find(position - pack.Position); isLost {
 		return pack.Position + lost.End, nil
 	}
 	extent, rows, err := s.readFooter(ctx, reader, pack.ID, position-pack.Position)

@@ -106,7 +106,7 @@ func (s *Shard) serveTable(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (s *Shard) indexSegment(reader segment.PackReader, pack catalog.Pack, offset int64) error {
-	if lost, isLost := pack.Lost.Find(offset); isLost {
+	if lost, isLost := pack.GetLostExtents().Find(offset); isLost {
 		s.index.Skip(pack, lost)
 		return nil
 	}

@@ -80,21 +80,31 @@ type traceReader struct {
 func (r *traceReader) readRevisions(ctx context.Context, id model.TraceID, pages []index.Location) ([]model.Revision, error) {
 	var revisions []model.Revision
 	var highestNumber uint32
+	var firstPosition int64
 	for _, page := range pages {
 		pack, _ := r.state.FindPackAt(page.Position)
 		revision, err := r.readPage(ctx, id, pack, page)
 		if err != nil {
 			// A recorded loss is permanent, so an error would block every search and export that reaches this page.
-			if _, isLost := pack.Lost.Find(page.Position - pack.Position); isLost {
+			if _, isLost := pack.GetLostExtents().Find(page.Position - pack.Position); isLost {
 				continue
 			}
 			return nil, fmt.Errorf("read trace %s: %w", id, err)
 		}
 		// A revision whose predecessor has expired or is lost would give a partial trace.
 		if revision.Header.TraceID == id && revision.Header.Revision <= highestNumber+1 {
+			if len(revisions) == 0 {
+				firstPosition = page.Position
+			}
 			revisions = append(revisions, revision)
 			highestNumber = max(highestNumber, revision.Header.Revision)
 		}
+	}
+	if len(revisions) == 0 {
+		return nil, nil
+	}
+	if found, confirmed := r.state.FindLostRevision(id, firstPosition); found {
+		return revisions, markStorageLoss(&revisions[len(revisions)-1], confirmed)
 	}
 	return revisions, nil
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -36,7 +35,7 @@ func (s *Shard) startMaintenance() {
 	})
 	s.startTask("maintain back end", nil, func() error {
 		// A catalog from the previous round does not list the segments that are still arriving from the leader.
-		err := s.maintainBackend(previousState)
+		err := s.backend.Maintain(s.ctx, previousState, s.group.IsLeading())
 		previousState = s.getCatalog()
 		return err
 	})
@@ -69,19 +68,6 @@ func (s *Shard) compactIndex() error {
 	return s.index.Compact(s.ctx, s.getCatalog().StartPosition)
 }
 
-func (s *Shard) maintainBackend(state *catalog.Catalog) error {
-	leading := s.group.IsLeading()
-	losses, err := s.backend.Maintain(s.ctx, state, leading)
-	if leading {
-		for _, loss := range losses {
-			s.logger.Error("no replica has a valid copy of these segments, so their traces are lost",
-				"pack", loss.Pack, "offset", loss.Extent.Start, "length", loss.Extent.Length())
-			err = errors.Join(err, s.propose(s.ctx, catalog.EncodeLoss(loss)))
-		}
-	}
-	return err
-}
-
 func (s *Shard) propose(ctx context.Context, command []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
@@ -92,7 +78,7 @@ func (s *Shard) updateGauges() {
 	state, gauges := s.getCatalog(), s.node.metrics
 	var lostBytes, full int64
 	for _, pack := range state.ListPacks() {
-		for _, extent := range pack.Lost {
+		for _, extent := range pack.GetLostExtents() {
 			lostBytes += extent.Length()
 		}
 	}

@@ -31,7 +31,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		corruptBytes:    newCounter("corrupt_bytes_total", "Bytes of local segments that failed verification."),
 		storedBytes:     newShardGauge("stored_bytes", "Bytes of the shard's segments."),
 		missingBytes:    newShardGauge("missing_bytes", "Segment bytes that this replica has yet to fetch."),
-		lostBytes:       newShardGauge("lost_bytes", "Bytes of segments of which no replica has a valid copy."),
+		lostBytes:       newShardGauge("lost_bytes", "Bytes of segments that an operator has declared lost."),
 		unexportedBytes: newShardGauge("unexported_bytes", "Segment bytes that the OTLP export has yet to deliver."),
 		full:            newShardGauge("full", "1 if the size cap or a full disk makes the shard refuse triggers."),
 	}

@@ -35,7 +35,6 @@ type Node struct {
 	// Tests replace these before OpenShard.
 	packBytes           int64
 	maintenanceInterval time.Duration
-	lossTimeout         time.Duration
 	measureDisk         func(directory string) (diskUsage, error)
 
 	mutex  sync.Mutex
@@ -50,7 +49,7 @@ func NewNode(config Config, nodeName string, network *transport.Network, mux *ht
 	}
 	node := &Node{
 		config: config, name: nodeName, network: network, logger: logger, metrics: newMetrics(registry),
-		packBytes: config.getPackBytes(), maintenanceInterval: 250 * time.Millisecond, lossTimeout: 30 * time.Second,
+		packBytes: config.getPackBytes(), maintenanceInterval: 250 * time.Millisecond,
 		measureDisk: measureDisk, shards: make(map[string]*Shard),
 	}
 	if config.Backend == BackendS3 {

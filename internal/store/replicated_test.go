@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
-
-	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 func TestReplicatedConformance(t *testing.T) {
@@ -128,30 +126,6 @@ func TestCorruptionIsRepairedFromPeers(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestSegmentLostOnAllReplicasDoesNotBlockOthers(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, Config{}, useSmallLimits)
-	revisions := newTraceGenerator(500).generateTraces(3)
-	cluster.storeSegments(1, revisions...)
-	cluster.waitForEqualPackFiles()
-	cluster.requireStored(revisions)
-	cluster.replicas[1].stop()
-	cluster.replicas[2].stop()
-	corruptFile(t, cluster.replicas[0].listFiles("packs/*.pack")[0], 0.1)
-	if _, err := cluster.getLeaderShard().Lookup(t.Context(), listTraceIDs(revisions), true); err == nil {
-		t.Fatal("a lookup of a corrupt page succeeded without peers")
-	}
-	cluster.replicas[1].restartEmpty()
-	time.Sleep(3 * cluster.getLeaderShard().node.lossTimeout)
-	if lost := cluster.getLeaderShard().getCatalog().Open.Lost; len(lost) > 0 {
-		t.Fatalf("extents %v are recorded as lost, although a stopped replica may hold them", lost)
-	}
-	cluster.replicas[2].restartEmpty()
-	waitUntil(t, "the replica holds all remaining segments", cluster.replicas[2].shard.HoldsAllSegments)
-	cluster.requireLookup(revisions, revisions[1:])
-	requireSearch(t, cluster.getLeaderShard(), revisions[1:], model.Query{})
 }
 
 func TestLowDiskRefusesTriggersBeforeSegments(t *testing.T) {

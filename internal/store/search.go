@@ -137,6 +137,9 @@ func (s *searcher) addIfLatest(ctx context.Context, id model.TraceID, position i
 		return err
 	}
 	header := revisions[len(revisions)-1].Header
+	if !table.MatchesHeader(&header, s.query) { // A lost segment changes the status.
+		return nil
+	}
 	for kind, value := range s.query.Terms.All() {
 		if !header.Terms.Contains(kind, value) {
 			return nil

@@ -43,8 +43,10 @@ type backend interface {
 	Write(ctx context.Context, written *segment.Segment) error
 	NewReader() segment.PackReader
 	GetReadConcurrency() int
-	// Maintain brings the stored bytes closer to state, which may be out of date. It returns irrecoverable losses.
-	Maintain(ctx context.Context, state *catalog.Catalog, leading bool) ([]catalog.Loss, error)
+	// Maintain brings the stored bytes closer to state, which may be out of date.
+	Maintain(ctx context.Context, state *catalog.Catalog, leading bool) error
+	// FindLosses returns the segments of state of which no copy exists.
+	FindLosses(ctx context.Context, state *catalog.Catalog) ([]catalog.Loss, error)
 	CountMissingBytes(state *catalog.Catalog) int64
 	Close()
 }
@@ -126,7 +128,7 @@ func (s *Shard) openBackend() (backend, error) {
 	return replicated.Open(replicated.Options{
 		Directory: filepath.Join(s.directory, "packs"), LogID: s.logID, Peers: s.peers, Logger: s.logger,
 		HasSpace:      func() bool { return !s.capacity.diskExhausted.Load() },
-		ScrubInterval: s.node.config.ScrubInterval, LossTimeout: s.node.lossTimeout,
+		ScrubInterval: s.node.config.ScrubInterval,
 		RepairedBytes: s.node.metrics.repairedBytes, CorruptBytes: s.node.metrics.corruptBytes,
 	}, s.mux)
 }

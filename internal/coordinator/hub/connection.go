@@ -175,8 +175,7 @@ func (c *connection) attachHost(info *model.HostInfo, first bool) {
 	c.hub.mutex.Lock()
 	defer c.hub.mutex.Unlock()
 	host := c.hub.getOrAddHostLocked(info.Name)
-	host.noteIncarnation(info)
-	host.info.Store(info)
+	host.mergeInfo(*info, true)
 	c.sender.Host, c.sender.Incarnation = host, info.Incarnation
 	c.hub.fleetVersion.Add(1)
 	if !first {

@@ -1,8 +1,10 @@
 package hub
 
 import (
+	"cmp"
 	"sync/atomic"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
@@ -25,11 +27,19 @@ func newHost(name string) *Host {
 	return host
 }
 
-// noteIncarnation compares an announcement or a registry entry with what is known of the host.
-func (h *Host) noteIncarnation(info *model.HostInfo) {
-	if known := h.info.Load(); info.Reincarnated || known != nil && known.Incarnation != info.Incarnation {
+// mergeInfo adds an announcement or a registry entry to what is known of the host. Services accumulate. The other
+// fields are replaced only if isCurrent is set. The caller holds Hub.mutex.
+func (h *Host) mergeInfo(info model.HostInfo, isCurrent bool) {
+	known := cmp.Or(h.info.Load(), &info)
+	if info.Reincarnated || known.Incarnation != info.Incarnation {
 		h.reincarnated.Store(true)
 	}
+	services := membership.MergeServices(known.Services, info.Services)
+	if !isCurrent {
+		info = *known
+	}
+	info.Services = services
+	h.info.Store(&info)
 }
 
 // IsReincarnated reports whether the host is known to have had another buffer than its current one.

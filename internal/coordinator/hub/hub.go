@@ -75,9 +75,7 @@ func (h *Hub) SetRegistry(infos []model.HostInfo) {
 	for _, info := range infos {
 		host := h.getOrAddHostLocked(info.Name)
 		registered[host.Key] = true
-		if host.noteIncarnation(&info); !host.IsConnected() {
-			host.info.Store(&info)
-		}
+		host.mergeInfo(info, !host.IsConnected())
 	}
 	for key := range h.registered {
 		switch {

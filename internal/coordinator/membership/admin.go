@@ -181,8 +181,8 @@ func (c *Cluster) admitNode(ctx context.Context, address, replacedName string) e
 }
 
 // ForceRecovery restores every group that has no leader from the replicas that answer. A group without a majority of
-// intact voters is restored only if acceptDataLoss is set. The result lists the groups that did not fail, even with
-// an error.
+// intact voters is restored only if acceptDataLoss is set, which also gives up the stored data that no replica holds.
+// The result lists the groups that did not fail, even with an error.
 func (c *Cluster) ForceRecovery(ctx context.Context, acceptDataLoss bool) ([]raftgroup.Recovery, error) {
 	topology := c.GetTopology()
 	if topology == nil {
@@ -195,6 +195,8 @@ func (c *Cluster) ForceRecovery(ctx context.Context, acceptDataLoss bool) ([]raf
 		result, err := c.raftHost.ForceRecovery(ctx, topology.getGroupKey(index), topology.getPlacement(index).Peers, acceptDataLoss)
 		if err == nil && index == metadataGroup {
 			err = c.restoreMetadata(ctx, result.Action)
+		} else if err == nil && acceptDataLoss {
+			result.LostBytes, err = c.acceptDataLoss(ctx, topology, index)
 		}
 		if err == nil {
 			results[index-metadataGroup] = result
@@ -209,6 +211,20 @@ func (c *Cluster) ForceRecovery(ctx context.Context, acceptDataLoss bool) ([]raf
 		return results, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return results, nil
+}
+
+// acceptDataLoss calls ReplicaHost.AcceptDataLoss on the shard's leader, which a recovered group has yet to elect.
+func (c *Cluster) acceptDataLoss(ctx context.Context, topology *Topology, shard int) (lostBytes int64, err error) {
+	const electionWaitTimeout = 10 * time.Second
+	for deadline := time.Now().Add(electionWaitTimeout); ; {
+		responses, err := callNodes[int64](ctx, c, topology.listAddresses(), acceptLossPath, shard)
+		if len(responses) > 0 {
+			return slices.Max(responses), nil
+		}
+		if time.Now().After(deadline) || ctx.Err() != nil || !c.wait(ctx.Done(), retryInterval) {
+			return 0, err
+		}
+	}
 }
 
 // restoreMetadata commits the newest cached state, which may be ahead of a recovered log. The command has no effect

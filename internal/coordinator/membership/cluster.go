@@ -37,6 +37,7 @@ const (
 	changePath         = pathPrefix + "change"
 	forgetHostPath     = pathPrefix + "forget-host"
 	connectedHostsPath = pathPrefix + "connected-hosts"
+	acceptLossPath     = pathPrefix + "accept-data-loss"
 
 	requestTimeout = 3 * time.Second
 	retryInterval  = 100 * time.Millisecond
@@ -60,6 +61,9 @@ type ReplicaHost interface {
 	OpenReplica(shard int, directory string, group *raftgroup.Group) (raftgroup.StateMachine, error)
 	// HoldsAllData reports whether the replica has all data that its log refers to. It is called concurrently.
 	HoldsAllData(shard int) bool
+	// AcceptDataLoss gives up the stored data of which no replica has a copy, and returns its size. It fails unless
+	// this node leads the shard. It is called concurrently.
+	AcceptDataLoss(ctx context.Context, shard int) (lostBytes int64, err error)
 	// CloseReplica is called after the group has stopped.
 	CloseReplica(shard int)
 }
@@ -122,6 +126,7 @@ func (c *Cluster) newHandler() http.Handler {
 	mux.Handle("POST "+changePath, peerrpc.NewHandler(c.serveChange))
 	mux.Handle("POST "+connectedHostsPath, peerrpc.NewHandler(c.serveConnectedHosts))
 	mux.Handle("POST "+forgetHostPath, peerrpc.NewHandler(c.serveForgetHost))
+	mux.Handle("POST "+acceptLossPath, peerrpc.NewHandler(c.replicas.host.AcceptDataLoss))
 	return mux
 }
 

@@ -200,3 +200,5 @@ func (f *testFleet) waitForHostCount(expected int, nodes ...*testNode) {
 		f.waitUntil(fmt.Sprintf("%s has %d hosts", node.config.Name, expected), func() bool { return len(node.GetHosts()) == expected })
 	}
 }
+
+func (n *testNode) AcceptDataLoss(context.Context, int) (int64, error) { return 0, nil }

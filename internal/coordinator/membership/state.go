@@ -13,6 +13,8 @@ import (
 // formatVersion is the first byte of a command and of an encoded state. JSON follows.
 const formatVersion = 1
 
+const maxServicesPerHost = 1024
+
 // clusterState is the state of the metadata group. It is immutable once shared.
 type clusterState struct {
 	Version  uint64           `json:"version"`
@@ -51,10 +53,34 @@ func (s *clusterState) findHost(name string) (index int, found bool) {
 func (s *clusterState) containsHost(host model.HostInfo) bool {
 	index, found := s.findHost(host.Name)
 	return found && s.Hosts[index].Incarnation == host.Incarnation &&
-		slices.Equal(s.Hosts[index].Addresses, host.Addresses) && slices.Equal(s.Hosts[index].Services, host.Services)
+		slices.Equal(s.Hosts[index].Addresses, host.Addresses) && slices.Equal(s.Hosts[index].Services, MergeServices(s.Hosts[index].Services, host.Services))
+}
+
+// MergeServices returns known followed by the announced services that it lacks. A restarted agent announces only the
+// services that have sent a span since, but its host is still needed by traces of the others. Past
+// maxServicesPerHost, the oldest services that are not announced are dropped. It modifies neither argument.
+func MergeServices(known, announced []string) []string {
+	merged := slices.Clip(known)
+	for _, service := range announced {
+		if !slices.Contains(merged, service) {
+			merged = append(merged, service)
+		}
+	}
+	excessCount := len(merged) - maxServicesPerHost
+	if excessCount <= 0 {
+		return merged
+	}
+	return slices.DeleteFunc(slices.Clone(merged), func(service string) bool {
+		if excessCount == 0 || slices.Contains(announced, service) {
+			return false
+		}
+		excessCount--
+		return true
+	})
 }
 
 func supersedeHost(previous, host model.HostInfo) model.HostInfo {
+	host.Services = MergeServices(previous.Services, host.Services)
 	host.Reincarnated = host.Reincarnated || previous.Reincarnated || previous.Incarnation != host.Incarnation
 	return host
 }

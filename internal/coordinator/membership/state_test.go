@@ -2,6 +2,8 @@ package membership
 
 import (
 	"reflect"
+	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -30,5 +32,26 @@ func TestApplyCommand(t *testing.T) {
 	}
 	if !reflect.DeepEqual(expected, actual) {
 		t.Errorf("expected %s, actual %s", encodeVersioned(expected), encodeVersioned(actual))
+	}
+}
+
+func TestRegistryKeepsServicesOfRestartedAgent(t *testing.T) {
+	state := &clusterState{Topology: new(Topology)}
+	registerServices := func(services ...string) []string {
+		state = state.applyCommand(&command{RegisterHosts: []model.HostInfo{{Name: "host", Services: services}}})
+		return state.Hosts[0].Services
+	}
+	registerServices("checkout", "ledger")
+	if !state.containsHost(model.HostInfo{Name: "host", Services: []string{"ledger"}}) {
+		t.Error("a subset of the registered services would be submitted again")
+	}
+	if expected, actual := []string{"checkout", "ledger", "risk"}, registerServices("risk"); !slices.Equal(expected, actual) {
+		t.Errorf("expected %q, actual %q", expected, actual)
+	}
+	for index := range maxServicesPerHost {
+		registerServices("checkout", strconv.Itoa(index))
+	}
+	if actual := registerServices(); len(actual) != maxServicesPerHost || actual[0] != "checkout" || actual[1] != "1" {
+		t.Errorf("expected only the oldest unannounced services to be dropped, actual %d that start with %q", len(actual), actual[:2])
 	}
 }

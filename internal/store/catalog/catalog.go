@@ -49,21 +49,12 @@ type Pack struct {
 	WrittenAtUnixMicro int64
 	// MinAcceptedAt and MaxAcceptedAt bound TraceHeader.AcceptedAtUnixMicro of its revisions.
 	MinAcceptedAt, MaxAcceptedAt int64
-	// Lost lists the segments of which no valid copy remains.
-	Lost ExtentSet
+	// Losses lists the segments that an operator has declared lost.
+	Losses []Loss
 }
 
 // GetEndPosition returns the position after the pack's last committed byte.
 func (pack Pack) GetEndPosition() int64 { return pack.Position + pack.Length }
-
-// GetExtents returns the committed bytes that are not lost.
-func (pack Pack) GetExtents() ExtentSet { return ExtentSet{{0, pack.Length}}.Subtract(pack.Lost) }
-
-// Loss identifies committed segments of which no valid copy remains.
-type Loss struct {
-	Pack   PackID
-	Extent Extent
-}
 
 // Catalog is the state. A copy is an immutable snapshot: Apply never modifies memory that a copy can read.
 type Catalog struct {
@@ -74,6 +65,8 @@ type Catalog struct {
 	StartPosition, EndPosition int64
 	// ExportPosition is the position below which finished traces were exported.
 	ExportPosition int64
+	// lossEndPosition is the end of the last lost segment that has not expired, or zero.
+	lossEndPosition int64
 }
 
 // ListPacks returns all packs in commit order, in a new slice.

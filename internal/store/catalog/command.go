@@ -3,7 +3,6 @@ package catalog
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/codec"
 )
@@ -42,7 +41,7 @@ func EncodeExpire(position int64) []byte { return encodeCommand(kindExpire, posi
 
 // EncodeLoss returns the command that records a loss.
 func EncodeLoss(loss Loss) []byte {
-	return encodeCommand(kindLoss, int64(loss.Pack.Term), int64(loss.Pack.Number), loss.Extent.Start, loss.Extent.End)
+	return appendLoss(encodeCommand(kindLoss), loss)
 }
 
 // EncodeExport returns the command that advances ExportPosition.
@@ -94,7 +93,7 @@ func (c *Catalog) Apply(command []byte) error {
 	case kindExpire:
 		next.expirePacks(readInteger(&reader))
 	case kindLoss:
-		next.recordLoss(Loss{readPackID(&reader), readExtent(&reader)})
+		next.recordLoss(readLoss(&reader))
 	case kindExport:
 		next.ExportPosition = max(next.ExportPosition, readInteger(&reader))
 	default:
@@ -137,13 +136,7 @@ func (c *Catalog) expirePacks(position int64) {
 		c.StartPosition = c.Sealed[0].GetEndPosition()
 		c.Sealed = c.Sealed[1:]
 	}
-}
-
-func (c *Catalog) recordLoss(loss Loss) {
-	if index, found := c.findSealedIndex(loss.Pack); found {
-		c.Sealed = slices.Clone(c.Sealed)
-		c.Sealed[index].Lost = c.Sealed[index].Lost.Add(loss.Extent)
-	} else if c.Open.Length > 0 && c.Open.ID == loss.Pack {
-		c.Open.Lost = c.Open.Lost.Add(loss.Extent)
+	if c.lossEndPosition <= c.StartPosition {
+		c.lossEndPosition = 0
 	}
 }

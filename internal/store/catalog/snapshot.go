@@ -13,9 +13,9 @@ func (c *Catalog) Encode() []byte {
 	snapshot = appendIntegers(snapshot, int64(c.LatestID.Term), int64(c.LatestID.Number), c.StartPosition, c.ExportPosition, int64(len(packs)))
 	for _, pack := range packs {
 		snapshot = appendIntegers(snapshot, int64(pack.ID.Term), int64(pack.ID.Number), pack.Length,
-			pack.WrittenAtUnixMicro, pack.MinAcceptedAt, pack.MaxAcceptedAt, int64(len(pack.Lost)))
-		for _, extent := range pack.Lost {
-			snapshot = appendIntegers(snapshot, extent.Start, extent.End)
+			pack.WrittenAtUnixMicro, pack.MinAcceptedAt, pack.MaxAcceptedAt, int64(len(pack.Losses)))
+		for _, loss := range pack.Losses {
+			snapshot = appendLoss(snapshot, loss)
 		}
 	}
 	return snapshot
@@ -30,13 +30,13 @@ func Decode(snapshot []byte) (Catalog, error) {
 	hasOpenPack := reader.ReadBool()
 	c := Catalog{LatestID: readPackID(&reader), StartPosition: readInteger(&reader), ExportPosition: readInteger(&reader)}
 	c.EndPosition = c.StartPosition
-	const minPackBytes, minExtentBytes = 7, 2
+	const minPackBytes, minLossBytes = 7, 5
 	for range reader.ReadCount(minPackBytes) {
 		c.sealOpenPack()
 		c.Open = Pack{ID: readPackID(&reader), Position: c.EndPosition, Length: int64(reader.ReadUvarint32()),
 			WrittenAtUnixMicro: readInteger(&reader), MinAcceptedAt: readInteger(&reader), MaxAcceptedAt: readInteger(&reader)}
-		for range reader.ReadCount(minExtentBytes) {
-			c.Open.Lost = c.Open.Lost.Add(readExtent(&reader))
+		for range reader.ReadCount(minLossBytes) {
+			c.recordLoss(readLoss(&reader))
 		}
 		if c.Open.Length == 0 {
 			reader.Fail()

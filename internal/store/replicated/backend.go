@@ -31,8 +31,6 @@ type Options struct {
 	HasSpace func() bool
 	// ScrubInterval is the longest time in which every pack is verified once.
 	ScrubInterval time.Duration
-	// LossTimeout is how long all replicas must deny holding a segment before it counts as lost.
-	LossTimeout   time.Duration
 	Logger        *slog.Logger
 	RepairedBytes prometheus.Counter
 	CorruptBytes  prometheus.Counter
@@ -53,9 +51,8 @@ type Backend struct {
 	targets map[string]*target // By node name.
 
 	// Only Maintain uses these fields.
-	suspectedLosses map[catalog.Loss]time.Time
-	scrubCount      uint32
-	scrubbedAt      time.Time
+	scrubCount uint32
+	scrubbedAt time.Time
 }
 
 // Open recovers the packs in options.Directory and registers the handlers for peers on mux. A handler returns once
@@ -88,9 +85,8 @@ func (b *Backend) CountMissingBytes(state *catalog.Catalog) int64 {
 	return count
 }
 
-// Maintain performs one round of garbage collection, verification and repair. It returns the segments that no
-// replica has held for LossTimeout. Calls must not overlap.
-func (b *Backend) Maintain(ctx context.Context, state *catalog.Catalog, _ bool) ([]catalog.Loss, error) {
+// Maintain performs one round of garbage collection, verification and repair. Calls must not overlap.
+func (b *Backend) Maintain(ctx context.Context, state *catalog.Catalog, _ bool) error {
 	if err := b.disk.reconcile(state); err != nil {
 		b.Logger.Warn("pack cleanup failed", "error", err)
 	}

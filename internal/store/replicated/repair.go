@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
@@ -60,51 +61,67 @@ func (b *Backend) serveExtents(writer http.ResponseWriter, request *http.Request
 	peer.WriteAnswer(writer, answer)
 }
 
-// repair fetches missing segments from the peers that hold them.
-func (b *Backend) repair(ctx context.Context, state *catalog.Catalog) ([]catalog.Loss, error) {
-	var packs []catalog.Pack
-	query := url.Values{}
-	for _, pack := range state.ListPacks() {
-		if len(packs) < maxRepairedPacksPerRound && len(b.getMissingExtents(pack)) > 0 {
-			packs = append(packs, pack)
-			query.Add("pack", pack.ID.String())
-		}
-	}
-	if len(packs) == 0 {
-		b.suspectedLosses = nil
-		return nil, nil
-	}
-	peers := b.Peers.ListPeers()
-	sources := peer.QueryAll[heldExtents](ctx, b.Peers, peers, "/extents?"+query.Encode())
-	var losses []catalog.Loss
-	if len(sources) == len(peers) {
-		losses = b.confirmLosses(packs, sources)
-	}
-	return losses, b.fetchPacks(ctx, packs, sources)
+func (b *Backend) listIncompletePacks(state *catalog.Catalog) []catalog.Pack {
+	return slices.DeleteFunc(state.ListPacks(), func(pack catalog.Pack) bool { return len(b.getMissingExtents(pack)) == 0 })
 }
 
-// confirmLosses returns the extents that no replica has held for LossTimeout. sources has the answers of all peers.
-func (b *Backend) confirmLosses(packs []catalog.Pack, sources map[peer.Replica]heldExtents) []catalog.Loss {
-	var confirmed []catalog.Loss
-	suspected := make(map[catalog.Loss]time.Time)
+// querySources returns what each peer that answers holds of packs.
+func (b *Backend) querySources(ctx context.Context, peers []peer.Replica, packs []catalog.Pack) map[peer.Replica]heldExtents {
+	query := url.Values{}
+	for _, pack := range packs {
+		query.Add("pack", pack.ID.String())
+	}
+	return peer.QueryAll[heldExtents](ctx, b.Peers, peers, "/extents?"+query.Encode())
+}
+
+// repair fetches missing segments from the peers that hold them. It never gives up on a segment, because a disk that
+// is not mounted cannot be told from an empty one.
+func (b *Backend) repair(ctx context.Context, state *catalog.Catalog) error {
+	var failures error
+	// A batch without a source must not hide the packs after it.
+	for packs := range slices.Chunk(b.listIncompletePacks(state), maxRepairedPacksPerRound) {
+		sources := b.querySources(ctx, b.Peers.ListPeers(), packs)
+		unavailable := b.listUnavailable(packs, sources)
+		if failures = errors.Join(failures, b.fetchPacks(ctx, packs, sources)); len(unavailable) == 0 {
+			break
+		}
+		failures = errors.Join(failures, fmt.Errorf("no reachable replica holds offset %d of pack %s: restore a copy, or run `retrace admin force-recovery --accept-data-loss`",
+			unavailable[0].Extent.Start, unavailable[0].Pack))
+		if len(sources) == 0 {
+			break
+		}
+	}
+	return failures
+}
+
+// FindLosses returns the segments of state that no replica holds. It fails if a replica that may hold one is silent.
+func (b *Backend) FindLosses(ctx context.Context, state *catalog.Catalog) (losses []catalog.Loss, err error) {
+	peers := b.Peers.ListPeers()
+	for packs := range slices.Chunk(b.listIncompletePacks(state), maxRepairedPacksPerRound) {
+		sources := b.querySources(ctx, peers, packs)
+		unavailable := b.listUnavailable(packs, sources)
+		for _, replica := range peers {
+			if _, answered := sources[replica]; !answered && len(unavailable) > 0 {
+				return nil, fmt.Errorf("replica %s may hold pack %s and does not answer: start it, with an empty disk if its own is lost", replica.Name, unavailable[0].Pack)
+			}
+		}
+		losses = append(losses, unavailable...)
+	}
+	return losses, nil
+}
+
+// listUnavailable returns the extents of packs that neither this replica nor a source holds.
+func (b *Backend) listUnavailable(packs []catalog.Pack, sources map[peer.Replica]heldExtents) (unavailable []catalog.Loss) {
 	for _, pack := range packs {
 		missing := b.getMissingExtents(pack)
 		for _, held := range sources {
 			missing = missing.Subtract(held[pack.ID.String()])
 		}
 		for _, extent := range missing {
-			loss := catalog.Loss{Pack: pack.ID, Extent: extent}
-			since, found := b.suspectedLosses[loss]
-			if !found {
-				since = time.Now()
-			} else if time.Since(since) >= b.LossTimeout {
-				confirmed = append(confirmed, loss)
-			}
-			suspected[loss] = since
+			unavailable = append(unavailable, catalog.Loss{Pack: pack.ID, Extent: extent})
 		}
 	}
-	b.suspectedLosses = suspected
-	return confirmed
+	return unavailable
 }
 
 // fetchPacks spreads the packs over the sources by the random order of map iteration.

@@ -25,10 +25,10 @@ const (
 
 // Maintain deletes the objects that state rules out and merges sealed packs of small objects, if leading is set.
 // It sends requests only after a pack was sealed or has expired. Calls must not overlap.
-func (b *Backend) Maintain(ctx context.Context, state *catalog.Catalog, leading bool) ([]catalog.Loss, error) {
+func (b *Backend) Maintain(ctx context.Context, state *catalog.Catalog, leading bool) error {
 	b.dropLargeListings(state)
 	if !leading {
-		return nil, nil
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
 	defer cancel()
@@ -46,7 +46,12 @@ func (b *Backend) Maintain(ctx context.Context, state *catalog.Catalog, leading 
 	if err == nil || errors.Is(err, checksum.ErrCorrupt) {
 		b.sweptState = *state
 	}
-	return nil, err
+	return err
+}
+
+// FindLosses returns nothing. The service is responsible for its copies, and a read of a missing object fails.
+func (*Backend) FindLosses(context.Context, *catalog.Catalog) ([]catalog.Loss, error) {
+	return nil, nil
 }
 
 // dropLargeListings bounds the cache: the listing of a sealed pack of small objects is obsolete after its merge.

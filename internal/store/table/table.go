@@ -78,6 +78,11 @@ func hasFilter(query *model.Query) bool {
 	return query.Status != 0 || query.ConfirmedLoss != nil || query.MinDuration > 0 || query.MaxDuration > 0
 }
 
+// MatchesHeader reports whether a header satisfies the query's status, loss and duration.
+func MatchesHeader(header *model.TraceHeader, query *model.Query) bool {
+	return matchesFilter(encodeFilter(header), query)
+}
+
 func matchesFilter(filter uint64, query *model.Query) bool {
 	duration := int64(filter >> durationShift)
 	return (query.Status == 0 || query.Status == model.Status(filter&statusMask)) &&

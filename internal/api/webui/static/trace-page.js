@@ -18,6 +18,7 @@ const REASON_DESCRIPTIONS = {
   call_unresolved: 'The callee of a call from this host was never found.',
   pin_capacity: 'The host had no space to pin the spans.',
   size_limit: 'The trace passed the size limit.',
+  storage_lost: 'An operator gave up stored data that may have held spans of this trace.',
   not_found: 'No host holds any span of this trace.',
 };
 const WARNING_DESCRIPTIONS = {

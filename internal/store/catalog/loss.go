@@ -1,0 +1,77 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// Loss identifies committed segments of which no valid copy remains.
+type Loss struct {
+	Pack   PackID
+	Extent Extent
+	// Fingerprints is the sorted list of the traces with a revision in Extent. It is empty if they are unknown.
+	Fingerprints []model.Fingerprint
+}
+
+func appendLoss(dst []byte, loss Loss) []byte {
+	dst = appendIntegers(dst, int64(loss.Pack.Term), int64(loss.Pack.Number), loss.Extent.Start, loss.Extent.End, int64(len(loss.Fingerprints)))
+	for _, fingerprint := range loss.Fingerprints {
+		dst = binary.AppendUvarint(dst, uint64(fingerprint))
+	}
+	return dst
+}
+
+func readLoss(reader *codec.Reader) Loss {
+	loss := Loss{Pack: readPackID(reader), Extent: readExtent(reader)}
+	for range reader.ReadCount(1) {
+		loss.Fingerprints = append(loss.Fingerprints, model.Fingerprint(reader.ReadUvarint32()))
+	}
+	return loss
+}
+
+// GetLostExtents returns the bytes of all of the pack's Losses.
+func (pack Pack) GetLostExtents() (lost ExtentSet) {
+	for _, loss := range pack.Losses {
+		lost = lost.Add(loss.Extent)
+	}
+	return lost
+}
+
+// GetExtents returns the committed bytes that are not lost.
+func (pack Pack) GetExtents() ExtentSet {
+	return ExtentSet{{0, pack.Length}}.Subtract(pack.GetLostExtents())
+}
+
+// FindLostRevision reports whether a lost segment that ends after position may hold a revision of the trace.
+// confirmed says that the segment lists the trace.
+func (c *Catalog) FindLostRevision(id model.TraceID, position int64) (found, confirmed bool) {
+	for position < c.lossEndPosition {
+		pack, _ := c.FindPackAt(position)
+		for _, loss := range pack.Losses {
+			if pack.Position+loss.Extent.End <= position {
+				continue
+			}
+			if _, isListed := slices.BinarySearch(loss.Fingerprints, id.Fingerprint()); isListed {
+				return true, true
+			}
+			found = found || len(loss.Fingerprints) == 0
+		}
+		position = pack.GetEndPosition()
+	}
+	return found, false
+}
+
+func (c *Catalog) recordLoss(loss Loss) {
+	pack := &c.Open
+	if index, found := c.findSealedIndex(loss.Pack); found {
+		c.Sealed = slices.Clone(c.Sealed)
+		pack = &c.Sealed[index]
+	}
+	if pack.ID == loss.Pack && loss.Extent.End <= pack.Length {
+		pack.Losses = append(slices.Clip(pack.Losses), loss)
+		c.lossEndPosition = max(c.lossEndPosition, pack.Position+loss.Extent.End)
+	}
+}

@@ -1,0 +1,72 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/table"
+)
+
+// maxLossFingerprints bounds the catalog's list of the traces in one lost extent.
+const maxLossFingerprints = 16384
+
+// AcceptDataLoss records the segments that no replica holds as lost, and returns their size. Until then, reads that
+// depend on them fail and repair keeps looking for a copy. Only an operator's command may call it, on the leader.
+func (s *Shard) AcceptDataLoss(ctx context.Context) (lostBytes int64, err error) {
+	if !s.group.IsLeading() {
+		return 0, errors.New("this node does not lead shard " + s.label)
+	}
+	state := s.getCatalog()
+	losses, err := s.backend.FindLosses(ctx, state)
+	if err != nil {
+		return 0, fmt.Errorf("find lost segments of shard %s: %w", s.label, err)
+	}
+	for _, loss := range losses {
+		loss.Fingerprints = s.listLostTraces(state, loss)
+		if err := s.propose(ctx, catalog.EncodeLoss(loss)); err != nil {
+			return lostBytes, fmt.Errorf("record loss in pack %s of shard %s: %w", loss.Pack, s.label, err)
+		}
+		s.logger.Error("an operator declared segments lost", "pack", loss.Pack, "offset", loss.Extent.Start, "length", loss.Extent.Length())
+		lostBytes += loss.Extent.Length()
+	}
+	return lostBytes, nil
+}
+
+// listLostTraces returns the value of loss.Fingerprints, which is known if the segments were indexed before the loss.
+func (s *Shard) listLostTraces(state *catalog.Catalog, loss catalog.Loss) (fingerprints []model.Fingerprint) {
+	pack, _ := state.FindPack(loss.Pack)
+	err := s.index.ReadTable(state, pack, func(reader *table.Reader) error {
+		rows, err := reader.Match(&model.Query{})
+		for _, row := range rows {
+			if offset := int64(row.PageOffset); offset >= loss.Extent.Start && offset < loss.Extent.End {
+				fingerprints = append(fingerprints, row.TraceID.Fingerprint())
+			}
+		}
+		return err
+	})
+	if err != nil || len(fingerprints) > maxLossFingerprints {
+		return nil
+	}
+	slices.Sort(fingerprints)
+	return slices.Compact(fingerprints)
+}
+
+// markStorageLoss makes the last readable revision of a trace say that another revision is, or may be, lost.
+func markStorageLoss(revision *model.Revision, confirmed bool) error {
+	stored, err := manifest.Decode(revision.Manifest)
+	if err != nil {
+		return fmt.Errorf("read trace %s: %w", revision.Header.TraceID, err)
+	}
+	stored.Status = model.StatusIncomplete
+	stored.Missing = append(stored.Missing, manifest.Missing{
+		Host: "store", Reason: model.ReasonStorageLost, Confirmed: confirmed, Detail: "a lost segment may have held spans of this trace",
+	})
+	revision.Manifest = stored.Append(nil)
+	revision.Header.Status, revision.Header.ConfirmedLoss = stored.Status, stored.HasConfirmedLoss()
+	return nil
+}
