@@ -131,6 +131,9 @@ func (b *Buffer) createContent(bufferMetadata, spillMetadata mapped.Metadata) er
 	if err := b.file.Truncate(b.getFileBytes()); err != nil {
 		return err
 	}
+	if err := b.file.AllocatePages(); err != nil {
+		return err
+	}
 	if err := b.assembleParts(0); err != nil {
 		return err
 	}
@@ -148,7 +151,7 @@ func (b *Buffer) createContent(bufferMetadata, spillMetadata mapped.Metadata) er
 	return nil
 }
 
-// checkFreeSpace refuses a file system that is too small. The file is sparse, so a later lack of space is a SIGBUS.
+// checkFreeSpace refuses a file system that is too small. Allocation would fill it before it fails.
 func (b *Buffer) checkFreeSpace() error {
 	var stat unix.Statfs_t
 	if err := unix.Fstatfs(int(b.file.Fd()), &stat); err != nil {
@@ -195,6 +198,7 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata mapped.Metadata) e
 	}
 	// Recovery writes to the file. If it is interrupted, the next process must not take that for a restored copy.
 	b.header.usedAtUnixMicro = time.Now().Add(maxRecoveryDuration).UnixMicro()
+	b.file.UseHugePages()
 	lateTraces, err := b.ring.Recover()
 	if err != nil {
 		return err

@@ -21,6 +21,8 @@ type File struct {
 	*os.File
 	// Data is the mapping. Access past the end of the file raises SIGBUS.
 	Data []byte
+	// reservation is the address range that contains Data.
+	reservation []byte
 }
 
 // Open opens or creates a file that is private to its owner, and locks it.
@@ -48,20 +50,28 @@ func lockFile(file *os.File) error {
 	}
 }
 
-// Map sets Data to the first sizeBytes bytes of the file.
+const hugePageBytes = 2 << 20
+
+// Map sets Data to the first sizeBytes bytes of the file, at an address that allows huge pages.
 func (f *File) Map(sizeBytes int) (err error) {
 	if err := f.unmap(); err != nil {
 		return err
 	}
-	if f.Data, err = unix.Mmap(int(f.Fd()), 0, sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
+	if f.reservation, err = unix.Mmap(-1, 0, sizeBytes+hugePageBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON); err != nil {
+		return fmt.Errorf("reserve %d bytes of address space for %s: %w", sizeBytes, f.Name(), err)
+	}
+	aligned := f.reservation[-uintptr(unsafe.Pointer(&f.reservation[0]))%hugePageBytes:][:sizeBytes:sizeBytes]
+	_, err = unix.MmapPtr(int(f.Fd()), 0, unsafe.Pointer(&aligned[0]), uintptr(sizeBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED)
+	if err != nil {
 		return fmt.Errorf("map %d bytes of %s: %w", sizeBytes, f.Name(), err)
 	}
+	f.Data = aligned
 	return nil
 }
 
 func (f *File) unmap() (err error) {
-	if f.Data != nil {
-		err, f.Data = unix.Munmap(f.Data), nil
+	if f.reservation != nil {
+		err, f.reservation, f.Data = unix.Munmap(f.reservation), nil, nil
 	}
 	return err
 }

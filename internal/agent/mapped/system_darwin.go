@@ -10,3 +10,9 @@ func GetBootID() string {
 	id, _ := unix.Sysctl("kern.bootsessionuuid")
 	return id
 }
+
+// AllocatePages does nothing on macOS, where the file is on a disk.
+func (*File) AllocatePages() error { return nil }
+
+// UseHugePages does nothing on macOS.
+func (*File) UseHugePages() {}
