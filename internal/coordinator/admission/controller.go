@@ -1,7 +1,7 @@
 // Package admission decides which triggers a shard leader proposes. It is pure: the caller passes the time and
 // serializes calls.
 //
-// The load of a shard is its backlog divided by the work it recently cleared in targetDelay, in traces and in bytes,
+// The load of a shard is its backlog divided by the work it recently cleared in a target delay, in traces and in bytes,
 // so there is no capacity setting. The trigger name with the highest admitted rate is refused from load 1, and a name
 // with a rate near zero from load 2. Refusing the heaviest name first holds the load near 1, keeps every stage busy,
 // and converges to max-min fair shares. Services within a name are ordered in the same way.
@@ -12,8 +12,11 @@ import (
 )
 
 const (
-	// targetDelay is the backlog, as time to clear it, at which the heaviest name is refused.
+	// targetDelay is the backlog of bytes, as time to clear it, at which the heaviest name is refused.
 	targetDelay = 1500 * time.Millisecond
+	// Traces race the buffers until they are pinned, so their backlog may take only targetQueueDelay plus twice the
+	// unloaded latency, which covers round trips between sites.
+	targetQueueDelay = 400 * time.Millisecond
 	// A shard that has cleared nothing recently accepts this backlog. The limit grows from there with throughput.
 	initialBacklogTraces = 2048
 	initialBacklogBytes  = 32 << 20
@@ -48,6 +51,7 @@ type Controller struct {
 	traceLimit float64
 	byteLimit  float64
 	shares     shareTable
+	latency    unloadedLatency
 	// bytesPerTrace estimates the size of an admitted trace until its hosts have reported.
 	bytesPerTrace float64
 }
@@ -102,14 +106,16 @@ func (c *Controller) RecordStored(now time.Duration, traceCount int, byteCount i
 
 // SetBacklog replaces the backlog with a measurement. What has left the backlog counts as cleared.
 func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
-	c.traceRate.add(now, float64(c.backlog.Traces-backlog.Traces))
+	clearedCount := float64(c.backlog.Traces - backlog.Traces)
+	c.traceRate.add(now, clearedCount)
+	c.latency.addSample(now, float64(backlog.Traces), clearedCount, c.GetLoad())
 	c.ResetBacklog(now, backlog)
 }
 
 // ResetBacklog replaces the backlog and counts nothing as cleared, as after a change of leader.
 func (c *Controller) ResetBacklog(now time.Duration, backlog Backlog) {
 	c.backlog = backlog
-	c.traceLimit = initialBacklogTraces + c.traceRate.getPerSecond(now)*targetDelay.Seconds()
+	c.traceLimit = initialBacklogTraces + c.traceRate.getPerSecond(now)*(targetQueueDelay.Seconds()+2*c.latency.getSeconds())
 	c.byteLimit = initialBacklogBytes + c.byteRate.getPerSecond(now)*targetDelay.Seconds()
 	c.shares.decayUntil(now)
 }

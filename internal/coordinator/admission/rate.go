@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -29,4 +30,32 @@ func (r *peakRate) add(now time.Duration, amount float64) {
 func (r *peakRate) getPerSecond(now time.Duration) float64 {
 	r.add(now, 0)
 	return max(slices.Max(r.buckets[:]), 0) / rateBucketDuration.Seconds()
+}
+
+const (
+	latencyHalfLife       = 30 * time.Second
+	maxUnloadedLatency    = time.Second
+	minLatencySampleCount = 100
+	// maxUnloadedLoad is the load above which the backlog is taken to be queueing.
+	maxUnloadedLoad = 0.25
+)
+
+// unloadedLatency is the mean time that a trace spends in the backlog at low load, by Little's law.
+type unloadedLatency struct {
+	traceSeconds float64
+	clearedCount float64
+	sampledAt    time.Duration
+}
+
+func (l *unloadedLatency) addSample(now time.Duration, backlogTraces, clearedCount, load float64) {
+	if elapsed := (now - l.sampledAt).Seconds(); load < maxUnloadedLoad && elapsed < rateBucketDuration.Seconds() {
+		factor := math.Exp2(-elapsed / latencyHalfLife.Seconds())
+		l.traceSeconds = factor*l.traceSeconds + backlogTraces*elapsed
+		l.clearedCount = factor*l.clearedCount + clearedCount
+	}
+	l.sampledAt = now
+}
+
+func (l *unloadedLatency) getSeconds() float64 {
+	return min(l.traceSeconds/max(l.clearedCount, minLatencySampleCount), maxUnloadedLatency.Seconds())
 }
