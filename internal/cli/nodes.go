@@ -94,6 +94,7 @@ func newCoordinatorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			coordinator.TuneRuntime()
 			node, err := coordinator.Start(nodeConfig, logger, registry)
 			if err == nil {
 				defer node.Close()

@@ -93,8 +93,11 @@ func (network *Network) Listen(address string) (net.Listener, error) {
 		return nil, fmt.Errorf("cluster address %q is not loopback: set --credentials-dir, or --insecure-cluster", address)
 	}
 	listener, err := net.Listen("tcp", address)
-	if err != nil || network.tlsConfig == nil {
-		return listener, err
+	if err != nil {
+		return nil, err
+	}
+	if listener = (rawsocket.Listener{Listener: listener}); network.tlsConfig == nil {
+		return listener, nil
 	}
 	return tls.NewListener(listener, network.tlsConfig), nil
 }

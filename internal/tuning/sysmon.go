@@ -1,9 +1,4 @@
-// Package sysmon lowers the CPU cost of the Go runtime's monitor thread.
-//
-// While any goroutine runs, that thread wakes up about every 70 µs: it sleeps for 20 µs, and Linux adds 50 µs of timer
-// slack. It backs off only after a millisecond, so a process that works in short bursts pays for it all the time.
-// See journal/ingest-cache-misses.md.
-package sysmon
+package tuning
 
 import (
 	"fmt"
@@ -15,9 +10,12 @@ import (
 // timerSlack also bounds the extra time for which a blocking system call keeps other goroutines off its processor.
 const timerSlack = time.Millisecond
 
-// ReduceWakeups raises the timer slack of the monitor thread alone, so Go timers keep their precision. It needs Linux
+// ReduceMonitorWakeups raises the timer slack of the monitor thread alone, so Go timers keep their precision. It needs Linux
 // and CAP_SYS_NICE. After an error the process works as before.
-func ReduceWakeups() error {
+//
+// While any goroutine runs, that thread wakes up about every 70 µs: it sleeps for 20 µs, and Linux adds 50 µs of timer
+// slack. It backs off only after a millisecond, so a process that works in short bursts pays for it all the time.
+func ReduceMonitorWakeups() error {
 	threads, err := os.Open("/proc/self/task")
 	if err != nil {
 		return fmt.Errorf("list threads: %w", err)

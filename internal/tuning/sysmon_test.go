@@ -1,4 +1,4 @@
-package sysmon
+package tuning
 
 import (
 	"errors"
@@ -8,8 +8,8 @@ import (
 	"testing"
 )
 
-func TestReduceWakeupsChangesOneThread(t *testing.T) {
-	if err := ReduceWakeups(); errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
+func TestReduceMonitorWakeupsChangesOneThread(t *testing.T) {
+	if err := ReduceMonitorWakeups(); errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
 		t.Skipf("needs Linux and CAP_SYS_NICE: %v", err)
 	} else if err != nil {
 		t.Fatal(err)

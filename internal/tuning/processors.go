@@ -1,0 +1,53 @@
+// Package tuning adapts the Go runtime to a process that handles many short bursts of work. Its functions affect the
+// whole process until it exits, so only commands call them. See journal/runtime-tuning.md.
+package tuning
+
+import (
+	"math"
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+// ProcessorScaling describes how GOMAXPROCS follows the CPU use of the process.
+type ProcessorScaling struct {
+	MinCount, MaxCount int
+	// Utilization is the highest share of the processors that should be busy.
+	Utilization    float64
+	SampleInterval time.Duration
+}
+
+// usageHalfLife is how quickly a past peak of CPU use stops counting.
+const usageHalfLife = 3 * time.Second
+
+// ScaleProcessors keeps GOMAXPROCS near what the process uses, unless the variable GOMAXPROCS is set. With an idle
+// processor, each goroutine that becomes runnable costs a futex call and a spinning thread.
+func ScaleProcessors(scaling ProcessorScaling) {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	maxCount := min(runtime.GOMAXPROCS(0), scaling.MaxCount)
+	count := min(scaling.MinCount, maxCount)
+	runtime.GOMAXPROCS(count)
+	go func() {
+		lastSample, lastCPU, peakUsage := time.Now(), getCPUTime(), 0.0
+		for range time.Tick(scaling.SampleInterval) {
+			now, cpu := time.Now(), getCPUTime()
+			elapsed := now.Sub(lastSample).Seconds()
+			peakUsage = max((cpu-lastCPU).Seconds()/elapsed, peakUsage*math.Exp2(-elapsed/usageHalfLife.Seconds()))
+			// A change stops the world, so the count falls only when it is well above the need.
+			if needed := peakUsage / scaling.Utilization; needed > float64(count) || needed < 0.75*float64(count-1) {
+				count = min(max(int(math.Ceil(needed)), scaling.MinCount), maxCount)
+				runtime.GOMAXPROCS(count)
+			}
+			lastSample, lastCPU = now, cpu
+		}
+	}()
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
