@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/pacing"
 )
 
 // ConnectDelay is the time after Listen by which every running producer has made several attempts to connect.
@@ -20,8 +21,8 @@ const ConnectDelay = 4 * maxReconnectDelay
 const (
 	minReconnectDelay = 5 * time.Millisecond
 	maxReconnectDelay = 50 * time.Millisecond
-	// triggerBatchInterval is the minimum time between two writes of triggers. The first after a pause leaves at once.
-	triggerBatchInterval = 4 * time.Millisecond
+	// busyWritesPerSecond is the rate of trigger writes at which they are batched.
+	busyWritesPerSecond = 50
 	// maxTriggerDeferral bounds the time for which triggers wait for a backlog, which may hold their spans.
 	maxTriggerDeferral = 250 * time.Millisecond
 	pollInterval       = time.Millisecond
@@ -219,6 +220,7 @@ func (c *Client) performHandshake(conn *net.UnixConn) error {
 func (c *Client) sendMessages(ctx context.Context, conn *net.UnixConn) error {
 	var batch []byte
 	var backlogSince time.Time
+	pacer := pacing.Pacer{BusyPerSecond: busyWritesPerSecond, Phase: pacing.GetHostPhase(c.GetHost())}
 	for {
 		select {
 		case <-ctx.Done():
@@ -234,7 +236,8 @@ func (c *Client) sendMessages(ctx context.Context, conn *net.UnixConn) error {
 		}
 		if backlogSince.IsZero() || time.Since(backlogSince) > maxTriggerDeferral {
 			if batch = c.triggers.appendUnsent(batch); len(batch) > 0 {
-				pause = triggerBatchInterval
+				pacer.AddItems(1)
+				pause = pacer.GetDelay(time.Now())
 			}
 		}
 		if c.doorbellDue.Swap(false) {

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/dalmora-pay/retrace/internal/pacing"
 )
 
 // Lane says how soon a message is written. All lanes except Bulk share one queue and keep their order.
@@ -17,7 +19,7 @@ type Lane uint8
 const (
 	// Immediate messages are written at once.
 	Immediate Lane = iota
-	// Paced messages are written at once on a quiet connection, and once per PaceInterval on a busy one.
+	// Paced messages are written at once on a quiet connection, and in batches on a busy one (package pacing).
 	Paced
 	// Lazy messages go with the next frame, or after LazyDelay.
 	Lazy
@@ -26,18 +28,16 @@ const (
 )
 
 const (
-	// PaceInterval is the time between frames on a connection that has used up its burst.
-	PaceInterval = 4 * time.Millisecond
 	// LazyDelay is the longest delay of a Lazy message.
 	LazyDelay = 200 * time.Millisecond
 	// MaxFrameBytes limits a frame and the bytes queued on one connection.
 	MaxFrameBytes = 64 << 20
 
-	paceBurst           = 16
-	bulkBytesPerFrame   = 256 << 10
-	retainedBufferBytes = 1 << 20
-	frameHeaderBytes    = 4
-	readBufferBytes     = 16 << 10
+	busyMessagesPerSecond = 250
+	bulkBytesPerFrame     = 256 << 10
+	retainedBufferBytes   = 1 << 20
+	frameHeaderBytes      = 4
+	readBufferBytes       = 16 << 10
 )
 
 // Conn batches messages into frames. Any goroutine may send; one goroutine reads. A failed write or a full queue
@@ -56,11 +56,11 @@ type Conn struct {
 	spare      []byte
 
 	queueMutex sync.Mutex
-	control    []byte    // A frame under construction: room for the header, then messages.
-	bulk       [][]byte  // Groups of whole messages.
-	bulkBytes  int       // Total size of bulk.
-	scheduled  Lane      // The most urgent lane for which the writer is due to run, or Bulk if there is none.
-	paceTime   time.Time // Runs ahead of the clock by PaceInterval for each recent frame.
+	control    []byte   // A frame under construction: room for the header, then messages.
+	bulk       [][]byte // Groups of whole messages.
+	bulkBytes  int      // Total size of bulk.
+	scheduled  Lane     // The most urgent lane for which the writer is due to run, or Bulk if there is none.
+	pacer      pacing.Pacer
 }
 
 // NewConn starts a writer goroutine, which Close stops.
@@ -74,15 +74,25 @@ func NewConn(socket net.Conn) *Conn {
 		control:   make([]byte, frameHeaderBytes),
 		spare:     make([]byte, frameHeaderBytes),
 		scheduled: Bulk,
-		paceTime:  time.Now(),
+		pacer:     pacing.Pacer{BusyPerSecond: busyMessagesPerSecond},
 	}
 	conn.writer.Go(conn.runWriter)
 	return conn
 }
 
+// SetPhase sets the phase at which a busy connection writes Paced messages.
+func (c *Conn) SetPhase(phase time.Duration) {
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	c.pacer.Phase = phase
+}
+
 // Send copies whole encoded messages into the queue. It never blocks.
 func (c *Conn) Send(lane Lane, messages []byte) {
 	c.queueMutex.Lock()
+	if lane == Paced && len(messages) > 0 {
+		c.pacer.AddItems(1)
+	}
 	if c.enqueueLocked(lane, messages) {
 		c.scheduleLocked(lane)
 	}
@@ -98,6 +108,9 @@ func (c *Conn) SendInline(messages []byte) {
 	}
 	defer c.writeMutex.Unlock()
 	c.queueMutex.Lock()
+	for range Messages(messages) {
+		c.pacer.AddItems(1)
+	}
 	c.enqueueLocked(Immediate, messages)
 	c.queueMutex.Unlock()
 	c.writeFrameLocked()
@@ -142,7 +155,7 @@ func (c *Conn) scheduleLocked(lane Lane) {
 	case Lazy:
 		delay = LazyDelay
 	case Paced:
-		delay = time.Until(c.paceTime) - (paceBurst-1)*PaceInterval
+		delay = c.pacer.GetDelay(time.Now())
 	}
 	if delay > 0 {
 		c.timer.Reset(delay)
@@ -192,8 +205,6 @@ func (c *Conn) takeFrame(emptyFrame []byte) []byte {
 		c.timer.Stop()
 	}
 	c.scheduled = Bulk
-	now := time.Now()
-	c.paceTime = now.Add(min(max(c.paceTime.Sub(now), 0)+PaceInterval, paceBurst*PaceInterval))
 	if len(c.bulk) > 0 {
 		frame = append(frame, c.bulk[0]...)
 		c.bulkBytes -= len(c.bulk[0])

@@ -5,9 +5,12 @@ import (
 	"encoding/binary"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/dalmora-pay/retrace/internal/pacing"
 )
 
 // runWithPair runs test on a simulated clock with both ends of an unbuffered connection.
@@ -54,19 +57,24 @@ func TestLazyMessageGoesWithNextFrameInOrder(t *testing.T) {
 
 func TestBusyConnectionCoalescesPacedMessages(t *testing.T) {
 	runWithPair(t, func(t *testing.T, sender, receiver *Conn) {
-		const messageCount, messagesPerInterval = 2000, 20
-		go func() {
-			for range messageCount {
-				time.Sleep(PaceInterval / messagesPerInterval)
+		const messagesPerPeriod, phase = 20, 3 * time.Millisecond
+		sender.SetPhase(phase)
+		var sending sync.WaitGroup
+		defer sending.Wait()
+		sending.Go(func() {
+			for range 100 * messagesPerPeriod {
+				time.Sleep(pacing.Period / messagesPerPeriod)
 				sender.Send(Paced, []byte("m"))
 			}
-		}()
-		frameCount := 0
-		for received := 0; received < messageCount; frameCount++ {
-			received += len(readFrame(t, receiver))
+		})
+		for start := time.Now(); time.Since(start) < time.Second; {
+			readFrame(t, receiver)
 		}
-		if expected := messageCount / messagesPerInterval; frameCount < expected || frameCount > expected+paceBurst+1 {
-			t.Errorf("received %d frames, expected %d plus at most the burst of %d", frameCount, expected, paceBurst)
+		for range 10 {
+			frame := readFrame(t, receiver)
+			if actual := time.Duration(time.Now().UnixNano()) % pacing.Period; len(frame) != messagesPerPeriod || actual != phase {
+				t.Errorf("frame has %d messages at phase %v, expected %d at %v", len(frame), actual, messagesPerPeriod, phase)
+			}
 		}
 	})
 }

@@ -3,7 +3,8 @@
 // An agent upgrades an HTTP request for Path on each coordinator's cluster listener to a stream of frames. A frame
 // is a 4-byte little-endian length and that many bytes of messages. A message is a type byte, a 4-byte length and a
 // body. The agent's first message is a Hello, and the coordinator's is a Routing; each is sent again when it changes.
-// The agent sends a Heartbeat every HeartbeatInterval, and the coordinator answers it with a HeartbeatAck.
+// The agent sends a Heartbeat every HeartbeatInterval, and the coordinator answers it with a HeartbeatAck unless
+// it has other messages queued.
 //
 // Append functions append one whole message. Decode functions reuse the slices of their target, and byte fields of
 // the result alias the body.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/pacing"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
@@ -55,6 +56,7 @@ type connection struct {
 func (u *Uplink) serveConnection(ctx context.Context, p *peer, socket net.Conn) error {
 	c := &connection{uplink: u, peer: p, conn: wire.NewConn(socket)}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
+	c.conn.SetPhase(u.phase + pacing.Period/2) // By then an answer has usually carried the triggers and updates.
 	// Closing a TLS socket may block, so it must not delay the next connection attempt.
 	u.goroutines.Add(1)
 	context.AfterFunc(c.ctx, func() {

@@ -21,13 +21,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/pacing"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
 const (
 	// activeInterval is the period of updates and trigger retries while a pin or a trigger exists, and for
 	// activeDuration afterwards. At other times the uplink wakes only for heartbeats.
-	activeInterval = 25 * time.Millisecond
+	activeInterval = 2 * pacing.Period
 	activeDuration = 2 * time.Second
 	// pressureStep is the change of pin pressure that is reported without waiting for the next heartbeat.
 	pressureStep = 0.05
@@ -77,6 +78,7 @@ type Uplink struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	timer      *time.Timer
+	phase      time.Duration // When busy services and coordinators write to this agent.
 
 	mutex            sync.Mutex
 	hello            wire.Hello
@@ -96,6 +98,7 @@ type Uplink struct {
 func New(options Options) *Uplink {
 	u := &Uplink{
 		options:  options,
+		phase:    pacing.GetHostPhase(model.HashHostName(options.Host.Name)),
 		buffer:   options.Buffer,
 		hello:    wire.Hello{HostInfo: options.Host},
 		peers:    map[string]*peer{},
@@ -208,7 +211,7 @@ func (u *Uplink) handleTick() {
 		u.activeUntil = now.Add(activeDuration)
 	}
 	if u.nextTick = u.nextHeartbeat; now.Before(u.activeUntil) {
-		u.nextTick = now.Add(activeInterval)
+		u.nextTick = now.Add(pacing.Period + pacing.GetTimeToPhase(now, u.phase))
 	}
 	u.timer.Reset(u.nextTick.Sub(now))
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/pacing"
 	"github.com/dalmora-pay/retrace/internal/transport"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
@@ -127,7 +128,9 @@ func (c *connection) handleMessage(message Message) error {
 			return err
 		}
 		c.sender.Host.status.Store(&status)
-		c.sender.Conn.Send(wire.Lazy, wire.AppendHeartbeatAck(nil))
+		if c.sender.Conn.GetQueuedBytes() == 0 { // Any frame acknowledges a heartbeat.
+			c.sender.Conn.SendInline(wire.AppendHeartbeatAck(nil))
+		}
 		return nil
 	case wire.TypeTriggerRequest, wire.TypeReport:
 		return c.queueForShard(wire.PeekTraceID(message.Body).Shard(len(c.byShard)), message)
@@ -181,6 +184,7 @@ func (c *connection) attachHost(info *model.HostInfo, first bool) {
 	if !first {
 		return
 	}
+	c.sender.Conn.SetPhase(pacing.GetHostPhase(host.Key))
 	c.sender.Conn.Send(wire.Immediate, c.hub.routing)
 	if previous := host.conn.Swap(c.sender.Conn); previous != nil {
 		previous.Abort()
