@@ -71,7 +71,7 @@ func TestSimulatorCompletesSmokeOnBothIngestPaths(t *testing.T) {
 	for _, ingest := range []string{scenario.IngestLibrary, scenario.IngestOTLP} {
 		t.Run(ingest, func(t *testing.T) {
 			t.Parallel()
-			requireSmokeComplete(t, requireSimulatorReport(t, "run", smokeScenario, "--binary", retraceBinary, "--node-niceness=0",
+			requireSmokeComplete(t, requireSimulatorReport(t, "run", smokeScenario, "--binary", retraceBinary,
 				"--set", "ingest="+ingest, "--set", "drain_s=12"))
 		})
 	}
@@ -79,7 +79,7 @@ func TestSimulatorCompletesSmokeOnBothIngestPaths(t *testing.T) {
 
 func TestSimulatorFindsNoViolationUnderFaults(t *testing.T) {
 	t.Parallel()
-	actual := requireSimulatorReport(t, "run", smokeFaultsScenario, "--binary", retraceBinary, "--node-niceness=0")
+	actual := requireSimulatorReport(t, "run", smokeFaultsScenario, "--binary", retraceBinary)
 	if len(actual.Faults) != 5 || actual.Triggers["error"].Complete == 0 {
 		t.Errorf("expected 5 faults and some complete traces, actual %+v and %+v", actual.Faults, actual.Triggers)
 	}
@@ -89,7 +89,7 @@ func TestSimulatorMergesTheResultsOfThreeMachines(t *testing.T) {
 	t.Parallel()
 	resultPaths := make([]string, 3)
 	arguments := []string{
-		"run", smokeScenario, "--binary", retraceBinary, "--node-niceness=0", "--set", "warmup_s=0", "--set", "drain_s=10", "--set", "payload=attributes",
+		"run", smokeScenario, "--binary", retraceBinary, "--set", "warmup_s=0", "--set", "drain_s=10", "--set", "payload=attributes",
 		"--set", "classes.0.proxy_probability=0.2", "--machine-count", fmt.Sprint(len(resultPaths)), "--declare-fault", "pause,machine=2,1,2",
 	}
 	for _, node := range startCluster(t, localcluster.Options{HostNames: []string{}}).Coordinators {

@@ -136,6 +136,7 @@ func (u *Uplink) Close() {
 func (u *Uplink) Activate() {
 	now := u.lockAll()
 	defer u.unlockAll()
+	u.announceServicesLocked()
 	if u.buffer.GetStatus().PinCount > 0 {
 		u.activateLocked(now)
 	}
