@@ -22,7 +22,7 @@ func (a *Agent) startServers() error {
 	if err != nil {
 		return err
 	}
-	otlpReceiver := receiver.New(otlpSink{pipeline: &a.pipeline, uplink: a.uplink}, a.registry)
+	otlpReceiver := receiver.New(otlpSink{pipeline: &a.pipeline, uplink: a.uplink}, a.config.BufferBytes, a.registry)
 	grpcServer := otlpReceiver.NewGRPCServer(func(authorization string) error {
 		return grpcGuard.Authorize(httpapi.ScopeTrigger, authorization)
 	})

@@ -98,7 +98,11 @@ func recoverTraceID(span []byte) model.TraceID {
 	if id == nil && len(span) > fieldSize {
 		id, _ = cutShortField(span[len(span)-fieldSize:], spanTraceID)
 	}
-	return convertTraceID(id)
+	var padded model.TraceID // A sender may have omitted the zeros of a 64-bit ID.
+	if len(id) <= len(padded) {
+		copy(padded[len(padded)-len(id):], id)
+	}
+	return padded
 }
 
 // visitChildren visits the fields with this number and returns their count. It passes what is present of a truncated

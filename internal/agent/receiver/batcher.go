@@ -21,6 +21,7 @@ type batcher struct {
 	spanBytes     int
 	rejectedCount int64
 	firstCause    error
+	lastDroppedID model.TraceID
 }
 
 func (b *batcher) VisitSource(source *otlp.Source) {
@@ -39,7 +40,12 @@ func (b *batcher) VisitSpan(span []byte, fields *otlp.SpanFields) {
 func (b *batcher) RejectSpan(id model.TraceID, cause error) {
 	b.rejectedCount++
 	b.firstCause = cmp.Or(b.firstCause, cause)
-	if id != (model.TraceID{}) {
+	b.markDropped(id)
+}
+
+func (b *batcher) markDropped(id model.TraceID) {
+	if id != (model.TraceID{}) && id != b.lastDroppedID {
+		b.lastDroppedID = id
 		b.sink.MarkDropped(id)
 	}
 }
@@ -56,15 +62,15 @@ func (b *batcher) flush() {
 func (b *batcher) finish() (rejectedCount int64, firstCause error) {
 	b.flush()
 	rejectedCount, firstCause = b.rejectedCount, b.firstCause
-	b.rejectedCount, b.firstCause = 0, nil
+	b.rejectedCount, b.firstCause, b.lastDroppedID = 0, nil, model.TraceID{}
 	return rejectedCount, firstCause
 }
 
-// traceIDSet is the otlp.Visitor that collects trace IDs.
-type traceIDSet map[model.TraceID]struct{}
+// traceVisitor is the otlp.Visitor that receives the trace ID of each span, valid or not.
+type traceVisitor func(model.TraceID)
 
-func (traceIDSet) VisitSource(*otlp.Source) {}
+func (traceVisitor) VisitSource(*otlp.Source) {}
 
-func (set traceIDSet) VisitSpan(_ []byte, fields *otlp.SpanFields) { set[fields.TraceID] = struct{}{} }
+func (visit traceVisitor) VisitSpan(_ []byte, fields *otlp.SpanFields) { visit(fields.TraceID) }
 
-func (set traceIDSet) RejectSpan(id model.TraceID, _ error) { set[id] = struct{}{} }
+func (visit traceVisitor) RejectSpan(id model.TraceID, _ error) { visit(id) }

@@ -1,12 +1,12 @@
 package receiver
 
 import (
-	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
-	"sync"
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
@@ -16,31 +16,33 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+	"google.golang.org/protobuf/types/known/emptypb"
 )
 
 const (
-	maxConcurrentGRPCRequests = 2
-	maxStreamsPerConnection   = 8
-	// streamWindowBytes is the most that a request which waits for a slot holds in memory. A request below a
-	// quarter of it causes no window update, which would cost a write.
-	streamWindowBytes     = 2 << 20
-	connectionWindowBytes = 16 << 20
-	readBufferBytes       = 64 << 10
-	// slotTimeout bounds the time for which a client that stalls within a message delays the others.
-	slotTimeout       = time.Second
+	maxStreamsPerConnection = 8
+	connectionWindowBytes   = 16 << 20
+	readBufferBytes         = 64 << 10
+	// maxReadBytes bounds the frames that grpc-go collects for one read.
+	maxReadBytes      = 256 << 10
 	keepaliveInterval = 15 * time.Second
-	// gzipMagic starts a gzip stream. No protobuf message starts with it, because 0x1f has the invalid wire type 7.
-	gzipMagic = "\x1f\x8b"
 )
+
+// messageStream is the part of grpc-go's transport stream that reads a message in pieces. ServerStream.RecvMsg would
+// hold the whole message in the heap before its size is known.
+type messageStream interface {
+	ReadMessageHeader(header []byte) error
+	Read(byteCount int) (mem.BufferSlice, error)
+}
 
 // NewGRPCServer returns a server with the OTLP TraceService. authorize checks the authorization header of a request.
 func (receiver *Receiver) NewGRPCServer(authorize func(authorization string) error) *grpc.Server {
 	server := grpc.NewServer(
-		grpc.ForceServerCodecV2(rawCodec{}),
 		grpc.RPCDecompressor(deferredGzip{}), //nolint:staticcheck // The replacement is process-wide, not per server.
-		grpc.MaxRecvMsgSize(MaxRequestBytes),
+		grpc.InTapHandle(addReadTimeout),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
-		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticStreamWindowSize(int32(receiver.memory.windowBytes)),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.ReadBufferSize(readBufferBytes),
 		grpc.NumStreamWorkers(1),
@@ -48,47 +50,76 @@ func (receiver *Receiver) NewGRPCServer(authorize func(authorization string) err
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
-	handleExport := func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-		if err := authorize(strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ",")); err != nil {
-			return nil, status.Error(codes.Unauthenticated, err.Error())
+	handleExport := func(_ any, stream grpc.ServerStream) error {
+		if err := authorize(strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "authorization"), ",")); err != nil {
+			return status.Error(codes.Unauthenticated, err.Error())
 		}
-		response, err := receiver.receiveMessage(ctx, decode)
+		response, err := receiver.receiveMessage(stream.Context())
 		if err != nil {
-			return nil, convertError(err).Err()
+			return convertError(err).Err()
 		}
-		return response, nil
+		encoded, err := response.MarshalProto()
+		if err != nil {
+			return err
+		}
+		var message emptypb.Empty
+		message.ProtoReflect().SetUnknown(encoded)
+		return stream.SendMsg(&message)
 	}
 	server.RegisterService(&grpc.ServiceDesc{
 		ServiceName: "opentelemetry.proto.collector.trace.v1.TraceService",
-		Methods:     []grpc.MethodDesc{{MethodName: "Export", Handler: handleExport}},
+		Streams:     []grpc.StreamDesc{{StreamName: "Export", Handler: handleExport}},
 	}, nil)
 	return server
 }
 
-func (receiver *Receiver) receiveMessage(ctx context.Context, decode func(any) error) (ptraceotlp.ExportResponse, error) {
-	refuseUnread := func(err error) (ptraceotlp.ExportResponse, error) {
-		receiver.sink.RecordLoss()
+// addReadTimeout sets the context that ends a blocked read of the stream.
+func addReadTimeout(streamContext context.Context, _ *tap.Info) (context.Context, error) {
+	ctx, cancel := context.WithTimeout(streamContext, readTimeout)
+	_ = cancel // grpc-go cancels streamContext when the stream ends.
+	return ctx, nil
+}
+
+func (receiver *Receiver) receiveMessage(ctx context.Context) (ptraceotlp.ExportResponse, error) {
+	stream := grpc.ServerTransportStreamFromContext(ctx).(messageStream)
+	var header [5]byte // The compression flag and the length.
+	if err := stream.ReadMessageHeader(header[:]); err != nil {
+		if ctx.Err() != nil { // The client gave up on a request that may have had spans.
+			receiver.sink.RecordLoss()
+		}
 		receiver.countFailure(err)
-		return ptraceotlp.ExportResponse{}, err
+		return ptraceotlp.ExportResponse{}, fmt.Errorf("read message header: %w", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
-	defer cancel()
-	if receiver.grpcSlots.Acquire(ctx, 1) != nil {
-		return refuseUnread(errBusy)
+	length := int(binary.BigEndian.Uint32(header[1:]))
+	response, err := receiver.export(ctx, payload{
+		reader: &messageReader{stream, length}, length: int64(length), isGzip: header[0] != 0,
+		bufferedBytes: min(length, receiver.memory.windowBytes),
+	})
+	if err != nil && ctx.Err() != nil {
+		receiver.sink.RecordLoss()
+		return response, fmt.Errorf("%w: %w", errBusy, err)
 	}
-	releaseSlot := sync.OnceFunc(func() { receiver.grpcSlots.Release(1) })
-	defer releaseSlot()
-	buffer := receiver.getBuffer()
-	defer receiver.buffers.Put(buffer)
-	stallTimer := time.AfterFunc(slotTimeout, releaseSlot)
-	err := decode(buffer)
-	stallTimer.Stop()
-	if status.Code(err) == codes.ResourceExhausted {
-		return refuseUnread(errTooLarge)
-	} else if err != nil {
-		return refuseUnread(err)
+	return response, err
+}
+
+// messageReader reads the content of one message.
+type messageReader struct {
+	stream         messageStream
+	remainingBytes int
+}
+
+func (r *messageReader) Read(destination []byte) (int, error) {
+	if r.remainingBytes == 0 {
+		return 0, io.EOF
 	}
-	return receiver.export(payload{data: buffer.Bytes(), isGzip: bytes.HasPrefix(buffer.Bytes(), []byte(gzipMagic))})
+	frames, err := r.stream.Read(min(len(destination), r.remainingBytes, maxReadBytes))
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	defer frames.Free()
+	count := frames.CopyTo(destination)
+	r.remainingBytes -= count
+	return count, err
 }
 
 // convertError selects the code that tells an OTLP client whether to retry.
@@ -102,27 +133,7 @@ func convertError(err error) *status.Status {
 	return status.New(code, formatError(err))
 }
 
-// rawCodec copies a request into a *bytes.Buffer without decoding it, and encodes a ptraceotlp.ExportResponse.
-type rawCodec struct{}
-
-func (rawCodec) Name() string { return "proto" }
-
-func (rawCodec) Marshal(response any) (mem.BufferSlice, error) {
-	message, err := response.(ptraceotlp.ExportResponse).MarshalProto()
-	return mem.BufferSlice{mem.SliceBuffer(message)}, err
-}
-
-func (rawCodec) Unmarshal(frames mem.BufferSlice, target any) error {
-	buffer := target.(*bytes.Buffer)
-	buffer.Grow(frames.Len())
-	for _, frame := range frames {
-		buffer.Write(frame.ReadOnlyData())
-	}
-	return nil
-}
-
-// deferredGzip accepts grpc-encoding gzip and leaves the message compressed, so that Receiver.export inflates it
-// under the same memory bound as an HTTP body.
+// deferredGzip makes grpc-go accept grpc-encoding gzip. Receiver.export inflates the message.
 type deferredGzip struct{}
 
 func (deferredGzip) Type() string { return "gzip" }

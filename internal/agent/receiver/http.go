@@ -1,11 +1,8 @@
 package receiver
 
 import (
-	"bytes"
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"mime"
 	"net/http"
 	"strings"
@@ -19,9 +16,6 @@ import (
 const (
 	contentTypeProtobuf = "application/x-protobuf"
 	contentTypeJSON     = "application/json"
-	// unreservedBytes of a body are read without a reservation, so a stalled client delays no request of usual size.
-	unreservedBytes = 512 << 10
-	bodyReadTimeout = 30 * time.Second
 )
 
 // ServeHTTP implements POST /v1/traces.
@@ -32,15 +26,10 @@ func (receiver *Receiver) ServeHTTP(writer http.ResponseWriter, request *http.Re
 		writeStatus(writer, http.StatusUnsupportedMediaType, body.isJSON, convertError(err))
 		return
 	}
-	buffer := receiver.getBuffer()
-	defer receiver.buffers.Put(buffer)
 	// The deadline is best effort: not every ResponseWriter supports one.
-	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyReadTimeout))
-	reservedBytes, err := receiver.readBody(request, buffer)
-	defer receiver.httpBytes.Release(reservedBytes)
-	body.data, body.readErr = buffer.Bytes(), err
-
-	switch response, err := receiver.export(body); {
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(readTimeout))
+	body.reader, body.length = request.Body, request.ContentLength
+	switch response, err := receiver.export(request.Context(), body); {
 	case errors.Is(err, errTooLarge):
 		writeStatus(writer, http.StatusRequestEntityTooLarge, body.isJSON, convertError(err))
 	case errors.Is(err, errBusy):
@@ -66,34 +55,6 @@ func parseContentHeaders(header http.Header) (payload, error) {
 		return body, fmt.Errorf("header Content-Encoding is %q, expected gzip or none", encoding)
 	}
 	return body, nil
-}
-
-// readBody reads as much of the body as it can. The caller releases reservedBytes, also after an error.
-func (receiver *Receiver) readBody(request *http.Request, buffer *bytes.Buffer) (reservedBytes int64, err error) {
-	readUpTo := func(limit int) error {
-		if _, err := buffer.ReadFrom(io.LimitReader(request.Body, int64(limit-buffer.Len()))); err != nil {
-			return fmt.Errorf("read body: %w", err)
-		}
-		return nil
-	}
-	if err := readUpTo(unreservedBytes); err != nil || buffer.Len() < unreservedBytes {
-		return 0, err
-	}
-	if reservedBytes = request.ContentLength; reservedBytes > MaxRequestBytes {
-		return 0, errTooLarge
-	} else if reservedBytes < 0 {
-		reservedBytes = MaxRequestBytes
-	}
-	ctx, cancel := context.WithTimeout(request.Context(), admissionTimeout)
-	defer cancel()
-	if receiver.httpBytes.Acquire(ctx, reservedBytes) != nil {
-		return 0, errBusy
-	}
-	buffer.Grow(max(int(request.ContentLength)-buffer.Len(), 0) + bytes.MinRead)
-	if err = readUpTo(MaxRequestBytes + 1); buffer.Len() > MaxRequestBytes {
-		err = errTooLarge
-	}
-	return reservedBytes, err
 }
 
 // writeStatus sends a google.rpc.Status in the encoding of the request.

@@ -1,14 +1,15 @@
 // Package receiver implements the OTLP/gRPC and OTLP/HTTP trace endpoints
 // (https://opentelemetry.io/docs/specs/otlp/).
 //
-// Requests are read concurrently and decoded one at a time, so at most one decompressed body exists. Every valid span
+// Requests are read concurrently within a memory bound, and decoded one at a time in their own memory. Every valid span
 // reaches the Sink before the response is sent, even if the rest of its request is malformed. The Sink is told of
-// every span that is refused: by trace where the trace ID is readable, and otherwise as a loss on the whole host.
+// every span that is refused: by trace if it is malformed, and as a loss on the whole host if its request was not read
+// to the end. A span that its sender gave no readable trace ID belongs to no trace (journal/otlp-ingest.md).
 package receiver
 
 import (
-	"bytes"
-	"encoding/binary"
+	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -20,28 +21,18 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpjson"
 )
 
-// MaxRequestBytes limits a request, before and after decompression.
-const MaxRequestBytes = 32 << 20
-
 const (
-	// admissionTimeout limits the wait for the memory that other requests hold.
-	admissionTimeout = 5 * time.Second
-	// prefixBytes is the part of a refused request that is searched for spans.
-	prefixBytes = 64 << 10
-	// maxJSONBraces limits the memory of the JSON decoder, which allocates up to 300 bytes for an empty object.
-	maxJSONBraces = 1 << 20
-)
-
-var (
-	errTooLarge = fmt.Errorf("request exceeds %d bytes after decompression, or %d JSON objects: send smaller batches", MaxRequestBytes, maxJSONBraces)
-	errBusy     = errors.New("too many requests are in progress: retry later")
+	// readTimeout limits the time to receive a request, including admissionTimeout.
+	readTimeout = 20 * time.Second
+	// inflaterBytes estimates the memory of an inflater.
+	inflaterBytes      = 64 << 10
+	inflaterInputBytes = 16 << 10
 )
 
 // Span is a span that passed otlp.ValidateSpan.
@@ -67,18 +58,16 @@ type Receiver struct {
 	sink          Sink
 	requests      *prometheus.CounterVec
 	rejectedSpans prometheus.Counter
-	buffers       sync.Pool           // Of *bytes.Buffer.
-	httpBytes     *semaphore.Weighted // Reserved by large HTTP bodies.
-	grpcSlots     *semaphore.Weighted // Held by gRPC requests.
+	memory        *requestMemory
+	inflaters     sync.Pool // Of *inflater.
 
 	decodeMutex sync.Mutex
-	gzipReader  gzip.Reader
 	scanner     otlp.Scanner
 	batcher     batcher
 }
 
-// New returns a Receiver that writes to sink.
-func New(sink Sink, registry prometheus.Registerer) *Receiver {
+// New returns a Receiver that writes to sink. Its memory limits follow bufferBytes, the size of the agent's buffer.
+func New(sink Sink, bufferBytes int64, registry prometheus.Registerer) *Receiver {
 	factory := promauto.With(registry)
 	return &Receiver{
 		sink: sink,
@@ -88,40 +77,60 @@ func New(sink Sink, registry prometheus.Registerer) *Receiver {
 		rejectedSpans: factory.NewCounter(prometheus.CounterOpts{
 			Name: "retrace_agent_otlp_rejected_spans_total", Help: "Malformed spans in OTLP requests.",
 		}),
-		buffers:   sync.Pool{New: func() any { return new(bytes.Buffer) }},
-		httpBytes: semaphore.NewWeighted(MaxRequestBytes),
-		grpcSlots: semaphore.NewWeighted(maxConcurrentGRPCRequests),
+		memory:    newRequestMemory(bufferBytes),
+		inflaters: sync.Pool{New: func() any { return &inflater{input: bufio.NewReaderSize(nil, inflaterInputBytes)} }},
 		batcher:   batcher{sink: sink},
 	}
 }
 
-// payload is a request body as it was sent.
+// payload is an unread request body.
 type payload struct {
-	data   []byte
-	isGzip bool
-	isJSON bool
-	// readErr says why data is only a prefix of the body.
-	readErr error
+	reader io.Reader
+	length int64 // As sent. It is negative if it is unknown.
+	// bufferedBytes is the most that the transport holds of the body while it is not read.
+	bufferedBytes int
+	isGzip        bool
+	isJSON        bool
 }
 
-func (receiver *Receiver) getBuffer() *bytes.Buffer {
-	buffer := receiver.buffers.Get().(*bytes.Buffer)
-	buffer.Reset()
-	return buffer
+type inflater struct {
+	input  *bufio.Reader
+	output gzip.Reader
 }
 
-// export stores the valid spans of a request and reports the others to the sink.
-func (receiver *Receiver) export(body payload) (ptraceotlp.ExportResponse, error) {
+func (receiver *Receiver) readPayload(ctx context.Context, sent payload, content *body) error {
+	if !sent.isGzip {
+		return content.readFrom(ctx, sent.reader, sent.length, sent.bufferedBytes)
+	}
+	pooled := receiver.inflaters.Get().(*inflater)
+	defer receiver.inflaters.Put(pooled)
+	pooled.input.Reset(sent.reader)
+	defer pooled.input.Reset(nil)
+	err := pooled.output.Reset(pooled.input)
+	if err == nil {
+		err = content.readFrom(ctx, &pooled.output, -1, sent.bufferedBytes+inflaterBytes)
+	}
+	if err != nil {
+		return fmt.Errorf("decompress gzip body: %w", err)
+	}
+	return nil
+}
+
+// export reads a request, stores its valid spans and reports the others to the sink.
+func (receiver *Receiver) export(ctx context.Context, sent payload) (ptraceotlp.ExportResponse, error) {
 	defer receiver.sink.FinishRequest()
+	content := body{memory: receiver.memory}
+	defer content.release()
+	err := receiver.readPayload(ctx, sent, &content)
 	receiver.decodeMutex.Lock()
 	defer receiver.decodeMutex.Unlock()
-	if body.isGzip {
-		buffer := receiver.getBuffer()
-		defer receiver.buffers.Put(buffer)
-		body = receiver.decompress(body, buffer)
+	if err == nil {
+		err = receiver.storeSpans(content.data, sent.isJSON)
+	} else if errors.Is(err, errBusy) || receiver.containsSpan(content.data, sent.isJSON) {
+		// Input without any span is not a loss, so that stray requests do not make the host's traces incomplete.
+		receiver.sink.RecordLoss()
 	}
 	response := ptraceotlp.NewExportResponse()
-	err := receiver.storeSpans(body)
 	rejectedCount, cause := receiver.batcher.finish()
 	receiver.rejectedSpans.Add(float64(rejectedCount))
 	switch {
@@ -137,75 +146,29 @@ func (receiver *Receiver) export(body payload) (ptraceotlp.ExportResponse, error
 	return response, err
 }
 
-// decompress inflates body into buffer. Of a body that is refused anyway, it inflates only a prefix.
-func (receiver *Receiver) decompress(body payload, buffer *bytes.Buffer) payload {
-	// A gzip stream ends with its inflated size. That is only a hint: it is modulo 2^32, and a stream may be truncated.
-	sizeHint := 0
-	if body.readErr == nil && len(body.data) >= 4 {
-		sizeHint = int(binary.LittleEndian.Uint32(body.data[len(body.data)-4:]))
-	}
-	err := receiver.gzipReader.Reset(bytes.NewReader(body.data))
-	limited := &io.LimitedReader{R: &receiver.gzipReader, N: MaxRequestBytes + 1}
-	switch {
-	case err != nil:
-	case body.readErr == nil && sizeHint <= MaxRequestBytes:
-		buffer.Grow(sizeHint + bytes.MinRead)
-		_, err = buffer.ReadFrom(limited)
-	default:
-		if _, err = buffer.ReadFrom(io.LimitReader(limited, prefixBytes)); err == nil {
-			_, err = io.Copy(io.Discard, limited)
+func (receiver *Receiver) storeSpans(request []byte, isJSON bool) (err error) {
+	if isJSON {
+		if request, err = otlpjson.ConvertInPlace(request, receiver.batcher.RejectSpan); err != nil {
+			return err
 		}
 	}
-	switch body.data = buffer.Bytes(); {
-	case body.readErr != nil:
-	case limited.N == 0:
-		body.readErr = errTooLarge
-	case err != nil:
-		body.readErr = fmt.Errorf("decompress gzip body: %w", err)
-	}
-	return body
-}
-
-func (receiver *Receiver) storeSpans(body payload) error {
-	if body.isJSON && bytes.Count(body.data, []byte("{")) > maxJSONBraces {
-		body.readErr = errTooLarge
-	}
-	if body.readErr != nil {
-		// Input without any span is not a loss, so that stray requests do not make the host's traces incomplete.
-		if len(receiver.findTraceIDs(body)) > 0 {
-			receiver.sink.RecordLoss()
-		}
-		return body.readErr
-	}
-	request := body.data
-	var err error
-	if body.isJSON {
-		request, err = otlpjson.ConvertValidSpans(body.data, receiver.batcher.RejectSpan)
-	}
-	if err == nil {
-		err = receiver.scanner.Scan(request, &receiver.batcher)
-	}
-	if err != nil {
+	if err = receiver.scanner.Scan(request, &receiver.batcher); err != nil {
 		// The unreadable part may hold further spans of any trace in the request.
-		for id := range receiver.findTraceIDs(body) {
-			receiver.sink.MarkDropped(id)
-		}
+		_ = receiver.scanner.Scan(request, traceVisitor(receiver.batcher.markDropped))
 	}
 	return err
 }
 
-// findTraceIDs returns the trace IDs that are readable in a malformed or incomplete body.
-func (receiver *Receiver) findTraceIDs(body payload) traceIDSet {
-	ids := traceIDSet{}
-	if body.isJSON {
-		for _, id := range otlpjson.FindTraceIDs(body.data) {
-			ids[id] = struct{}{}
-		}
-	} else {
-		_ = receiver.scanner.Scan(body.data, ids) // The caller already has an error.
+// containsSpan searches the prefix of a request.
+func (receiver *Receiver) containsSpan(prefix []byte, isJSON bool) (found bool) {
+	if !isJSON {
+		_ = receiver.scanner.Scan(prefix, traceVisitor(func(model.TraceID) { found = true })) // A prefix is malformed.
+		return found
 	}
-	delete(ids, model.TraceID{})
-	return ids
+	for range otlpjson.FindTraceIDs(prefix) {
+		return true
+	}
+	return false
 }
 
 func (receiver *Receiver) countFailure(err error) {

@@ -2,6 +2,7 @@ package receiver
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,6 +28,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/dalmora-pay/retrace/internal/bytesize"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
@@ -82,7 +85,7 @@ func postBody(sink Sink, contentType, encoding string, body io.Reader) *httptest
 	request := httptest.NewRequest(http.MethodPost, "/v1/traces", body)
 	request.Header = http.Header{"Content-Type": {contentType}, "Content-Encoding": {encoding}}
 	recorder := httptest.NewRecorder()
-	New(sink, prometheus.NewRegistry()).ServeHTTP(recorder, request)
+	New(sink, bytesize.GB, prometheus.NewRegistry()).ServeHTTP(recorder, request)
 	return recorder
 }
 
@@ -113,7 +116,7 @@ func startGRPC(t *testing.T, sink Sink, authorize func(string) error) *grpc.Clie
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := New(sink, prometheus.NewRegistry()).NewGRPCServer(authorize)
+	server := New(sink, bytesize.GB, prometheus.NewRegistry()).NewGRPCServer(authorize)
 	go func() { _ = server.Serve(listener) }()
 	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
@@ -163,6 +166,11 @@ func TestExport(t *testing.T) {
 			otlptest.NewRequest("service", valid, other[:len(other)-1], valid),
 			effects{RejectedCount: 1, SpanCount: 2, Dropped: []model.TraceID{otlptest.NewTraceID(2)}},
 		},
+		"span without trace ID": {otlptest.NewRequest("service", other[18:], valid), effects{RejectedCount: 1, SpanCount: 1}},
+		"trace ID of 8 bytes": {
+			otlptest.NewRequest("service", append([]byte{0x0a, 8}, other[10:]...)),
+			effects{RejectedCount: 1, Dropped: []model.TraceID{otlptest.NewTraceID(2)}},
+		},
 		"truncated":                {pair[:len(pair)-1], effects{Code: codes.InvalidArgument, Dropped: []model.TraceID{otlptest.NewTraceID(1)}}},
 		"not protobuf":             {[]byte("not protobuf"), effects{Code: codes.InvalidArgument}},
 		"spans above the size cap": {bytes.Repeat(large, 2100), effects{Code: codes.ResourceExhausted, HostLoss: true}},
@@ -179,13 +187,30 @@ func TestExport(t *testing.T) {
 	}
 }
 
-func TestInflatingBodyIsRefusedWithoutBuffering(t *testing.T) {
-	var buffer bytes.Buffer
+func TestStalledLargeRequestDelaysOnlyLargeRequests(t *testing.T) {
 	sink := new(recordingSink)
-	receiver := New(sink, prometheus.NewRegistry())
-	body := receiver.decompress(payload{data: compressBody(make([]byte, 2*MaxRequestBytes))}, &buffer)
-	if err := receiver.storeSpans(body); !errors.Is(err, errTooLarge) || buffer.Cap() > 1<<20 || sink.HostLoss {
-		t.Errorf("error %v, buffer of %d bytes, host loss %t", err, buffer.Cap(), sink.HostLoss)
+	receiver := New(sink, 8*bytesize.MB, prometheus.NewRegistry())
+	small := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 512)...)
+	large := bytes.Repeat(small, 8)
+	exportBody := func(ctx context.Context, reader io.Reader) error {
+		_, err := receiver.export(ctx, payload{reader: reader, length: -1})
+		return err
+	}
+	reader, writer := io.Pipe()
+	stalledResult := make(chan error)
+	go func() { stalledResult <- exportBody(t.Context(), reader) }()
+	_, _ = writer.Write(large)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	if err := exportBody(ctx, bytes.NewReader(large)); !errors.Is(err, errBusy) || !sink.HostLoss {
+		t.Errorf("expected errBusy and a loss, actual %v and %+v", err, sink.effects)
+	}
+	err := errors.Join(exportBody(t.Context(), bytes.NewReader(small)), writer.Close(), <-stalledResult, exportBody(t.Context(), bytes.NewReader(large)))
+	if expected := 17 * 512; err != nil || sink.SpanCount != expected {
+		t.Errorf("expected %d spans, actual %d and error %v", expected, sink.SpanCount, err)
+	}
+	if !receiver.memory.pooledBytes.TryAcquire(2 * int64(receiver.memory.maxPooledBytes)) {
+		t.Error("finished requests still hold memory")
 	}
 }
 
@@ -201,7 +226,8 @@ func TestHTTPContent(t *testing.T) {
 		"compressed JSON": {contentTypeJSON, "GZIP", string(compressBody([]byte(document))), 200, "{", effects{SpanCount: 1}},
 		"malformed span":  {contentTypeJSON, "", strings.Replace(document, `"spans":[`, `"spans":[{"traceId":"x"},`, 1), 200, `"rejectedSpans":"1"`, effects{SpanCount: 1}},
 		"truncated JSON":  {contentTypeJSON, "", document[:100], 400, "decode OTLP/JSON", effects{Dropped: []model.TraceID{otlptest.NewTraceID(1)}}},
-		"empty objects":   {contentTypeJSON, "", `{"resourceSpans":[` + strings.Repeat("{},", maxJSONBraces) + "{}]}", 413, "JSON objects", effects{}},
+		"empty objects":   {contentTypeJSON, "", `{"resourceSpans":[` + strings.Repeat("{},", 1<<20) + "{}]}", 200, "{", effects{}},
+		"inflating body":  {contentTypeProtobuf, "gzip", string(compressBody(make([]byte, 2*MaxRequestBytes))), 413, "smaller batches", effects{}},
 		"not gzip":        {contentTypeJSON, "gzip", document, 400, "decompress gzip", effects{}},
 		"content type":    {"text/plain", "", document, 415, "Content-Type", effects{}},
 		"encoding":        {contentTypeJSON, "br", document, 415, "Content-Encoding", effects{}},
@@ -231,17 +257,20 @@ func TestGRPCAuthorization(t *testing.T) {
 }
 
 func TestExportAllocatesNothingPerSpan(t *testing.T) {
-	receiver := New(new(recordingSink), prometheus.NewRegistry())
-	body := payload{data: otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 2000)...)}
-	if allocationCount := testing.AllocsPerRun(5, func() { _, _ = receiver.export(body) }); allocationCount > 10 {
+	receiver := New(new(recordingSink), bytesize.GB, prometheus.NewRegistry())
+	body := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 2000)...)
+	exportBody := func() {
+		_, _ = receiver.export(t.Context(), payload{reader: bytes.NewReader(body), length: int64(len(body))})
+	}
+	if allocationCount := testing.AllocsPerRun(5, exportBody); allocationCount > 10 {
 		t.Errorf("a request with 2000 spans made %v allocations", allocationCount)
 	}
 }
 
 func TestStalledGRPCClientsBlockNoOtherRequest(t *testing.T) {
-	started := make(chan struct{}, maxConcurrentGRPCRequests+1)
+	started := make(chan struct{}, maxStreamsPerConnection)
 	connection := startGRPC(t, new(recordingSink), func(string) error { started <- struct{}{}; return nil })
-	for range maxConcurrentGRPCRequests {
+	for range maxStreamsPerConnection - 1 {
 		if _, err := connection.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, exportMethod); err != nil {
 			t.Fatal(err)
 		}

@@ -106,7 +106,7 @@ func TestForceRecoveryFromOneNode(t *testing.T) {
 	requireError(t, raftgroup.ErrDataLossNotAccepted, err)
 	results, err := survivor.ForceRecovery(t.Context(), true)
 	requireNoError(t, err)
-	if expected, actual := "[{metadata rebuilt node-2} {shard-0 rebuilt node-2} {shard-1 rebuilt node-2}]", fmt.Sprint(results); actual != expected {
+	if expected, actual := "[{metadata rebuilt node-2 0} {shard-0 rebuilt node-2 0} {shard-1 rebuilt node-2 0}]", fmt.Sprint(results); actual != expected {
 		t.Errorf("expected %s, actual %s", expected, actual)
 	}
 	f.verifyShards(survivor)

@@ -1,9 +1,11 @@
 // Package otlpjson converts OTLP trace requests between protobuf and OTLP/JSON.
+//
+// Output uses pdata. Input is transcoded in one pass over the request's own memory, because pdata's decoder needs
+// several times the size of the document and most of a core at a host's span rate (journal/otlp-ingest.md).
 package otlpjson
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"unicode/utf8"
 
@@ -26,17 +28,4 @@ func ConvertToJSON(request []byte) ([]byte, error) {
 		document = bytes.ToValidUTF8(document, []byte(string(utf8.RuneError)))
 	}
 	return document, nil
-}
-
-// ConvertToProtobuf returns the protobuf request of an OTLP/JSON object. Unknown keys are ignored.
-func ConvertToProtobuf(document []byte) ([]byte, error) {
-	// The pdata decoder accepts trailing text and has no nesting limit. encoding/json checks both.
-	if err := json.Unmarshal(document, &struct{}{}); err != nil {
-		return nil, fmt.Errorf("decode OTLP/JSON: %w", err)
-	}
-	traces, err := new(ptrace.JSONUnmarshaler).UnmarshalTraces(document)
-	if err != nil {
-		return nil, fmt.Errorf("decode OTLP/JSON: %w", err)
-	}
-	return new(ptrace.ProtoMarshaler).MarshalTraces(traces)
 }

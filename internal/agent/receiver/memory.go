@@ -1,0 +1,146 @@
+package receiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// MaxRequestBytes limits a request after decompression. A buffer under about 226 MB lowers the limit.
+	MaxRequestBytes = 32 << 20
+	// minBodyBytes is all that a request holds until it has sent that much, so stalled clients displace no others.
+	minBodyBytes = 16 << 10
+	growthFactor = 4
+	// connectionBytes estimates the goroutine and the transport's buffers of one request.
+	connectionBytes = 32 << 10
+	// admissionTimeout limits the wait for the memory that other requests hold.
+	admissionTimeout = 8 * time.Second
+)
+
+var (
+	errTooLarge = errors.New("request is too large")
+	errBusy     = errors.New("too many requests are in progress: retry later")
+)
+
+// requestMemory bounds the memory of all requests in progress. Bodies of usual size share pooled heap buffers. One body
+// at a time that does not fit there gets an anonymous mapping, which returns to the system with the response. That
+// request never waits again, so requests that hold memory while they wait cannot deadlock.
+type requestMemory struct {
+	maxRequestBytes int
+	maxPooledBytes  int
+	// windowBytes is what a gRPC client may send before its request is read. A request below a quarter of it causes
+	// no window update, which would cost a write.
+	windowBytes  int
+	pools        [bits.UintSize]sync.Pool // Of *[]byte, by the logarithm of the capacity.
+	pooledBytes  *semaphore.Weighted
+	waitingBytes *semaphore.Weighted // Held outside the bodies by requests that wait for mappingSlot.
+	mappingSlot  *semaphore.Weighted
+}
+
+// newRequestMemory divides a part of what an agent may use beyond its buffer: a tenth of bufferBytes plus 32 MB.
+func newRequestMemory(bufferBytes int64) *requestMemory {
+	pooledBytes := min(max(bufferBytes/60, 2<<20), 16<<20)
+	return &requestMemory{
+		maxRequestBytes: int(min(bufferBytes/10+11_000_000, MaxRequestBytes)),
+		maxPooledBytes:  int(pooledBytes / 2),
+		windowBytes:     int(min(max(bufferBytes/768, 64<<10), 2<<20)),
+		pooledBytes:     semaphore.NewWeighted(pooledBytes),
+		waitingBytes:    semaphore.NewWeighted(max(bufferBytes/24, 4<<20)),
+		mappingSlot:     semaphore.NewWeighted(1),
+	}
+}
+
+// body is the decompressed content of one request. It must be released.
+type body struct {
+	memory  *requestMemory
+	data    []byte
+	pooled  *[]byte // At most one of pooled and mapping is set.
+	mapping []byte
+}
+
+// readFrom reads source to its end. After an error, data holds a prefix. expectedBytes is negative if it is unknown.
+// heldBytes is the memory that source holds while it is not read.
+func (b *body) readFrom(ctx context.Context, source io.Reader, expectedBytes int64, heldBytes int) error {
+	limit := b.memory.maxRequestBytes
+	for {
+		if len(b.data) == cap(b.data) {
+			capacity := max(growthFactor*len(b.data), minBodyBytes)
+			if len(b.data) > 0 && expectedBytes >= int64(len(b.data)) && expectedBytes <= int64(limit) {
+				capacity = int(expectedBytes) + 1 // The last read needs room to return io.EOF.
+			}
+			if !b.growInPool(capacity) {
+				if expectedBytes > int64(limit) && len(b.data) > 0 {
+					break
+				}
+				if err := b.moveToMapping(ctx, int64(connectionBytes+heldBytes)); err != nil {
+					return err
+				}
+			}
+		}
+		count, err := source.Read(b.data[len(b.data):cap(b.data)])
+		if b.data = b.data[:len(b.data)+count]; len(b.data) > limit {
+			break
+		} else if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: it exceeds %d bytes after decompression: send smaller batches", errTooLarge, limit)
+}
+
+func (b *body) growInPool(capacity int) bool {
+	sizeClass := bits.Len(uint(capacity - 1))
+	if capacity = 1 << sizeClass; capacity > b.memory.maxPooledBytes || !b.memory.pooledBytes.TryAcquire(int64(capacity)) {
+		return false
+	}
+	pooled, _ := b.memory.pools[sizeClass].Get().(*[]byte)
+	if pooled == nil {
+		pooled = new(make([]byte, 0, capacity))
+	}
+	data := append(*pooled, b.data...)
+	b.release()
+	b.data, b.pooled = data, pooled
+	return true
+}
+
+func (b *body) moveToMapping(ctx context.Context, heldBytes int64) error {
+	if !b.memory.waitingBytes.TryAcquire(heldBytes) {
+		return errBusy
+	}
+	defer b.memory.waitingBytes.Release(heldBytes)
+	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	if b.memory.mappingSlot.Acquire(ctx, 1) != nil {
+		return errBusy
+	}
+	mapping, err := unix.Mmap(-1, 0, b.memory.maxRequestBytes+1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		b.memory.mappingSlot.Release(1)
+		return fmt.Errorf("%w: map memory: %w", errBusy, err)
+	}
+	data := append(mapping[:0], b.data...)
+	b.release()
+	b.data, b.mapping = data, mapping
+	return nil
+}
+
+func (b *body) release() {
+	if b.pooled != nil {
+		capacity := cap(*b.pooled)
+		b.memory.pools[bits.Len(uint(capacity-1))].Put(b.pooled)
+		b.memory.pooledBytes.Release(int64(capacity))
+	} else if b.mapping != nil {
+		_ = unix.Munmap(b.mapping) // It fails only for a range that is not mapped.
+		b.memory.mappingSlot.Release(1)
+	}
+	*b = body{memory: b.memory}
+}

@@ -1,0 +1,201 @@
+package otlpjson
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
+)
+
+// lexer reads JSON tokens. After an error its methods return zero values until rewind.
+type lexer struct {
+	text   []byte
+	offset int
+	err    error
+	// text[plainStart:plainEnd] has no backslash, so one search serves many strings.
+	plainStart, plainEnd int
+	unescaped            []byte
+}
+
+func (l *lexer) fail(expected string) {
+	if l.err == nil {
+		l.err = fmt.Errorf("decode OTLP/JSON: expected %s at offset %d", expected, l.offset)
+	}
+	l.offset = len(l.text)
+}
+
+func (l *lexer) rewind(offset int) { l.offset, l.err = offset, nil }
+
+// peekByte skips white space and returns the next byte, or zero at the end.
+func (l *lexer) peekByte() byte {
+	for ; l.offset < len(l.text); l.offset++ {
+		if c := l.text[l.offset]; c > ' ' || c != ' ' && c != '\n' && c != '\t' && c != '\r' {
+			return c
+		}
+	}
+	return 0
+}
+
+func (l *lexer) acceptByte(c byte) bool {
+	if l.peekByte() != c {
+		return false
+	}
+	l.offset++
+	return true
+}
+
+func (l *lexer) requireByte(c byte) {
+	if !l.acceptByte(c) {
+		l.fail(strconv.QuoteRune(rune(c)))
+	}
+}
+
+func (l *lexer) acceptNull() bool {
+	if l.peekByte() != 'n' {
+		return false
+	}
+	if string(l.readScalar()) != "null" {
+		l.fail("a value")
+	}
+	return true
+}
+
+// enterList consumes the start of an object or an array, and reports whether it has an element.
+func (l *lexer) enterList(opening, closing byte) bool {
+	l.requireByte(opening)
+	return !l.acceptByte(closing) && l.err == nil
+}
+
+// continueList reports whether another element follows. Otherwise it consumes the end of the list.
+func (l *lexer) continueList(closing byte) bool {
+	if l.acceptByte(',') {
+		return true
+	}
+	l.requireByte(closing)
+	return false
+}
+
+// readKey is readString followed by a colon.
+func (l *lexer) readKey() []byte {
+	key := l.readString()
+	l.requireByte(':')
+	return key
+}
+
+// readString returns the content of a string, which is valid until the next call. It does not check UTF-8.
+func (l *lexer) readString() []byte {
+	l.requireByte('"')
+	if l.plainEnd < l.offset && l.err == nil {
+		l.plainStart, l.plainEnd = l.offset, l.findByte('\\')
+	}
+	if start, end := l.offset, l.findByte('"'); l.plainStart <= start && end < l.plainEnd {
+		l.offset = end + 1
+		return l.text[start:end]
+	}
+	return l.unescapeString()
+}
+
+// findByte returns the offset of the next c, or len(text).
+func (l *lexer) findByte(c byte) int {
+	if index := bytes.IndexByte(l.text[l.offset:], c); index >= 0 {
+		return l.offset + index
+	}
+	return len(l.text)
+}
+
+func (l *lexer) unescapeString() []byte {
+	const escapes, values = `"\/bfnrt`, "\"\\/\b\f\n\r\t"
+	for l.unescaped = l.unescaped[:0]; l.offset < len(l.text); {
+		c := l.text[l.offset]
+		if c == '"' {
+			l.offset++
+			return l.unescaped
+		}
+		if c != '\\' || l.offset+1 == len(l.text) {
+			l.unescaped, l.offset = append(l.unescaped, c), l.offset+1
+		} else if index := strings.IndexByte(escapes, l.text[l.offset+1]); index >= 0 {
+			l.unescaped, l.offset = append(l.unescaped, values[index]), l.offset+2
+		} else {
+			l.unescaped = utf8.AppendRune(l.unescaped, l.readEscapedRune())
+		}
+	}
+	l.fail("the end of a string")
+	return nil
+}
+
+const unicodeEscapeBytes = len(`\u0000`)
+
+func (l *lexer) readEscapedRune() rune {
+	first := parseUnicodeEscape(l.text[l.offset:])
+	if first < 0 {
+		l.fail("an escape sequence")
+		return 0
+	}
+	l.offset += unicodeEscapeBytes
+	if pair := utf16.DecodeRune(first, parseUnicodeEscape(l.text[l.offset:])); pair != utf8.RuneError {
+		l.offset += unicodeEscapeBytes
+		return pair
+	}
+	return first
+}
+
+// parseUnicodeEscape returns the code unit at the start of text, or -1.
+func parseUnicodeEscape(text []byte) rune {
+	if len(text) >= unicodeEscapeBytes && string(text[:2]) == `\u` {
+		if unit, err := strconv.ParseUint(string(text[2:unicodeEscapeBytes]), 16, 16); err == nil {
+			return rune(unit)
+		}
+	}
+	return -1
+}
+
+// readScalar returns the content of a string, or the text of a number or a literal. The caller validates it.
+func (l *lexer) readScalar() []byte {
+	if l.peekByte() == '"' {
+		return l.readString()
+	}
+	start := l.offset
+	for ; l.offset < len(l.text); l.offset++ {
+		if c := l.text[l.offset]; c <= ' ' || c == ',' || c == '}' || c == ']' {
+			break
+		}
+	}
+	return l.text[start:l.offset]
+}
+
+// skipValue consumes any valid value and returns its text.
+func (l *lexer) skipValue() []byte {
+	first := l.peekByte()
+	start := l.offset
+	if first == '{' || first == '[' {
+		l.skipList()
+	} else {
+		l.readScalar()
+	}
+	value := l.text[start:l.offset]
+	if !json.Valid(value) {
+		l.offset = start
+		l.fail("a complete and valid value")
+	}
+	return value
+}
+
+func (l *lexer) skipList() {
+	for depth := 0; l.offset < len(l.text); {
+		switch l.text[l.offset] {
+		case '"':
+			l.readString()
+			continue
+		case '{', '[':
+			depth++
+		case '}', ']':
+			depth--
+		}
+		if l.offset++; depth == 0 {
+			return
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package otlpjson
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/hex"
+	"math"
+	"slices"
+	"strconv"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+// readField consumes a key. It returns nil, and consumes the value too, if the key is unknown or the value is null.
+func (l *lexer) readField(message valueType) *field {
+	f := findField(message, l.readKey())
+	if f == nil {
+		l.skipValue()
+	} else if l.acceptNull() {
+		return nil
+	}
+	return f
+}
+
+// appendMessage appends the protobuf fields of the next object, in the order of its keys.
+func (l *lexer) appendMessage(dst []byte, message valueType, depth int) []byte {
+	if depth > otlp.MaxNestingDepth {
+		l.fail("at most " + strconv.Itoa(otlp.MaxNestingDepth) + " nested messages")
+	}
+	for hasKey := l.enterList('{', '}'); hasKey; hasKey = l.continueList('}') {
+		switch f := l.readField(message); {
+		case f == nil:
+		case f.isRepeated:
+			for hasElement := l.enterList('[', ']'); hasElement; hasElement = l.continueList(']') {
+				dst = l.appendField(dst, f, depth+1, true)
+			}
+		default:
+			dst = l.appendField(dst, f, depth+1, message == typeAnyValue)
+		}
+	}
+	return dst
+}
+
+// appendField appends the next value with its tag. It omits a scalar that is zero or empty, unless keepsDefault is set.
+func (l *lexer) appendField(dst []byte, f *field, depth int, keepsDefault bool) []byte {
+	if f.valueType >= typeBool && f.valueType < typeRequest {
+		if value := l.readNumber(f.valueType); value != 0 || keepsDefault {
+			return appendNumber(dst, f, value)
+		}
+		return dst
+	}
+	dst = append(dst, byte(protowire.EncodeTag(f.number, protowire.BytesType)), 0)
+	start := len(dst)
+	switch f.valueType {
+	case typeString:
+		dst = append(dst, l.readString()...)
+	case typeBase64:
+		dst = l.appendBase64(dst)
+	case typeTraceID:
+		dst = l.appendID(dst, 16)
+	case typeSpanID:
+		dst = l.appendID(dst, 8)
+	default:
+		dst, keepsDefault = l.appendMessage(dst, f.valueType, depth), true
+	}
+	switch length := len(dst) - start; {
+	case length == 0 && !keepsDefault:
+		return dst[:start-2]
+	case length < 0x80:
+		dst[start-1] = byte(length)
+		return dst
+	default:
+		return slices.Replace(dst, start-1, start, protowire.AppendVarint(make([]byte, 0, 8), uint64(length))...)
+	}
+}
+
+func appendNumber(dst []byte, f *field, value uint64) []byte {
+	switch f.valueType {
+	case typeFixed32:
+		return protowire.AppendFixed32(protowire.AppendTag(dst, f.number, protowire.Fixed32Type), uint32(value))
+	case typeFixed64, typeDouble:
+		return protowire.AppendFixed64(protowire.AppendTag(dst, f.number, protowire.Fixed64Type), value)
+	default:
+		return protowire.AppendVarint(protowire.AppendTag(dst, f.number, protowire.VarintType), value)
+	}
+}
+
+// appendID accepts an empty ID, and pads one of 64 bits to idBytes.
+func (l *lexer) appendID(dst []byte, idBytes int) []byte {
+	const shortIDBytes = 8
+	digits, start := l.readString(), len(dst)
+	if len(digits) == 2*shortIDBytes {
+		dst = append(dst, make([]byte, idBytes-shortIDBytes)...)
+	}
+	dst, err := hex.AppendDecode(dst, digits)
+	if err != nil || len(digits) > 0 && len(dst)-start != idBytes {
+		l.fail("an ID of " + strconv.Itoa(2*idBytes) + " hexadecimal digits")
+	}
+	return dst
+}
+
+func (l *lexer) appendBase64(dst []byte) []byte {
+	text, encoding := bytes.TrimRight(l.readString(), "="), base64.RawStdEncoding
+	if bytes.ContainsAny(text, "-_") {
+		encoding = base64.RawURLEncoding
+	}
+	dst, err := encoding.AppendDecode(dst, text)
+	if err != nil {
+		l.fail("base64")
+	}
+	return dst
+}
+
+// readNumber returns the bits of a Boolean, a number or an enum. Each may be quoted.
+func (l *lexer) readNumber(numberType valueType) (value uint64) {
+	text := l.readScalar()
+	var err error
+	switch numberType {
+	case typeBool:
+		if value = protowire.EncodeBool(string(text) == "true"); value == 0 && string(text) != "false" {
+			l.fail("true or false")
+		}
+	case typeDouble:
+		var number float64
+		number, err = strconv.ParseFloat(string(text), 64)
+		value = math.Float64bits(number)
+	case typeFixed64:
+		value, err = strconv.ParseUint(string(text), 10, 64)
+	case typeUint32, typeFixed32:
+		value, err = strconv.ParseUint(string(text), 10, 32)
+	case typeInt64:
+		value, err = parseSigned(text, 64)
+	default:
+		if index := slices.Index(enumNames[numberType], string(text)); index >= 0 {
+			return uint64(index)
+		}
+		value, err = parseSigned(text, 32)
+	}
+	if err != nil {
+		l.fail("a number in the range of its field")
+	}
+	return value
+}
+
+func parseSigned(text []byte, bitCount int) (uint64, error) {
+	value, err := strconv.ParseInt(string(text), 10, bitCount)
+	return uint64(value), err
+}
