@@ -48,3 +48,7 @@ larger, and no poll succeeded again.
 submitted all of its triggers. On a starved machine at 200,000 triggers/s the slowest worker fell 23 s behind, partly
 because it also did all the submitting. The others kept writing in real time, so hosts of one request saw it seconds apart,
 and the coordinator's comparison of ages no longer held. Each worker now submits its own triggers, and the lead is bounded.
+
+**A lower priority for the nodes is no general cure for a late generator.** With the cluster saturated at 200,000
+triggers/s, the generator got 1.8 cores and fell 29 s behind; with the nodes at niceness 10 it used 5.7 cores and stayed
+within 0.6 s. Neither run was valid. But that niceness also starves the hot agents, so `--node-niceness` defaults to 0.

@@ -26,11 +26,12 @@ type coordinatorAPI struct {
 	urls      []string
 	token     string
 	clients   []*client.Client
+	hasFailed []atomic.Bool
 	nextIndex atomic.Int64
 }
 
 func newCoordinatorAPI(urls []string, token string, firstIndex int) *coordinatorAPI {
-	api := &coordinatorAPI{urls: urls, token: token}
+	api := &coordinatorAPI{urls: urls, token: token, hasFailed: make([]atomic.Bool, len(urls))}
 	api.nextIndex.Store(int64(firstIndex))
 	for _, url := range urls {
 		api.clients = append(api.clients, client.New(url, token))
@@ -38,20 +39,34 @@ func newCoordinatorAPI(urls []string, token string, firstIndex int) *coordinator
 	return api
 }
 
-// callAnyCoordinator tries each coordinator at most once, each for at most timeout. The next call starts at the one
-// that answered, so a paused coordinator costs one timeout.
+// callAnyCoordinator tries each coordinator at most once, each for at most timeout. One whose latest call failed comes
+// last, so an unreachable coordinator costs one timeout, not one in each rotation.
 func (api *coordinatorAPI) callAnyCoordinator(ctx context.Context, timeout time.Duration, call func(context.Context, *client.Client) error) (err error) {
+	var healthy, failed []int
 	first := int(api.nextIndex.Load())
 	for offset := range api.clients {
+		if index := (first + offset) % len(api.clients); api.hasFailed[index].Load() {
+			failed = append(failed, index)
+		} else {
+			healthy = append(healthy, index)
+		}
+	}
+	for _, index := range append(healthy, failed...) {
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		err = call(attemptContext, api.clients[(first+offset)%len(api.clients)])
+		err = call(attemptContext, api.clients[index])
 		cancel()
-		if err == nil {
+		if api.hasFailed[index].Store(err != nil); err == nil {
 			break
 		}
-		api.nextIndex.Store(int64(first + offset + 1))
 	}
 	return err
+}
+
+// resetFailures puts every coordinator back into the rotation.
+func (api *coordinatorAPI) resetFailures() {
+	for index := range api.hasFailed {
+		api.hasFailed[index].Store(false)
+	}
 }
 
 func (api *coordinatorAPI) getStatus(ctx context.Context) (status client.ClusterStatus, err error) {

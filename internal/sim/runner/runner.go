@@ -204,6 +204,7 @@ func (r *run) injectFaults(ctx context.Context) {
 }
 
 func (r *run) checkRequests(ctx context.Context, requestChecker *checker.Checker) {
+	r.api.resetFailures()
 	machineCount := r.options.Machine.Count
 	defer r.progress.startUpdates(func() string {
 		return fmt.Sprintf("checked %d requests; the run has %d", requestChecker.GetCheckedCount(), r.workload.TriggeredCount)
