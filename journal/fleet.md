@@ -1,0 +1,48 @@
+# Fleet runs: what grows with the fleet
+
+All runs used virtual machines with 8 cores and 32 GiB (AMD EPYC), real disks, mutual TLS and 3 replicas. Their network
+is an overlay that runs in user space on the same cores, with a round trip of about 3.4 ms and a 60,000-byte MTU. Each
+row is one run with its own seed. `docs/fleet.md` has the current figures.
+
+## First, 16 machines
+
+Ten machines ran agents. Rates are a tenth of `fleet.yaml`, and the storm lasted 15 s.
+
+| Hosts | Coordinators | Offered/s | Complete | Pin p99, steady / storm | Coordinator cores | Agent cores |
+|---|---|---|---|---|---|---|
+| 400 | 3 | 6,000 | 100% | 74 / 224 ms | 9.1 | 24.9 |
+| 4,000, no background | 6 | 6,000 | 100% | 93 / 392 ms | 15.8 | 36.7 |
+| 400 | 3 | 24,000 | 52% | 103 ms / infinite | 11.9 | 18.5 |
+
+**Batches disappear.** The budget for a host pin was a few microseconds, which assumes batches. Every coordinator has a
+connection to every agent, so 1.3 million pins/s over 4,000 agents and 40 coordinators is 8 per second on a connection.
+The first row cost 71 µs of coordinator CPU per host pin: socket writes 18%, reads 17%, the traversal loop 17%, the
+scheduler 12%, segment files 10% and the Raft log 9%. Delaying messages cannot restore batches: two per write would need
+about 100 ms on each hop of a path of up to 24. So the fleet's capacity comes from the coordinator count.
+
+**Idle connections.** With 3,200 idle agents a coordinator used 0.8 core, or 250 µs per second and connection, and about
+100 KB per connection. Each heartbeat was acknowledged from a timer of its own; it is now acknowledged inline.
+
+**Overload was admitted.** In the third row the backlog reached several seconds, more than a hot host's history, and 2.6%
+of the accepted storm traces lost spans. They were marked incomplete. `journal/admission.md` has the fix.
+
+**A broadcast was linear in the fleet for each trace.** In a run in which a fifth of the agents had failed to start, 15%
+of traces broadcast, and listing the hosts that had not replied took 19% of coordinator CPU. That wait is now constant.
+
+**Port allocation.** Those agents failed because the launcher's free ports were in these machines' ephemeral range, and
+the first agents' outgoing connections took them.
+
+## Finding hosts on real machines
+
+This repeats two options of `journal/finding-hosts.md` (commits `35283c3` and `ee05d79`) with 400 hosts, 6 coordinators
+and three sites, at 200 and then 6,000 triggers/s. All six runs were 100% complete with no violation.
+
+| Round trip between sites | Traversal, pin p50 / p99 ms: steady; storm | Broadcast only | Agent CPU s: traversal; broadcast |
+|---|---|---|---|
+| 3.4 ms | 38 / 125; 60 / 166 | 63 / 111; 76 / 153 | 303; 381 |
+| 5 ms | 46 / 101; 74 / 162 | 67 / 116; 76 / 150 | 305; 385 |
+| 80 ms | 354 / 889; 384 / 805 | 284 / 376; 290 / 460 | 303; 379 |
+
+The order matches the simulated network: traversal has the lower median within a region, and a broadcast halves p99 at
+80 ms. The broadcast cost a quarter more agent CPU and a ninth more coordinator CPU at only 400 hosts. The root hint was
+not run here, because the library does not carry it.
