@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 // The values of Trace.Status. StatusComplete and StatusIncomplete are finished.
@@ -84,10 +86,8 @@ func (c *Client) WaitForTrace(ctx context.Context, id TraceID) (*Trace, error) {
 		if err == nil && trace.Status != StatusCollecting || err != nil && !HasStatus(err, http.StatusServiceUnavailable) {
 			return trace, err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, interval) {
 			return nil, fmt.Errorf("wait for trace %s to finish: %w", id, ctx.Err())
-		case <-time.After(interval):
 		}
 	}
 }

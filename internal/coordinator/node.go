@@ -19,6 +19,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/export"
 	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/transport"
+	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
@@ -35,7 +36,7 @@ type Node struct {
 	metrics *collector.Metrics
 
 	replicas          sync.Map // Shard index to *replica.
-	leadershipChanged chan struct{}
+	leadershipChanged wait.Signal
 	cancel            context.CancelFunc
 	goroutines        sync.WaitGroup
 }
@@ -54,7 +55,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	config.BroadcastBytesPerSecond = cmp.Or(config.BroadcastBytesPerSecond, defaultBroadcastBytesPerSecond)
 	node := &Node{
 		config: config, logger: logger, network: network,
-		metrics: collector.NewMetrics(registry), leadershipChanged: make(chan struct{}, 1),
+		metrics: collector.NewMetrics(registry), leadershipChanged: wait.NewSignal(),
 	}
 	node.hub = hub.New(agentRouter{node}, logger)
 	peerMux := http.NewServeMux()

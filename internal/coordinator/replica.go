@@ -59,10 +59,7 @@ func (r *replica) SetLeadership(term uint64, leading bool) {
 			Metrics: r.node.metrics, Logger: r.node.logger.With("shard", r.shardIndex, "term", term),
 		}, &r.collectors)})
 	}
-	select {
-	case r.node.leadershipChanged <- struct{}{}:
-	default:
-	}
+	r.node.leadershipChanged.Notify()
 }
 
 // storeGroup implements store.Group.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpclient"
 	"github.com/dalmora-pay/retrace/internal/store"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -88,12 +89,7 @@ func (e *Exporter) StartShard(source Source) (stop func()) {
 }
 
 func (e *Exporter) exportShard(ctx context.Context, source Source) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pollInterval):
-		}
+	for wait.Sleep(ctx, pollInterval) {
 		sink := &traceSink{sender: sender{e, source}}
 		for hasMore := true; hasMore && source.IsLeading() && ctx.Err() == nil; {
 			var err error

@@ -8,6 +8,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpclient"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -86,10 +87,8 @@ func (s *sender) sendWithRetries(ctx context.Context, request []byte) (rejectedC
 				}
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, delay) {
 			return 0, ctx.Err()
-		case <-time.After(delay):
 		}
 		s.failedRequests.Inc()
 		s.logFailure("export request failed and will be retried", err)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -43,10 +44,8 @@ func pollWhileRunning(ctx context.Context, nodes []*Node, attempt func(context.C
 				return fmt.Errorf("%s exited; %s ends with:\n%s", node.Name, node.LogPath, node.ReadLogTail())
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("%w; last error: %w", ctx.Err(), err)
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -8,7 +8,8 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"time"
+
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const relayBufferBytes = 64 << 10
@@ -107,10 +108,8 @@ type link struct{ source, target *Node }
 // waitUntilConnected returns false if ctx ends during a partition.
 func (l link) waitUntilConnected(ctx context.Context) bool {
 	for l.source.partitionID.Load() != l.target.partitionID.Load() {
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pollInterval) {
 			return false
-		case <-time.After(pollInterval):
 		}
 	}
 	return true

@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -163,7 +165,7 @@ func (a *applier) sendSnapshot(message *raftpb.Message) {
 		if err != nil {
 			status = raft.SnapshotFailure
 			r.group.logger.Warn("send snapshot", "member", member.Name, "error", err)
-			sleep(r.ctx, snapshotRetryInterval)
+			wait.Sleep(r.ctx, snapshotRetryInterval)
 		} else {
 			r.host.metrics.snapshotsSent.Inc()
 		}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 // A group starts from a snapshot with no state, which appears to come from a leader that never existed.
@@ -26,7 +28,7 @@ func (h *Host) Bootstrap(ctx context.Context, key GroupKey, peers []Peer) error 
 		if len(reports) == len(peers) {
 			return h.sendBootstrapSnapshots(ctx, peers, reports)
 		}
-		if !sleep(ctx, tickInterval) {
+		if !wait.Sleep(ctx, tickInterval) {
 			return fmt.Errorf("create group %s: not all of its %d replicas answered: %w", key.Name, len(peers), ctx.Err())
 		}
 	}

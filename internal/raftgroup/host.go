@@ -23,6 +23,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/raftgroup/peerstream"
 	"github.com/dalmora-pay/retrace/internal/raftgroup/raftlog"
 	"github.com/dalmora-pay/retrace/internal/transport"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 // PathPrefix is where peers expect the handler from Host.NewHandler. It carries the protocol version.
@@ -131,7 +132,7 @@ func (h *Host) NewHandler() http.Handler {
 
 // tickReplicas drops the ticks that a paused or starved process misses, so timeouts count running time.
 func (h *Host) tickReplicas() {
-	for sleep(h.ctx, tickInterval) {
+	for wait.Sleep(h.ctx, tickInterval) {
 		for _, r := range h.replicas.Range {
 			r.(*replica).tick()
 		}
@@ -205,14 +206,4 @@ func (h *Host) postSnapshot(ctx context.Context, address string, message *raftpb
 	defer cancel()
 	_, err = peerrpc.Post(ctx, h.options.Network.Client(), address, snapshotPath, body)
 	return err
-}
-
-// sleep waits for duration, and returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

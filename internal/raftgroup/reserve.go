@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -34,7 +35,7 @@ func (r *diskReserve) release() {
 
 // maintain creates the file whenever it is missing and the disk has space to spare.
 func (r *diskReserve) maintain(ctx context.Context) {
-	for running := true; running; running = sleep(ctx, reserveCheckInterval) {
+	for running := true; running; running = wait.Sleep(ctx, reserveCheckInterval) {
 		if err := r.allocate(); err != nil {
 			r.logger.Warn("reserve disk space for raft logs", "error", err)
 		}

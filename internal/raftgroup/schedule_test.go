@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 var (
@@ -22,7 +24,7 @@ func (c *testCluster) startWorkload() (stop func()) {
 	var clients sync.WaitGroup
 	for _, node := range c.nodes {
 		clients.Go(func() {
-			for i := 0; sleep(ctx, 2*time.Millisecond); i++ {
+			for i := 0; wait.Sleep(ctx, 2*time.Millisecond); i++ {
 				command, err := node.proposeCommand(200 * time.Millisecond)
 				if err != nil {
 					continue

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const supervisionInterval = 100 * time.Millisecond
@@ -13,7 +15,7 @@ const supervisionInterval = 100 * time.Millisecond
 // transfers; otherwise, verifying or discarding the local log.
 func (g *Group) runSupervisor() {
 	balancer := &leaderBalancer{}
-	for running := true; running; running = sleep(g.ctx, supervisionInterval) {
+	for running := true; running; running = wait.Sleep(g.ctx, supervisionInterval) {
 		r := g.replica.Load()
 		if r.ctx.Err() != nil {
 			g.retryFailedRestart(r)
@@ -36,7 +38,7 @@ func (g *Group) runSupervisor() {
 func (g *Group) retryFailedRestart(r *replica) {
 	if err := g.restartReplica(r, func() error { return nil }); err != nil && g.ctx.Err() == nil && g.replica.Load() == r {
 		g.logger.Error("restart replica", "error", err)
-		sleep(g.ctx, time.Second)
+		wait.Sleep(g.ctx, time.Second)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dalmora-pay/retrace/internal/raftgroup/raftlog"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -176,7 +177,7 @@ func (r *replica) retryUntilSuccess(operation func() error) bool {
 		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 			r.host.reserve.release()
 		}
-		if !sleep(r.ctx, retryInterval) {
+		if !wait.Sleep(r.ctx, retryInterval) {
 			return false
 		}
 	}

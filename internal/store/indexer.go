@@ -13,6 +13,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 	"github.com/dalmora-pay/retrace/internal/store/table"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const tableFetchTimeout = 2 * time.Second
@@ -20,7 +21,7 @@ const tableFetchTimeout = 2 * time.Second
 // indexer coordinates readers with the goroutine that writes the index. That goroutine runs on a timer and when a
 // reader needs it, but not after each commit: a follower's copy of a segment may still be on its way then.
 type indexer struct {
-	demand   chan struct{}
+	demand   wait.Signal
 	advanced notifier
 }
 
@@ -38,10 +39,7 @@ func (s *Shard) readIndexed(ctx context.Context, read func(*catalog.Catalog) err
 		if !errors.Is(err, index.ErrBehind) {
 			return err
 		}
-		select {
-		case s.indexer.demand <- struct{}{}:
-		default:
-		}
+		s.indexer.demand.Notify()
 		select {
 		case <-advanced:
 		case <-ctx.Done():

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -45,13 +46,7 @@ func (s *Shard) startMaintenance() {
 func (s *Shard) startTask(name string, demand <-chan struct{}, run func() error) {
 	s.goroutines.Go(func() {
 		failureLog := rate.Sometimes{Interval: failureLogPeriod}
-		for {
-			select {
-			case <-s.ctx.Done():
-				return
-			case <-demand:
-			case <-time.After(s.node.maintenanceInterval):
-			}
+		for wait.ForChannelOrTimeout(s.ctx, demand, s.node.maintenanceInterval) {
 			if err := run(); err != nil && s.ctx.Err() == nil {
 				failureLog.Do(func() { s.logger.Warn("store task failed and will be retried", "task", name, "error", err) })
 				time.Sleep(retryDelay)

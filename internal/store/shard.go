@@ -23,6 +23,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/replicated"
 	"github.com/dalmora-pay/retrace/internal/store/s3"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 // Replica is a member of a shard's Raft group.
@@ -84,7 +85,7 @@ func (node *Node) OpenShard(shard int, directory, clusterID string, group Group)
 	s.logID = xxhash.Sum64String(clusterID + "/" + s.label)
 	s.peers = &peer.Client{LocalName: node.name, Network: node.network, PathPrefix: pathPrefix + s.formatLogID(), GetReplicas: group.GetReplicas}
 	s.allocator.packBytes = node.packBytes
-	s.indexer.demand = make(chan struct{}, 1)
+	s.indexer.demand = wait.NewSignal()
 	var err error
 	if s.index, err = index.Open(filepath.Join(directory, "index"), s.logger); err != nil {
 		return nil, fmt.Errorf("open store of shard %d: %w", shard, err)

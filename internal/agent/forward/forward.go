@@ -18,6 +18,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpclient"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -25,6 +26,7 @@ const (
 	maxQueuedBytes   = 8 << 20
 	flushInterval    = time.Second
 	attemptTimeout   = 10 * time.Second
+	minRetryDelay    = 100 * time.Millisecond
 	maxRetryDelay    = 5 * time.Second
 	shutdownDuration = 2 * time.Second
 )
@@ -50,7 +52,7 @@ type Forwarder struct {
 	client   *otlpclient.Client
 	redactor *redaction.Redactor // Used only by the sender goroutine.
 	logger   *slog.Logger
-	wake     chan struct{}
+	wake     wait.Signal
 	closing  chan struct{}
 	cancel   context.CancelFunc
 	sender   sync.WaitGroup
@@ -81,7 +83,7 @@ func Start(config Config, redactionConfig redaction.Config, logger *slog.Logger,
 	ctx, cancel := context.WithCancel(context.Background())
 	forwarder := &Forwarder{
 		ratio: config.Ratio, client: client, redactor: redactor, logger: logger,
-		wake: make(chan struct{}, 1), closing: make(chan struct{}), cancel: cancel,
+		wake: wait.NewSignal(), closing: make(chan struct{}), cancel: cancel,
 		sentSpans:     spans.WithLabelValues("sent"),
 		rejectedSpans: spans.WithLabelValues("rejected"),
 		droppedSpans:  spans.WithLabelValues("dropped"),
@@ -103,8 +105,8 @@ func (forwarder *Forwarder) AddSpan(source *otlp.Source, id model.TraceID, span 
 	}
 	if count := len(forwarder.batches); count == 0 || forwarder.batches[count-1].Size()+len(span) > batchBytes {
 		forwarder.batches = append(forwarder.batches, new(otlp.Builder))
-		if count > 0 && len(forwarder.wake) == 0 {
-			forwarder.wake <- struct{}{}
+		if count > 0 {
+			forwarder.wake.Notify()
 		}
 	}
 	batch := forwarder.batches[len(forwarder.batches)-1]
@@ -163,10 +165,7 @@ func (forwarder *Forwarder) sendBatch(ctx context.Context, batch *otlp.Builder) 
 			forwarder.sentSpans.Add(float64(spanCount - rejectedCount))
 			return
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(min(100*time.Millisecond<<min(attempt, 10), maxRetryDelay)):
-		}
+		wait.Sleep(ctx, min(minRetryDelay<<min(attempt, 10), maxRetryDelay))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
@@ -132,7 +133,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		dial := func(ctx context.Context, address, _ string) (net.Conn, error) {
 			coordinator := map[string]*fakeCoordinator{"alias": f.a, "a": f.a, "b": f.b}[address]
 			if coordinator.isSilent.Load() {
-				sleepContext(ctx, 10*time.Second)
+				wait.Sleep(ctx, 10*time.Second)
 				return nil, context.DeadlineExceeded
 			}
 			client, server := net.Pipe()

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
@@ -61,7 +62,7 @@ func (u *Uplink) runPeer(ctx context.Context, p *peer) {
 				u.options.Logger.Warn("no connection to coordinator, retrying", "address", p.address, "error", err)
 			}
 		}
-		sleepContext(ctx, delay/2+rand.N(delay))
+		wait.Sleep(ctx, delay/2+rand.N(delay))
 		delay = min(2*delay, maxDelay)
 	}
 }
@@ -75,7 +76,7 @@ func (u *Uplink) dialHedged(ctx context.Context, address string) (net.Conn, erro
 		hedgedSocket net.Conn
 	)
 	hedge.Go(func() {
-		sleepContext(ctx, hedgeInterval)
+		wait.Sleep(ctx, hedgeInterval)
 		for ctx.Err() == nil {
 			attempt, cancelAttempt := context.WithTimeout(ctx, hedgeInterval)
 			if socket, err := u.options.DialStream(attempt, address, wire.Path); err == nil {
@@ -96,11 +97,4 @@ func (u *Uplink) dialHedged(ctx context.Context, address string) (net.Conn, erro
 		socket.Close()
 	}
 	return hedgedSocket, nil
-}
-
-func sleepContext(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }

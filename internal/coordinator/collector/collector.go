@@ -23,6 +23,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
 	"github.com/dalmora-pay/retrace/internal/store"
+	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
@@ -70,8 +71,8 @@ func Start(options Options, goroutines *sync.WaitGroup) *Collector {
 	ctx, cancel := context.WithCancel(context.Background())
 	collector := &Collector{
 		cancel: cancel,
-		intake: &intake{options: &options, wake: make(chan struct{}, 1)},
-		inbox:  &inbox{wake: make(chan struct{}, 1)},
+		intake: &intake{options: &options, wake: wait.NewSignal()},
+		inbox:  &inbox{wake: wait.NewSignal()},
 	}
 	loop := newEventLoop(ctx, &options, collector, goroutines)
 	pending := options.State.ListPending()

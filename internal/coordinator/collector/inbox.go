@@ -1,10 +1,10 @@
 package collector
 
 import (
-	"context"
 	"sync"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
+	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
@@ -17,7 +17,7 @@ type event struct {
 
 // inbox is the ordered queue of the event loop. Producers never block, and the consumer takes all events at once.
 type inbox struct {
-	wake   chan struct{}
+	wake   wait.Signal
 	mutex  sync.Mutex
 	events []event
 }
@@ -33,7 +33,7 @@ func (q *inbox) addMessages(sender hub.Sender, messages []hub.Message) (count in
 	}
 	q.mutex.Unlock()
 	if count > 0 {
-		notify(q.wake)
+		q.wake.Notify()
 	}
 	return count
 }
@@ -42,7 +42,7 @@ func (q *inbox) addAction(action func(*eventLoop)) {
 	q.mutex.Lock()
 	q.events = append(q.events, event{action: action})
 	q.mutex.Unlock()
-	notify(q.wake)
+	q.wake.Notify()
 }
 
 // takeEvents returns the queued events, and reuses the slice that it returned before.
@@ -53,22 +53,4 @@ func (q *inbox) takeEvents(previous []event) []event {
 	events := q.events
 	q.events = previous[:0]
 	return events
-}
-
-// notify leaves a signal in a channel of capacity 1.
-func notify(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}
-
-// waitForSignal reports whether signal delivered a value or was closed before ctx ended.
-func waitForSignal[T any](ctx context.Context, signal <-chan T) bool {
-	select {
-	case <-signal:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
@@ -38,7 +39,7 @@ type triggerBatch struct {
 // so a backlog there delays neither acceptance nor refusal.
 type intake struct {
 	options *Options
-	wake    chan struct{}
+	wake    wait.Signal
 
 	mutex  sync.Mutex // Also guards options.Admission.
 	closed bool
@@ -120,7 +121,7 @@ func (in *intake) admitLocked(now time.Time, request *model.TriggerRequest, orig
 func (in *intake) appendLocked(id model.TraceID, trigger model.Trigger, recipient waiter) {
 	if len(in.batches) == in.proposedCount || len(in.batches[len(in.batches)-1].waiters) == maxTriggersPerProposal {
 		in.batches = append(in.batches, &triggerBatch{})
-		notify(in.wake)
+		in.wake.Notify()
 	}
 	batch := in.batches[len(in.batches)-1]
 	batch.submissions = append(batch.submissions, shard.Submission{TraceID: id, Trigger: trigger})
@@ -131,7 +132,7 @@ func (in *intake) appendLocked(id model.TraceID, trigger model.Trigger, recipien
 func (in *intake) runProposer(ctx context.Context) {
 	limiter := rate.NewLimiter(rate.Every(proposalInterval), proposalBurst)
 	var sequence uint64
-	for waitForSignal(ctx, in.wake) && limiter.Wait(ctx) == nil {
+	for wait.ForChannel(ctx, in.wake) && limiter.Wait(ctx) == nil {
 		in.mutex.Lock()
 		batches := in.batches[in.proposedCount:]
 		in.proposedCount = len(in.batches)

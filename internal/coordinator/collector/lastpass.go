@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -20,7 +21,7 @@ func (l *loader) resumeLastPasses(ctx context.Context, window time.Duration) {
 		From: time.Now().Add(-window), To: time.Now(),
 		Terms: model.AppendTerm(nil, model.TermLastPass, ""), Limit: lastPassPageLength,
 	}
-	for waitForSignal(ctx, time.After(lastPassResumeDelay)) {
+	for wait.Sleep(ctx, lastPassResumeDelay) {
 		err := l.resumePages(ctx, &query)
 		if err == nil || ctx.Err() != nil {
 			return

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 type loader struct {
 	options  *Options
 	inbox    *inbox
-	wake     chan struct{}
+	wake     wait.Signal
 	errorLog rate.Sometimes
 
 	mutex  sync.Mutex
@@ -32,12 +33,12 @@ func (l *loader) queueLoads(ids ...model.TraceID) {
 	l.mutex.Lock()
 	l.queued = append(l.queued, ids...)
 	l.mutex.Unlock()
-	notify(l.wake)
+	l.wake.Notify()
 }
 
 func (l *loader) run(ctx context.Context) {
 	limiter := rate.NewLimiter(rate.Every(segmentInterval), segmentBurst)
-	for waitForSignal(ctx, l.wake) && limiter.Wait(ctx) == nil {
+	for wait.ForChannel(ctx, l.wake) && limiter.Wait(ctx) == nil {
 		l.mutex.Lock()
 		ids := l.queued
 		l.queued = nil
@@ -46,7 +47,7 @@ func (l *loader) run(ctx context.Context) {
 		if l.options.Group.WaitForReadIndex(ctx) == nil {
 			failed = l.loadInChunks(ctx, ids, maxTracesPerLookup)
 		}
-		if len(failed) > 0 && waitForSignal(ctx, time.After(retryInterval)) {
+		if len(failed) > 0 && wait.Sleep(ctx, retryInterval) {
 			l.queueLoads(failed...)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func newEventLoop(ctx context.Context, options *Options, collector *Collector, g
 		segments: newSegmentWriter(options, goroutines),
 		loader: &loader{
 			options: options, inbox: collector.inbox,
-			wake: make(chan struct{}, 1), errorLog: rate.Sometimes{Interval: errorLogInterval},
+			wake: wait.NewSignal(), errorLog: rate.Sometimes{Interval: errorLogInterval},
 		},
 		clockReadAt: time.Now(),
 	}

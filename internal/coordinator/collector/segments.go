@@ -10,6 +10,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 // A quiet shard writes each revision at once. A busy one seals a segment per segmentInterval, later if the store is
@@ -87,11 +88,11 @@ func (w *segmentWriter) sealSegment(ctx context.Context) {
 	w.current, w.sealed = w.unused.Get().(*openSegment), append(w.sealed, sealed)
 	w.sealedBytes += sealed.byteCount
 	w.goroutines.Go(func() {
-		if mayWrite != nil && !waitForSignal(ctx, mayWrite) {
+		if mayWrite != nil && !wait.ForChannel(ctx, mayWrite) {
 			return
 		}
 		storeCommand, written := w.writeUntilDurable(ctx, sequence, sealed)
-		if !written || mayPropose != nil && !waitForSignal(ctx, mayPropose) {
+		if !written || mayPropose != nil && !wait.ForChannel(ctx, mayPropose) {
 			return
 		}
 		if w.options.proposeCommand(&shard.Command{Sequence: sequence, StoreCommand: storeCommand, Completions: sealed.completions}) {
@@ -115,7 +116,7 @@ func (w *segmentWriter) writeUntilDurable(ctx context.Context, sequence uint64, 
 		if err == nil {
 			return storeCommand, true
 		}
-		if !waitForSignal(ctx, time.After(retryInterval)) {
+		if !wait.Sleep(ctx, retryInterval) {
 			return nil, false
 		}
 		w.errorLog.Do(func() { w.options.Logger.Warn("segment write failed; retrying", "sequence", sequence, "error", err) })

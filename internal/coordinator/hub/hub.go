@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
@@ -110,12 +111,7 @@ func (h *Hub) ListHosts() []*Host {
 
 func (h *Hub) closeSilentConnections() {
 	var previousCounts map[*wire.Conn]uint64
-	for {
-		select {
-		case <-h.ctx.Done():
-			return
-		case <-time.After(silenceTimeout):
-		}
+	for wait.Sleep(h.ctx, silenceTimeout) {
 		counts := map[*wire.Conn]uint64{}
 		for _, host := range h.ListHosts() {
 			if conn := host.conn.Load(); conn != nil {

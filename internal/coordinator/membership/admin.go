@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -221,7 +222,7 @@ func (c *Cluster) acceptDataLoss(ctx context.Context, topology *Topology, shard 
 		if len(responses) > 0 {
 			return slices.Max(responses), nil
 		}
-		if time.Now().After(deadline) || ctx.Err() != nil || !c.wait(ctx.Done(), retryInterval) {
+		if time.Now().After(deadline) || ctx.Err() != nil || !wait.ForChannelOrTimeout(c.ctx, ctx.Done(), retryInterval) {
 			return 0, err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -91,7 +92,7 @@ func (s *stateCache) publish(state *clusterState) {
 // persistState writes each new state, at most once per persistInterval and once more when the cluster closes.
 func (c *Cluster) persistState() {
 	for running := true; running; {
-		running = c.wait(nil, persistInterval)
+		running = wait.Sleep(c.ctx, persistInterval)
 		if err := c.cache.persist(); err != nil {
 			c.logger.Error("cache cluster state", "error", err)
 		}
@@ -100,7 +101,7 @@ func (c *Cluster) persistState() {
 
 // pollState asks a random node for a newer state. Requests overlap, so that a silent node delays no other poll.
 func (c *Cluster) pollState() {
-	for interval := time.Duration(0); c.wait(nil, interval); {
+	for interval := time.Duration(0); wait.Sleep(c.ctx, interval); {
 		addresses := c.config.Peers
 		interval = retryInterval
 		if topology := c.GetTopology(); topology != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const changeTimeout = 15 * time.Second
@@ -36,7 +37,7 @@ func (c *Cluster) submitChange(ctx context.Context, request changeRequest) (stri
 				return peer.Address, err
 			}
 		}
-		if !c.wait(ctx.Done(), retryInterval) || ctx.Err() != nil {
+		if !wait.ForChannelOrTimeout(c.ctx, ctx.Done(), retryInterval) || ctx.Err() != nil {
 			return "", fmt.Errorf("%w: the metadata group has no reachable leader: %w", ErrUnavailable, err)
 		}
 	}

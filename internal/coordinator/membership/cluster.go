@@ -162,16 +162,6 @@ func (c *Cluster) CheckReady() error {
 	return c.replicas.checkReady(topology)
 }
 
-// wait waits for wake, which may be nil, or for timeout. It returns false once the cluster is closed.
-func (c *Cluster) wait(wake <-chan struct{}, timeout time.Duration) bool {
-	select {
-	case <-c.ctx.Done():
-	case <-wake:
-	case <-time.After(timeout):
-	}
-	return c.ctx.Err() == nil
-}
-
 func callNode[Response any](ctx context.Context, c *Cluster, address, path string, request any) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()

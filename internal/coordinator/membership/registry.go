@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -89,7 +90,7 @@ func (q *registrationQueue) recheckConnected(names []string) {
 }
 
 func (c *Cluster) submitRegistrations() {
-	for delay := registrationInterval; c.wait(nil, delay); {
+	for delay := registrationInterval; wait.Sleep(c.ctx, delay); {
 		state := c.cache.getState()
 		if state.Topology == nil {
 			continue
@@ -157,7 +158,7 @@ func (c *Cluster) serveForgetHost(_ context.Context, name string) (wasAnnounced 
 // expireHosts runs on the metadata leader. A new leader starts counting from zero, so no host expires early.
 func (c *Cluster) expireHosts() {
 	var missedCounts map[string]int
-	for c.wait(nil, c.config.HostExpiry/expiryRoundCount) {
+	for wait.Sleep(c.ctx, c.config.HostExpiry/expiryRoundCount) {
 		group := c.replicas.getGroup(metadataGroup)
 		if group == nil || !group.GetStatus().Leading {
 			missedCounts = nil

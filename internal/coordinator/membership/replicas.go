@@ -13,6 +13,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/durable"
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const replicaCheckInterval = 500 * time.Millisecond
@@ -45,7 +46,7 @@ func (s *replicaSet) followTopology() {
 			s.lastError = err
 			s.mutex.Unlock()
 		}
-		running = s.cluster.wait(changed, replicaCheckInterval)
+		running = wait.ForChannelOrTimeout(s.cluster.ctx, changed, replicaCheckInterval)
 	}
 	for index, group := range s.groups {
 		s.closeGroup(index, group)

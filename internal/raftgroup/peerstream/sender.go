@@ -18,6 +18,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -101,12 +103,7 @@ func (s *Sender) getStream(key streamKey) *stream {
 }
 
 func (s *Sender) closeIdleStreams() {
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-time.After(idleTimeout):
-		}
+	for wait.Sleep(s.ctx, idleTimeout) {
 		s.mutex.Lock()
 		for key, stream := range s.streams {
 			if !stream.used {
@@ -132,10 +129,8 @@ func (s *Sender) runStream(ctx context.Context, address string, queue chan *raft
 		for len(queue) > 0 {
 			<-queue
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, redialInterval) {
 			return
-		case <-time.After(redialInterval):
 		}
 	}
 }

@@ -1,0 +1,45 @@
+// Package wait provides the waits that background goroutines share. Each one ends early with its context.
+package wait
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for duration and reports whether ctx is still active.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	return ForChannel(ctx, time.After(duration))
+}
+
+// ForChannel waits until channel delivers a value or is closed, and reports whether ctx is still active.
+func ForChannel[T any](ctx context.Context, channel <-chan T) bool {
+	select {
+	case <-channel:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// ForChannelOrTimeout is ForChannel, but it waits at most for timeout. channel may be nil.
+func ForChannelOrTimeout(ctx context.Context, channel <-chan struct{}, timeout time.Duration) bool {
+	select {
+	case <-channel:
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// Signal wakes one goroutine, which receives from it. Notifications before a receive coalesce.
+type Signal chan struct{}
+
+// NewSignal returns a Signal with no pending notification.
+func NewSignal() Signal { return make(Signal, 1) }
+
+// Notify leaves a notification pending. It never blocks.
+func (s Signal) Notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,33 @@
+package wait
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSleepEndsWithContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		start := time.Now()
+		require.True(t, Sleep(ctx, time.Second))
+		require.False(t, Sleep(ctx, time.Hour))
+		require.Equal(t, time.Minute, time.Since(start))
+	})
+}
+
+func TestNotificationsCoalesce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		signal, start := NewSignal(), time.Now()
+		signal.Notify()
+		signal.Notify()
+		for _, expected := range []time.Duration{0, time.Second} {
+			require.True(t, ForChannelOrTimeout(t.Context(), signal, time.Second))
+			require.Equal(t, expected, time.Since(start))
+		}
+	})
+}
