@@ -5,9 +5,9 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/peerrpc"
 )
@@ -61,24 +61,21 @@ func (n *Node) GetClusterStatus(ctx context.Context) model.ClusterStatus {
 	for shard, names := range topology.Shards {
 		status.Shards = append(status.Shards, model.ShardStatus{Shard: shard, Replicas: names})
 	}
-	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
-	defer cancel()
+	fetchStatus := func(ctx context.Context, node membership.Node) (nodeStatus, error) {
+		return peerrpc.Call[nodeStatus](ctx, n.network.Client(), node.Address, nodeStatusPath, struct{}{})
+	}
 	status.Coordinators = make([]model.CoordinatorStatus, len(topology.Nodes))
 	answers := make([]nodeStatus, len(topology.Nodes))
-	var calls sync.WaitGroup
-	for i, node := range topology.Nodes {
-		calls.Go(func() {
-			answer, err := peerrpc.Call[nodeStatus](ctx, n.network.Client(), node.Address, nodeStatusPath, struct{}{})
-			if err != nil {
-				answer = nodeStatus{UnreadyReason: err.Error()}
-			}
-			answers[i], status.Coordinators[i] = answer, model.CoordinatorStatus{
-				Name: node.Name, Zone: node.Zone, Address: node.Address,
-				Reachable: err == nil, Ready: answer.UnreadyReason == "", Reason: answer.UnreadyReason,
-			}
-		})
+	for index, result := range peerrpc.CallEach(ctx, nodeStatusTimeout, topology.Nodes, fetchStatus) {
+		node, answer := topology.Nodes[index], result.Response
+		if result.Err != nil {
+			answer = nodeStatus{UnreadyReason: result.Err.Error()}
+		}
+		answers[index], status.Coordinators[index] = answer, model.CoordinatorStatus{
+			Name: node.Name, Zone: node.Zone, Address: node.Address,
+			Reachable: result.Err == nil, Ready: answer.UnreadyReason == "", Reason: answer.UnreadyReason,
+		}
 	}
-	calls.Wait()
 	mergeNodeStatuses(&status, answers)
 	return status
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/peerrpc"
@@ -78,27 +77,18 @@ type reportSet map[string]*report
 
 // fetchReports asks all peers in parallel. A confirmed leader's answer ends the wait for the others.
 func (h *Host) fetchReports(ctx context.Context, key GroupKey, peers []Peer, confirm bool) reportSet {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	reports := reportSet{}
-	var mutex sync.Mutex
-	var requests sync.WaitGroup
-	for _, peer := range peers {
-		requests.Go(func() {
-			request := reportRequest{Group: key, NodeName: peer.Name, Confirm: confirm}
-			result, err := peerrpc.Call[report](ctx, h.options.Network.Client(), peer.Address, reportPath, request)
-			if err != nil {
-				h.options.Logger.Debug("fetch replica report", "group", key.Name, "peer", peer.Name, "error", err)
-				return
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			if reports[peer.Name] = &result; result.ConfirmedLeader {
-				cancel()
-			}
-		})
+	fetchReport := func(ctx context.Context, peer Peer) (report, error) {
+		request := reportRequest{Group: key, NodeName: peer.Name, Confirm: confirm}
+		return peerrpc.Call[report](ctx, h.options.Network.Client(), peer.Address, reportPath, request)
 	}
-	requests.Wait()
+	reports := reportSet{}
+	for index, result := range peerrpc.CallEach(ctx, requestTimeout, peers, fetchReport) {
+		if result.Err != nil {
+			h.options.Logger.Debug("fetch replica report", "group", key.Name, "peer", peers[index].Name, "error", result.Err)
+		} else if reports[peers[index].Name] = &result.Response; result.Response.ConfirmedLeader {
+			break
+		}
+	}
 	return reports
 }
 

@@ -170,18 +170,13 @@ func callNode[Response any](ctx context.Context, c *Cluster, address, path strin
 
 // callNodes calls all addresses in parallel. It returns the responses that arrived, and the errors of the other calls.
 func callNodes[Response any](ctx context.Context, c *Cluster, addresses []string, path string, request any) (responses []Response, err error) {
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for _, address := range addresses {
-		calls.Go(func() {
-			response, callError := callNode[Response](ctx, c, address, path, request)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err = errors.Join(err, callError); callError == nil {
-				responses = append(responses, response)
-			}
-		})
+	call := func(ctx context.Context, address string) (Response, error) {
+		return peerrpc.Call[Response](ctx, c.client, address, path, request)
 	}
-	calls.Wait()
+	for _, result := range peerrpc.CallEach(ctx, requestTimeout, addresses, call) {
+		if err = errors.Join(err, result.Err); result.Err == nil {
+			responses = append(responses, result.Response)
+		}
+	}
 	return responses, err
 }
