@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 
 	"github.com/dalmora-pay/retrace/client"
@@ -42,11 +43,11 @@ func TestBatchEqualsSingleReads(t *testing.T) {
 		ids = append(ids, otlptest.NewTraceID(number))
 	}
 	traces, err := api.GetTraces(t.Context(), slices.Repeat(ids, client.MaxBatchSize/len(ids)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, actual := range traces[len(traces)-len(ids):] {
 		if actual != nil {
 			actual.ResourceSpans, err = convertResourceSpans(actual.Protobuf)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		expected, _ := api.GetTrace(t.Context(), ids[index])
 		if formatJSON(t, actual) != formatJSON(t, expected) {
@@ -63,16 +64,16 @@ func TestBatchEqualsSingleReads(t *testing.T) {
 
 func formatJSON(t *testing.T, value any) string {
 	encoded, err := json.Marshal(value)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(encoded)
 }
 
 func TestSearchPages(t *testing.T) {
 	api := client.New(startServer(t, newFakeBackend(), ""), "")
 	first, err := api.ListTraces(t.Context(), client.Query{Limit: 1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actual, err := api.ListTraces(t.Context(), client.Query{Limit: 1, PageToken: first.NextPageToken})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := client.Page{Traces: []client.Summary{{
 		TraceID: otlptest.NewTraceID(completeTrace), Status: "complete", AcceptedAt: time.UnixMicro(1).UTC(), DurationMS: 1.5,
 		RootService: "shop/web", RootName: "checkout", Services: []string{"shop/web"}, TriggerNames: []string{},
@@ -100,7 +101,7 @@ func TestEverySearchFieldReachesTheBackend(t *testing.T) {
 		From: from, To: to, Trigger: "a&b", Service: "web", Operation: "GET /", Status: "incomplete", ConfirmedLoss: new(false),
 		HasError: true, MinDuration: time.Microsecond, MaxDuration: time.Hour, Attributes: []string{"payment.id=x=="}, Limit: 7,
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	checkQuery(t, *backend.lastQuery.Load(),
 		model.Query{From: from, To: to, Status: model.StatusIncomplete, ConfirmedLoss: new(false), MinDuration: time.Microsecond, MaxDuration: time.Hour, Limit: 8},
 		map[model.TermKind]string{
@@ -131,20 +132,20 @@ func FuzzParseQuery(f *testing.F) {
 
 func TestServerUsesHTTPSWithACertificate(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, transport.CreateCertificates(directory, time.Hour))
+	require.NoError(t, transport.CreateCertificates(directory, time.Hour))
 	directory = filepath.Join(directory, "coordinator")
 	server, err := Listen(Config{Address: "127.0.0.1:0", CertificateFile: filepath.Join(directory, "tls.crt"), KeyFile: filepath.Join(directory, "tls.key")}, "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	server.Serve(Dependencies{Backend: newFakeBackend(), Metrics: prometheus.NewRegistry()}, slog.New(slog.DiscardHandler))
 	defer server.Close()
 	authority, err := os.ReadFile(filepath.Join(directory, "ca.crt"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	tlsConfig := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "coordinator.retrace.internal"}
 	tlsConfig.RootCAs.AppendCertsFromPEM(authority)
 	api := client.New("https://"+server.listener.Addr().String(), "")
 	api.HTTPClient.Transport = &http.Transport{TLSClientConfig: tlsConfig}
 	_, err = api.GetTrace(t.Context(), otlptest.NewTraceID(completeTrace))
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 // BenchmarkReadTraces measures server and client together for traces of 10 spans, without the store.
@@ -162,13 +163,13 @@ func BenchmarkReadTraces(b *testing.B) {
 	b.Run("json", func(b *testing.B) {
 		for b.Loop() {
 			_, err := api.GetTrace(b.Context(), ids[0])
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
 	})
 	b.Run("batch", func(b *testing.B) {
 		for b.Loop() {
 			_, err := api.GetTraces(b.Context(), ids)
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
 		b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(ids)), "ns/trace")
 	})

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -14,10 +13,12 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
+	"github.com/stretchr/testify/require"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 
 	"github.com/dalmora-pay/retrace/internal/httpapi"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 const browserTimeout = 3 * time.Minute
@@ -30,10 +31,7 @@ type tab struct {
 
 // startBrowser fails the test on any exception or policy violation in the page.
 func startBrowser(t *testing.T) context.Context {
-	path, err := exec.LookPath(cmp.Or(os.Getenv("RETRACE_TEST_BROWSER"), "chromium"))
-	if err != nil {
-		t.Skip("install chromium, or set RETRACE_TEST_BROWSER to a Chrome executable")
-	}
+	path := testutil.RequireProgram(t, cmp.Or(os.Getenv("RETRACE_TEST_BROWSER"), "chromium"), "install chromium, or set RETRACE_TEST_BROWSER to a Chrome executable")
 	ctx, cancelTimeout := context.WithTimeout(context.Background(), browserTimeout)
 	ctx, stopAllocator := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))...)
@@ -45,7 +43,7 @@ func startBrowser(t *testing.T) context.Context {
 		cancelTimeout()
 		reader.Wait()
 	})
-	requireNoError(t, chromedp.Do(ctx, chromedp.EmulateViewport(1360, 800)))
+	require.NoError(t, chromedp.Do(ctx, chromedp.EmulateViewport(1360, 800)))
 	messages := chromedp.Console(ctx)
 	reader.Go(func() {
 		for message, err := range messages {
@@ -59,7 +57,7 @@ func startBrowser(t *testing.T) context.Context {
 
 func (b tab) runActions(actions ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
-	requireNoError(b.t, chromedp.Do(b.ctx, actions...))
+	require.NoError(b.t, chromedp.Do(b.ctx, actions...))
 }
 
 // waitForText waits until an element that matches selector contains expected. It tolerates a navigation.
@@ -94,8 +92,8 @@ func TestWebUI(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			test(tab{t, ctx})
 			image, err := chromedp.Run(ctx, chromedp.CaptureScreenshot())
-			requireNoError(t, err)
-			requireNoError(t, os.WriteFile(filepath.Join(t.ArtifactDir(), name+".png"), image, 0o600))
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(filepath.Join(t.ArtifactDir(), name+".png"), image, 0o600))
 		})
 	}
 }
@@ -177,9 +175,9 @@ func testClusterPage(b tab) {
 
 func testTokenPrompt(b tab) {
 	directory := b.t.TempDir()
-	requireNoError(b.t, httpapi.CreateToken(httpapi.ScopeRead, directory))
+	require.NoError(b.t, httpapi.CreateToken(httpapi.ScopeRead, directory))
 	token, err := os.ReadFile(httpapi.GetTokenPath(directory, httpapi.ScopeRead))
-	requireNoError(b.t, err)
+	require.NoError(b.t, err)
 	b.runActions(chromedp.Navigate(startServer(b.t, newFakeBackend(), directory)+"/traces/1"),
 		chromedp.SendKeys(chromedp.CSS("[type=password]"), strings.TrimSpace(string(token))+kb.Enter))
 	b.waitForText("h1", "checkout")

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 
 	"github.com/dalmora-pay/retrace/internal/block"
@@ -31,13 +32,6 @@ const (
 )
 
 const markupName = `<img src=x onerror="document.title='markup'">`
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 type fakeBackend struct {
 	Backend   // Nil: a call of any other method is a bug in the test.
@@ -130,7 +124,7 @@ func (b *fakeBackend) GetClusterStatus(context.Context) model.ClusterStatus { re
 // startServer returns the base URL. It requires tokens if credentialsDirectory is not empty.
 func startServer(t testing.TB, backend Backend, credentialsDirectory string) string {
 	guard, err := httpapi.NewGuard(httpapi.GuardOptions{Address: "127.0.0.1:0", CredentialsDirectory: credentialsDirectory})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	server := httptest.NewServer(newHandler(Dependencies{Backend: backend, Metrics: prometheus.NewRegistry(), IndexedAttributes: []string{"payment.id"}}, guard))
 	t.Cleanup(server.Close)
 	return server.URL
@@ -139,13 +133,13 @@ func startServer(t testing.TB, backend Backend, credentialsDirectory string) str
 func getResponse(t *testing.T, url, acceptedType string) (int, []byte) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Header.Set("Accept", acceptedType)
 	response, err := http.DefaultClient.Do(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return response.StatusCode, body
 }
 

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
 )
@@ -55,7 +57,7 @@ func TestTempoTrace(t *testing.T) {
 	for id, isPartial := range map[string]bool{"1": false, "2": true} {
 		_, expected := getResponse(t, base+"traces/"+id, "application/protobuf")
 		var traces tracepb.TracesData
-		requireNoError(t, proto.Unmarshal(expected, &traces))
+		require.NoError(t, proto.Unmarshal(expected, &traces))
 		_, body := getResponse(t, base+"v2/traces/"+id, "application/protobuf")
 		actual, length := protowire.ConsumeBytes(body[1:])
 		if body[0] != 0x0a || string(actual) != string(expected) || traces.ResourceSpans[0].ScopeSpans[0].Spans[0].Name != "checkout" {

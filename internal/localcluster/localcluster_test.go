@@ -12,21 +12,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/client"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestReservationsAreDisjoint(t *testing.T) {
 	var reserved []int
 	for range 40 {
 		ports, release, err := ReservePorts(50)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer release()
 		reserved = append(reserved, ports...)
 	}
@@ -38,7 +33,7 @@ func TestReservationsAreDisjoint(t *testing.T) {
 
 func TestFailedStartShowsTheLogAndReleasesTheDirectory(t *testing.T) {
 	options := Options{Binary: filepath.Join(t.TempDir(), "retrace"), DataDirectory: t.TempDir(), Coordinators: 2}
-	requireNoError(t, os.WriteFile(options.Binary, []byte("#!/bin/sh\necho unknown flag >&2\nexit 1\n"), 0o700))
+	require.NoError(t, os.WriteFile(options.Binary, []byte("#!/bin/sh\necho unknown flag >&2\nexit 1\n"), 0o700))
 	for range 2 {
 		if _, err := Start(t.Context(), options); err == nil || !strings.Contains(err.Error(), "unknown flag") {
 			t.Fatalf("error is %v, expected the node's log", err)
@@ -48,11 +43,11 @@ func TestFailedStartShowsTheLogAndReleasesTheDirectory(t *testing.T) {
 
 func TestOnlyUnlockedRuntimeDirectoriesAreRemoved(t *testing.T) {
 	parent := t.TempDir()
-	requireNoError(t, errors.Join(os.Mkdir(filepath.Join(parent, "locked"), 0o700), os.Mkdir(filepath.Join(parent, "unlocked"), 0o700)))
+	require.NoError(t, errors.Join(os.Mkdir(filepath.Join(parent, "locked"), 0o700), os.Mkdir(filepath.Join(parent, "unlocked"), 0o700)))
 	lock, err := lockDirectory(filepath.Join(parent, "locked"), 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer lock.Close()
-	requireNoError(t, removeUnlockedDirectories(parent))
+	require.NoError(t, removeUnlockedDirectories(parent))
 	if entries, _ := os.ReadDir(parent); len(entries) != 1 || entries[0].Name() != "locked" {
 		t.Fatalf("remaining entries are %v, expected only locked", entries)
 	}
@@ -60,7 +55,7 @@ func TestOnlyUnlockedRuntimeDirectoriesAreRemoved(t *testing.T) {
 
 func TestUsageSurvivesARestart(t *testing.T) {
 	node := &Node{Command: []string{"sh", "-c", "while :; do :; done"}, LogPath: filepath.Join(t.TempDir(), "log"), Client: client.New("", "")}
-	requireNoError(t, node.Start())
+	require.NoError(t, node.Start())
 	defer node.Stop()
 	for GetUsage(node).CPUSeconds < 0.1 {
 		time.Sleep(pollInterval)
@@ -68,7 +63,7 @@ func TestUsageSurvivesARestart(t *testing.T) {
 	node.Pause()
 	before := GetUsage(node)
 	node.Kill()
-	requireNoError(t, node.Start())
+	require.NoError(t, node.Start())
 	if after := GetUsage(node); after.CPUSeconds < before.CPUSeconds || after.PeakRSSBytes < before.PeakRSSBytes || before.PeakRSSBytes == 0 {
 		t.Fatalf("usage fell from %+v to %+v", before, after)
 	}
@@ -79,30 +74,30 @@ func TestPartitionIsSilentUntilItEnds(t *testing.T) {
 		t.Skip("only Linux has every address of 127.0.0.0/8")
 	}
 	ports, release, err := ReservePorts(2)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer release()
 	cluster, agent, coordinator := &Cluster{relay: newRelay()}, new(Node), &Node{ClusterAddress: formatAddress(ports[0])}
 	defer cluster.relay.close()
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: cluster.relay.assignSourceAddress(agent).AsSlice()}}
-	requireNoError(t, cluster.relay.listen(coordinator, formatAddress(ports[1])))
+	require.NoError(t, cluster.relay.listen(coordinator, formatAddress(ports[1])))
 	listener, err := net.Listen("tcp", formatAddress(ports[1]))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	agentEnd, err := dialer.Dial("tcp", coordinator.ClusterAddress)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer agentEnd.Close()
 	coordinatorEnd, err := listener.Accept()
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	heal, err := cluster.Partition(agent)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = io.WriteString(coordinatorEnd, "pin")
-	requireNoError(t, errors.Join(err, coordinatorEnd.Close(), agentEnd.SetReadDeadline(time.Now().Add(200*time.Millisecond))))
+	require.NoError(t, errors.Join(err, coordinatorEnd.Close(), agentEnd.SetReadDeadline(time.Now().Add(200*time.Millisecond))))
 	if received, err := io.ReadAll(agentEnd); len(received) > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("read %q, %v during the partition; expected a timeout", received, err)
 	}
 	heal()
-	requireNoError(t, agentEnd.SetReadDeadline(time.Now().Add(time.Minute)))
+	require.NoError(t, agentEnd.SetReadDeadline(time.Now().Add(time.Minute)))
 	if received, err := io.ReadAll(agentEnd); string(received) != "pin" || err != nil {
 		t.Fatalf("read %q, %v after the partition; expected the data and the close", received, err)
 	}

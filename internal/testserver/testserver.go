@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 const waitTimeout = 2 * time.Minute
@@ -42,16 +44,9 @@ func findFreePorts(t testing.TB, count int) []string {
 
 // startProcess runs a program from PATH until the test ends, in a new directory that has config in the file "config".
 // variable, as NAME=VALUE, is added to its otherwise minimal environment.
-// If the program is absent the test is skipped, or fails if CI=true.
 func startProcess(t testing.TB, program, config, variable string, arguments ...string) {
 	t.Helper()
-	if _, err := exec.LookPath(program); err != nil {
-		stopTest := t.Skipf
-		if os.Getenv("CI") == "true" {
-			stopTest = t.Fatalf
-		}
-		stopTest("%v: install it with .ci/install-test-servers", err)
-	}
+	testutil.RequireProgram(t, program, "run .ci/install-test-servers")
 	directory := t.TempDir()
 	if err := os.WriteFile(filepath.Join(directory, "config"), []byte(config), 0o600); err != nil {
 		t.Fatal(err)

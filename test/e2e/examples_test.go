@@ -16,6 +16,7 @@ import (
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func runBuildCommand(t *testing.T, directory string, arguments ...string) {
@@ -36,9 +37,7 @@ func buildGoExample(t *testing.T) []string {
 
 // installNodeExample returns the command line of the example.
 func installNodeExample(t *testing.T) []string {
-	if _, err := exec.LookPath("npm"); err != nil {
-		t.Skip("the Node.js example needs npm on PATH")
-	}
+	testutil.RequireProgram(t, "npm", "install Node.js")
 	runBuildCommand(t, "../../examples/node", "npm", "ci", "--no-audit", "--no-fund", "--no-update-notifier", "--ignore-scripts")
 	return []string{"node", "../../examples/node/service.js"}
 }

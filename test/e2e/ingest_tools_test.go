@@ -10,16 +10,12 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // findOpenTelemetryTool skips the test if the program is not installed, except in CI.
 func findOpenTelemetryTool(t *testing.T, name string) string {
-	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("CI") != "true" {
-		t.Skipf("%s is not on PATH: run .ci/install-otel-tools", name)
-	}
-	requireNoError(t, err)
-	return path
+	return testutil.RequireProgram(t, name, "run .ci/install-otel-tools")
 }
 
 // startCollector runs a Collector whose OTLP exporter has default settings, and returns its OTLP/gRPC address.

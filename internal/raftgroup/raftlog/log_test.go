@@ -10,31 +10,25 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
 const testReplicaID = 7
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openLog(t testing.TB, options Options) *Log {
 	t.Helper()
 	log, err := Open(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(log.Close)
-	requireNoError(t, log.Stabilize())
+	require.NoError(t, log.Stabilize())
 	return log
 }
 
 func prepareCheckpoint(t testing.TB, log *Log, index uint64) *Checkpoint {
 	metadata := &raftpb.SnapshotMetadata{Index: &index, Term: new(uint64(1)), ConfState: &raftpb.ConfState{Voters: []uint64{testReplicaID}}}
 	checkpoint, err := log.PrepareCheckpoint(testReplicaID, &raftpb.Snapshot{Metadata: metadata, Data: fmt.Append(nil, "state-", index)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(checkpoint.Discard)
 	return checkpoint
 }
@@ -51,18 +45,18 @@ func appendEntry(log *Log, term, index uint64, command string) error {
 func createLog(t testing.TB) (log *Log, lastOffset int) {
 	directory := t.TempDir()
 	log = openLog(t, Options{filepath.Join(directory, "log"), filepath.Join(directory, "mark"), func(*os.File) error { return nil }})
-	requireNoError(t, log.Reset(prepareCheckpoint(t, log, 1), newState(1), nil))
-	requireNoError(t, log.EnableMark())
+	require.NoError(t, log.Reset(prepareCheckpoint(t, log, 1), newState(1), nil))
+	require.NoError(t, log.EnableMark())
 	for i, command := range []string{"a", "b", "c"} {
 		lastOffset = int(log.size)
-		requireNoError(t, appendEntry(log, 1, uint64(i+2), command))
+		require.NoError(t, appendEntry(log, 1, uint64(i+2), command))
 	}
 	return log, lastOffset
 }
 
 func readFile(t testing.TB, path string) []byte {
 	data, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return data
 }
 
@@ -84,7 +78,7 @@ func checkReopened(t *testing.T, options Options, expected string, expectedDamag
 
 func TestReopenRestoresVoteAndOverwrittenEntries(t *testing.T) {
 	log, _ := createLog(t)
-	requireNoError(t, appendEntry(log, 2, 3, "x"))
+	require.NoError(t, appendEntry(log, 2, 3, "x"))
 	reopened := checkReopened(t, log.options, "state-1 a x", nil, true)
 	if state, _, _ := reopened.GetStorage().InitialState(); state.GetTerm() != 2 || state.GetVote() != reopened.GetReplicaID() {
 		t.Errorf("expected a vote for %d in term 2, actual %v", testReplicaID, state)
@@ -95,12 +89,12 @@ func TestTornRecordIsRollbackOnlyIfAcknowledged(t *testing.T) {
 	log, lastOffset := createLog(t)
 	data := readFile(t, log.options.Path)
 	for length := lastOffset; length < len(data); length++ {
-		requireNoError(t, os.WriteFile(log.options.Path, data[:length], 0o600))
-		requireNoError(t, log.mark.write(mark{testReplicaID, log.sequence}))
+		require.NoError(t, os.WriteFile(log.options.Path, data[:length], 0o600))
+		require.NoError(t, log.mark.write(mark{testReplicaID, log.sequence}))
 		checkReopened(t, log.options, "state-1 a b", ErrRolledBack, false)
 
-		requireNoError(t, log.mark.write(mark{testReplicaID, log.sequence - 1}))
-		requireNoError(t, appendEntry(checkReopened(t, log.options, "state-1 a b", nil, true), 1, 4, "x"))
+		require.NoError(t, log.mark.write(mark{testReplicaID, log.sequence - 1}))
+		require.NoError(t, appendEntry(checkReopened(t, log.options, "state-1 a b", nil, true), 1, 4, "x"))
 		checkReopened(t, log.options, "state-1 a b x", nil, true)
 	}
 }
@@ -113,7 +107,7 @@ func TestEveryCorruptByteIsDetected(t *testing.T) {
 		if corrupted[offset] ^= 0x10; offset >= lastOffset {
 			expected = ErrRolledBack
 		}
-		requireNoError(t, os.WriteFile(log.options.Path, corrupted, 0o600))
+		require.NoError(t, os.WriteFile(log.options.Path, corrupted, 0o600))
 		if actual := openLog(t, log.options).GetDamage(); !errors.Is(actual, expected) || !strings.Contains(actual.Error(), log.options.Path) {
 			t.Fatalf("offset %d: expected %v with the path, actual %v", offset, expected, actual)
 		}
@@ -127,7 +121,7 @@ func TestUnknownVersionFailsOpen(t *testing.T) {
 	log, _ := createLog(t)
 	header := encodeFileHeader(testReplicaID)[:fileHeaderBytes-checksumBytes]
 	header[len(fileMagic)]++
-	requireNoError(t, os.WriteFile(log.options.Path, appendChecksum(header), 0o600))
+	require.NoError(t, os.WriteFile(log.options.Path, appendChecksum(header), 0o600))
 	if _, err := Open(log.options); err == nil || !strings.Contains(err.Error(), "version 2") {
 		t.Errorf("expected a version error, actual %v", err)
 	}
@@ -136,8 +130,8 @@ func TestUnknownVersionFailsOpen(t *testing.T) {
 func TestCopiedMarkProvesNothing(t *testing.T) {
 	log, _ := createLog(t)
 	path := log.options.MarkPath
-	requireNoError(t, os.WriteFile(path+".copy", readFile(t, path), 0o600))
-	requireNoError(t, os.Rename(path+".copy", path))
+	require.NoError(t, os.WriteFile(path+".copy", readFile(t, path), 0o600))
+	require.NoError(t, os.Rename(path+".copy", path))
 	checkReopened(t, log.options, "state-1 a b c", nil, false)
 }
 
@@ -150,7 +144,7 @@ func TestRetryAfterFailedSyncRewritesRecord(t *testing.T) {
 	}
 	checkReopened(t, options, "state-1 a b c", nil, true)
 	log.options = options
-	requireNoError(t, appendEntry(log, 1, 5, "d"))
+	require.NoError(t, appendEntry(log, 1, 5, "d"))
 	checkReopened(t, options, "state-1 a b c d", nil, true)
 }
 
@@ -163,15 +157,15 @@ func TestCheckpoints(t *testing.T) {
 	}
 
 	checkpoint := prepareCheckpoint(t, log, 3)
-	requireNoError(t, appendEntry(log, 1, 5, "d"))
-	requireNoError(t, log.Compact(checkpoint, newState(1)))
-	requireNoError(t, appendEntry(log, 1, 6, "e"))
+	require.NoError(t, appendEntry(log, 1, 5, "d"))
+	require.NoError(t, log.Compact(checkpoint, newState(1)))
+	require.NoError(t, appendEntry(log, 1, 6, "e"))
 	checkReopened(t, log.options, "state-3 c d e", nil, true)
 
 	superseded := prepareCheckpoint(t, log, 5)
-	requireNoError(t, log.Reset(prepareCheckpoint(t, log, 9), newState(1), nil))
-	requireNoError(t, log.Compact(superseded, newState(1)))
-	requireNoError(t, appendEntry(log, 1, 10, "f"))
+	require.NoError(t, log.Reset(prepareCheckpoint(t, log, 9), newState(1), nil))
+	require.NoError(t, log.Compact(superseded, newState(1)))
+	require.NoError(t, appendEntry(log, 1, 10, "f"))
 	checkReopened(t, log.options, "state-9 f", nil, true)
 }
 
@@ -183,7 +177,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add(uint64(0), uint64(99), []byte{})
 	f.Fuzz(func(t *testing.T, index, commit uint64, tail []byte) {
 		content, err := appendRecord(slices.Clone(data), 5, &raftpb.Message{Commit: &commit, Entries: []*raftpb.Entry{{Index: &index}}})
-		requireNoError(t, errors.Join(err, os.WriteFile(log.options.Path, append(content, tail...), 0o600)))
+		require.NoError(t, errors.Join(err, os.WriteFile(log.options.Path, append(content, tail...), 0o600)))
 		storage := openLog(t, log.options).GetStorage()
 		state, _, _ := storage.InitialState()
 		if lastIndex, _ := storage.LastIndex(); state.GetCommit() > lastIndex {
