@@ -73,7 +73,6 @@ func openListener(config Config) (net.Listener, error) {
 // Serve answers requests in the background until Close.
 func (s *Server) Serve(dependencies Dependencies, logger *slog.Logger) {
 	s.httpServer = s.guard.NewServer(newHandler(dependencies, s.guard))
-	s.httpServer.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
 	s.goroutines.Go(func() {
 		if err := s.httpServer.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {
 			logger.Error("API listener failed", "error", err)

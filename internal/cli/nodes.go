@@ -30,6 +30,9 @@ func newNodeCommand(name, summary string, run func(context.Context, *slog.Logger
 		if err != nil {
 			return err
 		}
+		// Libraries that use package log, as net/http does for a failed TLS handshake, then follow --log-format too.
+		slog.SetDefault(logger)
+		slog.SetLogLoggerLevel(slog.LevelWarn)
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 		return run(command.Context(), logger, registry)
