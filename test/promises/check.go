@@ -34,8 +34,10 @@ const (
 	// maxLibraryWriteTime separates a wait for the agent from scheduling delay on a busy machine.
 	maxLibraryWriteTime = 2 * time.Second
 	// maxProbeTime is the latency above which a node counts as paused.
-	maxProbeTime    = time.Second
-	maxExampleCount = 3
+	maxProbeTime = time.Second
+	// maxLateSpanDelay is the time after which the loss of a buffer no longer excuses the loss of a late span.
+	maxLateSpanDelay = time.Minute
+	maxExampleCount  = 3
 )
 
 type violation struct {
@@ -138,4 +140,23 @@ func hasOutage(probes []*probeEvent) bool {
 	return slices.ContainsFunc(probes, func(probe *probeEvent) bool {
 		return probe.Status == 0 || probe.End-probe.Start > maxProbeTime || probe.ProcessStart != probes[0].ProcessStart
 	})
+}
+
+// hasLostBuffer reports whether spans that the agent received at start may have left its buffer by end.
+func (c *checker) hasLostBuffer(host string, start, end time.Duration) bool {
+	incarnation := ""
+	for _, probe := range c.probes[host] {
+		switch {
+		case probe.Status != http.StatusOK:
+		case probe.Wrapped && probe.HistorySeconds < (probe.End-start).Seconds():
+			return true
+		case probe.End < start || incarnation == "":
+			incarnation = probe.Incarnation
+		case probe.Incarnation != incarnation:
+			return true
+		case probe.Start > end:
+			return false
+		}
+	}
+	return false
 }

@@ -23,8 +23,8 @@ func newExchange(node string, second, status int) exchange {
 func newSampleRecord() *sampleRecord {
 	spanA, spanB := span{"0a", 1}, span{"0b", 2}
 	return &sampleRecord{
-		writeA:   writeEvent{newExchange("a", 1, 200), true, []span{spanA}},
-		writeB:   writeEvent{newExchange("b", 1, 200), true, []span{spanB}},
+		writeA:   writeEvent{newExchange("a", 1, 200), true, false, []span{spanA}},
+		writeB:   writeEvent{newExchange("b", 1, 200), true, false, []span{spanB}},
 		accepted: triggerEvent{newExchange("a", 2, 202), "first"},
 		refused:  triggerEvent{newExchange("a", 2, 429), "second"},
 		early:    readEvent{exchange: newExchange("c", 3, 200), TraceStatus: "collecting", TriggerNames: []string{"first"}},
@@ -67,6 +67,10 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		{"healthy host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable") }, []string{unexplainedLoss}},
 		{"disconnected host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable"); r.probeB.Ready = false }, nil},
 		{"wrapped host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "evicted"); r.probeB.Wrapped = true }, nil},
+		{"restart with the buffer loses spans", func(r *sampleRecord) { r.removeSpansOfB("b", "buffer_lost"); r.probeB.Start = 0 }, []string{unexplainedLoss}},
+		{"late span is never stored", func(r *sampleRecord) {
+			r.final.Spans, r.writeB.Node, r.writeB.Late = r.final.Spans[:1], "a", true
+		}, []string{silentlyPartial}},
 		{"incomplete without a host", func(r *sampleRecord) { r.final.TraceStatus = "incomplete" }, []string{invalidResponse}},
 		{"read status 500", func(r *sampleRecord) { r.early.Status = 500 }, []string{invalidResponse}},
 		{"trigger status 500", func(r *sampleRecord) { r.refused.Status = 500 }, []string{invalidResponse}},

@@ -94,13 +94,14 @@ func (c *readChecker) checkTriggers() {
 
 func (c *readChecker) checkEarlierReads() {
 	read := c.read
+	hasLateSpan := slices.ContainsFunc(c.writes, func(write *writeEvent) bool { return write.Late && write.Start < read.End })
 	for _, earlier := range c.reads {
 		if earlier.Status != http.StatusOK || earlier.End >= read.Start {
 			continue
 		}
 		if read.Status == http.StatusNotFound || read.Revision < earlier.Revision ||
 			!containsAll(read.Spans, earlier.Spans) || !containsAll(read.TriggerNames, earlier.TriggerNames) ||
-			earlier.TraceStatus == "complete" && read.TraceStatus == "incomplete" {
+			earlier.TraceStatus == "complete" && read.TraceStatus == "incomplete" && !hasLateSpan {
 			c.reportRead(readRegression, "%s follows %s at %s", describeRead(read), describeRead(earlier), earlier.End)
 			return
 		}
@@ -146,6 +147,8 @@ func (c *readChecker) checkCompleteness() {
 	for _, write := range c.writes {
 		switch {
 		case !read.isFinished() || write.Status != http.StatusOK || containsAll(read.Spans, write.Spans):
+		case write.Late:
+			c.checkAbsentLateSpan(write)
 		case read.TraceStatus == "complete":
 			c.reportRead(silentlyPartial, "complete without the spans written to %s at %s; warnings=%v", write.Node, write.End, read.Warnings)
 		case write.End >= read.Start:
@@ -157,8 +160,16 @@ func (c *readChecker) checkCompleteness() {
 	}
 }
 
-// isLossExplained reports whether the host failed, lost its coordinators or overwrote the spans between the write and
-// the first read that showed the trace as finished.
+// checkAbsentLateSpan requires a late span in the final read, if its host has stored spans and has kept its buffer.
+func (c *readChecker) checkAbsentLateSpan(late *writeEvent) {
+	index := slices.IndexFunc(c.writes, func(write *writeEvent) bool { return write.Node == late.Node && containsAll(c.read.Spans, write.Spans) })
+	if c.read.Final && index >= 0 && !c.hasLostBuffer(late.Node, c.writes[index].Start, min(c.read.Start, late.End+maxLateSpanDelay)) {
+		c.reportRead(silentlyPartial, "%s lacks the late span written to %s at %s", describeRead(c.read), late.Node, late.End)
+	}
+}
+
+// isLossExplained reports whether the probes show a cause for the loss between the write and the first read that
+// showed the trace as finished.
 func (c *readChecker) isLossExplained(write *writeEvent) bool {
 	finishedAt := c.read.End
 	for _, read := range c.reads {
@@ -167,8 +178,11 @@ func (c *readChecker) isLossExplained(write *writeEvent) bool {
 		}
 	}
 	probes := c.getProbes(write.Node, write.Start, finishedAt)
-	isUnreachable := slices.Contains(c.read.Missing, missingHost{Host: write.Node, Reason: "unreachable"})
-	return hasOutage(probes) || slices.ContainsFunc(probes, func(probe *probeEvent) bool {
-		return isUnreachable && !probe.Ready || probe.Wrapped && probe.HistorySeconds < (probe.End-write.Start).Seconds()
-	})
+	hasReason := func(reason string) bool {
+		return slices.Contains(c.read.Missing, missingHost{Host: write.Node, Reason: reason})
+	}
+	wasDisconnected := slices.ContainsFunc(probes, func(probe *probeEvent) bool { return !probe.Ready })
+	return c.hasLostBuffer(write.Node, write.Start, finishedAt) ||
+		hasReason("unreachable") && (wasDisconnected || hasOutage(probes)) ||
+		hasReason("spans_dropped") && write.Library && hasOutage(probes)
 }

@@ -75,9 +75,15 @@ func recordRun(ctx context.Context, config clientConfig) error {
 	}
 	c.startTime = time.Now()
 	stopProbes := c.startProbes(ctx)
-	c.readFinalTraces(ctx, c.runRequests(ctx))
+	traceIDs := c.runRequests(ctx)
+	for _, target := range c.allAgents {
+		c.waitForPinRelease(ctx, target) // A late span is pinned until it is stored.
+	}
+	c.readFinalTraces(ctx, traceIDs)
 	stopProbes()
-	c.waitForPinRelease(ctx)
+	for _, target := range c.allAgents {
+		c.record.appendEvent(event{Probe: c.waitForPinRelease(ctx, target)})
+	}
 	return c.record.Close()
 }
 
@@ -136,14 +142,12 @@ func (c *client) readFinalTraces(ctx context.Context, traceIDs []string) {
 	_ = readers.Wait() // A failed read is an event, not an error.
 }
 
-func (c *client) waitForPinRelease(ctx context.Context) {
-	for _, target := range c.allAgents {
-		for ; ; time.Sleep(probeInterval) {
-			probe := c.probeAgent(ctx, target)
-			probe.Final = probe.Status == http.StatusOK && probe.PinCount == 0 || c.isPastDrain()
-			if c.record.appendEvent(event{Probe: probe}); probe.Final {
-				break
-			}
+// waitForPinRelease returns the first probe that shows no pin, or that follows the drain.
+func (c *client) waitForPinRelease(ctx context.Context, target *agent) *probeEvent {
+	for ; ; time.Sleep(probeInterval) {
+		probe := c.probeAgent(ctx, target)
+		if probe.Final = probe.Status == http.StatusOK && probe.PinCount == 0 || c.isPastDrain(); probe.Final {
+			return probe
 		}
 	}
 }

@@ -22,6 +22,7 @@ var (
 	faultRate       = flag.Uint("rate", 40, "requests per second")
 	faultDuration   = flag.Duration("duration", 20*time.Second, "time in which requests and faults start")
 	maxFaultTime    = flag.Duration("max-fault-time", 4*time.Second, "longest duration of one fault")
+	binaryPath      = flag.String("binary", "", "test this retrace executable instead of building one")
 	outputDirectory = flag.String("output-directory", "", "keep the record and the nodes' logs in this directory")
 )
 
@@ -94,20 +95,28 @@ func injectFaults(t *testing.T, random *rand.Rand, nodes []*localcluster.Node, f
 	}
 }
 
-func TestPromisesHoldWhileNodesFail(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("partitions require Linux")
+func buildBinary(t *testing.T) string {
+	if *binaryPath != "" {
+		return *binaryPath
 	}
-	binary, directory := filepath.Join(t.TempDir(), "retrace"), *outputDirectory
-	if directory == "" {
-		directory = t.TempDir()
-	}
+	binary := filepath.Join(t.TempDir(), "retrace")
 	// The race detector's shadow memory would count toward the agents' budget.
 	if output, err := exec.Command("go", "build", "-race=false", "-o", binary, "github.com/dalmora-pay/retrace/cmd/retrace").CombinedOutput(); err != nil {
 		t.Fatalf("build retrace: %v\n%s", err, output)
 	}
+	return binary
+}
+
+func TestPromisesHoldWhileNodesFail(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("partitions require Linux")
+	}
+	directory := *outputDirectory
+	if directory == "" {
+		directory = t.TempDir()
+	}
 	cluster, err := localcluster.Start(t.Context(), localcluster.Options{
-		Binary: binary, DataDirectory: directory, HostNames: localcluster.GetHostNames(5), BufferBytes: 8e6, Coordinators: 3, Partitionable: true,
+		Binary: buildBinary(t), DataDirectory: directory, HostNames: localcluster.GetHostNames(5), BufferBytes: 8e6, Coordinators: 3, Partitionable: true,
 	})
 	if err != nil {
 		t.Fatal(err)

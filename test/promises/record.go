@@ -39,6 +39,7 @@ type span struct {
 type writeEvent struct {
 	exchange
 	Library bool   `json:"library,omitempty"`
+	Late    bool   `json:"late,omitempty"` // An OTLP export after the trace had finished.
 	Spans   []span `json:"spans"`
 }
 
@@ -87,6 +88,7 @@ type probeEvent struct {
 
 // agentStatus is part of an agent's GET /api/v1/status.
 type agentStatus struct {
+	Incarnation    string  `json:"incarnation,omitempty"`
 	BufferBytes    float64 `json:"buffer_bytes,omitempty"`
 	HistorySeconds float64 `json:"history_s,omitempty"`
 	Wrapped        bool    `json:"wrapped,omitempty"`

@@ -33,6 +33,7 @@ const (
 	untriggeredProbability  = 0.1
 	earlyTriggerProbability = 0.2 // The trigger precedes the calls of the root visit.
 	repeatProbability       = 0.2 // Of a second trigger, and of a second export of the same OTLP spans.
+	lateSpanProbability     = 0.3
 	indirectProbability     = 0.1
 	slowVisitProbability    = 0.1
 )
@@ -47,6 +48,7 @@ type request struct {
 	triggers     sync.WaitGroup
 	isAccepted   atomic.Bool
 	triggerEarly bool
+	isLate       bool
 }
 
 func newRequest(c *client, index uint64) *request {
@@ -87,7 +89,7 @@ func drawElement[Element any](random *rand.Rand, elements []Element) Element {
 func (r *request) execute(ctx context.Context) {
 	isTriggered := !r.drawBool(untriggeredProbability)
 	r.triggerEarly = isTriggered && r.useLibrary && r.drawBool(earlyTriggerProbability)
-	r.runVisit(ctx, r.drawAgent(), sdk.CallContext{}, nil, 0)
+	rootID := r.runVisit(ctx, r.drawAgent(), sdk.CallContext{}, nil, 0)
 	if isTriggered && !r.triggerEarly {
 		r.startTrigger(ctx, "ended")
 	}
@@ -95,8 +97,19 @@ func (r *request) execute(ctx context.Context) {
 		time.Sleep(r.drawDuration(maxRepeatDelay) >> r.random.IntN(12))
 		r.startTrigger(ctx, "repeated")
 	}
-	r.triggers.Wait()
-	for interval := 20 * time.Millisecond; r.isAccepted.Load() && !r.isPastDrain(); interval = min(4*interval, maxPollInterval) {
+	if r.triggers.Wait(); !r.isAccepted.Load() {
+		return
+	}
+	r.pollUntilFinished(ctx)
+	if !r.useLibrary && r.drawBool(lateSpanProbability) && r.getElapsed() < r.duration {
+		late := r.startSpan(tracepb.Span_SPAN_KIND_INTERNAL, rootID)
+		late.EndTimeUnixNano, r.isLate = r.getUnixNano(), true
+		r.exportSpans(ctx, r.visited[0], []*tracepb.Span{late})
+	}
+}
+
+func (r *request) pollUntilFinished(ctx context.Context) {
+	for interval := 20 * time.Millisecond; !r.isPastDrain(); interval = min(4*interval, maxPollInterval) {
 		time.Sleep(interval)
 		if r.recordRead(ctx, drawElement(r.random, r.coordinatorURLs)).isFinished() {
 			return
@@ -104,8 +117,9 @@ func (r *request) execute(ctx context.Context) {
 	}
 }
 
-// runVisit writes one server span, and for each call a client span and the callee's visit.
-func (r *request) runVisit(ctx context.Context, host *agent, inbound sdk.CallContext, parentID []byte, depth int) {
+// runVisit writes one server span, and for each call a client span and the callee's visit. It returns the ID of the
+// server span.
+func (r *request) runVisit(ctx context.Context, host *agent, inbound sdk.CallContext, parentID []byte, depth int) []byte {
 	r.visited = append(r.visited, host)
 	spans := []*tracepb.Span{r.startSpan(tracepb.Span_SPAN_KIND_SERVER, parentID)}
 	var visit sdk.Visit
@@ -136,12 +150,10 @@ func (r *request) runVisit(ctx context.Context, host *agent, inbound sdk.CallCon
 	}
 	if r.useLibrary {
 		r.writeToLibrary(host, &visit, spans)
-		return
-	}
-	r.exportSpans(ctx, host, spans)
-	if r.drawBool(repeatProbability) {
+	} else if r.exportSpans(ctx, host, spans); r.drawBool(repeatProbability) {
 		r.exportSpans(ctx, host, spans)
 	}
+	return spans[0].SpanId
 }
 
 // getUnixNano is unaffected by a step of the wall clock during the run.
