@@ -2,7 +2,7 @@
 
 ## Problem
 
-P2 depends on the order of reports, releases, loads, evictions and elections. Real clusters reach few of those orders.
+Completeness depends on the order of reports, releases, loads, evictions and elections. Real clusters reach few of those orders.
 
 ## Method
 

@@ -19,7 +19,10 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/shmqueue/queuetest"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 	"github.com/dalmora-pay/retrace/sdk"
 )
 
@@ -42,7 +45,7 @@ func (r *reference) NewIDs(context.Context) (trace.TraceID, trace.SpanID) {
 
 func decodeSpan(t testing.TB, recorded queuetest.Span) *tracepb.ResourceSpans {
 	resourceSpans, scopeSpans, span := &tracepb.ResourceSpans{}, &tracepb.ScopeSpans{}, &tracepb.Span{}
-	requireNoError(t, errors.Join(
+	require.NoError(t, errors.Join(
 		proto.Unmarshal(recorded.Source.Resource, resourceSpans), proto.Unmarshal(recorded.Source.Scope, scopeSpans), proto.Unmarshal(recorded.Encoded, span)))
 	scopeSpans.Spans, resourceSpans.ScopeSpans = []*tracepb.Span{span}, []*tracepb.ScopeSpans{scopeSpans}
 	return resourceSpans
@@ -188,11 +191,11 @@ func TestSpansEqualThoseOfStockSDK(t *testing.T) {
 		provider := connectProvider(t, agent, sdk.WithSpanLimits(limits), sdk.WithResource(processResource), sdk.WithConcurrency(1))
 		actualIDs, actualPanic := program(provider)
 		var records queuetest.Records
-		queuetest.WaitUntil(t, "the span arrives", func() bool {
+		testutil.WaitUntil(t, "the span arrives", func() bool {
 			agent.DrainTo(&records)
 			return len(records.Spans) > 0
 		})
-		requireNoError(t, provider.Shutdown(t.Context()))
+		require.NoError(t, provider.Shutdown(t.Context()))
 
 		stock := &reference{ids: actualIDs}
 		expectedIDs, expectedPanic := program(sdktrace.NewTracerProvider(sdktrace.WithSyncer(otlptrace.NewUnstarted(stock)),

@@ -13,6 +13,8 @@ import (
 	"go.opentelemetry.io/otel/trace"
 	"go.uber.org/goleak"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
 	"github.com/dalmora-pay/retrace/internal/shmqueue/queuetest"
@@ -21,17 +23,10 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func connectProvider(t testing.TB, agent *queuetest.Agent, options ...sdk.Option) *sdk.Provider {
 	provider := sdk.NewProvider(append(options, sdk.WithSocketPath(agent.Options.SocketPath))...)
 	t.Cleanup(func() { _ = provider.Shutdown(t.Context()) })
-	requireNoError(t, provider.WaitUntilConnected(t.Context()))
+	require.NoError(t, provider.WaitUntilConnected(t.Context()))
 	return provider
 }
 
@@ -115,7 +110,7 @@ func TestCountsMatchWhenSpansRaceWithVisitEnd(t *testing.T) {
 	}
 	group.Wait()
 	h.agent.WaitForSpans(traceCount * (goroutineCount + 1))
-	requireNoError(t, h.ForceFlush(t.Context()))
+	require.NoError(t, h.ForceFlush(t.Context()))
 	h.checkCalls(t, make([]model.Call, traceCount*goroutineCount)...)
 }
 
@@ -186,7 +181,7 @@ func TestTrigger(t *testing.T) {
 		t.Fatalf("expected ErrInvalidTrigger without a span, actual %v", err)
 	}
 	ctx, span := provider.Tracer("test").Start(t.Context(), "span")
-	requireNoError(t, provider.Trigger(ctx, "slow"))
+	require.NoError(t, provider.Trigger(ctx, "slow"))
 	if expected, actual := (model.TriggerRequest{TraceID: sdk.TraceID(span.SpanContext().TraceID()), Name: "slow", Service: "checkout"}), <-received; expected != actual {
 		t.Fatalf("expected %+v, actual %+v", expected, actual)
 	}

@@ -18,6 +18,8 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/shmqueue/queuetest"
 	"github.com/dalmora-pay/retrace/sdk"
@@ -73,25 +75,25 @@ func newDirectCall(callee host) model.Call {
 
 func TestHTTPDirectCall(t *testing.T) {
 	caller, callee := startHost(t, "caller"), startHost(t, "callee")
-	requireNoError(t, caller.callHTTP(t.Context(), callee.serveHTTP(t, respondEmpty)))
+	require.NoError(t, caller.callHTTP(t.Context(), callee.serveHTTP(t, respondEmpty)))
 	checkMatchedCall(t, caller, callee, newDirectCall(callee))
 }
 
 func TestHTTPFilteredRequestIsMatched(t *testing.T) {
 	caller, callee := startHost(t, "caller"), startHost(t, "callee")
-	requireNoError(t, caller.callHTTP(t.Context(), callee.serveHTTP(t, respondEmpty, otelhttp.WithFilter(func(*http.Request) bool { return false }))))
+	require.NoError(t, caller.callHTTP(t.Context(), callee.serveHTTP(t, respondEmpty, otelhttp.WithFilter(func(*http.Request) bool { return false }))))
 	checkMatchedCall(t, caller, callee, newDirectCall(callee))
 }
 
 func TestHTTPProxiedCallIsIndirect(t *testing.T) {
 	caller, callee := startHost(t, "caller"), startHost(t, "callee")
-	requireNoError(t, caller.callHTTP(t.Context(), startHTTPServer(t, newReverseProxy(callee.serveHTTP(t, respondEmpty)))))
+	require.NoError(t, caller.callHTTP(t.Context(), startHTTPServer(t, newReverseProxy(callee.serveHTTP(t, respondEmpty)))))
 	checkMatchedCall(t, caller, callee, model.Call{Callee: callee.GetHost()})
 }
 
 func TestHTTPCalleeThatForwardsHeadersIsIndirect(t *testing.T) {
 	caller, gateway, callee := startHost(t, "caller"), startHost(t, "gateway"), startHost(t, "callee")
-	requireNoError(t, caller.callHTTP(t.Context(), gateway.serveHTTP(t, newReverseProxy(callee.serveHTTP(t, respondEmpty)).ServeHTTP)))
+	require.NoError(t, caller.callHTTP(t.Context(), gateway.serveHTTP(t, newReverseProxy(callee.serveHTTP(t, respondEmpty)).ServeHTTP)))
 	checkMatchedCall(t, caller, callee, model.Call{Callee: gateway.GetHost()})
 }
 
@@ -99,7 +101,7 @@ func TestHTTPInstrumentedProxyMakesTwoDirectCalls(t *testing.T) {
 	caller, gateway, callee := startHost(t, "caller"), startHost(t, "gateway"), startHost(t, "callee")
 	proxy := newReverseProxy(callee.serveHTTP(t, respondEmpty))
 	proxy.Transport = retracehttp.NewTransport(gateway.Provider, nil)
-	requireNoError(t, caller.callHTTP(t.Context(), gateway.serveHTTP(t, proxy.ServeHTTP)))
+	require.NoError(t, caller.callHTTP(t.Context(), gateway.serveHTTP(t, proxy.ServeHTTP)))
 	checkMatchedCall(t, caller, gateway, newDirectCall(gateway))
 	checkMatchedCall(t, gateway, callee, newDirectCall(callee))
 }
@@ -134,8 +136,8 @@ func TestHTTPTransportRetryIsIndirect(t *testing.T) {
 			panic(http.ErrAbortHandler) // net/http repeats a GET that fails on a reused connection.
 		}
 	})
-	requireNoError(t, caller.callHTTP(t.Context(), server))
-	requireNoError(t, caller.callHTTP(t.Context(), server))
+	require.NoError(t, caller.callHTTP(t.Context(), server))
+	require.NoError(t, caller.callHTTP(t.Context(), server))
 	caller.checkCalls(t, newDirectCall(callee), model.Call{Callee: callee.GetHost()})
 }
 
@@ -150,7 +152,7 @@ func TestHTTPRefusedConnectionExpectsNoCallee(t *testing.T) {
 
 func TestHTTPExternalDestinationGetsNoBreadcrumb(t *testing.T) {
 	caller := startHost(t, "caller", sdk.WithExternalDestinations("127.0.0.*"))
-	requireNoError(t, caller.callHTTP(t.Context(), startHTTPServer(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	require.NoError(t, caller.callHTTP(t.Context(), startHTTPServer(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		if request.Header.Get("Tracestate") != "" || request.Header.Get("Traceparent") == "" {
 			t.Errorf("expected traceparent without tracestate, actual %v", request.Header)
 		}
@@ -163,7 +165,7 @@ func TestStockOtelHTTPInTwoLayersMakesOneCall(t *testing.T) {
 	caller, callee := startHost(t, "caller"), startHost(t, "callee")
 	server := startHTTPServer(t, otelhttp.NewHandler(http.HandlerFunc(respondEmpty), "serve", callee.getStockOptions()...))
 	transport := otelhttp.NewTransport(otelhttp.NewTransport(server.Client().Transport, caller.getStockOptions()...), caller.getStockOptions()...)
-	requireNoError(t, sendRequest(t.Context(), transport, server))
+	require.NoError(t, sendRequest(t.Context(), transport, server))
 	checkMatchedCall(t, caller, callee, model.Call{})
 }
 
@@ -194,7 +196,7 @@ func connectGRPC(t *testing.T, serverOptions []grpc.ServerOption, dialOptions []
 	const retryPolicy = `{"methodConfig": [{"name": [{}], "retryPolicy": {"maxAttempts": 3, "initialBackoff": "0.001s",
 		"maxBackoff": "0.001s", "backoffMultiplier": 1, "retryableStatusCodes": ["UNAVAILABLE"]}}]}`
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	server, service := grpc.NewServer(serverOptions...), &failingHealthServer{}
 	service.failureCount.Store(failureCount)
 	healthpb.RegisterHealthServer(server, service)
@@ -202,21 +204,21 @@ func connectGRPC(t *testing.T, serverOptions []grpc.ServerOption, dialOptions []
 	t.Cleanup(server.GracefulStop)
 	conn, err := grpc.NewClient(listener.Addr().String(),
 		append(dialOptions, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultServiceConfig(retryPolicy))...)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	return healthpb.NewHealthClient(conn)
 }
 
 func callGRPC(t *testing.T, serverOptions []grpc.ServerOption, dialOptions []grpc.DialOption, failureCount int32) {
 	_, err := connectGRPC(t, serverOptions, dialOptions, failureCount).Check(t.Context(), &healthpb.HealthCheckRequest{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestGRPCStreamIsDirect(t *testing.T) {
 	caller, callee := startHost(t, "caller"), startHost(t, "callee")
 	client := connectGRPC(t, retracegrpc.NewServerOptions(callee.Provider), retracegrpc.NewDialOptions(caller.Provider), 0)
 	stream, err := client.Watch(t.Context(), &healthpb.HealthCheckRequest{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := stream.Recv(); status.Code(err) != codes.Unimplemented {
 		t.Fatalf("expected Unimplemented, actual %v", err)
 	}

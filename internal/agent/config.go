@@ -17,8 +17,8 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/forward"
 	"github.com/dalmora-pay/retrace/internal/agent/redaction"
 	"github.com/dalmora-pay/retrace/internal/bytesize"
+	"github.com/dalmora-pay/retrace/internal/filesystem"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
-	"github.com/dalmora-pay/retrace/internal/tmpfs"
 	"github.com/dalmora-pay/retrace/internal/transport"
 )
 
@@ -98,7 +98,7 @@ func (config *Config) complete() (err error) {
 		}
 	}
 	if config.BufferDirectory == "" {
-		config.BufferDirectory, err = tmpfs.CreateDirectory(url.PathEscape(config.Host), 0)
+		config.BufferDirectory, err = filesystem.CreateTmpfsDirectory(url.PathEscape(config.Host), 0)
 	}
 	return err
 }

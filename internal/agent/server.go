@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"github.com/dalmora-pay/retrace/internal/agent/receiver"
-	"github.com/dalmora-pay/retrace/internal/agent/rules"
 	"github.com/dalmora-pay/retrace/internal/httpapi"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/rawsocket"
@@ -96,9 +95,9 @@ func (a *Agent) handleReload(writer http.ResponseWriter, _ *http.Request) {
 	httpapi.WriteJSON(writer, http.StatusOK, map[string]int{"rule_count": a.getStatus().RuleCount})
 }
 
-func (a *Agent) submitRelated(id model.TraceID, name string, related httpapi.Related) (ids []model.TraceID) {
+func (a *Agent) submitRelated(id model.TraceID, name string, related model.Related) (ids []model.TraceID) {
 	a.pipeline.runLocked(func() {
-		ids = a.pipeline.evaluator.TriggerRelated(id, name, rules.Related(related), a.pipeline.ForEachSpan)
+		ids = a.pipeline.evaluator.TriggerRelated(id, name, related, a.pipeline.ForEachSpan)
 	})
 	return ids
 }

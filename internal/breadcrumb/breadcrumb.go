@@ -60,17 +60,24 @@ func ParseExact(value []byte) (Exact, bool) {
 	}, true
 }
 
+// FindValue returns the first non-empty value of the member in a whole tracestate header, or nil.
+func FindValue(traceState []byte) []byte {
+	for member := range bytes.SplitSeq(traceState, []byte(",")) {
+		if value, found := bytes.CutPrefix(bytes.TrimSpace(member), []byte(TraceStateKey+"=")); found && len(value) > 0 {
+			return value
+		}
+	}
+	return nil
+}
+
 // FindHost returns the host that a whole tracestate header names in either form, or zero.
 func FindHost(traceState []byte) model.HostKey {
-	for member := range bytes.SplitSeq(traceState, []byte(",")) {
-		value, found := bytes.CutPrefix(bytes.TrimSpace(member), []byte(TraceStateKey+"="))
-		if !found || len(value) == 0 {
-			continue
-		}
-		if exact, ok := ParseExact(value); ok {
-			return exact.Caller
-		}
-		return model.HashHostName(string(value))
+	value := FindValue(traceState)
+	if value == nil {
+		return 0
 	}
-	return 0
+	if exact, isExact := ParseExact(value); isExact {
+		return exact.Caller
+	}
+	return model.HashHostName(string(value))
 }

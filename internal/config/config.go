@@ -12,6 +12,8 @@ import (
 
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
+
+	"github.com/dalmora-pay/retrace/internal/filesystem"
 )
 
 const (
@@ -51,16 +53,11 @@ func ApplyEnvironment(flags *pflag.FlagSet) error {
 
 // ApplyFile sets flags from a YAML mapping. A key is a flag name, with hyphens or underscores.
 func ApplyFile(flags *pflag.FlagSet, path string) error {
-	file, err := os.Open(path)
+	content, err := filesystem.ReadPrefix(path, maxFileBytes+1)
 	if err != nil {
 		return fmt.Errorf("read configuration: %w", err)
 	}
-	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
-	if err == nil {
-		err = applyYAML(flags, content)
-	}
-	if err != nil {
+	if err := applyYAML(flags, content); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -119,9 +118,7 @@ func (n *Node) Search(ctx context.Context, query model.Query) ([]model.TraceHead
 		return nil, err
 	}
 	headers := slices.Concat(pages...)
-	slices.SortFunc(headers, func(a, b model.TraceHeader) int {
-		return cmp.Or(cmp.Compare(b.AcceptedAtUnixMicro, a.AcceptedAtUnixMicro), bytes.Compare(b.TraceID[:], a.TraceID[:]))
-	})
+	slices.SortFunc(headers, func(a, b model.TraceHeader) int { return a.GetCursor().Compare(b.GetCursor()) })
 	return headers[:min(len(headers), cmp.Or(query.Limit, len(headers)))], nil
 }
 

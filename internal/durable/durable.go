@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 )
 
 // SyncDirectory makes the creation, renaming and deletion of the directory's entries durable.
@@ -47,13 +46,4 @@ func WriteFile(path string, data []byte) error {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return SyncDirectory(filepath.Dir(path))
-}
-
-// GetFreeBytes returns the space that an unprivileged process can still use on the file system of path.
-func GetFreeBytes(path string) (uint64, error) {
-	var status syscall.Statfs_t
-	if err := syscall.Statfs(path, &status); err != nil {
-		return 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
-	}
-	return status.Bavail * uint64(status.Bsize), nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/testserver"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func requireEqual(t *testing.T, actual, expected []string) {
@@ -127,6 +128,6 @@ func TestExportToJaeger(t *testing.T) {
 		source, id := newTestSource(), model.TraceID{1, byte(index)}
 		source.addRevision(id, model.StatusIncomplete, spanNames...)
 		source.exportAll(t, endpoint)
-		testserver.WaitUntil(t, func() error { return checkJaegerTrace(jaeger.QueryURL+"/api/traces/"+id.String(), len(spanNames)) })
+		testutil.WaitForSuccess(t, func() error { return checkJaegerTrace(jaeger.QueryURL+"/api/traces/"+id.String(), len(spanNames)) })
 	}
 }

@@ -13,7 +13,6 @@ import (
 
 const (
 	maxTriggerBodyBytes = 4 << 10
-	maxRelatedTraces    = 100
 	// triggerTimeout leaves a margin below the 10 s in which the endpoint answers.
 	triggerTimeout = 8 * time.Second
 )
@@ -21,14 +20,8 @@ const (
 // SubmitFunc submits a valid trigger. It returns model.OutcomeUnknown if ctx ends first.
 type SubmitFunc func(ctx context.Context, id model.TraceID, name string) model.Outcome
 
-// Related bounds the further traces that are triggered together with a trace.
-type Related struct {
-	Links        int `json:"links"`
-	LastRequests int `json:"last_requests"`
-}
-
 // SubmitRelatedFunc submits the traces that are related to an accepted trigger, without waiting, and returns their IDs.
-type SubmitRelatedFunc func(id model.TraceID, name string, related Related) []model.TraceID
+type SubmitRelatedFunc func(id model.TraceID, name string, related model.Related) []model.TraceID
 
 type triggerHandler struct {
 	submit        SubmitFunc
@@ -42,9 +35,9 @@ func RegisterTriggers(mux *http.ServeMux, guard *Guard, submit SubmitFunc, submi
 
 func (handler triggerHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	var body struct {
-		TraceID string  `json:"trace_id"`
-		Name    string  `json:"name"`
-		Related Related `json:"related"`
+		TraceID string        `json:"trace_id"`
+		Name    string        `json:"name"`
+		Related model.Related `json:"related"`
 	}
 	if !ReadJSON(writer, request, maxTriggerBodyBytes, &body) {
 		return
@@ -62,18 +55,18 @@ func (handler triggerHandler) ServeHTTP(writer http.ResponseWriter, request *htt
 		return
 	}
 	response := map[string]any{"trace_id": id, "status": outcome.String()}
-	if body.Related != (Related{}) {
+	if body.Related != (model.Related{}) {
 		response["related_trace_ids"] = append([]model.TraceID{}, handler.submitRelated(id, body.Name, body.Related)...)
 	}
 	WriteJSON(writer, http.StatusAccepted, response)
 }
 
-func (handler triggerHandler) validateRelated(related Related) error {
-	if related != (Related{}) && handler.submitRelated == nil {
+func (handler triggerHandler) validateRelated(related model.Related) error {
+	if related != (model.Related{}) && handler.submitRelated == nil {
 		return errors.New(`"related" needs the spans of the trace: send the trigger to the agent that holds them`)
 	}
-	if min(related.Links, related.LastRequests) < 0 || max(related.Links, related.LastRequests) > maxRelatedTraces {
-		return fmt.Errorf("related.links=%d and related.last_requests=%d must be from 0 to %d", related.Links, related.LastRequests, maxRelatedTraces)
+	if min(related.Links, related.LastRequests) < 0 || max(related.Links, related.LastRequests) > model.MaxRelatedTraces {
+		return fmt.Errorf("related.links=%d and related.last_requests=%d must be from 0 to %d", related.Links, related.LastRequests, model.MaxRelatedTraces)
 	}
 	return nil
 }

@@ -5,33 +5,19 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/dalmora-pay/retrace/internal/durable"
-	"github.com/dalmora-pay/retrace/internal/tmpfs"
+	"github.com/dalmora-pay/retrace/internal/filesystem"
 )
 
 const logDirectoryName = "logs"
-
-// lockDirectory takes an exclusive lock, which ends when the file is closed or the process exits.
-func lockDirectory(path string, flags int) (*os.File, error) {
-	directory, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|flags); err != nil {
-		directory.Close()
-		return nil, err
-	}
-	return directory, nil
-}
 
 func (c *Cluster) acquireDataDirectory() error {
 	path := c.options.DataDirectory
 	if err := durable.CreateDirectory(filepath.Join(path, logDirectoryName)); err != nil {
 		return fmt.Errorf("create the data directory: %w", err)
 	}
-	lock, err := lockDirectory(path, syscall.LOCK_NB)
+	lock, err := filesystem.TryLock(path)
 	if err != nil {
 		return fmt.Errorf("lock data directory %s, which another cluster may be using: %w", path, err)
 	}
@@ -46,12 +32,12 @@ func (c *Cluster) acquireDataDirectory() error {
 // acquireRuntimeDirectory derives the name from the data directory, so that a resumed cluster has the same socket
 // paths. The name is short because a socket path has at most 103 bytes on macOS.
 func (c *Cluster) acquireRuntimeDirectory() error {
-	parent, err := tmpfs.CreateDirectory("local.clusters", uint64(c.options.BufferBytes)*uint64(len(c.options.HostNames)))
+	parent, err := filesystem.CreateTmpfsDirectory("local.clusters", c.options.BufferBytes*int64(len(c.options.HostNames)))
 	if err != nil {
 		return err
 	}
 	// The parent's lock keeps another launcher from seeing the new directory before it is locked.
-	parentLock, err := lockDirectory(parent, 0)
+	parentLock, err := filesystem.Lock(parent)
 	if err != nil {
 		return err
 	}
@@ -60,7 +46,7 @@ func (c *Cluster) acquireRuntimeDirectory() error {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	lock, err := lockDirectory(path, syscall.LOCK_NB)
+	lock, err := filesystem.TryLock(path)
 	if err != nil {
 		return fmt.Errorf("lock %s: %w", path, err)
 	}
@@ -77,7 +63,7 @@ func removeUnlockedDirectories(parent string) error {
 	entries, err := os.ReadDir(parent)
 	for _, entry := range entries {
 		path := filepath.Join(parent, entry.Name())
-		if lock, err := lockDirectory(path, syscall.LOCK_NB); err == nil {
+		if lock, err := filesystem.TryLock(path); err == nil {
 			os.RemoveAll(path)
 			lock.Close()
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/filesystem"
 )
 
 func TestReservationsAreDisjoint(t *testing.T) {
@@ -44,7 +45,7 @@ func TestFailedStartShowsTheLogAndReleasesTheDirectory(t *testing.T) {
 func TestOnlyUnlockedRuntimeDirectoriesAreRemoved(t *testing.T) {
 	parent := t.TempDir()
 	require.NoError(t, errors.Join(os.Mkdir(filepath.Join(parent, "locked"), 0o700), os.Mkdir(filepath.Join(parent, "unlocked"), 0o700)))
-	lock, err := lockDirectory(filepath.Join(parent, "locked"), 0)
+	lock, err := filesystem.Lock(filepath.Join(parent, "locked"))
 	require.NoError(t, err)
 	defer lock.Close()
 	require.NoError(t, removeUnlockedDirectories(parent))

@@ -1,6 +1,10 @@
 package model
 
-import "time"
+import (
+	"bytes"
+	"cmp"
+	"time"
+)
 
 // Status is the state of a trace. Its values are stored.
 type Status uint8
@@ -37,6 +41,11 @@ type TraceHeader struct {
 	SpanCount           uint32
 	HostCount           uint32
 	Terms               Terms // May repeat a term.
+}
+
+// GetCursor returns the trace's sort key in search results.
+func (header *TraceHeader) GetCursor() Cursor {
+	return Cursor{header.AcceptedAtUnixMicro, header.TraceID}
 }
 
 // HostData is a sequence of whole blocks (package block) from one host.
@@ -79,4 +88,12 @@ type Query struct {
 type Cursor struct {
 	AcceptedAtUnixMicro int64
 	TraceID             TraceID
+}
+
+// Compare is the order of search results: newest first.
+func (cursor Cursor) Compare(other Cursor) int {
+	if order := cmp.Compare(other.AcceptedAtUnixMicro, cursor.AcceptedAtUnixMicro); order != 0 {
+		return order
+	}
+	return bytes.Compare(other.TraceID[:], cursor.TraceID[:])
 }

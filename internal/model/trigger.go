@@ -61,6 +61,15 @@ type TriggerResult struct {
 	Outcome   Outcome
 }
 
+// MaxRelatedTraces limits each field of Related.
+const MaxRelatedTraces = 100
+
+// Related bounds the further traces that are triggered together with a trace.
+type Related struct {
+	Links        int `json:"links" yaml:"links"`
+	LastRequests int `json:"last_requests" yaml:"last_requests"`
+}
+
 // MaxTriggersPerTrace bounds the triggers that are listed for a trace.
 const MaxTriggersPerTrace = 64
 

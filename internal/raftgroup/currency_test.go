@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // diskFault changes the files of a stopped node. oldLog and oldMark predate the last acknowledged commands.
@@ -157,7 +159,7 @@ func (c *testCluster) forceRecovery(node *testNode, acceptDataLoss bool, expecte
 
 func TestForcedRecoveryAdoptsMajorityAfterPowerLoss(t *testing.T) {
 	c := startCluster(t, 3, 3)
-	c.requireNoError(c.forceRecovery(c.nodes[1], true, RecoveryNone))
+	require.NoError(c.t, c.forceRecovery(c.nodes[1], true, RecoveryNone))
 	stopNodes(c.nodes[2])
 	c.commitCommands(5, c.nodes...)
 	c.simulatePowerLoss()
@@ -165,7 +167,7 @@ func TestForcedRecoveryAdoptsMajorityAfterPowerLoss(t *testing.T) {
 	startNodes(survivors...)
 	c.waitForReason(survivors[0], "no answer from node-0")
 	c.requireNoLeader()
-	c.requireNoError(c.forceRecovery(survivors[1], false, RecoveryAdopted))
+	require.NoError(c.t, c.forceRecovery(survivors[1], false, RecoveryAdopted))
 	c.verifyReplicas(survivors...)
 	stopNodes(survivors...)
 	startNodes(survivors...)
@@ -178,13 +180,13 @@ func TestForcedRecoveryRebuildsFromMinority(t *testing.T) {
 	c.commitCommands(5, c.nodes...)
 	c.verifyReplicas(c.nodes...)
 	stopNodes(survivor)
-	c.requireNoError(c.nodes[0].getGroup().ProposeAndWait(t.Context(), []byte("lost")))
+	require.NoError(c.t, c.nodes[0].getGroup().ProposeAndWait(t.Context(), []byte("lost")))
 	stopNodes(c.nodes...)
 	startNodes(survivor)
 	if err := c.forceRecovery(survivor, false, ""); !errors.Is(err, ErrDataLossNotAccepted) {
 		t.Fatalf("expected ErrDataLossNotAccepted, actual %v", err)
 	}
-	c.requireNoError(c.forceRecovery(survivor, true, RecoveryRebuilt))
+	require.NoError(c.t, c.forceRecovery(survivor, true, RecoveryRebuilt))
 	c.verifyReplicas(survivor)
 	c.nodes[0].removeFiles(logFile, markFile)
 	startNodes(c.nodes[:2]...) // Node 1 has a diverged log, which it must discard.
@@ -199,6 +201,6 @@ func TestEmptyReplicasFormNoGroupWithoutOperator(t *testing.T) {
 	}
 	startNodes(c.nodes...)
 	c.requireNoLeader()
-	c.requireNoError(c.forceRecovery(c.nodes[1], true, RecoveryRecreated))
+	require.NoError(c.t, c.forceRecovery(c.nodes[1], true, RecoveryRecreated))
 	c.verifyReplicas(c.nodes...)
 }

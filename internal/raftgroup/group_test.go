@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestProposeKeepsOrderAndChecksTerm(t *testing.T) {
@@ -28,7 +30,7 @@ func TestProposeKeepsOrderAndChecksTerm(t *testing.T) {
 	for i := range 500 {
 		expected = append(expected, fmt.Sprint("command-", i))
 		reusedBuffer = append(reusedBuffer[:0], expected[i]...)
-		c.requireNoError(leader.Propose(term, reusedBuffer))
+		require.NoError(c.t, leader.Propose(term, reusedBuffer))
 	}
 	for _, node := range c.nodes {
 		c.waitUntil("all commands are applied in order", func() bool { return slices.Equal(expected, node.process.Load().machine.getCommands()) })
@@ -41,7 +43,7 @@ func TestLogIsTruncatedAndLaggingFollowerGetsSnapshot(t *testing.T) {
 	stopNodes(c.nodes[2])
 	const commandBytes, commandCount = 256 << 10, 40
 	for i := range commandCount {
-		c.requireNoError(c.waitForLeader(c.nodes...).getGroup().ProposeAndWait(t.Context(), fmt.Appendf(nil, "large-%-*d", commandBytes, i)))
+		require.NoError(c.t, c.waitForLeader(c.nodes...).getGroup().ProposeAndWait(t.Context(), fmt.Appendf(nil, "large-%-*d", commandBytes, i)))
 	}
 	c.waitUntil("the log is truncated", func() bool {
 		c.commitCommands(20, c.nodes...)
@@ -140,7 +142,7 @@ func TestFaultCausesNoElection(t *testing.T) {
 			c := startCluster(t, 3, 3)
 			term := c.nodes[0].getStatus().Term
 			injectFault(c)
-			c.requireNoError(c.nodes[0].getGroup().Propose(term, []byte("command")))
+			require.NoError(c.t, c.nodes[0].getGroup().Propose(term, []byte("command")))
 			c.requireStable("the term is unchanged", func() bool { return c.nodes[0].getStatus().Term == term })
 		})
 	}

@@ -21,6 +21,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/goleak"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/transport"
 )
 
@@ -123,7 +125,7 @@ func startCluster(t *testing.T, nodeCount, voterCount int) *testCluster {
 	c.setPlacement(c.nodes[:voterCount]...)
 	startNodes(c.nodes...)
 	first := c.nodes[0].process.Load()
-	c.requireNoError(first.host.Bootstrap(t.Context(), first.group.key, c.placement.Peers))
+	require.NoError(c.t, first.host.Bootstrap(t.Context(), first.group.key, c.placement.Peers))
 	c.waitForReady(c.nodes[:voterCount]...)
 	c.waitForLeader(c.nodes[0])
 	return c
@@ -141,16 +143,16 @@ func startNodes(nodes ...*testNode) {
 	for _, n := range nodes {
 		c := n.cluster
 		network, err := transport.New(transport.Config{}, transport.RoleCoordinator)
-		c.requireNoError(err)
+		require.NoError(c.t, err)
 		host, err := NewHost(HostOptions{
 			NodeName: n.peer.Name, LogDirectory: n.directory, MarkDirectory: n.directory, Network: network,
 			Logger:       slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.peer.Name),
 			reserveBytes: 4096, checkpointBytes: 64 * entryOverheadBytes, syncFile: n.syncFile, filterMessage: n.filterMessage,
 		})
-		c.requireNoError(err)
+		require.NoError(c.t, err)
 		group := host.NewGroup(GroupKey{"cluster", testGroupName}, c.placement, func() bool { return !n.lacksData.Load() })
 		process := &testProcess{host, group, &listMachine{t: c.t}, host.NewHandler()}
-		c.requireNoError(group.Start(process.machine))
+		require.NoError(c.t, group.Start(process.machine))
 		n.process.Store(process)
 	}
 }
@@ -232,17 +234,17 @@ func (n *testNode) getPath(extension string) string {
 
 func (n *testNode) readFile(extension string) []byte {
 	data, err := os.ReadFile(n.getPath(extension))
-	n.cluster.requireNoError(err)
+	require.NoError(n.cluster.t, err)
 	return data
 }
 
 func (n *testNode) writeFile(extension string, data []byte) {
-	n.cluster.requireNoError(os.WriteFile(n.getPath(extension), data, 0o600))
+	require.NoError(n.cluster.t, os.WriteFile(n.getPath(extension), data, 0o600))
 }
 
 func (n *testNode) removeFiles(extensions ...string) {
 	for _, extension := range extensions {
-		n.cluster.requireNoError(os.RemoveAll(n.getPath(extension)))
+		require.NoError(n.cluster.t, os.RemoveAll(n.getPath(extension)))
 	}
 }
 
@@ -262,13 +264,6 @@ func (c *testCluster) setPlacement(nodes ...*testNode) {
 		if process := node.process.Load(); process != nil {
 			process.group.SetPlacement(c.placement)
 		}
-	}
-}
-
-func (c *testCluster) requireNoError(err error) {
-	c.t.Helper()
-	if err != nil {
-		c.t.Fatal(err)
 	}
 }
 

@@ -48,7 +48,7 @@ type HostOptions struct {
 
 	// Tests set these to inject faults and to keep files small. The zero values select production behavior.
 	checkpointBytes int
-	reserveBytes    uint64
+	reserveBytes    int64
 	syncFile        func(*os.File) error
 	filterMessage   func(*raftpb.Message) bool
 }

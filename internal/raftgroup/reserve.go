@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/filesystem"
 	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
@@ -21,7 +22,7 @@ const (
 // retention, must themselves be committed, so without it a full disk could not recover.
 type diskReserve struct {
 	directory string
-	sizeBytes uint64
+	sizeBytes int64
 	logger    *slog.Logger
 }
 
@@ -46,7 +47,7 @@ func (r *diskReserve) allocate() error {
 	if _, err := os.Stat(r.getPath()); err == nil {
 		return nil
 	}
-	if freeBytes, err := durable.GetFreeBytes(r.directory); err != nil || freeBytes < 3*r.sizeBytes {
+	if usage, err := filesystem.GetUsage(r.directory); err != nil || usage.FreeBytes < 3*r.sizeBytes {
 		return err
 	}
 	content := make([]byte, r.sizeBytes)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/pacing"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 // ConnectDelay is the time after Listen by which every running producer has made several attempts to connect.
@@ -48,7 +49,7 @@ type Client struct {
 	*writer
 	options    ClientOptions
 	triggers   triggerTable
-	expiryWake signal
+	expiryWake wait.Signal
 	host       atomic.Uint64
 	connected  atomic.Bool
 	cancel     context.CancelFunc
@@ -65,10 +66,10 @@ type Client struct {
 func NewClient(options ClientOptions) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Client{
-		writer:     newWriter(options.Resource, options.MaxBacklogBytes, newSignal()),
+		writer:     newWriter(options.Resource, options.MaxBacklogBytes, wait.NewSignal()),
 		options:    options,
 		triggers:   triggerTable{epoch: time.Now()},
-		expiryWake: newSignal(),
+		expiryWake: wait.NewSignal(),
 		cancel:     cancel,
 		presence:   lockPresence(options.SocketPath),
 	}
@@ -86,7 +87,7 @@ func (c *Client) IsConnected() bool { return c.connected.Load() }
 // WaitUntilConnected returns nil once the client has a connection to the agent.
 func (c *Client) WaitUntilConnected(ctx context.Context) error {
 	for !c.IsConnected() {
-		if !sleep(ctx, minReconnectDelay) {
+		if !wait.Sleep(ctx, minReconnectDelay) {
 			return fmt.Errorf("connect to the agent at %s: %w", c.options.SocketPath, ctx.Err())
 		}
 	}
@@ -104,14 +105,14 @@ func (c *Client) SubmitTrigger(id model.TraceID, name string, token uint64, call
 		callback(id, token, err)
 		return
 	}
-	c.wake.notify()
-	c.expiryWake.notify()
+	c.wake.Notify()
+	c.expiryWake.Notify()
 }
 
 // Flush waits until the backlog is empty. Records in the queue outlive the process.
 func (c *Client) Flush(ctx context.Context) error {
 	for !c.flushBacklog() {
-		if !sleep(ctx, pollInterval) {
+		if !wait.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("flush backlog_bytes=%d to the agent at %s: %w", c.backlogBytes.Load(), c.options.SocketPath, ctx.Err())
 		}
 	}
@@ -126,7 +127,7 @@ func (c *Client) Close(ctx context.Context) error {
 	c.triggers.close()
 	err := c.Flush(ctx)
 	for !c.triggers.isEmpty() {
-		if !sleep(ctx, pollInterval) {
+		if !wait.Sleep(ctx, pollInterval) {
 			break
 		}
 	}
@@ -142,20 +143,15 @@ func (c *Client) Close(ctx context.Context) error {
 }
 
 func (c *Client) expireTriggers(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-c.expiryWake:
-		}
-		for sleep(ctx, expiryInterval) && !c.triggers.isEmpty() {
+	for wait.ForChannel(ctx, c.expiryWake) {
+		for wait.Sleep(ctx, expiryInterval) && !c.triggers.isEmpty() {
 			runCallbacks(c.triggers.takeExpired(time.Since(c.triggers.epoch)))
 		}
 	}
 }
 
 func (c *Client) maintainConnection(ctx context.Context) {
-	for delay := time.Duration(0); sleep(ctx, delay); delay = min(max(2*delay, minReconnectDelay), maxReconnectDelay) {
+	for delay := time.Duration(0); wait.Sleep(ctx, delay); delay = min(max(2*delay, minReconnectDelay), maxReconnectDelay) {
 		err := c.runConnection(ctx)
 		if c.connected.Swap(false) {
 			c.disconnectedAt, delay = time.Now(), 0
@@ -182,7 +178,7 @@ func (c *Client) runConnection(clientContext context.Context) error {
 	}
 	c.connected.Store(true)
 	c.triggers.markAllUnsent()
-	c.wake.notify()
+	c.wake.Notify()
 	var group sync.WaitGroup
 	group.Go(func() { cancel(c.receiveResults(conn)) })
 	cancel(c.sendMessages(ctx, conn))
@@ -250,7 +246,7 @@ func (c *Client) sendMessages(ctx context.Context, conn *net.UnixConn) error {
 		}
 		if !backlogSince.IsZero() {
 			pause = pollInterval
-			c.wake.notify()
+			c.wake.Notify()
 		}
 		time.Sleep(pause)
 	}

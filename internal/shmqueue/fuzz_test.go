@@ -9,6 +9,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 // checkingSink fails the test on a record that violates the contract of Sink.
@@ -81,6 +82,6 @@ func FuzzSocketMessages(f *testing.F) {
 				}
 			}
 		}}}
-		server.readMessages(reader, &Producer{wake: newSignal()}, request.service)
+		server.readMessages(reader, &Producer{wake: wait.NewSignal()}, request.service)
 	})
 }

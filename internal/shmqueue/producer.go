@@ -12,6 +12,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/rawsocket"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 // Producer is the server's connection to one service process.
 type Producer struct {
 	conn net.Conn
-	wake signal
+	wake wait.Signal
 
 	mutex  sync.Mutex
 	unsent []byte
@@ -38,17 +39,12 @@ func (p *Producer) SendResults(results []model.TriggerResult) {
 		}
 	}
 	p.mutex.Unlock()
-	p.wake.notify()
+	p.wake.Notify()
 }
 
 func (p *Producer) writeResults(ctx context.Context) {
 	var batch []byte
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-p.wake:
-		}
+	for wait.ForChannel(ctx, p.wake) {
 		p.mutex.Lock()
 		batch, p.unsent = p.unsent, batch[:0]
 		p.mutex.Unlock()
@@ -77,7 +73,7 @@ func (s *Server) serveProducer(serverContext context.Context, conn *net.UnixConn
 		}
 		return
 	}
-	producer := &Producer{conn: stream, wake: newSignal()}
+	producer := &Producer{conn: stream, wake: wait.NewSignal()}
 	q, file, err := s.attachQueue(producer, request)
 	if err != nil {
 		// The process records spans that this agent cannot read. It retries more often than unreadRecordAge.

@@ -17,9 +17,12 @@ import (
 
 	"go.uber.org/goleak"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
 	"github.com/dalmora-pay/retrace/internal/shmqueue/queuetest"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 const producerSocketVariable = "SHMQUEUE_TEST_PRODUCER_SOCKET"
@@ -31,13 +34,6 @@ func TestMain(m *testing.M) {
 		}
 	}
 	goleak.VerifyTestMain(m)
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // producer writes spans whose content is a function of the trace and of their sequence number in it.
@@ -58,7 +54,7 @@ func startProducer(t testing.TB, agent *queuetest.Agent, backlogBytes int64) *pr
 	p := newProducer(agent.Options.SocketPath, backlogBytes)
 	t.Cleanup(func() { _ = p.Close(t.Context()) })
 	if agent.Server != nil {
-		requireNoError(t, p.WaitUntilConnected(t.Context()))
+		require.NoError(t, p.WaitUntilConnected(t.Context()))
 	}
 	return p
 }
@@ -100,7 +96,7 @@ func checkSpans(t *testing.T, records *queuetest.Records, expectedCount int) {
 
 func listQueueFiles(t *testing.T, agent *queuetest.Agent) []string {
 	paths, err := filepath.Glob(filepath.Join(agent.Options.Directory, "*"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return paths
 }
 
@@ -134,13 +130,13 @@ func TestRecordsOutliveProducerWhileAgentIsDown(t *testing.T) {
 	p := startProducer(t, agent, 0)
 	agent.Stop()
 	p.writeSpans(1, 100, 200)
-	requireNoError(t, p.Close(t.Context()))
+	require.NoError(t, p.Close(t.Context()))
 	records := agent.Start().Drain()
 	checkSpans(t, records, 100)
 	if len(records.Drops) > 0 {
 		t.Fatalf("expected no loss, actual %v", records.Drops)
 	}
-	queuetest.WaitUntil(t, "the queue file is deleted", func() bool {
+	testutil.WaitUntil(t, "the queue file is deleted", func() bool {
 		agent.Drain()
 		return len(listQueueFiles(t, agent)) == 0
 	})
@@ -210,17 +206,17 @@ func TestLostOrRolledBackDirectoryIsReported(t *testing.T) {
 			agent := queuetest.NewAgent(t, "host").Start()
 			directory := agent.Options.Directory
 			p := startProducer(t, agent, 0)
-			requireNoError(t, os.CopyFS(directory+".old", os.DirFS(directory)))
+			require.NoError(t, os.CopyFS(directory+".old", os.DirFS(directory)))
 			agent.Stop()
 			p.writeSpans(1, 10, 100)
 			writtenAt := time.Now()
-			queuetest.WaitUntil(t, "the producer disconnects", func() bool { return !p.IsConnected() })
-			requireNoError(t, os.RemoveAll(directory))
+			testutil.WaitUntil(t, "the producer disconnects", func() bool { return !p.IsConnected() })
+			require.NoError(t, os.RemoveAll(directory))
 			if rolledBack {
-				requireNoError(t, os.Rename(directory+".old", directory))
+				require.NoError(t, os.Rename(directory+".old", directory))
 			}
 			agent.Start()
-			requireNoError(t, p.WaitUntilConnected(t.Context()))
+			require.NoError(t, p.WaitUntilConnected(t.Context()))
 			p.writeSpans(2, 5, 100)
 			minAge, records := time.Since(writtenAt), agent.Drain()
 			checkSpans(t, records, 5)
@@ -235,11 +231,11 @@ func TestKilledProducerLeavesOnlyWholeRecords(t *testing.T) {
 	agent := queuetest.NewAgent(t, "host").Start()
 	process := exec.CommandContext(t.Context(), os.Args[0])
 	process.Env = append(os.Environ(), producerSocketVariable+"="+agent.Options.SocketPath)
-	requireNoError(t, process.Start())
+	require.NoError(t, process.Start())
 	agent.WaitForSpans(500)
-	requireNoError(t, process.Process.Kill())
+	require.NoError(t, process.Process.Kill())
 	_ = process.Wait()
-	queuetest.WaitUntil(t, "the queue file is deleted", func() bool {
+	testutil.WaitUntil(t, "the queue file is deleted", func() bool {
 		agent.Drain()
 		return len(listQueueFiles(t, agent)) == 0
 	})
@@ -267,12 +263,12 @@ func TestCorruptQueueHarmsNoOtherProducer(t *testing.T) {
 			agent := queuetest.NewAgent(t, "host").Start()
 			first := startProducer(t, agent, 0)
 			agent.Stop()
-			requireNoError(t, first.Close(t.Context()))
+			require.NoError(t, first.Close(t.Context()))
 			file, err := os.OpenFile(listQueueFiles(t, agent)[0], os.O_RDWR, 0)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			defer file.Close()
 			second := startProducer(t, agent.Start(), 0)
-			requireNoError(t, corrupt(file))
+			require.NoError(t, corrupt(file))
 			second.writeSpans(1, 10, 100)
 			records := agent.Drain()
 			checkSpans(t, records, 10)
@@ -319,8 +315,8 @@ func TestDoorbellIsSentOncePerDrain(t *testing.T) {
 	checkDoorbells := func(expected int32) {
 		t.Helper()
 		// The second trigger follows any doorbell on the socket.
-		requireNoError(t, <-submitTrigger(p, "first"))
-		requireNoError(t, <-submitTrigger(p, "second"))
+		require.NoError(t, <-submitTrigger(p, "first"))
+		require.NoError(t, <-submitTrigger(p, "second"))
 		if actual := doorbellCount.Swap(0); actual != expected {
 			t.Fatalf("expected %d doorbells, actual %d", expected, actual)
 		}
@@ -348,11 +344,11 @@ func TestProducerBeyondBudgetWaitsAndIsReported(t *testing.T) {
 	first, second := startProducer(t, agent.Start(), 0), newProducer(agent.Options.SocketPath, 1<<20)
 	defer second.Close(t.Context())
 	second.writeSpans(1, 10, 100)
-	queuetest.WaitUntil(t, "possible loss is reported", func() bool { return len(agent.Drain().Drops) > 0 })
+	testutil.WaitUntil(t, "possible loss is reported", func() bool { return len(agent.Drain().Drops) > 0 })
 	if actual := agent.Server.GetStats(); actual.QueueBytes > agent.Options.BudgetBytes || !agent.Server.HasUnattachedProducer() {
 		t.Fatalf("expected a waiting producer and queues inside the budget, actual %+v", actual)
 	}
-	requireNoError(t, first.Close(t.Context()))
+	require.NoError(t, first.Close(t.Context()))
 	checkSpans(t, agent.WaitForSpans(10), 10)
 }
 
@@ -370,11 +366,11 @@ func TestRecordsBeforeFirstConnectionAreNeverHidden(t *testing.T) {
 		if isUnattached, records := agent.Server.HasUnattachedProducer(), agent.Drain(); !isUnattached && len(records.Spans)+len(records.Drops) == 0 {
 			t.Errorf("round %d: the agent saw neither the span nor possible loss", round)
 		}
-		requireNoError(t, p.WaitUntilConnected(t.Context()))
+		require.NoError(t, p.WaitUntilConnected(t.Context()))
 		if agent.Server.HasUnattachedProducer() {
 			t.Errorf("round %d: a connected producer counts as unattached", round)
 		}
-		requireNoError(t, p.Close(t.Context()))
+		require.NoError(t, p.Close(t.Context()))
 	}
 }
 

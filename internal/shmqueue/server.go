@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -247,7 +248,7 @@ func (s *Server) removeQueue(q *queueReader) {
 }
 
 func (s *Server) reapPeriodically(ctx context.Context) {
-	for sleep(ctx, reapInterval) {
+	for wait.Sleep(ctx, reapInterval) {
 		s.reapQueues()
 	}
 }
@@ -265,15 +266,5 @@ func (s *Server) reapQueues() {
 	s.mutex.Unlock()
 	if found {
 		s.options.OnDoorbell()
-	}
-}
-
-// sleep waits for duration and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }

@@ -139,15 +139,3 @@ func readResults(reader *bufio.Reader, results []model.TriggerResult) ([]model.T
 	}
 	return results, nil
 }
-
-// signal wakes one goroutine. Notifications coalesce.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}

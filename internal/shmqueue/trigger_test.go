@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
 	"github.com/dalmora-pay/retrace/internal/shmqueue/queuetest"
@@ -41,7 +43,7 @@ func TestTriggerOutcomes(t *testing.T) {
 		p := startProducer(t, agent.Start(), 0)
 		checkResult(t, submitTrigger(p, "slow"), expected)
 		checkResult(t, submitTrigger(p, strings.Repeat("x", 300)), shmqueue.ErrInvalidTrigger)
-		requireNoError(t, p.Close(t.Context()))
+		require.NoError(t, p.Close(t.Context()))
 		checkResult(t, submitTrigger(p, "slow"), shmqueue.ErrClosed)
 	}
 }
@@ -85,7 +87,7 @@ func TestTriggersWithoutAgentAreBoundedAndTimeOut(t *testing.T) {
 		pending := submitTrigger(p, "slow")
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		requireNoError(t, p.Close(ctx))
+		require.NoError(t, p.Close(ctx))
 		checkResult(t, pending, shmqueue.ErrUnavailable)
 	})
 }
@@ -107,7 +109,7 @@ func TestConcurrentTriggersEndExactlyOnce(t *testing.T) {
 		})
 	}
 	group.Wait()
-	requireNoError(t, p.Close(t.Context()))
+	require.NoError(t, p.Close(t.Context()))
 	for token := range acceptedCounts {
 		if actual := acceptedCounts[token].Load(); actual != 1 {
 			t.Fatalf("trigger %d was accepted %d times", token, actual)

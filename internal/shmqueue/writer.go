@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 // maxUndrainedBytes is the fill of all lanes together at which a doorbell is due, unless a quarter of the queue is
@@ -39,7 +40,7 @@ type writer struct {
 	backlogBytes    atomic.Int64
 	droppedCount    atomic.Uint64
 	doorbellDue     atomic.Bool
-	wake            signal
+	wake            wait.Signal
 
 	sourceMutex sync.Mutex // Taken before the lane mutexes.
 	resource    []byte     // With its length prefix.
@@ -57,7 +58,7 @@ type laneWriter struct {
 	_         [32]byte // Pads the struct to two cache lines.
 }
 
-func newWriter(resource []byte, maxBacklogBytes int64, wake signal) *writer {
+func newWriter(resource []byte, maxBacklogBytes int64, wake wait.Signal) *writer {
 	prefixed := protowire.AppendBytes(nil, resource)
 	return &writer{header: new(sharedHeader), maxBacklogBytes: maxBacklogBytes, wake: wake, resource: prefixed, sourceTable: slices.Clone(prefixed)}
 }
@@ -169,7 +170,7 @@ func (w *writer) publishLocked(lane *laneWriter, prefix, body []byte) {
 func (w *writer) requestDoorbellLocked() {
 	if w.header.doorbellArmed.Load() != 0 && w.header.doorbellArmed.Swap(0) != 0 {
 		w.doorbellDue.Store(true)
-		w.wake.notify()
+		w.wake.Notify()
 	}
 }
 
@@ -178,7 +179,7 @@ func (w *writer) deferLocked(lane *laneWriter, prefix, body []byte) {
 	if lane.backlog.isEmpty() {
 		w.header.backlogLaneCount.Add(1)
 		w.markLossLocked()
-		w.wake.notify()
+		w.wake.Notify()
 	}
 	lane.backlog.push(prefix, body)
 }

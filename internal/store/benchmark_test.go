@@ -9,7 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 var benchmarkTraceCount = flag.Int("traces", 1_000_000, "number of traces that BenchmarkRead stores")
@@ -18,7 +21,7 @@ func useDefaultLimits(*Node) {}
 
 func getProcessCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -52,7 +55,7 @@ func BenchmarkRepair(b *testing.B) {
 	b.SetBytes(cluster.getLeaderShard().getCatalog().EndPosition)
 	for b.Loop() {
 		cluster.replicas[1].restartEmpty()
-		waitUntil(b, "the replica holds all segments", cluster.replicas[1].shard.HoldsAllSegments)
+		testutil.WaitUntil(b, "the replica holds all segments", cluster.replicas[1].shard.HoldsAllSegments)
 	}
 }
 

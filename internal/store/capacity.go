@@ -2,11 +2,8 @@ package store
 
 import (
 	"cmp"
-	"fmt"
-	"net/http"
+	"context"
 	"sync/atomic"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/dalmora-pay/retrace/internal/bytesize"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
@@ -19,17 +16,6 @@ const (
 	logReserveDivisor = 2
 	maxLogReserve     = 256 * bytesize.MB
 )
-
-type diskUsage struct{ totalBytes, freeBytes int64 }
-
-func measureDisk(directory string) (diskUsage, error) {
-	var status unix.Statfs_t
-	if err := unix.Statfs(directory, &status); err != nil {
-		return diskUsage{}, fmt.Errorf("measure free space of %s: %w", directory, err)
-	}
-	blockBytes := uint64(status.Bsize)
-	return diskUsage{int64(status.Blocks * blockBytes), int64(status.Bavail * blockBytes)}, nil
-}
 
 // capacity holds the latest results of the background checks.
 type capacity struct {
@@ -50,21 +36,21 @@ func (s *Shard) checkLocalDisk() error {
 	if err != nil {
 		return err
 	}
-	reserve := cmp.Or(s.node.config.MinFreeDiskBytes, min(usage.totalBytes/defaultReserveDivisor, maxDefaultReserve))
-	isLow := usage.freeBytes < reserve
+	reserve := cmp.Or(s.node.config.MinFreeDiskBytes, min(usage.TotalBytes/defaultReserveDivisor, maxDefaultReserve))
+	isLow := usage.FreeBytes < reserve
 	if wasLow := s.capacity.diskLow.Swap(isLow); isLow && !wasLow {
-		s.logger.Warn("free disk space is below --min-free-disk, so the shard refuses triggers", "free_bytes", usage.freeBytes, "min_free_bytes", reserve)
+		s.logger.Warn("free disk space is below --min-free-disk, so the shard refuses triggers", "free_bytes", usage.FreeBytes, "min_free_bytes", reserve)
 	} else if wasLow && !isLow {
-		s.logger.Info("free disk space is above --min-free-disk again", "free_bytes", usage.freeBytes)
+		s.logger.Info("free disk space is above --min-free-disk again", "free_bytes", usage.FreeBytes)
 	}
-	s.capacity.diskExhausted.Store(usage.freeBytes < min(reserve/logReserveDivisor, maxLogReserve))
+	s.capacity.diskExhausted.Store(usage.FreeBytes < min(reserve/logReserveDivisor, maxLogReserve))
 	return nil
 }
 
 func (s *Shard) checkVoterDisks() error {
 	anyLow := false
 	if s.group.IsLeading() {
-		for replica, isLow := range peer.QueryAll[bool](s.ctx, s.peers, s.peers.ListPeers(), "/disk-low") {
+		for replica, isLow := range peer.QueryAll[bool](s.ctx, s.peers, s.peers.ListPeers(), "/disk-low", struct{}{}) {
 			anyLow = anyLow || isLow && replica.Voter
 		}
 	}
@@ -72,6 +58,6 @@ func (s *Shard) checkVoterDisks() error {
 	return nil
 }
 
-func (s *Shard) serveDiskLow(writer http.ResponseWriter, _ *http.Request) {
-	peer.WriteAnswer(writer, s.capacity.diskLow.Load())
+func (s *Shard) serveDiskLow(context.Context, struct{}) (bool, error) {
+	return s.capacity.diskLow.Load(), nil
 }

@@ -15,10 +15,12 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 
+	"github.com/dalmora-pay/retrace/internal/filesystem"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
-	"github.com/dalmora-pay/retrace/internal/testserver"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 	"github.com/dalmora-pay/retrace/internal/transport"
 )
 
@@ -69,36 +71,21 @@ func startCluster(t testing.TB, config Config, configure func(*Node)) *testClust
 	return c
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	testserver.WaitUntil(t, func() error {
-		if !condition() {
-			return errors.New("expected that " + description)
-		}
-		return nil
-	})
-}
-
 // start opens the replica on a new port and replays the whole log.
 func (r *testReplica) start() { r.startWithReplayDelay(0) }
 
 func (r *testReplica) startWithReplayDelay(delay time.Duration) {
 	c, mux := r.cluster, http.NewServeMux()
 	network, err := transport.New(transport.Config{}, transport.RoleCoordinator)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	node, err := NewNode(c.config, r.name, network, mux, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
-	requireNoError(c.t, err)
-	node.measureDisk = func(string) (diskUsage, error) { return diskUsage{testDiskBytes, r.freeBytes.Load()}, nil }
+	require.NoError(c.t, err)
+	node.measureDisk = func(string) (filesystem.Usage, error) {
+		return filesystem.Usage{TotalBytes: testDiskBytes, FreeBytes: r.freeBytes.Load()}, nil
+	}
 	c.configure(node)
 	shard, err := node.OpenShard(0, r.directory, filepath.Dir(r.directory), r)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	server, listener := network.NewServer(mux), r.listen()
 	r.server = server
 	go func() { _ = server.Serve(listener) }()
@@ -116,7 +103,7 @@ func (r *testReplica) startWithReplayDelay(delay time.Duration) {
 // listen gives the replica a new address. Without a server on the listener, the replica behaves as a paused process.
 func (r *testReplica) listen() net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(r.cluster.t, err)
+	require.NoError(r.cluster.t, err)
 	r.cluster.mutex.Lock()
 	defer r.cluster.mutex.Unlock()
 	r.address = listener.Addr().String()
@@ -137,13 +124,13 @@ func (r *testReplica) stop() {
 
 func (r *testReplica) restartEmpty() {
 	r.stop()
-	requireNoError(r.cluster.t, os.RemoveAll(r.directory))
+	require.NoError(r.cluster.t, os.RemoveAll(r.directory))
 	r.start()
 }
 
 func (r *testReplica) listFiles(pattern string) []string {
 	paths, err := filepath.Glob(filepath.Join(r.directory, pattern))
-	requireNoError(r.cluster.t, err)
+	require.NoError(r.cluster.t, err)
 	return paths
 }
 
@@ -205,7 +192,7 @@ func (c *testCluster) storeSegments(batchSize int, revisions ...model.Revision) 
 	c.t.Helper()
 	for start := 0; start < len(revisions); start += batchSize {
 		command, err := c.write(revisions[start:min(start+batchSize, len(revisions))]...)
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		c.commit(command)
 	}
 }
@@ -222,7 +209,7 @@ func (c *testCluster) listRunningReplicas() (running []*testReplica) {
 // commitAfterRetries repeats the failed write until it succeeds, and commits it.
 func (c *testCluster) commitAfterRetries() {
 	c.t.Helper()
-	testserver.WaitUntil(c.t, func() error {
+	testutil.WaitForSuccess(c.t, func() error {
 		command, err := c.retryWrite()
 		if err == nil {
 			c.commit(command)

@@ -11,8 +11,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // backendFixture adapts the conformance suite to one back end.
@@ -60,12 +63,12 @@ func testLookupAcrossTermsAndRestarts(t *testing.T, fixture backendFixture) {
 	cluster.replicas[0].start()
 	cluster.replicas[1].restartEmpty()
 	snapshot, err := cluster.getLeaderShard().Snapshot()
-	requireNoError(t, err)
-	requireNoError(t, cluster.replicas[1].shard.Restore(snapshot))
+	require.NoError(t, err)
+	require.NoError(t, cluster.replicas[1].shard.Restore(snapshot))
 	cluster.requireStored(stored)
 
 	actual, err := cluster.getLeaderShard().Lookup(t.Context(), listTraceIDs(first[1:3]), false)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	first[1].Data, first[2].Data = nil, nil
 	if expected := [][]model.Revision{first[1:2], first[2:3]}; !reflect.DeepEqual(actual, expected) {
 		t.Errorf("lookup without data returned %v, expected %v", actual, expected)
@@ -85,7 +88,7 @@ func testConcurrentWrites(t *testing.T, fixture backendFixture) {
 			return err
 		})
 	}
-	requireNoError(t, writes.Wait())
+	require.NoError(t, writes.Wait())
 	cluster.requireAbsent(revisions)
 	for _, command := range commands {
 		cluster.commit(command)
@@ -97,7 +100,7 @@ func testConcurrentWrites(t *testing.T, fixture backendFixture) {
 func (fixture backendFixture) waitForCatalogSize(cluster *testCluster, maxCount int) {
 	cluster.t.Helper()
 	for _, replica := range cluster.listRunningReplicas() {
-		waitUntil(cluster.t, replica.name+" stores exactly the catalog", func() bool {
+		testutil.WaitUntil(cluster.t, replica.name+" stores exactly the catalog", func() bool {
 			state := replica.shard.getCatalog()
 			count, size := fixture.measureStorage(replica)
 			return count <= maxCount && size == state.EndPosition-state.StartPosition
@@ -111,7 +114,7 @@ func testUncommittedSegmentsAreDeleted(t *testing.T, fixture backendFixture) {
 	cluster.storeSegments(1, committed[0])
 	for index, revision := range abandoned {
 		_, err := cluster.write(revision)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if fixture.config.Backend == BackendReplicated {
 			cluster.waitForEqualPackFiles()
 		}
@@ -181,11 +184,11 @@ func requireSearch(t *testing.T, shard *Shard, stored []model.Revision, query mo
 	var actual []model.TraceHeader
 	for query.Limit = 17; ; {
 		page, err := shard.Search(t.Context(), query)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual = append(actual, page...); len(page) != query.Limit {
 			break
 		}
-		query.After = new(getHeaderCursor(&page[len(page)-1]))
+		query.After = new(page[len(page)-1].GetCursor())
 	}
 	if expected := searchReference(stored, query); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("query %+v returned %d traces that differ from the %d expected", query, len(actual), len(expected))
@@ -212,7 +215,7 @@ func testSearchMatchesReference(t *testing.T, fixture backendFixture) {
 		requireSearch(t, shard, stored, query)
 	}
 	actual, err := shard.ListTerms(t.Context(), model.TermOperation, "service-1"+model.TermSeparator)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if expected := []string{"service-1" + model.TermSeparator + "POST /charge"}; !slices.Equal(actual, expected) {
 		t.Errorf("operations are %q, expected %q", actual, expected)
 	}
@@ -227,7 +230,7 @@ func testRetentionDeletesEverythingByAge(t *testing.T, fixture backendFixture) {
 		cluster.storeSegments(4, revisions...)
 		fixture.waitForCatalogSize(cluster, 0)
 		cluster.requireAbsent(revisions)
-		waitUntil(t, "no run or table remains", func() bool { return len(cluster.replicas[1].listFiles("index/*.*")) == 0 })
+		testutil.WaitUntil(t, "no run or table remains", func() bool { return len(cluster.replicas[1].listFiles("index/*.*")) == 0 })
 	}
 }
 
@@ -238,7 +241,7 @@ func testSizeCapExpiresTracesAsAWhole(t *testing.T, fixture backendFixture) {
 	newest := generator.generateTraces(9)
 	cluster.storeSegments(3, slices.Concat(oldest, generator.generateTraces(90), generator.reviseTraces(oldest), newest)...)
 	shard := cluster.getLeaderShard()
-	waitUntil(t, "the shard is within its size cap", func() bool {
+	testutil.WaitUntil(t, "the shard is within its size cap", func() bool {
 		state := shard.getCatalog()
 		return state.EndPosition-state.StartPosition <= fixture.config.MaxShardBytes && shard.HasCapacity()
 	})
@@ -256,7 +259,7 @@ func testSizeCapRefusesWithinMinRetention(t *testing.T, fixture backendFixture) 
 	cluster := startCluster(t, fixture.config, useSmallLimits)
 	revisions := newTraceGenerator(500).generateTraces(30)
 	cluster.storeSegments(3, revisions...)
-	waitUntil(t, "the shard has no capacity", func() bool { return !cluster.getLeaderShard().HasCapacity() })
+	testutil.WaitUntil(t, "the shard has no capacity", func() bool { return !cluster.getLeaderShard().HasCapacity() })
 	cluster.requireStored(revisions)
 }
 
@@ -264,13 +267,13 @@ func testSizeCapRefusesWithinMinRetention(t *testing.T, fixture backendFixture) 
 func corruptFile(t *testing.T, path string, fraction float64) {
 	t.Helper()
 	data, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	offset := int(fraction * float64(len(data)-1))
 	_, err = file.WriteAt([]byte{^data[offset]}, int64(offset))
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func testDamagedIndexFilesAreRebuiltOnRead(t *testing.T, fixture backendFixture) {
@@ -282,8 +285,8 @@ func testDamagedIndexFilesAreRebuiltOnRead(t *testing.T, fixture backendFixture)
 	for _, pattern := range []string{"index/*.run", "index/*.table"} {
 		for _, damage := range []func(string){
 			func(path string) { corruptFile(t, path, 0.1) },
-			func(path string) { requireNoError(t, os.Truncate(path, 0)) },
-			func(path string) { requireNoError(t, os.Remove(path)) },
+			func(path string) { require.NoError(t, os.Truncate(path, 0)) },
+			func(path string) { require.NoError(t, os.Remove(path)) },
 		} {
 			replica.stop()
 			damage(replica.listFiles(pattern)[0])

@@ -8,7 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 type recordingSink struct {
@@ -48,7 +51,7 @@ func testExportResumesAfterFailover(t *testing.T, fixture backendFixture) {
 	if _, err := cluster.getLeaderShard().ExportBatch(t.Context(), sink); !errors.Is(err, sink.flushErr) {
 		t.Fatalf("export returned %v, expected the error of the sink", err)
 	}
-	waitUntil(t, "all packs are sealed", func() bool { return cluster.getLeaderShard().getCatalog().Open.Length == 0 })
+	testutil.WaitUntil(t, "all packs are sealed", func() bool { return cluster.getLeaderShard().getCatalog().Open.Length == 0 })
 	time.Sleep(4 * fixture.config.Retention)
 	sink.flushErr = nil
 	batchCount := 0
@@ -56,7 +59,7 @@ func testExportResumesAfterFailover(t *testing.T, fixture backendFixture) {
 		cluster.electLeader((batchCount + 1) % 3)
 		var err error
 		hasMore, err = cluster.getLeaderShard().ExportBatch(t.Context(), sink)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	if batchCount != 2 || !reflect.DeepEqual(sink.delivered, expected) {
 		t.Errorf("%d batches delivered %d traces that differ from the %d expected in 2 batches", batchCount, len(sink.delivered), len(expected))

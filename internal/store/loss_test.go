@@ -7,8 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestUnmountedDisksLoseNothing(t *testing.T) {
@@ -19,7 +22,7 @@ func TestUnmountedDisksLoseNothing(t *testing.T) {
 	cluster.waitForEqualPackFiles()
 	returning := cluster.replicas[2]
 	returning.stop()
-	requireNoError(t, os.Rename(returning.directory, returning.directory+".unmounted"))
+	require.NoError(t, os.Rename(returning.directory, returning.directory+".unmounted"))
 	cluster.replicas[1].stop()
 	cluster.replicas[0].restartEmpty()
 	cluster.replicas[1].restartEmpty()
@@ -33,8 +36,8 @@ func TestUnmountedDisksLoseNothing(t *testing.T) {
 		t.Fatal("a lookup succeeded while no replica held the segments")
 	}
 	returning.stop()
-	requireNoError(t, os.RemoveAll(returning.directory))
-	requireNoError(t, os.Rename(returning.directory+".unmounted", returning.directory))
+	require.NoError(t, os.RemoveAll(returning.directory))
+	require.NoError(t, os.Rename(returning.directory+".unmounted", returning.directory))
 	returning.start()
 	cluster.waitForEqualPackFiles()
 	cluster.requireStored(revisions)
@@ -60,9 +63,9 @@ func TestAcceptedLossLeavesNoSilentlyPartialTrace(t *testing.T) {
 			}
 			cluster.waitForEqualPackFiles()
 			_, err := cluster.getLeaderShard().Lookup(t.Context(), listTraceIDs(revisions), true)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			cluster.deleteSecondPack(keepsIndex)
-			waitUntil(t, "the loss is recorded", func() bool {
+			testutil.WaitUntil(t, "the loss is recorded", func() bool {
 				lostBytes, err := cluster.getLeaderShard().AcceptDataLoss(t.Context())
 				return err == nil && lostBytes > 0
 			})
@@ -72,7 +75,7 @@ func TestAcceptedLossLeavesNoSilentlyPartialTrace(t *testing.T) {
 				expected, expectedCompleteCount = "incomplete [storage_lost false] incomplete [storage_lost false] absent complete [] ", 1
 			}
 			for _, replica := range cluster.replicas {
-				waitUntil(t, "the replica holds all remaining segments", replica.shard.HoldsAllSegments)
+				testutil.WaitUntil(t, "the replica holds all remaining segments", replica.shard.HoldsAllSegments)
 				if actual := describeTraces(t, replica.shard, listTraceIDs(revisions)); actual != expected {
 					t.Errorf("%s: expected %q, actual %q", replica.name, expected, actual)
 				}
@@ -90,10 +93,10 @@ func (c *testCluster) deleteSecondPack(keepsIndex bool) {
 	c.replicas[1].stop()
 	c.replicas[2].stop()
 	survivor := c.replicas[0]
-	requireNoError(c.t, os.Remove(survivor.listFiles("packs/*.pack")[1]))
+	require.NoError(c.t, os.Remove(survivor.listFiles("packs/*.pack")[1]))
 	if !keepsIndex {
 		survivor.stop()
-		requireNoError(c.t, os.RemoveAll(survivor.listFiles("index")[0]))
+		require.NoError(c.t, os.RemoveAll(survivor.listFiles("index")[0]))
 		survivor.start()
 	}
 	c.replicas[1].restartEmpty()
@@ -102,14 +105,14 @@ func (c *testCluster) deleteSecondPack(keepsIndex bool) {
 
 func describeTraces(t *testing.T, shard *Shard, ids []model.TraceID) (description string) {
 	traces, err := shard.Lookup(t.Context(), ids, true)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, revisions := range traces {
 		if len(revisions) == 0 {
 			description += "absent "
 			continue
 		}
 		stored, err := manifest.Decode(revisions[len(revisions)-1].Manifest)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var reasons []any
 		for _, missing := range stored.Missing {
 			reasons = append(reasons, missing.Reason, missing.Confirmed)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/dalmora-pay/retrace/internal/filesystem"
 	"github.com/dalmora-pay/retrace/internal/store/s3"
 	"github.com/dalmora-pay/retrace/internal/transport"
 )
@@ -35,7 +36,7 @@ type Node struct {
 	// Tests replace these before OpenShard.
 	packBytes           int64
 	maintenanceInterval time.Duration
-	measureDisk         func(directory string) (diskUsage, error)
+	measureDisk         func(directory string) (filesystem.Usage, error)
 
 	mutex  sync.Mutex
 	shards map[string]*Shard // The open shards, by the text of their log ID.
@@ -50,7 +51,7 @@ func NewNode(config Config, nodeName string, network *transport.Network, mux *ht
 	node := &Node{
 		config: config, name: nodeName, network: network, logger: logger, metrics: newMetrics(registry),
 		packBytes: config.getPackBytes(), maintenanceInterval: 250 * time.Millisecond,
-		measureDisk: measureDisk, shards: make(map[string]*Shard),
+		measureDisk: filesystem.GetUsage, shards: make(map[string]*Shard),
 	}
 	if config.Backend == BackendS3 {
 		var err error

@@ -6,6 +6,11 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/filesystem"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestReplicatedConformance(t *testing.T) {
@@ -30,7 +35,7 @@ func (r *testReplica) readPackFiles() map[string]string {
 
 func (c *testCluster) waitForEqualPackFiles() {
 	c.t.Helper()
-	waitUntil(c.t, "all replicas have equal pack files", func() bool {
+	testutil.WaitUntil(c.t, "all replicas have equal pack files", func() bool {
 		expected := c.replicas[0].readPackFiles()
 		return maps.Equal(expected, c.replicas[1].readPackFiles()) && maps.Equal(expected, c.replicas[2].readPackFiles())
 	})
@@ -48,7 +53,7 @@ func TestWriteRequiresMajority(t *testing.T) {
 	}
 	cluster.replicas[1].start()
 	command, err := cluster.retryWrite()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster.commit(command)
 	cluster.replicas[2].start()
 	// Each remaining replica was given only one of the two segments.
@@ -66,7 +71,7 @@ func TestPausedReplicaBlocksNeitherWritesNorReads(t *testing.T) {
 	cluster.storeSegments(1, revisions...)
 	cluster.replicas[2].restartEmpty()
 	cluster.requireStored(revisions)
-	waitUntil(t, "the emptied replica holds all segments", cluster.replicas[2].shard.HoldsAllSegments)
+	testutil.WaitUntil(t, "the emptied replica holds all segments", cluster.replicas[2].shard.HoldsAllSegments)
 }
 
 func TestEveryDiskCanBeReplacedInTurn(t *testing.T) {
@@ -78,7 +83,7 @@ func TestEveryDiskCanBeReplacedInTurn(t *testing.T) {
 		cluster.storeSegments(3, revisions[60*index:][:30]...)
 		replica.restartEmpty()
 		cluster.storeSegments(3, revisions[60*index+30:][:30]...)
-		waitUntil(t, replica.name+" holds all segments", replica.shard.HoldsAllSegments)
+		testutil.WaitUntil(t, replica.name+" holds all segments", replica.shard.HoldsAllSegments)
 	}
 	cluster.waitForEqualPackFiles()
 	cluster.replicas[0].stop()
@@ -95,8 +100,8 @@ func TestCorruptionIsRepairedFromPeers(t *testing.T) {
 		"header":    func(t *testing.T, path string) { corruptFile(t, path, 0) },
 		"page":      func(t *testing.T, path string) { corruptFile(t, path, 0.05) },
 		"footer":    func(t *testing.T, path string) { corruptFile(t, path, 1) },
-		"truncated": func(t *testing.T, path string) { requireNoError(t, os.Truncate(path, 15_000)) },
-		"deleted":   func(t *testing.T, path string) { requireNoError(t, os.Remove(path)) },
+		"truncated": func(t *testing.T, path string) { require.NoError(t, os.Truncate(path, 15_000)) },
+		"deleted":   func(t *testing.T, path string) { require.NoError(t, os.Remove(path)) },
 	}
 	for detection, names := range map[string][]string{
 		"scrub": {"header", "page", "footer", "deleted"}, "read": {"page", "truncated", "deleted"}, "restart": {"truncated", "deleted"},
@@ -135,14 +140,14 @@ func TestLowDiskRefusesTriggersBeforeSegments(t *testing.T) {
 	revisions := newTraceGenerator(100).generateTraces(4)
 	for index, replica := range cluster.replicas {
 		replica.freeBytes.Store(7000)
-		waitUntil(t, "the leader has no capacity", func() bool { return !leader.HasCapacity() })
+		testutil.WaitUntil(t, "the leader has no capacity", func() bool { return !leader.HasCapacity() })
 		cluster.storeSegments(1, revisions[index])
 		replica.freeBytes.Store(testDiskBytes)
-		waitUntil(t, "the leader has capacity", leader.HasCapacity)
+		testutil.WaitUntil(t, "the leader has capacity", leader.HasCapacity)
 	}
 	for _, replica := range cluster.replicas[1:] {
 		replica.freeBytes.Store(900)
-		waitUntil(t, "the replica takes no segments", replica.shard.capacity.diskExhausted.Load)
+		testutil.WaitUntil(t, "the replica takes no segments", replica.shard.capacity.diskExhausted.Load)
 	}
 	if _, err := cluster.write(revisions[3]); err == nil {
 		t.Fatal("a write used the space that is reserved for the Raft log")
@@ -154,7 +159,7 @@ func TestLowDiskRefusesTriggersBeforeSegments(t *testing.T) {
 
 func TestMeasureDisk(t *testing.T) {
 	t.Parallel()
-	if usage, err := measureDisk(t.TempDir()); err != nil || usage.freeBytes <= 0 || usage.freeBytes > usage.totalBytes {
+	if usage, err := filesystem.GetUsage(t.TempDir()); err != nil || usage.FreeBytes <= 0 || usage.FreeBytes > usage.TotalBytes {
 		t.Errorf("usage=%+v err=%v, expected 0 < freeBytes <= totalBytes", usage, err)
 	}
 }

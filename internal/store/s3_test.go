@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/store/s3"
 	"github.com/dalmora-pay/retrace/internal/testserver"
@@ -25,7 +26,7 @@ func TestS3Conformance(t *testing.T) {
 	runConformanceSuite(t, backendFixture{config, func(replica *testReplica) (count int, size int64) {
 		options := minio.ListObjectsOptions{Prefix: "test/" + replica.shard.formatLogID() + "/", Recursive: true}
 		for object := range client.ListObjectsIter(t.Context(), testserver.S3Bucket, options) {
-			requireNoError(replica.cluster.t, object.Err)
+			require.NoError(replica.cluster.t, object.Err)
 			count, size = count+1, size+object.Size
 		}
 		return count, size

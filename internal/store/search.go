@@ -35,7 +35,7 @@ func (s *Shard) Search(ctx context.Context, query model.Query) ([]model.TraceHea
 	if !query.To.IsZero() {
 		search.after.AcceptedAtUnixMicro = query.To.UnixMicro()
 	}
-	if query.After != nil && compareCursors(search.after, *query.After) < 0 {
+	if query.After != nil && search.after.Compare(*query.After) < 0 {
 		search.after = *query.After
 	}
 	err := s.readIndexed(ctx, func(state *catalog.Catalog) error {
@@ -47,18 +47,6 @@ func (s *Shard) Search(ctx context.Context, query model.Query) ([]model.TraceHea
 		return nil, fmt.Errorf("search shard %s: %w", s.label, err)
 	}
 	return search.results, nil
-}
-
-// compareCursors is the order of results: newest first.
-func compareCursors(a, b model.Cursor) int {
-	if order := cmp.Compare(b.AcceptedAtUnixMicro, a.AcceptedAtUnixMicro); order != 0 {
-		return order
-	}
-	return bytes.Compare(b.TraceID[:], a.TraceID[:])
-}
-
-func getHeaderCursor(header *model.TraceHeader) model.Cursor {
-	return model.Cursor{AcceptedAtUnixMicro: header.AcceptedAtUnixMicro, TraceID: header.TraceID}
 }
 
 func getRowCursor(row table.Row) model.Cursor {
@@ -78,7 +66,7 @@ type searcher struct {
 // fitsPage reports whether a trace with this cursor is recent enough to be a result.
 func (s *searcher) fitsPage(cursor model.Cursor) bool {
 	return cursor.AcceptedAtUnixMicro >= s.minAcceptedAt &&
-		(len(s.results) < s.query.Limit || compareCursors(cursor, getHeaderCursor(&s.results[len(s.results)-1])) < 0)
+		(len(s.results) < s.query.Limit || cursor.Compare(s.results[len(s.results)-1].GetCursor()) < 0)
 }
 
 func (s *searcher) searchPacks(ctx context.Context, packs []catalog.Pack) error {
@@ -108,9 +96,9 @@ func (s *searcher) searchPack(ctx context.Context, pack catalog.Pack) error {
 		return err
 	}
 	rows = slices.DeleteFunc(rows, func(row table.Row) bool {
-		return int64(row.PageOffset) >= pack.Length || compareCursors(getRowCursor(row), s.after) <= 0 || !s.fitsPage(getRowCursor(row))
+		return int64(row.PageOffset) >= pack.Length || getRowCursor(row).Compare(s.after) <= 0 || !s.fitsPage(getRowCursor(row))
 	})
-	slices.SortFunc(rows, func(a, b table.Row) int { return compareCursors(getRowCursor(a), getRowCursor(b)) })
+	slices.SortFunc(rows, func(a, b table.Row) int { return getRowCursor(a).Compare(getRowCursor(b)) })
 	for _, row := range rows {
 		if !s.fitsPage(getRowCursor(row)) {
 			break
@@ -145,8 +133,8 @@ func (s *searcher) addIfLatest(ctx context.Context, id model.TraceID, position i
 			return nil
 		}
 	}
-	rank, _ := slices.BinarySearchFunc(s.results, getHeaderCursor(&header), func(result model.TraceHeader, cursor model.Cursor) int {
-		return compareCursors(getHeaderCursor(&result), cursor)
+	rank, _ := slices.BinarySearchFunc(s.results, header.GetCursor(), func(result model.TraceHeader, cursor model.Cursor) int {
+		return result.GetCursor().Compare(cursor)
 	})
 	s.results = slices.Insert(s.results, rank, header)
 	s.results = s.results[:min(len(s.results), s.query.Limit)]

@@ -17,6 +17,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/peerrpc"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
@@ -95,7 +96,7 @@ func (node *Node) OpenShard(shard int, directory, clusterID string, group Group)
 		return nil, fmt.Errorf("open store of shard %d: %w", shard, err)
 	}
 	s.mux.HandleFunc("GET /tables/{pack}", s.serveTable)
-	s.mux.HandleFunc("GET /disk-low", s.serveDiskLow)
+	s.mux.Handle("POST /disk-low", peerrpc.NewHandler(s.serveDiskLow))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.startMaintenance()
 	node.mutex.Lock()

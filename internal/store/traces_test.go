@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -95,7 +97,7 @@ func (c *testCluster) requireLookup(queried, stored []model.Revision) {
 	ids := listTraceIDs(queried)
 	for _, replica := range c.listRunningReplicas() {
 		actual, err := replica.shard.Lookup(c.t.Context(), ids, true)
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		for index, id := range ids {
 			if !reflect.DeepEqual(actual[index], expected[id]) {
 				c.t.Fatalf("%s returned %d revisions of trace %s that differ from the %d expected", replica.name, len(actual[index]), id, len(expected[id]))

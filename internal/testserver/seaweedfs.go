@@ -8,6 +8,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // The settings of the server that StartS3 runs.
@@ -41,8 +43,8 @@ func StartS3(t testing.TB) *minio.Client {
 	if err != nil {
 		t.Fatal(err)
 	}
-	WaitUntil(t, func() error { return client.MakeBucket(t.Context(), S3Bucket, minio.MakeBucketOptions{}) })
-	WaitUntil(t, func() error {
+	testutil.WaitForSuccess(t, func() error { return client.MakeBucket(t.Context(), S3Bucket, minio.MakeBucketOptions{}) })
+	testutil.WaitForSuccess(t, func() error {
 		// The server takes one write at once, and no further one until it has run for 15 s.
 		for range 2 {
 			if _, err := client.PutObject(t.Context(), S3Bucket, "probe", strings.NewReader("x"), 1, minio.PutObjectOptions{}); err != nil {

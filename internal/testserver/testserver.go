@@ -8,24 +8,9 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
-
-const waitTimeout = 2 * time.Minute
-
-// WaitUntil calls check until it returns nil. After two minutes it fails the test with the last error.
-func WaitUntil(t testing.TB, check func() error) {
-	t.Helper()
-	deadline := time.Now().Add(waitTimeout)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %s: %v", waitTimeout, err)
-		}
-		time.Sleep(10 * time.Millisecond)
-	}
-}
 
 // findFreePorts returns distinct loopback ports, in decimal.
 func findFreePorts(t testing.TB, count int) []string {

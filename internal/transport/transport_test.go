@@ -11,18 +11,13 @@ import (
 	"strings"
 	"testing"
 	"time"
-)
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/stretchr/testify/require"
+)
 
 func createCredentials(t *testing.T) string {
 	directory := t.TempDir()
-	requireNoError(t, CreateCertificates(directory, time.Hour))
+	require.NoError(t, CreateCertificates(directory, time.Hour))
 	return directory
 }
 
@@ -33,7 +28,7 @@ func newNetwork(t *testing.T, credentials string, role Role) *Network {
 		config.CredentialsDirectory = filepath.Join(credentials, string(role))
 	}
 	network, err := New(config, role)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(network.Close)
 	return network
 }
@@ -49,7 +44,7 @@ func startServer(t *testing.T, network *Network) (address string) {
 		}
 	})
 	listener, err := network.Listen("127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	server := network.NewServer(mux)
 	server.ErrorLog = log.New(io.Discard, "", 0)
 	go func() { _ = server.Serve(listener) }()
@@ -60,7 +55,7 @@ func startServer(t *testing.T, network *Network) (address string) {
 // getStatus returns 0 if the connection fails.
 func getStatus(t *testing.T, network *Network, address, hostHeader string) int {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+"/restricted", nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Host = hostHeader
 	response, err := network.Client().Do(request)
 	if err != nil {
@@ -77,10 +72,10 @@ func TestStreamCarriesBytesInBothDirections(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			stream, err := agent.DialStream(ctx, address, "/stream")
 			cancel() // The stream must outlive the context of its setup.
-			requireNoError(t, err)
+			require.NoError(t, err)
 			defer stream.Close()
 			_, err = io.WriteString(stream, " second")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			const expected = "first second"
 			if actual, err := io.ReadAll(io.LimitReader(stream, int64(len(expected)))); string(actual) != expected {
 				t.Errorf("read %q, %v; expected %q", actual, err, expected)
@@ -95,7 +90,7 @@ func TestStreamCarriesBytesInBothDirections(t *testing.T) {
 func TestDialStreamStopsWhenThePeerIsSilent(t *testing.T) {
 	network := newNetwork(t, "", RoleCoordinator)
 	listener, err := network.Listen("127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
@@ -151,7 +146,7 @@ func TestPlaintextIsRestrictedToLoopback(t *testing.T) {
 func TestCredentialsArePrivateAndNeverOverwritten(t *testing.T) {
 	credentials := createCredentials(t)
 	info, err := os.Stat(filepath.Join(credentials, "agent", keyFile))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if info.Mode().Perm() != 0o600 {
 		t.Errorf("key has mode %v, expected 0600", info.Mode())
 	}

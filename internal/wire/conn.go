@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/pacing"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 // Lane says how soon a message is written. All lanes except Bulk share one queue and keep their order.
@@ -46,7 +47,7 @@ type Conn struct {
 	socket net.Conn
 	reader *bufio.Reader
 
-	wake      chan struct{}
+	wake      wait.Signal
 	timer     *time.Timer
 	closed    chan struct{}
 	closeOnce sync.Once
@@ -68,7 +69,7 @@ func NewConn(socket net.Conn) *Conn {
 	conn := &Conn{
 		socket:    socket,
 		reader:    bufio.NewReaderSize(socket, readBufferBytes),
-		wake:      make(chan struct{}, 1),
+		wake:      wait.NewSignal(),
 		timer:     time.NewTimer(LazyDelay),
 		closed:    make(chan struct{}),
 		control:   make([]byte, frameHeaderBytes),
@@ -161,10 +162,7 @@ func (c *Conn) scheduleLocked(lane Lane) {
 		c.timer.Reset(delay)
 		return
 	}
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
+	c.wake.Notify()
 }
 
 func (c *Conn) runWriter() {

@@ -13,8 +13,11 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // upProcess is a running "retrace up" with the content of its cluster.json.
@@ -34,7 +37,7 @@ type describedNode struct {
 
 // startCommand runs a process until the test ends.
 func startCommand(t *testing.T, command *exec.Cmd) {
-	requireNoError(t, command.Start())
+	require.NoError(t, command.Start())
 	t.Cleanup(func() {
 		_ = command.Process.Signal(syscall.SIGTERM) // Both calls fail if the test has stopped the process.
 		_ = command.Wait()
@@ -44,12 +47,12 @@ func startCommand(t *testing.T, command *exec.Cmd) {
 // startUp writes the output of the command to the file "output" in directory.
 func startUp(t *testing.T, directory string, flags ...string) *upProcess {
 	output, err := os.Create(filepath.Join(directory, "output"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer output.Close()
 	up := &upProcess{command: exec.Command(retraceBinary, append([]string{"up", "--data-dir", directory}, flags...)...)}
 	up.command.Stdout, up.command.Stderr = output, t.Output()
 	startCommand(t, up.command)
-	waitUntil(t, func() error {
+	testutil.WaitForSuccess(t, func() error {
 		content, err := os.ReadFile(filepath.Join(directory, "cluster.json"))
 		return errors.Join(err, json.Unmarshal(content, up))
 	})
@@ -58,7 +61,7 @@ func startUp(t *testing.T, directory string, flags ...string) *upProcess {
 
 func reserveBasePort(t *testing.T) string {
 	ports, release, err := localcluster.ReservePorts(20)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(release)
 	return fmt.Sprint("--base-port=", ports[0])
 }
@@ -66,7 +69,7 @@ func reserveBasePort(t *testing.T) string {
 func waitUntilStopped(t *testing.T, nodes ...describedNode) {
 	t.Helper()
 	for _, node := range nodes {
-		waitUntil(t, func() error {
+		testutil.WaitForSuccess(t, func() error {
 			if err := client.New(node.APIURL+node.HTTPURL, "").CheckReady(t.Context()); !errors.Is(err, syscall.ECONNREFUSED) {
 				return fmt.Errorf("process %d is still listening", node.PID)
 			}
@@ -98,7 +101,7 @@ func TestDemoTraceIsReadableAfterAResume(t *testing.T) {
 	directory := t.TempDir()
 	up := startUp(t, directory, "--demo", "--agents=2", "--buffer-size=8MB", reserveBasePort(t))
 	url := " --url " + up.Coordinators[1].APIURL
-	waitUntil(t, func() error {
+	testutil.WaitForSuccess(t, func() error {
 		if output, _ := os.ReadFile(filepath.Join(directory, "output")); !strings.Contains(string(output), "complete (evidence: exact") {
 			return fmt.Errorf("the demo has shown no complete trace:\n%s", output)
 		}
@@ -119,7 +122,7 @@ func TestDemoTraceIsReadableAfterAResume(t *testing.T) {
 	checkFailure(t, "get abc"+url, "HTTP 404")
 	checkFailure(t, "up --data-dir "+directory, "another cluster")
 
-	requireNoError(t, errors.Join(up.command.Process.Signal(os.Interrupt), up.command.Wait()))
+	require.NoError(t, errors.Join(up.command.Process.Signal(os.Interrupt), up.command.Wait()))
 	waitUntilStopped(t, slices.Concat(up.Coordinators, up.Agents)...)
 	if _, err := os.Stat(up.Agents[0].BufferDirectory); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("the buffer directory remains: %v", err)
@@ -136,12 +139,12 @@ func TestDescribedCommandRestartsAnEmptiedNode(t *testing.T) {
 	t.Parallel()
 	up := startUp(t, t.TempDir(), "--agents=1", "--buffer-size=8MB", reserveBasePort(t))
 	for _, node := range []describedNode{up.Coordinators[0], up.Agents[0]} {
-		requireNoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
+		require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
 		waitUntilStopped(t, node)
-		requireNoError(t, errors.Join(os.RemoveAll(node.DataDirectory), os.RemoveAll(node.BufferDirectory)))
+		require.NoError(t, errors.Join(os.RemoveAll(node.DataDirectory), os.RemoveAll(node.BufferDirectory)))
 		startCommand(t, exec.Command(node.Command[0], node.Command[1:]...))
 		api := client.New(node.APIURL+node.HTTPURL, "")
-		waitUntil(t, func() error { return api.CheckReady(t.Context()) })
+		testutil.WaitForSuccess(t, func() error { return api.CheckReady(t.Context()) })
 	}
 }
 
@@ -152,16 +155,16 @@ func TestNodesDoNotOutliveAKilledLauncher(t *testing.T) {
 	}
 	directory := t.TempDir()
 	up := startUp(t, directory, "--agents=1", "--coordinators=1", "--buffer-size=8MB", reserveBasePort(t))
-	requireNoError(t, up.command.Process.Kill())
+	require.NoError(t, up.command.Process.Kill())
 	waitUntilStopped(t, up.Coordinators[0], up.Agents[0])
-	requireNoError(t, os.RemoveAll(up.Agents[0].BufferDirectory))
+	require.NoError(t, os.RemoveAll(up.Agents[0].BufferDirectory))
 }
 
 func TestUsageErrorsNameTheCause(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	configPath := filepath.Join(directory, "agent.yaml")
-	requireNoError(t, os.WriteFile(configPath, []byte("host: a\nbuffer-size: large\n"), 0o600))
+	require.NoError(t, os.WriteFile(configPath, []byte("host: a\nbuffer-size: large\n"), 0o600))
 	for commandLine, expected := range map[string]string{
 		"get":                       "usage: retrace get TRACE_ID",
 		"get xyz":                   "not hexadecimal",

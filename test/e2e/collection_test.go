@@ -15,8 +15,11 @@ import (
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 	"github.com/dalmora-pay/retrace/sdk"
 )
 
@@ -33,7 +36,7 @@ func startCollectionCluster(t *testing.T) *collectionCluster {
 		provider := sdk.NewProvider(sdk.WithSocketPath(agent.SocketPath), sdk.WithServiceName(fmt.Sprint("service-", index)),
 			sdk.WithErrorHandler(func(error) {})) // Tests kill agents.
 		t.Cleanup(func() { _ = provider.Shutdown(t.Context()) })
-		requireNoError(t, provider.WaitUntilConnected(newWaitContext(t)))
+		require.NoError(t, provider.WaitUntilConnected(newWaitContext(t)))
 		c.providers = append(c.providers, provider)
 	}
 	return c
@@ -42,7 +45,7 @@ func startCollectionCluster(t *testing.T) *collectionCluster {
 func writeNamedSpan(t *testing.T, visit *sdk.Visit, id client.TraceID, name string) {
 	t.Helper()
 	encoded, err := proto.Marshal(&tracepb.Span{TraceId: id[:], SpanId: []byte(rand.Text()[:8]), Name: name})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	visit.WriteSpan(encoded)
 }
 
@@ -77,7 +80,7 @@ func (c *collectionCluster) collectTrace(t *testing.T, id client.TraceID) *clien
 
 func (c *collectionCluster) waitForRevision(t *testing.T, id client.TraceID, revision int) (trace *client.Trace) {
 	t.Helper()
-	waitUntil(t, func() (err error) {
+	testutil.WaitForSuccess(t, func() (err error) {
 		if trace, err = c.Coordinators[0].Client.GetTrace(t.Context(), id); err == nil && trace.Revision < revision {
 			return fmt.Errorf("revision is %d, expected %d", trace.Revision, revision)
 		}
@@ -90,7 +93,7 @@ func (c *collectionCluster) waitForRevision(t *testing.T, id client.TraceID, rev
 func (c *collectionCluster) overwriteSpans(t *testing.T, hostIndex int) {
 	t.Helper()
 	start := time.Now()
-	waitUntil(t, func() error {
+	testutil.WaitForSuccess(t, func() error {
 		for range 1000 {
 			id := newTraceID()
 			visit := c.providers[hostIndex].StartRootVisit(id)
@@ -101,14 +104,14 @@ func (c *collectionCluster) overwriteSpans(t *testing.T, hostIndex int) {
 			writeNamedSpan(t, &visit, id, name)
 			visit.End()
 		}
-		requireNoError(t, c.providers[hostIndex].ForceFlush(newWaitContext(t)))
+		require.NoError(t, c.providers[hostIndex].ForceFlush(newWaitContext(t)))
 		var status struct {
 			HistorySeconds float64 `json:"history_s"`
 			Wrapped        bool    `json:"wrapped"`
 		}
 		elapsed := time.Since(start)
 		_, body := sendRequest(t, http.MethodGet, c.Agents[hostIndex].HTTPURL+"/api/v1/status", nil)
-		requireNoError(t, json.Unmarshal(body, &status))
+		require.NoError(t, json.Unmarshal(body, &status))
 		if !status.Wrapped || status.HistorySeconds+0.1 > elapsed.Seconds() {
 			return fmt.Errorf("agent status is %+v after %v", status, elapsed)
 		}
@@ -205,8 +208,8 @@ func TestHostBehindDeadHostIsCollected(t *testing.T) {
 	requireTrace(t, trace, client.StatusIncomplete, "front", "back")
 	requireOnlyMissingHost(t, trace, "agent-1", "unreachable")
 
-	requireNoError(t, cluster.Agents[1].Start())
-	requireNoError(t, localcluster.WaitUntilReady(newWaitContext(t), cluster.Agents[1]))
+	require.NoError(t, cluster.Agents[1].Start())
+	require.NoError(t, localcluster.WaitUntilReady(newWaitContext(t), cluster.Agents[1]))
 	requireTrace(t, cluster.collectTrace(t, id), client.StatusComplete, "front", "middle", "back")
 }
 
@@ -217,11 +220,11 @@ func TestLostBufferIsReported(t *testing.T) {
 	sendTraces(t, cluster.Agents[0], buildTraces(inferredID, "service-0", testSpan{name: "child", id: 2, parentID: 1}))
 	sendTraces(t, cluster.Agents[1], buildTraces(inferredID, "service-1", testSpan{name: "root", id: 1}))
 	agent := cluster.Agents[1]
-	requireNoError(t, cluster.providers[1].Shutdown(newWaitContext(t))) // It would pass its queue to the new agent.
+	require.NoError(t, cluster.providers[1].Shutdown(newWaitContext(t))) // It would pass its queue to the new agent.
 	agent.Kill()
-	requireNoError(t, os.RemoveAll(agent.BufferDirectory))
-	requireNoError(t, os.RemoveAll(agent.DataDirectory))
-	requireNoError(t, agent.Start())
+	require.NoError(t, os.RemoveAll(agent.BufferDirectory))
+	require.NoError(t, os.RemoveAll(agent.DataDirectory))
+	require.NoError(t, agent.Start())
 	triggerTrace(t, cluster.Agents[0], inferredID, "slow")
 
 	exact := cluster.collectTrace(t, exactID)
@@ -256,7 +259,7 @@ func TestLastPassSurvivesCoordinatorRestart(t *testing.T) {
 	first := cluster.collectTrace(t, id)
 	cluster.Coordinators[0].Kill()
 	sendTraces(t, cluster.Agents[1], buildTraces(id, "back", testSpan{name: "late", id: 2, parentID: 1}))
-	requireNoError(t, cluster.Coordinators[0].Start())
+	require.NoError(t, cluster.Coordinators[0].Start())
 	cluster.waitForRevision(t, id, first.Revision+1)
 	requireTrace(t, waitForTrace(t, cluster.Coordinators[0], id), client.StatusComplete, "root", "late")
 }

@@ -13,6 +13,8 @@ import (
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -49,11 +51,11 @@ func startExample(t *testing.T, commandLine []string, agent *localcluster.Node, 
 		"OTEL_EXPORTER_OTLP_ENDPOINT="+agent.HTTPURL, "OTEL_BSP_SCHEDULE_DELAY=100", "OTEL_NODE_RESOURCE_DETECTORS=env,host,os,process")
 	command.Stderr = os.Stderr
 	output, err := command.StdoutPipe()
-	requireNoError(t, err)
-	requireNoError(t, command.Start())
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context has killed it.
 	line, err := bufio.NewReader(output).ReadString('\n')
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return strings.TrimSpace(strings.TrimPrefix(line, "listening on"))
 }
 

@@ -8,14 +8,17 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // splitByRole returns the leader of shard 0 and the other coordinators.
 func splitByRole(t *testing.T, cluster *localcluster.Cluster) (leader *localcluster.Node, followers []*localcluster.Node) {
 	t.Helper()
-	waitUntil(t, func() error {
+	testutil.WaitForSuccess(t, func() error {
 		status, err := cluster.Coordinators[0].Client.GetStatus(t.Context())
 		if err != nil {
 			return err
@@ -42,7 +45,7 @@ func sendTwoHostRequest(t *testing.T, cluster *localcluster.Cluster) client.Trac
 func waitForZeroPins(t *testing.T, cluster *localcluster.Cluster) {
 	t.Helper()
 	for _, agent := range cluster.Agents {
-		waitUntil(t, func() error {
+		testutil.WaitForSuccess(t, func() error {
 			_, body := sendRequest(t, http.MethodGet, agent.HTTPURL+"/metrics", nil)
 			if !bytes.Contains(body, []byte("\nretrace_agent_pins 0\n")) {
 				return fmt.Errorf("%s still has pins", agent.Name)
@@ -97,7 +100,7 @@ func TestResumedLeaderServesNoStaleRead(t *testing.T) {
 	triggerTrace(t, cluster.Agents[0], earlierID, "slow")
 	leader.Pause()
 	heal, err := cluster.Partition(leader)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	triggerTrace(t, cluster.Agents[0], laterID, "slow")
 
 	leader.Resume()
@@ -119,7 +122,7 @@ func TestRefusedTriggerLeavesNoTraceAndNoPin(t *testing.T) {
 	triggerTrace(t, cluster.Agents[0], storedID, "slow")
 	waitForTrace(t, cluster.Coordinators[0], storedID)
 	var refusedID client.TraceID
-	waitUntil(t, func() error {
+	testutil.WaitForSuccess(t, func() error {
 		refusedID = sendTwoHostRequest(t, cluster)
 		if err := cluster.Agents[0].Client.Trigger(t.Context(), refusedID, "slow"); !client.HasStatus(err, http.StatusTooManyRequests) {
 			return errors.Join(errors.New("expected status 429 from a full store"), err)

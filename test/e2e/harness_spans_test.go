@@ -14,6 +14,8 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 )
@@ -60,7 +62,7 @@ func buildTraces(id client.TraceID, service string, spans ...testSpan) ptrace.Tr
 func sendTraces(t *testing.T, agent *localcluster.Node, traces ptrace.Traces) {
 	t.Helper()
 	body, err := new(ptrace.ProtoMarshaler).MarshalTraces(traces)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	status, response := sendRequest(t, http.MethodPost, agent.HTTPURL+"/v1/traces", body, "Content-Type", "application/x-protobuf")
 	if status != http.StatusOK {
 		t.Fatalf("export to %s: status %d: %s", agent.Name, status, response)
@@ -71,16 +73,16 @@ func sendTraces(t *testing.T, agent *localcluster.Node, traces ptrace.Traces) {
 func sendRequest(t *testing.T, method, url string, body []byte, headers ...string) (int, []byte) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(newWaitContext(t), method, url, bytes.NewReader(body))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Close = true // The node may have restarted since the last request.
 	for header := range slices.Chunk(headers, 2) {
 		request.Header.Set(header[0], header[1])
 	}
 	response, err := http.DefaultClient.Do(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return response.StatusCode, content
 }
 
@@ -88,7 +90,7 @@ func sendRequest(t *testing.T, method, url string, body []byte, headers ...strin
 func decodeSpans(t *testing.T, trace *client.Trace) ptrace.Traces {
 	t.Helper()
 	traces, err := new(ptrace.JSONUnmarshaler).UnmarshalTraces(fmt.Appendf(nil, `{"resourceSpans":%s}`, trace.ResourceSpans))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return traces
 }
 

@@ -11,16 +11,15 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/bytesize"
 	_ "github.com/dalmora-pay/retrace/internal/cli" // A change to the binary must invalidate cached test results.
 	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
-
-// waitTimeout is long enough for two busy cores. No test asserts speed.
-const waitTimeout = 2 * time.Minute
 
 // retraceBinary is set once, before any test runs.
 var retraceBinary string
@@ -43,13 +42,6 @@ func buildAndRunTests(m *testing.M) int {
 	return m.Run()
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startCluster runs a cluster until the test ends. Zero options select 3 coordinators and 2 agents of 16 MB.
 // A failed test prints the end of each node's log.
 func startCluster(t *testing.T, options localcluster.Options) *localcluster.Cluster {
@@ -64,7 +56,7 @@ func startCluster(t *testing.T, options localcluster.Options) *localcluster.Clus
 		options.HostNames = localcluster.GetHostNames(2)
 	}
 	cluster, err := localcluster.Start(newWaitContext(t), options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
 			for _, node := range slices.Concat(cluster.Coordinators, cluster.Agents) {
@@ -76,37 +68,25 @@ func startCluster(t *testing.T, options localcluster.Options) *localcluster.Clus
 	return cluster
 }
 
-// newWaitContext returns a context that ends after waitTimeout.
+// newWaitContext returns a context that ends after testutil.Timeout.
 func newWaitContext(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), testutil.Timeout)
 	t.Cleanup(cancel)
 	return ctx
-}
-
-// waitUntil polls until check returns nil. At the timeout it fails the test with the last error.
-func waitUntil(t *testing.T, check func() error) {
-	t.Helper()
-	deadline := time.Now().Add(waitTimeout)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			t.Fatalf("after %s: %v", waitTimeout, err)
-		}
-		time.Sleep(25 * time.Millisecond)
-	}
 }
 
 // triggerTrace repeats a trigger on an agent or a coordinator until it is accepted.
 func triggerTrace(t *testing.T, node *localcluster.Node, id client.TraceID, name string) {
 	t.Helper()
 	ctx := newWaitContext(t)
-	waitUntil(t, func() error { return node.Client.Trigger(ctx, id, name) })
+	testutil.WaitForSuccess(t, func() error { return node.Client.Trigger(ctx, id, name) })
 }
 
 // waitForTrace returns the trace once it exists and is finished.
 func waitForTrace(t *testing.T, coordinator *localcluster.Node, id client.TraceID) (trace *client.Trace) {
 	t.Helper()
 	ctx := newWaitContext(t)
-	waitUntil(t, func() (err error) {
+	testutil.WaitForSuccess(t, func() (err error) {
 		trace, err = coordinator.Client.WaitForTrace(ctx, id)
 		return err
 	})

@@ -16,6 +16,8 @@ import (
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/bytesize"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
@@ -49,7 +51,7 @@ func TestIngest(t *testing.T) {
 
 func encodeTraces(t *testing.T, traces ptrace.Traces) []byte {
 	body, err := new(ptrace.ProtoMarshaler).MarshalTraces(traces)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return body
 }
 
@@ -84,7 +86,7 @@ func addSpansByTrace(t *testing.T, spansByTrace map[client.TraceID][]string, tra
 				scope.Scope().CopyTo(singleScope.Scope())
 				span.CopyTo(singleScope.Spans().AppendEmpty())
 				document, err := new(ptrace.JSONMarshaler).MarshalTraces(single)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				id := client.TraceID(span.TraceID())
 				spansByTrace[id] = append(spansByTrace[id], string(document))
 			}
@@ -96,13 +98,13 @@ func checkSamplesAreUnaltered(t *testing.T, cluster *localcluster.Cluster) {
 	expected, actual := map[client.TraceID][]string{}, map[client.TraceID][]string{}
 	for index, name := range []string{"go-client.pb", "go-server.pb", "node-client.json", "node-server.pb"} {
 		body, err := os.ReadFile(filepath.Join("../../testdata/otlp-samples", name))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		contentType, unmarshal := protobufContentType, new(ptrace.ProtoUnmarshaler).UnmarshalTraces
 		if filepath.Ext(name) == ".json" {
 			contentType, unmarshal = "application/json", new(ptrace.JSONUnmarshaler).UnmarshalTraces
 		}
 		traces, err := unmarshal(body)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		addSpansByTrace(t, expected, traces)
 		requireExportStatus(t, cluster.Agents[index], http.StatusOK, body, contentType, "")
 	}
@@ -131,7 +133,7 @@ func checkTraceIDForms(t *testing.T, cluster *localcluster.Cluster) {
 			t.Fatalf("trigger: status %d: %s", status, response)
 		}
 		id, err := client.ParseTraceID(exported)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireTrace(t, waitForTrace(t, cluster.Coordinators[0], id), client.StatusComplete, "root")
 	}
 }
@@ -153,10 +155,10 @@ func checkLargeBatch(t *testing.T, cluster *localcluster.Cluster) {
 	}
 	requireExportStatus(t, cluster.Agents[4], http.StatusOK, compressWithGzip(newBatch(1)), protobufContentType, "gzip")
 	exporter, err := otlpclient.New("grpc://"+cluster.Agents[5].GRPCAddress, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer exporter.Close()
 	_, err = exporter.Send(newWaitContext(t), newBatch(1+spansPerBatch))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	triggerTrace(t, cluster.Agents[4], id, "large")
 	if trace := waitForTrace(t, cluster.Coordinators[0], id); trace.Status != client.StatusComplete || decodeSpans(t, trace).SpanCount() != 2*spansPerBatch {
 		t.Errorf("trace is %s with hosts %+v and missing hosts %+v", trace.Status, trace.Hosts, trace.Missing)

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/testutil"
@@ -21,10 +23,10 @@ func findOpenTelemetryTool(t *testing.T, name string) string {
 // startCollector runs a Collector whose OTLP exporter has default settings, and returns its OTLP/gRPC address.
 func startCollector(t *testing.T, binary, destination string) string {
 	ports, release, err := localcluster.ReservePorts(1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(release)
 	address, configPath := fmt.Sprint("127.0.0.1:", ports[0]), filepath.Join(t.TempDir(), "collector.yaml")
-	requireNoError(t, os.WriteFile(configPath, fmt.Appendf(nil, `
+	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil, `
 receivers: {otlp: {protocols: {grpc: {endpoint: %q}}}}
 exporters: {otlp_grpc: {endpoint: %q, tls: {insecure: true}}}
 service:
@@ -33,9 +35,9 @@ service:
 `, address, destination), 0o600))
 	collector := exec.CommandContext(t.Context(), binary, "--config", configPath)
 	collector.Stderr = t.Output()
-	requireNoError(t, collector.Start())
+	require.NoError(t, collector.Start())
 	t.Cleanup(func() { _ = collector.Wait() }) // The end of the test's context kills it.
-	waitUntil(t, func() error {
+	testutil.WaitForSuccess(t, func() error {
 		connection, err := net.Dial("tcp", address)
 		if err != nil {
 			return err
@@ -67,7 +69,7 @@ func TestTelemetrygenAndCollector(t *testing.T) {
 	}
 	for service := range routes {
 		var page client.Page
-		waitUntil(t, func() (err error) {
+		testutil.WaitForSuccess(t, func() (err error) {
 			page, err = coordinator.Client.ListTraces(t.Context(), client.Query{Service: service, Status: client.StatusComplete})
 			if err == nil && len(page.Traces) != traceCount {
 				err = fmt.Errorf("%s: expected %d complete traces, actual %d", service, traceCount, len(page.Traces))

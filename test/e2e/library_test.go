@@ -22,9 +22,12 @@ import (
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	oteltrace "go.opentelemetry.io/otel/trace"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/demo"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 	"github.com/dalmora-pay/retrace/sdk"
 	"github.com/dalmora-pay/retrace/sdk/retracehttp"
 )
@@ -32,7 +35,7 @@ import (
 func connectLibrary(t *testing.T, agent *localcluster.Node, options ...sdk.Option) *sdk.Provider {
 	provider := sdk.NewProvider(append(options, sdk.WithSocketPath(agent.SocketPath), sdk.WithServiceName("service-on-"+agent.Host))...)
 	t.Cleanup(func() { _ = provider.Shutdown(t.Context()) })
-	requireNoError(t, provider.WaitUntilConnected(newWaitContext(t)))
+	require.NoError(t, provider.WaitUntilConnected(newWaitContext(t)))
 	return provider
 }
 
@@ -47,10 +50,10 @@ func sendTracedRequest(t *testing.T, provider oteltrace.TracerProvider, transpor
 	ctx, root := provider.Tracer("test").Start(t.Context(), "root")
 	defer root.End()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, destination.String(), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	response, err := transport.RoundTrip(request)
-	requireNoError(t, err)
-	requireNoError(t, response.Body.Close())
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
 	return client.TraceID(root.SpanContext().TraceID())
 }
 
@@ -59,10 +62,10 @@ func TestStockGoSDKOnDifferentAgentsGivesCompleteTrace(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{HostNames: localcluster.GetHostNames(4)})
 	startSDK := func(service string, exportClient otlptrace.Client) (*sdktrace.TracerProvider, []otelhttp.Option) {
 		exporter, err := otlptrace.New(t.Context(), exportClient)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		provider := sdktrace.NewTracerProvider(sdktrace.WithBatcher(exporter, sdktrace.WithBatchTimeout(time.Second)),
 			sdktrace.WithResource(resource.NewSchemaless(attribute.String("service.name", service))))
-		t.Cleanup(func() { requireNoError(t, provider.Shutdown(context.Background())) })
+		t.Cleanup(func() { require.NoError(t, provider.Shutdown(context.Background())) })
 		return provider, []otelhttp.Option{otelhttp.WithTracerProvider(provider), otelhttp.WithPropagators(propagation.TraceContext{})}
 	}
 	checkout, checkoutOptions := startSDK("checkout", otlptracegrpc.NewClient(otlptracegrpc.WithEndpoint(cluster.Agents[0].GRPCAddress), otlptracegrpc.WithInsecure()))
@@ -109,7 +112,7 @@ func TestDemoTracesAreExactAndNeedNoBroadcast(t *testing.T) {
 	for _, agent := range cluster.Agents {
 		options.SocketPaths = append(options.SocketPaths, agent.SocketPath)
 	}
-	requireNoError(t, demo.Run(ctx, options))
+	require.NoError(t, demo.Run(ctx, options))
 	if len(expectedSpanCounts) > 0 {
 		t.Fatalf("no trace without a broadcast had these spans: %v", expectedSpanCounts)
 	}
@@ -150,8 +153,8 @@ func TestLibraryLosesNothingWhileAgentIsDown(t *testing.T) {
 	provider := connectLibrary(t, agent)
 	agent.Kill()
 	ctx, id := recordLargeTrace(t, provider, 3)
-	requireNoError(t, agent.Start())
-	waitUntil(t, func() error { return provider.Trigger(ctx, "slow") })
+	require.NoError(t, agent.Start())
+	testutil.WaitForSuccess(t, func() error { return provider.Trigger(ctx, "slow") })
 	requireCompleteOnHosts(t, waitForTrace(t, cluster.Coordinators[0], id), "exact", map[string]int{"agent-0": 4})
 }
 

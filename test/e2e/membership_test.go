@@ -9,8 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // membershipWorkload triggers traces while a test waits for a membership change, and remembers the accepted ones.
@@ -24,7 +27,7 @@ type membershipWorkload struct {
 func (w *membershipWorkload) runUntil(check func() error) {
 	w.t.Helper()
 	ctx := newWaitContext(w.t)
-	waitUntil(w.t, func() error {
+	testutil.WaitForSuccess(w.t, func() error {
 		id := newTraceID()
 		sendTraces(w.t, w.agent, buildTraces(id, "checkout", testSpan{name: id.String(), id: 1}))
 		if err := w.agent.Client.Trigger(ctx, id, "membership"); err != nil {
@@ -45,7 +48,7 @@ func (w *membershipWorkload) triggerTraces(count int) {
 // verifyTraces checks that each coordinator becomes ready and serves every accepted trace.
 func (w *membershipWorkload) verifyTraces(coordinators ...*localcluster.Node) {
 	w.t.Helper()
-	requireNoError(w.t, localcluster.WaitUntilReady(newWaitContext(w.t), coordinators...))
+	require.NoError(w.t, localcluster.WaitUntilReady(newWaitContext(w.t), coordinators...))
 	for _, coordinator := range coordinators {
 		for _, id := range w.acceptedIDs {
 			requireTrace(w.t, waitForTrace(w.t, coordinator, id), client.StatusComplete, id.String())
@@ -60,7 +63,7 @@ func runAdminCommand(t *testing.T, coordinator *localcluster.Node, arguments ...
 func requireAdminSuccess(t *testing.T, coordinator *localcluster.Node, arguments ...string) string {
 	t.Helper()
 	output, err := runAdminCommand(t, coordinator, arguments...)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return output
 }
 
@@ -84,11 +87,11 @@ func checkUnreadyReason(t *testing.T, coordinator *localcluster.Node, expected s
 func restartWithEmptyDisk(t *testing.T, coordinators ...*localcluster.Node) {
 	for _, coordinator := range coordinators {
 		coordinator.Kill()
-		requireNoError(t, os.RemoveAll(coordinator.DataDirectory))
-		requireNoError(t, os.RemoveAll(coordinator.MarkDirectory))
+		require.NoError(t, os.RemoveAll(coordinator.DataDirectory))
+		require.NoError(t, os.RemoveAll(coordinator.MarkDirectory))
 	}
 	for _, coordinator := range coordinators {
-		requireNoError(t, coordinator.Start())
+		require.NoError(t, coordinator.Start())
 	}
 }
 
@@ -135,13 +138,13 @@ func TestForceRecoveryAfterPowerLossWithOneNodeLost(t *testing.T) {
 	workload.triggerTraces(20) // These are still pending.
 	for _, node := range cluster.Coordinators {
 		node.Kill()
-		requireNoError(t, os.RemoveAll(node.MarkDirectory))
+		require.NoError(t, os.RemoveAll(node.MarkDirectory))
 	}
 	for _, node := range survivors {
-		requireNoError(t, node.Start())
+		require.NoError(t, node.Start())
 	}
 	for _, node := range survivors {
-		waitUntil(t, func() error { return checkUnreadyReason(t, node, "no answer from coordinator-0;") })
+		testutil.WaitForSuccess(t, func() error { return checkUnreadyReason(t, node, "no answer from coordinator-0;") })
 	}
 	if output := requireAdminSuccess(t, survivors[0], "force-recovery"); strings.Count(output, "adopted") != 4 {
 		t.Errorf("expected 4 adopted groups, actual:\n%s", output)
@@ -157,7 +160,7 @@ func TestForceRecoveryAfterLossOfTwoDisks(t *testing.T) {
 	workload.verifyTraces(survivor)
 	restartWithEmptyDisk(t, cluster.Coordinators[:2]...)
 	for _, node := range cluster.Coordinators[:2] {
-		waitUntil(t, func() error { return checkUnreadyReason(t, node, "has no log") })
+		testutil.WaitForSuccess(t, func() error { return checkUnreadyReason(t, node, "has no log") })
 	}
 	requireAdminError(t, cluster.Coordinators[0], "already initialized", "init")
 	requireAdminError(t, survivor, "--accept-data-loss", "force-recovery")
@@ -174,7 +177,7 @@ func TestDecommissionedHostLeavesRegistry(t *testing.T) {
 	admin, retired := cluster.Coordinators[1], cluster.Agents[1]
 	requireAdminError(t, admin, "stop it first", "decommission", retired.Name)
 	retired.Kill()
-	waitUntil(t, func() error {
+	testutil.WaitForSuccess(t, func() error {
 		_, err := runAdminCommand(t, admin, "decommission", retired.Name)
 		return err
 	})

@@ -16,14 +16,17 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	"go.opentelemetry.io/otel/codes"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 	"github.com/dalmora-pay/retrace/sdk"
 )
 
 // writeRules writes one rule on each line, from line 2 on.
 func writeRules(t *testing.T, path string, rules ...string) {
-	requireNoError(t, os.WriteFile(path, []byte("rules:\n- "+strings.Join(rules, "\n- ")), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("rules:\n- "+strings.Join(rules, "\n- ")), 0o600))
 }
 
 func requireTriggerName(t *testing.T, cluster *localcluster.Cluster, id client.TraceID, expectedName string, expectedSpans ...string) {
@@ -68,11 +71,11 @@ func checkRuleOnBothInputs(t *testing.T, cluster *localcluster.Cluster) {
 	sendTraces(t, cluster.Agents[1], buildTraces(failedID, "ledger", testSpan{name: "debit", id: 2, parentID: 1}))
 
 	provider := sdk.NewProvider(sdk.WithSocketPath(agent.SocketPath), sdk.WithServiceName("shop"))
-	requireNoError(t, provider.WaitUntilConnected(newWaitContext(t)))
+	require.NoError(t, provider.WaitUntilConnected(newWaitContext(t)))
 	_, span := provider.Tracer("test").Start(t.Context(), "pay")
 	span.SetStatus(codes.Error, "declined")
 	span.End()
-	requireNoError(t, provider.Shutdown(newWaitContext(t)))
+	require.NoError(t, provider.Shutdown(newWaitContext(t)))
 
 	requireTriggerName(t, cluster, client.TraceID(span.SpanContext().TraceID()), "failed", "pay")
 	requireTriggerName(t, cluster, failedID, "failed", "pay", "debit")
@@ -112,8 +115,8 @@ func checkRuleReload(t *testing.T, cluster *localcluster.Cluster, path string) {
 	failedID := sendFailedSpan(t, agent, "pay")
 
 	writeRules(t, path, "{name: reloaded, operation: after reload, trace_id_ratio: 1}")
-	requireNoError(t, syscall.Kill(agent.GetPID(), syscall.SIGHUP))
-	waitUntil(t, func() error {
+	require.NoError(t, syscall.Kill(agent.GetPID(), syscall.SIGHUP))
+	testutil.WaitForSuccess(t, func() error {
 		if _, status := sendRequest(t, http.MethodGet, agent.HTTPURL+"/api/v1/status", nil); !bytes.Contains(status, []byte(`"rule_count":1`)) {
 			return fmt.Errorf("rules are not reloaded: %s", status)
 		}
@@ -140,13 +143,13 @@ func TestRedactionCoversStoreSearchAndForwarding(t *testing.T) {
 	})
 	id, coordinator := newTraceID(), cluster.Coordinators[0]
 	sendTraces(t, cluster.Agents[0], buildTraces(id, "shop", testSpan{name: "GET /sk_live_abc", id: 1, customize: func(span ptrace.Span) {
-		requireNoError(t, span.Attributes().FromRaw(secrets))
+		require.NoError(t, span.Attributes().FromRaw(secrets))
 	}}))
 	triggerTrace(t, cluster.Agents[0], id, "slow")
 	trace := waitForTrace(t, coordinator, id)
 	requireTrace(t, trace, client.StatusComplete, "GET /[REDACTED]")
 	outputs := map[string][]byte{"trace": trace.ResourceSpans}
-	waitUntil(t, func() error {
+	testutil.WaitForSuccess(t, func() error {
 		_, outputs["search"] = sendRequest(t, http.MethodGet, coordinator.APIURL+"/api/v1/traces", nil)
 		if len(forwarded) == 0 || !bytes.Contains(outputs["search"], []byte(id.String())) {
 			return fmt.Errorf("%d forwarded requests, search result %s", len(forwarded), outputs["search"])

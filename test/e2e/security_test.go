@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/transport"
@@ -43,10 +45,10 @@ func TestClusterWithMutualTLSAndTokens(t *testing.T) {
 
 func checkAgentCertificateIsRestricted(t *testing.T, credentials string, coordinator *localcluster.Node) {
 	network, err := transport.New(transport.Config{CredentialsDirectory: filepath.Join(credentials, "agent")}, transport.RoleAgent)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer network.Close()
 	response, err := network.Client().Get("http://" + coordinator.ClusterAddress + "/")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusForbidden {
 		t.Errorf("an agent certificate got status %d from the cluster listener, expected 403", response.StatusCode)

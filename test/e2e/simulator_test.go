@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/sim/command"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
@@ -35,7 +37,7 @@ func requireSimulatorReport(t *testing.T, arguments ...string) *report.Report {
 	path := filepath.Join(t.TempDir(), "report.json")
 	runErr := runSimulator(t, append(arguments, "--report", path)...)
 	actual, err := report.ReadReport(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual.ViolationCount != 0 || actual.Valid != (runErr == nil) {
 		t.Fatalf("valid %t, error %v, violations %+v", actual.Valid, runErr, actual.Violations)
 	}
@@ -50,7 +52,7 @@ func requireSimulatorReport(t *testing.T, arguments ...string) *report.Report {
 func requireSmokeComplete(t *testing.T, actual *report.Report) {
 	t.Helper()
 	smoke, err := scenario.Load(smokeScenario, actual.Overrides)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var total report.Counts
 	for name, trigger := range actual.Triggers {
 		total.Merge(&trigger.Counts)

@@ -14,10 +14,13 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/testserver"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // storeOneSpanTraces returns the IDs of count finished traces, each with one span named "charge".
@@ -41,7 +44,7 @@ func TestCorruptPackIsReadFromPeerAndRepaired(t *testing.T) {
 	id, damaged := storeOneSpanTraces(t, cluster, 1)[0], cluster.Coordinators[0]
 	var packPath string
 	var expected []byte
-	waitUntil(t, func() error {
+	testutil.WaitForSuccess(t, func() error {
 		_ = filepath.WalkDir(damaged.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
 			if filepath.Ext(path) == ".pack" {
 				packPath = path
@@ -53,10 +56,10 @@ func TestCorruptPackIsReadFromPeerAndRepaired(t *testing.T) {
 		}
 		return nil
 	})
-	requireNoError(t, os.WriteFile(packPath, make([]byte, len(expected)), 0o600))
+	require.NoError(t, os.WriteFile(packPath, make([]byte, len(expected)), 0o600))
 
 	requireTrace(t, waitForTrace(t, damaged, id), client.StatusComplete, "charge")
-	waitUntil(t, func() error {
+	testutil.WaitForSuccess(t, func() error {
 		if actual, _ := os.ReadFile(packPath); !bytes.HasPrefix(actual, expected) {
 			return fmt.Errorf("%s is not repaired", packPath)
 		}
@@ -68,7 +71,7 @@ func TestSizeCapRefusesTriggersUntilTracesExpire(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Options{Shards: 1, CoordinatorFlags: []string{"--max-shard-size=1", "--min-retention=8s"}})
 	id, coordinator := storeOneSpanTraces(t, cluster, 1)[0], cluster.Coordinators[0]
-	waitUntil(t, func() error {
+	testutil.WaitForSuccess(t, func() error {
 		body := fmt.Appendf(nil, `{"trace_id": "%s", "name": "slow"}`, newTraceID())
 		status, response := sendRequest(t, http.MethodPost, coordinator.APIURL+"/api/v1/triggers", body, "Content-Type", "application/json")
 		if status != http.StatusTooManyRequests || !bytes.Contains(response, []byte("storage_full")) {
@@ -77,7 +80,7 @@ func TestSizeCapRefusesTriggersUntilTracesExpire(t *testing.T) {
 		return nil
 	})
 	triggerTrace(t, coordinator, newTraceID(), "slow")
-	waitUntil(t, func() error {
+	testutil.WaitForSuccess(t, func() error {
 		if status, _ := sendRequest(t, http.MethodGet, coordinator.APIURL+"/api/v1/traces/"+id.String(), nil); status != http.StatusNotFound {
 			return fmt.Errorf("expired trace has status %d, expected 404", status)
 		}
@@ -102,7 +105,7 @@ func TestExportSurvivesOutageAndFailover(t *testing.T) {
 	ids := storeOneSpanTraces(t, cluster, 40)
 	cluster.Coordinators[0].Kill()
 	isUp.Store(true)
-	waitUntil(t, func() error {
+	testutil.WaitForSuccess(t, func() error {
 		for _, id := range ids {
 			if _, found := received.Load(id); !found {
 				return fmt.Errorf("trace %s is not exported", id)
@@ -124,7 +127,7 @@ func TestS3StoreServesTracesAfterRestartOfAllCoordinators(t *testing.T) {
 		coordinator.Kill()
 	}
 	for _, coordinator := range cluster.Coordinators[1:] {
-		requireNoError(t, coordinator.Start())
+		require.NoError(t, coordinator.Start())
 	}
 	for _, id := range ids {
 		requireTrace(t, waitForTrace(t, cluster.Coordinators[1], id), client.StatusComplete, "charge")

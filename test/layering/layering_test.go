@@ -2,6 +2,7 @@
 package layering
 
 import (
+	"fmt"
 	"go/parser"
 	"go/token"
 	"io/fs"
@@ -45,7 +46,9 @@ func TestImportsPointDownward(t *testing.T) {
 			return err
 		}
 		importer := getComponent(path)
-		require.Contains(t, rowIndexes, importer, "docs/architecture.md must list the package of %s", path)
+		if _, isListed := rowIndexes[importer]; !isListed {
+			return fmt.Errorf("the table in docs/architecture.md does not list %q", importer)
+		}
 		file, err := parser.ParseFile(token.NewFileSet(), filepath.Join(rootPath, path), nil, parser.ImportsOnly)
 		require.NoError(t, err)
 		for _, spec := range file.Imports {

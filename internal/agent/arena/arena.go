@@ -14,6 +14,7 @@ import (
 	"unsafe"
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+	"github.com/dalmora-pay/retrace/internal/checksum"
 )
 
 const (
@@ -106,7 +107,7 @@ func countUnits(contentBytes int) int {
 }
 
 func (h *extentHeader) computeChecksum(reference Reference, content []byte) uint32 {
-	return mapped.Checksum(uint32(reference)*31+uint32(h.next), content)
+	return checksum.ComputeWithSeed(uint32(reference)*31+uint32(h.next), content)
 }
 
 func (reference Reference) getUnit() int { return int(reference&^spillBit) - 1 }

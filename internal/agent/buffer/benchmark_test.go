@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -43,7 +45,7 @@ func newTraffic(b *testing.B, shape trafficShape, sizeBytes int64, compression C
 	load.spanStride = uint64(visitDuration/load.visitInterval) / uint64(shape.spansPerVisit)
 	parsed, err := scenario.Parse(fmt.Appendf(nil, "{duration_s: 1, payload: %s, fleet: {hosts: 1}, background: {spans_per_visit: %d, span_bytes: %d}}",
 		shape.payload, shape.spansPerVisit, shape.spanBytes), nil)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	generator := workload.New(parsed)
 	background, encoder := generator.NewBackground(0), generator.NewSpanEncoder(time.Unix(1_800_000_000, 0))
 	for index := range 509 {

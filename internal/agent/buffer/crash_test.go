@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
@@ -30,9 +32,9 @@ func makeCrashSpans(number uint64) [][]byte {
 // mapProgress maps the number of the first trace that the writer has not finished.
 func mapProgress(t *testing.T, directory string) (*mapped.File, *uint64) {
 	file, err := mapped.Open(directory, "progress")
-	requireNoError(t, err)
-	requireNoError(t, file.Truncate(8))
-	requireNoError(t, file.Map(8))
+	require.NoError(t, err)
+	require.NoError(t, file.Truncate(8))
+	require.NoError(t, file.Map(8))
 	return file, mapped.View[uint64](file.Data)
 }
 
@@ -61,13 +63,13 @@ func killWriter(t *testing.T, directory string, lineCount int, delay time.Durati
 	command := exec.Command(os.Args[0], "-test.run=^TestRecoveryAfterSIGKILL$")
 	command.Env, command.Stderr = append(os.Environ(), crashDirectoryVariable+"="+directory), os.Stderr
 	output, err := command.StdoutPipe()
-	requireNoError(t, err)
-	requireNoError(t, command.Start())
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
 	for lines := bufio.NewScanner(output); lineCount > 0 && lines.Scan(); {
 		lineCount--
 	}
 	time.Sleep(delay)
-	requireNoError(t, command.Process.Kill())
+	require.NoError(t, command.Process.Kill())
 	if err := command.Wait(); command.ProcessState.Exited() {
 		t.Fatalf("writer exited before it was killed: %v", err)
 	}
@@ -89,7 +91,7 @@ func TestRecoveryAfterSIGKILL(t *testing.T) {
 		requireEqual(t, "incarnation", incarnation, f.Incarnation())
 		file, progress := mapProgress(t, directory)
 		finishedCount := *progress
-		requireNoError(t, file.Close())
+		require.NoError(t, file.Close())
 
 		for number := finishedCount - min(finishedCount, pinLifetime-1); number < finishedCount; number++ {
 			if number%pinnedTraceStride == 0 {

@@ -15,6 +15,8 @@ import (
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/block"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
@@ -52,7 +54,7 @@ func newFixture(t testing.TB, changes ...func(*Options)) *fixture {
 func (f *fixture) openBuffer(options Options) {
 	f.t.Helper()
 	opened, err := Open(options)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	f.Buffer, f.now = opened, time.Now()
 	f.SetTime(f.now)
 }
@@ -61,7 +63,7 @@ func (f *fixture) openBuffer(options Options) {
 func (f *fixture) restartBuffer(whileClosed ...func()) {
 	f.t.Helper()
 	f.SetTime(time.Now()) // An agent sets the time before each write. A test may have run long without doing so.
-	requireNoError(f.t, f.Close())
+	require.NoError(f.t, f.Close())
 	for _, run := range whileClosed {
 		run()
 	}
@@ -71,13 +73,6 @@ func (f *fixture) restartBuffer(whileClosed ...func()) {
 func (f *fixture) advanceTime(duration time.Duration) {
 	f.now = f.now.Add(duration)
 	f.SetTime(f.now)
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func requireEqual[T any](t testing.TB, name string, expected, actual T) {
@@ -96,7 +91,7 @@ func requireSpans(t testing.TB, expected [][]byte, data []byte) {
 
 func decodeSpans(t testing.TB, data []byte) (spans [][]byte) {
 	t.Helper()
-	requireNoError(t, new(block.Decoder).ForEachSpan(data, func(_ *otlp.Source, span []byte) error {
+	require.NoError(t, new(block.Decoder).ForEachSpan(data, func(_ *otlp.Source, span []byte) error {
 		spans = append(spans, slices.Clone(span))
 		return nil
 	}))

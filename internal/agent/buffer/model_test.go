@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/block"
@@ -72,7 +73,7 @@ func (run *modelRun) writeVisit(trace *modelTrace) {
 func (run *modelRun) receiveReport(report *model.Report) {
 	trace := run.byID[report.TraceID]
 	previousIndex := -1
-	requireNoError(run.t, new(block.Decoder).ForEachSpan(report.Data, func(source *otlp.Source, span []byte) error {
+	require.NoError(run.t, new(block.Decoder).ForEachSpan(report.Data, func(source *otlp.Source, span []byte) error {
 		hash := hashSpan(source, span)
 		index := slices.IndexFunc(trace.spans, func(written modelSpan) bool { return written.hash == hash })
 		if index <= previousIndex {

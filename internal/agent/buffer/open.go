@@ -15,6 +15,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/pin"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
+	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -47,7 +48,7 @@ type header struct {
 	losses           summary.LossLog
 }
 
-func (i *identity) computeChecksum() uint32 { return mapped.Checksum(0, mapped.ViewBytes(i)) }
+func (i *identity) computeChecksum() uint32 { return checksum.ComputeWithSeed(0, mapped.ViewBytes(i)) }
 
 // Open locks and maps the buffer in options.Directory. If it can verify the content that an earlier process left, it
 // keeps that and records the downtime as a loss of OTLP input. Otherwise it starts a new incarnation and records that

@@ -12,6 +12,8 @@ import (
 	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
@@ -196,7 +198,7 @@ func TestRefusalKeepsLateSpanOfFinishedTrace(t *testing.T) {
 
 func (f *fixture) getSpillFileBytes() int64 {
 	info, err := os.Stat(filepath.Join(f.options.SpillDirectory, spillFileName))
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return info.Size()
 }
 

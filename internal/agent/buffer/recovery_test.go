@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
@@ -109,9 +111,9 @@ func TestLostOrRestoredFilesStartNewIncarnation(t *testing.T) {
 			f := newFixture(t)
 			incarnation, path := f.Incarnation(), filepath.Join(f.options.Directory, bufferFileName)
 			backup := bytes.Clone(f.file.Data)
-			requireNoError(t, os.WriteFile(path+".copy", backup, 0o600))
+			require.NoError(t, os.WriteFile(path+".copy", backup, 0o600))
 			f.populateAllTiers()
-			f.restartBuffer(func() { requireNoError(t, change(f.options, path, backup)) })
+			f.restartBuffer(func() { require.NoError(t, change(f.options, path, backup)) })
 			f.requireNewIncarnation(incarnation)
 		})
 	}
@@ -121,7 +123,7 @@ func TestReleaseForEarlierIncarnationIsIgnored(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
 	f.addVisit(id, 1, 1, 100)
 	earlier := f.pinTrace(id)
-	f.restartBuffer(func() { requireNoError(t, os.RemoveAll(f.options.Directory)) })
+	f.restartBuffer(func() { require.NoError(t, os.RemoveAll(f.options.Directory)) })
 	f.addVisit(id, 2, 1, 100)
 	f.pinTrace(id)
 	f.releaseReport(earlier, true)
@@ -132,7 +134,7 @@ func TestLostSpillFileWithoutSpilledPinsCostsNothing(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
 	expected := f.addVisit(id, 1, 2, 100)
 	f.pinTrace(id)
-	f.restartBuffer(func() { requireNoError(t, os.RemoveAll(f.options.SpillDirectory)) })
+	f.restartBuffer(func() { require.NoError(t, os.RemoveAll(f.options.SpillDirectory)) })
 	requireSpans(t, expected, f.pinTrace(id).Data)
 }
 

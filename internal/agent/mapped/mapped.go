@@ -7,7 +7,6 @@ package mapped
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"os"
 	"path/filepath"
 	"time"
@@ -109,11 +108,6 @@ func (m Metadata) MayBeRestored(inode uint64, lastUse time.Time) bool {
 //
 //go:noinline
 func Commit[Word uint32 | uint64](word *Word, value Word) { *word = value }
-
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-
-// Checksum returns the CRC-32C of data. A seed that depends on the location also detects stale and misplaced data.
-func Checksum(seed uint32, data []byte) uint32 { return crc32.Update(seed, castagnoliTable, data) }
 
 // View interprets the start of data as a T, which must contain no pointers. data must be aligned for T.
 func View[T any](data []byte) *T {

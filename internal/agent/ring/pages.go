@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+	"github.com/dalmora-pay/retrace/internal/checksum"
 )
 
 const (
@@ -112,7 +113,7 @@ func (l *pagedLog) setWatch(position uint64, watch Watch) {
 func encodeFrameHeader(position uint64, kind frameKind, watch Watch, body []byte) (header [frameHeaderBytes]byte) {
 	descriptor := uint32(len(body))<<2 | uint32(kind)
 	binary.LittleEndian.PutUint32(header[:], descriptor)
-	binary.LittleEndian.PutUint32(header[4:], mapped.Checksum(uint32(position)^descriptor, body))
+	binary.LittleEndian.PutUint32(header[4:], checksum.ComputeWithSeed(uint32(position)^descriptor, body))
 	header[frameWatchOffset] = byte(watch)
 	return header
 }

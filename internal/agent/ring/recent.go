@@ -7,6 +7,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
+	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -59,7 +60,7 @@ func (h *recordHeader) getBytes() []byte {
 func (h *recordHeader) getPayload() []byte { return h.getBytes()[recordHeaderBytes:] }
 
 func (h *recordHeader) computeChecksum(position uint64) uint32 {
-	return mapped.Checksum(uint32(position), h.getBytes()[unsafe.Offsetof(h.kind):])
+	return checksum.ComputeWithSeed(uint32(position), h.getBytes()[unsafe.Offsetof(h.kind):])
 }
 
 // applyKind turns the state of the trace before this record into the state after it.

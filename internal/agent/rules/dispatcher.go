@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -41,7 +42,7 @@ type pendingTrigger struct {
 // Dispatcher submits the triggers of an Evaluator outside the ingest path. It is safe for concurrent use.
 type Dispatcher struct {
 	results *prometheus.CounterVec
-	wake    chan struct{}
+	wake    wait.Signal
 
 	mutex         sync.Mutex
 	pending       map[uint64]*pendingTrigger // By RequestID. Each is in flight, in unsent or in refused.
@@ -58,7 +59,7 @@ func NewDispatcher(registry prometheus.Registerer) *Dispatcher {
 			Name: "retrace_agent_rule_triggers_total",
 			Help: "Traces that a rule selected, by result: accepted, dry_run, rate_limited, expired or queue_full.",
 		}, []string{"rule", "result"}),
-		wake:        make(chan struct{}, 1),
+		wake:        wait.NewSignal(),
 		pending:     map[uint64]*pendingTrigger{},
 		countByRule: map[string]int{},
 	}
@@ -102,7 +103,7 @@ func (d *Dispatcher) SendResults(results []model.TriggerResult) {
 		trigger.delay = min(max(2*trigger.delay, minRetryDelay), maxRetryDelay)
 		trigger.retryAt = time.Now().Add(trigger.delay/2 + rand.N(trigger.delay/2))
 		d.refused = append(d.refused, trigger)
-		d.wakeRunner()
+		d.wake.Notify()
 	}
 }
 
@@ -141,7 +142,7 @@ func (d *Dispatcher) addTrigger(ruleName string, request model.TriggerRequest, o
 	d.pending[request.RequestID] = &pendingTrigger{request: request, ruleName: ruleName, origin: origin}
 	d.countByRule[ruleName]++
 	d.unsent = append(d.unsent, request)
-	d.wakeRunner()
+	d.wake.Notify()
 }
 
 func (d *Dispatcher) addRelated(ruleName string, origin model.TriggerRequest, ids []model.TraceID) {
@@ -162,11 +163,4 @@ func (d *Dispatcher) finishTriggerLocked(trigger *pendingTrigger, result string)
 
 func (d *Dispatcher) countResult(ruleName, result string) {
 	d.results.WithLabelValues(ruleName, result).Inc()
-}
-
-func (d *Dispatcher) wakeRunner() {
-	select {
-	case d.wake <- struct{}{}:
-	default:
-	}
 }

@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/dalmora-pay/retrace/internal/filesystem"
 )
 
 const (
@@ -24,12 +25,7 @@ type File struct {
 
 // Load reads and checks a rule file. An error names the file and the line.
 func Load(path string) ([]Rule, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, fmt.Errorf("read rules: %w", err)
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	text, err := filesystem.ReadPrefix(path, maxFileBytes+1)
 	if err != nil {
 		return nil, fmt.Errorf("read rules: %w", err)
 	}

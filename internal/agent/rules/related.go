@@ -11,7 +11,7 @@ import (
 // relatedSet collects distinct traces other than origin.
 type relatedSet struct {
 	origin    model.TraceID
-	remaining Related
+	remaining model.Related
 	ids       []model.TraceID
 }
 
@@ -38,7 +38,7 @@ func (evaluator *Evaluator) collectRelated(set *relatedSet, includeHistory bool)
 // TriggerRelated triggers the traces that are related to the trace id, whose spans forEachSpan reads, and
 // returns their IDs. The operations are those of the trace's root, server and consumer spans.
 func (evaluator *Evaluator) TriggerRelated(
-	id model.TraceID, name string, limits Related, forEachSpan func(model.TraceID, func(*otlp.Source, []byte)),
+	id model.TraceID, name string, limits model.Related, forEachSpan func(model.TraceID, func(*otlp.Source, []byte)),
 ) []model.TraceID {
 	related := relatedSet{origin: id, remaining: limits}
 	var fields otlp.SpanFields

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// MaxRelatedTraces limits each field of Related.
-	MaxRelatedTraces    = 100
 	defaultMaxPerSecond = 100
 	maxRepeatedCalls    = 255
 	minRareShare        = 1e-6
@@ -42,9 +40,9 @@ type Rule struct {
 	RareAttribute     *RareAttribute `yaml:"rare_attribute"`
 	RepeatedCalls     *int           `yaml:"repeated_calls"`
 
-	MaxPerSecond *float64 `yaml:"max_per_second"`
-	DryRun       bool     `yaml:"dry_run"`
-	Related      Related  `yaml:"related"`
+	MaxPerSecond *float64      `yaml:"max_per_second"`
+	DryRun       bool          `yaml:"dry_run"`
+	Related      model.Related `yaml:"related"`
 }
 
 // AttributeMatch tests a span attribute. With only a Key, it tests that the attribute is present.
@@ -60,12 +58,6 @@ type AttributeMatch struct {
 type RareAttribute struct {
 	Key      string  `yaml:"key"`
 	MaxShare float64 `yaml:"max_share"`
-}
-
-// Related bounds the further traces that are triggered together with a trace.
-type Related struct {
-	Links        int `yaml:"links"`
-	LastRequests int `yaml:"last_requests"`
 }
 
 var spanKinds = map[string]otlp.SpanKind{
@@ -87,7 +79,7 @@ func (rule *Rule) validate() (path, problem string) {
 	}
 	statefulCount := countTrue(rule.LatencyPercentile != nil, rare != nil, rule.RepeatedCalls != nil)
 	statelessCount := countTrue(rule.Error != nil, rule.DurationAbove != nil, rule.TraceIDRatio != nil, attribute != nil, rule.TriggerAttribute != nil)
-	relatedRange := fmt.Sprintf("must be from 0 to %d", MaxRelatedTraces)
+	relatedRange := fmt.Sprintf("must be from 0 to %d", model.MaxRelatedTraces)
 	for _, check := range []struct {
 		failed        bool
 		path, problem string
@@ -104,8 +96,8 @@ func (rule *Rule) validate() (path, problem string) {
 		{rare != nil && isOutside(&rare.MaxShare, minRareShare, 0.5), "rare_attribute.max_share", "must be from 0.000001 to 0.5"},
 		{isOutside(rule.RepeatedCalls, 2, maxRepeatedCalls), "repeated_calls", fmt.Sprintf("must be from 2 to %d", maxRepeatedCalls)},
 		{isOutside(rule.MaxPerSecond, 1e-6, 1e6), "max_per_second", "must be from 0.000001 to 1000000"},
-		{isOutside(&rule.Related.Links, 0, MaxRelatedTraces), "related.links", relatedRange},
-		{isOutside(&rule.Related.LastRequests, 0, MaxRelatedTraces), "related.last_requests", relatedRange},
+		{isOutside(&rule.Related.Links, 0, model.MaxRelatedTraces), "related.links", relatedRange},
+		{isOutside(&rule.Related.LastRequests, 0, model.MaxRelatedTraces), "related.last_requests", relatedRange},
 		{statefulCount > 1, "", "has more than one of latency_percentile, rare_attribute and repeated_calls"},
 		{statefulCount+statelessCount == 0, "", "has no condition: set error, duration_above, latency_percentile, " +
 			"attribute, rare_attribute, repeated_calls, trace_id_ratio or trigger_attribute"},

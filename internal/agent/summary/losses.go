@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -83,7 +84,7 @@ func (l *LossLog) getIntervals() []lossInterval {
 }
 
 func (list *lossList) computeChecksum() uint32 {
-	return mapped.Checksum(list.count, mapped.ViewBytes(&list.intervals))
+	return checksum.ComputeWithSeed(list.count, mapped.ViewBytes(&list.intervals))
 }
 
 // IsValid reports whether the log has at least one interval and a correct checksum.

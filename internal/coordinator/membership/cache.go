@@ -2,10 +2,8 @@ package membership
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
@@ -15,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/durable"
 	"github.com/dalmora-pay/retrace/internal/wait"
 )
@@ -37,17 +36,17 @@ type cacheEntry struct {
 	replaced chan struct{}
 }
 
-// loadStateCache reads a CRC-32 and an encoded state. A corrupt file is ignored, because peers supply the state again.
+// loadStateCache reads an encoded state and its checksum. A corrupt file is ignored, because peers supply the state again.
 func loadStateCache(path string, logger *slog.Logger) (*stateCache, error) {
 	state := &clusterState{}
 	switch data, err := os.ReadFile(path); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return nil, err
-	case len(data) < crc32.Size || binary.LittleEndian.Uint32(data) != crc32.ChecksumIEEE(data[crc32.Size:]):
+	case !checksum.IsValid(data):
 		logger.Warn("cached cluster state is corrupt and will be fetched from a peer", "path", path)
 	default:
-		if state, err = decodeVersioned[clusterState](data[crc32.Size:]); err != nil {
+		if state, err = decodeVersioned[clusterState](data[:len(data)-checksum.Size]); err != nil {
 			return nil, fmt.Errorf("load %s: %w", path, err)
 		}
 	}
@@ -64,8 +63,7 @@ func (s *stateCache) persist() error {
 	if state.Version == s.fileVersion {
 		return nil
 	}
-	data := encodeVersioned(state)
-	if err := durable.WriteFile(s.path, append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...)); err != nil {
+	if err := durable.WriteFile(s.path, checksum.Append(encodeVersioned(state), 0)); err != nil {
 		return err
 	}
 	s.fileVersion = state.Version

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
 )
@@ -67,9 +69,9 @@ func TestAddRemoveAndReplaceNodes(t *testing.T) {
 	requireError(t, ErrInvalidRequest, admin.RemoveNode(ctx, "unknown"))
 	requireError(t, ErrInvalidRequest, admin.ReplaceNode(ctx, "node-0", admin.config.AdvertiseAddress))
 	for range 2 {
-		requireNoError(t, admin.AddNode(ctx, f.nodes[3].config.AdvertiseAddress))
+		require.NoError(t, admin.AddNode(ctx, f.nodes[3].config.AdvertiseAddress))
 	}
-	requireNoError(t, admin.RemoveNode(ctx, "node-0")) // The moves of the addition are still in progress.
+	require.NoError(t, admin.RemoveNode(ctx, "node-0")) // The moves of the addition are still in progress.
 	f.stopNodes(f.nodes[0])
 	f.startNodes(f.nodes[0])
 	f.waitForPlacement(admin)
@@ -78,7 +80,7 @@ func TestAddRemoveAndReplaceNodes(t *testing.T) {
 		return err == nil && len(directories) == 0 && strings.Contains(fmt.Sprint(f.nodes[0].CheckReady()), "holds 0 replicas")
 	})
 	f.stopNodes(f.nodes[:2]...)
-	requireNoError(t, admin.ReplaceNode(ctx, "node-1", f.nodes[4].config.AdvertiseAddress))
+	require.NoError(t, admin.ReplaceNode(ctx, "node-1", f.nodes[4].config.AdvertiseAddress))
 	f.waitForPlacement(admin)
 	f.verifyShards(admin)
 }
@@ -90,7 +92,7 @@ func TestReplaceChangesAddressOfNode(t *testing.T) {
 	f.stopNodes(old, moved)
 	moved.config.Name, moved.config.DataDirectory = old.config.Name, old.config.DataDirectory
 	f.startNodes(moved)
-	requireNoError(t, f.nodes[0].ReplaceNode(t.Context(), old.config.Name, moved.config.AdvertiseAddress))
+	require.NoError(t, f.nodes[0].ReplaceNode(t.Context(), old.config.Name, moved.config.AdvertiseAddress))
 	f.verifyShards(f.nodes[0])
 }
 
@@ -105,7 +107,7 @@ func TestForceRecoveryFromOneNode(t *testing.T) {
 	_, err := survivor.ForceRecovery(t.Context(), false)
 	requireError(t, raftgroup.ErrDataLossNotAccepted, err)
 	results, err := survivor.ForceRecovery(t.Context(), true)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if expected, actual := "[{metadata rebuilt node-2 0} {shard-0 rebuilt node-2 0} {shard-1 rebuilt node-2 0}]", fmt.Sprint(results); actual != expected {
 		t.Errorf("expected %s, actual %s", expected, actual)
 	}
@@ -134,7 +136,7 @@ func TestEveryNodeRegistersAndCachesAllHosts(t *testing.T) {
 		t.Errorf("expected %d cached hosts, actual %d", hostCount, actual)
 	}
 
-	requireNoError(t, os.Truncate(filepath.Join(f.nodes[5].config.DataDirectory, "cluster-state"), 100))
+	require.NoError(t, os.Truncate(filepath.Join(f.nodes[5].config.DataDirectory, "cluster-state"), 100))
 	f.startNodes(f.nodes[5])
 	f.waitForHostCount(hostCount, f.nodes[5])
 }
@@ -152,7 +154,7 @@ func TestHostsLeaveRegistry(t *testing.T) {
 			if name == "decommissioned" {
 				requireError(t, ErrInvalidRequest, node.DecommissionHost(t.Context(), "connected"))
 				requireError(t, ErrInvalidRequest, node.DecommissionHost(t.Context(), "unknown"))
-				requireNoError(t, node.DecommissionHost(t.Context(), "silent"))
+				require.NoError(t, node.DecommissionHost(t.Context(), "silent"))
 			}
 			f.waitForHostCount(1, f.nodes...)
 			if actual := node.GetHosts()[0].Name; actual != "connected" {

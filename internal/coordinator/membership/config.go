@@ -7,13 +7,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/spf13/pflag"
 
 	"github.com/dalmora-pay/retrace/internal/durable"
-	"github.com/dalmora-pay/retrace/internal/tmpfs"
+	"github.com/dalmora-pay/retrace/internal/filesystem"
 )
 
 const (
@@ -84,7 +83,7 @@ func createDefaultMarkDirectory(dataDirectory string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return tmpfs.CreateDirectory(fmt.Sprintf("marks-%.8x", sha256.Sum256([]byte(dataPath))), 0)
+	return filesystem.CreateTmpfsDirectory(fmt.Sprintf("marks-%.8x", sha256.Sum256([]byte(dataPath))), 0)
 }
 
 // lockDataDirectory keeps two processes from writing the same logs. Closing the file releases the lock.
@@ -92,12 +91,8 @@ func lockDataDirectory(path string) (*os.File, error) {
 	if err := durable.CreateDirectory(path); err != nil {
 		return nil, fmt.Errorf("create --data-dir: %w", err)
 	}
-	directory, err := os.Open(path)
+	directory, err := filesystem.TryLock(path)
 	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		directory.Close()
 		return nil, fmt.Errorf("lock --data-dir %s, which another coordinator may be using: %w", path, err)
 	}
 	return directory, nil

@@ -16,6 +16,8 @@ import (
 
 	"go.uber.org/goleak"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
 	"github.com/dalmora-pay/retrace/internal/transport"
 )
@@ -23,13 +25,6 @@ import (
 const testTimeout = 45 * time.Second
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // counterMachine counts applied commands.
 type counterMachine struct {
@@ -96,10 +91,10 @@ func startFleet(t *testing.T, nodeCount, peerCount int, hostExpiry time.Duration
 func (f *testFleet) startNodes(nodes ...*testNode) {
 	for _, node := range nodes {
 		network, err := transport.New(transport.Config{}, transport.RoleCoordinator)
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 		mux, logger := http.NewServeMux(), slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("node", node.config.Name)
 		node.Cluster, err = Open(node.config, network, mux, node, logger, nil)
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 		node.mux.Store(mux)
 	}
 }
@@ -118,8 +113,8 @@ func (f *testFleet) stopNodes(nodes ...*testNode) {
 func (f *testFleet) eraseDisks(nodes ...*testNode) {
 	f.stopNodes(nodes...)
 	for _, node := range nodes {
-		requireNoError(f.t, os.RemoveAll(node.config.DataDirectory))
-		requireNoError(f.t, os.RemoveAll(node.config.MarkDirectory))
+		require.NoError(f.t, os.RemoveAll(node.config.DataDirectory))
+		require.NoError(f.t, os.RemoveAll(node.config.MarkDirectory))
 	}
 }
 
@@ -145,10 +140,10 @@ func (f *testFleet) findLeader(shard int) *raftgroup.Group {
 
 // initializeCluster creates the cluster, and commits one command to each shard.
 func (f *testFleet) initializeCluster(shardCount int) {
-	requireNoError(f.t, f.nodes[0].Initialize(f.t.Context(), shardCount, 0))
+	require.NoError(f.t, f.nodes[0].Initialize(f.t.Context(), shardCount, 0))
 	f.waitForPlacement(f.nodes[0])
 	for shard := range f.nodes[0].GetTopology().Shards {
-		requireNoError(f.t, f.findLeader(shard).ProposeAndWait(f.t.Context(), []byte{1}))
+		require.NoError(f.t, f.findLeader(shard).ProposeAndWait(f.t.Context(), []byte{1}))
 	}
 	f.verifyShards(f.nodes[0])
 }

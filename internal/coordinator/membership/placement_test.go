@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 )
 
@@ -99,7 +100,7 @@ func TestDefaultPlacementIsEvenAndGrowsWithFewMoves(t *testing.T) {
 	for _, size := range []struct{ nodeCount, zoneCount int }{{3, 1}, {4, 1}, {5, 1}, {6, 3}, {12, 3}, {24, 1}, {50, 5}, {99, 3}, {100, 1}} {
 		nodes := createNodes(size.nodeCount+1, size.zoneCount)
 		topology, err := newTopology("cluster", nodes[:size.nodeCount], 0, 0)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		checkPlacement(t, topology, 3)
 		leaderSpread, replicaSpread := computeSpread(topology.Nodes, listLeaders(topology.Shards)), computeSpread(topology.Nodes, slices.Concat(topology.Shards...))
 		if leaderSpread != 0 || replicaSpread != 0 {
@@ -107,7 +108,7 @@ func TestDefaultPlacementIsEvenAndGrowsWithFewMoves(t *testing.T) {
 		}
 		for _, removed := range []string{"", "node-1"} {
 			next, err := topology.changeNodes(removed, &Node{"new", nodes[1].Zone, "new"})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if moveCount := countMoves(topology, next); moveCount < 4 || moveCount > 6 || computeSpread(next.Nodes, listLeaders(next.Shards)) > 1 {
 				t.Errorf("%+v, removed=%q: expected 4 to 6 moves and even leaders, actual %d moves to %v", size, removed, moveCount, next.Shards)
 			}
@@ -117,7 +118,7 @@ func TestDefaultPlacementIsEvenAndGrowsWithFewMoves(t *testing.T) {
 
 func TestShardsOfFailedLeaderHaveDifferentSuccessors(t *testing.T) {
 	topology, err := newTopology("cluster", createNodes(3, 1), 6, 3)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if distinct := slices.CompactFunc(slices.SortedFunc(slices.Values(topology.Shards), slices.Compare), slices.Equal); len(distinct) != 6 {
 		t.Errorf("expected all 6 orders of 3 nodes, actual %v", topology.Shards)
 	}

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -23,7 +25,7 @@ func TestApplyCommand(t *testing.T) {
 		reset,
 	} {
 		decoded, err := decodeVersioned[command](encodeVersioned(c))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		actual = actual.applyCommand(decoded)
 	}
 	expected := &clusterState{

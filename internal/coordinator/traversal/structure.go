@@ -1,7 +1,6 @@
 package traversal
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"github.com/dalmora-pay/retrace/internal/breadcrumb"
@@ -51,9 +50,8 @@ func (e *Engine) scanBlocks(structure *spanStructure, blocks []byte, hasHintSpan
 			id: binary.BigEndian.Uint64(fields.SpanID[:]), parent: binary.BigEndian.Uint64(fields.ParentSpanID[:]),
 			expectsCallee: hasHintSpans && fields.Kind == otlp.SpanKindClient && !isDatabaseCall(span),
 		})
-		if _, value, exists := bytes.Cut(fields.TraceState, []byte(breadcrumb.TraceStateKey+"=")); exists && hasHintSpans {
-			value, _, _ = bytes.Cut(value, []byte(","))
-			if exact, isExact := breadcrumb.ParseExact(bytes.TrimSpace(value)); isExact {
+		if hasHintSpans && len(fields.TraceState) > 0 {
+			if exact, isExact := breadcrumb.ParseExact(breadcrumb.FindValue(fields.TraceState)); isExact {
 				structure.inboundCalls = append(structure.inboundCalls, exact.CallID)
 			}
 		}

@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dalmora-pay/retrace/internal/checksum"
 )
 
 const testReplicaID = 7
@@ -119,9 +121,9 @@ func TestEveryCorruptByteIsDetected(t *testing.T) {
 
 func TestUnknownVersionFailsOpen(t *testing.T) {
 	log, _ := createLog(t)
-	header := encodeFileHeader(testReplicaID)[:fileHeaderBytes-checksumBytes]
+	header := encodeFileHeader(testReplicaID)[:fileHeaderBytes-checksum.Size]
 	header[len(fileMagic)]++
-	require.NoError(t, os.WriteFile(log.options.Path, appendChecksum(header), 0o600))
+	require.NoError(t, os.WriteFile(log.options.Path, checksum.Append(header, 0), 0o600))
 	if _, err := Open(log.options); err == nil || !strings.Contains(err.Error(), "version 2") {
 		t.Errorf("expected a version error, actual %v", err)
 	}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"os"
 	"syscall"
+
+	"github.com/dalmora-pay/retrace/internal/checksum"
 )
 
 const (
@@ -27,7 +29,7 @@ func (m mark) encode(inode uint64) []byte {
 	data = binary.LittleEndian.AppendUint32(data, formatVersion)
 	data = binary.LittleEndian.AppendUint64(data, m.replicaID)
 	data = binary.LittleEndian.AppendUint64(data, m.sequence)
-	return appendChecksum(binary.LittleEndian.AppendUint64(data, inode))
+	return checksum.Append(binary.LittleEndian.AppendUint64(data, inode), 0)
 }
 
 func getInode(path string) (uint64, error) {

@@ -3,40 +3,27 @@ package raftlog
 import (
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/dalmora-pay/retrace/internal/checksum"
 )
 
 const (
 	fileMagic         = "RTRL"
 	formatVersion     = 1
-	checksumBytes     = 4
 	fileHeaderBytes   = 20
 	recordHeaderBytes = 20
 )
 
-func computeChecksum(data []byte) uint32 {
-	return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) // MakeTable returns a shared table.
-}
-
-func appendChecksum(data []byte) []byte {
-	return binary.LittleEndian.AppendUint32(data, computeChecksum(data))
-}
-
-func hasValidChecksum(data []byte) bool {
-	end := len(data) - checksumBytes
-	return computeChecksum(data[:end]) == binary.LittleEndian.Uint32(data[end:])
-}
-
 func encodeFileHeader(replicaID uint64) []byte {
 	header := binary.LittleEndian.AppendUint32([]byte(fileMagic), formatVersion)
-	return appendChecksum(binary.LittleEndian.AppendUint64(header, replicaID))
+	return checksum.Append(binary.LittleEndian.AppendUint64(header, replicaID), 0)
 }
 
 func decodeFileHeader(data []byte) (replicaID uint64, err error) {
-	if len(data) < fileHeaderBytes || string(data[:4]) != fileMagic || !hasValidChecksum(data[:fileHeaderBytes]) {
+	if len(data) < fileHeaderBytes || string(data[:4]) != fileMagic || !checksum.IsValid(data[:fileHeaderBytes]) {
 		return 0, fmt.Errorf("%w: invalid file header", ErrCorrupt)
 	}
 	if version := binary.LittleEndian.Uint32(data[4:]); version != formatVersion {
@@ -55,8 +42,8 @@ func appendRecord(buffer []byte, sequence uint64, update *raftpb.Message) ([]byt
 	header, payload := buffer[start:], buffer[start+recordHeaderBytes:]
 	binary.LittleEndian.PutUint64(header, sequence)
 	binary.LittleEndian.PutUint32(header[8:], uint32(len(payload)))
-	binary.LittleEndian.PutUint32(header[12:], computeChecksum(payload))
-	binary.LittleEndian.PutUint32(header[16:], computeChecksum(header[:16]))
+	binary.LittleEndian.PutUint32(header[12:], checksum.Compute(payload))
+	checksum.Append(header[:16], 0) // In place, because header has the capacity.
 	return buffer, nil
 }
 
@@ -66,11 +53,11 @@ func decodeRecord(data []byte) (sequence uint64, payload []byte, valid bool) {
 		return 0, nil, false
 	}
 	end := recordHeaderBytes + int(binary.LittleEndian.Uint32(data[8:]))
-	if end > len(data) || !hasValidChecksum(data[:recordHeaderBytes]) {
+	if end > len(data) || !checksum.IsValid(data[:recordHeaderBytes]) {
 		return 0, nil, false
 	}
 	payload = data[recordHeaderBytes:end]
-	return binary.LittleEndian.Uint64(data), payload, computeChecksum(payload) == binary.LittleEndian.Uint32(data[12:])
+	return binary.LittleEndian.Uint64(data), payload, checksum.Compute(payload) == binary.LittleEndian.Uint32(data[12:])
 }
 
 // containsLaterRecord distinguishes corruption from a torn write, which only the last record can be.

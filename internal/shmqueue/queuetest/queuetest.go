@@ -13,6 +13,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // Span is a recorded span.
@@ -150,7 +151,7 @@ func (a *Agent) Drain() *Records {
 // WaitForSpans drains until spanCount spans have arrived.
 func (a *Agent) WaitForSpans(spanCount int) *Records {
 	a.t.Helper()
-	WaitUntil(a.t, "all spans arrive", func() bool { return len(a.Drain().Spans) >= spanCount })
+	testutil.WaitUntil(a.t, "all spans arrive", func() bool { return len(a.Drain().Spans) >= spanCount })
 	return a.Drain()
 }
 
@@ -158,7 +159,7 @@ func (a *Agent) WaitForSpans(spanCount int) *Records {
 // records match the spans and calls, which is the check by which the real agent detects loss.
 func (a *Agent) WaitForVisits() (records *Records) {
 	a.t.Helper()
-	WaitUntil(a.t, "all visits end", func() bool {
+	testutil.WaitUntil(a.t, "all visits end", func() bool {
 		records = a.Drain()
 		return len(records.Events) > 0 && len(records.FilterEvents(model.EventVisitStart)) == len(records.FilterEvents(model.EventVisitEnd))
 	})
@@ -170,14 +171,4 @@ func (a *Agent) WaitForVisits() (records *Records) {
 		a.t.Fatalf("visits count %d spans and %d calls, actual %d and %d", spanCount, callCount, len(records.Spans), len(records.GetCalls()))
 	}
 	return records
-}
-
-// WaitUntil polls condition and fails the test after a timeout.
-func WaitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
 }

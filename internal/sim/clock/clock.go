@@ -4,6 +4,8 @@ package clock
 import (
 	"context"
 	"time"
+
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 // Clock follows the local monotonic clock, so a step of the wall clock during a run does not change the schedule.
@@ -38,9 +40,5 @@ func (c *Clock) ConvertTimestamp(timestamp time.Time) time.Duration {
 
 // WaitUntil blocks until a scenario time. It returns false if ctx ends first.
 func (c *Clock) WaitUntil(ctx context.Context, scenarioTime time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(scenarioTime - c.GetTime()):
-	}
-	return ctx.Err() == nil
+	return wait.Sleep(ctx, scenarioTime-c.GetTime())
 }

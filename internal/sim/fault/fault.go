@@ -16,6 +16,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 type injector struct {
@@ -120,10 +121,5 @@ func (in *injector) convertTime(scenarioSeconds float64) time.Time {
 
 // sleepUntil returns false if ctx ends first.
 func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(time.Until(deadline)):
-		return true
-	}
+	return wait.Sleep(ctx, time.Until(deadline))
 }

@@ -33,7 +33,7 @@ type Percentiles struct {
 }
 
 // The sketch methods in this file fail only for an invalid accuracy, quantile or value, or for unequal accuracies.
-func requireNoError(err error) {
+func panicOnError(err error) {
 	if err != nil {
 		panic(err)
 	}
@@ -42,7 +42,7 @@ func requireNoError(err error) {
 func (h *Histogram) getSketch() *ddsketch.DDSketch {
 	if h.sketch == nil {
 		sketch, err := ddsketch.LogCollapsingLowestDenseDDSketch(relativeAccuracy, maxBinCount)
-		requireNoError(err)
+		panicOnError(err)
 		h.sketch = sketch
 	}
 	return h.sketch
@@ -56,14 +56,14 @@ func (h *Histogram) AddSample(latency time.Duration) {
 	}
 	milliseconds := toMilliseconds(max(0, latency))
 	h.maxMS = max(h.maxMS, milliseconds)
-	requireNoError(h.getSketch().Add(milliseconds))
+	panicOnError(h.getSketch().Add(milliseconds))
 }
 
 func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
 
 // Merge adds the samples of other.
 func (h *Histogram) Merge(other *Histogram) {
-	requireNoError(h.getSketch().MergeWith(other.getSketch()))
+	panicOnError(h.getSketch().MergeWith(other.getSketch()))
 	h.infiniteCount += other.infiniteCount
 	h.maxMS = max(h.maxMS, other.maxMS)
 }
@@ -82,7 +82,7 @@ func (h *Histogram) GetPercentiles() Percentiles {
 		}
 		// The sketch returns the sample whose zero-based index is floor(quantile * (count - 1)).
 		value, err := h.sketch.GetValueAtQuantile((rank - 0.5) / (finiteCount - 1))
-		requireNoError(err)
+		panicOnError(err)
 		return new(min(math.Round(value*1000)/1000, h.maxMS))
 	}
 	return Percentiles{P50: getValue(0.5), P99: getValue(0.99), Max: getValue(1), SampleCount: sampleCount}

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/filesystem"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/sim/fault"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
@@ -29,7 +29,7 @@ const (
 func createDataDirectory(parent string) (string, error) {
 	if parent == "" {
 		parent = os.TempDir()
-		if freeBytes, err := durable.GetFreeBytes(tmpfsDirectory); err == nil && freeBytes >= minTmpfsBytes {
+		if usage, err := filesystem.GetUsage(tmpfsDirectory); err == nil && usage.FreeBytes >= minTmpfsBytes {
 			parent = tmpfsDirectory
 		}
 	}

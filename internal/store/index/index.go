@@ -24,9 +24,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/durable"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
-	"github.com/dalmora-pay/retrace/internal/store/checksum"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 

@@ -11,21 +11,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openTestIndex(t testing.TB, directory string) *Index {
 	x, err := Open(directory, slog.New(slog.DiscardHandler))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(x.Close)
 	return x
 }
@@ -42,9 +37,9 @@ func addPack(t testing.TB, x *Index, state *catalog.Catalog, term uint64, ids ..
 		builder.Add(&model.TraceHeader{TraceID: id}, offset, 1)
 	}
 	rows, err := table.Decode(builder.AppendTo(nil))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	extent := catalog.Extent{End: int64(len(ids))}
-	requireNoError(t, state.Apply(catalog.EncodeAppend(catalog.Append{Pack: catalog.PackID{Term: term, Number: 1}, Extent: extent})))
+	require.NoError(t, state.Apply(catalog.EncodeAppend(catalog.Append{Pack: catalog.PackID{Term: term, Number: 1}, Extent: extent})))
 	x.Reconcile(state)
 	x.AddTable(state.Open, extent, rows)
 	return state.Open
@@ -62,8 +57,8 @@ func TestFindPagesMatchesMapAcrossMergesAndRestart(t *testing.T) {
 			ids[offset] = makeTraceID(number)
 			expected[number] = append(expected[number], Location{state.EndPosition + int64(offset), 1})
 		}
-		requireNoError(t, x.SealPack(addPack(t, x, &state, term+1, ids...)))
-		requireNoError(t, x.Compact(t.Context(), 0))
+		require.NoError(t, x.SealPack(addPack(t, x, &state, term+1, ids...)))
+		require.NoError(t, x.Compact(t.Context(), 0))
 	}
 	x.Close()
 	x = openTestIndex(t, x.directory)
@@ -72,7 +67,7 @@ func TestFindPagesMatchesMapAcrossMergesAndRestart(t *testing.T) {
 	}
 	for number := range idCount {
 		actual, err := x.FindPages(&state, []model.TraceID{makeTraceID(number)})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !slices.Equal(actual[0], expected[number]) {
 			t.Fatalf("trace %d has pages %v, expected %v", number, actual[0], expected[number])
 		}
@@ -85,13 +80,13 @@ func TestDamagedRunNeverGivesWrongPages(t *testing.T) {
 	for number := range ids {
 		ids[number] = makeTraceID(number)
 	}
-	requireNoError(t, x.SealPack(addPack(t, x, &state, 1, ids...)))
+	require.NoError(t, x.SealPack(addPack(t, x, &state, 1, ids...)))
 	file, err := os.OpenFile(x.runs[0].path, os.O_WRONLY, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	invertByte := func(offset int) {
 		_, err := file.WriteAt([]byte{^x.runs[0].mapping[offset]}, int64(offset))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	for offset := range x.runs[0].mapping {
 		invertByte(offset)
@@ -109,10 +104,10 @@ func TestCommitsDiscardedByForcedRecoveryAreRemoved(t *testing.T) {
 	for _, isSealed := range []bool{false, true} {
 		x, ids := openTestIndex(t, t.TempDir()), []model.TraceID{{1}, {2}, {3}}
 		var state catalog.Catalog
-		requireNoError(t, x.SealPack(addPack(t, x, &state, 1, ids[0])))
+		require.NoError(t, x.SealPack(addPack(t, x, &state, 1, ids[0])))
 		recovered := state
 		if discarded := addPack(t, x, &state, 2, ids[1], ids[1]); isSealed {
-			requireNoError(t, x.SealPack(discarded))
+			require.NoError(t, x.SealPack(discarded))
 		}
 		addPack(t, x, &recovered, 1000, ids[2])
 		actual, err := x.FindPages(&recovered, ids)
@@ -132,8 +127,8 @@ func BenchmarkIndex(b *testing.B) {
 			for offset := range ids {
 				ids[offset] = makeTraceID(pack*packSize + offset)
 			}
-			requireNoError(b, x.SealPack(addPack(b, x, &state, uint64(pack+1), ids...)))
-			requireNoError(b, x.Compact(b.Context(), 0))
+			require.NoError(b, x.SealPack(addPack(b, x, &state, uint64(pack+1), ids...)))
+			require.NoError(b, x.Compact(b.Context(), 0))
 		}
 		b.ReportMetric(float64(time.Since(startTime))/(packCount*packSize), "ns/insert")
 		startTime = time.Now()

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
-	"github.com/dalmora-pay/retrace/internal/store/checksum"
 )
 
 // A run file is runMagic, then blocks of entriesPerBlock entries and a checksum. The last block may be shorter.

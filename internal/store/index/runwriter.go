@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/dalmora-pay/retrace/internal/store/checksum"
+	"github.com/dalmora-pay/retrace/internal/checksum"
 )
 
 const (

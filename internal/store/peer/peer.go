@@ -3,18 +3,17 @@ package peer
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/peerrpc"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 	"github.com/dalmora-pay/retrace/internal/transport"
 )
@@ -139,34 +138,16 @@ func (c *Client) FetchFromAny(ctx context.Context, path string, timeout time.Dur
 	return failure
 }
 
-// QueryAll fetches JSON from each of replicas in parallel, and returns the answers that arrive within a second.
-func QueryAll[Answer any](ctx context.Context, c *Client, replicas []Replica, path string) map[Replica]Answer {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	var mutex sync.Mutex
-	var requests sync.WaitGroup
+// QueryAll sends a peerrpc request to each of replicas, and returns the answers that arrive within queryTimeout.
+func QueryAll[Answer any](ctx context.Context, c *Client, replicas []Replica, path string, request any) map[Replica]Answer {
+	query := func(ctx context.Context, replica Replica) (Answer, error) {
+		return peerrpc.Call[Answer](ctx, c.Network.Client(), replica.Address, c.PathPrefix+path, request)
+	}
 	answers := make(map[Replica]Answer)
-	for _, replica := range replicas {
-		requests.Go(func() {
-			var answer Answer
-			if body, err := c.Fetch(ctx, replica, path, nil); err == nil && json.Unmarshal(body, &answer) == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				answers[replica] = answer
-			}
-		})
+	for index, result := range peerrpc.CallEach(ctx, queryTimeout, replicas, query) {
+		if result.Err == nil {
+			answers[replicas[index]] = result.Response
+		}
 	}
-	requests.Wait()
 	return answers
-}
-
-// WriteAnswer responds to a request from QueryAll.
-func WriteAnswer(writer http.ResponseWriter, answer any) {
-	body, err := json.Marshal(answer)
-	if err != nil {
-		http.Error(writer, err.Error(), http.StatusInternalServerError)
-		return
-	}
-	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	_, _ = writer.Write(body) // The client detects a short body.
 }

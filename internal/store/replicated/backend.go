@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/dalmora-pay/retrace/internal/peerrpc"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
 )
@@ -70,7 +71,7 @@ func Open(options Options, mux *http.ServeMux) (*Backend, error) {
 	b.scrubCount, b.scrubbedAt = rand.Uint32(), time.Now()
 	mux.HandleFunc("/segments", b.serveSegmentStream)
 	mux.HandleFunc("GET /packs/{pack}", b.serveRange)
-	mux.HandleFunc("GET /extents", b.serveExtents)
+	mux.Handle("POST /extents", peerrpc.NewHandler(b.serveExtents))
 	return b, nil
 }
 

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
-	"net/url"
 	"slices"
 	"time"
 
@@ -48,17 +46,12 @@ func (b *Backend) getMissingExtents(pack catalog.Pack) catalog.ExtentSet {
 // heldExtents maps the text of a pack ID to the extents that a replica holds.
 type heldExtents map[string]catalog.ExtentSet
 
-func (b *Backend) serveExtents(writer http.ResponseWriter, request *http.Request) {
+func (b *Backend) serveExtents(_ context.Context, ids []catalog.PackID) (heldExtents, error) {
 	answer := make(heldExtents)
-	for _, name := range request.URL.Query()["pack"] {
-		id, err := catalog.ParsePackID(name)
-		if err != nil {
-			http.Error(writer, err.Error(), http.StatusBadRequest)
-			return
-		}
-		answer[name] = b.disk.getState(id).held
+	for _, id := range ids {
+		answer[id.String()] = b.disk.getState(id).held
 	}
-	peer.WriteAnswer(writer, answer)
+	return answer, nil
 }
 
 func (b *Backend) listIncompletePacks(state *catalog.Catalog) []catalog.Pack {
@@ -67,11 +60,11 @@ func (b *Backend) listIncompletePacks(state *catalog.Catalog) []catalog.Pack {
 
 // querySources returns what each peer that answers holds of packs.
 func (b *Backend) querySources(ctx context.Context, peers []peer.Replica, packs []catalog.Pack) map[peer.Replica]heldExtents {
-	query := url.Values{}
-	for _, pack := range packs {
-		query.Add("pack", pack.ID.String())
+	ids := make([]catalog.PackID, len(packs))
+	for index, pack := range packs {
+		ids[index] = pack.ID
 	}
-	return peer.QueryAll[heldExtents](ctx, b.Peers, peers, "/extents?"+query.Encode())
+	return peer.QueryAll[heldExtents](ctx, b.Peers, peers, "/extents", ids)
 }
 
 // repair fetches missing segments from the peers that hold them. It never gives up on a segment, because a disk that

@@ -16,7 +16,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
-	"github.com/dalmora-pay/retrace/internal/testserver"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 	"github.com/dalmora-pay/retrace/internal/transport"
 )
 
@@ -95,7 +95,7 @@ func TestPausedReplicaRetainsBoundedSegments(t *testing.T) {
 		}
 		segments[weak.Make(written)], offset = true, offset+written.Length
 	}
-	testserver.WaitUntil(t, func() error {
+	testutil.WaitForSuccess(t, func() error {
 		runtime.GC()
 		for pointer := range segments {
 			if pointer.Value() == nil {

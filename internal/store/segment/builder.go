@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/store/checksum"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"github.com/minio/minlz"
 
+	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/store/checksum"
 )
 
 // A page is an encoding byte, the record of one revision in that encoding, and a checksum.

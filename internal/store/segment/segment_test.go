@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
-	"github.com/dalmora-pay/retrace/internal/store/checksum"
 )
 
 func makeRevision(number byte) *model.Revision {

@@ -7,9 +7,9 @@ import (
 	"io"
 	"iter"
 
+	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/store/checksum"
 )
 
 // Reader reads the sections of an encoded table on demand.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/store/checksum"
 )
 
 func encodeTestTable(rowCount int) []byte {

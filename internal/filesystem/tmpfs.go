@@ -1,22 +1,19 @@
-// Package tmpfs creates directories in memory that outlive a process.
-package tmpfs
+package filesystem
 
 import (
 	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
-
-	"github.com/dalmora-pay/retrace/internal/durable"
 )
 
 const sharedMemoryRoot = "/dev/shm"
 
-// CreateDirectory creates or reuses the private directory /dev/shm/retrace-UID-NAME and returns its path. It uses the
+// CreateTmpfsDirectory creates or reuses the private directory /dev/shm/retrace-UID-NAME and returns its path. It uses the
 // temporary directory instead if /dev/shm is absent, as on macOS, or has less than requiredBytes free.
-func CreateDirectory(name string, requiredBytes uint64) (string, error) {
+func CreateTmpfsDirectory(name string, requiredBytes int64) (string, error) {
 	root := sharedMemoryRoot
-	if freeBytes, err := durable.GetFreeBytes(root); err != nil || freeBytes < requiredBytes {
+	if usage, err := GetUsage(root); err != nil || usage.FreeBytes < requiredBytes {
 		root = os.TempDir()
 	}
 	path := filepath.Join(root, fmt.Sprintf("retrace-%d-%s", os.Getuid(), name))

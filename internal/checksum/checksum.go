@@ -1,4 +1,4 @@
-// Package checksum protects byte strings of the store's formats with a trailing CRC-32C.
+// Package checksum protects stored bytes with CRC-32C.
 package checksum
 
 import (
@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 )
 
 // Size is the length of an encoded checksum.
@@ -19,16 +20,25 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Compute returns the CRC-32C of data.
 func Compute(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
+// ComputeWithSeed is Compute from an initial value. A seed that depends on the location of data also detects stale
+// and misplaced data.
+func ComputeWithSeed(seed uint32, data []byte) uint32 { return crc32.Update(seed, castagnoli, data) }
+
 // Append appends the checksum of dst[start:]. It is stored inverted, so that four zero bytes are not valid.
 func Append(dst []byte, start int) []byte {
 	return binary.LittleEndian.AppendUint32(dst, ^Compute(dst[start:]))
 }
 
+// IsValid reports whether data ends with the checksum that Append gives the bytes before it.
+func IsValid(data []byte) bool {
+	end := len(data) - Size
+	return end >= 0 && ^Compute(data[:end]) == binary.LittleEndian.Uint32(data[end:])
+}
+
 // Verify checks the trailing checksum of data and returns the bytes before it.
 func Verify(data []byte) ([]byte, error) {
-	end := len(data) - Size
-	if end < 0 || ^Compute(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+	if !IsValid(data) {
 		return nil, fmt.Errorf("%w: checksum mismatch in %d bytes", ErrCorrupt, len(data))
 	}
-	return data[:end:end], nil
+	return slices.Clip(data[:len(data)-Size]), nil
 }

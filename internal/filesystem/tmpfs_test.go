@@ -1,4 +1,4 @@
-package tmpfs
+package filesystem
 
 import (
 	"math"
@@ -10,7 +10,7 @@ import (
 func TestFallbackIsPrivateAndNotASymbolicLink(t *testing.T) {
 	root := t.TempDir()
 	t.Setenv("TMPDIR", root)
-	path, err := CreateDirectory("test", math.MaxUint64)
+	path, err := CreateTmpfsDirectory("test", math.MaxInt64)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -20,7 +20,7 @@ func TestFallbackIsPrivateAndNotASymbolicLink(t *testing.T) {
 	if os.Remove(path) != nil || os.Symlink(root, path) != nil {
 		t.Fatal("cannot replace the directory with a link")
 	}
-	if _, err := CreateDirectory("test", math.MaxUint64); err == nil {
+	if _, err := CreateTmpfsDirectory("test", math.MaxInt64); err == nil {
 		t.Fatal("a symbolic link was accepted")
 	}
 }
