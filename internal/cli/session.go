@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"strings"
 	"syscall"
 	"time"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/config"
+	"github.com/dalmora-pay/retrace/internal/httpapi"
 )
 
 // session is what a client command works with.
@@ -76,11 +76,10 @@ func (c connectionFlags) newClient() (*client.Client, error) {
 		c.url = "http://" + c.url
 	}
 	if c.tokenFile != "" {
-		content, err := os.ReadFile(c.tokenFile)
-		if err != nil {
+		var err error
+		if c.token, err = httpapi.ReadToken(c.tokenFile); err != nil {
 			return nil, fmt.Errorf("read --token-file: %w", err)
 		}
-		c.token, _, _ = strings.Cut(string(content), "\n")
 	}
 	return client.New(c.url, strings.TrimSpace(c.token)), nil
 }

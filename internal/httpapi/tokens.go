@@ -32,6 +32,13 @@ func GetTokenPath(directory string, scope Scope) string {
 	return filepath.Join(directory, string(scope)+".token")
 }
 
+// ReadToken returns the first token in a token file.
+func ReadToken(path string) (string, error) {
+	content, err := os.ReadFile(path)
+	firstLine, _, _ := strings.Cut(string(content), "\n")
+	return strings.TrimSpace(firstLine), err
+}
+
 // CreateToken writes one new random token of scope to each of directories.
 func CreateToken(scope Scope, directories ...string) error {
 	token := fmt.Sprintf("retrace_%s_%s\n", scope, rand.Text())

@@ -15,7 +15,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -102,11 +101,10 @@ func (c *Cluster) prepare() (err error) {
 		}
 	}
 	if c.options.CredentialsDirectory != "" && c.options.Coordinators > 0 {
-		token, err := os.ReadFile(httpapi.GetTokenPath(c.getCredentialsDirectory(transport.RoleCoordinator), httpapi.ScopeAdmin))
+		c.AdminToken, err = httpapi.ReadToken(httpapi.GetTokenPath(c.getCredentialsDirectory(transport.RoleCoordinator), httpapi.ScopeAdmin))
 		if err != nil {
 			return err
 		}
-		c.AdminToken, _, _ = strings.Cut(string(token), "\n")
 	}
 	if err := c.acquireDataDirectory(); err != nil {
 		return err

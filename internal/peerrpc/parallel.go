@@ -15,7 +15,9 @@ type Result[Response any] struct {
 
 // CallEach calls all peers in parallel, and yields each peer's index and result as it arrives. call must return once
 // its context ends, which happens at timeout or when the loop stops. No call outlives the loop.
-func CallEach[Peer, Response any](ctx context.Context, timeout time.Duration, peers []Peer, call func(context.Context, Peer) (Response, error)) iter.Seq2[int, Result[Response]] {
+func CallEach[Peer, Response any](
+	ctx context.Context, timeout time.Duration, peers []Peer, call func(context.Context, Peer) (Response, error),
+) iter.Seq2[int, Result[Response]] {
 	return func(yield func(int, Result[Response]) bool) {
 		var calls sync.WaitGroup
 		defer calls.Wait()

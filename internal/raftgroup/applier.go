@@ -61,7 +61,7 @@ func (a *applier) applyEntries(message *raftpb.Message, electedTerm uint64) {
 	r.releaseReadsLocked()
 	r.routeResponsesLocked(message.Responses)
 	r.dispatchLocked()
-	isDue := r.currency == currencyCurrent && a.logBytes >= max(r.host.options.checkpointBytes, checkpointRatio*a.snapshotBytes)
+	isDue := r.logState == logCurrent && a.logBytes >= max(r.host.options.checkpointBytes, checkpointRatio*a.snapshotBytes)
 	r.mutex.Unlock()
 	if isDue && !a.checkpointRunning.Load() {
 		a.startCheckpoint()
@@ -134,8 +134,8 @@ func (a *applier) restoreSnapshot(snapshot *raftpb.Snapshot) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.config, r.applied = config, at
-	if r.currency == currencyEmpty {
-		r.setCurrencyLocked(currencyCurrent, "")
+	if r.logState == logEmpty {
+		r.setLogStateLocked(logCurrent, "")
 	}
 	r.releaseReadsLocked()
 	return nil

@@ -12,5 +12,5 @@
 // A Raft ID is random and is stored in the log file, so a replica that loses the file cannot vote under its old ID.
 // The leader compares the members with the placement, and changes one member at a time until they agree.
 //
-// A replica that has a file takes part only when the file is shown to be current (currency.go).
+// A replica that has a file takes part only when the file is shown to be current (logstate.go).
 package raftgroup

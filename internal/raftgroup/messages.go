@@ -122,7 +122,7 @@ func (r *replica) sendLocked(message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if r.currency != currencyCurrent {
+		if r.logState != logCurrent {
 			return // A campaign includes this replica's own vote.
 		}
 	case raftpb.MsgHeartbeat:

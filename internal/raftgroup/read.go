@@ -46,7 +46,7 @@ func (r *replica) waitForReadIndex(ctx context.Context) error {
 func (r *replica) joinReadBatch() (*readBatch, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.currency != currencyCurrent || r.disk.err != nil && !r.leading {
+	if r.logState != logCurrent || r.disk.err != nil && !r.leading {
 		return nil, fmt.Errorf("%w: %s", ErrNotReady, r.getUnreadyReasonLocked())
 	}
 	if r.reads.unsent == nil {

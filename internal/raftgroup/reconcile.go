@@ -96,7 +96,7 @@ func (v *leaderView) canJoin(peerReport *report) bool {
 	if _, isCopy := v.config.findMemberByID(peerReport.ID); isCopy {
 		return false // The node was started from a copy of another node's data directory.
 	}
-	return peerReport.Currency == currencyEmpty || peerReport.Currency != currencyStale && peerReport.Config.Epoch == v.config.Epoch
+	return peerReport.LogState == logEmpty || peerReport.LogState != logStale && peerReport.Config.Epoch == v.config.Epoch
 }
 
 func (v *leaderView) planMemberUpdate(member Member, memberReport *report) *memberChange {

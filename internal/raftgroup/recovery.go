@@ -94,7 +94,7 @@ func (s reportSet) countIntactVoters(config *configuration) (intactCount, voterC
 			continue
 		}
 		voterCount++
-		if voter := s[member.Name]; voter != nil && voter.ID == member.ID && voter.Currency != currencyStale && voter.Currency != currencyEmpty {
+		if voter := s[member.Name]; voter != nil && voter.ID == member.ID && voter.LogState != logStale && voter.LogState != logEmpty {
 			intactCount++
 		}
 	}

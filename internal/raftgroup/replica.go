@@ -53,8 +53,8 @@ type replica struct {
 	electedTerm     uint64 // The term in which raft is leader, or 0.
 	leading         bool   // Proposals are accepted: electedTerm has an applied entry and is not being given up.
 	caughtUp        bool   // A linearizable read has succeeded.
-	currency        currency
-	currencyReason  string // Why currency is not currencyCurrent.
+	logState        logState
+	logStateReason  string // Why logState is not logCurrent.
 	floor           votingFloor
 	proposals       []pendingProposal // Ordered by index.
 	reads           readState
@@ -150,7 +150,7 @@ func (r *replica) tick() {
 	r.tickCount++
 	r.disk.update(r.tickCount)
 	r.flushAppendsLocked()
-	if r.currency.participates() {
+	if r.logState.participates() {
 		r.tickElectionLocked()
 		r.retryReadLocked()
 	}
@@ -164,8 +164,8 @@ func (r *replica) getUnreadyReasonLocked() string {
 		return "replica is stopped"
 	case r.disk.err != nil:
 		return "storage operation failed: " + r.disk.err.Error()
-	case r.currency != currencyCurrent:
-		return r.currencyReason
+	case r.logState != logCurrent:
+		return r.logStateReason
 	case !self.Voter:
 		return "replica is not a voter"
 	case r.leaderID == raft.None:

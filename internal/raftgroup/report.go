@@ -26,7 +26,7 @@ type reportRequest struct {
 type report struct {
 	ID       uint64        `json:"id,string"`
 	Name     string        `json:"name"`
-	Currency currency      `json:"currency"`
+	LogState logState      `json:"log_state"`
 	Term     uint64        `json:"term"`
 	Last     position      `json:"last"`
 	Config   configuration `json:"config"`
@@ -63,11 +63,11 @@ func (h *Host) serveReport(ctx context.Context, request reportRequest) (*report,
 func (r *replica) buildReport() (*report, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.ctx.Err() != nil || r.applied.Index < r.snapshotIndex || !r.currency.participates() && r.applied.Index < r.commitIndex {
+	if r.ctx.Err() != nil || r.applied.Index < r.snapshotIndex || !r.logState.participates() && r.applied.Index < r.commitIndex {
 		return nil, errors.New("replica is loading its log") // r.config may be older than the log.
 	}
 	return &report{
-		ID: r.id, Name: r.host.options.NodeName, Currency: r.currency, Term: r.term, Last: r.last, Config: *r.config,
+		ID: r.id, Name: r.host.options.NodeName, LogState: r.logState, Term: r.term, Last: r.last, Config: *r.config,
 		Healthy: r.getUnreadyReasonLocked() == "" && r.tickCount >= r.disk.degradedUntilTick, WriteLatency: r.disk.writeLatency,
 	}, nil
 }
@@ -117,7 +117,7 @@ func (s reportSet) findNewest() *report {
 func (s reportSet) computeFloor() (floor votingFloor) {
 	for _, peer := range s {
 		floor.Term = max(floor.Term, peer.Term, peer.Last.Term)
-		if peer.Currency != currencyStale && peer.Last.compare(floor.Last) > 0 {
+		if peer.LogState != logStale && peer.Last.compare(floor.Last) > 0 {
 			floor.Last = peer.Last
 		}
 	}

@@ -55,11 +55,11 @@ func (r *replica) superviseFollower(peers []Peer) {
 	if err != nil {
 		return
 	}
-	needsLeader := !own.Currency.participates() || !r.group.placement.Load().contains(own.Name)
+	needsLeader := !own.LogState.participates() || !r.group.placement.Load().contains(own.Name)
 	r.mutex.Lock()
 	hasLeader := r.leaderID != raft.None
 	r.mutex.Unlock()
-	if !needsLeader && (hasLeader && own.Healthy || own.Currency == currencyEmpty) {
+	if !needsLeader && (hasLeader && own.Healthy || own.LogState == logEmpty) {
 		r.group.removed.Store(false)
 		return
 	}
@@ -70,12 +70,12 @@ func (r *replica) superviseFollower(peers []Peer) {
 		r.group.removed.Store(!isMember)
 	}
 	switch {
-	case own.Currency == currencyEmpty:
+	case own.LogState == logEmpty:
 	case reports.findNewest().Config.Epoch > own.Config.Epoch:
 		r.discardLog("a forced recovery replaced the group")
-	case own.Currency == currencyStale && leader != nil:
+	case own.LogState == logStale && leader != nil:
 		r.discardLog("the log is stale and the group has a leader")
-	case own.Currency == currencyUnverified || own.Currency == currencyBelowFloor && !hasLeader:
+	case own.LogState == logUnverified || own.LogState == logBelowFloor && !hasLeader:
 		// A floor is computed again, because the only replica that could supply its entries may have lost its disk.
 		reports[own.Name] = own
 		r.verifyLog(reports)

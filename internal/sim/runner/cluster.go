@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/dalmora-pay/retrace/internal/filesystem"
+	"github.com/dalmora-pay/retrace/internal/httpapi"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/sim/fault"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
@@ -82,11 +82,10 @@ func (r *run) connectAPI() (*coordinatorAPI, error) {
 		urls = append(urls, node.APIURL)
 	}
 	if r.options.TokenFile != "" {
-		content, err := os.ReadFile(r.options.TokenFile)
-		if err != nil {
+		var err error
+		if token, err = httpapi.ReadToken(r.options.TokenFile); err != nil {
 			return nil, fmt.Errorf("read --token-file: %w", err)
 		}
-		token, _, _ = strings.Cut(string(content), "\n")
 	}
 	return newCoordinatorAPI(urls, token, r.options.Machine.Index), nil
 }

@@ -7,23 +7,23 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// currency is what a replica knows about whether its log holds all that it ever acknowledged.
+// logState is what a replica knows about whether its log holds all that it ever acknowledged.
 //
 //	empty ───── snapshot from the leader ───────────────────────> current
 //	log with a matching mark ───────────────────────────────────> current
 //	unverified ── leader's fresh commit, or all peers' logs ──> below floor ──> current
 //	stale ───── a leader is found: delete the log ──> empty
-type currency string
+type logState string
 
 const (
-	currencyEmpty      currency = "empty"       // No log. The ID is new, so it has promised nothing.
-	currencyUnverified currency = "unverified"  // A log without a mark. The replica ignores all messages.
-	currencyStale      currency = "stale"       // The log lost records. The replica ignores all messages.
-	currencyBelowFloor currency = "below_floor" // The replica follows a leader, and votes only within its votingFloor.
-	currencyCurrent    currency = "current"
+	logEmpty      logState = "empty"       // No log. The ID is new, so it has promised nothing.
+	logUnverified logState = "unverified"  // A log without a mark. The replica ignores all messages.
+	logStale      logState = "stale"       // The log lost records. The replica ignores all messages.
+	logBelowFloor logState = "below_floor" // The replica follows a leader, and votes only within its votingFloor.
+	logCurrent    logState = "current"
 )
 
-func (c currency) participates() bool { return c != currencyUnverified && c != currencyStale }
+func (s logState) participates() bool { return s != logUnverified && s != logStale }
 
 // votingFloor is an upper bound on what a replica may have promised and then lost in a rollback. The replica votes
 // as if it had voted in Term and held a log that ends at Last, and so keeps any such promise.
@@ -32,8 +32,8 @@ type votingFloor struct {
 	Last position `json:"last"`
 }
 
-func (r *replica) setCurrencyLocked(value currency, reason string) {
-	r.currency, r.currencyReason = value, reason
+func (r *replica) setLogStateLocked(value logState, reason string) {
+	r.logState, r.logStateReason = value, reason
 }
 
 func (r *replica) classifyLogLocked(isEmpty bool) {
@@ -43,31 +43,31 @@ func (r *replica) classifyLogLocked(isEmpty bool) {
 	}
 	switch {
 	case isEmpty:
-		r.setCurrencyLocked(currencyEmpty, "replica has no log and is waiting for a leader to add it")
+		r.setLogStateLocked(logEmpty, "replica has no log and is waiting for a leader to add it")
 	case damage != nil:
 		r.setStaleLocked(damage.Error())
 	case r.log.IsMarked():
-		r.setCurrencyLocked(currencyCurrent, "")
+		r.setLogStateLocked(logCurrent, "")
 	default:
-		r.setCurrencyLocked(currencyUnverified, "log has no mark and is being compared with its peers")
+		r.setLogStateLocked(logUnverified, "log has no mark and is being compared with its peers")
 	}
 }
 
 func (r *replica) setStaleLocked(cause string) {
-	r.setCurrencyLocked(currencyStale, cause+"; waiting for a leader to rejoin under a new ID")
+	r.setLogStateLocked(logStale, cause+"; waiting for a leader to rejoin under a new ID")
 }
 
 // admitMessageLocked decides whether raft may see a message.
 func (r *replica) admitMessageLocked(message *raftpb.Message) bool {
-	if !r.currency.participates() {
+	if !r.logState.participates() {
 		return false
 	}
 	switch message.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		candidateLast := position{Term: message.GetLogTerm(), Index: message.GetIndex()}
-		return r.currency != currencyEmpty && message.GetTerm() > r.floor.Term && candidateLast.compare(r.floor.Last) >= 0
+		return r.logState != logEmpty && message.GetTerm() > r.floor.Term && candidateLast.compare(r.floor.Last) >= 0
 	case raftpb.MsgTimeoutNow:
-		return r.currency == currencyCurrent
+		return r.logState == logCurrent
 	case raftpb.MsgHeartbeat:
 		if r.isRolledBackLocked(message) {
 			r.setStaleLocked(fmt.Sprintf("log lacks entry %d, which it acknowledged", message.GetCommit()))
@@ -111,8 +111,8 @@ func (r *replica) verifyLog(reports reportSet) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.currency == currencyUnverified {
-		r.currencyReason = fmt.Sprintf("log has no mark (power loss or rollback), the group has no leader, and there is "+
+	if r.logState == logUnverified {
+		r.logStateReason = fmt.Sprintf("log has no mark (power loss or rollback), the group has no leader, and there is "+
 			"no answer from %s; if that is permanent, run `retrace admin force-recovery`", strings.Join(missingNames, ", "))
 	}
 }
@@ -121,7 +121,7 @@ func (r *replica) verifyLog(reports reportSet) {
 func (r *replica) adoptFloor(floor votingFloor) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.currency != currencyUnverified && r.currency != currencyBelowFloor {
+	if r.logState != logUnverified && r.logState != logBelowFloor {
 		return
 	}
 	r.floor = votingFloor{Term: max(r.floor.Term, floor.Term), Last: floor.Last}
@@ -129,17 +129,17 @@ func (r *replica) adoptFloor(floor votingFloor) {
 		r.forgetLeaderLocked(floor.Term)
 		r.dispatchLocked()
 	}
-	r.setCurrencyLocked(currencyBelowFloor, fmt.Sprintf(
+	r.setLogStateLocked(logBelowFloor, fmt.Sprintf(
 		"log is behind entry %d of term %d, which a peer holds, and is waiting for a leader", floor.Last.Index, floor.Last.Term))
 	r.checkFloorReachedLocked()
 }
 
 // checkFloorReachedLocked queues the first mark behind the writes that reach the floor.
 func (r *replica) checkFloorReachedLocked() {
-	if r.currency != currencyBelowFloor || r.last.compare(r.floor.Last) < 0 {
+	if r.logState != logBelowFloor || r.last.compare(r.floor.Last) < 0 {
 		return
 	}
-	r.setCurrencyLocked(currencyCurrent, "")
+	r.setLogStateLocked(logCurrent, "")
 	r.floor.Last = position{} // From here on, raft compares candidates with the log itself.
 	floorTerm := r.floor.Term
 	r.queueWriteTaskLocked(writeTask{operation: func(state *raftpb.HardState) error {
