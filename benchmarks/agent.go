@@ -17,7 +17,7 @@ import (
 // agentWarmup exceeds the age at which the ring compresses a block.
 const agentWarmup = 6 * time.Second
 
-func measureAgent(ctx context.Context, agent *localcluster.Node) (rows []string, err error) {
+func measureAgent(ctx context.Context, agent *localcluster.Node, duration time.Duration) (rows []string, err error) {
 	provider := sdk.NewProvider(sdk.WithSocketPath(agent.SocketPath), sdk.WithServiceName("payments"))
 	defer func() { _ = provider.Shutdown(ctx) }() // The sender has flushed it.
 	sendGRPC, err := newGRPCSender(ctx, agent.GRPCAddress)
@@ -36,7 +36,7 @@ func measureAgent(ctx context.Context, agent *localcluster.Node) (rows []string,
 		{"agent, OTLP/HTTP JSON", httpSender.sendJSON},
 	} {
 		log.Printf("measuring %s", path.name)
-		row, err := measureAgentPath(ctx, agent, path.name, path.send)
+		row, err := measureAgentPath(ctx, agent, path.name, path.send, duration)
 		if err != nil {
 			return nil, fmt.Errorf("measure %s: %w", path.name, err)
 		}
@@ -46,13 +46,13 @@ func measureAgent(ctx context.Context, agent *localcluster.Node) (rows []string,
 }
 
 // measureAgentPath saturates the agent first, so that the steady period runs on a ring whose pages are in use.
-func measureAgentPath(ctx context.Context, agent *localcluster.Node, name string, send sendFunc) (string, error) {
+func measureAgentPath(ctx context.Context, agent *localcluster.Node, name string, send sendFunc, duration time.Duration) (string, error) {
 	initialSpanCount, err := readSpanCount(agent)
 	if err != nil {
 		return "", err
 	}
-	l := &load{send: send, processIDs: []int{agent.GetPID()}}
-	saturated, err := l.measureSaturated(ctx, agentWarmup)
+	l := &load{send: send, duration: duration, processIDs: []int{agent.GetPID()}}
+	saturated, err := l.measureSaturated(ctx, duration*3/4)
 	if err != nil {
 		return "", err
 	}

@@ -62,7 +62,7 @@ func stopCollector(command *exec.Cmd) {
 	_ = command.Wait() // It reports the signal.
 }
 
-func measureCollector(ctx context.Context, binary string) ([]string, error) {
+func measureCollector(ctx context.Context, binary string, duration time.Duration) ([]string, error) {
 	log.Print("measuring the Collector")
 	ports, releasePorts, err := localcluster.ReservePorts(2)
 	if err != nil {
@@ -84,7 +84,7 @@ func measureCollector(ctx context.Context, binary string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &load{send: send, processIDs: []int{hostTier.Process.Pid, samplingTier.Process.Pid}}
+	l := &load{send: send, duration: duration, processIDs: []int{hostTier.Process.Pid, samplingTier.Process.Pid}}
 	steady, err := l.measureSteady(ctx, decisionWait+5*time.Second)
 	if err != nil {
 		return nil, err

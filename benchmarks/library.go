@@ -25,10 +25,9 @@ const (
 	libraryHeader = "attributes\tgoroutines\tprovider\tCPU ns (range)\tratio\twall ns\tallocs"
 
 	// A burst fits in the queue and the agent drains it during the pause, so no span takes the cheaper drop path.
-	tracesPerBurst      = 2048
-	burstPause          = 30 * time.Millisecond
-	measurementDuration = 800 * time.Millisecond
-	repeatCount         = 3
+	tracesPerBurst = 2048
+	burstPause     = 30 * time.Millisecond
+	repeatCount    = 3
 )
 
 type tracerProvider interface {
@@ -69,7 +68,7 @@ func listSpanWorkloads() (workloads []spanWorkload) {
 	return workloads
 }
 
-func measureLibraries(ctx context.Context, agent *localcluster.Node) (rows []string, err error) {
+func measureLibraries(ctx context.Context, agent *localcluster.Node, duration time.Duration) (rows []string, err error) {
 	log.Print("measuring the Go library and the stock SDK")
 	exporter, err := otlptracegrpc.New(ctx, otlptracegrpc.WithEndpoint(agent.GRPCAddress), otlptracegrpc.WithInsecure())
 	if err != nil {
@@ -86,7 +85,7 @@ func measureLibraries(ctx context.Context, agent *localcluster.Node) (rows []str
 		costs := make([][repeatCount]spanCost, len(providers))
 		for repeat := range repeatCount {
 			for index, provider := range providers {
-				if costs[index][repeat], err = workload.measureCost(ctx, provider); err != nil {
+				if costs[index][repeat], err = workload.measureCost(ctx, provider, duration/10); err != nil {
 					return nil, err
 				}
 			}
@@ -111,13 +110,13 @@ func readProcessCost() spanCost {
 }
 
 // measureCost counts the CPU of the whole process, so it includes garbage collection and export.
-func (w spanWorkload) measureCost(ctx context.Context, provider tracerProvider) (spanCost, error) {
+func (w spanWorkload) measureCost(ctx context.Context, provider tracerProvider, duration time.Duration) (spanCost, error) {
 	tracer := provider.Tracer("benchmark")
 	runtime.GC()
 	before := readProcessCost()
 	var wall time.Duration
 	spanCount := 0
-	for start := time.Now(); time.Since(start) < measurementDuration; time.Sleep(burstPause) {
+	for start := time.Now(); time.Since(start) < duration; time.Sleep(burstPause) {
 		burstStart := time.Now()
 		var group sync.WaitGroup
 		for range w.goroutineCount {

@@ -18,14 +18,13 @@ const (
 	senderCount          = 8
 	batchesPerSender     = 8
 	steadyBytesPerSecond = 50_000_000
-	steadyDuration       = 8 * time.Second
-	saturatedDuration    = 4 * time.Second
 )
 
 // load sends batches to one destination and measures the processes that handle them.
 type load struct {
 	send          sendFunc
 	processIDs    []int
+	duration      time.Duration // Of the steady measurement.
 	sentSpanCount atomic.Int64
 }
 
@@ -43,12 +42,12 @@ func formatIngestRow(name string, steady, saturated usage) string {
 
 // measureSteady measures the cost of steadyBytesPerSecond.
 func (l *load) measureSteady(ctx context.Context, warmup time.Duration) ([]usage, error) {
-	return l.measureUsage(ctx, steadyBytesPerSecond, warmup, steadyDuration)
+	return l.measureUsage(ctx, steadyBytesPerSecond, warmup, l.duration)
 }
 
 // measureSaturated sends without a pause.
 func (l *load) measureSaturated(ctx context.Context, warmup time.Duration) ([]usage, error) {
-	return l.measureUsage(ctx, rate.Inf, warmup, saturatedDuration)
+	return l.measureUsage(ctx, rate.Inf, warmup, l.duration/2)
 }
 
 func (l *load) measureUsage(ctx context.Context, bytesPerSecond rate.Limit, warmup, duration time.Duration) ([]usage, error) {

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 )
@@ -21,18 +22,22 @@ const bufferBytes = 1_000_000_000
 
 func main() {
 	only := flag.String("only", "", "run one part: library, agent or collector")
+	duration := flag.Duration("duration", 8*time.Second, "length of each steady measurement; the other measurements scale with it")
 	flag.Parse()
+	if *duration < time.Second {
+		log.Fatalf("-duration=%s is below 1s", *duration)
+	}
 	if *only != "" && *only != "library" && *only != "agent" && *only != "collector" {
 		log.Fatalf("-only=%q is not library, agent or collector", *only)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if err := runBenchmarks(ctx, func(part string) bool { return *only == "" || *only == part }); err != nil {
+	if err := runBenchmarks(ctx, *duration, func(part string) bool { return *only == "" || *only == part }); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func runBenchmarks(ctx context.Context, isSelected func(part string) bool) error {
+func runBenchmarks(ctx context.Context, duration time.Duration, isSelected func(part string) bool) error {
 	directory, err := os.MkdirTemp("", "retrace-benchmark-")
 	if err != nil {
 		return err
@@ -52,12 +57,12 @@ func runBenchmarks(ctx context.Context, isSelected func(part string) bool) error
 
 	var libraryRows, agentRows, collectorRows []string
 	if isSelected("library") {
-		if libraryRows, err = measureLibraries(ctx, cluster.Agents[0]); err != nil {
+		if libraryRows, err = measureLibraries(ctx, cluster.Agents[0], duration); err != nil {
 			return err
 		}
 	}
 	if isSelected("agent") {
-		if agentRows, err = measureAgent(ctx, cluster.Agents[0]); err != nil {
+		if agentRows, err = measureAgent(ctx, cluster.Agents[0], duration); err != nil {
 			return err
 		}
 	}
@@ -65,7 +70,7 @@ func runBenchmarks(ctx context.Context, isSelected func(part string) bool) error
 		if err := buildBinary(ctx, collectorBinary, ".", "./collector"); err != nil {
 			return err
 		}
-		if collectorRows, err = measureCollector(ctx, collectorBinary); err != nil {
+		if collectorRows, err = measureCollector(ctx, collectorBinary, duration); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"encoding/binary"
 	"iter"
 	"math"
 	"strconv"
@@ -47,6 +48,11 @@ func (value Value) GetString() (text []byte, ok bool) {
 
 // GetNumber returns an integer or floating-point value.
 func (value Value) GetNumber() (number float64, ok bool) {
+	if len(value) >= 2 && value[0] == byte(valueInt)<<3 {
+		if integer, size := binary.Uvarint(value[1:]); size == len(value)-1 {
+			return float64(int64(integer)), true
+		}
+	}
 	switch f := value.getAlternative(); f.number {
 	case valueInt:
 		return float64(int64(f.integer)), true

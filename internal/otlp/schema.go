@@ -152,22 +152,43 @@ func validateField(f *field, message fieldType, depth int) error {
 	return nil
 }
 
-// isShortScalarAttribute recognizes the most common valid KeyValue: under 128 bytes, with a key and then a string,
-// bytes, integer or Boolean value. Its layout is 0x0a, key length, key, 0x12, value length, the value's tag, content.
+// The tags of KeyValue. SDKs write the key first, and the OpenTelemetry Collector the value.
+const (
+	keyTag   = byte(keyValueKey)<<3 | bytesTag
+	valueTag = byte(keyValueValue)<<3 | bytesTag
+)
+
+// findShortPart returns the content of the field with tag, which is keyTag or valueTag, in a KeyValue under 128 bytes.
+// It returns nil unless the KeyValue has exactly one key and one value. The compiler inlines it.
+func findShortPart(keyValue []byte, tag byte) []byte {
+	if len(keyValue) < 4 {
+		return nil
+	}
+	second := 2 + int(keyValue[1])
+	if second+2 > len(keyValue) || second+2+int(keyValue[second+1]) != len(keyValue) || keyValue[0]^keyValue[second] != keyTag^valueTag {
+		return nil
+	}
+	if keyValue[0] == tag {
+		return keyValue[2:second]
+	} else if keyValue[second] == tag {
+		return keyValue[second+2:]
+	}
+	return nil
+}
+
+// isShortScalarAttribute recognizes the most common valid KeyValue: a short one with a string, bytes, integer or
+// Boolean value.
 func isShortScalarAttribute(keyValue []byte) bool {
-	if len(keyValue) < 6 || len(keyValue) >= 0x80 || keyValue[0] != 0x0a || int(keyValue[1]) > len(keyValue)-6 {
+	value := findShortPart(keyValue, valueTag)
+	if len(value) < 2 || len(keyValue) >= 0x80 {
 		return false
 	}
-	value := keyValue[2+keyValue[1]:]
-	if value[0] != 0x12 || int(value[1]) != len(value)-2 {
-		return false
-	}
-	switch value[2] {
+	switch value[0] {
 	case byte(valueString)<<3 | bytesTag, byte(valueBytes)<<3 | bytesTag:
-		return int(value[3]) == len(value)-4
+		return int(value[1]) == len(value)-2
 	case byte(valueInt) << 3, byte(valueBool) << 3:
-		_, size := binary.Uvarint(value[3:])
-		return size == len(value)-3
+		_, size := binary.Uvarint(value[1:])
+		return size == len(value)-1
 	}
 	return false
 }

@@ -4,53 +4,66 @@ import "slices"
 
 // AttributeSelector finds the attributes with given keys in one pass over a span. The zero value has no keys.
 type AttributeSelector struct {
-	keys   []string
-	values []Value
-	// buckets holds indexes into keys, so that most attributes are skipped without a comparison.
-	buckets [256][]int
+	entries []selectedAttribute
+	// buckets holds one more than the index of an entry, so that most attributes are skipped without a comparison.
+	buckets    [256]int32
+	spanNumber uint64
+}
+
+type selectedAttribute struct {
+	key        string
+	next       int32  // Like an element of buckets.
+	spanNumber uint64 // Of the last span that had the key.
+	keyValue   []byte
 }
 
 func getBucket(key []byte) uint8 { return uint8(len(key))*37 + key[len(key)-1] }
 
 // AddKey returns the index of a key, which must not be empty, for GetValue.
 func (selector *AttributeSelector) AddKey(key string) int {
-	index := slices.Index(selector.keys, key)
+	index := slices.IndexFunc(selector.entries, func(entry selectedAttribute) bool { return entry.key == key })
 	if index < 0 {
-		index = len(selector.keys)
-		selector.keys, selector.values = append(selector.keys, key), append(selector.values, nil)
 		bucket := &selector.buckets[getBucket([]byte(key))]
-		*bucket = append(*bucket, index)
+		index, selector.entries = len(selector.entries), append(selector.entries, selectedAttribute{key: key, next: *bucket})
+		*bucket = int32(index + 1)
 	}
 	return index
 }
 
-// GetValue returns the value that the last ReadSpan found for a key, or nil.
-func (selector *AttributeSelector) GetValue(index int) Value { return selector.values[index] }
-
-// ReadSpan finds the values in an encoded Span. Of several attributes with one key, it keeps the last.
-func (selector *AttributeSelector) ReadSpan(span []byte) {
-	clear(selector.values)
-	for {
-		keyValue, rest := cutShortField(span, spanAttributes)
-		if keyValue == nil {
-			if keyValue, rest = findChild(span, spanAttributes); keyValue == nil {
-				return
-			}
-		}
-		span = rest
-		if key, _ := cutShortField(keyValue, keyValueKey); len(key) == 0 || selector.buckets[getBucket(key)] != nil {
-			selector.setValue(splitKeyValue(keyValue))
-		}
-	}
+// HasKey reports whether the last ReadSpan found a key.
+func (selector *AttributeSelector) HasKey(index int) bool {
+	return selector.entries[index].spanNumber == selector.spanNumber
 }
 
-func (selector *AttributeSelector) setValue(key []byte, value Value) {
-	if len(key) == 0 {
-		return
+// GetValue returns the value that the last ReadSpan found for a key, or nil.
+func (selector *AttributeSelector) GetValue(index int) (value Value) {
+	if !selector.HasKey(index) {
+		return nil
 	}
-	for _, index := range selector.buckets[getBucket(key)] {
-		if selector.keys[index] == string(key) {
-			selector.values[index] = value
+	keyValue := selector.entries[index].keyValue
+	if value = findShortPart(keyValue, valueTag); value == nil || len(keyValue) >= 0x80 {
+		_, value = splitKeyValue(keyValue)
+	}
+	return value
+}
+
+// ReadSpan finds the keys in an encoded Span. Of several attributes with one key, it keeps the last.
+func (selector *AttributeSelector) ReadSpan(span []byte) {
+	selector.spanNumber++
+	for len(span) > 0 {
+		keyValue, rest := cutShortField(span, spanAttributes)
+		key := findShortPart(keyValue, keyTag)
+		if key == nil {
+			keyValue, rest = findChild(span, spanAttributes)
+			key, _ = splitKeyValue(keyValue)
+		}
+		if span = rest; len(key) == 0 {
+			continue
+		}
+		for number := selector.buckets[getBucket(key)]; number > 0; number = selector.entries[number-1].next {
+			if entry := &selector.entries[number-1]; entry.key == string(key) {
+				entry.spanNumber, entry.keyValue = selector.spanNumber, keyValue
+			}
 		}
 	}
 }

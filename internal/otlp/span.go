@@ -40,6 +40,9 @@ const (
 	FlagIsRemote    uint32 = 0x200
 )
 
+// spanFlagsTag is field 16 with the wire type of fixed32.
+const spanFlagsTag = "\x85\x01"
+
 // SpanFields holds the scalar fields of a Span. Its slices alias the span.
 type SpanFields struct {
 	TraceID       model.TraceID
@@ -47,7 +50,7 @@ type SpanFields struct {
 	ParentSpanID  SpanID
 	Name          []byte
 	TraceState    []byte
-	Attributes    []byte // The span from its first attribute on, in which attributes are found sooner.
+	Attributes    []byte // The span from its first to its last attribute, in which attributes are found sooner.
 	StartUnixNano uint64
 	EndUnixNano   uint64
 	Kind          SpanKind
@@ -92,25 +95,37 @@ func scanSpan(span []byte, fields *SpanFields, validate bool) error {
 			}
 		}
 		if fields.setField(&f); f.number == spanAttributes {
-			fields.markAttributes(span)
+			fields.extendAttributes(span, size)
 		}
 		span = span[size:]
 	}
 	return nil
 }
 
+// measureShortAttributes returns the size of the attributes at the start of span that isShortScalarAttribute accepts.
+func measureShortAttributes(span []byte, validate bool) (size int) {
+	for size+2 <= len(span) && span[size] == byte(spanAttributes)<<3|bytesTag && span[size+1] < 0x80 {
+		end := size + 2 + int(span[size+1])
+		if end > len(span) || validate && !isShortScalarAttribute(span[size+2:end]) {
+			break
+		}
+		size = end
+	}
+	return size
+}
+
 // readCommonFields is the fast path of scanSpan. It consumes valid fields that have a one-byte tag and a one-byte
-// length or value, or are timestamps, and returns the span from the first other field on.
+// length or value, or are timestamps or flags, and returns the span from the first other field on.
 func (fields *SpanFields) readCommonFields(span []byte, validate bool) []byte {
 	for len(span) >= 2 {
 		tag, size := span[0], 2+int(span[1])
 		isShort := span[1] < 0x80 && size <= len(span)
 		switch {
 		case tag == byte(spanAttributes)<<3|bytesTag:
-			fields.markAttributes(span)
-			if !isShort || validate && !isShortScalarAttribute(span[2:size]) {
+			if size = measureShortAttributes(span, validate); size == 0 {
 				return span
 			}
+			fields.extendAttributes(span, size)
 		case tag == byte(spanTraceID)<<3|bytesTag && isShort && span[1] == 16:
 			fields.TraceID = model.TraceID(span[2:])
 		case tag == byte(spanSpanID)<<3|bytesTag && isShort && span[1] == 8:
@@ -125,6 +140,9 @@ func (fields *SpanFields) readCommonFields(span []byte, validate bool) []byte {
 			fields.StartUnixNano, size = binary.LittleEndian.Uint64(span[1:]), 9
 		case tag == byte(spanEnd)<<3|fixed64Tag && len(span) >= 9:
 			fields.EndUnixNano, size = binary.LittleEndian.Uint64(span[1:]), 9
+		case tag == byte(spanStatus)<<3|bytesTag && span[1] == 0:
+		case len(span) >= 6 && string(span[:2]) == spanFlagsTag:
+			fields.Flags, size = binary.LittleEndian.Uint32(span[2:]), 6
 		default:
 			return span
 		}
@@ -133,10 +151,12 @@ func (fields *SpanFields) readCommonFields(span []byte, validate bool) []byte {
 	return span
 }
 
-func (fields *SpanFields) markAttributes(rest []byte) {
+// extendAttributes makes Attributes end with the first size bytes of rest, which is a suffix of the span.
+func (fields *SpanFields) extendAttributes(rest []byte, size int) {
 	if fields.Attributes == nil {
 		fields.Attributes = rest
 	}
+	fields.Attributes = fields.Attributes[:cap(fields.Attributes)-cap(rest)+size]
 }
 
 func (fields *SpanFields) setField(f *field) {

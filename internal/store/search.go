@@ -60,6 +60,7 @@ type searcher struct {
 	minAcceptedAt int64
 	after         model.Cursor // Every result sorts after it.
 	reader        traceReader
+	scratch       []byte
 	results       []model.TraceHeader // The best so far, sorted.
 }
 
@@ -89,7 +90,9 @@ func (s *searcher) searchPacks(ctx context.Context, packs []catalog.Pack) error 
 func (s *searcher) searchPack(ctx context.Context, pack catalog.Pack) error {
 	var rows []table.Row
 	err := s.shard.index.ReadTable(s.reader.state, pack, func(reader *table.Reader) (err error) {
+		reader.Scratch = s.scratch
 		rows, err = reader.Match(s.query)
+		s.scratch = reader.Scratch
 		return err
 	})
 	if err != nil {

@@ -1,9 +1,10 @@
 package otlpjson
 
 import (
-	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"math/bits"
 	"strconv"
 	"strings"
 	"unicode/utf16"
@@ -12,12 +13,10 @@ import (
 
 // lexer reads JSON tokens. After an error its methods return zero values until rewind.
 type lexer struct {
-	text   []byte
-	offset int
-	err    error
-	// text[plainStart:plainEnd] has no backslash, so one search serves many strings.
-	plainStart, plainEnd int
-	unescaped            []byte
+	text      []byte
+	offset    int
+	err       error
+	unescaped []byte
 }
 
 func (l *lexer) fail(expected string) {
@@ -88,22 +87,28 @@ func (l *lexer) readKey() []byte {
 // readString returns the content of a string, which is valid until the next call. It does not check UTF-8.
 func (l *lexer) readString() []byte {
 	l.requireByte('"')
-	if l.plainEnd < l.offset && l.err == nil {
-		l.plainStart, l.plainEnd = l.offset, l.findByte('\\')
-	}
-	if start, end := l.offset, l.findByte('"'); l.plainStart <= start && end < l.plainEnd {
-		l.offset = end + 1
-		return l.text[start:end]
+	if content := cutPlainString(l.text[l.offset:]); content != nil {
+		l.offset += len(content) + 1
+		return content
 	}
 	return l.unescapeString()
 }
 
-// findByte returns the offset of the next c, or len(text).
-func (l *lexer) findByte(c byte) int {
-	if index := bytes.IndexByte(l.text[l.offset:], c); index >= 0 {
-		return l.offset + index
+// cutPlainString returns text up to its first quote. It returns nil if a backslash or the last 8 bytes come first.
+// Most strings are so short that testing 8 bytes at a time is faster than a call of bytes.IndexByte.
+func cutPlainString(text []byte) []byte {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	for offset := 0; offset+8 <= len(text); offset += 8 {
+		word := binary.LittleEndian.Uint64(text[offset:])
+		quotes, backslashes := word^(ones*'"'), word^(ones*'\\')
+		if zeroBytes := ((quotes-ones)&^quotes | (backslashes-ones)&^backslashes) & highBits; zeroBytes != 0 {
+			if offset += bits.TrailingZeros64(zeroBytes) / 8; text[offset] == '"' {
+				return text[:offset]
+			}
+			break
+		}
 	}
-	return len(l.text)
+	return nil
 }
 
 func (l *lexer) unescapeString() []byte {

@@ -29,6 +29,11 @@ func (l *lexer) appendMessage(dst []byte, message valueType, depth int) []byte {
 	if depth > otlp.MaxNestingDepth {
 		l.fail("at most " + strconv.Itoa(otlp.MaxNestingDepth) + " nested messages")
 	}
+	if message == typeKeyValue && depth < otlp.MaxNestingDepth {
+		if extended := l.appendCompactAttribute(dst); extended != nil {
+			return extended
+		}
+	}
 	for hasKey := l.enterList('{', '}'); hasKey; hasKey = l.continueList('}') {
 		switch f := l.readField(message); {
 		case f == nil:
@@ -41,6 +46,45 @@ func (l *lexer) appendMessage(dst []byte, message valueType, depth int) []byte {
 		}
 	}
 	return dst
+}
+
+// appendCompactAttribute is the fast path of appendMessage for a KeyValue as SDKs write it: without white space, and
+// with a short string or integer. For any other text it returns nil and consumes nothing.
+func (l *lexer) appendCompactAttribute(dst []byte) []byte {
+	const keyTag, valueTag, stringTag, integerTag, maxLength = 0x0a, 0x12, 0x0a, 0x18, 0x7f
+	rest := cutPrefix(l.text[l.offset:], `{"key":"`)
+	key := cutPlainString(rest)
+	if len(key) == 0 || len(key) > maxLength {
+		return nil
+	}
+	alternative := cutPrefix(rest[len(key):], `","value":{"`)
+	rest = cutPrefix(alternative, `stringValue":"`)
+	isString := rest != nil
+	if !isString {
+		rest = cutPrefix(alternative, `intValue":"`)
+	}
+	text := cutPlainString(rest)
+	if rest = cutPrefix(rest[len(text):], `"}}`); rest == nil || len(text) > maxLength-2 {
+		return nil
+	}
+	dst = append(append(dst, keyTag, byte(len(key))), key...)
+	if isString {
+		dst = append(append(dst, valueTag, byte(2+len(text)), stringTag, byte(len(text))), text...)
+	} else if value, err := parseSigned(text, 64); err == nil {
+		dst = protowire.AppendVarint(append(dst, valueTag, byte(1+protowire.SizeVarint(value)), integerTag), value)
+	} else {
+		return nil
+	}
+	l.offset = len(l.text) - len(rest)
+	return dst
+}
+
+// cutPrefix returns text after prefix, or nil.
+func cutPrefix(text []byte, prefix string) []byte {
+	if len(text) < len(prefix) || string(text[:len(prefix)]) != prefix {
+		return nil
+	}
+	return text[len(prefix):]
 }
 
 // appendField appends the next value with its tag. It omits a scalar that is zero or empty, unless keepsDefault is set.

@@ -50,7 +50,7 @@ func (r *Reader) Match(query *model.Query) ([]Row, error) {
 			return nil, err
 		}
 	}
-	keys, err := r.readSection(sectionKeys)
+	keys, err := r.readTransientSection(sectionKeys)
 	if err != nil {
 		return nil, err
 	}
@@ -63,31 +63,44 @@ func (r *Reader) Match(query *model.Query) ([]Row, error) {
 
 func (r *Reader) intersectTerm(matches rowSet, termHash uint64) (rowSet, error) {
 	bucketCount := uint64(len(r.offsets) - 1 - firstBucketSection)
-	bucket, err := r.readSection(firstBucketSection + int(termHash%bucketCount))
+	bucket, err := r.readTransientSection(firstBucketSection + int(termHash%bucketCount))
 	if err != nil {
 		return nil, err
 	}
 	for hash, deltas := range iterateBucket(bucket) {
 		if hash == termHash {
-			intersection := make(rowSet, len(matches))
-			for row := range iteratePostings(deltas, r.rowCount) {
-				intersection[row>>6] |= matches[row>>6] & (1 << (row & 63))
-			}
-			return intersection, nil
+			return intersectPostings(matches, deltas, r.rowCount), nil
 		}
 	}
 	return nil, nil
 }
 
+// intersectPostings returns the rows of matches that a posting list has.
+func intersectPostings(matches rowSet, deltas []byte, rowCount int) rowSet {
+	intersection := make(rowSet, len(matches))
+	for row := range iteratePostings(deltas, rowCount) {
+		intersection[row>>6] |= 1 << (row & 63)
+	}
+	for index := range intersection {
+		intersection[index] &= matches[index]
+	}
+	return intersection
+}
+
 func (r *Reader) applyFilter(matches rowSet, query *model.Query) error {
-	filters, err := r.readSection(sectionFilters)
+	filters, err := r.readTransientSection(sectionFilters)
 	if err != nil {
 		return err
 	}
-	for row := range matches.iterate() {
-		if !matchesFilter(binary.LittleEndian.Uint64(filters[row*filterBytes:]), query) {
-			matches[row>>6] &^= 1 << (row & 63)
+	condition := compileFilter(query)
+	for index, word := range matches {
+		for remaining := word; remaining != 0; remaining &= remaining - 1 {
+			bit := bits.TrailingZeros64(remaining)
+			if !condition.matches(binary.LittleEndian.Uint64(filters[(index<<6+bit)*filterBytes:])) {
+				word &^= 1 << bit
+			}
 		}
+		matches[index] = word
 	}
 	return nil
 }

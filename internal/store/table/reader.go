@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/codec"
@@ -17,6 +18,8 @@ type Reader struct {
 	source   io.ReaderAt
 	offsets  []int64 // Section i is [offsets[i], offsets[i+1]).
 	rowCount int
+	// Scratch is the memory in which Match reads sections. A caller may pass it on to its next Reader.
+	Scratch []byte
 }
 
 // NewReader reads and validates the directory of a table of size bytes.
@@ -62,7 +65,18 @@ func (r *Reader) getSectionSize(section int) int {
 }
 
 func (r *Reader) readSection(section int) ([]byte, error) {
-	data := make([]byte, r.getSectionSize(section)+checksum.Size)
+	return r.readSectionInto(nil, section)
+}
+
+// readTransientSection returns bytes that are valid until its next call.
+func (r *Reader) readTransientSection(section int) (_ []byte, err error) {
+	r.Scratch, err = r.readSectionInto(r.Scratch, section)
+	return r.Scratch, err
+}
+
+func (r *Reader) readSectionInto(buffer []byte, section int) ([]byte, error) {
+	size := r.getSectionSize(section) + checksum.Size
+	data := slices.Grow(buffer[:0], size)[:size]
 	_, err := r.source.ReadAt(data, r.offsets[section])
 	if err == nil {
 		data, err = checksum.Verify(data)
@@ -119,13 +133,15 @@ func iterateBucket(bucket []byte) iter.Seq2[uint64, []byte] {
 // iteratePostings yields increasing row indexes. It stops at one that is not below rowCount.
 func iteratePostings(deltas []byte, rowCount int) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for row, rest := 0, deltas; len(rest) > 0; row++ {
-			delta, size := binary.Uvarint(rest)
+		for row, offset := 0, 0; offset < len(deltas); row++ {
+			delta, size := uint64(deltas[offset]), 1
+			if delta >= 0x80 {
+				delta, size = binary.Uvarint(deltas[offset:])
+			}
 			if size <= 0 || delta >= uint64(rowCount-row) {
 				return
 			}
-			row += int(delta)
-			rest = rest[size:]
+			row, offset = row+int(delta), offset+size
 			if !yield(row) {
 				return
 			}

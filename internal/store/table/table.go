@@ -8,6 +8,7 @@ package table
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -80,14 +81,30 @@ func hasFilter(query *model.Query) bool {
 
 // MatchesHeader reports whether a header satisfies the query's status, loss and duration.
 func MatchesHeader(header *model.TraceHeader, query *model.Query) bool {
-	return matchesFilter(encodeFilter(header), query)
+	return compileFilter(query).matches(encodeFilter(header))
 }
 
-func matchesFilter(filter uint64, query *model.Query) bool {
-	duration := int64(filter >> durationShift)
-	return (query.Status == 0 || query.Status == model.Status(filter&statusMask)) &&
-		(query.ConfirmedLoss == nil || *query.ConfirmedLoss == (filter&confirmedLossBit != 0)) &&
-		duration >= int64(query.MinDuration) && (query.MaxDuration <= 0 || duration <= int64(query.MaxDuration))
+// filterCondition accepts the values of the filter column that have expected under mask and lie in a range.
+type filterCondition struct{ mask, expected, minimum, maximum uint64 }
+
+func compileFilter(query *model.Query) filterCondition {
+	condition := filterCondition{minimum: uint64(min(max(query.MinDuration, 0), maxDuration)) << durationShift, maximum: math.MaxUint64}
+	if query.MaxDuration > 0 {
+		condition.maximum = uint64(min(query.MaxDuration, maxDuration))<<durationShift | (1<<durationShift - 1)
+	}
+	if query.Status != 0 {
+		condition.mask, condition.expected = statusMask, uint64(query.Status)
+	}
+	if query.ConfirmedLoss != nil {
+		if condition.mask |= confirmedLossBit; *query.ConfirmedLoss {
+			condition.expected |= confirmedLossBit
+		}
+	}
+	return condition
+}
+
+func (c filterCondition) matches(filter uint64) bool {
+	return filter >= c.minimum && filter <= c.maximum && filter&c.mask == c.expected
 }
 
 func hashTerm(kind model.TermKind, value []byte) uint64 { return xxhash.Sum64(value) + uint64(kind) }
