@@ -11,7 +11,7 @@ const UnlimitedAge = 20 * 365 * 24 * time.Hour
 // Reason says why a host's spans are, or may be, missing from a trace.
 type Reason string
 
-// The reasons of docs/api.md.
+// The reasons of docs/completeness.md.
 const (
 	ReasonEvicted        Reason = "evicted"
 	ReasonHistoryExpired Reason = "history_expired"
