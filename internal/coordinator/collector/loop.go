@@ -12,6 +12,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/prefetch"
 	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
@@ -87,6 +88,9 @@ func (l *eventLoop) run(pending []shard.PendingTrace) {
 		events = l.inbox.takeEvents(events)
 		l.advanceClock()
 		for i := range events {
+			if i%traversal.PrefetchBatchLength == 0 {
+				l.prefetchEvents(events[i:])
+			}
 			if l.handleEvent(&events[i]); i%eventsPerClockRead == eventsPerClockRead-1 {
 				l.advanceClock()
 				l.runDueTasks()
@@ -123,6 +127,21 @@ func (l *eventLoop) runDueTasks() {
 	l.segments.sealIfDue(l.ctx)
 }
 
+// prefetchEvents loads the traces of the first batch of events, and the messages of the second.
+func (l *eventLoop) prefetchEvents(events []event) {
+	const batchLength, reportHeaderBytes = traversal.PrefetchBatchLength, 192
+	accesses := make([]traversal.Access, 0, batchLength)
+	for i := range min(len(events), 2*batchLength) {
+		switch message := &events[i].message; {
+		case i >= batchLength:
+			prefetch.LoadSlice(message.Body[:min(len(message.Body), reportHeaderBytes)])
+		case message.Type == wire.TypeReport && len(message.Body) >= len(model.TraceID{}):
+			accesses = append(accesses, traversal.Access{TraceID: model.TraceID(message.Body), Host: events[i].sender.Host.Key})
+		}
+	}
+	l.engine.PrefetchTraces(accesses)
+}
+
 func (l *eventLoop) handleEvent(event *event) {
 	if event.action != nil {
 		event.action(l)
@@ -157,9 +176,7 @@ func (l *eventLoop) finishOldestSegment() {
 	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
 		controller.RecordStored(now, len(committed.traceIDs), committed.byteCount)
 	})
-	for _, id := range committed.traceIDs {
-		l.engine.HandleCommitted(l.now, id)
-	}
+	l.engine.HandleCommitted(l.now, committed.traceIDs...)
 }
 
 // dataBudgetBytes bounds the span data that one leader holds in traversals and unwritten segments.

@@ -3,6 +3,7 @@ package traversal_test
 import (
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -20,22 +21,19 @@ type replayCluster struct {
 	indexes map[model.HostKey]int
 	reports []model.Report
 
-	triggerIndex  uint64
-	ids           map[model.Fingerprint]model.TraceID // Of inferred traces only.
-	pins          []replayedPin
-	broadcasts    []model.Broadcast
-	loads, stores []model.TraceID
-	manifestBytes int
-}
-
-type replayedPin struct {
-	hostIndex int
-	request   model.PinRequest
+	triggerIndex           uint64
+	ids                    map[model.Fingerprint]model.TraceID // Of inferred traces only.
+	random                 *rand.Rand
+	pins, answeredPins     []traversal.Access
+	broadcasts             []model.Broadcast
+	loads, stores, commits []model.TraceID
+	manifestBytes          int
 }
 
 func newReplayCluster(fleetSize, traceSize int, isInferred bool) *replayCluster {
 	c := &replayCluster{indexes: make(map[model.HostKey]int), reports: make([]model.Report, traceSize)}
 	c.engine = traversal.NewEngine(traversal.Options{GetWallTime: func() time.Time { return time.UnixMicro(20_000) }}, c, c)
+	c.random = rand.New(rand.NewPCG(1, 0))
 	for index := range fleetSize {
 		name := fmt.Sprintf("host-%03d", index)
 		c.hosts = append(c.hosts, &traversal.Host{Key: model.HashHostName(name), Name: name, Incarnation: 1, Connected: true})
@@ -64,7 +62,7 @@ func newReplayCluster(fleetSize, traceSize int, isInferred bool) *replayCluster 
 	return c
 }
 
-// runTick triggers traceCount traces on a leaf, and answers everything that the engine asks within one tick.
+// runTick triggers traceCount traces on a leaf, and answers what the engine has asked, so each hop takes one tick.
 func (c *replayCluster) runTick(traceCount int) {
 	for range traceCount {
 		c.triggerIndex++
@@ -76,23 +74,31 @@ func (c *replayCluster) runTick(traceCount int) {
 		c.engine.AddTrigger(c.now, id, c.triggerIndex, model.Trigger{Name: "slow", Host: c.hosts[len(c.reports)-1].Name}, false)
 	}
 	c.answerBroadcasts()
-	for index := 0; index < len(c.pins); index++ {
-		pin := &c.pins[index]
-		report := &c.reports[pin.hostIndex]
-		report.TraceID, report.TriggerIndex = pin.request.TraceID, pin.request.TriggerIndex
-		c.hosts[pin.hostIndex].LastHeard = c.now
-		c.engine.HandleReport(c.now, c.hosts[pin.hostIndex].Key, 1, report)
-	}
-	c.pins = c.pins[:0]
 	for _, id := range c.loads {
 		c.engine.HandleLoaded(c.now, id, nil)
 	}
 	c.loads = c.loads[:0]
-	for index := 0; index < len(c.stores); index++ {
-		c.engine.HandleCommitted(c.now, c.stores[index])
-	}
-	c.stores, c.now = c.stores[:0], c.now+tickInterval
+	c.commits, c.stores = c.stores, c.commits[:0]
+	c.engine.HandleCommitted(c.now, c.commits...)
+	c.answerPins()
+	c.now += tickInterval
 	c.engine.Tick(c.now)
+}
+
+// answerPins answers in random order, as independent hosts do.
+func (c *replayCluster) answerPins() {
+	c.answeredPins, c.pins = c.pins, c.answeredPins[:0]
+	pins := c.answeredPins
+	c.random.Shuffle(len(pins), func(i, j int) { pins[i], pins[j] = pins[j], pins[i] })
+	for batch := range slices.Chunk(pins, traversal.PrefetchBatchLength) {
+		c.engine.PrefetchTraces(batch)
+		for _, pin := range batch {
+			index := c.indexes[pin.Host]
+			report := &c.reports[index]
+			report.TraceID, report.TriggerIndex, c.hosts[index].LastHeard = pin.TraceID, c.triggerIndex, c.now
+			c.engine.HandleReport(c.now, pin.Host, 1, report)
+		}
+	}
 }
 
 func (c *replayCluster) answerBroadcasts() {
@@ -119,7 +125,7 @@ func (c *replayCluster) Reopen(model.TraceID, model.HostKey)       {}
 func (c *replayCluster) LoadRevisions(id model.TraceID)            { c.loads = append(c.loads, id) }
 
 func (c *replayCluster) SendPin(key model.HostKey, request *model.PinRequest) {
-	c.pins = append(c.pins, replayedPin{c.indexes[key], *request})
+	c.pins = append(c.pins, traversal.Access{TraceID: request.TraceID, Host: key})
 }
 
 func (c *replayCluster) SendBroadcast(message *model.Broadcast) {
@@ -130,17 +136,18 @@ func (c *replayCluster) StoreRevision(revision *model.Revision, _ uint64) {
 	c.stores, c.manifestBytes = append(c.stores, revision.Header.TraceID), len(revision.Manifest)
 }
 
-// BenchmarkTrace measures one trace from its trigger to its releases, at 10,000 triggers per simulated second.
+// BenchmarkTrace measures one trace from its trigger to its releases. An exact trace of 6 hosts is in flight for 4
+// ticks, and an inferred one for 600.
 func BenchmarkTrace(b *testing.B) {
 	for _, shape := range []struct {
-		fleetSize, traceSize int
-		isInferred           bool
-	}{{128, 6, false}, {4000, 300, false}, {128, 6, true}, {4000, 6, true}} {
-		b.Run(fmt.Sprintf("inferred=%v/fleet=%d/hosts=%d", shape.isInferred, shape.fleetSize, shape.traceSize), func(b *testing.B) {
+		fleetSize, traceSize, tracesPerTick int
+		isInferred                          bool
+	}{{128, 6, 100, false}, {128, 6, 5000, false}, {128, 20, 2000, false}, {4000, 300, 10, false}, {128, 6, 100, true}, {4000, 6, 100, true}} {
+		b.Run(fmt.Sprintf("inferred=%v/fleet=%d/hosts=%d/per_tick=%d", shape.isInferred, shape.fleetSize, shape.traceSize, shape.tracesPerTick), func(b *testing.B) {
 			c := newReplayCluster(shape.fleetSize, shape.traceSize, shape.isInferred)
 			b.ReportAllocs()
-			for remaining := b.N; remaining > 0 || c.engine.GetStats().ActiveTraces > 0; remaining -= 100 {
-				c.runTick(min(remaining, 100))
+			for remaining := b.N; remaining > 0 || c.engine.GetStats().ActiveTraces > 0; remaining -= shape.tracesPerTick {
+				c.runTick(min(remaining, shape.tracesPerTick))
 			}
 			if actual := c.engine.GetStats().CompleteTraces; actual != uint64(b.N) {
 				b.Fatalf("expected %d complete traces, actual %d", b.N, actual)
@@ -154,8 +161,11 @@ func BenchmarkTrace(b *testing.B) {
 func TestClosedTraceAllocatesNothing(t *testing.T) {
 	const traceCount, runCount = 100, 20
 	c := newReplayCluster(128, 6, false)
+	for c.engine.GetStats().CompleteTraces == 0 {
+		c.runTick(traceCount)
+	}
 	allocationCount := testing.AllocsPerRun(runCount, func() { c.runTick(traceCount) })
-	if expected, actual := uint64(traceCount*(runCount+1)), c.engine.GetStats().CompleteTraces; actual != expected {
+	if expected, actual := uint64(traceCount*(runCount+2)), c.engine.GetStats().CompleteTraces; actual != expected {
 		t.Fatalf("expected %d complete traces, actual %d", expected, actual)
 	}
 	if allocationCount > traceCount/5 { // The slots of the timer wheel grow at first.

@@ -11,7 +11,7 @@ type keyIndex struct {
 	indexes map[uint64]int
 }
 
-const maxLinearKeys = 32
+const maxLinearKeys = 64
 
 // findKey returns the index of key, or -1.
 func (k *keyIndex) findKey(key uint64) int {
@@ -83,7 +83,10 @@ func (w *timerWheel) fireDue(now time.Duration, fire func(*trace)) {
 	for w.tick < int64(now/timerResolution) {
 		w.tick++
 		slot := &w.slots[w.tick%timerSlotCount]
-		for _, t := range *slot {
+		for index, t := range *slot {
+			if index%PrefetchBatchLength == 0 {
+				prefetchHeaders((*slot)[index:min(index+PrefetchBatchLength, len(*slot))])
+			}
 			if t.timerTick == w.tick {
 				t.timerTick = 0
 				fire(t)

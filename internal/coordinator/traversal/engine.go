@@ -54,6 +54,7 @@ type Engine struct {
 
 	// Reused, so that the arguments of effects are not allocated.
 	request  model.PinRequest
+	release  model.Release
 	manifest manifest.Manifest
 	revision model.Revision
 	decoder  block.Decoder
@@ -143,8 +144,9 @@ func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger mode
 	var t *trace
 	if last := len(e.pool) - 1; last >= 0 {
 		t, e.pool = e.pool[last], e.pool[:last]
+		prefetchHeaders(e.pool[max(last-2, 0):max(last-1, 0)])
 	} else {
-		t = new(trace)
+		t = newTrace()
 	}
 	t.id, t.firstTriggerIndex, t.triggerIndex = id, triggerIndex, triggerIndex
 	t.acceptedAtUnixMicro, t.requestStart = trigger.AcceptedAtUnixMicro, e.getRealTime()

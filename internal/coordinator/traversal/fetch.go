@@ -132,6 +132,9 @@ func (t *trace) copyChunks() {
 func (e *Engine) dropChunks(t *trace) {
 	e.stats.HeldBytes -= t.heldBytes
 	clear(t.chunks)
+	if len(t.chunks) > inlineLength {
+		clear(t.inline.chunks[:])
+	}
 	t.chunks, t.copiedCount, t.heldBytes = t.chunks[:0], 0, 0
 }
 

@@ -41,7 +41,6 @@ type member struct {
 	offset        uint64
 	endOffset     uint64
 	horizon       time.Duration // Real time of the newest summary that the host evicted before the pin.
-	passCount     int           // Passes that ended before the host became a member.
 
 	readIndex       uint64 // The highest trigger index in a report.
 	requestedIndex  uint64
@@ -61,9 +60,17 @@ type member struct {
 	wasStored     bool // An earlier revision holds the whole part that the host had then.
 	hasHintSpans  bool
 	hasAge        bool
-	hasSkipped    bool // The host had released data that this traversal did not receive.
+	hasSkipped    bool  // The host had released data that this traversal did not receive.
+	passCount     uint8 // Passes that ended before the host became a member.
 	manifestIndex uint32
-	release       model.Release // Sent when the revision in flight is committed, unless PinID is zero.
+	release       pendingRelease
+}
+
+// pendingRelease is sent when the revision in flight is committed, unless pinID is zero.
+type pendingRelease struct {
+	pinID, offset uint64
+	version       uint32
+	isFinal       bool
 }
 
 // isDelivered reports whether the trace loses nothing if the host never answers again.
@@ -105,15 +112,10 @@ func (e *Engine) isUnreachable(m *member, host *Host) bool {
 
 // appendMember adds a host that is not a member yet, and sends nothing.
 func (e *Engine) appendMember(t *trace, key model.HostKey, name string) *member {
-	index, _ := t.memberIndex.addKey(uint64(key))
-	if index < cap(t.members) && t.members[:index+1][index] != nil {
-		t.members = t.members[:index+1]
-	} else {
-		t.members = append(t.members, new(member))
-	}
-	m := t.members[index]
+	t.memberIndex.addKey(uint64(key))
+	m := t.allocateMember()
 	*m = member{}
-	m.Name, m.peer, m.passCount = name, e.getPeer(key, name), len(t.passes)
+	m.Name, m.peer, m.passCount = name, e.getPeer(key, name), uint8(len(t.passes))
 	m.horizon, m.earliestRead, m.connectionCount = -model.UnlimitedAge, e.getRealTime(), m.peer.connectionCount
 	return m
 }

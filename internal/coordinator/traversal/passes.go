@@ -23,8 +23,7 @@ func (e *Engine) HandleBroadcastReply(now time.Duration, host model.HostKey, inc
 	if reply.Shard != e.options.Shard || reply.Term != e.options.Term {
 		return
 	}
-	for _, id := range reply.Matches {
-		t := e.traces[id]
+	for id, t := range e.lookUpTraces(reply.Matches, host) {
 		if t == nil {
 			e.handleLastPassMatch(id, host, reply)
 			continue
@@ -104,8 +103,7 @@ func (e *Engine) sendPasses() {
 
 func (e *Engine) endPasses() {
 	for pass := e.broadcasts.PopEnded(e.getRealTime()); pass != nil; pass = e.broadcasts.PopEnded(e.getRealTime()) {
-		for _, id := range pass.TraceIDs {
-			t := e.traces[id]
+		for _, t := range e.lookUpTraces(pass.TraceIDs, 0) {
 			if t == nil || t.joinedPass != pass {
 				continue
 			}

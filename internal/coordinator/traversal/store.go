@@ -8,10 +8,23 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// HandleCommitted says that the revision from Effects.StoreRevision is committed. The caller has already added every
-// trigger that precedes the revision in the log.
-func (e *Engine) HandleCommitted(now time.Duration, id model.TraceID) {
+// HandleCommitted says that the revisions of these traces from Effects.StoreRevision are committed. The caller has
+// already added every trigger that precedes them in the log.
+func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
 	e.setTime(now)
+	for batch := range slices.Chunk(ids, PrefetchBatchLength) {
+		var accesses [PrefetchBatchLength]Access
+		for index, id := range batch {
+			accesses[index].TraceID = id
+		}
+		e.PrefetchTraces(accesses[:len(batch)])
+		for _, id := range batch {
+			e.applyCommit(id)
+		}
+	}
+}
+
+func (e *Engine) applyCommit(id model.TraceID) {
 	t := e.traces[id]
 	if t == nil || t.storingStatus == 0 {
 		return
@@ -19,9 +32,12 @@ func (e *Engine) HandleCommitted(now time.Duration, id model.TraceID) {
 	status, hasLaterTrigger := t.storingStatus, t.triggerIndex > t.storedTriggerIndex
 	t.storingStatus = 0
 	for _, m := range t.members {
-		if m.release.PinID != 0 {
-			m.release.Final = m.release.Final && !hasLaterTrigger
-			e.effects.SendRelease(m.peer.key, &m.release)
+		if m.release.pinID != 0 {
+			e.release = model.Release{
+				TraceID: id, TriggerIndex: t.storedTriggerIndex, PinID: m.release.pinID, Version: m.release.version,
+				Offset: m.release.offset, Final: m.release.isFinal && !hasLaterTrigger,
+			}
+			e.effects.SendRelease(m.peer.key, &e.release)
 		}
 	}
 	switch {
@@ -132,16 +148,16 @@ func (e *Engine) storeRevision(t *trace) {
 	}
 	for _, m := range t.members {
 		revision.Header.SpanCount += m.SpanCount
-		m.release = model.Release{}
+		m.release = pendingRelease{}
 		if t.storingStatus != model.StatusCollecting {
-			m.prepareRelease(t, !m.isUnfetched)
+			m.prepareRelease(!m.isUnfetched)
 		}
 	}
 	revision.Manifest, revision.Data = e.manifest.Append(revision.Manifest[:0]), revision.Data[:0]
 	for _, held := range t.chunks {
 		revision.Data = append(revision.Data, model.HostData{HostIndex: held.member.manifestIndex, Blocks: held.blocks})
 		if t.storingStatus == model.StatusCollecting {
-			held.member.prepareRelease(t, false)
+			held.member.prepareRelease(false)
 		}
 	}
 	e.effects.StoreRevision(revision, t.triggerIndex)
@@ -149,8 +165,6 @@ func (e *Engine) storeRevision(t *trace) {
 	e.dropChunks(t)
 }
 
-func (m *member) prepareRelease(t *trace, isFinal bool) {
-	m.release = model.Release{
-		TraceID: t.id, TriggerIndex: t.triggerIndex, PinID: m.pinID, Version: m.version, Offset: m.offset, Final: isFinal,
-	}
+func (m *member) prepareRelease(isFinal bool) {
+	m.release = pendingRelease{pinID: m.pinID, offset: m.offset, version: m.version, isFinal: isFinal}
 }

@@ -85,7 +85,8 @@ func (s *spanStructure) findGaps() []manifest.Warning {
 			binary.BigEndian.PutUint64(gaps[len(gaps)-1].SpanID[:], spanID)
 		}
 	}
-	ids, parents := keyIndex{keys: make([]uint64, 0, maxLinearKeys)}, keyIndex{keys: make([]uint64, 0, maxLinearKeys)}
+	capacity := min(len(s.links), maxLinearKeys)
+	ids, parents := keyIndex{keys: make([]uint64, 0, capacity)}, keyIndex{keys: make([]uint64, 0, capacity)}
 	for _, link := range s.links {
 		ids.addKey(link.id)
 	}

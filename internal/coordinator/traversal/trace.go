@@ -12,6 +12,7 @@ import (
 
 const (
 	maxTermBytes = 64 << 10
+	inlineLength = 8
 	// maxPooledLength bounds the lists of a trace whose memory is reused.
 	maxPooledLength = 128
 )
@@ -20,6 +21,42 @@ const (
 type trace struct {
 	lifecycle
 	evidence
+	// inline is the first memory of the lists, so that a typical trace is one heap object. The fields with no pointer
+	// are last, because the garbage collector does not scan them.
+	inline struct {
+		memberList                     [2 * inlineLength]*member
+		chunks                         [inlineLength]chunk
+		edges                          [inlineLength]edge
+		members                        [inlineLength]member
+		memberKeys, edgeKeys, termKeys [2 * inlineLength]uint64
+		terms                          [32 * inlineLength]byte
+	}
+}
+
+func newTrace() *trace {
+	t := new(trace)
+	inline := &t.inline
+	for index := range inline.members {
+		inline.memberList[index] = &inline.members[index]
+	}
+	t.members, t.memberIndex.keys, t.chunks = inline.memberList[:0], inline.memberKeys[:0], inline.chunks[:0]
+	t.graph.edges, t.graph.index.keys = inline.edges[:0], inline.edgeKeys[:0]
+	t.terms, t.termIndex.keys = inline.terms[:0], inline.termKeys[:0]
+	return t
+}
+
+// allocateMember extends the member list by one element, whose content is undefined. Members never move, and the
+// list keeps them beyond its length for reuse.
+func (t *trace) allocateMember() *member {
+	index := len(t.members)
+	if index == cap(t.members) || t.members[:index+1][index] == nil {
+		block := new([inlineLength]member)
+		for offset := range block {
+			t.members = append(t.members, &block[offset])
+		}
+	}
+	t.members = t.members[:index+1]
+	return t.members[index]
 }
 
 type loadState uint8

@@ -1,0 +1,15 @@
+// Package prefetch starts to load memory into the CPU cache without waiting for it, so that independent cache and TLB
+// misses overlap. It has no effect other than on speed.
+package prefetch
+
+import "unsafe"
+
+// LoadSlice prefetches the elements of values.
+func LoadSlice[Element any](values []Element) {
+	if len(values) > 0 {
+		loadBytes(unsafe.Slice((*byte)(unsafe.Pointer(&values[0])), len(values)*int(unsafe.Sizeof(values[0]))))
+	}
+}
+
+// LoadValue prefetches *value, which must not be nil.
+func LoadValue[Value any](value *Value) { LoadSlice(unsafe.Slice(value, 1)) }
