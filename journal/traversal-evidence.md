@@ -31,7 +31,8 @@ Timeouts exclude pauses of the leader, but ages must not: on the timeout clock, 
 
 ## Cost
 
-`go test ./internal/coordinator/traversal -bench Trace`, one run on a shared machine at load 90:
+`go test ./internal/coordinator/traversal -bench Trace`, first version, with 100 exact traces in flight; one run on a
+shared machine at load 90:
 
 | Trace | Per trace | Per host | Allocations |
 |---|---|---|---|

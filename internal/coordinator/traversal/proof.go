@@ -16,10 +16,15 @@ const maxUnverifiedHosts = 256
 // unknownRequestAge is how far back loss intervals count for a request whose start is lost.
 const unknownRequestAge = 70 * time.Second
 
-// lacksRequestStart reports whether the trace is incomplete in a way that may hide its earliest records.
+// hasAge reports whether some host has told this traversal how old the request is.
+func (t *trace) hasAge() bool {
+	return slices.ContainsFunc(t.members, func(m *member) bool { return m.hasAge })
+}
+
+// lacksRequestStart reports whether the earliest records of the trace may be lost or unreported.
 func (t *trace) lacksRequestStart() bool {
 	const hidingFlags = manifest.HostRecordsDropped | manifest.HostHistoryExpired | manifest.HostBufferLost
-	return t.flags&manifest.TraceRootFound == 0 && t.graph.unmatchedCount > 0 ||
+	return t.flags&manifest.TraceRootFound == 0 && t.graph.unmatchedCount > 0 || t.isAgeUnknown && !t.wasVerified ||
 		!slices.ContainsFunc(t.members, func(m *member) bool { return m.SummaryTag != 0 }) ||
 		slices.ContainsFunc(t.members, func(m *member) bool { return m.Flags&hidingFlags != 0 })
 }
@@ -90,12 +95,15 @@ func (e *Engine) listUnmatchedCalls(t *trace) []manifest.UnmatchedCall {
 func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.UnverifiedHost {
 	var hosts []manifest.UnverifiedHost
 	hasSpans := slices.ContainsFunc(t.members, func(m *member) bool { return m.SpanCount > 0 })
+	t.isAgeUnknown = t.isAgeUnknown || slices.ContainsFunc(t.members, func(m *member) bool { return m.SummaryTag != 0 && !m.hasAge })
 	lossesSince := t.requestStart
-	if t.lacksRequestStart() {
+	if hasSpans && !t.wasVerified && !t.hasAge() { // Only a revision has spans, and it verified no history.
+		t.requestStart = min(t.requestStart, t.triggeredAt+e.pausedTime-unknownRequestAge)
+		lossesSince = t.requestStart
+	} else if t.lacksRequestStart() {
 		lossesSince -= unknownRequestAge
 	}
 	for _, m := range t.members {
-		t.isAgeUnknown = t.isAgeUnknown || m.SummaryTag != 0 && !m.hasAge
 		if m.isAwaited() {
 			continue // The manifest lists it as unreachable.
 		}

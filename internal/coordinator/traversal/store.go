@@ -74,9 +74,8 @@ func (e *Engine) storeCollectingRevision(t *trace) {
 }
 
 func (e *Engine) storeFinishedRevision(t *trace, findings manifest.Findings, unverified []manifest.UnverifiedHost) {
-	hasAge := func(m *member) bool { return m.hasAge }
 	lacksAge := func(m *member) bool { return m.SummaryTag != 0 && !m.hasAge && !m.isDelivered() }
-	if slices.ContainsFunc(t.members, hasAge) && !slices.ContainsFunc(t.members, lacksAge) {
+	if t.hasAge() && !slices.ContainsFunc(t.members, lacksAge) {
 		t.flags |= manifest.TraceVerified
 	}
 	e.describeTrace(t, true)

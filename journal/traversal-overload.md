@@ -1,0 +1,24 @@
+# Traversal must not amplify overload
+
+## Problem
+
+Three timers that were meant for faults also fired on slowness, and each added work. All figures are from shortened
+`storm.yaml` runs on a shared machine, one run each, so they show the failure and not the gain of a fix.
+
+| Observation | Cause | Change |
+|---|---|---|
+| At 120,000 exact triggers/s, 75 to 84% of the traces broadcast. | The review at 250 ms ran before the origin's answer, and took "no root" for doubt. | A missing root counts only after all responsive hosts have answered. Retries and collecting revisions wait longer for a host that answers other requests. |
+| At 40,000 OTLP triggers/s, 150,692 traces were still unfinished 12 s after the load. | Passes ended after 1 s with their replies queued. Each trace then examined all 128 hosts and joined another pass, which kept the queue over 1 s. | A pass ends early only if few replies are missing. A trace waits for a late reply and does not repeat the pass. No trace was unfinished in the next two runs. |
+| At 60,000 OTLP triggers/s, 9 traces were complete without one host's spans. | Passes were further apart than the host's history, which was only a warning. | Such a host is missing. The next run had no violation. |
+| With 3 s of history, 73% of OTLP traces had evicted spans. | Passes followed the history of summaries, which is much longer than that of spans. | They follow the span history in heartbeats, with a second pass after 1 s. `smoke.yaml` is then 100% complete. |
+
+## Not solved
+
+No OTLP run at 60,000 triggers/s passed: goodput was 80 to 13,401 traces/s with up to 400 runnable threads, before the
+changes in `traversal-cache-misses.md`. An inferred trace does most of its work up to 6 s after admission, so admission
+reacts late, and overload ends as `history_expired` in place of refusals.
+
+With `ingest: otlp` and one of 24 agents dead, 25 of 400 traces were complete without the dead host's spans, which the
+checker counts as violations. The simulator writes no client spans, so a request whose only visit to a service is a leaf
+on the dead host looks like one that never used that service, and the host is only a `host_unverified` warning. The
+alternative is to make every inferred trace incomplete while any host is down.
