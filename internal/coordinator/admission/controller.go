@@ -17,6 +17,10 @@ const (
 	// Traces race the buffers until they are pinned, so their backlog may take only targetQueueDelay plus twice the
 	// unloaded latency, which covers round trips between sites.
 	targetQueueDelay = 400 * time.Millisecond
+	// burstDelay is added to that, for the triggers that queue up during an election or a stall. It is used up, and
+	// restored, at burstDrainRate seconds per second while the backlog is above, or well below, the target.
+	burstDelay     = time.Second
+	burstDrainRate = 0.3
 	// A shard that has cleared nothing recently accepts this backlog. The limit grows from there with throughput.
 	initialBacklogTraces = 2048
 	initialBacklogBytes  = 32 << 20
@@ -52,6 +56,8 @@ type Controller struct {
 	byteLimit  float64
 	shares     shareTable
 	latency    unloadedLatency
+	// usedBurst is the part of burstDelay that is used up, as of updatedAt.
+	usedBurst, updatedAt time.Duration
 	// bytesPerTrace estimates the size of an admitted trace until its hosts have reported.
 	bytesPerTrace float64
 }
@@ -115,9 +121,20 @@ func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
 // ResetBacklog replaces the backlog and counts nothing as cleared, as after a change of leader.
 func (c *Controller) ResetBacklog(now time.Duration, backlog Backlog) {
 	c.backlog = backlog
-	c.traceLimit = initialBacklogTraces + c.traceRate.getPerSecond(now)*(targetQueueDelay.Seconds()+2*c.latency.getSeconds())
+	c.updateTraceLimit(now)
 	c.byteLimit = initialBacklogBytes + c.byteRate.getPerSecond(now)*targetDelay.Seconds()
 	c.shares.decayUntil(now)
+}
+
+func (c *Controller) updateTraceLimit(now time.Duration) {
+	perSecond, traces := c.traceRate.getPerSecond(now), float64(c.backlog.Traces)
+	target := initialBacklogTraces + perSecond*(targetQueueDelay.Seconds()+2*c.latency.getSeconds())
+	if step := time.Duration(burstDrainRate * float64(now-c.updatedAt)); traces > target {
+		c.usedBurst = min(c.usedBurst+step, burstDelay)
+	} else if traces < target/2 {
+		c.usedBurst = max(c.usedBurst-step, 0)
+	}
+	c.traceLimit, c.updatedAt = target+perSecond*(burstDelay-c.usedBurst).Seconds(), now
 }
 
 // GetLoad returns the highest ratio of a backlog measure to its limit.

@@ -37,7 +37,7 @@ const (
 	maxUnloadedLatency    = time.Second
 	minLatencySampleCount = 100
 	// maxUnloadedLoad is the load above which the backlog is taken to be queueing.
-	maxUnloadedLoad = 0.25
+	maxUnloadedLoad = 0.15
 )
 
 // unloadedLatency is the mean time that a trace spends in the backlog at low load, by Little's law.
