@@ -84,7 +84,9 @@ func TestRecoveryAfterSIGKILL(t *testing.T) {
 	directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 2))
 	f := newFixture(t, func(o *Options) { *o = makeOptions(directory) })
 	incarnation := f.Incarnation()
-	for range 30 {
+	// The ring may evict a trace once it is released, so each round also checks older traces that no other round does.
+	isReleased := map[uint64]bool{}
+	for round := range uint64(30) {
 		f.restartBuffer(func() {
 			killWriter(t, directory, 1+min(random.IntN(4), 1), time.Duration(random.IntN(4000))*time.Microsecond)
 		})
@@ -96,7 +98,8 @@ func TestRecoveryAfterSIGKILL(t *testing.T) {
 		for number := finishedCount - min(finishedCount, pinLifetime-1); number < finishedCount; number++ {
 			if number%pinnedTraceStride == 0 {
 				requireSpans(t, makeCrashSpans(number), f.pinTrace(makeTraceID(number)).Data)
-			} else if finishedCount-number <= bufferedTraceCount && number%5 == 0 {
+			} else if finishedCount-number <= bufferedTraceCount && (number%5 == 0 || number%31 == round) && !isReleased[number] {
+				isReleased[number] = true
 				report := f.pinTrace(makeTraceID(number))
 				requireSpans(t, makeCrashSpans(number), report.Data)
 				f.releaseReport(report, true)

@@ -63,7 +63,7 @@ type compressor struct {
 // compressBlock returns the body to store. A block stays raw unless it shrinks by a third, because a pin reads a raw
 // block in place but must decode the whole of a compressed one.
 func (c *compressor) compressBlock(block []byte) (frameKind, []byte) {
-	if c.mode == CompressionNone || len(block) > minlz.MaxBlockSize {
+	if c.mode == CompressionNone || len(block) == 0 || len(block) > minlz.MaxBlockSize {
 		return frameRawBlock, block
 	}
 	if c.skipCount > 0 {

@@ -25,6 +25,7 @@ const (
 type sealer struct {
 	compressor         compressor
 	block              []byte
+	discardedBytes     int // Of spans that were left out of block because they are stored.
 	fragments          []fragment
 	breadcrumbs        summary.Breadcrumbs
 	encodedBreadcrumbs []byte // Of all fragments.
@@ -42,7 +43,7 @@ func (r *Ring) sealUntil(maxBytes uint64) {
 // sealBlock moves about one block of traces out of the recent log, and then advances its tail.
 func (r *Ring) sealBlock() {
 	log, s := &r.recent, &r.sealer
-	for len(log.getUnsealedTraces()) > 0 && len(s.block) < targetBlockBytes && len(s.fragments) < maxFragmentsPerBlock {
+	for len(log.getUnsealedTraces()) > 0 && len(s.block)+s.discardedBytes < targetBlockBytes && len(s.fragments) < maxFragmentsPerBlock {
 		if s.prefetchedCount == 0 {
 			s.prefetchedCount = r.prefetchOldestTraces()
 		}
@@ -78,6 +79,10 @@ func (r *Ring) stageFragment(position uint64) uint64 {
 		}
 	}
 	staged.summary, staged.watch, staged.lastArrivedAt = record.summary, record.watch, record.arrivedAt
+	if staged.watch == WatchStored { // A revision holds these spans, so evicting them now loses nothing.
+		s.discardedBytes += len(s.block) - int(staged.offset)
+		s.block = s.block[:staged.offset]
+	}
 	staged.length = uint32(len(s.block)) - staged.offset
 	start := len(s.encodedBreadcrumbs)
 	s.encodedBreadcrumbs = s.breadcrumbs.AppendTo(s.encodedBreadcrumbs)
@@ -124,4 +129,5 @@ func (r *Ring) flushBlock() {
 		r.appendFragment(&s.fragments[index])
 	}
 	s.block, s.fragments, s.encodedBreadcrumbs = s.block[:0], s.fragments[:0], s.encodedBreadcrumbs[:0]
+	s.discardedBytes = 0
 }
