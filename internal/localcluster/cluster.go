@@ -51,6 +51,7 @@ type Options struct {
 	AgentFlags           []string
 	CoordinatorFlags     []string
 	CPUList              string // Restricts all nodes to these CPUs, in the syntax of taskset. Linux only.
+	CoordinatorCPUList   string // Replaces CPUList for coordinators.
 	Niceness             int    // A positive value lowers the scheduling priority of all nodes.
 }
 

@@ -96,8 +96,12 @@ func (c *Cluster) newNode(name string) *Node {
 // buildCommandPrefix returns the executable, the subcommand and the flags that both roles have.
 func (c *Cluster) buildCommandPrefix(node *Node, role transport.Role) []string {
 	command := []string{c.options.Binary, string(role), "--data-dir", node.DataDirectory}
-	if c.options.CPUList != "" {
-		command = slices.Insert(command, 0, "taskset", "--cpu-list", c.options.CPUList)
+	cpuList := c.options.CPUList
+	if role == transport.RoleCoordinator && c.options.CoordinatorCPUList != "" {
+		cpuList = c.options.CoordinatorCPUList
+	}
+	if cpuList != "" {
+		command = slices.Insert(command, 0, "taskset", "--cpu-list", cpuList)
 	}
 	if c.options.Niceness > 0 {
 		command = slices.Insert(command, 0, "nice", "-n", fmt.Sprint(c.options.Niceness))

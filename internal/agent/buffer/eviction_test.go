@@ -107,3 +107,17 @@ func TestIngestAndPinDoNotAllocate(t *testing.T) {
 		f.releaseReport(f.Pin(&model.PinRequest{TraceID: makeTraceID(number), Credit: unlimitedCredit}), true)
 	}))
 }
+
+func TestStoredSpansTakeNoHistoryFromOtherTraces(t *testing.T) {
+	f, untriggered := newFixture(t), makeTraceID(1)
+	expected := f.addVisit(untriggered, 1, 2, 100)
+	const payloadBytes = 5000
+	for number := range uint64(2 * f.Buffer.options.SizeBytes / payloadBytes) {
+		f.addVisit(makeTraceID(2+number), 1, 1, payloadBytes)
+		f.releaseReport(f.pinTrace(makeTraceID(2+number)), true)
+	}
+	requireSpans(t, expected, f.pinTrace(untriggered).Data)
+	report := f.pinTrace(makeTraceID(2))
+	requireEqual(t, "flags", model.ReportAnswer|model.ReportPreviouslyStored, report.Flags)
+	requireEqual(t, "evicted spans", 1, report.EvictedSpanCount)
+}

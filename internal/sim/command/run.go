@@ -65,6 +65,7 @@ func registerRunFlags(flags *pflag.FlagSet, options *runner.Options) {
 	flags.IntVar(&options.ShardCount, "shards", 0, "shard `count` (default: that of a new cluster)")
 	flags.IntVar(&options.BasePort, "base-port", 0, "give the nodes consecutive ports from this `port` (default: free ports)")
 	flags.StringVar(&options.NodeCPUs, "node-cpus", "", "restrict agents and coordinators to this CPU `list`, such as 0-10 (Linux)")
+	flags.StringVar(&options.CoordinatorCPUs, "coordinator-cpus", "", "restrict coordinators to this CPU `list` instead, to lower their capacity")
 	flags.IntVar(&options.NodeNiceness, "node-niceness", 0, "lower the priority of agents and coordinators by this `increment`, so that they cannot delay the generator")
 	flags.StringArrayVar(&options.AgentFlags, "agent-flag", nil, "add this `argument` to each agent's command line (repeatable)")
 	flags.StringArrayVar(&options.CoordinatorFlags, "coordinator-flag", nil, "add this `argument` to each coordinator's command line (repeatable)")

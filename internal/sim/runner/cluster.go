@@ -64,7 +64,8 @@ func (r *run) startCluster(ctx context.Context) (*localcluster.Cluster, error) {
 		Shards: r.options.ShardCount, CoordinatorAddresses: r.options.CoordinatorAddresses,
 		Partitionable: fault.NeedsPartitions(r.scenario), CredentialsDirectory: r.options.CredentialsDirectory,
 		AgentFlags: r.options.AgentFlags, CoordinatorFlags: r.options.CoordinatorFlags,
-		CPUList: r.options.NodeCPUs, Niceness: r.options.NodeNiceness, BasePort: r.options.BasePort,
+		CPUList: r.options.NodeCPUs, CoordinatorCPUList: r.options.CoordinatorCPUs,
+		Niceness: r.options.NodeNiceness, BasePort: r.options.BasePort,
 	}
 	if !r.options.hasExternalCoordinators() {
 		options.Coordinators = r.options.CoordinatorCount

@@ -33,6 +33,7 @@ type Options struct {
 	ShardCount           int
 	BasePort             int
 	NodeCPUs             string
+	CoordinatorCPUs      string
 	NodeNiceness         int
 	AgentFlags           []string
 	CoordinatorFlags     []string
