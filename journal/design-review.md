@@ -1,7 +1,7 @@
 # Design review
 
-The packages were written in parallel, so the review looked for logic that exists more than once. It changed no hot
-path, and its edits were not timed.
+The packages were written in parallel, so the review looked for logic that exists more than once. It changed no
+algorithm on a hot path.
 
 A line-based duplicate detector reported 48 pairs, nearly all of them import lists, field lists or codecs of similar
 shape. `deadcode` reported only three options of the public library. The real duplicates shared no lines and were found
@@ -11,6 +11,7 @@ by reading.
 |---|---|
 | Cancellable sleep and coalescing wake-up, in about 20 places | `wait` |
 | CRC of stored bytes, in four packages and with two polynomials | `checksum` |
+| MinLZ encoding and size-checked decoding, in three packages | `compression` |
 | Parallel request to peers, in four packages | `peerrpc.CallEach` |
 | Directory lock, free space, bounded file read, directory on tmpfs | `filesystem` |
 | Order of search results; limits of related traces | `model` |

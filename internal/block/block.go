@@ -14,9 +14,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/minio/minlz"
-
 	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/compression"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 
@@ -58,12 +57,10 @@ func (e *Encoder) AppendBlock(dst []byte) []byte {
 		return dst
 	}
 	e.entries = entries[:0]
-	if len(entries) >= minCompressionBytes && len(entries) <= minlz.MaxBlockSize {
-		if size := minlz.MaxEncodedLen(len(entries)); cap(e.compressed) < size {
-			e.compressed = make([]byte, size+size/4)
-		}
-		if compressed := minlz.TryEncode(e.compressed, entries, minlz.LevelFastest); compressed != nil {
-			return codec.AppendBytes(append(dst, tagMinLZ), compressed)
+	if len(entries) >= minCompressionBytes {
+		var isCompressed bool
+		if e.compressed, isCompressed = compression.Append(e.compressed[:0], entries); isCompressed {
+			return codec.AppendBytes(append(dst, tagMinLZ), e.compressed)
 		}
 	}
 	return codec.AppendBytes(append(dst, tagUncompressed), entries)
@@ -99,11 +96,7 @@ func (d *Decoder) decodePayload(tag byte, payload []byte) ([]byte, error) {
 	case tagUncompressed:
 		return payload, nil
 	case tagMinLZ:
-		// Decode also accepts Snappy and S2, which have a much higher size limit.
-		if isMinLZ, _, _ := minlz.IsMinLZ(payload); !isMinLZ {
-			return nil, fmt.Errorf("decompress block of %d bytes: %w", len(payload), minlz.ErrCorrupt)
-		}
-		entries, err := minlz.Decode(d.decompressed, payload)
+		entries, err := compression.Decode(d.decompressed, payload)
 		if err != nil {
 			return nil, fmt.Errorf("decompress block of %d bytes: %w", len(payload), err)
 		}

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/minio/minlz"
+	"github.com/dalmora-pay/retrace/internal/compression"
 )
 
 // Compression selects when the ring compresses spans. It implements pflag.Value. It may change between restarts.
@@ -63,17 +63,17 @@ type compressor struct {
 // compressBlock returns the body to store. A block stays raw unless it shrinks by a third, because a pin reads a raw
 // block in place but must decode the whole of a compressed one.
 func (c *compressor) compressBlock(block []byte) (frameKind, []byte) {
-	if c.mode == CompressionNone || len(block) == 0 || len(block) > minlz.MaxBlockSize {
+	if c.mode == CompressionNone || len(block) == 0 || len(block) > compression.MaxBytes {
 		return frameRawBlock, block
 	}
 	if c.skipCount > 0 {
 		c.skipCount--
 		return frameRawBlock, block
 	}
-	c.output = slices.Grow(c.output[:0], minlz.MaxEncodedLen(len(block)))
-	if compressed := minlz.TryEncode(c.output, block, minlz.LevelFastest); compressed != nil && len(compressed) <= len(block)*2/3 {
+	var isCompressed bool
+	if c.output, isCompressed = compression.Append(c.output[:0], block); isCompressed && len(c.output) <= len(block)*2/3 {
 		c.backoffCount = 0
-		return frameCompressedBlock, compressed
+		return frameCompressedBlock, c.output
 	}
 	c.skipCount, c.backoffCount = c.backoffCount, min(2*c.backoffCount+1, maxSkippedBlockCount)
 	return frameRawBlock, block

@@ -4,10 +4,9 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/minio/minlz"
-
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/compression"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
@@ -180,7 +179,7 @@ func (r *Ring) readEntries(f *fragment) []byte {
 	}
 	if reader.blockPosition != f.blockPosition {
 		reader.blockPosition = 0
-		decompressed, err := minlz.Decode(reader.decompressed, r.spans.readBody(stored, &reader.blockScratch))
+		decompressed, err := compression.Decode(reader.decompressed, r.spans.readBody(stored, &reader.blockScratch))
 		if err != nil {
 			return nil
 		}

@@ -5,10 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/minio/minlz"
-
 	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/compression"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -22,10 +21,10 @@ const (
 // other trace. See journal/stored-bytes.md.
 func appendPage(dst, record []byte, compress bool) []byte {
 	start := len(dst)
-	if compress && len(record) <= minlz.MaxBlockSize {
-		dst = append(slices.Grow(dst, 1+minlz.MaxEncodedLen(len(record))), encodingMinLZ)
-		if compressed := minlz.TryEncode(dst[len(dst):cap(dst)], record, minlz.LevelFastest); compressed != nil {
-			return checksum.Append(append(dst, compressed...), start)
+	if compress {
+		var isCompressed bool
+		if dst, isCompressed = compression.Append(append(dst, encodingMinLZ), record); isCompressed {
+			return checksum.Append(dst, start)
 		}
 	}
 	return checksum.Append(append(append(dst[:start], encodingPlain), record...), start)
@@ -41,9 +40,8 @@ func extractRecord(page []byte) ([]byte, error) {
 	if encoding == encodingPlain {
 		return slices.Clone(body), nil
 	}
-	// Decode also accepts S2 blocks, whose size has no limit.
-	if isMinLZ, _, _ := minlz.IsMinLZ(body); encoding == encodingMinLZ && isMinLZ {
-		if record, err := minlz.Decode(nil, body); err == nil {
+	if encoding == encodingMinLZ {
+		if record, err := compression.Decode(nil, body); err == nil {
 			return record, nil
 		}
 	}
