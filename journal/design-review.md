@@ -12,6 +12,7 @@ by reading.
 | Cancellable sleep and coalescing wake-up, in about 20 places | `wait` |
 | CRC of stored bytes, in four packages and with two polynomials | `checksum` |
 | MinLZ encoding and size-checked decoding, in three packages | `compression` |
+| Prefetch assembly, in three packages | `prefetch` |
 | Parallel request to peers, in four packages | `peerrpc.CallEach` |
 | Directory lock, free space, bounded file read, directory on tmpfs | `filesystem` |
 | Order of search results; limits of related traces | `model` |

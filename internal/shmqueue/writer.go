@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/prefetch"
 	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
@@ -157,7 +158,7 @@ func (w *writer) publishLocked(lane *laneWriter, prefix, body []byte) {
 	lane.position += uint64(byteCount)
 	lane.head.Store(lane.position)
 	if end := lane.offset + prefetchDistanceBytes; end <= len(lane.data) {
-		prefetchForWrite(lane.data[end-min(byteCount, prefetchDistanceBytes) : end])
+		prefetch.LoadForWrite(lane.data[end-min(byteCount, prefetchDistanceBytes) : end])
 	}
 	if lane.position-lane.knownTail >= lane.watermark && w.header.doorbellArmed.Load() != 0 {
 		lane.knownTail = lane.tail.Load()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/checksum"
+	"github.com/dalmora-pay/retrace/internal/prefetch"
 )
 
 const (
@@ -148,7 +149,7 @@ func (a *Arena) AppendContent(dst []byte, reference Reference) []byte {
 func (a *Arena) Prefetch(reference Reference) {
 	if reference != 0 && reference&spillBit == 0 {
 		start := a.memory.data[reference.getUnit()*unitBytes:]
-		mapped.Prefetch(start[:min(len(start), 4*unitBytes)])
+		prefetch.LoadSlice(start[:min(len(start), 4*unitBytes)])
 	}
 }
 

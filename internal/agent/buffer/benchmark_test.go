@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/prefetch"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
 )
@@ -75,7 +75,7 @@ func (load *traffic) prefetchBatch() {
 		for index := range load.visits[0] {
 			number -= load.spanStride
 			load.ids = append(load.ids, makeTraceID(number))
-			mapped.Prefetch(load.visits[number%uint64(len(load.visits))][index])
+			prefetch.LoadSlice(load.visits[number%uint64(len(load.visits))][index])
 		}
 	}
 	load.PrefetchForIngest(load.ids)

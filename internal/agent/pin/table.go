@@ -18,11 +18,11 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/agent/arena"
-	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/prefetch"
 )
 
 // RedactFunc returns a span and its source as they may be stored. The results must stay valid until the next call,
@@ -192,7 +192,7 @@ func (t *Table) PrefetchBuckets(fingerprints []model.Fingerprint) {
 		return
 	}
 	for _, fingerprint := range fingerprints {
-		mapped.Prefetch(mapped.ViewBytes(t.getBucket(fingerprint)))
+		prefetch.LoadValue(t.getBucket(fingerprint))
 	}
 }
 
@@ -200,8 +200,8 @@ func (t *Table) PrefetchBuckets(fingerprints []model.Fingerprint) {
 func (t *Table) PrefetchPins(fingerprints []model.Fingerprint) {
 	for _, fingerprint := range fingerprints {
 		index := *t.getBucket(fingerprint)
-		mapped.Prefetch(mapped.ViewBytes(&t.slots[index]))
-		mapped.Prefetch(mapped.ViewBytes(&t.Roots[index]))
+		prefetch.LoadValue(&t.slots[index])
+		prefetch.LoadValue(&t.Roots[index])
 	}
 	for _, fingerprint := range fingerprints {
 		t.Arena.Prefetch(arena.Reference(t.Roots[*t.getBucket(fingerprint)]))

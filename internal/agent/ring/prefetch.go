@@ -1,8 +1,8 @@
 package ring
 
 import (
-	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/prefetch"
 )
 
 // Each step of a lookup or of a walk along a trace is a cache miss that depends on the step before. The functions
@@ -20,16 +20,16 @@ const (
 // other unsealed records.
 func (r *Ring) Prefetch(fingerprints []model.Fingerprint, wholeTraces bool) {
 	for _, fingerprint := range fingerprints {
-		mapped.Prefetch(mapped.ViewBytes(r.recent.index.getBucket(fingerprint)))
+		prefetch.LoadValue(r.recent.index.getBucket(fingerprint))
 	}
 	positions := r.prefetchPositions[:0]
 	for _, fingerprint := range fingerprints {
 		chain := r.recent.index.getBucket(fingerprint)
 		if position := chain.getNewest(r.recent.head); chain.mayContain(fingerprint) && position >= r.recent.tail {
 			positions = append(positions, position)
-			mapped.Prefetch(mapped.ViewBytes(r.recent.getRecord(position)))
+			prefetch.LoadValue(r.recent.getRecord(position))
 		} else {
-			mapped.Prefetch(mapped.ViewBytes(r.fragments.getBucket(fingerprint)))
+			prefetch.LoadValue(r.fragments.getBucket(fingerprint))
 			r.prefetchFingerprints = append(r.prefetchFingerprints, fingerprint)
 		}
 	}
@@ -37,7 +37,7 @@ func (r *Ring) Prefetch(fingerprints []model.Fingerprint, wholeTraces bool) {
 		chain := r.fragments.getBucket(fingerprint)
 		if position := chain.getNewest(r.summaries.head); chain.mayContain(fingerprint) && position >= r.summaries.tail {
 			stored := r.summaries.getBytesFrom(position)
-			mapped.Prefetch(stored[:min(len(stored), typicalFragmentBytes)])
+			prefetch.LoadSlice(stored[:min(len(stored), typicalFragmentBytes)])
 		}
 	}
 	r.prefetchPositions, r.prefetchFingerprints = positions, r.prefetchFingerprints[:0]
@@ -54,7 +54,7 @@ func (r *Ring) prefetchOldestTraces() int {
 	traceCount := copy(positions[:], r.recent.getUnsealedTraces())
 	r.recent.prefetchRecords(positions[:traceCount], func(position uint64, record *recordHeader) uint64 {
 		if record.successor == 0 {
-			mapped.Prefetch(mapped.ViewBytes(r.fragments.getBucket(record.traceID.Fingerprint())))
+			prefetch.LoadValue(r.fragments.getBucket(record.traceID.Fingerprint()))
 			return 0
 		}
 		return position + uint64(record.successor)
@@ -70,7 +70,7 @@ func (l *recentLog) prefetchRecords(positions []uint64, getNext func(position ui
 			record := l.getRecord(position)
 			if next := getNext(position, record); next >= l.tail {
 				remaining = append(remaining, next)
-				mapped.Prefetch(mapped.ViewBytes(l.getRecord(next)))
+				prefetch.LoadValue(l.getRecord(next))
 			}
 			totalBytes += int(recordHeaderBytes) + record.prefetchPayload()
 		}
@@ -81,6 +81,6 @@ func (l *recentLog) prefetchRecords(positions []uint64, getNext func(position ui
 // prefetchPayload loads the start of the payload and returns its length.
 func (h *recordHeader) prefetchPayload() int {
 	start := h.getPayload()[:min(h.payloadBytes, maxPayloadPrefetchBytes)]
-	mapped.Prefetch(start)
+	prefetch.LoadSlice(start)
 	return len(start)
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/prefetch"
 )
 
 const (
@@ -178,7 +179,7 @@ func (r *Ring) reserveRecord(payloadBytes int) []byte {
 	}
 	r.sealUntil(min(capacity-size, r.sealer.compressor.mode.getMaxRecentBytes()))
 	if ahead := offset + max(size, writeAheadBytes); ahead+writeAheadBytes <= capacity {
-		mapped.Prefetch(r.recent.data[ahead : offset+size+writeAheadBytes])
+		prefetch.LoadSlice(r.recent.data[ahead : offset+size+writeAheadBytes])
 	}
 	return r.recent.data[offset+recordHeaderBytes:][:payloadBytes]
 }

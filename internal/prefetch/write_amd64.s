@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func prefetchForWrite(region []byte)
-TEXT ·prefetchForWrite(SB), NOSPLIT, $0-24
+// func LoadForWrite(region []byte)
+TEXT ·LoadForWrite(SB), NOSPLIT, $0-24
 	MOVQ region_base+0(FP), AX
 	MOVQ region_len+8(FP), CX
 
