@@ -19,6 +19,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/sim/clock"
 	"github.com/dalmora-pay/retrace/internal/sim/ledger"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
+	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
 )
 
@@ -27,6 +28,8 @@ const (
 	sizeSampleCount  = 200
 	// faultMargin is the time after a request's last span or trigger in which an agent fault still affects it.
 	faultMargin = 5 * time.Second
+	// continuousRangeLength bounds how long a continuous check delays a request in order to fill a batch.
+	continuousRangeLength = time.Second
 )
 
 // TraceReader has the contract of client.Client.GetTraces.
@@ -42,6 +45,7 @@ type Checker struct {
 	clock          *clock.Clock
 	endTime        time.Duration
 	drainExtension time.Duration
+	isContinuous   bool
 	hostIndexes    map[string]int
 	isLocal        []bool // By host index.
 	checkedCount   atomic.Int64
@@ -63,11 +67,16 @@ func (c *Checker) ExtendDrain(ctx context.Context, extension time.Duration) {
 	c.clock.WaitUntil(ctx, c.endTime+extension)
 }
 
+// EnableContinuousCheck makes CheckRequests read each request drain_s after its start, before retention can delete its
+// trace. CheckRequests must then start with the run.
+func (c *Checker) EnableContinuousCheck() { c.isContinuous = true }
+
 // GetCheckedCount returns the number of requests that CheckRequests has read so far.
 func (c *Checker) GetCheckedCount() int64 { return c.checkedCount.Load() }
 
-// CheckRequests returns the outcomes as of the end of the drain, and must not start before it. An accepted request
-// whose read fails is a violation, so reader should retry. newOutcomes returns an empty accumulator.
+// CheckRequests returns the outcomes as of the end of the drain, and must not start before it unless the check is
+// continuous. An accepted request whose read fails is a violation, so reader should retry. newOutcomes returns an
+// empty accumulator.
 func (c *Checker) CheckRequests(ctx context.Context, reader TraceReader, faults []report.Fault, workerCount int, newOutcomes func() *report.Outcomes) *report.Outcomes {
 	hostFaults := make([][]report.Fault, len(c.isLocal))
 	for _, fault := range faults {
@@ -107,14 +116,26 @@ type arrivalRange struct {
 
 func (c *Checker) splitArrivals(ctx context.Context, ranges chan<- arrivalRange) {
 	defer close(ranges)
+	var phases sync.WaitGroup
+	defer phases.Wait()
 	for _, stream := range c.workload.GetPhaseStreams() {
-		batchSize := c.chooseBatchSize(stream)
-		count := batchSize * c.machine.Count
-		for cursor := stream.NewCursor(); cursor.IsValid() && ctx.Err() == nil; {
-			ranges <- arrivalRange{*cursor, count, batchSize}
-			for range count {
-				cursor.Advance()
-			}
+		phases.Go(func() { c.splitStream(ctx, stream, ranges) })
+	}
+}
+
+func (c *Checker) splitStream(ctx context.Context, stream *workload.Stream, ranges chan<- arrivalRange) {
+	batchSize, drain := c.chooseBatchSize(stream), scenario.ToDuration(c.workload.Scenario.DrainS)
+	maxRangeLength := c.endTime
+	if c.isContinuous {
+		maxRangeLength = continuousRangeLength
+	}
+	for cursor := stream.NewCursor(); cursor.IsValid() && ctx.Err() == nil; {
+		next, lastStart := arrivalRange{cursor: *cursor, batchSize: batchSize}, cursor.Start
+		for ; next.count < batchSize*c.machine.Count && cursor.Start <= next.cursor.Start+maxRangeLength; cursor.Advance() {
+			next.count, lastStart = next.count+1, cursor.Start
+		}
+		if !c.isContinuous || c.clock.WaitUntil(ctx, lastStart+drain) {
+			ranges <- next
 		}
 	}
 }

@@ -51,13 +51,14 @@ type storedTrace struct {
 
 // fakeStore starts with a correct trace for each request. Hosts and spans are in the order of the visits.
 type fakeStore struct {
-	workload *workload.Workload
-	clock    *clock.Clock
-	traces   []*storedTrace // By request index.
-	refused  map[ledger.Key]bool
-	faults   []report.Fault
-	readErr  error
-	isLive   bool // A trace is collecting until its FinishedAt.
+	workload  *workload.Workload
+	clock     *clock.Clock
+	traces    []*storedTrace // By request index.
+	refused   map[ledger.Key]bool
+	faults    []report.Fault
+	readErr   error
+	retention time.Duration // Unless zero, a trace is deleted this long after its FinishedAt.
+	isLive    bool          // A trace is collecting until its FinishedAt.
 }
 
 func newFakeStore(t *testing.T, overrides ...string) *fakeStore {
@@ -91,7 +92,7 @@ func (s *fakeStore) GetTraces(_ context.Context, ids []client.TraceID) ([]*clien
 	traces := make([]*client.Trace, len(ids))
 	for _, stored := range s.traces {
 		index := slices.Index(ids, stored.TraceID)
-		if index < 0 {
+		if index < 0 || s.retention > 0 && time.Since(stored.FinishedAt) > s.retention {
 			continue
 		}
 		var builder otlp.Builder
@@ -225,6 +226,22 @@ func TestMachinesCountEachRequestOnceAndFindALostLaterTrigger(t *testing.T) {
 			t.Errorf("%d machines: expected 1 lost trigger in %d requests, actual %+v and %+v", machineCount, offered, counts, outcomes.Violations)
 		}
 	}
+}
+
+func TestContinuousCheckReadsAfterTheDrainAndBeforeExpiry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newFakeStore(t, "duration_s=30")
+		offered := int64(len(store.traces))
+		store.isLive, store.retention, store.traces = true, 4*time.Second, store.traces[1:]
+		store.traces[0].FinishedAt = store.traces[0].FinishedAt.Add(5 * time.Second)
+		checker := store.newChecker(workload.Machine{Count: 1})
+		checker.EnableContinuousCheck()
+		outcomes := checker.CheckRequests(t.Context(), store, nil, 2, func() *report.Outcomes { return report.NewOutcomes(store.workload.Scenario, nil) })
+		counts, violations := outcomes.Triggers["slow"].Counts, outcomes.Violations
+		if counts.Offered != offered || counts.Complete != offered-2 || violations[violationLostTrigger].Count != 1 || violations[violationUnfinished].Count != 1 {
+			t.Errorf("expected 1 lost and 1 unfinished trace in %d requests, actual %+v and %+v", offered, counts, violations)
+		}
+	})
 }
 
 func TestReadableLatencyIsMeasuredByPolling(t *testing.T) {

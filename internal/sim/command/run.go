@@ -28,6 +28,7 @@ func newRunCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&reportPath, "report", "", "write the JSON report to this `file`")
+	flags.DurationVar(&options.SoakRetention, "soak-retention", 0, "run a soak test with this retention: check requests during the run, and fail if a resource of a node grows")
 	registerRunFlags(flags, &options)
 	flags.StringVar(&resultPath, "result", "", "write this machine's input to \"retrace-sim merge\" to this `file`")
 	registerDistributedFlags(flags, &options)

@@ -66,7 +66,7 @@ func (in *injector) runFault(ctx context.Context, index int, record *report.Faul
 		return nil
 	}
 	targets := in.claimTargets(ctx, fault, candidates)
-	*record = report.Fault{Action: fault.Action, Target: fault.Target, Agent: isAgentTarget(fault.Target), StartS: time.Since(in.epoch).Seconds()}
+	*record = report.Fault{Action: fault.Action, Target: fault.Target, Agent: IsAgentTarget(fault.Target), StartS: time.Since(in.epoch).Seconds()}
 	for _, target := range targets {
 		record.Nodes = append(record.Nodes, target.node.Name)
 	}

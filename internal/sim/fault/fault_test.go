@@ -110,7 +110,7 @@ func TestRandomSchedules(t *testing.T) {
 			if fault.Count == scenario.All {
 				fullRestartCount++
 			}
-			if !isAgentTarget(fault.Target) && fault.Disk != scenario.DiskKept {
+			if !IsAgentTarget(fault.Target) && fault.Disk != scenario.DiskKept {
 				diskLossCount++
 			}
 			if index > 0 && fault.AtS < faults[index-1].AtS+faults[index-1].DurationS {

@@ -56,7 +56,7 @@ func roundDownSeconds(seconds float64) float64 { return math.Floor(100*seconds) 
 // competesForTargets reports whether fault would exempt a coordinator from fullRestart, or find no target during it.
 func competesForTargets(fault, fullRestart scenario.Fault) bool {
 	const marginSeconds = 1.5 // Resolving a role delays a fault by up to a second while a coordinator is unreachable.
-	return !isAgentTarget(fault.Target) &&
+	return !IsAgentTarget(fault.Target) &&
 		fault.AtS < fullRestart.AtS+fullRestart.DurationS+minDurationSeconds && fullRestart.AtS < fault.AtS+fault.DurationS+marginSeconds
 }
 

@@ -12,7 +12,8 @@ import (
 
 const statusTimeout = 3 * time.Second
 
-func isAgentTarget(target string) bool {
+// IsAgentTarget reports whether the target of a fault selects agents.
+func IsAgentTarget(target string) bool {
 	return target == scenario.TargetHotAgent || target == scenario.TargetRandomAgent
 }
 
@@ -34,7 +35,7 @@ func (in *injector) shuffleCandidates(fault scenario.Fault, random *rand.Rand) [
 // listPossibleTargets returns the candidates that claimTargets may choose later. It skips an agent only if another
 // fault holds it, so the agent faults up to that time bound how far it reads.
 func (in *injector) listPossibleTargets(fault scenario.Fault, candidates []*process) []*process {
-	if !isAgentTarget(fault.Target) {
+	if !IsAgentTarget(fault.Target) {
 		return candidates
 	}
 	count := 0
@@ -50,7 +51,7 @@ func (in *injector) listPossibleTargets(fault scenario.Fault, candidates []*proc
 }
 
 func (in *injector) claimTargets(ctx context.Context, fault scenario.Fault, candidates []*process) []*process {
-	if isAgentTarget(fault.Target) {
+	if IsAgentTarget(fault.Target) {
 		return claimProcesses(candidates, fault.Count, func(string) bool { return true })
 	}
 	shards := in.getShards(ctx)

@@ -9,6 +9,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+
+	"github.com/dalmora-pay/retrace/internal/sim/soak"
 )
 
 // Report is the final result of a run. docs/simulator.md describes its fields.
@@ -31,6 +33,7 @@ type Report struct {
 	Faults            []Fault                  `json:"faults"`
 	Windows           []PeriodReport           `json:"windows"`
 	Seconds           []PeriodReport           `json:"seconds"`
+	Soak              *soak.Analysis           `json:"soak,omitempty"`
 }
 
 // Goodput holds the rates in the interval of FindPeak.
@@ -110,7 +113,7 @@ func (r *Result) listInvalidReasons() []string {
 	return reasons
 }
 
-// CheckPassed returns an error unless the run is valid and has no violation.
+// CheckPassed returns an error unless the run is valid and has no violation or leak.
 func (r *Report) CheckPassed() error {
 	var problems []error
 	if r.ViolationCount > 0 {
@@ -118,6 +121,9 @@ func (r *Report) CheckPassed() error {
 	}
 	if !r.Valid {
 		problems = append(problems, fmt.Errorf("the run is invalid: %s", strings.Join(r.InvalidReasons, "; ")))
+	}
+	if r.Soak != nil {
+		problems = append(problems, r.Soak.CheckPassed())
 	}
 	return errors.Join(problems...)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
+	"github.com/dalmora-pay/retrace/internal/sim/soak"
 )
 
 const (
@@ -135,14 +136,15 @@ type RunIdentity struct {
 
 // Result holds the measurements of some machines of a run.
 type Result struct {
-	Version        int         `json:"version"`
-	Run            RunIdentity `json:"run"`
-	MachineIndexes []int       `json:"machine_indexes"`
-	Deployment     Deployment  `json:"deployment"`
-	Traffic        Traffic     `json:"traffic"`
-	Resources      Resources   `json:"resources"`
-	Faults         []Fault     `json:"faults"`
-	Outcomes       *Outcomes   `json:"outcomes"`
+	Version        int            `json:"version"`
+	Run            RunIdentity    `json:"run"`
+	MachineIndexes []int          `json:"machine_indexes"`
+	Deployment     Deployment     `json:"deployment"`
+	Traffic        Traffic        `json:"traffic"`
+	Resources      Resources      `json:"resources"`
+	Faults         []Fault        `json:"faults"`
+	Outcomes       *Outcomes      `json:"outcomes"`
+	Soak           *soak.Analysis `json:"soak,omitempty"`
 	// Errors make the run invalid, such as a fault that could not be injected.
 	Errors []string `json:"errors"`
 }

@@ -26,6 +26,9 @@ func (r *Report) PrintSummary(output io.Writer) {
 		r.Traffic.DroppedRecordCount, r.CheckS)
 	fmt.Fprintf(output, "goodput from %g s to %g s: %.0f traces/s of %.0f offered, %.0f host pins/s, %.1f MB/s\n",
 		r.Goodput.StartS, r.Goodput.EndS, r.Goodput.TracesPerS, r.Goodput.OfferedPerS, r.Goodput.HostPinsPerS, r.Goodput.MegabytesPerS)
+	if r.Soak != nil {
+		r.Soak.PrintTrends(output)
+	}
 	fmt.Fprintf(output, "valid: %t, violations: %d\n", r.Valid, r.ViolationCount)
 }
 

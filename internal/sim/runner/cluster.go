@@ -70,6 +70,9 @@ func (r *run) startCluster(ctx context.Context) (*localcluster.Cluster, error) {
 	if !r.options.hasExternalCoordinators() {
 		options.Coordinators = r.options.CoordinatorCount
 	}
+	if retention := r.options.SoakRetention; retention > 0 {
+		options.CoordinatorFlags = append([]string{"--retention=" + retention.String()}, options.CoordinatorFlags...)
+	}
 	for _, host := range r.hosts {
 		options.HostNames = append(options.HostNames, r.workload.HostNames[host])
 	}

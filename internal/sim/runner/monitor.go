@@ -2,8 +2,6 @@ package runner
 
 import (
 	"context"
-	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -11,6 +9,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
+	"github.com/dalmora-pay/retrace/internal/sim/soak"
 )
 
 const hostSampleInterval = 3 * time.Second
@@ -61,9 +60,7 @@ func (r *run) readCPU(ctx context.Context, external []cpuCounter) report.CPU {
 type cpuCounter struct{ earlierSeconds, latestSeconds float64 }
 
 func (counter *cpuCounter) update(metrics string) {
-	_, rest, _ := strings.Cut(metrics, "\nprocess_cpu_seconds_total ")
-	text, _, _ := strings.Cut(rest, "\n")
-	if seconds, err := strconv.ParseFloat(text, 64); err == nil {
+	if seconds, found := soak.FindMetric(metrics, "process_cpu_seconds_total"); found {
 		if seconds < counter.latestSeconds {
 			counter.earlierSeconds += counter.latestSeconds
 		}

@@ -18,13 +18,16 @@ import (
 const (
 	minTick = 100 * time.Microsecond
 	maxTick = 50 * time.Millisecond
+	// minSoakReadWindow is the time that the continuous check needs between a request's drain and its expiry.
+	minSoakReadWindow = 5 * time.Second
 )
 
 // Options describes a run. docs/simulator.md explains each field under the name of its flag.
 type Options struct {
-	ScenarioPath string
-	Overrides    []string
-	RandomFaults bool
+	ScenarioPath  string
+	Overrides     []string
+	RandomFaults  bool
+	SoakRetention time.Duration
 
 	Binary               string
 	DataDirectory        string
@@ -75,6 +78,8 @@ func (o *Options) validate(s *scenario.Scenario) error {
 	case isExternal && len(s.Faults) > 0:
 		return errors.New("faults cannot be injected with --coordinator-addresses: pass --set 'faults=[]', " +
 			"inject them from outside, and describe each with --declare-fault")
+	case o.SoakRetention != 0 && (isExternal || o.SoakRetention < scenario.ToDuration(s.DrainS)+minSoakReadWindow):
+		return fmt.Errorf("--soak-retention is %v, expected at least drain_s (%g s) plus %v, and no --coordinator-addresses", o.SoakRetention, s.DrainS, minSoakReadWindow)
 	case o.ClockOffset != 0 && o.ClockOffset.Abs() < 4*(scenario.ToDuration(s.WarmupS)+s.GetEndTime()):
 		return fmt.Errorf("--clock-offset is %v, expected at least 4 times the length of the run", o.ClockOffset)
 	}

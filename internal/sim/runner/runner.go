@@ -138,15 +138,15 @@ func (r *run) runScenario(ctx context.Context) error {
 		return err
 	}
 	requestChecker := checker.New(r.workload, r.options.Machine, r.answers, r.clock)
+	finishCheck := func() { r.checkAfterDrain(ctx, requestChecker) }
+	if r.options.SoakRetention > 0 {
+		finishCheck = r.startSoak(ctx, requestChecker)
+	}
 	readableLatencies := r.generateTraffic(ctx, traffic, requestChecker)
+	finishCheck()
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	if triggers := r.result.Traffic.Triggers; triggers.IsInvalid() {
-		// The run fails anyway. The generator's lateness must not also appear as violations of the cluster.
-		requestChecker.ExtendDrain(ctx, scenario.ToDuration(triggers.MaxMS/1000))
-	}
-	r.checkRequests(ctx, requestChecker)
 	for name, latencies := range readableLatencies {
 		r.result.Outcomes.Triggers[name].ReadableLatency = *latencies
 	}
@@ -203,18 +203,26 @@ func (r *run) injectFaults(ctx context.Context) {
 	}
 }
 
-func (r *run) checkRequests(ctx context.Context, requestChecker *checker.Checker) {
+func (r *run) checkAfterDrain(ctx context.Context, requestChecker *checker.Checker) {
+	if triggers := r.result.Traffic.Triggers; triggers.IsInvalid() {
+		// The run fails anyway. The generator's lateness must not also appear as violations of the cluster.
+		requestChecker.ExtendDrain(ctx, scenario.ToDuration(triggers.MaxMS/1000))
+	}
 	r.api.resetFailures()
-	machineCount := r.options.Machine.Count
 	defer r.progress.startUpdates(func() string {
 		return fmt.Sprintf("checked %d requests; the run has %d", requestChecker.GetCheckedCount(), r.workload.TriggeredCount)
 	})()
+	start := time.Now()
+	r.classifyRequests(ctx, requestChecker, r.result.Faults)
+	r.result.Resources.CheckS = time.Since(start).Seconds()
+}
+
+func (r *run) classifyRequests(ctx context.Context, requestChecker *checker.Checker, faults []report.Fault) {
 	workerCount := r.options.CheckWorkerCount
 	if workerCount == 0 {
-		workerCount = max(2, min(runtime.GOMAXPROCS(0), readsPerCoordinator*len(r.api.urls)/machineCount))
+		workerCount = max(2, min(runtime.GOMAXPROCS(0), readsPerCoordinator*len(r.api.urls)/r.options.Machine.Count))
 	}
-	start, externalFaults := time.Now(), r.result.Run.ExternalFaults
-	r.result.Outcomes = requestChecker.CheckRequests(ctx, r.newRetryingReader(), slices.Concat(r.result.Faults, externalFaults), workerCount,
+	externalFaults := r.result.Run.ExternalFaults
+	r.result.Outcomes = requestChecker.CheckRequests(ctx, r.newRetryingReader(), slices.Concat(faults, externalFaults), workerCount,
 		func() *report.Outcomes { return report.NewOutcomes(r.scenario, externalFaults) })
-	r.result.Resources.CheckS = time.Since(start).Seconds()
 }
