@@ -79,7 +79,9 @@ func (o shardOperation[Request, Response]) register(n *Node, mux *http.ServeMux)
 
 // run asks the shard's replicas in turn, the local one first, until one answers or shardTimeout has passed.
 // repeated reports whether a failed attempt may have taken effect.
-func (o shardOperation[Request, Response]) run(ctx context.Context, n *Node, shard int, request Request) (response Response, repeated bool, err error) {
+func (o shardOperation[Request, Response]) run(
+	ctx context.Context, n *Node, shard int, request Request,
+) (response Response, repeated bool, err error) {
 	forwarded := forwardedRequest[Request]{shard, request}
 	for deadline := time.Now().Add(shardTimeout - attemptTimeout); ; time.Sleep(retryInterval) {
 		for _, node := range n.listReplicaNodes(shard) {
@@ -110,7 +112,9 @@ func (n *Node) listReplicaNodes(shard int) []membership.Node {
 	return slices.Insert(nodes, 0, self)
 }
 
-func (o shardOperation[Request, Response]) runLocally(ctx context.Context, n *Node, forwarded forwardedRequest[Request], onPrepared func()) (response Response, err error) {
+func (o shardOperation[Request, Response]) runLocally(
+	ctx context.Context, n *Node, forwarded forwardedRequest[Request], onPrepared func(),
+) (response Response, err error) {
 	replica := n.getReplica(forwarded.Shard)
 	if replica == nil {
 		return response, fmt.Errorf("%w: the node holds no replica of the shard", errNotStarted)
@@ -126,7 +130,9 @@ func (o shardOperation[Request, Response]) runLocally(ctx context.Context, n *No
 
 // runRemotely gives up after attemptTimeout unless the response header has arrived, which a prepared replica sends
 // before it does the work.
-func (o shardOperation[Request, Response]) runRemotely(ctx context.Context, client *http.Client, address string, forwarded forwardedRequest[Request]) (Response, error) {
+func (o shardOperation[Request, Response]) runRemotely(
+	ctx context.Context, client *http.Client, address string, forwarded forwardedRequest[Request],
+) (Response, error) {
 	var result forwardedResponse[Response]
 	var body bytes.Buffer
 	if err := gob.NewEncoder(&body).Encode(forwarded); err != nil {
