@@ -99,6 +99,30 @@ func BenchmarkSpan(b *testing.B) {
 	b.Run("stock_without_exporter", func(b *testing.B) { recordSpans(b, sdktrace.NewTracerProvider()) })
 }
 
+// BenchmarkSpanWithoutReader measures one goroutine, and excludes the time that the agent's end takes.
+func BenchmarkSpanWithoutReader(b *testing.B) {
+	const spansPerDrain = 200 * spansPerVisit
+	agent := queuetest.NewAgent(b, "host")
+	agent.Options.BudgetBytes = 36_000_000
+	tracer, attributes := connectProvider(b, agent.Start()).Tracer("benchmark"), newHTTPAttributes()
+	ctx, root := tracer.Start(context.Background(), "capture payment")
+	for index := 1; b.Loop(); index++ {
+		span := root
+		if index%spansPerVisit == 0 {
+			ctx, root = tracer.Start(context.Background(), "capture payment")
+		} else {
+			_, span = tracer.Start(ctx, "capture payment")
+		}
+		span.SetAttributes(attributes...)
+		span.End()
+		if index%spansPerDrain == 0 {
+			b.StopTimer()
+			agent.DrainTo(discardSink{})
+			b.StartTimer()
+		}
+	}
+}
+
 // BenchmarkTrigger measures the CPU of both ends of the socket at 30,000 triggers per second.
 func BenchmarkTrigger(b *testing.B) {
 	const triggersPerTick, tickInterval = 120, 4 * time.Millisecond

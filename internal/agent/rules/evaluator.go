@@ -17,7 +17,7 @@ type Evaluator struct {
 	dispatcher *Dispatcher
 	view       spanView
 	rules      []*compiledRule
-	histories  operationTable[requestHistory]
+	histories  historyTable
 }
 
 type compiledRule struct {
@@ -52,7 +52,7 @@ func (evaluator *Evaluator) compileRule(definition Rule) *compiledRule {
 	conditions := evaluator.view.compileFilters(&definition)
 	if definition.Related.LastRequests > 0 {
 		conditions = append(conditions, func() bool {
-			evaluator.getHistory().addTrace(evaluator.view.fields.TraceID)
+			evaluator.addToHistory()
 			return true
 		})
 	}
@@ -72,7 +72,7 @@ func (evaluator *Evaluator) compileRule(definition Rule) *compiledRule {
 func (evaluator *Evaluator) EvaluateSpan(now time.Time, service string, span []byte, fields *otlp.SpanFields) {
 	evaluator.view.setSpan(service, span, fields)
 	if isEntrySpan(fields) {
-		evaluator.getHistory().addTrace(fields.TraceID)
+		evaluator.addToHistory()
 	}
 	for _, rule := range evaluator.rules {
 		if rule.matchSpan() {
@@ -94,13 +94,9 @@ func (rule *compiledRule) matchSpan() bool {
 	return true
 }
 
-// getHistory returns the history of the current span's operation.
-func (evaluator *Evaluator) getHistory() *requestHistory {
-	history, isNew := evaluator.histories.getValue(evaluator.view.getOperationHash())
-	if isNew {
-		history.count = 0
-	}
-	return history
+// addToHistory adds the current span's trace to the history of its operation.
+func (evaluator *Evaluator) addToHistory() {
+	evaluator.histories.addTrace(evaluator.view.getOperationHash(), evaluator.view.fields.TraceID)
 }
 
 func (evaluator *Evaluator) handleMatch(now time.Time, rule *compiledRule) {

@@ -31,7 +31,9 @@ func (set *relatedSet) addTraces(candidates iter.Seq[model.TraceID], remaining *
 func (evaluator *Evaluator) collectRelated(set *relatedSet, includeHistory bool) {
 	set.addTraces(otlp.LinkedTraceIDs(evaluator.view.span), &set.remaining.Links)
 	if includeHistory && set.remaining.LastRequests > 0 {
-		set.addTraces(slices.Values(evaluator.getHistory().listPredecessors(set.origin)), &set.remaining.LastRequests)
+		evaluator.histories.applyPending()
+		history := evaluator.histories.getHistory(evaluator.view.getOperationHash())
+		set.addTraces(slices.Values(history.listPredecessors(set.origin)), &set.remaining.LastRequests)
 	}
 }
 

@@ -61,6 +61,40 @@ func (history *requestHistory) addTrace(id model.TraceID) {
 	}
 }
 
+// historyTable holds the history of each operation. It applies additions in batches, so that their cache misses overlap.
+type historyTable struct {
+	operations operationTable[requestHistory]
+	pending    []pendingRequest
+}
+
+type pendingRequest struct {
+	operation uint64
+	id        model.TraceID
+}
+
+func (table *historyTable) addTrace(operation uint64, id model.TraceID) {
+	const batchSize = 1024
+	if table.pending = append(table.pending, pendingRequest{operation, id}); len(table.pending) == batchSize {
+		table.applyPending()
+	}
+}
+
+func (table *historyTable) applyPending() {
+	for _, request := range table.pending {
+		table.getHistory(request.operation).addTrace(request.id)
+	}
+	table.pending = table.pending[:0]
+}
+
+// getHistory omits the additions since the last applyPending.
+func (table *historyTable) getHistory(operation uint64) *requestHistory {
+	history, isNew := table.operations.getValue(operation)
+	if isNew {
+		history.count = 0
+	}
+	return history
+}
+
 // listPredecessors returns the traces before id, newest first, or all traces if id has left the ring.
 func (history *requestHistory) listPredecessors(id model.TraceID) []model.TraceID {
 	const capacity = uint64(len(history.ids))
