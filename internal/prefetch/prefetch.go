@@ -12,4 +12,6 @@ func LoadSlice[Element any](values []Element) {
 }
 
 // LoadValue prefetches *value, which must not be nil.
-func LoadValue[Value any](value *Value) { LoadSlice(unsafe.Slice(value, 1)) }
+func LoadValue[Value any](value *Value) {
+	loadBytes(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))) // Through LoadSlice it would not be inlined.
+}

@@ -112,7 +112,7 @@ func TestStoredSpansTakeNoHistoryFromOtherTraces(t *testing.T) {
 	f, untriggered := newFixture(t), makeTraceID(1)
 	expected := f.addVisit(untriggered, 1, 2, 100)
 	const payloadBytes = 5000
-	for number := range uint64(2 * f.Buffer.options.SizeBytes / payloadBytes) {
+	for number := range uint64(2 * f.options.SizeBytes / payloadBytes) {
 		f.addVisit(makeTraceID(2+number), 1, 1, payloadBytes)
 		f.releaseReport(f.pinTrace(makeTraceID(2+number)), true)
 	}
