@@ -13,7 +13,7 @@ import (
 // because an unlisted one might be.
 const maxUnverifiedHosts = 256
 
-// unknownRequestAge is how far back loss intervals count for a request whose start is lost.
+// unknownRequestAge is how long before the first trigger loss intervals count for a request whose start is lost.
 const unknownRequestAge = 70 * time.Second
 
 // hasAge reports whether some host has told this traversal how old the request is.
@@ -21,12 +21,28 @@ func (t *trace) hasAge() bool {
 	return slices.ContainsFunc(t.members, func(m *member) bool { return m.hasAge })
 }
 
-// lacksRequestStart reports whether the earliest records of the trace may be lost or unreported.
+// hasLostRecords reports whether a member lost records, which may include calls to further hosts.
+func (t *trace) hasLostRecords() bool {
+	const lossFlags = manifest.HostRecordsDropped | manifest.HostHistoryExpired | manifest.HostBufferLost
+	return slices.ContainsFunc(t.members, func(m *member) bool { return m.Flags&lossFlags != 0 })
+}
+
+// lacksRequestStart reports whether the request may be older than requestStart. A revision stores no ages, so that
+// includes a stored part that its host no longer reports.
 func (t *trace) lacksRequestStart() bool {
-	const hidingFlags = manifest.HostRecordsDropped | manifest.HostHistoryExpired | manifest.HostBufferLost
-	return t.flags&manifest.TraceRootFound == 0 && t.graph.unmatchedCount > 0 || t.isAgeUnknown && !t.wasVerified ||
+	return t.flags&manifest.TraceRootFound == 0 && t.graph.unmatchedCount > 0 || t.hasLostRecords() ||
 		!slices.ContainsFunc(t.members, func(m *member) bool { return m.SummaryTag != 0 }) ||
-		slices.ContainsFunc(t.members, func(m *member) bool { return m.Flags&hidingFlags != 0 })
+		t.isAgeUnknown && !t.wasVerified
+}
+
+// getLossesSince returns the real time from which loss intervals concern the trace. The acceptance time may come from
+// another leader's clock, so it can only extend the period.
+func (e *Engine) getLossesSince(t *trace) time.Duration {
+	if !t.lacksRequestStart() {
+		return t.requestStart
+	}
+	acceptanceAge := e.options.GetWallTime().Sub(time.UnixMicro(t.acceptedAtUnixMicro))
+	return min(t.requestStart, e.getRealTime()-acceptanceAge) - unknownRequestAge
 }
 
 // explainUnmatchedCall returns why the peer of an edge may lack its end, or the empty reason.
@@ -96,13 +112,10 @@ func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.Unverifie
 	var hosts []manifest.UnverifiedHost
 	hasSpans := slices.ContainsFunc(t.members, func(m *member) bool { return m.SpanCount > 0 })
 	t.isAgeUnknown = t.isAgeUnknown || slices.ContainsFunc(t.members, func(m *member) bool { return m.SummaryTag != 0 && !m.hasAge })
-	lossesSince := t.requestStart
 	if hasSpans && !t.wasVerified && !t.hasAge() { // Only a revision has spans, and it verified no history.
 		t.requestStart = min(t.requestStart, t.triggeredAt+e.pausedTime-unknownRequestAge)
-		lossesSince = t.requestStart
-	} else if t.lacksRequestStart() {
-		lossesSince -= unknownRequestAge
 	}
+	lossesSince := e.getLossesSince(t)
 	for _, m := range t.members {
 		if m.isAwaited() {
 			continue // The manifest lists it as unreachable.
@@ -111,7 +124,8 @@ func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.Unverifie
 			hosts = append(hosts, manifest.UnverifiedHost{Name: m.Name, Reason: reason, Confirmed: true, Required: true})
 		}
 	}
-	hosts = append(hosts, e.listUnnamedHosts(t, lossesSince, hasGap || !hasSpans || t.flags&manifest.TraceProducerSpan != 0)...)
+	areAllRequired := hasGap || !hasSpans || t.flags&manifest.TraceProducerSpan != 0 || t.hasLostRecords()
+	hosts = append(hosts, e.listUnnamedHosts(t, lossesSince, areAllRequired)...)
 	if t.wasVerified {
 		return t.mergeStoredUnverified(hosts)
 	}
