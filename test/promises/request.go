@@ -197,7 +197,7 @@ func (r *request) exportSpans(ctx context.Context, host *agent, spans []*tracepb
 }
 
 func (r *request) recordWrite(host *agent, result exchange, spans []*tracepb.Span) {
-	write := &writeEvent{exchange: result, Library: r.useLibrary}
+	write := &writeEvent{exchange: result, Library: r.useLibrary, Late: r.isLate}
 	for _, sent := range spans {
 		content := spanContent{
 			TraceID: r.traceID.String(), SpanID: hex.EncodeToString(sent.SpanId), ParentSpanID: hex.EncodeToString(sent.ParentSpanId),
