@@ -135,9 +135,9 @@ func (t *Tracker) PopEnded(now time.Duration) *Pass {
 	return nil
 }
 
-// Suspects yields every host for which the ended passes may lack proof from since on: GetProvenTime is before the last
+// ListUnprovenHosts yields every host for which the ended passes may lack proof from since on: GetProvenTime is before the last
 // pass, or FindLoss finds an interval after lossesSince. It may yield other hosts too, and one host several times.
-func (t *Tracker) Suspects(passes []*Pass, since, lossesSince time.Duration) iter.Seq[model.HostKey] {
+func (t *Tracker) ListUnprovenHosts(passes []*Pass, since, lossesSince time.Duration) iter.Seq[model.HostKey] {
 	return func(yield func(model.HostKey) bool) {
 		provenTime := since
 		for _, pass := range passes {

@@ -21,7 +21,7 @@ func sendPass(tracker *Tracker, now time.Duration, hostCount model.HostKey, isFi
 	return pass
 }
 
-func TestDownHostDelaysNothingAndIsTheOnlySuspect(t *testing.T) {
+func TestDownHostDelaysNothingAndIsTheOnlyUnprovenHost(t *testing.T) {
 	tracker := NewTracker()
 	pass := sendPass(tracker, 0, 4000, true)
 	for key := model.HostKey(2); key <= 4000; key++ {
@@ -34,7 +34,7 @@ func TestDownHostDelaysNothingAndIsTheOnlySuspect(t *testing.T) {
 	if tracker.PopEnded(0) != pass {
 		t.Fatal("the pass waits for a host that is down")
 	}
-	if actual := slices.Collect(tracker.Suspects([]*Pass{pass}, -time.Second, 0)); !slices.Equal(actual, []model.HostKey{1}) {
+	if actual := slices.Collect(tracker.ListUnprovenHosts([]*Pass{pass}, -time.Second, 0)); !slices.Equal(actual, []model.HostKey{1}) {
 		t.Errorf("expected only host 1, actual %v", actual)
 	}
 }
@@ -48,8 +48,8 @@ func TestReplyAfterPassTimeoutIsProof(t *testing.T) {
 	if tracker.RecordReply(2*PassTimeout, 1, pass.Sequence, model.Coverage{HistoryAge: time.Minute}); tracker.IsUnanswered(pass, 1) {
 		t.Error("the late reply was ignored")
 	}
-	if actual := slices.Collect(tracker.Suspects([]*Pass{pass}, 0, 0)); len(actual) > 0 {
-		t.Errorf("expected no suspect after the late reply, actual %v", actual)
+	if actual := slices.Collect(tracker.ListUnprovenHosts([]*Pass{pass}, 0, 0)); len(actual) > 0 {
+		t.Errorf("expected no unproven host after the late reply, actual %v", actual)
 	}
 }
 
@@ -67,7 +67,7 @@ func TestPassesProveOnlyOverlappingHistories(t *testing.T) {
 			t.Errorf("host %d: expected proof up to %v, actual %v", key, expected, actual)
 		}
 	}
-	if actual := slices.Collect(tracker.Suspects(passes, -time.Second, 0)); !slices.Equal(actual, []model.HostKey{1}) {
+	if actual := slices.Collect(tracker.ListUnprovenHosts(passes, -time.Second, 0)); !slices.Equal(actual, []model.HostKey{1}) {
 		t.Errorf("expected only host 1, actual %v", actual)
 	}
 }

@@ -93,12 +93,7 @@ type Stats struct {
 	LastPassBacklog  int   // Finished traces that await their last pass.
 
 	CompleteTraces        uint64
-	IncompleteTraces      uint64
-	BroadcastTraces       uint64 // Finished traces that joined a broadcast.
-	CollectingRevisions   uint64
 	PinRequests           uint64 // Including fetches and retries.
 	Fetches               uint64
-	Retries               uint64
-	BroadcastPasses       uint64
 	BroadcastFingerprints uint64
 }

@@ -202,10 +202,8 @@ func (e *Engine) retryRequest(t *trace, m *member, host *Host) {
 		e.returnCredit(m)
 	case m.connectionCount != m.peer.connectionCount:
 		m.connectionCount, m.earliestRead = m.peer.connectionCount, e.getRealTime()
-		e.stats.Retries++
 		e.requestState(t, m)
 	case isOverdue:
-		e.stats.Retries++
 		e.requestState(t, m)
 	}
 }

@@ -93,7 +93,6 @@ func (e *Engine) sendPasses() {
 		}
 	}
 	e.broadcasts.SendPasses(e.getRealTime(), hosts, func(sequence uint64, fingerprints []model.Fingerprint) {
-		e.stats.BroadcastPasses++
 		e.stats.BroadcastFingerprints += uint64(len(fingerprints))
 		e.effects.SendBroadcast(&model.Broadcast{
 			Shard: e.options.Shard, Term: e.options.Term, Sequence: sequence, Fingerprints: fingerprints,

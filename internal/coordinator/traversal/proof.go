@@ -159,7 +159,7 @@ func (e *Engine) verifyReply(t *trace, key model.HostKey, lossesSince time.Durat
 func (e *Engine) listUnnamedHosts(t *trace, lossesSince time.Duration, areAllRequired bool) []manifest.UnverifiedHost {
 	var hosts []manifest.UnverifiedHost
 	var visited keyIndex
-	for key := range e.broadcasts.Suspects(t.passes, t.requestStart, lossesSince) {
+	for key := range e.broadcasts.ListUnprovenHosts(t.passes, t.requestStart, lossesSince) {
 		host := e.fleet.Resolve(key)
 		if _, isNew := visited.addKey(uint64(key)); !isNew || host == nil || t.findMember(key) != nil {
 			continue
@@ -256,7 +256,7 @@ func (e *Engine) awaitReplies(t *trace, hosts []manifest.UnverifiedHost) bool {
 
 // hasDownHost reports whether a host that did not answer the trace's last pass is down.
 func (e *Engine) hasDownHost(t *trace) bool {
-	for key := range e.broadcasts.Suspects(t.passes[max(len(t.passes)-1, 0):], e.getRealTime(), e.getRealTime()) {
+	for key := range e.broadcasts.ListUnprovenHosts(t.passes[max(len(t.passes)-1, 0):], e.getRealTime(), e.getRealTime()) {
 		if e.isDown(key) {
 			return true
 		}

@@ -48,19 +48,10 @@ func (e *Engine) applyCommit(id model.TraceID) {
 		e.loadRevisions(t)
 		e.reviewTrace(t)
 	default:
-		e.countFinished(t, status)
+		if status == model.StatusComplete {
+			e.stats.CompleteTraces++
+		}
 		e.removeTrace(t)
-	}
-}
-
-func (e *Engine) countFinished(t *trace, status model.Status) {
-	if status == model.StatusComplete {
-		e.stats.CompleteTraces++
-	} else {
-		e.stats.IncompleteTraces++
-	}
-	if t.hasBroadcast {
-		e.stats.BroadcastTraces++
 	}
 }
 
@@ -69,7 +60,6 @@ func (e *Engine) storeCollectingRevision(t *trace) {
 		e.scanSpans(t) // The data leaves memory, and the finish may need its structure.
 	}
 	e.describeTrace(t, false)
-	e.stats.CollectingRevisions++
 	e.storeRevision(t)
 }
 
