@@ -87,7 +87,8 @@ func (b *Backend) CountMissingBytes(state *catalog.Catalog) int64 {
 }
 
 // Maintain performs one round of garbage collection, verification and repair. Calls must not overlap.
-func (b *Backend) Maintain(ctx context.Context, state *catalog.Catalog, _ bool) error {
+func (b *Backend) Maintain(ctx context.Context, state *catalog.Catalog, isLeading bool) error {
+	b.trimIdleStreams(isLeading)
 	if err := b.disk.reconcile(state); err != nil {
 		b.Logger.Warn("pack cleanup failed", "error", err)
 	}

@@ -22,6 +22,9 @@ const (
 	answerFailed  byte = 2
 )
 
+// retainedStreamCount is the number of idle streams that a leader keeps to a replica after a burst.
+const retainedStreamCount = 4
+
 var errRejected = errors.New("replica could not store the segment; its log has the cause")
 
 func (b *Backend) sendSegment(node peer.Replica, destination *target, data []byte) error {
@@ -62,13 +65,29 @@ func (t *target) exchange(ctx context.Context, stream net.Conn, data []byte) err
 	return nil
 }
 
+func (t *target) closeIdleStream() {
+	select {
+	case stream := <-t.idleStreams:
+		stream.Close()
+	default:
+	}
+}
+
 func (t *target) closeIdleStreams() {
-	for {
-		select {
-		case stream := <-t.idleStreams:
-			stream.Close()
-		default:
-			return
+	for range len(t.idleStreams) {
+		t.closeIdleStream()
+	}
+}
+
+// trimIdleStreams closes at most one stream to each node, so a load that needs them all causes few dials.
+func (b *Backend) trimIdleStreams(isLeading bool) {
+	nodes := b.Peers.ListNodes()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for name, destination := range b.targets {
+		isInUse := isLeading && slices.ContainsFunc(nodes, func(node peer.Replica) bool { return node.Name == name })
+		if !isInUse || len(destination.idleStreams) > retainedStreamCount {
+			destination.closeIdleStream()
 		}
 	}
 }

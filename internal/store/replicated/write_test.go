@@ -2,14 +2,17 @@ package replicated
 
 import (
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 	"weak"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -76,6 +79,37 @@ func TestOnlyDistinctVotersCountTowardMajority(t *testing.T) {
 	} {
 		if err := openTestBackend(t, replicas...).Write(t.Context(), buildSegment(0)); err == nil {
 			t.Errorf("%s: write succeeded without a majority", name)
+		}
+	}
+}
+
+func TestMaintenanceClosesSurplusIdleStreams(t *testing.T) {
+	for name, test := range map[string]struct {
+		nodeName  string
+		isLeading bool
+		expected  int
+	}{
+		"leader":        {"other", true, retainedStreamCount},
+		"former leader": {"other", false, 0},
+		"removed node":  {"removed", true, 0},
+	} {
+		backend := openTestBackend(t, peer.Replica{Name: "local", Voter: true}, peer.Replica{Name: "other", Voter: true})
+		destination := &target{idleStreams: make(chan net.Conn, maxInFlightCount)}
+		backend.targets[test.nodeName] = destination
+		var remoteEnds []net.Conn
+		for range maxInFlightCount {
+			local, remote := net.Pipe()
+			destination.idleStreams <- local
+			remoteEnds = append(remoteEnds, remote)
+		}
+		for range maxInFlightCount {
+			if err := backend.Maintain(t.Context(), &catalog.Catalog{}, test.isLeading); err != nil {
+				t.Fatal(err)
+			}
+		}
+		isClosed := func(remote net.Conn) bool { return errors.Is(remote.SetDeadline(time.Time{}), io.ErrClosedPipe) }
+		if actual := len(slices.DeleteFunc(remoteEnds, isClosed)); actual != test.expected {
+			t.Errorf("%s: expected %d open streams, actual %d", name, test.expected, actual)
 		}
 	}
 }
