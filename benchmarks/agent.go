@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log"
 	"net/http"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -17,7 +19,15 @@ import (
 // agentWarmup exceeds the age at which the ring compresses a block.
 const agentWarmup = 6 * time.Second
 
-func measureAgent(ctx context.Context, agent *localcluster.Node, duration time.Duration) (rows []string, err error) {
+const noRules = "rules: []"
+
+func measureAgent(ctx context.Context, agent *localcluster.Node, rulesPath string, duration time.Duration) (rows []string, err error) {
+	rules, err := os.ReadFile("../internal/agent/rules/testdata/ten-rules.yaml")
+	if err != nil {
+		return nil, err
+	}
+	// Dry run separates the cost of evaluation from that of the triggered traces.
+	tenRules := strings.ReplaceAll(string(rules), "- name:", "- dry_run: true\n    name:")
 	provider := sdk.NewProvider(sdk.WithSocketPath(agent.SocketPath), sdk.WithServiceName("payments"))
 	defer func() { _ = provider.Shutdown(ctx) }() // The sender has flushed it.
 	sendGRPC, err := newGRPCSender(ctx, agent.GRPCAddress)
@@ -26,16 +36,22 @@ func measureAgent(ctx context.Context, agent *localcluster.Node, duration time.D
 	}
 	httpSender := newHTTPSender(agent.HTTPURL)
 	for _, path := range []struct {
-		name string
-		send sendFunc
+		name  string
+		send  sendFunc
+		rules string
 	}{
-		{"agent, Go library", newLibrarySender(provider)},
-		{"agent, OTLP/gRPC", sendGRPC},
-		{"agent, OTLP/HTTP", httpSender.sendProtobuf},
-		{"agent, OTLP/HTTP gzip", httpSender.sendGzip},
-		{"agent, OTLP/HTTP JSON", httpSender.sendJSON},
+		{"agent, Go library", newLibrarySender(provider), noRules},
+		{"agent, Go library, 10 rules", newLibrarySender(provider), tenRules},
+		{"agent, OTLP/gRPC", sendGRPC, noRules},
+		{"agent, OTLP/gRPC, 10 rules", sendGRPC, tenRules},
+		{"agent, OTLP/HTTP", httpSender.sendProtobuf, noRules},
+		{"agent, OTLP/HTTP gzip", httpSender.sendGzip, noRules},
+		{"agent, OTLP/HTTP JSON", httpSender.sendJSON, noRules},
 	} {
 		log.Printf("measuring %s", path.name)
+		if err := setRules(agent, rulesPath, path.rules); err != nil {
+			return nil, err
+		}
 		row, err := measureAgentPath(ctx, agent, path.name, path.send, duration)
 		if err != nil {
 			return nil, fmt.Errorf("measure %s: %w", path.name, err)
@@ -43,6 +59,21 @@ func measureAgent(ctx context.Context, agent *localcluster.Node, duration time.D
 		rows = append(rows, row)
 	}
 	return rows, nil
+}
+
+func setRules(agent *localcluster.Node, rulesPath, rules string) error {
+	if err := os.WriteFile(rulesPath, []byte(rules), 0o600); err != nil {
+		return err
+	}
+	response, err := http.Post(agent.HTTPURL+"/api/v1/rules/reload", "", nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("reload rules: %s", response.Status)
+	}
+	return nil
 }
 
 // measureAgentPath saturates the agent first, so that the steady period runs on a ring whose pages are in use.

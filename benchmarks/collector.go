@@ -94,7 +94,7 @@ func measureCollector(ctx context.Context, binary string, duration time.Duration
 		return nil, err
 	}
 	return []string{
-		formatIngestRow("Collector, host tier (OTLP exporter)", steady[0], saturated[0]),
+		formatIngestRow("Collector, host tier", steady[0], saturated[0]),
 		formatIngestRow("Collector, tail sampling tier", steady[1], saturated[1]),
 	}, nil
 }

@@ -47,8 +47,13 @@ func runBenchmarks(ctx context.Context, duration time.Duration, isSelected func(
 	if err := buildBinary(ctx, retraceBinary, "..", "./cmd/retrace"); err != nil {
 		return err
 	}
+	rulesPath := filepath.Join(directory, "rules.yaml")
+	if err := os.WriteFile(rulesPath, []byte(noRules), 0o600); err != nil {
+		return err
+	}
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Binary: retraceBinary, DataDirectory: filepath.Join(directory, "data"), HostNames: localcluster.GetHostNames(1), Coordinators: 1, BufferBytes: bufferBytes,
+		AgentFlags: []string{"--rules", rulesPath},
 	})
 	if err != nil {
 		return err
@@ -62,7 +67,7 @@ func runBenchmarks(ctx context.Context, duration time.Duration, isSelected func(
 		}
 	}
 	if isSelected("agent") {
-		if agentRows, err = measureAgent(ctx, cluster.Agents[0], duration); err != nil {
+		if agentRows, err = measureAgent(ctx, cluster.Agents[0], rulesPath, duration); err != nil {
 			return err
 		}
 	}
