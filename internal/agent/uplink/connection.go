@@ -54,12 +54,6 @@ type connection struct {
 
 // serveConnection handles frames until the connection fails or ctx ends, and returns the cause.
 func (u *Uplink) serveConnection(ctx context.Context, p *peer, socket net.Conn) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	socket, err := wire.OpenGRPCStream(ctx, socket)
-	if err != nil {
-		return err
-	}
 	c := &connection{uplink: u, peer: p, conn: wire.NewConn(socket)}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	c.conn.SetPhase(u.phase + pacing.Period/2) // By then an answer has usually carried the triggers and updates.

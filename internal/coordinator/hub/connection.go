@@ -51,9 +51,6 @@ func (h *Hub) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if err != nil {
 		return
 	}
-	if socket, err = wire.AcceptGRPCStream(request.Context(), socket); err != nil {
-		return
-	}
 	connection := &connection{hub: h, sender: Sender{Conn: wire.NewConn(socket)}, byShard: make([][]Message, h.shardCount.Load())}
 	defer connection.close()
 	defer context.AfterFunc(h.ctx, connection.sender.Conn.Abort)()
