@@ -158,6 +158,7 @@ func (b *Buffer) Match(fingerprints []model.Fingerprint, dst []model.TraceID) []
 	for batch := range slices.Chunk(fingerprints, matchBatchSize) {
 		b.pins.PrefetchBuckets(batch)
 		b.ring.Prefetch(batch, false)
+		b.pins.PrefetchSlots(batch)
 		for _, fingerprint := range batch {
 			start := len(dst)
 			dst = b.pins.AppendMatches(b.ring.AppendMatches(dst, fingerprint), start, fingerprint)

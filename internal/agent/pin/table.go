@@ -196,12 +196,18 @@ func (t *Table) PrefetchBuckets(fingerprints []model.Fingerprint) {
 	}
 }
 
-// PrefetchPins loads the first pin in each of those buckets.
-func (t *Table) PrefetchPins(fingerprints []model.Fingerprint) {
+// PrefetchSlots loads the first slot in each of those buckets.
+func (t *Table) PrefetchSlots(fingerprints []model.Fingerprint) {
 	for _, fingerprint := range fingerprints {
-		index := *t.getBucket(fingerprint)
-		prefetch.LoadValue(&t.slots[index])
-		prefetch.LoadValue(&t.Roots[index])
+		prefetch.LoadValue(&t.slots[*t.getBucket(fingerprint)])
+	}
+}
+
+// PrefetchPins is PrefetchSlots, and also loads the state of each pin.
+func (t *Table) PrefetchPins(fingerprints []model.Fingerprint) {
+	t.PrefetchSlots(fingerprints)
+	for _, fingerprint := range fingerprints {
+		prefetch.LoadValue(&t.Roots[*t.getBucket(fingerprint)])
 	}
 	for _, fingerprint := range fingerprints {
 		t.Arena.Prefetch(arena.Reference(t.Roots[*t.getBucket(fingerprint)]))
