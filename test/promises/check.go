@@ -37,6 +37,8 @@ const (
 	maxProbeTime = time.Second
 	// maxLateSpanDelay is the time after which the loss of a buffer no longer excuses the loss of a late span.
 	maxLateSpanDelay = time.Minute
+	// maxReconnectTime bounds the time for which the library writes to the queue of an earlier incarnation.
+	maxReconnectTime = time.Second
 	maxExampleCount  = 3
 )
 

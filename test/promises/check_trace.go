@@ -151,13 +151,17 @@ func (c *readChecker) checkCompleteness() {
 			c.checkAbsentLateSpan(write)
 		case read.TraceStatus == "complete":
 			c.reportRead(silentlyPartial, "complete without the spans written to %s at %s; warnings=%v", write.Node, write.End, read.Warnings)
-		case write.End >= read.Start:
+		case !read.Final && !c.isBeforeTriggers(write): // An incomplete trace may finish first, and gain the span later.
 		case !slices.ContainsFunc(read.Missing, func(missing missingHost) bool { return missing.Host == write.Node }):
 			c.reportRead(unlistedHost, "%s lacks the spans written to %s at %s", describeRead(read), write.Node, write.End)
 		case !c.isLossExplained(write):
 			c.reportRead(unexplainedLoss, "%s, but %s was reachable and held its spans", describeRead(read), write.Node)
 		}
 	}
+}
+
+func (h *history) isBeforeTriggers(write *writeEvent) bool {
+	return !slices.ContainsFunc(h.triggers, func(trigger *triggerEvent) bool { return trigger.Start < write.End })
 }
 
 // checkAbsentLateSpan requires a late span in the final read, if its host has stored spans and has kept its buffer.
@@ -177,12 +181,19 @@ func (c *readChecker) isLossExplained(write *writeEvent) bool {
 			finishedAt = min(finishedAt, read.End)
 		}
 	}
+	if !c.isBeforeTriggers(write) {
+		finishedAt = max(finishedAt, write.End+maxLateSpanDelay)
+	}
+	heldSince := write.Start
+	if write.Library {
+		heldSince -= maxReconnectTime
+	}
 	probes := c.getProbes(write.Node, write.Start, finishedAt)
 	hasReason := func(reason string) bool {
 		return slices.Contains(c.read.Missing, missingHost{Host: write.Node, Reason: reason})
 	}
 	wasDisconnected := slices.ContainsFunc(probes, func(probe *probeEvent) bool { return !probe.Ready })
-	return c.hasLostBuffer(write.Node, write.Start, finishedAt) ||
+	return c.hasLostBuffer(write.Node, heldSince, finishedAt) ||
 		hasReason("unreachable") && (wasDisconnected || hasOutage(probes)) ||
 		hasReason("spans_dropped") && write.Library && hasOutage(probes)
 }

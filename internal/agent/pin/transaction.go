@@ -228,7 +228,7 @@ func (x *transaction) VisitSpan(span *ring.Span) {
 	var fields otlp.SpanFields
 	if otlp.ScanSpan(data, &fields) == nil {
 		x.extractor.describeSpan(&x.state, span, source, data, &fields)
-		if span.IsHint && fields.StartUnixNano != 0 && fields.EndUnixNano >= fields.StartUnixNano {
+		if fields.StartUnixNano != 0 && fields.EndUnixNano >= fields.StartUnixNano {
 			x.recordSign(x.estimateStartTime(span.ArrivedAt, &fields))
 		}
 	}
@@ -238,8 +238,9 @@ func (x *transaction) VisitSpan(span *ring.Span) {
 	}
 }
 
-// estimateStartTime returns when an OTLP span started. Its timestamps are trusted if it ended at most maxExportDelay
-// before it arrived. Otherwise its clock is taken to be wrong, and only its duration counts.
+// estimateStartTime returns when a span started. It may have waited in an exporter or a producer queue, so its
+// timestamps are trusted if it ended at most maxExportDelay before it arrived.
+// Otherwise its clock is taken to be wrong, and only its duration counts.
 func (x *transaction) estimateStartTime(arrivedAt summary.Time, fields *otlp.SpanFields) summary.Time {
 	arrivedAtUnixNano := uint64(x.clock.UnixMicro*1000 - int64(arrivedAt.GetAge(x.clock.Now)))
 	age := min(fields.EndUnixNano-fields.StartUnixNano, uint64(model.UnlimitedAge))

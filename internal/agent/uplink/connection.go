@@ -23,6 +23,8 @@ const (
 	// backlogPollInterval is the period at which a congested connection checks its send queue.
 	backlogPollInterval = time.Millisecond
 	maxDeferredFetches  = 1 << 16
+	// A leader repeats a broadcast that this limit discards.
+	maxDeferredFingerprints = 1 << 18
 )
 
 var (
@@ -39,9 +41,12 @@ type connection struct {
 	cancel context.CancelCauseFunc
 
 	// Guarded by Uplink.mutex.
-	routing              *wire.Routing
-	unansweredHeartbeats int
-	deferredFetches      []model.PinRequest // While it is not empty, one goroutine runs serveDeferredFetches.
+	routing                  *wire.Routing
+	unansweredHeartbeats     int
+	deferredFetches          []model.PinRequest // While it is not empty, one goroutine runs serveDeferredFetches.
+	deferredBroadcasts       []model.Broadcast  // Received before Uplink.catchUpUntil.
+	deferredFingerprintCount int
+	matches                  []model.TraceID
 
 	// Used only by the reader goroutine.
 	answers    []byte
@@ -49,7 +54,6 @@ type connection struct {
 	pinRequest model.PinRequest
 	release    model.Release
 	broadcast  model.Broadcast
-	matches    []model.TraceID
 }
 
 // serveConnection handles frames until the connection fails or ctx ends, and returns the cause.
@@ -163,7 +167,7 @@ func (c *connection) handleMessageLocked(now time.Time, messageType wire.Type, b
 		}
 	case wire.TypeBroadcast:
 		if err = wire.DecodeBroadcast(body, &c.broadcast); err == nil {
-			c.answerBroadcastLocked()
+			c.handleBroadcastLocked(now)
 		}
 	case wire.TypeRouting:
 		routing := new(wire.Routing)
@@ -178,14 +182,31 @@ func (c *connection) handleMessageLocked(now time.Time, messageType wire.Type, b
 	return err
 }
 
-func (c *connection) answerBroadcastLocked() {
+func (c *connection) handleBroadcastLocked(now time.Time) {
+	if !now.Before(c.uplink.catchUpUntil) {
+		c.answers = c.appendBroadcastReplyLocked(c.answers, &c.broadcast)
+	} else if c.deferredFingerprintCount < maxDeferredFingerprints {
+		c.deferredFingerprintCount += 1 + len(c.broadcast.Fingerprints)
+		c.deferredBroadcasts, c.broadcast = append(c.deferredBroadcasts, c.broadcast), model.Broadcast{}
+		c.uplink.activateLocked(now)
+	}
+}
+
+func (c *connection) answerDeferredBroadcastsLocked() {
+	for index := range c.deferredBroadcasts {
+		c.conn.Send(wire.Paced, c.appendBroadcastReplyLocked(nil, &c.deferredBroadcasts[index]))
+	}
+	c.deferredBroadcasts, c.deferredFingerprintCount = nil, 0
+}
+
+func (c *connection) appendBroadcastReplyLocked(dst []byte, broadcast *model.Broadcast) []byte {
 	buffer := c.uplink.buffer
-	c.matches = buffer.Match(c.broadcast.Fingerprints, c.matches[:0])
-	c.answers = wire.AppendBroadcastReply(c.answers, &model.BroadcastReply{
-		Shard: c.broadcast.Shard, Term: c.broadcast.Term, Sequence: c.broadcast.Sequence,
+	c.uplink.metrics.broadcasts.Inc()
+	c.matches = buffer.Match(broadcast.Fingerprints, c.matches[:0])
+	return wire.AppendBroadcastReply(dst, &model.BroadcastReply{
+		Shard: broadcast.Shard, Term: broadcast.Term, Sequence: broadcast.Sequence,
 		Matches: c.matches, Coverage: buffer.GetCoverage(),
 	})
-	c.uplink.metrics.broadcasts.Inc()
 }
 
 func (c *connection) handlePinLocked(request *model.PinRequest) error {

@@ -35,6 +35,10 @@ const (
 	// maxUnansweredHeartbeats closes a silent connection. A count, unlike a timeout, does not expire while the agent
 	// itself is paused.
 	maxUnansweredHeartbeats = 3
+	// A timer that is minPause late shows that the process was paused. OTLP exports then wait in sockets and exporters,
+	// so for catchUpDuration the absence of a trace proves nothing, and broadcasts wait.
+	minPause        = time.Second
+	catchUpDuration = time.Second
 )
 
 // Buffer is the host's span buffer. Its other methods are called only between Lock and Unlock.
@@ -91,6 +95,7 @@ type Uplink struct {
 	nextTick         time.Time
 	nextHeartbeat    time.Time
 	activeUntil      time.Time
+	catchUpUntil     time.Time
 	reportedPressure float64
 }
 
@@ -146,6 +151,9 @@ func (u *Uplink) Activate() {
 func (u *Uplink) lockAll() time.Time {
 	u.mutex.Lock()
 	now := time.Now()
+	if now.Sub(u.nextTick) > minPause {
+		u.catchUpUntil = now.Add(catchUpDuration)
+	}
 	u.buffer.Lock(now)
 	return now
 }
@@ -194,6 +202,11 @@ func (u *Uplink) handleTick() {
 	defer u.unlockAll()
 	u.announceServicesLocked()
 	u.buffer.FlushReports(u.sendUpdateLocked)
+	if !now.Before(u.catchUpUntil) {
+		for _, c := range u.connections {
+			c.answerDeferredBroadcastsLocked()
+		}
+	}
 	status := u.buffer.GetStatus()
 	isHeartbeatDue := !now.Before(u.nextHeartbeat)
 	if isHeartbeatDue {

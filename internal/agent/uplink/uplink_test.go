@@ -93,6 +93,25 @@ func TestSilentPartitionHealsWithinASecond(t *testing.T) {
 	})
 }
 
+func TestBroadcastWaitsForOTLPInputAfterAPause(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		start := time.Now()
+		f.accessBuffer(func(*fakeBuffer) { f.nextTick = start.Add(-2 * minPause) })
+		frame := wire.AppendBroadcast(nil, &model.Broadcast{Sequence: 1, Fingerprints: []model.Fingerprint{1}})
+		frame = wire.AppendBroadcast(frame, &model.Broadcast{Sequence: 2, Fingerprints: []model.Fingerprint{2}})
+		f.b.send(wire.AppendPinRequest(frame, &model.PinRequest{TraceID: model.TraceID{7}}))
+		if receiveMessage(t, f.b, wire.TypeReport, wire.DecodeReport); time.Since(start) >= catchUpDuration {
+			t.Errorf("the pin was answered after %s, expected no wait", time.Since(start))
+		}
+		for expected := byte(1); expected <= 2; expected++ {
+			reply := receiveMessage(t, f.b, wire.TypeBroadcastReply, wire.DecodeBroadcastReply)
+			if time.Since(start) < catchUpDuration || !slices.Equal(reply.Matches, []model.TraceID{{expected}}) {
+				t.Errorf("reply %+v after %s, expected match %d after %s", reply, time.Since(start), expected, catchUpDuration)
+			}
+		}
+	})
+}
+
 func TestAnswersReturnToTheSenderAndUpdatesGoToTheLeader(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		id, release := model.TraceID{7}, model.Release{TraceID: model.TraceID{8}, Final: true}

@@ -129,7 +129,23 @@ func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.Unverifie
 	if t.wasVerified {
 		return t.mergeStoredUnverified(hosts)
 	}
-	return hosts
+	return t.addStoredLosses(hosts)
+}
+
+// addStoredLosses keeps the losses that an earlier revision listed without knowing the age of the request. A span that
+// arrives later does not show that the request started after them.
+func (t *trace) addStoredLosses(current []manifest.UnverifiedHost) []manifest.UnverifiedHost {
+	for _, stored := range t.storedUnverified {
+		if stored.Reason == model.ReasonUnreachable {
+			continue
+		}
+		if index := slices.IndexFunc(current, func(host manifest.UnverifiedHost) bool { return host.Name == stored.Name }); index >= 0 {
+			current[index].Required = current[index].Required || stored.Required
+		} else {
+			current = append(current, stored)
+		}
+	}
+	return current
 }
 
 // verifyMember returns why a member may have lost a part of the trace without a record of it. The pin is the proof from

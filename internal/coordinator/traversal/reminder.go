@@ -9,9 +9,10 @@ import (
 
 // reminder describes a pin of a trace that is not active.
 type reminder struct {
-	host    model.HostKey
-	content manifest.Host // What a revision records if it holds the whole pin.
-	release model.Release
+	host        model.HostKey
+	content     manifest.Host // What a revision records if it holds the whole pin.
+	release     model.Release
+	isTruncated bool
 }
 
 // handleReminder loads the revisions of an inactive trace, to release the host's pin or reopen the trace.
@@ -19,7 +20,7 @@ func (e *Engine) handleReminder(host model.HostKey, incarnation uint64, report *
 	running := e.startLoad(report.TraceID)
 	running.reminders = slices.DeleteFunc(running.reminders, func(listed reminder) bool { return listed.host == host })
 	running.reminders = append(running.reminders, reminder{
-		host: host,
+		host: host, isTruncated: report.Flags&model.ReportSummaryTruncated != 0,
 		content: manifest.Host{
 			Flags: getHostFlags(report), SummaryTag: computeSummaryTag(incarnation, report.SummaryID),
 			AccountedSpanCount: report.SeenSpanCount, VisitCount: uint32(len(report.Visits)), CallCount: uint32(len(report.Calls)),
@@ -63,6 +64,10 @@ func (r *reminder) isCoveredBy(stored *manifest.Manifest) bool {
 		return true
 	}
 	return slices.ContainsFunc(stored.Hosts, func(host manifest.Host) bool {
+		if r.isTruncated {
+			// The host forgot a part that is stored. applyState ignores that, so no revision would ever cover the pin.
+			host.Flags |= truncationFlags
+		}
 		return host.SummaryTag == r.content.SummaryTag && isSender(host.Name) &&
 			host.AccountedSpanCount == r.content.AccountedSpanCount &&
 			host.VisitCount == r.content.VisitCount && host.CallCount == r.content.CallCount &&

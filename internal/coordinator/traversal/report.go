@@ -7,6 +7,9 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
+// truncationFlags are the losses that a truncated summary appears to show.
+const truncationFlags = manifest.HostHistoryExpired | manifest.HostRecordsDropped
+
 // HandleReport applies an answer, an update or a reminder from the host with this name key. The engine keeps
 // report.Data, which must not change, and nothing else of the report.
 func (e *Engine) HandleReport(now time.Duration, host model.HostKey, incarnation uint64, report *model.Report) {
@@ -78,10 +81,10 @@ func (e *Engine) applyState(t *trace, m *member, incarnation uint64, report *mod
 	flags := getHostFlags(report)
 	if isTruncated && m.wasStored {
 		// The host forgot a part that is stored, so its counts do not show a loss. A broadcast replaces them.
-		flags &^= manifest.HostHistoryExpired | manifest.HostRecordsDropped
+		flags &^= truncationFlags
 		t.flags |= manifest.TraceIndirectCall
 	}
-	t.isAgeUnknown = t.isAgeUnknown || flags&(manifest.HostHistoryExpired|manifest.HostRecordsDropped) != 0
+	t.isAgeUnknown = t.isAgeUnknown || flags&truncationFlags != 0
 	m.Flags = m.Flags&^manifest.HostRunning | flags
 	setCounted(&m.isRunning, flags&manifest.HostRunning != 0, &t.runningCount)
 	if report.SummaryID == 0 {
@@ -96,6 +99,7 @@ func (e *Engine) applyState(t *trace, m *member, incarnation uint64, report *mod
 	if report.EvictedSpanCount > m.AccountedSpanCount {
 		m.EvictedSpanCount += report.EvictedSpanCount - m.AccountedSpanCount
 		m.AccountedSpanCount = report.EvictedSpanCount
+		t.isAgeUnknown = true // Only the spans showed how long they waited before they reached the buffer.
 	}
 	m.seenSpanCount = report.SeenSpanCount
 	e.applyTraceFacts(t, m, report)
