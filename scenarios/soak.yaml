@@ -1,5 +1,5 @@
 # Soak test: a storm every 100 s, a fault in each storm and two between storms. One machine, 4 cores, 8 GB. Run time 31 min.
-#   retrace-sim run scenarios/soak.yaml --soak-retention 90s
+#   retrace-sim run scenarios/soak.yaml --soak-retention 90s --tick 10ms
 # A restart hides a leak, so coordinators and hot agents restart only in the first third, which the leak check skips.
 # Other agents restart throughout, and every role is paused and partitioned throughout.
 # Expected: zero violations; no resource grows from the second third to the last; no pin remains after the drain.

@@ -87,6 +87,22 @@ func TestSimulatorFindsNoViolationUnderFaults(t *testing.T) {
 	}
 }
 
+// The run is too short for resources to reach a steady state, so the verdict of the leak check is not asserted.
+func TestSimulatorChecksAndSamplesDuringASoak(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "report.json")
+	runErr := runSimulator(t, "run", smokeScenario, "--binary", retraceBinary, "--set", "drain_s=12", "--soak-retention", "5m", "--report", path)
+	actual, err := report.ReadReport(path)
+	require.NoError(t, err)
+	requireSmokeComplete(t, actual)
+	require.Equal(t, actual.Valid && len(actual.Soak.Failures) == 0, runErr == nil, "error of the run: %v", runErr)
+	resourceCounts := map[int]bool{}
+	for _, sample := range actual.Soak.Samples {
+		resourceCounts[len(sample.Values)] = true
+	}
+	require.Equal(t, map[int]bool{6: true, 8: true}, resourceCounts, "resource counts of coordinators and agents")
+}
+
 func TestSimulatorMergesTheResultsOfThreeMachines(t *testing.T) {
 	t.Parallel()
 	resultPaths := make([]string, 3)

@@ -69,7 +69,7 @@ func (r *Result) BuildReport() *Report {
 		Triggers:   map[string]TriggerReport{},
 		Violations: outcomes.Violations, IncompleteReasons: outcomes.IncompleteReasons, RefusalReasons: outcomes.RefusalReasons,
 		Faults:  append(append([]Fault{}, r.Faults...), r.Run.ExternalFaults...),
-		Windows: buildPeriodReports(outcomes.Windows), Seconds: buildPeriodReports(outcomes.Seconds),
+		Windows: buildPeriodReports(outcomes.Windows), Seconds: buildPeriodReports(outcomes.Seconds), Soak: r.Soak,
 	}
 	report.Valid = len(report.InvalidReasons) == 0
 	slices.SortStableFunc(report.Faults, func(a, b Fault) int { return cmp.Compare(a.StartS, b.StartS) })
