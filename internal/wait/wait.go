@@ -11,6 +11,12 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	return ForChannel(ctx, time.After(duration))
 }
 
+// GetAlignedDelay returns the time until the wall clock is at a multiple of interval. It is at most interval. Periodic
+// tasks that wait for it share one wake-up of the process.
+func GetAlignedDelay(interval time.Duration) time.Duration {
+	return interval - time.Duration(uint64(time.Now().UnixNano())%uint64(interval))
+}
+
 // ForChannel waits until channel delivers a value or is closed, and reports whether ctx is still active.
 func ForChannel[T any](ctx context.Context, channel <-chan T) bool {
 	select {

@@ -31,3 +31,16 @@ func TestNotificationsCoalesce(t *testing.T) {
 		}
 	})
 }
+
+func TestAlignedDelayEndsAtTheNextMultiple(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(30 * time.Millisecond)
+		for _, expected := range []time.Duration{70 * time.Millisecond, 100 * time.Millisecond} {
+			actual := GetAlignedDelay(100 * time.Millisecond)
+			if actual != expected {
+				t.Errorf("expected %v, actual %v", expected, actual)
+			}
+			time.Sleep(actual)
+		}
+	})
+}

@@ -40,12 +40,15 @@ type eventLoop struct {
 	now                          time.Duration // Time for which the leader has been running.
 	clockReadAt                  time.Time
 	nextTickAt, fleetRefreshedAt time.Duration
+	timer                        *time.Timer
+	wakeupAt                     time.Duration // When timer fires.
 	broadcastPaidAt              time.Duration // When the budget will have covered all broadcasts so far.
 
-	connectedHosts  []model.HostKey // Those that the engine has not been told about.
-	startedCount    int             // Triggers of this term that the engine has received.
-	loadingCount    int
-	pinRequestCount int // Not yet added to the metric.
+	connectedHosts     []model.HostKey // Those that the engine has not been told about.
+	startedCount       int             // Triggers of this term that the engine has received.
+	loadingCount       int
+	hasReportedBacklog bool // Admission counts a backlog, which only a later tick removes.
+	pinRequestCount    int  // Not yet added to the metric.
 
 	message []byte
 	report  model.Report
@@ -61,7 +64,7 @@ func newEventLoop(ctx context.Context, options *Options, collector *Collector, g
 			options: options, inbox: collector.inbox,
 			wake: wait.NewSignal(), errorLog: rate.Sometimes{Interval: errorLogInterval},
 		},
-		clockReadAt: time.Now(),
+		clockReadAt: time.Now(), timer: time.NewTimer(tickInterval),
 	}
 	// Clocks with a common phase make the broadcasts of all shards coincide, so they share frames and wake-ups.
 	loop.now = time.Duration(loop.clockReadAt.UnixNano()) % time.Hour
@@ -77,13 +80,12 @@ func (l *eventLoop) run(pending []shard.PendingTrace) {
 			l.engine.AddTrigger(l.now, trace.TraceID, trace.TriggerIndex, trigger, true)
 		}
 	}
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
+	defer l.timer.Stop()
 	var events []event
 	for l.ctx.Err() == nil {
 		select {
 		case <-l.inbox.wake:
-		case <-ticker.C:
+		case <-l.timer.C:
 		}
 		events = l.inbox.takeEvents(events)
 		l.advanceClock()
@@ -97,6 +99,20 @@ func (l *eventLoop) run(pending []shard.PendingTrace) {
 			}
 		}
 		l.runDueTasks()
+		l.scheduleWakeup()
+	}
+}
+
+// scheduleWakeup sets the timer to a multiple of its interval, so that all shards share a wake-up. An engine with no
+// trace needs ticks only to start last passes. See journal/idle-cost.md.
+func (l *eventLoop) scheduleWakeup() {
+	interval := tickInterval
+	if stats := l.engine.GetStats(); stats.ActiveTraces+stats.BroadcastBacklog == 0 && !l.hasReportedBacklog {
+		interval = fleetRefreshInterval
+	}
+	if wakeupAt := l.now.Truncate(interval) + interval; wakeupAt != l.wakeupAt {
+		l.wakeupAt = wakeupAt
+		l.timer.Reset(wakeupAt - l.now)
 	}
 }
 
@@ -112,7 +128,7 @@ func (l *eventLoop) advanceClock() {
 func (l *eventLoop) runDueTasks() {
 	sinceRefresh := l.now - l.fleetRefreshedAt
 	if sinceRefresh >= fleetRefreshInterval || sinceRefresh >= tickInterval && len(l.connectedHosts) > 0 {
-		l.fleetRefreshedAt = l.now
+		l.fleetRefreshedAt = l.now.Truncate(tickInterval)
 		l.fleet.refresh(l.now)
 		for _, key := range l.connectedHosts {
 			l.engine.HandleHostConnected(l.now, key)
@@ -191,6 +207,7 @@ func (l *eventLoop) reportBacklog() {
 		ActiveTraces:   stats.ActiveTraces,
 		BroadcastDelay: l.broadcastPaidAt - l.now,
 	}
+	l.hasReportedBacklog = backlog.Traces+backlog.ActiveTraces > 0
 	var load float64
 	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
 		unstartedCount := l.intake.submittedCount - l.startedCount
