@@ -17,16 +17,17 @@ const (
 	// Traces race the buffers until they are pinned, so their backlog may take only targetQueueDelay plus twice the
 	// unloaded latency, which covers round trips between sites.
 	targetQueueDelay = 400 * time.Millisecond
-	// burstDelay is added to that, for the triggers that queue up during an election or a stall. It is used up, and
-	// restored, at burstDrainRate seconds per second while the backlog is above, or well below, the target.
-	burstDelay     = time.Second
-	burstDrainRate = 0.3
+	minBacklogTraces = 256
+	// A burst may add burstDelay at the peak rate, for the triggers that queue up during an election or a stall. That
+	// allowance is used up in burstDuration above the target, and restored in the same time well below it.
+	burstDelay    = time.Second
+	burstDuration = 3 * time.Second
 	// A shard that has cleared nothing recently accepts this backlog. The limit grows from there with throughput.
 	initialBacklogTraces = 2048
 	initialBacklogBytes  = 32 << 20
 
 	// maxActiveTraces bounds the leader's memory. The heaviest name is refused at this count, and all at twice that.
-	maxActiveTraces = 250_000
+	maxActiveTraces = 150_000
 	// pressureThreshold is the pin pressure at which the heaviest name is refused. All are refused at twice that.
 	pressureThreshold = 0.4
 	// pressureChargeDuration is how long a pin on a host makes the trigger name answer for that host's pressure.
@@ -49,15 +50,15 @@ type Backlog struct {
 // Controller holds the admission state of one shard replica. A follower reports commits to it too, so that it knows
 // the shard's throughput when it becomes the leader.
 type Controller struct {
-	backlog    Backlog
-	traceRate  peakRate
-	byteRate   peakRate
-	traceLimit float64
-	byteLimit  float64
-	shares     shareTable
-	latency    unloadedLatency
-	// usedBurst is the part of burstDelay that is used up, as of updatedAt.
-	usedBurst, updatedAt time.Duration
+	backlog        Backlog
+	traceRate      rateHistory
+	byteRate       rateHistory
+	traceLimit     float64
+	byteLimit      float64
+	shares         shareTable
+	latency        unloadedLatency
+	usedBurstShare float64 // As of updatedAt.
+	updatedAt      time.Duration
 	// bytesPerTrace estimates the size of an admitted trace until its hosts have reported.
 	bytesPerTrace float64
 }
@@ -122,19 +123,19 @@ func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
 func (c *Controller) ResetBacklog(now time.Duration, backlog Backlog) {
 	c.backlog = backlog
 	c.updateTraceLimit(now)
-	c.byteLimit = initialBacklogBytes + c.byteRate.getPerSecond(now)*targetDelay.Seconds()
+	c.byteLimit = initialBacklogBytes + c.byteRate.getPeakPerSecond(now)*targetDelay.Seconds()
 	c.shares.decayUntil(now)
 }
 
 func (c *Controller) updateTraceLimit(now time.Duration) {
-	perSecond, traces := c.traceRate.getPerSecond(now), float64(c.backlog.Traces)
-	target := initialBacklogTraces + perSecond*(targetQueueDelay.Seconds()+2*c.latency.getSeconds())
-	if step := time.Duration(burstDrainRate * float64(now-c.updatedAt)); traces > target {
-		c.usedBurst = min(c.usedBurst+step, burstDelay)
+	target := minBacklogTraces + c.traceRate.getMeanPerSecond(now)*(targetQueueDelay.Seconds()+2*c.latency.seconds)
+	if step, traces := (now-c.updatedAt).Seconds()/burstDuration.Seconds(), float64(c.backlog.Traces); traces > target {
+		c.usedBurstShare = min(c.usedBurstShare+step, 1)
 	} else if traces < target/2 {
-		c.usedBurst = max(c.usedBurst-step, 0)
+		c.usedBurstShare = max(c.usedBurstShare-step, 0)
 	}
-	c.traceLimit, c.updatedAt = target+perSecond*(burstDelay-c.usedBurst).Seconds(), now
+	burst := initialBacklogTraces - minBacklogTraces + c.traceRate.getPeakPerSecond(now)*burstDelay.Seconds()
+	c.traceLimit, c.updatedAt = target+burst*(1-c.usedBurstShare), now
 }
 
 // GetLoad returns the highest ratio of a backlog measure to its limit.

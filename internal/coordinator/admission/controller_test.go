@@ -120,3 +120,17 @@ func TestDistinctNamesUseBoundedMemory(t *testing.T) {
 		t.Errorf("table has %d names after a minute, expected 0", len(controller.shares.children))
 	}
 }
+
+func TestBurstAfterStallIsAdmittedButLastingOverloadKeepsBacklogShort(t *testing.T) {
+	const capacity = 20_000
+	shard, normal := &shardModel{controller: NewController(), capacityPerSecond: capacity}, flow{"storm", "", capacity / 2}
+	shard.run(3*time.Second, normal)
+	shard.capacityPerSecond = 0
+	checkRates(t, shard.run(time.Second, normal), capacity/2)
+
+	shard.capacityPerSecond = capacity
+	shard.run(5*time.Second, flow{"storm", "", 10 * capacity})
+	if limit := capacity / 2; shard.queued > limit {
+		t.Errorf("backlog is %d traces, expected at most %d", shard.queued, limit)
+	}
+}

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -9,16 +8,16 @@ import (
 const (
 	rateBucketDuration = 500 * time.Millisecond
 	rateBucketCount    = 10
+	meanBucketCount    = 4
 )
 
-// peakRate is the highest rate among recent buckets. A maximum, unlike a mean, does not fall during an election or a
-// short stall, when the backlog grows and a lower limit would refuse work that the shard can do.
-type peakRate struct {
+// rateHistory holds the work that was cleared in each recent bucket of time.
+type rateHistory struct {
 	buckets      [rateBucketCount]float64
 	newestBucket int64
 }
 
-func (r *peakRate) add(now time.Duration, amount float64) {
+func (r *rateHistory) add(now time.Duration, amount float64) {
 	bucket := int64(now / rateBucketDuration)
 	for r.newestBucket = max(r.newestBucket, bucket-rateBucketCount); r.newestBucket < bucket; {
 		r.newestBucket++
@@ -27,35 +26,55 @@ func (r *peakRate) add(now time.Duration, amount float64) {
 	r.buckets[r.newestBucket%rateBucketCount] += amount
 }
 
-func (r *peakRate) getPerSecond(now time.Duration) float64 {
+// getPeakPerSecond does not fall during an election or a short stall, when the backlog grows and a lower limit would
+// refuse work that the shard can do.
+func (r *rateHistory) getPeakPerSecond(now time.Duration) float64 {
 	r.add(now, 0)
 	return max(slices.Max(r.buckets[:]), 0) / rateBucketDuration.Seconds()
 }
 
+// getMeanPerSecond covers the last meanBucketCount buckets that have ended.
+func (r *rateHistory) getMeanPerSecond(now time.Duration) (perSecond float64) {
+	r.add(now, 0)
+	for age := range int64(meanBucketCount) {
+		perSecond += r.buckets[(r.newestBucket+rateBucketCount-1-age)%rateBucketCount]
+	}
+	return max(perSecond, 0) / meanBucketCount / rateBucketDuration.Seconds()
+}
+
 const (
-	latencyHalfLife       = 30 * time.Second
-	maxUnloadedLatency    = time.Second
-	minLatencySampleCount = 100
+	latencyWindow         = time.Second
+	minLatencySampleCount = 20
+	// latencyRisePerSample lets the estimate follow a lasting change, such as a leader in another site.
+	latencyRisePerSample = 2 * time.Millisecond
+	maxUnloadedLatency   = time.Second
 	// maxUnloadedLoad is the load above which the backlog is taken to be queueing.
-	maxUnloadedLoad = 0.15
+	maxUnloadedLoad = 0.25
 )
 
-// unloadedLatency is the mean time that a trace spends in the backlog at low load, by Little's law.
+// unloadedLatency is the lowest recent mean time that traces spent in the backlog, by Little's law.
 type unloadedLatency struct {
-	traceSeconds float64
-	clearedCount float64
-	sampledAt    time.Duration
+	seconds     float64
+	hasEstimate bool
+
+	traceSeconds, clearedCount float64
+	windowStart, sampledAt     time.Duration
 }
 
 func (l *unloadedLatency) addSample(now time.Duration, backlogTraces, clearedCount, load float64) {
-	if elapsed := (now - l.sampledAt).Seconds(); load < maxUnloadedLoad && elapsed < rateBucketDuration.Seconds() {
-		factor := math.Exp2(-elapsed / latencyHalfLife.Seconds())
-		l.traceSeconds = factor*l.traceSeconds + backlogTraces*elapsed
-		l.clearedCount = factor*l.clearedCount + clearedCount
-	}
+	elapsed := now - l.sampledAt
 	l.sampledAt = now
-}
-
-func (l *unloadedLatency) getSeconds() float64 {
-	return min(l.traceSeconds/max(l.clearedCount, minLatencySampleCount), maxUnloadedLatency.Seconds())
+	l.traceSeconds += backlogTraces * elapsed.Seconds()
+	l.clearedCount += clearedCount
+	if load < maxUnloadedLoad && elapsed < latencyWindow {
+		if now-l.windowStart < latencyWindow || l.clearedCount < minLatencySampleCount {
+			return
+		}
+		mean := min(l.traceSeconds/l.clearedCount, maxUnloadedLatency.Seconds())
+		if l.hasEstimate {
+			mean = min(mean, l.seconds+latencyRisePerSample.Seconds())
+		}
+		l.seconds, l.hasEstimate = mean, true
+	}
+	l.traceSeconds, l.clearedCount, l.windowStart = 0, 0, now
 }
