@@ -65,9 +65,12 @@ func (m *Manifest) HasConfirmedLoss() bool {
 
 func (m *Manifest) addUnverifiedHosts() {
 	earlier := m.Missing // Unverified hosts are distinct and may be many, so only these entries can repeat one.
+	// No breadcrumb rules out a further host of an inferred trace, so an incomplete one lists every candidate.
+	areAllRequired := m.Evidence == EvidenceInferred &&
+		(len(earlier) > 0 || slices.ContainsFunc(m.Progress.Unverified, func(host UnverifiedHost) bool { return host.Required }))
 	for _, host := range m.Progress.Unverified {
 		missing := Missing{host.Name, host.Reason, host.Confirmed, "no proof that the host lost no span"}
-		if !host.Required {
+		if !host.Required && !areAllRequired {
 			m.Warnings = append(m.Warnings, Warning{Kind: WarningHostUnverified, Host: host.Name})
 		} else if !slices.ContainsFunc(earlier, missing.isSameEntry) {
 			m.Missing = append(m.Missing, missing)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -124,7 +125,8 @@ func (c *client) runRequests(ctx context.Context) []string {
 }
 
 func (c *client) readFinalTraces(ctx context.Context, traceIDs []string) {
-	var readers errgroup.Group
+	// After the drain, one failed read cancels the others, which would each wait for their own timeout.
+	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(finalReadConcurrency)
 	for _, traceID := range traceIDs {
 		for _, url := range c.coordinatorURLs {
@@ -132,14 +134,17 @@ func (c *client) readFinalTraces(ctx context.Context, traceIDs []string) {
 				for ; ; time.Sleep(probeInterval) {
 					read := c.readTrace(ctx, url, traceID)
 					read.Final = read.isFinished() || read.Status == http.StatusNotFound || c.isPastDrain()
-					if c.record.appendEvent(event{TraceID: traceID, Read: read}); read.Final {
+					c.record.appendEvent(event{TraceID: traceID, Read: read})
+					if read.Final && read.Error != "" {
+						return errors.New(read.Error)
+					} else if read.Final {
 						return nil
 					}
 				}
 			})
 		}
 	}
-	_ = readers.Wait() // A failed read is an event, not an error.
+	_ = readers.Wait() // The record has the error.
 }
 
 // waitForPinRelease returns the first probe that shows no pin, or that follows the drain.

@@ -32,6 +32,12 @@ type fault struct {
 	start func(*localcluster.Node) (end func())
 }
 
+func checkRunning(t *testing.T, node *localcluster.Node) {
+	if !node.IsRunning() {
+		t.Errorf("%s exited by itself:\n%s", node.Name, node.ReadLogTail())
+	}
+}
+
 func listFaults(t *testing.T, cluster *localcluster.Cluster) (agentFaults, coordinatorFaults []fault) {
 	reportError := func(err error) {
 		if err != nil {
@@ -40,9 +46,7 @@ func listFaults(t *testing.T, cluster *localcluster.Cluster) (agentFaults, coord
 	}
 	killNodes := func(nodes ...*localcluster.Node) func() {
 		for _, node := range nodes {
-			if !node.IsRunning() {
-				t.Errorf("%s exited by itself:\n%s", node.Name, node.ReadLogTail())
-			}
+			checkRunning(t, node)
 			node.Kill()
 		}
 		return func() {
@@ -142,6 +146,9 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 		t.Fatal(err)
 	}
 
+	for _, node := range slices.Concat(cluster.Coordinators, cluster.Agents) {
+		checkRunning(t, node)
+	}
 	events, err := readRecord(config.recordPath)
 	if err != nil {
 		t.Fatal(err)
