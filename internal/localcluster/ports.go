@@ -26,7 +26,7 @@ func ReservePorts(count int) (ports []int, release func(), err error) {
 		}
 	}
 	// A random start makes it unlikely that a client of a cluster that has just stopped reaches the new one.
-	firstBlock := rand.IntN(portBlockCount / 3)
+	firstBlock := rand.IntN(portBlockCount / 4)
 	for offset := 0; offset < portBlockCount && len(ports) < count; offset++ {
 		lockPort := firstReservablePort + (firstBlock+offset)%portBlockCount*portBlockSize
 		lock, err := net.Listen("tcp", formatAddress(lockPort))

@@ -8,11 +8,16 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
-const relayBufferBytes = 64 << 10
+const (
+	relayBufferBytes = 64 << 10
+	// relayConnectTimeout ends a connection attempt across a partition, so that attempts do not use up file descriptors.
+	relayConnectTimeout = 3 * time.Second
+)
 
 // relay forwards the connections to each coordinator's cluster listener, and identifies the dialing node by its
 // source address. Across a partition it forwards nothing, not even a close. To both ends that is packet loss:
@@ -63,11 +68,11 @@ func (r *relay) listen(coordinator *Node, targetAddress string) error {
 	context.AfterFunc(r.ctx, func() { listener.Close() })
 	r.goroutines.Go(func() {
 		for {
-			inbound, err := listener.Accept()
-			if err != nil {
+			if inbound, err := listener.Accept(); err == nil {
+				r.goroutines.Go(func() { r.forwardConnection(inbound, coordinator, targetAddress) })
+			} else if !wait.Sleep(r.ctx, pollInterval) { // The process may be out of file descriptors for a moment.
 				return
 			}
-			r.goroutines.Go(func() { r.forwardConnection(inbound, coordinator, targetAddress) })
 		}
 	})
 	return nil
@@ -82,7 +87,9 @@ func (r *relay) forwardConnection(inbound net.Conn, target *Node, targetAddress 
 		source = new(Node) // A process that the cluster did not start is on the side of the unpartitioned nodes.
 	}
 	path := link{source: source, target: target}
-	if !path.waitUntilConnected(ctx) {
+	connectCtx, cancelConnect := context.WithTimeout(ctx, relayConnectTimeout)
+	defer cancelConnect()
+	if !path.waitUntilConnected(connectCtx) {
 		return
 	}
 	outbound, err := new(net.Dialer).DialContext(ctx, "tcp", targetAddress)
