@@ -43,6 +43,7 @@ type connection struct {
 	// Guarded by Uplink.mutex.
 	routing                  *wire.Routing
 	unansweredHeartbeats     int
+	refusedName              string             // The trigger name that the node refused last, since the previous heartbeat.
 	deferredFetches          []model.PinRequest // While it is not empty, one goroutine runs serveDeferredFetches.
 	deferredBroadcasts       []model.Broadcast  // Received before Uplink.catchUpUntil.
 	deferredFingerprintCount int

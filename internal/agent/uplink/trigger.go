@@ -105,7 +105,11 @@ func (u *Uplink) sendTriggerLocked(t *trigger, target route) {
 	u.triggers.pending[request.RequestID] = *t
 	if target.leader != nil {
 		u.message = wire.AppendTriggerRequest(u.message[:0], &request)
-		target.leader.conn.Send(wire.Paced, u.message)
+		lane := wire.Paced
+		if request.Name == target.leader.refusedName {
+			lane = wire.Lazy // A trigger that will probably be refused is not worth a frame of its own.
+		}
+		target.leader.conn.Send(lane, u.message)
 	}
 }
 
@@ -113,6 +117,9 @@ func (u *Uplink) handleResultLocked(result *model.TriggerResult) {
 	t, found := u.triggers.pending[result.RequestID]
 	if !found {
 		return
+	}
+	if result.Outcome == model.OutcomeOverloaded && t.sentTo.leader != nil {
+		t.sentTo.leader.refusedName = t.request.Name
 	}
 	if result.Outcome != model.OutcomeNotLeader && result.Outcome != model.OutcomeUnknown {
 		u.finishTriggerLocked(result.RequestID, &t, result.Outcome)

@@ -211,7 +211,7 @@ func (u *Uplink) handleTick() {
 	isHeartbeatDue := !now.Before(u.nextHeartbeat)
 	if isHeartbeatDue {
 		u.nextHeartbeat = now.Add(wire.HeartbeatInterval)
-		u.closeSilentConnectionsLocked()
+		u.startHeartbeatPeriodLocked()
 	}
 	if isHeartbeatDue || math.Abs(status.PinPressure-u.reportedPressure) >= pressureStep {
 		u.reportedPressure = status.PinPressure
@@ -243,8 +243,9 @@ func (u *Uplink) sendToAllLocked(message []byte) {
 	}
 }
 
-func (u *Uplink) closeSilentConnectionsLocked() {
+func (u *Uplink) startHeartbeatPeriodLocked() {
 	for _, c := range u.connections {
+		c.refusedName = ""
 		if c.unansweredHeartbeats++; c.unansweredHeartbeats > maxUnansweredHeartbeats {
 			c.cancel(errSilent)
 		}

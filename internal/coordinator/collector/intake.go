@@ -74,7 +74,7 @@ func (in *intake) submitRequests(sender hub.Sender, messages []hub.Message) erro
 		}
 		in.appendLocked(in.request.TraceID, trigger, waiter{conn: sender.Conn, requestID: in.request.RequestID})
 	}
-	sender.Conn.Send(wire.Paced, in.refusals)
+	sender.Conn.Send(wire.Lazy, in.refusals) // An overloaded node spends no write on refusals alone.
 	return nil
 }
 
