@@ -2,23 +2,22 @@ package collector
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/pacing"
 	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
-// A quiet shard proposes each trigger at once, and a busy one a batch per proposalInterval.
 const (
-	proposalInterval       = 4 * time.Millisecond
-	proposalBurst          = 8
+	// busyTriggersPerSecond is the rate from which a shard proposes once per pacing.Period instead of at once.
+	busyTriggersPerSecond  = 600
 	maxTriggersPerProposal = 8192
 )
 
@@ -130,15 +129,16 @@ func (in *intake) appendLocked(id model.TraceID, trigger model.Trigger, recipien
 }
 
 func (in *intake) runProposer(ctx context.Context) {
-	limiter := rate.NewLimiter(rate.Every(proposalInterval), proposalBurst)
+	pacer := pacing.Pacer{BusyPerSecond: busyTriggersPerSecond, Phase: rand.N(pacing.Period)}
 	var sequence uint64
-	for wait.ForChannel(ctx, in.wake) && limiter.Wait(ctx) == nil {
+	for wait.ForChannel(ctx, in.wake) && wait.Sleep(ctx, pacer.GetDelay(time.Now())) {
 		in.mutex.Lock()
 		batches := in.batches[in.proposedCount:]
 		in.proposedCount = len(in.batches)
 		in.mutex.Unlock()
 		for _, batch := range batches {
 			sequence++
+			pacer.AddItems(len(batch.submissions))
 			if !in.options.proposeCommand(&shard.Command{Sequence: sequence, Submissions: batch.submissions}) {
 				return
 			}

@@ -16,7 +16,7 @@ import (
 // A quiet shard writes each revision at once. A busy one seals a segment per segmentInterval, later if the store is
 // slow, and earlier when it reaches maxSegmentBytes.
 const (
-	segmentInterval     = 20 * time.Millisecond
+	segmentInterval     = 40 * time.Millisecond
 	segmentBurst        = 4
 	maxSegmentBytes     = 4 << 20
 	maxConcurrentWrites = 4
