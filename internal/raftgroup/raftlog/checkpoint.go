@@ -51,7 +51,8 @@ func (c *Checkpoint) Discard() {
 }
 
 // Compact replaces the file with a checkpoint of the replica's own state, followed by the entries after it.
-// Memory keeps the entries since the previous checkpoint, so that a follower that lags a little needs no snapshot.
+// Memory also keeps the last quarter of the entries since the previous checkpoint, so that a follower that lags a
+// little needs no snapshot. The entries are most of a coordinator's heap (journal/soak.md).
 func (l *Log) Compact(checkpoint *Checkpoint, state *raftpb.HardState) error {
 	previous, _ := l.memory.Snapshot()
 	previousIndex, index := previous.GetMetadata().GetIndex(), checkpoint.metadata.GetIndex()
@@ -61,7 +62,7 @@ func (l *Log) Compact(checkpoint *Checkpoint, state *raftpb.HardState) error {
 	if err := l.install(checkpoint, newUpdate(state, l.GetEntriesAfter(index))); err != nil {
 		return err
 	}
-	_ = l.memory.Compact(previousIndex) // The only error is ErrCompacted, when there is nothing to remove.
+	_ = l.memory.Compact(index - (index-previousIndex)/4) // The only error is ErrCompacted, when there is nothing to remove.
 	_, err := l.memory.CreateSnapshot(index, checkpoint.metadata.ConfState, nil)
 	return err
 }

@@ -171,6 +171,17 @@ func TestCheckpoints(t *testing.T) {
 	checkReopened(t, log.options, "state-9 f", nil, true)
 }
 
+func TestCompactKeepsOnlyRecentEntriesInMemory(t *testing.T) {
+	log, _ := createLog(t)
+	for index := uint64(5); index <= 110; index++ {
+		require.NoError(t, appendEntry(log, 1, index, "x"))
+	}
+	require.NoError(t, log.Compact(prepareCheckpoint(t, log, 101), newState(1)))
+	firstIndex, err := log.GetStorage().FirstIndex()
+	require.NoError(t, err)
+	require.EqualValues(t, 77, firstIndex)
+}
+
 // FuzzOpen appends a record with valid checksums, so that arbitrary indexes reach the replay, and then raw bytes.
 func FuzzOpen(f *testing.F) {
 	log, lastOffset := createLog(f)
