@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bufio"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/dalmora-pay/retrace/internal/pacing"
 	"github.com/dalmora-pay/retrace/internal/wait"
@@ -53,8 +56,10 @@ type Conn struct {
 	closeOnce sync.Once
 	writer    sync.WaitGroup
 
-	writeMutex sync.Mutex // Held during a write. Acquired before queueMutex.
-	spare      []byte
+	// writeLock is held during a write, and acquired before queueMutex. It is not a sync.Mutex, because a wait for one
+	// stops the clock of testing/synctest.
+	writeLock *semaphore.Weighted
+	spare     []byte
 
 	queueMutex sync.Mutex
 	control    []byte   // A frame under construction: room for the header, then messages.
@@ -72,6 +77,7 @@ func NewConn(socket net.Conn) *Conn {
 		wake:      wait.NewSignal(),
 		timer:     time.NewTimer(LazyDelay),
 		closed:    make(chan struct{}),
+		writeLock: semaphore.NewWeighted(1),
 		control:   make([]byte, frameHeaderBytes),
 		spare:     make([]byte, frameHeaderBytes),
 		scheduled: Bulk,
@@ -103,11 +109,11 @@ func (c *Conn) Send(lane Lane, messages []byte) {
 // SendInline is Send with Immediate, but it writes on the calling goroutine if no write is in progress. That saves a
 // goroutine wake-up, and may block until the connection is closed.
 func (c *Conn) SendInline(messages []byte) {
-	if len(messages) == 0 || !c.writeMutex.TryLock() {
+	if len(messages) == 0 || !c.writeLock.TryAcquire(1) {
 		c.Send(Immediate, messages)
 		return
 	}
-	defer c.writeMutex.Unlock()
+	defer c.writeLock.Release(1)
 	c.queueMutex.Lock()
 	for range Messages(messages) {
 		c.pacer.AddItems(1)
@@ -173,13 +179,13 @@ func (c *Conn) runWriter() {
 		case <-c.wake:
 		case <-c.timer.C:
 		}
-		c.writeMutex.Lock()
+		_ = c.writeLock.Acquire(context.Background(), 1) // It fails only when the context ends.
 		c.writeFrameLocked()
-		c.writeMutex.Unlock()
+		c.writeLock.Release(1)
 	}
 }
 
-// writeFrameLocked writes the control queue and the first bulk group. The caller holds writeMutex.
+// writeFrameLocked writes the control queue and the first bulk group. The caller holds writeLock.
 func (c *Conn) writeFrameLocked() {
 	frame := c.takeFrame(c.spare[:frameHeaderBytes])
 	if c.spare = frame; cap(frame) > retainedBufferBytes {
