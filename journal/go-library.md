@@ -59,3 +59,11 @@ In elapsed time on one goroutine the ratio to the stock SDK is 3.5 to 3.7. The t
 ## Triggers
 
 `BenchmarkTrigger` at 30,000 triggers/s: 3.0 to 3.3 µs of CPU per trigger and no allocation, for both ends of the socket and the benchmark's ticker together (shared machine, load average 170).
+
+## A second attempt
+
+`BenchmarkSpanWithoutReader` on the shared machine takes 700 to 850 ns, and its profile is flat: attributes 19%, the two clock
+readings 11%, the lane 11%, the allocation 9%. Inline 16-byte copies in place of `memmove` gave a median of 756 ns against 793, in 7
+alternating runs with overlapping ranges, and were not kept. A fiftieth of the stock SDK with export is 360 to 450 ns of CPU, or
+about 230 ns of elapsed time on one goroutine, which is below the floor above. [docs/host-cost.md](../docs/host-cost.md) has the
+figures from a dedicated machine.

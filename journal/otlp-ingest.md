@@ -41,10 +41,40 @@ Recording a loss on the whole host for every refused request is safe, but one st
 traces incomplete. So a malformed request marks the traces that are readable in it, and an unread body marks the host
 only if its prefix holds a span or cannot be inspected.
 
+A span whose sender gave it no readable trace ID gets no loss interval either. No trigger could name it, the sender gets an
+error, and one misconfigured service would otherwise make every trace on its host incomplete for as long as it runs. An ID
+that is only too short marks the trace that it pads to.
+
+## Memory of requests in progress
+
+Four concurrent 15.8 MB batches in each encoding, into a 64 MB buffer whose limit is 102.4 MB, gave a peak RSS of 171 MB.
+grpc-go held each message whole, then came a copy, an inflated copy and, for JSON, pdata's objects. It is now 88 MB
+(`TestConcurrentLargeBatchesStayInMemoryBudget`).
+
+Scanning a request as it arrives was rejected, because the Collector sends the resource after its spans. Spooling to disk would
+write untriggered spans there. So a body is inflated as it arrives, and one large body at a time gets an anonymous mapping.
+gRPC messages are read in pieces through two methods of grpc-go's transport stream that are not in its public API. Every gRPC
+test fails if an upgrade removes them.
+
+## JSON, and the Collector's field order
+
+| Change | Before | After |
+|---|---|---|
+| Transcode JSON in place instead of `encoding/json`, pdata and a protobuf encoder, with the next row (dedicated machine, highest rate) | 28 MB/s | 147 to 181 MB/s |
+| Fast path for compact attributes, and strings searched 8 bytes at a time (`BenchmarkConvertInPlace`, 7 alternating runs) | 2.13 to 2.46 ms | 1.01 to 1.12 ms |
+| One loop for consecutive attributes (`BenchmarkReadSpan`, median of 7): scan; validation | 132; 193 ns | 95; 194 ns |
+
+pdata also writes an attribute's value before its key, so all traffic from a Collector missed the fast path of validation. With
+that fixed and the new reader, gRPC went from 0.375 to 0.245 core on the shared machine (one run each, not separated).
+The profile is then: ring 38% (compression 16%), validation 15%, gRPC reads 11%, gRPC writes 11%, request histories 9%.
+
+Transcoding keeps the sender's field order, which showed that duplicates were detected by bytes, not by content. Readers of
+inferred traces now use a hash that ignores field order and default values.
+
 ## Wrong guesses
 
 - That the trace ID is the first field. The Collector's encoder writes fields in descending order, so a damaged span lost
   its ID and its trace was reported complete. An end-to-end test found it. The same order puts the resource after the
   spans, so the whole spans of a truncated group cannot be kept either.
 - That the last field of an `AnyValue` is its value. Fuzzing against the generated decoder found a trailing unknown field.
-- That a size limit bounds the memory of JSON. Each `{}` becomes a whole object, so the object count has its own limit.
+- That a size limit bounds the memory of JSON. With pdata, each `{}` became a whole object.

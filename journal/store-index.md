@@ -48,3 +48,7 @@ parallel. One run on tmpfs, on a shared machine whose load average rose to about
 Lookup meets its goal of 10 ms. Three searches miss the goal of 200 ms in this run. The first two read only the newest
 packs, and had a p99 of 11 and 5 ms with 1 million traces at a load average of 8, so their miss is probably
 scheduling delay. The last one decodes 19 million postings, and took 16 ms per million traces in that quieter run.
+
+Reusing one buffer for sections, a one-byte path for postings and a precomputed filter condition together lowered the mean of the last
+two searches from 33 to 21 ms and from 46 to 29 ms (2 million traces, shared machine, one run). On a dedicated machine with 10 million
+traces, the slowest of 100 of the five searches then took 32, 16, 24, 91 and 126 ms.

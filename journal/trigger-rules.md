@@ -31,3 +31,14 @@ is low. The threshold is the estimate's upper bound.
 Two keys, two patterns and card numbers cost 4.9 µs for each span, over twice the whole ingest budget. So redaction
 runs at pin time, and for forwarding on the sender's goroutine. All matches are found in the original text and then
 merged: applied in sequence, `token=\S+` would remove the first group of a card number and leave the other twelve digits.
+
+## On a dedicated machine
+
+Ten rules add 0.06 to 0.07 core at 50 MB/s when every span is a server span: 35% over gRPC and 43% from the library. The goal is missed.
+
+| Change | Result on the shared machine |
+|---|---|
+| The selector splits a value only on demand, and stops at the last attribute | Median of 472 ns against 522, in 7 alternating runs with overlapping ranges |
+| Request histories are updated in batches of 1,024 | No change in the benchmark, whose table is cached. They were 9% of a whole agent's profile; the gain there was not measured alone. |
+
+What remains is the second pass over the attributes (38%), the cache miss in the table of repeated calls (10%) and hashing (9%).

@@ -113,6 +113,10 @@ type otlpSink struct {
 	uplink   *uplink.Uplink
 }
 
+func (sink otlpSink) CanHold(source *otlp.Source, span []byte) bool {
+	return sink.pipeline.CanHold(source, span)
+}
+
 func (sink otlpSink) AddSpans(source *otlp.Source, spans []receiver.Span) {
 	p := sink.pipeline
 	p.runLocked(func() {

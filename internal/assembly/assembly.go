@@ -1,12 +1,13 @@
 // Package assembly turns the stored revisions and pending triggers of a trace into the trace that users read.
 //
-// Revisions may repeat spans. Two spans are duplicates if their bytes, resource and scope are equal; the first is
+// Revisions may repeat spans. Two spans are duplicates if their content, resource and scope are equal; the first is
 // kept and counted for its host. Spans that only share a span ID are both kept.
 package assembly
 
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -23,10 +24,12 @@ const maxReusedDigestCount = 512
 
 // Assembler reuses memory between traces. The zero value is ready. It is not safe for concurrent use.
 type Assembler struct {
-	decoder  block.Decoder
-	builder  otlp.Builder
-	digests  map[xxh3.Uint128]struct{}
-	protobuf []byte
+	decoder    block.Decoder
+	builder    otlp.Builder
+	digests    map[xxh3.Uint128]struct{}
+	protobuf   []byte
+	manifests  []manifest.Manifest
+	isInferred bool
 }
 
 // Assemble returns the trace, or nil if it is unknown. It sets Protobuf, which is valid until the next call, and
@@ -36,16 +39,18 @@ func (a *Assembler) Assemble(id model.TraceID, stored model.StoredTrace) (*clien
 		return nil, nil
 	}
 	a.reset()
+	var err error
+	if a.manifests, err = appendManifests(a.manifests[:0], stored.Revisions); err != nil {
+		return nil, fmt.Errorf("assemble trace %s: %w", id, err)
+	}
+	a.isInferred = slices.ContainsFunc(a.manifests, func(m manifest.Manifest) bool { return m.Evidence == manifest.EvidenceInferred })
 	latest, hosts := manifest.Manifest{Evidence: manifest.EvidenceInferred}, []client.Host{}
 	// A traversal that meets no host of an earlier one starts again at revision 1 and lists only its own triggers.
 	var triggers []model.Trigger
-	for _, revision := range stored.Revisions {
-		var err error
-		if latest, err = manifest.Decode(revision.Manifest); err == nil {
-			hosts = listHosts(latest.Hosts, hosts)
-			err = a.addSpans(revision.Data, hosts[:len(latest.Hosts)])
-		}
-		if err != nil {
+	for index, revision := range stored.Revisions {
+		latest = a.manifests[index]
+		hosts = listHosts(latest.Hosts, hosts)
+		if err := a.addSpans(revision.Data, hosts[:len(latest.Hosts)]); err != nil {
 			return nil, fmt.Errorf("assemble revision %d of trace %s: %w", revision.Header.Revision, id, err)
 		}
 		triggers = mergeTriggers(triggers, latest.Triggers)
@@ -55,6 +60,26 @@ func (a *Assembler) Assemble(id model.TraceID, stored model.StoredTrace) (*clien
 	trace.Triggers = convertTriggers(mergeTriggers(triggers, stored.Pending))
 	trace.TraceID, trace.Revision, trace.Hosts, trace.Protobuf = id, len(stored.Revisions), hosts, a.protobuf
 	return trace, nil
+}
+
+func appendManifests(manifests []manifest.Manifest, revisions []model.Revision) ([]manifest.Manifest, error) {
+	for index := range revisions {
+		decoded, err := manifest.Decode(revisions[index].Manifest)
+		if err != nil {
+			return nil, fmt.Errorf("revision %d: %w", revisions[index].Header.Revision, err)
+		}
+		manifests = append(manifests, decoded)
+	}
+	return manifests, nil
+}
+
+// computeDigest hashes bytes if all spans came from the Go library, which encodes each once. A span may arrive over OTLP
+// in several encodings: as protobuf and as JSON, or directly and through a Collector.
+func (a *Assembler) computeDigest(source *otlp.Source, span []byte) xxh3.Uint128 {
+	if a.isInferred {
+		return xxh3.Uint128{Lo: otlp.HashContent(source, span)}
+	}
+	return xxh3.Hash128Seed(span, xxh3.HashSeed(source.Scope, xxh3.Hash(source.Resource)))
 }
 
 func (a *Assembler) reset() {
@@ -95,7 +120,7 @@ func (a *Assembler) addSpans(data []model.HostData, hosts []client.Host) error {
 			return fmt.Errorf("host index is %d, but the manifest has %d hosts", part.HostIndex, len(hosts))
 		}
 		err := a.decoder.ForEachSpan(part.Blocks, func(source *otlp.Source, span []byte) error {
-			digest := xxh3.Hash128Seed(span, xxh3.HashSeed(source.Scope, xxh3.Hash(source.Resource)))
+			digest := a.computeDigest(source, span)
 			if _, isDuplicate := a.digests[digest]; !isDuplicate {
 				a.digests[digest] = struct{}{}
 				a.builder.Add(source, span)

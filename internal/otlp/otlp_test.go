@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/proto"
@@ -201,5 +202,28 @@ func BenchmarkReadSpan(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestHashContentIgnoresOnlyTheEncoding(t *testing.T) {
+	hashSpans := func(request []byte) (hashes []uint64) {
+		require.NoError(t, otlp.ScanRequest(request, func(source *otlp.Source, _ model.TraceID, span []byte) {
+			hashes = append(hashes, otlp.HashContent(source, span))
+		}))
+		return hashes
+	}
+	var similarSpans [][]byte
+	for _, value := range []any{"", 0, false, 0.0, []byte{}, []any{}, []any{0}, []any{1, 2}, []any{2, 1}, "1", 1, true} {
+		similarSpans = append(similarSpans, otlptest.Marshal(otlptest.NewSpan(1, "name", otlptest.NewAttribute("key", value))))
+	}
+	similar := append(otlptest.NewRequest("first", similarSpans...), otlptest.NewRequest("second", similarSpans...)...)
+	for _, request := range append(readSamples(t), similar) {
+		traces, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(request)
+		require.NoError(t, err)
+		reencoded, err := new(ptrace.ProtoMarshaler).MarshalTraces(traces)
+		require.NoError(t, err)
+		expected := hashSpans(request)
+		require.Equal(t, expected, hashSpans(reencoded))
+		require.Len(t, slices.Compact(slices.Sorted(slices.Values(expected))), len(expected))
 	}
 }

@@ -107,6 +107,7 @@ func checkSamplesAreUnaltered(t *testing.T, cluster *localcluster.Cluster) {
 		require.NoError(t, err)
 		addSpansByTrace(t, expected, traces)
 		requireExportStatus(t, cluster.Agents[index], http.StatusOK, body, contentType, "")
+		requireExportStatus(t, cluster.Agents[index], http.StatusOK, encodeTraces(t, traces), protobufContentType, "") // Duplicates in another encoding.
 	}
 	for id := range expected {
 		triggerTrace(t, cluster.Agents[0], id, "sample")

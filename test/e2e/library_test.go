@@ -169,3 +169,21 @@ func TestLibraryDropMakesTraceIncomplete(t *testing.T) {
 		t.Fatalf("expected spans_dropped on agent-0, actual %+v", trace.Missing)
 	}
 }
+
+func TestCallToUntracedServer(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{})
+	destination := startHTTPService(t, http.NotFoundHandler())
+	collectTrace := func(options ...sdk.Option) *client.Trace {
+		caller := connectLibrary(t, cluster.Agents[0], options...)
+		id := sendTracedRequest(t, caller, retracehttp.NewTransport(caller, &http.Transport{}), destination)
+		triggerTrace(t, cluster.Agents[0], id, "slow")
+		return waitForTrace(t, cluster.Coordinators[0], id)
+	}
+	expectedSpanCounts := map[string]int{"agent-0": 2}
+	requireCompleteOnHosts(t, collectTrace(sdk.WithExternalDestinations(destination.Host)), "exact", expectedSpanCounts)
+	undeclared := collectTrace()
+	require.Equal(t, expectedSpanCounts, getSpanCounts(undeclared))
+	require.Len(t, undeclared.Missing, 1)
+	require.Equal(t, "agent-0 call_unresolved", undeclared.Missing[0].Host+" "+undeclared.Missing[0].Reason)
+}

@@ -95,6 +95,9 @@ func (b *Buffer) prefetchRing(ids []model.TraceID, wholeTraces bool) {
 	b.ring.Prefetch(b.fingerprints, wholeTraces)
 }
 
+// CanHold reports whether a span is small enough for the buffer. It may be called concurrently with any method.
+func (b *Buffer) CanHold(source *otlp.Source, span []byte) bool { return b.ring.CanHold(source, span) }
+
 // AddSpan copies a valid span into the buffer. exact says that it came from the Go library, which also sends events.
 // A span that is too large for the buffer has the effect of MarkDropped.
 func (b *Buffer) AddSpan(source *otlp.Source, id model.TraceID, span []byte, exact bool) {

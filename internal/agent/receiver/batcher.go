@@ -2,6 +2,7 @@ package receiver
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
@@ -31,6 +32,10 @@ func (b *batcher) VisitSource(source *otlp.Source) {
 }
 
 func (b *batcher) VisitSpan(span []byte, fields *otlp.SpanFields) {
+	if !b.sink.CanHold(&b.source, span) {
+		b.RejectSpan(fields.TraceID, fmt.Errorf("span of %d bytes is too large for the agent's buffer", len(span)))
+		return
+	}
 	b.spans = append(b.spans, Span{Data: span, Fields: *fields})
 	if b.spanBytes += len(span); len(b.spans) == maxBatchSpans || b.spanBytes >= maxBatchBytes {
 		b.flush()

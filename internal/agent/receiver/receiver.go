@@ -43,6 +43,8 @@ type Span struct {
 
 // Sink stores spans. Its methods must be safe for concurrent use and must not keep their arguments.
 type Sink interface {
+	// CanHold reports whether a span is small enough to be stored.
+	CanHold(source *otlp.Source, span []byte) bool
 	// AddSpans stores spans that have one source.
 	AddSpans(source *otlp.Source, spans []Span)
 	// MarkDropped records that the trace may lack a span.

@@ -71,6 +71,8 @@ func (sink *recordingSink) MarkDropped(id model.TraceID) {
 
 func (sink *recordingSink) RecordLoss() { sink.update(func() { sink.HostLoss = true }) }
 
+func (*recordingSink) CanHold(_ *otlp.Source, span []byte) bool { return len(span) < 1<<20 }
+
 func (*recordingSink) FinishRequest() {}
 
 func compressBody(body []byte) []byte {
@@ -167,6 +169,10 @@ func TestExport(t *testing.T) {
 			effects{RejectedCount: 1, SpanCount: 2, Dropped: []model.TraceID{otlptest.NewTraceID(2)}},
 		},
 		"span without trace ID": {otlptest.NewRequest("service", other[18:], valid), effects{RejectedCount: 1, SpanCount: 1}},
+		"span too large for the buffer": {
+			otlptest.NewRequest("service", valid, otlptest.Marshal(otlptest.NewSpan(2, strings.Repeat("x", 1<<20)))),
+			effects{RejectedCount: 1, SpanCount: 1, Dropped: []model.TraceID{otlptest.NewTraceID(2)}},
+		},
 		"trace ID of 8 bytes": {
 			otlptest.NewRequest("service", append([]byte{0x0a, 8}, other[10:]...)),
 			effects{RejectedCount: 1, Dropped: []model.TraceID{otlptest.NewTraceID(2)}},

@@ -123,10 +123,15 @@ func (r *Ring) Initialize() {
 	r.liveFragment = firstPagedPosition
 }
 
+// CanHold reports whether a span fits in the recent log. It may be called concurrently with any method.
+func (r *Ring) CanHold(source *otlp.Source, span []byte) bool {
+	return getRecordSize(sourcePositionBytes+len(span)+len(source.Resource)+len(source.Scope)) <= uint64(len(r.recent.data))
+}
+
 // AddSpan appends a span. exact says that it came from the Go library. A span that is larger than the recent log
 // is recorded as rejected.
 func (r *Ring) AddSpan(now summary.Time, id model.TraceID, source *otlp.Source, span []byte, exact bool) LateRecord {
-	if getRecordSize(sourcePositionBytes+len(span)+len(source.Resource)+len(source.Scope)) > uint64(len(r.recent.data)) {
+	if !r.CanHold(source, span) {
 		return r.AddRejection(now, id)
 	}
 	kind := kindHintSpan

@@ -23,6 +23,8 @@ type spanView struct {
 	operationHash uint64 // Zero until it is computed.
 	callCount     int    // Zero until it is computed.
 	hasAttributes bool
+	isInHistory   bool
+	serviceHash   uint64
 
 	attributes otlp.AttributeSelector
 	text       []byte
@@ -30,7 +32,10 @@ type spanView struct {
 }
 
 func (view *spanView) setSpan(service string, span []byte, fields *otlp.SpanFields) {
-	view.service, view.span, view.fields = service, span, fields
+	if service != view.service || view.serviceHash == 0 {
+		view.service, view.serviceHash = service, xxhash.Sum64String(service)
+	}
+	view.span, view.fields, view.isInHistory = span, fields, false
 	view.operationHash, view.callCount, view.hasAttributes = 0, 0, false
 }
 
@@ -68,7 +73,7 @@ func (view *spanView) getNumber(index int) (float64, bool) {
 
 func (view *spanView) getOperationHash() uint64 {
 	if view.operationHash == 0 {
-		view.operationHash = extendHash(xxhash.Sum64String(view.service), view.fields.Name)
+		view.operationHash = extendHash(view.serviceHash, view.fields.Name)
 	}
 	return view.operationHash
 }

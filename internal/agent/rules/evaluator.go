@@ -96,7 +96,10 @@ func (rule *compiledRule) matchSpan() bool {
 
 // addToHistory adds the current span's trace to the history of its operation.
 func (evaluator *Evaluator) addToHistory() {
-	evaluator.histories.addTrace(evaluator.view.getOperationHash(), evaluator.view.fields.TraceID)
+	if view := &evaluator.view; !view.isInHistory {
+		view.isInHistory = true
+		evaluator.histories.addTrace(view.getOperationHash(), view.fields.TraceID)
+	}
 }
 
 func (evaluator *Evaluator) handleMatch(now time.Time, rule *compiledRule) {

@@ -1,0 +1,27 @@
+# Loss that no component reported
+
+Three cases could give a trace that was partial without saying so. Each was found by reading the design, not by a failed run.
+
+## A service without a queue
+
+Until its first handshake a service records into its heap, and the agent answered broadcasts with "nothing, and no loss".
+
+| Option | Why not, or why |
+|---|---|
+| Delay the agent's first answer | Covers only the agent's start, and no paused service. Kept for the first start on a host, where no file exists yet. |
+| Connect inside `NewProvider` | A service would block on a paused agent. |
+| A loss interval for every new queue | Each service start would make concurrent traces incomplete. |
+| A shared lock on a file beside the socket (chosen) | The kernel keeps it while either side is paused or down. It costs two system calls for each frame with broadcasts. |
+
+## Services of a restarted agent
+
+A dead host is `missing` from a trace that uses one of its services. A restarted agent announced none and overwrote the registry. Keeping the
+list in the buffer would fail when the buffer is lost, so the registry and the hub accumulate it. A service that has left a host therefore
+still counts there, which can only make a trace incomplete.
+
+## A segment that no replica holds
+
+The leader recorded a loss after 30 s, so that the shard stayed readable. But an unmounted disk looks like an empty one, and a trace could fall
+back to an earlier revision with no sign of it. Reads now fail until a copy returns or an operator gives the segment up. The catalog then keeps
+the fingerprints of the segment's traces, because a replica that is rebuilt later cannot derive them. If they are unknown, every older trace of
+the shard is marked.
