@@ -27,6 +27,8 @@ const (
 	Paced
 	// Lazy messages go with the next frame, or after LazyDelay.
 	Lazy
+	// Deferred messages go with the next frame, or after DeferredDelay.
+	Deferred
 	// Bulk messages are written at once, but each frame takes all other messages first and few bulk bytes.
 	Bulk
 )
@@ -34,6 +36,8 @@ const (
 const (
 	// LazyDelay is the longest delay of a Lazy message.
 	LazyDelay = 200 * time.Millisecond
+	// DeferredDelay exceeds the usual gap between frames in a storm on a large fleet (journal/fleet.md).
+	DeferredDelay = time.Second
 	// MaxFrameBytes limits a frame and the bytes queued on one connection.
 	MaxFrameBytes = 64 << 20
 
@@ -159,6 +163,8 @@ func (c *Conn) scheduleLocked(lane Lane) {
 	c.scheduled = lane
 	var delay time.Duration
 	switch lane {
+	case Deferred:
+		delay = DeferredDelay
 	case Lazy:
 		delay = LazyDelay
 	case Paced:
@@ -205,7 +211,7 @@ func (c *Conn) takeFrame(emptyFrame []byte) []byte {
 	defer c.queueMutex.Unlock()
 	frame := c.control
 	c.control = emptyFrame
-	if c.scheduled == Paced || c.scheduled == Lazy {
+	if c.scheduled > Immediate && c.scheduled < Bulk {
 		c.timer.Stop()
 	}
 	c.scheduled = Bulk

@@ -35,7 +35,7 @@ func readFrame(t *testing.T, conn *Conn) []byte {
 
 func TestLaneSelectsDelayOnQuietConnection(t *testing.T) {
 	runWithPair(t, func(t *testing.T, sender, receiver *Conn) {
-		for lane, expected := range map[Lane]time.Duration{Immediate: 0, Paced: 0, Bulk: 0, Lazy: LazyDelay} {
+		for lane, expected := range map[Lane]time.Duration{Immediate: 0, Paced: 0, Bulk: 0, Lazy: LazyDelay, Deferred: DeferredDelay} {
 			start := time.Now()
 			sender.Send(lane, []byte("m"))
 			if frame := readFrame(t, receiver); string(frame) != "m" || time.Since(start) != expected {

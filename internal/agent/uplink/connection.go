@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -43,6 +44,8 @@ type connection struct {
 	// Guarded by Uplink.mutex.
 	routing                  *wire.Routing
 	unansweredHeartbeats     int
+	skippedHeartbeats        int
+	hasAnswered              atomic.Bool        // In this heartbeat period. Set without the mutex.
 	refusedName              string             // The trigger name that the node refused last, since the previous heartbeat.
 	deferredFetches          []model.PinRequest // While it is not empty, one goroutine runs serveDeferredFetches.
 	deferredBroadcasts       []model.Broadcast  // Received before Uplink.catchUpUntil.
@@ -101,6 +104,7 @@ func (c *connection) readFrames() error {
 		if len(c.answers) == 0 {
 			continue
 		}
+		c.hasAnswered.Store(true)
 		c.conn.SendInline(c.answers)
 		c.answers = resetScratch(c.answers)
 		c.waitForBacklog(stallFactor * backlogLimit)

@@ -35,6 +35,8 @@ const (
 	// maxUnansweredHeartbeats closes a silent connection. A count, unlike a timeout, does not expire while the agent
 	// itself is paused.
 	maxUnansweredHeartbeats = 3
+	// maxSkippedHeartbeats bounds the age of the status that a coordinator displays.
+	maxSkippedHeartbeats = 9
 	// A timer that is minPause late shows that the process was paused. OTLP exports then wait in sockets and exporters,
 	// so for catchUpDuration the absence of a trace proves nothing, and broadcasts wait.
 	minPause        = time.Second
@@ -213,10 +215,12 @@ func (u *Uplink) handleTick() {
 		u.nextHeartbeat = now.Add(wire.HeartbeatInterval)
 		u.startHeartbeatPeriodLocked()
 	}
-	if isHeartbeatDue || math.Abs(status.PinPressure-u.reportedPressure) >= pressureStep {
+	if math.Abs(status.PinPressure-u.reportedPressure) >= pressureStep {
 		u.reportedPressure = status.PinPressure
 		u.message = wire.AppendHeartbeat(u.message[:0], &status)
 		u.sendToAllLocked(u.message)
+	} else if isHeartbeatDue {
+		u.sendHeartbeatsLocked(&status)
 	}
 	if isHeartbeatDue || u.triggers.needsRetry {
 		u.retryTriggersLocked(now)
@@ -234,6 +238,20 @@ func (u *Uplink) announceServicesLocked() {
 	if services := u.buffer.GetServices(); len(services) != len(u.hello.Services) {
 		u.hello.Services = services
 		u.sendToAllLocked(wire.AppendHello(nil, &u.hello))
+	}
+}
+
+// sendHeartbeatsLocked skips a connection on which a request and its answer have just shown that both ends are alive.
+func (u *Uplink) sendHeartbeatsLocked(status *model.HostStatus) {
+	u.message = wire.AppendHeartbeat(u.message[:0], status)
+	for _, c := range u.connections {
+		if c.hasAnswered.Swap(false) && c.skippedHeartbeats < maxSkippedHeartbeats {
+			c.skippedHeartbeats++
+			c.unansweredHeartbeats = 0
+			continue
+		}
+		c.skippedHeartbeats = 0
+		c.conn.Send(wire.Immediate, u.message)
 	}
 }
 

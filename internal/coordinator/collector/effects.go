@@ -31,7 +31,7 @@ func (l *eventLoop) SendPin(key model.HostKey, request *model.PinRequest) {
 func (l *eventLoop) SendRelease(key model.HostKey, release *model.Release) {
 	if host := l.fleet.byKey[key]; host != nil {
 		l.message = wire.AppendRelease(l.message[:0], release)
-		host.agent.Send(wire.Lazy, l.message)
+		host.agent.Send(wire.Deferred, l.message)
 	}
 }
 

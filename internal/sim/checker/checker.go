@@ -25,6 +25,7 @@ import (
 
 const (
 	targetBatchBytes = 4 << 20
+	shardsPerRead    = 4
 	sizeSampleCount  = 200
 	// faultMargin is the time after a request's last span or trigger in which an agent fault still affects it.
 	faultMargin = 5 * time.Second
@@ -39,6 +40,9 @@ type TraceReader interface {
 
 // Checker checks the requests that one machine triggered.
 type Checker struct {
+	// ShardCount, if set, lets each read go to few shards. It has no effect on outcomes.
+	ShardCount int
+
 	workload       *workload.Workload
 	machine        workload.Machine
 	answers        *ledger.Ledger
@@ -125,13 +129,14 @@ func (c *Checker) splitArrivals(ctx context.Context, ranges chan<- arrivalRange)
 
 func (c *Checker) splitStream(ctx context.Context, stream *workload.Stream, ranges chan<- arrivalRange) {
 	batchSize, drain := c.chooseBatchSize(stream), scenario.ToDuration(c.workload.Scenario.DrainS)
+	rangeSize := batchSize * c.machine.Count * max(1, c.ShardCount/shardsPerRead)
 	maxRangeLength := c.endTime
 	if c.isContinuous {
 		maxRangeLength = continuousRangeLength
 	}
 	for cursor := stream.NewCursor(); cursor.IsValid() && ctx.Err() == nil; {
 		next, lastStart := arrivalRange{cursor: *cursor, batchSize: batchSize}, cursor.Start
-		for ; next.count < batchSize*c.machine.Count && cursor.Start <= next.cursor.Start+maxRangeLength; cursor.Advance() {
+		for ; next.count < rangeSize && cursor.Start <= next.cursor.Start+maxRangeLength; cursor.Advance() {
 			next.count, lastStart = next.count+1, cursor.Start
 		}
 		if !c.isContinuous || c.clock.WaitUntil(ctx, lastStart+drain) {

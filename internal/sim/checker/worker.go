@@ -28,14 +28,15 @@ func (c *Checker) newWorker(hostFaults [][]report.Fault, outcomes *report.Outcom
 }
 
 func (w *worker) checkRange(ctx context.Context, reader TraceReader, arrivals arrivalRange) {
-	var selected []workload.Arrival
+	byShard := make([][]workload.Arrival, max(1, w.ShardCount))
 	for cursor := &arrivals.cursor; arrivals.count > 0 && cursor.IsValid(); arrivals.count-- {
 		if w.machine.Count == 1 || w.hasLocalSource(cursor.Arrival) {
-			selected = append(selected, cursor.Arrival)
+			shard := cursor.GetTraceID().Shard(len(byShard))
+			byShard[shard] = append(byShard[shard], cursor.Arrival)
 		}
 		cursor.Advance()
 	}
-	for batch := range slices.Chunk(selected, arrivals.batchSize) {
+	for batch := range slices.Chunk(slices.Concat(byShard...), arrivals.batchSize) {
 		ids := make([]client.TraceID, len(batch))
 		for index, arrival := range batch {
 			ids[index] = arrival.GetTraceID()

@@ -76,7 +76,9 @@ func (r *run) sampleHosts(ctx context.Context) {
 		if r.clock.GetTime() > next+hostSampleInterval && next < endTime {
 			continue
 		}
-		status, err := r.api.getStatus(ctx)
+		sampleContext, cancel := context.WithTimeout(ctx, 2*statusTimeout)
+		status, err := r.api.getStatus(sampleContext)
+		cancel()
 		if err != nil {
 			continue // A fault may have stopped every coordinator.
 		}

@@ -209,6 +209,7 @@ func (r *run) checkAfterDrain(ctx context.Context, requestChecker *checker.Check
 		requestChecker.ExtendDrain(ctx, scenario.ToDuration(triggers.MaxMS/1000))
 	}
 	r.api.resetFailures()
+	requestChecker.ShardCount = r.result.Deployment.ShardCount
 	defer r.progress.startUpdates(func() string {
 		return fmt.Sprintf("checked %d requests; the run has %d", requestChecker.GetCheckedCount(), r.workload.TriggeredCount)
 	})()
