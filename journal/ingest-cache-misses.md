@@ -42,3 +42,17 @@ checker found no violation, but the generator was late too, so the run is not a 
 Runs with 48-byte spans, 1 MiB spans and one-span traces were complete. One-span traces leave 35 s of history.
 
 Not tried: huge pages for the mapping, and validating a span when it is pinned instead of when it arrives.
+
+## Eviction, and profile-guided optimization
+
+Reading the headers of evicted fragments was 6% of a whole agent's profile, so eviction now prefetches the summary log 1 KiB ahead.
+`BenchmarkIngest/attributes/delayed` in ns per span, 7 rounds with the three builds at the same time, shared machine:
+
+| Build | Best | Median | Worst |
+|---|---|---|---|
+| Before | 773 | 957 | 1,638 |
+| With the prefetch (kept) | 645 | 939 | 1,190 |
+| Also `-pgo`, with this benchmark's profile (not kept) | 694 | 791 | 1,236 |
+
+Both differences are within the noise. Validating the library's spans only at pin time was not built: the attribute check is 6% of the
+profile, and a malformed span would be counted before it is found.

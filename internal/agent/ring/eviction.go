@@ -19,6 +19,7 @@ func (r *Ring) appendFrame(log *pagedLog, kind frameKind, watch Watch, body []by
 }
 
 func (r *Ring) evictSummaryFrame() {
+	r.summaries.prefetchAhead(r.summaries.tail)
 	if r.summaries.readFrame(r.summaries.tail).kind == frameFragment {
 		// The time is committed before the tail, so a crash between the two cannot overstate the history.
 		mapped.Commit(&r.header.evictedAt, max(r.header.evictedAt, uint64(r.readFragment(r.summaries.tail).lastArrivedAt)))
@@ -30,6 +31,7 @@ func (r *Ring) evictSummaryFrame() {
 // skipEvictedFragments advances liveFragment to the first fragment whose block is still held, or to the head.
 func (r *Ring) skipEvictedFragments() {
 	for r.liveFragment < r.summaries.head {
+		r.summaries.prefetchAhead(r.liveFragment)
 		next := r.summaries.readFrame(r.liveFragment)
 		if next.kind == frameFragment && r.readFragment(r.liveFragment).blockPosition >= r.spans.tail {
 			return

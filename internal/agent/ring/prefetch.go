@@ -84,3 +84,11 @@ func (h *recordHeader) prefetchPayload() int {
 	prefetch.LoadSlice(start)
 	return len(start)
 }
+
+// prefetchAhead loads what a walk over the fragments from position reads several steps later.
+func (l *pagedLog) prefetchAhead(position uint64) {
+	if position += 8 * typicalFragmentBytes; position < l.head {
+		stored := l.getBytesFrom(position)
+		prefetch.LoadSlice(stored[:min(len(stored), typicalFragmentBytes)])
+	}
+}
