@@ -151,7 +151,7 @@ func (c *readChecker) checkCompleteness() {
 			c.checkAbsentLateSpan(write)
 		case read.TraceStatus == "complete":
 			c.reportRead(silentlyPartial, "complete without the spans written to %s at %s; warnings=%v", write.Node, write.End, read.Warnings)
-		case !read.Final && !c.isBeforeTriggers(write): // An incomplete trace may finish first, and gain the span later.
+		case !read.Final && !c.wasHeldAtAcceptance(write): // An incomplete trace may finish first, and gain the span later.
 		case !slices.ContainsFunc(read.Missing, func(missing missingHost) bool { return missing.Host == write.Node }):
 			c.reportRead(unlistedHost, "%s lacks the spans written to %s at %s", describeRead(read), write.Node, write.End)
 		case !c.isLossExplained(write):
@@ -160,8 +160,12 @@ func (c *readChecker) checkCompleteness() {
 	}
 }
 
-func (h *history) isBeforeTriggers(write *writeEvent) bool {
-	return !slices.ContainsFunc(h.triggers, func(trigger *triggerEvent) bool { return trigger.Start < write.End })
+// wasHeldAtAcceptance reports whether the write precedes all triggers, or one that was accepted before the read.
+func (c *readChecker) wasHeldAtAcceptance(write *writeEvent) bool {
+	return !slices.ContainsFunc(c.triggers, func(trigger *triggerEvent) bool { return trigger.Start < write.End }) ||
+		slices.ContainsFunc(c.triggers, func(trigger *triggerEvent) bool {
+			return trigger.Status == http.StatusAccepted && write.End < trigger.Start && trigger.End < c.read.Start
+		})
 }
 
 // checkAbsentLateSpan requires a late span in the final read, if its host has stored spans and has kept its buffer.
@@ -181,7 +185,7 @@ func (c *readChecker) isLossExplained(write *writeEvent) bool {
 			finishedAt = min(finishedAt, read.End)
 		}
 	}
-	if !c.isBeforeTriggers(write) {
+	if !c.wasHeldAtAcceptance(write) {
 		finishedAt = max(finishedAt, write.End+maxLateSpanDelay)
 	}
 	heldSince := write.Start

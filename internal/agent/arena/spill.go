@@ -11,8 +11,11 @@ import (
 const (
 	spillGrowthBytes = 256 << 10
 	// Linux maps up to 64 KiB around a faulting address, so residency is tracked in windows of that size.
-	windowBytes            = 64 << 10
-	maxResidentWindowCount = 128
+	windowBytes = 64 << 10
+	// Releasing the windows costs time in proportion to the file, so a larger file keeps more of them.
+	minResidentWindowCount     = 16
+	maxResidentWindowCount     = 128
+	fileBytesPerResidentWindow = 1 << 20
 )
 
 // spillFile is a region in a file on disk. The file is never synced: the page cache outlives a crash of the agent,
@@ -47,7 +50,7 @@ func (s *spillFile) growFile() {
 
 // recordAccess bounds the part of the file that counts as the agent's resident memory.
 func (s *spillFile) recordAccess(offset, length int) {
-	if len(s.residentWindows) >= maxResidentWindowCount {
+	if len(s.residentWindows) >= min(max(len(s.data)/fileBytesPerResidentWindow, minResidentWindowCount), maxResidentWindowCount) {
 		_ = unix.Madvise(s.data, unix.MADV_DONTNEED) // The mapping is shared, so no content is lost. Failure only costs memory.
 		clear(s.residentWindows)
 	}
