@@ -1,0 +1,92 @@
+# Checking the promises under faults
+
+## Problem
+
+The engine's simulation and the simulator's checker were written with the product and share its assumptions. The check
+had to come from outside: a client that knows only the documented API, records what it sends and receives, and learns
+of faults only from its own probes. That is `test/promises`. It was written by a model that had written none of the
+product. `TestCheckerDetectsEachViolation` alters a correct record and expects each kind of violation.
+
+Three properties of the workload found bugs that the simulator cannot see, because it reads each trace once: reads
+during the run, a second trigger with its own name, and a span after the finish.
+
+## Findings
+
+Each has a regression test.
+
+| Promise | Schedule | Result | Fix |
+|---|---|---|---|
+| P1, P6 | A second trigger overtakes a final release that a partition lost. | A new revision 1 without the first trigger | A pin that saw an earlier trigger makes the leader load revisions. Readers merge the triggers of all revisions. |
+| P1, P7 | The ring truncates the summary of a stored OTLP trace. | Each last pass reopened the trace: revision 11 and 22 pins, 100 s after the last fault | A reminder ignores the flags that a revision ignores. |
+| P2 | An agent resumes from a 7 s pause and answers a broadcast before it reads the waiting OTLP exports. | `complete` with no warning: 312 of 119,309 requests in the worst run | Broadcasts wait 1 s after a pause. |
+| P2 | A trace is `incomplete` with no spans and `buffer_lost`. A late span arrives. | `complete` | Stored losses are kept. |
+| P2 | The only host loses its buffer before the trigger commits. | Host not listed | Losses count from 70 s earlier if the start is unknown. |
+| P2 | The same, and leaders change for over 70 s. | Host not listed | The 70 s count from acceptance. |
+| P2 | All stored hosts lose their buffers, then the leader changes. | A third host not listed | The start counts as unknown. |
+| P2 | Caller and callee both lose their buffers. | The callee was only a warning | A host with lost records makes every unverified host required. |
+| P2 | Spans wait in a producer queue or an exporter, so the request seems younger than another host's loss. | Host not listed: 27 requests in 4 of 20 seeds | Library spans date the request too. Evicted spans make the start unknown. |
+| P2 | An OTLP trace is incomplete anyway, and a leaf host lost data. | The leaf was only a warning | It is listed. |
+
+Most of them have one cause: "this host lost nothing during the request" needs the start of the request, and the
+failures under test destroy the records that give it.
+
+**Not fixed: OTLP callers with no client span.** The simulator writes no client spans. With `ingest: otlp` and random
+faults, up to 294 of 120,000 requests per run were `complete` without the spans of a leaf host that a `host_unverified`
+warning named. The alternative makes every inferred trace incomplete while any host of the fleet is down.
+`test/promises` writes client spans, as stock instrumentation does, and has no such exception.
+
+**Not fixed: memory of small agents.** The bound is 1.1 times the buffer plus 32 MB, of which the executable takes 20 MB.
+
+| Buffer | Bound | Highest RSS under faults |
+|---|---|---|
+| 8 MB | 40.8 MB | 52 MB, with hundreds of HTTP triggers waiting |
+| 32 MB | 67.2 MB | 88 MB |
+| 64 MB | 102.4 MB | 107 MB |
+
+| Change (32 MB buffer, 5 s pause and 6 s outage, shared machine, one or two runs) | Library | OTLP | Kept |
+|---|---|---|---|
+| None | 74 MB | 80 MB | |
+| 1 MB of a small spill file resident instead of 8 MB | 70, 71 MB | 72 MB | Yes |
+| Also a Go memory limit 14 MB lower that rises with live data | 67, 69 MB | 73 MB | No. I had guessed garbage, but the heap was live: 3.5 MB of triggers, up to 5 MB of send queues. |
+| `MADV_DONTNEED` on the executable after the start | 6 MB less in the demo | | No. It would revert the relocated read-only pages of a position-independent build. |
+
+A cap on HTTP connections would let stalled clients displace OTLP exports, so there is none.
+
+## Mistakes in the check itself
+
+- The client did not mark late exports, so the checker required them in earlier reads. The first records from real
+  machines were marked afterwards, by their position in the record, and checked again.
+- The checker required spans that were written after acceptance in the next read of an incomplete trace, and library
+  spans that went to the queue of a lost buffer. Both exceed P2. A second model checked the replacement rules and
+  tightened the first.
+- Library writes of 2 to 5 s appeared only on saturated cores. In the record that I examined, probes of seven healthy
+  nodes stalled for 7 s at the same time. The limit is unchanged.
+- A cluster seemed never to recover from an 18 s partition. The partition relay had run out of file descriptors and
+  stopped accepting. On machines with an ephemeral range from 16384, a restarted node also found its port taken.
+
+## Deliberately broken builds
+
+| Broken build | A test that fails | Details |
+|---|---|---|
+| Acknowledge before the commit | `TestLeaderWithoutMajorityAcceptsNoTrigger` | |
+| Release pins before the store commit | `TestSimulation` (2,752 of 3,000 schedules), `TestScripts` | [traversal-simulation.md](traversal-simulation.md) |
+| Ignore eviction | `TestSimulation` (155 of 3,000 schedules), `TestScripts` | [traversal-simulation.md](traversal-simulation.md) |
+| Vote from an empty disk | `TestDamagedReplicaDoesNotVote/empty` | [replica-rejoin.md](replica-rejoin.md) |
+
+## Runs
+
+**Seven virtual machines of 4 cores**, with mutual TLS and disks that drop unsynced writes at a power loss: 3
+coordinators, 3 machines with 4 agents and one client each, and `retrace-sim` with 24 agents at 8,000 triggers/s. In 230 s:
+power loss of one coordinator (twice) and of all, with their marks deleted; three one-way partitions; a disk at 20 IOPS; a
+full disk; a coordinator's clock 1 h ahead and an agent machine's 1 h behind; a coordinator replaced by an empty machine.
+
+| Run | Recorded requests | 202, 429, 503 | Slowest answer | Simulator requests | Violations |
+|---|---|---|---|---|---|
+| Before most fixes | 138,000 | 131,380, 9,425, 4,260 | 8.6 s | 1,798,790 | 0 |
+
+**`random-faults.yaml`, seeds 1 to 20**, one machine each, about 240,000 requests and 21 faults per seed.
+
+| Run | Cores | Seeds with violations | Invalid because the generator was late |
+|---|---|---|---|
+| Before the fixes | 4 | 4 | 6 |
+| After the fixes | 4 | 0 of the 19 that ended in time | 7 |
