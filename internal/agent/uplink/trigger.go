@@ -72,8 +72,9 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 			u.answerTriggerLocked(&t, model.OutcomeOverloaded)
 		default:
 			table.countByName[request.Name]++
-			t.pinned = u.buffer.PinProvisional(request.TraceID)
-			u.sendTriggerLocked(&t, u.getRouteLocked(request.TraceID))
+			target := u.getRouteLocked(request.TraceID)
+			t.pinned = !target.isRefusing(request.Name) && u.buffer.PinProvisional(request.TraceID)
+			u.sendTriggerLocked(&t, target)
 		}
 	}
 }
@@ -97,6 +98,10 @@ func (outcomes outcomeChannel) SendResults(results []model.TriggerResult) {
 	outcomes <- results[0].Outcome
 }
 
+// isRefusing reports whether the leader will probably refuse a trigger with this name. Such a trigger is still
+// submitted, but is worth neither a provisional pin nor a frame of its own.
+func (r route) isRefusing(name string) bool { return r.leader != nil && r.leader.refusedName == name }
+
 // sendTriggerLocked adds the trigger to the table, and sends it if the shard has a leader.
 func (u *Uplink) sendTriggerLocked(t *trigger, target route) {
 	u.triggers.lastRequestID++
@@ -106,8 +111,8 @@ func (u *Uplink) sendTriggerLocked(t *trigger, target route) {
 	if target.leader != nil {
 		u.message = wire.AppendTriggerRequest(u.message[:0], &request)
 		lane := wire.Paced
-		if request.Name == target.leader.refusedName {
-			lane = wire.Lazy // A trigger that will probably be refused is not worth a frame of its own.
+		if target.isRefusing(request.Name) {
+			lane = wire.Lazy
 		}
 		target.leader.conn.Send(lane, u.message)
 	}

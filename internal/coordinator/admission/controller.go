@@ -50,15 +50,16 @@ type Backlog struct {
 // Controller holds the admission state of one shard replica. A follower reports commits to it too, so that it knows
 // the shard's throughput when it becomes the leader.
 type Controller struct {
-	backlog        Backlog
-	traceRate      rateHistory
-	byteRate       rateHistory
-	traceLimit     float64
-	byteLimit      float64
-	shares         shareTable
-	latency        unloadedLatency
-	usedBurstShare float64 // As of updatedAt.
-	updatedAt      time.Duration
+	backlog         Backlog
+	traceRate       rateHistory
+	byteRate        rateHistory
+	traceLimit      float64
+	byteLimit       float64
+	shares          shareTable
+	latency         unloadedLatency
+	usedBurstTraces float64 // A light name did not use up the burst allowance, so it keeps this part too.
+	usedBurstShare  float64 // As of updatedAt.
+	updatedAt       time.Duration
 	// bytesPerTrace estimates the size of an admitted trace until its hosts have reported.
 	bytesPerTrace float64
 }
@@ -78,7 +79,7 @@ func (c *Controller) Admit(now time.Duration, name, service string, originPressu
 		pressure = max(pressure, nameShare.pressure)
 	}
 	weight := c.shares.getRelativeUsage(nameShare) * (0.9 + 0.1*nameShare.getRelativeUsage(serviceShare))
-	if max(c.GetLoad(), pressure/pressureThreshold) >= 2-weight {
+	if max(c.computeLoad(c.traceLimit+(1-weight)*c.usedBurstTraces), pressure/pressureThreshold) >= 2-weight {
 		return false
 	}
 	c.shares.chargeChild(nameShare)
@@ -135,14 +136,17 @@ func (c *Controller) updateTraceLimit(now time.Duration) {
 		c.usedBurstShare = max(c.usedBurstShare-step, 0)
 	}
 	burst := initialBacklogTraces - minBacklogTraces + c.traceRate.getPeakPerSecond(now)*burstDelay.Seconds()
-	c.traceLimit, c.updatedAt = target+burst*(1-c.usedBurstShare), now
+	c.usedBurstTraces = burst * c.usedBurstShare
+	c.traceLimit, c.updatedAt = target+burst-c.usedBurstTraces, now
 }
 
 // GetLoad returns the highest ratio of a backlog measure to its limit.
-func (c *Controller) GetLoad() float64 {
+func (c *Controller) GetLoad() float64 { return c.computeLoad(c.traceLimit) }
+
+func (c *Controller) computeLoad(traceLimit float64) float64 {
 	traces := float64(c.backlog.Traces)
 	return max(
-		traces/c.traceLimit,
+		traces/traceLimit,
 		max(float64(c.backlog.Bytes), traces*c.bytesPerTrace)/c.byteLimit,
 		float64(c.backlog.ActiveTraces)/maxActiveTraces,
 		c.backlog.BroadcastDelay.Seconds()/targetDelay.Seconds(),
