@@ -98,6 +98,15 @@ func (c *Conn) SetPhase(phase time.Duration) {
 	c.pacer.Phase = phase
 }
 
+// SetShardCount lowers the rate at which the connection is busy in a large cluster. There the messages for a hot host
+// are spread over so many connections that none would be paced.
+func (c *Conn) SetShardCount(shardCount int) {
+	const hostMessagesPerSecond, minMessagesPerSecond = 6000, 60
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	c.pacer.BusyPerSecond = min(max(hostMessagesPerSecond/float64(shardCount), minMessagesPerSecond), busyMessagesPerSecond)
+}
+
 // Send copies whole encoded messages into the queue. It never blocks.
 func (c *Conn) Send(lane Lane, messages []byte) {
 	c.queueMutex.Lock()

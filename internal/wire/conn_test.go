@@ -112,3 +112,13 @@ func TestOversizedFrameIsRefusedBeforeItsBody(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyALargeClusterLowersTheBusyRate(t *testing.T) {
+	for shardCount, expected := range map[int]float64{6: 250, 24: 250, 60: 100, 150: 60} {
+		var conn Conn
+		conn.SetShardCount(shardCount)
+		if actual := conn.pacer.BusyPerSecond; actual != expected {
+			t.Errorf("%d shards: expected %v messages/s, actual %v", shardCount, expected, actual)
+		}
+	}
+}

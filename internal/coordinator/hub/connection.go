@@ -185,6 +185,7 @@ func (c *connection) attachHost(info *model.HostInfo, first bool) {
 		return
 	}
 	c.sender.Conn.SetPhase(pacing.GetHostPhase(host.Key))
+	c.sender.Conn.SetShardCount(int(c.hub.shardCount.Load()))
 	c.sender.Conn.Send(wire.Immediate, c.hub.routing)
 	if previous := host.conn.Swap(c.sender.Conn); previous != nil {
 		previous.Abort()
