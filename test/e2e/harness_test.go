@@ -31,9 +31,7 @@ func buildAndRunTests(m *testing.M) int {
 	if err == nil {
 		defer os.RemoveAll(directory)
 		retraceBinary = filepath.Join(directory, "retrace")
-		build := exec.Command("go", "build", "-o", retraceBinary, "github.com/dalmora-pay/retrace/cmd/retrace")
-		build.Stderr = os.Stderr
-		err = build.Run()
+		err = buildRetrace(retraceBinary)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "build retrace:", err)
@@ -42,11 +40,17 @@ func buildAndRunTests(m *testing.M) int {
 	return m.Run()
 }
 
+func buildRetrace(path string, flags ...string) error {
+	build := exec.Command("go", slices.Concat([]string{"build", "-o", path}, flags, []string{"github.com/dalmora-pay/retrace/cmd/retrace"})...)
+	build.Stderr = os.Stderr
+	return build.Run()
+}
+
 // startCluster runs a cluster until the test ends. Zero options select 3 coordinators and 2 agents of 16 MB.
 // A failed test prints the end of each node's log.
 func startCluster(t *testing.T, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
-	options.Binary = retraceBinary
+	options.Binary = cmp.Or(options.Binary, retraceBinary)
 	options.DataDirectory = cmp.Or(options.DataDirectory, t.TempDir())
 	options.BufferBytes = cmp.Or(options.BufferBytes, 16*bytesize.MB)
 	if options.CoordinatorAddresses == nil {

@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"path/filepath"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/bytesize"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
@@ -17,7 +20,9 @@ func TestConcurrentLargeBatchesStayInMemoryBudget(t *testing.T) {
 		t.Skip("the peak RSS of a running process is read from /proc")
 	}
 	const bufferBytes, sendersPerVariant = 64 * bytesize.MB, 4
-	agent := startCluster(t, localcluster.Options{HostNames: localcluster.GetHostNames(1), BufferBytes: bufferBytes}).Agents[0]
+	binary := filepath.Join(t.TempDir(), "retrace")
+	require.NoError(t, buildRetrace(binary, "-race=false")) // The race detector's shadow memory would count as RSS.
+	agent := startCluster(t, localcluster.Options{Binary: binary, HostNames: localcluster.GetHostNames(1), BufferBytes: bufferBytes}).Agents[0]
 	spans := otlptest.GenerateHTTPSpans(1, 32_000)
 	protobufBatch := otlptest.NewRequest("checkout", spans...)
 	var sequence atomic.Int32
