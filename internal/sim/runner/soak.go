@@ -35,7 +35,7 @@ func (r *run) sampleNode(ctx context.Context, node *localcluster.Node) (samples 
 	for next := endTime % resourceSampleInterval; next <= endTime && r.clock.WaitUntil(ctx, next); next += resourceSampleInterval {
 		if metrics, err := r.api.download(ctx, cmp.Or(node.APIURL, node.HTTPURL)+"/metrics", pollTimeout); err == nil {
 			values := soak.MeasureResources(string(metrics), node.DataDirectory, node.MarkDirectory, node.BufferDirectory)
-			samples = append(samples, soak.Sample{TimeS: next.Seconds(), Node: node.Name, Values: values})
+			samples = append(samples, soak.Sample{TimeS: next.Seconds(), Node: node.Name, IsCoordinator: node.APIURL != "", Values: values})
 		}
 	}
 	return samples

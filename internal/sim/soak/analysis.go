@@ -62,7 +62,11 @@ func (a *Analysis) checkGrowth(node string, samples []Sample, durationS float64)
 		}
 		trend := Trend{second[resource.name], last[resource.name]}
 		a.Trends[node][resource.name] = trend
-		if limit := maxGrowthRatio*trend.SecondThird + resource.tolerance; trend.LastThird > limit {
+		tolerance := resource.agentTolerance
+		if samples[0].IsCoordinator {
+			tolerance = resource.coordinatorTolerance
+		}
+		if limit := maxGrowthRatio*trend.SecondThird + tolerance; trend.LastThird > limit {
 			a.addFailure("%s of %s grew from %.0f to %.0f, expected at most %.0f", resource.name, node, trend.SecondThird, trend.LastThird, limit)
 		}
 	}

@@ -14,9 +14,10 @@ import (
 
 // Sample is the resource use of one node at one scenario time.
 type Sample struct {
-	TimeS  float64            `json:"time_s"`
-	Node   string             `json:"node"`
-	Values map[string]float64 `json:"values"` // By resource name. A coordinator has no pins.
+	TimeS         float64            `json:"time_s"`
+	Node          string             `json:"node"`
+	IsCoordinator bool               `json:"is_coordinator"`
+	Values        map[string]float64 `json:"values"` // By resource name. A coordinator has no pins.
 }
 
 const (
@@ -29,20 +30,28 @@ const (
 
 type resource struct {
 	name, metric string
-	// tolerance is added to maxGrowthRatio, for values so small that noise exceeds the ratio.
-	tolerance float64
+	// The tolerances are growth that is allowed beyond maxGrowthRatio.
+	agentTolerance, coordinatorTolerance float64
 }
+
+// Bounded structures move the mean of memory by this much. See journal/soak.md.
+const (
+	// An agent keeps the capacity that its queues reached in its worst fault, which may be in the last third.
+	agentMemoryTolerance = 12e6
+	// The Raft entries of 6 replicas rise and fall in a cycle that is nearly as long as a third of soak.yaml.
+	coordinatorMemoryTolerance = 100e6
+)
 
 func listResources() []resource {
 	return []resource{
-		{"heap_bytes", "go_memstats_heap_alloc_bytes", 4e6},
-		{"resident_bytes", "process_resident_memory_bytes", 8e6},
-		{"goroutines", "go_goroutines", 2},
-		{"descriptors", "process_open_fds", 2},
-		{fileCountName, "", 2},
-		{diskBytesName, "", 4e6},
-		{pinCountName, "retrace_agent_pins", 1000},
-		{pinnedBytesName, "retrace_agent_pinned_bytes", 1e6},
+		{"heap_bytes", "go_memstats_heap_alloc_bytes", agentMemoryTolerance, coordinatorMemoryTolerance},
+		{"resident_bytes", "process_resident_memory_bytes", agentMemoryTolerance, coordinatorMemoryTolerance},
+		{"goroutines", "go_goroutines", 2, 2},
+		{"descriptors", "process_open_fds", 2, 2},
+		{fileCountName, "", 2, 2},
+		{diskBytesName, "", 4e6, 4e6},
+		{pinCountName, "retrace_agent_pins", 1000, 0},
+		{pinnedBytesName, "retrace_agent_pinned_bytes", 1e6, 0},
 	}
 }
 

@@ -29,7 +29,7 @@ func TestAnalysisReportsOnlyLeaks(t *testing.T) {
 	}{
 		{"periodic load", "", func(Sample) {}},
 		{"growth in the first third", "", func(sample Sample) { sample.Values[diskBytesName] = 1e6 * min(sample.TimeS, 300) }},
-		{"heap leak", "heap_bytes of a grew", func(sample Sample) { sample.Values["heap_bytes"] += 1e5 * sample.TimeS }},
+		{"heap leak", "heap_bytes of a grew", func(sample Sample) { sample.Values["heap_bytes"] += 2e5 * sample.TimeS }},
 		{"goroutine leak", "goroutines of a grew", func(sample Sample) { sample.Values["goroutines"] += sample.TimeS / 10 }},
 		{"pin after the drain", "a has 1 pins with 0 bytes", func(sample Sample) { sample.Values[pinCountName]++ }},
 		{"pinned bytes after the drain", "a has 0 pins with 1 bytes", func(sample Sample) { sample.Values[pinnedBytesName]++ }},
