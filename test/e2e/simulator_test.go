@@ -109,6 +109,7 @@ func TestSimulatorMergesTheResultsOfThreeMachines(t *testing.T) {
 	arguments := []string{
 		"run", smokeScenario, "--binary", retraceBinary, "--set", "warmup_s=0", "--set", "drain_s=10", "--set", "payload=attributes",
 		"--set", "classes.0.proxy_probability=0.2", "--machine-count", fmt.Sprint(len(resultPaths)), "--declare-fault", "pause,machine=2,1,2",
+		"--set", "background.wrap_s=30", // Under the race detector, 4 cores cannot ingest this payload at the scenario's rate.
 	}
 	for _, node := range startCluster(t, localcluster.Options{HostNames: []string{}}).Coordinators {
 		arguments = append(arguments, "--coordinator-addresses", node.ClusterAddress, "--api-urls", node.APIURL)
