@@ -46,3 +46,33 @@ and three sites, at 200 and then 6,000 triggers/s. All six runs were 100% comple
 The order matches the simulated network: traversal has the lower median within a region, and a broadcast halves p99 at
 80 ms. The broadcast cost a quarter more agent CPU and a ninth more coordinator CPU at only 400 hosts. The root hint was
 not run here, because the library does not carry it.
+
+## Then 178, 226 and 450 machines
+
+**Wrong guess: cores would bind.** From the first runs we sized 66 coordinators for 120,000 triggers/s. But the overlay
+carried far fewer packets per machine than the cores could have handled. All rows have 4,000 agents.
+
+| Coordinators, shards, agent machines | Change | Offered/s | Result |
+|---|---|---|---|
+| 66, 132, 112 | | 120,000 | Collapse: Raft streams timed out, agents reconnected, and most coordinators were still busy a minute after the storm. The check did not finish in our time limit, so this run is unverified. |
+| 66, 66, 112 | No heartbeat on a connection that has just answered; releases wait up to 1 s for another frame | Ramp to 60,000 | No refusal up to 30,000/s, and 49,000/s at the top. No collapse. |
+| 66, 66, 112 | `GOMAXPROCS` scaled, 4 or 8, on a third of the coordinators each | 60,000 | 48,800/s. A coordinator accepted 12,277, 12,326 and 11,722 triggers: no gain. |
+| 126, 126, 100 | More coordinators | 60,000 | Worse: about a third refused. We stopped the run after 25 s of storm. |
+| 150, 150, 300 | Smaller machines; a hot host's connections are paced from 60 messages/s in place of 250 | 60,000 | 59,721/s, 99.53% complete. |
+
+The second and the last row each changed several things at once, and 120,000/s was not repeated. So neither the gain of
+each change nor the behavior at twice the capacity on this network is known.
+
+**Wrong guess: the coordinators were saturated.** Doubling them lowered goodput. Each added coordinator adds a connection
+and heartbeats to every agent, and lowers the rate on each connection of a hot host, which then never reached the pacing
+threshold. The machine of a hot host was the limit, and every shard waited for it.
+
+**The check.** A batch of trace IDs in time order went to every shard, with about 6 IDs each. The checker now sorts a larger
+range by shard. It is still uneven: a request is checked where it was triggered, so the machines of hot hosts read 80% of the
+storm. They took 82 s for `fleet.yaml`, and our time limit cut them off in the one full-size run at 60,000/s.
+
+## Next
+
+The full mesh is the cause of all three costs: unbatched pins, heartbeats and broadcast passes. If each agent connected to
+one coordinator, and coordinators forwarded for each other, a connection would carry 325 pins/s in place of 2, and batches
+would return, for one more hop. That was not built.
