@@ -28,6 +28,7 @@ of the accepted storm traces lost spans. They were marked incomplete. `journal/a
 
 **A broadcast was linear in the fleet for each trace.** In a run in which a fifth of the agents had failed to start, 15%
 of traces broadcast, and listing the hosts that had not replied took 19% of coordinator CPU. That wait is now constant.
+The run was invalid, and its 8 s drain was shorter than the 20 s wait for a silent host, so 36,763 traces counted as unfinished.
 
 **Port allocation.** Those agents failed because the launcher's free ports were in these machines' ephemeral range, and
 the first agents' outgoing connections took them.

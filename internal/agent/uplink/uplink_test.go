@@ -183,3 +183,17 @@ func TestInvalidMessageClosesOnlyItsConnection(t *testing.T) {
 		}
 	})
 }
+
+func TestAnswersReplaceMostHeartbeats(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		busyBefore, idleBefore := len(f.a.inbox[wire.TypeHeartbeat]), len(f.b.inbox[wire.TypeHeartbeat])
+		for range 60 {
+			f.a.send(wire.AppendPinRequest(nil, &model.PinRequest{TraceID: model.TraceID{7}}))
+			time.Sleep(wire.HeartbeatInterval / 2)
+		}
+		busy, idle := len(f.a.inbox[wire.TypeHeartbeat])-busyBefore, len(f.b.inbox[wire.TypeHeartbeat])-idleBefore
+		if busy < 2 || busy > 4 || idle < 29 {
+			t.Errorf("expected about 3 heartbeats on the busy connection and 30 on the idle one, actual %d and %d", busy, idle)
+		}
+	})
+}
