@@ -12,7 +12,7 @@ storm under one name must not starve a rare name.
 |---|---|
 | Estimate capacity as a rate, and water-fill quotas per name each epoch | Rejected on paper. It needs a probing loop to find the capacity, and at 10 times overload one wrong 100 ms epoch admits a second of work. |
 | Refuse on the age of the oldest queued item | Rejected on paper. The signal lags by the delay that it measures, with the same overshoot. |
-| Limit the backlog to what was recently cleared in 1.5 s, and refuse the heaviest name first | Built. The backlog count rises with each admitted trigger, so there is no blind interval, and no quota is computed. |
+| Limit the backlog to what was recently cleared in 1.5 s, and refuse the heaviest name first | Built, and tightened below. The backlog count rises with each admitted trigger, so there is no blind interval, and no quota is computed. |
 
 Details that matter:
 
@@ -25,3 +25,15 @@ Details that matter:
 
 In the queue model of `controller_test.go`, with offered loads of 10, 2 and 0.1 times capacity and one trigger per
 second, the admitted shares are within 8% of 0.45, 0.45, 0.1 and all, at capacities of 2,000/s and 40,000/s.
+
+## What real overload changed
+
+The queue model has no race against the buffers, so it hid these. Short storms on a shared machine, one run each.
+
+| Observation | Change | Result |
+|---|---|---|
+| With a 1.5 s backlog, a hot host with 3.3 s of history lost 0.1 to 3% of the accepted traces | 0.4 s plus twice the unloaded latency | No accepted trace lost at 140,000/s offered |
+| `storm-faults.yaml` then refused 1.6% of the storm, after elections and stalls | A burst allowance of 1 s that lasts 3 s | Refusals in the 5 s after a leader's kill fell from 15,386 to 1,678 |
+| At nine times capacity the latency estimate absorbed queueing, and 10% of the rare triggers failed | Use the lowest recent latency, and the mean rate for lasting overload | The rare name is 100% complete; readable p99 from 12 s to 1.7 s |
+| Goodput at nine times capacity was 82% of peak | Refusals, and triggers of a refused name, wait for the next frame and take no provisional pin | 90% at ten times. Two runs of the unchanged code gave 8,992 and 13,735/s, so this gain is within noise. |
+| A saturated hot host pushed the load past 2, which refused 11% of the rare triggers | A light name keeps the burst allowance | None refused at 150,000/s offered with 9% of the storm refused |

@@ -23,7 +23,7 @@ const (
 	minReconnectDelay = 5 * time.Millisecond
 	maxReconnectDelay = 50 * time.Millisecond
 	// busyWritesPerSecond is the rate of trigger writes at which they are batched.
-	busyWritesPerSecond = 50
+	busyWritesPerSecond = 90
 	// maxTriggerDeferral bounds the time for which triggers wait for a backlog, which may hold their spans.
 	maxTriggerDeferral = 250 * time.Millisecond
 	pollInterval       = time.Millisecond

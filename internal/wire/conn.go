@@ -41,7 +41,7 @@ const (
 	// MaxFrameBytes limits a frame and the bytes queued on one connection.
 	MaxFrameBytes = 64 << 20
 
-	busyMessagesPerSecond = 250
+	busyMessagesPerSecond = 500
 	bulkBytesPerFrame     = 256 << 10
 	retainedBufferBytes   = 1 << 20
 	frameHeaderBytes      = 4
