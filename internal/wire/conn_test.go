@@ -114,7 +114,7 @@ func TestOversizedFrameIsRefusedBeforeItsBody(t *testing.T) {
 }
 
 func TestOnlyALargeClusterLowersTheBusyRate(t *testing.T) {
-	for shardCount, expected := range map[int]float64{6: 250, 24: 250, 60: 100, 150: 60} {
+	for shardCount, expected := range map[int]float64{6: 500, 24: 250, 60: 100, 150: 60} {
 		var conn Conn
 		conn.SetShardCount(shardCount)
 		if actual := conn.pacer.BusyPerSecond; actual != expected {
