@@ -39,9 +39,9 @@ warning named. The alternative makes every inferred trace incomplete while any h
 
 | Buffer | Bound | Highest RSS under faults |
 |---|---|---|
-| 8 MB | 40.8 MB | 52 MB, with hundreds of HTTP triggers waiting |
-| 32 MB | 67.2 MB | 88 MB |
-| 64 MB | 102.4 MB | 107 MB |
+| 8 MB | 40.8 MB | 56 MB, with hundreds of HTTP triggers waiting |
+| 32 MB | 67.2 MB | 88 MB; 75 MB through the library after the spill change below |
+| 64 MB | 102.4 MB | 108 MB |
 
 | Change (32 MB buffer, 5 s pause and 6 s outage, shared machine, one or two runs) | Library | OTLP | Kept |
 |---|---|---|---|
@@ -83,6 +83,10 @@ full disk; a coordinator's clock 1 h ahead and an agent machine's 1 h behind; a 
 | Run | Recorded requests | 202, 429, 503 | Slowest answer | Simulator requests | Violations |
 |---|---|---|---|---|---|
 | Before most fixes | 138,000 | 131,380, 9,425, 4,260 | 8.6 s | 1,798,790 | 0 |
+| Commit ba86efb, new seeds | 138,000 | 122,759, 14,834, 7,204 | 8.6 s | 1,799,680 | 0 |
+
+The second run refused 19% of the simulator's requests and the first 14%. The machines differed and two coordinators
+were at 85% CPU or more in both, so I do not know the cause. The simulator does not count memory as a violation.
 
 **`random-faults.yaml`, seeds 1 to 20**, one machine each, about 240,000 requests and 21 faults per seed.
 
@@ -90,3 +94,8 @@ full disk; a coordinator's clock 1 h ahead and an agent machine's 1 h behind; a 
 |---|---|---|---|
 | Before the fixes | 4 | 4 | 6 |
 | After the fixes | 4 | 0 of the 19 that ended in time | 7 |
+| Commit ba86efb, seeds 1 to 40 | 8 | 0 | 0 |
+
+**`TestPromisesHoldWhileNodesFail` at commit ba86efb**, seeds 61 to 66, 400 requests/s for 90 s on 4 cores, 8 MB buffers.
+The two runs with faults of up to 1 s pass. The four with faults of up to 5 s or 30 s fail with `memory_exceeded`, and
+with no other violation.
