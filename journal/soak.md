@@ -1,0 +1,62 @@
+# Soak test
+
+## Problem
+
+The other scenarios end long before retention deletes anything, so a slow leak would not show in them.
+
+## Method
+
+`soak.yaml` runs for 30 minutes on 12 agents and 3 coordinators, with a retention of 90 s. It has 300 triggers/s, a storm
+of 8,000/s in each 100 s, and 54 faults.
+
+- The first plan was to let the final check excuse traces older than the retention, which would have verified under 10%
+  of them. The checker instead reads each request 60 s after its start, so it verifies all of them and excuses none.
+- A restart resets a leak. Coordinators and hot agents therefore restart only in the first third, and the leak check
+  compares the second third with the last.
+
+## Runs
+
+All ran on 4 CPUs of a shared machine, on tmpfs. Run 1 was stopped after 6 minutes, once it had shown the idle streams.
+Runs 2 and 3 shared their CPUs for 12 minutes. A pair is the mean per node in the second third and in the last third.
+
+| | Run 2: seed 12, idle streams closed | Run 3: seed 31, also fewer Raft entries |
+|---|---|---|
+| Requests checked; violations | 3,994,394; 0 | 3,998,131; 0 |
+| Refused; incomplete | 10,778; 23,888 | 35,382; 22,035 |
+| Pins after the drain | 0 | 0 |
+| Coordinator heap, MB | 335, 452 | 252, 289 |
+| Coordinator resident memory, MB | 580, 788; peak 1,170 | 451, 518; peak 759 |
+| Coordinator goroutines | 188, 192 | 185, 186 |
+| Coordinator descriptors | 111, 113 | 108, 108 |
+| Coordinator files | 202, 201 | 202, 203 |
+| Coordinator disk use, MB | 320, 315 | 314, 318 |
+| Agent resident memory with a 64 MB buffer, MB | 94, 96; peak 118 | 93, 95; peak 116 |
+| Agent goroutines; descriptors; files | 25; 22; 3 in both thirds | The same |
+
+Nearly all incomplete traces have `buffer_lost` or `spans_dropped`. The second also follows a pause of a hot agent in which
+no record was dropped: the library's backlog counts as possible loss for every trace that needs a broadcast.
+
+## What grew
+
+**Idle segment streams.** While a replica was paused, each leader opened up to 32 streams per shard to it and never closed
+them. One coordinator had 192, and the lowest descriptor count in 100 s rose from about 70 to as much as 266. Each
+maintenance round now closes one, down to 4 on a leader and none elsewhere. The count returns to about 90 after each fault.
+
+**Raft entries in memory.** A replica kept the entries of two checkpoint intervals, 16 to 32 MiB. With 6 replicas that was
+two thirds of the live heap, and the heap grows to three times the live size between collections. A replica now keeps 4 to
+20 MiB. In heap profiles taken every 100 s, the entries cycled between 88 and 166 MB before, and between 31 and 116 MB after.
+
+**Structures that keep their largest size.** These were not changed. The rest of a coordinator's live heap moves between 21
+and 111 MB with no trend. Its largest part is the pool of up to 16,384 traversal objects per led shard, which a fault in
+a storm fills. A hot agent's heap rises once from 5 to 14 MB, after its first partition in a storm.
+
+## Tolerance of the leak check
+
+The cycle of the Raft entries lasts about 500 s, and starts from zero after a restart with an empty or old disk. It
+therefore moves the mean of a 600 s window. That is the rise in coordinator memory above: in run 3 it was 16 MB on the
+coordinator that had run longest, and 110 MB on the one that restarted last.
+
+The first tolerance for memory was 10% plus 4 MB of heap or 8 MB of resident memory, which run 2 exceeds. Before run 3 it
+became 10% plus 12 MB on an agent and 100 MB on a coordinator. By a mistake that is now fixed, the build of run 3 applied
+12 MB to coordinators too, and failed two of them. Its samples pass the corrected check, but no full run has used that.
+The check cannot see a coordinator leak below about 130 MB of heap in 10 minutes; compare heap profiles for those.
