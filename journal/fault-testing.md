@@ -12,7 +12,7 @@ during the run, a second trigger with its own name, and a span after the finish.
 
 ## Findings
 
-Each has a regression test.
+Each has a regression test, except the dating of queued and evicted spans, which only the random schedules check.
 
 | Promise | Schedule | Result | Fix |
 |---|---|---|---|

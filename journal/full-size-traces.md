@@ -3,7 +3,7 @@
 **Problem.** The target is 12,000 traces of 100 KB per second on 11 cores, at 0.8 CPU-s per 1,000. That is 40 µs per
 5 KB visit for everything. The first run took 1.31 CPU-s and saturated at 7,800/s.
 
-**Roofline** per trace, from the unit costs in [docs/performance.md](../docs/performance.md#rooflines): 0.30 ms.
+**Roofline** per trace, from the unit costs in [docs/performance.md](../docs/performance.md#rooflines): 0.33 ms.
 
 Runs of 10 s at 8,000 to 9,000/s on a shared machine, one each:
 
