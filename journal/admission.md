@@ -37,3 +37,4 @@ The queue model has no race against the buffers, so it hid these. Short storms o
 | At nine times capacity the latency estimate absorbed queueing, and 10% of the rare triggers failed | Use the lowest recent latency, and the mean rate for lasting overload | The rare name is 100% complete; readable p99 from 12 s to 1.7 s |
 | Goodput at nine times capacity was 82% of peak | Refusals, and triggers of a refused name, wait for the next frame and take no provisional pin | 90% at ten times. Two runs of the unchanged code gave 8,992 and 13,735/s, so this gain is within noise. |
 | A saturated hot host pushed the load past 2, which refused 11% of the rare triggers | A light name keeps the burst allowance | None refused at 150,000/s offered with 9% of the storm refused |
+| Six seconds after an OTLP storm, its settled traces filled the backlog and 0.3% of the rare name was refused | The mean rate is at least the rate of stored traces | A unit test reproduces it and now passes |

@@ -52,6 +52,7 @@ type Backlog struct {
 type Controller struct {
 	backlog         Backlog
 	traceRate       rateHistory
+	storedRate      rateHistory // In traces. Those that waited for a settle window are stored long after they were admitted.
 	byteRate        rateHistory
 	traceLimit      float64
 	byteLimit       float64
@@ -108,6 +109,7 @@ func (c *Controller) RecordForeignTriggers(now time.Duration, count int) {
 // RecordStored counts a committed segment.
 func (c *Controller) RecordStored(now time.Duration, traceCount int, byteCount int64) {
 	const averagedTraceCount = 1000
+	c.storedRate.add(now, float64(traceCount))
 	c.byteRate.add(now, float64(byteCount))
 	c.bytesPerTrace = (c.bytesPerTrace*averagedTraceCount + float64(byteCount)) / float64(averagedTraceCount+traceCount)
 }
@@ -129,7 +131,8 @@ func (c *Controller) ResetBacklog(now time.Duration, backlog Backlog) {
 }
 
 func (c *Controller) updateTraceLimit(now time.Duration) {
-	target := minBacklogTraces + c.traceRate.getMeanPerSecond(now)*(targetQueueDelay.Seconds()+2*c.latency.seconds)
+	perSecond := max(c.traceRate.getMeanPerSecond(now), c.storedRate.getMeanPerSecond(now))
+	target := minBacklogTraces + perSecond*(targetQueueDelay.Seconds()+2*c.latency.seconds)
 	if step, traces := (now-c.updatedAt).Seconds()/burstDuration.Seconds(), float64(c.backlog.Traces); traces > target {
 		c.usedBurstShare = min(c.usedBurstShare+step, 1)
 	} else if traces < target/2 {

@@ -134,3 +134,15 @@ func TestBurstAfterStallIsAdmittedButLastingOverloadKeepsBacklogShort(t *testing
 		t.Errorf("backlog is %d traces, expected at most %d", shard.queued, limit)
 	}
 }
+
+func TestTracesThatSettleAfterAStormCauseNoRefusal(t *testing.T) {
+	const storedPerStep, step = 100, 10 * time.Millisecond
+	controller := NewController()
+	for now := step; now < 10*time.Second; now += step {
+		controller.RecordStored(now, storedPerStep, 0)
+		controller.SetBacklog(now, Backlog{Traces: 10 * storedPerStep})
+		if !controller.Admit(now, "slow", "", 0) {
+			t.Fatalf("refused at %v with a backlog of %v", now, 10*step)
+		}
+	}
+}
