@@ -25,3 +25,10 @@ The leader recorded a loss after 30 s, so that the shard stayed readable. But an
 back to an earlier revision with no sign of it. Reads now fail until a copy returns or an operator gives the segment up. The catalog then keeps
 the fingerprints of the segment's traces, because a replica that is rebuilt later cannot derive them. If they are unknown, every older trace of
 the shard is marked.
+
+## An overwritten parent that is older than every surviving span
+
+An OTLP storm at 60,000/s, on a machine that stalled, had 8 `unlisted_host` violations among 400,000 incomplete traces. In the one sample
+that was inspected, the missing visit was the root. The start of a request is estimated from the spans that survive, so a host that
+overwrote only an earlier span appears to have lost nothing. Listing every host that has wrapped would make `missing` useless. An inferred trace
+that has a gap and a `history_expired` host now checks 5 s further back. A script reproduces the case; the stall itself cannot be repeated at will.

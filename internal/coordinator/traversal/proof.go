@@ -16,6 +16,10 @@ const maxUnverifiedHosts = 256
 // unknownRequestAge is how long before the first trigger loss intervals count for a request whose start is lost.
 const unknownRequestAge = 70 * time.Second
 
+// lostParentAge is how long before the oldest surviving span an overwritten parent is looked for. A longer time would
+// list every host that has wrapped.
+const lostParentAge = 5 * time.Second
+
 // hasAge reports whether some host has told this traversal how old the request is.
 func (t *trace) hasAge() bool {
 	return slices.ContainsFunc(t.members, func(m *member) bool { return m.hasAge })
@@ -109,6 +113,19 @@ func (e *Engine) listUnmatchedCalls(t *trace) []manifest.UnmatchedCall {
 
 // listUnverifiedHosts returns the hosts that have not proved that they lost nothing of a trace with a current pass.
 func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.UnverifiedHost {
+	hosts := e.verifyHosts(t, hasGap)
+	isExpired := func(host manifest.UnverifiedHost) bool { return host.Reason == model.ReasonHistoryExpired }
+	if !hasGap || t.wasVerified || !t.needsSettling() || !slices.ContainsFunc(hosts, isExpired) {
+		return hosts
+	}
+	// The trace lost the race and lacks a parent, which may have ended before every surviving span started.
+	t.requestStart -= lostParentAge
+	defer func() { t.requestStart += lostParentAge }()
+	return e.verifyHosts(t, hasGap)
+}
+
+// verifyHosts is listUnverifiedHosts for the time from t.requestStart on.
+func (e *Engine) verifyHosts(t *trace, hasGap bool) []manifest.UnverifiedHost {
 	var hosts []manifest.UnverifiedHost
 	hasSpans := slices.ContainsFunc(t.members, func(m *member) bool { return m.SpanCount > 0 })
 	t.isAgeUnknown = t.isAgeUnknown || slices.ContainsFunc(t.members, func(m *member) bool { return m.SummaryTag != 0 && !m.hasAge })
