@@ -1,6 +1,7 @@
 package traversal
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -90,6 +91,7 @@ func (e *Engine) listUnmatchedCalls(t *trace) []manifest.UnmatchedCall {
 		return nil
 	}
 	var calls []manifest.UnmatchedCall
+	lossByPeer := map[string]model.Reason{}
 	for index := range t.graph.edges {
 		edge := &t.graph.edges[index]
 		if !edge.isUnmatched {
@@ -105,8 +107,12 @@ func (e *Engine) listUnmatchedCalls(t *trace) []manifest.UnmatchedCall {
 		}
 		if edge.peer != nil {
 			call.Peer, call.PeerLoss = edge.peer.Name, e.explainUnmatchedCall(t, edge)
+			lossByPeer[call.Peer] = cmp.Or(call.PeerLoss, lossByPeer[call.Peer])
 		}
 		calls = append(calls, call)
+	}
+	for index, call := range calls { // A host that lost one record of the trace may have lost the others too.
+		calls[index].PeerLoss = cmp.Or(call.PeerLoss, lossByPeer[call.Peer])
 	}
 	return calls
 }
