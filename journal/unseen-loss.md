@@ -31,4 +31,7 @@ the shard is marked.
 An OTLP storm at 60,000/s, on a machine that stalled, had 8 `unlisted_host` violations among 400,000 incomplete traces. In the one sample
 that was inspected, the missing visit was the root. The start of a request is estimated from the spans that survive, so a host that
 overwrote only an earlier span appears to have lost nothing. Listing every host that has wrapped would make `missing` useless. An inferred trace
-that has a gap and a `history_expired` host now checks 5 s further back. A script reproduces the case; the stall itself cannot be repeated at will.
+that has a gap and a `history_expired` host now checks 5 s further back. A script reproduces the case.
+
+The next run with the same seed stalled too. It had 2 `unlisted_host` and 26 `silently_partial` violations, which are not diagnosed. Triggers were
+up to 3.8 s late against 2.1 s of history, so the first suspect is a leaf host that gets a `host_unverified` warning because its history had expired.
