@@ -16,7 +16,6 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/bytesize"
-	_ "github.com/dalmora-pay/retrace/internal/cli" // A change to the binary must invalidate cached test results.
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	_ "github.com/dalmora-pay/retrace/internal/cli" // A change to the binary must invalidate cached test results.
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 )
 

@@ -63,7 +63,11 @@ func (v *verifier) verifyTrace(request *workload.Request, trace *client.Trace, i
 	case !v.isFinished(trace):
 		return newViolation(violationUnfinished, "finished at %v, after the end of the drain", v.clock.ConvertTimestamp(trace.FinishedAt))
 	case trace.Status == client.StatusComplete && len(trace.Missing) == 0:
-		return v.findMissingSpan(request, violationSilentlyPartial, func(int32) bool { return true })
+		found := v.findMissingSpan(request, violationSilentlyPartial, func(int32) bool { return true })
+		if found != nil {
+			found.detail += fmt.Sprintf("; the warnings are %v", trace.Warnings)
+		}
+		return found
 	case trace.Status == client.StatusIncomplete && len(trace.Missing) > 0:
 		discoverable := v.findDiscoverableHosts(request, trace)
 		return v.findMissingSpan(request, violationUnlistedHost, func(host int32) bool { return discoverable[host] })
