@@ -203,12 +203,12 @@ func (e *Engine) listUnnamedHosts(t *trace, lossesSince time.Duration, areAllReq
 		if _, isNew := visited.addKey(uint64(key)); !isNew || host == nil || t.findMember(key) != nil {
 			continue
 		}
-		reason, isLeaderLate := e.verifyUnnamedHost(t, key, lossesSince)
+		reason, isRequired := e.verifyUnnamedHost(t, key, lossesSince)
 		if reason == "" {
 			continue
 		}
 		hosts = append(hosts, manifest.UnverifiedHost{
-			Name: host.Name, Reason: reason, Required: areAllRequired || isLeaderLate || t.usesServiceOf(host),
+			Name: host.Name, Reason: reason, Required: areAllRequired || isRequired || t.usesServiceOf(host),
 		})
 		if len(hosts) == maxUnverifiedHosts {
 			for index := range hosts {
@@ -220,9 +220,10 @@ func (e *Engine) listUnnamedHosts(t *trace, lossesSince time.Duration, areAllReq
 	return hosts
 }
 
-// verifyUnnamedHost returns why a host that is not a member lacks proof. isLeaderLate says that the host's history
-// expired while the trace waited for a pass, so it may have held spans when the trigger was accepted.
-func (e *Engine) verifyUnnamedHost(t *trace, key model.HostKey, lossesSince time.Duration) (reason model.Reason, isLeaderLate bool) {
+// verifyUnnamedHost returns why a host that is not a member lacks proof. isRequired says that the host's history
+// expired while the trace waited for a pass, so it may have held spans when the trigger was accepted. With spans of a
+// stock SDK any expired history counts: the busiest hosts wrap first, and are the likeliest to have held a span.
+func (e *Engine) verifyUnnamedHost(t *trace, key model.HostKey, lossesSince time.Duration) (reason model.Reason, isRequired bool) {
 	if reason = e.verifyReply(t, key, lossesSince); reason != "" {
 		return reason, false
 	}
@@ -230,7 +231,7 @@ func (e *Engine) verifyUnnamedHost(t *trace, key model.HostKey, lossesSince time
 	if provenTime >= t.passes[len(t.passes)-1].SentAt {
 		return "", false
 	}
-	return model.ReasonHistoryExpired, provenTime > t.requestStart || t.isFirstPassLate
+	return model.ReasonHistoryExpired, provenTime > t.requestStart || t.isFirstPassLate || t.flags&manifest.TraceHintSpans != 0
 }
 
 func (t *trace) usesServiceOf(host *Host) bool {
