@@ -33,5 +33,11 @@ that was inspected, the missing visit was the root. The start of a request is es
 overwrote only an earlier span appears to have lost nothing. Listing every host that has wrapped would make `missing` useless. An inferred trace
 that has a gap and a `history_expired` host now checks 5 s further back. A script reproduces the case.
 
-The next run with the same seed stalled too. It had 2 `unlisted_host` and 26 `silently_partial` violations, which are not diagnosed. Triggers were
-up to 3.8 s late against 2.1 s of history, so the first suspect is a leaf host that gets a `host_unverified` warning because its history had expired.
+## A leaf on a host that had wrapped
+
+The next two runs with the same seed stalled too, with 26 and 84 `silently_partial` and 2 and 12 `unlisted_host` violations. In all 84, the
+missing host was a `host_unverified` warning. Triggers were accepted seconds late, hot hosts held 2.1 s, and a missing leaf leaves no gap.
+
+A warning suits a host that is down, because one always is. It does not suit a host that wrapped: the busiest hosts wrap first and are the
+likeliest to be on the path. An expired history now always makes a trace with OTLP spans incomplete. The cost is that one host with a short
+history makes every older inferred trace incomplete, with `confirmed: false`. The same seed then stalled again and had no violation.
