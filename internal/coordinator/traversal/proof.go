@@ -26,6 +26,10 @@ func (t *trace) hasAge() bool {
 	return slices.ContainsFunc(t.members, func(m *member) bool { return m.hasAge })
 }
 
+func (t *trace) hasSpans() bool {
+	return slices.ContainsFunc(t.members, func(m *member) bool { return m.SpanCount > 0 })
+}
+
 // hasLostRecords reports whether a member lost records, which may include calls to further hosts.
 func (t *trace) hasLostRecords() bool {
 	const lossFlags = manifest.HostRecordsDropped | manifest.HostHistoryExpired | manifest.HostBufferLost
@@ -42,12 +46,12 @@ func (t *trace) lacksRequestStart() bool {
 
 // getLossesSince returns the real time from which loss intervals concern the trace. The acceptance time may come from
 // another leader's clock, so it can only extend the period.
-func (e *Engine) getLossesSince(t *trace) time.Duration {
+func (e *Engine) getLossesSince(t *trace, requestStart time.Duration) time.Duration {
 	if !t.lacksRequestStart() {
-		return t.requestStart
+		return requestStart
 	}
 	acceptanceAge := e.options.GetWallTime().Sub(time.UnixMicro(t.acceptedAtUnixMicro))
-	return min(t.requestStart, e.getRealTime()-acceptanceAge) - unknownRequestAge
+	return min(requestStart, e.getRealTime()-acceptanceAge) - unknownRequestAge
 }
 
 // explainUnmatchedCall returns why the peer of an edge may lack its end, or the empty reason.
@@ -119,36 +123,36 @@ func (e *Engine) listUnmatchedCalls(t *trace) []manifest.UnmatchedCall {
 
 // listUnverifiedHosts returns the hosts that have not proved that they lost nothing of a trace with a current pass.
 func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.UnverifiedHost {
-	hosts := e.verifyHosts(t, hasGap)
+	t.isAgeUnknown = t.isAgeUnknown || slices.ContainsFunc(t.members, func(m *member) bool { return m.SummaryTag != 0 && !m.hasAge })
+	if t.hasSpans() && !t.wasVerified && !t.hasAge() { // Only a revision has spans, and it verified no history.
+		t.requestStart = min(t.requestStart, t.triggeredAt+e.pausedTime-unknownRequestAge)
+	}
+	hosts := e.verifyHosts(t, t.requestStart, hasGap)
 	isExpired := func(host manifest.UnverifiedHost) bool { return host.Reason == model.ReasonHistoryExpired }
 	if !hasGap || t.wasVerified || !t.needsSettling() || !slices.ContainsFunc(hosts, isExpired) {
 		return hosts
 	}
 	// The trace lost the race and lacks a parent, which may have ended before every surviving span started.
-	t.requestStart -= lostParentAge
-	defer func() { t.requestStart += lostParentAge }()
-	return e.verifyHosts(t, hasGap)
+	return e.verifyHosts(t, t.requestStart-lostParentAge, hasGap)
 }
 
-// verifyHosts is listUnverifiedHosts for the time from t.requestStart on.
-func (e *Engine) verifyHosts(t *trace, hasGap bool) []manifest.UnverifiedHost {
+// proofPeriod holds the real times from which a trace needs the history of a host, and the absence of loss intervals.
+type proofPeriod struct{ historySince, lossesSince time.Duration }
+
+// verifyHosts is listUnverifiedHosts for the real time from requestStart on.
+func (e *Engine) verifyHosts(t *trace, requestStart time.Duration, hasGap bool) []manifest.UnverifiedHost {
 	var hosts []manifest.UnverifiedHost
-	hasSpans := slices.ContainsFunc(t.members, func(m *member) bool { return m.SpanCount > 0 })
-	t.isAgeUnknown = t.isAgeUnknown || slices.ContainsFunc(t.members, func(m *member) bool { return m.SummaryTag != 0 && !m.hasAge })
-	if hasSpans && !t.wasVerified && !t.hasAge() { // Only a revision has spans, and it verified no history.
-		t.requestStart = min(t.requestStart, t.triggeredAt+e.pausedTime-unknownRequestAge)
-	}
-	lossesSince := e.getLossesSince(t)
+	period := proofPeriod{historySince: requestStart, lossesSince: e.getLossesSince(t, requestStart)}
 	for _, m := range t.members {
 		if m.isAwaited() {
 			continue // The manifest lists it as unreachable.
 		}
-		if reason := e.verifyMember(t, m, lossesSince); reason != "" {
+		if reason := e.verifyMember(t, m, period); reason != "" {
 			hosts = append(hosts, manifest.UnverifiedHost{Name: m.Name, Reason: reason, Confirmed: true, Required: true})
 		}
 	}
-	areAllRequired := hasGap || !hasSpans || t.flags&manifest.TraceProducerSpan != 0 || t.hasLostRecords()
-	hosts = append(hosts, e.listUnnamedHosts(t, lossesSince, areAllRequired)...)
+	areAllRequired := hasGap || !t.hasSpans() || t.flags&manifest.TraceProducerSpan != 0 || t.hasLostRecords()
+	hosts = append(hosts, e.listUnnamedHosts(t, period, areAllRequired)...)
 	if t.wasVerified {
 		return t.mergeStoredUnverified(hosts)
 	}
@@ -173,14 +177,15 @@ func (t *trace) addStoredLosses(current []manifest.UnverifiedHost) []manifest.Un
 
 // verifyMember returns why a member may have lost a part of the trace without a record of it. The pin is the proof from
 // the member's horizon on, and the passes before the pin are the proof up to it.
-func (e *Engine) verifyMember(t *trace, m *member, lossesSince time.Duration) model.Reason {
-	if reason := e.verifyReply(t, m.peer.key, lossesSince); reason != "" {
+func (e *Engine) verifyMember(t *trace, m *member, period proofPeriod) model.Reason {
+	if reason := e.verifyReply(t, m.peer.key, period.lossesSince); reason != "" {
 		return reason
 	}
 	if m.SummaryTag == 0 && t.isAgeUnknown && !t.wasVerified {
 		return e.explainMissingRecord(t, m, true)
 	}
-	if m.horizon > t.requestStart && m.horizon > e.broadcasts.GetProvenTime(t.passes[:min(m.passCount, maxPassesKept-1)], m.peer.key, t.requestStart) {
+	earlierPasses := t.passes[:min(m.passCount, maxPassesKept-1)]
+	if m.horizon > period.historySince && m.horizon > e.broadcasts.GetProvenTime(earlierPasses, m.peer.key, period.historySince) {
 		return model.ReasonHistoryExpired
 	}
 	return ""
@@ -195,15 +200,15 @@ func (e *Engine) verifyReply(t *trace, key model.HostKey, lossesSince time.Durat
 }
 
 // listUnnamedHosts returns the unverified hosts that are not members.
-func (e *Engine) listUnnamedHosts(t *trace, lossesSince time.Duration, areAllRequired bool) []manifest.UnverifiedHost {
+func (e *Engine) listUnnamedHosts(t *trace, period proofPeriod, areAllRequired bool) []manifest.UnverifiedHost {
 	var hosts []manifest.UnverifiedHost
 	var visited keyIndex
-	for key := range e.broadcasts.ListUnprovenHosts(t.passes, t.requestStart, lossesSince) {
+	for key := range e.broadcasts.ListUnprovenHosts(t.passes, period.historySince, period.lossesSince) {
 		host := e.fleet.Resolve(key)
 		if _, isNew := visited.addKey(uint64(key)); !isNew || host == nil || t.findMember(key) != nil {
 			continue
 		}
-		reason, isRequired := e.verifyUnnamedHost(t, key, lossesSince)
+		reason, isRequired := e.verifyUnnamedHost(t, key, period)
 		if reason == "" {
 			continue
 		}
@@ -223,15 +228,15 @@ func (e *Engine) listUnnamedHosts(t *trace, lossesSince time.Duration, areAllReq
 // verifyUnnamedHost returns why a host that is not a member lacks proof. isRequired says that the host's history
 // expired while the trace waited for a pass, so it may have held spans when the trigger was accepted. With spans of a
 // stock SDK any expired history counts: the busiest hosts wrap first, and are the likeliest to have held a span.
-func (e *Engine) verifyUnnamedHost(t *trace, key model.HostKey, lossesSince time.Duration) (reason model.Reason, isRequired bool) {
-	if reason = e.verifyReply(t, key, lossesSince); reason != "" {
+func (e *Engine) verifyUnnamedHost(t *trace, key model.HostKey, period proofPeriod) (reason model.Reason, isRequired bool) {
+	if reason = e.verifyReply(t, key, period.lossesSince); reason != "" {
 		return reason, false
 	}
-	provenTime := e.broadcasts.GetProvenTime(t.passes, key, t.requestStart)
+	provenTime := e.broadcasts.GetProvenTime(t.passes, key, period.historySince)
 	if provenTime >= t.passes[len(t.passes)-1].SentAt {
 		return "", false
 	}
-	return model.ReasonHistoryExpired, provenTime > t.requestStart || t.isFirstPassLate || t.flags&manifest.TraceHintSpans != 0
+	return model.ReasonHistoryExpired, provenTime > period.historySince || t.isFirstPassLate || t.flags&manifest.TraceHintSpans != 0
 }
 
 func (t *trace) usesServiceOf(host *Host) bool {
