@@ -1,16 +1,12 @@
 package coordinator
 
 import (
-	"bytes"
 	"context"
-	"encoding/gob"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -22,16 +18,11 @@ const (
 	// shardTimeout is how long a request waits for a shard that cannot answer, as during an election.
 	shardTimeout = 8 * time.Second
 	// attemptTimeout is how long one replica gets to start its answer before the next is asked.
-	attemptTimeout  = 2 * time.Second
-	retryInterval   = 50 * time.Millisecond
-	maxRequestBytes = 1 << 20
+	attemptTimeout = 2 * time.Second
+	retryInterval  = 50 * time.Millisecond
 )
 
-var (
-	errNotInitialized = errors.New("the coordinator belongs to no cluster yet: run `retrace admin init`")
-	// errNotStarted marks an attempt that had no effect.
-	errNotStarted = errors.New("request not started")
-)
+var errNotInitialized = errors.New("the coordinator belongs to no cluster yet: run `retrace admin init`")
 
 // shardOperation is a request that some replica of a shard must serve, on this node or another. It is idempotent.
 // An error makes the caller try the next replica.
@@ -47,12 +38,6 @@ type forwardedRequest[Request any] struct {
 	Request Request
 }
 
-// forwardedResponse is encoded with gob, because responses are mostly span bytes.
-type forwardedResponse[Response any] struct {
-	Response Response
-	Error    string
-}
-
 func (n *Node) registerPeerHandlers(mux *http.ServeMux) {
 	triggerOperation.register(n, mux)
 	lookupOperation.register(n, mux)
@@ -62,19 +47,10 @@ func (n *Node) registerPeerHandlers(mux *http.ServeMux) {
 }
 
 func (o shardOperation[Request, Response]) register(n *Node, mux *http.ServeMux) {
-	mux.HandleFunc("POST "+o.path, func(writer http.ResponseWriter, request *http.Request) {
-		var forwarded forwardedRequest[Request]
-		if err := gob.NewDecoder(http.MaxBytesReader(writer, request.Body, maxRequestBytes)).Decode(&forwarded); err != nil {
-			http.Error(writer, err.Error(), http.StatusBadRequest)
-			return
-		}
-		response, err := o.runLocally(request.Context(), n, forwarded, func() { _ = http.NewResponseController(writer).Flush() })
-		result := forwardedResponse[Response]{Response: response}
-		if err != nil {
-			result.Error = err.Error()
-		}
-		_ = gob.NewEncoder(writer).Encode(result) // The caller detects a truncated response.
-	})
+	serve := func(ctx context.Context, forwarded forwardedRequest[Request], acknowledge func()) (Response, error) {
+		return o.runLocally(ctx, n, forwarded, acknowledge)
+	}
+	mux.Handle("POST "+o.path, peerrpc.NewAcknowledgingHandler(serve))
 }
 
 // run asks the shard's replicas in turn, the local one first, until one answers or shardTimeout has passed.
@@ -88,12 +64,12 @@ func (o shardOperation[Request, Response]) run(
 			if node.Name == n.cluster.GetSelf().Name {
 				response, err = o.runLocally(ctx, n, forwarded, func() {})
 			} else {
-				response, err = o.runRemotely(ctx, n.network.Client(), node.Address, forwarded)
+				response, err = peerrpc.CallAcknowledged[Response](ctx, attemptTimeout, n.network.Client(), node.Address, o.path, forwarded)
 			}
 			if err == nil {
 				return response, repeated, nil
 			}
-			repeated = repeated || !errors.Is(err, errNotStarted) && !errors.Is(err, syscall.ECONNREFUSED)
+			repeated = repeated || !errors.Is(err, peerrpc.ErrNotStarted) && !errors.Is(err, syscall.ECONNREFUSED)
 			if ctx.Err() != nil || time.Now().After(deadline) {
 				return response, repeated, fmt.Errorf("shard %d cannot answer: coordinator %s: %w", shard, node.Name, err)
 			}
@@ -117,49 +93,13 @@ func (o shardOperation[Request, Response]) runLocally(
 ) (response Response, err error) {
 	replica := n.getReplica(forwarded.Shard)
 	if replica == nil {
-		return response, fmt.Errorf("%w: the node holds no replica of the shard", errNotStarted)
+		return response, fmt.Errorf("%w: the node holds no replica of the shard", peerrpc.ErrNotStarted)
 	}
 	prepareCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	if err := o.prepare(replica, prepareCtx); err != nil {
-		return response, fmt.Errorf("%w: %w", errNotStarted, err)
+		return response, fmt.Errorf("%w: %w", peerrpc.ErrNotStarted, err)
 	}
 	onPrepared()
 	return o.serve(replica, ctx, forwarded.Request)
-}
-
-// runRemotely gives up after attemptTimeout unless the response header has arrived, which a prepared replica sends
-// before it does the work.
-func (o shardOperation[Request, Response]) runRemotely(
-	ctx context.Context, client *http.Client, address string, forwarded forwardedRequest[Request],
-) (Response, error) {
-	var result forwardedResponse[Response]
-	var body bytes.Buffer
-	if err := gob.NewEncoder(&body).Encode(forwarded); err != nil {
-		return result.Response, err
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+o.path, &body)
-	if err != nil {
-		return result.Response, err
-	}
-	headerTimer := time.AfterFunc(attemptTimeout, func() { cancel(context.DeadlineExceeded) })
-	response, err := client.Do(request)
-	headerTimer.Stop()
-	if err != nil {
-		return result.Response, err
-	}
-	defer response.Body.Close()
-	if err := gob.NewDecoder(response.Body).Decode(&result); err != nil {
-		return result.Response, fmt.Errorf("decode response with status %d: %w", response.StatusCode, err)
-	}
-	_, _ = io.Copy(io.Discard, response.Body) // Reading to the end keeps the connection reusable.
-	if detail, found := strings.CutPrefix(result.Error, errNotStarted.Error()); found {
-		return result.Response, fmt.Errorf("%w%s", errNotStarted, detail)
-	}
-	if result.Error != "" {
-		return result.Response, errors.New(result.Error)
-	}
-	return result.Response, nil
 }

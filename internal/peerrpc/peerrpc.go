@@ -1,77 +1,44 @@
-// Package peerrpc carries the JSON control requests that coordinators send to each other.
+// Package peerrpc carries the requests that coordinators send to each other over HTTP.
+//
+// A request is JSON, and so is a response unless it is a slice. An error is a status with a text body or, once the
+// handler has sent the response header, a trailer.
 package peerrpc
 
 import (
-	"bytes"
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
+	"strings"
 )
 
 const (
 	maxBodyBytes  = 64 << 20
 	maxErrorBytes = 4 << 10
+	errorTrailer  = "Retrace-Error"
 )
 
-// ErrInvalidRequest marks an error that a retry cannot fix. errors.Is detects it on both ends of a call.
-var ErrInvalidRequest = errors.New("invalid request")
+// errors.Is detects these on both ends of a call, if the message starts with them.
+var (
+	// ErrInvalidRequest marks an error that a retry cannot fix.
+	ErrInvalidRequest = errors.New("invalid request")
+	// ErrNotStarted marks a request that had no effect.
+	ErrNotStarted = errors.New("request not started")
+)
 
-// NewHandler returns the HTTP handler of a function that Call can invoke.
-func NewHandler[Request, Response any](serve func(context.Context, Request) (Response, error)) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var request Request
-		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes)).Decode(&request); err != nil {
-			http.Error(w, "decode body: "+err.Error(), http.StatusBadRequest)
-			return
-		}
-		switch response, err := serve(r.Context(), request); {
-		case errors.Is(err, ErrInvalidRequest):
-			http.Error(w, err.Error(), http.StatusBadRequest)
-		case err != nil:
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		default:
-			_ = json.NewEncoder(w).Encode(response) // The caller detects a truncated response.
-		}
-	})
+func writeError(w http.ResponseWriter, err error) {
+	status := http.StatusServiceUnavailable
+	if errors.Is(err, ErrInvalidRequest) {
+		status = http.StatusBadRequest
+	}
+	http.Error(w, err.Error(), status)
 }
 
-// Call invokes the handler at path on the node at address.
-func Call[Response any](ctx context.Context, client *http.Client, address, path string, request any) (Response, error) {
-	var response Response
-	body, err := json.Marshal(request)
-	if err != nil {
-		return response, fmt.Errorf("encode request for %s: %w", path, err)
+// parseError restores the sentinel with which a message starts.
+func parseError(address string, status int, message string) error {
+	for _, sentinel := range []error{ErrInvalidRequest, ErrNotStarted} {
+		if detail, found := strings.CutPrefix(message, sentinel.Error()); found {
+			return fmt.Errorf("%w%s", sentinel, detail)
+		}
 	}
-	if body, err = Post(ctx, client, address, path, body); err != nil {
-		return response, err
-	}
-	if err := json.Unmarshal(body, &response); err != nil {
-		return response, fmt.Errorf("decode response of %s%s: %w", address, path, err)
-	}
-	return response, nil
-}
-
-// Post sends body to path on the node at address, and returns the body of a 200 response.
-func Post(ctx context.Context, client *http.Client, address, path string, body []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+path, bytes.NewReader(body))
-	if err != nil {
-		return nil, fmt.Errorf("%w: address %q: %w", ErrInvalidRequest, address, err)
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusOK {
-		return io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
-	}
-	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-	message = bytes.TrimSpace(message)
-	if detail, found := bytes.CutPrefix(message, []byte(ErrInvalidRequest.Error())); found {
-		return nil, fmt.Errorf("%w%s", ErrInvalidRequest, detail)
-	}
-	return nil, fmt.Errorf("node %s answered %d: %s", address, response.StatusCode, message)
+	return fmt.Errorf("node %s answered %d: %s", address, status, message)
 }

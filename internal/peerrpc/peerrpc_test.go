@@ -1,10 +1,13 @@
 package peerrpc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 	"testing/synctest"
@@ -46,4 +49,66 @@ func TestCallEachYieldsInArrivalOrderAndCancelsTheRest(t *testing.T) {
 		}
 		require.Equal(t, time.Second, time.Since(start))
 	})
+}
+
+type testElement struct{ Data []byte }
+
+func TestCallAcknowledged(t *testing.T) {
+	expected := []testElement{{bytes.Repeat([]byte{0xff}, 3*listBufferBytes)}, {}, {[]byte("last")}}
+	server := httptest.NewServer(NewAcknowledgingHandler(func(_ context.Context, name string, acknowledge func()) ([]testElement, error) {
+		if name != "early failure" {
+			acknowledge()
+		}
+		if name != "success" {
+			return nil, fmt.Errorf("%w: %s\nsecond line", ErrNotStarted, name)
+		}
+		return expected, nil
+	}))
+	defer server.Close()
+	call := func(name string) ([]testElement, error) {
+		return CallAcknowledged[[]testElement](t.Context(), time.Minute, server.Client(), server.Listener.Addr().String(), "/", name)
+	}
+	actual, err := call("success")
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	_, err = call("early failure")
+	require.ErrorIs(t, err, ErrNotStarted)
+	_, err = call("late failure")
+	require.NotErrorIs(t, err, ErrNotStarted)
+	require.ErrorContains(t, err, "late failure second line")
+}
+
+// delayedTransport answers 1, with the header after headerDelay and the body an hour later.
+type delayedTransport struct{ headerDelay time.Duration }
+
+func (transport delayedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	ctx := request.Context()
+	if !wait.Sleep(ctx, transport.headerDelay) {
+		return nil, context.Cause(ctx)
+	}
+	reader, writer := io.Pipe()
+	go func() {
+		if wait.Sleep(ctx, time.Hour) {
+			_, _ = io.WriteString(writer, "1")
+		}
+		writer.CloseWithError(ctx.Err())
+	}()
+	return &http.Response{StatusCode: http.StatusOK, Body: reader}, nil
+}
+
+func TestAcknowledgementStopsTheTimer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for headerDelay, expected := range map[time.Duration]error{time.Second: nil, 2 * time.Minute: context.DeadlineExceeded} {
+			_, err := CallAcknowledged[int](t.Context(), time.Minute, &http.Client{Transport: delayedTransport{headerDelay}}, "peer", "/", "")
+			require.ErrorIs(t, err, expected)
+		}
+	})
+}
+
+func TestTruncatedListIsAnError(t *testing.T) {
+	var encoded bytes.Buffer
+	require.NoError(t, encodeResponse(&encoded, []testElement{{[]byte("a")}, {[]byte("b")}}))
+	for length := range encoded.Len() {
+		require.Error(t, decodeResponse(bytes.NewReader(encoded.Bytes()[:length]), new([]testElement)), "length %d", length)
+	}
 }
