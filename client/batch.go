@@ -1,13 +1,16 @@
 package client
 
 import (
+	"bufio"
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 const (
@@ -15,6 +18,19 @@ const (
 	MaxBatchSize = 1000
 	// BatchFormatVersion is the first byte of a batch response (docs/formats/trace-batch.md).
 	BatchFormatVersion = 1
+)
+
+// The kinds of records.
+const (
+	recordNotFound = iota
+	recordTrace
+	recordError
+)
+
+const (
+	recordHeaderBytes = 5
+	maxRecordBytes    = 4 * model.MaxTraceBytes
+	batchBufferBytes  = 32 << 10
 )
 
 // BatchRequest is the body of POST /api/v1/traces/batch.
@@ -25,18 +41,36 @@ type BatchRequest struct {
 // GetTraces reads up to MaxBatchSize traces in one request, at a fraction of the cost of GetTrace.
 // The result has one element per ID, which is nil if no trigger was accepted or retention expired it.
 func (c *Client) GetTraces(ctx context.Context, ids []TraceID) ([]*Trace, error) {
-	content, err := c.call(ctx, http.MethodPost, "/api/v1/traces/batch", BatchRequest{TraceIDs: ids})
+	response, err := c.sendRequest(ctx, http.MethodPost, "/api/v1/traces/batch", BatchRequest{TraceIDs: ids})
 	if err != nil {
 		return nil, err
 	}
-	return decodeBatch(content, ids)
+	defer response.Close()
+	return decodeBatch(response, ids)
 }
 
 // AppendBatchRecord appends the record of one trace in a batch response. trace is nil if it was not found.
 func AppendBatchRecord(dst []byte, trace *Trace) []byte {
-	if dst = codec.AppendBool(dst, trace != nil); trace == nil {
-		return dst
+	if trace == nil {
+		return appendRecordHeader(dst, recordNotFound, 0)
 	}
+	start := len(dst)
+	dst = appendTrace(appendRecordHeader(dst, recordTrace, 0), trace)
+	binary.LittleEndian.PutUint32(dst[start+1:], uint32(len(dst)-start-recordHeaderBytes))
+	return dst
+}
+
+// AppendBatchError appends the record that ends a batch response which failed after it had started.
+func AppendBatchError(dst []byte, failure *Error) []byte {
+	content := appendStrings(appendCount(nil, failure.StatusCode), failure.Code, failure.Message)
+	return append(appendRecordHeader(dst, recordError, len(content)), content...)
+}
+
+func appendRecordHeader(dst []byte, kind byte, length int) []byte {
+	return binary.LittleEndian.AppendUint32(append(dst, kind), uint32(length))
+}
+
+func appendTrace(dst []byte, trace *Trace) []byte {
 	dst = appendStrings(dst, trace.Status, trace.Evidence)
 	dst = codec.AppendBool(appendCount(dst, trace.Revision), trace.Broadcast)
 	if trace.Status != StatusCollecting {
@@ -80,21 +114,46 @@ type batchDecoder struct {
 	strings map[string]string
 }
 
-func decodeBatch(content []byte, ids []TraceID) ([]*Trace, error) {
-	decoder := batchDecoder{Reader: codec.NewReader(content), strings: map[string]string{}}
-	if version := decoder.ReadUint8(); version != BatchFormatVersion {
-		return nil, fmt.Errorf("batch response has format version %d, expected %d", version, BatchFormatVersion)
+func decodeBatch(response io.Reader, ids []TraceID) ([]*Trace, error) {
+	input := bufio.NewReaderSize(response, batchBufferBytes)
+	version, err := input.ReadByte()
+	if err == nil && version != BatchFormatVersion {
+		err = fmt.Errorf("format version is %d, expected %d", version, BatchFormatVersion)
 	}
-	traces := make([]*Trace, len(ids))
-	for index, id := range ids {
-		if decoder.ReadBool() {
-			traces[index] = decoder.readTrace(id)
-		}
+	decoder, traces := batchDecoder{strings: map[string]string{}}, make([]*Trace, len(ids))
+	for index := 0; err == nil && index < len(ids); index++ {
+		traces[index], err = decoder.readRecord(input, ids[index])
 	}
-	if err := decoder.Finish(); err != nil {
-		return nil, fmt.Errorf("decode batch response: %w", err)
+	if err != nil {
+		return nil, fmt.Errorf("read batch response: %w", err)
+	}
+	if _, err := input.ReadByte(); err == nil { // Reading to the end also keeps the connection reusable.
+		return nil, fmt.Errorf("batch response has more than %d records", len(ids))
 	}
 	return traces, nil
+}
+
+// readRecord reads a record into new memory, which the trace's Protobuf aliases.
+func (d *batchDecoder) readRecord(input io.Reader, id TraceID) (trace *Trace, err error) {
+	var header [recordHeaderBytes]byte
+	if _, err := io.ReadFull(input, header[:]); err != nil {
+		return nil, err
+	}
+	kind, length := header[0], binary.LittleEndian.Uint32(header[1:])
+	if kind > recordError || length > maxRecordBytes {
+		return nil, fmt.Errorf("record has kind %d and %d bytes, expected at most %d and %d", kind, length, recordError, maxRecordBytes)
+	}
+	content := make([]byte, length)
+	if _, err := io.ReadFull(input, content); err != nil {
+		return nil, err
+	}
+	switch d.Reader = codec.NewReader(content); kind {
+	case recordError:
+		return nil, &Error{StatusCode: int(d.ReadUvarint32()), Code: d.ReadString(), Message: d.ReadString()}
+	case recordTrace:
+		trace = d.readTrace(id)
+	}
+	return trace, d.Finish()
 }
 
 func (d *batchDecoder) readTrace(id TraceID) *Trace {

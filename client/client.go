@@ -79,9 +79,14 @@ func (c *Client) GetStatus(ctx context.Context) (status ClusterStatus, err error
 	return status, err
 }
 
-// callJSON is call with a JSON response, which it decodes into result unless that is nil.
+// callJSON is sendRequest with a JSON response, which it decodes into result unless that is nil.
 func (c *Client) callJSON(ctx context.Context, method, path string, body, result any) error {
-	content, err := c.call(ctx, method, path, body)
+	response, err := c.sendRequest(ctx, method, path, body)
+	if err != nil {
+		return err
+	}
+	defer response.Close()
+	content, err := io.ReadAll(response)
 	if err != nil || result == nil {
 		return err
 	}
@@ -91,8 +96,8 @@ func (c *Client) callJSON(ctx context.Context, method, path string, body, result
 	return nil
 }
 
-// call sends body as JSON unless it is nil, and returns the body of a 2xx response.
-func (c *Client) call(ctx context.Context, method, path string, body any) ([]byte, error) {
+// sendRequest sends body as JSON unless it is nil, and returns the body of a 2xx response. The caller must close it.
+func (c *Client) sendRequest(ctx context.Context, method, path string, body any) (io.ReadCloser, error) {
 	var encoded bytes.Buffer
 	if body != nil {
 		if err := json.NewEncoder(&encoded).Encode(body); err != nil {
@@ -111,11 +116,11 @@ func (c *Client) call(ctx context.Context, method, path string, body any) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	defer response.Body.Close()
 	if response.StatusCode/100 != 2 {
+		defer response.Body.Close()
 		return nil, readError(response)
 	}
-	return io.ReadAll(response.Body)
+	return response.Body, nil
 }
 
 // readError also accepts a body that is not error JSON, such as a proxy's.

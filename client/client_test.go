@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -34,11 +35,11 @@ func encodeBatch(traces []*Trace) []byte {
 
 func TestBatchRoundTripAndTruncation(t *testing.T) {
 	expected, ids, encoded := buildBatch()
-	if actual, err := decodeBatch(encoded, ids); err != nil || !reflect.DeepEqual(actual, expected) {
+	if actual, err := decodeBatch(bytes.NewReader(encoded), ids); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("decoded %+v, %v; expected %+v", actual, err, expected)
 	}
 	for length := range encoded {
-		if _, err := decodeBatch(encoded[:length], ids); err == nil {
+		if _, err := decodeBatch(bytes.NewReader(encoded[:length]), ids); err == nil {
 			t.Fatalf("a response cut to %d of %d bytes was accepted", length, len(encoded))
 		}
 	}
@@ -48,8 +49,8 @@ func FuzzDecodeBatch(f *testing.F) {
 	_, ids, encoded := buildBatch()
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if expected, err := decodeBatch(content, ids); err == nil {
-			if actual, err := decodeBatch(encodeBatch(expected), ids); err != nil || !reflect.DeepEqual(actual, expected) {
+		if expected, err := decodeBatch(bytes.NewReader(content), ids); err == nil {
+			if actual, err := decodeBatch(bytes.NewReader(encodeBatch(expected)), ids); err != nil || !reflect.DeepEqual(actual, expected) {
 				t.Fatalf("round trip gave %+v, %v; expected %+v", actual, err, expected)
 			}
 		}

@@ -57,8 +57,10 @@ func TestBatchEqualsSingleReads(t *testing.T) {
 	if _, err := api.GetTraces(t.Context(), slices.Repeat(ids[:1], client.MaxBatchSize+1)); !client.HasStatus(err, 400) {
 		t.Errorf("error for too many IDs is %v, expected status 400", err)
 	}
-	if _, err := api.GetTraces(t.Context(), append(ids, otlptest.NewTraceID(unavailableTrace))); !client.HasStatus(err, 503) {
-		t.Errorf("error with an unavailable shard is %v, expected status 503", err)
+	for _, count := range []int{1, maxReadCount} { // The shard fails before and after the response has started.
+		if _, err := api.GetTraces(t.Context(), append(slices.Repeat(ids[:1], count), otlptest.NewTraceID(unavailableTrace))); !client.HasStatus(err, 503) {
+			t.Errorf("error with an unavailable shard after %d traces is %v, expected status 503", count, err)
+		}
 	}
 }
 

@@ -15,6 +15,9 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
+// maxSearchSpanBytes bounds the spans of a search response, which is built in memory. The largest trace fits.
+const maxSearchSpanBytes = 2 * model.MaxTraceBytes
+
 // newJaegerHandler wraps the result or the error of list in the response envelope of Jaeger's query API.
 func newJaegerHandler[Item any](list func(*http.Request) ([]Item, error)) http.Handler {
 	handle := endpoint(func(writer http.ResponseWriter, request *http.Request) error {
@@ -70,13 +73,20 @@ func (e endpoints) searchJaegerTraces(request *http.Request) ([]jaegerjson.Trace
 	for index, header := range headers {
 		ids[index] = header.TraceID
 	}
+	spanBytes := 0
 	err = e.forEachTrace(request.Context(), ids, func(trace *client.Trace) error {
 		if trace == nil { // Retention expired it after the search.
 			return nil
 		}
+		if spanBytes += len(trace.Protobuf); spanBytes > maxSearchSpanBytes && len(ids) > 1 {
+			return newInvalidError("the spans of these %d traces exceed %d bytes: request fewer", len(ids), maxSearchSpanBytes)
+		}
 		converted, err := convertToJaeger(trace)
+		if err != nil {
+			return newInternalError(err)
+		}
 		traces = append(traces, converted)
-		return err
+		return nil
 	})
 	return traces, err
 }

@@ -79,12 +79,16 @@ func (handle endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 	}
 }
 
-// run applies the timeout. An error that names no status comes from the backend and becomes 503.
+// run applies the timeout.
 func (handle endpoint) run(writer http.ResponseWriter, request *http.Request) *client.Error {
 	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 	defer cancel()
 	writer.Header().Set("Cache-Control", "no-store")
-	err := handle(writer, request.WithContext(ctx))
+	return convertError(handle(writer, request.WithContext(ctx)))
+}
+
+// convertError gives status 503 to an error that names no status, because that comes from the backend.
+func convertError(err error) *client.Error {
 	if failure, hasStatus := errors.AsType[*client.Error](err); hasStatus || err == nil {
 		return failure
 	}

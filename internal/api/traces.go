@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -14,18 +13,12 @@ import (
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpjson"
 )
 
-const (
-	maxBatchRequestBytes = 128 << 10
-	// maxResponseSpanBytes bounds the spans of a response with several traces. The largest trace fits.
-	maxResponseSpanBytes = 2 * model.MaxTraceBytes
-	// maxReadCount is the count of traces in one backend read, after which maxResponseSpanBytes is enforced.
-	maxReadCount = 250
-)
+// maxReadCount is the count of stored traces that a request holds in memory.
+const maxReadCount = 250
 
 // forEachTrace calls visit in the order of ids, with nil for an unknown trace. Protobuf is valid until the next call.
 func (e endpoints) forEachTrace(ctx context.Context, ids []model.TraceID, visit func(*client.Trace) error) error {
 	var assembler assembly.Assembler
-	spanBytes := 0
 	for chunk := range slices.Chunk(ids, maxReadCount) {
 		stored, err := e.Backend.GetTraces(ctx, chunk)
 		if err != nil {
@@ -33,16 +26,11 @@ func (e endpoints) forEachTrace(ctx context.Context, ids []model.TraceID, visit 
 		}
 		for index, id := range chunk {
 			trace, err := assembler.Assemble(id, stored[index])
-			if trace != nil {
-				if spanBytes += len(trace.Protobuf); spanBytes > maxResponseSpanBytes && len(ids) > 1 {
-					return newInvalidError("the spans of these %d traces exceed %d bytes: request fewer", len(ids), maxResponseSpanBytes)
-				}
-			}
-			if err == nil {
-				err = visit(trace)
-			}
 			if err != nil {
 				return newInternalError(err)
+			}
+			if err := visit(trace); err != nil {
+				return err
 			}
 		}
 	}
@@ -86,23 +74,4 @@ func convertResourceSpans(protobuf []byte) (json.RawMessage, error) {
 	document := struct{ ResourceSpans json.RawMessage }{json.RawMessage("[]")}
 	err = json.Unmarshal(content, &document)
 	return document.ResourceSpans, err
-}
-
-func (e endpoints) getTraceBatch(writer http.ResponseWriter, request *http.Request) error {
-	var batch client.BatchRequest
-	if !httpapi.ReadJSON(writer, request, maxBatchRequestBytes, &batch) {
-		return nil
-	}
-	if len(batch.TraceIDs) > client.MaxBatchSize {
-		return newInvalidError("trace_ids has %d elements, expected at most %d", len(batch.TraceIDs), client.MaxBatchSize)
-	}
-	body := bytes.NewBuffer([]byte{client.BatchFormatVersion})
-	err := e.forEachTrace(request.Context(), batch.TraceIDs, func(trace *client.Trace) error {
-		body.Write(client.AppendBatchRecord(body.AvailableBuffer(), trace))
-		return nil
-	})
-	if err == nil {
-		writeBody(writer, "application/vnd.retrace.trace-batch", body.Bytes())
-	}
-	return err
 }
