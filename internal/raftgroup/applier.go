@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dalmora-pay/retrace/internal/raftgroup/raftlog"
 	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
@@ -17,7 +18,6 @@ const (
 	// checkpointRatio times the snapshot, which bounds write amplification at 1 + 1/checkpointRatio.
 	defaultCheckpointBytes = 16 << 20
 	checkpointRatio        = 2
-	entryOverheadBytes     = 160 // Approximate memory and disk cost of an entry beyond its command.
 )
 
 // applier is the goroutine that owns the state machine. It alone changes replica.applied and replica.config,
@@ -53,8 +53,8 @@ func (a *applier) applyEntries(message *raftpb.Message, electedTerm uint64) {
 		case entry.GetTerm() == electedTerm && a.announcedTerm != electedTerm:
 			a.startLeadership(electedTerm) // The first entry of every term is empty.
 		}
-		a.logBytes += len(entry.Data) + entryOverheadBytes
 	}
+	a.logBytes += raftlog.SumEntryBytes(message.Entries)
 	r.mutex.Lock()
 	r.applied = getPosition(message.Entries[len(message.Entries)-1])
 	r.resolveProposalsLocked(r.applied.Index, nil)

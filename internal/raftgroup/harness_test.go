@@ -147,7 +147,7 @@ func startNodes(nodes ...*testNode) {
 		host, err := NewHost(HostOptions{
 			NodeName: n.peer.Name, LogDirectory: n.directory, MarkDirectory: n.directory, Network: network,
 			Logger:       slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.peer.Name),
-			reserveBytes: 4096, checkpointBytes: 64 * entryOverheadBytes, syncFile: n.syncFile, filterMessage: n.filterMessage,
+			reserveBytes: 4096, checkpointBytes: 10 << 10, syncFile: n.syncFile, filterMessage: n.filterMessage,
 		})
 		require.NoError(c.t, err)
 		group := host.NewGroup(GroupKey{"cluster", testGroupName}, c.placement, func() bool { return !n.lacksData.Load() })

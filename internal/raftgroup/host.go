@@ -79,6 +79,9 @@ func NewHost(options HostOptions) (*Host, error) {
 	h.reserve = &diskReserve{options.LogDirectory, cmp.Or(options.reserveBytes, defaultReserveBytes), options.Logger}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.metrics = newMetrics(options.Registry)
+	if options.Registry != nil {
+		options.Registry.MustRegister(newLogMemoryCollector(h))
+	}
 	h.sender = peerstream.NewSender(func(ctx context.Context, address string) (net.Conn, error) {
 		return options.Network.DialStream(ctx, address, streamPath)
 	}, options.Logger)

@@ -33,6 +33,28 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 }
 
+// logMemoryCollector reports the size of each replica's entries in memory.
+type logMemoryCollector struct {
+	host        *Host
+	description *prometheus.Desc
+}
+
+func newLogMemoryCollector(host *Host) logMemoryCollector {
+	return logMemoryCollector{host, prometheus.NewDesc("retrace_raft_log_memory_bytes", "Size of the Raft entries in memory.", []string{"group"}, nil)}
+}
+
+func (c logMemoryCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- c.description
+}
+
+func (c logMemoryCollector) Collect(samples chan<- prometheus.Metric) {
+	for _, value := range c.host.groups.Range {
+		group := value.(*Group)
+		size := group.replica.Load().log.GetMemoryBytes()
+		samples <- prometheus.MustNewConstMetric(c.description, prometheus.GaugeValue, float64(size), group.key.Name)
+	}
+}
+
 // newRaftLogger logs the library's messages at debug level. Its panics still carry their message.
 func newRaftLogger(logger *slog.Logger) raft.Logger {
 	return &raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}

@@ -63,6 +63,8 @@ func (l *Log) Compact(checkpoint *Checkpoint, state *raftpb.HardState) error {
 		return err
 	}
 	_ = l.memory.Compact(index - (index-previousIndex)/4) // The only error is ErrCompacted, when there is nothing to remove.
+	firstIndex, _ := l.memory.FirstIndex()
+	l.memoryBytes.Store(int64(SumEntryBytes(l.GetEntriesAfter(firstIndex - 1))))
 	_, err := l.memory.CreateSnapshot(index, checkpoint.metadata.ConfState, nil)
 	return err
 }
@@ -74,6 +76,7 @@ func (l *Log) Reset(checkpoint *Checkpoint, state *raftpb.HardState, entries []*
 		return err
 	}
 	update.Snapshot = &raftpb.Snapshot{Metadata: checkpoint.metadata}
+	l.memoryBytes.Store(0)
 	return l.applyToMemory(update)
 }
 

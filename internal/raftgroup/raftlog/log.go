@@ -19,6 +19,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -40,11 +41,12 @@ type Options struct {
 }
 
 // Log is the durable Raft state of one replica, with a copy in memory. One goroutine may use it at a time;
-// PrepareCheckpoint and the storage from GetStorage may be used concurrently with it.
+// PrepareCheckpoint, GetMemoryBytes and the storage from GetStorage may be used concurrently with it.
 type Log struct {
 	options        Options
 	replicaID      uint64
 	memory         *raft.MemoryStorage // Holds no snapshot data.
+	memoryBytes    atomic.Int64
 	loadedSnapshot *raftpb.Snapshot
 	file           *os.File // Nil while the log is empty or damaged.
 	size           int64
@@ -112,6 +114,18 @@ func (l *Log) GetReplicaID() uint64 { return l.replicaID }
 
 // GetStorage returns the durable state as raft reads it. Its snapshot has metadata only.
 func (l *Log) GetStorage() raft.Storage { return l.memory }
+
+// GetMemoryBytes returns the size of the entries in memory. An overwritten entry counts until the next checkpoint.
+func (l *Log) GetMemoryBytes() int64 { return l.memoryBytes.Load() }
+
+// SumEntryBytes returns the approximate memory and disk cost of entries.
+func SumEntryBytes(entries []*raftpb.Entry) (size int) {
+	const entryOverheadBytes = 160
+	for _, entry := range entries {
+		size += len(entry.Data) + entryOverheadBytes
+	}
+	return size
+}
 
 // GetDamage returns why the log is known to have lost records, or nil. A damaged log accepts no Append.
 func (l *Log) GetDamage() error { return l.damage }

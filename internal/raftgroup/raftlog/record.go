@@ -98,6 +98,7 @@ func (l *Log) replay(data []byte) (lastOffset int64, err error) {
 
 // applyToMemory applies a record. An entry replaces all entries at and after its index.
 func (l *Log) applyToMemory(update *raftpb.Message) error {
+	l.memoryBytes.Add(int64(SumEntryBytes(update.Entries)))
 	if update.Snapshot != nil {
 		if err := l.memory.ApplySnapshot(&raftpb.Snapshot{Metadata: update.Snapshot.Metadata}); err != nil {
 			return err
