@@ -7,6 +7,8 @@ import (
 	"strconv"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dalmora-pay/retrace/internal/otlp/schema"
 )
 
 // Value is an encoded AnyValue.
@@ -28,7 +30,7 @@ func (value Value) getAlternative() (last field) {
 		if size == 0 {
 			return field{}
 		}
-		if value = value[size:]; typeAnyValue.getFieldType(f.number) != typeUnknown {
+		if value = value[size:]; schema.AnyValue.GetFieldType(f.number) != schema.Unknown {
 			last = f
 		}
 	}

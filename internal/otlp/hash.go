@@ -4,12 +4,14 @@ import (
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/dalmora-pay/retrace/internal/otlp/schema"
 )
 
 // HashContent returns a hash of a span and its source that is the same for every encoder. Encoders differ in the order
 // of fields, and in whether they write a field that has its default value.
 func HashContent(source *Source, span []byte) uint64 {
-	return hashWords(hashMessage(source.Resource, typeResourceSpans, 0), hashMessage(source.Scope, typeScopeSpans, 0), hashMessage(span, typeSpan, 0))
+	return hashWords(hashMessage(source.Resource, schema.ResourceSpans, 0), hashMessage(source.Scope, schema.ScopeSpans, 0), hashMessage(span, schema.Span, 0))
 }
 
 func hashWords(first, second, third uint64) uint64 {
@@ -19,21 +21,21 @@ func hashWords(first, second, third uint64) uint64 {
 
 // hashMessage sums a hash of each field's number, its index among the fields with that number, and its value. It
 // returns zero for a message that has only default values.
-func hashMessage(data []byte, message fieldType, depth int) (sum uint64) {
+func hashMessage(data []byte, message schema.Type, depth int) (sum uint64) {
 	var f field
-	var counts [spanFlags + 2]uint64 // The last element counts all higher numbers.
+	var counts [schema.MaxFieldNumber + 2]uint64 // The last element counts all higher numbers.
 	for len(data) > 0 {
 		size := f.read(data)
 		if size == 0 || depth > MaxNestingDepth {
 			return sum + xxhash.Sum64(data)
 		}
-		value, valueType := f.integer, message.getFieldType(f.number)
-		if valueType.isMessage() {
+		value, valueType := f.integer, message.GetFieldType(f.number)
+		if valueType.IsMessage() {
 			value = hashMessage(f.bytes, valueType, depth+1)
 		} else if len(f.bytes) > 0 {
 			value = xxhash.Sum64(f.bytes)
 		}
-		if count := &counts[min(f.number, spanFlags+1)]; value != 0 || isPresenceSignificant(message, valueType) {
+		if count := &counts[min(f.number, schema.MaxFieldNumber+1)]; value != 0 || isPresenceSignificant(message, valueType) {
 			sum += hashWords(uint64(f.number), *count, value)
 			*count++
 		}
@@ -43,7 +45,7 @@ func hashMessage(data []byte, message fieldType, depth int) (sum uint64) {
 }
 
 // isPresenceSignificant reports whether a field is an alternative of a oneof or an element of a list of messages.
-func isPresenceSignificant(message, valueType fieldType) bool {
-	return message == typeAnyValue || message == typeArrayValue ||
-		valueType == typeKeyValue || valueType == typeEvent || valueType == typeLink || valueType == typeEntityRef
+func isPresenceSignificant(message, valueType schema.Type) bool {
+	return message == schema.AnyValue || message == schema.ArrayValue ||
+		valueType == schema.KeyValue || valueType == schema.Event || valueType == schema.Link || valueType == schema.EntityRef
 }

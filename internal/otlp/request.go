@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp/schema"
 )
 
 // Source is the origin of a span.
@@ -20,13 +21,13 @@ type Source struct {
 
 // ValidateSource checks that an OTLP decoder accepts the source, and that the source contains no spans.
 func ValidateSource(source *Source) error {
-	return cmp.Or(validateHeader(source.Resource, typeResourceSpans), validateHeader(source.Scope, typeScopeSpans))
+	return cmp.Or(validateHeader(source.Resource, schema.ResourceSpans), validateHeader(source.Scope, schema.ScopeSpans))
 }
 
-func validateHeader(header []byte, message fieldType) error {
+func validateHeader(header []byte, message schema.Type) error {
 	for _, number := range [...]protowire.Number{groupChildren, legacyScopeSpans} {
 		if child, _ := findChild(header, number); child != nil {
-			return fmt.Errorf("source contains %s field %d", messageNames[message], number)
+			return fmt.Errorf("source contains %s field %d", message, number)
 		}
 	}
 	return validateMessage(header, message, 0)
@@ -57,7 +58,7 @@ type Scanner struct {
 func (scanner *Scanner) Scan(request []byte, visitor Visitor) error {
 	scanner.malformed = false
 	scanner.visitChildren(request, requestResourceSpans, func(resourceSpans []byte, framingErr error) {
-		resourceErr := cmp.Or(framingErr, readHeader(&scanner.source.Resource, resourceSpans, typeResourceSpans))
+		resourceErr := cmp.Or(framingErr, readHeader(&scanner.source.Resource, resourceSpans, schema.ResourceSpans))
 		scanScope := func(scopeSpans []byte, framingErr error) {
 			scanner.scanScopeSpans(scopeSpans, cmp.Or(resourceErr, framingErr), visitor)
 		}
@@ -73,7 +74,7 @@ func (scanner *Scanner) Scan(request []byte, visitor Visitor) error {
 }
 
 func (scanner *Scanner) scanScopeSpans(scopeSpans []byte, groupErr error, visitor Visitor) {
-	if groupErr = cmp.Or(groupErr, readHeader(&scanner.source.Scope, scopeSpans, typeScopeSpans)); groupErr == nil {
+	if groupErr = cmp.Or(groupErr, readHeader(&scanner.source.Scope, scopeSpans, schema.ScopeSpans)); groupErr == nil {
 		visitor.VisitSource(&scanner.source)
 	}
 	// A truncated span implies groupErr.
@@ -128,7 +129,7 @@ func (scanner *Scanner) visitChildren(message []byte, number protowire.Number, v
 
 // readHeader overwrites header with the fields of a ResourceSpans or a ScopeSpans other than its children, and
 // validates them.
-func readHeader(header *[]byte, group []byte, message fieldType) error {
+func readHeader(header *[]byte, group []byte, message schema.Type) error {
 	var f field
 	for *header = (*header)[:0]; len(group) > 0; {
 		size := f.read(group)

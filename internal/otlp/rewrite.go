@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp/schema"
 )
 
 // Rewriter copies messages and replaces strings and attribute values in them, at any depth. A function returns its
@@ -27,26 +28,26 @@ type Rewriter struct {
 
 // AppendSpan appends the rewritten span.
 func (rewriter *Rewriter) AppendSpan(destination, span []byte) []byte {
-	return rewriter.appendFields(destination, span, typeSpan, 0)
+	return rewriter.appendFields(destination, span, schema.Span, 0)
 }
 
 // RewriteSource overwrites destination, whose memory it reuses, with the rewritten source.
 func (rewriter *Rewriter) RewriteSource(destination, source *Source) {
-	destination.Resource = rewriter.appendFields(destination.Resource[:0], source.Resource, typeResourceSpans, 0)
-	destination.Scope = rewriter.appendFields(destination.Scope[:0], source.Scope, typeScopeSpans, 0)
+	destination.Resource = rewriter.appendFields(destination.Resource[:0], source.Resource, schema.ResourceSpans, 0)
+	destination.Scope = rewriter.appendFields(destination.Scope[:0], source.Scope, schema.ScopeSpans, 0)
 }
 
-func (rewriter *Rewriter) appendFields(destination, data []byte, message fieldType, depth int) []byte {
+func (rewriter *Rewriter) appendFields(destination, data []byte, message schema.Type, depth int) []byte {
 	if depth > MaxNestingDepth {
 		return destination
 	}
 	var key []byte
-	if message == typeKeyValue {
+	if message == schema.KeyValue {
 		key, _ = splitKeyValue(data)
 	}
 	var f field
 	for size := f.read(data); size > 0; size = f.read(data) {
-		child := message.getFieldType(f.number)
+		child := message.GetFieldType(f.number)
 		if f.bytes == nil {
 			destination = append(destination, data[:size]...)
 		} else if content, final := rewriter.replaceContent(key, f.bytes, child); final {
@@ -66,20 +67,20 @@ func (rewriter *Rewriter) appendFields(destination, data []byte, message fieldTy
 }
 
 // replaceContent maps a length-delimited field. final is false for a message whose fields remain to be rewritten.
-func (rewriter *Rewriter) replaceContent(key, content []byte, contentType fieldType) (result []byte, final bool) {
+func (rewriter *Rewriter) replaceContent(key, content []byte, contentType schema.Type) (result []byte, final bool) {
 	switch {
-	case contentType == typeName && rewriter.ReplaceName != nil:
+	case contentType == schema.Name && rewriter.ReplaceName != nil:
 		return rewriter.ReplaceName(content), true
-	case contentType == typeText && rewriter.ReplaceText != nil:
+	case contentType == schema.Text && rewriter.ReplaceText != nil:
 		return rewriter.ReplaceText(content), true
-	case contentType == typeBytes && rewriter.ReplaceBytes != nil:
+	case contentType == schema.Bytes && rewriter.ReplaceBytes != nil:
 		return rewriter.ReplaceBytes(content), true
-	case contentType == typeAnyValue && rewriter.ReplaceValue != nil:
+	case contentType == schema.AnyValue && rewriter.ReplaceValue != nil:
 		if replacement := rewriter.ReplaceValue(key, content); replacement != nil {
 			return replacement, true
 		}
 	}
-	return content, !contentType.isMessage()
+	return content, !contentType.IsMessage()
 }
 
 // RepairUTF8 returns a copy of request that a strict protobuf decoder accepts: each run of invalid UTF-8 in a string

@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp/schema"
 )
 
 // SpanID is a W3C span ID. The zero value means none.
@@ -90,7 +91,7 @@ func scanSpan(span []byte, fields *SpanFields, validate bool) error {
 			return errMalformedSpan
 		}
 		if validate {
-			if err := validateField(&f, typeSpan, 0); err != nil {
+			if err := validateField(&f, schema.Span, 0); err != nil {
 				return err
 			}
 		}

@@ -11,10 +11,11 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/otlp/schema"
 )
 
 // readField consumes a key. It returns nil, and consumes the value too, if the key is unknown or the value is null.
-func (l *lexer) readField(message valueType) *field {
+func (l *lexer) readField(message schema.Type) *schema.Field {
 	f := findField(message, l.readKey())
 	if f == nil {
 		l.skipValue()
@@ -25,11 +26,11 @@ func (l *lexer) readField(message valueType) *field {
 }
 
 // appendMessage appends the protobuf fields of the next object, in the order of its keys.
-func (l *lexer) appendMessage(dst []byte, message valueType, depth int) []byte {
+func (l *lexer) appendMessage(dst []byte, message schema.Type, depth int) []byte {
 	if depth > otlp.MaxNestingDepth {
 		l.fail("at most " + strconv.Itoa(otlp.MaxNestingDepth) + " nested messages")
 	}
-	if message == typeKeyValue && depth < otlp.MaxNestingDepth {
+	if message == schema.KeyValue && depth < otlp.MaxNestingDepth {
 		if extended := l.appendCompactAttribute(dst); extended != nil {
 			return extended
 		}
@@ -37,12 +38,12 @@ func (l *lexer) appendMessage(dst []byte, message valueType, depth int) []byte {
 	for hasKey := l.enterList('{', '}'); hasKey; hasKey = l.continueList('}') {
 		switch f := l.readField(message); {
 		case f == nil:
-		case f.isRepeated:
+		case f.IsRepeated:
 			for hasElement := l.enterList('[', ']'); hasElement; hasElement = l.continueList(']') {
 				dst = l.appendField(dst, f, depth+1, true)
 			}
 		default:
-			dst = l.appendField(dst, f, depth+1, message == typeAnyValue)
+			dst = l.appendField(dst, f, depth+1, message == schema.AnyValue)
 		}
 	}
 	return dst
@@ -88,26 +89,26 @@ func cutPrefix(text []byte, prefix string) []byte {
 }
 
 // appendField appends the next value with its tag. It omits a scalar that is zero or empty, unless keepsDefault is set.
-func (l *lexer) appendField(dst []byte, f *field, depth int, keepsDefault bool) []byte {
-	if f.valueType >= typeBool && f.valueType < typeRequest {
-		if value := l.readNumber(f.valueType); value != 0 || keepsDefault {
+func (l *lexer) appendField(dst []byte, f *schema.Field, depth int, keepsDefault bool) []byte {
+	if f.Type.GetWireType() != protowire.BytesType {
+		if value := l.readNumber(f.Type); value != 0 || keepsDefault {
 			return appendNumber(dst, f, value)
 		}
 		return dst
 	}
-	dst = append(dst, byte(protowire.EncodeTag(f.number, protowire.BytesType)), 0)
+	dst = append(dst, byte(protowire.EncodeTag(f.Number, protowire.BytesType)), 0)
 	start := len(dst)
-	switch f.valueType {
-	case typeString:
+	switch f.Type {
+	case schema.Name, schema.Text:
 		dst = append(dst, l.readString()...)
-	case typeBase64:
+	case schema.Bytes:
 		dst = l.appendBase64(dst)
-	case typeTraceID:
+	case schema.TraceID:
 		dst = l.appendID(dst, 16)
-	case typeSpanID:
+	case schema.SpanID:
 		dst = l.appendID(dst, 8)
 	default:
-		dst, keepsDefault = l.appendMessage(dst, f.valueType, depth), true
+		dst, keepsDefault = l.appendMessage(dst, f.Type, depth), true
 	}
 	switch length := len(dst) - start; {
 	case length == 0 && !keepsDefault:
@@ -120,14 +121,14 @@ func (l *lexer) appendField(dst []byte, f *field, depth int, keepsDefault bool) 
 	}
 }
 
-func appendNumber(dst []byte, f *field, value uint64) []byte {
-	switch f.valueType {
-	case typeFixed32:
-		return protowire.AppendFixed32(protowire.AppendTag(dst, f.number, protowire.Fixed32Type), uint32(value))
-	case typeFixed64, typeDouble:
-		return protowire.AppendFixed64(protowire.AppendTag(dst, f.number, protowire.Fixed64Type), value)
+func appendNumber(dst []byte, f *schema.Field, value uint64) []byte {
+	switch f.Type {
+	case schema.Fixed32:
+		return protowire.AppendFixed32(protowire.AppendTag(dst, f.Number, protowire.Fixed32Type), uint32(value))
+	case schema.Fixed64, schema.Double:
+		return protowire.AppendFixed64(protowire.AppendTag(dst, f.Number, protowire.Fixed64Type), value)
 	default:
-		return protowire.AppendVarint(protowire.AppendTag(dst, f.number, protowire.VarintType), value)
+		return protowire.AppendVarint(protowire.AppendTag(dst, f.Number, protowire.VarintType), value)
 	}
 }
 
@@ -158,26 +159,26 @@ func (l *lexer) appendBase64(dst []byte) []byte {
 }
 
 // readNumber returns the bits of a Boolean, a number or an enum. Each may be quoted.
-func (l *lexer) readNumber(numberType valueType) (value uint64) {
+func (l *lexer) readNumber(numberType schema.Type) (value uint64) {
 	text := l.readScalar()
 	var err error
 	switch numberType {
-	case typeBool:
+	case schema.Bool:
 		if value = protowire.EncodeBool(string(text) == "true"); value == 0 && string(text) != "false" {
 			l.fail("true or false")
 		}
-	case typeDouble:
+	case schema.Double:
 		var number float64
 		number, err = strconv.ParseFloat(string(text), 64)
 		value = math.Float64bits(number)
-	case typeFixed64:
+	case schema.Fixed64:
 		value, err = strconv.ParseUint(string(text), 10, 64)
-	case typeUint32, typeFixed32:
+	case schema.Uint32, schema.Fixed32:
 		value, err = strconv.ParseUint(string(text), 10, 32)
-	case typeInt64:
+	case schema.Int64:
 		value, err = parseSigned(text, 64)
 	default:
-		if index := slices.Index(enumNames[numberType], string(text)); index >= 0 {
+		if index := slices.Index(numberType.ListEnumNames(), string(text)); index >= 0 {
 			return uint64(index)
 		}
 		value, err = parseSigned(text, 32)

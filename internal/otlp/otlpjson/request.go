@@ -13,6 +13,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/otlp/schema"
 )
 
 const (
@@ -45,12 +46,12 @@ func ConvertInPlace(document []byte, reject func(id model.TraceID, cause error))
 		return nil, fmt.Errorf("decode OTLP/JSON: document has %d bytes, expected at most %d", len(document), maxDocumentBytes)
 	}
 	t := transcoder{lexer: lexer{text: document}, reject: reject}
-	t.convertGroup(typeRequest)
+	t.convertGroup(schema.Request)
 	if t.peekByte(); t.offset < len(document) {
 		t.fail("the end of the document")
 	}
 	if t.err != nil {
-		t.rejectOutput(document[:t.outputBytes], typeRequest, t.err)
+		t.rejectOutput(document[:t.outputBytes], schema.Request, t.err)
 		for id := range FindTraceIDs(document[t.convertedBytes:]) {
 			reject(id, t.err)
 		}
@@ -64,11 +65,11 @@ func ConvertInPlace(document []byte, reject func(id model.TraceID, cause error))
 
 // convertGroup writes the fields of the next request, ResourceSpans or ScopeSpans. If its resource or scope is
 // malformed, it rejects its spans instead.
-func (t *transcoder) convertGroup(group valueType) {
+func (t *transcoder) convertGroup(group schema.Type) {
 	start := t.outputBytes
 	var sourceErr error
 	for hasKey := t.enterList('{', '}'); hasKey; hasKey = t.continueList('}') {
-		if f := t.readField(group); f != nil && f.isRepeated {
+		if f := t.readField(group); f != nil && f.IsRepeated {
 			t.convertChildren(f)
 		} else if f != nil {
 			_, err := t.convertField(f)
@@ -81,11 +82,11 @@ func (t *transcoder) convertGroup(group valueType) {
 	}
 }
 
-func (t *transcoder) convertChildren(f *field) {
+func (t *transcoder) convertChildren(f *schema.Field) {
 	for hasElement := t.enterList('[', ']'); hasElement; hasElement = t.continueList(']') {
 		switch {
 		case t.acceptNull():
-		case f.valueType == typeSpan:
+		case f.Type == schema.Span:
 			t.convertSpan(f)
 		default:
 			t.convertChildGroup(f)
@@ -94,22 +95,22 @@ func (t *transcoder) convertChildren(f *field) {
 }
 
 // convertChildGroup omits an empty group. Any other has a key, which is longer than the header.
-func (t *transcoder) convertChildGroup(f *field) {
+func (t *transcoder) convertChildGroup(f *schema.Field) {
 	start := t.outputBytes
 	t.outputBytes += groupHeaderBytes
-	t.convertGroup(f.valueType)
+	t.convertGroup(f.Type)
 	length := t.outputBytes - start - groupHeaderBytes
 	if length == 0 {
 		t.outputBytes = start
 		return
 	}
 	copy(t.text[start:], []byte{
-		byte(protowire.EncodeTag(f.number, protowire.BytesType)),
+		byte(protowire.EncodeTag(f.Number, protowire.BytesType)),
 		byte(length) | 0x80, byte(length>>7) | 0x80, byte(length>>14) | 0x80, byte(length >> 21),
 	})
 }
 
-func (t *transcoder) convertSpan(f *field) {
+func (t *transcoder) convertSpan(f *schema.Field) {
 	text, cause := t.convertField(f)
 	if cause == nil {
 		t.spanCount++
@@ -128,7 +129,7 @@ func (t *transcoder) convertSpan(f *field) {
 }
 
 // convertField writes the next value. If that is valid JSON but not valid OTLP, it skips it and returns its text.
-func (t *transcoder) convertField(f *field) (skipped []byte, cause error) {
+func (t *transcoder) convertField(f *schema.Field) (skipped []byte, cause error) {
 	if t.err != nil {
 		return nil, t.err
 	}
@@ -151,20 +152,21 @@ func (t *transcoder) rejectSpan(id model.TraceID, cause error) {
 }
 
 // rejectOutput rejects the spans in the converted fields of a message. All fields of a group are length-delimited.
-func (t *transcoder) rejectOutput(output []byte, message valueType, cause error) {
-	if message == typeSpan {
+func (t *transcoder) rejectOutput(output []byte, message schema.Type, cause error) {
+	if message == schema.Span {
 		var fields otlp.SpanFields
 		_ = otlp.ScanSpan(output, &fields) // The output is well-formed.
 		t.spanCount--
 		t.rejectSpan(fields.TraceID, cause)
 		return
 	}
-	children := schema[message][slices.IndexFunc(schema[message], func(f field) bool { return f.isRepeated })]
+	fields := message.ListFields()
+	children := fields[slices.IndexFunc(fields, func(f schema.Field) bool { return f.IsRepeated })]
 	for len(output) > 0 {
 		number, _, tagBytes := protowire.ConsumeTag(output)
 		value, valueBytes := protowire.ConsumeBytes(output[tagBytes:])
-		if output = output[tagBytes+valueBytes:]; number == children.number {
-			t.rejectOutput(value, children.valueType, cause)
+		if output = output[tagBytes+valueBytes:]; number == children.Number {
+			t.rejectOutput(value, children.Type, cause)
 		}
 	}
 }
