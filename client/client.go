@@ -74,9 +74,16 @@ func (c *Client) CheckReady(ctx context.Context) error {
 }
 
 // GetStatus describes the cluster.
-func (c *Client) GetStatus(ctx context.Context) (status ClusterStatus, err error) {
-	err = c.callJSON(ctx, http.MethodGet, "/api/v1/status", nil, &status)
-	return status, err
+func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
+	var status struct {
+		ClusterStatus
+		AgentHost string `json:"host"` // An agent serves its own status at the same path.
+	}
+	err := c.callJSON(ctx, http.MethodGet, "/api/v1/status", nil, &status)
+	if status.AgentHost != "" {
+		return ClusterStatus{}, fmt.Errorf("%s is the agent of host %s, expected a coordinator", c.baseURL, status.AgentHost)
+	}
+	return status.ClusterStatus, err
 }
 
 // callJSON is sendRequest with a JSON response, which it decodes into result unless that is nil.

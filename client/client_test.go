@@ -80,3 +80,13 @@ func TestWaitForTraceContinuesThroughUnavailability(t *testing.T) {
 		t.Fatalf("error is %v, expected status 502 with the body", err)
 	}
 }
+
+func TestGetStatusRejectsAnAgent(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(writer, `{"host": "web-1"}`)
+	}))
+	defer server.Close()
+	if _, err := New(server.URL, "").GetStatus(t.Context()); err == nil || !strings.Contains(err.Error(), "agent of host web-1") {
+		t.Fatalf("error is %v, expected one that names the agent", err)
+	}
+}

@@ -117,6 +117,7 @@ func TestInvalidSearchNamesTheCause(t *testing.T) {
 		"services=web": "unknown parameter", "limit=1001": "1 to 1000", "from=yesterday": "RFC 3339", "min_duration=5": "250ms",
 		"status=done": "collecting, complete or incomplete", "operation=x": "requires the parameter service", "attribute=x": "KEY=VALUE",
 		"attribute=user.id=1": "--indexed-attributes", "page_token=1": "next_page_token", "confirmed_loss=yes": "true or false", "trigger=%zz": "escape",
+		"status=complete&status=incomplete": "expected at most 1",
 	} {
 		checkResponse(t, url+query, 400, expected)
 	}

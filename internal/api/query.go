@@ -26,12 +26,17 @@ func parseQuery(rawQuery string) (model.Query, error) {
 	return buildQuery(parameters)
 }
 
-// buildQuery ignores empty values. It rejects an unknown parameter, which would otherwise widen the search silently.
+// buildQuery ignores empty values. It rejects an unknown or repeated parameter, which would otherwise change the search
+// silently.
 func buildQuery(parameters url.Values) (model.Query, error) {
 	query := model.Query{Limit: defaultPageSize}
 	for name, values := range parameters {
-		if len(values) > maxRepeatedValues {
-			return query, newInvalidError("parameter %s has %d values, expected at most %d", name, len(values), maxRepeatedValues)
+		maxCount := 1
+		if name == "trigger" || name == "service" || name == "attribute" {
+			maxCount = maxRepeatedValues
+		}
+		if len(values) > maxCount {
+			return query, newInvalidError("parameter %s has %d values, expected at most %d", name, len(values), maxCount)
 		}
 		for _, value := range values {
 			if value == "" {

@@ -24,7 +24,10 @@ func newTriggerCommand() *cobra.Command {
 			return err
 		}
 		if wait {
-			return showTrace(ctx, s, id, true)
+			if err := showTrace(ctx, s, id, true); err != nil {
+				return fmt.Errorf("the trigger is accepted, but --wait, which needs the --url of a coordinator, failed: %w", err)
+			}
+			return nil
 		}
 		return s.printResult(map[string]any{"trace_id": id, "status": "accepted"}, func() error {
 			_, err := fmt.Fprintf(s.output, "Trigger %q accepted for trace %s.\n", name, id)

@@ -32,9 +32,26 @@ func Apply(flags *pflag.FlagSet) error {
 		return err
 	}
 	if path := flags.Lookup(fileFlagName).Value.String(); path != "" {
-		return ApplyFile(flags, path)
+		if err := ApplyFile(flags, path); err != nil {
+			return err
+		}
 	}
+	flags.VisitAll(trimListElements)
 	return nil
+}
+
+// trimListElements reads the comma-separated list "a, b," as a and b.
+func trimListElements(flag *pflag.Flag) {
+	if flag.Value.Type() != "stringSlice" || !flag.Changed {
+		return
+	}
+	list, trimmed := flag.Value.(pflag.SliceValue), []string{}
+	for _, element := range list.GetSlice() {
+		if element = strings.TrimSpace(element); element != "" {
+			trimmed = append(trimmed, element)
+		}
+	}
+	_ = list.Replace(trimmed) // Any string is valid.
 }
 
 // ApplyEnvironment sets a flag such as --buffer-size from RETRACE_BUFFER_SIZE, unless that is empty.

@@ -42,6 +42,14 @@ func TestPrecedenceIsFlagThenVariableThenFile(t *testing.T) {
 	}
 }
 
+func TestListElementsAreTrimmed(t *testing.T) {
+	t.Setenv("RETRACE_PEERS", "a, b ,")
+	flags := newFlags()
+	if err, actual := Apply(flags), flags.Lookup("peers").Value.String(); err != nil || actual != "[a,b]" {
+		t.Errorf("--peers is %s with error %v, expected [a,b]", actual, err)
+	}
+}
+
 func TestErrorsNameTheirSource(t *testing.T) {
 	for content, expected := range map[string]string{
 		"host: a\nhots: b":                  `line 2: unknown setting "hots"`,
