@@ -24,11 +24,12 @@ func (r agentRouter) HandleHello(host *hub.Host, connected bool) {
 	}
 }
 
-func (r agentRouter) HandleShardMessages(shard int, sender hub.Sender, messages []hub.Message) error {
+func (r agentRouter) HandleShardMessages(shard int, messages []hub.Message) {
 	if leader := r.node.getLeader(shard); leader != nil {
-		return leader.HandleMessages(sender, messages)
+		leader.HandleMessages(messages)
+	} else {
+		collector.RedirectTriggers(messages)
 	}
-	return collector.RedirectTriggers(sender, messages)
 }
 
 // publishRouting keeps the hub's registry and routing up to date until ctx ends.
@@ -53,13 +54,15 @@ func (n *Node) buildRouting(topology *membership.Topology) *wire.Routing {
 		Sender: n.cluster.GetSelf().Name, IndexedAttributes: n.config.IndexedAttributes,
 	}
 	for _, node := range topology.Nodes {
-		routing.Coordinators = append(routing.Coordinators, wire.Coordinator{Name: node.Name, Address: node.Address})
+		routing.Coordinators = append(routing.Coordinators, wire.Coordinator{Name: node.Name, Address: node.Address, Zone: node.Zone})
 	}
+	self := wire.Target{Name: routing.Sender, Channel: wire.DirectChannel}
 	for shard := range topology.Shards {
 		if leader := n.getLeader(shard); leader != nil {
-			routing.Leading = append(routing.Leading, wire.Leadership{Shard: shard, Term: leader.term})
+			self.Leading = append(self.Leading, wire.Leadership{Shard: shard, Term: leader.term})
 		}
 	}
+	routing.Targets = []wire.Target{self}
 	return routing
 }
 

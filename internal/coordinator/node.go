@@ -57,7 +57,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 		config: config, logger: logger, network: network,
 		metrics: collector.NewMetrics(registry), leadershipChanged: wait.NewSignal(),
 	}
-	node.hub = hub.New(agentRouter{node}, logger)
+	node.hub = hub.New(agentRouter{node}, network.DialStream, logger)
 	peerMux := http.NewServeMux()
 	config.Store.RetainUnexported = config.Export.Endpoint != ""
 	node.store, err = store.NewNode(config.Store, config.Membership.Name, network, peerMux, logger, registry)
@@ -73,11 +73,12 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	}
 	node.cluster.SetConnectedHosts(node.listConnectedHosts)
 	node.registerPeerHandlers(peerMux)
+	peerMux.HandleFunc(wire.LinkPath, node.hub.ServeGateway)
 	node.registerFleetMetrics(promauto.With(registry))
 
 	mux := http.NewServeMux()
 	mux.Handle("/", transport.RequireRole(transport.RoleCoordinator, peerMux))
-	mux.Handle(wire.Path, transport.RequireRole(transport.RoleAgent, node.hub))
+	mux.Handle(wire.Path, transport.RequireRole(transport.RoleAgent, http.HandlerFunc(node.hub.ServeAgent)))
 	node.server = network.NewServer(mux)
 	ctx, cancel := context.WithCancel(context.Background())
 	node.cancel = cancel
@@ -93,8 +94,10 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 func (n *Node) registerFleetMetrics(factory promauto.Factory) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "retrace_coordinator_hosts", Help: "Registered or connected hosts."},
 		func() float64 { return float64(len(n.hub.ListHosts())) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "retrace_coordinator_connected_hosts", Help: "Hosts whose agent is connected to this node."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "retrace_coordinator_connected_hosts", Help: "Hosts whose agent is connected to this node, directly or through a gateway."},
 		func() float64 { return float64(len(n.listConnectedHosts())) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "retrace_coordinator_links", Help: "Other coordinators to which this node forwards its agents' messages."},
+		func() float64 { return float64(n.hub.CountLinks()) })
 }
 
 // Membership returns the interface for administrative operations.

@@ -2,13 +2,14 @@ package wire
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,6 +26,8 @@ const (
 	Immediate Lane = iota
 	// Paced messages are written at once on a quiet connection, and in batches on a busy one (package pacing).
 	Paced
+	// Batched messages go with the next frame, or when a busy connection would write.
+	Batched
 	// Lazy messages go with the next frame, or after LazyDelay.
 	Lazy
 	// Deferred messages go with the next frame, or after DeferredDelay.
@@ -38,21 +41,34 @@ const (
 	LazyDelay = 200 * time.Millisecond
 	// DeferredDelay exceeds the usual gap between frames in a storm on a large fleet (journal/fleet.md).
 	DeferredDelay = time.Second
-	// MaxFrameBytes limits a frame and the bytes queued on one connection.
+	// MaxFrameBytes limits a frame.
 	MaxFrameBytes = 64 << 20
 
 	busyMessagesPerSecond = 500
 	bulkBytesPerFrame     = 256 << 10
-	retainedBufferBytes   = 1 << 20
 	frameHeaderBytes      = 4
 	readBufferBytes       = 16 << 10
 )
 
+// ConnOptions configures a Conn. The zero value selects the defaults in parentheses.
+type ConnOptions struct {
+	// BatchPeriod is the time between the frames of a busy connection. It must divide pacing.Period (pacing.Period).
+	BatchPeriod time.Duration
+	// MaxQueuedBytes limits the messages that wait for a frame (MaxFrameBytes).
+	MaxQueuedBytes int
+	// RetainedBytes is the capacity up to which each of the two frame buffers is reused (1 MiB).
+	RetainedBytes int
+	// IsNodeBusy makes the connection busy whatever its own message rate, if it is not nil and is set.
+	IsNodeBusy *atomic.Bool
+}
+
 // Conn batches messages into frames. Any goroutine may send; one goroutine reads. A failed write or a full queue
 // closes the connection, which the reader sees as an error, so every message may be lost.
 type Conn struct {
-	socket net.Conn
-	reader *bufio.Reader
+	socket     net.Conn
+	reader     *bufio.Reader
+	options    ConnOptions
+	frameCount atomic.Uint64
 
 	wake      wait.Signal
 	timer     *time.Timer
@@ -74,8 +90,12 @@ type Conn struct {
 }
 
 // NewConn starts a writer goroutine, which Close stops.
-func NewConn(socket net.Conn) *Conn {
+func NewConn(socket net.Conn, options ConnOptions) *Conn {
+	options.BatchPeriod = cmp.Or(options.BatchPeriod, pacing.Period)
+	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, MaxFrameBytes)
+	options.RetainedBytes = cmp.Or(options.RetainedBytes, 1<<20)
 	conn := &Conn{
+		options:   options,
 		socket:    socket,
 		reader:    bufio.NewReaderSize(socket, readBufferBytes),
 		wake:      wait.NewSignal(),
@@ -98,25 +118,22 @@ func (c *Conn) SetPhase(phase time.Duration) {
 	c.pacer.Phase = phase
 }
 
-// SetShardCount lowers the rate at which the connection is busy in a large cluster. There the messages for a hot host
-// are spread over so many connections that none would be paced.
-func (c *Conn) SetShardCount(shardCount int) {
-	const hostMessagesPerSecond, minMessagesPerSecond = 6000, 60
+// Send copies whole encoded messages into the queue. It never blocks.
+func (c *Conn) Send(lane Lane, messages []byte) { c.sendOnChannel(DirectChannel, lane, messages) }
+
+func (c *Conn) sendOnChannel(channel ChannelID, lane Lane, messages []byte) {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
-	c.pacer.BusyPerSecond = min(max(hostMessagesPerSecond/float64(shardCount), minMessagesPerSecond), busyMessagesPerSecond)
-}
-
-// Send copies whole encoded messages into the queue. It never blocks.
-func (c *Conn) Send(lane Lane, messages []byte) {
-	c.queueMutex.Lock()
-	if lane == Paced && len(messages) > 0 {
+	if !c.enqueueLocked(channel, lane, messages) {
+		return
+	}
+	if lane == Paced {
 		c.pacer.AddItems(1)
+		if c.options.IsNodeBusy != nil && c.options.IsNodeBusy.Load() {
+			lane = Batched
+		}
 	}
-	if c.enqueueLocked(lane, messages) {
-		c.scheduleLocked(lane)
-	}
-	c.queueMutex.Unlock()
+	c.scheduleLocked(lane)
 }
 
 // SendInline is Send with Immediate, but it writes on the calling goroutine if no write is in progress. That saves a
@@ -131,7 +148,7 @@ func (c *Conn) SendInline(messages []byte) {
 	for range Messages(messages) {
 		c.pacer.AddItems(1)
 	}
-	c.enqueueLocked(Immediate, messages)
+	c.enqueueLocked(DirectChannel, Immediate, messages)
 	c.queueMutex.Unlock()
 	c.writeFrameLocked()
 }
@@ -143,22 +160,25 @@ func (c *Conn) GetQueuedBytes() int {
 	return len(c.control) - frameHeaderBytes + c.bulkBytes
 }
 
-func (c *Conn) enqueueLocked(lane Lane, messages []byte) bool {
-	switch last := len(c.bulk) - 1; {
+func (c *Conn) enqueueLocked(channel ChannelID, lane Lane, messages []byte) bool {
+	maxBytes := messageHeaderBytes + envelopeHeaderBytes + len(messages)
+	appendMessages := func(dst []byte) []byte { return append(dst, messages...) }
+	switch {
 	case len(messages) == 0:
 		return false
-	case len(c.control)+c.bulkBytes+len(messages) > MaxFrameBytes:
+	case len(c.control)+maxBytes > MaxFrameBytes || len(c.control)+c.bulkBytes+maxBytes > c.options.MaxQueuedBytes:
 		c.Abort()
 		return false
 	case lane != Bulk:
-		c.control = append(c.control, messages...)
+		c.control = AppendOnChannel(c.control, channel, lane, appendMessages)
 		return true
-	case last >= 0 && len(c.bulk[last])+len(messages) <= bulkBytesPerFrame:
-		c.bulk[last] = append(c.bulk[last], messages...)
-	default:
-		c.bulk = append(c.bulk, slices.Clone(messages))
+	case len(c.bulk) == 0 || len(c.bulk[len(c.bulk)-1])+len(messages) > bulkBytesPerFrame:
+		c.bulk = append(c.bulk, make([]byte, 0, maxBytes))
 	}
-	c.bulkBytes += len(messages)
+	group := &c.bulk[len(c.bulk)-1]
+	previousBytes := len(*group)
+	*group = AppendOnChannel(*group, channel, lane, appendMessages)
+	c.bulkBytes += len(*group) - previousBytes
 	return true
 }
 
@@ -176,14 +196,21 @@ func (c *Conn) scheduleLocked(lane Lane) {
 		delay = DeferredDelay
 	case Lazy:
 		delay = LazyDelay
+	case Batched:
+		delay = c.limitToBatchPeriod(pacing.GetTimeToPhase(time.Now(), c.pacer.Phase))
 	case Paced:
-		delay = c.pacer.GetDelay(time.Now())
+		delay = c.limitToBatchPeriod(c.pacer.GetDelay(time.Now()))
 	}
 	if delay > 0 {
 		c.timer.Reset(delay)
 		return
 	}
 	c.wake.Notify()
+}
+
+// limitToBatchPeriod subtracts whole batch periods from delay until it is at most one.
+func (c *Conn) limitToBatchPeriod(delay time.Duration) time.Duration {
+	return (delay-1)%c.options.BatchPeriod + 1
 }
 
 func (c *Conn) runWriter() {
@@ -203,7 +230,7 @@ func (c *Conn) runWriter() {
 // writeFrameLocked writes the control queue and the first bulk group. The caller holds writeLock.
 func (c *Conn) writeFrameLocked() {
 	frame := c.takeFrame(c.spare[:frameHeaderBytes])
-	if c.spare = frame; cap(frame) > retainedBufferBytes {
+	if c.spare = frame; cap(frame) > c.options.RetainedBytes {
 		c.spare = make([]byte, frameHeaderBytes)
 	}
 	if len(frame) == frameHeaderBytes {
@@ -224,7 +251,7 @@ func (c *Conn) takeFrame(emptyFrame []byte) []byte {
 		c.timer.Stop()
 	}
 	c.scheduled = Bulk
-	if len(c.bulk) > 0 {
+	if len(c.bulk) > 0 && len(frame)+len(c.bulk[0]) <= MaxFrameBytes {
 		frame = append(frame, c.bulk[0]...)
 		c.bulkBytes -= len(c.bulk[0])
 		c.bulk[0], c.bulk = nil, c.bulk[1:]
@@ -253,8 +280,12 @@ func (c *Conn) ReadFrame(buffer []byte) ([]byte, error) {
 	if _, err := io.ReadFull(c.reader, buffer[:length]); err != nil {
 		return nil, fmt.Errorf("read frame of %d bytes: %w", length, err)
 	}
+	c.frameCount.Add(1)
 	return buffer[:length], nil
 }
+
+// CountFrames returns the number of frames read. A change shows that the peer is alive.
+func (c *Conn) CountFrames() uint64 { return c.frameCount.Load() }
 
 // Abort makes current and future reads and writes fail. Unlike Close, which must follow, it never blocks.
 func (c *Conn) Abort() {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,7 +18,7 @@ import (
 func runWithPair(t *testing.T, test func(t *testing.T, sender, receiver *Conn)) {
 	synctest.Test(t, func(t *testing.T) {
 		left, right := net.Pipe()
-		sender, receiver := NewConn(left), NewConn(right)
+		sender, receiver := NewConn(left, ConnOptions{}), NewConn(right, ConnOptions{})
 		defer sender.Close()
 		defer receiver.Close()
 		test(t, sender, receiver)
@@ -113,12 +114,16 @@ func TestOversizedFrameIsRefusedBeforeItsBody(t *testing.T) {
 	})
 }
 
-func TestOnlyALargeClusterLowersTheBusyRate(t *testing.T) {
-	for shardCount, expected := range map[int]float64{6: 500, 24: 250, 60: 100, 150: 60} {
-		var conn Conn
-		conn.SetShardCount(shardCount)
-		if actual := conn.pacer.BusyPerSecond; actual != expected {
-			t.Errorf("%d shards: expected %v messages/s, actual %v", shardCount, expected, actual)
+func TestBusyNodeBatchesAQuietConnection(t *testing.T) {
+	runWithPair(t, func(t *testing.T, sender, receiver *Conn) {
+		sender.options.BatchPeriod, sender.options.IsNodeBusy = pacing.Period/2, new(atomic.Bool)
+		sender.options.IsNodeBusy.Store(true)
+		start := time.Now()
+		Channel{sender, 7}.Send(Paced, AppendClose(nil))
+		var envelope Envelope
+		err := DecodeEnvelope(readFrame(t, receiver)[messageHeaderBytes:], &envelope)
+		if err != nil || envelope.Channel != 7 || envelope.Lane != Paced || time.Since(start) != pacing.Period/2 {
+			t.Errorf("envelope %+v with error %v after %v, expected channel 7 and lane %d after one batch period", envelope, err, time.Since(start), Paced)
 		}
-	}
+	})
 }

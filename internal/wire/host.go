@@ -34,8 +34,8 @@ func DecodeHeartbeat(body []byte, status *model.HostStatus) error {
 	return reader.Finish()
 }
 
-// AppendHeartbeatAck appends a TypeHeartbeatAck message, which has no body.
-func AppendHeartbeatAck(dst []byte) []byte { return endMessage(beginMessage(dst, TypeHeartbeatAck)) }
+// AppendKeepalive appends a TypeKeepalive message. It has no body, and answers a heartbeat or a gateway's keepalive.
+func AppendKeepalive(dst []byte) []byte { return endMessage(beginMessage(dst, TypeKeepalive)) }
 
 // PeekShard returns the shard index that starts the body of a broadcast or its reply.
 func PeekShard(body []byte) int {

@@ -1,10 +1,10 @@
 // Package wire is the protocol between agents and coordinators (docs/formats/wire.md).
 //
-// An agent upgrades an HTTP request for Path on each coordinator's cluster listener to a stream of frames. A frame
-// is a 4-byte little-endian length and that many bytes of messages. A message is a type byte, a 4-byte length and a
-// body. The agent's first message is a Hello, and the coordinator's is a Routing; each is sent again when it changes.
-// The agent sends a Heartbeat every HeartbeatInterval, and the coordinator answers it with a HeartbeatAck unless
-// it has other messages queued.
+// A connection is an HTTP request to a coordinator's cluster listener, upgraded to a stream of frames. A frame is a
+// 4-byte little-endian length and that many bytes of messages. A message is a type byte, a 4-byte length and a body.
+//
+// An agent has one session with each coordinator. It runs on the agent's connection to that coordinator, or through a
+// gateway: another coordinator, which copies envelopes between its agents' connections and its links to its peers.
 //
 // Append functions append one whole message. Decode functions reuse the slices of their target, and byte fields of
 // the result alias the body.
@@ -23,6 +23,11 @@ import (
 const (
 	// Path is the HTTP path of the agent stream. It carries the protocol version.
 	Path = "/agent/v1"
+	// LinkPath is the HTTP path of a gateway's stream to another coordinator.
+	LinkPath = "/link/v1"
+	// AgentConnectionCount is the number of working connections that an agent keeps. A cluster with no more
+	// coordinators than that has no links.
+	AgentConnectionCount = 3
 	// HeartbeatInterval is the period of an agent's heartbeats on each connection.
 	HeartbeatInterval = time.Second
 
@@ -38,7 +43,7 @@ const (
 	TypeHello
 	TypeRouting
 	TypeHeartbeat
-	TypeHeartbeatAck
+	TypeKeepalive
 	TypeTriggerRequest
 	TypeTriggerResult
 	TypePinRequest
@@ -46,6 +51,9 @@ const (
 	TypeRelease
 	TypeBroadcast
 	TypeBroadcastReply
+	TypeAttach
+	TypeEnvelope
+	TypeClose
 )
 
 // Hello announces an agent.
@@ -60,14 +68,25 @@ type Routing struct {
 	// Sender is the name of the sending coordinator, so that an agent keeps one connection to a node with two addresses.
 	Sender            string        `json:"sender"`
 	Coordinators      []Coordinator `json:"coordinators"`
-	Leading           []Leadership  `json:"leading,omitempty"`
+	Targets           []Target      `json:"targets"`
 	IndexedAttributes []string      `json:"indexed_attributes,omitempty"`
 }
 
-// Coordinator is a node that agents must connect to.
+// Coordinator is a member of the cluster.
 type Coordinator struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
+	Zone    string `json:"zone,omitempty"`
+}
+
+// Target is a coordinator with which an agent can have a session on this connection: the sender, or a peer to which
+// the sender has a link. Each new link has a new Channel.
+type Target struct {
+	Name    string    `json:"name"`
+	Channel ChannelID `json:"channel"`
+	// Silent says that the link has stopped delivering frames, and has not timed out yet.
+	Silent  bool         `json:"silent,omitempty"`
+	Leading []Leadership `json:"leading,omitempty"`
 }
 
 // Leadership is a claim to lead a shard. Of several claims, the one with the highest term holds.

@@ -1,13 +1,11 @@
 package uplink
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -16,7 +14,7 @@ import (
 )
 
 const (
-	// All connections share totalBacklogBytes of unsent span data. A connection above its share answers pins without
+	// The connections with sessions share totalBacklogBytes of unsent span data. A connection above its share answers pins without
 	// data and defers fetches. At stallFactor times its share it stops reading.
 	totalBacklogBytes = 3 << 20
 	minBacklogBytes   = 256 << 10
@@ -29,26 +27,34 @@ const (
 )
 
 var (
-	errSilent    = fmt.Errorf("coordinator answered none of the last %d heartbeats", maxUnansweredHeartbeats)
-	errDuplicate = errors.New("coordinator is connected under another address")
+	errSilent        = fmt.Errorf("coordinator answered none of the last %d heartbeats", maxUnansweredHeartbeats)
+	errSessionClosed = errors.New("coordinator closed the session: check that no other agent has the same --host")
+	errDuplicate     = errors.New("coordinator is connected under another address")
 )
+
+// deferredRequest is a request that is answered later, on the channel that it arrived on.
+type deferredRequest[Request any] struct {
+	channel wire.ChannelID
+	request Request
+}
 
 // connection is one stream to a coordinator node.
 type connection struct {
-	uplink *Uplink
-	peer   *peer
-	conn   *wire.Conn
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	uplink   *Uplink
+	peer     *peer
+	conn     *wire.Conn
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	openedAt time.Time
 
 	// Guarded by Uplink.mutex.
 	routing                  *wire.Routing
 	unansweredHeartbeats     int
-	skippedHeartbeats        int
-	hasAnswered              atomic.Bool        // In this heartbeat period. Set without the mutex.
-	refusedName              string             // The trigger name that the node refused last, since the previous heartbeat.
-	deferredFetches          []model.PinRequest // While it is not empty, one goroutine runs serveDeferredFetches.
-	deferredBroadcasts       []model.Broadcast  // Received before Uplink.catchUpUntil.
+	channels                 []wire.ChannelID // Those that have a session.
+	heardAt                  time.Time
+	roundTrip                time.Duration                       // From the hello to the first Routing.
+	deferredFetches          []deferredRequest[model.PinRequest] // While it is not empty, one goroutine runs serveDeferredFetches.
+	deferredBroadcasts       []deferredRequest[model.Broadcast]  // Received before Uplink.catchUpUntil.
 	deferredFingerprintCount int
 	matches                  []model.TraceID
 
@@ -62,7 +68,7 @@ type connection struct {
 
 // serveConnection handles frames until the connection fails or ctx ends, and returns the cause.
 func (u *Uplink) serveConnection(ctx context.Context, p *peer, socket net.Conn) error {
-	c := &connection{uplink: u, peer: p, conn: wire.NewConn(socket)}
+	c := &connection{uplink: u, peer: p, conn: wire.NewConn(socket, wire.ConnOptions{RetainedBytes: minBacklogBytes}), openedAt: time.Now()}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	c.conn.SetPhase(u.phase + pacing.Period/2) // By then an answer has usually carried the triggers and updates.
 	// Closing a TLS socket may block, so it must not delay the next connection attempt.
@@ -84,8 +90,7 @@ func (u *Uplink) serveConnection(ctx context.Context, p *peer, socket net.Conn) 
 	now := u.lockAll()
 	defer u.unlockAll()
 	u.connections = slices.DeleteFunc(u.connections, func(other *connection) bool { return other == c })
-	u.updateRoutesLocked()
-	u.retryTriggersLocked(now)
+	u.updateRoutesLocked(now, false)
 	u.metrics.disconnects.Inc()
 	return context.Cause(c.ctx)
 }
@@ -104,7 +109,6 @@ func (c *connection) readFrames() error {
 		if len(c.answers) == 0 {
 			continue
 		}
-		c.hasAnswered.Store(true)
 		c.conn.SendInline(c.answers)
 		c.answers = resetScratch(c.answers)
 		c.waitForBacklog(stallFactor * backlogLimit)
@@ -118,7 +122,13 @@ func (c *connection) waitForBacklog(maxBytes int) {
 }
 
 func (u *Uplink) getBacklogLimitLocked() int {
-	return max(totalBacklogBytes/cmp.Or(len(u.connections), 1), minBacklogBytes)
+	usedCount := 0
+	for _, c := range u.connections {
+		if len(c.channels) > 0 {
+			usedCount++
+		}
+	}
+	return max(totalBacklogBytes/max(usedCount, 1), minBacklogBytes)
 }
 
 // handleFrame applies all messages of a frame under one lock and one queue drain, and collects c.answers.
@@ -128,21 +138,21 @@ func (c *connection) handleFrame(frame []byte) (backlogLimit int, err error) {
 	defer u.unlockAll()
 	u.announceServicesLocked()
 	backlogLimit = u.getBacklogLimitLocked()
-	c.unansweredHeartbeats, c.dataLimit = 0, backlogLimit-c.conn.GetQueuedBytes()
+	c.unansweredHeartbeats, c.heardAt, c.dataLimit = 0, now, backlogLimit-c.conn.GetQueuedBytes()
 	u.prefetchIDs = u.prefetchIDs[:0]
-	for messageType, body := range wire.Messages(frame) {
-		if accessesPin(messageType) {
-			u.prefetchIDs = append(u.prefetchIDs, wire.PeekTraceID(body))
+	for _, message := range wire.ChannelMessages(frame) {
+		if accessesPin(message.Type) {
+			u.prefetchIDs = append(u.prefetchIDs, wire.PeekTraceID(message.Body))
 		}
 	}
 	pinIndex := 0
-	for messageType, body := range wire.Messages(frame) {
-		if accessesPin(messageType) {
+	for channel, message := range wire.ChannelMessages(frame) {
+		if accessesPin(message.Type) {
 			u.prefetchLocked(pinIndex)
 			pinIndex++
 		}
-		if err := c.handleMessageLocked(now, messageType, body); err != nil {
-			return 0, fmt.Errorf("handle message of type %d: %w", messageType, err)
+		if err := c.handleMessageLocked(now, channel, message); err != nil {
+			return 0, fmt.Errorf("handle message of type %d: %w", message.Type, err)
 		}
 	}
 	if len(c.answers) > 0 && !now.Before(u.activeUntil) && u.buffer.GetStatus().PinCount > 0 {
@@ -155,11 +165,11 @@ func accessesPin(messageType wire.Type) bool {
 	return messageType == wire.TypePinRequest || messageType == wire.TypeRelease
 }
 
-func (c *connection) handleMessageLocked(now time.Time, messageType wire.Type, body []byte) (err error) {
-	switch u := c.uplink; messageType {
+func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, message wire.Message) (err error) {
+	switch u, body := c.uplink, message.Body; message.Type {
 	case wire.TypePinRequest:
 		if err = wire.DecodePinRequest(body, &c.pinRequest); err == nil {
-			err = c.handlePinLocked(&c.pinRequest)
+			err = c.handlePinLocked(channel, &c.pinRequest)
 		}
 	case wire.TypeRelease:
 		if err = wire.DecodeRelease(body, &c.release); err == nil {
@@ -172,61 +182,68 @@ func (c *connection) handleMessageLocked(now time.Time, messageType wire.Type, b
 		}
 	case wire.TypeBroadcast:
 		if err = wire.DecodeBroadcast(body, &c.broadcast); err == nil {
-			c.handleBroadcastLocked(now)
+			c.handleBroadcastLocked(now, channel)
 		}
 	case wire.TypeRouting:
 		routing := new(wire.Routing)
 		if err = wire.DecodeRouting(body, routing); err == nil {
-			err = u.applyRoutingLocked(c, routing)
-			u.retryTriggersLocked(now)
+			err = u.applyRoutingLocked(now, c, routing)
 		}
-	case wire.TypeHeartbeatAck:
+	case wire.TypeClose:
+		if slices.Contains(c.channels, channel) {
+			err = errSessionClosed
+		}
+	case wire.TypeKeepalive:
 	default:
 		err = errors.New("message is truncated or has an unexpected type")
 	}
 	return err
 }
 
-func (c *connection) handleBroadcastLocked(now time.Time) {
+func (c *connection) handleBroadcastLocked(now time.Time, channel wire.ChannelID) {
 	if !now.Before(c.uplink.catchUpUntil) {
-		c.answers = c.appendBroadcastReplyLocked(c.answers, &c.broadcast)
+		c.answers = c.appendBroadcastReplyLocked(c.answers, channel, &c.broadcast)
 	} else if c.deferredFingerprintCount < maxDeferredFingerprints {
 		c.deferredFingerprintCount += 1 + len(c.broadcast.Fingerprints)
-		c.deferredBroadcasts, c.broadcast = append(c.deferredBroadcasts, c.broadcast), model.Broadcast{}
+		c.deferredBroadcasts = append(c.deferredBroadcasts, deferredRequest[model.Broadcast]{channel, c.broadcast})
+		c.broadcast = model.Broadcast{}
 		c.uplink.activateLocked(now)
 	}
 }
 
 func (c *connection) answerDeferredBroadcastsLocked() {
-	for index := range c.deferredBroadcasts {
-		c.conn.Send(wire.Paced, c.appendBroadcastReplyLocked(nil, &c.deferredBroadcasts[index]))
+	for _, deferred := range c.deferredBroadcasts {
+		c.conn.Send(wire.Paced, c.appendBroadcastReplyLocked(nil, deferred.channel, &deferred.request))
 	}
 	c.deferredBroadcasts, c.deferredFingerprintCount = nil, 0
 }
 
-func (c *connection) appendBroadcastReplyLocked(dst []byte, broadcast *model.Broadcast) []byte {
+func (c *connection) appendBroadcastReplyLocked(dst []byte, channel wire.ChannelID, broadcast *model.Broadcast) []byte {
 	buffer := c.uplink.buffer
 	c.uplink.metrics.broadcasts.Inc()
 	c.matches = buffer.Match(broadcast.Fingerprints, c.matches[:0])
-	return wire.AppendBroadcastReply(dst, &model.BroadcastReply{
+	reply := model.BroadcastReply{
 		Shard: broadcast.Shard, Term: broadcast.Term, Sequence: broadcast.Sequence,
 		Matches: c.matches, Coverage: buffer.GetCoverage(),
-	})
+	}
+	return wire.AppendOnChannel(dst, channel, wire.Paced, func(dst []byte) []byte { return wire.AppendBroadcastReply(dst, &reply) })
 }
 
-func (c *connection) handlePinLocked(request *model.PinRequest) error {
+func (c *connection) handlePinLocked(channel wire.ChannelID, request *model.PinRequest) error {
 	u := c.uplink
 	u.metrics.pinRequests.Inc()
 	switch freeBytes := max(c.dataLimit-len(c.answers), 0); {
 	case !request.Fetch:
 		request.Credit = min(request.Credit, uint32(freeBytes))
-		c.answers = wire.AppendReport(c.answers, u.buffer.Pin(request))
+		report := u.buffer.Pin(request)
+		c.answers = wire.AppendOnChannel(c.answers, channel, wire.Paced, func(dst []byte) []byte { return wire.AppendReport(dst, report) })
 	case freeBytes > 0 && len(c.deferredFetches) == 0:
-		c.dataLimit -= c.answerFetchLocked(request)
+		c.dataLimit -= c.answerFetchLocked(channel, request)
 	case len(c.deferredFetches) == maxDeferredFetches:
 		return fmt.Errorf("more than %d fetches wait for the connection", maxDeferredFetches)
 	default:
-		if c.deferredFetches = append(c.deferredFetches, *request); len(c.deferredFetches) == 1 {
+		c.deferredFetches = append(c.deferredFetches, deferredRequest[model.PinRequest]{channel, *request})
+		if len(c.deferredFetches) == 1 {
 			u.goroutines.Go(c.serveDeferredFetches)
 		}
 	}
@@ -234,11 +251,11 @@ func (c *connection) handlePinLocked(request *model.PinRequest) error {
 }
 
 // answerFetchLocked returns the size of the answer.
-func (c *connection) answerFetchLocked(request *model.PinRequest) int {
+func (c *connection) answerFetchLocked(channel wire.ChannelID, request *model.PinRequest) int {
 	u := c.uplink
 	request.Credit = min(request.Credit, uint32(u.getBacklogLimitLocked()))
 	answer := wire.AppendReport(u.message[:0], u.buffer.Pin(request))
-	c.conn.Send(wire.Bulk, answer)
+	session{c, channel}.send(wire.Bulk, answer)
 	u.message = resetScratch(answer)
 	return len(answer)
 }
@@ -249,7 +266,7 @@ func (c *connection) serveDeferredFetches() {
 		u.lockAll()
 		backlogLimit := u.getBacklogLimitLocked()
 		for len(c.deferredFetches) > 0 && c.conn.GetQueuedBytes() <= backlogLimit {
-			c.answerFetchLocked(&c.deferredFetches[0])
+			c.answerFetchLocked(c.deferredFetches[0].channel, &c.deferredFetches[0].request)
 			c.deferredFetches = c.deferredFetches[1:]
 		}
 		isDone := len(c.deferredFetches) == 0

@@ -59,7 +59,7 @@ type fakeCoordinator struct {
 	conn     atomic.Pointer[wire.Conn]
 	term     atomic.Uint64 // It claims the only shard if this is not zero.
 	isSilent atomic.Bool   // It reads nothing, and connection attempts that start now get no answer.
-	inbox    [wire.TypeBroadcastReply + 1]chan []byte
+	inbox    [wire.TypeClose + 1]chan []byte
 }
 
 func (c *fakeCoordinator) send(messages []byte) { c.conn.Load().Send(wire.Immediate, messages) }
@@ -67,8 +67,8 @@ func (c *fakeCoordinator) send(messages []byte) { c.conn.Load().Send(wire.Immedi
 func (c *fakeCoordinator) claimShard(term uint64) {
 	c.term.Store(term)
 	routing := wire.Routing{ClusterID: "cluster", ShardCount: 1, Sender: c.name, Coordinators: []wire.Coordinator{{Name: "a", Address: "a"}, {Name: "b", Address: "b"}}}
-	if term > 0 {
-		routing.Leading = []wire.Leadership{{Term: term}}
+	if routing.Targets = []wire.Target{{Name: c.name}}; term > 0 {
+		routing.Targets[0].Leading = []wire.Leadership{{Term: term}}
 	}
 	c.send(wire.AppendRouting(nil, &routing))
 }
@@ -87,7 +87,7 @@ func (c *fakeCoordinator) serve(ctx context.Context, conn *wire.Conn) {
 		}
 		for messageType, body := range wire.Messages(frame) {
 			if c.inbox[messageType] <- body; messageType == wire.TypeHeartbeat {
-				conn.Send(wire.Lazy, wire.AppendHeartbeatAck(nil))
+				conn.Send(wire.Lazy, wire.AppendKeepalive(nil))
 			}
 		}
 	}
@@ -137,7 +137,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 				return nil, context.DeadlineExceeded
 			}
 			client, server := net.Pipe()
-			servers.Go(func() { coordinator.serve(t.Context(), wire.NewConn(server)) })
+			servers.Go(func() { coordinator.serve(t.Context(), wire.NewConn(server, wire.ConnOptions{})) })
 			return client, nil
 		}
 		f.Uplink = New(Options{

@@ -1,11 +1,13 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
-	"net"
-	"sync"
+	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
@@ -16,28 +18,105 @@ const (
 	maxReconnectDelay = 500 * time.Millisecond
 	// unlistedReconnectDelay applies to a configured address that the connected coordinators do not list.
 	unlistedReconnectDelay = 3 * time.Second
-	// hedgeInterval is the period of further connection attempts while the first one has no answer.
-	hedgeInterval = 800 * time.Millisecond
+	// substituteDelay is how long the first attempts to reach a coordinator may take before another one is dialed too.
+	substituteDelay = 2 * time.Second
 )
 
-// peer is an address that the uplink keeps dialing.
+// peer is an address that the uplink may dial.
 type peer struct {
 	address    string
-	nodeName   string // The coordinator that was last known to have the address, or empty.
-	configured bool   // The address is in Options.Addresses, so it is never removed.
-	unlisted   bool   // No connected coordinator lists the address.
-	cancel     context.CancelFunc
+	nodeName   string             // The coordinator that was last known to have the address, or empty.
+	configured bool               // The address is in Options.Addresses, so it is never removed.
+	listed     bool               // A coordinator listed the address in the latest routing.
+	cancel     context.CancelFunc // Stops dialing and closes the connection. Nil while the address is not dialed.
+	startedAt  time.Time
 }
 
 func (u *Uplink) addPeerLocked(address string) *peer {
-	if existing := u.peers[address]; existing != nil {
-		return existing
+	if u.peers[address] == nil {
+		u.peers[address] = &peer{address: address}
 	}
-	ctx, cancel := context.WithCancel(u.ctx)
-	added := &peer{address: address, cancel: cancel}
-	u.peers[address] = added
-	u.goroutines.Go(func() { u.runPeer(ctx, added) })
-	return added
+	return u.peers[address]
+}
+
+// rankCoordinators returns the names of nodes in the order in which host prefers them. Rendezvous hashing spreads the
+// hosts evenly and moves few when a node is added. The first node of each zone precedes all others.
+func rankCoordinators(host string, nodes []wire.Coordinator) []string {
+	slices.SortFunc(nodes, func(a, b wire.Coordinator) int {
+		return cmp.Compare(xxhash.Sum64String(host+"\x00"+a.Name), xxhash.Sum64String(host+"\x00"+b.Name))
+	})
+	var zones, first, rest []string
+	for _, node := range slices.CompactFunc(nodes, func(a, b wire.Coordinator) bool { return a.Name == b.Name }) {
+		if slices.Contains(zones, node.Zone) {
+			rest = append(rest, node.Name)
+		} else {
+			zones, first = append(zones, node.Zone), append(first, node.Name)
+		}
+	}
+	return append(first, rest...)
+}
+
+// updatePeersLocked learns the nodes that any connected coordinator lists.
+func (u *Uplink) updatePeersLocked() {
+	var nodes []wire.Coordinator
+	for _, c := range u.listRoutedConnectionsLocked() {
+		nodes = append(nodes, c.routing.Coordinators...)
+	}
+	for _, p := range u.peers {
+		p.listed = false
+	}
+	for _, node := range nodes {
+		p := u.addPeerLocked(node.Address)
+		p.nodeName, p.listed = node.Name, true
+	}
+	u.ranking = rankCoordinators(u.hello.Name, nodes)
+}
+
+// selectNodesLocked returns the coordinators to stay connected to or to dial: the ranking, up to the point where it has
+// wire.AgentConnectionCount working nodes.
+func (u *Uplink) selectNodesLocked(now time.Time) (selected []string) {
+	var overdue []string
+	for _, p := range u.peers {
+		if p.cancel != nil && now.Sub(p.startedAt) >= substituteDelay {
+			overdue = append(overdue, p.nodeName)
+		}
+	}
+	var workingCount, startingCount int
+	for _, name := range u.ranking {
+		c := u.findConnectionLocked(name)
+		if workingCount == wire.AgentConnectionCount || c == nil && workingCount+startingCount >= wire.AgentConnectionCount {
+			continue
+		}
+		selected = append(selected, name)
+		if c != nil && 2*len(c.routing.Targets) > len(c.routing.Coordinators) {
+			workingCount++
+		} else if !slices.Contains(overdue, name) {
+			startingCount++
+		}
+	}
+	return selected
+}
+
+// updateDialingLocked starts and stops dialing. A configured address is also dialed while no coordinator is connected,
+// and while it is not known to belong to a member.
+func (u *Uplink) updateDialingLocked(now time.Time) {
+	selected, isConnected := u.selectNodesLocked(now), len(u.listRoutedConnectionsLocked()) > 0
+	for address, p := range u.peers {
+		isSeed := p.configured && (!isConnected || !slices.Contains(u.ranking, p.nodeName))
+		isDialed := isSeed || (p.listed || p.configured) && slices.Contains(selected, p.nodeName)
+		switch {
+		case isDialed && p.cancel == nil:
+			ctx, cancel := context.WithCancel(u.ctx)
+			p.cancel, p.startedAt = cancel, now
+			u.goroutines.Go(func() { u.runPeer(ctx, p) })
+		case !isDialed && p.cancel != nil:
+			p.cancel()
+			p.cancel = nil
+		}
+		if !p.listed && !p.configured {
+			delete(u.peers, address)
+		}
+	}
 }
 
 // runPeer reconnects with jittered exponential backoff until ctx ends. It logs the first failure of each outage.
@@ -46,12 +125,12 @@ func (u *Uplink) runPeer(ctx context.Context, p *peer) {
 		u.mutex.Lock()
 		isDuplicate := u.findConnectionLocked(p.nodeName) != nil
 		maxDelay := maxReconnectDelay
-		if p.unlisted && len(u.connections) > 0 {
+		if !p.listed && len(u.connections) > 0 {
 			maxDelay = unlistedReconnectDelay
 		}
 		u.mutex.Unlock()
 		if !isDuplicate {
-			socket, err := u.dialHedged(ctx, p.address)
+			socket, err := u.options.DialStream.DialHedged(ctx, p.address, wire.Path)
 			if err == nil {
 				connectedAt := time.Now()
 				if err = u.serveConnection(ctx, p, socket); time.Since(connectedAt) > maxReconnectDelay {
@@ -65,36 +144,4 @@ func (u *Uplink) runPeer(ctx context.Context, p *peer) {
 		wait.Sleep(ctx, delay/2+rand.N(delay))
 		delay = min(2*delay, maxDelay)
 	}
-}
-
-// dialHedged lets the first attempt run to its own timeout, which an overloaded coordinator needs. Meanwhile it makes
-// short attempts, so that the end of a partition is noticed without waiting for TCP's retransmission backoff.
-func (u *Uplink) dialHedged(ctx context.Context, address string) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	var (
-		hedge        sync.WaitGroup
-		hedgedSocket net.Conn
-	)
-	hedge.Go(func() {
-		wait.Sleep(ctx, hedgeInterval)
-		for ctx.Err() == nil {
-			attempt, cancelAttempt := context.WithTimeout(ctx, hedgeInterval)
-			if socket, err := u.options.DialStream(attempt, address, wire.Path); err == nil {
-				hedgedSocket = socket
-				cancel()
-			}
-			<-attempt.Done()
-			cancelAttempt()
-		}
-	})
-	socket, err := u.options.DialStream(ctx, address, wire.Path)
-	cancel()
-	hedge.Wait()
-	if hedgedSocket == nil {
-		return socket, err
-	}
-	if err == nil {
-		socket.Close()
-	}
-	return hedgedSocket, nil
 }

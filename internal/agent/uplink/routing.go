@@ -2,6 +2,8 @@ package uplink
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/wire"
@@ -9,11 +11,13 @@ import (
 
 const maxShardCount = 1 << 16
 
-// route names the leader of a shard. leader is nil if no connected node claims the shard.
+// route names the leader of a shard. It is zero if no coordinator with a session claims the shard.
 type route struct {
-	leader *connection
+	leader session
 	term   uint64
 }
+
+func (r route) hasLeader() bool { return r.leader.connection != nil }
 
 func (u *Uplink) getRouteLocked(id model.TraceID) route {
 	if len(u.routes) == 0 {
@@ -35,9 +39,11 @@ func (u *Uplink) validateRoutingLocked(routing *wire.Routing) error {
 	if routing.ShardCount < 1 || routing.ShardCount > maxShardCount {
 		return fmt.Errorf("shard_count is %d, expected 1 to %d", routing.ShardCount, maxShardCount)
 	}
-	for _, claim := range routing.Leading {
-		if claim.Shard < 0 || claim.Shard >= routing.ShardCount {
-			return fmt.Errorf("coordinator claims shard %d with shard_count=%d", claim.Shard, routing.ShardCount)
+	for _, target := range routing.Targets {
+		for _, claim := range target.Leading {
+			if claim.Shard < 0 || claim.Shard >= routing.ShardCount {
+				return fmt.Errorf("coordinator claims shard %d with shard_count=%d", claim.Shard, routing.ShardCount)
+			}
 		}
 	}
 	for _, c := range u.connections {
@@ -49,7 +55,7 @@ func (u *Uplink) validateRoutingLocked(routing *wire.Routing) error {
 	return nil
 }
 
-func (u *Uplink) applyRoutingLocked(sender *connection, routing *wire.Routing) error {
+func (u *Uplink) applyRoutingLocked(now time.Time, sender *connection, routing *wire.Routing) error {
 	if err := u.validateRoutingLocked(routing); err != nil {
 		return err
 	}
@@ -57,44 +63,33 @@ func (u *Uplink) applyRoutingLocked(sender *connection, routing *wire.Routing) e
 		duplicate.routing = nil
 		duplicate.cancel(errDuplicate)
 	}
+	if sender.routing == nil {
+		sender.roundTrip = now.Sub(sender.openedAt)
+	}
 	sender.routing, sender.peer.nodeName = routing, routing.Sender
 	u.buffer.SetIndexedAttributes(routing.IndexedAttributes)
-	u.routes = make([]route, routing.ShardCount)
-	u.updateRoutesLocked()
+	u.routes, u.refusedNames = make([]route, routing.ShardCount), make([]string, routing.ShardCount)
 	u.updatePeersLocked()
+	u.updateRoutesLocked(now, false)
 	return nil
 }
 
-func (u *Uplink) updateRoutesLocked() {
-	clear(u.routes)
-	for _, c := range u.connections {
-		if c.routing == nil {
-			continue
-		}
-		for _, claim := range c.routing.Leading {
-			if claim.Term >= u.routes[claim.Shard].term {
-				u.routes[claim.Shard] = route{leader: c, term: claim.Term}
-			}
+// updateRoutesLocked reacts to a change of the connections or of their routing. mayMove is that of updateSessionsLocked.
+func (u *Uplink) updateRoutesLocked(now time.Time, mayMove bool) {
+	u.updateSessionsLocked(now, mayMove || !now.Before(u.activeUntil))
+	u.updateDialingLocked(now)
+	u.retryTriggersLocked(now)
+}
+
+func (u *Uplink) addClaimsLocked(leader session, claims []wire.Leadership) {
+	for _, claim := range claims {
+		if claim.Term >= u.routes[claim.Shard].term {
+			u.routes[claim.Shard] = route{leader: leader, term: claim.Term}
 		}
 	}
 }
 
-// updatePeersLocked dials the nodes that any connected coordinator lists, and forgets other learned addresses.
-func (u *Uplink) updatePeersLocked() {
-	listed := map[*peer]bool{}
-	for _, c := range u.connections {
-		if c.routing == nil {
-			continue
-		}
-		for _, coordinator := range c.routing.Coordinators {
-			p := u.addPeerLocked(coordinator.Address)
-			p.nodeName, listed[p] = coordinator.Name, true
-		}
-	}
-	for address, p := range u.peers {
-		if p.unlisted = !listed[p]; p.unlisted && !p.configured {
-			p.cancel()
-			delete(u.peers, address)
-		}
-	}
+// listRoutedConnectionsLocked returns the connections on which a Routing has arrived.
+func (u *Uplink) listRoutedConnectionsLocked() []*connection {
+	return slices.DeleteFunc(slices.Clone(u.connections), func(c *connection) bool { return c.routing == nil })
 }

@@ -24,7 +24,7 @@ func (u *Uplink) GetStatus() Status {
 	defer u.mutex.Unlock()
 	status := Status{ConnectionCount: len(u.connections), ShardCount: len(u.routes), PendingTriggerCount: len(u.triggers.pending)}
 	for _, shardRoute := range u.routes {
-		if shardRoute.leader != nil {
+		if shardRoute.hasLeader() {
 			status.LedShardCount++
 		}
 	}

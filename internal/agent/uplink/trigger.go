@@ -29,7 +29,7 @@ type trigger struct {
 	request   model.TriggerRequest // With the requester's RequestID.
 	requester Requester
 	deadline  time.Time
-	sentTo    route // The attempt that awaits its result, if sentTo.leader is not nil.
+	sentTo    route // The attempt that awaits its result, if it has a leader.
 	uncertain bool  // An earlier attempt may have been recorded.
 	pinned    bool  // The trigger holds a provisional pin.
 }
@@ -72,9 +72,8 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 			u.answerTriggerLocked(&t, model.OutcomeOverloaded)
 		default:
 			table.countByName[request.Name]++
-			target := u.getRouteLocked(request.TraceID)
-			t.pinned = !target.isRefusing(request.Name) && u.buffer.PinProvisional(request.TraceID)
-			u.sendTriggerLocked(&t, target)
+			t.pinned = !u.expectsRefusalLocked(&request) && u.buffer.PinProvisional(request.TraceID)
+			u.sendTriggerLocked(&t, u.getRouteLocked(request.TraceID))
 		}
 	}
 }
@@ -98,9 +97,11 @@ func (outcomes outcomeChannel) SendResults(results []model.TriggerResult) {
 	outcomes <- results[0].Outcome
 }
 
-// isRefusing reports whether the leader will probably refuse a trigger with this name. Such a trigger is still
+// expectsRefusalLocked reports whether the leader will probably refuse request. Such a trigger is still
 // submitted, but is worth neither a provisional pin nor a frame of its own.
-func (r route) isRefusing(name string) bool { return r.leader != nil && r.leader.refusedName == name }
+func (u *Uplink) expectsRefusalLocked(request *model.TriggerRequest) bool {
+	return len(u.refusedNames) > 0 && u.refusedNames[request.TraceID.Shard(len(u.refusedNames))] == request.Name
+}
 
 // sendTriggerLocked adds the trigger to the table, and sends it if the shard has a leader.
 func (u *Uplink) sendTriggerLocked(t *trigger, target route) {
@@ -108,13 +109,13 @@ func (u *Uplink) sendTriggerLocked(t *trigger, target route) {
 	request := t.request
 	request.RequestID, t.sentTo = u.triggers.lastRequestID, target
 	u.triggers.pending[request.RequestID] = *t
-	if target.leader != nil {
+	if target.hasLeader() {
 		u.message = wire.AppendTriggerRequest(u.message[:0], &request)
 		lane := wire.Paced
-		if target.isRefusing(request.Name) {
+		if u.expectsRefusalLocked(&request) {
 			lane = wire.Lazy
 		}
-		target.leader.conn.Send(lane, u.message)
+		target.leader.send(lane, u.message)
 	}
 }
 
@@ -123,8 +124,8 @@ func (u *Uplink) handleResultLocked(result *model.TriggerResult) {
 	if !found {
 		return
 	}
-	if result.Outcome == model.OutcomeOverloaded && t.sentTo.leader != nil {
-		t.sentTo.leader.refusedName = t.request.Name
+	if result.Outcome == model.OutcomeOverloaded && t.sentTo.hasLeader() {
+		u.refusedNames[t.request.TraceID.Shard(len(u.refusedNames))] = t.request.Name
 	}
 	if result.Outcome != model.OutcomeNotLeader && result.Outcome != model.OutcomeUnknown {
 		u.finishTriggerLocked(result.RequestID, &t, result.Outcome)
@@ -140,9 +141,9 @@ func (u *Uplink) retryTriggersLocked(now time.Time) {
 	for requestID, t := range u.triggers.pending {
 		if !now.Before(t.deadline) {
 			u.finishTriggerLocked(requestID, &t, model.OutcomeUnknown)
-		} else if target := u.getRouteLocked(t.request.TraceID); target.leader != nil && target != t.sentTo {
+		} else if target := u.getRouteLocked(t.request.TraceID); target != t.sentTo {
 			delete(u.triggers.pending, requestID)
-			t.uncertain = t.uncertain || t.sentTo.leader != nil
+			t.uncertain = t.uncertain || t.sentTo.hasLeader()
 			u.sendTriggerLocked(&t, target)
 		}
 	}

@@ -1,7 +1,10 @@
-// Package uplink connects an agent to every coordinator node. It submits triggers, answers pins and broadcasts, and
-// sends heartbeats, updates and reminders.
+// Package uplink gives an agent a session with every coordinator node. It submits triggers, answers pins and
+// broadcasts, and sends heartbeats, updates and reminders.
 //
-// Answers return on the connection that asked. Everything else about a trace goes to the node that claims its shard
+// The agent dials few nodes (peer.go). In a large cluster all its sessions run through one of them, its gateway, and
+// the other connections stand by (session.go).
+//
+// Answers return on the session that asked. Everything else about a trace goes to the node that claims its shard
 // with the highest term. Any message may be lost: triggers are submitted again until their deadline, a leader repeats
 // its requests to a host that reconnects, and the buffer repeats reminders.
 //
@@ -14,7 +17,6 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"time"
 
@@ -35,8 +37,8 @@ const (
 	// maxUnansweredHeartbeats closes a silent connection. A count, unlike a timeout, does not expire while the agent
 	// itself is paused.
 	maxUnansweredHeartbeats = 3
-	// maxSkippedHeartbeats bounds the age of the status that a coordinator displays.
-	maxSkippedHeartbeats = 9
+	// An active agent returns to its preferred gateway after meanRebalanceHeartbeats on average, so that few move at once.
+	meanRebalanceHeartbeats = 60
 	// A timer that is minPause late shows that the process was paused. OTLP exports then wait in sockets and exporters,
 	// so for catchUpDuration the absence of a trace proves nothing, and broadcasts wait.
 	minPause        = time.Second
@@ -67,9 +69,8 @@ type Buffer interface {
 type Options struct {
 	Host model.HostInfo
 	// Addresses are the cluster addresses of some coordinators. The others are learned from them.
-	Addresses []string
-	// DialStream is transport.Network.DialStream.
-	DialStream func(ctx context.Context, address, path string) (net.Conn, error)
+	Addresses  []string
+	DialStream wire.Dialer
 	Buffer     Buffer
 	Logger     *slog.Logger
 	Registry   prometheus.Registerer
@@ -90,7 +91,10 @@ type Uplink struct {
 	hello            wire.Hello
 	peers            map[string]*peer // By address.
 	connections      []*connection
-	routes           []route // By shard. Empty until a coordinator has sent its Routing.
+	ranking          []string           // The result of rankCoordinators.
+	sessions         map[string]session // By coordinator name.
+	routes           []route            // By shard. Empty until a coordinator has sent its Routing.
+	refusedNames     []string           // By shard: the trigger name that it refused last, since the previous heartbeat.
 	triggers         triggerTable
 	message          []byte          // Scratch space for one message.
 	prefetchIDs      []model.TraceID // The traces of the current frame or trigger batch.
@@ -127,6 +131,7 @@ func (u *Uplink) Start() {
 	for _, address := range u.options.Addresses {
 		u.addPeerLocked(address).configured = true
 	}
+	u.updateDialingLocked(time.Now())
 	u.goroutines.Go(u.runTimer)
 }
 
@@ -215,14 +220,14 @@ func (u *Uplink) handleTick() {
 		u.nextHeartbeat = now.Add(wire.HeartbeatInterval)
 		u.startHeartbeatPeriodLocked()
 	}
-	if math.Abs(status.PinPressure-u.reportedPressure) >= pressureStep {
+	if isHeartbeatDue || math.Abs(status.PinPressure-u.reportedPressure) >= pressureStep {
 		u.reportedPressure = status.PinPressure
 		u.message = wire.AppendHeartbeat(u.message[:0], &status)
 		u.sendToAllLocked(u.message)
-	} else if isHeartbeatDue {
-		u.sendHeartbeatsLocked(&status)
 	}
-	if isHeartbeatDue || u.triggers.needsRetry {
+	if isHeartbeatDue {
+		u.updateRoutesLocked(now, rand.N(meanRebalanceHeartbeats) == 0)
+	} else if u.triggers.needsRetry {
 		u.retryTriggersLocked(now)
 	}
 	if status.PinCount > 0 || len(u.triggers.pending) > 0 {
@@ -241,20 +246,6 @@ func (u *Uplink) announceServicesLocked() {
 	}
 }
 
-// sendHeartbeatsLocked skips a connection on which a request and its answer have just shown that both ends are alive.
-func (u *Uplink) sendHeartbeatsLocked(status *model.HostStatus) {
-	u.message = wire.AppendHeartbeat(u.message[:0], status)
-	for _, c := range u.connections {
-		if c.hasAnswered.Swap(false) && c.skippedHeartbeats < maxSkippedHeartbeats {
-			c.skippedHeartbeats++
-			c.unansweredHeartbeats = 0
-			continue
-		}
-		c.skippedHeartbeats = 0
-		c.conn.Send(wire.Immediate, u.message)
-	}
-}
-
 func (u *Uplink) sendToAllLocked(message []byte) {
 	for _, c := range u.connections {
 		c.conn.Send(wire.Immediate, message)
@@ -262,8 +253,8 @@ func (u *Uplink) sendToAllLocked(message []byte) {
 }
 
 func (u *Uplink) startHeartbeatPeriodLocked() {
+	clear(u.refusedNames)
 	for _, c := range u.connections {
-		c.refusedName = ""
 		if c.unansweredHeartbeats++; c.unansweredHeartbeats > maxUnansweredHeartbeats {
 			c.cancel(errSilent)
 		}
@@ -274,15 +265,15 @@ func (u *Uplink) startHeartbeatPeriodLocked() {
 // then fetches.
 func (u *Uplink) sendUpdateLocked(report *model.Report) {
 	leader := u.getRouteLocked(report.TraceID).leader
-	if leader == nil {
+	if leader.connection == nil {
 		return
 	}
 	update := *report
-	if len(update.Data) > 0 && leader.conn.GetQueuedBytes() > u.getBacklogLimitLocked() {
+	if len(update.Data) > 0 && leader.connection.conn.GetQueuedBytes() > u.getBacklogLimitLocked() {
 		update.Data = nil
 	}
 	u.message = wire.AppendReport(u.message[:0], &update)
-	leader.conn.Send(wire.Paced, u.message)
+	leader.send(wire.Paced, u.message)
 	u.message = resetScratch(u.message)
 	u.metrics.updates.Inc()
 }

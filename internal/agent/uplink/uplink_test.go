@@ -154,7 +154,7 @@ func TestStalledCoordinatorBoundsQueuedBytes(t *testing.T) {
 		f.a.send(frame)
 		time.Sleep(time.Second)
 		f.accessBuffer(func(buffer *fakeBuffer) {
-			if queuedBytes := f.routes[0].leader.conn.GetQueuedBytes(); queuedBytes > totalBacklogBytes || buffer.status.PinCount < requestCount/2 {
+			if queuedBytes := f.routes[0].leader.connection.conn.GetQueuedBytes(); queuedBytes > totalBacklogBytes || buffer.status.PinCount < requestCount/2 {
 				t.Errorf("%d bytes are queued and %d pins are made", queuedBytes, buffer.status.PinCount)
 			}
 		})
@@ -173,27 +173,13 @@ func TestInvalidMessageClosesOnlyItsConnection(t *testing.T) {
 		for _, message := range [][]byte{
 			{byte(wire.TypePinRequest), 1, 0, 0, 0, 0},
 			wire.AppendRouting(nil, &wire.Routing{ClusterID: "other", ShardCount: 1}),
-			wire.AppendRouting(nil, &wire.Routing{ClusterID: "cluster", ShardCount: 1, Leading: []wire.Leadership{{Shard: 1}}}),
+			wire.AppendRouting(nil, &wire.Routing{ClusterID: "cluster", ShardCount: 1, Targets: []wire.Target{{Leading: []wire.Leadership{{Shard: 1}}}}}),
 		} {
 			f.b.send(message)
 			receiveMessage(t, f.b, wire.TypeHello, wire.DecodeHello)
 		}
 		if err := f.CheckReady(); err != nil || len(f.a.inbox[wire.TypeHello]) != 1 {
 			t.Errorf("the connection to the leader was disturbed: %v", err)
-		}
-	})
-}
-
-func TestAnswersReplaceMostHeartbeats(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		busyBefore, idleBefore := len(f.a.inbox[wire.TypeHeartbeat]), len(f.b.inbox[wire.TypeHeartbeat])
-		for range 60 {
-			f.a.send(wire.AppendPinRequest(nil, &model.PinRequest{TraceID: model.TraceID{7}}))
-			time.Sleep(wire.HeartbeatInterval / 2)
-		}
-		busy, idle := len(f.a.inbox[wire.TypeHeartbeat])-busyBefore, len(f.b.inbox[wire.TypeHeartbeat])-idleBefore
-		if busy < 2 || busy > 4 || idle < 29 {
-			t.Errorf("expected about 3 heartbeats on the busy connection and 30 on the idle one, actual %d and %d", busy, idle)
 		}
 	})
 }

@@ -90,12 +90,11 @@ func (c *Collector) Stop() {
 	c.intake.close()
 }
 
-// HandleMessages handles an agent's trigger requests, reports and broadcast replies.
-func (c *Collector) HandleMessages(sender hub.Sender, messages []hub.Message) error {
-	if c.inbox.addMessages(sender, messages) == len(messages) {
-		return nil
+// HandleMessages handles agents' trigger requests, reports and broadcast replies.
+func (c *Collector) HandleMessages(messages []hub.Message) {
+	if c.inbox.addMessages(messages) < len(messages) {
+		c.intake.submitRequests(messages)
 	}
-	return c.intake.submitRequests(sender, messages)
 }
 
 // SubmitTrigger handles a trigger that the coordinator named receiver got from a client.
@@ -126,17 +125,9 @@ func (c *Collector) GetLoad() (load float64) {
 }
 
 // RedirectTriggers answers the trigger requests among messages on a node that does not lead their shard.
-func RedirectTriggers(sender hub.Sender, messages []hub.Message) error {
+func RedirectTriggers(messages []hub.Message) {
 	var request model.TriggerRequest
-	var results []byte
-	for _, message := range messages {
-		if message.Type == wire.TypeTriggerRequest {
-			if err := wire.DecodeTriggerRequest(message.Body, &request); err != nil {
-				return err
-			}
-			results = wire.AppendTriggerResult(results, &model.TriggerResult{RequestID: request.RequestID, Outcome: model.OutcomeNotLeader})
-		}
+	for session := range decodeTriggerRequests(messages, &request) {
+		waiter{session: session, requestID: request.RequestID}.sendOutcome(wire.Paced, model.OutcomeNotLeader)
 	}
-	sender.Conn.Send(wire.Paced, results)
-	return nil
 }

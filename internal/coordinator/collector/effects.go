@@ -39,9 +39,7 @@ func (l *eventLoop) SendRelease(key model.HostKey, release *model.Release) {
 // charged to admission.
 func (l *eventLoop) SendBroadcast(message *model.Broadcast) {
 	l.message = wire.AppendBroadcast(l.message[:0], message)
-	for _, host := range l.fleet.hosts {
-		host.agent.Send(wire.Paced, l.message)
-	}
+	l.options.Hub.Broadcast(l.message)
 	byteCount := float64(len(l.message) * len(l.fleet.hosts))
 	cost := time.Duration(byteCount / float64(l.options.BroadcastBytesPerSecond) * float64(time.Second))
 	l.broadcastPaidAt = max(l.broadcastPaidAt, l.now) + cost

@@ -10,9 +10,9 @@ import (
 
 // fleetHost pairs a host of the hub with the engine's copy of its state.
 type fleetHost struct {
-	view       traversal.Host
-	agent      *hub.Host
-	frameCount uint64
+	view         traversal.Host
+	agent        *hub.Host
+	messageCount uint64
 }
 
 // fleet is the event loop's copy of the hub's hosts, so that the engine reads them without locks.
@@ -45,8 +45,8 @@ func (f *fleet) refresh(now time.Duration) {
 		if status := host.agent.GetStatus(); status.Wrapped {
 			host.view.SpanHistory = status.SpanHistory
 		}
-		if frameCount := host.agent.CountFrames(); frameCount != host.frameCount {
-			host.frameCount, host.view.LastHeard = frameCount, now
+		if messageCount := host.agent.CountMessages(); messageCount != host.messageCount {
+			host.messageCount, host.view.LastHeard = messageCount, now
 		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 
 // event is a message from an agent, or an action to run on the event loop.
 type event struct {
-	sender  hub.Sender
 	message hub.Message
 	action  func(*eventLoop)
 }
@@ -23,11 +22,11 @@ type inbox struct {
 }
 
 // addMessages queues all messages except trigger requests, and returns their count.
-func (q *inbox) addMessages(sender hub.Sender, messages []hub.Message) (count int) {
+func (q *inbox) addMessages(messages []hub.Message) (count int) {
 	q.mutex.Lock()
 	for _, message := range messages {
 		if message.Type != wire.TypeTriggerRequest {
-			q.events = append(q.events, event{sender: sender, message: message})
+			q.events = append(q.events, event{message: message})
 			count++
 		}
 	}

@@ -2,6 +2,8 @@ package collector
 
 import (
 	"context"
+	"fmt"
+	"iter"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -21,11 +23,36 @@ const (
 	maxTriggersPerProposal = 8192
 )
 
-// waiter is the recipient of a trigger's outcome: an agent's connection, a channel, or nobody.
+// waiter is the recipient of a trigger's outcome: an agent's session, a channel, or nobody.
 type waiter struct {
-	conn      *wire.Conn
+	session   *hub.Session
 	requestID uint64
 	outcome   chan<- model.Outcome
+}
+
+func (w waiter) sendOutcome(lane wire.Lane, outcome model.Outcome) {
+	if w.outcome != nil {
+		w.outcome <- outcome
+	} else if w.session != nil {
+		var buffer [32]byte
+		w.session.Send(lane, wire.AppendTriggerResult(buffer[:0], &model.TriggerResult{RequestID: w.requestID, Outcome: outcome}))
+	}
+}
+
+// decodeTriggerRequests decodes each trigger request among messages into request, and yields its session.
+func decodeTriggerRequests(messages []hub.Message, request *model.TriggerRequest) iter.Seq[*hub.Session] {
+	return func(yield func(*hub.Session) bool) {
+		for _, message := range messages {
+			if message.Type != wire.TypeTriggerRequest {
+				continue
+			}
+			if err := wire.DecodeTriggerRequest(message.Body, request); err != nil {
+				message.Session.Fail(fmt.Errorf("decode trigger request: %w", err))
+			} else if !yield(message.Session) {
+				return
+			}
+		}
+	}
 }
 
 // triggerBatch is one log entry. waiters is parallel to submissions.
@@ -48,33 +75,22 @@ type intake struct {
 	// submittedCount counts the triggers that were ever added to a batch.
 	submittedCount int
 	request        model.TriggerRequest
-	refusals       []byte
 }
 
 // submitRequests handles the trigger requests among messages.
-func (in *intake) submitRequests(sender hub.Sender, messages []hub.Message) error {
+func (in *intake) submitRequests(messages []hub.Message) {
 	now := time.Now()
-	pressure := sender.Host.GetStatus().PinPressure
-	trigger := model.Trigger{Host: sender.Host.Name, AcceptedAtUnixMicro: now.UnixMicro()}
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
-	in.refusals = in.refusals[:0]
-	for _, message := range messages {
-		if message.Type != wire.TypeTriggerRequest {
+	for session := range decodeTriggerRequests(messages, &in.request) {
+		recipient := waiter{session: session, requestID: in.request.RequestID}
+		if outcome := in.admitLocked(now, &in.request, session.Host.GetStatus().PinPressure); outcome != model.OutcomeAccepted {
+			recipient.sendOutcome(wire.Lazy, outcome) // An overloaded node spends no write on refusals alone.
 			continue
 		}
-		if err := wire.DecodeTriggerRequest(message.Body, &in.request); err != nil {
-			return err
-		}
-		trigger.Name = in.request.Name
-		if outcome := in.admitLocked(now, &in.request, pressure); outcome != model.OutcomeAccepted {
-			in.refusals = wire.AppendTriggerResult(in.refusals, &model.TriggerResult{RequestID: in.request.RequestID, Outcome: outcome})
-			continue
-		}
-		in.appendLocked(in.request.TraceID, trigger, waiter{conn: sender.Conn, requestID: in.request.RequestID})
+		trigger := model.Trigger{Name: in.request.Name, Host: session.Host.Name, AcceptedAtUnixMicro: now.UnixMicro()}
+		in.appendLocked(in.request.TraceID, trigger, recipient)
 	}
-	sender.Conn.Send(wire.Lazy, in.refusals) // An overloaded node spends no write on refusals alone.
-	return nil
 }
 
 // submit handles a trigger that the coordinator named receiver got over HTTP.
@@ -166,19 +182,8 @@ func (in *intake) acceptOldestBatch() []shard.Submission {
 }
 
 func (b *triggerBatch) sendOutcome(outcome model.Outcome) {
-	var results []byte
-	for i, recipient := range b.waiters {
-		if recipient.outcome != nil {
-			recipient.outcome <- outcome
-		}
-		if recipient.conn == nil {
-			continue
-		}
-		results = wire.AppendTriggerResult(results, &model.TriggerResult{RequestID: recipient.requestID, Outcome: outcome})
-		if i+1 == len(b.waiters) || b.waiters[i+1].conn != recipient.conn {
-			recipient.conn.Send(wire.Paced, results)
-			results = results[:0]
-		}
+	for _, recipient := range b.waiters {
+		recipient.sendOutcome(wire.Paced, outcome)
 	}
 }
 

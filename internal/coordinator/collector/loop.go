@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"fmt"
 	"strconv"
 	"sync"
 	"time"
@@ -152,7 +153,7 @@ func (l *eventLoop) prefetchEvents(events []event) {
 		case i >= batchLength:
 			prefetch.LoadSlice(message.Body[:min(len(message.Body), reportHeaderBytes)])
 		case message.Type == wire.TypeReport && len(message.Body) >= len(model.TraceID{}):
-			accesses = append(accesses, traversal.Access{TraceID: model.TraceID(message.Body), Host: events[i].sender.Host.Key})
+			accesses = append(accesses, traversal.Access{TraceID: model.TraceID(message.Body), Host: message.Session.Host.Key})
 		}
 	}
 	l.engine.PrefetchTraces(accesses)
@@ -164,7 +165,7 @@ func (l *eventLoop) handleEvent(event *event) {
 		return
 	}
 	var err error
-	sender := &event.sender
+	sender := event.message.Session
 	if event.message.Type == wire.TypeReport {
 		if err = wire.DecodeReport(event.message.Body, &l.report); err == nil {
 			l.engine.HandleReport(l.now, sender.Host.Key, sender.Incarnation, &l.report)
@@ -173,8 +174,7 @@ func (l *eventLoop) handleEvent(event *event) {
 		l.engine.HandleBroadcastReply(l.now, sender.Host.Key, sender.Incarnation, &l.reply)
 	}
 	if err != nil {
-		l.options.Logger.Warn("agent sent an invalid message", "host", sender.Host.Name, "type", event.message.Type, "error", err)
-		sender.Conn.Abort()
+		sender.Fail(fmt.Errorf("decode message of type %d: %w", event.message.Type, err))
 	}
 }
 

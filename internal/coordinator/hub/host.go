@@ -9,15 +9,15 @@ import (
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
-// Host is a registered or connected agent. It outlives its connections, and all its methods are thread-safe.
+// Host is a registered or connected agent. It outlives its sessions, and all its methods are thread-safe.
 type Host struct {
 	Key  model.HostKey
 	Name string
 
-	conn         atomic.Pointer[wire.Conn]
+	session      atomic.Pointer[Session]
 	info         atomic.Pointer[model.HostInfo]
 	status       atomic.Pointer[model.HostStatus]
-	frameCount   atomic.Uint64
+	messageCount atomic.Uint64
 	reincarnated atomic.Bool
 }
 
@@ -47,13 +47,13 @@ func (h *Host) IsReincarnated() bool { return h.reincarnated.Load() }
 
 // Send queues messages for the agent, or discards them if it is not connected.
 func (h *Host) Send(lane wire.Lane, messages []byte) {
-	if conn := h.conn.Load(); conn != nil {
-		conn.Send(lane, messages)
+	if session := h.session.Load(); session != nil {
+		session.Send(lane, messages)
 	}
 }
 
-// IsConnected reports whether the agent has a connection to this node.
-func (h *Host) IsConnected() bool { return h.conn.Load() != nil }
+// IsConnected reports whether the agent has a session with this node.
+func (h *Host) IsConnected() bool { return h.session.Load() != nil }
 
 // GetInfo returns the agent's last announcement, or its registry entry if it is not connected.
 func (h *Host) GetInfo() *model.HostInfo { return h.info.Load() }
@@ -61,5 +61,5 @@ func (h *Host) GetInfo() *model.HostInfo { return h.info.Load() }
 // GetStatus returns the agent's last heartbeat.
 func (h *Host) GetStatus() *model.HostStatus { return h.status.Load() }
 
-// CountFrames returns the number of frames received from the agent. A change shows that it is alive.
-func (h *Host) CountFrames() uint64 { return h.frameCount.Load() }
+// CountMessages returns the number of messages received from the agent. A change shows that it is alive.
+func (h *Host) CountMessages() uint64 { return h.messageCount.Load() }

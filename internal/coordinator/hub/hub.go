@@ -1,5 +1,10 @@
-// Package hub holds a coordinator node's agent connections and its view of the fleet: the hosts of the replicated
+// Package hub holds a coordinator node's sessions with agents and its view of the fleet: the hosts of the replicated
 // registry together with those that are connected. It splits incoming frames by shard and interprets nothing else.
+//
+// In a cluster of more than wire.AgentConnectionCount nodes, each node is also the gateway of the agents that dial it.
+// It keeps a link to every peer and copies envelopes between agent connections and links. The messages of all leaders
+// for one agent then share a frame, and so do those of all the gateway's agents for one leader (journal/gateways.md).
+// Only an agent opens a session. A session ends with the connection or link that carries it, and is never resumed.
 package hub
 
 import (
@@ -9,39 +14,49 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
-// silenceTimeout is the period of the check that closes connections with no frame since the previous check.
-const silenceTimeout = 30 * time.Second
-
 // Hub is thread-safe.
 type Hub struct {
 	handler Handler
+	dial    wire.Dialer
 	logger  *slog.Logger
 
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	fleetVersion atomic.Uint64
-	shardCount   atomic.Int64
+	fleetVersion   atomic.Uint64
+	linksChanged   wait.Signal
+	forwardedCount atomic.Int64 // Envelopes for agents that may each cost a frame, since monitorLinks last read it.
+	isBusy         atomic.Bool
 
 	mutex      sync.RWMutex
 	hosts      map[model.HostKey]*Host
 	registered map[model.HostKey]bool
-	routing    []byte // An encoded Routing message, or nil before the cluster is initialized.
+	routing    *wire.Routing // With this node as the only target. Nil before the cluster is initialized.
+	published  encodedRouting
+	streams    map[*stream]bool
+	dialers    map[wire.Coordinator]context.CancelFunc
+	links      map[wire.ChannelID]*link
+	lastLinkID wire.ChannelID
 }
 
-// New returns a Hub that refuses agents until SetRouting is called.
-func New(handler Handler, logger *slog.Logger) *Hub {
-	hub := &Hub{handler: handler, logger: logger, hosts: map[model.HostKey]*Host{}}
+// New returns a Hub that refuses connections until SetRouting is called.
+func New(handler Handler, dial wire.Dialer, logger *slog.Logger) *Hub {
+	hub := &Hub{
+		handler: handler, dial: dial, logger: logger, linksChanged: wait.NewSignal(),
+		hosts: map[model.HostKey]*Host{}, streams: map[*stream]bool{},
+		dialers: map[wire.Coordinator]context.CancelFunc{}, links: map[wire.ChannelID]*link{},
+	}
 	hub.ctx, hub.cancel = context.WithCancel(context.Background())
-	hub.goroutines.Go(hub.closeSilentConnections)
+	hub.goroutines.Go(hub.closeSilentStreams)
+	hub.goroutines.Go(hub.publishLinkChanges)
+	hub.goroutines.Go(hub.monitorLinks)
 	return hub
 }
 
@@ -53,18 +68,14 @@ func (h *Hub) Close() {
 	h.goroutines.Wait()
 }
 
-// SetRouting sends routing to every agent, now and when it connects, unless it is unchanged.
-func (h *Hub) SetRouting(routing *wire.Routing) {
-	message := wire.AppendRouting(nil, routing)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if slices.Equal(message, h.routing) {
-		return
-	}
-	h.routing = message
-	h.shardCount.Store(int64(routing.ShardCount))
-	for _, host := range h.hosts {
-		host.Send(wire.Immediate, message)
+// Broadcast sends an encoded broadcast to every agent that has a session. Each gateway gets one copy.
+func (h *Hub) Broadcast(message []byte) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	for stream := range h.streams {
+		if stream.receivesBroadcasts.Load() {
+			stream.conn.Send(wire.Paced, message)
+		}
 	}
 }
 
@@ -107,20 +118,4 @@ func (h *Hub) ListHosts() []*Host {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	return slices.AppendSeq(make([]*Host, 0, len(h.hosts)), maps.Values(h.hosts))
-}
-
-func (h *Hub) closeSilentConnections() {
-	var previousCounts map[*wire.Conn]uint64
-	for wait.Sleep(h.ctx, silenceTimeout) {
-		counts := map[*wire.Conn]uint64{}
-		for _, host := range h.ListHosts() {
-			if conn := host.conn.Load(); conn != nil {
-				counts[conn] = host.CountFrames()
-				if previous, found := previousCounts[conn]; found && previous == counts[conn] {
-					conn.Abort()
-				}
-			}
-		}
-		previousCounts = counts
-	}
 }

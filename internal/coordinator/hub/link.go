@@ -1,0 +1,136 @@
+package hub
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+
+	"github.com/dalmora-pay/retrace/internal/pacing"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+const (
+	// maxLinkQueueBytes exceeds the span data that the shards of one leader request from one gateway's agents.
+	maxLinkQueueBytes = 1 << 30
+	// Above congestedLinkBytes of queue, envelopes over maxControlBytes hold span data and yield to the others.
+	congestedLinkBytes = 4 << 20
+	maxControlBytes    = 1 << 10
+)
+
+// link is this node's connection, as a gateway, to another coordinator.
+type link struct {
+	hub  *Hub
+	conn *wire.Conn
+	id   wire.ChannelID // The channel of this link on every agent's connection.
+
+	// Guarded by Hub.mutex.
+	target          wire.Target // Its name is empty until the peer's first Routing.
+	frameCount      uint64
+	silentTickCount int
+
+	agentsMutex   sync.Mutex
+	agents        map[wire.ChannelID]*wire.Conn // By the channel of the agent's session on this link.
+	lastChannelID wire.ChannelID
+}
+
+// tunnel is one agent's session on a link.
+type tunnel struct {
+	link    *link
+	channel wire.Channel
+}
+
+// newLinkConn returns either end of a link.
+func (h *Hub) newLinkConn(socket net.Conn) *wire.Conn {
+	conn := wire.NewConn(socket, wire.ConnOptions{BatchPeriod: pacing.Period / 2, MaxQueuedBytes: maxLinkQueueBytes, IsNodeBusy: &h.isBusy})
+	conn.SetPhase(rand.N(pacing.Period))
+	return conn
+}
+
+// openTunnel opens a session for an agent. greeting starts with its hello.
+func (l *link) openTunnel(agent *wire.Conn, greeting []byte) tunnel {
+	l.agentsMutex.Lock()
+	defer l.agentsMutex.Unlock()
+	l.lastChannelID++
+	l.agents[l.lastChannelID] = agent
+	opened := tunnel{l, wire.Channel{Conn: l.conn, ID: l.lastChannelID}}
+	opened.channel.Send(wire.Paced, greeting)
+	return opened
+}
+
+func (t tunnel) send(lane wire.Lane, messages []byte) {
+	if len(messages) > maxControlBytes && wire.Type(messages[0]) == wire.TypeReport && t.link.conn.GetQueuedBytes() > congestedLinkBytes {
+		lane = wire.Bulk
+	}
+	t.channel.Send(lane, messages)
+}
+
+// close lets a new session of the agent arrive first, so that a change of gateway does not look like an outage.
+func (t tunnel) close() {
+	t.link.agentsMutex.Lock()
+	defer t.link.agentsMutex.Unlock()
+	delete(t.link.agents, t.channel.ID)
+	t.channel.Send(wire.Lazy, wire.AppendClose(nil))
+}
+
+// readFrames forwards the peer's messages to agents until the link fails.
+func (l *link) readFrames() (err error) {
+	var frame []byte
+	for err == nil {
+		var routing *wire.Routing
+		if frame, err = l.conn.ReadFrame(frame); err == nil {
+			routing, err = l.forwardFrame(frame)
+		}
+		if routing != nil && err == nil {
+			err = l.applyRouting(routing)
+		}
+	}
+	return err
+}
+
+// forwardFrame returns the last Routing in frame, if any.
+func (l *link) forwardFrame(frame []byte) (routing *wire.Routing, err error) {
+	l.agentsMutex.Lock()
+	defer l.agentsMutex.Unlock()
+	var pacedCount int64
+	for messageType, body := range wire.Messages(frame) {
+		switch messageType {
+		case wire.TypeEnvelope:
+			var envelope wire.Envelope
+			err = wire.DecodeEnvelope(body, &envelope)
+			if agent := l.agents[envelope.Channel]; agent != nil && err == nil {
+				wire.Channel{Conn: agent, ID: l.id}.Send(envelope.Lane, envelope.Messages)
+			}
+			if envelope.Lane == wire.Paced {
+				pacedCount++
+			}
+		case wire.TypeBroadcast:
+			message := wire.AppendMessage(nil, wire.Message{Type: messageType, Body: body})
+			for _, agent := range l.agents {
+				wire.Channel{Conn: agent, ID: l.id}.Send(wire.Batched, message) // All shards broadcast at about the same time.
+			}
+		case wire.TypeRouting:
+			routing = new(wire.Routing)
+			err = wire.DecodeRouting(body, routing)
+		case wire.TypeKeepalive:
+		default:
+			err = errUnexpectedMessage
+		}
+		if err != nil {
+			return nil, fmt.Errorf("message of type %d: %w", messageType, err)
+		}
+	}
+	l.hub.forwardedCount.Add(pacedCount)
+	return routing, nil
+}
+
+func (l *link) applyRouting(routing *wire.Routing) error {
+	l.hub.mutex.Lock()
+	defer l.hub.mutex.Unlock()
+	if routing.ClusterID != l.hub.routing.ClusterID || len(routing.Targets) != 1 {
+		return fmt.Errorf("routing has cluster %s and %d targets, expected %s and 1", routing.ClusterID, len(routing.Targets), l.hub.routing.ClusterID)
+	}
+	l.target = wire.Target{Name: routing.Sender, Channel: l.id, Leading: routing.Targets[0].Leading}
+	l.hub.linksChanged.Notify()
+	return nil
+}

@@ -1,0 +1,77 @@
+package hub
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+// routingInterval is the time over which changes of links coalesce into one Routing message.
+const routingInterval = 10 * time.Millisecond
+
+// SetRouting sets what the node tells agents and gateways, and the peers to which it keeps links. The only target of
+// routing is the node itself. The caller must not modify routing afterwards.
+func (h *Hub) SetRouting(routing *wire.Routing) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.routing = routing
+	h.updateDialersLocked()
+	h.publishRoutingLocked()
+}
+
+// encodedRouting holds the latest Routing messages.
+type encodedRouting struct{ forAgents, forGateways []byte }
+
+func (r encodedRouting) getMessage(s *stream) []byte {
+	if s.isLink {
+		return r.forGateways
+	}
+	return r.forAgents
+}
+
+// sendFirstRouting answers the first frame of a stream at once, so the agent can measure the round trip.
+func (h *Hub) sendFirstRouting(s *stream) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	s.hasRouting = true
+	s.conn.Send(wire.Immediate, h.published.getMessage(s))
+}
+
+// publishLinkChanges runs until the hub is closed.
+func (h *Hub) publishLinkChanges() {
+	for wait.ForChannel(h.ctx, h.linksChanged) {
+		h.mutex.Lock()
+		h.publishRoutingLocked()
+		h.mutex.Unlock()
+		wait.Sleep(h.ctx, routingInterval)
+	}
+}
+
+// publishRoutingLocked sends a Routing on each stream for which it has changed.
+func (h *Hub) publishRoutingLocked() {
+	previous := h.published
+	h.published = encodedRouting{wire.AppendRouting(nil, h.buildAgentRoutingLocked()), wire.AppendRouting(nil, h.routing)}
+	if bytes.Equal(h.published.forAgents, previous.forAgents) {
+		return
+	}
+	for s := range h.streams {
+		if message := h.published.getMessage(s); s.hasRouting && !bytes.Equal(message, previous.getMessage(s)) {
+			s.conn.Send(wire.Immediate, message)
+		}
+	}
+}
+
+func (h *Hub) buildAgentRoutingLocked() *wire.Routing {
+	routing := *h.routing
+	routing.Targets = slices.Clone(routing.Targets)
+	for _, id := range slices.Sorted(maps.Keys(h.links)) {
+		if target := h.links[id].target; target.Name != "" {
+			routing.Targets = append(routing.Targets, target)
+		}
+	}
+	return &routing
+}

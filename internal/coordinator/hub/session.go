@@ -1,0 +1,173 @@
+package hub
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+const (
+	maxHostNameBytes = 255
+	maxHelloBytes    = 256 << 10
+)
+
+var (
+	errHelloExpected     = errors.New("the first message must be a hello")
+	errUnexpectedMessage = errors.New("unknown or truncated message")
+)
+
+// Message is a message for a shard. Body aliases a frame that is never reused.
+type Message struct {
+	wire.Message
+	Session *Session
+}
+
+// Handler receives events on the goroutine of each connection. Its methods must not block.
+type Handler interface {
+	// HandleHello is called for each announcement. connected is true for the first of a session.
+	HandleHello(host *Host, connected bool)
+	// HandleShardMessages gets one frame's trigger requests, reports and broadcast replies for one shard.
+	// The slice is reused after the call.
+	HandleShardMessages(shard int, messages []Message)
+}
+
+// Session is the exchange between one agent and this node, on the agent's own connection or on a gateway's link. It
+// loses messages only when it ends. A host's newest session ends the previous one, so a path that was slow or cut off
+// delivers nothing stale.
+type Session struct {
+	wire.Channel
+	// Host and Incarnation are set by the first hello.
+	Host        *Host
+	Incarnation uint64
+
+	hub *Hub
+}
+
+// Fail ends a session on which an invalid message arrived.
+func (s *Session) Fail(err error) {
+	s.hub.logger.Warn("agent sent an invalid message", "host", s.Host.Name, "error", err)
+	s.abort()
+}
+
+// abort ends the session and tells the agent, which reconnects unless it has already left the session.
+func (s *Session) abort() {
+	s.close()
+	s.Send(wire.Paced, wire.AppendClose(nil))
+}
+
+// close ends a session that the agent's side has already ended.
+func (s *Session) close() { s.Host.session.CompareAndSwap(s, nil) }
+
+func (s *Session) isOpen() bool { return s.Host.session.Load() == s }
+
+func decodeHello(message wire.Message) (*wire.Hello, error) {
+	if message.Type != wire.TypeHello {
+		return nil, errHelloExpected
+	}
+	if len(message.Body) > maxHelloBytes {
+		return nil, fmt.Errorf("hello of %d bytes exceeds the limit of %d", len(message.Body), maxHelloBytes)
+	}
+	hello := new(wire.Hello)
+	if err := wire.DecodeHello(message.Body, hello); err != nil {
+		return nil, err
+	}
+	if hello.Name == "" || len(hello.Name) > maxHostNameBytes {
+		return nil, fmt.Errorf("host name has %d bytes, expected 1 to %d", len(hello.Name), maxHostNameBytes)
+	}
+	return hello, nil
+}
+
+// openSession makes channel the host's session, in place of any older one.
+func (h *Hub) openSession(channel wire.Channel, hello *wire.Hello) *Session {
+	h.mutex.Lock()
+	session := &Session{Channel: channel, Host: h.recordHelloLocked(hello), Incarnation: hello.Incarnation, hub: h}
+	previous := session.Host.session.Swap(session)
+	h.mutex.Unlock()
+	if previous != nil {
+		previous.abort()
+		if previous.Incarnation != session.Incarnation {
+			h.logger.Warn("an agent with another buffer replaced a connected one: if this repeats, --host is not unique", "host", hello.Name)
+		}
+	}
+	h.handler.HandleHello(session.Host, true)
+	return session
+}
+
+func (h *Hub) recordHelloLocked(hello *wire.Hello) *Host {
+	host := h.getOrAddHostLocked(hello.Name)
+	host.mergeInfo(hello.HostInfo, true)
+	h.fleetVersion.Add(1)
+	return host
+}
+
+// receiveMessage applies an announcement or a heartbeat, and adds any other message to batch.
+func (s *Session) receiveMessage(message wire.Message, batch *shardBatch) {
+	if !s.isOpen() {
+		return
+	}
+	s.Host.messageCount.Add(1)
+	var err error
+	switch message.Type {
+	case wire.TypeTriggerRequest, wire.TypeReport:
+		err = batch.addMessage(wire.PeekTraceID(message.Body).Shard(len(batch.byShard)), Message{message, s})
+	case wire.TypeBroadcastReply:
+		err = batch.addMessage(wire.PeekShard(message.Body), Message{message, s})
+	case wire.TypeHeartbeat:
+		status := new(model.HostStatus)
+		if err = wire.DecodeHeartbeat(message.Body, status); err == nil {
+			s.Host.status.Store(status)
+		}
+	case wire.TypeHello:
+		err = s.receiveLaterHello(message)
+	default:
+		err = errUnexpectedMessage
+	}
+	if err != nil {
+		s.Fail(fmt.Errorf("message of type %d: %w", message.Type, err))
+	}
+}
+
+func (s *Session) receiveLaterHello(message wire.Message) error {
+	hello, err := decodeHello(message)
+	if err != nil {
+		return err
+	}
+	if hello.Name != s.Host.Name || hello.Incarnation != s.Incarnation {
+		return fmt.Errorf("host changed from %q, incarnation %d, to %q, incarnation %d", s.Host.Name, s.Incarnation, hello.Name, hello.Incarnation)
+	}
+	s.hub.mutex.Lock()
+	if s.isOpen() {
+		s.hub.recordHelloLocked(hello)
+	}
+	s.hub.mutex.Unlock()
+	s.hub.handler.HandleHello(s.Host, false)
+	return nil
+}
+
+// shardBatch groups the messages of one frame by shard.
+type shardBatch struct {
+	byShard    [][]Message
+	usedShards []int
+}
+
+func (b *shardBatch) addMessage(shard int, message Message) error {
+	if shard >= len(b.byShard) {
+		return fmt.Errorf("shard %d is not below the shard count %d", shard, len(b.byShard))
+	}
+	if len(b.byShard[shard]) == 0 {
+		b.usedShards = append(b.usedShards, shard)
+	}
+	b.byShard[shard] = append(b.byShard[shard], message)
+	return nil
+}
+
+func (b *shardBatch) deliverMessages(handler Handler) {
+	for _, shard := range b.usedShards {
+		handler.HandleShardMessages(shard, b.byShard[shard])
+		clear(b.byShard[shard])
+		b.byShard[shard] = b.byShard[shard][:0]
+	}
+	b.usedShards = b.usedShards[:0]
+}

@@ -1,0 +1,113 @@
+package hub
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/transport"
+	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+// silenceTimeout is the period of the check that closes streams with no frame since the previous check.
+const silenceTimeout = 30 * time.Second
+
+// stream is a connection that an agent or a gateway opened to this node.
+type stream struct {
+	hub                *Hub
+	conn               *wire.Conn
+	isLink             bool
+	receivesBroadcasts atomic.Bool
+	batch              shardBatch // Used only by the reader.
+	hasRouting         bool       // Guarded by Hub.mutex.
+}
+
+// streamReader interprets the messages of a stream, on one goroutine.
+type streamReader interface {
+	// handleMessage returns an error to end the stream.
+	handleMessage(message wire.Message) error
+	closeSessions()
+}
+
+// serveStream accepts a stream and reads it until it ends.
+func (h *Hub) serveStream(writer http.ResponseWriter, request *http.Request, s *stream, reader streamReader) {
+	shardCount, isAdmitted := h.admitStream()
+	if !isAdmitted {
+		http.Error(writer, "the coordinator is not a member of an initialized cluster", http.StatusServiceUnavailable)
+		return
+	}
+	defer h.goroutines.Done()
+	socket, err := transport.AcceptStream(writer, request)
+	if err != nil {
+		return
+	}
+	s.hub, s.batch.byShard = h, make([][]Message, shardCount)
+	if s.isLink {
+		s.conn = h.newLinkConn(socket)
+	} else {
+		s.conn = wire.NewConn(socket, wire.ConnOptions{IsNodeBusy: &h.isBusy})
+	}
+	defer s.conn.Close()
+	defer reader.closeSessions()
+	defer context.AfterFunc(h.ctx, s.conn.Abort)()
+
+	h.mutex.Lock()
+	h.streams[s] = true
+	h.mutex.Unlock()
+	if err := s.readFrames(reader); err != nil {
+		h.logger.Warn("peer sent an invalid message", "address", request.RemoteAddr, "path", request.URL.Path, "error", err)
+	}
+	h.mutex.Lock()
+	delete(h.streams, s)
+	h.mutex.Unlock()
+}
+
+// admitStream adds the caller to h.goroutines if the hub accepts streams.
+func (h *Hub) admitStream() (shardCount int, isAdmitted bool) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	if h.routing == nil || h.ctx.Err() != nil {
+		return 0, false
+	}
+	h.goroutines.Add(1)
+	return h.routing.ShardCount, true
+}
+
+// readFrames returns nil when the connection ends, and the reader's error for an invalid message.
+func (s *stream) readFrames(reader streamReader) error {
+	for {
+		frame, err := s.conn.ReadFrame(nil)
+		if err != nil {
+			s.hub.logger.Debug("stream ended", "error", err)
+			return nil
+		}
+		if s.conn.CountFrames() == 1 {
+			s.hub.sendFirstRouting(s)
+		}
+		for messageType, body := range wire.Messages(frame) {
+			if err := reader.handleMessage(wire.Message{Type: messageType, Body: body}); err != nil {
+				return fmt.Errorf("message of type %d: %w", messageType, err)
+			}
+		}
+		s.batch.deliverMessages(s.hub.handler)
+	}
+}
+
+func (h *Hub) closeSilentStreams() {
+	var previousCounts map[*stream]uint64
+	for wait.Sleep(h.ctx, silenceTimeout) {
+		counts := map[*stream]uint64{}
+		h.mutex.RLock()
+		for s := range h.streams {
+			counts[s] = s.conn.CountFrames()
+			if previous, found := previousCounts[s]; found && previous == counts[s] {
+				s.conn.Abort()
+			}
+		}
+		h.mutex.RUnlock()
+		previousCounts = counts
+	}
+}

@@ -1,0 +1,112 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+
+	"github.com/dalmora-pay/retrace/internal/codec"
+)
+
+// envelopeHeaderBytes is the size of the channel ID and the lane that start the body of a TypeEnvelope message.
+const envelopeHeaderBytes = 5
+
+// ChannelID identifies one session among those that share a connection. On an agent's connection it stands for a
+// coordinator, and on a link for an agent.
+type ChannelID uint32
+
+// DirectChannel is between the two ends of the connection. Its messages have no envelope.
+const DirectChannel ChannelID = 0
+
+// Channel is the sending side of a session.
+type Channel struct {
+	Conn *Conn
+	ID   ChannelID
+}
+
+// Send is Conn.Send on the channel.
+func (c Channel) Send(lane Lane, messages []byte) { c.Conn.sendOnChannel(c.ID, lane, messages) }
+
+// Envelope holds whole messages of one channel. A gateway forwards them in Lane.
+type Envelope struct {
+	Channel  ChannelID
+	Lane     Lane
+	Messages []byte
+}
+
+// AppendOnChannel appends the messages that appendMessages appends, in an envelope unless channel is DirectChannel.
+func AppendOnChannel(dst []byte, channel ChannelID, lane Lane, appendMessages func(dst []byte) []byte) []byte {
+	if channel == DirectChannel {
+		return appendMessages(dst)
+	}
+	dst, bodyOffset := beginMessage(dst, TypeEnvelope)
+	dst = append(binary.LittleEndian.AppendUint32(dst, uint32(channel)), byte(lane))
+	return endMessage(appendMessages(dst), bodyOffset)
+}
+
+// DecodeEnvelope decodes the body of a TypeEnvelope message.
+func DecodeEnvelope(body []byte, envelope *Envelope) error {
+	if len(body) < envelopeHeaderBytes {
+		return fmt.Errorf("envelope has %d bytes, expected at least %d", len(body), envelopeHeaderBytes)
+	}
+	*envelope = Envelope{ChannelID(binary.LittleEndian.Uint32(body)), Lane(body[4]), body[envelopeHeaderBytes:]}
+	if envelope.Channel == DirectChannel || envelope.Lane > Bulk {
+		return fmt.Errorf("envelope has invalid channel %d or lane %d", envelope.Channel, envelope.Lane)
+	}
+	return nil
+}
+
+// Message is an undecoded message.
+type Message struct {
+	Type Type
+	Body []byte
+}
+
+// ChannelMessages iterates over the messages in frame and in its envelopes.
+func ChannelMessages(frame []byte) iter.Seq2[ChannelID, Message] {
+	return func(yield func(ChannelID, Message) bool) {
+		for messageType, body := range Messages(frame) {
+			var envelope Envelope
+			if messageType != TypeEnvelope || DecodeEnvelope(body, &envelope) != nil {
+				if !yield(DirectChannel, Message{messageType, body}) {
+					return
+				}
+				continue
+			}
+			for messageType, body := range Messages(envelope.Messages) {
+				if !yield(envelope.Channel, Message{messageType, body}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// AppendMessage appends a message that was received.
+func AppendMessage(dst []byte, message Message) []byte {
+	dst, bodyOffset := beginMessage(dst, message.Type)
+	return endMessage(append(dst, message.Body...), bodyOffset)
+}
+
+// AppendAttach appends a TypeAttach message: all channels of the connection on which the agent has a session from now on.
+func AppendAttach(dst []byte, channels []ChannelID) []byte {
+	dst, bodyOffset := beginMessage(dst, TypeAttach)
+	dst = binary.AppendUvarint(dst, uint64(len(channels)))
+	for _, channel := range channels {
+		dst = binary.AppendUvarint(dst, uint64(channel))
+	}
+	return endMessage(dst, bodyOffset)
+}
+
+// DecodeAttach decodes the body of a TypeAttach message.
+func DecodeAttach(body []byte, channels *[]ChannelID) error {
+	reader := codec.NewReader(body)
+	*channels = (*channels)[:0]
+	for range reader.ReadCount(1) {
+		*channels = append(*channels, ChannelID(reader.ReadUvarint32()))
+	}
+	return reader.Finish()
+}
+
+// AppendClose appends a TypeClose message, which ends a session and has no body.
+func AppendClose(dst []byte) []byte { return endMessage(beginMessage(dst, TypeClose)) }
