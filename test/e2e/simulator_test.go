@@ -96,11 +96,13 @@ func TestSimulatorChecksAndSamplesDuringASoak(t *testing.T) {
 	require.NoError(t, err)
 	requireSmokeComplete(t, actual)
 	require.Equal(t, actual.Valid && len(actual.Soak.Failures) == 0, runErr == nil, "error of the run: %v", runErr)
-	resourceCounts := map[int]bool{}
+	resourceNames := map[string]bool{}
 	for _, sample := range actual.Soak.Samples {
-		resourceCounts[len(sample.Values)] = true
+		for name := range sample.Values {
+			resourceNames[name] = true
+		}
 	}
-	require.Equal(t, map[int]bool{6: true, 8: true}, resourceCounts, "resource counts of coordinators and agents")
+	require.Len(t, resourceNames, 10)
 }
 
 func TestSimulatorMergesTheResultsOfThreeMachines(t *testing.T) {

@@ -10,10 +10,37 @@ import (
 	"text/tabwriter"
 )
 
-// maxGrowthRatio bounds the mean of a resource in the last third, relative to the second third.
-const maxGrowthRatio = 1.1
+const (
+	// maxGrowthRatio bounds the average of a resource in the last third, relative to the second third.
+	maxGrowthRatio = 1.1
+	// maxRaftLogBytes bounds a replica's entries, which follow a cycle of several minutes and so have no steady mean.
+	// A checkpoint is due after 16 MiB, and keeps a quarter of the entries.
+	maxRaftLogBytes = 24 << 20
+)
 
-// Trend has the means of one resource of one node.
+// resource is a value whose average must not grow.
+type resource struct {
+	name string
+	// tolerance is added to maxGrowthRatio, for values so small that noise exceeds the ratio.
+	tolerance      float64
+	computeAverage func(values []float64) float64
+}
+
+func listResources() []resource {
+	return []resource{
+		// A leak moves the median as much as the mean. The backlog of a fault moves only the mean.
+		{liveHeapName, 2e6, computeMedian},
+		{nonHeapName, 8e6, computeMean},
+		{goroutinesName, 2, computeMean},
+		{descriptorsName, 2, computeMean},
+		{fileCountName, 2, computeMean},
+		{diskBytesName, 4e6, computeMean},
+		{pinCountName, 1000, computeMean},
+		{pinnedBytesName, 1e6, computeMean},
+	}
+}
+
+// Trend has the averages of one resource of one node.
 type Trend struct {
 	SecondThird float64 `json:"second_third"`
 	LastThird   float64 `json:"last_third"`
@@ -40,6 +67,7 @@ func AnalyzeSamples(samples []Sample, durationS float64) *Analysis {
 	for _, node := range slices.Sorted(maps.Keys(samplesByNode)) {
 		nodeSamples := samplesByNode[node]
 		analysis.checkGrowth(node, nodeSamples, durationS)
+		analysis.checkRaftLog(nodeSamples)
 		analysis.checkLastSample(nodeSamples[len(nodeSamples)-1], durationS)
 	}
 	return analysis
@@ -50,24 +78,29 @@ func (a *Analysis) addFailure(format string, arguments ...any) {
 }
 
 func (a *Analysis) checkGrowth(node string, samples []Sample, durationS float64) {
-	second, last := computeMeans(samples, durationS/3, 2*durationS/3), computeMeans(samples, 2*durationS/3, durationS)
-	if len(second) == 0 || len(last) == 0 {
-		a.addFailure("%s has no sample in the second or the last third", node)
-		return
-	}
 	a.Trends[node] = map[string]Trend{}
 	for _, resource := range listResources() {
-		if _, found := last[resource.name]; !found {
+		second := listValues(samples, resource.name, durationS/3, 2*durationS/3)
+		last := listValues(samples, resource.name, 2*durationS/3, durationS)
+		if len(second) == 0 || len(last) == 0 {
+			if resource.name == liveHeapName { // Other resources depend on the node's role and operating system.
+				a.addFailure("%s has no sample of its heap in the second or the last third", node)
+			}
 			continue
 		}
-		trend := Trend{second[resource.name], last[resource.name]}
+		trend := Trend{resource.computeAverage(second), resource.computeAverage(last)}
 		a.Trends[node][resource.name] = trend
-		tolerance := resource.agentTolerance
-		if samples[0].IsCoordinator {
-			tolerance = resource.coordinatorTolerance
-		}
-		if limit := maxGrowthRatio*trend.SecondThird + tolerance; trend.LastThird > limit {
+		if limit := maxGrowthRatio*trend.SecondThird + resource.tolerance; trend.LastThird > limit {
 			a.addFailure("%s of %s grew from %.0f to %.0f, expected at most %.0f", resource.name, node, trend.SecondThird, trend.LastThird, limit)
+		}
+	}
+}
+
+func (a *Analysis) checkRaftLog(samples []Sample) {
+	for _, sample := range samples {
+		if size := sample.Values[raftLogName]; size > maxRaftLogBytes {
+			a.addFailure("%s of %s is %.0f at %.0f s, expected at most %d", raftLogName, sample.Node, size, sample.TimeS, maxRaftLogBytes)
+			return
 		}
 	}
 }
@@ -80,24 +113,30 @@ func (a *Analysis) checkLastSample(last Sample, durationS float64) {
 	}
 }
 
-// computeMeans returns the mean of each resource from startS up to endS.
-func computeMeans(samples []Sample, startS, endS float64) map[string]float64 {
-	means, counts := map[string]float64{}, map[string]float64{}
+// listValues returns the values of a resource from startS up to endS.
+func listValues(samples []Sample, name string, startS, endS float64) (values []float64) {
 	for _, sample := range samples {
-		if sample.TimeS < startS || sample.TimeS >= endS {
-			continue
-		}
-		for name, value := range sample.Values {
-			counts[name]++
-			means[name] += (value - means[name]) / counts[name]
+		if value, found := sample.Values[name]; found && sample.TimeS >= startS && sample.TimeS < endS {
+			values = append(values, value)
 		}
 	}
-	return means
+	return values
+}
+
+func computeMean(values []float64) (mean float64) {
+	for _, value := range values {
+		mean += value / float64(len(values))
+	}
+	return mean
+}
+
+func computeMedian(values []float64) float64 {
+	return slices.Sorted(slices.Values(values))[len(values)/2]
 }
 
 // PrintTrends writes a table with a row for each node.
 func (a *Analysis) PrintTrends(output io.Writer) {
-	fmt.Fprintln(output, "means in the second third and the last third:")
+	fmt.Fprintln(output, "averages in the second third and the last third:")
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	for _, resource := range listResources() {
 		fmt.Fprintf(table, "\t%s", strings.Replace(resource.name, "_bytes", " MB", 1))

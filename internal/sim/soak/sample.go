@@ -2,6 +2,9 @@
 //
 // The scenario must apply the same load in its second and last thirds. The first third fills buffers, caches and the
 // store, and is not compared.
+//
+// Memory is checked in three parts, because their sum moves by far more than a slow leak: the live heap, the Raft
+// entries in that heap, and resident memory outside the heap. See journal/soak.md.
 package soak
 
 import (
@@ -14,72 +17,92 @@ import (
 
 // Sample is the resource use of one node at one scenario time.
 type Sample struct {
-	TimeS         float64            `json:"time_s"`
-	Node          string             `json:"node"`
-	IsCoordinator bool               `json:"is_coordinator"`
-	Values        map[string]float64 `json:"values"` // By resource name. A coordinator has no pins.
+	TimeS  float64            `json:"time_s"`
+	Node   string             `json:"node"`
+	Values map[string]float64 `json:"values"` // By resource name. A coordinator has no pins.
 }
 
 const (
+	liveHeapName    = "live_heap_bytes" // Without Raft entries.
+	nonHeapName     = "non_heap_bytes"  // Resident memory outside the Go heap.
+	raftLogName     = "raft_log_bytes"  // The entries in memory of the replica that has the most.
+	residentName    = "resident_bytes"
+	goroutinesName  = "goroutines"
+	descriptorsName = "descriptors"
 	fileCountName   = "files"
 	diskBytesName   = "disk_bytes"
 	pinCountName    = "pins"
 	pinnedBytesName = "pinned_bytes"
-	statBlockBytes  = 512
+
+	statBlockBytes = 512
 )
-
-type resource struct {
-	name, metric string
-	// The tolerances are growth that is allowed beyond maxGrowthRatio.
-	agentTolerance, coordinatorTolerance float64
-}
-
-// Bounded structures move the mean of memory by this much. See journal/soak.md.
-const (
-	// An agent keeps the capacity that its queues reached in its worst fault, which may be in the last third.
-	agentMemoryTolerance = 12e6
-	// The Raft entries of 6 replicas rise and fall in a cycle that is nearly as long as a third of soak.yaml.
-	coordinatorMemoryTolerance = 100e6
-)
-
-func listResources() []resource {
-	return []resource{
-		{"heap_bytes", "go_memstats_heap_alloc_bytes", agentMemoryTolerance, coordinatorMemoryTolerance},
-		{"resident_bytes", "process_resident_memory_bytes", agentMemoryTolerance, coordinatorMemoryTolerance},
-		{"goroutines", "go_goroutines", 2, 2},
-		{"descriptors", "process_open_fds", 2, 2},
-		{fileCountName, "", 2, 2},
-		{diskBytesName, "", 4e6, 4e6},
-		{pinCountName, "retrace_agent_pins", 1000, 0},
-		{pinnedBytesName, "retrace_agent_pinned_bytes", 1e6, 0},
-	}
-}
 
 // MeasureResources returns the values of a sample, from a node's /metrics response and the files in its directories.
-func MeasureResources(metrics string, directories ...string) map[string]float64 {
+// It includes the parts of memory only if followsCollection says that a garbage collection has just ended.
+func MeasureResources(metrics string, followsCollection bool, directories ...string) map[string]float64 {
 	values := map[string]float64{}
-	for _, resource := range listResources() {
-		if value, found := FindMetric(metrics, resource.metric); found {
-			values[resource.name] = value
+	for name, metric := range map[string]string{
+		residentName: "process_resident_memory_bytes", goroutinesName: "go_goroutines", descriptorsName: "process_open_fds",
+		pinCountName: "retrace_agent_pins", pinnedBytesName: "retrace_agent_pinned_bytes",
+	} {
+		if value, found := FindMetric(metrics, metric); found {
+			values[name] = value
 		}
 	}
+	if followsCollection {
+		measureMemory(metrics, values)
+	}
 	for _, directory := range directories {
-		// The node deletes files during the walk, so errors are expected.
-		_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
-			if err == nil && info.Mode().IsRegular() {
-				values[fileCountName]++
-				values[diskBytesName] += float64(info.Sys().(*syscall.Stat_t).Blocks * statBlockBytes)
-			}
-			return nil
-		})
+		measureDirectory(directory, values)
 	}
 	return values
 }
 
+func measureMemory(metrics string, values map[string]float64) {
+	liveBytes, found := FindMetric(metrics, "go_memstats_heap_alloc_bytes")
+	if !found {
+		return
+	}
+	for _, logBytes := range listMetricValues(metrics, "retrace_raft_log_memory_bytes") {
+		liveBytes -= logBytes
+		values[raftLogName] = max(values[raftLogName], logBytes)
+	}
+	values[liveHeapName] = liveBytes
+	if residentBytes, found := values[residentName]; found {
+		mappedBytes, _ := FindMetric(metrics, "go_memstats_heap_sys_bytes")
+		releasedBytes, _ := FindMetric(metrics, "go_memstats_heap_released_bytes")
+		values[nonHeapName] = residentBytes - (mappedBytes - releasedBytes)
+	}
+}
+
+func measureDirectory(directory string, values map[string]float64) {
+	// The node deletes files during the walk, so errors are expected.
+	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			values[fileCountName]++
+			values[diskBytesName] += float64(info.Sys().(*syscall.Stat_t).Blocks * statBlockBytes)
+		}
+		return nil
+	})
+}
+
 // FindMetric returns the value of a metric without labels, from the Prometheus text format.
 func FindMetric(metrics, name string) (value float64, found bool) {
-	_, rest, _ := strings.Cut(metrics, "\n"+name+" ")
-	text, _, _ := strings.Cut(rest, "\n")
-	value, err := strconv.ParseFloat(text, 64)
-	return value, err == nil
+	values := listMetricValues(metrics, name)
+	if len(values) == 0 {
+		return 0, false
+	}
+	return values[0], true
+}
+
+// listMetricValues returns one value for each set of labels.
+func listMetricValues(metrics, name string) (values []float64) {
+	for line := range strings.SplitSeq(metrics, "\n") {
+		if rest, found := strings.CutPrefix(line, name); found && strings.IndexAny(rest, " {") == 0 {
+			if value, err := strconv.ParseFloat(rest[strings.LastIndexByte(rest, ' ')+1:], 64); err == nil {
+				values = append(values, value)
+			}
+		}
+	}
+	return values
 }

@@ -6,38 +6,52 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 const testDurationS = 900
 
-// buildSamples returns a node with no leak, whose heap and pins rise in a storm every 100 s.
+// buildSamples returns a node with no leak. Its heap and pins rise in a storm every 100 s, and its Raft log has a cycle
+// that does not divide a third.
 func buildSamples() (samples []Sample) {
 	for timeS := 0; timeS <= testDurationS+30; timeS += 5 {
-		values := map[string]float64{"heap_bytes": 50e6, "goroutines": 100, pinCountName: 0, pinnedBytesName: 0}
+		values := map[string]float64{
+			liveHeapName: 20e6, nonHeapName: 40e6, raftLogName: 4e6 + 16e6*float64(timeS%260)/260, goroutinesName: 190,
+			descriptorsName: 110, fileCountName: 200, diskBytesName: 1e6 * min(float64(timeS), 300), pinCountName: 0, pinnedBytesName: 0,
+		}
 		if timeS%100 >= 75 {
-			values["heap_bytes"], values[pinCountName], values[pinnedBytesName] = 400e6, 9000, 20e6
+			values[liveHeapName], values[pinCountName], values[pinnedBytesName] = 60e6, 9000, 20e6
 		}
 		samples = append(samples, Sample{TimeS: float64(timeS), Node: "a", Values: values})
 	}
 	return samples
 }
 
-func TestAnalysisReportsOnlyLeaks(t *testing.T) {
+func TestAnalysisAcceptsCyclesAndGrowthInTheFirstThird(t *testing.T) {
+	checkFailure(t, buildSamples(), "")
+}
+
+func TestAnalysisReportsASlowLeakOfEachResource(t *testing.T) {
 	for _, test := range []struct {
-		name, expected string
-		modify         func(sample Sample)
+		resource     string
+		leakPerThird float64
+		expected     string
 	}{
-		{"periodic load", "", func(Sample) {}},
-		{"growth in the first third", "", func(sample Sample) { sample.Values[diskBytesName] = 1e6 * min(sample.TimeS, 300) }},
-		{"heap leak", "heap_bytes of a grew", func(sample Sample) { sample.Values["heap_bytes"] += 2e5 * sample.TimeS }},
-		{"goroutine leak", "goroutines of a grew", func(sample Sample) { sample.Values["goroutines"] += sample.TimeS / 10 }},
-		{"pin after the drain", "a has 1 pins with 0 bytes", func(sample Sample) { sample.Values[pinCountName]++ }},
-		{"pinned bytes after the drain", "a has 0 pins with 1 bytes", func(sample Sample) { sample.Values[pinnedBytesName]++ }},
+		{liveHeapName, 5e6, "live_heap_bytes of a grew"},
+		{nonHeapName, 15e6, "non_heap_bytes of a grew"},
+		{raftLogName, 3e6, "raft_log_bytes of a is"},
+		{goroutinesName, 25, "goroutines of a grew"},
+		{descriptorsName, 16, "descriptors of a grew"},
+		{fileCountName, 26, "files of a grew"},
+		{diskBytesName, 41e6, "disk_bytes of a grew"},
+		{pinCountName, 1, "a has 3 pins with 0 bytes"},
+		{pinnedBytesName, 1, "a has 0 pins with 3 bytes"},
 	} {
-		t.Run(test.name, func(t *testing.T) {
+		t.Run(test.resource, func(t *testing.T) {
 			samples := buildSamples()
 			for _, sample := range samples {
-				test.modify(sample)
+				sample.Values[test.resource] += test.leakPerThird * sample.TimeS / (testDurationS / 3)
 			}
 			checkFailure(t, samples, test.expected)
 		})
@@ -46,7 +60,7 @@ func TestAnalysisReportsOnlyLeaks(t *testing.T) {
 
 func TestAnalysisRequiresSamples(t *testing.T) {
 	checkFailure(t, nil, "no node was sampled")
-	checkFailure(t, slices.DeleteFunc(buildSamples(), func(sample Sample) bool { return sample.TimeS < 600 }), "a has no sample in the second")
+	checkFailure(t, slices.DeleteFunc(buildSamples(), func(sample Sample) bool { return sample.TimeS < 600 }), "a has no sample of its heap")
 	checkFailure(t, slices.DeleteFunc(buildSamples(), func(sample Sample) bool { return sample.TimeS > 900 }), "a has no sample in the drain")
 }
 
@@ -66,8 +80,19 @@ func TestMeasureResourcesReadsMetricsAndFiles(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	actual := MeasureResources("# TYPE go_goroutines gauge\ngo_goroutines 24\nretrace_agent_pinned_bytes 1.5e+06\n", directory, "")
-	if len(actual) != 4 || actual["goroutines"] != 24 || actual[pinnedBytesName] != 1.5e6 || actual[fileCountName] != 2 || actual[diskBytesName] == 0 {
-		t.Errorf("expected 24 goroutines, 1.5e6 pinned bytes and 2 files, actual %v", actual)
-	}
+	const metrics = `# TYPE go_goroutines gauge
+go_goroutines 24
+go_memstats_heap_alloc_bytes 100
+go_memstats_heap_alloc_bytes_total 9000
+go_memstats_heap_released_bytes 50
+go_memstats_heap_sys_bytes 350
+process_resident_memory_bytes 3.4e+02
+retrace_raft_log_memory_bytes{group="shard-0"} 60
+retrace_raft_log_memory_bytes{group="shard-1"} 10
+`
+	actual := MeasureResources(metrics, true, directory, "")
+	require.NotZero(t, actual[diskBytesName])
+	delete(actual, diskBytesName)
+	require.Equal(t, map[string]float64{goroutinesName: 24, residentName: 340, liveHeapName: 30, raftLogName: 60, nonHeapName: 40, fileCountName: 2}, actual)
+	require.Equal(t, map[string]float64{goroutinesName: 24, residentName: 340}, MeasureResources(metrics, false))
 }
