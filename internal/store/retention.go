@@ -1,10 +1,14 @@
 package store
 
 import (
+	"context"
+	"maps"
+	"slices"
 	"sort"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/peer"
 )
 
 // retentionEnforcer proposes the commands that seal and expire packs.
@@ -17,13 +21,17 @@ type retentionEnforcer struct {
 func (r *retentionEnforcer) enforce(now time.Time) error {
 	s, config := r.shard, &r.shard.node.config
 	state := s.getCatalog()
-	startPosition := planExpiry(state, config, now)
+	startPosition, isLeading := planExpiry(state, config, now), s.group.IsLeading()
+	if isLeading && startPosition > state.StartPosition {
+		// Deletion is irreversible, so this node's clock alone does not decide it.
+		startPosition = planExpiry(state, config, s.fetchMajorityTime(now))
+	}
 	overSizeCap := config.exceedsSizeCap(state.EndPosition - startPosition)
 	s.capacity.overSizeCap.Store(overSizeCap)
 	if r.openPack != state.Open.ID {
 		r.openPack, r.openSince = state.Open.ID, time.UnixMicro(min(now.UnixMicro(), state.Open.WrittenAtUnixMicro))
 	}
-	if !s.group.IsLeading() {
+	if !isLeading {
 		return nil
 	}
 	if startPosition > state.StartPosition {
@@ -35,6 +43,21 @@ func (r *retentionEnforcer) enforce(now time.Time) error {
 	}
 	return nil
 }
+
+// fetchMajorityTime returns the latest time that the clocks of a majority of the voters have reached, or the zero time
+// if no majority answers. now is the clock of this node, which must be a voter.
+func (s *Shard) fetchMajorityTime(now time.Time) time.Time {
+	voters := slices.DeleteFunc(s.peers.ListPeers(), func(replica Replica) bool { return !replica.Voter })
+	times := slices.AppendSeq([]time.Time{now}, maps.Values(peer.QueryAll[time.Time](s.ctx, s.peers, voters, "/time", struct{}{})))
+	majority := (len(voters)+1)/2 + 1
+	if len(times) < majority {
+		return time.Time{}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[len(times)-majority]
+}
+
+func serveTime(context.Context, struct{}) (time.Time, error) { return time.Now(), nil }
 
 func (config *Config) exceedsSizeCap(size int64) bool {
 	return config.MaxShardBytes > 0 && size > config.MaxShardBytes

@@ -97,6 +97,7 @@ func (node *Node) OpenShard(shard int, directory, clusterID string, group Group)
 	}
 	s.mux.HandleFunc("GET /tables/{pack}", s.serveTable)
 	s.mux.Handle("POST /disk-low", peerrpc.NewHandler(s.serveDiskLow))
+	s.mux.Handle("POST /time", peerrpc.NewHandler(serveTime))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.startMaintenance()
 	node.mutex.Lock()
