@@ -31,5 +31,4 @@ configuration would have stated the layers a second time.
 | Retry loops of export, forwarding, reconnection and rules | Each has another stop condition and shares one expression for the delay. |
 | The simulator's OTLP exporter and `otlpclient` | The simulator imitates a stock SDK's gRPC retry policy, which the product must not have. |
 | `peerstream` and `wire` framing | One drops messages and needs acknowledgements; the other paces and has lanes. |
-| Forwarded reads and `peerrpc` | Reads carry span bytes, and send their header early so that a paused replica is skipped. |
 | Polling in the Raft and membership tests | The shared helper's timeout is longer, which would weaken those fault tests. |

@@ -21,7 +21,7 @@ type termsRequest struct {
 
 var (
 	lookupOperation = shardOperation[[]model.TraceID, []model.StoredTrace]{"/shard/v1/lookup", (*replica).waitForReadIndex, (*replica).getTraces}
-	searchOperation = shardOperation[searchRequest, []model.TraceHeader]{"/shard/v1/search", (*replica).waitForReadIndex, (*replica).searchTraces}
+	searchOperation = shardOperation[model.Query, []model.TraceHeader]{"/shard/v1/search", (*replica).waitForReadIndex, (*replica).searchTraces}
 	termsOperation  = shardOperation[termsRequest, []string]{"/shard/v1/terms", (*replica).waitForReadIndex, (*replica).listTerms}
 )
 
@@ -43,17 +43,8 @@ func (r *replica) getTraces(ctx context.Context, ids []model.TraceID) ([]model.S
 	return traces, nil
 }
 
-// searchRequest carries Query.ConfirmedLoss a second time, because gob decodes a pointer to false as nil.
-type searchRequest struct {
-	Query                model.Query
-	ExcludeConfirmedLoss bool
-}
-
-func (r *replica) searchTraces(ctx context.Context, request searchRequest) ([]model.TraceHeader, error) {
-	if request.ExcludeConfirmedLoss {
-		request.Query.ConfirmedLoss = new(bool)
-	}
-	return r.store.Search(ctx, request.Query)
+func (r *replica) searchTraces(ctx context.Context, query model.Query) ([]model.TraceHeader, error) {
+	return r.store.Search(ctx, query)
 }
 
 func (r *replica) listTerms(ctx context.Context, request termsRequest) ([]string, error) {
@@ -109,9 +100,8 @@ func (n *Node) GetTraces(ctx context.Context, ids []model.TraceID) ([]model.Stor
 
 // Search returns one page of results. It fails if any shard cannot answer, so a page is never silently short.
 func (n *Node) Search(ctx context.Context, query model.Query) ([]model.TraceHeader, error) {
-	request := searchRequest{query, query.ConfirmedLoss != nil && !*query.ConfirmedLoss}
 	pages, err := readShards(ctx, n, func(ctx context.Context, shard int) ([]model.TraceHeader, error) {
-		page, _, err := searchOperation.run(ctx, n, shard, request)
+		page, _, err := searchOperation.run(ctx, n, shard, query)
 		return page, err
 	})
 	if err != nil {
