@@ -43,7 +43,7 @@ type HostStatus struct {
 	PinCount         uint64
 	PinnedBytes      uint64 // Firm pins, in the arena and spilled.
 	PinCapacityBytes uint64
-	// PinPressure is the used share, from 0 to 1, of the scarcest pin resource.
+	// PinPressure is the used share of the pin bytes, or the square of that of the pin slots if it is higher.
 	PinPressure float64
 }
 
@@ -62,20 +62,34 @@ type Coverage struct {
 	Losses     []LossInterval
 }
 
-// Broadcast asks every host which of these traces it holds.
+// SubscriptionDuration is the least time for which a host remembers a fingerprint of Broadcast.Fingerprints.
+const SubscriptionDuration = 8 * time.Second
+
+// Broadcast asks a host which of these traces it holds, and which traces of earlier broadcasts have arrived since.
+// The order of the fingerprints has no meaning, and encoding changes it.
 type Broadcast struct {
-	Shard        uint32
-	Term         uint64
-	Sequence     uint64
+	Shard    uint32
+	Term     uint64
+	Sequence uint64
+	// IsFull says that Fingerprints includes every subscription of the shard that has not expired.
+	IsFull bool
+	// Fingerprints are matched now, and subscribed for SubscriptionDuration.
 	Fingerprints []Fingerprint
+	// LastPassFingerprints are only matched now.
+	LastPassFingerprints []Fingerprint
 }
 
-// BroadcastReply lists every trace with a summary or a non-empty pin that matches a fingerprint of the Broadcast.
+// BroadcastReply lists every trace with a summary or a non-empty pin that matches a fingerprint of the Broadcast, and
+// every subscribed trace of the shard whose summary was created since the previous reply. It may list other traces.
 // The host drains its producer queues first. It pins nothing: the leader sends a PinRequest for each true match.
 type BroadcastReply struct {
 	Shard    uint32
 	Term     uint64
 	Sequence uint64
+	IsFull   bool // Copied from the Broadcast.
+	// Number is one more than in the host's previous reply for the shard, unless the host has since discarded a
+	// subscription or an arrival.
+	Number   uint64
 	Matches  []TraceID
 	Coverage Coverage
 }

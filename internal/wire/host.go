@@ -49,10 +49,8 @@ func AppendBroadcast(dst []byte, broadcast *model.Broadcast) []byte {
 	dst = binary.AppendUvarint(dst, uint64(broadcast.Shard))
 	dst = binary.AppendUvarint(dst, broadcast.Term)
 	dst = binary.AppendUvarint(dst, broadcast.Sequence)
-	dst = binary.AppendUvarint(dst, uint64(len(broadcast.Fingerprints)))
-	for _, fingerprint := range broadcast.Fingerprints {
-		dst = binary.LittleEndian.AppendUint32(dst, uint32(fingerprint))
-	}
+	dst = codec.AppendBool(dst, broadcast.IsFull)
+	dst = appendFingerprints(appendFingerprints(dst, broadcast.Fingerprints), broadcast.LastPassFingerprints)
 	return endMessage(dst, bodyOffset)
 }
 
@@ -62,10 +60,9 @@ func DecodeBroadcast(body []byte, broadcast *model.Broadcast) error {
 	broadcast.Shard = reader.ReadUvarint32()
 	broadcast.Term = reader.ReadUvarint()
 	broadcast.Sequence = reader.ReadUvarint()
-	broadcast.Fingerprints = broadcast.Fingerprints[:0]
-	for range reader.ReadCount(4) {
-		broadcast.Fingerprints = append(broadcast.Fingerprints, model.Fingerprint(reader.ReadFixed32()))
-	}
+	broadcast.IsFull = reader.ReadBool()
+	broadcast.Fingerprints = readFingerprints(&reader, broadcast.Fingerprints[:0])
+	broadcast.LastPassFingerprints = readFingerprints(&reader, broadcast.LastPassFingerprints[:0])
 	return reader.Finish()
 }
 
@@ -75,6 +72,7 @@ func AppendBroadcastReply(dst []byte, reply *model.BroadcastReply) []byte {
 	dst = binary.AppendUvarint(dst, uint64(reply.Shard))
 	dst = binary.AppendUvarint(dst, reply.Term)
 	dst = binary.AppendUvarint(dst, reply.Sequence)
+	dst = binary.AppendUvarint(codec.AppendBool(dst, reply.IsFull), reply.Number)
 	dst = binary.AppendUvarint(dst, uint64(len(reply.Matches)))
 	for _, id := range reply.Matches {
 		dst = append(dst, id[:]...)
@@ -95,6 +93,7 @@ func DecodeBroadcastReply(body []byte, reply *model.BroadcastReply) error {
 	reply.Shard = reader.ReadUvarint32()
 	reply.Term = reader.ReadUvarint()
 	reply.Sequence = reader.ReadUvarint()
+	reply.IsFull, reply.Number = reader.ReadBool(), reader.ReadUvarint()
 	reply.Matches = reply.Matches[:0]
 	for range reader.ReadCount(len(model.TraceID{})) {
 		reply.Matches = append(reply.Matches, reader.ReadTraceID())

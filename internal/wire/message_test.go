@@ -50,8 +50,10 @@ func newSamples() map[Type]sample {
 		TypePinRequest:     newSample(model.PinRequest{TraceID: id, TriggerIndex: 1, PinID: 2, Offset: 3, Credit: 4, Fetch: true}, AppendPinRequest, DecodePinRequest),
 		TypeReport:         newSample(newSampleReport(), AppendReport, DecodeReport),
 		TypeRelease:        newSample(model.Release{TraceID: id, TriggerIndex: 1, PinID: 2, Version: 3, Offset: 4, Final: true}, AppendRelease, DecodeRelease),
-		TypeBroadcast:      newSample(model.Broadcast{Shard: 1, Term: 2, Sequence: 3, Fingerprints: []model.Fingerprint{4, 5}}, AppendBroadcast, DecodeBroadcast),
-		TypeBroadcastReply: newSample(model.BroadcastReply{Shard: 1, Term: 2, Sequence: 3, Matches: []model.TraceID{id}, Coverage: model.Coverage{
+		TypeBroadcast: newSample(model.Broadcast{
+			Shard: 1, Term: 2, Sequence: 3, IsFull: true, Fingerprints: []model.Fingerprint{4, 5}, LastPassFingerprints: []model.Fingerprint{6},
+		}, AppendBroadcast, DecodeBroadcast),
+		TypeBroadcastReply: newSample(model.BroadcastReply{Shard: 1, Term: 2, Sequence: 3, IsFull: true, Number: 4, Matches: []model.TraceID{id}, Coverage: model.Coverage{
 			Losses: []model.LossInterval{
 				{StartAge: model.UnlimitedAge, EndAge: time.Second, Reason: model.ReasonBufferLost},
 				{StartAge: time.Second, Reason: model.ReasonSpansDropped, OTLPOnly: true},

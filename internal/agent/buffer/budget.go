@@ -17,6 +17,12 @@ func getArenaBudget(sizeBytes int64) int {
 	return int(min(sizeBytes*12/100, 6_000_000+sizeBytes*3/100))
 }
 
-// getMaxPinCount limits the number of pins, each of which takes about 60 bytes of Go heap: 250,000 for 64 MB, and
-// about 690,000 for 1 GB.
-func getMaxPinCount(sizeBytes int64) int { return int(min(sizeBytes/256, 220_000+sizeBytes/2125)) }
+// getMaxPinCount limits the number of pins, each of which takes about 60 bytes of Go heap: 200,000 for 32 MB,
+// 250,000 for 64 MB and about 690,000 for 1 GB. The pins of an OTLP storm last 7 s each.
+func getMaxPinCount(sizeBytes int64) int { return int(min(sizeBytes/160, 220_000+sizeBytes/2125)) }
+
+// getSubscriptionFilterBytes returns the Go heap that remembers broadcast fingerprints. A larger buffer takes in more
+// traces, each of which may be a false match.
+func getSubscriptionFilterBytes(sizeBytes int64) int {
+	return int(min(max(sizeBytes/256, 1<<20), 4<<20))
+}

@@ -8,22 +8,19 @@ import (
 	"errors"
 	"log/slog"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/agent/arena"
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/pin"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
+	"github.com/dalmora-pay/retrace/internal/agent/subscription"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 
-const (
-	maintenanceInterval = 5 * time.Second
-	matchBatchSize      = 128
-)
+const maintenanceInterval = 5 * time.Second
 
 // Compression selects when the ring compresses spans. The zero value is the default.
 type Compression = ring.Compression
@@ -53,6 +50,8 @@ type Buffer struct {
 	ring      *ring.Ring
 	arena     *arena.Arena
 	pins      *pin.Table
+
+	subscriptions *subscription.Table
 
 	clock             pin.Clock
 	openedAt          time.Time
@@ -101,17 +100,24 @@ func (b *Buffer) CanHold(source *otlp.Source, span []byte) bool { return b.ring.
 // AddSpan copies a valid span into the buffer. exact says that it came from the Go library, which also sends events.
 // A span that is too large for the buffer has the effect of MarkDropped.
 func (b *Buffer) AddSpan(source *otlp.Source, id model.TraceID, span []byte, exact bool) {
-	b.pins.HandleRecord(id, b.ring.AddSpan(b.clock.Now, id, source, span, exact))
+	b.handleRecord(id, b.ring.AddSpan(b.clock.Now, id, source, span, exact))
 }
 
 // AddEvent records an exact breadcrumb.
 func (b *Buffer) AddEvent(event *model.Event) {
-	b.pins.HandleRecord(event.TraceID, b.ring.AddEvent(b.clock.Now, event))
+	b.handleRecord(event.TraceID, b.ring.AddEvent(b.clock.Now, event))
 }
 
 // MarkDropped records that the agent rejected a span of the trace.
 func (b *Buffer) MarkDropped(id model.TraceID) {
-	b.pins.HandleRecord(id, b.ring.AddRejection(b.clock.Now, id))
+	b.handleRecord(id, b.ring.AddRejection(b.clock.Now, id))
+}
+
+func (b *Buffer) handleRecord(id model.TraceID, added ring.LateRecord) {
+	if added.IsFirst {
+		b.subscriptions.HandleFirstRecord(id)
+	}
+	b.pins.HandleRecord(id, added)
 }
 
 // RecordLoss records that input of unknown traces may have been lost during the last period of length since.
@@ -147,6 +153,7 @@ func (b *Buffer) FlushReports(send func(*model.Report)) {
 		b.nextMaintenanceAt = b.clock.Now.Add(maintenanceInterval)
 		b.ring.ReleaseScratch()
 		b.pins.ReleaseScratch()
+		b.subscriptions.ReleaseIfIdle(time.Duration(b.clock.Now))
 		if err := b.arena.MaintainSpillFile(); err != nil {
 			b.options.Logger.Warn("pin spill file is not writable", "error", err)
 		}
@@ -155,26 +162,6 @@ func (b *Buffer) FlushReports(send func(*model.Report)) {
 
 // SetIndexedAttributes sets the attribute keys that yield search terms for spans that are pinned from now on.
 func (b *Buffer) SetIndexedAttributes(keys []string) { b.pins.SetIndexedAttributes(keys) }
-
-// Match appends to dst each trace with a summary or a non-empty pin that has one of the fingerprints.
-func (b *Buffer) Match(fingerprints []model.Fingerprint, dst []model.TraceID) []model.TraceID {
-	for batch := range slices.Chunk(fingerprints, matchBatchSize) {
-		b.pins.PrefetchBuckets(batch)
-		b.ring.Prefetch(batch, false)
-		b.pins.PrefetchSlots(batch)
-		for _, fingerprint := range batch {
-			start := len(dst)
-			dst = b.pins.AppendMatches(b.ring.AppendMatches(dst, fingerprint), start, fingerprint)
-		}
-	}
-	return dst
-}
-
-// GetCoverage returns the times for which the buffer's content is complete. The next call reuses Losses.
-func (b *Buffer) GetCoverage() model.Coverage {
-	b.losses = b.header.losses.AppendIntervals(b.losses[:0], b.clock.Now)
-	return model.Coverage{HistoryAge: b.ring.GetEvictionTime().GetAge(b.clock.Now), Losses: b.losses}
-}
 
 // GetStatus returns the content of a heartbeat.
 func (b *Buffer) GetStatus() model.HostStatus {

@@ -241,6 +241,8 @@ func (t *Table) FillStatus(status *model.HostStatus) {
 	status.PinCapacityBytes = uint64(t.Arena.GetCapacityBytes())
 	if firmCount := t.pinCount - t.provisionalCount; firmCount > 0 {
 		status.PinnedBytes = uint64(t.Arena.GetUsedBytes() - t.provisionalBytes)
-		status.PinPressure = max(float64(status.PinnedBytes)/float64(status.PinCapacityBytes), float64(firmCount)/float64(len(t.Roots)-1))
+		// An admitted trace may need any number of bytes but only one slot, so slots need less reserve.
+		slotShare := float64(firmCount) / float64(len(t.Roots)-1)
+		status.PinPressure = max(float64(status.PinnedBytes)/float64(status.PinCapacityBytes), slotShare*slotShare)
 	}
 }

@@ -54,9 +54,10 @@ const (
 	WatchLate
 )
 
-// LateRecord is the result of adding a record. It is the zero value unless the trace was finished.
+// LateRecord is the result of adding a record.
 type LateRecord struct {
-	IsLate bool
+	IsFirst bool // The record created the trace's summary.
+	IsLate  bool // The trace was finished.
 	// Stored is the summary at the final release, if this is the first record since then.
 	Stored summary.Summary
 }
@@ -203,7 +204,7 @@ func (r *Ring) commitRecord(now summary.Time, id model.TraceID, kind recordKind,
 	}
 	if record.summary.ID == 0 && kind != kindWatch {
 		r.lastSummaryID = max(r.lastSummaryID+1, now)
-		record.summary.ID = r.lastSummaryID
+		record.summary.ID, late.IsFirst = r.lastSummaryID, true
 	}
 	record.applyKind()
 	record.checksum = record.computeChecksum(position)

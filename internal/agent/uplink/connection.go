@@ -22,8 +22,6 @@ const (
 	// backlogPollInterval is the period at which a congested connection checks its send queue.
 	backlogPollInterval = time.Millisecond
 	maxDeferredFetches  = 1 << 16
-	// A leader repeats a broadcast that this limit discards.
-	maxDeferredFingerprints = 1 << 18
 )
 
 var (
@@ -56,7 +54,7 @@ type connection struct {
 	deferredFetches          []deferredRequest[model.PinRequest] // While it is not empty, one goroutine runs serveDeferredFetches.
 	deferredBroadcasts       []deferredRequest[model.Broadcast]  // Received before Uplink.catchUpUntil.
 	deferredFingerprintCount int
-	matches                  []model.TraceID
+	reply                    model.BroadcastReply
 
 	// Used only by the reader goroutine.
 	answers    []byte
@@ -198,35 +196,6 @@ func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, 
 		err = errors.New("message is truncated or has an unexpected type")
 	}
 	return err
-}
-
-func (c *connection) handleBroadcastLocked(now time.Time, channel wire.ChannelID) {
-	if !now.Before(c.uplink.catchUpUntil) {
-		c.answers = c.appendBroadcastReplyLocked(c.answers, channel, &c.broadcast)
-	} else if c.deferredFingerprintCount < maxDeferredFingerprints {
-		c.deferredFingerprintCount += 1 + len(c.broadcast.Fingerprints)
-		c.deferredBroadcasts = append(c.deferredBroadcasts, deferredRequest[model.Broadcast]{channel, c.broadcast})
-		c.broadcast = model.Broadcast{}
-		c.uplink.activateLocked(now)
-	}
-}
-
-func (c *connection) answerDeferredBroadcastsLocked() {
-	for _, deferred := range c.deferredBroadcasts {
-		c.conn.Send(wire.Paced, c.appendBroadcastReplyLocked(nil, deferred.channel, &deferred.request))
-	}
-	c.deferredBroadcasts, c.deferredFingerprintCount = nil, 0
-}
-
-func (c *connection) appendBroadcastReplyLocked(dst []byte, channel wire.ChannelID, broadcast *model.Broadcast) []byte {
-	buffer := c.uplink.buffer
-	c.uplink.metrics.broadcasts.Inc()
-	c.matches = buffer.Match(broadcast.Fingerprints, c.matches[:0])
-	reply := model.BroadcastReply{
-		Shard: broadcast.Shard, Term: broadcast.Term, Sequence: broadcast.Sequence,
-		Matches: c.matches, Coverage: buffer.GetCoverage(),
-	}
-	return wire.AppendOnChannel(dst, channel, wire.Paced, func(dst []byte) []byte { return wire.AppendBroadcastReply(dst, &reply) })
 }
 
 func (c *connection) handlePinLocked(channel wire.ChannelID, request *model.PinRequest) error {

@@ -49,8 +49,8 @@ func (b *fakeBuffer) FlushReports(send func(*model.Report)) {
 	b.updates = nil
 }
 
-func (*fakeBuffer) Match(fingerprints []model.Fingerprint, matches []model.TraceID) []model.TraceID {
-	return append(matches, model.TraceID{byte(fingerprints[0])})
+func (*fakeBuffer) MatchBroadcast(_ int, broadcast *model.Broadcast, reply *model.BroadcastReply) {
+	*reply = model.BroadcastReply{Shard: broadcast.Shard, Sequence: broadcast.Sequence, Matches: []model.TraceID{{byte(broadcast.Fingerprints[0])}}}
 }
 
 // fakeCoordinator answers heartbeats and records all messages.

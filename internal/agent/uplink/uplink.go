@@ -57,7 +57,7 @@ type Buffer interface {
 	Pin(request *model.PinRequest) *model.Report
 	Release(release *model.Release)
 	FlushReports(send func(*model.Report))
-	Match(fingerprints []model.Fingerprint, matches []model.TraceID) []model.TraceID
+	MatchBroadcast(shardCount int, broadcast *model.Broadcast, reply *model.BroadcastReply)
 	GetCoverage() model.Coverage
 	GetStatus() model.HostStatus
 	SetIndexedAttributes(keys []string)

@@ -12,9 +12,15 @@ import (
 type Pass struct {
 	Sequence uint64
 	SentAt   time.Duration
-	TraceIDs []model.TraceID
+	TraceIDs []model.TraceID // Those from Tracker.Join.
+	Next     *Pass           // The pass that was sent after this one, or nil.
 	// ShortestHistory is the lowest history age among the replies. It is set when the pass ends.
 	ShortestHistory time.Duration
+
+	// subscribedAt has the time of the latest subscription for each of TraceIDs. It is nil once the pass is sent.
+	subscribedAt         []time.Duration
+	fingerprints         []model.Fingerprint // Those that this pass subscribes. They are kept while it is recent.
+	lastPassFingerprints []model.Fingerprint
 
 	replies       []reply      // Indexed by slot.
 	order         []orderEntry // In descending order of horizon, so unanswered hosts are first.
@@ -45,6 +51,25 @@ type orderEntry struct {
 // ExpectsReplies reports whether a host that was responsive when the pass was sent has not replied.
 func (p *Pass) ExpectsReplies() bool { return p.expectedCount > 0 }
 
+// NeverSubscribed is the subscription time of a trace that has been in no pass.
+const NeverSubscribed = -model.UnlimitedAge
+
+// RenewsSubscription reports whether the sent pass includes the fingerprint of a trace that joined it with subscribedAt.
+func (p *Pass) RenewsSubscription(subscribedAt time.Duration) bool {
+	return p.SentAt-subscribedAt > subscriptionTimeout
+}
+
+func (p *Pass) countTraces() int { return len(p.TraceIDs) + len(p.lastPassFingerprints) }
+
+func (p *Pass) selectFingerprints() {
+	for index, subscribedAt := range p.subscribedAt {
+		if p.RenewsSubscription(subscribedAt) {
+			p.fingerprints = append(p.fingerprints, p.TraceIDs[index].Fingerprint())
+		}
+	}
+	p.subscribedAt = nil
+}
+
 func (p *Pass) getReply(slot int32) reply {
 	if int(slot) >= len(p.replies) {
 		return reply{}
@@ -68,12 +93,15 @@ func (p *Pass) addHost(slot int32, isExpected bool) {
 	p.setReply(slot, reply{state: state, horizon: model.UnlimitedAge})
 }
 
-func (p *Pass) recordReply(slot int32, horizon time.Duration) {
-	previous := p.getReply(slot).state
-	if previous == replyExpected {
+func (p *Pass) stopExpecting(slot int32) {
+	if p.getReply(slot).state == replyExpected {
+		p.replies[slot].state = replyNotExpected
 		p.expectedCount--
 	}
-	if previous != replyReceived {
+}
+
+func (p *Pass) recordReply(slot int32, horizon time.Duration) {
+	if p.stopExpecting(slot); p.getReply(slot).state != replyReceived {
 		p.setReply(slot, reply{state: replyReceived, horizon: horizon})
 	}
 	if p.expectedCount < p.sortedExpectedCount && p.expectedCount <= p.sortedExpectedCount/2 {

@@ -5,6 +5,10 @@
 // of its newest evicted summary) and the time at which the pass was sent, apart from its loss intervals. Replies are
 // kept once per pass and sorted, so the cost for one trace depends on the count of doubtful hosts, not on the fleet.
 //
+// A pass carries a trace's fingerprint only if no recent pass has subscribed the hosts to it. A reply is therefore proof
+// only if the tracker has received each reply of that host, to each pass, since a full broadcast. A host with a gap in
+// that chain gets a full broadcast of its own with the next pass. See journal/broadcast-subscriptions.md.
+//
 // All times are real elapsed time on the caller's monotonic clock, because they are compared with ages from hosts.
 package broadcast
 
@@ -20,19 +24,32 @@ import (
 const (
 	// Every host replies to every pass, so the interval grows by baseInterval for each hostsPerInterval hosts.
 	baseInterval     = 50 * time.Millisecond
-	hostsPerInterval = 512
+	hostsPerInterval = 1024
 	// PassTimeout ends a pass that a few expected hosts have not answered. A later reply still counts as proof.
 	PassTimeout = time.Second
 	// A pass that lacks more than one reply, plus one for each hostsPerStraggler hosts, runs until ReplyTimeout. The
 	// leader or the network is then slow, and ending the pass would make every trace in it examine all those hosts.
 	hostsPerStraggler = 32
 	// ReplyTimeout is the age of a pass after which replies to it are ignored.
-	ReplyTimeout    = 8 * time.Second
-	maxFingerprints = 1 << 15
+	ReplyTimeout = model.SubscriptionDuration
+	// subscriptionTimeout allows for a host whose clock runs faster than the leader's.
+	subscriptionTimeout = model.SubscriptionDuration * 15 / 16
+	maxTracesPerPass    = 1 << 15
 )
+
+// Sender sends broadcasts. The arguments are valid only during the call.
+type Sender interface {
+	// SendBroadcast sends the message to every connected host.
+	SendBroadcast(message *model.Broadcast)
+	// SendBroadcastTo sends the message to these hosts only.
+	SendBroadcastTo(hosts []model.HostKey, message *model.Broadcast)
+}
 
 // Tracker holds the passes of one shard leader.
 type Tracker struct {
+	shard uint32
+	term  uint64
+
 	hosts     []hostState // Indexed by slot.
 	slots     map[model.HostKey]int32
 	lossOrder []int32 // Slots in descending order of lastLossEnd, if isLossOrderValid.
@@ -45,18 +62,29 @@ type Tracker struct {
 	lastSentAt       time.Duration
 	lastTick         int64
 	backlog          int
-	fingerprints     []model.Fingerprint
+	fingerprintCount uint64
 }
 
 // NewTracker returns a tracker with no pass.
-func NewTracker() *Tracker { return &Tracker{slots: make(map[model.HostKey]int32)} }
+func NewTracker(shard uint32, term uint64) *Tracker {
+	return &Tracker{shard: shard, term: term, slots: make(map[model.HostKey]int32)}
+}
 
-// Join adds a trace to a pass that is not sent yet, and returns that pass.
-func (t *Tracker) Join(id model.TraceID) *Pass {
+// Join adds a trace to a pass that is not sent yet, and returns that pass. subscribedAt is NeverSubscribed, or SentAt of
+// the latest pass that renewed the trace's subscription. The caller has handled each match of the trace since then.
+func (t *Tracker) Join(id model.TraceID, subscribedAt time.Duration) *Pass {
 	pass := t.getOpenPass()
-	pass.TraceIDs = append(pass.TraceIDs, id)
+	pass.TraceIDs, pass.subscribedAt = append(pass.TraceIDs, id), append(pass.subscribedAt, subscribedAt)
 	t.backlog++
 	return pass
+}
+
+// JoinLastPass adds a trace that needs matches and no proof to a pass that is not sent yet, and returns its sequence.
+func (t *Tracker) JoinLastPass(id model.TraceID) uint64 {
+	pass := t.getOpenPass()
+	pass.lastPassFingerprints = append(pass.lastPassFingerprints, id.Fingerprint())
+	t.backlog++
+	return pass.Sequence
 }
 
 // RefreshLosses schedules a pass, possibly empty, unless one was sent within PassTimeout. Its replies update the loss
@@ -73,6 +101,9 @@ func (t *Tracker) GetNextSequence() uint64 { return t.lastSequence + 1 - uint64(
 // GetBacklog returns the count of traces in passes that have not ended.
 func (t *Tracker) GetBacklog() int { return t.backlog }
 
+// GetFingerprintCount returns the count of fingerprints that were sent to all hosts.
+func (t *Tracker) GetFingerprintCount() uint64 { return t.fingerprintCount }
+
 // AdvanceTick reports whether passes are due: some are unsent, and now is in a later multiple of the interval than
 // at the previous call. Shards that share a clock therefore share frames.
 func (t *Tracker) AdvanceTick(now time.Duration) bool {
@@ -82,33 +113,80 @@ func (t *Tracker) AdvanceTick(now time.Duration) bool {
 	return isDue
 }
 
-// SendPasses calls send for each unsent pass. hosts yields every host of the fleet, and whether a pass waits for it.
-func (t *Tracker) SendPasses(now time.Duration, hosts iter.Seq2[model.HostKey, bool], send func(sequence uint64, fingerprints []model.Fingerprint)) {
+// SendPasses sends each unsent pass. hosts yields every host of the fleet, and whether a pass waits for it.
+func (t *Tracker) SendPasses(now time.Duration, hosts iter.Seq2[model.HostKey, bool], sender Sender) {
 	for _, pass := range t.unsent {
-		pass.SentAt = now
-		pass.replies = make([]reply, len(t.hosts))
+		pass.SentAt, pass.replies = now, make([]reply, len(t.hosts))
+		var hostsWithGap []model.HostKey
 		for key, isExpected := range hosts {
-			pass.addHost(t.getSlot(key), isExpected)
+			slot := t.getSlot(key)
+			pass.addHost(slot, isExpected)
+			if chain := &t.hosts[slot].chain; isExpected && chain.needsFullBroadcast {
+				chain.needsFullBroadcast, chain.fullSequence = false, pass.Sequence
+				hostsWithGap = append(hostsWithGap, key)
+			}
 		}
-		t.fingerprints = t.fingerprints[:0]
-		for _, id := range pass.TraceIDs {
-			t.fingerprints = append(t.fingerprints, id.Fingerprint())
+		t.sendPass(pass, hostsWithGap, sender)
+		if len(t.recent) > 0 {
+			t.recent[len(t.recent)-1].Next = pass
 		}
-		send(pass.Sequence, t.fingerprints)
+		t.recent, t.running = append(t.recent, pass), append(t.running, pass)
 	}
-	t.recent, t.running = append(t.recent, t.unsent...), append(t.running, t.unsent...)
 	t.unsent, t.lastSentAt = nil, now
 }
 
-// RecordReply records the coverage in a host's reply to the pass with this sequence.
-func (t *Tracker) RecordReply(now time.Duration, host model.HostKey, sequence uint64, coverage model.Coverage) {
-	if len(t.recent) == 0 || sequence-t.recent[0].Sequence >= uint64(len(t.recent)) {
+func (t *Tracker) sendPass(pass *Pass, hostsWithGap []model.HostKey, sender Sender) {
+	pass.selectFingerprints()
+	t.fingerprintCount += uint64(len(pass.fingerprints) + len(pass.lastPassFingerprints))
+	var subscribed [][]model.Fingerprint
+	for _, earlier := range t.recent {
+		if len(earlier.fingerprints) > 0 && !pass.RenewsSubscription(earlier.SentAt) {
+			subscribed = append(subscribed, earlier.fingerprints)
+		}
+	}
+	message := model.Broadcast{
+		Shard: t.shard, Term: t.term, Sequence: pass.Sequence, IsFull: len(subscribed) == 0,
+		Fingerprints: pass.fingerprints, LastPassFingerprints: pass.lastPassFingerprints,
+	}
+	if len(hostsWithGap) > 0 && !message.IsFull {
+		sender.SendBroadcastTo(hostsWithGap, &model.Broadcast{
+			Shard: t.shard, Term: t.term, Sequence: pass.Sequence, IsFull: true,
+			Fingerprints: slices.Concat(append(subscribed, pass.fingerprints)...),
+		})
+	}
+	sender.SendBroadcast(&message)
+}
+
+// RequestFullBroadcast says that messages to or from the host may have been lost. That saves the round trip in which
+// its next reply would show the gap.
+func (t *Tracker) RequestFullBroadcast(host model.HostKey) {
+	if slot, exists := t.slots[host]; exists {
+		t.hosts[slot].chain.needsFullBroadcast = true
+	}
+}
+
+// RecordReply records what a host's reply proves. The caller has handled its matches.
+func (t *Tracker) RecordReply(now time.Duration, host model.HostKey, reply *model.BroadcastReply) {
+	slot := t.getSlot(host)
+	state := &t.hosts[slot]
+	followsGap := !state.chain.isContinuedBy(reply)
+	isProof := state.chain.addReply(reply)
+	if len(t.recent) == 0 || reply.Sequence-t.recent[0].Sequence >= uint64(len(t.recent)) {
 		return
 	}
-	slot := t.getSlot(host)
-	t.recent[sequence-t.recent[0].Sequence].recordReply(slot, now-coverage.HistoryAge)
-	if state := &t.hosts[slot]; sequence > state.sequence {
-		state.setLosses(now, sequence, coverage.Losses)
+	index := reply.Sequence - t.recent[0].Sequence
+	if isProof {
+		t.recent[index].recordReply(slot, now-reply.Coverage.HistoryAge)
+	}
+	if followsGap { // The traces of the passes that the host has missed need another pass, so those passes must end.
+		for _, pass := range t.recent[:index+1] {
+			if pass.Sequence < reply.Sequence || pass.Sequence != state.chain.fullSequence {
+				pass.stopExpecting(slot)
+			}
+		}
+	}
+	if reply.Sequence > state.sequence {
+		state.setLosses(now, reply.Sequence, reply.Coverage.Losses)
 		t.isLossOrderValid = t.isLossOrderValid && state.lastLossEnd <= state.sortKey
 	}
 }
@@ -117,7 +195,7 @@ func (t *Tracker) RecordReply(now time.Duration, host model.HostKey, sequence ui
 // TraceIDs.
 func (t *Tracker) PopEnded(now time.Duration) *Pass {
 	for len(t.recent) > 0 && now-t.recent[0].SentAt > ReplyTimeout {
-		t.recent[0] = nil
+		t.recent[0].fingerprints, t.recent[0] = nil, nil
 		t.recent = t.recent[1:]
 	}
 	for index, pass := range t.running {
@@ -127,7 +205,8 @@ func (t *Tracker) PopEnded(now time.Duration) *Pass {
 		}
 		if pass.expectedCount == 0 || now-pass.SentAt >= timeout {
 			t.running = slices.Delete(t.running, index, index+1)
-			t.backlog -= len(pass.TraceIDs)
+			t.backlog -= pass.countTraces()
+			pass.lastPassFingerprints = nil
 			pass.sortReplies()
 			return pass
 		}
@@ -161,9 +240,9 @@ func (t *Tracker) ListUnprovenHosts(passes []*Pass, since, lossesSince time.Dura
 }
 
 // GetProvenTime returns the time up to which the host's replies to passes cover the time from since on without a gap.
-func (t *Tracker) GetProvenTime(passes []*Pass, host model.HostKey, since time.Duration) time.Duration {
+func (t *Tracker) GetProvenTime(passes iter.Seq[*Pass], host model.HostKey, since time.Duration) time.Duration {
 	slot := t.getSlot(host)
-	for _, pass := range passes {
+	for pass := range passes {
 		if reply := pass.getReply(slot); reply.state == replyReceived && reply.horizon <= since {
 			since = max(since, pass.SentAt)
 		}
@@ -171,10 +250,17 @@ func (t *Tracker) GetProvenTime(passes []*Pass, host model.HostKey, since time.D
 	return since
 }
 
-// IsUnanswered reports whether the host was in the fleet when the pass was sent, and has not replied.
-func (t *Tracker) IsUnanswered(pass *Pass, host model.HostKey) bool {
-	state := pass.getReply(t.getSlot(host)).state
-	return state == replyExpected || state == replyNotExpected
+// IsUnanswered reports whether the host was in the fleet when one of passes was sent, and has replied to none.
+func (t *Tracker) IsUnanswered(host model.HostKey, passes ...*Pass) bool {
+	slot, wasRequested := t.getSlot(host), false
+	for _, pass := range passes {
+		state := pass.getReply(slot).state
+		if state == replyReceived {
+			return false
+		}
+		wasRequested = wasRequested || state != replyNotRequested
+	}
+	return wasRequested
 }
 
 // IsReplyExpected reports whether the host was responsive when the pass was sent, and has not replied.
@@ -205,7 +291,7 @@ func (t *Tracker) FindLoss(host model.HostKey, filter LossFilter) model.Reason {
 }
 
 func (t *Tracker) getOpenPass() *Pass {
-	if len(t.unsent) == 0 || len(t.unsent[len(t.unsent)-1].TraceIDs) == maxFingerprints {
+	if len(t.unsent) == 0 || t.unsent[len(t.unsent)-1].countTraces() == maxTracesPerPass {
 		t.lastSequence++
 		t.unsent = append(t.unsent, &Pass{Sequence: t.lastSequence})
 	}
@@ -217,7 +303,7 @@ func (t *Tracker) getSlot(host model.HostKey) int32 {
 	if !exists {
 		slot = int32(len(t.hosts))
 		t.slots[host] = slot
-		t.hosts = append(t.hosts, hostState{key: host, lastLossEnd: -model.UnlimitedAge, sortKey: -model.UnlimitedAge})
+		t.hosts = append(t.hosts, newHostState(host))
 		t.lossOrder = append(t.lossOrder, slot)
 	}
 	return slot
@@ -234,22 +320,4 @@ func (t *Tracker) sortLosses() {
 	}
 	slices.SortFunc(t.lossOrder, func(a, b int32) int { return cmp.Compare(t.hosts[b].sortKey, t.hosts[a].sortKey) })
 	t.isLossOrderValid = true
-}
-
-// hostState holds the loss intervals of a host's latest reply.
-type hostState struct {
-	key         model.HostKey
-	sequence    uint64
-	receivedAt  time.Duration
-	losses      []model.LossInterval
-	lastLossEnd time.Duration
-	sortKey     time.Duration // At least lastLossEnd while the loss order is valid.
-}
-
-func (h *hostState) setLosses(now time.Duration, sequence uint64, losses []model.LossInterval) {
-	h.sequence, h.receivedAt, h.losses = sequence, now, append(h.losses[:0], losses...)
-	h.lastLossEnd = -model.UnlimitedAge
-	for _, loss := range losses {
-		h.lastLossEnd = max(h.lastLossEnd, now-loss.EndAge)
-	}
 }

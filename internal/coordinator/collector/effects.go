@@ -35,16 +35,28 @@ func (l *eventLoop) SendRelease(key model.HostKey, release *model.Release) {
 	}
 }
 
-// SendBroadcast never waits for the budget, because accepted triggers are racing the buffers. An overdraft is
-// charged to admission.
 func (l *eventLoop) SendBroadcast(message *model.Broadcast) {
 	l.message = wire.AppendBroadcast(l.message[:0], message)
 	l.options.Hub.Broadcast(l.message)
-	byteCount := float64(len(l.message) * len(l.fleet.hosts))
+	l.chargeBroadcast(len(l.fleet.hosts))
+	l.options.Metrics.broadcastFingerprints.Add(float64(len(message.Fingerprints) + len(message.LastPassFingerprints)))
+}
+
+func (l *eventLoop) SendBroadcastTo(keys []model.HostKey, message *model.Broadcast) {
+	l.message = wire.AppendBroadcast(l.message[:0], message)
+	for _, key := range keys {
+		l.fleet.byKey[key].agent.Send(wire.Paced, l.message)
+	}
+	l.chargeBroadcast(len(keys))
+}
+
+// chargeBroadcast counts hostCount copies of l.message. A broadcast never waits for the budget, because accepted triggers
+// are racing the buffers. An overdraft is charged to admission.
+func (l *eventLoop) chargeBroadcast(hostCount int) {
+	byteCount := float64(len(l.message) * hostCount)
 	cost := time.Duration(byteCount / float64(l.options.BroadcastBytesPerSecond) * float64(time.Second))
 	l.broadcastPaidAt = max(l.broadcastPaidAt, l.now) + cost
 	l.options.Metrics.broadcastBytes.Add(byteCount)
-	l.options.Metrics.broadcastFingerprints.Add(float64(len(message.Fingerprints)))
 }
 
 func (l *eventLoop) LoadRevisions(id model.TraceID) {

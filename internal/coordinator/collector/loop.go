@@ -195,11 +195,8 @@ func (l *eventLoop) finishOldestSegment() {
 	l.engine.HandleCommitted(l.now, committed.traceIDs...)
 }
 
-// dataBudgetBytes bounds the span data that one leader holds in traversals and unwritten segments.
-const dataBudgetBytes = 256 << 20
-
 func (l *eventLoop) reportBacklog() {
-	l.engine.SetDataBudget(max(dataBudgetBytes-l.segments.countBytes(), 0))
+	l.engine.SetDataBudget(max(traversal.DataBudgetBytes-l.segments.countBytes(), 0))
 	stats := l.engine.GetStats()
 	backlog := admission.Backlog{
 		Traces:         stats.PinningTraces + l.loadingCount + l.segments.traceCount,

@@ -103,7 +103,7 @@ func (c *replayCluster) answerPins() {
 
 func (c *replayCluster) answerBroadcasts() {
 	for _, message := range c.broadcasts {
-		reply := model.BroadcastReply{Sequence: message.Sequence}
+		reply := model.BroadcastReply{Sequence: message.Sequence, IsFull: message.IsFull, Number: message.Sequence}
 		for _, fingerprint := range message.Fingerprints {
 			reply.Matches = append(reply.Matches, c.ids[fingerprint])
 		}
@@ -129,7 +129,11 @@ func (c *replayCluster) SendPin(key model.HostKey, request *model.PinRequest) {
 }
 
 func (c *replayCluster) SendBroadcast(message *model.Broadcast) {
-	c.broadcasts = append(c.broadcasts, model.Broadcast{Sequence: message.Sequence, Fingerprints: slices.Clone(message.Fingerprints)})
+	c.broadcasts = append(c.broadcasts, cloneBroadcast(message))
+}
+
+func (c *replayCluster) SendBroadcastTo(_ []model.HostKey, message *model.Broadcast) {
+	c.SendBroadcast(message)
 }
 
 func (c *replayCluster) StoreRevision(revision *model.Revision, _ uint64) {
@@ -142,7 +146,7 @@ func BenchmarkTrace(b *testing.B) {
 	for _, shape := range []struct {
 		fleetSize, traceSize, tracesPerTick int
 		isInferred                          bool
-	}{{128, 6, 100, false}, {128, 6, 5000, false}, {128, 20, 2000, false}, {4000, 300, 10, false}, {128, 6, 100, true}, {4000, 6, 100, true}} {
+	}{{128, 6, 100, false}, {128, 6, 5000, false}, {128, 20, 2000, false}, {4000, 300, 10, false}, {128, 6, 100, true}, {4000, 21, 20, true}} {
 		b.Run(fmt.Sprintf("inferred=%v/fleet=%d/hosts=%d/per_tick=%d", shape.isInferred, shape.fleetSize, shape.traceSize, shape.tracesPerTick), func(b *testing.B) {
 			c := newReplayCluster(shape.fleetSize, shape.traceSize, shape.isInferred)
 			b.ReportAllocs()

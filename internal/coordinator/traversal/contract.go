@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/broadcast"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -35,8 +36,7 @@ type Fleet interface {
 type Effects interface {
 	SendPin(host model.HostKey, request *model.PinRequest)
 	SendRelease(host model.HostKey, release *model.Release)
-	// SendBroadcast sends the message to every connected host.
-	SendBroadcast(message *model.Broadcast)
+	broadcast.Sender
 	// LoadRevisions starts a linearizable read of the trace's revisions with their data. It is retried until it
 	// ends in one call of Engine.HandleLoaded.
 	LoadRevisions(id model.TraceID)

@@ -15,6 +15,7 @@
 package traversal
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/block"
@@ -24,8 +25,11 @@ import (
 )
 
 const (
-	defaultDataBudget = 256 << 20
-	maxPooledTraces   = 1 << 14
+	// DataBudgetBytes bounds the span data that one leader holds in traversals and unwritten segments.
+	DataBudgetBytes = 256 << 20
+	maxPooledTraces = 1 << 14
+	// The pool loses an eighth of its traces in each poolDecayInterval, so that the heap shrinks after a storm.
+	poolDecayInterval = time.Second
 )
 
 // Engine runs the traversals of one shard leader.
@@ -39,15 +43,16 @@ type Engine struct {
 	isStarted  bool
 	pausedTime time.Duration
 
-	traces     map[model.TraceID]*trace
-	pool       []*trace
-	peers      map[model.HostKey]*peer
-	loads      map[model.TraceID]*load
-	timers     timerWheel
-	fetcher    fetcher
-	broadcasts *broadcast.Tracker
-	lastPasses lastPassQueue
-	stats      Stats
+	traces        map[model.TraceID]*trace
+	pool          []*trace
+	poolDecayedAt time.Duration
+	peers         map[model.HostKey]*peer
+	loads         map[model.TraceID]*load
+	timers        timerWheel
+	fetcher       fetcher
+	broadcasts    *broadcast.Tracker
+	lastPasses    lastPassQueue
+	stats         Stats
 
 	connectionCount     uint32        // The sum over all peers.
 	shortestSpanHistory time.Duration // Among the responsive hosts, at the latest pass.
@@ -68,8 +73,8 @@ func NewEngine(options Options, fleet Fleet, effects Effects) *Engine {
 		traces:     make(map[model.TraceID]*trace),
 		peers:      make(map[model.HostKey]*peer),
 		loads:      make(map[model.TraceID]*load),
-		fetcher:    fetcher{budget: defaultDataBudget},
-		broadcasts: broadcast.NewTracker(),
+		fetcher:    fetcher{budget: DataBudgetBytes},
+		broadcasts: broadcast.NewTracker(options.Shard, options.Term),
 	}
 }
 
@@ -97,6 +102,7 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 // trace that involves the host repeats its request at its next review.
 func (e *Engine) HandleHostConnected(now time.Duration, host model.HostKey) {
 	e.setTime(now)
+	e.broadcasts.RequestFullBroadcast(host)
 	if p := e.peers[host]; p != nil {
 		p.connectionCount++
 		e.connectionCount++
@@ -116,6 +122,9 @@ func (e *Engine) Tick(now time.Duration) {
 	e.sendPasses()
 	e.endPasses()
 	e.sendFetches()
+	if now-e.poolDecayedAt >= poolDecayInterval {
+		e.pool, e.poolDecayedAt = slices.Delete(e.pool, 0, (len(e.pool)+7)/8), now
+	}
 }
 
 // SetDataBudget sets the span bytes that the engine may hold or have requested. At zero it pins with no credit.
@@ -125,7 +134,7 @@ func (e *Engine) SetDataBudget(bytes int64) { e.fetcher.budget = bytes }
 func (e *Engine) GetStats() Stats {
 	stats := e.stats
 	stats.ActiveTraces = len(e.traces)
-	stats.BroadcastBacklog = e.broadcasts.GetBacklog()
+	stats.BroadcastBacklog, stats.BroadcastFingerprints = e.broadcasts.GetBacklog(), e.broadcasts.GetFingerprintCount()
 	return stats
 }
 
@@ -150,7 +159,7 @@ func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger mode
 	}
 	t.id, t.firstTriggerIndex, t.triggerIndex = id, triggerIndex, triggerIndex
 	t.acceptedAtUnixMicro, t.requestStart = trigger.AcceptedAtUnixMicro, e.getRealTime()
-	t.connectionCount = e.connectionCount
+	t.connectionCount, t.subscribedAt = e.connectionCount, broadcast.NeverSubscribed
 	e.traces[id] = t
 	e.timers.schedule(t, e.now+minReviewInterval)
 	if len(e.loads) > 0 {

@@ -110,7 +110,9 @@ func (e *Engine) holdChunk(t *trace, received chunk) {
 		t.heldSince = e.now
 		e.timers.schedule(t, e.now+e.options.CollectingDelay)
 	}
-	t.chunks = append(t.chunks, received)
+	if t.chunks = append(t.chunks, received); len(t.chunks) == inlineLength+1 {
+		clear(t.inline.chunks[:]) // The list has moved. Its old copy would keep network frames alive.
+	}
 	t.heldBytes += int64(len(received.blocks))
 	e.stats.HeldBytes += int64(len(received.blocks))
 }
@@ -132,9 +134,6 @@ func (t *trace) copyChunks() {
 func (e *Engine) dropChunks(t *trace) {
 	e.stats.HeldBytes -= t.heldBytes
 	clear(t.chunks)
-	if len(t.chunks) > inlineLength {
-		clear(t.inline.chunks[:])
-	}
 	t.chunks, t.copiedCount, t.heldBytes = t.chunks[:0], 0, 0
 }
 

@@ -101,7 +101,7 @@ func (e *Engine) startLastPasses() {
 		delete(queue.waiting, queue.nextSlot)
 		batch.startedAt, batch.firstSequence = e.now, e.broadcasts.GetNextSequence()
 		for _, entry := range batch.entries {
-			batch.lastSequence = e.broadcasts.Join(entry.id).Sequence
+			batch.lastSequence = e.broadcasts.JoinLastPass(entry.id)
 		}
 		e.stats.LastPassBacklog -= len(batch.entries)
 		queue.running = append(queue.running, batch)

@@ -42,6 +42,7 @@ type member struct {
 	endOffset     uint64
 	horizon       time.Duration // Real time of the newest summary that the host evicted before the pin.
 
+	matchSequence   uint64 // No reply of the host to an earlier pass has matched the trace.
 	readIndex       uint64 // The highest trigger index in a report.
 	requestedIndex  uint64
 	awaitedSince    time.Duration // Of the first request that is unanswered.
@@ -60,8 +61,7 @@ type member struct {
 	wasStored     bool // An earlier revision holds the whole part that the host had then.
 	hasHintSpans  bool
 	hasAge        bool
-	hasSkipped    bool  // The host had released data that this traversal did not receive.
-	passCount     uint8 // Passes that ended before the host became a member.
+	hasSkipped    bool // The host had released data that this traversal did not receive.
 	manifestIndex uint32
 	release       pendingRelease
 }
@@ -115,7 +115,10 @@ func (e *Engine) appendMember(t *trace, key model.HostKey, name string) *member 
 	t.memberIndex.addKey(uint64(key))
 	m := t.allocateMember()
 	*m = member{}
-	m.Name, m.peer, m.passCount = name, e.getPeer(key, name), uint8(len(t.passes))
+	m.Name, m.peer = name, e.getPeer(key, name)
+	if len(t.passes) > 0 {
+		m.matchSequence = e.broadcasts.GetNextSequence()
+	}
 	m.horizon, m.earliestRead, m.connectionCount = -model.UnlimitedAge, e.getRealTime(), m.peer.connectionCount
 	return m
 }

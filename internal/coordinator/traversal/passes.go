@@ -1,9 +1,11 @@
 package traversal
 
 import (
+	"iter"
 	"slices"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/broadcast"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -20,7 +22,7 @@ const (
 // HandleBroadcastReply pins the host for each trace that it holds, and records what its reply proves.
 func (e *Engine) HandleBroadcastReply(now time.Duration, host model.HostKey, incarnation uint64, reply *model.BroadcastReply) {
 	e.setTime(now)
-	if reply.Shard != e.options.Shard || reply.Term != e.options.Term {
+	if reply.Shard != e.options.Shard || reply.Term != e.options.Term || e.fleet.Resolve(host) == nil {
 		return
 	}
 	for id, t := range e.lookUpTraces(reply.Matches, host) {
@@ -28,7 +30,9 @@ func (e *Engine) HandleBroadcastReply(now time.Duration, host model.HostKey, inc
 			e.handleLastPassMatch(id, host, reply)
 			continue
 		}
-		if m := e.addMember(t, host); m != nil && !m.isUnanswered && (m.SummaryTag == 0 || m.incarnation != incarnation) {
+		m := e.addMember(t, host)
+		m.matchSequence = min(m.matchSequence, reply.Sequence)
+		if !m.isUnanswered && (m.SummaryTag == 0 || m.incarnation != incarnation) {
 			e.requestState(t, m) // The host holds something that it has not reported.
 		}
 		e.updatePinningCount(t)
@@ -36,21 +40,51 @@ func (e *Engine) HandleBroadcastReply(now time.Duration, host model.HostKey, inc
 	if p := e.peers[host]; p != nil {
 		p.replyIncarnation = incarnation
 	}
-	e.broadcasts.RecordReply(e.getRealTime(), host, reply.Sequence, reply.Coverage)
+	e.broadcasts.RecordReply(e.getRealTime(), host, reply)
 	e.endPasses()
 }
 
 func (e *Engine) joinPass(t *trace) {
 	if t.joinedPass == nil {
-		t.joinedPass, t.hasBroadcast = e.broadcasts.Join(t.id), true
+		t.joinedPass, t.hasBroadcast = e.broadcasts.Join(t.id, t.subscribedAt), true
 	}
 }
 
 // invalidatePasses says that the request may have reached further hosts since the passes that were sent.
-func (e *Engine) invalidatePasses(t *trace) { t.minSequence = e.broadcasts.GetNextSequence() }
+func (e *Engine) invalidatePasses(t *trace) {
+	t.minSequence, t.replyDeadline = e.broadcasts.GetNextSequence(), 0
+}
 
 func (t *trace) hasCurrentPass() bool {
 	return len(t.passes) > 0 && t.passes[len(t.passes)-1].Sequence >= t.minSequence
+}
+
+// getFinalPasses returns the passes of which a host must answer one: the pass on which the trace could first have
+// finished, and its repetitions. The trace has a current pass.
+func (t *trace) getFinalPasses() []*broadcast.Pass {
+	first := len(t.passes) - 1
+	for t.replyDeadline != 0 && first > 0 && t.passes[first-1].Sequence >= t.minSequence {
+		first--
+	}
+	return t.passes[first:]
+}
+
+// listCoveringPasses yields the passes below endSequence whose replies cover the trace, up to the last one that it joined.
+// Since its latest subscription those include the passes of other traces, which bridge a pass that a host has missed.
+func (t *trace) listCoveringPasses(endSequence uint64) iter.Seq[*broadcast.Pass] {
+	return func(yield func(*broadcast.Pass) bool) {
+		for index, joined := range t.passes {
+			limit := joined.Sequence + 1
+			if joined.SentAt >= t.subscribedAt && index+1 < len(t.passes) {
+				limit = t.passes[index+1].Sequence
+			}
+			for pass := joined; pass != nil && pass.Sequence < min(limit, endSequence); pass = pass.Next {
+				if !yield(pass) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // getNextPassTime returns when a waiting trace that is in doubt broadcasts again. Passes are at most half of the
@@ -92,12 +126,7 @@ func (e *Engine) sendPasses() {
 			}
 		}
 	}
-	e.broadcasts.SendPasses(e.getRealTime(), hosts, func(sequence uint64, fingerprints []model.Fingerprint) {
-		e.stats.BroadcastFingerprints += uint64(len(fingerprints))
-		e.effects.SendBroadcast(&model.Broadcast{
-			Shard: e.options.Shard, Term: e.options.Term, Sequence: sequence, Fingerprints: fingerprints,
-		})
-	})
+	e.broadcasts.SendPasses(e.getRealTime(), hosts, e.effects)
 }
 
 func (e *Engine) endPasses() {
@@ -111,6 +140,9 @@ func (e *Engine) endPasses() {
 			}
 			if len(t.passes) == 0 {
 				t.isFirstPassLate = e.now-t.triggeredAt > e.options.CollectingDelay
+			}
+			if pass.RenewsSubscription(t.subscribedAt) {
+				t.subscribedAt = pass.SentAt
 			}
 			t.passes, t.joinedPass = append(t.passes, pass), nil
 			e.reviewTrace(t)

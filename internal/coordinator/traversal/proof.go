@@ -2,6 +2,7 @@ package traversal
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -20,6 +21,9 @@ const unknownRequestAge = 70 * time.Second
 // lostParentAge is how long before the oldest surviving span an overwritten parent is looked for. A longer time would
 // list every host that has wrapped.
 const lostParentAge = 5 * time.Second
+
+// minReplyWait is the time that responsive hosts get to answer a pass, even after Options.TraceTimeout.
+const minReplyWait = 2 * retryTimeout
 
 // hasAge reports whether some host has told this traversal how old the request is.
 func (t *trace) hasAge() bool {
@@ -184,16 +188,16 @@ func (e *Engine) verifyMember(t *trace, m *member, period proofPeriod) model.Rea
 	if m.SummaryTag == 0 && t.isAgeUnknown && !t.wasVerified {
 		return e.explainMissingRecord(t, m, true)
 	}
-	earlierPasses := t.passes[:min(m.passCount, maxPassesKept-1)]
-	if m.horizon > period.historySince && m.horizon > e.broadcasts.GetProvenTime(earlierPasses, m.peer.key, period.historySince) {
+	if m.horizon > period.historySince &&
+		m.horizon > e.broadcasts.GetProvenTime(t.listCoveringPasses(m.matchSequence), m.peer.key, period.historySince) {
 		return model.ReasonHistoryExpired
 	}
 	return ""
 }
 
-// verifyReply returns a reason if the host has not answered the last pass or reports a loss during the request.
+// verifyReply returns a reason if the host has answered no final pass or reports a loss during the request.
 func (e *Engine) verifyReply(t *trace, key model.HostKey, lossesSince time.Duration) model.Reason {
-	if e.broadcasts.IsUnanswered(t.passes[len(t.passes)-1], key) {
+	if e.broadcasts.IsUnanswered(key, t.getFinalPasses()...) {
 		return model.ReasonUnreachable
 	}
 	return e.findLoss(t, key, lossesSince)
@@ -232,8 +236,8 @@ func (e *Engine) verifyUnnamedHost(t *trace, key model.HostKey, period proofPeri
 	if reason = e.verifyReply(t, key, period.lossesSince); reason != "" {
 		return reason, false
 	}
-	provenTime := e.broadcasts.GetProvenTime(t.passes, key, period.historySince)
-	if provenTime >= t.passes[len(t.passes)-1].SentAt {
+	provenTime := e.broadcasts.GetProvenTime(t.listCoveringPasses(math.MaxUint64), key, period.historySince)
+	if provenTime >= t.getFinalPasses()[0].SentAt {
 		return "", false
 	}
 	return model.ReasonHistoryExpired, provenTime > period.historySince || t.isFirstPassLate || t.flags&manifest.TraceHintSpans != 0
@@ -279,11 +283,21 @@ func (e *Engine) areRepliesInFlight(t *trace) bool {
 // host can answer. A host that misses heartbeats delays only the traces that require it.
 func (e *Engine) awaitReplies(t *trace, hosts []manifest.UnverifiedHost) bool {
 	isWaiting, last := false, t.passes[len(t.passes)-1]
+	if t.replyDeadline == 0 {
+		t.replyDeadline, t.minSequence = e.now+minReplyWait, last.Sequence
+	}
+	isOverdue := e.now-t.triggeredAt >= e.options.TraceTimeout
+	if isOverdue && e.now >= t.replyDeadline {
+		return false
+	}
 	for _, unverified := range hosts {
 		if unverified.Reason != model.ReasonUnreachable {
 			continue
 		}
 		host, timeout := e.fleet.Resolve(model.HashHostName(unverified.Name)), e.options.HeartbeatTimeout
+		if isOverdue && !e.isResponsive(host) {
+			continue
+		}
 		if unverified.Required {
 			timeout = e.options.UnreachableTimeout
 		}

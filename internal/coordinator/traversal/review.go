@@ -15,7 +15,7 @@ const (
 	// backlogDelayFactor postpones the collecting revision of a trace that waits for slow but responsive hosts, because
 	// an extra revision and its load would add to the overload.
 	backlogDelayFactor = 5
-	stormTraceCount    = 8192
+	stormTraceCount    = 4096
 	// maxHeldBytes is the size at which a trace stores a collecting revision at once.
 	maxHeldBytes = 4 << 20
 )
@@ -194,7 +194,7 @@ func (e *Engine) tryFinish(t *trace, isInDoubt, hasLoss bool) bool {
 	var unverified []manifest.UnverifiedHost
 	if isInDoubt {
 		unverified = e.listUnverifiedHosts(t, len(findings.Gaps)+len(findings.UnmatchedCalls) > 0)
-		if e.now-t.triggeredAt < e.options.TraceTimeout && e.awaitReplies(t, unverified) {
+		if e.awaitReplies(t, unverified) {
 			return false
 		}
 	}
@@ -226,7 +226,7 @@ func (e *Engine) isCollectingRevisionDue(t *trace, state assessment, isReady boo
 // isSettlingInStorm reports whether the trace is one of many that finish at the end of their settle window, and there is
 // room to hold their spans until then. Storing each of them once halves the revisions.
 func (e *Engine) isSettlingInStorm(t *trace) bool {
-	return len(e.traces) >= stormTraceCount && t.needsSettling() && e.stats.HeldBytes < e.fetcher.budget/2
+	return len(e.traces) >= stormTraceCount && t.needsSettling() && e.stats.HeldBytes < e.fetcher.budget/3*2
 }
 
 func (e *Engine) scheduleReview(t *trace, isInDoubt bool) {

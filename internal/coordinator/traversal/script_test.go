@@ -39,7 +39,7 @@ func TestScripts(t *testing.T) {
 			stats := s.engine.GetStats()
 			fmt.Fprintf(&s.output, "active=%d pins=%d", stats.ActiveTraces, s.countPins())
 			if data.HasArg("counters") {
-				fmt.Fprintf(&s.output, " requests=%d fetches=%d passes=%d loads=%d",
+				fmt.Fprintf(&s.output, " requests=%d fetches=%d fingerprints=%d loads=%d",
 					stats.PinRequests, stats.Fetches, stats.BroadcastFingerprints, s.loadCount)
 			}
 			return s.output.String()
@@ -170,10 +170,13 @@ func applyHostStep(host *simulatedHost, step scriptStep) bool {
 		host.setConnected(step.verb == "connect")
 	case "drop-inbound":
 		host.isDeaf = true
+	case "delay-messages":
+		host.extraDelay = time.Duration(step.getNumber("ms")) * time.Millisecond
 	case "evict-spans":
 		host.evictSpans()
 	case "evict-summaries":
 		host.evictSummaries()
+		host.horizon -= time.Duration(step.getNumber("older-than-ms")) * time.Millisecond
 	case "lose-buffer":
 		host.loseBuffer()
 	case "start-first-incarnation":

@@ -138,7 +138,7 @@ func (c *simulatedCluster) transmit(host *simulatedHost, deliver func()) {
 	if !host.Connected || c.drawBool(c.lossProbability) {
 		return
 	}
-	c.schedule(c.drawDuration(c.maxDelay), deliver)
+	c.schedule(host.extraDelay+c.drawDuration(c.maxDelay), deliver)
 	if c.drawBool(c.duplicateProbability) {
 		c.schedule(c.drawDuration(10*c.maxDelay), deliver)
 	}
@@ -269,11 +269,22 @@ func (c *simulatedCluster) SendRelease(key model.HostKey, release *model.Release
 }
 
 func (c *simulatedCluster) SendBroadcast(message *model.Broadcast) {
-	copied := *message
-	copied.Fingerprints = slices.Clone(copied.Fingerprints)
 	for _, host := range c.hosts {
-		c.sendToHost(host.Key, func(host *simulatedHost) { host.handleBroadcast(copied) })
+		c.SendBroadcastTo([]model.HostKey{host.Key}, message)
 	}
+}
+
+func (c *simulatedCluster) SendBroadcastTo(keys []model.HostKey, message *model.Broadcast) {
+	copied := cloneBroadcast(message)
+	for _, key := range keys {
+		c.sendToHost(key, func(host *simulatedHost) { host.handleBroadcast(copied) })
+	}
+}
+
+func cloneBroadcast(message *model.Broadcast) model.Broadcast {
+	copied := *message
+	copied.Fingerprints, copied.LastPassFingerprints = slices.Clone(message.Fingerprints), slices.Clone(message.LastPassFingerprints)
+	return copied
 }
 
 func (c *simulatedCluster) LoadRevisions(id model.TraceID) {

@@ -9,24 +9,30 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/dalmora-pay/retrace/internal/agent/subscription"
 	"github.com/dalmora-pay/retrace/internal/block"
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 
-const reminderInterval = 5 * time.Second
+const (
+	reminderInterval     = 5 * time.Second
+	simulatedFilterBytes = 256
+)
 
 // simulatedHost implements the agent's side of the protocol in package model.
 type simulatedHost struct {
 	traversal.Host
-	cluster   *simulatedCluster
-	summaries map[model.TraceID]*simulatedSummary
-	pins      map[model.TraceID]*simulatedPin
-	lastID    uint64
-	horizon   time.Duration
-	losses    []simulatedLoss
-	isDeaf    bool // Heartbeats arrive, but messages to the host do not.
+	cluster       *simulatedCluster
+	summaries     map[model.TraceID]*simulatedSummary
+	pins          map[model.TraceID]*simulatedPin
+	subscriptions *subscription.Table
+	lastID        uint64
+	horizon       time.Duration
+	losses        []simulatedLoss
+	extraDelay    time.Duration // Of each message in either direction.
+	isDeaf        bool          // Heartbeats arrive, but messages to the host do not.
 }
 
 type simulatedLoss struct {
@@ -86,6 +92,7 @@ func (h *simulatedHost) record(id model.TraceID, change func(*simulatedSummary))
 		h.lastID++
 		summary = &simulatedSummary{id: h.lastID, createdAt: h.cluster.now}
 		h.summaries[id] = summary
+		h.subscriptions.HandleFirstRecord(id)
 	}
 	pin := h.pins[id]
 	if pin == nil && summary.flags&model.ReportPreviouslyStored != 0 {
@@ -156,6 +163,7 @@ func (h *simulatedHost) evictSummaries() {
 
 func (h *simulatedHost) loseBuffer() {
 	h.summaries, h.pins = map[model.TraceID]*simulatedSummary{}, map[model.TraceID]*simulatedPin{}
+	h.subscriptions = subscription.NewTable(simulatedFilterBytes)
 	h.FirstIncarnation = h.Incarnation == 0
 	h.Incarnation++
 	h.lastID, h.horizon = h.cluster.random.Uint64()>>1, -model.UnlimitedAge // Incarnations share no pin ID.
@@ -276,7 +284,7 @@ func (h *simulatedHost) handleRelease(release model.Release) {
 }
 
 func (h *simulatedHost) handleBroadcast(message model.Broadcast) {
-	reply := model.BroadcastReply{Shard: message.Shard, Term: message.Term, Sequence: message.Sequence}
+	var reply model.BroadcastReply
 	reply.Coverage.HistoryAge = h.getHistoryAge(h.horizon)
 	for _, loss := range h.losses {
 		loss.interval.EndAge = h.cluster.now - loss.end
@@ -284,11 +292,12 @@ func (h *simulatedHost) handleBroadcast(message model.Broadcast) {
 		reply.Coverage.Losses = append(reply.Coverage.Losses, loss.interval)
 	}
 	for id := range h.summaries {
-		if slices.Contains(message.Fingerprints, id.Fingerprint()) {
+		if slices.Contains(message.Fingerprints, id.Fingerprint()) || slices.Contains(message.LastPassFingerprints, id.Fingerprint()) {
 			reply.Matches = append(reply.Matches, id)
 		}
 	}
 	slices.SortFunc(reply.Matches, compareTraceIDs)
+	h.subscriptions.HandleBroadcast(h.cluster.now, 1, &message, &reply)
 	incarnation := h.Incarnation
 	h.cluster.sendToLeader(h, message.Term, func(now time.Duration) {
 		h.cluster.engine.HandleBroadcastReply(now, h.Key, incarnation, &reply)

@@ -86,6 +86,8 @@ type lifecycle struct {
 
 	passes          []*broadcast.Pass // Ended passes, in order.
 	joinedPass      *broadcast.Pass   // The pass that has not ended, or nil.
+	subscribedAt    time.Duration     // Real time of the latest ended pass that had the fingerprint.
+	replyDeadline   time.Duration     // minReplyWait after the trace first lacked only replies, or zero.
 	minSequence     uint64            // An earlier pass was sent before the trace last changed.
 	connectionCount uint32            // Engine.connectionCount when no member had a newer connection.
 	isFirstPassLate bool
