@@ -51,3 +51,10 @@ stored byte, which led to [stored-bytes.md](stored-bytes.md).
 - The index is built in log order, so one segment lost on all replicas would block every read of the shard. The leader
   now records such a loss in the catalog, but only after every replica has answered.
 - Fuzzing found that the catalog accepted an append to the zero pack ID.
+
+## Page cache
+
+On the fleet's virtual machines a page that was never used cost 5 core-seconds per GB. Writes of 4 MB with fsync reached
+200 MB/s through new page cache, and 1.1 GB/s when the cache was dropped behind them. A replica therefore drops the cache
+of a pack once it is sealed and complete. `O_DIRECT` was not tried: segments are not aligned, and the indexer reads each
+footer right after the write.

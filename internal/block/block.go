@@ -56,11 +56,11 @@ func (e *Encoder) AppendBlock(dst []byte) []byte {
 	if len(entries) == 0 {
 		return dst
 	}
-	e.entries = entries[:0]
+	e.entries, e.source = codec.ResetScratch(entries), otlp.Source{}
 	if len(entries) >= minCompressionBytes {
-		var isCompressed bool
-		if e.compressed, isCompressed = compression.Append(e.compressed[:0], entries); isCompressed {
-			return codec.AppendBytes(append(dst, tagMinLZ), e.compressed)
+		compressed, isCompressed := compression.Append(e.compressed, entries)
+		if e.compressed = codec.ResetScratch(compressed); isCompressed {
+			return codec.AppendBytes(append(dst, tagMinLZ), compressed)
 		}
 	}
 	return codec.AppendBytes(append(dst, tagUncompressed), entries)

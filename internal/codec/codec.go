@@ -24,6 +24,17 @@ func AppendBool(dst []byte, value bool) []byte {
 	return append(dst, 0)
 }
 
+// maxScratchBytes is the capacity above which ResetScratch drops a buffer.
+const maxScratchBytes = 256 << 10
+
+// ResetScratch empties a reusable buffer. It returns nil for one that an unusually large value has grown.
+func ResetScratch(scratch []byte) []byte {
+	if cap(scratch) > maxScratchBytes {
+		return nil
+	}
+	return scratch[:0]
+}
+
 // Reader decodes values from a byte slice. After the first failure every method returns a zero value, so a caller
 // checks Finish once. Returned slices alias the input.
 type Reader struct {

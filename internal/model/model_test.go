@@ -70,3 +70,21 @@ func FuzzTerms(f *testing.F) {
 		}
 	})
 }
+
+func TestSequentialTraceIDsSpreadOverShardsAndFingerprints(t *testing.T) {
+	const idCount, shardCount = 1 << 14, 16
+	for offset := range len(TraceID{}) - 1 {
+		var byShard, byFingerprint [shardCount]int
+		for number := range idCount {
+			var id TraceID
+			id[offset], id[offset+1] = byte(number>>8), byte(number)
+			byShard[id.Shard(shardCount)]++
+			byFingerprint[id.Fingerprint()%shardCount]++
+		}
+		for index := range shardCount {
+			if limit := idCount / shardCount * 5 / 4; max(byShard[index], byFingerprint[index]) > limit {
+				t.Fatalf("counter at offset %d: expected counts of at most %d, actual %v and %v", offset, limit, byShard, byFingerprint)
+			}
+		}
+	}
+}

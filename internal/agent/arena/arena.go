@@ -22,11 +22,13 @@ const (
 	unitBytes         = 64
 	extentHeaderBytes = int(unsafe.Sizeof(extentHeader{}))
 	// MaxRegionBytes limits the memory and the spill file, so that a Reference has 32 bits.
-	MaxRegionBytes = 64 << 30
+	MaxRegionBytes = 64_000_000_000
+	linkedBit      = 1 << 30
 	spillBit       = 1 << 31
 )
 
-// Reference identifies a stored string: its first unit plus one, and the top bit if it is spilled. Zero means none.
+// Reference identifies a stored string: its first unit plus one, with spillBit if it is spilled and linkedBit if it has
+// more than one extent. Zero means none.
 type Reference uint32
 
 // Priority says which space a write may use.
@@ -71,6 +73,7 @@ func (a *Arena) Write(data []byte, priority Priority) Reference {
 	unitCount, memoryUnitCount := len(data)/(unitBytes-extentHeaderBytes)+1, a.memory.getUnitCount()
 	switch spare := a.memory.getFreeCount() - unitCount; {
 	case spare >= memoryUnitCount/8:
+		a.memory.prefetchAhead(len(data))
 		return a.writeExtents(0, data)
 	case priority != MemoryOnly && a.spill.reserveUnits(unitCount):
 		return a.writeExtents(spillBit, data)
@@ -100,7 +103,11 @@ func (a *Arena) writeExtents(regionBit Reference, data []byte) Reference {
 // allocateExtent allocates room for 1 to maxContentBytes bytes of content.
 func (a *Arena) allocateExtent(regionBit Reference, maxContentBytes int) (reference Reference, contentBytes int) {
 	unit, count := a.getRegion(regionBit).allocateRun(countUnits(maxContentBytes))
-	return regionBit | Reference(unit+1), min(count*unitBytes-extentHeaderBytes, maxContentBytes)
+	reference, contentBytes = regionBit|Reference(unit+1), count*unitBytes-extentHeaderBytes
+	if contentBytes < maxContentBytes {
+		return reference | linkedBit, contentBytes
+	}
+	return reference, maxContentBytes
 }
 
 func countUnits(contentBytes int) int {
@@ -111,7 +118,7 @@ func (h *extentHeader) computeChecksum(reference Reference, content []byte) uint
 	return checksum.ComputeWithSeed(uint32(reference)*31+uint32(h.next), content)
 }
 
-func (reference Reference) getUnit() int { return int(reference&^spillBit) - 1 }
+func (reference Reference) getUnit() int { return int(reference&^(spillBit|linkedBit)) - 1 }
 
 func (a *Arena) getRegion(reference Reference) *region {
 	if reference&spillBit != 0 {
@@ -145,6 +152,11 @@ func (a *Arena) AppendContent(dst []byte, reference Reference) []byte {
 	return dst
 }
 
+// GetPrefix returns the first 52 bytes or more of a stored string, or all of a shorter one, without a copy.
+func (a *Arena) GetPrefix(reference Reference) []byte {
+	return a.getContent(reference, a.getHeader(reference))
+}
+
 // Prefetch loads the start of a string into the CPU cache, unless it is spilled.
 func (a *Arena) Prefetch(reference Reference) {
 	if reference != 0 && reference&spillBit == 0 {
@@ -153,12 +165,16 @@ func (a *Arena) Prefetch(reference Reference) {
 	}
 }
 
-// Free releases a stored string. It ignores the zero Reference.
-func (a *Arena) Free(reference Reference) {
-	for reference != 0 {
+// Free releases a stored string of contentBytes. It ignores the zero Reference. It does not read the last extent, which
+// would be a cache miss or a page fault.
+func (a *Arena) Free(reference Reference, contentBytes int) {
+	for reference&linkedBit != 0 {
 		header := a.getHeader(reference)
 		a.getRegion(reference).freeRun(reference.getUnit(), countUnits(int(header.contentBytes)))
-		reference = header.next
+		reference, contentBytes = header.next, contentBytes-int(header.contentBytes)
+	}
+	if reference != 0 {
+		a.getRegion(reference).freeRun(reference.getUnit(), countUnits(contentBytes))
 	}
 }
 
@@ -170,7 +186,7 @@ func (a *Arena) Claim(reference Reference) error {
 			return fmt.Errorf("extent %#x is outside the arena and the spill file", reference)
 		}
 		header := a.getHeader(reference)
-		if !owner.claimRun(unit, countUnits(int(header.contentBytes))) ||
+		if (header.next != 0) != (reference&linkedBit != 0) || !owner.claimRun(unit, countUnits(int(header.contentBytes))) ||
 			header.checksum != header.computeChecksum(reference, a.getContent(reference, header)) {
 			return fmt.Errorf("extent %#x is corrupt", reference)
 		}

@@ -43,7 +43,7 @@ func TestStringsSurviveFragmentationAndRestart(t *testing.T) {
 				t.Fatalf("write of %d bytes failed with %d bytes free", len(content), freeBytes)
 			}
 			index := random.IntN(len(stored))
-			a.Free(stored[index].reference)
+			a.Free(stored[index].reference, len(stored[index].content))
 			stored = slices.Delete(stored, index, index+1)
 		}
 		stored = append(stored, storedString{reference, content})

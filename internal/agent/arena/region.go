@@ -1,8 +1,16 @@
 package arena
 
-import "math/bits"
+import (
+	"math/bits"
 
-const unitsPerWord = 64
+	"github.com/dalmora-pay/retrace/internal/prefetch"
+)
+
+const (
+	unitsPerWord = 64
+	// writeAheadBytes is how far past the cursor memory is prefetched.
+	writeAheadBytes = 2048
+)
 
 // region allocates runs of units by next fit, so consecutive writes are close to each other.
 type region struct {
@@ -45,8 +53,14 @@ func (r *region) allocateRun(maxCount int) (first, count int) {
 // markFreeRun marks up to maxCount consecutive free units as used, starting at first, and returns their number.
 func (r *region) markFreeRun(first, maxCount int) int {
 	unit, end := uint(first), uint(min(first+maxCount, r.getUnitCount()))
-	for ; unit < end && r.used[unit/unitsPerWord]&(1<<(unit%unitsPerWord)) == 0; unit++ {
-		r.used[unit/unitsPerWord] |= 1 << (unit % unitsPerWord)
+	for unit < end {
+		word, shift := &r.used[unit/unitsPerWord], unit%unitsPerWord
+		count := min(uint(bits.TrailingZeros64(*word>>shift)), unitsPerWord-shift, end-unit)
+		if count == 0 {
+			break
+		}
+		*word |= (1<<count - 1) << shift
+		unit += count
 	}
 	r.usedCount += int(unit) - first
 	return int(unit) - first
@@ -56,8 +70,14 @@ func (r *region) markFreeRun(first, maxCount int) int {
 func (r *region) claimRun(first, count int) bool { return r.markFreeRun(first, count) == count }
 
 func (r *region) freeRun(first, count int) {
-	for unit := uint(first); unit < uint(first+count); unit++ {
-		r.used[unit/unitsPerWord] &^= 1 << (unit % unitsPerWord)
+	for unit, end := uint(first), uint(first+count); unit < end; unit += unitsPerWord - unit%unitsPerWord {
+		r.used[unit/unitsPerWord] &^= (1<<(end-unit) - 1) << (unit % unitsPerWord)
 	}
 	r.usedCount -= count
+}
+
+// prefetchAhead is called for a write of sizeBytes, and loads the memory that a later write will probably use.
+func (r *region) prefetchAhead(sizeBytes int) {
+	ahead := r.data[min(r.cursor*unitBytes+writeAheadBytes, len(r.data)):]
+	prefetch.LoadSlice(ahead[:min(len(ahead), sizeBytes+unitBytes, writeAheadBytes)])
 }

@@ -17,7 +17,7 @@ func getArenaBudget(sizeBytes int64) int {
 	return int(min(sizeBytes*12/100, 6_000_000+sizeBytes*3/100))
 }
 
-// getMaxPinCount limits the number of pins, each of which takes about 60 bytes of Go heap: 200,000 for 32 MB,
+// getMaxPinCount limits the number of pins, each of which takes about 36 bytes of Go heap: 200,000 for 32 MB,
 // 250,000 for 64 MB and about 690,000 for 1 GB. The pins of an OTLP storm last 7 s each.
 func getMaxPinCount(sizeBytes int64) int { return int(min(sizeBytes/160, 220_000+sizeBytes/2125)) }
 

@@ -121,3 +121,34 @@ func TestStoredSpansTakeNoHistoryFromOtherTraces(t *testing.T) {
 	requireEqual(t, "flags", model.ReportAnswer|model.ReportPreviouslyStored, report.Flags)
 	requireEqual(t, "evicted spans", 1, report.EvictedSpanCount)
 }
+
+func TestOnlyFirmlyPinnedSpansLeaveTheRingEarly(t *testing.T) {
+	f := newFixture(t)
+	firm, refused, extended := makeTraceID(1), makeTraceID(2), makeTraceID(3)
+	expected := map[model.TraceID][][]byte{}
+	for _, id := range []model.TraceID{firm, refused, extended} {
+		expected[id] = f.addVisit(id, 1, 2, 100)
+	}
+	f.pinTrace(firm)
+	f.PinProvisional(refused)
+	f.pinTrace(extended)
+	expected[extended] = append(expected[extended], f.addVisit(extended, 2, 1, 100)...)
+	f.addVisit(makeTraceID(4), 1, 15, 100_000) // Seals the three traces.
+	f.ResolveProvisional(refused, model.OutcomeOverloaded)
+
+	requireEqual(t, "ring holds the firm pin's spans", false, f.HoldsSpans(firm))
+	f.restartBuffer()
+	for id, spans := range expected {
+		report := f.pinTrace(id)
+		requireEqual(t, "evicted spans", 0, report.EvictedSpanCount)
+		requireSpans(t, spans, report.Data)
+	}
+}
+
+func TestRingKeepsSpansThatThePinHadNoRoomFor(t *testing.T) {
+	f, id := newFixture(t, func(o *Options) { o.SpillBytes = 0 }), makeTraceID(1)
+	f.addVisit(id, 1, 1, 1<<20)
+	requireEqual(t, "flags", model.ReportAnswer|model.ReportPinCapacity, f.pinTrace(id).Flags)
+	f.addVisit(makeTraceID(2), 1, 15, 100_000)
+	requireEqual(t, "ring holds the span", true, f.HoldsSpans(id))
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/arena"
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
+	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -30,9 +31,9 @@ func (t *Table) PinProvisional(id model.TraceID) bool {
 			return false
 		}
 	}
-	if pinned := &t.slots[index]; !pinned.firm {
+	if pinned := t.getSlot(index); !pinned.hasAny(slotFirm) {
 		pinned.triggerCount = min(pinned.triggerCount, math.MaxUint16-1) + 1
-		pinned.deadline = t.Clock.Now.Add(provisionalTimeout)
+		pinned.deadline = t.Clock.getTimeAfter(provisionalTimeout)
 	}
 	return true
 }
@@ -41,11 +42,11 @@ func (t *Table) PinProvisional(id model.TraceID) bool {
 // are refused. After an unknown outcome the pin waits for a PinRequest until provisionalTimeout.
 func (t *Table) ResolveProvisional(id model.TraceID, outcome model.Outcome) {
 	index := t.findSlot(id)
-	if index == 0 || t.slots[index].firm || outcome == model.OutcomeUnknown {
+	if index == 0 || t.getSlot(index).hasAny(slotFirm) || outcome == model.OutcomeUnknown {
 		return
 	}
-	if outcome != model.OutcomeAccepted && t.slots[index].triggerCount > 1 {
-		t.slots[index].triggerCount--
+	if outcome != model.OutcomeAccepted && t.getSlot(index).triggerCount > 1 {
+		t.getSlot(index).triggerCount--
 		return
 	}
 	if t.loadPin(index); outcome == model.OutcomeAccepted {
@@ -69,9 +70,10 @@ func (t *Table) Pin(request *model.PinRequest) *model.Report {
 	if !t.refreshAndCommit(index) {
 		index = 0
 	}
-	pinned := &t.slots[index]
-	pinned.requested, pinned.reminded, pinned.deadline = true, false, t.Clock.Now.Add(firstReminderDelay)
-	pinned.credit, pinned.fetch, pinned.unanswered, pinned.sentOffset = request.Credit, request.Fetch, true, 0
+	pinned := t.getSlot(index)
+	pinned.flags = pinned.flags&^slotReminded | slotRequested | slotUnanswered
+	pinned.setFlags(slotFetch, request.Fetch)
+	pinned.deadline, pinned.credit, pinned.sentOffset = t.Clock.getTimeAfter(firstReminderDelay), request.Credit, 0
 	if request.PinID == x.pinID {
 		pinned.sentOffset = uint32(min(request.Offset, uint64(x.endOffset)))
 	}
@@ -94,7 +96,7 @@ func (t *Table) Release(release *model.Release) {
 			t.deletePin(index)
 			return
 		}
-		t.slots[index].requested = false
+		t.getSlot(index).flags &^= slotRequested
 		t.markUnreported(index)
 	}
 	x.releaseBlocks(release.Offset)
@@ -103,30 +105,41 @@ func (t *Table) Release(release *model.Release) {
 
 // HandleRecord must follow each record that is added to the ring. late is what the ring returned.
 func (t *Table) HandleRecord(id model.TraceID, late ring.LateRecord) {
-	index := t.findSlot(id)
-	if index != 0 {
-		t.markStale(index)
+	if t.pinCount > 0 {
+		for index := range t.iterateSlots(id.Fingerprint()) {
+			t.markStale(index) // For another trace with this fingerprint, that only costs a read of the ring.
+		}
 	}
-	if late.IsLate && (index == 0 || !t.slots[index].firm) {
-		if index = t.openFirmPin(id); t.current.root == 0 {
-			t.current.skipStoredSpans(late.Stored)
-		}
-		if t.refreshAndCommit(index) {
-			t.markUnreported(index)
-		} else {
-			t.deferLateTrace(id)
-		}
+	if late.IsLate {
+		t.pinLateTrace(id, late.Stored)
 	}
 	if t.Ring.GetWrittenBytes()-t.refreshedAtBytes > t.Ring.GetPoolBytes()/4 {
 		t.refreshStalePins()
 	}
 }
 
+// pinLateTrace gives a finished trace a firm pin, or defers it and returns false. stored is ring.LateRecord.Stored.
+func (t *Table) pinLateTrace(id model.TraceID, stored *summary.Summary) bool {
+	index := t.findSlot(id)
+	if index != 0 && t.getSlot(index).hasAny(slotFirm) {
+		return true
+	}
+	if index = t.openFirmPin(id); t.current.root == 0 && stored != nil {
+		t.current.skipStoredSpans(*stored)
+	}
+	if !t.refreshAndCommit(index) {
+		t.deferLateTrace(id)
+		return false
+	}
+	t.markUnreported(index)
+	return true
+}
+
 // refreshStalePins copies new records into their pins before the ring evicts them.
 func (t *Table) refreshStalePins() {
 	t.refreshedAtBytes = t.Ring.GetWrittenBytes()
 	for _, index := range t.queue {
-		for hasBacklog := t.slots[index].stale; hasBacklog; hasBacklog = t.slots[index].partial {
+		for hasBacklog := t.getSlot(index).hasAny(slotStale); hasBacklog; hasBacklog = t.getSlot(index).hasAny(slotPartial) {
 			t.loadPin(index)
 			t.refreshAndCommit(index)
 		}
@@ -136,12 +149,16 @@ func (t *Table) refreshStalePins() {
 // createPin makes a new provisional pin the current one. It returns its slot, or zero if there is no free slot.
 func (t *Table) createPin(id model.TraceID) uint32 {
 	mapped.Commit(t.LastPinID, *t.LastPinID+1)
-	t.current.reset(stateHeader{
-		traceID: id, pinID: *t.LastPinID, version: 1, historyStartAt: t.Ring.GetEvictionTime(), pinnedAtUnixMicro: t.Clock.UnixMicro,
-	})
-	t.current.begin(0)
-	index := t.allocateSlot(id)
-	t.slots[index].stale = true
+	x := &t.current
+	x.reset()
+	x.traceID = id
+	x.pinID, x.version, x.historyStartAt, x.pinnedAtUnixMicro = *t.LastPinID, 1, t.Ring.GetEvictionTime(), t.Clock.UnixMicro
+	x.begin(0)
+	index := t.allocateSlot(len(t.Roots))
+	if index != 0 {
+		t.linkSlot(index, id.Fingerprint(), t.Clock.getTimeAfter(0))
+	}
+	t.getSlot(index).flags |= slotStale
 	return index
 }
 
@@ -167,24 +184,25 @@ func (t *Table) openFirmPin(id model.TraceID) uint32 {
 func (t *Table) makeFirm(index uint32) {
 	if !t.current.firm {
 		t.current.firm, t.current.modified = true, true
-		t.slots[index].firm, t.slots[index].deadline = true, t.Clock.Now.Add(firstReminderDelay)
+		pinned := t.getSlot(index)
+		pinned.flags, pinned.deadline = pinned.flags|slotFirm, t.Clock.getTimeAfter(firstReminderDelay)
 	}
 }
 
 // refreshPin reads the ring if the current pin is stale.
 func (t *Table) refreshPin(index uint32) {
-	x, pinned := &t.current, &t.slots[index]
-	if pinned.firm && index != 0 {
+	x, pinned := &t.current, t.getSlot(index)
+	if pinned.hasAny(slotFirm) && index != 0 {
 		t.makeFirm(index) // The commit that made the pin firm may have failed.
 	}
-	if !pinned.stale {
+	if !pinned.hasAny(slotStale) {
 		return
 	}
-	if pinned.stale, pinned.partial = false, x.readRing(t.Ring); pinned.partial {
-		pinned.nextRefreshAt = 0
+	if pinned.flags &^= slotStale | slotPartial; x.readRing(t.Ring) {
+		pinned.flags, pinned.nextRefreshAt = pinned.flags|slotPartial, t.Clock.getTimeAfter(0)
 		t.markStale(index)
 	}
-	if x.version != x.committedVersion && pinned.requested {
+	if x.version != x.committedVersion && pinned.hasAny(slotRequested) {
 		t.markUnreported(index)
 	}
 }
@@ -205,12 +223,15 @@ func (t *Table) commitPin(index uint32) bool {
 	isWithinCap := x.firm || x.flags&model.ReportPinCapacity == 0 && int(x.endOffset)-chargedBytes <= t.getProvisionalRoom()
 	if index != 0 && isWithinCap && x.commit(&t.Roots[index]) {
 		t.chargeProvisional(chargedBytes, x.chargedBytes)
+		if x.firm && !t.getSlot(index).hasAny(slotStale) && x.flags&(model.ReportPinCapacity|model.ReportSizeLimit) == 0 {
+			t.Ring.MarkPinned(x.traceID)
+		}
 		return true
 	}
 	x.abort()
-	t.slots[index].partial = false
+	t.getSlot(index).flags &^= slotPartial
 	if x.firm && x.root != 0 {
-		t.slots[index].nextRefreshAt = t.Clock.Now.Add(sweepInterval)
+		t.getSlot(index).nextRefreshAt = t.Clock.getTimeAfter(sweepInterval)
 		t.markStale(index)
 		return true
 	}
@@ -225,7 +246,7 @@ func (t *Table) deletePin(index uint32) {
 	mapped.Commit(&t.Roots[index], 0)
 	t.current.freeAll()
 	t.chargeProvisional(t.current.chargedBytes, 0)
-	t.freeSlot(index)
+	t.unlinkSlot(index)
 }
 
 func (t *Table) getProvisionalRoom() int {

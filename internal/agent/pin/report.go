@@ -3,7 +3,7 @@ package pin
 import (
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/agent/ring"
+	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -23,19 +23,14 @@ const (
 	maxDeferredTraceCount = 1 << 16
 )
 
-func (t *Table) markStale(index uint32) {
-	t.slots[index].stale = true
-	t.enqueueSlot(index)
-}
+func (t *Table) markStale(index uint32) { t.enqueueSlot(index, slotStale) }
 
-func (t *Table) markUnreported(index uint32) {
-	t.slots[index].unreported = true
-	t.enqueueSlot(index)
-}
+func (t *Table) markUnreported(index uint32) { t.enqueueSlot(index, slotUnreported) }
 
-func (t *Table) enqueueSlot(index uint32) {
-	if index != 0 && !t.slots[index].queued {
-		t.slots[index].queued, t.queue = true, append(t.queue, index)
+func (t *Table) enqueueSlot(index uint32, reason slotFlags) {
+	pinned := t.getSlot(index)
+	if pinned.flags |= reason; index != 0 && !pinned.hasAny(slotQueued) {
+		pinned.flags, t.queue = pinned.flags|slotQueued, append(t.queue, index)
 	}
 }
 
@@ -49,33 +44,36 @@ func (t *Table) FlushReports(send func(*model.Report)) {
 	}
 	remaining := t.queue[:0]
 	for _, index := range t.queue {
-		pinned := &t.slots[index]
-		if (pinned.stale || pinned.unreported) && pinned.nextRefreshAt <= t.Clock.Now {
+		pinned := t.getSlot(index)
+		if pinned.hasAny(slotStale|slotUnreported) && t.Clock.hasReached(pinned.nextRefreshAt) {
 			t.flushPin(index, send)
 		}
-		if pinned.queued = pinned.stale || pinned.unreported; pinned.queued {
+		if pinned.hasAny(slotStale | slotUnreported) {
 			remaining = append(remaining, index)
+		} else {
+			pinned.flags &^= slotQueued
 		}
 	}
 	t.queue = remaining
 }
 
 func (t *Table) flushPin(index uint32, send func(*model.Report)) {
-	pinned := &t.slots[index]
+	pinned := t.getSlot(index)
 	t.loadPin(index)
-	pinned.nextRefreshAt = t.Clock.Now.Add(time.Duration(len(t.current.encoded)) * refreshDelayPerByte)
+	pinned.nextRefreshAt = t.Clock.getTimeAfter(time.Duration(len(t.current.encoded)) * refreshDelayPerByte)
 	switch exists := t.refreshAndCommit(index); {
-	case !exists || !pinned.unreported || pinned.partial:
-	case pinned.requested && pinned.deadline > t.Clock.Now:
+	case !exists || !pinned.hasAny(slotUnreported) || pinned.hasAny(slotPartial):
+	case pinned.hasAny(slotRequested) && !t.Clock.hasReached(pinned.deadline):
 		send(t.buildReport(index))
 	default:
 		delay := firstReminderDelay
-		if pinned.reminded {
+		if pinned.hasAny(slotReminded) {
 			delay = repeatedReminderDelay
 		}
-		pinned.reminded, pinned.deadline = true, t.Clock.Now.Add(delay)
+		pinned.flags, pinned.deadline = pinned.flags|slotReminded, t.Clock.getTimeAfter(delay)
 		// The reminder may have replaced a report with data.
-		pinned.unreported = pinned.requested && (pinned.unanswered || pinned.credit > 0 && pinned.sentOffset < t.current.endOffset)
+		hasData := pinned.hasAny(slotUnanswered) || pinned.credit > 0 && pinned.sentOffset < t.current.endOffset
+		pinned.setFlags(slotUnreported, pinned.hasAny(slotRequested) && hasData)
 		send(t.describePin(model.ReportReminder))
 	}
 }
@@ -85,10 +83,10 @@ func (t *Table) sweepDeadlines() {
 		return
 	}
 	reminderCount := 0
-	for index := uint32(1); int(index) < len(t.slots); index++ {
-		switch pinned := &t.slots[index]; {
-		case pinned.deadline == 0 || pinned.deadline > t.Clock.Now:
-		case !pinned.firm:
+	for index := uint32(1); index < t.slotCount; index++ {
+		switch pinned := t.getSlot(index); {
+		case !pinned.hasAny(slotUsed) || !t.Clock.hasReached(pinned.deadline):
+		case !pinned.hasAny(slotFirm):
 			t.loadPin(index)
 			t.deletePin(index)
 		case reminderCount < max(maxRemindersPerSweep, t.pinCount/int(firstReminderDelay/sweepInterval)):
@@ -109,7 +107,7 @@ func (t *Table) deferLateTrace(id model.TraceID) {
 func (t *Table) retryLateTraces() {
 	for id := range t.deferredTraces {
 		delete(t.deferredTraces, id)
-		if t.HandleRecord(id, ring.LateRecord{IsLate: true}); t.findSlot(id) == 0 {
+		if !t.pinLateTrace(id, nil) {
 			return
 		}
 	}
@@ -117,16 +115,16 @@ func (t *Table) retryLateTraces() {
 
 // buildReport returns the answer or the update of the current pin.
 func (t *Table) buildReport(index uint32) *model.Report {
-	report, pinned := t.describePin(0), &t.slots[index]
-	if pinned.unreported = pinned.partial; pinned.partial {
+	report, pinned := t.describePin(0), t.getSlot(index)
+	if pinned.setFlags(slotUnreported, pinned.hasAny(slotPartial)); pinned.hasAny(slotPartial) {
 		report.TriggerIndex = 0
 		return report
 	}
-	if pinned.unanswered {
+	if pinned.hasAny(slotUnanswered) {
 		report.Flags |= model.ReportAnswer
 	}
-	t.attachData(index, pinned.unanswered && pinned.fetch)
-	pinned.unanswered = false
+	t.attachData(index, pinned.hasAny(slotFetch))
+	pinned.flags &^= slotUnanswered | slotFetch
 	return report
 }
 
@@ -140,7 +138,7 @@ func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 		Visits: report.Visits[:0], Calls: report.Calls[:0], Hints: x.hints,
 		StartUnixNano: x.startUnixNano, EndUnixNano: x.endUnixNano, Terms: x.terms,
 		ReleasedOffset: uint64(x.releasedOffset), EndOffset: uint64(x.endOffset), DataOffset: uint64(x.releasedOffset),
-		Data: report.Data[:0],
+		Data: codec.ResetScratch(report.Data),
 	}
 	if x.earliestSignAt != 0 {
 		report.TraceAge = max(x.earliestSignAt.GetAge(t.Clock.Now), time.Microsecond)
@@ -151,7 +149,7 @@ func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 
 // attachData adds to t.report the unsent blocks that the pin's credit covers, and with fetch at least one.
 func (t *Table) attachData(index uint32, fetch bool) {
-	report, pinned := &t.report, &t.slots[index]
+	report, pinned := &t.report, t.getSlot(index)
 	blocks, offset := t.current.blocks, t.current.releasedOffset
 	for ; len(blocks) > 0 && offset+blocks[0].sizeBytes <= pinned.sentOffset; blocks = blocks[1:] {
 		offset += blocks[0].sizeBytes

@@ -51,8 +51,9 @@ type state struct {
 	spanHashes  []uint64 // Of the latest OTLP spans, to recognize a resent batch.
 }
 
-func (s *state) reset(header stateHeader) {
-	s.stateHeader, s.blocks, s.terms, s.hints, s.spanHashes = header, s.blocks[:0], s.terms[:0], s.hints[:0], s.spanHashes[:0]
+func (s *state) reset() {
+	s.stateHeader = stateHeader{}
+	s.blocks, s.terms, s.hints, s.spanHashes = s.blocks[:0], s.terms[:0], s.hints[:0], s.spanHashes[:0]
 	s.breadcrumbs.Reset()
 }
 

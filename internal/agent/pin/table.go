@@ -14,7 +14,6 @@ package pin
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/agent/arena"
@@ -46,37 +45,11 @@ type Options struct {
 	Redact    RedactFunc // May be nil.
 }
 
-// slot is the volatile part of a pin. Slot i belongs to Roots[i]. Slot 0 stands in for a pin that has no root.
-type slot struct {
-	traceID model.TraceID
-	// deadline is the time of the next reminder of a firm pin, or the expiry of a provisional one. It is zero if the
-	// slot is free.
-	deadline summary.Time
-	// nextRefreshAt limits how often FlushReports rewrites a large state record.
-	nextRefreshAt summary.Time
-	next          uint32 // The next slot in the hash chain or in the free list, or zero.
-	sentOffset    uint32
-	credit        uint32
-	triggerCount  uint16 // Of a provisional pin: its triggers that were not refused.
-	firm          bool
-	requested     bool // A leader expects updates.
-	reminded      bool // The last report was a reminder.
-	stale         bool // The ring has records that the pin has not read.
-	partial       bool // The last read of the ring stopped at maxReadBytes.
-	unanswered    bool // The next report with data is the answer to a request.
-	fetch         bool // That request had PinRequest.Fetch.
-	unreported    bool // A report is due.
-	queued        bool // The slot is in Table.queue. This outlives the pin.
-}
-
 // Table holds the pins of one host.
 type Table struct {
 	Options
-	slots     []slot
-	buckets   []uint32 // Heads of hash chains by fingerprint. The length is a power of two.
-	firstFree uint32
-	pinCount  int
-	queue     []uint32 // Slots that may be stale or unreported.
+	slotTable
+	queue []uint32 // Slots that may be stale or unreported.
 
 	deferredTraces   map[model.TraceID]struct{}
 	provisionalBytes int
@@ -91,7 +64,7 @@ type Table struct {
 
 // NewTable returns a table with no pins.
 func NewTable(options Options) *Table {
-	t := &Table{Options: options, slots: make([]slot, 1), buckets: make([]uint32, 1024), deferredTraces: map[model.TraceID]struct{}{}}
+	t := &Table{Options: options, slotTable: newSlotTable(), deferredTraces: map[model.TraceID]struct{}{}}
 	t.current.arena, t.current.clock, t.current.redact = options.Arena, options.Clock, options.Redact
 	return t
 }
@@ -102,88 +75,35 @@ func (t *Table) Recover() error {
 	for slotCount > 1 && t.Roots[slotCount-1] == 0 {
 		slotCount--
 	}
-	t.slots = make([]slot, slotCount)
-	for index := uint32(slotCount - 1); index > 0; index-- {
+	for range slotCount - 1 {
+		index := t.appendSlot()
 		if t.Roots[index] == 0 {
-			t.slots[index].next, t.firstFree = t.firstFree, index
+			t.freeSlot(index)
 			continue
 		}
 		if err := t.current.claim(arena.Reference(t.Roots[index])); err != nil {
 			return fmt.Errorf("recover pin in slot %d: %w", index, err)
 		}
-		t.slots[index] = slot{traceID: t.current.traceID, firm: t.current.firm, deadline: t.Clock.Now}
-		if !t.current.firm {
+		t.linkSlot(index, t.current.traceID.Fingerprint(), t.Clock.getTimeAfter(0))
+		pinned := t.getSlot(index)
+		if pinned.setFlags(slotFirm, t.current.firm); !t.current.firm {
 			// The outcome of its triggers is unknown.
-			t.slots[index].triggerCount, t.slots[index].deadline = 1, t.Clock.Now.Add(provisionalTimeout)
+			pinned.triggerCount, pinned.deadline = 1, t.Clock.getTimeAfter(provisionalTimeout)
 			t.chargeProvisional(0, t.current.chargedBytes)
 		}
-		t.linkSlot(index)
 		t.markStale(index)
 	}
 	return nil
 }
 
-func (t *Table) getBucket(fingerprint model.Fingerprint) *uint32 {
-	return &t.buckets[int(fingerprint)&(len(t.buckets)-1)]
-}
-
 // findSlot returns the index of the trace's slot, or zero.
 func (t *Table) findSlot(id model.TraceID) uint32 {
-	if t.pinCount == 0 {
-		return 0
-	}
-	index := *t.getBucket(id.Fingerprint())
-	for index != 0 && t.slots[index].traceID != id {
-		index = t.slots[index].next
-	}
-	return index
-}
-
-// allocateSlot returns the index of a new slot for the trace, or zero if all roots are in use.
-func (t *Table) allocateSlot(id model.TraceID) uint32 {
-	index := t.firstFree
-	switch {
-	case index != 0:
-		t.firstFree = t.slots[index].next
-	case len(t.slots) < len(t.Roots):
-		index, t.slots = uint32(len(t.slots)), append(t.slots, slot{})
-	default:
-		return 0
-	}
-	t.slots[index] = slot{traceID: id, deadline: math.MaxUint64, queued: t.slots[index].queued}
-	t.linkSlot(index)
-	return index
-}
-
-// linkSlot adds a slot to the hash table. The table stays sparse, because each ingested record looks up its trace.
-func (t *Table) linkSlot(index uint32) {
-	if t.pinCount++; t.pinCount > len(t.buckets)/2 {
-		chains := t.buckets
-		t.buckets = make([]uint32, 2*len(chains))
-		for _, moved := range chains {
-			for moved != 0 {
-				next := t.slots[moved].next
-				t.pushSlot(moved)
-				moved = next
-			}
+	for index := range t.iterateSlots(id.Fingerprint()) {
+		if model.TraceID(t.Arena.GetPrefix(arena.Reference(t.Roots[index]))) == id { // A state record starts with the trace ID.
+			return index
 		}
 	}
-	t.pushSlot(index)
-}
-
-func (t *Table) pushSlot(index uint32) {
-	head := t.getBucket(t.slots[index].traceID.Fingerprint())
-	t.slots[index].next, *head = *head, index
-}
-
-func (t *Table) freeSlot(index uint32) {
-	link := t.getBucket(t.slots[index].traceID.Fingerprint())
-	for *link != index {
-		link = &t.slots[*link].next
-	}
-	*link = t.slots[index].next
-	t.slots[index], t.firstFree = slot{next: t.firstFree, queued: t.slots[index].queued}, index
-	t.pinCount--
+	return 0
 }
 
 // PrefetchBuckets starts to load the hash buckets of these fingerprints into the CPU cache.
@@ -198,8 +118,11 @@ func (t *Table) PrefetchBuckets(fingerprints []model.Fingerprint) {
 
 // PrefetchSlots loads the first slot in each of those buckets.
 func (t *Table) PrefetchSlots(fingerprints []model.Fingerprint) {
+	if t.pinCount == 0 {
+		return
+	}
 	for _, fingerprint := range fingerprints {
-		prefetch.LoadValue(&t.slots[*t.getBucket(fingerprint)])
+		prefetch.LoadValue(t.getSlot(*t.getBucket(fingerprint)))
 	}
 }
 
@@ -216,11 +139,9 @@ func (t *Table) PrefetchPins(fingerprints []model.Fingerprint) {
 
 // AppendMatches appends each trace with this fingerprint that has a non-empty pin and is not in dst[start:].
 func (t *Table) AppendMatches(dst []model.TraceID, start int, fingerprint model.Fingerprint) []model.TraceID {
-	for index := *t.getBucket(fingerprint); index != 0; index = t.slots[index].next {
-		if id := t.slots[index].traceID; id.Fingerprint() == fingerprint && !slices.Contains(dst[start:], id) {
-			if t.loadPin(index); t.current.summaryID != 0 {
-				dst = append(dst, id)
-			}
+	for index := range t.iterateSlots(fingerprint) {
+		if t.loadPin(index); t.current.summaryID != 0 && !slices.Contains(dst[start:], t.current.traceID) {
+			dst = append(dst, t.current.traceID)
 		}
 	}
 	return dst
@@ -229,10 +150,13 @@ func (t *Table) AppendMatches(dst []model.TraceID, start int, fingerprint model.
 // SetIndexedAttributes sets the attribute keys that yield search terms for spans that are pinned from now on.
 func (t *Table) SetIndexedAttributes(keys []string) { t.current.extractor.setIndexedKeys(keys) }
 
-// ReleaseScratch drops the heap buffers that grow with the largest span, pin or report.
+// ReleaseScratch drops the heap buffers that grow with the largest pin or report, and the slots if no pin is left.
 func (t *Table) ReleaseScratch() {
 	t.current = transaction{arena: t.Arena, clock: t.Clock, redact: t.Redact, extractor: extractor{indexedKeys: t.current.extractor.indexedKeys}}
 	t.report = model.Report{}
+	if t.pinCount == 0 && len(t.chunks) > 1 {
+		t.slotTable, t.queue = newSlotTable(), nil
+	}
 }
 
 // FillStatus sets the fields of status that describe pins.

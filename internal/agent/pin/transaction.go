@@ -12,6 +12,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/block"
+	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
@@ -39,6 +40,7 @@ type transaction struct {
 	redact RedactFunc
 
 	root             arena.Reference // Of the committed state, or zero.
+	rootBytes        int
 	committedVersion uint32
 	chargedBytes     int // What the committed state counts toward the cap of provisional pins.
 	addedBlockCount  int
@@ -54,7 +56,7 @@ type transaction struct {
 
 // begin starts a transaction on the committed state in x.state.
 func (x *transaction) begin(root arena.Reference) {
-	x.root, x.committedVersion, x.modified = root, x.version, root == 0
+	x.root, x.rootBytes, x.committedVersion, x.modified = root, len(x.encoded), x.version, root == 0
 	x.addedBlockCount, x.releasedBlocks, x.chargedBytes = 0, x.releasedBlocks[:0], 0
 	if root != 0 && !x.firm {
 		x.chargedBytes = len(x.encoded) + int(x.endOffset)
@@ -105,7 +107,7 @@ func (x *transaction) commit(rootWord *uint32) bool {
 		return false
 	}
 	mapped.Commit(rootWord, uint32(root))
-	x.arena.Free(x.root)
+	x.arena.Free(x.root, x.rootBytes)
 	x.freeBlocks(x.releasedBlocks)
 	x.begin(root)
 	return true
@@ -122,14 +124,14 @@ func (x *transaction) abort() {
 
 // freeAll frees the committed state and every block. Nothing may refer to the committed state.
 func (x *transaction) freeAll() {
-	x.arena.Free(x.root)
+	x.arena.Free(x.root, x.rootBytes)
 	x.freeBlocks(x.releasedBlocks)
 	x.freeBlocks(x.blocks)
 }
 
 func (x *transaction) freeBlocks(blocks []storedBlock) (sizeBytes uint32) {
 	for _, stored := range blocks {
-		x.arena.Free(stored.reference)
+		x.arena.Free(stored.reference, int(stored.sizeBytes))
 		sizeBytes += stored.sizeBytes
 	}
 	return sizeBytes
@@ -154,7 +156,7 @@ func (x *transaction) readRing(source *ring.Ring) (isPartial bool) {
 	}
 	if result.Summary.ID != 0 && result.Summary != x.cursor {
 		x.flushBlock()
-		x.advanceCursor(&result)
+		x.advanceCursor(result)
 		x.hashSet, x.modified = nil, true
 		x.version++
 	}
@@ -268,15 +270,16 @@ func (x *transaction) rememberSpan(span *ring.Span) bool {
 }
 
 func (x *transaction) flushBlock() {
-	if x.block = x.encoder.AppendBlock(x.block[:0]); len(x.block) == 0 {
+	encoded := x.encoder.AppendBlock(x.block)
+	if x.block = codec.ResetScratch(encoded); len(encoded) == 0 {
 		return
 	}
-	reference := x.arena.Write(x.block, x.getPriority(false))
+	reference := x.arena.Write(encoded, x.getPriority(false))
 	if reference == 0 {
 		x.flags |= model.ReportPinCapacity
 		return
 	}
-	x.blocks = append(x.blocks, storedBlock{reference, uint32(len(x.block))})
+	x.blocks = append(x.blocks, storedBlock{reference, uint32(len(encoded))})
 	x.addedBlockCount++
-	x.endOffset += uint32(len(x.block))
+	x.endOffset += uint32(len(encoded))
 }

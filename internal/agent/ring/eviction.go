@@ -20,9 +20,9 @@ func (r *Ring) appendFrame(log *pagedLog, kind frameKind, watch Watch, body []by
 
 func (r *Ring) evictSummaryFrame() {
 	r.summaries.prefetchAhead(r.summaries.tail)
-	if r.summaries.readFrame(r.summaries.tail).kind == frameFragment {
+	if oldest := r.summaries.readFrame(r.summaries.tail); oldest.kind == frameFragment {
 		// The time is committed before the tail, so a crash between the two cannot overstate the history.
-		mapped.Commit(&r.header.evictedAt, max(r.header.evictedAt, uint64(r.readFragment(r.summaries.tail).lastArrivedAt)))
+		mapped.Commit(&r.header.evictedAt, max(r.header.evictedAt, uint64(r.readFragmentBody(oldest).getLastArrivalTime())))
 	}
 	r.summaries.evictOldest()
 	r.liveFragment = max(r.liveFragment, r.summaries.tail)
@@ -33,7 +33,7 @@ func (r *Ring) skipEvictedFragments() {
 	for r.liveFragment < r.summaries.head {
 		r.summaries.prefetchAhead(r.liveFragment)
 		next := r.summaries.readFrame(r.liveFragment)
-		if next.kind == frameFragment && r.readFragment(r.liveFragment).blockPosition >= r.spans.tail {
+		if next.kind == frameFragment && r.readFragmentBody(next).getBlockPosition() >= r.spans.tail {
 			return
 		}
 		r.liveFragment = next.getEnd()

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
-	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -24,41 +23,71 @@ type fragment struct {
 	breadcrumbs    []byte
 }
 
+// appendTo starts with the fields that lookups and eviction read.
 func (f *fragment) appendTo(dst []byte) []byte {
-	dst = binary.AppendUvarint(append(dst, f.traceID[:]...), f.nextInBucket)
-	dst = binary.LittleEndian.AppendUint64(dst, uint64(f.firstArrivedAt))
-	for _, value := range [...]uint64{
+	dst = binary.LittleEndian.AppendUint64(append(dst, f.traceID[:]...), uint64(f.lastArrivedAt))
+	for _, value := range []uint64{
+		f.nextInBucket, f.blockPosition, uint64(f.offset), uint64(f.length),
 		uint64(f.lastArrivedAt - f.firstArrivedAt), uint64(f.summary.ID ^ f.firstArrivedAt),
 		uint64(f.summary.RecordCount), uint64(f.summary.SpanCount), uint64(f.summary.HintSpanCount), uint64(f.summary.RejectedSpanCount),
-		uint64(f.recordCount), uint64(f.spanCount), f.blockPosition, uint64(f.offset), uint64(f.length),
+		uint64(f.recordCount), uint64(f.spanCount),
 	} {
 		dst = binary.AppendUvarint(dst, value)
 	}
-	return codec.AppendBytes(dst, f.breadcrumbs)
+	return append(dst, f.breadcrumbs...)
 }
 
-// readFragment decodes the fragment at position. Its breadcrumbs are valid until the next read of a fragment.
-func (r *Ring) readFragment(position uint64) (f fragment) {
-	stored := r.summaries.readFrame(position)
-	reader := codec.NewReader(r.summaries.readBody(stored, &r.fragmentScratch))
-	f.watch, f.traceID, f.nextInBucket = stored.watch, reader.ReadTraceID(), reader.ReadUvarint()
-	f.firstArrivedAt = summary.Time(reader.ReadFixed64())
-	f.lastArrivedAt = f.firstArrivedAt + summary.Time(reader.ReadUvarint())
-	f.summary = summary.Summary{
-		ID:          f.firstArrivedAt ^ summary.Time(reader.ReadUvarint()),
-		RecordCount: reader.ReadUvarint32(), SpanCount: reader.ReadUvarint32(),
-		HintSpanCount: reader.ReadUvarint32(), RejectedSpanCount: reader.ReadUvarint32(),
+// fragmentBody is an encoded fragment. This process wrote or verified it.
+type fragmentBody []byte
+
+const (
+	fragmentTimeOffset    = len(model.TraceID{})
+	fragmentUvarintOffset = fragmentTimeOffset + 8
+)
+
+func (r *Ring) readFragmentBody(stored frame) fragmentBody {
+	return r.summaries.readBody(stored, &r.fragmentScratch)
+}
+
+func (body fragmentBody) getLastArrivalTime() summary.Time {
+	return summary.Time(binary.LittleEndian.Uint64(body[fragmentTimeOffset:]))
+}
+
+// readUvarints fills values with the first uvarints, and returns the bytes after them.
+func (body fragmentBody) readUvarints(values []uint64) []byte {
+	offset := fragmentUvarintOffset
+	for index := range values {
+		value := uint64(body[offset] & 0x7f)
+		for shift := 7; body[offset] >= 0x80; shift += 7 {
+			offset++
+			value |= uint64(body[offset]&0x7f) << (shift & 63)
+		}
+		values[index] = value
+		offset++
 	}
-	f.recordCount, f.spanCount = reader.ReadUvarint32(), reader.ReadUvarint32()
-	f.blockPosition, f.offset, f.length = reader.ReadUvarint(), reader.ReadUvarint32(), reader.ReadUvarint32()
-	f.breadcrumbs = reader.ReadBytes()
-	return f
+	return body[offset:]
 }
 
-// readFragmentLink returns the trace ID of the fragment at position, and the next position in its bucket's chain.
-func (r *Ring) readFragmentLink(position uint64) (id model.TraceID, next uint64) {
-	reader := codec.NewReader(r.summaries.readBody(r.summaries.readFrame(position), &r.fragmentScratch))
-	return reader.ReadTraceID(), followLink(position, reader.ReadUvarint())
+func (body fragmentBody) getBlockPosition() uint64 {
+	var values [2]uint64
+	body.readUvarints(values[:])
+	return values[1]
+}
+
+// readFragment decodes the fragment at position. The result is valid until the next read of a fragment.
+func (r *Ring) readFragment(position uint64) *fragment {
+	f, stored := &r.fragment, r.summaries.readFrame(position)
+	body := r.readFragmentBody(stored)
+	var values [12]uint64
+	f.traceID = model.TraceID(body)
+	f.watch, f.lastArrivedAt, f.breadcrumbs = stored.watch, body.getLastArrivalTime(), body.readUvarints(values[:])
+	f.nextInBucket, f.blockPosition, f.offset, f.length = values[0], values[1], uint32(values[2]), uint32(values[3])
+	f.firstArrivedAt = f.lastArrivedAt - summary.Time(values[4])
+	f.summary.ID = f.firstArrivedAt ^ summary.Time(values[5])
+	f.summary.RecordCount, f.summary.SpanCount = uint32(values[6]), uint32(values[7])
+	f.summary.HintSpanCount, f.summary.RejectedSpanCount = uint32(values[8]), uint32(values[9])
+	f.recordCount, f.spanCount = uint32(values[10]), uint32(values[11])
+	return f
 }
 
 func (r *Ring) appendFragment(f *fragment) {
@@ -77,13 +106,15 @@ func (r *Ring) forEachFragment(fingerprint model.Fingerprint, visit func(id mode
 	}
 	var filter uint16
 	for position := chain.getNewest(r.summaries.head); position >= r.summaries.tail; {
-		id, next := r.readFragmentLink(position)
+		body := r.readFragmentBody(r.summaries.readFrame(position))
+		distance, _ := binary.Uvarint(body[fragmentUvarintOffset:])
+		id := model.TraceID(body)
 		actual := id.Fingerprint()
 		if actual == fingerprint && !visit(id, position) {
 			return
 		}
 		filter |= getFilterBits(actual)
-		position = next
+		position = followLink(position, distance)
 	}
 	chain.setFilter(filter)
 }

@@ -49,7 +49,7 @@ func (p *pagePool) hasRoom(sizeBytes int) bool { return len(p.free)*pageBytes >=
 type pagedLog struct {
 	*bounds
 	pool  *pagePool
-	pages []uint32 // Maps a position's page number, modulo the length, to a page of the pool.
+	pages []uint32 // Maps a position's page number, modulo the length (a power of two), to a page of the pool.
 }
 
 // frame describes one record of a pagedLog.
@@ -63,7 +63,7 @@ type frame struct {
 func (f frame) getEnd() uint64 { return f.bodyPosition + uint64(f.bodyBytes) }
 
 func (l *pagedLog) getPageEntry(position uint64) *uint32 {
-	return &l.pages[position/pageBytes%uint64(len(l.pages))]
+	return &l.pages[position/pageBytes&uint64(len(l.pages)-1)]
 }
 
 // getBytesFrom returns the bytes from position to the end of its page.
@@ -110,18 +110,16 @@ func (l *pagedLog) setWatch(position uint64, watch Watch) {
 	l.getBytesFrom(position + frameWatchOffset)[0] = byte(watch)
 }
 
-func encodeFrameHeader(position uint64, kind frameKind, watch Watch, body []byte) (header [frameHeaderBytes]byte) {
-	descriptor := uint32(len(body))<<2 | uint32(kind)
-	binary.LittleEndian.PutUint32(header[:], descriptor)
-	binary.LittleEndian.PutUint32(header[4:], checksum.ComputeWithSeed(uint32(position)^descriptor, body))
-	header[frameWatchOffset] = byte(watch)
-	return header
+func computeFrameChecksum(position uint64, descriptor uint32, body []byte) uint32 {
+	return checksum.ComputeWithSeed(uint32(position)^descriptor, body)
 }
 
 // appendFrame commits a frame and returns its position. The pool must have room.
 func (l *pagedLog) appendFrame(kind frameKind, watch Watch, body []byte) uint64 {
-	position := l.head
-	header := encodeFrameHeader(position, kind, watch, body)
+	position, descriptor := l.head, uint32(len(body))<<2|uint32(kind)
+	var header [frameHeaderBytes]byte
+	binary.LittleEndian.PutUint64(header[:], uint64(computeFrameChecksum(position, descriptor, body))<<32|uint64(descriptor))
+	header[frameWatchOffset] = byte(watch)
 	mapped.Commit(&l.head, l.writeBytes(l.writeBytes(position, header[:]), body))
 	return position
 }

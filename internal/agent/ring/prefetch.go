@@ -10,14 +10,14 @@ import (
 
 const (
 	sealPrefetchTraceCount = 16
-	maxPrefetchBytes       = 128 << 10
+	maxPrefetchBytes       = 256 << 10
 	// maxPayloadPrefetchBytes is enough for the CPU to detect the sequential read of a longer payload.
 	maxPayloadPrefetchBytes = 1024
 	typicalFragmentBytes    = 128
 )
 
 // Prefetch loads the newest record or fragment of each trace into the CPU cache. With wholeTraces it also loads their
-// other unsealed records.
+// other records that no pin has read.
 func (r *Ring) Prefetch(fingerprints []model.Fingerprint, wholeTraces bool) {
 	for _, fingerprint := range fingerprints {
 		prefetch.LoadValue(r.recent.index.getBucket(fingerprint))
@@ -43,6 +43,9 @@ func (r *Ring) Prefetch(fingerprints []model.Fingerprint, wholeTraces bool) {
 	r.prefetchPositions, r.prefetchFingerprints = positions, r.prefetchFingerprints[:0]
 	if wholeTraces {
 		r.recent.prefetchRecords(positions, func(position uint64, record *recordHeader) uint64 {
+			if record.pinState != pinNone {
+				return 0
+			}
 			return followLink(position, record.previous)
 		})
 	}
@@ -78,8 +81,12 @@ func (l *recentLog) prefetchRecords(positions []uint64, getNext func(position ui
 	}
 }
 
-// prefetchPayload loads the start of the payload and returns its length.
+// prefetchPayload loads the start of the payload and returns its length. It skips a span that a pin has read, which
+// sealing will probably discard.
 func (h *recordHeader) prefetchPayload() int {
+	if h.pinState != pinNone && h.isSpan() {
+		return 0
+	}
 	start := h.getPayload()[:min(h.payloadBytes, maxPayloadPrefetchBytes)]
 	prefetch.LoadSlice(start)
 	return len(start)

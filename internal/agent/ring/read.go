@@ -56,18 +56,20 @@ type traceReader struct {
 	decompressed  []byte
 	blockScratch  []byte
 	sourceScratch []byte
+	spanScratch   []byte
 }
 
 // ReadTrace passes to visitor the records of a trace that after does not count. after is the Summary of an earlier
-// result, or the zero value. It stops soon after it has passed maxBytes of spans.
-func (r *Ring) ReadTrace(id model.TraceID, after summary.Summary, maxBytes int, visitor Visitor) ReadResult {
+// result, or the zero value. It stops soon after it has passed maxBytes of spans. The result is valid until the next call.
+func (r *Ring) ReadTrace(id model.TraceID, after summary.Summary, maxBytes int, visitor Visitor) *ReadResult {
 	reader, fingerprint := &r.reader, id.Fingerprint()
 	newest, _ := r.recent.findNewest(id, fingerprint)
-	current, watch := r.getState(id, fingerprint, newest)
+	reader.visitor, reader.result = visitor, ReadResult{}
+	current := &reader.result.Summary
+	reader.result.Watch = r.readState(id, fingerprint, newest, current)
 	if after.ID != current.ID {
 		after = summary.Summary{}
 	}
-	reader.visitor, reader.result = visitor, ReadResult{Summary: current, Watch: watch}
 	reader.recordNumber, reader.spanNumber, reader.remainingBytes = after.RecordCount, after.SpanCount, maxBytes
 
 	r.collectRecentPositions(newest)
@@ -76,20 +78,28 @@ func (r *Ring) ReadTrace(id model.TraceID, after summary.Summary, maxBytes int, 
 		r.collectFragmentPositions(id, fingerprint)
 	}
 	for index, position := range slices.Backward(reader.positions) {
-		var delivered summary.Summary
+		var delivered *summary.Summary
 		if index < recentCount {
 			delivered = r.deliverRecord(r.recent.getRecord(position))
 		} else {
 			delivered = r.deliverFragment(position)
 		}
 		if reader.remainingBytes <= 0 && index > 0 {
-			reader.result.Summary, reader.result.Partial = delivered, true
+			reader.result.Summary, reader.result.Partial = *delivered, true
 			break
 		}
 	}
 	reader.skipRecordsThrough(reader.result.Summary.RecordCount)
 	reader.skipSpansThrough(reader.result.Summary.SpanCount)
-	return reader.result
+	reader.releaseLargeBuffers()
+	return &reader.result
+}
+
+func (reader *traceReader) releaseLargeBuffers() {
+	reader.blockScratch, reader.span.Data = codec.ResetScratch(reader.blockScratch), nil
+	if codec.ResetScratch(reader.decompressed) == nil {
+		reader.decompressed, reader.blockPosition = nil, 0
+	}
 }
 
 // collectRecentPositions lists the requested records that are not sealed, newest first.
@@ -101,7 +111,7 @@ func (r *Ring) collectRecentPositions(position uint64) {
 			return
 		}
 		r.reader.positions = append(r.reader.positions, position)
-		record.prefetchPayload()
+		record.pinState = max(record.pinState, pinRead)
 		position = followLink(position, record.previous)
 	}
 }
@@ -134,7 +144,7 @@ func (reader *traceReader) skipSpansThrough(number uint32) {
 	}
 }
 
-func (r *Ring) deliverRecord(record *recordHeader) summary.Summary {
+func (r *Ring) deliverRecord(record *recordHeader) *summary.Summary {
 	reader, payload := &r.reader, record.getPayload()
 	reader.skipRecordsThrough(record.summary.RecordCount - 1)
 	reader.recordNumber = record.summary.RecordCount
@@ -145,27 +155,31 @@ func (r *Ring) deliverRecord(record *recordHeader) summary.Summary {
 		reader.span.Data, reader.span.ArrivedAt, reader.span.IsHint = payload[sourcePositionBytes:], record.arrivedAt, record.kind == kindHintSpan
 		r.deliverSpan(record.summary.SpanCount, binary.LittleEndian.Uint64(payload))
 	}
-	return record.summary
+	return &record.summary
 }
 
-func (r *Ring) deliverFragment(position uint64) summary.Summary {
+func (r *Ring) deliverFragment(position uint64) *summary.Summary {
 	reader, found := &r.reader, r.readFragment(position)
 	reader.skipRecordsThrough(found.summary.RecordCount - found.recordCount)
 	reader.recordNumber = found.summary.RecordCount
 	reader.visitor.VisitBreadcrumbs(found.breadcrumbs)
 
 	number, sourcePosition := found.summary.SpanCount-found.spanCount, uint64(0)
-	for entries := codec.NewReader(r.readEntries(&found)); entries.HasMore(); {
+	for entries := codec.NewReader(r.readEntries(found)); entries.HasMore(); {
 		descriptor := entries.ReadUvarint32()
 		if descriptor&entryHasSource != 0 {
 			sourcePosition = entries.ReadUvarint()
 		}
 		reader.span.Data = entries.ReadRaw(int(descriptor >> entryFlagCount))
+		if descriptor&entryOmitsTraceID != 0 {
+			reader.spanScratch = append(append(append(reader.spanScratch[:0], traceIDTag...), found.traceID[:]...), reader.span.Data...)
+			reader.span.Data = reader.spanScratch
+		}
 		reader.span.ArrivedAt, reader.span.IsHint = found.firstArrivedAt, descriptor&entryIsHint != 0
 		number++
 		r.deliverSpan(number, sourcePosition)
 	}
-	return found.summary
+	return &found.summary
 }
 
 // readEntries returns the span entries of a fragment, or nil if none is requested or its block is unreadable.
@@ -184,6 +198,7 @@ func (r *Ring) readEntries(f *fragment) []byte {
 			return nil
 		}
 		reader.decompressed, reader.blockPosition = decompressed, f.blockPosition
+		r.sealer.smallBlockCount = min(r.sealer.smallBlockCount+1, maxSmallBlockCount)
 	}
 	return reader.decompressed[f.offset:][:f.length]
 }

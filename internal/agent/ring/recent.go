@@ -5,9 +5,10 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
-	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -29,19 +30,28 @@ const (
 	paddingMarker = math.MaxUint32
 )
 
+// pinState says what a pin has done with a record since the process started.
+type pinState uint8
+
+const (
+	pinNone pinState = iota
+	pinRead          // A pin has read the record. This only guides prefetching.
+	pinHeld          // A firm pin holds the spans of this record and all earlier ones, or a revision does.
+)
+
 // recordHeader precedes each payload in the recent log.
 type recordHeader struct {
 	payloadBytes uint32
-	checksum     uint32 // Of the bytes from kind to the end of the payload.
+	checksum     uint32 // Of kind and the bytes after it, to the end of the payload.
 
 	// Derived fields. Each link is a distance in bytes, or zero.
 	nextInBucket uint32 // To an older record. A chain holds only the newest record of each trace.
 	previous     uint32 // To the previous record of this trace.
 	successor    uint32 // To the next record of this trace.
-	sealed       bool   // A fragment holds this record.
+	sealed       bool   // Fragments hold this record and all earlier ones of the trace, which may lack the flag.
+	pinState     pinState
 
 	watch     Watch
-	_         uint8
 	kind      recordKind
 	traceID   model.TraceID
 	summary   summary.Summary // It includes this record.
@@ -59,8 +69,10 @@ func (h *recordHeader) getBytes() []byte {
 
 func (h *recordHeader) getPayload() []byte { return h.getBytes()[recordHeaderBytes:] }
 
+func (h *recordHeader) isSpan() bool { return h.kind == kindExactSpan || h.kind == kindHintSpan }
+
 func (h *recordHeader) computeChecksum(position uint64) uint32 {
-	return checksum.ComputeWithSeed(uint32(position), h.getBytes()[unsafe.Offsetof(h.kind):])
+	return uint32(xxh3.Hash(h.getBytes()[unsafe.Offsetof(h.traceID):])) ^ uint32(position) ^ uint32(h.kind)
 }
 
 // applyKind turns the state of the trace before this record into the state after it.
@@ -88,6 +100,8 @@ type recentLog struct {
 	*bounds
 	data  []byte
 	index index
+	// lapStart is the position of data[0] in the lap that contains the head.
+	lapStart uint64
 	// traceStarts[poppedCount:] is a queue of the position of each trace's oldest unsealed record, in ascending order.
 	traceStarts []uint64
 	poppedCount int
@@ -103,8 +117,20 @@ func (l *recentLog) popUnsealedTrace() uint64 {
 	return position
 }
 
+// getBytesFrom requires that position is in the head's lap or the one before.
 func (l *recentLog) getBytesFrom(position uint64) []byte {
-	return l.data[position%uint64(len(l.data)):]
+	offset := int(position - l.lapStart)
+	if offset < 0 {
+		offset += len(l.data)
+	}
+	return l.data[offset:]
+}
+
+// advanceHead publishes the next sizeBytes.
+func (l *recentLog) advanceHead(sizeBytes uint64) {
+	if mapped.Commit(&l.head, l.head+sizeBytes); l.head-l.lapStart == uint64(len(l.data)) {
+		l.lapStart = l.head
+	}
 }
 
 func (l *recentLog) getRecord(position uint64) *recordHeader {
@@ -114,7 +140,7 @@ func (l *recentLog) getRecord(position uint64) *recordHeader {
 func (l *recentLog) appendPadding() {
 	remainder := l.getBytesFrom(l.head)
 	*mapped.View[uint32](remainder) = paddingMarker
-	mapped.Commit(&l.head, l.head+uint64(len(remainder)))
+	l.advanceHead(uint64(len(remainder)))
 }
 
 // skipPadding returns the position of the first record at or after position, or the head.

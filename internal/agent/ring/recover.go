@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -46,7 +47,8 @@ func (l *pagedLog) verify(usedPages []bool) error {
 		var header [frameHeaderBytes]byte
 		l.copyBytes(header[:], position)
 		stored := l.readFrame(position)
-		if stored.watch > WatchLate || header != encodeFrameHeader(position, stored.kind, stored.watch, l.readBody(stored, &scratch)) {
+		expected := computeFrameChecksum(position, binary.LittleEndian.Uint32(header[:]), l.readBody(stored, &scratch))
+		if stored.watch > WatchLate || binary.LittleEndian.Uint32(header[4:]) != expected {
 			return fmt.Errorf("frame at position %d is corrupt", position)
 		}
 		position = stored.getEnd()
@@ -79,6 +81,7 @@ func (r *Ring) indexRecentLog() (lateTraces []model.TraceID, err error) {
 		return nil, fmt.Errorf("tail=%d and head=%d are out of range", log.tail, log.head)
 	}
 	clear(log.index)
+	log.lapStart = log.head - log.head%uint64(len(log.data))
 	var lateRecords []*recordHeader
 	for position := log.skipPadding(log.tail); position != log.head; {
 		if !log.isRecordValid(position) {
@@ -112,7 +115,7 @@ func (l *recentLog) isRecordValid(position uint64) bool {
 // indexRecord rebuilds the derived fields of a record. All older records must be indexed.
 func (r *Ring) indexRecord(position uint64, record *recordHeader) {
 	fingerprint := record.traceID.Fingerprint()
-	record.sealed = false
+	record.sealed, record.pinState = false, pinNone
 	if newest := r.findFragment(record.traceID, fingerprint); newest != 0 {
 		sealed := r.readFragment(newest).summary
 		record.sealed = sealed.ID > record.summary.ID || sealed.ID == record.summary.ID && sealed.RecordCount >= record.summary.RecordCount

@@ -20,6 +20,7 @@ package ring
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
@@ -58,8 +59,9 @@ const (
 type LateRecord struct {
 	IsFirst bool // The record created the trace's summary.
 	IsLate  bool // The trace was finished.
-	// Stored is the summary at the final release, if this is the first record since then.
-	Stored summary.Summary
+	// Stored is the summary at the final release if this is the first record since then, and otherwise nil. It is valid
+	// until the next record is added.
+	Stored *summary.Summary
 }
 
 // bounds is the committed extent of a log. Position zero is never used, so it can mean none.
@@ -87,7 +89,8 @@ type Ring struct {
 	// liveFragment is the position in the summary log below which no fragment has spans left.
 	liveFragment    uint64
 	lastSummaryID   summary.Time
-	eventScratch    []byte
+	storedSummary   summary.Summary // The target of LateRecord.Stored.
+	fragment        fragment        // The result of readFragment.
 	fragmentScratch []byte
 
 	prefetchPositions    []uint64
@@ -105,8 +108,9 @@ func New(memory []byte, compression Compression) *Ring {
 		data:   mapped.Cut[byte](&memory, recentBytes),
 	}
 	r.fragments = mapped.Cut[bucket](&memory, (len(memory)+2*min(len(memory), denseIndexBytes))/poolBytesPerBucket)
-	r.spans = pagedLog{bounds: &r.header.spans, pool: &r.pool, pages: mapped.Cut[uint32](&memory, len(memory)/pageBytes)}
-	r.summaries = pagedLog{bounds: &r.header.summaries, pool: &r.pool, pages: mapped.Cut[uint32](&memory, len(memory)/pageBytes)}
+	pageTableLength := 1 << bits.Len(uint(len(memory)/pageBytes))
+	r.spans = pagedLog{bounds: &r.header.spans, pool: &r.pool, pages: mapped.Cut[uint32](&memory, pageTableLength)}
+	r.summaries = pagedLog{bounds: &r.header.summaries, pool: &r.pool, pages: mapped.Cut[uint32](&memory, pageTableLength)}
 	r.pool.data = memory[:len(memory)/pageBytes*pageBytes]
 	r.sealer.compressor.mode = compression
 	return r
@@ -121,7 +125,7 @@ func (r *Ring) Initialize() {
 		summaries: bounds{firstPagedPosition, firstPagedPosition},
 	}
 	r.pool.collectFreePages(make([]bool, r.pool.getPageCount()))
-	r.liveFragment = firstPagedPosition
+	r.liveFragment, r.recent.lapStart = firstPagedPosition, recentStart
 }
 
 // CanHold reports whether a span fits in the recent log. It may be called concurrently with any method.
@@ -148,8 +152,8 @@ func (r *Ring) AddSpan(now summary.Time, id model.TraceID, source *otlp.Source, 
 
 // AddEvent appends a breadcrumb event.
 func (r *Ring) AddEvent(now summary.Time, event *model.Event) LateRecord {
-	r.eventScratch = summary.AppendEvent(r.eventScratch[:0], event)
-	return r.commitRecord(now, event.TraceID, kindEvent, copy(r.reserveRecord(len(r.eventScratch)), r.eventScratch))
+	payload := summary.AppendEvent(r.reserveRecord(summary.MaxEventBytes)[:0], event)
+	return r.commitRecord(now, event.TraceID, kindEvent, len(payload))
 }
 
 // AddRejection records that the agent refused a span of the trace.
@@ -174,10 +178,18 @@ func (r *Ring) MarkStored(now summary.Time, id model.TraceID) {
 	}
 }
 
+// MarkPinned says that a firm pin holds every span of the trace that has arrived and is not stored. Sealing then discards
+// those spans, because a firm pin is released only after they are stored.
+func (r *Ring) MarkPinned(id model.TraceID) {
+	if position, _ := r.recent.findNewest(id, id.Fingerprint()); position != 0 {
+		r.recent.getRecord(position).pinState = pinHeld
+	}
+}
+
 // reserveRecord seals traces until the recent log has contiguous room for a record, and returns its payload.
-func (r *Ring) reserveRecord(payloadBytes int) []byte {
-	size, capacity := getRecordSize(payloadBytes), uint64(len(r.recent.data))
-	offset := r.recent.head % capacity
+func (r *Ring) reserveRecord(maxPayloadBytes int) []byte {
+	size, capacity := getRecordSize(maxPayloadBytes), uint64(len(r.recent.data))
+	offset := r.recent.head - r.recent.lapStart
 	if remainder := capacity - offset; remainder < size {
 		r.sealUntil(capacity - remainder)
 		r.recent.appendPadding()
@@ -187,49 +199,53 @@ func (r *Ring) reserveRecord(payloadBytes int) []byte {
 	if ahead := offset + max(size, writeAheadBytes); ahead+writeAheadBytes <= capacity {
 		prefetch.LoadSlice(r.recent.data[ahead : offset+size+writeAheadBytes])
 	}
-	return r.recent.data[offset+recordHeaderBytes:][:payloadBytes]
+	return r.recent.data[offset+recordHeaderBytes:][:maxPayloadBytes]
 }
 
-// commitRecord publishes the record that reserveRecord made room for.
-func (r *Ring) commitRecord(now summary.Time, id model.TraceID, kind recordKind, payloadBytes int) LateRecord {
+// commitRecord publishes the record that reserveRecord made room for. It writes the header field by field, because
+// copying a structure that was just built stalls the processor (journal/full-size-traces.md).
+func (r *Ring) commitRecord(now summary.Time, id model.TraceID, kind recordKind, payloadBytes int) (late LateRecord) {
 	fingerprint, position := id.Fingerprint(), r.recent.head
 	record := r.recent.getRecord(position)
-	*record = recordHeader{payloadBytes: uint32(payloadBytes), kind: kind, traceID: id, arrivedAt: now}
+	record.payloadBytes, record.sealed, record.pinState, record.kind, record.arrivedAt = uint32(payloadBytes), false, pinNone, kind, now
+	record.traceID = id
 
 	previous, referrer := r.recent.findNewest(id, fingerprint)
-	record.summary, record.watch = r.getState(id, fingerprint, previous)
-	late := LateRecord{IsLate: record.watch != WatchNone}
-	if record.watch == WatchStored {
-		late.Stored = record.summary
+	record.watch = r.readState(id, fingerprint, previous, &record.summary)
+	if late.IsLate = record.watch != WatchNone; record.watch == WatchStored {
+		r.storedSummary, late.Stored = record.summary, &r.storedSummary
 	}
 	if record.summary.ID == 0 && kind != kindWatch {
 		r.lastSummaryID = max(r.lastSummaryID+1, now)
 		record.summary.ID, late.IsFirst = r.lastSummaryID, true
 	}
 	record.applyKind()
-	record.checksum = record.computeChecksum(position)
 	r.recent.linkRecord(position, fingerprint, previous, referrer)
-	mapped.Commit(&r.recent.head, position+getRecordSize(payloadBytes))
+	record.checksum = record.computeChecksum(position)
+	r.recent.advanceHead(getRecordSize(payloadBytes))
 	return late
 }
 
-// getState returns the latest state of a trace, given the position of its newest recent record or zero.
-func (r *Ring) getState(id model.TraceID, fingerprint model.Fingerprint, newest uint64) (summary.Summary, Watch) {
+// readState sets *latest to the summary of a trace and returns its watch state. newest is the position of its newest
+// recent record, or zero.
+func (r *Ring) readState(id model.TraceID, fingerprint model.Fingerprint, newest uint64, latest *summary.Summary) Watch {
 	if newest != 0 {
 		record := r.recent.getRecord(newest)
-		return record.summary, record.watch
+		*latest = record.summary
+		return record.watch
 	}
 	if position := r.findFragment(id, fingerprint); position != 0 {
 		found := r.readFragment(position)
-		return found.summary, found.watch
+		*latest = found.summary
+		return found.watch
 	}
-	return summary.Summary{}, WatchNone
+	*latest = summary.Summary{}
+	return WatchNone
 }
 
-// ReleaseScratch drops the heap buffers that grow with the largest span.
+// ReleaseScratch drops the heap buffers that grow with the largest source or the longest trace.
 func (r *Ring) ReleaseScratch() {
-	r.reader, r.sealer.block, r.sealer.compressor.output = traceReader{}, nil, nil
-	r.sources = sourceTable{positions: r.sources.positions}
+	r.reader, r.sources = traceReader{}, sourceTable{positions: r.sources.positions}
 }
 
 // GetWrittenBytes returns a counter of the bytes appended to the span and summary logs.

@@ -5,12 +5,17 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
+	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 const (
 	// A block ends at the first trace boundary past targetBlockBytes, or inside a trace past maxBlockBytes.
 	targetBlockBytes = 32 << 10
 	maxBlockBytes    = 60 << 10
+	// A pin decodes whole blocks, so each one that it decodes lowers the target of a later block to smallBlockBytes.
+	smallBlockBytes    = 8 << 10
+	maxSmallBlockCount = 256
 	// These limits bound the work per block when records hold few span bytes.
 	maxFragmentsPerBlock      = 512
 	maxBreadcrumbsPerFragment = 1024
@@ -18,14 +23,23 @@ const (
 	// A span entry is a uvarint (span length<<entryFlagCount | flags), an optional uvarint source position and the span.
 	entryHasSource = 1 // Otherwise the source is that of the previous entry of the fragment.
 	entryIsHint    = 2
-	entryFlagCount = 2
+	// entryOmitsTraceID says that the span starts with traceIDTag and the fragment's trace ID, which are not stored.
+	entryOmitsTraceID = 4
+	entryFlagCount    = 3
+
+	traceIDTag        = "\x0a\x10" // The protobuf tag and length of Span.trace_id.
+	traceIDFieldBytes = len(traceIDTag) + len(model.TraceID{})
+	// maxShortenedSpanBytes limits the spans that omit their trace ID, because a pin copies them once more to restore it.
+	maxShortenedSpanBytes = 4 << 10
 )
 
 // sealer holds the block that is being built. It is empty between calls of Ring methods, so it needs no recovery.
 type sealer struct {
 	compressor         compressor
 	block              []byte
-	discardedBytes     int // Of spans that were left out of block because they are stored.
+	stagedBytes        int             // The size of block if no span had been discarded.
+	smallBlockCount    int             // The number of next blocks with the target smallBlockBytes.
+	spanRecords        []*recordHeader // Of the fragment that is being staged.
 	fragments          []fragment
 	breadcrumbs        summary.Breadcrumbs
 	encodedBreadcrumbs []byte // Of all fragments.
@@ -43,7 +57,12 @@ func (r *Ring) sealUntil(maxBytes uint64) {
 // sealBlock moves about one block of traces out of the recent log, and then advances its tail.
 func (r *Ring) sealBlock() {
 	log, s := &r.recent, &r.sealer
-	for len(log.getUnsealedTraces()) > 0 && len(s.block)+s.discardedBytes < targetBlockBytes && len(s.fragments) < maxFragmentsPerBlock {
+	targetBytes := targetBlockBytes
+	if s.smallBlockCount > 0 {
+		targetBytes = smallBlockBytes
+		s.smallBlockCount--
+	}
+	for len(log.getUnsealedTraces()) > 0 && s.stagedBytes < targetBytes && len(s.fragments) < maxFragmentsPerBlock {
 		if s.prefetchedCount == 0 {
 			s.prefetchedCount = r.prefetchOldestTraces()
 		}
@@ -64,47 +83,65 @@ func (r *Ring) sealBlock() {
 // position of the next successor, and otherwise zero.
 func (r *Ring) stageFragment(position uint64) uint64 {
 	s, record := &r.sealer, r.recent.getRecord(position)
-	s.fragments = append(s.fragments, fragment{traceID: record.traceID, firstArrivedAt: record.arrivedAt, offset: uint32(len(s.block))})
+	s.fragments = append(s.fragments, fragment{})
 	staged := &s.fragments[len(s.fragments)-1]
+	staged.firstArrivedAt, staged.offset = record.arrivedAt, uint32(len(s.block))
 	s.breadcrumbs.Reset()
-	for sourcePosition := uint64(0); ; record = r.recent.getRecord(position) {
-		sourcePosition = s.stageRecord(staged, record, sourcePosition)
+	for s.spanRecords = s.spanRecords[:0]; ; record = r.recent.getRecord(position) {
+		s.stageRecord(staged, record)
 		if record.successor == 0 {
 			position = 0
 			break
 		}
 		position += uint64(record.successor)
-		if len(s.block) >= maxBlockBytes || s.breadcrumbs.Len() >= maxBreadcrumbsPerFragment {
+		if s.stagedBytes >= maxBlockBytes || s.breadcrumbs.Len() >= maxBreadcrumbsPerFragment {
 			break
 		}
 	}
-	staged.summary, staged.watch, staged.lastArrivedAt = record.summary, record.watch, record.arrivedAt
-	if staged.watch == WatchStored { // A revision holds these spans, so evicting them now loses nothing.
-		s.discardedBytes += len(s.block) - int(staged.offset)
-		s.block = s.block[:staged.offset]
+	s.finishFragment(staged, record)
+	return position
+}
+
+// finishFragment copies the staged spans into the block, unless a revision or a firm pin holds them.
+func (s *sealer) finishFragment(staged *fragment, last *recordHeader) {
+	last.sealed = true
+	staged.traceID = last.traceID
+	staged.summary = last.summary
+	staged.watch, staged.lastArrivedAt, staged.spanCount = last.watch, last.arrivedAt, uint32(len(s.spanRecords))
+	if last.watch != WatchStored && last.pinState != pinHeld {
+		var sourcePosition uint64
+		for _, record := range s.spanRecords {
+			sourcePosition = s.appendEntry(record, sourcePosition)
+		}
 	}
 	staged.length = uint32(len(s.block)) - staged.offset
 	start := len(s.encodedBreadcrumbs)
 	s.encodedBreadcrumbs = s.breadcrumbs.AppendTo(s.encodedBreadcrumbs)
 	staged.breadcrumbs = s.encodedBreadcrumbs[start:]
-	return position
 }
 
-// stageRecord adds one record to a fragment. It takes and returns the source position of the fragment's last span.
-func (s *sealer) stageRecord(staged *fragment, record *recordHeader, previousSource uint64) uint64 {
-	record.sealed = true
+func (s *sealer) stageRecord(staged *fragment, record *recordHeader) {
 	if record.kind != kindWatch {
 		staged.recordCount++
 	}
-	payload := record.getPayload()
-	if record.kind != kindExactSpan && record.kind != kindHintSpan {
-		s.breadcrumbs.Merge(payload)
-		return previousSource
+	if record.isSpan() {
+		s.spanRecords = append(s.spanRecords, record)
+		s.stagedBytes += int(record.payloadBytes)
+	} else {
+		s.breadcrumbs.Merge(record.getPayload())
 	}
-	staged.spanCount++
+}
+
+// appendEntry adds a span to the block. It takes and returns the source position of the fragment's last span.
+func (s *sealer) appendEntry(record *recordHeader, previousSource uint64) uint64 {
+	payload := record.getPayload()
 	source, span := binary.LittleEndian.Uint64(payload), payload[sourcePositionBytes:]
-	descriptor := uint64(len(span)) << entryFlagCount
-	if record.kind == kindHintSpan {
+	var descriptor uint64
+	if len(span) >= traceIDFieldBytes && len(span) <= maxShortenedSpanBytes &&
+		string(span[:len(traceIDTag)]) == traceIDTag && model.TraceID(span[len(traceIDTag):]) == record.traceID {
+		descriptor, span = entryOmitsTraceID, span[traceIDFieldBytes:]
+	}
+	if descriptor |= uint64(len(span)) << entryFlagCount; record.kind == kindHintSpan {
 		descriptor |= entryIsHint
 	}
 	if source == previousSource {
@@ -128,6 +165,6 @@ func (r *Ring) flushBlock() {
 		s.fragments[index].blockPosition = blockPosition
 		r.appendFragment(&s.fragments[index])
 	}
-	s.block, s.fragments, s.encodedBreadcrumbs = s.block[:0], s.fragments[:0], s.encodedBreadcrumbs[:0]
-	s.discardedBytes = 0
+	s.block, s.compressor.output = codec.ResetScratch(s.block), codec.ResetScratch(s.compressor.output)
+	s.fragments, s.encodedBreadcrumbs, s.stagedBytes = s.fragments[:0], s.encodedBreadcrumbs[:0], 0
 }

@@ -15,6 +15,9 @@ const (
 	tagHasHost
 )
 
+// MaxEventBytes bounds what AppendEvent appends.
+const MaxEventBytes = 2 + 3*8 + 2*binary.MaxVarintLen32
+
 // maxLinearSearchCount is the entry count above which Breadcrumbs builds a hash index.
 const maxLinearSearchCount = 32
 
@@ -36,16 +39,15 @@ type entry struct {
 // AppendEvent appends the encoding of one event. The concatenation of encodings, in arrival order, is valid input
 // for Breadcrumbs.Merge.
 func AppendEvent(dst []byte, event *model.Event) []byte {
+	var e entry
 	if event.Kind == model.EventCall {
-		call := entry{entryKey: entryKey{uint64(event.Call.ID), true}, host: event.Call.Callee, flags: uint8(event.Call.Flags)}
-		return call.appendTo(dst)
+		e.id, e.isCall, e.host, e.flags = uint64(event.Call.ID), true, event.Call.Callee, uint8(event.Call.Flags)
+		return e.appendTo(dst)
 	}
-	visit := entry{
-		entryKey: entryKey{id: event.VisitID}, inboundCall: event.Visit.CallID, host: event.Visit.Caller,
-		spanCount: event.SpanCount, callCount: event.CallCount,
-		flags: uint8(event.Visit.Flags &^ model.VisitOpen), ended: event.Kind == model.EventVisitEnd,
-	}
-	return visit.appendTo(dst)
+	e.id, e.inboundCall, e.host = event.VisitID, event.Visit.CallID, event.Visit.Caller
+	e.spanCount, e.callCount = event.SpanCount, event.CallCount
+	e.flags, e.ended = uint8(event.Visit.Flags&^model.VisitOpen), event.Kind == model.EventVisitEnd
+	return e.appendTo(dst)
 }
 
 func (e *entry) appendTo(dst []byte) []byte {
@@ -69,9 +71,11 @@ func (e *entry) appendTo(dst []byte) []byte {
 	return dst
 }
 
-func readEntry(reader *codec.Reader) entry {
-	tag := reader.ReadUint8()
-	e := entry{flags: reader.ReadUint8(), entryKey: entryKey{reader.ReadFixed64(), tag&tagCall != 0}, ended: tag&tagEnded != 0}
+// appendEntry decodes one entry in place. Copying a structure right after its fields were written stalls the processor.
+func (b *Breadcrumbs) appendEntry(reader *codec.Reader) *entry {
+	b.entries = append(b.entries, entry{})
+	e, tag := &b.entries[len(b.entries)-1], reader.ReadUint8()
+	e.flags, e.id, e.isCall, e.ended = reader.ReadUint8(), reader.ReadFixed64(), tag&tagCall != 0, tag&tagEnded != 0
 	if tag&tagHasInboundCall != 0 {
 		e.inboundCall = model.CallID(reader.ReadFixed64())
 	}
@@ -112,18 +116,22 @@ func (b *Breadcrumbs) Len() int { return len(b.entries) }
 // that an ended visit stays ended. Merging a suffix of the input again therefore changes nothing.
 func (b *Breadcrumbs) Merge(encoded []byte) {
 	for reader := codec.NewReader(encoded); reader.HasMore(); {
-		update := readEntry(&reader)
-		if existing := b.findEntry(update.entryKey); existing == nil {
-			b.entries = append(b.entries, update)
-		} else if update.ended || !existing.ended {
-			*existing = update
+		count := len(b.entries)
+		update := b.appendEntry(&reader)
+		if existing := b.findEntry(update.entryKey, count); existing != nil {
+			if update.ended || !existing.ended {
+				existing.inboundCall, existing.host, existing.flags = update.inboundCall, update.host, update.flags
+				existing.spanCount, existing.callCount, existing.ended = update.spanCount, update.callCount, update.ended
+			}
+			b.entries = b.entries[:count]
 		}
 	}
 }
 
-func (b *Breadcrumbs) findEntry(key entryKey) *entry {
-	if len(b.entries) <= maxLinearSearchCount {
-		for index := range b.entries {
+// findEntry searches the first count entries.
+func (b *Breadcrumbs) findEntry(key entryKey, count int) *entry {
+	if count <= maxLinearSearchCount {
+		for index := range b.entries[:count] {
 			if b.entries[index].entryKey == key {
 				return &b.entries[index]
 			}
@@ -133,7 +141,7 @@ func (b *Breadcrumbs) findEntry(key entryKey) *entry {
 	if b.indexes == nil {
 		b.indexes = make(map[entryKey]int, len(b.entries))
 	}
-	for index := len(b.indexes); index < len(b.entries); index++ {
+	for index := len(b.indexes); index < count; index++ {
 		b.indexes[b.entries[index].entryKey] = index
 	}
 	if index, found := b.indexes[key]; found {
@@ -154,7 +162,7 @@ func (b *Breadcrumbs) AppendTo(dst []byte) []byte {
 func (b *Breadcrumbs) Load(encoded []byte) {
 	b.Reset()
 	for reader := codec.NewReader(encoded); reader.HasMore(); {
-		b.entries = append(b.entries, readEntry(&reader))
+		b.appendEntry(&reader)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/filesystem"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
@@ -233,6 +234,8 @@ func (d *disk) markComplete(pack catalog.Pack) error {
 	if err := os.WriteFile(d.getPath(pack.ID, completeSuffix), nil, 0o600); err != nil {
 		return err
 	}
+	// Few stored traces are read, and later writes are faster into recycled pages (journal/store-packs.md).
+	filesystem.DropCache(d.getPath(pack.ID, packSuffix))
 	d.updateState(pack.ID, func(state *packState) { state.held, state.complete = catalog.ExtentSet{{End: pack.Length}}, true })
 	return nil
 }

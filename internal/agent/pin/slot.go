@@ -1,0 +1,163 @@
+package pin
+
+import (
+	"iter"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	slotsPerChunk  = 1024
+	minBucketCount = 1024
+	// Up to maxSparseBucketCount there are four buckets per pin, because each ingested record looks up its trace. Beyond it
+	// there is one, to bound the heap.
+	maxSparseBucketCount = 1 << 17
+)
+
+type slotFlags uint16
+
+const (
+	slotUsed slotFlags = 1 << iota
+	slotFirm
+	slotRequested  // A leader expects updates.
+	slotReminded   // The last report was a reminder.
+	slotStale      // The ring may have records that the pin has not read.
+	slotPartial    // The last read of the ring stopped at maxReadBytes.
+	slotUnanswered // The next report with data is the answer to a request.
+	slotFetch      // That request had PinRequest.Fetch.
+	slotUnreported // A report is due.
+	slotQueued     // The slot is in Table.queue. This outlives the pin.
+)
+
+// shortTime is a Clock.Now in milliseconds, modulo 2^32. It orders times that are less than 24 days apart.
+type shortTime uint32
+
+func (c *Clock) getTimeAfter(delay time.Duration) shortTime {
+	return shortTime(time.Duration(c.Now.Add(delay)).Milliseconds())
+}
+
+func (c *Clock) hasReached(deadline shortTime) bool { return int32(c.getTimeAfter(0)-deadline) >= 0 }
+
+// slot is the volatile part of a pin, in 28 bytes. Only the pin's state record has the whole trace ID.
+type slot struct {
+	fingerprint model.Fingerprint
+	next        uint32 // The next slot in the hash chain or in the free list, or zero.
+	// deadline is the time of the next reminder of a firm pin, or the expiry of a provisional one.
+	deadline shortTime
+	// nextRefreshAt limits how often FlushReports rewrites a large state record.
+	nextRefreshAt shortTime
+	sentOffset    uint32
+	credit        uint32
+	triggerCount  uint16 // Of a provisional pin: its triggers that were not refused.
+	flags         slotFlags
+}
+
+func (s *slot) hasAny(flags slotFlags) bool { return s.flags&flags != 0 }
+
+func (s *slot) setFlags(flags slotFlags, value bool) {
+	if s.flags &^= flags; value {
+		s.flags |= flags
+	}
+}
+
+// slotTable is a hash table of slots by fingerprint. Slot i belongs to Options.Roots[i]. Slot 0 stands in for a pin that
+// has no root. Slots are allocated in chunks, so growth copies none and pointers to them stay valid.
+type slotTable struct {
+	chunks    []*[slotsPerChunk]slot
+	slotCount uint32   // Used and free.
+	buckets   []uint32 // Heads of hash chains. The length is a power of two.
+	firstFree uint32
+	pinCount  int
+}
+
+func newSlotTable() slotTable {
+	table := slotTable{buckets: make([]uint32, minBucketCount)}
+	table.appendSlot()
+	return table
+}
+
+func (t *slotTable) getSlot(index uint32) *slot {
+	return &t.chunks[index/slotsPerChunk][index%slotsPerChunk]
+}
+
+func (t *slotTable) getBucket(fingerprint model.Fingerprint) *uint32 {
+	return &t.buckets[int(fingerprint)&(len(t.buckets)-1)]
+}
+
+// iterateSlots yields the index of each slot with this fingerprint.
+func (t *slotTable) iterateSlots(fingerprint model.Fingerprint) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for index := *t.getBucket(fingerprint); index != 0; index = t.getSlot(index).next {
+			if t.getSlot(index).fingerprint == fingerprint && !yield(index) {
+				return
+			}
+		}
+	}
+}
+
+func (t *slotTable) appendSlot() uint32 {
+	if t.slotCount%slotsPerChunk == 0 {
+		t.chunks = append(t.chunks, new([slotsPerChunk]slot))
+	}
+	t.slotCount++
+	return t.slotCount - 1
+}
+
+// allocateSlot returns the index of an unlinked slot, or zero if maxSlotCount are in use.
+func (t *slotTable) allocateSlot(maxSlotCount int) uint32 {
+	index := t.firstFree
+	if index != 0 {
+		t.firstFree = t.getSlot(index).next
+	} else if int(t.slotCount) < maxSlotCount {
+		index = t.appendSlot()
+	}
+	return index
+}
+
+// linkSlot initializes a slot and adds it to the hash table.
+func (t *slotTable) linkSlot(index uint32, fingerprint model.Fingerprint, now shortTime) {
+	if t.pinCount++; t.pinCount > len(t.buckets) || 4*t.pinCount > len(t.buckets) && len(t.buckets) < maxSparseBucketCount {
+		t.growBuckets()
+	}
+	linked := t.getSlot(index)
+	linked.fingerprint, linked.deadline, linked.nextRefreshAt = fingerprint, now, now
+	linked.flags |= slotUsed
+	t.pushSlot(index)
+}
+
+func (t *slotTable) growBuckets() {
+	chains := t.buckets
+	t.buckets = make([]uint32, 2*len(chains))
+	for _, moved := range chains {
+		for moved != 0 {
+			next := t.getSlot(moved).next
+			t.pushSlot(moved)
+			moved = next
+		}
+	}
+}
+
+func (t *slotTable) pushSlot(index uint32) {
+	pushed := t.getSlot(index)
+	head := t.getBucket(pushed.fingerprint)
+	pushed.next, *head = *head, index
+}
+
+// unlinkSlot removes a slot from the hash table and frees it.
+func (t *slotTable) unlinkSlot(index uint32) {
+	link := t.getBucket(t.getSlot(index).fingerprint)
+	for *link != index {
+		link = &t.getSlot(*link).next
+	}
+	*link = t.getSlot(index).next
+	t.pinCount--
+	t.freeSlot(index)
+}
+
+func (t *slotTable) freeSlot(index uint32) {
+	freed := t.getSlot(index)
+	flags := freed.flags & slotQueued
+	*freed = slot{}
+	freed.flags, freed.next, t.firstFree = flags, t.firstFree, index
+}
