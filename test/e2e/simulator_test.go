@@ -116,7 +116,10 @@ func TestSimulatorMergesTheResultsOfThreeMachines(t *testing.T) {
 	for _, node := range startCluster(t, localcluster.Options{HostNames: []string{}}).Coordinators {
 		arguments = append(arguments, "--coordinator-addresses", node.ClusterAddress, "--api-urls", node.APIURL)
 	}
-	arguments = append(arguments, "--start-time", fmt.Sprint(time.Now().Add(15*time.Second).Unix()))
+	ports, releasePorts, err := localcluster.ReservePorts(1)
+	require.NoError(t, err)
+	defer releasePorts()
+	arguments = append(arguments, "--exchange-address", fmt.Sprintf("127.0.0.1:%d", ports[0]), "--start-time", fmt.Sprint(time.Now().Add(15*time.Second).Unix()))
 	var running sync.WaitGroup
 	for index := range resultPaths {
 		resultPaths[index] = filepath.Join(t.TempDir(), "result.json.gz")

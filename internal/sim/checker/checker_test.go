@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
 	resourcepb "go.opentelemetry.io/proto/otlp/resource/v1"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
@@ -35,6 +36,7 @@ triggers: [{name: slow, classes: {chain: 1}, rate_per_s: 20}]
 `
 
 const (
+	shardCount  = 3
 	pinDelay    = 7 * time.Millisecond
 	finishDelay = 200 * time.Millisecond
 )
@@ -115,17 +117,17 @@ func (s *fakeStore) newChecker(machine workload.Machine) *Checker {
 	answers := ledger.New(s.workload.TriggeredCount)
 	builder := s.workload.NewBuilder()
 	for cursor := s.workload.Streams[0].NewCursor(); cursor.IsValid(); cursor.Advance() {
-		for sourceIndex, source := range builder.BuildRequest(cursor.Arrival).Sources {
+		for sourceIndex := range builder.BuildRequest(cursor.Arrival).Sources {
 			key, answer := ledger.NewKey(cursor.Index, sourceIndex), ledger.Accepted
 			if s.refused[key] {
 				answer = ledger.Overloaded
 			}
-			if machine.HasHost(source.Host) {
-				answers.RecordAnswer(key, answer)
-			}
+			answers.RecordAnswer(key, answer)
 		}
 	}
-	return New(s.workload, machine, answers, s.clock)
+	checker := New(s.workload, machine, answers, s.clock)
+	checker.ShardCount = shardCount
+	return checker
 }
 
 func (s *fakeStore) checkRequests(t *testing.T, machineCount int) *report.Outcomes {
@@ -222,10 +224,40 @@ func TestMachinesCountEachRequestOnceAndFindALostLaterTrigger(t *testing.T) {
 	for _, machineCount := range []int{1, 3, 8} {
 		outcomes := store.checkRequests(t, machineCount)
 		counts := outcomes.Triggers["slow"].Counts
-		if counts.Offered != offered || counts.Complete != offered-1 || counts.Accepted < offered-1 || outcomes.Violations[violationLostTrigger].Count != 1 {
+		if counts.Offered != offered || counts.Complete != offered-1 || counts.Accepted != offered || outcomes.Violations[violationLostTrigger].Count != 1 {
 			t.Errorf("%d machines: expected 1 lost trigger in %d requests, actual %+v and %+v", machineCount, offered, counts, outcomes.Violations)
 		}
 	}
+}
+
+// emptyStore finds no trace, and records the IDs of each read. It is not safe for concurrent use.
+type emptyStore struct{ reads [][]client.TraceID }
+
+func (s *emptyStore) GetTraces(_ context.Context, ids []client.TraceID) ([]*client.Trace, error) {
+	s.reads = append(s.reads, ids)
+	return make([]*client.Trace, len(ids)), nil
+}
+
+func TestMachinesReadEqualSharesOfAStormFromOneHost(t *testing.T) {
+	const machineCount = 4
+	parsed, err := scenario.Parse([]byte(chainScenario), []string{"triggers.0.rate_per_s=5000", "triggers.0.hot_share=1", "classes.0.span_bytes=10000"})
+	require.NoError(t, err)
+	w, readCounts := workload.New(parsed), map[client.TraceID]int{}
+	for index := range machineCount {
+		var store emptyStore
+		checker := New(w, workload.Machine{Index: index, Count: machineCount}, ledger.New(w.TriggeredCount), clock.New(time.Now(), 0))
+		checker.ShardCount = shardCount
+		checker.CheckRequests(t.Context(), &store, nil, 1, func() *report.Outcomes { return report.NewOutcomes(parsed, nil) })
+		require.InEpsilon(t, w.TriggeredCount/machineCount, checker.GetCheckedCount(), 0.05, "requests of machine %d", index)
+		for _, ids := range store.reads {
+			for _, id := range ids {
+				readCounts[id]++
+				require.Equal(t, 1, readCounts[id])
+				require.Equal(t, ids[0].Shard(shardCount), id.Shard(shardCount))
+			}
+		}
+	}
+	require.Len(t, readCounts, w.TriggeredCount)
 }
 
 func TestContinuousCheckReadsAfterTheDrainAndBeforeExpiry(t *testing.T) {

@@ -71,7 +71,7 @@ func (c *Checker) selectSamples(builder *workload.Builder, cursor *workload.Curs
 		if cursor.Index%stride != 0 {
 			continue
 		}
-		if request := *builder.BuildRequest(cursor.Arrival); c.isLocal[request.Sources[0].Host] {
+		if request := *builder.BuildRequest(cursor.Arrival); c.machine.HasHost(request.Sources[0].Host) {
 			spanBytes := request.EstimateSpanBytes()
 			request.Visits, request.Sources = nil, slices.Clone(request.Sources)
 			samples = append(samples, &readableSample{request: request, spanBytes: spanBytes, latency: report.InfiniteLatency})
@@ -105,7 +105,8 @@ func (c *Checker) pollSamples(ctx context.Context, reader TraceReader, pending [
 	}
 	for index, trace := range traces {
 		if trace != nil && trace.Status != client.StatusCollecting {
-			triggerTime, _ := c.findFirstTrigger(&due[index].request, trace)
+			// During the run, the ledger lacks the answers to other machines' triggers.
+			triggerTime, _ := c.findFirstTrigger(&due[index].request, trace.Triggers)
 			due[index].latency = c.clock.GetTime() - triggerTime
 		}
 	}

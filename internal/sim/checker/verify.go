@@ -149,7 +149,7 @@ func (v *verifier) findDiscoverableHosts(request *workload.Request, trace *clien
 	}
 	var queue []int32
 	for index, source := range request.Sources {
-		if v.isAccepted(request, index, trace) || v.hasTriggerFrom(trace, source.Host) {
+		if v.isAccepted(request, index, trace.Triggers) {
 			queue = append(queue, int32(source.Host))
 		}
 	}

@@ -22,43 +22,28 @@ type worker struct {
 
 func (c *Checker) newWorker(hostFaults [][]report.Fault, outcomes *report.Outcomes) *worker {
 	return &worker{
-		verifier: verifier{Checker: c, encoder: c.workload.NewSpanEncoder(c.clock.Epoch), pinLatencies: make([]time.Duration, len(c.isLocal))},
+		verifier: verifier{Checker: c, encoder: c.workload.NewSpanEncoder(c.clock.Epoch), pinLatencies: make([]time.Duration, len(c.hostIndexes))},
 		builder:  c.workload.NewBuilder(), hostFaults: hostFaults, outcomes: outcomes,
 	}
 }
 
-func (w *worker) checkRange(ctx context.Context, reader TraceReader, arrivals arrivalRange) {
-	byShard := make([][]workload.Arrival, max(1, w.ShardCount))
-	for cursor := &arrivals.cursor; arrivals.count > 0 && cursor.IsValid(); arrivals.count-- {
-		if w.machine.Count == 1 || w.hasLocalSource(cursor.Arrival) {
-			shard := cursor.GetTraceID().Shard(len(byShard))
-			byShard[shard] = append(byShard[shard], cursor.Arrival)
-		}
-		cursor.Advance()
+func (w *worker) checkBatch(ctx context.Context, reader TraceReader, batch []workload.Arrival) {
+	ids := make([]client.TraceID, len(batch))
+	for index, arrival := range batch {
+		ids[index] = arrival.GetTraceID()
 	}
-	for batch := range slices.Chunk(slices.Concat(byShard...), arrivals.batchSize) {
-		ids := make([]client.TraceID, len(batch))
-		for index, arrival := range batch {
-			ids[index] = arrival.GetTraceID()
-		}
-		traces, err := reader.GetTraces(ctx, ids)
-		if err != nil {
-			traces = make([]*client.Trace, len(batch))
-		}
-		for index, arrival := range batch {
-			w.checkRequest(w.builder.BuildRequest(arrival), traces[index], err)
-		}
-		w.checkedCount.Add(int64(len(batch)))
+	traces, err := reader.GetTraces(ctx, ids)
+	if err != nil {
+		traces = make([]*client.Trace, len(batch))
 	}
-}
-
-func (w *worker) hasLocalSource(arrival workload.Arrival) bool {
-	request := w.builder.BuildRequestOnHosts(arrival, w.isLocal)
-	return request != nil && slices.ContainsFunc(request.Sources, func(source workload.Source) bool { return w.isLocal[source.Host] })
+	for index, arrival := range batch {
+		w.checkRequest(w.builder.BuildRequest(arrival), traces[index], err)
+	}
+	w.checkedCount.Add(int64(len(batch)))
 }
 
 func (w *worker) checkRequest(request *workload.Request, trace *client.Trace, readErr error) {
-	triggerTime, isAccepted := w.findFirstTrigger(request, trace)
+	triggerTime, isAccepted := w.findFirstTrigger(request, nil)
 	found := w.verifyTrace(request, trace, isAccepted)
 	if found != nil && readErr != nil {
 		found = newViolation(violationUnreadable, "%v", readErr)
@@ -68,17 +53,11 @@ func (w *worker) checkRequest(request *workload.Request, trace *client.Trace, re
 			return report.Sample{TraceID: request.TraceID, Trigger: request.Stream.Phase.Name, AtS: triggerTime.Seconds(), Detail: describe()}
 		})
 	}
-	isFirstSourceLocal := w.isLocal[request.Sources[0].Host]
-	if found != nil && (isFirstSourceLocal || trace == nil) {
-		addFinding(w.outcomes.Violations, found.kind, func() string { return found.detail })
-	}
-	if !isFirstSourceLocal {
-		return
-	}
 	counts, pinLatency := report.Counts{Offered: 1}, report.InfiniteLatency
 	switch {
 	case found != nil:
 		counts.Violations = 1
+		addFinding(w.outcomes.Violations, found.kind, func() string { return found.detail })
 	case !w.isFinished(trace):
 		counts.Refused = 1
 		answer := w.answers.GetAnswer(ledger.NewKey(request.Index, 0))

@@ -1,4 +1,4 @@
-// Package ledger records the answer to each trigger that one machine submitted, in one byte per request.
+// Package ledger records the answer to each trigger of a run, in one byte per request.
 package ledger
 
 import (
@@ -9,7 +9,7 @@ import (
 // Answer is what a service learned about its trigger.
 type Answer uint8
 
-// Unanswered also covers a trigger that was never submitted, or that another machine submitted.
+// Unanswered also covers a trigger that was never submitted, or whose machine's ledger has not been merged.
 const (
 	Unanswered Answer = iota
 	Accepted
@@ -35,8 +35,11 @@ func NewKey(requestIndex, sourceIndex int) Key {
 
 func (key Key) isFirstSource() bool { return key>>requestIndexBits == 0 }
 
+func (key Key) getRequestIndex() int { return int(key % (1 << requestIndexBits)) }
+
 // Ledger is safe for concurrent use.
 type Ledger struct {
+	requestCount int
 	firstSources []atomic.Uint32 // Four answers in each.
 	mutex        sync.RWMutex
 	otherSources map[Key]Answer
@@ -44,10 +47,10 @@ type Ledger struct {
 
 // New returns a ledger for the request indexes below requestCount.
 func New(requestCount int) *Ledger {
-	return &Ledger{firstSources: make([]atomic.Uint32, requestCount/4+1), otherSources: map[Key]Answer{}}
+	return &Ledger{requestCount: requestCount, firstSources: make([]atomic.Uint32, requestCount/4+1), otherSources: map[Key]Answer{}}
 }
 
-// RecordAnswer may be called once for each key.
+// RecordAnswer must not be called with two different answers for one key.
 func (l *Ledger) RecordAnswer(key Key, answer Answer) {
 	if key.isFirstSource() {
 		l.firstSources[key/4].Or(uint32(answer) << (key % 4 * 8))

@@ -110,7 +110,7 @@ func (r *Result) listInvalidReasons() []string {
 		}
 	}
 	slices.Sort(reasons)
-	return reasons
+	return slices.Compact(reasons)
 }
 
 // CheckPassed returns an error unless the run is valid and has no violation or leak.

@@ -46,7 +46,8 @@ func (l *Lateness) AddSamples(lateness time.Duration, count int64) {
 	}
 }
 
-func (l *Lateness) merge(other *Lateness) {
+// Merge adds the samples of other.
+func (l *Lateness) Merge(other *Lateness) {
 	*l = Lateness{l.Count + other.Count, l.LateCount + other.LateCount, max(l.MaxMS, other.MaxMS)}
 }
 
@@ -66,8 +67,8 @@ type Traffic struct {
 
 // Merge adds the traffic of other.
 func (t *Traffic) Merge(other *Traffic) {
-	t.Spans.merge(&other.Spans)
-	t.Triggers.merge(&other.Triggers)
+	t.Spans.Merge(&other.Spans)
+	t.Triggers.Merge(&other.Triggers)
 	t.SpanBytes += other.SpanBytes
 	t.DroppedRecordCount += other.DroppedRecordCount
 }

@@ -1,10 +1,13 @@
 package runner
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +21,7 @@ const (
 	// readRetryTimeout is how long the checker retries before it counts a trace as unreadable.
 	readRetryTimeout  = 90 * time.Second
 	readRetryInterval = 250 * time.Millisecond
-	maxDownloadBytes  = 64 << 20
+	maxBodyBytes      = 64 << 20
 )
 
 // coordinatorAPI calls any coordinator that answers. It is safe for concurrent use.
@@ -28,6 +31,8 @@ type coordinatorAPI struct {
 	clients   []*client.Client
 	hasFailed []atomic.Bool
 	nextIndex atomic.Int64
+	// replicaIndexes has, by shard, the indexes in clients of the coordinators that read the shard without forwarding.
+	replicaIndexes [][]int
 }
 
 func newCoordinatorAPI(urls []string, token string, firstIndex int) *coordinatorAPI {
@@ -39,13 +44,40 @@ func newCoordinatorAPI(urls []string, token string, firstIndex int) *coordinator
 	return api
 }
 
-// callAnyCoordinator tries each coordinator at most once, each for at most timeout. One whose latest call failed comes
-// last, so an unreachable coordinator costs one timeout, not one in each rotation.
-func (api *coordinatorAPI) callAnyCoordinator(ctx context.Context, timeout time.Duration, call func(context.Context, *client.Client) error) (err error) {
-	var healthy, failed []int
+// locateReplicas must precede all reads of traces. addresses are the coordinators' cluster addresses. If their order is
+// not that of urls, reads are only slower.
+func (api *coordinatorAPI) locateReplicas(status client.ClusterStatus, addresses []string) {
+	api.replicaIndexes = make([][]int, max(1, len(status.Shards)))
+	for _, coordinator := range status.Coordinators {
+		index := slices.Index(addresses, coordinator.Address)
+		for shard := range status.Shards {
+			if index >= 0 && index < len(api.clients) && slices.Contains(status.Shards[shard].Replicas, coordinator.Name) {
+				api.replicaIndexes[shard] = append(api.replicaIndexes[shard], index)
+			}
+		}
+	}
+}
+
+// listRotation returns the indexes of all coordinators, starting with the preferred ones in random order.
+func (api *coordinatorAPI) listRotation(preferred []int) (indexes []int) {
+	for _, position := range rand.Perm(len(preferred)) {
+		indexes = append(indexes, preferred[position])
+	}
 	first := int(api.nextIndex.Load())
 	for offset := range api.clients {
-		if index := (first + offset) % len(api.clients); api.hasFailed[index].Load() {
+		if index := (first + offset) % len(api.clients); !slices.Contains(preferred, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// callAnyCoordinator tries each coordinator at most once, each for at most timeout. One whose latest call failed comes
+// last, so an unreachable coordinator costs one timeout, not one in each rotation.
+func (api *coordinatorAPI) callAnyCoordinator(ctx context.Context, preferred []int, timeout time.Duration, call func(context.Context, *client.Client) error) (err error) {
+	var healthy, failed []int
+	for _, index := range api.listRotation(preferred) {
+		if api.hasFailed[index].Load() {
 			failed = append(failed, index)
 		} else {
 			healthy = append(healthy, index)
@@ -70,7 +102,7 @@ func (api *coordinatorAPI) resetFailures() {
 }
 
 func (api *coordinatorAPI) getStatus(ctx context.Context) (status client.ClusterStatus, err error) {
-	err = api.callAnyCoordinator(ctx, statusTimeout, func(ctx context.Context, node *client.Client) (err error) {
+	err = api.callAnyCoordinator(ctx, nil, statusTimeout, func(ctx context.Context, node *client.Client) (err error) {
 		status, err = node.GetStatus(ctx)
 		return err
 	})
@@ -81,10 +113,16 @@ func (api *coordinatorAPI) getStatus(ctx context.Context) (status client.Cluster
 func (api *coordinatorAPI) download(ctx context.Context, url string, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	return api.sendRequest(ctx, http.MethodGet, url, nil)
+}
+
+// sendRequest sends the token and jsonBody, which may be empty, and returns the body of a response with status 200.
+func (api *coordinatorAPI) sendRequest(ctx context.Context, method, url string, jsonBody []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(jsonBody))
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set("Content-Type", "application/json")
 	if api.token != "" {
 		request.Header.Set("Authorization", "Bearer "+api.token)
 	}
@@ -94,9 +132,9 @@ func (api *coordinatorAPI) download(ctx context.Context, url string, timeout tim
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: status %d", url, response.StatusCode)
+		return nil, fmt.Errorf("%s %s: status %d", method, url, response.StatusCode)
 	}
-	return io.ReadAll(io.LimitReader(response.Body, maxDownloadBytes))
+	return io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
 }
 
 func (api *coordinatorAPI) close() {
@@ -110,18 +148,20 @@ type traceReader struct {
 	api            *coordinatorAPI
 	attemptTimeout time.Duration
 	retryTimeout   time.Duration
-	// isRoundRobin starts each read at the next coordinator.
-	isRoundRobin bool
+	// prefersReplica sends each read to a replica of its first trace's shard, or else to the next coordinator.
+	prefersReplica bool
 	// hasTimedOut stops all retries, so that a lost shard does not cost retryTimeout for each batch.
 	hasTimedOut atomic.Bool
 }
 
 func (reader *traceReader) GetTraces(ctx context.Context, ids []client.TraceID) (traces []*client.Trace, err error) {
-	if reader.isRoundRobin {
+	var replicas []int
+	if reader.prefersReplica {
+		replicas = reader.api.replicaIndexes[ids[0].Shard(len(reader.api.replicaIndexes))]
 		reader.api.nextIndex.Add(1)
 	}
 	for start := time.Now(); ; time.Sleep(readRetryInterval) {
-		err = reader.api.callAnyCoordinator(ctx, reader.attemptTimeout, func(ctx context.Context, node *client.Client) (err error) {
+		err = reader.api.callAnyCoordinator(ctx, replicas, reader.attemptTimeout, func(ctx context.Context, node *client.Client) (err error) {
 			traces, err = node.GetTraces(ctx, ids)
 			return err
 		})

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/filesystem"
 	"github.com/dalmora-pay/retrace/internal/httpapi"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
@@ -94,11 +95,21 @@ func (r *run) connectAPI() (*coordinatorAPI, error) {
 	return newCoordinatorAPI(urls, token, r.options.Machine.Index), nil
 }
 
-func (r *run) describeDeployment(ctx context.Context) (report.Deployment, error) {
+func (r *run) readTopology(ctx context.Context) error {
 	status, err := r.api.getStatus(ctx)
 	if err != nil {
-		return report.Deployment{}, fmt.Errorf("read the cluster status: %w", err)
+		return fmt.Errorf("read the cluster status: %w", err)
 	}
+	addresses := slices.Clone(r.options.CoordinatorAddresses)
+	for _, node := range r.cluster.Coordinators {
+		addresses = append(addresses, node.ClusterAddress)
+	}
+	r.api.locateReplicas(status, addresses)
+	r.result.Deployment = r.describeDeployment(status)
+	return nil
+}
+
+func (r *run) describeDeployment(status client.ClusterStatus) report.Deployment {
 	deployment := report.Deployment{
 		ScenarioName: filepath.Base(r.options.ScenarioPath), Overrides: r.options.Overrides,
 		CoordinatorCount: len(status.Coordinators), ShardCount: len(status.Shards), CoordinatorStorage: "disk",
@@ -113,7 +124,7 @@ func (r *run) describeDeployment(ctx context.Context) (report.Deployment, error)
 	} else if syscall.Statfs(r.dataDirectory, &fileSystem) == nil && fileSystem.Type == tmpfsMagic {
 		deployment.CoordinatorStorage = "tmpfs"
 	}
-	return deployment, nil
+	return deployment
 }
 
 // reportCrashes invalidates the run if a node that no fault killed has exited.

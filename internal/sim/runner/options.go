@@ -50,6 +50,7 @@ type Options struct {
 	Machine              workload.Machine
 	CoordinatorAddresses []string
 	APIURLs              []string
+	ExchangeAddress      string
 	TokenFile            string
 	StartUnixS           int64 // The start of the warmup. With 0 it is as soon as the agents are ready.
 	ClockOffset          time.Duration
@@ -73,8 +74,8 @@ func (o *Options) validate(s *scenario.Scenario) error {
 		return fmt.Errorf("--machine-index is %d, expected 0 to %d", o.Machine.Index, o.Machine.Count-1)
 	case isExternal != (len(o.APIURLs) > 0):
 		return errors.New("--coordinator-addresses and --api-urls must be set together")
-	case o.Machine.Count > 1 && (!isExternal || o.StartUnixS == 0):
-		return errors.New("--machine-count above 1 requires --coordinator-addresses, --api-urls and --start-time")
+	case o.Machine.Count > 1 && (!isExternal || o.StartUnixS == 0 || o.ExchangeAddress == ""):
+		return errors.New("--machine-count above 1 requires --coordinator-addresses, --api-urls, --exchange-address and --start-time")
 	case isExternal && len(s.Faults) > 0:
 		return errors.New("faults cannot be injected with --coordinator-addresses: pass --set 'faults=[]', " +
 			"inject them from outside, and describe each with --declare-fault")

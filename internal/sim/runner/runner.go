@@ -29,7 +29,9 @@ const (
 	// startDelay lets the goroutines of a run start before its first event is due.
 	startDelay = 100 * time.Millisecond
 	// readsPerCoordinator bounds the concurrent reads of all machines' checkers together.
-	readsPerCoordinator = 12
+	readsPerCoordinator = 24
+	// readsPerCore keeps a core busy while other reads wait for the network.
+	readsPerCore = 3
 )
 
 type run struct {
@@ -69,11 +71,18 @@ func Run(ctx context.Context, options Options, progress io.Writer, logger *slog.
 		return nil, err
 	}
 	defer r.api.close()
-	if r.result.Deployment, err = r.describeDeployment(ctx); err != nil {
+	if err := r.readTopology(ctx); err != nil {
 		return nil, err
 	}
 	if err := r.checkSeedIsUnused(ctx); err != nil {
 		return nil, err
+	}
+	if options.Machine.Count > 1 && options.Machine.Index == 0 {
+		stopExchange, err := r.serveExchange(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer stopExchange()
 	}
 	if err := r.runScenario(ctx); err != nil {
 		return nil, err
@@ -121,7 +130,7 @@ func (r *run) checkSeedIsUnused(ctx context.Context) error {
 }
 
 func (r *run) newRetryingReader() *traceReader {
-	return &traceReader{api: r.api, attemptTimeout: readTimeout, retryTimeout: readRetryTimeout, isRoundRobin: true}
+	return &traceReader{api: r.api, attemptTimeout: readTimeout, retryTimeout: readRetryTimeout, prefersReplica: true}
 }
 
 func (r *run) runScenario(ctx context.Context) error {
@@ -161,8 +170,9 @@ func (r *run) startClock() error {
 	}
 	r.clock = clock.New(start.Add(warmup), r.options.ClockOffset)
 	r.result.Run.EpochUnixNano = r.clock.Epoch.UnixNano()
-	if lateness := r.clock.GetTime() + warmup; lateness > 0 && r.options.StartUnixS != 0 {
-		return fmt.Errorf("the agents became ready %v after --start-time", lateness.Round(time.Millisecond))
+	// A machine that starts during the warmup catches up, and its late spans count against the run's validity.
+	if now := r.clock.GetTime(); now > 0 && r.options.StartUnixS != 0 {
+		return fmt.Errorf("the agents became ready %v after --start-time, expected at most warmup_s", (now + warmup).Round(time.Millisecond))
 	}
 	return nil
 }
@@ -204,7 +214,14 @@ func (r *run) injectFaults(ctx context.Context) {
 }
 
 func (r *run) checkAfterDrain(ctx context.Context, requestChecker *checker.Checker) {
-	if triggers := r.result.Traffic.Triggers; triggers.IsInvalid() {
+	start, triggers := time.Now(), r.result.Traffic.Triggers
+	if r.options.Machine.Count > 1 {
+		var err error
+		if triggers, err = r.exchangeAnswers(ctx); err != nil {
+			r.result.Errors = append(r.result.Errors, fmt.Sprintf("exchange the answers to triggers: %v", err))
+		}
+	}
+	if triggers.IsInvalid() {
 		// The run fails anyway. The generator's lateness must not also appear as violations of the cluster.
 		requestChecker.ExtendDrain(ctx, scenario.ToDuration(triggers.MaxMS/1000))
 	}
@@ -213,7 +230,6 @@ func (r *run) checkAfterDrain(ctx context.Context, requestChecker *checker.Check
 	defer r.progress.startUpdates(func() string {
 		return fmt.Sprintf("checked %d requests; the run has %d", requestChecker.GetCheckedCount(), r.workload.TriggeredCount)
 	})()
-	start := time.Now()
 	r.classifyRequests(ctx, requestChecker, r.result.Faults)
 	r.result.Resources.CheckS = time.Since(start).Seconds()
 }
@@ -221,7 +237,7 @@ func (r *run) checkAfterDrain(ctx context.Context, requestChecker *checker.Check
 func (r *run) classifyRequests(ctx context.Context, requestChecker *checker.Checker, faults []report.Fault) {
 	workerCount := r.options.CheckWorkerCount
 	if workerCount == 0 {
-		workerCount = max(2, min(runtime.GOMAXPROCS(0), readsPerCoordinator*len(r.api.urls)/r.options.Machine.Count))
+		workerCount = max(2, min(readsPerCore*runtime.GOMAXPROCS(0), readsPerCoordinator*len(r.api.urls)/r.options.Machine.Count))
 	}
 	externalFaults := r.result.Run.ExternalFaults
 	r.result.Outcomes = requestChecker.CheckRequests(ctx, r.newRetryingReader(), slices.Concat(faults, externalFaults), workerCount,

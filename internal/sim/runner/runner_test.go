@@ -15,7 +15,7 @@ func TestFailedCoordinatorLeavesTheRotation(t *testing.T) {
 	actual := make([]int, 3)
 	for range 9 {
 		api.nextIndex.Add(1)
-		err := api.callAnyCoordinator(t.Context(), time.Minute, func(_ context.Context, node *client.Client) error {
+		err := api.callAnyCoordinator(t.Context(), nil, time.Minute, func(_ context.Context, node *client.Client) error {
 			index := slices.Index(api.clients, node)
 			if actual[index]++; index == 1 {
 				return errors.New("unreachable")
