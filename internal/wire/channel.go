@@ -88,22 +88,30 @@ func AppendMessage(dst []byte, message Message) []byte {
 	return endMessage(append(dst, message.Body...), bodyOffset)
 }
 
-// AppendAttach appends a TypeAttach message: all channels of the connection on which the agent has a session from now on.
-func AppendAttach(dst []byte, channels []ChannelID) []byte {
+// Attach lists all channels of a connection on which the agent has a session from now on.
+type Attach struct {
+	// Sequence increases over all connections of an agent process, so it orders sessions that opened on different paths.
+	Sequence uint64
+	Channels []ChannelID
+}
+
+// AppendAttach appends a TypeAttach message.
+func AppendAttach(dst []byte, attach *Attach) []byte {
 	dst, bodyOffset := beginMessage(dst, TypeAttach)
-	dst = binary.AppendUvarint(dst, uint64(len(channels)))
-	for _, channel := range channels {
+	dst = binary.AppendUvarint(dst, attach.Sequence)
+	dst = binary.AppendUvarint(dst, uint64(len(attach.Channels)))
+	for _, channel := range attach.Channels {
 		dst = binary.AppendUvarint(dst, uint64(channel))
 	}
 	return endMessage(dst, bodyOffset)
 }
 
 // DecodeAttach decodes the body of a TypeAttach message.
-func DecodeAttach(body []byte, channels *[]ChannelID) error {
+func DecodeAttach(body []byte, attach *Attach) error {
 	reader := codec.NewReader(body)
-	*channels = (*channels)[:0]
+	attach.Sequence, attach.Channels = reader.ReadUvarint(), attach.Channels[:0]
 	for range reader.ReadCount(1) {
-		*channels = append(*channels, ChannelID(reader.ReadUvarint32()))
+		attach.Channels = append(attach.Channels, ChannelID(reader.ReadUvarint32()))
 	}
 	return reader.Finish()
 }

@@ -34,7 +34,7 @@ func DecodeHeartbeat(body []byte, status *model.HostStatus) error {
 	return reader.Finish()
 }
 
-// AppendKeepalive appends a TypeKeepalive message. It has no body, and answers a heartbeat or a gateway's keepalive.
+// AppendKeepalive appends a TypeKeepalive message. It has no body. It answers a heartbeat, and both ends of a link send it periodically.
 func AppendKeepalive(dst []byte) []byte { return endMessage(beginMessage(dst, TypeKeepalive)) }
 
 // PeekShard returns the shard index that starts the body of a broadcast or its reply.

@@ -59,6 +59,10 @@ const (
 // Hello announces an agent.
 type Hello struct {
 	model.HostInfo
+	// ProcessID is drawn at random at each start of the agent.
+	ProcessID uint64 `json:"process_id,string"`
+	// AttachSequence is that of the Attach that opened the session. The coordinator that received the Attach sets it.
+	AttachSequence uint64 `json:"attach_sequence,omitempty"`
 }
 
 // Routing tells an agent about the cluster and about the coordinator that sends it.

@@ -50,8 +50,8 @@ type connection struct {
 	unansweredHeartbeats     int
 	channels                 []wire.ChannelID // Those that have a session.
 	heardAt                  time.Time
-	roundTrip                time.Duration                       // From the hello to the first Routing.
-	deferredFetches          []deferredRequest[model.PinRequest] // While it is not empty, one goroutine runs serveDeferredFetches.
+	roundTrip                time.Duration                       // The shortest time in which the hello or a heartbeat was answered.
+	deferredFetches          []deferredRequest[model.PinRequest] // While it is not empty, serveDeferredFetches is running.
 	deferredBroadcasts       []deferredRequest[model.Broadcast]  // Received before Uplink.catchUpUntil.
 	deferredFingerprintCount int
 	reply                    model.BroadcastReply
@@ -164,6 +164,10 @@ func accessesPin(messageType wire.Type) bool {
 }
 
 func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, message wire.Message) (err error) {
+	isForSession := message.Type == wire.TypePinRequest || message.Type == wire.TypeBroadcast || message.Type == wire.TypeClose
+	if isForSession && !slices.Contains(c.channels, channel) {
+		return nil // The answer would be lost, and the leader repeats its request on the new session.
+	}
 	switch u, body := c.uplink, message.Body; message.Type {
 	case wire.TypePinRequest:
 		if err = wire.DecodePinRequest(body, &c.pinRequest); err == nil {
@@ -188,10 +192,9 @@ func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, 
 			err = u.applyRoutingLocked(now, c, routing)
 		}
 	case wire.TypeClose:
-		if slices.Contains(c.channels, channel) {
-			err = errSessionClosed
-		}
+		err = errSessionClosed
 	case wire.TypeKeepalive:
+		c.roundTrip = min(c.roundTrip, now.Sub(u.heartbeatSentAt))
 	default:
 		err = errors.New("message is truncated or has an unexpected type")
 	}

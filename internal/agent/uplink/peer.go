@@ -84,17 +84,26 @@ func (u *Uplink) selectNodesLocked(now time.Time) (selected []string) {
 	var workingCount, startingCount int
 	for _, name := range u.ranking {
 		c := u.findConnectionLocked(name)
-		if workingCount == wire.AgentConnectionCount || c == nil && workingCount+startingCount >= wire.AgentConnectionCount {
+		hasEnough := workingCount >= wire.AgentConnectionCount || c == nil && workingCount+startingCount >= wire.AgentConnectionCount
+		if hasEnough && !u.needsDirectConnectionLocked(now, name, c) {
 			continue
 		}
 		selected = append(selected, name)
-		if c != nil && 2*len(c.routing.Targets) > len(c.routing.Coordinators) {
+		if c != nil && c.reachesMajorityLocked() {
 			workingCount++
 		} else if !slices.Contains(overdue, name) {
 			startingCount++
 		}
 	}
 	return selected
+}
+
+// needsDirectConnectionLocked reports whether no gateway reaches a node that leads a shard, or that may lead one whose
+// leader is missing. c is the connection to the node, or nil.
+func (u *Uplink) needsDirectConnectionLocked(now time.Time, nodeName string, c *connection) bool {
+	mayLead := now.Sub(u.fullyRoutedAt) >= substituteDelay ||
+		c != nil && slices.ContainsFunc(u.routes, func(r route) bool { return r.leader == session{c, wire.DirectChannel} })
+	return mayLead && !slices.ContainsFunc(u.listRoutedConnectionsLocked(), func(other *connection) bool { return other != c && other.reachesLocked(nodeName) })
 }
 
 // updateDialingLocked starts and stops dialing. A configured address is also dialed while no coordinator is connected,

@@ -28,29 +28,50 @@ func (s session) send(lane wire.Lane, messages []byte) {
 // gatewayPreference orders the connections as gateways. Lower values are better, and earlier fields decide.
 type gatewayPreference struct {
 	connection    *connection
-	suspectCount  int // Other gateways that cannot reach this one.
+	suspicion     int
 	distanceClass int
 	rank          int
+}
+
+// getSuspicionLocked rates the evidence that c does not work as a gateway. First-hand evidence counts most: missed
+// heartbeats, or its own report that it is cut off. Otherwise each gateway that cannot reach it counts once.
+func (c *connection) getSuspicionLocked(now time.Time, connections []*connection) (suspicion int) {
+	if c.unansweredHeartbeats > 1 || !c.reachesMajorityLocked() {
+		return len(connections)
+	}
+	for _, other := range connections {
+		if now.Sub(c.heardAt) >= suspectSilence && !other.reachesLocked(c.routing.Sender) {
+			suspicion++
+		}
+	}
+	return suspicion
+}
+
+func (c *connection) reachesLocked(nodeName string) bool {
+	return slices.ContainsFunc(c.routing.Targets, func(target wire.Target) bool { return target.Name == nodeName && !target.Silent })
+}
+
+func (c *connection) reachesMajorityLocked() bool {
+	reachedCount := 0
+	for _, target := range c.routing.Targets {
+		if !target.Silent {
+			reachedCount++
+		}
+	}
+	return 2*reachedCount > len(c.routing.Coordinators)
 }
 
 func (u *Uplink) sortGatewaysLocked(now time.Time) []gatewayPreference {
 	connections := u.listRoutedConnectionsLocked()
 	gateways := make([]gatewayPreference, len(connections))
 	for index, c := range connections {
-		gateway := gatewayPreference{connection: c, rank: slices.Index(u.ranking, c.routing.Sender)}
-		isReached := func(target wire.Target) bool { return target.Name == c.routing.Sender && !target.Silent }
-		for _, other := range connections {
-			if now.Sub(c.heardAt) >= suspectSilence && !slices.ContainsFunc(other.routing.Targets, isReached) {
-				gateway.suspectCount++
-			}
-			if c.roundTrip >= other.roundTrip+remoteRoundTrip {
-				gateway.distanceClass = 1
-			}
+		gateways[index] = gatewayPreference{connection: c, suspicion: c.getSuspicionLocked(now, connections), rank: slices.Index(u.ranking, c.routing.Sender)}
+		if slices.ContainsFunc(connections, func(other *connection) bool { return c.roundTrip >= other.roundTrip+remoteRoundTrip }) {
+			gateways[index].distanceClass = 1
 		}
-		gateways[index] = gateway
 	}
 	slices.SortFunc(gateways, func(a, b gatewayPreference) int {
-		return cmp.Or(a.suspectCount-b.suspectCount, a.distanceClass-b.distanceClass, a.rank-b.rank)
+		return cmp.Or(a.suspicion-b.suspicion, a.distanceClass-b.distanceClass, a.rank-b.rank)
 	})
 	return gateways
 }
@@ -62,7 +83,7 @@ func (u *Uplink) updateSessionsLocked(now time.Time, mayMove bool) {
 	gateways := u.sortGatewaysLocked(now)
 	sessions := make(map[string]session, len(u.sessions))
 	for _, gateway := range gateways {
-		mayStay := !mayMove && gateway.suspectCount == gateways[0].suspectCount
+		mayStay := !mayMove && gateway.suspicion == gateways[0].suspicion
 		for _, target := range gateway.connection.routing.Targets {
 			offered := session{gateway.connection, target.Channel}
 			if _, isAssigned := sessions[target.Name]; !isAssigned || mayStay && u.sessions[target.Name] == offered {
@@ -88,6 +109,13 @@ func (u *Uplink) attachSessionsLocked(c *connection) {
 	}
 	if !slices.Equal(channels, c.channels) {
 		c.channels = channels
-		c.conn.Send(wire.Immediate, wire.AppendAttach(nil, channels))
+		c.deferredFetches = dropDetached(c.deferredFetches, channels)
+		c.deferredBroadcasts = dropDetached(c.deferredBroadcasts, channels)
+		u.attachSequence++
+		c.conn.Send(wire.Immediate, wire.AppendAttach(nil, &wire.Attach{Sequence: u.attachSequence, Channels: channels}))
 	}
+}
+
+func dropDetached[Request any](requests []deferredRequest[Request], channels []wire.ChannelID) []deferredRequest[Request] {
+	return slices.DeleteFunc(requests, func(deferred deferredRequest[Request]) bool { return !slices.Contains(channels, deferred.channel) })
 }

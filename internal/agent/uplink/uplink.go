@@ -95,11 +95,14 @@ type Uplink struct {
 	sessions         map[string]session // By coordinator name.
 	routes           []route            // By shard. Empty until a coordinator has sent its Routing.
 	refusedNames     []string           // By shard: the trigger name that it refused last, since the previous heartbeat.
+	fullyRoutedAt    time.Time          // When every shard last had a leader.
+	attachSequence   uint64
 	triggers         triggerTable
 	message          []byte          // Scratch space for one message.
 	prefetchIDs      []model.TraceID // The traces of the current frame or trigger batch.
 	nextTick         time.Time
 	nextHeartbeat    time.Time
+	heartbeatSentAt  time.Time
 	activeUntil      time.Time
 	catchUpUntil     time.Time
 	reportedPressure float64
@@ -111,7 +114,7 @@ func New(options Options) *Uplink {
 		options:  options,
 		phase:    pacing.GetHostPhase(model.HashHostName(options.Host.Name)),
 		buffer:   options.Buffer,
-		hello:    wire.Hello{HostInfo: options.Host},
+		hello:    wire.Hello{HostInfo: options.Host, ProcessID: rand.Uint64()},
 		peers:    map[string]*peer{},
 		triggers: triggerTable{pending: map[uint64]trigger{}, countByName: map[string]int{}},
 	}
@@ -221,7 +224,7 @@ func (u *Uplink) handleTick() {
 		u.startHeartbeatPeriodLocked()
 	}
 	if isHeartbeatDue || math.Abs(status.PinPressure-u.reportedPressure) >= pressureStep {
-		u.reportedPressure = status.PinPressure
+		u.reportedPressure, u.heartbeatSentAt = status.PinPressure, now
 		u.message = wire.AppendHeartbeat(u.message[:0], &status)
 		u.sendToAllLocked(u.message)
 	}

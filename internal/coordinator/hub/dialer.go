@@ -99,6 +99,11 @@ func (h *Hub) monitorLinks() {
 			l.conn.Send(wire.Paced, keepalive)
 			l.checkSilenceLocked()
 		}
+		for s := range h.streams {
+			if s.isLink {
+				s.conn.Send(wire.Paced, keepalive)
+			}
+		}
 		h.mutex.Unlock()
 	}
 }

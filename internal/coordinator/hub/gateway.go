@@ -30,7 +30,6 @@ func (g *gatewayStream) closeSessions() {
 func (g *gatewayStream) handleMessage(message wire.Message) error {
 	switch message.Type {
 	case wire.TypeKeepalive:
-		g.conn.Send(wire.Paced, wire.AppendKeepalive(nil))
 		return nil
 	case wire.TypeEnvelope:
 		var envelope wire.Envelope

@@ -19,6 +19,8 @@ type Host struct {
 	status       atomic.Pointer[model.HostStatus]
 	messageCount atomic.Uint64
 	reincarnated atomic.Bool
+
+	processID, attachSequence uint64 // Of the newest session. Guarded by Hub.mutex.
 }
 
 func newHost(name string) *Host {

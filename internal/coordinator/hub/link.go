@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/pacing"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
@@ -78,7 +79,7 @@ func (l *link) readFrames() (err error) {
 	var frame []byte
 	for err == nil {
 		var routing *wire.Routing
-		if frame, err = l.conn.ReadFrame(frame); err == nil {
+		if frame, err = l.conn.ReadFrame(codec.ResetScratch(frame)); err == nil {
 			routing, err = l.forwardFrame(frame)
 		}
 		if routing != nil && err == nil {

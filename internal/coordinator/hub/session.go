@@ -79,27 +79,32 @@ func decodeHello(message wire.Message) (*wire.Hello, error) {
 	return hello, nil
 }
 
-// openSession makes channel the host's session, in place of any older one.
+// openSession makes channel the host's session. The result has already ended if the agent opened a later session
+// whose hello arrived first.
 func (h *Hub) openSession(channel wire.Channel, hello *wire.Hello) *Session {
 	h.mutex.Lock()
-	session := &Session{Channel: channel, Host: h.recordHelloLocked(hello), Incarnation: hello.Incarnation, hub: h}
-	previous := session.Host.session.Swap(session)
-	h.mutex.Unlock()
-	if previous != nil {
-		previous.abort()
-		if previous.Incarnation != session.Incarnation {
-			h.logger.Warn("an agent with another buffer replaced a connected one: if this repeats, --host is not unique", "host", hello.Name)
-		}
+	host := h.getOrAddHostLocked(hello.Name)
+	session := &Session{Channel: channel, Host: host, Incarnation: hello.Incarnation, hub: h}
+	isSameProcess := hello.ProcessID == host.processID
+	if isSameProcess && hello.AttachSequence < host.attachSequence {
+		h.mutex.Unlock()
+		return session
 	}
-	h.handler.HandleHello(session.Host, true)
+	host.processID, host.attachSequence = hello.ProcessID, hello.AttachSequence
+	h.recordHelloLocked(host, hello)
+	previous := host.session.Swap(session)
+	h.mutex.Unlock()
+	if previous != nil && !isSameProcess {
+		h.logger.Warn("an agent replaced another one that was connected: if this repeats, --host is not unique", "host", hello.Name)
+		previous.abort()
+	}
+	h.handler.HandleHello(host, true)
 	return session
 }
 
-func (h *Hub) recordHelloLocked(hello *wire.Hello) *Host {
-	host := h.getOrAddHostLocked(hello.Name)
+func (h *Hub) recordHelloLocked(host *Host, hello *wire.Hello) {
 	host.mergeInfo(hello.HostInfo, true)
 	h.fleetVersion.Add(1)
-	return host
 }
 
 // receiveMessage applies an announcement or a heartbeat, and adds any other message to batch.
@@ -139,7 +144,7 @@ func (s *Session) receiveLaterHello(message wire.Message) error {
 	}
 	s.hub.mutex.Lock()
 	if s.isOpen() {
-		s.hub.recordHelloLocked(hello)
+		s.hub.recordHelloLocked(s.Host, hello)
 	}
 	s.hub.mutex.Unlock()
 	s.hub.handler.HandleHello(s.Host, false)
