@@ -43,7 +43,7 @@ type Engine struct {
 	isStarted  bool
 	pausedTime time.Duration
 
-	traces        map[model.TraceID]*trace
+	traces        traceTable
 	pool          []*trace
 	poolDecayedAt time.Duration
 	peers         map[model.HostKey]*peer
@@ -70,7 +70,7 @@ func NewEngine(options Options, fleet Fleet, effects Effects) *Engine {
 	options.applyDefaults()
 	return &Engine{
 		options: options, fleet: fleet, effects: effects,
-		traces:     make(map[model.TraceID]*trace),
+		traces:     newTraceTable(),
 		peers:      make(map[model.HostKey]*peer),
 		loads:      make(map[model.TraceID]*load),
 		fetcher:    fetcher{budget: DataBudgetBytes},
@@ -82,7 +82,7 @@ func NewEngine(options Options, fleet Fleet, effects Effects) *Engine {
 // index. resumed says that the trigger was pending at the election, so an earlier leader may have stored a revision.
 func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex uint64, trigger model.Trigger, resumed bool) {
 	e.setTime(now)
-	t := e.traces[id]
+	t := e.traces.findTrace(id)
 	if t == nil {
 		t = e.createTrace(id, triggerIndex, trigger)
 	} else if triggerIndex > t.triggerIndex {
@@ -133,7 +133,7 @@ func (e *Engine) SetDataBudget(bytes int64) { e.fetcher.budget = bytes }
 // GetStats returns the backlog and the counters in constant time.
 func (e *Engine) GetStats() Stats {
 	stats := e.stats
-	stats.ActiveTraces = len(e.traces)
+	stats.ActiveTraces = e.traces.count
 	stats.BroadcastBacklog, stats.BroadcastFingerprints = e.broadcasts.GetBacklog(), e.broadcasts.GetFingerprintCount()
 	return stats
 }
@@ -160,7 +160,7 @@ func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger mode
 	t.id, t.firstTriggerIndex, t.triggerIndex = id, triggerIndex, triggerIndex
 	t.acceptedAtUnixMicro, t.requestStart = trigger.AcceptedAtUnixMicro, e.getRealTime()
 	t.connectionCount, t.subscribedAt = e.connectionCount, broadcast.NeverSubscribed
-	e.traces[id] = t
+	e.traces.addTrace(t)
 	e.timers.schedule(t, e.now+minReviewInterval)
 	if len(e.loads) > 0 {
 		e.adoptReminders(t)
@@ -171,7 +171,7 @@ func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger mode
 func (e *Engine) removeTrace(t *trace) {
 	e.discardEvidence(t)
 	e.updatePinningCount(t)
-	delete(e.traces, t.id)
+	e.traces.removeTrace(t)
 	t.lifecycle = lifecycle{triggers: t.triggers[:0]}
 	if len(e.pool) < maxPooledTraces && t.isSmall() {
 		e.pool = append(e.pool, t)

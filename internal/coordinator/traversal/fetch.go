@@ -120,6 +120,7 @@ func (e *Engine) holdChunk(t *trace, received chunk) {
 // copyChunks moves the held data of a waiting trace out of network frames, which are much larger than one chunk.
 func (t *trace) copyChunks() {
 	aliased, size := t.chunks[t.copiedCount:], 0
+	prefetchChunks(aliased)
 	for _, held := range aliased {
 		size += len(held.blocks)
 	}

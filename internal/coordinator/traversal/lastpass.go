@@ -49,7 +49,7 @@ func (e *Engine) GetLastPassWindow() time.Duration {
 func (e *Engine) ResumeLastPass(now time.Duration, id model.TraceID, revisions []model.Revision) {
 	e.setTime(now)
 	stored, isValid := decodeLastManifest(revisions)
-	if !isValid || e.traces[id] != nil {
+	if !isValid || e.traces.findTrace(id) != nil {
 		return
 	}
 	// These times are estimates from the earlier leader's wall clock. They affect no status.

@@ -19,7 +19,7 @@ type load struct {
 // keeps. The caller must have been the shard's leader when the result was read.
 func (e *Engine) HandleLoaded(now time.Duration, id model.TraceID, revisions []model.Revision) {
 	e.setTime(now)
-	finished, t := e.loads[id], e.traces[id]
+	finished, t := e.loads[id], e.traces.findTrace(id)
 	delete(e.loads, id)
 	switch {
 	case finished == nil:

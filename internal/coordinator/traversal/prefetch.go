@@ -23,10 +23,7 @@ type Access struct {
 // PrefetchTraces starts to load the state for up to PrefetchBatchLength events. In a storm a trace has left the cache
 // between any two of its events. Each loop overlaps the misses of one level of pointers.
 func (e *Engine) PrefetchTraces(accesses []Access) {
-	var traces [PrefetchBatchLength]*trace
-	for index := range accesses {
-		traces[index] = e.traces[accesses[index].TraceID]
-	}
+	traces := e.traces.predictTraces(accesses)
 	prefetchHeaders(traces[:])
 	for index, t := range traces {
 		if t != nil {
@@ -40,20 +37,21 @@ func (e *Engine) PrefetchTraces(accesses []Access) {
 	}
 }
 
-// lookUpTraces yields each ID with its active trace or nil. The caller may add no trace and remove none meanwhile.
+// lookUpTraces yields each ID with its active trace or nil.
 func (e *Engine) lookUpTraces(ids []model.TraceID, host model.HostKey) iter.Seq2[model.TraceID, *trace] {
 	return func(yield func(model.TraceID, *trace) bool) {
 		for batch := range slices.Chunk(ids, PrefetchBatchLength) {
-			var traces [PrefetchBatchLength]*trace
+			var accesses [PrefetchBatchLength]Access
 			for index, id := range batch {
-				traces[index] = e.traces[id]
+				accesses[index].TraceID = id
 			}
+			traces := e.traces.predictTraces(accesses[:len(batch)])
 			prefetchHeaders(traces[:])
 			if host != 0 {
 				prefetchMemberOfEach(traces[:], host)
 			}
-			for index, id := range batch {
-				if !yield(id, traces[index]) {
+			for _, id := range batch {
+				if !yield(id, e.traces.findTrace(id)) {
 					return
 				}
 			}
@@ -83,23 +81,27 @@ func prefetchMemberOfEach(traces []*trace, host model.HostKey) {
 	}
 }
 
+func (t *trace) expectsBreadcrumbs() bool { return len(t.graph.edges) > 0 || !t.hasBroadcast }
+
 func (t *trace) prefetchLists(isForReport bool) {
-	prefetchTail(t.members, 0)
-	prefetchTail(t.memberIndex.keys, 0)
-	if isForReport {
+	prefetchTail(t.members, 1)
+	prefetchTail(t.memberIndex.keys, 1)
+	if isForReport && t.expectsBreadcrumbs() {
 		prefetchTail(t.graph.edges, 2)
 		prefetchTail(t.graph.index.keys, 2)
+	}
+	if isForReport {
 		prefetchTail(t.termIndex.keys, 2)
-		prefetchTail(t.terms, maxPrefetchLength)
-		prefetchTail(t.chunks, 1)
-		if count := len(t.members); count < inlineLength {
-			prefetchTail(t.inline.members[count:count], 2)
-		}
+		prefetchTail(t.terms[len(t.terms):], maxPrefetchLength)
+		prefetchTail(t.chunks[len(t.chunks):], 1)
 	}
 }
 
 // prefetchMembers loads the sender's member, or all members for a commit or for what may be the last report.
 func (t *trace) prefetchMembers(sender model.HostKey) {
+	if sender != 0 && t.expectsBreadcrumbs() {
+		t.prefetchNextMember()
+	}
 	if sender != 0 && t.unansweredCount > 1 || len(t.members) > maxPrefetchLength {
 		t.prefetchMember(sender)
 		return
@@ -112,6 +114,23 @@ func (t *trace) prefetchMembers(sender model.HostKey) {
 func (t *trace) prefetchMember(host model.HostKey) {
 	if m := t.findMember(host); m != nil {
 		prefetch.LoadValue(m)
+	} else {
+		t.prefetchNextMember()
+	}
+}
+
+// prefetchNextMember loads the memory that the next call of allocateMember reuses.
+func (t *trace) prefetchNextMember() {
+	if unused := t.members[len(t.members):cap(t.members)]; len(unused) > 0 && unused[0] != nil {
+		prefetch.LoadValue(unused[0])
+	}
+}
+
+// prefetchChunks loads the start of each of the first chunks.
+func prefetchChunks(chunks []chunk) {
+	const maxBytes = 512
+	for _, held := range chunks[:min(len(chunks), maxPrefetchLength)] {
+		prefetch.LoadSlice(held.blocks[:min(len(held.blocks), maxBytes)])
 	}
 }
 

@@ -15,7 +15,7 @@ const truncationFlags = manifest.HostHistoryExpired | manifest.HostRecordsDroppe
 func (e *Engine) HandleReport(now time.Duration, host model.HostKey, incarnation uint64, report *model.Report) {
 	e.setTime(now)
 	isReminder := report.Flags&model.ReportReminder != 0
-	t := e.traces[report.TraceID]
+	t := e.traces.findTrace(report.TraceID)
 	if t == nil {
 		if isReminder || report.TriggerIndex == probeTriggerIndex {
 			e.handleReminder(host, incarnation, report)

@@ -188,6 +188,8 @@ func (e *Engine) tryFinish(t *trace, isInDoubt, hasLoss bool) bool {
 	}
 	findings := manifest.Findings{Triggers: t.triggers, UnmatchedCalls: e.listUnmatchedCalls(t)}
 	if t.needsSettling() {
+		prefetchChunks(t.chunks)
+		t.prefetchMembers(0)
 		e.scanSpans(t)
 		findings.Gaps = t.structure.findGaps()
 	}
@@ -226,7 +228,7 @@ func (e *Engine) isCollectingRevisionDue(t *trace, state assessment, isReady boo
 // isSettlingInStorm reports whether the trace is one of many that finish at the end of their settle window, and there is
 // room to hold their spans until then. Storing each of them once halves the revisions.
 func (e *Engine) isSettlingInStorm(t *trace) bool {
-	return len(e.traces) >= stormTraceCount && t.needsSettling() && e.stats.HeldBytes < e.fetcher.budget/3*2
+	return e.traces.count >= stormTraceCount && t.needsSettling() && e.stats.HeldBytes < e.fetcher.budget/3*2
 }
 
 func (e *Engine) scheduleReview(t *trace, isInDoubt bool) {

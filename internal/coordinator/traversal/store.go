@@ -25,7 +25,7 @@ func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
 }
 
 func (e *Engine) applyCommit(id model.TraceID) {
-	t := e.traces[id]
+	t := e.traces.findTrace(id)
 	if t == nil || t.storingStatus == 0 {
 		return
 	}
