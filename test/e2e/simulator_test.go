@@ -81,9 +81,14 @@ func TestSimulatorCompletesSmokeOnBothIngestPaths(t *testing.T) {
 
 func TestSimulatorFindsNoViolationUnderFaults(t *testing.T) {
 	t.Parallel()
-	actual := requireSimulatorReport(t, "run", smokeFaultsScenario, "--binary", retraceBinary)
-	if len(actual.Faults) != 5 || actual.Triggers["error"].Complete == 0 {
-		t.Errorf("expected 5 faults and some complete traces, actual %+v and %+v", actual.Faults, actual.Triggers)
+	for name, coordinatorCount := range map[string]string{"direct": "3", "gateways": "5"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			actual := requireSimulatorReport(t, "run", smokeFaultsScenario, "--binary", retraceBinary, "--coordinators", coordinatorCount)
+			if len(actual.Faults) != 5 || actual.Triggers["error"].Complete == 0 {
+				t.Errorf("expected 5 faults and some complete traces, actual %+v and %+v", actual.Faults, actual.Triggers)
+			}
+		})
 	}
 }
 
