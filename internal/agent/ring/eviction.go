@@ -1,14 +1,24 @@
 package ring
 
-import "github.com/dalmora-pay/retrace/internal/agent/mapped"
+import (
+	"time"
 
-// retainedSummaryShare is the inverse of the share of the pool that holds fragments whose spans are evicted.
-const retainedSummaryShare = 32
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+)
+
+const (
+	// retainedSummaryShare is the inverse of the share of the pool that holds fragments whose spans are evicted.
+	retainedSummaryShare = 32
+	// Every host must prove its history for a trace from stock SDKs, and a new leader asks up to a settle window late.
+	// Fragments with such spans therefore have hintSummaryShare until minHintSummaryAge.
+	hintSummaryShare  = 4
+	minHintSummaryAge = 12 * time.Second
+)
 
 // appendFrame evicts until the pool has room, then appends a frame to log and returns its position.
 func (r *Ring) appendFrame(log *pagedLog, kind frameKind, watch Watch, body []byte) uint64 {
 	for !r.pool.hasRoom(frameHeaderBytes + len(body)) {
-		if r.spans.tail == r.spans.head || r.liveFragment-r.summaries.tail > r.GetPoolBytes()/retainedSummaryShare {
+		if r.spans.tail == r.spans.head || r.hasExcessSummaries() {
 			r.evictSummaryFrame()
 		} else {
 			r.spans.evictOldest()
@@ -16,6 +26,18 @@ func (r *Ring) appendFrame(log *pagedLog, kind frameKind, watch Watch, body []by
 		}
 	}
 	return log.appendFrame(kind, watch, body)
+}
+
+// hasExcessSummaries reports whether the fragments whose spans are evicted exceed their share of the pool.
+func (r *Ring) hasExcessSummaries() bool {
+	retainedBytes := r.liveFragment - r.summaries.tail
+	if retainedBytes <= r.GetPoolBytes()/retainedSummaryShare {
+		return false
+	}
+	oldest := r.summaries.readFrame(r.summaries.tail)
+	return retainedBytes > r.GetPoolBytes()/hintSummaryShare || oldest.kind != frameFragment ||
+		r.readFragmentBody(oldest).getLastArrivalTime().GetAge(r.lastSummaryID) >= minHintSummaryAge ||
+		r.readFragment(r.summaries.tail).summary.HintSpanCount == 0
 }
 
 func (r *Ring) evictSummaryFrame() {
