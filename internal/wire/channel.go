@@ -116,5 +116,22 @@ func DecodeAttach(body []byte, attach *Attach) error {
 	return reader.Finish()
 }
 
-// AppendClose appends a TypeClose message, which ends a session and has no body.
-func AppendClose(dst []byte) []byte { return endMessage(beginMessage(dst, TypeClose)) }
+// Close ends a session.
+type Close struct {
+	// Generation is the highest that the coordinator knows for the host, or zero. An agent whose clock was set back
+	// continues above it.
+	Generation uint64
+}
+
+// AppendClose appends a TypeClose message.
+func AppendClose(dst []byte, message *Close) []byte {
+	dst, bodyOffset := beginMessage(dst, TypeClose)
+	return endMessage(binary.AppendUvarint(dst, message.Generation), bodyOffset)
+}
+
+// DecodeClose decodes the body of a TypeClose message.
+func DecodeClose(body []byte, message *Close) error {
+	reader := codec.NewReader(body)
+	message.Generation = reader.ReadUvarint()
+	return reader.Finish()
+}

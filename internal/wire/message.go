@@ -59,8 +59,8 @@ const (
 // Hello announces an agent.
 type Hello struct {
 	model.HostInfo
-	// ProcessID is drawn at random at each start of the agent.
-	ProcessID uint64 `json:"process_id,string"`
+	// Generation orders the agent processes of a host. It is the start time in Unix nanoseconds, unless a Close raised it.
+	Generation uint64 `json:"generation,string"`
 	// AttachSequence is that of the Attach that opened the session. The coordinator that received the Attach sets it.
 	AttachSequence uint64 `json:"attach_sequence,omitempty"`
 }

@@ -40,10 +40,11 @@ func newSampleReport() model.Report {
 func newSamples() map[Type]sample {
 	id := model.TraceID{1, 15: 2}
 	return map[Type]sample{
-		TypeHello:   newSample(Hello{ProcessID: 1 << 63, HostInfo: model.HostInfo{Name: "a", Addresses: []netip.Addr{netip.IPv6Loopback()}, Incarnation: 1<<63 + 1}}, AppendHello, DecodeHello),
+		TypeHello:   newSample(Hello{Generation: 1 << 63, HostInfo: model.HostInfo{Name: "a", Addresses: []netip.Addr{netip.IPv6Loopback()}, Incarnation: 1<<63 + 1}}, AppendHello, DecodeHello),
 		TypeRouting: newSample(Routing{ClusterID: "c", ShardCount: 2, Targets: []Target{{Name: "b", Channel: 7, Silent: true, Leading: []Leadership{{1, 7}}}}}, AppendRouting, DecodeRouting),
 		TypeHeartbeat: newSample(model.HostStatus{SpanHistory: time.Minute, Wrapped: true, PinCount: 1, PinnedBytes: 2, PinCapacityBytes: 3, PinPressure: 0.5},
 			AppendHeartbeat, DecodeHeartbeat),
+		TypeClose:          newSample(Close{300}, AppendClose, DecodeClose),
 		TypeAttach:         newSample(Attach{9, []ChannelID{DirectChannel, 300}}, AppendAttach, DecodeAttach),
 		TypeTriggerRequest: newSample(model.TriggerRequest{RequestID: 1, TraceID: id, Name: "slow", Service: "ledger"}, AppendTriggerRequest, DecodeTriggerRequest),
 		TypeTriggerResult:  newSample(model.TriggerResult{RequestID: 1, Outcome: model.OutcomeOverloaded}, AppendTriggerResult, DecodeTriggerResult),

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -192,7 +193,9 @@ func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, 
 			err = u.applyRoutingLocked(now, c, routing)
 		}
 	case wire.TypeClose:
-		err = errSessionClosed
+		var closed wire.Close
+		err = cmp.Or(wire.DecodeClose(body, &closed), errSessionClosed)
+		u.exceedGenerationLocked(closed.Generation)
 	case wire.TypeKeepalive:
 		c.roundTrip = min(c.roundTrip, now.Sub(u.heartbeatSentAt))
 	default:

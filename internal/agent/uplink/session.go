@@ -119,3 +119,11 @@ func (u *Uplink) attachSessionsLocked(c *connection) {
 func dropDetached[Request any](requests []deferredRequest[Request], channels []wire.ChannelID) []deferredRequest[Request] {
 	return slices.DeleteFunc(requests, func(deferred deferredRequest[Request]) bool { return !slices.Contains(channels, deferred.channel) })
 }
+
+// exceedGenerationLocked lets the next sessions replace those of another agent process with this generation.
+func (u *Uplink) exceedGenerationLocked(generation uint64) {
+	if generation > u.hello.Generation {
+		u.hello.Generation = generation + 1
+		u.sendToAllLocked(wire.AppendHello(nil, &u.hello))
+	}
+}

@@ -114,7 +114,7 @@ func New(options Options) *Uplink {
 		options:  options,
 		phase:    pacing.GetHostPhase(model.HashHostName(options.Host.Name)),
 		buffer:   options.Buffer,
-		hello:    wire.Hello{HostInfo: options.Host, ProcessID: rand.Uint64()},
+		hello:    wire.Hello{HostInfo: options.Host, Generation: uint64(time.Now().UnixNano())},
 		peers:    map[string]*peer{},
 		triggers: triggerTable{pending: map[uint64]trigger{}, countByName: map[string]int{}},
 	}

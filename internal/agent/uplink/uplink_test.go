@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -182,4 +183,37 @@ func TestInvalidMessageClosesOnlyItsConnection(t *testing.T) {
 			t.Errorf("the connection to the leader was disturbed: %v", err)
 		}
 	})
+}
+
+func TestAgentWithAnEarlierClockExceedsTheKnownGeneration(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		known := uint64(time.Now().Add(time.Hour).UnixNano())
+		for len(f.a.inbox[wire.TypeHello]) > 0 {
+			<-f.a.inbox[wire.TypeHello]
+		}
+		f.a.send(wire.AppendClose(nil, &wire.Close{Generation: known}))
+		if hello := receiveMessage(t, f.a, wire.TypeHello, wire.DecodeHello); hello.Generation <= known {
+			t.Errorf("generation is %d, expected more than %d", hello.Generation, known)
+		}
+	})
+}
+
+func TestRankingSpreadsHostsAndStartsWithEveryZone(t *testing.T) {
+	var nodes []wire.Coordinator
+	for index := range 12 {
+		nodes = append(nodes, wire.Coordinator{Name: fmt.Sprint(index%3, "-", index), Zone: fmt.Sprint(index % 3)})
+	}
+	hostCounts := map[string]int{}
+	for index := range 1200 {
+		ranking := rankCoordinators(fmt.Sprint("host-", index), slices.Concat(nodes, nodes))
+		if zones := (map[byte]bool{ranking[0][0]: true, ranking[1][0]: true, ranking[2][0]: true}); len(ranking) != 12 || len(zones) != 3 {
+			t.Fatalf("ranking is %q, expected 12 nodes that start with 3 zones", ranking)
+		}
+		hostCounts[ranking[0]]++
+	}
+	for _, node := range nodes {
+		if actual := hostCounts[node.Name]; actual < 70 || actual > 130 {
+			t.Errorf("node %s is first for %d hosts, expected about 100", node.Name, actual)
+		}
+	}
 }

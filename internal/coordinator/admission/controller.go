@@ -22,6 +22,9 @@ const (
 	// allowance is used up in burstDuration above the target, and restored in the same time well below it.
 	burstDelay    = time.Second
 	burstDuration = 3 * time.Second
+	// A new leader repeats all pending traces at once, and finishes those of stock SDKs together one settle window
+	// later. For inheritanceDuration they add to the burst allowance.
+	inheritanceDuration = 10 * time.Second
 	// A shard that has cleared nothing recently accepts this backlog. The limit grows from there with throughput.
 	initialBacklogTraces = 2048
 	initialBacklogBytes  = 32 << 20
@@ -61,6 +64,8 @@ type Controller struct {
 	usedBurstTraces float64 // A light name did not use up the burst allowance, so it keeps this part too.
 	usedBurstShare  float64 // As of updatedAt.
 	updatedAt       time.Duration
+	inheritedTraces float64
+	inheritedAt     time.Duration
 	// bytesPerTrace estimates the size of an admitted trace until its hosts have reported.
 	bytesPerTrace float64
 }
@@ -119,11 +124,16 @@ func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
 	clearedCount := float64(c.backlog.Traces - backlog.Traces)
 	c.traceRate.add(now, clearedCount)
 	c.latency.addSample(now, float64(backlog.Traces), clearedCount, c.GetLoad())
-	c.ResetBacklog(now, backlog)
+	c.resetBacklog(now, backlog)
 }
 
-// ResetBacklog replaces the backlog and counts nothing as cleared, as after a change of leader.
-func (c *Controller) ResetBacklog(now time.Duration, backlog Backlog) {
+// StartTerm replaces the backlog with the pendingCount traces that a new leader inherits, and counts nothing as cleared.
+func (c *Controller) StartTerm(now time.Duration, pendingCount int) {
+	c.inheritedTraces, c.inheritedAt = float64(pendingCount), now
+	c.resetBacklog(now, Backlog{ActiveTraces: pendingCount})
+}
+
+func (c *Controller) resetBacklog(now time.Duration, backlog Backlog) {
 	c.backlog = backlog
 	c.updateTraceLimit(now)
 	c.byteLimit = initialBacklogBytes + c.byteRate.getPeakPerSecond(now)*targetDelay.Seconds()
@@ -139,6 +149,9 @@ func (c *Controller) updateTraceLimit(now time.Duration) {
 		c.usedBurstShare = max(c.usedBurstShare-step, 0)
 	}
 	burst := initialBacklogTraces - minBacklogTraces + c.traceRate.getPeakPerSecond(now)*burstDelay.Seconds()
+	if now-c.inheritedAt < inheritanceDuration {
+		burst += c.inheritedTraces
+	}
 	c.usedBurstTraces = burst * c.usedBurstShare
 	c.traceLimit, c.updatedAt = target+burst-c.usedBurstTraces, now
 }

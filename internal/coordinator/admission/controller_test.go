@@ -146,3 +146,16 @@ func TestTracesThatSettleAfterAStormCauseNoRefusal(t *testing.T) {
 		}
 	}
 }
+
+func TestInheritedTracesDisplaceNoTriggerUntilTheyAreOverdue(t *testing.T) {
+	const pendingCount = 10 * initialBacklogTraces
+	controller := NewController()
+	controller.SetBacklog(time.Minute, Backlog{})
+	controller.StartTerm(2*time.Minute, pendingCount)
+	for _, age := range []time.Duration{10 * time.Millisecond, inheritanceDuration} {
+		controller.SetBacklog(2*time.Minute+age, Backlog{Traces: pendingCount, ActiveTraces: pendingCount})
+		if expected, actual := age < inheritanceDuration, controller.Admit(2*time.Minute+age, "slow", "", 0); actual != expected {
+			t.Errorf("%v after the election: expected admission %t, actual %t", age, expected, actual)
+		}
+	}
+}

@@ -76,7 +76,7 @@ func Start(options Options, goroutines *sync.WaitGroup) *Collector {
 	}
 	loop := newEventLoop(ctx, &options, collector, goroutines)
 	pending := options.State.ListPending()
-	options.Admission.ResetBacklog(time.Since(options.AdmissionEpoch), admission.Backlog{ActiveTraces: len(pending)})
+	options.Admission.StartTerm(time.Since(options.AdmissionEpoch), len(pending))
 	goroutines.Go(func() { loop.run(pending) })
 	goroutines.Go(func() { loop.loader.run(ctx) })
 	goroutines.Go(func() { loop.loader.resumeLastPasses(ctx, loop.engine.GetLastPassWindow()) })

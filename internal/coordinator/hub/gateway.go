@@ -52,7 +52,7 @@ func (g *gatewayStream) handleEnvelope(envelope *wire.Envelope) {
 		case session == nil:
 			hello, err := decodeHello(message)
 			if err != nil {
-				channel.Send(wire.Paced, wire.AppendClose(nil))
+				channel.Send(wire.Paced, wire.AppendClose(nil, &wire.Close{}))
 				return
 			}
 			session = g.hub.openSession(channel, hello)

@@ -20,7 +20,9 @@ type Host struct {
 	messageCount atomic.Uint64
 	reincarnated atomic.Bool
 
-	processID, attachSequence uint64 // Of the newest session. Guarded by Hub.mutex.
+	// Those of the newest session. They change under Hub.mutex.
+	generation     atomic.Uint64
+	attachSequence uint64
 }
 
 func newHost(name string) *Host {

@@ -71,7 +71,7 @@ func (t tunnel) close() {
 	t.link.agentsMutex.Lock()
 	defer t.link.agentsMutex.Unlock()
 	delete(t.link.agents, t.channel.ID)
-	t.channel.Send(wire.Lazy, wire.AppendClose(nil))
+	t.channel.Send(wire.Lazy, wire.AppendClose(nil, &wire.Close{}))
 }
 
 // readFrames forwards the peer's messages to agents until the link fails.

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -54,7 +55,7 @@ func (s *Session) Fail(err error) {
 // abort ends the session and tells the agent, which reconnects unless it has already left the session.
 func (s *Session) abort() {
 	s.close()
-	s.Send(wire.Paced, wire.AppendClose(nil))
+	s.Send(wire.Paced, wire.AppendClose(nil, &wire.Close{Generation: s.Host.generation.Load()}))
 }
 
 // close ends a session that the agent's side has already ended.
@@ -79,26 +80,28 @@ func decodeHello(message wire.Message) (*wire.Hello, error) {
 	return hello, nil
 }
 
-// openSession makes channel the host's session. The result has already ended if the agent opened a later session
+// openSession makes channel the host's session. The result has already ended if the host opened a later session
 // whose hello arrived first.
 func (h *Hub) openSession(channel wire.Channel, hello *wire.Hello) *Session {
 	h.mutex.Lock()
 	host := h.getOrAddHostLocked(hello.Name)
 	session := &Session{Channel: channel, Host: host, Incarnation: hello.Incarnation, hub: h}
-	isSameProcess := hello.ProcessID == host.processID
-	if isSameProcess && hello.AttachSequence < host.attachSequence {
-		h.mutex.Unlock()
-		return session
+	generationOrder := cmp.Compare(hello.Generation, host.generation.Load())
+	if generationOrder < 0 {
+		session.abort()
+	} else if generationOrder > 0 || hello.AttachSequence >= host.attachSequence {
+		host.generation.Store(hello.Generation)
+		host.attachSequence = hello.AttachSequence
+		h.recordHelloLocked(host, hello)
+		if previous := host.session.Swap(session); previous != nil && generationOrder > 0 {
+			h.logger.Warn("an agent replaced another one that was connected: if this repeats, --host is not unique", "host", hello.Name)
+			previous.abort()
+		}
 	}
-	host.processID, host.attachSequence = hello.ProcessID, hello.AttachSequence
-	h.recordHelloLocked(host, hello)
-	previous := host.session.Swap(session)
 	h.mutex.Unlock()
-	if previous != nil && !isSameProcess {
-		h.logger.Warn("an agent replaced another one that was connected: if this repeats, --host is not unique", "host", hello.Name)
-		previous.abort()
+	if session.isOpen() {
+		h.handler.HandleHello(host, true)
 	}
-	h.handler.HandleHello(host, true)
 	return session
 }
 
