@@ -62,21 +62,23 @@ type Message struct {
 	Body []byte
 }
 
-// ChannelMessages iterates over the messages in frame and in its envelopes.
+// ChannelMessages iterates over the messages in frame and in its envelopes. It does not range over Messages, because
+// nested iterators allocate for each message.
 func ChannelMessages(frame []byte) iter.Seq2[ChannelID, Message] {
 	return func(yield func(ChannelID, Message) bool) {
-		for messageType, body := range Messages(frame) {
-			var envelope Envelope
-			if messageType != TypeEnvelope || DecodeEnvelope(body, &envelope) != nil {
-				if !yield(DirectChannel, Message{messageType, body}) {
-					return
-				}
+		var envelope Envelope
+		var message Message
+		for rest := frame; len(rest)+len(envelope.Messages) > 0; {
+			channel := envelope.Channel
+			if len(envelope.Messages) > 0 {
+				message, envelope.Messages = cutMessage(envelope.Messages)
+			} else if message, rest = cutMessage(rest); message.Type == TypeEnvelope && DecodeEnvelope(message.Body, &envelope) == nil {
 				continue
+			} else {
+				channel, envelope.Messages = DirectChannel, nil
 			}
-			for messageType, body := range Messages(envelope.Messages) {
-				if !yield(envelope.Channel, Message{messageType, body}) {
-					return
-				}
+			if !yield(channel, message) {
+				return
 			}
 		}
 	}

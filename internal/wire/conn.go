@@ -128,7 +128,7 @@ func (c *Conn) sendOnChannel(channel ChannelID, lane Lane, messages []byte) {
 		return
 	}
 	if lane == Paced {
-		c.pacer.AddItems(1)
+		c.countPacedLocked(messages)
 		if c.options.IsNodeBusy != nil && c.options.IsNodeBusy.Load() {
 			lane = Batched
 		}
@@ -145,12 +145,16 @@ func (c *Conn) SendInline(messages []byte) {
 	}
 	defer c.writeLock.Release(1)
 	c.queueMutex.Lock()
-	for range Messages(messages) {
-		c.pacer.AddItems(1)
-	}
+	c.countPacedLocked(messages)
 	c.enqueueLocked(DirectChannel, Immediate, messages)
 	c.queueMutex.Unlock()
 	c.writeFrameLocked()
+}
+
+func (c *Conn) countPacedLocked(messages []byte) {
+	for range Messages(messages) {
+		c.pacer.AddItems(1)
+	}
 }
 
 // GetQueuedBytes returns the size of the messages that wait for a frame.

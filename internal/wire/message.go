@@ -103,17 +103,21 @@ type Leadership struct {
 func Messages(frame []byte) iter.Seq2[Type, []byte] {
 	return func(yield func(Type, []byte) bool) {
 		for rest := frame; len(rest) > 0; {
-			if len(rest) < messageHeaderBytes || int(binary.LittleEndian.Uint32(rest[1:])) > len(rest)-messageHeaderBytes {
-				yield(TypeMalformed, nil)
+			var message Message
+			if message, rest = cutMessage(rest); !yield(message.Type, message.Body) {
 				return
 			}
-			end := messageHeaderBytes + int(binary.LittleEndian.Uint32(rest[1:]))
-			if !yield(Type(rest[0]), rest[messageHeaderBytes:end:end]) {
-				return
-			}
-			rest = rest[end:]
 		}
 	}
+}
+
+// cutMessage returns the first of messages and the others. A truncated message has TypeMalformed and is the last.
+func cutMessage(messages []byte) (first Message, rest []byte) {
+	if len(messages) < messageHeaderBytes || int(binary.LittleEndian.Uint32(messages[1:])) > len(messages)-messageHeaderBytes {
+		return Message{Type: TypeMalformed}, nil
+	}
+	end := messageHeaderBytes + int(binary.LittleEndian.Uint32(messages[1:]))
+	return Message{Type(messages[0]), messages[messageHeaderBytes:end:end]}, messages[end:]
 }
 
 // beginMessage appends a header and returns the offset of the body, for endMessage.

@@ -92,6 +92,7 @@ func (b *Buffer) prefetchRing(ids []model.TraceID, wholeTraces bool) {
 	}
 	b.pins.PrefetchBuckets(b.fingerprints)
 	b.ring.Prefetch(b.fingerprints, wholeTraces)
+	b.pins.PrefetchSlots(b.fingerprints)
 }
 
 // CanHold reports whether a span is small enough for the buffer. It may be called concurrently with any method.

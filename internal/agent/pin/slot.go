@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/prefetch"
 )
 
 const (
@@ -109,6 +110,7 @@ func (t *slotTable) allocateSlot(maxSlotCount int) uint32 {
 	index := t.firstFree
 	if index != 0 {
 		t.firstFree = t.getSlot(index).next
+		prefetch.LoadValue(t.getSlot(t.firstFree))
 	} else if int(t.slotCount) < maxSlotCount {
 		index = t.appendSlot()
 	}

@@ -126,9 +126,8 @@ func (t *Table) PrefetchSlots(fingerprints []model.Fingerprint) {
 	}
 }
 
-// PrefetchPins is PrefetchSlots, and also loads the state of each pin.
+// PrefetchPins follows PrefetchSlots and loads the state of each pin.
 func (t *Table) PrefetchPins(fingerprints []model.Fingerprint) {
-	t.PrefetchSlots(fingerprints)
 	for _, fingerprint := range fingerprints {
 		prefetch.LoadValue(&t.Roots[*t.getBucket(fingerprint)])
 	}

@@ -165,7 +165,8 @@ func (r *Ring) deliverFragment(position uint64) *summary.Summary {
 	reader.visitor.VisitBreadcrumbs(found.breadcrumbs)
 
 	number, sourcePosition := found.summary.SpanCount-found.spanCount, uint64(0)
-	for entries := codec.NewReader(r.readEntries(found)); entries.HasMore(); {
+	entries := codec.NewReader(r.readEntries(found))
+	for entries.HasMore() {
 		descriptor := entries.ReadUvarint32()
 		if descriptor&entryHasSource != 0 {
 			sourcePosition = entries.ReadUvarint()

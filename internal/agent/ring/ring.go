@@ -30,7 +30,7 @@ import (
 )
 
 const (
-	// The recent log takes an eighth of the memory within these bounds. Its size also limits the size of a span.
+	// The recent log takes a fifth of the memory within these bounds. Its size also limits the size of a span.
 	minRecentBytes = 1280 << 10
 	maxRecentBytes = 16 << 20
 
@@ -100,7 +100,7 @@ type Ring struct {
 // New divides memory, which must hold at least 4 MiB, among the parts of a Ring. The caller must then call Initialize
 // if memory is zeroed, or Recover if an earlier Ring used it.
 func New(memory []byte, compression Compression) *Ring {
-	recentBytes := min(max(len(memory)/8, minRecentBytes), maxRecentBytes) &^ (mapped.Alignment - 1)
+	recentBytes := min(max(len(memory)/5, minRecentBytes), maxRecentBytes) &^ (mapped.Alignment - 1)
 	r := &Ring{header: &mapped.Cut[header](&memory, 1)[0]}
 	r.recent = recentLog{
 		bounds: &r.header.recent,

@@ -115,7 +115,8 @@ func (b *Breadcrumbs) Len() int { return len(b.entries) }
 // Merge applies the output of AppendEvent or AppendTo. A later entry replaces an earlier one with the same ID, except
 // that an ended visit stays ended. Merging a suffix of the input again therefore changes nothing.
 func (b *Breadcrumbs) Merge(encoded []byte) {
-	for reader := codec.NewReader(encoded); reader.HasMore(); {
+	reader := codec.NewReader(encoded)
+	for reader.HasMore() {
 		count := len(b.entries)
 		update := b.appendEntry(&reader)
 		if existing := b.findEntry(update.entryKey, count); existing != nil {
@@ -161,7 +162,8 @@ func (b *Breadcrumbs) AppendTo(dst []byte) []byte {
 // Load replaces the entries with the output of one call of AppendTo.
 func (b *Breadcrumbs) Load(encoded []byte) {
 	b.Reset()
-	for reader := codec.NewReader(encoded); reader.HasMore(); {
+	reader := codec.NewReader(encoded)
+	for reader.HasMore() {
 		b.appendEntry(&reader)
 	}
 }

@@ -15,8 +15,8 @@ func (l *eventLoop) SendPin(key model.HostKey, request *model.PinRequest) {
 	if host == nil {
 		return
 	}
-	l.message = wire.AppendPinRequest(l.message[:0], request)
-	host.agent.Send(wire.Paced, l.message)
+	l.outbox.addHost(host)
+	host.pins = wire.AppendPinRequest(host.pins, request)
 	l.pinRequestCount++
 	if pressure := host.agent.GetStatus().PinPressure; admission.IsChargeable(pressure) && host.view.Connected {
 		triggers := l.options.State.GetTriggers(request.TraceID)
@@ -30,8 +30,8 @@ func (l *eventLoop) SendPin(key model.HostKey, request *model.PinRequest) {
 
 func (l *eventLoop) SendRelease(key model.HostKey, release *model.Release) {
 	if host := l.fleet.byKey[key]; host != nil {
-		l.message = wire.AppendRelease(l.message[:0], release)
-		host.agent.Send(wire.Deferred, l.message)
+		l.outbox.addHost(host)
+		host.releases = wire.AppendRelease(host.releases, release)
 	}
 }
 

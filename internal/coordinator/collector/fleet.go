@@ -13,6 +13,8 @@ type fleetHost struct {
 	view         traversal.Host
 	agent        *hub.Host
 	messageCount uint64
+
+	pins, releases []byte // Messages in the outbox.
 }
 
 // fleet is the event loop's copy of the hub's hosts, so that the engine reads them without locks.

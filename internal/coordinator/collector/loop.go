@@ -35,6 +35,7 @@ type eventLoop struct {
 	inbox    *inbox
 	engine   *traversal.Engine
 	fleet    fleet
+	outbox   outbox
 	segments *segmentWriter
 	loader   *loader
 
@@ -141,6 +142,7 @@ func (l *eventLoop) runDueTasks() {
 		l.engine.Tick(l.now)
 		l.reportBacklog()
 	}
+	l.outbox.sendAll()
 	l.segments.sealIfDue(l.ctx)
 }
 

@@ -41,7 +41,7 @@ type Effects interface {
 	// ends in one call of Engine.HandleLoaded.
 	LoadRevisions(id model.TraceID)
 	// StoreRevision is retried until it ends in one call of Engine.HandleCommitted. A finished revision ends the
-	// pending trigger if triggerIndex is still the index of the trace's latest trigger.
+	// pending trigger if triggerIndex is still the index of the trace's latest trigger. The Blocks stay valid.
 	StoreRevision(revision *model.Revision, triggerIndex uint64)
 	// Reopen proposes a nameless trigger from host. It may fail, because the host repeats its reminder.
 	Reopen(id model.TraceID, host model.HostKey)

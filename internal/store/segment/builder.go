@@ -15,45 +15,60 @@ const (
 	maxSpareCount = 2
 	// maxSpareBytes is the capacity above which a buffer is not reused.
 	maxSpareBytes = 16 << 20
+
+	typicalHostDataHeaderBytes = 3
 )
 
 // Builder packs revisions into one segment. The zero value is empty. It is not safe for concurrent use.
 //
-// Add only copies. Compression, checksums and the footer are left to Seal, which may run on another goroutine.
+// Add copies only headers. Span data, compression, checksums and the footer are left to Seal, which may run
+// on another goroutine.
 type Builder struct {
-	records    []byte
-	recordEnds []int
-	footer     table.Builder
-	sealed     *Segment
-	spares     []*Segment
+	recordStarts []byte
+	hostData     []model.HostData
+	records      []recordSize
+	sizeBytes    int
+	scratch      []byte // One whole record.
+	footer       table.Builder
+	sealed       *Segment
+	spares       []*Segment
 }
 
-// Add copies a revision into the segment. It must not be called between Seal and Reset.
+// recordSize is one revision's part of Builder.recordStarts and of Builder.hostData.
+type recordSize struct{ startBytes, hostDataCount int }
+
+// Add adds a revision to the segment. Its Blocks must not change until Seal. Add must not be called between Seal and
+// Reset.
 func (b *Builder) Add(revision *model.Revision) {
 	if b.sealed != nil {
 		panic("segment.Builder.Add called between Seal and Reset")
 	}
-	b.records = appendRecord(b.records, revision)
-	b.recordEnds = append(b.recordEnds, len(b.records))
+	offset := len(b.recordStarts)
+	b.recordStarts, b.hostData = appendRecordStart(b.recordStarts, revision), append(b.hostData, revision.Data...)
+	b.records = append(b.records, recordSize{len(b.recordStarts) - offset, len(revision.Data)})
+	b.sizeBytes += len(b.recordStarts) - offset
+	for index := range revision.Data {
+		b.sizeBytes += typicalHostDataHeaderBytes + len(revision.Data[index].Blocks)
+	}
 }
 
 // Count returns the number of revisions.
-func (b *Builder) Count() int { return len(b.recordEnds) }
+func (b *Builder) Count() int { return len(b.records) }
 
-// Size returns the size of the revisions before compression, in bytes.
-func (b *Builder) Size() int { return len(b.records) }
+// Size estimates the size of the revisions before compression, in bytes.
+func (b *Builder) Size() int { return b.sizeBytes }
 
 // Reset empties the Builder. A retained Segment stays valid.
 func (b *Builder) Reset() {
-	if cap(b.records) > maxSpareBytes {
-		b.records = nil
+	if clear(b.hostData); b.sizeBytes > maxSpareBytes {
+		b.recordStarts = nil
 	} else if b.sealed != nil {
 		if len(b.spares) == maxSpareCount {
 			b.spares = slices.Delete(b.spares, 0, 1)
 		}
 		b.spares = append(b.spares, b.sealed)
 	}
-	b.records, b.recordEnds, b.sealed = b.records[:0], b.recordEnds[:0], nil
+	b.recordStarts, b.hostData, b.records, b.sizeBytes, b.sealed = b.recordStarts[:0], b.hostData[:0], b.records[:0], 0, nil
 }
 
 func (b *Builder) takeSpareBuffer() []byte {
@@ -72,14 +87,16 @@ func (b *Builder) Seal(compress bool) *Segment {
 		return b.sealed
 	}
 	s := &Segment{RevisionCount: b.Count(), MinAcceptedAt: math.MaxInt64, MaxAcceptedAt: math.MinInt64}
-	pages := slices.Grow(b.takeSpareBuffer(), HeaderBytes+len(b.records))[:HeaderBytes]
+	pages := slices.Grow(b.takeSpareBuffer(), HeaderBytes+b.sizeBytes)[:HeaderBytes]
 	b.footer.Reset()
 	var header model.TraceHeader
-	recordStart := 0
-	for _, recordEnd := range b.recordEnds {
-		record, pageStart := b.records[recordStart:recordEnd], len(pages)
-		pages, recordStart = appendPage(pages, record, compress), recordEnd
-		reader := codec.NewReader(record)
+	starts, hostData := b.recordStarts, b.hostData
+	for _, size := range b.records {
+		record, pageStart := appendHostData(append(b.scratch, starts[:size.startBytes]...), hostData, size.hostDataCount), len(pages)
+		pages, b.scratch = appendPage(pages, record, compress), codec.ResetScratch(record)
+		s.bodyChecksum = checksum.ComputeWithSeed(s.bodyChecksum, pages[pageStart:]) // While the page is in the CPU cache.
+		reader := codec.NewReader(starts)
+		starts, hostData = starts[size.startBytes:], hostData[size.hostDataCount:]
 		readTraceHeader(&reader, &header)
 		b.footer.Add(&header, pageStart, len(pages)-pageStart)
 		s.MinAcceptedAt = min(s.MinAcceptedAt, header.AcceptedAtUnixMicro)
@@ -87,7 +104,8 @@ func (b *Builder) Seal(compress bool) *Segment {
 	}
 	s.data = b.footer.AppendTo(pages)
 	s.Length, s.FooterLength = int64(len(s.data)), int64(len(s.data)-len(pages))
-	s.bodyChecksum = checksum.Compute(s.data[HeaderBytes:])
+	s.bodyChecksum = checksum.ComputeWithSeed(s.bodyChecksum, s.data[len(pages):])
+	clear(b.hostData)
 	b.sealed = s
 	return s
 }

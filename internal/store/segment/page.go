@@ -9,6 +9,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/compression"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/prefetch"
 )
 
 // A page is an encoding byte, the record of one revision in that encoding, and a checksum.
@@ -48,7 +49,8 @@ func extractRecord(page []byte) ([]byte, error) {
 	return nil, fmt.Errorf("%w: body is not valid for encoding %d", checksum.ErrCorrupt, encoding)
 }
 
-func appendRecord(dst []byte, revision *model.Revision) []byte {
+// appendRecordStart appends all of a record except the elements of revision.Data.
+func appendRecordStart(dst []byte, revision *model.Revision) []byte {
 	header := &revision.Header
 	dst = binary.AppendUvarint(append(dst, header.TraceID[:]...), uint64(header.Revision))
 	dst = codec.AppendBool(append(dst, byte(header.Status)), header.ConfirmedLoss)
@@ -58,8 +60,18 @@ func appendRecord(dst []byte, revision *model.Revision) []byte {
 	dst = binary.AppendUvarint(dst, uint64(header.SpanCount))
 	dst = binary.AppendUvarint(dst, uint64(header.HostCount))
 	dst = codec.AppendBytes(codec.AppendBytes(dst, header.Terms), revision.Manifest)
-	dst = binary.AppendUvarint(dst, uint64(len(revision.Data)))
-	for _, data := range revision.Data {
+	return binary.AppendUvarint(dst, uint64(len(revision.Data)))
+}
+
+// appendHostData appends the first count elements of queue. They have left the CPU cache since they were received, so it
+// prefetches later ones.
+func appendHostData(dst []byte, queue []model.HostData, count int) []byte {
+	const prefetchDistance, maxPrefetchBytes = 4, 2048
+	for index, data := range queue[:count] {
+		if index+prefetchDistance < len(queue) {
+			blocks := queue[index+prefetchDistance].Blocks
+			prefetch.LoadSlice(blocks[:min(len(blocks), maxPrefetchBytes)])
+		}
 		dst = codec.AppendBytes(binary.AppendUvarint(dst, uint64(data.HostIndex)), data.Blocks)
 	}
 	return dst
