@@ -119,7 +119,7 @@ func TestBusyNodeBatchesAQuietConnection(t *testing.T) {
 		sender.options.BatchPeriod, sender.options.IsNodeBusy = pacing.Period/2, new(atomic.Bool)
 		sender.options.IsNodeBusy.Store(true)
 		start := time.Now()
-		Channel{sender, 7}.Send(Paced, AppendKeepalive(nil))
+		Channel{sender, 7}.Send(Paced, AppendKeepalive(nil, 0))
 		var envelope Envelope
 		err := DecodeEnvelope(readFrame(t, receiver)[messageHeaderBytes:], &envelope)
 		if err != nil || envelope.Channel != 7 || envelope.Lane != Paced || time.Since(start) != pacing.Period/2 {

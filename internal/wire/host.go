@@ -34,8 +34,19 @@ func DecodeHeartbeat(body []byte, status *model.HostStatus) error {
 	return reader.Finish()
 }
 
-// AppendKeepalive appends a TypeKeepalive message. It has no body. It answers a heartbeat, and both ends of a link send it periodically.
-func AppendKeepalive(dst []byte) []byte { return endMessage(beginMessage(dst, TypeKeepalive)) }
+// AppendKeepalive appends a TypeKeepalive message. It answers a heartbeat with the count of heartbeats that the
+// connection has carried. Both ends of a link send it periodically, with a count of zero.
+func AppendKeepalive(dst []byte, heartbeatCount uint64) []byte {
+	dst, bodyOffset := beginMessage(dst, TypeKeepalive)
+	return endMessage(binary.AppendUvarint(dst, heartbeatCount), bodyOffset)
+}
+
+// DecodeKeepalive decodes the body of a TypeKeepalive message.
+func DecodeKeepalive(body []byte, heartbeatCount *uint64) error {
+	reader := codec.NewReader(body)
+	*heartbeatCount = reader.ReadUvarint()
+	return reader.Finish()
+}
 
 // PeekShard returns the shard index that starts the body of a broadcast or its reply.
 func PeekShard(body []byte) int {

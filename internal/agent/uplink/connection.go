@@ -48,6 +48,8 @@ type connection struct {
 
 	// Guarded by Uplink.mutex.
 	routing                  *wire.Routing
+	heartbeatCount           uint64
+	heartbeatSentAt          time.Time // Of the latest one.
 	unansweredHeartbeats     int
 	channels                 []wire.ChannelID // Those that have a session.
 	heardAt                  time.Time
@@ -81,7 +83,7 @@ func (u *Uplink) serveConnection(ctx context.Context, p *peer, socket net.Conn) 
 	u.announceServicesLocked()
 	u.connections = append(u.connections, c)
 	status := u.buffer.GetStatus()
-	c.conn.Send(wire.Immediate, wire.AppendHeartbeat(wire.AppendHello(nil, &u.hello), &status))
+	c.sendHeartbeatLocked(c.openedAt, wire.AppendHeartbeat(wire.AppendHello(nil, &u.hello), &status))
 	u.unlockAll()
 
 	c.cancel(c.readFrames())
@@ -92,6 +94,12 @@ func (u *Uplink) serveConnection(ctx context.Context, p *peer, socket net.Conn) 
 	u.updateRoutesLocked(now, false)
 	u.metrics.disconnects.Inc()
 	return context.Cause(c.ctx)
+}
+
+// sendHeartbeatLocked sends messages, which contain one heartbeat.
+func (c *connection) sendHeartbeatLocked(now time.Time, messages []byte) {
+	c.heartbeatCount, c.heartbeatSentAt = c.heartbeatCount+1, now
+	c.conn.Send(wire.Immediate, messages)
 }
 
 func (c *connection) readFrames() error {
@@ -197,7 +205,10 @@ func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, 
 		err = cmp.Or(wire.DecodeClose(body, &closed), errSessionClosed)
 		u.exceedGenerationLocked(closed.Generation)
 	case wire.TypeKeepalive:
-		c.roundTrip = min(c.roundTrip, now.Sub(u.heartbeatSentAt))
+		var heartbeatCount uint64
+		if err = wire.DecodeKeepalive(body, &heartbeatCount); err == nil && heartbeatCount == c.heartbeatCount {
+			c.roundTrip = min(c.roundTrip, now.Sub(c.heartbeatSentAt))
+		}
 	default:
 		err = errors.New("message is truncated or has an unexpected type")
 	}

@@ -55,11 +55,12 @@ func (*fakeBuffer) MatchBroadcast(_ int, broadcast *model.Broadcast, reply *mode
 
 // fakeCoordinator answers heartbeats and records all messages.
 type fakeCoordinator struct {
-	name     string
-	conn     atomic.Pointer[wire.Conn]
-	term     atomic.Uint64 // It claims the only shard if this is not zero.
-	isSilent atomic.Bool   // It reads nothing, and connection attempts that start now get no answer.
-	inbox    [wire.TypeClose + 1]chan []byte
+	name      string
+	roundTrip time.Duration // Delays the answers to the hello and to heartbeats.
+	conn      atomic.Pointer[wire.Conn]
+	term      atomic.Uint64 // It claims the only shard if this is not zero.
+	isSilent  atomic.Bool   // It reads nothing, and connection attempts that start now get no answer.
+	inbox     [wire.TypeClose + 1]chan []byte
 }
 
 func (c *fakeCoordinator) send(messages []byte) { c.conn.Load().Send(wire.Immediate, messages) }
@@ -76,7 +77,9 @@ func (c *fakeCoordinator) claimShard(term uint64) {
 func (c *fakeCoordinator) serve(ctx context.Context, conn *wire.Conn) {
 	defer conn.Close()
 	c.conn.Store(conn)
+	time.Sleep(c.roundTrip)
 	c.claimShard(c.term.Load())
+	var heartbeatCount uint64
 	for {
 		for c.isSilent.Load() && ctx.Err() == nil {
 			time.Sleep(10 * time.Millisecond)
@@ -87,7 +90,9 @@ func (c *fakeCoordinator) serve(ctx context.Context, conn *wire.Conn) {
 		}
 		for messageType, body := range wire.Messages(frame) {
 			if c.inbox[messageType] <- body; messageType == wire.TypeHeartbeat {
-				conn.Send(wire.Lazy, wire.AppendKeepalive(nil))
+				heartbeatCount++
+				keepalive := wire.AppendKeepalive(nil, heartbeatCount)
+				time.AfterFunc(c.roundTrip, func() { conn.Send(wire.Immediate, keepalive) })
 			}
 		}
 	}
@@ -123,7 +128,7 @@ type fixture struct {
 // runWithFixture runs test on a simulated clock.
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{fake: new(fakeBuffer), a: &fakeCoordinator{name: "a"}, b: &fakeCoordinator{name: "b"}}
+		f := &fixture{fake: new(fakeBuffer), a: &fakeCoordinator{name: "a"}, b: &fakeCoordinator{name: "b", roundTrip: 80 * time.Millisecond}}
 		for index := range f.a.inbox {
 			f.a.inbox[index], f.b.inbox[index] = make(chan []byte, maxPendingTriggers), make(chan []byte, maxPendingTriggers)
 		}

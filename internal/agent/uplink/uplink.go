@@ -102,7 +102,6 @@ type Uplink struct {
 	prefetchIDs      []model.TraceID // The traces of the current frame or trigger batch.
 	nextTick         time.Time
 	nextHeartbeat    time.Time
-	heartbeatSentAt  time.Time
 	activeUntil      time.Time
 	catchUpUntil     time.Time
 	reportedPressure float64
@@ -224,9 +223,11 @@ func (u *Uplink) handleTick() {
 		u.startHeartbeatPeriodLocked()
 	}
 	if isHeartbeatDue || math.Abs(status.PinPressure-u.reportedPressure) >= pressureStep {
-		u.reportedPressure, u.heartbeatSentAt = status.PinPressure, now
+		u.reportedPressure = status.PinPressure
 		u.message = wire.AppendHeartbeat(u.message[:0], &status)
-		u.sendToAllLocked(u.message)
+		for _, c := range u.connections {
+			c.sendHeartbeatLocked(now, u.message)
+		}
 	}
 	if isHeartbeatDue {
 		u.updateRoutesLocked(now, rand.N(meanRebalanceHeartbeats) == 0)

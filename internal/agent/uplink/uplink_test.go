@@ -23,6 +23,20 @@ func TestOneConnectionPerNode(t *testing.T) {
 	})
 }
 
+func TestOverlappingHeartbeatsDoNotShortenTheRoundTrip(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for step := range 100 {
+			f.accessBuffer(func(b *fakeBuffer) { b.status = model.HostStatus{PinCount: 1, PinPressure: float64(step % 2)} })
+			time.Sleep(30 * time.Millisecond)
+		}
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		if actual := f.findConnectionLocked("b").roundTrip; actual != f.b.roundTrip {
+			t.Errorf("expected a round trip of %v, actual %v", f.b.roundTrip, actual)
+		}
+	})
+}
+
 func TestTriggerOutcome(t *testing.T) {
 	for name, test := range map[string]struct {
 		script   func(*testing.T, *fixture)

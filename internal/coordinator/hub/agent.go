@@ -15,6 +15,7 @@ type agentStream struct {
 	// Each new session starts with the agent's latest hello and heartbeat.
 	hello            *wire.Hello
 	encodedHeartbeat []byte
+	heartbeatCount   uint64
 
 	direct  *Session                  // Nil unless the agent has attached wire.DirectChannel.
 	tunnels map[wire.ChannelID]tunnel // By link ID.
@@ -36,9 +37,10 @@ func (a *agentStream) handleMessage(message wire.Message) (err error) {
 			a.sendToSessions(wire.Paced, message)
 		}
 	case message.Type == wire.TypeHeartbeat:
+		a.heartbeatCount++
 		a.encodedHeartbeat = a.sendToSessions(wire.Lazy, message)
 		if a.conn.GetQueuedBytes() == 0 { // Any frame acknowledges a heartbeat.
-			a.conn.SendInline(wire.AppendKeepalive(nil))
+			a.conn.SendInline(wire.AppendKeepalive(nil, a.heartbeatCount))
 		}
 	case message.Type == wire.TypeAttach:
 		var attach wire.Attach

@@ -90,7 +90,7 @@ func (h *Hub) CountLinks() int {
 
 // monitorLinks sends keepalives, detects silent links and decides whether the node is busy, until the hub is closed.
 func (h *Hub) monitorLinks() {
-	pacer, keepalive := pacing.Pacer{BusyPerSecond: busyEnvelopesPerSecond}, wire.AppendKeepalive(nil)
+	pacer, keepalive := pacing.Pacer{BusyPerSecond: busyEnvelopesPerSecond}, wire.AppendKeepalive(nil, 0)
 	for wait.Sleep(h.ctx, wait.GetAlignedDelay(keepaliveInterval)) {
 		pacer.AddItems(int(h.forwardedCount.Swap(0)))
 		h.isBusy.Store(pacer.GetDelay(time.Now()) > 0)
