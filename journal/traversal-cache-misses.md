@@ -25,3 +25,16 @@ in place of 32 removed four of five allocations at 20 hosts (39-56 µs against 4
 
 Before prefetching, two changes were tried on inferred traces and dropped. An inline array of the hosts that had already
 reported gained nothing (20-28 µs against 14-24 µs). Inline lists with a shared pool of members were slower (27-31 µs).
+
+## The trace table and held spans
+
+In a profile of an OTLP storm, lookups in Go maps took 12% of a coordinator. µs per trace, as the range of three alternating
+runs on a shared machine:
+
+| Change | Exact, 6 hosts | Exact, 20 hosts | Inferred, 6 of 128 hosts | Inferred, 21 of 4,000 hosts |
+|---|---|---|---|---|
+| None | 8.5-9.7 | 31-36 | 14.7-17.7 | 43-50 |
+| Prefetch the next member and held spans, and fewer list elements | 8.1-9.4 | 32-39 | 11.4-14.8 | 35-43 |
+| An open-addressing table whose slots are prefetched | 6.9-8.4 | 27-32 | 13.8-14.8 | 36-44 |
+
+The first change helps only inferred traces, and the second only exact ones.

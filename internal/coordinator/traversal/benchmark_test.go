@@ -176,3 +176,18 @@ func TestClosedTraceAllocatesNothing(t *testing.T) {
 		t.Errorf("expected no allocation per trace, actual %v for %d traces", allocationCount, traceCount)
 	}
 }
+
+func TestResumedInferredTraceIsNotInPinningBacklog(t *testing.T) {
+	for isResumed, expected := range map[bool]int{false: 1, true: 0} {
+		c, id := newReplayCluster(8, 6, true), model.TraceID{1}
+		c.ids[id.Fingerprint()], c.triggerIndex = id, 1
+		c.engine.AddTrigger(0, id, c.triggerIndex, model.Trigger{Name: "slow", Host: c.hosts[0].Name}, isResumed)
+		for len(c.broadcasts) == 0 {
+			c.runTick(0)
+		}
+		c.answerBroadcasts()
+		if actual := c.engine.GetStats().PinningTraces; actual != expected {
+			t.Errorf("resumed=%v: expected %d pinning traces, actual %d", isResumed, expected, actual)
+		}
+	}
+}

@@ -89,7 +89,7 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 		t.triggerIndex, t.needsRefresh = triggerIndex, true
 	}
 	t.triggers = model.MergeTrigger(t.triggers, trigger)
-	t.triggeredAt, t.isSettled = now, false
+	t.triggeredAt, t.isSettled, t.isResumed = now, false, resumed
 	e.invalidatePasses(t)
 	if resumed || trigger.Name == "" {
 		e.loadRevisions(t)
@@ -188,8 +188,10 @@ func (e *Engine) discardEvidence(t *trace) {
 	t.resetEvidence()
 }
 
+// updatePinningCount leaves out resumed traces that broadcast. A failover resumes a whole settle window of them at once,
+// and their hosts still hold the pins.
 func (e *Engine) updatePinningCount(t *trace) {
-	setCounted(&t.isPinning, t.unansweredCount > t.silentCount, &e.stats.PinningTraces)
+	setCounted(&t.isPinning, t.unansweredCount > t.silentCount && !(t.isResumed && t.hasBroadcast), &e.stats.PinningTraces)
 }
 
 // setCounted sets *flag to value and keeps *count equal to the count of set flags.

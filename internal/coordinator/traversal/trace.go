@@ -92,6 +92,7 @@ type lifecycle struct {
 	connectionCount uint32            // Engine.connectionCount when no member had a newer connection.
 	isFirstPassLate bool
 	hasBroadcast    bool
+	isResumed       bool // An earlier leader accepted the latest trigger.
 	isSettled       bool // The settle window of the latest trigger has ended.
 	needsRefresh    bool // Some member may have answered only for an earlier trigger.
 	isPinning       bool
