@@ -191,7 +191,7 @@ func (e *Engine) discardEvidence(t *trace) {
 // updatePinningCount leaves out resumed traces that broadcast. A failover resumes a whole settle window of them at once,
 // and their hosts still hold the pins.
 func (e *Engine) updatePinningCount(t *trace) {
-	setCounted(&t.isPinning, t.unansweredCount > t.silentCount && !(t.isResumed && t.hasBroadcast), &e.stats.PinningTraces)
+	setCounted(&t.isPinning, t.unansweredCount > t.silentCount && (!t.isResumed || !t.hasBroadcast), &e.stats.PinningTraces)
 }
 
 // setCounted sets *flag to value and keeps *count equal to the count of set flags.
