@@ -68,3 +68,10 @@ With three hosts at 3.2 s of span history, 3 of about 12,000 resumed traces were
 - A lost message now costs a host two passes, and two seeded schedules with random loss ended `unreachable` although no host
   was down. A trace needed one pass that all hosts answered, and after 35 s it got one attempt. A host may now answer any
   repetition of the final pass, and responsive hosts get 10 s. 160,000 schedules then passed.
+
+Without the check of reply numbers, the simulation fails at seed 616 with a silently partial trace.
+
+Of 361,000 further schedules, seed 1011139 fails, as it does without these changes. A proxy repeats an asynchronous call on a
+host that is already a member, after the trigger, and that host's update is lost with no reconnection. The trace is
+`complete` before the new visit has written a span, and gains it in a revision. This is not fixed. Asking every member again
+would double the pins of such traces, and would still miss a retry that starts after the final pass.
