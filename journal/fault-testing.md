@@ -35,7 +35,7 @@ faults, up to 294 of 120,000 requests per run were `complete` without the spans 
 warning named. The alternative makes every inferred trace incomplete while any host of the fleet is down.
 `test/promises` writes client spans, as stock instrumentation does, and has no such exception.
 
-**Not fixed: memory of small agents.** The bound is 1.1 times the buffer plus 32 MB, of which the executable takes 20 MB.
+**Memory of small agents**, fixed later ([agent-memory.md](agent-memory.md)). The bound is 1.1 times the buffer plus 32 MB, of which the executable takes 20 MB.
 
 | Buffer | Bound | Highest RSS under faults |
 |---|---|---|
@@ -50,7 +50,7 @@ warning named. The alternative makes every inferred trace incomplete while any h
 | Also a Go memory limit 14 MB lower that rises with live data | 67, 69 MB | 73 MB | No. I had guessed garbage, but the heap was live: 3.5 MB of triggers, up to 5 MB of send queues. |
 | `MADV_DONTNEED` on the executable after the start | 6 MB less in the demo | | No. It would revert the relocated read-only pages of a position-independent build. |
 
-A cap on HTTP connections would let stalled clients displace OTLP exports, so there is none.
+A cap on HTTP connections would let stalled clients displace OTLP exports, so none was added then.
 
 ## Mistakes in the check itself
 

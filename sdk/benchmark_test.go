@@ -28,6 +28,7 @@ type discardSink struct{}
 func (discardSink) PrefetchForIngest([]model.TraceID)           {}
 func (discardSink) AddSpan(*otlp.Source, model.TraceID, []byte) {}
 func (discardSink) AddEvent(*model.Event)                       {}
+func (discardSink) MarkDropped(model.TraceID)                   {}
 func (discardSink) RecordDrop(time.Duration)                    {}
 
 func connectDiscardingProvider(t testing.TB) *sdk.Provider {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/agent/buffer"
 	"github.com/dalmora-pay/retrace/internal/agent/forward"
+	"github.com/dalmora-pay/retrace/internal/agent/overhead"
 	"github.com/dalmora-pay/retrace/internal/agent/redaction"
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
 	"github.com/dalmora-pay/retrace/internal/agent/uplink"
@@ -29,11 +30,15 @@ import (
 	"github.com/dalmora-pay/retrace/internal/transport"
 )
 
+// maxBacklogBytes limits the span data that waits for the connections to coordinators.
+const maxBacklogBytes = 3 << 20
+
 // Agent is a running agent.
 type Agent struct {
 	config     Config
 	logger     *slog.Logger
 	registry   *prometheus.Registry
+	budget     *overhead.Budget
 	pipeline   pipeline
 	dispatcher *rules.Dispatcher
 	uplink     *uplink.Uplink
@@ -44,8 +49,10 @@ type Agent struct {
 
 // Start opens the buffer and the listeners. It does not wait for a coordinator.
 func Start(config Config, logger *slog.Logger, registry *prometheus.Registry) (*Agent, error) {
-	a := &Agent{config: config, logger: logger, registry: registry, dispatcher: rules.NewDispatcher(registry)}
-	a.pipeline.evaluator = rules.NewEvaluator(a.dispatcher)
+	a := &Agent{config: config, logger: logger, registry: registry, budget: overhead.NewBudget(config.BufferBytes)}
+	a.dispatcher = rules.NewDispatcher(registry, a.budget.HasSpareRoom)
+	a.pipeline.budget, a.pipeline.maxSpanBytes = a.budget, overhead.GetMaxSpanBytes(config.BufferBytes)
+	a.pipeline.evaluator = rules.NewEvaluator(a.dispatcher, overhead.GetWorkingBytes(config.BufferBytes)/3)
 	a.pipeline.library = librarySink{pipeline: &a.pipeline, sources: map[*otlp.Source]checkedSource{}}
 	for _, start := range []func() error{
 		a.config.complete, a.loadRules, a.startForwarder, a.openBuffer, a.openQueues, a.startDispatcher, a.startServers, a.startUplink,
@@ -90,8 +97,11 @@ func (a *Agent) loadRules() error {
 		return err
 	}
 	a.pipeline.mutex.Lock()
-	a.pipeline.evaluator.SetRules(definitions)
+	err = a.pipeline.evaluator.SetRules(definitions)
 	a.pipeline.mutex.Unlock()
+	if err != nil {
+		return fmt.Errorf("load --rules=%s: %w", a.config.RulesPath, err)
+	}
 	a.logger.Info("rules loaded", "path", a.config.RulesPath, "rule_count", len(definitions))
 	return nil
 }
@@ -100,7 +110,7 @@ func (a *Agent) startForwarder() (err error) {
 	if a.config.Forward.Endpoint == "" {
 		return nil
 	}
-	if a.pipeline.forwarder, err = forward.Start(a.config.Forward, a.config.Redaction, a.logger, a.registry); err == nil {
+	if a.pipeline.forwarder, err = forward.Start(a.config.Forward, a.config.Redaction, a.budget, a.logger, a.registry); err == nil {
 		a.closers = append(a.closers, a.pipeline.forwarder.Close)
 	}
 	return err
@@ -110,6 +120,7 @@ func (a *Agent) openBuffer() (err error) {
 	options := buffer.Options{
 		Directory: a.config.BufferDirectory, SizeBytes: a.config.BufferBytes, Compression: a.config.Compression,
 		SpillDirectory: filepath.Join(a.config.DataDirectory, "spill"), SpillBytes: a.config.SpillBytes, Logger: a.logger,
+		PrepareToCopy: a.budget.PrepareToCopy,
 	}
 	if a.config.Redaction.IsEnabled() {
 		redactor, err := redaction.New(a.config.Redaction)
@@ -139,13 +150,14 @@ func (a *Agent) openQueues() error {
 	a.uplink = uplink.New(uplink.Options{
 		Host:      model.HostInfo{Name: a.config.Host, Addresses: addresses, Incarnation: a.pipeline.Incarnation()},
 		Addresses: a.config.Coordinators, DialStream: network.DialStream,
+		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), HasSpareMemory: a.budget.HasSpareRoom,
 		Buffer: &a.pipeline, Logger: a.logger, Registry: a.registry,
 	})
 	a.pipeline.mutex.Lock() // The callbacks wait here until the pipeline has the queues.
 	a.pipeline.queues, err = shmqueue.Listen(shmqueue.Options{
 		SocketPath: a.config.SocketPath, Directory: filepath.Join(a.config.BufferDirectory, "queues"),
 		BudgetBytes: buffer.GetQueueBudget(a.config.BufferBytes), HostName: a.config.Host, Logger: a.logger,
-		OnDoorbell: a.uplink.Activate,
+		MaxSpanBytes: a.pipeline.maxSpanBytes, Memory: a.budget, OnDoorbell: a.uplink.Activate,
 		OnTriggers: func(producer *shmqueue.Producer, requests []model.TriggerRequest) {
 			a.uplink.SubmitTriggers(producer, requests)
 		},

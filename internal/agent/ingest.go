@@ -7,6 +7,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/agent/buffer"
 	"github.com/dalmora-pay/retrace/internal/agent/forward"
+	"github.com/dalmora-pay/retrace/internal/agent/overhead"
 	"github.com/dalmora-pay/retrace/internal/agent/receiver"
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
 	"github.com/dalmora-pay/retrace/internal/agent/uplink"
@@ -18,6 +19,7 @@ import (
 const (
 	maxServiceCount      = 1000 // With names of 255 bytes, that many still fit in a hello.
 	maxCachedSourceCount = 256
+	maxCachedSourceBytes = 512 << 10
 	// exportTimeout is the default timeout of OTLP exporters, after which they discard a batch.
 	exportTimeout = 10 * time.Second
 )
@@ -28,9 +30,11 @@ type pipeline struct {
 	mutex sync.Mutex
 	*buffer.Buffer
 	queues    *shmqueue.Server // Nil until the socket is open.
+	budget    *overhead.Budget
 	evaluator *rules.Evaluator
 	forwarder *forward.Forwarder // Nil if forwarding is off.
 
+	maxSpanBytes int // Constant.
 	now          time.Time
 	services     []string
 	prefetchIDs  []model.TraceID
@@ -84,6 +88,11 @@ func (p *pipeline) runLocked(action func()) {
 	action()
 }
 
+// CanHold reports whether a span is within the size limit. It may be called without the mutex.
+func (p *pipeline) CanHold(source *otlp.Source, span []byte) bool {
+	return len(span)+len(source.Resource)+len(source.Scope) <= p.maxSpanBytes && p.Buffer.CanHold(source, span)
+}
+
 // registerService returns the service name of a source.
 func (p *pipeline) registerService(source *otlp.Source) string {
 	service := rules.GetService(source)
@@ -100,6 +109,7 @@ func (p *pipeline) addValidSpan(source *otlp.Source, service string, span []byte
 	}
 	counts.count++
 	counts.bytes += uint64(len(span))
+	p.budget.PrepareToCopy(len(span)) // Sealing copies as many bytes as arrive.
 	p.AddSpan(source, fields.TraceID, span, exact)
 	p.evaluator.EvaluateSpan(p.now, service, span, fields)
 	if p.forwarder != nil {
@@ -148,8 +158,9 @@ type librarySink struct {
 	fields       otlp.SpanFields
 	invalidCount uint64
 	// Sources of the queues are immutable, so they are validated once.
-	sources    map[*otlp.Source]checkedSource
-	lastSource checkedSource
+	sources     map[*otlp.Source]checkedSource
+	sourceBytes int
+	lastSource  checkedSource
 }
 
 type checkedSource struct {
@@ -173,9 +184,11 @@ func (sink *librarySink) AddSpan(source *otlp.Source, id model.TraceID, span []b
 func (sink *librarySink) checkSource(source *otlp.Source) checkedSource {
 	checked, found := sink.sources[source]
 	if !found {
-		if len(sink.sources) == maxCachedSourceCount {
+		if len(sink.sources) == maxCachedSourceCount || sink.sourceBytes > maxCachedSourceBytes {
 			clear(sink.sources)
+			sink.sourceBytes = 0
 		}
+		sink.sourceBytes += len(source.Resource) + len(source.Scope)
 		checked = checkedSource{source: source, service: sink.pipeline.registerService(source), isValid: otlp.ValidateSource(source) == nil}
 		sink.sources[source] = checked
 	}
@@ -185,5 +198,7 @@ func (sink *librarySink) checkSource(source *otlp.Source) checkedSource {
 func (sink *librarySink) PrefetchForIngest(ids []model.TraceID) { sink.pipeline.PrefetchForIngest(ids) }
 
 func (sink *librarySink) AddEvent(event *model.Event) { sink.pipeline.AddEvent(event) }
+
+func (sink *librarySink) MarkDropped(id model.TraceID) { sink.pipeline.MarkDropped(id) }
 
 func (sink *librarySink) RecordDrop(since time.Duration) { sink.pipeline.RecordLoss(since, false) }

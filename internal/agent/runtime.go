@@ -5,7 +5,8 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/bytesize"
+	"github.com/dalmora-pay/retrace/internal/agent/buffer"
+	"github.com/dalmora-pay/retrace/internal/agent/overhead"
 	"github.com/dalmora-pay/retrace/internal/tuning"
 )
 
@@ -13,7 +14,8 @@ import (
 // variables do. Call it once.
 func TuneRuntime(config Config) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(config.BufferBytes/10 + 24*bytesize.MB)
+		// The overhead.Budget lowers the limit by the size of each queue that is created.
+		debug.SetMemoryLimit(overhead.GetRuntimeLimit(config.BufferBytes) + buffer.GetQueueBudget(config.BufferBytes))
 	}
 	tuning.ScaleProcessors(tuning.ProcessorScaling{MinCount: 1, MaxCount: 4, Utilization: 0.8, SampleInterval: time.Second})
 	_ = tuning.ReduceMonitorWakeups() // Best effort. It covers the system calls that do not use package rawsocket.

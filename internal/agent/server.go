@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -8,10 +9,21 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/dalmora-pay/retrace/internal/agent/overhead"
 	"github.com/dalmora-pay/retrace/internal/agent/receiver"
 	"github.com/dalmora-pay/retrace/internal/httpapi"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/rawsocket"
+)
+
+const (
+	// Estimates of the goroutines and buffers of a connection with one small request in progress.
+	httpConnectionBytes = 32 << 10
+	grpcConnectionBytes = 96 << 10
+
+	httpRefusal = "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nRetry-After: 1\r\nContent-Length: 0\r\n\r\n"
 )
 
 func (a *Agent) startServers() error {
@@ -21,24 +33,43 @@ func (a *Agent) startServers() error {
 	if err != nil {
 		return err
 	}
-	otlpReceiver := receiver.New(otlpSink{pipeline: &a.pipeline, uplink: a.uplink}, a.config.BufferBytes, a.registry)
+	otlpReceiver := receiver.New(otlpSink{pipeline: &a.pipeline, uplink: a.uplink}, a.config.BufferBytes, a.budget, a.registry)
 	grpcServer := otlpReceiver.NewGRPCServer(func(authorization string) error {
 		return grpcGuard.Authorize(httpapi.ScopeTrigger, authorization)
 	})
-	serveGRPC := func(listener net.Listener) error { return grpcServer.Serve(rawsocket.Listener{Listener: listener}) }
+	serveGRPC := a.limitConnections(grpcServer.Serve, "grpc", grpcConnectionBytes, "")
 	if a.grpcAddress, err = a.startServer(a.config.GRPCAddress, serveGRPC, grpcServer.Stop); err != nil {
 		return fmt.Errorf("open --grpc-address: %w", err)
 	}
 	handler := &closableHandler{handler: a.newMux(httpGuard, otlpReceiver)}
 	httpServer := httpGuard.NewServer(handler)
+	httpServer.MaxHeaderBytes, httpServer.ConnContext = receiver.MaxHeaderBytes, overhead.AddConnectionToContext
+	serveHTTP := a.limitConnections(httpServer.Serve, "http", httpConnectionBytes, httpRefusal)
 	stopHTTP := func() {
 		httpServer.Close()
 		handler.close()
 	}
-	if a.httpAddress, err = a.startServer(a.config.HTTPAddress, httpServer.Serve, stopHTTP); err != nil {
+	if a.httpAddress, err = a.startServer(a.config.HTTPAddress, serveHTTP, stopHTTP); err != nil {
 		return fmt.Errorf("open --http-address: %w", err)
 	}
 	return nil
+}
+
+// limitConnections returns serve with an overhead.Listener in front of it.
+func (a *Agent) limitConnections(serve func(net.Listener) error, protocol string, connectionBytes int, refusal string) func(net.Listener) error {
+	closed := promauto.With(a.registry).NewCounterVec(prometheus.CounterOpts{
+		Name: "retrace_agent_limited_connections_total", Help: "Connections that the connection limit closed, by reason: idle or refused.",
+		ConstLabels: prometheus.Labels{"protocol": protocol},
+	}, []string{"reason"})
+	options := overhead.ListenerOptions{
+		Budget: a.budget, MaxBytes: overhead.GetWorkingBytes(a.config.BufferBytes) / 2, ConnectionBytes: connectionBytes, Refusal: refusal,
+		OnIdleClose: closed.WithLabelValues("idle").Inc,
+		OnRefusal: func() {
+			closed.WithLabelValues("refused").Inc()
+			otlpSink{pipeline: &a.pipeline}.RecordLoss() // The connection may have carried spans.
+		},
+	}
+	return func(listener net.Listener) error { return serve(overhead.NewListener(listener, options)) }
 }
 
 func (a *Agent) newGuard(address string, insecure bool, insecureFlag string) (*httpapi.Guard, error) {
@@ -77,7 +108,7 @@ func (a *Agent) newMux(guard *httpapi.Guard, otlpReceiver http.Handler) *http.Se
 	mux.Handle("POST /v1/traces", guard.Require(httpapi.ScopeTrigger, otlpReceiver))
 	mux.Handle("GET /api/v1/status", guard.Require(httpapi.ScopeMonitor, http.HandlerFunc(a.handleStatus)))
 	mux.Handle("POST /api/v1/rules/reload", guard.Require(httpapi.ScopeTrigger, http.HandlerFunc(a.handleReload)))
-	httpapi.RegisterTriggers(mux, guard, a.uplink.SubmitTrigger, a.submitRelated)
+	httpapi.RegisterTriggers(mux, guard, a.submitTrigger, a.submitRelated)
 	httpapi.RegisterMonitoring(mux, guard, a.registry, a.uplink.CheckReady)
 	httpapi.RegisterFallback(mux)
 	return mux
@@ -93,6 +124,13 @@ func (a *Agent) handleReload(writer http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	httpapi.WriteJSON(writer, http.StatusOK, map[string]int{"rule_count": a.getStatus().RuleCount})
+}
+
+// submitTrigger refuses a trigger if too many HTTP requests already wait for their outcome.
+func (a *Agent) submitTrigger(ctx context.Context, id model.TraceID, name string) model.Outcome {
+	outcome := model.OutcomeOverloaded
+	overhead.SuspendConnection(ctx, name, func() { outcome = a.uplink.SubmitTrigger(ctx, id, name) })
+	return outcome
 }
 
 func (a *Agent) submitRelated(id model.TraceID, name string, related model.Related) (ids []model.TraceID) {

@@ -17,6 +17,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/api"
 	"github.com/dalmora-pay/retrace/internal/config"
 	"github.com/dalmora-pay/retrace/internal/coordinator"
+	"github.com/dalmora-pay/retrace/internal/tuning"
 )
 
 // newNodeCommand returns a command that reads its settings and calls run, which returns when ctx ends.
@@ -78,6 +79,7 @@ func runAgent(ctx context.Context, agentConfig agent.Config, logger *slog.Logger
 		return err
 	}
 	defer node.Close()
+	_ = tuning.ReleaseExecutablePages() // Best effort. The kernel can also reclaim those pages by itself.
 	for {
 		select {
 		case <-ctx.Done():

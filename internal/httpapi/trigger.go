@@ -23,6 +23,12 @@ type SubmitFunc func(ctx context.Context, id model.TraceID, name string) model.O
 // SubmitRelatedFunc submits the traces that are related to an accepted trigger, without waiting, and returns their IDs.
 type SubmitRelatedFunc func(id model.TraceID, name string, related model.Related) []model.TraceID
 
+type triggerBody struct {
+	TraceID string        `json:"trace_id"`
+	Name    string        `json:"name"`
+	Related model.Related `json:"related"`
+}
+
 type triggerHandler struct {
 	submit        SubmitFunc
 	submitRelated SubmitRelatedFunc
@@ -34,11 +40,7 @@ func RegisterTriggers(mux *http.ServeMux, guard *Guard, submit SubmitFunc, submi
 }
 
 func (handler triggerHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	var body struct {
-		TraceID string        `json:"trace_id"`
-		Name    string        `json:"name"`
-		Related model.Related `json:"related"`
-	}
+	var body triggerBody
 	if !ReadJSON(writer, request, maxTriggerBodyBytes, &body) {
 		return
 	}

@@ -48,6 +48,9 @@ var ErrMalformedRequest = errors.New("request is not a protobuf ExportTraceServi
 
 // Scanner splits requests into spans. The zero value is ready, and reuse avoids allocation. It is not thread-safe.
 type Scanner struct {
+	// MaxSourceBytes, unless it is zero, limits the resource and the scope, each of which the Scanner copies.
+	MaxSourceBytes int
+
 	source    Source
 	fields    SpanFields
 	malformed bool // The request has broken framing.
@@ -58,7 +61,7 @@ type Scanner struct {
 func (scanner *Scanner) Scan(request []byte, visitor Visitor) error {
 	scanner.malformed = false
 	scanner.visitChildren(request, requestResourceSpans, func(resourceSpans []byte, framingErr error) {
-		resourceErr := cmp.Or(framingErr, readHeader(&scanner.source.Resource, resourceSpans, schema.ResourceSpans))
+		resourceErr := cmp.Or(framingErr, scanner.readHeader(&scanner.source.Resource, resourceSpans, schema.ResourceSpans))
 		scanScope := func(scopeSpans []byte, framingErr error) {
 			scanner.scanScopeSpans(scopeSpans, cmp.Or(resourceErr, framingErr), visitor)
 		}
@@ -74,7 +77,7 @@ func (scanner *Scanner) Scan(request []byte, visitor Visitor) error {
 }
 
 func (scanner *Scanner) scanScopeSpans(scopeSpans []byte, groupErr error, visitor Visitor) {
-	if groupErr = cmp.Or(groupErr, readHeader(&scanner.source.Scope, scopeSpans, schema.ScopeSpans)); groupErr == nil {
+	if groupErr = cmp.Or(groupErr, scanner.readHeader(&scanner.source.Scope, scopeSpans, schema.ScopeSpans)); groupErr == nil {
 		visitor.VisitSource(&scanner.source)
 	}
 	// A truncated span implies groupErr.
@@ -129,7 +132,7 @@ func (scanner *Scanner) visitChildren(message []byte, number protowire.Number, v
 
 // readHeader overwrites header with the fields of a ResourceSpans or a ScopeSpans other than its children, and
 // validates them.
-func readHeader(header *[]byte, group []byte, message schema.Type) error {
+func (scanner *Scanner) readHeader(header *[]byte, group []byte, message schema.Type) error {
 	var f field
 	for *header = (*header)[:0]; len(group) > 0; {
 		size := f.read(group)
@@ -137,6 +140,9 @@ func readHeader(header *[]byte, group []byte, message schema.Type) error {
 			return ErrMalformedRequest
 		}
 		if f.number != groupChildren && f.number != legacyScopeSpans {
+			if scanner.MaxSourceBytes > 0 && len(*header)+size > scanner.MaxSourceBytes {
+				return fmt.Errorf("resource or scope exceeds %d bytes", scanner.MaxSourceBytes)
+			}
 			*header = append(*header, group[:size]...)
 		}
 		group = group[size:]

@@ -32,6 +32,8 @@ func (s *checkingSink) AddEvent(event *model.Event) {
 	}
 }
 
+func (s *checkingSink) MarkDropped(model.TraceID) { s.callCount++ }
+
 func (s *checkingSink) RecordDrop(time.Duration) { s.callCount++ }
 
 func FuzzDrain(f *testing.F) {
@@ -55,7 +57,8 @@ func FuzzDrain(f *testing.F) {
 			t.Fatal(err)
 		}
 		sink := &checkingSink{t: t}
-		if new(drainer).drainQueue(q, sink) == nil && lane.tail.Load() != lane.head.Load() {
+		d := drainer{assembler: assembler{maxAssembledBytes: 2 * maxPayloadBytes}}
+		if d.drainQueue(q, sink) == nil && lane.tail.Load() != lane.head.Load() {
 			t.Fatalf("drain succeeded with tail=%d and head=%d", lane.tail.Load(), lane.head.Load())
 		}
 		if sink.callCount > len(records)/recordHeaderBytes {

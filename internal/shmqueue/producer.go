@@ -63,10 +63,10 @@ func (s *Server) serveProducer(serverContext context.Context, conn *net.UnixConn
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 
 	stream := rawsocket.Wrap(conn)
-	reader := bufio.NewReaderSize(stream, socketBufferBytes)
 	handshakeTimer := time.AfterFunc(handshakeTimeout, cancel)
-	request, err := readHello(reader)
+	request, err := readHello(stream)
 	handshakeTimer.Stop()
+	s.handshakes.Release(1)
 	if err != nil {
 		if !errors.Is(err, io.EOF) {
 			s.options.Logger.Warn("producer handshake failed", "error", err)
@@ -86,7 +86,7 @@ func (s *Server) serveProducer(serverContext context.Context, conn *net.UnixConn
 	if err == nil {
 		s.group.Go(func() { producer.writeResults(ctx) })
 		s.options.OnDoorbell()
-		s.readMessages(reader, producer, strings.ToValidUTF8(request.service, ""))
+		s.readMessages(bufio.NewReaderSize(stream, socketBufferBytes), producer, strings.ToValidUTF8(request.service, ""))
 	}
 	s.detachQueue(q, producer)
 	if serverContext.Err() == nil {

@@ -170,6 +170,30 @@ func TestSpansLargerThanQueue(t *testing.T) {
 	}
 }
 
+func TestSpanOverAgentLimitMarksOnlyItsTrace(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host")
+	agent.Options.MaxSpanBytes = 20_000
+	p := startProducer(t, agent.Start(), 0)
+	p.writeSpans(1, 1, 70_000)
+	p.writeSpans(2, 1, 20_000)
+	records := agent.Drain()
+	checkSpans(t, records, 1)
+	require.Equal(t, []model.TraceID{{1}}, records.DroppedIDs)
+	require.Empty(t, records.Drops)
+}
+
+func TestLargeSpansOfAllLanesNeedMemoryForTwo(t *testing.T) {
+	const traceCount = 16
+	agent := queuetest.NewAgent(t, "host")
+	// A drain may read the start of one span before the end of the previous one.
+	agent.Options.MaxSpanBytes, agent.Options.Memory = 2_500_000, queuetest.Memory{IsFull: true}
+	p := startProducer(t, agent.Start(), 64<<20)
+	for trace := range byte(traceCount) {
+		p.writeSpans(1+trace, 1, 1<<20)
+	}
+	checkSpans(t, agent.WaitForSpans(traceCount), traceCount)
+}
+
 func TestFullQueueDropsCountsAndRecovers(t *testing.T) {
 	agent := queuetest.NewAgent(t, "host").Start()
 	p := startProducer(t, agent, 0)

@@ -14,11 +14,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 
-const (
-	chunkBytes = 2 * maxPayloadBytes
-	// maxAssemblyBytes bounds the incomplete fragmented spans of all queues together.
-	maxAssemblyBytes = 48 << 20
-)
+const chunkBytes = 2 * maxPayloadBytes
 
 var errMemoryFault = errors.New("memory fault: the queue file was truncated")
 
@@ -31,6 +27,8 @@ type Sink interface {
 	AddSpan(source *otlp.Source, id model.TraceID, span []byte)
 	// AddEvent receives a valid breadcrumb.
 	AddEvent(event *model.Event)
+	// MarkDropped says that a span of the trace exceeded the size limit or the free memory.
+	MarkDropped(id model.TraceID)
 	// RecordDrop says that records written between `since` ago and now may be missing.
 	RecordDrop(since time.Duration)
 }
@@ -56,7 +54,7 @@ type queueReader struct {
 type laneReader struct {
 	ring
 	position uint64 // The private copy of tail.
-	assembly []byte // The fragments of an incomplete span.
+	assembly assembly
 }
 
 func newQueueReader(id uint64, m *mapping) (*queueReader, error) {
@@ -114,10 +112,10 @@ func (q *queueReader) resolveSource(offset uint16) *otlp.Source {
 
 // drainer holds the state that all queues share during a drain.
 type drainer struct {
+	assembler
 	chunk              [chunkBytes]byte
 	event              model.Event
 	traceIDs           []model.TraceID
-	assemblyBytes      int
 	invalidRecordCount atomic.Uint64
 }
 
@@ -203,33 +201,11 @@ func (d *drainer) deliverRecord(q *queueReader, lane *laneReader, kind recordKin
 		}
 		sink.AddEvent(&d.event)
 		return true
-	case recordFirstFragment:
-		interrupted := d.takeAssembly(lane) != nil
-		return d.appendFragment(lane, payload) && !interrupted
-	case recordMiddleFragment:
-		return lane.assembly != nil && d.appendFragment(lane, payload)
-	case recordLastFragment:
-		return lane.assembly != nil && d.appendFragment(lane, payload) && deliverSpan(q, d.takeAssembly(lane), sink)
+	case recordFirstFragment, recordMiddleFragment, recordLastFragment:
+		return d.deliverFragment(q, &lane.assembly, kind, payload, sink)
 	default:
 		return false
 	}
-}
-
-func (d *drainer) appendFragment(lane *laneReader, fragment []byte) bool {
-	if len(lane.assembly)+len(fragment) > maxAssembledBytes || d.assemblyBytes+len(fragment) > maxAssemblyBytes {
-		d.takeAssembly(lane)
-		return false
-	}
-	lane.assembly = append(lane.assembly, fragment...)
-	d.assemblyBytes += len(fragment)
-	return true
-}
-
-func (d *drainer) takeAssembly(lane *laneReader) []byte {
-	assembly := lane.assembly
-	lane.assembly = nil
-	d.assemblyBytes -= len(assembly)
-	return assembly
 }
 
 func deliverSpan(q *queueReader, payload []byte, sink Sink) bool {

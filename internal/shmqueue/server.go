@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -25,12 +26,22 @@ const (
 	// MaxProducerCount is the limit on the queues of one agent.
 	MaxProducerCount = 1024
 
+	// maxHandshakeCount limits the connections that have not sent their hello. Further ones wait in the kernel.
+	maxHandshakeCount  = 128
 	reapInterval       = 5 * time.Second
 	refusalLogInterval = 10 * time.Second
 	acceptRetryDelay   = 100 * time.Millisecond
 	// unreadRecordAge bounds the age of an unread record, given that the agent drains at least this often.
 	unreadRecordAge = 2 * time.Second
 )
+
+// Memory is the memory budget of the agent's process.
+type Memory interface {
+	// HasRoom reports whether byteCount more bytes may be allocated.
+	HasRoom(byteCount int) bool
+	// AddMappedBytes receives each change of the total size of the queues.
+	AddMappedBytes(byteCount int)
+}
 
 // Options configures a Server. All fields are required.
 type Options struct {
@@ -39,8 +50,11 @@ type Options struct {
 	Directory string
 	// BudgetBytes bounds all queues together. A producer that finds it exhausted waits, and counts as loss meanwhile.
 	BudgetBytes int64
-	HostName    string
-	Logger      *slog.Logger
+	// MaxSpanBytes limits a fragmented span, which the server assembles in its heap.
+	MaxSpanBytes int
+	Memory       Memory
+	HostName     string
+	Logger       *slog.Logger
 	// OnDoorbell asks for a Drain, which it may call itself. Producers send a doorbell only when a lane fills, so the
 	// owner also drains on a timer, at least once a second.
 	OnDoorbell func()
@@ -62,6 +76,7 @@ type Server struct {
 	directory  directory
 	listener   *net.UnixListener
 	presence   *os.File
+	handshakes *semaphore.Weighted
 	refusalLog rate.Sometimes
 	cancel     context.CancelFunc
 	group      sync.WaitGroup
@@ -83,7 +98,8 @@ func Listen(options Options) (*Server, error) {
 		return nil, fmt.Errorf("listen on socket %s: %w", options.SocketPath, err)
 	}
 	s := &Server{options: options, directory: directory(options.Directory), listener: listener}
-	s.refusalLog.Interval = refusalLogInterval
+	s.drainer.memory, s.drainer.maxAssembledBytes = options.Memory, min(spanPrefixBytes+options.MaxSpanBytes, maxAssembledBytes)
+	s.refusalLog.Interval, s.handshakes = refusalLogInterval, semaphore.NewWeighted(maxHandshakeCount)
 	var wasMarked bool
 	if s.presence, wasMarked, err = openPresence(options.SocketPath); err != nil {
 		return nil, errors.Join(err, listener.Close())
@@ -92,7 +108,8 @@ func Listen(options Options) (*Server, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("recover producer queues: %w", err), listener.Close(), s.presence.Close())
 	}
-	s.queues.Store(&queues)
+	s.queues.Store(new([]*queueReader))
+	s.replaceQueues(queues)
 	if lost || wasMarked {
 		s.pendingLossAge.Store(int64(model.UnlimitedAge))
 	}
@@ -161,6 +178,14 @@ func (s *Server) GetStats() Stats {
 	return stats
 }
 
+// replaceQueues returns the previous queues.
+func (s *Server) replaceQueues(queues []*queueReader) []*queueReader {
+	previousBytes := s.GetStats().QueueBytes
+	previous := *s.queues.Swap(&queues)
+	s.options.Memory.AddMappedBytes(int(s.GetStats().QueueBytes - previousBytes))
+	return previous
+}
+
 // Close disconnects the producers and waits for running callbacks. The queue files stay, and producers keep writing
 // to them, for the next Server.
 func (s *Server) Close() error {
@@ -169,20 +194,21 @@ func (s *Server) Close() error {
 	s.group.Wait()
 	s.drainMutex.Lock()
 	defer s.drainMutex.Unlock()
-	for _, q := range *s.queues.Swap(new([]*queueReader)) {
+	for _, q := range s.replaceQueues(nil) {
 		q.close()
 	}
 	return errors.Join(err, s.presence.Close())
 }
 
 func (s *Server) acceptProducers(ctx context.Context) {
-	for {
+	for s.handshakes.Acquire(ctx, 1) == nil {
 		conn, err := s.listener.AcceptUnix()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
 			s.options.Logger.Warn("accepting a producer failed", "error", err)
+			s.handshakes.Release(1)
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
@@ -214,7 +240,7 @@ func (s *Server) attachQueue(producer *Producer, request hello) (*queueReader, *
 	if err != nil {
 		return nil, nil, fmt.Errorf("create queue: %w", err)
 	}
-	s.queues.Store(new(append(slices.Clone(queues), q)))
+	s.replaceQueues(append(slices.Clone(queues), q))
 	file, err := s.directory.openForProducer(q.id)
 	if err == nil {
 		q.producer = producer
@@ -233,11 +259,11 @@ func (s *Server) detachQueue(q *queueReader, producer *Producer) {
 // removeQueue deletes a queue. A producer that is still connected reconnects and gets a new one.
 func (s *Server) removeQueue(q *queueReader) {
 	for index := range q.lanes {
-		s.drainer.takeAssembly(&q.lanes[index])
+		s.drainer.discardAssembly(&q.lanes[index].assembly)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queues.Store(new(slices.DeleteFunc(slices.Clone(*s.queues.Load()), func(other *queueReader) bool { return other == q })))
+	s.replaceQueues(slices.DeleteFunc(slices.Clone(*s.queues.Load()), func(other *queueReader) bool { return other == q }))
 	if q.producer != nil {
 		_ = q.producer.conn.Close()
 	}

@@ -42,6 +42,9 @@ type writer struct {
 	droppedCount    atomic.Uint64
 	doorbellDue     atomic.Bool
 	wake            wait.Signal
+	// fragmentLane has published only a part of a span. The fragments of other lanes wait for the rest, because the
+	// agent holds each incomplete span in its heap.
+	fragmentLane atomic.Pointer[laneWriter]
 
 	sourceMutex sync.Mutex // Taken before the lane mutexes.
 	resource    []byte     // With its length prefix.
@@ -200,11 +203,15 @@ func (w *writer) markLossLocked() {
 func (w *writer) flushLaneLocked(lane *laneWriter) {
 	for !lane.backlog.isEmpty() {
 		record := lane.backlog.peekRecord()
-		if !lane.hasRoom(len(record)) {
+		kind, _ := parseRecordHeader(record)
+		if !lane.hasRoom(len(record)) || kind == recordFirstFragment && !w.fragmentLane.CompareAndSwap(nil, lane) {
 			w.requestDoorbellLocked()
 			return
 		}
 		w.publishLocked(lane, record, nil)
+		if kind == recordLastFragment {
+			w.fragmentLane.CompareAndSwap(lane, nil)
+		}
 		lane.backlog.discard(len(record))
 		w.backlogBytes.Add(-int64(len(record)))
 	}
@@ -245,6 +252,7 @@ func (w *writer) replaceQueue(queue *mapping, unreadSince time.Time) {
 		w.queue.close()
 	}
 	w.backlogBytes.Store(0)
+	w.fragmentLane.Store(nil)
 	w.queue = queue
 	if queue == nil {
 		w.header, w.maxBacklogBytes = new(sharedHeader), 0

@@ -38,7 +38,9 @@ type Options struct {
 	Compression Compression
 	// Redact, if not nil, rewrites each span as it is pinned.
 	Redact pin.RedactFunc
-	Logger *slog.Logger
+	// PrepareToCopy, if not nil, is called before a pin copies that many bytes to the heap.
+	PrepareToCopy func(byteCount int)
+	Logger        *slog.Logger
 }
 
 // Buffer holds the spans, summaries and pins of one host.

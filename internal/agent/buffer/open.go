@@ -61,6 +61,9 @@ func Open(options Options) (*Buffer, error) {
 	if options.SpillBytes < 0 || options.SpillBytes > arena.MaxRegionBytes {
 		return nil, fmt.Errorf("spill size is %d bytes, expected 0 to %d", options.SpillBytes, arena.MaxRegionBytes)
 	}
+	if options.PrepareToCopy == nil {
+		options.PrepareToCopy = func(int) {}
+	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -122,6 +125,7 @@ func (b *Buffer) assembleParts(spillFileBytes int64) (err error) {
 	b.ring = ring.New(memory, b.options.Compression)
 	b.pins = pin.NewTable(pin.Options{
 		Ring: b.ring, Arena: b.arena, Clock: &b.clock, Roots: roots, LastPinID: &b.header.lastPinID, Redact: b.options.Redact,
+		PrepareToCopy: b.options.PrepareToCopy,
 	})
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/pflag"
 
+	"github.com/dalmora-pay/retrace/internal/agent/overhead"
 	"github.com/dalmora-pay/retrace/internal/agent/redaction"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
@@ -51,6 +52,7 @@ type Forwarder struct {
 	ratio    float64
 	client   *otlpclient.Client
 	redactor *redaction.Redactor // Used only by the sender goroutine.
+	budget   *overhead.Budget
 	logger   *slog.Logger
 	wake     wait.Signal
 	closing  chan struct{}
@@ -65,7 +67,7 @@ type Forwarder struct {
 }
 
 // Start returns a Forwarder that applies redactionConfig to every span that it sends.
-func Start(config Config, redactionConfig redaction.Config, logger *slog.Logger, registry prometheus.Registerer) (*Forwarder, error) {
+func Start(config Config, redactionConfig redaction.Config, budget *overhead.Budget, logger *slog.Logger, registry prometheus.Registerer) (*Forwarder, error) {
 	if isValid := config.Ratio >= 0 && config.Ratio <= 1; !isValid {
 		return nil, fmt.Errorf("--forward-ratio is %v, expected 0 to 1", config.Ratio)
 	}
@@ -82,7 +84,7 @@ func Start(config Config, redactionConfig redaction.Config, logger *slog.Logger,
 	}, []string{"result"})
 	ctx, cancel := context.WithCancel(context.Background())
 	forwarder := &Forwarder{
-		ratio: config.Ratio, client: client, redactor: redactor, logger: logger,
+		ratio: config.Ratio, client: client, redactor: redactor, budget: budget, logger: logger,
 		wake: wait.NewSignal(), closing: make(chan struct{}), cancel: cancel,
 		sentSpans:     spans.WithLabelValues("sent"),
 		rejectedSpans: spans.WithLabelValues("rejected"),
@@ -104,6 +106,10 @@ func (forwarder *Forwarder) AddSpan(source *otlp.Source, id model.TraceID, span 
 		return
 	}
 	if count := len(forwarder.batches); count == 0 || forwarder.batches[count-1].Size()+len(span) > batchBytes {
+		if forwarder.queuedBytes > 0 && !forwarder.budget.HasSpareRoom() {
+			forwarder.droppedSpans.Inc()
+			return
+		}
 		forwarder.batches = append(forwarder.batches, new(otlp.Builder))
 		if count > 0 {
 			forwarder.wake.Notify()

@@ -162,6 +162,7 @@ func (t *Table) attachData(index uint32, fetch bool) {
 			t.markUnreported(index)
 			break
 		}
+		t.PrepareToCopy(int(stored.sizeBytes))
 		report.Data = t.Arena.AppendContent(report.Data, stored.reference)
 		pinned.credit -= min(stored.sizeBytes, pinned.credit)
 	}

@@ -43,6 +43,8 @@ type Options struct {
 	Roots     []uint32
 	LastPinID *uint64
 	Redact    RedactFunc // May be nil.
+	// PrepareToCopy is called before a span or a block of that size is copied to the heap.
+	PrepareToCopy func(byteCount int)
 }
 
 // Table holds the pins of one host.
@@ -66,6 +68,7 @@ type Table struct {
 func NewTable(options Options) *Table {
 	t := &Table{Options: options, slotTable: newSlotTable(), deferredTraces: map[model.TraceID]struct{}{}}
 	t.current.arena, t.current.clock, t.current.redact = options.Arena, options.Clock, options.Redact
+	t.current.prepareToCopy = options.PrepareToCopy
 	return t
 }
 
@@ -151,7 +154,10 @@ func (t *Table) SetIndexedAttributes(keys []string) { t.current.extractor.setInd
 
 // ReleaseScratch drops the heap buffers that grow with the largest pin or report, and the slots if no pin is left.
 func (t *Table) ReleaseScratch() {
-	t.current = transaction{arena: t.Arena, clock: t.Clock, redact: t.Redact, extractor: extractor{indexedKeys: t.current.extractor.indexedKeys}}
+	t.current = transaction{
+		arena: t.Arena, clock: t.Clock, redact: t.Redact, prepareToCopy: t.PrepareToCopy,
+		extractor: extractor{indexedKeys: t.current.extractor.indexedKeys},
+	}
 	t.report = model.Report{}
 	if t.pinCount == 0 && len(t.chunks) > 1 {
 		t.slotTable, t.queue = newSlotTable(), nil

@@ -35,9 +35,10 @@ const (
 // transaction is the decoded state of the one pin that the Table is working on, with its uncommitted changes.
 type transaction struct {
 	state
-	arena  *arena.Arena
-	clock  *Clock
-	redact RedactFunc
+	arena         *arena.Arena
+	clock         *Clock
+	redact        RedactFunc
+	prepareToCopy func(byteCount int)
 
 	root             arena.Reference // Of the committed state, or zero.
 	rootBytes        int
@@ -223,6 +224,7 @@ func (x *transaction) VisitSpan(span *ring.Span) {
 	if !x.firm && x.flags&model.ReportPinCapacity != 0 {
 		return // The pin will be discarded.
 	}
+	x.prepareToCopy(len(span.Data))
 	source, data := &span.Source, span.Data
 	if x.redact != nil {
 		source, data = x.redact(source, data)

@@ -23,7 +23,8 @@ import (
 const (
 	maxStreamsPerConnection = 8
 	connectionWindowBytes   = 16 << 20
-	readBufferBytes         = 64 << 10
+	maxReadBufferBytes      = 64 << 10
+	writeBufferBytes        = 4 << 10
 	// maxReadBytes bounds the frames that grpc-go collects for one read.
 	maxReadBytes      = 256 << 10
 	keepaliveInterval = 15 * time.Second
@@ -44,7 +45,9 @@ func (receiver *Receiver) NewGRPCServer(authorize func(authorization string) err
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.StaticStreamWindowSize(int32(receiver.memory.windowBytes)),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
-		grpc.ReadBufferSize(readBufferBytes),
+		grpc.ReadBufferSize(min(receiver.memory.windowBytes/2, maxReadBufferBytes)),
+		grpc.MaxHeaderListSize(MaxHeaderBytes),
+		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.NumStreamWorkers(1),
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
+
+	"github.com/dalmora-pay/retrace/internal/agent/overhead"
 )
 
 const (
@@ -18,7 +21,10 @@ const (
 	MaxRequestBytes = 32 << 20
 	// minBodyBytes is all that a request holds until it has sent that much, so stalled clients displace no others.
 	minBodyBytes = 16 << 10
-	growthFactor = 4
+	growthFactor = 2
+	// mappingStepBytes is the unit in which a mapping is charged to the budget. The first step is never refused, so
+	// batches of usual size are accepted whatever else holds the memory.
+	mappingStepBytes = 512 << 10
 	// connectionBytes estimates the goroutine and the transport's buffers of one request.
 	connectionBytes = 32 << 10
 	// admissionTimeout limits the wait for the memory that other requests hold.
@@ -34,6 +40,7 @@ var (
 // at a time that does not fit there gets an anonymous mapping, which returns to the system with the response. That
 // request never waits again, so requests that hold memory while they wait cannot deadlock.
 type requestMemory struct {
+	budget          *overhead.Budget
 	maxRequestBytes int
 	maxPooledBytes  int
 	// windowBytes is what a gRPC client may send before its request is read. A request below a quarter of it causes
@@ -45,12 +52,12 @@ type requestMemory struct {
 	mappingSlot  *semaphore.Weighted
 }
 
-// newRequestMemory divides a part of what an agent may use beyond its buffer: a tenth of bufferBytes plus 32 MB.
-func newRequestMemory(bufferBytes int64) *requestMemory {
+func newRequestMemory(bufferBytes int64, budget *overhead.Budget) *requestMemory {
 	pooledBytes := min(max(bufferBytes/60, 2<<20), 16<<20)
 	return &requestMemory{
-		maxRequestBytes: int(min(bufferBytes/10+11_000_000, MaxRequestBytes)),
-		maxPooledBytes:  int(pooledBytes / 2),
+		budget:          budget,
+		maxRequestBytes: int(min(bufferBytes/4+2_200_000, bufferBytes/10+11_000_000, MaxRequestBytes)),
+		maxPooledBytes:  int(pooledBytes / 4),
 		windowBytes:     int(min(max(bufferBytes/768, 64<<10), 2<<20)),
 		pooledBytes:     semaphore.NewWeighted(pooledBytes),
 		waitingBytes:    semaphore.NewWeighted(max(bufferBytes/24, 4<<20)),
@@ -63,7 +70,7 @@ type body struct {
 	memory  *requestMemory
 	data    []byte
 	pooled  *[]byte // At most one of pooled and mapping is set.
-	mapping []byte
+	mapping []byte  // The capacity of data is the part of it that is charged to the budget.
 }
 
 // readFrom reads source to its end. After an error, data holds a prefix. expectedBytes is negative if it is unknown.
@@ -76,11 +83,11 @@ func (b *body) readFrom(ctx context.Context, source io.Reader, expectedBytes int
 			if len(b.data) > 0 && expectedBytes >= int64(len(b.data)) && expectedBytes <= int64(limit) {
 				capacity = int(expectedBytes) + 1 // The last read needs room to return io.EOF.
 			}
-			if !b.growInPool(capacity) {
+			if b.mapping != nil || !b.growInPool(capacity) {
 				if expectedBytes > int64(limit) && len(b.data) > 0 {
 					break
 				}
-				if err := b.moveToMapping(ctx, int64(connectionBytes+heldBytes)); err != nil {
+				if err := b.growInMapping(ctx, int64(connectionBytes+heldBytes)); err != nil {
 					return err
 				}
 			}
@@ -104,12 +111,30 @@ func (b *body) growInPool(capacity int) bool {
 	}
 	pooled, _ := b.memory.pools[sizeClass].Get().(*[]byte)
 	if pooled == nil {
+		if capacity > minBodyBytes && !b.memory.budget.HasRoom(capacity) {
+			b.memory.pooledBytes.Release(int64(capacity))
+			return false
+		}
 		pooled = new(make([]byte, 0, capacity))
 	}
 	data := append(*pooled, b.data...)
 	b.release()
 	b.data, b.pooled = data, pooled
 	return true
+}
+
+func (b *body) growInMapping(ctx context.Context, heldBytes int64) error {
+	if b.mapping == nil {
+		if err := b.moveToMapping(ctx, heldBytes); err != nil {
+			return err
+		}
+	} else if !b.memory.budget.WaitForMappingRoom(ctx, mappingStepBytes) {
+		return errBusy
+	}
+	capacity := min(cap(b.data)+mappingStepBytes, len(b.mapping))
+	b.memory.budget.AddMappedBytes(capacity - cap(b.data))
+	b.data = b.mapping[:len(b.data):capacity]
+	return nil
 }
 
 func (b *body) moveToMapping(ctx context.Context, heldBytes int64) error {
@@ -127,7 +152,8 @@ func (b *body) moveToMapping(ctx context.Context, heldBytes int64) error {
 		b.memory.mappingSlot.Release(1)
 		return fmt.Errorf("%w: map memory: %w", errBusy, err)
 	}
-	data := append(mapping[:0], b.data...)
+	b.memory.budget.AddMappedBytes(len(b.data))
+	data := slices.Clip(append(mapping[:0], b.data...))
 	b.release()
 	b.data, b.mapping = data, mapping
 	return nil
@@ -140,6 +166,7 @@ func (b *body) release() {
 		b.memory.pooledBytes.Release(int64(capacity))
 	} else if b.mapping != nil {
 		_ = unix.Munmap(b.mapping) // It fails only for a range that is not mapped.
+		b.memory.budget.AddMappedBytes(-cap(b.data))
 		b.memory.mappingSlot.Release(1)
 	}
 	*b = body{memory: b.memory}

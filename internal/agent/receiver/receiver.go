@@ -15,6 +15,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
@@ -22,17 +23,23 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
 
+	"github.com/dalmora-pay/retrace/internal/agent/overhead"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpjson"
 )
 
 const (
+	// MaxHeaderBytes limits the headers of a request.
+	MaxHeaderBytes = 16 << 10
+	maxSourceBytes = 256 << 10
 	// readTimeout limits the time to receive a request, including admissionTimeout.
 	readTimeout = 20 * time.Second
 	// inflaterBytes estimates the memory of an inflater.
 	inflaterBytes      = 64 << 10
 	inflaterInputBytes = 16 << 10
+	// minInflaterCount inflaters need no room in the budget.
+	minInflaterCount = 8
 )
 
 // Span is a span that passed otlp.ValidateSpan.
@@ -57,11 +64,13 @@ type Sink interface {
 
 // Receiver decodes requests into a Sink.
 type Receiver struct {
-	sink          Sink
-	requests      *prometheus.CounterVec
-	rejectedSpans prometheus.Counter
-	memory        *requestMemory
-	inflaters     sync.Pool // Of *inflater.
+	sink             Sink
+	requests         *prometheus.CounterVec
+	rejectedSpans    prometheus.Counter
+	memory           *requestMemory
+	maxJSONSpanBytes int          // It allows for the expansion of base64.
+	inflaters        sync.Pool    // Of *inflater.
+	inflaterCount    atomic.Int32 // In use.
 
 	decodeMutex sync.Mutex
 	scanner     otlp.Scanner
@@ -69,7 +78,7 @@ type Receiver struct {
 }
 
 // New returns a Receiver that writes to sink. Its memory limits follow bufferBytes, the size of the agent's buffer.
-func New(sink Sink, bufferBytes int64, registry prometheus.Registerer) *Receiver {
+func New(sink Sink, bufferBytes int64, budget *overhead.Budget, registry prometheus.Registerer) *Receiver {
 	factory := promauto.With(registry)
 	return &Receiver{
 		sink: sink,
@@ -79,9 +88,10 @@ func New(sink Sink, bufferBytes int64, registry prometheus.Registerer) *Receiver
 		rejectedSpans: factory.NewCounter(prometheus.CounterOpts{
 			Name: "retrace_agent_otlp_rejected_spans_total", Help: "Malformed spans in OTLP requests.",
 		}),
-		memory:    newRequestMemory(bufferBytes),
-		inflaters: sync.Pool{New: func() any { return &inflater{input: bufio.NewReaderSize(nil, inflaterInputBytes)} }},
-		batcher:   batcher{sink: sink},
+		memory:           newRequestMemory(bufferBytes, budget),
+		maxJSONSpanBytes: overhead.GetMaxSpanBytes(bufferBytes) * 3 / 2,
+		scanner:          otlp.Scanner{MaxSourceBytes: maxSourceBytes},
+		batcher:          batcher{sink: sink},
 	}
 }
 
@@ -104,7 +114,15 @@ func (receiver *Receiver) readPayload(ctx context.Context, sent payload, content
 	if !sent.isGzip {
 		return content.readFrom(ctx, sent.reader, sent.length, sent.bufferedBytes)
 	}
-	pooled := receiver.inflaters.Get().(*inflater)
+	activeCount := receiver.inflaterCount.Add(1)
+	defer receiver.inflaterCount.Add(-1)
+	pooled, _ := receiver.inflaters.Get().(*inflater)
+	if pooled == nil {
+		if activeCount > minInflaterCount && !receiver.memory.budget.HasRoomForClient(inflaterBytes) {
+			return errBusy
+		}
+		pooled = &inflater{input: bufio.NewReaderSize(nil, inflaterInputBytes)}
+	}
 	defer receiver.inflaters.Put(pooled)
 	pooled.input.Reset(sent.reader)
 	defer pooled.input.Reset(nil)
@@ -150,7 +168,8 @@ func (receiver *Receiver) export(ctx context.Context, sent payload) (ptraceotlp.
 
 func (receiver *Receiver) storeSpans(request []byte, isJSON bool) (err error) {
 	if isJSON {
-		if request, err = otlpjson.ConvertInPlace(request, receiver.batcher.RejectSpan); err != nil {
+		receiver.memory.budget.PrepareToCopy(min(len(request), receiver.maxJSONSpanBytes) / 2)
+		if request, err = otlpjson.ConvertInPlace(request, receiver.maxJSONSpanBytes, receiver.batcher.RejectSpan); err != nil {
 			return err
 		}
 	}

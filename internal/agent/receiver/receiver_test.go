@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -28,6 +29,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/dalmora-pay/retrace/internal/agent/overhead"
 	"github.com/dalmora-pay/retrace/internal/bytesize"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
@@ -87,7 +89,7 @@ func postBody(sink Sink, contentType, encoding string, body io.Reader) *httptest
 	request := httptest.NewRequest(http.MethodPost, "/v1/traces", body)
 	request.Header = http.Header{"Content-Type": {contentType}, "Content-Encoding": {encoding}}
 	recorder := httptest.NewRecorder()
-	New(sink, bytesize.GB, prometheus.NewRegistry()).ServeHTTP(recorder, request)
+	New(sink, bytesize.GB, overhead.NewBudget(0), prometheus.NewRegistry()).ServeHTTP(recorder, request)
 	return recorder
 }
 
@@ -118,7 +120,7 @@ func startGRPC(t *testing.T, sink Sink, authorize func(string) error) *grpc.Clie
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := New(sink, bytesize.GB, prometheus.NewRegistry()).NewGRPCServer(authorize)
+	server := New(sink, bytesize.GB, overhead.NewBudget(0), prometheus.NewRegistry()).NewGRPCServer(authorize)
 	go func() { _ = server.Serve(listener) }()
 	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
@@ -173,6 +175,10 @@ func TestExport(t *testing.T) {
 			otlptest.NewRequest("service", valid, otlptest.Marshal(otlptest.NewSpan(2, strings.Repeat("x", 1<<20)))),
 			effects{RejectedCount: 1, SpanCount: 1, Dropped: []model.TraceID{otlptest.NewTraceID(2)}},
 		},
+		"resource too large": {
+			otlptest.NewRequest(strings.Repeat("x", maxSourceBytes), other),
+			effects{RejectedCount: 1, Dropped: []model.TraceID{otlptest.NewTraceID(2)}},
+		},
 		"trace ID of 8 bytes": {
 			otlptest.NewRequest("service", append([]byte{0x0a, 8}, other[10:]...)),
 			effects{RejectedCount: 1, Dropped: []model.TraceID{otlptest.NewTraceID(2)}},
@@ -195,7 +201,7 @@ func TestExport(t *testing.T) {
 
 func TestStalledLargeRequestDelaysOnlyLargeRequests(t *testing.T) {
 	sink := new(recordingSink)
-	receiver := New(sink, 8*bytesize.MB, prometheus.NewRegistry())
+	receiver := New(sink, 8*bytesize.MB, overhead.NewBudget(0), prometheus.NewRegistry())
 	small := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 512)...)
 	large := bytes.Repeat(small, 8)
 	exportBody := func(ctx context.Context, reader io.Reader) error {
@@ -215,8 +221,22 @@ func TestStalledLargeRequestDelaysOnlyLargeRequests(t *testing.T) {
 	if expected := 17 * 512; err != nil || sink.SpanCount != expected {
 		t.Errorf("expected %d spans, actual %d and error %v", expected, sink.SpanCount, err)
 	}
-	if !receiver.memory.pooledBytes.TryAcquire(2 * int64(receiver.memory.maxPooledBytes)) {
+	if !receiver.memory.pooledBytes.TryAcquire(4 * int64(receiver.memory.maxPooledBytes)) {
 		t.Error("finished requests still hold memory")
+	}
+}
+
+func TestExhaustedBudgetRefusesOnlyLargeRequests(t *testing.T) {
+	previousLimit := debug.SetMemoryLimit(0)
+	defer debug.SetMemoryLimit(previousLimit)
+	sink := new(recordingSink)
+	receiver := New(sink, 8*bytesize.MB, overhead.NewBudget(0), prometheus.NewRegistry())
+	usual := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 512)...)
+	if _, err := receiver.export(t.Context(), payload{reader: bytes.NewReader(usual), length: -1}); err != nil || sink.HostLoss {
+		t.Errorf("expected success, actual %v and %+v", err, sink.effects)
+	}
+	if _, err := receiver.export(t.Context(), payload{reader: bytes.NewReader(bytes.Repeat(usual, 8)), length: -1}); !errors.Is(err, errBusy) || !sink.HostLoss {
+		t.Errorf("expected errBusy and a loss, actual %v and %+v", err, sink.effects)
 	}
 }
 
@@ -231,13 +251,17 @@ func TestHTTPContent(t *testing.T) {
 		"JSON":            {"application/json; charset=utf-8", "", document, 200, "{", effects{SpanCount: 1}},
 		"compressed JSON": {contentTypeJSON, "GZIP", string(compressBody([]byte(document))), 200, "{", effects{SpanCount: 1}},
 		"malformed span":  {contentTypeJSON, "", strings.Replace(document, `"spans":[`, `"spans":[{"traceId":"x"},`, 1), 200, `"rejectedSpans":"1"`, effects{SpanCount: 1}},
-		"truncated JSON":  {contentTypeJSON, "", document[:100], 400, "decode OTLP/JSON", effects{Dropped: []model.TraceID{otlptest.NewTraceID(1)}}},
-		"empty objects":   {contentTypeJSON, "", `{"resourceSpans":[` + strings.Repeat("{},", 1<<20) + "{}]}", 200, "{", effects{}},
-		"inflating body":  {contentTypeProtobuf, "gzip", string(compressBody(make([]byte, 2*MaxRequestBytes))), 413, "smaller batches", effects{}},
-		"not gzip":        {contentTypeJSON, "gzip", document, 400, "decompress gzip", effects{}},
-		"content type":    {"text/plain", "", document, 415, "Content-Type", effects{}},
-		"encoding":        {contentTypeJSON, "br", document, 415, "Content-Encoding", effects{}},
-		"unknown length":  {contentTypeProtobuf, "", strings.Repeat("\x00", MaxRequestBytes+1), 413, "smaller batches", effects{}},
+		"span too large": {
+			contentTypeJSON, "", strings.Replace(document, `"spanId"`, `"name":"`+strings.Repeat("x", 16<<20)+`","spanId"`, 1),
+			400, "expected at most", effects{Dropped: []model.TraceID{otlptest.NewTraceID(1)}},
+		},
+		"truncated JSON": {contentTypeJSON, "", document[:100], 400, "decode OTLP/JSON", effects{Dropped: []model.TraceID{otlptest.NewTraceID(1)}}},
+		"empty objects":  {contentTypeJSON, "", `{"resourceSpans":[` + strings.Repeat("{},", 1<<20) + "{}]}", 200, "{", effects{}},
+		"inflating body": {contentTypeProtobuf, "gzip", string(compressBody(make([]byte, 2*MaxRequestBytes))), 413, "smaller batches", effects{}},
+		"not gzip":       {contentTypeJSON, "gzip", document, 400, "decompress gzip", effects{}},
+		"content type":   {"text/plain", "", document, 415, "Content-Type", effects{}},
+		"encoding":       {contentTypeJSON, "br", document, 415, "Content-Encoding", effects{}},
+		"unknown length": {contentTypeProtobuf, "", strings.Repeat("\x00", MaxRequestBytes+1), 413, "smaller batches", effects{}},
 	} {
 		sink := new(recordingSink)
 		recorder := postBody(sink, test.contentType, test.encoding, io.MultiReader(strings.NewReader(test.body)))
@@ -263,7 +287,7 @@ func TestGRPCAuthorization(t *testing.T) {
 }
 
 func TestExportAllocatesNothingPerSpan(t *testing.T) {
-	receiver := New(new(recordingSink), bytesize.GB, prometheus.NewRegistry())
+	receiver := New(new(recordingSink), bytesize.GB, overhead.NewBudget(0), prometheus.NewRegistry())
 	body := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 2000)...)
 	exportBody := func() {
 		_, _ = receiver.export(t.Context(), payload{reader: bytes.NewReader(body), length: int64(len(body))})

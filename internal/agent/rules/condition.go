@@ -26,9 +26,11 @@ type spanView struct {
 	isInHistory   bool
 	serviceHash   uint64
 
-	attributes otlp.AttributeSelector
-	text       []byte
-	calls      *callCounter
+	attributes      otlp.AttributeSelector
+	text            []byte
+	calls           callCounter
+	maxCounterBytes int
+	hasSpareMemory  func() bool
 }
 
 func (view *spanView) setSpan(service string, span []byte, fields *otlp.SpanFields) {
@@ -126,7 +128,7 @@ func (view *spanView) compileConditions(rule *Rule) (conditions []condition) {
 	}
 	switch {
 	case rule.LatencyPercentile != nil:
-		tracker := newLatencyTracker(*rule.LatencyPercentile)
+		tracker := newLatencyTracker(*rule.LatencyPercentile, view.hasSpareMemory)
 		return append(conditions, func() bool {
 			return tracker.addSample(view.getOperationHash(), float64(view.getDurationNanoseconds()))
 		})
@@ -177,7 +179,7 @@ func (view *spanView) compileRareAttribute(rare *RareAttribute) condition {
 // compileRepeatedCalls uses one counter for all rules, and counts each span in it at most once.
 func (view *spanView) compileRepeatedCalls(minCount int) condition {
 	if view.calls == nil {
-		view.calls = new(callCounter)
+		view.calls = newCallCounter(view.maxCounterBytes)
 	}
 	var targetIndexes []int
 	for _, key := range callTargetKeys {

@@ -17,6 +17,7 @@ import (
 const (
 	maxPendingPerRule = 4096
 	maxPendingTotal   = 16384
+	minPendingTotal   = 256 // That many need no spare memory.
 	minRetryDelay     = 500 * time.Millisecond
 	maxRetryDelay     = 8 * time.Second
 	relatedSuffix     = ".related"
@@ -41,8 +42,9 @@ type pendingTrigger struct {
 
 // Dispatcher submits the triggers of an Evaluator outside the ingest path. It is safe for concurrent use.
 type Dispatcher struct {
-	results *prometheus.CounterVec
-	wake    wait.Signal
+	results        *prometheus.CounterVec
+	wake           wait.Signal
+	hasSpareMemory func() bool
 
 	mutex         sync.Mutex
 	pending       map[uint64]*pendingTrigger // By RequestID. Each is in flight, in unsent or in refused.
@@ -52,16 +54,18 @@ type Dispatcher struct {
 	lastRequestID uint64
 }
 
-// NewDispatcher returns a Dispatcher that queues triggers until Run.
-func NewDispatcher(registry prometheus.Registerer) *Dispatcher {
+// NewDispatcher returns a Dispatcher that queues triggers until Run. While hasSpareMemory returns false, neither
+// its queue nor the statistics of its Evaluator grow past a minimum.
+func NewDispatcher(registry prometheus.Registerer, hasSpareMemory func() bool) *Dispatcher {
 	return &Dispatcher{
 		results: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 			Name: "retrace_agent_rule_triggers_total",
 			Help: "Traces that a rule selected, by result: accepted, dry_run, rate_limited, expired or queue_full.",
 		}, []string{"rule", "result"}),
-		wake:        wait.NewSignal(),
-		pending:     map[uint64]*pendingTrigger{},
-		countByRule: map[string]int{},
+		hasSpareMemory: hasSpareMemory,
+		wake:           wait.NewSignal(),
+		pending:        map[uint64]*pendingTrigger{},
+		countByRule:    map[string]int{},
 	}
 }
 
@@ -133,7 +137,8 @@ func (d *Dispatcher) requeueRefused(now time.Time, holdsSpans func(model.TraceID
 func (d *Dispatcher) addTrigger(ruleName string, request model.TriggerRequest, origin model.TraceID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if len(d.pending) == maxPendingTotal || d.countByRule[ruleName] == maxPendingPerRule {
+	if len(d.pending) == maxPendingTotal || d.countByRule[ruleName] == maxPendingPerRule ||
+		len(d.pending) >= minPendingTotal && !d.hasSpareMemory() {
 		d.countResult(ruleName, resultQueueFull)
 		return
 	}

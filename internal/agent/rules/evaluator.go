@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"fmt"
 	"math"
 	"reflect"
 	"slices"
@@ -15,6 +16,7 @@ import (
 // Evaluator applies rules to spans, and remembers the latest requests of each operation. It is not thread-safe.
 type Evaluator struct {
 	dispatcher *Dispatcher
+	maxBytes   int
 	view       spanView
 	rules      []*compiledRule
 	histories  historyTable
@@ -28,11 +30,16 @@ type compiledRule struct {
 	matchedTraces [2048]uint64
 }
 
-// NewEvaluator returns an Evaluator with no rules.
-func NewEvaluator(dispatcher *Dispatcher) *Evaluator { return &Evaluator{dispatcher: dispatcher} }
+// NewEvaluator returns an Evaluator with no rules. maxBytes limits the fixed tables of its rules.
+func NewEvaluator(dispatcher *Dispatcher, maxBytes int) *Evaluator {
+	return &Evaluator{dispatcher: dispatcher, maxBytes: maxBytes, view: spanView{maxCounterBytes: maxBytes / 8, hasSpareMemory: dispatcher.hasSpareMemory}}
+}
 
 // SetRules replaces the rules by the result of Load. An unchanged rule keeps its statistics and its rate cap's state.
-func (evaluator *Evaluator) SetRules(definitions []Rule) {
+func (evaluator *Evaluator) SetRules(definitions []Rule) error {
+	if byteCount := estimateTableBytes(definitions); byteCount > evaluator.maxBytes {
+		return fmt.Errorf("%d rules need %d bytes, expected at most %d: remove some or raise --buffer-size", len(definitions), byteCount, evaluator.maxBytes)
+	}
 	previous := evaluator.rules
 	evaluator.rules = nil
 	for _, definition := range definitions {
@@ -43,6 +50,17 @@ func (evaluator *Evaluator) SetRules(definitions []Rule) {
 			evaluator.rules = append(evaluator.rules, evaluator.compileRule(definition))
 		}
 	}
+	return nil
+}
+
+func estimateTableBytes(definitions []Rule) (byteCount int) {
+	const ruleBytes, statisticBytes = 18 << 10, 96 << 10
+	for _, definition := range definitions {
+		if byteCount += ruleBytes; definition.LatencyPercentile != nil || definition.RareAttribute != nil {
+			byteCount += statisticBytes
+		}
+	}
+	return byteCount
 }
 
 // GetRuleCount returns the number of rules in force.

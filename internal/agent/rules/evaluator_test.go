@@ -13,8 +13,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
+	"github.com/stretchr/testify/require"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 
+	"github.com/dalmora-pay/retrace/internal/agent/overhead"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
@@ -27,7 +29,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, rules string) *fixture {
-	f := &fixture{T: t, Evaluator: NewEvaluator(NewDispatcher(prometheus.NewRegistry())), now: time.Now()}
+	f := &fixture{T: t, Evaluator: NewEvaluator(NewDispatcher(prometheus.NewRegistry(), overhead.NewBudget(0).HasSpareRoom), 16<<20), now: time.Now()}
 	f.loadRules(rules)
 	return f
 }
@@ -37,7 +39,7 @@ func (f *fixture) loadRules(text string) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	f.SetRules(rules)
+	require.NoError(f, f.SetRules(rules))
 }
 
 func (f *fixture) addSpans(spans ...*tracepb.Span) {
@@ -143,6 +145,14 @@ func TestLatencyPercentileIsPerOperation(t *testing.T) {
 	f.checkTriggers("r:10000")
 }
 
+func TestRulesThatExceedTheirMemoryAreRefused(t *testing.T) {
+	evaluator := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), overhead.NewBudget(0).HasSpareRoom), 1<<20)
+	rules := slices.Repeat([]Rule{{Name: "p99", LatencyPercentile: new(99.0)}}, 20)
+	require.NoError(t, evaluator.SetRules(rules[:2]))
+	require.ErrorContains(t, evaluator.SetRules(rules), "--buffer-size")
+	require.Equal(t, 2, evaluator.GetRuleCount())
+}
+
 func TestRateCapAndDryRun(t *testing.T) {
 	f := newFixture(t, "{name: r, error: true, max_per_second: 0.4}")
 	f.addSpans(newFailedSpan(1, "a"), newFailedSpan(2, "a"), newFailedSpan(3, "a"))
@@ -216,8 +226,8 @@ func BenchmarkEvaluateSpan(b *testing.B) {
 	}
 	for _, ruleCount := range []int{0, 10} {
 		b.Run(fmt.Sprint(ruleCount, " rules"), func(b *testing.B) {
-			evaluator, now := NewEvaluator(NewDispatcher(prometheus.NewRegistry())), time.Now()
-			evaluator.SetRules(rules[:ruleCount])
+			evaluator, now := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), overhead.NewBudget(0).HasSpareRoom), 16<<20), time.Now()
+			require.NoError(b, evaluator.SetRules(rules[:ruleCount]))
 			b.ReportAllocs()
 			for number := 0; b.Loop(); number++ {
 				index := number % len(spans)

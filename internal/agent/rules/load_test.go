@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 
+	"github.com/dalmora-pay/retrace/internal/agent/overhead"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
 )
@@ -54,8 +56,8 @@ func FuzzParseRules(f *testing.F) {
 		if err != nil {
 			return
 		}
-		evaluator := NewEvaluator(NewDispatcher(prometheus.NewRegistry()))
-		evaluator.SetRules(rules)
+		evaluator := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), overhead.NewBudget(0).HasSpareRoom), 16<<20)
+		require.NoError(t, evaluator.SetRules(rules))
 		evaluator.EvaluateSpan(time.Now(), "service", span, &otlp.SpanFields{Kind: otlp.SpanKindClient})
 		if evaluator.GetRuleCount() != len(rules) {
 			t.Fatalf("expected %d rules, actual %d", len(rules), evaluator.GetRuleCount())

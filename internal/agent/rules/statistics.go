@@ -11,6 +11,8 @@ import (
 const (
 	latencyAccuracy = 0.02
 	latencyBinCount = 256
+	// minSketchCount operations of each rule get a sketch without spare memory.
+	minSketchCount = 32
 	// minSampleCount is the least count of spans that a statistic needs before it matches.
 	minSampleCount = 100
 	// windowFactor times the minimum sample count is the count at which the weight of earlier samples is halved.
@@ -26,6 +28,8 @@ type latencyTracker struct {
 	minSampleCount uint32
 	indexMapping   mapping.IndexMapping
 	operations     operationTable[operationLatency]
+	sketchCount    int
+	hasSpareMemory func() bool
 }
 
 type operationLatency struct {
@@ -35,17 +39,21 @@ type operationLatency struct {
 	threshold   float64
 }
 
-func newLatencyTracker(percentile float64) *latencyTracker {
+func newLatencyTracker(percentile float64, hasSpareMemory func() bool) *latencyTracker {
 	indexMapping, _ := mapping.NewLinearlyInterpolatedMapping(latencyAccuracy) // The accuracy is a valid constant.
 	quantile := percentile / 100
-	return &latencyTracker{quantile: quantile, minSampleCount: getMinSampleCount(1 - quantile), indexMapping: indexMapping}
+	return &latencyTracker{quantile: quantile, minSampleCount: getMinSampleCount(1 - quantile), indexMapping: indexMapping, hasSpareMemory: hasSpareMemory}
 }
 
 // addSample reports whether the duration is above the quantile of the operation's earlier durations.
 func (tracker *latencyTracker) addSample(operation uint64, nanoseconds float64) bool {
 	latency, isNew := tracker.operations.getValue(operation)
-	if isNew {
+	if isNew || latency.sketch == nil {
 		if latency.sketch == nil {
+			if tracker.sketchCount >= minSketchCount && !tracker.hasSpareMemory() {
+				return false
+			}
+			tracker.sketchCount++
 			latency.sketch = ddsketch.NewDDSketch(tracker.indexMapping, store.NewCollapsingLowestDenseStore(latencyBinCount), store.NewDenseStore())
 		}
 		latency.sketch.Clear()
@@ -93,13 +101,16 @@ func (tracker *frequencyTracker) addSample(hash uint64) bool {
 	return isRare
 }
 
-// callCounter counts equal calls among the latest 262,144 distinct ones. Each set is a FIFO queue, and each entry has
+// callCounter counts equal calls among the latest distinct ones. Each set is a FIFO queue, and each entry has
 // the upper 56 bits of a hash and an 8-bit count.
-type callCounter [1 << 15][8]uint64
+type callCounter [][8]uint64
+
+// newCallCounter remembers one call for every 8 bytes, and at most 262,144.
+func newCallCounter(maxBytes int) callCounter { return make(callCounter, min(maxBytes/64, 1<<15)) }
 
 // addCall returns how often the call with this hash has been added, at most maxRepeatedCalls.
-func (counter *callCounter) addCall(hash uint64) int {
-	set, tag := &counter[hash%uint64(len(counter))], hash&^maxRepeatedCalls
+func (counter callCounter) addCall(hash uint64) int {
+	set, tag := &counter[uint64(uint32(hash))*uint64(len(counter))>>32], hash&^maxRepeatedCalls
 	for index, entry := range set {
 		if entry&^maxRepeatedCalls == tag {
 			count := min(entry&maxRepeatedCalls+1, maxRepeatedCalls)

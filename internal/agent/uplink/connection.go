@@ -9,17 +9,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/pacing"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
 const (
-	// The connections with sessions share totalBacklogBytes of unsent span data. A connection above its share answers pins without
+	// The connections with sessions share Options.BacklogBytes of unsent span data. A connection above its share answers pins without
 	// data and defers fetches. At stallFactor times its share it stops reading.
-	totalBacklogBytes = 3 << 20
-	minBacklogBytes   = 256 << 10
-	stallFactor       = 3
+	minBacklogBytes = 256 << 10
+	stallFactor     = 3
 	// backlogPollInterval is the period at which a congested connection checks its send queue.
 	backlogPollInterval = time.Millisecond
 	maxDeferredFetches  = 1 << 16
@@ -106,7 +106,7 @@ func (c *connection) readFrames() error {
 	var frame []byte
 	for {
 		var err error
-		if frame, err = c.conn.ReadFrame(resetScratch(frame)); err != nil {
+		if frame, err = c.conn.ReadFrame(codec.ResetScratch(frame)); err != nil {
 			return err
 		}
 		backlogLimit, err := c.handleFrame(frame)
@@ -117,7 +117,7 @@ func (c *connection) readFrames() error {
 			continue
 		}
 		c.conn.SendInline(c.answers)
-		c.answers = resetScratch(c.answers)
+		c.answers = codec.ResetScratch(c.answers)
 		c.waitForBacklog(stallFactor * backlogLimit)
 	}
 }
@@ -135,7 +135,7 @@ func (u *Uplink) getBacklogLimitLocked() int {
 			usedCount++
 		}
 	}
-	return max(totalBacklogBytes/max(usedCount, 1), minBacklogBytes)
+	return max(u.options.BacklogBytes/max(usedCount, 1), minBacklogBytes)
 }
 
 // handleFrame applies all messages of a frame under one lock and one queue drain, and collects c.answers.
@@ -242,7 +242,7 @@ func (c *connection) answerFetchLocked(channel wire.ChannelID, request *model.Pi
 	request.Credit = min(request.Credit, uint32(u.getBacklogLimitLocked()))
 	answer := wire.AppendReport(u.message[:0], u.buffer.Pin(request))
 	session{c, channel}.send(wire.Bulk, answer)
-	u.message = resetScratch(answer)
+	u.message = codec.ResetScratch(answer)
 	return len(answer)
 }
 

@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	sharedPendingTriggers = 24576
 	rarePendingTriggers   = 512
 	maxPendingTriggers    = 28672
+	// Without spare memory, the names share scarcePendingTriggers equally.
+	scarcePendingTriggers = 2048
 )
 
 // Requester receives the outcomes of its triggers. Its dynamic type must be comparable.
@@ -43,9 +46,18 @@ type triggerTable struct {
 	// pending is keyed by the RequestID on the wire. Each attempt has a new one, so a stale result finds nothing.
 	pending       map[uint64]trigger
 	countByName   map[string]int
+	peakCount     int // Of pending, since it was created.
 	lastRequestID uint64
 	needsRetry    bool // A leader returned a trigger undecided.
 	finished      []resultBatch
+}
+
+// shrinkMaps frees the capacity that a past outage needed.
+func (table *triggerTable) shrinkMaps() {
+	if table.peakCount > scarcePendingTriggers && len(table.pending) < table.peakCount/8 {
+		table.pending, table.countByName = maps.Collect(maps.All(table.pending)), maps.Collect(maps.All(table.countByName))
+		table.peakCount = 0
+	}
 }
 
 // SubmitTriggers pins each trace provisionally and submits its trigger. requester gets one result for each request
@@ -59,6 +71,7 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 	for index := range requests {
 		u.prefetchIDs = append(u.prefetchIDs, requests[index].TraceID)
 	}
+	isMemoryScarce := len(table.pending) >= scarcePendingTriggers && !u.options.HasSpareMemory()
 	for index, request := range requests {
 		u.prefetchLocked(index)
 		t := trigger{request: request, requester: requester, deadline: now.Add(triggerTimeout)}
@@ -68,10 +81,12 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 		case u.ctx.Err() != nil:
 			u.answerTriggerLocked(&t, model.OutcomeUnknown)
 		case pendingCount >= maxPendingTriggers,
-			pendingCount >= sharedPendingTriggers && table.countByName[request.Name] >= rarePendingTriggers:
+			pendingCount >= sharedPendingTriggers && table.countByName[request.Name] >= rarePendingTriggers,
+			isMemoryScarce && (table.countByName[request.Name]+1)*len(table.countByName) > scarcePendingTriggers:
 			u.answerTriggerLocked(&t, model.OutcomeOverloaded)
 		default:
 			table.countByName[request.Name]++
+			table.peakCount = max(table.peakCount, pendingCount)
 			t.pinned = !u.expectsRefusalLocked(&request) && u.buffer.PinProvisional(request.TraceID)
 			u.sendTriggerLocked(&t, u.getRouteLocked(request.TraceID))
 		}

@@ -22,6 +22,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/pacing"
 	"github.com/dalmora-pay/retrace/internal/wire"
@@ -72,8 +73,12 @@ type Options struct {
 	Addresses  []string
 	DialStream wire.Dialer
 	Buffer     Buffer
-	Logger     *slog.Logger
-	Registry   prometheus.Registerer
+	// BacklogBytes limits the span data in all send queues.
+	BacklogBytes int
+	// HasSpareMemory reports whether the queue of triggers may grow.
+	HasSpareMemory func() bool
+	Logger         *slog.Logger
+	Registry       prometheus.Registerer
 }
 
 // Uplink is the agent's side of the wire protocol. It is safe for concurrent use.
@@ -258,6 +263,7 @@ func (u *Uplink) sendToAllLocked(message []byte) {
 
 func (u *Uplink) startHeartbeatPeriodLocked() {
 	clear(u.refusedNames)
+	u.triggers.shrinkMaps()
 	for _, c := range u.connections {
 		if c.unansweredHeartbeats++; c.unansweredHeartbeats > maxUnansweredHeartbeats {
 			c.cancel(errSilent)
@@ -278,15 +284,6 @@ func (u *Uplink) sendUpdateLocked(report *model.Report) {
 	}
 	u.message = wire.AppendReport(u.message[:0], &update)
 	leader.send(wire.Paced, u.message)
-	u.message = resetScratch(u.message)
+	u.message = codec.ResetScratch(u.message)
 	u.metrics.updates.Inc()
-}
-
-// resetScratch empties a buffer, and frees one that an unusually large message has grown.
-func resetScratch(scratch []byte) []byte {
-	const maxRetainedBytes = 512 << 10
-	if cap(scratch) > maxRetainedBytes {
-		return nil
-	}
-	return scratch[:0]
 }

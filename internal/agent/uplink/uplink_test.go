@@ -80,17 +80,20 @@ func TestTriggerOutcome(t *testing.T) {
 }
 
 func TestStormDoesNotDisplaceARareTrigger(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		for range sharedPendingTriggers {
-			f.startTrigger("storm")
-		}
-		if actual := <-f.startTrigger("storm"); actual != model.OutcomeOverloaded {
-			t.Errorf("expected a refusal, actual %s", actual)
-		}
-		if len(f.startTrigger("rare")) > 0 {
-			t.Error("the rare trigger was not queued")
-		}
-	})
+	for hasSpareMemory, limit := range map[bool]int{true: sharedPendingTriggers, false: scarcePendingTriggers} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.options.HasSpareMemory = func() bool { return hasSpareMemory }
+			for range limit {
+				f.startTrigger("storm")
+			}
+			if actual := <-f.startTrigger("storm"); actual != model.OutcomeOverloaded {
+				t.Errorf("expected a refusal, actual %s", actual)
+			}
+			if len(f.startTrigger("rare")) > 0 {
+				t.Error("the rare trigger was not queued")
+			}
+		})
+	}
 }
 
 func TestSilentPartitionHealsWithinASecond(t *testing.T) {
@@ -169,7 +172,7 @@ func TestStalledCoordinatorBoundsQueuedBytes(t *testing.T) {
 		f.a.send(frame)
 		time.Sleep(time.Second)
 		f.accessBuffer(func(buffer *fakeBuffer) {
-			if queuedBytes := f.routes[0].leader.connection.conn.GetQueuedBytes(); queuedBytes > totalBacklogBytes || buffer.status.PinCount < requestCount/2 {
+			if queuedBytes := f.routes[0].leader.connection.conn.GetQueuedBytes(); queuedBytes > f.options.BacklogBytes || buffer.status.PinCount < requestCount/2 {
 				t.Errorf("%d bytes are queued and %d pins are made", queuedBytes, buffer.status.PinCount)
 			}
 		})

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/bits"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf16"
@@ -13,10 +14,11 @@ import (
 
 // lexer reads JSON tokens. After an error its methods return zero values until rewind.
 type lexer struct {
-	text      []byte
-	offset    int
-	err       error
-	unescaped []byte
+	maxValueBytes int // Limits the text of a value that is copied to the heap.
+	text          []byte
+	offset        int
+	err           error
+	unescaped     []byte
 }
 
 func (l *lexer) fail(expected string) {
@@ -111,9 +113,25 @@ func cutPlainString(text []byte) []byte {
 	return nil
 }
 
+// skipStringContent moves past the closing quote, or to the end of the text.
+func (l *lexer) skipStringContent() {
+	for isEscaped := false; l.offset < len(l.text); {
+		c := l.text[l.offset]
+		if l.offset++; c == '"' && !isEscaped {
+			return
+		}
+		isEscaped = c == '\\' && !isEscaped
+	}
+}
+
 func (l *lexer) unescapeString() []byte {
 	const escapes, values = `"\/bfnrt`, "\"\\/\b\f\n\r\t"
-	for l.unescaped = l.unescaped[:0]; l.offset < len(l.text); {
+	start := l.offset
+	if l.skipStringContent(); l.offset == len(l.text) || l.offset-start > l.maxValueBytes {
+		l.fail("the end of a string")
+		return nil
+	}
+	for l.unescaped, l.offset = slices.Grow(l.unescaped[:0], l.offset-start), start; l.offset < len(l.text); {
 		c := l.text[l.offset]
 		if c == '"' {
 			l.offset++
@@ -175,9 +193,12 @@ func (l *lexer) readScalar() []byte {
 func (l *lexer) skipValue() []byte {
 	first := l.peekByte()
 	start := l.offset
-	if first == '{' || first == '[' {
+	switch {
+	case first == '{' || first == '[':
 		l.skipList()
-	} else {
+	case l.acceptByte('"'):
+		l.skipStringContent()
+	default:
 		l.readScalar()
 	}
 	value := l.text[start:l.offset]
@@ -192,7 +213,8 @@ func (l *lexer) skipList() {
 	for depth := 0; l.offset < len(l.text); {
 		switch l.text[l.offset] {
 		case '"':
-			l.readString()
+			l.offset++
+			l.skipStringContent()
 			continue
 		case '{', '[':
 			depth++

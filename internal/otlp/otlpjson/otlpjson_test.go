@@ -57,7 +57,7 @@ func TestConversionMatchesOfficialDecoder(t *testing.T) {
 			t.Fatal(decodeErr)
 		}
 		expected, encodeErr := new(ptrace.JSONMarshaler).MarshalTraces(traces)
-		request, convertErr := ConvertInPlace(document, func(_ model.TraceID, cause error) { t.Error(cause) })
+		request, convertErr := ConvertInPlace(document, 1<<20, func(_ model.TraceID, cause error) { t.Error(cause) })
 		actual, err := ConvertToJSON(request)
 		if err = errors.Join(encodeErr, convertErr, err); err != nil || !bytes.Equal(expected, actual) {
 			t.Errorf("expected %.2000s, actual %.2000s and error %v", expected, actual, err)
@@ -68,7 +68,7 @@ func TestConversionMatchesOfficialDecoder(t *testing.T) {
 func TestMalformedSourceOrSyntaxRejectsConvertedSpans(t *testing.T) {
 	for _, ending := range []string{`}]}]`, `}]}]} x`, `, "scope": {"name": 1}}]}]}`, `}], "schemaUrl": []}]}`} {
 		rejected := map[model.TraceID]bool{}
-		request, err := ConvertInPlace([]byte(strings.TrimSuffix(mixedDocument, "}]}]}")+ending), func(id model.TraceID, _ error) { rejected[id] = true })
+		request, err := ConvertInPlace([]byte(strings.TrimSuffix(mixedDocument, "}]}]}")+ending), 1<<20, func(id model.TraceID, _ error) { rejected[id] = true })
 		if err == nil || len(request) > 0 || len(rejected) != 4 {
 			t.Errorf("ending %s: expected an error and 4 rejected traces, actual %v and %v", ending, err, rejected)
 		}
@@ -82,7 +82,7 @@ func BenchmarkConvertInPlace(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		copy(buffer, document)
-		if _, err := ConvertInPlace(buffer, nil); err != nil {
+		if _, err := ConvertInPlace(buffer, 1<<20, nil); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -90,7 +90,7 @@ func BenchmarkConvertInPlace(b *testing.B) {
 
 func TestConvertInPlace(t *testing.T) {
 	var accepted, rejected []model.TraceID
-	request, err := ConvertInPlace([]byte(mixedDocument), func(id model.TraceID, _ error) { rejected = append(rejected, id) })
+	request, err := ConvertInPlace([]byte(mixedDocument), 1<<20, func(id model.TraceID, _ error) { rejected = append(rejected, id) })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -109,7 +109,7 @@ func TestConvertInPlace(t *testing.T) {
 
 func TestMalformedDocumentIsAnError(t *testing.T) {
 	for _, document := range []string{"", "[]", "{} {}", `{"resourceSpans": 1}`, mixedDocument[:200], strings.Repeat(`{"a":`, 1e5)} {
-		if _, err := ConvertInPlace([]byte(document), func(model.TraceID, error) {}); err == nil {
+		if _, err := ConvertInPlace([]byte(document), 1<<20, func(model.TraceID, error) {}); err == nil {
 			t.Errorf("expected an error for %.40q", document)
 		}
 	}
@@ -121,7 +121,7 @@ func FuzzConvertInPlace(f *testing.F) {
 	f.Add([]byte(fullDocument))
 	f.Add([]byte(strings.Replace(mixedDocument, "shop", "sh\xffop", 1)))
 	f.Fuzz(func(t *testing.T, document []byte) {
-		request, _ := ConvertInPlace(bytes.Clone(document), func(model.TraceID, error) {})
+		request, _ := ConvertInPlace(bytes.Clone(document), 1<<20, func(model.TraceID, error) {})
 		var accepted otlp.Builder
 		err := otlp.ScanRequest(request, func(source *otlp.Source, _ model.TraceID, span []byte) { accepted.Add(source, span) })
 		if errors.Is(err, otlp.ErrMalformedRequest) {

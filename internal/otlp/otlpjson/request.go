@@ -41,11 +41,12 @@ type transcoder struct {
 // ConvertInPlace overwrites an OTLP/JSON document with its protobuf request and returns that. It ignores unknown keys
 // and pads a 64-bit trace ID. It passes each span that it omits to reject, with a zero id if that is unreadable.
 // It omits all spans and returns an error if the document is not valid JSON, or if it rejects every span.
-func ConvertInPlace(document []byte, reject func(id model.TraceID, cause error)) ([]byte, error) {
+// maxValueBytes limits the text of one span, resource or scope, which is converted in the heap.
+func ConvertInPlace(document []byte, maxValueBytes int, reject func(id model.TraceID, cause error)) ([]byte, error) {
 	if len(document) > maxDocumentBytes {
 		return nil, fmt.Errorf("decode OTLP/JSON: document has %d bytes, expected at most %d", len(document), maxDocumentBytes)
 	}
-	t := transcoder{lexer: lexer{text: document}, reject: reject}
+	t := transcoder{lexer: lexer{text: document, maxValueBytes: maxValueBytes}, reject: reject}
 	t.convertGroup(schema.Request)
 	if t.peekByte(); t.offset < len(document) {
 		t.fail("the end of the document")
@@ -116,16 +117,26 @@ func (t *transcoder) convertSpan(f *schema.Field) {
 		t.spanCount++
 	} else if t.err == nil {
 		var identity struct {
-			CamelCase string `json:"traceId"`
-			SnakeCase string `json:"trace_id"`
+			CamelCase lenientTraceID `json:"traceId"`
+			SnakeCase lenientTraceID `json:"trace_id"`
 		}
 		_ = json.Unmarshal(text, &identity) // An unreadable trace ID stays zero.
-		id, err := model.ParseTraceID(cmp.Or(identity.CamelCase, identity.SnakeCase))
-		if err != nil {
-			id = model.TraceID{}
-		}
-		t.rejectSpan(id, cause)
+		t.rejectSpan(model.TraceID(cmp.Or(identity.CamelCase, identity.SnakeCase)), cause)
 	}
+}
+
+// lenientTraceID stays zero unless its JSON value is a trace ID.
+type lenientTraceID model.TraceID
+
+func (id *lenientTraceID) UnmarshalJSON(value []byte) error {
+	const maxBytes = 2 + 32*unicodeEscapeBytes
+	var text string
+	if len(value) <= maxBytes && json.Unmarshal(value, &text) == nil {
+		if parsed, err := model.ParseTraceID(text); err == nil {
+			*id = lenientTraceID(parsed)
+		}
+	}
+	return nil
 }
 
 // convertField writes the next value. If that is valid JSON but not valid OTLP, it skips it and returns its text.
@@ -133,8 +144,10 @@ func (t *transcoder) convertField(f *schema.Field) (skipped []byte, cause error)
 	if t.err != nil {
 		return nil, t.err
 	}
-	start := t.offset
+	start, document := t.offset, t.text
+	t.text = document[:min(len(document), start+t.maxValueBytes)]
 	t.scratch = t.appendField(t.scratch[:0], f, 0, false)
+	t.text = document
 	// The margin is for the headers of the next two groups.
 	if t.err == nil && t.outputBytes+len(t.scratch)+2*groupHeaderBytes <= t.offset {
 		t.outputBytes += copy(t.text[t.outputBytes:], t.scratch)
@@ -143,7 +156,10 @@ func (t *transcoder) convertField(f *schema.Field) (skipped []byte, cause error)
 	}
 	cause = cmp.Or(t.err, errExpansion)
 	t.rewind(start)
-	return t.skipValue(), cause
+	if skipped = t.skipValue(); len(skipped) > t.maxValueBytes {
+		cause = fmt.Errorf("decode OTLP/JSON: a span or its source has %d bytes, expected at most %d", len(skipped), t.maxValueBytes)
+	}
+	return skipped, cause
 }
 
 func (t *transcoder) rejectSpan(id model.TraceID, cause error) {

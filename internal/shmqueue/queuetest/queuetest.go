@@ -25,9 +25,10 @@ type Span struct {
 
 // Records is a shmqueue.Sink that keeps everything.
 type Records struct {
-	Spans  []Span
-	Events []model.Event
-	Drops  []time.Duration
+	Spans      []Span
+	Events     []model.Event
+	Drops      []time.Duration
+	DroppedIDs []model.TraceID
 }
 
 // PrefetchForIngest implements shmqueue.Sink.
@@ -40,6 +41,9 @@ func (r *Records) AddSpan(source *otlp.Source, id model.TraceID, span []byte) {
 
 // AddEvent implements shmqueue.Sink.
 func (r *Records) AddEvent(event *model.Event) { r.Events = append(r.Events, *event) }
+
+// MarkDropped implements shmqueue.Sink.
+func (r *Records) MarkDropped(id model.TraceID) { r.DroppedIDs = append(r.DroppedIDs, id) }
 
 // RecordDrop implements shmqueue.Sink.
 func (r *Records) RecordDrop(since time.Duration) { r.Drops = append(r.Drops, since) }
@@ -85,13 +89,15 @@ func NewAgent(t testing.TB, hostName string) *Agent {
 		t.Fatal(err)
 	}
 	a := &Agent{t: t, Options: shmqueue.Options{
-		SocketPath:  filepath.Join(directory, "agent.sock"),
-		Directory:   filepath.Join(directory, "queues"),
-		BudgetBytes: 2 << 20,
-		HostName:    hostName,
-		Logger:      slog.New(slog.DiscardHandler),
-		OnDoorbell:  func() {},
-		OnTriggers:  AnswerTriggers(model.OutcomeAccepted),
+		SocketPath:   filepath.Join(directory, "agent.sock"),
+		Directory:    filepath.Join(directory, "queues"),
+		BudgetBytes:  2 << 20,
+		MaxSpanBytes: shmqueue.MaxSpanBytes + shmqueue.MaxSourceBytes,
+		Memory:       Memory{},
+		HostName:     hostName,
+		Logger:       slog.New(slog.DiscardHandler),
+		OnDoorbell:   func() {},
+		OnTriggers:   AnswerTriggers(model.OutcomeAccepted),
 	}}
 	t.Cleanup(func() {
 		a.Stop()
@@ -99,6 +105,15 @@ func NewAgent(t testing.TB, hostName string) *Agent {
 	})
 	return a
 }
+
+// Memory is a shmqueue.Memory with a fixed answer.
+type Memory struct{ IsFull bool }
+
+// HasRoom implements shmqueue.Memory.
+func (memory Memory) HasRoom(int) bool { return !memory.IsFull }
+
+// AddMappedBytes implements shmqueue.Memory.
+func (Memory) AddMappedBytes(int) {}
 
 // AnswerTriggers returns a value for Options.OnTriggers that gives every trigger the same outcome.
 func AnswerTriggers(outcome model.Outcome) func(*shmqueue.Producer, []model.TriggerRequest) {

@@ -1,0 +1,169 @@
+// Package overhead bounds the memory that an agent uses besides its buffer file.
+//
+// The resident memory of an agent is at most 1.1 times its buffer size plus 32 MB. The fixed limits of connections,
+// requests, triggers and pins add up to more than that, so they also share one Budget. The Budget measures the Go heap
+// instead of counting objects: memory that cannot be refused, such as that of firm pins, leaves less for the rest.
+// Each user keeps a small minimum that it does not ask for. See journal/agent-memory.md.
+package overhead
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/wait"
+)
+
+const (
+	largeSpanBytes    = 256 << 10 // Smaller spans are copied into buffers that are reused.
+	minSpanLimitBytes = 1280 << 10
+	// spanCopyCount is the number of copies of a span that sealing, pinning or sending it holds at once. They cannot be
+	// refused. The margin of GetRuntimeLimit covers those of a first span, up to minSpanLimitBytes.
+	spanCopyCount       = 4
+	copyReserveDuration = time.Minute
+	// garbageBytes is kept free for garbage, so that the collector does not run continuously.
+	garbageBytes = 1 << 20
+	// spareBytes is kept free of queued work, for the requests that carry spans.
+	spareBytes = 1 << 20
+	// A refusal follows a collection, unless the last one is this recent or collections would take over a twentieth
+	// of the time.
+	minCollectionInterval    = 100 * time.Millisecond
+	maxCollectionInterval    = 2 * time.Second
+	collectionIntervalFactor = 20
+)
+
+// GetRuntimeLimit returns the Go memory limit of an agent whose queues are all in use. The rest of the 32 MB is for
+// the pages of the executable and a margin.
+func GetRuntimeLimit(bufferBytes int64) int64 { return bufferBytes/10 + 19_000_000 }
+
+// GetWorkingBytes returns the part of GetRuntimeLimit that an idle agent does not use. Fixed limits are shares of it.
+func GetWorkingBytes(bufferBytes int64) int { return int(GetRuntimeLimit(bufferBytes)) - 9_000_000 }
+
+// GetMaxSpanBytes limits a span with its resource and scope.
+func GetMaxSpanBytes(bufferBytes int64) int { return max(int(bufferBytes/100), minSpanLimitBytes) }
+
+// Budget divides the Go memory limit of the process between the heap and mappings outside it. In a process without
+// that limit it refuses nothing. It is safe for concurrent use, and its mutex is acquired last.
+type Budget struct {
+	maxSpanBytes int
+
+	mutex            sync.Mutex
+	runtimeLimit     int64 // The initial limit minus the mapped bytes.
+	nextCollectionAt time.Time
+	copiedAt         time.Time // The last copy of a large span.
+	cycleCount       int64
+	grantedBytes     int64 // By HasRoom since collection number cycleCount, which cannot have counted them.
+	samples          []metrics.Sample
+}
+
+// NewBudget returns the Budget of the current Go memory limit.
+func NewBudget(bufferBytes int64) *Budget {
+	return &Budget{maxSpanBytes: GetMaxSpanBytes(bufferBytes), runtimeLimit: debug.SetMemoryLimit(-1), samples: []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/gc/heap/live:bytes"},
+		{Name: "/gc/cycles/total:gc-cycles"},
+	}}
+}
+
+// measureLocked returns the memory that the Go runtime holds, and the part of it that a collection would not free.
+func (b *Budget) measureLocked() (heldBytes, neededBytes int64) {
+	metrics.Read(b.samples)
+	getValue := func(index int) int64 { return int64(b.samples[index].Value.Uint64()) }
+	total, released, free, objects, live := getValue(0), getValue(1), getValue(2), getValue(3), getValue(4)
+	if cycleCount := getValue(5); cycleCount != b.cycleCount {
+		b.cycleCount, b.grantedBytes = cycleCount, 0
+	}
+	return total - released, total - released - free - objects + live + b.grantedBytes
+}
+
+// HasRoom reports whether the caller may allocate byteCount more bytes. It may wait for a garbage collection.
+func (b *Budget) HasRoom(byteCount int) bool {
+	return b.grantBytes(byteCount, garbageBytes, copyReserveDuration)
+}
+
+// HasRoomForClient is HasRoom for memory that a client holds for as long as it likes. It always keeps room for copies.
+func (b *Budget) HasRoomForClient(byteCount int) bool {
+	return b.grantBytes(byteCount, garbageBytes+spareBytes, math.MaxInt64)
+}
+
+// HasSpareRoom is HasRoom for a small allocation that may last as long as an outage.
+func (b *Budget) HasSpareRoom() bool {
+	return b.grantBytes(0, garbageBytes+spareBytes, copyReserveDuration)
+}
+
+// WaitForMappingRoom reports whether a request that is partly read may map byteCount more bytes. A refusal would waste
+// that work, so it waits briefly for other users to free memory, and keeps less free.
+func (b *Budget) WaitForMappingRoom(ctx context.Context, byteCount int) bool {
+	const maxAttemptCount = 5
+	for attempt := 1; !b.grantBytes(0, byteCount, 3*minCollectionInterval); attempt++ {
+		if attempt == maxAttemptCount || !wait.Sleep(ctx, minCollectionInterval) {
+			return false
+		}
+	}
+	return true
+}
+
+// grantBytes counts heapBytes as allocated if freeBytes remain after that. It also keeps room for copies if a large span
+// was copied within reserveDuration.
+func (b *Budget) grantBytes(heapBytes, freeBytes int, reserveDuration time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now, spanBytes := time.Now(), b.maxSpanBytes
+	if now.Sub(b.copiedAt) > reserveDuration {
+		spanBytes -= minSpanLimitBytes
+	}
+	maxNeededBytes := b.runtimeLimit - int64(heapBytes+freeBytes+spanCopyCount*spanBytes)
+	_, neededBytes := b.measureLocked()
+	if neededBytes > maxNeededBytes && now.After(b.nextCollectionAt) {
+		b.collectLocked()
+		_, neededBytes = b.measureLocked()
+	}
+	if neededBytes > maxNeededBytes {
+		return false
+	}
+	b.grantedBytes += int64(heapBytes)
+	return true
+}
+
+// AddMappedBytes accounts for resident memory outside the Go heap. byteCount is negative when it is unmapped.
+func (b *Budget) AddMappedBytes(byteCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.runtimeLimit -= int64(byteCount)
+	debug.SetMemoryLimit(max(b.runtimeLimit, 0))
+	// The runtime would apply the lower limit only when it next allocates.
+	if heldBytes, neededBytes := b.measureLocked(); byteCount > 0 && heldBytes > max(b.runtimeLimit, neededBytes+garbageBytes) {
+		debug.FreeOSMemory()
+	}
+}
+
+// PrepareToCopy frees garbage if the copies of a large span would otherwise exceed the limit. The concurrent collector
+// falls behind a series of large allocations, and counts those made during a cycle as live.
+func (b *Budget) PrepareToCopy(byteCount int) {
+	if byteCount >= largeSpanBytes {
+		b.makeRoomForCopies(byteCount)
+	}
+}
+
+func (b *Budget) makeRoomForCopies(byteCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.copiedAt = time.Now()
+	if heldBytes, _ := b.measureLocked(); heldBytes+int64(spanCopyCount*byteCount) > b.runtimeLimit {
+		debug.FreeOSMemory()
+	}
+}
+
+func (b *Budget) collectLocked() {
+	start := time.Now()
+	runtime.GC() // A sync.Pool keeps its content for one collection.
+	debug.FreeOSMemory()
+	b.nextCollectionAt = start.Add(min(max(collectionIntervalFactor*time.Since(start), minCollectionInterval), maxCollectionInterval))
+}

@@ -1,0 +1,30 @@
+package overhead
+
+import (
+	"runtime"
+	"runtime/debug"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+func TestHeapAndMappingsShareTheLimit(t *testing.T) {
+	const limitBytes, largeBytes = 100 << 20, 60 << 20
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limitBytes))
+	budget := NewBudget(0)
+	require.True(t, budget.HasRoom(largeBytes))
+
+	budget.AddMappedBytes(largeBytes)
+	require.False(t, budget.HasRoom(largeBytes))
+	require.EqualValues(t, limitBytes-largeBytes, debug.SetMemoryLimit(-1))
+	budget.AddMappedBytes(-largeBytes)
+	require.True(t, budget.HasRoom(largeBytes))
+
+	live := make([]byte, largeBytes)
+	runtime.GC()
+	require.False(t, budget.HasRoom(largeBytes))
+	runtime.KeepAlive(live)
+	testutil.WaitUntil(t, "the garbage no longer counts", func() bool { return budget.HasRoom(largeBytes) })
+}

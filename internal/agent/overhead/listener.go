@@ -1,0 +1,236 @@
+package overhead
+
+import (
+	"context"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/dalmora-pay/retrace/internal/rawsocket"
+)
+
+const (
+	// minConnectionCount connections need no room in the Budget.
+	minConnectionCount = 16
+	// A name with fewer than rareSuspendedCount suspended connections may exceed the limit by a quarter, so that a storm
+	// does not displace a rare trigger.
+	rareSuspendedCount = 8
+	// minIdleTime is the time without a transferred byte after which a connection may be closed for a new one.
+	minIdleTime = 250 * time.Millisecond
+	// admissionTimeout exceeds minIdleTime, so a connection is refused only while all others are in use.
+	admissionTimeout      = 2 * minIdleTime
+	admissionPollInterval = time.Millisecond
+)
+
+// ListenerOptions configures a Listener. All fields except Refusal are required.
+type ListenerOptions struct {
+	Budget *Budget
+	// MaxBytes is the fixed limit of all connections, and ConnectionBytes the estimate for one.
+	MaxBytes, ConnectionBytes int
+	// Refusal is written to a refused connection.
+	Refusal string
+	// OnRefusal precedes the refusal of a connection. OnIdleClose follows the replacement of an idle one.
+	OnRefusal, OnIdleClose func()
+}
+
+// Listener limits the open connections of a TCP listener. At the limit, a new connection replaces the one that has been
+// idle the longest, so stalled clients displace no others. Further connections wait in the kernel meanwhile.
+type Listener struct {
+	net.Listener
+	options   ListenerOptions
+	epoch     time.Time
+	fullSince time.Time // Zero if the last connection was admitted. Only Accept uses it.
+
+	mutex           sync.Mutex
+	connections     map[*connection]struct{} // Those that are open and not suspended.
+	suspendedCount  int
+	suspendedByName map[string]int
+}
+
+// NewListener returns a Listener whose connections use package rawsocket.
+func NewListener(listener net.Listener, options ListenerOptions) *Listener {
+	return &Listener{
+		Listener: listener, options: options, epoch: time.Now(),
+		connections: map[*connection]struct{}{}, suspendedByName: map[string]int{},
+	}
+}
+
+// Accept returns the next admitted connection. It must not be called concurrently.
+func (l *Listener) Accept() (net.Conn, error) {
+	for {
+		socket, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if l.waitForRoom() {
+			c := &connection{Conn: rawsocket.Wrap(socket), socket: socket.(*net.TCPConn), listener: l}
+			l.addConnection(c)
+			return c, nil
+		}
+		l.options.OnRefusal()
+		_, _ = socket.Write([]byte(l.options.Refusal)) // It fits in the empty send buffer.
+		_ = socket.Close()
+	}
+}
+
+func (l *Listener) waitForRoom() bool {
+	if l.fullSince.IsZero() {
+		l.fullSince = time.Now()
+	}
+	for !l.makeRoom() {
+		if time.Since(l.fullSince) > admissionTimeout {
+			return false
+		}
+		time.Sleep(admissionPollInterval)
+	}
+	l.fullSince = time.Time{}
+	return true
+}
+
+func (l *Listener) getMaxCount() int { return l.options.MaxBytes / l.options.ConnectionBytes }
+
+// makeRoom reports whether one more connection fits, if necessary after it has closed an idle one.
+func (l *Listener) makeRoom() bool {
+	l.mutex.Lock()
+	count := len(l.connections)
+	l.mutex.Unlock()
+	if count >= l.getMaxCount() {
+		return l.closeIdleConnection()
+	} else if count < minConnectionCount {
+		return true
+	}
+	runtime.Gosched() // The previous connection allocates its buffers, which the Budget then measures.
+	if l.options.Budget.HasRoomForClient(l.options.ConnectionBytes) {
+		return true
+	}
+	isClosed := l.closeIdleConnection()
+	l.closeIdleConnection() // The count falls while memory is scarce.
+	return isClosed
+}
+
+func (l *Listener) closeIdleConnection() bool {
+	idle := l.findIdleConnection()
+	if idle == nil {
+		return false
+	}
+	if idle.hasUnreadInput() { // The agent is late, as after a pause, and not the client.
+		idle.markActive()
+		return false
+	}
+	_ = idle.Close()
+	l.options.OnIdleClose()
+	return true
+}
+
+// findIdleConnection returns nil if every connection was active within minIdleTime.
+func (l *Listener) findIdleConnection() (idle *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	earliest := int64(time.Since(l.epoch) - minIdleTime)
+	for c := range l.connections {
+		if activeAt := c.activeAt.Load(); activeAt < earliest {
+			idle, earliest = c, activeAt
+		}
+	}
+	return idle
+}
+
+func (l *Listener) addConnection(c *connection) {
+	c.markActive()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !c.isClosed {
+		l.connections[c] = struct{}{}
+	}
+}
+
+type connectionKey struct{}
+
+// AddConnectionToContext is the http.Server.ConnContext of a server whose handlers call SuspendConnection.
+func AddConnectionToContext(ctx context.Context, accepted net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, accepted)
+}
+
+// SuspendConnection runs wait, during which the connection of a request is not closed as idle. Suspended connections
+// have a limit of their own, so they displace no others. At that limit it does not call wait. name is the trigger name.
+func SuspendConnection(requestContext context.Context, name string, wait func()) {
+	if c := requestContext.Value(connectionKey{}).(*connection); c.listener.suspendConnection(c, name) {
+		defer c.listener.resumeConnection(c, name)
+		wait()
+	}
+}
+
+func (l *Listener) canSuspendLocked(name string) bool {
+	count, budget := l.suspendedCount, l.options.Budget
+	if l.suspendedByName[name] < rareSuspendedCount {
+		return count < l.getMaxCount()*5/4 && (len(l.suspendedByName) < rareSuspendedCount || budget.HasRoom(0))
+	}
+	return count < l.getMaxCount() && budget.HasRoomForClient(0)
+}
+
+func (l *Listener) suspendConnection(c *connection, name string) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.canSuspendLocked(name) {
+		return false
+	}
+	l.suspendedCount++
+	l.suspendedByName[name]++
+	delete(l.connections, c)
+	return true
+}
+
+func (l *Listener) resumeConnection(c *connection, name string) {
+	l.addConnection(c)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.suspendedCount--
+	if l.suspendedByName[name]--; l.suspendedByName[name] == 0 {
+		delete(l.suspendedByName, name)
+	}
+}
+
+type connection struct {
+	net.Conn
+	socket   *net.TCPConn
+	listener *Listener
+	activeAt atomic.Int64 // A time.Duration since listener.epoch.
+	isClosed bool         // Guarded by listener.mutex.
+}
+
+func (c *connection) markActive() { c.activeAt.Store(int64(time.Since(c.listener.epoch))) }
+
+func (c *connection) Read(buffer []byte) (int, error) {
+	defer c.markActive()
+	return c.Conn.Read(buffer)
+}
+
+func (c *connection) Write(data []byte) (int, error) {
+	defer c.markActive()
+	return c.Conn.Write(data)
+}
+
+// CloseWrite lets net/http deliver a response before it closes a connection with an unread request body.
+func (c *connection) CloseWrite() error { return c.socket.CloseWrite() }
+
+func (c *connection) Close() error {
+	c.listener.mutex.Lock()
+	c.isClosed = true
+	delete(c.listener.connections, c)
+	c.listener.mutex.Unlock()
+	return c.Conn.Close()
+}
+
+func (c *connection) hasUnreadInput() (hasInput bool) {
+	if raw, err := c.socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { // It fails only for a closed socket.
+			count, _, _ := unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK)
+			hasInput = count > 0
+		})
+	}
+	return hasInput
+}

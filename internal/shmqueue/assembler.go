@@ -1,0 +1,76 @@
+package shmqueue
+
+import "github.com/dalmora-pay/retrace/internal/model"
+
+const (
+	assemblyGrowthFactor = 10
+	// firstAssemblyBytes is the initial capacity of an assembly. One such buffer is kept for the next span.
+	firstAssemblyBytes = 8 * maxPayloadBytes
+)
+
+// assembly is the incomplete span of one lane.
+type assembly struct {
+	data      []byte
+	isDropped bool // The remaining fragments are skipped.
+}
+
+// assembler joins the fragments of large spans in the heap.
+type assembler struct {
+	memory Memory
+	// maxAssembledBytes limits one assembly. All together need room in memory only beyond that size.
+	maxAssembledBytes int
+	heldBytes         int // The capacity of all assemblies.
+	spare             []byte
+}
+
+// deliverFragment reports whether the fragment was valid and in sequence.
+func (a *assembler) deliverFragment(q *queueReader, current *assembly, kind recordKind, fragment []byte, sink Sink) bool {
+	isOpen := current.data != nil || current.isDropped
+	if kind == recordFirstFragment {
+		if a.discardAssembly(current); len(fragment) < spanPrefixBytes || model.TraceID(fragment) == (model.TraceID{}) {
+			return false
+		}
+		if a.spare == nil {
+			a.spare = make([]byte, 0, firstAssemblyBytes)
+		}
+		current.data, a.spare = append(a.spare, fragment...), nil
+		a.heldBytes += cap(current.data)
+		return !isOpen
+	}
+	if current.data != nil && !a.appendFragment(current, fragment) {
+		sink.MarkDropped(model.TraceID(current.data))
+		a.discardAssembly(current)
+		current.isDropped = true
+	}
+	if !isOpen || kind == recordMiddleFragment {
+		return isOpen
+	}
+	defer a.discardAssembly(current)
+	return current.isDropped || deliverSpan(q, current.data, sink)
+}
+
+// appendFragment returns false if the span is too large, or if there is no memory for it.
+func (a *assembler) appendFragment(current *assembly, fragment []byte) bool {
+	byteCount := len(current.data) + len(fragment)
+	if byteCount > a.maxAssembledBytes {
+		return false
+	}
+	if byteCount > cap(current.data) {
+		capacity := min(assemblyGrowthFactor*byteCount, a.maxAssembledBytes)
+		heldBytes := a.heldBytes - cap(current.data) + capacity
+		if heldBytes > a.maxAssembledBytes && !a.memory.HasRoom(capacity) {
+			return false
+		}
+		current.data, a.heldBytes = append(make([]byte, 0, capacity), current.data...), heldBytes
+	}
+	current.data = append(current.data, fragment...)
+	return true
+}
+
+func (a *assembler) discardAssembly(current *assembly) {
+	if cap(current.data) == firstAssemblyBytes {
+		a.spare = current.data[:0]
+	}
+	a.heldBytes -= cap(current.data)
+	*current = assembly{}
+}

@@ -1,0 +1,61 @@
+package tuning
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// segmentBytes is the most that one page fault maps after ReleaseExecutablePages. Linux otherwise maps 64 KiB or more
+// around the address. Each segment costs about 250 bytes of kernel memory.
+const segmentBytes = 8 << 10
+
+// ReleaseExecutablePages unmaps the unmodified read-only pages of the executable and its libraries, which package
+// initializers have touched nearly everywhere. Those that the process uses again return from the page cache.
+// After an error the process works as before.
+func ReleaseExecutablePages() error {
+	mappings, err := os.ReadFile("/proc/self/smaps")
+	if err != nil {
+		return fmt.Errorf("list mappings: %w", err)
+	}
+	var addressRange string // Of the current mapping, if it is a read-only part of a file.
+	for line := range strings.Lines(string(mappings)) {
+		switch fields := strings.Fields(line); {
+		case len(fields) > 5 && (fields[1] == "r--p" || fields[1] == "r-xp") && fields[5][0] == '/':
+			addressRange = fields[0]
+		case len(fields) > 1 && fields[0] == "Anonymous:":
+			// Anonymous pages hold relocations or breakpoints, which the file does not have.
+			if addressRange != "" && fields[1] == "0" {
+				if err := releaseRange(addressRange); err != nil {
+					return fmt.Errorf("release mapping %s: %w", addressRange, err)
+				}
+			}
+			addressRange = ""
+		}
+	}
+	return nil
+}
+
+// releaseRange gives neighboring segments different advice. That splits the mapping, and a fault stays in its part.
+func releaseRange(addressRange string) error {
+	var start, end uintptr
+	if _, err := fmt.Sscanf(addressRange, "%x-%x", &start, &end); err != nil {
+		return err
+	}
+	stepBytes := uintptr(max(segmentBytes, os.Getpagesize()))
+	for address := start; address+stepBytes < end; address += 2 * stepBytes {
+		if err := adviseRange(address, stepBytes, unix.MADV_RANDOM); err != nil {
+			return err
+		}
+	}
+	return adviseRange(start, end-start, unix.MADV_DONTNEED)
+}
+
+func adviseRange(address, byteCount, advice uintptr) error {
+	if _, _, errno := unix.Syscall(unix.SYS_MADVISE, address, byteCount, advice); errno != 0 {
+		return os.NewSyscallError("madvise", errno)
+	}
+	return nil
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package tuning
+
+import "errors"
+
+// ReleaseExecutablePages needs Linux.
+func ReleaseExecutablePages() error { return errors.ErrUnsupported }

@@ -1,0 +1,68 @@
+# The memory bound of a small agent
+
+## Problem
+
+An agent's RSS must stay below 1.1 times its buffer plus 32 MB. With 8 MB buffers (bound 40.8 MB), `test/promises` at seed 101,
+400 requests/s and faults of up to 30 s reached 60.0 MB. An idle agent already had 31.8 MB:
+
+| Part | MB |
+|---|---|
+| Read-only pages of the executable and libc | 22.4 |
+| Buffer | 6.3 |
+| Go heap, stacks and runtime tables | 4 |
+
+The Go memory limit was 24.8 MB, which ignored the executable. The fixed limits of requests, triggers, send queues, span
+reassembly and pins added up to over 100 MB, and connections had none. All figures are from a shared machine.
+
+## The executable
+
+Package initializers touch pages all over the file, and Linux maps 64 KiB around each fault. File RSS of two demo agents:
+
+| Option | MB |
+|---|---|
+| None | 21.2, 21.4 |
+| `MADV_DONTNEED` on the read-only mappings at the start | 15.8, 16.1 |
+| Also split them into 64 KiB mappings | 15.2, 15.2 |
+| Also split them into 16 KiB mappings, at whose ends fault-around stops | 10.7, 10.9 |
+
+8 KiB is used, after the agent has started: 8 to 10 MB with OTLP traffic. A mapping with anonymous pages is skipped, which answers
+the earlier objection about position-independent builds. This lowers RSS, not the page cache, where the unmapped pages stay until
+the kernel needs them. It costs about 3,400 kernel mappings, an estimated 0.8 MB. A separate agent binary was not an option.
+
+## One budget instead of fixed shares
+
+Fixed shares cannot work: at 64 MB, a 16 MB batch needs all that is left. Counting objects in a semaphore would miss pins,
+rule statistics and whatever libraries allocate. So `overhead.Budget` reads the live heap from the runtime, subtracts
+mappings from the Go memory limit, and collects garbage before it refuses. Reading RSS instead was rejected, because it
+would refuse everything under the race detector.
+
+A plain connection cap lets stalled clients displace exports. The listener closes the longest idle connection instead,
+and connections that wait for a trigger's answer count separately. A refused connection is recorded as a possible loss.
+
+## Steps
+
+`TestOverloadDuringOutageStaysInMemoryBudget/combined` sends 25,000 triggers/s, 500 HTTP triggers, 1,000 stalled connections, and
+requests, spans and resources at and beyond their limits, while the coordinator and the agent are paused. Peak RSS minus the bound:
+
+| Version | 8 MB | Worst of 8 to 64 MB | Runs per size |
+|---|---|---|---|
+| Budget, connection limits, executable pages | +20.9 | | 1 |
+| Reassembly limited to the agent's span size and to one lane of a producer at a time; smaller gRPC buffers | +11.4 | | 1 |
+| Waiting triggers ask the budget | +8.9 | | 1 |
+| Buffers over 256 KiB dropped after use; pin slots of 28 bytes; call table sized by the buffer | +2.0 | +15.8 | 1 |
+| Grants count until the next collection; inflaters ask; JSON strings skipped without a copy; collect before a large copy | -0.1 | +1.8 | 1 |
+| Clients leave room for the copies of a large span | -2.0 | +0.5 | 3 |
+| Collect before a large copy even if the runtime reports no garbage; release pages after the start | -2.2 | -2.2 | 3 |
+
+## Costs
+
+- A span had 11 heap copies on its way to a coordinator, and still has four at once. Its limit fell from 16 MiB to 10 MB with a
+  1 GB buffer, and from 6 MB to 1.25 MiB with 64 MB.
+- The largest request at 8 MB fell from 11.8 to 4.2 MB. The old limit alone exceeded the bound.
+- Near its limit an agent collects garbage up to 250 times a second.
+
+## Wrong guesses
+
+- That the Go memory limit holds against garbage. Large allocations made during a cycle count as live, so "objects minus live"
+  was zero with 10 MB of garbage.
+- That a connection's cost is visible when it is admitted. A stalled gzip request allocates 80 KB more afterwards.
