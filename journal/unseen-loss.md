@@ -41,3 +41,8 @@ missing host was a `host_unverified` warning. Triggers were accepted seconds lat
 A warning suits a host that is down, because one always is. It does not suit a host that wrapped: the busiest hosts wrap first and are the
 likeliest to be on the path. An expired history now always makes a trace with OTLP spans incomplete. The cost is that one host with a short
 history makes every older inferred trace incomplete, with `confirmed: false`. The same seed then stalled again and had no violation.
+
+## A trace that was overwritten while its shard had no leader
+
+A promise check found a `not_found` trace that did not list the host of its spans. The record was not kept. One cause, which a script
+reproduces, is that a trace with no span was dated from the new leader's start. It is now dated from its acceptance.

@@ -48,14 +48,18 @@ func (t *trace) lacksRequestStart() bool {
 		t.isAgeUnknown && !t.wasVerified
 }
 
-// getLossesSince returns the real time from which loss intervals concern the trace. The acceptance time may come from
-// another leader's clock, so it can only extend the period.
+// getAcceptanceTime returns the real time of the first trigger. It may come from another leader's clock, so callers use it
+// only to extend a period.
+func (e *Engine) getAcceptanceTime(t *trace) time.Duration {
+	return e.getRealTime() - e.options.GetWallTime().Sub(time.UnixMicro(t.acceptedAtUnixMicro))
+}
+
+// getLossesSince returns the real time from which loss intervals concern the trace.
 func (e *Engine) getLossesSince(t *trace, requestStart time.Duration) time.Duration {
 	if !t.lacksRequestStart() {
 		return requestStart
 	}
-	acceptanceAge := e.options.GetWallTime().Sub(time.UnixMicro(t.acceptedAtUnixMicro))
-	return min(requestStart, e.getRealTime()-acceptanceAge) - unknownRequestAge
+	return min(requestStart, e.getAcceptanceTime(t)) - unknownRequestAge
 }
 
 // explainUnmatchedCall returns why the peer of an edge may lack its end, or the empty reason.
@@ -131,13 +135,17 @@ func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.Unverifie
 	if t.hasSpans() && !t.wasVerified && !t.hasAge() { // Only a revision has spans, and it verified no history.
 		t.requestStart = min(t.requestStart, t.triggeredAt+e.pausedTime-unknownRequestAge)
 	}
-	hosts := e.verifyHosts(t, t.requestStart, hasGap)
+	requestStart := t.requestStart
+	if !t.hasSpans() { // A host may have held spans at the acceptance, long before this leader started.
+		requestStart = min(requestStart, e.getAcceptanceTime(t))
+	}
+	hosts := e.verifyHosts(t, requestStart, hasGap)
 	isExpired := func(host manifest.UnverifiedHost) bool { return host.Reason == model.ReasonHistoryExpired }
 	if !hasGap || t.wasVerified || !t.needsSettling() || !slices.ContainsFunc(hosts, isExpired) {
 		return hosts
 	}
 	// The trace lost the race and lacks a parent, which may have ended before every surviving span started.
-	return e.verifyHosts(t, t.requestStart-lostParentAge, hasGap)
+	return e.verifyHosts(t, requestStart-lostParentAge, hasGap)
 }
 
 // proofPeriod holds the real times from which a trace needs the history of a host, and the absence of loss intervals.
