@@ -13,9 +13,11 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
 
 	"github.com/dalmora-pay/retrace/internal/rawsocket"
 )
@@ -29,6 +31,7 @@ const (
 	maxIdleConnectionsPerPeer = 256
 	maxHeaderBytes            = 64 << 10
 	connectionBufferBytes     = 64 << 10
+	maxUnsentBytes            = 256 << 10
 )
 
 // Config selects the security of connections between nodes. The zero value is plaintext on loopback.
@@ -58,7 +61,7 @@ type Network struct {
 
 // New loads the credentials of config, which must have been issued for role.
 func New(config Config, role Role) (*Network, error) {
-	network := &Network{insecure: config.Insecure}
+	network := &Network{insecure: config.Insecure, dialer: net.Dialer{Control: limitUnsentBytes}}
 	if config.SourceAddress != "" {
 		source, err := netip.ParseAddr(config.SourceAddress)
 		if err != nil {
@@ -83,6 +86,14 @@ func New(config Config, role Role) (*Network, error) {
 		WriteBufferSize:     connectionBufferBytes,
 	}}
 	return network, nil
+}
+
+// limitUnsentBytes keeps the backlog of a slow connection in the process, where control messages can overtake it.
+func limitUnsentBytes(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(descriptor uintptr) {
+		// The connection also works without the option, which a sandboxed kernel may lack.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	})
 }
 
 func (network *Network) isLoopbackOnly() bool { return network.tlsConfig == nil && !network.insecure }

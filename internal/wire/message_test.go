@@ -111,3 +111,18 @@ func BenchmarkReportRoundTrip(b *testing.B) {
 		}
 	}
 }
+
+func TestLimitInlineCreditChangesOnlyLargeInlineCredits(t *testing.T) {
+	var messages []byte
+	for _, request := range []model.PinRequest{{Credit: 9000}, {Credit: 10}, {Credit: 9000, Fetch: true}} {
+		messages = AppendPinRequest(messages, &request)
+	}
+	LimitInlineCredit(messages, 100)
+	var expected []byte
+	for _, request := range []model.PinRequest{{Credit: 100}, {Credit: 10}, {Credit: 9000, Fetch: true}} {
+		expected = AppendPinRequest(expected, &request)
+	}
+	if string(messages) != string(expected) {
+		t.Errorf("messages are %x, expected %x", messages, expected)
+	}
+}

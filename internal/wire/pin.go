@@ -35,8 +35,19 @@ func AppendPinRequest(dst []byte, request *model.PinRequest) []byte {
 	dst = binary.AppendUvarint(dst, request.TriggerIndex)
 	dst = binary.AppendUvarint(dst, request.PinID)
 	dst = binary.AppendUvarint(dst, request.Offset)
-	dst = binary.AppendUvarint(dst, uint64(request.Credit))
+	dst = binary.LittleEndian.AppendUint32(dst, request.Credit)
 	return endMessage(codec.AppendBool(dst, request.Fetch), bodyOffset)
+}
+
+// LimitInlineCredit lowers the credit of each pin request in messages to maxCredit, in place. It changes no fetch.
+func LimitInlineCredit(messages []byte, maxCredit uint32) {
+	const trailerBytes = 5 // The credit and the fetch flag.
+	for messageType, body := range Messages(messages) {
+		if messageType == TypePinRequest && len(body) >= trailerBytes && body[len(body)-1] == 0 {
+			credit := body[len(body)-trailerBytes:]
+			binary.LittleEndian.PutUint32(credit, min(binary.LittleEndian.Uint32(credit), maxCredit))
+		}
+	}
 }
 
 // DecodePinRequest decodes the body of a TypePinRequest message.
@@ -46,7 +57,7 @@ func DecodePinRequest(body []byte, request *model.PinRequest) error {
 	request.TriggerIndex = reader.ReadUvarint()
 	request.PinID = reader.ReadUvarint()
 	request.Offset = reader.ReadUvarint()
-	request.Credit = reader.ReadUvarint32()
+	request.Credit = reader.ReadFixed32()
 	request.Fetch = reader.ReadBool()
 	return reader.Finish()
 }

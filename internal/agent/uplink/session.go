@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -123,7 +124,7 @@ func dropDetached[Request any](requests []deferredRequest[Request], channels []w
 // exceedGenerationLocked lets the next sessions replace those of another agent process with this generation.
 func (u *Uplink) exceedGenerationLocked(generation uint64) {
 	if generation > u.hello.Generation {
-		u.hello.Generation = generation + 1
+		u.hello.Generation = generation + 1 + rand.Uint64N(1<<30) // Two processes must not choose the same one.
 		u.sendToAllLocked(wire.AppendHello(nil, &u.hello))
 	}
 }

@@ -14,9 +14,12 @@ import (
 const (
 	// maxLinkQueueBytes exceeds the span data that the shards of one leader request from one gateway's agents.
 	maxLinkQueueBytes = 1 << 30
-	// Above congestedLinkBytes of queue, envelopes over maxControlBytes hold span data and yield to the others.
-	congestedLinkBytes = 4 << 20
-	maxControlBytes    = 1 << 10
+	// Above congestedLinkBytes of queue, pins return at most congestedCredit bytes of spans with their breadcrumbs. The
+	// leader fetches the rest, which then waits in the bulk lane.
+	congestedLinkBytes = 256 << 10
+	congestedCredit    = 512
+	// Requests that were already forwarded can still overfill a frame. Their answers then use the bulk lane.
+	overflowingLinkBytes = wire.MaxFrameBytes / 2
 )
 
 // link is this node's connection, as a gateway, to another coordinator.
@@ -60,7 +63,7 @@ func (l *link) openTunnel(agent *wire.Conn, greeting []byte) tunnel {
 }
 
 func (t tunnel) send(lane wire.Lane, messages []byte) {
-	if len(messages) > maxControlBytes && wire.Type(messages[0]) == wire.TypeReport && t.link.conn.GetQueuedBytes() > congestedLinkBytes {
+	if len(messages) > 2*congestedCredit && wire.Type(messages[0]) == wire.TypeReport && t.link.conn.GetQueuedBytes() > overflowingLinkBytes {
 		lane = wire.Bulk
 	}
 	t.channel.Send(lane, messages)
@@ -94,12 +97,16 @@ func (l *link) forwardFrame(frame []byte) (routing *wire.Routing, err error) {
 	l.agentsMutex.Lock()
 	defer l.agentsMutex.Unlock()
 	var pacedCount int64
+	isCongested := l.conn.GetQueuedBytes() > congestedLinkBytes
 	for messageType, body := range wire.Messages(frame) {
 		switch messageType {
 		case wire.TypeEnvelope:
 			var envelope wire.Envelope
 			err = wire.DecodeEnvelope(body, &envelope)
 			if agent := l.agents[envelope.Channel]; agent != nil && err == nil {
+				if isCongested {
+					wire.LimitInlineCredit(envelope.Messages, congestedCredit)
+				}
 				wire.Channel{Conn: agent, ID: l.id}.Send(envelope.Lane, envelope.Messages)
 			}
 			if envelope.Lane == wire.Paced {
