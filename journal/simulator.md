@@ -30,6 +30,50 @@ includes building the requests that do visit it. That is 0.14 core at 140,000 re
 |---|---|---|
 | Lognormal counts from an alias table in place of `Erfinv` and `Exp`, and a branch-free alias lookup (`BenchmarkFleetRequest`, alternating) | 1,400, 1,931, 1,840 ns | 910, 957, 1,599 ns |
 
+The next figures are the generator's cores at the peak of `storm.yaml`, cut to 32 hosts and 8 s, on 4 shared cores. Rows
+ran alternately in groups of three, so the two library groups are not directly comparable.
+
+| Ingest, triggers/s | Variant | Three runs | Kept |
+|---|---|---|---|
+| Library, 42,000 | Before | 0.84, 0.77, 0.86 | |
+| | The timing wheel keeps its write position in the slot, not in the chunk | 0.76, 0.83, 0.85 | No |
+| | That, and visits are prefetched before they are allocated and written | 0.58, 0.69, 0.71 | |
+| Library, 42,000 | Only the prefetch of visits | 0.70, 0.79, 0.74 | Yes |
+| | Also prefetch the wheel's next items | 0.75, 0.76, 0.68 | No |
+| | Both changes to the wheel | 0.74, 0.72, 0.79 | No |
+| OTLP, 15,000 | Before | 0.74, 0.45, 0.71 | |
+| | Prefetch of visits, and no events for calls and visit starts, which OTLP does not record | 0.72, 0.69, 0.60 (invalid run) | Yes |
+| | Also a gRPC codec that sends the encoded batch without a copy | 0.59, 0.59, 0.58 (invalid run) | Yes |
+
+The gains, about a tenth and a fifth, are near the noise. The removed work was in the OTLP profile: 7% for the copy and
+about 6% for the events. The rest is spread over system calls, the library and the scheduler.
+
+One machine of `fleet.yaml` at 120,000 triggers/s used 0.41 core as one of 100, and 0.19 to 0.33 as one of 1,000, where
+half is the drawing of every request's hosts. That fits beside the agents, so it was left as it is.
+
+## Sharing the check
+
+A request was checked on the machine that triggered it, because only that machine knew the trigger's answer. The machines
+of hot hosts therefore read 80% of a storm while all others were idle.
+
+| Option | Verdict |
+|---|---|
+| Each machine judges an equal share as if accepted, and `merge` joins the exceptions | Not built. A trace that is stored after its trigger timed out would already be in a latency sketch, from which no sample can be removed. |
+| The triggering machine reads its refused requests again and subtracts the first verdict | Not built. The two reads can differ, and a subtraction could cancel a real violation. |
+| Machines exchange their ledgers through machine 0 after the drain | Chosen. It needs one listener. The checker lost its special cases, and a request with sources on several machines now has its true acceptance. |
+
+A batch now holds consecutive requests of one shard and goes to a replica of that shard. These are single runs of 100 KB
+traces on virtual machines, with different builds and sizes, so they show the spread and not the gain of each change.
+
+| Check | Machines, coordinators | Span bytes | First, median and last machine finished after |
+|---|---|---|---|
+| Where triggered | 5, 3 | 7 GB | 2.8, 4.4, 21.6 s |
+| Equal shares | 25, 10 | 48 GB | 13.4, 15.7, 17.8 s |
+| Equal shares | 50, 20 | 80 GB | 16.1, 19.8, 22.9 s |
+
+The busiest coordinators then sent 300 to 400 MB/s with about 3 of 8 cores idle, which is near the limit of that network.
+Compressing the response is the next step, and was not built.
+
 ## Wrong guesses
 
 **The first `attributes` payload compressed too well.** With the listed random values, an IPv4 peer and 11 attributes,

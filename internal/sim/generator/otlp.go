@@ -13,6 +13,8 @@ import (
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dalmora-pay/retrace/internal/otlp"
@@ -92,24 +94,33 @@ func (o *otlpIngest) flushBatch() {
 	*buffer = o.batch.AppendRequest((*buffer)[:0])
 	o.inFlightCount.Add(1)
 	o.exports.Go(func() {
-		o.exportSpans(*buffer, spanCount)
-		o.buffers.Put(buffer)
+		if err := o.exportSpans(*buffer); err != nil {
+			o.logger.Debug("export failed", "span_count", spanCount, "error", err)
+			o.droppedCount.Add(spanCount)
+		} else {
+			o.buffers.Put(buffer) // After a failure, the transport may still read it.
+		}
 		o.inFlightCount.Add(-1)
 	})
 }
 
-func (o *otlpIngest) exportSpans(encoded []byte, spanCount int64) {
+func (o *otlpIngest) exportSpans(encoded []byte) error {
 	ctx, cancel := context.WithTimeout(context.Background(), exportTimeout)
 	defer cancel()
-	// Unknown fields are marshaled verbatim, so the request is not decoded and encoded again.
-	request := &collectorpb.ExportTraceServiceRequest{}
-	request.ProtoReflect().SetUnknown(encoded)
-	response, err := collectorpb.NewTraceServiceClient(o.connection).Export(ctx, request)
-	if err != nil {
-		o.logger.Debug("export failed", "span_count", spanCount, "error", err)
-		o.droppedCount.Add(spanCount)
-	}
+	response, err := collectorpb.NewTraceServiceClient(o.connection).Export(ctx, &collectorpb.ExportTraceServiceRequest{},
+		grpc.ForceCodecV2(encodedRequestCodec{encoding.GetCodecV2("proto"), encoded}))
 	o.droppedCount.Add(response.GetPartialSuccess().GetRejectedSpans())
+	return err
+}
+
+// encodedRequestCodec sends an encoded request without a copy, in place of the call's argument.
+type encodedRequestCodec struct {
+	encoding.CodecV2
+	request mem.SliceBuffer
+}
+
+func (codec encodedRequestCodec) Marshal(any) (mem.BufferSlice, error) {
+	return mem.BufferSlice{codec.request}, nil
 }
 
 func (o *otlpIngest) getDroppedCount() int64 { return o.droppedCount.Load() }

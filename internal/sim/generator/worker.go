@@ -4,8 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/prefetch"
 	"github.com/dalmora-pay/retrace/internal/sim/ledger"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
+	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
 	"github.com/dalmora-pay/retrace/sdk"
 )
@@ -16,6 +18,8 @@ const (
 	// caller's records seconds after those of its callee. With no lead, late workers could catch up only at one
 	// scheduling delay per tick.
 	maxWorkerLead = 20 * time.Millisecond
+	// visitPrefetchDistance is how many allocations ahead a free visit is prefetched.
+	visitPrefetchDistance = 8
 )
 
 type eventKind uint8
@@ -113,20 +117,14 @@ func (w *worker) waitForWorkers(tick int, tickTime time.Duration) int {
 func (w *worker) scheduleRequest(request *workload.Request) {
 	w.requestVisits = w.requestVisits[:0]
 	for index := range request.Visits {
-		visit := &request.Visits[index]
-		var callerHost int32
-		if visit.Parent != workload.NoParent {
-			callerHost = request.Visits[visit.Parent].Host
-			if caller := w.requestVisits[visit.Parent]; caller != nil {
-				w.scheduleCall(caller, visit)
-			}
-		}
 		var active *activeVisit
-		if w.isOwned[visit.Host] {
+		if visit := &request.Visits[index]; w.isOwned[visit.Host] {
 			active = w.allocateVisit(visit)
-			w.scheduleEvent(visit.Start, event{visit: active, kind: eventStartVisit, argument: callerHost})
 		}
 		w.requestVisits = append(w.requestVisits, active)
+	}
+	if w.workload.Scenario.Ingest == scenario.IngestLibrary {
+		w.scheduleBreadcrumbs(request)
 	}
 	for _, active := range w.requestVisits {
 		for spanIndex := int32(0); active != nil && spanIndex < active.SpanCount; spanIndex++ {
@@ -139,6 +137,22 @@ func (w *worker) scheduleRequest(request *workload.Request) {
 				traceID: request.TraceID, phase: request.Stream.Phase, key: ledger.NewKey(request.Index, index),
 				time: source.Time, host: source.Host,
 			})
+		}
+	}
+}
+
+func (w *worker) scheduleBreadcrumbs(request *workload.Request) {
+	for index, active := range w.requestVisits {
+		visit := &request.Visits[index]
+		var callerHost int32
+		if visit.Parent != workload.NoParent {
+			callerHost = request.Visits[visit.Parent].Host
+			if caller := w.requestVisits[visit.Parent]; caller != nil {
+				w.scheduleCall(caller, visit)
+			}
+		}
+		if active != nil {
+			w.scheduleEvent(visit.Start, event{visit: active, kind: eventStartVisit, argument: callerHost})
 		}
 	}
 }
@@ -166,19 +180,18 @@ func (w *worker) allocateVisit(visit *workload.Visit) *activeVisit {
 	if last < 0 {
 		return &activeVisit{Visit: *visit}
 	}
+	prefetch.LoadValue(w.freeVisits[max(0, last-visitPrefetchDistance)])
 	active := w.freeVisits[last]
 	active.Visit, w.freeVisits = *visit, w.freeVisits[:last]
 	return active
 }
 
 func (w *worker) writeEvents(events []event) {
-	// Each visit is a cache miss. In a loop of their own, the misses overlap.
-	var hosts [chunkCapacity]*host
 	for index := range events {
-		hosts[index] = w.hosts[events[index].visit.Host]
+		prefetch.LoadValue(events[index].visit)
 	}
-	for index, due := range events {
-		visit, host := due.visit, hosts[index]
+	for _, due := range events {
+		visit, host := due.visit, w.hosts[due.visit.Host]
 		switch due.kind {
 		case eventStartVisit:
 			host.ingest.startVisit(visit, w.hostKeys[due.argument])

@@ -64,7 +64,7 @@ func readScenario(m *mapping) Scenario {
 	s := Scenario{
 		Seed:       int64(m.readInteger("seed", 1, math.MinInt, math.MaxInt)),
 		WarmupS:    m.readNumber("warmup_s", 20, 0, maxSeconds),
-		DurationS:  m.readNumber("duration_s", 0, 0, maxSeconds),
+		DurationS:  m.readNumber("duration_s", maxSeconds, 0, maxSeconds), // If invalid, it must not make other times invalid.
 		DrainS:     m.readNumber("drain_s", 20, 0, maxSeconds),
 		Payload:    m.readChoice("payload", PayloadRandom, PayloadAttributes),
 		Ingest:     m.readChoice("ingest", IngestLibrary, IngestOTLP),

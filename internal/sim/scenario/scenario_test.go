@@ -74,6 +74,13 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 	}
 }
 
+func TestInvalidDurationIsTheOnlyProblem(t *testing.T) {
+	_, actual := Parse([]byte(minimalScenario), []string{`duration_s="20"`, "faults.0.at_s=3"})
+	if expected := `duration_s: expected a number from 0 to 604800, found "20"`; actual == nil || actual.Error() != expected {
+		t.Errorf("expected the error %q, actual %v", expected, actual)
+	}
+}
+
 func TestHostNamesAreASeededShuffle(t *testing.T) {
 	getNames := func(seed int64) []string { return (&Scenario{Seed: seed, Fleet: Fleet{Hosts: 50}}).GetHostNames() }
 	if !slices.Equal(getNames(1), getNames(1)) || slices.Equal(getNames(1), getNames(2)) {
