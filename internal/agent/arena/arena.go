@@ -92,7 +92,7 @@ func (a *Arena) writeExtents(regionBit Reference, data []byte) Reference {
 			header.next, contentBytes = a.allocateExtent(regionBit, len(data))
 		}
 		header.checksum = header.computeChecksum(reference, content)
-		extent := a.getBytes(reference, extentHeaderBytes+len(content))
+		extent := a.mapBytes(reference, extentHeaderBytes+len(content))
 		*mapped.View[extentHeader](extent) = header
 		copy(extent[extentHeaderBytes:], content)
 		reference = header.next
@@ -127,7 +127,7 @@ func (a *Arena) getRegion(reference Reference) *region {
 	return &a.memory
 }
 
-func (a *Arena) getBytes(reference Reference, length int) []byte {
+func (a *Arena) mapBytes(reference Reference, length int) []byte {
 	offset := reference.getUnit() * unitBytes
 	if reference&spillBit != 0 {
 		a.spill.recordAccess(offset, length)
@@ -135,12 +135,21 @@ func (a *Arena) getBytes(reference Reference, length int) []byte {
 	return a.getRegion(reference).data[offset : offset+length]
 }
 
-func (a *Arena) getHeader(reference Reference) *extentHeader {
-	return mapped.View[extentHeader](a.getBytes(reference, extentHeaderBytes))
+// readBytes returns the first length bytes of an extent. They are valid until the next read or write.
+func (a *Arena) readBytes(reference Reference, length int) []byte {
+	offset := reference.getUnit() * unitBytes
+	if reference&spillBit != 0 {
+		return a.spill.readBytes(offset, length)
+	}
+	return a.memory.data[offset : offset+length]
 }
 
-func (a *Arena) getContent(reference Reference, header *extentHeader) []byte {
-	return a.getBytes(reference, extentHeaderBytes+int(header.contentBytes))[extentHeaderBytes:]
+func (a *Arena) getHeader(reference Reference) extentHeader {
+	return *mapped.View[extentHeader](a.readBytes(reference, extentHeaderBytes))
+}
+
+func (a *Arena) getContent(reference Reference, header extentHeader) []byte {
+	return a.readBytes(reference, extentHeaderBytes+int(header.contentBytes))[extentHeaderBytes:]
 }
 
 // AppendContent appends a stored string to dst.
@@ -152,7 +161,8 @@ func (a *Arena) AppendContent(dst []byte, reference Reference) []byte {
 	return dst
 }
 
-// GetPrefix returns the first 52 bytes or more of a stored string, or all of a shorter one, without a copy.
+// GetPrefix returns the first 52 bytes or more of a stored string, or all of a shorter one. They are valid until the
+// next call of any method.
 func (a *Arena) GetPrefix(reference Reference) []byte {
 	return a.getContent(reference, a.getHeader(reference))
 }

@@ -2,6 +2,7 @@ package arena
 
 import (
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -16,6 +17,10 @@ const (
 	minResidentWindowCount     = 16
 	maxResidentWindowCount     = 128
 	fileBytesPerResidentWindow = 1 << 20
+	// A read outside the resident windows copies at least minCopyBytes, which covers a typical extent with its header.
+	// One above maxCopyBytes uses the mapping.
+	minCopyBytes = 512
+	maxCopyBytes = 16 << 10
 )
 
 // spillFile is a region in a file on disk. The file is never synced: the page cache outlives a crash of the agent,
@@ -27,6 +32,8 @@ type spillFile struct {
 	growthErr       error // Of the last attempt to grow the file.
 	residentWindows map[int]struct{}
 	zeros           []byte
+	copied          []byte // The file's bytes from copiedOffset on, unless it is empty.
+	copiedOffset    int
 }
 
 // reserveUnits reports whether unitCount units are free. It first grows the file until a quarter is free besides,
@@ -48,8 +55,26 @@ func (s *spillFile) growFile() {
 	}
 }
 
-// recordAccess bounds the part of the file that counts as the agent's resident memory.
+// readBytes copies a short range with a system call unless it is resident. Reads are scattered, and mapping and releasing
+// a window for each costs many times more (journal/pin-spill.md).
+func (s *spillFile) readBytes(offset, length int) []byte {
+	if start := offset - s.copiedOffset; start >= 0 && start+length <= len(s.copied) {
+		return s.copied[start : start+length]
+	}
+	if _, isResident := s.residentWindows[offset/windowBytes]; !isResident && length <= maxCopyBytes {
+		copyBytes := min(max(length, minCopyBytes), len(s.data)-offset)
+		s.copied, s.copiedOffset = slices.Grow(s.copied[:0], copyBytes)[:copyBytes], offset
+		if _, err := s.file.ReadAt(s.copied, int64(offset)); err == nil {
+			return s.copied[:length]
+		}
+	}
+	s.recordAccess(offset, length)
+	return s.data[offset : offset+length]
+}
+
+// recordAccess precedes each use of the mapping. It bounds the part of the file that is resident in the agent.
 func (s *spillFile) recordAccess(offset, length int) {
+	s.copied = s.copied[:0]
 	if len(s.residentWindows) >= min(max(len(s.data)/fileBytesPerResidentWindow, minResidentWindowCount), maxResidentWindowCount) {
 		_ = unix.Madvise(s.data, unix.MADV_DONTNEED) // The mapping is shared, so no content is lost. Failure only costs memory.
 		clear(s.residentWindows)

@@ -19,7 +19,7 @@ func (b *Buffer) MatchBroadcast(shardCount int, broadcast *model.Broadcast, repl
 func (b *Buffer) Match(fingerprints []model.Fingerprint, dst []model.TraceID) []model.TraceID {
 	for batch := range slices.Chunk(fingerprints, matchBatchSize) {
 		b.pins.PrefetchBuckets(batch)
-		b.ring.Prefetch(batch, false)
+		b.ring.Prefetch(batch)
 		b.pins.PrefetchSlots(batch)
 		for _, fingerprint := range batch {
 			start := len(dst)

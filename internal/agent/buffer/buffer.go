@@ -77,15 +77,7 @@ func (b *Buffer) SetTime(now time.Time) {
 
 // PrefetchForIngest prepares the CPU cache for records of these traces. It is optional, and pays for a batch of
 // about 4 to 500 traces.
-func (b *Buffer) PrefetchForIngest(ids []model.TraceID) { b.prefetchRing(ids, false) }
-
-// PrefetchForPins is like PrefetchForIngest, for calls of Pin, Release, PinProvisional and ResolveProvisional.
-func (b *Buffer) PrefetchForPins(ids []model.TraceID) {
-	b.prefetchRing(ids, true)
-	b.pins.PrefetchPins(b.fingerprints)
-}
-
-func (b *Buffer) prefetchRing(ids []model.TraceID, wholeTraces bool) {
+func (b *Buffer) PrefetchForIngest(ids []model.TraceID) {
 	b.fingerprints = b.fingerprints[:0]
 	for index := range ids {
 		if index == 0 || ids[index] != ids[index-1] {
@@ -93,8 +85,14 @@ func (b *Buffer) prefetchRing(ids []model.TraceID, wholeTraces bool) {
 		}
 	}
 	b.pins.PrefetchBuckets(b.fingerprints)
-	b.ring.Prefetch(b.fingerprints, wholeTraces)
+	b.ring.Prefetch(b.fingerprints)
 	b.pins.PrefetchSlots(b.fingerprints)
+}
+
+// PrefetchForPins is like PrefetchForIngest, for calls of Pin, Release, PinProvisional and ResolveProvisional.
+func (b *Buffer) PrefetchForPins(ids []model.TraceID) {
+	b.PrefetchForIngest(ids)
+	b.ring.PrefetchWholeTraces(b.pins.PrefetchPins(b.fingerprints))
 }
 
 // CanHold reports whether a span is small enough for the buffer. It may be called concurrently with any method.

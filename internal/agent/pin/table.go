@@ -129,14 +129,19 @@ func (t *Table) PrefetchSlots(fingerprints []model.Fingerprint) {
 	}
 }
 
-// PrefetchPins follows PrefetchSlots and loads the state of each pin.
-func (t *Table) PrefetchPins(fingerprints []model.Fingerprint) {
+// PrefetchPins follows PrefetchSlots and loads the state of each pin. It overwrites fingerprints with those that have no
+// pin, and returns them.
+func (t *Table) PrefetchPins(fingerprints []model.Fingerprint) []model.Fingerprint {
 	for _, fingerprint := range fingerprints {
 		prefetch.LoadValue(&t.Roots[*t.getBucket(fingerprint)])
 	}
-	for _, fingerprint := range fingerprints {
-		t.Arena.Prefetch(arena.Reference(t.Roots[*t.getBucket(fingerprint)]))
-	}
+	return slices.DeleteFunc(fingerprints, func(fingerprint model.Fingerprint) bool {
+		for index := range t.iterateSlots(fingerprint) {
+			t.Arena.Prefetch(arena.Reference(t.Roots[index]))
+			return true
+		}
+		return false
+	})
 }
 
 // AppendMatches appends each trace with this fingerprint that has a non-empty pin and is not in dst[start:].

@@ -14,41 +14,94 @@ const (
 	// maxPayloadPrefetchBytes is enough for the CPU to detect the sequential read of a longer payload.
 	maxPayloadPrefetchBytes = 1024
 	typicalFragmentBytes    = 128
+	maxPrefetchChainLength  = 4
 )
 
-// Prefetch loads the newest record or fragment of each trace into the CPU cache. With wholeTraces it also loads their
-// other records that no pin has read.
-func (r *Ring) Prefetch(fingerprints []model.Fingerprint, wholeTraces bool) {
+// prefetchCursor is a position in the summary log's chain for a fingerprint.
+type prefetchCursor struct {
+	fingerprint model.Fingerprint
+	position    uint64
+}
+
+// Prefetch loads the newest record or fragment of each trace into the CPU cache.
+func (r *Ring) Prefetch(fingerprints []model.Fingerprint) {
 	for _, fingerprint := range fingerprints {
 		prefetch.LoadValue(r.recent.index.getBucket(fingerprint))
 	}
-	positions := r.prefetchPositions[:0]
+	r.prefetchNewestRecords(fingerprints)
+	r.prefetchNewestFragments()
+}
+
+// PrefetchWholeTraces follows Prefetch, and loads what ReadTrace reads for a new pin.
+func (r *Ring) PrefetchWholeTraces(fingerprints []model.Fingerprint) {
+	r.prefetchNewestRecords(fingerprints)
+	r.recent.prefetchRecords(r.prefetchPositions, func(position uint64, record *recordHeader) uint64 {
+		previous := followLink(position, record.previous)
+		if record.sealed || previous < r.recent.tail && record.summary.RecordCount > 1 {
+			r.prefetchFragmentBucket(record.traceID.Fingerprint())
+			return 0
+		}
+		return previous
+	})
+	cursors := r.prefetchNewestFragments()
+	for range maxPrefetchChainLength {
+		cursors = r.prefetchOlderFragments(cursors)
+	}
+}
+
+// prefetchNewestRecords lists each trace in either prefetchPositions or prefetchCursors.
+func (r *Ring) prefetchNewestRecords(fingerprints []model.Fingerprint) {
+	r.prefetchPositions, r.prefetchCursors = r.prefetchPositions[:0], r.prefetchCursors[:0]
 	for _, fingerprint := range fingerprints {
 		chain := r.recent.index.getBucket(fingerprint)
 		if position := chain.getNewest(r.recent.head); chain.mayContain(fingerprint) && position >= r.recent.tail {
-			positions = append(positions, position)
+			r.prefetchPositions = append(r.prefetchPositions, position)
 			prefetch.LoadValue(r.recent.getRecord(position))
 		} else {
-			prefetch.LoadValue(r.fragments.getBucket(fingerprint))
-			r.prefetchFingerprints = append(r.prefetchFingerprints, fingerprint)
+			r.prefetchFragmentBucket(fingerprint)
 		}
 	}
-	for _, fingerprint := range r.prefetchFingerprints {
-		chain := r.fragments.getBucket(fingerprint)
-		if position := chain.getNewest(r.summaries.head); chain.mayContain(fingerprint) && position >= r.summaries.tail {
-			stored := r.summaries.getBytesFrom(position)
-			prefetch.LoadSlice(stored[:min(len(stored), typicalFragmentBytes)])
+}
+
+func (r *Ring) prefetchFragmentBucket(fingerprint model.Fingerprint) {
+	prefetch.LoadValue(r.fragments.getBucket(fingerprint))
+	r.prefetchCursors = append(r.prefetchCursors, prefetchCursor{fingerprint: fingerprint})
+}
+
+// prefetchNewestFragments returns those of prefetchCursors whose chain may hold their trace, at its start.
+func (r *Ring) prefetchNewestFragments() []prefetchCursor {
+	remaining := r.prefetchCursors[:0]
+	for _, cursor := range r.prefetchCursors {
+		chain := r.fragments.getBucket(cursor.fingerprint)
+		if cursor.position = chain.getNewest(r.summaries.head); chain.mayContain(cursor.fingerprint) && cursor.position >= r.summaries.tail {
+			r.summaries.prefetchBytes(cursor.position, typicalFragmentBytes)
+			remaining = append(remaining, cursor)
 		}
 	}
-	r.prefetchPositions, r.prefetchFingerprints = positions, r.prefetchFingerprints[:0]
-	if wholeTraces {
-		r.recent.prefetchRecords(positions, func(position uint64, record *recordHeader) uint64 {
-			if record.pinState != pinNone {
-				return 0
+	return remaining
+}
+
+// prefetchOlderFragments loads the spans of the fragment at each cursor, as if its block were raw, and advances the
+// cursor. It returns the cursors whose trace may have more fragments.
+func (r *Ring) prefetchOlderFragments(cursors []prefetchCursor) []prefetchCursor {
+	remaining := cursors[:0]
+	for _, cursor := range cursors {
+		found := r.readFragment(cursor.position)
+		if found.traceID.Fingerprint() == cursor.fingerprint {
+			if found.length > 0 && found.blockPosition >= r.spans.tail {
+				r.spans.prefetchBytes(found.blockPosition, frameHeaderBytes)
+				r.spans.prefetchBytes(found.blockPosition+frameHeaderBytes+uint64(found.offset), min(int(found.length), maxPayloadPrefetchBytes))
 			}
-			return followLink(position, record.previous)
-		})
+			if found.recordCount == found.summary.RecordCount {
+				continue
+			}
+		}
+		if cursor.position = followLink(cursor.position, found.nextInBucket); cursor.position >= r.summaries.tail {
+			r.summaries.prefetchBytes(cursor.position, typicalFragmentBytes)
+			remaining = append(remaining, cursor)
+		}
 	}
+	return remaining
 }
 
 // prefetchOldestTraces loads the next traces to seal, and their buckets in the fragment index. It returns their number.
@@ -94,8 +147,13 @@ func (h *recordHeader) prefetchPayload() int {
 
 // prefetchAhead loads what a walk over the fragments from position reads several steps later.
 func (l *pagedLog) prefetchAhead(position uint64) {
-	if position += 8 * typicalFragmentBytes; position < l.head {
+	l.prefetchBytes(position+8*typicalFragmentBytes, typicalFragmentBytes)
+}
+
+// prefetchBytes loads up to maxBytes from position to the end of its page, unless position is past the head.
+func (l *pagedLog) prefetchBytes(position uint64, maxBytes int) {
+	if position < l.head {
 		stored := l.getBytesFrom(position)
-		prefetch.LoadSlice(stored[:min(len(stored), typicalFragmentBytes)])
+		prefetch.LoadSlice(stored[:min(len(stored), maxBytes)])
 	}
 }

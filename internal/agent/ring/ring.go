@@ -93,8 +93,8 @@ type Ring struct {
 	fragment        fragment        // The result of readFragment.
 	fragmentScratch []byte
 
-	prefetchPositions    []uint64
-	prefetchFingerprints []model.Fingerprint
+	prefetchPositions []uint64
+	prefetchCursors   []prefetchCursor
 }
 
 // New divides memory, which must hold at least 4 MiB, among the parts of a Ring. The caller must then call Initialize
