@@ -22,3 +22,40 @@ decodes a 32 KB block and its spans have been compressed for nothing, so agents 
 settles near 8,500/s.
 
 Compressing only at the coordinator was not built. It would save about 4% on paper and triple the network bytes.
+
+## Removing the abrupt saturation
+
+`perf annotate` showed two things that a flat profile hides. About a tenth of an agent's time was store-forwarding stalls:
+Go copies a structure of more than four fields with 16-byte loads, which wait if its fields were just written one by one.
+A `for reader := ...; ; {` loop does that on each iteration too. And sealing copied the spans of stored traces into the
+block before it discarded them.
+
+Two builds ran at the same time on the same cores of the shared machine, once each, with few hosts at the real load per
+host. Cells are agent cores, before and after. Differences under 4% are within the noise. "Late pins" is 5 KB visits at
+10,000/s per host, pinned after they were compressed.
+
+| Change | Full size | Storm | Late pins | 50 MB/s, no pins (4 agents) |
+|---|---|---|---|---|
+| Structures built in place; an inlined trace ID hash; no division per record; firmly pinned spans are not sealed; 8 KiB blocks while pins decode; freeing reads no header | 1.79, 1.76 | 2.04, 1.91 | 1.49, 1.25 | 0.55, 0.53 |
+| No loop variable copies; pin slots prefetched at ingest | 1.89, 1.89 | 2.40, 2.33 | | |
+| The same, and no allocation per received message (nested iterators had introduced three) | 1.96, 1.92 | 2.14, 1.98 | | |
+| XXH3 instead of CRC-32C in the arena and the paged logs; payloads prefetched again while a pin reads | 1.77, 1.73 | 1.90, 1.90 | | |
+| All of these against the starting commit, with other work on the agent in between | 1.87, 1.70 | 2.03, 1.75 | 1.45, 1.16 | 0.55, 0.51 |
+
+The changes within a row were not measured one by one. In the first row only the new build was being profiled, which cost
+its coordinators 4%. Small blocks cost a host with late pins 7% of its history. Blocks now omit each span's trace ID, and
+1 GB holds 67.0 s of `attributes` and 17.0 s of `random` in `BenchmarkIngest`, up from 65.8 and 16.4.
+
+On the coordinator, segments now gather span data when they are sealed, and pins and releases go to each connection once
+per batch. Together they took 16% off the single-threaded event loop with full-size traces and 6% in the storm, but only
+1 to 2% off the process. The guess that the connection lock was the cost was wrong: it only waited for earlier cache misses.
+
+The gain in CPU is small, but it moved the point of collapse. On a dedicated machine, 20 s at 12,070/s on 11 cores, alternately:
+
+| Build | Goodput/s | Agent cores | CPU-s per 1,000 |
+|---|---|---|---|
+| `87fff56` | 8,741, 9,454 | 8.5, 8.5 | 1.28, 1.17 |
+| `0370551`, the first row above | All, all | 6.2, 5.7 | 0.84, 0.79 |
+
+On another such machine, a batch period of 28 ms instead of 20 gave 0.81 and 0.80 CPU-s against 0.82 and 0.86, and a pin
+p50 of 120 ms against 100. It was not kept, because each level of a deep trace waits for a period.

@@ -53,6 +53,11 @@ Super fast would leave almost no margin over 60 s, to save 0.005 core. Spans of 
 each file as one block of only 3 to 11 KB) shrink 2.5, 3.8, 3.0 and 3.2 times with MinLZ fastest. The samples are too
 small to fill a block, so production may see less than 60 s.
 
+A matcher that knows protobuf was written as a prototype, with MinLZ output. After a miss it skipped to the next field
+instead of the next byte. The guess was half the time at the same ratio. It gave 3.60 at 332 ns per span on 32 KiB blocks,
+against 4.12 at 368 ns for the library in the same run, and 2.68 at 280 ns against 3.33 at 395 ns on one 5 KB visit.
+Samples of real SDKs came out 16 to 20% larger. It was discarded.
+
 ## A limit that remains
 
 A hot 64 MB host in `storm.yaml` at 50,000 triggers/s holds 4.1 s, where `hot_wrap_s` is 8 s. Queues and pins take a
@@ -65,5 +70,4 @@ In `full-size-traces.yaml` every request is triggered. With 6 hosts at 3,750 vis
 agent spent 51 µs per 5 KB visit: 13% to compress the pin's block, 12% to compress the same spans for the ring, and 21%
 in system calls. A run with `--ring-compression none` took 50 µs, which is within the noise.
 
-Sealing could discard the spans of a trace that has had a final release. That was not built: such a release also answers
-a reminder for a trace that retention has expired, and the ring's copy is what lets a new trigger store it again.
+Sealing now discards spans that are stored or firmly pinned: see [full-size-traces.md](full-size-traces.md).

@@ -25,6 +25,10 @@ The last two rows exclude the time to expand. Two guesses were wrong. Compressed
 because MinLZ stores literals unchanged; expanding them first gains only 4% more. And a unit larger than one trace
 gains at most 10% with MinLZ, while a lookup of a small trace decodes 7 to 90 times longer.
 
+What hosts repeat is mostly at the start of each block. Compressing only the first 640 bytes of each took 12.7 µs instead
+of 28.4 µs for a full-size trace, and stored 25,419 B instead of 24,288 B. That is 2% of all CPU for 4.7% more disk and
+network, so it was not built.
+
 ## Both designs in the store
 
 The same revisions went through one shard with three replicas in one process, one write at a time, in three

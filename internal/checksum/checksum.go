@@ -1,4 +1,4 @@
-// Package checksum protects stored bytes with CRC-32C.
+// Package checksum protects stored bytes with CRC-32C, and an agent's memory with XXH3.
 package checksum
 
 import (
@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 )
 
 // Size is the length of an encoded checksum.
@@ -23,6 +25,10 @@ func Compute(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 // ComputeWithSeed is Compute from an initial value. A seed that depends on the location of data also detects stale
 // and misplaced data.
 func ComputeWithSeed(seed uint32, data []byte) uint32 { return crc32.Update(seed, castagnoli, data) }
+
+// Hash returns the lower half of the XXH3-64 of data, XOR seed. It suits a process that wakes with cold caches, because
+// CRC-32C needs lookup tables from 504 bytes on.
+func Hash(seed uint32, data []byte) uint32 { return uint32(xxh3.Hash(data)) ^ seed }
 
 // Append appends the checksum of dst[start:]. It is stored inverted, so that four zero bytes are not valid.
 func Append(dst []byte, start int) []byte {

@@ -2,7 +2,7 @@
 //
 // Space is divided into 64-byte units. A string is a list of extents, each a run of units with a header:
 //
-//	extent = next Reference (4 bytes), content length (4), CRC-32C of the content (4), content
+//	extent = next Reference (4 bytes), content length (4), checksum of the content (4), content
 //
 // Any free unit can be used, so fragmentation never fails a write. The allocation bitmaps are derived: after a restart
 // the owner calls Claim for each string that it still refers to, and all other units are free. An Arena is not safe
@@ -115,7 +115,7 @@ func countUnits(contentBytes int) int {
 }
 
 func (h *extentHeader) computeChecksum(reference Reference, content []byte) uint32 {
-	return checksum.ComputeWithSeed(uint32(reference)*31+uint32(h.next), content)
+	return checksum.Hash(uint32(reference)*31+uint32(h.next), content)
 }
 
 func (reference Reference) getUnit() int { return int(reference&^(spillBit|linkedBit)) - 1 }

@@ -203,7 +203,8 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata mapped.Metadata) e
 		return err
 	}
 	// Recovery writes to the file. If it is interrupted, the next process must not take that for a restored copy.
-	b.header.usedAtUnixMicro = time.Now().Add(maxRecoveryDuration).UnixMicro()
+	usedAtUnixMicro := b.header.usedAtUnixMicro // It is in the future if the wall clock was set back.
+	b.header.usedAtUnixMicro = max(usedAtUnixMicro, time.Now().Add(maxRecoveryDuration).UnixMicro())
 	b.file.UseHugePages()
 	lateTraces, err := b.ring.Recover()
 	if err != nil {
@@ -216,7 +217,7 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata mapped.Metadata) e
 	}
 	now := time.Now()
 	b.header.losses.Add(summary.LossDroppedOTLP, b.header.usedAt, b.openedAtClock.Add(now.Sub(b.openedAt)))
-	b.header.usedAtUnixMicro = now.UnixMicro()
+	b.header.usedAtUnixMicro = max(usedAtUnixMicro, now.UnixMicro())
 	b.SetTime(now)
 	for _, id := range lateTraces {
 		b.pins.HandleRecord(id, ring.LateRecord{IsLate: true})

@@ -174,3 +174,11 @@ func FuzzRecovery(f *testing.F) {
 		}
 	})
 }
+
+// The files keep their change times when the clock is set back, so a lower time of last use would look like a restore.
+func TestRecoveryKeepsTimeOfLastUseAfterClockIsSetBack(t *testing.T) {
+	f, expected := newFixture(t), time.Now().Add(time.Hour).UnixMicro()
+	f.header.usedAtUnixMicro = expected
+	f.restartBuffer()
+	requireEqual(t, "time of last use", expected, f.header.usedAtUnixMicro)
+}

@@ -111,7 +111,7 @@ func (l *pagedLog) setWatch(position uint64, watch Watch) {
 }
 
 func computeFrameChecksum(position uint64, descriptor uint32, body []byte) uint32 {
-	return checksum.ComputeWithSeed(uint32(position)^descriptor, body)
+	return checksum.Hash(uint32(position)^descriptor, body)
 }
 
 // appendFrame commits a frame and returns its position. The pool must have room.

@@ -111,6 +111,7 @@ func (r *Ring) collectRecentPositions(position uint64) {
 			return
 		}
 		r.reader.positions = append(r.reader.positions, position)
+		record.prefetchPayload()
 		record.pinState = max(record.pinState, pinRead)
 		position = followLink(position, record.previous)
 	}

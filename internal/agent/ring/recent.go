@@ -5,10 +5,9 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
+	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -72,7 +71,7 @@ func (h *recordHeader) getPayload() []byte { return h.getBytes()[recordHeaderByt
 func (h *recordHeader) isSpan() bool { return h.kind == kindExactSpan || h.kind == kindHintSpan }
 
 func (h *recordHeader) computeChecksum(position uint64) uint32 {
-	return uint32(xxh3.Hash(h.getBytes()[unsafe.Offsetof(h.traceID):])) ^ uint32(position) ^ uint32(h.kind)
+	return checksum.Hash(uint32(position)^uint32(h.kind), h.getBytes()[unsafe.Offsetof(h.traceID):])
 }
 
 // applyKind turns the state of the trace before this record into the state after it.
