@@ -41,6 +41,8 @@ const (
 	FlagIsRemote    uint32 = 0x200
 )
 
+const attributeTag = byte(spanAttributes)<<3 | bytesTag
+
 // spanFlagsTag is field 16 with the wire type of fixed32.
 const spanFlagsTag = "\x85\x01"
 
@@ -85,7 +87,7 @@ func ValidateSpan(span []byte, fields *SpanFields) error {
 func scanSpan(span []byte, fields *SpanFields, validate bool) error {
 	*fields = SpanFields{}
 	var f field
-	for span = fields.readCommonFields(span, validate); len(span) > 0; span = fields.readCommonFields(span, validate) {
+	for span = fields.readCommonFields(span); len(span) > 0; span = fields.readCommonFields(span) {
 		size := f.read(span)
 		if size == 0 {
 			return errMalformedSpan
@@ -103,45 +105,35 @@ func scanSpan(span []byte, fields *SpanFields, validate bool) error {
 	return nil
 }
 
-// measureShortAttributes returns the size of the attributes at the start of span that isShortScalarAttribute accepts.
-func measureShortAttributes(span []byte, validate bool) (size int) {
-	for size+2 <= len(span) && span[size] == byte(spanAttributes)<<3|bytesTag && span[size+1] < 0x80 {
-		end := size + 2 + int(span[size+1])
-		if end > len(span) || validate && !isShortScalarAttribute(span[size+2:end]) {
-			break
-		}
-		size = end
-	}
-	return size
-}
-
 // readCommonFields is the fast path of scanSpan. It consumes valid fields that have a one-byte tag and a one-byte
 // length or value, or are timestamps or flags, and returns the span from the first other field on.
-func (fields *SpanFields) readCommonFields(span []byte, validate bool) []byte {
+// A constant size lets the processor start on the next field before it has loaded this one's length.
+func (fields *SpanFields) readCommonFields(span []byte) []byte {
 	for len(span) >= 2 {
-		tag, size := span[0], 2+int(span[1])
-		isShort := span[1] < 0x80 && size <= len(span)
-		switch {
-		case tag == byte(spanAttributes)<<3|bytesTag:
-			if size = measureShortAttributes(span, validate); size == 0 {
+		var size int
+		switch tag, next := span[0], span[1]; {
+		case tag == attributeTag:
+			if size = measureScalarAttributes(span); size == 0 {
 				return span
 			}
 			fields.extendAttributes(span, size)
-		case tag == byte(spanTraceID)<<3|bytesTag && isShort && span[1] == 16:
-			fields.TraceID = model.TraceID(span[2:])
-		case tag == byte(spanSpanID)<<3|bytesTag && isShort && span[1] == 8:
-			fields.SpanID = SpanID(span[2:])
-		case tag == byte(spanParentID)<<3|bytesTag && isShort && span[1] == 8:
-			fields.ParentSpanID = SpanID(span[2:])
-		case tag == byte(spanName)<<3|bytesTag && isShort:
+		case tag == byte(spanTraceID)<<3|bytesTag && next == 16 && len(span) >= 18:
+			fields.TraceID, size = model.TraceID(span[2:]), 18
+		case tag == byte(spanSpanID)<<3|bytesTag && next == 8 && len(span) >= 10:
+			fields.SpanID, size = SpanID(span[2:]), 10
+		case tag == byte(spanParentID)<<3|bytesTag && next == 8 && len(span) >= 10:
+			fields.ParentSpanID, size = SpanID(span[2:]), 10
+		case tag == byte(spanName)<<3|bytesTag && next < 0x80 && len(span) >= 2+int(next):
+			size = 2 + int(next)
 			fields.Name = span[2:size]
-		case tag == byte(spanKind)<<3 && span[1] < 0x80:
-			fields.Kind, size = SpanKind(span[1]), 2
+		case tag == byte(spanKind)<<3 && next < 0x80:
+			fields.Kind, size = SpanKind(next), 2
 		case tag == byte(spanStart)<<3|fixed64Tag && len(span) >= 9:
 			fields.StartUnixNano, size = binary.LittleEndian.Uint64(span[1:]), 9
 		case tag == byte(spanEnd)<<3|fixed64Tag && len(span) >= 9:
 			fields.EndUnixNano, size = binary.LittleEndian.Uint64(span[1:]), 9
-		case tag == byte(spanStatus)<<3|bytesTag && span[1] == 0:
+		case tag == byte(spanStatus)<<3|bytesTag && next == 0:
+			size = 2
 		case len(span) >= 6 && string(span[:2]) == spanFlagsTag:
 			fields.Flags, size = binary.LittleEndian.Uint32(span[2:]), 6
 		default:

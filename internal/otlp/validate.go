@@ -36,7 +36,7 @@ func validateField(f *field, message schema.Type, depth int) error {
 	case f.wireType != expected.GetWireType():
 		return fmt.Errorf("%s field %d has wire type %d, expected %d",
 			message, f.number, f.wireType, expected.GetWireType())
-	case expected == schema.KeyValue && isShortScalarAttribute(f.bytes):
+	case expected == schema.KeyValue && len(f.bytes) < 0x80 && isShortScalar(findShortPart(f.bytes, valueTag)):
 	case expected.IsMessage():
 		return validateMessage(f.bytes, expected, depth+1)
 	case expected == schema.TraceID && len(f.bytes) != 16 && len(f.bytes) != 0:
@@ -71,19 +71,40 @@ func findShortPart(keyValue []byte, tag byte) []byte {
 	return nil
 }
 
-// isShortScalarAttribute recognizes the most common valid KeyValue: a short one with a string, bytes, integer or
-// Boolean value.
-func isShortScalarAttribute(keyValue []byte) bool {
-	value := findShortPart(keyValue, valueTag)
-	if len(value) < 2 || len(keyValue) >= 0x80 {
+// measureScalarAttributes returns the size of the most common valid attributes at the start of span: those under 128
+// bytes with one key, and one string, bytes, integer or Boolean value. It makes no call per attribute.
+func measureScalarAttributes(span []byte) (size int) {
+	for size+4 <= len(span) {
+		// The tag and length of the attribute, then those of its first field.
+		header := binary.LittleEndian.Uint32(span[size : size+4 : size+4])
+		end, second := size+2+int(uint8(header>>8)), size+4+int(header>>24)
+		if header&0x80ff != uint32(attributeTag) || end > len(span) || second+2 > end || second+2+int(span[second+1]) != end {
+			return size
+		}
+		valueStart, valueEnd := second+2, end
+		if firstTag, secondTag := byte(header>>16), span[second]; firstTag == valueTag && secondTag == keyTag {
+			valueStart, valueEnd = size+4, second
+		} else if firstTag != keyTag || secondTag != valueTag {
+			return size
+		}
+		if !isShortScalar(span[valueStart:valueEnd]) {
+			return size
+		}
+		size = end
+	}
+	return size
+}
+
+// isShortScalar tests an AnyValue under 128 bytes. The compiler inlines it.
+func isShortScalar(value []byte) bool {
+	if len(value) < 2 {
 		return false
-	}
-	switch value[0] {
-	case byte(valueString)<<3 | bytesTag, byte(valueBytes)<<3 | bytesTag:
+	} else if value[0] == byte(valueString)<<3|bytesTag || value[0] == byte(valueBytes)<<3|bytesTag {
 		return int(value[1]) == len(value)-2
-	case byte(valueInt) << 3, byte(valueBool) << 3:
-		_, size := binary.Uvarint(value[1:])
-		return size == len(value)-1
 	}
-	return false
+	last := 1
+	for last < len(value) && value[last] >= 0x80 {
+		last++
+	}
+	return last == len(value)-1 && last < binary.MaxVarintLen64 && (value[0] == byte(valueInt)<<3 || value[0] == byte(valueBool)<<3)
 }

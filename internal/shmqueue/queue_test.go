@@ -186,7 +186,7 @@ func TestLargeSpansOfAllLanesNeedMemoryForTwo(t *testing.T) {
 	const traceCount = 16
 	agent := queuetest.NewAgent(t, "host")
 	// A drain may read the start of one span before the end of the previous one.
-	agent.Options.MaxSpanBytes, agent.Options.Memory = 2_500_000, queuetest.Memory{IsFull: true}
+	agent.Options.MaxSpanBytes, agent.Options.Memory = 3<<20, queuetest.Memory{IsFull: true}
 	p := startProducer(t, agent.Start(), 64<<20)
 	for trace := range byte(traceCount) {
 		p.writeSpans(1+trace, 1, 1<<20)

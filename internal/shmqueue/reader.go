@@ -7,11 +7,13 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/prefetch"
 )
 
 const chunkBytes = 2 * maxPayloadBytes
@@ -141,7 +143,7 @@ func (d *drainer) drainQueue(q *queueReader, sink Sink) error {
 			return fmt.Errorf("lane %d has head=%d, tail=%d and capacity=%d", index, head, lane.position, len(lane.data))
 		}
 		for lane.position != head {
-			if err := d.drainChunk(q, lane, head, sink); err != nil {
+			if err := d.drainChunk(q, index, head, sink); err != nil {
 				return fmt.Errorf("lane %d: %w", index, err)
 			}
 		}
@@ -150,17 +152,23 @@ func (d *drainer) drainQueue(q *queueReader, sink Sink) error {
 }
 
 // drainChunk copies the next bytes of a lane into private memory and delivers the whole records among them.
-func (d *drainer) drainChunk(q *queueReader, lane *laneReader, head uint64, sink Sink) error {
+func (d *drainer) drainChunk(q *queueReader, laneIndex int, head uint64, sink Sink) error {
+	lane := &q.lanes[laneIndex]
 	chunk := d.chunk[:min(head-lane.position, chunkBytes)]
 	lane.copyOut(chunk, lane.position)
 	if chunk = d.scanChunk(chunk); len(chunk) == 0 {
 		return fmt.Errorf("record at position=%d exceeds head=%d or the size limit", lane.position, head)
 	}
 	sink.PrefetchForIngest(d.traceIDs)
+	upcoming := q.findUpcomingBytes(laneIndex, lane.position+uint64(len(chunk)), head)
+	lane.tail.Add(0) // A barrier between the copy and storeTail.
 	for len(chunk) > 0 {
 		kind, recordBytes := parseRecordHeader(chunk)
 		lane.position += uint64(recordBytes)
-		lane.tail.Store(lane.position)
+		lane.storeTail()
+		prefetchBytes := min(recordBytes, len(upcoming))
+		prefetch.LoadSlice(upcoming[:prefetchBytes])
+		upcoming = upcoming[prefetchBytes:]
 		if !d.deliverRecord(q, lane, kind, chunk[recordHeaderBytes:recordBytes], sink) {
 			d.invalidRecordCount.Add(1)
 			sink.RecordDrop(q.maxUnreadAge)
@@ -168,6 +176,24 @@ func (d *drainer) drainChunk(q *queueReader, lane *laneReader, head uint64, sink
 		chunk = chunk[recordBytes:]
 	}
 	return nil
+}
+
+// storeTail publishes position without the wait for earlier stores that an atomic store has on x86. The call keeps the
+// compiler from reordering it.
+//
+//go:noinline
+func (lane *laneReader) storeTail() { *(*uint64)(unsafe.Pointer(&lane.tail)) = lane.position }
+
+// findUpcomingBytes returns the start of the chunk after the one that ends at position. Those bytes are in the cache of
+// the producer's core, so they are prefetched while the current chunk is delivered.
+func (q *queueReader) findUpcomingBytes(laneIndex int, position, head uint64) []byte {
+	if position == head && laneIndex+1 < len(q.lanes) {
+		laneIndex++
+		position, head = q.lanes[laneIndex].position, q.lanes[laneIndex].head.Load()
+	}
+	data := q.lanes[laneIndex].data
+	data = data[position%uint64(len(data)):]
+	return data[:min(head-position, uint64(len(data)))]
 }
 
 // scanChunk returns the whole records at the start of chunk, and sets traceIDs without consecutive repeats.

@@ -4,7 +4,7 @@ import (
 	"regexp"
 	"strconv"
 
-	"github.com/cespare/xxhash/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
@@ -35,7 +35,7 @@ type spanView struct {
 
 func (view *spanView) setSpan(service string, span []byte, fields *otlp.SpanFields) {
 	if service != view.service || view.serviceHash == 0 {
-		view.service, view.serviceHash = service, xxhash.Sum64String(service)
+		view.service, view.serviceHash = service, xxh3.HashString(service)
 	}
 	view.span, view.fields, view.isInHistory = span, fields, false
 	view.operationHash, view.callCount, view.hasAttributes = 0, 0, false
@@ -86,7 +86,7 @@ func (view *spanView) getDurationNanoseconds() uint64 {
 
 func extendHash(hash uint64, text []byte) uint64 {
 	const oddMultiplier = 0x9e3779b97f4a7c15
-	return hash*oddMultiplier + xxhash.Sum64(text)
+	return hash*oddMultiplier + xxh3.Hash(text)
 }
 
 // condition tests the span in the view that it was compiled for.
@@ -172,7 +172,7 @@ func (view *spanView) compileRareAttribute(rare *RareAttribute) condition {
 	tracker := &frequencyTracker{maxShare: rare.MaxShare, minSampleCount: getMinSampleCount(rare.MaxShare)}
 	return func() bool {
 		value := view.getAttribute(index)
-		return value != nil && tracker.addSample(xxhash.Sum64(value))
+		return value != nil && tracker.addSample(xxh3.Hash(value))
 	}
 }
 

@@ -18,16 +18,18 @@ type Evaluator struct {
 	dispatcher *Dispatcher
 	maxBytes   int
 	view       spanView
-	rules      []*compiledRule
+	rules      []compiledRule
 	histories  historyTable
 }
+
+const matchedTraceCount = 2048
 
 type compiledRule struct {
 	conditions []condition
 	definition Rule
 	limiter    *rate.Limiter
 	// matchedTraces is a direct-mapped set of trace ID hashes, so that further spans of a trace do not match again.
-	matchedTraces [2048]uint64
+	matchedTraces *[matchedTraceCount]uint64
 }
 
 // NewEvaluator returns an Evaluator with no rules. maxBytes limits the fixed tables of its rules.
@@ -43,7 +45,7 @@ func (evaluator *Evaluator) SetRules(definitions []Rule) error {
 	previous := evaluator.rules
 	evaluator.rules = nil
 	for _, definition := range definitions {
-		index := slices.IndexFunc(previous, func(rule *compiledRule) bool { return reflect.DeepEqual(rule.definition, definition) })
+		index := slices.IndexFunc(previous, func(rule compiledRule) bool { return reflect.DeepEqual(rule.definition, definition) })
 		if index >= 0 {
 			evaluator.rules = append(evaluator.rules, previous[index])
 		} else {
@@ -66,7 +68,7 @@ func estimateTableBytes(definitions []Rule) (byteCount int) {
 // GetRuleCount returns the number of rules in force.
 func (evaluator *Evaluator) GetRuleCount() int { return len(evaluator.rules) }
 
-func (evaluator *Evaluator) compileRule(definition Rule) *compiledRule {
+func (evaluator *Evaluator) compileRule(definition Rule) compiledRule {
 	conditions := evaluator.view.compileFilters(&definition)
 	if definition.Related.LastRequests > 0 {
 		conditions = append(conditions, func() bool {
@@ -78,9 +80,10 @@ func (evaluator *Evaluator) compileRule(definition Rule) *compiledRule {
 	if definition.MaxPerSecond != nil {
 		maxPerSecond = *definition.MaxPerSecond
 	}
-	return &compiledRule{
-		conditions: append(conditions, evaluator.view.compileConditions(&definition)...),
-		definition: definition,
+	return compiledRule{
+		matchedTraces: new([matchedTraceCount]uint64),
+		conditions:    append(conditions, evaluator.view.compileConditions(&definition)...),
+		definition:    definition,
 		// Stock SDKs export every 5 s, so the burst holds the matches of one such batch.
 		limiter: rate.NewLimiter(rate.Limit(maxPerSecond), int(math.Ceil(5*maxPerSecond))),
 	}
@@ -92,8 +95,8 @@ func (evaluator *Evaluator) EvaluateSpan(now time.Time, service string, span []b
 	if isEntrySpan(fields) {
 		evaluator.addToHistory()
 	}
-	for _, rule := range evaluator.rules {
-		if rule.matchSpan() {
+	for index := range evaluator.rules {
+		if rule := &evaluator.rules[index]; rule.matchSpan() {
 			evaluator.handleMatch(now, rule)
 		}
 	}

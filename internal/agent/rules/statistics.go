@@ -37,6 +37,9 @@ type operationLatency struct {
 	sampleCount uint32
 	nextUpdate  uint32 // The sampleCount at which threshold is computed again.
 	threshold   float64
+	// Samples reach the sketch in batches, so that its cache misses overlap.
+	pendingCount int
+	pending      [64]float32
 }
 
 func newLatencyTracker(percentile float64, hasSpareMemory func() bool) *latencyTracker {
@@ -61,8 +64,15 @@ func (tracker *latencyTracker) addSample(operation uint64, nanoseconds float64) 
 	}
 	isSlow := nanoseconds > latency.threshold
 	// The sketch fails only for a value that is not finite, an empty sketch or a weight that is not positive.
-	_ = latency.sketch.Add(nanoseconds)
-	if latency.sampleCount++; latency.sampleCount == latency.nextUpdate {
+	latency.pending[latency.pendingCount] = float32(nanoseconds)
+	latency.pendingCount++
+	if latency.sampleCount++; latency.pendingCount == len(latency.pending) || latency.sampleCount == latency.nextUpdate {
+		for _, sample := range latency.pending[:latency.pendingCount] {
+			_ = latency.sketch.Add(float64(sample))
+		}
+		latency.pendingCount = 0
+	}
+	if latency.sampleCount == latency.nextUpdate {
 		estimate, _ := latency.sketch.GetValueAtQuantile(tracker.quantile)
 		// The upper bound of the estimate keeps an operation with constant latency from matching.
 		latency.threshold = estimate / (1 - latencyAccuracy)

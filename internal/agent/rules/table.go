@@ -49,14 +49,15 @@ func (table *operationTable[Value]) getValue(key uint64) (value *Value, isNew bo
 
 // requestHistory is a ring of the latest traces of one operation.
 type requestHistory struct {
-	count uint64
-	ids   [128]model.TraceID
+	count  uint64
+	newest model.TraceID // A copy beside count, so that an addition reads one cache line.
+	ids    [128]model.TraceID
 }
 
 func (history *requestHistory) addTrace(id model.TraceID) {
 	const capacity = uint64(len(history.ids))
-	if history.count == 0 || history.ids[(history.count-1)%capacity] != id {
-		history.ids[history.count%capacity] = id
+	if history.count == 0 || history.newest != id {
+		history.ids[history.count%capacity], history.newest = id, id
 		history.count++
 	}
 }
