@@ -32,3 +32,26 @@ navigation (one run, headless Chromium, shared machine).
 
 Reading Grafana's Jaeger client showed two requests that Jaeger's own routes do not suggest. One version replaces the whole URL path
 with `/api/traces` in a search, which drops `/jaeger`. It also leaves a slash in a service name unescaped. Both are served.
+
+## Streamed batches
+
+A batch of 1,000 traces of 100 KB was built in one growing buffer on the server, and read into another on the client. A
+forwarded lookup was one gob message, which both ends also held whole. All three now stream one trace at a time. An error
+after the first byte needs its own record in a batch, and a trailer between coordinators. The gain was not timed alone.
+
+## Retries that prolonged an election
+
+The external check found shards without a leader for about 130 s after faults of at most 5 s, at 1,000 reads/s on busy
+cores. Each waiting read asked every replica every 50 ms, each on its own connection, and every timeout closed that
+connection. The TLS handshakes then starved the Raft streams on the same listener.
+
+A limit per peer would let one shard without a leader block the others. Each replica and operation therefore has its own
+circuit breaker: after a failure to start, one request at a time probes the replica. An error after the start does not
+count, or one oversized request would block the shard's reads.
+
+With TLS, 800 requests/s, one replica emptied and another paused for 8 s (one run each, two shared cores):
+
+| | Before | After |
+|---|---|---|
+| All nodes ready, from the end of the pause | Not within 14 s | 8 s |
+| Descriptors of the third node in the outage, with those of clients | 5,555 | 2,663 |

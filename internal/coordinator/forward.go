@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"slices"
 	"syscall"
 	"time"
@@ -61,12 +62,7 @@ func (o shardOperation[Request, Response]) run(
 	forwarded := forwardedRequest[Request]{shard, request}
 	for deadline := time.Now().Add(shardTimeout - attemptTimeout); ; time.Sleep(retryInterval) {
 		for _, node := range n.listReplicaNodes(shard) {
-			if node.Name == n.cluster.GetSelf().Name {
-				response, err = o.runLocally(ctx, n, forwarded, func() {})
-			} else {
-				response, err = peerrpc.CallAcknowledged[Response](ctx, attemptTimeout, n.network.Client(), node.Address, o.path, forwarded)
-			}
-			if err == nil {
+			if response, err = o.makeAttempt(ctx, n, node, forwarded); err == nil {
 				return response, repeated, nil
 			}
 			repeated = repeated || !errors.Is(err, peerrpc.ErrNotStarted) && !errors.Is(err, syscall.ECONNREFUSED)
@@ -75,6 +71,29 @@ func (o shardOperation[Request, Response]) run(
 			}
 		}
 	}
+}
+
+func (o shardOperation[Request, Response]) makeAttempt(
+	ctx context.Context, n *Node, node membership.Node, forwarded forwardedRequest[Request],
+) (response Response, err error) {
+	target, isRemote := attemptTarget{path: o.path, shard: forwarded.Shard}, node.Name != n.cluster.GetSelf().Name
+	if isRemote {
+		target.address = node.Address
+	}
+	if err := n.attempts.startAttempt(target); err != nil {
+		return response, err
+	}
+	if isRemote {
+		response, err = peerrpc.CallAcknowledged[Response](ctx, attemptTimeout, n.network.Client(), node.Address, o.path, forwarded)
+	} else {
+		response, err = o.runLocally(ctx, n, forwarded, func() {})
+	}
+	var failure error // An error after the replica was prepared may concern this request alone.
+	if _, isUnanswered := errors.AsType[*url.Error](err); isRemote && isUnanswered || errors.Is(err, peerrpc.ErrNotStarted) {
+		failure = err
+	}
+	n.attempts.finishAttempt(target, failure, ctx.Err() != nil)
+	return response, err
 }
 
 func (n *Node) listReplicaNodes(shard int) []membership.Node {

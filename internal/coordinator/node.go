@@ -36,6 +36,7 @@ type Node struct {
 	metrics *collector.Metrics
 
 	replicas          sync.Map // Shard index to *replica.
+	attempts          attemptLimiter
 	leadershipChanged wait.Signal
 	cancel            context.CancelFunc
 	goroutines        sync.WaitGroup
