@@ -16,6 +16,9 @@ const (
 	// an extra revision and its load would add to the overload.
 	backlogDelayFactor = 5
 	stormTraceCount    = 4096
+	// suspectSilence is one missed heartbeat. A trace that waits for such a host broadcasts for the hosts behind it,
+	// and leaves the backlog of admission.
+	suspectSilence = 1500 * time.Millisecond
 	// maxHeldBytes is the size at which a trace stores a collecting revision at once.
 	maxHeldBytes = 4 << 20
 )
@@ -109,6 +112,10 @@ func (e *Engine) assessAwaitedMember(t *trace, m *member, state *assessment) {
 	case !m.isAwaited():
 	case e.isResponsive(host) && !isUnreachable:
 		state.isWaitingForHost = true
+		if m.isUnanswered && e.getSilence(host) >= suspectSilence {
+			t.silentCount++
+			state.mayHaveLostCallee = true
+		}
 	case m.isDelivered():
 		m.readIndex = t.triggerIndex
 		setCounted(&m.isUnanswered, false, &t.unansweredCount)

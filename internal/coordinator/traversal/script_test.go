@@ -38,6 +38,9 @@ func TestScripts(t *testing.T) {
 			}
 			stats := s.engine.GetStats()
 			fmt.Fprintf(&s.output, "active=%d pins=%d", stats.ActiveTraces, s.countPins())
+			if data.HasArg("backlog") {
+				fmt.Fprintf(&s.output, " backlog=%d", stats.PinningTraces)
+			}
 			if data.HasArg("counters") {
 				fmt.Fprintf(&s.output, " requests=%d fetches=%d fingerprints=%d loads=%d",
 					stats.PinRequests, stats.Fetches, stats.BroadcastFingerprints, s.loadCount)
@@ -170,6 +173,8 @@ func applyHostStep(host *simulatedHost, step scriptStep) bool {
 		host.setConnected(step.verb == "connect")
 	case "drop-inbound":
 		host.isDeaf = true
+	case "drop-all":
+		host.isDeaf, host.dropsHeartbeats = true, true
 	case "delay-messages":
 		host.extraDelay = time.Duration(step.getNumber("ms")) * time.Millisecond
 	case "evict-spans":

@@ -118,7 +118,7 @@ func (c *simulatedCluster) runFor(duration time.Duration) {
 		}
 		c.now = tickTime
 		for _, host := range c.hosts {
-			if host.Connected {
+			if host.Connected && !host.dropsHeartbeats {
 				host.LastHeard = c.getEngineTime()
 			}
 		}

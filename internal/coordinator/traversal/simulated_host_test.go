@@ -24,15 +24,16 @@ const (
 // simulatedHost implements the agent's side of the protocol in package model.
 type simulatedHost struct {
 	traversal.Host
-	cluster       *simulatedCluster
-	summaries     map[model.TraceID]*simulatedSummary
-	pins          map[model.TraceID]*simulatedPin
-	subscriptions *subscription.Table
-	lastID        uint64
-	horizon       time.Duration
-	losses        []simulatedLoss
-	extraDelay    time.Duration // Of each message in either direction.
-	isDeaf        bool          // Heartbeats arrive, but messages to the host do not.
+	cluster         *simulatedCluster
+	summaries       map[model.TraceID]*simulatedSummary
+	pins            map[model.TraceID]*simulatedPin
+	subscriptions   *subscription.Table
+	lastID          uint64
+	horizon         time.Duration
+	losses          []simulatedLoss
+	extraDelay      time.Duration // Of each message in either direction.
+	dropsHeartbeats bool
+	isDeaf          bool // Heartbeats arrive, but messages to the host do not.
 }
 
 type simulatedLoss struct {

@@ -108,7 +108,7 @@ type evidence struct {
 
 	// Counts of members.
 	unansweredCount int
-	silentCount     int // Unanswered and not responsive at the last review.
+	silentCount     int // Unanswered at the last review, and not responsive or silent for suspectSilence.
 	unfetchedCount  int
 	runningCount    int
 
