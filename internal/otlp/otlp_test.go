@@ -79,6 +79,22 @@ func checkSpanFields(t *testing.T, span []byte) {
 	}
 }
 
+// checkSelector compares an AttributeSelector with SpanAttributes.
+func checkSelector(t *testing.T, span []byte) {
+	var selector otlp.AttributeSelector
+	expected := map[int]string{}
+	for key, value := range otlp.SpanAttributes(span) {
+		if len(key) > 0 {
+			expected[selector.AddKey(string(key))] = string(value)
+		}
+	}
+	selector.ReadSpan(span)
+	for index, value := range expected {
+		require.True(t, selector.HasKey(index))
+		require.Equal(t, value, string(selector.GetValue(index)))
+	}
+}
+
 // FuzzScanRequest compares the scanner with the generated protobuf decoder and the Collector's decoder.
 func FuzzScanRequest(f *testing.F) {
 	for _, request := range readSamples(f) {
@@ -92,6 +108,7 @@ func FuzzScanRequest(f *testing.F) {
 		var builder otlp.Builder
 		scanErr := otlp.ScanRequest(request, func(source *otlp.Source, _ model.TraceID, span []byte) {
 			checkSpanFields(t, span)
+			checkSelector(t, span)
 			builder.Add(source, span)
 		})
 		accepted := builder.AppendRequest(nil)

@@ -75,17 +75,14 @@ func findShortPart(keyValue []byte, tag byte) []byte {
 // bytes with one key, and one string, bytes, integer or Boolean value. It makes no call per attribute.
 func measureScalarAttributes(span []byte) (size int) {
 	for size+4 <= len(span) {
-		// The tag and length of the attribute, then those of its first field.
 		header := binary.LittleEndian.Uint32(span[size : size+4 : size+4])
 		end, second := size+2+int(uint8(header>>8)), size+4+int(header>>24)
-		if header&0x80ff != uint32(attributeTag) || end > len(span) || second+2 > end || second+2+int(span[second+1]) != end {
+		if !isShortPair(span, header, second, end) {
 			return size
 		}
 		valueStart, valueEnd := second+2, end
-		if firstTag, secondTag := byte(header>>16), span[second]; firstTag == valueTag && secondTag == keyTag {
+		if byte(header>>16) == valueTag {
 			valueStart, valueEnd = size+4, second
-		} else if firstTag != keyTag || secondTag != valueTag {
-			return size
 		}
 		if !isShortScalar(span[valueStart:valueEnd]) {
 			return size
@@ -93,6 +90,16 @@ func measureScalarAttributes(span []byte) (size int) {
 		size = end
 	}
 	return size
+}
+
+// isShortPair reports whether a field of span is an attribute under 128 bytes with one key and one value. header is its
+// first four bytes, which give second, the offset of its second field, and end. The compiler inlines it.
+func isShortPair(span []byte, header uint32, second, end int) bool {
+	if header&0x80ff != uint32(attributeTag) || end > len(span) || second+2 > end || second+2+int(span[second+1]) != end {
+		return false
+	}
+	firstTag, secondTag := byte(header>>16), span[second]
+	return firstTag == keyTag && secondTag == valueTag || firstTag == valueTag && secondTag == keyTag
 }
 
 // isShortScalar tests an AnyValue under 128 bytes. The compiler inlines it.
