@@ -46,3 +46,13 @@ history makes every older inferred trace incomplete, with `confirmed: false`. Th
 
 A promise check found a `not_found` trace that did not list the host of its spans. The record was not kept. One cause, which a script
 reproduces, is that a trace with no span was dated from the new leader's start. It is now dated from its acceptance.
+
+## A stored loss that a later revision forgot
+
+The independent check saw an `incomplete` trace become `complete` without its lost spans. A host had evicted its summary and then received a
+late span, so a revision stored the new summary's tag. The next traversal dated the request from that young summary, found no loss since then,
+and dropped the stored entries. The manifest now records that the age is lost. An entry for an expired history, a lost buffer or a host that has
+left the fleet is never dropped. The simulation had no span later than 2 s; with late spans after an eviction it fails at seed 4 without the fix.
+
+The same check found a second cause. A pin for a late span skips the stored spans, so its age lacks their export delay. A report with skipped or
+evicted spans now marks the age as lost too. Storing the request's start would have let more traces recover, but it needs two leaders' clocks to agree.

@@ -108,6 +108,8 @@ const (
 	TraceIndirectCall
 	// TraceProducerSpan says that some span has kind PRODUCER.
 	TraceProducerSpan
+	// TraceAgeLost says that a host has discarded records, so no later report shows how old the request is.
+	TraceAgeLost
 )
 
 // Progress is the evidence, beyond Hosts, from which a later traversal continues. Matched calls are not kept, so all

@@ -103,7 +103,7 @@ func (t *trace) restoreFields(stored *manifest.Manifest, revisions []model.Revis
 	t.flags, t.spanBytes = stored.Progress.Flags, uint64(stored.Progress.SpanKibibytes)<<10
 	t.hasBroadcast = t.hasBroadcast || stored.Broadcast
 	t.storedUnverified = stored.Progress.Unverified
-	t.wasVerified = t.flags&manifest.TraceVerified != 0
+	t.wasVerified, t.isAgeUnknown = t.flags&manifest.TraceVerified != 0, t.flags&manifest.TraceAgeLost != 0
 	for _, name := range stored.Progress.AwaitedHosts {
 		isListed := slices.ContainsFunc(t.storedUnverified, func(host manifest.UnverifiedHost) bool { return host.Name == name })
 		if stored.Status == model.StatusIncomplete && !isListed { // The revision proved nothing about this host's history.

@@ -166,7 +166,7 @@ func (e *Engine) verifyHosts(t *trace, requestStart time.Duration, hasGap bool) 
 	areAllRequired := hasGap || !t.hasSpans() || t.flags&manifest.TraceProducerSpan != 0 || t.hasLostRecords()
 	hosts = append(hosts, e.listUnnamedHosts(t, period, areAllRequired)...)
 	if t.wasVerified {
-		return t.mergeStoredUnverified(hosts)
+		return e.mergeStoredUnverified(t, hosts)
 	}
 	return t.addStoredLosses(hosts)
 }
@@ -260,16 +260,16 @@ func (t *trace) usesServiceOf(host *Host) bool {
 
 // mergeStoredUnverified judges the current unverified hosts against the revision that finished earlier. That revision
 // proved the time that has since left the hosts' histories, and a new failure matters only if the trace has new spans.
-func (t *trace) mergeStoredUnverified(current []manifest.UnverifiedHost) []manifest.UnverifiedHost {
+func (e *Engine) mergeStoredUnverified(t *trace, current []manifest.UnverifiedHost) []manifest.UnverifiedHost {
 	var merged []manifest.UnverifiedHost
-	isCurrentPartial := t.isAgeUnknown || len(current) >= maxUnverifiedHosts
+	isCurrentPartial := t.isAgeUnknown || t.flags&manifest.TraceAgeLost != 0 || len(current) >= maxUnverifiedHosts
 	for _, stored := range t.storedUnverified {
 		index := slices.IndexFunc(current, func(host manifest.UnverifiedHost) bool { return host.Name == stored.Name })
 		if index >= 0 {
 			host := current[index]
 			host.Required = stored.Required || host.Required && t.hasGrown
 			merged, current = append(merged, host), slices.Delete(current, index, index+1)
-		} else if isCurrentPartial {
+		} else if isCurrentPartial || !e.canRegainProof(stored) {
 			merged = append(merged, stored)
 		}
 	}
@@ -279,6 +279,13 @@ func (t *trace) mergeStoredUnverified(current []manifest.UnverifiedHost) []manif
 		}
 	}
 	return merged
+}
+
+// canRegainProof reports whether a later pass can verify a host that a revision lists. Lost history never returns, and a
+// host that has left the fleet is not asked.
+func (e *Engine) canRegainProof(stored manifest.UnverifiedHost) bool {
+	return stored.Reason != model.ReasonHistoryExpired && stored.Reason != model.ReasonBufferLost &&
+		e.fleet.Resolve(model.HashHostName(stored.Name)) != nil
 }
 
 // areRepliesInFlight is a constant-time test for the common reason why awaitReplies would wait.
@@ -299,10 +306,11 @@ func (e *Engine) awaitReplies(t *trace, hosts []manifest.UnverifiedHost) bool {
 		return false
 	}
 	for _, unverified := range hosts {
-		if unverified.Reason != model.ReasonUnreachable {
-			continue
+		key := model.HashHostName(unverified.Name)
+		if unverified.Reason != model.ReasonUnreachable || !e.broadcasts.IsUnanswered(key, t.getFinalPasses()...) {
+			continue // An entry from an earlier revision may name a host that has answered.
 		}
-		host, timeout := e.fleet.Resolve(model.HashHostName(unverified.Name)), e.options.HeartbeatTimeout
+		host, timeout := e.fleet.Resolve(key), e.options.HeartbeatTimeout
 		if isOverdue && !e.isResponsive(host) {
 			continue
 		}

@@ -85,6 +85,9 @@ func (e *Engine) applyState(t *trace, m *member, incarnation uint64, report *mod
 		t.flags |= manifest.TraceIndirectCall
 	}
 	t.isAgeUnknown = t.isAgeUnknown || flags&truncationFlags != 0
+	if isTruncated || report.EvictedSpanCount > 0 {
+		t.flags |= manifest.TraceAgeLost
+	}
 	m.Flags = m.Flags&^manifest.HostRunning | flags
 	setCounted(&m.isRunning, flags&manifest.HostRunning != 0, &t.runningCount)
 	if report.SummaryID == 0 {
@@ -139,6 +142,7 @@ func (t *trace) replaceSummary(m *member, isBufferLost bool) {
 	}
 	m.AccountedSpanCount, m.VisitCount, m.CallCount, m.wasStored = 0, 0, 0, false
 	t.isAgeUnknown = t.isAgeUnknown || !m.hasAge
+	t.flags |= manifest.TraceAgeLost
 }
 
 func (e *Engine) applyTraceFacts(t *trace, m *member, report *model.Report) {

@@ -2,6 +2,7 @@ package traversal_test
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -149,6 +150,8 @@ func (s *script) applyClusterStep(step scriptStep) bool {
 		for count := s.storeCount; s.storeCount == count; {
 			s.runFor(time.Millisecond)
 		}
+	case "decommission":
+		s.hosts = slices.DeleteFunc(s.hosts, func(host *simulatedHost) bool { return host.Name == step.subject })
 	case "failover":
 		s.electLeader()
 	case "set-budget":
@@ -221,6 +224,7 @@ func (s *script) applyRecordStep(host *simulatedHost, step scriptStep) bool {
 		})
 	case "otlp":
 		span := simulatedSpan{id: step.getNumber("id"), parent: step.getNumber("parent")}
+		span.age = time.Duration(step.getNumber("age-ms")) * time.Millisecond
 		span.kind = combineFlags(step, map[string]otlp.SpanKind{"client": otlp.SpanKindClient})
 		if call := step.getNumber("call"); call != 0 {
 			span.traceState = "retrace=" + breadcrumb.Exact{CallID: model.CallID(call)}.String() + ",vendor=1"

@@ -56,6 +56,7 @@ type simulatedSpan struct {
 	kind       otlp.SpanKind
 	traceState string
 	padding    int
+	age        time.Duration // From its start to the creation of its summary. A pin knows that only if it has read the span.
 	block      []byte
 }
 
@@ -239,6 +240,7 @@ func (h *simulatedHost) sendReport(id model.TraceID, pin *simulatedPin, kind mod
 		report.Visits, report.Calls = slices.Clone(summary.visits), slices.Clone(summary.calls)
 		report.Terms = model.AppendTerm(nil, model.TermService, h.Services[0])
 		for _, span := range summary.spans[pin.evictedCount:] {
+			report.TraceAge = max(report.TraceAge, h.cluster.now-summary.createdAt+span.age)
 			fits := len(span.block) <= pin.credit || isFetch && report.Data == nil
 			if kind != model.ReportReminder && report.EndOffset == pin.sentOffset && fits {
 				report.Data = append(report.Data, span.block...)

@@ -3,6 +3,7 @@ package traversal_test
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -101,11 +102,38 @@ func runSchedule(seed uint64) *randomSchedule {
 	}
 	s.runFor(2 * faultPeriod)
 	s.lossProbability = 0
+	s.runUntilIdle()
+	s.checkFinalState()
+	for _, id := range slices.SortedFunc(maps.Keys(s.traces), compareTraceIDs) {
+		if s.requests[id].isOTLP && s.traces[id].manifest.Status == model.StatusIncomplete {
+			s.reopenAfterEviction(s.requests[id])
+		}
+	}
+	return s
+}
+
+func (s *randomSchedule) runUntilIdle() {
 	for deadline := s.now + 5*time.Minute; s.now < deadline && !s.isIdle(); {
 		s.runFor(time.Second)
 	}
-	s.checkFinalState()
-	return s
+}
+
+// reopenAfterEviction replaces each stored host's summary with that of a late span, which makes the request seem young.
+// It then triggers the trace twice, so that the second traversal starts from a revision with the new summaries.
+func (s *randomSchedule) reopenAfterEviction(request *simulatedRequest) {
+	for _, stored := range s.traces[request.id].manifest.Hosts {
+		s.logEvent("trace %d: %s evicts summaries and gets a late span", request.id[15], stored.Name)
+		host := s.findHost(model.HashHostName(stored.Name))
+		host.evictSummaries()
+		s.runFor(time.Second)
+		s.lastID++
+		request.spans = append(request.spans, writtenSpan{s.lastID, host, s.now})
+		host.addSpan(request.id, simulatedSpan{id: s.lastID}, model.ReportHintSpans)
+	}
+	for range 2 {
+		s.commitTrigger(request.id, model.Trigger{Name: "slow", Host: "coordinator", FromCoordinator: true})
+		s.runUntilIdle()
+	}
 }
 
 func (s *randomSchedule) logEvent(format string, arguments ...any) {
