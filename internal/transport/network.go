@@ -30,7 +30,7 @@ const (
 	serverIdleTimeout         = 5 * time.Minute
 	maxIdleConnectionsPerPeer = 256
 	maxHeaderBytes            = 64 << 10
-	connectionBufferBytes     = 64 << 10
+	connectionBufferBytes     = 16 << 10
 	maxUnsentBytes            = 256 << 10
 )
 

@@ -9,12 +9,16 @@ package shard
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
 	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
+
+// A map keeps its largest capacity, so one that had minShrinkCount pending traces is copied after that backlog.
+const minShrinkCount = 2048
 
 // Catalog is the store's part of the replicated state.
 type Catalog interface {
@@ -40,8 +44,9 @@ type pendingEntry struct {
 type State struct {
 	catalog Catalog
 
-	mutex   sync.RWMutex
-	pending map[model.TraceID]pendingEntry
+	mutex     sync.RWMutex
+	pending   map[model.TraceID]pendingEntry
+	peakCount int // Of pending, since it was last copied.
 }
 
 // NewState returns the state before the first log entry.
@@ -67,10 +72,14 @@ func (s *State) Apply(index, term uint64, command *Command) {
 		}
 		s.pending[submission.TraceID] = pendingEntry{index, shared}
 	}
+	s.peakCount = max(s.peakCount, len(s.pending))
 	for _, completion := range command.Completions {
 		if s.pending[completion.TraceID].triggerIndex <= completion.TriggerIndex {
 			delete(s.pending, completion.TraceID)
 		}
+	}
+	if s.peakCount >= minShrinkCount && len(s.pending) < s.peakCount/8 {
+		s.pending, s.peakCount = maps.Collect(maps.All(s.pending)), 0
 	}
 }
 

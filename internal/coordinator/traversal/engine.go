@@ -152,7 +152,7 @@ func (e *Engine) getRealTime() time.Duration { return e.now + e.pausedTime }
 func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger model.Trigger) *trace {
 	var t *trace
 	if last := len(e.pool) - 1; last >= 0 {
-		t, e.pool = e.pool[last], e.pool[:last]
+		t, e.pool[last], e.pool = e.pool[last], nil, e.pool[:last]
 		prefetchHeaders(e.pool[max(last-2, 0):max(last-1, 0)])
 	} else {
 		t = newTrace()

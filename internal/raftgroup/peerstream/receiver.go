@@ -12,6 +12,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/dalmora-pay/retrace/internal/codec"
 )
 
 const (
@@ -27,9 +29,9 @@ func Receive(ctx context.Context, conn net.Conn, handle func(*raftpb.Message)) e
 }
 
 func readFrames(reader io.Reader, handle func(*raftpb.Message)) error {
-	frame := make([]byte, lengthBytes)
+	var frame []byte
 	for {
-		frame = frame[:lengthBytes]
+		frame = append(codec.ResetScratch(frame), make([]byte, lengthBytes)...)
 		if _, err := io.ReadFull(reader, frame); err != nil {
 			return err
 		}

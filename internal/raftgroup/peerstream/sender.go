@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
@@ -170,9 +171,9 @@ func writeFrames(ctx context.Context, conn io.Writer, queue <-chan *raftpb.Messa
 	writer := bufio.NewWriterSize(conn, bufferBytes)
 	keepalive := time.NewTicker(keepaliveInterval)
 	defer keepalive.Stop()
-	frame := make([]byte, lengthBytes)
+	var frame []byte
 	for err == nil {
-		frame = frame[:lengthBytes]
+		frame = append(codec.ResetScratch(frame), make([]byte, lengthBytes)...)
 		select {
 		case <-ctx.Done():
 			return ctx.Err()

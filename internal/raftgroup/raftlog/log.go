@@ -24,6 +24,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/durable"
 )
 
@@ -169,7 +170,7 @@ func newUpdate(state *raftpb.HardState, entries []*raftpb.Entry) *raftpb.Message
 
 // writeUpdate writes the next record, and leaves its encoding in l.buffer.
 func (l *Log) writeUpdate(file *os.File, offset int64, update *raftpb.Message) (err error) {
-	if l.buffer, err = appendRecord(l.buffer[:0], l.sequence+1, update); err != nil {
+	if l.buffer, err = appendRecord(codec.ResetScratch(l.buffer), l.sequence+1, update); err != nil {
 		return err
 	}
 	return l.writeAndSync(file, l.buffer, offset)
