@@ -21,28 +21,28 @@ const (
 type nodeStatus struct {
 	UnreadyReason string
 	LedShards     []model.ShardStatus
+	Members       map[int][]string // By shard, as this node's replica has applied them.
 	Triggers      []model.TriggerCounts
 }
 
 func (n *Node) getNodeStatus(context.Context, struct{}) (*nodeStatus, error) {
-	status := &nodeStatus{Triggers: n.metrics.ListTriggerCounts()}
+	status := &nodeStatus{Triggers: n.metrics.ListTriggerCounts(), Members: map[int][]string{}}
 	if err := n.CheckReady(); err != nil {
 		status.UnreadyReason = err.Error()
 	}
 	for _, value := range n.replicas.Range {
 		replica := value.(*replica)
-		leader := replica.leadership.Load()
-		if leader == nil {
-			continue
-		}
-		shard := model.ShardStatus{
-			Shard: replica.shardIndex, Leader: n.cluster.GetSelf().Name, Term: leader.term,
-			PendingCount: replica.CountPending(), Load: leader.GetLoad(),
-		}
+		var names []string
 		for _, member := range replica.group.GetStatus().Members {
-			shard.Replicas = append(shard.Replicas, member.Name)
+			names = append(names, member.Name)
 		}
-		status.LedShards = append(status.LedShards, shard)
+		status.Members[replica.shardIndex] = names
+		if leader := replica.leadership.Load(); leader != nil {
+			status.LedShards = append(status.LedShards, model.ShardStatus{
+				Shard: replica.shardIndex, Leader: n.cluster.GetSelf().Name, Term: leader.term, Replicas: names,
+				PendingCount: replica.CountPending(), Load: leader.GetLoad(),
+			})
+		}
 	}
 	return status, nil
 }
@@ -77,6 +77,7 @@ func (n *Node) GetClusterStatus(ctx context.Context) model.ClusterStatus {
 		}
 	}
 	mergeNodeStatuses(&status, answers)
+	addOutgoingReplicas(&status, answers)
 	return status
 }
 
@@ -96,6 +97,23 @@ func mergeNodeStatuses(status *model.ClusterStatus, answers []nodeStatus) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		status.Triggers = append(status.Triggers, totals[name])
+	}
+}
+
+// addOutgoingReplicas lists a removed member until every current one has applied the removal. Before that, the shard does
+// not survive the loss of its leader. answers is parallel to status.Coordinators.
+func addOutgoingReplicas(status *model.ClusterStatus, answers []nodeStatus) {
+	for shardIndex, current := range status.Shards {
+		for nodeIndex, answer := range answers {
+			if !slices.Contains(current.Replicas, status.Coordinators[nodeIndex].Name) {
+				continue
+			}
+			for _, name := range answer.Members[shardIndex] {
+				if shard := &status.Shards[shardIndex]; !slices.Contains(shard.Replicas, name) {
+					shard.Replicas = append(slices.Clip(shard.Replicas), name)
+				}
+			}
+		}
 	}
 }
 

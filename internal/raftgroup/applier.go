@@ -87,6 +87,7 @@ func (a *applier) applyConfigurationChange(entry *raftpb.Entry) {
 	}
 	r.config, r.applied, r.configTick = config, getPosition(entry), r.tickCount
 	r.dispatchLocked()
+	r.flushAppendsLocked() // Until followers learn of the commit, they count a removed voter toward their quorum.
 }
 
 func (a *applier) startLeadership(term uint64) {
