@@ -95,6 +95,9 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 		e.loadRevisions(t)
 	}
 	e.addOrigin(t, trigger)
+	if e.options.BroadcastOnly {
+		e.joinPass(t)
+	}
 	e.advanceTrace(t)
 }
 
