@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"go.opentelemetry.io/otel/attribute"
-	"go.opentelemetry.io/otel/propagation"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
 
@@ -99,28 +98,6 @@ func BenchmarkSpan(b *testing.B) {
 		b.ReportMetric(float64(provider.GetStats().DroppedRecordCount)/float64(b.N), "drops/op")
 	})
 	b.Run("stock_without_exporter", func(b *testing.B) { recordSpans(b, sdktrace.NewTracerProvider()) })
-}
-
-// BenchmarkPropagation measures a visit at depth 2: one extraction, one span and one injection.
-func BenchmarkPropagation(b *testing.B) {
-	serveRequest := func(tracer trace.Tracer, propagator propagation.TextMapPropagator, inbound, outbound propagation.MapCarrier) {
-		ctx, span := tracer.Start(propagator.Extract(context.Background(), inbound), "request")
-		clear(outbound)
-		propagator.Inject(ctx, outbound)
-		span.End()
-	}
-	inbound, outbound := propagation.MapCarrier{}, propagation.MapCarrier{}
-	for _, host := range []string{"root", "caller"} {
-		upstream := connectProvider(b, queuetest.NewAgent(b, host).Start())
-		serveRequest(upstream.Tracer("benchmark"), upstream.Propagator(), inbound, inbound)
-	}
-	provider := connectDiscardingProvider(b)
-	tracer, propagator := provider.Tracer("benchmark"), provider.Propagator()
-	b.ReportAllocs()
-	for b.Loop() {
-		serveRequest(tracer, propagator, inbound, outbound)
-	}
-	b.ReportMetric(float64(len(outbound["tracestate"])), "tracestate_bytes")
 }
 
 // BenchmarkSpanWithoutReader measures one goroutine, and excludes the time that the agent's end takes.

@@ -54,7 +54,7 @@ func (p propagator) Inject(ctx context.Context, carrier propagation.TextMapCarri
 	default:
 		callID = visit.StartCall(NewCallID(), 0, RouteIndirect).CallID
 	}
-	exact := breadcrumb.Exact{ParentSpanID: spanContext.SpanID(), CallID: callID, Caller: p.provider.GetHost(), Root: visit.root}
+	exact := breadcrumb.Exact{ParentSpanID: spanContext.SpanID(), CallID: callID, Caller: p.provider.GetHost()}
 	state, _ := spanContext.TraceState().Insert(breadcrumb.TraceStateKey, exact.String()) // The key and the value are valid.
 	p.TraceContext.Inject(trace.ContextWithSpanContext(ctx, spanContext.WithTraceState(state)), carrier)
 }
@@ -92,7 +92,7 @@ func getInboundCall(remote trace.SpanContext) CallContext {
 	call := CallContext{TraceID: TraceID(remote.TraceID())}
 	exact, ok := breadcrumb.ParseExact([]byte(remote.TraceState().Get(breadcrumb.TraceStateKey)))
 	if ok && remote.IsValid() && exact.ParentSpanID == remote.SpanID() {
-		call.CallID, call.Caller, call.Root = exact.CallID, exact.Caller, exact.Root
+		call.CallID, call.Caller = exact.CallID, exact.Caller
 	}
 	return call
 }

@@ -18,7 +18,6 @@ import (
 	"go.opentelemetry.io/otel/sdk/resource"
 	"go.opentelemetry.io/otel/trace/embedded"
 
-	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
 )
 
@@ -33,7 +32,6 @@ type Provider struct {
 	tracers      sync.Map // From instrumentation.Scope to func() *tracer.
 	builders     sync.Pool
 	connections  connectionCache
-	sendsRoot    bool
 
 	currentSpanKey      any
 	attributeOptionType reflect.Type
@@ -42,7 +40,6 @@ type Provider struct {
 // NewProvider returns at once. It connects to the agent in the background, and again whenever the agent restarts.
 func NewProvider(options ...Option) *Provider {
 	p := &Provider{config: newConfig(options), currentSpanKey: findCurrentSpanKey(), attributeOptionType: findAttributeOptionType()}
-	p.sendsRoot = model.GetHostStrategy() == model.StrategyRootHint
 	p.builders.New = func() any { return &spanBuilder{limits: &p.config.limits} }
 	merged, err := resource.Merge(resource.Environment(), p.config.resource)
 	if err == nil && p.config.serviceName != "" {

@@ -70,7 +70,7 @@ func (p *Provider) openVisit(visit *sharedVisit, parent trace.SpanContext) {
 	case parent.IsRemote():
 		visit.Visit = p.StartVisit(getInboundCall(parent))
 	default:
-		visit.Visit = p.startVisit(id, model.Visit{Flags: model.VisitContinuation}, 0)
+		visit.Visit = p.startVisit(id, model.Visit{Flags: model.VisitContinuation})
 	}
 }
 

@@ -34,7 +34,6 @@ type CallContext struct {
 	TraceID TraceID
 	CallID  CallID // Zero if the caller sent no breadcrumb.
 	Caller  HostKey
-	Root    HostKey // The host of the root visit, or zero.
 }
 
 // Route says what a transport knows about the path of a call.
@@ -61,36 +60,27 @@ type Visit struct {
 	traceID   TraceID
 	id        uint64
 	inbound   model.Visit
-	root      HostKey
 	spanCount uint32 // Atomic.
 	callCount uint32 // Atomic.
 }
 
 // StartRootVisit starts the first visit of a trace.
 func (p *Provider) StartRootVisit(id TraceID) Visit {
-	visit := p.startVisit(id, model.Visit{Flags: model.VisitRoot}, 0)
-	if p.sendsRoot {
-		visit.root = p.GetHost()
-	}
-	return visit
+	return p.startVisit(id, model.Visit{Flags: model.VisitRoot})
 }
 
 // StartVisit starts the visit that serves an inbound call.
 func (p *Provider) StartVisit(call CallContext) Visit {
 	if call.CallID == 0 {
-		return p.startVisit(call.TraceID, model.Visit{Flags: model.VisitRemoteParent}, 0)
+		return p.startVisit(call.TraceID, model.Visit{Flags: model.VisitRemoteParent})
 	}
-	return p.startVisit(call.TraceID, model.Visit{CallID: call.CallID, Caller: call.Caller}, call.Root)
+	return p.startVisit(call.TraceID, model.Visit{CallID: call.CallID, Caller: call.Caller})
 }
 
-func (p *Provider) startVisit(id TraceID, inbound model.Visit, root HostKey) Visit {
+func (p *Provider) startVisit(id TraceID, inbound model.Visit) Visit {
 	visitID := generateID()
-	event := model.Event{TraceID: id, Kind: model.EventVisitStart, VisitID: visitID, Visit: inbound}
-	if root != inbound.Caller {
-		event.Root = root
-	}
-	p.client.WriteEvent(&event)
-	return Visit{provider: p, traceID: id, id: visitID, inbound: inbound, root: root}
+	p.client.WriteEvent(&model.Event{TraceID: id, Kind: model.EventVisitStart, VisitID: visitID, Visit: inbound})
+	return Visit{provider: p, traceID: id, id: visitID, inbound: inbound}
 }
 
 // StartCall records an outbound call, before it is sent, and returns the context to send with it. id must be new in
@@ -98,7 +88,7 @@ func (p *Provider) startVisit(id TraceID, inbound model.Visit, root HostKey) Vis
 func (v *Visit) StartCall(id CallID, callee HostKey, route Route) CallContext {
 	atomic.AddUint32(&v.callCount, 1)
 	v.UpdateCall(id, callee, route)
-	return CallContext{TraceID: v.traceID, CallID: id, Caller: v.provider.GetHost(), Root: v.root}
+	return CallContext{TraceID: v.traceID, CallID: id, Caller: v.provider.GetHost()}
 }
 
 // UpdateCall replaces the callee and the route of a call, typically with the host that its response names. It is not

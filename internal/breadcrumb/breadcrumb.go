@@ -1,8 +1,7 @@
 // Package breadcrumb defines the "retrace" member of the W3C tracestate header, which names the caller's host.
 //
 // The Go library writes the exact form, "1:SPAN:CALL:HOST": the format version, then the parent span ID, the call ID
-// and the host key as 16 hexadecimal digits each. ":ROOT", the key of the root's host, may follow.
-// Any other value is a hint: the name of the caller's host.
+// and the host key as 16 hexadecimal digits each. Any other value is a hint: the name of the caller's host.
 package breadcrumb
 
 import (
@@ -29,16 +28,12 @@ type Exact struct {
 	ParentSpanID [8]byte
 	CallID       model.CallID
 	Caller       model.HostKey
-	Root         model.HostKey // Zero if absent.
 }
 
 // String returns the value of the tracestate member.
 func (e Exact) String() string {
-	text := append(make([]byte, 0, exactBytes+fieldBytes), formatVersion)
-	for index, field := range [...]uint64{binary.BigEndian.Uint64(e.ParentSpanID[:]), uint64(e.CallID), uint64(e.Caller), uint64(e.Root)} {
-		if index == fieldCount && field == 0 {
-			break
-		}
+	text := append(make([]byte, 0, exactBytes), formatVersion)
+	for _, field := range [fieldCount]uint64{binary.BigEndian.Uint64(e.ParentSpanID[:]), uint64(e.CallID), uint64(e.Caller)} {
 		var raw [8]byte
 		binary.BigEndian.PutUint64(raw[:], field)
 		text = hex.AppendEncode(append(text, ':'), raw[:])
@@ -48,11 +43,11 @@ func (e Exact) String() string {
 
 // ParseExact parses the value of the tracestate member and reports whether it has the exact form.
 func ParseExact(value []byte) (Exact, bool) {
-	if len(value) != exactBytes && len(value) != exactBytes+fieldBytes || value[0] != formatVersion {
+	if len(value) != exactBytes || value[0] != formatVersion {
 		return Exact{}, false
 	}
-	var fields [fieldCount + 1][8]byte
-	for index := range len(value) / fieldBytes {
+	var fields [fieldCount][8]byte
+	for index := range fields {
 		field := value[1+index*fieldBytes:][:fieldBytes]
 		if _, err := hex.Decode(fields[index][:], field[1:]); err != nil || field[0] != ':' {
 			return Exact{}, false
@@ -62,7 +57,6 @@ func ParseExact(value []byte) (Exact, bool) {
 		ParentSpanID: fields[0],
 		CallID:       model.CallID(binary.BigEndian.Uint64(fields[1][:])),
 		Caller:       model.HostKey(binary.BigEndian.Uint64(fields[2][:])),
-		Root:         model.HostKey(binary.BigEndian.Uint64(fields[3][:])),
 	}, true
 }
 

@@ -63,7 +63,6 @@ type Event struct {
 	Kind      EventKind
 	VisitID   uint64 // Unique among the visits of one trace on one host.
 	Visit     Visit
-	Root      HostKey // The host of the root visit, or zero. Only EventVisitStart has it.
 	Call      Call
 	SpanCount uint32 // Spans that the visit ended, including those that a full queue dropped.
 	CallCount uint32 // Distinct call IDs that the visit issued, including dropped ones.

@@ -29,7 +29,6 @@ const (
 	traceIDBytes      = len(model.TraceID{})
 	spanPrefixBytes   = traceIDBytes + 2
 	eventBytes        = traceIDBytes + 34
-	rootBytes         = 8 // Optional, after an event.
 	maxAssembledBytes = spanPrefixBytes + 2*binary.MaxVarintLen32 + MaxSourceBytes + MaxSpanBytes
 
 	// inlineSourceOffset replaces an offset in the source table if the resource and scope precede the span.
@@ -62,7 +61,7 @@ func encodeEvent(payload *[eventBytes]byte, event *model.Event) {
 
 // decodeEvent overwrites event and reports whether payload is valid.
 func decodeEvent(payload []byte, event *model.Event) bool {
-	if len(payload) != eventBytes && len(payload) != eventBytes+rootBytes {
+	if len(payload) != eventBytes {
 		return false
 	}
 	*event = model.Event{TraceID: model.TraceID(payload), Kind: model.EventKind(payload[48])}
@@ -81,9 +80,6 @@ func decodeEvent(payload []byte, event *model.Event) bool {
 		event.Visit = model.Visit{CallID: callID, Caller: host, Flags: flags}
 		event.SpanCount = binary.LittleEndian.Uint32(payload[40:])
 		event.CallCount = binary.LittleEndian.Uint32(payload[44:])
-		if len(payload) > eventBytes {
-			event.Root = model.HostKey(binary.LittleEndian.Uint64(payload[eventBytes:]))
-		}
 		if callID != 0 {
 			return flags == 0
 		}

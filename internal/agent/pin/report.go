@@ -131,7 +131,6 @@ func (t *Table) buildReport(index uint32) *model.Report {
 // describePin returns a report of the current pin without data.
 func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 	x, report := &t.current, &t.report
-	x.addHint(x.breadcrumbs.GetRoot())
 	*report = model.Report{
 		TraceID: x.traceID, TriggerIndex: x.triggerIndex, PinID: x.pinID, Version: x.version, Flags: x.flags | kind,
 		SummaryID: uint64(x.summaryID), SeenSpanCount: x.seenSpanCount, EvictedSpanCount: x.evictedSpanCount,

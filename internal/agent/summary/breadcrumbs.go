@@ -13,11 +13,10 @@ const (
 	tagEnded
 	tagHasInboundCall
 	tagHasHost
-	tagHasRoot
 )
 
 // MaxEventBytes bounds what AppendEvent appends.
-const MaxEventBytes = 2 + 4*8 + 2*binary.MaxVarintLen32
+const MaxEventBytes = 2 + 3*8 + 2*binary.MaxVarintLen32
 
 // maxLinearSearchCount is the entry count above which Breadcrumbs builds a hash index.
 const maxLinearSearchCount = 32
@@ -31,7 +30,7 @@ type entryKey struct {
 type entry struct {
 	entryKey
 	inboundCall          model.CallID
-	host, root           model.HostKey
+	host                 model.HostKey
 	spanCount, callCount uint32
 	flags                uint8
 	ended                bool
@@ -45,7 +44,7 @@ func AppendEvent(dst []byte, event *model.Event) []byte {
 		e.id, e.isCall, e.host, e.flags = uint64(event.Call.ID), true, event.Call.Callee, uint8(event.Call.Flags)
 		return e.appendTo(dst)
 	}
-	e.id, e.inboundCall, e.host, e.root = event.VisitID, event.Visit.CallID, event.Visit.Caller, event.Root
+	e.id, e.inboundCall, e.host = event.VisitID, event.Visit.CallID, event.Visit.Caller
 	e.spanCount, e.callCount = event.SpanCount, event.CallCount
 	e.flags, e.ended = uint8(event.Visit.Flags&^model.VisitOpen), event.Kind == model.EventVisitEnd
 	return e.appendTo(dst)
@@ -65,10 +64,6 @@ func (e *entry) appendTo(dst []byte) []byte {
 		dst[tagOffset] |= tagHasHost
 		dst = binary.LittleEndian.AppendUint64(dst, uint64(e.host))
 	}
-	if e.root != 0 {
-		dst[tagOffset] |= tagHasRoot
-		dst = binary.LittleEndian.AppendUint64(dst, uint64(e.root))
-	}
 	if e.ended {
 		dst[tagOffset] |= tagEnded
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(e.spanCount)), uint64(e.callCount))
@@ -86,9 +81,6 @@ func (b *Breadcrumbs) appendEntry(reader *codec.Reader) *entry {
 	}
 	if tag&tagHasHost != 0 {
 		e.host = model.HostKey(reader.ReadFixed64())
-	}
-	if tag&tagHasRoot != 0 {
-		e.root = model.HostKey(reader.ReadFixed64())
 	}
 	if e.ended {
 		e.spanCount, e.callCount = reader.ReadUvarint32(), reader.ReadUvarint32()
@@ -119,16 +111,6 @@ func (b *Breadcrumbs) Truncate(maxCount int) bool {
 
 // Len returns the number of visits and calls.
 func (b *Breadcrumbs) Len() int { return len(b.entries) }
-
-// GetRoot returns the host that a visit names as the root's, or zero.
-func (b *Breadcrumbs) GetRoot() model.HostKey {
-	for index := range b.entries {
-		if root := b.entries[index].root; root != 0 {
-			return root
-		}
-	}
-	return 0
-}
 
 // Merge applies the output of AppendEvent or AppendTo. A later entry replaces an earlier one with the same ID, except
 // that an ended visit stays ended. Merging a suffix of the input again therefore changes nothing.

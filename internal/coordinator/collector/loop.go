@@ -70,10 +70,7 @@ func newEventLoop(ctx context.Context, options *Options, collector *Collector, g
 	}
 	// Clocks with a common phase make the broadcasts of all shards coincide, so they share frames and wake-ups.
 	loop.now = time.Duration(loop.clockReadAt.UnixNano()) % time.Hour
-	loop.engine = traversal.NewEngine(traversal.Options{
-		Shard: uint32(options.Shard), Term: options.Term,
-		BroadcastOnly: model.GetHostStrategy() == model.StrategyBroadcast,
-	}, &loop.fleet, loop)
+	loop.engine = traversal.NewEngine(traversal.Options{Shard: uint32(options.Shard), Term: options.Term}, &loop.fleet, loop)
 	return loop
 }
 

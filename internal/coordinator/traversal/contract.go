@@ -65,8 +65,6 @@ type Options struct {
 	LastPassDelay time.Duration
 	// MaxTraceBytes caps the uncompressed spans of one trace (model.MaxTraceBytes).
 	MaxTraceBytes uint64
-	// BroadcastOnly pins only the origin and the hosts that a broadcast finds. Breadcrumbs still prove closure.
-	BroadcastOnly bool
 	// GetWallTime supplies the time that a manifest displays (time.Now). No status depends on it.
 	GetWallTime func() time.Time
 }

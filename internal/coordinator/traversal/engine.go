@@ -95,9 +95,6 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 		e.loadRevisions(t)
 	}
 	e.addOrigin(t, trigger)
-	if e.options.BroadcastOnly {
-		e.joinPass(t)
-	}
 	e.advanceTrace(t)
 }
 

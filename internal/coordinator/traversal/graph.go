@@ -116,7 +116,7 @@ func (e *Engine) followBreadcrumbs(t *trace, m *member, report *model.Report) {
 	for index, visit := range report.Visits {
 		switch {
 		case visit.CallID != 0:
-			caller := e.followHost(t, visit.Caller)
+			caller := e.addMember(t, visit.Caller)
 			t.graph.recordVisit(t.graph.getEdge(visit.CallID, index < int(m.VisitCount)), visit, m.peer.key, caller)
 		case visit.Flags&model.VisitRoot != 0:
 			t.flags |= manifest.TraceRootFound
@@ -128,7 +128,7 @@ func (e *Engine) followBreadcrumbs(t *trace, m *member, report *model.Report) {
 		e.followCall(t, t.graph.getEdge(call.ID, index < int(m.CallCount)), call, m.peer.key)
 	}
 	for _, key := range report.Hints {
-		e.followHost(t, key)
+		e.addMember(t, key)
 	}
 	m.VisitCount, m.CallCount = uint32(len(report.Visits)), uint32(len(report.Calls))
 }
@@ -136,17 +136,10 @@ func (e *Engine) followBreadcrumbs(t *trace, m *member, report *model.Report) {
 func (e *Engine) followCall(t *trace, edge *edge, call model.Call, caller model.HostKey) {
 	var callee *member
 	if call.Flags&model.CallNoCallee == 0 {
-		callee = e.followHost(t, call.Callee)
+		callee = e.addMember(t, call.Callee)
 	}
 	if call.Callee.IsAddress() {
 		callee = nil
 	}
 	t.graph.recordCall(edge, call, caller, callee)
-}
-
-func (e *Engine) followHost(t *trace, key model.HostKey) *member {
-	if !e.options.BroadcastOnly {
-		return e.addMember(t, key)
-	}
-	return t.findMember(key)
 }

@@ -28,7 +28,7 @@ func (l libraryIngest) startVisit(visit *activeVisit, caller sdk.HostKey) {
 		visit.recording = l.provider.StartRootVisit(visit.TraceID)
 		return
 	}
-	visit.recording = l.provider.StartVisit(sdk.CallContext{TraceID: visit.TraceID, CallID: sdk.CallID(visit.GetCallID()), Caller: caller, Root: visit.root})
+	visit.recording = l.provider.StartVisit(sdk.CallContext{TraceID: visit.TraceID, CallID: sdk.CallID(visit.GetCallID()), Caller: caller})
 }
 
 func (libraryIngest) startCall(visit *activeVisit, id sdk.CallID, callee sdk.HostKey, route sdk.Route) {

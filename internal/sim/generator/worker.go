@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/prefetch"
 	"github.com/dalmora-pay/retrace/internal/sim/ledger"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
@@ -44,19 +43,17 @@ type event struct {
 type activeVisit struct {
 	workload.Visit
 	recording sdk.Visit
-	root      sdk.HostKey // What the inbound call carries.
 }
 
 // worker writes all traffic of some hosts. It shares only the barrier with other workers.
 type worker struct {
 	*Generator
-	index     int
-	sendsRoot bool
-	owned     []*host
-	isOwned   []bool // By host index.
-	cursors   []*workload.Cursor
-	builder   *workload.Builder
-	encoder   *workload.SpanEncoder
+	index   int
+	owned   []*host
+	isOwned []bool // By host index.
+	cursors []*workload.Cursor
+	builder *workload.Builder
+	encoder *workload.SpanEncoder
 
 	events        timingWheel[event]
 	freeVisits    []*activeVisit
@@ -70,7 +67,7 @@ type worker struct {
 func (g *Generator) newWorker(index int, hostIndexes []int) *worker {
 	w := &worker{
 		Generator: g, index: index, isOwned: make([]bool, len(g.hosts)),
-		builder: g.workload.NewBuilder(), sendsRoot: model.GetHostStrategy() == model.StrategyRootHint,
+		builder: g.workload.NewBuilder(),
 	}
 	for _, hostIndex := range hostIndexes {
 		w.owned, w.isOwned[hostIndex] = append(w.owned, g.hosts[hostIndex]), true
@@ -123,9 +120,6 @@ func (w *worker) scheduleRequest(request *workload.Request) {
 		var active *activeVisit
 		if visit := &request.Visits[index]; w.isOwned[visit.Host] {
 			active = w.allocateVisit(visit)
-			if w.sendsRoot {
-				active.root = w.hostKeys[request.Visits[0].Host]
-			}
 		}
 		w.requestVisits = append(w.requestVisits, active)
 	}
