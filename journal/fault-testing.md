@@ -99,3 +99,36 @@ were at 85% CPU or more in both, so I do not know the cause. The simulator does 
 **`TestPromisesHoldWhileNodesFail` at commit ba86efb**, seeds 61 to 66, 400 requests/s for 90 s on 4 cores, 8 MB buffers.
 The two runs with faults of up to 1 s pass. The four with faults of up to 5 s or 30 s fail with `memory_exceeded`, and
 with no other violation.
+
+## Second check: gateways, subscriptions and the memory budget
+
+Another model that had written none of the product repeated the check. The client could not have found a bug in most of
+the new code, so it was extended first.
+
+| Gap | Addition |
+|---|---|
+| Every OTLP export preceded the trigger, so no subscription mattered. | Exports are delayed by up to 5.9 s. Those acknowledged within 6 s of the trigger are required. |
+| A failed export was ignored. | `unreported_drop`: the trace must be incomplete or warn of that host. |
+| No buffer wrapped during a request, and every pin fitted inline. | `--background-rate`, and a few spans of up to 80 kB |
+| A finished trace got at most one late span, at once. | Up to three more late spans or triggers, up to 30 s apart |
+| Three coordinators use no gateway, and a partition held one node. | `-coordinators`, and a partition of one coordinator with two agents |
+| Probes can miss a memory peak. | The test also reads the kernel's high-water mark. |
+
+| Promise | Found by | Result | Cause |
+|---|---|---|---|
+| P2 | Seeds 203, 205 and 207: 5 of 28,800 requests | After a late span, an `incomplete` trace became `complete` without the lost spans, or stopped listing their host. | The next traversal dated the request from a newer summary, or from a pin without the stored spans, and dropped the older losses. Fixed in 5d66cc9. |
+| P1 | Seeds 201 and 202, on saturated cores | Shards had no lasting leader for about 130 s, until 100 s after the load. | Each waiting read asked every replica every 50 ms on a connection of its own, which starved the Raft streams. The partition relay amplified it. Without the relay, TLS handshakes took 55% of a coordinator's CPU and recovery took 4 to 6 s. Forwarded calls now have a limit and a circuit breaker. |
+| P7 | `random-faults.yaml`, seed 110, OTLP, 6,500 triggers/s | 41.5 MB resident with an 8 MB buffer, against 40.8 MB | See [agent-memory.md](agent-memory.md). |
+
+Seeds 201, 202, 203 and 205 ran once more after the fixes, with no violation. Three results were not product bugs, or are unexplained:
+
+- My first rule for delayed exports looked for a lost buffer only from the host's first stored span, which can now be later than the
+  export. It reported two traces whose buffer had been deleted in between, and which listed that.
+- Seed 205 had one `unlisted_host`, which is the documented limit for overwritten spans: the trigger waited 9 s in the
+  queue of a dead agent, and another host overwrote the only span before the acceptance. The checker still reports this case.
+- In the first run of seed 202 one late span was not stored in the 52 s before the outage, and its buffer was then deleted. A
+  coordinator failed every 2 s and a reminder is sent every 10 s, so probably every reminder was lost. I did not prove that.
+
+**Pins after a storm.** Short fleet runs had ended with 834 and 2,045 pins. A local storm with half of the triggers refused and two
+leaders lost in its last second had 1,508 pins 15 s later, all provisional, and none after 32 s. A trigger with an unknown
+outcome keeps its provisional pin for 30 s.

@@ -14,6 +14,7 @@ const (
 	unfinishedTrace  = "unfinished_trace"
 	silentlyPartial  = "silently_partial"
 	unlistedHost     = "unlisted_host"
+	unreportedDrop   = "unreported_drop"
 	unexplainedLoss  = "unexplained_loss"
 	invalidResponse  = "invalid_response"
 	duplicateSpan    = "duplicate_span"
@@ -31,6 +32,8 @@ const (
 
 const (
 	maxAnswerTime = 10 * time.Second
+	// settleWindow is the time after a trigger for which an inferred trace waits for exports.
+	settleWindow = 6 * time.Second
 	// maxLibraryWriteTime separates a wait for the agent from scheduling delay on a busy machine.
 	maxLibraryWriteTime = 2 * time.Second
 	// maxProbeTime is the latency above which a node counts as paused.
@@ -111,10 +114,12 @@ func checkRecord(events []event) verdict {
 	return c.verdict
 }
 
+func getMemoryLimit(bufferBytes float64) float64 { return 1.1*bufferBytes + 32e6 }
+
 func (c *checker) checkResources(probes []*probeEvent) {
 	for _, probe := range probes {
 		c.MaxAgentRSSBytes = max(c.MaxAgentRSSBytes, probe.RSSBytes)
-		if limit := 1.1*probe.BufferBytes + 32e6; probe.RSSBytes > limit {
+		if limit := getMemoryLimit(probe.BufferBytes); probe.RSSBytes > limit {
 			c.reportViolation(memoryExceeded, "agent %s at %s: rss_bytes=%.0f exceeds %.0f", probe.Node, probe.Start, probe.RSSBytes, limit)
 		}
 		if !probe.Final {

@@ -23,8 +23,8 @@ func newExchange(node string, second, status int) exchange {
 func newSampleRecord() *sampleRecord {
 	spanA, spanB := span{"0a", 1}, span{"0b", 2}
 	return &sampleRecord{
-		writeA:   writeEvent{newExchange("a", 1, 200), true, false, []span{spanA}},
-		writeB:   writeEvent{newExchange("b", 1, 200), true, false, []span{spanB}},
+		writeA:   writeEvent{exchange: newExchange("a", 1, 200), Library: true, Spans: []span{spanA}},
+		writeB:   writeEvent{exchange: newExchange("b", 1, 200), Library: true, Spans: []span{spanB}},
 		accepted: triggerEvent{newExchange("a", 2, 202), "first"},
 		refused:  triggerEvent{newExchange("a", 2, 429), "second"},
 		early:    readEvent{exchange: newExchange("c", 3, 200), TraceStatus: "collecting", TriggerNames: []string{"first"}},
@@ -62,7 +62,10 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		{"collecting after the drain", func(r *sampleRecord) { r.final.TraceStatus = "collecting" }, []string{unfinishedTrace}},
 		{"503 after the drain", func(r *sampleRecord) { r.final = readEvent{exchange: newExchange("c", 30, 503), Final: true} }, []string{unfinishedTrace}},
 		{"complete without a span", func(r *sampleRecord) { r.final.Spans = r.final.Spans[:1] }, []string{silentlyPartial}},
-		{"complete without a refused span", func(r *sampleRecord) { r.final.Spans, r.writeB.Status = r.final.Spans[:1], 503 }, nil},
+		{"complete without a refused span", func(r *sampleRecord) { r.final.Spans, r.writeB.Status = r.final.Spans[:1], 503 }, []string{unreportedDrop}},
+		{"warning for a refused span", func(r *sampleRecord) {
+			r.final.Spans, r.writeB.Status, r.final.Warnings = r.final.Spans[:1], 503, []warning{{"host_unverified", "b"}}
+		}, nil},
 		{"wrong host listed", func(r *sampleRecord) { r.removeSpansOfB("a", "evicted") }, []string{unlistedHost}},
 		{"healthy host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable") }, []string{unexplainedLoss}},
 		{"disconnected host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable"); r.probeB.Ready = false }, nil},
@@ -71,6 +74,12 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		{"late span is never stored", func(r *sampleRecord) {
 			r.final.Spans, r.writeB.Node, r.writeB.Late = r.final.Spans[:1], "a", true
 		}, []string{silentlyPartial}},
+		{"complete without an export in the settle window", func(r *sampleRecord) {
+			r.final.Spans, r.writeB.exchange, r.writeB.Delayed = r.final.Spans[:1], newExchange("b", 7, 200), true
+		}, []string{silentlyPartial}},
+		{"complete without an export after the settle window", func(r *sampleRecord) {
+			r.final.Spans, r.writeB.exchange, r.writeB.Delayed = r.final.Spans[:1], newExchange("b", 8, 200), true
+		}, nil},
 		{"incomplete without a host", func(r *sampleRecord) { r.final.TraceStatus = "incomplete" }, []string{invalidResponse}},
 		{"read status 500", func(r *sampleRecord) { r.early.Status = 500 }, []string{invalidResponse}},
 		{"trigger status 500", func(r *sampleRecord) { r.refused.Status = 500 }, []string{invalidResponse}},

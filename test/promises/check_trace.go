@@ -94,7 +94,7 @@ func (c *readChecker) checkTriggers() {
 
 func (c *readChecker) checkEarlierReads() {
 	read := c.read
-	hasLateSpan := slices.ContainsFunc(c.writes, func(write *writeEvent) bool { return write.Late && write.Start < read.End })
+	hasLateSpan := slices.ContainsFunc(c.writes, func(write *writeEvent) bool { return c.isLate(write) && write.Start < read.End })
 	for _, earlier := range c.reads {
 		if earlier.Status != http.StatusOK || earlier.End >= read.Start {
 			continue
@@ -136,8 +136,15 @@ func (c *readChecker) checkSpans() {
 	}
 }
 
-// checkCompleteness requires every acknowledged span of the request, whatever the time of the read: the client exports
-// OTLP spans before it triggers, and a library trace must not be complete while a visit is open.
+// isLate reports whether the trace may have finished before the write reached its host.
+func (h *history) isLate(write *writeEvent) bool {
+	return write.Late || write.Delayed && slices.ContainsFunc(h.triggers, func(trigger *triggerEvent) bool {
+		return trigger.Status != http.StatusTooManyRequests && write.End > trigger.Start+settleWindow
+	})
+}
+
+// checkCompleteness requires every acknowledged span of the request, whatever the time of the read: an inferred trace
+// must not be complete before the end of its settle window, nor a library trace while a visit is open.
 func (c *readChecker) checkCompleteness() {
 	read := c.read
 	if read.Status == http.StatusOK && !read.isFinished() && read.TraceStatus != "collecting" ||
@@ -146,8 +153,10 @@ func (c *readChecker) checkCompleteness() {
 	}
 	for _, write := range c.writes {
 		switch {
-		case !read.isFinished() || write.Status != http.StatusOK || containsAll(read.Spans, write.Spans):
-		case write.Late:
+		case !read.isFinished() || containsAll(read.Spans, write.Spans):
+		case write.Status != http.StatusOK:
+			c.checkFailedExport(write)
+		case c.isLate(write):
 			c.checkAbsentLateSpan(write)
 		case read.TraceStatus == "complete":
 			c.reportRead(silentlyPartial, "complete without the spans written to %s at %s; warnings=%v", write.Node, write.End, read.Warnings)
@@ -157,6 +166,14 @@ func (c *readChecker) checkCompleteness() {
 		case !c.isLossExplained(write):
 			c.reportRead(unexplainedLoss, "%s, but %s was reachable and held its spans", describeRead(read), write.Node)
 		}
+	}
+}
+
+// checkFailedExport requires a trace to show that an agent was down or refused spans of the request.
+func (c *readChecker) checkFailedExport(write *writeEvent) {
+	if c.read.TraceStatus == "complete" && !c.isLate(write) && !slices.Contains(c.read.Warnings, warning{"host_unverified", write.Node}) {
+		c.reportRead(unreportedDrop, "complete, although an export to %s at %s failed with status %d %s; warnings=%v",
+			write.Node, write.End, write.Status, write.Error, c.read.Warnings)
 	}
 }
 
@@ -171,7 +188,7 @@ func (c *readChecker) wasHeldAtAcceptance(write *writeEvent) bool {
 // checkAbsentLateSpan requires a late span in the final read, if its host has stored spans and has kept its buffer.
 func (c *readChecker) checkAbsentLateSpan(late *writeEvent) {
 	index := slices.IndexFunc(c.writes, func(write *writeEvent) bool { return write.Node == late.Node && containsAll(c.read.Spans, write.Spans) })
-	if c.read.Final && index >= 0 && !c.hasLostBuffer(late.Node, c.writes[index].Start, min(c.read.Start, late.End+maxLateSpanDelay)) {
+	if c.read.Final && index >= 0 && !c.hasLostBuffer(late.Node, min(c.writes[index].Start, late.Start), min(c.read.Start, late.End+maxLateSpanDelay)) {
 		c.reportRead(silentlyPartial, "%s lacks the late span written to %s at %s", describeRead(c.read), late.Node, late.End)
 	}
 }

@@ -16,18 +16,21 @@ import (
 const (
 	probeInterval        = 250 * time.Millisecond
 	finalReadConcurrency = 64
+	defaultOTLPShare     = 0.25
 )
 
 type agentAddress struct{ host, url, socketPath string }
 
 type clientConfig struct {
-	recordPath              string
-	coordinatorURLs         []string
-	agents                  []agentAddress
-	readToken, triggerToken string
-	seed                    uint64
-	requestsPerSecond       uint
-	duration, drainTimeout  time.Duration
+	recordPath               string
+	coordinatorURLs          []string
+	agents                   []agentAddress
+	readToken, triggerToken  string
+	seed                     uint64
+	requestsPerSecond        uint
+	otlpShare                float64
+	backgroundBytesPerSecond uint
+	duration, drainTimeout   time.Duration
 }
 
 type agent struct {
@@ -113,6 +116,7 @@ func (c *client) startProbes(ctx context.Context) (stop func()) {
 // runRequests starts requests on a schedule that never waits for the cluster, and returns their trace IDs.
 func (c *client) runRequests(ctx context.Context) []string {
 	var requests sync.WaitGroup
+	requests.Go(func() { c.sendBackgroundSpans(ctx) })
 	traceIDs := make([]string, int(c.duration.Seconds()*float64(c.requestsPerSecond)))
 	for index := range traceIDs {
 		time.Sleep(time.Duration(index)*time.Second/time.Duration(c.requestsPerSecond) - c.getElapsed())

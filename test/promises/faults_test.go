@@ -17,12 +17,16 @@ import (
 )
 
 var (
-	faultSeed       = flag.Uint64("seed", 1, "selects the requests and the faults")
-	faultRate       = flag.Uint("rate", 40, "requests per second")
-	faultDuration   = flag.Duration("duration", 20*time.Second, "time in which requests and faults start")
-	maxFaultTime    = flag.Duration("max-fault-time", 4*time.Second, "longest duration of one fault")
-	binaryPath      = flag.String("binary", "", "test this retrace executable instead of building one")
-	outputDirectory = flag.String("output-directory", "", "keep the record and the nodes' logs in this directory")
+	faultSeed        = flag.Uint64("seed", 1, "selects the requests and the faults")
+	faultRate        = flag.Uint("rate", 40, "requests per second")
+	faultDuration    = flag.Duration("duration", 20*time.Second, "time in which requests and faults start")
+	maxFaultTime     = flag.Duration("max-fault-time", 4*time.Second, "longest duration of one fault")
+	otlpShare        = flag.Float64("otlp-share", defaultOTLPShare, "share of the requests that use OTLP")
+	backgroundRate   = flag.Uint("background-rate", 0, "bytes per second of untriggered spans for the first agent")
+	coordinatorCount = flag.Int("coordinators", 3, "coordinator count; with more than 3, agents use gateways")
+	bufferBytes      = flag.Int64("buffer-bytes", 8e6, "buffer size of each agent")
+	binaryPath       = flag.String("binary", "", "test this retrace executable instead of building one")
+	outputDirectory  = flag.String("output-directory", "", "keep the record and the nodes' logs in this directory")
 )
 
 // fault starts a failure of one node and returns the function that ends it.
@@ -54,19 +58,20 @@ func listFaults(t *testing.T, cluster *localcluster.Cluster) (agentFaults, coord
 			}
 		}
 	}
+	partitionNodes := func(nodes ...*localcluster.Node) func() {
+		heal, err := cluster.Partition(nodes...)
+		if reportError(err); err != nil {
+			return func() {}
+		}
+		return heal
+	}
 	agentFaults = []fault{
 		{"restart", func(node *localcluster.Node) func() { return killNodes(node) }},
 		{"pause", func(node *localcluster.Node) func() {
 			node.Pause()
 			return node.Resume
 		}},
-		{"partition", func(node *localcluster.Node) func() {
-			heal, err := cluster.Partition(node)
-			if reportError(err); err != nil {
-				return func() {}
-			}
-			return heal
-		}},
+		{"partition", func(node *localcluster.Node) func() { return partitionNodes(node) }},
 		{"empty disk", func(node *localcluster.Node) func() {
 			if node.APIURL != "" { // P6 covers the loss of a minority of disks, so an earlier loss must be repaired.
 				reportError(localcluster.WaitUntilReady(t.Context(), cluster.Coordinators...))
@@ -78,7 +83,10 @@ func listFaults(t *testing.T, cluster *localcluster.Cluster) (agentFaults, coord
 		}},
 	}
 	restartAll := fault{"restart of all coordinators", func(*localcluster.Node) func() { return killNodes(cluster.Coordinators...) }}
-	return agentFaults, append(slices.Clone(agentFaults), restartAll)
+	splitSites := fault{"partition together with two agents", func(node *localcluster.Node) func() {
+		return partitionNodes(node, cluster.Agents[0], cluster.Agents[1])
+	}}
+	return agentFaults, append(slices.Clone(agentFaults), restartAll, splitSites)
 }
 
 // injectFaults applies one fault at a time to random nodes, and uses each kind before it repeats any.
@@ -119,14 +127,15 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 		directory = t.TempDir()
 	}
 	cluster, err := localcluster.Start(t.Context(), localcluster.Options{
-		Binary: buildBinary(t), DataDirectory: directory, HostNames: localcluster.GetHostNames(5), BufferBytes: 8e6, Coordinators: 3, Partitionable: true,
+		Binary: buildBinary(t), DataDirectory: directory, HostNames: localcluster.GetHostNames(5),
+		BufferBytes: *bufferBytes, Coordinators: *coordinatorCount, Partitionable: true,
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer cluster.Close()
 	config := clientConfig{
-		recordPath: filepath.Join(directory, "record.jsonl.gz"), seed: *faultSeed,
+		recordPath: filepath.Join(directory, "record.jsonl.gz"), seed: *faultSeed, otlpShare: *otlpShare, backgroundBytesPerSecond: *backgroundRate,
 		requestsPerSecond: *faultRate, duration: *faultDuration, drainTimeout: 2 * time.Minute,
 	}
 	for _, node := range cluster.Coordinators {
@@ -147,6 +156,11 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 
 	for _, node := range slices.Concat(cluster.Coordinators, cluster.Agents) {
 		checkRunning(t, node)
+	}
+	// The probes can miss a peak.
+	peakBytes, limit := localcluster.GetUsage(cluster.Agents...).PeakRSSBytes, getMemoryLimit(float64(*bufferBytes))
+	if t.Logf("agents' peak_rss_bytes=%d", peakBytes); float64(peakBytes) > limit {
+		t.Errorf("expected a peak_rss_bytes of at most %.0f, actual %d", limit, peakBytes)
 	}
 	events, err := readRecord(config.recordPath)
 	if err != nil {

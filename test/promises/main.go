@@ -41,6 +41,8 @@ func runRecordCommand(arguments []string) error {
 	flags.StringVar(&config.recordPath, "file", "record.jsonl.gz", "`path` of the record")
 	flags.Uint64Var(&config.seed, "seed", 1, "selects the requests and their trace IDs; use a new one for each client of a cluster")
 	flags.UintVar(&config.requestsPerSecond, "rate", 100, "requests per second")
+	flags.Float64Var(&config.otlpShare, "otlp-share", defaultOTLPShare, "share of the requests that use OTLP although an agent has a socket")
+	flags.UintVar(&config.backgroundBytesPerSecond, "background-rate", 0, "`bytes` per second of untriggered spans for the first agent, so that its buffer wraps")
 	flags.DurationVar(&config.duration, "duration", time.Minute, "time in which requests start")
 	flags.DurationVar(&config.drainTimeout, "drain-timeout", 90*time.Second, "time after --duration in which traces must finish and pins must be released")
 	flags.Func("coordinator", "API `URL` of a coordinator (repeatable)", func(url string) error {

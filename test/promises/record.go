@@ -39,7 +39,8 @@ type span struct {
 type writeEvent struct {
 	exchange
 	Library bool   `json:"library,omitempty"`
-	Late    bool   `json:"late,omitempty"` // An OTLP export after the trace had finished.
+	Late    bool   `json:"late,omitempty"`    // An OTLP export after the trace had finished.
+	Delayed bool   `json:"delayed,omitempty"` // An OTLP export that the trigger did not wait for.
 	Spans   []span `json:"spans"`
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -25,30 +26,39 @@ const (
 	maxCallDepth    = 2
 	maxCallCount    = 2 // Per visit.
 	maxPayloadBytes = 200
-	maxVisitDelay   = 3 * time.Second // Longer than the wait for a collecting revision.
-	maxRepeatDelay  = 10 * time.Second
-	maxPollInterval = 4 * time.Second
+	// A large payload exceeds what a pin returns inline, so the coordinator must fetch it.
+	maxLargePayloadBytes = 40_000
+	maxExportDelay       = 5900 * time.Millisecond // Just below settleWindow.
+	maxVisitDelay        = 3 * time.Second         // Longer than the wait for a collecting revision.
+	maxRepeatDelay       = 10 * time.Second
+	maxReopenDelay       = 30 * time.Second
+	maxReopenCount       = 3
+	maxPollInterval      = 4 * time.Second
 
-	otlpProbability         = 0.25
 	untriggeredProbability  = 0.1
 	earlyTriggerProbability = 0.2 // The trigger precedes the calls of the root visit.
 	repeatProbability       = 0.2 // Of a second trigger, and of a second export of the same OTLP spans.
 	lateSpanProbability     = 0.3
+	reopenProbability       = 0.15
 	indirectProbability     = 0.1
 	slowVisitProbability    = 0.1
+	largePayloadProbability = 0.002
+	// delayedExportProbability is that of an OTLP request with batching exporters, and then of a delay of each export.
+	delayedExportProbability = 0.7
 )
 
 // request is one simulated request: a tree of visits that depends only on the seed and the request's index.
 type request struct {
 	*client
-	random       *rand.Rand // Used only by the goroutine of execute.
-	traceID      sdk.TraceID
-	useLibrary   bool
-	visited      []*agent
-	triggers     sync.WaitGroup
-	isAccepted   atomic.Bool
-	triggerEarly bool
-	isLate       bool
+	random        *rand.Rand // Used only by the goroutine of execute.
+	traceID       sdk.TraceID
+	useLibrary    bool
+	visited       []*agent
+	triggers      sync.WaitGroup
+	isAccepted    atomic.Bool
+	triggerEarly  bool
+	delaysExports bool
+	exports       sync.WaitGroup
 }
 
 func newRequest(c *client, index uint64) *request {
@@ -57,7 +67,7 @@ func newRequest(c *client, index uint64) *request {
 	binary.LittleEndian.PutUint64(seed[8:], index)
 	r := &request{client: c, random: rand.New(rand.NewChaCha8(seed))}
 	r.traceID = sdk.TraceID(r.drawBytes(len(r.traceID)))
-	r.useLibrary = !r.drawBool(otlpProbability) && len(c.libraryAgents) > 0
+	r.useLibrary = !r.drawBool(c.otlpShare) && len(c.libraryAgents) > 0
 	return r
 }
 
@@ -89,6 +99,8 @@ func drawElement[Element any](random *rand.Rand, elements []Element) Element {
 func (r *request) execute(ctx context.Context) {
 	isTriggered := !r.drawBool(untriggeredProbability)
 	r.triggerEarly = isTriggered && r.useLibrary && r.drawBool(earlyTriggerProbability)
+	r.delaysExports = r.drawBool(delayedExportProbability)
+	defer r.exports.Wait()
 	rootID := r.runVisit(ctx, r.drawAgent(), sdk.CallContext{}, nil, 0)
 	if isTriggered && !r.triggerEarly {
 		r.startTrigger(ctx, "ended")
@@ -102,10 +114,33 @@ func (r *request) execute(ctx context.Context) {
 	}
 	r.pollUntilFinished(ctx)
 	if !r.useLibrary && r.drawBool(lateSpanProbability) && r.getElapsed() < r.duration {
-		late := r.startSpan(tracepb.Span_SPAN_KIND_INTERNAL, rootID)
-		late.EndTimeUnixNano, r.isLate = r.getUnixNano(), true
-		r.exportSpans(ctx, r.visited[0], []*tracepb.Span{late})
+		r.exportLateSpan(ctx, r.visited[0], rootID)
 	}
+	if r.drawBool(reopenProbability) {
+		r.reopenTrace(ctx, rootID)
+	}
+}
+
+// reopenTrace sends late spans and triggers at intervals in which hosts may forget the finished trace.
+func (r *request) reopenTrace(ctx context.Context, rootID []byte) {
+	defer r.triggers.Wait()
+	for index := range maxReopenCount {
+		delay := r.drawDuration(maxReopenDelay)
+		if r.getElapsed()+delay > r.duration {
+			return
+		}
+		if time.Sleep(delay); !r.useLibrary && r.drawBool(0.5) {
+			r.exportLateSpan(ctx, drawElement(r.random, r.visited), rootID)
+		} else {
+			r.startTrigger(ctx, fmt.Sprint("reopened_", index))
+		}
+	}
+}
+
+func (r *request) exportLateSpan(ctx context.Context, host *agent, parentID []byte) {
+	late := r.startSpan(tracepb.Span_SPAN_KIND_INTERNAL, parentID)
+	late.EndTimeUnixNano = r.getUnixNano()
+	r.exportSpans(ctx, host, []*tracepb.Span{late}, writeEvent{Late: true})
 }
 
 func (r *request) pollUntilFinished(ctx context.Context) {
@@ -150,19 +185,23 @@ func (r *request) runVisit(ctx context.Context, host *agent, inbound sdk.CallCon
 	}
 	if r.useLibrary {
 		r.writeToLibrary(host, &visit, spans)
-	} else if r.exportSpans(ctx, host, spans); r.drawBool(repeatProbability) {
-		r.exportSpans(ctx, host, spans)
+	} else if r.scheduleExport(ctx, host, spans); r.drawBool(repeatProbability) {
+		r.scheduleExport(ctx, host, spans)
 	}
 	return spans[0].SpanId
 }
 
 // getUnixNano is unaffected by a step of the wall clock during the run.
-func (r *request) getUnixNano() uint64 { return uint64(r.startTime.Add(r.getElapsed()).UnixNano()) }
+func (c *client) getUnixNano() uint64 { return uint64(c.startTime.Add(c.getElapsed()).UnixNano()) }
 
 func (r *request) startSpan(kind tracepb.Span_SpanKind, parentID []byte) *tracepb.Span {
+	payloadLimit := maxPayloadBytes
+	if r.drawBool(largePayloadProbability) {
+		payloadLimit = maxLargePayloadBytes
+	}
 	return &tracepb.Span{
 		TraceId: r.traceID[:], SpanId: r.drawBytes(8), ParentSpanId: parentID, Name: kind.String(), Kind: kind, StartTimeUnixNano: r.getUnixNano(),
-		Attributes: newAttributes(payloadKey, hex.EncodeToString(r.drawBytes(1+r.random.IntN(maxPayloadBytes)))),
+		Attributes: newAttributes(payloadKey, hex.EncodeToString(r.drawBytes(1+r.random.IntN(payloadLimit)))),
 	}
 }
 
@@ -184,20 +223,38 @@ func (r *request) writeToLibrary(host *agent, visit *sdk.Visit, spans []*tracepb
 		visit.WriteSpan(encodeMessage(ended))
 	}
 	visit.End()
-	r.recordWrite(host, exchange{Node: host.host, Start: start, End: r.getElapsed(), Status: http.StatusOK}, spans)
+	r.recordWrite(host, spans, &writeEvent{exchange: exchange{Node: host.host, Start: start, End: r.getElapsed(), Status: http.StatusOK}, Library: true})
 }
 
-func (r *request) exportSpans(ctx context.Context, host *agent, spans []*tracepb.Span) {
+// scheduleExport exports at once or, like the batch processor of a stock SDK, after a delay that may span the trigger.
+func (r *request) scheduleExport(ctx context.Context, host *agent, spans []*tracepb.Span) {
+	if !r.delaysExports || !r.drawBool(delayedExportProbability) {
+		r.exportSpans(ctx, host, spans, writeEvent{})
+		return
+	}
+	delay := r.drawDuration(maxExportDelay)
+	r.exports.Go(func() {
+		time.Sleep(delay)
+		r.exportSpans(ctx, host, spans, writeEvent{Delayed: true})
+	})
+}
+
+// exportSpans sets the exchange and the spans of write, and records it.
+func (r *request) exportSpans(ctx context.Context, host *agent, spans []*tracepb.Span, write writeEvent) {
+	write.exchange = r.postSpans(ctx, host, spans)
+	r.recordWrite(host, spans, &write)
+}
+
+func (c *client) postSpans(ctx context.Context, host *agent, spans []*tracepb.Span) exchange {
 	body := encodeMessage(&tracepb.TracesData{ResourceSpans: []*tracepb.ResourceSpans{{
 		Resource:   &resourcepb.Resource{Attributes: newAttributes(serviceKey, host.getService())},
 		ScopeSpans: []*tracepb.ScopeSpans{{Spans: spans}},
 	}}})
-	result, _ := r.sendRequest(ctx, host.host, host.url+"/v1/traces", r.triggerToken, "application/x-protobuf", body)
-	r.recordWrite(host, result, spans)
+	result, _ := c.sendRequest(ctx, host.host, host.url+"/v1/traces", c.triggerToken, "application/x-protobuf", body)
+	return result
 }
 
-func (r *request) recordWrite(host *agent, result exchange, spans []*tracepb.Span) {
-	write := &writeEvent{exchange: result, Library: r.useLibrary, Late: r.isLate}
+func (r *request) recordWrite(host *agent, spans []*tracepb.Span, write *writeEvent) {
 	for _, sent := range spans {
 		content := spanContent{
 			TraceID: r.traceID.String(), SpanID: hex.EncodeToString(sent.SpanId), ParentSpanID: hex.EncodeToString(sent.ParentSpanId),
