@@ -56,3 +56,12 @@ left the fleet is never dropped. The simulation had no span later than 2 s; with
 
 The same check found a second cause. A pin for a late span skips the stored spans, so its age lacks their export delay. A report with skipped or
 evicted spans now marks the age as lost too. Storing the request's start would have let more traces recover, but it needs two leaders' clocks to agree.
+
+## A host that returns before the last pass
+
+With OTLP at 10,000 triggers/s, one of 24 agents was cut off for 7 s. 1,393 traces were `complete` without its leaf spans, with a
+`host_unverified` warning. The host was back within a second of their finish, but had overwritten them by the last pass at 36 s.
+
+An earlier last pass for all such traces would add half to the broadcast bytes whenever any host is down. The leader now sends their fingerprints only
+to a host that returns. A run with a 7 s partition and a 10 s pause then had no such trace (shared machine, one run each). A host that stays
+away for longer than its history is still only a warning.

@@ -21,6 +21,7 @@ type Pass struct {
 	subscribedAt         []time.Duration
 	fingerprints         []model.Fingerprint // Those that this pass subscribes. They are kept while it is recent.
 	lastPassFingerprints []model.Fingerprint
+	recheckFingerprints  []model.Fingerprint // Only for the hosts that get a full broadcast.
 
 	replies       []reply      // Indexed by slot.
 	order         []orderEntry // In descending order of horizon, so unanswered hosts are first.

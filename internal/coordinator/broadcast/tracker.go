@@ -87,6 +87,14 @@ func (t *Tracker) JoinLastPass(id model.TraceID) uint64 {
 	return pass.Sequence
 }
 
+// JoinRecheck is JoinLastPass for the hosts that get a full broadcast with the next pass.
+func (t *Tracker) JoinRecheck(id model.TraceID) uint64 {
+	t.getOpenPass()
+	pass := t.unsent[0]
+	pass.recheckFingerprints = append(pass.recheckFingerprints, id.Fingerprint())
+	return pass.Sequence
+}
+
 // RefreshLosses schedules a pass, possibly empty, unless one was sent within PassTimeout. Its replies update the loss
 // intervals that FindLoss reads.
 func (t *Tracker) RefreshLosses(now time.Duration) {
@@ -148,12 +156,13 @@ func (t *Tracker) sendPass(pass *Pass, hostsWithGap []model.HostKey, sender Send
 		Shard: t.shard, Term: t.term, Sequence: pass.Sequence, IsFull: len(subscribed) == 0,
 		Fingerprints: pass.fingerprints, LastPassFingerprints: pass.lastPassFingerprints,
 	}
-	if len(hostsWithGap) > 0 && !message.IsFull {
+	if len(hostsWithGap) > 0 && (!message.IsFull || len(pass.recheckFingerprints) > 0) {
 		sender.SendBroadcastTo(hostsWithGap, &model.Broadcast{
 			Shard: t.shard, Term: t.term, Sequence: pass.Sequence, IsFull: true,
-			Fingerprints: slices.Concat(append(subscribed, pass.fingerprints)...),
+			Fingerprints: slices.Concat(append(subscribed, pass.fingerprints)...), LastPassFingerprints: pass.recheckFingerprints,
 		})
 	}
+	pass.recheckFingerprints = nil
 	sender.SendBroadcast(&message)
 }
 

@@ -119,6 +119,7 @@ func (e *Engine) Tick(now time.Duration) {
 	e.setTime(now)
 	e.timers.fireDue(now, e.reviewTrace)
 	e.startLastPasses()
+	e.recheckReturnedHosts()
 	e.sendPasses()
 	e.endPasses()
 	e.sendFetches()

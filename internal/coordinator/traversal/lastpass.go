@@ -1,10 +1,12 @@
 package traversal
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/broadcast"
+	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -13,14 +15,19 @@ const (
 	probeTriggerIndex = 0
 	// lastPassResolution is the width of the deadlines that share a batch.
 	lastPassResolution = 100 * time.Millisecond
+	// recheckInterval lets hosts that return together share one scan of the waiting entries.
+	recheckInterval = time.Second
 )
 
 // lastPassQueue holds finished traces until one more pass has looked for spans that arrived late on a host with no
-// watch. An entry takes 28 bytes and 4 for each host, and holds no pointer.
+// watch. An entry takes 32 bytes and 4 for each host, and holds no pointer.
 type lastPassQueue struct {
 	waiting  map[int64]*lastPassBatch // By deadline, in units of lastPassResolution.
 	nextSlot int64                    // The lowest key that waiting may have.
 	running  []*lastPassBatch         // In order of sequence.
+
+	absentHosts []model.HostKey // Unresponsive, and a warning in some complete trace.
+	recheckedAt time.Duration
 }
 
 type lastPassBatch struct {
@@ -33,10 +40,11 @@ type lastPassBatch struct {
 }
 
 type lastPassEntry struct {
-	id           model.TraceID
-	requestStart int32 // In units of lastPassResolution since the engine started, rounded down.
-	peersStart   uint32
-	peersEnd     uint32
+	id            model.TraceID
+	requestStart  int32 // In units of lastPassResolution since the engine started, rounded down.
+	peersStart    uint32
+	peersEnd      uint32
+	hasAbsentHost bool // The trace is complete without the proof of a host in absentHosts.
 }
 
 // GetLastPassWindow returns the age of the oldest trigger whose last pass an earlier leader may not have completed.
@@ -67,7 +75,8 @@ func (e *Engine) ResumeLastPass(now time.Duration, id model.TraceID, revisions [
 }
 
 // scheduleLastPass adds an entry. appendWatchers appends the numbers of the peers that watch the trace.
-func (e *Engine) scheduleLastPass(id model.TraceID, triggeredAt, requestStart time.Duration, appendWatchers func([]uint32) []uint32) {
+// The result is valid until the next call.
+func (e *Engine) scheduleLastPass(id model.TraceID, triggeredAt, requestStart time.Duration, appendWatchers func([]uint32) []uint32) *lastPassEntry {
 	queue := &e.lastPasses
 	if len(queue.waiting) == 0 {
 		queue.waiting, queue.nextSlot = make(map[int64]*lastPassBatch), int64(e.now/lastPassResolution)
@@ -86,6 +95,71 @@ func (e *Engine) scheduleLastPass(id model.TraceID, triggeredAt, requestStart ti
 	entry.peersEnd = uint32(len(batch.peers))
 	batch.entries = append(batch.entries, entry)
 	e.stats.LastPassBacklog++
+	return &batch.entries[len(batch.entries)-1]
+}
+
+// recordAbsentHosts remembers the unresponsive hosts among the unverified ones, and reports whether there is any.
+func (e *Engine) recordAbsentHosts(unverified []manifest.UnverifiedHost) (hasAbsentHost bool) {
+	queue := &e.lastPasses
+	for _, host := range unverified {
+		key := model.HashHostName(host.Name)
+		if slices.Contains(queue.absentHosts, key) {
+			hasAbsentHost = true
+		} else if !e.isResponsive(e.fleet.Resolve(key)) {
+			queue.absentHosts, hasAbsentHost = append(queue.absentHosts, key), true
+		}
+	}
+	return hasAbsentHost
+}
+
+// recheckReturnedHosts asks each absent host that has returned for the traces that were completed without it. By their
+// last pass it may have overwritten them.
+func (e *Engine) recheckReturnedHosts() {
+	queue, hasReturnedHost := &e.lastPasses, false
+	if e.now-queue.recheckedAt < recheckInterval {
+		return
+	}
+	queue.recheckedAt = e.now
+	queue.absentHosts = slices.DeleteFunc(queue.absentHosts, func(key model.HostKey) bool {
+		host := e.fleet.Resolve(key)
+		if !e.isResponsive(host) {
+			return host == nil
+		}
+		e.broadcasts.RequestFullBroadcast(key)
+		hasReturnedHost = true
+		return true
+	})
+	if hasReturnedHost {
+		e.startBatch(queue.copyEntriesWithAbsentHost(), e.broadcasts.JoinRecheck)
+	}
+}
+
+func (q *lastPassQueue) copyEntriesWithAbsentHost() *lastPassBatch {
+	copied := new(lastPassBatch)
+	for _, slot := range slices.Sorted(maps.Keys(q.waiting)) {
+		batch := q.waiting[slot]
+		for _, entry := range batch.entries {
+			if entry.hasAbsentHost {
+				peersStart := uint32(len(copied.peers))
+				copied.peers = append(copied.peers, batch.peers[entry.peersStart:entry.peersEnd]...)
+				entry.peersStart, entry.peersEnd = peersStart, uint32(len(copied.peers))
+				copied.entries = append(copied.entries, entry)
+			}
+		}
+	}
+	return copied
+}
+
+// startBatch passes each entry to join, which returns the sequence of its pass.
+func (e *Engine) startBatch(batch *lastPassBatch, join func(model.TraceID) uint64) {
+	batch.startedAt, batch.firstSequence = e.now, e.broadcasts.GetNextSequence()
+	for _, entry := range batch.entries {
+		batch.lastSequence = join(entry.id)
+	}
+	if running := e.lastPasses.running; len(running) > 0 { // findEntry needs ascending values.
+		batch.lastSequence = max(batch.lastSequence, running[len(running)-1].lastSequence)
+	}
+	e.lastPasses.running = append(e.lastPasses.running, batch)
 }
 
 func (e *Engine) startLastPasses() {
@@ -99,12 +173,8 @@ func (e *Engine) startLastPasses() {
 			continue
 		}
 		delete(queue.waiting, queue.nextSlot)
-		batch.startedAt, batch.firstSequence = e.now, e.broadcasts.GetNextSequence()
-		for _, entry := range batch.entries {
-			batch.lastSequence = e.broadcasts.JoinLastPass(entry.id)
-		}
 		e.stats.LastPassBacklog -= len(batch.entries)
-		queue.running = append(queue.running, batch)
+		e.startBatch(batch, e.broadcasts.JoinLastPass)
 	}
 }
 
