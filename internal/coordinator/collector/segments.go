@@ -42,7 +42,6 @@ type segmentWriter struct {
 	current     *openSegment
 	sealed      []*openSegment // In sequence order.
 	sealedBytes int64
-	traceCount  int // In current and sealed.
 	sequence    uint64
 	unused      sync.Pool
 }
@@ -67,7 +66,6 @@ func (w *segmentWriter) addRevision(ctx context.Context, revision *model.Revisio
 	if revision.Header.Status != model.StatusCollecting {
 		w.current.completions = append(w.current.completions, shard.Completion{TraceID: id, TriggerIndex: triggerIndex})
 	}
-	w.traceCount++
 	if w.current.builder.Size() >= maxSegmentBytes {
 		w.sealSegment(ctx)
 	}
@@ -128,7 +126,6 @@ func (w *segmentWriter) takeOldest() *openSegment {
 	committed := w.sealed[0]
 	w.sealed[0], w.sealed = nil, w.sealed[1:]
 	w.sealedBytes -= committed.byteCount
-	w.traceCount -= len(committed.traceIDs)
 	return committed
 }
 

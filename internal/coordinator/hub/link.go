@@ -14,6 +14,8 @@ import (
 const (
 	// maxLinkQueueBytes exceeds the span data that the shards of one leader request from one gateway's agents.
 	maxLinkQueueBytes = 1 << 30
+	// A busy node's packet rate is its link count divided by their period, so only a small cluster halves the period.
+	maxNodesWithShortPeriod = 16
 	// Above congestedLinkBytes of queue, pins return at most congestedCredit bytes of spans with their breadcrumbs. The
 	// leader fetches the rest, which then waits in the bulk lane.
 	congestedLinkBytes = 256 << 10
@@ -46,7 +48,13 @@ type tunnel struct {
 
 // newLinkConn returns either end of a link.
 func (h *Hub) newLinkConn(socket net.Conn) *wire.Conn {
-	conn := wire.NewConn(socket, wire.ConnOptions{BatchPeriod: pacing.Period / 2, MaxQueuedBytes: maxLinkQueueBytes, IsNodeBusy: &h.isBusy})
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	period := pacing.Period
+	if len(h.routing.Coordinators) <= maxNodesWithShortPeriod {
+		period /= 2
+	}
+	conn := wire.NewConn(socket, wire.ConnOptions{BatchPeriod: period, MaxQueuedBytes: maxLinkQueueBytes, IsNodeBusy: &h.isBusy})
 	conn.SetPhase(rand.N(pacing.Period))
 	return conn
 }
