@@ -2,6 +2,8 @@ package pin
 
 import (
 	"iter"
+	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -162,4 +164,24 @@ func (t *slotTable) freeSlot(index uint32) {
 	flags := freed.flags & slotQueued
 	*freed = slot{}
 	freed.flags, freed.next, t.firstFree = flags, t.firstFree, index
+}
+
+// shrinkIfSparse frees the slots after the last one in use. It also sorts the free list, so that new pins take the
+// lowest slots and a later call frees more.
+func (t *slotTable) shrinkIfSparse() {
+	if len(t.chunks) == 1 || t.pinCount >= int(t.slotCount)/8 {
+		return
+	}
+	for t.slotCount > 1 && !t.getSlot(t.slotCount-1).hasAny(slotUsed|slotQueued) {
+		t.slotCount--
+	}
+	t.chunks = slices.Delete(t.chunks, int(t.slotCount+slotsPerChunk-1)/slotsPerChunk, len(t.chunks))
+	t.firstFree, t.buckets = 0, make([]uint32, max(minBucketCount, 1<<bits.Len(uint(t.pinCount))))
+	for index := t.slotCount - 1; index > 0; index-- {
+		if t.getSlot(index).hasAny(slotUsed) {
+			t.pushSlot(index)
+		} else {
+			t.freeSlot(index)
+		}
+	}
 }

@@ -157,16 +157,15 @@ func (t *Table) AppendMatches(dst []model.TraceID, start int, fingerprint model.
 // SetIndexedAttributes sets the attribute keys that yield search terms for spans that are pinned from now on.
 func (t *Table) SetIndexedAttributes(keys []string) { t.current.extractor.setIndexedKeys(keys) }
 
-// ReleaseScratch drops the heap buffers that grow with the largest pin or report, and the slots if no pin is left.
+// ReleaseScratch drops the heap buffers that grow with the largest pin or report, and most unused slots.
 func (t *Table) ReleaseScratch() {
 	t.current = transaction{
 		arena: t.Arena, clock: t.Clock, redact: t.Redact, prepareToCopy: t.PrepareToCopy,
 		extractor: extractor{indexedKeys: t.current.extractor.indexedKeys},
 	}
 	t.report = model.Report{}
-	if t.pinCount == 0 && len(t.chunks) > 1 {
-		t.slotTable, t.queue = newSlotTable(), nil
-	}
+	t.queue = append([]uint32(nil), t.queue...)
+	t.shrinkIfSparse()
 }
 
 // FillStatus sets the fields of status that describe pins.
