@@ -4,11 +4,17 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 // mergeRatio sets the merge policy: a run is merged with all newer ones once they hold mergeRatio times its entries.
 // The run count and the number of times that an entry is rewritten are then logarithmic.
 const mergeRatio = 3
+
+// A merge pauses for mergePauseFactor times as long as it works. Shards grow equally, so all replicas merge together.
+const mergePauseFactor = 11
 
 // Compact performs at most one merge of runs, and drops their entries below startPosition. It may run concurrently
 // with every method but itself and Close.
@@ -82,7 +88,7 @@ func mergeEntries(ctx context.Context, inputs []*run, startPosition int64) iter.
 		index int
 		hash  uint64
 	}
-	const cancellationCheckInterval = 1 << 16
+	const entriesPerPause = 1 << 15
 	return func(yield func(entry, error) bool) {
 		var cursors []cursor
 		for _, input := range inputs {
@@ -90,10 +96,14 @@ func mergeEntries(ctx context.Context, inputs []*run, startPosition int64) iter.
 				cursors = append(cursors, cursor{input: input, hash: input.getHash(0)})
 			}
 		}
+		resumedAt := time.Now()
 		for step := 0; len(cursors) > 0; step++ {
-			if step%cancellationCheckInterval == 0 && ctx.Err() != nil {
-				yield(entry{}, ctx.Err())
-				return
+			if step%entriesPerPause == 0 {
+				if !wait.Sleep(ctx, min(mergePauseFactor*time.Since(resumedAt), time.Second)) {
+					yield(entry{}, ctx.Err())
+					return
+				}
+				resumedAt = time.Now()
 			}
 			lowest, lowestHash := 0, cursors[0].hash
 			for index := 1; index < len(cursors); index++ {
