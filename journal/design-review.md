@@ -32,3 +32,12 @@ configuration would have stated the layers a second time.
 | The simulator's OTLP exporter and `otlpclient` | The simulator imitates a stock SDK's gRPC retry policy, which the product must not have. |
 | `peerstream` and `wire` framing | One drops messages and needs acknowledgements; the other paces and has lanes. |
 | Polling in the Raft and membership tests | The shared helper's timeout is longer, which would weaken those fault tests. |
+
+## Second review
+
+| Finding | Change |
+|---|---|
+| Forwarded requests had their own RPC and error mapping. | They use `peerrpc`, which gained an early acknowledgement and streamed lists. |
+| The OTLP schema was described twice. | One table, which a test compares with the official descriptors. Validating a span takes 102 to 175 ns, against 105 to 165 ns before (three alternating runs, shared machine). |
+| One leader with a clock far ahead deleted every stored trace of its shards. | Expiry uses the time that a majority of the voters has reached. |
+| A membership test failed twice in about 15 runs on busy cores. The status listed a voter as removed once the leader had applied that. If the leader stopped within a tick, the followers still counted four voters and never elected another. | The commit of a membership change is sent at once, and the status lists a member until all current ones have dropped it. |

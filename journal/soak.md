@@ -46,7 +46,7 @@ maintenance round now closes one, down to 4 on a leader and none elsewhere. The 
 two thirds of the live heap, and the heap grows to three times the live size between collections. A replica now keeps 4 to
 20 MiB. In heap profiles taken every 100 s, the entries cycled between 88 and 166 MB before, and between 31 and 116 MB after.
 
-**Structures that keep their largest size.** These were not changed. The rest of a coordinator's live heap moves between 21
+**Structures that keep their largest size.** These were not changed until after run 4. The rest of a coordinator's live heap moves between 21
 and 111 MB with no trend. Its largest part is the pool of up to 16,384 traversal objects per led shard, which a fault in
 a storm fills. A hot agent's heap rises once from 5 to 14 MB, after its first partition in a storm.
 
@@ -58,5 +58,35 @@ coordinator that had run longest, and 110 MB on the one that restarted last.
 
 The first tolerance for memory was 10% plus 4 MB of heap or 8 MB of resident memory, which run 2 exceeds. Before run 3 it
 became 10% plus 12 MB on an agent and 100 MB on a coordinator. By a mistake that is now fixed, the build of run 3 applied
-12 MB to coordinators too, and failed two of them. Its samples pass the corrected check, but no full run has used that.
-The check cannot see a coordinator leak below about 130 MB of heap in 10 minutes; compare heap profiles for those.
+12 MB to coordinators too, and failed two of them.
+
+A review rejected that change as less strict. A coordinator's mean heap is about twice its live heap, and its resident
+memory three times, so with the figures of run 3 each check misses a leak of live heap below this size per 10 minutes
+(calculated, not measured):
+
+| Check | Coordinator | Agent |
+|---|---|---|
+| First: 10% plus 4 MB of heap or 8 MB resident | 15 MB | 4 MB |
+| Widened: 10% plus 100 MB or 12 MB | 50 MB, or 7 GB a day | 9 MB |
+| Current: 10% plus 2 MB of live heap without Raft entries | 5 to 6 MB | 2.6 MB |
+
+The current check removes the noise instead of allowing for it:
+
+- It forces a collection every 10 s, and compares medians. The backlog of one fault adds 60 MB to a sample.
+- It subtracts the Raft entries, which a gauge now reports, and limits those to 24 MiB per replica. The most seen was 21.2 MB.
+- It compares resident memory outside the Go heap with the first tolerance: about 12 MB on a coordinator, down from 53 MB.
+
+Total resident memory is sampled but no longer compared, so fragmentation of the heap is not checked. Counts and disk use
+keep their first tolerance, which misses 25 goroutines in 10 minutes on a coordinator.
+
+## Runs with the current check
+
+These had 5 coordinators, on a shared machine and tmpfs. A separate process also forced a collection and saved a heap profile every 10 s, except in the last run.
+
+| Run | Seed | Result | Cause, from the profiles |
+|---|---|---|---|
+| 4, stopped at 1,405 s | 47 | The live heap of a coordinator moved between 20 and 80 MB, and one median rose from 46 to 74 MB. | The pool of traversals kept the size of the worst fault for a whole term. It now loses an eighth each second. |
+| 5, with gateways | 48 | No violation. The leak check failed: one agent rose from 7.1 to 16.7 MB. | Its map of pending triggers kept 7.2 MB after a partition, and its pin slots 2 MB. Both now shrink. |
+
+Run 5 also showed 1 to 4 MB each in the map of pending traces, stale pointers behind the end of the pool, Raft frame
+buffers and the buffers of idle HTTP connections. Those were fixed too, and no tolerance changed after these runs.
