@@ -70,6 +70,16 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		{"healthy host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable") }, []string{unexplainedLoss}},
 		{"disconnected host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable"); r.probeB.Ready = false }, nil},
 		{"wrapped host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "evicted"); r.probeB.Wrapped = true }, nil},
+		{"disconnected host wraps before a later read", func(r *sampleRecord) {
+			r.early.Spans, r.early.TraceStatus, r.early.Missing = r.final.Spans[:1], "incomplete", []missingHost{{"b", "unreachable"}}
+			r.removeSpansOfB("b", "evicted")
+			r.probeB.Ready, r.probeB.Wrapped = false, true
+		}, nil},
+		{"disconnected host reports a false eviction later", func(r *sampleRecord) {
+			r.early.Spans, r.early.TraceStatus, r.early.Missing = r.final.Spans[:1], "incomplete", []missingHost{{"b", "unreachable"}}
+			r.removeSpansOfB("b", "evicted")
+			r.probeB.Ready = false
+		}, []string{unexplainedLoss}},
 		{"restart with the buffer loses spans", func(r *sampleRecord) { r.removeSpansOfB("b", "buffer_lost"); r.probeB.Start = 0 }, []string{unexplainedLoss}},
 		{"late span is never stored", func(r *sampleRecord) {
 			r.final.Spans, r.writeB.Node, r.writeB.Late = r.final.Spans[:1], "a", true
