@@ -54,6 +54,23 @@ requests, spans and resources at and beyond their limits, while the coordinator 
 | Clients leave room for the copies of a large span | -2.0 | +0.5 | 3 |
 | Collect before a large copy even if the runtime reports no garbage; release pages after the start | -2.2 | -2.2 | 3 |
 
+With 256 MB the test ended 4.3 MB below the bound, and with 1 GB 7.5 MB (one run each).
+
+## Result
+
+`test/promises` with 8 MB buffers, 400 requests/s for 90 s:
+
+| Seed | Longest fault | Highest RSS, MB | Violations |
+|---|---|---|---|
+| 101 | 30 s | 34.0 | None |
+| 202, 204, 206, 205 | 5, 10, 15, 30 s | 32.1, 32.1, 32.3, 33.2 | None |
+| 101, 202, 203 on cores shared with other load | 30, 5, 30 s | 31.0, 31.8, 32.8 | None of memory |
+
+Of the last three, 101 omitted a wrapped host from a trace with no span, which led to a fix in the traversal. 202 had `blocked_service`
+and `late_answer`. 203 had `blocked_service`, and `unexplained_loss` for a host that was `unreachable` in one revision and `evicted` in the next.
+
+Two 32 MB agents in an OTLP storm of 15,000 pins/s each peaked at 58 MB instead of 75 MB (bound 67.2), with 10.0 CPU-s instead of 9.1 (one run each).
+
 ## Costs
 
 - A span had 11 heap copies on its way to a coordinator, and still has four at once. Its limit fell from 16 MiB to 10 MB with a

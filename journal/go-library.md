@@ -67,3 +67,10 @@ readings 11%, the lane 11%, the allocation 9%. Inline 16-byte copies in place of
 alternating runs with overlapping ranges, and were not kept. A fiftieth of the stock SDK with export is 360 to 450 ns of CPU, or
 about 230 ns of elapsed time on one goroutine, which is below the floor above. [docs/host-cost.md](../docs/host-cost.md) has the
 figures from a dedicated machine.
+
+## A third attempt
+
+Builds of `BenchmarkSpanWithoutReader` ran at the same time on one core, which repeats within 2%. None of these changed the CPU time by
+more than that, so none was kept: an attribute loop on local variables with a byte filter, one atomic counter for references and spans, and
+storing `head` without a fence. Removing whole parts shows why. The attributes are 25% of a span, the queue 17% and the clock 12 to 16%,
+so the target of 50 times needs more than all three.

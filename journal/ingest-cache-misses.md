@@ -56,3 +56,31 @@ Reading the headers of evicted fragments was 6% of a whole agent's profile, so e
 
 Both differences are within the noise. Validating the library's spans only at pin time was not built: the attribute check is 6% of the
 profile, and a malformed span would be counted before it is found.
+
+## Stalls in the queue reader and in validation
+
+`perf annotate` showed waits, not work: 5% in the copy out of the queue, whose lines are in the producer's cache; a fence per
+record for `tail`; 11% in validation, where each field's address depended on a loaded length; 6% in copies of structures.
+
+Alternating runs could not resolve 5% on the shared machine. Builds that run at the same time on the same cores can. Cores at
+50 MB/s from the library, six periods of 4 s each, shared machine:
+
+| Build | Cores | Kept |
+|---|---|---|
+| Before | 0.119 to 0.128 | |
+| Record headers written in place, XXH3 for CRC-32C ([full-size-traces.md](full-size-traces.md)) | 0.103 to 0.121 | Yes |
+| Also: prefetch the next chunk and store `tail` without a fence; validation without calls; XXH3 in rules | 0.096 to 0.107 | Yes |
+| That without request histories | 0.088 to 0.102 | No: `last_requests` of a trigger needs them. |
+| That with MinLZ super fast | 0.096 to 0.101 | No: it costs history. |
+
+Alone, the queue change gave 2%, 3% and 22% in three periods, and validation fell from 97 to 65 ns per span. For gRPC, a 256 KiB
+read buffer, four stream workers and `GOGC=400` each changed 0.16 to 0.20 core by 3% or less in either direction, and were dropped.
+
+On the dedicated machine, three alternating runs gave 0.143 (0.137 to 0.153) before and 0.130 (0.110 to 0.130) after for the library, and
+0.227 (0.220 to 0.230) and 0.183 (0.180 to 0.203) for gRPC. The library's target is still missed. There the producer has 32 lanes
+and the agent wakes on any of 32 cores; I did not establish whether that explains the higher figure. MinLZ is now 31% of the profile.
+
+## A lightly loaded agent
+
+With the per-host load of `fleet.yaml` before its storm (1.6 MB/s, 24 hosts), an agent takes 0.004 core and 15 context switches a
+second. Draining is 72% of that and the scheduler 9%. The guess that timers and wake-ups dominate was wrong, so nothing was changed.

@@ -42,3 +42,17 @@ Ten rules add 0.06 to 0.07 core at 50 MB/s when every span is a server span: 35%
 | Request histories are updated in batches of 1,024 | No change in the benchmark, whose table is cached. They were 9% of a whole agent's profile; the gain there was not measured alone. |
 
 What remains is the second pass over the attributes (38%), the cache miss in the table of repeated calls (10%) and hashing (9%).
+
+## A third attempt
+
+User CPU of `BenchmarkEvaluateSpan` with ten rules, builds running at the same time on one core, three runs:
+
+| Version | ns per span |
+|---|---|
+| Before | 226, 221, 276 |
+| Percentile samples added in batches of 64; XXH3; rules in one slice | 215, 207, 263 |
+| The selector stores the value while it has the offsets | 203, 199, 237 |
+
+Batching halved the sketch's share of a whole agent's profile, which the cached benchmark does not show. A separate loop that only
+skips other keys gained nothing. On the dedicated machine ten rules now add 0.040 core instead of 0.053 to 0.057: 22% over gRPC and 31%
+from the library, so the goal is still missed. Selecting during validation was not built, because agents without rules would pay for it.

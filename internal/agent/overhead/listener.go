@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,8 @@ const (
 	rareSuspendedCount = 8
 	// minIdleTime is the time without a transferred byte after which a connection may be closed for a new one.
 	minIdleTime = 250 * time.Millisecond
+	// closeNoticeDelay is the time that a client needs to notice that its connection is closed.
+	closeNoticeDelay = 100 * time.Millisecond
 	// admissionTimeout exceeds minIdleTime, so a connection is refused only while all others are in use.
 	admissionTimeout      = 2 * minIdleTime
 	admissionPollInterval = time.Millisecond
@@ -43,7 +46,8 @@ type Listener struct {
 	net.Listener
 	options   ListenerOptions
 	epoch     time.Time
-	fullSince time.Time // Zero if the last connection was admitted. Only Accept uses it.
+	fullSince time.Time      // Zero if the last connection was admitted. Only Accept uses it.
+	watchers  sync.WaitGroup // Only Accept uses it.
 
 	mutex           sync.Mutex
 	connections     map[*connection]struct{} // Those that are open and not suspended.
@@ -64,6 +68,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 	for {
 		socket, err := l.Listener.Accept()
 		if err != nil {
+			l.watchers.Wait()
 			return nil, err
 		}
 		if l.waitForRoom() {
@@ -117,13 +122,31 @@ func (l *Listener) closeIdleConnection() bool {
 	if idle == nil {
 		return false
 	}
-	if idle.hasUnreadInput() { // The agent is late, as after a pause, and not the client.
+	if hasUnreadInput(idle.socket) { // The agent is late, as after a pause, and not the client.
 		idle.markActive()
 		return false
 	}
+	l.watchForLateInput(idle.socket)
 	_ = idle.Close()
 	l.options.OnIdleClose()
 	return true
+}
+
+// watchForLateInput counts a request as refused if the client sends it before it notices that socket is closed. It keeps
+// only a duplicate of the descriptor, so the memory of the connection is freed at once.
+func (l *Listener) watchForLateInput(socket *net.TCPConn) {
+	duplicate, err := socket.File()
+	if err != nil {
+		l.options.OnRefusal()
+		return
+	}
+	_ = socket.CloseWrite() // It fails only if the client has gone.
+	l.watchers.Go(func() {
+		defer duplicate.Close()
+		if time.Sleep(closeNoticeDelay); hasUnreadInput(duplicate) {
+			l.options.OnRefusal()
+		}
+	})
 }
 
 // findIdleConnection returns nil if every connection was active within minIdleTime.
@@ -225,10 +248,10 @@ func (c *connection) Close() error {
 	return c.Conn.Close()
 }
 
-func (c *connection) hasUnreadInput() (hasInput bool) {
-	if raw, err := c.socket.SyscallConn(); err == nil {
+func hasUnreadInput(socket syscall.Conn) (hasInput bool) {
+	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) { // It fails only for a closed socket.
-			count, _, _ := unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK)
+			count, _, _ := unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
 			hasInput = count > 0
 		})
 	}

@@ -76,6 +76,15 @@ func TestConnectionIsRefusedIfOthersHaveUnreadInput(t *testing.T) {
 	<-f.accepted
 }
 
+func TestRequestThatRacesWithIdleCloseCountsAsRefused(t *testing.T) {
+	f := newFixture(t, 1)
+	_, server := f.sendRequest("spans"), <-f.accepted
+	f.listener.watchForLateInput(server.(*connection).socket)
+	server.Close()
+	f.listener.watchers.Wait()
+	require.EqualValues(t, 1, f.refusedCount.Load())
+}
+
 func TestSuspendedConnectionsDisplaceNeitherOthersNorRareNames(t *testing.T) {
 	const maxCount = 2 * rareSuspendedCount
 	f := newFixture(t, maxCount)
