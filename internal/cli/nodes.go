@@ -74,12 +74,13 @@ func runAgent(ctx context.Context, agentConfig agent.Config, logger *slog.Logger
 	signal.Notify(reloads, syscall.SIGHUP)
 	defer signal.Stop(reloads)
 	agent.TuneRuntime(agentConfig)
+	_ = tuning.ReleaseExecutablePages() // Best effort. Recovery and waiting triggers can fill the heap during Start.
 	node, err := agent.Start(agentConfig, logger, registry)
 	if err != nil {
 		return err
 	}
 	defer node.Close()
-	_ = tuning.ReleaseExecutablePages() // Best effort. The kernel can also reclaim those pages by itself.
+	_ = tuning.ReleaseExecutablePages() // The pages that only Start used.
 	for {
 		select {
 		case <-ctx.Done():

@@ -1,6 +1,7 @@
 package tuning
 
 import (
+	"bufio"
 	"fmt"
 	"os"
 	"strings"
@@ -16,13 +17,15 @@ const segmentBytes = 8 << 10
 // initializers have touched nearly everywhere. Those that the process uses again return from the page cache.
 // After an error the process works as before.
 func ReleaseExecutablePages() error {
-	mappings, err := os.ReadFile("/proc/self/smaps")
+	mappings, err := os.Open("/proc/self/smaps")
 	if err != nil {
 		return fmt.Errorf("list mappings: %w", err)
 	}
+	defer mappings.Close()
 	var addressRange string // Of the current mapping, if it is a read-only part of a file.
-	for line := range strings.Lines(string(mappings)) {
-		switch fields := strings.Fields(line); {
+	lines := bufio.NewScanner(mappings)
+	for lines.Scan() {
+		switch fields := strings.Fields(lines.Text()); {
 		case len(fields) > 5 && (fields[1] == "r--p" || fields[1] == "r-xp") && fields[5][0] == '/':
 			addressRange = fields[0]
 		case len(fields) > 1 && fields[0] == "Anonymous:":
@@ -35,7 +38,7 @@ func ReleaseExecutablePages() error {
 			addressRange = ""
 		}
 	}
-	return nil
+	return lines.Err()
 }
 
 // releaseRange gives neighboring segments different advice. That splits the mapping, and a fault stays in its part.
