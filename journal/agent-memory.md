@@ -25,7 +25,7 @@ Package initializers touch pages all over the file, and Linux maps 64 KiB around
 | Also split them into 64 KiB mappings | 15.2, 15.2 |
 | Also split them into 16 KiB mappings, at whose ends fault-around stops | 10.7, 10.9 |
 
-8 KiB is used, after the agent has started: 8 to 10 MB with OTLP traffic. A mapping with anonymous pages is skipped, which answers
+8 KiB is used, before and after the agent starts: 8 to 10 MB with OTLP traffic. A mapping with anonymous pages is skipped, which answers
 the earlier objection about position-independent builds. This lowers RSS, not the page cache, where the unmapped pages stay until
 the kernel needs them. It costs about 3,400 kernel mappings, an estimated 0.8 MB. A separate agent binary was not an option.
 
@@ -83,3 +83,7 @@ Two 32 MB agents in an OTLP storm of 15,000 pins/s each peaked at 58 MB instead 
 - That the Go memory limit holds against garbage. Large allocations made during a cycle count as live, so "objects minus live"
   was zero with 10 MB of garbage.
 - That a connection's cost is visible when it is admitted. A stalled gzip request allocates 80 KB more afterwards.
+- That releasing the executable's pages after the start is enough. In `random-faults.yaml` with 8 MB buffers, a hot agent restarted in a
+  storm and filled its heap during recovery: 41.5 MB (seed 110, OTLP) and 40.3 MB (seed 108). With a release before the start too, the
+  same seeds gave 32.6 and 34.2 MB.
+- That closing an idle connection loses nothing. A client may send before it notices, so the listener watches the socket for 100 ms more.
