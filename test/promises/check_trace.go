@@ -211,7 +211,9 @@ func (c *readChecker) isLossExplained(write *writeEvent) bool {
 	}
 	probes := c.getProbes(write.Node, write.Start, finishedAt)
 	hasReason := func(reason string) bool {
-		isListed := func(read *readEvent) bool { return slices.Contains(read.Missing, missingHost{write.Node, reason}) }
+		isListed := func(read *readEvent) bool {
+			return read.Start < c.read.End && slices.Contains(read.Missing, missingHost{write.Node, reason})
+		}
 		// A later trigger replaces the reason if the host has lost the spans since.
 		return isListed(c.read) || slices.ContainsFunc(c.reads, isListed) && c.hasLostBuffer(write.Node, heldSince, c.read.End)
 	}
