@@ -46,6 +46,22 @@ The runs were on a shared machine, one each, and scaled to keep the load of one 
 
 The pin limit alone would have failed the fleet storm, because an OTLP pin lasts 7 s.
 
+## The whole storm
+
+`storm.yaml --set ingest=otlp --set drain_s=45` on a 32-core machine that ran nothing else, alternately before (`87fff56`) and
+after (`8521b89`, then `5f77639`). The later commits include other work on agents and the store. A star marks the first run on a fresh machine.
+
+| Seed | Offered/s | Storm name complete: before, after | Pin p99 ms | Agent and coordinator cores | Coordinator RSS, GB |
+|---|---|---|---|---|---|
+| 311 | 60,000 | 93.24%*, 100% | 1,408, 279 | 21.4, 16.5 | 6.7, 5.4 |
+| 312 | 60,000 | 100%, 100% | 1,200, 268 | 19.1, 14.4 | 6.4, 5.8 |
+| 313 | 60,000 | 98.97%, 99.87%* | 1,381, 347 | 20.3, 17.9 | 6.6, 6.3 |
+| 314 | 90,000 | 68.23%, 97.95% | 1,300, 925 | 20.2, 20.8 | 7.4, 8.6 |
+
+An earlier first run, of `f818609` with a short drain, gave 99.76%. In both first runs the refusals came in one burst about 20 s into the
+storm, while the heaps still grew. The likely cause is the machine's slow supply of untouched memory, but that was not proved. The live
+heap is 1.2 GB for two shards, half of it traces and members, and `GOGC=200` triples it. That was not reduced.
+
 ## Proof after a failover
 
 A new leader resumes traces that are up to 7 s old. One host with 4 s of history then makes nearly all of them

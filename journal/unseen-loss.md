@@ -46,6 +46,8 @@ history makes every older inferred trace incomplete, with `confirmed: false`. Th
 
 A promise check found a `not_found` trace that did not list the host of its spans. The record was not kept. One cause, which a script
 reproduces, is that a trace with no span was dated from the new leader's start. It is now dated from its acceptance.
+That fix was too narrow: the independent check then found 4 `complete` traces whose only surviving spans had arrived after the acceptance. The rule
+now covers every trace that still needs a proof.
 
 ## A stored loss that a later revision forgot
 

@@ -136,7 +136,7 @@ func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.Unverifie
 		t.requestStart = min(t.requestStart, t.triggeredAt+e.pausedTime-unknownRequestAge)
 	}
 	requestStart := t.requestStart
-	if !t.hasSpans() { // A host may have held spans at the acceptance, long before this leader started.
+	if !t.wasVerified || len(t.storedUnverified) > 0 { // Every surviving span may have arrived long after the acceptance.
 		requestStart = min(requestStart, e.getAcceptanceTime(t))
 	}
 	hosts := e.verifyHosts(t, requestStart, hasGap)
