@@ -48,6 +48,9 @@ const (
 	bulkBytesPerFrame     = 256 << 10
 	frameHeaderBytes      = 4
 	readBufferBytes       = 16 << 10
+	// After quietFrameCount frames of at most smallFrameBytes, a connection frees the buffers that a storm has grown.
+	quietFrameCount = 64
+	smallFrameBytes = 16 << 10
 )
 
 // ConnOptions configures a Conn. The zero value selects the defaults in parentheses.
@@ -78,8 +81,9 @@ type Conn struct {
 
 	// writeLock is held during a write, and acquired before queueMutex. It is not a sync.Mutex, because a wait for one
 	// stops the clock of testing/synctest.
-	writeLock *semaphore.Weighted
-	spare     []byte
+	writeLock       *semaphore.Weighted
+	spare           []byte
+	smallFrameCount int // Since the last larger frame.
 
 	queueMutex sync.Mutex
 	control    []byte   // A frame under construction: room for the header, then messages.
@@ -234,15 +238,24 @@ func (c *Conn) runWriter() {
 // writeFrameLocked writes the control queue and the first bulk group. The caller holds writeLock.
 func (c *Conn) writeFrameLocked() {
 	frame := c.takeFrame(c.spare[:frameHeaderBytes])
-	if c.spare = frame; cap(frame) > c.options.RetainedBytes {
-		c.spare = make([]byte, frameHeaderBytes)
-	}
+	c.retainBufferLocked(frame)
 	if len(frame) == frameHeaderBytes {
 		return
 	}
 	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
 	if _, err := c.socket.Write(frame); err != nil {
 		c.Abort()
+	}
+}
+
+// retainBufferLocked makes frame the spare buffer, unless it is larger than the connection now needs. The caller holds
+// writeLock.
+func (c *Conn) retainBufferLocked(frame []byte) {
+	if c.smallFrameCount++; len(frame) > smallFrameBytes {
+		c.smallFrameCount = 0
+	}
+	if c.spare = frame; cap(frame) > c.options.RetainedBytes || c.smallFrameCount > quietFrameCount && cap(frame) > 2*smallFrameBytes {
+		c.spare = make([]byte, frameHeaderBytes)
 	}
 }
 

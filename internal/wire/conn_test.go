@@ -127,3 +127,14 @@ func TestBusyNodeBatchesAQuietConnection(t *testing.T) {
 		}
 	})
 }
+
+func TestQuietConnectionFreesALargeBuffer(t *testing.T) {
+	conn, buffer := Conn{options: ConnOptions{RetainedBytes: 1 << 20}}, make([]byte, 1<<19)
+	conn.retainBufferLocked(buffer)
+	for count := 1; count <= quietFrameCount+1; count++ {
+		conn.retainBufferLocked(buffer[:100])
+		if actual, expected := cap(conn.spare) == cap(buffer), count <= quietFrameCount; actual != expected {
+			t.Fatalf("after %d small frames, buffer retention is %t, expected %t", count, actual, expected)
+		}
+	}
+}
