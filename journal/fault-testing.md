@@ -117,15 +117,21 @@ the new code, so it was extended first.
 | Promise | Found by | Result | Cause |
 |---|---|---|---|
 | P2 | Seeds 203, 205 and 207: 5 of 28,800 requests | After a late span, an `incomplete` trace became `complete` without the lost spans, or stopped listing their host. | The next traversal dated the request from a newer summary, or from a pin without the stored spans, and dropped the older losses. Fixed in 5d66cc9. |
+| P2 | Seeds 212 and 223: 6 of 40,500 requests | A host that had lost spans was no longer listed. In a script the trace was `complete`, with no warning. | Every surviving span had arrived after the acceptance, so the request seemed younger than its own trigger. Fixed in 1257294. |
 | P1 | Seeds 201 and 202, on saturated cores | Shards had no lasting leader for about 130 s, until 100 s after the load. | Each waiting read asked every replica every 50 ms on a connection of its own, which starved the Raft streams. The partition relay amplified it. Without the relay, TLS handshakes took 55% of a coordinator's CPU and recovery took 4 to 6 s. Forwarded calls now have a limit and a circuit breaker. |
-| P7 | `random-faults.yaml`, seed 110, OTLP, 6,500 triggers/s | 41.5 MB resident with an 8 MB buffer, against 40.8 MB | See [agent-memory.md](agent-memory.md). |
+| P7 | `random-faults.yaml`, seed 110, OTLP, 6,500 triggers/s | 41.5 MB resident with an 8 MB buffer, against 40.8 MB | A restarted agent filled its heap before it released its executable pages. 35.0 MB after 79987e3. |
 
-Seeds 201, 202, 203 and 205 ran once more after the fixes, with no violation. Three results were not product bugs, or are unexplained:
+Seeds 110, 201, 202, 203, 205, 212 and 223 ran again after their fixes, and none of these findings recurred. Other reports of the
+checker had other causes:
 
-- My first rule for delayed exports looked for a lost buffer only from the host's first stored span, which can now be later than the
-  export. It reported two traces whose buffer had been deleted in between, and which listed that.
-- Seed 205 had one `unlisted_host`, which is the documented limit for overwritten spans: the trigger waited 9 s in the
-  queue of a dead agent, and another host overwrote the only span before the acceptance. The checker still reports this case.
+- Two of its rules did not fit the new workload. One looked for a lost buffer only from the host's first stored span, which can
+  now be later than the export. The other did not allow that a later trigger changes `unreachable` to `evicted`. A second model
+  checked both corrections and tightened one.
+- Seeds 205, 212 and 223 have an `unlisted_host` for 1 to 4 requests each. It is the documented limit for overwritten spans: the
+  trigger waited 9 s or more in a dead agent's queue or a paused coordinator, and the only span was overwritten before the
+  acceptance. Those traces are `incomplete` with `not_found`. The checker still reports them.
+- Seed 222 has one `unexplained_loss`, for a span 0.17 s inside the host's `history_s` that the trace lists as `evicted`. The ring seals
+  all recent records of a trace together, so a span can leave with an older one of its trace. The checker still reports that too.
 - In the first run of seed 202 one late span was not stored in the 52 s before the outage, and its buffer was then deleted. A
   coordinator failed every 2 s and a reminder is sent every 10 s, so probably every reminder was lost. I did not prove that.
 
