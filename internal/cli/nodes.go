@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"regexp"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,7 +36,8 @@ func newNodeCommand(name, summary string, run func(context.Context, *slog.Logger
 		slog.SetDefault(logger)
 		slog.SetLogLoggerLevel(slog.LevelWarn)
 		registry := prometheus.NewRegistry()
-		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+		liveHeap := collectors.WithGoCollectorRuntimeMetrics(collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile("^/gc/heap/live:bytes$")})
+		registry.MustRegister(collectors.NewGoCollector(liveHeap), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 		return run(command.Context(), logger, registry)
 	})
 	command.Long = summary + ".\n\nA flag such as --data-dir overrides the variable RETRACE_DATA_DIR, which overrides the key data-dir in --config."

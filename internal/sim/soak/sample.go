@@ -59,7 +59,7 @@ func MeasureResources(metrics string, followsCollection bool, directories ...str
 }
 
 func measureMemory(metrics string, values map[string]float64) {
-	liveBytes, found := FindMetric(metrics, "go_memstats_heap_alloc_bytes")
+	liveBytes, found := FindMetric(metrics, "go_gc_heap_live_bytes")
 	if !found {
 		return
 	}

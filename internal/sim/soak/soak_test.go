@@ -82,8 +82,8 @@ func TestMeasureResourcesReadsMetricsAndFiles(t *testing.T) {
 	}
 	const metrics = `# TYPE go_goroutines gauge
 go_goroutines 24
-go_memstats_heap_alloc_bytes 100
-go_memstats_heap_alloc_bytes_total 9000
+go_gc_heap_live_bytes 100
+go_gc_heap_live_bytes_total 9000
 go_memstats_heap_released_bytes 50
 go_memstats_heap_sys_bytes 350
 process_resident_memory_bytes 3.4e+02
