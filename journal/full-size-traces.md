@@ -59,3 +59,6 @@ The gain in CPU is small, but it moved the point of collapse. On a dedicated mac
 
 On another such machine, a batch period of 28 ms instead of 20 gave 0.81 and 0.80 CPU-s against 0.82 and 0.86, and a pin
 p50 of 120 ms against 100. It was not kept, because each level of a deep trace waits for a period.
+
+Prefetching is 10% of a coordinator in the storm. Prefetching only the last three edges of a trace changed nothing (2.31
+and 2.32 cores).
