@@ -39,6 +39,28 @@ func (w waiter) sendOutcome(lane wire.Lane, outcome model.Outcome) {
 	}
 }
 
+// resultBatch collects consecutive results for one session. A refusal must cost far less than an accepted trigger, or
+// overload would lower the goodput.
+type resultBatch struct {
+	session  *hub.Session
+	messages []byte
+}
+
+func (b *resultBatch) addResult(recipient waiter, outcome model.Outcome) {
+	if b.session != recipient.session {
+		b.sendResults()
+	}
+	b.session = recipient.session
+	b.messages = wire.AppendTriggerResult(b.messages, &model.TriggerResult{RequestID: recipient.requestID, Outcome: outcome})
+}
+
+func (b *resultBatch) sendResults() {
+	if b.session != nil {
+		b.session.Send(wire.Lazy, b.messages) // An overloaded node spends no write on refusals alone.
+	}
+	b.session, b.messages = nil, b.messages[:0]
+}
+
 // decodeTriggerRequests decodes each trigger request among messages into request, and yields its session.
 func decodeTriggerRequests(messages []hub.Message, request *model.TriggerRequest) iter.Seq[*hub.Session] {
 	return func(yield func(*hub.Session) bool) {
@@ -75,6 +97,9 @@ type intake struct {
 	// submittedCount counts the triggers that were ever added to a batch.
 	submittedCount int
 	request        model.TriggerRequest
+	refusals       resultBatch
+	refusedName    string // Of the refusedCount refusals that are not in the metric yet.
+	refusedCount   int
 }
 
 // submitRequests handles the trigger requests among messages.
@@ -85,12 +110,14 @@ func (in *intake) submitRequests(messages []hub.Message) {
 	for session := range decodeTriggerRequests(messages, &in.request) {
 		recipient := waiter{session: session, requestID: in.request.RequestID}
 		if outcome := in.admitLocked(now, &in.request, session.Host.GetStatus().PinPressure); outcome != model.OutcomeAccepted {
-			recipient.sendOutcome(wire.Lazy, outcome) // An overloaded node spends no write on refusals alone.
+			in.refusals.addResult(recipient, outcome)
 			continue
 		}
 		trigger := model.Trigger{Name: in.request.Name, Host: session.Host.Name, AcceptedAtUnixMicro: now.UnixMicro()}
 		in.appendLocked(in.request.TraceID, trigger, recipient)
 	}
+	in.flushRefusedCountLocked()
+	in.refusals.sendResults()
 }
 
 // submit handles a trigger that the coordinator named receiver got over HTTP.
@@ -99,6 +126,7 @@ func (in *intake) submit(request *model.TriggerRequest, receiver string) <-chan 
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
 	if outcome := in.admitLocked(now, request, 0); outcome != model.OutcomeAccepted {
+		in.flushRefusedCountLocked()
 		result <- outcome
 		return result
 	}
@@ -118,19 +146,30 @@ func (in *intake) reopen(id model.TraceID, hostName string) {
 
 // admitLocked returns OutcomeAccepted if the request is to be proposed, and otherwise the answer.
 func (in *intake) admitLocked(now time.Time, request *model.TriggerRequest, originPressure float64) model.Outcome {
-	outcome := model.OutcomeOverloaded
 	switch {
 	case in.closed:
 		return model.OutcomeNotLeader
 	case request.TraceID == model.TraceID{} || model.ValidateTriggerName(request.Name) != nil:
 		return model.OutcomeInvalid
 	case !in.options.Store.HasCapacity():
-		outcome = model.OutcomeStorageFull
+		in.options.Metrics.countTriggers(request.Name, model.OutcomeStorageFull, 1)
+		return model.OutcomeStorageFull
 	case in.options.Admission.Admit(now.Sub(in.options.AdmissionEpoch), request.Name, request.Service, originPressure):
 		return model.OutcomeAccepted
 	}
-	in.options.Metrics.countTriggers(request.Name, outcome, 1)
-	return outcome
+	if in.refusedName != request.Name {
+		in.flushRefusedCountLocked()
+		in.refusedName = request.Name
+	}
+	in.refusedCount++
+	return model.OutcomeOverloaded
+}
+
+func (in *intake) flushRefusedCountLocked() {
+	if in.refusedCount > 0 {
+		in.options.Metrics.countTriggers(in.refusedName, model.OutcomeOverloaded, in.refusedCount)
+		in.refusedCount = 0
+	}
 }
 
 func (in *intake) appendLocked(id model.TraceID, trigger model.Trigger, recipient waiter) {
