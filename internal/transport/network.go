@@ -110,7 +110,7 @@ func (network *Network) Listen(address string) (net.Listener, error) {
 	if listener = (rawsocket.Listener{Listener: listener}); network.tlsConfig == nil {
 		return listener, nil
 	}
-	return tls.NewListener(recordListener{listener}, network.tlsConfig), nil
+	return tls.NewListener(listener, network.tlsConfig), nil
 }
 
 // Dial connects to the cluster listener of a coordinator.
@@ -124,7 +124,7 @@ func (network *Network) Dial(ctx context.Context, address string) (net.Conn, err
 	if socket = rawsocket.Wrap(socket); network.tlsConfig == nil {
 		return socket, nil
 	}
-	connection := tls.Client(&recordSocket{Conn: socket}, network.tlsConfig)
+	connection := tls.Client(socket, network.tlsConfig)
 	if err := connection.HandshakeContext(ctx); err != nil {
 		socket.Close()
 		return nil, err

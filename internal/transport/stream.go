@@ -19,7 +19,7 @@ const (
 )
 
 // DialStream connects to a handler that calls AcceptStream. path may have a query. ctx bounds only the setup.
-// The result has no buffered data, and allows one write at a time.
+// The result is the connection from Dial, with no buffered data.
 func (network *Network) DialStream(ctx context.Context, address, path string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, upgradeTimeout)
 	defer cancel()
@@ -36,7 +36,7 @@ func (network *Network) DialStream(ctx context.Context, address, path string) (n
 		connection.Close()
 		return nil, fmt.Errorf("open stream to %s%s: %w", address, path, err)
 	}
-	return batchRecords(connection), nil
+	return connection, nil
 }
 
 func requestUpgrade(connection net.Conn, url string) error {
@@ -80,7 +80,7 @@ func AcceptStream(writer http.ResponseWriter, request *http.Request) (net.Conn, 
 	connection, _, err := http.NewResponseController(writer).Hijack()
 	if err == nil {
 		if _, err = io.WriteString(connection, upgradeResponse); err == nil {
-			return batchRecords(connection), nil
+			return connection, nil
 		}
 		connection.Close()
 	}

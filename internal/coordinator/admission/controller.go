@@ -39,7 +39,7 @@ const (
 
 // Backlog is the work that a leader has admitted and not yet done.
 type Backlog struct {
-	// Traces counts those that race the buffers: they wait for the log, a responsive agent or their earlier revisions. It
+	// Traces counts those that wait for the log, a responsive agent's answer or data, or their earlier revisions. It
 	// excludes those that wait for a running request, a settle window, a silent host or a segment write.
 	Traces int
 	// Bytes is the pinned data that is not yet stored.

@@ -201,7 +201,7 @@ func (l *eventLoop) reportBacklog() {
 	l.engine.SetDataBudget(max(traversal.DataBudgetBytes-l.segments.countBytes(), 0))
 	stats := l.engine.GetStats()
 	backlog := admission.Backlog{
-		Traces:         stats.PinningTraces + l.loadingCount,
+		Traces:         stats.AwaitingTraces + l.loadingCount,
 		Bytes:          stats.UnfetchedBytes + l.segments.countBytes(),
 		ActiveTraces:   stats.ActiveTraces,
 		BroadcastDelay: l.broadcastPaidAt - l.now,

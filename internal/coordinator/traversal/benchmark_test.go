@@ -186,7 +186,7 @@ func TestResumedInferredTraceIsNotInPinningBacklog(t *testing.T) {
 			c.runTick(0)
 		}
 		c.answerBroadcasts()
-		if actual := c.engine.GetStats().PinningTraces; actual != expected {
+		if actual := c.engine.GetStats().AwaitingTraces; actual != expected {
 			t.Errorf("resumed=%v: expected %d pinning traces, actual %d", isResumed, expected, actual)
 		}
 	}

@@ -85,7 +85,7 @@ func (o *Options) applyDefaults() {
 // Stats holds the engine's backlog, and counters since its creation.
 type Stats struct {
 	ActiveTraces     int
-	PinningTraces    int   // Traces that await an answer from a responsive host.
+	AwaitingTraces   int   // Traces that await an answer or data from a responsive host.
 	HeldBytes        int64 // Span data in memory that was not passed to StoreRevision yet.
 	RequestedBytes   int64 // Credit of unanswered requests.
 	UnfetchedBytes   int64 // Span data that hosts have pinned and not sent.

@@ -171,7 +171,7 @@ func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger mode
 
 func (e *Engine) removeTrace(t *trace) {
 	e.discardEvidence(t)
-	e.updatePinningCount(t)
+	e.updateAwaitingCount(t)
 	e.traces.removeTrace(t)
 	t.lifecycle = lifecycle{triggers: t.triggers[:0]}
 	if len(e.pool) < maxPooledTraces && t.isSmall() {
@@ -189,10 +189,10 @@ func (e *Engine) discardEvidence(t *trace) {
 	t.resetEvidence()
 }
 
-// updatePinningCount leaves out resumed traces that broadcast. A failover resumes a whole settle window of them at once,
+// updateAwaitingCount leaves out resumed traces that broadcast. A failover resumes a whole settle window of them at once,
 // and their hosts still hold the pins.
-func (e *Engine) updatePinningCount(t *trace) {
-	setCounted(&t.isPinning, t.unansweredCount > t.silentCount && (!t.isResumed || !t.hasBroadcast), &e.stats.PinningTraces)
+func (e *Engine) updateAwaitingCount(t *trace) {
+	setCounted(&t.isAwaiting, t.unansweredCount+t.unfetchedCount > t.excludedCount && (!t.isResumed || !t.hasBroadcast), &e.stats.AwaitingTraces)
 }
 
 // setCounted sets *flag to value and keeps *count equal to the count of set flags.

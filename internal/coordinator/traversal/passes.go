@@ -35,7 +35,7 @@ func (e *Engine) HandleBroadcastReply(now time.Duration, host model.HostKey, inc
 		if !m.isUnanswered && (m.SummaryTag == 0 || m.incarnation != incarnation) {
 			e.requestState(t, m) // The host holds something that it has not reported.
 		}
-		e.updatePinningCount(t)
+		e.updateAwaitingCount(t)
 	}
 	if p := e.peers[host]; p != nil {
 		p.replyIncarnation = incarnation

@@ -46,12 +46,12 @@ func (e *Engine) advanceTrace(t *trace) {
 	if len(t.passes) == 0 && (hasNoLead || t.flags&manifest.TraceHintSpans != 0) {
 		e.joinPass(t)
 	}
-	e.updatePinningCount(t)
+	e.updateAwaitingCount(t)
 }
 
 // reviewTrace repeats lost requests, broadcasts, and stores the trace if it is finished or has waited long enough.
 func (e *Engine) reviewTrace(t *trace) {
-	defer e.updatePinningCount(t)
+	defer e.updateAwaitingCount(t)
 	if t.storingStatus > model.StatusCollecting {
 		return
 	}
@@ -81,7 +81,7 @@ func (e *Engine) reviewTrace(t *trace) {
 
 func (e *Engine) assessMembers(t *trace) assessment {
 	var state assessment
-	t.silentCount = 0
+	t.excludedCount = 0
 	if t.isQuiescent() && t.needsSettling() && t.connectionCount == e.connectionCount {
 		return state // The trace is in doubt anyway. Reading its members would cost a cache miss for each.
 	}
@@ -112,20 +112,29 @@ func (e *Engine) assessAwaitedMember(t *trace, m *member, state *assessment) {
 	case !m.isAwaited():
 	case e.isResponsive(host) && !isUnreachable:
 		state.isWaitingForHost = true
-		if m.isUnanswered && e.getSilence(host) >= suspectSilence {
-			t.silentCount++
-			state.mayHaveLostCallee = true
+		if e.getSilence(host) >= suspectSilence {
+			t.excludeFromBacklog(m)
+			state.mayHaveLostCallee = state.mayHaveLostCallee || m.isUnanswered
+		} else if m.isUnanswered && e.now-m.awaitedSince >= e.options.HeartbeatTimeout {
+			t.excludeFromBacklog(m) // Admission keeps queues far shorter, so refusals would not speed this host up.
 		}
 	case m.isDelivered():
 		m.readIndex = t.triggerIndex
 		setCounted(&m.isUnanswered, false, &t.unansweredCount)
 	default:
-		if m.isUnanswered {
-			t.silentCount++
-		}
+		t.excludeFromBacklog(m)
 		state.mayHaveLostCallee = true
 		state.hasUnreachable = state.hasUnreachable || isUnreachable
 		state.isWaitingForHost = state.isWaitingForHost || !isUnreachable
+	}
+}
+
+func (t *trace) excludeFromBacklog(m *member) {
+	if m.isUnanswered {
+		t.excludedCount++
+	}
+	if m.isUnfetched {
+		t.excludedCount++
 	}
 }
 

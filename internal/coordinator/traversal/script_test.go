@@ -40,7 +40,7 @@ func TestScripts(t *testing.T) {
 			stats := s.engine.GetStats()
 			fmt.Fprintf(&s.output, "active=%d pins=%d", stats.ActiveTraces, s.countPins())
 			if data.HasArg("backlog") {
-				fmt.Fprintf(&s.output, " backlog=%d", stats.PinningTraces)
+				fmt.Fprintf(&s.output, " backlog=%d", stats.AwaitingTraces)
 			}
 			if data.HasArg("counters") {
 				fmt.Fprintf(&s.output, " requests=%d fetches=%d fingerprints=%d loads=%d",

@@ -348,7 +348,7 @@ func (s *randomSchedule) checkFinalState() {
 	}
 	stats := s.engine.GetStats()
 	backlog := traversal.Stats{
-		ActiveTraces: stats.ActiveTraces, PinningTraces: stats.PinningTraces, BroadcastBacklog: stats.BroadcastBacklog,
+		ActiveTraces: stats.ActiveTraces, AwaitingTraces: stats.AwaitingTraces, BroadcastBacklog: stats.BroadcastBacklog,
 		HeldBytes: stats.HeldBytes, RequestedBytes: stats.RequestedBytes, UnfetchedBytes: stats.UnfetchedBytes,
 		LastPassBacklog: stats.LastPassBacklog,
 	}

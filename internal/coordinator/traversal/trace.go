@@ -95,7 +95,7 @@ type lifecycle struct {
 	isResumed       bool // An earlier leader accepted the latest trigger.
 	isSettled       bool // The settle window of the latest trigger has ended.
 	needsRefresh    bool // Some member may have answered only for an earlier trigger.
-	isPinning       bool
+	isAwaiting      bool
 }
 
 // evidence is what hosts and earlier revisions say about a trace.
@@ -108,7 +108,7 @@ type evidence struct {
 
 	// Counts of members.
 	unansweredCount int
-	silentCount     int // Unanswered at the last review, and not responsive or silent for suspectSilence.
+	excludedCount   int // The part of unansweredCount plus unfetchedCount that was due to silent or slow hosts at the last review.
 	unfetchedCount  int
 	runningCount    int
 
@@ -166,7 +166,7 @@ func (t *trace) isQuiescent() bool {
 
 // needsSettling reports whether a stock SDK may take part in the trace, so that spans may arrive seconds late.
 func (t *trace) needsSettling() bool {
-	lacksRoot := t.flags&manifest.TraceRootFound == 0 && t.graph.unmatchedCount == 0 && t.unansweredCount <= t.silentCount
+	lacksRoot := t.flags&manifest.TraceRootFound == 0 && t.graph.unmatchedCount == 0 && t.unansweredCount <= t.excludedCount
 	return lacksRoot || t.flags&(manifest.TraceHintSpans|manifest.TraceRemoteParent) != 0
 }
 
