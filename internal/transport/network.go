@@ -26,7 +26,7 @@ const (
 	dialTimeout       = 10 * time.Second // Includes the TLS handshake.
 	readHeaderTimeout = 20 * time.Second
 	// The client closes an idle connection first, so that it never sends a request on one that the server closes.
-	clientIdleTimeout         = time.Minute
+	clientIdleTimeout         = 10 * time.Second
 	serverIdleTimeout         = 5 * time.Minute
 	maxIdleConnectionsPerPeer = 256
 	maxHeaderBytes            = 64 << 10
