@@ -1,6 +1,6 @@
 # Fleet runs: what grows with the fleet
 
-All runs used virtual machines with 8 cores and 32 GiB (AMD EPYC), real disks, mutual TLS and 3 replicas. Their network
+The first runs used virtual machines with 8 cores and 32 GiB (AMD EPYC), real disks, mutual TLS and 3 replicas. Their network
 is an overlay that runs in user space on the same cores, with a round trip of about 3.4 ms and a 60,000-byte MTU. Each
 row is one run with its own seed. `docs/fleet.md` has the current figures.
 
@@ -34,6 +34,8 @@ The run was invalid, and its 8 s drain was shorter than the 20 s wait for a sile
 the first agents' outgoing connections took them.
 
 ## Finding hosts on real machines
+
+[finding-hosts.md](finding-hosts.md) has a later comparison of all three options.
 
 This repeats two options of `journal/finding-hosts.md` (commits `35283c3` and `ee05d79`) with 400 hosts, 6 coordinators
 and three sites, at 200 and then 6,000 triggers/s. All six runs were 100% complete with no violation.
@@ -72,8 +74,55 @@ threshold. The machine of a hot host was the limit, and every shard waited for i
 range by shard. It is still uneven: a request is checked where it was triggered, so the machines of hot hosts read 80% of the
 storm. They took 82 s for `fleet.yaml`, and our time limit cut them off in the one full-size run at 60,000/s.
 
+## With gateways
+
+The full mesh caused all three costs: unbatched pins, heartbeats and broadcast passes. [gateways.md](gateways.md) replaced
+it, and the check is now even ([simulator.md](simulator.md)). Clocks had been up to 100 ms apart, which had inflated the pin
+latencies above; these runs synchronized them. All rows are `fleet.yaml` with 4,000 agents on 100 machines.
+
+| Commit | Change | Coordinators | Offered/s | Complete | Packets/s per coordinator |
+|---|---|---|---|---|---|
+| `82267a9` | Gateways | 42 | 120,000 | 90.3% | 36,000 |
+| `82267a9` | Invalid: we started it 2 s late | 42 | 60,000 | 99.47% | 34,000 |
+| `be3bfdc` | The four changes below | 42 | 120,000 | 98.2% | 25,000 |
+| `be3bfdc` | | 42 | 60,000 | 100% | 24,000 |
+| `be3bfdc` | Without the two machines with most packet loss | 40 | 120,000 | 97.9% | 25,000 |
+| `311651a` | Single TLS records again, CUBIC, other machines | 56 | 120,000 | 99.05% | 28,000 |
+
+The four changes were measured only together, because each run is expensive. Their separate symptoms were:
+
+- **Link packets grow with the coordinator count.** Links of a large cluster now batch for 20 ms instead of 10.
+- **Admission refused at the network's unloaded storm latency**, because it counted traces that only waited for their segment.
+- **All replicas merged their index in the same second**, and coordinator CPU rose from 1.9 to 3.6 cores. This may also be the
+  unexplained slowdown of the 450-machine run. Merges now pause. A smaller peak remains at the same moment, with pin
+  p99 at 1.0 to 2.4 s, so merging was not the only cause.
+- **TLS writes one packet for each 16 KiB.** We batched seven records per write. That was a wrong guess: see below.
+
+**Wrong guess: two bad machines.** Without them, four others lost packets. In that run a hot host's machine also ran about ten
+times slower for 20 s while it still sent heartbeats. The traces that waited for it raised every shard's load to 3, which
+refused even the rare name. A trace now leaves the backlog once a host has not answered for 4 s.
+
+## Network overload with 100 KB traces
+
+Five coordinators, 15,000 triggers/s offered for 20 s, a 6 s drain. Rows with the same letter shared their machines.
+
+| Machines | Code | Congestion control | Goodput/s | Pin p99 | Violations |
+|---|---|---|---|---|---|
+| A | `9083355` | BBR | 11,163 | 2.6 s | 0 |
+| B | Credit limit on congested links, batched TLS records | BBR | 7,839 | | 17,544 `unfinished` |
+| B | The same | CUBIC | 9,827 | 3.1 s | 1,610 `unfinished` |
+| C | Also counts traces that await data as backlog | BBR | 6,416 | 2.0 s | 0 |
+| C | The same without the credit limit | BBR | 7,962 | 3.2 s | 0 |
+| C | With the credit limit | CUBIC | 8,704 | 1.6 s | 0 |
+
+The violations were a regression: with the credit limit, pins answered quickly and their data waited for a fetch, which
+admission saw only as a small byte backlog. Up to 78,000 traces piled up, and the last finished 9 s after the drain.
+
+Batched TLS records showed no gain, and every run with them carried a quarter fewer bytes than A, so they were removed
+(added in `6e2385e`, removed in `e3432f2`). The machines differed, so that is no proof of harm. The credit limit stays: a
+late pin loses spans, and a refusal is explicit.
+
 ## Next
 
-The full mesh is the cause of all three costs: unbatched pins, heartbeats and broadcast passes. If each agent connected to
-one coordinator, and coordinators forwarded for each other, a connection would carry 325 pins/s in place of 2, and batches
-would return, for one more hop. That was not built.
+At 120,000/s and with 100 KB traces, a tenth of the coordinators refuse while the median load is 0.1. A leader already hands
+over when its disk is slow. Doing the same for a slow network, and moving agents off a slow gateway, was not built.
