@@ -30,6 +30,7 @@ type clientConfig struct {
 	requestsPerSecond        uint
 	otlpShare                float64
 	backgroundBytesPerSecond uint
+	spanClockOffset          time.Duration
 	duration, drainTimeout   time.Duration
 }
 

@@ -25,6 +25,7 @@ var (
 	backgroundRate   = flag.Uint("background-rate", 0, "bytes per second of untriggered spans for the first agent")
 	coordinatorCount = flag.Int("coordinators", 3, "coordinator count; with more than 3, agents use gateways")
 	bufferBytes      = flag.Int64("buffer-bytes", 8e6, "buffer size of each agent")
+	spanClockOffset  = flag.Duration("span-clock-offset", 0, "error of the spans' timestamps")
 	binaryPath       = flag.String("binary", "", "test this retrace executable instead of building one")
 	outputDirectory  = flag.String("output-directory", "", "keep the record and the nodes' logs in this directory")
 )
@@ -136,7 +137,7 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	defer cluster.Close()
 	config := clientConfig{
 		recordPath: filepath.Join(directory, "record.jsonl.gz"), seed: *faultSeed, otlpShare: *otlpShare, backgroundBytesPerSecond: *backgroundRate,
-		requestsPerSecond: *faultRate, duration: *faultDuration, drainTimeout: 2 * time.Minute,
+		requestsPerSecond: *faultRate, duration: *faultDuration, drainTimeout: 2 * time.Minute, spanClockOffset: *spanClockOffset,
 	}
 	for _, node := range cluster.Coordinators {
 		config.coordinatorURLs = append(config.coordinatorURLs, node.APIURL)

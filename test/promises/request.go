@@ -192,7 +192,9 @@ func (r *request) runVisit(ctx context.Context, host *agent, inbound sdk.CallCon
 }
 
 // getUnixNano is unaffected by a step of the wall clock during the run.
-func (c *client) getUnixNano() uint64 { return uint64(c.startTime.Add(c.getElapsed()).UnixNano()) }
+func (c *client) getUnixNano() uint64 {
+	return uint64(c.startTime.Add(c.getElapsed() + c.spanClockOffset).UnixNano())
+}
 
 func (r *request) startSpan(kind tracepb.Span_SpanKind, parentID []byte) *tracepb.Span {
 	payloadLimit := maxPayloadBytes
