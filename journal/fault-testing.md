@@ -138,3 +138,24 @@ checker had other causes:
 **Pins after a storm.** Short fleet runs had ended with 834 and 2,045 pins. A local storm with half of the triggers refused and two
 leaders lost in its last second had 1,508 pins 15 s later, all provisional, and none after 32 s. A trigger with an unknown
 outcome keeps its provisional pin for 30 s.
+
+### Runs at commit 311651a
+
+| Run | Requests | Violations |
+|---|---|---|
+| `random-faults.yaml`, seeds 301 to 310 with 6 coordinators and 311 to 320 with 3. Each restarts all coordinators once. Shared machine, all valid. | 4,799,540 | 0. No pin remained. |
+| `test/promises`, seeds 401 to 404, 180 s each, 3 to 6 coordinators, faults of up to 2 to 40 s | 90,000 | 0. Agents peaked at 27, 54 and 84 MB with buffers of 8, 32 and 64 MB. |
+| Nine virtual machines: `retrace-sim` with 24 agents | 1,528,699, of which 3.9% refused | 0 |
+| The same run: the client whose clock went 1 h ahead | 39,750 | 0 |
+| The same run: the client whose clock went 1 h back | 39,750 | `unreported_drop` for 3 requests |
+
+The nine machines were 6 coordinators and 2 clients with 4 agents each, all with 3 cores, and the simulator with 6. They used mutual
+TLS, disks that drop unsynced writes, and `--retention 30m`, so that one wrong clock could have expired every trace. The faults
+in 280 s were: power loss of one coordinator and twice of all, with their marks deleted; six one-way partitions; a disk at 20 IOPS;
+a coordinator's clock 1 h ahead and back again; three agent restarts after a clock step, which all kept their buffers; and a coordinator
+replaced by an empty machine. The replacement delayed the second power loss until after the load. The slowest answer took 8.5 s.
+
+**Span timestamps that disagree with the agent's clock.** The client's timestamps do not follow a clock step. The agent distrusted them
+and assumed that such a span had waited no time in its exporter, so the request seemed to start after the agent's downtime.
+`-span-clock-offset` reproduces that on one machine in both directions (seeds 411 and 412, 7 of 16,000 requests), also as an
+`unlisted_host` for a lost buffer.
