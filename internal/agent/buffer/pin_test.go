@@ -329,6 +329,18 @@ func TestPinRedactsAndDescribesSpans(t *testing.T) {
 	requireEqual(t, "data contains the secret", false, bytes.Contains(decodeSpans(t, report.Data)[0], []byte("secret")))
 }
 
+func TestSpanWithAWrongClockCountsTheUsualExportDelay(t *testing.T) {
+	const duration = time.Second
+	for clockOffset, expected := range map[time.Duration]time.Duration{0: duration, -time.Hour: duration + 6*time.Second, time.Hour: duration + 6*time.Second} {
+		f, id := newFixture(t), makeTraceID(1)
+		end := uint64(f.now.Add(clockOffset).UnixMicro() * 1000)
+		f.AddSpan(f.source, id, marshalMessage(&tracepb.Span{
+			TraceId: id[:], SpanId: []byte("12345678"), StartTimeUnixNano: end - uint64(duration), EndTimeUnixNano: end,
+		}), false)
+		requireEqual(t, "trace age at clock offset "+clockOffset.String(), expected, f.pinTrace(id).TraceAge)
+	}
+}
+
 func TestEndlessTraceHasBoundedReportVolume(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
 	f.pinTrace(id)

@@ -20,6 +20,8 @@ import (
 const (
 	targetBlockBytes = 60 << 10
 	maxExportDelay   = time.Minute
+	usualExportDelay = 6 * time.Second // Stock SDKs export every 5 s.
+	maxClockLead     = time.Second
 	// maxReadBytes limits the spans that one call copies into a pin, so that a huge trace does not delay others.
 	maxReadBytes = 8 << 20
 	// maxBreadcrumbCount limits the visits and calls of one pin. A pin with more has model.ReportSizeLimit.
@@ -233,7 +235,7 @@ func (x *transaction) VisitSpan(span *ring.Span) {
 	if otlp.ScanSpan(data, &fields) == nil {
 		x.extractor.describeSpan(&x.state, span, source, data, &fields)
 		if fields.StartUnixNano != 0 && fields.EndUnixNano >= fields.StartUnixNano {
-			x.recordSign(x.estimateStartTime(span.ArrivedAt, &fields))
+			x.recordSign(x.estimateStartTime(span, &fields))
 		}
 	}
 	x.spanBytes += uint32(len(data))
@@ -244,14 +246,17 @@ func (x *transaction) VisitSpan(span *ring.Span) {
 
 // estimateStartTime returns when a span started. It may have waited in an exporter or a producer queue, so its
 // timestamps are trusted if it ended at most maxExportDelay before it arrived.
-// Otherwise its clock is taken to be wrong, and only its duration counts.
-func (x *transaction) estimateStartTime(arrivedAt summary.Time, fields *otlp.SpanFields) summary.Time {
-	arrivedAtUnixNano := uint64(x.clock.UnixMicro*1000 - int64(arrivedAt.GetAge(x.clock.Now)))
-	age := min(fields.EndUnixNano-fields.StartUnixNano, uint64(model.UnlimitedAge))
-	if fields.EndUnixNano < arrivedAtUnixNano && arrivedAtUnixNano-fields.EndUnixNano <= uint64(maxExportDelay) {
-		age += arrivedAtUnixNano - fields.EndUnixNano
+// Otherwise its clock is taken to be wrong, and an OTLP span is assumed to have waited for usualExportDelay.
+func (x *transaction) estimateStartTime(span *ring.Span, fields *otlp.SpanFields) summary.Time {
+	toUnixNano := func(at summary.Time) uint64 { return uint64(x.clock.UnixMicro*1000 - int64(at.GetAge(x.clock.Now))) }
+	arrivedAt, end := toUnixNano(span.ArrivedAt), fields.EndUnixNano
+	age := min(end-fields.StartUnixNano, uint64(model.UnlimitedAge))
+	if end >= arrivedAt-uint64(maxExportDelay) && end <= toUnixNano(span.ArrivedBy)+uint64(maxClockLead) {
+		age += arrivedAt - min(end, arrivedAt)
+	} else if span.IsHint {
+		age += uint64(usualExportDelay)
 	}
-	return arrivedAt.Add(-time.Duration(age))
+	return span.ArrivedAt.Add(-time.Duration(age))
 }
 
 // rememberSpan records the span's content and reports whether it is new to the pin.

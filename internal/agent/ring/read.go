@@ -17,9 +17,9 @@ type Span struct {
 	// SourceID is equal for two spans only if their sources are equal. It is not zero.
 	SourceID uint64
 	Data     []byte
-	// ArrivedAt is at most the span's arrival time.
-	ArrivedAt summary.Time
-	IsHint    bool
+	// The span arrived from ArrivedAt to ArrivedBy.
+	ArrivedAt, ArrivedBy summary.Time
+	IsHint               bool
 }
 
 // Visitor receives the records of a trace. Arguments are valid only during the call, which must not use the Ring.
@@ -154,6 +154,7 @@ func (r *Ring) deliverRecord(record *recordHeader) *summary.Summary {
 		reader.visitor.VisitBreadcrumbs(payload)
 	case kindExactSpan, kindHintSpan:
 		reader.span.Data, reader.span.ArrivedAt, reader.span.IsHint = payload[sourcePositionBytes:], record.arrivedAt, record.kind == kindHintSpan
+		reader.span.ArrivedBy = record.arrivedAt
 		r.deliverSpan(record.summary.SpanCount, binary.LittleEndian.Uint64(payload))
 	}
 	return &record.summary
@@ -177,7 +178,7 @@ func (r *Ring) deliverFragment(position uint64) *summary.Summary {
 			reader.spanScratch = append(append(append(reader.spanScratch[:0], traceIDTag...), found.traceID[:]...), reader.span.Data...)
 			reader.span.Data = reader.spanScratch
 		}
-		reader.span.ArrivedAt, reader.span.IsHint = found.firstArrivedAt, descriptor&entryIsHint != 0
+		reader.span.ArrivedAt, reader.span.ArrivedBy, reader.span.IsHint = found.firstArrivedAt, found.lastArrivedAt, descriptor&entryIsHint != 0
 		number++
 		r.deliverSpan(number, sourcePosition)
 	}
