@@ -68,7 +68,7 @@ memory three times, so with the figures of run 3 each check misses a leak of liv
 |---|---|---|
 | First: 10% plus 4 MB of heap or 8 MB resident | 15 MB | 4 MB |
 | Widened: 10% plus 100 MB or 12 MB | 50 MB, or 7 GB a day | 9 MB |
-| Current: 10% plus 2 MB of live heap without Raft entries | 5 to 6 MB | 2.6 MB |
+| Current: 10% plus 2 MB of live heap without Raft entries | 4 MB | 2.4 MB |
 
 The current check removes the noise instead of allowing for it:
 
@@ -81,12 +81,28 @@ keep their first tolerance, which misses 25 goroutines in 10 minutes on a coordi
 
 ## Runs with the current check
 
-These had 5 coordinators, on a shared machine and tmpfs. A separate process also forced a collection and saved a heap profile every 10 s, except in the last run.
+These had 5 coordinators, on a shared machine and tmpfs, with 4 cores except for the 16 of run 8. In runs 4 to 6 a separate
+process also forced a collection and saved a heap profile every 10 s. Each full run checked 4.0 million requests and left
+no pin. **None has passed as a whole.** One more run was stopped after 10 minutes, because its commit was superseded.
 
 | Run | Seed | Result | Cause, from the profiles |
 |---|---|---|---|
 | 4, stopped at 1,405 s | 47 | The live heap of a coordinator moved between 20 and 80 MB, and one median rose from 46 to 74 MB. | The pool of traversals kept the size of the worst fault for a whole term. It now loses an eighth each second. |
 | 5, with gateways | 48 | No violation. The leak check failed: one agent rose from 7.1 to 16.7 MB. | Its map of pending triggers kept 7.2 MB after a partition, and its pin slots 2 MB. Both now shrink. |
+| 6 | 49 | No violation. The leak check failed: the live heap of two coordinators and an agent, by up to 1.6 MB, and one coordinator's goroutines (221 to 248). | Links kept frame buffers of up to 1 MiB, and idle peer connections lasted a minute. The probe also counted its own garbage, so it now reads the collector's live-heap metric. All three are fixed. |
+| 7, code of 311651a | 73 | No violation. The leak check failed: one coordinator rose from 20.18 to 24.21 MB, with a limit of 24.19 MB. The others rose by 2 to 3 MB. | Not established. This run has no profiles. |
+| 8, code of 311651a | 74 | The leak check passed: coordinators changed by -0.2 to 1.4 MB. The run failed with 2 `unfinished` violations. | See below. |
 
 Run 5 also showed 1 to 4 MB each in the map of pending traces, stale pointers behind the end of the pool, Raft frame
-buffers and the buffers of idle HTTP connections. Those were fixed too, and no tolerance changed after these runs.
+buffers and the buffers of idle HTTP connections. Those were fixed too. No tolerance changed after any of these runs.
+
+**The rise in run 7.** After its drain the coordinators had 12 to 16 MB, less than their medians in the second third. In
+the profiles of run 6 no allocation site apart from the Raft entries rose by more than 1.5 MB. At the end of run 8 the
+largest other sites were the open index tables, at 3.0 and 2.4 MB. That suggests work in progress on busy cores, but
+does not rule out a leak of 1 to 3 MB in 10 minutes.
+
+**The violations in run 8.** Two requests started at 510.5 s, while a hot agent restarted with an old buffer, and were
+still `collecting` when they were read 60 s later. Short runs with only that fault have no violation, but a few traces
+wait about 35 s. The leader of both traces' shards was partitioned at 535 s, and in that build each new leader started
+the 35 s again, which ends just after the read. This cause is inferred from the times and was not reproduced. A first
+guess, a reopening by the last broadcast, came from computing the shards wrongly.
