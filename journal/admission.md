@@ -38,3 +38,10 @@ The queue model has no race against the buffers, so it hid these. Short storms o
 | Goodput at nine times capacity was 82% of peak | Refusals, and triggers of a refused name, wait for the next frame and take no provisional pin | 90% at ten times. Two runs of the unchanged code gave 8,992 and 13,735/s, so this gain is within noise. |
 | A saturated hot host pushed the load past 2, which refused 11% of the rare triggers | A light name keeps the burst allowance | None refused at 150,000/s offered with 9% of the storm refused |
 | Six seconds after an OTLP storm, its settled traces filled the backlog and 0.3% of the rare name was refused | The mean rate is at least the rate of stored traces | A unit test reproduces it and now passes |
+
+## Goodput under overload fell below 90%
+
+With three coordinators on one core, capacity rose from 12,700 to 17,500 traces/s at `1257294`, but goodput at 150,000/s offered
+was 14,288, 14,251 and 15,501/s, or 81 to 89%. Each refusal took an allocation, a connection lock and a metric lookup. Batching
+those per frame left the intake at 5% of the profile, but gave no measurable gain: 75% and 88% of 18,965/s. The rest of the
+loss was not explained. Refusing at the agent, from a rate that the leader grants, was not built.

@@ -52,3 +52,17 @@ handoff in each direction, and Retrace needs none of its multiplexing.
 
 Messages use a small varint codec instead of generated protobuf, so that a report decodes in place: 216 ns to encode and
 decode one, with no allocation. Generated code was not measured.
+
+## What binds at 200,000/s
+
+Past saturation about 5 of 32 cores were unaccounted for while threads waited for one. A coordinator ran 3.4 cores and
+waited 2.9; a hot agent ran 0.48 and waited 0.33. The event loops are 37% of a coordinator, so each of the six runs about 0.6
+of the time, and probably waits for the rest. Peaks of 17 s at 201,000/s, at `79987e3` on a dedicated machine, in this order:
+
+| Shards | `GOMAXPROCS` set for 33% utilization | For 60% (kept) | Stolen, s |
+|---|---|---|---|
+| 6 | 182,615/s, 172,646/s | 185,181/s, 178,502/s | 6 to 10 |
+| 12 | All complete | All complete | 1 |
+
+Twelve shards took about 1.4 more coordinator cores, at a tenth more goodput, and their runs also had less stolen time. The
+default stays 6, because `full-size-traces.yaml` has no CPU to spare. It was not run with 12.
