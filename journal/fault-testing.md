@@ -159,3 +159,18 @@ replaced by an empty machine. The replacement delayed the second power loss unti
 and assumed that such a span had waited no time in its exporter, so the request seemed to start after the agent's downtime.
 `-span-clock-offset` reproduces that on one machine in both directions (seeds 411 and 412, 7 of 16,000 requests), also as an
 `unlisted_host` for a lost buffer.
+Commit f70bc7c assumes 6 s instead. The run on nine machines was not repeated after it.
+
+### Runs at commit f70bc7c
+
+All ran on a shared machine, and all were valid.
+
+| Run | Requests | Violations |
+|---|---|---|
+| `test/promises`, seeds 411 to 413 with timestamps 1 h ahead or behind, and seed 414 with correct ones | 42,000 | 0 |
+| `random-faults.yaml`, seeds 321 to 326 and 329 to 342, half with 6 coordinators | 4,799,757 | 0 |
+| `storm-faults.yaml`, one run, which met the file's expected ratios and latency | 4,164,089 | 0 |
+| `random-faults.yaml` with `ingest: otlp` at 2,000 triggers/s, seeds 327 and 328 | 239,714 | 0 and 188 `silently_partial` |
+
+The last row is the unfixed case of callers with no client span. A temporary build of the simulator's checker confirmed that a warning
+named the missing host in all 188. Five of the six OTLP runs on earlier commits of this check also had such violations, 1 to 247 each.
