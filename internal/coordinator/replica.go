@@ -33,6 +33,7 @@ type replica struct {
 
 	openedAt  time.Time
 	admission *admission.Controller
+	entryAges shard.EntryAges
 	command   shard.Command
 }
 
@@ -41,6 +42,7 @@ func (r *replica) Apply(index, term uint64, entry []byte) {
 		panic(fmt.Sprintf("apply entry %d of shard %d: %v", index, r.shardIndex, err))
 	}
 	r.State.Apply(index, term, &r.command)
+	r.entryAges.RecordApplied(time.Since(r.openedAt), index)
 	if leader := r.leadership.Load(); leader != nil {
 		leader.HandleApplied(index, &r.command)
 	} else if r.group.GetStatus().Ready { // A replica that is catching up applies faster than the shard ever worked.
@@ -57,7 +59,7 @@ func (r *replica) SetLeadership(term uint64, leading bool) {
 			Shard: r.shardIndex, Term: term, Group: r.group, State: r.State, Store: r.store, Hub: r.node.hub,
 			Admission: r.admission, AdmissionEpoch: r.openedAt, BroadcastBytesPerSecond: r.node.config.BroadcastBytesPerSecond,
 			Metrics: r.node.metrics, Logger: r.node.logger.With("shard", r.shardIndex, "term", term),
-		}, &r.collectors)})
+		}, &r.entryAges, &r.collectors)})
 	}
 	r.node.leadershipChanged.Notify()
 }

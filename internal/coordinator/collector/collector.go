@@ -65,9 +65,15 @@ type Collector struct {
 	inbox  *inbox
 }
 
+// resumedTrace was pending at the election.
+type resumedTrace struct {
+	shard.PendingTrace
+	triggerAge time.Duration
+}
+
 // Start resumes every pending trigger. The caller must not apply a log entry during the call. The Collector's
 // goroutines are added to goroutines, and end after Stop.
-func Start(options Options, goroutines *sync.WaitGroup) *Collector {
+func Start(options Options, entryAges *shard.EntryAges, goroutines *sync.WaitGroup) *Collector {
 	ctx, cancel := context.WithCancel(context.Background())
 	collector := &Collector{
 		cancel: cancel,
@@ -75,7 +81,10 @@ func Start(options Options, goroutines *sync.WaitGroup) *Collector {
 		inbox:  &inbox{wake: wait.NewSignal()},
 	}
 	loop := newEventLoop(ctx, &options, collector, goroutines)
-	pending := options.State.ListPending()
+	var pending []resumedTrace
+	for _, trace := range options.State.ListPending() {
+		pending = append(pending, resumedTrace{trace, entryAges.GetAge(time.Since(options.AdmissionEpoch), trace.TriggerIndex)})
+	}
 	options.Admission.StartTerm(time.Since(options.AdmissionEpoch), len(pending))
 	goroutines.Go(func() { loop.run(pending) })
 	goroutines.Go(func() { loop.loader.run(ctx) })

@@ -74,13 +74,14 @@ func newEventLoop(ctx context.Context, options *Options, collector *Collector, g
 	return loop
 }
 
-func (l *eventLoop) run(pending []shard.PendingTrace) {
+func (l *eventLoop) run(pending []resumedTrace) {
 	defer l.options.Metrics.removeShard(strconv.Itoa(l.options.Shard))
 	l.fleet.refresh(l.now)
 	for _, trace := range pending {
 		for _, trigger := range trace.Triggers {
 			l.engine.AddTrigger(l.now, trace.TraceID, trace.TriggerIndex, trigger, true)
 		}
+		l.engine.SetInheritedWait(trace.TraceID, trace.triggerAge)
 	}
 	defer l.timer.Stop()
 	var events []event

@@ -89,13 +89,19 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 		t.triggerIndex, t.needsRefresh = triggerIndex, true
 	}
 	t.triggers = model.MergeTrigger(t.triggers, trigger)
-	t.triggeredAt, t.isSettled, t.isResumed = now, false, resumed
+	t.triggeredAt, t.inheritedWait, t.isSettled, t.isResumed = now, 0, false, resumed
 	e.invalidatePasses(t)
 	if resumed || trigger.Name == "" {
 		e.loadRevisions(t)
 	}
 	e.addOrigin(t, trigger)
 	e.advanceTrace(t)
+}
+
+// SetInheritedWait says that the latest trigger of a resumed trace is at least this old. That time counts toward
+// Options.TraceTimeout, so that repeated elections cannot postpone the finish without end.
+func (e *Engine) SetInheritedWait(id model.TraceID, triggerAge time.Duration) {
+	e.traces.findTrace(id).inheritedWait = triggerAge
 }
 
 // HandleHostConnected says that the host has a new connection, so messages to and from it may have been lost. Each

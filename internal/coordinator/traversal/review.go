@@ -160,7 +160,7 @@ func (e *Engine) assessCalls(t *trace, state *assessment) {
 		e.broadcasts.RefreshLosses(e.getRealTime())
 	}
 	// The trace will be incomplete, so other hosts may be missing too.
-	state.mayHaveLostCallee = state.mayHaveLostCallee || e.now-t.triggeredAt >= e.options.TraceTimeout
+	state.mayHaveLostCallee = state.mayHaveLostCallee || e.hasTimedOut(t)
 	for index := range t.graph.edges {
 		edge := &t.graph.edges[index]
 		if !edge.isUnmatched || edge.peer == nil || edge.peer.isUnanswered {
@@ -174,11 +174,18 @@ func (e *Engine) assessCalls(t *trace, state *assessment) {
 	}
 }
 
+// hasTimedOut reports whether the latest trigger is older than Options.TraceTimeout. A new leader first gives hosts the
+// time to reconnect.
+func (e *Engine) hasTimedOut(t *trace) bool {
+	age := e.now - t.triggeredAt
+	return age+t.inheritedWait >= e.options.TraceTimeout && age >= e.options.HeartbeatTimeout
+}
+
 // hasRequestEnded reports whether the trace stops waiting for open visits and unmatched calls.
 func (e *Engine) hasRequestEnded(t *trace, state assessment) bool {
 	age := e.now - t.triggeredAt
 	switch {
-	case t.runningCount+t.graph.unmatchedCount == 0 || age >= e.options.TraceTimeout:
+	case t.runningCount+t.graph.unmatchedCount == 0 || e.hasTimedOut(t):
 		return true
 	case state.hasUnreachable || t.runningCount == 0 && state.explainedCalls == t.graph.unmatchedCount:
 		return age >= e.options.CollectingDelay

@@ -50,6 +50,7 @@ type simulatedEvent struct {
 // committedTrace is the replicated state of one trace.
 type committedTrace struct {
 	pending      []model.Trigger
+	committedAt  time.Duration
 	triggerIndex uint64
 	triggeredAt  time.Duration // Of the first trigger.
 	revisions    []model.Revision
@@ -84,6 +85,7 @@ func (c *simulatedCluster) electLeader() {
 	for _, id := range slices.SortedFunc(maps.Keys(c.traces), compareTraceIDs) {
 		for _, trigger := range c.traces[id].pending {
 			c.engine.AddTrigger(c.getEngineTime(), id, c.traces[id].triggerIndex, trigger, true)
+			c.engine.SetInheritedWait(id, c.now-c.traces[id].committedAt)
 		}
 		if revisions := c.traces[id].revisions; len(revisions) > 0 && revisions[len(revisions)-1].Header.Terms.Contains(model.TermLastPass, nil) {
 			c.engine.ResumeLastPass(c.getEngineTime(), id, revisions)
@@ -183,6 +185,7 @@ func (c *simulatedCluster) commitTrigger(id model.TraceID, trigger model.Trigger
 	trace := c.traces[id]
 	trigger.AcceptedAtUnixMicro = c.now.Microseconds()
 	trace.pending, trace.triggerIndex = model.MergeTrigger(trace.pending, trigger), c.logIndex
+	trace.committedAt = c.now
 	c.engine.AddTrigger(c.getEngineTime(), id, c.logIndex, trigger, false)
 }
 

@@ -76,6 +76,7 @@ type lifecycle struct {
 	triggerIndex        uint64
 	triggers            []model.Trigger
 	triggeredAt         time.Duration // Of the latest trigger.
+	inheritedWait       time.Duration // The age of the latest trigger at triggeredAt.
 	acceptedAtUnixMicro int64         // Of the first trigger.
 	requestStart        time.Duration // Real time. No host saw the trace before it.
 
