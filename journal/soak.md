@@ -106,3 +106,10 @@ still `collecting` when they were read 60 s later. Short runs with only that fau
 wait about 35 s. The leader of both traces' shards was partitioned at 535 s, and in that build each new leader started
 the 35 s again, which ends just after the read. This cause is inferred from the times and was not reproduced. A first
 guess, a reopening by the last broadcast, came from computing the shards wrongly.
+
+**Run 9** repeated the first 570 s of seed 74 at `f8328e4`, in which a new leader continues the wait from the time at which it
+applied the trigger. The violations at 510 s were gone, but the run failed again, on a shared machine:
+
+- One of 1.1 million requests, from 183.6 s, was still `collecting` after 60 s. A coordinator was restarted at 210 s, and a restart
+  loses those times, so the wait probably began again when leadership returned to it. A trigger's age has to be replicated.
+- One coordinator's live heap rose from 14.2 to 19.1 MB, against a limit of 17.6 MB. The other four changed by -2.8 to 0.2 MB.
