@@ -174,3 +174,18 @@ All ran on a shared machine, and all were valid.
 
 The last row is the unfixed case of callers with no client span. A temporary build of the simulator's checker confirmed that a warning
 named the missing host in all 188. Five of the six OTLP runs on earlier commits of this check also had such violations, 1 to 247 each.
+
+### Runs at commit f8328e4
+
+This commit continues a trace's wait under a new leader. Each seed ran once, on a shared machine.
+
+| Run | Requests | Violations |
+|---|---|---|
+| `random-faults.yaml`, seeds 351 to 358, the odd ones with 6 coordinators. All valid. | 1,918,751 | 0. No pin remained. |
+| `test/promises`, 60 s each: seed 421 with faults of up to 30 s, and seed 422 with 5 coordinators | 12,000 | 0 |
+
+A review of the commit found no defect in P1 or P2. The minimum wait of 4 s still starts again with each election.
+
+A review of the soak's leak check (1e1ab17) found it stricter than the original (3fe1869) for a steady heap leak, and less strict in
+three cases. The median of the live heap misses growth that starts in the last sixth of a run. Total resident memory is no longer
+compared. Raft entries may grow up to 24 MiB per replica.
