@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,6 +19,10 @@ const (
 	// checkpointRatio times the snapshot, which bounds write amplification at 1 + 1/checkpointRatio.
 	defaultCheckpointBytes = 16 << 20
 	checkpointRatio        = 2
+	// From checkpointTicks after the last checkpoint, minCheckpointBytes replaces checkpointBytes. The entries in
+	// memory then follow the current load, and do not accumulate for many minutes (journal/soak.md).
+	checkpointTicks    = uint64(10 * time.Second / tickInterval)
+	minCheckpointBytes = 256 << 10
 )
 
 // applier is the goroutine that owns the state machine. It alone changes replica.applied and replica.config,
@@ -27,6 +32,7 @@ type applier struct {
 	announcedTerm     uint64 // The term in which the state machine is leading, or 0.
 	logBytes          int    // Applied since the last checkpoint.
 	snapshotBytes     int
+	checkpointTick    uint64 // When the last checkpoint started.
 	checkpointRunning atomic.Bool
 }
 
@@ -61,11 +67,18 @@ func (a *applier) applyEntries(message *raftpb.Message, electedTerm uint64) {
 	r.releaseReadsLocked()
 	r.routeResponsesLocked(message.Responses)
 	r.dispatchLocked()
-	isDue := r.logState == logCurrent && a.logBytes >= max(r.host.options.checkpointBytes, checkpointRatio*a.snapshotBytes)
+	isCurrent, tick := r.logState == logCurrent, r.tickCount
 	r.mutex.Unlock()
-	if isDue && !a.checkpointRunning.Load() {
-		a.startCheckpoint()
+	if isCurrent && a.isCheckpointDue(tick, r.host.options.checkpointBytes) {
+		a.startCheckpoint(tick)
 	}
+}
+
+func (a *applier) isCheckpointDue(tick uint64, checkpointBytes int) bool {
+	if tick >= a.checkpointTick+checkpointTicks {
+		checkpointBytes = min(checkpointBytes, minCheckpointBytes)
+	}
+	return a.logBytes >= max(checkpointBytes, checkpointRatio*a.snapshotBytes) && !a.checkpointRunning.Load()
 }
 
 func (a *applier) applyConfigurationChange(entry *raftpb.Entry) {
@@ -178,10 +191,10 @@ func (a *applier) sendSnapshot(message *raftpb.Message) {
 }
 
 // startCheckpoint truncates the log in the background. After a failure, the next one is due at the usual distance.
-func (a *applier) startCheckpoint() {
+func (a *applier) startCheckpoint(tick uint64) {
 	r := a.replica
 	snapshot, err := a.takeSnapshot(r.config)
-	a.logBytes = 0
+	a.logBytes, a.checkpointTick = 0, tick
 	a.checkpointRunning.Store(true)
 	r.goroutines.Go(func() {
 		defer a.checkpointRunning.Store(false)

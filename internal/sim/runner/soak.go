@@ -15,11 +15,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/sim/soak"
 )
 
-const (
-	resourceSampleInterval = 2 * time.Second
-	// collectionInterval is the period of the samples that force a garbage collection in order to measure the live heap.
-	collectionInterval = 10 * time.Second
-)
+const resourceSampleInterval = 2 * time.Second
 
 // sampleResources samples every node from time 0 to the end of the drain.
 func (r *run) sampleResources(ctx context.Context) []soak.Sample {
@@ -37,25 +33,12 @@ func (r *run) sampleResources(ctx context.Context) []soak.Sample {
 func (r *run) sampleNode(ctx context.Context, node *localcluster.Node) (samples []soak.Sample) {
 	endTime := r.scenario.GetEndTime()
 	for next := endTime % resourceSampleInterval; next <= endTime && r.clock.WaitUntil(ctx, next); next += resourceSampleInterval {
-		if values, err := r.measureNode(ctx, node, next%collectionInterval < resourceSampleInterval); err == nil {
+		if metrics, err := r.api.download(ctx, cmp.Or(node.APIURL, node.HTTPURL)+"/metrics", pollTimeout); err == nil {
+			values := soak.MeasureResources(string(metrics), node.DataDirectory, node.MarkDirectory, node.BufferDirectory)
 			samples = append(samples, soak.Sample{TimeS: next.Seconds(), Node: node.Name, Values: values})
 		}
 	}
 	return samples
-}
-
-func (r *run) measureNode(ctx context.Context, node *localcluster.Node, forcesCollection bool) (map[string]float64, error) {
-	url := cmp.Or(node.APIURL, node.HTTPURL)
-	if forcesCollection {
-		if _, err := r.api.download(ctx, url+"/debug/pprof/heap?gc=1", resourceSampleInterval); err != nil {
-			return nil, err
-		}
-	}
-	metrics, err := r.api.download(ctx, url+"/metrics", pollTimeout)
-	if err != nil {
-		return nil, err
-	}
-	return soak.MeasureResources(string(metrics), forcesCollection, node.DataDirectory, node.MarkDirectory, node.BufferDirectory), nil
 }
 
 // listScheduledAgentFaults is for a check that starts before the targets are chosen, so each fault names every host.
