@@ -144,3 +144,13 @@ func BenchmarkIndex(b *testing.B) {
 		b.ReportMetric(float64(time.Since(startTime))/lookupCount, "ns/lookup")
 	}
 }
+
+func TestSmallPackReleasesTheMemoryOfALargePack(t *testing.T) {
+	x := openTestIndex(t, t.TempDir())
+	var state catalog.Catalog
+	require.NoError(t, x.SealPack(addPack(t, x, &state, 1, make([]model.TraceID, 1000)...)))
+	require.GreaterOrEqual(t, cap(x.openEntries.entries), 1000)
+	require.NoError(t, x.SealPack(addPack(t, x, &state, 2, makeTraceID(1))))
+	require.Zero(t, cap(x.openEntries.entries))
+	require.Zero(t, x.openTable)
+}

@@ -59,6 +59,9 @@ func (x *Index) SealPack(pack catalog.Pack) error {
 
 func (x *Index) restartAtLocked(position int64) {
 	x.position, x.sealedPosition = position, position
+	if len(x.openEntries.entries) < cap(x.openEntries.entries)/2 { // The capacity is that of an earlier, larger pack.
+		x.openEntries.entries, x.openEntries.next, x.openTable = nil, nil, table.Builder{}
+	}
 	x.openEntries.reset()
 	x.openTable.Reset()
 }

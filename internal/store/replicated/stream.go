@@ -121,9 +121,11 @@ func (b *Backend) receiveSegment(stream net.Conn) error {
 	}
 	defer b.disk.markIncoming(header)()
 	buffer := b.receiveBuffers.Get().(*[]byte)
-	defer b.receiveBuffers.Put(buffer)
 	*buffer = slices.Grow((*buffer)[:0], int(header.Length))
 	data := append(*buffer, encodedHeader[:]...)[:header.Length]
+	if !segment.IsOversized(data) {
+		defer b.receiveBuffers.Put(buffer)
+	}
 	if err := readWithTimeout(stream, data[segment.HeaderBytes:]); err != nil {
 		return err
 	}

@@ -60,15 +60,24 @@ func (b *Builder) Size() int { return b.sizeBytes }
 
 // Reset empties the Builder. A retained Segment stays valid.
 func (b *Builder) Reset() {
-	if clear(b.hostData); b.sizeBytes > maxSpareBytes {
-		b.recordStarts = nil
-	} else if b.sealed != nil {
+	if b.sizeBytes > maxSpareBytes || b.sealed != nil && IsOversized(b.sealed.data) {
+		*b = Builder{}
+		return
+	}
+	if clear(b.hostData); b.sealed != nil {
 		if len(b.spares) == maxSpareCount {
 			b.spares = slices.Delete(b.spares, 0, 1)
 		}
 		b.spares = append(b.spares, b.sealed)
 	}
 	b.recordStarts, b.hostData, b.records, b.sizeBytes, b.sealed = b.recordStarts[:0], b.hostData[:0], b.records[:0], 0, nil
+}
+
+// IsOversized reports whether the buffer of an encoded segment is so much larger than the segment that it should not be
+// reused. A pool never drops a buffer that is in constant use, so it would keep the size of the largest burst.
+func IsOversized(data []byte) bool {
+	const maxCapacityRatio, smallCapacity = 32, 64 << 10
+	return cap(data) > max(maxCapacityRatio*len(data), smallCapacity)
 }
 
 func (b *Builder) takeSpareBuffer() []byte {

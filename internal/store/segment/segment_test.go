@@ -121,3 +121,17 @@ func FuzzFindValidExtents(f *testing.F) {
 		}
 	})
 }
+
+func TestSmallSegmentReleasesTheBufferOfALargeSegment(t *testing.T) {
+	const largeBytes = 1 << 20
+	var builder Builder
+	large := makeRevision(1)
+	large.Data[0].Blocks = make([]byte, largeBytes)
+	builder.Add(large)
+	builder.Seal(false)
+	for index, expected := range []bool{true, false} {
+		if capacity := cap(buildSegment(&builder, 1, getTestLocation(0)).data); (capacity >= largeBytes) != expected {
+			t.Errorf("small segment %d has capacity %d, expected reuse of the large buffer: %t", index, capacity, expected)
+		}
+	}
+}
