@@ -13,8 +13,8 @@ import (
 const (
 	// maxGrowthRatio bounds the average of a resource in the last third, relative to the second third.
 	maxGrowthRatio = 1.1
-	// maxRaftLogBytes bounds a replica's entries, which follow a cycle of several minutes and so have no steady mean.
-	// A checkpoint is due after 16 MiB, and keeps a quarter of the entries.
+	// maxRaftLogBytes bounds a replica's entries in every sample.
+	// A checkpoint is due after at most 16 MiB, and keeps a quarter of the entries.
 	maxRaftLogBytes = 24 << 20
 )
 
@@ -28,7 +28,9 @@ type resource struct {
 
 func listResources() []resource {
 	return []resource{
-		// A leak moves the median as much as the mean. The backlog of a fault moves only the mean.
+		{heapName, 4e6, computeMean},
+		{residentName, 8e6, computeMean},
+		// A steady leak moves the median as much as the mean. The backlog of a fault moves only the mean.
 		{liveHeapName, 2e6, computeMedian},
 		{nonHeapName, 8e6, computeMean},
 		{goroutinesName, 2, computeMean},

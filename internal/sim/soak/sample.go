@@ -3,8 +3,9 @@
 // The scenario must apply the same load in its second and last thirds. The first third fills buffers, caches and the
 // store, and is not compared.
 //
-// Memory is checked in three parts, because their sum moves by far more than a slow leak: the live heap, the Raft
-// entries in that heap, and resident memory outside the heap. See journal/soak.md.
+// The heap and resident memory are checked as totals, and also in three parts that show a smaller leak: the live heap,
+// the Raft entries in that heap, and resident memory outside the heap. Sampling forces no garbage collection, which
+// would lower the totals, empty pools and close leaked files. See journal/soak.md.
 package soak
 
 import (
@@ -23,7 +24,8 @@ type Sample struct {
 }
 
 const (
-	liveHeapName    = "live_heap_bytes" // Without Raft entries.
+	heapName        = "heap_bytes"
+	liveHeapName    = "live_heap_bytes" // As of the last collection, without Raft entries.
 	nonHeapName     = "non_heap_bytes"  // Resident memory outside the Go heap.
 	raftLogName     = "raft_log_bytes"  // The entries in memory of the replica that has the most.
 	residentName    = "resident_bytes"
@@ -38,27 +40,25 @@ const (
 )
 
 // MeasureResources returns the values of a sample, from a node's /metrics response and the files in its directories.
-// It includes the parts of memory only if followsCollection says that a garbage collection has just ended.
-func MeasureResources(metrics string, followsCollection bool, directories ...string) map[string]float64 {
+func MeasureResources(metrics string, directories ...string) map[string]float64 {
 	values := map[string]float64{}
 	for name, metric := range map[string]string{
-		residentName: "process_resident_memory_bytes", goroutinesName: "go_goroutines", descriptorsName: "process_open_fds",
+		heapName: "go_memstats_heap_alloc_bytes", residentName: "process_resident_memory_bytes",
+		goroutinesName: "go_goroutines", descriptorsName: "process_open_fds",
 		pinCountName: "retrace_agent_pins", pinnedBytesName: "retrace_agent_pinned_bytes",
 	} {
 		if value, found := FindMetric(metrics, metric); found {
 			values[name] = value
 		}
 	}
-	if followsCollection {
-		measureMemory(metrics, values)
-	}
+	measureMemoryParts(metrics, values)
 	for _, directory := range directories {
 		measureDirectory(directory, values)
 	}
 	return values
 }
 
-func measureMemory(metrics string, values map[string]float64) {
+func measureMemoryParts(metrics string, values map[string]float64) {
 	liveBytes, found := FindMetric(metrics, "go_gc_heap_live_bytes")
 	if !found {
 		return

@@ -17,6 +17,7 @@ const testDurationS = 900
 func buildSamples() (samples []Sample) {
 	for timeS := 0; timeS <= testDurationS+30; timeS += 5 {
 		values := map[string]float64{
+			heapName: 60e6, residentName: 130e6,
 			liveHeapName: 20e6, nonHeapName: 40e6, raftLogName: 4e6 + 16e6*float64(timeS%260)/260, goroutinesName: 190,
 			descriptorsName: 110, fileCountName: 200, diskBytesName: 1e6 * min(float64(timeS), 300), pinCountName: 0, pinnedBytesName: 0,
 		}
@@ -38,6 +39,8 @@ func TestAnalysisReportsASlowLeakOfEachResource(t *testing.T) {
 		leakPerThird float64
 		expected     string
 	}{
+		{heapName, 12e6, "heap_bytes of a grew"},
+		{residentName, 25e6, "resident_bytes of a grew"},
 		{liveHeapName, 5e6, "live_heap_bytes of a grew"},
 		{nonHeapName, 15e6, "non_heap_bytes of a grew"},
 		{raftLogName, 3e6, "raft_log_bytes of a is"},
@@ -56,6 +59,14 @@ func TestAnalysisReportsASlowLeakOfEachResource(t *testing.T) {
 			checkFailure(t, samples, test.expected)
 		})
 	}
+}
+
+func TestAnalysisReportsGrowthThatStartsInTheLastSixth(t *testing.T) {
+	samples := buildSamples()
+	for _, sample := range samples {
+		sample.Values[heapName] += 0.35e6 * max(0, sample.TimeS-testDurationS*5/6)
+	}
+	checkFailure(t, samples, "heap_bytes of a grew")
 }
 
 func TestAnalysisRequiresSamples(t *testing.T) {
@@ -84,15 +95,15 @@ func TestMeasureResourcesReadsMetricsAndFiles(t *testing.T) {
 go_goroutines 24
 go_gc_heap_live_bytes 100
 go_gc_heap_live_bytes_total 9000
+go_memstats_heap_alloc_bytes 200
 go_memstats_heap_released_bytes 50
 go_memstats_heap_sys_bytes 350
 process_resident_memory_bytes 3.4e+02
 retrace_raft_log_memory_bytes{group="shard-0"} 60
 retrace_raft_log_memory_bytes{group="shard-1"} 10
 `
-	actual := MeasureResources(metrics, true, directory, "")
+	actual := MeasureResources(metrics, directory, "")
 	require.NotZero(t, actual[diskBytesName])
 	delete(actual, diskBytesName)
-	require.Equal(t, map[string]float64{goroutinesName: 24, residentName: 340, liveHeapName: 30, raftLogName: 60, nonHeapName: 40, fileCountName: 2}, actual)
-	require.Equal(t, map[string]float64{goroutinesName: 24, residentName: 340}, MeasureResources(metrics, false))
+	require.Equal(t, map[string]float64{goroutinesName: 24, heapName: 200, residentName: 340, liveHeapName: 30, raftLogName: 60, nonHeapName: 40, fileCountName: 2}, actual)
 }
