@@ -44,6 +44,7 @@ func runRecordCommand(arguments []string) error {
 	flags.Float64Var(&config.otlpShare, "otlp-share", defaultOTLPShare, "share of the requests that use OTLP although an agent has a socket")
 	flags.UintVar(&config.backgroundBytesPerSecond, "background-rate", 0, "`bytes` per second of untriggered spans for the first agent, so that its buffer wraps")
 	flags.DurationVar(&config.duration, "duration", time.Minute, "time in which requests start")
+	flags.DurationVar(&config.spanClockOffset, "span-clock-offset", 0, "error of the spans' timestamps")
 	flags.DurationVar(&config.drainTimeout, "drain-timeout", 90*time.Second, "time after --duration in which traces must finish and pins must be released")
 	flags.Func("coordinator", "API `URL` of a coordinator (repeatable)", func(url string) error {
 		config.coordinatorURLs = append(config.coordinatorURLs, url)
