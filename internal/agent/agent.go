@@ -50,7 +50,7 @@ type Agent struct {
 // Start opens the buffer and the listeners. It does not wait for a coordinator.
 func Start(config Config, logger *slog.Logger, registry *prometheus.Registry) (*Agent, error) {
 	a := &Agent{config: config, logger: logger, registry: registry, budget: overhead.NewBudget(config.BufferBytes)}
-	a.dispatcher = rules.NewDispatcher(registry, a.budget.HasSpareRoom)
+	a.dispatcher = rules.NewDispatcher(registry, a.budget.HasSpareMemory)
 	a.pipeline.budget, a.pipeline.maxSpanBytes = a.budget, overhead.GetMaxSpanBytes(config.BufferBytes)
 	a.pipeline.evaluator = rules.NewEvaluator(a.dispatcher, overhead.GetWorkingBytes(config.BufferBytes)/3)
 	a.pipeline.library = librarySink{pipeline: &a.pipeline, sources: map[*otlp.Source]checkedSource{}}
@@ -150,7 +150,7 @@ func (a *Agent) openQueues() error {
 	a.uplink = uplink.New(uplink.Options{
 		Host:      model.HostInfo{Name: a.config.Host, Addresses: addresses, Incarnation: a.pipeline.Incarnation()},
 		Addresses: a.config.Coordinators, DialStream: network.DialStream,
-		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), HasSpareMemory: a.budget.HasSpareRoom,
+		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), HasSpareMemory: a.budget.HasSpareMemory,
 		Buffer: &a.pipeline, Logger: a.logger, Registry: a.registry,
 	})
 	a.pipeline.mutex.Lock() // The callbacks wait here until the pipeline has the queues.

@@ -17,7 +17,7 @@ type assembly struct {
 // assembler joins the fragments of large spans in the heap.
 type assembler struct {
 	memory Memory
-	// maxAssembledBytes limits one assembly. All together need room in memory only beyond that size.
+	// maxAssembledBytes limits one assembly. Their total is checked against memory only beyond that size.
 	maxAssembledBytes int
 	heldBytes         int // The capacity of all assemblies.
 	spare             []byte
@@ -58,7 +58,7 @@ func (a *assembler) appendFragment(current *assembly, fragment []byte) bool {
 	if byteCount > cap(current.data) {
 		capacity := min(assemblyGrowthFactor*byteCount, a.maxAssembledBytes)
 		heldBytes := a.heldBytes - cap(current.data) + capacity
-		if heldBytes > a.maxAssembledBytes && !a.memory.HasRoom(capacity) {
+		if heldBytes > a.maxAssembledBytes && !a.memory.CanAllocate(capacity) {
 			return false
 		}
 		current.data, a.heldBytes = append(make([]byte, 0, capacity), current.data...), heldBytes

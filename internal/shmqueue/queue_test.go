@@ -270,7 +270,7 @@ func TestKilledProducerLeavesOnlyWholeRecords(t *testing.T) {
 	}
 }
 
-func TestCorruptQueueHarmsNoOtherProducer(t *testing.T) {
+func TestCorruptQueueAffectsNoOtherProducer(t *testing.T) {
 	const firstHeadOffset = 128
 	writeHead := func(head uint64) func(*os.File) error {
 		return func(file *os.File) error {

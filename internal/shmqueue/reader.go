@@ -160,15 +160,15 @@ func (d *drainer) drainChunk(q *queueReader, laneIndex int, head uint64, sink Si
 		return fmt.Errorf("record at position=%d exceeds head=%d or the size limit", lane.position, head)
 	}
 	sink.PrefetchForIngest(d.traceIDs)
-	upcoming := q.findUpcomingBytes(laneIndex, lane.position+uint64(len(chunk)), head)
+	prefetchRange := q.findPrefetchRange(laneIndex, lane.position+uint64(len(chunk)), head)
 	lane.tail.Add(0) // A barrier between the copy and storeTail.
 	for len(chunk) > 0 {
 		kind, recordBytes := parseRecordHeader(chunk)
 		lane.position += uint64(recordBytes)
 		lane.storeTail()
-		prefetchBytes := min(recordBytes, len(upcoming))
-		prefetch.LoadSlice(upcoming[:prefetchBytes])
-		upcoming = upcoming[prefetchBytes:]
+		prefetchBytes := min(recordBytes, len(prefetchRange))
+		prefetch.LoadSlice(prefetchRange[:prefetchBytes])
+		prefetchRange = prefetchRange[prefetchBytes:]
 		if !d.deliverRecord(q, lane, kind, chunk[recordHeaderBytes:recordBytes], sink) {
 			d.invalidRecordCount.Add(1)
 			sink.RecordDrop(q.maxUnreadAge)
@@ -184,9 +184,9 @@ func (d *drainer) drainChunk(q *queueReader, laneIndex int, head uint64, sink Si
 //go:noinline
 func (lane *laneReader) storeTail() { *(*uint64)(unsafe.Pointer(&lane.tail)) = lane.position }
 
-// findUpcomingBytes returns the start of the chunk after the one that ends at position. Those bytes are in the cache of
+// findPrefetchRange returns the start of the chunk after the one that ends at position. Those bytes are in the cache of
 // the producer's core, so they are prefetched while the current chunk is delivered.
-func (q *queueReader) findUpcomingBytes(laneIndex int, position, head uint64) []byte {
+func (q *queueReader) findPrefetchRange(laneIndex int, position, head uint64) []byte {
 	if position == head && laneIndex+1 < len(q.lanes) {
 		laneIndex++
 		position, head = q.lanes[laneIndex].position, q.lanes[laneIndex].head.Load()

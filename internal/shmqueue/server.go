@@ -37,8 +37,8 @@ const (
 
 // Memory is the memory budget of the agent's process.
 type Memory interface {
-	// HasRoom reports whether byteCount more bytes may be allocated.
-	HasRoom(byteCount int) bool
+	// CanAllocate reports whether byteCount more bytes may be allocated.
+	CanAllocate(byteCount int) bool
 	// AddMappedBytes receives each change of the total size of the queues.
 	AddMappedBytes(byteCount int)
 }

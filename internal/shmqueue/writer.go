@@ -25,7 +25,7 @@ const prefetchDistanceBytes = 2 << 10
 // Scope is a registered instrumentation scope.
 type Scope struct {
 	offset uint16
-	inline []byte // The resource and scope, if the source table had no room for them.
+	inline []byte // The resource and scope, if the source table had no space for them.
 }
 
 // writer is the client's view of its queue.
@@ -137,7 +137,7 @@ func (w *writer) writeRecords(id model.TraceID, prefix, body []byte) {
 		w.flushLaneLocked(lane)
 	}
 	switch byteCount := len(prefix) + len(body); {
-	case lane.backlog.isEmpty() && lane.hasRoom(byteCount):
+	case lane.backlog.isEmpty() && lane.hasCapacity(byteCount):
 		w.publishLocked(lane, prefix, body)
 	case w.backlogBytes.Load()+int64(byteCount) <= w.maxBacklogBytes:
 		w.deferLocked(lane, prefix, body)
@@ -147,7 +147,7 @@ func (w *writer) writeRecords(id model.TraceID, prefix, body []byte) {
 	lane.mutex.Unlock()
 }
 
-func (lane *laneWriter) hasRoom(byteCount int) bool {
+func (lane *laneWriter) hasCapacity(byteCount int) bool {
 	end := lane.position + uint64(byteCount)
 	if end-lane.knownTail > uint64(len(lane.data)) && lane.data != nil {
 		lane.knownTail = lane.tail.Load()
@@ -204,7 +204,7 @@ func (w *writer) flushLaneLocked(lane *laneWriter) {
 	for !lane.backlog.isEmpty() {
 		record := lane.backlog.peekRecord()
 		kind, _ := parseRecordHeader(record)
-		if !lane.hasRoom(len(record)) || kind == recordFirstFragment && !w.fragmentLane.CompareAndSwap(nil, lane) {
+		if !lane.hasCapacity(len(record)) || kind == recordFirstFragment && !w.fragmentLane.CompareAndSwap(nil, lane) {
 			w.requestDoorbellLocked()
 			return
 		}

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
-
-	"github.com/dalmora-pay/retrace/internal/codec"
 )
 
 // envelopeHeaderBytes is the size of the channel ID and the lane that start the body of a TypeEnvelope message.
@@ -56,12 +54,6 @@ func DecodeEnvelope(body []byte, envelope *Envelope) error {
 	return nil
 }
 
-// Message is an undecoded message.
-type Message struct {
-	Type Type
-	Body []byte
-}
-
 // ChannelMessages iterates over the messages in frame and in its envelopes. It does not range over Messages, because
 // nested iterators allocate for each message.
 func ChannelMessages(frame []byte) iter.Seq2[ChannelID, Message] {
@@ -82,58 +74,4 @@ func ChannelMessages(frame []byte) iter.Seq2[ChannelID, Message] {
 			}
 		}
 	}
-}
-
-// AppendMessage appends a message that was received.
-func AppendMessage(dst []byte, message Message) []byte {
-	dst, bodyOffset := beginMessage(dst, message.Type)
-	return endMessage(append(dst, message.Body...), bodyOffset)
-}
-
-// Attach lists all channels of a connection on which the agent has a session from now on.
-type Attach struct {
-	// Sequence increases over all connections of an agent process, so it orders sessions that opened on different paths.
-	Sequence uint64
-	Channels []ChannelID
-}
-
-// AppendAttach appends a TypeAttach message.
-func AppendAttach(dst []byte, attach *Attach) []byte {
-	dst, bodyOffset := beginMessage(dst, TypeAttach)
-	dst = binary.AppendUvarint(dst, attach.Sequence)
-	dst = binary.AppendUvarint(dst, uint64(len(attach.Channels)))
-	for _, channel := range attach.Channels {
-		dst = binary.AppendUvarint(dst, uint64(channel))
-	}
-	return endMessage(dst, bodyOffset)
-}
-
-// DecodeAttach decodes the body of a TypeAttach message.
-func DecodeAttach(body []byte, attach *Attach) error {
-	reader := codec.NewReader(body)
-	attach.Sequence, attach.Channels = reader.ReadUvarint(), attach.Channels[:0]
-	for range reader.ReadCount(1) {
-		attach.Channels = append(attach.Channels, ChannelID(reader.ReadUvarint32()))
-	}
-	return reader.Finish()
-}
-
-// Close ends a session.
-type Close struct {
-	// Generation is the highest that the coordinator knows for the host, or zero. An agent whose clock was set back
-	// continues above it.
-	Generation uint64
-}
-
-// AppendClose appends a TypeClose message.
-func AppendClose(dst []byte, message *Close) []byte {
-	dst, bodyOffset := beginMessage(dst, TypeClose)
-	return endMessage(binary.AppendUvarint(dst, message.Generation), bodyOffset)
-}
-
-// DecodeClose decodes the body of a TypeClose message.
-func DecodeClose(body []byte, message *Close) error {
-	reader := codec.NewReader(body)
-	message.Generation = reader.ReadUvarint()
-	return reader.Finish()
 }

@@ -16,8 +16,6 @@ import (
 	"fmt"
 	"iter"
 	"time"
-
-	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 const (
@@ -56,47 +54,10 @@ const (
 	TypeClose
 )
 
-// Hello announces an agent.
-type Hello struct {
-	model.HostInfo
-	// Generation orders the agent processes of a host. It is the start time in Unix nanoseconds, unless a Close raised it.
-	Generation uint64 `json:"generation,string"`
-	// AttachSequence is that of the Attach that opened the session. The coordinator that received the Attach sets it.
-	AttachSequence uint64 `json:"attach_sequence,omitempty"`
-}
-
-// Routing tells an agent about the cluster and about the coordinator that sends it.
-type Routing struct {
-	ClusterID  string `json:"cluster_id"`
-	ShardCount int    `json:"shard_count"`
-	// Sender is the name of the sending coordinator, so that an agent keeps one connection to a node with two addresses.
-	Sender            string        `json:"sender"`
-	Coordinators      []Coordinator `json:"coordinators"`
-	Targets           []Target      `json:"targets"`
-	IndexedAttributes []string      `json:"indexed_attributes,omitempty"`
-}
-
-// Coordinator is a member of the cluster.
-type Coordinator struct {
-	Name    string `json:"name"`
-	Address string `json:"address"`
-	Zone    string `json:"zone,omitempty"`
-}
-
-// Target is a coordinator with which an agent can have a session on this connection: the sender, or a peer to which
-// the sender has a link. Each new link has a new Channel.
-type Target struct {
-	Name    string    `json:"name"`
-	Channel ChannelID `json:"channel"`
-	// Silent says that the link has stopped delivering frames, and has not timed out yet.
-	Silent  bool         `json:"silent,omitempty"`
-	Leading []Leadership `json:"leading,omitempty"`
-}
-
-// Leadership is a claim to lead a shard. Of several claims, the one with the highest term holds.
-type Leadership struct {
-	Shard int    `json:"shard"`
-	Term  uint64 `json:"term"`
+// Message is an undecoded message.
+type Message struct {
+	Type Type
+	Body []byte
 }
 
 // Messages iterates over the type and body of each message in frame.
@@ -120,6 +81,12 @@ func cutMessage(messages []byte) (first Message, rest []byte) {
 	return Message{Type(messages[0]), messages[messageHeaderBytes:end:end]}, messages[end:]
 }
 
+// AppendMessage appends a message that was received.
+func AppendMessage(dst []byte, message Message) []byte {
+	dst, bodyOffset := beginMessage(dst, message.Type)
+	return endMessage(append(dst, message.Body...), bodyOffset)
+}
+
 // beginMessage appends a header and returns the offset of the body, for endMessage.
 func beginMessage(dst []byte, messageType Type) ([]byte, int) {
 	dst = append(dst, byte(messageType), 0, 0, 0, 0)
@@ -138,24 +105,4 @@ func appendJSONMessage(dst []byte, messageType Type, value any) []byte {
 	}
 	dst, bodyOffset := beginMessage(dst, messageType)
 	return endMessage(append(dst, body...), bodyOffset)
-}
-
-// AppendHello appends a TypeHello message.
-func AppendHello(dst []byte, hello *Hello) []byte { return appendJSONMessage(dst, TypeHello, hello) }
-
-// DecodeHello decodes the body of a TypeHello message.
-func DecodeHello(body []byte, hello *Hello) error {
-	*hello = Hello{}
-	return json.Unmarshal(body, hello)
-}
-
-// AppendRouting appends a TypeRouting message.
-func AppendRouting(dst []byte, routing *Routing) []byte {
-	return appendJSONMessage(dst, TypeRouting, routing)
-}
-
-// DecodeRouting decodes the body of a TypeRouting message.
-func DecodeRouting(body []byte, routing *Routing) error {
-	*routing = Routing{}
-	return json.Unmarshal(body, routing)
 }

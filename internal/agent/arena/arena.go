@@ -67,7 +67,7 @@ func New(memory []byte, file *mapped.File, fileBytes, maxSpillBytes int) (*Arena
 	return a, nil
 }
 
-// Write stores a copy of data, which must not be empty. It returns zero if there is no room.
+// Write stores a copy of data, which must not be empty. It returns zero if there is no space.
 func (a *Arena) Write(data []byte, priority Priority) Reference {
 	// In the worst case, each extent is one unit.
 	unitCount, memoryUnitCount := len(data)/(unitBytes-extentHeaderBytes)+1, a.memory.getUnitCount()
@@ -100,7 +100,7 @@ func (a *Arena) writeExtents(regionBit Reference, data []byte) Reference {
 	return first
 }
 
-// allocateExtent allocates room for 1 to maxContentBytes bytes of content.
+// allocateExtent allocates space for 1 to maxContentBytes bytes of content.
 func (a *Arena) allocateExtent(regionBit Reference, maxContentBytes int) (reference Reference, contentBytes int) {
 	unit, count := a.getRegion(regionBit).allocateRun(countUnits(maxContentBytes))
 	reference, contentBytes = regionBit|Reference(unit+1), count*unitBytes-extentHeaderBytes

@@ -66,7 +66,7 @@ func TestStringsSurviveFragmentationAndRestart(t *testing.T) {
 	}
 }
 
-func TestEachPriorityLeavesRoomForTheNext(t *testing.T) {
+func TestEachPriorityLeavesCapacityForTheNext(t *testing.T) {
 	a := newTestArena(t, 0)
 	for a.Write([]byte{1}, Normal) != 0 {
 		continue

@@ -106,7 +106,7 @@ func (forwarder *Forwarder) AddSpan(source *otlp.Source, id model.TraceID, span 
 		return
 	}
 	if count := len(forwarder.batches); count == 0 || forwarder.batches[count-1].Size()+len(span) > batchBytes {
-		if forwarder.queuedBytes > 0 && !forwarder.budget.HasSpareRoom() {
+		if forwarder.queuedBytes > 0 && !forwarder.budget.HasSpareMemory() {
 			forwarder.droppedSpans.Inc()
 			return
 		}

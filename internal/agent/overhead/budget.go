@@ -56,7 +56,7 @@ type Budget struct {
 	nextCollectionAt time.Time
 	copiedAt         time.Time // The last copy of a large span.
 	cycleCount       int64
-	grantedBytes     int64 // By HasRoom since collection number cycleCount, which cannot have counted them.
+	grantedBytes     int64 // By CanAllocate since collection number cycleCount, which cannot have counted them.
 	samples          []metrics.Sample
 }
 
@@ -83,24 +83,24 @@ func (b *Budget) measureLocked() (heldBytes, neededBytes int64) {
 	return total - released, total - released - free - objects + live + b.grantedBytes
 }
 
-// HasRoom reports whether the caller may allocate byteCount more bytes. It may wait for a garbage collection.
-func (b *Budget) HasRoom(byteCount int) bool {
+// CanAllocate reports whether the caller may allocate byteCount more bytes. It may wait for a garbage collection.
+func (b *Budget) CanAllocate(byteCount int) bool {
 	return b.grantBytes(byteCount, garbageBytes, copyReserveDuration)
 }
 
-// HasRoomForClient is HasRoom for memory that a client holds for as long as it likes. It always keeps room for copies.
-func (b *Budget) HasRoomForClient(byteCount int) bool {
+// CanAllocateForClient is CanAllocate for memory that a client may hold indefinitely. It always reserves memory for copies.
+func (b *Budget) CanAllocateForClient(byteCount int) bool {
 	return b.grantBytes(byteCount, garbageBytes+spareBytes, math.MaxInt64)
 }
 
-// HasSpareRoom is HasRoom for a small allocation that may last as long as an outage.
-func (b *Budget) HasSpareRoom() bool {
+// HasSpareMemory is CanAllocate for a small allocation that may last as long as an outage.
+func (b *Budget) HasSpareMemory() bool {
 	return b.grantBytes(0, garbageBytes+spareBytes, copyReserveDuration)
 }
 
-// WaitForMappingRoom reports whether a request that is partly read may map byteCount more bytes. A refusal would waste
+// WaitForMappingCapacity reports whether a request that is partly read may map byteCount more bytes. A refusal would waste
 // that work, so it waits briefly for other users to free memory, and keeps less free.
-func (b *Budget) WaitForMappingRoom(ctx context.Context, byteCount int) bool {
+func (b *Budget) WaitForMappingCapacity(ctx context.Context, byteCount int) bool {
 	const maxAttemptCount = 5
 	for attempt := 1; !b.grantBytes(0, byteCount, 3*minCollectionInterval); attempt++ {
 		if attempt == maxAttemptCount || !wait.Sleep(ctx, minCollectionInterval) {
@@ -110,7 +110,7 @@ func (b *Budget) WaitForMappingRoom(ctx context.Context, byteCount int) bool {
 	return true
 }
 
-// grantBytes counts heapBytes as allocated if freeBytes remain after that. It also keeps room for copies if a large span
+// grantBytes counts heapBytes as allocated if freeBytes remain after that. It also reserves memory for copies if a large span
 // was copied within reserveDuration.
 func (b *Budget) grantBytes(heapBytes, freeBytes int, reserveDuration time.Duration) bool {
 	b.mutex.Lock()
@@ -148,11 +148,11 @@ func (b *Budget) AddMappedBytes(byteCount int) {
 // falls behind a series of large allocations, and counts those made during a cycle as live.
 func (b *Budget) PrepareToCopy(byteCount int) {
 	if byteCount >= largeSpanBytes {
-		b.makeRoomForCopies(byteCount)
+		b.reclaimForCopies(byteCount)
 	}
 }
 
-func (b *Budget) makeRoomForCopies(byteCount int) {
+func (b *Budget) reclaimForCopies(byteCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.copiedAt = time.Now()

@@ -14,17 +14,17 @@ func TestHeapAndMappingsShareTheLimit(t *testing.T) {
 	const limitBytes, largeBytes = 100 << 20, 60 << 20
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limitBytes))
 	budget := NewBudget(0)
-	require.True(t, budget.HasRoom(largeBytes))
+	require.True(t, budget.CanAllocate(largeBytes))
 
 	budget.AddMappedBytes(largeBytes)
-	require.False(t, budget.HasRoom(largeBytes))
+	require.False(t, budget.CanAllocate(largeBytes))
 	require.EqualValues(t, limitBytes-largeBytes, debug.SetMemoryLimit(-1))
 	budget.AddMappedBytes(-largeBytes)
-	require.True(t, budget.HasRoom(largeBytes))
+	require.True(t, budget.CanAllocate(largeBytes))
 
 	live := make([]byte, largeBytes)
 	runtime.GC()
-	require.False(t, budget.HasRoom(largeBytes))
+	require.False(t, budget.CanAllocate(largeBytes))
 	runtime.KeepAlive(live)
-	testutil.WaitUntil(t, "the garbage no longer counts", func() bool { return budget.HasRoom(largeBytes) })
+	testutil.WaitUntil(t, "the garbage no longer counts", func() bool { return budget.CanAllocate(largeBytes) })
 }

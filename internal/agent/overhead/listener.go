@@ -1,7 +1,6 @@
 package overhead
 
 import (
-	"context"
 	"net"
 	"runtime"
 	"sync"
@@ -15,11 +14,8 @@ import (
 )
 
 const (
-	// minConnectionCount connections need no room in the Budget.
+	// minConnectionCount connections are exempt from the Budget.
 	minConnectionCount = 16
-	// A name with fewer than rareSuspendedCount suspended connections may exceed the limit by a quarter, so that a storm
-	// does not displace a rare trigger.
-	rareSuspendedCount = 8
 	// minIdleTime is the time without a transferred byte after which a connection may be closed for a new one.
 	minIdleTime = 250 * time.Millisecond
 	// closeNoticeDelay is the time that a client needs to notice that its connection is closed.
@@ -71,7 +67,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 			l.watchers.Wait()
 			return nil, err
 		}
-		if l.waitForRoom() {
+		if l.waitForCapacity() {
 			c := &connection{Conn: rawsocket.Wrap(socket), socket: socket.(*net.TCPConn), listener: l}
 			l.addConnection(c)
 			return c, nil
@@ -82,11 +78,11 @@ func (l *Listener) Accept() (net.Conn, error) {
 	}
 }
 
-func (l *Listener) waitForRoom() bool {
+func (l *Listener) waitForCapacity() bool {
 	if l.fullSince.IsZero() {
 		l.fullSince = time.Now()
 	}
-	for !l.makeRoom() {
+	for !l.ensureCapacity() {
 		if time.Since(l.fullSince) > admissionTimeout {
 			return false
 		}
@@ -98,8 +94,8 @@ func (l *Listener) waitForRoom() bool {
 
 func (l *Listener) getMaxCount() int { return l.options.MaxBytes / l.options.ConnectionBytes }
 
-// makeRoom reports whether one more connection fits, if necessary after it has closed an idle one.
-func (l *Listener) makeRoom() bool {
+// ensureCapacity reports whether one more connection fits, if necessary after it has closed an idle one.
+func (l *Listener) ensureCapacity() bool {
 	l.mutex.Lock()
 	count := len(l.connections)
 	l.mutex.Unlock()
@@ -109,11 +105,11 @@ func (l *Listener) makeRoom() bool {
 		return true
 	}
 	runtime.Gosched() // The previous connection allocates its buffers, which the Budget then measures.
-	if l.options.Budget.HasRoomForClient(l.options.ConnectionBytes) {
+	if l.options.Budget.CanAllocateForClient(l.options.ConnectionBytes) {
 		return true
 	}
 	isClosed := l.closeIdleConnection()
-	l.closeIdleConnection() // The count falls while memory is scarce.
+	l.closeIdleConnection() // The count falls while memory is low.
 	return isClosed
 }
 
@@ -168,52 +164,6 @@ func (l *Listener) addConnection(c *connection) {
 	defer l.mutex.Unlock()
 	if !c.isClosed {
 		l.connections[c] = struct{}{}
-	}
-}
-
-type connectionKey struct{}
-
-// AddConnectionToContext is the http.Server.ConnContext of a server whose handlers call SuspendConnection.
-func AddConnectionToContext(ctx context.Context, accepted net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, accepted)
-}
-
-// SuspendConnection runs wait, during which the connection of a request is not closed as idle. Suspended connections
-// have a limit of their own, so they displace no others. At that limit it does not call wait. name is the trigger name.
-func SuspendConnection(requestContext context.Context, name string, wait func()) {
-	if c := requestContext.Value(connectionKey{}).(*connection); c.listener.suspendConnection(c, name) {
-		defer c.listener.resumeConnection(c, name)
-		wait()
-	}
-}
-
-func (l *Listener) canSuspendLocked(name string) bool {
-	count, budget := l.suspendedCount, l.options.Budget
-	if l.suspendedByName[name] < rareSuspendedCount {
-		return count < l.getMaxCount()*5/4 && (len(l.suspendedByName) < rareSuspendedCount || budget.HasRoom(0))
-	}
-	return count < l.getMaxCount() && budget.HasRoomForClient(0)
-}
-
-func (l *Listener) suspendConnection(c *connection, name string) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if !l.canSuspendLocked(name) {
-		return false
-	}
-	l.suspendedCount++
-	l.suspendedByName[name]++
-	delete(l.connections, c)
-	return true
-}
-
-func (l *Listener) resumeConnection(c *connection, name string) {
-	l.addConnection(c)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.suspendedCount--
-	if l.suspendedByName[name]--; l.suspendedByName[name] == 0 {
-		delete(l.suspendedByName, name)
 	}
 }
 

@@ -81,7 +81,7 @@ func (b *body) readFrom(ctx context.Context, source io.Reader, expectedBytes int
 		if len(b.data) == cap(b.data) {
 			capacity := max(growthFactor*len(b.data), minBodyBytes)
 			if len(b.data) > 0 && expectedBytes >= int64(len(b.data)) && expectedBytes <= int64(limit) {
-				capacity = int(expectedBytes) + 1 // The last read needs room to return io.EOF.
+				capacity = int(expectedBytes) + 1 // The last read needs space to return io.EOF.
 			}
 			if b.mapping != nil || !b.growInPool(capacity) {
 				if expectedBytes > int64(limit) && len(b.data) > 0 {
@@ -111,7 +111,7 @@ func (b *body) growInPool(capacity int) bool {
 	}
 	pooled, _ := b.memory.pools[sizeClass].Get().(*[]byte)
 	if pooled == nil {
-		if capacity > minBodyBytes && !b.memory.budget.HasRoom(capacity) {
+		if capacity > minBodyBytes && !b.memory.budget.CanAllocate(capacity) {
 			b.memory.pooledBytes.Release(int64(capacity))
 			return false
 		}
@@ -128,7 +128,7 @@ func (b *body) growInMapping(ctx context.Context, heldBytes int64) error {
 		if err := b.moveToMapping(ctx, heldBytes); err != nil {
 			return err
 		}
-	} else if !b.memory.budget.WaitForMappingRoom(ctx, mappingStepBytes) {
+	} else if !b.memory.budget.WaitForMappingCapacity(ctx, mappingStepBytes) {
 		return errBusy
 	}
 	capacity := min(cap(b.data)+mappingStepBytes, len(b.mapping))

@@ -38,7 +38,7 @@ const (
 	// inflaterBytes estimates the memory of an inflater.
 	inflaterBytes      = 64 << 10
 	inflaterInputBytes = 16 << 10
-	// minInflaterCount inflaters need no room in the budget.
+	// minInflaterCount inflaters are exempt from the budget.
 	minInflaterCount = 8
 )
 
@@ -118,7 +118,7 @@ func (receiver *Receiver) readPayload(ctx context.Context, sent payload, content
 	defer receiver.inflaterCount.Add(-1)
 	pooled, _ := receiver.inflaters.Get().(*inflater)
 	if pooled == nil {
-		if activeCount > minInflaterCount && !receiver.memory.budget.HasRoomForClient(inflaterBytes) {
+		if activeCount > minInflaterCount && !receiver.memory.budget.CanAllocateForClient(inflaterBytes) {
 			return errBusy
 		}
 		pooled = &inflater{input: bufio.NewReaderSize(nil, inflaterInputBytes)}

@@ -56,7 +56,7 @@ func FuzzParseRules(f *testing.F) {
 		if err != nil {
 			return
 		}
-		evaluator := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), overhead.NewBudget(0).HasSpareRoom), 16<<20)
+		evaluator := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), overhead.NewBudget(0).HasSpareMemory), 16<<20)
 		require.NoError(t, evaluator.SetRules(rules))
 		evaluator.EvaluateSpan(time.Now(), "service", span, &otlp.SpanFields{Kind: otlp.SpanKindClient})
 		if evaluator.GetRuleCount() != len(rules) {

@@ -15,16 +15,6 @@ import (
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
-const (
-	// The connections with sessions share Options.BacklogBytes of unsent span data. A connection above its share answers pins without
-	// data and defers fetches. At stallFactor times its share it stops reading.
-	minBacklogBytes = 256 << 10
-	stallFactor     = 3
-	// backlogPollInterval is the period at which a congested connection checks its send queue.
-	backlogPollInterval = time.Millisecond
-	maxDeferredFetches  = 1 << 16
-)
-
 var (
 	errSilent        = fmt.Errorf("coordinator answered none of the last %d heartbeats", maxUnansweredHeartbeats)
 	errSessionClosed = errors.New("coordinator closed the session: check that no other agent has the same --host")
@@ -52,7 +42,7 @@ type connection struct {
 	heartbeatSentAt          time.Time // Of the latest one.
 	unansweredHeartbeats     int
 	channels                 []wire.ChannelID // Those that have a session.
-	heardAt                  time.Time
+	lastFrameAt              time.Time
 	roundTrip                time.Duration                       // The shortest time in which the hello or a heartbeat was answered.
 	deferredFetches          []deferredRequest[model.PinRequest] // While it is not empty, serveDeferredFetches is running.
 	deferredBroadcasts       []deferredRequest[model.Broadcast]  // Received before Uplink.catchUpUntil.
@@ -122,22 +112,6 @@ func (c *connection) readFrames() error {
 	}
 }
 
-func (c *connection) waitForBacklog(maxBytes int) {
-	for c.conn.GetQueuedBytes() > maxBytes && c.ctx.Err() == nil {
-		time.Sleep(backlogPollInterval)
-	}
-}
-
-func (u *Uplink) getBacklogLimitLocked() int {
-	usedCount := 0
-	for _, c := range u.connections {
-		if len(c.channels) > 0 {
-			usedCount++
-		}
-	}
-	return max(u.options.BacklogBytes/max(usedCount, 1), minBacklogBytes)
-}
-
 // handleFrame applies all messages of a frame under one lock and one queue drain, and collects c.answers.
 func (c *connection) handleFrame(frame []byte) (backlogLimit int, err error) {
 	u := c.uplink
@@ -145,7 +119,7 @@ func (c *connection) handleFrame(frame []byte) (backlogLimit int, err error) {
 	defer u.unlockAll()
 	u.announceServicesLocked()
 	backlogLimit = u.getBacklogLimitLocked()
-	c.unansweredHeartbeats, c.heardAt, c.dataLimit = 0, now, backlogLimit-c.conn.GetQueuedBytes()
+	c.unansweredHeartbeats, c.lastFrameAt, c.dataLimit = 0, now, backlogLimit-c.conn.GetQueuedBytes()
 	u.prefetchIDs = u.prefetchIDs[:0]
 	for _, message := range wire.ChannelMessages(frame) {
 		if accessesPin(message.Type) {
@@ -213,53 +187,4 @@ func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, 
 		err = errors.New("message is truncated or has an unexpected type")
 	}
 	return err
-}
-
-func (c *connection) handlePinLocked(channel wire.ChannelID, request *model.PinRequest) error {
-	u := c.uplink
-	u.metrics.pinRequests.Inc()
-	switch freeBytes := max(c.dataLimit-len(c.answers), 0); {
-	case !request.Fetch:
-		request.Credit = min(request.Credit, uint32(freeBytes))
-		report := u.buffer.Pin(request)
-		c.answers = wire.AppendOnChannel(c.answers, channel, wire.Paced, func(dst []byte) []byte { return wire.AppendReport(dst, report) })
-	case freeBytes > 0 && len(c.deferredFetches) == 0:
-		c.dataLimit -= c.answerFetchLocked(channel, request)
-	case len(c.deferredFetches) == maxDeferredFetches:
-		return fmt.Errorf("more than %d fetches wait for the connection", maxDeferredFetches)
-	default:
-		c.deferredFetches = append(c.deferredFetches, deferredRequest[model.PinRequest]{channel, *request})
-		if len(c.deferredFetches) == 1 {
-			u.goroutines.Go(c.serveDeferredFetches)
-		}
-	}
-	return nil
-}
-
-// answerFetchLocked returns the size of the answer.
-func (c *connection) answerFetchLocked(channel wire.ChannelID, request *model.PinRequest) int {
-	u := c.uplink
-	request.Credit = min(request.Credit, uint32(u.getBacklogLimitLocked()))
-	answer := wire.AppendReport(u.message[:0], u.buffer.Pin(request))
-	session{c, channel}.send(wire.Bulk, answer)
-	u.message = codec.ResetScratch(answer)
-	return len(answer)
-}
-
-// serveDeferredFetches answers fetches at the rate at which the connection takes them, until none remains.
-func (c *connection) serveDeferredFetches() {
-	for u := c.uplink; c.ctx.Err() == nil; {
-		u.lockAll()
-		backlogLimit := u.getBacklogLimitLocked()
-		for len(c.deferredFetches) > 0 && c.conn.GetQueuedBytes() <= backlogLimit {
-			c.answerFetchLocked(c.deferredFetches[0].channel, &c.deferredFetches[0].request)
-			c.deferredFetches = c.deferredFetches[1:]
-		}
-		isDone := len(c.deferredFetches) == 0
-		u.unlockAll()
-		if isDone {
-			return
-		}
-		c.waitForBacklog(backlogLimit)
-	}
 }

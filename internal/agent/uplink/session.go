@@ -41,7 +41,7 @@ func (c *connection) getSuspicionLocked(now time.Time, connections []*connection
 		return len(connections)
 	}
 	for _, other := range connections {
-		if now.Sub(c.heardAt) >= suspectSilence && !other.reachesLocked(c.routing.Sender) {
+		if now.Sub(c.lastFrameAt) >= suspectSilence && !other.reachesLocked(c.routing.Sender) {
 			suspicion++
 		}
 	}

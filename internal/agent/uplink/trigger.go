@@ -18,8 +18,8 @@ const (
 	sharedPendingTriggers = 24576
 	rarePendingTriggers   = 512
 	maxPendingTriggers    = 28672
-	// Without spare memory, the names share scarcePendingTriggers equally.
-	scarcePendingTriggers = 2048
+	// Without spare memory, the names share lowMemoryPendingTriggers equally.
+	lowMemoryPendingTriggers = 2048
 )
 
 // Requester receives the outcomes of its triggers. Its dynamic type must be comparable.
@@ -54,7 +54,7 @@ type triggerTable struct {
 
 // shrinkMaps frees the capacity that a past outage needed.
 func (table *triggerTable) shrinkMaps() {
-	if table.peakCount > scarcePendingTriggers && len(table.pending) < table.peakCount/8 {
+	if table.peakCount > lowMemoryPendingTriggers && len(table.pending) < table.peakCount/8 {
 		table.pending, table.countByName = maps.Collect(maps.All(table.pending)), maps.Collect(maps.All(table.countByName))
 		table.peakCount = 0
 	}
@@ -71,7 +71,7 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 	for index := range requests {
 		u.prefetchIDs = append(u.prefetchIDs, requests[index].TraceID)
 	}
-	isMemoryScarce := len(table.pending) >= scarcePendingTriggers && !u.options.HasSpareMemory()
+	isMemoryLow := len(table.pending) >= lowMemoryPendingTriggers && !u.options.HasSpareMemory()
 	for index, request := range requests {
 		u.prefetchLocked(index)
 		t := trigger{request: request, requester: requester, deadline: now.Add(triggerTimeout)}
@@ -82,7 +82,7 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 			u.answerTriggerLocked(&t, model.OutcomeUnknown)
 		case pendingCount >= maxPendingTriggers,
 			pendingCount >= sharedPendingTriggers && table.countByName[request.Name] >= rarePendingTriggers,
-			isMemoryScarce && (table.countByName[request.Name]+1)*len(table.countByName) > scarcePendingTriggers:
+			isMemoryLow && (table.countByName[request.Name]+1)*len(table.countByName) > lowMemoryPendingTriggers:
 			u.answerTriggerLocked(&t, model.OutcomeOverloaded)
 		default:
 			table.countByName[request.Name]++

@@ -80,7 +80,7 @@ func TestTriggerOutcome(t *testing.T) {
 }
 
 func TestStormDoesNotDisplaceARareTrigger(t *testing.T) {
-	for hasSpareMemory, limit := range map[bool]int{true: sharedPendingTriggers, false: scarcePendingTriggers} {
+	for hasSpareMemory, limit := range map[bool]int{true: sharedPendingTriggers, false: lowMemoryPendingTriggers} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.options.HasSpareMemory = func() bool { return hasSpareMemory }
 			for range limit {

@@ -92,11 +92,11 @@ func (a *agentStream) closeSessionsExcept(channels []wire.ChannelID) {
 // openSessions opens a session on each of channels that has none. It ignores a link that has ended, which the next
 // Routing tells the agent.
 func (a *agentStream) openSessions(channels []wire.ChannelID) {
-	greeting := append(wire.AppendHello(nil, a.hello), a.encodedHeartbeat...)
+	handshake := append(wire.AppendHello(nil, a.hello), a.encodedHeartbeat...)
 	for _, id := range channels {
 		_, isOpen := a.tunnels[id]
 		if link := a.hub.getLink(id); link != nil && !isOpen {
-			a.tunnels[id] = link.openTunnel(a.conn, greeting)
+			a.tunnels[id] = link.openTunnel(a.conn, handshake)
 		}
 	}
 	if a.direct == nil && slices.Contains(channels, wire.DirectChannel) {

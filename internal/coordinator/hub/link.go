@@ -59,14 +59,14 @@ func (h *Hub) newLinkConn(socket net.Conn) *wire.Conn {
 	return conn
 }
 
-// openTunnel opens a session for an agent. greeting starts with its hello.
-func (l *link) openTunnel(agent *wire.Conn, greeting []byte) tunnel {
+// openTunnel opens a session for an agent. handshake starts with its hello.
+func (l *link) openTunnel(agent *wire.Conn, handshake []byte) tunnel {
 	l.agentsMutex.Lock()
 	defer l.agentsMutex.Unlock()
 	l.lastChannelID++
 	l.agents[l.lastChannelID] = agent
 	opened := tunnel{l, wire.Channel{Conn: l.conn, ID: l.lastChannelID}}
-	opened.channel.Send(wire.Paced, greeting)
+	opened.channel.Send(wire.Paced, handshake)
 	return opened
 }
 

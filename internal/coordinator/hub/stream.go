@@ -5,15 +5,10 @@ import (
 	"fmt"
 	"net/http"
 	"sync/atomic"
-	"time"
 
 	"github.com/dalmora-pay/retrace/internal/transport"
-	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
-
-// silenceTimeout is the period of the check that closes streams with no frame since the previous check.
-const silenceTimeout = 30 * time.Second
 
 // stream is a connection that an agent or a gateway opened to this node.
 type stream struct {
@@ -93,21 +88,5 @@ func (s *stream) readFrames(reader streamReader) error {
 			}
 		}
 		s.batch.deliverMessages(s.hub.handler)
-	}
-}
-
-func (h *Hub) closeSilentStreams() {
-	var previousCounts map[*stream]uint64
-	for wait.Sleep(h.ctx, silenceTimeout) {
-		counts := map[*stream]uint64{}
-		h.mutex.RLock()
-		for s := range h.streams {
-			counts[s] = s.conn.CountFrames()
-			if previous, found := previousCounts[s]; found && previous == counts[s] {
-				s.conn.Abort()
-			}
-		}
-		h.mutex.RUnlock()
-		previousCounts = counts
 	}
 }

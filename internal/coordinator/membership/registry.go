@@ -18,8 +18,8 @@ const (
 	// registrationJitterPerNode spreads the coordinators' submissions, so that most find a host already registered.
 	registrationJitterPerNode = 20 * time.Millisecond
 	maxRegistrationBytes      = 512 << 10
-	// expiryRoundCount is the number of consecutive surveys, spread over Config.HostExpiry, that a host must miss.
-	// Counting surveys instead of reading the clock excludes time in which the leader was paused.
+	// expiryRoundCount is the number of consecutive polls, spread over Config.HostExpiry, that a host must miss.
+	// Counting polls instead of reading the clock excludes time in which the leader was paused.
 	expiryRoundCount = 60
 )
 
@@ -164,7 +164,7 @@ func (c *Cluster) expireHosts() {
 			missedCounts = nil
 			continue
 		}
-		missedCounts = c.surveyHosts(missedCounts)
+		missedCounts = c.pollHosts(missedCounts)
 		var expired []string
 		for name, missedCount := range missedCounts {
 			if missedCount > expiryRoundCount {
@@ -178,8 +178,8 @@ func (c *Cluster) expireHosts() {
 	}
 }
 
-// surveyHosts returns the new count of missed surveys for each registered host that is connected to no coordinator.
-func (c *Cluster) surveyHosts(previousCounts map[string]int) map[string]int {
+// pollHosts returns the new count of missed polls for each registered host that is connected to no coordinator.
+func (c *Cluster) pollHosts(previousCounts map[string]int) map[string]int {
 	state := c.cache.getState()
 	missedCounts := map[string]int{}
 	for _, host := range state.Hosts {

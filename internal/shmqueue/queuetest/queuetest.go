@@ -109,8 +109,8 @@ func NewAgent(t testing.TB, hostName string) *Agent {
 // Memory is a shmqueue.Memory with a fixed answer.
 type Memory struct{ IsFull bool }
 
-// HasRoom implements shmqueue.Memory.
-func (memory Memory) HasRoom(int) bool { return !memory.IsFull }
+// CanAllocate implements shmqueue.Memory.
+func (memory Memory) CanAllocate(int) bool { return !memory.IsFull }
 
 // AddMappedBytes implements shmqueue.Memory.
 func (Memory) AddMappedBytes(int) {}

@@ -1,0 +1,102 @@
+package uplink
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+const (
+	// The connections with sessions share Options.BacklogBytes of unsent span data. A connection above its share
+	// answers pins without data and defers fetches. At stallFactor times its share it stops reading.
+	minBacklogBytes = 256 << 10
+	stallFactor     = 3
+	// backlogPollInterval is the period at which a congested connection checks its send queue.
+	backlogPollInterval = time.Millisecond
+	maxDeferredFetches  = 1 << 16
+)
+
+func (u *Uplink) getBacklogLimitLocked() int {
+	usedCount := 0
+	for _, c := range u.connections {
+		if len(c.channels) > 0 {
+			usedCount++
+		}
+	}
+	return max(u.options.BacklogBytes/max(usedCount, 1), minBacklogBytes)
+}
+
+func (c *connection) waitForBacklog(maxBytes int) {
+	for c.conn.GetQueuedBytes() > maxBytes && c.ctx.Err() == nil {
+		time.Sleep(backlogPollInterval)
+	}
+}
+
+func (c *connection) handlePinLocked(channel wire.ChannelID, request *model.PinRequest) error {
+	u := c.uplink
+	u.metrics.pinRequests.Inc()
+	switch freeBytes := max(c.dataLimit-len(c.answers), 0); {
+	case !request.Fetch:
+		request.Credit = min(request.Credit, uint32(freeBytes))
+		report := u.buffer.Pin(request)
+		c.answers = wire.AppendOnChannel(c.answers, channel, wire.Paced, func(dst []byte) []byte { return wire.AppendReport(dst, report) })
+	case freeBytes > 0 && len(c.deferredFetches) == 0:
+		c.dataLimit -= c.answerFetchLocked(channel, request)
+	case len(c.deferredFetches) == maxDeferredFetches:
+		return fmt.Errorf("more than %d fetches wait for the connection", maxDeferredFetches)
+	default:
+		c.deferredFetches = append(c.deferredFetches, deferredRequest[model.PinRequest]{channel, *request})
+		if len(c.deferredFetches) == 1 {
+			u.goroutines.Go(c.serveDeferredFetches)
+		}
+	}
+	return nil
+}
+
+// answerFetchLocked returns the size of the answer.
+func (c *connection) answerFetchLocked(channel wire.ChannelID, request *model.PinRequest) int {
+	u := c.uplink
+	request.Credit = min(request.Credit, uint32(u.getBacklogLimitLocked()))
+	answer := wire.AppendReport(u.message[:0], u.buffer.Pin(request))
+	session{c, channel}.send(wire.Bulk, answer)
+	u.message = codec.ResetScratch(answer)
+	return len(answer)
+}
+
+// serveDeferredFetches answers fetches at the rate at which the connection takes them, until none remains.
+func (c *connection) serveDeferredFetches() {
+	for u := c.uplink; c.ctx.Err() == nil; {
+		u.lockAll()
+		backlogLimit := u.getBacklogLimitLocked()
+		for len(c.deferredFetches) > 0 && c.conn.GetQueuedBytes() <= backlogLimit {
+			c.answerFetchLocked(c.deferredFetches[0].channel, &c.deferredFetches[0].request)
+			c.deferredFetches = c.deferredFetches[1:]
+		}
+		isDone := len(c.deferredFetches) == 0
+		u.unlockAll()
+		if isDone {
+			return
+		}
+		c.waitForBacklog(backlogLimit)
+	}
+}
+
+// sendUpdateLocked sends an update or a reminder. On a congested connection it omits the data, which the leader
+// then fetches.
+func (u *Uplink) sendUpdateLocked(report *model.Report) {
+	leader := u.getRouteLocked(report.TraceID).leader
+	if leader.connection == nil {
+		return
+	}
+	update := *report
+	if len(update.Data) > 0 && leader.connection.conn.GetQueuedBytes() > u.getBacklogLimitLocked() {
+		update.Data = nil
+	}
+	u.message = wire.AppendReport(u.message[:0], &update)
+	leader.send(wire.Paced, u.message)
+	u.message = codec.ResetScratch(u.message)
+	u.metrics.updates.Inc()
+}

@@ -1,0 +1,95 @@
+package uplink
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/pacing"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+const (
+	// activeInterval is the period of updates and trigger retries while a pin or a trigger exists, and for
+	// activeDuration afterwards. At other times the uplink wakes only for heartbeats.
+	activeInterval = 2 * pacing.Period
+	activeDuration = 2 * time.Second
+	// pressureStep is the change of pin pressure that is reported without waiting for the next heartbeat.
+	pressureStep = 0.05
+	// maxUnansweredHeartbeats closes a silent connection. A count, unlike a timeout, does not expire while the agent
+	// itself is paused.
+	maxUnansweredHeartbeats = 3
+	// An active agent returns to its preferred gateway after meanRebalanceHeartbeats on average, so that few move at once.
+	meanRebalanceHeartbeats = 60
+	// A timer that is minPause late shows that the process was paused. OTLP exports then wait in sockets and exporters,
+	// so for catchUpDuration the absence of a trace proves nothing, and broadcasts wait.
+	minPause        = time.Second
+	catchUpDuration = time.Second
+)
+
+func (u *Uplink) activateLocked(now time.Time) {
+	u.activeUntil = now.Add(activeDuration)
+	if u.nextTick.Sub(now) > activeInterval {
+		u.nextTick = now.Add(activeInterval)
+		u.timer.Reset(activeInterval)
+	}
+}
+
+func (u *Uplink) runTimer() {
+	defer u.timer.Stop()
+	for {
+		select {
+		case <-u.ctx.Done():
+			return
+		case <-u.timer.C:
+			u.handleTick()
+		}
+	}
+}
+
+func (u *Uplink) handleTick() {
+	now := u.lockAll()
+	defer u.unlockAll()
+	u.announceServicesLocked()
+	u.buffer.FlushReports(u.sendUpdateLocked)
+	if !now.Before(u.catchUpUntil) {
+		for _, c := range u.connections {
+			c.answerDeferredBroadcastsLocked()
+		}
+	}
+	status := u.buffer.GetStatus()
+	isHeartbeatDue := !now.Before(u.nextHeartbeat)
+	if isHeartbeatDue {
+		u.nextHeartbeat = now.Add(wire.HeartbeatInterval)
+		u.startHeartbeatPeriodLocked()
+	}
+	if isHeartbeatDue || math.Abs(status.PinPressure-u.reportedPressure) >= pressureStep {
+		u.reportedPressure = status.PinPressure
+		u.message = wire.AppendHeartbeat(u.message[:0], &status)
+		for _, c := range u.connections {
+			c.sendHeartbeatLocked(now, u.message)
+		}
+	}
+	if isHeartbeatDue {
+		u.updateRoutesLocked(now, rand.N(meanRebalanceHeartbeats) == 0)
+	} else if u.triggers.needsRetry {
+		u.retryTriggersLocked(now)
+	}
+	if status.PinCount > 0 || len(u.triggers.pending) > 0 {
+		u.activeUntil = now.Add(activeDuration)
+	}
+	if u.nextTick = u.nextHeartbeat; now.Before(u.activeUntil) {
+		u.nextTick = now.Add(pacing.Period + pacing.GetTimeToPhase(now, u.phase))
+	}
+	u.timer.Reset(u.nextTick.Sub(now))
+}
+
+func (u *Uplink) startHeartbeatPeriodLocked() {
+	clear(u.refusedNames)
+	u.triggers.shrinkMaps()
+	for _, c := range u.connections {
+		if c.unansweredHeartbeats++; c.unansweredHeartbeats > maxUnansweredHeartbeats {
+			c.cancel(errSilent)
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package hub
+
+import (
+	"fmt"
+
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+// Message is a message for a shard. Body aliases a frame that is never reused.
+type Message struct {
+	wire.Message
+	Session *Session
+}
+
+// Handler receives events on the goroutine of each connection. Its methods must not block.
+type Handler interface {
+	// HandleHello is called for each announcement. connected is true for the first of a session.
+	HandleHello(host *Host, connected bool)
+	// HandleShardMessages gets one frame's trigger requests, reports and broadcast replies for one shard.
+	// The slice is reused after the call.
+	HandleShardMessages(shard int, messages []Message)
+}
+
+// shardBatch groups the messages of one frame by shard.
+type shardBatch struct {
+	byShard    [][]Message
+	usedShards []int
+}
+
+func (b *shardBatch) addMessage(shard int, message Message) error {
+	if shard >= len(b.byShard) {
+		return fmt.Errorf("shard %d is not below the shard count %d", shard, len(b.byShard))
+	}
+	if len(b.byShard[shard]) == 0 {
+		b.usedShards = append(b.usedShards, shard)
+	}
+	b.byShard[shard] = append(b.byShard[shard], message)
+	return nil
+}
+
+func (b *shardBatch) deliverMessages(handler Handler) {
+	for _, shard := range b.usedShards {
+		handler.HandleShardMessages(shard, b.byShard[shard])
+		clear(b.byShard[shard])
+		b.byShard[shard] = b.byShard[shard][:0]
+	}
+	b.usedShards = b.usedShards[:0]
+}

@@ -1,0 +1,72 @@
+package hub
+
+import (
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/pacing"
+	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/wire"
+)
+
+const (
+	// silenceTimeout is the period of the check that closes streams with no frame since the previous check.
+	silenceTimeout    = 30 * time.Second
+	keepaliveInterval = 100 * time.Millisecond
+	// After silentLinkTicks keepalive intervals with no frame, agents that use the peer as their gateway leave it. After
+	// deadLinkTicks the link ends. Counts, unlike timeouts, do not expire while this node is paused.
+	silentLinkTicks = 4
+	deadLinkTicks   = 20
+	// busyEnvelopesPerSecond is the rate of requests for its agents from which a gateway batches on all its connections.
+	// Their own rates cannot decide that: a hot host's normal rate exceeds that of most hosts in a storm.
+	busyEnvelopesPerSecond = 6000
+)
+
+// monitorLinks sends keepalives, detects silent links and decides whether the node is busy, until the hub is closed.
+func (h *Hub) monitorLinks() {
+	pacer, keepalive := pacing.Pacer{BusyPerSecond: busyEnvelopesPerSecond}, wire.AppendKeepalive(nil, 0)
+	for wait.Sleep(h.ctx, wait.GetAlignedDelay(keepaliveInterval)) {
+		pacer.AddItems(int(h.forwardedCount.Swap(0)))
+		h.isBusy.Store(pacer.GetDelay(time.Now()) > 0)
+		h.mutex.Lock()
+		for _, l := range h.links {
+			l.conn.Send(wire.Paced, keepalive)
+			l.checkSilenceLocked()
+		}
+		for s := range h.streams {
+			if s.isLink {
+				s.conn.Send(wire.Paced, keepalive)
+			}
+		}
+		h.mutex.Unlock()
+	}
+}
+
+func (l *link) checkSilenceLocked() {
+	l.silentTickCount++
+	if frameCount := l.conn.CountFrames(); frameCount != l.frameCount {
+		l.frameCount, l.silentTickCount = frameCount, 0
+	}
+	if isSilent := l.silentTickCount >= silentLinkTicks; isSilent != l.target.Silent {
+		l.target.Silent = isSilent
+		l.hub.linksChanged.Notify()
+	}
+	if l.silentTickCount >= deadLinkTicks {
+		l.conn.Abort()
+	}
+}
+
+func (h *Hub) closeSilentStreams() {
+	var previousCounts map[*stream]uint64
+	for wait.Sleep(h.ctx, silenceTimeout) {
+		counts := map[*stream]uint64{}
+		h.mutex.RLock()
+		for s := range h.streams {
+			counts[s] = s.conn.CountFrames()
+			if previous, found := previousCounts[s]; found && previous == counts[s] {
+				s.conn.Abort()
+			}
+		}
+		h.mutex.RUnlock()
+		previousCounts = counts
+	}
+}

@@ -1,0 +1,28 @@
+package wire
+
+import "time"
+
+// Lane says how soon a message is written. All lanes except Bulk share one queue and keep their order.
+type Lane uint8
+
+const (
+	// Immediate messages are written at once.
+	Immediate Lane = iota
+	// Paced messages are written at once on a quiet connection, and in batches on a busy one (package pacing).
+	Paced
+	// Batched messages go with the next frame, or when a busy connection would write.
+	Batched
+	// Lazy messages go with the next frame, or after LazyDelay.
+	Lazy
+	// Deferred messages go with the next frame, or after DeferredDelay.
+	Deferred
+	// Bulk messages are written at once, but each frame takes all other messages first and few bulk bytes.
+	Bulk
+)
+
+const (
+	// LazyDelay is the longest delay of a Lazy message.
+	LazyDelay = 200 * time.Millisecond
+	// DeferredDelay exceeds the usual gap between frames in a storm on a large fleet (journal/fleet.md).
+	DeferredDelay = time.Second
+)

@@ -1,0 +1,75 @@
+package wire
+
+import (
+	"encoding/binary"
+	"encoding/json"
+
+	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// Hello announces an agent.
+type Hello struct {
+	model.HostInfo
+	// Generation orders the agent processes of a host. It is the start time in Unix nanoseconds, unless a Close raised it.
+	Generation uint64 `json:"generation,string"`
+	// AttachSequence is that of the Attach that opened the session. The coordinator that received the Attach sets it.
+	AttachSequence uint64 `json:"attach_sequence,omitempty"`
+}
+
+// AppendHello appends a TypeHello message.
+func AppendHello(dst []byte, hello *Hello) []byte { return appendJSONMessage(dst, TypeHello, hello) }
+
+// DecodeHello decodes the body of a TypeHello message.
+func DecodeHello(body []byte, hello *Hello) error {
+	*hello = Hello{}
+	return json.Unmarshal(body, hello)
+}
+
+// Attach lists all channels of a connection on which the agent has a session from now on.
+type Attach struct {
+	// Sequence increases over all connections of an agent process, so it orders sessions that opened on different paths.
+	Sequence uint64
+	Channels []ChannelID
+}
+
+// AppendAttach appends a TypeAttach message.
+func AppendAttach(dst []byte, attach *Attach) []byte {
+	dst, bodyOffset := beginMessage(dst, TypeAttach)
+	dst = binary.AppendUvarint(dst, attach.Sequence)
+	dst = binary.AppendUvarint(dst, uint64(len(attach.Channels)))
+	for _, channel := range attach.Channels {
+		dst = binary.AppendUvarint(dst, uint64(channel))
+	}
+	return endMessage(dst, bodyOffset)
+}
+
+// DecodeAttach decodes the body of a TypeAttach message.
+func DecodeAttach(body []byte, attach *Attach) error {
+	reader := codec.NewReader(body)
+	attach.Sequence, attach.Channels = reader.ReadUvarint(), attach.Channels[:0]
+	for range reader.ReadCount(1) {
+		attach.Channels = append(attach.Channels, ChannelID(reader.ReadUvarint32()))
+	}
+	return reader.Finish()
+}
+
+// Close ends a session.
+type Close struct {
+	// Generation is the highest that the coordinator knows for the host, or zero. An agent whose clock was set back
+	// continues above it.
+	Generation uint64
+}
+
+// AppendClose appends a TypeClose message.
+func AppendClose(dst []byte, message *Close) []byte {
+	dst, bodyOffset := beginMessage(dst, TypeClose)
+	return endMessage(binary.AppendUvarint(dst, message.Generation), bodyOffset)
+}
+
+// DecodeClose decodes the body of a TypeClose message.
+func DecodeClose(body []byte, message *Close) error {
+	reader := codec.NewReader(body)
+	message.Generation = reader.ReadUvarint()
+	return reader.Finish()
+}
