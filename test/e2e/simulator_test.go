@@ -107,7 +107,7 @@ func TestSimulatorChecksAndSamplesDuringASoak(t *testing.T) {
 			resourceNames[name] = true
 		}
 	}
-	require.Len(t, resourceNames, 10)
+	require.Len(t, resourceNames, 11)
 }
 
 func TestSimulatorMergesTheResultsOfThreeMachines(t *testing.T) {
