@@ -34,7 +34,9 @@ spec:
             - --cluster-address=0.0.0.0:7481
             - --advertise-address=$(POD_NAME).{{ include "retrace.domain" . }}:7481
             - --peers={{ include "retrace.peers" . }}
-          env: [{name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
+          env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: RETRACE_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           envFrom: {{ toJson .Values.coordinator.envFrom }}
           ports: [{name: api, containerPort: 7480}, {name: cluster, containerPort: 7481}]
           {{- $scheme := ternary "HTTPS" "HTTP" (hasKey .Values.coordinator.settings "api-tls-cert") }}
