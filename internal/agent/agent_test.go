@@ -2,14 +2,17 @@ package agent
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,9 +20,11 @@ import (
 	"go.uber.org/goleak"
 	"golang.org/x/sys/unix"
 
+	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -60,7 +65,7 @@ func startAgent(t *testing.T, config Config) *Agent {
 	return a
 }
 
-func requireResponse(t *testing.T, a *Agent, method, path string, body []byte, expectedStatus int, expectedText string) {
+func requireResponse(t *testing.T, a *Agent, method, path string, body []byte, expectedStatus int, expectedPattern string) {
 	t.Helper()
 	request, _ := http.NewRequest(method, "http://"+a.httpAddress.String()+path, bytes.NewReader(body))
 	request.Header.Set("Content-Type", "application/x-protobuf")
@@ -70,8 +75,8 @@ func requireResponse(t *testing.T, a *Agent, method, path string, body []byte, e
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
-	if text, _ := io.ReadAll(response.Body); response.StatusCode != expectedStatus || !strings.Contains(string(text), expectedText) {
-		t.Errorf("%s: expected status %d and %q, actual %d and %q", path, expectedStatus, expectedText, response.StatusCode, text)
+	if text, _ := io.ReadAll(response.Body); response.StatusCode != expectedStatus || !regexp.MustCompile(expectedPattern).Match(text) {
+		t.Errorf("%s: expected status %d and %q, actual %d and %q", path, expectedStatus, expectedPattern, response.StatusCode, text)
 	}
 }
 
@@ -138,4 +143,25 @@ func TestCoverageReportsProducerWithoutQueue(t *testing.T) {
 		})
 		presence.Close()
 	}
+}
+
+func TestTriggersBeyondConnectionLimitAreRefusedAndCounted(t *testing.T) {
+	a := startAgent(t, newConfig(t))
+	api := client.New("http://"+a.httpAddress.String(), "")
+	defer api.Close()
+	ctx, stopTriggers := context.WithCancel(t.Context())
+	var triggers sync.WaitGroup
+	testutil.WaitUntil(t, "a trigger is refused", func() bool {
+		for range 8 {
+			triggers.Go(func() {
+				if client.HasStatus(api.Trigger(ctx, otlptest.NewTraceID(1), "slow"), http.StatusTooManyRequests) {
+					stopTriggers()
+				}
+			})
+		}
+		return ctx.Err() != nil
+	})
+	stopTriggers()
+	triggers.Wait()
+	requireResponse(t, a, http.MethodGet, "/metrics", nil, http.StatusOK, `retrace_agent_triggers_total{outcome="overloaded"} [1-9]`)
 }

@@ -129,7 +129,9 @@ func (a *Agent) handleReload(writer http.ResponseWriter, _ *http.Request) {
 // submitTrigger refuses a trigger if too many HTTP requests already wait for their outcome.
 func (a *Agent) submitTrigger(ctx context.Context, id model.TraceID, name string) model.Outcome {
 	outcome := model.OutcomeOverloaded
-	overhead.SuspendConnection(ctx, name, func() { outcome = a.uplink.SubmitTrigger(ctx, id, name) })
+	if !overhead.SuspendConnection(ctx, name, func() { outcome = a.uplink.SubmitTrigger(ctx, id, name) }) {
+		a.uplink.CountOutcome(outcome)
+	}
 	return outcome
 }
 

@@ -17,12 +17,15 @@ func AddConnectionToContext(ctx context.Context, accepted net.Conn) context.Cont
 }
 
 // SuspendConnection runs wait, during which the connection of a request is not closed as idle. Suspended connections
-// have a limit of their own, so they displace no others. At that limit it does not call wait. name is the trigger name.
-func SuspendConnection(requestContext context.Context, name string, wait func()) {
-	if c := requestContext.Value(connectionKey{}).(*connection); c.listener.suspendConnection(c, name) {
-		defer c.listener.resumeConnection(c, name)
-		wait()
+// have a limit of their own, so they displace no others. At that limit it returns false at once. name is the trigger name.
+func SuspendConnection(requestContext context.Context, name string, wait func()) bool {
+	c := requestContext.Value(connectionKey{}).(*connection)
+	if !c.listener.suspendConnection(c, name) {
+		return false
 	}
+	defer c.listener.resumeConnection(c, name)
+	wait()
+	return true
 }
 
 func (l *Listener) canSuspendLocked(name string) bool {

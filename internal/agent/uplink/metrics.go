@@ -35,3 +35,6 @@ func newMetrics(registry prometheus.Registerer, getStatus func() Status) metrics
 		func() float64 { return float64(getStatus().PendingTriggerCount) })
 	return result
 }
+
+// CountOutcome counts the answer to a trigger. Other packages call it for one that they refuse without submitting it.
+func (u *Uplink) CountOutcome(outcome model.Outcome) { u.metrics.triggers[outcome].Inc() }

@@ -182,7 +182,7 @@ func (u *Uplink) finishTriggerLocked(requestID uint64, t *trigger, outcome model
 }
 
 func (u *Uplink) answerTriggerLocked(t *trigger, outcome model.Outcome) {
-	u.metrics.triggers[outcome].Inc()
+	u.CountOutcome(outcome)
 	table := &u.triggers
 	index := slices.IndexFunc(table.finished, func(batch resultBatch) bool { return batch.requester == t.requester })
 	if index < 0 {
