@@ -18,10 +18,14 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/cli/terminal"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
 	startTimeout = 3 * time.Minute
+	// drainTimeout exceeds the 6 s for which a trace waits for OTLP exporters.
+	drainTimeout      = 7 * time.Second
+	drainPollInterval = 100 * time.Millisecond
 )
 
 func newUpCommand() *cobra.Command {
@@ -41,7 +45,9 @@ func newUpCommand() *cobra.Command {
 		}
 		defer cluster.Close()
 		printCluster(command.OutOrStdout(), cluster, options.DataDirectory)
-		return superviseCluster(ctx, command.OutOrStdout(), cluster, withDemo)
+		err = superviseCluster(ctx, command.OutOrStdout(), cluster, withDemo)
+		drainCluster(command.OutOrStdout(), cluster)
+		return err
 	})
 	flags := command.Flags()
 	layout.registerFlags(flags)
@@ -106,4 +112,35 @@ func superviseCluster(ctx context.Context, output io.Writer, cluster *localclust
 	}
 	<-ctx.Done()
 	return group.Wait()
+}
+
+// drainCluster lets pending traces finish before the buffers are deleted. A further signal ends the wait.
+func drainCluster(output io.Writer, cluster *localcluster.Cluster) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	pendingCount := countFinishableTraces(ctx, cluster)
+	if pendingCount > 0 {
+		fmt.Fprintf(output, "Waiting up to %s for traces that are collecting (%d). Press Ctrl-C to stop now.\n", drainTimeout, pendingCount)
+	}
+	for pendingCount > 0 && wait.Sleep(ctx, drainPollInterval) {
+		pendingCount = countFinishableTraces(ctx, cluster)
+	}
+}
+
+// countFinishableTraces returns the pending traces of the shards that have a leader, or 0 without a prompt answer.
+func countFinishableTraces(ctx context.Context, cluster *localcluster.Cluster) (count int) {
+	const statusTimeout = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	for _, node := range cluster.Coordinators {
+		if status, err := node.Client.GetStatus(ctx); err == nil {
+			for _, shard := range status.Shards {
+				count += shard.PendingCount
+			}
+			break
+		}
+	}
+	return count
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/testutil"
+	"github.com/dalmora-pay/retrace/sdk"
 )
 
 // upProcess is a running "retrace up" with the content of its cluster.json.
@@ -29,6 +30,7 @@ type upProcess struct {
 type describedNode struct {
 	PID             int
 	Command         []string
+	Socket          string
 	APIURL          string `json:"api_url"`
 	HTTPURL         string `json:"http_url"`
 	DataDirectory   string `json:"data_dir"`
@@ -57,6 +59,16 @@ func startUp(t *testing.T, directory string, flags ...string) *upProcess {
 		return errors.Join(err, json.Unmarshal(content, up))
 	})
 	return up
+}
+
+func waitForOutput(t *testing.T, directory, expected string) {
+	t.Helper()
+	testutil.WaitForSuccess(t, func() error {
+		if output, _ := os.ReadFile(filepath.Join(directory, "output")); !strings.Contains(string(output), expected) {
+			return fmt.Errorf("the output lacks %q:\n%s", expected, output)
+		}
+		return nil
+	})
 }
 
 func reserveBasePort(t *testing.T) string {
@@ -101,12 +113,7 @@ func TestDemoTraceIsReadableAfterAResume(t *testing.T) {
 	directory := t.TempDir()
 	up := startUp(t, directory, "--demo", "--agents=2", "--buffer-size=8MB", reserveBasePort(t))
 	url := " --url " + up.Coordinators[1].APIURL
-	testutil.WaitForSuccess(t, func() error {
-		if output, _ := os.ReadFile(filepath.Join(directory, "output")); !strings.Contains(string(output), "complete (evidence: exact") {
-			return fmt.Errorf("the demo has shown no complete trace:\n%s", output)
-		}
-		return nil
-	})
+	waitForOutput(t, directory, "complete (evidence: exact")
 	output, err := runRetrace(t, strings.Fields("list --from 1h --status complete --confirmed-loss=false --output json"+url)...)
 	var page client.Page
 	if err := errors.Join(err, json.Unmarshal([]byte(output), &page)); err != nil || len(page.Traces) == 0 {
@@ -133,6 +140,24 @@ func TestDemoTraceIsReadableAfterAResume(t *testing.T) {
 		t.Errorf("the resumed cluster has %d agents, expected 2", len(resumed.Agents))
 	}
 	checkOutput(t, "get "+id+url, "complete (evidence: exact", "█")
+}
+
+func TestPendingTraceIsFinishedBeforeAStop(t *testing.T) {
+	t.Parallel()
+	directory, id := t.TempDir(), newTraceID()
+	up := startUp(t, directory, "--agents=1", "--coordinators=1", "--buffer-size=8MB", reserveBasePort(t))
+	provider := sdk.NewProvider(sdk.WithSocketPath(up.Agents[0].Socket))
+	require.NoError(t, provider.WaitUntilConnected(newWaitContext(t)))
+	root := provider.StartRootVisit(id)
+	agent := client.New(up.Agents[0].HTTPURL, "")
+	testutil.WaitForSuccess(t, func() error { return agent.Trigger(t.Context(), id, "slow") })
+
+	require.NoError(t, up.command.Process.Signal(os.Interrupt))
+	waitForOutput(t, directory, "traces that are collecting (1)")
+	writeNamedSpan(t, &root, id, "root")
+	root.End()
+	require.NoError(t, errors.Join(provider.Shutdown(newWaitContext(t)), up.command.Wait()))
+	checkOutput(t, "get "+id.String()+" --url "+startUp(t, directory).Coordinators[0].APIURL, " complete (evidence: exact, spans: 1")
 }
 
 func TestDescribedCommandRestartsAnEmptiedNode(t *testing.T) {
