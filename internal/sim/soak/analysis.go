@@ -85,8 +85,8 @@ func (a *Analysis) checkGrowth(node string, samples []Sample, durationS float64)
 		second := listValues(samples, resource.name, durationS/3, 2*durationS/3)
 		last := listValues(samples, resource.name, 2*durationS/3, durationS)
 		if len(second) == 0 || len(last) == 0 {
-			if resource.name == liveHeapName { // Other resources depend on the node's role and operating system.
-				a.addFailure("%s has no sample of its heap in the second or the last third", node)
+			if len(last) > 0 || resource.name == liveHeapName { // Other resources depend on the node's role and operating system.
+				a.addFailure("%s has no sample of %s in the second or the last third", node, resource.name)
 			}
 			continue
 		}

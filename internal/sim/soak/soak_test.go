@@ -71,7 +71,15 @@ func TestAnalysisReportsGrowthThatStartsInTheLastSixth(t *testing.T) {
 
 func TestAnalysisRequiresSamples(t *testing.T) {
 	checkFailure(t, nil, "no node was sampled")
-	checkFailure(t, slices.DeleteFunc(buildSamples(), func(sample Sample) bool { return sample.TimeS < 600 }), "a has no sample of its heap")
+	checkFailure(t, slices.DeleteFunc(buildSamples(), func(sample Sample) bool { return sample.TimeS >= 600 && sample.TimeS < 900 }),
+		"a has no sample of live_heap_bytes")
+	lateFiles := buildSamples()
+	for _, sample := range lateFiles {
+		if sample.TimeS < 600 {
+			delete(sample.Values, fileCountName)
+		}
+	}
+	checkFailure(t, lateFiles, "a has no sample of files")
 	checkFailure(t, slices.DeleteFunc(buildSamples(), func(sample Sample) bool { return sample.TimeS > 900 }), "a has no sample in the drain")
 }
 
