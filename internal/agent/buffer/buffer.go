@@ -161,14 +161,17 @@ func (b *Buffer) FlushReports(send func(*model.Report)) {
 	}
 }
 
+// RepeatReminders makes each reminder that has no answer due again, because it may not have reached a leader.
+func (b *Buffer) RepeatReminders() { b.pins.RepeatReminders() }
+
 // SetIndexedAttributes sets the attribute keys that yield search terms for spans that are pinned from now on.
 func (b *Buffer) SetIndexedAttributes(keys []string) { b.pins.SetIndexedAttributes(keys) }
 
 // GetStatus returns the content of a heartbeat.
 func (b *Buffer) GetStatus() model.HostStatus {
 	status := model.HostStatus{Wrapped: b.ring.HasWrapped()}
-	if oldest := b.ring.GetOldestTime(); oldest != 0 {
-		status.SpanHistory = oldest.GetAge(b.clock.Now)
+	if start := b.ring.GetHistoryStart(); start != 0 {
+		status.SpanHistory = start.GetAge(b.clock.Now)
 	}
 	b.pins.FillStatus(&status)
 	return status

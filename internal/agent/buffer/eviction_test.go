@@ -40,6 +40,18 @@ func TestSummaryOutlivesSpans(t *testing.T) {
 	}
 }
 
+func TestHistoryExcludesSpanEvictedWithAnOlderOne(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	f.addVisit(id, 1, 1, 100)
+	f.fillUntil(5000, func() bool { return f.fillerCount == 100 })
+	f.addVisit(id, 2, 1, 100)
+	lastSpanAt := f.now
+	f.fillUntil(5000, func() bool { return !f.HoldsSpans(id) })
+	if actual, limit := f.GetStatus().SpanHistory, f.now.Sub(lastSpanAt); actual > limit {
+		t.Fatalf("history is %v, but a span of age %v is evicted", actual, limit)
+	}
+}
+
 func TestMatchReturnsAllTracesWithOneFingerprint(t *testing.T) {
 	f, seen := newFixture(t), map[model.Fingerprint]model.TraceID{}
 	second := makeTraceID(0)

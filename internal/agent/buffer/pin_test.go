@@ -106,10 +106,13 @@ func TestFirmPinRemindsUntilReleased(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
 	expected := f.addVisit(id, 1, 1, 100)
 	f.pinTrace(id)
+	f.RepeatReminders()
 	requireEqual(t, "reports after 4 s", 0, len(f.collectReports(4*time.Second)))
 	for range 100 {
 		requireEqual(t, "flags", model.ReportReminder, f.requireOneReport(10*time.Second).Flags)
 	}
+	f.RepeatReminders()
+	requireEqual(t, "flags", model.ReportReminder, f.requireOneReport(time.Second).Flags)
 	report := f.pinTrace(id)
 	requireSpans(t, expected, report.Data)
 	f.releaseReport(report, true)

@@ -78,6 +78,15 @@ func (t *Table) flushPin(index uint32, send func(*model.Report)) {
 	}
 }
 
+// RepeatReminders makes each reminder that has no answer due again.
+func (t *Table) RepeatReminders() {
+	for index := uint32(1); index < t.slotCount; index++ {
+		if pinned := t.getSlot(index); pinned.hasAny(slotReminded) {
+			pinned.deadline = t.Clock.getTimeAfter(0)
+		}
+	}
+}
+
 func (t *Table) sweepDeadlines() {
 	if t.pinCount == 0 {
 		return

@@ -47,7 +47,7 @@ func (r *Ring) evictSummaryFrame() {
 		mapped.Commit(&r.header.evictedAt, max(r.header.evictedAt, uint64(r.readFragmentBody(oldest).getLastArrivalTime())))
 	}
 	r.summaries.evictOldest()
-	r.liveFragment = max(r.liveFragment, r.summaries.tail)
+	r.liveFragment, r.spansEvictedAt = max(r.liveFragment, r.summaries.tail), max(r.spansEvictedAt, r.GetEvictionTime())
 }
 
 // skipEvictedFragments advances liveFragment to the first fragment whose block is still held, or to the head.
@@ -55,8 +55,12 @@ func (r *Ring) skipEvictedFragments() {
 	for r.liveFragment < r.summaries.head {
 		r.summaries.prefetchAhead(r.liveFragment)
 		next := r.summaries.readFrame(r.liveFragment)
-		if next.kind == frameFragment && r.readFragmentBody(next).getBlockPosition() >= r.spans.tail {
-			return
+		if next.kind == frameFragment {
+			body := r.readFragmentBody(next)
+			if body.getBlockPosition() >= r.spans.tail {
+				return
+			}
+			r.spansEvictedAt = max(r.spansEvictedAt, body.getLastArrivalTime())
 		}
 		r.liveFragment = next.getEnd()
 	}

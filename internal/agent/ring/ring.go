@@ -87,7 +87,9 @@ type Ring struct {
 	reader    traceReader
 
 	// liveFragment is the position in the summary log below which no fragment has spans left.
-	liveFragment    uint64
+	liveFragment uint64
+	// spansEvictedAt is the latest arrival time among the fragments below liveFragment.
+	spansEvictedAt  summary.Time
 	lastSummaryID   summary.Time
 	storedSummary   summary.Summary // The target of LateRecord.Stored.
 	fragment        fragment        // The result of readFragment.
@@ -260,13 +262,14 @@ func (r *Ring) GetEvictionTime() summary.Time { return summary.Time(r.header.evi
 // HasWrapped reports whether spans have been evicted.
 func (r *Ring) HasWrapped() bool { return r.spans.tail > firstPagedPosition }
 
-// GetOldestTime returns the arrival time of the oldest record whose spans are still held, or zero.
-func (r *Ring) GetOldestTime() summary.Time {
+// GetHistoryStart returns the arrival time after which all spans are still held, or zero for an empty ring. A span is
+// evicted with the older ones of its fragment, so the ring may also hold some earlier spans.
+func (r *Ring) GetHistoryStart() summary.Time {
 	if r.skipEvictedFragments(); r.liveFragment < r.summaries.head {
-		return r.readFragment(r.liveFragment).firstArrivedAt
+		return max(r.readFragment(r.liveFragment).firstArrivedAt, r.spansEvictedAt)
 	}
 	if unsealed := r.recent.getUnsealedTraces(); len(unsealed) > 0 {
-		return r.recent.getRecord(unsealed[0]).arrivedAt
+		return max(r.recent.getRecord(unsealed[0]).arrivedAt, r.spansEvictedAt)
 	}
 	return 0
 }

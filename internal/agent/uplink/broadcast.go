@@ -12,6 +12,8 @@ const maxDeferredFingerprints = 1 << 18
 
 func (c *connection) handleBroadcastLocked(now time.Time, channel wire.ChannelID) {
 	if !now.Before(c.uplink.catchUpUntil) {
+		// The leader may finish a trace on the reply, so the updates of its pins go first.
+		c.uplink.buffer.FlushReports(c.uplink.sendUpdateLocked)
 		c.answers = c.appendBroadcastReplyLocked(c.answers, channel, &c.broadcast)
 	} else if c.deferredFingerprintCount < maxDeferredFingerprints {
 		c.deferredFingerprintCount += 1 + len(c.broadcast.Fingerprints) + len(c.broadcast.LastPassFingerprints)

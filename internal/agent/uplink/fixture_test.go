@@ -22,6 +22,7 @@ type fakeBuffer struct {
 	provisionalCount int
 	releases         []model.Release
 	updates          []model.Report
+	reminders        []model.Report
 	status           model.HostStatus
 	services         []string
 }
@@ -31,6 +32,7 @@ func (*fakeBuffer) PrefetchForPins([]model.TraceID)                   {}
 func (*fakeBuffer) Unlock()                                           {}
 func (*fakeBuffer) SetIndexedAttributes([]string)                     {}
 func (*fakeBuffer) GetCoverage() model.Coverage                       { return model.Coverage{HistoryAge: time.Minute} }
+func (b *fakeBuffer) RepeatReminders()                                { b.updates = append(b.updates, b.reminders...) }
 func (b *fakeBuffer) GetStatus() model.HostStatus                     { return b.status }
 func (b *fakeBuffer) GetServices() []string                           { return b.services }
 func (b *fakeBuffer) PinProvisional(model.TraceID) bool               { b.provisionalCount++; return true }

@@ -77,6 +77,10 @@ func (u *Uplink) applyRoutingLocked(now time.Time, sender *connection, routing *
 // updateRoutesLocked reacts to a change of the connections or of their routing. mayMove is that of updateSessionsLocked.
 func (u *Uplink) updateRoutesLocked(now time.Time, mayMove bool) {
 	u.updateSessionsLocked(now, mayMove || !now.Before(u.activeUntil))
+	if !slices.Equal(u.routes, u.previousRoutes) {
+		u.previousRoutes = slices.Clone(u.routes)
+		u.buffer.RepeatReminders()
+	}
 	if !slices.Contains(u.routes, route{}) {
 		u.fullyRoutedAt = now
 	}

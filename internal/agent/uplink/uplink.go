@@ -38,6 +38,7 @@ type Buffer interface {
 	Pin(request *model.PinRequest) *model.Report
 	Release(release *model.Release)
 	FlushReports(send func(*model.Report))
+	RepeatReminders()
 	MatchBroadcast(shardCount int, broadcast *model.Broadcast, reply *model.BroadcastReply)
 	GetCoverage() model.Coverage
 	GetStatus() model.HostStatus
@@ -79,6 +80,7 @@ type Uplink struct {
 	ranking          []string           // The result of rankCoordinators.
 	sessions         map[string]session // By coordinator name.
 	routes           []route            // By shard. Empty until a coordinator has sent its Routing.
+	previousRoutes   []route            // At the last call of updateRoutesLocked.
 	refusedNames     []string           // By shard: the trigger name that it refused last, since the previous heartbeat.
 	fullyRoutedAt    time.Time          // When every shard last had a leader.
 	attachSequence   uint64

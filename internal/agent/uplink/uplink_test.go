@@ -130,6 +130,28 @@ func TestBroadcastWaitsForOTLPInputAfterAPause(t *testing.T) {
 	})
 }
 
+func TestBroadcastReplyDoesNotOvertakeUpdates(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.accessBuffer(func(buffer *fakeBuffer) { buffer.updates = []model.Report{{TraceID: model.TraceID{7}}} })
+		f.a.send(wire.AppendBroadcast(nil, &model.Broadcast{Sequence: 1, Fingerprints: []model.Fingerprint{7}}))
+		receiveMessage(t, f.a, wire.TypeBroadcastReply, wire.DecodeBroadcastReply)
+		if updateCount := len(f.a.inbox[wire.TypeReport]); updateCount != 1 {
+			t.Errorf("%d updates preceded the reply, expected 1", updateCount)
+		}
+	})
+}
+
+func TestNewLeaderGetsUnansweredReminders(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		expected := model.TraceID{7}
+		f.accessBuffer(func(buffer *fakeBuffer) { buffer.reminders = []model.Report{{TraceID: expected}} })
+		f.b.claimShard(9)
+		if actual := receiveMessage(t, f.b, wire.TypeReport, wire.DecodeReport).TraceID; actual != expected {
+			t.Errorf("reminder is for trace %v, expected %v", actual, expected)
+		}
+	})
+}
+
 func TestAnswersReturnToTheSenderAndUpdatesGoToTheLeader(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		id, release := model.TraceID{7}, model.Release{TraceID: model.TraceID{8}, Final: true}
