@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"time"
 )
 
 // ErrMalformed reports input that is truncated, has trailing bytes or holds a value out of range.
@@ -22,6 +23,11 @@ func AppendBool(dst []byte, value bool) []byte {
 		return append(dst, 1)
 	}
 	return append(dst, 0)
+}
+
+// AppendDuration appends the nanoseconds of value as a uvarint.
+func AppendDuration(dst []byte, value time.Duration) []byte {
+	return binary.AppendUvarint(dst, uint64(value))
 }
 
 // maxScratchBytes is the capacity above which ResetScratch drops a buffer.
@@ -83,6 +89,9 @@ func (r *Reader) ReadUint8() uint8 {
 
 // ReadBool reads what AppendBool wrote.
 func (r *Reader) ReadBool() bool { return r.ReadUint8() != 0 }
+
+// ReadDuration reads what AppendDuration wrote.
+func (r *Reader) ReadDuration() time.Duration { return time.Duration(r.ReadUvarint()) }
 
 // ReadFixed32 reads 4 little-endian bytes.
 func (r *Reader) ReadFixed32() uint32 {

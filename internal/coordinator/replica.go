@@ -31,10 +31,10 @@ type replica struct {
 	leadership atomic.Pointer[leadership]
 	collectors sync.WaitGroup
 
-	openedAt  time.Time
-	admission *admission.Controller
-	entryAges shard.EntryAges
-	command   shard.Command
+	openedAt      time.Time
+	admission     *admission.Controller
+	timeAppliedAt time.Time // When the replica last received a shard time.
+	command       shard.Command
 }
 
 func (r *replica) Apply(index, term uint64, entry []byte) {
@@ -42,12 +42,19 @@ func (r *replica) Apply(index, term uint64, entry []byte) {
 		panic(fmt.Sprintf("apply entry %d of shard %d: %v", index, r.shardIndex, err))
 	}
 	r.State.Apply(index, term, &r.command)
-	r.entryAges.RecordApplied(time.Since(r.openedAt), index)
+	if r.command.Time != 0 {
+		r.timeAppliedAt = time.Now()
+	}
 	if leader := r.leadership.Load(); leader != nil {
 		leader.HandleApplied(index, &r.command)
 	} else if r.group.GetStatus().Ready { // A replica that is catching up applies faster than the shard ever worked.
 		r.admission.RecordForeignTriggers(time.Since(r.openedAt), len(r.command.Completions))
 	}
+}
+
+func (r *replica) Restore(snapshot []byte) error {
+	r.timeAppliedAt = time.Now()
+	return r.State.Restore(snapshot)
 }
 
 func (r *replica) SetLeadership(term uint64, leading bool) {
@@ -57,9 +64,10 @@ func (r *replica) SetLeadership(term uint64, leading bool) {
 	if leading {
 		r.leadership.Store(&leadership{term: term, Collector: collector.Start(collector.Options{
 			Shard: r.shardIndex, Term: term, Group: r.group, State: r.State, Store: r.store, Hub: r.node.hub,
-			Admission: r.admission, AdmissionEpoch: r.openedAt, BroadcastBytesPerSecond: r.node.config.BroadcastBytesPerSecond,
+			ShardEpoch: r.timeAppliedAt.Add(-r.GetTime()),
+			Admission:  r.admission, AdmissionEpoch: r.openedAt, BroadcastBytesPerSecond: r.node.config.BroadcastBytesPerSecond,
 			Metrics: r.node.metrics, Logger: r.node.logger.With("shard", r.shardIndex, "term", term),
-		}, &r.entryAges, &r.collectors)})
+		}, &r.collectors)})
 	}
 	r.node.leadershipChanged.Notify()
 }
@@ -90,7 +98,8 @@ func (h replicaHost) OpenReplica(shardIndex int, directory string, group *raftgr
 	}
 	opened := &replica{
 		State: shard.NewState(shardStore), node: h.node, shardIndex: shardIndex, group: group, store: shardStore,
-		openedAt: time.Now(), admission: admission.NewController(), stopExport: h.node.export.StartShard(shardStore),
+		openedAt: time.Now(), timeAppliedAt: time.Now(), admission: admission.NewController(),
+		stopExport: h.node.export.StartShard(shardStore),
 	}
 	h.node.replicas.Store(shardIndex, opened)
 	return opened, nil

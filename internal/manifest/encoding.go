@@ -40,6 +40,9 @@ func (m *Manifest) Append(dst []byte) []byte {
 	if hasExceptions {
 		dst = m.appendExceptions(dst)
 	}
+	if m.Status != model.StatusComplete {
+		dst = codec.AppendDuration(dst, progress.TriggeredAt)
+	}
 	return dst
 }
 
@@ -70,6 +73,9 @@ func Decode(data []byte) (Manifest, error) {
 	}
 	if header&exceptionsBit != 0 {
 		m.readExceptions(&reader)
+	}
+	if m.Status != model.StatusComplete {
+		m.Progress.TriggeredAt = reader.ReadDuration()
 	}
 	if err := reader.Finish(); err != nil {
 		return Manifest{}, fmt.Errorf("decode manifest of %d bytes: %w", len(data), err)

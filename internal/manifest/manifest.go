@@ -4,7 +4,11 @@
 // Invariant: Missing is not empty exactly when Status is model.StatusIncomplete.
 package manifest
 
-import "github.com/dalmora-pay/retrace/internal/model"
+import (
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
 
 // Evidence says how the host set of a trace was established.
 type Evidence string
@@ -118,6 +122,8 @@ type Progress struct {
 	Flags TraceFlags
 	// SpanKibibytes is the uncompressed size of the stored spans, rounded down.
 	SpanKibibytes uint32
+	// TriggeredAt is the shard time of the latest named trigger. A complete revision does not store it.
+	TriggeredAt time.Duration
 	// AwaitedHosts names the hosts that the trace needs and that have not delivered an answer or all their data.
 	AwaitedHosts []string
 	OpenCalls    []OpenCall

@@ -23,7 +23,7 @@ func buildManifests() []Manifest {
 		Missing:  []Missing{{"b", model.ReasonEvicted, true, "5 of 12 spans overwritten"}},
 		Warnings: []Warning{{Kind: WarningParentNotFound, SpanID: [8]byte{7: 1}}, {Kind: WarningHostUnverified, Host: "c"}},
 		Progress: Progress{
-			Flags: TraceHintSpans, SpanKibibytes: 1 << 18, AwaitedHosts: []string{"d"},
+			Flags: TraceHintSpans, SpanKibibytes: 1 << 18, TriggeredAt: 1 << 40, AwaitedHosts: []string{"d"},
 			OpenCalls:  []OpenCall{{Call: model.Call{ID: 1, Callee: 2, Flags: model.CallDirect}, Caller: 3, Recorded: true, Visited: 4}},
 			Unverified: []UnverifiedHost{{"c", model.ReasonUnreachable, false, true}},
 		},

@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,6 +72,32 @@ func TestNewLeaderFinishesPendingTriggers(t *testing.T) {
 		requireTrace(t, waitForTrace(t, followers[index%2], id), client.StatusComplete, "root", "child")
 	}
 	waitForZeroPins(t, cluster)
+}
+
+// No coordinator runs for as long as the trace has to wait for its open visit.
+func TestTraceTimesOutDuringRepeatedRestarts(t *testing.T) {
+	t.Parallel()
+	const uptime, maxRestartCount = 12 * time.Second, 10
+	cluster := startCluster(t, localcluster.Options{Coordinators: 1, Shards: 1})
+	coordinator := cluster.Coordinators[0]
+	_, root := connectLibrary(t, cluster.Agents[0]).Tracer("test").Start(t.Context(), "root")
+	defer root.End()
+	id := client.TraceID(root.SpanContext().TraceID())
+	triggerTrace(t, cluster.Agents[0], id, "slow")
+	for range maxRestartCount {
+		ctx, cancel := context.WithTimeout(t.Context(), uptime)
+		trace, err := coordinator.Client.WaitForTrace(ctx, id)
+		cancel()
+		if err == nil {
+			require.Len(t, trace.Missing, 1)
+			require.Equal(t, "still_running", trace.Missing[0].Reason)
+			return
+		}
+		coordinator.Kill()
+		require.NoError(t, coordinator.Start())
+		splitByRole(t, cluster)
+	}
+	t.Fatalf("the trace is not finished after %d restarts", maxRestartCount)
 }
 
 func TestLeaderWithoutMajorityAcceptsNoTrigger(t *testing.T) {

@@ -40,6 +40,8 @@ type Options struct {
 	State *shard.State
 	Store *store.Shard
 	Hub   *hub.Hub
+	// ShardEpoch is the local time from which shard time counts in this term.
+	ShardEpoch time.Time
 	// Admission belongs to the Collector from Start until Stop. Its clock counts from AdmissionEpoch.
 	Admission      *admission.Controller
 	AdmissionEpoch time.Time
@@ -51,6 +53,7 @@ type Options struct {
 
 // proposeCommand reports whether the command was appended. Otherwise the term is over.
 func (o *Options) proposeCommand(command *shard.Command) bool {
+	command.Time = time.Since(o.ShardEpoch)
 	err := o.Group.Propose(o.Term, command.Encode())
 	if err != nil && !errors.Is(err, raftgroup.ErrNotLeader) {
 		panic(fmt.Sprintf("propose command %d of term %d to shard %d: %v", command.Sequence, o.Term, o.Shard, err))
@@ -65,15 +68,9 @@ type Collector struct {
 	inbox  *inbox
 }
 
-// resumedTrace was pending at the election.
-type resumedTrace struct {
-	shard.PendingTrace
-	triggerAge time.Duration
-}
-
 // Start resumes every pending trigger. The caller must not apply a log entry during the call. The Collector's
 // goroutines are added to goroutines, and end after Stop.
-func Start(options Options, entryAges *shard.EntryAges, goroutines *sync.WaitGroup) *Collector {
+func Start(options Options, goroutines *sync.WaitGroup) *Collector {
 	ctx, cancel := context.WithCancel(context.Background())
 	collector := &Collector{
 		cancel: cancel,
@@ -81,10 +78,7 @@ func Start(options Options, entryAges *shard.EntryAges, goroutines *sync.WaitGro
 		inbox:  &inbox{wake: wait.NewSignal()},
 	}
 	loop := newEventLoop(ctx, &options, collector, goroutines)
-	var pending []resumedTrace
-	for _, trace := range options.State.ListPending() {
-		pending = append(pending, resumedTrace{trace, entryAges.GetAge(time.Since(options.AdmissionEpoch), trace.TriggerIndex)})
-	}
+	pending := options.State.ListPending()
 	options.Admission.StartTerm(time.Since(options.AdmissionEpoch), len(pending))
 	goroutines.Go(func() { loop.run(pending) })
 	goroutines.Go(func() { loop.loader.run(ctx) })

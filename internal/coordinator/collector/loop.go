@@ -23,6 +23,8 @@ const (
 	fleetRefreshInterval = 100 * time.Millisecond
 	// maxClockStep limits how far the engine's clock advances at once, so that timeouts exclude a pause of the process.
 	maxClockStep = 250 * time.Millisecond
+	// shardTimeInterval bounds the shard time that a restarted replica misses while triggers are pending.
+	shardTimeInterval = time.Second
 	// eventsPerClockRead is the number of events between checks of the clock.
 	eventsPerClockRead = 256
 )
@@ -42,6 +44,7 @@ type eventLoop struct {
 	now                          time.Duration // Time for which the leader has been running.
 	clockReadAt                  time.Time
 	nextTickAt, fleetRefreshedAt time.Duration
+	shardTimeProposedAt          time.Duration
 	timer                        *time.Timer
 	wakeupAt                     time.Duration // When timer fires.
 	broadcastPaidAt              time.Duration // When the budget will have covered all broadcasts so far.
@@ -70,18 +73,21 @@ func newEventLoop(ctx context.Context, options *Options, collector *Collector, g
 	}
 	// Clocks with a common phase make the broadcasts of all shards coincide, so they share frames and wake-ups.
 	loop.now = time.Duration(loop.clockReadAt.UnixNano()) % time.Hour
-	loop.engine = traversal.NewEngine(traversal.Options{Shard: uint32(options.Shard), Term: options.Term}, &loop.fleet, loop)
+	loop.engine = traversal.NewEngine(traversal.Options{
+		Shard: uint32(options.Shard), Term: options.Term,
+		ShardTimeOffset: loop.clockReadAt.Sub(options.ShardEpoch) - loop.now,
+	}, &loop.fleet, loop)
 	return loop
 }
 
-func (l *eventLoop) run(pending []resumedTrace) {
+func (l *eventLoop) run(pending []shard.PendingTrace) {
 	defer l.options.Metrics.removeShard(strconv.Itoa(l.options.Shard))
 	l.fleet.refresh(l.now)
 	for _, trace := range pending {
 		for _, trigger := range trace.Triggers {
 			l.engine.AddTrigger(l.now, trace.TraceID, trace.TriggerIndex, trigger, true)
 		}
-		l.engine.SetInheritedWait(trace.TraceID, trace.triggerAge)
+		l.engine.SetTriggerTime(trace.TraceID, trace.TriggeredAt)
 	}
 	defer l.timer.Stop()
 	var events []event
@@ -142,9 +148,19 @@ func (l *eventLoop) runDueTasks() {
 		l.nextTickAt = l.now.Truncate(tickInterval) + tickInterval
 		l.engine.Tick(l.now)
 		l.reportBacklog()
+		l.proposeShardTime()
 	}
 	l.outbox.sendAll()
 	l.segments.sealIfDue(l.ctx)
+}
+
+// proposeShardTime proposes an empty command if traces are waiting and the log has no recent one.
+func (l *eventLoop) proposeShardTime() {
+	now := time.Since(l.options.ShardEpoch)
+	if l.hasReportedBacklog && now-max(l.shardTimeProposedAt, l.options.State.GetTime()) >= shardTimeInterval {
+		l.shardTimeProposedAt = now
+		l.options.proposeCommand(&shard.Command{})
+	}
 }
 
 // prefetchEvents loads the traces of the first batch of events, and the messages of the second.

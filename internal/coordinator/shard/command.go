@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -27,7 +28,9 @@ type Completion struct {
 type Command struct {
 	// Sequence lets the proposing leader recognize the command. Commands with submissions and commands with a
 	// segment are numbered separately, from 1 in each term. It is zero for the store's own commands.
-	Sequence     uint64
+	Sequence uint64
+	// Time is the shard time of the proposal. It is zero for the store's own commands.
+	Time         time.Duration
 	Submissions  []Submission
 	StoreCommand []byte
 	Completions  []Completion
@@ -37,6 +40,7 @@ type Command struct {
 func (c *Command) Encode() []byte {
 	dst := make([]byte, 0, 128+len(c.StoreCommand)+24*(len(c.Submissions)+len(c.Completions)))
 	dst = binary.AppendUvarint(append(dst, formatVersion), c.Sequence)
+	dst = codec.AppendDuration(dst, c.Time)
 	dst = binary.AppendUvarint(dst, uint64(len(c.Submissions)))
 	var previous model.Trigger
 	for i := range c.Submissions {
@@ -56,7 +60,7 @@ func (c *Command) Decode(entry []byte) error {
 	if err := checkVersion(&reader); err != nil {
 		return err
 	}
-	c.Sequence = reader.ReadUvarint()
+	c.Sequence, c.Time = reader.ReadUvarint(), reader.ReadDuration()
 	c.Submissions, c.Completions = c.Submissions[:0], c.Completions[:0]
 	var previous model.Trigger
 	for range reader.ReadCount(len(model.TraceID{})) {

@@ -4,6 +4,9 @@
 // Invariant: a trace is pending from its first submission until a completion names the index of its latest
 // submission. The catalog change of that command is applied first, so a reader that finds a trace not pending and
 // then reads the store sees the finishing revision.
+//
+// Shard time is a replicated monotonic clock. Each leader continues it from the last command that it applied, so the
+// difference of two shard times never exceeds the real time between them, whatever the nodes' wall clocks show.
 package shard
 
 import (
@@ -12,6 +15,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -31,12 +35,15 @@ type Catalog interface {
 type PendingTrace struct {
 	TraceID      model.TraceID
 	TriggerIndex uint64 // The Raft index of the latest submission.
-	Triggers     []model.Trigger
+	// TriggeredAt is the shard time of the latest named submission, or of the first submission if none has a name.
+	TriggeredAt time.Duration
+	Triggers    []model.Trigger
 }
 
 // pendingEntry shares its triggers slice with other entries, so the slice is never modified in place.
 type pendingEntry struct {
 	triggerIndex uint64
+	triggeredAt  time.Duration
 	triggers     []model.Trigger
 }
 
@@ -45,6 +52,7 @@ type State struct {
 	catalog Catalog
 
 	mutex     sync.RWMutex
+	shardTime time.Duration
 	pending   map[model.TraceID]pendingEntry
 	peakCount int // Of pending, since it was last copied.
 }
@@ -61,16 +69,20 @@ func (s *State) Apply(index, term uint64, command *Command) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.shardTime = max(s.shardTime, command.Time)
 	var shared []model.Trigger
 	for _, submission := range command.Submissions {
 		if entry, found := s.pending[submission.TraceID]; found {
-			s.pending[submission.TraceID] = pendingEntry{index, model.MergeTrigger(slices.Clip(entry.triggers), submission.Trigger)}
+			if submission.Trigger.Name != "" {
+				entry.triggeredAt = s.shardTime
+			}
+			s.pending[submission.TraceID] = pendingEntry{index, entry.triggeredAt, model.MergeTrigger(slices.Clip(entry.triggers), submission.Trigger)}
 			continue
 		}
 		if shared == nil || shared[0] != submission.Trigger {
 			shared = []model.Trigger{submission.Trigger}
 		}
-		s.pending[submission.TraceID] = pendingEntry{index, shared}
+		s.pending[submission.TraceID] = pendingEntry{index, s.shardTime, shared}
 	}
 	s.peakCount = max(s.peakCount, len(s.pending))
 	for _, completion := range command.Completions {
@@ -81,6 +93,13 @@ func (s *State) Apply(index, term uint64, command *Command) {
 	if s.peakCount >= minShrinkCount && len(s.pending) < s.peakCount/8 {
 		s.pending, s.peakCount = maps.Collect(maps.All(s.pending)), 0
 	}
+}
+
+// GetTime returns the shard time of the latest command.
+func (s *State) GetTime() time.Duration {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.shardTime
 }
 
 // GetTriggers returns the unfinished triggers of a trace. The caller must not modify them.
@@ -102,7 +121,7 @@ func (s *State) ListPending() []PendingTrace {
 	s.mutex.RLock()
 	traces := make([]PendingTrace, 0, len(s.pending))
 	for id, entry := range s.pending {
-		traces = append(traces, PendingTrace{id, entry.triggerIndex, entry.triggers})
+		traces = append(traces, PendingTrace{id, entry.triggerIndex, entry.triggeredAt, entry.triggers})
 	}
 	s.mutex.RUnlock()
 	slices.SortFunc(traces, func(a, b PendingTrace) int { return int(a.TriggerIndex - b.TriggerIndex) })
@@ -116,11 +135,12 @@ func (s *State) Snapshot() ([]byte, error) {
 		return nil, fmt.Errorf("snapshot segment catalog: %w", err)
 	}
 	traces := s.ListPending()
-	dst := binary.AppendUvarint(codec.AppendBytes([]byte{formatVersion}, catalog), uint64(len(traces)))
+	dst := codec.AppendDuration([]byte{formatVersion}, s.GetTime())
+	dst = binary.AppendUvarint(codec.AppendBytes(dst, catalog), uint64(len(traces)))
 	var previous model.Trigger
 	for _, trace := range traces {
 		dst = binary.AppendUvarint(append(dst, trace.TraceID[:]...), trace.TriggerIndex)
-		dst = binary.AppendUvarint(dst, uint64(len(trace.Triggers)))
+		dst = binary.AppendUvarint(codec.AppendDuration(dst, trace.TriggeredAt), uint64(len(trace.Triggers)))
 		for _, trigger := range trace.Triggers {
 			dst = appendTrigger(dst, trigger, &previous)
 		}
@@ -134,11 +154,11 @@ func (s *State) Restore(snapshot []byte) error {
 	if err := checkVersion(&reader); err != nil {
 		return err
 	}
-	catalog := reader.ReadBytes()
+	shardTime, catalog := reader.ReadDuration(), reader.ReadBytes()
 	pending := map[model.TraceID]pendingEntry{}
 	var previous model.Trigger
 	for range reader.ReadCount(len(model.TraceID{})) {
-		id, entry := reader.ReadTraceID(), pendingEntry{triggerIndex: reader.ReadUvarint()}
+		id, entry := reader.ReadTraceID(), pendingEntry{triggerIndex: reader.ReadUvarint(), triggeredAt: reader.ReadDuration()}
 		for range reader.ReadCount(1) {
 			entry.triggers = append(entry.triggers, readTrigger(&reader, &previous))
 		}
@@ -152,6 +172,6 @@ func (s *State) Restore(snapshot []byte) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pending = pending
+	s.shardTime, s.pending = shardTime, pending
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 )
@@ -45,8 +46,11 @@ func TestCompletionLeavesLaterTriggerPending(t *testing.T) {
 func TestSnapshotRestoresTriggersAndCatalog(t *testing.T) {
 	state := NewState(&logCatalog{})
 	first, second, added := newSubmission(1, "slow", "a"), newSubmission(2, "slow", "a"), newSubmission(2, "error", "coordinator")
-	applyEncoded(t, state, 1, Command{Submissions: []Submission{first, second}})
-	applyEncoded(t, state, 2, Command{Submissions: []Submission{added}, StoreCommand: []byte("segment")})
+	applyEncoded(t, state, 1, Command{Time: time.Second, Submissions: []Submission{first, second}})
+	applyEncoded(t, state, 2, Command{Time: 2 * time.Second, Submissions: []Submission{added}})
+	reopening := newSubmission(1, "", "b")
+	applyEncoded(t, state, 3, Command{Time: 3 * time.Second, Submissions: []Submission{reopening}})
+	applyEncoded(t, state, 4, Command{StoreCommand: []byte("segment")})
 	snapshot, err := state.Snapshot()
 	if err != nil {
 		t.Fatal(err)
@@ -58,11 +62,14 @@ func TestSnapshotRestoresTriggersAndCatalog(t *testing.T) {
 		t.Fatal(err)
 	}
 	expected := []PendingTrace{
-		{first.TraceID, 1, []model.Trigger{first.Trigger}},
-		{second.TraceID, 2, []model.Trigger{second.Trigger, added.Trigger}},
+		{second.TraceID, 2, 2 * time.Second, []model.Trigger{second.Trigger, added.Trigger}},
+		{first.TraceID, 3, time.Second, []model.Trigger{first.Trigger, reopening.Trigger}},
 	}
 	if actual := restored.ListPending(); !reflect.DeepEqual(actual, expected) || catalog.commands != "segment" {
 		t.Errorf("restored %v with catalog %q, expected %v", actual, catalog.commands, expected)
+	}
+	if actual := restored.GetTime(); actual != 3*time.Second {
+		t.Errorf("shard time is %v, expected 3s", actual)
 	}
 	snapshot[0]++
 	if err := restored.Restore(snapshot); err == nil || !strings.Contains(err.Error(), "version is 2") {
@@ -71,7 +78,7 @@ func TestSnapshotRestoresTriggersAndCatalog(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add((&Command{1, []Submission{newSubmission(1, "slow", "a")}, []byte("s"), []Completion{{model.TraceID{2}, 3}}}).Encode())
+	f.Add((&Command{1, time.Second, []Submission{newSubmission(1, "slow", "a")}, []byte("s"), []Completion{{model.TraceID{2}, 3}}}).Encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		_ = NewState(&logCatalog{}).Restore(input)
 		var expected, actual Command

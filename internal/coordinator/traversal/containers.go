@@ -92,6 +92,9 @@ func (w *timerWheel) fireDue(now time.Duration, fire func(*trace)) {
 				fire(t)
 			}
 		}
+		if cap(*slot) > max(64, 8*len(*slot)) { // The capacity is that of an earlier burst.
+			*slot = nil
+		}
 		clear(*slot)
 		*slot = (*slot)[:0]
 	}

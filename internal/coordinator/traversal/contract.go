@@ -51,6 +51,8 @@ type Effects interface {
 type Options struct {
 	Shard uint32
 	Term  uint64
+	// ShardTimeOffset is the replicated shard time minus the parameter now, before any pause.
+	ShardTimeOffset time.Duration
 	// CollectingDelay is how long a waiting trace holds spans before it stores a collecting revision (2 s).
 	CollectingDelay time.Duration
 	// SettleWindow is how long after a trigger spans of stock SDKs are expected (6 s).
@@ -65,7 +67,7 @@ type Options struct {
 	LastPassDelay time.Duration
 	// MaxTraceBytes caps the uncompressed spans of one trace (model.MaxTraceBytes).
 	MaxTraceBytes uint64
-	// GetWallTime supplies the time that a manifest displays (time.Now). No status depends on it.
+	// GetWallTime supplies the time that a manifest displays (time.Now). It can only lengthen the period that hosts must prove.
 	GetWallTime func() time.Time
 }
 

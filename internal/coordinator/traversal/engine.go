@@ -89,7 +89,10 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 		t.triggerIndex, t.needsRefresh = triggerIndex, true
 	}
 	t.triggers = model.MergeTrigger(t.triggers, trigger)
-	t.triggeredAt, t.inheritedWait, t.isSettled, t.isResumed = now, 0, false, resumed
+	t.triggeredAt, t.isSettled, t.isResumed = now, false, resumed
+	if trigger.Name != "" {
+		t.waitStart = now
+	}
 	e.invalidatePasses(t)
 	if resumed || trigger.Name == "" {
 		e.loadRevisions(t)
@@ -98,10 +101,14 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 	e.advanceTrace(t)
 }
 
-// SetInheritedWait says that the latest trigger of a resumed trace is at least this old. That time counts toward
-// Options.TraceTimeout, so that repeated elections cannot postpone the finish without end.
-func (e *Engine) SetInheritedWait(id model.TraceID, triggerAge time.Duration) {
-	e.traces.findTrace(id).inheritedWait = triggerAge
+// SetTriggerTime passes the shard time of a resumed trace's latest trigger. Options.TraceTimeout counts from then, so that
+// repeated elections cannot postpone the finish without end.
+func (e *Engine) SetTriggerTime(id model.TraceID, shardTime time.Duration) {
+	e.continueWait(e.traces.findTrace(id), shardTime)
+}
+
+func (e *Engine) continueWait(t *trace, shardTime time.Duration) {
+	t.waitStart = min(t.waitStart, shardTime-e.getShardTime(0))
 }
 
 // HandleHostConnected says that the host has a new connection, so messages to and from it may have been lost. Each
@@ -156,6 +163,11 @@ func (e *Engine) setTime(now time.Duration) {
 // getRealTime returns the time on the clock that ages from hosts are compared with.
 func (e *Engine) getRealTime() time.Duration { return e.now + e.pausedTime }
 
+// getShardTime converts a value of now. The result is late by any pause since then.
+func (e *Engine) getShardTime(now time.Duration) time.Duration {
+	return now + e.pausedTime + e.options.ShardTimeOffset
+}
+
 func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger model.Trigger) *trace {
 	var t *trace
 	if last := len(e.pool) - 1; last >= 0 {
@@ -165,7 +177,7 @@ func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger mode
 		t = newTrace()
 	}
 	t.id, t.firstTriggerIndex, t.triggerIndex = id, triggerIndex, triggerIndex
-	t.acceptedAtUnixMicro, t.requestStart = trigger.AcceptedAtUnixMicro, e.getRealTime()
+	t.acceptedAtUnixMicro, t.waitStart, t.requestStart = trigger.AcceptedAtUnixMicro, e.now, e.getRealTime()
 	t.connectionCount, t.subscribedAt = e.connectionCount, broadcast.NeverSubscribed
 	e.traces.addTrace(t)
 	e.timers.schedule(t, e.now+minReviewInterval)

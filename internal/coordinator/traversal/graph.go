@@ -111,13 +111,16 @@ func (g *callGraph) appendOpenCalls(calls []manifest.OpenCall) []manifest.OpenCa
 	return calls
 }
 
-// followBreadcrumbs adds the breadcrumbs of a report to the call graph and pins the hosts that they name.
-func (e *Engine) followBreadcrumbs(t *trace, m *member, report *model.Report) {
+// followBreadcrumbs adds the breadcrumbs of a report to the call graph and pins the hosts that they name. It reports
+// whether the member is an end of an indirect call.
+func (e *Engine) followBreadcrumbs(t *trace, m *member, report *model.Report) (hasIndirectCall bool) {
 	for index, visit := range report.Visits {
 		switch {
 		case visit.CallID != 0:
 			caller := e.addMember(t, visit.Caller)
-			t.graph.recordVisit(t.graph.getEdge(visit.CallID, index < int(m.VisitCount)), visit, m.peer.key, caller)
+			edge := t.graph.getEdge(visit.CallID, index < int(m.VisitCount))
+			t.graph.recordVisit(edge, visit, m.peer.key, caller)
+			hasIndirectCall = hasIndirectCall || edge.isIndirect
 		case visit.Flags&model.VisitRoot != 0:
 			t.flags |= manifest.TraceRootFound
 		case visit.Flags&model.VisitRemoteParent != 0:
@@ -125,12 +128,15 @@ func (e *Engine) followBreadcrumbs(t *trace, m *member, report *model.Report) {
 		}
 	}
 	for index, call := range report.Calls {
-		e.followCall(t, t.graph.getEdge(call.ID, index < int(m.CallCount)), call, m.peer.key)
+		edge := t.graph.getEdge(call.ID, index < int(m.CallCount))
+		e.followCall(t, edge, call, m.peer.key)
+		hasIndirectCall = hasIndirectCall || edge.isIndirect
 	}
 	for _, key := range report.Hints {
 		e.addMember(t, key)
 	}
 	m.VisitCount, m.CallCount = uint32(len(report.Visits)), uint32(len(report.Calls))
+	return hasIndirectCall
 }
 
 func (e *Engine) followCall(t *trace, edge *edge, call model.Call, caller model.HostKey) {

@@ -17,6 +17,10 @@ const (
 	lastPassResolution = 100 * time.Millisecond
 	// recheckInterval lets hosts that return together share one scan of the waiting entries.
 	recheckInterval = time.Second
+	// Exporters retry with a backoff, so a host that has returned is asked again in each exportRetryInterval of the
+	// next exportRetryPeriod.
+	exportRetryInterval = 3 * time.Second
+	exportRetryPeriod   = 20 * time.Second
 )
 
 // lastPassQueue holds finished traces until one more pass has looked for spans that arrived late on a host with no
@@ -26,8 +30,14 @@ type lastPassQueue struct {
 	nextSlot int64                    // The lowest key that waiting may have.
 	running  []*lastPassBatch         // In order of sequence.
 
-	absentHosts []model.HostKey // Unresponsive, and a warning in some complete trace.
+	absentHosts []absentHost
 	recheckedAt time.Duration
+}
+
+// absentHost is a warning in some complete trace, and may hold or still receive spans of it.
+type absentHost struct {
+	key                      model.HostKey
+	nextRecheckAt, expiresAt time.Duration
 }
 
 type lastPassBatch struct {
@@ -98,16 +108,20 @@ func (e *Engine) scheduleLastPass(id model.TraceID, triggeredAt, requestStart ti
 	return &batch.entries[len(batch.entries)-1]
 }
 
-// recordAbsentHosts remembers the unresponsive hosts among the unverified ones, and reports whether there is any.
-func (e *Engine) recordAbsentHosts(unverified []manifest.UnverifiedHost) (hasAbsentHost bool) {
+// recordAbsentHosts remembers the unverified hosts that are unresponsive or may have refused an export, and reports
+// whether there is any.
+func (e *Engine) recordAbsentHosts(t *trace, unverified []manifest.UnverifiedHost) (hasAbsentHost bool) {
 	queue := &e.lastPasses
 	for _, host := range unverified {
 		key := model.HashHostName(host.Name)
-		if slices.Contains(queue.absentHosts, key) {
-			hasAbsentHost = true
-		} else if !e.isResponsive(e.fleet.Resolve(key)) {
-			queue.absentHosts, hasAbsentHost = append(queue.absentHosts, key), true
+		index := slices.IndexFunc(queue.absentHosts, func(absent absentHost) bool { return absent.key == key })
+		if index < 0 {
+			if !t.needsSettling() && e.isResponsive(e.fleet.Resolve(key)) {
+				continue
+			}
+			index, queue.absentHosts = len(queue.absentHosts), append(queue.absentHosts, absentHost{key: key})
 		}
+		queue.absentHosts[index].expiresAt, hasAbsentHost = e.now+exportRetryPeriod, true
 	}
 	return hasAbsentHost
 }
@@ -115,21 +129,23 @@ func (e *Engine) recordAbsentHosts(unverified []manifest.UnverifiedHost) (hasAbs
 // recheckReturnedHosts asks each absent host that has returned for the traces that were completed without it. By their
 // last pass it may have overwritten them.
 func (e *Engine) recheckReturnedHosts() {
-	queue, hasReturnedHost := &e.lastPasses, false
+	queue, isAnyHostDue := &e.lastPasses, false
 	if e.now-queue.recheckedAt < recheckInterval {
 		return
 	}
 	queue.recheckedAt = e.now
-	queue.absentHosts = slices.DeleteFunc(queue.absentHosts, func(key model.HostKey) bool {
-		host := e.fleet.Resolve(key)
-		if !e.isResponsive(host) {
-			return host == nil
-		}
-		e.broadcasts.RequestFullBroadcast(key)
-		hasReturnedHost = true
-		return true
+	queue.absentHosts = slices.DeleteFunc(queue.absentHosts, func(absent absentHost) bool {
+		return e.now > absent.expiresAt || e.fleet.Resolve(absent.key) == nil
 	})
-	if hasReturnedHost {
+	for index := range queue.absentHosts {
+		if absent := &queue.absentHosts[index]; !e.isResponsive(e.fleet.Resolve(absent.key)) {
+			absent.nextRecheckAt, absent.expiresAt = 0, e.now+exportRetryPeriod
+		} else if e.now >= absent.nextRecheckAt {
+			e.broadcasts.RequestFullBroadcast(absent.key)
+			absent.nextRecheckAt, isAnyHostDue = e.now.Truncate(exportRetryInterval)+exportRetryInterval, true
+		}
+	}
+	if isAnyHostDue {
 		e.startBatch(queue.copyEntriesWithAbsentHost(), e.broadcasts.JoinRecheck)
 	}
 }

@@ -77,6 +77,10 @@ func (e *Engine) restoreTrace(t *trace, stored *manifest.Manifest, revisions []m
 	e.discardEvidence(t)
 	t.passes = nil // A new member would take a pass that it matched for proof that it held nothing.
 	pendingTriggers := t.triggers
+	isNamed := func(trigger model.Trigger) bool { return trigger.Name != "" }
+	if stored.Status != model.StatusComplete && !slices.ContainsFunc(pendingTriggers, isNamed) {
+		e.continueWait(t, stored.Progress.TriggeredAt) // A late span does not repeat a wait that has already failed.
+	}
 	t.restoreFields(stored, revisions)
 	for _, host := range stored.Hosts {
 		e.restoreMember(t, host, slices.Contains(stored.Progress.AwaitedHosts, host.Name))

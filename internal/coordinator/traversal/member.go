@@ -178,6 +178,20 @@ func (e *Engine) refreshMembers(t *trace) {
 	}
 }
 
+// recheckMembers asks every member again if a proxy or a queue may have repeated a call on one of them. A pass finds
+// only further hosts, and no breadcrumb would show that the member's update is missing.
+func (e *Engine) recheckMembers(t *trace) {
+	if !t.mayHaveRedelivery {
+		return
+	}
+	t.mayHaveRedelivery = false
+	for _, m := range t.members {
+		if !m.isAwaited() {
+			e.requestState(t, m)
+		}
+	}
+}
+
 func (e *Engine) sendRequest(t *trace, m *member, credit uint32, isFetch bool) {
 	p := m.peer
 	if !m.isUnanswered && !m.isFetching {

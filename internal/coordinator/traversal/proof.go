@@ -22,12 +22,20 @@ const unknownRequestAge = 70 * time.Second
 // list every host that has wrapped.
 const lostParentAge = 5 * time.Second
 
+// lostRequestAge is how long before the first trigger a request with no surviving record is looked for. It is the
+// history that a buffer is sized for.
+const lostRequestAge = 20 * time.Second
+
 // minReplyWait is the time that responsive hosts get to answer a pass, even after Options.TraceTimeout.
 const minReplyWait = 2 * retryTimeout
 
 // hasAge reports whether some host has told this traversal how old the request is.
 func (t *trace) hasAge() bool {
 	return slices.ContainsFunc(t.members, func(m *member) bool { return m.hasAge })
+}
+
+func (t *trace) hasRecords() bool {
+	return slices.ContainsFunc(t.members, func(m *member) bool { return m.SummaryTag != 0 })
 }
 
 func (t *trace) hasSpans() bool {
@@ -44,14 +52,13 @@ func (t *trace) hasLostRecords() bool {
 // includes a stored part that its host no longer reports.
 func (t *trace) lacksRequestStart() bool {
 	return t.flags&manifest.TraceRootFound == 0 && t.graph.unmatchedCount > 0 || t.hasLostRecords() ||
-		!slices.ContainsFunc(t.members, func(m *member) bool { return m.SummaryTag != 0 }) ||
-		t.isAgeUnknown && !t.wasVerified
+		!t.hasRecords() || t.isAgeUnknown && !t.wasVerified
 }
 
-// getAcceptanceTime returns the real time of the first trigger. It may come from another leader's clock, so callers use it
-// only to extend a period.
+// getAcceptanceTime returns the real time of the first trigger. Callers use it only to extend a period, so it is the
+// earlier of two estimates: shard time omits an outage of all replicas, and the wall clocks of two leaders may differ.
 func (e *Engine) getAcceptanceTime(t *trace) time.Duration {
-	return e.getRealTime() - e.options.GetWallTime().Sub(time.UnixMicro(t.acceptedAtUnixMicro))
+	return e.getRealTime() - max(e.now-t.waitStart, e.options.GetWallTime().Sub(time.UnixMicro(t.acceptedAtUnixMicro)))
 }
 
 // getLossesSince returns the real time from which loss intervals concern the trace.
@@ -138,6 +145,9 @@ func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.Unverifie
 	requestStart := t.requestStart
 	if !t.wasVerified || len(t.storedUnverified) > 0 { // Every surviving span may have arrived long after the acceptance.
 		requestStart = min(requestStart, e.getAcceptanceTime(t))
+	}
+	if !t.hasRecords() {
+		requestStart -= lostRequestAge
 	}
 	hosts := e.verifyHosts(t, requestStart, hasGap)
 	isExpired := func(host manifest.UnverifiedHost) bool { return host.Reason == model.ReasonHistoryExpired }

@@ -106,7 +106,9 @@ func (e *Engine) applyState(t *trace, m *member, incarnation uint64, report *mod
 	}
 	m.seenSpanCount = report.SeenSpanCount
 	e.applyTraceFacts(t, m, report)
-	e.followBreadcrumbs(t, m, report)
+	if e.followBreadcrumbs(t, m, report) && !isNewPin {
+		t.mayHaveRedelivery = true
+	}
 }
 
 // replacePin starts to read the stream of another pin.

@@ -174,11 +174,10 @@ func (e *Engine) assessCalls(t *trace, state *assessment) {
 	}
 }
 
-// hasTimedOut reports whether the latest trigger is older than Options.TraceTimeout. A new leader first gives hosts the
-// time to reconnect.
+// hasTimedOut reports whether the latest named trigger is older than Options.TraceTimeout. After an election or a
+// reopening, hosts first get the time to reconnect and answer.
 func (e *Engine) hasTimedOut(t *trace) bool {
-	age := e.now - t.triggeredAt
-	return age+t.inheritedWait >= e.options.TraceTimeout && age >= e.options.HeartbeatTimeout
+	return e.now-t.waitStart >= e.options.TraceTimeout && e.now-t.triggeredAt >= e.options.HeartbeatTimeout
 }
 
 // hasRequestEnded reports whether the trace stops waiting for open visits and unmatched calls.
@@ -200,6 +199,7 @@ func (e *Engine) tryFinish(t *trace, isInDoubt, hasLoss bool) bool {
 	if isInDoubt && !t.hasCurrentPass() {
 		e.loadRevisions(t)
 		e.joinPass(t)
+		e.recheckMembers(t)
 		return false
 	}
 	if isInDoubt && e.areRepliesInFlight(t) {

@@ -146,6 +146,8 @@ func (s *script) applyClusterStep(step scriptStep) bool {
 		s.pauseLeader(step.getDuration())
 	case "set-max-delay":
 		s.maxDelay = step.getDuration()
+	case "set-loss":
+		s.lossProbability = float64(step.getNumber("percent")) / 100
 	case "wait-for-store":
 		for count := s.storeCount; s.storeCount == count; {
 			s.runFor(time.Millisecond)
@@ -153,6 +155,8 @@ func (s *script) applyClusterStep(step scriptStep) bool {
 	case "decommission":
 		s.hosts = slices.DeleteFunc(s.hosts, func(host *simulatedHost) bool { return host.Name == step.subject })
 	case "failover":
+		clockLag := time.Duration(step.getNumber("clock-lag-s")) * time.Second
+		s.options.GetWallTime = func() time.Time { return time.Unix(0, int64(s.now-clockLag)) }
 		s.electLeader()
 	case "set-budget":
 		s.budget = int64(step.getNumber("bytes"))

@@ -78,14 +78,14 @@ func (c *simulatedCluster) addHost(name, service string) *simulatedHost {
 // electLeader discards the engine and everything that it had in flight.
 func (c *simulatedCluster) electLeader() {
 	c.term++
-	c.options.Term = c.term
+	c.options.Term, c.options.ShardTimeOffset = c.term, c.pausedTime
 	c.engine = traversal.NewEngine(c.options, c, c)
 	c.engine.SetDataBudget(c.budget)
 	c.engine.Tick(c.getEngineTime())
 	for _, id := range slices.SortedFunc(maps.Keys(c.traces), compareTraceIDs) {
 		for _, trigger := range c.traces[id].pending {
 			c.engine.AddTrigger(c.getEngineTime(), id, c.traces[id].triggerIndex, trigger, true)
-			c.engine.SetInheritedWait(id, c.now-c.traces[id].committedAt)
+			c.engine.SetTriggerTime(id, c.traces[id].committedAt)
 		}
 		if revisions := c.traces[id].revisions; len(revisions) > 0 && revisions[len(revisions)-1].Header.Terms.Contains(model.TermLastPass, nil) {
 			c.engine.ResumeLastPass(c.getEngineTime(), id, revisions)
@@ -183,9 +183,11 @@ func (c *simulatedCluster) commitTrigger(id model.TraceID, trigger model.Trigger
 	}
 	c.logIndex++
 	trace := c.traces[id]
-	trigger.AcceptedAtUnixMicro = c.now.Microseconds()
+	trigger.AcceptedAtUnixMicro = c.options.GetWallTime().UnixMicro()
+	if trigger.Name != "" || trace.pending == nil {
+		trace.committedAt = c.now
+	}
 	trace.pending, trace.triggerIndex = model.MergeTrigger(trace.pending, trigger), c.logIndex
-	trace.committedAt = c.now
 	c.engine.AddTrigger(c.getEngineTime(), id, c.logIndex, trigger, false)
 }
 

@@ -81,7 +81,7 @@ func (e *Engine) storeFinishedRevision(t *trace, findings manifest.Findings, unv
 			}
 			return peers
 		})
-		entry.hasAbsentHost = e.manifest.Status == model.StatusComplete && e.recordAbsentHosts(unverified)
+		entry.hasAbsentHost = e.manifest.Status == model.StatusComplete && e.recordAbsentHosts(t, unverified)
 	}
 	e.storeRevision(t)
 }
@@ -93,7 +93,7 @@ func (e *Engine) describeTrace(t *trace, isFinishing bool) {
 	result.StoredAtUnixMicro = e.options.GetWallTime().UnixMicro()
 	result.Triggers, result.Hosts, result.Missing, result.Warnings = result.Triggers[:0], result.Hosts[:0], nil, nil
 	result.Progress = manifest.Progress{
-		Flags: t.flags, SpanKibibytes: uint32(t.spanBytes >> 10),
+		Flags: t.flags, SpanKibibytes: uint32(t.spanBytes >> 10), TriggeredAt: e.getShardTime(t.waitStart),
 		OpenCalls: t.graph.appendOpenCalls(nil), Unverified: t.storedUnverified,
 	}
 	if t.graph.indirectCount > 0 {

@@ -75,8 +75,8 @@ type lifecycle struct {
 	firstTriggerIndex   uint64
 	triggerIndex        uint64
 	triggers            []model.Trigger
-	triggeredAt         time.Duration // Of the latest trigger.
-	inheritedWait       time.Duration // The age of the latest trigger at triggeredAt.
+	triggeredAt         time.Duration // When this engine received the latest trigger.
+	waitStart           time.Duration // Of the latest named trigger, which may precede this engine.
 	acceptedAtUnixMicro int64         // Of the first trigger.
 	requestStart        time.Duration // Real time. No host saw the trace before it.
 
@@ -126,10 +126,11 @@ type evidence struct {
 	termIndex     keyIndex
 	structure     spanStructure
 
-	storedUnverified []manifest.UnverifiedHost
-	wasVerified      bool // An earlier revision finished with some host's part.
-	hasGrown         bool // Some span is in no earlier revision.
-	isAgeUnknown     bool // A host lost records, so the request may be older than requestStart.
+	storedUnverified  []manifest.UnverifiedHost
+	wasVerified       bool // An earlier revision finished with some host's part.
+	mayHaveRedelivery bool // An indirect call was in progress after the members answered.
+	hasGrown          bool // Some span is in no earlier revision.
+	isAgeUnknown      bool // A host lost records, so the request may be older than requestStart.
 }
 
 // chunk is a sequence of whole blocks from one member.
