@@ -103,7 +103,7 @@ func (c *Cluster) pollState() {
 		addresses := c.config.Peers
 		interval = retryInterval
 		if topology := c.GetTopology(); topology != nil {
-			interval, addresses = pollInterval, []string{c.choosePollAddress(topology)}
+			interval, addresses = pollInterval, []string{c.resolveAddress(topology, c.choosePollAddress(topology))}
 		}
 		for _, index := range rand.Perm(len(addresses))[:min(len(addresses), 3)] {
 			c.goroutines.Go(func() { c.refreshState(c.ctx, addresses[index:index+1]) })

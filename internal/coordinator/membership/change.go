@@ -33,14 +33,24 @@ func (c *Cluster) submitChange(ctx context.Context, request changeRequest) (stri
 		request.ClusterID = topology.ClusterID
 		var err error
 		for _, peer := range topology.getPlacement(metadataGroup).Peers {
-			if _, err = callNode[struct{}](ctx, c, peer.Address, changePath, request); err == nil || errors.Is(err, ErrInvalidRequest) {
-				return peer.Address, err
+			address := c.resolveAddress(topology, peer.Address)
+			if _, err = callNode[struct{}](ctx, c, address, changePath, request); err == nil || errors.Is(err, ErrInvalidRequest) {
+				return address, err
 			}
 		}
 		if !wait.ForChannelOrTimeout(c.ctx, ctx.Done(), retryInterval) || ctx.Err() != nil {
 			return "", fmt.Errorf("%w: the metadata group has no reachable leader: %w", ErrUnavailable, err)
 		}
 	}
+}
+
+// resolveAddress replaces this node's address in topology by its current one, so that the only node of a cluster can
+// commit its own change of address.
+func (c *Cluster) resolveAddress(topology *Topology, address string) string {
+	if self, isMember := topology.FindNode(c.config.Name); isMember && self.Address == address {
+		return c.config.AdvertiseAddress
+	}
+	return address
 }
 
 // commitChange submits request, then sends the new state to all nodes, so that the change is in effect on return.
