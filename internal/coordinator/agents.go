@@ -36,7 +36,7 @@ func (r agentRouter) HandleShardMessages(shard int, messages []hub.Message) {
 func (n *Node) publishRouting(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := n.cluster.Changed()
-		n.hub.SetRegistry(n.cluster.GetHosts())
+		n.hub.SetRegistry(n.cluster.GetHosts(), n.cluster.IsHostAnnounced)
 		if topology := n.cluster.GetTopology(); topology != nil {
 			n.hub.SetRouting(n.buildRouting(topology))
 		}

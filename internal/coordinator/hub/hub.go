@@ -79,8 +79,9 @@ func (h *Hub) Broadcast(message []byte) {
 	}
 }
 
-// SetRegistry replaces the registered hosts. A host that has left the registry is forgotten unless it is connected.
-func (h *Hub) SetRegistry(infos []model.HostInfo) {
+// SetRegistry replaces the registered hosts. Any other host is removed, unless it is connected, or isAnnounced
+// holds for its name and it has not been registered yet.
+func (h *Hub) SetRegistry(infos []model.HostInfo, isAnnounced func(name string) bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	registered := make(map[model.HostKey]bool, len(infos))
@@ -89,12 +90,12 @@ func (h *Hub) SetRegistry(infos []model.HostInfo) {
 		registered[host.Key] = true
 		host.mergeInfo(info, !host.IsConnected())
 	}
-	for key := range h.registered {
+	for key, host := range h.hosts {
 		switch {
 		case registered[key]:
-		case h.hosts[key].IsConnected():
-			registered[key] = true // Checked again at the next change.
-		default:
+		case host.IsConnected():
+			registered[key] = h.registered[key] // Checked again at the next change.
+		case h.registered[key] || !isAnnounced(host.Name):
 			delete(h.hosts, key)
 		}
 	}

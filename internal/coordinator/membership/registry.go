@@ -25,6 +25,8 @@ const (
 
 // registrationQueue holds what agents announced to this node.
 type registrationQueue struct {
+	submitMutex sync.Mutex // Held while a batch is submitted, and acquired before mutex.
+
 	mutex     sync.Mutex
 	announced map[string]model.HostInfo
 	pending   map[string]bool // Names that are yet to be compared with the registry.
@@ -39,6 +41,14 @@ func (c *Cluster) RegisterHost(host model.HostInfo) {
 		host = supersedeHost(previous, host)
 	}
 	q.announced[host.Name], q.pending[host.Name] = host, true
+}
+
+// IsHostAnnounced reports whether this node holds an announcement of the host, which the registry may lack.
+func (c *Cluster) IsHostAnnounced(name string) bool {
+	c.registrations.mutex.Lock()
+	defer c.registrations.mutex.Unlock()
+	_, isAnnounced := c.registrations.announced[name]
+	return isAnnounced
 }
 
 // takeBatch returns pending hosts that differ from the registry.
@@ -96,14 +106,20 @@ func (c *Cluster) submitRegistrations() {
 			continue
 		}
 		delay = registrationInterval + rand.N(time.Duration(len(state.Topology.Nodes))*registrationJitterPerNode)
-		hosts := c.registrations.takeBatch(state)
-		if len(hosts) == 0 {
-			continue
-		}
-		if _, err := c.submitChange(c.ctx, changeRequest{Command: command{RegisterHosts: hosts}}); err != nil && c.ctx.Err() == nil {
-			c.logger.Warn("register hosts", "host_count", len(hosts), "error", err)
-			c.registrations.requeue(hosts)
-		}
+		c.submitRegistrationBatch(state)
+	}
+}
+
+func (c *Cluster) submitRegistrationBatch(state *clusterState) {
+	c.registrations.submitMutex.Lock()
+	defer c.registrations.submitMutex.Unlock()
+	hosts := c.registrations.takeBatch(state)
+	if len(hosts) == 0 {
+		return
+	}
+	if _, err := c.submitChange(c.ctx, changeRequest{Command: command{RegisterHosts: hosts}}); err != nil && c.ctx.Err() == nil {
+		c.logger.Warn("register hosts", "host_count", len(hosts), "error", err)
+		c.registrations.requeue(hosts)
 	}
 }
 
@@ -148,6 +164,8 @@ func (c *Cluster) serveForgetHost(_ context.Context, name string) (wasAnnounced 
 	if slices.Contains(c.listConnectedHosts(), name) {
 		return false, ErrInvalidRequest
 	}
+	c.registrations.submitMutex.Lock() // A batch in flight may contain the host.
+	defer c.registrations.submitMutex.Unlock()
 	c.registrations.mutex.Lock()
 	defer c.registrations.mutex.Unlock()
 	_, wasAnnounced = c.registrations.announced[name]
