@@ -160,6 +160,10 @@ func TestResentBatchRepeatedTriggerAndLateSpan(t *testing.T) {
 	if len(late.Triggers) != 2 {
 		t.Errorf("expected the triggers manual and slow, actual %+v", late.Triggers)
 	}
+	page, err := cluster.Coordinators[0].Client.ListTraces(t.Context(), client.Query{})
+	require.NoError(t, err)
+	require.Len(t, page.Traces, 1)
+	require.Equal(t, 3, page.Traces[0].SpanCount)
 }
 
 func TestRepeatedTriggerKeepsTraceComplete(t *testing.T) {

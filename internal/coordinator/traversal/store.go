@@ -58,6 +58,8 @@ func (e *Engine) applyCommit(id model.TraceID) {
 func (e *Engine) storeCollectingRevision(t *trace) {
 	if t.needsSettling() || t.graph.unmatchedCount > 0 {
 		e.scanSpans(t) // The data leaves memory, and the finish may need its structure.
+	} else {
+		t.structure.isPartial = true
 	}
 	e.describeTrace(t, false)
 	e.storeRevision(t)
@@ -142,6 +144,9 @@ func (e *Engine) storeRevision(t *trace) {
 		if t.storingStatus != model.StatusCollecting {
 			m.prepareRelease(!m.isUnfetched)
 		}
+	}
+	if t.flags&manifest.TraceHintSpans != 0 && !t.structure.isPartial {
+		revision.Header.SpanCount = t.structure.countDistinctSpans() // Hosts also count the spans that an SDK sent again.
 	}
 	revision.Manifest, revision.Data = e.manifest.Append(revision.Manifest[:0]), revision.Data[:0]
 	for _, held := range t.chunks {

@@ -3,6 +3,8 @@ package traversal
 import (
 	"encoding/binary"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -15,10 +17,12 @@ type spanStructure struct {
 	// inboundCalls lists the calls from the Go library that spans of stock SDKs carry in their tracestate.
 	inboundCalls []model.CallID
 	unscanned    []model.Revision
+	isPartial    bool // Spans were stored without a scan.
 }
 
 type spanLink struct {
 	id, parent    uint64
+	digest        uint64 // Of the encoded span.
 	expectsCallee bool
 }
 
@@ -48,7 +52,7 @@ func (e *Engine) scanBlocks(structure *spanStructure, blocks []byte, hasHintSpan
 		}
 		structure.links = append(structure.links, spanLink{
 			id: binary.BigEndian.Uint64(fields.SpanID[:]), parent: binary.BigEndian.Uint64(fields.ParentSpanID[:]),
-			expectsCallee: hasHintSpans && fields.Kind == otlp.SpanKindClient && !isDatabaseCall(span),
+			digest: xxh3.Hash(span), expectsCallee: hasHintSpans && fields.Kind == otlp.SpanKindClient && !isDatabaseCall(span),
 		})
 		if hasHintSpans && len(fields.TraceState) > 0 {
 			if exact, isExact := breadcrumb.ParseExact(breadcrumb.FindValue(fields.TraceState)); isExact {
@@ -74,6 +78,14 @@ func (e *Engine) matchCallsWithSpans(t *trace) {
 	for _, id := range t.structure.inboundCalls {
 		t.graph.resolveCall(id)
 	}
+}
+
+func (s *spanStructure) countDistinctSpans() uint32 {
+	digests := keyIndex{keys: make([]uint64, 0, min(len(s.links), maxLinearKeys))}
+	for _, link := range s.links {
+		digests.addKey(link.digest)
+	}
+	return uint32(len(digests.keys))
 }
 
 // findGaps returns up to manifest.MaxWarnings parents that no span has as its ID, and client spans with no child.
