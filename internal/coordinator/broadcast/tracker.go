@@ -55,6 +55,7 @@ type Tracker struct {
 	lossOrder []int32 // Slots in descending order of lastLossEnd, if isLossOrderValid.
 
 	isLossOrderValid bool
+	fleetHostCount   int // In the latest pass. A host that has left the fleet keeps its slot.
 	unsent           []*Pass
 	recent           []*Pass // Sent within ReplyTimeout, with consecutive sequences.
 	running          []*Pass // Sent and not ended.
@@ -115,7 +116,7 @@ func (t *Tracker) GetFingerprintCount() uint64 { return t.fingerprintCount }
 // AdvanceTick reports whether passes are due: some are unsent, and now is in a later multiple of the interval than
 // at the previous call. Shards that share a clock therefore share frames.
 func (t *Tracker) AdvanceTick(now time.Duration) bool {
-	tick := int64(now / (baseInterval * time.Duration(1+len(t.hosts)/hostsPerInterval)))
+	tick := int64(now / (baseInterval * time.Duration(1+t.fleetHostCount/hostsPerInterval)))
 	isDue := tick != t.lastTick && len(t.unsent) > 0
 	t.lastTick = tick
 	return isDue
@@ -124,11 +125,12 @@ func (t *Tracker) AdvanceTick(now time.Duration) bool {
 // SendPasses sends each unsent pass. hosts yields every host of the fleet, and whether a pass waits for it.
 func (t *Tracker) SendPasses(now time.Duration, hosts iter.Seq2[model.HostKey, bool], sender Sender) {
 	for _, pass := range t.unsent {
-		pass.SentAt, pass.replies = now, make([]reply, len(t.hosts))
+		pass.SentAt, pass.replies, t.fleetHostCount = now, make([]reply, len(t.hosts)), 0
 		var hostsWithGap []model.HostKey
 		for key, isExpected := range hosts {
 			slot := t.getSlot(key)
 			pass.addHost(slot, isExpected)
+			t.fleetHostCount++
 			if chain := &t.hosts[slot].chain; isExpected && chain.needsFullBroadcast {
 				chain.needsFullBroadcast, chain.fullSequence = false, pass.Sequence
 				hostsWithGap = append(hostsWithGap, key)
@@ -209,7 +211,7 @@ func (t *Tracker) PopEnded(now time.Duration) *Pass {
 	}
 	for index, pass := range t.running {
 		timeout := ReplyTimeout
-		if pass.expectedCount <= 1+len(pass.replies)/hostsPerStraggler {
+		if pass.expectedCount <= 1+t.fleetHostCount/hostsPerStraggler {
 			timeout = PassTimeout
 		}
 		if pass.expectedCount == 0 || now-pass.SentAt >= timeout {

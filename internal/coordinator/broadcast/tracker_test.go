@@ -177,3 +177,11 @@ func TestReplyAfterGapIsNoProofUntilFullBroadcast(t *testing.T) {
 		})
 	}
 }
+
+func TestIntervalIgnoresHostsThatLeftTheFleet(t *testing.T) {
+	tracker := NewTracker(0, 1)
+	sendPass(tracker, 0, 4000, false)
+	sendPass(tracker, 0, 10, false)
+	tracker.Join(model.TraceID{2}, NeverSubscribed)
+	require.True(t, tracker.AdvanceTick(baseInterval))
+}
