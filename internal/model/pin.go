@@ -74,7 +74,7 @@ type Report struct {
 	EvictedSpanCount uint32
 	SpanBytes        uint64 // Uncompressed size of the pinned spans.
 
-	// TraceAge is the time from the earliest sign of the trace on this host to this report. For a span that arrived
+	// TraceAge is the time from the earliest activity of the trace on this host to this report. For a span that arrived
 	// over OTLP it includes the span's duration. It is zero if the host has seen nothing.
 	TraceAge time.Duration
 	// HistoryAge is the age, at this report, of the newest summary that was evicted before the pin was created, or

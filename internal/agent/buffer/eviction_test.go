@@ -157,7 +157,7 @@ func TestOnlyFirmlyPinnedSpansLeaveTheRingEarly(t *testing.T) {
 	}
 }
 
-func TestRingKeepsSpansThatThePinHadNoRoomFor(t *testing.T) {
+func TestRingKeepsSpansThatThePinHadNoCapacityFor(t *testing.T) {
 	f, id := newFixture(t, func(o *Options) { o.SpillBytes = 0 }), makeTraceID(1)
 	f.addVisit(id, 1, 1, 1<<20)
 	requireEqual(t, "flags", model.ReportAnswer|model.ReportPinCapacity, f.pinTrace(id).Flags)

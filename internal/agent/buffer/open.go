@@ -102,7 +102,7 @@ func (b *Buffer) recoverOrCreate() error {
 	return b.createContent(bufferMetadata, spillMetadata)
 }
 
-// startClock relates time.Time to the machine's monotonic clock. The offset makes room for times before the boot.
+// startClock relates time.Time to the machine's monotonic clock. The offset makes space for times before the boot.
 func (b *Buffer) startClock() error {
 	var sinceBoot unix.Timespec
 	b.openedAt = time.Now()

@@ -23,7 +23,7 @@ const (
 func (t *Table) PinProvisional(id model.TraceID) bool {
 	index := t.findSlot(id)
 	if index == 0 {
-		if t.getProvisionalRoom() <= 0 {
+		if t.getProvisionalFreeBytes() <= 0 {
 			return false
 		}
 		index = t.createPin(id)
@@ -212,7 +212,7 @@ func (t *Table) refreshAndCommit(index uint32) bool {
 	return t.commitPin(index)
 }
 
-// commitPin commits the current pin and reports whether it still exists. If there is no room, a new or provisional
+// commitPin commits the current pin and reports whether it still exists. If there is no space, a new or provisional
 // pin is deleted, and a firm pin keeps its committed state and tries again later.
 func (t *Table) commitPin(index uint32) bool {
 	x := &t.current
@@ -220,7 +220,7 @@ func (t *Table) commitPin(index uint32) bool {
 		return true
 	}
 	chargedBytes := x.chargedBytes
-	isWithinCap := x.firm || x.flags&model.ReportPinCapacity == 0 && int(x.endOffset)-chargedBytes <= t.getProvisionalRoom()
+	isWithinCap := x.firm || x.flags&model.ReportPinCapacity == 0 && int(x.endOffset)-chargedBytes <= t.getProvisionalFreeBytes()
 	if index != 0 && isWithinCap && x.commit(&t.Roots[index]) {
 		t.chargeProvisional(chargedBytes, x.chargedBytes)
 		if x.firm && !t.getSlot(index).hasAny(slotStale) && x.flags&(model.ReportPinCapacity|model.ReportSizeLimit) == 0 {
@@ -249,7 +249,7 @@ func (t *Table) deletePin(index uint32) {
 	t.unlinkSlot(index)
 }
 
-func (t *Table) getProvisionalRoom() int {
+func (t *Table) getProvisionalFreeBytes() int {
 	return t.Arena.GetMemoryBytes()/provisionalShare - t.provisionalBytes
 }
 

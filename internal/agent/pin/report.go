@@ -19,7 +19,7 @@ const (
 	refreshDelayPerByte = time.Microsecond
 	// maxReportDataBytes ends a report's data early. Updates carry the rest of the credit.
 	maxReportDataBytes = 16 << 20
-	// maxDeferredTraceCount limits the finished traces whose late records wait for room in the arena.
+	// maxDeferredTraceCount limits the finished traces whose late records wait for space in the arena.
 	maxDeferredTraceCount = 1 << 16
 )
 
@@ -149,8 +149,8 @@ func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 		ReleasedOffset: uint64(x.releasedOffset), EndOffset: uint64(x.endOffset), DataOffset: uint64(x.releasedOffset),
 		Data: codec.ResetScratch(report.Data),
 	}
-	if x.earliestSignAt != 0 {
-		report.TraceAge = max(x.earliestSignAt.GetAge(t.Clock.Now), time.Microsecond)
+	if x.earliestActivityAt != 0 {
+		report.TraceAge = max(x.earliestActivityAt.GetAge(t.Clock.Now), time.Microsecond)
 	}
 	x.breadcrumbs.FillReport(report, x.exactSpanCount)
 	return report

@@ -14,25 +14,25 @@ import (
 // stateHeader is the fixed part of a pin's state. It is stored as it is laid out in memory. Fields that have no
 // comment are those of model.Report.
 type stateHeader struct {
-	traceID           model.TraceID
-	pinID             uint64
-	triggerIndex      uint64
-	summaryID         summary.Time
-	cursor            summary.Summary // The ring's summary when the pin last read it.
-	earliestSignAt    summary.Time    // The origin of Report.TraceAge.
-	historyStartAt    summary.Time    // The origin of Report.HistoryAge.
-	pinnedAtUnixMicro int64
-	startUnixNano     uint64
-	endUnixNano       uint64
-	version           uint32
-	seenSpanCount     uint32
-	exactSpanCount    uint32 // The part of seenSpanCount that came from the Go library.
-	evictedSpanCount  uint32
-	spanBytes         uint32
-	releasedOffset    uint32
-	endOffset         uint32
-	flags             model.ReportFlags
-	firm              bool
+	traceID            model.TraceID
+	pinID              uint64
+	triggerIndex       uint64
+	summaryID          summary.Time
+	cursor             summary.Summary // The ring's summary when the pin last read it.
+	earliestActivityAt summary.Time    // The origin of Report.TraceAge.
+	historyStartAt     summary.Time    // The origin of Report.HistoryAge.
+	pinnedAtUnixMicro  int64
+	startUnixNano      uint64
+	endUnixNano        uint64
+	version            uint32
+	seenSpanCount      uint32
+	exactSpanCount     uint32 // The part of seenSpanCount that came from the Go library.
+	evictedSpanCount   uint32
+	spanBytes          uint32
+	releasedOffset     uint32
+	endOffset          uint32
+	flags              model.ReportFlags
+	firm               bool
 }
 
 // storedBlock is one block of a pin's stream.

@@ -102,7 +102,7 @@ func (x *transaction) getPriority(isReplacement bool) arena.Priority {
 	}
 }
 
-// commit stores the state and points *rootWord to it. It returns false if the arena has no room.
+// commit stores the state and points *rootWord to it. It returns false if the arena has no space.
 func (x *transaction) commit(rootWord *uint32) bool {
 	x.encoded = x.appendTo(x.encoded[:0])
 	root := x.arena.Write(x.encoded, x.getPriority(x.root != 0))
@@ -182,7 +182,7 @@ func (x *transaction) advanceCursor(result *ring.ReadResult) {
 	}
 	if x.summaryID == 0 {
 		x.summaryID = current.ID
-		x.recordSign(current.ID)
+		x.recordActivity(current.ID)
 	}
 	if result.LastEvictedSpan != 0 {
 		x.evictedSpanCount = x.seenSpanCount - previous.SpanCount + result.LastEvictedSpan
@@ -201,9 +201,9 @@ func (x *transaction) advanceCursor(result *ring.ReadResult) {
 	}
 }
 
-func (x *transaction) recordSign(at summary.Time) {
-	if x.earliestSignAt == 0 || at < x.earliestSignAt {
-		x.earliestSignAt = at
+func (x *transaction) recordActivity(at summary.Time) {
+	if x.earliestActivityAt == 0 || at < x.earliestActivityAt {
+		x.earliestActivityAt = at
 	}
 }
 
@@ -235,7 +235,7 @@ func (x *transaction) VisitSpan(span *ring.Span) {
 	if otlp.ScanSpan(data, &fields) == nil {
 		x.extractor.describeSpan(&x.state, span, source, data, &fields)
 		if fields.StartUnixNano != 0 && fields.EndUnixNano >= fields.StartUnixNano {
-			x.recordSign(x.estimateStartTime(span, &fields))
+			x.recordActivity(x.estimateStartTime(span, &fields))
 		}
 	}
 	x.spanBytes += uint32(len(data))

@@ -15,9 +15,9 @@ const (
 	minHintSummaryAge = 12 * time.Second
 )
 
-// appendFrame evicts until the pool has room, then appends a frame to log and returns its position.
+// appendFrame evicts until the pool has space, then appends a frame to log and returns its position.
 func (r *Ring) appendFrame(log *pagedLog, kind frameKind, watch Watch, body []byte) uint64 {
-	for !r.pool.hasRoom(frameHeaderBytes + len(body)) {
+	for !r.pool.hasCapacity(frameHeaderBytes + len(body)) {
 		if r.spans.tail == r.spans.head || r.hasExcessSummaries() {
 			r.evictSummaryFrame()
 		} else {

@@ -41,8 +41,8 @@ func (p *pagePool) collectFreePages(used []bool) {
 	}
 }
 
-// hasRoom reports whether either log can grow by sizeBytes.
-func (p *pagePool) hasRoom(sizeBytes int) bool { return len(p.free)*pageBytes >= sizeBytes }
+// hasCapacity reports whether either log can grow by sizeBytes.
+func (p *pagePool) hasCapacity(sizeBytes int) bool { return len(p.free)*pageBytes >= sizeBytes }
 
 // pagedLog is a log of frames on pages of the pool. A frame may cross pages. The log owns the pages from the one that
 // contains its tail to the one that contains the byte before its head.
@@ -114,7 +114,7 @@ func computeFrameChecksum(position uint64, descriptor uint32, body []byte) uint3
 	return checksum.Hash(uint32(position)^descriptor, body)
 }
 
-// appendFrame commits a frame and returns its position. The pool must have room.
+// appendFrame commits a frame and returns its position. The pool must have space.
 func (l *pagedLog) appendFrame(kind frameKind, watch Watch, body []byte) uint64 {
 	position, descriptor := l.head, uint32(len(body))<<2|uint32(kind)
 	var header [frameHeaderBytes]byte

@@ -188,7 +188,7 @@ func (r *Ring) MarkPinned(id model.TraceID) {
 	}
 }
 
-// reserveRecord seals traces until the recent log has contiguous room for a record, and returns its payload.
+// reserveRecord seals traces until the recent log has contiguous space for a record, and returns its payload.
 func (r *Ring) reserveRecord(maxPayloadBytes int) []byte {
 	size, capacity := getRecordSize(maxPayloadBytes), uint64(len(r.recent.data))
 	offset := r.recent.head - r.recent.lapStart
@@ -204,7 +204,7 @@ func (r *Ring) reserveRecord(maxPayloadBytes int) []byte {
 	return r.recent.data[offset+recordHeaderBytes:][:maxPayloadBytes]
 }
 
-// commitRecord publishes the record that reserveRecord made room for. It writes the header field by field, because
+// commitRecord publishes the record that reserveRecord made space for. It writes the header field by field, because
 // copying a structure that was just built stalls the processor (journal/full-size-traces.md).
 func (r *Ring) commitRecord(now summary.Time, id model.TraceID, kind recordKind, payloadBytes int) (late LateRecord) {
 	fingerprint, position := id.Fingerprint(), r.recent.head

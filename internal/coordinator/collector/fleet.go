@@ -48,7 +48,7 @@ func (f *fleet) refresh(now time.Duration) {
 			host.view.SpanHistory = status.SpanHistory
 		}
 		if messageCount := host.agent.CountMessages(); messageCount != host.messageCount {
-			host.messageCount, host.view.LastHeard = messageCount, now
+			host.messageCount, host.view.LastMessageAt = messageCount, now
 		}
 	}
 }
@@ -59,7 +59,7 @@ func (f *fleet) copyHosts(now time.Duration) {
 	for _, agent := range f.hub.ListHosts() {
 		host := previous[agent.Key]
 		if host == nil {
-			host = &fleetHost{view: traversal.Host{Key: agent.Key, Name: agent.Name, LastHeard: now}}
+			host = &fleetHost{view: traversal.Host{Key: agent.Key, Name: agent.Name, LastMessageAt: now}}
 		}
 		info := agent.GetInfo()
 		host.agent = agent

@@ -95,7 +95,7 @@ func (c *replayCluster) answerPins() {
 		for _, pin := range batch {
 			index := c.indexes[pin.Host]
 			report := &c.reports[index]
-			report.TraceID, report.TriggerIndex, c.hosts[index].LastHeard = pin.TraceID, c.triggerIndex, c.now
+			report.TraceID, report.TriggerIndex, c.hosts[index].LastMessageAt = pin.TraceID, c.triggerIndex, c.now
 			c.engine.HandleReport(c.now, pin.Host, 1, report)
 		}
 	}
@@ -111,7 +111,7 @@ func (c *replayCluster) answerBroadcasts() {
 			if index == len(c.reports) {
 				reply.Matches = nil
 			}
-			host.LastHeard, reply.Coverage.HistoryAge = c.now, time.Minute+time.Duration(host.Key>>32)
+			host.LastMessageAt, reply.Coverage.HistoryAge = c.now, time.Minute+time.Duration(host.Key>>32)
 			c.engine.HandleBroadcastReply(c.now, host.Key, 1, &reply)
 		}
 	}

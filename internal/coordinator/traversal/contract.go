@@ -18,7 +18,7 @@ type Host struct {
 	// lost no buffer.
 	FirstIncarnation bool
 	Connected        bool
-	LastHeard        time.Duration // On the engine's clock.
+	LastMessageAt    time.Duration // On the engine's clock.
 	// SpanHistory is the age of the oldest span in the host's ring, or zero if the ring has not wrapped.
 	SpanHistory time.Duration
 }

@@ -83,8 +83,8 @@ func (e *Engine) receiveData(t *trace, m *member, report *model.Report) {
 	}
 	dataEnd := report.DataOffset + uint64(len(report.Data))
 	// Credit that an answer left is not reserved, so updates can exceed the budget. They are then fetched again.
-	hasRoom := report.Flags&model.ReportAnswer != 0 || e.stats.HeldBytes < e.fetcher.budget
-	if hasRoom && report.DataOffset <= offset && offset < dataEnd && !t.isOversized {
+	hasCapacity := report.Flags&model.ReportAnswer != 0 || e.stats.HeldBytes < e.fetcher.budget
+	if hasCapacity && report.DataOffset <= offset && offset < dataEnd && !t.isOversized {
 		blocks := report.Data[offset-report.DataOffset:]
 		spanBytes := t.spanBytes + uint64(len(blocks))*report.SpanBytes/max(report.EndOffset, dataEnd)
 		if t.isOversized = spanBytes > e.options.MaxTraceBytes; !t.isOversized {
@@ -145,7 +145,7 @@ func (e *Engine) queueFetch(t *trace, m *member) {
 	}
 }
 
-// sendFetches sends queued fetches while the budget has room.
+// sendFetches sends queued fetches while the budget has space.
 func (e *Engine) sendFetches() {
 	f := &e.fetcher
 	for e.getUsedBytes() < f.budget {

@@ -93,7 +93,7 @@ func (e *Engine) getSilence(host *Host) time.Duration {
 	if host == nil {
 		return e.now - e.startedAt
 	}
-	return e.now - max(host.LastHeard, e.startedAt)
+	return e.now - max(host.LastMessageAt, e.startedAt)
 }
 
 func (e *Engine) isResponsive(host *Host) bool {

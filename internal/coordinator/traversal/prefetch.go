@@ -134,7 +134,7 @@ func prefetchChunks(chunks []chunk) {
 	}
 }
 
-// prefetchTail loads the end of a list, with room for appendCount more elements.
+// prefetchTail loads the end of a list, with space for appendCount more elements.
 func prefetchTail[Element any](list []Element, appendCount int) {
 	end := min(len(list)+appendCount, cap(list))
 	prefetch.LoadSlice(list[max(end-maxPrefetchLength, 0):end])

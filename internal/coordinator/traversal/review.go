@@ -249,7 +249,7 @@ func (e *Engine) isCollectingRevisionDue(t *trace, state assessment, isReady boo
 }
 
 // isSettlingInStorm reports whether the trace is one of many that finish at the end of their settle window, and there is
-// room to hold their spans until then. Storing each of them once halves the revisions.
+// space to hold their spans until then. Storing each of them once halves the revisions.
 func (e *Engine) isSettlingInStorm(t *trace) bool {
 	return e.traces.count >= stormTraceCount && t.needsSettling() && e.stats.HeldBytes < e.fetcher.budget/3*2
 }

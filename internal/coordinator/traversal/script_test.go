@@ -179,9 +179,9 @@ func applyHostStep(host *simulatedHost, step scriptStep) bool {
 	case "connect", "disconnect":
 		host.setConnected(step.verb == "connect")
 	case "drop-inbound":
-		host.isDeaf = true
+		host.dropsRequests = true
 	case "drop-all":
-		host.isDeaf, host.dropsHeartbeats = true, true
+		host.dropsRequests, host.dropsHeartbeats = true, true
 	case "delay-messages":
 		host.extraDelay = time.Duration(step.getNumber("ms")) * time.Millisecond
 	case "evict-spans":

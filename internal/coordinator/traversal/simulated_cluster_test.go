@@ -121,7 +121,7 @@ func (c *simulatedCluster) runFor(duration time.Duration) {
 		c.now = tickTime
 		for _, host := range c.hosts {
 			if host.Connected && !host.dropsHeartbeats {
-				host.LastHeard = c.getEngineTime()
+				host.LastMessageAt = c.getEngineTime()
 			}
 		}
 		c.engine.Tick(c.getEngineTime())
@@ -148,7 +148,7 @@ func (c *simulatedCluster) transmit(host *simulatedHost, deliver func()) {
 
 func (c *simulatedCluster) sendToHost(key model.HostKey, handle func(*simulatedHost)) {
 	host := c.findHost(key)
-	if host == nil || host.isDeaf {
+	if host == nil || host.dropsRequests {
 		return
 	}
 	incarnation := host.Incarnation

@@ -33,7 +33,7 @@ type simulatedHost struct {
 	losses          []simulatedLoss
 	extraDelay      time.Duration // Of each message in either direction.
 	dropsHeartbeats bool
-	isDeaf          bool // Heartbeats arrive, but messages to the host do not.
+	dropsRequests   bool // Heartbeats arrive, but messages to the host do not.
 }
 
 type simulatedLoss struct {
@@ -181,8 +181,8 @@ func (h *simulatedHost) addLoss(interval model.LossInterval) {
 func (h *simulatedHost) setConnected(isConnected bool) {
 	h.Connected = isConnected
 	if isConnected {
-		h.LastHeard = h.cluster.getEngineTime()
-		h.cluster.engine.HandleHostConnected(h.LastHeard, h.Key)
+		h.LastMessageAt = h.cluster.getEngineTime()
+		h.cluster.engine.HandleHostConnected(h.LastMessageAt, h.Key)
 	}
 }
 

@@ -66,12 +66,12 @@ type randomSchedule struct {
 
 // simulatedRequest is the oracle's record of what a request wrote, or will write.
 type simulatedRequest struct {
-	id         model.TraceID
-	isOTLP     bool
-	spans      []writtenSpan
-	neighbors  map[string][]string // Hosts that a call links, in both directions.
-	sources    []string
-	wasPerfect bool // A complete revision had every span.
+	id          model.TraceID
+	isOTLP      bool
+	spans       []writtenSpan
+	neighbors   map[string][]string // Hosts that a call links, in both directions.
+	sources     []string
+	hadAllSpans bool // A complete revision had every span.
 }
 
 type writtenSpan struct {
@@ -288,21 +288,21 @@ func (s *randomSchedule) checkFinishedTrace(id model.TraceID, trace *committedTr
 	if isComplete != (len(trace.manifest.Missing) == 0) {
 		s.reportViolation("trace %d is %v with missing=%v", id[15], trace.manifest.Status, trace.manifest.Missing)
 	}
-	if request.wasPerfect && !isComplete {
+	if request.hadAllSpans && !isComplete {
 		s.reportViolation("trace %d was complete with every span and became incomplete", id[15])
 	}
-	request.wasPerfect = isComplete && len(trace.spanHosts) == len(request.spans)
-	storedCount, earliestSign := 0, s.now
+	request.hadAllSpans = isComplete && len(trace.spanHosts) == len(request.spans)
+	storedCount, earliestActivity := 0, s.now
 	for _, span := range request.spans {
 		if trace.spanHosts[span.id] != "" {
-			earliestSign = min(earliestSign, span.writtenAt)
+			earliestActivity = min(earliestActivity, span.writtenAt)
 		}
 	}
 	for _, span := range request.spans {
 		isDue := !request.isOTLP || !s.hasSilentLoss || span.writtenAt <= trace.triggeredAt
 		if !isComplete && len(trace.spanHosts) > 0 {
 			// Nothing can name the host of a future span, or of one that is older than all that survives.
-			isDue = isDue && earliestSign <= span.writtenAt && span.writtenAt < s.now-2*s.maxDelay
+			isDue = isDue && earliestActivity <= span.writtenAt && span.writtenAt < s.now-2*s.maxDelay
 		}
 		if trace.spanHosts[span.id] == span.host.Name {
 			storedCount++
@@ -342,7 +342,7 @@ func (s *randomSchedule) checkFinalState() {
 	for id, trace := range s.traces {
 		if len(trace.pending) > 0 {
 			s.reportViolation("trace %d is not finished", id[15])
-		} else if s.checkFinishedTrace(id, trace); s.isLossless && !s.requests[id].wasPerfect {
+		} else if s.checkFinishedTrace(id, trace); s.isLossless && !s.requests[id].hadAllSpans {
 			s.reportViolation("trace %d is not complete although nothing was lost", id[15])
 		}
 	}
