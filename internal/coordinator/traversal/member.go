@@ -187,6 +187,7 @@ func (e *Engine) recheckMembers(t *trace) {
 	t.mayHaveRedelivery = false
 	for _, m := range t.members {
 		if !m.isAwaited() {
+			m.isSealed = false
 			e.requestState(t, m)
 		}
 	}

@@ -34,6 +34,22 @@ func (t *trace) hasAge() bool {
 	return slices.ContainsFunc(t.members, func(m *member) bool { return m.hasAge })
 }
 
+// hasFinalAge reports whether the request is dated, and no unreachable host can later show that it started earlier.
+func (t *trace) hasFinalAge(gaps []manifest.Warning, unverified []manifest.UnverifiedHost) bool {
+	isParentGap := func(gap manifest.Warning) bool { return gap.Kind == manifest.WarningParentNotFound }
+	hasRoot := t.flags&manifest.TraceRootFound != 0 || t.flags&manifest.TraceHintSpans != 0 && !slices.ContainsFunc(gaps, isParentGap)
+	lacksAge := func(m *member) bool {
+		return (m.SummaryTag != 0 || m.isAwaited() && !hasRoot) && !m.hasAge && !m.isDelivered()
+	}
+	mayHoldRoot := func(host manifest.UnverifiedHost) bool { return !hasRoot && host.Reason == model.ReasonUnreachable }
+	return t.hasAge() && !slices.ContainsFunc(t.members, lacksAge) && !slices.ContainsFunc(unverified, mayHoldRoot)
+}
+
+// hasUndatedMember reports whether a host has a stored part and has not told this traversal its age.
+func (t *trace) hasUndatedMember() bool {
+	return slices.ContainsFunc(t.members, func(m *member) bool { return m.SummaryTag != 0 && !m.hasAge })
+}
+
 func (t *trace) hasRecords() bool {
 	return slices.ContainsFunc(t.members, func(m *member) bool { return m.SummaryTag != 0 })
 }
@@ -48,11 +64,17 @@ func (t *trace) hasLostRecords() bool {
 	return slices.ContainsFunc(t.members, func(m *member) bool { return m.Flags&lossFlags != 0 })
 }
 
+// hasLostFirstVisit reports whether the exact records of the trace lead to no root, remote parent or further caller.
+func (t *trace) hasLostFirstVisit() bool {
+	const entryFlags = manifest.TraceRootFound | manifest.TraceRemoteParent | manifest.TraceHintSpans
+	return t.flags&entryFlags == 0 && t.graph.unmatchedCount == 0
+}
+
 // lacksRequestStart reports whether the request may be older than requestStart. A revision stores no ages, so that
 // includes a stored part that its host no longer reports.
 func (t *trace) lacksRequestStart() bool {
 	return t.flags&manifest.TraceRootFound == 0 && t.graph.unmatchedCount > 0 || t.hasLostRecords() ||
-		!t.hasRecords() || t.isAgeUnknown && !t.wasVerified
+		!t.hasRecords() || t.hasLostFirstVisit() || t.isAgeUnknown && !t.wasVerified
 }
 
 // getAcceptanceTime returns the real time of the first trigger. Callers use it only to extend a period, so it is the
@@ -138,7 +160,6 @@ func (e *Engine) listUnmatchedCalls(t *trace) []manifest.UnmatchedCall {
 
 // listUnverifiedHosts returns the hosts that have not proved that they lost nothing of a trace with a current pass.
 func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.UnverifiedHost {
-	t.isAgeUnknown = t.isAgeUnknown || slices.ContainsFunc(t.members, func(m *member) bool { return m.SummaryTag != 0 && !m.hasAge })
 	if t.hasSpans() && !t.wasVerified && !t.hasAge() { // Only a revision has spans, and it verified no history.
 		t.requestStart = min(t.requestStart, t.triggeredAt+e.pausedTime-unknownRequestAge)
 	}
@@ -203,7 +224,7 @@ func (e *Engine) verifyMember(t *trace, m *member, period proofPeriod) model.Rea
 	if reason := e.verifyReply(t, m.peer.key, period.lossesSince); reason != "" {
 		return reason
 	}
-	if m.SummaryTag == 0 && t.isAgeUnknown && !t.wasVerified {
+	if !t.wasVerified && (m.SummaryTag == 0 && t.isAgeUnknown || m.SummaryTag != 0 && t.hasLostFirstVisit()) {
 		return e.explainMissingRecord(t, m, true)
 	}
 	if m.horizon > period.historySince &&

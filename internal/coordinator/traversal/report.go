@@ -30,7 +30,7 @@ func (e *Engine) HandleReport(now time.Duration, host model.HostKey, incarnation
 	switch {
 	case isReminder:
 		if !m.isUnanswered && (isNewPin || report.Version > m.version) {
-			m.isSealed = false
+			m.isSealed = m.isSealed && report.SummaryID == 0
 			e.requestState(t, m) // An update was lost.
 		}
 	case report.TriggerIndex >= t.firstTriggerIndex:

@@ -209,6 +209,7 @@ func (e *Engine) tryFinish(t *trace, isInDoubt, hasLoss bool) bool {
 	if !isClean && !e.prepareStore(t) {
 		return false
 	}
+	t.isAgeUnknown = t.isAgeUnknown || isInDoubt && t.hasUndatedMember()
 	findings := manifest.Findings{Triggers: t.triggers, UnmatchedCalls: e.listUnmatchedCalls(t)}
 	if t.needsSettling() {
 		prefetchChunks(t.chunks)

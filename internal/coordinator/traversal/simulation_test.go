@@ -28,7 +28,11 @@ const (
 // TestSimulation runs the engine under seeded schedules. The oracle knows only what the requests wrote.
 func TestSimulation(t *testing.T) {
 	outcomes := make(map[string]int)
-	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
+	seeds := []uint64{1011139, 1164836, 3257449, 3645765, 4018246, 4137659, 4628475, 4628559, 5225907} // Each found a bug.
+	for offset := range *scheduleCount {
+		seeds = append(seeds, *firstSeed+offset)
+	}
+	for _, seed := range seeds {
 		schedule := runSchedule(seed)
 		if len(schedule.violations) > 0 {
 			t.Fatalf("reproduce with -seed %d -schedules 1\n%s\nviolations:\n%s",

@@ -66,8 +66,7 @@ func (e *Engine) storeCollectingRevision(t *trace) {
 }
 
 func (e *Engine) storeFinishedRevision(t *trace, findings manifest.Findings, unverified []manifest.UnverifiedHost) {
-	lacksAge := func(m *member) bool { return m.SummaryTag != 0 && !m.hasAge && !m.isDelivered() }
-	if t.hasAge() && !slices.ContainsFunc(t.members, lacksAge) {
+	if t.hasFinalAge(findings.Gaps, unverified) {
 		t.flags |= manifest.TraceVerified
 	}
 	e.describeTrace(t, true)
