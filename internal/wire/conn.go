@@ -109,11 +109,11 @@ func (c *Conn) sendOnChannel(channel ChannelID, lane Lane, messages []byte) {
 	if !c.enqueueLocked(channel, lane, messages) {
 		return
 	}
-	if lane == Paced {
+	if lane.IsPaced() {
 		c.countPacedLocked(messages)
-		if c.options.IsNodeBusy != nil && c.options.IsNodeBusy.Load() {
-			lane = Batched
-		}
+	}
+	if lane == Paced && c.options.IsNodeBusy != nil && c.options.IsNodeBusy.Load() {
+		lane = Batched
 	}
 	c.scheduleLocked(lane)
 }
@@ -182,8 +182,11 @@ func (c *Conn) scheduleLocked(lane Lane) {
 		delay = DeferredDelay
 	case Lazy:
 		delay = LazyDelay
+	case Throttled:
+		delay = c.options.BatchPeriod
+		fallthrough
 	case Batched:
-		delay = c.limitToBatchPeriod(pacing.GetTimeToPhase(time.Now(), c.pacer.Phase))
+		delay += c.limitToBatchPeriod(pacing.GetTimeToPhase(time.Now(), c.pacer.Phase))
 	case Paced:
 		delay = c.limitToBatchPeriod(c.pacer.GetDelay(time.Now()))
 	}

@@ -128,6 +128,24 @@ func TestBusyNodeBatchesAQuietConnection(t *testing.T) {
 	})
 }
 
+func TestThrottledMessagesSkipOnePeriodUnlessAPacedMessageFollows(t *testing.T) {
+	runWithPair(t, func(t *testing.T, sender, receiver *Conn) {
+		start := time.Now()
+		sender.Send(Throttled, []byte("a"))
+		time.Sleep(pacing.Period * 3 / 2)
+		sender.Send(Throttled, []byte("b"))
+		if frame := readFrame(t, receiver); string(frame) != "ab" || time.Since(start) != 2*pacing.Period {
+			t.Errorf("frame is %q after %v, expected \"ab\" after two periods", frame, time.Since(start))
+		}
+		start = time.Now()
+		sender.Send(Throttled, []byte("c"))
+		sender.Send(Paced, []byte("d"))
+		if frame := readFrame(t, receiver); string(frame) != "cd" || time.Since(start) != 0 {
+			t.Errorf("frame is %q after %v, expected \"cd\" at once", frame, time.Since(start))
+		}
+	})
+}
+
 func TestQuietConnectionFreesALargeBuffer(t *testing.T) {
 	conn, buffer := Conn{options: ConnOptions{RetainedBytes: 1 << 20}}, make([]byte, 1<<19)
 	conn.retainBufferLocked(buffer)

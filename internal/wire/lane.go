@@ -12,6 +12,9 @@ const (
 	Paced
 	// Batched messages go with the next frame, or when a busy connection would write.
 	Batched
+	// Throttled messages go with the next frame, or one batch period after Batched ones would. A leader that is short
+	// of CPU time uses this lane in place of Paced.
+	Throttled
 	// Lazy messages go with the next frame, or after LazyDelay.
 	Lazy
 	// Deferred messages go with the next frame, or after DeferredDelay.
@@ -26,3 +29,6 @@ const (
 	// DeferredDelay exceeds the usual gap between frames in a storm on a large fleet (journal/fleet.md).
 	DeferredDelay = time.Second
 )
+
+// IsPaced reports whether the lane's messages count toward the rate at which a connection or a gateway is busy.
+func (l Lane) IsPaced() bool { return l == Paced || l == Throttled }

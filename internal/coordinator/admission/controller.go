@@ -35,6 +35,10 @@ const (
 	pressureThreshold = 0.4
 	// pressureChargeDuration is how long a pin on a host makes the trigger name answer for that host's pressure.
 	pressureChargeDuration = time.Second
+
+	// A shard is CPU-bound for cpuBoundDuration after a measurement that follows a refusal and is minSchedulingDelay late.
+	minSchedulingDelay = 5 * time.Millisecond
+	cpuBoundDuration   = 250 * time.Millisecond
 )
 
 // Backlog is the work that a leader has admitted and not yet done.
@@ -48,6 +52,8 @@ type Backlog struct {
 	ActiveTraces int
 	// BroadcastDelay is the time that the broadcast budget needs for the fingerprints that are due.
 	BroadcastDelay time.Duration
+	// SchedulingDelay is the time for which this measurement was overdue.
+	SchedulingDelay time.Duration
 }
 
 // Controller holds the admission state of one shard replica. A follower reports commits to it too, so that it knows
@@ -68,6 +74,8 @@ type Controller struct {
 	inheritedAt     time.Duration
 	// bytesPerTrace estimates the size of an admitted trace until its hosts have reported.
 	bytesPerTrace float64
+	hasRefused    bool // Since the last SetBacklog.
+	cpuBoundUntil time.Duration
 }
 
 // NewController returns a Controller with no history.
@@ -86,6 +94,7 @@ func (c *Controller) Admit(now time.Duration, name, service string, originPressu
 	}
 	weight := c.shares.getRelativeUsage(nameShare) * (0.9 + 0.1*nameShare.getRelativeUsage(serviceShare))
 	if max(c.computeLoad(c.traceLimit+(1-weight)*c.usedBurstTraces), pressure/pressureThreshold) >= 2-weight {
+		c.hasRefused = true
 		return false
 	}
 	c.shares.chargeChild(nameShare)
@@ -124,8 +133,16 @@ func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
 	clearedCount := float64(c.backlog.Traces - backlog.Traces)
 	c.traceRate.add(now, clearedCount)
 	c.latency.addSample(now, float64(backlog.Traces), clearedCount, c.GetLoad())
+	if c.hasRefused && backlog.SchedulingDelay >= minSchedulingDelay {
+		c.cpuBoundUntil = now + cpuBoundDuration
+	}
+	c.hasRefused = false
 	c.resetBacklog(now, backlog)
 }
+
+// IsCPUBound reports whether the shard refuses triggers while it waits for CPU time, as of the last measurement. Only then
+// do longer batches raise its throughput. Otherwise they would lower it, because the backlog limit is a count of traces.
+func (c *Controller) IsCPUBound() bool { return c.updatedAt < c.cpuBoundUntil }
 
 // StartTerm replaces the backlog with the pendingCount traces that a new leader inherits, and counts nothing as cleared.
 func (c *Controller) StartTerm(now time.Duration, pendingCount int) {

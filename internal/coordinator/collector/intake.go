@@ -39,6 +39,14 @@ func (w waiter) sendOutcome(lane wire.Lane, outcome model.Outcome) {
 	}
 }
 
+// selectLane returns the lane of pin requests and acceptances. See journal/admission.md.
+func selectLane(controller *admission.Controller) wire.Lane {
+	if controller.IsCPUBound() {
+		return wire.Throttled
+	}
+	return wire.Paced
+}
+
 // resultBatch collects consecutive results for one session. A refusal must cost far less than an accepted trigger, or
 // overload would lower the goodput.
 type resultBatch struct {
@@ -204,11 +212,11 @@ func (in *intake) runProposer(ctx context.Context) {
 // acceptOldestBatch answers the batch that has just been applied, and returns its triggers.
 func (in *intake) acceptOldestBatch() []shard.Submission {
 	in.mutex.Lock()
-	batch := in.batches[0]
+	batch, lane := in.batches[0], selectLane(in.options.Admission)
 	in.batches = in.batches[1:]
 	in.proposedCount--
 	in.mutex.Unlock()
-	batch.sendOutcome(model.OutcomeAccepted)
+	batch.sendOutcome(lane, model.OutcomeAccepted)
 	runLength := 0
 	for i, submission := range batch.submissions {
 		runLength++
@@ -220,9 +228,9 @@ func (in *intake) acceptOldestBatch() []shard.Submission {
 	return batch.submissions
 }
 
-func (b *triggerBatch) sendOutcome(outcome model.Outcome) {
+func (b *triggerBatch) sendOutcome(lane wire.Lane, outcome model.Outcome) {
 	for _, recipient := range b.waiters {
-		recipient.sendOutcome(wire.Paced, outcome)
+		recipient.sendOutcome(lane, outcome)
 	}
 }
 
@@ -242,9 +250,9 @@ func (in *intake) close() {
 	in.closed = true
 	for i, batch := range in.batches {
 		if i < in.proposedCount {
-			batch.sendOutcome(model.OutcomeUnknown)
+			batch.sendOutcome(wire.Paced, model.OutcomeUnknown)
 		} else {
-			batch.sendOutcome(model.OutcomeNotLeader)
+			batch.sendOutcome(wire.Paced, model.OutcomeNotLeader)
 		}
 	}
 	in.batches, in.proposedCount = nil, 0

@@ -64,6 +64,7 @@ func newEventLoop(ctx context.Context, options *Options, collector *Collector, g
 	loop := &eventLoop{
 		ctx: ctx, options: options, intake: collector.intake, inbox: collector.inbox,
 		fleet:    fleet{hub: options.Hub},
+		outbox:   outbox{pinLane: wire.Paced},
 		segments: newSegmentWriter(options, goroutines),
 		loader: &loader{
 			options: options, inbox: collector.inbox,
@@ -145,9 +146,10 @@ func (l *eventLoop) runDueTasks() {
 		l.connectedHosts = nil
 	}
 	if l.now >= l.nextTickAt {
+		schedulingDelay := l.now - l.nextTickAt
 		l.nextTickAt = l.now.Truncate(tickInterval) + tickInterval
 		l.engine.Tick(l.now)
-		l.reportBacklog()
+		l.reportBacklog(schedulingDelay)
 		l.proposeShardTime()
 	}
 	l.outbox.sendAll()
@@ -214,14 +216,15 @@ func (l *eventLoop) finishOldestSegment() {
 	l.engine.HandleCommitted(l.now, committed.traceIDs...)
 }
 
-func (l *eventLoop) reportBacklog() {
+func (l *eventLoop) reportBacklog(schedulingDelay time.Duration) {
 	l.engine.SetDataBudget(max(traversal.DataBudgetBytes-l.segments.countBytes(), 0))
 	stats := l.engine.GetStats()
 	backlog := admission.Backlog{
-		Traces:         stats.AwaitingTraces + l.loadingCount,
-		Bytes:          stats.UnfetchedBytes + l.segments.countBytes(),
-		ActiveTraces:   stats.ActiveTraces,
-		BroadcastDelay: l.broadcastPaidAt - l.now,
+		Traces:          stats.AwaitingTraces + l.loadingCount,
+		Bytes:           stats.UnfetchedBytes + l.segments.countBytes(),
+		ActiveTraces:    stats.ActiveTraces,
+		BroadcastDelay:  l.broadcastPaidAt - l.now,
+		SchedulingDelay: schedulingDelay,
 	}
 	l.hasReportedBacklog = backlog.Traces+backlog.ActiveTraces > 0
 	var load float64
@@ -230,7 +233,7 @@ func (l *eventLoop) reportBacklog() {
 		backlog.Traces += unstartedCount
 		backlog.ActiveTraces += unstartedCount
 		controller.SetBacklog(now, backlog)
-		load = controller.GetLoad()
+		load, l.outbox.pinLane = controller.GetLoad(), selectLane(controller)
 	})
 	l.options.Metrics.recordBacklog(strconv.Itoa(l.options.Shard), load, backlog)
 	l.options.Metrics.pinRequests.Add(float64(l.pinRequestCount))

@@ -117,7 +117,7 @@ func (l *link) forwardFrame(frame []byte) (routing *wire.Routing, err error) {
 				}
 				wire.Channel{Conn: agent, ID: l.id}.Send(envelope.Lane, envelope.Messages)
 			}
-			if envelope.Lane == wire.Paced {
+			if envelope.Lane.IsPaced() {
 				pacedCount++
 			}
 		case wire.TypeBroadcast:
