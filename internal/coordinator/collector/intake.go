@@ -47,26 +47,41 @@ func selectLane(controller *admission.Controller) wire.Lane {
 	return wire.Paced
 }
 
-// resultBatch collects consecutive results for one session. A refusal must cost far less than an accepted trigger, or
-// overload would lower the goodput.
-type resultBatch struct {
-	session  *hub.Session
-	messages []byte
+// refusalBatch collects the results of consecutive requests with the same session, name and service, which share one
+// decision. A refusal must cost far less than an accepted trigger, or overload would lower the goodput.
+type refusalBatch struct {
+	session       *hub.Session
+	name, service string
+	outcome       model.Outcome
+	count         int
+	messages      []byte
 }
 
-func (b *resultBatch) addResult(recipient waiter, outcome model.Outcome) {
-	if b.session != recipient.session {
-		b.sendResults()
-	}
-	b.session = recipient.session
-	b.messages = wire.AppendTriggerResult(b.messages, &model.TriggerResult{RequestID: recipient.requestID, Outcome: outcome})
+// matchesRequest reports whether request gets the batch's outcome. Only OutcomeInvalid depends on the trace ID.
+func (b *refusalBatch) matchesRequest(session *hub.Session, request *model.TriggerRequest) bool {
+	return b.session == session && b.name == request.Name && b.service == request.Service &&
+		b.outcome != model.OutcomeInvalid && request.TraceID != model.TraceID{}
 }
 
-func (b *resultBatch) sendResults() {
-	if b.session != nil {
+func (b *refusalBatch) addResult(session *hub.Session, request *model.TriggerRequest, outcome model.Outcome) {
+	b.session, b.name, b.service, b.outcome = session, request.Name, request.Service, outcome
+	b.messages = wire.AppendTriggerResult(b.messages, &model.TriggerResult{RequestID: request.RequestID, Outcome: outcome})
+	b.count++
+}
+
+func (b *refusalBatch) sendResults(metrics *Metrics) {
+	if b.count > 0 {
 		b.session.Send(wire.Lazy, b.messages) // An overloaded node spends no write on refusals alone.
+		countRefusals(metrics, b.name, b.outcome, b.count)
+		*b = refusalBatch{messages: b.messages[:0]}
 	}
-	b.session, b.messages = nil, b.messages[:0]
+}
+
+// countRefusals ignores an outcome that is not an admission decision.
+func countRefusals(metrics *Metrics, name string, outcome model.Outcome, count int) {
+	if outcome == model.OutcomeOverloaded || outcome == model.OutcomeStorageFull {
+		metrics.countTriggers(name, outcome, count)
+	}
 }
 
 // decodeTriggerRequests decodes each trigger request among messages into request, and yields its session.
@@ -105,9 +120,7 @@ type intake struct {
 	// submittedCount counts the triggers that were ever added to a batch.
 	submittedCount int
 	request        model.TriggerRequest
-	refusals       resultBatch
-	refusedName    string // Of the refusedCount refusals that are not in the metric yet.
-	refusedCount   int
+	refusals       refusalBatch
 }
 
 // submitRequests handles the trigger requests among messages.
@@ -116,16 +129,19 @@ func (in *intake) submitRequests(messages []hub.Message) {
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
 	for session := range decodeTriggerRequests(messages, &in.request) {
-		recipient := waiter{session: session, requestID: in.request.RequestID}
+		if in.refusals.matchesRequest(session, &in.request) {
+			in.refusals.addResult(session, &in.request, in.refusals.outcome)
+			continue
+		}
+		in.refusals.sendResults(in.options.Metrics)
 		if outcome := in.admitLocked(now, &in.request, session.Host.GetStatus().PinPressure); outcome != model.OutcomeAccepted {
-			in.refusals.addResult(recipient, outcome)
+			in.refusals.addResult(session, &in.request, outcome)
 			continue
 		}
 		trigger := model.Trigger{Name: in.request.Name, Host: session.Host.Name, AcceptedAtUnixMicro: now.UnixMicro()}
-		in.appendLocked(in.request.TraceID, trigger, recipient)
+		in.appendLocked(in.request.TraceID, trigger, waiter{session: session, requestID: in.request.RequestID})
 	}
-	in.flushRefusedCountLocked()
-	in.refusals.sendResults()
+	in.refusals.sendResults(in.options.Metrics)
 }
 
 // submit handles a trigger that the coordinator named receiver got over HTTP.
@@ -134,7 +150,7 @@ func (in *intake) submit(request *model.TriggerRequest, receiver string) <-chan 
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
 	if outcome := in.admitLocked(now, request, 0); outcome != model.OutcomeAccepted {
-		in.flushRefusedCountLocked()
+		countRefusals(in.options.Metrics, request.Name, outcome, 1)
 		result <- outcome
 		return result
 	}
@@ -160,24 +176,11 @@ func (in *intake) admitLocked(now time.Time, request *model.TriggerRequest, orig
 	case request.TraceID == model.TraceID{} || model.ValidateTriggerName(request.Name) != nil:
 		return model.OutcomeInvalid
 	case !in.options.Store.HasCapacity():
-		in.options.Metrics.countTriggers(request.Name, model.OutcomeStorageFull, 1)
 		return model.OutcomeStorageFull
 	case in.options.Admission.Admit(now.Sub(in.options.AdmissionEpoch), request.Name, request.Service, originPressure):
 		return model.OutcomeAccepted
 	}
-	if in.refusedName != request.Name {
-		in.flushRefusedCountLocked()
-		in.refusedName = request.Name
-	}
-	in.refusedCount++
 	return model.OutcomeOverloaded
-}
-
-func (in *intake) flushRefusedCountLocked() {
-	if in.refusedCount > 0 {
-		in.options.Metrics.countTriggers(in.refusedName, model.OutcomeOverloaded, in.refusedCount)
-		in.refusedCount = 0
-	}
 }
 
 func (in *intake) appendLocked(id model.TraceID, trigger model.Trigger, recipient waiter) {
