@@ -94,6 +94,12 @@ func TestVisitEndsWithItsLastSpan(t *testing.T) {
 	h.checkCalls(t, model.Call{})
 }
 
+func TestParentWithOnlyATraceIDStartsRootVisit(t *testing.T) {
+	h := startHost(t, "host")
+	h.recordSpan(trace.ContextWithSpanContext(t.Context(), trace.SpanContext{}.WithTraceID(trace.TraceID{1})))
+	h.checkVisits(t, model.Visit{Flags: model.VisitRoot})
+}
+
 func TestCountsMatchWhenSpansRaceWithVisitEnd(t *testing.T) {
 	const traceCount, goroutineCount = 100, 32
 	h := startHost(t, "host")

@@ -69,6 +69,8 @@ func (p *Provider) openVisit(visit *sharedVisit, parent trace.SpanContext) {
 		visit.Visit = p.StartRootVisit(id)
 	case parent.IsRemote():
 		visit.Visit = p.StartVisit(getInboundCall(parent))
+	case !parent.HasSpanID(): // The service chose the ID of a new trace.
+		visit.Visit = p.StartRootVisit(id)
 	default:
 		visit.Visit = p.startVisit(id, model.Visit{Flags: model.VisitContinuation})
 	}

@@ -169,6 +169,8 @@ func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.Unverifie
 	}
 	if !t.hasRecords() {
 		requestStart -= lostRequestAge
+	} else if t.hasLostRecords() && !t.wasVerified {
+		requestStart -= lostParentAge
 	}
 	hosts := e.verifyHosts(t, requestStart, hasGap)
 	isExpired := func(host manifest.UnverifiedHost) bool { return host.Reason == model.ReasonHistoryExpired }
@@ -290,7 +292,8 @@ func (t *trace) usesServiceOf(host *Host) bool {
 }
 
 // mergeStoredUnverified judges the current unverified hosts against the revision that finished earlier. That revision
-// proved the time that has since left the hosts' histories, and a new failure matters only if the trace has new spans.
+// proved the time that has since left the hosts' histories, and a new failure matters only if the trace has new spans,
+// or lost records that may have led to some.
 func (e *Engine) mergeStoredUnverified(t *trace, current []manifest.UnverifiedHost) []manifest.UnverifiedHost {
 	var merged []manifest.UnverifiedHost
 	isCurrentPartial := t.isAgeUnknown || t.flags&manifest.TraceAgeLost != 0 || len(current) >= maxUnverifiedHosts
@@ -305,7 +308,7 @@ func (e *Engine) mergeStoredUnverified(t *trace, current []manifest.UnverifiedHo
 		}
 	}
 	for _, host := range current {
-		if t.hasGrown && host.Reason != model.ReasonHistoryExpired {
+		if (t.hasGrown || t.hasLostRecords()) && host.Reason != model.ReasonHistoryExpired {
 			merged = append(merged, host)
 		}
 	}
