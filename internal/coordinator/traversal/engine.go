@@ -89,7 +89,7 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 		t.triggerIndex, t.needsRefresh = triggerIndex, true
 	}
 	t.triggers = model.MergeTrigger(t.triggers, trigger)
-	t.triggeredAt, t.isSettled, t.isResumed = now, false, resumed
+	t.triggeredAt, t.settlesAt, t.isSettled, t.isResumed = now, now+e.options.SettleWindow, false, resumed
 	if trigger.Name != "" {
 		t.waitStart = now
 	}
@@ -101,10 +101,12 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 	e.advanceTrace(t)
 }
 
-// SetTriggerTime passes the shard time of a resumed trace's latest trigger. Options.TraceTimeout counts from then, so that
-// repeated elections cannot postpone the finish without end.
+// SetTriggerTime passes the shard time of a resumed trace's latest trigger. Options.SettleWindow and
+// Options.TraceTimeout count from then, so that repeated elections cannot postpone the finish without end.
 func (e *Engine) SetTriggerTime(id model.TraceID, shardTime time.Duration) {
-	e.continueWait(e.traces.findTrace(id), shardTime)
+	t := e.traces.findTrace(id)
+	e.continueWait(t, shardTime)
+	t.settlesAt = t.waitStart + e.options.SettleWindow
 }
 
 func (e *Engine) continueWait(t *trace, shardTime time.Duration) {

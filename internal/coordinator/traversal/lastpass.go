@@ -74,7 +74,7 @@ func (e *Engine) ResumeLastPass(now time.Duration, id model.TraceID, revisions [
 	header := &revisions[len(revisions)-1].Header
 	triggeredAt := now - max(e.options.GetWallTime().Sub(time.UnixMicro(header.AcceptedAtUnixMicro)), 0)
 	duration := time.Duration(min(header.EndUnixNano-header.StartUnixNano, uint64(time.Hour)))
-	e.scheduleLastPass(id, triggeredAt, triggeredAt-duration-e.options.SettleWindow, func(peers []uint32) []uint32 {
+	e.scheduleLastPass(id, &stored, triggeredAt, triggeredAt-duration-e.options.SettleWindow, func(peers []uint32) []uint32 {
 		for _, host := range stored.Hosts {
 			if !slices.Contains(stored.Progress.AwaitedHosts, host.Name) {
 				peers = append(peers, e.getPeer(model.HashHostName(host.Name), host.Name).number)
@@ -84,9 +84,10 @@ func (e *Engine) ResumeLastPass(now time.Duration, id model.TraceID, revisions [
 	})
 }
 
-// scheduleLastPass adds an entry. appendWatchers appends the numbers of the peers that watch the trace.
-// The result is valid until the next call.
-func (e *Engine) scheduleLastPass(id model.TraceID, triggeredAt, requestStart time.Duration, appendWatchers func([]uint32) []uint32) *lastPassEntry {
+// scheduleLastPass adds an entry for a finished trace. appendWatchers appends the numbers of the peers that watch it.
+func (e *Engine) scheduleLastPass(
+	id model.TraceID, finished *manifest.Manifest, triggeredAt, requestStart time.Duration, appendWatchers func([]uint32) []uint32,
+) {
 	queue := &e.lastPasses
 	if len(queue.waiting) == 0 {
 		queue.waiting, queue.nextSlot = make(map[int64]*lastPassBatch), int64(e.now/lastPassResolution)
@@ -100,23 +101,23 @@ func (e *Engine) scheduleLastPass(id model.TraceID, triggeredAt, requestStart ti
 	}
 	entry := lastPassEntry{
 		id: id, requestStart: int32((requestStart-e.startedAt)/lastPassResolution - 1), peersStart: uint32(len(batch.peers)),
+		hasAbsentHost: finished.Status == model.StatusComplete && e.recordAbsentHosts(finished),
 	}
 	batch.peers = appendWatchers(batch.peers)
 	entry.peersEnd = uint32(len(batch.peers))
 	batch.entries = append(batch.entries, entry)
 	e.stats.LastPassBacklog++
-	return &batch.entries[len(batch.entries)-1]
 }
 
 // recordAbsentHosts remembers the unverified hosts that are unresponsive or may have refused an export, and reports
 // whether there is any.
-func (e *Engine) recordAbsentHosts(t *trace, unverified []manifest.UnverifiedHost) (hasAbsentHost bool) {
+func (e *Engine) recordAbsentHosts(finished *manifest.Manifest) (hasAbsentHost bool) {
 	queue := &e.lastPasses
-	for _, host := range unverified {
+	for _, host := range finished.Progress.Unverified {
 		key := model.HashHostName(host.Name)
 		index := slices.IndexFunc(queue.absentHosts, func(absent absentHost) bool { return absent.key == key })
 		if index < 0 {
-			if !t.needsSettling() && e.isResponsive(e.fleet.Resolve(key)) {
+			if finished.Evidence == manifest.EvidenceExact && e.isResponsive(e.fleet.Resolve(key)) {
 				continue
 			}
 			index, queue.absentHosts = len(queue.absentHosts), append(queue.absentHosts, absentHost{key: key})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/broadcast"
+	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -18,6 +19,9 @@ const (
 	secondPassDelay = time.Second
 	maxPassesKept   = 96
 )
+
+// minReplyWait is the time that responsive hosts get to answer a pass, even after Options.TraceTimeout.
+const minReplyWait = 2 * retryTimeout
 
 // HandleBroadcastReply pins the host for each trace that it holds, and records what its reply proves.
 func (e *Engine) HandleBroadcastReply(now time.Duration, host model.HostKey, incarnation uint64, reply *model.BroadcastReply) {
@@ -103,9 +107,9 @@ func (e *Engine) getNextPassTime(t *trace) time.Duration {
 	case len(t.passes) == 1 && t.needsSettling():
 		interval = min(interval, secondPassDelay)
 	}
-	sentAt, settleTime := last.SentAt-e.pausedTime, t.triggeredAt+e.options.SettleWindow
-	if sentAt < settleTime && t.needsSettling() {
-		return min(sentAt+interval, settleTime)
+	sentAt := last.SentAt - e.pausedTime
+	if sentAt < t.settlesAt && t.needsSettling() {
+		return min(sentAt+interval, t.settlesAt)
 	}
 	return sentAt + interval
 }
@@ -149,4 +153,55 @@ func (e *Engine) endPasses() {
 		}
 		pass.TraceIDs = nil
 	}
+}
+
+// areRepliesInFlight is a constant-time test for the common reason why awaitReplies would wait.
+func (e *Engine) areRepliesInFlight(t *trace) bool {
+	last := t.passes[len(t.passes)-1]
+	return last.ExpectsReplies() && e.getRealTime()-last.SentAt < e.options.HeartbeatTimeout
+}
+
+// awaitReplies reports whether the trace waits for an unverified host to answer a pass, and repeats the pass if the
+// host can answer. A host that misses heartbeats delays only the traces that require it.
+func (e *Engine) awaitReplies(t *trace, hosts []manifest.UnverifiedHost) bool {
+	isWaiting, last := false, t.passes[len(t.passes)-1]
+	if t.replyDeadline == 0 {
+		t.replyDeadline, t.minSequence = e.now+minReplyWait, last.Sequence
+	}
+	isOverdue := e.now-t.triggeredAt >= e.options.TraceTimeout
+	if isOverdue && e.now >= t.replyDeadline {
+		return false
+	}
+	for _, unverified := range hosts {
+		key := model.HashHostName(unverified.Name)
+		if unverified.Reason != model.ReasonUnreachable || !e.broadcasts.IsUnanswered(key, t.getFinalPasses()...) {
+			continue // An entry from an earlier revision may name a host that has answered.
+		}
+		host, timeout := e.fleet.Resolve(key), e.options.HeartbeatTimeout
+		if isOverdue && !e.isResponsive(host) {
+			continue
+		}
+		if unverified.Required {
+			timeout = e.options.UnreachableTimeout
+		}
+		isWaiting = isWaiting || e.getSilence(host) < timeout
+		if !e.isResponsive(host) {
+			continue
+		}
+		// A new pass would discard a reply that is only late.
+		if !e.broadcasts.IsReplyExpected(last, host.Key) || e.getRealTime()-last.SentAt >= retryTimeout {
+			e.joinPass(t)
+		}
+	}
+	return isWaiting
+}
+
+// hasDownHost reports whether a host that did not answer the trace's last pass is down.
+func (e *Engine) hasDownHost(t *trace) bool {
+	for key := range e.broadcasts.ListUnprovenHosts(t.passes[max(len(t.passes)-1, 0):], e.getRealTime(), e.getRealTime()) {
+		if e.isDown(key) {
+			return true
+		}
+	}
+	return false
 }

@@ -15,82 +15,6 @@ import (
 // because an unlisted one might be.
 const maxUnverifiedHosts = 256
 
-// unknownRequestAge is how long before the first trigger loss intervals count for a request whose start is lost.
-const unknownRequestAge = 70 * time.Second
-
-// lostParentAge is how long before the oldest surviving span an overwritten parent is looked for. A longer time would
-// list every host that has wrapped.
-const lostParentAge = 5 * time.Second
-
-// lostRequestAge is how long before the first trigger a request with no surviving record is looked for. It is the
-// history that a buffer is sized for.
-const lostRequestAge = 20 * time.Second
-
-// minReplyWait is the time that responsive hosts get to answer a pass, even after Options.TraceTimeout.
-const minReplyWait = 2 * retryTimeout
-
-// hasAge reports whether some host has told this traversal how old the request is.
-func (t *trace) hasAge() bool {
-	return slices.ContainsFunc(t.members, func(m *member) bool { return m.hasAge })
-}
-
-// hasFinalAge reports whether the request is dated, and no unreachable host can later show that it started earlier.
-func (t *trace) hasFinalAge(gaps []manifest.Warning, unverified []manifest.UnverifiedHost) bool {
-	isParentGap := func(gap manifest.Warning) bool { return gap.Kind == manifest.WarningParentNotFound }
-	hasRoot := t.flags&manifest.TraceRootFound != 0 || t.flags&manifest.TraceHintSpans != 0 && !slices.ContainsFunc(gaps, isParentGap)
-	lacksAge := func(m *member) bool {
-		return (m.SummaryTag != 0 || m.isAwaited() && !hasRoot) && !m.hasAge && !m.isDelivered()
-	}
-	mayHoldRoot := func(host manifest.UnverifiedHost) bool { return !hasRoot && host.Reason == model.ReasonUnreachable }
-	return t.hasAge() && !slices.ContainsFunc(t.members, lacksAge) && !slices.ContainsFunc(unverified, mayHoldRoot)
-}
-
-// hasUndatedMember reports whether a host has a stored part and has not told this traversal its age.
-func (t *trace) hasUndatedMember() bool {
-	return slices.ContainsFunc(t.members, func(m *member) bool { return m.SummaryTag != 0 && !m.hasAge })
-}
-
-func (t *trace) hasRecords() bool {
-	return slices.ContainsFunc(t.members, func(m *member) bool { return m.SummaryTag != 0 })
-}
-
-func (t *trace) hasSpans() bool {
-	return slices.ContainsFunc(t.members, func(m *member) bool { return m.SpanCount > 0 })
-}
-
-// hasLostRecords reports whether a member lost records, which may include calls to further hosts.
-func (t *trace) hasLostRecords() bool {
-	const lossFlags = manifest.HostRecordsDropped | manifest.HostHistoryExpired | manifest.HostBufferLost
-	return slices.ContainsFunc(t.members, func(m *member) bool { return m.Flags&lossFlags != 0 })
-}
-
-// hasLostFirstVisit reports whether the exact records of the trace lead to no root, remote parent or further caller.
-func (t *trace) hasLostFirstVisit() bool {
-	const entryFlags = manifest.TraceRootFound | manifest.TraceRemoteParent | manifest.TraceHintSpans
-	return t.flags&entryFlags == 0 && t.graph.unmatchedCount == 0
-}
-
-// lacksRequestStart reports whether the request may be older than requestStart. A revision stores no ages, so that
-// includes a stored part that its host no longer reports.
-func (t *trace) lacksRequestStart() bool {
-	return t.flags&manifest.TraceRootFound == 0 && t.graph.unmatchedCount > 0 || t.hasLostRecords() ||
-		!t.hasRecords() || t.hasLostFirstVisit() || t.isAgeUnknown && !t.wasVerified
-}
-
-// getAcceptanceTime returns the real time of the first trigger. Callers use it only to extend a period, so it is the
-// earlier of two estimates: shard time omits an outage of all replicas, and the wall clocks of two leaders may differ.
-func (e *Engine) getAcceptanceTime(t *trace) time.Duration {
-	return e.getRealTime() - max(e.now-t.waitStart, e.options.GetWallTime().Sub(time.UnixMicro(t.acceptedAtUnixMicro)))
-}
-
-// getLossesSince returns the real time from which loss intervals concern the trace.
-func (e *Engine) getLossesSince(t *trace, requestStart time.Duration) time.Duration {
-	if !t.lacksRequestStart() {
-		return requestStart
-	}
-	return min(requestStart, e.getAcceptanceTime(t)) - unknownRequestAge
-}
-
 // explainUnmatchedCall returns why the peer of an edge may lack its end, or the empty reason.
 func (e *Engine) explainUnmatchedCall(t *trace, edge *edge) model.Reason {
 	// A call precedes its visit by an unknown time in a queue. Until the delay, the caller's update may be in flight.
@@ -169,7 +93,7 @@ func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.Unverifie
 	}
 	if !t.hasRecords() {
 		requestStart -= lostRequestAge
-	} else if t.hasLostRecords() && !t.wasVerified {
+	} else if t.mayLackEarlierRecords() && !t.wasVerified {
 		requestStart -= lostParentAge
 	}
 	hosts := e.verifyHosts(t, requestStart, hasGap)
@@ -320,55 +244,4 @@ func (e *Engine) mergeStoredUnverified(t *trace, current []manifest.UnverifiedHo
 func (e *Engine) canRegainProof(stored manifest.UnverifiedHost) bool {
 	return stored.Reason != model.ReasonHistoryExpired && stored.Reason != model.ReasonBufferLost &&
 		e.fleet.Resolve(model.HashHostName(stored.Name)) != nil
-}
-
-// areRepliesInFlight is a constant-time test for the common reason why awaitReplies would wait.
-func (e *Engine) areRepliesInFlight(t *trace) bool {
-	last := t.passes[len(t.passes)-1]
-	return last.ExpectsReplies() && e.getRealTime()-last.SentAt < e.options.HeartbeatTimeout
-}
-
-// awaitReplies reports whether the trace waits for an unverified host to answer a pass, and repeats the pass if the
-// host can answer. A host that misses heartbeats delays only the traces that require it.
-func (e *Engine) awaitReplies(t *trace, hosts []manifest.UnverifiedHost) bool {
-	isWaiting, last := false, t.passes[len(t.passes)-1]
-	if t.replyDeadline == 0 {
-		t.replyDeadline, t.minSequence = e.now+minReplyWait, last.Sequence
-	}
-	isOverdue := e.now-t.triggeredAt >= e.options.TraceTimeout
-	if isOverdue && e.now >= t.replyDeadline {
-		return false
-	}
-	for _, unverified := range hosts {
-		key := model.HashHostName(unverified.Name)
-		if unverified.Reason != model.ReasonUnreachable || !e.broadcasts.IsUnanswered(key, t.getFinalPasses()...) {
-			continue // An entry from an earlier revision may name a host that has answered.
-		}
-		host, timeout := e.fleet.Resolve(key), e.options.HeartbeatTimeout
-		if isOverdue && !e.isResponsive(host) {
-			continue
-		}
-		if unverified.Required {
-			timeout = e.options.UnreachableTimeout
-		}
-		isWaiting = isWaiting || e.getSilence(host) < timeout
-		if !e.isResponsive(host) {
-			continue
-		}
-		// A new pass would discard a reply that is only late.
-		if !e.broadcasts.IsReplyExpected(last, host.Key) || e.getRealTime()-last.SentAt >= retryTimeout {
-			e.joinPass(t)
-		}
-	}
-	return isWaiting
-}
-
-// hasDownHost reports whether a host that did not answer the trace's last pass is down.
-func (e *Engine) hasDownHost(t *trace) bool {
-	for key := range e.broadcasts.ListUnprovenHosts(t.passes[max(len(t.passes)-1, 0):], e.getRealTime(), e.getRealTime()) {
-		if e.isDown(key) {
-			return true
-		}
-	}
-	return false
 }

@@ -58,7 +58,7 @@ func (e *Engine) reviewTrace(t *trace) {
 	if t.needsRefresh {
 		e.refreshMembers(t)
 	}
-	if !t.isSettled && e.now-t.triggeredAt >= e.options.SettleWindow {
+	if !t.isSettled && e.now >= t.settlesAt {
 		t.isSettled = true
 		e.invalidatePasses(t)
 	}
@@ -252,15 +252,16 @@ func (e *Engine) isCollectingRevisionDue(t *trace, state assessment, isReady boo
 // isSettlingInStorm reports whether the trace is one of many that finish at the end of their settle window, and there is
 // space to hold their spans until then. Storing each of them once halves the revisions.
 func (e *Engine) isSettlingInStorm(t *trace) bool {
-	return e.traces.count >= stormTraceCount && t.needsSettling() && e.stats.HeldBytes < e.fetcher.budget/3*2
+	isOverdue := t.isResumed && e.now >= t.settlesAt+e.options.CollectingDelay
+	return e.traces.count >= stormTraceCount && t.needsSettling() && !isOverdue && e.stats.HeldBytes < e.fetcher.budget/3*2
 }
 
 func (e *Engine) scheduleReview(t *trace, isInDoubt bool) {
 	deadline := e.now + min(max((e.now-t.triggeredAt)/4, minReviewInterval), maxReviewInterval)
 	if t.isQuiescent() && !t.isSettled && e.isSettlingInStorm(t) {
-		deadline = t.triggeredAt + e.options.SettleWindow
+		deadline = t.settlesAt
 	}
-	candidates := [...]time.Duration{t.triggeredAt + e.options.SettleWindow, t.heldSince + e.options.CollectingDelay, 0}
+	candidates := [...]time.Duration{t.settlesAt, t.heldSince + e.options.CollectingDelay, 0}
 	if isInDoubt {
 		candidates[2] = e.getNextPassTime(t)
 	}

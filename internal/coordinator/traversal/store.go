@@ -74,7 +74,7 @@ func (e *Engine) storeFinishedRevision(t *trace, findings manifest.Findings, unv
 	e.manifest.Finish(findings)
 	if t.needsSettling() || len(unverified) > 0 || !t.isQuiescent() {
 		t.addTerm(model.TermLastPass, nil)
-		entry := e.scheduleLastPass(t.id, t.triggeredAt, t.requestStart, func(peers []uint32) []uint32 {
+		e.scheduleLastPass(t.id, &e.manifest, t.triggeredAt, t.requestStart, func(peers []uint32) []uint32 {
 			for _, m := range t.members {
 				if m.hasAge && !m.isAwaited() {
 					peers = append(peers, m.peer.number)
@@ -82,7 +82,6 @@ func (e *Engine) storeFinishedRevision(t *trace, findings manifest.Findings, unv
 			}
 			return peers
 		})
-		entry.hasAbsentHost = e.manifest.Status == model.StatusComplete && e.recordAbsentHosts(t, unverified)
 	}
 	e.storeRevision(t)
 }

@@ -77,6 +77,7 @@ type lifecycle struct {
 	triggers            []model.Trigger
 	triggeredAt         time.Duration // When this engine received the latest trigger.
 	waitStart           time.Duration // Of the latest named trigger, which may precede this engine.
+	settlesAt           time.Duration // The end of the latest trigger's settle window.
 	acceptedAtUnixMicro int64         // Of the first trigger.
 	requestStart        time.Duration // Real time. No host saw the trace before it.
 
