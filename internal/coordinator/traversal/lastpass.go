@@ -109,7 +109,7 @@ func (e *Engine) scheduleLastPass(
 	e.stats.LastPassBacklog++
 }
 
-// recordAbsentHosts remembers the unverified hosts that are unresponsive or may have refused an export, and reports
+// recordAbsentHosts remembers the unverified hosts that were unresponsive or may have refused an export, and reports
 // whether there is any.
 func (e *Engine) recordAbsentHosts(finished *manifest.Manifest) (hasAbsentHost bool) {
 	queue := &e.lastPasses
@@ -117,7 +117,8 @@ func (e *Engine) recordAbsentHosts(finished *manifest.Manifest) (hasAbsentHost b
 		key := model.HashHostName(host.Name)
 		index := slices.IndexFunc(queue.absentHosts, func(absent absentHost) bool { return absent.key == key })
 		if index < 0 {
-			if finished.Evidence == manifest.EvidenceExact && e.isResponsive(e.fleet.Resolve(key)) {
+			wasAbsent := host.Reason == model.ReasonUnreachable || !e.isResponsive(e.fleet.Resolve(key))
+			if finished.Evidence == manifest.EvidenceExact && !wasAbsent {
 				continue
 			}
 			index, queue.absentHosts = len(queue.absentHosts), append(queue.absentHosts, absentHost{key: key})

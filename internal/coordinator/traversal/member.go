@@ -100,12 +100,26 @@ func (e *Engine) isResponsive(host *Host) bool {
 	return host != nil && host.Connected && e.getSilence(host) < e.options.HeartbeatTimeout
 }
 
+// getUnreachableTimeout returns the silence after which the trace stops waiting for a host that it needs. Silence counts
+// from the election, so a trace that has timed out gives a host only the time to reconnect.
+func (e *Engine) getUnreachableTimeout(t *trace) time.Duration {
+	if e.hasTimedOut(t) {
+		return e.options.HeartbeatTimeout
+	}
+	return e.options.UnreachableTimeout
+}
+
+// isDown reports whether the host has been silent for the trace's unreachable timeout.
+func (e *Engine) isDown(t *trace, key model.HostKey) bool {
+	return e.getSilence(e.fleet.Resolve(key)) >= e.getUnreachableTimeout(t)
+}
+
 // isUnreachable reports whether the trace stops waiting for an awaited member. That includes a host that sends
 // heartbeats but answers no request, as in a one-way partition.
-func (e *Engine) isUnreachable(m *member, host *Host) bool {
-	waitingTime := e.now - m.awaitedSince
-	isStalled := m.peer.isAwaited && e.now-m.peer.awaitedSince >= e.options.UnreachableTimeout
-	return e.getSilence(host) >= e.options.UnreachableTimeout ||
+func (e *Engine) isUnreachable(t *trace, m *member, host *Host) bool {
+	waitingTime, timeout := e.now-m.awaitedSince, e.getUnreachableTimeout(t)
+	isStalled := m.peer.isAwaited && e.now-m.peer.awaitedSince >= max(timeout, minReplyWait)
+	return e.getSilence(host) >= timeout ||
 		isStalled && waitingTime >= e.options.HeartbeatTimeout ||
 		(m.isUnanswered || m.isFetching) && waitingTime >= e.options.TraceTimeout
 }

@@ -168,7 +168,7 @@ func (e *Engine) awaitReplies(t *trace, hosts []manifest.UnverifiedHost) bool {
 	if t.replyDeadline == 0 {
 		t.replyDeadline, t.minSequence = e.now+minReplyWait, last.Sequence
 	}
-	isOverdue := e.now-t.triggeredAt >= e.options.TraceTimeout
+	isOverdue := e.hasTimedOut(t)
 	if isOverdue && e.now >= t.replyDeadline {
 		return false
 	}
@@ -199,7 +199,7 @@ func (e *Engine) awaitReplies(t *trace, hosts []manifest.UnverifiedHost) bool {
 // hasDownHost reports whether a host that did not answer the trace's last pass is down.
 func (e *Engine) hasDownHost(t *trace) bool {
 	for key := range e.broadcasts.ListUnprovenHosts(t.passes[max(len(t.passes)-1, 0):], e.getRealTime(), e.getRealTime()) {
-		if e.isDown(key) {
+		if e.isDown(t, key) {
 			return true
 		}
 	}

@@ -28,7 +28,7 @@ func (e *Engine) explainMissingRecord(t *trace, m *member, isTimeUnknown bool) m
 	if reason, _ := (m.Flags &^ manifest.HostRunning).Explain(); reason != "" {
 		return reason
 	}
-	if m.isUnanswered || e.isDown(m.peer.key) {
+	if m.isUnanswered || e.isDown(t, m.peer.key) {
 		return model.ReasonUnreachable
 	}
 	since := t.requestStart
@@ -216,8 +216,8 @@ func (t *trace) usesServiceOf(host *Host) bool {
 }
 
 // mergeStoredUnverified judges the current unverified hosts against the revision that finished earlier. That revision
-// proved the time that has since left the hosts' histories, and a new failure matters only if the trace has new spans,
-// or lost records that may have led to some.
+// proved the time that has since left the hosts' histories. A new failure makes the trace incomplete only if it has new
+// spans, or lost records that may have led to some. Otherwise it is a warning, unless breadcrumbs prove the host set.
 func (e *Engine) mergeStoredUnverified(t *trace, current []manifest.UnverifiedHost) []manifest.UnverifiedHost {
 	var merged []manifest.UnverifiedHost
 	isCurrentPartial := t.isAgeUnknown || t.flags&manifest.TraceAgeLost != 0 || len(current) >= maxUnverifiedHosts
@@ -231,8 +231,10 @@ func (e *Engine) mergeStoredUnverified(t *trace, current []manifest.UnverifiedHo
 			merged = append(merged, stored)
 		}
 	}
+	hasChanged := t.hasGrown || t.hasLostRecords()
 	for _, host := range current {
-		if (t.hasGrown || t.hasLostRecords()) && host.Reason != model.ReasonHistoryExpired {
+		if (hasChanged || t.mayHideHosts()) && host.Reason != model.ReasonHistoryExpired {
+			host.Required = host.Required && hasChanged
 			merged = append(merged, host)
 		}
 	}

@@ -94,7 +94,7 @@ func (e *Engine) assessMembers(t *trace) assessment {
 		if m.isAwaited() || m.connectionCount != m.peer.connectionCount {
 			e.assessAwaitedMember(t, m, &state)
 		} else if m.isRunning {
-			e.assessSilence(m, &state)
+			e.assessSilence(t, m, &state)
 		}
 		hasNewConnection = hasNewConnection || m.connectionCount != m.peer.connectionCount
 	}
@@ -107,7 +107,7 @@ func (e *Engine) assessMembers(t *trace) assessment {
 func (e *Engine) assessAwaitedMember(t *trace, m *member, state *assessment) {
 	host := e.fleet.Resolve(m.peer.key)
 	e.retryRequest(t, m, host)
-	isUnreachable := e.isUnreachable(m, host)
+	isUnreachable := e.isUnreachable(t, m, host)
 	switch {
 	case !m.isAwaited():
 	case e.isResponsive(host) && !isUnreachable:
@@ -139,14 +139,9 @@ func (t *trace) excludeFromBacklog(m *member) {
 }
 
 // assessSilence handles a member from which the trace expects an update.
-func (e *Engine) assessSilence(m *member, state *assessment) {
+func (e *Engine) assessSilence(t *trace, m *member, state *assessment) {
 	state.mayHaveLostCallee = state.mayHaveLostCallee || !e.isResponsive(e.fleet.Resolve(m.peer.key))
-	state.hasUnreachable = state.hasUnreachable || e.isDown(m.peer.key)
-}
-
-// isDown reports whether the host has been silent for Options.UnreachableTimeout.
-func (e *Engine) isDown(key model.HostKey) bool {
-	return e.getSilence(e.fleet.Resolve(key)) >= e.options.UnreachableTimeout
+	state.hasUnreachable = state.hasUnreachable || e.isDown(t, m.peer.key)
 }
 
 func (e *Engine) assessCalls(t *trace, state *assessment) {
@@ -166,7 +161,7 @@ func (e *Engine) assessCalls(t *trace, state *assessment) {
 		if !edge.isUnmatched || edge.peer == nil || edge.peer.isUnanswered {
 			continue
 		}
-		e.assessSilence(edge.peer, state)
+		e.assessSilence(t, edge.peer, state)
 		if !state.isWaitingForHost && e.explainUnmatchedCall(t, edge) != "" {
 			state.explainedCalls++
 			state.mayHaveLostCallee = true

@@ -17,6 +17,7 @@ import (
 var (
 	firstSeed     = flag.Uint64("seed", 1, "seed of the first simulated schedule")
 	scheduleCount = flag.Uint64("schedules", 3000, "count of simulated schedules")
+	faultLimit    = flag.Int("fault-limit", 8, "exclusive upper bound on the faults of one schedule")
 )
 
 const (
@@ -35,8 +36,8 @@ func TestSimulation(t *testing.T) {
 	for _, seed := range seeds {
 		schedule := runSchedule(seed)
 		if len(schedule.violations) > 0 {
-			t.Fatalf("reproduce with -seed %d -schedules 1\n%s\nviolations:\n%s",
-				seed, strings.Join(schedule.history, "\n"), strings.Join(schedule.violations, "\n"))
+			t.Fatalf("reproduce with -seed %d -schedules 1 -fault-limit %d\n%s\nviolations:\n%s",
+				seed, *faultLimit, strings.Join(schedule.history, "\n"), strings.Join(schedule.violations, "\n"))
 		}
 		for _, trace := range schedule.traces {
 			outcomes[trace.manifest.Status.String()]++
@@ -101,7 +102,7 @@ func runSchedule(seed uint64) *randomSchedule {
 	for index := range 1 + s.random.IntN(3) {
 		s.planRequest(model.TraceID{15: byte(index + 1)})
 	}
-	for range s.random.IntN(8) {
+	for range s.random.IntN(*faultLimit) {
 		s.schedule(s.drawDuration(s.drawDuration(faultPeriod)), s.injectFault)
 	}
 	s.runFor(2 * faultPeriod)

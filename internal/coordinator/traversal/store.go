@@ -108,7 +108,7 @@ func (e *Engine) describeTrace(t *trace, isFinishing bool) {
 		if m.hasSkipped && t.revision == 0 {
 			m.Flags |= manifest.HostHistoryExpired // Retention deleted the revision that the release referred to.
 		}
-		if m.isAwaited() && !m.isDelivered() || isFinishing && m.isRunning && e.isDown(m.peer.key) {
+		if m.isAwaited() && !m.isDelivered() || isFinishing && m.isRunning && e.isDown(t, m.peer.key) {
 			result.Progress.AwaitedHosts = append(result.Progress.AwaitedHosts, m.Name)
 		}
 		if m.SummaryTag != 0 || m.Flags != 0 || m.endOffset > 0 {
