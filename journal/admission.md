@@ -43,5 +43,16 @@ The queue model has no race against the buffers, so it hid these. Short storms o
 
 With three coordinators on one core, capacity rose from 12,700 to 17,500 traces/s at `1257294`, but goodput at 150,000/s offered
 was 14,288, 14,251 and 15,501/s, or 81 to 89%. Each refusal took an allocation, a connection lock and a metric lookup. Batching
-those per frame left the intake at 5% of the profile, but gave no measurable gain: 75% and 88% of 18,965/s. The rest of the
-loss was not explained. Refusing at the agent, from a rate that the leader grants, was not built.
+those per frame left the intake at 5% of the profile, but gave no measurable gain: 75% and 88% of 18,965/s.
+
+Writes to agents then took a quarter of the core, whatever the goodput. A shard that refuses triggers while its event loop runs late
+now sends pins and acceptances every 40 ms (`1ea96cf`), and consecutive refusals of one name are decided once (`0c9eaf7`, which took
+the intake from 4% to 3% of the profile). Both were measured together, alternately, on a machine that ran nothing else:
+
+| Seed | Before: 200,500/s offered | After: 200,500/s offered | After: 24,500/s offered | Ratio after |
+|---|---|---|---|---|
+| 431 | 13,034 | 15,502 | 19,782 | 78% |
+| 432 | 13,370 | 15,352 | 19,538 | 79% |
+| 433 | 13,177 | 18,055 | 21,252 | 85% |
+
+Refusing at the agent, from a rate that the leader grants, was not built.

@@ -87,7 +87,9 @@ With three hosts at 3.2 s of span history, 3 of about 12,000 resumed traces were
 
 Without the check of reply numbers, the simulation fails at seed 616 with a silently partial trace.
 
-Of 361,000 further schedules, seed 1011139 fails, as it does without these changes. A proxy repeats an asynchronous call on a
-host that is already a member, after the trigger, and that host's update is lost with no reconnection. The trace is
-`complete` before the new visit has written a span, and gains it in a revision. This is not fixed. Asking every member again
-would double the pins of such traces, and would still miss a retry that starts after the final pass.
+Of 361,000 further schedules, seed 1011139 failed, as it did without these changes. A proxy repeats an asynchronous call on a
+host that is already a member, after the trigger, and that host's update is lost with no reconnection. The trace was
+`complete` before the new visit had written a span, and gained it in a revision. Asking every member again would double the
+pins of all traces with a proxy, so the leader does that only if an indirect call was still in progress when they answered. An agent
+also sends its pending updates before a broadcast reply, which could overtake them. A retry that starts after the final pass
+still adds a revision.

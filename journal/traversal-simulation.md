@@ -30,6 +30,20 @@ Schedules in which a host lost only records older than all that survives anywher
 written, cannot meet that without listing every host that has ever wrapped. They were at most 53 of 200,000.
 `docs/completeness.md` states the limit. The rule for `complete` was not changed.
 
+## Millions of schedules
+
+About 8 million further schedules found nine failing seeds, which the test now always runs. With `-fault-limit 24`, three times
+the faults, 4 of 3 million failed, and scripts reproduce those. More faults per schedule did not raise the yield much.
+
+| Bug | Fix |
+|---|---|
+| A revision counted as verified although an unreachable host held the start of the request. A later one was `complete` for good without overwritten spans (seed 4628475). | A trace is verified only once no such host can show an earlier start. |
+| A trace that had lost its first visit was dated from a later one, so a host with a loss was not listed. | Its start counts as unknown. |
+| A stored host that had received a repeated call was still treated as unchanged. | A recheck, or a report of a new summary, ends that. |
+| A member's lost records were older than all surviving ones, or had led back to a stored host. | Such a trace looks 5 s further back, and lists new failures although it has no new span. |
+
+Afterwards 500,000 default schedules and 1.5 million with `-fault-limit 24` passed at `3714a14`.
+
 ## Broken builds
 
 Each row is one edit to the engine, run against 3,000 schedules and the six script files.

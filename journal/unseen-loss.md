@@ -67,3 +67,19 @@ With OTLP at 10,000 triggers/s, one of 24 agents was cut off for 7 s. 1,393 trac
 An earlier last pass for all such traces would add half to the broadcast bytes whenever any host is down. The leader now sends their fingerprints only
 to a host that returns. A run with a 7 s partition and a 10 s pause then had no such trace (shared machine, one run each). A host that stays
 away for longer than its history is still only a warning.
+
+One recheck was too few. Exporters retry with a backoff: in OTLP seed 503, 30 visits reached a restarted agent 3.7 s after its return
+and were overwritten before the last pass. The host is now asked every 3 s for 20 s, and a new leader continues that.
+
+## A trace with no record
+
+A trigger waited 9 s in a dead agent's queue, and the only span was overwritten before the acceptance. The trace was `not_found`
+and did not list that host, because nothing dated the request. It now lists every host with under 20 s of history, the size that
+a buffer is meant to have.
+
+## A repeated trigger while a host is down
+
+A second trigger must not make a complete trace incomplete because a host has since died, so the leader ignored new failures unless
+the trace had grown. But such a host may hold a span that arrived in between, and the trace was `complete` with no warning. The
+independent check found that by reading the code. The host is now a warning, and is asked when it returns, unless breadcrumbs prove
+the host set.

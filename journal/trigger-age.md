@@ -1,0 +1,31 @@
+# The age of a trigger across elections
+
+## Problem
+
+Traversal state is not replicated, so each new leader started every wait again. Soak runs had 1 or 2 traces in a few million
+that were still `collecting` after 60 s ([soak.md](soak.md)), and nothing bounded that time while faults continued.
+
+## Options
+
+| Source of the age | Result |
+|---|---|
+| The trigger's wall-clock time | Rejected on paper. A leader whose clock is an hour ahead would time out every pending trace at once, and an outage of all coordinators would count against the hosts. |
+| When each replica applied the entry (`f8328e4`) | Built and removed. A restart or a snapshot loses those times: 1 of 1.1 million requests was still unfinished. |
+| A replicated monotonic clock, *shard time* (chosen) | Each command carries it, and each pending trace and manifest stores the time of its trigger. It costs a varint per command and per pending trace, and one empty command per second while a quiet shard has active traces. |
+
+Shard time stands still while all replicas are down. That suits timeouts but not proofs, because the hosts' buffers keep wrapping.
+A proof therefore starts at the earlier of the two estimates, from shard time and from the wall clock.
+
+## Waits that still restarted
+
+I first assumed that only an election restarted a wait, and only the 35 s. The independent check found the last two rows.
+
+| Wait | Symptom | Change |
+|---|---|---|
+| The 35 s, after a late span of an incomplete trace | Each reopening waited again for the same lost call. | The manifest stores the trigger's shard time. |
+| The 6 s settle window | With elections under 6 s apart no inferred trace finished, and a shard with 4,096 of them stored nothing. That explains 135 of 167 missing visits in OTLP seed 503. | It counts from shard time, and an overdue resumed trace stores its spans. |
+| The 20 s silence of a dead host | With an election every 15 s, a script finished at 140 s. | After the 35 s, 4 s of silence suffice. The script finishes at 35.8 s. |
+
+Replicating each host's silence would remove the remaining 4 s, but a new leader cannot tell a dead host from one that is
+still reconnecting. A new leader also resumes last broadcasts only for traces whose first trigger is under 44 s old, because the
+index orders traces by that time.
