@@ -41,3 +41,32 @@ configuration would have stated the layers a second time.
 | The OTLP schema was described twice. | One table, which a test compares with the official descriptors. Validating a span takes 102 to 175 ns, against 105 to 165 ns before (three alternating runs, shared machine). |
 | One leader with a clock far ahead deleted every stored trace of its shards. | Expiry uses the time that a majority of the voters has reached. |
 | A membership test failed twice in about 15 runs on busy cores. The status listed a voter as removed once the leader had applied that. If the leader stopped within a tick, the followers still counted four voters and never elected another. | The commit of a membership change is sent at once, and the status lists a member until all current ones have dropped it. |
+
+## Third review
+
+It covered the gateways, the broadcast subscriptions and the agent's memory budget, and ran the manual's commands in a
+fresh clone. The duplicate detector reported 58 pairs; the 40 largest were imports, field lists, codecs and setup in examples
+and benchmarks. `deadcode` reported the same three options. None of 164 variants of configuration, rule, scenario and
+request files (encodings, line ends, number forms) was misread.
+
+| Finding | Change |
+|---|---|
+| `retrace up` deleted the buffers at once, so a trace triggered in the last seconds lost its spans. The manual described that as a limit. | It waits up to 7 s for pending traces. Moving the buffers to disk would have written untriggered spans there. |
+| Search counted a span twice if an SDK resent it. | The leader counts distinct spans in the traces that it scans anyway, for one hash per span. That cost was not measured. |
+| A host that was decommissioned just after it connected stayed unverified. A node that never saw it in the registry never removed it, and a registration in flight could restore it. | A node keeps an unregistered host only while it holds its announcement. Decommissioning waits for the registration. |
+| The broadcast interval grew with every host that a leader had ever seen. | It follows the current fleet. |
+| The only coordinator of a cluster could not change its address, because it sent the change to the old one. Writing the format test showed that. | It uses its current address. |
+| Triggers refused at the connection limit were missing from `retrace_agent_triggers_total`. | They are counted. |
+| The Helm chart passed no zone. | It passes the pod's zone label. |
+| Files with several jobs in `wire`, `uplink`, `hub`, `overhead`, `broadcast`, `agent` and `cli` | Split by job. |
+| Everyday words as names, such as `HasRoom`, `greeting`, `LastHeard` and `isDeaf` | `CanAllocate`, `handshake`, `LastMessageAt`, `dropsRequests` |
+| No test opened data from an earlier build. | [Fixtures](../docs/formats/README.md) of a coordinator directory, a buffer and a queue |
+
+Not changed:
+
+- A leader keeps a small entry for each departed host until its term ends. Reusing its broadcast slot could attribute the
+  old host's replies to a new one, which would be a false proof.
+- The uplink, the HTTP listener and the rule dispatcher each reserve queue space for rare trigger names. Their limits
+  count different resources, and a shared type would be longer than the three conditions.
+- Neither Debian nor conda-forge offered a Grafana package, and no container engine was available. The Grafana endpoints
+  and the Dockerfile have still not run against them.

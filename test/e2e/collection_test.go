@@ -31,7 +31,12 @@ type collectionCluster struct {
 
 func startCollectionCluster(t *testing.T) *collectionCluster {
 	t.Helper()
-	c := &collectionCluster{Cluster: startCluster(t, localcluster.Options{Coordinators: 1, HostNames: localcluster.GetHostNames(3)})}
+	return connectServices(t, startCluster(t, localcluster.Options{Coordinators: 1, HostNames: localcluster.GetHostNames(3)}))
+}
+
+func connectServices(t *testing.T, cluster *localcluster.Cluster) *collectionCluster {
+	t.Helper()
+	c := &collectionCluster{Cluster: cluster}
 	for index, agent := range c.Agents {
 		provider := sdk.NewProvider(sdk.WithSocketPath(agent.SocketPath), sdk.WithServiceName(fmt.Sprint("service-", index)),
 			sdk.WithErrorHandler(func(error) {})) // Tests kill agents.

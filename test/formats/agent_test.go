@@ -1,0 +1,166 @@
+// Package formats opens data that earlier releases wrote. Package e2e opens a whole coordinator directory.
+package formats
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
+	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+
+	"github.com/dalmora-pay/retrace/internal/agent/buffer"
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+	"github.com/dalmora-pay/retrace/internal/block"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+	"github.com/dalmora-pay/retrace/internal/shmqueue"
+	"github.com/dalmora-pay/retrace/internal/shmqueue/queuetest"
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+// The pinned traces exceed the arena, and the others exceed the recent log.
+const pinnedTraceCount, traceCount, payloadBytes = 130, 330, 8000
+
+// buildSpan gives all spans the same random payload, which is incompressible in a pin and small in an archive.
+func buildSpan(id model.TraceID, payloadBytes int) []byte {
+	payload := make([]byte, payloadBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(payload)
+	return otlptest.Marshal(&tracepb.Span{
+		TraceId: id[:], SpanId: []byte("12345678"), Name: "work", StartTimeUnixNano: 100, EndTimeUnixNano: 200,
+		Attributes: []*commonpb.KeyValue{{Key: "data", Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_BytesValue{BytesValue: payload}}}},
+	})
+}
+
+// buildEvents returns a visit with one call and one span.
+func buildEvents(id model.TraceID) []model.Event {
+	visit := model.Visit{CallID: 3, Caller: model.HashHostName("caller")}
+	return []model.Event{
+		{TraceID: id, Kind: model.EventVisitStart, VisitID: 1, Visit: visit},
+		{TraceID: id, Kind: model.EventCall, Call: model.Call{ID: 5, Callee: model.HashHostName("callee")}},
+		{TraceID: id, Kind: model.EventVisitEnd, VisitID: 1, Visit: visit, SpanCount: 1, CallCount: 1},
+	}
+}
+
+func openBuffer(t *testing.T, directory string) *buffer.Buffer {
+	opened, err := buffer.Open(buffer.Options{Directory: directory, SpillDirectory: directory, SizeBytes: 8_000_000, SpillBytes: 1 << 20})
+	require.NoError(t, err)
+	return opened
+}
+
+// writeBuffer gives even traces a span from the Go library, and odd ones a span from OTLP.
+func writeBuffer(t *testing.T, directory string) {
+	written, now := openBuffer(t, directory), time.Now()
+	defer written.Close()
+	for number := 1; number <= traceCount; number++ {
+		id, isExact := otlptest.NewTraceID(number), number%2 == 0
+		written.SetTime(now.Add(time.Duration(number) * 200 * time.Millisecond)) // Older blocks are compressed.
+		written.AddSpan(otlptest.NewSource("checkout"), id, buildSpan(id, payloadBytes), isExact)
+		if isExact {
+			for _, event := range buildEvents(id) {
+				written.AddEvent(&event)
+			}
+		}
+		if number <= pinnedTraceCount {
+			written.Pin(&model.PinRequest{TraceID: id, TriggerIndex: 1})
+		}
+	}
+}
+
+// bindBuffer sets the header fields by which an agent detects a copy or a reboot, and returns the incarnation.
+// docs/formats/buffer.md has the offsets.
+func bindBuffer(t *testing.T, directory string) uint64 {
+	getInode := func(name string) uint64 {
+		info, err := os.Stat(filepath.Join(directory, name))
+		require.NoError(t, err)
+		require.NotZero(t, info.Size(), name)
+		return info.Sys().(*syscall.Stat_t).Ino
+	}
+	content, err := os.ReadFile(filepath.Join(directory, "buffer"))
+	require.NoError(t, err)
+	for offset, value := range map[int]uint64{
+		16: xxhash.Sum64String(mapped.GetBootID()), 24: getInode("buffer"), 56: uint64(time.Now().Add(time.Hour).UnixMicro()), 64: getInode("pins"),
+	} {
+		binary.LittleEndian.PutUint64(content[offset:], value)
+	}
+	binary.LittleEndian.PutUint32(content[40:], crc32.Checksum(content[:40], crc32.MakeTable(crc32.Castagnoli)))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "buffer"), content, 0o600))
+	return binary.LittleEndian.Uint64(content[32:])
+}
+
+func TestBufferOfVersion1Opens(t *testing.T) {
+	directory := testutil.ExtractFixture(t, "../../testdata/formats/buffer-v1.zip", writeBuffer)
+	incarnation := bindBuffer(t, directory)
+	opened := openBuffer(t, directory)
+	defer opened.Close()
+	require.Equal(t, incarnation, opened.Incarnation())
+	require.EqualValues(t, pinnedTraceCount, opened.GetStatus().PinCount)
+	for number := 1; number <= traceCount; number++ {
+		id := otlptest.NewTraceID(number)
+		require.Contains(t, opened.Match([]model.Fingerprint{id.Fingerprint()}, nil), id)
+		report := opened.Pin(&model.PinRequest{TraceID: id, TriggerIndex: 1, Credit: 1 << 20})
+		var actualSpans [][]byte
+		require.NoError(t, new(block.Decoder).ForEachSpan(report.Data, func(source *otlp.Source, span []byte) error {
+			require.Equal(t, otlptest.NewSource("checkout"), source)
+			actualSpans = append(actualSpans, slices.Clone(span))
+			return nil
+		}))
+		require.Equal(t, [][]byte{buildSpan(id, payloadBytes)}, actualSpans, "trace %d", number)
+		require.Equal(t, []uint32{1, 0}, []uint32{report.SeenSpanCount, report.EvictedSpanCount}, "trace %d", number)
+		require.Equal(t, []uint64{100, 200}, []uint64{report.StartUnixNano, report.EndUnixNano}, "trace %d", number)
+		require.True(t, report.Terms.Contains(model.TermService, []byte("checkout")), "trace %d", number)
+		require.Zero(t, report.Flags&^(model.ReportHintSpans|model.ReportAnswer), "trace %d", number)
+		require.Equal(t, number%2 == 1, report.Flags&model.ReportHintSpans != 0, "trace %d", number)
+		if events := buildEvents(id); number%2 == 0 {
+			require.Equal(t, []model.Call{events[1].Call}, report.Calls)
+			require.Equal(t, []model.Visit{{CallID: 3, Caller: events[0].Visit.Caller}}, report.Visits)
+		}
+		opened.Release(&model.Release{TraceID: id, TriggerIndex: 1, PinID: report.PinID, Version: report.Version, Offset: report.EndOffset, Final: true})
+	}
+}
+
+// buildQueuedSpans returns a span that fits in one record, and one that needs three fragments.
+func buildQueuedSpans() (spans []queuetest.Span) {
+	id := otlptest.NewTraceID(1)
+	for _, payloadBytes := range []int{10, 11_000} {
+		span := buildSpan(id, payloadBytes)
+		spans = append(spans, queuetest.Span{Source: otlptest.NewSource("checkout"), TraceID: id, Encoded: slices.Repeat(span, 3)})
+	}
+	return spans
+}
+
+func writeQueue(t *testing.T, directory string) {
+	agent, source := queuetest.NewAgent(t, "host"), otlptest.NewSource("checkout")
+	agent.Options.Directory = directory
+	agent.Start()
+	producer := shmqueue.NewClient(shmqueue.ClientOptions{
+		SocketPath: agent.Options.SocketPath, Resource: source.Resource, LaneCount: 2, MaxBacklogBytes: 1 << 20, OnError: func(error) {},
+	})
+	require.NoError(t, producer.WaitUntilConnected(t.Context()))
+	agent.Stop()
+	scope := producer.RegisterScope(source.Scope)
+	for _, span := range buildQueuedSpans() {
+		producer.WriteSpan(&scope, span.TraceID, span.Encoded)
+	}
+	for _, event := range buildEvents(otlptest.NewTraceID(1)) {
+		producer.WriteEvent(&event)
+	}
+	require.NoError(t, producer.Close(t.Context()))
+}
+
+func TestQueueOfVersion1Opens(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host")
+	agent.Options.Directory = testutil.ExtractFixture(t, "../../testdata/formats/queue-v1.zip", writeQueue)
+	actual := agent.Start().Drain()
+	require.Equal(t, buildQueuedSpans(), actual.Spans)
+	require.Equal(t, buildEvents(otlptest.NewTraceID(1)), actual.Events)
+}
