@@ -33,7 +33,7 @@ written, cannot meet that without listing every host that has ever wrapped. They
 ## Millions of schedules
 
 About 8 million further schedules found nine failing seeds, which the test now always runs. With `-fault-limit 24`, three times
-the faults, 4 of 3 million failed, and scripts reproduce those. More faults per schedule did not raise the yield much.
+the faults, 4 of 3 million failed, and scripts reproduce those.
 
 | Bug | Fix |
 |---|---|

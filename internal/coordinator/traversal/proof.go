@@ -220,18 +220,18 @@ func (t *trace) usesServiceOf(host *Host) bool {
 // spans, or lost records that may have led to some. Otherwise it is a warning, unless breadcrumbs prove the host set.
 func (e *Engine) mergeStoredUnverified(t *trace, current []manifest.UnverifiedHost) []manifest.UnverifiedHost {
 	var merged []manifest.UnverifiedHost
+	hasChanged := t.hasGrown || t.hasLostRecords()
 	isCurrentPartial := t.isAgeUnknown || t.flags&manifest.TraceAgeLost != 0 || len(current) >= maxUnverifiedHosts
 	for _, stored := range t.storedUnverified {
 		index := slices.IndexFunc(current, func(host manifest.UnverifiedHost) bool { return host.Name == stored.Name })
 		if index >= 0 {
 			host := current[index]
-			host.Required = stored.Required || host.Required && t.hasGrown
+			host.Required = stored.Required || host.Required && hasChanged
 			merged, current = append(merged, host), slices.Delete(current, index, index+1)
 		} else if isCurrentPartial || !e.canRegainProof(stored) {
 			merged = append(merged, stored)
 		}
 	}
-	hasChanged := t.hasGrown || t.hasLostRecords()
 	for _, host := range current {
 		if (hasChanged || t.mayHideHosts()) && host.Reason != model.ReasonHistoryExpired {
 			host.Required = host.Required && hasChanged
