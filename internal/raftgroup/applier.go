@@ -30,6 +30,7 @@ const (
 type applier struct {
 	replica           *replica
 	announcedTerm     uint64 // The term in which the state machine is leading, or 0.
+	loadedCommitIndex uint64 // The commit index in the log file when the replica started.
 	logBytes          int    // Applied since the last checkpoint.
 	snapshotBytes     int
 	checkpointTick    uint64 // When the last checkpoint started.
@@ -101,6 +102,10 @@ func (a *applier) applyConfigurationChange(entry *raftpb.Entry) {
 	r.config, r.applied, r.configTick = config, getPosition(entry), r.tickCount
 	r.dispatchLocked()
 	r.flushAppendsLocked() // Until followers learn of the commit, they count a removed voter toward their quorum.
+	if entry.GetIndex() > a.loadedCommitIndex {
+		// Stores the commit index. A replica that restarted with the old members or addresses might find no quorum.
+		r.queueWriteTaskLocked(writeTask{operation: func(state *raftpb.HardState) error { return r.log.Append(state, nil) }})
+	}
 }
 
 func (a *applier) startLeadership(term uint64) {

@@ -227,3 +227,22 @@ func TestReplicaMoveWaitsForData(t *testing.T) {
 	stopWorkload()
 	c.verifyReplicas(c.nodes[2:]...)
 }
+
+func TestMajorityResumesWhenLastEntryIsMembershipChange(t *testing.T) {
+	c := startCluster(t, 4, 3)
+	removed, remaining := c.nodes[2], c.nodes[:2]
+	stopNodes(removed)
+	c.setPlacement(c.nodes[0], c.nodes[1], c.nodes[3])
+	for _, node := range remaining {
+		r := node.getGroup().replica.Load()
+		c.waitUntil("the removal is applied and no write is pending", func() bool {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			_, isMember := r.config.findMemberByName(removed.peer.Name)
+			return !isMember && r.disk.pendingCount == 0
+		})
+	}
+	stopNodes(c.nodes...)
+	startNodes(remaining...)
+	c.verifyReplicas(remaining...)
+}

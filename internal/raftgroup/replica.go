@@ -122,6 +122,7 @@ func (r *replica) load() (err error) {
 	}
 	status := r.node.BasicStatus()
 	r.term, r.commitIndex = status.GetTerm(), status.GetCommit()
+	r.applier.loadedCommitIndex = r.commitIndex
 	r.last.Index, _ = durableState.LastIndex()
 	r.last.Term, err = durableState.Term(r.last.Index)
 	return err
