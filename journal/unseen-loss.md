@@ -83,3 +83,15 @@ A second trigger must not make a complete trace incomplete because a host has si
 the trace had grown. But such a host may hold a span that arrived in between, and the trace was `complete` with no warning. The
 independent check found that by reading the code. The host is now a warning, and is asked when it returns, unless breadcrumbs prove
 the host set.
+
+## Records that waited for a paused agent
+
+A request's root waited 13 s in a producer queue while its agent was paused, and its callee evicted the trace meanwhile. The service's
+clock was an hour off, so the request was dated from its arrival. The callee seemed to have lost nothing and was not listed.
+
+| Option | Why not, or why |
+|---|---|
+| A monotonic timestamp in each queue record | It costs a clock read per record in the service, and containers can have their own monotonic clock. |
+| Drain the queues before the agent advances its clock | The buffer would also date its evictions too early, and claim more history than it has. |
+| Blame any wrapped callee of an unmatched call | Every host has wrapped, so `call_unresolved` would never appear. |
+| The buffer's header logs the agent's stalls (chosen) | It costs one comparison per batch. A record with no usable timestamp is dated from the start of the stall that it followed. |

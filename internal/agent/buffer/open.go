@@ -47,6 +47,7 @@ type header struct {
 	spillInode       uint64
 	lastPinID        uint64
 	losses           summary.LossLog
+	stalls           summary.StallLog
 }
 
 func (i *identity) computeChecksum() uint32 { return checksum.ComputeWithSeed(0, mapped.ViewBytes(i)) }
@@ -125,7 +126,7 @@ func (b *Buffer) assembleParts(spillFileBytes int64) (err error) {
 	b.ring = ring.New(memory, b.options.Compression)
 	b.pins = pin.NewTable(pin.Options{
 		Ring: b.ring, Arena: b.arena, Clock: &b.clock, Roots: roots, LastPinID: &b.header.lastPinID, Redact: b.options.Redact,
-		PrepareToCopy: b.options.PrepareToCopy,
+		PrepareToCopy: b.options.PrepareToCopy, Stalls: &b.header.stalls,
 	})
 	return nil
 }
@@ -144,6 +145,7 @@ func (b *Buffer) createContent(bufferMetadata, spillMetadata mapped.Metadata) er
 		return err
 	}
 	b.ring.Initialize()
+	b.header.stalls.Initialize()
 	b.SetTime(time.Now())
 	b.header.losses.Add(summary.LossBuffer, 0, b.clock.Now)
 	b.header.identity = identity{
@@ -176,7 +178,7 @@ func (b *Buffer) verifyHeader(metadata mapped.Metadata) error {
 		return fmt.Errorf("file has %d bytes, expected %d", metadata.SizeBytes, b.getFileBytes())
 	case stored.magic != formatMagic || stored.version != formatVersion:
 		return fmt.Errorf("file has magic %#x and format version %d, expected %#x and %d", stored.magic, stored.version, formatMagic, formatVersion)
-	case stored.identityChecksum != stored.computeChecksum() || !stored.losses.IsValid():
+	case stored.identityChecksum != stored.computeChecksum() || !stored.losses.IsValid() || !stored.stalls.IsValid():
 		return errors.New("header is corrupt")
 	case stored.sizeBytes != b.options.SizeBytes:
 		return fmt.Errorf("buffer size changed from %d to %d bytes", stored.sizeBytes, b.options.SizeBytes)

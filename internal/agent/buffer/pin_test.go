@@ -344,6 +344,30 @@ func TestSpanWithAWrongClockCountsTheUsualExportDelay(t *testing.T) {
 	}
 }
 
+func TestRecordWithNoReliableTimestampIsDatedFromTheStartOfAStall(t *testing.T) {
+	const stall = 5 * time.Second
+	f := newFixture(t)
+	measureAges := func(firstNumber uint64) (ages [3]time.Duration) {
+		for index, clockOffset := range []time.Duration{0, -time.Hour} {
+			id, end := makeTraceID(firstNumber+uint64(index)), uint64(f.now.Add(clockOffset).UnixMicro()*1000)
+			f.AddSpan(f.source, id, marshalMessage(&tracepb.Span{
+				TraceId: id[:], SpanId: []byte("12345678"), StartTimeUnixNano: end, EndTimeUnixNano: end,
+			}), true)
+		}
+		f.startVisit(makeTraceID(firstNumber+2), 1)
+		f.advanceTime(time.Second)
+		for index := range ages {
+			ages[index] = f.pinTrace(makeTraceID(firstNumber + uint64(index))).TraceAge.Round(time.Microsecond)
+		}
+		return ages
+	}
+	const names = "ages with a correct clock, a wrong clock and no span"
+	f.advanceTime(stall)
+	requireEqual(t, names+", after a stall", [3]time.Duration{time.Second, time.Second + stall, time.Second + stall}, measureAges(1))
+	f.advanceTime(time.Second)
+	requireEqual(t, names+", 2 s later", [3]time.Duration{time.Second, time.Second, time.Second}, measureAges(4))
+}
+
 func TestEndlessTraceHasBoundedReportVolume(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
 	f.pinTrace(id)

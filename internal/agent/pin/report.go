@@ -149,8 +149,11 @@ func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 		ReleasedOffset: uint64(x.releasedOffset), EndOffset: uint64(x.endOffset), DataOffset: uint64(x.releasedOffset),
 		Data: codec.ResetScratch(report.Data),
 	}
-	if x.earliestActivityAt != 0 {
-		report.TraceAge = max(x.earliestActivityAt.GetAge(t.Clock.Now), time.Microsecond)
+	if startedAt := x.earliestActivityAt; startedAt != 0 {
+		if x.startUnixNano == 0 { // Breadcrumbs have no timestamp that shows how long they waited.
+			startedAt = t.Stalls.GetEarliestWriteTime(startedAt)
+		}
+		report.TraceAge = max(startedAt.GetAge(t.Clock.Now), time.Microsecond)
 	}
 	x.breadcrumbs.FillReport(report, x.exactSpanCount)
 	return report

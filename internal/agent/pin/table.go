@@ -39,9 +39,10 @@ type Options struct {
 	Ring  *ring.Ring
 	Arena *arena.Arena
 	Clock *Clock
-	// Roots and LastPinID are in mapped memory. The length of Roots limits the number of pins.
+	// Roots, LastPinID and Stalls are in mapped memory. The length of Roots limits the number of pins.
 	Roots     []uint32
 	LastPinID *uint64
+	Stalls    *summary.StallLog
 	Redact    RedactFunc // May be nil.
 	// PrepareToCopy is called before a span or a block of that size is copied to the heap.
 	PrepareToCopy func(byteCount int)
@@ -67,9 +68,15 @@ type Table struct {
 // NewTable returns a table with no pins.
 func NewTable(options Options) *Table {
 	t := &Table{Options: options, slotTable: newSlotTable(), deferredTraces: map[model.TraceID]struct{}{}}
-	t.current.arena, t.current.clock, t.current.redact = options.Arena, options.Clock, options.Redact
-	t.current.prepareToCopy = options.PrepareToCopy
+	t.resetTransaction()
 	return t
+}
+
+func (t *Table) resetTransaction() {
+	t.current = transaction{
+		arena: t.Arena, clock: t.Clock, stalls: t.Stalls, redact: t.Redact, prepareToCopy: t.PrepareToCopy,
+		extractor: extractor{indexedKeys: t.current.extractor.indexedKeys},
+	}
 }
 
 // Recover verifies and adopts the pins of an earlier process. Each firm pin sends a reminder soon.
@@ -159,10 +166,7 @@ func (t *Table) SetIndexedAttributes(keys []string) { t.current.extractor.setInd
 
 // ReleaseScratch drops the heap buffers that grow with the largest pin or report, and most unused slots.
 func (t *Table) ReleaseScratch() {
-	t.current = transaction{
-		arena: t.Arena, clock: t.Clock, redact: t.Redact, prepareToCopy: t.PrepareToCopy,
-		extractor: extractor{indexedKeys: t.current.extractor.indexedKeys},
-	}
+	t.resetTransaction()
 	t.report = model.Report{}
 	t.queue = append([]uint32(nil), t.queue...)
 	t.shrinkIfSparse()

@@ -39,6 +39,7 @@ type transaction struct {
 	state
 	arena         *arena.Arena
 	clock         *Clock
+	stalls        *summary.StallLog
 	redact        RedactFunc
 	prepareToCopy func(byteCount int)
 
@@ -246,17 +247,19 @@ func (x *transaction) VisitSpan(span *ring.Span) {
 
 // estimateStartTime returns when a span started. It may have waited in an exporter or a producer queue, so its
 // timestamps are trusted if it ended at most maxExportDelay before it arrived.
-// Otherwise its clock is taken to be wrong, and an OTLP span is assumed to have waited for usualExportDelay.
+// Otherwise its clock is taken to be wrong. It is then assumed to have waited for all of a stall that preceded its
+// arrival, and an OTLP span also for usualExportDelay.
 func (x *transaction) estimateStartTime(span *ring.Span, fields *otlp.SpanFields) summary.Time {
 	toUnixNano := func(at summary.Time) uint64 { return uint64(x.clock.UnixMicro*1000 - int64(at.GetAge(x.clock.Now))) }
 	arrivedAt, end := toUnixNano(span.ArrivedAt), fields.EndUnixNano
 	age := min(end-fields.StartUnixNano, uint64(model.UnlimitedAge))
 	if end >= arrivedAt-uint64(maxExportDelay) && end <= toUnixNano(span.ArrivedBy)+uint64(maxClockLead) {
-		age += arrivedAt - min(end, arrivedAt)
-	} else if span.IsHint {
+		return span.ArrivedAt.Add(-time.Duration(age + arrivedAt - min(end, arrivedAt)))
+	}
+	if span.IsHint {
 		age += uint64(usualExportDelay)
 	}
-	return span.ArrivedAt.Add(-time.Duration(age))
+	return x.stalls.GetEarliestWriteTime(span.ArrivedAt).Add(-time.Duration(age))
 }
 
 // rememberSpan records the span's content and reports whether it is new to the pin.

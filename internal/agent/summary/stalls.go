@@ -1,0 +1,37 @@
+package summary
+
+import "time"
+
+const (
+	// minStallDuration exceeds the longest interval at which a running agent reads its input.
+	minStallDuration = 2 * time.Second
+	// backlogDuration is the time after a stall in which the input that waited still arrives.
+	backlogDuration = time.Second
+)
+
+// StallLog lists the intervals in which the agent was paused or down, so that its input waited. Like a LossLog it lives
+// in mapped memory and forgets no interval.
+type StallLog struct{ intervals LossLog }
+
+// Initialize makes a zeroed log valid.
+func (l *StallLog) Initialize() { l.intervals.Add(LossDropped, 0, 0) }
+
+// IsValid reports whether the log is initialized and has a correct checksum.
+func (l *StallLog) IsValid() bool { return l.intervals.IsValid() }
+
+// RecordRead notes that the agent reads its input at now, and last did at previous, which is zero for the first read.
+func (l *StallLog) RecordRead(previous, now Time) {
+	if previous != 0 && now > previous.Add(minStallDuration) {
+		l.intervals.Add(LossDropped, previous, now)
+	}
+}
+
+// GetEarliestWriteTime returns the start of the stall during which a record may have waited, or else arrivedAt.
+func (l *StallLog) GetEarliestWriteTime(arrivedAt Time) Time {
+	for _, stall := range l.intervals.getIntervals() {
+		if stall.start < arrivedAt && arrivedAt <= stall.end.Add(backlogDuration) {
+			return stall.start
+		}
+	}
+	return arrivedAt
+}
