@@ -94,10 +94,10 @@ func TestVisitEndsWithItsLastSpan(t *testing.T) {
 	h.checkCalls(t, model.Call{})
 }
 
-func TestParentWithOnlyATraceIDStartsRootVisit(t *testing.T) {
+func TestParentWithOnlyATraceIDIsARemoteParent(t *testing.T) {
 	h := startHost(t, "host")
 	h.recordSpan(trace.ContextWithSpanContext(t.Context(), trace.SpanContext{}.WithTraceID(trace.TraceID{1})))
-	h.checkVisits(t, model.Visit{Flags: model.VisitRoot})
+	h.checkVisits(t, model.Visit{Flags: model.VisitRemoteParent})
 }
 
 func TestCountsMatchWhenSpansRaceWithVisitEnd(t *testing.T) {

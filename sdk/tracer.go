@@ -67,10 +67,8 @@ func (p *Provider) openVisit(visit *sharedVisit, parent trace.SpanContext) {
 		binary.LittleEndian.PutUint64(id[8:], generateID())
 		visit.traceFlags |= trace.FlagsSampled // So that stock SDKs downstream record the trace.
 		visit.Visit = p.StartRootVisit(id)
-	case parent.IsRemote():
+	case parent.IsRemote() || !parent.HasSpanID(): // Another host may have chosen the same trace ID.
 		visit.Visit = p.StartVisit(getInboundCall(parent))
-	case !parent.HasSpanID(): // The service chose the ID of a new trace.
-		visit.Visit = p.StartRootVisit(id)
 	default:
 		visit.Visit = p.startVisit(id, model.Visit{Flags: model.VisitContinuation})
 	}
