@@ -127,13 +127,15 @@ checker had other causes:
 - Two of its rules did not fit the new workload. One looked for a lost buffer only from the host's first stored span, which can
   now be later than the export. The other did not allow that a later trigger changes `unreachable` to `evicted`. A second model
   checked both corrections and tightened one.
-- Seeds 205, 212 and 223 have an `unlisted_host` for 1 to 4 requests each. It is the documented limit for overwritten spans: the
-  trigger waited 9 s or more in a dead agent's queue or a paused coordinator, and the only span was overwritten before the
-  acceptance. Those traces are `incomplete` with `not_found`. The checker still reports them.
-- Seed 222 has one `unexplained_loss`, for a span 0.17 s inside the host's `history_s` that the trace lists as `evicted`. The ring seals
-  all recent records of a trace together, so a span can leave with an older one of its trace. The checker still reports that too.
-- In the first run of seed 202 one late span was not stored in the 52 s before the outage, and its buffer was then deleted. A
-  coordinator failed every 2 s and a reminder is sent every 10 s, so probably every reminder was lost. I did not prove that.
+- Seeds 205, 212 and 223 had an `unlisted_host` for 1 to 4 requests each. The trigger waited 9 s or more in a dead agent's queue or
+  a paused coordinator, and the only span was overwritten before the acceptance. A trace with no record now lists every host with
+  under 20 s of history.
+- Seed 222 had one `unexplained_loss`, for a span 0.17 s inside the host's `history_s`. The ring seals all recent records of a trace
+  together, so a span can leave with an older one of its trace. `history_s` now excludes such spans.
+- In the first run of seed 202 one late span was not stored in the 52 s before its buffer was deleted. Agents had discarded 22,286 of
+  26,370 reminders unsent, 22,142 of them within 0.5 s of their start. Reminders are now repeated on a route change.
+
+Seeds 202, 205, 212, 222 and 223 passed at commit 7ee058f, which has those three fixes.
 
 **Pins after a storm.** Short fleet runs had ended with 834 and 2,045 pins. A local storm with half of the triggers refused and two
 leaders lost in its last second had 1,508 pins 15 s later, all provisional, and none after 32 s. A trigger with an unknown
@@ -184,8 +186,72 @@ This commit continues a trace's wait under a new leader. Each seed ran once, on 
 | `random-faults.yaml`, seeds 351 to 358, the odd ones with 6 coordinators. All valid. | 1,918,751 | 0. No pin remained. |
 | `test/promises`, 60 s each: seed 421 with faults of up to 30 s, and seed 422 with 5 coordinators | 12,000 | 0 |
 
-A review of the commit found no defect in P1 or P2. The minimum wait of 4 s still starts again with each election.
+A review of the commit found no defect in P1 or P2. It missed that elections still restarted the settle window and the wait for a dead host.
 
-A review of the soak's leak check (1e1ab17) found it stricter than the original (3fe1869) for a steady heap leak, and less strict in
-three cases. The median of the live heap misses growth that starts in the last sixth of a run. Total resident memory is no longer
-compared. Raft entries may grow up to 24 MiB per replica.
+A review found a rewrite of the soak's leak check (1e1ab17) less strict than the original (3fe1869) in three cases. The restored check
+(865e579) is at least as strict as the original in every case, according to a model that did not write it.
+
+### Runs at commit 7ee058f
+
+| Run | Result |
+|---|---|
+| OTLP seeds 501 and 502 | All 689 missing visits were on hosts whose buffer had been emptied or rolled back. |
+| OTLP seed 503 | Of 167 missing visits, 135 came from elections under 6 s apart, which restarted the settle window. Another 30 arrived 3.7 s after an agent's return, and so after its only recheck. |
+| Network namespaces on one machine, seed 601, 6 coordinators, 280 s. This run preceded the three fixes above. | 0 violations |
+
+## Third check: shard time and request ages
+
+Another model that had written none of the product reviewed the changes since f8328e4 and repeated the check. The review tested
+each suspicion as a script for `TestScripts`.
+
+| Promise | Found by | Result | Cause | Fix |
+|---|---|---|---|---|
+| P1 | Review | With a dead callee and an election every 15 s, a trace finished only 20 s after the last election, at 140 s. | A host's silence counted from the election, even after the trace's timeout. | 5a1930d |
+| P2 | Review | A late span reached a new host, which then failed. A second trigger gave `complete` with no warning. | A new failure counted only if the trace had new spans. | 5a1930d |
+| P2 | Review | An unverified host of an exact trace returned during an election, and overwrote its span before it was asked. | The new leader rechecked only unresponsive hosts. | 5a1930d |
+| P2 | `test/promises` seed 804: 2 of 12,000 requests | An `incomplete` trace did not list a callee that had overwritten its visit. | The caller's records waited 13 s for a paused agent. Their clock was 1 h behind, so the agent dated them from their arrival. | 7563928 |
+| P2 | `random-faults.yaml` seed 719: 1 of 239,437 requests | An `incomplete` trace did not list its origin, which had lost its buffer. | A rollback left the caller with the start of a visit and without its call. With no unmatched call, no host was verified. | Open |
+| P2 | `test/promises` seed 812: 1 of 22,500 requests | An unlisted host. In earlier records, 25 traces were `complete` with no warning for a host whose export they lacked. | After a pause, exports waited in the accept queue for over 6 s, because the agent was at its connection limit. The agent assumed 1 s. | Open |
+
+**The checker had excused those 25 traces**, 3 in seed 803, 21 in seed 808 and 1 in seed 810. It judged an export by the time of its
+acknowledgement, which the agent itself had delayed. A later revision added the spans to 24 of them. The table below omits all 25.
+
+Two limits remain, and the manual states both. While a host is down, a leader must last over 4 s to finish a trace that waits for it.
+A new leader resumes a last broadcast only within 44 s of the first trigger.
+
+**No real machines were available**, so power loss ran on one machine. Six coordinators had a network namespace and a loop-mounted
+ext4 image each, with mutual TLS. A power loss shuts the file system down without flushing its journal, removes the network
+interface, kills the process and deletes its marks. One run has these faults within 280 s, in an order drawn from its seed:
+
+- Power loss of one coordinator twice, of one with an emptied disk, and twice of all.
+- Six one-way partitions of 3 to 25 s, between coordinators and in both directions between coordinators and agents.
+- A slow disk, which is frozen 25 times in a row for 0.1 to 0.8 s.
+- A coordinator replaced by an empty one at a new address.
+- An agent restart about every 17 s, 40% of them without the buffer.
+
+The load is `retrace-sim` with 24 agents at 3,000 triggers/s, and two `promises record` clients with 4 agents and 75 requests/s each.
+Their span clocks are 1 h ahead and 1 h behind. All nodes share one kernel and one clock, so no node's own clock is wrong.
+
+### Runs before the last fix
+
+Each seed ran once per row, on 12 cores of a shared machine. An invalid run had a late generator, and all its requests were still checked.
+
+| Commit | Run | Requests | Violations |
+|---|---|---|---|
+| 3714a14 | `random-faults.yaml`, seeds 701 to 704, the odd ones with 6 coordinators. Seed 703 was invalid. | 959,585 | 0 |
+| 5a1930d | The same, seeds 705 to 720. Seeds 709 and 717 were invalid. | 3,839,969 | 1, in seed 719 |
+| ec43736 | The same, seeds 723 and 724. Both were invalid. | 479,535 | 0 |
+| 3714a14 | `test/promises`, seeds 801 to 804 | 48,000 | 2 requests, in seed 804 |
+| 5a1930d | The same, seeds 805 to 810 | 90,000 | 0 |
+| ec43736 | The same, seeds 804 and 811 to 813 | 79,500 | 1 request, in seed 812 |
+| 3714a14 | Namespaces, seed 901: the clients; the simulator, which was invalid | 42,000; 839,062 | 0 |
+| 3714a14 | OTLP at 2,000 triggers/s, seed 503 with 3 coordinators, and with 6 (invalid) | 241,212 | 57 and 60 `silently_partial` |
+| 3714a14, 5a1930d | The same, seeds 721 (invalid) and 722 | 240,483 | 79 and 69 `silently_partial` |
+
+The `test/promises` runs covered 3 to 6 coordinators, faults of up to 1 to 40 s, OTLP shares from 0 to 1, up to 6 MB/s of background
+spans, and span clocks 1 h ahead and behind.
+
+All 265 OTLP violations are the case of callers with no client span: each of their 283 missing visits was on a host that a
+`host_unverified` warning named, and had no stored callee. In seed 503, all 123 were on an agent whose buffer had been emptied or rolled back, so neither
+earlier cause recurred. The same holds for 89 of the other 160. The remaining 71 ended while their agent was down or in the export
+interval before, and the generator reported dropped exports in both runs. I did not match those exports to the spans.
