@@ -68,7 +68,7 @@ func (t *trace) hasLostFirstVisit() bool {
 // lacksRequestStart reports whether the request may be older than requestStart. A revision stores no ages, so that
 // includes a stored part that its host no longer reports.
 func (t *trace) lacksRequestStart() bool {
-	return t.mayLackEarlierRecords() || !t.hasRecords() || t.hasLostFirstVisit() || t.isAgeUnknown && !t.wasVerified
+	return t.mayLackEarlierRecords() || !t.hasSpans() || t.hasLostFirstVisit() || t.isAgeUnknown && !t.wasVerified
 }
 
 // getAcceptanceTime returns the real time of the first trigger. Callers use it only to extend a period, so it is the

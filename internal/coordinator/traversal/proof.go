@@ -93,7 +93,7 @@ func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.Unverifie
 	}
 	if !t.hasRecords() {
 		requestStart -= lostRequestAge
-	} else if t.mayLackEarlierRecords() && !t.wasVerified {
+	} else if (t.mayLackEarlierRecords() || t.isAgeUnknown) && !t.wasVerified {
 		requestStart -= lostParentAge
 	}
 	hosts := e.verifyHosts(t, requestStart, hasGap)
@@ -112,15 +112,16 @@ type proofPeriod struct{ historySince, lossesSince time.Duration }
 func (e *Engine) verifyHosts(t *trace, requestStart time.Duration, hasGap bool) []manifest.UnverifiedHost {
 	var hosts []manifest.UnverifiedHost
 	period := proofPeriod{historySince: requestStart, lossesSince: e.getLossesSince(t, requestStart)}
+	areAllRequired := hasGap || !t.hasSpans() || t.flags&manifest.TraceProducerSpan != 0 || t.hasLostRecords()
 	for _, m := range t.members {
 		if m.isAwaited() {
 			continue // The manifest lists it as unreachable.
 		}
 		if reason := e.verifyMember(t, m, period); reason != "" {
 			hosts = append(hosts, manifest.UnverifiedHost{Name: m.Name, Reason: reason, Confirmed: true, Required: true})
+			areAllRequired = areAllRequired || m.isRunning // It may have lost a call.
 		}
 	}
-	areAllRequired := hasGap || !t.hasSpans() || t.flags&manifest.TraceProducerSpan != 0 || t.hasLostRecords()
 	hosts = append(hosts, e.listUnnamedHosts(t, period, areAllRequired)...)
 	if t.wasVerified {
 		return e.mergeStoredUnverified(t, hosts)

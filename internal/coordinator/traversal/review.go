@@ -95,6 +95,7 @@ func (e *Engine) assessMembers(t *trace) assessment {
 			e.assessAwaitedMember(t, m, &state)
 		} else if m.isRunning {
 			e.assessSilence(t, m, &state)
+			e.assessOpenVisit(t, m, &state)
 		}
 		hasNewConnection = hasNewConnection || m.connectionCount != m.peer.connectionCount
 	}
@@ -144,6 +145,21 @@ func (e *Engine) assessSilence(t *trace, m *member, state *assessment) {
 	state.hasUnreachable = state.hasUnreachable || e.isDown(t, m.peer.key)
 }
 
+// assessOpenVisit checks a running member for lost input. Until the visit ends, no count shows that a call was lost.
+func (e *Engine) assessOpenVisit(t *trace, m *member, state *assessment) {
+	e.refreshLosses(t)
+	if e.findLoss(t, m.peer.key, t.requestStart-lostParentAge) != "" {
+		state.mayHaveLostCallee = true
+	}
+}
+
+// refreshLosses keeps the hosts' loss intervals current for a trace that has waited for broadcast.PassTimeout.
+func (e *Engine) refreshLosses(t *trace) {
+	if e.now-t.triggeredAt >= broadcast.PassTimeout {
+		e.broadcasts.RefreshLosses(e.getRealTime())
+	}
+}
+
 func (e *Engine) assessCalls(t *trace, state *assessment) {
 	if t.graph.unmatchedCount == 0 {
 		return
@@ -151,9 +167,7 @@ func (e *Engine) assessCalls(t *trace, state *assessment) {
 	if t.flags&manifest.TraceHintSpans != 0 {
 		e.matchCallsWithSpans(t)
 	}
-	if e.now-t.triggeredAt >= broadcast.PassTimeout {
-		e.broadcasts.RefreshLosses(e.getRealTime())
-	}
+	e.refreshLosses(t)
 	// The trace will be incomplete, so other hosts may be missing too.
 	state.mayHaveLostCallee = state.mayHaveLostCallee || e.hasTimedOut(t)
 	for index := range t.graph.edges {
