@@ -95,3 +95,18 @@ clock was an hour off, so the request was dated from its arrival. The callee see
 | Drain the queues before the agent advances its clock | The buffer would also date its evictions too early, and claim more history than it has. |
 | Blame any wrapped callee of an unmatched call | Every host has wrapped, so `call_unresolved` would never appear. |
 | The buffer's header logs the agent's stalls (chosen) | It costs one comparison per batch. A record with no usable timestamp is dated from the start of the stall that it followed. |
+
+## Exports in the accept queue
+
+A resumed agent defers broadcasts for 1 s, which I had assumed enough to read the waiting exports. But at its connection limit it
+replaced a connection only after 250 ms of idleness, so the accept queue drained at about the rate at which it had filled. In three
+recorded runs 25 traces were `complete`, with no warning, while their export waited there. One never gained the span.
+
+Responses now close their connection while others wait. For any backlog that still lasts 750 ms, the agent reports possible OTLP loss until
+the queue is empty. A stored loss interval would have been simpler, but would mark traces whose spans then arrive.
+
+## A call that an open visit lost
+
+A buffer was rolled back to a copy with a visit's start and without its call. The trace timed out as `still_running`, and asked no other
+host, because only the visit's end record shows that a call is missing. Broadcasting at every such timeout would list each host with under
+35 s of history. The trace now broadcasts as soon as the host of an open visit reports a loss, which also finds the callee in time.

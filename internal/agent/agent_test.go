@@ -145,6 +145,32 @@ func TestCoverageReportsProducerWithoutQueue(t *testing.T) {
 	}
 }
 
+func TestCoverageReportsBacklogOfConnectionsUntilItEnds(t *testing.T) {
+	a := startAgent(t, newConfig(t))
+	hasOpenInterval := func() (found bool) {
+		a.pipeline.runLocked(func() {
+			expected := model.LossInterval{StartAge: model.UnlimitedAge, Reason: model.ReasonSpansDropped, OTLPOnly: true}
+			found = slices.Contains(a.pipeline.GetCoverage().Losses, expected)
+		})
+		return found
+	}
+	var clients []net.Conn
+	testutil.WaitUntil(t, "the backlog is reported", func() bool {
+		for range 8 {
+			idle, err := net.Dial("tcp", a.grpcAddress.String())
+			if err != nil {
+				t.Fatal(err)
+			}
+			clients = append(clients, idle)
+		}
+		return hasOpenInterval()
+	})
+	for _, idle := range clients {
+		idle.Close()
+	}
+	testutil.WaitUntil(t, "the backlog has ended", func() bool { return !hasOpenInterval() })
+}
+
 func TestTriggersBeyondConnectionLimitAreRefusedAndCounted(t *testing.T) {
 	a := startAgent(t, newConfig(t))
 	api := client.New("http://"+a.httpAddress.String(), "")

@@ -22,6 +22,9 @@ const (
 	maxCachedSourceBytes = 512 << 10
 	// exportTimeout is the default timeout of OTLP exporters, after which they discard a batch.
 	exportTimeout = 10 * time.Second
+	// maxBacklogAge is the time for which connections may wait before the agent reports that. It is shorter than the
+	// time for which the uplink defers broadcasts after a pause.
+	maxBacklogAge = 750 * time.Millisecond
 )
 
 // pipeline is the buffer and everything that sees each span on its way there. Its mutex guards all of them.
@@ -33,6 +36,8 @@ type pipeline struct {
 	budget    *overhead.Budget
 	evaluator *rules.Evaluator
 	forwarder *forward.Forwarder // Nil if forwarding is off.
+
+	httpBacklog, grpcBacklog overhead.Backlog
 
 	maxSpanBytes int // Constant.
 	now          time.Time
@@ -58,6 +63,9 @@ func (p *pipeline) Lock(now time.Time) {
 		if gap > exportTimeout {
 			p.RecordLoss(gap, true)
 		}
+		if age := p.getBacklogAge(); age > maxBacklogAge {
+			p.RecordBacklog(age)
+		}
 	}
 	if p.queues != nil {
 		p.queues.Drain(&p.library)
@@ -68,15 +76,22 @@ func (p *pipeline) Unlock() { p.mutex.Unlock() }
 
 func (p *pipeline) GetServices() []string { return p.services }
 
-// GetCoverage adds an interval for as long as a process records spans that have no queue yet.
+func (p *pipeline) getBacklogAge() time.Duration {
+	return max(p.httpBacklog.GetAge(), p.grpcBacklog.GetAge())
+}
+
+// GetCoverage adds an interval for as long as a process records spans that have no queue yet, or exports may be waiting
+// in an accept queue.
 func (p *pipeline) GetCoverage() model.Coverage {
 	if !p.isPresenceChecked {
 		p.isPresenceChecked, p.hasUnattachedProducer = true, p.queues.HasUnattachedProducer()
 		p.queues.Drain(&p.library)
 	}
 	coverage := p.Buffer.GetCoverage()
-	if p.hasUnattachedProducer {
-		coverage.Losses = append(coverage.Losses, model.LossInterval{StartAge: model.UnlimitedAge, Reason: model.ReasonSpansDropped})
+	if p.hasUnattachedProducer || p.getBacklogAge() > maxBacklogAge {
+		coverage.Losses = append(coverage.Losses, model.LossInterval{
+			StartAge: model.UnlimitedAge, Reason: model.ReasonSpansDropped, OTLPOnly: !p.hasUnattachedProducer,
+		})
 	}
 	return coverage
 }

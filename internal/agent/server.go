@@ -35,14 +35,18 @@ func (a *Agent) startServers() error {
 	grpcServer := otlpReceiver.NewGRPCServer(func(authorization string) error {
 		return grpcGuard.Authorize(httpapi.ScopeTrigger, authorization)
 	})
-	serveGRPC := a.limitConnections(grpcServer.Serve, "grpc", grpcConnectionBytes, "")
+	serveGRPC := a.limitConnections(grpcServer.Serve, "grpc", overhead.ListenerOptions{
+		Backlog: &a.pipeline.grpcBacklog, ConnectionBytes: grpcConnectionBytes,
+	})
 	if a.grpcAddress, err = a.startServer(a.config.GRPCAddress, serveGRPC, grpcServer.Stop); err != nil {
 		return fmt.Errorf("open --grpc-address: %w", err)
 	}
 	handler := &closableHandler{handler: a.newMux(httpGuard, otlpReceiver)}
-	httpServer := httpGuard.NewServer(handler)
+	httpServer := httpGuard.NewServer(a.pipeline.httpBacklog.LimitKeepAlive(handler))
 	httpServer.MaxHeaderBytes, httpServer.ConnContext = receiver.MaxHeaderBytes, overhead.AddConnectionToContext
-	serveHTTP := a.limitConnections(httpServer.Serve, "http", httpConnectionBytes, httpRefusal)
+	serveHTTP := a.limitConnections(httpServer.Serve, "http", overhead.ListenerOptions{
+		Backlog: &a.pipeline.httpBacklog, ConnectionBytes: httpConnectionBytes, Refusal: httpRefusal,
+	})
 	stopHTTP := func() {
 		httpServer.Close()
 		handler.close()
@@ -53,19 +57,17 @@ func (a *Agent) startServers() error {
 	return nil
 }
 
-// limitConnections returns serve with an overhead.Listener in front of it.
-func (a *Agent) limitConnections(serve func(net.Listener) error, protocol string, connectionBytes int, refusal string) func(net.Listener) error {
+// limitConnections returns serve with an overhead.Listener in front of it. It sets the options that all protocols share.
+func (a *Agent) limitConnections(serve func(net.Listener) error, protocol string, options overhead.ListenerOptions) func(net.Listener) error {
 	closed := promauto.With(a.registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "retrace_agent_limited_connections_total", Help: "Connections that the connection limit closed, by reason: idle or refused.",
 		ConstLabels: prometheus.Labels{"protocol": protocol},
 	}, []string{"reason"})
-	options := overhead.ListenerOptions{
-		Budget: a.budget, MaxBytes: overhead.GetWorkingBytes(a.config.BufferBytes) / 2, ConnectionBytes: connectionBytes, Refusal: refusal,
-		OnIdleClose: closed.WithLabelValues("idle").Inc,
-		OnRefusal: func() {
-			closed.WithLabelValues("refused").Inc()
-			otlpSink{pipeline: &a.pipeline}.RecordLoss() // The connection may have carried spans.
-		},
+	options.Budget, options.MaxBytes = a.budget, overhead.GetWorkingBytes(a.config.BufferBytes)/2
+	options.OnIdleClose = closed.WithLabelValues("idle").Inc
+	options.OnRefusal = func() {
+		closed.WithLabelValues("refused").Inc()
+		otlpSink{pipeline: &a.pipeline}.RecordLoss() // The connection may have carried spans.
 	}
 	return func(listener net.Listener) error { return serve(overhead.NewListener(listener, options)) }
 }

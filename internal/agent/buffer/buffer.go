@@ -132,6 +132,11 @@ func (b *Buffer) RecordLoss(since time.Duration, otlpOnly bool) {
 	b.header.losses.Add(kind, b.clock.Now.Add(-max(since, 0)), b.clock.Now)
 }
 
+// RecordBacklog records that the input that arrives now may have waited for age.
+func (b *Buffer) RecordBacklog(age time.Duration) {
+	b.header.stalls.RecordBacklog(b.clock.Now.Add(-age), b.clock.Now)
+}
+
 // PinProvisional pins a trace whose trigger is not yet accepted. It returns false if provisional pins are at their
 // cap. Otherwise the caller must call ResolveProvisional once.
 func (b *Buffer) PinProvisional(id model.TraceID) bool { return b.pins.PinProvisional(id) }

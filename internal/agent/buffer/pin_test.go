@@ -366,6 +366,9 @@ func TestRecordWithNoReliableTimestampIsDatedFromTheStartOfAStall(t *testing.T) 
 	requireEqual(t, names+", after a stall", [3]time.Duration{time.Second, time.Second + stall, time.Second + stall}, measureAges(1))
 	f.advanceTime(time.Second)
 	requireEqual(t, names+", 2 s later", [3]time.Duration{time.Second, time.Second, time.Second}, measureAges(4))
+	f.RecordBacklog(2 * time.Second)
+	continued := 4*time.Second + stall
+	requireEqual(t, names+", in the stall's backlog", [3]time.Duration{time.Second, continued, continued}, measureAges(7))
 }
 
 func TestEndlessTraceHasBoundedReportVolume(t *testing.T) {

@@ -27,7 +27,8 @@ const (
 
 // ListenerOptions configures a Listener. All fields except Refusal are required.
 type ListenerOptions struct {
-	Budget *Budget
+	Budget  *Budget
+	Backlog *Backlog
 	// MaxBytes is the fixed limit of all connections, and ConnectionBytes the estimate for one.
 	MaxBytes, ConnectionBytes int
 	// Refusal is written to a refused connection.
@@ -62,11 +63,13 @@ func NewListener(listener net.Listener, options ListenerOptions) *Listener {
 // Accept returns the next admitted connection. It must not be called concurrently.
 func (l *Listener) Accept() (net.Conn, error) {
 	for {
+		l.options.Backlog.resetIfEmpty(l.Listener.(syscall.Conn))
 		socket, err := l.Listener.Accept()
 		if err != nil {
 			l.watchers.Wait()
 			return nil, err
 		}
+		l.options.Backlog.recordConnection()
 		if l.waitForCapacity() {
 			c := &connection{Conn: rawsocket.Wrap(socket), socket: socket.(*net.TCPConn), listener: l}
 			l.addConnection(c)

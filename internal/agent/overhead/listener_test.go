@@ -22,7 +22,7 @@ func newFixture(t *testing.T, maxCount int) *fixture {
 	t.Cleanup(func() { socket.Close() })
 	f := &fixture{T: t, accepted: make(chan net.Conn, 1)}
 	f.listener = NewListener(socket, ListenerOptions{
-		Budget: NewBudget(0), MaxBytes: maxCount, ConnectionBytes: 1, Refusal: "busy",
+		Budget: NewBudget(0), Backlog: new(Backlog), MaxBytes: maxCount, ConnectionBytes: 1, Refusal: "busy",
 		OnRefusal: func() { f.refusedCount.Add(1) }, OnIdleClose: func() {},
 	})
 	go func() {

@@ -9,7 +9,7 @@ const (
 	backlogDuration = time.Second
 )
 
-// StallLog lists the intervals in which the agent was paused or down, so that its input waited. Like a LossLog it lives
+// StallLog lists the intervals in which the agent was paused, down or backlogged, so that its input waited. Like a LossLog it lives
 // in mapped memory and forgets no interval.
 type StallLog struct{ intervals LossLog }
 
@@ -24,6 +24,11 @@ func (l *StallLog) RecordRead(previous, now Time) {
 	if previous != 0 && now > previous.Add(minStallDuration) {
 		l.intervals.Add(LossDropped, previous, now)
 	}
+}
+
+// RecordBacklog notes that input has been waiting from start until now, which continues a stall just before start.
+func (l *StallLog) RecordBacklog(start, now Time) {
+	l.intervals.Add(LossDropped, l.GetEarliestWriteTime(start), now)
 }
 
 // GetEarliestWriteTime returns the start of the stall during which a record may have waited, or else arrivedAt.
