@@ -34,6 +34,8 @@ const (
 	maxAnswerTime = 10 * time.Second
 	// settleWindow is the time after a trigger for which an inferred trace waits for exports.
 	settleWindow = 6 * time.Second
+	// maxDeliveryTime is the time that an export may take to reach the socket of its agent.
+	maxDeliveryTime = time.Second
 	// maxLibraryWriteTime separates a wait for the agent from scheduling delay on a busy machine.
 	maxLibraryWriteTime = 2 * time.Second
 	// maxProbeTime is the latency above which a node counts as paused.

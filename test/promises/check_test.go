@@ -90,6 +90,9 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		{"complete without an export after the settle window", func(r *sampleRecord) {
 			r.final.Spans, r.writeB.exchange, r.writeB.Delayed = r.final.Spans[:1], newExchange("b", 8, 200), true
 		}, nil},
+		{"complete without an export that waited for the agent", func(r *sampleRecord) {
+			r.final.Spans, r.writeB.End, r.writeB.Delayed, r.writeB.Library = r.final.Spans[:1], 9*time.Second, true, false
+		}, []string{unreportedDrop}},
 		{"incomplete without a host", func(r *sampleRecord) { r.final.TraceStatus = "incomplete" }, []string{invalidResponse}},
 		{"read status 500", func(r *sampleRecord) { r.early.Status = 500 }, []string{invalidResponse}},
 		{"trigger status 500", func(r *sampleRecord) { r.refused.Status = 500 }, []string{invalidResponse}},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 )
 
 func (c *checker) checkHistory(h *history) {
@@ -138,8 +139,17 @@ func (c *readChecker) checkSpans() {
 
 // isLate reports whether the trace may have finished before the write reached its host.
 func (h *history) isLate(write *writeEvent) bool {
-	return write.Late || write.Delayed && slices.ContainsFunc(h.triggers, func(trigger *triggerEvent) bool {
-		return trigger.Status != http.StatusTooManyRequests && write.End > trigger.Start+settleWindow
+	return write.Late || write.Delayed && h.isPastSettleWindow(write.End)
+}
+
+// isSentLate is isLate without the exports that were sent in time and then waited for their agent.
+func (h *history) isSentLate(write *writeEvent) bool {
+	return write.Late || write.Delayed && h.isPastSettleWindow(min(write.End, write.Start+maxDeliveryTime))
+}
+
+func (h *history) isPastSettleWindow(at time.Duration) bool {
+	return slices.ContainsFunc(h.triggers, func(trigger *triggerEvent) bool {
+		return trigger.Status != http.StatusTooManyRequests && at > trigger.Start+settleWindow
 	})
 }
 
@@ -155,8 +165,9 @@ func (c *readChecker) checkCompleteness() {
 		switch {
 		case !read.isFinished() || containsAll(read.Spans, write.Spans):
 		case write.Status != http.StatusOK:
-			c.checkFailedExport(write)
+			c.checkAbsentExport(write)
 		case c.isLate(write):
+			c.checkAbsentExport(write)
 			c.checkAbsentLateSpan(write)
 		case read.TraceStatus == "complete":
 			c.reportRead(silentlyPartial, "complete without the spans written to %s at %s; warnings=%v", write.Node, write.End, read.Warnings)
@@ -169,11 +180,11 @@ func (c *readChecker) checkCompleteness() {
 	}
 }
 
-// checkFailedExport requires a trace to show that an agent was down or refused spans of the request.
-func (c *readChecker) checkFailedExport(write *writeEvent) {
-	if c.read.TraceStatus == "complete" && !c.isLate(write) && !slices.Contains(c.read.Warnings, warning{"host_unverified", write.Node}) {
-		c.reportRead(unreportedDrop, "complete, although an export to %s at %s failed with status %d %s; warnings=%v",
-			write.Node, write.End, write.Status, write.Error, c.read.Warnings)
+// checkAbsentExport requires a trace to show that an agent was down, or refused or had not yet read spans of the request.
+func (c *readChecker) checkAbsentExport(write *writeEvent) {
+	if c.read.TraceStatus == "complete" && !c.isSentLate(write) && !slices.Contains(c.read.Warnings, warning{"host_unverified", write.Node}) {
+		c.reportRead(unreportedDrop, "complete without the export to %s from %s to %s with status %d %s; warnings=%v",
+			write.Node, write.Start, write.End, write.Status, write.Error, c.read.Warnings)
 	}
 }
 
