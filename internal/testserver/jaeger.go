@@ -35,7 +35,7 @@ type Jaeger struct{ QueryURL, OTLPHTTPURL, OTLPGRPCURL string }
 // StartJaeger runs Jaeger with storage in memory. It returns before the server listens.
 func StartJaeger(t testing.TB) Jaeger {
 	t.Helper()
-	ports := findFreePorts(t, 4)
+	ports := reservePorts(t, 4)
 	config := fmt.Sprintf(jaegerConfigFormat, ports[0], ports[1], ports[2], ports[3])
 	startProcess(t, "jaeger", config, "OTEL_TRACES_SAMPLER=always_off", "--config=config")
 	return Jaeger{"http://127.0.0.1:" + ports[0], "http://127.0.0.1:" + ports[2], "grpc://127.0.0.1:" + ports[3]}

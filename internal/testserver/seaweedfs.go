@@ -27,7 +27,7 @@ func StartS3(t testing.TB) *minio.Client {
 		"-volume.minFreeSpace=0", "-s3", "-s3.config=config",
 		"-s3.port.iceberg=0", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"}
 	components := []string{"s3", "master", "volume", "filer"}
-	ports := findFreePorts(t, 2*len(components))
+	ports := reservePorts(t, 2*len(components))
 	for index, component := range components {
 		arguments = append(arguments, "-"+component+".port="+ports[2*index], "-"+component+".port.grpc="+ports[2*index+1])
 		// The server leaves this socket behind, and no flag moves it.

@@ -2,27 +2,27 @@
 package testserver
 
 import (
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
 	"testing"
 
+	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
-// findFreePorts returns distinct loopback ports, in decimal.
-func findFreePorts(t testing.TB, count int) []string {
+// reservePorts returns loopback ports, in decimal, that no other test or outgoing connection takes until the test ends.
+func reservePorts(t testing.TB, count int) []string {
 	t.Helper()
+	numbers, release, err := localcluster.ReservePorts(count)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
 	ports := make([]string, count)
-	for index := range ports {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer listener.Close()
-		ports[index] = strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
+	for index, number := range numbers {
+		ports[index] = strconv.Itoa(number)
 	}
 	return ports
 }
