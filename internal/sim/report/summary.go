@@ -54,6 +54,9 @@ func (r *Report) printTable(output io.Writer) {
 }
 
 func formatPercentiles(percentiles Percentiles) string {
+	if percentiles.SampleCount == 0 {
+		return "-"
+	}
 	return formatLatency(percentiles.P50) + "/" + formatLatency(percentiles.P99)
 }
 
