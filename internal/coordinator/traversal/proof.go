@@ -93,7 +93,7 @@ func (e *Engine) listUnverifiedHosts(t *trace, hasGap bool) []manifest.Unverifie
 	}
 	if !t.hasRecords() {
 		requestStart -= lostRequestAge
-	} else if (t.mayLackEarlierRecords() || t.isAgeUnknown) && !t.wasVerified {
+	} else if t.lacksRequestStart() && !t.wasVerified {
 		requestStart -= lostParentAge
 	}
 	hosts := e.verifyHosts(t, requestStart, hasGap)

@@ -29,16 +29,8 @@ const (
 // TestSimulation runs the engine under seeded schedules. The oracle knows only what the requests wrote.
 func TestSimulation(t *testing.T) {
 	outcomes := make(map[string]int)
-	seeds := []uint64{1011139, 1164836, 3257449, 3645765, 4018246, 4137659, 4628475, 4628559, 5225907} // Each found a bug.
 	for offset := range *scheduleCount {
-		seeds = append(seeds, *firstSeed+offset)
-	}
-	for _, seed := range seeds {
-		schedule := runSchedule(seed)
-		if len(schedule.violations) > 0 {
-			t.Fatalf("reproduce with -seed %d -schedules 1 -fault-limit %d\n%s\nviolations:\n%s",
-				seed, *faultLimit, strings.Join(schedule.history, "\n"), strings.Join(schedule.violations, "\n"))
-		}
+		schedule := requireNoViolation(t, *firstSeed+offset, *faultLimit)
 		for _, trace := range schedule.traces {
 			outcomes[trace.manifest.Status.String()]++
 			for _, missing := range trace.manifest.Missing {
@@ -49,9 +41,30 @@ func TestSimulation(t *testing.T) {
 	t.Log(outcomes)
 }
 
+func TestSchedulesThatFoundBugs(t *testing.T) {
+	for limit, seeds := range map[int][]uint64{
+		8:  {1011139, 1164836, 3257449, 3645765, 4018246, 4137659, 4628475, 4628559, 5225907},
+		24: {6291503, 7341704, 8095962, 11166093, 41294005, 61386468},
+	} {
+		for _, seed := range seeds {
+			requireNoViolation(t, seed, limit)
+		}
+	}
+}
+
+func requireNoViolation(t *testing.T, seed uint64, faultLimit int) *randomSchedule {
+	t.Helper()
+	schedule := runSchedule(seed, faultLimit)
+	if len(schedule.violations) > 0 {
+		t.Fatalf("reproduce with -seed %d -schedules 1 -fault-limit %d\n%s\nviolations:\n%s",
+			seed, faultLimit, strings.Join(schedule.history, "\n"), strings.Join(schedule.violations, "\n"))
+	}
+	return schedule
+}
+
 func TestSimulationIsReproducible(t *testing.T) {
 	for seed := range uint64(50) {
-		if expected, actual := runSchedule(seed).history, runSchedule(seed).history; !slices.Equal(expected, actual) {
+		if expected, actual := runSchedule(seed, *faultLimit).history, runSchedule(seed, *faultLimit).history; !slices.Equal(expected, actual) {
 			t.Fatalf("seed %d: expected history %q, actual %q", seed, expected, actual)
 		}
 	}
@@ -85,7 +98,7 @@ type writtenSpan struct {
 	writtenAt time.Duration
 }
 
-func runSchedule(seed uint64) *randomSchedule {
+func runSchedule(seed uint64, faultLimit int) *randomSchedule {
 	s := &randomSchedule{simulatedCluster: newSimulatedCluster(seed), requests: make(map[model.TraceID]*simulatedRequest)}
 	s.onCommit, s.isLossless = s.checkCommit, s.drawBool(0.3)
 	s.maxDelay = []time.Duration{time.Millisecond, 30 * time.Millisecond, 300 * time.Millisecond}[s.random.IntN(3)]
@@ -102,7 +115,7 @@ func runSchedule(seed uint64) *randomSchedule {
 	for index := range 1 + s.random.IntN(3) {
 		s.planRequest(model.TraceID{15: byte(index + 1)})
 	}
-	for range s.random.IntN(*faultLimit) {
+	for range s.random.IntN(faultLimit) {
 		s.schedule(s.drawDuration(s.drawDuration(faultPeriod)), s.injectFault)
 	}
 	s.runFor(2 * faultPeriod)
