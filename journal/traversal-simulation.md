@@ -32,8 +32,8 @@ written, cannot meet that without listing every host that has ever wrapped. They
 
 ## Millions of schedules
 
-About 8 million further schedules found nine failing seeds, which the test now always runs. With `-fault-limit 24`, three times
-the faults, 4 of 3 million failed, and scripts reproduce those.
+About 8 million further schedules found nine failing seeds. With `-fault-limit` at 24 to 60 instead of 8, another 7 of about
+10 million failed. `TestSchedulesThatFoundBugs` runs them all.
 
 | Bug | Fix |
 |---|---|
@@ -41,8 +41,10 @@ the faults, 4 of 3 million failed, and scripts reproduce those.
 | A trace that had lost its first visit was dated from a later one, so a host with a loss was not listed. | Its start counts as unknown. |
 | A stored host that had received a repeated call was still treated as unchanged. | A recheck, or a report of a new summary, ends that. |
 | A member's lost records were older than all surviving ones, or had led back to a stored host. | Such a trace looks 5 s further back, and lists new failures although it has no new span. |
+| The host that had dated the request lost its buffer, or only a late visit's breadcrumbs survived. | Every trace with an unknown start looks 5 s further back. |
+| A host on the path had lost its history, and its callee with a lost buffer was only a warning. | Such a trace lists every unverified host. |
 
-Afterwards 500,000 default schedules and 1.5 million with `-fault-limit 24` passed at `3714a14`.
+The last three rows all concern traces that were already `incomplete`.
 
 ## Broken builds
 

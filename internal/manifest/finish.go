@@ -65,9 +65,11 @@ func (m *Manifest) HasConfirmedLoss() bool {
 
 func (m *Manifest) addUnverifiedHosts() {
 	earlier := m.Missing // Unverified hosts are distinct and may be many, so only these entries can repeat one.
-	// No breadcrumb rules out a further host of an inferred trace, so an incomplete one lists every candidate.
-	areAllRequired := m.Evidence == EvidenceInferred &&
-		(len(earlier) > 0 || slices.ContainsFunc(m.Progress.Unverified, func(host UnverifiedHost) bool { return host.Required }))
+	// An incomplete trace lists every candidate if no breadcrumb rules out a further host: it is inferred, or a host on
+	// its path may have lost a call.
+	isInferred := m.Evidence == EvidenceInferred
+	mayHideHosts := func(host UnverifiedHost) bool { return host.Required && (isInferred || host.Confirmed) }
+	areAllRequired := isInferred && len(earlier) > 0 || slices.ContainsFunc(m.Progress.Unverified, mayHideHosts)
 	for _, host := range m.Progress.Unverified {
 		missing := Missing{host.Name, host.Reason, host.Confirmed, "no proof that the host lost no span"}
 		if !host.Required && !areAllRequired {

@@ -119,7 +119,6 @@ func (e *Engine) verifyHosts(t *trace, requestStart time.Duration, hasGap bool) 
 		}
 		if reason := e.verifyMember(t, m, period); reason != "" {
 			hosts = append(hosts, manifest.UnverifiedHost{Name: m.Name, Reason: reason, Confirmed: true, Required: true})
-			areAllRequired = areAllRequired || m.isRunning // It may have lost a call.
 		}
 	}
 	hosts = append(hosts, e.listUnnamedHosts(t, period, areAllRequired)...)
