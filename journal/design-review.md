@@ -80,6 +80,7 @@ It covered shard time, the proof rules and the overload changes, and ran the man
 | After `admin replace`, a simulated power loss and `force-recovery` with one node absent, 8 of 12 shards elected no leader in 10 s. A commit index was stored only with the next log record, so an idle replica restarted with the old members and addresses. A plain restart of a majority after a removal failed in the same way. | A replica writes a record when it applies a membership change. If all nodes stop before that fsync ends, the shard still needs a majority of the old members, at their old addresses. |
 | The coordinator fixture checks only what the API shows. | Byte-level tests of manifests, shard commands and snapshots, and tests of the buffer's division at 64 MB and 1 GB |
 | The Jaeger test failed once with `address already in use`: its free port was in the ephemeral range. | Test servers use the reserved ports of `localcluster`. |
+| Smoke scenarios failed in two of two runs with the race detector on 4 shared cores. Beside other parallel tests, the generator fell up to 60 s behind. No run had a violation. | The tests that require every trace to be complete run one at a time, with the same assertions. |
 | The Helm chart had only been linted. | It was installed and upgraded on a Kubernetes 1.34 API server, whose controllers created the pods and claims. No kubelet ran. |
 
 Each of nine deliberate format changes, such as two swapped fields, failed a format test. The coordinator fixture also

@@ -49,6 +49,7 @@ func requireSimulatorReport(t *testing.T, arguments ...string) *report.Report {
 	return actual
 }
 
+// requireSmokeComplete needs the 2 cores that the scenario is sized for, so its callers must not be parallel tests.
 func requireSmokeComplete(t *testing.T, actual *report.Report) {
 	t.Helper()
 	smoke, err := scenario.Load(smokeScenario, actual.Overrides)
@@ -69,10 +70,8 @@ func requireSmokeComplete(t *testing.T, actual *report.Report) {
 }
 
 func TestSimulatorCompletesSmokeOnBothIngestPaths(t *testing.T) {
-	t.Parallel()
 	for _, ingest := range []string{scenario.IngestLibrary, scenario.IngestOTLP} {
 		t.Run(ingest, func(t *testing.T) {
-			t.Parallel()
 			requireSmokeComplete(t, requireSimulatorReport(t, "run", smokeScenario, "--binary", retraceBinary,
 				"--set", "ingest="+ingest, "--set", "drain_s=12"))
 		})
@@ -94,7 +93,6 @@ func TestSimulatorFindsNoViolationUnderFaults(t *testing.T) {
 
 // The run is too short for resources to reach a steady state, so the verdict of the leak check is not asserted.
 func TestSimulatorChecksAndSamplesDuringASoak(t *testing.T) {
-	t.Parallel()
 	path := filepath.Join(t.TempDir(), "report.json")
 	runErr := runSimulator(t, "run", smokeScenario, "--binary", retraceBinary, "--set", "drain_s=12", "--soak-retention", "5m", "--report", path)
 	actual, err := report.ReadReport(path)
@@ -111,7 +109,6 @@ func TestSimulatorChecksAndSamplesDuringASoak(t *testing.T) {
 }
 
 func TestSimulatorMergesTheResultsOfThreeMachines(t *testing.T) {
-	t.Parallel()
 	resultPaths := make([]string, 3)
 	arguments := []string{
 		"run", smokeScenario, "--binary", retraceBinary, "--set", "warmup_s=0", "--set", "drain_s=10", "--set", "payload=attributes",
