@@ -32,8 +32,8 @@ written, cannot meet that without listing every host that has ever wrapped. They
 
 ## Millions of schedules
 
-About 8 million further schedules found nine failing seeds. With `-fault-limit` at 24 to 60 instead of 8, another 7 of about
-10 million failed. `TestSchedulesThatFoundBugs` runs them all.
+About 8 million further schedules found nine failing seeds. With `-fault-limit` at 24 to 60 instead of 8, another 8 of about
+12 million failed. `TestSchedulesThatFoundBugs` runs them all.
 
 | Bug | Fix |
 |---|---|
@@ -43,8 +43,15 @@ About 8 million further schedules found nine failing seeds. With `-fault-limit` 
 | A member's lost records were older than all surviving ones, or had led back to a stored host. | Such a trace looks 5 s further back, and lists new failures although it has no new span. |
 | The host that had dated the request lost its buffer, or only a late visit's breadcrumbs survived. | Every trace with an unknown start looks 5 s further back. |
 | A host on the path had lost its history, and its callee with a lost buffer was only a warning. | Such a trace lists every unverified host. |
+| A visit with lost records called a member again after the finish, and the member evicted that before the next trigger. | Such a trace lists members whose history has expired. |
 
-The last three rows all concern traces that were already `incomplete`.
+The last four rows all concern traces that were already `incomplete`. Each further few million schedules have found another such case,
+so more probably remain.
+
+Seed 73028642 still fails. A proxy repeats a call on a member that has answered, just as the last known visit ends, and that member's update
+is lost with no reconnection. The trace is `complete` 22 ms before the span is written, and gains it in a revision. `docs/completeness.md` states
+that limit, and the oracle does not allow it. A real connection delivers the update before the broadcast reply, or reconnects. Removing the case
+would double the pins of every trace with a proxy.
 
 ## Broken builds
 

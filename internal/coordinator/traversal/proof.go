@@ -220,7 +220,8 @@ func (t *trace) usesServiceOf(host *Host) bool {
 // spans, or lost records that may have led to some. Otherwise it is a warning, unless breadcrumbs prove the host set.
 func (e *Engine) mergeStoredUnverified(t *trace, current []manifest.UnverifiedHost) []manifest.UnverifiedHost {
 	var merged []manifest.UnverifiedHost
-	hasChanged := t.hasGrown || t.hasLostRecords()
+	hasLostRecords := t.hasLostRecords()
+	hasChanged := t.hasGrown || hasLostRecords
 	isCurrentPartial := t.isAgeUnknown || t.flags&manifest.TraceAgeLost != 0 || len(current) >= maxUnverifiedHosts
 	for _, stored := range t.storedUnverified {
 		index := slices.IndexFunc(current, func(host manifest.UnverifiedHost) bool { return host.Name == stored.Name })
@@ -233,7 +234,8 @@ func (e *Engine) mergeStoredUnverified(t *trace, current []manifest.UnverifiedHo
 		}
 	}
 	for _, host := range current {
-		if (hasChanged || t.mayHideHosts()) && host.Reason != model.ReasonHistoryExpired {
+		mayHaveNewVisit := hasLostRecords && host.Confirmed // A visit whose records are lost may have continued.
+		if mayHaveNewVisit || (hasChanged || t.mayHideHosts()) && host.Reason != model.ReasonHistoryExpired {
 			host.Required = host.Required && hasChanged
 			merged = append(merged, host)
 		}

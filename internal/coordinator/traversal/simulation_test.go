@@ -45,7 +45,7 @@ func TestSchedulesThatFoundBugs(t *testing.T) {
 	for limit, seeds := range map[int][]uint64{
 		8:  {1011139, 1164836, 3257449, 3645765, 4018246, 4137659, 4628475, 4628559, 5225907},
 		24: {6291503, 7341704, 8095962, 11166093, 41294005, 61386468},
-		40: {63408861},
+		40: {63408861, 72421497},
 	} {
 		for _, seed := range seeds {
 			requireNoViolation(t, seed, limit)
