@@ -210,11 +210,13 @@ each suspicion as a script for `TestScripts`.
 | P2 | Review | A late span reached a new host, which then failed. A second trigger gave `complete` with no warning. | A new failure counted only if the trace had new spans. | 5a1930d |
 | P2 | Review | An unverified host of an exact trace returned during an election, and overwrote its span before it was asked. | The new leader rechecked only unresponsive hosts. | 5a1930d |
 | P2 | `test/promises` seed 804: 2 of 12,000 requests | An `incomplete` trace did not list a callee that had overwritten its visit. | The caller's records waited 13 s for a paused agent. Their clock was 1 h behind, so the agent dated them from their arrival. | 7563928 |
-| P2 | `random-faults.yaml` seed 719: 1 of 239,437 requests | An `incomplete` trace did not list its origin, which had lost its buffer. | A rollback left the caller with the start of a visit and without its call. With no unmatched call, no host was verified. | Open |
-| P2 | `test/promises` seed 812: 1 of 22,500 requests | An unlisted host. In earlier records, 25 traces were `complete` with no warning for a host whose export they lacked. | After a pause, exports waited in the accept queue for over 6 s, because the agent was at its connection limit. The agent assumed 1 s. | Open |
+| P2 | `random-faults.yaml` seed 719: 1 of 239,437 requests | An `incomplete` trace did not list its origin, which had lost its buffer. | A rollback left the caller with the start of a visit and without its call. With no unmatched call, no host was verified. | 648fe98 |
+| P2 | `test/promises` seed 812: 1 of 22,500 requests | An unlisted host. In earlier records, 25 traces were `complete` with no warning for a host whose export they lacked. | After a pause, exports waited in the accept queue for over 6 s, because the agent was at its connection limit. The agent assumed 1 s. | 32b0dcb |
 
 **The checker had excused those 25 traces**, 3 in seed 803, 21 in seed 808 and 1 in seed 810. It judged an export by the time of its
-acknowledgement, which the agent itself had delayed. A later revision added the spans to 24 of them. The table below omits all 25.
+acknowledgement, which the agent itself had delayed. A later revision added the spans to 24 of them. Since 50e5893, a
+`complete` trace must hold an export that was sent within 5 s of the trigger, or warn of its host. The rule only adds violations,
+and the earlier records below were checked again with it.
 
 Two limits remain, and the manual states both. While a host is down, a leader must last over 4 s to finish a trace that waits for it.
 A new leader resumes a last broadcast only within 44 s of the first trigger.
@@ -232,26 +234,50 @@ interface, kills the process and deletes its marks. One run has these faults wit
 The load is `retrace-sim` with 24 agents at 3,000 triggers/s, and two `promises record` clients with 4 agents and 75 requests/s each.
 Their span clocks are 1 h ahead and 1 h behind. All nodes share one kernel and one clock, so no node's own clock is wrong.
 
-### Runs before the last fix
+Each seed ran once per commit, on 12 to 24 cores of a shared machine. Odd seeds of `random-faults.yaml` used 6 coordinators, except
+OTLP seed 727. OTLP runs set `ingest=otlp` and `triggers.2.rate_per_s=1500`, for 2,000 triggers/s. The `test/promises` runs covered 3 to 6
+coordinators, longest faults of 1 to 45 s, OTLP shares from 0 to 1, up to 6 MB/s of background spans, and span clocks 1 h ahead and behind.
 
-Each seed ran once per row, on 12 cores of a shared machine. An invalid run had a late generator, and all its requests were still checked.
+### Runs at commit 40a91b9, after the last fix
 
-| Commit | Run | Requests | Violations |
+All were valid, and no pin remained.
+
+| Run | Requests | Violations |
+|---|---|---|
+| `random-faults.yaml`, seeds 1001 to 1020 | 4,803,213 | 0 |
+| `test/promises`, seeds 841 to 845. The slowest answer took 8.6 s. | 72,000 | 0 |
+| Namespaces, seed 904: the clients; the simulator | 42,000; 839,716 | 0 |
+| OTLP, seed 1022 | 119,912 | 10 `silently_partial`, classified below |
+
+### Earlier runs
+
+An invalid run had a late generator. All its requests were still checked.
+
+| Commit | Run | Requests | Requests with a violation |
 |---|---|---|---|
-| 3714a14 | `random-faults.yaml`, seeds 701 to 704, the odd ones with 6 coordinators. Seed 703 was invalid. | 959,585 | 0 |
-| 5a1930d | The same, seeds 705 to 720. Seeds 709 and 717 were invalid. | 3,839,969 | 1, in seed 719 |
-| ec43736 | The same, seeds 723 and 724. Both were invalid. | 479,535 | 0 |
-| 3714a14 | `test/promises`, seeds 801 to 804 | 48,000 | 2 requests, in seed 804 |
-| 5a1930d | The same, seeds 805 to 810 | 90,000 | 0 |
-| ec43736 | The same, seeds 804 and 811 to 813 | 79,500 | 1 request, in seed 812 |
+| 3714a14 | `random-faults.yaml`, seeds 701 to 704. Seed 703 was invalid. | 959,585 | 0 |
+| 5a1930d | Seeds 705 to 720. Seeds 709 and 717 were invalid. | 3,839,969 | 1 in seed 719 |
+| ec43736 | Seeds 723 and 724, both invalid | 479,535 | 0 |
+| 50e5893 | Seeds 719 and 731 to 734 | 1,198,127 | 0 |
+| 2370432 | Seeds 741 and 751 | 479,561 | 0 |
+| 38205b5 | Seeds 761 to 780 | 4,797,395 | 0 |
+| 3714a14 | `test/promises`, seeds 801 to 804 | 48,000 | 3 in seed 803, 2 in seed 804 |
+| 5a1930d | Seeds 805 to 810 | 90,000 | 21 in seed 808, 1 in seed 810 |
+| ec43736 | Seeds 804 and 811 to 813 | 79,500 | 1 in seed 812 |
+| 50e5893 | Seeds 803, 808, 810, 812 and 821 to 826 | 185,700 | 0 |
+| 38205b5 | Seeds 831 to 835 | 72,000 | 0 |
 | 3714a14 | Namespaces, seed 901: the clients; the simulator, which was invalid | 42,000; 839,062 | 0 |
-| 3714a14 | OTLP at 2,000 triggers/s, seed 503 with 3 coordinators, and with 6 (invalid) | 241,212 | 57 and 60 `silently_partial` |
-| 3714a14, 5a1930d | The same, seeds 721 (invalid) and 722 | 240,483 | 79 and 69 `silently_partial` |
+| 50e5893 | Seed 902 | 42,000; 838,918 | 0 |
+| 38205b5 | Seed 903 | 42,000; 838,776 | 0 |
+| 3714a14 | OTLP, seed 503 with 3 coordinators, and again with 6 (invalid) | 241,212 | 57 and 60 |
+| 3714a14, 5a1930d | Seeds 721 (invalid) and 722 | 240,483 | 79 and 69 |
+| 50e5893 | Seeds 727 and 728 | 239,089 | 10 and 0 |
 
-The `test/promises` runs covered 3 to 6 coordinators, faults of up to 1 to 40 s, OTLP shares from 0 to 1, up to 6 MB/s of background
-spans, and span clocks 1 h ahead and behind.
+**All 285 OTLP violations are the case of callers with no client span.** Each of their 304 missing visits had no stored callee, and a
+`host_unverified` warning named its host.
 
-All 265 OTLP violations are the case of callers with no client span: each of their 283 missing visits was on a host that a
-`host_unverified` warning named, and had no stored callee. In seed 503, all 123 were on an agent whose buffer had been emptied or rolled back, so neither
-earlier cause recurred. The same holds for 89 of the other 160. The remaining 71 ended while their agent was down or in the export
-interval before, and the generator reported dropped exports in both runs. I did not match those exports to the spans.
+| Missing visits | State of the host |
+|---|---|
+| 232 | Its buffer was emptied or rolled back after the visit. These include all 123 of seed 503, so neither of its earlier causes recurred. |
+| 71 | Its agent was down, or was killed within one export interval. The generator reported dropped exports, which I did not match to spans. |
+| 1 | Its agent was down, and no export was dropped. It was a hot host, and the coordinators lost their majority 1.5 s after its return, so it probably overwrote the span. |
