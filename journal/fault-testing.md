@@ -215,7 +215,7 @@ each suspicion as a script for `TestScripts`.
 
 **The checker had excused those 25 traces**, 3 in seed 803, 21 in seed 808 and 1 in seed 810. It judged an export by the time of its
 acknowledgement, which the agent itself had delayed. A later revision added the spans to 24 of them. Since 50e5893, a
-`complete` trace must hold an export that was sent within 5 s of the trigger, or warn of its host. The rule only adds violations,
+`complete` trace must hold an export that was sent within 5 s of the trigger, or warn of its host. A second model confirmed that the rule only adds violations,
 and the earlier records below were checked again with it.
 
 Two limits remain, and the manual states both. While a host is down, a leader must last over 4 s to finish a trace that waits for it.

@@ -68,9 +68,9 @@ memory three times, so with the figures of run 3 each check misses a leak of liv
 |---|---|---|
 | First: 10% plus 4 MB of heap or 8 MB resident | 15 MB | 4 MB |
 | Widened: 10% plus 100 MB or 12 MB | 50 MB, or 7 GB a day | 9 MB |
-| Current: 10% plus 2 MB of live heap without Raft entries | 4 MB | 2.4 MB |
+| Third: 10% plus 2 MB of live heap without Raft entries | 4 MB | 2.4 MB |
 
-The current check removes the noise instead of allowing for it:
+The third check removes the noise instead of allowing for it:
 
 - It forces a collection every 10 s, and compares medians. The backlog of one fault adds 60 MB to a sample.
 - It subtracts the Raft entries, which a gauge now reports, and limits those to 24 MiB per replica. The most seen was 21.2 MB.
@@ -79,11 +79,11 @@ The current check removes the noise instead of allowing for it:
 Total resident memory is sampled but no longer compared, so fragmentation of the heap is not checked. Counts and disk use
 keep their first tolerance, which misses 25 goroutines in 10 minutes on a coordinator.
 
-## Runs with the current check
+## Runs with the third check
 
 These had 5 coordinators, on a shared machine and tmpfs, with 4 cores except for the 16 of run 8. In runs 4 to 6 a separate
 process also forced a collection and saved a heap profile every 10 s. Each full run checked 4.0 million requests and left
-no pin. **None has passed as a whole.** One more run was stopped after 10 minutes, because its commit was superseded.
+no pin. **None passed as a whole.** One more run was stopped after 10 minutes, because its commit was superseded.
 
 | Run | Seed | Result | Cause, from the profiles |
 |---|---|---|---|
@@ -113,3 +113,43 @@ applied the trigger. The violations at 510 s were gone, but the run failed again
 - One of 1.1 million requests, from 183.6 s, was still `collecting` after 60 s. A coordinator was restarted at 210 s, and a restart
   loses those times, so the wait probably began again when leadership returned to it. A trigger's age has to be replicated.
 - One coordinator's live heap rose from 14.2 to 19.1 MB, against a limit of 17.6 MB. The other four changed by -2.8 to 0.2 MB.
+
+## The current check
+
+A review found the third check less strict than the first in three cases ([fault-testing.md](fault-testing.md)). The current one has every
+rule of the first with its first tolerance, plus those of the third, and forces no collection. The product changed to pass it. These changes were
+measured only together: a coordinator's mean heap fell from about 270 MB in run 3 to 45 MB, and its resident memory from about 480 MB to 125 MB. Those
+figures include the fixes after runs 4 to 6.
+
+| Cause | Change |
+|---|---|
+| Raft entries accumulated for about 500 s between checkpoints. | A checkpoint is due after 10 s and 256 KiB. A replica now holds 0.4 MB on average. |
+| Index and segment buffers were in constant use, so each kept the size of the largest burst. | An oversized buffer is dropped. |
+| Elections and restarts began a trace's wait again. | The age of a trigger is replicated ([trigger-age.md](trigger-age.md)). |
+
+Every run that finished since then has passed, with no violation and no pin left. Each had 4 cores of a shared machine. Two more runs of
+seed 76 were stopped after 18 and 12 minutes, because their commits were superseded.
+
+| Commit | Seed | Coordinators | Minutes | Requests | Refused; incomplete |
+|---|---|---|---|---|---|
+| `3714a14` | 73 | 5 | 30 | 3,997,874 | 7,474; 26,732 |
+| `3714a14` | 74 | 5 | 30 | 3,999,410 | 15,838; 24,082 |
+| `3714a14` | 75 | 3 | 30 | 3,994,116 | 24,150; 21,338 |
+| `0f8d2d5` | 77 | 3 | 30 | 3,998,422 | 19,724; 21,869 |
+| `0f8d2d5` | 78 | 3 | 90 | 11,985,263 | 78,628; 67,112 |
+| `38205b5` | 76 | 5 | 30 | 3,997,847 | 25,204; 23,416 |
+| `40a91b9` | 79 | 3 | 30 | 3,994,783 | 21,801; 22,190 |
+
+Within the tolerance, the coordinators' live heap still rose by about 1 MB from the second third to the last, so 30 minutes could not rule out a
+slow leak. The 90-minute run repeated the storms and the last two thirds of the faults, with no coordinator restart after 10 minutes. It shows
+that the rise ends after about 40 minutes. The values are per coordinator, in MB:
+
+| Minutes up to | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 90 |
+|---|---|---|---|---|---|---|---|---|---|
+| Live heap, median | 12.0 | 13.2 | 14.1 | 14.8 | 15.1 | 14.5 | 14.7 | 15.0 | 14.7 |
+| Resident memory, mean | 108 | 117 | 121 | 123 | 127 | 128 | 125 | 128 | 127 |
+| Its part outside the Go heap | 35.2 | 39.7 | 41.1 | 41.7 | 41.5 | 41.7 | 42.3 | 42.3 | 42.6 |
+| Disk use | 249 | 284 | 284 | 283 | 285 | 284 | 284 | 285 | 286 |
+
+The part outside the heap still rose by 0.9 MB in the last 50 minutes, which I did not explain. Goroutines stayed at 172 to 175, files at 202 to
+203, and an agent's resident memory at 79 MB.
