@@ -247,6 +247,7 @@ All were valid, and no pin remained.
 | `random-faults.yaml`, seeds 1001 to 1020 | 4,803,213 | 0 |
 | `test/promises`, seeds 841 to 845. The slowest answer took 8.6 s. | 72,000 | 0 |
 | Namespaces, seed 904: the clients; the simulator | 42,000; 839,716 | 0 |
+| `storm-faults.yaml`, on the otherwise idle machine. It met the file's expected ratios and latency. | 4,164,089 | 0 |
 | OTLP, seed 1022 | 119,912 | 10 `silently_partial`, classified below |
 
 ### Earlier runs
