@@ -182,7 +182,7 @@ func (e *Engine) awaitReplies(t *trace, hosts []manifest.UnverifiedHost) bool {
 			continue
 		}
 		if unverified.Required {
-			timeout = e.options.UnreachableTimeout
+			timeout = e.getUnreachableTimeout(t)
 		}
 		isWaiting = isWaiting || e.getSilence(host) < timeout
 		if !e.isResponsive(host) {
