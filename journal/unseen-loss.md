@@ -110,3 +110,9 @@ the queue is empty. A stored loss interval would have been simpler, but would ma
 A buffer was rolled back to a copy with a visit's start and without its call. The trace timed out as `still_running`, and asked no other
 host, because only the visit's end record shows that a call is missing. Broadcasting at every such timeout would list each host with under
 35 s of history. The trace now broadcasts as soon as the host of an open visit reports a loss, which also finds the callee in time.
+
+## A trace ID that the service chose
+
+A parent context with only a trace ID looked like a trace that had lost its first visit, so I made it a root visit. That was wrong: two hosts
+may choose one ID with no call between them, and the trace then closed with only one of them. A review found it. Such a parent now counts as
+remote, which costs a broadcast and the 6 s wait.
