@@ -17,7 +17,7 @@ const (
 	// MaxBatchSize is the limit on the IDs of one GetTraces call.
 	MaxBatchSize = 1000
 	// BatchFormatVersion is the first byte of a batch response (docs/formats/trace-batch.md).
-	BatchFormatVersion = 1
+	BatchFormatVersion = 2
 )
 
 // The kinds of records.
@@ -73,9 +73,7 @@ func appendRecordHeader(dst []byte, kind byte, length int) []byte {
 func appendTrace(dst []byte, trace *Trace) []byte {
 	dst = appendStrings(dst, trace.Status, trace.Evidence)
 	dst = codec.AppendBool(appendCount(dst, trace.Revision), trace.Broadcast)
-	if trace.Status != StatusCollecting {
-		dst = appendTime(dst, trace.FinishedAt)
-	}
+	dst = appendOptionalTime(appendOptionalTime(dst, trace.FinishedAt), trace.WatchedUntil)
 	dst = appendCount(dst, len(trace.Triggers))
 	for _, trigger := range trace.Triggers {
 		dst = appendTime(appendStrings(dst, trigger.Name, trigger.Host), trigger.AcceptedAt)
@@ -86,7 +84,7 @@ func appendTrace(dst []byte, trace *Trace) []byte {
 	}
 	dst = appendCount(dst, len(trace.Missing))
 	for _, missing := range trace.Missing {
-		dst = codec.AppendBool(appendStrings(dst, missing.Host, missing.Reason, missing.Detail), missing.Confirmed)
+		dst = codec.AppendBool(appendStrings(dst, missing.Host, missing.Reason, missing.Detail, missing.SpanID, missing.Destination), missing.Confirmed)
 	}
 	dst = appendCount(dst, len(trace.Warnings))
 	for _, warning := range trace.Warnings {
@@ -106,6 +104,13 @@ func appendCount(dst []byte, count int) []byte { return binary.AppendUvarint(dst
 
 func appendTime(dst []byte, value time.Time) []byte {
 	return binary.LittleEndian.AppendUint64(dst, uint64(value.UnixMicro()))
+}
+
+func appendOptionalTime(dst []byte, value time.Time) []byte {
+	if dst = codec.AppendBool(dst, !value.IsZero()); value.IsZero() {
+		return dst
+	}
+	return appendTime(dst, value)
 }
 
 // batchDecoder interns strings, because the traces of a batch repeat a few host and trigger names.
@@ -158,9 +163,7 @@ func (d *batchDecoder) readRecord(input io.Reader, id TraceID) (trace *Trace, er
 
 func (d *batchDecoder) readTrace(id TraceID) *Trace {
 	trace := &Trace{TraceID: id, Status: d.readText(), Evidence: d.readText(), Revision: int(d.ReadUvarint32()), Broadcast: d.ReadBool()}
-	if trace.Status != StatusCollecting {
-		trace.FinishedAt = d.readTime()
-	}
+	trace.FinishedAt, trace.WatchedUntil = d.readOptionalTime(), d.readOptionalTime()
 	trace.Triggers = readList(d, func() Trigger {
 		return Trigger{Name: d.readText(), Host: d.readText(), AcceptedAt: d.readTime()}
 	})
@@ -168,7 +171,9 @@ func (d *batchDecoder) readTrace(id TraceID) *Trace {
 		return Host{Host: d.readText(), SpanCount: int(d.ReadUvarint32()), PinnedAt: d.readTime()}
 	})
 	trace.Missing = readList(d, func() Missing {
-		return Missing{Host: d.readText(), Reason: d.readText(), Detail: d.readText(), Confirmed: d.ReadBool()}
+		return Missing{
+			Host: d.readText(), Reason: d.readText(), Detail: d.readText(), SpanID: d.readText(), Destination: d.readText(), Confirmed: d.ReadBool(),
+		}
 	})
 	trace.Warnings = readList(d, func() Warning {
 		return Warning{Kind: d.readText(), Host: d.readText(), SpanID: d.readText()}
@@ -197,3 +202,10 @@ func (d *batchDecoder) readText() string {
 }
 
 func (d *batchDecoder) readTime() time.Time { return time.UnixMicro(int64(d.ReadFixed64())).UTC() }
+
+func (d *batchDecoder) readOptionalTime() time.Time {
+	if !d.ReadBool() {
+		return time.Time{}
+	}
+	return d.readTime()
+}

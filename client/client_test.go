@@ -18,9 +18,13 @@ func buildBatch() (traces []*Trace, ids []TraceID, encoded []byte) {
 		TraceID: TraceID{2}, Status: StatusIncomplete, Evidence: "exact", Revision: 300, Broadcast: true, FinishedAt: at.Add(time.Second),
 		Triggers: []Trigger{{"slow", "a", at}},
 		Hosts:    []Host{{"a", 2, at.Add(time.Millisecond)}, {"b", 1000, at}},
-		Missing:  []Missing{{"c", "evicted", true, "1 of 2 spans overwritten"}},
-		Warnings: []Warning{{Kind: "host_unverified", Host: "d"}, {Kind: "parent_not_found", SpanID: "01"}},
-		Protobuf: []byte("spans"),
+		Missing: []Missing{
+			{Host: "c", Reason: "evicted", Confirmed: true, Detail: "1 of 2 spans overwritten"},
+			{Host: "a", Reason: ReasonCallUnresolved, SpanID: "0000000000000001", Destination: "api.partner.example"},
+		},
+		WatchedUntil: at.Add(time.Minute),
+		Warnings:     []Warning{{Kind: "span_id_reused", Host: "d", SpanID: "01"}},
+		Protobuf:     []byte("spans"),
 	}}
 	return traces, []TraceID{{1}, {2}}, encodeBatch(traces)
 }

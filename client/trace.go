@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/wait"
@@ -15,6 +16,12 @@ const (
 	StatusCollecting = "collecting"
 	StatusComplete   = "complete"
 	StatusIncomplete = "incomplete"
+)
+
+// The values of Missing.Reason for a structural gap. docs/completeness.md lists the other reasons.
+const (
+	ReasonParentNotFound = "parent_not_found"
+	ReasonCallUnresolved = "call_unresolved"
 )
 
 const (
@@ -31,14 +38,22 @@ type Trace struct {
 	Broadcast bool    `json:"broadcast"` // Breadcrumbs left doubt, so every host was asked.
 	// FinishedAt is the time of the latest revision. It is zero while the trace is collecting.
 	FinishedAt time.Time `json:"finished_at,omitzero"`
-	Triggers   []Trigger `json:"triggers"`
-	Hosts      []Host    `json:"hosts"`
-	Missing    []Missing `json:"missing"` // Not empty exactly when Status is StatusIncomplete.
-	Warnings   []Warning `json:"warnings"`
+	// WatchedUntil is the time until which a late span on any host still adds a revision. It is zero while the trace is
+	// collecting, and if the revision does not record it.
+	WatchedUntil time.Time `json:"watched_until,omitzero"`
+	Triggers     []Trigger `json:"triggers"`
+	Hosts        []Host    `json:"hosts"`
+	Missing      []Missing `json:"missing"` // Not empty exactly when Status is StatusIncomplete.
+	Warnings     []Warning `json:"warnings"`
 	// ResourceSpans is the spans as an OTLP/JSON array. GetTrace sets it.
 	ResourceSpans json.RawMessage `json:"resourceSpans"`
 	// Protobuf is the spans as an OTLP TracesData message. GetTraces sets it.
 	Protobuf []byte `json:"-"`
+}
+
+// HasConfirmedLoss reports whether a stored record proves that spans are absent.
+func (trace *Trace) HasConfirmedLoss() bool {
+	return slices.ContainsFunc(trace.Missing, func(missing Missing) bool { return missing.Confirmed })
 }
 
 // Trigger is an accepted trigger. Host names the node that received it.
@@ -55,15 +70,20 @@ type Host struct {
 	PinnedAt  time.Time `json:"pinned_at"`
 }
 
-// Missing names a host whose spans are, or may be, absent.
+// Missing is a gap or an unverified host. If the host of a gap is unknown, Host holds the record that refers to it.
 type Missing struct {
 	Host      string `json:"host"`
 	Reason    string `json:"reason"`
-	Confirmed bool   `json:"confirmed"` // The host is known to be on the request's path.
+	Confirmed bool   `json:"confirmed"` // A stored record proves that spans of this host are absent.
 	Detail    string `json:"detail"`
+	// SpanID is the stored span whose parent (ReasonParentNotFound) or callee (ReasonCallUnresolved) is absent, as 16
+	// hexadecimal digits.
+	SpanID string `json:"span_id,omitempty"`
+	// Destination is the address or topic of the call, where it is known.
+	Destination string `json:"destination,omitempty"`
 }
 
-// Warning is an unverified host, or a structural gap that no host accounts for.
+// Warning is an oddity that implies no loss, such as a reused span ID.
 type Warning struct {
 	Kind   string `json:"kind"`
 	Host   string `json:"host,omitempty"`
