@@ -1,0 +1,68 @@
+package testutil
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// ReleaseCommit is the release that wrote version 1 of every format.
+const ReleaseCommit = "a31326ff66da7c5c60fb700775f2b796ea5cefaf"
+
+// Release is the source tree and the executable of ReleaseCommit. All tests share them and must not modify them.
+type Release struct {
+	SourceDirectory string
+	Binary          string // Path of the retrace executable.
+}
+
+// GetRelease extracts ReleaseCommit from the git history and builds it. The result stays in the user's cache directory.
+func GetRelease(t testing.TB) Release {
+	t.Helper()
+	cacheDirectory, err := os.UserCacheDir()
+	require.NoError(t, err)
+	directory := filepath.Join(cacheDirectory, "retrace-releases", ReleaseCommit)
+	release := Release{SourceDirectory: filepath.Join(directory, "source"), Binary: filepath.Join(directory, "retrace")}
+	require.NoError(t, os.MkdirAll(release.SourceDirectory, 0o755))
+	lock, err := os.Open(directory)
+	require.NoError(t, err)
+	defer lock.Close()
+	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	if _, err := os.Stat(release.Binary); err == nil {
+		return release
+	}
+	extractRelease(t, release.SourceDirectory)
+	buildPackage(t, release.SourceDirectory, "./cmd/retrace", release.Binary+".partial")
+	require.NoError(t, os.Rename(release.Binary+".partial", release.Binary))
+	return release
+}
+
+// BuildWithRelease compiles the main package in programDirectory, usually under testdata, as a part of the module of
+// ReleaseCommit. The program can import the release's internal packages. It returns the path of the executable.
+func BuildWithRelease(t testing.TB, programDirectory string) string {
+	t.Helper()
+	moduleDirectory, binary := t.TempDir(), filepath.Join(t.TempDir(), filepath.Base(programDirectory))
+	extractRelease(t, moduleDirectory)
+	require.NoError(t, os.CopyFS(filepath.Join(moduleDirectory, "cmd", "program"), os.DirFS(programDirectory)))
+	buildPackage(t, moduleDirectory, "./cmd/program", binary)
+	return binary
+}
+
+func extractRelease(t testing.TB, directory string) {
+	t.Helper()
+	const script = `git -C "$(git rev-parse --show-toplevel)" archive "$1" | tar -x -C "$2"`
+	output, err := exec.Command("bash", "-o", "pipefail", "-c", script, "extract", ReleaseCommit, directory).CombinedOutput()
+	require.NoError(t, err, "extract commit %s, which needs a clone with its history: %s", ReleaseCommit, output)
+}
+
+// buildPackage uses -trimpath so that the build cache serves every copy of the module.
+func buildPackage(t testing.TB, moduleDirectory, packagePath, binary string) {
+	t.Helper()
+	command := exec.Command("go", "build", "-race=false", "-trimpath", "-buildvcs=false", "-o", binary, packagePath)
+	command.Dir = moduleDirectory
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "build %s of commit %s: %s", packagePath, ReleaseCommit, output)
+}
