@@ -6,6 +6,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/settings"
 )
 
 // Hello announces an agent.
@@ -15,6 +16,8 @@ type Hello struct {
 	Generation uint64 `json:"generation,string"`
 	// AttachSequence is that of the Attach that opened the session. The coordinator that received the Attach sets it.
 	AttachSequence uint64 `json:"attach_sequence,omitempty"`
+	// Settings is the version of the cluster settings that the agent has applied.
+	Settings settings.Version `json:"settings,omitzero"`
 }
 
 // AppendHello appends a TypeHello message.

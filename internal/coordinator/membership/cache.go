@@ -15,6 +15,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
@@ -33,7 +34,17 @@ type stateCache struct {
 
 type cacheEntry struct {
 	state    *clusterState
+	settings *settings.Settings
 	replaced chan struct{}
+}
+
+// newCacheEntry keeps the pointer previous while the settings are unchanged.
+func newCacheEntry(state *clusterState, previous *settings.Settings) *cacheEntry {
+	entry := &cacheEntry{state, state.getSettings(), make(chan struct{})}
+	if previous != nil && previous.Version == entry.settings.Version {
+		entry.settings = previous
+	}
+	return entry
 }
 
 // loadStateCache reads an encoded state and its checksum. A corrupt file is ignored, because peers supply the state again.
@@ -51,7 +62,7 @@ func loadStateCache(path string, logger *slog.Logger) (*stateCache, error) {
 		}
 	}
 	cache := &stateCache{path: path, fileVersion: state.Version}
-	cache.current.Store(&cacheEntry{state, make(chan struct{})})
+	cache.current.Store(newCacheEntry(state, nil))
 	return cache, nil
 }
 
@@ -80,7 +91,7 @@ func (s *stateCache) publish(state *clusterState) {
 			old.state.Topology != nil && old.state.Topology.ClusterID != state.Topology.ClusterID {
 			return
 		}
-		if s.current.CompareAndSwap(old, &cacheEntry{state, make(chan struct{})}) {
+		if s.current.CompareAndSwap(old, newCacheEntry(state, old.settings)) {
 			close(old.replaced)
 			return
 		}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/settings"
 )
 
 // formatVersion is the first byte of a command and of an encoded state. JSON follows.
@@ -17,9 +18,10 @@ const maxServicesPerHost = 1024
 
 // clusterState is the state of the metadata group. It is immutable once shared.
 type clusterState struct {
-	Version  uint64           `json:"version"`
-	Topology *Topology        `json:"topology"` // Nil at version 0.
-	Hosts    []model.HostInfo `json:"hosts"`    // Sorted by name.
+	Version  uint64             `json:"version"`
+	Topology *Topology          `json:"topology"`           // Nil at version 0.
+	Hosts    []model.HostInfo   `json:"hosts"`              // Sorted by name.
+	Settings *settings.Settings `json:"settings,omitempty"` // Nil before the first update.
 }
 
 // command is an entry of the metadata group's log. Its fields apply in order.

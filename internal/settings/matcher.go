@@ -1,0 +1,105 @@
+package settings
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+// Matcher tests calls and services against the declarations of one revision. It is immutable and thread-safe.
+type Matcher struct {
+	hosts        map[string]bool // The destinations that are only a literal host.
+	destinations []compiledDestination
+	edgeServices []pattern
+}
+
+type compiledDestination struct {
+	host, topic, scope, value pattern
+	port                      int // 0 accepts any.
+	prefix                    netip.Prefix
+	attribute                 string
+}
+
+// NewMatcher compiles the ExternalDestinations and EdgeServices of s.
+func NewMatcher(s *Settings) *Matcher {
+	m := &Matcher{hosts: map[string]bool{}}
+	for _, declared := range s.ExternalDestinations {
+		compiled := compileDestination(declared)
+		if declared == (Destination{Address: declared.Address}) && len(compiled.host) == 1 && compiled.port == 0 {
+			m.hosts[string(compiled.host[0])] = true
+		} else {
+			m.destinations = append(m.destinations, compiled)
+		}
+	}
+	for _, service := range s.EdgeServices {
+		m.edgeServices = append(m.edgeServices, compilePattern(service))
+	}
+	return m
+}
+
+func compileDestination(declared Destination) compiledDestination {
+	compiled := compiledDestination{
+		topic: compilePattern(declared.Topic), scope: compilePattern(declared.Scope),
+		attribute: declared.Attribute, value: compilePattern(declared.Equals),
+	}
+	var err error
+	if compiled.prefix, err = netip.ParsePrefix(declared.Address); err != nil {
+		var address call
+		address.setAddress([]byte(declared.Address))
+		compiled.host, compiled.port = compilePattern(string(address.host)), address.port
+	}
+	return compiled
+}
+
+// IsExternalCall reports whether an encoded client or producer span calls a declared or built-in external destination.
+func (m *Matcher) IsExternalCall(source *otlp.Source, span []byte) bool {
+	c := readCall(source, span)
+	return c.isBuiltInExternal() || m.isDeclared(&c)
+}
+
+// IsExternalDestination is IsExternalCall for a call of which only a string is known: HOST, HOST:PORT or a result of
+// AppendDestination.
+func (m *Matcher) IsExternalDestination(text string) bool {
+	destination := ParseDestination(text)
+	c := call{topic: []byte(destination.Topic), scope: []byte(destination.Scope)}
+	c.setAddress([]byte(destination.Address))
+	return m.isDeclared(&c)
+}
+
+// IsEdgeService reports whether callers outside the fleet may be the parents of the service's entry spans.
+func (m *Matcher) IsEdgeService(service []byte) bool {
+	return slices.ContainsFunc(m.edgeServices, func(p pattern) bool { return p.matches(service) })
+}
+
+func (m *Matcher) isDeclared(c *call) bool {
+	for index := range m.destinations {
+		if m.destinations[index].matchesCall(c) {
+			return true
+		}
+	}
+	return m.hosts[string(c.host)]
+}
+
+func (d *compiledDestination) matchesCall(c *call) bool {
+	return d.host.matchesPresent(c.host) && (d.port == 0 || d.port == c.port) &&
+		d.topic.matchesPresent(c.topic) && d.scope.matchesPresent(c.scope) &&
+		(!d.prefix.IsValid() || d.containsHost(c.host)) && (d.attribute == "" || d.matchesAttribute(c.span))
+}
+
+func (d *compiledDestination) containsHost(host []byte) bool {
+	address, err := netip.ParseAddr(string(host))
+	return err == nil && d.prefix.Contains(address.Unmap())
+}
+
+func (d *compiledDestination) matchesAttribute(span []byte) bool {
+	for key, value := range otlp.SpanAttributes(span) {
+		if string(key) == d.attribute {
+			var scratch [128]byte
+			if text, _ := value.AppendText(scratch[:0]); d.value.matches(text) {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,167 @@
+package settings
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	// MaxBytes limits a document for ParseUpdate, and the encoded Settings.
+	MaxBytes = 1 << 20
+
+	maxListLength   = 4096
+	maxExportWait   = 30 * time.Second // A trigger must finish within 40 s.
+	maxTriggerLimit = 1e9
+	nameSeparators  = ",\n"
+	keySeparators   = ",\n \t"
+)
+
+// Validators check the values that only the agent's packages can interpret.
+type Validators struct {
+	ValidateRuleFile  func(content []byte) error
+	ValidateRedaction func(Redaction) error
+}
+
+// ParseUpdate reads and validates a JSON or YAML document that sets some keys. It ignores the keys of Version, so the
+// encoded Settings are such a document. An error names the key and the line.
+func ParseUpdate(text []byte, validators Validators) (Update, error) {
+	if len(text) > MaxBytes {
+		return nil, fmt.Errorf("the document exceeds %d bytes", MaxBytes)
+	}
+	root, err := parseDocument(text)
+	if err != nil {
+		return nil, err
+	}
+	ignoreValue := func(*yaml.Node) error { return nil }
+	update, parsers := Update{}, fieldParsers{"cluster_id": ignoreValue, "revision": ignoreValue}
+	for key, parse := range map[string]func(*yaml.Node) (any, error){
+		"external_destinations": parseDestinations,
+		"edge_services":         func(node *yaml.Node) (any, error) { return parseStrings(node, nameSeparators) },
+		"export_wait":           parseExportWait,
+		"rules":                 validators.parseRules,
+		"redaction":             validators.parseRedaction,
+		"indexed_attributes":    func(node *yaml.Node) (any, error) { return parseStrings(node, keySeparators) },
+		"trigger_limits":        parseTriggerLimits,
+	} {
+		parsers[key] = func(node *yaml.Node) error {
+			value, err := parse(node)
+			if err == nil {
+				update[key], err = json.Marshal(value)
+			}
+			return err
+		}
+	}
+	return update, parsers.parseMapping(root)
+}
+
+func parseDestinations(node *yaml.Node) (any, error) {
+	destinations := []Destination{}
+	for _, element := range listElements(node) {
+		parsed, err := parseDestinationElement(element)
+		if err != nil {
+			return nil, err
+		}
+		for _, destination := range parsed {
+			if err := destination.validate(); err != nil {
+				return nil, newNodeError(element, "%v", err)
+			}
+		}
+		if destinations = append(destinations, parsed...); len(destinations) > maxListLength {
+			return nil, newNodeError(element, "the list exceeds %d elements", maxListLength)
+		}
+	}
+	return destinations, nil
+}
+
+func parseDestinationElement(node *yaml.Node) (destinations []Destination, err error) {
+	if node.Kind != yaml.MappingNode {
+		texts, err := parseStrings(node, nameSeparators)
+		for _, text := range texts {
+			destinations = append(destinations, ParseDestination(text))
+		}
+		return destinations, err
+	}
+	var d Destination
+	parsers := fieldParsers{}
+	for key, field := range map[string]*string{"address": &d.Address, "topic": &d.Topic, "scope": &d.Scope, "attribute": &d.Attribute, "equals": &d.Equals} {
+		parsers[key] = func(value *yaml.Node) (err error) {
+			*field, err = parseString(value)
+			return err
+		}
+	}
+	err = parsers.parseMapping(node)
+	return []Destination{d}, err
+}
+
+func parseExportWait(node *yaml.Node) (any, error) {
+	wait, err := time.ParseDuration(strings.ReplaceAll(node.Value, " ", ""))
+	if err != nil || wait < 0 || wait > maxExportWait {
+		return nil, newNodeError(node, "%q is not a duration with a unit from 0s to %s", node.Value, maxExportWait)
+	}
+	return Duration(wait), nil
+}
+
+func (v Validators) parseRules(node *yaml.Node) (any, error) {
+	if node.Kind != yaml.SequenceNode {
+		return nil, newNodeError(node, "expected a list of rules")
+	}
+	var writer jsonWriter
+	if err := writer.writeNode(node); err != nil {
+		return nil, err
+	}
+	return json.RawMessage(writer.Bytes()), v.ValidateRuleFile(formatRuleFile(writer.Bytes()))
+}
+
+func (v Validators) parseRedaction(node *yaml.Node) (any, error) {
+	redaction := NewDefault().Redaction
+	err := fieldParsers{
+		"keys": func(value *yaml.Node) (err error) {
+			redaction.Keys, err = parseStrings(value, nameSeparators)
+			return err
+		},
+		"patterns": func(value *yaml.Node) (err error) {
+			redaction.Patterns, err = parseStrings(value, "\n")
+			return err
+		},
+		"card_numbers": func(value *yaml.Node) error {
+			if value.Decode(&redaction.CardNumbers) != nil {
+				return newNodeError(value, "expected true or false, without quotes")
+			}
+			return nil
+		},
+	}.parseMapping(node)
+	if err != nil {
+		return nil, err
+	}
+	if err := v.ValidateRedaction(redaction); err != nil {
+		return nil, newNodeError(node, "%v", err)
+	}
+	return redaction, nil
+}
+
+func parseTriggerLimits(node *yaml.Node) (any, error) {
+	if node.Kind != yaml.MappingNode || len(node.Content) > 2*maxListLength {
+		return nil, newNodeError(node, "expected a mapping from at most %d trigger names to triggers per second", maxListLength)
+	}
+	limits := map[string]float64{}
+	for entry := range slices.Chunk(expandMergeKeys(node), 2) {
+		name, value, limit := entry[0].Value, resolveAlias(entry[1]), -1.0
+		if err := model.ValidateTriggerName(name); err != nil {
+			return nil, newNodeError(entry[0], "%v", err)
+		}
+		if strings.EqualFold(value.Value, "mute") || strings.EqualFold(value.Value, "muted") {
+			limit = 0
+		} else if isValid := value.Decode(&limit) == nil && limit >= 0 && limit <= maxTriggerLimit; !isValid {
+			return nil, newNodeError(value, "the limit of %q is not mute or a number of triggers per second from 0 to %.0f", name, maxTriggerLimit)
+		}
+		limits[name] = limit
+	}
+	return limits, nil
+}
