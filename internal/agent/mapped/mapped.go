@@ -26,6 +26,19 @@ type File struct {
 
 // Open opens or creates a file that is private to its owner, and locks it.
 func Open(directory, name string) (*File, error) {
+	file, err := OpenUnlocked(directory, name)
+	if err != nil {
+		return nil, err
+	}
+	if err := file.Lock(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// OpenUnlocked is Open for a file that another process still uses. The caller may map it, but must call Lock before it
+// reads or writes the content.
+func OpenUnlocked(directory, name string) (*File, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -33,18 +46,18 @@ func Open(directory, name string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := lockFile(file); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s, which another agent may be using: %w", file.Name(), err), file.Close())
-	}
 	return &File{File: file}, nil
 }
 
-// lockFile retries for some time, because the kernel may release the lock of a killed process after it has exited.
-func lockFile(file *os.File) error {
-	const timeout, retryInterval = 3 * time.Second, 2 * time.Millisecond
+// Lock acquires the file's exclusive lock. It retries for some time, because the kernel may release the lock of a
+// killed process after it has exited.
+func (f *File) Lock() error {
+	const timeout, retryInterval = 3 * time.Second, time.Millisecond
 	for deadline := time.Now().Add(timeout); ; time.Sleep(retryInterval) {
-		if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) || time.Now().After(deadline) {
-			return err
+		if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
+			return nil
+		} else if !errors.Is(err, unix.EWOULDBLOCK) || time.Now().After(deadline) {
+			return fmt.Errorf("lock %s, which another agent may be using: %w", f.Name(), err)
 		}
 	}
 }
@@ -75,8 +88,10 @@ func (f *File) unmap() (err error) {
 	return err
 }
 
-// Close removes the mapping and the lock.
-func (f *File) Close() error { return errors.Join(f.unmap(), f.File.Close()) }
+// Close releases the lock first, so that the next process does not wait for the removal of a large mapping.
+func (f *File) Close() error {
+	return errors.Join(unix.Flock(int(f.Fd()), unix.LOCK_UN), f.unmap(), f.File.Close())
+}
 
 // Metadata is what the file system knows about a File.
 type Metadata struct {

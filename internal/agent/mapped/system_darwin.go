@@ -16,3 +16,6 @@ func (*File) AllocatePages() error { return nil }
 
 // UseHugePages does nothing on macOS.
 func (*File) UseHugePages() {}
+
+// PopulatePageTable does nothing on macOS.
+func (*File) PopulatePageTable() {}

@@ -35,3 +35,9 @@ func (f *File) AllocatePages() error {
 
 // UseHugePages maps Data with huge pages where Linux 6.1 or later has some. Random access then misses the TLB less.
 func (f *File) UseHugePages() { _ = unix.Madvise(f.Data, unix.MADV_COLLAPSE) }
+
+// PopulatePageTable maps the existing pages of Data ahead of their use, on Linux 5.14 or later. It changes no content.
+func (f *File) PopulatePageTable() {
+	f.UseHugePages()
+	_ = unix.Madvise(f.Data, unix.MADV_POPULATE_READ)
+}
