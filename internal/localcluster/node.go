@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -83,12 +84,44 @@ func (n *Node) Start() error {
 	if n.process != nil {
 		return fmt.Errorf("start %s: it is running as process %d", n.Name, n.process.Pid)
 	}
+	return n.startProcessLocked(n.Command)
+}
+
+// Upgrade starts a second process of an agent with --takeover, and waits until the first has exited.
+// After an error the first remains the node's process.
+func (n *Node) Upgrade(ctx context.Context) error {
+	n.sampleUsage()
+	n.mutex.Lock()
+	previous, previousExited := n.process, n.exited
+	err := n.startProcessLocked(append(slices.Clone(n.Command), "--takeover"))
+	n.mutex.Unlock()
+	if err != nil || previous == nil {
+		return err
+	}
+	select {
+	case <-previousExited:
+		return nil
+	case <-n.Exited():
+	case <-ctx.Done():
+		n.Kill()
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	select {
+	case <-previousExited:
+	default:
+		n.process, n.exited = previous, previousExited
+	}
+	return fmt.Errorf("upgrade %s: the new process did not take over; %s ends with:\n%s", n.Name, n.LogPath, n.ReadLogTail())
+}
+
+func (n *Node) startProcessLocked(arguments []string) error {
 	logFile, err := os.OpenFile(n.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
 	defer logFile.Close()
-	command := exec.Command(n.Command[0], n.Command[1:]...)
+	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, getProcessAttributes()
 	// One configuration file cannot be valid for both roles.
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "RETRACE_CONFIG=") })
@@ -112,7 +145,9 @@ func (n *Node) superviseProcess(command *exec.Cmd, started chan<- error, exited 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.usage.CPUSeconds += (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds()
-	n.process = nil
+	if n.process == command.Process {
+		n.process = nil
+	}
 	close(exited)
 }
 
@@ -124,9 +159,12 @@ func (n *Node) Kill() {
 	n.Client.Close()
 }
 
-// Stop sends SIGTERM and waits for the exit. It kills a node that does not exit in time.
+// Terminate sends one SIGTERM, on which an agent drains and leaves the fleet. It does not wait for the exit.
+func (n *Node) Terminate() { n.sendSignal(syscall.SIGTERM) }
+
+// Stop sends SIGINT, on which an agent stays in the fleet, and waits for the exit. It kills a node that does not exit in time.
 func (n *Node) Stop() {
-	if n.sendSignal(syscall.SIGTERM) {
+	if n.sendSignal(syscall.SIGINT) {
 		n.Resume()
 		select {
 		case <-n.Exited():
