@@ -34,14 +34,17 @@ type CallContext struct {
 	TraceID TraceID
 	CallID  CallID // Zero if the caller sent no breadcrumb.
 	Caller  HostKey
+	// ParentSpanID is the parent of the callee's first span, or zero if it is unknown.
+	ParentSpanID [8]byte
+	// IsMessage says that the callee consumes a message.
+	IsMessage bool
 }
 
 // Route says what a transport knows about the path of a call.
 type Route uint8
 
 const (
-	// RouteIndirect says that the call may reach hosts other than the callee, as through a proxy or a message queue.
-	// Collecting such a trace needs a broadcast.
+	// RouteIndirect says that the call may reach hosts other than the callee, as through a proxy.
 	RouteIndirect Route = 0
 	// RouteDirect says that the call goes to the callee alone, with no intermediary.
 	RouteDirect = Route(model.CallDirect)
@@ -50,7 +53,18 @@ const (
 	RouteExternal = Route(model.CallNoCallee)
 	// RoutePending says that UpdateCall will describe the call when it returns.
 	RoutePending = Route(model.CallAwaitingResult)
+	// RouteMessage says that the call is a message, which consumers of several services may receive.
+	RouteMessage = Route(model.CallMessage)
 )
+
+// OutboundCall describes a call as its caller sees it.
+type OutboundCall struct {
+	ID     CallID
+	Callee HostKey // Zero if it is unknown.
+	// SpanID is the parent of the callee's first span. It matches the call with a callee that reads no breadcrumb.
+	SpanID [8]byte
+	Route  Route
+}
 
 // Visit is one execution of a request on this host. It is the API for callers that encode their own spans; the
 // OpenTelemetry API manages visits by itself. No method allocates or blocks. The methods may run concurrently, except
@@ -69,12 +83,16 @@ func (p *Provider) StartRootVisit(id TraceID) Visit {
 	return p.startVisit(id, model.Visit{Flags: model.VisitRoot})
 }
 
-// StartVisit starts the visit that serves an inbound call.
+// StartVisit starts the visit that serves an inbound call. The caller must be a host of this cluster if call.CallID is set.
 func (p *Provider) StartVisit(call CallContext) Visit {
+	inbound := model.Visit{CallID: call.CallID, Caller: call.Caller}
 	if call.CallID == 0 {
-		return p.startVisit(call.TraceID, model.Visit{Flags: model.VisitRemoteParent})
+		inbound = model.Visit{ParentSpanID: call.ParentSpanID, Flags: model.VisitRemoteParent}
 	}
-	return p.startVisit(call.TraceID, model.Visit{CallID: call.CallID, Caller: call.Caller})
+	if call.IsMessage {
+		inbound.Flags |= model.VisitMessage
+	}
+	return p.startVisit(call.TraceID, inbound)
 }
 
 func (p *Provider) startVisit(id TraceID, inbound model.Visit) Visit {
@@ -83,19 +101,30 @@ func (p *Provider) startVisit(id TraceID, inbound model.Visit) Visit {
 	return Visit{provider: p, traceID: id, id: visitID, inbound: inbound}
 }
 
-// StartCall records an outbound call, before it is sent, and returns the context to send with it. id must be new in
-// the trace. callee is zero if it is unknown.
-func (v *Visit) StartCall(id CallID, callee HostKey, route Route) CallContext {
+// RecordCall records an outbound call, before it is sent, and returns the context to send with it. call.ID must be new
+// in the trace.
+func (v *Visit) RecordCall(call OutboundCall) CallContext {
 	atomic.AddUint32(&v.callCount, 1)
-	v.UpdateCall(id, callee, route)
-	return CallContext{TraceID: v.traceID, CallID: id, Caller: v.provider.GetHost()}
+	v.ReplaceCall(call)
+	return CallContext{
+		TraceID: v.traceID, CallID: call.ID, Caller: v.provider.GetHost(), ParentSpanID: call.SpanID, IsMessage: call.Route == RouteMessage,
+	}
 }
 
-// UpdateCall replaces the callee and the route of a call, typically with the host that its response names. It is not
-// needed if StartCall described the call fully.
+// ReplaceCall describes a recorded call again, typically with the host that its response names.
+func (v *Visit) ReplaceCall(call OutboundCall) {
+	recorded := model.Call{ID: call.ID, Callee: call.Callee, SpanID: call.SpanID, Flags: model.CallFlags(call.Route)}
+	v.provider.client.WriteEvent(&model.Event{TraceID: v.traceID, Kind: model.EventCall, Call: recorded})
+}
+
+// StartCall is RecordCall for a call with no span ID.
+func (v *Visit) StartCall(id CallID, callee HostKey, route Route) CallContext {
+	return v.RecordCall(OutboundCall{ID: id, Callee: callee, Route: route})
+}
+
+// UpdateCall is ReplaceCall for a call with no span ID.
 func (v *Visit) UpdateCall(id CallID, callee HostKey, route Route) {
-	call := model.Call{ID: id, Callee: callee, Flags: model.CallFlags(route)}
-	v.provider.client.WriteEvent(&model.Event{TraceID: v.traceID, Kind: model.EventCall, Call: call})
+	v.ReplaceCall(OutboundCall{ID: id, Callee: callee, Route: route})
 }
 
 // WriteSpan copies an encoded OTLP Span message, which must have the visit's trace ID, to the agent.

@@ -1,7 +1,5 @@
-// Package breadcrumb defines the "retrace" member of the W3C tracestate header, which names the caller's host.
-//
-// The Go library writes the exact form, "1:SPAN:CALL:HOST": the format version, then the parent span ID, the call ID
-// and the host key as 16 hexadecimal digits each. Any other value is a hint: the name of the caller's host.
+// Package breadcrumb defines the "retrace" member of the W3C tracestate header, which names a call and the caller's
+// host. docs/formats/queue.md gives its forms.
 package breadcrumb
 
 import (
@@ -16,68 +14,116 @@ import (
 const TraceStateKey = "retrace"
 
 const (
-	formatVersion = '1'
-	fieldCount    = 3
-	fieldBytes    = 1 + 16 // With the leading colon.
-	exactBytes    = 1 + fieldCount*fieldBytes
+	memberPrefix  = TraceStateKey + "="
+	messageSuffix = ":m"
+
+	// Offsets in "VERSION:SPAN:CALL:HOST".
+	spanOffset = 2
+	callOffset = spanOffset + 17
+	hostOffset = callOffset + 17
 )
 
 // Exact is the breadcrumb of one call. An instrumented intermediary forwards tracestate unchanged under its own span
-// ID, so CallID and Caller describe the inbound call only if ParentSpanID equals the span ID in traceparent.
+// ID, so the other fields describe the inbound call only if ParentSpanID equals the span ID in traceparent.
 type Exact struct {
 	ParentSpanID [8]byte
 	CallID       model.CallID
 	Caller       model.HostKey
+	IsMessage    bool
 }
 
-// String returns the value of the tracestate member.
-func (e Exact) String() string {
-	text := append(make([]byte, 0, exactBytes), formatVersion)
-	for _, field := range [fieldCount]uint64{binary.BigEndian.Uint64(e.ParentSpanID[:]), uint64(e.CallID), uint64(e.Caller)} {
-		var raw [8]byte
-		binary.BigEndian.PutUint64(raw[:], field)
-		text = hex.AppendEncode(append(text, ':'), raw[:])
+// Format returns the value of the tracestate member, which is empty for a nil Key.
+func (key *Key) Format(exact Exact) string {
+	if key == nil {
+		return ""
+	}
+	var call [8]byte
+	binary.BigEndian.PutUint64(call[:], uint64(exact.CallID))
+	text := make([]byte, 0, hostOffset+2*tokenBytes+len(messageSuffix))
+	text = append(hex.AppendEncode(append(text, "2:"...), exact.ParentSpanID[:]), ':')
+	text = key.AppendToken(append(hex.AppendEncode(text, call[:]), ':'), exact.Caller)
+	if exact.IsMessage {
+		text = append(text, messageSuffix...)
 	}
 	return string(text)
 }
 
-// ParseExact parses the value of the tracestate member and reports whether it has the exact form.
-func ParseExact(value []byte) (Exact, bool) {
-	if len(value) != exactBytes || value[0] != formatVersion {
+// Parse reads the value of the tracestate member. It returns the zero Exact for a hint, a malformed value or a
+// breadcrumb of another cluster. isVerified is false for version 1, which names no cluster.
+func (key *Key) Parse(value []byte) (exact Exact, isVerified bool) {
+	var call, host [8]byte
+	if !hasExactForm(value) || !decodeID(&exact.ParentSpanID, value[spanOffset:callOffset-1]) || !decodeID(&call, value[callOffset:hostOffset-1]) {
 		return Exact{}, false
 	}
-	var fields [fieldCount][8]byte
-	for index := range fields {
-		field := value[1+index*fieldBytes:][:fieldBytes]
-		if _, err := hex.Decode(fields[index][:], field[1:]); err != nil || field[0] != ':' {
-			return Exact{}, false
-		}
+	exact.CallID = model.CallID(binary.BigEndian.Uint64(call[:]))
+	if value[0] == '1' && decodeID(&host, value[hostOffset:]) {
+		exact.Caller = model.HostKey(binary.BigEndian.Uint64(host[:]))
+		return exact, false
 	}
-	return Exact{
-		ParentSpanID: fields[0],
-		CallID:       model.CallID(binary.BigEndian.Uint64(fields[1][:])),
-		Caller:       model.HostKey(binary.BigEndian.Uint64(fields[2][:])),
-	}, true
+	token, isMessage := bytes.CutSuffix(value[hostOffset:], []byte(messageSuffix))
+	if exact.Caller, exact.IsMessage = key.decryptToken(token), isMessage; value[0] != '2' || exact.Caller == 0 {
+		return Exact{}, false
+	}
+	return exact, true
+}
+
+func hasExactForm(value []byte) bool {
+	return len(value) > hostOffset && value[spanOffset-1] == ':' && value[callOffset-1] == ':' && value[hostOffset-1] == ':'
+}
+
+func decodeID(id *[8]byte, digits []byte) bool {
+	if len(digits) != 2*len(id) {
+		return false
+	}
+	_, err := hex.Decode(id[:], digits)
+	return err == nil
+}
+
+// ReadVisit returns the visit of a remote parent that sent parentSpanID in traceparent and value, which may be empty, in
+// the tracestate member.
+func (key *Key) ReadVisit(parentSpanID [8]byte, value []byte) model.Visit {
+	exact, isVerified := key.Parse(value)
+	switch {
+	case exact.CallID == 0 || exact.ParentSpanID != parentSpanID:
+		return model.Visit{ParentSpanID: parentSpanID, Flags: model.VisitRemoteParent}
+	case !isVerified:
+		return model.Visit{CallID: exact.CallID, Caller: exact.Caller, ParentSpanID: parentSpanID, Flags: model.VisitRemoteParent}
+	case exact.IsMessage:
+		return model.Visit{CallID: exact.CallID, Caller: exact.Caller, Flags: model.VisitMessage}
+	}
+	return model.Visit{CallID: exact.CallID, Caller: exact.Caller}
 }
 
 // FindValue returns the first non-empty value of the member in a whole tracestate header, or nil.
 func FindValue(traceState []byte) []byte {
 	for member := range bytes.SplitSeq(traceState, []byte(",")) {
-		if value, found := bytes.CutPrefix(bytes.TrimSpace(member), []byte(TraceStateKey+"=")); found && len(value) > 0 {
+		if value, found := bytes.CutPrefix(bytes.TrimSpace(member), []byte(memberPrefix)); found && len(value) > 0 {
 			return value
 		}
 	}
 	return nil
 }
 
-// FindHost returns the host that a whole tracestate header names in either form, or zero.
-func FindHost(traceState []byte) model.HostKey {
+// RemoveMember deletes the member from a whole tracestate header in place, and returns a prefix of traceState.
+func RemoveMember(traceState []byte) []byte {
+	if !bytes.Contains(traceState, []byte(memberPrefix)) {
+		return traceState
+	}
+	kept := traceState[:0]
+	for member := range bytes.SplitAfterSeq(traceState, []byte(",")) {
+		if !bytes.HasPrefix(bytes.TrimSpace(member), []byte(memberPrefix)) {
+			kept = append(kept, member...)
+		}
+	}
+	return bytes.TrimSuffix(kept, []byte(","))
+}
+
+// FindHost returns the host of this cluster that a whole tracestate header names in any form, or zero.
+func (key *Key) FindHost(traceState []byte) model.HostKey {
 	value := FindValue(traceState)
-	if value == nil {
-		return 0
+	if value != nil && !hasExactForm(value) {
+		return model.HashHostName(string(value))
 	}
-	if exact, isExact := ParseExact(value); isExact {
-		return exact.Caller
-	}
-	return model.HashHostName(string(value))
+	exact, _ := key.Parse(value)
+	return exact.Caller
 }

@@ -14,12 +14,13 @@ import (
 // Value is an encoded AnyValue.
 type Value []byte
 
-// The alternatives of AnyValue that are not messages.
+// The alternatives of AnyValue.
 const (
 	valueString protowire.Number = 1
 	valueBool   protowire.Number = 2
 	valueInt    protowire.Number = 3
 	valueDouble protowire.Number = 4
+	valueArray  protowire.Number = 5
 	valueBytes  protowire.Number = 7
 )
 
@@ -93,23 +94,8 @@ func SpanAttributes(span []byte) iter.Seq2[[]byte, Value] {
 // ResourceAttributes iterates over the keys and values of the attributes of the source's resource.
 func ResourceAttributes(source *Source) iter.Seq2[[]byte, Value] {
 	return func(yield func([]byte, Value) bool) {
-		for resource := range iterateChildren(source.Resource, groupHeader) {
-			if !yieldAttributes(resource, resourceAttributes, yield) {
-				return
-			}
-		}
+		yieldChildAttributes(source.Resource, groupHeader, resourceAttributes, yield)
 	}
-}
-
-// GetServiceName returns the service.name attribute of the source's resource, or nil.
-func GetServiceName(source *Source) []byte {
-	for key, value := range ResourceAttributes(source) {
-		if string(key) == "service.name" {
-			name, _ := value.GetString()
-			return name
-		}
-	}
-	return nil
 }
 
 // yieldAttributes returns false if yield did.

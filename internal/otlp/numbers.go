@@ -2,7 +2,7 @@ package otlp
 
 import "google.golang.org/protobuf/encoding/protowire"
 
-// Field numbers that more than one function reads.
+// Field numbers.
 const (
 	requestResourceSpans protowire.Number = 1
 	// ResourceSpans and ScopeSpans have the same shape.
@@ -12,9 +12,13 @@ const (
 	legacyScopeSpans protowire.Number = 1000
 
 	resourceAttributes protowire.Number = 1
+	scopeAttributes    protowire.Number = 3
+	eventAttributes    protowire.Number = 3
+	arrayValues        protowire.Number = 1
 	keyValueKey        protowire.Number = 1
 	keyValueValue      protowire.Number = 2
 	linkTraceID        protowire.Number = 1
+	statusMessage      protowire.Number = 2
 	statusCode         protowire.Number = 3
 
 	spanTraceID    protowire.Number = 1
@@ -26,6 +30,7 @@ const (
 	spanStart      protowire.Number = 7
 	spanEnd        protowire.Number = 8
 	spanAttributes protowire.Number = 9
+	spanEvents     protowire.Number = 11
 	spanLinks      protowire.Number = 13
 	spanStatus     protowire.Number = 15
 	spanFlags      protowire.Number = 16

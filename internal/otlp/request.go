@@ -173,3 +173,17 @@ func (visitor *functionVisitor) VisitSpan(span []byte, fields *SpanFields) {
 func (visitor *functionVisitor) RejectSpan(_ model.TraceID, cause error) {
 	visitor.firstErr = cmp.Or(visitor.firstErr, cause)
 }
+
+// FindSpanInScope returns the first span of request whose instrumentation scope has this name, or nil. It does not
+// validate the span.
+func FindSpanInScope(request []byte, name string) []byte {
+	for resourceSpans := range iterateChildren(request, requestResourceSpans) {
+		for scopeSpans := range iterateChildren(resourceSpans, groupChildren) {
+			if string(GetScopeName(&Source{Scope: scopeSpans})) == name {
+				span, _ := findChild(scopeSpans, groupChildren)
+				return span
+			}
+		}
+	}
+	return nil
+}

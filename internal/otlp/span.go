@@ -59,6 +59,8 @@ type SpanFields struct {
 	Kind          SpanKind
 	Flags         uint32
 	StatusCode    StatusCode
+	HasEvents     bool
+	HasLinks      bool
 }
 
 var (
@@ -170,6 +172,10 @@ func (fields *SpanFields) setField(f *field) {
 		fields.StartUnixNano = f.integer
 	case spanEnd:
 		fields.EndUnixNano = f.integer
+	case spanEvents:
+		fields.HasEvents = true
+	case spanLinks:
+		fields.HasLinks = true
 	case spanFlags:
 		fields.Flags = uint32(f.integer)
 	case spanStatus:

@@ -73,14 +73,14 @@ func decodeEvent(payload []byte, event *model.Event) bool {
 	switch event.Kind {
 	case model.EventCall:
 		event.Call = model.Call{ID: callID, Callee: host, Flags: model.CallFlags(payload[49])}
-		return callID != 0 && event.Call.Flags&^(model.CallDirect|model.CallNoCallee|model.CallAwaitingResult) == 0
+		return callID != 0 && event.Call.Flags&^(model.CallDirect|model.CallNoCallee|model.CallAwaitingResult|model.CallMessage) == 0
 	case model.EventVisitStart, model.EventVisitEnd:
 		flags := model.VisitFlags(payload[49])
 		event.VisitID = binary.LittleEndian.Uint64(payload[16:])
 		event.Visit = model.Visit{CallID: callID, Caller: host, Flags: flags}
 		event.SpanCount = binary.LittleEndian.Uint32(payload[40:])
 		event.CallCount = binary.LittleEndian.Uint32(payload[44:])
-		if callID != 0 {
+		if flags &^= model.VisitMessage; callID != 0 {
 			return flags == 0
 		}
 		return flags == model.VisitRoot || flags == model.VisitRemoteParent || flags == model.VisitContinuation

@@ -36,7 +36,7 @@ func (b *batcher) VisitSpan(span []byte, fields *otlp.SpanFields) {
 		b.RejectSpan(fields.TraceID, fmt.Errorf("span of %d bytes is too large for the agent's buffer", len(span)))
 		return
 	}
-	b.spans = append(b.spans, Span{Data: span, Fields: *fields})
+	b.spans = append(b.spans, Span{Data: span, Fields: *fields, Input: model.InputStock})
 	if b.spanBytes += len(span); len(b.spans) == maxBatchSpans || b.spanBytes >= maxBatchBytes {
 		b.flush()
 	}

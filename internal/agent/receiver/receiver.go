@@ -46,6 +46,7 @@ const (
 type Span struct {
 	Data   []byte
 	Fields otlp.SpanFields
+	Input  model.InputKind // InputPlugin or InputStock.
 }
 
 // Sink stores spans. Its methods must be safe for concurrent use and must not keep their arguments.

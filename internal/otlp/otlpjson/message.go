@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/hex"
-	"math"
 	"slices"
 	"strconv"
 
@@ -91,10 +90,7 @@ func cutPrefix(text []byte, prefix string) []byte {
 // appendField appends the next value with its tag. It omits a scalar that is zero or empty, unless keepsDefault is set.
 func (l *lexer) appendField(dst []byte, f *schema.Field, depth int, keepsDefault bool) []byte {
 	if f.Type.GetWireType() != protowire.BytesType {
-		if value := l.readNumber(f.Type); value != 0 || keepsDefault {
-			return appendNumber(dst, f, value)
-		}
-		return dst
+		return l.appendNumberField(dst, f, keepsDefault)
 	}
 	dst = append(dst, byte(protowire.EncodeTag(f.Number, protowire.BytesType)), 0)
 	start := len(dst)
@@ -118,17 +114,6 @@ func (l *lexer) appendField(dst []byte, f *schema.Field, depth int, keepsDefault
 		return dst
 	default:
 		return slices.Replace(dst, start-1, start, protowire.AppendVarint(make([]byte, 0, 8), uint64(length))...)
-	}
-}
-
-func appendNumber(dst []byte, f *schema.Field, value uint64) []byte {
-	switch f.Type {
-	case schema.Fixed32:
-		return protowire.AppendFixed32(protowire.AppendTag(dst, f.Number, protowire.Fixed32Type), uint32(value))
-	case schema.Fixed64, schema.Double:
-		return protowire.AppendFixed64(protowire.AppendTag(dst, f.Number, protowire.Fixed64Type), value)
-	default:
-		return protowire.AppendVarint(protowire.AppendTag(dst, f.Number, protowire.VarintType), value)
 	}
 }
 
@@ -156,40 +141,4 @@ func (l *lexer) appendBase64(dst []byte) []byte {
 		l.fail("base64")
 	}
 	return dst
-}
-
-// readNumber returns the bits of a Boolean, a number or an enum. Each may be quoted.
-func (l *lexer) readNumber(numberType schema.Type) (value uint64) {
-	text := l.readScalar()
-	var err error
-	switch numberType {
-	case schema.Bool:
-		if value = protowire.EncodeBool(string(text) == "true"); value == 0 && string(text) != "false" {
-			l.fail("true or false")
-		}
-	case schema.Double:
-		var number float64
-		number, err = strconv.ParseFloat(string(text), 64)
-		value = math.Float64bits(number)
-	case schema.Fixed64:
-		value, err = strconv.ParseUint(string(text), 10, 64)
-	case schema.Uint32, schema.Fixed32:
-		value, err = strconv.ParseUint(string(text), 10, 32)
-	case schema.Int64:
-		value, err = parseSigned(text, 64)
-	default:
-		if index := slices.Index(numberType.ListEnumNames(), string(text)); index >= 0 {
-			return uint64(index)
-		}
-		value, err = parseSigned(text, 32)
-	}
-	if err != nil {
-		l.fail("a number in the range of its field")
-	}
-	return value
-}
-
-func parseSigned(text []byte, bitCount int) (uint64, error) {
-	value, err := strconv.ParseInt(string(text), 10, bitCount)
-	return uint64(value), err
 }

@@ -1,0 +1,101 @@
+package counted
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dalmora-pay/retrace/internal/breadcrumb"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+// Encoder writes the markers of one process, as an SDK plug-in does. It is not thread-safe.
+type Encoder struct {
+	key       *breadcrumb.Key
+	processID uint64
+	sequence  uint64
+	records   []byte
+}
+
+// NewEncoder returns an Encoder that writes the breadcrumbs of linked visits with key.
+func NewEncoder(key *breadcrumb.Key) *Encoder {
+	return &Encoder{key: key, processID: max(rand.Uint64(), 1)}
+}
+
+// AddEvent adds the record of an event. A visit with a remote parent needs ParentSpanID even if it is linked, and a call
+// needs SpanID. Of a call's flags only CallMessage is kept, and its Callee is not.
+func (e *Encoder) AddEvent(event *model.Event) {
+	if event.Kind == model.EventCall {
+		kind := otlp.SpanKindClient
+		if event.Call.Flags&model.CallMessage != 0 {
+			kind = otlp.SpanKindProducer
+		}
+		e.beginRecord('C', event.TraceID, uint64(event.Call.ID))
+		e.records = append(appendNumber(hex.AppendEncode(e.records, event.Call.SpanID[:]), uint32(kind)), '\n')
+		return
+	}
+	visit, recordType, kind := &event.Visit, byte('S'), otlp.SpanKindServer
+	if event.Kind == model.EventVisitEnd {
+		recordType = 'E'
+	}
+	if visit.Flags&model.VisitMessage != 0 {
+		kind = otlp.SpanKindConsumer
+	}
+	switch e.beginRecord(recordType, event.TraceID, event.VisitID); {
+	case visit.Flags&model.VisitRoot != 0:
+		e.records = append(e.records, parentRoot...)
+	case visit.Flags&model.VisitContinuation != 0:
+		e.records = append(e.records, parentLocal...)
+	default:
+		e.records = hex.AppendEncode(e.records, visit.ParentSpanID[:])
+	}
+	if e.records = appendNumber(e.records, uint32(kind)); event.Kind == model.EventVisitEnd {
+		e.records = appendNumber(appendNumber(e.records, event.SpanCount), event.CallCount)
+	}
+	if visit.CallID != 0 {
+		exact := breadcrumb.Exact{ParentSpanID: visit.ParentSpanID, CallID: visit.CallID, Caller: visit.Caller}
+		e.records = append(append(e.records, ' '), e.key.Format(exact)...)
+	}
+	e.records = append(e.records, '\n')
+}
+
+// beginRecord appends the first three fields and a space.
+func (e *Encoder) beginRecord(recordType byte, traceID model.TraceID, id uint64) {
+	e.records = append(hex.AppendEncode(append(e.records, recordType, ' '), traceID[:]), ' ')
+	e.records = append(hex.AppendEncode(e.records, binary.BigEndian.AppendUint64(make([]byte, 0, 8), id)), ' ')
+}
+
+func appendNumber(destination []byte, number uint32) []byte {
+	return strconv.AppendUint(append(destination, ' '), uint64(number), 10)
+}
+
+// AddLoss reports dropped records, the oldest of which has this age.
+func (e *Encoder) AddLoss(age time.Duration) {
+	e.records = fmt.Appendf(e.records, "L %d\n", age.Milliseconds())
+}
+
+// IsEmpty reports whether no record was added since the last AppendMarker.
+func (e *Encoder) IsEmpty() bool { return len(e.records) == 0 }
+
+// AppendMarker moves the records into a marker at the end of an encoded request, which may be empty.
+func (e *Encoder) AppendMarker(request []byte) []byte {
+	e.sequence++
+	text := fmt.Sprintf("H %d %016x %d\n%s", formatVersion, e.processID, e.sequence, e.records)
+	e.records = e.records[:0]
+	id := binary.BigEndian.AppendUint64(make([]byte, 8), e.processID)
+	span := &tracepb.Span{TraceId: id, SpanId: id[8:], Attributes: []*commonpb.KeyValue{
+		{Key: recordsKey, Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: text}}},
+	}}
+	scope := &tracepb.ScopeSpans{Scope: &commonpb.InstrumentationScope{Name: scopeName}, Spans: []*tracepb.Span{span}}
+	marker := &tracepb.TracesData{ResourceSpans: []*tracepb.ResourceSpans{{ScopeSpans: []*tracepb.ScopeSpans{scope}}}}
+	request, _ = proto.MarshalOptions{}.MarshalAppend(request, marker) // The text is ASCII, so it is valid.
+	return request
+}
