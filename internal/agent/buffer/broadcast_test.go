@@ -2,9 +2,6 @@ package buffer
 
 import (
 	"testing"
-	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 )
@@ -25,25 +22,4 @@ func TestBroadcastSubscribesToLaterArrivals(t *testing.T) {
 	}
 	f.MatchBroadcast(1, &model.Broadcast{}, &reply)
 	requireEqual(t, "arrivals", []model.TraceID{late}, reply.Matches)
-}
-
-func TestRecentOTLPSummariesOutliveSpansLonger(t *testing.T) {
-	for name, test := range map[string]struct {
-		isExact            bool
-		interval           time.Duration
-		minRatio, maxRatio float64
-	}{
-		"busy OTLP host":    {false, 100 * time.Microsecond, 1.8, 3},
-		"quiet OTLP host":   {false, time.Millisecond, 1, 1.2},
-		"busy library host": {true, 100 * time.Microsecond, 1, 1.2},
-	} {
-		f := newFixture(t)
-		for index := range uint64(100_000) {
-			id := makeTraceID(index + 1)
-			f.advanceTime(test.interval)
-			f.AddSpan(f.source, id, makeSpan(id, index, 200, false), test.isExact)
-		}
-		ratio := f.GetCoverage().HistoryAge.Seconds() / f.GetStatus().SpanHistory.Seconds()
-		require.True(t, test.minRatio < ratio && ratio < test.maxRatio, "%s: summaries last %.2f times as long as spans", name, ratio)
-	}
 }

@@ -26,3 +26,13 @@ func getMaxPinCount(sizeBytes int64) int { return int(min(sizeBytes/160, 220_000
 func getSubscriptionFilterBytes(sizeBytes int64) int {
 	return int(min(max(sizeBytes/256, 1<<20), 4<<20))
 }
+
+// getOverwrittenSetBytes returns the memory of the set of overwritten traces, which takes 6.7 bytes for each. With the
+// summaries, 1 GB then covers 10 minutes of 10,000 traces per second.
+func getOverwrittenSetBytes(sizeBytes int64) int { return int(sizeBytes * 34 / 1000) }
+
+// getTriggerSetBytes returns the memory of the set of triggers, which takes 2.5 bytes for each: 5% of up to 63 MB, and
+// 18.2 MB of 1 GB, for 2 minutes of 60,000 triggers per second.
+func getTriggerSetBytes(sizeBytes int64) int {
+	return int(min(sizeBytes/20, 2_150_000+sizeBytes*16/1000))
+}

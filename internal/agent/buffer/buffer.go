@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/agent/arena"
+	"github.com/dalmora-pay/retrace/internal/agent/fingerprint"
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/pin"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
@@ -36,6 +37,8 @@ type Options struct {
 	// SpillBytes limits the spill file. Zero disables spilling.
 	SpillBytes  int64
 	Compression Compression
+	// IsTakeover says that this process inherited the listeners of the previous one, so no port was closed in between.
+	IsTakeover bool
 	// Redact, if not nil, rewrites each span as it is pinned.
 	Redact pin.RedactFunc
 	// PrepareToCopy, if not nil, is called before a pin copies that many bytes to the heap.
@@ -53,6 +56,9 @@ type Buffer struct {
 	arena     *arena.Arena
 	pins      *pin.Table
 
+	trailer       *trailer
+	overwritten   *fingerprint.OverwrittenSet
+	triggers      *fingerprint.TriggerSet
 	subscriptions *subscription.Table
 
 	clock             pin.Clock
@@ -65,6 +71,15 @@ type Buffer struct {
 
 // Close unmaps the buffer and leaves its content for the next Open.
 func (b *Buffer) Close() error { return errors.Join(b.spillFile.Close(), b.file.Close()) }
+
+// CloseForTakeover is Close for a process that has stored all input that it accepted. An Open with Options.IsTakeover then
+// records no loss and does not read the sealed spans.
+func (b *Buffer) CloseForTakeover() error {
+	b.SetTime(time.Now())
+	mapped.Commit(&b.header.isHandedOff, 1)
+	// Removing a large mapping is slow, so the next process gets the locks first.
+	return errors.Join(b.spillFile.Unlock(), b.file.Unlock(), b.Close())
+}
 
 // Incarnation returns a random number that changes whenever the content of the buffer is lost.
 func (b *Buffer) Incarnation() uint64 { return b.header.incarnation }
@@ -102,6 +117,9 @@ func (b *Buffer) CanHold(source *otlp.Source, span []byte) bool { return b.ring.
 // AddSpan copies a valid span into the buffer. exact says that it came from the Go library, which also sends events.
 // A span that is too large for the buffer has the effect of MarkDropped.
 func (b *Buffer) AddSpan(source *otlp.Source, id model.TraceID, span []byte, exact bool) {
+	if !exact {
+		b.trailer.otlpArrivedAt = b.clock.Now
+	}
 	b.handleRecord(id, b.ring.AddSpan(b.clock.Now, id, source, span, exact))
 }
 

@@ -6,11 +6,13 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"time"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/dalmora-pay/retrace/internal/agent/arena"
+	"github.com/dalmora-pay/retrace/internal/agent/fingerprint"
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/pin"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
@@ -24,9 +26,11 @@ const (
 	bufferFileName = "buffer"
 	spillFileName  = "pins"
 	formatMagic    = 0x46425452 // "RTBF" in little-endian order.
-	formatVersion  = 1
+	formatVersion  = 2
 
 	maxRecoveryDuration = 5 * time.Second
+	// After maxHandoffDuration, exports that wait in the inherited listeners may have timed out.
+	maxHandoffDuration = 5 * time.Second
 )
 
 // identity is the part of the header that is constant during an incarnation.
@@ -42,6 +46,7 @@ type identity struct {
 type header struct {
 	identity
 	identityChecksum uint32 // Committed last when a buffer is created.
+	isHandedOff      uint32 // Set by CloseForTakeover, and cleared by the next Open.
 	usedAt           summary.Time
 	usedAtUnixMicro  int64
 	spillInode       uint64
@@ -50,11 +55,20 @@ type header struct {
 	stalls           summary.StallLog
 }
 
-func (i *identity) computeChecksum() uint32 { return checksum.ComputeWithSeed(0, mapped.ViewBytes(i)) }
+// trailer is the state that format version 2 added. It follows the ring, and the fingerprint sets follow it.
+type trailer struct {
+	otlpArrivedAt summary.Time // Of the latest input over OTLP, or zero.
+}
+
+// computeChecksum takes the version as 1, so that a migration commits with one store.
+func (i identity) computeChecksum() uint32 {
+	i.version = 1
+	return checksum.ComputeWithSeed(0, mapped.ViewBytes(&i))
+}
 
 // Open locks and maps the buffer in options.Directory. If it can verify the content that an earlier process left, it
-// keeps that and records the downtime as a loss of OTLP input. Otherwise it starts a new incarnation and records that
-// everything before now is lost.
+// keeps that. The downtime is then a loss of OTLP input, if the host has had any and this is no takeover. Otherwise Open
+// starts a new incarnation and records that everything before now is lost.
 func Open(options Options) (*Buffer, error) {
 	if options.SizeBytes < MinSizeBytes || options.SizeBytes > MaxSizeBytes {
 		return nil, fmt.Errorf("buffer size is %d bytes, expected %d to %d", options.SizeBytes, MinSizeBytes, MaxSizeBytes)
@@ -131,6 +145,24 @@ func (b *Buffer) assembleParts(spillFileBytes int64) (err error) {
 	return nil
 }
 
+// attachTrailer takes the trailer and the fingerprint sets from the end of the ring's memory. It creates them if the file
+// is new or has format version 1.
+func (b *Buffer) attachTrailer() {
+	overwrittenBytes, triggerBytes := getOverwrittenSetBytes(b.options.SizeBytes), getTriggerSetBytes(b.options.SizeBytes)
+	reserved := b.file.Data[(len(b.file.Data)-int(unsafe.Sizeof(trailer{}))-overwrittenBytes-triggerBytes)&^(mapped.Alignment-1):]
+	memory := reserved
+	b.trailer = &mapped.Cut[trailer](&memory, 1)[0]
+	b.overwritten = fingerprint.NewOverwrittenSet(mapped.Cut[byte](&memory, overwrittenBytes))
+	b.triggers = fingerprint.NewTriggerSet(memory)
+	b.ring.ReserveTail(len(reserved), b.overwritten)
+	if b.header.version != formatVersion {
+		clear(reserved)
+		b.overwritten.Initialize(b.ring.GetEvictionTime())
+		b.trailer.otlpArrivedAt = b.header.usedAt // Version 1 did not record the kinds of input.
+		mapped.Commit(&b.header.version, formatVersion)
+	}
+}
+
 func (b *Buffer) createContent(bufferMetadata, spillMetadata mapped.Metadata) error {
 	if err := errors.Join(b.file.Truncate(0), b.spillFile.Truncate(0), b.checkFreeSpace()); err != nil {
 		return err
@@ -145,6 +177,7 @@ func (b *Buffer) createContent(bufferMetadata, spillMetadata mapped.Metadata) er
 		return err
 	}
 	b.ring.Initialize()
+	b.attachTrailer()
 	b.header.stalls.Initialize()
 	b.SetTime(time.Now())
 	b.header.losses.Add(summary.LossBuffer, 0, b.clock.Now)
@@ -176,8 +209,8 @@ func (b *Buffer) verifyHeader(metadata mapped.Metadata) error {
 	switch stored := b.header; {
 	case metadata.SizeBytes != b.getFileBytes():
 		return fmt.Errorf("file has %d bytes, expected %d", metadata.SizeBytes, b.getFileBytes())
-	case stored.magic != formatMagic || stored.version != formatVersion:
-		return fmt.Errorf("file has magic %#x and format version %d, expected %#x and %d", stored.magic, stored.version, formatMagic, formatVersion)
+	case stored.magic != formatMagic || stored.version < 1 || stored.version > formatVersion:
+		return fmt.Errorf("file has magic %#x and format version %d, expected %#x and 1 to %d", stored.magic, stored.version, formatMagic, formatVersion)
 	case stored.identityChecksum != stored.computeChecksum() || !stored.losses.IsValid() || !stored.stalls.IsValid():
 		return errors.New("header is corrupt")
 	case stored.sizeBytes != b.options.SizeBytes:
@@ -208,17 +241,23 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata mapped.Metadata) e
 	usedAtUnixMicro := b.header.usedAtUnixMicro // It is in the future if the wall clock was set back.
 	b.header.usedAtUnixMicro = max(usedAtUnixMicro, time.Now().Add(maxRecoveryDuration).UnixMicro())
 	b.file.UseHugePages()
-	lateTraces, err := b.ring.Recover()
+	isHandoff := b.options.IsTakeover && b.header.isHandedOff == 1
+	mapped.Commit(&b.header.isHandedOff, 0)
+	lateTraces, err := b.ring.Recover(isHandoff)
 	if err != nil {
 		return err
 	}
+	b.attachTrailer()
 	b.openedAtClock = max(b.openedAtClock, b.header.usedAt)
 	b.clock.Now = b.openedAtClock
 	if err := b.pins.Recover(); err != nil {
 		return err
 	}
 	now := time.Now()
-	b.header.losses.Add(summary.LossDroppedOTLP, b.header.usedAt, b.openedAtClock.Add(now.Sub(b.openedAt)))
+	resumedAt := b.openedAtClock.Add(now.Sub(b.openedAt))
+	if b.trailer.otlpArrivedAt != 0 && (!isHandoff || b.header.usedAt.GetAge(resumedAt) > maxHandoffDuration) {
+		b.header.losses.Add(summary.LossDroppedOTLP, b.header.usedAt, resumedAt)
+	}
 	b.header.usedAtUnixMicro = max(usedAtUnixMicro, now.UnixMicro())
 	b.SetTime(now)
 	for _, id := range lateTraces {

@@ -1,23 +1,39 @@
 package ring
 
 import (
-	"time"
+	"slices"
 
+	"github.com/dalmora-pay/retrace/internal/agent/fingerprint"
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 const (
 	// retainedSummaryShare is the inverse of the share of the pool that holds fragments whose spans are evicted.
 	retainedSummaryShare = 32
-	// Every host must prove its history for a trace from stock SDKs, and a new leader asks up to a settle window late.
-	// Fragments with such spans therefore have hintSummaryShare until minHintSummaryAge.
-	hintSummaryShare  = 4
-	minHintSummaryAge = 12 * time.Second
+	// evictionLookaheadBytes is how far past the summary log's tail the buckets of the overwritten set are prefetched.
+	evictionLookaheadBytes = 8 * typicalFragmentBytes
 )
+
+// ReserveTail makes the ring stop using the last sizeBytes of its memory, and record later evictions in overwritten.
+// Only a ring of format version 1 has pages there. They move to other pages, for which the oldest frames may be evicted.
+func (r *Ring) ReserveTail(sizeBytes int, overwritten *fingerprint.OverwrittenSet) {
+	pageCount := (len(r.pool.data) - sizeBytes) / pageBytes
+	r.evictUntilFree((r.pool.getPageCount() - pageCount) * pageBytes)
+	r.pool.free = slices.DeleteFunc(r.pool.free, func(page uint32) bool { return int(page) >= pageCount })
+	r.spans.movePagesBelow(pageCount)
+	r.summaries.movePagesBelow(pageCount)
+	r.pool.data, r.overwritten = r.pool.data[:pageCount*pageBytes], overwritten
+}
 
 // appendFrame evicts until the pool has space, then appends a frame to log and returns its position.
 func (r *Ring) appendFrame(log *pagedLog, kind frameKind, watch Watch, body []byte) uint64 {
-	for !r.pool.hasCapacity(frameHeaderBytes + len(body)) {
+	r.evictUntilFree(frameHeaderBytes + len(body))
+	return log.appendFrame(kind, watch, body)
+}
+
+func (r *Ring) evictUntilFree(sizeBytes int) {
+	for !r.pool.hasCapacity(sizeBytes) {
 		if r.spans.tail == r.spans.head || r.hasExcessSummaries() {
 			r.evictSummaryFrame()
 		} else {
@@ -25,29 +41,41 @@ func (r *Ring) appendFrame(log *pagedLog, kind frameKind, watch Watch, body []by
 			r.skipEvictedFragments()
 		}
 	}
-	return log.appendFrame(kind, watch, body)
 }
 
 // hasExcessSummaries reports whether the fragments whose spans are evicted exceed their share of the pool.
 func (r *Ring) hasExcessSummaries() bool {
-	retainedBytes := r.liveFragment - r.summaries.tail
-	if retainedBytes <= r.GetPoolBytes()/retainedSummaryShare {
-		return false
-	}
-	oldest := r.summaries.readFrame(r.summaries.tail)
-	return retainedBytes > r.GetPoolBytes()/hintSummaryShare || oldest.kind != frameFragment ||
-		r.readFragmentBody(oldest).getLastArrivalTime().GetAge(r.lastSummaryID) >= minHintSummaryAge ||
-		r.readFragment(r.summaries.tail).summary.HintSpanCount == 0
+	return r.liveFragment-r.summaries.tail > r.GetPoolBytes()/retainedSummaryShare
 }
 
 func (r *Ring) evictSummaryFrame() {
-	r.summaries.prefetchAhead(r.summaries.tail)
-	if oldest := r.summaries.readFrame(r.summaries.tail); oldest.kind == frameFragment {
-		// The time is committed before the tail, so a crash between the two cannot overstate the history.
-		mapped.Commit(&r.header.evictedAt, max(r.header.evictedAt, uint64(r.readFragmentBody(oldest).getLastArrivalTime())))
+	// The time and the fingerprint are committed before the tail, so a crash between them cannot overstate the history.
+	if r.summaries.readFrame(r.summaries.tail).kind == frameFragment {
+		oldest := r.readFragment(r.summaries.tail)
+		mapped.Commit(&r.header.evictedAt, max(r.header.evictedAt, uint64(oldest.lastArrivedAt)))
+		if r.overwritten != nil && oldest.summary.ID != 0 {
+			r.overwritten.Add(fingerprint.GetKey(oldest.traceID), fingerprint.Fragment{
+				LastArrivedAt: oldest.lastArrivedAt, IsFirst: oldest.recordCount == oldest.summary.RecordCount, IsStored: oldest.watch == WatchStored,
+			})
+			r.prefetchNextEvictions()
+		}
 	}
 	r.summaries.evictOldest()
 	r.liveFragment, r.spansEvictedAt = max(r.liveFragment, r.summaries.tail), max(r.spansEvictedAt, r.GetEvictionTime())
+}
+
+// prefetchNextEvictions loads the oldest fragments and their buckets in the overwritten set.
+func (r *Ring) prefetchNextEvictions() {
+	position := max(r.evictionLookahead, r.summaries.tail)
+	for position < min(r.summaries.tail+evictionLookaheadBytes, r.summaries.head) {
+		r.summaries.prefetchAhead(position)
+		next := r.summaries.readFrame(position)
+		if next.kind == frameFragment {
+			r.overwritten.Prefetch(fingerprint.GetKey(model.TraceID(r.readFragmentBody(next))))
+		}
+		position = next.getEnd()
+	}
+	r.evictionLookahead = position
 }
 
 // skipEvictedFragments advances liveFragment to the first fragment whose block is still held, or to the head.

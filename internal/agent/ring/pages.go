@@ -41,6 +41,14 @@ func (p *pagePool) collectFreePages(used []bool) {
 	}
 }
 
+func (p *pagePool) allocatePage() (page uint32) {
+	last := len(p.free) - 1
+	page, p.free = p.free[last], p.free[:last]
+	return page
+}
+
+func (p *pagePool) getPage(page uint32) []byte { return p.data[int(page)*pageBytes:][:pageBytes] }
+
 // hasCapacity reports whether either log can grow by sizeBytes.
 func (p *pagePool) hasCapacity(sizeBytes int) bool { return len(p.free)*pageBytes >= sizeBytes }
 
@@ -68,7 +76,7 @@ func (l *pagedLog) getPageEntry(position uint64) *uint32 {
 
 // getBytesFrom returns the bytes from position to the end of its page.
 func (l *pagedLog) getBytesFrom(position uint64) []byte {
-	return l.pool.data[int(*l.getPageEntry(position))*pageBytes:][position%pageBytes : pageBytes]
+	return l.pool.getPage(*l.getPageEntry(position))[position%pageBytes:]
 }
 
 // readBytes returns length bytes at position. It copies them to *scratch only if they cross pages.
@@ -128,8 +136,7 @@ func (l *pagedLog) appendFrame(kind frameKind, watch Watch, body []byte) uint64 
 func (l *pagedLog) writeBytes(position uint64, data []byte) uint64 {
 	for len(data) > 0 {
 		if position%pageBytes == 0 {
-			last := len(l.pool.free) - 1
-			*l.getPageEntry(position), l.pool.free = l.pool.free[last], l.pool.free[:last]
+			*l.getPageEntry(position) = l.pool.allocatePage()
 		}
 		count := copy(l.getBytesFrom(position), data)
 		position, data = position+uint64(count), data[count:]
@@ -143,5 +150,16 @@ func (l *pagedLog) evictOldest() {
 	mapped.Commit(&l.tail, l.readFrame(l.tail).getEnd())
 	for ; pageStart+pageBytes <= l.tail; pageStart += pageBytes {
 		l.pool.free = append(l.pool.free, *l.getPageEntry(pageStart))
+	}
+}
+
+// movePagesBelow copies each of the log's pages with an index of pageCount or more to a free page.
+func (l *pagedLog) movePagesBelow(pageCount int) {
+	for position := l.tail - l.tail%pageBytes; position < l.head; position += pageBytes {
+		if entry := l.getPageEntry(position); int(*entry) >= pageCount {
+			page := l.pool.allocatePage()
+			copy(l.pool.getPage(page), l.pool.getPage(*entry))
+			mapped.Commit(entry, page)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -9,17 +10,23 @@ import (
 
 // Recover verifies every record and rebuilds the derived state. It returns the traces in the recent log whose watch
 // state is WatchLate. After an error the Ring is unusable.
-func (r *Ring) Recover() (lateTraces []model.TraceID, err error) {
+//
+// isHandoff says that the earlier Ring was in use until a moment ago and stopped between two calls. The span log, the
+// summary log and its index are then adopted unread, so the time does not grow with the size of the ring.
+func (r *Ring) Recover(isHandoff bool) (lateTraces []model.TraceID, err error) {
 	usedPages := make([]bool, r.pool.getPageCount())
-	if err := r.spans.verify(usedPages); err != nil {
-		return nil, fmt.Errorf("recover span log: %w", err)
-	}
-	if err := r.summaries.verify(usedPages); err != nil {
-		return nil, fmt.Errorf("recover summary log: %w", err)
+	if err := cmp.Or(r.spans.claimPages(usedPages), r.summaries.claimPages(usedPages)); err != nil {
+		return nil, fmt.Errorf("recover page tables: %w", err)
 	}
 	r.pool.collectFreePages(usedPages)
-	if err := r.indexFragments(); err != nil {
-		return nil, fmt.Errorf("recover summary log: %w", err)
+	r.liveFragment = r.summaries.tail
+	if !isHandoff {
+		if err := cmp.Or(r.spans.verifyFrames(), r.summaries.verifyFrames()); err != nil {
+			return nil, fmt.Errorf("recover span and summary logs: %w", err)
+		}
+		if err := r.indexFragments(); err != nil {
+			return nil, fmt.Errorf("recover summary log: %w", err)
+		}
 	}
 	if lateTraces, err = r.indexRecentLog(); err != nil {
 		return nil, fmt.Errorf("recover recent log: %w", err)
@@ -27,8 +34,8 @@ func (r *Ring) Recover() (lateTraces []model.TraceID, err error) {
 	return lateTraces, nil
 }
 
-// verify checks the page table and all checksums, and marks the log's pages in usedPages.
-func (l *pagedLog) verify(usedPages []bool) error {
+// claimPages checks the page table and marks the log's pages in usedPages.
+func (l *pagedLog) claimPages(usedPages []bool) error {
 	if l.tail < firstPagedPosition || l.head < l.tail || l.head-l.tail > uint64(len(l.pool.data)) {
 		return fmt.Errorf("tail=%d and head=%d are out of range", l.tail, l.head)
 	}
@@ -39,6 +46,10 @@ func (l *pagedLog) verify(usedPages []bool) error {
 		}
 		usedPages[page] = true
 	}
+	return nil
+}
+
+func (l *pagedLog) verifyFrames() error {
 	var scratch []byte
 	for position := l.tail; position < l.head; {
 		if position+frameHeaderBytes > l.head || l.readFrame(position).getEnd() > l.head {
@@ -58,7 +69,6 @@ func (l *pagedLog) verify(usedPages []bool) error {
 
 func (r *Ring) indexFragments() error {
 	clear(r.fragments)
-	r.liveFragment = r.summaries.tail
 	for position := r.summaries.tail; position < r.summaries.head; {
 		stored := r.summaries.readFrame(position)
 		if stored.kind == frameFragment {

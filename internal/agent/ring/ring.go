@@ -8,7 +8,8 @@
 //     one trace, and the location of its spans. A source is an interned resource and scope.
 //
 // When the recent log is full, the trace of its oldest record is sealed: all its records move to the other two logs.
-// Those share one pool of pages and are evicted oldest first, blocks before the fragments that refer to them.
+// Those share one pool of pages and are evicted oldest first, blocks before the fragments that refer to them. An evicted
+// fragment leaves an entry in a fingerprint.OverwrittenSet.
 //
 // Invariants: in each log, tail <= head, and the bytes between them are whole records with correct checksums. A
 // record is published by committing the head, and after that only its watch state and derived fields change. The two
@@ -22,6 +23,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
+	"github.com/dalmora-pay/retrace/internal/agent/fingerprint"
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -85,6 +87,8 @@ type Ring struct {
 	sources   sourceTable
 	sealer    sealer
 	reader    traceReader
+	// overwritten receives each fragment before it is evicted. It is nil until ReserveTail.
+	overwritten *fingerprint.OverwrittenSet
 
 	// liveFragment is the position in the summary log below which no fragment has spans left.
 	liveFragment uint64
@@ -95,12 +99,13 @@ type Ring struct {
 	fragment        fragment        // The result of readFragment.
 	fragmentScratch []byte
 
+	evictionLookahead uint64 // The position in the summary log that prefetchNextEvictions has reached.
 	prefetchPositions []uint64
 	prefetchCursors   []prefetchCursor
 }
 
 // New divides memory, which must hold at least 4 MiB, among the parts of a Ring. The caller must then call Initialize
-// if memory is zeroed, or Recover if an earlier Ring used it.
+// if memory is zeroed, or Recover if an earlier Ring used it, and then ReserveTail.
 func New(memory []byte, compression Compression) *Ring {
 	recentBytes := min(max(len(memory)/5, minRecentBytes), maxRecentBytes) &^ (mapped.Alignment - 1)
 	r := &Ring{header: &mapped.Cut[header](&memory, 1)[0]}
@@ -113,7 +118,7 @@ func New(memory []byte, compression Compression) *Ring {
 	pageTableLength := 1 << bits.Len(uint(len(memory)/pageBytes))
 	r.spans = pagedLog{bounds: &r.header.spans, pool: &r.pool, pages: mapped.Cut[uint32](&memory, pageTableLength)}
 	r.summaries = pagedLog{bounds: &r.header.summaries, pool: &r.pool, pages: mapped.Cut[uint32](&memory, pageTableLength)}
-	r.pool.data = memory[:len(memory)/pageBytes*pageBytes]
+	r.pool.data = memory
 	r.sealer.compressor.mode = compression
 	return r
 }

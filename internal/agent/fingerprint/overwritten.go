@@ -1,0 +1,242 @@
+// Package fingerprint implements a host's two sets of trace fingerprints: the traces whose summaries it has overwritten,
+// and the triggers that it has received. Both live in a fixed amount of mapped memory and discard their oldest entries.
+//
+// Every host looks up or adds each trigger of the fleet, so an operation usually touches one cache line, which the
+// caller can prefetch. Neither set is safe for concurrent use. See docs/formats/buffer.md for the byte layout and
+// journal/fingerprint-sets.md for the rejected designs.
+package fingerprint
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"unsafe"
+
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+	"github.com/dalmora-pay/retrace/internal/agent/summary"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/prefetch"
+)
+
+// Key is the upper 48 bits of model.TraceID.Hash.
+type Key uint64
+
+// GetKey returns the key of a trace.
+func GetKey(id model.TraceID) Key { return Key(id.Hash() >> 16) }
+
+// getIndex maps the upper 32 bits of key to [0, length).
+func getIndex(key Key, length int) int { return int(uint64(uint32(key>>16)) * uint64(length) >> 32) }
+
+const (
+	slotsPerBucket = 12
+	// Entries expire by epoch, a run of insertions of fixed length. An entry stores its epoch modulo 256, so each bucket
+	// is swept once in sweepEpochCount epochs, before an expired value can look live again.
+	liveEpochCount  = 128
+	sweepEpochCount = 64
+	loadPercent     = 80
+	// maxProbeCount bounds a probe sequence, even if many keys have one home bucket.
+	maxProbeCount = 32
+
+	// An entry is the key's bits 8 to 29, a State and the epoch, from the highest bit down.
+	entryStateShift = 8
+	entryKeyShift   = 10
+)
+
+// State says which records of a trace were overwritten. Its values are stored.
+type State uint8
+
+const (
+	// StateAbsent says that the set has no entry for the trace.
+	StateAbsent State = iota
+	// StateStored says that a final release covered all overwritten records.
+	StateStored
+	// StateLost says that records of one summary were overwritten. Later fragments of it may still be in the ring.
+	StateLost
+	// StateLostEarlier says that a summary was lost, and that records of a later summary were overwritten too.
+	StateLostEarlier
+)
+
+// bucket is one cache line.
+type bucket struct {
+	tags [slotsPerBucket]uint8 // The lowest byte of each entry's key.
+	// overflowEpochs holds, by key modulo 4, the last epoch in which an insertion or update went past this bucket.
+	overflowEpochs [4]uint8
+	entries        [slotsPerBucket]uint32
+}
+
+type overwrittenHeader struct {
+	epoch          uint64
+	insertionCount uint64 // In the current epoch.
+	// arrivalBounds holds, by epoch modulo 256, the summary.Time of the newest record that was overwritten up to its end.
+	arrivalBounds [256]uint64
+}
+
+// OverwrittenSet holds the traces whose fragments the ring has evicted. A lookup of another trace matches with a
+// probability of about 1e-8.
+type OverwrittenSet struct {
+	header  *overwrittenHeader
+	buckets []bucket
+}
+
+// NewOverwrittenSet returns the set that memory holds. Call Initialize if memory is zeroed.
+func NewOverwrittenSet(memory []byte) *OverwrittenSet {
+	header := &mapped.Cut[overwrittenHeader](&memory, 1)[0]
+	return &OverwrittenSet{header, mapped.Cut[bucket](&memory, len(memory)/int(unsafe.Sizeof(bucket{})))}
+}
+
+// Initialize makes zeroed memory an empty set. forgottenAt is the arrival time of the newest record that was
+// overwritten before the set existed, or zero.
+func (s *OverwrittenSet) Initialize(forgottenAt summary.Time) {
+	for index := range s.header.arrivalBounds {
+		s.header.arrivalBounds[index] = uint64(forgottenAt)
+	}
+	s.header.epoch = liveEpochCount
+}
+
+// GetForgottenTime returns a time such that the set has every overwritten trace with a later record. It is zero if the
+// set has them all.
+func (s *OverwrittenSet) GetForgottenTime() summary.Time {
+	return summary.Time(s.header.arrivalBounds[s.getExpiredEpoch()])
+}
+
+func (s *OverwrittenSet) getExpiredEpoch() uint8 { return uint8(s.header.epoch - liveEpochCount) }
+
+func (s *OverwrittenSet) isLive(epoch uint8) bool {
+	return uint8(s.header.epoch)-epoch < liveEpochCount
+}
+
+// Prefetch starts to load the home bucket of key into the CPU cache.
+func (s *OverwrittenSet) Prefetch(key Key) {
+	prefetch.LoadValue(&s.buckets[getIndex(key, len(s.buckets))])
+}
+
+// Find returns the state of a trace, and an upper bound of the arrival time of its newest overwritten record.
+func (s *OverwrittenSet) Find(key Key) (state State, arrivedBy summary.Time) {
+	entry, _ := s.findEntry(key)
+	if entry == nil {
+		return StateAbsent, 0
+	}
+	return getState(*entry), summary.Time(s.header.arrivalBounds[uint8(*entry)])
+}
+
+func getState(entry uint32) State { return State(entry >> entryStateShift & 3) }
+
+func (s *OverwrittenSet) getBucket(key Key, distance int) *bucket {
+	index := getIndex(key, len(s.buckets)) + distance
+	if index >= len(s.buckets) {
+		index -= len(s.buckets)
+	}
+	return &s.buckets[index]
+}
+
+// findEntry returns the live entry of key and its distance from the home bucket, or nil.
+func (s *OverwrittenSet) findEntry(key Key) (entry *uint32, distance int) {
+	for distance = range maxProbeCount {
+		probed := s.getBucket(key, distance)
+		for matches := probed.matchTags(uint8(key)); matches != 0; matches &= matches - 1 {
+			bit := bits.TrailingZeros64(matches)
+			entry = &probed.entries[bit/8+bit%8*8]
+			if (*entry^encodeEntry(key, 0, 0))>>entryKeyShift == 0 && s.isLive(uint8(*entry)) {
+				return entry, distance
+			}
+		}
+		if !s.isLive(probed.overflowEpochs[key%4]) {
+			break
+		}
+	}
+	return nil, 0
+}
+
+func encodeEntry(key Key, state State, epoch uint8) uint32 {
+	return uint32(key>>8)<<entryKeyShift | uint32(state)<<entryStateShift | uint32(epoch)
+}
+
+// matchTags sets bit slot%8*8 + slot/8 for each slot with this tag.
+func (b *bucket) matchTags(tag uint8) uint64 {
+	const lowBits = 0x7f7f7f7f7f7f7f7f
+	pattern := uint64(tag) * 0x0101010101010101
+	first := binary.LittleEndian.Uint64(b.tags[:]) ^ pattern
+	second := uint64(binary.LittleEndian.Uint32(b.tags[8:])) ^ pattern
+	return ^(first&lowBits+lowBits|first|lowBits)>>7 | uint64(uint32(^(second&lowBits+lowBits|second|lowBits)))>>6
+}
+
+// Fragment describes consecutive records of a trace that the ring is about to evict.
+type Fragment struct {
+	LastArrivedAt summary.Time
+	IsFirst       bool // It has the first record of its summary.
+	IsStored      bool // A final release covered it and the earlier fragments of its summary.
+}
+
+// Add records a fragment. Fragments of one trace must be added in order.
+func (s *OverwrittenSet) Add(key Key, fragment Fragment) {
+	if s.header.insertionCount >= uint64(len(s.buckets)*slotsPerBucket*loadPercent/100/liveEpochCount) {
+		s.advanceEpoch()
+	}
+	state := StateLost
+	if fragment.IsStored {
+		state = StateStored
+	}
+	entry, distance := s.findEntry(key)
+	if entry == nil {
+		entry, distance = s.allocateEntry(key)
+	} else if previous := getState(*entry); previous == StateLostEarlier || previous == StateLost && fragment.IsFirst {
+		state = StateLostEarlier
+	}
+	epoch := uint8(s.header.epoch)
+	for passed := range distance {
+		s.getBucket(key, passed).overflowEpochs[key%4] = epoch
+	}
+	if uint8(*entry) != epoch {
+		s.header.insertionCount++
+	}
+	s.header.arrivalBounds[epoch] = max(s.header.arrivalBounds[epoch], uint64(fragment.LastArrivedAt))
+	mapped.Commit(entry, encodeEntry(key, state, epoch))
+}
+
+// allocateEntry gives key's tag to an expired entry. If the probe sequence has none, it expires epochs early.
+func (s *OverwrittenSet) allocateEntry(key Key) (entry *uint32, distance int) {
+	for ; ; s.advanceEpoch() {
+		for distance = range maxProbeCount {
+			probed := s.getBucket(key, distance)
+			for slot := range probed.entries {
+				if entry = &probed.entries[slot]; !s.isLive(uint8(*entry)) {
+					probed.tags[slot] = uint8(key)
+					return entry, distance
+				}
+			}
+		}
+	}
+}
+
+// advanceEpoch expires the oldest epoch.
+func (s *OverwrittenSet) advanceEpoch() {
+	header, part := s.header, int(s.header.epoch%sweepEpochCount)
+	s.sweepBuckets(s.buckets[part*len(s.buckets)/sweepEpochCount : (part+1)*len(s.buckets)/sweepEpochCount])
+	header.arrivalBounds[uint8(header.epoch+1)] = header.arrivalBounds[uint8(header.epoch)]
+	mapped.Commit(&header.epoch, header.epoch+1)
+	header.insertionCount = 0
+}
+
+// sweepBuckets replaces each expired epoch with the one that expired last.
+func (s *OverwrittenSet) sweepBuckets(buckets []bucket) {
+	expired := s.getExpiredEpoch()
+	for index := range buckets {
+		swept := &buckets[index]
+		for slot, entry := range &swept.entries {
+			if !s.isLive(uint8(entry)) {
+				swept.entries[slot] = uint32(expired)
+			}
+		}
+		for class, epoch := range swept.overflowEpochs {
+			if !s.isLive(epoch) {
+				swept.overflowEpochs[class] = expired
+			}
+		}
+	}
+}
+
+// MarkStored records that a final release covered all overwritten records of a trace, if the set has it.
+func (s *OverwrittenSet) MarkStored(key Key) {
+	if entry, _ := s.findEntry(key); entry != nil {
+		mapped.Commit(entry, encodeEntry(key, StateStored, uint8(*entry)))
+	}
+}
