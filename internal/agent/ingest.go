@@ -117,15 +117,15 @@ func (p *pipeline) registerService(source *otlp.Source) string {
 	return service
 }
 
-func (p *pipeline) addValidSpan(source *otlp.Source, service string, span []byte, fields *otlp.SpanFields, exact bool) {
+func (p *pipeline) addValidSpan(source *otlp.Source, service string, span []byte, fields *otlp.SpanFields, kind model.InputKind) {
 	counts := &p.otlpSpans
-	if exact {
+	if kind == model.InputLibrary {
 		counts = &p.librarySpans
 	}
 	counts.count++
 	counts.bytes += uint64(len(span))
 	p.budget.PrepareToCopy(len(span)) // Sealing copies as many bytes as arrive.
-	p.AddSpan(source, fields.TraceID, span, exact)
+	p.AddSpan(source, fields.TraceID, span, kind)
 	p.evaluator.EvaluateSpan(p.now, service, span, fields)
 	if p.forwarder != nil {
 		p.forwarder.AddSpan(source, fields.TraceID, span)
@@ -152,7 +152,7 @@ func (sink otlpSink) AddSpans(source *otlp.Source, spans []receiver.Span) {
 		p.PrefetchForIngest(p.prefetchIDs)
 		service := p.registerService(source)
 		for index := range spans {
-			p.addValidSpan(source, service, spans[index].Data, &spans[index].Fields, false)
+			p.addValidSpan(source, service, spans[index].Data, &spans[index].Fields, model.InputStock)
 		}
 	})
 }
@@ -193,7 +193,7 @@ func (sink *librarySink) AddSpan(source *otlp.Source, id model.TraceID, span []b
 		sink.pipeline.MarkDropped(id)
 		return
 	}
-	sink.pipeline.addValidSpan(source, sink.lastSource.service, span, &sink.fields, true)
+	sink.pipeline.addValidSpan(source, sink.lastSource.service, span, &sink.fields, model.InputLibrary)
 }
 
 func (sink *librarySink) checkSource(source *otlp.Source) checkedSource {

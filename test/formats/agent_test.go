@@ -64,7 +64,7 @@ func writeBuffer(t *testing.T, directory string) {
 	for number := 1; number <= traceCount; number++ {
 		id, isExact := otlptest.NewTraceID(number), number%2 == 0
 		written.SetTime(now.Add(time.Duration(number) * 200 * time.Millisecond)) // Older blocks are compressed.
-		written.AddSpan(otlptest.NewSource("checkout"), id, buildSpan(id, payloadBytes), isExact)
+		written.AddSpan(otlptest.NewSource("checkout"), id, buildSpan(id, payloadBytes), []model.InputKind{model.InputLibrary, model.InputStock}[number%2])
 		if isExact {
 			for _, event := range buildEvents(id) {
 				written.AddEvent(&event)

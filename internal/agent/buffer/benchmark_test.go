@@ -93,7 +93,7 @@ func (load *traffic) writeStep() (number uint64) {
 		number -= load.spanStride
 		id, span := makeTraceID(number), load.visits[number%uint64(len(load.visits))][index]
 		copy(span[2:], id[:])
-		load.AddSpan(load.source, id, span, true)
+		load.AddSpan(load.source, id, span, model.InputLibrary)
 	}
 	load.endVisit(makeTraceID(number), number, len(load.visits[0]), 0)
 	return number

@@ -1,7 +1,7 @@
 // Package buffer is an agent's memory: the ring, the trace summaries and the pins, within one budget and in one mapped
 // file, so that they survive a crash or an upgrade of the agent. See docs/formats/buffer.md.
 //
-// A Buffer is not safe for concurrent use, starts no goroutine and reads the clock only in Open.
+// A Buffer is not safe for concurrent use, starts no goroutine and reads the clock only in Open and Close.
 package buffer
 
 import (
@@ -37,8 +37,9 @@ type Options struct {
 	// SpillBytes limits the spill file. Zero disables spilling.
 	SpillBytes  int64
 	Compression Compression
-	// IsTakeover says that this process inherited the listeners of the previous one, so no port was closed in between.
-	IsTakeover bool
+	// WaitForRelease, if not nil, makes Open a takeover, in which no port of the host closes. Open maps the files that the
+	// previous process still uses, and calls it to make that process close them.
+	WaitForRelease func() error
 	// Redact, if not nil, rewrites each span as it is pinned.
 	Redact pin.RedactFunc
 	// PrepareToCopy, if not nil, is called before a pin copies that many bytes to the heap.
@@ -70,16 +71,15 @@ type Buffer struct {
 }
 
 // Close unmaps the buffer and leaves its content for the next Open.
-func (b *Buffer) Close() error { return errors.Join(b.spillFile.Close(), b.file.Close()) }
-
-// CloseForTakeover is Close for a process that has stored all input that it accepted. An Open with Options.IsTakeover then
-// records no loss and does not read the sealed spans.
-func (b *Buffer) CloseForTakeover() error {
-	b.SetTime(time.Now())
-	mapped.Commit(&b.header.isHandedOff, 1)
-	// Removing a large mapping is slow, so the next process gets the locks first.
-	return errors.Join(b.spillFile.Unlock(), b.file.Unlock(), b.Close())
+func (b *Buffer) Close() error {
+	if b.file.Data != nil {
+		b.SetTime(time.Now())
+		mapped.Commit(&b.header.isClosed, 1)
+	}
+	return b.closeFiles()
 }
+
+func (b *Buffer) closeFiles() error { return errors.Join(b.spillFile.Close(), b.file.Close()) }
 
 // Incarnation returns a random number that changes whenever the content of the buffer is lost.
 func (b *Buffer) Incarnation() uint64 { return b.header.incarnation }
@@ -114,14 +114,17 @@ func (b *Buffer) PrefetchForPins(ids []model.TraceID) {
 // CanHold reports whether a span is small enough for the buffer. It may be called concurrently with any method.
 func (b *Buffer) CanHold(source *otlp.Source, span []byte) bool { return b.ring.CanHold(source, span) }
 
-// AddSpan copies a valid span into the buffer. exact says that it came from the Go library, which also sends events.
-// A span that is too large for the buffer has the effect of MarkDropped.
-func (b *Buffer) AddSpan(source *otlp.Source, id model.TraceID, span []byte, exact bool) {
-	if !exact {
-		b.trailer.otlpArrivedAt = b.clock.Now
-	}
-	b.handleRecord(id, b.ring.AddSpan(b.clock.Now, id, source, span, exact))
+// AddSpan copies a valid span into the buffer. A span that is too large for the buffer has the effect of MarkDropped.
+func (b *Buffer) AddSpan(source *otlp.Source, id model.TraceID, span []byte, kind model.InputKind) {
+	b.trailer.inputKinds |= kind
+	b.handleRecord(id, b.ring.AddSpan(b.clock.Now, id, source, span, kind))
 }
+
+// HasReceivedOTLP reports whether a span has arrived over OTLP in this incarnation.
+func (b *Buffer) HasReceivedOTLP() bool { return b.trailer.inputKinds&^model.InputLibrary != 0 }
+
+// GetLastRecordAge returns the time since the latest span, event or rejection, or model.UnlimitedAge.
+func (b *Buffer) GetLastRecordAge() time.Duration { return b.trailer.lastRecordAt.GetAge(b.clock.Now) }
 
 // AddEvent records an exact breadcrumb.
 func (b *Buffer) AddEvent(event *model.Event) {
@@ -134,6 +137,7 @@ func (b *Buffer) MarkDropped(id model.TraceID) {
 }
 
 func (b *Buffer) handleRecord(id model.TraceID, added ring.LateRecord) {
+	b.trailer.lastRecordAt = b.clock.Now
 	if added.IsFirst {
 		b.subscriptions.HandleFirstRecord(id)
 	}

@@ -46,7 +46,7 @@ func runCrashWriter(t *testing.T, directory string) {
 	for number, parentID := *progress, os.Getppid(); os.Getppid() == parentID; number++ {
 		f.SetTime(time.Now().Add(time.Minute)) // A busy machine may delay the writes past mapped.ChangeTolerance.
 		for _, span := range makeCrashSpans(number) {
-			f.AddSpan(f.source, makeTraceID(number), span, false)
+			f.AddSpan(f.source, makeTraceID(number), span, model.InputStock)
 		}
 		if number%pinnedTraceStride == 0 {
 			f.Pin(&model.PinRequest{TraceID: makeTraceID(number)})

@@ -150,7 +150,7 @@ func (f *fixture) endVisit(id model.TraceID, visitID uint64, spanCount, callCoun
 func (f *fixture) addVisitSpans(id model.TraceID, visitID uint64, spans [][]byte) {
 	f.startVisit(id, visitID)
 	for _, span := range spans {
-		f.AddSpan(f.source, id, span, true)
+		f.AddSpan(f.source, id, span, model.InputLibrary)
 	}
 	f.endVisit(id, visitID, len(spans), 0)
 }

@@ -63,7 +63,7 @@ func (run *modelRun) writeVisit(trace *modelTrace) {
 	for range spanCount {
 		span := makeSpan(trace.id, uint64(len(trace.spans)), run.drawSize(3000), run.visitID/500%3 == 0)
 		trace.spans = append(trace.spans, modelSpan{hashSpan(source, span), run.clock.Now, trace.latest != nil})
-		run.AddSpan(source, trace.id, span, exact)
+		run.AddSpan(source, trace.id, span, map[bool]model.InputKind{true: model.InputLibrary, false: model.InputStock}[exact])
 	}
 	if exact {
 		run.endVisit(trace.id, run.visitID, spanCount, 0)

@@ -46,7 +46,7 @@ type identity struct {
 type header struct {
 	identity
 	identityChecksum uint32 // Committed last when a buffer is created.
-	isHandedOff      uint32 // Set by CloseForTakeover, and cleared by the next Open.
+	isClosed         uint32 // Set by Close, and cleared by the next Open.
 	usedAt           summary.Time
 	usedAtUnixMicro  int64
 	spillInode       uint64
@@ -57,7 +57,8 @@ type header struct {
 
 // trailer is the state that format version 2 added. It follows the ring, and the fingerprint sets follow it.
 type trailer struct {
-	otlpArrivedAt summary.Time // Of the latest input over OTLP, or zero.
+	lastRecordAt summary.Time
+	inputKinds   model.InputKind // Of all spans so far.
 }
 
 // computeChecksum takes the version as 1, so that a migration commits with one store.
@@ -84,14 +85,14 @@ func Open(options Options) (*Buffer, error) {
 	}
 	b := &Buffer{options: options, subscriptions: subscription.NewTable(getSubscriptionFilterBytes(options.SizeBytes))}
 	var err error
-	if b.file, err = mapped.Open(options.Directory, bufferFileName); err != nil {
+	if b.file, err = mapped.OpenUnlocked(options.Directory, bufferFileName); err != nil {
 		return nil, fmt.Errorf("open buffer: %w", err)
 	}
-	if b.spillFile, err = mapped.Open(options.SpillDirectory, spillFileName); err != nil {
+	if b.spillFile, err = mapped.OpenUnlocked(options.SpillDirectory, spillFileName); err != nil {
 		return nil, errors.Join(fmt.Errorf("open pin spill file: %w", err), b.file.Close())
 	}
 	if err := b.recoverOrCreate(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open buffer in %s: %w", options.Directory, err), b.Close())
+		return nil, errors.Join(fmt.Errorf("open buffer in %s: %w", options.Directory, err), b.closeFiles())
 	}
 	return b, nil
 }
@@ -100,10 +101,30 @@ func (b *Buffer) getFileBytes() int64 {
 	return b.options.SizeBytes - GetQueueBudget(b.options.SizeBytes)
 }
 
+// acquireFiles maps the buffer file and locks both files. In a takeover, it first does the work that needs no lock.
+func (b *Buffer) acquireFiles() error {
+	if err := b.file.Map(int(b.getFileBytes())); err != nil {
+		return err
+	}
+	if b.options.WaitForRelease != nil {
+		b.file.PopulatePageTable()
+		if err := b.options.WaitForRelease(); err != nil {
+			return err
+		}
+	}
+	if err := b.file.Lock(); err != nil {
+		return err
+	}
+	return b.spillFile.Lock()
+}
+
 func (b *Buffer) recoverOrCreate() error {
+	if err := b.acquireFiles(); err != nil {
+		return err
+	}
 	bufferMetadata, bufferErr := b.file.GetMetadata()
 	spillMetadata, spillErr := b.spillFile.GetMetadata()
-	if err := errors.Join(bufferErr, spillErr, b.startClock(), b.file.Map(int(b.getFileBytes()))); err != nil {
+	if err := errors.Join(bufferErr, spillErr, b.startClock()); err != nil {
 		return err
 	}
 	b.header = mapped.View[header](b.file.Data)
@@ -158,7 +179,7 @@ func (b *Buffer) attachTrailer() {
 	if b.header.version != formatVersion {
 		clear(reserved)
 		b.overwritten.Initialize(b.ring.GetEvictionTime())
-		b.trailer.otlpArrivedAt = b.header.usedAt // Version 1 did not record the kinds of input.
+		b.trailer.inputKinds, b.trailer.lastRecordAt = b.ring.DescribeInput()
 		mapped.Commit(&b.header.version, formatVersion)
 	}
 }
@@ -240,9 +261,11 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata mapped.Metadata) e
 	// Recovery writes to the file. If it is interrupted, the next process must not take that for a restored copy.
 	usedAtUnixMicro := b.header.usedAtUnixMicro // It is in the future if the wall clock was set back.
 	b.header.usedAtUnixMicro = max(usedAtUnixMicro, time.Now().Add(maxRecoveryDuration).UnixMicro())
-	b.file.UseHugePages()
-	isHandoff := b.options.IsTakeover && b.header.isHandedOff == 1
-	mapped.Commit(&b.header.isHandedOff, 0)
+	if b.options.WaitForRelease == nil {
+		b.file.UseHugePages()
+	}
+	isHandoff := b.options.WaitForRelease != nil && b.header.isClosed == 1
+	mapped.Commit(&b.header.isClosed, 0)
 	lateTraces, err := b.ring.Recover(isHandoff)
 	if err != nil {
 		return err
@@ -255,7 +278,7 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata mapped.Metadata) e
 	}
 	now := time.Now()
 	resumedAt := b.openedAtClock.Add(now.Sub(b.openedAt))
-	if b.trailer.otlpArrivedAt != 0 && (!isHandoff || b.header.usedAt.GetAge(resumedAt) > maxHandoffDuration) {
+	if b.HasReceivedOTLP() && (!isHandoff || b.header.usedAt.GetAge(resumedAt) > maxHandoffDuration) {
 		b.header.losses.Add(summary.LossDroppedOTLP, b.header.usedAt, resumedAt)
 	}
 	b.header.usedAtUnixMicro = max(usedAtUnixMicro, now.UnixMicro())

@@ -25,7 +25,7 @@ func TestPinOfRunningVisitReportsLaterRecords(t *testing.T) {
 	first, second := makeSpan(id, 1, 100, false), makeSpan(id, 2, 100, false)
 	f.startVisit(id, 1)
 	f.AddEvent(&model.Event{TraceID: id, Kind: model.EventCall, Call: model.Call{ID: 7, Flags: model.CallAwaitingResult}})
-	f.AddSpan(f.source, id, first, true)
+	f.AddSpan(f.source, id, first, model.InputLibrary)
 	f.advanceTime(time.Second)
 	answer := f.pinTrace(id)
 	requireEqual(t, "flags", model.ReportAnswer, answer.Flags)
@@ -38,7 +38,7 @@ func TestPinOfRunningVisitReportsLaterRecords(t *testing.T) {
 
 	call := model.Call{ID: 7, Callee: model.HashHostName("b"), Flags: model.CallDirect}
 	f.AddEvent(&model.Event{TraceID: id, Kind: model.EventCall, Call: call})
-	f.AddSpan(f.source, id, second, true)
+	f.AddSpan(f.source, id, second, model.InputLibrary)
 	f.endVisit(id, 1, 2, 1)
 	update := f.requireOneReport(flushInterval)
 	requireEqual(t, "flags", 0, update.Flags)
@@ -271,9 +271,9 @@ func TestDroppedRecordsAreDetected(t *testing.T) {
 	for name, addRecords := range map[string]func(*fixture){
 		"span":                func(f *fixture) { f.endVisit(id, 2, 1, 0) },
 		"call":                func(f *fixture) { f.endVisit(id, 2, 0, 1) },
-		"visit start and end": func(f *fixture) { f.AddSpan(f.source, id, makeSpan(id, 9, 10, false), true) },
+		"visit start and end": func(f *fixture) { f.AddSpan(f.source, id, makeSpan(id, 9, 10, false), model.InputLibrary) },
 		"rejected span":       func(f *fixture) { f.MarkDropped(id) },
-		"oversized span":      func(f *fixture) { f.AddSpan(f.source, id, makeSpan(id, 9, 2<<20, false), false) },
+		"oversized span":      func(f *fixture) { f.AddSpan(f.source, id, makeSpan(id, 9, 2<<20, false), model.InputStock) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -291,13 +291,13 @@ func TestResentBatchIsPinnedOnce(t *testing.T) {
 		batch = append(batch, makeSpan(id, number/2, 50+int(number%2), false)) // Pairs share a span ID and differ in content.
 	}
 	for _, span := range slices.Concat(batch, batch) {
-		f.AddSpan(f.source, id, span, false)
+		f.AddSpan(f.source, id, span, model.InputStock)
 	}
 	requireSpans(t, batch, f.pinTrace(id).Data)
 	for _, span := range batch[200:] {
-		f.AddSpan(f.source, id, span, false)
+		f.AddSpan(f.source, id, span, model.InputStock)
 	}
-	f.AddSpan(makeSource("other"), id, batch[299], false)
+	f.AddSpan(makeSource("other"), id, batch[299], model.InputStock)
 	requireSpans(t, append(batch, batch[299]), f.pinTrace(id).Data)
 }
 
@@ -316,7 +316,7 @@ func TestPinRedactsAndDescribesSpans(t *testing.T) {
 			makeAttribute("payment.id", "p-1"), makeAttribute("token", "secret"), makeAttribute("retrace.breadcrumb", "host-b"),
 			makeAttribute("server.address", "example.com"), makeAttribute("network.peer.address", "10.0.0.7"),
 		},
-	}), false)
+	}), model.InputStock)
 
 	report := f.pinTrace(id)
 	requireEqual(t, "flags", model.ReportAnswer|model.ReportHintSpans|model.ReportProducerSpan, report.Flags)
@@ -339,7 +339,7 @@ func TestSpanWithAWrongClockCountsTheUsualExportDelay(t *testing.T) {
 		end := uint64(f.now.Add(clockOffset).UnixMicro() * 1000)
 		f.AddSpan(f.source, id, marshalMessage(&tracepb.Span{
 			TraceId: id[:], SpanId: []byte("12345678"), StartTimeUnixNano: end - uint64(duration), EndTimeUnixNano: end,
-		}), false)
+		}), model.InputStock)
 		requireEqual(t, "trace age at clock offset "+clockOffset.String(), expected, f.pinTrace(id).TraceAge)
 	}
 }
@@ -352,7 +352,7 @@ func TestRecordWithNoReliableTimestampIsDatedFromTheStartOfAStall(t *testing.T) 
 			id, end := makeTraceID(firstNumber+uint64(index)), uint64(f.now.Add(clockOffset).UnixMicro()*1000)
 			f.AddSpan(f.source, id, marshalMessage(&tracepb.Span{
 				TraceId: id[:], SpanId: []byte("12345678"), StartTimeUnixNano: end, EndTimeUnixNano: end,
-			}), true)
+			}), model.InputLibrary)
 		}
 		f.startVisit(makeTraceID(firstNumber+2), 1)
 		f.advanceTime(time.Second)

@@ -23,6 +23,7 @@ func TestRestartKeepsSpansAndPinsAndRecordsDowntime(t *testing.T) {
 	f.evictEverything()
 	pinnedSpans = append(pinnedSpans, f.addVisit(pinnedID, 2, 1, 100)...)
 	bufferedSpans := f.addVisit(bufferedID, 1, 3, 100)
+	f.AddSpan(f.source, makeTraceID(3), makeSpan(makeTraceID(3), 1, 10, false), model.InputStock)
 
 	f.restartBuffer()
 	requireEqual(t, "incarnation", incarnation, f.Incarnation())
@@ -181,4 +182,29 @@ func TestRecoveryKeepsTimeOfLastUseAfterClockIsSetBack(t *testing.T) {
 	f.header.usedAtUnixMicro = expected
 	f.restartBuffer()
 	requireEqual(t, "time of last use", expected, f.header.usedAtUnixMicro)
+}
+
+func TestDowntimeIsNoLossWithoutOTLPInput(t *testing.T) {
+	f := newFixture(t)
+	f.addVisit(makeTraceID(1), 1, 1, 100)
+	f.restartBuffer()
+	requireEqual(t, "loss count", 1, len(f.GetCoverage().Losses))
+}
+
+func TestTakeoverRecordsLossOnlyAfterCrash(t *testing.T) {
+	for expectedLossCount, release := range []func(*Buffer) error{(*Buffer).Close, (*Buffer).closeFiles} {
+		f := newFixture(t)
+		f.evictEverything()
+		spans, options := f.populateAllTiers(), f.options
+		f.AddSpan(f.source, makeTraceID(4), makeSpan(makeTraceID(4), 1, 10, false), model.InputPlugin)
+		options.WaitForRelease = func() error {
+			f.SetTime(time.Now())
+			return release(f.Buffer)
+		}
+		f.openBuffer(options)
+		requireEqual(t, "losses after the first start", expectedLossCount, len(f.GetCoverage().Losses)-1)
+		for number, expected := range spans {
+			requireSpans(t, expected, f.pinTrace(makeTraceID(uint64(number))).Data)
+		}
+	}
 }

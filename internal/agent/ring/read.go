@@ -19,7 +19,8 @@ type Span struct {
 	Data     []byte
 	// The span arrived from ArrivedAt to ArrivedBy.
 	ArrivedAt, ArrivedBy summary.Time
-	IsHint               bool
+	IsHint               bool // It came from a stock SDK.
+	IsPlugin             bool // It came from an SDK plug-in.
 }
 
 // Visitor receives the records of a trace. Arguments are valid only during the call, which must not use the Ring.
@@ -213,7 +214,7 @@ func (r *Ring) deliverSpan(number uint32, sourcePosition uint64) {
 		return
 	}
 	if reader.span.SourceID != sourcePosition {
-		reader.span.Source = decodeSource(r.summaries.readBody(r.summaries.readFrame(sourcePosition), &reader.sourceScratch))
+		reader.span.Source, reader.span.IsPlugin = decodeSource(r.summaries.readBody(r.summaries.readFrame(sourcePosition), &reader.sourceScratch))
 		reader.span.SourceID = sourcePosition
 	}
 	reader.skipSpansThrough(number - 1)

@@ -15,7 +15,7 @@ type recordKind uint8
 
 const (
 	kindExactSpan recordKind = iota + 1 // The payload is a source position and a span.
-	kindHintSpan                        // The same, for a span that arrived over OTLP.
+	kindHintSpan                        // The same, for a span that no visit counts.
 	kindEvent                           // The payload is the output of summary.AppendEvent.
 	kindRejection                       // No payload.
 	kindWatch                           // No payload. It carries the watch state of a trace that has no other record.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -67,22 +68,50 @@ func (l *pagedLog) verifyFrames() error {
 	return nil
 }
 
-func (r *Ring) indexFragments() error {
-	clear(r.fragments)
+// iterateFragments yields all fragments and their positions, oldest first.
+func (r *Ring) iterateFragments(yield func(uint64, *fragment) bool) {
 	for position := r.summaries.tail; position < r.summaries.head; {
 		stored := r.summaries.readFrame(position)
-		if stored.kind == frameFragment {
-			found := r.readFragment(position)
-			if found.blockPosition >= r.spans.head {
-				return fmt.Errorf("fragment at position %d refers to block %d past head=%d", position, found.blockPosition, r.spans.head)
-			}
-			fingerprint := found.traceID.Fingerprint()
-			r.fragments.getBucket(fingerprint).setNewest(position, fingerprint)
-			r.lastSummaryID = max(r.lastSummaryID, found.summary.ID)
+		if stored.kind == frameFragment && !yield(position, r.readFragment(position)) {
+			return
 		}
 		position = stored.getEnd()
 	}
+}
+
+func (r *Ring) indexFragments() error {
+	clear(r.fragments)
+	for position, found := range r.iterateFragments {
+		if found.blockPosition >= r.spans.head {
+			return fmt.Errorf("fragment at position %d refers to block %d past head=%d", position, found.blockPosition, r.spans.head)
+		}
+		fingerprint := found.traceID.Fingerprint()
+		r.fragments.getBucket(fingerprint).setNewest(position, fingerprint)
+		r.lastSummaryID = max(r.lastSummaryID, found.summary.ID)
+	}
 	return nil
+}
+
+// DescribeInput returns the kinds of the spans that a ring of format version 1 counts, and its latest arrival time.
+func (r *Ring) DescribeInput() (kinds model.InputKind, lastArrivedAt summary.Time) {
+	addSummary := func(counts *summary.Summary, arrivedAt summary.Time) {
+		if counts.HintSpanCount > 0 {
+			kinds |= model.InputStock
+		}
+		if counts.SpanCount > counts.HintSpanCount {
+			kinds |= model.InputLibrary
+		}
+		lastArrivedAt = max(lastArrivedAt, arrivedAt)
+	}
+	for _, found := range r.iterateFragments {
+		addSummary(&found.summary, found.lastArrivedAt)
+	}
+	for position := r.recent.skipPadding(r.recent.tail); position != r.recent.head; {
+		record := r.recent.getRecord(position)
+		addSummary(&record.summary, record.arrivedAt)
+		position = r.recent.skipPadding(position + getRecordSize(int(record.payloadBytes)))
+	}
+	return kinds, lastArrivedAt
 }
 
 func (r *Ring) indexRecentLog() (lateTraces []model.TraceID, err error) {

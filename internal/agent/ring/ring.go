@@ -140,17 +140,16 @@ func (r *Ring) CanHold(source *otlp.Source, span []byte) bool {
 	return getRecordSize(sourcePositionBytes+len(span)+len(source.Resource)+len(source.Scope)) <= uint64(len(r.recent.data))
 }
 
-// AddSpan appends a span. exact says that it came from the Go library. A span that is larger than the recent log
-// is recorded as rejected.
-func (r *Ring) AddSpan(now summary.Time, id model.TraceID, source *otlp.Source, span []byte, exact bool) LateRecord {
+// AddSpan appends a span. A span that is larger than the recent log is recorded as rejected.
+func (r *Ring) AddSpan(now summary.Time, id model.TraceID, source *otlp.Source, span []byte, input model.InputKind) LateRecord {
 	if !r.CanHold(source, span) {
 		return r.AddRejection(now, id)
 	}
 	kind := kindHintSpan
-	if exact {
+	if input != model.InputStock {
 		kind = kindExactSpan
 	}
-	sourcePosition := r.internSource(source)
+	sourcePosition := r.internSource(source, input == model.InputPlugin)
 	payload := r.reserveRecord(sourcePositionBytes + len(span))
 	binary.LittleEndian.PutUint64(payload, sourcePosition)
 	copy(payload[sourcePositionBytes:], span)

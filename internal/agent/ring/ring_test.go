@@ -13,6 +13,6 @@ func TestPartsHaveSizesOfVersion1(t *testing.T) {
 		925_000_000: {87_381, 16_777_216, 1_017_325, 16_384, 899_219_456},
 	} {
 		r := New(make([]byte, memoryBytes), CompressionDelayed)
-		require.Equal(t, expected, []int{len(r.recent.index), len(r.recent.data), len(r.fragments), len(r.spans.pages), len(r.pool.data)})
+		require.Equal(t, expected, []int{len(r.recent.index), len(r.recent.data), len(r.fragments), len(r.spans.pages), r.pool.getPageCount() * pageBytes})
 	}
 }

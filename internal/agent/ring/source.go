@@ -21,22 +21,25 @@ type sourceTable struct {
 	positions    map[uint64]uint64 // By hash of the content.
 	lastPosition uint64
 	last         otlp.Source // It aliases encoded.
+	isLastPlugin bool
 	encoded      []byte
 	scratch      []byte
 }
 
-func decodeSource(body []byte) otlp.Source {
+// decodeSource reads a source frame. One of format version 1 ends before isPlugin.
+func decodeSource(body []byte) (source otlp.Source, isPlugin bool) {
 	reader := codec.NewReader(body)
-	return otlp.Source{Resource: reader.ReadBytes(), Scope: reader.ReadBytes()}
+	return otlp.Source{Resource: reader.ReadBytes(), Scope: reader.ReadBytes()}, reader.HasMore() && reader.ReadBool()
 }
 
 // internSource returns the position of a recent frame that holds source.
-func (r *Ring) internSource(source *otlp.Source) uint64 {
+func (r *Ring) internSource(source *otlp.Source, isPlugin bool) uint64 {
 	table := &r.sources
-	if r.isSourceRecent(table.lastPosition) && bytes.Equal(source.Scope, table.last.Scope) && bytes.Equal(source.Resource, table.last.Resource) {
+	if r.isSourceRecent(table.lastPosition) && isPlugin == table.isLastPlugin &&
+		bytes.Equal(source.Scope, table.last.Scope) && bytes.Equal(source.Resource, table.last.Resource) {
 		return table.lastPosition
 	}
-	table.encoded = codec.AppendBytes(codec.AppendBytes(table.encoded[:0], source.Resource), source.Scope)
+	table.encoded = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(table.encoded[:0], source.Resource), source.Scope), isPlugin)
 	hash := xxhash.Sum64(table.encoded)
 	position := table.positions[hash]
 	if !r.isSourceRecent(position) || !bytes.Equal(r.summaries.readBody(r.summaries.readFrame(position), &table.scratch), table.encoded) {
@@ -46,7 +49,8 @@ func (r *Ring) internSource(source *otlp.Source) uint64 {
 		position = r.appendFrame(&r.summaries, frameSource, WatchNone, table.encoded)
 		table.positions[hash] = position
 	}
-	table.lastPosition, table.last = position, decodeSource(table.encoded)
+	table.lastPosition = position
+	table.last, table.isLastPlugin = decodeSource(table.encoded)
 	return position
 }
 

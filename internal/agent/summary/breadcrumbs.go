@@ -13,10 +13,11 @@ const (
 	tagEnded
 	tagHasInboundCall
 	tagHasHost
+	tagHasSpanID
 )
 
 // MaxEventBytes bounds what AppendEvent appends.
-const MaxEventBytes = 2 + 3*8 + 2*binary.MaxVarintLen32
+const MaxEventBytes = 2 + 4*8 + 2*binary.MaxVarintLen32
 
 // maxLinearSearchCount is the entry count above which Breadcrumbs builds a hash index.
 const maxLinearSearchCount = 32
@@ -31,6 +32,7 @@ type entry struct {
 	entryKey
 	inboundCall          model.CallID
 	host                 model.HostKey
+	spanID               [8]byte // model.Call.SpanID or model.Visit.ParentSpanID.
 	spanCount, callCount uint32
 	flags                uint8
 	ended                bool
@@ -42,10 +44,11 @@ func AppendEvent(dst []byte, event *model.Event) []byte {
 	var e entry
 	if event.Kind == model.EventCall {
 		e.id, e.isCall, e.host, e.flags = uint64(event.Call.ID), true, event.Call.Callee, uint8(event.Call.Flags)
+		e.spanID = event.Call.SpanID
 		return e.appendTo(dst)
 	}
 	e.id, e.inboundCall, e.host = event.VisitID, event.Visit.CallID, event.Visit.Caller
-	e.spanCount, e.callCount = event.SpanCount, event.CallCount
+	e.spanID, e.spanCount, e.callCount = event.Visit.ParentSpanID, event.SpanCount, event.CallCount
 	e.flags, e.ended = uint8(event.Visit.Flags&^model.VisitOpen), event.Kind == model.EventVisitEnd
 	return e.appendTo(dst)
 }
@@ -64,6 +67,10 @@ func (e *entry) appendTo(dst []byte) []byte {
 		dst[tagOffset] |= tagHasHost
 		dst = binary.LittleEndian.AppendUint64(dst, uint64(e.host))
 	}
+	if e.spanID != [8]byte{} {
+		dst[tagOffset] |= tagHasSpanID
+		dst = append(dst, e.spanID[:]...)
+	}
 	if e.ended {
 		dst[tagOffset] |= tagEnded
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(e.spanCount)), uint64(e.callCount))
@@ -81,6 +88,9 @@ func (b *Breadcrumbs) appendEntry(reader *codec.Reader) *entry {
 	}
 	if tag&tagHasHost != 0 {
 		e.host = model.HostKey(reader.ReadFixed64())
+	}
+	if tag&tagHasSpanID != 0 {
+		binary.LittleEndian.PutUint64(e.spanID[:], reader.ReadFixed64())
 	}
 	if e.ended {
 		e.spanCount, e.callCount = reader.ReadUvarint32(), reader.ReadUvarint32()
@@ -121,7 +131,7 @@ func (b *Breadcrumbs) Merge(encoded []byte) {
 		update := b.appendEntry(&reader)
 		if existing := b.findEntry(update.entryKey, count); existing != nil {
 			if update.ended || !existing.ended {
-				existing.inboundCall, existing.host, existing.flags = update.inboundCall, update.host, update.flags
+				existing.inboundCall, existing.host, existing.spanID, existing.flags = update.inboundCall, update.host, update.spanID, update.flags
 				existing.spanCount, existing.callCount, existing.ended = update.spanCount, update.callCount, update.ended
 			}
 			b.entries = b.entries[:count]
@@ -178,10 +188,10 @@ func (b *Breadcrumbs) FillReport(report *model.Report, exactSpanCount uint32) {
 		e := &b.entries[index]
 		if e.isCall {
 			missingCallCount--
-			report.Calls = append(report.Calls, model.Call{ID: model.CallID(e.id), Callee: e.host, Flags: model.CallFlags(e.flags)})
+			report.Calls = append(report.Calls, model.Call{ID: model.CallID(e.id), Callee: e.host, SpanID: e.spanID, Flags: model.CallFlags(e.flags)})
 			continue
 		}
-		visit := model.Visit{CallID: e.inboundCall, Caller: e.host, Flags: model.VisitFlags(e.flags)}
+		visit := model.Visit{CallID: e.inboundCall, Caller: e.host, ParentSpanID: e.spanID, Flags: model.VisitFlags(e.flags)}
 		if !e.ended {
 			visit.Flags |= model.VisitOpen
 			allVisitsCounted = false

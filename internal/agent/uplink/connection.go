@@ -183,8 +183,10 @@ func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, 
 		if err = wire.DecodeKeepalive(body, &heartbeatCount); err == nil && heartbeatCount == c.heartbeatCount {
 			c.roundTrip = min(c.roundTrip, now.Sub(c.heartbeatSentAt))
 		}
-	default:
-		err = errors.New("message is truncated or has an unexpected type")
+	case wire.TypeSettings:
+		err = u.applySettingsLocked(body)
+	case wire.TypeMalformed: // Any other type is optional, and from a later release.
+		err = errors.New("message is truncated")
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
@@ -67,10 +68,29 @@ func (u *Uplink) applyRoutingLocked(now time.Time, sender *connection, routing *
 		sender.roundTrip = now.Sub(sender.openedAt)
 	}
 	sender.routing, sender.peer.nodeName = routing, routing.Sender
+	if u.clusterID != routing.ClusterID {
+		if u.clusterID = routing.ClusterID; u.options.OnCluster != nil {
+			u.options.OnCluster(u.clusterID)
+		}
+	}
 	u.buffer.SetIndexedAttributes(routing.IndexedAttributes)
 	u.routes, u.refusedNames = make([]route, routing.ShardCount), make([]string, routing.ShardCount)
 	u.updatePeersLocked()
 	u.updateRoutesLocked(now, false)
+	return nil
+}
+
+// applySettingsLocked adopts encoded cluster settings if they are newer, and announces their version.
+func (u *Uplink) applySettingsLocked(encoded []byte) error {
+	received, err := settings.Decode(encoded)
+	if err != nil || !received.Supersedes(u.hello.Settings) {
+		return err
+	}
+	if u.options.OnSettings != nil {
+		u.options.OnSettings(received)
+	}
+	u.hello.Settings = received.Version
+	u.sendToAllLocked(wire.AppendHello(nil, &u.hello))
 	return nil
 }
 

@@ -23,6 +23,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/pacing"
+	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
@@ -58,8 +59,13 @@ type Options struct {
 	BacklogBytes int
 	// HasSpareMemory reports whether the queue of triggers may grow.
 	HasSpareMemory func() bool
-	Logger         *slog.Logger
-	Registry       prometheus.Registerer
+	// Settings is the version of the cluster settings that the agent has. OnSettings receives each later version.
+	// OnCluster receives the cluster ID whenever it changes. Both run under the Buffer's lock and must not block.
+	Settings   settings.Version
+	OnSettings func(*settings.Settings)
+	OnCluster  func(clusterID string)
+	Logger     *slog.Logger
+	Registry   prometheus.Registerer
 }
 
 // Uplink is the agent's side of the wire protocol. It is safe for concurrent use.
@@ -75,6 +81,7 @@ type Uplink struct {
 
 	mutex            sync.Mutex
 	hello            wire.Hello
+	clusterID        string
 	peers            map[string]*peer // By address.
 	connections      []*connection
 	ranking          []string           // The result of rankCoordinators.
@@ -100,7 +107,7 @@ func New(options Options) *Uplink {
 		options:  options,
 		phase:    pacing.GetHostPhase(model.HashHostName(options.Host.Name)),
 		buffer:   options.Buffer,
-		hello:    wire.Hello{HostInfo: options.Host, Generation: uint64(time.Now().UnixNano())},
+		hello:    wire.Hello{HostInfo: options.Host, Generation: uint64(time.Now().UnixNano()), Settings: options.Settings},
 		peers:    map[string]*peer{},
 		triggers: triggerTable{pending: map[uint64]trigger{}, countByName: map[string]int{}},
 	}

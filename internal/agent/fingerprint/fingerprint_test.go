@@ -1,0 +1,111 @@
+package fingerprint
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/agent/summary"
+)
+
+const setBytes = 128 << 10
+
+func newOverwrittenSet() *OverwrittenSet {
+	set := NewOverwrittenSet(make([]byte, setBytes))
+	set.Initialize(0)
+	return set
+}
+
+func drawKeys(seed uint64, count int) []Key {
+	keys, random := make([]Key, count), rand.NewPCG(seed, 0)
+	for index := range keys {
+		keys[index] = Key(random.Uint64() >> 16)
+	}
+	return keys
+}
+
+// requireCoverage checks a set to which keys[i] was added with time i+1, and returns the number of keys that it covers.
+func requireCoverage(t *testing.T, set *OverwrittenSet, keys []Key) int {
+	forgottenCount := int(set.GetForgottenTime())
+	for index, key := range keys {
+		state, arrivedBy := set.Find(key)
+		if isCovered := index >= forgottenCount; isCovered != (state == StateLost) || isCovered && (int(arrivedBy) <= index || int(arrivedBy) > index+200) {
+			t.Fatalf("key %d of %d has state %d and time %d, with forgotten time %d", index, len(keys), state, arrivedBy, forgottenCount)
+		}
+	}
+	return len(keys) - forgottenCount
+}
+
+func TestOverwrittenSetHoldsExactlyWhatItCovers(t *testing.T) {
+	set, keys := newOverwrittenSet(), drawKeys(1, 120_000) // The epoch wraps around three times.
+	for index, key := range keys {
+		set.Add(key, Fragment{LastArrivedAt: summary.Time(index + 1), IsFirst: true})
+		if index%9973 == 0 {
+			require.GreaterOrEqual(t, requireCoverage(t, set, keys[:index+1]), min(index+1, setBytes/7))
+		}
+	}
+}
+
+func TestOverwrittenSetReportsShorterCoverageAfterCollisions(t *testing.T) {
+	set, keys := newOverwrittenSet(), []Key(nil)
+	for key := range Key(2000) { // All have one home bucket.
+		set.Add(key, Fragment{LastArrivedAt: summary.Time(key + 1), IsFirst: true})
+		keys = append(keys, key)
+	}
+	require.LessOrEqual(t, requireCoverage(t, set, keys), maxProbeCount*slotsPerBucket)
+}
+
+func TestOverwrittenStates(t *testing.T) {
+	first, firstStored, next, nextStored := Fragment{IsFirst: true}, Fragment{IsFirst: true, IsStored: true}, Fragment{}, Fragment{IsStored: true}
+	for name, test := range map[string]struct {
+		fragments []Fragment
+		expected  State
+	}{
+		"one summary":                   {[]Fragment{first, next}, StateLost},
+		"stored summary":                {[]Fragment{first, nextStored}, StateStored},
+		"late record":                   {[]Fragment{firstStored, next}, StateLost},
+		"two stored summaries":          {[]Fragment{firstStored, first, nextStored}, StateStored},
+		"stored summary after lost one": {[]Fragment{first, first, nextStored}, StateLostEarlier},
+	} {
+		set := newOverwrittenSet()
+		for _, fragment := range test.fragments {
+			set.Add(0, fragment)
+		}
+		actual, _ := set.Find(0)
+		require.Equal(t, test.expected, actual, name)
+	}
+}
+
+func countMatches(set *TriggerSet, keys []Key) (count int) {
+	for _, key := range keys {
+		if set.MayContain(key) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestTriggerSetRetention(t *testing.T) {
+	for name, test := range map[string]struct {
+		ratePerSecond, minSeconds int
+		maxFalseMatchRatio        float64
+	}{
+		"quiet":          {10, 600, 0.001},
+		"at capacity":    {setBytes * 2 / 5 / 120, 120, 0.012},
+		"above capacity": {setBytes * 2 / 5 / 6, 10, 0.2},
+	} {
+		set, secondCount := NewTriggerSet(make([]byte, setBytes)), 3*test.minSeconds
+		keys := drawKeys(2, secondCount*test.ratePerSecond)
+		for second := range secondCount {
+			set.Add(keys[second*test.ratePerSecond:][:test.ratePerSecond])
+			set.Expire(summary.Time(second+1)*1e9, 10*time.Second, 10*time.Minute)
+			require.GreaterOrEqual(t, second+1-int(set.GetForgottenTime()/1e9), min(second+1, test.minSeconds), name)
+		}
+		covered := keys[int(set.GetForgottenTime()/1e9)*test.ratePerSecond:]
+		require.Less(t, len(covered), len(keys), name)
+		require.Equal(t, len(covered), countMatches(set, covered), name)
+		require.Less(t, float64(countMatches(set, drawKeys(3, 100_000)))/100_000, test.maxFalseMatchRatio, name)
+	}
+}
