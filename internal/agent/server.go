@@ -33,7 +33,7 @@ func (a *Agent) startServers() error {
 	}
 	otlpReceiver := receiver.New(otlpSink{pipeline: &a.pipeline, uplink: a.uplink}, a.config.BufferBytes, a.budget, a.registry)
 	grpcServer := otlpReceiver.NewGRPCServer(func(authorization string) error {
-		return grpcGuard.Authorize(httpapi.ScopeTrigger, authorization)
+		return grpcGuard.Authorize(httpapi.ScopeTrigger, authorization, "OTLP/gRPC", "")
 	})
 	serveGRPC := a.limitConnections(grpcServer.Serve, "grpc", overhead.ListenerOptions{
 		Backlog: &a.pipeline.grpcBacklog, ConnectionBytes: grpcConnectionBytes,

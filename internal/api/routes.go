@@ -13,6 +13,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/api/webui"
 	"github.com/dalmora-pay/retrace/internal/httpapi"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/tuning/budget"
 )
 
 const requestTimeout = time.Minute
@@ -32,7 +33,9 @@ type Backend interface {
 type Dependencies struct {
 	Backend    Backend
 	Membership Membership
-	Metrics    prometheus.Gatherer
+	Metrics    *prometheus.Registry
+	// Budget limits the processors that convert traces.
+	Budget *budget.Budget
 	// IndexedAttributes lists the attribute keys that a search may name.
 	IndexedAttributes []string
 }

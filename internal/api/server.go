@@ -7,14 +7,18 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/pflag"
 
+	"github.com/dalmora-pay/retrace/internal/filesystem/reload"
 	"github.com/dalmora-pay/retrace/internal/httpapi"
 )
 
@@ -38,10 +42,11 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 
 // Server is an open API listener.
 type Server struct {
-	guard      *httpapi.Guard
-	listener   net.Listener
-	httpServer *http.Server // Nil until Serve.
-	goroutines sync.WaitGroup
+	guard       *httpapi.Guard
+	certificate *reload.Value[tls.Certificate] // Nil without HTTPS.
+	listener    net.Listener
+	httpServer  *http.Server // Nil until Serve.
+	goroutines  sync.WaitGroup
 }
 
 // Listen validates config and binds the address, so that a mistake is reported before the coordinator starts.
@@ -52,26 +57,47 @@ func Listen(config Config, credentialsDirectory string) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open --api-address: %w", err)
 	}
-	listener, err := openListener(config)
-	if err != nil {
+	server := &Server{guard: guard}
+	if err := server.openListener(config); err != nil {
 		return nil, fmt.Errorf("open --api-address: %w", err)
 	}
-	return &Server{guard: guard, listener: listener}, nil
+	return server, nil
 }
 
-func openListener(config Config) (net.Listener, error) {
+func (s *Server) openListener(config Config) (err error) {
 	if config.CertificateFile == "" && config.KeyFile == "" {
-		return net.Listen("tcp", config.Address)
+		s.listener, err = net.Listen("tcp", config.Address)
+		return err
 	}
-	certificate, err := tls.LoadX509KeyPair(config.CertificateFile, config.KeyFile)
-	if err != nil {
-		return nil, fmt.Errorf("load --api-tls-cert=%q and --api-tls-key=%q: %w", config.CertificateFile, config.KeyFile, err)
+	parseKeyPair := func(contents [][]byte) (tls.Certificate, error) {
+		if contents[0] == nil || contents[1] == nil {
+			return tls.Certificate{}, fs.ErrNotExist
+		}
+		return tls.X509KeyPair(contents[0], contents[1])
 	}
-	return tls.Listen("tcp", config.Address, &tls.Config{Certificates: []tls.Certificate{certificate}})
+	if s.certificate, err = reload.Load(slog.Default(), parseKeyPair, config.CertificateFile, config.KeyFile); err != nil {
+		return fmt.Errorf("load --api-tls-cert=%q and --api-tls-key=%q: %w", config.CertificateFile, config.KeyFile, err)
+	}
+	getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return new(s.certificate.Get()), nil }
+	s.listener, err = tls.Listen("tcp", config.Address, &tls.Config{GetCertificate: getCertificate})
+	return err
+}
+
+// Reload reads the token files and the HTTPS certificate now. Without it, a change takes effect within a second.
+func (s *Server) Reload() {
+	s.guard.Reload()
+	if s.certificate != nil {
+		s.certificate.Reload()
+	}
 }
 
 // Serve answers requests in the background until Close.
 func (s *Server) Serve(dependencies Dependencies, logger *slog.Logger) {
+	if s.certificate != nil {
+		promauto.With(dependencies.Metrics).NewGaugeFunc(
+			prometheus.GaugeOpts{Name: "retrace_api_certificate_expiry_timestamp_seconds", Help: "Unix time at which --api-tls-cert expires."},
+			func() float64 { return float64(s.certificate.Get().Leaf.NotAfter.Unix()) })
+	}
 	s.httpServer = s.guard.NewServer(newHandler(dependencies, s.guard))
 	s.goroutines.Go(func() {
 		if err := s.httpServer.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {

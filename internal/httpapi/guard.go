@@ -1,13 +1,16 @@
 package httpapi
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
-	"slices"
 	"strings"
 
+	"github.com/dalmora-pay/retrace/internal/filesystem/reload"
+	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/transport"
 )
 
@@ -23,61 +26,132 @@ type GuardOptions struct {
 	InsecureFlag string
 	// TrustLoopback disables tokens if Address is loopback. Agents set it, so that local services need no token.
 	TrustLoopback bool
+	// Logger receives audit lines and the results of reloads. Nil selects slog.Default.
+	Logger *slog.Logger
 }
 
-// Guard is the access control of one listener. The zero value allows every request.
+// Guard is the access control of one listener. It follows changes of the token files. The zero value allows every request.
 type Guard struct {
-	tokens       tokenTable // Nil if the listener requires no token.
+	logger       *slog.Logger
+	tokenFiles   map[Scope]*reload.Value[tokenNames] // Nil if the listener requires no token.
 	loopbackOnly bool
 }
 
 // NewGuard loads the listener's tokens. It refuses a non-loopback address that has neither tokens nor the opt-out.
 func NewGuard(options GuardOptions) (*Guard, error) {
-	hasCredentials := options.CredentialsDirectory != ""
+	guard, hasCredentials := &Guard{logger: options.Logger}, options.CredentialsDirectory != ""
 	switch {
 	case options.Insecure:
-		return &Guard{}, nil
+		return guard, nil
 	case transport.IsLoopback(options.Address) && (options.TrustLoopback || !hasCredentials):
-		return &Guard{loopbackOnly: true}, nil
+		guard.loopbackOnly = true
+		return guard, nil
 	case !hasCredentials:
 		return nil, fmt.Errorf("address %q is not loopback: set --credentials-dir, or %s", options.Address, options.InsecureFlag)
 	}
-	tokens, err := loadTokens(options.CredentialsDirectory)
-	if err != nil {
-		return nil, err
-	}
-	return &Guard{tokens: tokens}, nil
+	return guard, guard.loadTokens(options.CredentialsDirectory)
 }
 
-// Authorize returns nil if the value of an Authorization header grants scope.
-func (guard *Guard) Authorize(scope Scope, authorization string) error {
-	if guard.tokens == nil {
-		return nil
+func (guard *Guard) getLogger() *slog.Logger { return cmp.Or(guard.logger, slog.Default()) }
+
+// loadTokens loads each file by itself, so that a mistake in one does not delay a revocation in another.
+func (guard *Guard) loadTokens(directory string) error {
+	guard.tokenFiles = map[Scope]*reload.Value[tokenNames]{}
+	tokenCount := 0
+	for _, scope := range allScopes {
+		path := GetTokenPath(directory, scope)
+		file, err := reload.Load(guard.getLogger(), func(contents [][]byte) (tokenNames, error) { return indexTokenFile(path, contents[0]) }, path)
+		if err != nil {
+			return fmt.Errorf("load tokens: %w", err)
+		}
+		guard.tokenFiles[scope] = file
+		tokenCount += len(file.Get())
 	}
-	scheme, token, _ := strings.Cut(authorization, " ")
-	granted := guard.tokens[sha256.Sum256([]byte(strings.TrimSpace(token)))]
-	if !strings.EqualFold(scheme, "Bearer") || len(granted) == 0 {
-		return ErrUnauthenticated
-	}
-	if scope != ScopeMonitor && !slices.Contains(granted, scope) && !slices.Contains(granted, ScopeAdmin) {
-		return fmt.Errorf("bearer token has scopes %v, expected %s", granted, scope)
+	if tokenCount == 0 {
+		return fmt.Errorf("--credentials-dir=%s has no token in read.token, trigger.token, admin.token or metrics.token", directory)
 	}
 	return nil
 }
 
-// Require answers 401 or 403 to a request that lacks scope.
+// Reload reads the token files now. Without it, a change takes effect within a second.
+func (guard *Guard) Reload() {
+	for _, file := range guard.tokenFiles {
+		file.Reload()
+	}
+}
+
+// Authorize returns nil if the value of an Authorization header grants scope. It writes a rejection to the audit log,
+// with endpoint and clientAddress.
+func (guard *Guard) Authorize(scope Scope, authorization, endpoint, clientAddress string) error {
+	return guard.authorizeRecord(scope, authorization, &auditRecord{endpoint: endpoint, client: clientAddress})
+}
+
+func (guard *Guard) authorizeRecord(scope Scope, authorization string, record *auditRecord) (err error) {
+	if record.tokenName, err = guard.findToken(scope, authorization); err != nil {
+		if record.status = http.StatusForbidden; errors.Is(err, ErrUnauthenticated) {
+			record.status = http.StatusUnauthorized
+		}
+		record.writeLine(guard.getLogger())
+	}
+	return err
+}
+
+// findToken returns the name of a known token, and an error unless it grants scope.
+func (guard *Guard) findToken(scope Scope, authorization string) (name string, err error) {
+	if guard.tokenFiles == nil {
+		return "", nil
+	}
+	scheme, token, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return "", ErrUnauthenticated
+	}
+	digest, err := sha256.Sum256([]byte(strings.TrimSpace(token))), ErrUnauthenticated
+	for _, granted := range allScopes {
+		listedName, found := guard.tokenFiles[granted].Get()[digest]
+		if found && (granted == scope || granted == ScopeAdmin || scope == ScopeMetrics) {
+			return listedName, nil
+		}
+		if found {
+			name, err = listedName, fmt.Errorf("bearer token has the scope %s, expected %s", granted, scope)
+		}
+	}
+	return name, err
+}
+
+// Require answers 401 or 403 to a request that lacks scope, and writes that to the audit log.
 func (guard *Guard) Require(scope Scope, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch err := guard.Authorize(scope, request.Header.Get("Authorization")); {
-		case err == nil:
+		if guard.tokenFiles == nil || guard.admitRequest(scope, writer, request) != nil {
 			handler.ServeHTTP(writer, request)
-		case errors.Is(err, ErrUnauthenticated):
-			writer.Header().Set("WWW-Authenticate", "Bearer")
-			WriteError(writer, http.StatusUnauthorized, CodeUnauthorized, err.Error())
-		default:
-			WriteError(writer, http.StatusForbidden, CodeForbidden, err.Error())
 		}
 	})
+}
+
+// RequireAndAudit is Require, but writes every request to the audit log. See SetAuditObject.
+func (guard *Guard) RequireAndAudit(scope Scope, handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if record := guard.admitRequest(scope, writer, request); record != nil {
+			guard.serveAudited(handler, writer, request, record)
+		}
+	})
+}
+
+// admitRequest returns nil after it has rejected the request.
+func (guard *Guard) admitRequest(scope Scope, writer http.ResponseWriter, request *http.Request) *auditRecord {
+	record := newAuditRecord(request)
+	if id, err := model.ParseTraceID(request.PathValue("trace_id")); err == nil {
+		record.object = id.String()
+	}
+	switch err := guard.authorizeRecord(scope, request.Header.Get("Authorization"), record); {
+	case err == nil:
+		return record
+	case errors.Is(err, ErrUnauthenticated):
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+		WriteError(writer, record.status, CodeUnauthorized, err.Error())
+	default:
+		WriteError(writer, record.status, CodeForbidden, err.Error())
+	}
+	return nil
 }
 
 // NewServer returns the HTTP server for the guard's listener.

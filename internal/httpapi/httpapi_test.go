@@ -107,7 +107,7 @@ func TestListenerPolicy(t *testing.T) {
 		actual := "open"
 		if guard, err := NewGuard(options); err != nil {
 			actual = "refused"
-		} else if guard.Authorize(ScopeTrigger, "Bearer ") != nil {
+		} else if guard.Authorize(ScopeTrigger, "Bearer ", "", "") != nil {
 			actual = "token"
 		}
 		if actual != expected {

@@ -21,7 +21,7 @@ func RegisterMonitoring(mux *http.ServeMux, guard *Guard, metrics prometheus.Gat
 		}
 		WriteJSON(writer, http.StatusOK, map[string]string{"status": "ready"})
 	})
-	mux.Handle("GET /metrics", guard.Require(ScopeMonitor, promhttp.HandlerFor(metrics, promhttp.HandlerOpts{DisableCompression: true})))
+	mux.Handle("GET /metrics", guard.Require(ScopeMetrics, promhttp.HandlerFor(metrics, promhttp.HandlerOpts{DisableCompression: true})))
 	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		mux.Handle("GET /debug/pprof/"+path, guard.Require(ScopeAdmin, handler))
 	}

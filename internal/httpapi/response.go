@@ -17,6 +17,7 @@ const (
 	CodeNotFound         = "not_found"
 	CodeMethodNotAllowed = "method_not_allowed"
 	CodeConflict         = "conflict"
+	CodeOverloaded       = "overloaded"
 	CodeInternal         = "internal"
 	CodeUnavailable      = "unavailable"
 )
@@ -53,7 +54,7 @@ func RegisterFallback(mux *http.ServeMux) {
 	const fallbackPattern = "/api/v1/"
 	mux.HandleFunc(fallbackPattern, func(writer http.ResponseWriter, request *http.Request) {
 		status, code := http.StatusNotFound, CodeNotFound
-		for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodDelete} {
+		for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete} {
 			if _, pattern := mux.Handler(&http.Request{Method: method, URL: request.URL}); pattern != fallbackPattern {
 				writer.Header().Add("Allow", method)
 				status, code = http.StatusMethodNotAllowed, CodeMethodNotAllowed

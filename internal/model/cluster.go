@@ -1,12 +1,39 @@
 package model
 
+import "time"
+
+// Health is the overall state of a cluster, or the severity of a Problem.
+type Health string
+
+const (
+	// HealthOK says that no problem is known.
+	HealthOK Health = "healthy"
+	// HealthDegraded says that traces are stored, but with less redundancy or coverage than configured.
+	HealthDegraded Health = "degraded"
+	// HealthFailing says that some triggers or reads fail now.
+	HealthFailing Health = "failing"
+)
+
+// Problem is one cause of a state other than HealthOK. Its texts are sentences for an operator.
+type Problem struct {
+	Severity Health `json:"severity"`
+	Code     string `json:"code"`
+	Cause    string `json:"cause"`
+	Impact   string `json:"impact"`
+	Remedy   string `json:"remedy"`
+}
+
 // ClusterStatus describes the cluster as one coordinator sees it.
 type ClusterStatus struct {
 	ClusterID    string              `json:"cluster_id"`
+	ReportedBy   string              `json:"reported_by"`
+	Health       Health              `json:"health"`
+	Problems     []Problem           `json:"problems"` // The most severe first.
 	Coordinators []CoordinatorStatus `json:"coordinators"`
 	Shards       []ShardStatus       `json:"shards"`
 	Hosts        []AgentStatus       `json:"hosts"`
-	// Triggers counts decisions since each reachable coordinator started.
+	// Triggers counts decisions since each coordinator started. It keeps what ReportedBy last heard from a coordinator
+	// that has stopped or restarted since.
 	Triggers []TriggerCounts `json:"triggers"`
 }
 
@@ -18,6 +45,9 @@ type CoordinatorStatus struct {
 	Reachable bool   `json:"reachable"`
 	Ready     bool   `json:"ready"`
 	Reason    string `json:"reason,omitempty"` // Why the node is not ready.
+	// Version and SettingsRevision are zero for an unreachable node.
+	Version          string `json:"version"`
+	SettingsRevision uint64 `json:"settings_revision"`
 }
 
 // ShardStatus describes one shard, as reported by its leader.
@@ -29,18 +59,24 @@ type ShardStatus struct {
 	PendingCount int      `json:"pending_count"`
 	// Load is the backlog relative to its limit. Refusals start at 1.
 	Load float64 `json:"load"`
+	// StorageFull says that the shard refuses all triggers for lack of space.
+	StorageFull bool `json:"storage_full"`
 }
 
 // AgentStatus describes one registered or connected host, from its last heartbeat.
 type AgentStatus struct {
-	Host           string   `json:"host"`
-	Services       []string `json:"services"`
-	Connected      bool     `json:"connected"`
-	HistorySeconds float64  `json:"history_s"`
-	Wrapped        bool     `json:"wrapped"`
-	PinCount       uint64   `json:"pin_count"`
-	PinnedBytes    uint64   `json:"pinned_bytes"`
-	PinPressure    float64  `json:"pin_pressure"`
+	Host             string   `json:"host"`
+	Services         []string `json:"services"`
+	Connected        bool     `json:"connected"`
+	HistorySeconds   float64  `json:"history_s"`
+	Wrapped          bool     `json:"wrapped"`
+	PinCount         uint64   `json:"pin_count"`
+	PinnedBytes      uint64   `json:"pinned_bytes"`
+	PinPressure      float64  `json:"pin_pressure"`
+	Version          string   `json:"version"`
+	SettingsRevision uint64   `json:"settings_revision"`
+	// LastHeardAt is on the clock of ClusterStatus.ReportedBy. It is zero if that node has never heard from the agent.
+	LastHeardAt time.Time `json:"last_heard_at,omitzero"`
 }
 
 // TriggerCounts counts the decisions for one trigger name.
@@ -48,4 +84,7 @@ type TriggerCounts struct {
 	Name     string `json:"name"`
 	Accepted uint64 `json:"accepted"`
 	Refused  uint64 `json:"refused"`
+	// The rates are averages of about the last 10 s.
+	AcceptedPerSecond float64 `json:"accepted_per_s"`
+	RefusedPerSecond  float64 `json:"refused_per_s"`
 }

@@ -48,7 +48,7 @@ func TestHostKeyDistinguishesNamesFromAddresses(t *testing.T) {
 
 func TestManyHostsDoNotDisplaceAnotherTriggerName(t *testing.T) {
 	var triggers []Trigger
-	for i := range 300 {
+	for i := range 4 * MaxTriggersPerTrace {
 		triggers = MergeTrigger(triggers, Trigger{Name: "error", Host: fmt.Sprint(i / 2)})
 	}
 	triggers = MergeTrigger(triggers, Trigger{Name: "slow"})

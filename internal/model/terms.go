@@ -2,7 +2,12 @@ package model
 
 import (
 	"encoding/binary"
+	"fmt"
 	"iter"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // TermKind says what a search term describes. Its values are stored.
@@ -26,7 +31,25 @@ const (
 	TermError
 	// TermLastPass has an empty value. A new leader finds by it the finished traces that await their last broadcast.
 	TermLastPass
+	// TermOverflow has an empty value. The trace has more distinct terms than are indexed, so a search may miss it.
+	TermOverflow
 )
+
+// MaxTermValueBytes limits the value of a term. See ShortenTermValue.
+const MaxTermValueBytes = 512
+
+// ShortenTermValue returns value if it has at most MaxTermValueBytes. Otherwise it overwrites value with a prefix, an
+// ellipsis and a hash of the whole. Indexing and search both apply it, so a value of any length can be found.
+func ShortenTermValue(value []byte) []byte {
+	if len(value) <= MaxTermValueBytes {
+		return value
+	}
+	prefixBytes := MaxTermValueBytes - len("…") - 16
+	for count := 1; count < utf8.UTFMax && !utf8.RuneStart(value[prefixBytes]); count++ {
+		prefixBytes--
+	}
+	return fmt.Appendf(value[:prefixBytes], "…%016x", xxhash.Sum64(value))
+}
 
 // Terms is an encoded list of search terms: for each, the kind, the value's length as a uvarint, and the value.
 // The concatenation of two lists is a list.
@@ -62,4 +85,16 @@ func (terms Terms) Contains(kind TermKind, value []byte) bool {
 		}
 	}
 	return false
+}
+
+// ListValues returns the sorted, distinct values of one kind. The result is not nil.
+func (terms Terms) ListValues(kind TermKind) []string {
+	values := []string{}
+	for listedKind, value := range terms.All() {
+		if listedKind == kind {
+			values = append(values, string(value))
+		}
+	}
+	slices.Sort(values)
+	return slices.Compact(values)
 }

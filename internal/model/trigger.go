@@ -70,8 +70,8 @@ type Related struct {
 	LastRequests int `json:"last_requests" yaml:"last_requests"`
 }
 
-// MaxTriggersPerTrace bounds the triggers that are listed for a trace.
-const MaxTriggersPerTrace = 64
+// MaxTriggersPerTrace bounds the triggers that are listed for a trace. Half of it exceeds the hosts of a large request.
+const MaxTriggersPerTrace = 1024
 
 // Trigger is an accepted trigger.
 type Trigger struct {
@@ -97,3 +97,6 @@ func MergeTrigger(triggers []Trigger, trigger Trigger) []Trigger {
 	}
 	return append(triggers, trigger)
 }
+
+// MayOmitTriggers reports whether MergeTrigger may have left a trigger out of the list.
+func MayOmitTriggers(triggers []Trigger) bool { return len(triggers) >= MaxTriggersPerTrace/2 }

@@ -1,0 +1,65 @@
+package budget
+
+import (
+	"fmt"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/dalmora-pay/retrace/internal/bytesize"
+)
+
+const (
+	// MinLimitBytes is the smallest valid --memory-limit.
+	MinLimitBytes = 128 * bytesize.MB
+	// largeGCPercent is the garbage that may accumulate for each 100 bytes of large reservations.
+	largeGCPercent = 20
+)
+
+// processorCount is read before tuning.ScaleProcessors lowers GOMAXPROCS. It follows a container's CPU limit.
+var processorCount = runtime.GOMAXPROCS(0)
+
+// NewForProcess returns the budget for a value of --memory-limit, and lets it control the garbage collector. Zero selects
+// 80% of the container's or the machine's memory. Call it once, after any other change of the GC percentage.
+func NewForProcess(limitBytes int64, registry prometheus.Registerer) (*Budget, error) {
+	if limitBytes == 0 {
+		available, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+		if err != nil {
+			return nil, fmt.Errorf("find the default of --memory-limit: %w", err)
+		}
+		limitBytes = int64(available/bytesize.MB) * 8 / 10 * bytesize.MB
+	}
+	if limitBytes < MinLimitBytes {
+		return nil, fmt.Errorf("--memory-limit is %s, expected at least %s", bytesize.Size(limitBytes), bytesize.Size(MinLimitBytes))
+	}
+	// The runtime's limit does not count the executable or mapped files. A lower GOMEMLIMIT stays in force.
+	debug.SetMemoryLimit(min(limitBytes/10*9-32*bytesize.MB, debug.SetMemoryLimit(-1)))
+	b := New(limitBytes)
+	b.pacer.basePercent = debug.SetGCPercent(100)
+	debug.SetGCPercent(b.pacer.basePercent)
+	addGauge := func(name, help string, getBytes func() int64) {
+		options := prometheus.GaugeOpts{Name: "retrace_coordinator_memory_" + name, Help: help}
+		promauto.With(registry).NewGaugeFunc(options, func() float64 { return float64(getBytes()) })
+	}
+	addGauge("limit_bytes", "The value of --memory-limit.", func() int64 { return limitBytes })
+	addGauge("collection_bytes", "Live heap that is not reserved by reads or export.", func() int64 { return b.GetUsage().CollectionBytes })
+	addGauge("reserved_bytes", "Memory reserved by reads and export.", func() int64 { return b.GetUsage().ReservedBytes })
+	return b, nil
+}
+
+// pacer keeps large reservations from multiplying: with GOGC=200, a trace of 240 MB would allow 480 MB of garbage.
+type pacer struct {
+	basePercent int // The GC percentage with no large reservation. Unless it is positive, the pacer changes nothing.
+	largeBytes  int64
+}
+
+func (p *pacer) addLargeBytes(byteCount, collectionBytes int64) {
+	p.largeBytes += byteCount
+	if p.basePercent > 0 {
+		otherBytes := max(collectionBytes, 1)
+		debug.SetGCPercent(int((int64(p.basePercent)*otherBytes + largeGCPercent*p.largeBytes) / (otherBytes + p.largeBytes)))
+	}
+}
