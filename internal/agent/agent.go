@@ -20,7 +20,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/agent/buffer"
 	"github.com/dalmora-pay/retrace/internal/agent/forward"
-	"github.com/dalmora-pay/retrace/internal/agent/overhead"
+	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/agent/redaction"
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
 	"github.com/dalmora-pay/retrace/internal/agent/uplink"
@@ -38,7 +38,7 @@ type Agent struct {
 	config     Config
 	logger     *slog.Logger
 	registry   *prometheus.Registry
-	budget     *overhead.Budget
+	budget     *memlimit.Budget
 	pipeline   pipeline
 	dispatcher *rules.Dispatcher
 	uplink     *uplink.Uplink
@@ -49,10 +49,10 @@ type Agent struct {
 
 // Start opens the buffer and the listeners. It does not wait for a coordinator.
 func Start(config Config, logger *slog.Logger, registry *prometheus.Registry) (*Agent, error) {
-	a := &Agent{config: config, logger: logger, registry: registry, budget: overhead.NewBudget(config.BufferBytes)}
+	a := &Agent{config: config, logger: logger, registry: registry, budget: memlimit.NewBudget(config.BufferBytes)}
 	a.dispatcher = rules.NewDispatcher(registry, a.budget.HasSpareMemory)
-	a.pipeline.budget, a.pipeline.maxSpanBytes = a.budget, overhead.GetMaxSpanBytes(config.BufferBytes)
-	a.pipeline.evaluator = rules.NewEvaluator(a.dispatcher, overhead.GetWorkingBytes(config.BufferBytes)/3)
+	a.pipeline.budget, a.pipeline.maxSpanBytes = a.budget, memlimit.GetMaxSpanBytes(config.BufferBytes)
+	a.pipeline.evaluator = rules.NewEvaluator(a.dispatcher, memlimit.GetWorkingBytes(config.BufferBytes)/3)
 	a.pipeline.library = librarySink{pipeline: &a.pipeline, sources: map[*otlp.Source]checkedSource{}}
 	for _, start := range []func() error{
 		a.config.complete, a.loadRules, a.startForwarder, a.openBuffer, a.openQueues, a.startDispatcher, a.startServers, a.startUplink,

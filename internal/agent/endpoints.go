@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/dalmora-pay/retrace/internal/agent/overhead"
+	"github.com/dalmora-pay/retrace/internal/agent/connlimit"
 	"github.com/dalmora-pay/retrace/internal/httpapi"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
@@ -35,7 +35,7 @@ func (a *Agent) handleReload(writer http.ResponseWriter, _ *http.Request) {
 // submitTrigger refuses a trigger if too many HTTP requests already wait for their outcome.
 func (a *Agent) submitTrigger(ctx context.Context, id model.TraceID, name string) model.Outcome {
 	outcome := model.OutcomeOverloaded
-	if !overhead.SuspendConnection(ctx, name, func() { outcome = a.uplink.SubmitTrigger(ctx, id, name) }) {
+	if !connlimit.SuspendConnection(ctx, name, func() { outcome = a.uplink.SubmitTrigger(ctx, id, name) }) {
 		a.uplink.CountOutcome(outcome)
 	}
 	return outcome

@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/agent/buffer"
+	"github.com/dalmora-pay/retrace/internal/agent/connlimit"
 	"github.com/dalmora-pay/retrace/internal/agent/forward"
-	"github.com/dalmora-pay/retrace/internal/agent/overhead"
+	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/agent/receiver"
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
 	"github.com/dalmora-pay/retrace/internal/agent/uplink"
@@ -33,11 +34,11 @@ type pipeline struct {
 	mutex sync.Mutex
 	*buffer.Buffer
 	queues    *shmqueue.Server // Nil until the socket is open.
-	budget    *overhead.Budget
+	budget    *memlimit.Budget
 	evaluator *rules.Evaluator
 	forwarder *forward.Forwarder // Nil if forwarding is off.
 
-	httpBacklog, grpcBacklog overhead.Backlog
+	httpBacklog, grpcBacklog connlimit.Backlog
 
 	maxSpanBytes int // Constant.
 	now          time.Time
@@ -217,3 +218,5 @@ func (sink *librarySink) AddEvent(event *model.Event) { sink.pipeline.AddEvent(e
 func (sink *librarySink) MarkDropped(id model.TraceID) { sink.pipeline.MarkDropped(id) }
 
 func (sink *librarySink) RecordDrop(since time.Duration) { sink.pipeline.RecordLoss(since, false) }
+
+func (sink *librarySink) Flush() {}

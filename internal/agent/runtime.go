@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/agent/buffer"
-	"github.com/dalmora-pay/retrace/internal/agent/overhead"
+	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/tuning"
 )
 
@@ -14,8 +14,8 @@ import (
 // variables do. Call it once.
 func TuneRuntime(config Config) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		// The overhead.Budget lowers the limit by the size of each queue that is created.
-		debug.SetMemoryLimit(overhead.GetRuntimeLimit(config.BufferBytes) + buffer.GetQueueBudget(config.BufferBytes))
+		// The memlimit.Budget lowers the limit by the size of each queue that is created.
+		debug.SetMemoryLimit(memlimit.GetRuntimeLimit(config.BufferBytes) + buffer.GetQueueBudget(config.BufferBytes))
 	}
 	tuning.ScaleProcessors(tuning.ProcessorScaling{MinCount: 1, MaxCount: 4, Utilization: 0.8, SampleInterval: time.Second})
 	_ = tuning.ReduceMonitorWakeups() // Best effort. It covers the system calls that do not use package rawsocket.

@@ -11,7 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/dalmora-pay/retrace/internal/agent/overhead"
+	"github.com/dalmora-pay/retrace/internal/agent/connlimit"
+	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/agent/receiver"
 	"github.com/dalmora-pay/retrace/internal/httpapi"
 )
@@ -35,7 +36,7 @@ func (a *Agent) startServers() error {
 	grpcServer := otlpReceiver.NewGRPCServer(func(authorization string) error {
 		return grpcGuard.Authorize(httpapi.ScopeTrigger, authorization, "OTLP/gRPC", "")
 	})
-	serveGRPC := a.limitConnections(grpcServer.Serve, "grpc", overhead.ListenerOptions{
+	serveGRPC := a.limitConnections(grpcServer.Serve, "grpc", connlimit.ListenerOptions{
 		Backlog: &a.pipeline.grpcBacklog, ConnectionBytes: grpcConnectionBytes,
 	})
 	if a.grpcAddress, err = a.startServer(a.config.GRPCAddress, serveGRPC, grpcServer.Stop); err != nil {
@@ -43,8 +44,8 @@ func (a *Agent) startServers() error {
 	}
 	handler := &closableHandler{handler: a.newMux(httpGuard, otlpReceiver)}
 	httpServer := httpGuard.NewServer(a.pipeline.httpBacklog.LimitKeepAlive(handler))
-	httpServer.MaxHeaderBytes, httpServer.ConnContext = receiver.MaxHeaderBytes, overhead.AddConnectionToContext
-	serveHTTP := a.limitConnections(httpServer.Serve, "http", overhead.ListenerOptions{
+	httpServer.MaxHeaderBytes, httpServer.ConnContext = receiver.MaxHeaderBytes, connlimit.AddConnectionToContext
+	serveHTTP := a.limitConnections(httpServer.Serve, "http", connlimit.ListenerOptions{
 		Backlog: &a.pipeline.httpBacklog, ConnectionBytes: httpConnectionBytes, Refusal: httpRefusal,
 	})
 	stopHTTP := func() {
@@ -57,19 +58,19 @@ func (a *Agent) startServers() error {
 	return nil
 }
 
-// limitConnections returns serve with an overhead.Listener in front of it. It sets the options that all protocols share.
-func (a *Agent) limitConnections(serve func(net.Listener) error, protocol string, options overhead.ListenerOptions) func(net.Listener) error {
+// limitConnections returns serve with an connlimit.Listener in front of it. It sets the options that all protocols share.
+func (a *Agent) limitConnections(serve func(net.Listener) error, protocol string, options connlimit.ListenerOptions) func(net.Listener) error {
 	closed := promauto.With(a.registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "retrace_agent_limited_connections_total", Help: "Connections that the connection limit closed, by reason: idle or refused.",
 		ConstLabels: prometheus.Labels{"protocol": protocol},
 	}, []string{"reason"})
-	options.Budget, options.MaxBytes = a.budget, overhead.GetWorkingBytes(a.config.BufferBytes)/2
+	options.Budget, options.MaxBytes = a.budget, memlimit.GetWorkingBytes(a.config.BufferBytes)/2
 	options.OnIdleClose = closed.WithLabelValues("idle").Inc
 	options.OnRefusal = func() {
 		closed.WithLabelValues("refused").Inc()
 		otlpSink{pipeline: &a.pipeline}.RecordLoss() // The connection may have carried spans.
 	}
-	return func(listener net.Listener) error { return serve(overhead.NewListener(listener, options)) }
+	return func(listener net.Listener) error { return serve(connlimit.NewListener(listener, options)) }
 }
 
 func (a *Agent) newGuard(address string, insecure bool, insecureFlag string) (*httpapi.Guard, error) {

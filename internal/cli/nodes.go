@@ -5,20 +5,15 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
-	"os/signal"
 	"regexp"
-	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
-	"github.com/dalmora-pay/retrace/internal/agent"
 	"github.com/dalmora-pay/retrace/internal/api"
 	"github.com/dalmora-pay/retrace/internal/config"
 	"github.com/dalmora-pay/retrace/internal/coordinator"
-	"github.com/dalmora-pay/retrace/internal/tuning"
 )
 
 // newNodeCommand returns a command that reads its settings and calls run, which returns when ctx ends.
@@ -59,38 +54,6 @@ func newLogger(output io.Writer, levelName, format string) (*slog.Logger, error)
 		return slog.New(slog.NewJSONHandler(output, options)), nil
 	}
 	return nil, fmt.Errorf("--log-format is %q, expected text or json", format)
-}
-
-func newAgentCommand() *cobra.Command {
-	var agentConfig agent.Config
-	command := newNodeCommand("agent", "Run the agent that buffers the spans of this host",
-		func(ctx context.Context, logger *slog.Logger, registry *prometheus.Registry) error {
-			return runAgent(ctx, agentConfig, logger, registry)
-		})
-	agentConfig.RegisterFlags(command.Flags())
-	return command
-}
-
-func runAgent(ctx context.Context, agentConfig agent.Config, logger *slog.Logger, registry *prometheus.Registry) error {
-	reloads := make(chan os.Signal, 1)
-	signal.Notify(reloads, syscall.SIGHUP)
-	defer signal.Stop(reloads)
-	agent.TuneRuntime(agentConfig)
-	_ = tuning.ReleaseExecutablePages() // Best effort. Recovery and waiting triggers can fill the heap during Start.
-	node, err := agent.Start(agentConfig, logger, registry)
-	if err != nil {
-		return err
-	}
-	defer node.Close()
-	_ = tuning.ReleaseExecutablePages() // The pages that only Start used.
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-reloads:
-			_ = node.ReloadRules() // It logs a failure and keeps the old rules.
-		}
-	}
 }
 
 func newCoordinatorCommand() *cobra.Command {

@@ -46,6 +46,7 @@ func (a *assembler) deliverFragment(q *queueReader, current *assembly, kind reco
 		return isOpen
 	}
 	defer a.discardAssembly(current)
+	defer sink.Flush()
 	return current.isDropped || deliverSpan(q, current.data, sink)
 }
 

@@ -20,6 +20,8 @@ type checkingSink struct {
 
 func (s *checkingSink) PrefetchForIngest([]model.TraceID) {}
 
+func (s *checkingSink) Flush() {}
+
 func (s *checkingSink) AddSpan(source *otlp.Source, id model.TraceID, _ []byte) {
 	if s.callCount++; source == nil || id == (model.TraceID{}) {
 		s.t.Fatalf("invalid span: source=%v trace_id=%s", source, id)
@@ -58,7 +60,7 @@ func FuzzDrain(f *testing.F) {
 		}
 		sink := &checkingSink{t: t}
 		d := drainer{assembler: assembler{maxAssembledBytes: 2 * maxPayloadBytes}}
-		if d.drainQueue(q, sink) == nil && lane.tail.Load() != lane.head.Load() {
+		if d.drainQueue(q, false, sink) == nil && lane.tail.Load() != lane.head.Load() {
 			t.Fatalf("drain succeeded with tail=%d and head=%d", lane.tail.Load(), lane.head.Load())
 		}
 		if sink.callCount > len(records)/recordHeaderBytes {

@@ -13,7 +13,7 @@
 //     counts of its visit reveal. Redelivery was rejected: a repeated span could hide a dropped one in those counts.
 //   - The server copies bytes out of the mapping before it validates them, and recovers from a memory fault.
 //   - A record that does not fit waits in a bounded backlog in the client's heap. The server cannot read it there, so
-//     it reports possible loss for as long as a backlog exists.
+//     it reports the backlog's age. A backlog becomes a loss only if it overflows or its process exits.
 package shmqueue
 
 import (
@@ -51,8 +51,11 @@ type sharedHeader struct {
 	backlogLaneCount atomic.Int32
 	// lossSinceUnixNano is the start of the possible loss that the server has not yet reported, or zero.
 	lossSinceUnixNano atomic.Int64
-	_                 [48]byte
-	lanes             [maxLaneCount]laneCursors
+	// backlogSinceUnixNano is when backlogLaneCount last became positive. Clients of a31326f leave it zero, and mark
+	// each backlog in lossSinceUnixNano.
+	backlogSinceUnixNano atomic.Int64
+	_                    [40]byte
+	lanes                [maxLaneCount]laneCursors
 }
 
 // laneCursors counts the bytes written to and read from a lane since the file was created.

@@ -208,20 +208,46 @@ func TestFullQueueDropsCountsAndRecovers(t *testing.T) {
 	}
 }
 
-func TestBacklogIsReportedAsPossibleLoss(t *testing.T) {
+func TestBacklogIsReportedUntilItEndsAndIsNoLoss(t *testing.T) {
 	agent := queuetest.NewAgent(t, "host").Start()
 	p := startProducer(t, agent, 64<<20)
 	p.writeSpans(1, 2000, 1000)
-	for previous := (&queuetest.Records{}); len(previous.Spans) < 2000; time.Sleep(time.Millisecond) {
+	for records := agent.Drain(); len(records.Spans) < 2000; records = agent.Drain() {
+		require.Positive(t, records.BacklogAge, "a drain returned %d of 2000 written spans", len(records.Spans))
+		time.Sleep(time.Millisecond)
+	}
+	testutil.WaitUntil(t, "the backlog has ended", func() bool { return agent.Drain().BacklogAge == 0 })
+	require.Empty(t, agent.Drain().Drops)
+}
+
+func TestBacklogOfExitedProducerIsLoss(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host").Start()
+	p := startProducer(t, agent, 64<<20)
+	p.writeSpans(1, 2000, 1000)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.Error(t, p.Close(ctx))
+	testutil.WaitUntil(t, "the loss is reported", func() bool {
 		records := agent.Drain()
-		if len(records.Spans) < 2000 && len(records.Drops) == len(previous.Drops) {
-			t.Fatalf("a drain returned %d of 2000 written spans and reported no possible loss", len(records.Spans))
-		}
-		previous = records
+		require.True(t, records.BacklogAge > 0 || len(records.Drops) > 0)
+		return len(records.Drops) > 0
+	})
+}
+
+func TestHandoverKeepsPartlyReadSpan(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host")
+	agent.Options.BudgetBytes = 64 << 10
+	p := startProducer(t, agent.Start(), 64<<20)
+	p.writeSpans(1, 1, 1<<20)
+	for len(agent.Drain().Spans) == 0 {
+		server := agent.Server
+		agent.Stop()
+		agent.Options.Handover = server.GetHandover()
+		agent.Start()
+		time.Sleep(20 * time.Millisecond) // The producer reconnects and publishes further fragments.
 	}
-	if expected, actual := len(agent.Drain().Drops), len(agent.Drain().Drops); expected != actual {
-		t.Fatal("loss is still reported after the backlog has ended")
-	}
+	checkSpans(t, agent.Drain(), 1)
+	require.Empty(t, agent.Drain().Drops)
 }
 
 func TestLostOrRolledBackDirectoryIsReported(t *testing.T) {

@@ -20,8 +20,8 @@ const chunkBytes = 2 * maxPayloadBytes
 
 var errMemoryFault = errors.New("memory fault: the queue file was truncated")
 
-// Sink receives the records of the queues. Arguments are valid only during the call, except that a Source is
-// immutable. Records of one trace and one process arrive in the order they were written, at most once.
+// Sink receives the records of the queues. A span is valid until Flush, a Source is immutable, and other arguments are
+// valid only during the call. Records of one trace and one process arrive in the order they were written, at most once.
 type Sink interface {
 	// PrefetchForIngest announces the traces of the next records, so that the sink can overlap its cache misses.
 	PrefetchForIngest(ids []model.TraceID)
@@ -33,6 +33,8 @@ type Sink interface {
 	MarkDropped(id model.TraceID)
 	// RecordDrop says that records written between `since` ago and now may be missing.
 	RecordDrop(since time.Duration)
+	// Flush follows each chunk of records, each fragmented span and each Drain.
+	Flush()
 }
 
 // queueReader is the server's view of one queue. It trusts nothing in the mapping.
@@ -118,23 +120,30 @@ type drainer struct {
 	chunk              [chunkBytes]byte
 	event              model.Event
 	traceIDs           []model.TraceID
+	backlogAge         time.Duration // Of the oldest backlog that the current Drain found.
 	invalidRecordCount atomic.Uint64
 }
 
 // drainQueue delivers the records that were published before the call. The caller guards against memory faults.
 // After an error the queue is unusable.
-func (d *drainer) drainQueue(q *queueReader, sink Sink) error {
+func (d *drainer) drainQueue(q *queueReader, isAbandoned bool, sink Sink) error {
 	if q.header.doorbellArmed.Load() == 0 {
 		q.header.doorbellArmed.Store(1)
 	}
 	// Loss is read first: a backlog that ends after this point has been reported.
 	if q.header.lossSinceUnixNano.Load() != 0 {
 		since := q.header.lossSinceUnixNano.Swap(0)
-		now := time.Now()
 		if q.header.backlogLaneCount.Load() > 0 {
-			q.header.lossSinceUnixNano.CompareAndSwap(0, now.UnixNano())
+			q.header.lossSinceUnixNano.CompareAndSwap(0, time.Now().UnixNano())
 		}
-		sink.RecordDrop(min(max(now.Sub(time.Unix(0, since)), 0), model.UnlimitedAge))
+		sink.RecordDrop(getAge(since))
+	}
+	if q.header.backlogLaneCount.Load() > 0 {
+		if since := q.header.backlogSinceUnixNano.Load(); since != 0 && isAbandoned {
+			sink.RecordDrop(getAge(since))
+		} else if since != 0 {
+			d.backlogAge = max(d.backlogAge, getAge(since))
+		}
 	}
 	for index := range q.lanes {
 		lane := &q.lanes[index]
@@ -149,6 +158,10 @@ func (d *drainer) drainQueue(q *queueReader, sink Sink) error {
 		}
 	}
 	return nil
+}
+
+func getAge(unixNano int64) time.Duration {
+	return min(max(time.Since(time.Unix(0, unixNano)), 0), model.UnlimitedAge)
 }
 
 // drainChunk copies the next bytes of a lane into private memory and delivers the whole records among them.
@@ -175,6 +188,7 @@ func (d *drainer) drainChunk(q *queueReader, laneIndex int, head uint64, sink Si
 		}
 		chunk = chunk[recordBytes:]
 	}
+	sink.Flush()
 	return nil
 }
 

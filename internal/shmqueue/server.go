@@ -43,9 +43,13 @@ type Memory interface {
 	AddMappedBytes(byteCount int)
 }
 
-// Options configures a Server. All fields are required.
+// Options configures a Server. All fields except Listener and Handover are required.
 type Options struct {
 	SocketPath string
+	// Listener, if not nil, already listens on SocketPath. The Server closes it.
+	Listener *net.UnixListener
+	// Handover, if not nil, comes from a Server that accepted producers on the same socket until now.
+	Handover *Handover
 	// Directory holds the queue files. It should be on tmpfs and as durable as the agent's buffer.
 	Directory string
 	// BudgetBytes bounds all queues together. A producer that finds it exhausted waits, and counts as loss meanwhile.
@@ -86,16 +90,19 @@ type Server struct {
 
 	drainMutex sync.Mutex // Taken before mutex. It guards drainer and the read state of each queue.
 	drainer    drainer
+	handover   Handover // Set by Close.
 
 	// pendingLossAge is a time.Duration: the start of a loss that no queue header records, or zero.
 	pendingLossAge atomic.Int64
 }
 
 // Listen recovers the queues in options.Directory and accepts producers on options.SocketPath.
-func Listen(options Options) (*Server, error) {
-	listener, err := listenUnix(options.SocketPath)
-	if err != nil {
-		return nil, fmt.Errorf("listen on socket %s: %w", options.SocketPath, err)
+func Listen(options Options) (_ *Server, err error) {
+	listener := options.Listener
+	if listener == nil {
+		if listener, err = ListenUnix(options.SocketPath); err != nil {
+			return nil, err
+		}
 	}
 	s := &Server{options: options, directory: directory(options.Directory), listener: listener}
 	s.drainer.memory, s.drainer.maxAssembledBytes = options.Memory, min(spanPrefixBytes+options.MaxSpanBytes, maxAssembledBytes)
@@ -110,7 +117,10 @@ func Listen(options Options) (*Server, error) {
 	}
 	s.queues.Store(new([]*queueReader))
 	s.replaceQueues(queues)
-	if lost || wasMarked {
+	if options.Handover != nil {
+		s.restoreAssemblies(options.Handover)
+	}
+	if lost || wasMarked && options.Handover == nil {
 		s.pendingLossAge.Store(int64(model.UnlimitedAge))
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -120,14 +130,14 @@ func Listen(options Options) (*Server, error) {
 	return s, nil
 }
 
-// listenUnix replaces a stale socket. Any user who can enter the socket's directory may connect.
-func listenUnix(path string) (*net.UnixListener, error) {
+// ListenUnix replaces a stale socket. Any user who can enter the socket's directory may connect.
+func ListenUnix(path string) (*net.UnixListener, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return nil, err
 	}
 	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == os.ModeSocket {
 		if conn, err := net.Dial("unix", path); err == nil {
-			return nil, errors.Join(errors.New("another process is listening"), conn.Close())
+			return nil, errors.Join(fmt.Errorf("another process is listening on socket %s", path), conn.Close())
 		}
 		if err := os.Remove(path); err != nil {
 			return nil, err
@@ -143,29 +153,34 @@ func listenUnix(path string) (*net.UnixListener, error) {
 	return listener, nil
 }
 
-// Drain passes to sink every record that was published before the call. After Close it does nothing.
-func (s *Server) Drain(sink Sink) {
+// Drain passes to sink every record that was published before the call. It returns the age of the oldest record that
+// may still wait in a producer's backlog, or zero. After Close it does nothing.
+func (s *Server) Drain(sink Sink) (backlogAge time.Duration) {
 	s.drainMutex.Lock()
 	defer s.drainMutex.Unlock()
+	defer sink.Flush()
+	s.drainer.backlogAge = 0
 	if s.pendingLossAge.Load() != 0 {
 		sink.RecordDrop(time.Duration(s.pendingLossAge.Swap(0)))
 	}
 	for _, q := range *s.queues.Load() {
 		abandoned := q.abandoned.Load()
 		var err error
-		if fault := q.guardAccess(func() { err = s.drainer.drainQueue(q, sink) }); fault != nil {
+		if fault := q.guardAccess(func() { err = s.drainer.drainQueue(q, abandoned, sink) }); fault != nil {
 			err = fault
 		}
 		if err != nil {
 			s.options.Logger.Warn("discarding a corrupt producer queue", "path", s.directory.getPath(q.id), "error", err)
 			s.drainer.invalidRecordCount.Add(1)
 			sink.RecordDrop(q.maxUnreadAge)
+			sink.Flush() // A fault may have interrupted a chunk.
 		}
 		q.maxUnreadAge = unreadRecordAge
 		if err != nil || abandoned {
 			s.removeQueue(q)
 		}
 	}
+	return s.drainer.backlogAge
 }
 
 // GetStats may be called concurrently with Drain.
@@ -195,6 +210,7 @@ func (s *Server) Close() error {
 	s.drainMutex.Lock()
 	defer s.drainMutex.Unlock()
 	for _, q := range s.replaceQueues(nil) {
+		s.handover.addAssemblies(q)
 		q.close()
 	}
 	return errors.Join(err, s.presence.Close())

@@ -181,8 +181,9 @@ func (w *writer) requestDoorbellLocked() {
 func (w *writer) deferLocked(lane *laneWriter, prefix, body []byte) {
 	w.backlogBytes.Add(int64(len(prefix) + len(body)))
 	if lane.backlog.isEmpty() {
-		w.header.backlogLaneCount.Add(1)
-		w.markLossLocked()
+		if w.header.backlogLaneCount.Add(1) == 1 {
+			w.header.backlogSinceUnixNano.Store(time.Now().UnixNano())
+		}
 		w.wake.Notify()
 	}
 	lane.backlog.push(prefix, body)
@@ -190,10 +191,6 @@ func (w *writer) deferLocked(lane *laneWriter, prefix, body []byte) {
 
 func (w *writer) dropRecordLocked() {
 	w.droppedCount.Add(1)
-	w.markLossLocked()
-}
-
-func (w *writer) markLossLocked() {
 	if w.header.lossSinceUnixNano.Load() == 0 {
 		w.header.lossSinceUnixNano.CompareAndSwap(0, time.Now().UnixNano())
 	}
@@ -244,7 +241,7 @@ func (w *writer) replaceQueue(queue *mapping, unreadSince time.Time) {
 		backlogs[index] = lane.backlog
 		lane.ring, lane.backlog, lane.position, lane.knownTail = ring{}, backlog{}, 0, 0
 	}
-	lossSince := w.header.lossSinceUnixNano.Load()
+	lossSince, backlogSince := w.header.lossSinceUnixNano.Load(), w.header.backlogSinceUnixNano.Load()
 	if w.queue != nil {
 		if lossSince == 0 || lossSince > unreadSince.UnixNano() {
 			lossSince = unreadSince.UnixNano()
@@ -262,6 +259,7 @@ func (w *writer) replaceQueue(queue *mapping, unreadSince time.Time) {
 	for index := range backlogs {
 		w.redistributeLocked(&backlogs[index])
 	}
+	w.header.backlogSinceUnixNano.Store(backlogSince)
 }
 
 func (w *writer) adoptQueueLocked(lossSinceUnixNano int64) {

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 
-	"github.com/dalmora-pay/retrace/internal/agent/overhead"
+	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/bytesize"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpclient"
@@ -142,7 +142,7 @@ func (o *overload) sendLargeInput() {
 	o.sendBatches(30, usualBatch)
 	o.sendBatches(2, bytes.Repeat(usualBatch, requestBytes/len(usualBatch)))
 	o.sendBatches(3, otlptest.NewRequest(strings.Repeat("x", requestBytes), otlptest.Marshal(otlptest.NewSpan(1, "large resource"))))
-	for _, spanBytes := range []int{overhead.GetMaxSpanBytes(bufferBytes) * 95 / 100, 4 * bytesize.MB, requestBytes} {
+	for _, spanBytes := range []int{memlimit.GetMaxSpanBytes(bufferBytes) * 95 / 100, 4 * bytesize.MB, requestBytes} {
 		content := make([]byte, spanBytes)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 		span := otlptest.Marshal(otlptest.NewSpan(spanBytes, "large", otlptest.NewAttribute("body", content), otlptest.NewAttribute("retrace.trigger", "large")))

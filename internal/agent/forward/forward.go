@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/pflag"
 
-	"github.com/dalmora-pay/retrace/internal/agent/overhead"
+	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/agent/redaction"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
@@ -52,7 +52,7 @@ type Forwarder struct {
 	ratio    float64
 	client   *otlpclient.Client
 	redactor *redaction.Redactor // Used only by the sender goroutine.
-	budget   *overhead.Budget
+	budget   *memlimit.Budget
 	logger   *slog.Logger
 	wake     wait.Signal
 	closing  chan struct{}
@@ -67,7 +67,7 @@ type Forwarder struct {
 }
 
 // Start returns a Forwarder that applies redactionConfig to every span that it sends.
-func Start(config Config, redactionConfig redaction.Config, budget *overhead.Budget, logger *slog.Logger, registry prometheus.Registerer) (*Forwarder, error) {
+func Start(config Config, redactionConfig redaction.Config, budget *memlimit.Budget, logger *slog.Logger, registry prometheus.Registerer) (*Forwarder, error) {
 	if isValid := config.Ratio >= 0 && config.Ratio <= 1; !isValid {
 		return nil, fmt.Errorf("--forward-ratio is %v, expected 0 to 1", config.Ratio)
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
-	"github.com/dalmora-pay/retrace/internal/agent/overhead"
+	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/agent/redaction"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
@@ -24,7 +24,7 @@ func startForwarder(t *testing.T, ratio float64, destination http.HandlerFunc) *
 	server := httptest.NewServer(destination)
 	t.Cleanup(server.Close)
 	forwarder, err := Start(Config{Endpoint: server.URL, Ratio: ratio}, redaction.Config{Keys: []string{"password"}},
-		overhead.NewBudget(0), slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+		memlimit.NewBudget(0), slog.New(slog.DiscardHandler), prometheus.NewRegistry())
 	if err != nil {
 		t.Fatal(err)
 	}

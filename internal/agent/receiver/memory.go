@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
-	"github.com/dalmora-pay/retrace/internal/agent/overhead"
+	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 )
 
 const (
@@ -40,7 +40,7 @@ var (
 // at a time that does not fit there gets an anonymous mapping, which returns to the system with the response. That
 // request never waits again, so requests that hold memory while they wait cannot deadlock.
 type requestMemory struct {
-	budget          *overhead.Budget
+	budget          *memlimit.Budget
 	maxRequestBytes int
 	maxPooledBytes  int
 	// windowBytes is what a gRPC client may send before its request is read. A request below a quarter of it causes
@@ -52,7 +52,7 @@ type requestMemory struct {
 	mappingSlot  *semaphore.Weighted
 }
 
-func newRequestMemory(bufferBytes int64, budget *overhead.Budget) *requestMemory {
+func newRequestMemory(bufferBytes int64, budget *memlimit.Budget) *requestMemory {
 	pooledBytes := min(max(bufferBytes/60, 2<<20), 16<<20)
 	return &requestMemory{
 		budget:          budget,

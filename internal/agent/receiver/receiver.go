@@ -23,7 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
 
-	"github.com/dalmora-pay/retrace/internal/agent/overhead"
+	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpjson"
@@ -79,7 +79,7 @@ type Receiver struct {
 }
 
 // New returns a Receiver that writes to sink. Its memory limits follow bufferBytes, the size of the agent's buffer.
-func New(sink Sink, bufferBytes int64, budget *overhead.Budget, registry prometheus.Registerer) *Receiver {
+func New(sink Sink, bufferBytes int64, budget *memlimit.Budget, registry prometheus.Registerer) *Receiver {
 	factory := promauto.With(registry)
 	return &Receiver{
 		sink: sink,
@@ -90,7 +90,7 @@ func New(sink Sink, bufferBytes int64, budget *overhead.Budget, registry prometh
 			Name: "retrace_agent_otlp_rejected_spans_total", Help: "Malformed spans in OTLP requests.",
 		}),
 		memory:           newRequestMemory(bufferBytes, budget),
-		maxJSONSpanBytes: overhead.GetMaxSpanBytes(bufferBytes) * 3 / 2,
+		maxJSONSpanBytes: memlimit.GetMaxSpanBytes(bufferBytes) * 3 / 2,
 		scanner:          otlp.Scanner{MaxSourceBytes: maxSourceBytes},
 		batcher:          batcher{sink: sink},
 	}

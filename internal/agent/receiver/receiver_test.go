@@ -29,7 +29,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/dalmora-pay/retrace/internal/agent/overhead"
+	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/bytesize"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
@@ -89,7 +89,7 @@ func postBody(sink Sink, contentType, encoding string, body io.Reader) *httptest
 	request := httptest.NewRequest(http.MethodPost, "/v1/traces", body)
 	request.Header = http.Header{"Content-Type": {contentType}, "Content-Encoding": {encoding}}
 	recorder := httptest.NewRecorder()
-	New(sink, bytesize.GB, overhead.NewBudget(0), prometheus.NewRegistry()).ServeHTTP(recorder, request)
+	New(sink, bytesize.GB, memlimit.NewBudget(0), prometheus.NewRegistry()).ServeHTTP(recorder, request)
 	return recorder
 }
 
@@ -120,7 +120,7 @@ func startGRPC(t *testing.T, sink Sink, authorize func(string) error) *grpc.Clie
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := New(sink, bytesize.GB, overhead.NewBudget(0), prometheus.NewRegistry()).NewGRPCServer(authorize)
+	server := New(sink, bytesize.GB, memlimit.NewBudget(0), prometheus.NewRegistry()).NewGRPCServer(authorize)
 	go func() { _ = server.Serve(listener) }()
 	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
@@ -201,7 +201,7 @@ func TestExport(t *testing.T) {
 
 func TestStalledLargeRequestDelaysOnlyLargeRequests(t *testing.T) {
 	sink := new(recordingSink)
-	receiver := New(sink, 8*bytesize.MB, overhead.NewBudget(0), prometheus.NewRegistry())
+	receiver := New(sink, 8*bytesize.MB, memlimit.NewBudget(0), prometheus.NewRegistry())
 	small := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 512)...)
 	large := bytes.Repeat(small, 8)
 	exportBody := func(ctx context.Context, reader io.Reader) error {
@@ -230,7 +230,7 @@ func TestExhaustedBudgetRefusesOnlyLargeRequests(t *testing.T) {
 	previousLimit := debug.SetMemoryLimit(0)
 	defer debug.SetMemoryLimit(previousLimit)
 	sink := new(recordingSink)
-	receiver := New(sink, 8*bytesize.MB, overhead.NewBudget(0), prometheus.NewRegistry())
+	receiver := New(sink, 8*bytesize.MB, memlimit.NewBudget(0), prometheus.NewRegistry())
 	usual := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 512)...)
 	if _, err := receiver.export(t.Context(), payload{reader: bytes.NewReader(usual), length: -1}); err != nil || sink.HostLoss {
 		t.Errorf("expected success, actual %v and %+v", err, sink.effects)
@@ -287,7 +287,7 @@ func TestGRPCAuthorization(t *testing.T) {
 }
 
 func TestExportAllocatesNothingPerSpan(t *testing.T) {
-	receiver := New(new(recordingSink), bytesize.GB, overhead.NewBudget(0), prometheus.NewRegistry())
+	receiver := New(new(recordingSink), bytesize.GB, memlimit.NewBudget(0), prometheus.NewRegistry())
 	body := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 2000)...)
 	exportBody := func() {
 		_, _ = receiver.export(t.Context(), payload{reader: bytes.NewReader(body), length: int64(len(body))})

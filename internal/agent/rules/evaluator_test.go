@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 
-	"github.com/dalmora-pay/retrace/internal/agent/overhead"
+	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
@@ -29,13 +29,13 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, rules string) *fixture {
-	f := &fixture{T: t, Evaluator: NewEvaluator(NewDispatcher(prometheus.NewRegistry(), overhead.NewBudget(0).HasSpareMemory), 16<<20), now: time.Now()}
+	f := &fixture{T: t, Evaluator: NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasSpareMemory), 16<<20), now: time.Now()}
 	f.loadRules(rules)
 	return f
 }
 
 func (f *fixture) loadRules(text string) {
-	rules, err := parseRules([]byte("rules: [" + text + "]"))
+	rules, err := Parse([]byte("rules: [" + text + "]"))
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -146,7 +146,7 @@ func TestLatencyPercentileIsPerOperation(t *testing.T) {
 }
 
 func TestRulesThatExceedTheirMemoryAreRefused(t *testing.T) {
-	evaluator := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), overhead.NewBudget(0).HasSpareMemory), 1<<20)
+	evaluator := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasSpareMemory), 1<<20)
 	rules := slices.Repeat([]Rule{{Name: "p99", LatencyPercentile: new(99.0)}}, 20)
 	require.NoError(t, evaluator.SetRules(rules[:2]))
 	require.ErrorContains(t, evaluator.SetRules(rules), "--buffer-size")
@@ -226,7 +226,7 @@ func BenchmarkEvaluateSpan(b *testing.B) {
 	}
 	for _, ruleCount := range []int{0, 10} {
 		b.Run(fmt.Sprint(ruleCount, " rules"), func(b *testing.B) {
-			evaluator, now := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), overhead.NewBudget(0).HasSpareMemory), 16<<20), time.Now()
+			evaluator, now := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasSpareMemory), 16<<20), time.Now()
 			require.NoError(b, evaluator.SetRules(rules[:ruleCount]))
 			b.ReportAllocs()
 			for number := 0; b.Loop(); number++ {

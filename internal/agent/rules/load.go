@@ -29,14 +29,15 @@ func Load(path string) ([]Rule, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read rules: %w", err)
 	}
-	rules, err := parseRules(text)
+	rules, err := Parse(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return rules, nil
 }
 
-func parseRules(text []byte) ([]Rule, error) {
+// Parse checks the text of a rule file. An error names the line.
+func Parse(text []byte) ([]Rule, error) {
 	if len(text) > maxFileBytes {
 		return nil, fmt.Errorf("file exceeds the limit of %d bytes", maxFileBytes)
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dalmora-pay/retrace/internal/agent/overhead"
+	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
 )
@@ -19,7 +19,7 @@ func TestLoad(t *testing.T) {
 	if rules, err := Load(tenRulesPath); err != nil || len(rules) != 10 {
 		t.Errorf("expected 10 rules, actual %d and error %v", len(rules), err)
 	}
-	if rules, err := parseRules([]byte("rules: []\n---\n")); err != nil || len(rules) != 0 {
+	if rules, err := Parse([]byte("rules: []\n---\n")); err != nil || len(rules) != 0 {
 		t.Errorf("expected no rules, actual %d and error %v", len(rules), err)
 	}
 }
@@ -41,7 +41,7 @@ func TestErrorNamesTheLine(t *testing.T) {
 		header + "    error: true\n    related: {links: 101}":        `line 6: rule "second": related.links must be`,
 		header + "    repeated_calls: 2\n    latency_percentile: 99": `line 4: rule "second": has more than one`,
 	} {
-		if _, err := parseRules([]byte(text)); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("expected %q, actual %v", expected, err)
 		}
 	}
@@ -52,11 +52,11 @@ func FuzzParseRules(f *testing.F) {
 	f.Add("rules: [&a {name: a, latency_percentile: 50, related: {last_requests: 2}}, {<<: *a, name: b, attribute: {key: k, min: 1}}]")
 	span := otlptest.GenerateHTTPSpans(1, 1)[0]
 	f.Fuzz(func(t *testing.T, text string) {
-		rules, err := parseRules([]byte(text))
+		rules, err := Parse([]byte(text))
 		if err != nil {
 			return
 		}
-		evaluator := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), overhead.NewBudget(0).HasSpareMemory), 16<<20)
+		evaluator := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasSpareMemory), 16<<20)
 		require.NoError(t, evaluator.SetRules(rules))
 		evaluator.EvaluateSpan(time.Now(), "service", span, &otlp.SpanFields{Kind: otlp.SpanKindClient})
 		if evaluator.GetRuleCount() != len(rules) {

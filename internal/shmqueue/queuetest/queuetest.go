@@ -29,10 +29,14 @@ type Records struct {
 	Events     []model.Event
 	Drops      []time.Duration
 	DroppedIDs []model.TraceID
+	BacklogAge time.Duration // Of the last drain.
 }
 
 // PrefetchForIngest implements shmqueue.Sink.
 func (r *Records) PrefetchForIngest([]model.TraceID) {}
+
+// Flush implements shmqueue.Sink.
+func (r *Records) Flush() {}
 
 // AddSpan implements shmqueue.Sink.
 func (r *Records) AddSpan(source *otlp.Source, id model.TraceID, span []byte) {
@@ -159,7 +163,7 @@ func (a *Agent) DrainTo(sink shmqueue.Sink) {
 func (a *Agent) Drain() *Records {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.Server.Drain(&a.records)
+	a.records.BacklogAge = a.Server.Drain(&a.records)
 	return new(a.records)
 }
 

@@ -1,4 +1,4 @@
-package overhead
+package connlimit
 
 import (
 	"io"
@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 )
 
 type fixture struct {
@@ -22,7 +24,7 @@ func newFixture(t *testing.T, maxCount int) *fixture {
 	t.Cleanup(func() { socket.Close() })
 	f := &fixture{T: t, accepted: make(chan net.Conn, 1)}
 	f.listener = NewListener(socket, ListenerOptions{
-		Budget: NewBudget(0), Backlog: new(Backlog), MaxBytes: maxCount, ConnectionBytes: 1, Refusal: "busy",
+		Budget: memlimit.NewBudget(0), Backlog: new(Backlog), MaxBytes: maxCount, ConnectionBytes: 1, Refusal: "busy",
 		OnRefusal: func() { f.refusedCount.Add(1) }, OnIdleClose: func() {},
 	})
 	go func() {

@@ -1,10 +1,10 @@
-// Package overhead bounds the memory that an agent uses besides its buffer file.
+// Package memlimit bounds the memory that an agent uses besides its buffer file.
 //
 // The resident memory of an agent is at most 1.1 times its buffer size plus 32 MB. The fixed limits of connections,
 // requests, triggers and pins add up to more than that, so they also share one Budget. The Budget measures the Go heap
 // instead of counting objects: memory that cannot be refused, such as that of firm pins, leaves less for the rest.
 // Each user keeps a small minimum that it does not ask for. See journal/agent-memory.md.
-package overhead
+package memlimit
 
 import (
 	"context"

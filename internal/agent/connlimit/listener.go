@@ -1,4 +1,5 @@
-package overhead
+// Package connlimit limits the connections of the agent's TCP listeners, and passes them to another process.
+package connlimit
 
 import (
 	"net"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/rawsocket"
 )
 
@@ -27,7 +29,7 @@ const (
 
 // ListenerOptions configures a Listener. All fields except Refusal are required.
 type ListenerOptions struct {
-	Budget  *Budget
+	Budget  *memlimit.Budget
 	Backlog *Backlog
 	// MaxBytes is the fixed limit of all connections, and ConnectionBytes the estimate for one.
 	MaxBytes, ConnectionBytes int

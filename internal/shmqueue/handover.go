@@ -1,0 +1,36 @@
+package shmqueue
+
+// Handover is the read state that a Server keeps in its heap. The next Server needs it to lose no record.
+type Handover struct {
+	PartialSpans []PartialSpan `json:"partial_spans"`
+}
+
+// PartialSpan is a fragmented span whose last fragment has not been read.
+type PartialSpan struct {
+	QueueID   uint64 `json:"queue_id"`
+	LaneIndex int    `json:"lane_index"`
+	Data      []byte `json:"data"`
+	IsDropped bool   `json:"is_dropped"`
+}
+
+// GetHandover returns the state of a closed Server.
+func (s *Server) GetHandover() *Handover { return &s.handover }
+
+func (handover *Handover) addAssemblies(q *queueReader) {
+	for index := range q.lanes {
+		if current := q.lanes[index].assembly; current.data != nil || current.isDropped {
+			handover.PartialSpans = append(handover.PartialSpans, PartialSpan{q.id, index, current.data, current.isDropped})
+		}
+	}
+}
+
+func (s *Server) restoreAssemblies(handover *Handover) {
+	for _, q := range *s.queues.Load() {
+		for _, span := range handover.PartialSpans {
+			if span.QueueID == q.id && span.LaneIndex < len(q.lanes) {
+				q.lanes[span.LaneIndex].assembly = assembly{data: span.Data, isDropped: span.IsDropped}
+				s.drainer.heldBytes += cap(span.Data)
+			}
+		}
+	}
+}
