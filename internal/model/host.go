@@ -20,10 +20,25 @@ const (
 	ReasonSpansDropped   Reason = "spans_dropped"
 	ReasonStillRunning   Reason = "still_running"
 	ReasonCallUnresolved Reason = "call_unresolved"
+	ReasonParentNotFound Reason = "parent_not_found"
 	ReasonPinCapacity    Reason = "pin_capacity"
 	ReasonSizeLimit      Reason = "size_limit"
 	ReasonNotFound       Reason = "not_found"
 	ReasonStorageLost    Reason = "storage_lost"
+)
+
+// HostRoles says for which traces a host is a candidate, apart from its services. Its values are stored.
+type HostRoles uint8
+
+const (
+	// RoleUnlinked says that the host has received an unlinked visit or an uncounted span within LateWindow.
+	RoleUnlinked HostRoles = 1 << iota
+	// RoleConsumer says that a service on the host has consumed a message.
+	RoleConsumer
+	// RoleService says that the host has had a service. Only coordinators set it.
+	RoleService
+	// RoleFormerService is RoleService for a host that has expired within LateWindow. Only coordinators set it.
+	RoleFormerService
 )
 
 // HostInfo is what an agent announces and what the host registry keeps.
@@ -31,6 +46,7 @@ type HostInfo struct {
 	Name        string       `json:"name"`
 	Addresses   []netip.Addr `json:"addresses,omitempty"`
 	Services    []string     `json:"services,omitempty"`
+	Roles       HostRoles    `json:"roles,omitempty"`
 	Incarnation uint64       `json:"incarnation,string"` // Random. It changes when the buffer is lost.
 	// Reincarnated says that the registry has known another incarnation of the host. Agents leave it false.
 	Reincarnated bool `json:"reincarnated,omitempty"`
@@ -58,7 +74,7 @@ type LossInterval struct {
 
 // Coverage states the times for which "this is all I had" is proof. Ages are relative to the moment it was read.
 type Coverage struct {
-	HistoryAge time.Duration // Age of the newest evicted summary, or UnlimitedAge.
+	HistoryAge time.Duration // Age of the newest trace that has left the set of overwritten traces, or UnlimitedAge.
 	Losses     []LossInterval
 }
 

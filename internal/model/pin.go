@@ -51,6 +51,12 @@ const (
 	// ReportReminder marks a report that asks the shard about a pin: a late span created it, it changed after the
 	// version of a final release, or it has had no request for some seconds. It carries no data.
 	ReportReminder
+	// ReportSpansDropped is the part of ReportRecordsDropped that proves the loss of a span: the ended visits counted
+	// more spans than arrived, or the agent rejected one.
+	ReportSpansDropped
+	// ReportOverwritten says that the host discarded an earlier summary of the trace, with records that no pin or
+	// revision holds.
+	ReportOverwritten
 )
 
 // Report is the whole state of one pin, so a report with a higher Version replaces an earlier one and reports may be
@@ -80,6 +86,8 @@ type Report struct {
 	// HistoryAge is the age, at this report, of the newest summary that was evicted before the pin was created, or
 	// UnlimitedAge. The host has forgotten nothing of this trace that is more recent.
 	HistoryAge time.Duration
+	// OverwrittenAge is OverwrittenTrace.Age for ReportOverwritten, and otherwise zero.
+	OverwrittenAge time.Duration
 	// PinnedAtUnixMicro is the host's wall clock when the pin was created. It is for display and measurement only.
 	PinnedAtUnixMicro int64
 

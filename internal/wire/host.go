@@ -31,7 +31,7 @@ func DecodeHeartbeat(body []byte, status *model.HostStatus) error {
 	if math.IsNaN(status.PinPressure) {
 		reader.Fail()
 	}
-	return reader.Finish()
+	return finishMessage(&reader)
 }
 
 // AppendKeepalive appends a TypeKeepalive message. It answers a heartbeat with the count of heartbeats that the
@@ -45,7 +45,7 @@ func AppendKeepalive(dst []byte, heartbeatCount uint64) []byte {
 func DecodeKeepalive(body []byte, heartbeatCount *uint64) error {
 	reader := codec.NewReader(body)
 	*heartbeatCount = reader.ReadUvarint()
-	return reader.Finish()
+	return finishMessage(&reader)
 }
 
 // PeekShard returns the shard index that starts the body of a broadcast or its reply.
@@ -74,7 +74,7 @@ func DecodeBroadcast(body []byte, broadcast *model.Broadcast) error {
 	broadcast.IsFull = reader.ReadBool()
 	broadcast.Fingerprints = readFingerprints(&reader, broadcast.Fingerprints[:0])
 	broadcast.LastPassFingerprints = readFingerprints(&reader, broadcast.LastPassFingerprints[:0])
-	return reader.Finish()
+	return finishMessage(&reader)
 }
 
 // AppendBroadcastReply appends a TypeBroadcastReply message.
@@ -119,5 +119,5 @@ func DecodeBroadcastReply(body []byte, reply *model.BroadcastReply) error {
 		loss.OTLPOnly = reader.ReadBool()
 		reply.Coverage.Losses = append(reply.Coverage.Losses, loss)
 	}
-	return reader.Finish()
+	return finishMessage(&reader)
 }

@@ -16,6 +16,8 @@ import (
 	"fmt"
 	"iter"
 	"time"
+
+	"github.com/dalmora-pay/retrace/internal/codec"
 )
 
 const (
@@ -52,6 +54,8 @@ const (
 	TypeAttach
 	TypeEnvelope
 	TypeClose
+	TypeFeed
+	TypeFeedAck
 )
 
 // Message is an undecoded message.
@@ -105,4 +109,19 @@ func appendJSONMessage(dst []byte, messageType Type, value any) []byte {
 	}
 	dst, bodyOffset := beginMessage(dst, messageType)
 	return endMessage(append(dst, body...), bodyOffset)
+}
+
+func appendUvarints(dst []byte, values ...uint64) []byte {
+	for _, value := range values {
+		dst = binary.AppendUvarint(dst, value)
+	}
+	return dst
+}
+
+// finishMessage skips the optional fields that a later release appends to a body, and returns the reader's error.
+func finishMessage(reader *codec.Reader) error {
+	for reader.HasMore() {
+		reader.ReadBytes()
+	}
+	return reader.Finish()
 }

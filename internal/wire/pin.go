@@ -59,7 +59,7 @@ func DecodePinRequest(body []byte, request *model.PinRequest) error {
 	request.Offset = reader.ReadUvarint()
 	request.Credit = reader.ReadFixed32()
 	request.Fetch = reader.ReadBool()
-	return reader.Finish()
+	return finishMessage(&reader)
 }
 
 // AppendRelease appends a TypeRelease message.
@@ -82,7 +82,7 @@ func DecodeRelease(body []byte, release *model.Release) error {
 	release.Version = reader.ReadUvarint32()
 	release.Offset = reader.ReadUvarint()
 	release.Final = reader.ReadBool()
-	return reader.Finish()
+	return finishMessage(&reader)
 }
 
 // AppendReport appends a TypeReport message.
@@ -99,6 +99,7 @@ func AppendReport(dst []byte, report *model.Report) []byte {
 	dst = binary.AppendUvarint(dst, report.SpanBytes)
 	dst = appendAge(dst, report.TraceAge)
 	dst = appendAge(dst, report.HistoryAge)
+	dst = appendAge(dst, report.OverwrittenAge)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(report.PinnedAtUnixMicro))
 	dst = appendBreadcrumbs(dst, report)
 	dst = binary.LittleEndian.AppendUint64(dst, report.StartUnixNano)
@@ -124,6 +125,7 @@ func DecodeReport(body []byte, report *model.Report) error {
 	report.SpanBytes = reader.ReadUvarint()
 	report.TraceAge = readAge(&reader)
 	report.HistoryAge = readAge(&reader)
+	report.OverwrittenAge = readAge(&reader)
 	report.PinnedAtUnixMicro = int64(reader.ReadFixed64())
 	readBreadcrumbs(&reader, report)
 	report.StartUnixNano = reader.ReadFixed64()
@@ -133,10 +135,10 @@ func DecodeReport(body []byte, report *model.Report) error {
 	report.EndOffset = reader.ReadUvarint()
 	report.DataOffset = reader.ReadUvarint()
 	report.Data = reader.ReadBytes()
-	return reader.Finish()
+	return finishMessage(&reader)
 }
 
-// breadcrumbBytes is the encoded size of a visit or a call.
+// breadcrumbBytes is the least encoded size of a visit or a call.
 const breadcrumbBytes = 17
 
 func appendBreadcrumb(dst []byte, id model.CallID, peer model.HostKey, flags uint8) []byte {
@@ -152,10 +154,13 @@ func appendBreadcrumbs(dst []byte, report *model.Report) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(report.Visits)))
 	for _, visit := range report.Visits {
 		dst = appendBreadcrumb(dst, visit.CallID, visit.Caller, uint8(visit.Flags))
+		if visit.Flags&model.VisitRemoteParent != 0 {
+			dst = append(dst, visit.ParentSpanID[:]...)
+		}
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(report.Calls)))
 	for _, call := range report.Calls {
-		dst = appendBreadcrumb(dst, call.ID, call.Callee, uint8(call.Flags))
+		dst = append(appendBreadcrumb(dst, call.ID, call.Callee, uint8(call.Flags)), call.SpanID[:]...)
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(report.Hints)))
 	for _, hint := range report.Hints {
@@ -168,11 +173,17 @@ func readBreadcrumbs(reader *codec.Reader, report *model.Report) {
 	report.Visits, report.Calls, report.Hints = report.Visits[:0], report.Calls[:0], report.Hints[:0]
 	for range reader.ReadCount(breadcrumbBytes) {
 		id, caller, flags := readBreadcrumb(reader)
-		report.Visits = append(report.Visits, model.Visit{CallID: id, Caller: caller, Flags: model.VisitFlags(flags)})
+		visit := model.Visit{CallID: id, Caller: caller, Flags: model.VisitFlags(flags)}
+		if visit.Flags&model.VisitRemoteParent != 0 {
+			copy(visit.ParentSpanID[:], reader.ReadRaw(len(visit.ParentSpanID)))
+		}
+		report.Visits = append(report.Visits, visit)
 	}
 	for range reader.ReadCount(breadcrumbBytes) {
 		id, callee, flags := readBreadcrumb(reader)
-		report.Calls = append(report.Calls, model.Call{ID: id, Callee: callee, Flags: model.CallFlags(flags)})
+		call := model.Call{ID: id, Callee: callee, Flags: model.CallFlags(flags)}
+		copy(call.SpanID[:], reader.ReadRaw(len(call.SpanID)))
+		report.Calls = append(report.Calls, call)
 	}
 	for range reader.ReadCount(8) {
 		report.Hints = append(report.Hints, model.HostKey(reader.ReadFixed64()))

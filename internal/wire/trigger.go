@@ -23,7 +23,7 @@ func DecodeTriggerRequest(body []byte, request *model.TriggerRequest) error {
 	request.RequestID = reader.ReadUvarint()
 	reader.ReadStringInto(&request.Name)
 	reader.ReadStringInto(&request.Service)
-	return reader.Finish()
+	return finishMessage(&reader)
 }
 
 // AppendTriggerResult appends a TypeTriggerResult message.
@@ -38,5 +38,5 @@ func DecodeTriggerResult(body []byte, result *model.TriggerResult) error {
 	reader := codec.NewReader(body)
 	result.RequestID = reader.ReadUvarint()
 	result.Outcome = model.Outcome(reader.ReadUint8())
-	return reader.Finish()
+	return finishMessage(&reader)
 }
