@@ -9,6 +9,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/httpapi"
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
+	"github.com/dalmora-pay/retrace/internal/settings"
 )
 
 const maxAdminRequestBytes = 4 << 10
@@ -21,6 +22,8 @@ type Membership interface {
 	ReplaceNode(ctx context.Context, name, newAddress string) error
 	DecommissionHost(ctx context.Context, name string) error
 	ForceRecovery(ctx context.Context, acceptDataLoss bool) ([]raftgroup.Recovery, error)
+	FetchSettings(ctx context.Context) (*settings.Settings, error)
+	UpdateSettings(ctx context.Context, update settings.Update) (*settings.Settings, error)
 }
 
 type adminRequest struct {

@@ -42,9 +42,10 @@ func newRulesCommand() *cobra.Command {
 }
 
 func newAdminCommand() *cobra.Command {
-	return newParentCommand("admin", "Create credentials, create a cluster and change its members",
+	return newParentCommand("admin", "Create credentials, create a cluster and change its members and settings",
 		newCredentialsCommand(),
 		newInitCommand(),
+		newSettingsCommand(),
 		newClientCommand("add CLUSTER_ADDRESS", "Add a running coordinator", func(ctx context.Context, s *session) error {
 			return s.confirmResult(s.client.AddCoordinator(ctx, s.arguments[0]), movingReplicasMessage)
 		}),

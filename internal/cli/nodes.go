@@ -78,6 +78,7 @@ func newCoordinatorCommand() *cobra.Command {
 			server.Close()
 			return err
 		})
+	command.PreRun = func(*cobra.Command, []string) { nodeConfig.Membership.Release = command.Root().Version }
 	nodeConfig.RegisterFlags(command.Flags())
 	apiConfig.RegisterFlags(command.Flags())
 	return command

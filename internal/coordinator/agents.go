@@ -38,6 +38,7 @@ func (n *Node) publishRouting(ctx context.Context) {
 		changed := n.cluster.Changed()
 		n.hub.SetRegistry(n.cluster.GetHosts(), n.cluster.IsHostAnnounced)
 		if topology := n.cluster.GetTopology(); topology != nil {
+			n.hub.SetSettings(n.cluster.GetSettings())
 			n.hub.SetRouting(n.buildRouting(topology))
 		}
 		select {
@@ -51,7 +52,7 @@ func (n *Node) publishRouting(ctx context.Context) {
 func (n *Node) buildRouting(topology *membership.Topology) *wire.Routing {
 	routing := &wire.Routing{
 		ClusterID: topology.ClusterID, ShardCount: len(topology.Shards),
-		Sender: n.cluster.GetSelf().Name, IndexedAttributes: n.config.IndexedAttributes,
+		Sender: n.cluster.GetSelf().Name, IndexedAttributes: n.GetIndexedAttributes(), ClusterVersion: n.cluster.GetClusterVersion(),
 	}
 	for _, node := range topology.Nodes {
 		routing.Coordinators = append(routing.Coordinators, wire.Coordinator{Name: node.Name, Address: node.Address, Zone: node.Zone})

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -73,6 +74,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 		return nil, errors.Join(err, listener.Close())
 	}
 	node.cluster.SetConnectedHosts(node.listConnectedHosts)
+	node.cluster.Start()
 	node.registerPeerHandlers(peerMux)
 	peerMux.HandleFunc(wire.LinkPath, node.hub.ServeGateway)
 	node.registerFleetMetrics(promauto.With(registry))
@@ -103,6 +105,13 @@ func (n *Node) registerFleetMetrics(factory promauto.Factory) {
 
 // Membership returns the interface for administrative operations.
 func (n *Node) Membership() *membership.Cluster { return n.cluster }
+
+// GetIndexedAttributes returns the searchable attribute keys: those of --indexed-attributes and of the settings.
+func (n *Node) GetIndexedAttributes() []string {
+	keys := slices.Concat(n.config.IndexedAttributes, n.cluster.GetSettings().IndexedAttributes)
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
 
 // CheckReady returns nil if every replica of the node has caught up, and otherwise the reason.
 func (n *Node) CheckReady() error { return n.cluster.CheckReady() }

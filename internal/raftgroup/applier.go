@@ -56,7 +56,9 @@ func (a *applier) applyEntries(message *raftpb.Message, electedTerm uint64) {
 		case entry.GetType() == raftpb.EntryConfChange:
 			a.applyConfigurationChange(entry)
 		case len(entry.Data) > 0:
-			r.group.machine.Apply(entry.GetIndex(), entry.GetTerm(), entry.Data)
+			if r.group.machine.Apply(entry.GetIndex(), entry.GetTerm(), entry.Data); r.group.IsHalted() {
+				return
+			}
 		case entry.GetTerm() == electedTerm && a.announcedTerm != electedTerm:
 			a.startLeadership(electedTerm) // The first entry of every term is empty.
 		}

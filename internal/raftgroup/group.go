@@ -62,6 +62,7 @@ type Group struct {
 	machine      StateMachine
 	placement    atomic.Pointer[Placement]
 	removed      atomic.Bool
+	haltReason   atomic.Pointer[string]
 	ctx          context.Context
 	cancel       context.CancelFunc
 	supervisor   sync.WaitGroup
@@ -117,6 +118,22 @@ func (g *Group) Close() {
 		r.log.Close()
 	}
 }
+
+// Halt stops the replica until the process restarts. StateMachine.Apply calls it for a command that it cannot apply, in
+// place of skipping it. No later command is applied, the log stays intact, and Status.Reason gives the cause.
+func (g *Group) Halt(cause error) {
+	reason := fmt.Sprintf("replica of %s stopped at a command that this binary cannot apply (%v): upgrade this coordinator", g.key.Name, cause)
+	g.logger.Error(reason)
+	g.haltReason.Store(&reason)
+	r := g.replica.Load()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	g.cancel()
+	r.leading, r.electedTerm = false, 0
+}
+
+// IsHalted reports whether Halt was called.
+func (g *Group) IsHalted() bool { return g.haltReason.Load() != nil }
 
 // GetClusterID returns the ID of the cluster that the group belongs to.
 func (g *Group) GetClusterID() string { return g.key.ClusterID }

@@ -59,7 +59,7 @@ func (r *replica) setStaleLocked(cause string) {
 
 // admitMessageLocked decides whether raft may see a message.
 func (r *replica) admitMessageLocked(message *raftpb.Message) bool {
-	if !r.logState.participates() {
+	if !r.logState.participates() || r.ctx.Err() != nil {
 		return false
 	}
 	switch message.GetType() {

@@ -161,6 +161,8 @@ func (r *replica) tick() {
 func (r *replica) getUnreadyReasonLocked() string {
 	self, _ := r.config.findMemberByID(r.id)
 	switch {
+	case r.group.IsHalted():
+		return *r.group.haltReason.Load()
 	case r.ctx.Err() != nil:
 		return "replica is stopped"
 	case r.disk.err != nil:

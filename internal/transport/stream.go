@@ -8,15 +8,39 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
+	"strings"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/dalmora-pay/retrace/internal/model/version"
 )
 
 const (
-	streamProtocol    = "retrace-stream/1"
-	upgradeResponse   = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + streamProtocol + "\r\n\r\n"
-	upgradeTimeout    = 15 * time.Second
-	maxErrorBodyBytes = 512
+	streamProtocolPrefix = "retrace-stream/"
+	upgradeResponse      = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n"
+	upgradeTimeout       = 15 * time.Second
+	maxErrorBodyBytes    = 512
 )
+
+// listStreamProtocols returns the protocols that this build speaks, the newest first.
+func listStreamProtocols() (protocols []string) {
+	for number := version.Newest; number >= version.Oldest; number-- {
+		protocols = append(protocols, streamProtocolPrefix+strconv.Itoa(number))
+	}
+	return protocols
+}
+
+// negotiateProtocol returns the newest protocol that this build has in common with the value of an Upgrade header.
+func negotiateProtocol(offered string) (string, error) {
+	for _, protocol := range listStreamProtocols() {
+		if httpguts.HeaderValuesContainsToken([]string{offered}, protocol) {
+			return protocol, nil
+		}
+	}
+	return "", fmt.Errorf("header Upgrade is %q, expected one of %q: upgrade the node with the older release", offered, listStreamProtocols())
+}
 
 // DialStream connects to a handler that calls AcceptStream. path may have a query. ctx bounds only the setup.
 // The result is the connection from Dial, with no buffered data.
@@ -45,7 +69,7 @@ func requestUpgrade(connection net.Conn, url string) error {
 		return err
 	}
 	request.Header.Set("Connection", "Upgrade")
-	request.Header.Set("Upgrade", streamProtocol)
+	request.Header.Set("Upgrade", strings.Join(listStreamProtocols(), ", "))
 	if err := request.Write(connection); err != nil {
 		return err
 	}
@@ -71,15 +95,15 @@ func (reader singleByteReader) Read(buffer []byte) (int, error) {
 // AcceptStream takes over the connection of a request from DialStream. The caller closes the connection, which
 // may outlive the handler and is not closed by the server's Close. After an error the caller writes no response.
 func AcceptStream(writer http.ResponseWriter, request *http.Request) (net.Conn, error) {
-	if protocol := request.Header.Get("Upgrade"); protocol != streamProtocol {
-		err := fmt.Errorf("header Upgrade is %q, expected %q", protocol, streamProtocol)
+	protocol, err := negotiateProtocol(request.Header.Get("Upgrade"))
+	if err != nil {
 		http.Error(writer, err.Error(), http.StatusUpgradeRequired)
 		return nil, err
 	}
 	// DialStream sends nothing before it has read the response, so the server's read buffer is empty.
 	connection, _, err := http.NewResponseController(writer).Hijack()
 	if err == nil {
-		if _, err = io.WriteString(connection, upgradeResponse); err == nil {
+		if _, err = fmt.Fprintf(connection, upgradeResponse, protocol); err == nil {
 			return connection, nil
 		}
 		connection.Close()

@@ -6,6 +6,8 @@ import "encoding/json"
 type Routing struct {
 	ClusterID  string `json:"cluster_id"`
 	ShardCount int    `json:"shard_count"`
+	// ClusterVersion is supported by every coordinator, so an agent may send the messages of that version.
+	ClusterVersion int `json:"cluster_version"`
 	// Sender is the name of the sending coordinator, so that an agent keeps one connection to a node with two addresses.
 	Sender            string        `json:"sender"`
 	Coordinators      []Coordinator `json:"coordinators"`

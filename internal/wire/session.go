@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"encoding/json"
 
+	"github.com/dalmora-pay/retrace/internal/model/version"
+
 	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/settings"
@@ -18,6 +20,7 @@ type Hello struct {
 	AttachSequence uint64 `json:"attach_sequence,omitempty"`
 	// Settings is the version of the cluster settings that the agent has applied.
 	Settings settings.Version `json:"settings,omitzero"`
+	Build    version.Build    `json:"build,omitzero"`
 }
 
 // AppendHello appends a TypeHello message.

@@ -32,7 +32,11 @@ func (a *agentStream) closeSessions() { a.closeSessionsExcept(nil) }
 func (a *agentStream) handleMessage(message wire.Message) (err error) {
 	switch {
 	case a.hello == nil || message.Type == wire.TypeHello:
+		isFirst := a.hello == nil
 		if a.hello, err = decodeHello(message); err == nil {
+			if isFirst {
+				a.hub.sendFirstRouting(&a.stream, a.hello.Settings)
+			}
 			a.conn.SetPhase(pacing.GetHostPhase(model.HashHostName(a.hello.Name)))
 			a.sendToSessions(wire.Paced, message)
 		}

@@ -16,6 +16,7 @@ type Host struct {
 
 	session      atomic.Pointer[Session]
 	info         atomic.Pointer[model.HostInfo]
+	hello        atomic.Pointer[wire.Hello]
 	status       atomic.Pointer[model.HostStatus]
 	messageCount atomic.Uint64
 	reincarnated atomic.Bool
@@ -28,6 +29,7 @@ type Host struct {
 func newHost(name string) *Host {
 	host := &Host{Key: model.HashHostName(name), Name: name}
 	host.status.Store(&model.HostStatus{})
+	host.hello.Store(&wire.Hello{})
 	return host
 }
 
@@ -61,6 +63,9 @@ func (h *Host) IsConnected() bool { return h.session.Load() != nil }
 
 // GetInfo returns the agent's last announcement, or its registry entry if it is not connected.
 func (h *Host) GetInfo() *model.HostInfo { return h.info.Load() }
+
+// GetHello returns the agent's last announcement to this node, which is zero if there was none.
+func (h *Host) GetHello() *wire.Hello { return h.hello.Load() }
 
 // GetStatus returns the agent's last heartbeat.
 func (h *Host) GetStatus() *model.HostStatus { return h.status.Load() }

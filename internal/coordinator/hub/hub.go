@@ -40,6 +40,7 @@ type Hub struct {
 	registered map[model.HostKey]bool
 	routing    *wire.Routing // With this node as the only target. Nil before the cluster is initialized.
 	published  encodedRouting
+	settings   encodedSettings
 	streams    map[*stream]bool
 	dialers    map[wire.Coordinator]context.CancelFunc
 	links      map[wire.ChannelID]*link

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
@@ -33,11 +34,13 @@ func (r encodedRouting) getMessage(s *stream) []byte {
 	return r.forAgents
 }
 
-// sendFirstRouting answers the first frame of a stream at once, so the agent can measure the round trip.
-func (h *Hub) sendFirstRouting(s *stream) {
+// sendFirstRouting answers the first frame of a stream at once, so the agent can measure the round trip. Newer
+// settings than applied precede it, so an agent has their redaction before it opens a session.
+func (h *Hub) sendFirstRouting(s *stream, applied settings.Version) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	s.hasRouting = true
+	s.hasRouting, s.settingsVersion = true, applied
+	h.sendSettingsLocked(s)
 	s.conn.Send(wire.Immediate, h.published.getMessage(s))
 }
 

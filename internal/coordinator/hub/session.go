@@ -91,6 +91,7 @@ func (h *Hub) openSession(channel wire.Channel, hello *wire.Hello) *Session {
 }
 
 func (h *Hub) recordHelloLocked(host *Host, hello *wire.Hello) {
+	host.hello.Store(new(*hello))
 	host.mergeInfo(hello.HostInfo, true)
 	h.fleetVersion.Add(1)
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync/atomic"
 
+	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/transport"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
@@ -17,7 +18,10 @@ type stream struct {
 	isLink             bool
 	receivesBroadcasts atomic.Bool
 	batch              shardBatch // Used only by the reader.
-	hasRouting         bool       // Guarded by Hub.mutex.
+
+	// Guarded by Hub.mutex.
+	hasRouting      bool
+	settingsVersion settings.Version // The newest that the agent has, or was sent.
 }
 
 // streamReader interprets the messages of a stream, on one goroutine.
@@ -79,8 +83,8 @@ func (s *stream) readFrames(reader streamReader) error {
 			s.hub.logger.Debug("stream ended", "error", err)
 			return nil
 		}
-		if s.conn.CountFrames() == 1 {
-			s.hub.sendFirstRouting(s)
+		if s.isLink && s.conn.CountFrames() == 1 {
+			s.hub.sendFirstRouting(s, settings.Version{})
 		}
 		for messageType, body := range wire.Messages(frame) {
 			if err := reader.handleMessage(wire.Message{Type: messageType, Body: body}); err != nil {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/model/version"
+
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
@@ -19,15 +21,18 @@ const (
 	maxParallelGroups = 32
 	// recoveryVersionGap puts a recovered state above any version that an unreachable node may have cached.
 	recoveryVersionGap = 1 << 20
+	// recoveryRevisionGap does the same for the settings that agents have applied.
+	recoveryRevisionGap = 1000
 )
 
 type nodeIdentity struct {
-	Node      Node   `json:"node"`
-	ClusterID string `json:"cluster_id"` // Empty if the node knows no cluster.
+	Node      Node          `json:"node"`
+	ClusterID string        `json:"cluster_id"` // Empty if the node knows no cluster.
+	Build     version.Build `json:"build"`
 }
 
 func (c *Cluster) serveIdentity(context.Context, struct{}) (nodeIdentity, error) {
-	identity := nodeIdentity{Node: c.GetSelf()}
+	identity := nodeIdentity{Node: c.GetSelf(), Build: c.GetBuild()}
 	if topology := c.GetTopology(); topology != nil {
 		identity.ClusterID = topology.ClusterID
 	}
@@ -39,6 +44,9 @@ func (c *Cluster) serveInstall(_ context.Context, state clusterState) (struct{},
 	if state.Topology == nil || state.Version == 0 {
 		return struct{}{}, fmt.Errorf("%w: state has no topology or version", ErrInvalidRequest)
 	}
+	if err := checkClusterVersion(state.getClusterVersion()); err != nil {
+		return struct{}{}, fmt.Errorf("%w: coordinator %s: %w", ErrInvalidRequest, c.config.Name, err)
+	}
 	c.cache.publish(&state)
 	if actual := c.GetTopology().ClusterID; actual != state.Topology.ClusterID {
 		return struct{}{}, fmt.Errorf("%w: coordinator %s belongs to cluster %s", ErrInvalidRequest, c.config.Name, actual)
@@ -49,7 +57,7 @@ func (c *Cluster) serveInstall(_ context.Context, state clusterState) (struct{},
 // Initialize creates a cluster from this node and Config.Peers. All of them must answer, and none may know a cluster.
 // A shardCount of 0 selects two shards per node, and a replicaCount of 0 selects three or the node count.
 func (c *Cluster) Initialize(ctx context.Context, shardCount, replicaCount int) error {
-	nodes, err := c.listUninitializedNodes(ctx)
+	nodes, clusterVersion, err := c.listUninitializedNodes(ctx)
 	if err != nil {
 		return err
 	}
@@ -61,7 +69,7 @@ func (c *Cluster) Initialize(ctx context.Context, shardCount, replicaCount int) 
 	ctx, cancel := context.WithTimeout(c.ctx, initializeTimeout)
 	defer cancel()
 	// Concurrent calls all start with the first node, which accepts only one of them.
-	state := &clusterState{Version: 1, Topology: topology}
+	state := &clusterState{Version: 1, Topology: topology, ClusterVersion: clusterVersion}
 	if _, err = callNode[struct{}](ctx, c, topology.Nodes[0].Address, installPath, state); errors.Is(err, ErrInvalidRequest) {
 		return fmt.Errorf("%w by a concurrent request", ErrAlreadyInitialized)
 	}
@@ -74,22 +82,23 @@ func (c *Cluster) Initialize(ctx context.Context, shardCount, replicaCount int) 
 	return nil
 }
 
-func (c *Cluster) listUninitializedNodes(ctx context.Context) ([]Node, error) {
+// listUninitializedNodes also returns the highest version that all of them support.
+func (c *Cluster) listUninitializedNodes(ctx context.Context) ([]Node, int, error) {
 	addresses := append([]string{c.config.AdvertiseAddress}, c.config.Peers...)
 	identities, err := callNodes[nodeIdentity](ctx, c, addresses, identityPath, struct{}{})
 	var nodes []Node
 	for _, identity := range identities {
 		if identity.ClusterID != "" {
-			return nil, fmt.Errorf("%w: coordinator %s belongs to cluster %s", ErrAlreadyInitialized, identity.Node.Name, identity.ClusterID)
+			return nil, 0, fmt.Errorf("%w: coordinator %s belongs to cluster %s", ErrAlreadyInitialized, identity.Node.Name, identity.ClusterID)
 		}
 		if !slices.Contains(nodes, identity.Node) {
 			nodes = append(nodes, identity.Node)
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: every coordinator in --peers must be running: %w", ErrUnavailable, err)
+		return nil, 0, fmt.Errorf("%w: every coordinator in --peers must be running: %w", ErrUnavailable, err)
 	}
-	return nodes, nil
+	return nodes, getCommonVersion(identities), nil
 }
 
 func (c *Cluster) createGroups(ctx context.Context, state *clusterState) error {
@@ -236,6 +245,9 @@ func (c *Cluster) restoreMetadata(ctx context.Context, action raftgroup.Recovery
 		topology := *state.Topology
 		topology.Version += recoveryVersionGap
 		state.Version, state.Topology = state.Version+recoveryVersionGap, &topology
+		recovered := *state.getSettings()
+		recovered.Revision += recoveryRevisionGap
+		state.Settings = &recovered
 	}
 	return c.commitChange(ctx, changeRequest{Command: command{Reset: &state}})
 }

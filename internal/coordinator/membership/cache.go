@@ -30,6 +30,8 @@ type stateCache struct {
 	fileMutex   sync.Mutex
 	fileVersion uint64
 	current     atomic.Pointer[cacheEntry]
+	// unsupported says why a newer state was not adopted.
+	unsupported atomic.Pointer[error]
 }
 
 type cacheEntry struct {
@@ -57,7 +59,7 @@ func loadStateCache(path string, logger *slog.Logger) (*stateCache, error) {
 	case !checksum.IsValid(data):
 		logger.Warn("cached cluster state is corrupt and will be fetched from a peer", "path", path)
 	default:
-		if state, err = decodeVersioned[clusterState](data[:len(data)-checksum.Size]); err != nil {
+		if state, err = decodeState(data[:len(data)-checksum.Size]); err != nil {
 			return nil, fmt.Errorf("load %s: %w", path, err)
 		}
 	}
@@ -89,6 +91,10 @@ func (s *stateCache) publish(state *clusterState) {
 		old := s.current.Load()
 		if state.Topology == nil || state.Version <= old.state.Version ||
 			old.state.Topology != nil && old.state.Topology.ClusterID != state.Topology.ClusterID {
+			return
+		}
+		if err := checkClusterVersion(state.getClusterVersion()); err != nil {
+			s.unsupported.Store(&err)
 			return
 		}
 		if s.current.CompareAndSwap(old, newCacheEntry(state, old.settings)) {

@@ -68,8 +68,8 @@ func (c *Cluster) commitChange(ctx context.Context, request changeRequest) error
 }
 
 func (c *Cluster) serveChange(ctx context.Context, request changeRequest) (struct{}, error) {
-	group := c.replicas.getGroup(metadataGroup)
-	if group == nil || group.GetClusterID() != request.ClusterID || !group.GetStatus().Leading {
+	group := c.getLedMetadataGroup()
+	if group == nil || group.GetClusterID() != request.ClusterID {
 		return struct{}{}, raftgroup.ErrNotLeader
 	}
 	// A deposed leader must not refuse a change, or skip it as redundant, on the evidence of an old state.
@@ -85,7 +85,10 @@ func (c *Cluster) serveChange(ctx context.Context, request changeRequest) (struc
 	}
 	// Every coordinator registers every host, so most registrations are duplicates.
 	change.RegisterHosts = slices.DeleteFunc(change.RegisterHosts, state.containsHost)
-	if change.Reset == nil && len(change.RegisterHosts) == 0 && len(change.RemoveHosts) == 0 {
+	if err := state.validateSettingsUpdate(change.UpdateSettings); err != nil {
+		return struct{}{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	if change.isEmpty() {
 		return struct{}{}, nil
 	}
 	return struct{}{}, group.ProposeAndWait(ctx, encodeVersioned(change))

@@ -1,7 +1,8 @@
 // Package membership keeps a coordinator's view of the cluster, and runs the Raft replicas that the view assigns to it.
 //
-// The metadata group, a Raft group of at most five nodes, holds the topology (nodes and shard map) and the host
-// registry. Every node keeps a copy of that state in memory and on disk, which it updates from its own replica or by
+// The metadata group, a Raft group of at most five nodes, holds the topology (nodes and shard map), the host
+// registry, the settings and the cluster version.
+// Every node keeps a copy of that state in memory and on disk, which it updates from its own replica or by
 // polling other nodes. The copy's version only increases. Shards use nothing but the copy, so they keep running while
 // the metadata group has no leader.
 //
@@ -30,7 +31,7 @@ import (
 )
 
 const (
-	pathPrefix         = "/membership/v1/"
+	pathPrefix         = "/membership/v2/"
 	identityPath       = pathPrefix + "identity"
 	statePath          = pathPrefix + "state"
 	installPath        = pathPrefix + "install"
@@ -56,7 +57,7 @@ var (
 
 // ReplicaHost owns the state machines of this node's shard replicas.
 type ReplicaHost interface {
-	// OpenReplica is called before group starts, possibly before Open returns. directory exists and belongs to the
+	// OpenReplica is called before group starts. directory exists and belongs to the
 	// state machine; it is deleted when the replica leaves the node.
 	OpenReplica(shard int, directory string, group *raftgroup.Group) (raftgroup.StateMachine, error)
 	// HoldsAllData reports whether the replica has all data that its log refers to. It is called concurrently.
@@ -85,7 +86,7 @@ type Cluster struct {
 	goroutines    sync.WaitGroup
 }
 
-// Open registers the handlers for other coordinators on mux, and starts this node's replicas in the background.
+// Open registers the handlers for other coordinators on mux. Start must follow.
 func Open(config Config, network *transport.Network, mux *http.ServeMux, host ReplicaHost, logger *slog.Logger,
 	registry prometheus.Registerer) (*Cluster, error) {
 	if err := config.resolve(); err != nil {
@@ -112,10 +113,14 @@ func Open(config Config, network *transport.Network, mux *http.ServeMux, host Re
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	mux.Handle(raftgroup.PathPrefix, transport.RequireRole(transport.RoleCoordinator, c.raftHost.NewHandler()))
 	mux.Handle(pathPrefix, transport.RequireRole(transport.RoleCoordinator, c.newHandler()))
-	for _, task := range []func(){c.replicas.followTopology, c.pollState, c.persistState, c.submitRegistrations, c.expireHosts} {
+	return c, nil
+}
+
+// Start starts this node's replicas in the background.
+func (c *Cluster) Start() {
+	for _, task := range []func(){c.replicas.followTopology, c.pollState, c.persistState, c.submitRegistrations, c.expireHosts, c.raiseClusterVersion} {
 		c.goroutines.Go(task)
 	}
-	return c, nil
 }
 
 func (c *Cluster) newHandler() http.Handler {
@@ -149,17 +154,28 @@ func (c *Cluster) GetTopology() *Topology { return c.cache.getState().Topology }
 // GetHosts returns the cached host registry, which is immutable and sorted by name.
 func (c *Cluster) GetHosts() []model.HostInfo { return c.cache.getState().Hosts }
 
-// Changed returns a channel that is closed at the next change of the topology or the registry.
+// Changed returns a channel that is closed at the next change of the topology, the registry or the settings.
 // Call it before reading them, and again after each change.
 func (c *Cluster) Changed() <-chan struct{} { return c.cache.current.Load().replaced }
 
 // CheckReady returns nil if the node is a member, and each of its shard replicas is a current voter with all data.
 func (c *Cluster) CheckReady() error {
+	if err := c.cache.unsupported.Load(); err != nil {
+		return *err
+	}
 	topology := c.GetTopology()
 	if topology == nil {
 		return errNotInitialized
 	}
 	return c.replicas.checkReady(topology)
+}
+
+// getLedMetadataGroup returns nil unless this node leads the metadata group.
+func (c *Cluster) getLedMetadataGroup() *raftgroup.Group {
+	if group := c.replicas.getGroup(metadataGroup); group != nil && group.GetStatus().Leading {
+		return group
+	}
+	return nil
 }
 
 func callNode[Response any](ctx context.Context, c *Cluster, address, path string, request any) (Response, error) {

@@ -24,6 +24,7 @@ const (
 type Config struct {
 	Name             string
 	Zone             string
+	Release          string // Of the binary.
 	Peers            []string
 	DataDirectory    string
 	MarkDirectory    string // Empty selects a directory on tmpfs that is derived from DataDirectory.

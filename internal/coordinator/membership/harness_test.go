@@ -95,6 +95,7 @@ func (f *testFleet) startNodes(nodes ...*testNode) {
 		mux, logger := http.NewServeMux(), slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("node", node.config.Name)
 		node.Cluster, err = Open(node.config, network, mux, node, logger, nil)
 		require.NoError(f.t, err)
+		node.Start()
 		node.mux.Store(mux)
 	}
 }

@@ -97,6 +97,7 @@ func (s *replicaSet) openGroup(topology *Topology, index int) error {
 func (s *replicaSet) openMachine(index int, group *raftgroup.Group) (raftgroup.StateMachine, error) {
 	if index == metadataGroup {
 		s.cluster.metadata.setState(&clusterState{})
+		s.cluster.metadata.halt = group.Halt
 		return s.cluster.metadata, nil
 	}
 	if err := durable.CreateDirectory(s.getDirectory(index)); err != nil {
@@ -137,6 +138,8 @@ func (s *replicaSet) checkReady(topology *Topology) error {
 		return fmt.Errorf("the cluster has coordinator %s at %s, not %s: run `retrace admin replace`", self.Name, node.Address, self.Address)
 	case lastError != nil:
 		return lastError
+	case groups[metadataGroup] != nil && groups[metadataGroup].IsHalted():
+		return errors.New(groups[metadataGroup].GetStatus().Reason)
 	}
 	for shard, names := range topology.Shards {
 		if slices.Contains(names, self.Name) {

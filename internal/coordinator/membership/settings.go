@@ -1,6 +1,12 @@
 package membership
 
-import "github.com/dalmora-pay/retrace/internal/settings"
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/settings"
+)
 
 // GetSettings returns the cached cluster settings, which are immutable and never nil.
 func (c *Cluster) GetSettings() *settings.Settings { return c.cache.current.Load().settings }
@@ -15,4 +21,41 @@ func (s *clusterState) getSettings() *settings.Settings {
 		defaults.ClusterID = s.Topology.ClusterID
 	}
 	return defaults
+}
+
+// FetchSettings is GetSettings after a poll of the metadata nodes, so it includes every committed update if one of the
+// nodes that applied it answers.
+func (c *Cluster) FetchSettings(ctx context.Context) (*settings.Settings, error) {
+	const pollTimeout = 500 * time.Millisecond
+	topology := c.GetTopology()
+	if topology == nil {
+		return nil, errNotInitialized
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	var addresses []string
+	for _, peer := range topology.getPlacement(metadataGroup).Peers {
+		addresses = append(addresses, peer.Address)
+	}
+	c.refreshState(ctx, addresses)
+	return c.GetSettings(), nil
+}
+
+// UpdateSettings commits the result of settings.ParseUpdate, and returns the settings afterwards.
+func (c *Cluster) UpdateSettings(ctx context.Context, update settings.Update) (*settings.Settings, error) {
+	if err := c.commitChange(ctx, changeRequest{Command: command{UpdateSettings: update}}); err != nil {
+		return nil, err
+	}
+	return c.GetSettings(), nil
+}
+
+func (s *clusterState) validateSettingsUpdate(update settings.Update) error {
+	if len(update) == 0 {
+		return nil
+	}
+	updated, err := s.getSettings().ApplyUpdate(update)
+	if err == nil && len(updated.Encode()) > settings.MaxBytes {
+		return fmt.Errorf("the settings would have %d bytes in all, expected at most %d", len(updated.Encode()), settings.MaxBytes)
+	}
+	return err
 }

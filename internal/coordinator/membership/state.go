@@ -1,50 +1,86 @@
 package membership
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"reflect"
 	"slices"
-	"sync/atomic"
+	"strings"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/settings"
 )
 
 // formatVersion is the first byte of a command and of an encoded state. JSON follows.
-const formatVersion = 1
-
-const maxServicesPerHost = 1024
+// Version 1 has a subset of the fields.
+const formatVersion = 2
 
 // clusterState is the state of the metadata group. It is immutable once shared.
 type clusterState struct {
-	Version  uint64             `json:"version"`
-	Topology *Topology          `json:"topology"`           // Nil at version 0.
-	Hosts    []model.HostInfo   `json:"hosts"`              // Sorted by name.
-	Settings *settings.Settings `json:"settings,omitempty"` // Nil before the first update.
+	Version        uint64             `json:"version"`
+	Topology       *Topology          `json:"topology"`           // Nil at version 0.
+	Hosts          []model.HostInfo   `json:"hosts"`              // Sorted by name.
+	Settings       *settings.Settings `json:"settings,omitempty"` // Nil before the first update.
+	ClusterVersion int                `json:"cluster_version,omitempty"`
 }
 
-// command is an entry of the metadata group's log. Its fields apply in order.
+// command is an entry of the metadata group's log. Its fields apply in order. A new field needs a new cluster
+// version, because decodeCommand refuses it. A new field inside one of them is optional, and older builds skip it.
 type command struct {
 	// Reset replaces an older state. It is the first command of a cluster, and the first after a forced recovery.
 	Reset *clusterState `json:"reset,omitempty"`
 	// Topology applies only if it directly follows the current version.
-	Topology      *Topology        `json:"topology,omitempty"`
-	RegisterHosts []model.HostInfo `json:"register_hosts,omitempty"`
-	RemoveHosts   []string         `json:"remove_hosts,omitempty"`
+	Topology       *Topology        `json:"topology,omitempty"`
+	RegisterHosts  []model.HostInfo `json:"register_hosts,omitempty"`
+	RemoveHosts    []string         `json:"remove_hosts,omitempty"`
+	UpdateSettings settings.Update  `json:"update_settings,omitempty"`
+	RaiseVersion   *versionChange   `json:"raise_version,omitempty"`
 }
+
+// versionChange applies only to the topology whose nodes were asked for their versions.
+type versionChange struct {
+	ClusterVersion  int    `json:"cluster_version"`
+	TopologyVersion uint64 `json:"topology_version"`
+}
+
+func (c *command) isEmpty() bool { return bytes.Equal(encodeVersioned(c), encodeVersioned(&command{})) }
 
 func encodeVersioned[T command | clusterState](value *T) []byte {
 	data, _ := json.Marshal(value) // Cannot fail for these types.
 	return append([]byte{formatVersion}, data...)
 }
 
-func decodeVersioned[T command | clusterState](data []byte) (*T, error) {
-	if len(data) == 0 || data[0] != formatVersion {
-		return nil, fmt.Errorf("metadata format version %d is not supported, expected [%d]", data[:min(len(data), 1)], formatVersion)
+func decodeVersioned[T any](data []byte) (*T, error) {
+	if len(data) == 0 || data[0] < 1 || data[0] > formatVersion {
+		return nil, fmt.Errorf("metadata format version %d is not supported, expected 1 to %d", data[:min(len(data), 1)], formatVersion)
 	}
 	value := new(T)
 	return value, json.Unmarshal(data[1:], value)
+}
+
+func decodeState(data []byte) (*clusterState, error) {
+	state, err := decodeVersioned[clusterState](data)
+	if err != nil {
+		return nil, err
+	}
+	return state, checkClusterVersion(state.getClusterVersion())
+}
+
+func decodeCommand(data []byte) (*command, error) {
+	names, err := decodeVersioned[map[string]json.RawMessage](data)
+	if err != nil {
+		return nil, err
+	}
+	for field := range reflect.TypeFor[command]().Fields() {
+		delete(*names, strings.TrimSuffix(field.Tag.Get("json"), ",omitempty"))
+	}
+	if len(*names) > 0 {
+		return nil, fmt.Errorf("unknown command %q", slices.Sorted(maps.Keys(*names)))
+	}
+	return decodeVersioned[command](data)
 }
 
 func (s *clusterState) findHost(name string) (index int, found bool) {
@@ -58,43 +94,20 @@ func (s *clusterState) containsHost(host model.HostInfo) bool {
 		slices.Equal(s.Hosts[index].Addresses, host.Addresses) && slices.Equal(s.Hosts[index].Services, MergeServices(s.Hosts[index].Services, host.Services))
 }
 
-// MergeServices returns known followed by the announced services that it lacks. A restarted agent announces only the
-// services that have sent a span since, but its host is still needed by traces of the others. Past
-// maxServicesPerHost, the oldest services that are not announced are dropped. It modifies neither argument.
-func MergeServices(known, announced []string) []string {
-	merged := slices.Clip(known)
-	for _, service := range announced {
-		if !slices.Contains(merged, service) {
-			merged = append(merged, service)
-		}
-	}
-	excessCount := len(merged) - maxServicesPerHost
-	if excessCount <= 0 {
-		return merged
-	}
-	return slices.DeleteFunc(slices.Clone(merged), func(service string) bool {
-		if excessCount == 0 || slices.Contains(announced, service) {
-			return false
-		}
-		excessCount--
-		return true
-	})
-}
-
 func supersedeHost(previous, host model.HostInfo) model.HostInfo {
 	host.Services = MergeServices(previous.Services, host.Services)
 	host.Reincarnated = host.Reincarnated || previous.Reincarnated || previous.Incarnation != host.Incarnation
 	return host
 }
 
-// applyCommand returns the state after c.
-func (s *clusterState) applyCommand(c *command) *clusterState {
+// applyCommand returns the state after c. It fails only for a command that a later build proposed.
+func (s *clusterState) applyCommand(c *command) (_ *clusterState, err error) {
 	next := *s
 	if c.Reset != nil && c.Reset.Version > s.Version {
 		next = *c.Reset
 	}
 	if next.Topology == nil {
-		return s
+		return s, nil
 	}
 	next.Version++
 	if c.Topology != nil && c.Topology.Version == next.Topology.Version+1 {
@@ -113,43 +126,13 @@ func (s *clusterState) applyCommand(c *command) *clusterState {
 			next.Hosts = slices.Delete(next.Hosts, index, index+1)
 		}
 	}
-	return &next
-}
-
-// metadataMachine is the metadata group's raftgroup.StateMachine. It publishes each state to the cache.
-type metadataMachine struct {
-	cache *stateCache
-	state atomic.Pointer[clusterState]
-}
-
-func newMetadataMachine(cache *stateCache) *metadataMachine {
-	m := &metadataMachine{cache: cache}
-	m.setState(&clusterState{})
-	return m
-}
-
-func (m *metadataMachine) setState(state *clusterState) {
-	m.state.Store(state)
-	m.cache.publish(state)
-}
-
-func (m *metadataMachine) Apply(index, _ uint64, data []byte) {
-	c, err := decodeVersioned[command](data)
-	if err != nil {
-		panic(fmt.Sprintf("membership: committed command at index %d: %v", index, err))
+	if len(c.UpdateSettings) > 0 {
+		if next.Settings, err = next.getSettings().ApplyUpdate(c.UpdateSettings); err != nil {
+			return nil, err
+		}
 	}
-	m.setState(m.state.Load().applyCommand(c))
-}
-
-func (m *metadataMachine) Snapshot() ([]byte, error) { return encodeVersioned(m.state.Load()), nil }
-
-func (m *metadataMachine) Restore(snapshot []byte) error {
-	state, err := decodeVersioned[clusterState](snapshot)
-	if err == nil {
-		m.setState(state)
+	if c.RaiseVersion != nil && c.RaiseVersion.TopologyVersion == next.Topology.Version {
+		next.ClusterVersion = max(next.ClusterVersion, c.RaiseVersion.ClusterVersion)
 	}
-	return err
+	return &next, checkClusterVersion(next.getClusterVersion())
 }
-
-// SetLeadership does nothing: the leader's work polls the group's status.
-func (m *metadataMachine) SetLeadership(uint64, bool) {}

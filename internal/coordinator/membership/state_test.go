@@ -24,9 +24,10 @@ func TestApplyCommand(t *testing.T) {
 		{Topology: &Topology{Version: 2, ClusterID: "first"}}, {Topology: &Topology{Version: 2, ClusterID: "concurrent"}},
 		reset,
 	} {
-		decoded, err := decodeVersioned[command](encodeVersioned(c))
+		decoded, err := decodeCommand(encodeVersioned(c))
 		require.NoError(t, err)
-		actual = actual.applyCommand(decoded)
+		actual, err = actual.applyCommand(decoded)
+		require.NoError(t, err)
 	}
 	expected := &clusterState{
 		Version: 12, Topology: &Topology{Version: 2, ClusterID: "first"},
@@ -40,7 +41,7 @@ func TestApplyCommand(t *testing.T) {
 func TestRegistryKeepsServicesOfRestartedAgent(t *testing.T) {
 	state := &clusterState{Topology: new(Topology)}
 	registerServices := func(services ...string) []string {
-		state = state.applyCommand(&command{RegisterHosts: []model.HostInfo{{Name: "host", Services: services}}})
+		state, _ = state.applyCommand(&command{RegisterHosts: []model.HostInfo{{Name: "host", Services: services}}})
 		return state.Hosts[0].Services
 	}
 	registerServices("checkout", "ledger")

@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dalmora-pay/retrace/internal/api"
+	"github.com/dalmora-pay/retrace/internal/filesystem"
+	"github.com/dalmora-pay/retrace/internal/settings"
+)
+
+func newSettingsCommand() *cobra.Command {
+	return newParentCommand("settings", "Read or change the settings that all nodes share",
+		newClientCommand("get", "Print the settings as YAML, or as JSON with -o json", printSettings), newSetSettingsCommand())
+}
+
+func printSettings(ctx context.Context, s *session) error {
+	current, err := s.client.GetSettings(ctx)
+	if err != nil {
+		return err
+	}
+	return s.printResult(current, func() error { return settings.WriteYAML(s.output, current) })
+}
+
+func newSetSettingsCommand() (command *cobra.Command) {
+	const summary = "Replace the settings that a YAML or JSON file names (- reads standard input)"
+	return newClientCommand("set FILE", summary, func(ctx context.Context, s *session) error {
+		update, err := readSettingsUpdate(s.arguments[0], command.InOrStdin())
+		if err != nil {
+			return err
+		}
+		updated, err := s.client.UpdateSettings(ctx, update)
+		if err != nil {
+			return err
+		}
+		return s.printResult(updated, func() error {
+			decoded, err := settings.Decode(updated)
+			if err == nil {
+				_, err = fmt.Fprintf(s.output, "Settings revision %d is committed. 'retrace status' shows the revision of each node.\n", decoded.Revision)
+			}
+			return err
+		})
+	})
+}
+
+func readSettingsUpdate(path string, standardInput io.Reader) (_ json.RawMessage, err error) {
+	var document []byte
+	if path == "-" {
+		document, err = io.ReadAll(io.LimitReader(standardInput, settings.MaxBytes+1))
+	} else {
+		document, err = filesystem.ReadPrefix(path, settings.MaxBytes+1)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read settings: %w", err)
+	}
+	update, err := api.ParseSettings(document)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return json.Marshal(update)
+}

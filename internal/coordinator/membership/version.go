@@ -1,0 +1,57 @@
+package membership
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model/version"
+	"github.com/dalmora-pay/retrace/internal/wait"
+)
+
+const (
+	// firstClusterVersion is that of a state which was stored without one.
+	firstClusterVersion  = 2
+	versionCheckInterval = time.Second
+)
+
+func (s *clusterState) getClusterVersion() int { return max(s.ClusterVersion, firstClusterVersion) }
+
+func checkClusterVersion(clusterVersion int) error {
+	return version.NewBuild("").CheckSupported(clusterVersion)
+}
+
+// GetClusterVersion returns a version that every coordinator supports. It never decreases.
+func (c *Cluster) GetClusterVersion() int { return c.cache.getState().getClusterVersion() }
+
+// GetBuild describes this node's binary.
+func (c *Cluster) GetBuild() version.Build { return version.NewBuild(c.config.Release) }
+
+// raiseClusterVersion runs on the metadata leader while its binary supports more than the cluster version.
+func (c *Cluster) raiseClusterVersion() {
+	for wait.Sleep(c.ctx, versionCheckInterval) {
+		if state := c.metadata.state.Load(); state.Topology != nil && state.getClusterVersion() < version.Newest && c.getLedMetadataGroup() != nil {
+			if err := c.commitCommonVersion(c.ctx, state); err != nil {
+				c.logger.Debug("raise cluster version", "error", err)
+			}
+		}
+	}
+}
+
+// commitCommonVersion needs an answer from every member.
+func (c *Cluster) commitCommonVersion(ctx context.Context, state *clusterState) error {
+	identities, err := callNodes[nodeIdentity](ctx, c, state.Topology.listAddresses(), identityPath, struct{}{})
+	if err != nil {
+		return err
+	}
+	common := getCommonVersion(identities)
+	if common <= state.getClusterVersion() {
+		return nil
+	}
+	c.logger.Info("every coordinator supports a higher cluster version", "cluster_version", common)
+	return c.commitChange(ctx, changeRequest{Command: command{RaiseVersion: &versionChange{common, state.Topology.Version}}})
+}
+
+func getCommonVersion(identities []nodeIdentity) int {
+	return slices.MinFunc(identities, func(a, b nodeIdentity) int { return a.Build.Newest - b.Build.Newest }).Build.Newest
+}
