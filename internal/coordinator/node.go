@@ -77,6 +77,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	node.cluster.Start()
 	node.registerPeerHandlers(peerMux)
 	peerMux.HandleFunc(wire.LinkPath, node.hub.ServeGateway)
+	network.RegisterMetrics(registry)
 	node.registerFleetMetrics(promauto.With(registry))
 
 	mux := http.NewServeMux()
@@ -112,6 +113,9 @@ func (n *Node) GetIndexedAttributes() []string {
 	slices.Sort(keys)
 	return slices.Compact(keys)
 }
+
+// ReloadCredentials is transport.Network.ReloadCredentials.
+func (n *Node) ReloadCredentials() error { return n.network.ReloadCredentials() }
 
 // CheckReady returns nil if every replica of the node has caught up, and otherwise the reason.
 func (n *Node) CheckReady() error { return n.cluster.CheckReady() }

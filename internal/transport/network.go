@@ -53,10 +53,10 @@ func (config *Config) RegisterFlags(flags *pflag.FlagSet) {
 
 // Network creates the listeners and connections of one node. It is safe for concurrent use.
 type Network struct {
-	insecure  bool
-	dialer    net.Dialer
-	tlsConfig *tls.Config // Nil without credentials.
-	client    *http.Client
+	insecure    bool
+	dialer      net.Dialer
+	credentials *credentialStore // Nil without credentials.
+	client      *http.Client
 }
 
 // New loads the credentials of config, which must have been issued for role.
@@ -71,8 +71,8 @@ func New(config Config, role Role) (*Network, error) {
 	}
 	if config.CredentialsDirectory != "" {
 		var err error
-		if network.tlsConfig, err = loadTLSConfig(config.CredentialsDirectory, role); err != nil {
-			return nil, fmt.Errorf("load %s credentials from --credentials-dir=%s: %w", role, config.CredentialsDirectory, err)
+		if network.credentials, err = openCredentialStore(config.CredentialsDirectory, role); err != nil {
+			return nil, err
 		}
 	}
 	network.client = &http.Client{Transport: &http.Transport{
@@ -96,7 +96,7 @@ func limitUnsentBytes(_, _ string, socket syscall.RawConn) error {
 	})
 }
 
-func (network *Network) isLoopbackOnly() bool { return network.tlsConfig == nil && !network.insecure }
+func (network *Network) isLoopbackOnly() bool { return network.credentials == nil && !network.insecure }
 
 // Listen opens the cluster listener. It refuses a non-loopback address without credentials or Config.Insecure.
 func (network *Network) Listen(address string) (net.Listener, error) {
@@ -107,10 +107,13 @@ func (network *Network) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if listener = (rawsocket.Listener{Listener: listener}); network.tlsConfig == nil {
+	if listener = (rawsocket.Listener{Listener: listener}); network.credentials == nil {
 		return listener, nil
 	}
-	return tls.NewListener(listener, network.tlsConfig), nil
+	getConfig := func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		return network.credentials.getCurrent().tlsConfig, nil
+	}
+	return tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: getConfig}), nil
 }
 
 // Dial connects to the cluster listener of a coordinator.
@@ -121,10 +124,10 @@ func (network *Network) Dial(ctx context.Context, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	if socket = rawsocket.Wrap(socket); network.tlsConfig == nil {
+	if socket = rawsocket.Wrap(socket); network.credentials == nil {
 		return socket, nil
 	}
-	connection := tls.Client(socket, network.tlsConfig)
+	connection := tls.Client(socket, network.credentials.getCurrent().tlsConfig)
 	if err := connection.HandshakeContext(ctx); err != nil {
 		socket.Close()
 		return nil, err

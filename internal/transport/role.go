@@ -1,12 +1,9 @@
 package transport
 
 import (
-	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 )
 
@@ -42,34 +39,4 @@ func RequireRole(role Role, handler http.Handler) http.Handler {
 		}
 		handler.ServeHTTP(writer, request)
 	})
-}
-
-// loadTLSConfig returns a configuration for both ends of a connection.
-func loadTLSConfig(directory string, role Role) (*tls.Config, error) {
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, certificateFile), filepath.Join(directory, keyFile))
-	if err != nil {
-		return nil, err
-	}
-	if !hasRole(certificate.Leaf, role) {
-		return nil, fmt.Errorf("%s has DNS names %q, expected %q", certificateFile, certificate.Leaf.DNSNames, role.getDNSName())
-	}
-	authorityPEM, err := os.ReadFile(filepath.Join(directory, authorityFile))
-	if err != nil {
-		return nil, err
-	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(authorityPEM) {
-		return nil, fmt.Errorf("%s contains no PEM certificate", authorityFile)
-	}
-	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{certificate},
-		RootCAs:      authorities,
-		ServerName:   RoleCoordinator.getDNSName(),
-		ClientCAs:    authorities,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-		// Connections are long-lived and read whole frames, so small records and session tickets only add writes.
-		DynamicRecordSizingDisabled: true,
-		SessionTicketsDisabled:      true,
-	}, nil
 }

@@ -28,7 +28,9 @@ type Target struct {
 	Name    string    `json:"name"`
 	Channel ChannelID `json:"channel"`
 	// Silent says that the link has stopped delivering frames, and has not timed out yet.
-	Silent  bool         `json:"silent,omitempty"`
+	Silent bool `json:"silent,omitempty"`
+	// Slow says that the coordinator finds its own network much slower than those of its peers.
+	Slow    bool         `json:"slow,omitempty"`
 	Leading []Leadership `json:"leading,omitempty"`
 }
 
