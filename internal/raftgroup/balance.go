@@ -22,11 +22,11 @@ func (b *leaderBalancer) balanceLeadership(r *replica, view *leaderView) {
 	if target.ID != b.targetID || view.term != b.term {
 		*b = leaderBalancer{term: view.term, targetID: target.ID, healthySince: time.Now()}
 	}
-	if target.ID == 0 || !view.diskDegraded && time.Since(b.healthySince) < transferDelay {
+	if target.ID == 0 || !view.isDegraded() && time.Since(b.healthySince) < transferDelay {
 		return
 	}
 	if current := r.getLeaderView(); current != nil && current.replicating[target.ID] {
-		r.group.logger.Info("transferring leadership", "target", target.Name, "disk_degraded", view.diskDegraded)
+		r.group.logger.Info("transferring leadership", "target", target.Name, "disk_degraded", view.diskDegraded, "slow_network", view.slowNetwork)
 		r.transferLeadership(target)
 	}
 }
@@ -35,26 +35,29 @@ func (b *leaderBalancer) balanceLeadership(r *replica, view *leaderView) {
 func (r *replica) findTransferTarget(view *leaderView) Member {
 	ownRank := view.placement.getRank(r.host.options.NodeName)
 	for rank, peer := range view.placement.Peers {
-		if rank >= ownRank && !view.diskDegraded && view.writeLatency < slowWriteLatency {
+		if rank >= ownRank && !view.isDegraded() && view.writeLatency < slowWriteLatency {
 			break
 		}
 		member, _ := view.config.findMemberByName(peer.Name)
 		if member.ID == r.id || !member.Voter || !view.responsive[member.ID] {
 			continue
 		}
-		peerReport := r.host.fetchReports(r.ctx, r.group.key, []Peer{peer}, false)[peer.Name]
-		if peerReport != nil && peerReport.ID == member.ID && peerReport.Healthy && view.prefersPeer(rank, ownRank, peerReport.WriteLatency) {
+		peerReport := r.host.fetchReports(r.ctx, reportRequest{Group: r.group.key}, []Peer{peer})[peer.Name]
+		if peerReport != nil && peerReport.ID == member.ID && peerReport.Healthy && (!peerReport.SlowNetwork || view.diskDegraded) &&
+			view.prefersPeer(rank, ownRank, peerReport.WriteLatency) {
 			return member
 		}
 	}
 	return Member{}
 }
 
+func (v *leaderView) isDegraded() bool { return v.diskDegraded || v.slowNetwork }
+
 // prefersPeer compares disks, because a leader applies an entry only after its own fsync. The two ratios differ,
 // so that leadership does not alternate between similar disks.
 func (v *leaderView) prefersPeer(peerRank, ownRank int, peerLatency time.Duration) bool {
 	switch {
-	case v.diskDegraded || ownRank == len(v.placement.Peers):
+	case v.isDegraded() || ownRank == len(v.placement.Peers):
 		return true
 	case peerRank < ownRank:
 		return peerLatency < max(slowWriteLatency, 2*v.writeLatency)

@@ -21,7 +21,7 @@ const (
 // This node need not be one of them. Nothing else turns empty replicas into a group.
 func (h *Host) Bootstrap(ctx context.Context, key GroupKey, peers []Peer) error {
 	for {
-		reports := h.fetchReports(ctx, key, peers, false)
+		reports := h.fetchReports(ctx, reportRequest{Group: key}, peers)
 		if newest := reports.findNewest(); newest.Last.Index > 0 {
 			return fmt.Errorf("create group %s: node %s already has a log", key.Name, newest.Name)
 		}

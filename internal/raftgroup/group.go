@@ -45,6 +45,8 @@ type Status struct {
 	Ready        bool     `json:"ready"`   // This replica is a current voter that has caught up and knows a leader.
 	Reason       string   `json:"reason,omitempty"`
 	AppliedIndex uint64   `json:"applied_index"`
+	// RecoveryAdvice is set while the group has no leader and may need a forced recovery.
+	RecoveryAdvice string `json:"recovery_advice,omitempty"`
 }
 
 // GroupKey identifies a group.
@@ -199,6 +201,6 @@ func (g *Group) GetStatus() Status {
 	leader, _ := r.config.findMemberByID(r.leaderID)
 	return Status{
 		Term: r.term, Leader: leader.Name, Leading: r.leading, Members: r.config.Members,
-		Ready: reason == "", Reason: reason, AppliedIndex: r.applied.Index,
+		Ready: reason == "", Reason: reason, AppliedIndex: r.applied.Index, RecoveryAdvice: r.getRecoveryAdviceLocked(),
 	}
 }

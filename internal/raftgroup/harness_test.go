@@ -94,6 +94,7 @@ type testProcess struct {
 type testNode struct {
 	cluster     *testCluster
 	peer        Peer
+	server      *httptest.Server
 	directory   string
 	process     atomic.Pointer[testProcess] // Nil while stopped.
 	failSync    atomic.Bool
@@ -116,9 +117,9 @@ func startCluster(t *testing.T, nodeCount, voterCount int) *testCluster {
 	c := &testCluster{t: t}
 	for i := range nodeCount {
 		node := &testNode{cluster: c, directory: t.TempDir()}
-		server := httptest.NewServer(node)
-		t.Cleanup(server.Close)
-		node.peer = Peer{Name: fmt.Sprint("node-", i), Address: server.Listener.Addr().String()}
+		node.server = httptest.NewServer(node)
+		t.Cleanup(node.server.Close)
+		node.peer = Peer{Name: fmt.Sprint("node-", i), Address: node.server.Listener.Addr().String()}
 		c.nodes = append(c.nodes, node)
 	}
 	t.Cleanup(func() { stopNodes(c.nodes...) })

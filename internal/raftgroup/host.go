@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -55,15 +56,16 @@ type HostOptions struct {
 
 // Host is what the groups of one node share: streams, the tick and the disk reserve.
 type Host struct {
-	options    HostOptions
-	sender     *peerstream.Sender
-	reserve    *diskReserve
-	metrics    *metrics
-	groups     sync.Map // GroupKey to *Group.
-	replicas   sync.Map // Raft ID to *replica. IDs are random, so a message needs no group or cluster ID.
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	options       HostOptions
+	sender        *peerstream.Sender
+	reserve       *diskReserve
+	metrics       *metrics
+	isNetworkSlow atomic.Bool
+	groups        sync.Map // GroupKey to *Group.
+	replicas      sync.Map // Raft ID to *replica. IDs are random, so a message needs no group or cluster ID.
+	ctx           context.Context
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
 }
 
 // NewHost creates the directories and starts the tick.
@@ -105,6 +107,9 @@ func (h *Host) NewGroup(key GroupKey, placement Placement, holdsAllData func() b
 	g.SetPlacement(placement)
 	return g
 }
+
+// SetNetworkSlow makes the node's replicas give up leadership, and refuse a transfer of it, while isSlow holds.
+func (h *Host) SetNetworkSlow(isSlow bool) { h.isNetworkSlow.Store(isSlow) }
 
 // HasLog reports whether this node has a log file of the named group.
 func (h *Host) HasLog(groupName string) bool {

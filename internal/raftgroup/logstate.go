@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,7 +12,7 @@ import (
 //
 //	empty ───── snapshot from the leader ───────────────────────> current
 //	log with a matching mark ───────────────────────────────────> current
-//	unverified ── leader's fresh commit, or all peers' logs ──> below floor ──> current
+//	unverified ── a fresh commit, all logs, or a witness ─────> below floor ──> current
 //	stale ───── a leader is found: delete the log ──> empty
 type logState string
 
@@ -32,8 +33,12 @@ type votingFloor struct {
 	Last position `json:"last"`
 }
 
+func (f votingFloor) raiseTo(other votingFloor) votingFloor {
+	return votingFloor{max(f.Term, other.Term), slices.MaxFunc([]position{f.Last, other.Last}, position.compare)}
+}
+
 func (r *replica) setLogStateLocked(value logState, reason string) {
-	r.logState, r.logStateReason = value, reason
+	r.logState, r.logStateReason, r.advice = value, reason, recoveryAdvice{}
 }
 
 func (r *replica) classifyLogLocked(isEmpty bool) {
@@ -59,7 +64,7 @@ func (r *replica) setStaleLocked(cause string) {
 
 // admitMessageLocked decides whether raft may see a message.
 func (r *replica) admitMessageLocked(message *raftpb.Message) bool {
-	if !r.logState.participates() || r.ctx.Err() != nil {
+	if !r.logState.participates() || r.ctx.Err() != nil || !r.pairing.admitsSender(message.GetFrom()) {
 		return false
 	}
 	switch message.GetType() {
@@ -99,21 +104,14 @@ func (r *replica) verifyLog(reports reportSet) {
 		return
 	}
 	// Every vote and committed entry is on a majority. Unless a majority was rolled back, one member still has it.
-	var missingNames []string
-	for _, peer := range reports.findNewest().Config.extendPeers(r.group.placement.Load().Peers) {
-		if reports[peer.Name] == nil {
-			missingNames = append(missingNames, peer.Name)
+	peers := r.listOtherNodes(&reports.findNewest().Config)
+	if missingNames := reports.listMissingNames(peers); len(missingNames) == 0 {
+		// The replica may have lost a pairing together with its mark.
+		if len(r.host.fetchReports(r.ctx, reportRequest{Group: r.group.key, DiscardWitness: true}, peers)) == len(peers) {
+			r.adoptFloor(reports.computeFloor())
 		}
-	}
-	if len(missingNames) == 0 {
-		r.adoptFloor(reports.computeFloor())
-		return
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.logState == logUnverified {
-		r.logStateReason = fmt.Sprintf("log has no mark (power loss or rollback), the group has no leader, and there is "+
-			"no answer from %s; if that is permanent, run `retrace admin force-recovery`", strings.Join(missingNames, ", "))
+	} else if !r.verifyLogByWitness(reports) {
+		r.adviseRecovery("log has no mark (power loss or rollback), the group has no leader, and there is no answer from " + strings.Join(missingNames, ", "))
 	}
 }
 

@@ -12,6 +12,7 @@ func (r *replica) receiveMessage(message *raftpb.Message) bool {
 	if !r.admitMessageLocked(message) {
 		return false
 	}
+	r.pairing.heardTicks[message.GetFrom()] = r.tickCount
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:
 		if message.GetTerm() >= r.term && len(message.Entries) == 1 {

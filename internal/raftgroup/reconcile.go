@@ -23,6 +23,7 @@ type leaderView struct {
 	placement      *Placement
 	configIsRecent bool
 	diskDegraded   bool
+	slowNetwork    bool
 	writeLatency   time.Duration
 	responsive     map[uint64]bool // Members that answered a heartbeat within the election timeout, and the leader.
 	replicating    map[uint64]bool // Responsive members that have been sent every entry within the flow control window.
@@ -38,6 +39,7 @@ func (r *replica) getLeaderView() *leaderView {
 	view := &leaderView{
 		selfID: r.id, term: r.term, config: r.config, placement: r.group.placement.Load(),
 		diskDegraded: r.tickCount < r.disk.degradedUntilTick, writeLatency: r.disk.writeLatency,
+		slowNetwork:    r.host.isNetworkSlow.Load(),
 		configIsRecent: r.tickCount < r.configTick+removalDelayTicks,
 		responsive:     map[uint64]bool{}, replicating: map[uint64]bool{},
 	}
@@ -156,7 +158,7 @@ func (v *leaderView) planRemoval(reports reportSet) *memberChange {
 
 // reconcileMembers makes the membership changes that one round of reports allows.
 func (r *replica) reconcileMembers(view *leaderView) {
-	reports := r.host.fetchReports(r.ctx, r.group.key, view.listUnsettledPeers(), false)
+	reports := r.host.fetchReports(r.ctx, reportRequest{Group: r.group.key}, view.listUnsettledPeers())
 	if reports.findNewest().Config.Epoch > view.config.Epoch {
 		r.discardLog("a forced recovery replaced the group")
 		return

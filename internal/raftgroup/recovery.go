@@ -51,9 +51,9 @@ type recoveryRequest struct {
 // ForceRecovery restores a leaderless group from those of peers that answer. The operator asserts that the other
 // nodes will not return with their logs, and that no log without a mark was rolled back.
 func (h *Host) ForceRecovery(ctx context.Context, key GroupKey, peers []Peer, acceptDataLoss bool) (Recovery, error) {
-	reports := h.fetchReports(ctx, key, peers, true)
+	reports := h.fetchReports(ctx, reportRequest{Group: key, Confirm: true}, peers)
 	if extended := reports.findNewest().Config.extendPeers(peers); len(extended) > len(peers) { // A move was in progress.
-		peers, reports = extended, h.fetchReports(ctx, key, extended, true)
+		peers, reports = extended, h.fetchReports(ctx, reportRequest{Group: key, Confirm: true}, extended)
 	}
 	if reports.findConfirmedLeader() != nil {
 		return Recovery{Group: key.Name, Action: RecoveryNone}, nil
@@ -62,6 +62,7 @@ func (h *Host) ForceRecovery(ctx context.Context, key GroupKey, peers []Peer, ac
 	if len(peers) == 0 {
 		return Recovery{}, fmt.Errorf("recover %s: no replica answered", key.Name)
 	}
+	h.fetchReports(ctx, reportRequest{Group: key, DiscardWitness: true}, peers)
 	sendRequest := func(peer Peer, epoch uint64) error {
 		request := recoveryRequest{key, reports[peer.Name].ID, reports.computeFloor(), epoch, peer.Address}
 		_, err := peerrpc.Call[struct{}](ctx, h.options.Network.Client(), peer.Address, recoverPath, request)
@@ -94,7 +95,7 @@ func (s reportSet) countIntactVoters(config *configuration) (intactCount, voterC
 			continue
 		}
 		voterCount++
-		if voter := s[member.Name]; voter != nil && voter.ID == member.ID && voter.LogState != logStale && voter.LogState != logEmpty {
+		if voter := s[member.Name]; voter != nil && voter.isIntact(member) {
 			intactCount++
 		}
 	}
@@ -112,7 +113,7 @@ func (h *Host) serveRecovery(_ context.Context, request recoveryRequest) (struct
 	r.group.logger.Warn("forced recovery", "epoch", request.Epoch, "term", request.Floor.Term, "index", request.Floor.Last.Index)
 	if request.Epoch == 0 {
 		r.adoptFloor(request.Floor)
-		return struct{}{}, nil
+		return struct{}{}, r.setPartner(Member{})
 	}
 	return struct{}{}, r.group.restartReplica(r, func() error { return r.rewriteAsOnlyVoter(request) })
 }

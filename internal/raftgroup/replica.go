@@ -37,6 +37,8 @@ type replica struct {
 	cancel        context.CancelFunc
 	goroutines    sync.WaitGroup
 	writerStopped chan struct{}
+	// partnerFileMutex is acquired before mutex. A change of pairing.partner holds both.
+	partnerFileMutex sync.Mutex
 
 	mutex           sync.Mutex // Guards the fields below.
 	node            *raft.RawNode
@@ -56,6 +58,8 @@ type replica struct {
 	logState        logState
 	logStateReason  string // Why logState is not logCurrent.
 	floor           votingFloor
+	pairing         pairing
+	advice          recoveryAdvice
 	proposals       []pendingProposal // Ordered by index.
 	reads           readState
 	disk            diskHealth
@@ -88,7 +92,7 @@ func openReplica(g *Group) (*replica, error) {
 		group: g, host: g.host, id: log.GetReplicaID(), log: log, config: &configuration{},
 		writeQueue: newBatchQueue[writeTask](), applyQueue: newBatchQueue[func()](),
 		lastHeardTicks: map[uint64]uint64{}, deferredAppends: map[uint64]*raftpb.Message{},
-		tickCount: 1, writerStopped: make(chan struct{}),
+		pairing: pairing{heardTicks: map[uint64]uint64{}}, tickCount: 1, writerStopped: make(chan struct{}),
 	}
 	r.applier.replica = r
 	if err := r.load(); err != nil {
@@ -107,6 +111,9 @@ func (r *replica) load() (err error) {
 	if snapshot == nil {
 		r.id = generateReplicaID()
 	} else if err := r.applier.restoreSnapshot(snapshot); err != nil {
+		return err
+	}
+	if err := r.loadPartner(); err != nil {
 		return err
 	}
 	durableState := r.log.GetStorage()
@@ -167,6 +174,8 @@ func (r *replica) getUnreadyReasonLocked() string {
 		return "replica is stopped"
 	case r.disk.err != nil:
 		return "storage operation failed: " + r.disk.err.Error()
+	case r.getRecoveryAdviceLocked() != "":
+		return r.advice.text
 	case r.logState != logCurrent:
 		return r.logStateReason
 	case !self.Voter:

@@ -17,9 +17,10 @@ const (
 )
 
 type reportRequest struct {
-	Group    GroupKey `json:"group"`
-	NodeName string   `json:"node_name"` // The node that the caller expects at this address.
-	Confirm  bool     `json:"confirm"`   // Asks a leader to commit an entry before it answers.
+	Group          GroupKey `json:"group"`
+	NodeName       string   `json:"node_name"` // The node that the caller expects at this address.
+	Confirm        bool     `json:"confirm"`   // Asks a leader to commit an entry before it answers.
+	DiscardWitness bool     `json:"discard_witness"`
 }
 
 // report is the state of one replica. It is the input of every decision that raft itself cannot make.
@@ -35,6 +36,9 @@ type report struct {
 	// Healthy says that the replica is ready, holds all data, and has a disk that has not stalled recently.
 	Healthy      bool          `json:"healthy"`
 	WriteLatency time.Duration `json:"write_latency_ns"`
+	SlowNetwork  bool          `json:"slow_network"`
+	PartnerID    uint64        `json:"partner_id,string"`
+	Witness      witness       `json:"witness"`
 }
 
 func (h *Host) serveReport(ctx context.Context, request reportRequest) (*report, error) {
@@ -44,6 +48,11 @@ func (h *Host) serveReport(ctx context.Context, request reportRequest) (*report,
 	r, err := h.findReplica(request.Group)
 	if err != nil {
 		return nil, err
+	}
+	if request.DiscardWitness {
+		r.mutex.Lock()
+		r.pairing.releaseTick = r.tickCount
+		r.mutex.Unlock()
 	}
 	isConfirmed := false
 	if request.Confirm {
@@ -69,27 +78,41 @@ func (r *replica) buildReport() (*report, error) {
 	return &report{
 		ID: r.id, Name: r.host.options.NodeName, LogState: r.logState, Term: r.term, Last: r.last, Config: *r.config,
 		Healthy: r.getUnreadyReasonLocked() == "" && r.tickCount >= r.disk.degradedUntilTick, WriteLatency: r.disk.writeLatency,
+		SlowNetwork: r.host.isNetworkSlow.Load(), PartnerID: r.pairing.partner.ID, Witness: r.pairing.getWitness(),
 	}, nil
 }
 
 // reportSet holds the reports of the nodes that answered, by node name.
 type reportSet map[string]*report
 
+func (h *Host) fetchReport(ctx context.Context, request reportRequest, peer Peer) (report, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	request.NodeName = peer.Name
+	return peerrpc.Call[report](ctx, h.options.Network.Client(), peer.Address, reportPath, request)
+}
+
 // fetchReports asks all peers in parallel. A confirmed leader's answer ends the wait for the others.
-func (h *Host) fetchReports(ctx context.Context, key GroupKey, peers []Peer, confirm bool) reportSet {
-	fetchReport := func(ctx context.Context, peer Peer) (report, error) {
-		request := reportRequest{Group: key, NodeName: peer.Name, Confirm: confirm}
-		return peerrpc.Call[report](ctx, h.options.Network.Client(), peer.Address, reportPath, request)
-	}
+func (h *Host) fetchReports(ctx context.Context, request reportRequest, peers []Peer) reportSet {
+	fetchReport := func(ctx context.Context, peer Peer) (report, error) { return h.fetchReport(ctx, request, peer) }
 	reports := reportSet{}
 	for index, result := range peerrpc.CallEach(ctx, requestTimeout, peers, fetchReport) {
 		if result.Err != nil {
-			h.options.Logger.Debug("fetch replica report", "group", key.Name, "peer", peers[index].Name, "error", result.Err)
+			h.options.Logger.Debug("fetch replica report", "group", request.Group.Name, "peer", peers[index].Name, "error", result.Err)
 		} else if reports[peers[index].Name] = &result.Response; result.Response.ConfirmedLeader {
 			break
 		}
 	}
 	return reports
+}
+
+func (s reportSet) listMissingNames(peers []Peer) (names []string) {
+	for _, peer := range peers {
+		if s[peer.Name] == nil {
+			names = append(names, peer.Name)
+		}
+	}
+	return names
 }
 
 func (s reportSet) findConfirmedLeader() *report {

@@ -25,6 +25,7 @@ func (g *Group) runSupervisor() {
 		for _, peer := range peers {
 			g.host.sender.Connect(peer.Address)
 		}
+		r.supervisePairing(peers)
 		if view := r.getLeaderView(); view != nil {
 			r.reconcileMembers(view)
 			balancer.balanceLeadership(r, view)
@@ -46,7 +47,11 @@ func (g *Group) retryFailedRestart(r *replica) {
 func (r *replica) listPeers() []Peer {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	peers := r.config.extendPeers(r.group.placement.Load().Peers)
+	return r.listOtherNodes(r.config)
+}
+
+func (r *replica) listOtherNodes(config *configuration) []Peer {
+	peers := config.extendPeers(r.group.placement.Load().Peers)
 	return slices.DeleteFunc(peers, func(peer Peer) bool { return peer.Name == r.host.options.NodeName })
 }
 
@@ -63,12 +68,13 @@ func (r *replica) superviseFollower(peers []Peer) {
 		r.group.removed.Store(false)
 		return
 	}
-	reports := r.host.fetchReports(r.ctx, r.group.key, peers, needsLeader)
+	reports := r.host.fetchReports(r.ctx, reportRequest{Group: r.group.key, Confirm: needsLeader}, peers)
 	leader := reports.findConfirmedLeader()
 	if leader != nil {
 		_, isMember := leader.Config.findMemberByName(own.Name)
 		r.group.removed.Store(!isMember)
 	}
+	reports[own.Name] = own
 	switch {
 	case own.LogState == logEmpty:
 	case reports.findNewest().Config.Epoch > own.Config.Epoch:
@@ -77,8 +83,10 @@ func (r *replica) superviseFollower(peers []Peer) {
 		r.discardLog("the log is stale and the group has a leader")
 	case own.LogState == logUnverified || own.LogState == logBelowFloor && !hasLeader:
 		// A floor is computed again, because the only replica that could supply its entries may have lost its disk.
-		reports[own.Name] = own
 		r.verifyLog(reports)
+	}
+	if !hasLeader && reports.isMajorityLost() {
+		r.adviseRecovery("a majority of the replicas has lost its log")
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -56,9 +57,10 @@ type streamKey struct {
 }
 
 type stream struct {
-	queue  chan *raftpb.Message
-	cancel context.CancelFunc
-	used   bool // Guarded by Sender.mutex.
+	queue       chan *raftpb.Message
+	cancel      context.CancelFunc
+	isConnected atomic.Bool
+	used        bool // Guarded by Sender.mutex.
 }
 
 // NewSender returns a Sender that dials on demand.
@@ -83,6 +85,11 @@ func (s *Sender) Connect(address string) {
 	s.getStream(streamKey{address, true})
 }
 
+// IsConnected reports whether the node at address acknowledges the stream that carries heartbeats and votes.
+func (s *Sender) IsConnected(address string) bool {
+	return s.getStream(streamKey{address, false}).isConnected.Load()
+}
+
 // Close closes all streams. No other call may be in progress or follow.
 func (s *Sender) Close() {
 	s.cancel()
@@ -99,7 +106,7 @@ func (s *Sender) getStream(key streamKey) *stream {
 	ctx, cancel := context.WithCancel(s.ctx)
 	created := &stream{queue: make(chan *raftpb.Message, queueLength), cancel: cancel, used: true}
 	s.streams[key] = created
-	s.goroutines.Go(func() { s.runStream(ctx, key.address, created.queue) })
+	s.goroutines.Go(func() { s.runStream(ctx, key.address, created) })
 	return created
 }
 
@@ -117,16 +124,19 @@ func (s *Sender) closeIdleStreams() {
 	}
 }
 
-func (s *Sender) runStream(ctx context.Context, address string, queue chan *raftpb.Message) {
+func (s *Sender) runStream(ctx context.Context, address string, running *stream) {
+	queue := running.queue
 	for {
 		dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 		conn, err := s.dial(dialContext, address)
 		cancel()
 		if err == nil {
+			running.isConnected.Store(true)
 			if err := serveConnection(ctx, conn, queue); ctx.Err() == nil {
 				s.logger.Info("raft stream closed", "peer", address, "error", err)
 			}
 		}
+		running.isConnected.Store(false)
 		for len(queue) > 0 {
 			<-queue
 		}
