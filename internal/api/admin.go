@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
@@ -40,7 +41,9 @@ func (e endpoints) runAdminOperation(writer http.ResponseWriter, request *http.R
 		return nil
 	}
 	ctx, result := request.Context(), map[string]any{}
-	switch operation := request.PathValue("operation"); operation {
+	operation := request.PathValue("operation")
+	httpapi.SetAuditObject(request, strings.Join(strings.Fields(operation+" "+body.Name+" "+body.Address), " "))
+	switch operation {
 	case "init":
 		err = e.Membership.Initialize(ctx, body.Shards, body.Replicas)
 	case "add":

@@ -3,7 +3,10 @@ package api
 import (
 	"errors"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/dalmora-pay/retrace/internal/agent/redaction"
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
@@ -43,6 +46,7 @@ func (e endpoints) putSettings(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return newInvalidError("%v", err)
 	}
+	httpapi.SetAuditObject(request, strings.Join(slices.Sorted(maps.Keys(update)), ","))
 	updated, err := e.Membership.UpdateSettings(request.Context(), update)
 	if errors.Is(err, membership.ErrInvalidRequest) {
 		return newInvalidError("%v", err)

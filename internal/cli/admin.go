@@ -122,11 +122,12 @@ func newCredentialsCommand() *cobra.Command {
 		err := errors.Join(
 			httpapi.CreateToken(httpapi.ScopeRead, coordinatorDirectory),
 			httpapi.CreateToken(httpapi.ScopeAdmin, coordinatorDirectory),
+			httpapi.CreateToken(httpapi.ScopeMetrics, coordinatorDirectory, agentDirectory),
 			httpapi.CreateToken(httpapi.ScopeTrigger, coordinatorDirectory, agentDirectory),
 		)
 		if err == nil {
 			command.Printf("Copy %s to each coordinator and %s to each agent, and pass it as --credentials-dir.\n", coordinatorDirectory, agentDirectory)
-			command.Printf("The API tokens are read.token, trigger.token and admin.token in %s.\n", coordinatorDirectory)
+			command.Printf("The API tokens are read.token, trigger.token, metrics.token and admin.token in %s.\n", coordinatorDirectory)
 		}
 		return err
 	})

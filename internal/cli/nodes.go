@@ -11,9 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
-	"github.com/dalmora-pay/retrace/internal/api"
 	"github.com/dalmora-pay/retrace/internal/config"
-	"github.com/dalmora-pay/retrace/internal/coordinator"
 )
 
 // newNodeCommand returns a command that reads its settings and calls run, which returns when ctx ends.
@@ -54,32 +52,4 @@ func newLogger(output io.Writer, levelName, format string) (*slog.Logger, error)
 		return slog.New(slog.NewJSONHandler(output, options)), nil
 	}
 	return nil, fmt.Errorf("--log-format is %q, expected text or json", format)
-}
-
-func newCoordinatorCommand() *cobra.Command {
-	var nodeConfig coordinator.Config
-	var apiConfig api.Config
-	command := newNodeCommand("coordinator", "Run a coordinator, which accepts triggers and collects, stores and serves traces",
-		func(ctx context.Context, logger *slog.Logger, registry *prometheus.Registry) error {
-			server, err := api.Listen(apiConfig, nodeConfig.Transport.CredentialsDirectory)
-			if err != nil {
-				return err
-			}
-			coordinator.TuneRuntime()
-			node, err := coordinator.Start(nodeConfig, logger, registry)
-			if err == nil {
-				defer node.Close()
-				server.Serve(api.Dependencies{
-					Backend: node, Membership: node.Membership(), Metrics: registry, IndexedAttributes: nodeConfig.IndexedAttributes,
-				}, logger)
-				logger.Info("coordinator started", "api_address", apiConfig.Address, "cluster_address", nodeConfig.ClusterAddress)
-				<-ctx.Done()
-			}
-			server.Close()
-			return err
-		})
-	command.PreRun = func(*cobra.Command, []string) { nodeConfig.Membership.Release = command.Root().Version }
-	nodeConfig.RegisterFlags(command.Flags())
-	apiConfig.RegisterFlags(command.Flags())
-	return command
 }

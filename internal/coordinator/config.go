@@ -8,6 +8,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/export"
 	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/transport"
+	"github.com/dalmora-pay/retrace/internal/tuning/budget"
 )
 
 const defaultBroadcastBytesPerSecond = 250_000_000
@@ -18,6 +19,7 @@ type Config struct {
 	IndexedAttributes []string
 	// BroadcastBytesPerSecond applies to each shard that the node leads. Zero selects the default.
 	BroadcastBytesPerSecond int64
+	Budget                  *budget.Budget // Nil is unlimited.
 	Transport               transport.Config
 	Membership              membership.Config
 	Store                   store.Config

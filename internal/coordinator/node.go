@@ -38,6 +38,7 @@ type Node struct {
 
 	replicas          sync.Map // Shard index to *replica.
 	attempts          attemptLimiter
+	triggerHistory    triggerHistory
 	leadershipChanged wait.Signal
 	cancel            context.CancelFunc
 	goroutines        sync.WaitGroup
@@ -87,6 +88,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	ctx, cancel := context.WithCancel(context.Background())
 	node.cancel = cancel
 	node.goroutines.Go(func() { node.publishRouting(ctx) })
+	node.goroutines.Go(func() { node.triggerHistory.sampleCounts(ctx, node.metrics.ListTriggerCounts) })
 	node.goroutines.Go(func() {
 		if err := node.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			logger.Error("cluster listener failed", "error", err)
@@ -115,7 +117,7 @@ func (n *Node) GetIndexedAttributes() []string {
 }
 
 // ReloadCredentials is transport.Network.ReloadCredentials.
-func (n *Node) ReloadCredentials() error { return n.network.ReloadCredentials() }
+func (n *Node) ReloadCredentials() { n.network.ReloadCredentials() }
 
 // CheckReady returns nil if every replica of the node has caught up, and otherwise the reason.
 func (n *Node) CheckReady() error { return n.cluster.CheckReady() }

@@ -7,20 +7,15 @@ import (
 	"encoding/pem"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
-)
 
-// reloadInterval is the least time between the reloads that handshakes and metric scrapes cause.
-const reloadInterval = time.Second
+	"github.com/dalmora-pay/retrace/internal/filesystem/reload"
+)
 
 // credentials is one valid content of a credentials directory.
 type credentials struct {
@@ -31,21 +26,21 @@ type credentials struct {
 	expiresAt  time.Time // The earliest expiry in the certificate's chain.
 }
 
-func loadCredentials(directory string, role Role) (*credentials, error) {
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, certificateFile), filepath.Join(directory, keyFile))
+func parseCredentials(authorityPEM, certificatePEM, keyPEM []byte, role Role) (*credentials, error) {
+	authorities, err := parseCertificatePool(authorityFile, authorityPEM)
 	if err != nil {
 		return nil, err
+	}
+	intermediates, err := parseCertificatePool(certificateFile, certificatePEM)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	if err != nil {
+		return nil, fmt.Errorf("%s is missing or is not the key of %s: %w", keyFile, certificateFile, err)
 	}
 	if !hasRole(certificate.Leaf, role) {
 		return nil, fmt.Errorf("%s has DNS names %q, expected %q", certificateFile, certificate.Leaf.DNSNames, role.getDNSName())
-	}
-	authorities, err := loadCertificatePool(filepath.Join(directory, authorityFile))
-	if err != nil {
-		return nil, err
-	}
-	intermediates, err := loadCertificatePool(filepath.Join(directory, certificateFile))
-	if err != nil {
-		return nil, err
 	}
 	loaded := &credentials{expiresAt: certificate.Leaf.NotAfter, tlsConfig: &tls.Config{
 		MinVersion:   tls.VersionTLS13,
@@ -66,12 +61,8 @@ func loadCredentials(directory string, role Role) (*credentials, error) {
 	return loaded, nil
 }
 
-// loadCertificatePool refuses a truncated file, of which CertPool.AppendCertsFromPEM would take a part.
-func loadCertificatePool(path string) (*x509.CertPool, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
+// parseCertificatePool refuses a truncated file, of which CertPool.AppendCertsFromPEM would take a part.
+func parseCertificatePool(fileName string, content []byte) (*x509.CertPool, error) {
 	pool, parsedCount := x509.NewCertPool(), 0
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
 		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil {
@@ -80,7 +71,7 @@ func loadCertificatePool(path string) (*x509.CertPool, error) {
 		}
 	}
 	if parsedCount == 0 || parsedCount < bytes.Count(content, []byte("BEGIN CERTIFICATE")) {
-		return nil, fmt.Errorf("%s contains no PEM certificate, or a malformed one", filepath.Base(path))
+		return nil, fmt.Errorf("%s is missing, contains no PEM certificate, or contains a malformed one", fileName)
 	}
 	return pool, nil
 }
@@ -98,79 +89,40 @@ func (c *credentials) checkReplaces(previous *credentials) error {
 	return nil
 }
 
-// credentialStore keeps the last valid content of a credentials directory. It is thread-safe.
-type credentialStore struct {
-	directory string
-	role      Role
-	current   atomic.Pointer[credentials]
-	reloads   rate.Sometimes
-
-	mutex   sync.Mutex // Held during a reload.
-	failure string     // Of the last reload.
-}
-
-func openCredentialStore(directory string, role Role) (*credentialStore, error) {
-	loaded, err := loadCredentials(directory, role)
+// watchCredentials returns the last valid content of directory.
+func watchCredentials(directory string, role Role) (*reload.Value[*credentials], error) {
+	var current *credentials
+	parse := func(contents [][]byte) (*credentials, error) {
+		parsed, err := parseCredentials(contents[0], contents[1], contents[2], role)
+		if err == nil && current != nil {
+			err = parsed.checkReplaces(current)
+		}
+		if err == nil {
+			current = parsed
+		}
+		return current, err
+	}
+	watched, err := reload.Load(slog.Default(), parse,
+		filepath.Join(directory, authorityFile), filepath.Join(directory, certificateFile), filepath.Join(directory, keyFile))
 	if err != nil {
 		return nil, fmt.Errorf("load %s credentials from --credentials-dir=%s: %w", role, directory, err)
 	}
-	store := &credentialStore{directory: directory, role: role, reloads: rate.Sometimes{Interval: reloadInterval}}
-	store.current.Store(loaded)
-	return store, nil
+	return watched, nil
 }
 
-func (s *credentialStore) getCurrent() *credentials {
-	s.reloads.Do(func() { _ = s.reloadFiles() }) // It logs a failure.
-	return s.current.Load()
+// ReloadCredentials reads the credentials directory at once, as a new connection otherwise does within a second.
+// Open connections are not affected. If the files are invalid, it logs that and the previous ones stay in force.
+func (network *Network) ReloadCredentials() {
+	if network.credentials != nil {
+		network.credentials.Reload()
+	}
 }
 
-func (s *credentialStore) reloadFiles() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	previous := s.current.Load()
-	loaded, err := loadCredentials(s.directory, s.role)
-	if err == nil {
-		err = loaded.checkReplaces(previous)
-	}
-	if err != nil {
-		if err.Error() != s.failure {
-			slog.Error("certificates are invalid, and the previous ones stay in force", "directory", s.directory, "error", err)
-		}
-		s.failure = err.Error()
-		return err
-	}
-	if !loaded.getLeaf().Equal(previous.getLeaf()) || !loaded.tlsConfig.RootCAs.Equal(previous.tlsConfig.RootCAs) {
-		slog.Info("certificates reloaded", "directory", s.directory, "expires_at", loaded.expiresAt)
-	}
-	s.failure = ""
-	s.current.Store(loaded)
-	return nil
-}
-
-// ReloadCredentials reads the credentials directory at once, as every new connection otherwise does within a second.
-// Open connections are not affected. After an error, which it logs, the previous credentials stay in force.
-func (network *Network) ReloadCredentials() error {
-	if network.credentials == nil {
-		return nil
-	}
-	return network.credentials.reloadFiles()
-}
-
-// RegisterMetrics adds the certificate metrics, if the node has credentials.
+// RegisterMetrics adds the certificate's expiry, if the node has credentials.
 func (network *Network) RegisterMetrics(registry prometheus.Registerer) {
-	if network.credentials == nil {
-		return
+	if network.credentials != nil {
+		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "retrace_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's cluster certificate or its authority expires.",
+		}, func() float64 { return float64(network.credentials.Get().expiresAt.Unix()) })
 	}
-	factory := promauto.With(registry)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "retrace_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's cluster certificate or its authority expires.",
-	}, func() float64 { return float64(network.credentials.getCurrent().expiresAt.Unix()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "retrace_certificate_files_valid", Help: "0 if the certificate files are invalid, so that earlier ones are in force, and otherwise 1.",
-	}, func() float64 {
-		if network.ReloadCredentials() != nil {
-			return 0
-		}
-		return 1
-	})
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
+	"github.com/dalmora-pay/retrace/internal/filesystem/reload"
 	"github.com/dalmora-pay/retrace/internal/rawsocket"
 )
 
@@ -55,7 +56,7 @@ func (config *Config) RegisterFlags(flags *pflag.FlagSet) {
 type Network struct {
 	insecure    bool
 	dialer      net.Dialer
-	credentials *credentialStore // Nil without credentials.
+	credentials *reload.Value[*credentials] // Nil without credentials.
 	client      *http.Client
 }
 
@@ -71,7 +72,7 @@ func New(config Config, role Role) (*Network, error) {
 	}
 	if config.CredentialsDirectory != "" {
 		var err error
-		if network.credentials, err = openCredentialStore(config.CredentialsDirectory, role); err != nil {
+		if network.credentials, err = watchCredentials(config.CredentialsDirectory, role); err != nil {
 			return nil, err
 		}
 	}
@@ -111,7 +112,7 @@ func (network *Network) Listen(address string) (net.Listener, error) {
 		return listener, nil
 	}
 	getConfig := func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		return network.credentials.getCurrent().tlsConfig, nil
+		return network.credentials.Get().tlsConfig, nil
 	}
 	return tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: getConfig}), nil
 }
@@ -127,7 +128,7 @@ func (network *Network) Dial(ctx context.Context, address string) (net.Conn, err
 	if socket = rawsocket.Wrap(socket); network.credentials == nil {
 		return socket, nil
 	}
-	connection := tls.Client(socket, network.credentials.getCurrent().tlsConfig)
+	connection := tls.Client(socket, network.credentials.Get().tlsConfig)
 	if err := connection.HandshakeContext(ctx); err != nil {
 		socket.Close()
 		return nil, err

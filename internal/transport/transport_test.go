@@ -104,7 +104,7 @@ func TestOnlyCoordinatorsOfTheClusterReachRestrictedHandlers(t *testing.T) {
 	coordinator := newNetwork(t, credentials, RoleCoordinator)
 	address := startServer(t, coordinator)
 	foreign := newNetwork(t, createCredentials(t), RoleCoordinator)
-	foreign.tlsConfig.RootCAs = coordinator.tlsConfig.RootCAs // Only the server's check remains.
+	foreign.credentials.Get().tlsConfig.RootCAs = coordinator.credentials.Get().tlsConfig.RootCAs // Only the server's check remains.
 	for network, expected := range map[*Network]int{coordinator: 200, newNetwork(t, credentials, RoleAgent): 403, foreign: 0} {
 		if actual := getStatus(t, network, address, ""); actual != expected {
 			t.Errorf("status is %d, expected %d", actual, expected)
