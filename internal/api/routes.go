@@ -66,6 +66,8 @@ func newHandler(dependencies Dependencies, guard *httpapi.Guard) http.Handler {
 		mux.Handle(pattern, guard.Require(httpapi.ScopeRead, handler))
 	}
 	mux.Handle("POST /api/v1/admin/{operation}", guard.Require(httpapi.ScopeAdmin, endpoint(e.runAdminOperation)))
+	mux.Handle("GET /api/v1/settings", guard.RequireAndAudit(httpapi.ScopeRead, endpoint(e.getSettings)))
+	mux.Handle("PUT /api/v1/settings", guard.RequireAndAudit(httpapi.ScopeAdmin, endpoint(e.putSettings)))
 	httpapi.RegisterTriggers(mux, guard, e.Backend.SubmitTrigger, nil)
 	httpapi.RegisterMonitoring(mux, guard, e.Metrics, e.Backend.CheckReady)
 	httpapi.RegisterFallback(mux)
