@@ -25,10 +25,10 @@ type capacity struct {
 	overSizeCap   atomic.Bool
 }
 
-// HasCapacity reports whether the leader may accept triggers: no reachable voter is low on disk space, and the shard
-// is within its size cap or can delete enough.
+// HasCapacity reports whether the leader may accept triggers: the back end is usable, no reachable voter is low on disk
+// space, and the shard is within its size cap or can delete enough.
 func (s *Shard) HasCapacity() bool {
-	return !s.capacity.diskLow.Load() && !s.capacity.voterDiskLow.Load() && !s.capacity.overSizeCap.Load()
+	return !s.capacity.diskLow.Load() && !s.capacity.voterDiskLow.Load() && !s.capacity.overSizeCap.Load() && s.CheckBackend() == nil
 }
 
 func (s *Shard) checkLocalDisk() error {

@@ -21,6 +21,18 @@ const MaxLookupBytes = 1 << 30
 // or starts with a revision numbered 1: a trace whose first revision has expired is expired as a whole. Without
 // withData, Revision.Data is nil. Bytes that are missing or corrupt on this replica are read from another.
 func (s *Shard) Lookup(ctx context.Context, ids []model.TraceID, withData bool) ([][]model.Revision, error) {
+	return s.lookup(ctx, ids, withData, nil)
+}
+
+// LookupWithin is Lookup with data. It calls reserve before it allocates that many bytes, and returns its error.
+func (s *Shard) LookupWithin(ctx context.Context, ids []model.TraceID, reserve func(byteCount int64) error) ([][]model.Revision, error) {
+	return s.lookup(ctx, ids, true, reserve)
+}
+
+// IsDeleted reports whether an operator has deleted the trace.
+func (s *Shard) IsDeleted(id model.TraceID) bool { return s.getCatalog().IsDeleted(id) }
+
+func (s *Shard) lookup(ctx context.Context, ids []model.TraceID, withData bool, reserve func(int64) error) ([][]model.Revision, error) {
 	var traces [][]model.Revision
 	err := s.readIndexed(ctx, func(state *catalog.Catalog) error {
 		pages, err := s.index.FindPages(state, ids)
@@ -29,6 +41,11 @@ func (s *Shard) Lookup(ctx context.Context, ids []model.TraceID, withData bool) 
 		}
 		if size := sumPageLengths(pages); withData && len(ids) > 1 && size > MaxLookupBytes {
 			return fmt.Errorf("they have %d stored bytes, expected at most %d in one request", size, MaxLookupBytes)
+		}
+		if reserve != nil {
+			if err := reserve(sumPageLengths(pages)); err != nil {
+				return err
+			}
 		}
 		traces, err = s.readTraces(ctx, state, ids, pages, withData)
 		return err

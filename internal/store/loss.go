@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -35,6 +36,16 @@ func (s *Shard) AcceptDataLoss(ctx context.Context) (lostBytes int64, err error)
 		lostBytes += loss.Extent.Length()
 	}
 	return lostBytes, nil
+}
+
+// GetLastWriteTime returns the time of the shard's newest segment, or the zero time if it has none. After a forced
+// recovery from an older copy, nothing else shows what the log has lost.
+func (s *Shard) GetLastWriteTime() time.Time {
+	packs := s.getCatalog().ListPacks()
+	if len(packs) == 0 {
+		return time.Time{}
+	}
+	return time.UnixMicro(packs[len(packs)-1].WrittenAtUnixMicro)
 }
 
 // listLostTraces returns the value of loss.Fingerprints, which is known if the segments were indexed before the loss.

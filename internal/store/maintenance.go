@@ -4,17 +4,10 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
-	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
-const (
-	proposalTimeout  = 5 * time.Second
-	failureLogPeriod = 10 * time.Second
-	retryDelay       = 20 * time.Millisecond
-)
+const proposalTimeout = 5 * time.Second
 
 // startMaintenance runs each task on its own goroutine, so that one that waits for a peer delays no other.
 func (s *Shard) startMaintenance() {
@@ -42,17 +35,8 @@ func (s *Shard) startMaintenance() {
 	})
 }
 
-// startTask calls run after each maintenance interval, or earlier on demand, until the shard closes.
 func (s *Shard) startTask(name string, demand <-chan struct{}, run func() error) {
-	s.goroutines.Go(func() {
-		failureLog := rate.Sometimes{Interval: failureLogPeriod}
-		for wait.ForChannelOrTimeout(s.ctx, demand, s.node.maintenanceInterval) {
-			if err := run(); err != nil && s.ctx.Err() == nil {
-				failureLog.Do(func() { s.logger.Warn("store task failed and will be retried", "task", name, "error", err) })
-				time.Sleep(retryDelay)
-			}
-		}
-	})
+	s.startPeriodicTask(name, s.node.maintenanceInterval, demand, run)
 }
 
 // compactIndex pauses on a full disk, because a merge needs space for a second copy of its runs.

@@ -26,12 +26,13 @@ const pathPrefix = "/store/v1/"
 
 // Node holds what the shards of one coordinator share.
 type Node struct {
+	*taskGroup
 	config  Config
 	name    string
 	network *transport.Network
-	logger  *slog.Logger
 	metrics *metrics
 	bucket  *s3.Bucket // Nil for the replicated back end.
+	access  bucketAccess
 
 	// Tests replace these before OpenShard.
 	packBytes           int64
@@ -49,7 +50,7 @@ func NewNode(config Config, nodeName string, network *transport.Network, mux *ht
 		return nil, fmt.Errorf("configure store: %w", err)
 	}
 	node := &Node{
-		config: config, name: nodeName, network: network, logger: logger, metrics: newMetrics(registry),
+		config: config, name: nodeName, network: network, taskGroup: newTaskGroup(logger), metrics: newMetrics(registry),
 		packBytes: config.getPackBytes(), maintenanceInterval: 250 * time.Millisecond,
 		measureDisk: filesystem.GetUsage, shards: make(map[string]*Shard),
 	}
@@ -58,10 +59,22 @@ func NewNode(config Config, nodeName string, network *transport.Network, mux *ht
 		if node.bucket, err = s3.NewBucket(config.S3); err != nil {
 			return nil, fmt.Errorf("configure store: %w", err)
 		}
+		node.access.failure.Store(&errAccessUnchecked)
 	}
 	mux.Handle(pathPrefix+"{log}/", transport.RequireRole(transport.RoleCoordinator, http.HandlerFunc(node.routeRequest)))
 	return node, nil
 }
+
+// Start starts the background work that the shards share.
+func (node *Node) Start() {
+	node.startPeriodicTask("check bucket access", node.maintenanceInterval, nil, node.checkBucketAccess)
+}
+
+// CheckReady returns nil if the node can store traces, and otherwise the reason.
+func (node *Node) CheckReady() error { return node.CheckBackend() }
+
+// Close stops the work of Start and waits for it. All shards must be closed.
+func (node *Node) Close() { node.stopTasks() }
 
 func (node *Node) routeRequest(writer http.ResponseWriter, request *http.Request) {
 	node.mutex.Lock()

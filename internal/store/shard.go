@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -55,12 +54,12 @@ type backend interface {
 
 // Shard is one replica of one shard's store. It is safe for concurrent use.
 type Shard struct {
+	*taskGroup
 	node      *Node
 	label     string // The shard number.
 	logID     uint64
 	directory string
 	group     Group
-	logger    *slog.Logger
 	peers     *peer.Client
 	mux       *http.ServeMux
 	backend   backend
@@ -68,10 +67,6 @@ type Shard struct {
 	indexer   indexer
 	allocator allocator
 	capacity  capacity
-
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
 
 	catalogMutex sync.Mutex
 	catalog      catalog.Catalog
@@ -82,7 +77,7 @@ type Shard struct {
 // OpenShard opens the replica in directory, with an empty catalog. Raft then restores and replays the catalog.
 func (node *Node) OpenShard(shard int, directory, clusterID string, group Group) (*Shard, error) {
 	s := &Shard{node: node, label: strconv.Itoa(shard), directory: directory, group: group, mux: http.NewServeMux()}
-	s.logger = node.logger.With("shard", shard)
+	s.taskGroup = newTaskGroup(node.logger.With("shard", shard))
 	s.logID = xxhash.Sum64String(clusterID + "/" + s.label)
 	s.peers = &peer.Client{LocalName: node.name, Network: node.network, PathPrefix: pathPrefix + s.formatLogID(), GetReplicas: group.GetReplicas}
 	s.allocator.packBytes = node.packBytes
@@ -98,7 +93,6 @@ func (node *Node) OpenShard(shard int, directory, clusterID string, group Group)
 	s.mux.HandleFunc("GET /tables/{pack}", s.serveTable)
 	s.mux.Handle("POST /disk-low", peerrpc.NewHandler(s.serveDiskLow))
 	s.mux.Handle("POST /time", peerrpc.NewHandler(serveTime))
-	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.startMaintenance()
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
@@ -198,8 +192,7 @@ func (s *Shard) Close() {
 	s.node.mutex.Lock()
 	delete(s.node.shards, s.formatLogID())
 	s.node.mutex.Unlock()
-	s.cancel()
-	s.goroutines.Wait()
+	s.stopTasks()
 	s.backend.Close()
 	s.index.Close()
 	s.node.metrics.deleteShard(s.label)

@@ -27,6 +27,7 @@ func (s *Shard) Write(ctx context.Context, term, sequence uint64, builder *segme
 	}
 	if err != nil {
 		s.node.metrics.writeFailures.Inc()
+		s.node.access.isDue.Store(true)
 		return nil, fmt.Errorf("write segment %d of term %d in shard %s: %w", sequence, term, s.label, err)
 	}
 	s.node.metrics.writtenBytes.Add(float64(sealed.Length))

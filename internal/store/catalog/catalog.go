@@ -4,6 +4,8 @@
 // committed lengths, not segments, so its size follows the stored bytes and not the count of writes. The committed
 // bytes of all packs, in order, form one log; a position is an offset in that log.
 //
+// The span data of large revisions is outside the log, in erasure-coded blobs to which their pages refer.
+//
 // Invariants: pack IDs increase in commit order, each pack starts at the end position of its predecessor, a sealed
 // pack never grows, and only sealed packs expire, oldest first.
 package catalog
@@ -45,13 +47,20 @@ type Pack struct {
 	ID       PackID
 	Position int64 // Of its first byte.
 	Length   int64
-	// WrittenAtUnixMicro is the leader's clock at the latest write. Retention counts from it.
+	// StripeBytes is the size of the span data in blobs that its pages refer to, without parity.
+	StripeBytes int64
+	// WrittenAtUnixMicro is the leader's clock at the latest write that needs the pack. Retention counts from it.
 	WrittenAtUnixMicro int64
 	// MinAcceptedAt and MaxAcceptedAt bound TraceHeader.AcceptedAtUnixMicro of its revisions.
 	MinAcceptedAt, MaxAcceptedAt int64
 	// Losses lists the segments that an operator has declared lost.
 	Losses []Loss
+	// Erased holds the pages of deleted traces, which every copy of the pack is to overwrite.
+	Erased ExtentSet
 }
+
+// GetSize returns the stored bytes that expire with the pack, without redundancy.
+func (pack Pack) GetSize() int64 { return pack.Length + pack.StripeBytes }
 
 // GetEndPosition returns the position after the pack's last committed byte.
 func (pack Pack) GetEndPosition() int64 { return pack.Position + pack.Length }
@@ -67,7 +76,19 @@ type Catalog struct {
 	ExportPosition int64
 	// lossEndPosition is the end of the last lost segment that has not expired, or zero.
 	lossEndPosition int64
+
+	// ClosedBlobs have IDs below ClosedBlobLimit, and OpenBlobs may still grow. Both are sorted by ID.
+	ClosedBlobs, OpenBlobs []Blob
+	ClosedBlobLimit        BlobID
+	stripeBytes            int64 // The sum of Pack.StripeBytes.
+
+	Tombstones []Tombstone // Sorted by trace ID.
+	// RewriteCount counts the commands that have replaced a blob or erased pages.
+	RewriteCount int64
 }
+
+// GetSize returns the sum of the sizes of all packs.
+func (c *Catalog) GetSize() int64 { return c.EndPosition - c.StartPosition + c.stripeBytes }
 
 // ListPacks returns all packs in commit order, in a new slice.
 func (c *Catalog) ListPacks() []Pack {

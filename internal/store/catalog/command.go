@@ -3,12 +3,13 @@ package catalog
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/codec"
 )
 
 // formatVersion is the first byte of every command and snapshot.
-const formatVersion = 1
+const formatVersion = 2
 
 // A command is the version, its kind, and uvarint arguments.
 const (
@@ -17,6 +18,11 @@ const (
 	kindExpire
 	kindLoss
 	kindExport
+	kindCloseBlobs
+	kindReplaceBlob
+	kindDelete
+	kindErase
+	kindExpireTombstones
 )
 
 // Append commits one durable segment.
@@ -25,16 +31,26 @@ type Append struct {
 	Extent                       Extent
 	WrittenAtUnixMicro           int64
 	MinAcceptedAt, MaxAcceptedAt int64
+	// RetainedPack is zero, or a pack with earlier revisions that must not expire before this segment.
+	RetainedPack PackID
+	// Stripe and Layout are zero if the segment holds all its span data.
+	Stripe Stripe
+	Layout Layout
 }
 
 // EncodeAppend returns the command that commits a segment. A segment of a new pack seals the open pack.
 func EncodeAppend(segment Append) []byte {
-	return encodeCommand(kindAppend, int64(segment.Pack.Term), int64(segment.Pack.Number), segment.Extent.Start,
+	command := appendIntegers(appendPackID(encodeCommand(kindAppend), segment.Pack), segment.Extent.Start,
 		segment.Extent.End, segment.WrittenAtUnixMicro, segment.MinAcceptedAt, segment.MaxAcceptedAt)
+	command = appendPackID(command, segment.RetainedPack)
+	if segment.Layout.DataCount > 0 {
+		command = appendLayout(AppendStripe(command, segment.Stripe), segment.Layout)
+	}
+	return command
 }
 
 // EncodeSeal returns the command that seals a pack. No Append to that pack may follow it.
-func EncodeSeal(id PackID) []byte { return encodeCommand(kindSeal, int64(id.Term), int64(id.Number)) }
+func EncodeSeal(id PackID) []byte { return appendPackID(encodeCommand(kindSeal), id) }
 
 // EncodeExpire returns the command that removes the sealed packs that end at or below position.
 func EncodeExpire(position int64) []byte { return encodeCommand(kindExpire, position) }
@@ -60,30 +76,47 @@ func appendIntegers(dst []byte, values ...int64) []byte {
 
 func readInteger(reader *codec.Reader) int64 { return int64(reader.ReadUvarint()) }
 
+func appendPackID(dst []byte, id PackID) []byte {
+	return appendIntegers(dst, int64(id.Term), int64(id.Number))
+}
+
 func readPackID(reader *codec.Reader) PackID {
 	return PackID{Term: reader.ReadUvarint(), Number: reader.ReadUvarint32()}
 }
 
-func readExtent(reader *codec.Reader) Extent {
-	extent := Extent{int64(reader.ReadUvarint32()), int64(reader.ReadUvarint32())}
-	if extent.Length() <= 0 {
-		reader.Fail()
+func readVersion(reader *codec.Reader) (byte, error) {
+	version := reader.ReadUint8()
+	if version == 0 || version > formatVersion {
+		return 0, fmt.Errorf("catalog format version is %d, expected 1 to %d", version, formatVersion)
 	}
-	return extent
+	return version, nil
+}
+
+func readAppend(reader *codec.Reader, version byte) Append {
+	segment := Append{
+		Pack: readPackID(reader), Extent: readExtent(reader), WrittenAtUnixMicro: readInteger(reader),
+		MinAcceptedAt: readInteger(reader), MaxAcceptedAt: readInteger(reader),
+	}
+	if version >= 2 {
+		if segment.RetainedPack = readPackID(reader); reader.HasMore() {
+			segment.Stripe, segment.Layout = ReadStripe(reader), readLayout(reader)
+		}
+	}
+	return segment
 }
 
 // Apply executes one command. After an error the catalog is unchanged.
 func (c *Catalog) Apply(command []byte) error {
 	reader := codec.NewReader(command)
-	if version := reader.ReadUint8(); version != formatVersion {
-		return fmt.Errorf("store command has format version %d, expected %d", version, formatVersion)
+	version, err := readVersion(&reader)
+	if err != nil {
+		return err
 	}
 	next := *c
 	kind := reader.ReadUint8()
 	switch kind {
 	case kindAppend:
-		segment := Append{readPackID(&reader), readExtent(&reader), readInteger(&reader), readInteger(&reader), readInteger(&reader)}
-		if err := next.appendSegment(segment); err != nil {
+		if err := next.appendSegment(readAppend(&reader, version)); err != nil {
 			return err
 		}
 	case kindSeal:
@@ -96,6 +129,16 @@ func (c *Catalog) Apply(command []byte) error {
 		next.recordLoss(readLoss(&reader))
 	case kindExport:
 		next.ExportPosition = max(next.ExportPosition, readInteger(&reader))
+	case kindCloseBlobs:
+		next.closeBlobs(readPackID(&reader))
+	case kindReplaceBlob:
+		next.replaceBlob(readBlob(&reader))
+	case kindDelete:
+		next.addTombstones(&reader)
+	case kindErase:
+		next.erasePages(readPackID(&reader), readExtentSet(&reader))
+	case kindExpireTombstones:
+		next.expireTombstones(readInteger(&reader))
 	default:
 		reader.Fail()
 	}
@@ -121,6 +164,13 @@ func (c *Catalog) appendSegment(segment Append) error {
 	c.Open.MinAcceptedAt = min(c.Open.MinAcceptedAt, segment.MinAcceptedAt)
 	c.Open.MaxAcceptedAt = max(c.Open.MaxAcceptedAt, segment.MaxAcceptedAt)
 	c.EndPosition = c.Open.GetEndPosition()
+	if index, found := c.findSealedIndex(segment.RetainedPack); found {
+		c.Sealed = slices.Clone(c.Sealed)
+		c.Sealed[index].WrittenAtUnixMicro = max(c.Sealed[index].WrittenAtUnixMicro, segment.WrittenAtUnixMicro)
+	}
+	if segment.Layout.DataCount > 0 {
+		return c.appendStripe(segment.Stripe, segment.Layout)
+	}
 	return nil
 }
 
@@ -134,8 +184,10 @@ func (c *Catalog) sealOpenPack() {
 func (c *Catalog) expirePacks(position int64) {
 	for len(c.Sealed) > 0 && c.Sealed[0].GetEndPosition() <= position {
 		c.StartPosition = c.Sealed[0].GetEndPosition()
+		c.stripeBytes -= c.Sealed[0].StripeBytes
 		c.Sealed = c.Sealed[1:]
 	}
+	c.expireBlobs()
 	if c.lossEndPosition <= c.StartPosition {
 		c.lossEndPosition = 0
 	}

@@ -17,7 +17,7 @@ type Loss struct {
 }
 
 func appendLoss(dst []byte, loss Loss) []byte {
-	dst = appendIntegers(dst, int64(loss.Pack.Term), int64(loss.Pack.Number), loss.Extent.Start, loss.Extent.End, int64(len(loss.Fingerprints)))
+	dst = appendIntegers(appendPackID(dst, loss.Pack), loss.Extent.Start, loss.Extent.End, int64(len(loss.Fingerprints)))
 	for _, fingerprint := range loss.Fingerprints {
 		dst = binary.AppendUvarint(dst, uint64(fingerprint))
 	}

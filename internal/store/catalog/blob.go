@@ -1,0 +1,178 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/codec"
+)
+
+// MaxFragmentCount is the limit on the fragments of one blob.
+const MaxFragmentCount = 64
+
+// BlobID names a blob as PackID names a pack. Blobs and packs are numbered separately.
+type BlobID = PackID
+
+// Version identifies one write of a fragment file. The file that the leader appended to has the zero Version.
+type Version struct {
+	Generation uint32
+	// Nonce distinguishes the files of two leaders that both attempt one generation.
+	Nonce uint32
+}
+
+// Fragment is one file of a blob.
+type Fragment struct {
+	Node    string
+	Version Version
+}
+
+// Layout says where the fragments of a blob are. The first DataCount hold its data, and the others parity.
+type Layout struct {
+	DataCount int
+	Fragments []Fragment
+}
+
+// Stripe is the span data of one segment. It occupies Extent in every fragment of Blob.
+type Stripe struct {
+	Blob   BlobID
+	Extent Extent
+}
+
+// Blob describes the committed part of an erasure-coded sequence of stripes.
+type Blob struct {
+	ID BlobID
+	Layout
+	// Generation counts the commands that have replaced this description.
+	Generation uint32
+	// Extents holds the committed stripes. A stripe whose write failed leaves a hole.
+	Extents ExtentSet
+	// Lost holds the stripes of which an operator has given up a part.
+	Lost ExtentSet
+	// IsLossAccepted permits the next repair to give up what it cannot reconstruct.
+	IsLossAccepted bool
+	// EndPosition is the end of the last segment that refers to the blob. The blob expires with that segment.
+	EndPosition int64
+}
+
+// IsLost reports whether an operator has accepted that data of the stripe may be unreadable.
+func (blob Blob) IsLost(stripe Extent) bool { return blob.IsLossAccepted || blob.Lost.Contains(stripe) }
+
+// EncodeCloseBlobs returns the command that closes every blob with an ID below limit. No Append to one may follow it.
+func EncodeCloseBlobs(limit BlobID) []byte { return appendPackID(encodeCommand(kindCloseBlobs), limit) }
+
+// EncodeReplaceBlob returns the command that replaces the description of a closed blob. It has no effect unless
+// blob.Generation is one more than the current one.
+func EncodeReplaceBlob(blob Blob) []byte { return appendBlob(encodeCommand(kindReplaceBlob), blob) }
+
+func findBlobIndex(blobs []Blob, id BlobID) (int, bool) {
+	return slices.BinarySearchFunc(blobs, id, func(blob Blob, id BlobID) int { return blob.ID.Compare(id) })
+}
+
+// IsBlobClosed reports whether no further stripe of the blob can be committed.
+func (c *Catalog) IsBlobClosed(id BlobID) bool { return id.Compare(c.ClosedBlobLimit) < 0 }
+
+// FindBlob returns the blob with this ID.
+func (c *Catalog) FindBlob(id BlobID) (Blob, bool) {
+	blobs := c.OpenBlobs
+	if c.IsBlobClosed(id) {
+		blobs = c.ClosedBlobs
+	}
+	if index, found := findBlobIndex(blobs, id); found {
+		return blobs[index], true
+	}
+	return Blob{}, false
+}
+
+// ListBlobs returns all blobs in the order of their IDs, in a new slice.
+func (c *Catalog) ListBlobs() []Blob { return slices.Concat(c.ClosedBlobs, c.OpenBlobs) }
+
+// IsFragmentGarbage reports whether neither this state nor any later one refers to a fragment file.
+func (c *Catalog) IsFragmentGarbage(id BlobID, index int, version Version) bool {
+	blob, found := c.FindBlob(id)
+	if !found {
+		return c.IsBlobClosed(id)
+	}
+	return version.Generation <= blob.Generation && (index >= len(blob.Fragments) || blob.Fragments[index].Version != version)
+}
+
+func (c *Catalog) appendStripe(stripe Stripe, layout Layout) error {
+	if c.IsBlobClosed(stripe.Blob) {
+		return fmt.Errorf("stripe belongs to blob %s, which is closed", stripe.Blob)
+	}
+	c.OpenBlobs = slices.Clone(c.OpenBlobs)
+	index, found := findBlobIndex(c.OpenBlobs, stripe.Blob)
+	if !found {
+		c.OpenBlobs = slices.Insert(c.OpenBlobs, index, Blob{ID: stripe.Blob, Layout: layout})
+	}
+	blob := &c.OpenBlobs[index]
+	blob.Extents, blob.EndPosition = blob.Extents.Add(stripe.Extent), c.EndPosition
+	dataBytes := stripe.Extent.Length() * int64(layout.DataCount)
+	c.Open.StripeBytes += dataBytes
+	c.stripeBytes += dataBytes
+	return nil
+}
+
+func (c *Catalog) closeBlobs(limit BlobID) {
+	if limit.Compare(c.ClosedBlobLimit) > 0 {
+		count, _ := findBlobIndex(c.OpenBlobs, limit)
+		c.ClosedBlobLimit, c.ClosedBlobs, c.OpenBlobs = limit, append(c.ClosedBlobs, c.OpenBlobs[:count]...), c.OpenBlobs[count:]
+		c.expireBlobs()
+	}
+}
+
+func (c *Catalog) expireBlobs() {
+	isExpired := func(blob Blob) bool { return blob.EndPosition <= c.StartPosition }
+	if slices.ContainsFunc(c.ClosedBlobs, isExpired) {
+		c.ClosedBlobs = slices.DeleteFunc(slices.Clone(c.ClosedBlobs), isExpired)
+	}
+}
+
+func (c *Catalog) replaceBlob(blob Blob) {
+	if index, found := findBlobIndex(c.ClosedBlobs, blob.ID); found && c.ClosedBlobs[index].Generation+1 == blob.Generation {
+		c.ClosedBlobs = slices.Clone(c.ClosedBlobs)
+		c.ClosedBlobs[index] = blob
+		c.RewriteCount++
+	}
+}
+
+func appendLayout(dst []byte, layout Layout) []byte {
+	dst = appendIntegers(dst, int64(layout.DataCount), int64(len(layout.Fragments)))
+	for _, fragment := range layout.Fragments {
+		dst = appendIntegers(codec.AppendBytes(dst, fragment.Node), int64(fragment.Version.Generation), int64(fragment.Version.Nonce))
+	}
+	return dst
+}
+
+func readLayout(reader *codec.Reader) Layout {
+	const minFragmentBytes = 3
+	layout := Layout{DataCount: int(reader.ReadUvarint32()), Fragments: make([]Fragment, reader.ReadCount(minFragmentBytes))}
+	for index := range layout.Fragments {
+		layout.Fragments[index] = Fragment{reader.ReadString(), Version{reader.ReadUvarint32(), reader.ReadUvarint32()}}
+	}
+	if layout.DataCount == 0 || layout.DataCount >= len(layout.Fragments) || len(layout.Fragments) > MaxFragmentCount {
+		reader.Fail()
+	}
+	return layout
+}
+
+func appendBlob(dst []byte, blob Blob) []byte {
+	dst = binary.AppendUvarint(appendLayout(appendPackID(dst, blob.ID), blob.Layout), uint64(blob.Generation))
+	dst = codec.AppendBool(appendExtentSet(appendExtentSet(dst, blob.Extents), blob.Lost), blob.IsLossAccepted)
+	return appendIntegers(dst, blob.EndPosition)
+}
+
+func readBlob(reader *codec.Reader) Blob {
+	return Blob{
+		ID: readPackID(reader), Layout: readLayout(reader), Generation: reader.ReadUvarint32(),
+		Extents: readExtentSet(reader), Lost: readExtentSet(reader), IsLossAccepted: reader.ReadBool(), EndPosition: readInteger(reader),
+	}
+}
+
+// AppendStripe appends the encoding of stripe.
+func AppendStripe(dst []byte, stripe Stripe) []byte {
+	return appendIntegers(appendPackID(dst, stripe.Blob), stripe.Extent.Start, stripe.Extent.End)
+}
+
+// ReadStripe is the inverse of AppendStripe.
+func ReadStripe(reader *codec.Reader) Stripe { return Stripe{readPackID(reader), readExtent(reader)} }
