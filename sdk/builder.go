@@ -3,6 +3,7 @@ package sdk
 import (
 	"bytes"
 	"encoding/binary"
+	"net"
 	"slices"
 	"time"
 
@@ -64,7 +65,7 @@ type spanBuilder struct {
 	scope           *shmqueue.Scope
 	parentID        trace.SpanID
 	hasRemoteParent bool
-	injected        bool // The provider's propagator has injected this span or a child.
+	isCovered       bool // The span or a descendant was injected, or a descendant is not an internal span.
 	name            string
 	kind            trace.SpanKind
 	clock           spanClock
@@ -142,15 +143,32 @@ func (b *spanBuilder) beginSpan(s *span, name string, kind trace.SpanKind, start
 	if b.parentID.IsValid() {
 		buffer = appendSpanID(buffer, tagParentSpanID, b.parentID)
 	}
-	buffer = appendTime(append(buffer, tagSpanKind, byte(trace.ValidateSpanKind(kind))), tagStartTime, startUnixNano)
+	buffer = appendTime(append(buffer, tagSpanKind, byte(kind)), tagStartTime, startUnixNano)
 	b.buffer = binary.LittleEndian.AppendUint32(append(buffer, tagSpanFlags...), encodeFlags(s.visit.traceFlags, b.hasRemoteParent))
-	b.name, b.kind, b.injected = name, kind, false
+	b.name, b.kind, b.isCovered = name, kind, false
 }
 
-// expectsCallee reports whether the span describes a request or a message to something other than a database.
+// expectsCallee reports whether the span is the only record of a request or a message, and calls no database.
 func (b *spanBuilder) expectsCallee() bool {
-	return (b.kind == trace.SpanKindClient || b.kind == trace.SpanKindProducer) &&
+	return (b.kind == trace.SpanKindClient || b.kind == trace.SpanKindProducer) && !b.isCovered &&
 		!slices.ContainsFunc(b.attributes, func(a encodedAttribute) bool { return bytes.HasPrefix(b.getKey(a), []byte("db.")) })
+}
+
+// getDestination returns "host" or "host:port" from the server attributes that are set so far.
+func (b *spanBuilder) getDestination() string {
+	var host, port []byte
+	for key, value := range otlp.SpanAttributes(b.buffer) {
+		switch string(key) {
+		case "server.address":
+			host, _ = value.GetString()
+		case "server.port":
+			port, _ = value.AppendText(nil)
+		}
+	}
+	if len(host) == 0 || len(port) == 0 {
+		return string(host)
+	}
+	return net.JoinHostPort(string(host), string(port))
 }
 
 // hashKey reads only the length and three bytes of a key that is not empty.
@@ -243,7 +261,7 @@ func (b *spanBuilder) addLink(link trace.Link) {
 		return
 	}
 	buffer, offset := beginMessage(b.links.buffer, tagLink)
-	buffer = appendIdentity(buffer, target.TraceID(), target.SpanID(), target.TraceState())
+	buffer = appendIdentity(buffer, target.TraceID(), target.SpanID(), removeBreadcrumb(target.TraceState()))
 	buffer = b.appendLimitedAttributes(buffer, tagLinkAttribute, tagLinkDroppedAttributeCount, link.Attributes, b.limits.AttributePerLinkCountLimit)
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, tagLinkFlags), encodeFlags(target.TraceFlags(), target.IsRemote()))
 	b.links.buffer = endMessage(buffer, offset)

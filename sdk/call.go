@@ -3,23 +3,25 @@ package sdk
 import (
 	"context"
 	"encoding/binary"
-	"encoding/hex"
 	"net"
 	"net/netip"
 	"path"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"go.opentelemetry.io/otel/propagation"
+
+	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 // CalleeHeader is the response header, or gRPC trailer, that carries the result of ReceiveCall.
 const CalleeHeader = "Retrace-Callee"
 
 const (
-	calleeFormatVersion = 1
-	calleeBytes         = 17 // The version, the host key and the hash of the call ID and the client's socket address.
+	calleePrefix = "2:" // The header is "2:TOKEN:HASH", where HASH covers the call ID and the client's socket address.
 
 	directConnectionSlotCount = 1024
 )
@@ -49,7 +51,7 @@ func (cache *connectionCache) setCallee(hash uint64, callee HostKey) {
 }
 
 // Call collects what a transport sees of one outbound request. From that the library decides whether the call was
-// direct, which lets Retrace collect the trace without a broadcast. It is safe for concurrent use.
+// direct, which lets Retrace collect the trace from its own hosts alone. It is safe for concurrent use.
 type Call struct {
 	provider *Provider
 	external bool
@@ -58,6 +60,7 @@ type Call struct {
 	mutex           sync.Mutex
 	visit           *sharedVisit // Set from the injection until the call is finished.
 	id              CallID
+	spanID          [8]byte
 	connectionCount int
 	connectionHash  uint64
 	localAddress    string
@@ -80,18 +83,31 @@ func (p *Provider) isExternal(destination string) bool {
 			return true
 		}
 	}
-	return false
+	declared := p.client.GetPropagation().ExternalAddresses
+	return declared != nil && declared.MatchString(strings.ToLower(destination))
+}
+
+// callsExternal reports whether the attributes of a client span name an external destination.
+func (p *Provider) callsExternal(b *spanBuilder) bool {
+	destination := b.getDestination()
+	return destination != "" && p.isExternal(destination)
 }
 
 func (c *Call) claim() bool { return !c.claimed.Swap(true) }
 
 // start records the call in visit, to which the caller holds a reference.
-func (c *Call) start(visit *sharedVisit) CallID {
+func (c *Call) start(visit *sharedVisit, spanID [8]byte) OutboundCall {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	visit.retain()
-	c.visit, c.id = visit, visit.StartCall(NewCallID(), 0, RoutePending).CallID
-	return c.id
+	c.visit, c.id, c.spanID = visit, NewCallID(), spanID
+	call := c.describeLocked(0, RoutePending)
+	visit.RecordCall(call)
+	return call
+}
+
+func (c *Call) describeLocked(callee HostKey, route Route) OutboundCall {
+	return OutboundCall{ID: c.id, Callee: callee, SpanID: c.spanID, Route: route}
 }
 
 // RecordConnection reports the socket on which the request is sent, once per attempt.
@@ -111,7 +127,7 @@ func (c *Call) RecordConnection(local, remote net.Addr) {
 		}
 	}
 	if c.peer != 0 {
-		c.visit.UpdateCall(c.id, c.peer, RoutePending)
+		c.visit.ReplaceCall(c.describeLocked(c.peer, RoutePending))
 	}
 }
 
@@ -130,10 +146,9 @@ func (c *Call) Finish(calleeHeaders []string) {
 	callee, direct := c.peer, c.peer != 0 && !c.peer.IsAddress()
 	if len(calleeHeaders) > 0 {
 		direct = false
-		if raw, err := hex.DecodeString(calleeHeaders[0]); err == nil && len(raw) == calleeBytes && raw[0] == calleeFormatVersion {
-			callee = HostKey(binary.BigEndian.Uint64(raw[1:]))
-			proof := binary.BigEndian.Uint64(raw[9:])
-			direct = len(calleeHeaders) == 1 && callee != 0 && proof != 0 && proof == hashClientAddress(c.id, c.localAddress)
+		if named, proof := c.provider.parseCalleeHeader(calleeHeaders[0]); named != 0 {
+			callee = named
+			direct = len(calleeHeaders) == 1 && proof != 0 && proof == hashClientAddress(c.id, c.localAddress)
 		}
 		if direct {
 			c.provider.connections.setCallee(c.connectionHash, callee)
@@ -160,25 +175,34 @@ func (c *Call) FinishFailed() {
 }
 
 func (c *Call) finishLocked(callee HostKey, route Route) {
-	c.visit.UpdateCall(c.id, callee, route)
+	c.visit.ReplaceCall(c.describeLocked(callee, route))
 	c.visit.release()
 	c.visit = nil
 }
 
 // ReceiveCall records that this host received a request with these headers from the socket address clientAddress
 // ("ip:port"). The call is then matched even if instrumentation filters the request out and starts no span. It returns
-// the value of CalleeHeader, which is empty if the request has no breadcrumb, and a function to call when the request
-// has been served.
+// the value of CalleeHeader, which is empty if the request has no breadcrumb of this cluster, and a function to call
+// when the request has been served.
 func (p *Provider) ReceiveCall(request propagation.TextMapCarrier, clientAddress string) (calleeHeader string, finish func()) {
-	call := getInboundCall(extractSpanContext(request))
-	if call.CallID == 0 {
+	remote := extractSpanContext(request)
+	inbound := p.readVisit(remote)
+	if inbound.CallID == 0 || p.config.isDisabled {
 		return "", func() {}
 	}
-	raw := [calleeBytes]byte{calleeFormatVersion}
-	binary.BigEndian.PutUint64(raw[1:], uint64(p.GetHost()))
-	binary.BigEndian.PutUint64(raw[9:], hashClientAddress(call.CallID, clientAddress))
-	visit := p.StartVisit(call)
-	return hex.EncodeToString(raw[:]), visit.End
+	if inbound.Flags&model.VisitRemoteParent == 0 {
+		header := p.getKey().AppendToken(append(make([]byte, 0, 64), calleePrefix...), p.GetHost())
+		calleeHeader = string(strconv.AppendUint(append(header, ':'), hashClientAddress(inbound.CallID, clientAddress), 16))
+	}
+	visit := p.startVisit(TraceID(remote.TraceID()), inbound)
+	return calleeHeader, visit.End
+}
+
+// parseCalleeHeader returns zero for a part that is invalid.
+func (p *Provider) parseCalleeHeader(header string) (callee HostKey, addressHash uint64) {
+	token, digits, _ := strings.Cut(strings.TrimPrefix(header, calleePrefix), ":")
+	addressHash, _ = strconv.ParseUint(digits, 16, 64)
+	return p.getKey().DecryptToken([]byte(token)), addressHash
 }
 
 // hashClientAddress returns zero for an address that does not identify a connection, such as a Unix socket's.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"os"
 	"runtime"
+	"strings"
 
 	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/sdk/resource"
@@ -15,6 +16,7 @@ import (
 const defaultBacklogBytes = 64 << 20
 
 type config struct {
+	isDisabled           bool
 	socketPath           string
 	serviceName          string
 	resource             *resource.Resource
@@ -27,6 +29,7 @@ type config struct {
 
 func newConfig(options []Option) config {
 	c := config{
+		isDisabled:   strings.EqualFold(strings.TrimSpace(os.Getenv("OTEL_SDK_DISABLED")), "true"),
 		socketPath:   cmp.Or(os.Getenv("RETRACE_SOCKET"), shmqueue.DefaultSocketPath),
 		resource:     resource.Default(),
 		limits:       sdktrace.NewSpanLimits(),
@@ -66,8 +69,9 @@ func WithConcurrency(laneCount int) Option { return func(c *config) { c.concurre
 // started. Further records are dropped and counted. The default is 64 MiB, allocated only while in use.
 func WithBacklogBytes(byteCount int64) Option { return func(c *config) { c.backlogBytes = byteCount } }
 
-// WithExternalDestinations declares servers that report to no Retrace agent, so that a trace does not wait for their
-// spans. A pattern has the syntax of path.Match, such as "*.example.com", and is matched against "host" and "host:port".
+// WithExternalDestinations declares servers that report to no Retrace agent, in addition to the cluster setting
+// external_destinations.
+// A pattern has the syntax of path.Match, such as "*.example.com", and is matched against "host" and "host:port".
 func WithExternalDestinations(patterns ...string) Option {
 	return func(c *config) { c.externalDestinations = append(c.externalDestinations, patterns...) }
 }

@@ -2,83 +2,130 @@ package sdk
 
 import (
 	"context"
+	"os"
+	"slices"
+	"strings"
 
+	"go.opentelemetry.io/contrib/propagators/autoprop"
 	"go.opentelemetry.io/otel/propagation"
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/dalmora-pay/retrace/internal/breadcrumb"
+	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// propagator extracts as propagation.TraceContext does: the tracer reads the breadcrumb from the remote tracestate.
+// propagator adds breadcrumbs to the configured formats. The tracer reads a breadcrumb from the remote tracestate.
 type propagator struct {
-	propagation.TraceContext
+	propagation.TextMapPropagator
 	provider *Provider
+	// mayLoseTraceState says that another format may replace the span context that W3C Trace Context extracted.
+	mayLoseTraceState bool
 }
 
-// Propagator returns the W3C Trace Context and Baggage propagator that records each injection as an outbound call and
-// sends its breadcrumb in tracestate. A client or producer span that it has not injected, other than a database
-// span, makes its trace need a broadcast.
-func (p *Provider) Propagator() propagation.TextMapPropagator {
-	return propagation.NewCompositeTextMapPropagator(propagator{provider: p}, propagation.Baggage{})
-}
-
-func (p propagator) Inject(ctx context.Context, carrier propagation.TextMapCarrier) {
-	current := trace.SpanFromContext(ctx)
-	spanContext := current.SpanContext()
-	if !spanContext.IsValid() {
-		return
+func newPropagator(provider *Provider) *propagator {
+	if names := strings.Fields(strings.ToLower(strings.ReplaceAll(os.Getenv("OTEL_PROPAGATORS"), ",", " "))); len(names) > 0 {
+		formats, err := autoprop.TextMapPropagator(names...)
+		if err != nil {
+			provider.config.onError(err)
+		}
+		if formats != nil {
+			return &propagator{formats, provider, slices.Contains(names, "tracecontext")}
+		}
 	}
+	return &propagator{propagation.NewCompositeTextMapPropagator(propagation.TraceContext{}, propagation.Baggage{}), provider, false}
+}
+
+// Propagator returns the propagator of the formats in OTEL_PROPAGATORS, by default W3C Trace Context and Baggage. It
+// records each injection as an outbound call and sends its breadcrumb in tracestate. Extract removes the breadcrumb from
+// a propagation.HeaderCarrier, so that a request that forwards those headers is not mistaken for the inbound call.
+func (p *Provider) Propagator() propagation.TextMapPropagator { return p.propagator }
+
+func (p *propagator) Extract(ctx context.Context, carrier propagation.TextMapCarrier) context.Context {
+	ctx = p.TextMapPropagator.Extract(ctx, carrier)
+	if remote := trace.SpanContextFromContext(ctx); p.mayLoseTraceState && remote.IsRemote() && remote.TraceState().Len() == 0 {
+		if standard := extractSpanContext(carrier); standard.TraceID() == remote.TraceID() && standard.SpanID() == remote.SpanID() {
+			ctx = trace.ContextWithSpanContext(ctx, standard)
+		}
+	}
+	if headers, isHTTP := carrier.(propagation.HeaderCarrier); isHTTP {
+		breadcrumb.RemoveFromHeaders(headers, "Tracestate")
+	}
+	return ctx
+}
+
+func (p *propagator) Inject(ctx context.Context, carrier propagation.TextMapCarrier) {
+	current := trace.SpanFromContext(ctx)
+	if outbound := current.SpanContext(); outbound.IsValid() {
+		outbound = outbound.WithTraceState(removeBreadcrumb(outbound.TraceState()))
+		if !p.provider.config.isDisabled {
+			outbound = outbound.WithTraceFlags(outbound.TraceFlags() | trace.FlagsSampled)
+			if value := p.recordInjection(ctx, current, carrier); value != "" {
+				state, _ := outbound.TraceState().Insert(breadcrumb.TraceStateKey, value) // The key and the value are valid.
+				outbound = outbound.WithTraceState(state)
+			}
+		}
+		ctx = trace.ContextWithSpanContext(ctx, outbound)
+	}
+	p.TextMapPropagator.Inject(ctx, carrier)
+}
+
+// recordInjection records the call and returns its breadcrumb, which is empty for an external destination or an
+// unknown cluster.
+func (p *propagator) recordInjection(ctx context.Context, current trace.Span, carrier propagation.TextMapCarrier) string {
 	var visit *sharedVisit
 	if local := p.provider.retainVisit(current); local != nil {
 		visit = local.visit
 	} else {
 		visit = new(sharedVisit)
-		p.provider.openVisit(visit, spanContext)
+		p.provider.openVisit(visit, current, trace.SpanKindInternal)
 	}
 	defer visit.release()
-	markInjected(current)
 
-	callID := findInjectedCall(current, carrier)
 	tracked, _ := ctx.Value(trackedCallKey{}).(*Call)
+	call := OutboundCall{SpanID: current.SpanContext().SpanID(), Route: RouteMessage}
+	if local, isLocal := current.(*span); isLocal {
+		call.ID, call.Route = p.findInjectedCall(local, carrier), local.markInjected(tracked == nil)
+	}
+	if tracked != nil && tracked.external && tracked.claim() {
+		call.Route = RouteExternal
+	}
 	switch {
-	case tracked != nil && tracked.external && tracked.claim():
-		if callID != 0 {
-			visit.UpdateCall(callID, 0, RouteExternal)
-		}
-		p.TraceContext.Inject(ctx, carrier)
-		return
-	case callID != 0:
-		visit.UpdateCall(callID, 0, RouteIndirect)
+	case call.ID != 0:
+		visit.ReplaceCall(call)
 	case tracked != nil && tracked.claim():
-		callID = tracked.start(visit)
+		call = tracked.start(visit, call.SpanID)
 	default:
-		callID = visit.StartCall(NewCallID(), 0, RouteIndirect).CallID
+		call.ID = NewCallID()
+		visit.RecordCall(call)
 	}
-	exact := breadcrumb.Exact{ParentSpanID: spanContext.SpanID(), CallID: callID, Caller: p.provider.GetHost()}
-	state, _ := spanContext.TraceState().Insert(breadcrumb.TraceStateKey, exact.String()) // The key and the value are valid.
-	p.TraceContext.Inject(trace.ContextWithSpanContext(ctx, spanContext.WithTraceState(state)), carrier)
+	if call.Route == RouteExternal {
+		return ""
+	}
+	return p.provider.getKey().Format(breadcrumb.Exact{
+		ParentSpanID: call.SpanID, CallID: call.ID, Caller: p.provider.GetHost(), IsMessage: call.Route == RouteMessage, IsUnsampled: visit.isUnsampled,
+	})
 }
 
-func markInjected(current trace.Span) {
-	if local, ok := current.(*span); ok {
-		mark := func(b *spanBuilder) { b.injected = true }
-		local.updateBuilder(mark)
-		if parent := local.getLocalParent(); parent != nil {
-			parent.updateBuilder(mark)
+// markInjected returns the route of a call that no transport describes. Only a client span is known not to send a message.
+func (s *span) markInjected(readsAddress bool) Route {
+	route := RouteMessage
+	s.updateBuilder(func(b *spanBuilder) {
+		if b.isCovered = true; b.kind == trace.SpanKindClient {
+			if route = RouteIndirect; readsAddress && s.visit.provider.callsExternal(b) {
+				route = RouteExternal
+			}
 		}
-	}
+	})
+	s.coverAncestors()
+	return route
 }
 
-// findInjectedCall returns the call that current or its local parent has already injected into carrier, or zero. Two
-// layers of instrumentation, or a retry loop, overwrite that breadcrumb; a new ID would leave its call unmatched.
-func findInjectedCall(current trace.Span, carrier propagation.TextMapCarrier) CallID {
-	local, ok := current.(*span)
-	if !ok {
-		return 0
-	}
+// findInjectedCall returns the call that local or its parent has already injected into carrier, or zero. Two layers of
+// instrumentation, or a retry loop, overwrite that breadcrumb; a new ID would leave its call unmatched.
+func (p *propagator) findInjectedCall(local *span, carrier propagation.TextMapCarrier) CallID {
 	injected, parent := extractSpanContext(carrier), local.getLocalParent()
 	if injected.SpanID() == local.id || parent != nil && injected.SpanID() == parent.id {
-		return getInboundCall(injected).CallID
+		return p.provider.readVisit(injected).CallID
 	}
 	return 0
 }
@@ -87,12 +134,16 @@ func extractSpanContext(carrier propagation.TextMapCarrier) trace.SpanContext {
 	return trace.SpanContextFromContext(propagation.TraceContext{}.Extract(context.Background(), carrier))
 }
 
-// getInboundCall returns the call that delivered a remote span context. Its ID is zero without a valid breadcrumb.
-func getInboundCall(remote trace.SpanContext) CallContext {
-	call := CallContext{TraceID: TraceID(remote.TraceID())}
-	exact, ok := breadcrumb.ParseExact([]byte(remote.TraceState().Get(breadcrumb.TraceStateKey)))
-	if ok && remote.IsValid() && exact.ParentSpanID == remote.SpanID() {
-		call.CallID, call.Caller = exact.CallID, exact.Caller
+func (p *Provider) getKey() *breadcrumb.Key { return p.client.GetPropagation().Key }
+
+// readVisit returns the visit that has a remote span context as its parent.
+func (p *Provider) readVisit(remote trace.SpanContext) model.Visit {
+	return p.getKey().ReadVisit(remote.SpanID(), []byte(remote.TraceState().Get(breadcrumb.TraceStateKey)))
+}
+
+func removeBreadcrumb(state trace.TraceState) trace.TraceState {
+	if state.Len() == 0 {
+		return state
 	}
-	return call
+	return state.Delete(breadcrumb.TraceStateKey)
 }

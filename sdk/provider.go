@@ -28,6 +28,7 @@ type Provider struct {
 	embedded.TracerProvider
 	config       config
 	client       *shmqueue.Client
+	propagator   *propagator
 	defaultScope shmqueue.Scope
 	tracers      sync.Map // From instrumentation.Scope to func() *tracer.
 	builders     sync.Pool
@@ -38,8 +39,13 @@ type Provider struct {
 }
 
 // NewProvider returns at once. It connects to the agent in the background, and again whenever the agent restarts.
+// With OTEL_SDK_DISABLED=true it never connects and records nothing, and its propagator only passes contexts on.
 func NewProvider(options ...Option) *Provider {
 	p := &Provider{config: newConfig(options), currentSpanKey: findCurrentSpanKey(), attributeOptionType: findAttributeOptionType()}
+	if p.propagator = newPropagator(p); p.config.isDisabled {
+		p.client = shmqueue.NewClosedClient()
+		return p
+	}
 	p.builders.New = func() any { return &spanBuilder{limits: &p.config.limits} }
 	merged, err := resource.Merge(resource.Environment(), p.config.resource)
 	if err == nil && p.config.serviceName != "" {
@@ -70,8 +76,11 @@ func (p *Provider) SetGlobal() {
 // GetHost returns the key of this host, which a response carries to the caller. It is zero until the first connection.
 func (p *Provider) GetHost() HostKey { return p.client.GetHost() }
 
-// WaitUntilConnected returns nil once the provider has a connection to the agent. Recording does not require it.
+// WaitUntilConnected returns nil once the provider is connected to the agent, or is disabled. Recording does not require it.
 func (p *Provider) WaitUntilConnected(ctx context.Context) error {
+	if p.config.isDisabled {
+		return nil
+	}
 	return p.client.WaitUntilConnected(ctx)
 }
 

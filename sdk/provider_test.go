@@ -30,6 +30,9 @@ func connectProvider(t testing.TB, agent *queuetest.Agent, options ...sdk.Option
 	return provider
 }
 
+// messageCall is what injecting a span of another kind than client records.
+var messageCall = model.Call{Flags: model.CallMessage}
+
 // host is a provider with its own agent.
 type host struct {
 	*sdk.Provider
@@ -91,7 +94,7 @@ func TestVisitEndsWithItsLastSpan(t *testing.T) {
 	h.recordSpan(ctx)
 	h.injectContext(ctx)
 	h.checkVisits(t, model.Visit{Flags: model.VisitRoot}, model.Visit{Flags: model.VisitContinuation})
-	h.checkCalls(t, model.Call{})
+	h.checkCalls(t, messageCall)
 }
 
 func TestParentWithOnlyATraceIDIsARemoteParent(t *testing.T) {
@@ -117,7 +120,7 @@ func TestCountsMatchWhenSpansRaceWithVisitEnd(t *testing.T) {
 	group.Wait()
 	h.agent.WaitForSpans(traceCount * (goroutineCount + 1))
 	require.NoError(t, h.ForceFlush(t.Context()))
-	h.checkCalls(t, make([]model.Call, traceCount*goroutineCount)...)
+	h.checkCalls(t, slices.Repeat([]model.Call{messageCall}, traceCount*goroutineCount)...)
 }
 
 func TestBreadcrumbRequiresMatchingParentSpan(t *testing.T) {
@@ -128,16 +131,17 @@ func TestBreadcrumbRequiresMatchingParentSpan(t *testing.T) {
 	// An intermediary on a stock SDK replaces the span ID and forwards tracestate.
 	carrier["traceparent"] = strings.Replace(carrier["traceparent"], trace.SpanContextFromContext(ctx).SpanID().String(), "00f067aa0ba902b7", 1)
 	callee.recordSpan(callee.Propagator().Extract(t.Context(), carrier))
-	call := caller.checkCalls(t, model.Call{})[0]
-	callee.checkVisits(t, model.Visit{CallID: call.ID, Caller: caller.GetHost()}, model.Visit{Flags: model.VisitRemoteParent})
+	call := caller.checkCalls(t, messageCall)[0]
+	callee.checkVisits(t, model.Visit{CallID: call.ID, Caller: caller.GetHost(), Flags: model.VisitMessage},
+		model.Visit{ParentSpanID: remoteSpanID, Flags: model.VisitRemoteParent})
 }
 
-func TestUnsampledRequestIsRecordedAndStaysUnsampled(t *testing.T) {
+func TestUnsampledRequestIsRecordedDownstream(t *testing.T) {
 	h := startHost(t, "host")
 	inbound := propagation.MapCarrier{"traceparent": "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-00", "tracestate": "retrace=web-1,vendor=1", "baggage": "tenant=7"}
 	outbound := h.injectContext(h.recordSpan(h.Propagator().Extract(t.Context(), inbound)))
 	h.agent.WaitForSpans(1)
-	if !strings.HasSuffix(outbound["traceparent"], "-00") || !strings.HasSuffix(outbound["tracestate"], ",vendor=1") ||
+	if !strings.HasSuffix(outbound["traceparent"], "-01") || !strings.HasSuffix(outbound["tracestate"], ":u,vendor=1") ||
 		strings.Contains(outbound["tracestate"], "web-1") || outbound["baggage"] != "tenant=7" {
 		t.Fatalf("unexpected outbound headers %v", outbound)
 	}
@@ -148,17 +152,17 @@ func TestConsumerInAnotherTraceMatchesCall(t *testing.T) {
 	message := producer.Propagator().Extract(t.Context(), producer.injectContext(producer.recordSpan(t.Context())))
 	linking.recordSpan(t.Context(), trace.WithLinks(trace.LinkFromContext(message)))
 	restarting.recordSpan(message, trace.WithNewRoot())
-	matched := model.Visit{CallID: producer.checkCalls(t, model.Call{})[0].ID, Caller: producer.GetHost()}
+	matched := model.Visit{CallID: producer.checkCalls(t, messageCall)[0].ID, Caller: producer.GetHost(), Flags: model.VisitMessage}
 	linking.checkVisits(t, model.Visit{Flags: model.VisitRoot}, matched)
 	restarting.checkVisits(t, matched, model.Visit{Flags: model.VisitRoot})
 }
 
-func TestClientSpanWithoutBreadcrumbForcesBroadcast(t *testing.T) {
+func TestClientSpanWithoutInjectionIsACallUnlessToADatabase(t *testing.T) {
 	h := startHost(t, "host")
 	h.recordSpan(t.Context(), trace.WithSpanKind(trace.SpanKindClient), trace.WithAttributes(attribute.String("db.system.name", "postgresql")))
-	h.checkVisits(t, model.Visit{Flags: model.VisitRoot})
+	h.checkCalls(t)
 	h.recordSpan(t.Context(), trace.WithSpanKind(trace.SpanKindClient))
-	h.checkVisits(t, model.Visit{Flags: model.VisitRoot}, model.Visit{Flags: model.VisitRemoteParent})
+	h.checkCalls(t, model.Call{})
 }
 
 func TestContextKeepsValuesAndCancellation(t *testing.T) {

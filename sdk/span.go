@@ -48,6 +48,14 @@ func (s *span) getLocalParent() *span {
 	return parent
 }
 
+// coverAncestors sets isCovered on the open local ancestors, up to the first that is not an internal span.
+func (s *span) coverAncestors() {
+	for parent, isInternal := s.getLocalParent(), true; parent != nil && parent.visit == s.visit && isInternal; parent = parent.getLocalParent() {
+		isInternal = false
+		parent.updateBuilder(func(b *spanBuilder) { b.isCovered, isInternal = true, b.kind == trace.SpanKindInternal })
+	}
+}
+
 // updateBuilder calls update with the lock held, unless the span has ended.
 func (s *span) updateBuilder(update func(*spanBuilder)) {
 	s.mutex.Lock()
@@ -84,8 +92,12 @@ func (s *span) AddEvent(name string, options ...trace.EventOption) {
 }
 
 func (s *span) AddLink(link trace.Link) {
-	s.updateBuilder(func(b *spanBuilder) { b.addLink(link) })
-	s.visit.provider.acknowledgeCall(link.SpanContext)
+	var kind trace.SpanKind
+	s.updateBuilder(func(b *spanBuilder) {
+		b.addLink(link)
+		kind = b.kind
+	})
+	s.visit.provider.acknowledgeCall(link.SpanContext, kind)
 }
 
 func (s *span) RecordError(err error, options ...trace.EventOption) {
@@ -139,10 +151,13 @@ func (s *span) writeSpan(endTime time.Time) {
 	if !endTime.IsZero() {
 		endUnixNano = endTime.UnixNano()
 	}
-	if !builder.injected && builder.expectsCallee() {
-		// Another propagator may have sent the context. A visit with an unknown caller makes the trace broadcast.
-		unknown := s.visit.provider.StartVisit(CallContext{TraceID: s.visit.traceID})
-		unknown.End()
+	if builder.expectsCallee() {
+		// Another propagator may have sent the context.
+		call := OutboundCall{ID: NewCallID(), SpanID: s.id}
+		if builder.kind == trace.SpanKindProducer {
+			call.Route = RouteMessage
+		}
+		s.visit.RecordCall(call)
 	}
 	encoded := builder.finishSpan(endUnixNano)
 	s.visit.writeScopedSpan(builder.scope, encoded)

@@ -13,6 +13,7 @@ import (
 	"go.opentelemetry.io/otel/sdk/instrumentation"
 	"go.opentelemetry.io/otel/trace"
 	"go.opentelemetry.io/otel/trace/embedded"
+	"go.opentelemetry.io/otel/trace/noop"
 
 	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -27,6 +28,7 @@ type sharedVisit struct {
 	Visit
 	traceState     trace.TraceState
 	traceFlags     trace.TraceFlags
+	isUnsampled    bool         // As in breadcrumb.Exact.
 	referenceCount atomic.Int32 // Open spans and tracked calls.
 }
 
@@ -54,31 +56,45 @@ func (p *Provider) retainVisit(current trace.Span) *span {
 	return nil
 }
 
-// openVisit initializes visit, with one reference, as the child of a parent that is in no open visit.
-func (p *Provider) openVisit(visit *sharedVisit, parent trace.SpanContext) {
-	visit.referenceCount.Store(1)
-	visit.traceFlags, visit.traceState = parent.TraceFlags(), parent.TraceState()
-	if visit.traceState.Len() > 0 {
-		visit.traceState = visit.traceState.Delete(breadcrumb.TraceStateKey)
+// openVisit initializes visit, with one reference, as the child of current, which is in no open visit, and returns the
+// context of current. kind is that of the first span.
+func (p *Provider) openVisit(visit *sharedVisit, current trace.Span, kind trace.SpanKind) trace.SpanContext {
+	parent := current.SpanContext()
+	if local, isLocal := current.(*span); isLocal {
+		visit.isUnsampled = local.visit.isUnsampled
 	}
-	switch id := TraceID(parent.TraceID()); {
+	visit.referenceCount.Store(1)
+	// Stock SDKs downstream record only a sampled trace.
+	visit.traceFlags, visit.traceState = parent.TraceFlags()|trace.FlagsSampled, removeBreadcrumb(parent.TraceState())
+	id, inbound := TraceID(parent.TraceID()), model.Visit{Flags: model.VisitContinuation}
+	switch {
 	case id == TraceID{}:
 		binary.LittleEndian.PutUint64(id[:], generateID())
 		binary.LittleEndian.PutUint64(id[8:], generateID())
-		visit.traceFlags |= trace.FlagsSampled // So that stock SDKs downstream record the trace.
-		visit.Visit = p.StartRootVisit(id)
+		inbound.Flags = model.VisitRoot
 	case parent.IsRemote() || !parent.HasSpanID(): // Another host may have chosen the same trace ID.
-		visit.Visit = p.StartVisit(getInboundCall(parent))
-	default:
-		visit.Visit = p.startVisit(id, model.Visit{Flags: model.VisitContinuation})
+		visit.isUnsampled = parent.HasSpanID() && !parent.IsSampled() || breadcrumb.IsUnsampled(parent.TraceState().Get(breadcrumb.TraceStateKey))
+		inbound = p.readVisit(parent)
 	}
+	visit.Visit = p.startVisit(id, markConsumer(inbound, kind))
+	return parent
 }
 
-// acknowledgeCall records an empty visit for a call whose trace this host does not continue, as when a consumer
-// links to a message from a new trace. Otherwise the caller's trace would wait for a callee.
-func (p *Provider) acknowledgeCall(remote trace.SpanContext) {
-	if call := getInboundCall(remote); call.CallID != 0 {
-		visit := p.StartVisit(call)
+func markConsumer(inbound model.Visit, kind trace.SpanKind) model.Visit {
+	if kind == trace.SpanKindConsumer {
+		inbound.Flags |= model.VisitMessage
+	}
+	return inbound
+}
+
+// acknowledgeCall records an empty visit for a call whose trace a span of this kind does not continue, as when a
+// consumer links to a message from a new trace. Otherwise the caller's trace would lack a callee.
+func (p *Provider) acknowledgeCall(remote trace.SpanContext, kind trace.SpanKind) {
+	if !remote.IsValid() {
+		return
+	}
+	if inbound := p.readVisit(remote); inbound.CallID != 0 || kind == trace.SpanKindConsumer && remote.IsRemote() {
+		visit := p.startVisit(TraceID(remote.TraceID()), markConsumer(inbound, kind))
 		visit.End()
 	}
 }
@@ -91,6 +107,9 @@ type tracer struct {
 
 // Tracer implements trace.TracerProvider.
 func (p *Provider) Tracer(name string, options ...trace.TracerOption) trace.Tracer {
+	if p.config.isDisabled {
+		return noop.Tracer{}
+	}
 	config := trace.NewTracerConfig(options...)
 	scope := instrumentation.Scope{
 		Name:       cmp.Or(name, defaultScopeName),
@@ -119,7 +138,8 @@ func (t *tracer) Start(ctx context.Context, name string, options ...trace.SpanSt
 	if len(options) > 0 {
 		config = t.provider.applyOtherOptions(options)
 	}
-	s, parentID, hasRemoteParent := t.provider.allocateSpan(trace.SpanFromContext(ctx), config.NewRoot())
+	kind := trace.ValidateSpanKind(config.SpanKind())
+	s, parentID, hasRemoteParent := t.provider.allocateSpan(trace.SpanFromContext(ctx), config.NewRoot(), kind)
 	s.parentContext = ctx
 	binary.LittleEndian.PutUint64(s.id[:], generateID())
 	s.builder = t.provider.builders.Get().(*spanBuilder)
@@ -128,7 +148,10 @@ func (t *tracer) Start(ctx context.Context, name string, options ...trace.SpanSt
 	if timestamp := config.Timestamp(); !timestamp.IsZero() {
 		startUnixNano = timestamp.UnixNano()
 	}
-	s.builder.beginSpan(s, name, config.SpanKind(), startUnixNano)
+	s.builder.beginSpan(s, name, kind, startUnixNano)
+	if kind != trace.SpanKindInternal {
+		s.coverAncestors()
+	}
 	for _, option := range options {
 		if attributes, ok := t.provider.viewAttributes(option); ok {
 			s.builder.setAttributes(attributes)
@@ -141,20 +164,18 @@ func (t *tracer) Start(ctx context.Context, name string, options ...trace.SpanSt
 	return (*contextWithSpan)(s), s
 }
 
-func (p *Provider) allocateSpan(current trace.Span, newRoot bool) (s *span, parentID trace.SpanID, hasRemoteParent bool) {
-	var parent trace.SpanContext
+func (p *Provider) allocateSpan(current trace.Span, newRoot bool, kind trace.SpanKind) (s *span, parentID trace.SpanID, hasRemoteParent bool) {
 	if newRoot {
-		p.acknowledgeCall(current.SpanContext())
+		p.acknowledgeCall(current.SpanContext(), kind)
+		current = trace.SpanFromContext(context.Background())
 	} else if local := p.retainVisit(current); local != nil {
 		return &span{visit: local.visit}, local.id, false
-	} else {
-		parent = current.SpanContext()
 	}
 	first := new(struct {
 		span  span
 		visit sharedVisit
 	})
-	p.openVisit(&first.visit, parent)
+	parent := p.openVisit(&first.visit, current, kind)
 	first.span.visit = &first.visit
 	return &first.span, parent.SpanID(), parent.IsRemote()
 }

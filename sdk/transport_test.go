@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"go.opentelemetry.io/contrib/instrumentation/google.golang.org/grpc/otelgrpc"
@@ -20,7 +21,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/shmqueue/queuetest"
 	"github.com/dalmora-pay/retrace/sdk"
 	"github.com/dalmora-pay/retrace/sdk/retracegrpc"
@@ -91,10 +94,11 @@ func TestHTTPProxiedCallIsIndirect(t *testing.T) {
 	checkMatchedCall(t, caller, callee, model.Call{Callee: callee.GetHost()})
 }
 
-func TestHTTPCalleeThatForwardsHeadersIsIndirect(t *testing.T) {
+func TestHTTPForwardedHeadersGiveUnlinkedVisit(t *testing.T) {
 	caller, gateway, callee := startHost(t, "caller"), startHost(t, "gateway"), startHost(t, "callee")
 	require.NoError(t, caller.callHTTP(t.Context(), gateway.serveHTTP(t, newReverseProxy(callee.serveHTTP(t, respondEmpty)).ServeHTTP)))
-	checkMatchedCall(t, caller, callee, model.Call{Callee: gateway.GetHost()})
+	call := caller.checkCalls(t, newDirectCall(gateway))[0]
+	callee.checkVisits(t, model.Visit{ParentSpanID: call.SpanID, Flags: model.VisitRemoteParent})
 }
 
 func TestHTTPInstrumentedProxyMakesTwoDirectCalls(t *testing.T) {
@@ -141,13 +145,23 @@ func TestHTTPTransportRetryIsIndirect(t *testing.T) {
 	caller.checkCalls(t, newDirectCall(callee), model.Call{Callee: callee.GetHost()})
 }
 
-func TestHTTPRefusedConnectionExpectsNoCallee(t *testing.T) {
-	caller := startHost(t, "caller")
-	base := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }}
-	if sendRequest(t.Context(), retracehttp.NewTransport(caller.Provider, base), startHTTPServer(t, nil)) == nil {
-		t.Fatal("expected an error")
+func TestFailedDialExpectsNoCallee(t *testing.T) {
+	for _, dialErr := range []error{syscall.ECONNREFUSED, &net.DNSError{Err: "no such host", Name: "ledger", IsNotFound: true}} {
+		caller, unwrapped, server := startHost(t, "caller"), startHost(t, "unwrapped"), startHTTPServer(t, nil)
+		base := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, dialErr }}
+		require.Error(t, sendRequest(t.Context(), retracehttp.NewTransport(caller.Provider, base), server))
+		conn, err := grpc.NewClient(server.Listener.Addr().String(), append(retracegrpc.NewDialOptions(caller.Provider),
+			grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return nil, dialErr }))...)
+		require.NoError(t, err)
+		_, err = healthpb.NewHealthClient(conn).Check(t.Context(), &healthpb.HealthCheckRequest{})
+		require.Error(t, err)
+		require.NoError(t, conn.Close())
+		caller.checkCalls(t, model.Call{Flags: model.CallNoCallee}, model.Call{Flags: model.CallNoCallee})
+
+		require.Error(t, sendRequest(t.Context(), otelhttp.NewTransport(base, unwrapped.getStockOptions()...), server))
+		require.True(t, otlp.IsUnsentCall(unwrapped.agent.WaitForSpans(1).Spans[0].Encoded))
 	}
-	caller.checkCalls(t, model.Call{Flags: model.CallNoCallee})
 }
 
 func TestHTTPExternalDestinationGetsNoBreadcrumb(t *testing.T) {
@@ -157,7 +171,7 @@ func TestHTTPExternalDestinationGetsNoBreadcrumb(t *testing.T) {
 			t.Errorf("expected traceparent without tracestate, actual %v", request.Header)
 		}
 	}))))
-	caller.checkCalls(t)
+	caller.checkCalls(t, model.Call{Flags: model.CallNoCallee})
 	caller.checkVisits(t, model.Visit{Flags: model.VisitRoot})
 }
 
@@ -235,7 +249,7 @@ func TestGRPCRetryMakesOneDirectCallPerAttempt(t *testing.T) {
 func TestGRPCExternalDestination(t *testing.T) {
 	caller := startHost(t, "caller", sdk.WithExternalDestinations("127.0.0.1"))
 	callGRPC(t, nil, retracegrpc.NewDialOptions(caller.Provider), 0)
-	caller.checkCalls(t)
+	caller.checkCalls(t, model.Call{Flags: model.CallNoCallee})
 }
 
 func TestStockOtelGRPC(t *testing.T) {
@@ -248,8 +262,9 @@ func TestStockOtelGRPC(t *testing.T) {
 
 func FuzzCalleeHeader(f *testing.F) {
 	caller := startHost(f, "caller")
-	f.Add("01" + "00000000000000ab" + "0000000000000000")
-	f.Add("01" + "00000000000000ab" + "0123456789abcdef")
+	token := string(breadcrumb.NewKey(queuetest.ClusterID).AppendToken(nil, 0xab))
+	f.Add("2:" + token + ":0")
+	f.Add("2:" + token + ":123456789abcdef")
 	f.Add("02")
 	f.Fuzz(func(t *testing.T, header string) {
 		ctx, call := caller.TrackCall(caller.recordSpan(t.Context()), "ledger")

@@ -21,6 +21,8 @@ var (
 	ErrInvalidTrigger = shmqueue.ErrInvalidTrigger
 	// ErrClosed says that the trigger was submitted after Shutdown.
 	ErrClosed = shmqueue.ErrClosed
+	// ErrDisabled says that OTEL_SDK_DISABLED is true. It wraps ErrClosed.
+	ErrDisabled = fmt.Errorf("%w: OTEL_SDK_DISABLED is true", ErrClosed)
 )
 
 // TriggerCallback receives the trace ID and the token of SubmitTrigger, and nil if the trigger was accepted.
@@ -52,9 +54,15 @@ func (p *Provider) TriggerAsync(ctx context.Context, name string, onResult func(
 
 // SubmitTrigger triggers any trace, and neither blocks nor allocates. It calls callback exactly once, within 10 s:
 // on a goroutine of the provider, or before it returns if the trigger fails locally. callback must not block. token is
-// passed through, so that one callback can serve all triggers. If callback is nil, an error goes to the provider's
-// error handler.
+// passed through, so that one callback can serve all triggers. If callback is nil, an error other than ErrDisabled
+// goes to the provider's error handler.
 func (p *Provider) SubmitTrigger(id TraceID, name string, token uint64, callback TriggerCallback) {
+	if p.config.isDisabled {
+		if callback != nil {
+			callback(id, token, ErrDisabled)
+		}
+		return
+	}
 	if callback == nil {
 		callback = func(id TraceID, _ uint64, err error) {
 			if err != nil {

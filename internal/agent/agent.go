@@ -43,6 +43,8 @@ type Agent struct {
 	dispatcher *rules.Dispatcher
 	uplink     *uplink.Uplink
 
+	propagation *propagationPublisher
+
 	httpAddress, grpcAddress net.Addr
 	closers                  []func() error // In the order in which the components started.
 }
@@ -147,11 +149,13 @@ func (a *Agent) openQueues() error {
 	if err != nil {
 		return err
 	}
+	a.propagation = newPropagationPublisher(&a.config, a.logger)
 	a.uplink = uplink.New(uplink.Options{
 		Host:      model.HostInfo{Name: a.config.Host, Addresses: addresses, Incarnation: a.pipeline.Incarnation()},
 		Addresses: a.config.Coordinators, DialStream: network.DialStream,
 		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), HasSpareMemory: a.budget.HasSpareMemory,
 		Buffer: &a.pipeline, Logger: a.logger, Registry: a.registry,
+		OnCluster: a.propagation.setCluster, OnSettings: a.propagation.setSettings,
 	})
 	a.pipeline.mutex.Lock() // The callbacks wait here until the pipeline has the queues.
 	a.pipeline.queues, err = shmqueue.Listen(shmqueue.Options{
@@ -166,6 +170,7 @@ func (a *Agent) openQueues() error {
 	if err != nil {
 		return fmt.Errorf("open --socket: %w", err)
 	}
+	a.propagation.setQueues(a.pipeline.queues)
 	a.closers = append(a.closers, a.pipeline.queues.Close, func() error { a.uplink.Close(); return nil })
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 func (a *Agent) newMux(guard *httpapi.Guard, otlpReceiver http.Handler) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("POST /v1/traces", guard.Require(httpapi.ScopeTrigger, otlpReceiver))
+	mux.Handle("GET /api/v1/propagation", guard.Require(httpapi.ScopeTrigger, a.propagation))
 	mux.Handle("GET /api/v1/status", guard.Require(httpapi.ScopeMetrics, http.HandlerFunc(a.handleStatus)))
 	mux.Handle("POST /api/v1/rules/reload", guard.Require(httpapi.ScopeTrigger, http.HandlerFunc(a.handleReload)))
 	httpapi.RegisterTriggers(mux, guard, a.submitTrigger, a.submitRelated)

@@ -153,9 +153,21 @@ func (sink otlpSink) AddSpans(source *otlp.Source, spans []receiver.Span) {
 		p.PrefetchForIngest(p.prefetchIDs)
 		service := p.registerService(source)
 		for index := range spans {
-			p.addValidSpan(source, service, spans[index].Data, &spans[index].Fields, model.InputStock)
+			p.addValidSpan(source, service, spans[index].Data, &spans[index].Fields, spans[index].Input)
 		}
 	})
+}
+
+func (sink otlpSink) AddEvents(events []model.Event) {
+	sink.pipeline.runLocked(func() {
+		for index := range events {
+			sink.pipeline.AddEvent(&events[index])
+		}
+	})
+}
+
+func (sink otlpSink) RecordDrop(since time.Duration) {
+	sink.pipeline.runLocked(func() { sink.pipeline.RecordLoss(since, true) })
 }
 
 func (sink otlpSink) MarkDropped(id model.TraceID) {

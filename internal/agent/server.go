@@ -32,9 +32,9 @@ func (a *Agent) startServers() error {
 	if err != nil {
 		return err
 	}
-	otlpReceiver := receiver.New(otlpSink{pipeline: &a.pipeline, uplink: a.uplink}, a.config.BufferBytes, a.budget, a.registry)
-	grpcServer := otlpReceiver.NewGRPCServer(func(authorization string) error {
-		return grpcGuard.Authorize(httpapi.ScopeTrigger, authorization, "OTLP/gRPC", "")
+	otlpReceiver := receiver.New(otlpSink{pipeline: &a.pipeline, uplink: a.uplink}, a.propagation.getKey, a.config.BufferBytes, a.budget, a.registry)
+	grpcServer := otlpReceiver.NewGRPCServer(func(authorization, clientAddress string) error {
+		return grpcGuard.Authorize(httpapi.ScopeTrigger, authorization, "OTLP/gRPC", clientAddress)
 	})
 	serveGRPC := a.limitConnections(grpcServer.Serve, "grpc", connlimit.ListenerOptions{
 		Backlog: &a.pipeline.grpcBacklog, ConnectionBytes: grpcConnectionBytes,

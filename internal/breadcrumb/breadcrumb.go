@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"strings"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 )
@@ -14,8 +15,9 @@ import (
 const TraceStateKey = "retrace"
 
 const (
-	memberPrefix  = TraceStateKey + "="
-	messageSuffix = ":m"
+	memberPrefix    = TraceStateKey + "="
+	messageSuffix   = ":m"
+	unsampledSuffix = ":u"
 
 	// Offsets in "VERSION:SPAN:CALL:HOST".
 	spanOffset = 2
@@ -30,6 +32,8 @@ type Exact struct {
 	CallID       model.CallID
 	Caller       model.HostKey
 	IsMessage    bool
+	// IsUnsampled says that the sampled flag is set only for Retrace, so other exporters should not get the trace.
+	IsUnsampled bool
 }
 
 // Format returns the value of the tracestate member, which is empty for a nil Key.
@@ -39,11 +43,14 @@ func (key *Key) Format(exact Exact) string {
 	}
 	var call [8]byte
 	binary.BigEndian.PutUint64(call[:], uint64(exact.CallID))
-	text := make([]byte, 0, hostOffset+2*tokenBytes+len(messageSuffix))
+	text := make([]byte, 0, hostOffset+2*tokenBytes+len(messageSuffix+unsampledSuffix))
 	text = append(hex.AppendEncode(append(text, "2:"...), exact.ParentSpanID[:]), ':')
 	text = key.AppendToken(append(hex.AppendEncode(text, call[:]), ':'), exact.Caller)
 	if exact.IsMessage {
 		text = append(text, messageSuffix...)
+	}
+	if exact.IsUnsampled {
+		text = append(text, unsampledSuffix...)
 	}
 	return string(text)
 }
@@ -60,8 +67,10 @@ func (key *Key) Parse(value []byte) (exact Exact, isVerified bool) {
 		exact.Caller = model.HostKey(binary.BigEndian.Uint64(host[:]))
 		return exact, false
 	}
-	token, isMessage := bytes.CutSuffix(value[hostOffset:], []byte(messageSuffix))
-	if exact.Caller, exact.IsMessage = key.decryptToken(token), isMessage; value[0] != '2' || exact.Caller == 0 {
+	token := value[hostOffset:]
+	token, exact.IsUnsampled = bytes.CutSuffix(token, []byte(unsampledSuffix))
+	token, exact.IsMessage = bytes.CutSuffix(token, []byte(messageSuffix))
+	if exact.Caller = key.DecryptToken(token); value[0] != '2' || exact.Caller == 0 {
 		return Exact{}, false
 	}
 	return exact, true
@@ -117,6 +126,22 @@ func RemoveMember(traceState []byte) []byte {
 	}
 	return bytes.TrimSuffix(kept, []byte(","))
 }
+
+// RemoveFromHeaders deletes the member from HTTP headers or gRPC metadata, in which tracestate has this name. It does
+// not write to headers that lack the member.
+func RemoveFromHeaders(headers map[string][]string, name string) {
+	traceState := strings.Join(headers[name], ",")
+	switch kept := RemoveMember([]byte(traceState)); len(kept) {
+	case len(traceState):
+	case 0:
+		delete(headers, name)
+	default:
+		headers[name] = []string{string(kept)}
+	}
+}
+
+// IsUnsampled returns Exact.IsUnsampled of a value without verifying it.
+func IsUnsampled(value string) bool { return strings.HasSuffix(value, unsampledSuffix) }
 
 // FindHost returns the host of this cluster that a whole tracestate header names in any form, or zero.
 func (key *Key) FindHost(traceState []byte) model.HostKey {

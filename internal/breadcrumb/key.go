@@ -64,8 +64,8 @@ func (key *Key) AppendToken(destination []byte, host model.HostKey) []byte {
 	return hex.AppendEncode(destination, block[:])
 }
 
-// decryptToken returns zero unless token is a result of AppendToken.
-func (key *Key) decryptToken(token []byte) model.HostKey {
+// DecryptToken returns zero unless token is a result of AppendToken.
+func (key *Key) DecryptToken(token []byte) model.HostKey {
 	if key == nil || len(token) != 2*tokenBytes {
 		return 0
 	}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/pacing"
 	"github.com/dalmora-pay/retrace/internal/wait"
@@ -47,13 +48,14 @@ type ClientOptions struct {
 // Client is a service's end of its queue. It connects and reconnects in the background. It is safe for concurrent use.
 type Client struct {
 	*writer
-	options    ClientOptions
-	triggers   triggerTable
-	expiryWake wait.Signal
-	host       atomic.Uint64
-	connected  atomic.Bool
-	cancel     context.CancelFunc
-	group      sync.WaitGroup
+	options     ClientOptions
+	triggers    triggerTable
+	expiryWake  wait.Signal
+	host        atomic.Uint64
+	propagation atomic.Pointer[breadcrumb.Propagation]
+	connected   atomic.Bool
+	cancel      context.CancelFunc
+	group       sync.WaitGroup
 
 	// Only the goroutine of maintainConnection uses these.
 	queueID        uint64
@@ -64,17 +66,30 @@ type Client struct {
 
 // NewClient returns at once, whether or not an agent is running.
 func NewClient(options ClientOptions) *Client {
+	c := newUnconnectedClient(options)
 	ctx, cancel := context.WithCancel(context.Background())
+	c.cancel, c.presence = cancel, lockPresence(options.SocketPath)
+	c.group.Go(func() { c.maintainConnection(ctx) })
+	c.group.Go(func() { c.expireTriggers(ctx) })
+	return c
+}
+
+// NewClosedClient returns a Client that never connects, drops every record and refuses every trigger.
+func NewClosedClient() *Client {
+	c := newUnconnectedClient(ClientOptions{})
+	c.triggers.close()
+	return c
+}
+
+func newUnconnectedClient(options ClientOptions) *Client {
 	c := &Client{
 		writer:     newWriter(options.Resource, options.MaxBacklogBytes, wait.NewSignal()),
 		options:    options,
 		triggers:   triggerTable{epoch: time.Now()},
 		expiryWake: wait.NewSignal(),
-		cancel:     cancel,
-		presence:   lockPresence(options.SocketPath),
+		cancel:     func() {},
 	}
-	c.group.Go(func() { c.maintainConnection(ctx) })
-	c.group.Go(func() { c.expireTriggers(ctx) })
+	c.propagation.Store(new(breadcrumb.Propagation))
 	return c
 }
 
@@ -150,16 +165,18 @@ func (c *Client) expireTriggers(ctx context.Context) {
 	}
 }
 
+// maintainConnection reports an outage only if the first attempt to connect fails, which it does not when another agent
+// process takes over the socket.
 func (c *Client) maintainConnection(ctx context.Context) {
-	for delay := time.Duration(0); wait.Sleep(ctx, delay); delay = min(max(2*delay, minReconnectDelay), maxReconnectDelay) {
+	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
 		err := c.runConnection(ctx)
 		if c.connected.Swap(false) {
 			c.disconnectedAt, delay = time.Now(), 0
 		} else if ctx.Err() == nil {
-			c.markFailedConnection()
-		}
-		if delay == 0 && ctx.Err() == nil {
-			c.options.OnError(fmt.Errorf("no connection to the Retrace agent at %s, retrying: %w", c.options.SocketPath, err))
+			if c.markFailedConnection(); delay == 0 {
+				c.options.OnError(fmt.Errorf("no connection to the Retrace agent at %s, retrying: %w", c.options.SocketPath, err))
+			}
+			delay = min(max(2*delay, minReconnectDelay), maxReconnectDelay)
 		}
 	}
 }
@@ -176,11 +193,15 @@ func (c *Client) runConnection(clientContext context.Context) error {
 	if err := c.performHandshake(conn); err != nil {
 		return err
 	}
+	reader := bufio.NewReaderSize(conn, socketBufferBytes)
+	if err := c.readPropagation(reader); err != nil {
+		return err
+	}
 	c.connected.Store(true)
 	c.triggers.markAllUnsent()
 	c.wake.Notify()
 	var group sync.WaitGroup
-	group.Go(func() { cancel(c.receiveResults(conn)) })
+	group.Go(func() { cancel(c.receiveResults(reader)) })
 	cancel(c.sendMessages(ctx, conn))
 	group.Wait()
 	return context.Cause(ctx)
@@ -188,7 +209,7 @@ func (c *Client) runConnection(clientContext context.Context) error {
 
 func (c *Client) performHandshake(conn *net.UnixConn) error {
 	service := c.options.Service[:min(len(c.options.Service), maxServiceNameBytes)]
-	request := hello{queueID: c.queueID, laneCount: min(max(c.options.LaneCount, 1), maxLaneCount), service: service}
+	request := hello{version: socketVersion, queueID: c.queueID, laneCount: min(max(c.options.LaneCount, 1), maxLaneCount), service: service}
 	if _, err := conn.Write(request.encode()); err != nil {
 		return err
 	}
@@ -252,13 +273,15 @@ func (c *Client) sendMessages(ctx context.Context, conn *net.UnixConn) error {
 	}
 }
 
-func (c *Client) receiveResults(conn *net.UnixConn) error {
-	reader := bufio.NewReaderSize(conn, socketBufferBytes)
+func (c *Client) receiveResults(reader *bufio.Reader) error {
 	var results []model.TriggerResult
 	var ended []pendingTrigger
 	for {
 		var err error
-		if results, err = readResults(reader, results[:0]); err != nil {
+		if results, err = readResults(reader, results[:0]); err == nil && len(results) == 0 {
+			err = c.readPropagation(reader)
+		}
+		if err != nil {
 			return err
 		}
 		ended = c.triggers.takeAnswered(ended[:0], results)

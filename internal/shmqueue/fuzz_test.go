@@ -39,9 +39,9 @@ func (s *checkingSink) MarkDropped(model.TraceID) { s.callCount++ }
 func (s *checkingSink) RecordDrop(time.Duration) { s.callCount++ }
 
 func FuzzDrain(f *testing.F) {
-	var event [recordHeaderBytes + eventBytes]byte
-	putRecordHeader(event[:], recordEvent, eventBytes)
-	encodeEvent((*[eventBytes]byte)(event[recordHeaderBytes:]), &model.Event{TraceID: model.TraceID{1}, Kind: model.EventCall, Call: model.Call{ID: 1}})
+	var event [recordHeaderBytes + maxEventBytes]byte
+	putRecordHeader(event[:], recordEvent, maxEventBytes)
+	encodeEvent((*[maxEventBytes]byte)(event[recordHeaderBytes:]), &model.Event{TraceID: model.TraceID{1}, Kind: model.EventCall, Call: model.Call{ID: 1}})
 	f.Add(event[:], []byte{}, uint64(minLaneBytes-9))
 	f.Add(encodeFragments([]byte("0123456789abcdef\x02\x00span")), []byte("\x01r\x01s"), uint64(0))
 	f.Add(encodeFragments([]byte("0123456789abcdef\xff\xff\x01r\x01sspan")), []byte{}, uint64(0))

@@ -23,8 +23,9 @@ const (
 
 // Producer is the server's connection to one service process.
 type Producer struct {
-	conn net.Conn
-	wake wait.Signal
+	conn    net.Conn
+	wake    wait.Signal
+	version uint8 // Of the socket protocol.
 
 	mutex  sync.Mutex
 	unsent []byte
@@ -73,7 +74,7 @@ func (s *Server) serveProducer(serverContext context.Context, conn *net.UnixConn
 		}
 		return
 	}
-	producer := &Producer{conn: stream, wake: wait.NewSignal()}
+	producer := &Producer{conn: stream, wake: wait.NewSignal(), version: request.version}
 	q, file, err := s.attachQueue(producer, request)
 	if err != nil {
 		// The process records spans that this agent cannot read. It retries more often than unreadRecordAge.
@@ -81,9 +82,10 @@ func (s *Server) serveProducer(serverContext context.Context, conn *net.UnixConn
 		s.refusalLog.Do(func() { s.options.Logger.Warn("producer has no queue", "service", request.service, "error", err) })
 		return
 	}
-	err = welcome{queueID: q.id, host: model.HashHostName(s.options.HostName), file: file}.send(conn)
+	err = welcome{version: request.version, queueID: q.id, host: model.HashHostName(s.options.HostName), file: file}.send(conn)
 	_ = file.Close()
 	if err == nil {
+		s.sendPropagation(producer)
 		s.group.Go(func() { producer.writeResults(ctx) })
 		s.options.OnDoorbell()
 		s.readMessages(bufio.NewReaderSize(stream, socketBufferBytes), producer, strings.ToValidUTF8(request.service, ""))

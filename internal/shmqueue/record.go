@@ -29,6 +29,7 @@ const (
 	traceIDBytes      = len(model.TraceID{})
 	spanPrefixBytes   = traceIDBytes + 2
 	eventBytes        = traceIDBytes + 34
+	maxEventBytes     = eventBytes + 8 // With the parent span ID of an unlinked visit.
 	maxAssembledBytes = spanPrefixBytes + 2*binary.MaxVarintLen32 + MaxSourceBytes + MaxSpanBytes
 
 	// inlineSourceOffset replaces an offset in the source table if the resource and scope precede the span.
@@ -45,23 +46,28 @@ func parseRecordHeader(record []byte) (kind recordKind, recordBytes int) {
 	return recordKind(word >> 24), recordHeaderBytes + int(word&0xffffff)
 }
 
-func encodeEvent(payload *[eventBytes]byte, event *model.Event) {
-	callID, host, flags := event.Visit.CallID, event.Visit.Caller, uint8(event.Visit.Flags)
+// encodeEvent returns the size of the payload.
+func encodeEvent(payload *[maxEventBytes]byte, event *model.Event) int {
+	id, callID, host, flags := event.VisitID, event.Visit.CallID, event.Visit.Caller, uint8(event.Visit.Flags)
 	if event.Kind == model.EventCall {
-		callID, host, flags = event.Call.ID, event.Call.Callee, uint8(event.Call.Flags)
+		id, callID, host, flags = binary.LittleEndian.Uint64(event.Call.SpanID[:]), event.Call.ID, event.Call.Callee, uint8(event.Call.Flags)
 	}
 	*(*model.TraceID)(payload[:]) = event.TraceID
-	binary.LittleEndian.PutUint64(payload[16:], event.VisitID)
+	binary.LittleEndian.PutUint64(payload[16:], id)
 	binary.LittleEndian.PutUint64(payload[24:], uint64(callID))
 	binary.LittleEndian.PutUint64(payload[32:], uint64(host))
 	binary.LittleEndian.PutUint32(payload[40:], event.SpanCount)
 	binary.LittleEndian.PutUint32(payload[44:], event.CallCount)
 	payload[48], payload[49] = uint8(event.Kind), flags
+	if event.Visit.ParentSpanID == [8]byte{} {
+		return eventBytes
+	}
+	return eventBytes + copy(payload[eventBytes:], event.Visit.ParentSpanID[:])
 }
 
 // decodeEvent overwrites event and reports whether payload is valid.
 func decodeEvent(payload []byte, event *model.Event) bool {
-	if len(payload) != eventBytes {
+	if len(payload) != eventBytes && len(payload) != maxEventBytes {
 		return false
 	}
 	*event = model.Event{TraceID: model.TraceID(payload), Kind: model.EventKind(payload[48])}
@@ -72,7 +78,7 @@ func decodeEvent(payload []byte, event *model.Event) bool {
 	host := model.HostKey(binary.LittleEndian.Uint64(payload[32:]))
 	switch event.Kind {
 	case model.EventCall:
-		event.Call = model.Call{ID: callID, Callee: host, Flags: model.CallFlags(payload[49])}
+		event.Call = model.Call{ID: callID, Callee: host, SpanID: [8]byte(payload[16:]), Flags: model.CallFlags(payload[49])}
 		return callID != 0 && event.Call.Flags&^(model.CallDirect|model.CallNoCallee|model.CallAwaitingResult|model.CallMessage) == 0
 	case model.EventVisitStart, model.EventVisitEnd:
 		flags := model.VisitFlags(payload[49])
@@ -80,8 +86,9 @@ func decodeEvent(payload []byte, event *model.Event) bool {
 		event.Visit = model.Visit{CallID: callID, Caller: host, Flags: flags}
 		event.SpanCount = binary.LittleEndian.Uint32(payload[40:])
 		event.CallCount = binary.LittleEndian.Uint32(payload[44:])
+		copy(event.Visit.ParentSpanID[:], payload[eventBytes:])
 		if flags &^= model.VisitMessage; callID != 0 {
-			return flags == 0
+			return flags == 0 || flags == model.VisitRemoteParent
 		}
 		return flags == model.VisitRoot || flags == model.VisitRemoteParent || flags == model.VisitContinuation
 	default:

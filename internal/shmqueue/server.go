@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/wait"
 )
@@ -85,8 +86,9 @@ type Server struct {
 	cancel     context.CancelFunc
 	group      sync.WaitGroup
 
-	mutex  sync.Mutex                     // Serializes changes of queues. It is never held during a callback.
-	queues atomic.Pointer[[]*queueReader] // The slice is immutable.
+	mutex       sync.Mutex                     // Serializes changes of queues. It is never held during a callback.
+	queues      atomic.Pointer[[]*queueReader] // The slice is immutable.
+	propagation breadcrumb.Propagation         // Guarded by mutex.
 
 	drainMutex sync.Mutex // Taken before mutex. It guards drainer and the read state of each queue.
 	drainer    drainer

@@ -16,6 +16,9 @@ import (
 )
 
 const (
+	// socketVersion is the version of this client. The server also answers version 1, which gets no propagation message.
+	socketVersion = 2
+
 	handshakeTimeout    = 10 * time.Second
 	socketBufferBytes   = 16 << 10
 	maxServiceNameBytes = 255
@@ -34,13 +37,14 @@ const (
 
 // hello is the first message of a client.
 type hello struct {
+	version   uint8
 	queueID   uint64 // The queue that the client already writes to, or zero.
 	laneCount int
 	service   string
 }
 
 func (h hello) encode() []byte {
-	encoded := binary.LittleEndian.AppendUint64([]byte{formatVersion}, h.queueID)
+	encoded := binary.LittleEndian.AppendUint64([]byte{h.version}, h.queueID)
 	return append(append(encoded, byte(h.laneCount), byte(len(h.service))), h.service...)
 }
 
@@ -49,25 +53,28 @@ func readHello(reader io.Reader) (hello, error) {
 	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
 		return hello{}, fmt.Errorf("read hello: %w", err)
 	}
-	if prefix[0] != formatVersion {
-		return hello{}, fmt.Errorf("hello has version=%d, expected %d", prefix[0], formatVersion)
+	if prefix[0] == 0 {
+		return hello{}, errors.New("hello has version=0")
 	}
 	service := make([]byte, prefix[10])
 	if _, err := io.ReadFull(reader, service); err != nil {
 		return hello{}, fmt.Errorf("read service name: %w", err)
 	}
-	return hello{queueID: binary.LittleEndian.Uint64(prefix[1:]), laneCount: int(prefix[9]), service: string(service)}, nil
+	return hello{
+		version: min(prefix[0], socketVersion), queueID: binary.LittleEndian.Uint64(prefix[1:]), laneCount: int(prefix[9]), service: string(service),
+	}, nil
 }
 
 // welcome answers a hello.
 type welcome struct {
+	version uint8 // The lower of the client's and the server's.
 	queueID uint64
 	host    model.HostKey
 	file    *os.File
 }
 
 func (w welcome) send(conn *net.UnixConn) error {
-	encoded := binary.LittleEndian.AppendUint64([]byte{formatVersion}, w.queueID)
+	encoded := binary.LittleEndian.AppendUint64([]byte{w.version}, w.queueID)
 	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(w.host))
 	_, _, err := conn.WriteMsgUnix(encoded, unix.UnixRights(int(w.file.Fd())), nil)
 	return err
@@ -89,9 +96,9 @@ func receiveWelcome(conn *net.UnixConn) (welcome, error) {
 		return welcome{}, errors.New("welcome has no file descriptor")
 	}
 	file := os.NewFile(uintptr(descriptors[0]), "retrace-queue")
-	if byteCount != welcomeBytes || encoded[0] != formatVersion {
+	if byteCount != welcomeBytes || encoded[0] != socketVersion {
 		_ = file.Close()
-		return welcome{}, fmt.Errorf("welcome has %d bytes and version=%d, expected %d and %d", byteCount, encoded[0], welcomeBytes, formatVersion)
+		return welcome{}, fmt.Errorf("welcome has %d bytes and version=%d, expected %d and %d", byteCount, encoded[0], welcomeBytes, socketVersion)
 	}
 	return welcome{
 		queueID: binary.LittleEndian.Uint64(encoded[1:]),
@@ -127,12 +134,15 @@ func appendResult(destination []byte, result model.TriggerResult) []byte {
 	return append(binary.LittleEndian.AppendUint64(destination, result.RequestID), byte(result.Outcome))
 }
 
-// readResults waits for one result, then appends all that have arrived.
+// readResults waits for one result, then appends all that have arrived. It stops before a propagation message.
 func readResults(reader *bufio.Reader, results []model.TriggerResult) ([]model.TriggerResult, error) {
 	for len(results) == 0 || reader.Buffered() >= resultBytes {
 		encoded, err := reader.Peek(resultBytes)
 		if err != nil {
 			return nil, err
+		}
+		if encoded[8] == messagePropagation {
+			break
 		}
 		results = append(results, model.TriggerResult{RequestID: binary.LittleEndian.Uint64(encoded), Outcome: model.Outcome(encoded[8])})
 		_, _ = reader.Discard(resultBytes) // Peek has buffered these bytes.

@@ -104,10 +104,10 @@ func (w *writer) WriteSpan(scope *Scope, id model.TraceID, span []byte) {
 
 // WriteEvent copies a breadcrumb into the queue, or drops and counts it. It never waits for the agent.
 func (w *writer) WriteEvent(event *model.Event) {
-	var record [recordHeaderBytes + eventBytes]byte
-	putRecordHeader(record[:], recordEvent, eventBytes)
-	encodeEvent((*[eventBytes]byte)(record[recordHeaderBytes:]), event)
-	w.writeRecords(event.TraceID, record[:], nil)
+	var record [recordHeaderBytes + maxEventBytes]byte
+	payloadBytes := encodeEvent((*[maxEventBytes]byte)(record[recordHeaderBytes:]), event)
+	putRecordHeader(record[:], recordEvent, payloadBytes)
+	w.writeRecords(event.TraceID, record[:recordHeaderBytes+payloadBytes], nil)
 }
 
 // GetDroppedCount returns the number of records that were too large or found the queue and the backlog full.

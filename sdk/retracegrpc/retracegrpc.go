@@ -1,5 +1,6 @@
 // Package retracegrpc instruments gRPC. Stock otelgrpc creates the spans; this package adds what proves that a call
-// was direct, so that Retrace collects the trace without a broadcast. Each attempt of a retried RPC is its own call.
+// was direct, so that Retrace collects the trace from its own hosts alone. Each attempt of a retried RPC is its own
+// call.
 package retracegrpc
 
 import (
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/stats"
 
+	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/sdk"
 )
 
@@ -31,18 +33,29 @@ func NewServerOptions(provider *sdk.Provider, options ...otelgrpc.Option) []grpc
 	return []grpc.ServerOption{
 		grpc.StatsHandler(otelgrpc.NewServerHandler(addProviderOptions(provider, options)...)),
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-			defer receiveCall(ctx, provider)()
+			ctx, finish := receiveCall(ctx, provider)
+			defer finish()
 			return handler(ctx, request)
 		}),
 		grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			defer receiveCall(stream.Context(), provider)()
-			return handler(server, stream)
+			ctx, finish := receiveCall(stream.Context(), provider)
+			defer finish()
+			return handler(server, serverStream{stream, ctx})
 		}),
 	}
 }
 
+// serverStream replaces the context of a stream.
+type serverStream struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (stream serverStream) Context() context.Context { return stream.ctx }
+
 // receiveCall names the callee in a trailer. A header would commit the RPC and so disable the client's retry policy.
-func receiveCall(ctx context.Context, provider *sdk.Provider) (finish func()) {
+// The inbound metadata of the returned context has no breadcrumb.
+func receiveCall(ctx context.Context, provider *sdk.Provider) (_ context.Context, finish func()) {
 	request := propagation.MapCarrier{}
 	for _, key := range (propagation.TraceContext{}).Fields() {
 		request[key] = strings.Join(metadata.ValueFromIncomingContext(ctx, key), ",")
@@ -55,7 +68,12 @@ func receiveCall(ctx context.Context, provider *sdk.Provider) (finish func()) {
 	if callee != "" {
 		_ = grpc.SetTrailer(ctx, metadata.Pairs(sdk.CalleeHeader, callee)) // It fails only if the RPC has ended.
 	}
-	return finish
+	if request["tracestate"] != "" {
+		inbound, _ := metadata.FromIncomingContext(ctx)
+		breadcrumb.RemoveFromHeaders(inbound, "tracestate")
+		ctx = metadata.NewIncomingContext(ctx, inbound)
+	}
+	return ctx, finish
 }
 
 // NewDialOptions replaces grpc.WithStatsHandler(otelgrpc.NewClientHandler(options...)).

@@ -1,16 +1,18 @@
 // Package retracehttp instruments net/http. Stock otelhttp creates the spans; this package adds what proves that a
-// call was direct, so that Retrace collects the trace without a broadcast.
+// call was direct, so that Retrace collects the trace from its own hosts alone.
 package retracehttp
 
 import (
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"slices"
 	"sync/atomic"
 
 	"go.opentelemetry.io/contrib/instrumentation/net/http/otelhttp"
 	"go.opentelemetry.io/otel/propagation"
 
+	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/sdk"
 )
 
@@ -18,9 +20,13 @@ func addProviderOptions(provider *sdk.Provider, options []otelhttp.Option) []ote
 	return slices.Concat([]otelhttp.Option{otelhttp.WithTracerProvider(provider), otelhttp.WithPropagators(provider.Propagator())}, options)
 }
 
-// NewHandler replaces otelhttp.NewHandler. It also names this host in the response to a request with a breadcrumb.
+// NewHandler replaces otelhttp.NewHandler. It also names this host in the response to a request with a breadcrumb of
+// this cluster, and removes the breadcrumb from the headers that handler sees.
 func NewHandler(provider *sdk.Provider, handler http.Handler, operation string, options ...otelhttp.Option) http.Handler {
-	traced := otelhttp.NewHandler(handler, operation, addProviderOptions(provider, options)...)
+	traced := otelhttp.NewHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		breadcrumb.RemoveFromHeaders(request.Header, "Tracestate") // otelhttp extracts nothing from a filtered request.
+		handler.ServeHTTP(writer, request)
+	}), operation, addProviderOptions(provider, options)...)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		callee, finish := provider.ReceiveCall(propagation.HeaderCarrier(request.Header), request.RemoteAddr)
 		defer finish()
@@ -42,7 +48,7 @@ func NewTransport(provider *sdk.Provider, base http.RoundTripper, options ...ote
 }
 
 func (t *transport) RoundTrip(request *http.Request) (response *http.Response, err error) {
-	ctx, call := t.provider.TrackCall(request.Context(), request.URL.Host)
+	ctx, call := t.provider.TrackCall(request.Context(), getDestination(request.URL))
 	var reportsConnections atomic.Bool // A base transport need not support httptrace.
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GetConn: func(string) { reportsConnections.Store(true) },
@@ -61,4 +67,15 @@ func (t *transport) RoundTrip(request *http.Request) (response *http.Response, e
 		}
 	}()
 	return t.traced.RoundTrip(request.WithContext(ctx))
+}
+
+// getDestination returns "host:port".
+func getDestination(target *url.URL) string {
+	switch {
+	case target.Port() != "":
+		return target.Host
+	case target.Scheme == "https":
+		return target.Host + ":443"
+	}
+	return target.Host + ":80"
 }

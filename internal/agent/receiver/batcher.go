@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/otlp/counted"
 )
 
 // A batch is small enough to stay in the CPU cache between validation and copy, and to delay no pin noticeably.
@@ -16,27 +18,37 @@ const (
 
 // batcher is the otlp.Visitor that passes spans to the sink, so that validation runs outside the sink's lock.
 type batcher struct {
-	sink          Sink
-	source        otlp.Source
-	spans         []Span
-	spanBytes     int
-	rejectedCount int64
-	firstCause    error
+	sink           Sink
+	source         otlp.Source
+	input          model.InputKind // Of the current request.
+	isMarkerSource bool
+	events         []model.Event
+	spans          []Span
+	spanBytes      int
+	exportResponse
 	lastDroppedID model.TraceID
 }
 
 func (b *batcher) VisitSource(source *otlp.Source) {
 	b.flush()
+	b.isMarkerSource = counted.IsMarkerSource(source)
 	b.source.Resource = append(b.source.Resource[:0], source.Resource...)
 	b.source.Scope = append(b.source.Scope[:0], source.Scope...)
 }
 
 func (b *batcher) VisitSpan(span []byte, fields *otlp.SpanFields) {
+	if b.isMarkerSource {
+		return
+	}
+	if b.input == model.InputPlugin && (fields.HasLinks || breadcrumb.FindValue(fields.TraceState) != nil) {
+		span = otlp.ShortenTraceStates(span, breadcrumb.RemoveMember)
+		_ = otlp.ScanSpan(span, fields) // The span stays valid.
+	}
 	if !b.sink.CanHold(&b.source, span) {
 		b.RejectSpan(fields.TraceID, fmt.Errorf("span of %d bytes is too large for the agent's buffer", len(span)))
 		return
 	}
-	b.spans = append(b.spans, Span{Data: span, Fields: *fields, Input: model.InputStock})
+	b.spans = append(b.spans, Span{Data: span, Fields: *fields, Input: b.input})
 	if b.spanBytes += len(span); len(b.spans) == maxBatchSpans || b.spanBytes >= maxBatchBytes {
 		b.flush()
 	}
@@ -63,12 +75,11 @@ func (b *batcher) flush() {
 	}
 }
 
-// finish ends a request. It returns the count of rejected spans and the cause of the first.
-func (b *batcher) finish() (rejectedCount int64, firstCause error) {
-	b.flush()
-	rejectedCount, firstCause = b.rejectedCount, b.firstCause
-	b.rejectedCount, b.firstCause, b.lastDroppedID = 0, nil, model.TraceID{}
-	return rejectedCount, firstCause
+// finish ends a request.
+func (b *batcher) finish() exportResponse {
+	response := b.exportResponse
+	b.exportResponse, b.lastDroppedID = exportResponse{}, model.TraceID{}
+	return response
 }
 
 // traceVisitor is the otlp.Visitor that receives the trace ID of each span, valid or not.

@@ -9,15 +9,14 @@ import (
 	"strings"
 	"time"
 
-	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
-	"google.golang.org/protobuf/types/known/emptypb"
 )
 
 const (
@@ -38,7 +37,7 @@ type messageStream interface {
 }
 
 // NewGRPCServer returns a server with the OTLP TraceService. authorize checks the authorization header of a request.
-func (receiver *Receiver) NewGRPCServer(authorize func(authorization string) error) *grpc.Server {
+func (receiver *Receiver) NewGRPCServer(authorize func(authorization, clientAddress string) error) *grpc.Server {
 	server := grpc.NewServer(
 		grpc.RPCDecompressor(deferredGzip{}), //nolint:staticcheck // The replacement is process-wide, not per server.
 		grpc.InTapHandle(addReadTimeout),
@@ -54,20 +53,15 @@ func (receiver *Receiver) NewGRPCServer(authorize func(authorization string) err
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
 	handleExport := func(_ any, stream grpc.ServerStream) error {
-		if err := authorize(strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "authorization"), ",")); err != nil {
+		client, _ := peer.FromContext(stream.Context())
+		if err := authorize(strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "authorization"), ","), client.Addr.String()); err != nil {
 			return status.Error(codes.Unauthenticated, err.Error())
 		}
 		response, err := receiver.receiveMessage(stream.Context())
 		if err != nil {
 			return convertError(err).Err()
 		}
-		encoded, err := response.MarshalProto()
-		if err != nil {
-			return err
-		}
-		var message emptypb.Empty
-		message.ProtoReflect().SetUnknown(encoded)
-		return stream.SendMsg(&message)
+		return stream.SendMsg(response.toMessage())
 	}
 	server.RegisterService(&grpc.ServiceDesc{
 		ServiceName: "opentelemetry.proto.collector.trace.v1.TraceService",
@@ -83,7 +77,7 @@ func addReadTimeout(streamContext context.Context, _ *tap.Info) (context.Context
 	return ctx, nil
 }
 
-func (receiver *Receiver) receiveMessage(ctx context.Context) (ptraceotlp.ExportResponse, error) {
+func (receiver *Receiver) receiveMessage(ctx context.Context) (exportResponse, error) {
 	stream := grpc.ServerTransportStreamFromContext(ctx).(messageStream)
 	var header [5]byte // The compression flag and the length.
 	if err := stream.ReadMessageHeader(header[:]); err != nil {
@@ -91,7 +85,7 @@ func (receiver *Receiver) receiveMessage(ctx context.Context) (ptraceotlp.Export
 			receiver.sink.RecordLoss()
 		}
 		receiver.countFailure(err)
-		return ptraceotlp.ExportResponse{}, fmt.Errorf("read message header: %w", err)
+		return exportResponse{}, fmt.Errorf("read message header: %w", err)
 	}
 	length := int(binary.BigEndian.Uint32(header[1:]))
 	response, err := receiver.export(ctx, payload{

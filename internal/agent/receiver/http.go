@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 )
@@ -23,7 +22,7 @@ func (receiver *Receiver) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	body, err := parseContentHeaders(request.Header)
 	if err != nil {
 		receiver.countFailure(err)
-		writeStatus(writer, http.StatusUnsupportedMediaType, body.isJSON, convertError(err))
+		writeMessage(writer, http.StatusUnsupportedMediaType, body.isJSON, convertError(err).Proto())
 		return
 	}
 	// The deadline is best effort: not every ResponseWriter supports one.
@@ -31,16 +30,14 @@ func (receiver *Receiver) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	body.reader, body.length = request.Body, request.ContentLength
 	switch response, err := receiver.export(request.Context(), body); {
 	case errors.Is(err, errTooLarge):
-		writeStatus(writer, http.StatusRequestEntityTooLarge, body.isJSON, convertError(err))
+		writeMessage(writer, http.StatusRequestEntityTooLarge, body.isJSON, convertError(err).Proto())
 	case errors.Is(err, errBusy):
 		writer.Header().Set("Retry-After", "1")
-		writeStatus(writer, http.StatusServiceUnavailable, body.isJSON, convertError(err))
+		writeMessage(writer, http.StatusServiceUnavailable, body.isJSON, convertError(err).Proto())
 	case err != nil:
-		writeStatus(writer, http.StatusBadRequest, body.isJSON, convertError(err))
-	case body.isJSON:
-		writeMessage(writer, http.StatusOK, contentTypeJSON, response.MarshalJSON)
+		writeMessage(writer, http.StatusBadRequest, body.isJSON, convertError(err).Proto())
 	default:
-		writeMessage(writer, http.StatusOK, contentTypeProtobuf, response.MarshalProto)
+		writeMessage(writer, http.StatusOK, body.isJSON, response.toMessage())
 	}
 }
 
@@ -57,17 +54,13 @@ func parseContentHeaders(header http.Header) (payload, error) {
 	return body, nil
 }
 
-// writeStatus sends a google.rpc.Status in the encoding of the request.
-func writeStatus(writer http.ResponseWriter, statusCode int, isJSON bool, failure *status.Status) {
+// writeMessage sends a response or a google.rpc.Status in the encoding of the request.
+func writeMessage(writer http.ResponseWriter, statusCode int, isJSON bool, content proto.Message) {
 	contentType, marshal := contentTypeProtobuf, proto.Marshal
 	if isJSON {
 		contentType, marshal = contentTypeJSON, protojson.Marshal
 	}
-	writeMessage(writer, statusCode, contentType, func() ([]byte, error) { return marshal(failure.Proto()) })
-}
-
-func writeMessage(writer http.ResponseWriter, statusCode int, contentType string, marshal func() ([]byte, error)) {
-	message, err := marshal()
+	message, err := marshal(content)
 	if err != nil {
 		http.Error(writer, "encode response: "+err.Error(), http.StatusInternalServerError)
 		return

@@ -21,11 +21,13 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
+	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
 
 	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
+	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/otlp/counted"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpjson"
 )
 
@@ -55,6 +57,10 @@ type Sink interface {
 	CanHold(source *otlp.Source, span []byte) bool
 	// AddSpans stores spans that have one source.
 	AddSpans(source *otlp.Source, spans []Span)
+	// AddEvents stores breadcrumbs of an SDK plug-in.
+	AddEvents(events []model.Event)
+	// RecordDrop records that an SDK plug-in lost records between `since` ago and now.
+	RecordDrop(since time.Duration)
 	// MarkDropped records that the trace may lack a span.
 	MarkDropped(id model.TraceID)
 	// RecordLoss records that spans of unknown traces were refused just now.
@@ -66,6 +72,7 @@ type Sink interface {
 // Receiver decodes requests into a Sink.
 type Receiver struct {
 	sink             Sink
+	getKey           func() *breadcrumb.Key
 	requests         *prometheus.CounterVec
 	rejectedSpans    prometheus.Counter
 	memory           *requestMemory
@@ -76,13 +83,15 @@ type Receiver struct {
 	decodeMutex sync.Mutex
 	scanner     otlp.Scanner
 	batcher     batcher
+	sequences   sequenceTable
 }
 
 // New returns a Receiver that writes to sink. Its memory limits follow bufferBytes, the size of the agent's buffer.
-func New(sink Sink, bufferBytes int64, budget *memlimit.Budget, registry prometheus.Registerer) *Receiver {
+// getKey returns the key that verifies the breadcrumbs of SDK plug-ins.
+func New(sink Sink, getKey func() *breadcrumb.Key, bufferBytes int64, budget *memlimit.Budget, registry prometheus.Registerer) *Receiver {
 	factory := promauto.With(registry)
 	return &Receiver{
-		sink: sink,
+		sink: sink, getKey: getKey,
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "retrace_agent_otlp_requests_total", Help: "OTLP requests by result: success, partial, invalid, too_large or busy.",
 		}, []string{"result"}),
@@ -137,8 +146,23 @@ func (receiver *Receiver) readPayload(ctx context.Context, sent payload, content
 	return nil
 }
 
+// exportResponse has the count of rejected spans and the cause of the first.
+type exportResponse struct {
+	rejectedCount int64
+	firstCause    error
+}
+
+// toMessage leaves partial_success unset after a full success, as OTLP requires.
+func (response exportResponse) toMessage() *collectorpb.ExportTraceServiceResponse {
+	message := new(collectorpb.ExportTraceServiceResponse)
+	if response.rejectedCount > 0 {
+		message.PartialSuccess = &collectorpb.ExportTracePartialSuccess{RejectedSpans: response.rejectedCount, ErrorMessage: formatError(response.firstCause)}
+	}
+	return message
+}
+
 // export reads a request, stores its valid spans and reports the others to the sink.
-func (receiver *Receiver) export(ctx context.Context, sent payload) (ptraceotlp.ExportResponse, error) {
+func (receiver *Receiver) export(ctx context.Context, sent payload) (exportResponse, error) {
 	defer receiver.sink.FinishRequest()
 	content := body{memory: receiver.memory}
 	defer content.release()
@@ -151,15 +175,12 @@ func (receiver *Receiver) export(ctx context.Context, sent payload) (ptraceotlp.
 		// Input without any span is not a loss, so that stray requests do not make the host's traces incomplete.
 		receiver.sink.RecordLoss()
 	}
-	response := ptraceotlp.NewExportResponse()
-	rejectedCount, cause := receiver.batcher.finish()
-	receiver.rejectedSpans.Add(float64(rejectedCount))
+	response := receiver.batcher.finish()
+	receiver.rejectedSpans.Add(float64(response.rejectedCount))
 	switch {
 	case err != nil:
 		receiver.countFailure(err)
-	case rejectedCount > 0:
-		response.PartialSuccess().SetRejectedSpans(rejectedCount)
-		response.PartialSuccess().SetErrorMessage(formatError(cause))
+	case response.rejectedCount > 0:
 		receiver.requests.WithLabelValues("partial").Inc()
 	default:
 		receiver.requests.WithLabelValues("success").Inc()
@@ -174,6 +195,25 @@ func (receiver *Receiver) storeSpans(request []byte, isJSON bool) (err error) {
 			return err
 		}
 	}
+	marker, isCounted, err := counted.FindMarker(request)
+	if err != nil {
+		receiver.batcher.RejectSpan(model.TraceID{}, err)
+	}
+	if !isCounted {
+		return receiver.scanSpans(request, model.InputStock)
+	}
+	if receiver.sequences.addMarker(marker) {
+		key := receiver.getKey()
+		receiver.batcher.addRecords(marker.RecordsBeforeSpans(key))
+		err = receiver.scanSpans(request, model.InputPlugin)
+		receiver.batcher.addRecords(marker.RecordsAfterSpans(key))
+	}
+	return err
+}
+
+func (receiver *Receiver) scanSpans(request []byte, input model.InputKind) (err error) {
+	receiver.batcher.input = input
+	defer receiver.batcher.flush()
 	if err = receiver.scanner.Scan(request, &receiver.batcher); err != nil {
 		// The unreadable part may hold further spans of any trace in the request.
 		_ = receiver.scanner.Scan(request, traceVisitor(receiver.batcher.markDropped))

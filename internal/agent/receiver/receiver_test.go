@@ -50,6 +50,8 @@ type effects struct {
 type recordingSink struct {
 	mutex sync.Mutex
 	effects
+	calls []string
+	spans [][]byte
 }
 
 func (sink *recordingSink) update(change func()) effects {
@@ -60,7 +62,10 @@ func (sink *recordingSink) update(change func()) effects {
 }
 
 func (sink *recordingSink) AddSpans(_ *otlp.Source, spans []Span) {
-	sink.update(func() { sink.SpanCount += len(spans) })
+	sink.update(func() {
+		sink.SpanCount += len(spans)
+		sink.recordCountedSpans(spans)
+	})
 }
 
 func (sink *recordingSink) MarkDropped(id model.TraceID) {
@@ -89,7 +94,7 @@ func postBody(sink Sink, contentType, encoding string, body io.Reader) *httptest
 	request := httptest.NewRequest(http.MethodPost, "/v1/traces", body)
 	request.Header = http.Header{"Content-Type": {contentType}, "Content-Encoding": {encoding}}
 	recorder := httptest.NewRecorder()
-	New(sink, bytesize.GB, memlimit.NewBudget(0), prometheus.NewRegistry()).ServeHTTP(recorder, request)
+	New(sink, getTestKey, bytesize.GB, memlimit.NewBudget(0), prometheus.NewRegistry()).ServeHTTP(recorder, request)
 	return recorder
 }
 
@@ -115,12 +120,12 @@ func exportHTTP(t *testing.T, body []byte, useGzip bool) effects {
 	return sink.effects
 }
 
-func startGRPC(t *testing.T, sink Sink, authorize func(string) error) *grpc.ClientConn {
+func startGRPC(t *testing.T, sink Sink, authorize func(string, string) error) *grpc.ClientConn {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := New(sink, bytesize.GB, memlimit.NewBudget(0), prometheus.NewRegistry()).NewGRPCServer(authorize)
+	server := New(sink, getTestKey, bytesize.GB, memlimit.NewBudget(0), prometheus.NewRegistry()).NewGRPCServer(authorize)
 	go func() { _ = server.Serve(listener) }()
 	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
@@ -147,8 +152,11 @@ func exportGRPC(t *testing.T, body []byte, useGzip bool) effects {
 	var err error
 	// The subtest's cleanup waits for the handler: grpc-go answers an oversized message before the handler sees it.
 	t.Run("export", func(t *testing.T) {
-		err = startGRPC(t, &sink, func(string) error { return nil }).Invoke(t.Context(), exportMethod, &request, &response, options...)
+		err = startGRPC(t, &sink, func(string, string) error { return nil }).Invoke(t.Context(), exportMethod, &request, &response, options...)
 	})
+	if response.PartialSuccess != nil && response.PartialSuccess.RejectedSpans == 0 {
+		t.Error("a full success sets partial_success")
+	}
 	return sink.update(func() {
 		sink.Code, sink.RejectedCount = status.Code(err), response.GetPartialSuccess().GetRejectedSpans()
 	})
@@ -201,7 +209,7 @@ func TestExport(t *testing.T) {
 
 func TestStalledLargeRequestDelaysOnlyLargeRequests(t *testing.T) {
 	sink := new(recordingSink)
-	receiver := New(sink, 8*bytesize.MB, memlimit.NewBudget(0), prometheus.NewRegistry())
+	receiver := New(sink, getTestKey, 8*bytesize.MB, memlimit.NewBudget(0), prometheus.NewRegistry())
 	small := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 512)...)
 	large := bytes.Repeat(small, 8)
 	exportBody := func(ctx context.Context, reader io.Reader) error {
@@ -230,7 +238,7 @@ func TestExhaustedBudgetRefusesOnlyLargeRequests(t *testing.T) {
 	previousLimit := debug.SetMemoryLimit(0)
 	defer debug.SetMemoryLimit(previousLimit)
 	sink := new(recordingSink)
-	receiver := New(sink, 8*bytesize.MB, memlimit.NewBudget(0), prometheus.NewRegistry())
+	receiver := New(sink, getTestKey, 8*bytesize.MB, memlimit.NewBudget(0), prometheus.NewRegistry())
 	usual := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 512)...)
 	if _, err := receiver.export(t.Context(), payload{reader: bytes.NewReader(usual), length: -1}); err != nil || sink.HostLoss {
 		t.Errorf("expected success, actual %v and %+v", err, sink.effects)
@@ -248,7 +256,7 @@ func TestHTTPContent(t *testing.T) {
 		expectedText                string
 		expected                    effects
 	}{
-		"JSON":            {"application/json; charset=utf-8", "", document, 200, "{", effects{SpanCount: 1}},
+		"JSON":            {"application/json; charset=utf-8", "", document, 200, "{}", effects{SpanCount: 1}},
 		"compressed JSON": {contentTypeJSON, "GZIP", string(compressBody([]byte(document))), 200, "{", effects{SpanCount: 1}},
 		"malformed span":  {contentTypeJSON, "", strings.Replace(document, `"spans":[`, `"spans":[{"traceId":"x"},`, 1), 200, `"rejectedSpans":"1"`, effects{SpanCount: 1}},
 		"span too large": {
@@ -272,7 +280,7 @@ func TestHTTPContent(t *testing.T) {
 }
 
 func TestGRPCAuthorization(t *testing.T) {
-	connection := startGRPC(t, new(recordingSink), func(authorization string) error {
+	connection := startGRPC(t, new(recordingSink), func(authorization, _ string) error {
 		if authorization != "Bearer valid" {
 			return errors.New("invalid token")
 		}
@@ -287,7 +295,7 @@ func TestGRPCAuthorization(t *testing.T) {
 }
 
 func TestExportAllocatesNothingPerSpan(t *testing.T) {
-	receiver := New(new(recordingSink), bytesize.GB, memlimit.NewBudget(0), prometheus.NewRegistry())
+	receiver := New(new(recordingSink), getTestKey, bytesize.GB, memlimit.NewBudget(0), prometheus.NewRegistry())
 	body := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 2000)...)
 	exportBody := func() {
 		_, _ = receiver.export(t.Context(), payload{reader: bytes.NewReader(body), length: int64(len(body))})
@@ -299,7 +307,7 @@ func TestExportAllocatesNothingPerSpan(t *testing.T) {
 
 func TestStalledGRPCClientsBlockNoOtherRequest(t *testing.T) {
 	started := make(chan struct{}, maxStreamsPerConnection)
-	connection := startGRPC(t, new(recordingSink), func(string) error { started <- struct{}{}; return nil })
+	connection := startGRPC(t, new(recordingSink), func(string, string) error { started <- struct{}{}; return nil })
 	for range maxStreamsPerConnection - 1 {
 		if _, err := connection.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, exportMethod); err != nil {
 			t.Fatal(err)

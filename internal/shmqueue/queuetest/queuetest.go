@@ -10,11 +10,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
+
+// ClusterID is the cluster of every Agent.
+const ClusterID = "test-cluster"
 
 // Span is a recorded span.
 type Span struct {
@@ -138,6 +142,7 @@ func (a *Agent) Start() *Agent {
 	if a.Server, err = shmqueue.Listen(a.Options); err != nil {
 		a.t.Fatal(err)
 	}
+	a.Server.SetPropagation(breadcrumb.Propagation{Key: breadcrumb.NewKey(ClusterID)})
 	return a
 }
 

@@ -1,0 +1,85 @@
+package agent
+
+import (
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/dalmora-pay/retrace/internal/breadcrumb"
+	"github.com/dalmora-pay/retrace/internal/httpapi"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/settings"
+	"github.com/dalmora-pay/retrace/internal/shmqueue"
+)
+
+// propagationPublisher gives the Go library and the SDK plug-ins what they need to write breadcrumbs. It keeps the
+// cluster ID beside the buffer, so that a restarted agent verifies breadcrumbs before it has reached a coordinator.
+// It is safe for concurrent use.
+type propagationPublisher struct {
+	host          model.HostKey
+	clusterIDPath string
+	logger        *slog.Logger
+
+	mutex     sync.Mutex
+	clusterID string
+	current   breadcrumb.Propagation
+	queues    *shmqueue.Server // Nil until the socket is open.
+}
+
+func newPropagationPublisher(config *Config, logger *slog.Logger) *propagationPublisher {
+	p := &propagationPublisher{
+		host: model.HashHostName(config.Host), clusterIDPath: filepath.Join(config.BufferDirectory, "cluster-id"), logger: logger,
+	}
+	saved, _ := os.ReadFile(p.clusterIDPath) // Without the file, the cluster is unknown until the first connection.
+	p.clusterID, p.current.Key = string(saved), breadcrumb.NewKey(string(saved))
+	return p
+}
+
+func (p *propagationPublisher) update(change func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if change(); p.queues != nil {
+		p.queues.SetPropagation(p.current)
+	}
+}
+
+func (p *propagationPublisher) setQueues(queues *shmqueue.Server) {
+	p.update(func() { p.queues = queues })
+}
+
+func (p *propagationPublisher) setSettings(current *settings.Settings) {
+	addresses := current.CompileExternalAddresses()
+	p.update(func() { p.current.ExternalAddresses = addresses })
+}
+
+func (p *propagationPublisher) setCluster(clusterID string) {
+	p.update(func() {
+		if clusterID == p.clusterID {
+			return
+		}
+		p.clusterID, p.current.Key = clusterID, breadcrumb.NewKey(clusterID)
+		if err := os.WriteFile(p.clusterIDPath, []byte(clusterID), 0o600); err != nil {
+			p.logger.Warn("saving the cluster ID failed", "error", err)
+		}
+	})
+}
+
+func (p *propagationPublisher) getCurrent() breadcrumb.Propagation {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.current
+}
+
+func (p *propagationPublisher) getKey() *breadcrumb.Key { return p.getCurrent().Key }
+
+// ServeHTTP implements GET /api/v1/propagation.
+func (p *propagationPublisher) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
+	current := p.getCurrent()
+	response := map[string]string{"token": string(current.Key.AppendToken(nil, p.host)), "external_addresses": ""}
+	if current.ExternalAddresses != nil {
+		response["external_addresses"] = current.ExternalAddresses.String()
+	}
+	httpapi.WriteJSON(writer, http.StatusOK, response)
+}

@@ -1,0 +1,64 @@
+package receiver
+
+import (
+	"iter"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp/counted"
+)
+
+const (
+	maxBatchEvents = 256
+	// minProcessCount is the least number of recent plug-in processes whose repeated requests are recognized.
+	minProcessCount = 1024
+	// malformedRecordAge is assumed for a record whose trace ID is unreadable.
+	malformedRecordAge = time.Second
+)
+
+// addRecords passes records of a marker to the sink.
+func (b *batcher) addRecords(records iter.Seq[counted.Record]) {
+	var lossAge time.Duration
+	for record := range records {
+		switch {
+		case record.Event.Kind != 0:
+			if b.events = append(b.events, record.Event); len(b.events) == maxBatchEvents {
+				b.flushEvents()
+			}
+		case record.Event.TraceID != model.TraceID{}:
+			b.markDropped(record.Event.TraceID)
+		default:
+			lossAge = max(lossAge, record.LossAge, malformedRecordAge)
+		}
+	}
+	if b.flushEvents(); lossAge > 0 {
+		b.sink.RecordDrop(lossAge)
+	}
+}
+
+func (b *batcher) flushEvents() {
+	if len(b.events) > 0 {
+		b.sink.AddEvents(b.events)
+		b.events = b.events[:0]
+	}
+}
+
+// sequenceTable holds the latest sequence number of each recent plug-in process, by process ID. A request that was
+// stored twice would make the counts of its visits disagree, or hide a dropped span.
+type sequenceTable struct{ current, previous map[uint64]uint64 }
+
+// addMarker reports whether the request of marker is new.
+func (table *sequenceTable) addMarker(marker counted.Marker) bool {
+	latest, found := table.current[marker.ProcessID]
+	if !found {
+		latest, found = table.previous[marker.ProcessID]
+	}
+	if found && marker.Sequence <= latest {
+		return false
+	}
+	if table.current == nil || len(table.current) > minProcessCount {
+		table.current, table.previous = map[uint64]uint64{}, table.current
+	}
+	table.current[marker.ProcessID] = marker.Sequence
+	return true
+}
