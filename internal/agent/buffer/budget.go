@@ -27,12 +27,17 @@ func getSubscriptionFilterBytes(sizeBytes int64) int {
 	return int(min(max(sizeBytes/256, 1<<20), 4<<20))
 }
 
-// getOverwrittenSetBytes returns the memory of the set of overwritten traces, which takes 6.7 bytes for each. With the
-// summaries, 1 GB then covers 10 minutes of 10,000 traces per second.
-func getOverwrittenSetBytes(sizeBytes int64) int { return int(sizeBytes * 34 / 1000) }
-
-// getTriggerSetBytes returns the memory of the set of triggers, which takes 2.5 bytes for each: 5% of up to 63 MB, and
-// 18.2 MB of 1 GB, for 2 minutes of 60,000 triggers per second.
-func getTriggerSetBytes(sizeBytes int64) int {
-	return int(min(sizeBytes/20, 2_150_000+sizeBytes*16/1000))
+// getOverwrittenSetBytes returns the memory of the set of overwritten traces, which takes 5.3 bytes for each: 10% of up
+// to 64 MB, and 27 MB of 1 GB. With the summaries, that covers 10 minutes of 10,000 traces per second.
+func getOverwrittenSetBytes(sizeBytes int64) int {
+	return int(min(sizeBytes/10, 5_000_000+sizeBytes*22/1000))
 }
+
+// getTriggerSetBytes returns the memory of the set of triggers: 4 MB of 64 MB, for 3,000,000 triggers, and 18 MB of 1 GB,
+// for 2 minutes of 60,000 per second.
+func getTriggerSetBytes(sizeBytes int64) int {
+	return int(min(sizeBytes/16, 3_050_000+sizeBytes*15/1000))
+}
+
+// getMaxArrivalCount limits the matches of that set that await a leader's answer. Each takes about 60 bytes of Go heap.
+func getMaxArrivalCount(sizeBytes int64) int { return int(min(sizeBytes/1000, 1<<16)) }

@@ -62,6 +62,8 @@ type Buffer struct {
 	triggers      *fingerprint.TriggerSet
 	subscriptions *subscription.Table
 
+	shardCount        int
+	exportWait        time.Duration
 	clock             pin.Clock
 	openedAt          time.Time
 	openedAtClock     summary.Time
@@ -94,6 +96,11 @@ func (b *Buffer) SetTime(now time.Time) {
 // PrefetchForIngest prepares the CPU cache for records of these traces. It is optional, and pays for a batch of
 // about 4 to 500 traces.
 func (b *Buffer) PrefetchForIngest(ids []model.TraceID) {
+	b.prefetchTraces(ids)
+	b.ring.ForEachPrefetchMiss(b.triggers.Prefetch)
+}
+
+func (b *Buffer) prefetchTraces(ids []model.TraceID) {
 	b.fingerprints = b.fingerprints[:0]
 	for index := range ids {
 		if index == 0 || ids[index] != ids[index-1] {
@@ -107,7 +114,7 @@ func (b *Buffer) PrefetchForIngest(ids []model.TraceID) {
 
 // PrefetchForPins is like PrefetchForIngest, for calls of Pin, Release, PinProvisional and ResolveProvisional.
 func (b *Buffer) PrefetchForPins(ids []model.TraceID) {
-	b.PrefetchForIngest(ids)
+	b.prefetchTraces(ids)
 	b.ring.PrefetchWholeTraces(b.pins.PrefetchPins(b.fingerprints))
 }
 
@@ -116,18 +123,15 @@ func (b *Buffer) CanHold(source *otlp.Source, span []byte) bool { return b.ring.
 
 // AddSpan copies a valid span into the buffer. A span that is too large for the buffer has the effect of MarkDropped.
 func (b *Buffer) AddSpan(source *otlp.Source, id model.TraceID, span []byte, kind model.InputKind) {
-	b.trailer.inputKinds |= kind
+	b.trailer.input.recordSpan(b.clock.Now, kind)
 	b.handleRecord(id, b.ring.AddSpan(b.clock.Now, id, source, span, kind))
 }
 
-// HasReceivedOTLP reports whether a span has arrived over OTLP in this incarnation.
-func (b *Buffer) HasReceivedOTLP() bool { return b.trailer.inputKinds&^model.InputLibrary != 0 }
-
-// GetLastRecordAge returns the time since the latest span, event or rejection, or model.UnlimitedAge.
-func (b *Buffer) GetLastRecordAge() time.Duration { return b.trailer.lastRecordAt.GetAge(b.clock.Now) }
-
 // AddEvent records an exact breadcrumb.
 func (b *Buffer) AddEvent(event *model.Event) {
+	if event.Kind != model.EventCall {
+		b.trailer.input.recordVisit(b.clock.Now, event.Visit.Flags)
+	}
 	b.handleRecord(event.TraceID, b.ring.AddEvent(b.clock.Now, event))
 }
 
@@ -137,26 +141,14 @@ func (b *Buffer) MarkDropped(id model.TraceID) {
 }
 
 func (b *Buffer) handleRecord(id model.TraceID, added ring.LateRecord) {
-	b.trailer.lastRecordAt = b.clock.Now
+	b.trailer.input.lastRecordAt = b.clock.Now
 	if added.IsFirst {
 		b.subscriptions.HandleFirstRecord(id)
 	}
-	b.pins.HandleRecord(id, added)
-}
-
-// RecordLoss records that input of unknown traces may have been lost during the last period of length since.
-// otlpOnly says that producer queues lost nothing.
-func (b *Buffer) RecordLoss(since time.Duration, otlpOnly bool) {
-	kind := summary.LossDropped
-	if otlpOnly {
-		kind = summary.LossDroppedOTLP
+	if added.IsFirst && !added.IsLate {
+		b.watchNewTrace(id)
 	}
-	b.header.losses.Add(kind, b.clock.Now.Add(-max(since, 0)), b.clock.Now)
-}
-
-// RecordBacklog records that the input that arrives now may have waited for age.
-func (b *Buffer) RecordBacklog(age time.Duration) {
-	b.header.stalls.RecordBacklog(b.clock.Now.Add(-age), b.clock.Now)
+	b.pins.HandleRecord(id, added)
 }
 
 // PinProvisional pins a trace whose trigger is not yet accepted. It returns false if provisional pins are at their

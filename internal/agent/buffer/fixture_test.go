@@ -57,6 +57,7 @@ func (f *fixture) openBuffer(options Options) {
 	require.NoError(f.t, err)
 	f.Buffer, f.now = opened, time.Now()
 	f.SetTime(f.now)
+	f.SetCluster("cluster", 1)
 }
 
 // restartBuffer closes the buffer, runs the functions and opens it again.

@@ -20,6 +20,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/settings"
 )
 
 const (
@@ -55,10 +56,11 @@ type header struct {
 	stalls           summary.StallLog
 }
 
-// trailer is the state that format version 2 added. It follows the ring, and the fingerprint sets follow it.
+// trailer is the state that format version 2 added. It follows the ring. The arrivals and the fingerprint sets follow it.
 type trailer struct {
-	lastRecordAt summary.Time
-	inputKinds   model.InputKind // Of all spans so far.
+	input       inputLog
+	clusterHash uint64 // Of the cluster that shards belongs to.
+	shards      [MaxShardCount]shardPosition
 }
 
 // computeChecksum takes the version as 1, so that a migration commits with one store.
@@ -83,7 +85,7 @@ func Open(options Options) (*Buffer, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	b := &Buffer{options: options, subscriptions: subscription.NewTable(getSubscriptionFilterBytes(options.SizeBytes))}
+	b := &Buffer{options: options, exportWait: settings.DefaultExportWait, subscriptions: subscription.NewTable(getSubscriptionFilterBytes(options.SizeBytes))}
 	var err error
 	if b.file, err = mapped.OpenUnlocked(options.Directory, bufferFileName); err != nil {
 		return nil, fmt.Errorf("open buffer: %w", err)
@@ -159,27 +161,35 @@ func (b *Buffer) assembleParts(spillFileBytes int64) (err error) {
 		return err
 	}
 	b.ring = ring.New(memory, b.options.Compression)
+	memory = b.getReservedMemory()
+	b.trailer = &mapped.Cut[trailer](&memory, 1)[0]
+	arrivals := mapped.Cut[model.TraceID](&memory, getMaxArrivalCount(b.options.SizeBytes))
+	b.overwritten = fingerprint.NewOverwrittenSet(mapped.Cut[byte](&memory, getOverwrittenSetBytes(b.options.SizeBytes)))
+	b.triggers = fingerprint.NewTriggerSet(memory)
 	b.pins = pin.NewTable(pin.Options{
 		Ring: b.ring, Arena: b.arena, Clock: &b.clock, Roots: roots, LastPinID: &b.header.lastPinID, Redact: b.options.Redact,
-		PrepareToCopy: b.options.PrepareToCopy, Stalls: &b.header.stalls,
+		PrepareToCopy: b.options.PrepareToCopy, Stalls: &b.header.stalls, Arrivals: arrivals, Input: b,
 	})
 	return nil
 }
 
-// attachTrailer takes the trailer and the fingerprint sets from the end of the ring's memory. It creates them if the file
-// is new or has format version 1.
+// getReservedMemory returns the end of the file, from the trailer on. In format version 1 it belongs to the ring.
+func (b *Buffer) getReservedMemory() []byte {
+	size := b.options.SizeBytes
+	reservedBytes := int(unsafe.Sizeof(trailer{})) + getMaxArrivalCount(size)*len(model.TraceID{}) + getOverwrittenSetBytes(size) + getTriggerSetBytes(size)
+	return b.file.Data[(len(b.file.Data)-reservedBytes)&^(mapped.Alignment-1):]
+}
+
+// attachTrailer takes the reserved memory from the ring, and initializes it if the file is new or has format version 1.
 func (b *Buffer) attachTrailer() {
-	overwrittenBytes, triggerBytes := getOverwrittenSetBytes(b.options.SizeBytes), getTriggerSetBytes(b.options.SizeBytes)
-	reserved := b.file.Data[(len(b.file.Data)-int(unsafe.Sizeof(trailer{}))-overwrittenBytes-triggerBytes)&^(mapped.Alignment-1):]
-	memory := reserved
-	b.trailer = &mapped.Cut[trailer](&memory, 1)[0]
-	b.overwritten = fingerprint.NewOverwrittenSet(mapped.Cut[byte](&memory, overwrittenBytes))
-	b.triggers = fingerprint.NewTriggerSet(memory)
-	b.ring.ReserveTail(len(reserved), b.overwritten)
+	b.ring.ReserveTail(len(b.getReservedMemory()), b.overwritten)
 	if b.header.version != formatVersion {
-		clear(reserved)
+		clear(b.getReservedMemory())
 		b.overwritten.Initialize(b.ring.GetEvictionTime())
-		b.trailer.inputKinds, b.trailer.lastRecordAt = b.ring.DescribeInput()
+		kinds, lastRecordAt := b.ring.DescribeInput()
+		b.trailer.input.recordSpan(lastRecordAt, kinds)
+		b.trailer.input.lastRecordAt = lastRecordAt
+		b.trailer.input.lastUnlinkedVisitAt = lastRecordAt // Version 1 did not record it.
 		mapped.Commit(&b.header.version, formatVersion)
 	}
 }
@@ -264,7 +274,8 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata mapped.Metadata) e
 	if b.options.WaitForRelease == nil {
 		b.file.UseHugePages()
 	}
-	isHandoff := b.options.WaitForRelease != nil && b.header.isClosed == 1
+	wasClosed := b.header.isClosed == 1
+	isHandoff := wasClosed && b.options.WaitForRelease != nil
 	mapped.Commit(&b.header.isClosed, 0)
 	lateTraces, err := b.ring.Recover(isHandoff)
 	if err != nil {
@@ -277,12 +288,18 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata mapped.Metadata) e
 		return err
 	}
 	now := time.Now()
-	resumedAt := b.openedAtClock.Add(now.Sub(b.openedAt))
-	if b.HasReceivedOTLP() && (!isHandoff || b.header.usedAt.GetAge(resumedAt) > maxHandoffDuration) {
-		b.header.losses.Add(summary.LossDroppedOTLP, b.header.usedAt, resumedAt)
+	stoppedAt := b.header.usedAt
+	// The loss is committed before the time of last use, from which the next process would derive it after a crash.
+	b.clock.Now = b.openedAtClock.Add(now.Sub(b.openedAt))
+	downtime := stoppedAt.GetAge(b.clock.Now)
+	if !isHandoff || downtime > maxHandoffDuration {
+		b.recordDowntime(downtime)
 	}
 	b.header.usedAtUnixMicro = max(usedAtUnixMicro, now.UnixMicro())
 	b.SetTime(now)
+	if id := b.ring.GetNewestTrace(); !wasClosed && id != (model.TraceID{}) {
+		b.watchNewTrace(id) // The crash may have come right after its first record.
+	}
 	for _, id := range lateTraces {
 		b.pins.HandleRecord(id, ring.LateRecord{IsLate: true})
 	}

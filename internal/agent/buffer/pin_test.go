@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -279,7 +280,11 @@ func TestDroppedRecordsAreDetected(t *testing.T) {
 			f := newFixture(t)
 			f.addVisit(id, 1, 2, 100)
 			addRecords(f)
-			requireEqual(t, "flags", model.ReportAnswer|model.ReportRecordsDropped, f.pinTrace(id).Flags)
+			expected := model.ReportAnswer | model.ReportRecordsDropped
+			if strings.HasSuffix(name, "span") {
+				expected |= model.ReportSpansDropped
+			}
+			requireEqual(t, "flags", expected, f.pinTrace(id).Flags)
 		})
 	}
 }
@@ -321,7 +326,7 @@ func TestPinRedactsAndDescribesSpans(t *testing.T) {
 	report := f.pinTrace(id)
 	requireEqual(t, "flags", model.ReportAnswer|model.ReportHintSpans|model.ReportProducerSpan, report.Flags)
 	requireEqual(t, "times", []uint64{start, end}, []uint64{report.StartUnixNano, report.EndUnixNano})
-	requireEqual(t, "trace age", 8*time.Second, report.TraceAge)
+	requireEqual(t, "trace age", 9*time.Second, report.TraceAge)
 	requireEqual(t, "hints", []model.HostKey{
 		model.HashHostName("host-a"), model.HashHostName("host-b"), model.HashHostAddress(netip.MustParseAddr("10.0.0.7")),
 	}, report.Hints)
@@ -332,9 +337,9 @@ func TestPinRedactsAndDescribesSpans(t *testing.T) {
 	requireEqual(t, "data contains the secret", false, bytes.Contains(decodeSpans(t, report.Data)[0], []byte("secret")))
 }
 
-func TestSpanWithAWrongClockCountsTheUsualExportDelay(t *testing.T) {
+func TestStockSpanCountsAtLeastTheExportWait(t *testing.T) {
 	const duration = time.Second
-	for clockOffset, expected := range map[time.Duration]time.Duration{0: duration, -time.Hour: duration + 6*time.Second, time.Hour: duration + 6*time.Second} {
+	for clockOffset, expected := range map[time.Duration]time.Duration{0: duration + 6*time.Second, -time.Minute: duration + time.Minute, -time.Hour: duration + 6*time.Second, time.Hour: duration + 6*time.Second} {
 		f, id := newFixture(t), makeTraceID(1)
 		end := uint64(f.now.Add(clockOffset).UnixMicro() * 1000)
 		f.AddSpan(f.source, id, marshalMessage(&tracepb.Span{

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
+	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 const setBytes = 128 << 10
@@ -18,23 +19,26 @@ func newOverwrittenSet() *OverwrittenSet {
 	return set
 }
 
-func drawKeys(seed uint64, count int) []Key {
-	keys, random := make([]Key, count), rand.NewPCG(seed, 0)
+func drawKeys(seed uint64, count int) []model.FeedKey {
+	keys, random := make([]model.FeedKey, count), rand.NewPCG(seed, 0)
 	for index := range keys {
-		keys[index] = Key(random.Uint64() >> 16)
+		keys[index] = model.FeedKey(random.Uint64() >> 24)
 	}
 	return keys
 }
 
 // requireCoverage checks a set to which keys[i] was added with time i+1, and returns the number of keys that it covers.
-func requireCoverage(t *testing.T, set *OverwrittenSet, keys []Key) int {
-	forgottenCount := int(set.GetForgottenTime())
+func requireCoverage(t *testing.T, set *OverwrittenSet, keys []model.FeedKey) int {
+	forgottenCount, falseMatchCount := int(set.GetForgottenTime()), 0
 	for index, key := range keys {
 		state, arrivedBy := set.Find(key)
-		if isCovered := index >= forgottenCount; isCovered != (state == StateLost) || isCovered && (int(arrivedBy) <= index || int(arrivedBy) > index+200) {
+		if index < forgottenCount {
+			falseMatchCount += min(int(state), 1)
+		} else if state == StateAbsent || int(arrivedBy) <= index || state == StateLost && int(arrivedBy) > index+200 {
 			t.Fatalf("key %d of %d has state %d and time %d, with forgotten time %d", index, len(keys), state, arrivedBy, forgottenCount)
 		}
 	}
+	require.LessOrEqual(t, falseMatchCount, 3)
 	return len(keys) - forgottenCount
 }
 
@@ -43,14 +47,14 @@ func TestOverwrittenSetHoldsExactlyWhatItCovers(t *testing.T) {
 	for index, key := range keys {
 		set.Add(key, Fragment{LastArrivedAt: summary.Time(index + 1), IsFirst: true})
 		if index%9973 == 0 {
-			require.GreaterOrEqual(t, requireCoverage(t, set, keys[:index+1]), min(index+1, setBytes/7))
+			require.GreaterOrEqual(t, requireCoverage(t, set, keys[:index+1]), min(index+1, setBytes*2/11))
 		}
 	}
 }
 
 func TestOverwrittenSetReportsShorterCoverageAfterCollisions(t *testing.T) {
-	set, keys := newOverwrittenSet(), []Key(nil)
-	for key := range Key(2000) { // All have one home bucket.
+	set, keys := newOverwrittenSet(), []model.FeedKey(nil)
+	for key := range model.FeedKey(2000) { // All have one home bucket.
 		set.Add(key, Fragment{LastArrivedAt: summary.Time(key + 1), IsFirst: true})
 		keys = append(keys, key)
 	}
@@ -64,9 +68,9 @@ func TestOverwrittenStates(t *testing.T) {
 		expected  State
 	}{
 		"one summary":                   {[]Fragment{first, next}, StateLost},
-		"stored summary":                {[]Fragment{first, nextStored}, StateStored},
+		"stored summary":                {[]Fragment{first, nextStored}, StateAbsent},
 		"late record":                   {[]Fragment{firstStored, next}, StateLost},
-		"two stored summaries":          {[]Fragment{firstStored, first, nextStored}, StateStored},
+		"two stored summaries":          {[]Fragment{firstStored, first, nextStored}, StateAbsent},
 		"stored summary after lost one": {[]Fragment{first, first, nextStored}, StateLostEarlier},
 	} {
 		set := newOverwrittenSet()
@@ -78,7 +82,7 @@ func TestOverwrittenStates(t *testing.T) {
 	}
 }
 
-func countMatches(set *TriggerSet, keys []Key) (count int) {
+func countMatches(set *TriggerSet, keys []model.FeedKey) (count int) {
 	for _, key := range keys {
 		if set.MayContain(key) {
 			count++
@@ -93,13 +97,15 @@ func TestTriggerSetRetention(t *testing.T) {
 		maxFalseMatchRatio        float64
 	}{
 		"quiet":          {10, 600, 0.001},
-		"at capacity":    {setBytes * 2 / 5 / 120, 120, 0.012},
-		"above capacity": {setBytes * 2 / 5 / 6, 10, 0.2},
+		"at capacity":    {setBytes * 3 / 4 / 120, 120, 0.13},
+		"above capacity": {setBytes * 3 / 4 / 6, 10, 0.7},
 	} {
 		set, secondCount := NewTriggerSet(make([]byte, setBytes)), 3*test.minSeconds
 		keys := drawKeys(2, secondCount*test.ratePerSecond)
 		for second := range secondCount {
-			set.Add(keys[second*test.ratePerSecond:][:test.ratePerSecond])
+			for _, key := range keys[second*test.ratePerSecond:][:test.ratePerSecond] {
+				set.Add(model.FeedKeys{}.Append(key))
+			}
 			set.Expire(summary.Time(second+1)*1e9, 10*time.Second, 10*time.Minute)
 			require.GreaterOrEqual(t, second+1-int(set.GetForgottenTime()/1e9), min(second+1, test.minSeconds), name)
 		}

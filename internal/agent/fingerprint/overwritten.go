@@ -17,17 +17,13 @@ import (
 	"github.com/dalmora-pay/retrace/internal/prefetch"
 )
 
-// Key is the upper 48 bits of model.TraceID.Hash.
-type Key uint64
-
-// GetKey returns the key of a trace.
-func GetKey(id model.TraceID) Key { return Key(id.Hash() >> 16) }
-
-// getIndex maps the upper 32 bits of key to [0, length).
-func getIndex(key Key, length int) int { return int(uint64(uint32(key>>16)) * uint64(length) >> 32) }
+// getIndex maps a fingerprint to [0, length).
+func getIndex(fingerprint model.Fingerprint, length int) int {
+	return int(uint64(fingerprint) * uint64(length) >> 32)
+}
 
 const (
-	slotsPerBucket = 12
+	slotsPerBucket = 15
 	// Entries expire by epoch, a run of insertions of fixed length. An entry stores its epoch modulo 256, so each bucket
 	// is swept once in sweepEpochCount epochs, before an expired value can look live again.
 	liveEpochCount  = 128
@@ -36,19 +32,17 @@ const (
 	// maxProbeCount bounds a probe sequence, even if many keys have one home bucket.
 	maxProbeCount = 32
 
-	// An entry is the key's bits 8 to 29, a State and the epoch, from the highest bit down.
-	entryStateShift = 8
-	entryKeyShift   = 10
+	// An entry is the key's bits 16 to 22, entryHasEarlierSummary and the epoch, from the highest bit down.
+	entryHasEarlierSummary = 1 << 8
+	entryKeyShift          = 9
 )
 
-// State says which records of a trace were overwritten. Its values are stored.
+// State says which records of a trace were overwritten.
 type State uint8
 
 const (
 	// StateAbsent says that the set has no entry for the trace.
 	StateAbsent State = iota
-	// StateStored says that a final release covered all overwritten records.
-	StateStored
 	// StateLost says that records of one summary were overwritten. Later fragments of it may still be in the ring.
 	StateLost
 	// StateLostEarlier says that a summary was lost, and that records of a later summary were overwritten too.
@@ -57,10 +51,10 @@ const (
 
 // bucket is one cache line.
 type bucket struct {
-	tags [slotsPerBucket]uint8 // The lowest byte of each entry's key.
+	tags [2 * slotsPerBucket]byte // The lowest 16 bits of each entry's key.
 	// overflowEpochs holds, by key modulo 4, the last epoch in which an insertion or update went past this bucket.
 	overflowEpochs [4]uint8
-	entries        [slotsPerBucket]uint32
+	entries        [slotsPerBucket]uint16
 }
 
 type overwrittenHeader struct {
@@ -71,7 +65,7 @@ type overwrittenHeader struct {
 }
 
 // OverwrittenSet holds the traces whose fragments the ring has evicted. A lookup of another trace matches with a
-// probability of about 1e-8.
+// probability of about 2e-6.
 type OverwrittenSet struct {
 	header  *overwrittenHeader
 	buckets []bucket
@@ -104,24 +98,25 @@ func (s *OverwrittenSet) isLive(epoch uint8) bool {
 	return uint8(s.header.epoch)-epoch < liveEpochCount
 }
 
-// Prefetch starts to load the home bucket of key into the CPU cache.
-func (s *OverwrittenSet) Prefetch(key Key) {
-	prefetch.LoadValue(&s.buckets[getIndex(key, len(s.buckets))])
+// Prefetch starts to load the home bucket of the keys with this fingerprint into the CPU cache.
+func (s *OverwrittenSet) Prefetch(fingerprint model.Fingerprint) {
+	prefetch.LoadValue(&s.buckets[getIndex(fingerprint, len(s.buckets))])
 }
 
 // Find returns the state of a trace, and an upper bound of the arrival time of its newest overwritten record.
-func (s *OverwrittenSet) Find(key Key) (state State, arrivedBy summary.Time) {
+func (s *OverwrittenSet) Find(key model.FeedKey) (state State, arrivedBy summary.Time) {
 	entry, _ := s.findEntry(key)
 	if entry == nil {
 		return StateAbsent, 0
 	}
-	return getState(*entry), summary.Time(s.header.arrivalBounds[uint8(*entry)])
+	if state = StateLost; *entry&entryHasEarlierSummary != 0 {
+		state = StateLostEarlier
+	}
+	return state, summary.Time(s.header.arrivalBounds[uint8(*entry)])
 }
 
-func getState(entry uint32) State { return State(entry >> entryStateShift & 3) }
-
-func (s *OverwrittenSet) getBucket(key Key, distance int) *bucket {
-	index := getIndex(key, len(s.buckets)) + distance
+func (s *OverwrittenSet) getBucket(key model.FeedKey, distance int) *bucket {
+	index := getIndex(key.Fingerprint(), len(s.buckets)) + distance
 	if index >= len(s.buckets) {
 		index -= len(s.buckets)
 	}
@@ -129,13 +124,13 @@ func (s *OverwrittenSet) getBucket(key Key, distance int) *bucket {
 }
 
 // findEntry returns the live entry of key and its distance from the home bucket, or nil.
-func (s *OverwrittenSet) findEntry(key Key) (entry *uint32, distance int) {
+func (s *OverwrittenSet) findEntry(key model.FeedKey) (entry *uint16, distance int) {
 	for distance = range maxProbeCount {
 		probed := s.getBucket(key, distance)
-		for matches := probed.matchTags(uint8(key)); matches != 0; matches &= matches - 1 {
+		for matches := probed.matchTags(uint16(key)); matches != 0; matches &= matches - 1 {
 			bit := bits.TrailingZeros64(matches)
-			entry = &probed.entries[bit/8+bit%8*8]
-			if (*entry^encodeEntry(key, 0, 0))>>entryKeyShift == 0 && s.isLive(uint8(*entry)) {
+			entry = &probed.entries[bit/16+bit%16*4]
+			if (*entry^encodeKey(key))>>entryKeyShift == 0 && s.isLive(uint8(*entry)) {
 				return entry, distance
 			}
 		}
@@ -146,17 +141,19 @@ func (s *OverwrittenSet) findEntry(key Key) (entry *uint32, distance int) {
 	return nil, 0
 }
 
-func encodeEntry(key Key, state State, epoch uint8) uint32 {
-	return uint32(key>>8)<<entryKeyShift | uint32(state)<<entryStateShift | uint32(epoch)
-}
+func encodeKey(key model.FeedKey) uint16 { return uint16(key>>16) << entryKeyShift }
 
-// matchTags sets bit slot%8*8 + slot/8 for each slot with this tag.
-func (b *bucket) matchTags(tag uint8) uint64 {
-	const lowBits = 0x7f7f7f7f7f7f7f7f
-	pattern := uint64(tag) * 0x0101010101010101
-	first := binary.LittleEndian.Uint64(b.tags[:]) ^ pattern
-	second := uint64(binary.LittleEndian.Uint32(b.tags[8:])) ^ pattern
-	return ^(first&lowBits+lowBits|first|lowBits)>>7 | uint64(uint32(^(second&lowBits+lowBits|second|lowBits)))>>6
+// matchTags sets bit slot%4*16 + slot/4 for each slot with this tag.
+func (b *bucket) matchTags(tag uint16) uint64 {
+	pattern := uint64(tag) * 0x0001000100010001
+	matchWord := func(tags uint64) uint64 {
+		const lowBits = 0x7fff7fff7fff7fff
+		difference := tags ^ pattern
+		return ^(difference&lowBits + lowBits | difference | lowBits)
+	}
+	// The last word starts with slot 11, which is shifted out.
+	return matchWord(binary.LittleEndian.Uint64(b.tags[:]))>>15 | matchWord(binary.LittleEndian.Uint64(b.tags[8:]))>>14 |
+		matchWord(binary.LittleEndian.Uint64(b.tags[16:]))>>13 | matchWord(binary.LittleEndian.Uint64(b.tags[22:]))>>28
 }
 
 // Fragment describes consecutive records of a trace that the ring is about to evict.
@@ -166,40 +163,53 @@ type Fragment struct {
 	IsStored      bool // A final release covered it and the earlier fragments of its summary.
 }
 
-// Add records a fragment. Fragments of one trace must be added in order.
-func (s *OverwrittenSet) Add(key Key, fragment Fragment) {
+// Add records a fragment. Fragments of one trace must be added in order. A stored summary leaves no entry.
+func (s *OverwrittenSet) Add(key model.FeedKey, fragment Fragment) {
 	if s.header.insertionCount >= uint64(len(s.buckets)*slotsPerBucket*loadPercent/100/liveEpochCount) {
 		s.advanceEpoch()
 	}
-	state := StateLost
-	if fragment.IsStored {
-		state = StateStored
-	}
-	entry, distance := s.findEntry(key)
-	if entry == nil {
-		entry, distance = s.allocateEntry(key)
-	} else if previous := getState(*entry); previous == StateLostEarlier || previous == StateLost && fragment.IsFirst {
-		state = StateLostEarlier
-	}
 	epoch := uint8(s.header.epoch)
+	value := encodeKey(key) | uint16(epoch)
+	entry, distance := s.findEntry(key)
+	switch {
+	case entry != nil && (fragment.IsFirst || *entry&entryHasEarlierSummary != 0):
+		value |= entryHasEarlierSummary
+	case fragment.IsStored:
+		s.expireEntry(entry)
+		return
+	case entry == nil:
+		entry, distance = s.allocateEntry(key)
+	}
 	for passed := range distance {
 		s.getBucket(key, passed).overflowEpochs[key%4] = epoch
 	}
 	if uint8(*entry) != epoch {
 		s.header.insertionCount++
 	}
-	s.header.arrivalBounds[epoch] = max(s.header.arrivalBounds[epoch], uint64(fragment.LastArrivedAt))
-	mapped.Commit(entry, encodeEntry(key, state, epoch))
+	mapped.Commit(&s.header.arrivalBounds[epoch], max(s.header.arrivalBounds[epoch], uint64(fragment.LastArrivedAt)))
+	*entry = value
+}
+
+// Remove says that a final release covered all overwritten records of a trace.
+func (s *OverwrittenSet) Remove(key model.FeedKey) {
+	entry, _ := s.findEntry(key)
+	s.expireEntry(entry)
+}
+
+func (s *OverwrittenSet) expireEntry(entry *uint16) {
+	if entry != nil {
+		*entry = uint16(s.getExpiredEpoch())
+	}
 }
 
 // allocateEntry gives key's tag to an expired entry. If the probe sequence has none, it expires epochs early.
-func (s *OverwrittenSet) allocateEntry(key Key) (entry *uint32, distance int) {
+func (s *OverwrittenSet) allocateEntry(key model.FeedKey) (entry *uint16, distance int) {
 	for ; ; s.advanceEpoch() {
 		for distance = range maxProbeCount {
 			probed := s.getBucket(key, distance)
 			for slot := range probed.entries {
 				if entry = &probed.entries[slot]; !s.isLive(uint8(*entry)) {
-					probed.tags[slot] = uint8(key)
+					binary.LittleEndian.PutUint16(probed.tags[2*slot:], uint16(key))
 					return entry, distance
 				}
 			}
@@ -223,7 +233,7 @@ func (s *OverwrittenSet) sweepBuckets(buckets []bucket) {
 		swept := &buckets[index]
 		for slot, entry := range &swept.entries {
 			if !s.isLive(uint8(entry)) {
-				swept.entries[slot] = uint32(expired)
+				swept.entries[slot] = uint16(expired)
 			}
 		}
 		for class, epoch := range swept.overflowEpochs {
@@ -231,12 +241,5 @@ func (s *OverwrittenSet) sweepBuckets(buckets []bucket) {
 				swept.overflowEpochs[class] = expired
 			}
 		}
-	}
-}
-
-// MarkStored records that a final release covered all overwritten records of a trace, if the set has it.
-func (s *OverwrittenSet) MarkStored(key Key) {
-	if entry, _ := s.findEntry(key); entry != nil {
-		mapped.Commit(entry, encodeEntry(key, StateStored, uint8(*entry)))
 	}
 }

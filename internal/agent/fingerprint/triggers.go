@@ -6,6 +6,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
+	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/prefetch"
 )
 
@@ -13,6 +14,9 @@ const (
 	generationCount = 4
 	// bitsPerTrigger sets the capacity of a generation. With all generations full, about 1% of other traces match.
 	bitsPerTrigger = 15
+	// A small set takes up to minCapacity keys per generation at minBitsPerTrigger, with which about 10% match.
+	minCapacity       = 1_000_000
+	minBitsPerTrigger = 8
 )
 
 // cell is one cache line: a 128-bit Bloom filter for each generation.
@@ -38,33 +42,37 @@ func NewTriggerSet(memory []byte) *TriggerSet {
 	return &TriggerSet{header, mapped.Cut[cell](&memory, len(memory)/int(unsafe.Sizeof(cell{})))}
 }
 
-// computeMasks selects four bits in each word of a generation's filter.
-func computeMasks(key Key) (first, second uint64) {
+// computeMasks selects three bits in each word of a generation's filter.
+func computeMasks(key model.FeedKey) (first, second uint64) {
 	hash := uint64(key) * 0x9e3779b97f4a7c15
-	return 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63) | 1<<(hash>>40&63),
-		1<<(hash>>34&63) | 1<<(hash>>28&63) | 1<<(hash>>22&63) | 1<<(hash>>16&63)
+	return 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63), 1<<(hash>>40&63) | 1<<(hash>>34&63) | 1<<(hash>>28&63)
 }
 
-func (s *TriggerSet) getCell(key Key) *cell { return &s.cells[getIndex(key, len(s.cells))] }
+func (s *TriggerSet) getCell(fingerprint model.Fingerprint) *cell {
+	return &s.cells[getIndex(fingerprint, len(s.cells))]
+}
 
-// Prefetch starts to load the cell of key into the CPU cache.
-func (s *TriggerSet) Prefetch(key Key) { prefetch.LoadValue(s.getCell(key)) }
+// Prefetch starts to load the cell of the keys with this fingerprint into the CPU cache.
+func (s *TriggerSet) Prefetch(fingerprint model.Fingerprint) {
+	prefetch.LoadValue(s.getCell(fingerprint))
+}
 
 // Add adds keys to the current generation.
-func (s *TriggerSet) Add(keys []Key) {
+func (s *TriggerSet) Add(keys model.FeedKeys) {
 	generation := s.header.generation % generationCount
-	for _, key := range keys {
-		words := &s.getCell(key)[generation]
+	for index := range keys.Len() {
+		key := keys.At(index)
+		words := &s.getCell(key.Fingerprint())[generation]
 		first, second := computeMasks(key)
 		words[0], words[1] = words[0]|first, words[1]|second
 	}
-	s.header.insertionCount += uint64(len(keys))
+	s.header.insertionCount += uint64(keys.Len())
 }
 
 // MayContain is true for each key that was added since GetForgottenTime.
-func (s *TriggerSet) MayContain(key Key) bool {
+func (s *TriggerSet) MayContain(key model.FeedKey) bool {
 	first, second := computeMasks(key)
-	for _, words := range s.getCell(key) {
+	for _, words := range s.getCell(key.Fingerprint()) {
 		if first&^words[0]|second&^words[1] == 0 {
 			return true
 		}
@@ -81,7 +89,7 @@ func (s *TriggerSet) GetForgottenTime() summary.Time {
 // capacity, and always for minRetention.
 func (s *TriggerSet) Expire(now summary.Time, minRetention, maxRetention time.Duration) {
 	header, retention := s.header, max(minRetention, maxRetention)
-	if header.insertionCount >= uint64(len(s.cells)*128/bitsPerTrigger) {
+	if bitCount := 128 * len(s.cells); header.insertionCount >= uint64(max(bitCount/bitsPerTrigger, min(bitCount/minBitsPerTrigger, minCapacity))) {
 		retention = minRetention
 	}
 	startedAt := summary.Time(header.startTimes[header.generation%generationCount])

@@ -1,8 +1,11 @@
 package pin
 
 import (
+	"math"
 	"net/netip"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/breadcrumb"
@@ -11,18 +14,19 @@ import (
 )
 
 const (
-	// maxTermBytes limits one search term. A longer value is not indexed.
-	maxTermBytes = 512
 	// Operation terms stop at a quarter of maxTermListBytes and attribute terms at three quarters, so that many
-	// distinct values do not displace the other kinds.
-	maxTermListBytes = 16 << 10
-	// maxHintCount limits the hints of one pin. A broadcast finds the hosts that further hints would name.
+	// distinct values do not displace the other kinds. A pin that omits a term has model.TermOverflow.
+	maxTermListBytes = 1 << 20
+	// Above maxLinearTermBytes, the terms of a pin are looked up in a hash set.
+	maxLinearTermBytes = 2 << 10
+	// maxHintCount limits the hints of one pin. The trigger feed finds the hosts that further hints would name.
 	maxHintCount = 256
 )
 
 // extractor derives search terms and hint breadcrumbs from spans as they are pinned.
 type extractor struct {
 	indexedKeys []string
+	key         *breadcrumb.Key
 	sourceID    uint64 // Of the source that service was read from.
 	service     []byte
 	pinID       uint64 // Of the pin that has the terms of that source.
@@ -33,22 +37,24 @@ func (e *extractor) setIndexedKeys(keys []string) { e.indexedKeys, e.sourceID = 
 
 // describeSpan adds what a span says to s. source, data and fields are those of the span after redaction.
 func (e *extractor) describeSpan(s *state, span *ring.Span, source *otlp.Source, data []byte, fields *otlp.SpanFields) {
-	if fields.StartUnixNano != 0 && (s.startUnixNano == 0 || fields.StartUnixNano < s.startUnixNano) {
-		s.startUnixNano = fields.StartUnixNano
-	}
-	s.endUnixNano = max(s.endUnixNano, fields.EndUnixNano)
+	s.interval = s.interval.Union(fields.GetInterval())
 	if fields.Kind == otlp.SpanKindProducer {
 		s.flags |= model.ReportProducerSpan
 	}
 	e.addSourceTerms(s, span.SourceID, source)
 	e.addSpanTerms(s, fields)
 	if span.IsHint {
-		s.addHint(breadcrumb.FindHost(fields.TraceState))
+		s.addHint(e.key.FindHost(fields.TraceState))
 	} else if len(e.indexedKeys) == 0 {
 		return
 	}
-	for key, value := range otlp.SpanAttributes(data) {
-		e.addAttributeTerm(s, key, value)
+	if fields.HasEvents && len(e.indexedKeys) > 0 {
+		for key, value := range otlp.EventAttributes(data) {
+			e.addAttributeTerms(s, key, value)
+		}
+	}
+	for key, value := range otlp.SpanAttributes(fields.Attributes) {
+		e.addAttributeTerms(s, key, value)
 		if span.IsHint {
 			s.addHint(findAttributeHint(key, value))
 		}
@@ -62,38 +68,37 @@ func (e *extractor) addSourceTerms(s *state, sourceID uint64, source *otlp.Sourc
 		return
 	}
 	e.pinID = s.pinID
-	if len(e.service) > 0 {
-		s.addTerm(model.TermService, e.service, maxTermListBytes)
-	}
+	e.value = append(e.value[:0], e.service...)
+	s.addTerm(model.TermService, e.value, maxTermListBytes)
 	if len(e.indexedKeys) > 0 {
-		for key, value := range otlp.ResourceAttributes(source) {
-			e.addAttributeTerm(s, key, value)
+		for key, value := range otlp.SourceAttributes(source) {
+			e.addAttributeTerms(s, key, value)
 		}
 	}
 }
 
 func (e *extractor) addSpanTerms(s *state, fields *otlp.SpanFields) {
 	if fields.StatusCode == otlp.StatusError {
-		s.addTerm(model.TermError, nil, maxTermListBytes)
+		s.addTerm(model.TermError, nil, math.MaxInt)
 	}
-	// Older SDKs do not set FlagIsRemote, so the span kind also identifies the entry into a process.
-	isRoot := fields.ParentSpanID == otlp.SpanID{}
-	if isRoot || fields.Flags&otlp.FlagIsRemote != 0 || fields.Kind == otlp.SpanKindServer || fields.Kind == otlp.SpanKindConsumer {
-		e.value = append(append(append(e.value[:0], e.service...), model.TermSeparator...), fields.Name...)
+	if fields.IsEntry() {
+		e.value = model.ShortenTermValue(append(append(append(e.value[:0], e.service...), model.TermSeparator...), fields.Name...))
 		s.addTerm(model.TermOperation, e.value, maxTermListBytes/4)
-		if isRoot {
+		if fields.IsRoot() {
 			s.addTerm(model.TermRoot, e.value, maxTermListBytes)
 		}
 	}
 }
 
-func (e *extractor) addAttributeTerm(s *state, key []byte, value otlp.Value) {
+func (e *extractor) addAttributeTerms(s *state, key []byte, value otlp.Value) {
 	if !slices.ContainsFunc(e.indexedKeys, func(indexed string) bool { return indexed == string(key) }) {
 		return
 	}
-	var hasText bool
-	if e.value, hasText = value.AppendText(append(append(e.value[:0], key...), model.TermSeparator...)); hasText {
-		s.addTerm(model.TermAttribute, e.value, maxTermListBytes*3/4)
+	for scalar := range value.Scalars() {
+		var hasText bool
+		if e.value, hasText = scalar.AppendText(append(append(e.value[:0], key...), model.TermSeparator...)); hasText {
+			s.addTerm(model.TermAttribute, e.value, maxTermListBytes*3/4)
+		}
 	}
 }
 
@@ -113,10 +118,30 @@ func findAttributeHint(key []byte, value otlp.Value) model.HostKey {
 	return 0
 }
 
+// addTerm may overwrite value.
 func (s *state) addTerm(kind model.TermKind, value []byte, maxListBytes int) {
-	if len(value) <= maxTermBytes && len(s.terms) < maxListBytes && !s.terms.Contains(kind, value) {
+	switch value = model.ShortenTermValue(value); {
+	case s.hasTerm(kind, value):
+	case len(s.terms) < maxListBytes:
 		s.terms = model.AppendTerm(s.terms, kind, value)
+	default:
+		s.addTerm(model.TermOverflow, nil, math.MaxInt)
 	}
+}
+
+func (s *state) hasTerm(kind model.TermKind, value []byte) bool {
+	if len(s.terms) <= maxLinearTermBytes {
+		return s.terms.Contains(kind, value)
+	}
+	if s.termHashes == nil {
+		s.termHashes, s.hashedTermBytes = map[uint64]struct{}{}, 0
+	}
+	for listedKind, listedValue := range s.terms[s.hashedTermBytes:].All() {
+		s.termHashes[xxhash.Sum64(listedValue)+uint64(listedKind)] = struct{}{}
+	}
+	s.hashedTermBytes = len(s.terms)
+	_, found := s.termHashes[xxhash.Sum64(value)+uint64(kind)]
+	return found
 }
 
 func (s *state) addHint(host model.HostKey) {

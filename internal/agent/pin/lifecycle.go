@@ -60,7 +60,11 @@ func (t *Table) ResolveProvisional(id model.TraceID, outcome model.Outcome) {
 // Pin handles a PinRequest. The report is valid until the next call of any method. If the trace is too large to copy
 // in one call, the report has TriggerIndex zero, so it proves nothing, and FlushReports later sends the answer.
 func (t *Table) Pin(request *model.PinRequest) *model.Report {
+	t.removeArrival(request.TraceID)
 	x, index := &t.current, t.openFirmPin(request.TraceID)
+	if x.isMatchOnly {
+		x.isMatchOnly, x.modified = false, true
+	}
 	if request.TriggerIndex > x.triggerIndex {
 		if x.triggerIndex != 0 {
 			x.flags |= model.ReportPreviouslyStored // The final release for the earlier trigger may be lost or delayed.
@@ -82,6 +86,10 @@ func (t *Table) Pin(request *model.PinRequest) *model.Report {
 
 // Release handles a Release.
 func (t *Table) Release(release *model.Release) {
+	if release.PinID == 0 {
+		t.dismissMatch(release.TraceID)
+		return
+	}
 	x, index := &t.current, t.findSlot(release.TraceID)
 	if index == 0 {
 		return
@@ -93,6 +101,9 @@ func (t *Table) Release(release *model.Release) {
 	if release.Final && x.triggerIndex <= release.TriggerIndex {
 		if x.version <= release.Version {
 			t.Ring.MarkStored(t.Clock.Now, x.traceID) // Before the deletion, so that a crash cannot lose the watch.
+			if x.summaryID <= t.Ring.GetEvictionTime() && x.flags&model.ReportOverwritten == 0 {
+				t.Ring.GetOverwrittenSet().Remove(x.traceID.FeedKey())
+			}
 			t.deletePin(index)
 			return
 		}
@@ -129,6 +140,7 @@ func (t *Table) pinLateTrace(id model.TraceID, stored *summary.Summary) bool {
 	}
 	if !t.refreshAndCommit(index) {
 		t.deferLateTrace(id)
+		t.AddArrival(id) // The leader's request then gets a report of the loss.
 		return false
 	}
 	t.markUnreported(index)
@@ -156,7 +168,7 @@ func (t *Table) createPin(id model.TraceID) uint32 {
 	x.begin(0)
 	index := t.allocateSlot(len(t.Roots))
 	if index != 0 {
-		t.linkSlot(index, id.Fingerprint(), t.Clock.getTimeAfter(0))
+		t.linkSlot(index, id, t.Clock.getTimeAfter(0))
 	}
 	t.getSlot(index).flags |= slotStale
 	return index
@@ -198,7 +210,9 @@ func (t *Table) refreshPin(index uint32) {
 	if !pinned.hasAny(slotStale) {
 		return
 	}
-	if pinned.flags &^= slotStale | slotPartial; x.readRing(t.Ring) {
+	// The ring may have evicted a summary before the pin existed, or while the pin could not grow.
+	mayMissSummary := x.root == 0 || pinned.hasAny(slotUncommitted)
+	if pinned.flags &^= slotStale | slotPartial | slotUncommitted; x.readRing(t.Ring, mayMissSummary) {
 		pinned.flags, pinned.nextRefreshAt = pinned.flags|slotPartial, t.Clock.getTimeAfter(0)
 		t.markStale(index)
 	}
@@ -223,7 +237,7 @@ func (t *Table) commitPin(index uint32) bool {
 	isWithinCap := x.firm || x.flags&model.ReportPinCapacity == 0 && int(x.endOffset)-chargedBytes <= t.getProvisionalFreeBytes()
 	if index != 0 && isWithinCap && x.commit(&t.Roots[index]) {
 		t.chargeProvisional(chargedBytes, x.chargedBytes)
-		if x.firm && !t.getSlot(index).hasAny(slotStale) && x.flags&(model.ReportPinCapacity|model.ReportSizeLimit) == 0 {
+		if x.firm && !x.isMatchOnly && !t.getSlot(index).hasAny(slotStale) && x.flags&(model.ReportPinCapacity|model.ReportSizeLimit) == 0 {
 			t.Ring.MarkPinned(x.traceID)
 		}
 		return true
@@ -232,6 +246,7 @@ func (t *Table) commitPin(index uint32) bool {
 	t.getSlot(index).flags &^= slotPartial
 	if x.firm && x.root != 0 {
 		t.getSlot(index).nextRefreshAt = t.Clock.getTimeAfter(sweepInterval)
+		t.getSlot(index).flags |= slotUncommitted
 		t.markStale(index)
 		return true
 	}

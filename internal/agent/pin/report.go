@@ -39,6 +39,7 @@ func (t *Table) enqueueSlot(index uint32, reason slotFlags) {
 func (t *Table) FlushReports(send func(*model.Report)) {
 	if t.Clock.Now >= t.nextSweepAt {
 		t.nextSweepAt = t.Clock.Now.Add(sweepInterval)
+		t.sweepArrivals()
 		t.sweepDeadlines()
 		t.retryLateTraces()
 	}
@@ -145,17 +146,20 @@ func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 		SummaryID: uint64(x.summaryID), SeenSpanCount: x.seenSpanCount, EvictedSpanCount: x.evictedSpanCount,
 		SpanBytes: uint64(x.spanBytes), HistoryAge: x.historyStartAt.GetAge(t.Clock.Now), PinnedAtUnixMicro: x.pinnedAtUnixMicro,
 		Visits: report.Visits[:0], Calls: report.Calls[:0], Hints: x.hints,
-		StartUnixNano: x.startUnixNano, EndUnixNano: x.endUnixNano, Terms: x.terms,
+		StartUnixNano: x.interval.StartUnixNano, EndUnixNano: x.interval.EndUnixNano, Terms: x.terms,
 		ReleasedOffset: uint64(x.releasedOffset), EndOffset: uint64(x.endOffset), DataOffset: uint64(x.releasedOffset),
 		Data: codec.ResetScratch(report.Data),
 	}
 	if startedAt := x.earliestActivityAt; startedAt != 0 {
-		if x.startUnixNano == 0 { // Breadcrumbs have no timestamp that shows how long they waited.
+		if x.interval.StartUnixNano == 0 { // Breadcrumbs have no timestamp that shows how long they waited.
 			startedAt = t.Stalls.GetEarliestWriteTime(startedAt)
 		}
 		report.TraceAge = max(startedAt.GetAge(t.Clock.Now), time.Microsecond)
 	}
-	x.breadcrumbs.FillReport(report, x.exactSpanCount)
+	if x.flags&model.ReportOverwritten != 0 {
+		report.OverwrittenAge = x.historyStartAt.GetAge(t.Clock.Now)
+	}
+	x.breadcrumbs.FillReport(report, x.exactSpanCount, t.Input.HasReceivedPluginSpans())
 	return report
 }
 

@@ -23,14 +23,15 @@ type slotFlags uint16
 const (
 	slotUsed slotFlags = 1 << iota
 	slotFirm
-	slotRequested  // A leader expects updates.
-	slotReminded   // The last report was a reminder.
-	slotStale      // The ring may have records that the pin has not read.
-	slotPartial    // The last read of the ring stopped at maxReadBytes.
-	slotUnanswered // The next report with data is the answer to a request.
-	slotFetch      // That request had PinRequest.Fetch.
-	slotUnreported // A report is due.
-	slotQueued     // The slot is in Table.queue. This outlives the pin.
+	slotRequested   // A leader expects updates.
+	slotReminded    // The last report was a reminder.
+	slotStale       // The ring may have records that the pin has not read.
+	slotPartial     // The last read of the ring stopped at maxReadBytes.
+	slotUnanswered  // The next report with data is the answer to a request.
+	slotFetch       // That request had PinRequest.Fetch.
+	slotUnreported  // A report is due.
+	slotUncommitted // The last commit failed for lack of space.
+	slotQueued      // The slot is in Table.queue. This outlives the pin.
 )
 
 // shortTime is a Clock.Now in milliseconds, modulo 2^32. It orders times that are less than 24 days apart.
@@ -42,9 +43,10 @@ func (c *Clock) getTimeAfter(delay time.Duration) shortTime {
 
 func (c *Clock) hasReached(deadline shortTime) bool { return int32(c.getTimeAfter(0)-deadline) >= 0 }
 
-// slot is the volatile part of a pin, in 28 bytes. Only the pin's state record has the whole trace ID.
+// slot is the volatile part of a pin, in 32 bytes. Only the pin's state record has the whole trace ID.
 type slot struct {
 	fingerprint model.Fingerprint
+	shardHash   uint32 // The part of the trace ID's hash that selects the shard.
 	next        uint32 // The next slot in the hash chain or in the free list, or zero.
 	// deadline is the time of the next reminder of a firm pin, or the expiry of a provisional one.
 	deadline shortTime
@@ -57,6 +59,8 @@ type slot struct {
 }
 
 func (s *slot) hasAny(flags slotFlags) bool { return s.flags&flags != 0 }
+
+func (s *slot) hasAll(flags slotFlags) bool { return s.flags&flags == flags }
 
 func (s *slot) setFlags(flags slotFlags, value bool) {
 	if s.flags &^= flags; value {
@@ -120,12 +124,12 @@ func (t *slotTable) allocateSlot(maxSlotCount int) uint32 {
 }
 
 // linkSlot initializes a slot and adds it to the hash table.
-func (t *slotTable) linkSlot(index uint32, fingerprint model.Fingerprint, now shortTime) {
+func (t *slotTable) linkSlot(index uint32, id model.TraceID, now shortTime) {
 	if t.pinCount++; t.pinCount > len(t.buckets) || 4*t.pinCount > len(t.buckets) && len(t.buckets) < maxSparseBucketCount {
 		t.growBuckets()
 	}
 	linked := t.getSlot(index)
-	linked.fingerprint, linked.deadline, linked.nextRefreshAt = fingerprint, now, now
+	linked.fingerprint, linked.shardHash, linked.deadline, linked.nextRefreshAt = id.Fingerprint(), uint32(id.Hash()), now, now
 	linked.flags |= slotUsed
 	t.pushSlot(index)
 }

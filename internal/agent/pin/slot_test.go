@@ -6,20 +6,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
 )
 
 func TestSlotTableShrinksWhilePinsRemain(t *testing.T) {
 	const peakCount = 8 * slotsPerChunk
 	table := newSlotTable()
-	addPin := func(fingerprint model.Fingerprint) uint32 {
+	addPin := func(number int) uint32 {
 		index := table.allocateSlot(2 * peakCount)
-		table.linkSlot(index, fingerprint, 0)
+		table.linkSlot(index, otlptest.NewTraceID(number), 0)
 		return index
 	}
 	for range 2 { // The second round grows the table again.
 		for index := uint32(1); index <= peakCount; index++ {
-			require.Equal(t, index, addPin(model.Fingerprint(index)))
+			require.Equal(t, index, addPin(int(index)))
 		}
 		const remainingIndex = 3*slotsPerChunk - 1
 		for index := uint32(1); index <= peakCount; index++ {
@@ -29,12 +29,12 @@ func TestSlotTableShrinksWhilePinsRemain(t *testing.T) {
 		}
 		table.shrinkIfSparse()
 		require.Len(t, table.chunks, 3)
-		require.Equal(t, []uint32{remainingIndex}, slices.Collect(table.iterateSlots(remainingIndex)))
+		require.Equal(t, []uint32{remainingIndex}, slices.Collect(table.iterateSlots(otlptest.NewTraceID(remainingIndex).Fingerprint())))
 		lowIndex := addPin(7)
 		table.unlinkSlot(remainingIndex)
 		table.shrinkIfSparse()
 		require.Len(t, table.chunks, 1)
-		require.Equal(t, []uint32{lowIndex}, slices.Collect(table.iterateSlots(7)))
+		require.Equal(t, []uint32{lowIndex}, slices.Collect(table.iterateSlots(otlptest.NewTraceID(7).Fingerprint())))
 		table.unlinkSlot(lowIndex)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 
 // stateHeader is the fixed part of a pin's state. It is stored as it is laid out in memory. Fields that have no
@@ -22,8 +23,7 @@ type stateHeader struct {
 	earliestActivityAt summary.Time    // The origin of Report.TraceAge.
 	historyStartAt     summary.Time    // The origin of Report.HistoryAge.
 	pinnedAtUnixMicro  int64
-	startUnixNano      uint64
-	endUnixNano        uint64
+	interval           otlp.Interval
 	version            uint32
 	seenSpanCount      uint32
 	exactSpanCount     uint32 // The part of seenSpanCount that came from the Go library.
@@ -33,6 +33,8 @@ type stateHeader struct {
 	endOffset          uint32
 	flags              model.ReportFlags
 	firm               bool
+	// isMatchOnly says that only a key of the trigger feed created the pin, so it may be discarded as a false match.
+	isMatchOnly bool
 }
 
 // storedBlock is one block of a pin's stream.
@@ -49,10 +51,13 @@ type state struct {
 	terms       model.Terms
 	hints       []model.HostKey
 	spanHashes  []uint64 // Of the latest OTLP spans, to recognize a resent batch.
+
+	termHashes      map[uint64]struct{} // Of the first hashedTermBytes of terms. It is not stored, and nil for a short list.
+	hashedTermBytes int
 }
 
 func (s *state) reset() {
-	s.stateHeader = stateHeader{}
+	s.stateHeader, s.termHashes = stateHeader{}, nil
 	s.blocks, s.terms, s.hints, s.spanHashes = s.blocks[:0], s.terms[:0], s.hints[:0], s.spanHashes[:0]
 	s.breadcrumbs.Reset()
 }
@@ -73,7 +78,7 @@ func (s *state) appendTo(dst []byte) []byte {
 func (s *state) decode(encoded []byte) error {
 	reader := codec.NewReader(encoded)
 	copy(mapped.ViewBytes(&s.stateHeader), reader.ReadRaw(int(unsafe.Sizeof(s.stateHeader))))
-	s.blocks = s.blocks[:0]
+	s.blocks, s.termHashes = s.blocks[:0], nil
 	for range reader.ReadCount(5) {
 		s.blocks = append(s.blocks, storedBlock{arena.Reference(reader.ReadFixed32()), reader.ReadUvarint32()})
 	}

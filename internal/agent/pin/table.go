@@ -15,10 +15,12 @@ package pin
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/agent/arena"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
+	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/prefetch"
@@ -34,15 +36,25 @@ type Clock struct {
 	UnixMicro int64
 }
 
+// InputInfo describes the input of the host.
+type InputInfo interface {
+	// GetStockExportWait returns the time for which a stock SDK may hold a span that has ended.
+	GetStockExportWait() time.Duration
+	// HasReceivedPluginSpans reports whether counted spans may have been sent twice.
+	HasReceivedPluginSpans() bool
+}
+
 // Options holds the dependencies of a Table.
 type Options struct {
 	Ring  *ring.Ring
 	Arena *arena.Arena
 	Clock *Clock
-	// Roots, LastPinID and Stalls are in mapped memory. The length of Roots limits the number of pins.
+	// Roots, Arrivals, LastPinID and Stalls are in mapped memory. The lengths limit the numbers of pins and arrivals.
+	Arrivals  []model.TraceID
 	Roots     []uint32
 	LastPinID *uint64
 	Stalls    *summary.StallLog
+	Input     InputInfo
 	Redact    RedactFunc // May be nil.
 	// PrepareToCopy is called before a span or a block of that size is copied to the heap.
 	PrepareToCopy func(byteCount int)
@@ -54,6 +66,7 @@ type Table struct {
 	slotTable
 	queue []uint32 // Slots that may be stale or unreported.
 
+	arrivals         arrivalTable
 	deferredTraces   map[model.TraceID]struct{}
 	provisionalBytes int
 	provisionalCount int
@@ -69,18 +82,20 @@ type Table struct {
 func NewTable(options Options) *Table {
 	t := &Table{Options: options, slotTable: newSlotTable(), deferredTraces: map[model.TraceID]struct{}{}}
 	t.resetTransaction()
+	t.shrinkArrivals()
 	return t
 }
 
 func (t *Table) resetTransaction() {
 	t.current = transaction{
-		arena: t.Arena, clock: t.Clock, stalls: t.Stalls, redact: t.Redact, prepareToCopy: t.PrepareToCopy,
-		extractor: extractor{indexedKeys: t.current.extractor.indexedKeys},
+		arena: t.Arena, clock: t.Clock, stalls: t.Stalls, input: t.Input, redact: t.Redact, prepareToCopy: t.PrepareToCopy,
+		extractor: extractor{indexedKeys: t.current.extractor.indexedKeys, key: t.current.extractor.key},
 	}
 }
 
 // Recover verifies and adopts the pins of an earlier process. Each firm pin sends a reminder soon.
 func (t *Table) Recover() error {
+	t.recoverArrivals()
 	slotCount := len(t.Roots)
 	for slotCount > 1 && t.Roots[slotCount-1] == 0 {
 		slotCount--
@@ -94,7 +109,7 @@ func (t *Table) Recover() error {
 		if err := t.current.claim(arena.Reference(t.Roots[index])); err != nil {
 			return fmt.Errorf("recover pin in slot %d: %w", index, err)
 		}
-		t.linkSlot(index, t.current.traceID.Fingerprint(), t.Clock.getTimeAfter(0))
+		t.linkSlot(index, t.current.traceID, t.Clock.getTimeAfter(0))
 		pinned := t.getSlot(index)
 		if pinned.setFlags(slotFirm, t.current.firm); !t.current.firm {
 			// The outcome of its triggers is unknown.
@@ -106,10 +121,15 @@ func (t *Table) Recover() error {
 	return nil
 }
 
+// getTraceID reads the start of a pin's state record.
+func (t *Table) getTraceID(index uint32) model.TraceID {
+	return model.TraceID(t.Arena.GetPrefix(arena.Reference(t.Roots[index])))
+}
+
 // findSlot returns the index of the trace's slot, or zero.
 func (t *Table) findSlot(id model.TraceID) uint32 {
 	for index := range t.iterateSlots(id.Fingerprint()) {
-		if model.TraceID(t.Arena.GetPrefix(arena.Reference(t.Roots[index]))) == id { // A state record starts with the trace ID.
+		if t.getTraceID(index) == id {
 			return index
 		}
 	}
@@ -164,12 +184,16 @@ func (t *Table) AppendMatches(dst []model.TraceID, start int, fingerprint model.
 // SetIndexedAttributes sets the attribute keys that yield search terms for spans that are pinned from now on.
 func (t *Table) SetIndexedAttributes(keys []string) { t.current.extractor.setIndexedKeys(keys) }
 
+// SetBreadcrumbKey sets the key that decrypts the hosts in the tracestate of stock spans.
+func (t *Table) SetBreadcrumbKey(key *breadcrumb.Key) { t.current.extractor.key = key }
+
 // ReleaseScratch drops the heap buffers that grow with the largest pin or report, and most unused slots.
 func (t *Table) ReleaseScratch() {
 	t.resetTransaction()
 	t.report = model.Report{}
 	t.queue = append([]uint32(nil), t.queue...)
 	t.shrinkIfSparse()
+	t.shrinkArrivals()
 }
 
 // FillStatus sets the fields of status that describe pins.

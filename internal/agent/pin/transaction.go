@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/dalmora-pay/retrace/internal/agent/arena"
+	"github.com/dalmora-pay/retrace/internal/agent/fingerprint"
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
@@ -19,8 +20,6 @@ import (
 
 const (
 	targetBlockBytes = 60 << 10
-	maxExportDelay   = time.Minute
-	usualExportDelay = 6 * time.Second // Stock SDKs export every 5 s.
 	maxClockLead     = time.Second
 	// maxReadBytes limits the spans that one call copies into a pin, so that a huge trace does not delay others.
 	maxReadBytes = 8 << 20
@@ -40,6 +39,7 @@ type transaction struct {
 	arena         *arena.Arena
 	clock         *Clock
 	stalls        *summary.StallLog
+	input         InputInfo
 	redact        RedactFunc
 	prepareToCopy func(byteCount int)
 
@@ -153,10 +153,18 @@ func (x *transaction) releaseBlocks(offset uint64) {
 }
 
 // readRing adds the records that arrived after the cursor, up to maxReadBytes, and reports whether more remain.
-func (x *transaction) readRing(source *ring.Ring) (isPartial bool) {
+func (x *transaction) readRing(source *ring.Ring, mayMissSummary bool) (isPartial bool) {
 	result := source.ReadTrace(x.traceID, x.cursor, maxReadBytes, x)
 	if result.Watch != ring.WatchNone {
 		x.flags |= model.ReportPreviouslyStored
+	}
+	if mayMissSummary && x.flags&model.ReportOverwritten == 0 {
+		// With a truncated summary, StateLost refers to that summary, whose counts describe the loss.
+		state, arrivedBy := source.GetOverwrittenSet().Find(x.traceID.FeedKey())
+		if state == fingerprint.StateLostEarlier || state == fingerprint.StateLost && !result.Truncated {
+			x.flags, x.historyStartAt, x.modified = x.flags|model.ReportOverwritten, arrivedBy, true
+			x.version++
+		}
 	}
 	if result.Summary.ID != 0 && result.Summary != x.cursor {
 		x.flushBlock()
@@ -195,7 +203,7 @@ func (x *transaction) advanceCursor(result *ring.ReadResult) {
 		x.flags |= model.ReportHintSpans
 	}
 	if current.RejectedSpanCount > 0 {
-		x.flags |= model.ReportRecordsDropped
+		x.flags |= model.ReportRecordsDropped | model.ReportSpansDropped
 	}
 	if result.Truncated {
 		x.flags |= model.ReportSummaryTruncated
@@ -217,7 +225,10 @@ func (x *transaction) VisitBreadcrumbs(encoded []byte) {
 
 // VisitSpan implements ring.Visitor.
 func (x *transaction) VisitSpan(span *ring.Span) {
-	if span.IsHint && !x.rememberSpan(span) {
+	if (span.IsHint || span.IsPlugin) && !x.rememberSpan(span) {
+		if span.IsPlugin {
+			x.exactSpanCount-- // advanceCursor counts it.
+		}
 		return
 	}
 	if int(x.spanBytes)+len(span.Data) > model.MaxTraceBytes || x.endOffset > maxStreamBytes {
@@ -235,9 +246,7 @@ func (x *transaction) VisitSpan(span *ring.Span) {
 	var fields otlp.SpanFields
 	if otlp.ScanSpan(data, &fields) == nil {
 		x.extractor.describeSpan(&x.state, span, source, data, &fields)
-		if fields.StartUnixNano != 0 && fields.EndUnixNano >= fields.StartUnixNano {
-			x.recordActivity(x.estimateStartTime(span, &fields))
-		}
+		x.recordActivity(x.estimateStartTime(span, fields.GetInterval()))
 	}
 	x.spanBytes += uint32(len(data))
 	if x.encoder.AddSpan(source, data); x.encoder.Len() >= targetBlockBytes {
@@ -246,20 +255,20 @@ func (x *transaction) VisitSpan(span *ring.Span) {
 }
 
 // estimateStartTime returns when a span started. It may have waited in an exporter or a producer queue, so its
-// timestamps are trusted if it ended at most maxExportDelay before it arrived.
-// Otherwise its clock is taken to be wrong. It is then assumed to have waited for all of a stall that preceded its
-// arrival, and an OTLP span also for usualExportDelay.
-func (x *transaction) estimateStartTime(span *ring.Span, fields *otlp.SpanFields) summary.Time {
+// timestamps are trusted if it ended at most model.LateWindow before it arrived. Otherwise its clock is taken to be wrong,
+// and it is assumed to have waited for all of a stall that preceded its arrival. A stock span counts as having waited
+// for at least the export wait.
+func (x *transaction) estimateStartTime(span *ring.Span, interval otlp.Interval) summary.Time {
 	toUnixNano := func(at summary.Time) uint64 { return uint64(x.clock.UnixMicro*1000 - int64(at.GetAge(x.clock.Now))) }
-	arrivedAt, end := toUnixNano(span.ArrivedAt), fields.EndUnixNano
-	age := min(end-fields.StartUnixNano, uint64(model.UnlimitedAge))
-	if end >= arrivedAt-uint64(maxExportDelay) && end <= toUnixNano(span.ArrivedBy)+uint64(maxClockLead) {
-		return span.ArrivedAt.Add(-time.Duration(age + arrivedAt - min(end, arrivedAt)))
-	}
+	arrivedAt, end := toUnixNano(span.ArrivedAt), interval.EndUnixNano
+	duration, minWait := time.Duration(min(interval.GetNanoseconds(), uint64(model.UnlimitedAge))), time.Duration(0)
 	if span.IsHint {
-		age += uint64(usualExportDelay)
+		minWait = x.input.GetStockExportWait()
 	}
-	return x.stalls.GetEarliestWriteTime(span.ArrivedAt).Add(-time.Duration(age))
+	if end >= arrivedAt-uint64(model.LateWindow) && end <= toUnixNano(span.ArrivedBy)+uint64(maxClockLead) {
+		return span.ArrivedAt.Add(-duration - max(time.Duration(arrivedAt-min(end, arrivedAt)), minWait))
+	}
+	return x.stalls.GetEarliestWriteTime(span.ArrivedAt).Add(-duration - minWait)
 }
 
 // rememberSpan records the span's content and reports whether it is new to the pin.

@@ -54,7 +54,7 @@ func (r *Ring) evictSummaryFrame() {
 		oldest := r.readFragment(r.summaries.tail)
 		mapped.Commit(&r.header.evictedAt, max(r.header.evictedAt, uint64(oldest.lastArrivedAt)))
 		if r.overwritten != nil && oldest.summary.ID != 0 {
-			r.overwritten.Add(fingerprint.GetKey(oldest.traceID), fingerprint.Fragment{
+			r.overwritten.Add(oldest.traceID.FeedKey(), fingerprint.Fragment{
 				LastArrivedAt: oldest.lastArrivedAt, IsFirst: oldest.recordCount == oldest.summary.RecordCount, IsStored: oldest.watch == WatchStored,
 			})
 			r.prefetchNextEvictions()
@@ -71,7 +71,7 @@ func (r *Ring) prefetchNextEvictions() {
 		r.summaries.prefetchAhead(position)
 		next := r.summaries.readFrame(position)
 		if next.kind == frameFragment {
-			r.overwritten.Prefetch(fingerprint.GetKey(model.TraceID(r.readFragmentBody(next))))
+			r.overwritten.Prefetch(model.TraceID(r.readFragmentBody(next)).Fingerprint())
 		}
 		position = next.getEnd()
 	}
@@ -93,3 +93,6 @@ func (r *Ring) skipEvictedFragments() {
 		r.liveFragment = next.getEnd()
 	}
 }
+
+// GetOverwrittenSet returns the set that ReserveTail was given.
+func (r *Ring) GetOverwrittenSet() *fingerprint.OverwrittenSet { return r.overwritten }

@@ -32,8 +32,18 @@ func (r *Ring) Prefetch(fingerprints []model.Fingerprint) {
 	r.prefetchNewestFragments()
 }
 
+// ForEachPrefetchMiss visits the fingerprints of the latest Prefetch that the recent log does not have.
+func (r *Ring) ForEachPrefetchMiss(visit func(model.Fingerprint)) {
+	for _, fingerprint := range r.prefetchMisses {
+		visit(fingerprint)
+	}
+}
+
 // PrefetchWholeTraces follows Prefetch, and loads what ReadTrace reads for a new pin.
 func (r *Ring) PrefetchWholeTraces(fingerprints []model.Fingerprint) {
+	for _, fingerprint := range fingerprints {
+		r.overwritten.Prefetch(fingerprint)
+	}
 	r.prefetchNewestRecords(fingerprints)
 	r.recent.prefetchRecords(r.prefetchPositions, func(position uint64, record *recordHeader) uint64 {
 		previous := followLink(position, record.previous)
@@ -49,9 +59,9 @@ func (r *Ring) PrefetchWholeTraces(fingerprints []model.Fingerprint) {
 	}
 }
 
-// prefetchNewestRecords lists each trace in either prefetchPositions or prefetchCursors.
+// prefetchNewestRecords lists each trace in either prefetchPositions or prefetchMisses.
 func (r *Ring) prefetchNewestRecords(fingerprints []model.Fingerprint) {
-	r.prefetchPositions, r.prefetchCursors = r.prefetchPositions[:0], r.prefetchCursors[:0]
+	r.prefetchPositions, r.prefetchMisses = r.prefetchPositions[:0], r.prefetchMisses[:0]
 	for _, fingerprint := range fingerprints {
 		chain := r.recent.index.getBucket(fingerprint)
 		if position := chain.getNewest(r.recent.head); chain.mayContain(fingerprint) && position >= r.recent.tail {
@@ -65,20 +75,20 @@ func (r *Ring) prefetchNewestRecords(fingerprints []model.Fingerprint) {
 
 func (r *Ring) prefetchFragmentBucket(fingerprint model.Fingerprint) {
 	prefetch.LoadValue(r.fragments.getBucket(fingerprint))
-	r.prefetchCursors = append(r.prefetchCursors, prefetchCursor{fingerprint: fingerprint})
+	r.prefetchMisses = append(r.prefetchMisses, fingerprint)
 }
 
-// prefetchNewestFragments returns those of prefetchCursors whose chain may hold their trace, at its start.
+// prefetchNewestFragments returns the start of each chain that may hold a trace of prefetchMisses.
 func (r *Ring) prefetchNewestFragments() []prefetchCursor {
-	remaining := r.prefetchCursors[:0]
-	for _, cursor := range r.prefetchCursors {
-		chain := r.fragments.getBucket(cursor.fingerprint)
-		if cursor.position = chain.getNewest(r.summaries.head); chain.mayContain(cursor.fingerprint) && cursor.position >= r.summaries.tail {
-			r.summaries.prefetchBytes(cursor.position, typicalFragmentBytes)
-			remaining = append(remaining, cursor)
+	r.prefetchCursors = r.prefetchCursors[:0]
+	for _, fingerprint := range r.prefetchMisses {
+		chain := r.fragments.getBucket(fingerprint)
+		if position := chain.getNewest(r.summaries.head); chain.mayContain(fingerprint) && position >= r.summaries.tail {
+			r.summaries.prefetchBytes(position, typicalFragmentBytes)
+			r.prefetchCursors = append(r.prefetchCursors, prefetchCursor{fingerprint, position})
 		}
 	}
-	return remaining
+	return r.prefetchCursors
 }
 
 // prefetchOlderFragments loads the spans of the fragment at each cursor, as if its block were raw, and advances the

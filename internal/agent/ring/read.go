@@ -243,3 +243,19 @@ func (r *Ring) AppendMatches(dst []model.TraceID, fingerprint model.Fingerprint)
 	})
 	return dst
 }
+
+// AppendKeyMatches is AppendMatches for the traces with this key.
+func (r *Ring) AppendKeyMatches(dst []model.TraceID, key model.FeedKey) []model.TraceID {
+	for _, id := range r.AppendMatches(dst, key.Fingerprint())[len(dst):] {
+		if id.FeedKey() == key {
+			dst = append(dst, id)
+		}
+	}
+	return dst
+}
+
+// GetWatch returns the watch state of a trace.
+func (r *Ring) GetWatch(id model.TraceID) Watch {
+	newest, _ := r.recent.findNewest(id, id.Fingerprint())
+	return r.readState(id, id.Fingerprint(), newest, new(summary.Summary))
+}

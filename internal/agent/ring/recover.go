@@ -163,3 +163,12 @@ func (r *Ring) indexRecord(position uint64, record *recordHeader) {
 	r.recent.linkRecord(position, fingerprint, previous, referrer)
 	r.lastSummaryID = max(r.lastSummaryID, record.summary.ID)
 }
+
+// GetNewestTrace returns the trace that began last in the recent log, or zero.
+func (r *Ring) GetNewestTrace() model.TraceID {
+	unsealed := r.recent.getUnsealedTraces()
+	if len(unsealed) == 0 {
+		return model.TraceID{}
+	}
+	return r.recent.getRecord(unsealed[len(unsealed)-1]).traceID
+}

@@ -101,6 +101,7 @@ type Ring struct {
 
 	evictionLookahead uint64 // The position in the summary log that prefetchNextEvictions has reached.
 	prefetchPositions []uint64
+	prefetchMisses    []model.Fingerprint
 	prefetchCursors   []prefetchCursor
 }
 

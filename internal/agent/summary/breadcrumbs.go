@@ -179,9 +179,10 @@ func (b *Breadcrumbs) Load(encoded []byte) {
 }
 
 // FillReport appends to report.Visits and report.Calls. It sets model.ReportRecordsDropped if the end records of the
-// visits disagree with the calls and with exactSpanCount, the number of spans that arrived from the Go library.
+// visits disagree with the calls and with exactSpanCount, the number of counted spans that arrived. mayRepeat says
+// that it may include a resent span, so that a surplus proves nothing.
 // report.Flags must already say whether breadcrumbs were evicted or cut.
-func (b *Breadcrumbs) FillReport(report *model.Report, exactSpanCount uint32) {
+func (b *Breadcrumbs) FillReport(report *model.Report, exactSpanCount uint32, mayRepeat bool) {
 	allVisitsCounted := report.Flags&(model.ReportSummaryTruncated|model.ReportSizeLimit) == 0
 	missingSpanCount, missingCallCount := -int64(exactSpanCount), int64(0)
 	for index := range b.entries {
@@ -200,7 +201,10 @@ func (b *Breadcrumbs) FillReport(report *model.Report, exactSpanCount uint32) {
 		missingCallCount += int64(e.callCount)
 		report.Visits = append(report.Visits, visit)
 	}
-	if missingSpanCount > 0 || missingCallCount > 0 || allVisitsCounted && (missingSpanCount < 0 || missingCallCount < 0) {
+	if missingSpanCount > 0 {
+		report.Flags |= model.ReportSpansDropped
+	}
+	if missingSpanCount > 0 || missingCallCount > 0 || allVisitsCounted && (missingSpanCount < 0 && !mayRepeat || missingCallCount < 0) {
 		report.Flags |= model.ReportRecordsDropped
 	}
 }

@@ -28,7 +28,7 @@ func TestMergeKeepsArrivalOrderAndIgnoresReplay(t *testing.T) {
 		breadcrumbs.Merge(AppendEvent(slices.Concat(starts, ends), &model.Event{Kind: model.EventVisitStart}))
 
 		var actual model.Report
-		breadcrumbs.FillReport(&actual, uint32(2*visitCount))
+		breadcrumbs.FillReport(&actual, uint32(2*visitCount), false)
 		if actual.Flags != 0 || !slices.Equal(expected.Visits, actual.Visits) || !slices.Equal(expected.Calls, actual.Calls) {
 			t.Errorf("expected %+v, actual %+v", expected, actual)
 		}

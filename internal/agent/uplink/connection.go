@@ -50,11 +50,14 @@ type connection struct {
 	reply                    model.BroadcastReply
 
 	// Used only by the reader goroutine.
-	answers    []byte
-	dataLimit  int // The size up to which answers may grow by span data.
-	pinRequest model.PinRequest
-	release    model.Release
-	broadcast  model.Broadcast
+	answers            []byte
+	enqueuedBytes      int // Of the answers to the current frame.
+	inputCompleteUntil time.Time
+	feed               model.Feed
+	dataLimit          int // The size up to which answers may grow by span data.
+	pinRequest         model.PinRequest
+	release            model.Release
+	broadcast          model.Broadcast
 }
 
 // serveConnection handles frames until the connection fails or ctx ends, and returns the cause.
@@ -70,7 +73,7 @@ func (u *Uplink) serveConnection(ctx context.Context, p *peer, socket net.Conn) 
 	})
 
 	u.lockAll()
-	u.announceServicesLocked()
+	u.announceHostLocked()
 	u.connections = append(u.connections, c)
 	status := u.buffer.GetStatus()
 	c.sendHeartbeatLocked(c.openedAt, wire.AppendHeartbeat(wire.AppendHello(nil, &u.hello), &status))
@@ -103,21 +106,20 @@ func (c *connection) readFrames() error {
 		if err != nil {
 			return err
 		}
-		if len(c.answers) == 0 {
-			continue
+		if c.enqueuedBytes > 0 {
+			c.conn.Flush()
+			c.waitForBacklog(stallFactor * backlogLimit)
 		}
-		c.conn.SendInline(c.answers)
-		c.answers = codec.ResetScratch(c.answers)
-		c.waitForBacklog(stallFactor * backlogLimit)
 	}
 }
 
-// handleFrame applies all messages of a frame under one lock and one queue drain, and collects c.answers.
+// handleFrame applies all messages of a frame under one lock and one queue drain, and enqueues the answers.
 func (c *connection) handleFrame(frame []byte) (backlogLimit int, err error) {
 	u := c.uplink
 	now := u.lockAll()
 	defer u.unlockAll()
-	u.announceServicesLocked()
+	u.announceHostLocked()
+	c.enqueuedBytes, c.inputCompleteUntil = 0, now
 	backlogLimit = u.getBacklogLimitLocked()
 	c.unansweredHeartbeats, c.lastFrameAt, c.dataLimit = 0, now, backlogLimit-c.conn.GetQueuedBytes()
 	u.prefetchIDs = u.prefetchIDs[:0]
@@ -136,10 +138,16 @@ func (c *connection) handleFrame(frame []byte) (backlogLimit int, err error) {
 			return 0, fmt.Errorf("handle message of type %d: %w", message.Type, err)
 		}
 	}
-	if len(c.answers) > 0 && !now.Before(u.activeUntil) && u.buffer.GetStatus().PinCount > 0 {
+	if c.enqueueAnswersLocked(); c.enqueuedBytes > 0 && !now.Before(u.activeUntil) && u.buffer.GetStatus().PinCount > 0 {
 		u.activateLocked(now)
 	}
 	return backlogLimit, nil
+}
+
+// enqueueAnswersLocked orders c.answers before any later update.
+func (c *connection) enqueueAnswersLocked() {
+	c.conn.Enqueue(c.answers)
+	c.enqueuedBytes, c.answers = c.enqueuedBytes+len(c.answers), codec.ResetScratch(c.answers)
 }
 
 func accessesPin(messageType wire.Type) bool {
@@ -147,7 +155,7 @@ func accessesPin(messageType wire.Type) bool {
 }
 
 func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, message wire.Message) (err error) {
-	isForSession := message.Type == wire.TypePinRequest || message.Type == wire.TypeBroadcast || message.Type == wire.TypeClose
+	isForSession := message.Type == wire.TypePinRequest || message.Type == wire.TypeBroadcast || message.Type == wire.TypeFeed || message.Type == wire.TypeClose
 	if isForSession && !slices.Contains(c.channels, channel) {
 		return nil // The answer would be lost, and the leader repeats its request on the new session.
 	}
@@ -168,6 +176,10 @@ func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, 
 	case wire.TypeBroadcast:
 		if err = wire.DecodeBroadcast(body, &c.broadcast); err == nil {
 			c.handleBroadcastLocked(now, channel)
+		}
+	case wire.TypeFeed:
+		if err = wire.DecodeFeed(body, &c.feed); err == nil {
+			err = c.handleFeedLocked(now, channel, &c.feed)
 		}
 	case wire.TypeRouting:
 		routing := new(wire.Routing)

@@ -24,6 +24,7 @@ type fakeBuffer struct {
 	updates          []model.Report
 	reminders        []model.Report
 	status           model.HostStatus
+	roles            model.HostRoles
 	services         []string
 }
 
@@ -51,6 +52,15 @@ func (b *fakeBuffer) FlushReports(send func(*model.Report)) {
 	b.updates = nil
 }
 
+func (*fakeBuffer) SetCluster(string, int)      {}
+func (*fakeBuffer) SetExportWait(time.Duration) {}
+func (b *fakeBuffer) GetRoles() model.HostRoles { return b.roles }
+
+func (b *fakeBuffer) HandleFeed(feed *model.Feed, send func(*model.Report), ack *model.FeedAck) {
+	b.FlushReports(send)
+	*ack = model.FeedAck{Shard: feed.Shard, Term: feed.Term, To: feed.To}
+}
+
 func (*fakeBuffer) MatchBroadcast(_ int, broadcast *model.Broadcast, reply *model.BroadcastReply) {
 	*reply = model.BroadcastReply{Shard: broadcast.Shard, Sequence: broadcast.Sequence, Matches: []model.TraceID{{byte(broadcast.Fingerprints[0])}}}
 }
@@ -62,7 +72,7 @@ type fakeCoordinator struct {
 	conn      atomic.Pointer[wire.Conn]
 	term      atomic.Uint64 // It claims the only shard if this is not zero.
 	isSilent  atomic.Bool   // It reads nothing, and connection attempts that start now get no answer.
-	inbox     [wire.TypeClose + 1]chan []byte
+	inbox     [wire.TypeFeedAck + 1]chan []byte
 }
 
 func (c *fakeCoordinator) send(messages []byte) { c.conn.Load().Send(wire.Immediate, messages) }

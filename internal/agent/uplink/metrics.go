@@ -8,8 +8,8 @@ import (
 )
 
 type metrics struct {
-	triggers                                      [model.OutcomeInvalid + 1]prometheus.Counter
-	pinRequests, updates, broadcasts, disconnects prometheus.Counter
+	triggers                                                [model.OutcomeInvalid + 1]prometheus.Counter
+	pinRequests, updates, broadcasts, feedKeys, disconnects prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, getStatus func() Status) metrics {
@@ -21,6 +21,7 @@ func newMetrics(registry prometheus.Registerer, getStatus func() Status) metrics
 		pinRequests: newCounter("retrace_agent_pin_requests_total", "Pin and fetch requests from shard leaders."),
 		updates:     newCounter("retrace_agent_pin_updates_total", "Updates and reminders sent without a request."),
 		broadcasts:  newCounter("retrace_agent_broadcasts_total", "Broadcast batches answered."),
+		feedKeys:    newCounter("retrace_agent_feed_keys_total", "Triggers of the whole fleet that this host has checked."),
 		disconnects: newCounter("retrace_agent_coordinator_disconnects_total", "Connections to coordinators that ended."),
 	}
 	triggers := factory.NewCounterVec(prometheus.CounterOpts{

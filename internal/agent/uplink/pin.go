@@ -38,10 +38,10 @@ func (c *connection) waitForBacklog(maxBytes int) {
 func (c *connection) handlePinLocked(channel wire.ChannelID, request *model.PinRequest) error {
 	u := c.uplink
 	u.metrics.pinRequests.Inc()
-	switch freeBytes := max(c.dataLimit-len(c.answers), 0); {
+	switch freeBytes := max(c.dataLimit-c.enqueuedBytes-len(c.answers), 0); {
 	case !request.Fetch:
 		request.Credit = min(request.Credit, uint32(freeBytes))
-		report := u.buffer.Pin(request)
+		report := u.pinLocked(request)
 		c.answers = wire.AppendOnChannel(c.answers, channel, wire.Paced, func(dst []byte) []byte { return wire.AppendReport(dst, report) })
 	case freeBytes > 0 && len(c.deferredFetches) == 0:
 		c.dataLimit -= c.answerFetchLocked(channel, request)
@@ -56,11 +56,20 @@ func (c *connection) handlePinLocked(channel wire.ChannelID, request *model.PinR
 	return nil
 }
 
+// pinLocked counts the first report of a large pin, which is no answer, as an update.
+func (u *Uplink) pinLocked(request *model.PinRequest) *model.Report {
+	report := u.buffer.Pin(request)
+	if report.Flags&model.ReportAnswer == 0 {
+		u.getStreamLocked(report.TraceID).updateCount++
+	}
+	return report
+}
+
 // answerFetchLocked returns the size of the answer.
 func (c *connection) answerFetchLocked(channel wire.ChannelID, request *model.PinRequest) int {
 	u := c.uplink
 	request.Credit = min(request.Credit, uint32(u.getBacklogLimitLocked()))
-	answer := wire.AppendReport(u.message[:0], u.buffer.Pin(request))
+	answer := wire.AppendReport(u.message[:0], u.pinLocked(request))
 	session{c, channel}.send(wire.Bulk, answer)
 	u.message = codec.ResetScratch(answer)
 	return len(answer)
@@ -87,9 +96,16 @@ func (c *connection) serveDeferredFetches() {
 // sendUpdateLocked sends an update or a reminder. On a congested connection it omits the data, which the leader
 // then fetches.
 func (u *Uplink) sendUpdateLocked(report *model.Report) {
-	leader := u.getRouteLocked(report.TraceID).leader
-	if leader.connection == nil {
+	if len(u.streams) == 0 {
 		return
+	}
+	stream, leader := u.getStreamLocked(report.TraceID), u.getRouteLocked(report.TraceID).leader
+	if leader.connection == nil {
+		stream.ackNumber++
+		return
+	}
+	if report.Flags&model.ReportAnswer == 0 {
+		stream.updateCount++
 	}
 	update := *report
 	if len(update.Data) > 0 && leader.connection.conn.GetQueuedBytes() > u.getBacklogLimitLocked() {

@@ -5,12 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/agent/buffer"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
-
-const maxShardCount = 1 << 16
 
 // route names the leader of a shard. It is zero if no coordinator with a session claims the shard.
 type route struct {
@@ -37,8 +36,8 @@ func (u *Uplink) findConnectionLocked(nodeName string) *connection {
 }
 
 func (u *Uplink) validateRoutingLocked(routing *wire.Routing) error {
-	if routing.ShardCount < 1 || routing.ShardCount > maxShardCount {
-		return fmt.Errorf("shard_count is %d, expected 1 to %d", routing.ShardCount, maxShardCount)
+	if routing.ShardCount < 1 || routing.ShardCount > buffer.MaxShardCount {
+		return fmt.Errorf("shard_count is %d, expected 1 to %d", routing.ShardCount, buffer.MaxShardCount)
 	}
 	for _, target := range routing.Targets {
 		for _, claim := range target.Leading {
@@ -68,13 +67,15 @@ func (u *Uplink) applyRoutingLocked(now time.Time, sender *connection, routing *
 		sender.roundTrip = now.Sub(sender.openedAt)
 	}
 	sender.routing, sender.peer.nodeName = routing, routing.Sender
-	if u.clusterID != routing.ClusterID {
+	if u.clusterID != routing.ClusterID || len(u.streams) != routing.ShardCount {
+		u.streams = newShardStreams(routing.ShardCount)
+		u.buffer.SetCluster(routing.ClusterID, routing.ShardCount)
 		if u.clusterID = routing.ClusterID; u.options.OnCluster != nil {
 			u.options.OnCluster(u.clusterID)
 		}
 	}
 	u.buffer.SetIndexedAttributes(routing.IndexedAttributes)
-	u.routes, u.refusedNames = make([]route, routing.ShardCount), make([]string, routing.ShardCount)
+	u.routes = make([]route, routing.ShardCount)
 	u.updatePeersLocked()
 	u.updateRoutesLocked(now, false)
 	return nil
@@ -86,6 +87,7 @@ func (u *Uplink) applySettingsLocked(encoded []byte) error {
 	if err != nil || !received.Supersedes(u.hello.Settings) {
 		return err
 	}
+	u.buffer.SetExportWait(time.Duration(received.ExportWait))
 	if u.options.OnSettings != nil {
 		u.options.OnSettings(received)
 	}

@@ -50,8 +50,8 @@ func (u *Uplink) runTimer() {
 func (u *Uplink) handleTick() {
 	now := u.lockAll()
 	defer u.unlockAll()
-	u.announceServicesLocked()
-	u.buffer.FlushReports(u.sendUpdateLocked)
+	u.announceHostLocked()
+	u.buffer.FlushReports(u.sendUpdate)
 	if !now.Before(u.catchUpUntil) {
 		for _, c := range u.connections {
 			c.answerDeferredBroadcastsLocked()
@@ -85,7 +85,9 @@ func (u *Uplink) handleTick() {
 }
 
 func (u *Uplink) startHeartbeatPeriodLocked() {
-	clear(u.refusedNames)
+	for index := range u.streams {
+		u.streams[index].refusedName = ""
+	}
 	u.triggers.shrinkMaps()
 	for _, c := range u.connections {
 		if c.unansweredHeartbeats++; c.unansweredHeartbeats > maxUnansweredHeartbeats {

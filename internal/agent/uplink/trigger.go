@@ -80,7 +80,8 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 			u.answerTriggerLocked(&t, model.OutcomeInvalid)
 		case u.ctx.Err() != nil:
 			u.answerTriggerLocked(&t, model.OutcomeUnknown)
-		case pendingCount >= maxPendingTriggers,
+		case len(u.streams) > 0 && !u.getStreamLocked(request.TraceID).grants.admitTrigger(now, request.Name),
+			pendingCount >= maxPendingTriggers,
 			pendingCount >= sharedPendingTriggers && table.countByName[request.Name] >= rarePendingTriggers,
 			isMemoryLow && (table.countByName[request.Name]+1)*len(table.countByName) > lowMemoryPendingTriggers:
 			u.answerTriggerLocked(&t, model.OutcomeOverloaded)
@@ -115,7 +116,7 @@ func (outcomes outcomeChannel) SendResults(results []model.TriggerResult) {
 // expectsRefusalLocked reports whether the leader will probably refuse request. Such a trigger is still
 // submitted, but is worth neither a provisional pin nor a frame of its own.
 func (u *Uplink) expectsRefusalLocked(request *model.TriggerRequest) bool {
-	return len(u.refusedNames) > 0 && u.refusedNames[request.TraceID.Shard(len(u.refusedNames))] == request.Name
+	return len(u.streams) > 0 && u.getStreamLocked(request.TraceID).refusedName == request.Name
 }
 
 // sendTriggerLocked adds the trigger to the table, and sends it if the shard has a leader.
@@ -140,7 +141,7 @@ func (u *Uplink) handleResultLocked(result *model.TriggerResult) {
 		return
 	}
 	if result.Outcome == model.OutcomeOverloaded && t.sentTo.hasLeader() {
-		u.refusedNames[t.request.TraceID.Shard(len(u.refusedNames))] = t.request.Name
+		u.getStreamLocked(t.request.TraceID).refusedName = t.request.Name
 	}
 	if result.Outcome != model.OutcomeNotLeader && result.Outcome != model.OutcomeUnknown {
 		u.finishTriggerLocked(result.RequestID, &t, result.Outcome)

@@ -39,6 +39,10 @@ type Buffer interface {
 	Pin(request *model.PinRequest) *model.Report
 	Release(release *model.Release)
 	FlushReports(send func(*model.Report))
+	SetCluster(clusterID string, shardCount int)
+	SetExportWait(exportWait time.Duration)
+	HandleFeed(feed *model.Feed, send func(*model.Report), ack *model.FeedAck)
+	GetRoles() model.HostRoles
 	RepeatReminders()
 	MatchBroadcast(shardCount int, broadcast *model.Broadcast, reply *model.BroadcastReply)
 	GetCoverage() model.Coverage
@@ -88,12 +92,14 @@ type Uplink struct {
 	sessions         map[string]session // By coordinator name.
 	routes           []route            // By shard. Empty until a coordinator has sent its Routing.
 	previousRoutes   []route            // At the last call of updateRoutesLocked.
-	refusedNames     []string           // By shard: the trigger name that it refused last, since the previous heartbeat.
+	streams          []shardStream      // By shard.
 	fullyRoutedAt    time.Time          // When every shard last had a leader.
 	attachSequence   uint64
 	triggers         triggerTable
-	message          []byte          // Scratch space for one message.
-	prefetchIDs      []model.TraceID // The traces of the current frame or trigger batch.
+	ack              model.FeedAck
+	sendUpdate       func(*model.Report) // sendUpdateLocked, allocated once.
+	message          []byte              // Scratch space for one message.
+	prefetchIDs      []model.TraceID     // The traces of the current frame or trigger batch.
 	nextTick         time.Time
 	nextHeartbeat    time.Time
 	activeUntil      time.Time
@@ -111,6 +117,7 @@ func New(options Options) *Uplink {
 		peers:    map[string]*peer{},
 		triggers: triggerTable{pending: map[uint64]trigger{}, countByName: map[string]int{}},
 	}
+	u.sendUpdate = u.sendUpdateLocked
 	u.metrics = newMetrics(options.Registry, u.GetStatus)
 	u.ctx, u.cancel = context.WithCancel(context.Background())
 	// A random phase spreads the heartbeats of agents that start together.
@@ -144,7 +151,7 @@ func (u *Uplink) Close() {
 func (u *Uplink) Activate() {
 	now := u.lockAll()
 	defer u.unlockAll()
-	u.announceServicesLocked()
+	u.announceHostLocked()
 	if u.buffer.GetStatus().PinCount > 0 {
 		u.activateLocked(now)
 	}
@@ -180,9 +187,10 @@ func (u *Uplink) prefetchLocked(index int) {
 	}
 }
 
-func (u *Uplink) announceServicesLocked() {
-	if services := u.buffer.GetServices(); len(services) != len(u.hello.Services) {
-		u.hello.Services = services
+// announceHostLocked sends the hello again if the host's services or roles have changed.
+func (u *Uplink) announceHostLocked() {
+	if services, roles := u.buffer.GetServices(), u.buffer.GetRoles(); len(services) != len(u.hello.Services) || roles != u.hello.Roles {
+		u.hello.Services, u.hello.Roles = services, roles
 		u.sendToAllLocked(wire.AppendHello(nil, &u.hello))
 	}
 }

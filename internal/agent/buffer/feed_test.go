@@ -1,0 +1,217 @@
+package buffer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// sendFeed returns the ack of a batch with the keys of ids, and the reports that precede it.
+func (f *fixture) sendFeed(feed model.Feed, ids ...model.TraceID) (ack model.FeedAck, reports []*model.Report) {
+	for _, id := range ids {
+		feed.Keys = feed.Keys.Append(id.FeedKey())
+	}
+	f.HandleFeed(&feed, func(report *model.Report) { reports = append(reports, cloneReport(report)) }, &ack)
+	return ack, reports
+}
+
+func (f *fixture) feedTraces(ids ...model.TraceID) model.FeedAck {
+	ack, _ := f.sendFeed(model.Feed{}, ids...)
+	return ack
+}
+
+func TestFeedPinsHeldTracesAtOnce(t *testing.T) {
+	f := newFixture(t)
+	held, requested, stored, absent := makeTraceID(1), makeTraceID(2), makeTraceID(3), makeTraceID(4)
+	expected := f.addVisit(held, 1, 2, 100)
+	f.pinTrace(requested)
+	f.addVisit(requested, 1, 1, 100)
+	f.addVisit(stored, 1, 1, 100)
+	f.releaseReport(f.pinTrace(stored), true)
+
+	ack, updates := f.sendFeed(model.Feed{}, held, requested, stored, absent)
+	require.Equal(t, []model.TraceID{held}, ack.Matches)
+	require.Len(t, updates, 1)
+	require.Equal(t, requested, updates[0].TraceID)
+	f.evictEverything()
+	ack = f.feedTraces(held, requested, stored, absent)
+	require.Equal(t, []model.TraceID{held}, ack.Matches)
+	require.Empty(t, ack.Overwritten)
+	report := f.pinTrace(held)
+	require.Equal(t, model.ReportAnswer, report.Flags)
+	requireSpans(t, expected, report.Data)
+	f.releaseReport(report, true)
+	require.Empty(t, f.feedTraces(held).Overwritten)
+}
+
+func TestOverwrittenTraceIsReported(t *testing.T) {
+	f, forgotten, revisited := newFixture(t), makeTraceID(1), makeTraceID(2)
+	f.addVisit(forgotten, 1, 1, 100)
+	f.addVisit(revisited, 1, 1, 100)
+	writtenAt := f.clock.Now
+	f.evictEverything()
+	f.addVisit(revisited, 2, 1, 100)
+	f.restartBuffer()
+	f.advanceTime(time.Hour)
+
+	ack := f.feedTraces(forgotten, makeTraceID(3), revisited)
+	require.Equal(t, model.UnlimitedAge, ack.Coverage.HistoryAge)
+	require.Equal(t, []model.TraceID{revisited}, ack.Matches)
+	require.Len(t, ack.Overwritten, 2)
+	for index, id := range []model.TraceID{forgotten, revisited} {
+		report := f.pinTrace(id)
+		require.Equal(t, model.ReportAnswer|model.ReportOverwritten, report.Flags)
+		require.Equal(t, model.OverwrittenTrace{Key: id.FeedKey(), Age: report.OverwrittenAge}, ack.Overwritten[index])
+		require.GreaterOrEqual(t, report.OverwrittenAge, time.Hour)
+		require.LessOrEqual(t, report.OverwrittenAge, writtenAt.GetAge(f.clock.Now))
+	}
+
+	f.fillUntil(0, func() bool {
+		return f.fillerCount%100 == 0 && len(f.feedTraces(forgotten, makeTraceID(1<<40+1)).Overwritten) == 0
+	})
+	require.LessOrEqual(t, f.feedTraces().Coverage.HistoryAge, writtenAt.GetAge(f.clock.Now))
+}
+
+func TestArrivalIsKeptUntilItIsAnswered(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	f.feedTraces(id)
+	f.restartBuffer()
+	f.addVisit(makeTraceID(2), 1, 1, 100)
+	expected := f.addVisit(id, 1, 2, 100)
+	require.Equal(t, []model.TraceID{id}, f.feedTraces().Matches)
+	require.Empty(t, f.feedTraces().Matches)
+	f.requireNoPins()
+	ack, _ := f.sendFeed(model.Feed{Resync: true})
+	require.Equal(t, []model.TraceID{id}, ack.Matches)
+
+	f.restartBuffer()
+	for range 100 {
+		require.Empty(t, f.collectReports(3*time.Second))
+	}
+	f.evictEverything()
+	require.Equal(t, []model.TraceID{id}, f.feedTraces().Matches)
+	report := f.pinTrace(id)
+	requireSpans(t, expected, report.Data)
+	f.releaseReport(report, true)
+	f.restartBuffer()
+	require.Empty(t, f.feedTraces().Matches)
+}
+
+func TestFalseMatchLeavesTraceAsItWas(t *testing.T) {
+	f, held, late := newFixture(t), makeTraceID(1), makeTraceID(2)
+	expected := map[model.TraceID][][]byte{held: f.addVisit(held, 1, 2, 100)}
+	f.feedTraces(held, late)
+	expected[late] = f.addVisit(late, 1, 2, 100)
+	f.collectReports(2 * time.Second)
+	require.EqualValues(t, 2, f.GetStatus().PinCount)
+	f.addVisit(makeTraceID(3), 1, 15, 100_000) // Seals both traces.
+	for id := range expected {
+		f.Release(&model.Release{TraceID: id, Final: true})
+		expected[id] = append(expected[id], f.addVisit(id, 2, 1, 100)...)
+	}
+	f.requireNoPins()
+	ack, _ := f.sendFeed(model.Feed{Resync: true})
+	require.Empty(t, ack.Matches)
+	for id, spans := range expected {
+		requireSpans(t, spans, f.pinTrace(id).Data)
+	}
+}
+
+func TestTooManyArrivalsAreALoss(t *testing.T) {
+	f := newFixture(t)
+	count := getMaxArrivalCount(f.options.SizeBytes)
+	for number := range uint64(count + 1) {
+		require.Len(t, f.feedTraces(makeTraceID(number)).Coverage.Losses, 1)
+		f.startVisit(makeTraceID(number), 1)
+	}
+	ack, _ := f.sendFeed(model.Feed{Resync: true})
+	require.Len(t, ack.Matches, count)
+	require.Len(t, ack.Coverage.Losses, 2)
+}
+
+func TestResyncRemindsOnlyItsShard(t *testing.T) {
+	f := newFixture(t)
+	f.SetCluster("cluster", 3)
+	var expected, actual []model.TraceID
+	for number := range uint64(9000) {
+		if id := f.pinTrace(makeTraceID(number)).TraceID; id.Shard(3) == 1 {
+			expected = append(expected, id)
+		}
+	}
+	_, reminders := f.sendFeed(model.Feed{Shard: 1, Resync: true})
+	for _, reminder := range reminders {
+		require.Equal(t, model.ReportReminder, reminder.Flags)
+		actual = append(actual, reminder.TraceID)
+	}
+	require.Equal(t, expected, actual)
+}
+
+func TestDelayedUpdateIsListedAsMatch(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	for visitID := range uint64(1000) {
+		f.startVisit(id, visitID)
+	}
+	f.pinTrace(id)
+	f.endVisit(id, 1, 0, 0)
+	f.requireOneReport(0)
+	f.endVisit(id, 2, 0, 0)
+	ack, updates := f.sendFeed(model.Feed{})
+	require.Empty(t, updates)
+	require.Equal(t, []model.TraceID{id}, ack.Matches)
+}
+
+func TestFeedPositionAndShardTimeSurviveRestart(t *testing.T) {
+	f := newFixture(t)
+	for _, step := range []struct{ from, to, expected uint64 }{{5, 9, 0}, {0, 9, 0}, {9, 12, 9}, {3, 10, 12}, {11, 20, 10}, {10, 10, 10}} {
+		ack, _ := f.sendFeed(model.Feed{From: step.from, To: step.to, Time: time.Hour})
+		require.Equal(t, step.expected, ack.Position)
+	}
+	f.advanceTime(time.Minute)
+	f.restartBuffer()
+	ack, _ := f.sendFeed(model.Feed{From: 10, To: 10, Time: time.Second})
+	require.EqualValues(t, 10, ack.Position)
+	require.Equal(t, time.Hour+time.Minute, ack.ShardTime.Truncate(time.Minute))
+	f.SetCluster("other", 1)
+	ack = f.feedTraces()
+	require.Zero(t, ack.Position)
+	require.Zero(t, ack.ShardTime)
+}
+
+func TestInputDelayAndRolesFollowInput(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	requireState := func(delay time.Duration, roles model.HostRoles) {
+		t.Helper()
+		require.Equal(t, delay, f.feedTraces().InputDelay)
+		require.Equal(t, roles, f.GetRoles())
+	}
+	f.addVisit(id, 1, 1, 10)
+	requireState(0, 0)
+	f.AddSpan(f.source, id, makeSpan(id, 1, 10, false), model.InputPlugin)
+	requireState(300*time.Millisecond, 0)
+	f.AddSpan(f.source, id, makeSpan(id, 2, 10, false), model.InputStock)
+	requireState(6*time.Second, model.RoleUnlinked)
+	f.restartBuffer()
+	require.GreaterOrEqual(t, f.feedTraces().Coverage.Losses[1].StartAge, 6*time.Second)
+	f.advanceTime(7 * time.Second)
+	require.GreaterOrEqual(t, f.feedTraces().InputDelay, 7*time.Second, "exporters may still be in their backoff")
+	f.advanceTime(model.LateWindow)
+	requireState(0, 0)
+	f.AddEvent(&model.Event{TraceID: id, Kind: model.EventVisitStart, Visit: model.Visit{Flags: model.VisitRemoteParent | model.VisitMessage}})
+	requireState(0, model.RoleUnlinked|model.RoleConsumer)
+}
+
+func TestResentPluginSpanIsCountedOnce(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	expected := [][]byte{makeSpan(id, 1, 10, false), makeSpan(id, 2, 10, false)}
+	f.AddSpan(f.source, id, expected[0], model.InputPlugin)
+	f.AddSpan(f.source, id, expected[0], model.InputPlugin)
+	f.endVisit(id, 1, 2, 0)
+	require.NotZero(t, f.pinTrace(id).Flags&model.ReportSpansDropped)
+	f.AddSpan(f.source, id, expected[1], model.InputPlugin)
+	report := f.pinTrace(id)
+	require.Equal(t, model.ReportAnswer, report.Flags)
+	requireSpans(t, expected, report.Data)
+}

@@ -1,0 +1,21 @@
+package wire
+
+// Enqueue copies messages into the queue, in order with those of Send, and schedules no write. Flush must follow. A
+// sender can thus fix the order of its messages under its own lock, and write them after it has released the lock.
+func (c *Conn) Enqueue(messages []byte) {
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	c.countPacedLocked(messages)
+	c.enqueueLocked(DirectChannel, Immediate, messages)
+}
+
+// Flush writes the queue on the calling goroutine, or wakes the writer if a write is in progress. It may block until the
+// connection is closed.
+func (c *Conn) Flush() {
+	if !c.writeLock.TryAcquire(1) {
+		c.wake.Notify()
+		return
+	}
+	defer c.writeLock.Release(1)
+	c.writeFrameLocked()
+}
