@@ -70,7 +70,7 @@ func requireSmokeComplete(t *testing.T, actual *report.Report) {
 }
 
 func TestSimulatorCompletesSmokeOnBothIngestPaths(t *testing.T) {
-	for _, ingest := range []string{scenario.IngestLibrary, scenario.IngestOTLP} {
+	for _, ingest := range []string{"library", "otlp"} {
 		t.Run(ingest, func(t *testing.T) {
 			requireSmokeComplete(t, requireSimulatorReport(t, "run", smokeScenario, "--binary", retraceBinary,
 				"--set", "ingest="+ingest, "--set", "drain_s=12"))

@@ -20,9 +20,6 @@ import (
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
 )
 
-// faultMargin is the time after a request's last span or trigger in which an agent fault still affects it.
-const faultMargin = 5 * time.Second
-
 // TraceReader has the contract of client.Client.GetTraces.
 type TraceReader interface {
 	GetTraces(ctx context.Context, ids []client.TraceID) ([]*client.Trace, error)
@@ -70,19 +67,12 @@ func (c *Checker) GetCheckedCount() int64 { return c.checkedCount.Load() }
 // continuous. An accepted request whose read fails is a violation, so reader should retry. newOutcomes returns an
 // empty accumulator.
 func (c *Checker) CheckRequests(ctx context.Context, reader TraceReader, faults []report.Fault, workerCount int, newOutcomes func() *report.Outcomes) *report.Outcomes {
-	hostFaults := make([][]report.Fault, len(c.hostIndexes))
-	for _, fault := range faults {
-		for _, name := range fault.Nodes {
-			if host, found := c.hostIndexes[name]; found && fault.Agent {
-				hostFaults[host] = append(hostFaults[host], fault)
-			}
-		}
-	}
+	faultIndex := c.newFaultIndex(faults)
 	batches := make(chan []workload.Arrival)
 	workers := make([]*worker, workerCount)
 	var running sync.WaitGroup
 	for index := range workers {
-		workers[index] = c.newWorker(hostFaults, newOutcomes())
+		workers[index] = &worker{verifier: c.newVerifier(), builder: c.workload.NewBuilder(), faults: faultIndex, outcomes: newOutcomes()}
 		running.Go(func() {
 			for batch := range batches {
 				workers[index].checkBatch(ctx, reader, batch)
@@ -109,14 +99,18 @@ func (c *Checker) isAccepted(request *workload.Request, sourceIndex int, recorde
 		slices.ContainsFunc(recorded, func(trigger client.Trigger) bool { return trigger.Host == host })
 }
 
-// findFirstTrigger returns the scheduled time of the first accepted trigger, or else of the first trigger.
-func (c *Checker) findFirstTrigger(request *workload.Request, recorded []client.Trigger) (triggerTime time.Duration, isAccepted bool) {
-	triggerTime = request.Sources[0].Time
+// findFirstTrigger returns the first accepted trigger, or else the first trigger.
+func (c *Checker) findFirstTrigger(request *workload.Request, recorded []client.Trigger) (first workload.Source, isAccepted bool) {
+	first = request.Sources[0]
 	for index, source := range request.Sources {
 		accepted := c.isAccepted(request, index, recorded)
-		if accepted && !isAccepted || accepted == isAccepted && source.Time < triggerTime {
-			triggerTime, isAccepted = source.Time, accepted
+		if accepted && !isAccepted || accepted == isAccepted && source.Time < first.Time {
+			first, isAccepted = source, accepted
 		}
 	}
-	return triggerTime, isAccepted
+	return first, isAccepted
+}
+
+func newSample(request *workload.Request, triggerTime time.Duration, detail string) report.Sample {
+	return report.Sample{TraceID: request.TraceID, Trigger: request.Stream.Phase.Name, AtS: triggerTime.Seconds(), Detail: detail}
 }

@@ -85,6 +85,12 @@ func newFakeStore(t *testing.T, overrides ...string) *fakeStore {
 				trace.spans = append(trace.spans, storedSpan{w.GetServiceName(int(visit.Host)), bytes.Clone(encoded)})
 			}
 		}
+		for _, call := range request.Calls {
+			if caller := &request.Visits[call.Caller]; call.HasSpan {
+				encoded, _ := encoder.EncodeCallSpan(caller, &call)
+				trace.spans = append(trace.spans, storedSpan{w.GetServiceName(int(caller.Host)), bytes.Clone(encoded)})
+			}
+		}
 		store.traces = append(store.traces, trace)
 	}
 	return store
@@ -165,6 +171,14 @@ func TestCheckerClassifiesEachDefect(t *testing.T) {
 		{"incomplete with no host", "violation invalid_status", func(_ *fakeStore, first *storedTrace) { first.Status = client.StatusIncomplete }},
 		{"loss before the listed host", "violation unlisted_host", func(_ *fakeStore, first *storedTrace) { first.markIncomplete(2, 3) }},
 		{"loss behind the listed host", "incomplete evicted", func(_ *fakeStore, first *storedTrace) { first.markIncomplete(2, 2) }},
+		{"confirmed host with every span", "violation wrongly_confirmed", func(_ *fakeStore, first *storedTrace) {
+			first.markIncomplete(2, 1)
+			first.Missing[0].Confirmed = true
+		}},
+		{"confirmed host with a loss", "incomplete evicted", func(_ *fakeStore, first *storedTrace) {
+			first.markIncomplete(2, 2)
+			first.Missing[0].Confirmed = true
+		}},
 		{"refused and not stored", "refused overloaded", func(store *fakeStore, _ *storedTrace) { store.traces, store.refused[0] = store.traces[1:], true }},
 		{"refused but partial", "violation silently_partial", func(store *fakeStore, first *storedTrace) { first.spans, store.refused[0] = nil, true }},
 	} {
@@ -280,9 +294,84 @@ func TestReadableLatencyIsMeasuredByPolling(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newFakeStore(t)
 		store.isLive, store.traces = true, store.traces[1:]
-		actual := store.newChecker(workload.Machine{Count: 1}).MeasureReadableLatency(t.Context(), store)["slow"].GetPercentiles()
+		actual := store.pollSamples(t, 0).Triggers["slow"].ReadableLatency.GetPercentiles()
 		if *actual.P50 < 198 || *actual.P50 > 216 || actual.Max != nil || actual.SampleCount != int64(store.workload.TriggeredCount) {
 			t.Errorf("expected a median just over %v and an infinite maximum, actual %v in %+v", finishDelay, *actual.P50, actual)
 		}
 	})
+}
+
+// constantDelay is a DeliveryLog in which every span takes the same time to reach its agent.
+type constantDelay time.Duration
+
+func (constantDelay) GetWriteTime(eventTime time.Duration) time.Duration { return eventTime }
+
+func (delay constantDelay) GetDeliveryTime(_ int, spanTime time.Duration) time.Duration {
+	return spanTime + time.Duration(delay)
+}
+
+func (s *fakeStore) pollSamples(t *testing.T, deliveryDelay time.Duration) *report.Outcomes {
+	checker, outcomes := s.newChecker(workload.Machine{Count: 1}), report.NewOutcomes(s.workload.Scenario, nil)
+	checker.RecordPolling(outcomes, checker.PollSamples(t.Context(), s), constantDelay(deliveryDelay), s.faults)
+	return outcomes
+}
+
+func TestFirstReadNeedsOnlySpansThatHadReachedAnAgent(t *testing.T) {
+	for deliveryDelay, expected := range map[time.Duration]int64{0: 1, time.Second: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			store := newFakeStore(t)
+			store.isLive, store.traces[0].spans = true, store.traces[0].spans[:7]
+			require.Equal(t, expected, store.pollSamples(t, deliveryDelay).Violations["first_read_silently_partial"].Count)
+		})
+	}
+}
+
+func TestClientSpansArePartOfAWholeTrace(t *testing.T) {
+	store := newFakeStore(t, "client_spans=true", "classes.0.external_probability=1")
+	store.traces[0].spans = store.traces[0].spans[:14]
+	store.traces[1].Status, store.traces[1].Missing = client.StatusIncomplete, []client.Missing{{Host: "host-0", Reason: "unreachable"}}
+	outcomes := store.checkRequests(t, 1)
+	require.EqualValues(t, len(store.traces)-1, outcomes.Triggers["slow"].Whole)
+	require.EqualValues(t, 1, outcomes.Violations[violationSilentlyPartial].Count)
+	require.EqualValues(t, 1, outcomes.WholeIncompleteReasons["unreachable"].Count)
+}
+
+func TestOnlyAnUnreferencedVisitAfterLongSilenceIsExcused(t *testing.T) {
+	for _, test := range []struct {
+		override, action string
+		faultStartS      float64
+		expectedCount    int64
+	}{
+		{"classes.0.unrecorded_probability=1", scenario.ActionPartition, -61, 1},
+		{"ingest=otlp", scenario.ActionKill, -61, 1},
+		{"ingest=otlp", scenario.ActionKill, -55, 0},
+		{"ingest=otlp", scenario.ActionSlow, -61, 0},
+		{"ingest=plugin", scenario.ActionKill, -61, 0},
+	} {
+		store := newFakeStore(t, test.override)
+		store.traces[0].spans = store.traces[0].spans[:6]
+		store.faults = []report.Fault{{Action: test.action, Agent: true, Nodes: []string{store.traces[0].Hosts[3].Host}, StartS: test.faultStartS, EndS: 5}}
+		actual := store.checkRequests(t, 1).Triggers["slow"]
+		require.Equal(t, []int64{test.expectedCount, 1 - test.expectedCount}, []int64{actual.ExcusedVisits, actual.Violations}, "%+v", test)
+	}
+}
+
+func TestUnrelatedRequestsAvoidTheServiceOfARecentFailure(t *testing.T) {
+	store := newFakeStore(t, "fleet={hosts: 32, services: 8}")
+	names := store.workload.HostNames
+	store.faults = []report.Fault{
+		{Action: scenario.ActionPause, Agent: true, Nodes: names[:1], StartS: -95, EndS: -90},
+		{Action: scenario.ActionPause, Agent: true, Nodes: names, StartS: -110, EndS: -101},
+		{Action: scenario.ActionUpgrade, Agent: true, Nodes: names, StartS: 1, EndS: 2},
+	}
+	var expected int64
+	for _, trace := range store.traces {
+		if !slices.ContainsFunc(trace.spans, func(span storedSpan) bool { return span.service == "service-0" }) {
+			expected++
+		}
+	}
+	actual := store.checkRequests(t, 1).Triggers["slow"]
+	require.Equal(t, actual.Offered, actual.Unaffected.Complete)
+	require.Equal(t, expected, actual.Unrelated.Complete)
+	require.Zero(t, newFakeStore(t, "classes.0.async_probability=1").checkRequests(t, 1).Triggers["slow"].Unrelated.Offered)
 }

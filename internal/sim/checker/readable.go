@@ -21,47 +21,68 @@ const (
 	recentLatencyCount = 32
 )
 
-type readableSample struct {
-	request   workload.Request // Without visits.
-	spanBytes int
-	nextPoll  time.Duration
-	latency   time.Duration // InfiniteLatency until a read returns the finished trace.
+// PollResult is what polling finds during a run.
+type PollResult struct {
+	Losses     []FirstReadLoss
+	violations report.Findings
+	latencies  map[string]*pollLatencies // By trigger name.
 }
 
-func (sample *readableSample) isReadable() bool { return sample.latency != report.InfiniteLatency }
+// pollLatencies are the times from the trigger until a read returned every earlier span, and a finished status.
+type pollLatencies struct{ stored, finished report.Histogram }
 
-// MeasureReadableLatency polls for a sample of the accepted requests until the end of the drain. By trigger name, it
-// returns the times from the trigger until a read returned the finished trace. Polling can only overestimate them.
-func (c *Checker) MeasureReadableLatency(ctx context.Context, reader TraceReader) map[string]*report.Histogram {
-	builder := c.workload.NewBuilder()
-	latencies := map[string]*report.Histogram{}
+type readableSample struct {
+	request                        workload.Request
+	spanBytes                      int
+	nextPoll                       time.Duration
+	storedLatency, finishedLatency time.Duration // InfiniteLatency until they are measured.
+}
+
+func (sample *readableSample) isStored() bool { return sample.storedLatency != report.InfiniteLatency }
+func (sample *readableSample) isFinished() bool {
+	return sample.finishedLatency != report.InfiniteLatency
+}
+
+type poller struct {
+	verifier
+	result                       PollResult
+	recentStored, recentFinished []time.Duration
+}
+
+// PollSamples polls for a sample of the accepted requests until the end of the drain, and checks the first finished
+// read of each. Polling can only overestimate their latencies.
+func (c *Checker) PollSamples(ctx context.Context, reader TraceReader) *PollResult {
+	p := &poller{
+		verifier: c.newVerifier(), result: PollResult{violations: report.Findings{}, latencies: map[string]*pollLatencies{}},
+		recentStored: make([]time.Duration, recentLatencyCount), recentFinished: make([]time.Duration, recentLatencyCount),
+	}
 	var cursors []*workload.Cursor
 	for _, stream := range c.workload.GetPhaseStreams() {
-		latencies[stream.Phase.Name] = &report.Histogram{}
+		p.result.latencies[stream.Phase.Name] = &pollLatencies{}
 		cursors = append(cursors, stream.NewCursor())
 	}
-	var samples, pending []*readableSample
-	recentLatencies := make([]time.Duration, recentLatencyCount)
+	var pending []*readableSample
+	builder := c.workload.NewBuilder()
 	for now := time.Duration(0); now < c.endTime && c.clock.WaitUntil(ctx, now); {
 		for _, cursor := range cursors {
-			added := c.selectSamples(builder, cursor, now)
-			samples, pending = append(samples, added...), append(pending, added...)
+			pending = append(pending, c.selectSamples(builder, cursor, now)...)
 		}
-		c.pollSamples(ctx, reader, pending, now)
-		for _, sample := range pending {
-			if sample.isReadable() {
-				recentLatencies = append(recentLatencies[1:], sample.latency)
-			}
-		}
-		pending = slices.DeleteFunc(pending, (*readableSample).isReadable)
-		now = max(now+max(minPollInterval, slices.Min(recentLatencies)/pollBackoffDivisor), c.clock.GetTime())
+		p.readSamples(ctx, reader, pending, now)
+		pending = slices.DeleteFunc(pending, (*readableSample).isFinished)
+		now = max(now+max(minPollInterval, slices.Min(p.recentStored)/pollBackoffDivisor), c.clock.GetTime())
 	}
-	for _, sample := range samples {
+	for _, sample := range pending {
 		if _, isAccepted := c.findFirstTrigger(&sample.request, nil); isAccepted {
-			latencies[sample.request.Stream.Phase.Name].AddSample(sample.latency)
+			p.recordLatencies(sample)
 		}
 	}
-	return latencies
+	return &p.result
+}
+
+func (p *poller) recordLatencies(sample *readableSample) {
+	latencies := p.result.latencies[sample.request.Stream.Phase.Name]
+	latencies.stored.AddSample(sample.storedLatency)
+	latencies.finished.AddSample(sample.finishedLatency)
 }
 
 // selectSamples advances cursor to now.
@@ -72,16 +93,17 @@ func (c *Checker) selectSamples(builder *workload.Builder, cursor *workload.Curs
 			continue
 		}
 		if request := *builder.BuildRequest(cursor.Arrival); c.machine.HasHost(request.Sources[0].Host) {
-			spanBytes := request.EstimateSpanBytes()
-			request.Visits, request.Sources = nil, slices.Clone(request.Sources)
-			samples = append(samples, &readableSample{request: request, spanBytes: spanBytes, latency: report.InfiniteLatency})
+			request.Visits, request.Calls, request.Sources = slices.Clone(request.Visits), slices.Clone(request.Calls), slices.Clone(request.Sources)
+			samples = append(samples, &readableSample{
+				request: request, spanBytes: request.EstimateSpanBytes(), storedLatency: report.InfiniteLatency, finishedLatency: report.InfiniteLatency,
+			})
 		}
 	}
 	return samples
 }
 
-// pollSamples reads the samples that are due, as many as fit in one request.
-func (c *Checker) pollSamples(ctx context.Context, reader TraceReader, pending []*readableSample, now time.Duration) {
+// readSamples reads the samples that are due, as many as fit in one request.
+func (p *poller) readSamples(ctx context.Context, reader TraceReader, pending []*readableSample, now time.Duration) {
 	var due []*readableSample
 	var ids []client.TraceID
 	var batchBytes int
@@ -89,9 +111,12 @@ func (c *Checker) pollSamples(ctx context.Context, reader TraceReader, pending [
 		if sample.nextPoll > now || len(ids) == client.MaxBatchSize || batchBytes >= targetBatchBytes {
 			continue
 		}
-		triggerTime, isAccepted := c.findFirstTrigger(&sample.request, nil)
-		sample.nextPoll = max(triggerTime, now+(now-triggerTime)/pollBackoffDivisor)
-		if isAccepted {
+		trigger, isAccepted := p.findFirstTrigger(&sample.request, nil)
+		age := now - trigger.Time
+		if sample.isStored() {
+			age = max(age, slices.Min(p.recentFinished))
+		}
+		if sample.nextPoll = max(trigger.Time, now+age/pollBackoffDivisor); isAccepted {
 			due, ids = append(due, sample), append(ids, sample.request.TraceID)
 			batchBytes += sample.spanBytes
 		}
@@ -103,11 +128,26 @@ func (c *Checker) pollSamples(ctx context.Context, reader TraceReader, pending [
 	if err != nil {
 		return // The traces are not readable yet.
 	}
+	readTime := p.clock.GetTime()
 	for index, trace := range traces {
-		if trace != nil && trace.Status != client.StatusCollecting {
-			// During the run, the ledger lacks the answers to other machines' triggers.
-			triggerTime, _ := c.findFirstTrigger(&due[index].request, trace.Triggers)
-			due[index].latency = c.clock.GetTime() - triggerTime
+		if trace != nil {
+			p.inspectTrace(due[index], trace, readTime)
 		}
+	}
+}
+
+func (p *poller) inspectTrace(sample *readableSample, trace *client.Trace, readTime time.Duration) {
+	// During the run, the ledger lacks the answers to other machines' triggers.
+	trigger, _ := p.findFirstTrigger(&sample.request, trace.Triggers)
+	found := p.compareSpans(&sample.request, trace.Protobuf)
+	if !sample.isStored() && found == nil && !p.hasLostSpan(trigger.Time) {
+		sample.storedLatency = readTime - trigger.Time
+		p.recentStored = append(p.recentStored[1:], sample.storedLatency)
+	}
+	if trace.Status != client.StatusCollecting {
+		sample.finishedLatency = readTime - trigger.Time
+		p.recentFinished = append(p.recentFinished[1:], sample.finishedLatency)
+		p.recordLatencies(sample)
+		p.checkFirstRead(&sample.request, trace, trigger, found)
 	}
 }

@@ -15,15 +15,16 @@ import (
 
 // The kinds of violation, as the report names them.
 const (
-	violationLostTrigger     = "lost_trigger"
-	violationUnreadable      = "unreadable"
-	violationUnfinished      = "unfinished"
-	violationDuplicateSpan   = "duplicate_span"
-	violationAlteredSpan     = "altered_span"
-	violationForeignSpan     = "foreign_span"
-	violationSilentlyPartial = "silently_partial"
-	violationUnlistedHost    = "unlisted_host"
-	violationInvalidStatus   = "invalid_status"
+	violationLostTrigger      = "lost_trigger"
+	violationUnreadable       = "unreadable"
+	violationUnfinished       = "unfinished"
+	violationDuplicateSpan    = "duplicate_span"
+	violationAlteredSpan      = "altered_span"
+	violationForeignSpan      = "foreign_span"
+	violationSilentlyPartial  = "silently_partial"
+	violationUnlistedHost     = "unlisted_host"
+	violationWronglyConfirmed = "wrongly_confirmed"
+	violationInvalidStatus    = "invalid_status"
 )
 
 type violation struct{ kind, detail string }
@@ -37,48 +38,51 @@ type verifier struct {
 	*Checker
 	encoder *workload.SpanEncoder
 	fields  otlp.SpanFields
-	// isStored has one element for each span of the latest request. Those of visit v start at firstSpan[v].
+	// isStored has one element for each span of the latest request. Those of visit v start at firstSpan[v], after
+	// one for each call.
 	isStored     []bool
 	firstSpan    []int32
+	lossTimes    []time.Duration // By visit: the time of its first absent span, or workload.Never.
 	spanBytes    int64           // Of the stored spans of the latest request.
 	pinLatencies []time.Duration // By host index.
 }
 
-// verifyTrace applies the violation row of the outcome table in scenarios/FORMAT.md. trace is nil if it was not found.
-func (v *verifier) verifyTrace(request *workload.Request, trace *client.Trace, isAccepted bool) *violation {
-	if trace == nil {
-		if isAccepted {
-			return newViolation(violationLostTrigger, "the trigger was accepted, but the trace is not found")
-		}
-		return nil
-	}
-	if found := v.compareSpans(request, trace.Protobuf); found != nil {
-		return found
-	}
-	switch {
-	case !v.isFinished(trace) && !isAccepted:
-		return nil
-	case trace.Status == client.StatusCollecting:
-		return newViolation(violationUnfinished, "the status is collecting at revision %d", trace.Revision)
-	case !v.isFinished(trace):
-		return newViolation(violationUnfinished, "finished at %v, after the end of the drain", v.clock.ConvertTimestamp(trace.FinishedAt))
-	case trace.Status == client.StatusComplete && len(trace.Missing) == 0:
-		found := v.findMissingSpan(request, violationSilentlyPartial, func(int32) bool { return true })
-		if found != nil {
-			found.detail += fmt.Sprintf("; the warnings are %v", trace.Warnings)
-		}
-		return found
-	case trace.Status == client.StatusIncomplete && len(trace.Missing) > 0:
-		discoverable := v.findDiscoverableHosts(request, trace)
-		return v.findMissingSpan(request, violationUnlistedHost, func(host int32) bool { return discoverable[host] })
-	default:
-		return newViolation(violationInvalidStatus, "the status is %q with %d missing hosts", trace.Status, len(trace.Missing))
-	}
+func (c *Checker) newVerifier() verifier {
+	return verifier{Checker: c, encoder: c.workload.NewSpanEncoder(c.clock.Epoch), pinLatencies: make([]time.Duration, len(c.hostIndexes))}
 }
 
-// compareSpans checks that each stored span is a distinct span of the request, byte for byte, and fills isStored.
+// verifyMissingEntries checks the list of a finished trace against its status and its spans. It follows compareSpans.
+func (v *verifier) verifyMissingEntries(request *workload.Request, trace *client.Trace) *violation {
+	expectedStatus := client.StatusComplete
+	if len(trace.Missing) > 0 {
+		expectedStatus = client.StatusIncomplete
+	}
+	if trace.Status != expectedStatus {
+		return newViolation(violationInvalidStatus, "the status is %q with %d missing hosts", trace.Status, len(trace.Missing))
+	}
+	for _, missing := range trace.Missing {
+		if missing.Confirmed && !v.mayLackSpans(request, missing.Host) {
+			return newViolation(violationWronglyConfirmed, "every span of the host is stored, but revision %d lists %+v", trace.Revision, missing)
+		}
+	}
+	return nil
+}
+
+// mayLackSpans takes a name that no host has, such as an address, to stand for any host.
+func (v *verifier) mayLackSpans(request *workload.Request, hostName string) bool {
+	host, isKnown := v.hostIndexes[hostName]
+	for index, lossTime := range v.lossTimes {
+		if lossTime != workload.Never && (!isKnown || int(request.Visits[index].Host) == host) {
+			return true
+		}
+	}
+	return false
+}
+
+// compareSpans checks that each stored span is a distinct span of the request, byte for byte, and fills isStored
+// and lossTimes.
 func (v *verifier) compareSpans(request *workload.Request, tracesData []byte) (found *violation) {
-	v.isStored, v.firstSpan, v.spanBytes = v.isStored[:0], v.firstSpan[:0], 0
+	v.isStored, v.firstSpan, v.spanBytes = append(v.isStored[:0], make([]bool, len(request.Calls))...), v.firstSpan[:0], 0
 	for index := range request.Visits {
 		v.firstSpan = append(v.firstSpan, int32(len(v.isStored)))
 		v.isStored = append(v.isStored, make([]bool, request.Visits[index].SpanCount)...)
@@ -91,6 +95,7 @@ func (v *verifier) compareSpans(request *workload.Request, tracesData []byte) (f
 	if err != nil {
 		return newViolation(violationAlteredSpan, "%v", err)
 	}
+	v.computeLossTimes(request)
 	return found
 }
 
@@ -99,11 +104,19 @@ func (v *verifier) compareSpan(request *workload.Request, source *otlp.Source, a
 		return newViolation(violationAlteredSpan, "%v", err)
 	}
 	spanID := v.fields.SpanID[:]
-	visit, spanIndex := request.FindSpan(v.fields.SpanID)
+	visit, call, spanIndex := request.FindSpan(v.fields.SpanID)
 	if visit == nil || v.fields.TraceID != request.TraceID {
 		return newViolation(violationForeignSpan, "the request has no span %x with trace ID %v", spanID, v.fields.TraceID)
 	}
-	expected, spanBytes := v.encoder.EncodeSpan(visit, spanIndex)
+	var expected []byte
+	var spanBytes int
+	isStored := &v.getStoredFlags(visit)[spanIndex]
+	if call == nil {
+		expected, spanBytes = v.encoder.EncodeSpan(visit, spanIndex)
+	} else {
+		expected, spanBytes = v.encoder.EncodeCallSpan(visit, call)
+		isStored = &v.isStored[call.Index]
+	}
 	v.spanBytes += int64(spanBytes)
 	if !bytes.Equal(expected, actual) {
 		return newViolation(violationAlteredSpan, "span %x differs from the generated span", spanID)
@@ -111,7 +124,6 @@ func (v *verifier) compareSpan(request *workload.Request, source *otlp.Source, a
 	if expected := v.workload.GetServiceName(int(visit.Host)); string(otlp.GetServiceName(source)) != expected {
 		return newViolation(violationAlteredSpan, "span %x has service %q, expected %q", spanID, otlp.GetServiceName(source), expected)
 	}
-	isStored := &v.isStored[v.firstSpan[visit.Index]+spanIndex]
 	if *isStored {
 		return newViolation(violationDuplicateSpan, "span %x is stored twice", spanID)
 	}
@@ -119,53 +131,36 @@ func (v *verifier) compareSpan(request *workload.Request, source *otlp.Source, a
 	return nil
 }
 
-// hasLostSpan reports whether a span that the visit wrote up to the time limit is not stored.
-func (v *verifier) hasLostSpan(visit *workload.Visit, limit time.Duration) bool {
-	firstAbsent := slices.Index(v.isStored[v.firstSpan[visit.Index]:][:visit.SpanCount], false)
-	return firstAbsent >= 0 && visit.GetSpanTime(int32(firstAbsent)) <= limit
+// getStoredFlags returns, for each span index of the visit, whether the span is stored.
+func (v *verifier) getStoredFlags(visit *workload.Visit) []bool {
+	return v.isStored[v.firstSpan[visit.Index]:][:visit.SpanCount]
 }
 
-func (v *verifier) findMissingSpan(request *workload.Request, kind string, isRequired func(host int32) bool) *violation {
+func (v *verifier) computeLossTimes(request *workload.Request) {
+	v.lossTimes = v.lossTimes[:0]
 	for index := range request.Visits {
-		if visit := &request.Visits[index]; v.hasLostSpan(visit, v.endTime) && isRequired(visit.Host) {
-			return newViolation(kind, "spans are missing from visit %d of %d, on %s from %v to %v",
-				index, len(request.Visits), v.workload.HostNames[visit.Host], visit.Start, visit.End)
+		visit, lossTime := &request.Visits[index], workload.Never
+		if firstAbsent := slices.Index(v.getStoredFlags(visit), false); firstAbsent >= 0 {
+			lossTime = visit.GetSpanTime(int32(firstAbsent))
+		}
+		v.lossTimes = append(v.lossTimes, lossTime)
+	}
+	for index := range request.Calls {
+		if call := &request.Calls[index]; call.HasSpan && !v.isStored[index] {
+			v.lossTimes[call.Caller] = min(v.lossTimes[call.Caller], call.End)
 		}
 	}
-	return nil
 }
 
-// findDiscoverableHosts returns the hosts that a path of calls without a listed host joins to a recorded source.
-func (v *verifier) findDiscoverableHosts(request *workload.Request, trace *client.Trace) map[int32]bool {
-	listed := map[string]bool{}
-	for _, missing := range trace.Missing {
-		listed[missing.Host] = listed[missing.Host] || missing.Reason != ""
-	}
-	neighbors := map[int32][]int32{}
-	for _, visit := range request.Visits[1:] {
-		caller := request.Visits[visit.Parent].Host
-		neighbors[caller] = append(neighbors[caller], visit.Host)
-		neighbors[visit.Host] = append(neighbors[visit.Host], caller)
-	}
-	var queue []int32
-	for index, source := range request.Sources {
-		if v.isAccepted(request, index, trace.Triggers) {
-			queue = append(queue, int32(source.Host))
-		}
-	}
-	discoverable := map[int32]bool{}
-	for ; len(queue) > 0; queue = queue[1:] {
-		if host := queue[0]; !discoverable[host] && !listed[v.workload.HostNames[host]] {
-			discoverable[host] = true
-			queue = append(queue, neighbors[host]...)
-		}
-	}
-	return discoverable
-}
+// hasLostSpan reports whether a span that the latest request wrote up to the time limit is not stored.
+func (v *verifier) hasLostSpan(limit time.Duration) bool { return slices.Min(v.lossTimes) <= limit }
 
 // computePinLatency returns the time from triggerTime until each host that had written a span was pinned.
-// It follows a verifyTrace call that found no violation.
+// It follows a compareSpans call that found no violation.
 func (v *verifier) computePinLatency(request *workload.Request, trace *client.Trace, triggerTime time.Duration) time.Duration {
+	if v.hasLostSpan(triggerTime) {
+		return report.InfiniteLatency
+	}
 	for index := range request.Visits {
 		v.pinLatencies[request.Visits[index].Host] = report.InfiniteLatency
 	}
@@ -176,12 +171,13 @@ func (v *verifier) computePinLatency(request *workload.Request, trace *client.Tr
 	}
 	var latency time.Duration
 	for index := range request.Visits {
-		visit := &request.Visits[index]
-		if v.hasLostSpan(visit, triggerTime) {
-			return report.InfiniteLatency
-		}
-		if visit.GetSpanTime(0) <= triggerTime {
+		if visit := &request.Visits[index]; visit.GetSpanTime(0) <= triggerTime {
 			latency = max(latency, v.pinLatencies[visit.Host])
+		}
+	}
+	for index := range request.Calls {
+		if call := &request.Calls[index]; call.HasSpan && call.End <= triggerTime {
+			latency = max(latency, v.pinLatencies[request.Visits[call.Caller].Host])
 		}
 	}
 	return latency

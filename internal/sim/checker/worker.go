@@ -15,16 +15,21 @@ import (
 // worker is the state of one checking goroutine.
 type worker struct {
 	verifier
-	builder    *workload.Builder
-	hostFaults [][]report.Fault // By host index.
-	outcomes   *report.Outcomes
+	builder  *workload.Builder
+	faults   *faultIndex
+	outcomes *report.Outcomes
 }
 
-func (c *Checker) newWorker(hostFaults [][]report.Fault, outcomes *report.Outcomes) *worker {
-	return &worker{
-		verifier: verifier{Checker: c, encoder: c.workload.NewSpanEncoder(c.clock.Epoch), pinLatencies: make([]time.Duration, len(c.hostIndexes))},
-		builder:  c.workload.NewBuilder(), hostFaults: hostFaults, outcomes: outcomes,
-	}
+// outcome is the result of one request.
+type outcome struct {
+	report.Counts
+	request                   *workload.Request
+	triggerTime, pinLatency   time.Duration
+	isUnaffected, isUnrelated bool
+}
+
+func (o *outcome) addFinding(findings report.Findings, kind string, describe func() string) {
+	findings.AddRequest(kind, func() report.Sample { return newSample(o.request, o.triggerTime, describe()) })
 }
 
 func (w *worker) checkBatch(ctx context.Context, reader TraceReader, batch []workload.Arrival) {
@@ -43,61 +48,105 @@ func (w *worker) checkBatch(ctx context.Context, reader TraceReader, batch []wor
 }
 
 func (w *worker) checkRequest(request *workload.Request, trace *client.Trace, readErr error) {
-	triggerTime, isAccepted := w.findFirstTrigger(request, nil)
-	found := w.verifyTrace(request, trace, isAccepted)
+	trigger, isAccepted := w.findFirstTrigger(request, nil)
+	o := &outcome{Counts: report.Counts{Offered: 1}, request: request, triggerTime: trigger.Time, pinLatency: report.InfiniteLatency}
+	if o.isUnaffected, o.isUnrelated = w.faults.classifyRequest(request); isAccepted {
+		o.Accepted = 1
+	}
+	found := w.verifyTrace(o, trace)
 	if found != nil && readErr != nil {
 		found = newViolation(violationUnreadable, "%v", readErr)
 	}
-	addFinding := func(findings report.Findings, kind string, describe func() string) {
-		findings.AddRequest(kind, func() report.Sample {
-			return report.Sample{TraceID: request.TraceID, Trigger: request.Stream.Phase.Name, AtS: triggerTime.Seconds(), Detail: describe()}
-		})
-	}
-	counts, pinLatency := report.Counts{Offered: 1}, report.InfiniteLatency
 	switch {
 	case found != nil:
-		counts.Violations = 1
-		addFinding(w.outcomes.Violations, found.kind, func() string { return found.detail })
+		o.Violations = 1
+		o.addFinding(w.outcomes.Violations, found.kind, func() string { return found.detail })
 	case !w.isFinished(trace):
-		counts.Refused = 1
+		o.Refused = 1
 		answer := w.answers.GetAnswer(ledger.NewKey(request.Index, 0))
-		addFinding(w.outcomes.RefusalReasons, answer.String(), func() string { return "on " + w.workload.HostNames[request.Sources[0].Host] })
+		o.addFinding(w.outcomes.RefusalReasons, answer.String(), func() string { return "on " + w.workload.HostNames[request.Sources[0].Host] })
 	case trace.Status == client.StatusComplete:
-		counts.Complete, counts.HostPins, counts.SpanBytes = 1, int64(len(trace.Hosts)), w.spanBytes
+		o.Complete, o.HostPins, o.SpanBytes = 1, int64(len(trace.Hosts)), w.spanBytes
 	default:
-		counts.Incomplete = 1
-		for index, missing := range trace.Missing {
-			if slices.IndexFunc(trace.Missing, func(other client.Missing) bool { return other.Reason == missing.Reason }) == index {
-				addFinding(w.outcomes.IncompleteReasons, missing.Reason, func() string { return fmt.Sprintf("%+v", missing) })
-			}
+		o.Incomplete = 1
+		w.recordMissingReasons(o, trace.Missing)
+	}
+	if o.Complete+o.Incomplete > 0 {
+		if o.pinLatency = w.computePinLatency(request, trace, trigger.Time); trace.Broadcast {
+			o.Broadcast = 1
 		}
 	}
-	if counts.Complete+counts.Incomplete > 0 {
-		pinLatency = w.computePinLatency(request, trace, triggerTime)
-		if trace.Broadcast {
-			counts.Broadcast = 1
-		}
-	}
-	if isAccepted {
-		counts.Accepted = 1
-	}
-	w.recordOutcome(request, &counts, triggerTime, pinLatency)
+	w.recordOutcome(o)
 }
 
-func (w *worker) recordOutcome(request *workload.Request, counts *report.Counts, triggerTime, pinLatency time.Duration) {
-	isUnaffected := w.isUnaffected(request)
-	record := func(total *report.Counts, pinLatencies *report.Histogram) {
-		total.Merge(counts)
-		if isUnaffected && counts.Accepted > 0 {
-			pinLatencies.AddSample(pinLatency)
+// verifyTrace applies the violation row of the outcome table in scenarios/FORMAT.md, and sets o.Whole and
+// o.ExcusedVisits. trace is nil if it was not found.
+func (w *worker) verifyTrace(o *outcome, trace *client.Trace) *violation {
+	if trace == nil {
+		if o.Accepted > 0 {
+			return newViolation(violationLostTrigger, "the trigger was accepted, but the trace is not found")
+		}
+		return nil
+	}
+	if found := w.compareSpans(o.request, trace.Protobuf); found != nil {
+		return found
+	}
+	if !w.hasLostSpan(w.endTime) {
+		o.Whole = 1
+	}
+	switch {
+	case !w.isFinished(trace) && o.Accepted == 0:
+		return nil
+	case trace.Status == client.StatusCollecting:
+		return newViolation(violationUnfinished, "the status is collecting at revision %d", trace.Revision)
+	case !w.isFinished(trace):
+		return newViolation(violationUnfinished, "finished at %v, after the end of the drain", w.clock.ConvertTimestamp(trace.FinishedAt))
+	}
+	if found := w.verifyMissingEntries(o.request, trace); found != nil {
+		return found
+	}
+	for _, loss := range w.listLosses(o.request, trace, w.endTime) {
+		if !w.faults.excusesLoss(&loss) {
+			return &violation{loss.Kind, loss.Detail}
+		}
+		o.ExcusedVisits++
+	}
+	return nil
+}
+
+func (w *worker) recordMissingReasons(o *outcome, entries []client.Missing) {
+	for index, missing := range entries {
+		if slices.IndexFunc(entries, func(other client.Missing) bool { return other.Reason == missing.Reason }) < index {
+			continue
+		}
+		describe := func() string { return fmt.Sprintf("%+v", missing) }
+		o.addFinding(w.outcomes.IncompleteReasons, missing.Reason, describe)
+		if o.Whole > 0 {
+			o.addFinding(w.outcomes.WholeIncompleteReasons, missing.Reason, describe)
+		} else if o.isUnaffected {
+			o.addFinding(w.outcomes.UnaffectedPartialReasons, missing.Reason, describe)
+		}
+		if o.isUnrelated {
+			o.addFinding(w.outcomes.UnrelatedIncompleteReasons, missing.Reason, describe)
 		}
 	}
-	trigger := w.outcomes.Triggers[request.Stream.Phase.Name]
-	record(&trigger.Counts, &trigger.PinLatency)
-	if isUnaffected {
-		trigger.Unaffected.Merge(counts)
+}
+
+func (w *worker) recordOutcome(o *outcome) {
+	record := func(total *report.Counts, pinLatencies *report.Histogram) {
+		if total.Merge(&o.Counts); o.isUnaffected && o.Accepted > 0 {
+			pinLatencies.AddSample(o.pinLatency)
+		}
 	}
-	triggerS := triggerTime.Seconds()
+	trigger := w.outcomes.Triggers[o.request.Stream.Phase.Name]
+	record(&trigger.Counts, &trigger.PinLatency)
+	if o.isUnaffected {
+		trigger.Unaffected.Merge(&o.Counts)
+	}
+	if o.isUnrelated {
+		trigger.Unrelated.Merge(&o.Counts)
+	}
+	triggerS := o.triggerTime.Seconds()
 	if second := int(triggerS); second < len(w.outcomes.Seconds) {
 		record(&w.outcomes.Seconds[second].Counts, &w.outcomes.Seconds[second].PinLatency)
 	}
@@ -106,22 +155,4 @@ func (w *worker) recordOutcome(request *workload.Request, counts *report.Counts,
 			record(&window.Counts, &window.PinLatency)
 		}
 	}
-}
-
-func (w *worker) isUnaffected(request *workload.Request) bool {
-	lastEvent := request.Start
-	for index := range request.Visits {
-		lastEvent = max(lastEvent, request.Visits[index].End)
-	}
-	for _, source := range request.Sources {
-		lastEvent = max(lastEvent, source.Time)
-	}
-	for index := range request.Visits {
-		for _, fault := range w.hostFaults[request.Visits[index].Host] {
-			if fault.StartS <= (lastEvent+faultMargin).Seconds() && fault.EndS >= request.Start.Seconds() {
-				return false
-			}
-		}
-	}
-	return true
 }

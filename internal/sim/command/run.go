@@ -80,11 +80,12 @@ func registerRunFlags(flags *pflag.FlagSet, options *runner.Options) {
 func registerDistributedFlags(flags *pflag.FlagSet, options *runner.Options) {
 	flags.StringSliceVar(&options.CoordinatorAddresses, "coordinator-addresses", nil, "cluster `addresses` of running coordinators; the run then starts only agents")
 	flags.StringSliceVar(&options.APIURLs, "api-urls", nil, "API `URLs` of those coordinators, in the same order")
-	flags.StringVar(&options.TokenFile, "token-file", "", "`file` with a read token for those coordinators; profiles need an admin token")
+	flags.StringVar(&options.TokenFile, "token-file", "", "`file` with a read token for those coordinators; profiles and external calls need an admin token")
 	flags.IntVar(&options.Machine.Index, "machine-index", 0, "`index` of this machine, from 0")
 	flags.IntVar(&options.Machine.Count, "machine-count", 1, "`count` of machines that run agents")
 	flags.StringVar(&options.ExchangeAddress, "exchange-address", "", "`host:port` on which machine 0 listens, to give each machine the answers to all triggers")
 	flags.Int64Var(&options.StartUnixS, "start-time", 0, "start of the warmup in Unix `seconds`, equal on all machines")
 	flags.DurationVar(&options.ClockOffset, "clock-offset", 0, "declare that the clocks of some machines are wrong by this much, such as 1h or -1h")
+	flags.BoolVar(&options.SkipExternalFaults, "skip-external-faults", false, "omit the scenario's partitions and coordinator faults, in order to inject them from outside")
 	flags.StringArrayVar(&options.DeclaredFaults, "declare-fault", nil, "declare a fault that is injected from outside, as `ACTION,ROLE=NAME,START_S,END_S` with ROLE coordinator, host or machine (repeatable)")
 }

@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -19,12 +18,19 @@ import (
 	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
+// Services is the part of the generator that faults need.
+type Services interface {
+	// WaitForRetirement returns true once the service of a retired host has ended, or false if ctx ends first.
+	WaitForRetirement(ctx context.Context, host int) bool
+}
+
 type injector struct {
 	cluster      *localcluster.Cluster
 	scenario     *scenario.Scenario
+	services     Services
 	epoch        time.Time
 	coordinators []*process
-	agents       []*process
+	agents       map[int]*process // By host index. It lacks the hosts of other machines.
 }
 
 // NeedsPartitions reports whether the cluster for a scenario must be started with Options.Partitionable.
@@ -32,19 +38,31 @@ func NeedsPartitions(s *scenario.Scenario) bool {
 	return slices.ContainsFunc(s.Faults, func(fault scenario.Fault) bool { return fault.Action == scenario.ActionPartition })
 }
 
-// Run injects the faults of s, and returns those that had a target once the last has ended. epoch is scenario time 0,
-// and cluster.Agents is in host index order. It is an error if a restarted process exits by itself or is not ready
-// by the end of the run. The records are valid with an error too.
-func Run(ctx context.Context, cluster *localcluster.Cluster, s *scenario.Scenario, epoch time.Time) ([]report.Fault, error) {
+// NeedsLocalCoordinators reports whether Run can inject the fault only into a cluster that has its own coordinators.
+func NeedsLocalCoordinators(fault scenario.Fault) bool {
+	return fault.Action == scenario.ActionPartition || !fault.TargetsAgents()
+}
+
+// Run injects the faults of s into the nodes of cluster, and returns those that had a target once the last has ended.
+// epoch is scenario time 0. It is an error if a restarted or upgraded process exits by itself or is not ready by the
+// end of the run. The records are valid with an error too.
+func Run(ctx context.Context, cluster *localcluster.Cluster, s *scenario.Scenario, services Services, epoch time.Time) ([]report.Fault, error) {
 	ctx, cancel := context.WithDeadline(ctx, epoch.Add(s.GetEndTime()))
 	defer cancel()
-	in := &injector{cluster: cluster, scenario: s, epoch: epoch, coordinators: newProcesses(cluster.Coordinators), agents: newProcesses(cluster.Agents)}
-	records, failures := make([]report.Fault, len(s.Faults)), make([]error, len(s.Faults))
+	in := &injector{cluster: cluster, scenario: s, services: services, epoch: epoch, coordinators: newProcesses(cluster.Coordinators), agents: map[int]*process{}}
+	hostNames := s.GetHostNames()
+	for _, agent := range newProcesses(cluster.Agents) {
+		agent.host = slices.Index(hostNames, agent.node.Name)
+		in.agents[agent.host] = agent
+	}
+	occurrences := s.PlanFaults()
+	records, failures := make([]report.Fault, len(occurrences)), make([]error, len(occurrences))
 	var group sync.WaitGroup
-	for index, fault := range s.Faults {
+	for index, fault := range occurrences {
 		group.Go(func() {
-			if err := in.runFault(ctx, index, &records[index]); err != nil {
-				failures[index] = fmt.Errorf("faults.%d (%s of %s): %w", index, fault.Action, fault.Target, err)
+			records[index].Occurrence = index
+			if err := in.runFault(ctx, fault, &records[index]); err != nil {
+				failures[index] = fmt.Errorf("%s of %s at %g s: %w", fault.Action, fault.Target, fault.AtS, err)
 			}
 		})
 	}
@@ -52,25 +70,46 @@ func Run(ctx context.Context, cluster *localcluster.Cluster, s *scenario.Scenari
 	return slices.DeleteFunc(records, func(record report.Fault) bool { return len(record.Nodes) == 0 }), errors.Join(failures...)
 }
 
-func (in *injector) runFault(ctx context.Context, index int, record *report.Fault) error {
-	fault := in.scenario.Faults[index]
-	candidates := in.shuffleCandidates(fault, rand.New(rand.NewPCG(uint64(in.scenario.Seed), uint64(index))))
-	snapshot := diskSnapshot{faultIndex: index}
+// ListPlannedAgentFaults returns the agent faults of s with their scheduled times.
+func ListPlannedAgentFaults(s *scenario.Scenario) (records []report.Fault) {
+	hostNames := s.GetHostNames()
+	for _, fault := range s.PlanFaults() {
+		record := report.Fault{Action: fault.Action, Agent: true, StartS: fault.AtS, EndS: fault.AtS + fault.DurationS}
+		switch fault.Action {
+		case scenario.ActionKill:
+			record.EndS = s.GetEndTime().Seconds()
+		case scenario.ActionCrash:
+			record.EndS = fault.AtS
+		}
+		for _, host := range fault.Hosts {
+			record.Nodes = append(record.Nodes, hostNames[host])
+		}
+		records = append(records, record)
+	}
+	return records
+}
+
+func (in *injector) runFault(ctx context.Context, fault scenario.Occurrence, record *report.Fault) error {
+	candidates := in.listCandidates(fault)
+	snapshot := diskSnapshot{faultIndex: record.Occurrence}
 	if fault.Disk == scenario.DiskOld && sleepUntil(ctx, in.convertTime(fault.AtS/2)) {
 		defer snapshot.remove()
-		if err := snapshot.create(in.listPossibleTargets(fault, candidates)); err != nil {
+		if err := snapshot.create(candidates); err != nil {
 			return err
 		}
 	}
-	if !sleepUntil(ctx, in.convertTime(fault.AtS)) {
+	if len(candidates) == 0 || !sleepUntil(ctx, in.convertTime(fault.AtS)) {
 		return nil
 	}
-	targets := in.claimTargets(ctx, fault, candidates)
-	*record = report.Fault{Action: fault.Action, Target: fault.Target, Agent: IsAgentTarget(fault.Target), StartS: time.Since(in.epoch).Seconds()}
+	targets := in.claimTargets(ctx, fault.Fault, candidates)
+	record.Action, record.Target, record.Agent, record.StartS = fault.Action, fault.Target, fault.TargetsAgents(), time.Since(in.epoch).Seconds()
+	if fault.RemovesHost() {
+		record.StartS = fault.AtS // The generator removes the host at exactly this time.
+	}
 	for _, target := range targets {
 		record.Nodes = append(record.Nodes, target.node.Name)
 	}
-	err := in.applyAction(ctx, fault, targets, &snapshot)
+	err := in.applyAction(ctx, fault.Fault, targets, &snapshot)
 	if record.EndS = time.Since(in.epoch).Seconds(); fault.Action == scenario.ActionKill {
 		record.EndS = in.scenario.GetEndTime().Seconds()
 	}
@@ -88,12 +127,18 @@ func (in *injector) applyAction(ctx context.Context, fault scenario.Fault, targe
 	for index, target := range targets {
 		group.Go(func() {
 			switch fault.Action {
-			case scenario.ActionKill:
+			case scenario.ActionKill, scenario.ActionCrash:
 				target.node.Kill()
 			case scenario.ActionPause:
 				target.pauseUntil(ctx, end)
+			case scenario.ActionSlow:
+				target.throttleUntil(ctx, end)
 			case scenario.ActionRestart:
 				failures[index] = target.restartAt(ctx, end, func() error { return snapshot.applyDiskMode(target, fault.Disk) })
+			case scenario.ActionUpgrade:
+				failures[index] = target.upgrade(ctx)
+			case scenario.ActionRetire:
+				target.retire(ctx, in.services)
 			}
 		})
 	}
@@ -108,8 +153,7 @@ func (in *injector) partitionUntil(ctx context.Context, targets []*process, end 
 		defer target.hasFault.Store(false)
 	}
 	heal, err := in.cluster.Partition(nodes...)
-	if err == nil {
-		sleepUntil(ctx, end)
+	if err == nil && len(targets) > 0 && targets[0].waitForFaultEnd(ctx, end) {
 		heal()
 	}
 	return err

@@ -3,7 +3,6 @@ package fault
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -20,7 +19,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 )
 
-// newTestInjector has agents h (hot), i and j, and coordinators a to e. Shard 1 has no leader, and e has no replica.
+// newTestInjector has coordinators a to e. Shard 1 has no leader, and e has no replica.
 func newTestInjector(t *testing.T) *injector {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteJSON(writer, http.StatusOK, model.ClusterStatus{Shards: []model.ShardStatus{
@@ -29,15 +28,15 @@ func newTestInjector(t *testing.T) *injector {
 	}))
 	t.Cleanup(server.Close)
 	var nodes []*localcluster.Node
-	for name := range strings.SplitSeq("abcdehij", "") {
+	for name := range strings.SplitSeq("abcde", "") {
 		nodes = append(nodes, &localcluster.Node{Name: name, Client: client.New(server.URL, "")})
 	}
-	return &injector{scenario: &scenario.Scenario{Fleet: scenario.Fleet{HotHosts: 1}}, coordinators: newProcesses(nodes[:5]), agents: newProcesses(nodes[5:])}
+	return &injector{coordinators: newProcesses(nodes)}
 }
 
 func claimNames(t *testing.T, in *injector, fault scenario.Fault) string {
 	var names []string
-	for _, target := range in.claimTargets(t.Context(), fault, in.shuffleCandidates(fault, rand.New(rand.NewPCG(1, 2)))) {
+	for _, target := range in.claimTargets(t.Context(), fault, in.listCandidates(scenario.Occurrence{Fault: fault})) {
 		names = append(names, target.node.Name)
 	}
 	slices.Sort(names)
@@ -52,8 +51,6 @@ func TestTargetsHaveTheRole(t *testing.T) {
 		{Target: scenario.TargetCoordinator, Count: scenario.All}:                      "abc",
 		{Target: scenario.TargetCoordinator, Shard: scenario.All, Count: scenario.All}: "abcd",
 		{Target: scenario.TargetStorageNode, Count: 9}:                                 "abcd",
-		{Target: scenario.TargetHotAgent, Count: 2}:                                    "h",
-		{Target: scenario.TargetRandomAgent, Count: scenario.All}:                      "ij",
 	} {
 		if actual := claimNames(t, newTestInjector(t), fault); actual != expected {
 			t.Errorf("%+v chose %q, expected %q", fault, actual, expected)
@@ -62,9 +59,9 @@ func TestTargetsHaveTheRole(t *testing.T) {
 }
 
 func TestProcessWithAnActiveFaultIsNotChosen(t *testing.T) {
-	in, fault := newTestInjector(t), scenario.Fault{Target: scenario.TargetRandomAgent, Count: 1}
-	if actual := claimNames(t, in, fault) + "," + claimNames(t, in, fault) + "," + claimNames(t, in, fault); actual != "i,j," && actual != "j,i," {
-		t.Fatalf("three faults chose %q, expected each agent once and then none", actual)
+	in, fault := newTestInjector(t), scenario.Fault{Target: scenario.TargetCoordinatorFollower, Count: 1}
+	if actual := claimNames(t, in, fault) + "," + claimNames(t, in, fault) + "," + claimNames(t, in, fault); actual != "a,c," && actual != "c,a," {
+		t.Fatalf("three faults chose %q, expected each follower once and then none", actual)
 	}
 }
 
@@ -110,7 +107,7 @@ func TestRandomSchedules(t *testing.T) {
 			if fault.Count == scenario.All {
 				fullRestartCount++
 			}
-			if !IsAgentTarget(fault.Target) && fault.Disk != scenario.DiskKept {
+			if !fault.TargetsAgents() && fault.Disk != scenario.DiskKept {
 				diskLossCount++
 			}
 			if index > 0 && fault.AtS < faults[index-1].AtS+faults[index-1].DurationS {

@@ -7,11 +7,21 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/wait"
+)
+
+const (
+	claimRetryInterval = 5 * time.Millisecond
+	// A slow process is stopped for slowStopTime of each slowPeriod.
+	slowPeriod     = 100 * time.Millisecond
+	slowStopTime   = 90 * time.Millisecond
+	upgradeTimeout = time.Minute
 )
 
 // process is a node with its fault state.
 type process struct {
 	node       *localcluster.Node
+	host       int // The host index of an agent.
 	hasFault   atomic.Bool
 	faultCount atomic.Int64
 
@@ -37,11 +47,58 @@ func (p *process) claim() bool {
 	return true
 }
 
+// waitAndClaim is claim for a planned fault, whose predecessor may end late. It returns false if ctx ends first.
+func (p *process) waitAndClaim(ctx context.Context) bool {
+	for !p.claim() {
+		if !wait.Sleep(ctx, claimRetryInterval) {
+			return false
+		}
+	}
+	return true
+}
+
+// waitForFaultEnd reports whether the fault must be ended. A coordinator returns when ctx ends, because the check needs
+// it. An agent does not, because it would add revisions to traces whose outcomes are already due.
+func (p *process) waitForFaultEnd(ctx context.Context, end time.Time) bool {
+	return sleepUntil(ctx, end) || p.node.Host == ""
+}
+
 func (p *process) pauseUntil(ctx context.Context, end time.Time) {
-	p.setPaused(true)
-	sleepUntil(ctx, end)
-	p.setPaused(false)
+	if p.setPaused(true); p.waitForFaultEnd(ctx, end) {
+		p.setPaused(false)
+		p.hasFault.Store(false)
+	}
+}
+
+func (p *process) throttleUntil(ctx context.Context, end time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, end)
+	defer cancel()
+	for ctx.Err() == nil {
+		p.setPaused(true)
+		wait.Sleep(ctx, slowStopTime)
+		p.setPaused(false)
+		wait.Sleep(ctx, slowPeriod-slowStopTime)
+	}
 	p.hasFault.Store(false)
+}
+
+func (p *process) upgrade(ctx context.Context) error {
+	defer p.hasFault.Store(false)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), upgradeTimeout)
+	defer cancel()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.node.Upgrade(ctx)
+}
+
+func (p *process) retire(ctx context.Context, services Services) {
+	if services.WaitForRetirement(ctx, p.host) {
+		p.node.Terminate()
+		select {
+		case <-p.node.Exited():
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (p *process) setPaused(isPaused bool) {
@@ -71,11 +128,13 @@ func (p *process) restartAt(ctx context.Context, startTime time.Time, prepareDis
 	if err := p.runWhileStopped(prepareDisk); err != nil {
 		return err
 	}
-	isWithinRun := sleepUntil(ctx, startTime)
+	if !p.waitForFaultEnd(ctx, startTime) {
+		return nil
+	}
 	p.mutex.Lock()
 	err := p.node.Start()
 	p.mutex.Unlock()
-	if err != nil || !isWithinRun {
+	if err != nil || ctx.Err() != nil {
 		return err
 	}
 	faultCount := p.faultCount.Load()

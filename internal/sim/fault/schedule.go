@@ -19,7 +19,7 @@ const (
 	scheduleStream = math.MaxUint64
 )
 
-// GenerateSchedule returns overlapping faults that depend only on the seed and the duration of s, in time order.
+// GenerateSchedule returns overlapping faults that depend only on the seed and the duration of s.
 // Every fault ends within the duration. One restarts all coordinators together. Exactly one empties or rolls back a
 // coordinator's disk: a second could start before the first is repaired, and so destroy a majority.
 func GenerateSchedule(s *scenario.Scenario) []scenario.Fault {
@@ -42,6 +42,25 @@ func GenerateSchedule(s *scenario.Scenario) []scenario.Fault {
 	}
 	faults = append(faults, fullRestart)
 	slices.SortFunc(faults, func(a, b scenario.Fault) int { return cmp.Compare(a.AtS, b.AtS) })
+	return append(faults, drawLifecycleFaults(random, s.DurationS)...)
+}
+
+// drawLifecycleFaults returns repeated upgrades of agents, one slow agent, one crash and two retirements.
+func drawLifecycleFaults(random *rand.Rand, runSeconds float64) []scenario.Fault {
+	faults := []scenario.Fault{
+		{Action: scenario.ActionUpgrade, Target: scenario.TargetRandomAgent, EveryS: meanGapSeconds},
+		{Action: scenario.ActionUpgrade, Target: scenario.TargetHotAgent},
+		{Action: scenario.ActionSlow, Target: drawChoice(random, scenario.TargetHotAgent, scenario.TargetRandomAgent)},
+		{Action: scenario.ActionCrash, Target: scenario.TargetRandomAgent},
+		{Action: scenario.ActionRetire, Target: scenario.TargetRandomAgent},
+		{Action: scenario.ActionRetire, Target: scenario.TargetRandomAgent},
+	}
+	for index := range faults {
+		faults[index].Count, faults[index].Disk = 1, scenario.DiskKept
+		if faults[index].EveryS == 0 {
+			drawTimes(random, &faults[index], runSeconds)
+		}
+	}
 	return faults
 }
 
@@ -56,7 +75,7 @@ func roundDownSeconds(seconds float64) float64 { return math.Floor(100*seconds) 
 // competesForTargets reports whether fault would exempt a coordinator from fullRestart, or find no target during it.
 func competesForTargets(fault, fullRestart scenario.Fault) bool {
 	const marginSeconds = 1.5 // Resolving a role delays a fault by up to a second while a coordinator is unreachable.
-	return !IsAgentTarget(fault.Target) &&
+	return !fault.TargetsAgents() &&
 		fault.AtS < fullRestart.AtS+fullRestart.DurationS+minDurationSeconds && fullRestart.AtS < fault.AtS+fault.DurationS+marginSeconds
 }
 

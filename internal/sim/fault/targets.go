@@ -2,7 +2,6 @@ package fault
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,47 +11,24 @@ import (
 
 const statusTimeout = 3 * time.Second
 
-// IsAgentTarget reports whether the target of a fault selects agents.
-func IsAgentTarget(target string) bool {
-	return target == scenario.TargetHotAgent || target == scenario.TargetRandomAgent
-}
-
-// shuffleCandidates returns the processes that can have the fault's role. The first ones that qualify at the fault's
-// time become its targets, which is a uniform choice.
-func (in *injector) shuffleCandidates(fault scenario.Fault, random *rand.Rand) []*process {
-	candidates, hotCount := in.coordinators, min(in.scenario.Fleet.HotHosts, len(in.agents))
-	switch fault.Target {
-	case scenario.TargetHotAgent:
-		candidates = in.agents[:hotCount]
-	case scenario.TargetRandomAgent:
-		candidates = in.agents[hotCount:]
+// listCandidates returns the planned agents of this machine, or else all coordinators in the order of their choice.
+func (in *injector) listCandidates(fault scenario.Occurrence) (candidates []*process) {
+	for _, host := range fault.Hosts {
+		if agent, isLocal := in.agents[host]; isLocal {
+			candidates = append(candidates, agent)
+		}
 	}
-	candidates = slices.Clone(candidates)
-	random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	if !fault.TargetsAgents() {
+		for _, index := range fault.ShuffleCandidates(len(in.coordinators)) {
+			candidates = append(candidates, in.coordinators[index])
+		}
+	}
 	return candidates
 }
 
-// listPossibleTargets returns the candidates that claimTargets may choose later. It skips an agent only if another
-// fault holds it, so the agent faults up to that time bound how far it reads.
-func (in *injector) listPossibleTargets(fault scenario.Fault, candidates []*process) []*process {
-	if !IsAgentTarget(fault.Target) {
-		return candidates
-	}
-	count := 0
-	for _, other := range in.scenario.Faults {
-		if other.Target != fault.Target || other.AtS > fault.AtS {
-			continue
-		}
-		if count += other.Count; other.Count == scenario.All || count >= len(candidates) {
-			return candidates
-		}
-	}
-	return candidates[:count]
-}
-
 func (in *injector) claimTargets(ctx context.Context, fault scenario.Fault, candidates []*process) []*process {
-	if IsAgentTarget(fault.Target) {
-		return claimProcesses(candidates, fault.Count, func(string) bool { return true })
+	if fault.TargetsAgents() {
+		return slices.DeleteFunc(slices.Clone(candidates), func(agent *process) bool { return !agent.waitAndClaim(ctx) })
 	}
 	shards := in.getShards(ctx)
 	if fault.Target == scenario.TargetStorageNode {

@@ -15,8 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.opentelemetry.io/otel/sdk/resource"
-
 	"github.com/dalmora-pay/retrace/internal/sim/clock"
 	"github.com/dalmora-pay/retrace/internal/sim/ledger"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
@@ -25,10 +23,7 @@ import (
 	"github.com/dalmora-pay/retrace/sdk"
 )
 
-const (
-	connectTimeout  = time.Minute
-	shutdownTimeout = 200 * time.Millisecond
-)
+const connectTimeout = time.Minute
 
 // Agent locates the agent of a host.
 type Agent struct {
@@ -43,6 +38,8 @@ type Options struct {
 	Tick time.Duration
 	// WorkerCount is the number of writing goroutines. If it is 0, it follows the scenario's load.
 	WorkerCount int
+	// ClusterID selects the key of the breadcrumbs that plug-in hosts receive.
+	ClusterID string
 }
 
 // Generator runs once.
@@ -59,22 +56,8 @@ type Generator struct {
 	startTime, endTime time.Duration
 	hasEnded           atomic.Bool
 	barrier            *tickBarrier
+	stopping           sync.WaitGroup
 	submittedCount     atomic.Int64
-}
-
-// host is the simulated service process of one host.
-type host struct {
-	index          int
-	provider       *sdk.Provider
-	ingest         ingestPath
-	answerCallback sdk.TriggerCallback
-
-	background          workload.Background
-	backgroundBytesPerS float64
-	creditBytes         float64
-	nextBackgroundTime  time.Duration
-
-	acceptedCount, refusedCount atomic.Int64
 }
 
 // Connect returns a generator once it is connected to all agents. It records the answers to triggers in answers.
@@ -99,34 +82,6 @@ func Connect(ctx context.Context, w *workload.Workload, agents []Agent, answers 
 	return g, nil
 }
 
-func (g *Generator) connectHost(ctx context.Context, agent Agent, logger *slog.Logger) error {
-	service := g.workload.GetServiceName(agent.Host)
-	// Real hosts have unsynchronized timers, so each host's periodic work starts at its own fraction of the period.
-	getFirstTime := func(period time.Duration) time.Duration {
-		return g.startTime + period*time.Duration(agent.Host+1)/time.Duration(len(g.hosts))
-	}
-	h := &host{
-		index: agent.Host,
-		provider: sdk.NewProvider(sdk.WithSocketPath(agent.SocketPath), sdk.WithResource(resource.Empty()),
-			sdk.WithServiceName(service), sdk.WithConcurrency(1),
-			sdk.WithErrorHandler(func(err error) { logger.Debug("library error", "error", err) })),
-		background:          g.workload.NewBackground(agent.Host),
-		backgroundBytesPerS: g.workload.GetBackgroundRate(agent.Host),
-		nextBackgroundTime:  getFirstTime(backgroundInterval),
-	}
-	h.answerCallback = func(_ sdk.TraceID, token uint64, err error) { g.recordAnswer(h, ledger.Key(token), err) }
-	h.ingest = libraryIngest{h.provider}
-	g.hosts[agent.Host], g.local = h, append(g.local, h)
-	if g.workload.Scenario.Ingest == scenario.IngestOTLP {
-		exporter, err := newOTLPIngest(agent.GRPCAddress, service, getFirstTime(exportInterval), logger)
-		if err != nil {
-			return err
-		}
-		h.ingest = exporter
-	}
-	return h.provider.WaitUntilConnected(ctx)
-}
-
 // Run writes traffic from the start of the warmup to the end of the drain, or until ctx ends. A trigger that has no
 // answer by then stays unanswered in the ledger.
 func (g *Generator) Run(ctx context.Context, runClock *clock.Clock) report.Traffic {
@@ -137,12 +92,13 @@ func (g *Generator) Run(ctx context.Context, runClock *clock.Clock) report.Traff
 	}
 	running.Wait()
 	g.hasEnded.Store(true)
+	g.stopping.Wait()
 	var traffic report.Traffic
 	for _, w := range g.workers {
 		traffic.Merge(&w.traffic)
 	}
 	for _, h := range g.local {
-		traffic.DroppedRecordCount += h.ingest.getDroppedCount()
+		traffic.DroppedRecordCount += h.getDroppedCount()
 	}
 	return traffic
 }
@@ -155,12 +111,47 @@ func (g *Generator) createWorkers() {
 	for index, group := range partitionHosts(g.workload, hostIndexes, g.options.WorkerCount) {
 		g.workers = append(g.workers, g.newWorker(index, group))
 	}
-	g.barrier = newTickBarrier(len(g.workers))
+	g.barrier = newTickBarrier(len(g.workers), g.getTime)
 }
 
 // getTick returns the first tick that is not before eventTime.
 func (g *Generator) getTick(eventTime time.Duration) int {
 	return int((eventTime - g.startTime + g.options.Tick - 1) / g.options.Tick)
+}
+
+func (g *Generator) getTickTime(tick int) time.Duration {
+	return g.startTime + time.Duration(tick)*g.options.Tick
+}
+
+func (g *Generator) getTime() time.Duration { return g.clock.GetTime() }
+
+// WaitForRetirement returns true once the service of a retired host on this machine has ended, or false if ctx ends.
+func (g *Generator) WaitForRetirement(ctx context.Context, host int) bool {
+	select {
+	case <-g.hosts[host].stopped:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// GetWriteTime returns the time at which this machine had written every event up to eventTime, or workload.Never.
+// It submits no trigger of eventTime earlier.
+func (g *Generator) GetWriteTime(eventTime time.Duration) time.Duration {
+	return g.barrier.getCompletionTime(g.getTick(eventTime))
+}
+
+// GetDeliveryTime returns the time at which a span of spanTime was in the library's queue or acknowledged by the agent.
+// It is workload.Never for a host of another machine. It must follow Run.
+func (g *Generator) GetDeliveryTime(host int, spanTime time.Duration) time.Duration {
+	switch h := g.hosts[host]; {
+	case h == nil || spanTime >= h.CrashTime:
+		return workload.Never
+	case h.exporter != nil:
+		return h.exporter.getDeliveryTime(g.getTickTime(g.getTick(spanTime)))
+	default:
+		return g.GetWriteTime(spanTime)
+	}
 }
 
 // Progress counts the triggers so far.
@@ -173,7 +164,7 @@ type Progress struct {
 // GetProgress may be called during Run. now is the scenario time.
 func (g *Generator) GetProgress(now time.Duration) Progress {
 	nextTick := g.barrier.getCommonCount()
-	progress := Progress{Submitted: g.submittedCount.Load(), Lag: max(0, now-g.startTime-time.Duration(nextTick)*g.options.Tick)}
+	progress := Progress{Submitted: g.submittedCount.Load(), Lag: max(0, now-g.getTickTime(nextTick))}
 	for _, h := range g.local {
 		progress.Accepted += h.acceptedCount.Load()
 		progress.Refused += h.refusedCount.Load()
@@ -183,14 +174,8 @@ func (g *Generator) GetProgress(now time.Duration) Progress {
 
 // Close disconnects from the agents. It must not be called during Run.
 func (g *Generator) Close() {
-	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-	defer cancel()
-	var closing sync.WaitGroup
 	for _, h := range g.local {
-		closing.Go(func() {
-			h.ingest.close()
-			_ = h.provider.Shutdown(ctx) // Records that a dead agent never took are of no interest after the run.
-		})
+		g.stopping.Go(func() { h.stopService(0) })
 	}
-	closing.Wait()
+	g.stopping.Wait()
 }

@@ -89,7 +89,8 @@ func WriteLatency(path string, r *report.Report) error {
 			tails, top = append(tails, plotter.XY{X: x, Y: max(minLatencyMS, *latency.P99)}), max(top, 10**latency.P99)
 		}
 	}
-	if err := addFaults(chart, r.Faults, top); err != nil {
+	failures := slices.DeleteFunc(slices.Clone(r.Faults), func(fault report.Fault) bool { return !fault.IsFailure() })
+	if err := addFaults(chart, failures, top); err != nil {
 		return err
 	}
 	addLine(chart, "p99", tails, primaryColor)

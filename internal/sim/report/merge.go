@@ -56,10 +56,22 @@ func (r *Result) merge(other *Result) error {
 	r.Deployment.CoreCount += other.Deployment.CoreCount
 	r.Traffic.Merge(&other.Traffic)
 	r.Resources.merge(&other.Resources)
-	r.Faults = append(r.Faults, other.Faults...)
+	for _, fault := range other.Faults {
+		r.mergeFault(fault)
+	}
 	r.Outcomes.Merge(other.Outcomes)
 	r.Errors = append(r.Errors, other.Errors...)
 	return nil
+}
+
+func (r *Result) mergeFault(added Fault) {
+	index := slices.IndexFunc(r.Faults, func(fault Fault) bool { return fault.Occurrence == added.Occurrence })
+	if index < 0 {
+		r.Faults = append(r.Faults, added)
+		return
+	}
+	fault := &r.Faults[index]
+	fault.Nodes, fault.StartS, fault.EndS = append(fault.Nodes, added.Nodes...), min(fault.StartS, added.StartS), max(fault.EndS, added.EndS)
 }
 
 // WriteFile writes the result as gzip-compressed JSON.

@@ -5,15 +5,11 @@ import (
 	"math"
 	"slices"
 
-	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 )
 
-const (
-	maxSamplesPerKind = 4
-	// faultWindowS is the length of the period after each fault that gets its own figures.
-	faultWindowS = 5
-)
+// faultWindowS is the length of the period after the first occurrence of each fault that gets its own figures.
+const faultWindowS = 5
 
 // Counts counts triggered requests. Offered = Complete + Incomplete + Refused + Violations.
 type Counts struct {
@@ -24,6 +20,9 @@ type Counts struct {
 	Incomplete int64 `json:"incomplete"`
 	Violations int64 `json:"violations"`
 	Broadcast  int64 `json:"broadcast"`
+	// Whole counts the traces that hold every span, whatever their status.
+	Whole         int64 `json:"whole"`
+	ExcusedVisits int64 `json:"excused_visits"`
 	// HostPins and SpanBytes are sums over the complete requests. SpanBytes counts as the scenario format does.
 	HostPins  int64 `json:"host_pins"`
 	SpanBytes int64 `json:"span_bytes"`
@@ -38,6 +37,8 @@ func (c *Counts) Merge(other *Counts) {
 	c.Incomplete += other.Incomplete
 	c.Violations += other.Violations
 	c.Broadcast += other.Broadcast
+	c.Whole += other.Whole
+	c.ExcusedVisits += other.ExcusedVisits
 	c.HostPins += other.HostPins
 	c.SpanBytes += other.SpanBytes
 }
@@ -54,6 +55,8 @@ func (c *Counts) GetCompleteRatio() float64 {
 type TriggerOutcomes struct {
 	Counts
 	Unaffected      Counts    `json:"unaffected"`
+	Unrelated       Counts    `json:"unrelated"`
+	StoredLatency   Histogram `json:"stored_latency"`
 	PinLatency      Histogram `json:"pin_latency"`
 	ReadableLatency Histogram `json:"readable_latency"`
 }
@@ -71,54 +74,19 @@ type PeriodOutcomes struct {
 	PinLatency Histogram `json:"pin_latency"`
 }
 
-// Sample is an example of a finding.
-type Sample struct {
-	TraceID model.TraceID `json:"trace_id"`
-	Trigger string        `json:"trigger"`
-	AtS     float64       `json:"at_s"`
-	Detail  string        `json:"detail,omitempty"`
-}
-
-// Finding counts the requests with one kind of violation, incompleteness or refusal.
-type Finding struct {
-	Count   int64    `json:"count"`
-	Samples []Sample `json:"samples"`
-}
-
-// Findings is indexed by kind.
-type Findings map[string]Finding
-
-// AddRequest counts one request. It calls buildSample only while the kind needs more samples.
-func (findings Findings) AddRequest(kind string, buildSample func() Sample) {
-	finding := findings[kind]
-	if finding.Count++; len(finding.Samples) < maxSamplesPerKind {
-		finding.Samples = append(finding.Samples, buildSample())
-	}
-	findings[kind] = finding
-}
-
-func (findings Findings) merge(others Findings) {
-	for kind, other := range others {
-		samples := append(findings[kind].Samples, other.Samples...)
-		findings[kind] = Finding{Count: findings[kind].Count + other.Count, Samples: samples[:min(len(samples), maxSamplesPerKind)]}
-	}
-}
-
 // Outcomes is what the checker finds.
 type Outcomes struct {
 	Triggers map[string]*TriggerOutcomes `json:"triggers"`
 	// Windows are the periods between changes of the offered rate, and the periods after faults. They may overlap.
 	Windows []PeriodOutcomes `json:"windows"`
 	// Seconds has one element for each second from time 0 to the end of the drain.
-	Seconds           []PeriodOutcomes `json:"seconds"`
-	Violations        Findings         `json:"violations"`
-	IncompleteReasons Findings         `json:"incomplete_reasons"`
-	RefusalReasons    Findings         `json:"refusal_reasons"`
+	Seconds []PeriodOutcomes `json:"seconds"`
+	Reasons
 }
 
 // NewOutcomes returns empty outcomes. externalFaults are the faults that the scenario does not list.
 func NewOutcomes(s *scenario.Scenario, externalFaults []Fault) *Outcomes {
-	outcomes := &Outcomes{Triggers: map[string]*TriggerOutcomes{}, Violations: Findings{}, IncompleteReasons: Findings{}, RefusalReasons: Findings{}}
+	outcomes := &Outcomes{Triggers: map[string]*TriggerOutcomes{}, Reasons: newReasons()}
 	for _, name := range s.GetTriggerNames() {
 		outcomes.Triggers[name] = &TriggerOutcomes{}
 	}
@@ -184,14 +152,14 @@ func (o *Outcomes) Merge(other *Outcomes) {
 		trigger := o.Triggers[name]
 		trigger.Merge(&added.Counts)
 		trigger.Unaffected.Merge(&added.Unaffected)
+		trigger.Unrelated.Merge(&added.Unrelated)
+		trigger.StoredLatency.Merge(&added.StoredLatency)
 		trigger.PinLatency.Merge(&added.PinLatency)
 		trigger.ReadableLatency.Merge(&added.ReadableLatency)
 	}
 	mergePeriods(o.Windows, other.Windows)
 	mergePeriods(o.Seconds, other.Seconds)
-	o.Violations.merge(other.Violations)
-	o.IncompleteReasons.merge(other.IncompleteReasons)
-	o.RefusalReasons.merge(other.RefusalReasons)
+	o.mergeReasons(&other.Reasons)
 }
 
 func mergePeriods(periods, others []PeriodOutcomes) {

@@ -23,17 +23,15 @@ type Report struct {
 	MachineCount int     `json:"machine_count"`
 	RunS         float64 `json:"run_s"`
 	Resources
-	BroadcastShare    float64                  `json:"broadcast_share"`
-	Goodput           Goodput                  `json:"goodput"`
-	Traffic           Traffic                  `json:"traffic"`
-	Triggers          map[string]TriggerReport `json:"triggers"`
-	Violations        Findings                 `json:"violations"`
-	IncompleteReasons Findings                 `json:"incomplete_reasons"`
-	RefusalReasons    Findings                 `json:"refusal_reasons"`
-	Faults            []Fault                  `json:"faults"`
-	Windows           []PeriodReport           `json:"windows"`
-	Seconds           []PeriodReport           `json:"seconds"`
-	Soak              *soak.Analysis           `json:"soak,omitempty"`
+	BroadcastShare float64                  `json:"broadcast_share"`
+	Goodput        Goodput                  `json:"goodput"`
+	Traffic        Traffic                  `json:"traffic"`
+	Triggers       map[string]TriggerReport `json:"triggers"`
+	Reasons
+	Faults  []Fault        `json:"faults"`
+	Windows []PeriodReport `json:"windows"`
+	Seconds []PeriodReport `json:"seconds"`
+	Soak    *soak.Analysis `json:"soak,omitempty"`
 }
 
 // Goodput holds the rates in the interval of FindPeak.
@@ -49,6 +47,8 @@ type Goodput struct {
 type TriggerReport struct {
 	Counts
 	Unaffected        Counts      `json:"unaffected"`
+	Unrelated         Counts      `json:"unrelated"`
+	StoredLatencyMS   Percentiles `json:"stored_latency_ms"`
 	PinLatencyMS      Percentiles `json:"pin_latency_ms"`
 	ReadableLatencyMS Percentiles `json:"readable_latency_ms"`
 }
@@ -66,10 +66,10 @@ func (r *Result) BuildReport() *Report {
 	report := &Report{
 		InvalidReasons: r.listInvalidReasons(), Deployment: r.Deployment, Seed: s.Seed, MachineCount: r.Run.MachineCount,
 		RunS: s.WarmupS + s.DurationS + s.DrainS, Resources: r.Resources, Traffic: r.Traffic,
-		Triggers:   map[string]TriggerReport{},
-		Violations: outcomes.Violations, IncompleteReasons: outcomes.IncompleteReasons, RefusalReasons: outcomes.RefusalReasons,
-		Faults:  append(append([]Fault{}, r.Faults...), r.Run.ExternalFaults...),
-		Windows: buildPeriodReports(outcomes.Windows), Seconds: buildPeriodReports(outcomes.Seconds), Soak: r.Soak,
+		Triggers: map[string]TriggerReport{},
+		Reasons:  outcomes.Reasons,
+		Faults:   append(append([]Fault{}, r.Faults...), r.Run.ExternalFaults...),
+		Windows:  buildPeriodReports(outcomes.Windows), Seconds: buildPeriodReports(outcomes.Seconds), Soak: r.Soak,
 	}
 	report.Valid = len(report.InvalidReasons) == 0
 	slices.SortStableFunc(report.Faults, func(a, b Fault) int { return cmp.Compare(a.StartS, b.StartS) })
@@ -79,7 +79,10 @@ func (r *Result) BuildReport() *Report {
 	var total Counts
 	for name, trigger := range outcomes.Triggers {
 		total.Merge(&trigger.Counts)
-		report.Triggers[name] = TriggerReport{trigger.Counts, trigger.Unaffected, trigger.PinLatency.GetPercentiles(), trigger.ReadableLatency.GetPercentiles()}
+		report.Triggers[name] = TriggerReport{
+			Counts: trigger.Counts, Unaffected: trigger.Unaffected, Unrelated: trigger.Unrelated, PinLatencyMS: trigger.PinLatency.GetPercentiles(),
+			StoredLatencyMS: trigger.StoredLatency.GetPercentiles(), ReadableLatencyMS: trigger.ReadableLatency.GetPercentiles(),
+		}
 	}
 	report.BroadcastShare = float64(total.Broadcast) / float64(max(1, total.Complete+total.Incomplete))
 	peak := FindPeak(s)

@@ -17,14 +17,21 @@ const (
 
 // Fault is a fault as it happened.
 type Fault struct {
-	Action string `json:"action"`
-	Target string `json:"target"`
+	// Occurrence is the index in scenario.PlanFaults, by which the records of several machines are merged.
+	Occurrence int    `json:"occurrence"`
+	Action     string `json:"action"`
+	Target     string `json:"target"`
 	// Nodes names the coordinators, or with Agent the hosts.
 	Nodes []string `json:"nodes"`
 	Agent bool     `json:"agent"`
 	// StartS and EndS are scenario times. A fault ends when its processes run and are reachable again.
 	StartS float64 `json:"start_s"`
 	EndS   float64 `json:"end_s"`
+}
+
+// IsFailure is false for routine operations, which must affect no request.
+func (f *Fault) IsFailure() bool {
+	return f.Action != scenario.ActionUpgrade && f.Action != scenario.ActionRetire
 }
 
 // Lateness compares the times of submissions with their schedule.

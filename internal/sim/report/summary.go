@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -13,9 +14,9 @@ import (
 func (r *Report) PrintSummary(output io.Writer) {
 	fmt.Fprintf(output, "%s, seed %d: %d agents, %d coordinators (%s), %d shards with %d replicas, %d cores\n",
 		r.ScenarioName, r.Seed, r.AgentCount, r.CoordinatorCount, r.CoordinatorStorage, r.ShardCount, r.ReplicaCount, r.CoreCount)
-	printFindings(output, "violation", r.Violations)
-	printFindings(output, "incomplete", r.IncompleteReasons)
-	printFindings(output, "refused", r.RefusalReasons)
+	for _, field := range r.listFindings() {
+		printFindings(output, field.label, *field.findings)
+	}
 	r.printTable(output)
 	fmt.Fprintf(output, "CPU s (cores at peak): agents %.1f (%.2f), coordinators %.1f (%.2f), generator %.1f (%.2f)\n",
 		r.CPUSeconds.Agents, r.PeakCores.Agents, r.CPUSeconds.Coordinators, r.PeakCores.Coordinators, r.CPUSeconds.Generator, r.PeakCores.Generator)
@@ -34,23 +35,31 @@ func (r *Report) PrintSummary(output io.Writer) {
 
 func (r *Report) printTable(output io.Writer) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\toffered\trefused\tincomplete\tcomplete\tpin p50/p99 ms\treadable p50/p99 ms")
+	fmt.Fprintln(table, "\toffered\trefused\tincomplete\tcomplete\twhole\tpin p50/p99 ms\treadable p50/p99 ms")
 	printRow := func(label string, counts Counts, pinLatency, readableLatency string) {
-		// Rounding down keeps a ratio below 1 from printing as 100%.
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.3f%%\t%s\t%s\n", label, counts.Offered, counts.Refused, counts.Incomplete,
-			math.Floor(1e5*counts.GetCompleteRatio())/1e3, pinLatency, readableLatency)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n", label, counts.Offered, counts.Refused, counts.Incomplete,
+			formatShare(counts.Complete, counts.Offered), formatShare(counts.Whole, counts.Offered), pinLatency, readableLatency)
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Triggers)) {
 		trigger := r.Triggers[name]
 		printRow(fmt.Sprintf("%q", name), trigger.Counts, formatPercentiles(trigger.PinLatencyMS), formatPercentiles(trigger.ReadableLatencyMS))
 		if trigger.Unaffected.Offered < trigger.Offered {
 			printRow("  unaffected", trigger.Unaffected, "", "")
+			printRow("  unrelated", trigger.Unrelated, "", "")
 		}
 	}
 	for _, window := range r.Windows {
 		printRow(fmt.Sprintf("%g-%g s", window.StartS, window.EndS), window.Counts, formatPercentiles(window.PinLatencyMS), "")
 	}
 	table.Flush()
+}
+
+// formatShare rounds down, so that a share below 1 does not print as 100%.
+func formatShare(count, total int64) string {
+	if total == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.3f%%", math.Floor(1e5*float64(count)/float64(total))/1e3)
 }
 
 func formatPercentiles(percentiles Percentiles) string {
@@ -68,7 +77,10 @@ func formatLatency(milliseconds *float64) string {
 }
 
 func printFindings(output io.Writer, label string, findings Findings) {
-	for _, kind := range slices.Sorted(maps.Keys(findings)) {
+	compareFrequencies := func(a, b string) int {
+		return cmp.Or(cmp.Compare(findings[b].Count, findings[a].Count), cmp.Compare(a, b))
+	}
+	for _, kind := range slices.SortedFunc(maps.Keys(findings), compareFrequencies) {
 		fmt.Fprintf(output, "%s %s: %d", label, kind, findings[kind].Count)
 		if samples := findings[kind].Samples; len(samples) > 0 {
 			fmt.Fprintf(output, ", such as %v at %.1f s %.160s", samples[0].TraceID, samples[0].AtS, samples[0].Detail)

@@ -17,6 +17,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/sim/fault"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
+	"github.com/dalmora-pay/retrace/internal/sim/workload"
 )
 
 const (
@@ -105,7 +106,23 @@ func (r *run) readTopology(ctx context.Context) error {
 		addresses = append(addresses, node.ClusterAddress)
 	}
 	r.api.locateReplicas(status, addresses)
+	r.options.Generator.ClusterID = status.ClusterID
 	r.result.Deployment = r.describeDeployment(status)
+	return nil
+}
+
+// declareExternalDestination replaces the cluster setting external_destinations if the scenario has external calls.
+func (r *run) declareExternalDestination(ctx context.Context) error {
+	if r.options.Machine.Index > 0 || !slices.ContainsFunc(r.scenario.Classes, func(class scenario.Class) bool { return class.ExternalProbability > 0 }) {
+		return nil
+	}
+	err := r.api.callAnyCoordinator(ctx, nil, statusTimeout, func(ctx context.Context, node *client.Client) error {
+		_, err := node.UpdateSettings(ctx, fmt.Appendf(nil, `{"external_destinations": [%q]}`, workload.ExternalPattern))
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("set external_destinations, which needs an admin token in --token-file: %w", err)
+	}
 	return nil
 }
 
@@ -131,7 +148,8 @@ func (r *run) describeDeployment(status client.ClusterStatus) report.Deployment 
 func (r *run) reportCrashes() {
 	for _, node := range slices.Concat(r.cluster.Coordinators, r.cluster.Agents) {
 		wasKilled := slices.ContainsFunc(r.result.Faults, func(injected report.Fault) bool {
-			return injected.Action == scenario.ActionKill && slices.Contains(injected.Nodes, node.Name)
+			isPermanent := injected.Action == scenario.ActionCrash || injected.Action == scenario.ActionRetire || injected.EndS >= r.scenario.GetEndTime().Seconds()
+			return isPermanent && slices.Contains(injected.Nodes, node.Name)
 		})
 		if !node.IsRunning() && !wasKilled {
 			if len(r.result.Errors) == 0 {

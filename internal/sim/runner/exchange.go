@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/httpapi"
+	"github.com/dalmora-pay/retrace/internal/sim/checker"
 	"github.com/dalmora-pay/retrace/internal/sim/ledger"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 	"github.com/dalmora-pay/retrace/internal/transport"
@@ -24,12 +25,14 @@ const (
 	exchangeTimeout = 2 * gatherTimeout
 )
 
-// triggerAnswers is what some machines learned about their triggers. After the drain each machine sends its own to
+// triggerAnswers is what some machines learned about their triggers and faults. After the drain each machine sends its own to
 // machine 0 and receives the union, so that any machine can check any request.
 type triggerAnswers struct {
-	MachineIndexes []int           `json:"machine_indexes"`
-	Lateness       report.Lateness `json:"lateness"`
-	Ledger         []byte          `json:"ledger"`
+	MachineIndexes []int                   `json:"machine_indexes"`
+	Lateness       report.Lateness         `json:"lateness"`
+	Faults         []report.Fault          `json:"faults"`
+	Losses         []checker.FirstReadLoss `json:"losses"`
+	Ledger         []byte                  `json:"ledger"`
 }
 
 // getExchangePath keeps a machine of another run out of the exchange.
@@ -54,7 +57,9 @@ func newExchangeHandler(ctx context.Context, machineCount, requestCount int, tok
 	h.getUnion = sync.OnceValue(func() triggerAnswers {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		return triggerAnswers{h.union.MachineIndexes, h.union.Lateness, h.answers.Encode()}
+		union := h.union
+		union.Ledger = h.answers.Encode()
+		return union
 	})
 	return h
 }
@@ -89,6 +94,7 @@ func (h *exchangeHandler) addAnswers(added triggerAnswers) error {
 	defer h.mutex.Unlock()
 	if index := added.MachineIndexes[0]; !slices.Contains(h.union.MachineIndexes, index) {
 		h.union.Lateness.Merge(&added.Lateness)
+		h.union.Faults, h.union.Losses = append(h.union.Faults, added.Faults...), append(h.union.Losses, added.Losses...)
 		if h.union.MachineIndexes = append(h.union.MachineIndexes, index); len(h.union.MachineIndexes) == h.machineCount {
 			h.endGathering()
 		}
@@ -117,16 +123,18 @@ func (r *run) serveExchange(ctx context.Context) (stop func(), err error) {
 	}, nil
 }
 
-// exchangeAnswers adds the other machines' answers to the ledger, and returns the lateness of all their triggers.
-func (r *run) exchangeAnswers(ctx context.Context) (report.Lateness, error) {
-	union, err := r.postAnswers(ctx, triggerAnswers{[]int{r.options.Machine.Index}, r.result.Traffic.Triggers, r.answers.Encode()})
-	if err == nil {
-		err = r.answers.MergeEncoded(union.Ledger)
+// exchangeAnswers adds the other machines' answers to the ledger, and returns the union of own and their other fields.
+func (r *run) exchangeAnswers(ctx context.Context, own triggerAnswers) (triggerAnswers, error) {
+	own.MachineIndexes, own.Ledger = []int{r.options.Machine.Index}, r.answers.Encode()
+	union, err := r.postAnswers(ctx, own)
+	if err != nil {
+		return own, err
 	}
+	err = r.answers.MergeEncoded(union.Ledger)
 	if count := len(union.MachineIndexes); err == nil && count < r.options.Machine.Count {
 		err = fmt.Errorf("only %d of %d machines sent theirs within %v", count, r.options.Machine.Count, gatherTimeout)
 	}
-	return union.Lateness, err
+	return union, err
 }
 
 func (r *run) postAnswers(ctx context.Context, own triggerAnswers) (union triggerAnswers, err error) {

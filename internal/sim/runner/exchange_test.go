@@ -26,7 +26,7 @@ func TestExchangeGivesEachMachineAllAnswers(t *testing.T) {
 	expected := []ledger.Answer{ledger.Accepted, ledger.Overloaded, ledger.Unavailable}
 	server := httptest.NewServer(newExchangeHandler(t.Context(), len(expected), len(expected), "secret"))
 	defer server.Close()
-	runs, latenesses := make([]run, len(expected)), make([]report.Lateness, len(expected))
+	runs, unions := make([]run, len(expected)), make([]triggerAnswers, len(expected))
 	var exchanging errgroup.Group
 	for index, answer := range expected {
 		r := &runs[index]
@@ -35,13 +35,14 @@ func TestExchangeGivesEachMachineAllAnswers(t *testing.T) {
 		r.answers.RecordAnswer(ledger.NewKey(index, 0), answer)
 		r.result.Traffic.Triggers.AddSamples(time.Duration(index)*time.Second, 1)
 		exchanging.Go(func() (err error) {
-			latenesses[index], err = r.exchangeAnswers(t.Context())
+			unions[index], err = r.exchangeAnswers(t.Context(), triggerAnswers{Lateness: r.result.Traffic.Triggers, Faults: []report.Fault{{Occurrence: index}}})
 			return err
 		})
 	}
 	require.NoError(t, exchanging.Wait())
 	for machine := range runs {
-		require.Equal(t, report.Lateness{Count: 3, LateCount: 2, MaxMS: 2000}, latenesses[machine])
+		require.Equal(t, report.Lateness{Count: 3, LateCount: 2, MaxMS: 2000}, unions[machine].Lateness)
+		require.Len(t, unions[machine].Faults, len(runs))
 		for index, answer := range expected {
 			require.Equal(t, answer, runs[machine].answers.GetAnswer(ledger.NewKey(index, 0)), "machine %d, request %d", machine, index)
 		}

@@ -16,10 +16,7 @@ const hostSampleInterval = 3 * time.Second
 
 // measureCPU returns the CPU seconds of the whole run and the mean cores at the peak.
 func (r *run) measureCPU(ctx context.Context) (seconds, peakCores report.CPU) {
-	external := make([]cpuCounter, len(r.options.APIURLs))
-	if r.options.Machine.Index > 0 {
-		external = nil // Machine 0 accounts for the coordinators.
-	}
+	external := make([]cpuCounter, len(r.listMonitoredCoordinators()))
 	readAt := func(timeS float64) report.CPU {
 		r.clock.WaitUntil(ctx, scenario.ToDuration(timeS))
 		return r.readCPU(ctx, external)
@@ -40,16 +37,9 @@ func (r *run) readCPU(ctx context.Context, external []cpuCounter) report.CPU {
 		Coordinators: localcluster.GetUsage(r.cluster.Coordinators...).CPUSeconds,
 		Generator:    time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
 	}
-	var scraping sync.WaitGroup
-	for index := range external {
-		scraping.Go(func() {
-			// A coordinator that is down keeps its last value.
-			if metrics, err := r.api.download(ctx, r.api.urls[index]+"/metrics", pollTimeout); err == nil {
-				external[index].update(string(metrics))
-			}
-		})
+	for index, metrics := range r.scrapeMetrics(ctx, r.listMonitoredCoordinators(), pollTimeout) {
+		external[index].update(metrics) // A coordinator that is down keeps its last value.
 	}
-	scraping.Wait()
 	for _, counter := range external {
 		cpu.Coordinators += counter.earlierSeconds + counter.latestSeconds
 	}
@@ -68,7 +58,7 @@ func (counter *cpuCounter) update(metrics string) {
 	}
 }
 
-// sampleHosts records history and pins from the heartbeats in the cluster status. Machine 0 does so for all hosts.
+// sampleHosts records history and pinned bytes from the heartbeats in the cluster status. Machine 0 does so for all hosts.
 func (r *run) sampleHosts(ctx context.Context) {
 	resources, endTime := &r.result.Resources, r.scenario.GetEndTime()
 	resources.MinHistoryS = r.scenario.WarmupS + endTime.Seconds()
@@ -82,7 +72,6 @@ func (r *run) sampleHosts(ctx context.Context) {
 		if err != nil {
 			continue // A fault may have stopped every coordinator.
 		}
-		resources.FinalPinCount = 0
 		for _, host := range status.Hosts {
 			if !host.Connected {
 				continue
@@ -91,7 +80,55 @@ func (r *run) sampleHosts(ctx context.Context) {
 				resources.MinHistoryS = min(resources.MinHistoryS, host.HistorySeconds)
 			}
 			resources.AgentPeakPinnedBytes = max(resources.AgentPeakPinnedBytes, int64(host.PinnedBytes))
-			resources.FinalPinCount += int64(host.PinCount)
 		}
 	}
+}
+
+// listMonitoredCoordinators returns the URLs of the external coordinators on machine 0, which accounts for all of them.
+func (r *run) listMonitoredCoordinators() []string {
+	if r.options.Machine.Index > 0 {
+		return nil
+	}
+	return r.options.APIURLs
+}
+
+// scrapeMetrics returns the metrics of each node, or an empty text if it does not answer within timeout.
+func (r *run) scrapeMetrics(ctx context.Context, urls []string, timeout time.Duration) []string {
+	texts := make([]string, len(urls))
+	var scraping sync.WaitGroup
+	for index, url := range urls {
+		scraping.Go(func() {
+			if metrics, err := r.api.download(ctx, url+"/metrics", timeout); err == nil {
+				texts[index] = string(metrics)
+			}
+		})
+	}
+	scraping.Wait()
+	return texts
+}
+
+// sampleExternalMemory returns the highest sampled resident memory of an external coordinator.
+func (r *run) sampleExternalMemory(ctx context.Context) (peakBytes int64) {
+	for next := time.Duration(0); next < r.scenario.GetEndTime() && r.clock.WaitUntil(ctx, next); next += hostSampleInterval {
+		for _, metrics := range r.scrapeMetrics(ctx, r.listMonitoredCoordinators(), pollTimeout) {
+			residentBytes, _ := soak.FindMetric(metrics, "process_resident_memory_bytes")
+			peakBytes = max(peakBytes, int64(residentBytes))
+		}
+	}
+	return peakBytes
+}
+
+// countPins returns the pins of this machine's agents that answer, whether or not they reach a coordinator.
+func (r *run) countPins(ctx context.Context) (total int64) {
+	var urls []string
+	for _, agent := range r.cluster.Agents {
+		if agent.IsRunning() {
+			urls = append(urls, agent.HTTPURL)
+		}
+	}
+	for _, metrics := range r.scrapeMetrics(ctx, urls, statusTimeout) {
+		pinCount, _ := soak.FindMetric(metrics, "retrace_agent_pins")
+		total += int64(pinCount)
+	}
+	return total
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/sim/fault"
 	"github.com/dalmora-pay/retrace/internal/sim/generator"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
@@ -54,6 +55,7 @@ type Options struct {
 	TokenFile            string
 	StartUnixS           int64 // The start of the warmup. With 0 it is as soon as the agents are ready.
 	ClockOffset          time.Duration
+	SkipExternalFaults   bool
 	DeclaredFaults       []string
 }
 
@@ -76,8 +78,8 @@ func (o *Options) validate(s *scenario.Scenario) error {
 		return errors.New("--coordinator-addresses and --api-urls must be set together")
 	case o.Machine.Count > 1 && (!isExternal || o.StartUnixS == 0 || o.ExchangeAddress == ""):
 		return errors.New("--machine-count above 1 requires --coordinator-addresses, --api-urls, --exchange-address and --start-time")
-	case isExternal && len(s.Faults) > 0:
-		return errors.New("faults cannot be injected with --coordinator-addresses: pass --set 'faults=[]', " +
+	case isExternal && slices.ContainsFunc(s.Faults, fault.NeedsLocalCoordinators):
+		return errors.New("partitions and coordinator faults cannot be injected with --coordinator-addresses: pass --skip-external-faults, " +
 			"inject them from outside, and describe each with --declare-fault")
 	case o.SoakRetention != 0 && (isExternal || o.SoakRetention < scenario.ToDuration(s.DrainS)+minSoakReadWindow):
 		return fmt.Errorf("--soak-retention is %v, expected at least drain_s (%g s) plus %v, and no --coordinator-addresses", o.SoakRetention, s.DrainS, minSoakReadWindow)

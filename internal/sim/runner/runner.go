@@ -77,6 +77,9 @@ func Run(ctx context.Context, options Options, progress io.Writer, logger *slog.
 	if err := r.checkSeedIsUnused(ctx); err != nil {
 		return nil, err
 	}
+	if err := r.declareExternalDestination(ctx); err != nil {
+		return nil, err
+	}
 	if options.Machine.Count > 1 && options.Machine.Index == 0 {
 		stopExchange, err := r.serveExchange(ctx)
 		if err != nil {
@@ -96,6 +99,9 @@ func (r *run) loadScenario() (err error) {
 	}
 	if r.options.RandomFaults {
 		r.scenario.Faults = fault.GenerateSchedule(r.scenario)
+	}
+	if r.options.SkipExternalFaults {
+		r.scenario.Faults = slices.DeleteFunc(r.scenario.Faults, fault.NeedsLocalCoordinators)
 	}
 	if err := r.options.validate(r.scenario); err != nil {
 		return err
@@ -147,18 +153,22 @@ func (r *run) runScenario(ctx context.Context) error {
 		return err
 	}
 	requestChecker := checker.New(r.workload, r.options.Machine, r.answers, r.clock)
-	finishCheck := func() { r.checkAfterDrain(ctx, requestChecker) }
+	var waitForSoak func()
 	if r.options.SoakRetention > 0 {
-		finishCheck = r.startSoak(ctx, requestChecker)
+		waitForSoak = r.startSoak(ctx, requestChecker)
 	}
-	readableLatencies := r.generateTraffic(ctx, traffic, requestChecker)
-	finishCheck()
+	polled := r.generateTraffic(ctx, traffic, requestChecker)
+	shared := triggerAnswers{Lateness: r.result.Traffic.Triggers, Faults: r.result.Faults, Losses: polled.Losses}
+	if waitForSoak != nil {
+		waitForSoak()
+	} else {
+		shared = r.checkAfterDrain(ctx, requestChecker, shared)
+	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	for name, latencies := range readableLatencies {
-		r.result.Outcomes.Triggers[name].ReadableLatency = *latencies
-	}
+	polled.Losses = shared.Losses
+	requestChecker.RecordPolling(r.result.Outcomes, polled, traffic, slices.Concat(shared.Faults, r.result.Run.ExternalFaults))
 	r.reportCrashes()
 	return context.Cause(ctx)
 }
@@ -178,7 +188,7 @@ func (r *run) startClock() error {
 }
 
 // generateTraffic returns at the end of the drain, once every fault has ended. Each goroutine sets its own fields.
-func (r *run) generateTraffic(ctx context.Context, traffic *generator.Generator, requestChecker *checker.Checker) (readableLatencies map[string]*report.Histogram) {
+func (r *run) generateTraffic(ctx context.Context, traffic *generator.Generator, requestChecker *checker.Checker) (polled *checker.PollResult) {
 	defer r.progress.startUpdates(func() string {
 		now := r.clock.GetTime()
 		progress := traffic.GetProgress(min(now, r.scenario.GetEndTime()))
@@ -190,9 +200,10 @@ func (r *run) generateTraffic(ctx context.Context, traffic *generator.Generator,
 	running.Go(func() { r.result.Traffic = traffic.Run(ctx, r.clock) })
 	running.Go(func() { resources.CPUSeconds, resources.PeakCores = r.measureCPU(ctx) })
 	running.Go(func() { r.sampleHosts(ctx) })
-	running.Go(func() { r.injectFaults(ctx) })
+	running.Go(func() { resources.CoordinatorPeakRSSBytes = r.sampleExternalMemory(ctx) })
+	running.Go(func() { r.injectFaults(ctx, traffic) })
 	running.Go(func() {
-		readableLatencies = requestChecker.MeasureReadableLatency(ctx, &traceReader{api: r.api, attemptTimeout: pollTimeout})
+		polled = requestChecker.PollSamples(ctx, &traceReader{api: r.api, attemptTimeout: pollTimeout})
 	})
 	if r.options.ProfileDirectory != "" {
 		if err := r.saveProfiles(ctx); err != nil {
@@ -202,36 +213,39 @@ func (r *run) generateTraffic(ctx context.Context, traffic *generator.Generator,
 	running.Wait()
 	resources.AgentCount = len(r.hosts)
 	resources.AgentPeakRSSBytes = localcluster.GetUsage(r.cluster.Agents...).PeakRSSBytes
-	resources.CoordinatorPeakRSSBytes = localcluster.GetUsage(r.cluster.Coordinators...).PeakRSSBytes
-	return readableLatencies
+	resources.CoordinatorPeakRSSBytes = max(resources.CoordinatorPeakRSSBytes, localcluster.GetUsage(r.cluster.Coordinators...).PeakRSSBytes)
+	resources.FinalPinCount = r.countPins(ctx)
+	return polled
 }
 
-func (r *run) injectFaults(ctx context.Context) {
+func (r *run) injectFaults(ctx context.Context, services fault.Services) {
 	var err error
-	if r.result.Faults, err = fault.Run(ctx, r.cluster, r.scenario, r.clock.Epoch); err != nil {
+	if r.result.Faults, err = fault.Run(ctx, r.cluster, r.scenario, services, r.clock.Epoch); err != nil {
 		r.result.Errors = append(r.result.Errors, fmt.Sprintf("inject faults: %v", err))
 	}
 }
 
-func (r *run) checkAfterDrain(ctx context.Context, requestChecker *checker.Checker) {
-	start, triggers := time.Now(), r.result.Traffic.Triggers
+// checkAfterDrain returns the union of shared over all machines.
+func (r *run) checkAfterDrain(ctx context.Context, requestChecker *checker.Checker, shared triggerAnswers) triggerAnswers {
+	start := time.Now()
 	if r.options.Machine.Count > 1 {
 		var err error
-		if triggers, err = r.exchangeAnswers(ctx); err != nil {
+		if shared, err = r.exchangeAnswers(ctx, shared); err != nil {
 			r.result.Errors = append(r.result.Errors, fmt.Sprintf("exchange the answers to triggers: %v", err))
 		}
 	}
-	if triggers.IsInvalid() {
+	if shared.Lateness.IsInvalid() {
 		// The run fails anyway. The generator's lateness must not also appear as violations of the cluster.
-		requestChecker.ExtendDrain(ctx, scenario.ToDuration(triggers.MaxMS/1000))
+		requestChecker.ExtendDrain(ctx, scenario.ToDuration(shared.Lateness.MaxMS/1000))
 	}
 	r.api.resetFailures()
 	requestChecker.ShardCount = r.result.Deployment.ShardCount
 	defer r.progress.startUpdates(func() string {
 		return fmt.Sprintf("checked %d requests; the run has %d", requestChecker.GetCheckedCount(), r.workload.TriggeredCount)
 	})()
-	r.classifyRequests(ctx, requestChecker, r.result.Faults)
+	r.classifyRequests(ctx, requestChecker, shared.Faults)
 	r.result.Resources.CheckS = time.Since(start).Seconds()
+	return shared
 }
 
 func (r *run) classifyRequests(ctx context.Context, requestChecker *checker.Checker, faults []report.Fault) {

@@ -10,8 +10,6 @@ import (
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/sim/checker"
 	"github.com/dalmora-pay/retrace/internal/sim/fault"
-	"github.com/dalmora-pay/retrace/internal/sim/report"
-	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 	"github.com/dalmora-pay/retrace/internal/sim/soak"
 )
 
@@ -41,26 +39,11 @@ func (r *run) sampleNode(ctx context.Context, node *localcluster.Node) (samples 
 	return samples
 }
 
-// listScheduledAgentFaults is for a check that starts before the targets are chosen, so each fault names every host.
-func (r *run) listScheduledAgentFaults() (faults []report.Fault) {
-	for _, scheduled := range r.scenario.Faults {
-		if !fault.IsAgentTarget(scheduled.Target) {
-			continue
-		}
-		endS := scheduled.AtS + scheduled.DurationS
-		if scheduled.Action == scenario.ActionKill {
-			endS = r.scenario.GetEndTime().Seconds()
-		}
-		faults = append(faults, report.Fault{Agent: true, Nodes: r.workload.HostNames, StartS: scheduled.AtS, EndS: endS})
-	}
-	return faults
-}
-
 // startSoak starts to sample resources and to check requests during the run. The returned function waits for both.
 func (r *run) startSoak(ctx context.Context, requestChecker *checker.Checker) (waitForSoak func()) {
 	requestChecker.EnableContinuousCheck()
 	var running sync.WaitGroup
 	running.Go(func() { r.result.Soak = soak.AnalyzeSamples(r.sampleResources(ctx), r.scenario.DurationS) })
-	running.Go(func() { r.classifyRequests(ctx, requestChecker, r.listScheduledAgentFaults()) })
+	running.Go(func() { r.classifyRequests(ctx, requestChecker, fault.ListPlannedAgentFaults(r.scenario)) })
 	return running.Wait
 }

@@ -62,15 +62,17 @@ func Parse(content []byte, overrides []string) (*Scenario, error) {
 func readScenario(m *mapping) Scenario {
 	m.requireFields("duration_s")
 	s := Scenario{
-		Seed:       int64(m.readInteger("seed", 1, math.MinInt, math.MaxInt)),
-		WarmupS:    m.readNumber("warmup_s", 20, 0, maxSeconds),
-		DurationS:  m.readNumber("duration_s", maxSeconds, 0, maxSeconds), // If invalid, it must not make other times invalid.
-		DrainS:     m.readNumber("drain_s", 20, 0, maxSeconds),
-		Payload:    m.readChoice("payload", PayloadRandom, PayloadAttributes),
-		Ingest:     m.readChoice("ingest", IngestLibrary, IngestOTLP),
-		Fleet:      readChild(m, "fleet", readFleet),
-		Background: readChild(m, "background", readBackground),
-		Classes:    readList(m, "classes", readClass),
+		Seed:          int64(m.readInteger("seed", 1, math.MinInt, math.MaxInt)),
+		WarmupS:       m.readNumber("warmup_s", 20, 0, maxSeconds),
+		DurationS:     m.readNumber("duration_s", maxSeconds, 0, maxSeconds), // If invalid, it must not make other times invalid.
+		DrainS:        m.readNumber("drain_s", 20, 0, maxSeconds),
+		Payload:       m.readChoice("payload", PayloadRandom, PayloadAttributes),
+		Ingest:        readIngestShares(m),
+		ExportDelayMS: m.readNumber("export_delay_ms", 200, 0, 5000),
+		ClientSpans:   m.readBoolean("client_spans"),
+		Fleet:         readChild(m, "fleet", readFleet),
+		Background:    readChild(m, "background", readBackground),
+		Classes:       readList(m, "classes", readClass),
 	}
 	for index, class := range s.Classes {
 		if slices.ContainsFunc(s.Classes[:index], func(earlier Class) bool { return earlier.Name == class.Name }) {
@@ -106,21 +108,24 @@ func readBackground(m *mapping) Background {
 
 func readClass(m *mapping) Class {
 	class := Class{
-		Name:               m.readName("name"),
-		RatePerS:           m.readNumber("rate_per_s", 0, 0, maxRate),
-		Hosts:              m.readDistribution("hosts", 1, maxCount),
-		Depth:              m.readDistribution("depth", 4, maxCount),
-		FanOut:             m.readDistribution("fan_out", 2, maxCount),
-		SpansPerVisit:      m.readDistribution("spans_per_visit", 12, maxCount),
-		SpanBytes:          m.readDistribution("span_bytes", 426, maxCount),
-		DurationMS:         m.readDistribution("duration_ms", 100, maxMilliseconds),
-		RevisitProbability: m.readNumber("revisit_probability", 0, 0, 1),
-		RetryProbability:   m.readNumber("retry_probability", 0, 0, 1),
-		AsyncProbability:   m.readNumber("async_probability", 0, 0, 1),
-		TimeoutProbability: m.readNumber("timeout_probability", 0, 0, 1),
-		ProxyProbability:   m.readNumber("proxy_probability", 0, 0, 1),
-		QueueMS:            m.readDistribution("queue_ms", 0, maxMilliseconds),
-		OverrunMS:          m.readDistribution("overrun_ms", 100, maxMilliseconds),
+		Name:                  m.readName("name"),
+		RatePerS:              m.readNumber("rate_per_s", 0, 0, maxRate),
+		Hosts:                 m.readDistribution("hosts", 1, maxCount),
+		Depth:                 m.readDistribution("depth", 4, maxCount),
+		FanOut:                m.readDistribution("fan_out", 2, maxCount),
+		SpansPerVisit:         m.readDistribution("spans_per_visit", 12, maxCount),
+		SpanBytes:             m.readDistribution("span_bytes", 426, maxCount),
+		DurationMS:            m.readDistribution("duration_ms", 100, maxMilliseconds),
+		RevisitProbability:    m.readNumber("revisit_probability", 0, 0, 1),
+		RetryProbability:      m.readNumber("retry_probability", 0, 0, 1),
+		AsyncProbability:      m.readNumber("async_probability", 0, 0, 1),
+		TimeoutProbability:    m.readNumber("timeout_probability", 0, 0, 1),
+		ProxyProbability:      m.readNumber("proxy_probability", 0, 0, 1),
+		RedeliveryProbability: m.readNumber("redelivery_probability", 0, 0, 1),
+		UnrecordedProbability: m.readNumber("unrecorded_probability", 0, 0, 1),
+		ExternalProbability:   m.readNumber("external_probability", 0, 0, 1),
+		QueueMS:               m.readDistribution("queue_ms", 0, maxMilliseconds),
+		OverrunMS:             m.readDistribution("overrun_ms", 100, maxMilliseconds),
 	}
 	if class.AsyncProbability+class.TimeoutProbability > 1 {
 		m.reportf("timeout_probability", "%v exceeds 1 - async_probability (%v)", class.TimeoutProbability, class.AsyncProbability)
@@ -158,26 +163,4 @@ func (s *Scenario) readClassWeights(m *mapping) []float64 {
 		weights[index] = m.readNumber(class.Name, 0, 0, maxRate)
 	}
 	return weights
-}
-
-func (s *Scenario) readFault(m *mapping) Fault {
-	m.requireFields("at_s", "action", "target")
-	hasShard, hasDisk := m.hasField("shard"), m.hasField("disk")
-	coordinatorTargets := []string{TargetCoordinatorLeader, TargetCoordinatorFollower, TargetCoordinator}
-	fault := Fault{
-		AtS:       m.readNumber("at_s", 0, 0, s.DurationS),
-		Action:    m.readChoice("action", ActionKill, ActionRestart, ActionPause, ActionPartition),
-		Target:    m.readChoice("target", append(coordinatorTargets, TargetHotAgent, TargetRandomAgent, TargetStorageNode)...),
-		Shard:     m.readIntegerOrAll("shard", 0),
-		Count:     m.readIntegerOrAll("count", 1),
-		DurationS: m.readNumber("duration_s", 5, 0, maxSeconds),
-		Disk:      m.readChoice("disk", DiskKept, DiskEmpty, DiskOld),
-	}
-	if hasShard && !slices.Contains(coordinatorTargets, fault.Target) {
-		m.reportf("shard", "applies only to coordinator targets, not to %s", fault.Target)
-	}
-	if hasDisk && fault.Action != ActionRestart {
-		m.reportf("disk", "applies only to restart, not to %s", fault.Action)
-	}
-	return fault
 }

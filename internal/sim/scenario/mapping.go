@@ -116,6 +116,16 @@ func (m *mapping) readInteger(key string, defaultValue, low, high int) int {
 	return defaultValue
 }
 
+// readBoolean reads a field whose default is false.
+func (m *mapping) readBoolean(key string) bool {
+	value, found := m.takeField(key)
+	boolean, isBoolean := value.(bool)
+	if found && !isBoolean {
+		m.reportf(key, "expected true or false, found %#v", value)
+	}
+	return boolean
+}
+
 // readIntegerOrAll reads "all" or an integer of at least low, which is also the default.
 func (m *mapping) readIntegerOrAll(key string, low int) int {
 	if m.unread[key] == "all" {

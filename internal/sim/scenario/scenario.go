@@ -15,12 +15,6 @@ const (
 	PayloadAttributes = "attributes"
 )
 
-// Values of Scenario.Ingest.
-const (
-	IngestLibrary = "library"
-	IngestOTLP    = "otlp"
-)
-
 // Values of Phase.Source.
 const (
 	SourceRoot = "root"
@@ -28,44 +22,21 @@ const (
 	SourceAny  = "any"
 )
 
-// Values of Fault.Action.
-const (
-	ActionKill      = "kill"
-	ActionRestart   = "restart"
-	ActionPause     = "pause"
-	ActionPartition = "partition"
-)
-
-// Values of Fault.Target.
-const (
-	TargetCoordinatorLeader   = "coordinator_leader"
-	TargetCoordinatorFollower = "coordinator_follower"
-	TargetCoordinator         = "coordinator"
-	TargetHotAgent            = "hot_agent"
-	TargetRandomAgent         = "random_agent"
-	TargetStorageNode         = "storage_node"
-)
-
-// Values of Fault.Disk.
-const (
-	DiskKept  = "kept"
-	DiskEmpty = "empty"
-	DiskOld   = "old"
-)
-
 // Scenario describes traffic, triggers and faults. Times are relative to the end of the warmup.
 type Scenario struct {
-	Seed       int64
-	WarmupS    float64
-	DurationS  float64
-	DrainS     float64
-	Payload    string
-	Ingest     string
-	Fleet      Fleet
-	Background Background
-	Classes    []Class
-	Triggers   []Phase
-	Faults     []Fault
+	Seed          int64
+	WarmupS       float64
+	DurationS     float64
+	DrainS        float64
+	Payload       string
+	Ingest        IngestShares
+	ExportDelayMS float64
+	ClientSpans   bool
+	Fleet         Fleet
+	Background    Background
+	Classes       []Class
+	Triggers      []Phase
+	Faults        []Fault
 }
 
 // Fleet describes the hosts.
@@ -87,21 +58,24 @@ type Background struct {
 
 // Class describes the shape of a request.
 type Class struct {
-	Name               string
-	RatePerS           float64
-	Hosts              Distribution
-	Depth              Distribution
-	FanOut             Distribution
-	SpansPerVisit      Distribution
-	SpanBytes          Distribution
-	DurationMS         Distribution
-	RevisitProbability float64
-	RetryProbability   float64
-	AsyncProbability   float64
-	TimeoutProbability float64
-	ProxyProbability   float64
-	QueueMS            Distribution
-	OverrunMS          Distribution
+	Name                  string
+	RatePerS              float64
+	Hosts                 Distribution
+	Depth                 Distribution
+	FanOut                Distribution
+	SpansPerVisit         Distribution
+	SpanBytes             Distribution
+	DurationMS            Distribution
+	RevisitProbability    float64
+	RetryProbability      float64
+	AsyncProbability      float64
+	TimeoutProbability    float64
+	ProxyProbability      float64
+	RedeliveryProbability float64
+	UnrecordedProbability float64
+	ExternalProbability   float64
+	QueueMS               Distribution
+	OverrunMS             Distribution
 }
 
 // Phase describes a stream of triggered requests.
@@ -117,20 +91,6 @@ type Phase struct {
 	SourceCount  Distribution
 	DelayMS      Distribution
 	HotShare     float64
-}
-
-// All is the value of Fault.Shard and Fault.Count that the file spells "all".
-const All = -1
-
-// Fault describes one injected failure.
-type Fault struct {
-	AtS       float64
-	Action    string
-	Target    string
-	Shard     int
-	Count     int
-	DurationS float64
-	Disk      string
 }
 
 // DistributionKind selects the fields of a Distribution that are set.
@@ -181,6 +141,11 @@ func (f *Fleet) GetService(hostIndex int) int { return hostIndex * f.Services / 
 
 // GetFirstHost returns the lowest host index of a service. For service f.Services it returns f.Hosts.
 func (f *Fleet) GetFirstHost(service int) int { return (service*f.Hosts + f.Services - 1) / f.Services }
+
+// CountHosts returns the number of hosts of a service.
+func (f *Fleet) CountHosts(service int) int {
+	return f.GetFirstHost(service+1) - f.GetFirstHost(service)
+}
 
 // ToDuration converts seconds to a duration.
 func ToDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 const minimalScenario = `
@@ -18,7 +20,7 @@ faults: [{at_s: 1, action: pause, target: hot_agent}]
 func TestParseAppliesDefaultsAfterOverrides(t *testing.T) {
 	constant := func(value float64) Distribution { return Distribution{Low: value, High: value} }
 	expected := &Scenario{
-		Seed: 1, WarmupS: 20, DurationS: 30, DrainS: 20, Payload: PayloadRandom, Ingest: IngestLibrary,
+		Seed: 1, WarmupS: 20, DurationS: 30, DrainS: 20, Payload: PayloadRandom, Ingest: IngestShares{IngestLibrary: 1}, ExportDelayMS: 200,
 		Fleet:      Fleet{Hosts: 6, Services: 6, BufferBytes: 1e9, HotHosts: 1},
 		Background: Background{WrapS: 7, HotWrapS: 7, SpansPerVisit: constant(12), SpanBytes: constant(426)},
 		Classes: []Class{{
@@ -64,8 +66,15 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 		"faults.0.count=0":                  "faults.0.count: expected an integer from 1",
 		"triggers.5.rate_per_s=1":           "not an index of a list with 1 elements",
 		"duration_s.unit=1":                 "neither a map nor a list",
+		"ingest=grpc":                       "ingest: expected one of library, otlp, plugin",
+		"ingest={otlp: 0.5}":                "ingest: the sum of the shares is 0.5, expected 1",
+		"ingest={otlp: 1, java: 0}":         `unknown field "ingest.java"`,
+		"client_spans=1":                    "client_spans: expected true or false",
+		"export_delay_ms=5001":              "export_delay_ms: expected a number from 0 to 5000",
+		"faults.0.every_s=0.0001":           "faults.0.every_s: 0.0001 repeats the fault over 10000 times",
 		"seed":                              "expected PATH=VALUE",
 
+		"faults.0={at_s: 1, action: retire, target: coordinator}":               "retire applies only to agents",
 		"classes.0={name: a, async_probability: 0.6, timeout_probability: 0.5}": "exceeds 1 - async_probability",
 	} {
 		if _, actual := Parse([]byte(minimalScenario), []string{override}); actual == nil || !strings.Contains(actual.Error(), expected) {
@@ -98,6 +107,34 @@ func TestGetFirstHostInvertsGetService(t *testing.T) {
 			t.Errorf("host %d is outside the range of its service %d", host, service)
 		}
 	}
+}
+
+func TestIngestMapSplitsTheServices(t *testing.T) {
+	s, err := Parse([]byte(minimalScenario), []string{"fleet.hosts=20", "ingest={library: 0.3, plugin: 0.5, otlp: 0.2}"})
+	require.NoError(t, err)
+	actual := map[Ingest]int{}
+	for _, ingest := range s.GetServiceIngests() {
+		actual[ingest]++
+	}
+	require.Equal(t, map[Ingest]int{IngestLibrary: 6, IngestPlugin: 10, IngestOTLP: 4}, actual)
+	require.False(t, slices.IsSorted(s.GetServiceIngests()))
+}
+
+func TestPlanKeepsOneHostOfEachServiceAndSkipsActiveFaults(t *testing.T) {
+	s, err := Parse([]byte(minimalScenario), []string{"fleet={hosts: 6, services: 2}", `faults=[
+		{at_s: 1, every_s: 1, action: retire, target: random_agent},
+		{at_s: 0, every_s: 3, action: pause, target: hot_agent, count: all, duration_s: 4}]`})
+	require.NoError(t, err)
+	hostCounts, retired := map[string][]int{}, []int{}
+	for _, occurrence := range s.PlanFaults() {
+		hostCounts[occurrence.Action] = append(hostCounts[occurrence.Action], len(occurrence.Hosts))
+		if occurrence.RemovesHost() {
+			retired = append(retired, occurrence.Hosts...)
+		}
+	}
+	require.Equal(t, map[string][]int{ActionRetire: {1, 1, 1, 1, 0, 0, 0, 0, 0}, ActionPause: {1, 0, 1, 0}}, hostCounts)
+	require.Subset(t, retired, []int{1, 2})
+	require.NotContains(t, retired, 0)
 }
 
 func FuzzParse(f *testing.F) {

@@ -20,14 +20,19 @@ const (
 	stringAttributeOverhead = 8
 )
 
+var externalAddressAttribute = encodeAttribute("server.address", "api.partner.example")
+
 // serviceText holds the constant attribute values of one service.
 type serviceText struct {
-	name   string
-	routes []string // The 24 route prefixes, each of which an ID follows.
+	name                             string
+	addressAttribute, topicAttribute []byte   // The encoded destination of a call and of a message.
+	routes                           []string // The 24 route prefixes, each of which an ID follows.
 }
 
 func newServiceText(service int) serviceText {
 	text := serviceText{name: fmt.Sprintf("service-%d", service)}
+	text.addressAttribute = encodeAttribute("server.address", text.name)
+	text.topicAttribute = encodeAttribute("messaging.destination.name", text.name)
 	for _, resource := range []string{"payments", "refunds", "accounts", "invoices", "disputes", "payouts"} {
 		for _, action := range []string{"create", "confirm", "cancel", "status"} {
 			text.routes = append(text.routes, fmt.Sprintf("/%s/%s/%s/", text.name, resource, action))
@@ -36,9 +41,16 @@ func newServiceText(service int) serviceText {
 	return text
 }
 
+func (w *Workload) getServiceText(host int32) *serviceText { return &w.services[w.Hosts[host].Service] }
+
+func encodeAttribute(key, value string) []byte {
+	writer := attributeWriter{limit: stringAttributeOverhead + len(key) + len(value)}
+	return writer.appendString(nil, key, []byte(value))
+}
+
 // appendHTTPAttributes appends attributes whose encoded size is payloadBytes, or up to stringAttributeOverhead less.
 func (w *Workload) appendHTTPAttributes(span []byte, visit *Visit, payloadBytes int, r random) []byte {
-	service := &w.services[w.Scenario.Fleet.GetService(int(visit.Host))]
+	service := w.getServiceText(visit.Host)
 	requestRandom := random(binary.LittleEndian.Uint64(visit.TraceID[8:]))
 	var raw [requestRandomBytes + 8]byte
 	var requestText [2 * requestRandomBytes]byte

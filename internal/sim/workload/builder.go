@@ -7,9 +7,6 @@ import (
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 )
 
-// maxHostRejections bounds rejection sampling, which is slow once a request has used most of the weight.
-const maxHostRejections = 64
-
 const noRetry = -1
 
 // hostDraw is the host of one base visit, and the host of its retry or noRetry.
@@ -25,13 +22,15 @@ type Builder struct {
 	class    *class
 	random   random
 
-	draws       []hostDraw
-	isSourceHot bool     // draws[0] belongs to the first source.
-	generation  uint64   // Counts requests.
-	usedIn      []uint64 // By host: the latest generation that used it.
-	depths      []int    // By base visit.
-	hasChildren []bool   // By base visit.
-	candidates  []int
+	draws []hostDraw
+	// redeliveryGap counts the calls before the next one that is redelivered if it is proxied.
+	redeliveryGap int
+	isSourceHot   bool     // draws[0] belongs to the first source.
+	generation    uint64   // Counts requests.
+	usedIn        []uint64 // By host: the latest generation that used it.
+	depths        []int    // By base visit.
+	hasChildren   []bool   // By base visit.
+	candidates    []int
 }
 
 // NewBuilder returns a builder of the workload's requests.
@@ -48,68 +47,57 @@ func (b *Builder) BuildRequest(arrival Arrival) *Request {
 // BuildRequestOnHosts is like BuildRequest, but may return nil if the request visits no host h with isSelected[h].
 func (b *Builder) BuildRequestOnHosts(arrival Arrival, isSelected []bool) *Request {
 	b.drawHosts(arrival)
+	maxCallCount := 2 * len(b.draws) // Each base visit has an inbound call and may make a revisit.
 	for _, draw := range b.draws {
 		if isSelected[draw.host] || draw.retryHost != noRetry && isSelected[draw.retryHost] {
 			return b.finishRequest(arrival)
 		}
+		if draw.retryHost != noRetry {
+			maxCallCount++
+		}
+	}
+	if b.redeliveryGap < maxCallCount {
+		return b.finishRequest(arrival)
 	}
 	return nil
 }
 
 func (b *Builder) drawHosts(arrival Arrival) {
 	fleet, phase := &b.workload.Scenario.Fleet, arrival.Stream.Phase
-	b.random = random(arrival.getSeed())
+	b.request.Arrival, b.random = arrival, random(arrival.getSeed())
 	b.class = &b.workload.classes[arrival.Stream.classTable.selectIndex(b.random.drawBits())]
 	b.isSourceHot = phase != nil && b.random.drawBernoulli(phase.HotShare)
 	b.generation++
 	b.draws = b.draws[:0]
-	for index := range min(b.random.drawCount(b.class.hostCounts), fleet.Hosts) {
+	for index := range min(b.random.drawCount(b.class.hostCounts), b.workload.countHosts(arrival.Start)) {
 		var host int
 		if index == 0 && b.isSourceHot {
-			host = b.random.drawIndex(fleet.HotHosts)
+			host = b.replaceRemovedHost(b.random.drawIndex(fleet.HotHosts))
 		} else {
 			host = b.drawUnusedHost()
 		}
 		b.usedIn[host] = b.generation
 		retryHost := noRetry
 		if b.random.drawBernoulli(b.class.RetryProbability) {
-			service := fleet.GetService(host)
-			firstHost := fleet.GetFirstHost(service)
-			retryHost = firstHost + b.random.drawIndex(fleet.GetFirstHost(service+1)-firstHost)
+			retryHost = b.drawReplica(host)
 		}
 		b.draws = append(b.draws, hostDraw{int32(host), int32(retryHost)})
 	}
-}
-
-func (b *Builder) drawUnusedHost() int {
-	for range maxHostRejections {
-		if host := b.workload.hostTable.selectIndex(b.random.drawBits()); b.usedIn[host] != b.generation {
-			return host
-		}
-	}
-	var selected int
-	var total float64
-	for host, weight := range b.workload.hostWeights {
-		if b.usedIn[host] != b.generation {
-			if total += weight; b.random.drawFraction()*total <= weight {
-				selected = host
-			}
-		}
-	}
-	return selected
+	b.redeliveryGap = b.random.drawGeometric(b.class.RedeliveryProbability)
 }
 
 func (b *Builder) finishRequest(arrival Arrival) *Request {
 	request := &b.request
-	request.Arrival, request.TraceID = arrival, arrival.GetTraceID()
-	request.Visits, request.Sources = request.Visits[:0], request.Sources[:0]
+	request.TraceID = arrival.GetTraceID()
+	request.Visits, request.Calls, request.Sources = request.Visits[:0], request.Calls[:0], request.Sources[:0]
 	b.buildTree()
 	phase := arrival.Stream.Phase
 	if phase != nil {
 		b.chooseSources(phase)
 	}
 	b.assignHosts()
-	b.drawTimes()
+	b.drawCalls()
+	b.drawExternalCalls()
 	for index := range request.Sources {
 		source := &request.Sources[index]
 		visit := &request.Visits[source.visit]
@@ -118,12 +106,13 @@ func (b *Builder) finishRequest(arrival Arrival) *Request {
 	return request
 }
 
-func (b *Builder) addVisit(parent, host int32) {
+func (b *Builder) addVisit(parent, host int32) *Visit {
 	b.request.Visits = append(b.request.Visits, Visit{})
 	index := len(b.request.Visits) - 1
 	visit := &b.request.Visits[index]
 	visit.TraceID, visit.Index, visit.Parent, visit.Host = b.request.TraceID, int32(index), parent, host
 	visit.SpanCount, visit.spanBytes = int32(b.random.drawCount(b.class.spanCounts)), b.class.spanBytes
+	return visit
 }
 
 // addBaseVisit also lists the visit as a candidate parent if its depth is below maxDepth.
@@ -194,26 +183,69 @@ func (b *Builder) assignHosts() {
 	}
 }
 
-func (b *Builder) drawTimes() {
-	class, visits := b.class, b.request.Visits
-	visits[0].Start = b.request.Start
-	visits[0].End = b.request.Start + b.random.drawDuration(&class.DurationMS)
-	for index := 1; index < len(visits); index++ {
-		visit := &visits[index]
-		parent := &visits[visit.Parent]
-		if draw := b.random.drawFraction(); draw < class.AsyncProbability {
-			visit.CallKind = CallAsync
-		} else if draw < class.AsyncProbability+class.TimeoutProbability {
-			visit.CallKind = CallTimedOut
+// drawCalls draws the call and the times of each visit, and adds redeliveries.
+func (b *Builder) drawCalls() {
+	root := &b.request.Visits[0]
+	root.Start, root.End = b.request.Start, b.request.Start+b.random.drawDuration(&b.class.DurationMS)
+	for index := range len(b.request.Visits) - 1 {
+		call := b.drawCall(&b.request.Visits[index+1])
+		if b.redeliveryGap--; b.redeliveryGap >= 0 {
+			continue
 		}
-		visit.Proxied = b.random.drawBernoulli(class.ProxyProbability)
-		visit.CallTime = interpolateTime(parent.Start, parent.End, b.random.drawFraction()/2)
-		if visit.CallKind == CallSynchronous {
-			visit.Start = visit.CallTime
-			visit.End = interpolateTime(visit.CallTime, parent.End, (1+b.random.drawFraction())/2)
-		} else {
-			visit.Start = visit.CallTime + b.random.drawDuration(&class.QueueMS)
-			visit.End = max(visit.Start, parent.End) + b.random.drawDuration(&class.OverrunMS)
+		b.redeliveryGap = b.random.drawGeometric(b.class.RedeliveryProbability)
+		if call.IsProxied {
+			original := b.request.Visits[index+1]
+			added := b.addVisit(original.Parent, int32(b.drawReplica(int(original.Host))))
+			added.Start, added.End, added.Inbound = original.Start, original.End, original.Inbound
+		}
+	}
+}
+
+// addCall returns a synchronous call with no end time. It is valid until the next addCall.
+func (b *Builder) addCall(caller *Visit, calleeHost int32) *Call {
+	index := int32(len(b.request.Calls))
+	b.request.Calls = append(b.request.Calls, Call{
+		CallHeader: CallHeader{Index: index, IsRecorded: true, HasSpan: b.workload.Scenario.ClientSpans}, Caller: caller.Index, CalleeHost: calleeHost,
+	})
+	return &b.request.Calls[index]
+}
+
+func (b *Builder) drawCall(visit *Visit) *Call {
+	class, parent := b.class, &b.request.Visits[visit.Parent]
+	call := b.addCall(parent, visit.Host)
+	if draw := b.random.drawFraction(); draw < class.AsyncProbability {
+		call.Kind = CallAsync
+	} else if draw < class.AsyncProbability+class.TimeoutProbability {
+		call.Kind = CallTimedOut
+	}
+	call.IsProxied = b.random.drawBernoulli(class.ProxyProbability)
+	if b.random.drawBernoulli(class.UnrecordedProbability) {
+		call.IsRecorded, call.HasSpan = false, false
+	}
+	b.drawCallTimes(call, parent)
+	if visit.Inbound, visit.Start, visit.End = call.CallHeader, call.Start, call.End; call.Kind != CallSynchronous {
+		visit.Start += b.random.drawDuration(&class.QueueMS)
+		visit.End = max(visit.Start, parent.End) + b.random.drawDuration(&class.OverrunMS)
+	}
+	return call
+}
+
+func (b *Builder) drawCallTimes(call *Call, caller *Visit) {
+	call.Start = interpolateTime(caller.Start, caller.End, b.random.drawFraction()/2)
+	switch call.Kind {
+	case CallSynchronous:
+		call.End = interpolateTime(call.Start, caller.End, (1+b.random.drawFraction())/2)
+	case CallAsync:
+		call.End = call.Start
+	case CallTimedOut:
+		call.End = caller.End
+	}
+}
+
+func (b *Builder) drawExternalCalls() {
+	for index := range b.request.Visits {
+		if caller := &b.request.Visits[index]; b.random.drawBernoulli(b.class.ExternalProbability) {
+			b.drawCallTimes(b.addCall(caller, ExternalHost), caller)
 		}
 	}
 }

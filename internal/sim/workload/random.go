@@ -2,6 +2,7 @@ package workload
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 )
@@ -53,6 +54,14 @@ func (r *random) drawIndex(count int) int {
 
 func (r *random) drawBernoulli(probability float64) bool {
 	return probability > 0 && r.drawFraction() < probability
+}
+
+// drawGeometric returns the number of failed trials before the first success.
+func (r *random) drawGeometric(probability float64) int {
+	if probability == 0 {
+		return math.MaxInt32
+	}
+	return int(min(math.Log(1-r.drawFraction())/math.Log1p(-probability), math.MaxInt32))
 }
 
 func (r *random) appendBytes(destination []byte, count int) []byte {

@@ -20,18 +20,36 @@ const (
 // NoParent is the Parent of the root visit.
 const NoParent = -1
 
+// ExternalHost is the CalleeHost of a call to an untraced server.
+const ExternalHost = -1
+
+// CallHeader describes a call to both of its ends.
+type CallHeader struct {
+	Index      int32 // In Request.Calls.
+	Kind       CallKind
+	IsProxied  bool
+	IsRecorded bool // If false, only traceparent passes.
+	HasSpan    bool // The caller writes a client or producer span at the call's end.
+}
+
+// Call is a call as its caller sees it.
+type Call struct {
+	Start, End time.Duration
+	CallHeader
+	Caller     int32 // Index of the calling visit.
+	CalleeHost int32 // The host that responds, and not that of a redelivery.
+}
+
 // Visit is one execution on one host. It holds all that EncodeSpan needs, so it may outlive its Request.
 type Visit struct {
 	TraceID    model.TraceID
 	Start, End time.Duration
-	CallTime   time.Duration // When the parent issues the call.
 	spanBytes  *countDistribution
 	Index      int32 // In Request.Visits.
 	Parent     int32 // Lower than Index.
 	Host       int32
-	SpanCount  int32
-	CallKind   CallKind
-	Proxied    bool
+	SpanCount  int32      // Without the spans of its calls.
+	Inbound    CallHeader // Zero for the root. A redelivery shares it with the first delivery.
 }
 
 // Source is one trigger of a request.
@@ -46,6 +64,7 @@ type Request struct {
 	Arrival
 	TraceID model.TraceID
 	Visits  []Visit
+	Calls   []Call
 	Sources []Source
 }
 
@@ -65,34 +84,63 @@ func (r *random) drawTraceID() (id model.TraceID) {
 	return id
 }
 
-// computeSpanID is invertible, so FindSpan needs no table.
-func computeSpanID(id *model.TraceID, visitIndex, indexFromEnd int32) uint64 {
-	return mixBits(binary.LittleEndian.Uint64(id[:]) ^ (uint64(visitIndex)<<32 | uint64(indexFromEnd)))
+// The low half of a span's position is its index from the end of its visit, or one of these values for a call.
+const (
+	callSpanSlot = 1<<31 - 1
+	callIDSlot   = 1<<31 - 2
+)
+
+// computeSpanID is invertible, so FindSpan needs no table. ownerIndex is the index of a visit or a call.
+func computeSpanID(id *model.TraceID, ownerIndex, slot int32) uint64 {
+	return mixBits(binary.LittleEndian.Uint64(id[:]) ^ (uint64(ownerIndex)<<32 | uint64(slot)))
 }
 
-// FindSpan returns the visit and the span index that have spanID. The visit is nil if the request has no such span.
-func (request *Request) FindSpan(spanID [8]byte) (*Visit, int32) {
+// FindSpan returns the visit that writes the span with spanID, and either the span's call or its index in the visit.
+// The visit is nil if the request has no such span.
+func (request *Request) FindSpan(spanID [8]byte) (visit *Visit, call *Call, spanIndex int32) {
 	position := unmixBits(binary.BigEndian.Uint64(spanID[:])) ^ binary.LittleEndian.Uint64(request.TraceID[:])
-	if position>>32 >= uint64(len(request.Visits)) {
-		return nil, 0
+	switch ownerIndex, slot := position>>32, uint32(position); {
+	case slot == callSpanSlot && ownerIndex < uint64(len(request.Calls)) && request.Calls[ownerIndex].HasSpan:
+		call = &request.Calls[ownerIndex]
+		return &request.Visits[call.Caller], call, 0
+	case ownerIndex < uint64(len(request.Visits)) && slot < uint32(request.Visits[ownerIndex].SpanCount):
+		visit = &request.Visits[ownerIndex]
+		return visit, nil, visit.SpanCount - 1 - int32(slot)
+	default:
+		return nil, nil, 0
 	}
-	visit := &request.Visits[position>>32]
-	if uint32(position) >= uint32(visit.SpanCount) {
-		return nil, 0
-	}
-	return visit, visit.SpanCount - 1 - int32(position)
 }
 
 // EstimateSpanBytes extrapolates the size of the request from the first span of each visit.
 func (request *Request) EstimateSpanBytes() (spanBytes int) {
 	for _, visit := range request.Visits {
-		spanBytes += int(visit.SpanCount) * visit.GetSpanBytes(0)
+		spanCount := int(visit.SpanCount)
+		if visit.Inbound.HasSpan {
+			spanCount++
+		}
+		spanBytes += spanCount * visit.GetSpanBytes(0)
 	}
 	return spanBytes
 }
 
-// GetCallID returns the ID of the call that leads to the visit.
-func (visit *Visit) GetCallID() uint64 { return computeSpanID(&visit.TraceID, visit.Index, 0) }
+// IsRedelivery reports whether another visit is the first delivery of the inbound call.
+func (visit *Visit) IsRedelivery() bool { return visit.Index > visit.Inbound.Index+1 }
+
+// GetID returns the ID of the visit's last span.
+func (visit *Visit) GetID() uint64 { return computeSpanID(&visit.TraceID, visit.Index, 0) }
+
+// GetID returns the ID of the call in the trace with traceID.
+func (call CallHeader) GetID(traceID *model.TraceID) uint64 {
+	return computeSpanID(traceID, call.Index, callIDSlot)
+}
+
+// GetSpanID returns the span ID in the call's traceparent. caller is the index of the calling visit.
+func (call CallHeader) GetSpanID(traceID *model.TraceID, caller int32) uint64 {
+	if call.HasSpan {
+		return computeSpanID(traceID, call.Index, callSpanSlot)
+	}
+	return computeSpanID(traceID, caller, 0)
+}
 
 // GetSpanTime returns the time at which the span with a zero-based index ends and is written.
 func (visit *Visit) GetSpanTime(spanIndex int32) time.Duration {

@@ -29,10 +29,16 @@ const (
 	tagBytesValue   = 7<<3 | 2
 )
 
-// Encoded fields: the name and kind of a visit's last span and of its other spans, and the key of a random payload.
+// ExternalPattern is the entry of the setting external_destinations that matches every external call.
+const ExternalPattern = "*.partner.example"
+
+// Encoded fields: the name and kind of each type of span, and the key of a random payload.
 const (
-	serverNameAndKind   = "\x2a\x05serve\x30\x02"
 	internalNameAndKind = "\x2a\x04work\x30\x01"
+	serverNameAndKind   = "\x2a\x05serve\x30\x02"
+	clientNameAndKind   = "\x2a\x04call\x30\x03"
+	producerNameAndKind = "\x2a\x04send\x30\x04"
+	consumerNameAndKind = "\x2a\x07process\x30\x05"
 	randomPayloadKey    = "\x0a\x04data"
 )
 
@@ -52,22 +58,55 @@ func (w *Workload) NewSpanEncoder(epoch time.Time) *SpanEncoder {
 // EncodeSpan returns an OTLP Span message, valid until the next call, and its span_bytes as FORMAT.md counts them.
 func (e *SpanEncoder) EncodeSpan(visit *Visit, spanIndex int32) (encoded []byte, spanBytes int) {
 	indexFromEnd := visit.SpanCount - 1 - spanIndex
-	spanID := computeSpanID(&visit.TraceID, visit.Index, indexFromEnd)
-	parentVisit, nameAndKind, start, end := visit.Parent, serverNameAndKind, visit.Start, visit.End
+	header := spanHeader{id: computeSpanID(&visit.TraceID, visit.Index, indexFromEnd), nameAndKind: serverNameAndKind, start: visit.Start, end: visit.End}
 	if indexFromEnd > 0 {
-		parentVisit, nameAndKind = visit.Index, internalNameAndKind
-		start, end = visit.GetSpanTime(spanIndex-1), visit.GetSpanTime(spanIndex)
+		header.parentID, header.nameAndKind = visit.GetID(), internalNameAndKind
+		header.start, header.end = visit.GetSpanTime(spanIndex-1), visit.GetSpanTime(spanIndex)
+	} else if visit.Parent != NoParent {
+		header.parentID = visit.Inbound.GetSpanID(&visit.TraceID, visit.Parent)
+		if visit.Inbound.Kind == CallAsync {
+			header.nameAndKind = consumerNameAndKind
+		}
 	}
-	span := append(append(e.buffer[:0], tagTraceID, 16), visit.TraceID[:]...)
-	span = binary.BigEndian.AppendUint64(append(span, tagSpanID, 8), spanID)
-	if parentVisit != NoParent {
-		span = binary.BigEndian.AppendUint64(append(span, tagParentSpanID, 8), computeSpanID(&visit.TraceID, parentVisit, 0))
-	}
-	span = append(span, nameAndKind...)
-	span = binary.LittleEndian.AppendUint64(append(span, tagStartTime), uint64(e.epochUnixNano+int64(start)))
-	span = binary.LittleEndian.AppendUint64(append(span, tagEndTime), uint64(e.epochUnixNano+int64(end)))
+	return e.encodeFields(visit, &header)
+}
 
-	r := random(spanID)
+// EncodeCallSpan is EncodeSpan for the span of a call that visit makes. Its destination attribute is not payload.
+func (e *SpanEncoder) EncodeCallSpan(visit *Visit, call *Call) (encoded []byte, spanBytes int) {
+	header := spanHeader{
+		id: call.GetSpanID(&visit.TraceID, visit.Index), parentID: visit.GetID(), nameAndKind: clientNameAndKind, start: call.Start, end: call.End,
+	}
+	switch {
+	case call.CalleeHost == ExternalHost:
+		header.destination = externalAddressAttribute
+	case call.Kind == CallAsync:
+		header.nameAndKind, header.destination = producerNameAndKind, e.workload.getServiceText(call.CalleeHost).topicAttribute
+	default:
+		header.destination = e.workload.getServiceText(call.CalleeHost).addressAttribute
+	}
+	return e.encodeFields(visit, &header)
+}
+
+// spanHeader holds the fields of a span other than its trace ID and payload.
+type spanHeader struct {
+	id, parentID uint64
+	start, end   time.Duration
+	nameAndKind  string
+	destination  []byte // An encoded attribute, or empty.
+}
+
+func (e *SpanEncoder) encodeFields(visit *Visit, header *spanHeader) (encoded []byte, spanBytes int) {
+	span := append(append(e.buffer[:0], tagTraceID, 16), visit.TraceID[:]...)
+	span = binary.BigEndian.AppendUint64(append(span, tagSpanID, 8), header.id)
+	if header.parentID != 0 {
+		span = binary.BigEndian.AppendUint64(append(span, tagParentSpanID, 8), header.parentID)
+	}
+	span = append(span, header.nameAndKind...)
+	span = binary.LittleEndian.AppendUint64(append(span, tagStartTime), uint64(e.epochUnixNano+int64(header.start)))
+	span = binary.LittleEndian.AppendUint64(append(span, tagEndTime), uint64(e.epochUnixNano+int64(header.end)))
+	span = append(span, header.destination...)
+
+	r := random(header.id)
 	spanBytes = r.drawSpanBytes(visit)
 	if e.hasAttributes {
 		span = e.workload.appendHTTPAttributes(span, visit, spanBytes-fixedSpanBytes, r)

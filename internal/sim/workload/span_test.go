@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/proto"
 )
@@ -39,9 +40,31 @@ func TestSpansFormTheTreeOfTheRequest(t *testing.T) {
 			if !bytes.Equal(expectedParent, span.ParentSpanId) || span.EndTimeUnixNano != uint64(visit.GetSpanTime(spanIndex)) {
 				t.Errorf("span %d of visit %+v: expected parent %x, actual span %v", spanIndex, visit, expectedParent, span)
 			}
-			if actualVisit, actualIndex := request.FindSpan([8]byte(span.SpanId)); actualVisit != visit || actualIndex != spanIndex {
+			if actualVisit, _, actualIndex := request.FindSpan([8]byte(span.SpanId)); actualVisit != visit || actualIndex != spanIndex {
 				t.Errorf("FindSpan: expected span %d of visit %d, actual span %d of %+v", spanIndex, index, actualIndex, actualVisit)
 			}
+		}
+	}
+}
+
+func TestClientSpansLieBetweenCallerAndCallee(t *testing.T) {
+	w := loadWorkload(t, "smoke.yaml", "client_spans=true", "classes.0.hosts=6", "classes.0.async_probability=0.3", "classes.0.unrecorded_probability=0.3")
+	encoder, builder := w.NewSpanEncoder(time.Unix(0, 0)), w.NewBuilder()
+	for index := range 50 {
+		request := builder.BuildRequest(Arrival{Stream: w.Streams[0], Index: index})
+		for _, visit := range request.Visits[1:] {
+			caller, call, _ := request.FindSpan([8]byte(decodeSpan(t, encoder, &visit, visit.SpanCount-1).ParentSpanId))
+			require.Equal(t, visit.Parent, caller.Index)
+			if require.Equal(t, visit.Inbound.IsRecorded, call != nil); call == nil {
+				continue
+			}
+			encoded, _ := encoder.EncodeCallSpan(caller, call)
+			var span tracepb.Span
+			require.NoError(t, proto.Unmarshal(encoded, &span))
+			require.Equal(t, decodeSpan(t, encoder, caller, caller.SpanCount-1).SpanId, span.ParentSpanId)
+			require.Equal(t, call.Kind == CallAsync, span.Kind == tracepb.Span_SPAN_KIND_PRODUCER)
+			expectedEnd := map[CallKind]time.Duration{CallSynchronous: visit.End, CallAsync: call.Start, CallTimedOut: caller.End}[call.Kind]
+			require.EqualValues(t, expectedEnd, span.EndTimeUnixNano)
 		}
 	}
 }

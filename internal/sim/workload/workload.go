@@ -16,6 +16,7 @@ import (
 type Workload struct {
 	Scenario  *scenario.Scenario
 	HostNames []string
+	Hosts     []Host
 	// Streams has one element for each trigger phase, in order, then one for each class.
 	Streams []*Stream
 	// TriggeredCount is the number of requests in all phases.
@@ -23,6 +24,7 @@ type Workload struct {
 
 	seed                                      uint64
 	hostWeights                               []float64
+	removalTimes                              []time.Duration // Ascending.
 	hostTable                                 aliasTable
 	services                                  []serviceText
 	classes                                   []class
@@ -52,10 +54,7 @@ func New(s *scenario.Scenario) *Workload {
 		Scenario: s, HostNames: s.GetHostNames(), seed: mixBits(uint64(s.Seed)),
 		backgroundSpanCounts: newCountDistribution(s.Background.SpansPerVisit), backgroundSpanBytes: newCountDistribution(s.Background.SpanBytes),
 	}
-	for host := range s.Fleet.Hosts {
-		w.hostWeights = append(w.hostWeights, math.Pow(float64(s.Fleet.GetService(host)+1), -s.Fleet.Skew))
-	}
-	w.hostTable = newAliasTable(w.hostWeights)
+	w.defineHosts()
 	for service := range s.Fleet.Services {
 		w.services = append(w.services, newServiceText(service))
 	}
@@ -95,7 +94,7 @@ func (w *Workload) GetPhaseStreams() []*Stream { return w.Streams[:len(w.Scenari
 
 // GetServiceName returns the service.name of a host.
 func (w *Workload) GetServiceName(host int) string {
-	return w.services[w.Scenario.Fleet.GetService(host)].name
+	return w.getServiceText(int32(host)).name
 }
 
 // Arrival identifies a request.
@@ -106,10 +105,7 @@ type Arrival struct {
 	Start time.Duration
 }
 
-// afterLastArrival is the Start of a cursor that has passed the end of its stream.
-const afterLastArrival = time.Duration(math.MaxInt64)
-
-// Cursor iterates over the arrivals of a stream in time order. After the last one, Start exceeds every other time.
+// Cursor iterates over the arrivals of a stream in time order. After the last one, Start is Never.
 type Cursor struct {
 	Arrival
 	random random
@@ -125,7 +121,7 @@ func (stream *Stream) NewCursor() *Cursor {
 }
 
 // IsValid reports whether the cursor is at an arrival.
-func (cursor *Cursor) IsValid() bool { return cursor.Start != afterLastArrival }
+func (cursor *Cursor) IsValid() bool { return cursor.Start != Never }
 
 // Advance moves to the next arrival.
 func (cursor *Cursor) Advance() {
@@ -137,7 +133,7 @@ func (cursor *Cursor) Advance() {
 	if elapsedS < stream.rampS {
 		elapsedS = math.Sqrt(2 * cursor.fullRateS * stream.rampS)
 	}
-	cursor.Start = afterLastArrival
+	cursor.Start = Never
 	if startS := stream.startS + elapsedS; startS < stream.endS {
 		cursor.Start = scenario.ToDuration(startS)
 	}

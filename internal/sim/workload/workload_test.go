@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 )
 
@@ -108,12 +110,12 @@ func TestRequestsFollowTheTimingRules(t *testing.T) {
 	for index := range 5000 {
 		request := builder.BuildRequest(Arrival{Stream: w.Streams[1], Index: index})
 		for _, visit := range request.Visits[1:] {
-			parent := request.Visits[visit.Parent]
-			isValid := visit.Start == visit.CallTime && visit.End <= parent.End && visit.End-visit.Start >= (parent.End-visit.Start)/2
-			if visit.CallKind != CallSynchronous {
-				isValid = visit.Start == visit.CallTime+7*time.Millisecond && visit.End == max(visit.Start, parent.End)+100*time.Millisecond
+			parent, call := request.Visits[visit.Parent], request.Calls[visit.Inbound.Index]
+			isValid := visit.Start == call.Start && visit.End <= parent.End && visit.End-visit.Start >= (parent.End-visit.Start)/2
+			if call.Kind != CallSynchronous {
+				isValid = visit.Start == call.Start+7*time.Millisecond && visit.End == max(visit.Start, parent.End)+100*time.Millisecond
 			}
-			if !isValid || visit.CallTime < parent.Start || visit.CallTime > (parent.Start+parent.End)/2 || visit.GetSpanTime(visit.SpanCount-1) != visit.End {
+			if !isValid || call.Start < parent.Start || call.Start > (parent.Start+parent.End)/2 || visit.GetSpanTime(visit.SpanCount-1) != visit.End {
 				t.Fatalf("visit %+v does not fit its parent %+v", visit, parent)
 			}
 		}
@@ -126,7 +128,7 @@ func TestRequestsFollowTheTimingRules(t *testing.T) {
 }
 
 func TestHostFilterKeepsEveryRequestThatVisitsASelectedHost(t *testing.T) {
-	w := loadWorkload(t, "storm.yaml", "classes.0.retry_probability=0.5", "triggers.1.rate_per_s=100")
+	w := loadWorkload(t, "storm.yaml", "classes.0.retry_probability=0.5", "classes.0.proxy_probability=1", "classes.0.redelivery_probability=0.005", "triggers.1.rate_per_s=100")
 	isSelected := make([]bool, len(w.HostNames))
 	isSelected[40] = true
 	full, filtering := w.NewBuilder(), w.NewBuilder()
@@ -141,6 +143,49 @@ func TestHostFilterKeepsEveryRequestThatVisitsASelectedHost(t *testing.T) {
 	}
 	if rejectedCount < 5000 {
 		t.Errorf("expected at least 5000 rejected requests, actual %d", rejectedCount)
+	}
+}
+
+func TestCallsFollowTheirProbabilities(t *testing.T) {
+	w := loadWorkload(t, "smoke.yaml", "classes.0.proxy_probability=0.5", "classes.0.redelivery_probability=0.2",
+		"classes.0.unrecorded_probability=0.3", "classes.0.external_probability=0.4")
+	builder, counts := w.NewBuilder(), map[string]float64{}
+	for index := range 30000 {
+		request := builder.BuildRequest(Arrival{Stream: w.Streams[0], Index: index})
+		for _, visit := range request.Visits {
+			if counts["visit"]++; visit.IsRedelivery() {
+				counts["redelivery"]++
+				first := request.Visits[visit.Inbound.Index+1]
+				require.True(t, first.Inbound == visit.Inbound && first.End == visit.End && w.Hosts[first.Host].Service == w.Hosts[visit.Host].Service)
+			}
+		}
+		for _, call := range request.Calls {
+			if call.CalleeHost == ExternalHost {
+				counts["external"]++
+			} else if counts["call"]++; !call.IsRecorded {
+				counts["unrecorded"]++
+			}
+		}
+	}
+	assertClose(t, "redeliveries per call", 0.5*0.2, counts["redelivery"]/counts["call"], 0.05)
+	assertClose(t, "unrecorded calls", 0.3, counts["unrecorded"]/counts["call"], 0.05)
+	assertClose(t, "external calls per visit", 0.4, counts["external"]/counts["visit"], 0.05)
+}
+
+func TestRequestsAvoidRemovedHosts(t *testing.T) {
+	w := loadWorkload(t, "smoke.yaml", "fleet={hosts: 8, services: 2, hot_hosts: 2}", "classes.0.hosts=8", "classes.0.retry_probability=0.5",
+		"classes.0.proxy_probability=1", "classes.0.redelivery_probability=0.5",
+		"faults=[{at_s: 1, action: retire, target: hot_agent}, {at_s: 2, action: crash, target: random_agent, count: 2}]")
+	builder := w.NewBuilder()
+	for start, expectedCount := range map[time.Duration]int{time.Second - 1: 8, time.Second: 7, 2 * time.Second: 5} {
+		hosts := map[int32]bool{}
+		for index := range 200 {
+			for _, visit := range builder.BuildRequest(Arrival{Stream: w.Streams[1], Index: index, Start: start}).Visits {
+				require.Greater(t, w.Hosts[visit.Host].RemovalTime, start)
+				hosts[visit.Host] = true
+			}
+		}
+		require.Len(t, hosts, expectedCount)
 	}
 }
 

@@ -1,0 +1,111 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/sim/report"
+	"github.com/dalmora-pay/retrace/internal/sim/scenario"
+	"github.com/dalmora-pay/retrace/internal/sim/workload"
+)
+
+// The margins of the section Outcomes in scenarios/FORMAT.md.
+const (
+	affectedAfter = 5 * time.Second
+	relatedBefore = 100 * time.Second
+	relatedAfter  = 10 * time.Second
+	// excusingSilence is how long an agent must have been silent before its unreferenced visits are excused.
+	excusingSilence = 60 * time.Second
+)
+
+// queueReadDelay is the time that a running agent is given to read a span from the library's queue.
+const queueReadDelay = 100 * time.Millisecond
+
+type interval struct{ start, end time.Duration }
+
+// intervalSet holds disjoint intervals in ascending order.
+type intervalSet []interval
+
+// addInterval must be called in the order of the intervals' starts.
+func (set *intervalSet) addInterval(added interval) {
+	const maxGap = 50 * time.Millisecond // A fault that starts at the end of another is injected a little later.
+	if last := len(*set) - 1; last >= 0 && added.start <= (*set)[last].end+maxGap {
+		(*set)[last].end = max((*set)[last].end, added.end)
+	} else {
+		*set = append(*set, added)
+	}
+}
+
+func (set intervalSet) overlapsInterval(start, end time.Duration) bool {
+	for _, member := range set {
+		if member.start <= end && member.end >= start {
+			return true
+		}
+	}
+	return false
+}
+
+func (set intervalSet) coversInterval(start, end time.Duration) bool {
+	return slices.ContainsFunc(set, func(member interval) bool { return member.start <= start && member.end >= end })
+}
+
+// faultIndex holds the times of the agent faults of a run.
+type faultIndex struct {
+	hosts           []workload.Host
+	faultsByHost    []intervalSet
+	faultsByService []intervalSet
+	silenceByHost   []intervalSet // The agent sends nothing to the coordinators.
+	stopsByHost     []intervalSet // The agent may read nothing from its services.
+}
+
+func (c *Checker) newFaultIndex(faults []report.Fault) *faultIndex {
+	hosts := c.workload.Hosts
+	index := &faultIndex{
+		hosts: hosts, faultsByHost: make([]intervalSet, len(hosts)), faultsByService: make([]intervalSet, c.workload.Scenario.Fleet.Services),
+		silenceByHost: make([]intervalSet, len(hosts)), stopsByHost: make([]intervalSet, len(hosts)),
+	}
+	for _, fault := range slices.SortedFunc(slices.Values(faults), func(a, b report.Fault) int { return cmp.Compare(a.StartS, b.StartS) }) {
+		for _, name := range fault.Nodes {
+			if host, found := c.hostIndexes[name]; found && fault.Agent && fault.IsFailure() {
+				index.addFault(host, fault.Action, interval{scenario.ToDuration(fault.StartS), scenario.ToDuration(fault.EndS)})
+			}
+		}
+	}
+	return index
+}
+
+func (index *faultIndex) addFault(host int, action string, period interval) {
+	index.faultsByHost[host].addInterval(period)
+	index.faultsByService[index.hosts[host].Service].addInterval(period)
+	if action != scenario.ActionSlow {
+		index.silenceByHost[host].addInterval(period)
+	}
+	if action != scenario.ActionPartition {
+		index.stopsByHost[host].addInterval(period)
+	}
+}
+
+func (index *faultIndex) classifyRequest(request *workload.Request) (isUnaffected, isUnrelated bool) {
+	lastEvent := request.Start
+	for visit := range request.Visits {
+		lastEvent = max(lastEvent, request.Visits[visit].End)
+	}
+	for _, source := range request.Sources {
+		lastEvent = max(lastEvent, source.Time)
+	}
+	isUnrelated = true
+	for visitIndex := range request.Visits {
+		visit := &request.Visits[visitIndex]
+		if index.faultsByHost[visit.Host].overlapsInterval(request.Start, lastEvent+affectedAfter) {
+			return false, false
+		}
+		isUnrelated = isUnrelated && visit.Inbound.Kind != workload.CallAsync &&
+			!index.faultsByService[index.hosts[visit.Host].Service].overlapsInterval(request.Start-relatedBefore, lastEvent+relatedAfter)
+	}
+	return true, isUnrelated
+}
+
+func (index *faultIndex) excusesLoss(loss *Loss) bool {
+	return !loss.IsReferenced && index.silenceByHost[loss.Host].coversInterval(loss.RequestStart-excusingSilence, loss.RequestStart)
+}

@@ -1,0 +1,158 @@
+package generator
+
+import (
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/prefetch"
+	"github.com/dalmora-pay/retrace/internal/sim/ledger"
+	"github.com/dalmora-pay/retrace/internal/sim/workload"
+	"github.com/dalmora-pay/retrace/sdk"
+)
+
+// visitPrefetchDistance is how many allocations ahead a free visit is prefetched.
+const visitPrefetchDistance = 8
+
+type eventKind uint8
+
+const (
+	eventStartVisit eventKind = iota
+	eventStartCall
+	eventResponse // The response to a proxied call names the callee.
+	eventCallSpan
+	eventSpan // The last span ends the visit.
+)
+
+type event struct {
+	visit     *activeVisit
+	call      workload.Call
+	spanIndex int32
+	kind      eventKind
+}
+
+// activeVisit is a visit with scheduled events.
+type activeVisit struct {
+	workload.Visit
+	caller sdk.HostKey // Zero unless the inbound call has a breadcrumb.
+
+	recording                 sdk.Visit // With the Go library.
+	endedSpanCount, callCount uint32    // With an exporter.
+}
+
+// scheduleRequest adds spans last, so that within a tick a visit's end follows its calls.
+func (w *worker) scheduleRequest(request *workload.Request) {
+	w.requestVisits = w.requestVisits[:0]
+	for index := range request.Visits {
+		var active *activeVisit
+		if visit := &request.Visits[index]; w.isOwned[visit.Host] {
+			active = w.scheduleVisitStart(request, visit)
+		}
+		w.requestVisits = append(w.requestVisits, active)
+	}
+	for index := range request.Calls {
+		if call := &request.Calls[index]; w.requestVisits[call.Caller] != nil {
+			w.scheduleCall(w.requestVisits[call.Caller], call)
+		}
+	}
+	for _, active := range w.requestVisits {
+		for spanIndex := int32(0); active != nil && spanIndex < active.SpanCount; spanIndex++ {
+			w.scheduleEvent(active.GetSpanTime(spanIndex), event{visit: active, kind: eventSpan, spanIndex: spanIndex})
+		}
+	}
+	for index, source := range request.Sources {
+		if w.isOwned[source.Host] && w.admitEvent(w.hosts[source.Host], source.Time) {
+			w.triggers.addItem(w.getTick(source.Time), trigger{
+				traceID: request.TraceID, phase: request.Stream.Phase, key: ledger.NewKey(request.Index, index),
+				time: source.Time, host: source.Host,
+			})
+		}
+	}
+}
+
+func (w *worker) scheduleVisitStart(request *workload.Request, visit *workload.Visit) *activeVisit {
+	active := w.allocateVisit(visit)
+	if !w.workload.Hosts[visit.Host].Ingest.IsCounted() {
+		return active
+	}
+	if visit.Inbound.IsRecorded {
+		if callerHost := request.Visits[visit.Parent].Host; w.workload.Hosts[callerHost].Ingest.IsCounted() {
+			active.caller = w.hostKeys[callerHost]
+		}
+	}
+	w.scheduleEvent(visit.Start, event{visit: active, kind: eventStartVisit})
+	return active
+}
+
+func (w *worker) scheduleCall(caller *activeVisit, call *workload.Call) {
+	if call.IsRecorded && w.workload.Hosts[caller.Host].Ingest.IsCounted() {
+		w.scheduleEvent(call.Start, event{visit: caller, call: *call, kind: eventStartCall})
+		if call.IsProxied && w.workload.NamesCallee(caller.Host, call) {
+			w.scheduleEvent(call.End, event{visit: caller, call: *call, kind: eventResponse})
+		}
+	}
+	if call.HasSpan {
+		w.scheduleEvent(call.End, event{visit: caller, call: *call, kind: eventCallSpan})
+	}
+}
+
+func (w *worker) scheduleEvent(eventTime time.Duration, scheduled event) {
+	if w.admitEvent(w.hosts[scheduled.visit.Host], eventTime) {
+		w.events.addItem(w.getTick(eventTime), scheduled)
+	}
+}
+
+// admitEvent reports whether the host is running at eventTime, and delays its retirement until then.
+func (w *worker) admitEvent(host *host, eventTime time.Duration) bool {
+	host.idleTime = max(host.idleTime, eventTime)
+	return eventTime <= w.endTime && eventTime < host.CrashTime
+}
+
+func (w *worker) allocateVisit(visit *workload.Visit) *activeVisit {
+	last := len(w.freeVisits) - 1
+	if last < 0 {
+		return &activeVisit{Visit: *visit}
+	}
+	prefetch.LoadValue(w.freeVisits[max(0, last-visitPrefetchDistance)])
+	active := w.freeVisits[last]
+	active.Visit, w.freeVisits = *visit, w.freeVisits[:last]
+	active.caller, active.endedSpanCount, active.callCount = 0, 0, 0
+	return active
+}
+
+func (w *worker) writeEvents(events []event) {
+	for index := range events {
+		prefetch.LoadValue(events[index].visit)
+	}
+	for index := range events {
+		due := &events[index]
+		switch visit, host := due.visit, w.hosts[due.visit.Host]; due.kind {
+		case eventStartVisit:
+			host.ingest.startVisit(visit)
+		case eventStartCall:
+			host.ingest.startCall(visit, &due.call)
+		case eventResponse:
+			outbound := visit.describeCall(&due.call)
+			outbound.Callee = w.hostKeys[due.call.CalleeHost]
+			visit.recording.ReplaceCall(outbound)
+		case eventCallSpan:
+			encoded, spanBytes := w.encoder.EncodeCallSpan(&visit.Visit, &due.call)
+			w.writeEncodedSpan(host, visit, encoded, spanBytes)
+		case eventSpan:
+			w.writeSpan(host, visit, due.spanIndex)
+		}
+	}
+}
+
+func (w *worker) writeSpan(host *host, visit *activeVisit, spanIndex int32) {
+	encoded, spanBytes := w.encoder.EncodeSpan(&visit.Visit, spanIndex)
+	if w.writeEncodedSpan(host, visit, encoded, spanBytes); spanIndex == visit.SpanCount-1 {
+		host.ingest.endVisit(visit)
+		w.freeVisits = append(w.freeVisits, visit)
+	}
+}
+
+func (w *worker) writeEncodedSpan(host *host, visit *activeVisit, encoded []byte, spanBytes int) {
+	host.ingest.writeSpan(visit, encoded)
+	host.creditBytes -= float64(spanBytes)
+	w.tickSpanCount++
+	w.traffic.SpanBytes += int64(spanBytes)
+}

@@ -1,0 +1,170 @@
+package scenario
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+// Values of Fault.Action. The last three apply only to agents.
+const (
+	ActionKill      = "kill"
+	ActionRestart   = "restart"
+	ActionPause     = "pause"
+	ActionSlow      = "slow"
+	ActionPartition = "partition"
+	ActionUpgrade   = "upgrade"
+	ActionRetire    = "retire"
+	ActionCrash     = "crash"
+)
+
+// Values of Fault.Target.
+const (
+	TargetCoordinatorLeader   = "coordinator_leader"
+	TargetCoordinatorFollower = "coordinator_follower"
+	TargetCoordinator         = "coordinator"
+	TargetHotAgent            = "hot_agent"
+	TargetRandomAgent         = "random_agent"
+	TargetStorageNode         = "storage_node"
+)
+
+// Values of Fault.Disk.
+const (
+	DiskKept  = "kept"
+	DiskEmpty = "empty"
+	DiskOld   = "old"
+)
+
+// All is the value of Fault.Shard and Fault.Count that the file spells "all".
+const All = -1
+
+const (
+	maxOccurrences = 10000
+	// upgradeSeconds is the time for which an upgrade counts as an active fault when targets are chosen.
+	upgradeSeconds = 0.5
+)
+
+// Fault describes one injected failure.
+type Fault struct {
+	AtS       float64
+	EveryS    float64
+	Action    string
+	Target    string
+	Shard     int
+	Count     int
+	DurationS float64
+	Disk      string
+}
+
+// TargetsAgents reports whether the fault selects agents.
+func (f *Fault) TargetsAgents() bool {
+	return f.Target == TargetHotAgent || f.Target == TargetRandomAgent
+}
+
+// RemovesHost reports whether the services of the fault's hosts end.
+func (f *Fault) RemovesHost() bool { return f.Action == ActionRetire || f.Action == ActionCrash }
+
+// getEndS returns the time from which another fault may choose the same processes.
+func (f *Fault) getEndS() float64 {
+	switch {
+	case f.Action == ActionKill || f.RemovesHost():
+		return math.Inf(1)
+	case f.Action == ActionUpgrade:
+		return f.AtS + upgradeSeconds
+	default:
+		return f.AtS + f.DurationS
+	}
+}
+
+func (s *Scenario) readFault(m *mapping) Fault {
+	m.requireFields("at_s", "action", "target")
+	hasShard, hasDisk := m.hasField("shard"), m.hasField("disk")
+	coordinatorTargets := []string{TargetCoordinatorLeader, TargetCoordinatorFollower, TargetCoordinator}
+	fault := Fault{
+		AtS:       m.readNumber("at_s", 0, 0, s.DurationS),
+		EveryS:    m.readNumber("every_s", 0, 0, maxSeconds),
+		Action:    m.readChoice("action", ActionKill, ActionRestart, ActionPause, ActionSlow, ActionPartition, ActionUpgrade, ActionRetire, ActionCrash),
+		Target:    m.readChoice("target", append(coordinatorTargets, TargetHotAgent, TargetRandomAgent, TargetStorageNode)...),
+		Shard:     m.readIntegerOrAll("shard", 0),
+		Count:     m.readIntegerOrAll("count", 1),
+		DurationS: m.readNumber("duration_s", 5, 0, maxSeconds),
+		Disk:      m.readChoice("disk", DiskKept, DiskEmpty, DiskOld),
+	}
+	if hasShard && !slices.Contains(coordinatorTargets, fault.Target) {
+		m.reportf("shard", "applies only to coordinator targets, not to %s", fault.Target)
+	}
+	if hasDisk && fault.Action != ActionRestart {
+		m.reportf("disk", "applies only to restart, not to %s", fault.Action)
+	}
+	if (fault.Action == ActionUpgrade || fault.RemovesHost()) && !fault.TargetsAgents() {
+		m.reportf("action", "%s applies only to agents, not to %s", fault.Action, fault.Target)
+	}
+	if fault.EveryS > 0 && s.DurationS-fault.AtS > maxOccurrences*fault.EveryS {
+		m.reportf("every_s", "%v repeats the fault over %d times", fault.EveryS, maxOccurrences)
+	}
+	return fault
+}
+
+// Occurrence is one repetition of a fault. AtS is its own time.
+type Occurrence struct {
+	Fault
+	// Hosts are the host indexes of a fault that targets agents.
+	Hosts []int
+
+	seed, stream uint64
+}
+
+// ShuffleCandidates returns a seeded permutation of the indexes below count. The first candidates that qualify become
+// the targets, which is a uniform choice.
+func (o *Occurrence) ShuffleCandidates(count int) []int {
+	return rand.New(rand.NewPCG(o.seed, o.stream)).Perm(count)
+}
+
+// PlanFaults returns every occurrence of every fault, in time order. Agent targets depend only on the scenario, so all
+// machines of a run agree on them. Coordinator targets depend on the roles at that time, and are left open.
+func (s *Scenario) PlanFaults() (occurrences []Occurrence) {
+	for index, fault := range s.Faults {
+		next := Occurrence{Fault: fault, seed: uint64(s.Seed)}
+		for repetition := 0; repetition == 0 || fault.EveryS > 0 && next.AtS < s.DurationS; repetition++ {
+			next.stream = uint64(repetition<<32 | index)
+			occurrences = append(occurrences, next)
+			next.AtS = fault.AtS + float64(repetition+1)*fault.EveryS
+		}
+	}
+	slices.SortStableFunc(occurrences, func(a, b Occurrence) int { return cmp.Compare(a.AtS, b.AtS) })
+	planner := hostPlanner{fleet: &s.Fleet, faultEndS: make([]float64, s.Fleet.Hosts), removedCounts: make([]int, s.Fleet.Services)}
+	for index := range occurrences {
+		if occurrences[index].TargetsAgents() {
+			planner.chooseHosts(&occurrences[index])
+		}
+	}
+	return occurrences
+}
+
+// hostPlanner chooses the hosts of occurrences, which it must receive in time order.
+type hostPlanner struct {
+	fleet         *Fleet
+	faultEndS     []float64 // By host.
+	removedCounts []int     // By service.
+}
+
+func (p *hostPlanner) chooseHosts(occurrence *Occurrence) {
+	firstHost, hostCount := 0, p.fleet.HotHosts
+	if occurrence.Target == TargetRandomAgent {
+		firstHost, hostCount = p.fleet.HotHosts, p.fleet.Hosts-p.fleet.HotHosts
+	}
+	for _, offset := range occurrence.ShuffleCandidates(hostCount) {
+		host := firstHost + offset
+		if len(occurrence.Hosts) == occurrence.Count || p.faultEndS[host] > occurrence.AtS {
+			continue
+		}
+		if service := p.fleet.GetService(host); occurrence.RemovesHost() {
+			if p.removedCounts[service] == p.fleet.CountHosts(service)-1 {
+				continue
+			}
+			p.removedCounts[service]++
+		}
+		occurrence.Hosts, p.faultEndS[host] = append(occurrence.Hosts, host), occurrence.getEndS()
+	}
+}
