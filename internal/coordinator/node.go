@@ -75,6 +75,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 		return nil, errors.Join(err, listener.Close())
 	}
 	node.cluster.SetConnectedHosts(node.listConnectedHosts)
+	node.startStore()
 	node.cluster.Start()
 	node.registerPeerHandlers(peerMux)
 	peerMux.HandleFunc(wire.LinkPath, node.hub.ServeGateway)
@@ -120,7 +121,7 @@ func (n *Node) GetIndexedAttributes() []string {
 func (n *Node) ReloadCredentials() { n.network.ReloadCredentials() }
 
 // CheckReady returns nil if every replica of the node has caught up, and otherwise the reason.
-func (n *Node) CheckReady() error { return n.cluster.CheckReady() }
+func (n *Node) CheckReady() error { return cmp.Or(n.store.CheckReady(), n.cluster.CheckReady()) }
 
 // Close stops the node and waits for its goroutines.
 func (n *Node) Close() {
@@ -128,6 +129,7 @@ func (n *Node) Close() {
 	_ = n.server.Close() // Fails only if the listener is already closed.
 	n.hub.Close()
 	n.cluster.Close()
+	n.store.Close()
 	n.goroutines.Wait()
 	n.export.Close()
 	n.network.Close()

@@ -60,7 +60,9 @@ type HostData struct {
 type Revision struct {
 	Header   TraceHeader
 	Manifest []byte // Encoded by package manifest.
-	Data     []HostData
+	// Shared holds bytes that many revisions have in common. It is immutable, and a segment stores each slice once.
+	Shared []byte
+	Data   []HostData
 }
 
 // StoredTrace is the result of a linearizable read. The trace is unknown if both lists are empty.

@@ -84,6 +84,7 @@ func (r *testReplica) startWithReplayDelay(delay time.Duration) {
 		return filesystem.Usage{TotalBytes: testDiskBytes, FreeBytes: r.freeBytes.Load()}, nil
 	}
 	c.configure(node)
+	node.Start()
 	shard, err := node.OpenShard(0, r.directory, filepath.Dir(r.directory), r)
 	require.NoError(c.t, err)
 	server, listener := network.NewServer(mux), r.listen()
@@ -118,6 +119,7 @@ func (r *testReplica) stop() {
 	if shard != nil {
 		r.server.Close()
 		shard.Close()
+		shard.node.Close()
 		shard.node.network.Close()
 	}
 }

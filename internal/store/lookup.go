@@ -3,15 +3,12 @@ package store
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
-	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
 // MaxLookupBytes is the limit on the stored bytes that one Lookup of several traces returns.
@@ -84,61 +81,4 @@ func sumPageLengths(traces [][]index.Location) (size int64) {
 		}
 	}
 	return size
-}
-
-// traceReader decodes the pages of traces on one goroutine.
-type traceReader struct {
-	packs    segment.PackReader
-	state    *catalog.Catalog
-	withData bool
-	buffer   []byte
-}
-
-func (r *traceReader) readRevisions(ctx context.Context, id model.TraceID, pages []index.Location) ([]model.Revision, error) {
-	var revisions []model.Revision
-	var highestNumber uint32
-	var firstPosition int64
-	for _, page := range pages {
-		pack, _ := r.state.FindPackAt(page.Position)
-		revision, err := r.readPage(ctx, id, pack, page)
-		if err != nil {
-			// A recorded loss is permanent, so an error would block every search and export that reaches this page.
-			if _, isLost := pack.GetLostExtents().Find(page.Position - pack.Position); isLost {
-				continue
-			}
-			return nil, fmt.Errorf("read trace %s: %w", id, err)
-		}
-		// A revision whose predecessor has expired or is lost would give a partial trace.
-		if revision.Header.TraceID == id && revision.Header.Revision <= highestNumber+1 {
-			if len(revisions) == 0 {
-				firstPosition = page.Position
-			}
-			revisions = append(revisions, revision)
-			highestNumber = max(highestNumber, revision.Header.Revision)
-		}
-	}
-	if len(revisions) == 0 {
-		return nil, nil
-	}
-	if found, confirmed := r.state.FindLostRevision(id, firstPosition); found {
-		return revisions, markStorageLoss(&revisions[len(revisions)-1], confirmed)
-	}
-	return revisions, nil
-}
-
-func (r *traceReader) readPage(ctx context.Context, id model.TraceID, pack catalog.Pack, page index.Location) (revision model.Revision, err error) {
-	if len(r.buffer) < int(page.Length) {
-		r.buffer = make([]byte, page.Length)
-	}
-	err = r.packs.Read(ctx, pack.ID, page.Position-pack.Position, r.buffer[:page.Length], func(data []byte) (err error) {
-		revision, err = segment.DecodePage(data)
-		if actual := revision.Header.TraceID; err == nil && actual != id && actual.Hash() != id.Hash() {
-			return fmt.Errorf("%w: page holds trace %s", checksum.ErrCorrupt, actual)
-		}
-		return err
-	})
-	if !r.withData {
-		revision.Header.Terms, revision.Manifest, revision.Data = slices.Clone(revision.Header.Terms), slices.Clone(revision.Manifest), nil
-	}
-	return revision, err
 }

@@ -67,15 +67,15 @@ func (s *Shard) listLostTraces(state *catalog.Catalog, loss catalog.Loss) (finge
 	return slices.Compact(fingerprints)
 }
 
-// markStorageLoss makes the last readable revision of a trace say that another revision is, or may be, lost.
-func markStorageLoss(revision *model.Revision, confirmed bool) error {
+// markStorageLoss makes the last readable revision of a trace say that stored spans are, or may be, lost.
+func markStorageLoss(revision *model.Revision, confirmed bool, detail string) error {
 	stored, err := manifest.Decode(revision.Manifest)
 	if err != nil {
 		return fmt.Errorf("read trace %s: %w", revision.Header.TraceID, err)
 	}
 	stored.Status = model.StatusIncomplete
 	stored.Missing = append(stored.Missing, manifest.Missing{
-		Host: "store", Reason: model.ReasonStorageLost, Confirmed: confirmed, Detail: "a lost segment may have held spans of this trace",
+		Host: "store", Reason: model.ReasonStorageLost, Confirmed: confirmed, Detail: detail,
 	})
 	revision.Manifest = stored.Append(nil)
 	revision.Header.Status, revision.Header.ConfirmedLoss = stored.Status, stored.HasConfirmedLoss()

@@ -20,7 +20,10 @@ const maxPackRevisionCount = 1 << 16
 // empty, and may be reset once Write has returned.
 func (s *Shard) Write(ctx context.Context, term, sequence uint64, builder *segment.Builder) ([]byte, error) {
 	startTime := time.Now()
-	sealed := builder.Seal(!s.node.config.DisableCompression)
+	sealed := builder.GetSealed()
+	if sealed == nil {
+		sealed = builder.Seal(!s.node.config.DisableCompression)
+	}
 	err := s.allocator.assignLocation(ctx, s.logID, term, sequence, sealed)
 	if err == nil {
 		err = s.backend.Write(ctx, sealed)
@@ -32,10 +35,8 @@ func (s *Shard) Write(ctx context.Context, term, sequence uint64, builder *segme
 	}
 	s.node.metrics.writtenBytes.Add(float64(sealed.Length))
 	s.node.metrics.writeSeconds.Observe(time.Since(startTime).Seconds())
-	return catalog.EncodeAppend(catalog.Append{
-		Pack: sealed.Pack, Extent: sealed.GetExtent(), WrittenAtUnixMicro: time.Now().UnixMicro(),
-		MinAcceptedAt: sealed.MinAcceptedAt, MaxAcceptedAt: sealed.MaxAcceptedAt,
-	}), nil
+	sealed.Commit.Pack, sealed.Commit.Extent, sealed.Commit.WrittenAtUnixMicro = sealed.Pack, sealed.GetExtent(), time.Now().UnixMicro()
+	return catalog.EncodeAppend(sealed.Commit), nil
 }
 
 // allocator assigns consecutive locations to a leader's segments, in sequence order.

@@ -47,7 +47,7 @@ type Blob struct {
 	Generation uint32
 	// Extents holds the committed stripes. A stripe whose write failed leaves a hole.
 	Extents ExtentSet
-	// Lost holds the stripes of which an operator has given up a part.
+	// Lost holds the data that an operator has given up, in the offsets of GetDataExtent.
 	Lost ExtentSet
 	// IsLossAccepted permits the next repair to give up what it cannot reconstruct.
 	IsLossAccepted bool
@@ -55,8 +55,16 @@ type Blob struct {
 	EndPosition int64
 }
 
-// IsLost reports whether an operator has accepted that data of the stripe may be unreadable.
-func (blob Blob) IsLost(stripe Extent) bool { return blob.IsLossAccepted || blob.Lost.Contains(stripe) }
+// GetDataExtent converts a range of the data of a stripe to offsets that are unique in the blob.
+func (blob Blob) GetDataExtent(stripe, dataRange Extent) Extent {
+	base := stripe.Start * int64(blob.DataCount)
+	return Extent{base + dataRange.Start, base + dataRange.End}
+}
+
+// IsLost reports whether a part of a range of the data of a stripe is lost.
+func (blob Blob) IsLost(stripe, dataRange Extent) bool {
+	return len(blob.Lost) > 0 && len(ExtentSet{blob.GetDataExtent(stripe, dataRange)}.Intersect(blob.Lost)) > 0
+}
 
 // EncodeCloseBlobs returns the command that closes every blob with an ID below limit. No Append to one may follow it.
 func EncodeCloseBlobs(limit BlobID) []byte { return appendPackID(encodeCommand(kindCloseBlobs), limit) }

@@ -82,6 +82,7 @@ type Catalog struct {
 	ClosedBlobLimit        BlobID
 	stripeBytes            int64 // The sum of Pack.StripeBytes.
 
+	Refusals   Refusals
 	Tombstones []Tombstone // Sorted by trace ID.
 	// RewriteCount counts the commands that have replaced a blob or erased pages.
 	RewriteCount int64

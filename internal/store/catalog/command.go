@@ -23,6 +23,7 @@ const (
 	kindDelete
 	kindErase
 	kindExpireTombstones
+	kindRefusalChange
 )
 
 // Append commits one durable segment.
@@ -62,6 +63,11 @@ func EncodeLoss(loss Loss) []byte {
 
 // EncodeExport returns the command that advances ExportPosition.
 func EncodeExport(position int64) []byte { return encodeCommand(kindExport, position) }
+
+// EncodeRefusalChange returns the command that changes Refusals.
+func EncodeRefusalChange(change RefusalChange) []byte {
+	return appendRefusalChange(encodeCommand(kindRefusalChange), change)
+}
 
 func encodeCommand(kind byte, arguments ...int64) []byte {
 	return appendIntegers(append(make([]byte, 0, 64), formatVersion, kind), arguments...)
@@ -139,6 +145,8 @@ func (c *Catalog) Apply(command []byte) error {
 		next.erasePages(readPackID(&reader), readExtentSet(&reader))
 	case kindExpireTombstones:
 		next.expireTombstones(readInteger(&reader))
+	case kindRefusalChange:
+		next.Refusals = next.Refusals.Apply(readRefusalChange(&reader))
 	default:
 		reader.Fail()
 	}
@@ -188,6 +196,7 @@ func (c *Catalog) expirePacks(position int64) {
 		c.Sealed = c.Sealed[1:]
 	}
 	c.expireBlobs()
+	c.Refusals = c.Refusals.Expire(c.StartPosition)
 	if c.lossEndPosition <= c.StartPosition {
 		c.lossEndPosition = 0
 	}

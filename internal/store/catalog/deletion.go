@@ -59,6 +59,7 @@ func (c *Catalog) addTombstones(reader *codec.Reader) {
 	for index := range ids {
 		ids[index] = reader.ReadTraceID()
 	}
+	c.Refusals = c.Refusals.Apply(RefusalChange{Removed: ids})
 	slices.SortFunc(ids, compareTraceIDs)
 	merged, remaining := make([]Tombstone, 0, len(c.Tombstones)+len(ids)), c.Tombstones
 	for _, id := range slices.Compact(ids) {

@@ -27,7 +27,7 @@ func (c *Catalog) Encode() []byte {
 	for _, tombstone := range c.Tombstones {
 		snapshot = appendIntegers(append(snapshot, tombstone.TraceID[:]...), tombstone.DeletedAtUnixMicro)
 	}
-	return snapshot
+	return appendRefusals(snapshot, c.Refusals)
 }
 
 // Decode is the inverse of Catalog.Encode.
@@ -84,4 +84,5 @@ func (c *Catalog) readVersion2Fields(reader *codec.Reader) {
 	for range reader.ReadCount(minTombstoneBytes) {
 		c.Tombstones = append(c.Tombstones, Tombstone{reader.ReadTraceID(), readInteger(reader)})
 	}
+	c.Refusals = readRefusals(reader)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 
@@ -17,40 +18,83 @@ const (
 	maxSpareBytes = 16 << 20
 
 	typicalHostDataHeaderBytes = 3
+	// maxInlineSharedBytes is the size up to which a page repeats Revision.Shared, which saves its reader a second read.
+	maxInlineSharedBytes = 64
 )
 
 // Builder packs revisions into one segment. The zero value is empty. It is not safe for concurrent use.
 //
-// Add copies only headers. Span data, compression, checksums and the footer are left to Seal, which may run
-// on another goroutine.
+// Add copies only headers. Span data, compression, checksums and the footer are left to AppendPayloads and Seal, which
+// may run on another goroutine.
 type Builder struct {
-	recordStarts []byte
+	frameEncoder
+	descriptions []byte
 	hostData     []model.HostData
-	records      []recordSize
+	records      []record
+	earlier      map[int][]model.Revision // Page.Earlier, by the index in records.
 	sizeBytes    int
-	scratch      []byte // One whole record.
 	footer       table.Builder
 	sealed       *Segment
 	spares       []*Segment
+	// skippedPayloadCount is the number of payloads to store without compression before the next attempt.
+	skippedPayloadCount int
 }
 
-// recordSize is one revision's part of Builder.recordStarts and of Builder.hostData.
-type recordSize struct{ startBytes, hostDataCount int }
+// record is one page that is not encoded yet.
+type record struct {
+	descriptionStart, descriptionEnd int // In Builder.descriptions.
+	hostDataStart, hostDataCount     int // In Builder.hostData.
+	dataBytes                        int
+	shared                           []byte
+	payload                          catalog.Extent // From AppendPayloads.
+}
 
-// Add adds a revision to the segment. Its Blocks must not change until Seal. Add must not be called between Seal and
-// Reset.
+// Add adds a revision to the segment. Its Blocks and Shared must not change until Seal. Revisions whose Shared is the
+// same slice store it once. Add must not be called between Seal and Reset.
 func (b *Builder) Add(revision *model.Revision) {
-	if b.sealed != nil {
-		panic("segment.Builder.Add called between Seal and Reset")
+	b.records = append(b.records, record{})
+	b.setRecord(&b.records[len(b.records)-1], revision, revision.Data)
+}
+
+// Replace replaces the revision at index, and sets the Earlier of its page.
+func (b *Builder) Replace(index int, revision *model.Revision, earlier []model.Revision) {
+	var data []model.HostData
+	for _, previous := range earlier {
+		data = append(data, previous.Data...)
 	}
-	offset := len(b.recordStarts)
-	b.recordStarts, b.hostData = appendRecordStart(b.recordStarts, revision), append(b.hostData, revision.Data...)
-	b.records = append(b.records, recordSize{len(b.recordStarts) - offset, len(revision.Data)})
-	b.sizeBytes += len(b.recordStarts) - offset
-	for index := range revision.Data {
-		b.sizeBytes += typicalHostDataHeaderBytes + len(revision.Data[index].Blocks)
+	if b.earlier == nil {
+		b.earlier = make(map[int][]model.Revision)
+	}
+	b.earlier[index] = earlier
+	b.setRecord(&b.records[index], revision, append(data, revision.Data...))
+}
+
+func (b *Builder) setRecord(r *record, revision *model.Revision, data []model.HostData) {
+	if b.sealed != nil {
+		panic("segment.Builder was modified between Seal and Reset")
+	}
+	r.descriptionStart, r.hostDataStart, r.hostDataCount = len(b.descriptions), len(b.hostData), len(data)
+	b.descriptions, b.hostData = appendDescription(b.descriptions, revision), append(b.hostData, data...)
+	r.descriptionEnd, r.dataBytes, r.shared = len(b.descriptions), 0, revision.Shared
+	for index := range data {
+		r.dataBytes += typicalHostDataHeaderBytes + len(data[index].Blocks)
+	}
+	b.sizeBytes += r.descriptionEnd - r.descriptionStart + r.dataBytes
+}
+
+// GetRevision sets revision to the one at index. It aliases the Builder, and is valid until Seal.
+func (b *Builder) GetRevision(index int, revision *model.Revision) {
+	r := &b.records[index]
+	reader := codec.NewReader(b.descriptions[r.descriptionStart:r.descriptionEnd])
+	readDescription(&reader, revision)
+	revision.Shared, revision.Data = r.shared, b.hostData[r.hostDataStart:][:r.hostDataCount]
+	for _, previous := range b.earlier[index] {
+		revision.Data = revision.Data[len(previous.Data):]
 	}
 }
+
+// GetSealed returns the result of Seal, or nil if it was not called since Reset.
+func (b *Builder) GetSealed() *Segment { return b.sealed }
 
 // Count returns the number of revisions.
 func (b *Builder) Count() int { return len(b.records) }
@@ -70,7 +114,9 @@ func (b *Builder) Reset() {
 		}
 		b.spares = append(b.spares, b.sealed)
 	}
-	b.recordStarts, b.hostData, b.records, b.sizeBytes, b.sealed = b.recordStarts[:0], b.hostData[:0], b.records[:0], 0, nil
+	clear(b.records)
+	b.descriptions, b.hostData, b.records = b.descriptions[:0], b.hostData[:0], b.records[:0]
+	b.earlier, b.sizeBytes, b.sealed = nil, 0, nil
 }
 
 // IsOversized reports whether the buffer of an encoded segment is so much larger than the segment that it should not be
@@ -90,31 +136,63 @@ func (b *Builder) takeSpareBuffer() []byte {
 	return nil
 }
 
-// Seal completes the segment, except for its location. Count must be positive. A second call returns the same Segment.
-func (b *Builder) Seal(compress bool) *Segment {
-	if b.sealed != nil {
-		return b.sealed
+// Seal completes a segment that holds all its span data, except for its location. Count must be positive.
+func (b *Builder) Seal(compress bool) *Segment { return b.SealWithStripe(compress, catalog.Stripe{}) }
+
+// SealWithStripe is Seal for a segment whose payloads are in stripe, unless that is zero.
+func (b *Builder) SealWithStripe(compress bool, stripe catalog.Stripe) *Segment {
+	s := &Segment{RevisionCount: b.Count(), Commit: catalog.Append{MinAcceptedAt: math.MaxInt64, MaxAcceptedAt: math.MinInt64, Stripe: stripe}}
+	hasStripe, sizeBytes := stripe.Extent.End > 0, b.sizeBytes
+	if hasStripe {
+		sizeBytes -= b.CountPayloadBytes()
 	}
-	s := &Segment{RevisionCount: b.Count(), MinAcceptedAt: math.MaxInt64, MaxAcceptedAt: math.MinInt64}
-	pages := slices.Grow(b.takeSpareBuffer(), HeaderBytes+b.sizeBytes)[:HeaderBytes]
+	pages := slices.Grow(b.takeSpareBuffer(), HeaderBytes+sizeBytes)[:HeaderBytes]
 	b.footer.Reset()
-	var header model.TraceHeader
-	starts, hostData := b.recordStarts, b.hostData
-	for _, size := range b.records {
-		record, pageStart := appendHostData(append(b.scratch, starts[:size.startBytes]...), hostData, size.hostDataCount), len(pages)
-		pages, b.scratch = appendPage(pages, record, compress), codec.ResetScratch(record)
-		s.bodyChecksum = checksum.ComputeWithSeed(s.bodyChecksum, pages[pageStart:]) // While the page is in the CPU cache.
-		reader := codec.NewReader(starts)
-		starts, hostData = starts[size.startBytes:], hostData[size.hostDataCount:]
-		readTraceHeader(&reader, &header)
-		b.footer.Add(&header, pageStart, len(pages)-pageStart)
-		s.MinAcceptedAt = min(s.MinAcceptedAt, header.AcceptedAtUnixMicro)
-		s.MaxAcceptedAt = max(s.MaxAcceptedAt, header.AcceptedAtUnixMicro)
+	var page Page
+	sharedFrames := make(map[sliceIdentity]catalog.Extent)
+	for index := range b.records {
+		r, checksumStart := &b.records[index], len(pages)
+		b.GetRevision(index, &page.Revision)
+		page.Earlier, page.Payload, page.SharedFrame = b.earlier[index], Pointer{}, catalog.Extent{}
+		inlineCount := r.hostDataCount
+		if hasStripe && r.payload.End > 0 {
+			page.Payload, inlineCount = Pointer{stripe, r.payload}, 0
+		}
+		if len(page.Shared) > maxInlineSharedBytes {
+			pages = b.referToSharedFrame(pages, &page, sharedFrames, compress)
+		}
+		pageStart := len(pages)
+		pages = append(startFrame(pages), b.descriptions[r.descriptionStart:r.descriptionEnd]...)
+		pages = b.finishFrame(page.appendTrailer(appendHostData(pages, b.hostData[r.hostDataStart:], inlineCount)), pageStart, compress)
+		s.bodyChecksum = checksum.ComputeWithSeed(s.bodyChecksum, pages[checksumStart:]) // While the page is in the CPU cache.
+		b.footer.Add(&page.Header, pageStart, len(pages)-pageStart)
+		s.Commit.MinAcceptedAt = min(s.Commit.MinAcceptedAt, page.Header.AcceptedAtUnixMicro)
+		s.Commit.MaxAcceptedAt = max(s.Commit.MaxAcceptedAt, page.Header.AcceptedAtUnixMicro)
 	}
 	s.data = b.footer.AppendTo(pages)
 	s.Length, s.FooterLength = int64(len(s.data)), int64(len(s.data)-len(pages))
 	s.bodyChecksum = checksum.ComputeWithSeed(s.bodyChecksum, s.data[len(pages):])
 	clear(b.hostData)
-	b.sealed = s
+	b.sealed, b.earlier = s, nil
 	return s
+}
+
+type sliceIdentity struct {
+	first  *byte
+	length int
+}
+
+// referToSharedFrame replaces page.Shared by a reference to a frame, which it appends unless frames has it. The page
+// must follow the result directly.
+func (b *Builder) referToSharedFrame(pages []byte, page *Page, frames map[sliceIdentity]catalog.Extent, compress bool) []byte {
+	identity := sliceIdentity{&page.Shared[0], len(page.Shared)}
+	frame, found := frames[identity]
+	if !found {
+		frame.Start = int64(len(pages))
+		pages = b.finishFrame(append(startFrame(pages), page.Shared...), len(pages), compress)
+		frame.End = int64(len(pages))
+		frames[identity] = frame
+	}
+	page.Shared, page.SharedFrame = nil, catalog.Extent{Start: frame.Start - int64(len(pages)), End: frame.End - int64(len(pages))}
+	return pages
 }

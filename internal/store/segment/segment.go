@@ -24,7 +24,7 @@ const (
 	MaxBytes = 1 << 30
 
 	magic         = "RTSG"
-	formatVersion = 1
+	formatVersion = 2
 )
 
 // Location says where a segment belongs.
@@ -71,7 +71,7 @@ func DecodeHeader(data []byte) (Header, error) {
 	header.Pack = catalog.PackID{Term: reader.ReadFixed64(), Number: reader.ReadFixed32()}
 	header.Offset, header.Length = int64(reader.ReadFixed32()), int64(reader.ReadFixed32())
 	header.FooterLength, header.bodyChecksum = int64(reader.ReadFixed32()), reader.ReadFixed32()
-	if reader.Finish() != nil || string(actualMagic) != magic || version != formatVersion ||
+	if reader.Finish() != nil || string(actualMagic) != magic || version == 0 || version > formatVersion ||
 		header.Length < HeaderBytes+header.FooterLength || header.Offset+header.Length > MaxBytes {
 		return Header{}, fmt.Errorf("%w: segment header has version=%d offset=%d length=%d footer_length=%d",
 			checksum.ErrCorrupt, version, header.Offset, header.Length, header.FooterLength)
@@ -111,8 +111,8 @@ func FindValidExtents(data []byte, start Location) catalog.ExtentSet {
 type Segment struct {
 	Header
 	RevisionCount int
-	// MinAcceptedAt and MaxAcceptedAt bound TraceHeader.AcceptedAtUnixMicro of its revisions.
-	MinAcceptedAt, MaxAcceptedAt int64
+	// Commit is the segment's catalog command. Seal sets the acceptance times and the stripe.
+	Commit catalog.Append
 
 	data           []byte
 	referenceCount atomic.Int32

@@ -41,7 +41,7 @@ func getOnlyPage(sealed *Segment) []byte {
 func TestPageRoundTrip(t *testing.T) {
 	for _, number := range []byte{1, 200} {
 		actual, err := DecodePage(getOnlyPage(buildSegment(new(Builder), number, getTestLocation(0))))
-		if expected := *makeRevision(number); err != nil || !reflect.DeepEqual(actual, expected) {
+		if expected := *makeRevision(number); err != nil || !reflect.DeepEqual(actual.Revision, expected) {
 			t.Errorf("page decodes to %+v with error %v, expected %+v", actual, err, expected)
 		}
 	}
@@ -102,8 +102,10 @@ func FuzzDecodePage(f *testing.F) {
 			return
 		}
 		var builder Builder
-		builder.Add(&expected)
-		if actual, err := DecodePage(getOnlyPage(builder.Seal(true))); err != nil || !reflect.DeepEqual(actual, expected) {
+		builder.Add(&expected.Revision)
+		sealed := builder.Seal(true)
+		sealed.SetLocation(getTestLocation(0))
+		if actual, err := DecodePages(sealed.Bytes()); err != nil || !reflect.DeepEqual(actual[0].Revision, expected.Revision) {
 			t.Errorf("page decodes to %+v with error %v, expected %+v", actual, err, expected)
 		}
 	})

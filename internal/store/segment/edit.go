@@ -1,0 +1,91 @@
+package segment
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/checksum"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/table"
+)
+
+// decodeSegment verifies the segment at the start of data, and returns its header and its footer.
+func decodeSegment(data []byte) (Header, table.Decoded, error) {
+	header, err := DecodeHeader(data)
+	if err == nil {
+		err = header.VerifyBody(data)
+	}
+	if err != nil {
+		return Header{}, table.Decoded{}, err
+	}
+	footer, err := table.Decode(data[header.Length-header.FooterLength : header.Length])
+	return header, footer, err
+}
+
+// DecodePages returns the pages of a whole segment, with their Shared bytes. They may alias data.
+func DecodePages(data []byte) ([]Page, error) {
+	_, footer, err := decodeSegment(data)
+	if err != nil {
+		return nil, err
+	}
+	// The frame is nil, and so invalid, for a range outside data.
+	getFrame := func(start, length int64) []byte {
+		if start < 0 || start+length > int64(len(data)) {
+			return nil
+		}
+		return data[start : start+length]
+	}
+	rows, sharedByOffset := footer.ListRows(), make(map[int64][]byte)
+	pages := make([]Page, len(rows))
+	for index, row := range rows {
+		page := &pages[index]
+		if *page, err = DecodePage(getFrame(int64(row.PageOffset), int64(row.PageLength))); err == nil && page.SharedFrame.Length() > 0 {
+			offset := int64(row.PageOffset) + page.SharedFrame.Start
+			if sharedByOffset[offset] == nil {
+				sharedByOffset[offset], err = DecodeFrame(getFrame(offset, page.SharedFrame.Length()))
+			}
+			page.Shared = sharedByOffset[offset]
+		}
+		if err != nil {
+			return nil, fmt.Errorf("trace %s: %w", row.TraceID, err)
+		}
+	}
+	return pages, nil
+}
+
+// ErasePages zeroes the pages at erased in data, which holds the bytes of a pack from start on, and removes their rows
+// and terms from the footers. Every segment stays valid and keeps its extent. In bytes that belong to no valid
+// segment, it zeroes only the pages.
+func ErasePages(data []byte, start Location, erased catalog.ExtentSet) error {
+	erased = erased.Intersect(catalog.ExtentSet{{Start: start.Offset, End: start.Offset + int64(len(data))}})
+	var headers []Header
+	for _, valid := range FindValidExtents(data, start) {
+		for offset := valid.Start; offset < valid.End; {
+			header, footer, err := decodeSegment(data[offset-start.Offset:])
+			if err != nil {
+				return fmt.Errorf("erase pages at offset %d of pack %s: %w", offset, start.Pack, err)
+			}
+			isErased := func(row table.Row) bool {
+				_, found := erased.Find(header.Offset + int64(row.PageOffset))
+				return found
+			}
+			if offset += header.Length; slices.ContainsFunc(footer.ListRows(), isErased) {
+				encoded, filtered := data[offset-start.Offset-header.FooterLength:offset-start.Offset], footer.EncodeWithout(isErased)
+				if len(filtered) > len(encoded) {
+					return fmt.Errorf("footer without erased rows has %d bytes, expected at most %d", len(filtered), len(encoded))
+				}
+				clear(encoded[copy(encoded, filtered):])
+				headers = append(headers, header)
+			}
+		}
+	}
+	for _, page := range erased {
+		clear(data[page.Start-start.Offset : page.End-start.Offset])
+	}
+	for _, header := range headers {
+		encoded := data[header.Offset-start.Offset:][:header.Length]
+		header.bodyChecksum = checksum.Compute(encoded[HeaderBytes:])
+		header.encode(encoded)
+	}
+	return nil
+}
