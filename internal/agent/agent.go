@@ -1,8 +1,8 @@
 // Package agent assembles the process that runs on every host: the buffer, its two inputs (OTLP and the producer
 // queues of the Go library), trigger rules, forwarding, the uplink to the coordinators and the HTTP API.
 //
-// Lock order: the receiver's decode mutex, the uplink's mutex, the pipeline's mutex, then the mutex of the queue
-// server, the rule dispatcher or the forwarder.
+// Lock order: handoverMutex, the receiver's decode mutex, ownerMutex, the pipeline's ingestMutex or the uplink's mutex, the
+// pipeline's mutex, then the mutex of the queue server, the rule dispatcher or the forwarder.
 package agent
 
 import (
@@ -11,8 +11,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -21,13 +21,14 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/buffer"
 	"github.com/dalmora-pay/retrace/internal/agent/forward"
 	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
-	"github.com/dalmora-pay/retrace/internal/agent/redaction"
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
+	"github.com/dalmora-pay/retrace/internal/agent/takeover"
 	"github.com/dalmora-pay/retrace/internal/agent/uplink"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
 	"github.com/dalmora-pay/retrace/internal/transport"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 // maxBacklogBytes limits the span data that waits for the connections to coordinators.
@@ -35,163 +36,213 @@ const maxBacklogBytes = 3 << 20
 
 // Agent is a running agent.
 type Agent struct {
-	config     Config
-	logger     *slog.Logger
-	registry   *prometheus.Registry
-	budget     *memlimit.Budget
-	pipeline   pipeline
-	dispatcher *rules.Dispatcher
-	uplink     *uplink.Uplink
-
+	config      Config
+	logger      *slog.Logger
+	registry    *prometheus.Registry
+	budget      *memlimit.Budget
+	network     *transport.Network
+	addresses   []netip.Addr
+	listeners   *listenerSet
+	servers     serverSet
+	settings    settingsState
+	pipeline    pipeline
 	propagation *propagationPublisher
+	dispatcher  *rules.Dispatcher
+	uplink      *uplink.Uplink
 
-	httpAddress, grpcAddress net.Addr
-	closers                  []func() error // In the order in which the components started.
+	closing, releasing       context.Context // They end when Close, and when stopBufferUsers, is called.
+	cancelAll, cancelWorkers context.CancelFunc
+	workers                  sync.WaitGroup // The goroutines that use the buffer.
+	goroutines               sync.WaitGroup // All others.
+
+	predecessor        *takeover.Conn // Nil unless Start takes over.
+	inherited          takeover.State
+	releaseRequestedAt time.Time
+
+	handoverMutex sync.Mutex // Held while the agent hands over, leaves the fleet or closes.
+	isStopping    bool
+	replaced      chan error
+
+	ownerMutex sync.RWMutex
+	isReleased bool // Written under both mutexes.
 }
 
-// Start opens the buffer and the listeners. It does not wait for a coordinator.
+// Start opens the buffer and the listeners, or takes them over. It does not wait for a coordinator.
 func Start(config Config, logger *slog.Logger, registry *prometheus.Registry) (*Agent, error) {
-	a := &Agent{config: config, logger: logger, registry: registry, budget: memlimit.NewBudget(config.BufferBytes)}
+	if err := config.complete(); err != nil {
+		return nil, err
+	}
+	a := &Agent{
+		config: config, logger: logger, registry: registry, budget: memlimit.NewBudget(config.BufferBytes),
+		listeners: newListenerSet(&config), replaced: make(chan error, 1),
+	}
+	a.closing, a.cancelAll = context.WithCancel(context.Background())
+	a.releasing, a.cancelWorkers = context.WithCancel(context.Background())
+	a.settings.changed, a.propagation = wait.NewSignal(), newPropagationPublisher(&config, logger)
 	a.dispatcher = rules.NewDispatcher(registry, a.budget.HasSpareMemory)
-	a.pipeline.budget, a.pipeline.maxSpanBytes = a.budget, memlimit.GetMaxSpanBytes(config.BufferBytes)
+	a.pipeline.logger, a.pipeline.budget, a.pipeline.maxSpanBytes = logger, a.budget, memlimit.GetMaxSpanBytes(config.BufferBytes)
 	a.pipeline.evaluator = rules.NewEvaluator(a.dispatcher, memlimit.GetWorkingBytes(config.BufferBytes)/3)
 	a.pipeline.library = librarySink{pipeline: &a.pipeline, sources: map[*otlp.Source]checkedSource{}}
+	defer func() {
+		if a.predecessor != nil {
+			_ = a.predecessor.Close()
+		}
+	}()
 	for _, start := range []func() error{
-		a.config.complete, a.loadRules, a.startForwarder, a.openBuffer, a.openQueues, a.startDispatcher, a.startServers, a.startUplink,
+		// A setting is checked before openBuffer, so that an invalid one leaves a predecessor running.
+		a.startForwarder, a.loadSettings, a.loadTokens, a.configureNetwork, a.contactPredecessor,
+		a.openBuffer, a.listeners.openMissing, a.createUplink, a.openQueues, a.startWorkers, a.startServers, a.startUplink,
+		a.serveTakeoverSocket, a.announceReady,
 	} {
 		if err := start(); err != nil {
 			return nil, errors.Join(err, a.Close())
 		}
 	}
 	registry.MustRegister(statusCollector{a})
-	logger.Info("agent started", "host", a.config.Host, "http_address", a.httpAddress.String(),
-		"grpc_address", a.grpcAddress.String(), "socket", a.config.SocketPath, "buffer_dir", a.config.BufferDirectory)
+	logger.Info("agent started", "host", a.config.Host, "http_address", a.listeners.http.Addr().String(),
+		"grpc_address", a.listeners.grpc.Addr().String(), "socket", a.config.SocketPath, "buffer_dir", a.config.BufferDirectory)
 	return a, nil
 }
 
-// Close stops the components in reverse order and waits for them. The buffer's files stay for the next Start.
+// Close stops the agent at once and waits for its goroutines. The buffer's files stay for the next Start.
 func (a *Agent) Close() (err error) {
-	for _, closeComponent := range slices.Backward(a.closers) {
-		err = errors.Join(err, closeComponent())
-	}
-	a.closers = nil
-	return err
-}
-
-// ReloadRules reads the rule file again, and logs the result. After an error the earlier rules stay in force.
-func (a *Agent) ReloadRules() error {
-	err := errors.New("the agent was started without --rules")
-	if a.config.RulesPath != "" {
-		err = a.loadRules()
-	}
-	if err != nil {
-		a.logger.Error("rules are unchanged", "error", err)
-	}
-	return err
-}
-
-func (a *Agent) loadRules() error {
-	if a.config.RulesPath == "" {
+	if a.closing.Err() != nil {
 		return nil
 	}
-	definitions, err := rules.Load(a.config.RulesPath)
-	if err != nil {
-		return err
+	a.cancelAll()
+	a.handoverMutex.Lock()
+	a.isStopping = true
+	a.servers.closeAll()
+	a.listeners.closeAll()
+	if !a.isReleased {
+		err = errors.Join(a.stopBufferUsers(), a.closeBuffer())
 	}
-	a.pipeline.mutex.Lock()
-	err = a.pipeline.evaluator.SetRules(definitions)
-	a.pipeline.mutex.Unlock()
-	if err != nil {
-		return fmt.Errorf("load --rules=%s: %w", a.config.RulesPath, err)
+	a.handoverMutex.Unlock()
+	a.goroutines.Wait()
+	if a.pipeline.forwarder != nil {
+		err = errors.Join(err, a.pipeline.forwarder.Close())
 	}
-	a.logger.Info("rules loaded", "path", a.config.RulesPath, "rule_count", len(definitions))
-	return nil
+	return err
+}
+
+// stopBufferUsers disconnects the producers before the uplink fails their triggers, so they repeat them to the next agent.
+func (a *Agent) stopBufferUsers() (err error) {
+	a.cancelWorkers()
+	a.workers.Wait()
+	if a.pipeline.queues != nil {
+		err = a.pipeline.queues.Close()
+	}
+	a.ownerMutex.Lock()
+	a.isReleased = true
+	a.ownerMutex.Unlock()
+	if a.uplink != nil {
+		a.uplink.Close()
+	}
+	return errors.Join(err, a.dispatcher.Close())
+}
+
+func (a *Agent) closeBuffer() error {
+	if a.pipeline.Buffer == nil {
+		return nil
+	}
+	return a.pipeline.Close()
 }
 
 func (a *Agent) startForwarder() (err error) {
-	if a.config.Forward.Endpoint == "" {
-		return nil
+	if a.config.Forward.Endpoint != "" {
+		a.pipeline.forwarder, err = forward.Start(a.config.Forward, a.budget, a.logger, a.registry)
 	}
-	if a.pipeline.forwarder, err = forward.Start(a.config.Forward, a.config.Redaction, a.budget, a.logger, a.registry); err == nil {
-		a.closers = append(a.closers, a.pipeline.forwarder.Close)
+	return err
+}
+
+func (a *Agent) configureNetwork() (err error) {
+	if a.network, err = transport.New(a.config.Transport, transport.RoleAgent); err != nil {
+		return err
 	}
+	a.network.RegisterMetrics(a.registry)
+	a.addresses, err = a.config.getHostAddresses()
 	return err
 }
 
 func (a *Agent) openBuffer() (err error) {
+	p := &a.pipeline
 	options := buffer.Options{
 		Directory: a.config.BufferDirectory, SizeBytes: a.config.BufferBytes, Compression: a.config.Compression,
 		SpillDirectory: filepath.Join(a.config.DataDirectory, "spill"), SpillBytes: a.config.SpillBytes, Logger: a.logger,
 		PrepareToCopy: a.budget.PrepareToCopy,
+		Redact:        func(source *otlp.Source, span []byte) (*otlp.Source, []byte) { return p.redactor.Redact(source, span) },
 	}
-	if a.config.Redaction.IsEnabled() {
-		redactor, err := redaction.New(a.config.Redaction)
-		if err != nil {
-			return err
-		}
-		options.Redact = redactor.Redact
+	if a.predecessor != nil {
+		options.WaitForRelease = a.waitForRelease
 	}
-	if a.pipeline.Buffer, err = buffer.Open(options); err != nil {
+	if p.Buffer, err = buffer.Open(options); err != nil {
 		return fmt.Errorf("open buffer in --buffer-dir=%s: %w", a.config.BufferDirectory, err)
 	}
-	a.pipeline.now = time.Now()
-	a.closers = append(a.closers, a.pipeline.Close)
+	if p.pauses.checkedAt = time.Now(); a.predecessor != nil {
+		p.services, p.pauses.checkedAt = a.inherited.Services, a.releaseRequestedAt.Add(-a.inherited.ExportDelay)
+	}
+	return a.dispatcher.OpenLog(a.config.BufferDirectory, a.logger)
+}
+
+// createUplink precedes all input. The uplink holds triggers until it is started.
+func (a *Agent) createUplink() error {
+	a.uplink = uplink.New(uplink.Options{
+		Host:      model.HostInfo{Name: a.config.Host, Addresses: a.addresses, Incarnation: a.pipeline.Incarnation()},
+		Addresses: a.config.Coordinators, DialStream: a.network.DialStream,
+		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), HasSpareMemory: a.budget.HasSpareMemory,
+		Settings: a.settings.cluster.Load().Version, OnSettings: a.receiveSettingsLocked, OnCluster: a.propagation.setCluster,
+		Buffer: drainingBuffer{&a.pipeline}, Logger: a.logger, Registry: a.registry,
+	})
 	return nil
 }
 
-// openQueues also creates the uplink, which holds triggers until it is started.
-func (a *Agent) openQueues() error {
-	network, err := transport.New(a.config.Transport, transport.RoleAgent)
-	if err != nil {
-		return err
-	}
-	addresses, err := a.config.getHostAddresses()
-	if err != nil {
-		return err
-	}
-	a.propagation = newPropagationPublisher(&a.config, a.logger)
-	a.uplink = uplink.New(uplink.Options{
-		Host:      model.HostInfo{Name: a.config.Host, Addresses: addresses, Incarnation: a.pipeline.Incarnation()},
-		Addresses: a.config.Coordinators, DialStream: network.DialStream,
-		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), HasSpareMemory: a.budget.HasSpareMemory,
-		Buffer: &a.pipeline, Logger: a.logger, Registry: a.registry,
-		OnCluster: a.propagation.setCluster, OnSettings: a.propagation.setSettings,
-	})
-	a.pipeline.mutex.Lock() // The callbacks wait here until the pipeline has the queues.
+func (a *Agent) openQueues() (err error) {
+	a.pipeline.ingestMutex.Lock() // The callbacks wait here until the pipeline has the queues.
+	defer a.pipeline.ingestMutex.Unlock()
 	a.pipeline.queues, err = shmqueue.Listen(shmqueue.Options{
-		SocketPath: a.config.SocketPath, Directory: filepath.Join(a.config.BufferDirectory, "queues"),
+		SocketPath: a.config.SocketPath, Listener: a.listeners.producers.Listener.(*net.UnixListener), Handover: a.inherited.Queues,
+		Directory:   filepath.Join(a.config.BufferDirectory, "queues"),
 		BudgetBytes: buffer.GetQueueBudget(a.config.BufferBytes), HostName: a.config.Host, Logger: a.logger,
-		MaxSpanBytes: a.pipeline.maxSpanBytes, Memory: a.budget, OnDoorbell: a.uplink.Activate,
+		MaxSpanBytes: a.pipeline.maxSpanBytes, Memory: a.budget, OnDoorbell: a.drainQueues,
 		OnTriggers: func(producer *shmqueue.Producer, requests []model.TriggerRequest) {
 			a.uplink.SubmitTriggers(producer, requests)
 		},
 	})
-	a.pipeline.mutex.Unlock()
 	if err != nil {
 		return fmt.Errorf("open --socket: %w", err)
 	}
 	a.propagation.setQueues(a.pipeline.queues)
-	a.closers = append(a.closers, a.pipeline.queues.Close, func() error { a.uplink.Close(); return nil })
 	return nil
 }
 
-func (a *Agent) startDispatcher() error {
+func (a *Agent) drainQueues() {
+	a.pipeline.DrainInput()
+	a.uplink.Activate()
+}
+
+func (a *Agent) startWorkers() error {
 	submit := func(requests []model.TriggerRequest) { a.uplink.SubmitTriggers(a.dispatcher, requests) }
 	holdsSpans := func(id model.TraceID) (holds bool) {
 		a.pipeline.runLocked(func() { holds = a.pipeline.HoldsSpans(id) })
 		return holds
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	var runner sync.WaitGroup
-	runner.Go(func() { a.dispatcher.Run(ctx, submit, holdsSpans) })
-	a.closers = append(a.closers, func() error { cancel(); runner.Wait(); return nil })
+	a.workers.Go(func() { a.dispatcher.Run(a.releasing, submit, holdsSpans) })
+	a.workers.Go(func() {
+		for wait.Sleep(a.releasing, drainInterval) {
+			a.drainQueues()
+		}
+	})
+	saved := a.settings.cluster.Load()
+	a.goroutines.Go(func() { a.followSettings(a.releasing, saved) })
 	return nil
 }
 
-// startUplink first lets running services connect. One that started before this host's first agent, or whose queue
-// was deleted, has records that the agent cannot know of until then.
+// startUplink first lets running services connect, if the socket was closed. One that started before this host's first
+// agent, or whose queue was deleted, has records that the agent cannot know of until then.
 func (a *Agent) startUplink() error {
-	time.Sleep(shmqueue.ConnectDelay)
+	if a.predecessor == nil {
+		time.Sleep(shmqueue.ConnectDelay)
+	}
 	a.uplink.Start()
 	return nil
 }

@@ -14,9 +14,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 	"golang.org/x/sys/unix"
 
@@ -67,7 +69,7 @@ func startAgent(t *testing.T, config Config) *Agent {
 
 func requireResponse(t *testing.T, a *Agent, method, path string, body []byte, expectedStatus int, expectedPattern string) {
 	t.Helper()
-	request, _ := http.NewRequest(method, "http://"+a.httpAddress.String()+path, bytes.NewReader(body))
+	request, _ := http.NewRequest(method, "http://"+a.listeners.http.Addr().String()+path, bytes.NewReader(body))
 	request.Header.Set("Content-Type", "application/x-protobuf")
 	request.Close = true
 	response, err := http.DefaultClient.Do(request)
@@ -99,6 +101,7 @@ func TestRestartKeepsSpansOfBothInputs(t *testing.T) {
 	producer.WriteSpan(&scope, otlptest.NewTraceID(3), []byte("malformed"))
 
 	a = startAgent(t, config)
+	a.pipeline.DrainInput()
 	for number, expectedCount := range map[int]uint32{1: 2, 2: 0, 3: 0} {
 		a.pipeline.runLocked(func() {
 			report := a.pipeline.Pin(&model.PinRequest{TraceID: otlptest.NewTraceID(number)})
@@ -107,8 +110,8 @@ func TestRestartKeepsSpansOfBothInputs(t *testing.T) {
 			}
 		})
 	}
-	if services := a.getStatus().Services; !slices.Contains(services, "library") {
-		t.Errorf("unexpected services %q", services)
+	if current, _ := a.getStatus(); !slices.Contains(current.Services, "library") {
+		t.Errorf("unexpected services %q", current.Services)
 	}
 	requireResponse(t, a, http.MethodGet, "/api/v1/status", nil, http.StatusOK, `"pin_count":3`)
 	requireResponse(t, a, http.MethodGet, "/metrics", nil, http.StatusOK, "retrace_agent_invalid_queue_records_total 2")
@@ -128,52 +131,41 @@ func TestStartNamesTheInvalidSetting(t *testing.T) {
 	}
 }
 
-func TestCoverageReportsProducerWithoutQueue(t *testing.T) {
+func TestInputIsIncompleteWhileAProducerHasNoQueue(t *testing.T) {
 	config := newConfig(t)
 	a := startAgent(t, config)
 	presence, err := os.Open(config.SocketPath + ".presence")
-	if err != nil || unix.Flock(int(presence.Fd()), unix.LOCK_SH) != nil {
-		t.Fatal("lock the presence file:", err)
-	}
-	for _, expected := range []model.Reason{model.ReasonSpansDropped, model.ReasonBufferLost} {
-		a.pipeline.runLocked(func() {
-			if losses := a.pipeline.GetCoverage().Losses; losses[len(losses)-1].Reason != expected {
-				t.Errorf("expected the last interval to be %s, actual %+v", expected, losses)
-			}
-		})
-		presence.Close()
-	}
+	require.NoError(t, err)
+	require.NoError(t, unix.Flock(int(presence.Fd()), unix.LOCK_SH))
+	lockedAt := time.Now()
+	require.True(t, a.pipeline.DrainInput().Before(lockedAt))
+	require.NoError(t, presence.Close())
+	testutil.WaitUntil(t, "the input is complete", func() bool { return a.pipeline.DrainInput().After(lockedAt) })
 }
 
-func TestCoverageReportsBacklogOfConnectionsUntilItEnds(t *testing.T) {
+func TestInputIsIncompleteDuringABacklogOfConnections(t *testing.T) {
 	a := startAgent(t, newConfig(t))
-	hasOpenInterval := func() (found bool) {
-		a.pipeline.runLocked(func() {
-			expected := model.LossInterval{StartAge: model.UnlimitedAge, Reason: model.ReasonSpansDropped, OTLPOnly: true}
-			found = slices.Contains(a.pipeline.GetCoverage().Losses, expected)
-		})
-		return found
-	}
+	isDelayed := func() bool { return time.Since(a.pipeline.DrainInput()) >= minPause }
 	var clients []net.Conn
 	testutil.WaitUntil(t, "the backlog is reported", func() bool {
 		for range 8 {
-			idle, err := net.Dial("tcp", a.grpcAddress.String())
+			idle, err := net.Dial("tcp", a.listeners.grpc.Addr().String())
 			if err != nil {
 				t.Fatal(err)
 			}
 			clients = append(clients, idle)
 		}
-		return hasOpenInterval()
+		return isDelayed()
 	})
 	for _, idle := range clients {
 		idle.Close()
 	}
-	testutil.WaitUntil(t, "the backlog has ended", func() bool { return !hasOpenInterval() })
+	testutil.WaitUntil(t, "the backlog has ended", func() bool { return !isDelayed() })
 }
 
 func TestTriggersBeyondConnectionLimitAreRefusedAndCounted(t *testing.T) {
 	a := startAgent(t, newConfig(t))
-	api := client.New("http://"+a.httpAddress.String(), "")
+	api := client.New("http://"+a.listeners.http.Addr().String(), "")
 	defer api.Close()
 	ctx, stopTriggers := context.WithCancel(t.Context())
 	var triggers sync.WaitGroup

@@ -46,6 +46,12 @@ type Config struct {
 	Transport       transport.Config
 	Redaction       redaction.Config
 	Forward         forward.Config
+	Takeover        bool
+
+	// Version is the release that the agent reports.
+	Version string
+	// OnReady, if not nil, is called when the agent serves, before a predecessor exits.
+	OnReady func()
 }
 
 // RegisterFlags binds the fields to flags.
@@ -68,6 +74,8 @@ func (config *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.DataDirectory, "data-dir", "retrace-agent-data", "directory on disk for pins that exceed the buffer")
 	bytesize.RegisterFlag(flags, &config.SpillBytes, "spill-size", 4*bytesize.GB, "limit of the pins in --data-dir")
 	flags.StringVar(&config.RulesPath, "rules", "", "YAML file of trigger rules, read again on SIGHUP")
+	flags.BoolVar(&config.Takeover, "takeover", false,
+		"take the listeners and the buffer from the running agent with the same --buffer-dir, which then exits; with none, start normally")
 	config.Transport.RegisterFlags(flags)
 	config.Redaction.RegisterFlags(flags)
 	config.Forward.RegisterFlags(flags)

@@ -17,6 +17,8 @@ func TuneRuntime(config Config) {
 		// The memlimit.Budget lowers the limit by the size of each queue that is created.
 		debug.SetMemoryLimit(memlimit.GetRuntimeLimit(config.BufferBytes) + buffer.GetQueueBudget(config.BufferBytes))
 	}
-	tuning.ScaleProcessors(tuning.ProcessorScaling{MinCount: 1, MaxCount: 4, Utilization: 0.8, SampleInterval: time.Second})
+	tuning.ScaleProcessors(tuning.ProcessorScaling{
+		MinCount: 1, MaxCount: 4, StartsBusy: config.Takeover, Utilization: 0.8, SampleInterval: time.Second,
+	})
 	_ = tuning.ReduceMonitorWakeups() // Best effort. It covers the system calls that do not use package rawsocket.
 }

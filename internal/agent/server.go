@@ -1,20 +1,24 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"sync"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
 
 	"github.com/dalmora-pay/retrace/internal/agent/connlimit"
 	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/agent/receiver"
+	"github.com/dalmora-pay/retrace/internal/agent/takeover"
 	"github.com/dalmora-pay/retrace/internal/httpapi"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
@@ -25,41 +29,48 @@ const (
 	httpRefusal = "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nRetry-After: 1\r\nContent-Length: 0\r\n\r\n"
 )
 
-func (a *Agent) startServers() error {
-	httpGuard, httpErr := a.newGuard(a.config.HTTPAddress, a.config.InsecureHTTP, "--insecure-http")
-	grpcGuard, grpcErr := a.newGuard(a.config.GRPCAddress, a.config.InsecureGRPC, "--insecure-grpc")
-	err := errors.Join(httpErr, grpcErr)
-	if err != nil {
-		return err
-	}
-	otlpReceiver := receiver.New(otlpSink{pipeline: &a.pipeline, uplink: a.uplink}, a.propagation.getKey, a.config.BufferBytes, a.budget, a.registry)
-	grpcServer := otlpReceiver.NewGRPCServer(func(authorization, clientAddress string) error {
-		return grpcGuard.Authorize(httpapi.ScopeTrigger, authorization, "OTLP/gRPC", clientAddress)
+// serverSet holds the HTTP and the gRPC server.
+type serverSet struct {
+	httpGuard, grpcGuard       *httpapi.Guard
+	http                       *http.Server
+	grpc                       *grpc.Server
+	httpListener, grpcListener *connlimit.Listener
+	acceptors                  sync.WaitGroup
+}
+
+func (a *Agent) loadTokens() error {
+	var httpErr, grpcErr error
+	a.servers.httpGuard, httpErr = a.newGuard(a.config.HTTPAddress, a.config.InsecureHTTP, "--insecure-http")
+	a.servers.grpcGuard, grpcErr = a.newGuard(a.config.GRPCAddress, a.config.InsecureGRPC, "--insecure-grpc")
+	return errors.Join(httpErr, grpcErr)
+}
+
+func (a *Agent) newGuard(address string, insecure bool, insecureFlag string) (*httpapi.Guard, error) {
+	return httpapi.NewGuard(httpapi.GuardOptions{
+		Address: address, CredentialsDirectory: a.config.Transport.CredentialsDirectory,
+		Insecure: insecure, InsecureFlag: insecureFlag, TrustLoopback: true, Logger: a.logger,
 	})
-	serveGRPC := a.limitConnections(grpcServer.Serve, "grpc", connlimit.ListenerOptions{
+}
+
+func (a *Agent) startServers() error {
+	s := &a.servers
+	otlpReceiver := receiver.New(otlpSink{a}, a.propagation.getKey, a.config.BufferBytes, a.budget, a.registry)
+	s.grpc = otlpReceiver.NewGRPCServer(func(authorization, clientAddress string) error {
+		return s.grpcGuard.Authorize(httpapi.ScopeTrigger, authorization, "OTLP/gRPC", clientAddress)
+	})
+	s.grpcListener = a.startServer(s.grpc.Serve, a.listeners.grpc.Listener, "grpc", connlimit.ListenerOptions{
 		Backlog: &a.pipeline.grpcBacklog, ConnectionBytes: grpcConnectionBytes,
 	})
-	if a.grpcAddress, err = a.startServer(a.config.GRPCAddress, serveGRPC, grpcServer.Stop); err != nil {
-		return fmt.Errorf("open --grpc-address: %w", err)
-	}
-	handler := &closableHandler{handler: a.newMux(httpGuard, otlpReceiver)}
-	httpServer := httpGuard.NewServer(a.pipeline.httpBacklog.LimitKeepAlive(handler))
-	httpServer.MaxHeaderBytes, httpServer.ConnContext = receiver.MaxHeaderBytes, connlimit.AddConnectionToContext
-	serveHTTP := a.limitConnections(httpServer.Serve, "http", connlimit.ListenerOptions{
+	s.http = s.httpGuard.NewServer(a.pipeline.httpBacklog.LimitKeepAlive(a.newMux(s.httpGuard, otlpReceiver)))
+	s.http.MaxHeaderBytes, s.http.ConnContext, s.http.ConnState = receiver.MaxHeaderBytes, connlimit.AddConnectionToContext, connlimit.TrackState
+	s.httpListener = a.startServer(s.http.Serve, a.listeners.http.Listener, "http", connlimit.ListenerOptions{
 		Backlog: &a.pipeline.httpBacklog, ConnectionBytes: httpConnectionBytes, Refusal: httpRefusal,
 	})
-	stopHTTP := func() {
-		httpServer.Close()
-		handler.close()
-	}
-	if a.httpAddress, err = a.startServer(a.config.HTTPAddress, serveHTTP, stopHTTP); err != nil {
-		return fmt.Errorf("open --http-address: %w", err)
-	}
 	return nil
 }
 
-// limitConnections returns serve with an connlimit.Listener in front of it. It sets the options that all protocols share.
-func (a *Agent) limitConnections(serve func(net.Listener) error, protocol string, options connlimit.ListenerOptions) func(net.Listener) error {
+// startServer runs serve with a connlimit.Listener in front of socket. It sets the options that all protocols share.
+func (a *Agent) startServer(serve func(net.Listener) error, socket net.Listener, protocol string, options connlimit.ListenerOptions) *connlimit.Listener {
 	closed := promauto.With(a.registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "retrace_agent_limited_connections_total", Help: "Connections that the connection limit closed, by reason: idle or refused.",
 		ConstLabels: prometheus.Labels{"protocol": protocol},
@@ -68,55 +79,52 @@ func (a *Agent) limitConnections(serve func(net.Listener) error, protocol string
 	options.OnIdleClose = closed.WithLabelValues("idle").Inc
 	options.OnRefusal = func() {
 		closed.WithLabelValues("refused").Inc()
-		otlpSink{pipeline: &a.pipeline}.RecordLoss() // The connection may have carried spans.
+		otlpSink{a}.RecordLoss() // The connection may have carried spans.
 	}
-	return func(listener net.Listener) error { return serve(connlimit.NewListener(listener, options)) }
-}
-
-func (a *Agent) newGuard(address string, insecure bool, insecureFlag string) (*httpapi.Guard, error) {
-	return httpapi.NewGuard(httpapi.GuardOptions{
-		Address: address, CredentialsDirectory: a.config.Transport.CredentialsDirectory,
-		Insecure: insecure, InsecureFlag: insecureFlag, TrustLoopback: true,
-	})
-}
-
-func (a *Agent) startServer(address string, serve func(net.Listener) error, stop func()) (net.Addr, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		stop()
-		return nil, err
-	}
-	var (
-		server    sync.WaitGroup
-		isStopped atomic.Bool
-	)
-	server.Go(func() {
-		if err := serve(listener); !isStopped.Load() {
-			a.logger.Error("listener failed", "address", address, "error", err)
+	limited := connlimit.NewListener(socket, options)
+	a.servers.acceptors.Go(func() {
+		err := serve(limited)
+		if err != nil && !errors.Is(err, net.ErrClosed) && !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, grpc.ErrServerStopped) {
+			a.logger.Error("listener failed", "address", socket.Addr().String(), "error", err)
 		}
 	})
-	a.closers = append(a.closers, func() error {
-		isStopped.Store(true)
-		stop()
-		server.Wait()
-		return nil
-	})
-	return listener.Addr(), nil
+	return limited
 }
 
-// closableHandler lets the agent wait for running handlers before it unmaps the buffer. http.Server.Close does not.
-type closableHandler struct {
-	handler http.Handler
-	running sync.RWMutex // Each request holds a read lock. close takes the write lock for good.
-}
-
-func (h *closableHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if !h.running.TryRLock() {
-		httpapi.WriteError(writer, http.StatusServiceUnavailable, httpapi.CodeUnavailable, "the agent is stopping")
-		return
+// finishConnections follows a takeover. HTTP connections move to the successor after their current request. gRPC clients
+// get a GOAWAY frame, upon which they finish their calls and reconnect.
+func (a *Agent) finishConnections() {
+	s := &a.servers
+	ctx, cancel := context.WithTimeout(a.closing, takeoverTimeout)
+	defer cancel()
+	s.httpListener.TransferConnections(func(socket *net.TCPConn) { a.relayCall(&takeover.Call{HasConnection: true}, socket) })
+	s.acceptors.Wait()
+	a.goroutines.Go(s.grpc.GracefulStop)
+	for s.httpListener.GetConnectionCount()+s.grpcListener.GetConnectionCount() > 0 {
+		if !wait.Sleep(ctx, pollInterval) {
+			return
+		}
 	}
-	defer h.running.RUnlock()
-	h.handler.ServeHTTP(writer, request)
 }
 
-func (h *closableHandler) close() { h.running.Lock() }
+func (a *Agent) adoptConnection(socket *os.File) error {
+	conn, err := net.FileConn(socket)
+	if err != nil {
+		return err
+	}
+	tcpConn, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return errors.Join(fmt.Errorf("connection has type %T, expected TCP", conn), conn.Close())
+	}
+	_ = a.servers.http.Serve(a.servers.httpListener.AdoptConnection(tcpConn)) // It returns once the connection has a goroutine.
+	return nil
+}
+
+func (s *serverSet) closeAll() {
+	if s.http != nil {
+		_ = s.http.Close()
+		s.grpcListener.CloseConnections() // Stop would wait for a client that has not completed its handshake.
+		s.grpc.Stop()
+		s.acceptors.Wait()
+	}
+}

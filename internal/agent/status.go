@@ -1,6 +1,10 @@
 package agent
 
 import (
+	"errors"
+	"sync"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dalmora-pay/retrace/internal/agent/uplink"
@@ -9,8 +13,12 @@ import (
 // status is the body of GET /api/v1/status, and the source of the buffer's metrics.
 type status struct {
 	Host             string   `json:"host"`
+	Version          string   `json:"version"`
+	SettingsRevision uint64   `json:"settings_revision"`
+	SettingsError    string   `json:"settings_error,omitempty"`
 	Incarnation      uint64   `json:"incarnation,string"`
 	Services         []string `json:"services"`
+	OmitsServices    bool     `json:"services_truncated,omitempty"`
 	BufferBytes      int64    `json:"buffer_bytes"`
 	HistorySeconds   float64  `json:"history_s"`
 	Wrapped          bool     `json:"wrapped"`
@@ -22,25 +30,38 @@ type status struct {
 	RuleCount        int      `json:"rule_count"`
 	uplink.Status
 
-	librarySpans, otlpSpans spanCounts
-	invalidRecordCount      uint64
+	librarySpans, otlpSpans   spanCounts
+	invalidRecordCount        uint64
+	lastRecordAge, inputDelay time.Duration
 }
 
-func (a *Agent) getStatus() (result status) {
+// getStatus returns false after a takeover, with only the values that do not come from the buffer.
+func (a *Agent) getStatus() (result status, isOwner bool) {
 	p := &a.pipeline
-	p.runLocked(func() {
-		host, queues := p.GetStatus(), p.queues.GetStats()
-		result = status{
-			Host: a.config.Host, Incarnation: p.Incarnation(), Services: append([]string{}, p.services...),
-			BufferBytes: a.config.BufferBytes, HistorySeconds: host.SpanHistory.Seconds(), Wrapped: host.Wrapped,
-			PinCount: host.PinCount, PinnedBytes: host.PinnedBytes, PinCapacityBytes: host.PinCapacityBytes,
-			PinPressure: host.PinPressure, ProducerCount: queues.QueueCount, RuleCount: p.evaluator.GetRuleCount(),
-			librarySpans: p.librarySpans, otlpSpans: p.otlpSpans,
-			invalidRecordCount: queues.InvalidRecordCount + p.library.invalidCount,
-		}
+	result = status{Host: a.config.Host, Version: a.config.Version, BufferBytes: a.config.BufferBytes, Status: a.uplink.GetStatus()}
+	isOwner = a.runAsOwner(func() {
+		result.inputDelay = time.Since(p.DrainInput())
+		p.runLocked(func() {
+			host := p.GetStatus()
+			result.Incarnation, result.lastRecordAge = p.Incarnation(), p.GetLastRecordAge()
+			result.HistorySeconds, result.Wrapped = host.SpanHistory.Seconds(), host.Wrapped
+			result.PinCount, result.PinPressure = host.PinCount, host.PinPressure
+			result.PinnedBytes, result.PinCapacityBytes = host.PinnedBytes, host.PinCapacityBytes
+		})
 	})
-	result.Status = a.uplink.GetStatus()
-	return result
+	for _, mutex := range []*sync.Mutex{&a.settings.rulesMutex, &p.ingestMutex, &p.mutex} {
+		mutex.Lock()
+		defer mutex.Unlock()
+	}
+	queues := p.queues.GetStats()
+	result.Services, result.OmitsServices = append([]string{}, p.services...), p.omitsServices
+	result.ProducerCount, result.invalidRecordCount = queues.QueueCount, queues.InvalidRecordCount+p.library.invalidCount
+	result.librarySpans, result.otlpSpans = p.librarySpans, p.otlpSpans
+	result.RuleCount, result.SettingsRevision = p.evaluator.GetRuleCount(), a.settings.cluster.Load().Revision
+	if err := errors.Join(a.settings.redactionErr, a.settings.rulesErr); err != nil {
+		result.SettingsError = err.Error()
+	}
+	return result, isOwner
 }
 
 // statusCollector reads all values under one lock, so that ingest updates no atomic counter per span.
@@ -57,19 +78,18 @@ func (collector statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emitCounter := func(name, help string, value uint64, labels prometheus.Labels) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.CounterValue, float64(value))
 	}
-	current := collector.agent.getStatus()
-	wrapped := 0.0
-	if current.Wrapped {
-		wrapped = 1
-	}
+	current, _ := collector.agent.getStatus()
+	toNumber := map[bool]float64{true: 1}
 	emitGauge("retrace_agent_buffer_bytes", "Size of the buffer.", float64(current.BufferBytes))
 	emitGauge("retrace_agent_history_seconds", "Age of the oldest span in the ring.", current.HistorySeconds)
-	emitGauge("retrace_agent_ring_wrapped", "1 once the ring has overwritten spans.", wrapped)
+	emitGauge("retrace_agent_ring_wrapped", "1 once the ring has overwritten spans.", toNumber[current.Wrapped])
 	emitGauge("retrace_agent_pins", "Traces that are pinned.", float64(current.PinCount))
 	emitGauge("retrace_agent_pinned_bytes", "Bytes of firm pins, in memory and spilled.", float64(current.PinnedBytes))
 	emitGauge("retrace_agent_pin_pressure_ratio", "Used share of the scarcest pin resource.", current.PinPressure)
 	emitGauge("retrace_agent_producer_queues", "Shared-memory queues of service processes.", float64(current.ProducerCount))
 	emitGauge("retrace_agent_rules", "Trigger rules in force.", float64(current.RuleCount))
+	emitGauge("retrace_agent_settings_revision", "Revision of the cluster settings that the agent has.", float64(current.SettingsRevision))
+	emitGauge("retrace_agent_settings_error", "1 if a part of that revision is not in force.", toNumber[current.SettingsError != ""])
 	emitCounter("retrace_agent_invalid_queue_records_total", "Malformed records in producer queues.", current.invalidRecordCount, nil)
 	for input, counts := range map[string]spanCounts{"library": current.librarySpans, "otlp": current.otlpSpans} {
 		labels := prometheus.Labels{"input": input}

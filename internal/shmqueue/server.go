@@ -92,7 +92,8 @@ type Server struct {
 
 	drainMutex sync.Mutex // Taken before mutex. It guards drainer and the read state of each queue.
 	drainer    drainer
-	handover   Handover // Set by Close.
+	attachedAt time.Time // When every producer last had a queue.
+	handover   Handover  // Set by Close.
 
 	// pendingLossAge is a time.Duration: the start of a loss that no queue header records, or zero.
 	pendingLossAge atomic.Int64
@@ -156,12 +157,16 @@ func ListenUnix(path string) (*net.UnixListener, error) {
 }
 
 // Drain passes to sink every record that was published before the call. It returns the age of the oldest record that
-// may still wait in a producer's backlog, or zero. After Close it does nothing.
+// may still wait in a producer's heap, or zero. After Close it passes nothing, and all later records count as waiting.
 func (s *Server) Drain(sink Sink) (backlogAge time.Duration) {
 	s.drainMutex.Lock()
 	defer s.drainMutex.Unlock()
 	defer sink.Flush()
-	s.drainer.backlogAge = 0
+	if s.drainer.backlogAge = 0; s.HasUnattachedProducer() {
+		s.drainer.backlogAge = min(time.Since(s.attachedAt), model.UnlimitedAge)
+	} else {
+		s.attachedAt = time.Now()
+	}
 	if s.pendingLossAge.Load() != 0 {
 		sink.RecordDrop(time.Duration(s.pendingLossAge.Swap(0)))
 	}
@@ -207,7 +212,7 @@ func (s *Server) replaceQueues(queues []*queueReader) []*queueReader {
 // to them, for the next Server.
 func (s *Server) Close() error {
 	s.cancel()
-	err := s.listener.Close()
+	_ = s.listener.Close() // The owner of Options.Listener may have closed it.
 	s.group.Wait()
 	s.drainMutex.Lock()
 	defer s.drainMutex.Unlock()
@@ -215,7 +220,7 @@ func (s *Server) Close() error {
 		s.handover.addAssemblies(q)
 		q.close()
 	}
-	return errors.Join(err, s.presence.Close())
+	return s.presence.Close()
 }
 
 func (s *Server) acceptProducers(ctx context.Context) {

@@ -13,6 +13,8 @@ import (
 // ProcessorScaling describes how GOMAXPROCS follows the CPU use of the process.
 type ProcessorScaling struct {
 	MinCount, MaxCount int
+	// StartsBusy selects MaxCount instead of MinCount until the first sample.
+	StartsBusy bool
 	// Utilization is the highest share of the processors that should be busy.
 	Utilization    float64
 	SampleInterval time.Duration
@@ -29,6 +31,9 @@ func ScaleProcessors(scaling ProcessorScaling) {
 	}
 	maxCount := min(runtime.GOMAXPROCS(0), scaling.MaxCount)
 	count := min(scaling.MinCount, maxCount)
+	if scaling.StartsBusy {
+		count = maxCount
+	}
 	runtime.GOMAXPROCS(count)
 	go func() {
 		lastSample, lastCPU, peakUsage := time.Now(), getCPUTime(), 0.0

@@ -45,8 +45,9 @@ type Listener struct {
 	net.Listener
 	options   ListenerOptions
 	epoch     time.Time
-	fullSince time.Time      // Zero if the last connection was admitted. Only Accept uses it.
-	watchers  sync.WaitGroup // Only Accept uses it.
+	fullSince time.Time                          // Zero if the last connection was admitted. Only Accept uses it.
+	watchers  sync.WaitGroup                     // Only Accept uses it.
+	transfer  atomic.Pointer[func(*net.TCPConn)] // Set by TransferConnections.
 
 	mutex           sync.Mutex
 	connections     map[*connection]struct{} // Those that are open and not suspended.
@@ -73,9 +74,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		}
 		l.options.Backlog.recordConnection()
 		if l.waitForCapacity() {
-			c := &connection{Conn: rawsocket.Wrap(socket), socket: socket.(*net.TCPConn), listener: l}
-			l.addConnection(c)
-			return c, nil
+			return l.wrapConnection(socket.(*net.TCPConn)), nil
 		}
 		l.options.OnRefusal()
 		_, _ = socket.Write([]byte(l.options.Refusal)) // It fits in the empty send buffer.
@@ -163,6 +162,12 @@ func (l *Listener) findIdleConnection() (idle *connection) {
 	return idle
 }
 
+func (l *Listener) wrapConnection(socket *net.TCPConn) *connection {
+	c := &connection{Conn: rawsocket.Wrap(socket), socket: socket, listener: l}
+	l.addConnection(c)
+	return c
+}
+
 func (l *Listener) addConnection(c *connection) {
 	c.markActive()
 	l.mutex.Lock()
@@ -177,20 +182,11 @@ type connection struct {
 	socket   *net.TCPConn
 	listener *Listener
 	activeAt atomic.Int64 // A time.Duration since listener.epoch.
-	isClosed bool         // Guarded by listener.mutex.
+	boundary requestBoundary
+	isClosed bool // Guarded by listener.mutex.
 }
 
 func (c *connection) markActive() { c.activeAt.Store(int64(time.Since(c.listener.epoch))) }
-
-func (c *connection) Read(buffer []byte) (int, error) {
-	defer c.markActive()
-	return c.Conn.Read(buffer)
-}
-
-func (c *connection) Write(data []byte) (int, error) {
-	defer c.markActive()
-	return c.Conn.Write(data)
-}
 
 // CloseWrite lets net/http deliver a response before it closes a connection with an unread request body.
 func (c *connection) CloseWrite() error { return c.socket.CloseWrite() }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,6 +30,7 @@ const (
 	attemptTimeout   = 10 * time.Second
 	minRetryDelay    = 100 * time.Millisecond
 	maxRetryDelay    = 5 * time.Second
+	settingsTimeout  = 3 * time.Second
 	shutdownDuration = 2 * time.Second
 )
 
@@ -49,15 +51,16 @@ func (config *Config) RegisterFlags(flags *pflag.FlagSet) {
 
 // Forwarder batches and sends spans. It is safe for concurrent use.
 type Forwarder struct {
-	ratio    float64
-	client   *otlpclient.Client
-	redactor *redaction.Redactor // Used only by the sender goroutine.
-	budget   *memlimit.Budget
-	logger   *slog.Logger
-	wake     wait.Signal
-	closing  chan struct{}
-	cancel   context.CancelFunc
-	sender   sync.WaitGroup
+	ratio              float64
+	client             *otlpclient.Client
+	redactor           atomic.Pointer[redaction.Redactor] // Only the sender goroutine calls it.
+	hasClusterSettings atomic.Bool
+	budget             *memlimit.Budget
+	logger             *slog.Logger
+	wake               wait.Signal
+	closing            chan struct{}
+	cancel             context.CancelFunc
+	sender             sync.WaitGroup
 
 	sentSpans, rejectedSpans, droppedSpans prometheus.Counter
 
@@ -66,14 +69,10 @@ type Forwarder struct {
 	queuedBytes int
 }
 
-// Start returns a Forwarder that applies redactionConfig to every span that it sends.
-func Start(config Config, redactionConfig redaction.Config, budget *memlimit.Budget, logger *slog.Logger, registry prometheus.Registerer) (*Forwarder, error) {
+// Start returns a Forwarder whose SetRedactor the caller must call before AddSpan.
+func Start(config Config, budget *memlimit.Budget, logger *slog.Logger, registry prometheus.Registerer) (*Forwarder, error) {
 	if isValid := config.Ratio >= 0 && config.Ratio <= 1; !isValid {
 		return nil, fmt.Errorf("--forward-ratio is %v, expected 0 to 1", config.Ratio)
-	}
-	redactor, err := redaction.New(redactionConfig)
-	if err != nil {
-		return nil, err
 	}
 	client, err := otlpclient.New(config.Endpoint, config.Headers)
 	if err != nil {
@@ -84,7 +83,7 @@ func Start(config Config, redactionConfig redaction.Config, budget *memlimit.Bud
 	}, []string{"result"})
 	ctx, cancel := context.WithCancel(context.Background())
 	forwarder := &Forwarder{
-		ratio: config.Ratio, client: client, redactor: redactor, budget: budget, logger: logger,
+		ratio: config.Ratio, client: client, budget: budget, logger: logger,
 		wake: wait.NewSignal(), closing: make(chan struct{}), cancel: cancel,
 		sentSpans:     spans.WithLabelValues("sent"),
 		rejectedSpans: spans.WithLabelValues("rejected"),
@@ -92,6 +91,13 @@ func Start(config Config, redactionConfig redaction.Config, budget *memlimit.Bud
 	}
 	forwarder.sender.Go(func() { forwarder.runSender(ctx) })
 	return forwarder, nil
+}
+
+// SetRedactor gives the Forwarder exclusive use of a Redactor for all spans that it has not yet encoded. Until one
+// includes the cluster's settings, but at most for settingsTimeout, the Forwarder sends nothing.
+func (forwarder *Forwarder) SetRedactor(redactor *redaction.Redactor, hasClusterSettings bool) {
+	forwarder.redactor.Store(redactor)
+	forwarder.hasClusterSettings.Store(hasClusterSettings)
 }
 
 // AddSpan copies a valid span into the queue if its trace is in the ratio.
@@ -131,12 +137,15 @@ func (forwarder *Forwarder) Close() error {
 }
 
 func (forwarder *Forwarder) runSender(ctx context.Context) {
-	for isClosing := false; !isClosing; {
+	for startedAt, isClosing := time.Now(), false; !isClosing; {
 		select {
 		case <-forwarder.wake:
 		case <-time.After(flushInterval):
 		case <-forwarder.closing:
 			isClosing = true
+		}
+		if !forwarder.hasClusterSettings.Load() && time.Since(startedAt) < settingsTimeout {
+			continue
 		}
 		forwarder.mutex.Lock()
 		batches := forwarder.batches
@@ -180,7 +189,7 @@ func (forwarder *Forwarder) sendBatch(ctx context.Context, batch *otlp.Builder) 
 func (forwarder *Forwarder) encodeBatch(batch *otlp.Builder) []byte {
 	var redacted otlp.Builder
 	_ = otlp.ScanRequest(batch.AppendRequest(nil), func(source *otlp.Source, _ model.TraceID, span []byte) {
-		redacted.Add(forwarder.redactor.Redact(source, span))
+		redacted.Add(forwarder.redactor.Load().Redact(source, span))
 	})
 	request, _ := otlp.RepairUTF8(redacted.AppendRequest(nil))
 	return request

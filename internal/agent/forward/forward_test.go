@@ -23,12 +23,16 @@ import (
 func startForwarder(t *testing.T, ratio float64, destination http.HandlerFunc) *Forwarder {
 	server := httptest.NewServer(destination)
 	t.Cleanup(server.Close)
-	forwarder, err := Start(Config{Endpoint: server.URL, Ratio: ratio}, redaction.Config{Keys: []string{"password"}},
-		memlimit.NewBudget(0), slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+	forwarder, err := Start(Config{Endpoint: server.URL, Ratio: ratio}, memlimit.NewBudget(0), slog.New(slog.DiscardHandler), prometheus.NewRegistry())
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { forwarder.Close() })
+	redactor, err := redaction.New(redaction.Config{Keys: []string{"password"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	forwarder.SetRedactor(redactor, true)
 	return forwarder
 }
 

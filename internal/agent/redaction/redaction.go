@@ -44,8 +44,17 @@ func (config *Config) IsEnabled() bool {
 	return len(config.Keys) > 0 || len(config.Patterns) > 0 || config.CardNumbers
 }
 
+// Union returns the Config that redacts what either one does.
+func (config *Config) Union(other Config) Config {
+	return Config{
+		Keys: slices.Concat(config.Keys, other.Keys), Patterns: slices.Concat(config.Patterns, other.Patterns),
+		CardNumbers: config.CardNumbers || other.CardNumbers,
+	}
+}
+
 // Redactor applies a Config. It is not thread-safe.
 type Redactor struct {
+	config      Config
 	keyPattern  *regexp.Regexp // Nil if no key is redacted.
 	keyMatches  map[string]bool
 	patterns    []*regexp.Regexp
@@ -59,7 +68,7 @@ type Redactor struct {
 
 // New compiles config.
 func New(config Config) (*Redactor, error) {
-	redactor := &Redactor{keyMatches: map[string]bool{}, cardNumbers: config.CardNumbers}
+	redactor := &Redactor{config: config, keyMatches: map[string]bool{}, cardNumbers: config.CardNumbers}
 	for _, expression := range config.Patterns {
 		pattern, err := regexp.Compile(expression)
 		if err != nil {
@@ -84,8 +93,17 @@ func New(config Config) (*Redactor, error) {
 	return redactor, nil
 }
 
+// Clone returns an equal Redactor for another goroutine.
+func (redactor *Redactor) Clone() *Redactor {
+	clone, _ := New(redactor.config) // New has accepted this Config.
+	return clone
+}
+
 // Redact returns redacted copies of a valid source and span. They are valid until the next call.
 func (redactor *Redactor) Redact(source *otlp.Source, span []byte) (*otlp.Source, []byte) {
+	if !redactor.config.IsEnabled() {
+		return source, span
+	}
 	if last := &redactor.lastSource; !bytes.Equal(source.Resource, last.Resource) || !bytes.Equal(source.Scope, last.Scope) {
 		last.Resource, last.Scope = append(last.Resource[:0], source.Resource...), append(last.Scope[:0], source.Scope...)
 		redactor.rewriter.RewriteSource(&redactor.source, source)

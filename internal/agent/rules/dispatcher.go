@@ -52,6 +52,7 @@ type Dispatcher struct {
 	refused       []*pendingTrigger
 	countByRule   map[string]int
 	lastRequestID uint64
+	log           *triggerLog // Nil until OpenLog.
 }
 
 // NewDispatcher returns a Dispatcher that queues triggers until Run. While hasSpareMemory returns false, neither
@@ -92,6 +93,13 @@ func (d *Dispatcher) Run(ctx context.Context, submit func([]model.TriggerRequest
 			submit(requests)
 		}
 	}
+}
+
+// GetPendingCount returns the count of triggers that are neither accepted nor expired.
+func (d *Dispatcher) GetPendingCount() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return len(d.pending)
 }
 
 // SendResults receives the outcomes of submitted triggers. It does not block.
@@ -144,9 +152,15 @@ func (d *Dispatcher) addTrigger(ruleName string, request model.TriggerRequest, o
 	}
 	d.lastRequestID++
 	request.RequestID = d.lastRequestID
-	d.pending[request.RequestID] = &pendingTrigger{request: request, ruleName: ruleName, origin: origin}
-	d.countByRule[ruleName]++
-	d.unsent = append(d.unsent, request)
+	trigger := &pendingTrigger{request: request, ruleName: ruleName, origin: origin}
+	d.enqueueLocked(trigger)
+	d.log.appendRecord(trigger.createRecord(), d.pending)
+}
+
+func (d *Dispatcher) enqueueLocked(trigger *pendingTrigger) {
+	d.pending[trigger.request.RequestID] = trigger
+	d.countByRule[trigger.ruleName]++
+	d.unsent = append(d.unsent, trigger.request)
 	d.wake.Notify()
 }
 
@@ -164,6 +178,7 @@ func (d *Dispatcher) finishTriggerLocked(trigger *pendingTrigger, result string)
 	delete(d.pending, trigger.request.RequestID)
 	d.countByRule[trigger.ruleName]--
 	d.countResult(trigger.ruleName, result)
+	d.log.appendRecord(logRecord{RequestID: trigger.request.RequestID}, d.pending)
 }
 
 func (d *Dispatcher) countResult(ruleName, result string) {

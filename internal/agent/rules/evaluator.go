@@ -34,7 +34,8 @@ type compiledRule struct {
 
 // NewEvaluator returns an Evaluator with no rules. maxBytes limits the fixed tables of its rules.
 func NewEvaluator(dispatcher *Dispatcher, maxBytes int) *Evaluator {
-	return &Evaluator{dispatcher: dispatcher, maxBytes: maxBytes, view: spanView{maxCounterBytes: maxBytes / 8, hasSpareMemory: dispatcher.hasSpareMemory}}
+	view := spanView{keyIndexes: map[string]int{}, maxCounterBytes: maxBytes / 8, hasSpareMemory: dispatcher.hasSpareMemory}
+	return &Evaluator{dispatcher: dispatcher, maxBytes: maxBytes, view: view}
 }
 
 // SetRules replaces the rules by the result of Load. An unchanged rule keeps its statistics and its rate cap's state.
@@ -48,6 +49,7 @@ func (evaluator *Evaluator) SetRules(definitions []Rule) error {
 		index := slices.IndexFunc(previous, func(rule compiledRule) bool { return reflect.DeepEqual(rule.definition, definition) })
 		if index >= 0 {
 			evaluator.rules = append(evaluator.rules, previous[index])
+			previous = slices.Delete(previous, index, index+1) // A rule file and the cluster settings may have equal rules.
 		} else {
 			evaluator.rules = append(evaluator.rules, evaluator.compileRule(definition))
 		}
@@ -90,9 +92,9 @@ func (evaluator *Evaluator) compileRule(definition Rule) compiledRule {
 }
 
 // EvaluateSpan passes the triggers for a valid span to the dispatcher.
-func (evaluator *Evaluator) EvaluateSpan(now time.Time, service string, span []byte, fields *otlp.SpanFields) {
-	evaluator.view.setSpan(service, span, fields)
-	if isEntrySpan(fields) {
+func (evaluator *Evaluator) EvaluateSpan(now time.Time, source *Source, span []byte, fields *otlp.SpanFields) {
+	evaluator.view.setSpan(source, span, fields)
+	if fields.IsEntry() {
 		evaluator.addToHistory()
 	}
 	for index := range evaluator.rules {
@@ -100,10 +102,6 @@ func (evaluator *Evaluator) EvaluateSpan(now time.Time, service string, span []b
 			evaluator.handleMatch(now, rule)
 		}
 	}
-}
-
-func isEntrySpan(fields *otlp.SpanFields) bool {
-	return fields.ParentSpanID == otlp.SpanID{} || fields.Kind == otlp.SpanKindServer || fields.Kind == otlp.SpanKindConsumer
 }
 
 func (rule *compiledRule) matchSpan() bool {
@@ -136,7 +134,7 @@ func (evaluator *Evaluator) handleMatch(now time.Time, rule *compiledRule) {
 	case definition.DryRun:
 		evaluator.dispatcher.countResult(definition.Name, resultDryRun)
 	default:
-		origin := model.TriggerRequest{TraceID: view.fields.TraceID, Name: evaluator.getTriggerName(definition), Service: view.service}
+		origin := model.TriggerRequest{TraceID: view.fields.TraceID, Name: evaluator.getTriggerName(definition), Service: view.source.GetService()}
 		evaluator.dispatcher.addTrigger(definition.Name, origin, origin.TraceID)
 		related := relatedSet{origin: origin.TraceID, remaining: definition.Related}
 		evaluator.collectRelated(&related, true)
@@ -147,7 +145,7 @@ func (evaluator *Evaluator) handleMatch(now time.Time, rule *compiledRule) {
 // getTriggerName returns the rule's name, unless the span's trigger attribute holds a name.
 func (evaluator *Evaluator) getTriggerName(definition *Rule) string {
 	if view := &evaluator.view; definition.TriggerAttribute != nil {
-		text, _ := view.getAttribute(view.attributes.AddKey(triggerAttributeKey)).GetString()
+		text, _ := view.findScalar(view.keyIndexes[triggerAttributeKey], view.requestsTrigger).GetString()
 		if name := string(text); name != "true" && name != "1" && model.ValidateTriggerName(name) == nil {
 			return name
 		}

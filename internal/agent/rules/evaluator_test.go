@@ -2,7 +2,9 @@ package rules
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -14,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
+	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 
 	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
@@ -49,7 +52,7 @@ func (f *fixture) addSpans(spans ...*tracepb.Span) {
 		if err := otlp.ValidateSpan(encoded, &fields); err != nil {
 			f.Fatal(err)
 		}
-		f.EvaluateSpan(f.now, "shop", encoded, &fields)
+		f.EvaluateSpan(f.now, NewSource(otlptest.NewSource("shop", otlptest.NewAttribute("region", "eu"))), encoded, &fields)
 	}
 }
 
@@ -101,21 +104,30 @@ func newAttributeSpans(key string, values ...any) (spans []*tracepb.Span) {
 
 func TestConditions(t *testing.T) {
 	type spans = []*tracepb.Span
+	withEvent, withoutStart := otlptest.NewSpan(2, "a"), otlptest.NewSpan(1, "a")
+	withEvent.Events = []*tracepb.Span_Event{{Attributes: []*commonpb.KeyValue{otlptest.NewAttribute("exception.type", "Timeout")}}}
+	withoutStart.StartTimeUnixNano = 0
 	for fields, test := range map[string]struct {
 		spans    spans
 		expected string
 	}{
 		"error: true": {spans{otlptest.NewSpan(1, "a"), newFailedSpan(2, "a"), newFailedSpan(2, "b")}, "r:2"},
-		"error: true, operation: b, service: shop": {spans{newFailedSpan(1, "a"), newFailedSpan(2, "b")}, "r:2"},
-		"error: true, service: other":              {spans{newFailedSpan(1, "a")}, ""},
-		"trace_id_ratio: 1, span_kind: client":     {spans{otlptest.NewSpan(1, "a"), newCall(2, "a")}, "r:2"},
-		"trace_id_ratio: 0":                        {spans{otlptest.NewSpan(1, "a")}, ""},
-		"duration_above: 1s":                       {spans{newTimedSpan(1, "a", time.Second), newTimedSpan(2, "a", time.Second+1), newTimedSpan(3, "a", -1)}, "r:2"},
-		"attribute: {key: k}":                      {newAttributeSpans("k", "", false), "r:1 r:2"},
-		"attribute: {key: k, equals: 500}":         {newAttributeSpans("k", 500, "500", 501), "r:1 r:2"},
-		"attribute: {key: k, min: 500, max: 599}":  {newAttributeSpans("k", 499, 500, "503", 599.5, "text"), "r:2 r:3"},
-		"attribute: {key: k, matches: ^de}":        {newAttributeSpans("k", "declined", "undecided"), "r:1"},
-		"trigger_attribute: true":                  {newAttributeSpans("retrace.trigger", true, false, "fraud", "", "true"), "r:1 fraud:3 r:5"},
+		"error: true, operation: b, service: shop":          {spans{newFailedSpan(1, "a"), newFailedSpan(2, "b")}, "r:2"},
+		"error: true, service: other":                       {spans{newFailedSpan(1, "a")}, ""},
+		"trace_id_ratio: 1, span_kind: client":              {spans{otlptest.NewSpan(1, "a"), newCall(2, "a")}, "r:2"},
+		"trace_id_ratio: 0":                                 {spans{otlptest.NewSpan(1, "a")}, ""},
+		"duration_above: 1s":                                {spans{newTimedSpan(1, "a", time.Second), newTimedSpan(2, "a", time.Second+1), newTimedSpan(3, "a", -1)}, "r:2"},
+		"attribute: {key: k}":                               {newAttributeSpans("k", "", false), "r:1 r:2"},
+		"attribute: {key: k, equals: 500}":                  {newAttributeSpans("k", 500, "500", 501), "r:1 r:2"},
+		"attribute: {key: k, min: 500, max: 599}":           {newAttributeSpans("k", 499, 500, "503", 599.5, "text"), "r:2 r:3"},
+		"attribute: {key: k, matches: ^de}":                 {newAttributeSpans("k", "declined", "undecided"), "r:1"},
+		"attribute: {key: k, equals: acme}":                 {newAttributeSpans("k", []any{"x", "acme"}, []any{"x"}, []any{}), "r:1"},
+		"attribute: {key: k, matches: ^acme$}":              {newAttributeSpans("k", []any{"x"}, []any{"x", "acme"}), "r:2"},
+		"attribute: {key: k, min: 5, max: 6}":               {newAttributeSpans("k", []any{4, 7}, []any{4, 5}), "r:2"},
+		"attribute: {key: exception.type, equals: Timeout}": {spans{otlptest.NewSpan(1, "a"), withEvent}, "r:2"},
+		"attribute: {key: region, equals: eu}, error: true": {spans{otlptest.NewSpan(1, "a"), newFailedSpan(2, "a")}, "r:2"},
+		"duration_above: 2s":                                {spans{withoutStart}, ""},
+		"trigger_attribute: true":                           {newAttributeSpans("retrace.trigger", true, false, "fraud", "", "true"), "r:1 fraud:3 r:5"},
 		"repeated_calls: 3": {
 			spans{newCall(1, "a"), newCall(1, "b"), newCall(2, "a"), newCall(1, "a"), newCall(2, "a"), newCall(3, "a"), newCall(2, "a")}, "r:2",
 		},
@@ -214,12 +226,33 @@ func TestRefusedTriggerIsRetriedWhileSpansAreBuffered(t *testing.T) {
 	})
 }
 
+func TestLogKeepsOnlyPendingTriggers(t *testing.T) {
+	const triggerCount = 3 * minLogRecordCount
+	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
+	f := newFixture(t, "{name: r, error: true, max_per_second: 10000}")
+	require.NoError(t, f.dispatcher.OpenLog(directory, logger))
+	for number := 1; number <= triggerCount; number++ {
+		if f.addSpans(newFailedSpan(number, "a")); number != 2 && number != triggerCount {
+			f.dispatcher.SendResults([]model.TriggerResult{{RequestID: uint64(number), Outcome: model.OutcomeAccepted}})
+		}
+	}
+	require.Less(t, f.dispatcher.log.recordCount, 2*minLogRecordCount)
+	_, err := f.dispatcher.log.file.WriteString(`{"id":2,"tra`)
+	require.NoError(t, errors.Join(err, f.dispatcher.Close()))
+	for range 2 {
+		f = newFixture(t, "")
+		require.NoError(t, f.dispatcher.OpenLog(directory, logger))
+		f.checkTriggers("r:2", "r:c00")
+		require.NoError(t, f.dispatcher.Close())
+	}
+}
+
 func BenchmarkEvaluateSpan(b *testing.B) {
 	rules, err := Load(tenRulesPath)
 	if err != nil {
 		b.Fatal(err)
 	}
-	spans := otlptest.GenerateHTTPSpans(1, 250)
+	source, spans := NewSource(otlptest.NewSource("checkout")), otlptest.GenerateHTTPSpans(1, 250)
 	fields := make([]otlp.SpanFields, len(spans))
 	for index, span := range spans {
 		_ = otlp.ScanSpan(span, &fields[index])
@@ -232,7 +265,7 @@ func BenchmarkEvaluateSpan(b *testing.B) {
 			for number := 0; b.Loop(); number++ {
 				index := number % len(spans)
 				fields[index].TraceID = otlptest.NewTraceID(number / 10)
-				evaluator.EvaluateSpan(now, "checkout", spans[index], &fields[index])
+				evaluator.EvaluateSpan(now, source, spans[index], &fields[index])
 			}
 		})
 	}

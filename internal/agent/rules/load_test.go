@@ -58,7 +58,7 @@ func FuzzParseRules(f *testing.F) {
 		}
 		evaluator := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasSpareMemory), 16<<20)
 		require.NoError(t, evaluator.SetRules(rules))
-		evaluator.EvaluateSpan(time.Now(), "service", span, &otlp.SpanFields{Kind: otlp.SpanKindClient})
+		evaluator.EvaluateSpan(time.Now(), NewSource(otlptest.NewSource("service")), span, &otlp.SpanFields{Kind: otlp.SpanKindClient})
 		if evaluator.GetRuleCount() != len(rules) {
 			t.Fatalf("expected %d rules, actual %d", len(rules), evaluator.GetRuleCount())
 		}

@@ -46,16 +46,10 @@ func (evaluator *Evaluator) TriggerRelated(
 	var fields otlp.SpanFields
 	forEachSpan(id, func(source *otlp.Source, span []byte) {
 		if otlp.ScanSpan(span, &fields) == nil {
-			evaluator.view.setSpan(GetService(source), span, &fields)
-			evaluator.collectRelated(&related, isEntrySpan(&fields))
+			evaluator.view.setSpan(NewSource(source), span, &fields)
+			evaluator.collectRelated(&related, fields.IsEntry())
 		}
 	})
 	evaluator.dispatcher.addRelated("", model.TriggerRequest{TraceID: id, Name: name}, related.ids)
 	return related.ids
-}
-
-// GetService returns the service argument of EvaluateSpan: the first 255 bytes of the source's service name.
-func GetService(source *otlp.Source) string {
-	name := otlp.GetServiceName(source)
-	return string(name[:min(len(name), 255)])
 }

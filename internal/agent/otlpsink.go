@@ -1,0 +1,85 @@
+package agent
+
+import (
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/agent/receiver"
+	"github.com/dalmora-pay/retrace/internal/agent/rules"
+	"github.com/dalmora-pay/retrace/internal/agent/takeover"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+// otlpSink implements receiver.Sink. After a takeover it relays each call to the process that has the buffer.
+type otlpSink struct{ agent *Agent }
+
+func (sink otlpSink) CanHold(source *otlp.Source, span []byte) bool {
+	return sink.agent.pipeline.CanHold(source, span)
+}
+
+func (sink otlpSink) AddSpans(source *otlp.Source, spans []receiver.Span) {
+	if a := sink.agent; !a.runAsOwner(func() { a.pipeline.ingestSpans(rules.NewSource(source), spans) }) {
+		call := takeover.Call{Source: source}
+		for _, span := range spans {
+			call.Spans = append(call.Spans, takeover.Span{Data: span.Data, Input: span.Input})
+		}
+		a.relayCall(&call)
+	}
+}
+
+func (p *pipeline) ingestSpans(source *rules.Source, spans []receiver.Span) {
+	now := time.Now()
+	p.Lock(now)
+	p.prefetchIDs = p.prefetchIDs[:0]
+	for index := range spans {
+		p.prefetchIDs = append(p.prefetchIDs, spans[index].Fields.TraceID)
+	}
+	p.PrefetchForIngest(p.prefetchIDs)
+	p.registerServiceLocked(source.GetService())
+	for index := range spans {
+		p.storeSpanLocked(source.Source, spans[index].Fields.TraceID, spans[index].Data, spans[index].Input)
+	}
+	p.Unlock()
+
+	p.ingestMutex.Lock()
+	defer p.ingestMutex.Unlock()
+	for index := range spans {
+		p.inspectSpan(now, source, spans[index].Data, &spans[index].Fields)
+	}
+}
+
+func (sink otlpSink) AddEvents(events []model.Event) {
+	sink.addRecords(takeover.Records{Events: events})
+}
+
+func (sink otlpSink) MarkDropped(id model.TraceID) {
+	sink.addRecords(takeover.Records{DroppedIDs: []model.TraceID{id}})
+}
+
+func (sink otlpSink) RecordDrop(since time.Duration) {
+	sink.addRecords(takeover.Records{LossAge: &since})
+}
+
+func (sink otlpSink) RecordLoss() { sink.RecordDrop(exportTimeout) }
+
+func (sink otlpSink) addRecords(records takeover.Records) {
+	if a := sink.agent; !a.runAsOwner(func() { a.pipeline.ingestRecords(records) }) {
+		a.relayCall(&takeover.Call{Records: &records})
+	}
+}
+
+func (p *pipeline) ingestRecords(records takeover.Records) {
+	p.Lock(time.Now())
+	defer p.Unlock()
+	for index := range records.Events {
+		p.AddEvent(&records.Events[index])
+	}
+	for _, id := range records.DroppedIDs {
+		p.MarkDropped(id)
+	}
+	if records.LossAge != nil {
+		p.RecordLoss(*records.LossAge, true)
+	}
+}
+
+func (sink otlpSink) FinishRequest() { sink.agent.runAsOwner(sink.agent.uplink.Activate) }

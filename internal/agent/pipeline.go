@@ -1,0 +1,128 @@
+package agent
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/agent/buffer"
+	"github.com/dalmora-pay/retrace/internal/agent/connlimit"
+	"github.com/dalmora-pay/retrace/internal/agent/forward"
+	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
+	"github.com/dalmora-pay/retrace/internal/agent/redaction"
+	"github.com/dalmora-pay/retrace/internal/agent/rules"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/shmqueue"
+)
+
+const (
+	maxServiceCount = 1000 // With names of 255 bytes, that many still fit in a hello.
+	// exportTimeout is the default timeout of OTLP exporters, after which they discard a batch.
+	exportTimeout = 10 * time.Second
+)
+
+// pipeline is the buffer and everything that sees each span on its way there. It implements uplink.Buffer.
+type pipeline struct {
+	// These fields are constant after Start, and safe for concurrent use.
+	logger                   *slog.Logger
+	budget                   *memlimit.Budget
+	forwarder                *forward.Forwarder // Nil if forwarding is off.
+	maxSpanBytes             int
+	httpBacklog, grpcBacklog connlimit.Backlog
+
+	// ingestMutex guards the work on input that needs no access to the buffer. It is acquired before mutex.
+	ingestMutex sync.Mutex
+	queues      *shmqueue.Server
+	library     librarySink
+	evaluator   *rules.Evaluator
+	pauses      pauseDetector
+
+	mutex sync.Mutex
+	*buffer.Buffer
+	redactor           *redaction.Redactor
+	hasClusterSettings bool
+	services           []string
+	omitsServices      bool
+	prefetchIDs        []model.TraceID
+	librarySpans       spanCounts
+	otlpSpans          spanCounts
+}
+
+type spanCounts struct{ count, bytes uint64 }
+
+// Lock acquires the buffer and sets its clock.
+func (p *pipeline) Lock(now time.Time) {
+	p.mutex.Lock()
+	p.SetTime(now)
+}
+
+func (p *pipeline) Unlock() { p.mutex.Unlock() }
+
+// runLocked calls action between Lock and Unlock.
+func (p *pipeline) runLocked(action func()) {
+	p.Lock(time.Now())
+	defer p.Unlock()
+	action()
+}
+
+// DrainInput ingests what the producer queues hold. It returns the time before which all input that reached this host is
+// in the buffer or recorded as lost. The caller must not hold the buffer's lock.
+func (p *pipeline) DrainInput() (completeUntil time.Time) {
+	p.ingestMutex.Lock()
+	defer p.ingestMutex.Unlock()
+	now := time.Now()
+	pause, socketDelay := p.pauses.measureDelay(now, max(p.httpBacklog.GetAge(), p.grpcBacklog.GetAge()))
+	if pause > 0 {
+		p.runLocked(func() {
+			if p.RecordBacklog(pause); pause > exportTimeout && p.HasReceivedOTLP() {
+				p.RecordLoss(pause, true)
+			}
+		})
+	}
+	return now.Add(-max(socketDelay, p.queues.Drain(&p.library)))
+}
+
+// PinProvisional pins nothing before the agent knows the cluster's redaction, because a pin redacts its spans only once.
+func (p *pipeline) PinProvisional(id model.TraceID) bool {
+	return p.hasClusterSettings && p.Buffer.PinProvisional(id)
+}
+
+func (p *pipeline) GetServices() []string { return p.services }
+
+// CanHold reports whether a span is within the size limit. It may be called without the mutex.
+func (p *pipeline) CanHold(source *otlp.Source, span []byte) bool {
+	return len(span)+len(source.Resource)+len(source.Scope) <= p.maxSpanBytes && p.Buffer.CanHold(source, span)
+}
+
+func (p *pipeline) registerServiceLocked(service string) {
+	switch {
+	case slices.Contains(p.services, service):
+	case len(p.services) < maxServiceCount:
+		p.services = append(p.services, service)
+	case !p.omitsServices:
+		p.omitsServices = true
+		p.logger.Warn("the host has too many service names: further ones are stored and searchable, but not listed",
+			"service", service, "max_service_count", maxServiceCount)
+	}
+}
+
+func (p *pipeline) storeSpanLocked(source *otlp.Source, id model.TraceID, span []byte, kind model.InputKind) {
+	counts := &p.otlpSpans
+	if kind == model.InputLibrary {
+		counts = &p.librarySpans
+	}
+	counts.count++
+	counts.bytes += uint64(len(span))
+	p.budget.PrepareToCopy(len(span)) // Compressing the ring copies as many bytes as arrive.
+	p.AddSpan(source, id, span, kind)
+}
+
+// inspectSpan passes a stored span to the rules and the forwarder. The caller holds only ingestMutex.
+func (p *pipeline) inspectSpan(now time.Time, source *rules.Source, span []byte, fields *otlp.SpanFields) {
+	p.evaluator.EvaluateSpan(now, source, span, fields)
+	if p.forwarder != nil {
+		p.forwarder.AddSpan(source.Source, fields.TraceID, span)
+	}
+}

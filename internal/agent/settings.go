@@ -1,0 +1,162 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dalmora-pay/retrace/internal/agent/redaction"
+	"github.com/dalmora-pay/retrace/internal/agent/rules"
+	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/settings"
+	"github.com/dalmora-pay/retrace/internal/wait"
+)
+
+const settingsFileName = "cluster-settings.json"
+
+// settingsState holds what can change while the agent runs: the cluster settings and the rule file.
+type settingsState struct {
+	cluster atomic.Pointer[settings.Settings]
+	changed wait.Signal
+
+	rulesMutex              sync.Mutex // Acquired before the pipeline's ingestMutex.
+	fileRules, clusterRules []rules.Rule
+	// The errors say which parts of the cluster settings are not in force.
+	redactionErr error // Guarded by the pipeline's mutex.
+	rulesErr     error
+}
+
+func (a *Agent) getSettingsPath() string {
+	return filepath.Join(a.config.DataDirectory, settingsFileName)
+}
+
+// loadSettings applies the flags, the rule file and the cluster settings that an earlier process saved.
+func (a *Agent) loadSettings() error {
+	if a.config.RulesPath != "" {
+		if err := a.loadRuleFile(); err != nil {
+			return err
+		}
+	}
+	saved := settings.NewDefault()
+	data, err := os.ReadFile(a.getSettingsPath())
+	if err == nil {
+		saved, err = settings.Decode(data)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("read %s, which the agent restores from a coordinator if it is deleted: %w", a.getSettingsPath(), err)
+	}
+	a.pipeline.hasClusterSettings = err == nil
+	a.settings.cluster.Store(saved)
+	if err := a.setRedactionLocked(a.config.Redaction); err != nil {
+		return err
+	}
+	a.applyClusterRedactionLocked(saved)
+	a.applyClusterRules(saved)
+	a.propagation.setSettings(saved)
+	return nil
+}
+
+// receiveSettingsLocked runs under the buffer's lock, so the redaction applies from the next pin on.
+func (a *Agent) receiveSettingsLocked(received *settings.Settings) {
+	a.pipeline.hasClusterSettings = true
+	a.applyClusterRedactionLocked(received)
+	a.settings.cluster.Store(received)
+	a.settings.changed.Notify()
+}
+
+// followSettings applies the rules of each new revision and saves it, until ctx ends.
+func (a *Agent) followSettings(ctx context.Context, saved *settings.Settings) {
+	for isActive := true; isActive; {
+		isActive = wait.ForChannel(ctx, a.settings.changed)
+		if current := a.settings.cluster.Load(); current != saved {
+			saved = current
+			a.applyClusterRules(current)
+			a.propagation.setSettings(current)
+			if err := durable.WriteFile(a.getSettingsPath(), current.Encode()); err != nil {
+				a.logger.Error("cluster settings are applied but not saved", "revision", current.Revision, "error", err)
+			}
+			a.logger.Info("cluster settings received", "revision", current.Revision)
+		}
+	}
+}
+
+func (a *Agent) applyClusterRedactionLocked(cluster *settings.Settings) {
+	if a.settings.redactionErr = a.setRedactionLocked(a.config.Redaction.Union(redaction.Config(cluster.Redaction))); a.settings.redactionErr != nil {
+		a.logger.Error("redaction of the cluster settings is not applied", "revision", cluster.Revision, "error", a.settings.redactionErr)
+	}
+}
+
+func (a *Agent) setRedactionLocked(config redaction.Config) error {
+	redactor, err := redaction.New(config)
+	if err != nil {
+		return err
+	}
+	if a.pipeline.redactor = redactor; a.pipeline.forwarder != nil {
+		a.pipeline.forwarder.SetRedactor(redactor.Clone(), a.pipeline.hasClusterSettings)
+	}
+	return nil
+}
+
+func (a *Agent) applyClusterRules(cluster *settings.Settings) {
+	state := &a.settings
+	state.rulesMutex.Lock()
+	defer state.rulesMutex.Unlock()
+	definitions, err := rules.Parse(cluster.GetRuleFile())
+	if err == nil {
+		err = a.setRulesLocked(state.fileRules, definitions)
+	}
+	if state.rulesErr = err; err != nil {
+		a.logger.Error("rules of the cluster settings are not applied", "revision", cluster.Revision, "error", err)
+	}
+}
+
+func (a *Agent) loadRuleFile() error {
+	definitions, err := rules.Load(a.config.RulesPath)
+	if err != nil {
+		return err
+	}
+	a.settings.rulesMutex.Lock()
+	defer a.settings.rulesMutex.Unlock()
+	if err := a.setRulesLocked(definitions, a.settings.clusterRules); err != nil {
+		return fmt.Errorf("load --rules=%s: %w", a.config.RulesPath, err)
+	}
+	a.logger.Info("rules loaded", "path", a.config.RulesPath, "rule_count", len(definitions))
+	return nil
+}
+
+func (a *Agent) setRulesLocked(fileRules, clusterRules []rules.Rule) error {
+	a.pipeline.ingestMutex.Lock()
+	defer a.pipeline.ingestMutex.Unlock()
+	if err := a.pipeline.evaluator.SetRules(slices.Concat(fileRules, clusterRules)); err != nil {
+		return err
+	}
+	a.settings.fileRules, a.settings.clusterRules = fileRules, clusterRules
+	return nil
+}
+
+// reloadRuleFile logs its result. After an error the earlier rules stay in force.
+func (a *Agent) reloadRuleFile() error {
+	if a.config.RulesPath == "" {
+		return errors.New("the agent was started without --rules")
+	}
+	err := a.loadRuleFile()
+	if err != nil {
+		a.logger.Error("rules are unchanged", "error", err)
+	}
+	return err
+}
+
+// Reload reads the rule file, the certificates and the tokens again. It logs an invalid file, and keeps what that would have replaced.
+func (a *Agent) Reload() {
+	a.logger.Info("reloading the rule file and the credentials")
+	_ = a.reloadRuleFile()
+	a.network.ReloadCredentials()
+	a.servers.httpGuard.Reload()
+	a.servers.grpcGuard.Reload()
+}

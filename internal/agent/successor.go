@@ -1,0 +1,75 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/dalmora-pay/retrace/internal/agent/takeover"
+)
+
+// takeoverTimeout limits each step of a takeover that either process can still abandon.
+const takeoverTimeout = 20 * time.Second
+
+func (config *Config) getIdentity() takeover.Identity {
+	var stat unix.Stat_t
+	_ = unix.Stat(config.DataDirectory, &stat) // The inode of an absent directory is zero.
+	return takeover.Identity{Host: config.Host, BufferBytes: config.BufferBytes, DataDirectoryInode: stat.Ino}
+}
+
+// contactPredecessor inherits the listeners of the running agent, if there is one. That agent keeps serving.
+func (a *Agent) contactPredecessor() error {
+	if !a.config.Takeover {
+		return nil
+	}
+	conn, err := takeover.Dial(a.config.BufferDirectory)
+	if err == nil {
+		if err = a.requestOffer(conn); err == nil {
+			a.predecessor = &conn
+			return a.listeners.openMissing()
+		}
+		_ = conn.Close()
+	}
+	if takeover.IsPeerAbsent(err) {
+		return nil
+	}
+	return fmt.Errorf("take over from the agent in --buffer-dir=%s: %w", a.config.BufferDirectory, err)
+}
+
+func (a *Agent) requestOffer(conn takeover.Conn) error {
+	_ = conn.SetDeadline(time.Now().Add(takeoverTimeout)) // It fails only for a closed socket.
+	var offer takeover.Offer
+	sockets, err := conn.Exchange(takeover.Call{Takeover: new(a.config.getIdentity())}, &offer)
+	defer closeSockets(sockets)
+	if err != nil {
+		return err
+	} else if offer.Refusal != "" {
+		return errors.New(offer.Refusal)
+	}
+	return errors.Join(a.listeners.inheritSockets(&offer, sockets), conn.SetDeadline(time.Time{}))
+}
+
+// waitForRelease makes the predecessor close the buffer. It has no timeout, because the request cannot be withdrawn.
+func (a *Agent) waitForRelease() error {
+	a.releaseRequestedAt = time.Now()
+	_, err := a.predecessor.Exchange(takeover.Proceed{}, &a.inherited)
+	if takeover.IsPeerAbsent(err) {
+		a.logger.Warn("the previous agent exited during the takeover; recovering its buffer", "error", err)
+		return nil
+	}
+	return err
+}
+
+// announceReady tells the supervisor that this process serves, and only then lets the predecessor exit.
+func (a *Agent) announceReady() error {
+	if a.config.OnReady != nil {
+		a.config.OnReady()
+	}
+	if a.predecessor != nil {
+		_ = a.predecessor.Send(takeover.Proceed{}) // It fails only if the predecessor has exited.
+		a.logger.Info("took over from the previous agent", "pause", time.Since(a.releaseRequestedAt).Round(time.Microsecond))
+	}
+	return nil
+}

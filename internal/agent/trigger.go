@@ -1,0 +1,59 @@
+package agent
+
+import (
+	"context"
+
+	"github.com/dalmora-pay/retrace/internal/agent/connlimit"
+	"github.com/dalmora-pay/retrace/internal/agent/takeover"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// submitHTTPTrigger refuses a trigger if too many HTTP requests already wait for their outcome.
+func (a *Agent) submitHTTPTrigger(ctx context.Context, id model.TraceID, name string) model.Outcome {
+	outcome := model.OutcomeOverloaded
+	if !connlimit.SuspendConnection(ctx, name, func() { outcome = a.submitTrigger(ctx, id, name) }) {
+		a.uplink.CountOutcome(outcome)
+	}
+	return outcome
+}
+
+// submitTrigger waits for the outcome of a trigger, which is model.OutcomeUnknown if ctx ends first. A successor repeats a
+// trigger that the takeover interrupted.
+func (a *Agent) submitTrigger(ctx context.Context, id model.TraceID, name string) model.Outcome {
+	outcomes := make(outcomeChannel, 1)
+	isSubmitted := a.runAsOwner(func() { a.uplink.SubmitTriggers(outcomes, []model.TriggerRequest{{TraceID: id, Name: name}}) })
+	if isSubmitted {
+		select {
+		case outcome := <-outcomes:
+			if outcome != model.OutcomeUnknown || a.runAsOwner(func() {}) {
+				return outcome
+			}
+		case <-ctx.Done():
+			return model.OutcomeUnknown
+		}
+	}
+	outcome := a.relayCall(&takeover.Call{Trigger: &takeover.Trigger{TraceID: id, Name: name}}).Outcome
+	if isSubmitted && outcome != model.OutcomeAccepted {
+		return model.OutcomeUnknown // The first attempt may have been recorded.
+	}
+	return outcome
+}
+
+// outcomeChannel is the uplink.Requester of a single trigger.
+type outcomeChannel chan model.Outcome
+
+func (outcomes outcomeChannel) SendResults(results []model.TriggerResult) {
+	outcomes <- results[0].Outcome
+}
+
+func (a *Agent) submitRelated(id model.TraceID, name string, related model.Related) (ids []model.TraceID) {
+	if p := &a.pipeline; a.runAsOwner(func() {
+		p.DrainInput()
+		p.ingestMutex.Lock()
+		defer p.ingestMutex.Unlock()
+		p.runLocked(func() { ids = p.evaluator.TriggerRelated(id, name, related, p.ForEachSpan) })
+	}) {
+		return ids
+	}
+	return a.relayCall(&takeover.Call{Trigger: &takeover.Trigger{TraceID: id, Name: name, Related: &related}}).RelatedIDs
+}
