@@ -178,6 +178,7 @@ func (a *Agent) openBuffer() (err error) {
 	if p.Buffer, err = buffer.Open(options); err != nil {
 		return fmt.Errorf("open buffer in --buffer-dir=%s: %w", a.config.BufferDirectory, err)
 	}
+	p.SetExportWait(time.Duration(a.settings.cluster.Load().ExportWait))
 	if p.pauses.checkedAt = time.Now(); a.predecessor != nil {
 		p.services, p.pauses.checkedAt = a.inherited.Services, a.releaseRequestedAt.Add(-a.inherited.ExportDelay)
 	}

@@ -62,7 +62,7 @@ func (sink *librarySink) AddSpan(source *otlp.Source, id model.TraceID, span []b
 		p.MarkDropped(id)
 		return
 	}
-	p.storeSpanLocked(source, id, span, model.InputLibrary)
+	p.storeSpanLocked(source, span, &stored.fields, model.InputLibrary)
 }
 
 func (sink *librarySink) checkSource(source *otlp.Source) checkedSource {

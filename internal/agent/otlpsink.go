@@ -37,7 +37,7 @@ func (p *pipeline) ingestSpans(source *rules.Source, spans []receiver.Span) {
 	p.PrefetchForIngest(p.prefetchIDs)
 	p.registerServiceLocked(source.GetService())
 	for index := range spans {
-		p.storeSpanLocked(source.Source, spans[index].Fields.TraceID, spans[index].Data, spans[index].Input)
+		p.storeSpanLocked(source.Source, spans[index].Data, &spans[index].Fields, spans[index].Input)
 	}
 	p.Unlock()
 

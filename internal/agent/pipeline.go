@@ -108,7 +108,7 @@ func (p *pipeline) registerServiceLocked(service string) {
 	}
 }
 
-func (p *pipeline) storeSpanLocked(source *otlp.Source, id model.TraceID, span []byte, kind model.InputKind) {
+func (p *pipeline) storeSpanLocked(source *otlp.Source, span []byte, fields *otlp.SpanFields, kind model.InputKind) {
 	counts := &p.otlpSpans
 	if kind == model.InputLibrary {
 		counts = &p.librarySpans
@@ -116,7 +116,10 @@ func (p *pipeline) storeSpanLocked(source *otlp.Source, id model.TraceID, span [
 	counts.count++
 	counts.bytes += uint64(len(span))
 	p.budget.PrepareToCopy(len(span)) // Compressing the ring copies as many bytes as arrive.
-	p.AddSpan(source, id, span, kind)
+	if fields.Kind == otlp.SpanKindConsumer {
+		p.RecordConsumerSpan()
+	}
+	p.AddSpan(source, fields.TraceID, span, kind)
 }
 
 // inspectSpan passes a stored span to the rules and the forwarder. The caller holds only ingestMutex.
