@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/collector"
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
@@ -9,11 +10,14 @@ import (
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
+// adviceInterval is the period at which the routing picks up a change of the recovery advice.
+const adviceInterval = time.Second
+
 // agentRouter implements hub.Handler. It passes agents' messages to the shards that the node leads.
 type agentRouter struct{ node *Node }
 
 func (r agentRouter) HandleHello(host *hub.Host, connected bool) {
-	r.node.cluster.RegisterHost(*host.GetInfo())
+	r.node.cluster.RegisterHost(host.GetAnnouncement())
 	if !connected {
 		return
 	}
@@ -32,11 +36,11 @@ func (r agentRouter) HandleShardMessages(shard int, messages []hub.Message) {
 	}
 }
 
-// publishRouting keeps the hub's registry and routing up to date until ctx ends.
+// publishRouting keeps the hub's settings and routing up to date until ctx ends.
 func (n *Node) publishRouting(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := n.cluster.Changed()
-		n.hub.SetRegistry(n.cluster.GetHosts(), n.cluster.IsHostAnnounced)
+		n.cluster.SetNetworkSlow(n.hub.IsNodeSlow(n.cluster.GetSelf().Name))
 		if topology := n.cluster.GetTopology(); topology != nil {
 			n.hub.SetSettings(n.cluster.GetSettings())
 			n.hub.SetRouting(n.buildRouting(topology))
@@ -44,6 +48,8 @@ func (n *Node) publishRouting(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-changed:
+		case <-n.hub.HealthChanged():
+		case <-time.After(adviceInterval):
 		case <-n.leadershipChanged:
 		}
 	}
@@ -53,6 +59,7 @@ func (n *Node) buildRouting(topology *membership.Topology) *wire.Routing {
 	routing := &wire.Routing{
 		ClusterID: topology.ClusterID, ShardCount: len(topology.Shards),
 		Sender: n.cluster.GetSelf().Name, IndexedAttributes: n.GetIndexedAttributes(), ClusterVersion: n.cluster.GetClusterVersion(),
+		RecoveryAdvice: n.cluster.GetRecoveryAdvice(),
 	}
 	for _, node := range topology.Nodes {
 		routing.Coordinators = append(routing.Coordinators, wire.Coordinator{Name: node.Name, Address: node.Address, Zone: node.Zone})
@@ -65,13 +72,4 @@ func (n *Node) buildRouting(topology *membership.Topology) *wire.Routing {
 	}
 	routing.Targets = []wire.Target{self}
 	return routing
-}
-
-func (n *Node) listConnectedHosts() (names []string) {
-	for _, host := range n.hub.ListHosts() {
-		if host.IsConnected() {
-			names = append(names, host.Name)
-		}
-	}
-	return names
 }

@@ -74,9 +74,8 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 		node.hub.Close()
 		return nil, errors.Join(err, listener.Close())
 	}
-	node.cluster.SetConnectedHosts(node.listConnectedHosts)
 	node.startStore()
-	node.cluster.Start()
+	node.cluster.Start(node.hub)
 	node.registerPeerHandlers(peerMux)
 	peerMux.HandleFunc(wire.LinkPath, node.hub.ServeGateway)
 	network.RegisterMetrics(registry)
@@ -98,15 +97,6 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	return node, nil
 }
 
-func (n *Node) registerFleetMetrics(factory promauto.Factory) {
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "retrace_coordinator_hosts", Help: "Registered or connected hosts."},
-		func() float64 { return float64(len(n.hub.ListHosts())) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "retrace_coordinator_connected_hosts", Help: "Hosts whose agent is connected to this node, directly or through a gateway."},
-		func() float64 { return float64(len(n.listConnectedHosts())) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "retrace_coordinator_links", Help: "Other coordinators to which this node forwards its agents' messages."},
-		func() float64 { return float64(n.hub.CountLinks()) })
-}
-
 // Membership returns the interface for administrative operations.
 func (n *Node) Membership() *membership.Cluster { return n.cluster }
 
@@ -116,6 +106,9 @@ func (n *Node) GetIndexedAttributes() []string {
 	slices.Sort(keys)
 	return slices.Compact(keys)
 }
+
+// GetRecoveryAdvice says why a shard may need a forced recovery, or is empty.
+func (n *Node) GetRecoveryAdvice() string { return n.hub.GetRecoveryAdvice() }
 
 // ReloadCredentials is transport.Network.ReloadCredentials.
 func (n *Node) ReloadCredentials() { n.network.ReloadCredentials() }

@@ -13,6 +13,8 @@ type Routing struct {
 	Coordinators      []Coordinator `json:"coordinators"`
 	Targets           []Target      `json:"targets"`
 	IndexedAttributes []string      `json:"indexed_attributes,omitempty"`
+	// RecoveryAdvice says why a shard may need a forced recovery. It is usually empty.
+	RecoveryAdvice string `json:"recovery_advice,omitempty"`
 }
 
 // Coordinator is a member of the cluster.

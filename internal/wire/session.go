@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"encoding/json"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model/version"
 
@@ -21,7 +22,13 @@ type Hello struct {
 	// Settings is the version of the cluster settings that the agent has applied.
 	Settings settings.Version `json:"settings,omitzero"`
 	Build    version.Build    `json:"build,omitzero"`
+	// IsLeaving asks that the host leave the fleet as of IdleTime ago. It is final for this Generation.
+	IsLeaving bool          `json:"leaving,omitempty"`
+	IdleTime  time.Duration `json:"idle_ns,omitempty"`
 }
+
+// TypeDeparted tells an agent that the departure of its Hello is committed. It has no body.
+const TypeDeparted Type = 33
 
 // AppendHello appends a TypeHello message.
 func AppendHello(dst []byte, hello *Hello) []byte { return appendJSONMessage(dst, TypeHello, hello) }
@@ -57,7 +64,7 @@ func DecodeAttach(body []byte, attach *Attach) error {
 	for range reader.ReadCount(1) {
 		attach.Channels = append(attach.Channels, ChannelID(reader.ReadUvarint32()))
 	}
-	return reader.Finish()
+	return finishMessage(&reader)
 }
 
 // Close ends a session.
@@ -77,5 +84,5 @@ func AppendClose(dst []byte, message *Close) []byte {
 func DecodeClose(body []byte, message *Close) error {
 	reader := codec.NewReader(body)
 	message.Generation = reader.ReadUvarint()
-	return reader.Finish()
+	return finishMessage(&reader)
 }

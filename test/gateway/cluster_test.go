@@ -15,6 +15,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/model/version"
+
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -87,7 +89,7 @@ func (c *cluster) newDialer(from string) wire.Dialer {
 			serve = c.coordinators[to].ServeGateway
 		}
 		request := httptest.NewRequest(http.MethodGet, path, nil)
-		request.Header.Set("Upgrade", "retrace-stream/1")
+		request.Header.Set("Upgrade", fmt.Sprint("retrace-stream/", version.Newest))
 		c.handlers.Go(func() {
 			defer server.Close()
 			serve(upgradeWriter{httptest.NewRecorder(), server}, request)

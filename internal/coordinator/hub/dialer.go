@@ -7,16 +7,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
+
 	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
 const meanRedialDelay = 200 * time.Millisecond
 
-// updateDialersLocked keeps one dialer for each peer, unless agents connect to every node themselves.
+// updateDialersLocked keeps one dialer for each peer. Where agents connect to every node, links carry only probes.
 func (h *Hub) updateDialersLocked() {
 	var peers []wire.Coordinator
-	if len(h.routing.Coordinators) > wire.AgentConnectionCount && h.ctx.Err() == nil {
+	if h.ctx.Err() == nil {
 		peers = h.routing.Coordinators
 	}
 	for peer, cancel := range h.dialers {
@@ -35,19 +37,20 @@ func (h *Hub) updateDialersLocked() {
 }
 
 func (h *Hub) runDialer(ctx context.Context, peer wire.Coordinator) {
+	path := new(health.Path) // Its baseline outlasts a link that congestion ends.
 	for ctx.Err() == nil {
 		socket, err := h.dial.DialHedged(ctx, peer.Address, wire.LinkPath)
 		if err != nil {
 			h.logger.Debug("open link", "coordinator", peer.Name, "error", err)
-		} else if err := h.serveLink(ctx, socket); ctx.Err() == nil {
+		} else if err := h.serveLink(ctx, socket, path); ctx.Err() == nil {
 			h.logger.Info("link ended", "coordinator", peer.Name, "error", err)
 		}
 		wait.Sleep(ctx, meanRedialDelay/2+rand.N(meanRedialDelay))
 	}
 }
 
-func (h *Hub) serveLink(ctx context.Context, socket net.Conn) error {
-	l := &link{hub: h, conn: h.newLinkConn(socket), agents: map[wire.ChannelID]*wire.Conn{}}
+func (h *Hub) serveLink(ctx context.Context, socket net.Conn, path *health.Path) error {
+	l := &link{hub: h, path: path, conn: h.newLinkConn(socket), agents: map[wire.ChannelID]*wire.Conn{}}
 	defer context.AfterFunc(ctx, l.conn.Abort)()
 	h.mutex.Lock()
 	h.lastLinkID++
@@ -70,7 +73,7 @@ func (h *Hub) getLink(id wire.ChannelID) *link {
 	return h.links[id]
 }
 
-// CountLinks returns the number of peers for which this node is a gateway.
+// CountLinks returns the number of peers to which this node has a link.
 func (h *Hub) CountLinks() int {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()

@@ -17,7 +17,6 @@ type gatewayStream struct {
 func (h *Hub) ServeGateway(writer http.ResponseWriter, request *http.Request) {
 	gateway := &gatewayStream{sessions: map[wire.ChannelID]*Session{}}
 	gateway.isLink = true
-	gateway.receivesBroadcasts.Store(true)
 	h.serveStream(writer, request, &gateway.stream, gateway)
 }
 
@@ -29,7 +28,10 @@ func (g *gatewayStream) closeSessions() {
 
 func (g *gatewayStream) handleMessage(message wire.Message) error {
 	switch message.Type {
-	case wire.TypeKeepalive:
+	case wire.TypeMalformed:
+		return errUnexpectedMessage
+	case wire.TypeProbe:
+		g.conn.Send(wire.Immediate, wire.AppendProbe(nil, g.hub.GetNetworkDelay()))
 		return nil
 	case wire.TypeEnvelope:
 		var envelope wire.Envelope
@@ -38,8 +40,8 @@ func (g *gatewayStream) handleMessage(message wire.Message) error {
 			g.handleEnvelope(&envelope)
 		}
 		return err
-	default:
-		return errUnexpectedMessage
+	default: // A keepalive, or an optional message of a later release.
+		return nil
 	}
 }
 
@@ -55,6 +57,7 @@ func (g *gatewayStream) handleEnvelope(envelope *wire.Envelope) {
 				channel.Send(wire.Paced, wire.AppendClose(nil, &wire.Close{}))
 				return
 			}
+			g.receivesBroadcasts.Store(true)
 			session = g.hub.openSession(channel, hello)
 			g.sessions[envelope.Channel] = session
 		case messageType == wire.TypeClose:

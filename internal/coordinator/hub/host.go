@@ -3,11 +3,15 @@ package hub
 import (
 	"cmp"
 	"sync/atomic"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
+
+// responsiveTimeout is how long after its last heartbeat a connected agent counts as running.
+const responsiveTimeout = 3 * wire.HeartbeatInterval
 
 // Host is a registered or connected agent. It outlives its sessions, and all its methods are thread-safe.
 type Host struct {
@@ -19,7 +23,8 @@ type Host struct {
 	hello        atomic.Pointer[wire.Hello]
 	status       atomic.Pointer[model.HostStatus]
 	messageCount atomic.Uint64
-	reincarnated atomic.Bool
+	lastHeardAt  atomic.Pointer[time.Time]
+	departure    atomic.Pointer[departure]
 
 	// Those of the newest session. They change under Hub.mutex.
 	generation     atomic.Uint64
@@ -30,6 +35,7 @@ func newHost(name string) *Host {
 	host := &Host{Key: model.HashHostName(name), Name: name}
 	host.status.Store(&model.HostStatus{})
 	host.hello.Store(&wire.Hello{})
+	host.lastHeardAt.Store(&time.Time{})
 	return host
 }
 
@@ -37,19 +43,15 @@ func newHost(name string) *Host {
 // fields are replaced only if isCurrent is set. The caller holds Hub.mutex.
 func (h *Host) mergeInfo(info model.HostInfo, isCurrent bool) {
 	known := cmp.Or(h.info.Load(), &info)
-	if info.Reincarnated || known.Incarnation != info.Incarnation {
-		h.reincarnated.Store(true)
+	if isCurrent {
+		h.info.Store(new(membership.MergeHostInfo(*known, info)))
+	} else {
+		h.info.Store(new(membership.MergeHostInfo(info, *known)))
 	}
-	services := membership.MergeServices(known.Services, info.Services)
-	if !isCurrent {
-		info = *known
-	}
-	info.Services = services
-	h.info.Store(&info)
 }
 
 // IsReincarnated reports whether the host is known to have had another buffer than its current one.
-func (h *Host) IsReincarnated() bool { return h.reincarnated.Load() }
+func (h *Host) IsReincarnated() bool { return h.GetInfo().Reincarnated }
 
 // Send queues messages for the agent, or discards them if it is not connected.
 func (h *Host) Send(lane wire.Lane, messages []byte) {
@@ -60,6 +62,14 @@ func (h *Host) Send(lane wire.Lane, messages []byte) {
 
 // IsConnected reports whether the agent has a session with this node.
 func (h *Host) IsConnected() bool { return h.session.Load() != nil }
+
+// GetLastHeardAt returns when this node last received a hello or a heartbeat of the agent, or the zero time.
+func (h *Host) GetLastHeardAt() time.Time { return *h.lastHeardAt.Load() }
+
+// IsResponsive is IsConnected, but false for an agent that is paused or cut off and whose session has not timed out yet.
+func (h *Host) IsResponsive() bool {
+	return h.IsConnected() && time.Since(h.GetLastHeardAt()) < responsiveTimeout
+}
 
 // GetInfo returns the agent's last announcement, or its registry entry if it is not connected.
 func (h *Host) GetInfo() *model.HostInfo { return h.info.Load() }

@@ -10,10 +10,10 @@ package hub
 import (
 	"context"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/wait"
@@ -33,6 +33,8 @@ type Hub struct {
 	fleetVersion   atomic.Uint64
 	linksChanged   wait.Signal
 	forwardedCount atomic.Int64 // Envelopes for agents that may each cost a frame, since monitorLinks last read it.
+	networkDelay   atomic.Int64
+	healthChanged  wait.Signal
 	isBusy         atomic.Bool
 
 	mutex      sync.RWMutex
@@ -45,12 +47,13 @@ type Hub struct {
 	dialers    map[wire.Coordinator]context.CancelFunc
 	links      map[wire.ChannelID]*link
 	lastLinkID wire.ChannelID
+	health     health.Monitor
 }
 
 // New returns a Hub that refuses connections until SetRouting is called.
 func New(handler Handler, dial wire.Dialer, logger *slog.Logger) *Hub {
 	hub := &Hub{
-		handler: handler, dial: dial, logger: logger, linksChanged: wait.NewSignal(),
+		handler: handler, dial: dial, logger: logger, linksChanged: wait.NewSignal(), healthChanged: wait.NewSignal(),
 		hosts: map[model.HostKey]*Host{}, streams: map[*stream]bool{},
 		dialers: map[wire.Coordinator]context.CancelFunc{}, links: map[wire.ChannelID]*link{},
 	}
@@ -78,46 +81,4 @@ func (h *Hub) Broadcast(message []byte) {
 			stream.conn.Send(wire.Paced, message)
 		}
 	}
-}
-
-// SetRegistry replaces the registered hosts. Any other host is removed, unless it is connected, or isAnnounced
-// holds for its name and it has not been registered yet.
-func (h *Hub) SetRegistry(infos []model.HostInfo, isAnnounced func(name string) bool) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	registered := make(map[model.HostKey]bool, len(infos))
-	for _, info := range infos {
-		host := h.getOrAddHostLocked(info.Name)
-		registered[host.Key] = true
-		host.mergeInfo(info, !host.IsConnected())
-	}
-	for key, host := range h.hosts {
-		switch {
-		case registered[key]:
-		case host.IsConnected():
-			registered[key] = h.registered[key] // Checked again at the next change.
-		case h.registered[key] || !isAnnounced(host.Name):
-			delete(h.hosts, key)
-		}
-	}
-	h.registered = registered
-	h.fleetVersion.Add(1)
-}
-
-func (h *Hub) getOrAddHostLocked(name string) *Host {
-	key := model.HashHostName(name)
-	if h.hosts[key] == nil {
-		h.hosts[key] = newHost(name)
-	}
-	return h.hosts[key]
-}
-
-// GetFleetVersion returns a number that changes when a host is added, removed or announces itself.
-func (h *Hub) GetFleetVersion() uint64 { return h.fleetVersion.Load() }
-
-// ListHosts returns the registered and the connected hosts, in no order.
-func (h *Hub) ListHosts() []*Host {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	return slices.AppendSeq(make([]*Host, 0, len(h.hosts)), maps.Values(h.hosts))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
@@ -23,7 +24,7 @@ func TestUnregisteredHostStaysOnlyWhileConnectedOrAnnounced(t *testing.T) {
 			session.close()
 		}
 	}
-	hub.SetRegistry([]model.HostInfo{{Name: "removed"}}, func(string) bool { return true })
+	hub.SetRegistry([]membership.HostRecord{{HostInfo: model.HostInfo{Name: "removed"}}}, func(string) bool { return true })
 	require.Len(t, hub.ListHosts(), 4)
 
 	hub.SetRegistry(nil, func(name string) bool { return slices.Contains([]string{"announced", "removed"}, name) })

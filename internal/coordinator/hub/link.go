@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
+
 	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/pacing"
 	"github.com/dalmora-pay/retrace/internal/wire"
@@ -26,12 +28,15 @@ const (
 
 // link is this node's connection, as a gateway, to another coordinator.
 type link struct {
-	hub  *Hub
-	conn *wire.Conn
-	id   wire.ChannelID // The channel of this link on every agent's connection.
+	hub    *Hub
+	conn   *wire.Conn
+	id     wire.ChannelID // The channel of this link on every agent's connection.
+	prober prober
 
 	// Guarded by Hub.mutex.
 	target          wire.Target // Its name is empty until the peer's first Routing.
+	path            *health.Path
+	recoveryAdvice  string
 	frameCount      uint64
 	silentTickCount int
 
@@ -128,8 +133,9 @@ func (l *link) forwardFrame(frame []byte) (routing *wire.Routing, err error) {
 		case wire.TypeRouting:
 			routing = new(wire.Routing)
 			err = wire.DecodeRouting(body, routing)
-		case wire.TypeKeepalive:
-		default:
+		case wire.TypeProbe:
+			err = l.prober.handleAnswer(body)
+		case wire.TypeMalformed:
 			err = errUnexpectedMessage
 		}
 		if err != nil {
@@ -146,7 +152,8 @@ func (l *link) applyRouting(routing *wire.Routing) error {
 	if routing.ClusterID != l.hub.routing.ClusterID || len(routing.Targets) != 1 {
 		return fmt.Errorf("routing has cluster %s and %d targets, expected %s and 1", routing.ClusterID, len(routing.Targets), l.hub.routing.ClusterID)
 	}
-	l.target = wire.Target{Name: routing.Sender, Channel: l.id, Leading: routing.Targets[0].Leading}
+	l.target = wire.Target{Name: routing.Sender, Channel: l.id, Slow: routing.Targets[0].Slow, Leading: routing.Targets[0].Leading}
+	l.recoveryAdvice = routing.RecoveryAdvice
 	l.hub.linksChanged.Notify()
 	return nil
 }

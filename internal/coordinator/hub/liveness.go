@@ -3,6 +3,8 @@ package hub
 import (
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
+
 	"github.com/dalmora-pay/retrace/internal/pacing"
 	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
@@ -11,7 +13,7 @@ import (
 const (
 	// silenceTimeout is the period of the check that closes streams with no frame since the previous check.
 	silenceTimeout    = 30 * time.Second
-	keepaliveInterval = 100 * time.Millisecond
+	keepaliveInterval = health.Interval
 	// After silentLinkTicks keepalive intervals with no frame, agents that use the peer as their gateway leave it. After
 	// deadLinkTicks the link ends. Counts, unlike timeouts, do not expire while this node is paused.
 	silentLinkTicks = 4
@@ -28,8 +30,12 @@ func (h *Hub) monitorLinks() {
 		pacer.AddItems(int(h.forwardedCount.Swap(0)))
 		h.isBusy.Store(pacer.GetDelay(time.Now()) > 0)
 		h.mutex.Lock()
+		if h.probeLinksLocked(keepalive) {
+			h.logger.Warn("network health changed", "slow", h.health.IsSlow(), "delay", h.GetNetworkDelay())
+			h.linksChanged.Notify()
+			h.healthChanged.Notify()
+		}
 		for _, l := range h.links {
-			l.conn.Send(wire.Paced, keepalive)
 			l.checkSilenceLocked()
 		}
 		for s := range h.streams {

@@ -2,6 +2,7 @@ package hub
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -57,8 +58,11 @@ func (h *Hub) publishLinkChanges() {
 // publishRoutingLocked sends a Routing on each stream for which it has changed.
 func (h *Hub) publishRoutingLocked() {
 	previous := h.published
-	h.published = encodedRouting{wire.AppendRouting(nil, h.buildAgentRoutingLocked()), wire.AppendRouting(nil, h.routing)}
-	if bytes.Equal(h.published.forAgents, previous.forAgents) {
+	own := *h.routing
+	own.Targets = slices.Clone(own.Targets)
+	own.Targets[0].Slow = h.health.IsSlow()
+	h.published = encodedRouting{wire.AppendRouting(nil, h.buildAgentRoutingLocked(own)), wire.AppendRouting(nil, &own)}
+	if bytes.Equal(h.published.forAgents, previous.forAgents) && bytes.Equal(h.published.forGateways, previous.forGateways) {
 		return
 	}
 	for s := range h.streams {
@@ -68,13 +72,23 @@ func (h *Hub) publishRoutingLocked() {
 	}
 }
 
-func (h *Hub) buildAgentRoutingLocked() *wire.Routing {
-	routing := *h.routing
-	routing.Targets = slices.Clone(routing.Targets)
+func (h *Hub) buildAgentRoutingLocked(routing wire.Routing) *wire.Routing {
+	routing.Targets = slices.Clip(routing.Targets)
 	for _, id := range slices.Sorted(maps.Keys(h.links)) {
-		if target := h.links[id].target; target.Name != "" {
+		routing.RecoveryAdvice = cmp.Or(routing.RecoveryAdvice, h.links[id].recoveryAdvice)
+		if target := h.links[id].target; target.Name != "" && len(routing.Coordinators) > wire.AgentConnectionCount {
 			routing.Targets = append(routing.Targets, target)
 		}
 	}
 	return &routing
+}
+
+// GetRecoveryAdvice returns the wire.Routing.RecoveryAdvice of this node or of a peer.
+func (h *Hub) GetRecoveryAdvice() string {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	if h.routing == nil {
+		return ""
+	}
+	return h.buildAgentRoutingLocked(*h.routing).RecoveryAdvice
 }

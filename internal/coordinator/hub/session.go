@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/wire"
@@ -11,12 +12,12 @@ import (
 
 const (
 	maxHostNameBytes = 255
-	maxHelloBytes    = 256 << 10
+	maxHelloBytes    = 2 << 20 // Enough for 4,096 service names of 255 bytes.
 )
 
 var (
 	errHelloExpected     = errors.New("the first message must be a hello")
-	errUnexpectedMessage = errors.New("unknown or truncated message")
+	errUnexpectedMessage = errors.New("truncated message")
 )
 
 // Session is the exchange between one agent and this node, on the agent's own connection or on a gateway's link. It
@@ -85,6 +86,7 @@ func (h *Hub) openSession(channel wire.Channel, hello *wire.Hello) *Session {
 	}
 	h.mutex.Unlock()
 	if session.isOpen() {
+		host.confirmDeparture()
 		h.handler.HandleHello(host, true)
 	}
 	return session
@@ -92,6 +94,7 @@ func (h *Hub) openSession(channel wire.Channel, hello *wire.Hello) *Session {
 
 func (h *Hub) recordHelloLocked(host *Host, hello *wire.Hello) {
 	host.hello.Store(new(*hello))
+	host.lastHeardAt.Store(new(time.Now()))
 	host.mergeInfo(hello.HostInfo, true)
 	h.fleetVersion.Add(1)
 }
@@ -112,10 +115,13 @@ func (s *Session) receiveMessage(message wire.Message, batch *shardBatch) {
 		status := new(model.HostStatus)
 		if err = wire.DecodeHeartbeat(message.Body, status); err == nil {
 			s.Host.status.Store(status)
+			if s.Host.lastHeardAt.Store(new(time.Now())); s.Host.departure.Load() != nil {
+				s.hub.fleetVersion.Add(1) // GetDeparture may have changed.
+			}
 		}
 	case wire.TypeHello:
 		err = s.receiveLaterHello(message)
-	default:
+	case wire.TypeMalformed: // An unknown type is an optional message of a later release.
 		err = errUnexpectedMessage
 	}
 	if err != nil {

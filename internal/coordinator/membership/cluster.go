@@ -19,26 +19,24 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/peerrpc"
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
 	"github.com/dalmora-pay/retrace/internal/transport"
 )
 
 const (
-	pathPrefix         = "/membership/v2/"
-	identityPath       = pathPrefix + "identity"
-	statePath          = pathPrefix + "state"
-	installPath        = pathPrefix + "install"
-	changePath         = pathPrefix + "change"
-	forgetHostPath     = pathPrefix + "forget-host"
-	connectedHostsPath = pathPrefix + "connected-hosts"
-	acceptLossPath     = pathPrefix + "accept-data-loss"
+	pathPrefix          = "/membership/v2/"
+	identityPath        = pathPrefix + "identity"
+	statePath           = pathPrefix + "state"
+	installPath         = pathPrefix + "install"
+	changePath          = pathPrefix + "change"
+	forgetHostPath      = pathPrefix + "forget-host"
+	responsiveHostsPath = pathPrefix + "responsive-hosts"
+	acceptLossPath      = pathPrefix + "accept-data-loss"
 
 	requestTimeout = 3 * time.Second
 	retryInterval  = 100 * time.Millisecond
@@ -71,19 +69,21 @@ type ReplicaHost interface {
 
 // Cluster is one coordinator's membership in a cluster. Its methods are safe for concurrent use.
 type Cluster struct {
-	config        Config
-	client        *http.Client
-	logger        *slog.Logger
-	directoryLock *os.File
-	raftHost      *raftgroup.Host
-	cache         *stateCache
-	metadata      *metadataMachine
-	replicas      *replicaSet
-	registrations registrationQueue
-	listConnected atomic.Pointer[func() []string]
-	ctx           context.Context
-	cancel        context.CancelFunc
-	goroutines    sync.WaitGroup
+	config         Config
+	client         *http.Client
+	logger         *slog.Logger
+	directoryLock  *os.File
+	raftHost       *raftgroup.Host
+	cache          *stateCache
+	metadata       *metadataMachine
+	replicas       *replicaSet
+	registrations  registrationQueue
+	fleet          Fleet
+	publishMutex   sync.Mutex // Guards publishedState.
+	publishedState *clusterState
+	ctx            context.Context
+	cancel         context.CancelFunc
+	goroutines     sync.WaitGroup
 }
 
 // Open registers the handlers for other coordinators on mux. Start must follow.
@@ -107,7 +107,7 @@ func Open(config Config, network *transport.Network, mux *http.ServeMux, host Re
 		lock.Close()
 		return nil, err
 	}
-	c.registrations.announced, c.registrations.pending = map[string]model.HostInfo{}, map[string]bool{}
+	c.registrations.announced, c.registrations.pending = map[string]HostRecord{}, map[string]bool{}
 	c.metadata = newMetadataMachine(c.cache)
 	c.replicas = &replicaSet{cluster: c, host: host, groups: map[int]*raftgroup.Group{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -117,8 +117,11 @@ func Open(config Config, network *transport.Network, mux *http.ServeMux, host Re
 }
 
 // Start starts this node's replicas in the background.
-func (c *Cluster) Start() {
-	for _, task := range []func(){c.replicas.followTopology, c.pollState, c.persistState, c.submitRegistrations, c.expireHosts, c.raiseClusterVersion} {
+func (c *Cluster) Start(fleet Fleet) {
+	c.fleet = fleet
+	for _, task := range []func(){
+		c.followRegistry, c.replicas.followTopology, c.pollState, c.persistState, c.submitRegistrations, c.expireHosts, c.raiseClusterVersion,
+	} {
 		c.goroutines.Go(task)
 	}
 }
@@ -129,7 +132,7 @@ func (c *Cluster) newHandler() http.Handler {
 	mux.Handle("POST "+statePath, peerrpc.NewHandler(c.serveState))
 	mux.Handle("POST "+installPath, peerrpc.NewHandler(c.serveInstall))
 	mux.Handle("POST "+changePath, peerrpc.NewHandler(c.serveChange))
-	mux.Handle("POST "+connectedHostsPath, peerrpc.NewHandler(c.serveConnectedHosts))
+	mux.Handle("POST "+responsiveHostsPath, peerrpc.NewHandler(c.serveResponsiveHosts))
 	mux.Handle("POST "+forgetHostPath, peerrpc.NewHandler(c.serveForgetHost))
 	mux.Handle("POST "+acceptLossPath, peerrpc.NewHandler(c.replicas.host.AcceptDataLoss))
 	return mux
@@ -152,7 +155,7 @@ func (c *Cluster) GetSelf() Node {
 func (c *Cluster) GetTopology() *Topology { return c.cache.getState().Topology }
 
 // GetHosts returns the cached host registry, which is immutable and sorted by name.
-func (c *Cluster) GetHosts() []model.HostInfo { return c.cache.getState().Hosts }
+func (c *Cluster) GetHosts() []HostRecord { return c.cache.getState().Hosts }
 
 // Changed returns a channel that is closed at the next change of the topology, the registry or the settings.
 // Call it before reading them, and again after each change.
@@ -169,6 +172,9 @@ func (c *Cluster) CheckReady() error {
 	}
 	return c.replicas.checkReady(topology)
 }
+
+// SetNetworkSlow is raftgroup.Host.SetNetworkSlow.
+func (c *Cluster) SetNetworkSlow(isSlow bool) { c.raftHost.SetNetworkSlow(isSlow) }
 
 // getLedMetadataGroup returns nil unless this node leads the metadata group.
 func (c *Cluster) getLedMetadataGroup() *raftgroup.Group {

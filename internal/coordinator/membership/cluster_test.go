@@ -100,7 +100,7 @@ func TestForceRecoveryFromOneNode(t *testing.T) {
 	f := startFleet(t, 3, 3, 0)
 	f.initializeCluster(2)
 	survivor := f.nodes[2]
-	survivor.RegisterHost(model.HostInfo{Name: "before"})
+	survivor.RegisterHost(HostRecord{HostInfo: model.HostInfo{Name: "before"}})
 	f.waitForHostCount(1, survivor)
 	f.eraseDisks(f.nodes[:2]...)
 	f.startNodes(f.nodes[:2]...)
@@ -112,7 +112,7 @@ func TestForceRecoveryFromOneNode(t *testing.T) {
 		t.Errorf("expected %s, actual %s", expected, actual)
 	}
 	f.verifyShards(survivor)
-	f.nodes[0].RegisterHost(model.HostInfo{Name: "after"})
+	f.nodes[0].RegisterHost(HostRecord{HostInfo: model.HostInfo{Name: "after"}})
 	f.waitForHostCount(2, f.nodes...)
 }
 
@@ -122,7 +122,7 @@ func TestEveryNodeRegistersAndCachesAllHosts(t *testing.T) {
 	f.initializeCluster(3)
 	for _, node := range f.nodes {
 		for i := range hostCount {
-			node.RegisterHost(model.HostInfo{Name: fmt.Sprint("host-", i), Services: []string{"service"}, Incarnation: uint64(i)})
+			node.RegisterHost(HostRecord{HostInfo: model.HostInfo{Name: fmt.Sprint("host-", i), Services: []string{"service"}, Incarnation: uint64(i)}})
 		}
 	}
 	f.waitForHostCount(hostCount, f.nodes...)
@@ -141,25 +141,29 @@ func TestEveryNodeRegistersAndCachesAllHosts(t *testing.T) {
 	f.waitForHostCount(hostCount, f.nodes[5])
 }
 
-func TestHostsLeaveRegistry(t *testing.T) {
+func TestSilentHostLeavesFleetStaysListedAndReturns(t *testing.T) {
 	for name, hostExpiry := range map[string]time.Duration{"decommissioned": time.Hour, "expired": 2 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			f := startFleet(t, 3, 3, hostExpiry)
 			f.initializeCluster(1)
 			node := f.nodes[2]
-			node.SetConnectedHosts(func() []string { return []string{"connected"} })
-			node.RegisterHost(model.HostInfo{Name: "connected"})
-			node.RegisterHost(model.HostInfo{Name: "silent"})
+			node.responsive.Store(&HostRecord{HostInfo: model.HostInfo{Name: "connected"}})
+			node.RegisterHost(HostRecord{HostInfo: model.HostInfo{Name: "connected"}})
+			node.RegisterHost(HostRecord{HostInfo: model.HostInfo{Name: "silent"}})
 			f.waitForHostCount(2, node)
 			if name == "decommissioned" {
 				requireError(t, ErrInvalidRequest, node.DecommissionHost(t.Context(), "connected"))
 				requireError(t, ErrInvalidRequest, node.DecommissionHost(t.Context(), "unknown"))
 				require.NoError(t, node.DecommissionHost(t.Context(), "silent"))
 			}
-			f.waitForHostCount(1, f.nodes...)
-			if actual := node.GetHosts()[0].Name; actual != "connected" {
-				t.Errorf("expected the connected host to remain, actual %s", actual)
+			for _, observer := range f.nodes {
+				f.waitUntil("the silent host has left", func() bool {
+					return len(observer.GetHosts()) == 2 && observer.GetHosts()[1].Departure.Cause == Cause(name)
+				})
+				require.False(t, observer.GetHosts()[0].HasDeparted())
 			}
+			f.nodes[1].responsive.Store(&HostRecord{HostInfo: model.HostInfo{Name: "silent"}})
+			f.waitUntil("the host is back", func() bool { return !node.GetHosts()[1].HasDeparted() })
 		})
 	}
 }

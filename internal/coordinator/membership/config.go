@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	defaultHostExpiry = time.Hour
+	defaultHostExpiry = time.Minute
 	maxNameBytes      = 253
 )
 
@@ -29,7 +29,7 @@ type Config struct {
 	DataDirectory    string
 	MarkDirectory    string // Empty selects a directory on tmpfs that is derived from DataDirectory.
 	AdvertiseAddress string
-	HostExpiry       time.Duration // Zero selects one hour.
+	HostExpiry       time.Duration // Zero selects one minute.
 }
 
 // RegisterFlags binds the fields to flags.
@@ -43,7 +43,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 		"directory on tmpfs, outside --data-dir, for the marks that detect a rolled-back disk (default: under /dev/shm)")
 	flags.StringVar(&c.AdvertiseAddress, "advertise-address", "",
 		"stable host:port at which other nodes reach the cluster listener (default: its listen address)")
-	flags.DurationVar(&c.HostExpiry, "host-expiry", defaultHostExpiry, "time after which a host with no connected agent leaves the registry")
+	flags.DurationVar(&c.HostExpiry, "host-expiry", defaultHostExpiry, "time after which a host whose agent is silent leaves the fleet, counted while the coordinators have a quorum")
 }
 
 // resolve fills in the defaults and validates the result.

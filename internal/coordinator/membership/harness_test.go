@@ -46,10 +46,11 @@ func (m *counterMachine) Restore(snapshot []byte) error {
 
 // testNode is a ReplicaHost that keeps its listener and directories across restarts.
 type testNode struct {
-	*Cluster // Nil while stopped.
-	config   Config
-	mux      atomic.Pointer[http.ServeMux]
-	machines sync.Map // Shard to *counterMachine.
+	*Cluster   // Nil while stopped.
+	config     Config
+	mux        atomic.Pointer[http.ServeMux]
+	responsive atomic.Pointer[HostRecord]
+	machines   sync.Map // Shard to *counterMachine.
 }
 
 func (n *testNode) OpenReplica(shard int, _ string, group *raftgroup.Group) (raftgroup.StateMachine, error) {
@@ -60,6 +61,15 @@ func (n *testNode) OpenReplica(shard int, _ string, group *raftgroup.Group) (raf
 
 func (n *testNode) HoldsAllData(int) bool  { return true }
 func (n *testNode) CloseReplica(shard int) { n.machines.Delete(shard) }
+
+func (n *testNode) SetRegistry([]HostRecord, func(string) bool) {}
+
+func (n *testNode) ListResponsiveHosts() []HostRecord {
+	if host := n.responsive.Load(); host != nil {
+		return []HostRecord{*host}
+	}
+	return nil
+}
 
 type testFleet struct {
 	t     *testing.T
@@ -95,7 +105,7 @@ func (f *testFleet) startNodes(nodes ...*testNode) {
 		mux, logger := http.NewServeMux(), slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("node", node.config.Name)
 		node.Cluster, err = Open(node.config, network, mux, node, logger, nil)
 		require.NoError(f.t, err)
-		node.Start()
+		node.Start(node)
 		node.mux.Store(mux)
 	}
 }

@@ -9,7 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/model"
+	"golang.org/x/time/rate"
+
 	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
@@ -18,22 +19,28 @@ const (
 	// registrationJitterPerNode spreads the coordinators' submissions, so that most find a host already registered.
 	registrationJitterPerNode = 20 * time.Millisecond
 	maxRegistrationBytes      = 512 << 10
-	// expiryRoundCount is the number of consecutive polls, spread over Config.HostExpiry, that a host must miss.
-	// Counting polls instead of reading the clock excludes time in which the leader was paused.
-	expiryRoundCount = 60
+	recheckInterval           = 2 * time.Second
 )
+
+// Fleet is a node's sessions with agents.
+type Fleet interface {
+	// SetRegistry replaces the registered hosts. It is called before any replica opens, and after each change.
+	SetRegistry(records []HostRecord, isAnnounced func(name string) bool)
+	// ListResponsiveHosts returns the announcements of the agents that the node hears.
+	ListResponsiveHosts() []HostRecord
+}
 
 // registrationQueue holds what agents announced to this node.
 type registrationQueue struct {
 	submitMutex sync.Mutex // Held while a batch is submitted, and acquired before mutex.
 
 	mutex     sync.Mutex
-	announced map[string]model.HostInfo
+	announced map[string]HostRecord
 	pending   map[string]bool // Names that are yet to be compared with the registry.
 }
 
 // RegisterHost records host in the registry, asynchronously and with retries. The caller must not modify its slices.
-func (c *Cluster) RegisterHost(host model.HostInfo) {
+func (c *Cluster) RegisterHost(host HostRecord) {
 	q := &c.registrations
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -43,16 +50,16 @@ func (c *Cluster) RegisterHost(host model.HostInfo) {
 	q.announced[host.Name], q.pending[host.Name] = host, true
 }
 
-// IsHostAnnounced reports whether this node holds an announcement of the host, which the registry may lack.
-func (c *Cluster) IsHostAnnounced(name string) bool {
-	c.registrations.mutex.Lock()
-	defer c.registrations.mutex.Unlock()
-	_, isAnnounced := c.registrations.announced[name]
+// isAnnounced reports whether this node holds an announcement of the host, which the registry may lack.
+func (q *registrationQueue) isAnnounced(name string) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	_, isAnnounced := q.announced[name]
 	return isAnnounced
 }
 
 // takeBatch returns pending hosts that differ from the registry.
-func (q *registrationQueue) takeBatch(state *clusterState) (hosts []model.HostInfo) {
+func (q *registrationQueue) takeBatch(state *clusterState) (hosts []HostRecord) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	batchBytes := 0
@@ -68,35 +75,35 @@ func (q *registrationQueue) takeBatch(state *clusterState) (hosts []model.HostIn
 	return hosts
 }
 
-func estimateEncodedBytes(host model.HostInfo) int {
-	byteCount := 80 + len(host.Name) + 42*len(host.Addresses)
+func estimateEncodedBytes(host HostRecord) int {
+	byteCount := 160 + len(host.Name) + 42*len(host.Addresses)
 	for _, service := range host.Services {
 		byteCount += 3 + len(service)
 	}
 	return byteCount
 }
 
-func (q *registrationQueue) requeue(hosts []model.HostInfo) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
+// requeueLocked queues hosts, unless a later announcement is pending.
+func (q *registrationQueue) requeueLocked(hosts []HostRecord) {
 	for _, host := range hosts {
-		q.pending[host.Name] = true
+		if !q.pending[host.Name] {
+			q.announced[host.Name], q.pending[host.Name] = host, true
+		}
 	}
 }
 
-// recheckConnected queues the connected hosts again and forgets the others. That repairs a record that a delayed
-// submission overwrote, and one that expired while this node was cut off from the leader.
-func (q *registrationQueue) recheckConnected(names []string) {
+// recheckHosts forgets the announcements that are registered, and queues those of responsive agents that are not. That
+// repairs a record that a delayed submission overwrote, and one that expired while its agent was paused or cut off.
+func (q *registrationQueue) recheckHosts(responsive []HostRecord, state *clusterState) {
+	responsive = slices.DeleteFunc(responsive, state.containsHost)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, name := range names {
-		q.pending[name] = true
-	}
 	for name := range q.announced {
-		if !q.pending[name] {
+		if _, isRegistered := state.findHost(name); isRegistered && !q.pending[name] {
 			delete(q.announced, name)
 		}
 	}
+	q.requeueLocked(responsive)
 }
 
 func (c *Cluster) submitRegistrations() {
@@ -119,27 +126,34 @@ func (c *Cluster) submitRegistrationBatch(state *clusterState) {
 	}
 	if _, err := c.submitChange(c.ctx, changeRequest{Command: command{RegisterHosts: hosts}}); err != nil && c.ctx.Err() == nil {
 		c.logger.Warn("register hosts", "host_count", len(hosts), "error", err)
-		c.registrations.requeue(hosts)
+		c.registrations.mutex.Lock()
+		defer c.registrations.mutex.Unlock()
+		c.registrations.requeueLocked(hosts)
 	}
 }
 
-// SetConnectedHosts sets the function that lists the hosts whose agents are connected to this node.
-func (c *Cluster) SetConnectedHosts(list func() []string) { c.listConnected.Store(&list) }
-
-func (c *Cluster) listConnectedHosts() []string {
-	if list := c.listConnected.Load(); list != nil {
-		return (*list)()
+// publishRegistry gives the fleet the cached registry, unless it has it.
+func (c *Cluster) publishRegistry() {
+	c.publishMutex.Lock()
+	defer c.publishMutex.Unlock()
+	if state := c.cache.getState(); state != c.publishedState {
+		c.publishedState = state
+		c.fleet.SetRegistry(state.Hosts, c.registrations.isAnnounced)
 	}
-	return nil
 }
 
-func (c *Cluster) serveConnectedHosts(context.Context, struct{}) ([]string, error) {
-	names := c.listConnectedHosts()
-	c.registrations.recheckConnected(names)
-	return names, nil
+// followRegistry publishes each state, and compares it with the responsive agents in every recheckInterval.
+func (c *Cluster) followRegistry() {
+	rechecks := rate.Sometimes{Interval: recheckInterval}
+	for running := true; running; {
+		changed := c.Changed()
+		c.publishRegistry()
+		rechecks.Do(func() { c.registrations.recheckHosts(c.fleet.ListResponsiveHosts(), c.cache.getState()) })
+		running = wait.ForChannelOrTimeout(c.ctx, changed, recheckInterval)
+	}
 }
 
-// DecommissionHost removes a stopped host from the registry, so that no trace waits for it or lists it as unverified.
+// DecommissionHost makes a stopped host leave the fleet now, so that no later request lists it as unverified.
 func (c *Cluster) DecommissionHost(ctx context.Context, name string) error {
 	topology := c.GetTopology()
 	if topology == nil {
@@ -156,12 +170,12 @@ func (c *Cluster) DecommissionHost(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return c.commitChange(ctx, changeRequest{Command: command{RemoveHosts: []string{name}}})
+	return c.commitChange(ctx, changeRequest{Command: command{DecommissionHosts: []string{name}}})
 }
 
 // serveForgetHost cancels a queued registration, which would undo a decommissioning. It refuses for a connected host.
 func (c *Cluster) serveForgetHost(_ context.Context, name string) (wasAnnounced bool, err error) {
-	if slices.Contains(c.listConnectedHosts(), name) {
+	if c.getResponsiveNames()[name] {
 		return false, ErrInvalidRequest
 	}
 	c.registrations.submitMutex.Lock() // A batch in flight may contain the host.
@@ -171,44 +185,4 @@ func (c *Cluster) serveForgetHost(_ context.Context, name string) (wasAnnounced 
 	_, wasAnnounced = c.registrations.announced[name]
 	delete(c.registrations.announced, name)
 	return wasAnnounced, nil
-}
-
-// expireHosts runs on the metadata leader. A new leader starts counting from zero, so no host expires early.
-func (c *Cluster) expireHosts() {
-	var missedCounts map[string]int
-	for wait.Sleep(c.ctx, c.config.HostExpiry/expiryRoundCount) {
-		group := c.replicas.getGroup(metadataGroup)
-		if group == nil || !group.GetStatus().Leading {
-			missedCounts = nil
-			continue
-		}
-		missedCounts = c.pollHosts(missedCounts)
-		var expired []string
-		for name, missedCount := range missedCounts {
-			if missedCount > expiryRoundCount {
-				expired = append(expired, name)
-			}
-		}
-		if len(expired) > 0 {
-			err := group.ProposeAndWait(c.ctx, encodeVersioned(&command{RemoveHosts: expired}))
-			c.logger.Info("expire hosts", "host_count", len(expired), "error", err)
-		}
-	}
-}
-
-// pollHosts returns the new count of missed polls for each registered host that is connected to no coordinator.
-func (c *Cluster) pollHosts(previousCounts map[string]int) map[string]int {
-	state := c.cache.getState()
-	missedCounts := map[string]int{}
-	for _, host := range state.Hosts {
-		missedCounts[host.Name] = previousCounts[host.Name] + 1
-	}
-	connected, err := callNodes[[]string](c.ctx, c, state.Topology.listAddresses(), connectedHostsPath, struct{}{})
-	if err != nil {
-		c.logger.Debug("list connected hosts", "error", err)
-	}
-	for _, name := range slices.Concat(connected...) {
-		delete(missedCounts, name)
-	}
-	return missedCounts
 }

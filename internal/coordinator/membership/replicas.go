@@ -38,6 +38,7 @@ func (s *replicaSet) followTopology() {
 	for running, isDiskScanned := true, false; running; {
 		changed := s.cluster.Changed()
 		if topology := s.cluster.GetTopology(); topology != nil {
+			s.cluster.publishRegistry()
 			err := s.reconcileGroups(topology, !isDiskScanned)
 			if isDiskScanned = err == nil; err != nil {
 				s.cluster.logger.Error("update replicas", "error", err)
@@ -160,6 +161,18 @@ func (s *replicaSet) getUnreadyReason(shard int, group *raftgroup.Group) string 
 	}
 	if !s.host.HoldsAllData(shard) {
 		return "replica is fetching segments from its peers"
+	}
+	return ""
+}
+
+// GetRecoveryAdvice says why a group of this node may need a forced recovery, or is empty.
+func (c *Cluster) GetRecoveryAdvice() string {
+	c.replicas.mutex.Lock()
+	defer c.replicas.mutex.Unlock()
+	for _, index := range slices.Sorted(maps.Keys(c.replicas.groups)) {
+		if advice := c.replicas.groups[index].GetStatus().RecoveryAdvice; advice != "" {
+			return fmt.Sprintf("%s on %s: %s", formatGroupName(index), c.config.Name, advice)
+		}
 	}
 	return ""
 }

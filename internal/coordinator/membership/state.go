@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/settings"
 )
 
@@ -22,7 +21,7 @@ const formatVersion = 2
 type clusterState struct {
 	Version        uint64             `json:"version"`
 	Topology       *Topology          `json:"topology"`           // Nil at version 0.
-	Hosts          []model.HostInfo   `json:"hosts"`              // Sorted by name.
+	Hosts          []HostRecord       `json:"hosts"`              // Sorted by name.
 	Settings       *settings.Settings `json:"settings,omitempty"` // Nil before the first update.
 	ClusterVersion int                `json:"cluster_version,omitempty"`
 }
@@ -33,11 +32,14 @@ type command struct {
 	// Reset replaces an older state. It is the first command of a cluster, and the first after a forced recovery.
 	Reset *clusterState `json:"reset,omitempty"`
 	// Topology applies only if it directly follows the current version.
-	Topology       *Topology        `json:"topology,omitempty"`
-	RegisterHosts  []model.HostInfo `json:"register_hosts,omitempty"`
-	RemoveHosts    []string         `json:"remove_hosts,omitempty"`
-	UpdateSettings settings.Update  `json:"update_settings,omitempty"`
-	RaiseVersion   *versionChange   `json:"raise_version,omitempty"`
+	Topology          *Topology       `json:"topology,omitempty"`
+	RegisterHosts     []HostRecord    `json:"register_hosts,omitempty"`
+	RemoveHosts       []string        `json:"remove_hosts,omitempty"` // Only in logs of format version 1.
+	ExpireHosts       []string        `json:"expire_hosts,omitempty"`
+	DecommissionHosts []string        `json:"decommission_hosts,omitempty"`
+	PurgeHosts        []string        `json:"purge_hosts,omitempty"` // Removed unless they have returned.
+	UpdateSettings    settings.Update `json:"update_settings,omitempty"`
+	RaiseVersion      *versionChange  `json:"raise_version,omitempty"`
 }
 
 // versionChange applies only to the topology whose nodes were asked for their versions.
@@ -84,20 +86,7 @@ func decodeCommand(data []byte) (*command, error) {
 }
 
 func (s *clusterState) findHost(name string) (index int, found bool) {
-	return slices.BinarySearchFunc(s.Hosts, name, func(host model.HostInfo, name string) int { return cmp.Compare(host.Name, name) })
-}
-
-// containsHost reports whether the registry has what the agent announced.
-func (s *clusterState) containsHost(host model.HostInfo) bool {
-	index, found := s.findHost(host.Name)
-	return found && s.Hosts[index].Incarnation == host.Incarnation &&
-		slices.Equal(s.Hosts[index].Addresses, host.Addresses) && slices.Equal(s.Hosts[index].Services, MergeServices(s.Hosts[index].Services, host.Services))
-}
-
-func supersedeHost(previous, host model.HostInfo) model.HostInfo {
-	host.Services = MergeServices(previous.Services, host.Services)
-	host.Reincarnated = host.Reincarnated || previous.Reincarnated || previous.Incarnation != host.Incarnation
-	return host
+	return slices.BinarySearchFunc(s.Hosts, name, func(host HostRecord, name string) int { return cmp.Compare(host.Name, name) })
 }
 
 // applyCommand returns the state after c. It fails only for a command that a later build proposed.
@@ -113,19 +102,7 @@ func (s *clusterState) applyCommand(c *command) (_ *clusterState, err error) {
 	if c.Topology != nil && c.Topology.Version == next.Topology.Version+1 {
 		next.Topology = c.Topology
 	}
-	next.Hosts = slices.Clone(next.Hosts)
-	for _, host := range c.RegisterHosts {
-		if index, found := next.findHost(host.Name); found {
-			next.Hosts[index] = supersedeHost(next.Hosts[index], host)
-		} else {
-			next.Hosts = slices.Insert(next.Hosts, index, host)
-		}
-	}
-	for _, name := range c.RemoveHosts {
-		if index, found := next.findHost(name); found {
-			next.Hosts = slices.Delete(next.Hosts, index, index+1)
-		}
-	}
+	next.applyHostChanges(c)
 	if len(c.UpdateSettings) > 0 {
 		if next.Settings, err = next.getSettings().ApplyUpdate(c.UpdateSettings); err != nil {
 			return nil, err

@@ -13,7 +13,7 @@ import (
 
 func TestApplyCommand(t *testing.T) {
 	register := func(name string, incarnation uint64) *command {
-		return &command{RegisterHosts: []model.HostInfo{{Name: name, Incarnation: incarnation}}}
+		return &command{RegisterHosts: []HostRecord{{HostInfo: model.HostInfo{Name: name, Incarnation: incarnation}}}}
 	}
 	reset := &command{Reset: &clusterState{Version: 1, Topology: &Topology{Version: 1}}}
 	actual := &clusterState{}
@@ -31,7 +31,7 @@ func TestApplyCommand(t *testing.T) {
 	}
 	expected := &clusterState{
 		Version: 12, Topology: &Topology{Version: 2, ClusterID: "first"},
-		Hosts: []model.HostInfo{{Name: "a", Incarnation: 2, Reincarnated: true}, {Name: "c", Incarnation: 1}},
+		Hosts: []HostRecord{{HostInfo: model.HostInfo{Name: "a", Incarnation: 2, Reincarnated: true}}, {HostInfo: model.HostInfo{Name: "c", Incarnation: 1}}},
 	}
 	if !reflect.DeepEqual(expected, actual) {
 		t.Errorf("expected %s, actual %s", encodeVersioned(expected), encodeVersioned(actual))
@@ -41,11 +41,11 @@ func TestApplyCommand(t *testing.T) {
 func TestRegistryKeepsServicesOfRestartedAgent(t *testing.T) {
 	state := &clusterState{Topology: new(Topology)}
 	registerServices := func(services ...string) []string {
-		state, _ = state.applyCommand(&command{RegisterHosts: []model.HostInfo{{Name: "host", Services: services}}})
+		state, _ = state.applyCommand(&command{RegisterHosts: []HostRecord{{HostInfo: model.HostInfo{Name: "host", Services: services}}}})
 		return state.Hosts[0].Services
 	}
 	registerServices("checkout", "ledger")
-	if !state.containsHost(model.HostInfo{Name: "host", Services: []string{"ledger"}}) {
+	if !state.containsHost(HostRecord{HostInfo: model.HostInfo{Name: "host", Services: []string{"ledger"}}}) {
 		t.Error("a subset of the registered services would be submitted again")
 	}
 	if expected, actual := []string{"checkout", "ledger", "risk"}, registerServices("risk"); !slices.Equal(expected, actual) {

@@ -1,0 +1,97 @@
+// Package health decides from round trips whether a node's own network is slow (journal/slow-nodes.md). It does no I/O
+// and reads no clock: the caller supplies one sample for each peer in every Interval.
+//
+// A path's delay is its recent round trip above its own baseline, so distance is not slowness. A node's delay is the
+// median over its paths, so one slow peer does not affect it. A node is slow only in comparison with the delays that its
+// peers report, so an overload of the whole cluster moves nothing.
+package health
+
+import (
+	"slices"
+	"time"
+)
+
+// Interval is the period of samples.
+const Interval = 100 * time.Millisecond
+
+const (
+	recentSampleCount   = 6
+	baselineSampleCount = int(5 * time.Minute / Interval)
+
+	slowDelay = 15 * time.Millisecond
+	slowRatio = 4
+
+	// A node that sheds its work looks healthy. It therefore stays slow for a hold time, which doubles whenever it is
+	// slow again within relapseWindow.
+	minHoldTime   = 5 * time.Second
+	maxHoldTime   = 160 * time.Second
+	relapseWindow = 2 * time.Minute
+)
+
+// Path holds the round trips to one peer. The zero value is ready.
+type Path struct {
+	// PeerDelay is the peer's last result of Monitor.GetDelay.
+	PeerDelay time.Duration
+
+	sampleCount int
+	recent      [recentSampleCount]time.Duration
+	baselines   [2]time.Duration // The lowest samples of the current and the previous window.
+}
+
+// AddSample records a round trip, or the time for which a probe has been unanswered.
+func (p *Path) AddSample(roundTrip time.Duration) {
+	if p.sampleCount == 0 {
+		p.baselines[0] = roundTrip
+	}
+	if p.sampleCount%baselineSampleCount == 0 {
+		p.baselines = [2]time.Duration{roundTrip, p.baselines[0]}
+	}
+	p.baselines[0] = min(p.baselines[0], roundTrip)
+	p.recent[p.sampleCount%recentSampleCount] = roundTrip
+	p.sampleCount++
+}
+
+// getDelay uses the lowest recent sample, which a garbage collection or a burst does not raise.
+func (p *Path) getDelay() time.Duration {
+	return max(slices.Min(p.recent[:])-slices.Min(p.baselines[:]), 0)
+}
+
+// Monitor is one node's verdict on itself. The zero value is healthy.
+type Monitor struct {
+	delay       time.Duration
+	holdTime    time.Duration
+	healthyTime time.Duration // Since the last evidence of slowness.
+}
+
+// Update ends an Interval. paths are those that have a connection.
+func (m *Monitor) Update(paths []*Path) {
+	if len(paths) == 0 {
+		return
+	}
+	m.delay = getLowerMedian(paths, (*Path).getDelay)
+	if m.delay < max(slowDelay, slowRatio*getLowerMedian(paths, func(p *Path) time.Duration { return p.PeerDelay })) {
+		m.healthyTime += Interval
+		return
+	}
+	if m.healthyTime > m.holdTime+relapseWindow {
+		m.holdTime = minHoldTime
+	} else if !m.IsSlow() {
+		m.holdTime = min(max(2*m.holdTime, minHoldTime), maxHoldTime)
+	}
+	m.healthyTime = 0
+}
+
+// GetDelay returns the node's delay in the last Interval.
+func (m *Monitor) GetDelay() time.Duration { return m.delay }
+
+// IsSlow reports whether work should avoid the node.
+func (m *Monitor) IsSlow() bool { return m.healthyTime < m.holdTime }
+
+func getLowerMedian(paths []*Path, getValue func(*Path) time.Duration) time.Duration {
+	values := make([]time.Duration, len(paths))
+	for index, path := range paths {
+		values[index] = getValue(path)
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}

@@ -1,0 +1,62 @@
+package hub
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// SetRegistry implements membership.Fleet. A host that is not registered is removed, unless it is connected, or
+// isAnnounced holds for its name and it has not been registered yet.
+func (h *Hub) SetRegistry(records []membership.HostRecord, isAnnounced func(name string) bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	registered := make(map[model.HostKey]bool, len(records))
+	for _, record := range records {
+		host := h.getOrAddHostLocked(record.Name)
+		registered[host.Key] = true
+		host.mergeInfo(record.HostInfo, !host.IsConnected())
+		host.setDeparture(&record)
+	}
+	for key, host := range h.hosts {
+		switch {
+		case registered[key]:
+		case host.IsConnected():
+			registered[key] = h.registered[key] // Checked again at the next change.
+		case h.registered[key] || !isAnnounced(host.Name):
+			delete(h.hosts, key)
+		}
+	}
+	h.registered = registered
+	h.fleetVersion.Add(1)
+}
+
+// ListResponsiveHosts implements membership.Fleet.
+func (h *Hub) ListResponsiveHosts() (announcements []membership.HostRecord) {
+	for _, host := range h.ListHosts() {
+		if host.IsResponsive() {
+			announcements = append(announcements, host.GetAnnouncement())
+		}
+	}
+	return announcements
+}
+
+func (h *Hub) getOrAddHostLocked(name string) *Host {
+	key := model.HashHostName(name)
+	if h.hosts[key] == nil {
+		h.hosts[key] = newHost(name)
+	}
+	return h.hosts[key]
+}
+
+// GetFleetVersion returns a number that changes when a host is added, removed or announces itself.
+func (h *Hub) GetFleetVersion() uint64 { return h.fleetVersion.Load() }
+
+// ListHosts returns the registered and the connected hosts, in no order.
+func (h *Hub) ListHosts() []*Host {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return slices.AppendSeq(make([]*Host, 0, len(h.hosts)), maps.Values(h.hosts))
+}

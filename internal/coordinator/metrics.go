@@ -1,0 +1,36 @@
+package coordinator
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+func (n *Node) registerFleetMetrics(factory promauto.Factory) {
+	addGauge := func(name, help string, getValue func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
+	}
+	addGauge("retrace_coordinator_hosts", "Hosts that belong to the fleet.", n.countFleetHosts)
+	addGauge("retrace_coordinator_connected_hosts", "Hosts whose agent this node hears, directly or through a gateway.",
+		func() float64 { return float64(len(n.hub.ListResponsiveHosts())) })
+	addGauge("retrace_coordinator_links", "Other coordinators to which this node has a link.",
+		func() float64 { return float64(n.hub.CountLinks()) })
+	addGauge("retrace_coordinator_network_delay_seconds", "Median, over this node's links, of the round trip above its usual value.",
+		func() float64 { return n.hub.GetNetworkDelay().Seconds() })
+	addGauge("retrace_coordinator_network_slow", "1 while this node gives its work to others because its network is slow.", func() float64 {
+		if n.hub.IsNodeSlow(n.cluster.GetSelf().Name) {
+			return 1
+		}
+		return 0
+	})
+	addGauge("retrace_cluster_version", "The version that every coordinator supports.",
+		func() float64 { return float64(n.cluster.GetClusterVersion()) })
+}
+
+func (n *Node) countFleetHosts() (count float64) {
+	for _, host := range n.hub.ListHosts() {
+		if departedAt, _ := host.GetDeparture(); departedAt.IsZero() {
+			count++
+		}
+	}
+	return count
+}
