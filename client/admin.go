@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"time"
 )
 
 // Recovery is the outcome of a forced recovery for one Raft group.
@@ -11,6 +12,9 @@ type Recovery struct {
 	Action    string `json:"action"`
 	Source    string `json:"source,omitempty"` // The coordinator whose log was adopted.
 	LostBytes int64  `json:"lost_bytes"`       // Stored segments that no replica held and that were given up.
+	// LossUnknown says that a lost or restored disk may have held data after LastWriteAt, which no node can count.
+	LossUnknown bool      `json:"loss_unknown"`
+	LastWriteAt time.Time `json:"last_write_at,omitzero"`
 }
 
 // Initialize creates a cluster from the coordinator's --peers. A count of zero selects the default.

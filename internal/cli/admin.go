@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
 	"strconv"
@@ -96,16 +97,32 @@ func newForceRecoveryCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.printResult(map[string]any{"groups": recoveries}, func() error {
-			table := terminal.NewTable(s.output, "GROUP", "ACTION", "SOURCE", "LOST BYTES")
-			for _, recovery := range recoveries {
-				table.AddRow(recovery.Group, recovery.Action, recovery.Source, strconv.FormatInt(recovery.LostBytes, 10))
-			}
-			return table.Flush()
-		})
+		return s.printResult(map[string]any{"groups": recoveries}, func() error { return printRecoveries(s.output, recoveries) })
 	})
 	command.Flags().BoolVar(&acceptDataLoss, "accept-data-loss", false, "also recover from a minority of replicas, which may lose accepted triggers and stored traces, and give up segments that no replica holds")
 	return command
+}
+
+func printRecoveries(output io.Writer, recoveries []client.Recovery) error {
+	table, warning := terminal.NewTable(output, "GROUP", "ACTION", "SOURCE", "LOST BYTES", "LAST WRITE"), ""
+	for _, recovery := range recoveries {
+		lostBytes, lastWrite := strconv.FormatInt(recovery.LostBytes, 10), ""
+		if recovery.LossUnknown {
+			warning = "If a disk was lost or restored from a copy, traces stored after LAST WRITE are gone and cannot be counted.\n"
+			if lostBytes = "at least " + lostBytes; recovery.LostBytes == 0 {
+				lostBytes = "unknown"
+			}
+		}
+		if !recovery.LastWriteAt.IsZero() {
+			lastWrite = recovery.LastWriteAt.UTC().Format(time.RFC3339)
+		}
+		table.AddRow(recovery.Group, recovery.Action, recovery.Source, lostBytes, lastWrite)
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	_, err := io.WriteString(output, warning)
+	return err
 }
 
 func newCredentialsCommand() *cobra.Command {

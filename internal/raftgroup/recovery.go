@@ -35,8 +35,12 @@ type Recovery struct {
 	Group  string         `json:"group"`
 	Action RecoveryAction `json:"action"`
 	Source string         `json:"source,omitempty"` // The node whose log was chosen.
-	// LostBytes is the size of the data outside the log that was given up. The owner of the state machine sets it.
+	// LostBytes is the size of the data outside the log that was given up.
+	// The owner of the state machine sets it and the following fields.
 	LostBytes int64 `json:"lost_bytes"`
+	// LossUnknown says that a lost or restored disk may have held data after LastWriteAt, which no node can count.
+	LossUnknown bool      `json:"loss_unknown"`
+	LastWriteAt time.Time `json:"last_write_at,omitzero"`
 }
 
 type recoveryRequest struct {

@@ -11,18 +11,11 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model/version"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/dalmora-pay/retrace/internal/raftgroup"
-	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
 	initializeTimeout = time.Minute
 	maxParallelGroups = 32
-	// recoveryVersionGap puts a recovered state above any version that an unreachable node may have cached.
-	recoveryVersionGap = 1 << 20
-	// recoveryRevisionGap does the same for the settings that agents have applied.
-	recoveryRevisionGap = 1000
 )
 
 type nodeIdentity struct {
@@ -188,66 +181,4 @@ func (c *Cluster) admitNode(ctx context.Context, address, replacedName string) e
 		return fmt.Errorf("%w: the new coordinator must be running at %s: %w", ErrUnavailable, address, err)
 	}
 	return c.commitChange(ctx, changeRequest{AddNode: &identity.Node, RemoveNode: replacedName})
-}
-
-// ForceRecovery restores every group that has no leader from the replicas that answer. A group without a majority of
-// intact voters is restored only if acceptDataLoss is set, which also gives up the stored data that no replica holds.
-// The result lists the groups that did not fail, even with an error.
-func (c *Cluster) ForceRecovery(ctx context.Context, acceptDataLoss bool) ([]raftgroup.Recovery, error) {
-	topology := c.GetTopology()
-	if topology == nil {
-		return nil, errNotInitialized
-	}
-	c.refreshState(ctx, topology.listAddresses())
-	topology = c.GetTopology()
-	results := make([]raftgroup.Recovery, len(topology.Shards)+1)
-	err := topology.forEachGroup(func(index int) error {
-		result, err := c.raftHost.ForceRecovery(ctx, topology.getGroupKey(index), topology.getPlacement(index).Peers, acceptDataLoss)
-		if err == nil && index == metadataGroup {
-			err = c.restoreMetadata(ctx, result.Action)
-		} else if err == nil && acceptDataLoss {
-			result.LostBytes, err = c.acceptDataLoss(ctx, topology, index)
-		}
-		if err == nil {
-			results[index-metadataGroup] = result
-		}
-		return err
-	})
-	results = slices.DeleteFunc(results, func(result raftgroup.Recovery) bool { return result.Group == "" })
-	if errors.Is(err, raftgroup.ErrDataLossNotAccepted) {
-		return results, fmt.Errorf("%w: %w; pass --accept-data-loss to continue", ErrInvalidRequest, err)
-	}
-	if err != nil {
-		return results, fmt.Errorf("%w: %w", ErrUnavailable, err)
-	}
-	return results, nil
-}
-
-// acceptDataLoss calls ReplicaHost.AcceptDataLoss on the shard's leader, which a recovered group has yet to elect.
-func (c *Cluster) acceptDataLoss(ctx context.Context, topology *Topology, shard int) (lostBytes int64, err error) {
-	const electionWaitTimeout = 10 * time.Second
-	for deadline := time.Now().Add(electionWaitTimeout); ; {
-		responses, err := callNodes[int64](ctx, c, topology.listAddresses(), acceptLossPath, shard)
-		if len(responses) > 0 {
-			return slices.Max(responses), nil
-		}
-		if time.Now().After(deadline) || ctx.Err() != nil || !wait.ForChannelOrTimeout(c.ctx, ctx.Done(), retryInterval) {
-			return 0, err
-		}
-	}
-}
-
-// restoreMetadata commits the newest cached state, which may be ahead of a recovered log. The command has no effect
-// on a group that lost nothing.
-func (c *Cluster) restoreMetadata(ctx context.Context, action raftgroup.RecoveryAction) error {
-	state := *c.cache.getState()
-	if action == raftgroup.RecoveryRebuilt || action == raftgroup.RecoveryRecreated {
-		topology := *state.Topology
-		topology.Version += recoveryVersionGap
-		state.Version, state.Topology = state.Version+recoveryVersionGap, &topology
-		recovered := *state.getSettings()
-		recovered.Revision += recoveryRevisionGap
-		state.Settings = &recovered
-	}
-	return c.commitChange(ctx, changeRequest{Command: command{Reset: &state}})
 }

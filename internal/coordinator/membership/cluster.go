@@ -36,7 +36,7 @@ const (
 	changePath          = pathPrefix + "change"
 	forgetHostPath      = pathPrefix + "forget-host"
 	responsiveHostsPath = pathPrefix + "responsive-hosts"
-	acceptLossPath      = pathPrefix + "accept-data-loss"
+	assessmentPath      = pathPrefix + "assessment"
 
 	requestTimeout = 3 * time.Second
 	retryInterval  = 100 * time.Millisecond
@@ -63,6 +63,8 @@ type ReplicaHost interface {
 	// AcceptDataLoss gives up the stored data of which no replica has a copy, and returns its size. It fails unless
 	// this node leads the shard. It is called concurrently.
 	AcceptDataLoss(ctx context.Context, shard int) (lostBytes int64, err error)
+	// GetLastWriteTime returns when the shard last stored a trace, or the zero time. It is called concurrently.
+	GetLastWriteTime(shard int) time.Time
 	// CloseReplica is called after the group has stopped.
 	CloseReplica(shard int)
 }
@@ -134,7 +136,7 @@ func (c *Cluster) newHandler() http.Handler {
 	mux.Handle("POST "+changePath, peerrpc.NewHandler(c.serveChange))
 	mux.Handle("POST "+responsiveHostsPath, peerrpc.NewHandler(c.serveResponsiveHosts))
 	mux.Handle("POST "+forgetHostPath, peerrpc.NewHandler(c.serveForgetHost))
-	mux.Handle("POST "+acceptLossPath, peerrpc.NewHandler(c.replicas.host.AcceptDataLoss))
+	mux.Handle("POST "+assessmentPath, peerrpc.NewHandler(c.serveAssessment))
 	return mux
 }
 

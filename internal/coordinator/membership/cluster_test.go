@@ -108,8 +108,9 @@ func TestForceRecoveryFromOneNode(t *testing.T) {
 	requireError(t, raftgroup.ErrDataLossNotAccepted, err)
 	results, err := survivor.ForceRecovery(t.Context(), true)
 	require.NoError(t, err)
-	if expected, actual := "[{metadata rebuilt node-2 0} {shard-0 rebuilt node-2 0} {shard-1 rebuilt node-2 0}]", fmt.Sprint(results); actual != expected {
-		t.Errorf("expected %s, actual %s", expected, actual)
+	require.Len(t, results, 3)
+	for index, actual := range results {
+		require.Equal(t, raftgroup.Recovery{Group: formatGroupName(index + metadataGroup), Action: raftgroup.RecoveryRebuilt, Source: "node-2", LossUnknown: index > 0}, actual)
 	}
 	f.verifyShards(survivor)
 	f.nodes[0].RegisterHost(HostRecord{HostInfo: model.HostInfo{Name: "after"}})

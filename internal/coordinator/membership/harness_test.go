@@ -208,3 +208,5 @@ func (f *testFleet) waitForHostCount(expected int, nodes ...*testNode) {
 }
 
 func (n *testNode) AcceptDataLoss(context.Context, int) (int64, error) { return 0, nil }
+
+func (n *testNode) GetLastWriteTime(int) time.Time { return time.Time{} }
