@@ -52,9 +52,9 @@ func encodeResource(attributes ...*commonpb.KeyValue) []byte {
 	return encodeMessage(&tracepb.ResourceSpans{Resource: &resourcepb.Resource{Attributes: attributes}})
 }
 
-// encodeAnnotation returns a resource field that describes the trace. Appended to otlp.Source.Resource, it adds its
+// EncodeAnnotation returns a resource field that describes the trace. Appended to otlp.Source.Resource, it adds its
 // attributes to the existing ones, because protobuf decoders merge repeated occurrences of a message field.
-func encodeAnnotation(trace *client.Trace) []byte {
+func EncodeAnnotation(trace *client.Trace) []byte {
 	var triggerNames []string
 	for _, trigger := range trace.Triggers {
 		if !slices.Contains(triggerNames, trigger.Name) {
@@ -90,9 +90,9 @@ func describeMissing(hosts []client.Missing) []*commonpb.KeyValue {
 	}
 }
 
-// encodeStatusSpan returns a span that carries the annotation of a revision without new spans. A repeated export
+// EncodeStatusSpan returns a span that carries the annotation of a revision without new spans. A repeated export
 // gives the same span.
-func encodeStatusSpan(header *model.TraceHeader) (*otlp.Source, []byte) {
+func EncodeStatusSpan(header *model.TraceHeader) (*otlp.Source, []byte) {
 	hash := xxhash.Sum64(fmt.Append(nil, header.TraceID, header.Revision, header.AcceptedAtUnixMicro))
 	unixNano := cmp.Or(header.EndUnixNano, uint64(header.AcceptedAtUnixMicro)*1000)
 	return &otlp.Source{Resource: encodeResource(newAttribute("service.name", "retrace"))}, encodeMessage(&tracepb.Span{

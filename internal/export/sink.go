@@ -37,12 +37,12 @@ func (s *traceSink) AddTrace(ctx context.Context, revisions []model.Revision) er
 		s.sender.logger.Error("trace cannot be decoded and is not exported", "error", err)
 		return nil
 	}
-	annotation := encodeAnnotation(trace)
+	annotation := EncodeAnnotation(trace)
 	if skipCount := countSpans(exported); countSpans(trace) > skipCount {
 		return s.addSpans(ctx, trace.Protobuf, skipCount, annotation)
 	}
 	if exported == nil || !slices.Equal(exported.Missing, trace.Missing) {
-		source, span := encodeStatusSpan(header)
+		source, span := EncodeStatusSpan(header)
 		return s.addSpan(ctx, source, span, annotation)
 	}
 	return nil
