@@ -4,32 +4,42 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-const exactValue = "1:00f067aa0ba902b7:0000000000000007:00000000000000ab"
-
 func TestFindHost(t *testing.T) {
+	key := NewKey("cluster")
 	for traceState, expected := range map[string]model.HostKey{
-		"":                          0,
-		"retrace=":                  0,
-		"myretrace=web-1":           0,
-		"retrace=web-1":             model.HashHostName("web-1"),
-		"a=1, retrace=web-1 ,b=2":   model.HashHostName("web-1"),
-		"a=1,retrace=" + exactValue: 0xab,
+		"":                        0,
+		"retrace=":                0,
+		"myretrace=web-1":         0,
+		"a=1, retrace=web-1 ,b=2": model.HashHostName("web-1"),
+
+		"retrace=1:00f067aa0ba902b7:0000000000000007:00000000000000ab": 0xab,
+		"retrace=" + key.Format(Exact{Caller: 0xab}):                   0xab,
+		"retrace=" + NewKey("other").Format(Exact{Caller: 0xab}):       0,
 	} {
-		if actual := FindHost([]byte(traceState)); actual != expected {
-			t.Errorf("FindHost(%q): expected %x, actual %x", traceState, expected, actual)
-		}
+		require.Equal(t, expected, key.FindHost([]byte(traceState)), traceState)
 	}
 }
 
-func FuzzParseExact(f *testing.F) {
-	f.Add(exactValue)
-	f.Add(strings.Replace(exactValue, "1", "2", 1))
+func TestRemoveMember(t *testing.T) {
+	for traceState, expected := range map[string]string{
+		"retrace=1": "", "a=1, retrace=1": "a=1", "retrace=1,a=1,retrace=2,b=2": "a=1,b=2", "myretrace=1": "myretrace=1",
+	} {
+		require.Equal(t, expected, string(RemoveMember([]byte(traceState))))
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	key := NewKey("cluster")
+	f.Add(key.Format(Exact{ParentSpanID: [8]byte{1}, CallID: 2, Caller: 3, IsMessage: true, IsUnsampled: true}))
+	f.Add("1:00f067aa0ba902b7:0000000000000007:00000000000000ab")
 	f.Fuzz(func(t *testing.T, value string) {
-		if exact, ok := ParseExact([]byte(value)); ok && !strings.EqualFold(exact.String(), value) {
-			t.Fatalf("expected %q, actual %q", value, exact)
+		if exact, isVerified := key.Parse([]byte(value)); isVerified {
+			require.Equal(t, strings.ToLower(value), key.Format(exact))
 		}
 	})
 }

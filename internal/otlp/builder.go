@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"bytes"
+	"iter"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -73,4 +74,27 @@ func (builder *Builder) AppendRequest(destination []byte) []byte {
 		groups = groups[groupCount:]
 	}
 	return destination
+}
+
+// ResourceGroups iterates over the ResourceSpans messages of a request and their span counts.
+func ResourceGroups(request []byte) iter.Seq2[[]byte, int] {
+	return func(yield func([]byte, int) bool) {
+		for resourceSpans := range iterateChildren(request, requestResourceSpans) {
+			spanCount := 0
+			for scopeSpans := range iterateChildren(resourceSpans, groupChildren) {
+				for range iterateChildren(scopeSpans, groupChildren) {
+					spanCount++
+				}
+			}
+			if !yield(resourceSpans, spanCount) {
+				return
+			}
+		}
+	}
+}
+
+// AppendResourceGroup appends to request a ResourceSpans message with the fields of resourceSpans and extraFields.
+func AppendResourceGroup(request, resourceSpans, extraFields []byte) []byte {
+	request = protowire.AppendTag(request, requestResourceSpans, protowire.BytesType)
+	return append(append(protowire.AppendVarint(request, uint64(len(resourceSpans)+len(extraFields))), resourceSpans...), extraFields...)
 }

@@ -1,14 +1,11 @@
 package otlp
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
-	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp/schema"
 )
 
@@ -81,27 +78,4 @@ func (rewriter *Rewriter) replaceContent(key, content []byte, contentType schema
 		}
 	}
 	return content, !contentType.IsMessage()
-}
-
-// RepairUTF8 returns a copy of request that a strict protobuf decoder accepts: each run of invalid UTF-8 in a string
-// is replaced by U+FFFD. Malformed spans are omitted, and the error describes the first of them.
-func RepairUTF8(request []byte) ([]byte, error) {
-	repair := func(text []byte) []byte {
-		if utf8.Valid(text) {
-			return text
-		}
-		return bytes.ToValidUTF8(text, []byte(string(utf8.RuneError)))
-	}
-	var (
-		rewriter       = Rewriter{ReplaceName: repair, ReplaceText: repair}
-		builder        Builder
-		repairedSource Source
-		repairedSpan   []byte
-	)
-	err := ScanRequest(request, func(source *Source, _ model.TraceID, span []byte) {
-		rewriter.RewriteSource(&repairedSource, source)
-		repairedSpan = rewriter.AppendSpan(repairedSpan[:0], span)
-		builder.Add(&repairedSource, repairedSpan)
-	})
-	return builder.AppendRequest(make([]byte, 0, builder.Size())), err
 }
