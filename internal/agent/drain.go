@@ -37,7 +37,7 @@ func (a *Agent) StartDrain() <-chan struct{} {
 		if a.isStopping = true; err == nil {
 			leaveContext, cancel := context.WithTimeout(ctx, leaveTimeout)
 			defer cancel()
-			err = a.leaveFleet(leaveContext)
+			err = a.uplink.Leave(leaveContext)
 		}
 		if err != nil {
 			a.logger.Warn("exiting without leaving the fleet", "error", err)

@@ -114,6 +114,7 @@ func (c *cluster) listCoordinatorsExcept(excluded ...string) []string {
 type hostBuffer struct{ *buffer.Buffer }
 
 func (b hostBuffer) Lock(now time.Time)  { b.SetTime(now) }
+func (hostBuffer) DrainInput() time.Time { return time.Now() }
 func (hostBuffer) Unlock()               {}
 func (hostBuffer) GetServices() []string { return nil }
 

@@ -89,7 +89,6 @@ func (b *Buffer) Incarnation() uint64 { return b.header.incarnation }
 // SetTime sets the time for the calls that follow. Call it before each batch of calls.
 func (b *Buffer) SetTime(now time.Time) {
 	b.clock = pin.Clock{Now: max(b.clock.Now, b.openedAtClock.Add(now.Sub(b.openedAt))), UnixMicro: now.UnixMicro()}
-	b.header.stalls.RecordRead(b.header.usedAt, b.clock.Now)
 	b.header.usedAt, b.header.usedAtUnixMicro = b.clock.Now, max(b.header.usedAtUnixMicro, b.clock.UnixMicro)
 }
 

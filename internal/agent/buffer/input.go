@@ -109,8 +109,9 @@ func (b *Buffer) RecordLoss(since time.Duration, otlpOnly bool) {
 	b.header.losses.Add(kind, b.clock.Now.Add(-since), b.clock.Now)
 }
 
-// recordDowntime records that the OTLP ports have been closed for downtime.
+// recordDowntime records that no agent has read the queues or served the OTLP ports for downtime.
 func (b *Buffer) recordDowntime(downtime time.Duration) {
+	b.RecordBacklog(downtime)
 	if input := &b.trailer.input; b.HasReceivedOTLP() {
 		if b.clock.Now.Add(-downtime) < input.retriesEndAt {
 			downtime = input.resumedAt.GetAge(b.clock.Now)

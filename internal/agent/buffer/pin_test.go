@@ -368,6 +368,7 @@ func TestRecordWithNoReliableTimestampIsDatedFromTheStartOfAStall(t *testing.T) 
 	}
 	const names = "ages with a correct clock, a wrong clock and no span"
 	f.advanceTime(stall)
+	f.RecordBacklog(stall)
 	requireEqual(t, names+", after a stall", [3]time.Duration{time.Second, time.Second + stall, time.Second + stall}, measureAges(1))
 	f.advanceTime(time.Second)
 	requireEqual(t, names+", 2 s later", [3]time.Duration{time.Second, time.Second, time.Second}, measureAges(4))

@@ -2,12 +2,8 @@ package summary
 
 import "time"
 
-const (
-	// minStallDuration exceeds the longest interval at which a running agent reads its input.
-	minStallDuration = 2 * time.Second
-	// backlogDuration is the time after a stall in which the input that waited still arrives.
-	backlogDuration = time.Second
-)
+// backlogDuration is the time after a stall in which the input that waited still arrives.
+const backlogDuration = time.Second
 
 // StallLog lists the intervals in which the agent was paused, down or backlogged, so that its input waited. Like a LossLog it lives
 // in mapped memory and forgets no interval.
@@ -18,13 +14,6 @@ func (l *StallLog) Initialize() { l.intervals.Add(LossDropped, 0, 0) }
 
 // IsValid reports whether the log is initialized and has a correct checksum.
 func (l *StallLog) IsValid() bool { return l.intervals.IsValid() }
-
-// RecordRead notes that the agent reads its input at now, and last did at previous, which is zero for the first read.
-func (l *StallLog) RecordRead(previous, now Time) {
-	if previous != 0 && now > previous.Add(minStallDuration) {
-		l.intervals.Add(LossDropped, previous, now)
-	}
-}
 
 // RecordBacklog notes that input has been waiting from start until now, which continues a stall just before start.
 func (l *StallLog) RecordBacklog(start, now Time) {

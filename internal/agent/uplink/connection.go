@@ -116,10 +116,16 @@ func (c *connection) readFrames() error {
 // handleFrame applies all messages of a frame under one lock and one queue drain, and enqueues the answers.
 func (c *connection) handleFrame(frame []byte) (backlogLimit int, err error) {
 	u := c.uplink
+	for _, message := range wire.ChannelMessages(frame) {
+		if message.Type != wire.TypeKeepalive {
+			c.inputCompleteUntil = u.buffer.DrainInput()
+			break
+		}
+	}
 	now := u.lockAll()
 	defer u.unlockAll()
 	u.announceHostLocked()
-	c.enqueuedBytes, c.inputCompleteUntil = 0, now
+	c.enqueuedBytes = 0
 	backlogLimit = u.getBacklogLimitLocked()
 	c.unansweredHeartbeats, c.lastFrameAt, c.dataLimit = 0, now, backlogLimit-c.conn.GetQueuedBytes()
 	u.prefetchIDs = u.prefetchIDs[:0]
@@ -195,6 +201,8 @@ func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, 
 		if err = wire.DecodeKeepalive(body, &heartbeatCount); err == nil && heartbeatCount == c.heartbeatCount {
 			c.roundTrip = min(c.roundTrip, now.Sub(c.heartbeatSentAt))
 		}
+	case wire.TypeDeparted:
+		u.departed.Notify()
 	case wire.TypeSettings:
 		err = u.applySettingsLocked(body)
 	case wire.TypeMalformed: // Any other type is optional, and from a later release.

@@ -35,15 +35,19 @@ type gatewayPreference struct {
 }
 
 // getSuspicionLocked rates the evidence that c does not work as a gateway. First-hand evidence counts most: missed
-// heartbeats, or its own report that it is cut off. Otherwise each gateway that cannot reach it counts once.
+// heartbeats, or its own report that it is cut off. Otherwise each gateway that cannot reach it counts twice, and
+// a slow network once.
 func (c *connection) getSuspicionLocked(now time.Time, connections []*connection) (suspicion int) {
 	if c.unansweredHeartbeats > 1 || !c.reachesMajorityLocked() {
-		return len(connections)
+		return 2 * len(connections)
 	}
 	for _, other := range connections {
 		if now.Sub(c.lastFrameAt) >= suspectSilence && !other.reachesLocked(c.routing.Sender) {
-			suspicion++
+			suspicion += 2
 		}
+	}
+	if c.isSlowLocked(connections) {
+		suspicion++
 	}
 	return suspicion
 }

@@ -63,6 +63,7 @@ func (table *triggerTable) shrinkMaps() {
 // SubmitTriggers pins each trace provisionally and submits its trigger. requester gets one result for each request
 // within 10 s, never model.OutcomeNotLeader. A refusal means that no attempt was recorded.
 func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerRequest) {
+	u.buffer.DrainInput()
 	now := u.lockAll()
 	defer u.unlockAll()
 	u.activateLocked(now)

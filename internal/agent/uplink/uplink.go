@@ -22,14 +22,19 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/model/version"
 	"github.com/dalmora-pay/retrace/internal/pacing"
 	"github.com/dalmora-pay/retrace/internal/settings"
+	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
 // Buffer is the host's span buffer. Its other methods are called only between Lock and Unlock.
 type Buffer interface {
-	// Lock acquires exclusive access, sets the buffer's clock and drains the producer queues.
+	// DrainInput ingests what the producer queues hold, and returns the time before which all input that reached the host
+	// is in the buffer or recorded as lost. It is called with no lock held.
+	DrainInput() (completeUntil time.Time)
+	// Lock acquires exclusive access and sets the buffer's clock.
 	Lock(now time.Time)
 	Unlock()
 
@@ -42,6 +47,7 @@ type Buffer interface {
 	SetCluster(clusterID string, shardCount int)
 	SetExportWait(exportWait time.Duration)
 	HandleFeed(feed *model.Feed, send func(*model.Report), ack *model.FeedAck)
+	GetLastRecordAge() time.Duration
 	GetRoles() model.HostRoles
 	RepeatReminders()
 	MatchBroadcast(shardCount int, broadcast *model.Broadcast, reply *model.BroadcastReply)
@@ -54,7 +60,8 @@ type Buffer interface {
 
 // Options configures an Uplink.
 type Options struct {
-	Host model.HostInfo
+	Host    model.HostInfo
+	Release string // As `retrace --version` prints it.
 	// Addresses are the cluster addresses of some coordinators. The others are learned from them.
 	Addresses  []string
 	DialStream wire.Dialer
@@ -81,6 +88,7 @@ type Uplink struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	timer      *time.Timer
+	departed   wait.Signal
 	phase      time.Duration // When busy services and coordinators write to this agent.
 
 	mutex            sync.Mutex
@@ -113,7 +121,8 @@ func New(options Options) *Uplink {
 		options:  options,
 		phase:    pacing.GetHostPhase(model.HashHostName(options.Host.Name)),
 		buffer:   options.Buffer,
-		hello:    wire.Hello{HostInfo: options.Host, Generation: uint64(time.Now().UnixNano()), Settings: options.Settings},
+		hello:    wire.Hello{HostInfo: options.Host, Generation: uint64(time.Now().UnixNano()), Settings: options.Settings, Build: version.NewBuild(options.Release)},
+		departed: wait.NewSignal(),
 		peers:    map[string]*peer{},
 		triggers: triggerTable{pending: map[uint64]trigger{}, countByName: map[string]int{}},
 	}
@@ -147,7 +156,7 @@ func (u *Uplink) Close() {
 	u.unlockAll()
 }
 
-// Activate drains the producer queues, and schedules the updates and reminders that new spans may need.
+// Activate schedules the updates and reminders that new spans may need.
 func (u *Uplink) Activate() {
 	now := u.lockAll()
 	defer u.unlockAll()
