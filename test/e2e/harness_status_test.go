@@ -1,0 +1,140 @@
+package e2e
+
+import (
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+// runCasesConcurrently is for subtests that mostly wait, which -parallel would limit to the core count.
+func runCasesConcurrently(t *testing.T, cases map[string]func(*testing.T)) {
+	t.Parallel()
+	var running sync.WaitGroup
+	for name, runCase := range cases {
+		running.Go(func() { t.Run(name, runCase) })
+	}
+	running.Wait()
+}
+
+// statusFleet has one coordinator and three agents.
+type statusFleet struct{ *localcluster.Cluster }
+
+func startStatusFleet(t *testing.T, coordinatorFlags ...string) statusFleet {
+	return statusFleet{startCluster(t, localcluster.Options{
+		Coordinators: 1, Shards: 1, HostNames: localcluster.GetHostNames(3), CoordinatorFlags: coordinatorFlags, Partitionable: true,
+	})}
+}
+
+// startStockFleet returns a fleet on each host of which a stock SDK has exported.
+func startStockFleet(t *testing.T, coordinatorFlags ...string) statusFleet {
+	fleet := startStatusFleet(t, coordinatorFlags...)
+	for index := range fleet.Agents {
+		fleet.exportSpans(t, index, newTraceID(), testSpan{name: "other request", id: 1})
+	}
+	return fleet
+}
+
+func (f statusFleet) exportSpans(t *testing.T, hostIndex int, id client.TraceID, spans ...testSpan) {
+	t.Helper()
+	sendTraces(t, f.Agents[hostIndex], buildTraces(id, fmt.Sprint("service-", hostIndex), spans...))
+}
+
+// exportCaller exports the root span 1 and its client span 2 on the first host.
+func (f statusFleet) exportCaller(t *testing.T) client.TraceID {
+	id := newTraceID()
+	f.exportSpans(t, 0, id, newSpanOfKind(ptrace.SpanKindServer, 1, 0), newSpanOfKind(ptrace.SpanKindClient, 2, 1))
+	return id
+}
+
+// exportRequest exports two spans on the first host and one on the second.
+func (f statusFleet) exportRequest(t *testing.T) client.TraceID {
+	id := f.exportCaller(t)
+	f.exportSpans(t, 1, id, newSpanOfKind(ptrace.SpanKindServer, 3, 2))
+	return id
+}
+
+func newSpanOfKind(kind ptrace.SpanKind, id, parentID uint64) testSpan {
+	return testSpan{name: kind.String(), id: id, parentID: parentID, customize: func(span ptrace.Span) {
+		switch span.SetKind(kind); kind {
+		case ptrace.SpanKindClient:
+			span.Attributes().PutStr("server.address", "ledger.internal")
+		case ptrace.SpanKindProducer:
+			span.Attributes().PutStr("messaging.destination.name", "settlements")
+		}
+	}}
+}
+
+// overwriteSummaries writes several buffers of other requests, so that the host keeps no summary of an earlier one.
+func (f statusFleet) overwriteSummaries(t *testing.T, hostIndex int) {
+	provider := connectLibrary(t, f.Agents[hostIndex])
+	for range 100 {
+		for range 500 {
+			name := ""
+			for range 32 {
+				name += rand.Text()
+			}
+			_, span := provider.Tracer("test").Start(t.Context(), name)
+			span.End()
+		}
+		require.NoError(t, provider.ForceFlush(newWaitContext(t)))
+	}
+}
+
+// readFirstStatus triggers the trace and returns its first finished read.
+func (f statusFleet) readFirstStatus(t *testing.T, hostIndex int, id client.TraceID) *client.Trace {
+	t.Helper()
+	triggerTrace(t, f.Agents[hostIndex], id, "slow")
+	return waitForTrace(t, f.Coordinators[0], id)
+}
+
+// checkComplete expects spanCounts[i] spans on agent i.
+func checkComplete(trace *client.Trace, spanCounts ...int) error {
+	expected, actual := map[string]int{}, map[string]int{}
+	for index, name := range localcluster.GetHostNames(len(spanCounts)) {
+		expected[name], actual[name] = spanCounts[index], 0
+	}
+	for _, host := range trace.Hosts {
+		actual[host.Host] = host.SpanCount
+	}
+	if trace.Status != client.StatusComplete || !maps.Equal(expected, actual) {
+		return fmt.Errorf("trace %s is %s with spans %v and missing %+v, expected complete with %v", trace.TraceID, trace.Status, actual, trace.Missing, expected)
+	}
+	return nil
+}
+
+// waitUntilComplete sends no trigger.
+func (f statusFleet) waitUntilComplete(t *testing.T, id client.TraceID, spanCounts ...int) {
+	t.Helper()
+	testutil.WaitForSuccess(t, func() error {
+		trace, err := f.Coordinators[0].Client.GetTrace(t.Context(), id)
+		if err != nil {
+			return err
+		}
+		return checkComplete(trace, spanCounts...)
+	})
+}
+
+// requireOnlyEntry checks the missing list, except the text of its detail.
+func requireOnlyEntry(t *testing.T, trace *client.Trace, expected client.Missing) {
+	t.Helper()
+	require.Equal(t, client.StatusIncomplete, trace.Status)
+	require.NotEmpty(t, trace.Missing[0].Detail)
+	expected.Detail = trace.Missing[0].Detail
+	require.Equal(t, []client.Missing{expected}, trace.Missing)
+}
+
+func listMissingHosts(trace *client.Trace) (hosts []string) {
+	for _, missing := range trace.Missing {
+		hosts = append(hosts, missing.Host)
+	}
+	return hosts
+}

@@ -1,0 +1,120 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/testutil"
+	"github.com/dalmora-pay/retrace/sdk/retracehttp"
+)
+
+// releasedFleet runs the released binary, and on its first two hosts a service with the released Go library.
+type releasedFleet struct {
+	statusFleet
+	frontURL, backURL string
+	// The external server at gateURL sends the traceparent of a request to gate, and responds once gate is read again.
+	gateURL string
+	gate    chan string
+}
+
+func startReleasedFleet(t *testing.T) releasedFleet {
+	serviceBinary := testutil.BuildWithRelease(t, "testdata/releasedservice")
+	cluster := startCluster(t, localcluster.Options{Binary: testutil.GetRelease(t).Binary, HostNames: localcluster.GetHostNames(3)})
+	gate := make(chan string)
+	gateURL := startHTTPService(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		for range 2 {
+			select {
+			case gate <- request.Header.Get("traceparent"):
+			case <-t.Context().Done():
+			}
+		}
+	}))
+	startService := func(agent *localcluster.Node) (address string) {
+		command := exec.Command(serviceBinary, agent.SocketPath, gateURL.Host)
+		output, err := command.StdoutPipe()
+		require.NoError(t, err)
+		startCommand(t, command)
+		_, err = fmt.Fscanln(output, &address)
+		require.NoError(t, err)
+		return "http://" + address
+	}
+	return releasedFleet{statusFleet{cluster}, startService(cluster.Agents[0]), startService(cluster.Agents[1]), gateURL.String(), gate}
+}
+
+func (f releasedFleet) callFront(t *testing.T, query string) (id client.TraceID) {
+	status, body := sendRequest(t, http.MethodGet, f.frontURL+"?"+query, nil)
+	require.Equal(t, http.StatusOK, status, "%s", body)
+	require.NoError(t, id.UnmarshalText(body))
+	return id
+}
+
+// killCoordinatorsDuringRequest leaves an accepted trigger whose last two spans exist only in the first agent's pin.
+func (f releasedFleet) killCoordinatorsDuringRequest(t *testing.T) (id client.TraceID) {
+	var calling errgroup.Group
+	calling.Go(func() error {
+		response, err := http.Get(f.frontURL + "?trigger&call=" + f.backURL + "&call=" + f.gateURL)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	})
+	require.NoError(t, id.UnmarshalText([]byte(strings.Split(<-f.gate, "-")[1])))
+	for _, coordinator := range f.Coordinators {
+		coordinator.Kill()
+	}
+	<-f.gate
+	require.NoError(t, calling.Wait())
+	f.callFront(t, "overwrite")
+	return id
+}
+
+func TestUpgradeFromTheReleaseKeepsTracesPinsAndServices(t *testing.T) {
+	t.Parallel()
+	fleet := startReleasedFleet(t)
+	exact := waitForTrace(t, fleet.Coordinators[0], fleet.callFront(t, "trigger&call="+fleet.backURL))
+	inferred := fleet.readFirstStatus(t, 0, fleet.exportRequest(t))
+	pendingID := fleet.killCoordinatorsDuringRequest(t)
+	bufferedID := fleet.callFront(t, "call="+fleet.backURL)
+
+	nodes := slices.Concat(fleet.Coordinators, fleet.Agents)
+	for _, node := range nodes {
+		node.Stop()
+	}
+	for _, node := range nodes {
+		node.Command[0] = retraceBinary
+		require.NoError(t, node.Start())
+	}
+	require.NoError(t, localcluster.WaitUntilReady(newWaitContext(t), nodes...))
+
+	for _, expected := range []*client.Trace{exact, inferred} {
+		actual := waitForTrace(t, fleet.Coordinators[1], expected.TraceID)
+		require.NoError(t, checkComplete(actual, 2, 1))
+		require.JSONEq(t, string(expected.ResourceSpans), string(actual.ResourceSpans))
+		require.Equal(t, expected.Triggers, actual.Triggers)
+	}
+	fleet.waitUntilComplete(t, pendingID, 3, 1)
+	// The hosts took OTLP and were down in this request's period, so they may be unverified.
+	buffered := fleet.readFirstStatus(t, 0, bufferedID)
+	require.Equal(t, 3, decodeSpans(t, buffered).SpanCount())
+	require.False(t, buffered.HasConfirmedLoss(), "%+v", buffered.Missing)
+
+	currentURL := fleet.startLibraryServer(t, 2, http.NotFoundHandler())
+	fromReleased := waitForTrace(t, fleet.Coordinators[0], fleet.callFront(t, "trigger&call="+fleet.backURL+"&call="+currentURL.String()))
+	require.NoError(t, checkComplete(fromReleased, 3, 1, 1))
+	require.Equal(t, "exact", fromReleased.Evidence)
+	caller := connectLibrary(t, fleet.Agents[2])
+	backURL, err := url.Parse(fleet.backURL)
+	require.NoError(t, err)
+	toReleasedID := sendTracedRequest(t, caller, retracehttp.NewTransport(caller, &http.Transport{}), backURL)
+	require.NoError(t, checkComplete(fleet.readFirstStatus(t, 2, toReleasedID), 0, 1, 2))
+}

@@ -1,0 +1,86 @@
+package e2e
+
+import (
+	"maps"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/otel/propagation"
+	oteltrace "go.opentelemetry.io/otel/trace"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/sdk"
+	"github.com/dalmora-pay/retrace/sdk/retracehttp"
+)
+
+func TestVisitWithNoCallRecordIsCollected(t *testing.T) {
+	runCasesConcurrently(t, map[string]func(*testing.T){
+		"callback of a third party": testThirdPartyCallback,
+		"forwarded headers":         testForwardedHeaders,
+		"stock propagator":          testStockPropagator,
+		"second subscriber":         testSecondSubscriber,
+	})
+}
+
+func (f statusFleet) startLibraryServer(t *testing.T, hostIndex int, handler http.Handler) *url.URL {
+	return startHTTPService(t, retracehttp.NewHandler(connectLibrary(t, f.Agents[hostIndex]), handler, "serve"))
+}
+
+func testThirdPartyCallback(t *testing.T) {
+	fleet := startStatusFleet(t)
+	partner := startHTTPService(t, httputil.NewSingleHostReverseProxy(fleet.startLibraryServer(t, 1, http.NotFoundHandler())))
+	caller := connectLibrary(t, fleet.Agents[0], sdk.WithExternalDestinations(partner.Host))
+	id := sendTracedRequest(t, caller, retracehttp.NewTransport(caller, &http.Transport{}), partner)
+	require.NoError(t, checkComplete(fleet.readFirstStatus(t, 0, id), 2, 1))
+}
+
+func testForwardedHeaders(t *testing.T) {
+	fleet := startStatusFleet(t)
+	forwarder := httputil.NewSingleHostReverseProxy(fleet.startLibraryServer(t, 2, http.NotFoundHandler()))
+	forwarder.ModifyResponse = func(response *http.Response) error {
+		response.Header.Del(sdk.CalleeHeader) // The caller then sees a direct call.
+		return nil
+	}
+	caller := connectLibrary(t, fleet.Agents[0])
+	id := sendTracedRequest(t, caller, retracehttp.NewTransport(caller, &http.Transport{}), fleet.startLibraryServer(t, 1, forwarder))
+	require.NoError(t, checkComplete(fleet.readFirstStatus(t, 0, id), 2, 1, 1))
+}
+
+// sendContext records a root span of this kind, and returns the headers that propagator injects under it.
+func sendContext(t *testing.T, provider *sdk.Provider, propagator propagation.TextMapPropagator, kind oteltrace.SpanKind) (client.TraceID, propagation.MapCarrier) {
+	ctx, span := provider.Tracer("test").Start(t.Context(), "send", oteltrace.WithSpanKind(kind))
+	defer span.End()
+	headers := propagation.MapCarrier{}
+	propagator.Inject(ctx, headers)
+	return client.TraceID(span.SpanContext().TraceID()), headers
+}
+
+func (f statusFleet) receiveContext(t *testing.T, hostIndex int, headers propagation.MapCarrier, kind oteltrace.SpanKind) {
+	provider := connectLibrary(t, f.Agents[hostIndex])
+	_, span := provider.Tracer("test").Start(provider.Propagator().Extract(t.Context(), maps.Clone(headers)), "receive", oteltrace.WithSpanKind(kind))
+	span.End()
+}
+
+func testStockPropagator(t *testing.T) {
+	fleet := startStatusFleet(t)
+	id, headers := sendContext(t, connectLibrary(t, fleet.Agents[0]), propagation.TraceContext{}, oteltrace.SpanKindServer)
+	fleet.receiveContext(t, 1, headers, oteltrace.SpanKindServer)
+	require.NoError(t, checkComplete(fleet.readFirstStatus(t, 0, id), 1, 1))
+}
+
+func testSecondSubscriber(t *testing.T) {
+	fleet := startStatusFleet(t)
+	producer := connectLibrary(t, fleet.Agents[0])
+	id, headers := sendContext(t, producer, producer.Propagator(), oteltrace.SpanKindProducer)
+	fleet.receiveContext(t, 1, headers, oteltrace.SpanKindConsumer)
+	first := fleet.readFirstStatus(t, 0, id)
+	require.NoError(t, checkComplete(first, 1, 1))
+	time.Sleep(12 * time.Second)
+	require.Greater(t, first.WatchedUntil, time.Now())
+	fleet.receiveContext(t, 2, headers, oteltrace.SpanKindConsumer)
+	fleet.waitUntilComplete(t, id, 1, 1, 1)
+}
