@@ -54,9 +54,14 @@ func AppendBatchRecord(dst []byte, trace *Trace) []byte {
 	if trace == nil {
 		return appendRecordHeader(dst, recordNotFound, 0)
 	}
+	return append(AppendBatchRecordStart(dst, trace, len(trace.Protobuf)), trace.Protobuf...)
+}
+
+// AppendBatchRecordStart appends all of a trace's record except its spans, which must follow with protobufBytes bytes.
+func AppendBatchRecordStart(dst []byte, trace *Trace, protobufBytes int) []byte {
 	start := len(dst)
-	dst = appendTrace(appendRecordHeader(dst, recordTrace, 0), trace)
-	binary.LittleEndian.PutUint32(dst[start+1:], uint32(len(dst)-start-recordHeaderBytes))
+	dst = appendCount(appendTrace(appendRecordHeader(dst, recordTrace, 0), trace), protobufBytes)
+	binary.LittleEndian.PutUint32(dst[start+1:], uint32(len(dst)-start-recordHeaderBytes+protobufBytes))
 	return dst
 }
 
@@ -90,7 +95,7 @@ func appendTrace(dst []byte, trace *Trace) []byte {
 	for _, warning := range trace.Warnings {
 		dst = appendStrings(dst, warning.Kind, warning.Host, warning.SpanID)
 	}
-	return codec.AppendBytes(dst, trace.Protobuf)
+	return dst
 }
 
 func appendStrings(dst []byte, values ...string) []byte {
@@ -167,6 +172,7 @@ func (d *batchDecoder) readTrace(id TraceID) *Trace {
 	trace.Triggers = readList(d, func() Trigger {
 		return Trigger{Name: d.readText(), Host: d.readText(), AcceptedAt: d.readTime()}
 	})
+	trace.TriggersTruncated = model.MayOmitTriggers(len(trace.Triggers))
 	trace.Hosts = readList(d, func() Host {
 		return Host{Host: d.readText(), SpanCount: int(d.ReadUvarint32()), PinnedAt: d.readTime()}
 	})

@@ -8,6 +8,12 @@ import (
 	"time"
 )
 
+// The values of Query.Order.
+const (
+	OrderNewest  = "newest"
+	OrderSlowest = "slowest"
+)
+
 // Query selects stored traces. A zero field matches every trace.
 type Query struct {
 	From, To      time.Time // From <= time of the first accepted trigger < To.
@@ -19,15 +25,19 @@ type Query struct {
 	HasError      bool
 	MinDuration   time.Duration
 	MaxDuration   time.Duration
-	Attributes    []string // Each is KEY=VALUE, for a key in the coordinators' --indexed-attributes.
+	Attributes    []string // Each is KEY=VALUE, for an indexed key.
+	Order         string   // OrderNewest if empty.
 	Limit         int
 	PageToken     string // The NextPageToken of the previous page.
 }
 
-// Page is one page of search results, newest first.
+// Page is one page of search results.
 type Page struct {
 	Traces        []Summary `json:"traces"`
 	NextPageToken string    `json:"next_page_token,omitempty"` // Empty on the last page.
+	// PossibleMatches lists up to 10 traces in the page's range that have too many distinct values to index them all, and
+	// that match apart from Operation and Attributes.
+	PossibleMatches []TraceID `json:"possible_matches,omitempty"`
 }
 
 // Summary describes a trace in search results.
@@ -68,6 +78,7 @@ func (query Query) encode() string {
 	setIf(query.HasError, "has_error", "true")
 	setIf(query.MinDuration != 0, "min_duration", query.MinDuration.String())
 	setIf(query.MaxDuration != 0, "max_duration", query.MaxDuration.String())
+	setIf(query.Order != "", "order", query.Order)
 	setIf(query.Limit != 0, "limit", strconv.Itoa(query.Limit))
 	setIf(query.PageToken != "", "page_token", query.PageToken)
 	if query.ConfirmedLoss != nil {

@@ -24,6 +24,10 @@ const (
 	ReasonCallUnresolved = "call_unresolved"
 )
 
+// WarningSpanIDReused is the Warning.Kind for a span ID that different spans have. After 1,000 such warnings, one without
+// SpanID stands for the rest.
+const WarningSpanIDReused = "span_id_reused"
+
 const (
 	minPollInterval = 5 * time.Millisecond
 	maxPollInterval = 250 * time.Millisecond
@@ -45,8 +49,16 @@ type Trace struct {
 	Hosts        []Host    `json:"hosts"`
 	Missing      []Missing `json:"missing"` // Not empty exactly when Status is StatusIncomplete.
 	Warnings     []Warning `json:"warnings"`
+	// TriggersTruncated says that the trace has 512 or more triggers, so Triggers may lack some.
+	TriggersTruncated bool `json:"triggers_truncated,omitempty"`
+	// RootService, RootName and DurationMS are those of Summary. GetTrace sets them.
+	RootService string  `json:"root_service,omitempty"`
+	RootName    string  `json:"root_name,omitempty"`
+	DurationMS  float64 `json:"duration_ms"`
+	// ResourceHosts names the host of each element of ResourceSpans. GetTrace sets it.
+	ResourceHosts []string `json:"resource_hosts,omitzero"`
 	// ResourceSpans is the spans as an OTLP/JSON array. GetTrace sets it.
-	ResourceSpans json.RawMessage `json:"resourceSpans"`
+	ResourceSpans json.RawMessage `json:"resourceSpans,omitzero"`
 	// Protobuf is the spans as an OTLP TracesData message. GetTraces sets it.
 	Protobuf []byte `json:"-"`
 }

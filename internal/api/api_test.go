@@ -6,10 +6,12 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +21,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlpjson"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
 	"github.com/dalmora-pay/retrace/internal/transport"
 )
@@ -27,17 +30,20 @@ func TestGetTrace(t *testing.T) {
 	url := startServer(t, newFakeBackend(), "") + "/api/v1/traces/"
 	checkResponse(t, url+"1", 200, `{"trace_id":"00000000000000000000000000000001","status":"complete","evidence":"exact","revision":1,`,
 		`"triggers":[{"name":"slow","host":"agent-0","accepted_at":"1970-01-01T00:00:00.123Z"}]`,
-		`"hosts":[{"host":"agent-0","span_count":1,`, `"missing":[],"warnings":[],"resourceSpans":[{`, `"spanId":"0000000000000001"`)
+		`"hosts":[{"host":"agent-0","span_count":1,`, `"missing":[],"warnings":[],`, `"resource_hosts":["agent-0"]`,
+		`"root_service":"shop/web","root_name":"checkout","duration_ms":1.5,"resourceSpans":[{`, `"spanId":"0000000000000001"`)
 	checkResponse(t, url+"2", 200, `{"host":"agent-3","reason":"evicted","confirmed":true,"detail":"5 of 12 spans overwritten"}`,
 		`"warnings":[{"kind":"parent_not_found","span_id":"0000000000000009"}]`)
-	checkResponse(t, url+"3", 200, `"status":"collecting"`, `"hosts":[],"missing":[],"warnings":[],"resourceSpans":[]`)
+	checkResponse(t, url+"3", 200, `"status":"collecting"`, `"hosts":[],"missing":[],"warnings":[],`, `"resourceSpans":[]`)
 	checkResponse(t, url+"4", 503, `{"error":{"code":"unavailable","message":"shard 1 has no leader"}}`)
 	checkResponse(t, url+"5", 404, `"code":"not_found"`)
 	checkResponse(t, url+"xyz", 400, `"code":"invalid"`)
 }
 
 func TestBatchEqualsSingleReads(t *testing.T) {
-	api := client.New(startServer(t, newFakeBackend(), ""), "")
+	backend := newFakeBackend()
+	backend.addTrace(completeTrace, nil, newSpan(strings.Repeat("x", flushBytes/100), 1, 0))
+	api := client.New(startServer(t, backend, ""), "")
 	var ids []model.TraceID
 	for _, number := range []int{completeTrace, unknownTrace, incompleteTrace, pendingTrace} {
 		ids = append(ids, otlptest.NewTraceID(number))
@@ -46,10 +52,15 @@ func TestBatchEqualsSingleReads(t *testing.T) {
 	require.NoError(t, err)
 	for index, actual := range traces[len(traces)-len(ids):] {
 		if actual != nil {
-			actual.ResourceSpans, err = convertResourceSpans(actual.Protobuf)
+			document, err := otlpjson.ConvertToJSON(actual.Protobuf)
 			require.NoError(t, err)
+			actual.ResourceSpans = []byte("[]")
+			require.NoError(t, json.Unmarshal(document, actual))
 		}
 		expected, _ := api.GetTrace(t.Context(), ids[index])
+		if expected != nil { // The batch format lacks these fields.
+			expected.RootService, expected.RootName, expected.DurationMS, expected.ResourceHosts = "", "", 0, nil
+		}
 		if formatJSON(t, actual) != formatJSON(t, expected) {
 			t.Errorf("batch has %s, expected %s", formatJSON(t, actual), formatJSON(t, expected))
 		}
@@ -57,7 +68,7 @@ func TestBatchEqualsSingleReads(t *testing.T) {
 	if _, err := api.GetTraces(t.Context(), slices.Repeat(ids[:1], client.MaxBatchSize+1)); !client.HasStatus(err, 400) {
 		t.Errorf("error for too many IDs is %v, expected status 400", err)
 	}
-	for _, count := range []int{1, maxReadCount} { // The shard fails before and after the response has started.
+	for _, count := range []int{1, 200} { // The shard fails before and after the response has started.
 		if _, err := api.GetTraces(t.Context(), append(slices.Repeat(ids[:1], count), otlptest.NewTraceID(unavailableTrace))); !client.HasStatus(err, 503) {
 			t.Errorf("error with an unavailable shard after %d traces is %v, expected status 503", count, err)
 		}
@@ -111,13 +122,22 @@ func TestEverySearchFieldReachesTheBackend(t *testing.T) {
 		})
 }
 
+func TestSearchIgnoresSpaceUnlessItIsQuoted(t *testing.T) {
+	backend := newFakeBackend()
+	parameters := url.Values{"service": {" web\u00a0"}, "trigger": {`"slow "`}, "attribute": {"payment.id = 7 "}, "min_duration": {"300 ms"}, "order": {"slowest"}}
+	checkResponse(t, startServer(t, backend, "")+"/api/v1/traces?"+parameters.Encode(), 200, "traces")
+	checkQuery(t, *backend.lastQuery.Load(), model.Query{MinDuration: 300 * time.Millisecond, SlowestFirst: true, Limit: defaultPageSize + 1},
+		map[model.TermKind]string{model.TermService: "web", model.TermTrigger: "slow ", model.TermAttribute: "payment.id\x007"})
+}
+
 func TestInvalidSearchNamesTheCause(t *testing.T) {
 	url := startServer(t, newFakeBackend(), "") + "/api/v1/traces?"
 	for query, expected := range map[string]string{
 		"services=web": "unknown parameter", "limit=1001": "1 to 1000", "from=yesterday": "RFC 3339", "min_duration=5": "250ms",
 		"status=done": "collecting, complete or incomplete", "operation=x": "requires the parameter service", "attribute=x": "KEY=VALUE",
 		"attribute=user.id=1": "--indexed-attributes", "page_token=1": "next_page_token", "confirmed_loss=yes": "true or false", "trigger=%zz": "escape",
-		"status=complete&status=incomplete": "expected at most 1",
+		"status=complete&status=incomplete": "expected at most 1", "order=oldest": "newest or slowest", "min_duration=2s&max_duration=1s": "is above",
+		"from=2027-01-08T10:00:01Z&to=2027-01-08T10:00:00Z": "is after",
 	} {
 		checkResponse(t, url+query, 400, expected)
 	}
@@ -126,7 +146,8 @@ func TestInvalidSearchNamesTheCause(t *testing.T) {
 func FuzzParseQuery(f *testing.F) {
 	f.Add("service=a&operation=b&limit=3&page_token=5_ab&attribute=k%3Dv&from=2027-01-08T10:00:00Z")
 	f.Fuzz(func(t *testing.T, rawQuery string) {
-		query, err := parseQuery(rawQuery)
+		parameters, _ := url.ParseQuery(rawQuery)
+		query, err := buildQuery(parameters)
 		if err == nil && (query.Limit < 1 || query.Limit > maxPageSize) || err != nil && !client.HasStatus(err, 400) {
 			t.Fatalf("limit is %d and error is %v", query.Limit, err)
 		}

@@ -3,15 +3,14 @@ package api
 import (
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/assembly"
 	"github.com/dalmora-pay/retrace/internal/httpapi"
 )
 
 const (
 	maxBatchRequestBytes = 128 << 10
-	batchFlushBytes      = 256 << 10
 	batchContentType     = "application/vnd.retrace.trace-batch"
 )
 
@@ -27,23 +26,25 @@ func (e endpoints) getTraceBatch(writer http.ResponseWriter, request *http.Reque
 	if index := slices.Index(batch.TraceIDs, client.TraceID{}); index >= 0 {
 		return newInvalidError("element %d of trace_ids is null, expected a trace ID", index)
 	}
-	// The deadline releases the traces of a client that stops reading.
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(2 * requestTimeout))
-	buffer, isStarted := []byte{client.BatchFormatVersion}, false
-	err := e.forEachTrace(request.Context(), batch.TraceIDs, func(trace *client.Trace) error {
-		isStarted = true
-		if buffer = client.AppendBatchRecord(buffer, trace); len(buffer) >= batchFlushBytes {
-			writeBody(writer, batchContentType, buffer)
-			buffer = buffer[:0]
+	auditTraces(request, "", batch.TraceIDs)
+	stream, isInRecord := e.newStream(writer, request, batchContentType), false
+	stream.WriteByte(client.BatchFormatVersion)
+	err := e.forEachTrace(request.Context(), batch.TraceIDs, func(trace *client.Trace, spans *assembly.Assembler) error {
+		if trace == nil {
+			stream.Write(client.AppendBatchRecord(stream.AvailableBuffer(), nil))
+			return nil
 		}
-		return request.Context().Err()
-	})
-	if err != nil && !isStarted {
+		stream.Write(client.AppendBatchRecordStart(stream.AvailableBuffer(), trace, spans.GetProtobufSize()))
+		err := spans.ForEachChunk(request.Context(), func(_ string, protobuf []byte) error {
+			stream.Write(protobuf)
+			return stream.flushIfFull()
+		})
+		isInRecord = err != nil
 		return err
+	})
+	if err != nil && stream.isStarted && !isInRecord {
+		stream.Write(client.AppendBatchError(nil, convertError(err)))
+		err = nil
 	}
-	if err != nil {
-		buffer = client.AppendBatchError(buffer, convertError(err))
-	}
-	writeBody(writer, batchContentType, buffer)
-	return nil
+	return stream.finishResponse(err)
 }

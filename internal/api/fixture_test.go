@@ -93,19 +93,23 @@ func (b *fakeBackend) addTrace(number int, missing []manifest.Missing, spans ...
 	}}
 }
 
-func (b *fakeBackend) GetTraces(_ context.Context, ids []model.TraceID) ([]model.StoredTrace, error) {
-	if slices.Contains(ids, otlptest.NewTraceID(unavailableTrace)) {
-		return nil, errors.New("shard 1 has no leader")
+func (b *fakeBackend) ForEachTrace(_ context.Context, ids []model.TraceID, visit func(model.TraceID, model.StoredTrace) error) error {
+	for _, id := range ids {
+		if id == otlptest.NewTraceID(unavailableTrace) {
+			return errors.New("shard 1 has no leader")
+		}
+		if err := visit(id, b.traces[id]); err != nil {
+			return err
+		}
 	}
-	traces := make([]model.StoredTrace, len(ids))
-	for index, id := range ids {
-		traces[index] = b.traces[id]
-	}
-	return traces, nil
+	return nil
 }
 
 // Search applies only the cursor and the limit.
 func (b *fakeBackend) Search(_ context.Context, query model.Query) (headers []model.TraceHeader, _ error) {
+	if query.Terms.Contains(model.TermOverflow, nil) {
+		return nil, nil
+	}
 	b.lastQuery.Store(&query)
 	for _, header := range b.headers {
 		if len(headers) < query.Limit && (query.After == nil || header.AcceptedAtUnixMicro < query.After.AcceptedAtUnixMicro) {
@@ -115,9 +119,13 @@ func (b *fakeBackend) Search(_ context.Context, query model.Query) (headers []mo
 	return headers, nil
 }
 
-func (b *fakeBackend) ListTerms(_ context.Context, kind model.TermKind, prefix string) ([]string, error) {
-	return slices.DeleteFunc(listTermValues(b.headers[0].Terms, kind), func(value string) bool { return !strings.HasPrefix(value, prefix) }), nil
+func (b *fakeBackend) ListTerms(_ context.Context, kind model.TermKind, prefix string) (model.TermList, error) {
+	return model.TermList{Values: slices.DeleteFunc(b.headers[0].Terms.ListValues(kind), func(value string) bool { return !strings.HasPrefix(value, prefix) })}, nil
 }
+
+func (*fakeBackend) GetIndexedAttributes() []string { return []string{"payment.id"} }
+
+func (*fakeBackend) GetRecoveryAdvice() string { return "" }
 
 func (b *fakeBackend) GetClusterStatus(context.Context) model.ClusterStatus { return b.status }
 
@@ -125,7 +133,7 @@ func (b *fakeBackend) GetClusterStatus(context.Context) model.ClusterStatus { re
 func startServer(t testing.TB, backend Backend, credentialsDirectory string) string {
 	guard, err := httpapi.NewGuard(httpapi.GuardOptions{Address: "127.0.0.1:0", CredentialsDirectory: credentialsDirectory})
 	require.NoError(t, err)
-	server := httptest.NewServer(newHandler(Dependencies{Backend: backend, Metrics: prometheus.NewRegistry(), IndexedAttributes: []string{"payment.id"}}, guard))
+	server := httptest.NewServer(newHandler(Dependencies{Backend: backend, Metrics: prometheus.NewRegistry()}, guard))
 	t.Cleanup(server.Close)
 	return server.URL
 }

@@ -9,105 +9,110 @@ import (
 	"strings"
 	"time"
 
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/api/jaegerjson"
+	"github.com/dalmora-pay/retrace/internal/assembly"
 	"github.com/dalmora-pay/retrace/internal/httpapi"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// maxSearchSpanBytes bounds the spans of a search response, which is built in memory. The largest trace fits.
-const maxSearchSpanBytes = 2 * model.MaxTraceBytes
-
-// newJaegerHandler wraps the result or the error of list in the response envelope of Jaeger's query API.
-func newJaegerHandler[Item any](list func(*http.Request) ([]Item, error)) http.Handler {
+// newJaegerHandler wraps the elements that writeData appends, or its error, in the response envelope of Jaeger's query API.
+func (e endpoints) newJaegerHandler(writeData func(*http.Request, *jsonList) error) http.Handler {
 	handle := endpoint(func(writer http.ResponseWriter, request *http.Request) error {
-		items, err := list(request)
-		if err == nil {
-			httpapi.WriteJSON(writer, http.StatusOK, map[string]any{"data": items, "total": len(items), "limit": 0, "offset": 0, "errors": nil})
-		}
-		return err
+		stream := e.newStream(writer, request, jsonContentType)
+		stream.WriteString(`{"data":[`)
+		data := jsonList{stream: stream}
+		err := writeData(request, &data)
+		fmt.Fprintf(stream, `],"errors":null,"limit":0,"offset":0,"total":%d}`+"\n", data.count)
+		return stream.finishResponse(err)
 	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if failure := handle.run(writer, request); failure != nil {
+		if failure := handle.runWithTimeout(writer, request, streamTimeout); failure != nil {
 			entry := map[string]any{"code": failure.StatusCode, "msg": failure.Message}
 			httpapi.WriteJSON(writer, failure.StatusCode, map[string]any{"data": nil, "errors": []any{entry}})
 		}
 	})
 }
 
-func (e endpoints) listJaegerServices(request *http.Request) ([]string, error) {
-	return e.listTermSuffixes(request, model.TermService, "")
+func (e endpoints) listJaegerServices(request *http.Request, data *jsonList) error {
+	return e.writeJaegerNames(request, data, model.TermService, "")
 }
 
-func (e endpoints) listJaegerOperations(request *http.Request) ([]string, error) {
+func (e endpoints) listJaegerOperations(request *http.Request, data *jsonList) error {
 	// Grafana does not escape a slash in a service name, so the name may span several path segments.
 	service, found := strings.CutSuffix(request.PathValue("path"), "/operations")
 	if !found {
-		return nil, newNotFoundError("expected the path /jaeger/api/services/SERVICE/operations")
+		return newNotFoundError("expected the path /jaeger/api/services/SERVICE/operations")
 	}
-	return e.listTermSuffixes(request, model.TermOperation, service+model.TermSeparator)
+	return e.writeJaegerNames(request, data, model.TermOperation, service+model.TermSeparator)
 }
 
-func (e endpoints) getJaegerTrace(request *http.Request) ([]jaegerjson.Trace, error) {
-	trace, err := e.loadTrace(request)
-	if err != nil {
-		return nil, err
+func (e endpoints) writeJaegerNames(request *http.Request, data *jsonList, kind model.TermKind, prefix string) error {
+	list, err := e.listTermSuffixes(request, kind, prefix)
+	for _, name := range list.Values {
+		data.startElement().writeJSON("", name)
 	}
-	converted, err := convertToJaeger(trace)
-	if err != nil {
-		return nil, newInternalError(err)
-	}
-	return []jaegerjson.Trace{converted}, nil
+	return err
 }
 
-func (e endpoints) searchJaegerTraces(request *http.Request) ([]jaegerjson.Trace, error) {
-	query, err := parseJaegerQuery(request.URL.Query())
+func (e endpoints) getJaegerTrace(request *http.Request, data *jsonList) error {
+	return e.visitTrace(request, data.startElement().writeJaegerTrace)
+}
+
+func (e endpoints) searchJaegerTraces(request *http.Request, data *jsonList) error {
+	parameters, err := convertJaegerParameters(request.URL.Query())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	headers, err := e.searchTraces(request.Context(), query)
+	query, err := e.buildIndexedQuery(parameters)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	ids, traces := make([]model.TraceID, len(headers)), []jaegerjson.Trace{}
+	headers, err := e.Backend.Search(request.Context(), query)
+	ids := make([]model.TraceID, len(headers))
 	for index, header := range headers {
 		ids[index] = header.TraceID
 	}
-	spanBytes := 0
-	err = e.forEachTrace(request.Context(), ids, func(trace *client.Trace) error {
-		if trace == nil { // Retention expired it after the search.
+	if auditTraces(request, describeSearch(parameters), ids); err != nil {
+		return err
+	}
+	return e.forEachTrace(request.Context(), ids, func(trace *client.Trace, spans *assembly.Assembler) error {
+		if trace == nil { // It was deleted or expired after the search.
 			return nil
 		}
-		if spanBytes += len(trace.Protobuf); spanBytes > maxSearchSpanBytes && len(ids) > 1 {
-			return newInvalidError("the spans of these %d traces exceed %d bytes: request fewer", len(ids), maxSearchSpanBytes)
-		}
-		converted, err := convertToJaeger(trace)
-		if err != nil {
-			return newInternalError(err)
-		}
-		traces = append(traces, converted)
-		return nil
+		return data.startElement().writeJaegerTrace(trace, spans)
 	})
-	return traces, err
 }
 
-func convertToJaeger(trace *client.Trace) (jaegerjson.Trace, error) {
-	return jaegerjson.Convert(trace.TraceID.String(), trace.Protobuf, describeIncompleteness(trace))
-}
-
-// describeIncompleteness returns one sentence per reason why spans may be missing, and none for a complete trace.
-func describeIncompleteness(trace *client.Trace) (sentences []string) {
-	if trace.Status == client.StatusCollecting {
-		return []string{"Retrace is still collecting this trace."}
+// writeJaegerTrace repeats the warnings on the root spans, or else on the last span, because Grafana shows only the
+// warnings of spans.
+func (s *responseStream) writeJaegerTrace(trace *client.Trace, spans *assembly.Assembler) error {
+	s.writeJSON(`{"traceID":`, trace.TraceID)
+	s.WriteString(`,"spans":[`)
+	converter, list, warnings := jaegerjson.NewConverter(), jsonList{stream: s}, describeIncompleteness(trace)
+	remainingCount, hasRoot := 0, false
+	for _, host := range trace.Hosts {
+		remainingCount += host.SpanCount
 	}
-	for _, missing := range trace.Missing {
-		sentences = append(sentences, fmt.Sprintf("Incomplete trace: host %s, %s (%s).", missing.Host, missing.Reason, missing.Detail))
-	}
-	return sentences
+	err := s.convertForViewer(trace, spans, func(traces ptrace.Traces) error {
+		return converter.ForEachSpan(traces, func(span *jaegerjson.Span, isRoot bool) {
+			remainingCount--
+			if hasRoot = hasRoot || isRoot; isRoot || remainingCount == 0 && !hasRoot {
+				span.Warnings = warnings
+			}
+			list.startElement().writeJSON("", span)
+		})
+	})
+	s.writeJSON(`],"processes":`, converter.Processes)
+	s.writeJSON(`,"warnings":`, warnings)
+	s.WriteString("}")
+	return err
 }
 
-// parseJaegerQuery maps Jaeger's search parameters to those of GET /api/v1/traces.
-func parseJaegerQuery(jaeger url.Values) (model.Query, error) {
+// convertJaegerParameters maps Jaeger's search parameters to those of GET /api/v1/traces.
+func convertJaegerParameters(jaeger url.Values) (url.Values, error) {
 	parameters := url.Values{
 		"service": jaeger["service"], "operation": jaeger["operation"], "min_duration": jaeger["minDuration"], "max_duration": jaeger["maxDuration"],
 	}
@@ -118,14 +123,14 @@ func parseJaegerQuery(jaeger url.Values) (model.Query, error) {
 		if text := jaeger.Get(jaegerName); text != "" {
 			microseconds, err := strconv.ParseInt(text, 10, 64)
 			if err != nil {
-				return model.Query{}, newInvalidError("parameter %s=%q: expected Unix microseconds", jaegerName, text)
+				return nil, newInvalidError("parameter %s=%q: expected Unix microseconds", jaegerName, text)
 			}
 			parameters.Set(name, time.UnixMicro(microseconds).UTC().Format(time.RFC3339Nano))
 		}
 	}
 	var tags map[string]string
 	if text := jaeger.Get("tags"); text != "" && json.Unmarshal([]byte(text), &tags) != nil {
-		return model.Query{}, newInvalidError("parameter tags=%q: expected a JSON object of strings", text)
+		return nil, newInvalidError("parameter tags=%q: expected a JSON object of strings", text)
 	}
 	for key, value := range tags {
 		addJaegerTag(parameters, key, value)
@@ -134,7 +139,7 @@ func parseJaegerQuery(jaeger url.Values) (model.Query, error) {
 		key, value, _ := strings.Cut(tag, ":")
 		addJaegerTag(parameters, key, value)
 	}
-	return buildQuery(parameters)
+	return parameters, nil
 }
 
 func addJaegerTag(parameters url.Values, key, value string) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -17,16 +18,7 @@ const (
 	maxRepeatedValues = 16
 )
 
-// parseQuery parses the query string of GET /api/v1/traces.
-func parseQuery(rawQuery string) (model.Query, error) {
-	parameters, err := url.ParseQuery(rawQuery)
-	if err != nil {
-		return model.Query{}, newInvalidError("parse query string: %v", err)
-	}
-	return buildQuery(parameters)
-}
-
-// buildQuery ignores empty values. It rejects an unknown or repeated parameter, which would otherwise change the search
+// buildQuery ignores empty values and space around a value. It rejects an unknown or repeated parameter, which would otherwise change the search
 // silently.
 func buildQuery(parameters url.Values) (model.Query, error) {
 	query := model.Query{Limit: defaultPageSize}
@@ -39,15 +31,28 @@ func buildQuery(parameters url.Values) (model.Query, error) {
 			return query, newInvalidError("parameter %s has %d values, expected at most %d", name, len(values), maxCount)
 		}
 		for _, value := range values {
-			if value == "" {
+			if value = strings.TrimSpace(value); value == "" {
 				continue
 			}
-			if err := applyParameter(&query, name, value, parameters.Get("service")); err != nil {
+			if err := applyParameter(&query, name, value, strings.TrimSpace(parameters.Get("service"))); err != nil {
 				return query, newInvalidError("parameter %s=%q: %v", name, value, err)
 			}
 		}
 	}
-	return query, nil
+	return query, checkRanges(&query)
+}
+
+func checkRanges(query *model.Query) error {
+	if !query.To.IsZero() && query.From.After(query.To) {
+		return newInvalidError("from=%s is after to=%s", query.From.Format(time.RFC3339), query.To.Format(time.RFC3339))
+	}
+	if query.MaxDuration > 0 && query.MinDuration > query.MaxDuration {
+		return newInvalidError("min_duration=%s is above max_duration=%s", query.MinDuration, query.MaxDuration)
+	}
+	if query.After != nil && query.After.Duration > 0 && !query.SlowestFirst {
+		return newInvalidError("page_token belongs to a search with order=slowest")
+	}
+	return nil
 }
 
 func applyParameter(query *model.Query, name, value, service string) (err error) {
@@ -57,9 +62,9 @@ func applyParameter(query *model.Query, name, value, service string) (err error)
 	case "to":
 		query.To, err = parseTime(value)
 	case "min_duration":
-		query.MinDuration, err = parseDuration(value)
+		query.MinDuration, err = client.ParseDuration(value)
 	case "max_duration":
-		query.MaxDuration, err = parseDuration(value)
+		query.MaxDuration, err = client.ParseDuration(value)
 	case "status":
 		query.Status, err = parseStatus(value)
 	case "page_token":
@@ -67,6 +72,10 @@ func applyParameter(query *model.Query, name, value, service string) (err error)
 	case "confirmed_loss":
 		if query.ConfirmedLoss = new(value == "true"); value != "true" && value != "false" {
 			return errors.New("expected true or false")
+		}
+	case "order":
+		if query.SlowestFirst = value == client.OrderSlowest; value != client.OrderSlowest && value != client.OrderNewest {
+			return errors.New("expected newest or slowest")
 		}
 	case "limit":
 		if query.Limit, err = strconv.Atoi(value); err != nil || query.Limit < 1 || query.Limit > maxPageSize {
@@ -79,21 +88,28 @@ func applyParameter(query *model.Query, name, value, service string) (err error)
 }
 
 func appendSearchTerm(terms model.Terms, name, value, service string) (model.Terms, error) {
+	appendTerm := func(kind model.TermKind, parts ...string) (model.Terms, error) {
+		for index, part := range parts {
+			parts[index] = unquoteValue(strings.TrimSpace(part))
+		}
+		return model.AppendTerm(terms, kind, model.ShortenTermValue([]byte(strings.Join(parts, model.TermSeparator)))), nil
+	}
 	switch name {
 	case "trigger":
-		return model.AppendTerm(terms, model.TermTrigger, value), nil
+		return appendTerm(model.TermTrigger, value)
 	case "service":
-		return model.AppendTerm(terms, model.TermService, value), nil
+		return appendTerm(model.TermService, value)
 	case "operation":
 		if service == "" {
 			return nil, errors.New("requires the parameter service")
 		}
-		return model.AppendTerm(terms, model.TermOperation, service+model.TermSeparator+value), nil
+		return appendTerm(model.TermOperation, service, value)
 	case "attribute":
-		if !strings.Contains(value, "=") {
+		key, text, found := strings.Cut(value, "=")
+		if !found {
 			return nil, errors.New("expected KEY=VALUE")
 		}
-		return model.AppendTerm(terms, model.TermAttribute, strings.Replace(value, "=", model.TermSeparator, 1)), nil
+		return appendTerm(model.TermAttribute, key, text)
 	case "has_error":
 		if value != "true" {
 			return nil, errors.New("expected true")
@@ -103,18 +119,18 @@ func appendSearchTerm(terms model.Terms, name, value, service string) (model.Ter
 	return nil, errors.New("unknown parameter")
 }
 
+// unquoteValue removes one pair of double quotes, which protect the space or the quotes around a value.
+func unquoteValue(value string) string {
+	if len(value) >= 2 && value[0] == '"' && value[len(value)-1] == '"' {
+		return value[1 : len(value)-1]
+	}
+	return value
+}
+
 func parseTime(text string) (time.Time, error) {
 	value, err := time.Parse(time.RFC3339, text)
 	if err != nil {
 		return value, errors.New("expected an RFC 3339 time such as 2027-01-08T10:00:00Z")
-	}
-	return value, nil
-}
-
-func parseDuration(text string) (time.Duration, error) {
-	value, err := time.ParseDuration(text)
-	if err != nil || value < 0 {
-		return 0, errors.New("expected a duration such as 250ms or 1.5s")
 	}
 	return value, nil
 }
@@ -128,16 +144,18 @@ func parseStatus(text string) (model.Status, error) {
 	return 0, errors.New("expected collecting, complete or incomplete")
 }
 
-func formatPageToken(last *model.TraceHeader) string {
-	return fmt.Sprintf("%d_%s", last.AcceptedAtUnixMicro, last.TraceID)
+func formatPageToken(last model.Cursor) string {
+	return fmt.Sprintf("%d_%s_%d", last.AcceptedAtUnixMicro, last.TraceID, last.Duration)
 }
 
 func parsePageToken(token string) (*model.Cursor, error) {
-	timeText, idText, _ := strings.Cut(token, "_")
+	timeText, rest, _ := strings.Cut(token, "_")
+	idText, durationText, _ := strings.Cut(rest, "_")
 	acceptedAt, timeError := strconv.ParseInt(timeText, 10, 64)
+	duration, durationError := strconv.ParseUint(durationText, 10, 63)
 	id, idError := model.ParseTraceID(idText)
-	if timeError != nil || idError != nil {
+	if errors.Join(timeError, durationError, idError) != nil {
 		return nil, errors.New("expected the next_page_token of an earlier response")
 	}
-	return &model.Cursor{AcceptedAtUnixMicro: acceptedAt, TraceID: id}, nil
+	return &model.Cursor{Duration: time.Duration(duration), AcceptedAtUnixMicro: acceptedAt, TraceID: id}, nil
 }

@@ -11,22 +11,31 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/api/webui"
+	"github.com/dalmora-pay/retrace/internal/assembly"
 	"github.com/dalmora-pay/retrace/internal/httpapi"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/tuning/budget"
 )
 
-const requestTimeout = time.Minute
+const (
+	requestTimeout = time.Minute
+	// streamTimeout replaces requestTimeout for a response with spans, which may have gigabytes.
+	streamTimeout = 10 * time.Minute
+)
 
 // Backend is the coordinator. An error from a read means that a shard cannot answer.
 type Backend interface {
 	SubmitTrigger(ctx context.Context, id model.TraceID, name string) model.Outcome
-	GetTraces(ctx context.Context, ids []model.TraceID) ([]model.StoredTrace, error)
+	// ForEachTrace calls visit in the order of ids, and returns its first error.
+	ForEachTrace(ctx context.Context, ids []model.TraceID, visit func(model.TraceID, model.StoredTrace) error) error
 	Search(ctx context.Context, query model.Query) ([]model.TraceHeader, error)
-	// ListTerms returns the distinct values of a kind of term that start with prefix.
-	ListTerms(ctx context.Context, kind model.TermKind, prefix string) ([]string, error)
+	// ListTerms returns the values of a kind of term that start with prefix.
+	ListTerms(ctx context.Context, kind model.TermKind, prefix string) (model.TermList, error)
+	// GetIndexedAttributes returns the attribute keys that a search may name.
+	GetIndexedAttributes() []string
 	GetClusterStatus(ctx context.Context) model.ClusterStatus
 	CheckReady() error
+	GetRecoveryAdvice() string
 }
 
 // Dependencies is what the API serves.
@@ -36,8 +45,6 @@ type Dependencies struct {
 	Metrics    *prometheus.Registry
 	// Budget limits the processors that convert traces.
 	Budget *budget.Budget
-	// IndexedAttributes lists the attribute keys that a search may name.
-	IndexedAttributes []string
 }
 
 type endpoints Dependencies
@@ -47,55 +54,78 @@ func newHandler(dependencies Dependencies, guard *httpapi.Guard) http.Handler {
 	mux := http.NewServeMux()
 	for pattern, handler := range map[string]http.Handler{
 		"GET /api/v1/traces":            endpoint(e.listTraces),
-		"GET /api/v1/traces/{trace_id}": endpoint(e.getTrace),
-		"POST /api/v1/traces/batch":     endpoint(e.getTraceBatch),
+		"GET /api/v1/traces/{trace_id}": streamEndpoint(e.getTrace),
+		"POST /api/v1/traces/batch":     streamEndpoint(e.getTraceBatch),
 		"GET /api/v1/services":          endpoint(e.listServices),
-		"GET /api/v1/status":            endpoint(e.getStatus),
+		"GET /api/v1/operations":        endpoint(e.listOperations),
 
-		"GET /jaeger/api/services":           newJaegerHandler(e.listJaegerServices),
-		"GET /jaeger/api/services/{path...}": newJaegerHandler(e.listJaegerOperations),
-		"GET /jaeger/api/traces/{trace_id}":  newJaegerHandler(e.getJaegerTrace),
-		"GET /jaeger/api/traces":             newJaegerHandler(e.searchJaegerTraces),
+		"GET /jaeger/api/services":           e.newJaegerHandler(e.listJaegerServices),
+		"GET /jaeger/api/services/{path...}": e.newJaegerHandler(e.listJaegerOperations),
+		"GET /jaeger/api/traces/{trace_id}":  e.newJaegerHandler(e.getJaegerTrace),
+		"GET /jaeger/api/traces":             e.newJaegerHandler(e.searchJaegerTraces),
 		// Some Grafana versions drop the path of the data source URL in a search.
-		"GET /api/traces": newJaegerHandler(e.searchJaegerTraces),
+		"GET /api/traces": e.newJaegerHandler(e.searchJaegerTraces),
 
 		"GET /tempo/api/echo":                 endpoint(echoTempo),
-		"GET /tempo/api/traces/{trace_id}":    endpoint(e.getTempoTraceV1),
-		"GET /tempo/api/v2/traces/{trace_id}": endpoint(e.getTempoTraceV2),
+		"GET /tempo/api/traces/{trace_id}":    streamEndpoint(e.getTempoTraceV1),
+		"GET /tempo/api/v2/traces/{trace_id}": streamEndpoint(e.getTempoTraceV2),
 	} {
-		mux.Handle(pattern, guard.Require(httpapi.ScopeRead, handler))
+		mux.Handle(pattern, guard.RequireAndAudit(httpapi.ScopeRead, handler))
 	}
-	mux.Handle("POST /api/v1/admin/{operation}", guard.Require(httpapi.ScopeAdmin, endpoint(e.runAdminOperation)))
+	mux.Handle("GET /api/v1/status", guard.Require(httpapi.ScopeRead, endpoint(e.getStatus))) // It is polled, and holds no trace data.
+	mux.Handle("POST /api/v1/admin/{operation}", guard.RequireAndAudit(httpapi.ScopeAdmin, endpoint(e.runAdminOperation)))
 	mux.Handle("GET /api/v1/settings", guard.RequireAndAudit(httpapi.ScopeRead, endpoint(e.getSettings)))
 	mux.Handle("PUT /api/v1/settings", guard.RequireAndAudit(httpapi.ScopeAdmin, endpoint(e.putSettings)))
 	httpapi.RegisterTriggers(mux, guard, e.Backend.SubmitTrigger, nil)
 	httpapi.RegisterMonitoring(mux, guard, e.Metrics, e.Backend.CheckReady)
 	httpapi.RegisterFallback(mux)
 	webui.Register(mux)
-	return mux
+	return httpapi.WithAdvice(mux, e.Backend.GetRecoveryAdvice)
 }
 
 // endpoint is a handler that returns an error instead of writing it. It returns nil once it has started a response.
 type endpoint func(http.ResponseWriter, *http.Request) error
 
 func (handle endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if failure := handle.run(writer, request); failure != nil {
+	writeFailure(writer, handle.runWithTimeout(writer, request, requestTimeout))
+}
+
+// streamEndpoint is an endpoint that sends spans.
+type streamEndpoint endpoint
+
+func (handle streamEndpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writeFailure(writer, endpoint(handle).runWithTimeout(writer, request, streamTimeout))
+}
+
+func writeFailure(writer http.ResponseWriter, failure *client.Error) {
+	if failure != nil {
 		httpapi.WriteError(writer, failure.StatusCode, failure.Code, failure.Message)
 	}
 }
 
-// run applies the timeout.
-func (handle endpoint) run(writer http.ResponseWriter, request *http.Request) *client.Error {
-	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
+func (handle endpoint) runWithTimeout(writer http.ResponseWriter, request *http.Request, timeout time.Duration) *client.Error {
+	ctx, cancel := context.WithTimeout(request.Context(), timeout)
 	defer cancel()
 	writer.Header().Set("Cache-Control", "no-store")
-	return convertError(handle(writer, request.WithContext(ctx)))
+	failure := convertError(handle(writer, request.WithContext(ctx)))
+	if failure != nil && failure.StatusCode == http.StatusTooManyRequests {
+		writer.Header().Set("Retry-After", "5")
+	}
+	if failure != nil && failure.StatusCode == http.StatusServiceUnavailable {
+		failure.Message = httpapi.AppendAdvice(request, failure.Message)
+	}
+	return failure
 }
 
-// convertError gives status 503 to an error that names no status, because that comes from the backend.
+// convertError gives status 503 to an error of no known kind, because that comes from a shard.
 func convertError(err error) *client.Error {
-	if failure, hasStatus := errors.AsType[*client.Error](err); hasStatus || err == nil {
+	switch failure, hasStatus := errors.AsType[*client.Error](err); {
+	case hasStatus || err == nil:
 		return failure
+	case errors.Is(err, budget.ErrExhausted):
+		return &client.Error{StatusCode: http.StatusTooManyRequests, Code: httpapi.CodeOverloaded, Message: err.Error()}
+	case errors.Is(err, assembly.ErrDamaged):
+		return convertError(newInternalError(err))
 	}
 	return &client.Error{StatusCode: http.StatusServiceUnavailable, Code: httpapi.CodeUnavailable, Message: err.Error()}
 }
@@ -108,14 +138,12 @@ func newNotFoundError(format string, arguments ...any) error {
 	return &client.Error{StatusCode: http.StatusNotFound, Code: httpapi.CodeNotFound, Message: fmt.Sprintf(format, arguments...)}
 }
 
+// newInternalError returns nil if cause is nil.
 func newInternalError(cause error) error {
+	if cause == nil {
+		return nil
+	}
 	return &client.Error{StatusCode: http.StatusInternalServerError, Code: httpapi.CodeInternal, Message: cause.Error()}
-}
-
-// writeBody sends a 200 response. A write error means that the client is gone, so it is not reported.
-func writeBody(writer http.ResponseWriter, contentType string, body []byte) {
-	writer.Header().Set("Content-Type", contentType)
-	_, _ = writer.Write(body)
 }
 
 func (e endpoints) getStatus(writer http.ResponseWriter, request *http.Request) error {

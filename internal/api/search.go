@@ -3,94 +3,117 @@ package api
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/assembly"
 	"github.com/dalmora-pay/retrace/internal/httpapi"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
+const maxPossibleMatches = 10
+
 func (e endpoints) listTraces(writer http.ResponseWriter, request *http.Request) error {
-	query, err := parseQuery(request.URL.RawQuery)
+	parameters, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return newInvalidError("parse query string: %v", err)
+	}
+	query, err := e.buildIndexedQuery(parameters)
 	if err != nil {
 		return err
 	}
+	httpapi.SetAuditObject(request, describeSearch(parameters))
 	pageSize := query.Limit
 	query.Limit++ // One more result shows whether another page exists.
-	headers, err := e.searchTraces(request.Context(), query)
+	headers, err := e.Backend.Search(request.Context(), query)
 	if err != nil {
 		return err
 	}
 	page := client.Page{Traces: []client.Summary{}}
 	if len(headers) > pageSize {
 		headers = headers[:pageSize]
-		page.NextPageToken = formatPageToken(&headers[pageSize-1])
+		last := query.GetCursor(&headers[pageSize-1])
+		if page.NextPageToken = formatPageToken(last); query.SlowestFirst {
+			query.MinDuration = last.Duration
+		} else {
+			query.From = time.UnixMicro(last.AcceptedAtUnixMicro)
+		}
 	}
 	for index := range headers {
-		page.Traces = append(page.Traces, summarizeTrace(&headers[index]))
+		page.Traces = append(page.Traces, assembly.SummarizeTrace(&headers[index]))
 	}
-	httpapi.WriteJSON(writer, http.StatusOK, page)
-	return nil
-}
-
-// searchTraces rejects an attribute that is not indexed, because an empty result would read as "no such trace".
-func (e endpoints) searchTraces(ctx context.Context, query model.Query) ([]model.TraceHeader, error) {
-	for _, term := range listTermValues(query.Terms, model.TermAttribute) {
-		if key, _, _ := strings.Cut(term, model.TermSeparator); !slices.Contains(e.IndexedAttributes, key) {
-			return nil, newInvalidError("attribute %q is not searchable: the coordinator's --indexed-attributes is %q", key, e.IndexedAttributes)
-		}
-	}
-	return e.Backend.Search(ctx, query)
-}
-
-func summarizeTrace(header *model.TraceHeader) client.Summary {
-	summary := client.Summary{
-		TraceID:       header.TraceID,
-		Status:        header.Status.String(),
-		ConfirmedLoss: header.ConfirmedLoss,
-		HasError:      header.Terms.Contains(model.TermError, nil),
-		AcceptedAt:    time.UnixMicro(header.AcceptedAtUnixMicro).UTC(),
-		SpanCount:     int(header.SpanCount),
-		HostCount:     int(header.HostCount),
-		Services:      listTermValues(header.Terms, model.TermService),
-		TriggerNames:  listTermValues(header.Terms, model.TermTrigger),
-	}
-	if header.EndUnixNano > header.StartUnixNano {
-		summary.DurationMS = float64(header.EndUnixNano-header.StartUnixNano) / float64(time.Millisecond)
-	}
-	if roots := listTermValues(header.Terms, model.TermRoot); len(roots) > 0 {
-		summary.RootService, summary.RootName, _ = strings.Cut(roots[0], model.TermSeparator)
-	}
-	return summary
-}
-
-func listTermValues(terms model.Terms, expectedKind model.TermKind) []string {
-	values := []string{}
-	for kind, value := range terms.All() {
-		if kind == expectedKind {
-			values = append(values, string(value))
-		}
-	}
-	slices.Sort(values)
-	return slices.Compact(values)
-}
-
-func (e endpoints) listServices(writer http.ResponseWriter, request *http.Request) error {
-	services, err := e.listTermSuffixes(request, model.TermService, "")
-	if err == nil {
-		httpapi.WriteJSON(writer, http.StatusOK, map[string][]string{"services": services})
+	if page.PossibleMatches, err = e.findPossibleMatches(request.Context(), query, headers); err == nil {
+		httpapi.WriteJSON(writer, http.StatusOK, page)
 	}
 	return err
 }
 
-// listTermSuffixes returns what follows prefix in each stored term of a kind. The result is not nil.
-func (e endpoints) listTermSuffixes(request *http.Request, kind model.TermKind, prefix string) ([]string, error) {
-	values, err := e.Backend.ListTerms(request.Context(), kind, prefix)
-	suffixes := make([]string, len(values))
-	for index, value := range values {
+// buildIndexedQuery rejects an attribute that is not indexed, because an empty result would read as "no such trace".
+func (e endpoints) buildIndexedQuery(parameters url.Values) (model.Query, error) {
+	query, err := buildQuery(parameters)
+	if err != nil {
+		return query, err
+	}
+	indexedKeys := e.Backend.GetIndexedAttributes()
+	for _, term := range query.Terms.ListValues(model.TermAttribute) {
+		if key, _, _ := strings.Cut(term, model.TermSeparator); !slices.Contains(indexedKeys, key) {
+			return query, newInvalidError("attribute %q is not searchable: the setting indexed_attributes and --indexed-attributes list %q", key, indexedKeys)
+		}
+	}
+	return query, nil
+}
+
+// findPossibleMatches returns the value of client.Page.PossibleMatches.
+func (e endpoints) findPossibleMatches(ctx context.Context, query model.Query, matches []model.TraceHeader) (ids []model.TraceID, err error) {
+	var certainTerms model.Terms
+	for kind, value := range query.Terms.All() {
+		if kind != model.TermAttribute && kind != model.TermOperation {
+			certainTerms = model.AppendTerm(certainTerms, kind, value)
+		}
+	}
+	if len(certainTerms) == len(query.Terms) {
+		return nil, nil
+	}
+	query.Terms, query.Limit = model.AppendTerm(certainTerms, model.TermOverflow, ""), maxPossibleMatches+len(matches)
+	headers, err := e.Backend.Search(ctx, query)
+	for _, header := range headers {
+		isMatch := slices.ContainsFunc(matches, func(match model.TraceHeader) bool { return match.TraceID == header.TraceID })
+		if !isMatch && len(ids) < maxPossibleMatches {
+			ids = append(ids, header.TraceID)
+		}
+	}
+	return ids, err
+}
+
+func (e endpoints) listServices(writer http.ResponseWriter, request *http.Request) error {
+	return e.writeTermList(writer, request, "services", model.TermService, "")
+}
+
+func (e endpoints) listOperations(writer http.ResponseWriter, request *http.Request) error {
+	service := strings.TrimSpace(request.URL.Query().Get("service"))
+	if service == "" {
+		return newInvalidError("the parameter service is required")
+	}
+	return e.writeTermList(writer, request, "operations", model.TermOperation, unquoteValue(service)+model.TermSeparator)
+}
+
+func (e endpoints) writeTermList(writer http.ResponseWriter, request *http.Request, name string, kind model.TermKind, prefix string) error {
+	list, err := e.listTermSuffixes(request, kind, prefix)
+	if err == nil {
+		httpapi.WriteJSON(writer, http.StatusOK, map[string]any{name: list.Values, "truncated": list.Truncated})
+	}
+	return err
+}
+
+// listTermSuffixes returns what follows prefix in each stored term of a kind. Values is not nil.
+func (e endpoints) listTermSuffixes(request *http.Request, kind model.TermKind, prefix string) (model.TermList, error) {
+	list, err := e.Backend.ListTerms(request.Context(), kind, prefix)
+	suffixes := make([]string, len(list.Values))
+	for index, value := range list.Values {
 		suffixes[index] = strings.TrimPrefix(value, prefix)
 	}
-	return suffixes, err
+	return model.TermList{Values: suffixes, Truncated: list.Truncated}, err
 }

@@ -1,77 +1,44 @@
 package api
 
 import (
-	"context"
-	"encoding/json"
+	"bytes"
 	"net/http"
-	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/assembly"
-	"github.com/dalmora-pay/retrace/internal/httpapi"
-	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpjson"
 )
 
-// maxReadCount is the count of stored traces that a request holds in memory.
-const maxReadCount = 250
-
-// forEachTrace calls visit in the order of ids, with nil for an unknown trace. Protobuf is valid until the next call.
-func (e endpoints) forEachTrace(ctx context.Context, ids []model.TraceID, visit func(*client.Trace) error) error {
-	var assembler assembly.Assembler
-	for chunk := range slices.Chunk(ids, maxReadCount) {
-		stored, err := e.Backend.GetTraces(ctx, chunk)
-		if err != nil {
-			return err
+func (e endpoints) getTrace(writer http.ResponseWriter, request *http.Request) error {
+	stream := e.newStream(writer, request, jsonContentType)
+	return stream.finishResponse(e.visitTrace(request, func(trace *client.Trace, spans *assembly.Assembler) error {
+		if stream.writeJSON("", trace); request.URL.Query().Get("spans") == "false" {
+			return nil
 		}
-		for index, id := range chunk {
-			trace, err := assembler.Assemble(id, stored[index])
+		stream.Truncate(stream.Len() - len("}"))
+		stream.WriteString(`,"resourceSpans":[`)
+		resources, hosts := jsonList{stream: stream}, []string{}
+		err := stream.convertChunks(spans.ForEachChunk, func(host string, protobuf []byte) error {
+			document, err := otlpjson.ConvertToJSON(protobuf)
 			if err != nil {
-				return newInternalError(err)
-			}
-			if err := visit(trace); err != nil {
 				return err
 			}
-		}
-	}
-	return nil
-}
-
-// loadTrace reads the trace that the path parameter trace_id names.
-func (e endpoints) loadTrace(request *http.Request) (trace *client.Trace, err error) {
-	id, err := model.ParseTraceID(request.PathValue("trace_id"))
-	if err != nil {
-		return nil, newInvalidError("%v", err)
-	}
-	err = e.forEachTrace(request.Context(), []model.TraceID{id}, func(loaded *client.Trace) error {
-		trace = loaded
-		return nil
-	})
-	if err == nil && trace == nil {
-		err = newNotFoundError("trace %s has no accepted trigger, or retention expired it", id)
-	}
-	return trace, err
-}
-
-func (e endpoints) getTrace(writer http.ResponseWriter, request *http.Request) error {
-	trace, err := e.loadTrace(request)
-	if err != nil {
+			resources.startElement().Write(extractResourceSpans(document))
+			for len(protobuf) > 0 {
+				_, _, size := protowire.ConsumeField(protobuf)
+				hosts, protobuf = append(hosts, host), protobuf[size:]
+			}
+			return nil
+		})
+		stream.writeJSON(`],"resource_hosts":`, hosts)
+		stream.WriteString("}\n")
 		return err
-	}
-	if trace.ResourceSpans, err = convertResourceSpans(trace.Protobuf); err != nil {
-		return newInternalError(err)
-	}
-	httpapi.WriteJSON(writer, http.StatusOK, trace)
-	return nil
+	}))
 }
 
-// convertResourceSpans returns the resourceSpans array of a TracesData message as OTLP/JSON.
-func convertResourceSpans(protobuf []byte) (json.RawMessage, error) {
-	content, err := otlpjson.ConvertToJSON(protobuf)
-	if err != nil {
-		return nil, err
-	}
-	document := struct{ ResourceSpans json.RawMessage }{json.RawMessage("[]")}
-	err = json.Unmarshal(content, &document)
-	return document.ResourceSpans, err
+// extractResourceSpans returns the elements of the array in a document of the form {"resourceSpans": [...]}.
+func extractResourceSpans(document []byte) []byte {
+	return document[bytes.IndexByte(document, '[')+1 : bytes.LastIndexByte(document, ']')]
 }

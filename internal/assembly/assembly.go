@@ -5,11 +5,11 @@
 package assembly
 
 import (
+	"context"
+	"errors"
 	"fmt"
-	"slices"
+	"math"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/block"
@@ -18,120 +18,133 @@ import (
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 
-// maxReusedDigestCount bounds the map that is reused, because clearing a map costs time in its peak size.
-const maxReusedDigestCount = 512
+// ErrDamaged says that a revision cannot be decoded.
+var ErrDamaged = errors.New("stored trace is damaged")
 
 // Assembler reuses memory between traces. The zero value is ready. It is not safe for concurrent use.
 type Assembler struct {
-	decoder    block.Decoder
-	builder    otlp.Builder
-	digests    map[xxh3.Uint128]struct{}
-	protobuf   []byte
-	manifests  []manifest.Manifest
-	isInferred bool
+	decoder block.Decoder
+	builder otlp.Builder
+	fields  otlp.SpanFields
+	chunk   []byte
+
+	// The remaining fields belong to the last described trace.
+	hosts            []client.Host
+	parts            []part
+	interval         otlp.Interval
+	spanIDs          []uint64
+	duplicateIndexes []int // Ascending, as numbered by forEachStoredSpan.
+	protobufBytes    int
+	protobuf         []byte // The content of cachedChunks.
+	cachedChunks     []cachedChunk
 }
 
-// Assemble returns the trace, or nil if it is unknown. It sets Protobuf, which is valid until the next call, and
-// not ResourceSpans. No list of the result is nil.
+// Assemble is Describe, but also sets Protobuf, which is valid until the next call.
 func (a *Assembler) Assemble(id model.TraceID, stored model.StoredTrace) (*client.Trace, error) {
+	trace, err := a.buildTrace(context.Background(), id, stored, math.MaxInt)
+	if trace != nil {
+		trace.Protobuf = a.protobuf
+	}
+	return trace, err
+}
+
+// Describe returns the trace without its spans, which ForEachChunk then yields, or nil if it is unknown. No list of the
+// result is nil. It needs 8 bytes of memory per span, and more only for spans whose ID repeats.
+func (a *Assembler) Describe(ctx context.Context, id model.TraceID, stored model.StoredTrace) (*client.Trace, error) {
+	return a.buildTrace(ctx, id, stored, maxCachedBytes)
+}
+
+// GetStartUnixNano returns the start of the earliest span of the last described trace, or zero if none has a time.
+func (a *Assembler) GetStartUnixNano() uint64 { return a.interval.StartUnixNano }
+
+// Reset drops the references to a large stored trace.
+func (a *Assembler) Reset() {
+	if a.protobufBytes > maxCachedBytes {
+		a.decoder, a.fields = block.Decoder{}, otlp.SpanFields{}
+	}
+	clear(a.parts)
+	a.hosts, a.parts, a.duplicateIndexes, a.interval = []client.Host{}, a.parts[:0], nil, otlp.Interval{}
+}
+
+func (a *Assembler) buildTrace(ctx context.Context, id model.TraceID, stored model.StoredTrace, maxCacheBytes int) (*client.Trace, error) {
 	if len(stored.Pending) == 0 && len(stored.Revisions) == 0 {
 		return nil, nil
 	}
-	a.reset()
-	var err error
-	if a.manifests, err = appendManifests(a.manifests[:0], stored.Revisions); err != nil {
+	a.Reset()
+	var warnings []client.Warning
+	trace, err := a.mergeRevisions(stored)
+	if err == nil {
+		err = a.measureSpans(ctx, maxCacheBytes)
+	}
+	if err == nil {
+		warnings, err = a.findDuplicates(ctx)
+	}
+	if err == nil && len(a.duplicateIndexes) > 0 {
+		err = a.measureSpans(ctx, maxCacheBytes)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("assemble trace %s: %w", id, err)
 	}
-	a.isInferred = slices.ContainsFunc(a.manifests, func(m manifest.Manifest) bool { return m.Evidence == manifest.EvidenceInferred })
-	latest, hosts := manifest.Manifest{Evidence: manifest.EvidenceInferred}, []client.Host{}
-	// A traversal that meets no host of an earlier one starts again at revision 1 and lists only its own triggers.
-	var triggers []model.Trigger
-	for index, revision := range stored.Revisions {
-		latest = a.manifests[index]
-		hosts = listHosts(latest.Hosts, hosts)
-		if err := a.addSpans(revision.Data, hosts[:len(latest.Hosts)]); err != nil {
-			return nil, fmt.Errorf("assemble revision %d of trace %s: %w", revision.Header.Revision, id, err)
-		}
-		triggers = mergeTriggers(triggers, latest.Triggers)
-	}
-	a.protobuf = a.builder.AppendRequest(a.protobuf[:0])
-	trace := describeTrace(&latest, len(stored.Pending) > 0)
-	trace.Triggers = convertTriggers(mergeTriggers(triggers, stored.Pending))
-	trace.TraceID, trace.Revision, trace.Hosts, trace.Protobuf = id, len(stored.Revisions), hosts, a.protobuf
+	trace.TraceID, trace.Warnings = id, append(trace.Warnings, warnings...)
 	return trace, nil
 }
 
-func appendManifests(manifests []manifest.Manifest, revisions []model.Revision) ([]manifest.Manifest, error) {
-	for index := range revisions {
-		decoded, err := manifest.Decode(revisions[index].Manifest)
-		if err != nil {
-			return nil, fmt.Errorf("revision %d: %w", revisions[index].Header.Revision, err)
+// mergeRevisions sets hosts and parts, and returns what the manifests and headers say.
+func (a *Assembler) mergeRevisions(stored model.StoredTrace) (*client.Trace, error) {
+	latest, header := manifest.Manifest{Evidence: manifest.EvidenceInferred}, model.TraceHeader{}
+	// A traversal that meets no host of an earlier one starts again at revision 1 and lists only its own triggers.
+	var triggers []model.Trigger
+	for _, revision := range stored.Revisions {
+		var err error
+		if latest, err = manifest.Decode(revision.Manifest); err == nil {
+			err = a.addParts(latest.Hosts, revision.Data)
 		}
-		manifests = append(manifests, decoded)
+		if err != nil {
+			return nil, fmt.Errorf("%w: revision %d: %w", ErrDamaged, revision.Header.Revision, err)
+		}
+		triggers, header = mergeTriggers(triggers, latest.Triggers), revision.Header
 	}
-	return manifests, nil
+	trace := describeTrace(&latest, len(stored.Pending) > 0)
+	trace.Triggers = convertTriggers(mergeTriggers(triggers, stored.Pending))
+	trace.TriggersTruncated = model.MayOmitTriggers(len(trace.Triggers))
+	trace.RootService, trace.RootName = header.GetRoot()
+	trace.Revision, trace.Hosts, trace.DurationMS = len(stored.Revisions), a.hosts, getMilliseconds(&header)
+	return trace, nil
 }
 
-// computeDigest hashes bytes if all spans came from the Go library, which encodes each once. A span may arrive over OTLP
-// in several encodings: as protobuf and as JSON, or directly and through a Collector.
-func (a *Assembler) computeDigest(source *otlp.Source, span []byte) xxh3.Uint128 {
-	if a.isInferred {
-		return xxh3.Uint128{Lo: otlp.HashContent(source, span)}
+// addParts adds one revision. hosts becomes the manifest's list, followed by the earlier hosts that it lacks.
+func (a *Assembler) addParts(manifestHosts []manifest.Host, data []model.HostData) error {
+	earlier := a.hosts
+	a.hosts = make([]client.Host, len(manifestHosts))
+	for index, host := range manifestHosts {
+		a.hosts[index] = client.Host{Host: host.Name, PinnedAt: convertTime(host.PinnedAtUnixMicro)}
 	}
-	return xxh3.Hash128Seed(span, xxh3.HashSeed(source.Scope, xxh3.Hash(source.Resource)))
+	if len(earlier) > 0 {
+		a.renumberHosts(earlier)
+	}
+	for _, added := range data {
+		if int(added.HostIndex) >= len(manifestHosts) {
+			return fmt.Errorf("host index is %d, but the manifest has %d hosts", added.HostIndex, len(manifestHosts))
+		}
+		a.parts = append(a.parts, part{int(added.HostIndex), added.Blocks})
+	}
+	return nil
 }
 
-func (a *Assembler) reset() {
-	a.builder.Reset()
-	if a.digests == nil || len(a.digests) > maxReusedDigestCount {
-		a.digests = map[xxh3.Uint128]struct{}{}
-	}
-	clear(a.digests)
-}
-
-// listHosts returns the hosts of a manifest, in its order and with the span counts of earlier revisions, followed
-// by the earlier hosts that it lacks.
-func listHosts(current []manifest.Host, earlier []client.Host) []client.Host {
-	hosts := make([]client.Host, len(current))
-	for index, host := range current {
-		hosts[index] = client.Host{Host: host.Name, PinnedAt: convertTime(host.PinnedAtUnixMicro)}
-	}
-	if len(earlier) == 0 {
-		return hosts
-	}
-	indexByName := make(map[string]int, len(hosts))
-	for index, host := range hosts {
+// renumberHosts converts the host indexes of parts from earlier to hosts.
+func (a *Assembler) renumberHosts(earlier []client.Host) {
+	indexByName := make(map[string]int, len(a.hosts))
+	for index, host := range a.hosts {
 		indexByName[host.Host] = index
 	}
 	for _, host := range earlier {
-		if index, found := indexByName[host.Host]; found {
-			hosts[index].SpanCount = host.SpanCount
-		} else {
-			hosts = append(hosts, host)
+		if _, found := indexByName[host.Host]; !found {
+			indexByName[host.Host], a.hosts = len(a.hosts), append(a.hosts, host)
 		}
 	}
-	return hosts
-}
-
-func (a *Assembler) addSpans(data []model.HostData, hosts []client.Host) error {
-	for _, part := range data {
-		if int(part.HostIndex) >= len(hosts) {
-			return fmt.Errorf("host index is %d, but the manifest has %d hosts", part.HostIndex, len(hosts))
-		}
-		err := a.decoder.ForEachSpan(part.Blocks, func(source *otlp.Source, span []byte) error {
-			digest := a.computeDigest(source, span)
-			if _, isDuplicate := a.digests[digest]; !isDuplicate {
-				a.digests[digest] = struct{}{}
-				a.builder.Add(source, span)
-				hosts[part.HostIndex].SpanCount++
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
+	for index := range a.parts {
+		a.parts[index].hostIndex = indexByName[earlier[a.parts[index].hostIndex].Host]
 	}
-	return nil
 }
 
 func mergeTriggers(merged, added []model.Trigger) []model.Trigger {

@@ -1,8 +1,8 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -11,7 +11,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// readTimeout bounds a whole read, including the transfer of large traces.
+// readTimeout bounds one request to a shard, including the transfer of a large trace.
 const readTimeout = time.Minute
 
 type termsRequest struct {
@@ -20,108 +20,95 @@ type termsRequest struct {
 }
 
 var (
-	lookupOperation = shardOperation[[]model.TraceID, []model.StoredTrace]{"/shard/v1/lookup", (*replica).waitForReadIndex, (*replica).getTraces}
 	searchOperation = shardOperation[model.Query, []model.TraceHeader]{"/shard/v1/search", (*replica).waitForReadIndex, (*replica).searchTraces}
-	termsOperation  = shardOperation[termsRequest, []string]{"/shard/v1/terms", (*replica).waitForReadIndex, (*replica).listTerms}
+	termsOperation  = shardOperation[termsRequest, model.TermList]{"/shard/v2/terms", (*replica).waitForReadIndex, (*replica).listTerms}
 )
 
 func (r *replica) waitForReadIndex(ctx context.Context) error { return r.group.WaitForReadIndex(ctx) }
 
-// getTraces reads the pending triggers before the store, so a trace that finishes in between is in both, not neither.
-func (r *replica) getTraces(ctx context.Context, ids []model.TraceID) ([]model.StoredTrace, error) {
-	traces := make([]model.StoredTrace, len(ids))
-	for i, id := range ids {
-		traces[i].Pending = r.GetTriggers(id)
-	}
-	revisions, err := r.store.Lookup(ctx, ids, true)
-	if err != nil {
-		return nil, err
-	}
-	for i := range traces {
-		traces[i].Revisions = revisions[i]
-	}
-	return traces, nil
-}
-
 func (r *replica) searchTraces(ctx context.Context, query model.Query) ([]model.TraceHeader, error) {
-	return r.store.Search(ctx, query)
+	return r.store.SearchWithin(ctx, query, r.node.config.Budget)
 }
 
-func (r *replica) listTerms(ctx context.Context, request termsRequest) ([]string, error) {
-	return r.store.ListTerms(ctx, request.Kind, request.Prefix)
+func (r *replica) listTerms(ctx context.Context, request termsRequest) (model.TermList, error) {
+	return r.store.ListTerms(ctx, request.Kind, request.Prefix, r.node.config.Budget)
 }
 
-// readShards calls read for all shards concurrently, and returns their results in shard order.
-func readShards[Result any](ctx context.Context, n *Node, read func(ctx context.Context, shard int) (Result, error)) ([]Result, error) {
-	topology := n.cluster.GetTopology()
-	if topology == nil {
-		return nil, errNotInitialized
-	}
+// readShards calls read for the shards concurrently.
+func readShards(ctx context.Context, shards []int, read func(ctx context.Context, shard int) error) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	results := make([]Result, len(topology.Shards))
-	for shard := range results {
-		group.Go(func() (err error) {
-			results[shard], err = read(ctx, shard)
-			return err
-		})
+	for _, shard := range shards {
+		group.Go(func() error { return read(ctx, shard) })
 	}
-	return results, group.Wait()
+	return group.Wait()
 }
 
-// GetTraces reads traces linearizably. The result is parallel to ids.
-func (n *Node) GetTraces(ctx context.Context, ids []model.TraceID) ([]model.StoredTrace, error) {
+func (n *Node) listShardIndexes() (shards []int, err error) {
 	topology := n.cluster.GetTopology()
 	if topology == nil {
 		return nil, errNotInitialized
 	}
-	idsByShard := make([][]model.TraceID, len(topology.Shards))
-	for _, id := range ids {
-		shard := id.Shard(len(idsByShard))
-		idsByShard[shard] = append(idsByShard[shard], id)
+	for shard := range topology.Shards {
+		shards = append(shards, shard)
 	}
-	tracesByShard, err := readShards(ctx, n, func(ctx context.Context, shard int) (traces []model.StoredTrace, err error) {
-		if len(idsByShard[shard]) > 0 {
-			traces, _, err = lookupOperation.run(ctx, n, shard, idsByShard[shard])
-		}
-		return traces, err
-	})
+	return shards, nil
+}
+
+// Search returns one page of query.Limit results. It fails if any shard cannot answer, so a page is never silently short.
+func (n *Node) Search(ctx context.Context, query model.Query) ([]model.TraceHeader, error) {
+	shards, err := n.listShardIndexes()
 	if err != nil {
 		return nil, err
 	}
-	traces := make([]model.StoredTrace, len(ids))
-	for i, id := range ids {
-		shard := id.Shard(len(idsByShard))
-		traces[i], tracesByShard[shard] = tracesByShard[shard][0], tracesByShard[shard][1:]
-	}
-	return traces, nil
-}
-
-// Search returns one page of results. It fails if any shard cannot answer, so a page is never silently short.
-func (n *Node) Search(ctx context.Context, query model.Query) ([]model.TraceHeader, error) {
-	pages, err := readShards(ctx, n, func(ctx context.Context, shard int) ([]model.TraceHeader, error) {
+	return searchShards(ctx, query, shards, func(ctx context.Context, shard int, query model.Query) ([]model.TraceHeader, error) {
 		page, _, err := searchOperation.run(ctx, n, shard, query)
 		return page, err
 	})
-	if err != nil {
-		return nil, err
-	}
-	headers := slices.Concat(pages...)
-	slices.SortFunc(headers, func(a, b model.TraceHeader) int { return a.GetCursor().Compare(b.GetCursor()) })
-	return headers[:min(len(headers), cmp.Or(query.Limit, len(headers)))], nil
 }
 
-// ListTerms returns the sorted, distinct values of one kind of search term that start with prefix.
-func (n *Node) ListTerms(ctx context.Context, kind model.TermKind, prefix string) ([]string, error) {
-	lists, err := readShards(ctx, n, func(ctx context.Context, shard int) ([]string, error) {
-		values, _, err := termsOperation.run(ctx, n, shard, termsRequest{kind, prefix})
-		return values, err
-	})
-	if err != nil {
-		return nil, err
+// searchShards first asks each shard for its expected share of the page plus three standard deviations. It then asks for
+// a whole page only from the shards that may have more to contribute.
+func searchShards(
+	ctx context.Context, query model.Query, shards []int, search func(context.Context, int, model.Query) ([]model.TraceHeader, error),
+) (headers []model.TraceHeader, err error) {
+	compareHeaders := func(a, b model.TraceHeader) int { return query.GetCursor(&a).Compare(query.GetCursor(&b)) }
+	pages, shardQuery, share := make([][]model.TraceHeader, len(shards)), query, float64(query.Limit)/float64(len(shards))
+	for shardQuery.Limit = min(query.Limit, int(share+3*math.Sqrt(share))+2); len(shards) > 0; shardQuery.Limit = query.Limit {
+		err := readShards(ctx, shards, func(ctx context.Context, shard int) (err error) {
+			pages[shard], err = search(ctx, shard, shardQuery)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		headers = slices.Concat(pages...)
+		slices.SortFunc(headers, compareHeaders)
+		headers = headers[:min(len(headers), query.Limit)]
+		shards = slices.DeleteFunc(shards, func(shard int) bool {
+			page := pages[shard]
+			return len(page) < shardQuery.Limit || len(headers) == query.Limit && compareHeaders(page[len(page)-1], headers[query.Limit-1]) >= 0
+		})
 	}
-	values := slices.Concat(lists...)
-	slices.Sort(values)
-	return slices.Compact(values), nil
+	return headers, nil
+}
+
+// ListTerms returns the values of one kind of search term that start with prefix.
+func (n *Node) ListTerms(ctx context.Context, kind model.TermKind, prefix string) (merged model.TermList, err error) {
+	shards, err := n.listShardIndexes()
+	if err != nil {
+		return merged, err
+	}
+	lists := make([]model.TermList, len(shards))
+	err = readShards(ctx, shards, func(ctx context.Context, shard int) (err error) {
+		lists[shard], _, err = termsOperation.run(ctx, n, shard, termsRequest{kind, prefix})
+		return err
+	})
+	for _, list := range lists {
+		merged = model.TermList{Values: append(merged.Values, list.Values...), Truncated: merged.Truncated || list.Truncated}
+	}
+	slices.Sort(merged.Values)
+	merged.Values = slices.Compact(merged.Values)
+	return merged, err
 }

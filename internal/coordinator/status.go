@@ -3,8 +3,8 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
@@ -15,20 +15,29 @@ import (
 const (
 	nodeStatusPath    = "/node/v1/status"
 	nodeStatusTimeout = time.Second
+	// reasonNoLeader is the reason of a node that is not ready only because of others.
+	reasonNoLeader = "running, and waiting for its shards to elect a leader"
 )
 
 // nodeStatus is what one node knows first-hand.
 type nodeStatus struct {
-	UnreadyReason string
-	LedShards     []model.ShardStatus
-	Members       map[int][]string // By shard, as this node's replica has applied them.
-	Triggers      []model.TriggerCounts
+	UnreadyReason    string
+	LedShards        []model.ShardStatus
+	Members          map[int][]string // By shard, as this node's replica has applied them.
+	Triggers         triggerReport
+	Version          string
+	SettingsRevision uint64
 }
 
 func (n *Node) getNodeStatus(context.Context, struct{}) (*nodeStatus, error) {
-	status := &nodeStatus{Triggers: n.metrics.ListTriggerCounts(), Members: map[int][]string{}}
+	status := &nodeStatus{
+		Triggers: n.triggerHistory.buildReport(time.Now(), n.metrics.ListTriggerCounts()), Members: map[int][]string{},
+		Version: n.cluster.GetBuild().Release, SettingsRevision: n.cluster.GetSettings().Revision,
+	}
 	if err := n.CheckReady(); err != nil {
-		status.UnreadyReason = err.Error()
+		if status.UnreadyReason = err.Error(); strings.HasSuffix(status.UnreadyReason, "group has no leader") {
+			status.UnreadyReason = reasonNoLeader
+		}
 	}
 	for _, value := range n.replicas.Range {
 		replica := value.(*replica)
@@ -40,7 +49,7 @@ func (n *Node) getNodeStatus(context.Context, struct{}) (*nodeStatus, error) {
 		if leader := replica.leadership.Load(); leader != nil {
 			status.LedShards = append(status.LedShards, model.ShardStatus{
 				Shard: replica.shardIndex, Leader: n.cluster.GetSelf().Name, Term: leader.term, Replicas: names,
-				PendingCount: replica.CountPending(), Load: leader.GetLoad(),
+				PendingCount: replica.CountPending(), Load: leader.GetLoad(), StorageFull: !replica.store.HasCapacity(),
 			})
 		}
 	}
@@ -48,8 +57,10 @@ func (n *Node) getNodeStatus(context.Context, struct{}) (*nodeStatus, error) {
 }
 
 // GetClusterStatus asks every coordinator for its state. One that does not answer is listed as unreachable.
-func (n *Node) GetClusterStatus(ctx context.Context) model.ClusterStatus {
-	status := model.ClusterStatus{
+func (n *Node) GetClusterStatus(ctx context.Context) (status model.ClusterStatus) {
+	defer assessHealth(&status)
+	status = model.ClusterStatus{
+		ReportedBy: n.cluster.GetSelf().Name, ClusterVersion: n.cluster.GetClusterVersion(),
 		Coordinators: []model.CoordinatorStatus{}, Shards: []model.ShardStatus{},
 		Hosts: n.listAgentStatuses(), Triggers: []model.TriggerCounts{},
 	}
@@ -65,38 +76,33 @@ func (n *Node) GetClusterStatus(ctx context.Context) model.ClusterStatus {
 		return peerrpc.Call[nodeStatus](ctx, n.network.Client(), node.Address, nodeStatusPath, struct{}{})
 	}
 	status.Coordinators = make([]model.CoordinatorStatus, len(topology.Nodes))
-	answers := make([]nodeStatus, len(topology.Nodes))
+	answers, reports := make([]nodeStatus, len(topology.Nodes)), map[string]triggerReport{}
 	for index, result := range peerrpc.CallEach(ctx, nodeStatusTimeout, topology.Nodes, fetchStatus) {
 		node, answer := topology.Nodes[index], result.Response
 		if result.Err != nil {
 			answer = nodeStatus{UnreadyReason: result.Err.Error()}
+		} else {
+			reports[node.Name] = answer.Triggers
 		}
 		answers[index], status.Coordinators[index] = answer, model.CoordinatorStatus{
 			Name: node.Name, Zone: node.Zone, Address: node.Address,
 			Reachable: result.Err == nil, Ready: answer.UnreadyReason == "", Reason: answer.UnreadyReason,
+			Version: answer.Version, SettingsRevision: answer.SettingsRevision,
 		}
 	}
-	mergeNodeStatuses(&status, answers)
+	status.Triggers = n.triggerHistory.mergeReports(reports)
+	mergeLedShards(&status, answers)
 	addOutgoingReplicas(&status, answers)
 	return status
 }
 
-func mergeNodeStatuses(status *model.ClusterStatus, answers []nodeStatus) {
-	totals := map[string]model.TriggerCounts{}
+func mergeLedShards(status *model.ClusterStatus, answers []nodeStatus) {
 	for _, answer := range answers {
 		for _, shard := range answer.LedShards {
 			if shard.Shard < len(status.Shards) && shard.Term > status.Shards[shard.Shard].Term {
 				status.Shards[shard.Shard] = shard
 			}
 		}
-		for _, counts := range answer.Triggers {
-			counts.Accepted += totals[counts.Name].Accepted
-			counts.Refused += totals[counts.Name].Refused
-			totals[counts.Name] = counts
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(totals)) {
-		status.Triggers = append(status.Triggers, totals[name])
 	}
 }
 
@@ -121,8 +127,11 @@ func (n *Node) listAgentStatuses() []model.AgentStatus {
 	agents := []model.AgentStatus{}
 	for _, host := range n.hub.ListHosts() {
 		heartbeat := host.GetStatus()
+		leftAt, _ := host.GetDeparture()
 		agents = append(agents, model.AgentStatus{
-			Host: host.Name, Services: append([]string{}, host.GetInfo().Services...), Connected: host.IsConnected(),
+			Host: host.Name, Services: append([]string{}, host.GetInfo().Services...), Connected: host.IsResponsive(),
+			Left: !leftAt.IsZero(), LastHeardAt: host.GetLastHeardAt().UTC().Truncate(time.Millisecond),
+			Version: host.GetHello().Build.Release, SettingsRevision: host.GetHello().Settings.Revision,
 			HistorySeconds: heartbeat.SpanHistory.Seconds(), Wrapped: heartbeat.Wrapped,
 			PinCount: heartbeat.PinCount, PinnedBytes: heartbeat.PinnedBytes, PinPressure: heartbeat.PinPressure,
 		})

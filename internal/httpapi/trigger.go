@@ -53,7 +53,7 @@ func (handler triggerHandler) ServeHTTP(writer http.ResponseWriter, request *htt
 	defer cancel()
 	outcome := handler.submit(ctx, id, body.Name)
 	if outcome != model.OutcomeAccepted {
-		writeFailure(writer, outcome)
+		writeFailure(writer, request, outcome)
 		return
 	}
 	response := map[string]any{"trace_id": id, "status": outcome.String()}
@@ -73,7 +73,7 @@ func (handler triggerHandler) validateRelated(related model.Related) error {
 	return nil
 }
 
-func writeFailure(writer http.ResponseWriter, outcome model.Outcome) {
+func writeFailure(writer http.ResponseWriter, request *http.Request, outcome model.Outcome) {
 	switch outcome {
 	case model.OutcomeOverloaded:
 		writer.Header().Set("Retry-After", "1")
@@ -84,6 +84,7 @@ func writeFailure(writer http.ResponseWriter, outcome model.Outcome) {
 	case model.OutcomeInvalid:
 		WriteError(writer, http.StatusBadRequest, CodeInvalid, "trace_id or name is invalid")
 	default:
-		WriteError(writer, http.StatusServiceUnavailable, CodeUnavailable, "no shard leader confirmed the trigger: the outcome is unknown and a retry is safe")
+		WriteError(writer, http.StatusServiceUnavailable, CodeUnavailable,
+			AppendAdvice(request, "no shard leader confirmed the trigger: the outcome is unknown and a retry is safe"))
 	}
 }

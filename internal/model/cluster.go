@@ -25,13 +25,14 @@ type Problem struct {
 
 // ClusterStatus describes the cluster as one coordinator sees it.
 type ClusterStatus struct {
-	ClusterID    string              `json:"cluster_id"`
-	ReportedBy   string              `json:"reported_by"`
-	Health       Health              `json:"health"`
-	Problems     []Problem           `json:"problems"` // The most severe first.
-	Coordinators []CoordinatorStatus `json:"coordinators"`
-	Shards       []ShardStatus       `json:"shards"`
-	Hosts        []AgentStatus       `json:"hosts"`
+	ClusterID      string              `json:"cluster_id"`
+	ClusterVersion int                 `json:"cluster_version"`
+	ReportedBy     string              `json:"reported_by"`
+	Health         Health              `json:"health"`
+	Problems       []Problem           `json:"problems"` // The most severe first.
+	Coordinators   []CoordinatorStatus `json:"coordinators"`
+	Shards         []ShardStatus       `json:"shards"`
+	Hosts          []AgentStatus       `json:"hosts"`
 	// Triggers counts decisions since each coordinator started. It keeps what ReportedBy last heard from a coordinator
 	// that has stopped or restarted since.
 	Triggers []TriggerCounts `json:"triggers"`
@@ -67,7 +68,8 @@ type ShardStatus struct {
 type AgentStatus struct {
 	Host             string   `json:"host"`
 	Services         []string `json:"services"`
-	Connected        bool     `json:"connected"`
+	Connected        bool     `json:"connected"` // It is false 3 s after the last heartbeat.
+	Left             bool     `json:"left"`      // The host has drained or expired, so it no longer belongs to the fleet.
 	HistorySeconds   float64  `json:"history_s"`
 	Wrapped          bool     `json:"wrapped"`
 	PinCount         uint64   `json:"pin_count"`

@@ -3,6 +3,7 @@ package model
 import (
 	"bytes"
 	"cmp"
+	"strings"
 	"time"
 )
 
@@ -43,9 +44,29 @@ type TraceHeader struct {
 	Terms               Terms // May repeat a term.
 }
 
-// GetCursor returns the trace's sort key in search results.
+// GetCursor returns the trace's sort key in search results that are newest first.
 func (header *TraceHeader) GetCursor() Cursor {
-	return Cursor{header.AcceptedAtUnixMicro, header.TraceID}
+	return Cursor{AcceptedAtUnixMicro: header.AcceptedAtUnixMicro, TraceID: header.TraceID}
+}
+
+// MaxTraceDuration, about 73 years, is the longest duration that the search index holds.
+const MaxTraceDuration = 1<<61 - 1
+
+// GetDuration returns the time from the first span's start to the last span's end.
+func (header *TraceHeader) GetDuration() time.Duration {
+	return time.Duration(min(max(header.EndUnixNano, header.StartUnixNano)-header.StartUnixNano, MaxTraceDuration))
+}
+
+// GetRoot returns the service and the name of the root span, or empty strings. Of several it selects the lowest.
+func (header *TraceHeader) GetRoot() (service, name string) {
+	var root []byte
+	for kind, value := range header.Terms.All() {
+		if kind == TermRoot && (root == nil || bytes.Compare(value, root) < 0) {
+			root = value
+		}
+	}
+	service, name, _ = strings.Cut(string(root), TermSeparator)
+	return service, name
 }
 
 // HostData is a sequence of whole blocks (package block) from one host.
@@ -81,19 +102,33 @@ type Query struct {
 	ConfirmedLoss *bool
 	MinDuration   time.Duration
 	MaxDuration   time.Duration
-	// After continues a search. Results are in descending order of (AcceptedAtUnixMicro, TraceID).
+	SlowestFirst  bool // Otherwise results are newest first.
+	// After continues a search. Results are in the order of Cursor.Compare.
 	After *Cursor
 	Limit int
 }
 
+// GetCursor returns the sort key of a trace in the results of query.
+func (query *Query) GetCursor(header *TraceHeader) Cursor {
+	cursor := header.GetCursor()
+	if query.SlowestFirst {
+		cursor.Duration = header.GetDuration()
+	}
+	return cursor
+}
+
 // Cursor is the sort key of the last result of a page. It is valid on every shard.
 type Cursor struct {
+	Duration            time.Duration // Zero unless Query.SlowestFirst.
 	AcceptedAtUnixMicro int64
 	TraceID             TraceID
 }
 
-// Compare is the order of search results: newest first.
+// Compare is the order of search results: descending in each field.
 func (cursor Cursor) Compare(other Cursor) int {
+	if cursor.Duration != other.Duration {
+		return cmp.Compare(other.Duration, cursor.Duration)
+	}
 	if order := cmp.Compare(other.AcceptedAtUnixMicro, cursor.AcceptedAtUnixMicro); order != 0 {
 		return order
 	}

@@ -98,3 +98,10 @@ func (terms Terms) ListValues(kind TermKind) []string {
 	slices.Sort(values)
 	return slices.Compact(values)
 }
+
+// TermList holds sorted, distinct values of one kind of term.
+type TermList struct {
+	Values []string
+	// Truncated says that older traces were not read, or that there are more values.
+	Truncated bool
+}

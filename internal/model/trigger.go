@@ -98,5 +98,5 @@ func MergeTrigger(triggers []Trigger, trigger Trigger) []Trigger {
 	return append(triggers, trigger)
 }
 
-// MayOmitTriggers reports whether MergeTrigger may have left a trigger out of the list.
-func MayOmitTriggers(triggers []Trigger) bool { return len(triggers) >= MaxTriggersPerTrace/2 }
+// MayOmitTriggers reports whether MergeTrigger may have left a trigger out of a list with listedCount elements.
+func MayOmitTriggers(listedCount int) bool { return listedCount >= MaxTriggersPerTrace/2 }

@@ -2,17 +2,28 @@ package peerrpc
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/gob"
 	"encoding/json"
 	"io"
 	"reflect"
 )
 
-const listBufferBytes = 64 << 10
+const listBufferBytes = 16 << 10
 
-// encodeResponse writes a slice as a gob stream of its length and then each element, and any other value as JSON.
-// A slice may hold gigabytes of span data, so neither end buffers its whole encoding.
-func encodeResponse(output io.Writer, response any) error {
+// Streamed is implemented by a pointer to a response that has its own encoding.
+type Streamed interface {
+	EncodeStream(io.Writer) error
+	DecodeStream(*bufio.Reader) error
+}
+
+// encodeResponse writes a slice as a gob stream of its length and then each element, so neither end buffers its whole
+// encoding. It writes any other value that is not Streamed as JSON.
+func encodeResponse[Response any](output io.Writer, response Response) error {
+	if streamed, ok := any(&response).(Streamed); ok {
+		buffered := bufio.NewWriterSize(output, listBufferBytes)
+		return cmp.Or(streamed.EncodeStream(buffered), buffered.Flush())
+	}
 	list := reflect.ValueOf(response)
 	if list.Kind() != reflect.Slice {
 		return json.NewEncoder(output).Encode(response)
@@ -30,6 +41,9 @@ func encodeResponse(output io.Writer, response any) error {
 }
 
 func decodeResponse[Response any](input io.Reader, response *Response) error {
+	if streamed, ok := any(response).(Streamed); ok {
+		return streamed.DecodeStream(bufio.NewReaderSize(input, listBufferBytes))
+	}
 	list := reflect.ValueOf(response).Elem()
 	if list.Kind() != reflect.Slice {
 		return json.NewDecoder(io.LimitReader(input, maxBodyBytes)).Decode(response)

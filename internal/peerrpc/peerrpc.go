@@ -1,6 +1,6 @@
 // Package peerrpc carries the requests that coordinators send to each other over HTTP.
 //
-// A request is JSON, and so is a response unless it is a slice. An error is a status with a text body or, once the
+// A request is JSON, and so is a response unless it is a slice or Streamed. An error is a status with a text body or, once the
 // handler has sent the response header, a trailer.
 package peerrpc
 

@@ -214,10 +214,10 @@ func testSearchMatchesReference(t *testing.T, fixture backendFixture) {
 	} {
 		requireSearch(t, shard, stored, query)
 	}
-	actual, err := shard.ListTerms(t.Context(), model.TermOperation, "service-1"+model.TermSeparator)
+	actual, err := shard.ListTerms(t.Context(), model.TermOperation, "service-1"+model.TermSeparator, nil)
 	require.NoError(t, err)
-	if expected := []string{"service-1" + model.TermSeparator + "POST /charge"}; !slices.Equal(actual, expected) {
-		t.Errorf("operations are %q, expected %q", actual, expected)
+	if expected := []string{"service-1" + model.TermSeparator + "POST /charge"}; !slices.Equal(actual.Values, expected) {
+		t.Errorf("operations are %q, expected %q", actual.Values, expected)
 	}
 }
 

@@ -5,38 +5,41 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/table"
+	"github.com/dalmora-pay/retrace/internal/tuning/budget"
 )
 
 const (
 	// MaxSearchLimit is the largest page of Search, and the page size of a query without a limit.
 	MaxSearchLimit = 10_000
-	// MaxListedTerms bounds the result of ListTerms.
-	MaxListedTerms = 10_000
-	// maxListedPacks is the number of recent packs that ListTerms reads.
-	maxListedPacks = 512
+	// maxUnreservedBytes is the size of a trace's pages from which a search reserves memory to read them.
+	maxUnreservedBytes = 256 << 10
 )
 
 // Search returns the latest header of each trace whose latest revision matches, in the order of model.Query.After.
 func (s *Shard) Search(ctx context.Context, query model.Query) ([]model.TraceHeader, error) {
+	return s.SearchWithin(ctx, query, nil)
+}
+
+// SearchWithin is Search with the processors and the memory of limits.
+func (s *Shard) SearchWithin(ctx context.Context, query model.Query, limits *budget.Budget) ([]model.TraceHeader, error) {
 	if query.Limit <= 0 || query.Limit > MaxSearchLimit {
 		query.Limit = MaxSearchLimit
 	}
-	search := searcher{shard: s, query: &query, minAcceptedAt: math.MinInt64, after: model.Cursor{AcceptedAtUnixMicro: math.MaxInt64}}
+	search := searcher{shard: s, query: &query, limits: limits, minAcceptedAt: math.MinInt64, maxAcceptedAt: math.MaxInt64}
 	if !query.From.IsZero() {
 		search.minAcceptedAt = query.From.UnixMicro()
 	}
 	if !query.To.IsZero() {
-		search.after.AcceptedAtUnixMicro = query.To.UnixMicro()
+		search.maxAcceptedAt = query.To.UnixMicro() - 1
 	}
-	if query.After != nil && search.after.Compare(*query.After) < 0 {
-		search.after = *query.After
+	if query.After != nil && !query.SlowestFirst {
+		search.maxAcceptedAt = min(search.maxAcceptedAt, query.After.AcceptedAtUnixMicro)
 	}
 	err := s.readIndexed(ctx, func(state *catalog.Catalog) error {
 		search.results, search.reader = nil, traceReader{packs: s.backend.NewReader(), state: state}
@@ -49,125 +52,143 @@ func (s *Shard) Search(ctx context.Context, query model.Query) ([]model.TraceHea
 	return search.results, nil
 }
 
-func getRowCursor(row table.Row) model.Cursor {
-	return model.Cursor{AcceptedAtUnixMicro: row.AcceptedAtUnixMicro, TraceID: row.TraceID}
-}
-
 // searcher is the state of one Search.
 type searcher struct {
-	shard         *Shard
-	query         *model.Query
-	minAcceptedAt int64
-	after         model.Cursor // Every result sorts after it.
-	reader        traceReader
-	scratch       []byte
-	results       []model.TraceHeader // The best so far, sorted.
+	shard                        *Shard
+	query                        *model.Query
+	limits                       *budget.Budget
+	minAcceptedAt, maxAcceptedAt int64 // Both are inclusive.
+	reader                       traceReader
+	scratch                      table.Scratch
+	results                      []model.TraceHeader // The best so far, sorted.
 }
 
-// fitsPage reports whether a trace with this cursor is recent enough to be a result.
+// candidate is a revision that matches, but may not be the latest of its trace.
+type candidate struct {
+	cursor   model.Cursor
+	position int64
+}
+
+// fitsPage reports whether a trace with this cursor ranks high enough to be a result.
 func (s *searcher) fitsPage(cursor model.Cursor) bool {
-	return cursor.AcceptedAtUnixMicro >= s.minAcceptedAt &&
-		(len(s.results) < s.query.Limit || cursor.Compare(s.results[len(s.results)-1].GetCursor()) < 0)
+	return len(s.results) < s.query.Limit || cursor.Compare(s.query.GetCursor(&s.results[len(s.results)-1])) < 0
 }
 
 func (s *searcher) searchPacks(ctx context.Context, packs []catalog.Pack) error {
 	highestID := model.TraceID(bytes.Repeat([]byte{0xff}, len(model.TraceID{})))
+	packs = slices.DeleteFunc(packs, func(pack catalog.Pack) bool {
+		return pack.MinAcceptedAt > s.maxAcceptedAt || pack.MaxAcceptedAt < s.minAcceptedAt
+	})
 	slices.SortFunc(packs, func(a, b catalog.Pack) int { return cmp.Compare(b.MaxAcceptedAt, a.MaxAcceptedAt) })
 	for _, pack := range packs {
-		if !s.fitsPage(model.Cursor{AcceptedAtUnixMicro: pack.MaxAcceptedAt, TraceID: highestID}) {
+		if !s.query.SlowestFirst && !s.fitsPage(model.Cursor{AcceptedAtUnixMicro: pack.MaxAcceptedAt, TraceID: highestID}) {
 			break
 		}
-		if pack.MinAcceptedAt > s.after.AcceptedAtUnixMicro {
-			continue
-		}
-		if err := cmp.Or(s.searchPack(ctx, pack), ctx.Err()); err != nil {
+		if err := s.searchPack(ctx, pack); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// searchPack scans the pack's table again, for more candidates, only if most of them were superseded.
 func (s *searcher) searchPack(ctx context.Context, pack catalog.Pack) error {
-	var rows []table.Row
-	err := s.shard.index.ReadTable(s.reader.state, pack, func(reader *table.Reader) (err error) {
-		reader.Scratch = s.scratch
-		rows, err = reader.Match(s.query)
-		s.scratch = reader.Scratch
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	rows = slices.DeleteFunc(rows, func(row table.Row) bool {
-		return int64(row.PageOffset) >= pack.Length || getRowCursor(row).Compare(s.after) <= 0 || !s.fitsPage(getRowCursor(row))
-	})
-	slices.SortFunc(rows, func(a, b table.Row) int { return getRowCursor(a).Compare(getRowCursor(b)) })
-	for _, row := range rows {
-		if !s.fitsPage(getRowCursor(row)) {
-			break
+	after := s.query.After
+	for maxCount := 2 * s.query.Limit; ; maxCount *= 4 {
+		var candidates []candidate
+		err := s.limits.RunTask(ctx, func() error {
+			return s.shard.index.ReadTable(s.reader.state, pack, func(reader *table.Reader) (err error) {
+				candidates, err = s.selectCandidates(reader, pack, after, maxCount)
+				return err
+			})
+		})
+		for index := 0; err == nil && index < len(candidates); index++ {
+			if !s.fitsPage(candidates[index].cursor) {
+				return nil
+			}
+			err = s.addIfLatest(ctx, candidates[index])
 		}
-		if err := s.addIfLatest(ctx, row.TraceID, pack.Position+int64(row.PageOffset)); err != nil {
+		if err != nil || len(candidates) < maxCount {
 			return err
 		}
+		after = &candidates[maxCount-1].cursor
 	}
-	return nil
 }
 
-// addIfLatest adds the revision at position to the results, unless it is superseded or its trace has expired.
-func (s *searcher) addIfLatest(ctx context.Context, id model.TraceID, position int64) error {
-	found, err := s.shard.index.FindPages(s.reader.state, []model.TraceID{id})
-	if err != nil {
+// selectCandidates returns the first maxCount matches with distinct cursors that follow after, which may be nil.
+func (s *searcher) selectCandidates(reader *table.Reader, pack catalog.Pack, after *model.Cursor, maxCount int) (best []candidate, err error) {
+	isFull := false // The first maxCount elements of best are sorted.
+	keepBest := func() {
+		slices.SortFunc(best, func(a, b candidate) int {
+			return cmp.Or(a.cursor.Compare(b.cursor), cmp.Compare(b.position, a.position))
+		})
+		best = slices.CompactFunc(best, func(a, b candidate) bool { return a.cursor == b.cursor })
+		best, isFull = best[:min(len(best), maxCount)], len(best) >= maxCount
+	}
+	query := *s.query
+	if query.SlowestFirst && len(s.results) == query.Limit {
+		query.MinDuration = s.results[query.Limit-1].GetDuration()
+	}
+	reader.Scratch = s.scratch
+	err = reader.ForEachMatch(&query, func(row table.Row, cursor model.Cursor) {
+		if isFull && cursor.Compare(best[maxCount-1].cursor) > 0 || after != nil && cursor.Compare(*after) <= 0 {
+			return
+		}
+		if int64(row.PageOffset) < pack.Length && row.AcceptedAtUnixMicro >= s.minAcceptedAt && row.AcceptedAtUnixMicro <= s.maxAcceptedAt {
+			if best = append(best, candidate{cursor, pack.Position + int64(row.PageOffset)}); len(best) == 2*maxCount {
+				keepBest()
+			}
+		}
+	})
+	s.scratch = reader.Scratch
+	keepBest()
+	return best, err
+}
+
+// addIfLatest adds a revision to the results, unless it is superseded or its trace has expired.
+func (s *searcher) addIfLatest(ctx context.Context, match candidate) error {
+	header, err := s.readHeaderIfLatest(ctx, match)
+	if err != nil || header == nil || !table.MatchesHeader(header, s.query) { // A lost segment changes the status.
 		return err
-	}
-	pages := found[0]
-	if len(pages) == 0 || pages[len(pages)-1].Position != position {
-		return nil
-	}
-	revisions, err := s.reader.readRevisions(ctx, id, pages)
-	if err != nil || len(revisions) == 0 {
-		return err
-	}
-	header := revisions[len(revisions)-1].Header
-	if !table.MatchesHeader(&header, s.query) { // A lost segment changes the status.
-		return nil
 	}
 	for kind, value := range s.query.Terms.All() {
 		if !header.Terms.Contains(kind, value) {
 			return nil
 		}
 	}
-	rank, _ := slices.BinarySearchFunc(s.results, header.GetCursor(), func(result model.TraceHeader, cursor model.Cursor) int {
-		return result.GetCursor().Compare(cursor)
+	rank, _ := slices.BinarySearchFunc(s.results, match.cursor, func(result model.TraceHeader, cursor model.Cursor) int {
+		return s.query.GetCursor(&result).Compare(cursor)
 	})
-	s.results = slices.Insert(s.results, rank, header)
+	s.results = slices.Insert(s.results, rank, *header)
 	s.results = s.results[:min(len(s.results), s.query.Limit)]
 	return nil
 }
 
-// ListTerms returns the sorted, distinct values with this kind and prefix in recent traces. It returns no values of
-// kind model.TermAttribute.
-func (s *Shard) ListTerms(ctx context.Context, kind model.TermKind, prefix string) ([]string, error) {
-	values := make(map[string]bool)
-	addValues := func(reader *table.Reader) error {
-		names, err := reader.ReadNames()
-		for listedKind, value := range names.All() {
-			if listedKind == kind && bytes.HasPrefix(value, []byte(prefix)) && !values[string(value)] && len(values) < MaxListedTerms {
-				values[string(value)] = true
-			}
+func (s *searcher) readHeaderIfLatest(ctx context.Context, match candidate) (header *model.TraceHeader, err error) {
+	found, err := s.shard.index.FindPages(s.reader.state, []model.TraceID{match.cursor.TraceID})
+	if err != nil || len(found[0]) == 0 || found[0][len(found[0])-1].Position != match.position {
+		return nil, err
+	}
+	if byteCount := sumPageLengths(found); byteCount > maxUnreservedBytes {
+		release, err := s.limits.Reserve(ctx, 2*byteCount)
+		if err != nil {
+			return nil, err
+		}
+		defer func() {
+			s.reader.buffer = nil
+			release()
+		}()
+	}
+	limits := s.limits
+	if s.shard.backend.GetReadConcurrency() > 1 { // The pages are remote, so reading them takes no processor.
+		limits = nil
+	}
+	err = limits.RunTask(ctx, func() error {
+		revisions, err := s.reader.readRevisions(ctx, match.cursor.TraceID, found[0])
+		if len(revisions) > 0 {
+			header = &revisions[len(revisions)-1].Header
 		}
 		return err
-	}
-	err := s.readIndexed(ctx, func(state *catalog.Catalog) error {
-		packs := state.ListPacks()
-		for _, pack := range slices.Backward(packs[max(0, len(packs)-maxListedPacks):]) {
-			if err := s.index.ReadTable(state, pack, addValues); err != nil {
-				return err
-			}
-		}
-		return nil
 	})
-	if err != nil {
-		return nil, fmt.Errorf("list terms of kind %d in shard %s: %w", kind, s.label, err)
-	}
-	return slices.Sorted(maps.Keys(values)), nil
+	return header, err
 }

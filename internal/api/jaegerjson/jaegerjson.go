@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -20,14 +19,6 @@ const (
 	// maxSafeInteger is the largest integer that a JavaScript client reads exactly.
 	maxSafeInteger = 1<<53 - 1
 )
-
-// Trace is one element of a response's data.
-type Trace struct {
-	TraceID   string             `json:"traceID"`
-	Spans     []Span             `json:"spans"`
-	Processes map[string]Process `json:"processes"`
-	Warnings  []string           `json:"warnings"`
-}
 
 // Span has its times in microseconds.
 type Span struct {
@@ -69,38 +60,38 @@ type Tag struct {
 	Value any    `json:"value"`
 }
 
-// Convert converts an OTLP TracesData message. It repeats warnings on the earliest span, because Grafana shows only
-// the warnings of spans.
-func Convert(traceID string, protobuf []byte, warnings []string) (Trace, error) {
-	trace := Trace{TraceID: traceID, Spans: []Span{}, Processes: map[string]Process{}, Warnings: warnings}
-	traces, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(protobuf)
-	if err != nil {
-		return trace, fmt.Errorf("decode the spans of trace %s: %w", traceID, err)
-	}
-	processIDByJSON := map[string]string{}
+// Converter converts the chunks of one trace.
+type Converter struct {
+	// Processes holds the encoded Process for each ProcessID so far.
+	Processes       map[string]json.RawMessage
+	processIDByJSON map[string]string
+}
+
+// NewConverter returns a Converter with no processes.
+func NewConverter() *Converter {
+	return &Converter{map[string]json.RawMessage{}, map[string]string{}}
+}
+
+// ForEachSpan calls visit with each converted span. No attribute of traces may be NaN or infinite.
+func (c *Converter) ForEachSpan(traces ptrace.Traces, visit func(span *Span, isRoot bool)) error {
 	for _, resource := range traces.ResourceSpans().All() {
-		process := convertResource(resource.Resource())
-		encoded, err := json.Marshal(process)
+		encoded, err := json.Marshal(convertResource(resource.Resource()))
 		if err != nil {
-			return trace, err
+			return err
 		}
-		processID := cmp.Or(processIDByJSON[string(encoded)], fmt.Sprintf("p%d", len(trace.Processes)+1))
-		processIDByJSON[string(encoded)], trace.Processes[processID] = processID, process
+		processID := cmp.Or(c.processIDByJSON[string(encoded)], fmt.Sprintf("p%d", len(c.Processes)+1))
+		c.processIDByJSON[string(encoded)], c.Processes[processID] = processID, encoded
 		for _, scope := range resource.ScopeSpans().All() {
 			for _, span := range scope.Spans().All() {
-				trace.Spans = append(trace.Spans, convertSpan(span, scope.Scope(), traceID, processID))
+				visit(new(convertSpan(span, scope.Scope(), span.TraceID().String(), processID)), span.ParentSpanID().IsEmpty())
 			}
 		}
 	}
-	slices.SortStableFunc(trace.Spans, func(a, b Span) int { return cmp.Compare(a.StartTime, b.StartTime) })
-	if len(trace.Spans) > 0 {
-		trace.Spans[0].Warnings = warnings
-	}
-	return trace, nil
+	return nil
 }
 
 func convertResource(resource pcommon.Resource) Process {
-	process := Process{ServiceName: "unknown_service"}
+	var process Process
 	if value, found := resource.Attributes().Get(serviceNameKey); found {
 		process.ServiceName = value.AsString()
 	}
@@ -160,7 +151,7 @@ func convertAttributes(attributes pcommon.Map) []Tag {
 			tags = append(tags, Tag{key, "bool", value.Bool()})
 		case kind == pcommon.ValueTypeInt && value.Int() >= -maxSafeInteger && value.Int() <= maxSafeInteger:
 			tags = append(tags, Tag{key, "int64", value.Int()})
-		case kind == pcommon.ValueTypeDouble && !math.IsNaN(value.Double()) && !math.IsInf(value.Double(), 0):
+		case kind == pcommon.ValueTypeDouble:
 			tags = append(tags, Tag{key, "float64", value.Double()})
 		default:
 			tags = append(tags, Tag{key, "string", value.AsString()})

@@ -14,23 +14,30 @@ import (
 // PrintStatus writes the tables of coordinators, shards, hosts and trigger counts.
 func PrintStatus(output io.Writer, status model.ClusterStatus) error {
 	table := NewTable(output, "Cluster", cmp.Or(status.ClusterID, "not initialized: run 'retrace admin init'"))
-	table.AddSection("COORDINATOR", "ADDRESS", "ZONE", "STATE")
+	table.AddRow("Version", status.ClusterVersion)
+	table.AddRow("State", status.Health)
+	for _, problem := range status.Problems {
+		table.AddSection("Cause", problem.Cause)
+		table.AddRow("Impact", problem.Impact)
+		table.AddRow("Remedy", problem.Remedy)
+	}
+	table.AddSection("COORDINATOR", "ADDRESS", "ZONE", "VERSION", "SETTINGS", "STATE")
 	for _, node := range status.Coordinators {
-		table.AddRow(node.Name, node.Address, cmp.Or(node.Zone, "-"), describeCoordinator(node))
+		table.AddRow(node.Name, node.Address, cmp.Or(node.Zone, "-"), cmp.Or(node.Version, "-"), formatRevision(node.SettingsRevision, node.Reachable), describeCoordinator(node))
 	}
 	table.AddSection("SHARD", "LEADER", "TERM", "PENDING", "LOAD", "REPLICAS")
 	for _, shard := range status.Shards {
 		table.AddRow(shard.Shard, cmp.Or(shard.Leader, "none"), shard.Term, shard.PendingCount, formatShare(shard.Load), strings.Join(shard.Replicas, ", "))
 	}
-	table.AddSection("HOST", "STATE", "HISTORY", "PINS", "PINNED", "PRESSURE", "SERVICES")
+	table.AddSection("HOST", "STATE", "HISTORY", "PINS", "PINNED", "PRESSURE", "VERSION", "SETTINGS", "LAST HEARD", "SERVICES")
 	for _, host := range status.Hosts {
 		addHostRow(table, host)
 	}
 	if len(status.Triggers) > 0 {
-		table.AddSection("TRIGGER", "ACCEPTED", "REFUSED")
+		table.AddSection("TRIGGER", "ACCEPTED", "REFUSED", "ACCEPTED/S", "REFUSED/S")
 	}
 	for _, counts := range status.Triggers {
-		table.AddRow(counts.Name, counts.Accepted, counts.Refused)
+		table.AddRow(counts.Name, counts.Accepted, counts.Refused, fmt.Sprintf("%.1f", counts.AcceptedPerSecond), fmt.Sprintf("%.1f", counts.RefusedPerSecond))
 	}
 	return table.Flush()
 }
@@ -47,15 +54,31 @@ func describeCoordinator(node model.CoordinatorStatus) string {
 
 func addHostRow(table Table, host model.AgentStatus) {
 	services := truncateText(strings.Join(host.Services, ", "), maxNameCharacters)
+	version, lastHeard := cmp.Or(host.Version, "-"), "-"
+	if !host.LastHeardAt.IsZero() {
+		lastHeard = host.LastHeardAt.Local().Format("15:04:05 MST")
+	}
 	if !host.Connected {
-		table.AddRow(host.Host, "disconnected", "-", "-", "-", "-", services)
+		state := "disconnected"
+		if host.Left {
+			state = "left"
+		}
+		table.AddRow(host.Host, state, "-", "-", "-", "-", version, "-", lastHeard, services)
 		return
 	}
 	history := fmt.Sprintf("%.0fs", host.HistorySeconds)
 	if !host.Wrapped {
 		history += " (not full)"
 	}
-	table.AddRow(host.Host, "connected", history, host.PinCount, humanize.Bytes(host.PinnedBytes), formatShare(host.PinPressure), services)
+	table.AddRow(host.Host, "connected", history, host.PinCount, humanize.Bytes(host.PinnedBytes), formatShare(host.PinPressure),
+		version, host.SettingsRevision, lastHeard, services)
 }
 
 func formatShare(share float64) string { return fmt.Sprintf("%.0f%%", 100*share) }
+
+func formatRevision(revision uint64, isKnown bool) string {
+	if !isKnown {
+		return "-"
+	}
+	return fmt.Sprint(revision)
+}

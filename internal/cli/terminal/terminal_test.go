@@ -26,24 +26,25 @@ func printSpans(t *testing.T, trace client.Trace, spans ...string) string {
 
 func TestWaterfallListsEverySpanOnce(t *testing.T) {
 	trace := client.Trace{
-		TraceID: client.TraceID{15: 1}, Status: "incomplete", Evidence: "inferred",
+		TraceID: client.TraceID{15: 1}, Status: "incomplete", Evidence: "inferred", ResourceHosts: []string{"a"},
 		Missing: []client.Missing{{Host: "agent-3", Reason: "evicted", Confirmed: true, Detail: "1 of 2 spans overwritten"}},
 	}
 	actual := printSpans(t, trace,
-		formatSpan("child", 2, 1, 1, 16, 24), formatSpan("server", 1, 0, 2, 8, 28), formatSpan("client", 1, 0, 3, 0, 32),
-		formatSpan("own parent", 4, 4, 1, 2, 1), formatSpan("orphan", 3, 9, 1, 32, 32))
+		formatSpan("child", 2, 1, 1, 116, 124), formatSpan("server", 1, 0, 2, 108, 128), formatSpan("client", 1, 0, 3, 100, 132),
+		formatSpan("own parent", 4, 4, 1, 102, 101), formatSpan("orphan", 3, 9, 1, 132, 132), formatSpan("no time", 5, 3, 1, 0, 0))
 	const expected = `Trace   00000000000000000000000000000001
-Status  incomplete (evidence: inferred, spans: 5, hosts: 0)
+Status  incomplete (evidence: inferred, spans: 6, hosts: 0)
 
-MISSING HOST  REASON   ON THE PATH  DETAIL
-agent-3       evicted  confirmed    1 of 2 spans overwritten
+MISSING HOST  REASON   LOSS       SPAN  DESTINATION  DETAIL
+agent-3       evicted  confirmed  -     -            1 of 2 spans overwritten
 
-SERVICE  SPAN        DURATION  0                           32ns
-web      client      32ns      ████████████████████████████████
-web        server    20ns      ········████████████████████····
-web          child   8ns       ················████████········
-web      orphan      0s        ·······························█
-web      own parent  0s        ··█·····························
+HOST  SERVICE  SPAN        DURATION  0                           32ns
+a     web      client      32ns      ████████████████████████████████
+a     web        server    20ns      ········████████████████████····
+a     web          child   8ns       ················████████········
+a     web      own parent  0s        ··█·····························
+a     web      orphan      0s        ·······························█
+a     web        no time   0s        █·······························
 `
 	if actual != expected {
 		t.Fatalf("output is\n%s\nexpected\n%s", actual, expected)

@@ -50,35 +50,28 @@ func (x *Index) GetTablePath(id catalog.PackID) string {
 	return filepath.Join(x.directory, id.String()+tableSuffix)
 }
 
-// ReadTable calls read with the table of a pack of state. The table may have rows beyond pack.Length.
+// ReadTable calls read with the table of a pack of state. The table may have rows beyond pack.Length. read may hold up
+// the writer, so it must not block or use the Index.
 func (x *Index) ReadTable(state *catalog.Catalog, pack catalog.Pack, read func(*table.Reader) error) error {
-	encoded, err := x.encodeTableIfOpen(state, pack)
-	if err != nil {
+	if isSealed, err := x.readTableIfOpen(state, pack, read); !isSealed {
 		return err
 	}
-	if encoded == nil {
-		if err := readTableFile(x.GetTablePath(pack.ID), read); err != nil {
-			return x.reportIfDamaged(pack.Position, fmt.Errorf("read table of pack %s: %w", pack.ID, err))
-		}
-		return nil
+	if err := readTableFile(x.GetTablePath(pack.ID), read); err != nil {
+		return x.reportIfDamaged(pack.Position, fmt.Errorf("read table of pack %s: %w", pack.ID, err))
 	}
-	reader, err := table.NewBytesReader(encoded)
-	if err != nil {
-		return err
-	}
-	return read(reader)
+	return nil
 }
 
-func (x *Index) encodeTableIfOpen(state *catalog.Catalog, pack catalog.Pack) ([]byte, error) {
+func (x *Index) readTableIfOpen(state *catalog.Catalog, pack catalog.Pack, read func(*table.Reader) error) (isSealed bool, err error) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	if x.position < pack.GetEndPosition() || x.hasDivergedLocked(state) {
-		return nil, ErrBehind
+		return false, ErrBehind
 	}
 	if pack.Position < x.sealedPosition {
-		return nil, nil
+		return true, nil
 	}
-	return x.openTable.AppendTo(nil), nil
+	return false, read(x.openTable.NewReader())
 }
 
 func readTableFile(path string, read func(*table.Reader) error) error {

@@ -101,6 +101,10 @@ func (b *Builder) Merge(source Decoded, baseOffset int64) {
 	}
 }
 
+func (b *Builder) listColumns() [firstBucketSection][]byte {
+	return [...][]byte{b.keys, b.filters, b.names}
+}
+
 // AppendTo appends the encoded table to dst. It does not modify the Builder.
 func (b *Builder) AppendTo(dst []byte) []byte {
 	bucketCount := min(maxBucketCount, 1+min(len(b.lists), b.Count())/termsPerBucket)
@@ -113,7 +117,7 @@ func (b *Builder) AppendTo(dst []byte) []byte {
 		sectionStart = len(dst)
 		directory = binary.LittleEndian.AppendUint32(directory, uint32(len(dst)-start))
 	}
-	for _, section := range [...][]byte{b.keys, b.filters, b.names} {
+	for _, section := range b.listColumns() {
 		dst = append(dst, section...)
 		endSection()
 	}

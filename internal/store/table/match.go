@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 )
@@ -23,11 +24,12 @@ func (set rowSet) countRows() (count int) {
 	return count
 }
 
-func (set rowSet) iterate() iter.Seq[int] {
+func (set rowSet) iterateBackward() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for index, word := range set {
-			for ; word != 0; word &= word - 1 {
-				if !yield(index<<6 + bits.TrailingZeros64(word)) {
+		for index, word := range slices.Backward(set) {
+			for word != 0 {
+				bit := bits.Len64(word) - 1
+				if word &^= 1 << bit; !yield(index<<6 + bit) {
 					return
 				}
 			}
@@ -35,33 +37,53 @@ func (set rowSet) iterate() iter.Seq[int] {
 	}
 }
 
-// Match returns the rows that satisfy the query's terms, status, loss and duration, in the order they were added.
-// It ignores the query's time bounds, cursor and limit.
-func (r *Reader) Match(query *model.Query) ([]Row, error) {
+// Match returns the rows of ForEachMatch in the order they were added.
+func (r *Reader) Match(query *model.Query) (rows []Row, err error) {
+	err = r.ForEachMatch(query, func(row Row, _ model.Cursor) { rows = append(rows, row) })
+	slices.Reverse(rows)
+	return rows, err
+}
+
+// ForEachMatch calls visit with each row that satisfies the query's terms, status, loss and duration, and with its sort
+// key. It starts at the last row. It ignores the query's time bounds, cursor and limit.
+func (r *Reader) ForEachMatch(query *model.Query, visit func(Row, model.Cursor)) (err error) {
 	matches := newFullRowSet(r.rowCount)
 	for kind, value := range query.Terms.All() {
-		var err error
 		if matches, err = r.intersectTerm(matches, hashTerm(kind, value)); err != nil || matches.countRows() == 0 {
-			return nil, err
+			return err
 		}
 	}
-	if hasFilter(query) {
-		if err := r.applyFilter(matches, query); err != nil || matches.countRows() == 0 {
-			return nil, err
+	var filters []byte
+	if hasFilter(query) || query.SlowestFirst {
+		if filters, err = r.readTransientSection(sectionFilters); err != nil {
+			return err
+		}
+		if applyFilter(matches, filters, compileFilter(query)); matches.countRows() == 0 {
+			return nil
 		}
 	}
 	keys, err := r.readTransientSection(sectionKeys)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	rows := make([]Row, 0, matches.countRows())
-	for row := range matches.iterate() {
-		rows = append(rows, decodeRow(keys, row))
+	for index := range matches.iterateBackward() {
+		row := decodeRow(keys, index)
+		cursor := model.Cursor{AcceptedAtUnixMicro: row.AcceptedAtUnixMicro, TraceID: row.TraceID}
+		if query.SlowestFirst {
+			cursor.Duration = time.Duration(binary.LittleEndian.Uint64(filters[index*filterBytes:]) >> durationShift)
+		}
+		visit(row, cursor)
 	}
-	return rows, nil
+	return nil
 }
 
 func (r *Reader) intersectTerm(matches rowSet, termHash uint64) (rowSet, error) {
+	if r.builder != nil {
+		if index, found := r.builder.listIndexes[termHash]; found {
+			return intersectPostings(matches, r.builder.lists[index].deltas, r.rowCount), nil
+		}
+		return nil, nil
+	}
 	bucketCount := uint64(len(r.offsets) - 1 - firstBucketSection)
 	bucket, err := r.readTransientSection(firstBucketSection + int(termHash%bucketCount))
 	if err != nil {
@@ -87,12 +109,7 @@ func intersectPostings(matches rowSet, deltas []byte, rowCount int) rowSet {
 	return intersection
 }
 
-func (r *Reader) applyFilter(matches rowSet, query *model.Query) error {
-	filters, err := r.readTransientSection(sectionFilters)
-	if err != nil {
-		return err
-	}
-	condition := compileFilter(query)
+func applyFilter(matches rowSet, filters []byte, condition filterCondition) {
 	for index, word := range matches {
 		for remaining := word; remaining != 0; remaining &= remaining - 1 {
 			bit := bits.TrailingZeros64(remaining)
@@ -102,5 +119,4 @@ func (r *Reader) applyFilter(matches rowSet, query *model.Query) error {
 		}
 		matches[index] = word
 	}
-	return nil
 }

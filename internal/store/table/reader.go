@@ -18,9 +18,16 @@ type Reader struct {
 	source   io.ReaderAt
 	offsets  []int64 // Section i is [offsets[i], offsets[i+1]).
 	rowCount int
-	// Scratch is the memory in which Match reads sections. A caller may pass it on to its next Reader.
-	Scratch []byte
+	builder  *Builder // If it is not nil, it replaces source and offsets.
+	// Scratch may be passed on to the next Reader.
+	Scratch Scratch
 }
+
+// Scratch is the memory in which a Reader matches rows.
+type Scratch struct{ filters, other []byte }
+
+// NewReader returns a Reader that copies nothing. It and its results are valid until the Builder changes.
+func (b *Builder) NewReader() *Reader { return &Reader{builder: b, rowCount: b.Count()} }
 
 // NewReader reads and validates the directory of a table of size bytes.
 func NewReader(source io.ReaderAt, size int64) (*Reader, error) {
@@ -68,10 +75,17 @@ func (r *Reader) readSection(section int) ([]byte, error) {
 	return r.readSectionInto(nil, section)
 }
 
-// readTransientSection returns bytes that are valid until its next call.
+// readTransientSection returns bytes that are valid until its next call. The filter column has its own memory.
 func (r *Reader) readTransientSection(section int) (_ []byte, err error) {
-	r.Scratch, err = r.readSectionInto(r.Scratch, section)
-	return r.Scratch, err
+	if r.builder != nil {
+		return r.builder.listColumns()[section], nil
+	}
+	buffer := &r.Scratch.other
+	if section == sectionFilters {
+		buffer = &r.Scratch.filters
+	}
+	*buffer, err = r.readSectionInto(*buffer, section)
+	return *buffer, err
 }
 
 func (r *Reader) readSectionInto(buffer []byte, section int) ([]byte, error) {
@@ -87,8 +101,9 @@ func (r *Reader) readSectionInto(buffer []byte, section int) ([]byte, error) {
 	return data, nil
 }
 
-// ReadNames returns the distinct terms of the table, without those of kind model.TermAttribute.
-func (r *Reader) ReadNames() (model.Terms, error) { return r.readSection(sectionNames) }
+// ReadNames returns the distinct terms of the table, without those of kind model.TermAttribute. They are valid
+// until the next use of the Reader.
+func (r *Reader) ReadNames() (model.Terms, error) { return r.readTransientSection(sectionNames) }
 
 // Decoded is a whole table with verified checksums.
 type Decoded struct{ sections [][]byte }

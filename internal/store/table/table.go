@@ -37,7 +37,7 @@ const (
 	statusMask       = 3
 	confirmedLossBit = 4
 	durationShift    = 3
-	maxDuration      = 1<<(64-durationShift) - 1
+	maxDuration      = model.MaxTraceDuration
 )
 
 // Row identifies one revision and the page that holds it.
@@ -69,10 +69,7 @@ func encodeFilter(header *model.TraceHeader) uint64 {
 	if header.ConfirmedLoss {
 		filter |= confirmedLossBit
 	}
-	if header.EndUnixNano > header.StartUnixNano {
-		filter |= min(header.EndUnixNano-header.StartUnixNano, maxDuration) << durationShift
-	}
-	return filter
+	return filter | uint64(header.GetDuration())<<durationShift
 }
 
 func hasFilter(query *model.Query) bool {

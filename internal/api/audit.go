@@ -1,0 +1,38 @@
+package api
+
+import (
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/dalmora-pay/retrace/internal/httpapi"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// auditTraces names the traces whose spans a request reads, after the search that selected them, which may be empty.
+func auditTraces(request *http.Request, search string, ids []model.TraceID) {
+	object := []byte(search + " ")
+	for _, id := range ids {
+		object = append(append(object, id.String()...), ',')
+	}
+	httpapi.SetAuditObject(request, strings.Trim(string(object), " ,"))
+}
+
+// describeSearch returns valid search parameters without the values that are span content.
+func describeSearch(parameters url.Values) string {
+	described := url.Values{}
+	for name, values := range parameters {
+		for _, value := range values {
+			switch {
+			case strings.TrimSpace(value) == "":
+				continue
+			case name == "attribute":
+				value, _, _ = strings.Cut(value, "=")
+			case name == "operation":
+				value = "omitted"
+			}
+			described.Add(name, value)
+		}
+	}
+	return described.Encode()
+}

@@ -1,0 +1,134 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/assembly"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/tuning/budget"
+)
+
+const (
+	jsonContentType = "application/json"
+	flushBytes      = 256 << 10
+	// writeTimeout releases the memory of a client that stops reading.
+	writeTimeout = 30 * time.Second
+)
+
+// responseStream sends a 200 response in parts. Until its first flush, a failure can still become an error response.
+type responseStream struct {
+	bytes.Buffer
+	writer      http.ResponseWriter
+	ctx         context.Context
+	budget      *budget.Budget
+	contentType string
+	isStarted   bool
+}
+
+func (e endpoints) newStream(writer http.ResponseWriter, request *http.Request, contentType string) *responseStream {
+	return &responseStream{writer: writer, ctx: request.Context(), budget: e.Budget, contentType: contentType}
+}
+
+// flushIfFull returns an error once the client has left.
+func (s *responseStream) flushIfFull() error {
+	if err := s.ctx.Err(); err != nil || s.Len() < flushBytes {
+		return err
+	}
+	return s.flushBuffer()
+}
+
+func (s *responseStream) flushBuffer() (err error) {
+	s.isStarted = true
+	s.writer.Header().Set("Content-Type", s.contentType)
+	s.writer.Header().Set("X-Content-Type-Options", "nosniff")
+	for err == nil && s.Len() > 0 {
+		_ = http.NewResponseController(s.writer).SetWriteDeadline(time.Now().Add(writeTimeout)) // Write reports a closed connection.
+		_, err = s.writer.Write(s.Next(2 * flushBytes))
+	}
+	s.Reset()
+	return err
+}
+
+// finishResponse returns the result of an endpoint. A failure after the start closes the connection, so that the client
+// cannot take a part of the response for the whole.
+func (s *responseStream) finishResponse(err error) error {
+	if err != nil && !s.isStarted {
+		return err
+	}
+	if err != nil || s.flushBuffer() != nil {
+		panic(http.ErrAbortHandler)
+	}
+	return nil
+}
+
+// writeJSON appends prefix and then value, which must be encodable.
+func (s *responseStream) writeJSON(prefix string, value any) {
+	s.WriteString(prefix)
+	if err := json.NewEncoder(s).Encode(value); err != nil {
+		panic(err)
+	}
+	s.Truncate(s.Len() - len("\n"))
+}
+
+// jsonList appends the elements of an array or the members of an object.
+type jsonList struct {
+	stream *responseStream
+	count  int
+}
+
+// startElement appends the separator that precedes an element.
+func (l *jsonList) startElement() *responseStream {
+	if l.count++; l.count > 1 {
+		l.stream.WriteByte(',')
+	}
+	return l.stream
+}
+
+// chunkSource is the signature of assembly.Assembler.ForEachChunk.
+type chunkSource func(ctx context.Context, visit func(host string, protobuf []byte) error) error
+
+// convertChunks calls convert, which appends to the stream, within the readers' share of the processors.
+func (s *responseStream) convertChunks(forEachChunk chunkSource, convert func(host string, protobuf []byte) error) error {
+	return forEachChunk(s.ctx, func(host string, protobuf []byte) error {
+		if err := s.budget.RunTask(s.ctx, func() error { return newInternalError(convert(host, protobuf)) }); err != nil {
+			return err
+		}
+		return s.flushIfFull()
+	})
+}
+
+// traceVisitor receives a trace without its spans, and the Assembler that yields them.
+type traceVisitor func(*client.Trace, *assembly.Assembler) error
+
+// forEachTrace calls visit in the order of ids, with nil for an unknown trace.
+func (e endpoints) forEachTrace(ctx context.Context, ids []model.TraceID, visit traceVisitor) error {
+	var assembler assembly.Assembler
+	return e.Backend.ForEachTrace(ctx, ids, func(id model.TraceID, stored model.StoredTrace) error {
+		defer assembler.Reset()
+		trace, err := assembler.Describe(ctx, id, stored)
+		if err != nil {
+			return err
+		}
+		return visit(trace, &assembler)
+	})
+}
+
+// visitTrace reads the trace that the path parameter trace_id names.
+func (e endpoints) visitTrace(request *http.Request, visit traceVisitor) error {
+	id, err := client.FindTraceID(request.PathValue("trace_id"))
+	if err != nil {
+		return newInvalidError("%v", err)
+	}
+	auditTraces(request, "", []model.TraceID{id})
+	return e.forEachTrace(request.Context(), []model.TraceID{id}, func(trace *client.Trace, spans *assembly.Assembler) error {
+		if trace == nil {
+			return newNotFoundError("trace %s has no accepted trigger, was deleted, or retention expired it", id)
+		}
+		return visit(trace, spans)
+	})
+}

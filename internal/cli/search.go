@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/cli/terminal"
+)
+
+func newListCommand() *cobra.Command {
+	var buildQuery func() (client.Query, error)
+	var order, pageToken string
+	var limit int
+	command := newClientCommand("list", "Search stored traces", func(ctx context.Context, s *session) error {
+		query, err := buildQuery()
+		if err != nil {
+			return err
+		}
+		query.Order, query.Limit, query.PageToken = order, limit, pageToken
+		page, err := s.client.ListTraces(ctx, query)
+		if err != nil {
+			return err
+		}
+		return s.printResult(page, func() error { return terminal.PrintPage(s.output, page) })
+	})
+	buildQuery = addSearchFlags(command)
+	command.Flags().StringVar(&order, "order", client.OrderNewest, "which traces come first: newest or slowest")
+	command.Flags().IntVar(&limit, "limit", 20, "page size, at most 1000")
+	command.Flags().StringVar(&pageToken, "page-token", "", "continue after the page that printed this token")
+	return command
+}
+
+// addSearchFlags adds the filters of a search to command. Call buildQuery once the flags are parsed.
+func addSearchFlags(command *cobra.Command) (buildQuery func() (client.Query, error)) {
+	var query client.Query
+	var from, to string
+	var onlyConfirmedLoss bool
+	flags := command.Flags()
+	flags.StringVar(&from, "from", "", "earliest trigger time: RFC 3339, or an age such as 15m")
+	flags.StringVar(&to, "to", "", "end of the trigger times: RFC 3339, or an age such as 5m")
+	flags.StringVar(&query.Trigger, "trigger", "", "trigger name")
+	flags.StringVar(&query.Service, "service", "", "service that took part")
+	flags.StringVar(&query.Operation, "operation", "", "name of an entry span of --service")
+	flags.StringVar(&query.Status, "status", "", "collecting, complete or incomplete")
+	flags.BoolVar(&onlyConfirmedLoss, "confirmed-loss", false, "a stored record proves that spans are absent; =false selects the other traces")
+	flags.BoolVar(&query.HasError, "has-error", false, "some span has status ERROR")
+	flags.Var((*durationValue)(&query.MinDuration), "min-duration", "shortest trace duration")
+	flags.Var((*durationValue)(&query.MaxDuration), "max-duration", "longest trace duration")
+	flags.StringArrayVar(&query.Attributes, "attribute", nil, "KEY=VALUE, for an indexed key; repeatable")
+	return func() (client.Query, error) {
+		if flags.Changed("confirmed-loss") {
+			query.ConfirmedLoss = &onlyConfirmedLoss
+		}
+		err := errors.Join(parseTimeFlag("from", from, &query.From), parseTimeFlag("to", to, &query.To))
+		return query, err
+	}
+}
+
+// durationValue is a pflag.Value with the syntax of client.ParseDuration.
+type durationValue time.Duration
+
+func (value *durationValue) Set(text string) (err error) {
+	*(*time.Duration)(value), err = client.ParseDuration(text)
+	return err
+}
+
+func (value *durationValue) String() string { return time.Duration(*value).String() }
+
+func (*durationValue) Type() string { return "duration" }
+
+func parseTimeFlag(name, text string, target *time.Time) error {
+	if text == "" {
+		return nil
+	}
+	if age, err := client.ParseDuration(strings.TrimPrefix(text, "-")); err == nil {
+		*target = time.Now().Add(-age)
+	} else if target.UnmarshalText([]byte(strings.TrimSpace(text))) != nil {
+		return fmt.Errorf("--%s is %q, expected a time such as 2027-01-08T10:00:00Z or an age such as 15m", name, text)
+	}
+	return nil
+}

@@ -1,0 +1,105 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	maxNamesPerProblem = 5
+	// minHistorySeconds is also the threshold of the alert RetraceHistoryShort.
+	minHistorySeconds = 10
+)
+
+// assessHealth sets Problems and Health from the other fields of status.
+func assessHealth(status *model.ClusterStatus) {
+	status.Health, status.Problems = model.HealthOK, []model.Problem{}
+	for _, problem := range slices.Concat(listFailures(status), listDegradations(status)) {
+		if problem.Cause != "" {
+			status.Problems = append(status.Problems, problem)
+			status.Health = status.Problems[0].Severity
+		}
+	}
+}
+
+// listFailures returns a problem with an empty Cause for each check that passes.
+func listFailures(status *model.ClusterStatus) []model.Problem {
+	if status.ClusterID == "" {
+		return []model.Problem{{
+			Severity: model.HealthFailing, Code: "not_initialized", Cause: "This coordinator belongs to no cluster yet.",
+			Impact: "Triggers and reads fail.", Remedy: "Start all coordinators, then run `retrace admin init`.",
+		}}
+	}
+	return []model.Problem{{
+		Severity: model.HealthFailing, Code: "no_leader",
+		Cause: describeMatches("Shards without a leader", status.Shards, func(s model.ShardStatus) (any, bool) { return s.Shard, s.Leader == "" }),
+		Impact: "Through this coordinator, triggers and reads of their traces fail, and so does every search. " +
+			"Accepted triggers finish when a leader returns.",
+		Remedy: "Start or reconnect coordinators until each shard has a majority. If their disks are lost, see `retrace admin force-recovery`.",
+	}, {
+		Severity: model.HealthFailing, Code: "storage_full",
+		Cause:  describeMatches("Shards that are out of storage", status.Shards, func(s model.ShardStatus) (any, bool) { return s.Shard, s.StorageFull }),
+		Impact: "Triggers are refused on these shards, so their requests are not stored. Reads still work.",
+		Remedy: "Free or add disk space until each coordinator has --min-free-disk, or shorten --retention. A stalled export also prevents deletion.",
+	}}
+}
+
+// listDegradations is like listFailures.
+func listDegradations(status *model.ClusterStatus) []model.Problem {
+	return []model.Problem{{
+		Severity: model.HealthDegraded, Code: "coordinator_unreachable",
+		Cause: describeMatches("Coordinators that "+status.ReportedBy+" cannot reach", status.Coordinators,
+			func(node model.CoordinatorStatus) (any, bool) { return node.Name, !node.Reachable }),
+		Impact: "Their shards have fewer copies, and stop without a majority.",
+		Remedy: "Start them or repair the network. For a machine that is gone, run `retrace admin replace`.",
+	}, {
+		Severity: model.HealthDegraded, Code: "coordinator_not_ready",
+		Cause: describeMatches("Coordinators that are not ready", status.Coordinators,
+			func(node model.CoordinatorStatus) (any, bool) {
+				return node.Name, node.Reachable && !node.Ready && node.Reason != reasonNoLeader
+			}),
+		Impact: "Their shards have fewer up-to-date copies.",
+		Remedy: "Wait until they have caught up. If that does not happen, read their logs.",
+	}, {
+		Severity: model.HealthDegraded, Code: "triggers_refused",
+		Cause: describeMatches("Trigger names with refusals in the last 10 s", status.Triggers,
+			func(counts model.TriggerCounts) (any, bool) { return counts.Name, counts.RefusedPerSecond > 0 }),
+		Impact: "Some triggers are refused, so their requests are not stored.",
+		Remedy: "Unless storage or the setting trigger_limits is the cause, limit the busiest name there, or add coordinators.",
+	}, {
+		Severity: model.HealthDegraded, Code: "host_disconnected",
+		Cause: describeMatches("Hosts whose agent is silent", status.Hosts,
+			func(host model.AgentStatus) (any, bool) { return host.Host, !host.Connected && !host.Left }),
+		Impact: "Their spans cannot be collected, and traces that they may have served are incomplete.",
+		Remedy: "Start their agents or repair the network. A host that is gone leaves the fleet after --host-expiry.",
+	}, {
+		Severity: model.HealthDegraded, Code: "history_short",
+		Cause: describeMatches(fmt.Sprintf("Hosts with under %d s of history", minHistorySeconds), status.Hosts,
+			func(host model.AgentStatus) (any, bool) {
+				return host.Host, host.Connected && host.Wrapped && host.HistorySeconds < minHistorySeconds
+			}),
+		Impact: "They may overwrite the spans of a slow request before its trigger arrives.",
+		Remedy: "Raise --buffer-size on these hosts, or find the service that writes so many spans.",
+	}}
+}
+
+// describeMatches returns a sentence with the count and the first names of the items that match, or "" if none does.
+func describeMatches[Item any](subject string, items []Item, checkItem func(Item) (name any, isMatch bool)) string {
+	var names []string
+	for _, item := range items {
+		if name, isMatch := checkItem(item); isMatch {
+			names = append(names, fmt.Sprint(name))
+		}
+	}
+	matchCount := len(names)
+	if matchCount == 0 {
+		return ""
+	}
+	if matchCount > maxNamesPerProblem {
+		names = append(names[:maxNamesPerProblem], "…")
+	}
+	return fmt.Sprintf("%s: %d of %d (%s).", subject, matchCount, len(items), strings.Join(names, ", "))
+}
