@@ -4,10 +4,12 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -17,8 +19,9 @@ import (
 )
 
 const (
-	fileFlagName = "config"
-	maxFileBytes = 1 << 20
+	fileFlagName  = "config"
+	maxFileBytes  = 1 << 20
+	commaListType = "stringSlice"
 )
 
 // RegisterFileFlag adds --config, which Apply reads.
@@ -40,18 +43,36 @@ func Apply(flags *pflag.FlagSet) error {
 	return nil
 }
 
-// trimListElements reads the comma-separated list "a, b," as a and b.
+// trimListElements reads the argument "a, b," of a comma-separated flag as a and b.
 func trimListElements(flag *pflag.Flag) {
-	if flag.Value.Type() != "stringSlice" || !flag.Changed {
-		return
+	if flag.Value.Type() == commaListType && flag.Changed {
+		_ = setValues(flag, flag.Value.(pflag.SliceValue).GetSlice()...) // Any string is valid.
 	}
-	list, trimmed := flag.Value.(pflag.SliceValue), []string{}
-	for _, element := range list.GetSlice() {
-		if element = strings.TrimSpace(element); element != "" {
-			trimmed = append(trimmed, element)
+}
+
+// setValues sets a scalar flag to its one value, without a final line break. A list flag gets one element for each line of
+// values, and a comma-separated flag also splits them at commas.
+func setValues(flag *pflag.Flag, values ...string) error {
+	flag.Changed = true
+	list, isList := flag.Value.(pflag.SliceValue)
+	if !isList {
+		return flag.Value.Set(strings.TrimRight(values[0], "\r\n"))
+	}
+	elements := []string{}
+	for _, value := range values {
+		if flag.Value.Type() == commaListType {
+			value = strings.ReplaceAll(value, ",", "\n")
+		} else if !strings.Contains(value, "\n") {
+			elements = append(elements, value)
+			continue
+		}
+		for line := range strings.Lines(value) {
+			if line = strings.TrimSpace(line); line != "" {
+				elements = append(elements, line)
+			}
 		}
 	}
-	_ = list.Replace(trimmed) // Any string is valid.
+	return list.Replace(elements)
 }
 
 // ApplyEnvironment sets a flag such as --buffer-size from RETRACE_BUFFER_SIZE, unless that is empty.
@@ -60,7 +81,7 @@ func ApplyEnvironment(flags *pflag.FlagSet) error {
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := "RETRACE_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 		if value := os.Getenv(variable); value != "" && !flag.Changed {
-			if err := flags.Set(flag.Name, value); err != nil {
+			if err := setValues(flag, value); err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", variable, err))
 			}
 		}
@@ -98,7 +119,6 @@ func applyYAML(flags *pflag.FlagSet, content []byte) error {
 			if err := setFlag(flag, entries[1]); err != nil {
 				return fmt.Errorf("line %d: %s: %w", key.Line, name, err)
 			}
-			flag.Changed = true
 		}
 		lineByName[name] = key.Line
 	}
@@ -127,19 +147,26 @@ func parseMapping(content []byte) (entries []*yaml.Node, err error) {
 	}
 }
 
+// foldedLinesPattern finds a space that does not follow a comma.
+var foldedLinesPattern = regexp.MustCompile(`[^,\s] +\S`)
+
 func setFlag(flag *pflag.Flag, value *yaml.Node) error {
-	if value.Alias != nil {
-		value = value.Alias
+	value = cmp.Or(value.Alias, value)
+	nodes, expected := []*yaml.Node{value}, "a value of type "+flag.Value.Type()
+	_, isList := flag.Value.(pflag.SliceValue)
+	if isList && value.Kind == yaml.SequenceNode {
+		nodes, expected = value.Content, "a list of scalar values"
 	}
-	if list, isList := flag.Value.(pflag.SliceValue); isList && value.Kind == yaml.SequenceNode {
-		var elements []string
-		if err := value.Decode(&elements); err != nil {
-			return errors.New("expected a list of scalar values")
+	var values []string
+	for _, node := range nodes {
+		// YAML reads the unquoted value !text as an empty one with a custom tag.
+		if node = cmp.Or(node.Alias, node); node.Kind != yaml.ScalarNode || node.ShortTag() == "!!null" || !strings.HasPrefix(node.ShortTag(), "!!") {
+			return errors.New("expected " + expected)
 		}
-		return list.Replace(elements)
+		if isList && node.Style == yaml.FoldedStyle && foldedLinesPattern.MatchString(node.Value) {
+			return errors.New(`a ">" block joins its lines with spaces: use "|" or a list`)
+		}
+		values = append(values, node.Value)
 	}
-	if value.Kind != yaml.ScalarNode || value.ShortTag() == "!!null" {
-		return fmt.Errorf("expected a value of type %s", flag.Value.Type())
-	}
-	return flag.Value.Set(value.Value)
+	return setValues(flag, values...)
 }

@@ -1,4 +1,7 @@
 // Package redaction replaces sensitive values in spans before they leave the agent's memory.
+//
+// One pass over a span tests each value against a single DFA for all patterns and card numbers. Only the fields that it
+// cannot rule out are rewritten. See journal/redaction.md.
 package redaction
 
 import (
@@ -6,89 +9,66 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strings"
 
-	"github.com/spf13/pflag"
-
+	"github.com/dalmora-pay/retrace/internal/agent/pattern"
+	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 
 // Placeholder replaces redacted content.
 const Placeholder = "[REDACTED]"
 
-// Keys of at most maxCachedKeyBytes have their match result cached.
 const (
-	maxCachedKeyCount = 4096
-	maxCachedKeyBytes = 128
+	// Keys of at most maxCachedKeyBytes have their match result cached.
+	maxCachedKeyCount    = 4096
+	maxCachedKeyBytes    = 128
+	maxCachedSourceBytes = 128 << 10
+	maxFilterBytes       = 512 << 10
 )
-
-// Config selects what is redacted. The zero value redacts nothing.
-type Config struct {
-	Keys        []string
-	Patterns    []string
-	CardNumbers bool
-}
-
-// RegisterFlags binds the fields to flags.
-func (config *Config) RegisterFlags(flags *pflag.FlagSet) {
-	flags.StringSliceVar(&config.Keys, "redact-keys", nil,
-		"attribute keys whose values are redacted; case-insensitive, and * matches any text")
-	flags.StringArrayVar(&config.Patterns, "redact-pattern", nil,
-		"regular expression (RE2) whose matches are redacted in attribute values, names and status messages; repeatable")
-	flags.BoolVar(&config.CardNumbers, "redact-card-numbers", false,
-		"redact numbers of 13 to 19 digits that pass the Luhn check")
-}
-
-// IsEnabled reports whether anything is redacted.
-func (config *Config) IsEnabled() bool {
-	return len(config.Keys) > 0 || len(config.Patterns) > 0 || config.CardNumbers
-}
-
-// Union returns the Config that redacts what either one does.
-func (config *Config) Union(other Config) Config {
-	return Config{
-		Keys: slices.Concat(config.Keys, other.Keys), Patterns: slices.Concat(config.Patterns, other.Patterns),
-		CardNumbers: config.CardNumbers || other.CardNumbers,
-	}
-}
 
 // Redactor applies a Config. It is not thread-safe.
 type Redactor struct {
-	config      Config
-	keyPattern  *regexp.Regexp // Nil if no key is redacted.
-	keyMatches  map[string]bool
-	patterns    []*regexp.Regexp
-	cardNumbers bool
-	rewriter    otlp.Rewriter
+	config     Config
+	keyPattern *regexp.Regexp // Nil if no key is redacted.
+	keyMatches map[string]bool
+	patterns   []*pattern.Pattern
+	filter     *pattern.Filter // For patterns and card numbers together.
+	matcher    otlp.Matcher
+	rewriter   otlp.Rewriter
 
-	lastSource otlp.Source // The input from which source was computed.
-	source     otlp.Source
-	span, text []byte
+	sources     []redactedSource
+	sourceBytes int
+	span, text  []byte
 }
+
+type redactedSource struct{ original, redacted otlp.Source }
 
 // New compiles config.
 func New(config Config) (*Redactor, error) {
-	redactor := &Redactor{config: config, keyMatches: map[string]bool{}, cardNumbers: config.CardNumbers}
-	for _, expression := range config.Patterns {
-		pattern, err := regexp.Compile(expression)
+	redactor := &Redactor{config: config, keyMatches: map[string]bool{}}
+	keyExpression, err := convertKeys(config.Keys)
+	if keyExpression != "" {
+		redactor.keyPattern, err = regexp.Compile(keyExpression)
+		redactor.matcher.MatchKey = redactor.matchKey
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--redact-keys: %w", err)
+	}
+	expressions := splitPatterns(config.Patterns)
+	for _, expression := range expressions {
+		compiled, err := compilePattern(expression)
 		if err != nil {
-			return nil, fmt.Errorf("compile --redact-pattern: %w", err)
+			return nil, fmt.Errorf("--redact-pattern %#q is invalid: %w", expression, err)
 		}
-		if pattern.MatchString("") {
-			return nil, fmt.Errorf("--redact-pattern=%q matches empty text", expression)
-		}
-		redactor.patterns = append(redactor.patterns, pattern)
+		redactor.patterns = append(redactor.patterns, compiled)
 	}
-	if len(config.Keys) > 0 {
-		var alternatives []string
-		for _, key := range config.Keys {
-			alternatives = append(alternatives, strings.ReplaceAll(regexp.QuoteMeta(strings.TrimSpace(key)), `\*`, ".*"))
-		}
-		var err error
-		if redactor.keyPattern, err = regexp.Compile("(?is)^(?:" + strings.Join(alternatives, "|") + ")$"); err != nil {
-			return nil, fmt.Errorf("compile --redact-keys: %w", err)
-		}
+	if config.CardNumbers {
+		expressions = append(expressions, getCardPrefixExpression())
 	}
+	if redactor.filter, err = pattern.NewFilter(maxFilterBytes, expressions...); err != nil {
+		return nil, fmt.Errorf("--redact-pattern: %w", err)
+	}
+	redactor.matcher.MatchText, redactor.matcher.MatchNumber = redactor.filter.MayMatch, redactor.mayRedactNumber
 	redactor.rewriter = otlp.Rewriter{ReplaceText: redactor.redactText, ReplaceBytes: redactor.redactText, ReplaceValue: redactor.redactValue}
 	return redactor, nil
 }
@@ -99,26 +79,55 @@ func (redactor *Redactor) Clone() *Redactor {
 	return clone
 }
 
-// Redact returns redacted copies of a valid source and span. They are valid until the next call.
+// Redact returns the redacted form of a valid source and span: the arguments, or copies that are valid until the next call.
 func (redactor *Redactor) Redact(source *otlp.Source, span []byte) (*otlp.Source, []byte) {
-	if !redactor.config.IsEnabled() {
+	if redactor.keyPattern == nil && len(redactor.patterns) == 0 && !redactor.config.CardNumbers {
 		return source, span
 	}
-	if last := &redactor.lastSource; !bytes.Equal(source.Resource, last.Resource) || !bytes.Equal(source.Scope, last.Scope) {
-		last.Resource, last.Scope = append(last.Resource[:0], source.Resource...), append(last.Scope[:0], source.Scope...)
-		redactor.rewriter.RewriteSource(&redactor.source, source)
+	return redactor.redactSource(source), redactor.redactSpan(span)
+}
+
+func (redactor *Redactor) redactSpan(span []byte) []byte {
+	redactor.span = codec.ResetScratch(redactor.span)
+	for rest := span; len(rest) > 0; {
+		start, end := redactor.matcher.FindField(rest)
+		if start == len(span) {
+			return span
+		}
+		redactor.span, rest = redactor.rewriter.AppendSpan(append(redactor.span, rest[:start]...), rest[start:end]), rest[end:]
 	}
-	redactor.span = redactor.rewriter.AppendSpan(redactor.span[:0], span)
-	return &redactor.source, redactor.span
+	return redactor.span
+}
+
+func (redactor *Redactor) redactSource(source *otlp.Source) *otlp.Source {
+	const entryBytes = 2 << 10 // It also limits the length of the search.
+	for index := range redactor.sources {
+		if cached := &redactor.sources[index]; bytes.Equal(source.Scope, cached.original.Scope) && bytes.Equal(source.Resource, cached.original.Resource) {
+			return &cached.redacted
+		}
+	}
+	if redactor.sourceBytes > maxCachedSourceBytes {
+		redactor.sources, redactor.sourceBytes = nil, 0
+	}
+	added := redactedSource{original: otlp.Source{Resource: bytes.Clone(source.Resource), Scope: bytes.Clone(source.Scope)}}
+	redactor.rewriter.RewriteSource(&added.redacted, source)
+	redactor.sources = append(redactor.sources, added)
+	redactor.sourceBytes += entryBytes + len(source.Resource) + len(source.Scope)
+	return &added.redacted
+}
+
+// mayRedactNumber leaves the text form of number in redactor.text.
+func (redactor *Redactor) mayRedactNumber(number otlp.Value) bool {
+	redactor.text, _ = number.AppendText(redactor.text[:0])
+	return redactor.filter.MayMatch(redactor.text)
 }
 
 // redactValue replaces the value of a listed key, and a number whose text form needs redaction.
 func (redactor *Redactor) redactValue(key []byte, value otlp.Value) otlp.Value {
-	if key != nil && redactor.matchKey(key) {
+	if key != nil && redactor.keyPattern != nil && redactor.matchKey(key) {
 		return otlp.AppendStringValue(nil, []byte(Placeholder))
 	}
-	if _, isNumber := value.GetNumber(); isNumber {
-		redactor.text, _ = value.AppendText(redactor.text[:0])
+	if _, isNumber := value.GetNumber(); isNumber && redactor.mayRedactNumber(value) {
 		if redacted := redactor.redactText(redactor.text); !bytes.Equal(redacted, redactor.text) {
 			return otlp.AppendStringValue(nil, redacted)
 		}
@@ -127,13 +136,12 @@ func (redactor *Redactor) redactValue(key []byte, value otlp.Value) otlp.Value {
 }
 
 func (redactor *Redactor) matchKey(key []byte) bool {
-	if redactor.keyPattern == nil {
-		return false
-	}
 	matches, isCached := redactor.keyMatches[string(key)]
 	if !isCached {
-		matches = redactor.keyPattern.Match(key)
-		if len(key) <= maxCachedKeyBytes && len(redactor.keyMatches) < maxCachedKeyCount {
+		if matches = redactor.keyPattern.Match(key); len(redactor.keyMatches) == maxCachedKeyCount {
+			clear(redactor.keyMatches)
+		}
+		if len(key) <= maxCachedKeyBytes {
 			redactor.keyMatches[string(key)] = matches
 		}
 	}
@@ -142,24 +150,26 @@ func (redactor *Redactor) matchKey(key []byte) bool {
 
 // redactText finds all matches in the original text, so that one replacement cannot hide an overlapping match.
 func (redactor *Redactor) redactText(text []byte) []byte {
-	var ranges [][]int
-	if redactor.cardNumbers {
-		ranges = findCardNumbers(text)
-	}
-	for _, pattern := range redactor.patterns {
-		ranges = append(ranges, pattern.FindAllIndex(text, -1)...)
-	}
-	if len(ranges) == 0 {
+	if !redactor.filter.MayMatch(text) {
 		return text
 	}
-	slices.SortFunc(ranges, slices.Compare)
-	var redacted []byte
-	end := 0
-	for index, match := range ranges {
-		if index == 0 || match[0] >= end {
-			redacted = append(append(redacted, text[end:match[0]]...), Placeholder...)
+	var matches []pattern.Range
+	if redactor.config.CardNumbers {
+		matches = findCardNumbers(text)
+	}
+	for _, compiled := range redactor.patterns {
+		matches = compiled.AppendMatches(matches, text)
+	}
+	if len(matches) == 0 {
+		return text
+	}
+	slices.SortFunc(matches, func(a, b pattern.Range) int { return a.Start - b.Start })
+	redacted, end := make([]byte, 0, len(text)+len(Placeholder)), 0
+	for _, match := range matches {
+		if match.Start >= end {
+			redacted = append(append(redacted, text[end:match.Start]...), Placeholder...)
 		}
-		end = max(end, match[1])
+		end = max(end, match.End)
 	}
 	return append(redacted, text[end:]...)
 }

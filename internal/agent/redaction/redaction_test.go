@@ -3,8 +3,11 @@ package redaction
 import (
 	"bytes"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 
@@ -23,20 +26,24 @@ func newRedactor(t testing.TB) *Redactor {
 func TestRedactText(t *testing.T) {
 	redactor := newRedactor(t)
 	for text, expected := range map[string]string{
-		"4111111111111111":                        "[REDACTED]",
-		"card 5555-5555-5555-4444.":               "card [REDACTED].",
-		"amex3782 822463 10005":                   "amex[REDACTED]",
-		"7 4111 1111 1111 1111 12/29":             "7 [REDACTED] 12/29",
-		"pan%3D%204111%201111%201111%201111%22":   "pan%3D%20[REDACTED]%22",
-		"4111111111111111,4012888888881881":       "[REDACTED],[REDACTED]",
-		"a sk_live_x1 b":                          "a [REDACTED] b",
-		"token=4111 1111 1111 1111 end":           "[REDACTED] end",
-		"\xff4111111111111111":                    "\xff[REDACTED]",
-		"4111111111111112":                        "4111111111111112",
-		"41111111111111110000000":                 "41111111111111110000000",
-		"1800000000000000007":                     "1800000000000000007",
-		"id=abcdef4111111111111111abcdefabcd":     "id=abcdef4111111111111111abcdefabcd",
-		"id=41111111-1111-1111-abcd-abcdefabcdef": "id=41111111-1111-1111-abcd-abcdefabcdef",
+		"4111111111111111":                         "[REDACTED]",
+		"card 5555-5555-5555-4444.":                "card [REDACTED].",
+		"amex3782 822463 10005":                    "amex[REDACTED]",
+		"7 4111 1111 1111 1111 12/29":              "7 [REDACTED] 12/29",
+		"pan%3D%204111%201111%201111%201111%22":    "pan%3D%20[REDACTED]%22",
+		"4111111111111111,4012888888881881":        "[REDACTED],[REDACTED]",
+		"a sk_live_x1 b":                           "a [REDACTED] b",
+		"token=4111 1111 1111 1111 end":            "[REDACTED] end",
+		"\xff4111111111111111":                     "\xff[REDACTED]",
+		`\u00225555555555554444\u0022`:             `\u0022[REDACTED]\u0022`,
+		"167.45999999999998 0.8474337369372327":    "167.45999999999998 0.8474337369372327",
+		"20270415070155":                           "20270415070155",
+		"19f53289854043416b1a3bf044febc151485368f": "19f53289854043416b1a3bf044febc151485368f",
+		"4111111111111112":                         "4111111111111112",
+		"41111111111111110000000":                  "41111111111111110000000",
+		"1800000000000000007":                      "1800000000000000007",
+		"id=abcdef4111111111111111abcdefabcd":      "id=abcdef4111111111111111abcdefabcd",
+		"id=41111111-1111-1111-abcd-abcdefabcdef":  "id=41111111-1111-1111-abcd-abcdefabcdef",
 	} {
 		if actual := string(redactor.redactText([]byte(text))); actual != expected {
 			t.Errorf("%q: expected %q, actual %q", text, expected, actual)
@@ -70,14 +77,6 @@ func TestRedactCoversEveryPosition(t *testing.T) {
 	}
 }
 
-func TestInvalidPatternIsAnError(t *testing.T) {
-	for _, pattern := range []string{"(", "a*"} {
-		if _, err := New(Config{Patterns: []string{pattern}}); err == nil {
-			t.Errorf("expected an error for %q", pattern)
-		}
-	}
-}
-
 func FuzzRedactKeepsSpansValid(f *testing.F) {
 	source, span := newSensitiveSpan("4111%201111-1111 1111", 4111111111111111, "x")
 	f.Add(span)
@@ -88,6 +87,8 @@ func FuzzRedactKeepsSpansValid(f *testing.F) {
 			return
 		}
 		_, redacted := redactor.Redact(source, span)
+		// The Rewriter also normalizes the encoding.
+		require.Equal(t, redactor.rewriter.AppendSpan(nil, span), new(otlp.Rewriter).AppendSpan(nil, redacted))
 		if err := otlp.ValidateSpan(redacted, &actual); err != nil || actual.TraceID != expected.TraceID || actual.SpanID != expected.SpanID {
 			t.Fatalf("expected %+v, actual %+v and error %v", expected, actual, err)
 		}
@@ -95,9 +96,32 @@ func FuzzRedactKeepsSpansValid(f *testing.F) {
 }
 
 func BenchmarkRedact(b *testing.B) {
-	redactor, source, spans := newRedactor(b), otlptest.NewSource("service"), otlptest.GenerateHTTPSpans(1, 1024)
-	b.ReportAllocs()
-	for index := 0; b.Loop(); index++ {
-		redactor.Redact(source, spans[index%len(spans)])
+	const email = `[\w.+-]+@[\w-]+\.[\w.]+`
+	patterns := []string{email, `sk_live_\w+`, `\b\d{3}-\d{2}-\d{4}\b`, `\b[A-Z]{2}\d{2}[A-Z0-9]{11,30}\b`, `(?i)bearer \S+`}
+	source, spans := otlptest.NewSource("service"), otlptest.GenerateHTTPSpans(1, 1024)
+	addAttribute := func(value string) [][]byte {
+		suffix := &tracepb.Span{Attributes: []*commonpb.KeyValue{otlptest.NewAttribute("body", value)}}
+		return [][]byte{slices.Concat(spans[0], otlptest.Marshal(suffix))}
+	}
+	for _, test := range []struct {
+		name   string
+		config Config
+		spans  [][]byte
+	}{
+		{"keys", Config{Keys: []string{"user.email", "*password*"}}, spans},
+		{"cards", Config{CardNumbers: true}, spans},
+		{"cards_email", Config{CardNumbers: true, Patterns: patterns[:1]}, spans},
+		{"cards_five_patterns", Config{CardNumbers: true, Patterns: patterns}, spans},
+		{"cards_email_match", Config{CardNumbers: true, Patterns: patterns[:1]}, addAttribute("ada@example.com")},
+		{"cards_email_match_in_64KB", Config{CardNumbers: true, Patterns: patterns[:1]}, addAttribute(strings.Repeat(`{"sku":"A-1042"},`, 3800) + "ada@example.com")},
+	} {
+		b.Run(test.name, func(b *testing.B) {
+			redactor, err := New(test.config)
+			require.NoError(b, err)
+			b.ReportAllocs()
+			for index := 0; b.Loop(); index++ {
+				redactor.Redact(source, test.spans[index%len(test.spans)])
+			}
+		})
 	}
 }

@@ -1,10 +1,9 @@
 package rules
 
 import (
-	"regexp"
-
 	"github.com/zeebo/xxh3"
 
+	"github.com/dalmora-pay/retrace/internal/agent/pattern"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 
@@ -74,7 +73,7 @@ func (view *spanView) compileAttributeMatch(match *AttributeMatch) condition {
 	if !testsText && !testsNumber {
 		return func() bool { return view.getFirstAttribute(keyIndex) != nil }
 	}
-	expression := regexp.MustCompile(match.Matches)
+	expression, _ := pattern.Compile(match.Matches) // Rule.validate has compiled it.
 	matches := func(scalar otlp.Value) bool {
 		if testsNumber {
 			number, ok := parseNumber(scalar)

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/dalmora-pay/retrace/internal/agent/pattern"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
@@ -62,6 +63,9 @@ func estimateTableBytes(definitions []Rule) (byteCount int) {
 	for _, definition := range definitions {
 		if byteCount += ruleBytes; definition.LatencyPercentile != nil || definition.RareAttribute != nil {
 			byteCount += statisticBytes
+		}
+		if definition.Attribute != nil && definition.Attribute.Matches != "" {
+			byteCount += pattern.MaxBytes
 		}
 	}
 	return byteCount

@@ -1,0 +1,53 @@
+package pattern
+
+import "regexp"
+
+// MaxBytes limits the DFA of one Pattern.
+const MaxBytes = 32 << 10
+
+// Pattern is a regular expression with its Filter.
+type Pattern struct {
+	expression    *regexp.Regexp
+	filter        *Filter
+	mayMatchEmpty bool
+}
+
+// Range is the bytes of a text from Start up to End.
+type Range struct{ Start, End int }
+
+// Compile is like regexp.Compile.
+func Compile(expression string) (*Pattern, error) {
+	compiled, err := regexp.Compile(expression)
+	if err != nil {
+		return nil, err
+	}
+	filter, err := NewFilter(MaxBytes, expression)
+	if err != nil {
+		return nil, err
+	}
+	_, mayMatchEmpty := filter.findClosure([]uint32{uint32(filter.program.Start)})
+	return &Pattern{compiled, filter, mayMatchEmpty}, nil
+}
+
+// Match is like regexp.Regexp.Match.
+func (p *Pattern) Match(text []byte) bool {
+	return (p.mayMatchEmpty || p.filter.MayMatch(text)) && p.expression.Match(text)
+}
+
+// AppendMatches appends the results of regexp.Regexp.FindAllIndex that are not empty.
+func (p *Pattern) AppendMatches(matches []Range, text []byte) []Range {
+	for offset := 0; ; {
+		start, end := p.filter.findRegion(text[offset:])
+		if start, end = offset+start, offset+end; start == end {
+			return matches
+		}
+		for _, match := range p.expression.FindAllIndex(text[start:end], -1) {
+			if match[0] < match[1] {
+				matches = append(matches, Range{start + match[0], start + match[1]})
+			}
+		}
+		if offset = end - 1; end == len(text) {
+			return matches
+		}
+	}
+}
