@@ -1,31 +1,34 @@
 // Package block encodes groups of OTLP spans together with their resource and scope. A block is self-delimiting and
 // self-contained, so the concatenation of blocks from any hosts is a valid stream.
 //
-//	block   = tag (version<<4 | encoding), uvarint payload length, payload
-//	payload = entries, or one MinLZ block of entries
-//	entry   = uvarint (span length<<1), span
-//	        | uvarint (resource length<<1 | 1), resource, uvarint scope length, scope
+//	block   = tag (version<<4 | is MinLZ), uvarint payload length, payload
+//	payload = content, or one MinLZ block of it
 //
-// A span belongs to the closest source entry before it in the same block. See docs/formats/block.md.
+// The content of version 2 is a sequence of package fieldcodec. That of version 1, which tiny and huge blocks use, is entries:
+//
+//	entry = uvarint (span length<<1), span
+//	      | uvarint (resource length<<1 | 1), resource, uvarint scope length, scope
+//
+// A span belongs to the closest resource and scope before it in the same block. See docs/formats/block.md.
 package block
 
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 
 	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/compression"
+	"github.com/dalmora-pay/retrace/internal/compression/fieldcodec"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 
 const (
-	formatVersion   = 1
-	tagUncompressed = formatVersion << 4
-	tagMinLZ        = formatVersion<<4 | 1
+	tagEntries = 1 << 4
+	tagFields  = 2 << 4
+	flagMinLZ  = 1
 
-	// minCompressionBytes is the smallest payload that the Encoder tries to compress. One or two small spans repeat
-	// too little to pay for the attempt.
+	// minCompressionBytes is the least input that the Encoder compresses. One or two small spans repeat too little to pay
+	// for that. MinLZ follows the field codec if long values, such as stack traces, reach this size.
 	minCompressionBytes = 1024
 )
 
@@ -33,6 +36,8 @@ const (
 type Encoder struct {
 	entries    []byte
 	source     otlp.Source // The latest source entry. It aliases entries or an earlier allocation of it.
+	fields     fieldcodec.Encoder
+	sequence   []byte
 	compressed []byte
 }
 
@@ -52,79 +57,52 @@ func (e *Encoder) Len() int { return len(e.entries) }
 
 // AppendBlock appends the current block to dst and starts a new one. It appends nothing if the block has no span.
 func (e *Encoder) AppendBlock(dst []byte) []byte {
-	entries := e.entries
-	if len(entries) == 0 {
+	tag, content, literalBytes := byte(tagEntries), e.entries, len(e.entries)
+	if len(content) == 0 {
 		return dst
 	}
-	e.entries, e.source = codec.ResetScratch(entries), otlp.Source{}
-	if len(entries) >= minCompressionBytes {
-		compressed, isCompressed := compression.Append(e.compressed, entries)
-		if e.compressed = codec.ResetScratch(compressed); isCompressed {
-			return codec.AppendBytes(append(dst, tagMinLZ), compressed)
+	e.entries, e.source = codec.ResetScratch(content), otlp.Source{}
+	if len(content) >= minCompressionBytes && len(content) <= fieldcodec.MaxBytes {
+		if e.encodeFields(content); len(e.sequence) < len(content) {
+			tag, content, literalBytes = tagFields, e.sequence, e.fields.GetLongLiteralBytes()
 		}
 	}
-	return codec.AppendBytes(append(dst, tagUncompressed), entries)
+	if literalBytes >= minCompressionBytes {
+		compressed, isCompressed := compression.Append(e.compressed, content)
+		if e.compressed = codec.ResetScratch(compressed); isCompressed {
+			tag, content = tag|flagMinLZ, compressed
+		}
+	}
+	return codec.AppendBytes(append(dst, tag), content)
 }
 
-// Decoder reads streams of blocks. The zero value is ready for use. It is not safe for concurrent use.
-type Decoder struct {
-	decompressed []byte
-	source       otlp.Source
+// encodeFields sets e.sequence.
+func (e *Encoder) encodeFields(entries []byte) {
+	var resource []byte
+	reader, sequence := codec.NewReader(entries), e.sequence[:0]
+	for e.fields.Reset(); reader.HasMore(); {
+		header := reader.ReadUvarint()
+		message := reader.ReadRaw(int(header >> 1))
+		if header&1 == 0 {
+			sequence = e.fields.AppendMessage(sequence, fieldcodec.KindSpan, message)
+			continue
+		}
+		if !bytes.Equal(message, resource) {
+			sequence, resource = e.fields.AppendMessage(sequence, fieldcodec.KindResource, message), message
+		}
+		sequence = e.fields.AppendMessage(sequence, fieldcodec.KindScope, reader.ReadBytes())
+	}
+	e.sequence = sequence
 }
 
-// ForEachSpan calls visit for each span in blocks, in order, and stops at the first error. The arguments of visit are
-// valid only until it returns. A compressed block expands to at most 8 MiB.
-func (d *Decoder) ForEachSpan(blocks []byte, visit func(source *otlp.Source, span []byte) error) error {
+// CountUncompressedBytes returns the size of the blocks in a stream that no codec has processed. Only those are worth
+// compressing again.
+func CountUncompressedBytes(blocks []byte) (count int) {
 	reader := codec.NewReader(blocks)
 	for reader.HasMore() {
-		entries, err := d.decodePayload(reader.ReadUint8(), reader.ReadBytes())
-		if err != nil {
-			return err
-		}
-		if err := d.visitEntries(entries, visit); err != nil {
-			return err
+		if tag, payload := reader.ReadUint8(), reader.ReadBytes(); tag == tagEntries {
+			count += len(payload)
 		}
 	}
-	if err := reader.Finish(); err != nil {
-		return fmt.Errorf("decode block stream of %d bytes: %w", len(blocks), err)
-	}
-	return nil
-}
-
-func (d *Decoder) decodePayload(tag byte, payload []byte) ([]byte, error) {
-	switch tag {
-	case tagUncompressed:
-		return payload, nil
-	case tagMinLZ:
-		entries, err := compression.Decode(d.decompressed, payload)
-		if err != nil {
-			return nil, fmt.Errorf("decompress block of %d bytes: %w", len(payload), err)
-		}
-		d.decompressed = entries
-		return entries, nil
-	default:
-		return nil, fmt.Errorf("decode block: tag %#02x is not an encoding of format version %d", tag, formatVersion)
-	}
-}
-
-func (d *Decoder) visitEntries(entries []byte, visit func(*otlp.Source, []byte) error) error {
-	reader := codec.NewReader(entries)
-	for hasSource := false; reader.HasMore(); {
-		header := reader.ReadUvarint32()
-		value := reader.ReadRaw(int(header >> 1))
-		switch {
-		case header&1 != 0:
-			d.source, hasSource = otlp.Source{Resource: value, Scope: reader.ReadBytes()}, true
-		case !hasSource || len(value) == 0:
-			reader.Fail()
-		default:
-			if err := visit(&d.source, value); err != nil {
-				return err
-			}
-		}
-	}
-	if err := reader.Finish(); err != nil {
-		return fmt.Errorf("decode block entries of %d bytes: %w", len(entries), err)
-	}
-	return nil
+	return count
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 
@@ -68,7 +70,7 @@ func TestVersion1Layout(t *testing.T) {
 
 func TestMalformedStreamIsAnError(t *testing.T) {
 	for name, stream := range map[string]string{
-		"unknown version":       "\x20\x00",
+		"unknown version":       "\x30\x00",
 		"missing length":        "\x10",
 		"truncated payload":     "\x10\x07\x03r\x01s\x04a",
 		"truncated span":        "\x10\x06\x03r\x01s\x04a",
@@ -101,4 +103,20 @@ func FuzzDecoder(f *testing.F) {
 			t.Errorf("expected %q after encoding again, actual %q and error %v", expected, actual, err)
 		}
 	})
+}
+
+func TestRealisticBlocksAreSmallAndExact(t *testing.T) {
+	maxBytes := map[string]int{"full_size": 1200, "storm": 330, "go_client": 1650, "go_server": 1450, "node_server": 1050}
+	for name, visits := range loadInputs(t) {
+		var expected []sourcedSpan
+		for index, source := range visits[0].sources {
+			expected = append(expected, sourcedSpan{string(source.Resource), string(source.Scope), string(visits[0].spans[index])})
+		}
+		stream := encodeBlocks(expected)
+		require.LessOrEqual(t, len(stream), maxBytes[name], name)
+		require.Equal(t, name == "storm", CountUncompressedBytes(stream) > 0, name)
+		actual, err := decodeBlocks(stream)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
 }
