@@ -246,3 +246,13 @@ func TestMajorityResumesWhenLastEntryIsMembershipChange(t *testing.T) {
 	startNodes(remaining...)
 	c.verifyReplicas(remaining...)
 }
+
+func TestLeadershipAvoidsSlowNetworksAndReturns(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	c.nodes[1].process.Load().host.SetNetworkSlow(true)
+	c.nodes[0].process.Load().host.SetNetworkSlow(true)
+	c.waitForLeader(c.nodes[2])
+	c.requireStable("a slow node does not lead", func() bool { return c.nodes[2].getStatus().Leading })
+	c.nodes[0].process.Load().host.SetNetworkSlow(false)
+	c.waitForLeader(c.nodes[0])
+}

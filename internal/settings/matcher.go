@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"bytes"
 	"net/netip"
 	"slices"
 
@@ -88,6 +89,9 @@ func (d *compiledDestination) matchesCall(c *call) bool {
 }
 
 func (d *compiledDestination) containsHost(host []byte) bool {
+	if len(host) == 0 || host[0] > '9' && bytes.IndexByte(host, ':') < 0 {
+		return false // A name. The error of ParseAddr would allocate.
+	}
 	address, err := netip.ParseAddr(string(host))
 	return err == nil && d.prefix.Contains(address.Unmap())
 }

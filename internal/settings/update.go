@@ -123,7 +123,7 @@ func (v Validators) parseRedaction(node *yaml.Node) (any, error) {
 	redaction := NewDefault().Redaction
 	err := fieldParsers{
 		"keys": func(value *yaml.Node) (err error) {
-			redaction.Keys, err = parseStrings(value, nameSeparators)
+			redaction.Keys, err = parseStrings(value, keySeparators)
 			return err
 		},
 		"patterns": func(value *yaml.Node) (err error) {

@@ -6,8 +6,12 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/assert"
+	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/stretchr/testify/require"
 
@@ -129,6 +133,41 @@ func TestRemoveAddAndReplaceCoordinatorsUnderLoad(t *testing.T) {
 	workload.verifyTraces(nodes[:2]...)
 }
 
+func TestSecondCoordinatorRebootsWhileOneOfThreeIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Shards: 3})
+	survivors, workload := cluster.Coordinators[1:], &membershipWorkload{t: t, agent: cluster.Agents[0]}
+	cluster.Coordinators[0].Kill()
+	for _, node := range survivors {
+		workload.triggerTraces(10)
+		workload.verifyTraces(survivors...)
+		node.Kill()
+		require.NoError(t, os.RemoveAll(node.MarkDirectory))
+		require.NoError(t, node.Start())
+	}
+	workload.triggerTraces(10)
+	require.NoError(t, cluster.Coordinators[0].Start())
+	workload.verifyTraces(cluster.Coordinators...)
+}
+
+func TestEveryServiceOfAHostWithThousandsIsRegistered(t *testing.T) {
+	t.Parallel()
+	const expected = 3000
+	cluster := startCluster(t, localcluster.Options{Coordinators: 1, BufferBytes: 128e6})
+	traces := ptrace.NewTraces()
+	for index := range expected {
+		buildTraces(newTraceID(), fmt.Sprintf("%0100d", index), testSpan{name: "span", id: 1}).ResourceSpans().MoveAndAppendTo(traces.ResourceSpans())
+	}
+	sendTraces(t, cluster.Agents[0], traces)
+	testutil.WaitForSuccess(t, func() error {
+		status, err := cluster.Coordinators[0].Client.GetStatus(t.Context())
+		if err == nil && len(status.Hosts[0].Services) != expected {
+			return fmt.Errorf("expected %d services, actual %d", expected, len(status.Hosts[0].Services))
+		}
+		return err
+	})
+}
+
 func TestForceRecoveryAfterPowerLossWithOneNodeLost(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Options{Shards: 3})
@@ -146,6 +185,15 @@ func TestForceRecoveryAfterPowerLossWithOneNodeLost(t *testing.T) {
 	for _, node := range survivors {
 		testutil.WaitForSuccess(t, func() error { return checkUnreadyReason(t, node, "no answer from coordinator-0;") })
 	}
+	var requests sync.WaitGroup
+	for _, request := range []func() error{
+		func() error { return survivors[0].Client.Trigger(t.Context(), newTraceID(), "refused") },
+		func() error { return workload.agent.Client.Trigger(t.Context(), newTraceID(), "refused") },
+		func() error { _, err := survivors[1].Client.GetTrace(t.Context(), newTraceID()); return err },
+	} {
+		requests.Go(func() { assert.ErrorContains(t, request(), "retrace admin force-recovery") })
+	}
+	requests.Wait()
 	if output := requireAdminSuccess(t, survivors[0], "force-recovery"); strings.Count(output, "adopted") != 4 {
 		t.Errorf("expected 4 adopted groups, actual:\n%s", output)
 	}

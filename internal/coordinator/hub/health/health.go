@@ -15,11 +15,13 @@ import (
 const Interval = 100 * time.Millisecond
 
 const (
-	recentSampleCount   = 6
+	recentSampleCount   = 5
 	baselineSampleCount = int(5 * time.Minute / Interval)
 
 	slowDelay = 15 * time.Millisecond
 	slowRatio = 4
+	// confirmationCount intervals let the peers report an overload that began on all nodes at once.
+	confirmationCount = 4
 
 	// A node that sheds its work looks healthy. It therefore stays slow for a hold time, which doubles whenever it is
 	// slow again within relapseWindow.
@@ -58,9 +60,10 @@ func (p *Path) getDelay() time.Duration {
 
 // Monitor is one node's verdict on itself. The zero value is healthy.
 type Monitor struct {
-	delay       time.Duration
-	holdTime    time.Duration
-	healthyTime time.Duration // Since the last evidence of slowness.
+	delay        time.Duration
+	suspectCount int // Consecutive intervals in which the node stood out.
+	holdTime     time.Duration
+	healthyTime  time.Duration // Since the last evidence of slowness.
 }
 
 // Update ends an Interval. paths are those that have a connection.
@@ -69,7 +72,10 @@ func (m *Monitor) Update(paths []*Path) {
 		return
 	}
 	m.delay = getLowerMedian(paths, (*Path).getDelay)
-	if m.delay < max(slowDelay, slowRatio*getLowerMedian(paths, func(p *Path) time.Duration { return p.PeerDelay })) {
+	if m.suspectCount++; m.delay < max(slowDelay, slowRatio*getLowerMedian(paths, func(p *Path) time.Duration { return p.PeerDelay })) {
+		m.suspectCount = 0
+	}
+	if m.suspectCount < confirmationCount {
 		m.healthyTime += Interval
 		return
 	}

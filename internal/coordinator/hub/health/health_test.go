@@ -1,0 +1,82 @@
+package health
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// testCluster is nodes in sites that are 80 ms apart. A path's round trip is its distance plus both nodes' extra delays.
+type testCluster struct {
+	monitors    []Monitor
+	paths       map[[2]int]*Path
+	extraDelays []time.Duration
+}
+
+func newTestCluster(nodeCount int) *testCluster {
+	c := &testCluster{make([]Monitor, nodeCount), map[[2]int]*Path{}, make([]time.Duration, nodeCount)}
+	c.advanceTime(time.Second)
+	return c
+}
+
+// advanceTime returns the nodes that are slow afterwards.
+func (c *testCluster) advanceTime(duration time.Duration) (slowNodes []int) {
+	for range duration / Interval {
+		slowNodes = nil
+		for node := range c.monitors {
+			var paths []*Path
+			for peer := range c.monitors {
+				if key := [2]int{node, peer}; peer != node {
+					c.paths[key] = cmp.Or(c.paths[key], new(Path))
+					c.paths[key].AddSample(time.Duration(min(node%3^peer%3, 1))*80*time.Millisecond + c.extraDelays[node] + c.extraDelays[peer])
+					c.paths[key].PeerDelay, paths = c.monitors[peer].GetDelay(), append(paths, c.paths[key])
+				}
+			}
+			if c.monitors[node].Update(paths); c.monitors[node].IsSlow() {
+				slowNodes = append(slowNodes, node)
+			}
+		}
+	}
+	return slowNodes
+}
+
+func TestOnlyTheSlowNodeIsDetectedWithinASecondAndRecovers(t *testing.T) {
+	for _, nodeCount := range []int{3, 4, 42} {
+		c := newTestCluster(nodeCount)
+		require.Empty(t, c.advanceTime(time.Second))
+		c.extraDelays[1] = 20 * time.Millisecond
+		require.Equal(t, []int{1}, c.advanceTime(time.Second))
+		require.Equal(t, []int{1}, c.advanceTime(25*time.Second))
+		c.extraDelays[1] = 0
+		require.Empty(t, c.advanceTime(minHoldTime))
+	}
+}
+
+func TestBurstAndOverloadOfAllNodesMoveNothing(t *testing.T) {
+	c := newTestCluster(6)
+	c.extraDelays[0] = time.Second
+	require.Empty(t, c.advanceTime(400*time.Millisecond))
+	c.extraDelays[0] = 0
+	require.Empty(t, c.advanceTime(time.Second))
+	for node := range c.extraDelays {
+		c.extraDelays[node] = time.Duration(40+10*node) * time.Millisecond
+	}
+	require.Empty(t, c.advanceTime(2*time.Second))
+}
+
+func TestNodeThatIsSlowOnlyUnderLoadGetsItsWorkBackLessAndLessOften(t *testing.T) {
+	c, returnCount, wasSlow := newTestCluster(6), 0, false
+	for range 10 * time.Minute / Interval {
+		if c.extraDelays[0] = 0; !wasSlow {
+			c.extraDelays[0] = 200 * time.Millisecond
+		}
+		isSlow := len(c.advanceTime(Interval)) > 0
+		if wasSlow && !isSlow {
+			returnCount++
+		}
+		wasSlow = isSlow
+	}
+	require.Equal(t, 7, returnCount) // After 5, 10, 20, 40, 80, 160 and 160 s.
+}

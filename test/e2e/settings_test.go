@@ -1,0 +1,73 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+func waitForSettingsRevision(t *testing.T, coordinator *localcluster.Node, expected uint64) {
+	t.Helper()
+	testutil.WaitForSuccess(t, func() error {
+		status, err := coordinator.Client.GetStatus(t.Context())
+		for _, node := range status.Coordinators {
+			if node.SettingsRevision != expected || node.Version == "" {
+				return fmt.Errorf("expected a version and settings revision %d, actual %+v", expected, node)
+			}
+		}
+		for _, host := range status.Hosts {
+			if host.SettingsRevision != expected || host.Version == "" {
+				return fmt.Errorf("expected a version and settings revision %d, actual %+v", expected, host)
+			}
+		}
+		return err
+	})
+}
+
+func TestSettingsFileReachesEveryNodeAndSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Coordinators: 4, Shards: 2})
+	admin, agent, path := cluster.Coordinators[3], cluster.Agents[0], filepath.Join(t.TempDir(), "settings.yaml")
+	writeSettings := func(document string) string {
+		require.NoError(t, os.WriteFile(path, []byte(document), 0o600))
+		return path
+	}
+	requireAdminError(t, admin, "line 4: field eror not found", "settings", "set", writeSettings("export_wait: 1s\nrules:\n  - name: a\n    eror: true\n"))
+	status, body := sendRequest(t, http.MethodPut, admin.APIURL+"/api/v1/settings", []byte(`{"export_wait": "1s", "redaction": {"patterns": ["("]}}`))
+	require.Equal(t, http.StatusBadRequest, status, string(body))
+	require.Contains(t, requireAdminSuccess(t, admin, "settings", "get"), "export_wait: 6s")
+
+	require.Contains(t, requireAdminSuccess(t, admin, "settings", "set", writeSettings(`export_wait: 0s
+rules:
+  - name: paid
+    attribute: {key: payment.id}
+redaction: {keys: password}
+`)), "revision 1")
+	status, body = sendRequest(t, http.MethodPut, admin.APIURL+"/api/v1/settings", []byte("indexed_attributes: [payment.id]"))
+	require.Equal(t, http.StatusOK, status, string(body))
+	waitForSettingsRevision(t, admin, 2)
+
+	id := newTraceID()
+	sendTraces(t, agent, buildTraces(id, "checkout", testSpan{name: "pay", id: 1, customize: func(span ptrace.Span) {
+		span.Attributes().PutStr("payment.id", "p-1")
+		span.Attributes().PutStr("password", "secret-value")
+	}}))
+	spans := string(waitForTrace(t, admin, id).ResourceSpans)
+	require.Contains(t, spans, "p-1")
+	require.NotContains(t, spans, "secret-value")
+	_, body = sendRequest(t, http.MethodGet, admin.APIURL+"/api/v1/traces?attribute=payment.id=p-1", nil)
+	require.Contains(t, string(body), id.String())
+
+	printed := requireAdminSuccess(t, admin, "settings", "get")
+	restartNodes(t, retraceBinary, cluster.Coordinators...)
+	require.Equal(t, printed, requireAdminSuccess(t, cluster.Coordinators[0], "settings", "get"))
+	require.Contains(t, requireAdminSuccess(t, admin, "settings", "set", writeSettings(printed)), "revision 2")
+}
