@@ -180,7 +180,11 @@ func (a *Agent) openBuffer() (err error) {
 	}
 	p.SetExportWait(time.Duration(a.settings.cluster.Load().ExportWait))
 	if p.pauses.checkedAt = time.Now(); a.predecessor != nil {
-		p.services, p.pauses.checkedAt = a.inherited.Services, a.releaseRequestedAt.Add(-a.inherited.ExportDelay)
+		p.pauses.checkedAt = a.releaseRequestedAt.Add(-a.inherited.ExportDelay)
+	}
+	p.serviceSet = map[string]bool{}
+	for _, service := range a.inherited.Services {
+		p.registerServiceLocked(service)
 	}
 	return a.dispatcher.OpenLog(a.config.BufferDirectory, a.logger)
 }

@@ -27,7 +27,10 @@ func (a *Agent) StartDrain() <-chan struct{} {
 	a.goroutines.Go(func() {
 		ctx, cancel := context.WithTimeout(a.closing, maxDrainDuration)
 		defer cancel()
-		err := a.waitUntilQuiet(ctx)
+		err := a.checkQuiet()
+		for err != nil && wait.Sleep(ctx, pollInterval) {
+			err = a.checkQuiet()
+		}
 		a.handoverMutex.Lock()
 		defer a.handoverMutex.Unlock()
 		if a.isReleased {
@@ -35,9 +38,7 @@ func (a *Agent) StartDrain() <-chan struct{} {
 		}
 		defer close(drained)
 		if a.isStopping = true; err == nil {
-			leaveContext, cancel := context.WithTimeout(ctx, leaveTimeout)
-			defer cancel()
-			err = a.uplink.Leave(leaveContext)
+			err = a.leaveFleet(ctx)
 		}
 		if err != nil {
 			a.logger.Warn("exiting without leaving the fleet", "error", err)
@@ -48,16 +49,24 @@ func (a *Agent) StartDrain() <-chan struct{} {
 	return drained
 }
 
-func (a *Agent) waitUntilQuiet(ctx context.Context) error {
-	for {
-		current, _ := a.getStatus()
-		triggerCount := current.PendingTriggerCount + a.dispatcher.GetPendingCount()
-		if current.PinCount == 0 && triggerCount == 0 && current.lastRecordAge >= quietDuration && current.inputDelay < minPause {
-			return nil
-		}
-		if !wait.Sleep(ctx, pollInterval) {
-			return fmt.Errorf("the drain ended with pin_count=%d, pending_trigger_count=%d and last_span_age=%s",
-				current.PinCount, triggerCount, current.lastRecordAge.Round(time.Millisecond))
-		}
+// checkQuiet returns an error while the host may still hold or receive spans that a trigger needs.
+func (a *Agent) checkQuiet() error {
+	current, _ := a.getStatus()
+	triggerCount := current.PendingTriggerCount + a.dispatcher.GetPendingCount()
+	if current.PinCount == 0 && triggerCount == 0 && current.lastRecordAge >= quietDuration && current.inputDelay < minPause {
+		return nil
 	}
+	return fmt.Errorf("the drain ended with pin_count=%d, pending_trigger_count=%d and last_span_age=%s",
+		current.PinCount, triggerCount, current.lastRecordAge.Round(time.Millisecond))
+}
+
+// leaveFleet first stops the servers, so that the agent acknowledges no span that the fleet would not know of.
+func (a *Agent) leaveFleet(ctx context.Context) error {
+	a.servers.closeAll()
+	if err := a.checkQuiet(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
+	defer cancel()
+	return a.uplink.Leave(ctx)
 }

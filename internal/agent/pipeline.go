@@ -2,7 +2,6 @@ package agent
 
 import (
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,7 +17,7 @@ import (
 )
 
 const (
-	maxServiceCount = 1000 // With names of 255 bytes, that many still fit in a hello.
+	maxServiceCount = 4096 // With names of 255 bytes, that many still fit in a hello.
 	// exportTimeout is the default timeout of OTLP exporters, after which they discard a batch.
 	exportTimeout = 10 * time.Second
 )
@@ -41,13 +40,14 @@ type pipeline struct {
 
 	mutex sync.Mutex
 	*buffer.Buffer
-	redactor           *redaction.Redactor
-	hasClusterSettings bool
-	services           []string
-	omitsServices      bool
-	prefetchIDs        []model.TraceID
-	librarySpans       spanCounts
-	otlpSpans          spanCounts
+	redactor            *redaction.Redactor
+	hasClusterSettings  bool
+	services            []string
+	serviceSet          map[string]bool
+	omittedServiceCount uint64 // Of sources, so a name may count many times.
+	prefetchIDs         []model.TraceID
+	librarySpans        spanCounts
+	otlpSpans           spanCounts
 }
 
 type spanCounts struct{ count, bytes uint64 }
@@ -98,13 +98,14 @@ func (p *pipeline) CanHold(source *otlp.Source, span []byte) bool {
 
 func (p *pipeline) registerServiceLocked(service string) {
 	switch {
-	case slices.Contains(p.services, service):
+	case p.serviceSet[service]:
 	case len(p.services) < maxServiceCount:
-		p.services = append(p.services, service)
-	case !p.omitsServices:
-		p.omitsServices = true
-		p.logger.Warn("the host has too many service names: further ones are stored and searchable, but not listed",
-			"service", service, "max_service_count", maxServiceCount)
+		p.services, p.serviceSet[service] = append(p.services, service), true
+	default:
+		if p.omittedServiceCount++; p.omittedServiceCount == 1 {
+			p.logger.Warn("the host has too many service names: further ones are stored and searchable, but not listed",
+				"service", service, "max_service_count", maxServiceCount)
+		}
 	}
 }
 

@@ -61,7 +61,8 @@ func (a *Agent) startServers() error {
 	s.grpcListener = a.startServer(s.grpc.Serve, a.listeners.grpc.Listener, "grpc", connlimit.ListenerOptions{
 		Backlog: &a.pipeline.grpcBacklog, ConnectionBytes: grpcConnectionBytes,
 	})
-	s.http = s.httpGuard.NewServer(a.pipeline.httpBacklog.LimitKeepAlive(a.newMux(s.httpGuard, otlpReceiver)))
+	handler := httpapi.WithAdvice(a.newMux(s.httpGuard, otlpReceiver), a.uplink.GetRecoveryAdvice)
+	s.http = s.httpGuard.NewServer(a.pipeline.httpBacklog.LimitKeepAlive(handler))
 	s.http.MaxHeaderBytes, s.http.ConnContext, s.http.ConnState = receiver.MaxHeaderBytes, connlimit.AddConnectionToContext, connlimit.TrackState
 	s.httpListener = a.startServer(s.http.Serve, a.listeners.http.Listener, "http", connlimit.ListenerOptions{
 		Backlog: &a.pipeline.httpBacklog, ConnectionBytes: httpConnectionBytes, Refusal: httpRefusal,

@@ -18,7 +18,6 @@ type status struct {
 	SettingsError    string   `json:"settings_error,omitempty"`
 	Incarnation      uint64   `json:"incarnation,string"`
 	Services         []string `json:"services"`
-	OmitsServices    bool     `json:"services_truncated,omitempty"`
 	BufferBytes      int64    `json:"buffer_bytes"`
 	HistorySeconds   float64  `json:"history_s"`
 	Wrapped          bool     `json:"wrapped"`
@@ -32,6 +31,7 @@ type status struct {
 
 	librarySpans, otlpSpans   spanCounts
 	invalidRecordCount        uint64
+	omittedServiceCount       uint64
 	lastRecordAge, inputDelay time.Duration
 }
 
@@ -54,7 +54,7 @@ func (a *Agent) getStatus() (result status, isOwner bool) {
 		defer mutex.Unlock()
 	}
 	queues := p.queues.GetStats()
-	result.Services, result.OmitsServices = append([]string{}, p.services...), p.omitsServices
+	result.Services, result.omittedServiceCount = append([]string{}, p.services...), p.omittedServiceCount
 	result.ProducerCount, result.invalidRecordCount = queues.QueueCount, queues.InvalidRecordCount+p.library.invalidCount
 	result.librarySpans, result.otlpSpans = p.librarySpans, p.otlpSpans
 	result.RuleCount, result.SettingsRevision = p.evaluator.GetRuleCount(), a.settings.cluster.Load().Revision
@@ -91,6 +91,7 @@ func (collector statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emitGauge("retrace_agent_settings_revision", "Revision of the cluster settings that the agent has.", float64(current.SettingsRevision))
 	emitGauge("retrace_agent_settings_error", "1 if a part of that revision is not in force.", toNumber[current.SettingsError != ""])
 	emitCounter("retrace_agent_invalid_queue_records_total", "Malformed records in producer queues.", current.invalidRecordCount, nil)
+	emitCounter("retrace_agent_unlisted_services_total", "Resources whose service name exceeded the host's limit.", current.omittedServiceCount, nil)
 	for input, counts := range map[string]spanCounts{"library": current.librarySpans, "otlp": current.otlpSpans} {
 		labels := prometheus.Labels{"input": input}
 		emitCounter("retrace_agent_spans_total", "Spans written to the buffer.", counts.count, labels)

@@ -1,6 +1,7 @@
 package tuning
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -16,19 +17,27 @@ const timerSlack = time.Millisecond
 // While any goroutine runs, that thread wakes up about every 70 µs: it sleeps for 20 µs, and Linux adds 50 µs of timer
 // slack. It backs off only after a millisecond, so a process that works in short bursts pays for it all the time.
 func ReduceMonitorWakeups() error {
-	threads, err := os.Open("/proc/self/task")
+	threadID, err := findMonitorThread()
 	if err != nil {
-		return fmt.Errorf("list threads: %w", err)
+		return fmt.Errorf("find the monitor thread: %w", err)
 	}
-	defer threads.Close()
-	// The kernel lists threads in order of creation, and the monitor is the first that the runtime creates.
-	threadIDs, err := threads.Readdirnames(2)
-	if err != nil {
-		return fmt.Errorf("list threads: %w", err)
-	}
-	path := "/proc/" + threadIDs[len(threadIDs)-1] + "/timerslack_ns"
-	if err := os.WriteFile(path, strconv.AppendInt(nil, timerSlack.Nanoseconds(), 10), 0); err != nil {
+	if err := os.WriteFile(fmt.Sprintf("/proc/%d/timerslack_ns", threadID), strconv.AppendInt(nil, timerSlack.Nanoseconds(), 10), 0); err != nil {
 		return fmt.Errorf("set timer slack: %w", err)
 	}
 	return nil
+}
+
+// findMonitorThread assumes that the kernel lists threads in order of creation, and that the monitor is the first that the
+// runtime creates. TestFoundThreadRunsTheMonitor checks both.
+func findMonitorThread() (threadID int, err error) {
+	threads, err := os.Open("/proc/self/task")
+	if err != nil {
+		return 0, err
+	}
+	defer threads.Close()
+	names, err := threads.Readdirnames(2)
+	if len(names) < 2 {
+		return 0, errors.Join(errors.New("the process has one thread"), err)
+	}
+	return strconv.Atoi(names[1])
 }

@@ -17,6 +17,10 @@ agent:
   credentialsSecret: retrace-agent-credentials
   resources:
     requests: {cpu: 250m, memory: 1200M}
+  # A new pod takes over from the old one, so a node needs resources for both. Use false to change buffer-size.
+  takeover: true
+  updateBatch: 10% # The nodes that update at the same time.
+  priorityClassName: "" # With system-node-critical, a node that shuts down stops the agent after the services.
   tolerations: [{operator: Exists}]
   settings: {buffer-size: 1GB} # Flags of `retrace agent`.
   rules: {} # The content of a rule file.

@@ -5,12 +5,25 @@ metadata:
   name: {{ .Release.Name }}-agent
 spec:
   selector: {matchLabels: {{ $labels }}}
+  updateStrategy:
+    {{- if .Values.agent.takeover }}
+    rollingUpdate: {maxSurge: {{ .Values.agent.updateBatch }}, maxUnavailable: 0}
+    {{- else }}
+    rollingUpdate: {maxSurge: 0, maxUnavailable: {{ .Values.agent.updateBatch }}}
+    {{- end }}
+  minReadySeconds: 10 # Until the takeover, the old pod answers the probes of the new one.
   template:
     metadata:
       labels: {{ $labels }}
       annotations: {checksum/settings: {{ list .Values.agent.settings .Values.agent.rules | toYaml | sha256sum | quote }}}
     spec:
       enableServiceLinks: false # Their RETRACE_* variables would be read as settings.
+      # An inherited listener stays in its network namespace, so both pods must use the host's. They declare no ports,
+      # because the scheduler would then not place the new pod beside the old one.
+      hostNetwork: true
+      dnsPolicy: ClusterFirstWithHostNet
+      terminationGracePeriodSeconds: 35 # The agent drains for up to 25 s.
+      priorityClassName: {{ .Values.agent.priorityClassName | quote }}
       automountServiceAccountToken: false
       imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
       tolerations: {{ toJson .Values.agent.tolerations }}
@@ -19,6 +32,8 @@ spec:
         - {{ include "retrace.container" . | indent 10 | trim }}
           args:
             - agent
+            - --takeover
+            - --idle-after-takeover # The kubelet would restart a container that exits, which would take over again.
             - --config=/settings/agent.yaml
             - --credentials-dir=/credentials
             - --data-dir=/data
@@ -35,11 +50,8 @@ spec:
           env:
             - {name: HOST_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
-          ports:
-            - {name: grpc, containerPort: 4317, hostPort: 4317}
-            - {name: http, containerPort: 4318, hostPort: 4318}
-          livenessProbe: {httpGet: {path: /healthz, port: http}, failureThreshold: 6}
-          readinessProbe: {httpGet: {path: /readyz, port: http}}
+          livenessProbe: {httpGet: {path: /healthz, port: 4318}, failureThreshold: 6}
+          readinessProbe: {httpGet: {path: /readyz, port: 4318}}
           resources: {{ toJson .Values.agent.resources }}
           volumeMounts:
             - {name: buffer, mountPath: /buffer}

@@ -29,6 +29,7 @@ spec:
             - --config=/settings/coordinator.yaml
             - --credentials-dir=/credentials
             - --data-dir=/data/retrace
+            - --mark-dir=/marks/$(POD_NAME)
             - --name=$(POD_NAME)
             - --api-address=0.0.0.0:7480
             - --cluster-address=0.0.0.0:7481
@@ -45,9 +46,13 @@ spec:
           resources: {{ toJson .Values.coordinator.resources }}
           volumeMounts:
             - {name: data, mountPath: /data}
+            # The kubelet creates the subPath with the mode of /dev/shm, so the coordinator's user can write to it.
+            - {name: marks, mountPath: /marks, subPath: {{ .Release.Namespace }}-{{ .Release.Name }}-marks}
             - {name: settings, mountPath: /settings}
             - {name: credentials, mountPath: /credentials}
       volumes:
+        # The host's tmpfs keeps the marks when the pod is replaced, so that this does not count as a reboot.
+        - {name: marks, hostPath: {path: /dev/shm, type: Directory}}
         - {name: settings, configMap: {name: {{ .Release.Name }}-settings}}
         - {name: credentials, secret: {secretName: {{ .Values.coordinator.credentialsSecret }}}}
   volumeClaimTemplates:
