@@ -6,6 +6,7 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
@@ -19,9 +20,12 @@ import (
 // agentWarmup exceeds the age at which the ring compresses a block.
 const agentWarmup = 6 * time.Second
 
-const noRules = "rules: []"
+const (
+	noRules     = "rules: []"
+	spanCounter = "retrace_agent_spans_total"
+)
 
-func measureAgent(ctx context.Context, agent *localcluster.Node, rulesPath string, duration time.Duration) (rows []string, err error) {
+func measureAgent(ctx context.Context, agent *localcluster.Node, rulesPath string, duration time.Duration, rowPattern *regexp.Regexp) (rows []string, err error) {
 	rules, err := os.ReadFile("../internal/agent/rules/testdata/ten-rules.yaml")
 	if err != nil {
 		return nil, err
@@ -48,6 +52,9 @@ func measureAgent(ctx context.Context, agent *localcluster.Node, rulesPath strin
 		{"agent, OTLP/HTTP gzip", httpSender.sendGzip, noRules},
 		{"agent, OTLP/HTTP JSON", httpSender.sendJSON, noRules},
 	} {
+		if !rowPattern.MatchString(path.name) {
+			continue
+		}
 		log.Printf("measuring %s", path.name)
 		if err := setRules(agent, rulesPath, path.rules); err != nil {
 			return nil, err
@@ -78,7 +85,7 @@ func setRules(agent *localcluster.Node, rulesPath, rules string) error {
 
 // measureAgentPath saturates the agent first, so that the steady period runs on a ring whose pages are in use.
 func measureAgentPath(ctx context.Context, agent *localcluster.Node, name string, send sendFunc, duration time.Duration) (string, error) {
-	initialSpanCount, err := readSpanCount(agent)
+	initialSpanCount, err := readCounter(agent.HTTPURL, spanCounter)
 	if err != nil {
 		return "", err
 	}
@@ -92,7 +99,7 @@ func measureAgentPath(ctx context.Context, agent *localcluster.Node, name string
 		return "", err
 	}
 	return formatIngestRow(name, steady[0], saturated[0]), waitUntil(func() error {
-		spanCount, err := readSpanCount(agent)
+		spanCount, err := readCounter(agent.HTTPURL, spanCounter)
 		if expected, actual := l.sentSpanCount.Load(), spanCount-initialSpanCount; err == nil && expected != actual {
 			return fmt.Errorf("the agent buffered %d of %d spans", actual, expected)
 		}
@@ -100,15 +107,15 @@ func measureAgentPath(ctx context.Context, agent *localcluster.Node, name string
 	})
 }
 
-func readSpanCount(agent *localcluster.Node) (count int64, err error) {
-	response, err := http.Get(agent.HTTPURL + "/metrics")
+func readCounter(baseURL, name string) (count int64, err error) {
+	response, err := http.Get(baseURL + "/metrics")
 	if err != nil {
 		return 0, err
 	}
 	defer response.Body.Close()
 	parser := expfmt.NewTextParser(prometheusmodel.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(response.Body)
-	for _, metric := range families["retrace_agent_spans_total"].GetMetric() {
+	for _, metric := range families[name].GetMetric() {
 		count += int64(metric.GetCounter().GetValue())
 	}
 	return count, err

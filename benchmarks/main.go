@@ -1,5 +1,6 @@
 // Command benchmarks measures, in one run on Linux, what tracing costs a host: the Retrace agent beside the
-// OpenTelemetry Collector, and the Go library beside the stock Go SDK. README.md describes the method.
+// OpenTelemetry Collector, and the Go library beside the stock Go SDK. It also measures the export of stored traces.
+// README.md describes the method.
 package main
 
 import (
@@ -11,6 +12,8 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"syscall"
 	"text/tabwriter"
 	"time"
@@ -21,23 +24,25 @@ import (
 const bufferBytes = 1_000_000_000
 
 func main() {
-	only := flag.String("only", "", "run one part: library, agent or collector")
+	only := flag.String("only", "", "run one part: library, agent, collector or export")
 	duration := flag.Duration("duration", 8*time.Second, "length of each steady measurement; the other measurements scale with it")
+	rowPattern := new(regexp.Regexp)
+	flag.TextVar(rowPattern, "rows", regexp.MustCompile(""), "measure only the agent and export rows whose name matches this expression")
 	flag.Parse()
 	if *duration < time.Second {
 		log.Fatalf("-duration=%s is below 1s", *duration)
 	}
-	if *only != "" && *only != "library" && *only != "agent" && *only != "collector" {
-		log.Fatalf("-only=%q is not library, agent or collector", *only)
+	if !slices.Contains([]string{"", "library", "agent", "collector", "export"}, *only) {
+		log.Fatalf("-only=%q is not library, agent, collector or export", *only)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if err := runBenchmarks(ctx, *duration, func(part string) bool { return *only == "" || *only == part }); err != nil {
+	if err := runBenchmarks(ctx, *duration, rowPattern, func(part string) bool { return *only == "" || *only == part }); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func runBenchmarks(ctx context.Context, duration time.Duration, isSelected func(part string) bool) error {
+func runBenchmarks(ctx context.Context, duration time.Duration, rowPattern *regexp.Regexp, isSelected func(part string) bool) error {
 	directory, err := os.MkdirTemp("", "retrace-benchmark-")
 	if err != nil {
 		return err
@@ -60,7 +65,7 @@ func runBenchmarks(ctx context.Context, duration time.Duration, isSelected func(
 	}
 	defer cluster.Close()
 
-	var libraryRows, agentRows, collectorRows []string
+	var libraryRows, agentRows, collectorRows, exportRows []string
 	if isSelected("library") {
 		if libraryRows, err = measureLibraries(ctx, cluster.Agents[0], duration); err != nil {
 			return err
@@ -79,6 +84,16 @@ func runBenchmarks(ctx context.Context, duration time.Duration, isSelected func(
 			return err
 		}
 	}
+	for _, scheme := range []string{"http", "grpc"} {
+		if isSelected("export") && rowPattern.MatchString(scheme) {
+			row, err := measureExport(ctx, retraceBinary, scheme)
+			if err != nil {
+				return err
+			}
+			exportRows = append(exportRows, row)
+		}
+	}
+	printTable(exportHeader, exportRows)
 	printTable(libraryHeader, libraryRows)
 	printTable(ingestHeader, append(agentRows, collectorRows...))
 	return nil

@@ -63,6 +63,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	node.hub = hub.New(agentRouter{node}, network.DialStream, logger)
 	peerMux := http.NewServeMux()
 	config.Store.RetainUnexported = config.Export.Endpoint != ""
+	config.Export.Budget = config.Budget
 	node.store, err = store.NewNode(config.Store, config.Membership.Name, network, peerMux, logger, registry)
 	if err == nil {
 		node.export, err = export.New(config.Export, logger, registry)

@@ -1,8 +1,9 @@
 // Package export sends finished traces to an OTLP destination.
 //
 // The leader of each shard reads the store from a position that Raft replicates, and advances it only after the
-// destination has acknowledged. Delivery is therefore at least once: a failover repeats at most one batch. There is
-// no queue besides the store, so an outage costs no memory.
+// destination has acknowledged. Delivery is therefore at least once: a failover repeats the requests after that position.
+// There is no queue besides the store. A trace that the destination refuses enters a replicated list before the position
+// passes it, and is sent again from there.
 package export
 
 import (
@@ -17,8 +18,10 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/time/rate"
 
+	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpclient"
-	"github.com/dalmora-pay/retrace/internal/store"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/tuning/budget"
 	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
@@ -31,6 +34,7 @@ const (
 type Config struct {
 	Endpoint string
 	Headers  []string
+	Budget   *budget.Budget // Limits the requests in flight. Nil is unlimited.
 }
 
 // RegisterFlags binds the fields to flags.
@@ -42,22 +46,43 @@ func (config *Config) RegisterFlags(flags *pflag.FlagSet) {
 // Source is the part of store.Shard that the export uses.
 type Source interface {
 	IsLeading() bool
-	ExportBatch(ctx context.Context, sink store.ExportSink) (hasMore bool, err error)
+	GetExportPosition() int64
+	CommitExportPosition(ctx context.Context, position int64) error
+	ReadFinished(ctx context.Context, position int64, visit func(revisions []model.Revision, endPosition int64) error) (int64, error)
+	Lookup(ctx context.Context, ids []model.TraceID, withData bool) ([][]model.Revision, error)
+	ListRefusals() catalog.Refusals
+	ChangeRefusals(ctx context.Context, change catalog.RefusalChange) error
 }
 
 // Exporter holds what the shards of one coordinator share.
 type Exporter struct {
-	client     *otlpclient.Client // Nil if the export is off.
-	logger     *slog.Logger
-	failureLog rate.Sometimes
+	client  *otlpclient.Client // Nil if the export is off.
+	logger  *slog.Logger
+	budget  *budget.Budget
+	buffers sync.Pool // Of *[]byte.
+
+	failureLog, refusalLog rate.Sometimes
+
+	mutex       sync.Mutex
+	shards      map[Source]*shardExport
+	pausedUntil time.Time
 
 	sentSpans, rejectedSpans, failedRequests, invalidTraces prometheus.Counter
+}
+
+// shardExport is the export of one replica.
+type shardExport struct {
+	*Exporter
+	source Source
+
+	refusalMutex sync.Mutex // Serializes changes of the refusals, and guards resendTimes.
+	resendTimes  map[catalog.Refusal]time.Time
 }
 
 // New validates config. It sends nothing.
 func New(config Config, logger *slog.Logger, registry prometheus.Registerer) (*Exporter, error) {
 	if config.Endpoint == "" {
-		return &Exporter{}, nil
+		return &Exporter{shards: map[Source]*shardExport{}}, nil
 	}
 	client, err := otlpclient.New(config.Endpoint, config.Headers)
 	if err != nil {
@@ -66,39 +91,56 @@ func New(config Config, logger *slog.Logger, registry prometheus.Registerer) (*E
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: "retrace_export_" + name, Help: help})
 	}
-	return &Exporter{
-		client: client, logger: logger, failureLog: rate.Sometimes{Interval: failureLogPeriod},
+	e := &Exporter{
+		client: client, logger: logger, budget: config.Budget, shards: map[Source]*shardExport{},
+		failureLog: rate.Sometimes{Interval: failureLogPeriod}, refusalLog: rate.Sometimes{Interval: failureLogPeriod},
 		sentSpans:      newCounter("sent_spans_total", "Spans that the destination accepted."),
-		rejectedSpans:  newCounter("rejected_spans_total", "Spans that the destination permanently refused."),
-		failedRequests: newCounter("failed_requests_total", "Requests that failed and were retried."),
+		rejectedSpans:  newCounter("rejected_spans_total", "Spans that the destination refused, or discarded in a partial success."),
+		failedRequests: newCounter("failed_requests_total", "Requests that failed."),
 		invalidTraces:  newCounter("invalid_traces_total", "Stored traces that could not be decoded for export."),
-	}, nil
+	}
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "retrace_export_refused_traces", Help: "Traces that the destination refused, in the shards that this coordinator leads.",
+	}, e.countRefusals)
+	return e, nil
 }
 
 // StartShard exports from source whenever it leads. The returned function stops that and waits for it.
 func (e *Exporter) StartShard(source Source) (stop func()) {
+	s := &shardExport{Exporter: e, source: source, resendTimes: map[catalog.Refusal]time.Time{}}
+	e.mutex.Lock()
+	e.shards[source] = s
+	e.mutex.Unlock()
 	ctx, cancel := context.WithCancel(context.Background())
 	var goroutines sync.WaitGroup
 	if e.client != nil {
-		goroutines.Go(func() { e.exportShard(ctx, source) })
+		goroutines.Go(func() { s.exportWhileLeading(ctx) })
 	}
 	return func() {
 		cancel()
 		goroutines.Wait()
+		e.mutex.Lock()
+		delete(e.shards, source)
+		e.mutex.Unlock()
 	}
 }
 
-func (e *Exporter) exportShard(ctx context.Context, source Source) {
+func (s *shardExport) exportWhileLeading(ctx context.Context) {
 	for wait.Sleep(ctx, pollInterval) {
-		sink := &traceSink{sender: sender{e, source}}
-		for hasMore := true; hasMore && source.IsLeading() && ctx.Err() == nil; {
-			var err error
-			if hasMore, err = source.ExportBatch(ctx, sink); err != nil && ctx.Err() == nil {
-				e.logFailure("export batch failed and will be repeated", err)
-				break
-			}
+		if !s.source.IsLeading() {
+			continue
+		}
+		if err := s.runPipeline(ctx); ctx.Err() == nil && s.source.IsLeading() {
+			s.logFailure("export failed and will resume at the committed position", err)
 		}
 	}
+}
+
+func (e *Exporter) takeBuffer() []byte {
+	if buffer, found := e.buffers.Get().(*[]byte); found {
+		return (*buffer)[:0]
+	}
+	return nil
 }
 
 func (e *Exporter) logFailure(message string, err error) {

@@ -29,6 +29,7 @@ func TestEachSpanIsSentOnceWithItsCompleteness(t *testing.T) {
 	source.addRevision(model.TraceID{1}, model.StatusComplete, "late")
 	source.addRevision(model.TraceID{1}, model.StatusIncomplete)
 	source.addRevision(model.TraceID{2}, model.StatusIncomplete)
+	source.addRevision(model.TraceID{2}, model.StatusComplete)
 	source.exportAll(t, destination.url)
 	requireEqual(t, destination.describeSpans("service.name", "retrace.triggers", "retrace.revision", "retrace.status", "retrace.missing"), []string{
 		"early|checkout|slow|2|incomplete|agent-9=evicted",
@@ -36,6 +37,7 @@ func TestEachSpanIsSentOnceWithItsCompleteness(t *testing.T) {
 		"late|checkout|slow|4|complete|",
 		"retrace.status|retrace|slow|5|incomplete|agent-9=evicted",
 		"retrace.status|retrace|slow|1|incomplete|agent-9=evicted",
+		"retrace.status|retrace|slow|2|complete|",
 	})
 }
 
@@ -59,7 +61,7 @@ func TestLargeTraceWithInvalidUTF8IsSplit(t *testing.T) {
 
 func TestOutageLosesNothing(t *testing.T) {
 	t.Parallel()
-	for _, status := range []int{http.StatusServiceUnavailable, http.StatusUnauthorized, http.StatusBadRequest} {
+	for _, status := range []int{http.StatusServiceUnavailable, http.StatusUnauthorized, http.StatusBadRequest, http.StatusInternalServerError} {
 		requestCount := 0
 		source, destination := newTestSource(), startDestination(t, func([]receivedSpan) int {
 			if requestCount++; requestCount <= 3 {

@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
@@ -20,20 +20,23 @@ import (
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
-	"github.com/dalmora-pay/retrace/internal/store"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
-// testSource is a shard whose log is one batch.
+// testSource is a shard whose log has one segment for each finished revision.
 type testSource struct {
 	histories map[model.TraceID][]model.Revision
 	finished  [][]model.Revision
 	resource  []byte
 	spanCount uint64
-	exported  chan struct{}
+
+	position atomic.Int64
+	refusals atomic.Pointer[catalog.Refusals]
 }
 
 func newTestSource() *testSource {
-	return &testSource{histories: make(map[model.TraceID][]model.Revision), exported: make(chan struct{}),
+	return &testSource{histories: make(map[model.TraceID][]model.Revision),
 		resource: encodeResource(newAttribute("service.name", "checkout"))}
 }
 
@@ -63,35 +66,49 @@ func (s *testSource) addRevision(id model.TraceID, status model.Status, spanName
 	}
 }
 
-func (s *testSource) IsLeading() bool { return s.finished != nil }
+func (s *testSource) IsLeading() bool { return true }
 
-func (s *testSource) ExportBatch(ctx context.Context, sink store.ExportSink) (bool, error) {
-	for _, revisions := range s.finished {
-		if err := sink.AddTrace(ctx, revisions); err != nil {
-			return false, err
-		}
-	}
-	if err := sink.Flush(ctx); err != nil {
-		return false, err
-	}
-	s.finished = nil
-	close(s.exported)
-	return false, nil
+func (s *testSource) GetExportPosition() int64 { return s.position.Load() }
+
+func (s *testSource) CommitExportPosition(_ context.Context, position int64) error {
+	s.position.Store(position)
+	return nil
 }
 
-func (s *testSource) exportAll(t *testing.T, endpoint string) {
+func (s *testSource) ReadFinished(_ context.Context, position int64, visit func([]model.Revision, int64) error) (int64, error) {
+	if position == int64(len(s.finished)) {
+		return position, nil
+	}
+	return position + 1, visit(s.finished[position], position+1)
+}
+
+func (s *testSource) Lookup(_ context.Context, ids []model.TraceID, _ bool) ([][]model.Revision, error) {
+	return [][]model.Revision{s.histories[ids[0]]}, nil
+}
+
+func (s *testSource) ListRefusals() catalog.Refusals {
+	if refusals := s.refusals.Load(); refusals != nil {
+		return *refusals
+	}
+	return nil
+}
+
+func (s *testSource) ChangeRefusals(_ context.Context, change catalog.RefusalChange) error {
+	s.refusals.Store(new(s.ListRefusals().Apply(change)))
+	return nil
+}
+
+// exportAll returns once the position has passed every revision. The exporter runs until the test ends.
+func (s *testSource) exportAll(t *testing.T, endpoint string) *Exporter {
 	t.Helper()
 	exporter, err := New(Config{Endpoint: endpoint}, slog.New(slog.NewTextHandler(t.Output(), nil)), prometheus.NewRegistry())
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer exporter.Close()
-	defer exporter.StartShard(s)()
-	select {
-	case <-s.exported:
-	case <-time.After(2 * time.Minute):
-		t.Fatal("export did not finish")
-	}
+	t.Cleanup(exporter.Close)
+	t.Cleanup(exporter.StartShard(s))
+	testutil.WaitUntil(t, "the export has finished", func() bool { return s.position.Load() == int64(len(s.finished)) })
+	return exporter
 }
 
 // receivedSpan is the name of a span and the string attributes of its resource.
@@ -110,7 +127,10 @@ type testDestination struct {
 func startDestination(t *testing.T, chooseStatus func([]receivedSpan) int) *testDestination {
 	d := &testDestination{}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		body, _ := io.ReadAll(request.Body)
+		body, err := io.ReadAll(request.Body)
+		if err != nil {
+			return
+		}
 		var data tracepb.TracesData
 		if err := proto.Unmarshal(body, &data); err != nil || len(body) >= 4<<20 {
 			t.Errorf("request has %d bytes and decoding error %v", len(body), err)

@@ -3,86 +3,91 @@ package store
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
-	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
-// These bound one batch of ExportBatch, and so what a failover repeats.
+// One lookup of ReadFinished takes no further trace once it has reached either limit.
 const (
-	maxExportBatchBytes    = 8 << 20
-	maxExportBatchSegments = 256
-	exportLookupSize       = 32
+	exportLookupBytes      = 4 << 20
+	exportLookupTraceCount = 512
 )
-
-// ExportSink receives finished traces.
-type ExportSink interface {
-	// AddTrace receives all revisions of a trace up to a finished one.
-	AddTrace(ctx context.Context, revisions []model.Revision) error
-	// Flush returns nil once everything from AddTrace is delivered.
-	Flush(ctx context.Context) error
-}
 
 // IsLeading reports whether this replica leads the shard.
 func (s *Shard) IsLeading() bool { return s.group.IsLeading() }
 
-// ExportBatch passes the next finished revisions after the replicated export position to sink, in commit order, and
-// commits the new position once the sink has flushed. It reports whether the log had more than one batch.
-func (s *Shard) ExportBatch(ctx context.Context, sink ExportSink) (hasMore bool, err error) {
-	state, reader := s.getCatalog(), s.backend.NewReader()
-	defer reader.Close()
-	position := max(state.ExportPosition, state.StartPosition)
-	limit := min(state.EndPosition, position+maxExportBatchBytes)
-	if position >= limit {
-		return false, nil
-	}
-	for count := 0; position < limit && count < maxExportBatchSegments; count++ {
-		if position, err = s.exportSegment(ctx, state, reader, position, sink); err != nil {
-			return false, fmt.Errorf("export from shard %s: %w", s.label, err)
-		}
-	}
-	if err := sink.Flush(ctx); err != nil {
-		return false, err
-	}
-	return position < state.EndPosition, s.propose(ctx, catalog.EncodeExport(position))
+// GetExportPosition returns the replicated position below which each finished revision was exported or refused.
+func (s *Shard) GetExportPosition() int64 {
+	state := s.getCatalog()
+	return max(state.ExportPosition, state.StartPosition)
 }
 
-// exportSegment returns the position of the next segment.
-func (s *Shard) exportSegment(ctx context.Context, state *catalog.Catalog, reader segment.PackReader, position int64, sink ExportSink) (int64, error) {
-	pack, _ := state.FindPackAt(position)
-	if lost, isLost := pack.GetLostExtents().Find(position - pack.Position); isLost {
-		return pack.Position + lost.End, nil
-	}
-	extent, rows, err := s.readFooter(ctx, reader, pack.ID, position-pack.Position)
-	if err != nil {
-		return 0, err
-	}
-	endPosition := pack.Position + extent.End
-	for ids := range slices.Chunk(rows.ListFinishedTraces(), exportLookupSize) {
-		traces, err := s.lookupBefore(ctx, ids, endPosition)
+// CommitExportPosition advances the export position.
+func (s *Shard) CommitExportPosition(ctx context.Context, position int64) error {
+	return s.propose(ctx, catalog.EncodeExport(position))
+}
+
+// ListRefusals returns the traces that the export destination refused.
+func (s *Shard) ListRefusals() catalog.Refusals { return s.getCatalog().Refusals }
+
+// ChangeRefusals commits a change of that list.
+func (s *Shard) ChangeRefusals(ctx context.Context, change catalog.RefusalChange) error {
+	return s.propose(ctx, catalog.EncodeRefusalChange(change))
+}
+
+// ReadFinished calls visit for each finished revision in the segment at position, with all revisions of its trace up to
+// that one and the end of the segment. It returns that end, or position if the log ends there.
+func (s *Shard) ReadFinished(ctx context.Context, position int64, visit func(revisions []model.Revision, endPosition int64) error) (int64, error) {
+	ids, endPosition, err := s.listFinished(ctx, position)
+	for err == nil && len(ids) > 0 {
+		var traces [][]model.Revision
+		traces, err = s.lookupPrefix(ctx, ids[:min(len(ids), exportLookupTraceCount)], endPosition)
 		for _, revisions := range traces {
 			if err == nil && len(revisions) > 0 {
-				err = sink.AddTrace(ctx, revisions)
+				err = visit(revisions, endPosition)
 			}
 		}
-		if err != nil {
-			return 0, err
-		}
+		ids = ids[len(traces):]
+	}
+	if err != nil {
+		return 0, fmt.Errorf("export from position %d of shard %s: %w", position, s.label, err)
 	}
 	return endPosition, nil
 }
 
-// lookupBefore returns traces as they were when the log ended at endPosition.
-func (s *Shard) lookupBefore(ctx context.Context, ids []model.TraceID, endPosition int64) (traces [][]model.Revision, err error) {
+func (s *Shard) listFinished(ctx context.Context, position int64) (ids []model.TraceID, endPosition int64, err error) {
+	state := s.getCatalog()
+	if position < state.StartPosition || position >= state.EndPosition {
+		return nil, max(position, state.StartPosition), nil
+	}
+	pack, _ := state.FindPackAt(position)
+	if lost, isLost := pack.GetLostExtents().Find(position - pack.Position); isLost {
+		return nil, pack.Position + lost.End, nil
+	}
+	reader := s.backend.NewReader()
+	defer reader.Close()
+	extent, rows, err := s.readFooter(ctx, reader, pack.ID, position-pack.Position)
+	if err != nil {
+		return nil, 0, err
+	}
+	return rows.ListFinishedTraces(), pack.Position + extent.End, nil
+}
+
+// lookupPrefix returns the first traces of ids, at least one, as they were when the log ended at endPosition.
+func (s *Shard) lookupPrefix(ctx context.Context, ids []model.TraceID, endPosition int64) (traces [][]model.Revision, err error) {
 	err = s.readIndexed(ctx, func(state *catalog.Catalog) error {
 		earlier := *state
 		earlier.EndPosition = endPosition
 		pages, err := s.index.FindPages(&earlier, ids)
-		if err == nil {
-			traces, err = s.readTraces(ctx, state, ids, pages, true)
+		if err != nil {
+			return err
 		}
+		count := 0
+		for size := int64(0); count < len(ids) && size < exportLookupBytes; count++ {
+			size += sumPageLengths(pages[count : count+1])
+		}
+		traces, err = s.readTraces(ctx, state, ids[:count], pages[:count], true)
 		return err
 	})
 	return traces, err

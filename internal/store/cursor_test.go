@@ -1,8 +1,6 @@
 package store
 
 import (
-	"context"
-	"errors"
 	"reflect"
 	"slices"
 	"testing"
@@ -14,27 +12,9 @@ import (
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
-type recordingSink struct {
-	pending, delivered [][]model.Revision
-	flushErr           error
-}
-
-func (s *recordingSink) AddTrace(_ context.Context, revisions []model.Revision) error {
-	s.pending = append(s.pending, revisions)
-	return nil
-}
-
-func (s *recordingSink) Flush(context.Context) error {
-	if s.flushErr == nil {
-		s.delivered = append(s.delivered, s.pending...)
-	}
-	s.pending = nil
-	return s.flushErr
-}
-
 func testExportResumesAfterFailover(t *testing.T, fixture backendFixture) {
 	fixture.config.Retention, fixture.config.RetainUnexported = 50*time.Millisecond, true
-	cluster, generator := startCluster(t, fixture.config, useSmallLimits), newTraceGenerator(maxExportBatchBytes/150)
+	cluster, generator := startCluster(t, fixture.config, useSmallLimits), newTraceGenerator(exportLookupBytes/75)
 	stored := generator.generateTraces(30)
 	stored = append(stored, generator.reviseTraces(stored)...)
 	cluster.storeSegments(5, stored...)
@@ -47,22 +27,20 @@ func testExportResumesAfterFailover(t *testing.T, fixture backendFixture) {
 		}
 	}
 
-	sink := &recordingSink{flushErr: errors.New("outage")}
-	if _, err := cluster.getLeaderShard().ExportBatch(t.Context(), sink); !errors.Is(err, sink.flushErr) {
-		t.Fatalf("export returned %v, expected the error of the sink", err)
-	}
 	testutil.WaitUntil(t, "all packs are sealed", func() bool { return cluster.getLeaderShard().getCatalog().Open.Length == 0 })
 	time.Sleep(4 * fixture.config.Retention)
-	sink.flushErr = nil
-	batchCount := 0
-	for hasMore := true; hasMore; batchCount++ {
-		cluster.electLeader((batchCount + 1) % 3)
-		var err error
-		hasMore, err = cluster.getLeaderShard().ExportBatch(t.Context(), sink)
+	var actual [][]model.Revision
+	for segmentIndex := 0; cluster.getLeaderShard().GetExportPosition() < cluster.getLeaderShard().getCatalog().EndPosition; segmentIndex++ {
+		cluster.electLeader((segmentIndex + 1) % 3)
+		leader := cluster.getLeaderShard()
+		position, err := leader.ReadFinished(t.Context(), leader.GetExportPosition(), func(revisions []model.Revision, _ int64) error {
+			actual = append(actual, revisions)
+			return nil
+		})
 		require.NoError(t, err)
+		require.Greater(t, position, leader.GetExportPosition())
+		require.NoError(t, leader.CommitExportPosition(t.Context(), position))
 	}
-	if batchCount != 2 || !reflect.DeepEqual(sink.delivered, expected) {
-		t.Errorf("%d batches delivered %d traces that differ from the %d expected in 2 batches", batchCount, len(sink.delivered), len(expected))
-	}
+	require.True(t, reflect.DeepEqual(expected, actual), "the %d exported traces differ from the %d expected", len(actual), len(expected))
 	fixture.waitForCatalogSize(cluster, 0)
 }

@@ -4,30 +4,28 @@ package otlpclient
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/emptypb"
 )
 
 const (
-	exportMethod     = "/opentelemetry.proto.collector.trace.v1.TraceService/Export"
-	maxResponseBytes = 64 << 10
+	exportMethod           = "/opentelemetry.proto.collector.trace.v1.TraceService/Export"
+	maxResponseBytes       = 64 << 10
+	writeBufferBytes       = 256 << 10
+	maxIdleConnectionCount = 256
 )
-
-// ErrRejected says that the destination found the request invalid or too large, so a retry cannot succeed.
-var ErrRejected = errors.New("destination rejected the request")
 
 // Client is safe for concurrent use.
 type Client struct {
@@ -55,8 +53,10 @@ func New(endpoint string, headers []string) (*Client, error) {
 			target.Path = "/v1/traces"
 		}
 		client.url = target.String()
+		transport := http.DefaultTransport.(*http.Transport).Clone()
+		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
 		client.httpClient = &http.Client{
-			Transport: http.DefaultTransport.(*http.Transport).Clone(),
+			Transport: transport,
 			// A redirect may turn the POST into a GET, whose success would look like a delivery.
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		}
@@ -66,7 +66,8 @@ func New(endpoint string, headers []string) (*Client, error) {
 		if target.Scheme == "grpcs" {
 			security = credentials.NewTLS(nil)
 		}
-		client.connection, err = grpc.NewClient(target.Host, grpc.WithTransportCredentials(security), grpc.WithDisableServiceConfig())
+		client.connection, err = grpc.NewClient(target.Host, grpc.WithTransportCredentials(security), grpc.WithDisableServiceConfig(),
+			grpc.WithWriteBufferSize(writeBufferBytes), grpc.WithConnectParams(getConnectParams()))
 		return client, err
 	}
 	return nil, fmt.Errorf("endpoint %q is not a URL with scheme http, https, grpc or grpcs", endpoint)
@@ -101,26 +102,40 @@ func (client *Client) sendHTTP(ctx context.Context, body []byte) ([]byte, error)
 		return nil, err
 	}
 	defer response.Body.Close()
-	switch code := response.StatusCode; {
-	case code == http.StatusBadRequest || code == http.StatusRequestEntityTooLarge:
-		return nil, fmt.Errorf("%w: HTTP status %d", ErrRejected, code)
-	case code/100 != 2:
-		return nil, fmt.Errorf("destination answered with HTTP status %d", code)
+	content, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	if response.StatusCode/100 != 2 {
+		return nil, classifyHTTPFailure(response, content)
 	}
-	return io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	return content, err
 }
 
-// sendGRPC carries both messages as the unknown fields of an empty message, so neither is decoded.
-func (client *Client) sendGRPC(ctx context.Context, body []byte) ([]byte, error) {
-	var request, response emptypb.Empty
-	request.ProtoReflect().SetUnknown(body)
-	err := client.connection.Invoke(metadata.NewOutgoingContext(ctx, client.headers), exportMethod, &request, &response)
-	// OTLP makes ResourceExhausted retryable only with a RetryInfo detail.
-	if failure := status.Convert(err); failure.Code() == codes.InvalidArgument ||
-		failure.Code() == codes.ResourceExhausted && len(failure.Details()) == 0 {
-		err = fmt.Errorf("%w: %w", ErrRejected, err)
+// getConnectParams reconnects as soon as a request would be retried. The default backoff of gRPC reaches 2 minutes.
+func getConnectParams() grpc.ConnectParams {
+	params := grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: 20 * time.Second}
+	params.Backoff.MaxDelay = maxRetryDelay
+	return params
+}
+
+func (client *Client) sendGRPC(ctx context.Context, body []byte) (response []byte, err error) {
+	ctx = metadata.NewOutgoingContext(ctx, client.headers)
+	if err := client.connection.Invoke(ctx, exportMethod, body, &response, grpc.ForceCodecV2(rawCodec{})); err != nil {
+		return nil, classifyGRPCFailure(err)
 	}
-	return response.ProtoReflect().GetUnknown(), err
+	return response, nil
+}
+
+// rawCodec sends an encoded message without a copy, and receives one into a *[]byte.
+type rawCodec struct{}
+
+func (rawCodec) Name() string { return "proto" }
+
+func (rawCodec) Marshal(message any) (mem.BufferSlice, error) {
+	return mem.BufferSlice{mem.SliceBuffer(message.([]byte))}, nil
+}
+
+func (rawCodec) Unmarshal(data mem.BufferSlice, message any) error {
+	*message.(*[]byte) = data.Materialize()
+	return nil
 }
 
 // Close releases the client's connections.

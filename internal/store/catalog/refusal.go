@@ -16,7 +16,7 @@ type Refusal struct {
 	Position           int64 // The end of the segment with the refused revision.
 	RefusedAtUnixMicro int64
 	Reason             string
-	IsQueued           bool // An operator has asked to send the trace again.
+	IsQueued           bool // The leader will send the trace again.
 }
 
 // Refusals has at most one element per trace, in the order of their last change. It is immutable.

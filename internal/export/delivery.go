@@ -1,0 +1,138 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlpclient"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/wait"
+)
+
+const (
+	requestTimeout = 30 * time.Second
+	// A request that cannot be split is refused after this many attempts.
+	refusalAttemptCount    = 3
+	exhaustionAttemptCount = 10
+	// maxRefusedRequestCount bounds the requests that are spent on finding the refused spans of one trace.
+	maxRefusedRequestCount = 8
+)
+
+// delivery sends requests one at a time and collects the traces that the destination refuses.
+type delivery struct {
+	*Exporter
+	onOverload func() // Called after a failure that more concurrent requests would not help.
+
+	refusals        catalog.Refusals
+	refusedCounts   map[model.TraceID]int // Of requests.
+	hasAcceptedSpan bool
+	hasFailed       bool
+}
+
+func concernsRequest(err error) bool {
+	return errors.Is(err, otlpclient.ErrRejected) || errors.Is(err, otlpclient.ErrExhausted) || errors.Is(err, otlpclient.ErrFailed)
+}
+
+// deliverRequest returns nil once each span is accepted or its trace is in refusals, and otherwise the error of ctx.
+// A failure of the destination as a whole is retried without limit. So is any failure while the destination also fails an
+// empty request. Otherwise the request is split, so that one bad trace or span costs no other.
+func (d *delivery) deliverRequest(ctx context.Context, r request) error {
+	for attemptIndex, refusalCount := 0, 0; len(r.data) > 0; attemptIndex++ {
+		err := d.sendRequest(ctx, r)
+		if err == nil {
+			d.hasAcceptedSpan = true
+			break
+		}
+		if d.hasFailed = true; ctx.Err() != nil {
+			return ctx.Err()
+		}
+		d.failedRequests.Inc()
+		d.logFailure("export request failed", err)
+		isRefusal := concernsRequest(err) && d.sendRequest(ctx, request{}) == nil
+		if !isRefusal || errors.Is(err, otlpclient.ErrExhausted) {
+			d.onOverload()
+		}
+		if isRefusal && d.canSplit(r, err) {
+			halves := r.splitInHalves()
+			if err := d.deliverRequest(ctx, halves[0]); err != nil {
+				return err
+			}
+			return d.deliverRequest(ctx, halves[1])
+		}
+		if refusalCount++; !isRefusal {
+			refusalCount = 0
+		} else if refusalCount >= d.getAttemptLimit(r.parts[0].id, err) {
+			d.recordRefusal(r.parts[0], err)
+			break
+		}
+		if !wait.Sleep(ctx, otlpclient.GetRetryDelay(err, attemptIndex)) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// canSplit divides a trace only after an error that a single span or the size may cause.
+func (d *delivery) canSplit(r request, cause error) bool {
+	return len(r.parts) > 1 ||
+		r.parts[0].spanCount > 1 && !errors.Is(cause, otlpclient.ErrFailed) && d.refusedCounts[r.parts[0].id] < maxRefusedRequestCount
+}
+
+func (d *delivery) getAttemptLimit(id model.TraceID, cause error) int {
+	switch {
+	case d.refusedCounts[id] > 0:
+		return 1
+	case errors.Is(cause, otlpclient.ErrExhausted):
+		return exhaustionAttemptCount
+	}
+	return refusalAttemptCount
+}
+
+func (d *delivery) recordRefusal(part tracePart, cause error) {
+	d.rejectedSpans.Add(float64(part.spanCount))
+	if d.refusedCounts == nil {
+		d.refusedCounts = map[model.TraceID]int{}
+	}
+	d.refusedCounts[part.id]++
+	d.refusals = d.refusals.Apply(catalog.RefusalChange{Updated: catalog.Refusals{{
+		TraceID: part.id, Position: part.position, RefusedAtUnixMicro: time.Now().UnixMicro(),
+		Reason: strings.ToValidUTF8(fmt.Sprintf("%.250s", cause), "?"), IsQueued: !errors.Is(cause, otlpclient.ErrRejected),
+	}}})
+}
+
+// sendRequest makes one attempt, after any pause that the destination has asked this coordinator for.
+func (e *Exporter) sendRequest(ctx context.Context, r request) error {
+	for pause := e.extendPause(0); pause > 0; pause = e.extendPause(0) {
+		if !wait.Sleep(ctx, pause+otlpclient.GetRetryDelay(nil, 0)) {
+			return ctx.Err()
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	rejectedCount, err := e.client.Send(ctx, r.data)
+	if err != nil {
+		e.extendPause(otlpclient.GetRetryAfter(err))
+		return err
+	}
+	spanCount := int64(r.countSpans())
+	if rejectedCount = min(max(rejectedCount, 0), spanCount); rejectedCount > 0 {
+		e.logFailure("export request succeeded in part", fmt.Errorf("destination discarded %d of %d spans", rejectedCount, spanCount))
+	}
+	e.rejectedSpans.Add(float64(rejectedCount))
+	e.sentSpans.Add(float64(spanCount - rejectedCount))
+	return nil
+}
+
+// extendPause stops all requests for at least delay, and returns the remaining time of the pause.
+func (e *Exporter) extendPause(delay time.Duration) time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	now := time.Now()
+	delay = max(delay, e.pausedUntil.Sub(now))
+	e.pausedUntil = now.Add(delay)
+	return delay
+}

@@ -1,0 +1,161 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/wait"
+)
+
+const (
+	// The limit on one shard's requests in flight rises by one with each success, and falls to the minimum on overload.
+	minConcurrency = 2
+	maxConcurrency = 16
+	// maxUncommittedCount bounds the requests after an undelivered one, and so what a failover repeats.
+	maxUncommittedCount = 64
+	minCommitInterval   = 100 * time.Millisecond
+	readRetryDelay      = 2 * time.Second
+)
+
+var errNotLeading = errors.New("this replica does not lead the shard")
+
+// checkpoint is a request in flight. All spans before position are in it or in earlier requests.
+type checkpoint struct {
+	position int64
+	refusals chan catalog.Refusals // Gets one value when the request is delivered.
+}
+
+// pipeline exports one shard for one period of leadership.
+type pipeline struct {
+	*shardExport
+	checkpoints   chan checkpoint
+	requests      sync.WaitGroup
+	inFlightCount atomic.Int32
+	successCount  atomic.Int64 // Since the last overload.
+	requestEnded  wait.Signal
+
+	deliveredPosition atomic.Int64
+	positionAdvanced  wait.Signal
+}
+
+// runPipeline returns when the replica no longer leads, ctx ends or the store fails.
+func (s *shardExport) runPipeline(ctx context.Context) error {
+	p := &pipeline{
+		shardExport: s, checkpoints: make(chan checkpoint, maxUncommittedCount), requestEnded: wait.NewSignal(), positionAdvanced: wait.NewSignal(),
+	}
+	defer p.requests.Wait()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return p.readSegments(ctx) })
+	group.Go(func() error { return p.collectCheckpoints(ctx) })
+	group.Go(func() error { return p.commitPositions(ctx) })
+	group.Go(func() error { return p.resendPeriodically(ctx) })
+	group.Go(func() error {
+		for s.source.IsLeading() {
+			if !wait.Sleep(ctx, pollInterval) {
+				return ctx.Err()
+			}
+		}
+		return errNotLeading
+	})
+	return group.Wait()
+}
+
+func (p *pipeline) readSegments(ctx context.Context) error {
+	position := p.source.GetExportPosition()
+	encoder := traceEncoder{exporter: p.Exporter, submit: func(r request) error { return p.startRequest(ctx, r, position) }}
+	addTrace := func(revisions []model.Revision, endPosition int64) error {
+		return encoder.addTrace(ctx, revisions, cutAtLastFinished(revisions[:len(revisions)-1]), endPosition)
+	}
+	for flushedPosition := position; ctx.Err() == nil; {
+		next, err := p.source.ReadFinished(ctx, position, addTrace)
+		if err == nil && next != position {
+			position = next
+			continue
+		}
+		// At the end of the log or after a failure, send what whole segments added. A failed segment is read again.
+		if position != flushedPosition {
+			if err := encoder.flush(); err != nil {
+				return err
+			}
+		}
+		if encoder.pending, flushedPosition = (request{}), position; err != nil && ctx.Err() == nil {
+			p.logFailure("reading traces for export failed and will be repeated", err)
+			wait.Sleep(ctx, readRetryDelay)
+		}
+		wait.Sleep(ctx, pollInterval)
+	}
+	return ctx.Err()
+}
+
+// startRequest waits until the limits allow another request, and delivers it in the background.
+func (p *pipeline) startRequest(ctx context.Context, r request, position int64) error {
+	for int64(p.inFlightCount.Load()) >= min(minConcurrency+p.successCount.Load(), maxConcurrency) {
+		if !wait.ForChannel(ctx, p.requestEnded) {
+			return ctx.Err()
+		}
+	}
+	refusals := make(chan catalog.Refusals, 1)
+	select {
+	case p.checkpoints <- checkpoint{position, refusals}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	release, err := p.budget.Reserve(ctx, int64(cap(r.data)))
+	if err != nil {
+		return err
+	}
+	p.inFlightCount.Add(1)
+	p.requests.Go(func() {
+		defer p.requestEnded.Notify()
+		defer p.inFlightCount.Add(-1)
+		defer release()
+		d := delivery{Exporter: p.Exporter, onOverload: func() { p.successCount.Store(0) }}
+		if d.deliverRequest(ctx, r) == nil {
+			refusals <- d.refusals
+		}
+		if d.hasAcceptedSpan && !d.hasFailed { // After a failure, the transport may still read the buffer.
+			p.successCount.Add(1)
+			p.buffers.Put(&r.data)
+		}
+	})
+	return nil
+}
+
+// collectCheckpoints advances deliveredPosition over the delivered requests, in order.
+func (p *pipeline) collectCheckpoints(ctx context.Context) error {
+	for {
+		var next checkpoint
+		select {
+		case next = <-p.checkpoints:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		select {
+		case refusals := <-next.refusals:
+			if err := p.addRefusals(ctx, refusals); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		p.deliveredPosition.Store(next.position)
+		p.positionAdvanced.Notify()
+	}
+}
+
+func (p *pipeline) commitPositions(ctx context.Context) error {
+	for wait.ForChannel(ctx, p.positionAdvanced) {
+		if err := p.source.CommitExportPosition(ctx, p.deliveredPosition.Load()); err != nil {
+			return err
+		}
+		wait.Sleep(ctx, minCommitInterval)
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,98 @@
+package otlpclient
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	minRetryDelay = 100 * time.Millisecond
+	maxRetryDelay = 5 * time.Second
+	maxRetryAfter = 10 * time.Minute
+)
+
+// The failures that OTLP does not make retryable and that may concern one request. Any other failure concerns the
+// destination as a whole: it is retryable, or says that the endpoint or the credentials are wrong.
+var (
+	// ErrRejected says that the request is invalid or too large, so a retry cannot succeed.
+	ErrRejected = errors.New("destination rejected the request")
+	// ErrExhausted is ResourceExhausted without RetryInfo, which destinations use both for a size limit and for overload.
+	ErrExhausted = errors.New("destination lacks resources for the request")
+	// ErrFailed is any other such failure, for example HTTP 500 or FailedPrecondition.
+	ErrFailed = errors.New("destination failed to process the request")
+)
+
+// throttledError is a failure with a Retry-After header or a RetryInfo detail.
+type throttledError struct {
+	error
+	delay time.Duration
+}
+
+func (e throttledError) Unwrap() error { return e.error }
+
+// GetRetryAfter returns the time for which the destination has asked to get no request, or zero.
+func GetRetryAfter(err error) time.Duration {
+	throttled, _ := errors.AsType[throttledError](err)
+	return min(max(throttled.delay, 0), maxRetryAfter)
+}
+
+// GetRetryDelay returns GetRetryAfter plus an exponential backoff with jitter. attemptIndex counts from 0.
+func GetRetryDelay(err error, attemptIndex int) time.Duration {
+	backoff := min(minRetryDelay<<min(attemptIndex, 10), maxRetryDelay)
+	return GetRetryAfter(err) + backoff/2 + rand.N(backoff/2)
+}
+
+func classifyHTTPFailure(response *http.Response, body []byte) error {
+	if failure := new(statuspb.Status); proto.Unmarshal(body, failure) == nil {
+		body = []byte(failure.GetMessage())
+	}
+	err := errors.New(strings.TrimSuffix(fmt.Sprintf("HTTP status %d: %.200s", response.StatusCode, strings.TrimSpace(string(body))), ": "))
+	switch code := response.StatusCode; code {
+	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout, http.StatusRequestTimeout:
+	case http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusProxyAuthRequired:
+	case http.StatusBadRequest, http.StatusRequestEntityTooLarge:
+		err = fmt.Errorf("%w: %w", ErrRejected, err)
+	default:
+		if code >= http.StatusBadRequest {
+			err = fmt.Errorf("%w: %w", ErrFailed, err)
+		}
+	}
+	header := response.Header.Get("Retry-After")
+	if seconds, parseErr := strconv.ParseUint(header, 10, 32); parseErr == nil {
+		return throttledError{err, time.Duration(seconds) * time.Second}
+	}
+	if date, parseErr := http.ParseTime(header); parseErr == nil {
+		return throttledError{err, time.Until(date)}
+	}
+	return err
+}
+
+func classifyGRPCFailure(err error) error {
+	failure := status.Convert(err)
+	for _, detail := range failure.Details() {
+		if retryInfo, isRetryInfo := detail.(*errdetails.RetryInfo); isRetryInfo {
+			return throttledError{err, retryInfo.GetRetryDelay().AsDuration()}
+		}
+	}
+	switch failure.Code() {
+	case codes.Canceled, codes.DeadlineExceeded, codes.Aborted, codes.OutOfRange, codes.Unavailable, codes.DataLoss,
+		codes.Unauthenticated, codes.PermissionDenied, codes.Unimplemented:
+		return err
+	case codes.InvalidArgument:
+		return fmt.Errorf("%w: %w", ErrRejected, err)
+	case codes.ResourceExhausted:
+		return fmt.Errorf("%w: %w", ErrExhausted, err)
+	}
+	return fmt.Errorf("%w: %w", ErrFailed, err)
+}
