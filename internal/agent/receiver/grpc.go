@@ -1,6 +1,7 @@
 package receiver
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -11,6 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
@@ -30,7 +32,7 @@ const (
 )
 
 // messageStream is the part of grpc-go's transport stream that reads a message in pieces. ServerStream.RecvMsg would
-// hold the whole message in the heap before its size is known.
+// hold the whole message in the heap before its size is known. These methods are not in the public API.
 type messageStream interface {
 	ReadMessageHeader(header []byte) error
 	Read(byteCount int) (mem.BufferSlice, error)
@@ -40,6 +42,8 @@ type messageStream interface {
 func (receiver *Receiver) NewGRPCServer(authorize func(authorization, clientAddress string) error) *grpc.Server {
 	server := grpc.NewServer(
 		grpc.RPCDecompressor(deferredGzip{}), //nolint:staticcheck // The replacement is process-wide, not per server.
+		grpc.ForceServerCodecV2(wholeMessageCodec{encoding.GetCodecV2("proto")}),
+		grpc.MaxRecvMsgSize(receiver.memory.maxRequestBytes),
 		grpc.InTapHandle(addReadTimeout),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.StaticStreamWindowSize(int32(receiver.memory.windowBytes)),
@@ -57,7 +61,7 @@ func (receiver *Receiver) NewGRPCServer(authorize func(authorization, clientAddr
 		if err := authorize(strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "authorization"), ","), client.Addr.String()); err != nil {
 			return status.Error(codes.Unauthenticated, err.Error())
 		}
-		response, err := receiver.receiveMessage(stream.Context())
+		response, err := receiver.receiveMessage(stream, grpc.ServerTransportStreamFromContext(stream.Context()))
 		if err != nil {
 			return convertError(err).Err()
 		}
@@ -77,8 +81,32 @@ func addReadTimeout(streamContext context.Context, _ *tap.Info) (context.Context
 	return ctx, nil
 }
 
-func (receiver *Receiver) receiveMessage(ctx context.Context) (exportResponse, error) {
-	stream := grpc.ServerTransportStreamFromContext(ctx).(messageStream)
+// receiveMessage works with a grpc-go whose transport stream is no messageStream, but then exceeds the memory bound.
+// TestTransportStreamReadsInPieces fails for such a version.
+func (receiver *Receiver) receiveMessage(stream grpc.ServerStream, transport grpc.ServerTransportStream) (exportResponse, error) {
+	if pieces, isMessageStream := transport.(messageStream); isMessageStream {
+		return receiver.receiveInPieces(stream.Context(), pieces)
+	}
+	var message wholeMessage
+	if err := stream.RecvMsg(&message); err != nil {
+		receiver.sink.RecordLoss()
+		return exportResponse{}, err
+	}
+	isGzip := bytes.HasPrefix(message, []byte{0x1f, 0x8b}) // 0x1f is no valid protobuf tag.
+	return receiver.export(stream.Context(), payload{reader: bytes.NewReader(message), length: int64(len(message)), isGzip: isGzip})
+}
+
+// wholeMessage is a request that wholeMessageCodec does not decode.
+type wholeMessage []byte
+
+type wholeMessageCodec struct{ encoding.CodecV2 }
+
+func (wholeMessageCodec) Unmarshal(data mem.BufferSlice, message any) error {
+	*message.(*wholeMessage) = data.Materialize()
+	return nil
+}
+
+func (receiver *Receiver) receiveInPieces(ctx context.Context, stream messageStream) (exportResponse, error) {
 	var header [5]byte // The compression flag and the length.
 	if err := stream.ReadMessageHeader(header[:]); err != nil {
 		if ctx.Err() != nil { // The client gave up on a request that may have had spans.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
@@ -22,7 +21,6 @@ import (
 	statuspb "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
 	grpcgzip "google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -121,21 +119,7 @@ func exportHTTP(t *testing.T, body []byte, useGzip bool) effects {
 }
 
 func startGRPC(t *testing.T, sink Sink, authorize func(string, string) error) *grpc.ClientConn {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	server := New(sink, getTestKey, bytesize.GB, memlimit.NewBudget(0), prometheus.NewRegistry()).NewGRPCServer(authorize)
-	go func() { _ = server.Serve(listener) }()
-	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		connection.Close()
-		server.Stop()
-	})
-	return connection
+	return connectToServer(t, New(sink, getTestKey, bytesize.GB, memlimit.NewBudget(0), prometheus.NewRegistry()).NewGRPCServer(authorize))
 }
 
 func exportGRPC(t *testing.T, body []byte, useGzip bool) effects {
