@@ -22,15 +22,15 @@ import (
 const (
 	exportHeader = "export\ttraces/s\tcoordinator CPU ms per trace\tpeak RSS MB"
 
-	exportTraceCount    = 120_000
-	spansPerExportTrace = 20 * spansPerTrace
-	destinationLatency  = 250 * time.Millisecond
-	maxExportDuration   = 8 * time.Second
-	writersPerAgent     = 48
+	storedTracesPerSecond = 15_000 // Of -duration.
+	spansPerExportTrace   = 20 * spansPerTrace
+	destinationLatency    = 250 * time.Millisecond
+	maxExportDuration     = 8 * time.Second
+	writersPerAgent       = 48
 )
 
 // measureExport stores traces of 100 KB while the destination answers nothing, and then measures their export.
-func measureExport(ctx context.Context, binary, scheme string) (row string, err error) {
+func measureExport(ctx context.Context, binary, scheme string, totalCount int) (row string, err error) {
 	log.Printf("measuring export over %s", scheme)
 	directory, err := os.MkdirTemp("/dev/shm", "retrace-benchmark-")
 	if err != nil {
@@ -53,12 +53,12 @@ func measureExport(ctx context.Context, binary, scheme string) (row string, err 
 		return "", err
 	}
 	defer cluster.Close()
-	if err := storeTraces(ctx, cluster.Agents); err != nil {
+	if err := storeTraces(ctx, cluster.Agents, totalCount); err != nil {
 		return "", err
 	}
 	time.Sleep(2 * time.Second) // Collection ends.
 	close(stored)
-	return measureExportRate(cluster.Coordinators, scheme)
+	return measureExportRate(cluster.Coordinators, scheme, int64(totalCount))
 }
 
 // newDestination returns an OTLP/HTTP and OTLP/gRPC server that discards each request.
@@ -81,13 +81,13 @@ func newDestination(stored <-chan struct{}) *http.Server {
 	return server
 }
 
-func storeTraces(ctx context.Context, agents []*localcluster.Node) error {
+func storeTraces(ctx context.Context, agents []*localcluster.Node, totalCount int) error {
 	var writers errgroup.Group
 	for _, agent := range agents {
 		provider := sdk.NewProvider(sdk.WithSocketPath(agent.SocketPath), sdk.WithServiceName(agent.Host))
 		defer func() { _ = provider.Shutdown(ctx) }() // Every trigger has its answer.
 		for range writersPerAgent {
-			writers.Go(func() error { return writeTraces(ctx, provider, exportTraceCount/writersPerAgent/len(agents)) })
+			writers.Go(func() error { return writeTraces(ctx, provider, totalCount/writersPerAgent/len(agents)) })
 		}
 	}
 	return writers.Wait()
@@ -114,12 +114,12 @@ func writeTraces(ctx context.Context, provider *sdk.Provider, traceCount int) er
 }
 
 // measureExportRate measures from the third second, when the concurrency has risen, until a fifth of the traces is left.
-func measureExportRate(coordinators []*localcluster.Node, name string) (string, error) {
+func measureExportRate(coordinators []*localcluster.Node, name string, totalCount int64) (string, error) {
 	time.Sleep(2 * time.Second)
 	start, startCPU := time.Now(), localcluster.GetUsage(coordinators...).CPUSeconds
 	startCount, err := countExportedTraces(coordinators)
 	count := startCount
-	for err == nil && (count == startCount || count < exportTraceCount*4/5) && time.Since(start) < maxExportDuration {
+	for err == nil && (count == startCount || count < totalCount*4/5) && time.Since(start) < maxExportDuration {
 		time.Sleep(destinationLatency)
 		count, err = countExportedTraces(coordinators)
 	}

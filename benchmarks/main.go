@@ -72,7 +72,7 @@ func runBenchmarks(ctx context.Context, duration time.Duration, rowPattern *rege
 		}
 	}
 	if isSelected("agent") {
-		if agentRows, err = measureAgent(ctx, cluster.Agents[0], rulesPath, duration); err != nil {
+		if agentRows, err = measureAgent(ctx, cluster.Agents[0], rulesPath, duration, rowPattern); err != nil {
 			return err
 		}
 	}
@@ -86,7 +86,7 @@ func runBenchmarks(ctx context.Context, duration time.Duration, rowPattern *rege
 	}
 	for _, scheme := range []string{"http", "grpc"} {
 		if isSelected("export") && rowPattern.MatchString(scheme) {
-			row, err := measureExport(ctx, retraceBinary, scheme)
+			row, err := measureExport(ctx, retraceBinary, scheme, int(duration.Seconds()*storedTracesPerSecond))
 			if err != nil {
 				return err
 			}
