@@ -38,12 +38,16 @@ type Exact struct {
 
 // Format returns the value of the tracestate member, which is empty for a nil Key.
 func (key *Key) Format(exact Exact) string {
+	return string(key.AppendFormat(make([]byte, 0, hostOffset+2*tokenBytes+len(messageSuffix+unsampledSuffix)), exact))
+}
+
+// AppendFormat appends the result of Format.
+func (key *Key) AppendFormat(text []byte, exact Exact) []byte {
 	if key == nil {
-		return ""
+		return text
 	}
 	var call [8]byte
 	binary.BigEndian.PutUint64(call[:], uint64(exact.CallID))
-	text := make([]byte, 0, hostOffset+2*tokenBytes+len(messageSuffix+unsampledSuffix))
 	text = append(hex.AppendEncode(append(text, "2:"...), exact.ParentSpanID[:]), ':')
 	text = key.AppendToken(append(hex.AppendEncode(text, call[:]), ':'), exact.Caller)
 	if exact.IsMessage {
@@ -52,7 +56,7 @@ func (key *Key) Format(exact Exact) string {
 	if exact.IsUnsampled {
 		text = append(text, unsampledSuffix...)
 	}
-	return string(text)
+	return text
 }
 
 // Parse reads the value of the tracestate member. It returns the zero Exact for a hint, a malformed value or a

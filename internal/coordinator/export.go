@@ -29,21 +29,28 @@ func (r *replica) applyRefusalCommand(ctx context.Context, command export.Refusa
 	return r.node.export.ApplyCommand(ctx, r.store, command)
 }
 
+// runOnAllShards returns the responses in shard order.
+func (o shardOperation[Request, Response]) runOnAllShards(ctx context.Context, n *Node, request Request) ([]Response, error) {
+	shards, err := n.listShardIndexes()
+	if err != nil {
+		return nil, err
+	}
+	responses := make([]Response, len(shards))
+	return responses, readShards(ctx, shards, func(ctx context.Context, shard int) (err error) {
+		responses[shard], _, err = o.run(ctx, n, shard, request)
+		return err
+	})
+}
+
 // ListRefusals returns the traces of all shards that the export destination refused.
 func (n *Node) ListRefusals(ctx context.Context) (catalog.Refusals, error) {
-	lists, err := readShards(ctx, n, func(ctx context.Context, shard int) (catalog.Refusals, error) {
-		refusals, _, err := refusalListOperation.run(ctx, n, shard, true)
-		return refusals, err
-	})
+	lists, err := refusalListOperation.runOnAllShards(ctx, n, true)
 	return slices.Concat(lists...), err
 }
 
 // ApplyRefusalCommand commits command on all shards, and returns the count of the refusals that it selected.
 func (n *Node) ApplyRefusalCommand(ctx context.Context, command export.RefusalCommand) (total int, err error) {
-	counts, err := readShards(ctx, n, func(ctx context.Context, shard int) (int, error) {
-		count, _, err := refusalCommandOperation.run(ctx, n, shard, command)
-		return count, err
-	})
+	counts, err := refusalCommandOperation.runOnAllShards(ctx, n, command)
 	for _, count := range counts {
 		total += count
 	}

@@ -33,10 +33,6 @@ type delivery struct {
 	hasFailed       bool
 }
 
-func concernsRequest(err error) bool {
-	return errors.Is(err, otlpclient.ErrRejected) || errors.Is(err, otlpclient.ErrExhausted) || errors.Is(err, otlpclient.ErrFailed)
-}
-
 // deliverRequest returns nil once each span is accepted or its trace is in refusals, and otherwise the error of ctx.
 // A failure of the destination as a whole is retried without limit. So is any failure while the destination also fails an
 // empty request. Otherwise the request is split, so that one bad trace or span costs no other.
@@ -52,7 +48,7 @@ func (d *delivery) deliverRequest(ctx context.Context, r request) error {
 		}
 		d.failedRequests.Inc()
 		d.logFailure("export request failed", err)
-		isRefusal := concernsRequest(err) && d.sendRequest(ctx, request{}) == nil
+		isRefusal := otlpclient.ConcernsRequest(err) && d.sendRequest(ctx, request{}) == nil
 		if !isRefusal || errors.Is(err, otlpclient.ErrExhausted) {
 			d.onOverload()
 		}

@@ -35,6 +35,12 @@ func TestRoundTrip(t *testing.T) {
 	require.Equal(t, expected, collectRecords(marker, key))
 	require.Equal(t, model.Visit{ParentSpanID: parent, Flags: model.VisitRemoteParent | model.VisitMessage},
 		collectRecords(marker, breadcrumb.NewKey("other"))[4].Event.Visit)
+
+	request := make([]byte, 0, 1024)
+	require.Zero(t, testing.AllocsPerRun(100, func() {
+		encoder.AddEvent(&expected[4].Event)
+		encoder.AppendMarker(request)
+	}))
 }
 
 func FuzzRecords(f *testing.F) {

@@ -8,9 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
-	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
-	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -62,7 +60,7 @@ func (e *Encoder) AddEvent(event *model.Event) {
 	}
 	if visit.CallID != 0 {
 		exact := breadcrumb.Exact{ParentSpanID: visit.ParentSpanID, CallID: visit.CallID, Caller: visit.Caller}
-		e.records = append(append(e.records, ' '), e.key.Format(exact)...)
+		e.records = e.key.AppendFormat(append(e.records, ' '), exact)
 	}
 	e.records = append(e.records, '\n')
 }
@@ -88,14 +86,34 @@ func (e *Encoder) IsEmpty() bool { return len(e.records) == 0 }
 // AppendMarker moves the records into a marker at the end of an encoded request, which may be empty.
 func (e *Encoder) AppendMarker(request []byte) []byte {
 	e.sequence++
-	text := fmt.Sprintf("H %d %016x %d\n%s", formatVersion, e.processID, e.sequence, e.records)
-	e.records = e.records[:0]
-	id := binary.BigEndian.AppendUint64(make([]byte, 8), e.processID)
-	span := &tracepb.Span{TraceId: id, SpanId: id[8:], Attributes: []*commonpb.KeyValue{
-		{Key: recordsKey, Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: text}}},
-	}}
-	scope := &tracepb.ScopeSpans{Scope: &commonpb.InstrumentationScope{Name: scopeName}, Spans: []*tracepb.Span{span}}
-	marker := &tracepb.TracesData{ResourceSpans: []*tracepb.ResourceSpans{{ScopeSpans: []*tracepb.ScopeSpans{scope}}}}
-	request, _ = proto.MarshalOptions{}.MarshalAppend(request, marker) // The text is ASCII, so it is valid.
+	var id [16]byte
+	binary.BigEndian.PutUint64(id[8:], e.processID)
+	header := hex.AppendEncode(append(appendNumber(append(make([]byte, 0, 64), 'H'), formatVersion), ' '), id[8:])
+	header = append(strconv.AppendUint(append(header, ' '), e.sequence, 10), '\n')
+	// From the request to the text: the fields that precede each nested message, and its number.
+	levels := [...]struct {
+		fields []byte
+		number protowire.Number
+		length int
+	}{
+		{number: 1}, // resource_spans
+		{number: 2}, // scope_spans
+		{fields: appendField(make([]byte, 0, 32), 1, appendField(make([]byte, 0, 32), 1, []byte(scopeName))), number: 2}, // spans
+		{fields: appendField(appendField(make([]byte, 0, 32), 1, id[:]), 2, id[8:]), number: 9},                          // attributes
+		{fields: appendField(make([]byte, 0, 32), 1, []byte(recordsKey)), number: 2},                                     // value
+		{number: 1, length: len(header) + len(e.records)},                                                                // string_value
+	}
+	for index := len(levels) - 1; index > 0; index-- {
+		levels[index-1].length = len(levels[index].fields) + 1 + protowire.SizeBytes(levels[index].length)
+	}
+	for _, level := range levels {
+		request = protowire.AppendTag(append(request, level.fields...), level.number, protowire.BytesType)
+		request = protowire.AppendVarint(request, uint64(level.length))
+	}
+	request, e.records = append(append(request, header...), e.records...), e.records[:0]
 	return request
+}
+
+func appendField(message []byte, number protowire.Number, content []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(message, number, protowire.BytesType), content)
 }

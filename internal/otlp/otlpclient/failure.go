@@ -33,6 +33,11 @@ var (
 	ErrFailed = errors.New("destination failed to process the request")
 )
 
+// ConcernsRequest reports whether err is one of those three.
+func ConcernsRequest(err error) bool {
+	return errors.Is(err, ErrRejected) || errors.Is(err, ErrExhausted) || errors.Is(err, ErrFailed)
+}
+
 // throttledError is a failure with a Retry-After header or a RetryInfo detail.
 type throttledError struct {
 	error
