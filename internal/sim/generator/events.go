@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/prefetch"
-	"github.com/dalmora-pay/retrace/internal/sim/ledger"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
 	"github.com/dalmora-pay/retrace/sdk"
 )
@@ -31,55 +30,34 @@ type event struct {
 
 // activeVisit is a visit with scheduled events.
 type activeVisit struct {
-	workload.Visit
-	caller sdk.HostKey // Zero unless the inbound call has a breadcrumb.
+	plannedVisit
 
 	recording                 sdk.Visit // With the Go library.
 	endedSpanCount, callCount uint32    // With an exporter.
 }
 
-// scheduleRequest adds spans last, so that within a tick a visit's end follows its calls.
-func (w *worker) scheduleRequest(request *workload.Request) {
-	w.requestVisits = w.requestVisits[:0]
-	for index := range request.Visits {
-		var active *activeVisit
-		if visit := &request.Visits[index]; w.isOwned[visit.Host] {
-			active = w.scheduleVisitStart(request, visit)
-		}
-		w.requestVisits = append(w.requestVisits, active)
-	}
-	for index := range request.Calls {
-		if call := &request.Calls[index]; w.requestVisits[call.Caller] != nil {
-			w.scheduleCall(w.requestVisits[call.Caller], call)
+// scheduleWork adds spans last, so that within a tick a visit's end follows its calls.
+func (w *worker) scheduleWork(list *workList) {
+	w.listVisits = w.listVisits[:0]
+	for index := range list.visits {
+		active := w.allocateVisit(&list.visits[index])
+		if w.listVisits = append(w.listVisits, active); w.workload.Hosts[active.Host].Ingest.IsCounted() {
+			w.scheduleEvent(active.Start, event{visit: active, kind: eventStartVisit})
 		}
 	}
-	for _, active := range w.requestVisits {
-		for spanIndex := int32(0); active != nil && spanIndex < active.SpanCount; spanIndex++ {
+	for index := range list.calls {
+		w.scheduleCall(w.listVisits[list.calls[index].Caller], &list.calls[index])
+	}
+	for _, active := range w.listVisits {
+		for spanIndex := range active.SpanCount {
 			w.scheduleEvent(active.GetSpanTime(spanIndex), event{visit: active, kind: eventSpan, spanIndex: spanIndex})
 		}
 	}
-	for index, source := range request.Sources {
-		if w.isOwned[source.Host] && w.admitEvent(w.hosts[source.Host], source.Time) {
-			w.triggers.addItem(w.getTick(source.Time), trigger{
-				traceID: request.TraceID, phase: request.Stream.Phase, key: ledger.NewKey(request.Index, index),
-				time: source.Time, host: source.Host,
-			})
+	for _, scheduled := range list.triggers {
+		if w.admitEvent(w.hosts[scheduled.host], scheduled.time) {
+			w.triggers.addItem(w.getTick(scheduled.time), scheduled)
 		}
 	}
-}
-
-func (w *worker) scheduleVisitStart(request *workload.Request, visit *workload.Visit) *activeVisit {
-	active := w.allocateVisit(visit)
-	if !w.workload.Hosts[visit.Host].Ingest.IsCounted() {
-		return active
-	}
-	if visit.Inbound.IsRecorded {
-		if callerHost := request.Visits[visit.Parent].Host; w.workload.Hosts[callerHost].Ingest.IsCounted() {
-			active.caller = w.hostKeys[callerHost]
-		}
-	}
-	w.scheduleEvent(visit.Start, event{visit: active, kind: eventStartVisit})
-	return active
 }
 
 func (w *worker) scheduleCall(caller *activeVisit, call *workload.Call) {
@@ -106,15 +84,15 @@ func (w *worker) admitEvent(host *host, eventTime time.Duration) bool {
 	return eventTime <= w.endTime && eventTime < host.CrashTime
 }
 
-func (w *worker) allocateVisit(visit *workload.Visit) *activeVisit {
+func (w *worker) allocateVisit(visit *plannedVisit) *activeVisit {
 	last := len(w.freeVisits) - 1
 	if last < 0 {
-		return &activeVisit{Visit: *visit}
+		return &activeVisit{plannedVisit: *visit}
 	}
 	prefetch.LoadValue(w.freeVisits[max(0, last-visitPrefetchDistance)])
 	active := w.freeVisits[last]
-	active.Visit, w.freeVisits = *visit, w.freeVisits[:last]
-	active.caller, active.endedSpanCount, active.callCount = 0, 0, 0
+	active.plannedVisit, w.freeVisits = *visit, w.freeVisits[:last]
+	active.endedSpanCount, active.callCount = 0, 0
 	return active
 }
 

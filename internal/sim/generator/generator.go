@@ -44,13 +44,16 @@ type Options struct {
 
 // Generator runs once.
 type Generator struct {
-	workload *workload.Workload
-	options  Options
-	answers  *ledger.Ledger
-	hosts    []*host // By host index; nil on other machines.
-	local    []*host
-	hostKeys []sdk.HostKey
-	workers  []*worker
+	workload       *workload.Workload
+	options        Options
+	answers        *ledger.Ledger
+	hosts          []*host // By host index; nil on other machines.
+	local          []*host
+	hostKeys       []sdk.HostKey
+	workers        []*worker
+	isLocal        []bool // By host index.
+	owners         []int  // By host index: the index of its worker.
+	lookaheadTicks int
 
 	clock              *clock.Clock
 	startTime, endTime time.Duration
@@ -108,8 +111,15 @@ func (g *Generator) createWorkers() {
 	for _, h := range g.local {
 		hostIndexes = append(hostIndexes, h.index)
 	}
-	for index, group := range partitionHosts(g.workload, hostIndexes, g.options.WorkerCount) {
-		g.workers = append(g.workers, g.newWorker(index, group))
+	g.isLocal, g.owners, g.lookaheadTicks = make([]bool, len(g.hosts)), make([]int, len(g.hosts)), int(maxWorkerLead/g.options.Tick)+1
+	groups := partitionHosts(g.workload, hostIndexes, g.options.WorkerCount)
+	for index, group := range groups {
+		g.workers = append(g.workers, g.newWorker(index, len(groups), group))
+	}
+	for tick := range g.lookaheadTicks {
+		for _, w := range g.workers {
+			w.buildRequests(tick)
+		}
 	}
 	g.barrier = newTickBarrier(len(g.workers), g.getTime)
 }

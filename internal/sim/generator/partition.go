@@ -14,6 +14,7 @@ const (
 	secondsPerTrigger = 1000e-9
 	secondsPerSpan    = 100e-9
 	secondsPerByte    = 0.5e-9
+	clientSpanFactor  = 1.3
 	// coresPerWorker leaves a worker time to catch up after a stall, and room for cores that are slower than estimated.
 	coresPerWorker = 0.15
 	// loadSampleVisitCount is the number of visits of each stream that the estimate is based on.
@@ -70,6 +71,9 @@ func estimateLoads(w *workload.Workload) []float64 {
 	}
 	for host := range loads {
 		loads[host] += w.GetBackgroundRate(host) * backgroundSeconds / backgroundBytes
+		if w.Scenario.ClientSpans {
+			loads[host] *= clientSpanFactor
+		}
 	}
 	return loads
 }

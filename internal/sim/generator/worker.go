@@ -17,33 +17,35 @@ const (
 	maxWorkerLead = 20 * time.Millisecond
 )
 
-// worker writes all traffic of some hosts. It shares only the barrier with other workers.
+// worker writes all traffic of some hosts. It shares only the barrier and its outboxes with other workers.
 type worker struct {
 	*Generator
 	index     int
 	owned     []*host
 	removable []*host // The owned hosts that will retire or crash.
-	isOwned   []bool  // By host index.
 	cursors   []*workload.Cursor
 	builder   *workload.Builder
 	encoder   *workload.SpanEncoder
 
+	outboxes    []workList
+	listIndexes []int32 // For each visit of the request being dispatched, its index in its workList.
+
 	events        timingWheel[event]
 	freeVisits    []*activeVisit
-	requestVisits []*activeVisit // By visit index in the request being scheduled; nil on other workers' hosts.
+	listVisits    []*activeVisit // By index in the workList being scheduled.
 	triggers      timingWheel[trigger]
 	dueTriggers   []trigger
 	tickSpanCount int64
 	traffic       report.Traffic
 }
 
-func (g *Generator) newWorker(index int, hostIndexes []int) *worker {
+func (g *Generator) newWorker(index, workerCount int, hostIndexes []int) *worker {
 	w := &worker{
-		Generator: g, index: index, isOwned: make([]bool, len(g.hosts)),
+		Generator: g, index: index, outboxes: make([]workList, 2*g.lookaheadTicks*workerCount),
 		builder: g.workload.NewBuilder(),
 	}
 	for _, hostIndex := range hostIndexes {
-		w.owned, w.isOwned[hostIndex] = append(w.owned, g.hosts[hostIndex]), true
+		w.owned, g.isLocal[hostIndex], g.owners[hostIndex] = append(w.owned, g.hosts[hostIndex]), true, index
 		if g.hosts[hostIndex].RemovalTime != workload.Never {
 			w.removable = append(w.removable, g.hosts[hostIndex])
 		}
@@ -60,12 +62,9 @@ func (w *worker) runTicks(ctx context.Context) {
 	defer w.barrier.publishAndWait(w.index, tickCount, 0)
 	for tick := 0; tick < tickCount && ctx.Err() == nil; tick++ {
 		tickTime := w.getTickTime(tick)
-		for _, cursor := range w.cursors {
-			for ; cursor.Start <= tickTime; cursor.Advance() {
-				if request := w.builder.BuildRequestOnHosts(cursor.Arrival, w.isOwned); request != nil {
-					w.scheduleRequest(request)
-				}
-			}
+		w.buildRequests(tick + w.lookaheadTicks)
+		for _, builder := range w.workers {
+			w.scheduleWork(&builder.getOutbox(tick)[w.index])
 		}
 		time.Sleep(tickTime - w.clock.GetTime())
 		w.tickSpanCount = 0
@@ -88,7 +87,7 @@ func (w *worker) runTicks(ctx context.Context) {
 func (w *worker) waitForWorkers(tick int, tickTime time.Duration) int {
 	requiredCount := tick + 1
 	if !w.triggers.hasItems(tick) || w.clock.GetTime() >= tickTime+w.options.Tick {
-		requiredCount -= int(maxWorkerLead / w.options.Tick)
+		requiredCount -= w.lookaheadTicks - 1
 	}
 	return w.barrier.publishAndWait(w.index, tick+1, requiredCount)
 }
@@ -114,7 +113,7 @@ func (w *worker) writeBackground(host *host, tickTime time.Duration) {
 		// Credit only falls between two gains, so one clamp here equals a clamp after each span.
 		host.creditBytes = max(host.creditBytes, -host.backgroundBytesPerS) + host.backgroundBytesPerS*backgroundInterval.Seconds()
 		for host.creditBytes > 0 {
-			drawn := host.background.DrawVisit(tickTime-backgroundInterval, tickTime)
+			drawn := plannedVisit{Visit: host.background.DrawVisit(tickTime-backgroundInterval, tickTime)}
 			visit := w.allocateVisit(&drawn)
 			host.ingest.startVisit(visit)
 			for spanIndex := range visit.SpanCount {
