@@ -26,6 +26,6 @@ func (c *client) sendBackgroundSpans(ctx context.Context) {
 				Attributes: newAttributes(payloadKey, base64.StdEncoding.EncodeToString(content)),
 			}
 		}
-		c.postSpans(ctx, c.allAgents[0], spans)
+		c.postSpans(ctx, c.allAgents[0], &tracepb.ScopeSpans{Spans: spans})
 	}
 }

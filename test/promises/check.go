@@ -10,30 +10,32 @@ import (
 
 // The kinds of violation. docs/guarantees.md maps them to the promises.
 const (
-	lostTrigger      = "lost_trigger"
-	unfinishedTrace  = "unfinished_trace"
-	silentlyPartial  = "silently_partial"
-	unlistedHost     = "unlisted_host"
-	unreportedDrop   = "unreported_drop"
-	unexplainedLoss  = "unexplained_loss"
-	invalidResponse  = "invalid_response"
-	duplicateSpan    = "duplicate_span"
-	foreignSpan      = "foreign_span"
-	alteredSpan      = "altered_span"
-	refusalRecorded  = "refusal_recorded"
-	lateAnswer       = "late_answer"
-	untriggeredTrace = "untriggered_trace"
-	readRegression   = "read_regression"
-	blockedService   = "blocked_service"
-	memoryExceeded   = "memory_exceeded"
-	leakedPin        = "leaked_pin"
-	unusableRecord   = "unusable_record"
+	lostTrigger       = "lost_trigger"
+	unfinishedTrace   = "unfinished_trace"
+	silentlyPartial   = "silently_partial"
+	unlistedHost      = "unlisted_host"
+	unreportedDrop    = "unreported_drop"
+	unexplainedLoss   = "unexplained_loss"
+	wronglyConfirmed  = "wrongly_confirmed"
+	wronglyIncomplete = "wrongly_incomplete"
+	invalidResponse   = "invalid_response"
+	duplicateSpan     = "duplicate_span"
+	foreignSpan       = "foreign_span"
+	alteredSpan       = "altered_span"
+	refusalRecorded   = "refusal_recorded"
+	lateAnswer        = "late_answer"
+	untriggeredTrace  = "untriggered_trace"
+	readRegression    = "read_regression"
+	blockedService    = "blocked_service"
+	memoryExceeded    = "memory_exceeded"
+	leakedPin         = "leaked_pin"
+	unusableRecord    = "unusable_record"
 )
 
 const (
 	maxAnswerTime = 10 * time.Second
-	// settleWindow is the time after a trigger for which an inferred trace waits for exports.
-	settleWindow = 6 * time.Second
+	// exportWait is the time after a trigger for which a host waits for the exports of stock SDKs.
+	exportWait = 6 * time.Second
 	// maxDeliveryTime is the time that an export may take to reach the socket of its agent.
 	maxDeliveryTime = time.Second
 	// maxLibraryWriteTime separates a wait for the agent from scheduling delay on a busy machine.

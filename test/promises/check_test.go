@@ -23,8 +23,8 @@ func newExchange(node string, second, status int) exchange {
 func newSampleRecord() *sampleRecord {
 	spanA, spanB := span{"0a", 1}, span{"0b", 2}
 	return &sampleRecord{
-		writeA:   writeEvent{exchange: newExchange("a", 1, 200), Library: true, Spans: []span{spanA}},
-		writeB:   writeEvent{exchange: newExchange("b", 1, 200), Library: true, Spans: []span{spanB}},
+		writeA:   writeEvent{exchange: newExchange("a", 1, 200), Input: inputLibrary, Spans: []span{spanA}},
+		writeB:   writeEvent{exchange: newExchange("b", 1, 200), Input: inputLibrary, Spans: []span{spanB}},
 		accepted: triggerEvent{newExchange("a", 2, 202), "first"},
 		refused:  triggerEvent{newExchange("a", 2, 429), "second"},
 		early:    readEvent{exchange: newExchange("c", 3, 200), TraceStatus: "collecting", TriggerNames: []string{"first"}},
@@ -46,7 +46,16 @@ func (r *sampleRecord) listEvents() []event {
 
 // removeSpansOfB makes the final read incomplete, with one entry in missing.
 func (r *sampleRecord) removeSpansOfB(listedHost, reason string) {
-	r.final.Spans, r.final.TraceStatus, r.final.Missing = r.final.Spans[:1], "incomplete", []missingHost{{listedHost, reason}}
+	r.final.Spans, r.final.TraceStatus, r.final.Missing = r.final.Spans[:1], "incomplete", []missingHost{{Host: listedHost, Reason: reason}}
+}
+
+func (r *sampleRecord) listHostB() {
+	r.final.TraceStatus, r.final.Missing = "incomplete", []missingHost{{Host: "b", Reason: "unreachable"}}
+}
+
+// omitUnreferencedExport makes host b export at this second, and removes its span from the complete trace.
+func (r *sampleRecord) omitUnreferencedExport(second int) {
+	r.final.Spans, r.writeB.exchange, r.writeB.Input, r.writeB.Unreferenced = r.final.Spans[:1], newExchange("b", second, 200), inputStock, true
 }
 
 func TestCheckerDetectsEachViolation(t *testing.T) {
@@ -63,36 +72,34 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		{"503 after the drain", func(r *sampleRecord) { r.final = readEvent{exchange: newExchange("c", 30, 503), Final: true} }, []string{unfinishedTrace}},
 		{"complete without a span", func(r *sampleRecord) { r.final.Spans = r.final.Spans[:1] }, []string{silentlyPartial}},
 		{"complete without a refused span", func(r *sampleRecord) { r.final.Spans, r.writeB.Status = r.final.Spans[:1], 503 }, []string{unreportedDrop}},
-		{"warning for a refused span", func(r *sampleRecord) {
-			r.final.Spans, r.writeB.Status, r.final.Warnings = r.final.Spans[:1], 503, []warning{{"host_unverified", "b"}}
-		}, nil},
+		{"confirmed host with every span", func(r *sampleRecord) {
+			r.listHostB()
+			r.final.Missing[0].Confirmed, r.probeB.Ready = true, false
+		}, []string{wronglyConfirmed}},
+		{"whole trace lists a healthy host", (*sampleRecord).listHostB, []string{wronglyIncomplete}},
+		{"whole trace lists a disconnected host", func(r *sampleRecord) { r.listHostB(); r.probeB.Ready = false }, nil},
+		{"exact with a stock span", func(r *sampleRecord) { r.writeB.Input = inputStock }, []string{invalidResponse}},
 		{"wrong host listed", func(r *sampleRecord) { r.removeSpansOfB("a", "evicted") }, []string{unlistedHost}},
 		{"healthy host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable") }, []string{unexplainedLoss}},
 		{"disconnected host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable"); r.probeB.Ready = false }, nil},
 		{"wrapped host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "evicted"); r.probeB.Wrapped = true }, nil},
 		{"disconnected host wraps before a later read", func(r *sampleRecord) {
-			r.early.Spans, r.early.TraceStatus, r.early.Missing = r.final.Spans[:1], "incomplete", []missingHost{{"b", "unreachable"}}
+			r.early.Spans, r.early.TraceStatus, r.early.Missing = r.final.Spans[:1], "incomplete", []missingHost{{Host: "b", Reason: "unreachable"}}
 			r.removeSpansOfB("b", "evicted")
 			r.probeB.Ready, r.probeB.Wrapped = false, true
 		}, nil},
 		{"disconnected host reports a false eviction later", func(r *sampleRecord) {
-			r.early.Spans, r.early.TraceStatus, r.early.Missing = r.final.Spans[:1], "incomplete", []missingHost{{"b", "unreachable"}}
+			r.early.Spans, r.early.TraceStatus, r.early.Missing = r.final.Spans[:1], "incomplete", []missingHost{{Host: "b", Reason: "unreachable"}}
 			r.removeSpansOfB("b", "evicted")
 			r.probeB.Ready = false
 		}, []string{unexplainedLoss}},
 		{"restart with the buffer loses spans", func(r *sampleRecord) { r.removeSpansOfB("b", "buffer_lost"); r.probeB.Start = 0 }, []string{unexplainedLoss}},
-		{"late span is never stored", func(r *sampleRecord) {
-			r.final.Spans, r.writeB.Node, r.writeB.Late = r.final.Spans[:1], "a", true
-		}, []string{silentlyPartial}},
-		{"complete without an export in the settle window", func(r *sampleRecord) {
-			r.final.Spans, r.writeB.exchange, r.writeB.Delayed = r.final.Spans[:1], newExchange("b", 7, 200), true
-		}, []string{silentlyPartial}},
-		{"complete without an export after the settle window", func(r *sampleRecord) {
-			r.final.Spans, r.writeB.exchange, r.writeB.Delayed = r.final.Spans[:1], newExchange("b", 8, 200), true
-		}, nil},
-		{"complete without an export that waited for the agent", func(r *sampleRecord) {
-			r.final.Spans, r.writeB.End, r.writeB.Delayed, r.writeB.Library = r.final.Spans[:1], 9*time.Second, true, false
-		}, []string{unreportedDrop}},
+		{"late span on a host of the trace is never stored", func(r *sampleRecord) { r.omitUnreferencedExport(20); r.writeB.Node = "a" }, []string{silentlyPartial}},
+		{"late span on another host is never stored", func(r *sampleRecord) { r.omitUnreferencedExport(20); r.final.LateWindow = time.Minute }, []string{silentlyPartial}},
+		{"complete without an export in the export wait", func(r *sampleRecord) { r.omitUnreferencedExport(7) }, []string{silentlyPartial}},
+		{"complete without an export after the late window", func(r *sampleRecord) { r.omitUnreferencedExport(8) }, nil},
+		{"complete without a late referenced export", func(r *sampleRecord) { r.omitUnreferencedExport(8); r.writeB.Unreferenced = false }, []string{silentlyPartial}},
+		{"complete without an export that waited for the agent", func(r *sampleRecord) { r.omitUnreferencedExport(1); r.writeB.End = 9 * time.Second }, []string{unreportedDrop}},
 		{"incomplete without a host", func(r *sampleRecord) { r.final.TraceStatus = "incomplete" }, []string{invalidResponse}},
 		{"read status 500", func(r *sampleRecord) { r.early.Status = 500 }, []string{invalidResponse}},
 		{"trigger status 500", func(r *sampleRecord) { r.refused.Status = 500 }, []string{invalidResponse}},
@@ -113,7 +120,8 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		}, []string{readRegression}},
 		{"complete becomes incomplete", func(r *sampleRecord) {
 			r.early.Spans, r.early.TraceStatus = r.final.Spans, "complete"
-			r.final.TraceStatus, r.final.Missing = "incomplete", []missingHost{{"b", "unreachable"}}
+			r.listHostB()
+			r.probeB.Ready = false
 		}, []string{readRegression}},
 		{"library write waits", func(r *sampleRecord) { r.writeA.End += maxLibraryWriteTime }, []string{blockedService}},
 		{"memory over budget", func(r *sampleRecord) { r.probeA.RSSBytes = 44e6 }, []string{memoryExceeded}},

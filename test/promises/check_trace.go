@@ -4,13 +4,12 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 )
 
 func (c *checker) checkHistory(h *history) {
 	c.Counts["requests"]++
 	for _, write := range h.writes {
-		if write.Library && write.End-write.Start > maxLibraryWriteTime {
+		if write.Input == inputLibrary && write.End-write.Start > maxLibraryWriteTime {
 			c.reportViolation(blockedService, "trace %s: a library write on %s took %s", h.traceID, write.Node, write.End-write.Start)
 		}
 	}
@@ -21,14 +20,24 @@ func (c *checker) checkHistory(h *history) {
 		c.Counts[fmt.Sprint("read_", read.Status)]++
 		(&readChecker{c, h, read}).checkRead()
 	}
+	if index := slices.IndexFunc(h.reads, (*readEvent).isFinished); index >= 0 {
+		c.countStatus("first_", h, h.reads[index])
+	}
 	index := slices.IndexFunc(h.reads, func(read *readEvent) bool { return read.Final })
 	if index < 0 {
 		c.reportViolation(unusableRecord, "trace %s has no final read", h.traceID)
 	} else if final := h.reads[index]; final.isFinished() {
-		c.Counts["final_"+final.TraceStatus]++
-		for _, missing := range final.Missing {
-			c.Counts["missing_"+missing.Reason]++
-		}
+		c.countStatus("final_", h, final)
+	}
+}
+
+func (c *checker) countStatus(prefix string, h *history, read *readEvent) {
+	c.Counts[prefix+read.TraceStatus]++
+	if len(read.Missing) > 0 && len(h.listAbsentWrites(read)) == 0 {
+		c.Counts[prefix+"whole_incomplete"]++
+	}
+	for _, missing := range read.Missing {
+		c.Counts[prefix+"missing_"+missing.Reason]++
 	}
 }
 
@@ -135,101 +144,4 @@ func (c *readChecker) checkSpans() {
 			c.reportRead(duplicateSpan, "span %s is stored twice", stored.ID)
 		}
 	}
-}
-
-// isLate reports whether the trace may have finished before the write reached its host.
-func (h *history) isLate(write *writeEvent) bool {
-	return write.Late || write.Delayed && h.isPastSettleWindow(write.End)
-}
-
-// isSentLate is isLate without the exports that were sent in time and then waited for their agent.
-func (h *history) isSentLate(write *writeEvent) bool {
-	return write.Late || write.Delayed && h.isPastSettleWindow(min(write.End, write.Start+maxDeliveryTime))
-}
-
-func (h *history) isPastSettleWindow(at time.Duration) bool {
-	return slices.ContainsFunc(h.triggers, func(trigger *triggerEvent) bool {
-		return trigger.Status != http.StatusTooManyRequests && at > trigger.Start+settleWindow
-	})
-}
-
-// checkCompleteness requires every acknowledged span of the request, whatever the time of the read: an inferred trace
-// must not be complete before the end of its settle window, nor a library trace while a visit is open.
-func (c *readChecker) checkCompleteness() {
-	read := c.read
-	if read.Status == http.StatusOK && !read.isFinished() && read.TraceStatus != "collecting" ||
-		(read.TraceStatus == "incomplete") != (len(read.Missing) > 0) {
-		c.reportRead(invalidResponse, "%s %s", describeRead(read), read.Error)
-	}
-	for _, write := range c.writes {
-		switch {
-		case !read.isFinished() || containsAll(read.Spans, write.Spans):
-		case write.Status != http.StatusOK:
-			c.checkAbsentExport(write)
-		case c.isLate(write):
-			c.checkAbsentExport(write)
-			c.checkAbsentLateSpan(write)
-		case read.TraceStatus == "complete":
-			c.reportRead(silentlyPartial, "complete without the spans written to %s at %s; warnings=%v", write.Node, write.End, read.Warnings)
-		case !read.Final && !c.wasHeldAtAcceptance(write): // An incomplete trace may finish first, and gain the span later.
-		case !slices.ContainsFunc(read.Missing, func(missing missingHost) bool { return missing.Host == write.Node }):
-			c.reportRead(unlistedHost, "%s lacks the spans written to %s at %s", describeRead(read), write.Node, write.End)
-		case !c.isLossExplained(write):
-			c.reportRead(unexplainedLoss, "%s, but %s was reachable and held its spans", describeRead(read), write.Node)
-		}
-	}
-}
-
-// checkAbsentExport requires a trace to show that an agent was down, or refused or had not yet read spans of the request.
-func (c *readChecker) checkAbsentExport(write *writeEvent) {
-	if c.read.TraceStatus == "complete" && !c.isSentLate(write) && !slices.Contains(c.read.Warnings, warning{"host_unverified", write.Node}) {
-		c.reportRead(unreportedDrop, "complete without the export to %s from %s to %s with status %d %s; warnings=%v",
-			write.Node, write.Start, write.End, write.Status, write.Error, c.read.Warnings)
-	}
-}
-
-// wasHeldAtAcceptance reports whether the write precedes all triggers, or one that was accepted before the read.
-func (c *readChecker) wasHeldAtAcceptance(write *writeEvent) bool {
-	return !slices.ContainsFunc(c.triggers, func(trigger *triggerEvent) bool { return trigger.Start < write.End }) ||
-		slices.ContainsFunc(c.triggers, func(trigger *triggerEvent) bool {
-			return trigger.Status == http.StatusAccepted && write.End < trigger.Start && trigger.End < c.read.Start
-		})
-}
-
-// checkAbsentLateSpan requires a late span in the final read, if its host has stored spans and has kept its buffer.
-func (c *readChecker) checkAbsentLateSpan(late *writeEvent) {
-	index := slices.IndexFunc(c.writes, func(write *writeEvent) bool { return write.Node == late.Node && containsAll(c.read.Spans, write.Spans) })
-	if c.read.Final && index >= 0 && !c.hasLostBuffer(late.Node, min(c.writes[index].Start, late.Start), min(c.read.Start, late.End+maxLateSpanDelay)) {
-		c.reportRead(silentlyPartial, "%s lacks the late span written to %s at %s", describeRead(c.read), late.Node, late.End)
-	}
-}
-
-// isLossExplained reports whether the probes show a cause for the loss between the write and the first read that
-// showed the trace as finished.
-func (c *readChecker) isLossExplained(write *writeEvent) bool {
-	finishedAt := c.read.End
-	for _, read := range c.reads {
-		if read.isFinished() && read.End > write.End {
-			finishedAt = min(finishedAt, read.End)
-		}
-	}
-	if !c.wasHeldAtAcceptance(write) {
-		finishedAt = max(finishedAt, write.End+maxLateSpanDelay)
-	}
-	heldSince := write.Start
-	if write.Library {
-		heldSince -= maxReconnectTime
-	}
-	probes := c.getProbes(write.Node, write.Start, finishedAt)
-	hasReason := func(reason string) bool {
-		isListed := func(read *readEvent) bool {
-			return read.Start < c.read.End && slices.Contains(read.Missing, missingHost{write.Node, reason})
-		}
-		// A later trigger replaces the reason if the host has lost the spans since.
-		return isListed(c.read) || slices.ContainsFunc(c.reads, isListed) && c.hasLostBuffer(write.Node, heldSince, c.read.End)
-	}
-	wasDisconnected := slices.ContainsFunc(probes, func(probe *probeEvent) bool { return !probe.Ready })
-	return c.hasLostBuffer(write.Node, heldSince, finishedAt) ||
-		hasReason("unreachable") && (wasDisconnected || hasOutage(probes)) ||
-		hasReason("spans_dropped") && write.Library && hasOutage(probes)
 }

@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	probeInterval        = 250 * time.Millisecond
+	probeInterval = 250 * time.Millisecond
+	// feedReplayTime lets a host that has just returned pin the traces of the triggers that it missed.
+	feedReplayTime       = 3 * time.Second
 	finalReadConcurrency = 64
-	defaultOTLPShare     = 0.25
+	defaultOTLPShare     = 0.5
 )
 
 type agentAddress struct{ host, url, socketPath string }
@@ -36,10 +38,10 @@ type clientConfig struct {
 
 type agent struct {
 	agentAddress
-	provider *sdk.Provider // Nil without a socket.
+	provider  *sdk.Provider // Nil without a socket.
+	service   string        // Two hosts run each service.
+	hostToken string        // For the breadcrumbs of this host.
 }
-
-func (a *agent) getService() string { return "service-on-" + a.host }
 
 // client generates load and records it.
 type client struct {
@@ -60,14 +62,17 @@ func recordRun(ctx context.Context, config clientConfig) error {
 	defer c.http.CloseIdleConnections()
 	connectCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	for _, address := range config.agents {
-		target := &agent{agentAddress: address}
+	for index, address := range config.agents {
+		target := &agent{agentAddress: address, service: fmt.Sprint("service-", index/2)}
+		if err := c.fetchHostToken(connectCtx, target); err != nil {
+			return err
+		}
 		c.allAgents = append(c.allAgents, target)
 		if address.socketPath == "" {
 			continue
 		}
 		// Faults cause connection errors. The record has their effects.
-		target.provider = sdk.NewProvider(sdk.WithSocketPath(address.socketPath), sdk.WithServiceName(target.getService()), sdk.WithErrorHandler(func(error) {}))
+		target.provider = sdk.NewProvider(sdk.WithSocketPath(address.socketPath), sdk.WithServiceName(target.service), sdk.WithErrorHandler(func(error) {}))
 		defer target.provider.Shutdown(ctx) //nolint:errcheck // Every trigger has its answer by then.
 		if err := target.provider.WaitUntilConnected(connectCtx); err != nil {
 			return fmt.Errorf("connect to socket %s: %w", address.socketPath, err)
@@ -81,8 +86,11 @@ func recordRun(ctx context.Context, config clientConfig) error {
 	c.startTime = time.Now()
 	stopProbes := c.startProbes(ctx)
 	traceIDs := c.runRequests(ctx)
-	for _, target := range c.allAgents {
-		c.waitForPinRelease(ctx, target) // A late span is pinned until it is stored.
+	for _, delay := range []time.Duration{0, feedReplayTime} {
+		time.Sleep(delay)
+		for _, target := range c.allAgents {
+			c.waitForPinRelease(ctx, target) // A late span is pinned until it is stored.
+		}
 	}
 	c.readFinalTraces(ctx, traceIDs)
 	stopProbes()
@@ -152,11 +160,11 @@ func (c *client) readFinalTraces(ctx context.Context, traceIDs []string) {
 	_ = readers.Wait() // The record has the error.
 }
 
-// waitForPinRelease returns the first probe that shows no pin, or that follows the drain.
+// waitForPinRelease returns the first probe that shows a ready agent with no pin, or that follows the drain.
 func (c *client) waitForPinRelease(ctx context.Context, target *agent) *probeEvent {
 	for ; ; time.Sleep(probeInterval) {
 		probe := c.probeAgent(ctx, target)
-		if probe.Final = probe.Status == http.StatusOK && probe.PinCount == 0 || c.isPastDrain(); probe.Final {
+		if probe.Final = probe.Ready && probe.PinCount == 0 || c.isPastDrain(); probe.Final {
 			return probe
 		}
 	}

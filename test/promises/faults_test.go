@@ -21,7 +21,7 @@ var (
 	faultRate        = flag.Uint("rate", 40, "requests per second")
 	faultDuration    = flag.Duration("duration", 20*time.Second, "time in which requests and faults start")
 	maxFaultTime     = flag.Duration("max-fault-time", 4*time.Second, "longest duration of one fault")
-	otlpShare        = flag.Float64("otlp-share", defaultOTLPShare, "share of the requests that use OTLP")
+	otlpShare        = flag.Float64("otlp-share", defaultOTLPShare, "share of the requests that have stock SDKs or plug-ins")
 	backgroundRate   = flag.Uint("background-rate", 0, "bytes per second of untriggered spans for the first agent")
 	coordinatorCount = flag.Int("coordinators", 3, "coordinator count; with more than 3, agents use gateways")
 	bufferBytes      = flag.Int64("buffer-bytes", 8e6, "buffer size of each agent")
@@ -87,7 +87,18 @@ func listFaults(t *testing.T, cluster *localcluster.Cluster) (agentFaults, coord
 	splitSites := fault{"partition together with two agents", func(node *localcluster.Node) func() {
 		return partitionNodes(node, cluster.Agents[0], cluster.Agents[1])
 	}}
-	return agentFaults, append(slices.Clone(agentFaults), restartAll, splitSites)
+	upgrade := fault{"upgrade", func(node *localcluster.Node) func() {
+		reportError(node.Upgrade(t.Context()))
+		return func() {}
+	}}
+	drain := fault{"interrupted drain", func(node *localcluster.Node) func() {
+		node.Terminate()
+		return func() {
+			node.Stop()
+			reportError(node.Start())
+		}
+	}}
+	return append(slices.Clone(agentFaults), upgrade, drain), append(agentFaults, restartAll, splitSites)
 }
 
 // injectFaults applies one fault at a time to random nodes, and uses each kind before it repeats any.

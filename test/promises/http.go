@@ -74,11 +74,15 @@ func (attributes jsonAttributes) getValue(key string) string {
 
 // jsonTrace is the body of GET /api/v1/traces/{trace_id}.
 type jsonTrace struct {
-	Status        string
-	Revision      int
-	Triggers      []struct{ Name string }
+	Status   string
+	Revision int
+	Triggers []struct {
+		Name       string
+		AcceptedAt time.Time `json:"accepted_at"`
+	}
 	Missing       []missingHost
-	Warnings      []warning
+	Evidence      string
+	WatchedUntil  time.Time `json:"watched_until"`
 	ResourceSpans []struct {
 		Resource   struct{ Attributes jsonAttributes }
 		ScopeSpans []struct {
@@ -114,7 +118,10 @@ func (c *client) readTrace(ctx context.Context, url, traceID string) *readEvent 
 		read.Error = err.Error()
 		return read
 	}
-	read.TraceStatus, read.Revision, read.Missing, read.Warnings = trace.Status, trace.Revision, trace.Missing, trace.Warnings
+	read.TraceStatus, read.Revision, read.Missing, read.Evidence = trace.Status, trace.Revision, trace.Missing, trace.Evidence
+	if !trace.WatchedUntil.IsZero() && len(trace.Triggers) > 0 {
+		read.LateWindow = trace.WatchedUntil.Sub(trace.Triggers[0].AcceptedAt)
+	}
 	for _, trigger := range trace.Triggers {
 		read.TriggerNames = append(read.TriggerNames, trigger.Name)
 	}
@@ -127,6 +134,20 @@ func (c *client) readTrace(ctx context.Context, url, traceID string) *readEvent 
 		}
 	}
 	return read
+}
+
+func (c *client) fetchHostToken(ctx context.Context, target *agent) error {
+	for ; ; time.Sleep(probeInterval) {
+		var propagation struct{ Token string }
+		result, content := c.sendRequest(ctx, target.host, target.url+"/api/v1/propagation", c.triggerToken, "", nil)
+		if json.Unmarshal(content, &propagation) == nil && propagation.Token != "" {
+			target.hostToken = propagation.Token
+			return nil
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("agent %s has no host token: status %d %s", target.host, result.Status, result.Error)
+		}
+	}
 }
 
 func (c *client) probeCoordinator(ctx context.Context, url string) *probeEvent {

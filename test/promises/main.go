@@ -41,7 +41,7 @@ func runRecordCommand(arguments []string) error {
 	flags.StringVar(&config.recordPath, "file", "record.jsonl.gz", "`path` of the record")
 	flags.Uint64Var(&config.seed, "seed", 1, "selects the requests and their trace IDs; use a new one for each client of a cluster")
 	flags.UintVar(&config.requestsPerSecond, "rate", 100, "requests per second")
-	flags.Float64Var(&config.otlpShare, "otlp-share", defaultOTLPShare, "share of the requests that use OTLP although an agent has a socket")
+	flags.Float64Var(&config.otlpShare, "otlp-share", defaultOTLPShare, "share of the requests that have stock SDKs or plug-ins")
 	flags.UintVar(&config.backgroundBytesPerSecond, "background-rate", 0, "`bytes` per second of untriggered spans for the first agent, so that its buffer wraps")
 	flags.DurationVar(&config.duration, "duration", time.Minute, "time in which requests start")
 	flags.DurationVar(&config.spanClockOffset, "span-clock-offset", 0, "error of the spans' timestamps")

@@ -35,13 +35,23 @@ type span struct {
 	Digest uint32 `json:"digest"`
 }
 
+type input string
+
+const (
+	inputLibrary input = "library"
+	inputPlugin  input = "plugin"
+	inputStock   input = "stock"
+)
+
 // writeEvent is the submission of spans to one host. Status 200 means that the host has them.
 type writeEvent struct {
 	exchange
-	Library bool   `json:"library,omitempty"`
-	Late    bool   `json:"late,omitempty"`    // An OTLP export after the trace had finished.
-	Delayed bool   `json:"delayed,omitempty"` // An OTLP export that the trigger did not wait for.
-	Spans   []span `json:"spans"`
+	Input        input         `json:"input"`
+	RequestStart time.Duration `json:"request_start_ns"`
+	VisitEnd     time.Duration `json:"visit_end_ns"`
+	// Unreferenced says that the other records of the trace may have no gap without these spans.
+	Unreferenced bool   `json:"unreferenced,omitempty"`
+	Spans        []span `json:"spans"`
 }
 
 // triggerEvent is one trigger. Its name is unique within the trace, so a read shows which triggers were recorded.
@@ -58,7 +68,8 @@ type readEvent struct {
 	Revision     int           `json:"revision,omitempty"`
 	TriggerNames []string      `json:"trigger_names,omitempty"`
 	Missing      []missingHost `json:"missing,omitempty"`
-	Warnings     []warning     `json:"warnings,omitempty"`
+	Evidence     string        `json:"evidence,omitempty"`
+	LateWindow   time.Duration `json:"late_window_ns,omitempty"` // From the first acceptance to watched_until.
 	Spans        []span        `json:"spans,omitempty"`
 }
 
@@ -67,13 +78,9 @@ func (read *readEvent) isFinished() bool {
 }
 
 type missingHost struct {
-	Host   string `json:"host"`
-	Reason string `json:"reason"`
-}
-
-type warning struct {
-	Kind string `json:"kind"`
-	Host string `json:"host,omitempty"`
+	Host      string `json:"host"`
+	Reason    string `json:"reason"`
+	Confirmed bool   `json:"confirmed"`
 }
 
 // probeEvent is a periodic sample of a node. The checker learns of faults only from these.

@@ -1,0 +1,166 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// isLate reports whether the trace may have finished before the write reached its host.
+func (h *history) isLate(write *writeEvent) bool { return h.isLateAt(write, write.End) }
+
+// isSentLate is isLate without the exports that were sent in time and then waited for their agent.
+func (h *history) isSentLate(write *writeEvent) bool {
+	return h.isLateAt(write, min(write.End, write.Start+maxDeliveryTime))
+}
+
+// isLateAt is false for a referenced write, whose absence is a gap at any time.
+func (h *history) isLateAt(write *writeEvent, arrivalTime time.Duration) bool {
+	if write.Input == inputStock {
+		arrivalTime = max(write.VisitEnd, arrivalTime-exportWait)
+	}
+	return write.Unreferenced && arrivalTime > h.getFirstTriggerTime()
+}
+
+// getFirstTriggerTime returns the start of the first trigger that may have been accepted.
+func (h *history) getFirstTriggerTime() time.Duration {
+	first := time.Duration(math.MaxInt64 / 2)
+	for _, trigger := range h.triggers {
+		if trigger.Status != http.StatusTooManyRequests {
+			first = min(first, trigger.Start)
+		}
+	}
+	return first
+}
+
+func (h *history) listAbsentWrites(read *readEvent) []*writeEvent {
+	return slices.DeleteFunc(slices.Clone(h.writes), func(write *writeEvent) bool { return containsAll(read.Spans, write.Spans) })
+}
+
+// checkCompleteness applies to every finished read, including the first.
+func (c *readChecker) checkCompleteness() {
+	read := c.read
+	if read.Status == http.StatusOK && !read.isFinished() && read.TraceStatus != "collecting" ||
+		(read.TraceStatus == "incomplete") != (len(read.Missing) > 0) {
+		c.reportRead(invalidResponse, "%s %s", describeRead(read), read.Error)
+	}
+	if !read.isFinished() {
+		return
+	}
+	hasStockSpan := slices.ContainsFunc(c.writes, func(write *writeEvent) bool { return write.Input == inputStock && containsAll(read.Spans, write.Spans) })
+	if read.TraceStatus == "complete" && hasStockSpan != (read.Evidence == "inferred") {
+		c.reportRead(invalidResponse, "%s has evidence=%s and has_stock_span=%t", describeRead(read), read.Evidence, hasStockSpan)
+	}
+	absentWrites := c.listAbsentWrites(read)
+	for _, write := range absentWrites {
+		c.checkAbsentWrite(write)
+	}
+	for _, missing := range read.Missing {
+		if missing.Confirmed && !slices.ContainsFunc(absentWrites, func(write *writeEvent) bool { return write.Node == missing.Host }) {
+			c.reportRead(wronglyConfirmed, "%s has every span of %s", describeRead(read), missing.Host)
+		} else if len(absentWrites) == 0 && !c.isDoubtExplained(missing.Host) {
+			c.reportRead(wronglyIncomplete, "%s has every span, and %s had no fault", describeRead(read), missing.Host)
+		}
+	}
+}
+
+func (c *readChecker) checkAbsentWrite(write *writeEvent) {
+	switch read := c.read; {
+	case write.Status != http.StatusOK:
+		c.checkAbsentExport(write)
+	case c.isLate(write):
+		c.checkAbsentExport(write)
+		c.checkAbsentLateSpan(write)
+	case read.TraceStatus == "complete":
+		c.reportRead(silentlyPartial, "%s lacks %s", describeRead(read), describeWrite(write))
+	case !read.Final && !c.wasHeldAtAcceptance(write): // An incomplete trace may finish first, and gain the span later.
+	case !slices.ContainsFunc(read.Missing, func(missing missingHost) bool { return missing.Host == write.Node }):
+		c.reportRead(unlistedHost, "%s lacks %s", describeRead(read), describeWrite(write))
+	case !c.isLossExplained(write):
+		c.reportRead(unexplainedLoss, "%s, but the host was reachable and held %s", describeRead(read), describeWrite(write))
+	}
+}
+
+func describeWrite(write *writeEvent) string {
+	return fmt.Sprintf("the %s write to %s (start=%s end=%s status=%d unreferenced=%t)", write.Input, write.Node, write.Start, write.End, write.Status, write.Unreferenced)
+}
+
+// checkAbsentExport requires a trace to show that an agent was down, or refused or had not yet read spans of the request.
+func (c *readChecker) checkAbsentExport(write *writeEvent) {
+	if c.read.TraceStatus == "complete" && !c.isSentLate(write) {
+		c.reportRead(unreportedDrop, "%s, triggered at %s, lacks %s: %s", describeRead(c.read), c.getFirstTriggerTime(), describeWrite(write), write.Error)
+	}
+}
+
+// isDoubtExplained reports whether the probes show a fault of the host between the start of the request's period and the
+// first finished read of this revision.
+func (c *readChecker) isDoubtExplained(host string) bool {
+	start, end := c.getFirstTriggerTime(), c.read.End
+	for _, write := range c.writes {
+		start = min(start, write.RequestStart)
+	}
+	for _, read := range c.reads {
+		if read.isFinished() && read.Revision == c.read.Revision {
+			end = min(end, read.End)
+		}
+	}
+	start -= exportWait + maxDeliveryTime
+	probes := c.getProbes(host, start, end)
+	return hasOutage(probes) || wasDisconnected(probes) || c.hasLostBuffer(host, start, end)
+}
+
+func wasDisconnected(probes []*probeEvent) bool {
+	return slices.ContainsFunc(probes, func(probe *probeEvent) bool { return !probe.Ready })
+}
+
+// wasHeldAtAcceptance reports whether the write precedes all triggers, or one that was accepted before the read.
+func (c *readChecker) wasHeldAtAcceptance(write *writeEvent) bool {
+	return !slices.ContainsFunc(c.triggers, func(trigger *triggerEvent) bool { return trigger.Start < write.End }) ||
+		slices.ContainsFunc(c.triggers, func(trigger *triggerEvent) bool {
+			return trigger.Status == http.StatusAccepted && write.End < trigger.Start && trigger.End < c.read.Start
+		})
+}
+
+// checkAbsentLateSpan requires a late span in the final read if its host has kept its buffer, and either has stored spans
+// or received it before watched_until.
+func (c *readChecker) checkAbsentLateSpan(late *writeEvent) {
+	heldSince, isWatched := late.Start-maxReconnectTime, late.End < c.getFirstTriggerTime()+c.read.LateWindow
+	index := slices.IndexFunc(c.writes, func(write *writeEvent) bool { return write.Node == late.Node && containsAll(c.read.Spans, write.Spans) })
+	if !isWatched && index >= 0 {
+		heldSince, isWatched = min(c.writes[index].Start, late.Start), true
+	}
+	if c.read.Final && isWatched && !c.hasLostBuffer(late.Node, heldSince, min(c.read.Start, late.End+maxLateSpanDelay)) {
+		c.reportRead(silentlyPartial, "%s lacks a late span: %s", describeRead(c.read), describeWrite(late))
+	}
+}
+
+// isLossExplained reports whether the probes show a cause for the loss between the write and the first read that
+// showed the trace as finished.
+func (c *readChecker) isLossExplained(write *writeEvent) bool {
+	finishedAt := c.read.End
+	for _, read := range c.reads {
+		if read.isFinished() && read.End > write.End {
+			finishedAt = min(finishedAt, read.End)
+		}
+	}
+	if !c.wasHeldAtAcceptance(write) {
+		finishedAt = max(finishedAt, write.End+maxLateSpanDelay)
+	}
+	heldSince := write.Start
+	if write.Input == inputLibrary {
+		heldSince -= maxReconnectTime
+	}
+	probes := c.getProbes(write.Node, write.Start, finishedAt)
+	hasReason := func(reason string) bool {
+		isListed := func(read *readEvent) bool {
+			return read.Start < c.read.End && slices.ContainsFunc(read.Missing, func(missing missingHost) bool { return missing.Host == write.Node && missing.Reason == reason })
+		}
+		// A later trigger replaces the reason if the host has lost the spans since.
+		return isListed(c.read) || slices.ContainsFunc(c.reads, isListed) && c.hasLostBuffer(write.Node, heldSince, c.read.End)
+	}
+	return c.hasLostBuffer(write.Node, heldSince, finishedAt) ||
+		hasReason("unreachable") && (wasDisconnected(probes) || hasOutage(probes)) ||
+		hasReason("spans_dropped") && write.Input == inputLibrary && hasOutage(probes)
+}
