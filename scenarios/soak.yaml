@@ -1,12 +1,14 @@
 # Soak test: a storm every 100 s, a fault in each storm and two between storms. One machine, 4 cores, 8 GB. Run time 31 min.
 #   retrace-sim run scenarios/soak.yaml --soak-retention 90s --tick 10ms
 # A restart hides a leak, so coordinators and hot agents restart only in the first third, which the leak check skips.
-# Other agents restart throughout, and every role is paused and partitioned throughout.
+# Other agents restart and are upgraded throughout, two hosts retire, and every role is paused and partitioned throughout.
 # Expected: zero violations; no resource grows from the second third to the last; no pin remains after the drain.
 seed: 12
 warmup_s: 5
 duration_s: 1800
 drain_s: 60
+client_spans: true
+ingest: {library: 0.5, plugin: 0.3, otlp: 0.2}
 fleet: {hosts: 12, services: 6, buffer_bytes: 64000000, skew: 0.8, hot_hosts: 2}
 background: {wrap_s: 40, hot_wrap_s: 20}
 classes:
@@ -21,7 +23,10 @@ classes:
     retry_probability: 0.03
     async_probability: 0.01
     timeout_probability: 0.02
-    proxy_probability: 0.01
+    proxy_probability: 0.3
+    redelivery_probability: 0.02
+    unrecorded_probability: 0.005
+    external_probability: 0.05
   - name: settlement
     hosts: {uniform: [2, 6]}
     spans_per_visit: {lognormal: [12, 1, 400]}
@@ -103,3 +108,7 @@ faults:
   - {at_s: 1710, action: partition, target: coordinator_leader, shard: 5, duration_s: 8}
   - {at_s: 1735, action: pause, target: hot_agent, duration_s: 8}
   - {at_s: 1783, action: restart, target: random_agent, disk: empty, duration_s: 3}
+  - {at_s: 20, every_s: 30, action: upgrade, target: random_agent}
+  - {at_s: 290, action: upgrade, target: hot_agent}
+  - {at_s: 190, action: retire, target: random_agent}
+  - {at_s: 490, action: retire, target: random_agent}

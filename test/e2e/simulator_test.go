@@ -20,6 +20,7 @@ import (
 
 const (
 	smokeScenario       = "../../scenarios/smoke.yaml"
+	smokeFleetScenario  = "../../scenarios/smoke-fleet.yaml"
 	smokeFaultsScenario = "../../scenarios/smoke-faults.yaml"
 )
 
@@ -52,7 +53,7 @@ func requireSimulatorReport(t *testing.T, arguments ...string) *report.Report {
 // requireSmokeComplete needs the 2 cores that the scenario is sized for, so its callers must not be parallel tests.
 func requireSmokeComplete(t *testing.T, actual *report.Report) {
 	t.Helper()
-	smoke, err := scenario.Load(smokeScenario, actual.Overrides)
+	smoke, err := scenario.Load(filepath.Join(filepath.Dir(smokeScenario), actual.ScenarioName), actual.Overrides)
 	require.NoError(t, err)
 	var total report.Counts
 	for name, trigger := range actual.Triggers {
@@ -69,13 +70,26 @@ func requireSmokeComplete(t *testing.T, actual *report.Report) {
 	}
 }
 
-func TestSimulatorCompletesSmokeOnBothIngestPaths(t *testing.T) {
-	for _, ingest := range []string{"library", "otlp"} {
-		t.Run(ingest, func(t *testing.T) {
-			requireSmokeComplete(t, requireSimulatorReport(t, "run", smokeScenario, "--binary", retraceBinary,
-				"--set", "ingest="+ingest, "--set", "drain_s=12"))
+func TestSimulatorCompletesSmoke(t *testing.T) {
+	for name, arguments := range map[string][]string{
+		"library":     {smokeScenario, "--set", "drain_s=12"},
+		"otlp":        {smokeScenario, "--set", "drain_s=12", "--set", "ingest=otlp"},
+		"mixed fleet": {smokeFleetScenario},
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireSmokeComplete(t, requireSimulatorReport(t, append([]string{"run", "--binary", retraceBinary}, arguments...)...))
 		})
 	}
+}
+
+func TestSimulatorFindsNoViolationAfterAHostCrashes(t *testing.T) {
+	t.Parallel()
+	actual := requireSimulatorReport(t, "run", smokeFleetScenario, "--binary", retraceBinary, "--set", "drain_s=45",
+		"--set", "faults=[{at_s: 2, action: slow, target: hot_agent, duration_s: 2}, {at_s: 7.5, action: crash, target: random_agent}]")
+	require.Len(t, actual.Faults, 2)
+	unaffected := actual.Triggers["error"].Unaffected
+	require.Positive(t, unaffected.Offered)
+	require.GreaterOrEqual(t, unaffected.Whole, unaffected.Accepted)
 }
 
 func TestSimulatorFindsNoViolationUnderFaults(t *testing.T) {
@@ -113,6 +127,7 @@ func TestSimulatorMergesTheResultsOfThreeMachines(t *testing.T) {
 	arguments := []string{
 		"run", smokeScenario, "--binary", retraceBinary, "--set", "warmup_s=0", "--set", "drain_s=10", "--set", "payload=attributes",
 		"--set", "classes.0.proxy_probability=0.2", "--machine-count", fmt.Sprint(len(resultPaths)), "--declare-fault", "pause,machine=2,1,2",
+		"--set", "faults=[{at_s: 4, action: upgrade, target: random_agent, count: 4}, {at_s: 1, action: kill, target: coordinator}]", "--skip-external-faults",
 		"--set", "background.wrap_s=30", // Under the race detector, 4 cores cannot ingest this payload at the scenario's rate.
 	}
 	for _, node := range startCluster(t, localcluster.Options{HostNames: []string{}}).Coordinators {
@@ -133,7 +148,7 @@ func TestSimulatorMergesTheResultsOfThreeMachines(t *testing.T) {
 	running.Wait()
 	actual := requireSimulatorReport(t, append([]string{"merge"}, resultPaths...)...)
 	requireSmokeComplete(t, actual)
-	if slow := actual.Triggers["slow"]; len(actual.Faults) != 1 || slow.Unaffected.Offered == slow.Offered {
-		t.Errorf("expected the declared fault to affect some requests, actual %+v and %+v", actual.Faults, slow)
+	if slow := actual.Triggers["slow"]; len(actual.Faults) != 2 || len(actual.Faults[1].Nodes) != 4 || slow.Unaffected.Offered == slow.Offered {
+		t.Errorf("expected a declared fault that affects some requests and 4 upgrades, actual %+v and %+v", actual.Faults, slow)
 	}
 }

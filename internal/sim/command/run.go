@@ -79,8 +79,8 @@ func registerRunFlags(flags *pflag.FlagSet, options *runner.Options) {
 
 func registerDistributedFlags(flags *pflag.FlagSet, options *runner.Options) {
 	flags.StringSliceVar(&options.CoordinatorAddresses, "coordinator-addresses", nil, "cluster `addresses` of running coordinators; the run then starts only agents")
-	flags.StringSliceVar(&options.APIURLs, "api-urls", nil, "API `URLs` of those coordinators, in the same order")
-	flags.StringVar(&options.TokenFile, "token-file", "", "`file` with a read token for those coordinators; profiles and external calls need an admin token")
+	flags.StringSliceVar(&options.APIURLs, "api-urls", nil, "API `URLs` of those coordinators, in the same order (default: port 7480 of each)")
+	flags.StringVar(&options.TokenFile, "token-file", "", "`file` with a read token for those coordinators; profiles and external calls need an admin token (default: that of --credentials-dir)")
 	flags.IntVar(&options.Machine.Index, "machine-index", 0, "`index` of this machine, from 0")
 	flags.IntVar(&options.Machine.Count, "machine-count", 1, "`count` of machines that run agents")
 	flags.StringVar(&options.ExchangeAddress, "exchange-address", "", "`host:port` on which machine 0 listens, to give each machine the answers to all triggers")

@@ -70,6 +70,8 @@ type Traffic struct {
 	SpanBytes int64    `json:"span_bytes"`
 	// DroppedRecordCount counts what the library or the OTLP exporter could not deliver to an agent.
 	DroppedRecordCount int64 `json:"dropped_record_count"`
+	// LateMachines are the indexes of the machines whose own share of late submissions exceeds the limit.
+	LateMachines []int `json:"late_machines,omitempty"`
 }
 
 // Merge adds the traffic of other.
@@ -78,6 +80,7 @@ func (t *Traffic) Merge(other *Traffic) {
 	t.Triggers.Merge(&other.Triggers)
 	t.SpanBytes += other.SpanBytes
 	t.DroppedRecordCount += other.DroppedRecordCount
+	t.LateMachines = append(t.LateMachines, other.LateMachines...)
 }
 
 // CPU holds CPU seconds, or cores, by role.

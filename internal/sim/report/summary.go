@@ -25,6 +25,9 @@ func (r *Report) PrintSummary(output io.Writer) {
 	fmt.Fprintf(output, "late: spans %.2f%%, triggers %.2f%%, max %.0f ms; dropped records %d; check %.1f s\n",
 		100*r.Traffic.Spans.getLateShare(), 100*r.Traffic.Triggers.getLateShare(), max(r.Traffic.Spans.MaxMS, r.Traffic.Triggers.MaxMS),
 		r.Traffic.DroppedRecordCount, r.CheckS)
+	if r.MachineCount > 1 && len(r.Traffic.LateMachines) > 0 {
+		fmt.Fprintln(output, "late machines:", r.Traffic.LateMachines)
+	}
 	fmt.Fprintf(output, "goodput from %g s to %g s: %.0f traces/s of %.0f offered, %.0f host pins/s, %.1f MB/s\n",
 		r.Goodput.StartS, r.Goodput.EndS, r.Goodput.TracesPerS, r.Goodput.OfferedPerS, r.Goodput.HostPinsPerS, r.Goodput.MegabytesPerS)
 	if r.Soak != nil {

@@ -4,16 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/httpapi"
 	"github.com/dalmora-pay/retrace/internal/sim/fault"
 	"github.com/dalmora-pay/retrace/internal/sim/generator"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
+	"github.com/dalmora-pay/retrace/internal/transport"
 )
 
 const (
@@ -61,6 +65,25 @@ type Options struct {
 
 func (o *Options) hasExternalCoordinators() bool { return len(o.CoordinatorAddresses) > 0 }
 
+// applyExternalDefaults derives the API URLs and the token of external coordinators from the other options.
+func (o *Options) applyExternalDefaults() error {
+	const defaultAPIPort = "7480"
+	if o.hasExternalCoordinators() && o.TokenFile == "" && o.CredentialsDirectory != "" {
+		o.TokenFile = httpapi.GetTokenPath(filepath.Join(o.CredentialsDirectory, string(transport.RoleCoordinator)), httpapi.ScopeAdmin)
+	}
+	if len(o.APIURLs) > 0 {
+		return nil
+	}
+	for _, address := range o.CoordinatorAddresses {
+		host, _, err := net.SplitHostPort(address)
+		if err != nil {
+			return fmt.Errorf("--coordinator-addresses: %w", err)
+		}
+		o.APIURLs = append(o.APIURLs, "http://"+net.JoinHostPort(host, defaultAPIPort))
+	}
+	return nil
+}
+
 func (o *Options) validate(s *scenario.Scenario) error {
 	isExternal := o.hasExternalCoordinators()
 	switch {
@@ -74,10 +97,10 @@ func (o *Options) validate(s *scenario.Scenario) error {
 		return fmt.Errorf("--machine-count is %d, expected 1 to fleet.hosts (%d)", o.Machine.Count, s.Fleet.Hosts)
 	case o.Machine.Index < 0 || o.Machine.Index >= o.Machine.Count:
 		return fmt.Errorf("--machine-index is %d, expected 0 to %d", o.Machine.Index, o.Machine.Count-1)
-	case isExternal != (len(o.APIURLs) > 0):
-		return errors.New("--coordinator-addresses and --api-urls must be set together")
+	case !isExternal && len(o.APIURLs) > 0:
+		return errors.New("--api-urls requires --coordinator-addresses")
 	case o.Machine.Count > 1 && (!isExternal || o.StartUnixS == 0 || o.ExchangeAddress == ""):
-		return errors.New("--machine-count above 1 requires --coordinator-addresses, --api-urls, --exchange-address and --start-time")
+		return errors.New("--machine-count above 1 requires --coordinator-addresses, --exchange-address and --start-time")
 	case isExternal && slices.ContainsFunc(s.Faults, fault.NeedsLocalCoordinators):
 		return errors.New("partitions and coordinator faults cannot be injected with --coordinator-addresses: pass --skip-external-faults, " +
 			"inject them from outside, and describe each with --declare-fault")

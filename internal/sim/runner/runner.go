@@ -4,6 +4,7 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -103,7 +104,7 @@ func (r *run) loadScenario() (err error) {
 	if r.options.SkipExternalFaults {
 		r.scenario.Faults = slices.DeleteFunc(r.scenario.Faults, fault.NeedsLocalCoordinators)
 	}
-	if err := r.options.validate(r.scenario); err != nil {
+	if err := errors.Join(r.options.applyExternalDefaults(), r.options.validate(r.scenario)); err != nil {
 		return err
 	}
 	machine := r.options.Machine
@@ -211,6 +212,9 @@ func (r *run) generateTraffic(ctx context.Context, traffic *generator.Generator,
 		}
 	}
 	running.Wait()
+	if r.result.Traffic.Spans.IsInvalid() || r.result.Traffic.Triggers.IsInvalid() {
+		r.result.Traffic.LateMachines = []int{r.options.Machine.Index}
+	}
 	resources.AgentCount = len(r.hosts)
 	resources.AgentPeakRSSBytes = localcluster.GetUsage(r.cluster.Agents...).PeakRSSBytes
 	resources.CoordinatorPeakRSSBytes = max(resources.CoordinatorPeakRSSBytes, localcluster.GetUsage(r.cluster.Coordinators...).PeakRSSBytes)
