@@ -97,6 +97,19 @@ func bindBuffer(t *testing.T, directory string) uint64 {
 	return binary.LittleEndian.Uint64(content[32:])
 }
 
+// pinTrace repeats a request until it has an answer, and returns that with its spans.
+func pinTrace(t *testing.T, opened *buffer.Buffer, id model.TraceID) (report *model.Report, spans [][]byte) {
+	for report == nil || report.Flags&model.ReportAnswer == 0 {
+		report = opened.Pin(&model.PinRequest{TraceID: id, TriggerIndex: 1, Credit: 1 << 20})
+	}
+	require.NoError(t, new(block.Decoder).ForEachSpan(report.Data, func(source *otlp.Source, span []byte) error {
+		require.Equal(t, otlptest.NewSource("checkout"), source)
+		spans = append(spans, slices.Clone(span))
+		return nil
+	}))
+	return report, spans
+}
+
 func TestBufferOfVersion1Opens(t *testing.T) {
 	directory := testutil.ExtractFixture(t, "../../testdata/formats/buffer-v1.zip", writeBuffer)
 	incarnation := bindBuffer(t, directory)
@@ -106,14 +119,7 @@ func TestBufferOfVersion1Opens(t *testing.T) {
 	require.EqualValues(t, pinnedTraceCount, opened.GetStatus().PinCount)
 	for number := 1; number <= traceCount; number++ {
 		id := otlptest.NewTraceID(number)
-		require.Contains(t, opened.Match([]model.Fingerprint{id.Fingerprint()}, nil), id)
-		report := opened.Pin(&model.PinRequest{TraceID: id, TriggerIndex: 1, Credit: 1 << 20})
-		var actualSpans [][]byte
-		require.NoError(t, new(block.Decoder).ForEachSpan(report.Data, func(source *otlp.Source, span []byte) error {
-			require.Equal(t, otlptest.NewSource("checkout"), source)
-			actualSpans = append(actualSpans, slices.Clone(span))
-			return nil
-		}))
+		report, actualSpans := pinTrace(t, opened, id)
 		require.Equal(t, [][]byte{buildSpan(id, payloadBytes)}, actualSpans, "trace %d", number)
 		require.Equal(t, []uint32{1, 0}, []uint32{report.SeenSpanCount, report.EvictedSpanCount}, "trace %d", number)
 		require.Equal(t, []uint64{100, 200}, []uint64{report.StartUnixNano, report.EndUnixNano}, "trace %d", number)

@@ -11,10 +11,13 @@ package arena
 
 import (
 	"fmt"
+	"slices"
+	"time"
 	"unsafe"
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/checksum"
+	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/prefetch"
 )
 
@@ -37,6 +40,8 @@ type Priority uint8
 const (
 	// MemoryOnly never uses the spill file.
 	MemoryOnly Priority = iota
+	// Bulk prefers the spill file to the last quarter of the memory. It is for a string that PrepareRead precedes.
+	Bulk
 	// Normal prefers the spill file to the last eighth of the memory, which MemoryOnly writes depend on.
 	Normal
 	// Essential may also use the last 1/32 of the memory. It is for a write that replaces another string.
@@ -51,63 +56,81 @@ type extentHeader struct {
 
 // Arena is the allocator.
 type Arena struct {
-	memory region
-	spill  spillFile
+	memory  region
+	spill   spillFile
+	scratch []byte
 }
 
-// New returns an empty arena over memory and file. The file has fileBytes of earlier content and may grow to
-// maxSpillBytes. New maps the file, and the caller closes it.
-func New(memory []byte, file *mapped.File, fileBytes, maxSpillBytes int) (*Arena, error) {
-	a := &Arena{spill: spillFile{file: file, maxBytes: maxSpillBytes, residentWindows: map[int]struct{}{}}}
-	a.memory.extend(memory)
-	if err := file.Map(max(fileBytes, maxSpillBytes, 1)); err != nil {
-		return nil, err
+// New returns an empty arena over memory and file, which may grow to maxSpillBytes. logMemory buffers the writes to
+// file. It must be mapped like memory, and zeroed unless Recover follows.
+func New(memory, logMemory []byte, file File, maxSpillBytes int) *Arena {
+	a := &Arena{memory: region{data: memory}, spill: spillFile{writeLog: newWriteLog(logMemory), file: file, maxBytes: maxSpillBytes}}
+	a.memory.addUnits(len(memory) / unitBytes)
+	return a
+}
+
+// Recover precedes the calls of Claim. The spill file has fileBytes.
+func (a *Arena) Recover(fileBytes int) {
+	s := &a.spill
+	unitCount := min(max(s.recoverIndexes(), fileBytes/unitBytes), MaxRegionBytes/unitBytes)
+	s.addUnits((unitCount + spillGrowthUnits - 1) / spillGrowthUnits * spillGrowthUnits)
+	if *s.getClosedBatch().unitCount > 0 {
+		s.writeClosedBatch()
 	}
-	a.spill.extend(file.Data[:fileBytes])
-	return a, nil
 }
 
-// Write stores a copy of data, which must not be empty. It returns zero if there is no space.
+// getReserveCount returns the number of free units of memory below which a write prefers the spill file.
+func (a *Arena) getReserveCount(priority Priority) int {
+	if priority == Bulk {
+		return a.memory.getUnitCount() / 4
+	}
+	return a.memory.getUnitCount() / 8
+}
+
+// Write stores a copy of data, which must not be empty. It returns zero if there is no space. It waits for the disk only
+// if neither the memory nor the write log can take data.
 func (a *Arena) Write(data []byte, priority Priority) Reference {
-	// In the worst case, each extent is one unit.
-	unitCount, memoryUnitCount := len(data)/(unitBytes-extentHeaderBytes)+1, a.memory.getUnitCount()
-	switch spare := a.memory.getFreeCount() - unitCount; {
-	case spare >= memoryUnitCount/8:
-		a.memory.prefetchAhead(len(data))
-		return a.writeExtents(0, data)
-	case priority != MemoryOnly && a.spill.reserveUnits(unitCount):
+	unitCount := len(data)/(unitBytes-extentHeaderBytes) + 1 // In the worst case, each extent is one unit.
+	spare := a.memory.getFreeCount() - unitCount
+	fitsMemory := spare >= a.memory.getUnitCount()/32 || priority == Essential && spare >= 0
+	switch {
+	case spare < a.getReserveCount(priority) && priority != MemoryOnly && a.spill.hasCapacity(unitCount) &&
+		(!fitsMemory || a.spill.getWritableCount() >= unitCount):
 		return a.writeExtents(spillBit, data)
-	case spare >= memoryUnitCount/32 || priority == Essential && spare >= 0:
+	case fitsMemory:
+		a.memory.prefetchAhead(len(data))
 		return a.writeExtents(0, data)
 	}
 	return 0
 }
 
-func (a *Arena) writeExtents(regionBit Reference, data []byte) Reference {
-	first, contentBytes := a.allocateExtent(regionBit, len(data))
-	for reference := first; reference != 0; {
-		content := data[:contentBytes]
-		header := extentHeader{contentBytes: uint32(contentBytes)}
-		if data = data[contentBytes:]; len(data) > 0 {
-			header.next, contentBytes = a.allocateExtent(regionBit, len(data))
+// writeExtents writes the end of data first, so that each extent is final before the next is allocated.
+func (a *Arena) writeExtents(regionBit Reference, data []byte) (next Reference) {
+	for end := len(data); end > 0; {
+		unit, extent := a.allocateExtent(regionBit, countUnits(end))
+		if extent == nil {
+			a.Free(next, len(data)-end)
+			return 0
 		}
+		reference, content := regionBit|Reference(unit+1), data[max(end-len(extent)+extentHeaderBytes, 0):end]
+		if next != 0 {
+			reference |= linkedBit
+		}
+		header := extentHeader{next: next, contentBytes: uint32(len(content))}
 		header.checksum = header.computeChecksum(reference, content)
-		extent := a.mapBytes(reference, extentHeaderBytes+len(content))
 		*mapped.View[extentHeader](extent) = header
-		copy(extent[extentHeaderBytes:], content)
-		reference = header.next
+		next, end = reference, end-copy(extent[extentHeaderBytes:], content)
 	}
-	return first
+	return next
 }
 
-// allocateExtent allocates space for 1 to maxContentBytes bytes of content.
-func (a *Arena) allocateExtent(regionBit Reference, maxContentBytes int) (reference Reference, contentBytes int) {
-	unit, count := a.getRegion(regionBit).allocateRun(countUnits(maxContentBytes))
-	reference, contentBytes = regionBit|Reference(unit+1), count*unitBytes-extentHeaderBytes
-	if contentBytes < maxContentBytes {
-		return reference | linkedBit, contentBytes
+// allocateExtent allocates 1 to maxCount units, and returns the memory to fill, or nil.
+func (a *Arena) allocateExtent(regionBit Reference, maxCount int) (unit int, extent []byte) {
+	if regionBit != 0 {
+		return a.spill.allocateExtent(maxCount)
 	}
-	return reference, maxContentBytes
+	unit, count := a.memory.allocateRun(maxCount)
+	return unit, a.memory.data[unit*unitBytes:][:count*unitBytes]
 }
 
 func countUnits(contentBytes int) int {
@@ -127,44 +150,49 @@ func (a *Arena) getRegion(reference Reference) *region {
 	return &a.memory
 }
 
-func (a *Arena) mapBytes(reference Reference, length int) []byte {
-	offset := reference.getUnit() * unitBytes
+// readHead returns the header of an extent, and the bytes after it that need no further read of the file. They are valid
+// until the next read or write.
+func (a *Arena) readHead(reference Reference) (extentHeader, []byte) {
+	var head []byte
 	if reference&spillBit != 0 {
-		a.spill.recordAccess(offset, length)
+		head = a.spill.readHead(reference.getUnit())
+	} else {
+		head = a.memory.data[reference.getUnit()*unitBytes:]
 	}
-	return a.getRegion(reference).data[offset : offset+length]
+	return *mapped.View[extentHeader](head), head[extentHeaderBytes:]
 }
 
-// readBytes returns the first length bytes of an extent. They are valid until the next read or write.
-func (a *Arena) readBytes(reference Reference, length int) []byte {
-	offset := reference.getUnit() * unitBytes
-	if reference&spillBit != 0 {
-		return a.spill.readBytes(offset, length)
+// appendExtent appends the content of one extent.
+func (a *Arena) appendExtent(dst []byte, reference Reference) ([]byte, extentHeader) {
+	header, head := a.readHead(reference)
+	size := int(header.contentBytes)
+	if size <= len(head) {
+		return append(dst, head[:size]...), header
 	}
-	return a.memory.data[offset : offset+length]
+	extended := slices.Grow(dst, size)[:len(dst)+size]
+	a.spill.readFile(extended[len(dst):], reference.getUnit()*unitBytes+extentHeaderBytes)
+	return extended, header
 }
 
-func (a *Arena) getHeader(reference Reference) extentHeader {
-	return *mapped.View[extentHeader](a.readBytes(reference, extentHeaderBytes))
-}
-
-func (a *Arena) getContent(reference Reference, header extentHeader) []byte {
-	return a.readBytes(reference, extentHeaderBytes+int(header.contentBytes))[extentHeaderBytes:]
-}
-
-// AppendContent appends a stored string to dst.
+// AppendContent appends a stored string to dst. It panics if the spill file has lost it. The next process then reports
+// the loss of the buffer.
 func (a *Arena) AppendContent(dst []byte, reference Reference) []byte {
 	for reference != 0 {
-		header := a.getHeader(reference)
-		dst, reference = append(dst, a.getContent(reference, header)...), header.next
+		extended, header := a.appendExtent(dst, reference)
+		if reference&spillBit != 0 && header.checksum != header.computeChecksum(reference, extended[len(dst):]) {
+			panic(fmt.Sprintf("extent %#x of the spill file is unreadable or corrupt", reference))
+		}
+		dst, reference = extended, header.next
 	}
 	return dst
 }
 
-// GetPrefix returns the first 52 bytes or more of a stored string, or all of a shorter one. They are valid until the
-// next call of any method.
-func (a *Arena) GetPrefix(reference Reference) []byte {
-	return a.getContent(reference, a.getHeader(reference))
+// ReadPrefix fills prefix, of at most 52 bytes, with the start of a stored string.
+func (a *Arena) ReadPrefix(prefix []byte, reference Reference) {
+	for reference != 0 && len(prefix) > 0 {
+		header, head := a.readHead(reference)
+		prefix, reference = prefix[copy(prefix, head[:min(int(header.contentBytes), len(prefix))]):], header.next
+	}
 }
 
 // Prefetch loads the start of a string into the CPU cache, unless it is spilled.
@@ -179,7 +207,7 @@ func (a *Arena) Prefetch(reference Reference) {
 // would be a cache miss or a page fault.
 func (a *Arena) Free(reference Reference, contentBytes int) {
 	for reference&linkedBit != 0 {
-		header := a.getHeader(reference)
+		header, _ := a.readHead(reference)
 		a.getRegion(reference).freeRun(reference.getUnit(), countUnits(int(header.contentBytes)))
 		reference, contentBytes = header.next, contentBytes-int(header.contentBytes)
 	}
@@ -195,10 +223,13 @@ func (a *Arena) Claim(reference Reference) error {
 		if unit < 0 || unit >= owner.getUnitCount() {
 			return fmt.Errorf("extent %#x is outside the arena and the spill file", reference)
 		}
-		header := a.getHeader(reference)
-		if (header.next != 0) != (reference&linkedBit != 0) || !owner.claimRun(unit, countUnits(int(header.contentBytes))) ||
-			header.checksum != header.computeChecksum(reference, a.getContent(reference, header)) {
-			return fmt.Errorf("extent %#x is corrupt", reference)
+		header, _ := a.readHead(reference)
+		if (header.next != 0) != (reference&linkedBit != 0) || !owner.claimRun(unit, countUnits(int(header.contentBytes))) {
+			return fmt.Errorf("extent %#x has a corrupt header", reference)
+		}
+		content, _ := a.appendExtent(a.scratch, reference)
+		if a.scratch = codec.ResetScratch(content); header.checksum != header.computeChecksum(reference, content) {
+			return fmt.Errorf("extent %#x has a wrong checksum", reference)
 		}
 		reference = header.next
 	}
@@ -209,12 +240,13 @@ func (a *Arena) Claim(reference Reference) error {
 func (a *Arena) GetUsedBytes() int { return (a.memory.usedCount + a.spill.usedCount) * unitBytes }
 
 // GetMemoryBytes returns the capacity without the spill file.
-func (a *Arena) GetMemoryBytes() int { return len(a.memory.data) }
+func (a *Arena) GetMemoryBytes() int { return a.memory.getUnitCount() * unitBytes }
 
-// GetCapacityBytes returns the total capacity. It is lower while the spill file cannot grow.
+// GetCapacityBytes returns the total capacity. While the disk fails or is slow, only the used part of the spill file counts.
 func (a *Arena) GetCapacityBytes() int {
-	if a.spill.growthErr != nil {
-		return len(a.memory.data) + len(a.spill.data)
+	s := &a.spill
+	if !s.finishOperation(0) && time.Since(s.startedAt) > slowOperationDuration || s.writeErr != nil {
+		return a.GetMemoryBytes() + s.usedCount*unitBytes
 	}
-	return len(a.memory.data) + max(a.spill.maxBytes, len(a.spill.data))
+	return a.GetMemoryBytes() + max(s.maxBytes, s.getUnitCount()*unitBytes)
 }

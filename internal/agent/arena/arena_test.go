@@ -3,26 +3,57 @@ package arena
 import (
 	"bytes"
 	"math/rand/v2"
-	"os"
 	"slices"
+	"sync"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
-	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+	"github.com/stretchr/testify/require"
 )
 
 const testMemoryBytes = 256 << 10
 
-func newTestArena(t *testing.T, maxSpillBytes int) *Arena {
-	file, err := mapped.Open(t.TempDir(), "spill")
-	if err != nil {
-		t.Fatal(err)
+// fakeFile is a File in memory. Writes, and reads while it is not cached, take delay.
+type fakeFile struct {
+	mutex     sync.Mutex
+	data      [4 << 20]byte
+	delay     time.Duration
+	isEvicted bool
+	writeErr  error
+}
+
+func (f *fakeFile) ReadAt(dst []byte, offset int64) (int, error) {
+	if !f.IsCached(offset) {
+		time.Sleep(f.delay)
 	}
-	t.Cleanup(func() { _ = file.Close() })
-	a, err := New(make([]byte, testMemoryBytes), file, 0, maxSpillBytes)
-	if err != nil {
-		t.Fatal(err)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isEvicted = false
+	return copy(dst, f.data[offset:]), nil
+}
+
+func (f *fakeFile) WriteAt(data []byte, offset int64) (int, error) {
+	time.Sleep(f.delay)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.writeErr != nil {
+		return 0, f.writeErr
 	}
-	return a
+	return copy(f.data[offset:], data), nil
+}
+
+func (*fakeFile) Truncate(int64) error { return nil }
+
+func (f *fakeFile) IsCached(int64) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return !f.isEvicted
+}
+
+func newTestArena(file File, maxSpillBytes int) *Arena {
+	return New(make([]byte, testMemoryBytes), make([]byte, testMemoryBytes), file, maxSpillBytes)
 }
 
 type storedString struct {
@@ -31,7 +62,8 @@ type storedString struct {
 }
 
 func TestStringsSurviveFragmentationAndRestart(t *testing.T) {
-	a, source := newTestArena(t, 1<<20), rand.NewChaCha8([32]byte{})
+	logMemory := make([]byte, testMemoryBytes)
+	a, source := New(make([]byte, testMemoryBytes), logMemory, new(fakeFile), 1<<20), rand.NewChaCha8([32]byte{})
 	random := rand.New(source)
 	var stored []storedString
 	for range 20_000 {
@@ -49,10 +81,11 @@ func TestStringsSurviveFragmentationAndRestart(t *testing.T) {
 		stored = append(stored, storedString{reference, content})
 	}
 
-	recovered, err := New(a.memory.data, a.spill.file, len(a.spill.data), 0)
-	if err != nil {
-		t.Fatal(err)
+	if a.spill.result != nil {
+		<-a.spill.result // As after a crash, the closed batch remains in the log.
 	}
+	recovered := New(a.memory.data, logMemory, a.spill.file, 0)
+	recovered.Recover(1 << 20)
 	for _, expected := range stored {
 		if err := recovered.Claim(expected.reference); err != nil || !bytes.Equal(expected.content, recovered.AppendContent(nil, expected.reference)) {
 			t.Fatalf("string %#x has other content, or error %v", expected.reference, err)
@@ -67,14 +100,14 @@ func TestStringsSurviveFragmentationAndRestart(t *testing.T) {
 }
 
 func TestEachPriorityLeavesCapacityForTheNext(t *testing.T) {
-	a := newTestArena(t, 0)
+	a := newTestArena(new(fakeFile), 0)
 	for a.Write([]byte{1}, Normal) != 0 {
 		continue
 	}
 	if a.Write([]byte{1}, MemoryOnly) != 0 || a.Write([]byte{1}, Essential) == 0 {
 		t.Error("expected a full arena to accept only an essential write")
 	}
-	a = newTestArena(t, 1<<20)
+	a = newTestArena(new(fakeFile), 1<<20)
 	for a.Write([]byte{1}, Normal)&spillBit == 0 {
 		continue
 	}
@@ -83,21 +116,59 @@ func TestEachPriorityLeavesCapacityForTheNext(t *testing.T) {
 	}
 }
 
-func TestUnwritableSpillFileLowersCapacityUntilItRecovers(t *testing.T) {
-	a, content := newTestArena(t, 4<<20), make([]byte, testMemoryBytes)
-	writable := a.spill.file.File
-	readOnly, err := os.Open(writable.Name())
-	if err != nil {
-		t.Fatal(err)
+// fillArena writes strings while condition holds and writes succeed.
+func fillArena(a *Arena, condition func() bool) (stored []storedString) {
+	for condition() {
+		content := bytes.Repeat([]byte{byte(len(stored))}, 1000)
+		reference := a.Write(content, Bulk)
+		if reference == 0 {
+			break
+		}
+		stored = append(stored, storedString{reference, content})
 	}
-	defer readOnly.Close()
+	return stored
+}
 
-	a.spill.file.File = readOnly
-	if a.Write(content, Normal) != 0 || a.MaintainSpillFile() == nil || a.GetCapacityBytes() != testMemoryBytes {
-		t.Errorf("expected failures and a capacity of %d bytes, actual %d", testMemoryBytes, a.GetCapacityBytes())
+func requireContents(t *testing.T, a *Arena, stored []storedString) {
+	for _, expected := range stored {
+		require.Equal(t, expected.content, a.AppendContent(nil, expected.reference))
 	}
-	a.spill.file.File = writable
-	if err := a.MaintainSpillFile(); err != nil || a.Write(content, Normal) == 0 {
-		t.Errorf("expected a successful write, actual error %v", err)
-	}
+}
+
+func TestUnwritableSpillFileLowersCapacityUntilItRecovers(t *testing.T) {
+	file := &fakeFile{writeErr: syscall.ENOSPC}
+	a := newTestArena(file, 3<<20)
+	stored := fillArena(a, func() bool { return true })
+	require.Less(t, a.GetCapacityBytes(), 2*testMemoryBytes)
+	requireContents(t, a, stored)
+	file.writeErr = nil
+	require.ErrorIs(t, a.MaintainSpillFile(), syscall.ENOSPC)
+	a.WaitForDisk(time.Minute)
+	require.NoError(t, a.MaintainSpillFile())
+	require.NotZero(t, a.Write(make([]byte, 1<<20), Bulk))
+	requireContents(t, a, stored)
+}
+
+func TestSlowDiskDelaysNoAnnouncedWriteOrRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file := &fakeFile{delay: time.Minute}
+		a, start := newTestArena(file, 3<<20), time.Now()
+		stored := fillArena(a, func() bool { return a.GetWritableBytes() >= 1000 })
+		require.NotZero(t, a.Write(make([]byte, 1000), Normal))
+		requireContents(t, a, stored)
+		require.NoError(t, a.MaintainSpillFile())
+		require.Zero(t, time.Since(start))
+		time.Sleep(time.Second)
+		require.Less(t, a.GetCapacityBytes(), 2*testMemoryBytes)
+
+		require.True(t, a.WaitForDisk(time.Minute))
+		require.Greater(t, a.GetWritableBytes(), testMemoryBytes/4)
+		file.isEvicted, start = true, time.Now()
+		spilled := stored[slices.IndexFunc(stored, func(s storedString) bool { return s.reference&spillBit != 0 })].reference
+		require.False(t, a.PrepareRead(spilled))
+		require.Zero(t, time.Since(start))
+		a.WaitForDisk(2 * time.Minute)
+		require.True(t, a.PrepareRead(spilled))
+		requireContents(t, a, stored)
+	})
 }

@@ -14,18 +14,14 @@ const (
 
 // region allocates runs of units by next fit, so consecutive writes are close to each other.
 type region struct {
-	data      []byte
+	data      []byte   // Nil for the spill file.
 	used      []uint64 // One bit per unit.
 	usedCount int
 	cursor    int // The unit at which the next search starts.
 }
 
-// extend replaces the region's memory with a longer slice of it.
-func (r *region) extend(data []byte) {
-	wordCount := len(data) / unitBytes / unitsPerWord
-	r.data = data[:wordCount*unitsPerWord*unitBytes]
-	r.used = append(r.used, make([]uint64, wordCount-len(r.used))...)
-}
+// addUnits adds up to count free units: a multiple of unitsPerWord.
+func (r *region) addUnits(count int) { r.used = append(r.used, make([]uint64, count/unitsPerWord)...) }
 
 func (r *region) getUnitCount() int { return len(r.used) * unitsPerWord }
 

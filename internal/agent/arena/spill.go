@@ -2,100 +2,187 @@ package arena
 
 import (
 	"fmt"
-	"slices"
-
-	"golang.org/x/sys/unix"
+	"io"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 )
 
 const (
-	spillGrowthBytes = 256 << 10
-	// Linux maps up to 64 KiB around a faulting address, so residency is tracked in windows of that size.
-	windowBytes = 64 << 10
-	// Releasing the windows costs time in proportion to the file, so a larger file keeps more of them.
-	minResidentWindowCount     = 16
-	maxResidentWindowCount     = 128
-	fileBytesPerResidentWindow = 1 << 20
-	// A read outside the resident windows copies at least minCopyBytes, which covers a typical extent with its header.
-	// One above maxCopyBytes uses the mapping.
-	minCopyBytes = 512
-	maxCopyBytes = 16 << 10
+	spillGrowthUnits = 4096
+	// A short read copies minReadBytes, which covers a typical extent with its header.
+	minReadBytes = 512
+	// readAheadBytes is what a read in the background brings into the page cache.
+	readAheadBytes = 1 << 20
+	// After slowOperationDuration, the spill file stops counting as capacity. After maxOperationWait, writes fail.
+	slowOperationDuration = 250 * time.Millisecond
+	maxOperationWait      = 2 * time.Second
 )
+
+// File is the spill file.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	Truncate(sizeBytes int64) error
+	// IsCached reports whether a read at offset would not wait for the disk.
+	IsCached(offset int64) bool
+}
 
 // spillFile is a region in a file on disk. The file is never synced: the page cache outlives a crash of the agent,
 // and a power loss also destroys the memory that refers to the file.
+//
+// Whatever may wait for the disk runs as a background operation, one at a time. Extents reach the file through a writeLog.
 type spillFile struct {
 	region
-	file            *mapped.File
-	maxBytes        int
-	growthErr       error // Of the last attempt to grow the file.
-	residentWindows map[int]struct{}
-	zeros           []byte
-	copied          []byte // The file's bytes from copiedOffset on, unless it is empty.
-	copiedOffset    int
+	writeLog
+	file     File
+	maxBytes int
+
+	result    chan error // Of the running operation, or nil.
+	startedAt time.Time
+	loaded    Reference // The string of the last read in the background.
+	writeErr  error     // Of the last attempt to write the closed batch.
+
+	head     [minReadBytes]byte // The file's bytes from the unit headUnit-1 on, unless headUnit is zero.
+	headUnit int
 }
 
-// reserveUnits reports whether unitCount units are free. It first grows the file until a quarter is free besides,
-// which keeps runs long and searches short.
-func (s *spillFile) reserveUnits(unitCount int) bool {
-	for s.getFreeCount() < unitCount+s.getUnitCount()/4 && len(s.data)+spillGrowthBytes <= s.maxBytes && s.growthErr == nil {
-		s.growFile()
-	}
-	return s.getFreeCount() >= unitCount
+func (s *spillFile) startOperation(run func() error) {
+	result := make(chan error, 1)
+	s.result, s.startedAt = result, time.Now()
+	go func() { result <- run() }()
 }
 
-// growFile writes zeros, so that a full disk is an error here and not a SIGBUS on a later store.
-func (s *spillFile) growFile() {
-	if s.zeros == nil {
-		s.zeros = make([]byte, spillGrowthBytes)
-	}
-	if _, s.growthErr = s.file.WriteAt(s.zeros, int64(len(s.data))); s.growthErr == nil {
-		s.extend(s.file.Data[:len(s.data)+spillGrowthBytes])
-	}
-}
-
-// readBytes copies a short range with a system call unless it is resident. Reads are scattered, and mapping and releasing
-// a window for each costs many times more (journal/pin-spill.md).
-func (s *spillFile) readBytes(offset, length int) []byte {
-	if start := offset - s.copiedOffset; start >= 0 && start+length <= len(s.copied) {
-		return s.copied[start : start+length]
-	}
-	if _, isResident := s.residentWindows[offset/windowBytes]; !isResident && length <= maxCopyBytes {
-		copyBytes := min(max(length, minCopyBytes), len(s.data)-offset)
-		s.copied, s.copiedOffset = slices.Grow(s.copied[:0], copyBytes)[:copyBytes], offset
-		if _, err := s.file.ReadAt(s.copied, int64(offset)); err == nil {
-			return s.copied[:length]
+// finishOperation reports whether no operation is running, and waits up to timeout for that.
+func (s *spillFile) finishOperation(timeout time.Duration) bool {
+	if len(s.result) > 0 {
+		s.applyResult(<-s.result)
+	} else if s.result != nil && timeout > 0 {
+		select {
+		case err := <-s.result:
+			s.applyResult(err)
+		case <-time.After(timeout):
 		}
 	}
-	s.recordAccess(offset, length)
-	return s.data[offset : offset+length]
+	return s.result == nil
 }
 
-// recordAccess precedes each use of the mapping. It bounds the part of the file that is resident in the agent.
-func (s *spillFile) recordAccess(offset, length int) {
-	s.copied = s.copied[:0]
-	if len(s.residentWindows) >= min(max(len(s.data)/fileBytesPerResidentWindow, minResidentWindowCount), maxResidentWindowCount) {
-		_ = unix.Madvise(s.data, unix.MADV_DONTNEED) // The mapping is shared, so no content is lost. Failure only costs memory.
-		clear(s.residentWindows)
-	}
-	for window := offset / windowBytes; window*windowBytes < offset+length; window++ {
-		s.residentWindows[window] = struct{}{}
+// applyResult relies on this: while the closed batch is not empty, the only operation is to write it.
+func (s *spillFile) applyResult(err error) {
+	if s.result, s.writeErr = nil, err; err == nil {
+		s.getClosedBatch().reset()
 	}
 }
 
-// MaintainSpillFile retries a growth of the spill file that failed, and truncates the file if it is unused.
+func (s *spillFile) writeClosedBatch() {
+	batch := s.getClosedBatch()
+	s.startOperation(func() error { return batch.writeTo(s.file) })
+}
+
+// closeBatch starts to write the open batch, if the previous operation succeeds within timeout.
+func (s *spillFile) closeBatch(timeout time.Duration) bool {
+	if !s.finishOperation(timeout) || s.writeErr != nil {
+		return false
+	}
+	mapped.Commit(s.generation, *s.generation+1)
+	s.writeClosedBatch()
+	return true
+}
+
+// getWritableCount returns the number of units that the log takes without waiting.
+func (s *spillFile) getWritableCount() int {
+	if s.finishOperation(0) && s.writeErr == nil {
+		return s.getOpenBatch().getFreeCount() + s.getClosedBatch().getFreeCount()
+	}
+	return s.getOpenBatch().getFreeCount()
+}
+
+// hasCapacity reports whether unitCount units are free or can be added.
+func (s *spillFile) hasCapacity(unitCount int) bool {
+	return s.writeErr == nil && max(s.maxBytes/unitBytes/spillGrowthUnits*spillGrowthUnits, s.getUnitCount())-s.usedCount >= unitCount
+}
+
+// allocateExtent allocates 1 to maxCount units and returns their memory in the log, or nil if the disk has failed or
+// stalled. It first extends the region until a quarter is free besides, which keeps runs long and searches short.
+func (s *spillFile) allocateExtent(maxCount int) (unit int, extent []byte) {
+	if s.getOpenBatch().getFreeCount() == 0 && !s.closeBatch(maxOperationWait-time.Since(s.startedAt)) {
+		return 0, nil
+	}
+	for s.getFreeCount() < maxCount+s.getUnitCount()/4 && (s.getUnitCount()+spillGrowthUnits)*unitBytes <= s.maxBytes {
+		s.addUnits(spillGrowthUnits)
+	}
+	unit, count := s.allocateRun(min(maxCount, s.getOpenBatch().getFreeCount()))
+	s.headUnit = 0
+	return unit, s.getOpenBatch().appendExtent(unit, count)
+}
+
+// readHead returns the start of the extent at unit: all of it, or minReadBytes. A failed read gives zeros.
+func (s *spillFile) readHead(unit int) []byte {
+	if extent := s.findExtent(unit); extent != nil {
+		return extent
+	}
+	if s.headUnit != unit+1 {
+		s.readFile(s.head[:], unit*unitBytes)
+		s.headUnit = unit + 1
+	}
+	return s.head[:]
+}
+
+func (s *spillFile) readFile(dst []byte, offset int) {
+	count, _ := s.file.ReadAt(dst, int64(offset)) // The caller verifies the checksum.
+	clear(dst[count:])
+}
+
+// GetWritableBytes returns how much Write takes with priority Bulk before it would wait for the disk.
+func (a *Arena) GetWritableBytes() int {
+	memoryCount := max(a.memory.getFreeCount()-a.getReserveCount(Bulk), 0)
+	logCount := a.spill.getWritableCount()
+	if !a.spill.hasCapacity(logCount + 1) {
+		return MaxRegionBytes // A write fails before it waits.
+	}
+	return (memoryCount + logCount) * (unitBytes - extentHeaderBytes)
+}
+
+// WaitForDisk reports whether no operation on the spill file is running, and waits up to timeout for that.
+func (a *Arena) WaitForDisk(timeout time.Duration) bool { return a.spill.finishOperation(timeout) }
+
+// PrepareRead reports whether a string can be read without waiting for the disk. Otherwise it loads the string in the
+// background, and the caller asks again later.
+func (a *Arena) PrepareRead(reference Reference) bool {
+	s, offset := &a.spill, int64(reference.getUnit())*unitBytes
+	if reference&spillBit == 0 || s.findExtent(reference.getUnit()) != nil || s.file.IsCached(offset) {
+		return true
+	}
+	if !s.finishOperation(0) {
+		return false
+	}
+	if s.writeErr != nil || s.loaded == reference {
+		return true
+	}
+	s.loaded = reference
+	s.startOperation(func() error {
+		_, _ = io.Copy(io.Discard, io.NewSectionReader(s.file, offset, readAheadBytes)) // The real read detects a failure.
+		return nil
+	})
+	return false
+}
+
+// MaintainSpillFile truncates the spill file if it is unused, and retries a write that failed. It returns that failure.
 // The owner calls it periodically.
 func (a *Arena) MaintainSpillFile() error {
 	s := &a.spill
-	if s.growthErr != nil {
-		if s.growFile(); s.growthErr != nil {
-			return fmt.Errorf("grow spill file from %d bytes: %w", len(s.data), s.growthErr)
-		}
+	switch {
+	case !s.finishOperation(0):
+	case s.usedCount == 0 && s.getUnitCount() > 0:
+		s.region = region{}
+		s.getClosedBatch().reset()
+		s.getOpenBatch().reset()
+		s.startOperation(func() error { return s.file.Truncate(0) })
+	case s.writeErr != nil:
+		s.writeClosedBatch()
 	}
-	if s.usedCount > 0 || len(s.data) == 0 {
-		return nil
+	if s.writeErr != nil {
+		return fmt.Errorf("write spill file: %w", s.writeErr)
 	}
-	s.region = region{}
-	return s.file.Truncate(0)
+	return nil
 }

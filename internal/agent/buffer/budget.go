@@ -41,3 +41,6 @@ func getTriggerSetBytes(sizeBytes int64) int {
 
 // getMaxArrivalCount limits the matches of that set that await a leader's answer. Each takes about 60 bytes of Go heap.
 func getMaxArrivalCount(sizeBytes int64) int { return int(min(sizeBytes/1000, 1<<16)) }
+
+// getSpillLogBytes returns the memory for pins that are being written to the spill file: 1.25 MB of 64 MB, and 4 MB of 1 GB.
+func getSpillLogBytes(sizeBytes int64) int { return int(min(250_000+sizeBytes/64, 4_000_000)) }

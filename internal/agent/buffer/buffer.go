@@ -1,7 +1,7 @@
 // Package buffer is an agent's memory: the ring, the trace summaries and the pins, within one budget and in one mapped
 // file, so that they survive a crash or an upgrade of the agent. See docs/formats/buffer.md.
 //
-// A Buffer is not safe for concurrent use, starts no goroutine and reads the clock only in Open and Close.
+// A Buffer is not safe for concurrent use. It starts goroutines only for I/O on the spill file.
 package buffer
 
 import (
@@ -75,6 +75,7 @@ type Buffer struct {
 // Close unmaps the buffer and leaves its content for the next Open.
 func (b *Buffer) Close() error {
 	if b.file.Data != nil {
+		b.arena.WaitForDisk(model.UnlimitedAge)
 		b.SetTime(time.Now())
 		mapped.Commit(&b.header.isClosed, 1)
 	}

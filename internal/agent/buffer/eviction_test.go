@@ -62,7 +62,7 @@ func TestMatchReturnsAllTracesWithOneFingerprint(t *testing.T) {
 	firstSpans, secondSpans := f.addVisit(first, 1, 2, 100), f.addVisit(second, 1, 3, 100)
 	for range 2 {
 		requireEqual(t, "matches", []model.TraceID{second, first}, f.Match([]model.Fingerprint{first.Fingerprint()}, nil))
-		f.addVisit(makeTraceID(1<<50), 1, 15, 100_000) // Seals both traces.
+		f.addVisitSpans(makeTraceID(1<<50), 1, slices.Repeat([][]byte{makeSpan(makeTraceID(1<<50), 1, 100_000, true)}, 15)) // Seals both traces.
 	}
 	requireSpans(t, firstSpans, f.pinTrace(first).Data)
 	requireSpans(t, secondSpans, f.pinTrace(second).Data)
@@ -81,7 +81,7 @@ func TestHugeTraceIsPinnedInSteps(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
 	expected := slices.Repeat([][]byte{makeSpan(id, 1, 1<<20, true)}, 20)
 	f.addVisitSpans(id, 1, expected)
-	first := f.pinTrace(id)
+	first := f.requestPin(id)
 	if first.TriggerIndex != 0 || first.Flags != 0 || first.SeenSpanCount != 8 || len(first.Data) != 0 {
 		t.Fatalf("expected a report of 8 spans that is no answer, actual %+v", first)
 	}

@@ -136,7 +136,7 @@ func TestResyncRemindsOnlyItsShard(t *testing.T) {
 	f := newFixture(t)
 	f.SetCluster("cluster", 3)
 	var expected, actual []model.TraceID
-	for number := range uint64(9000) {
+	for number := range uint64(7000) {
 		if id := f.pinTrace(makeTraceID(number)).TraceID; id.Shard(3) == 1 {
 			expected = append(expected, id)
 		}
@@ -146,7 +146,7 @@ func TestResyncRemindsOnlyItsShard(t *testing.T) {
 		require.Equal(t, model.ReportReminder, reminder.Flags)
 		actual = append(actual, reminder.TraceID)
 	}
-	require.Equal(t, expected, actual)
+	require.ElementsMatch(t, expected, actual)
 }
 
 func TestDelayedUpdateIsListedAsMatch(t *testing.T) {

@@ -187,8 +187,18 @@ func cloneReport(report *model.Report) *model.Report {
 	return &clone
 }
 
-func (f *fixture) pinTrace(id model.TraceID) *model.Report {
+func (f *fixture) requestPin(id model.TraceID) *model.Report {
 	return cloneReport(f.Pin(&model.PinRequest{TraceID: id, TriggerIndex: 1, Credit: unlimitedCredit}))
+}
+
+// pinTrace repeats the request until the pin has copied the whole trace.
+func (f *fixture) pinTrace(id model.TraceID) *model.Report {
+	for {
+		if report := f.requestPin(id); report.TriggerIndex != 0 {
+			return report
+		}
+		f.arena.WaitForDisk(time.Minute)
+	}
 }
 
 func (f *fixture) releaseReport(report *model.Report, final bool) {
@@ -201,6 +211,7 @@ func (f *fixture) releaseReport(report *model.Report, final bool) {
 // collectReports advances the time and returns the reports that are then due.
 func (f *fixture) collectReports(after time.Duration) (reports []*model.Report) {
 	f.advanceTime(after)
+	f.arena.WaitForDisk(time.Minute)
 	f.FlushReports(func(report *model.Report) { reports = append(reports, cloneReport(report)) })
 	return reports
 }

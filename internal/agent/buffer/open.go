@@ -56,7 +56,8 @@ type header struct {
 	stalls           summary.StallLog
 }
 
-// trailer is the state that format version 2 added. It follows the ring. The arrivals and the fingerprint sets follow it.
+// trailer is the state that format version 2 added. It follows the ring. The spill log, the arrivals and the
+// fingerprint sets follow it.
 type trailer struct {
 	input       inputLog
 	clusterHash uint64 // Of the cluster that shards belongs to.
@@ -152,17 +153,15 @@ func (b *Buffer) startClock() error {
 }
 
 // assembleParts divides the mapping among the parts of the buffer.
-func (b *Buffer) assembleParts(spillFileBytes int64) (err error) {
+func (b *Buffer) assembleParts() {
 	memory := b.file.Data
 	mapped.Cut[header](&memory, 1)
 	roots := mapped.Cut[uint32](&memory, getMaxPinCount(b.options.SizeBytes)+1)
 	arenaMemory := mapped.Cut[byte](&memory, getArenaBudget(b.options.SizeBytes))
-	if b.arena, err = arena.New(arenaMemory, b.spillFile, int(spillFileBytes), int(b.options.SpillBytes)); err != nil {
-		return err
-	}
 	b.ring = ring.New(memory, b.options.Compression)
 	memory = b.getReservedMemory()
 	b.trailer = &mapped.Cut[trailer](&memory, 1)[0]
+	b.arena = arena.New(arenaMemory, mapped.Cut[byte](&memory, getSpillLogBytes(b.options.SizeBytes)), b.spillFile, int(b.options.SpillBytes))
 	arrivals := mapped.Cut[model.TraceID](&memory, getMaxArrivalCount(b.options.SizeBytes))
 	b.overwritten = fingerprint.NewOverwrittenSet(mapped.Cut[byte](&memory, getOverwrittenSetBytes(b.options.SizeBytes)))
 	b.triggers = fingerprint.NewTriggerSet(memory)
@@ -170,13 +169,13 @@ func (b *Buffer) assembleParts(spillFileBytes int64) (err error) {
 		Ring: b.ring, Arena: b.arena, Clock: &b.clock, Roots: roots, LastPinID: &b.header.lastPinID, Redact: b.options.Redact,
 		PrepareToCopy: b.options.PrepareToCopy, Stalls: &b.header.stalls, Arrivals: arrivals, Input: b,
 	})
-	return nil
 }
 
 // getReservedMemory returns the end of the file, from the trailer on. In format version 1 it belongs to the ring.
 func (b *Buffer) getReservedMemory() []byte {
 	size := b.options.SizeBytes
-	reservedBytes := int(unsafe.Sizeof(trailer{})) + getMaxArrivalCount(size)*len(model.TraceID{}) + getOverwrittenSetBytes(size) + getTriggerSetBytes(size)
+	reservedBytes := int(unsafe.Sizeof(trailer{})) + getSpillLogBytes(size) +
+		getMaxArrivalCount(size)*len(model.TraceID{}) + getOverwrittenSetBytes(size) + getTriggerSetBytes(size)
 	return b.file.Data[(len(b.file.Data)-reservedBytes)&^(mapped.Alignment-1):]
 }
 
@@ -204,9 +203,7 @@ func (b *Buffer) createContent(bufferMetadata, spillMetadata mapped.Metadata) er
 	if err := b.file.AllocatePages(); err != nil {
 		return err
 	}
-	if err := b.assembleParts(0); err != nil {
-		return err
-	}
+	b.assembleParts()
 	b.ring.Initialize()
 	b.attachTrailer()
 	b.header.stalls.Initialize()
@@ -265,9 +262,7 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata mapped.Metadata) e
 		}
 		spillMetadata.SizeBytes, b.header.spillInode = 0, spillMetadata.Inode
 	}
-	if err := b.assembleParts(min(spillMetadata.SizeBytes, arena.MaxRegionBytes)); err != nil {
-		return err
-	}
+	b.assembleParts()
 	// Recovery writes to the file. If it is interrupted, the next process must not take that for a restored copy.
 	usedAtUnixMicro := b.header.usedAtUnixMicro // It is in the future if the wall clock was set back.
 	b.header.usedAtUnixMicro = max(usedAtUnixMicro, time.Now().Add(maxRecoveryDuration).UnixMicro())
@@ -284,7 +279,9 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata mapped.Metadata) e
 	b.attachTrailer()
 	b.openedAtClock = max(b.openedAtClock, b.header.usedAt)
 	b.clock.Now = b.openedAtClock
+	b.arena.Recover(int(spillMetadata.SizeBytes))
 	if err := b.pins.Recover(); err != nil {
+		b.arena.WaitForDisk(model.UnlimitedAge)
 		return err
 	}
 	now := time.Now()

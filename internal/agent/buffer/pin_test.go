@@ -201,6 +201,7 @@ func TestRefusalKeepsLateSpanOfFinishedTrace(t *testing.T) {
 }
 
 func (f *fixture) getSpillFileBytes() int64 {
+	f.arena.WaitForDisk(time.Minute)
 	info, err := os.Stat(filepath.Join(f.options.SpillDirectory, spillFileName))
 	require.NoError(f.t, err)
 	return info.Size()

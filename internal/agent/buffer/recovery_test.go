@@ -67,7 +67,8 @@ func TestDamagedBufferStartsNewIncarnation(t *testing.T) {
 	pinnedID := makeTraceID(3)
 	for name, damage := range map[string]func(f *fixture, spans [3][][]byte){
 		"spilled block": func(f *fixture, spans [3][][]byte) {
-			flipBit(f.spillFile.Data[:f.getSpillFileBytes()], spans[0][0][100:120])
+			require.NoError(f.t, f.spillFile.Map(int(f.getSpillFileBytes())))
+			flipBit(f.spillFile.Data, spans[0][0][999_000:999_020])
 		},
 		"sealed block":  func(f *fixture, spans [3][][]byte) { flipBit(f.file.Data, spans[1][0][100:120]) },
 		"recent record": func(f *fixture, spans [3][][]byte) { flipBit(f.file.Data, spans[2][199][100:120]) },

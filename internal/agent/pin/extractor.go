@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// Operation terms stop at a quarter of maxTermListBytes and attribute terms at three quarters, so that many
-	// distinct values do not displace the other kinds. A pin that omits a term has model.TermOverflow.
+	// Operation and attribute terms stop at three quarters of maxTermListBytes, so that many distinct values do not
+	// displace services and roots. A pin that omits a term has model.TermOverflow.
 	maxTermListBytes = 1 << 20
 	// Above maxLinearTermBytes, the terms of a pin are looked up in a hash set.
 	maxLinearTermBytes = 2 << 10
@@ -83,7 +83,7 @@ func (e *extractor) addSpanTerms(s *state, fields *otlp.SpanFields) {
 	}
 	if fields.IsEntry() {
 		e.value = model.ShortenTermValue(append(append(append(e.value[:0], e.service...), model.TermSeparator...), fields.Name...))
-		s.addTerm(model.TermOperation, e.value, maxTermListBytes/4)
+		s.addTerm(model.TermOperation, e.value, maxTermListBytes*3/4)
 		if fields.IsRoot() {
 			s.addTerm(model.TermRoot, e.value, maxTermListBytes)
 		}

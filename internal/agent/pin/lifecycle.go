@@ -16,6 +16,8 @@ const (
 	provisionalTimeout = 30 * time.Second
 	// provisionalShare is the inverse of the share of the arena's memory that provisional pins may use.
 	provisionalShare = 4
+	// maxDiskWait limits the time for which ingest waits, so that pins can save their spans from eviction.
+	maxDiskWait = 250 * time.Millisecond
 )
 
 // PinProvisional pins a trace whose trigger is not yet accepted. It returns false if provisional pins are at their
@@ -147,11 +149,15 @@ func (t *Table) pinLateTrace(id model.TraceID, stored *summary.Summary) bool {
 	return true
 }
 
-// refreshStalePins copies new records into their pins before the ring evicts them.
+// refreshStalePins copies new records into their pins before the ring evicts them. It runs four times in that period.
 func (t *Table) refreshStalePins() {
+	deadline := time.Now().Add(maxDiskWait)
 	t.refreshedAtBytes = t.Ring.GetWrittenBytes()
 	for _, index := range t.queue {
 		for hasBacklog := t.getSlot(index).hasAny(slotStale); hasBacklog; hasBacklog = t.getSlot(index).hasAny(slotPartial) {
+			if t.getWritableBytes() <= 0 && !t.Arena.WaitForDisk(time.Until(deadline)) {
+				return
+			}
 			t.loadPin(index)
 			t.refreshAndCommit(index)
 		}
@@ -210,16 +216,33 @@ func (t *Table) refreshPin(index uint32) {
 	if !pinned.hasAny(slotStale) {
 		return
 	}
-	// The ring may have evicted a summary before the pin existed, or while the pin could not grow.
-	mayMissSummary := x.root == 0 || pinned.hasAny(slotUncommitted)
-	if pinned.flags &^= slotStale | slotPartial | slotUncommitted; x.readRing(t.Ring, mayMissSummary) {
-		pinned.flags, pinned.nextRefreshAt = pinned.flags|slotPartial, t.Clock.getTimeAfter(0)
+	isPartial := true
+	for remainingBytes := maxReadBytes; isPartial && remainingBytes > 0; {
+		stepBytes, startBytes := remainingBytes, x.spanBytes
+		if x.firm {
+			stepBytes = min(stepBytes, t.getWritableBytes())
+		}
+		if stepBytes <= 0 { // The records wait in the ring until the disk has caught up.
+			pinned.flags |= slotUncommitted
+			break
+		}
+		// The ring may have evicted a summary before the pin existed, or while the pin could not grow.
+		isPartial = x.readRing(t.Ring, stepBytes, x.root == 0 || x.cursor.ID == 0 || pinned.hasAny(slotUncommitted))
+		pinned.flags &^= slotUncommitted
+		remainingBytes -= max(stepBytes, int(x.spanBytes-startBytes))
+	}
+	if pinned.setFlags(slotStale|slotPartial, isPartial); isPartial {
+		pinned.nextRefreshAt = t.Clock.getTimeAfter(0)
 		t.markStale(index)
 	}
 	if x.version != x.committedVersion && pinned.hasAny(slotRequested) {
 		t.markUnreported(index)
 	}
 }
+
+// getWritableBytes returns how much a firm pin can read without waiting for the disk. A read may exceed its limit by one
+// fragment of the ring.
+func (t *Table) getWritableBytes() int { return t.Arena.GetWritableBytes() - targetBlockBytes }
 
 func (t *Table) refreshAndCommit(index uint32) bool {
 	t.refreshPin(index)

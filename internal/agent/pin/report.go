@@ -46,7 +46,8 @@ func (t *Table) FlushReports(send func(*model.Report)) {
 	remaining := t.queue[:0]
 	for _, index := range t.queue {
 		pinned := t.getSlot(index)
-		if pinned.hasAny(slotStale|slotUnreported) && t.Clock.hasReached(pinned.nextRefreshAt) {
+		if pinned.hasAny(slotStale|slotUnreported) && t.Clock.hasReached(pinned.nextRefreshAt) &&
+			(!pinned.hasAny(slotPartial) || t.getWritableBytes() > 0) {
 			t.flushPin(index, send)
 		}
 		if pinned.hasAny(slotStale | slotUnreported) {
@@ -65,7 +66,9 @@ func (t *Table) flushPin(index uint32, send func(*model.Report)) {
 	switch exists := t.refreshAndCommit(index); {
 	case !exists || !pinned.hasAny(slotUnreported) || pinned.hasAny(slotPartial):
 	case pinned.hasAny(slotRequested) && !t.Clock.hasReached(pinned.deadline):
-		send(t.buildReport(index))
+		if report := t.buildReport(index); report.TriggerIndex == t.current.triggerIndex {
+			send(report)
+		}
 	default:
 		delay := firstReminderDelay
 		if pinned.hasAny(slotReminded) {
@@ -126,14 +129,14 @@ func (t *Table) retryLateTraces() {
 // buildReport returns the answer or the update of the current pin.
 func (t *Table) buildReport(index uint32) *model.Report {
 	report, pinned := t.describePin(0), t.getSlot(index)
-	if pinned.setFlags(slotUnreported, pinned.hasAny(slotPartial)); pinned.hasAny(slotPartial) {
+	if pinned.flags &^= slotUnreported; pinned.hasAny(slotPartial) || !t.attachData(index, pinned.hasAny(slotFetch)) {
+		t.markUnreported(index)
 		report.TriggerIndex = 0
 		return report
 	}
 	if pinned.hasAny(slotUnanswered) {
 		report.Flags |= model.ReportAnswer
 	}
-	t.attachData(index, pinned.hasAny(slotFetch))
 	pinned.flags &^= slotUnanswered | slotFetch
 	return report
 }
@@ -163,8 +166,9 @@ func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 	return report
 }
 
-// attachData adds to t.report the unsent blocks that the pin's credit covers, and with fetch at least one.
-func (t *Table) attachData(index uint32, fetch bool) {
+// attachData adds to t.report the unsent blocks that the pin's credit covers, and with fetch at least one. It returns
+// false if the first is still being read from the disk.
+func (t *Table) attachData(index uint32, fetch bool) bool {
 	report, pinned := &t.report, t.getSlot(index)
 	blocks, offset := t.current.blocks, t.current.releasedOffset
 	for ; len(blocks) > 0 && offset+blocks[0].sizeBytes <= pinned.sentOffset; blocks = blocks[1:] {
@@ -174,7 +178,10 @@ func (t *Table) attachData(index uint32, fetch bool) {
 		if stored.sizeBytes > pinned.credit && (!fetch || blockIndex > 0) {
 			break
 		}
-		if len(report.Data) >= maxReportDataBytes {
+		if len(report.Data) >= maxReportDataBytes || !t.Arena.PrepareRead(stored.reference) {
+			if blockIndex == 0 {
+				return false
+			}
 			t.markUnreported(index)
 			break
 		}
@@ -183,4 +190,5 @@ func (t *Table) attachData(index uint32, fetch bool) {
 		pinned.credit -= min(stored.sizeBytes, pinned.credit)
 	}
 	report.DataOffset, pinned.sentOffset = uint64(offset), offset+uint32(len(report.Data))
+	return true
 }

@@ -26,11 +26,11 @@ const (
 	slotRequested   // A leader expects updates.
 	slotReminded    // The last report was a reminder.
 	slotStale       // The ring may have records that the pin has not read.
-	slotPartial     // The last read of the ring stopped at maxReadBytes.
+	slotPartial     // The last read of the ring stopped at maxReadBytes, or for the disk.
 	slotUnanswered  // The next report with data is the answer to a request.
 	slotFetch       // That request had PinRequest.Fetch.
 	slotUnreported  // A report is due.
-	slotUncommitted // The last commit failed for lack of space.
+	slotUncommitted // The pin could not grow for lack of space.
 	slotQueued      // The slot is in Table.queue. This outlives the pin.
 )
 

@@ -122,8 +122,9 @@ func (t *Table) Recover() error {
 }
 
 // getTraceID reads the start of a pin's state record.
-func (t *Table) getTraceID(index uint32) model.TraceID {
-	return model.TraceID(t.Arena.GetPrefix(arena.Reference(t.Roots[index])))
+func (t *Table) getTraceID(index uint32) (id model.TraceID) {
+	t.Arena.ReadPrefix(id[:], arena.Reference(t.Roots[index]))
+	return id
 }
 
 // findSlot returns the index of the trace's slot, or zero.

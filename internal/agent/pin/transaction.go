@@ -92,21 +92,22 @@ func (x *transaction) claim(root arena.Reference) error {
 	return nil
 }
 
-func (x *transaction) getPriority(isReplacement bool) arena.Priority {
-	switch {
-	case !x.firm:
+// getPriority returns firmPriority for a firm pin.
+func (x *transaction) getPriority(firmPriority arena.Priority) arena.Priority {
+	if !x.firm {
 		return arena.MemoryOnly
-	case isReplacement:
-		return arena.Essential
-	default:
-		return arena.Normal
 	}
+	return firmPriority
 }
 
 // commit stores the state and points *rootWord to it. It returns false if the arena has no space.
 func (x *transaction) commit(rootWord *uint32) bool {
 	x.encoded = x.appendTo(x.encoded[:0])
-	root := x.arena.Write(x.encoded, x.getPriority(x.root != 0))
+	priority := arena.Essential
+	if x.root == 0 {
+		priority = arena.Normal
+	}
+	root := x.arena.Write(x.encoded, x.getPriority(priority))
 	if root == 0 {
 		return false
 	}
@@ -152,16 +153,16 @@ func (x *transaction) releaseBlocks(offset uint64) {
 	x.blocks = slices.Delete(x.blocks, 0, count)
 }
 
-// readRing adds the records that arrived after the cursor, up to maxReadBytes, and reports whether more remain.
-func (x *transaction) readRing(source *ring.Ring, mayMissSummary bool) (isPartial bool) {
-	result := source.ReadTrace(x.traceID, x.cursor, maxReadBytes, x)
+// readRing adds the records that arrived after the cursor, up to about maxBytes, and reports whether more remain.
+func (x *transaction) readRing(source *ring.Ring, maxBytes int, mayMissSummary bool) (isPartial bool) {
+	result := source.ReadTrace(x.traceID, x.cursor, maxBytes, x)
 	if result.Watch != ring.WatchNone {
 		x.flags |= model.ReportPreviouslyStored
 	}
 	if mayMissSummary && x.flags&model.ReportOverwritten == 0 {
 		// With a truncated summary, StateLost refers to that summary, whose counts describe the loss.
 		state, arrivedBy := source.GetOverwrittenSet().Find(x.traceID.FeedKey())
-		if state == fingerprint.StateLostEarlier || state == fingerprint.StateLost && !result.Truncated {
+		if state == fingerprint.StateLostEarlier || state == fingerprint.StateLost && !result.Truncated && x.flags&model.ReportSummaryTruncated == 0 {
 			x.flags, x.historyStartAt, x.modified = x.flags|model.ReportOverwritten, arrivedBy, true
 			x.version++
 		}
@@ -293,7 +294,7 @@ func (x *transaction) flushBlock() {
 	if x.block = codec.ResetScratch(encoded); len(encoded) == 0 {
 		return
 	}
-	reference := x.arena.Write(encoded, x.getPriority(false))
+	reference := x.arena.Write(encoded, x.getPriority(arena.Bulk))
 	if reference == 0 {
 		x.flags |= model.ReportPinCapacity
 		return

@@ -1,0 +1,4 @@
+package mapped
+
+// IsCached is always true on macOS.
+func (*File) IsCached(int64) bool { return true }
