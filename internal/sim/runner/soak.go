@@ -11,13 +11,19 @@ import (
 	"github.com/dalmora-pay/retrace/internal/sim/checker"
 	"github.com/dalmora-pay/retrace/internal/sim/fault"
 	"github.com/dalmora-pay/retrace/internal/sim/soak"
+	"github.com/dalmora-pay/retrace/internal/sim/workload"
 )
 
 const resourceSampleInterval = 2 * time.Second
 
-// sampleResources samples every node from time 0 to the end of the drain.
+// sampleResources samples every node that stays in the fleet, from time 0 to the end of the drain.
 func (r *run) sampleResources(ctx context.Context) []soak.Sample {
-	nodes := slices.Concat(r.cluster.Coordinators, r.cluster.Agents)
+	nodes := slices.Clone(r.cluster.Coordinators)
+	for index, agent := range r.cluster.Agents {
+		if r.workload.Hosts[r.hosts[index]].RemovalTime == workload.Never {
+			nodes = append(nodes, agent)
+		}
+	}
 	samples := make([][]soak.Sample, len(nodes))
 	var sampling sync.WaitGroup
 	for index, node := range nodes {
