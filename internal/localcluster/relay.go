@@ -10,11 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/rawsocket"
 	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
-	relayBufferBytes = 64 << 10
+	relayBufferBytes = 256 << 10
 	// relayConnectTimeout ends a connection attempt across a partition, so that attempts do not use up file descriptors.
 	relayConnectTimeout = 3 * time.Second
 )
@@ -123,6 +124,7 @@ func (l link) waitUntilConnected(ctx context.Context) bool {
 }
 
 func (l link) copyBytes(ctx context.Context, destination, origin net.Conn) {
+	destination, origin = rawsocket.Wrap(destination), rawsocket.Wrap(origin)
 	buffer := make([]byte, relayBufferBytes)
 	for {
 		length, err := origin.Read(buffer)
