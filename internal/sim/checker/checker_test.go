@@ -63,7 +63,7 @@ type fakeStore struct {
 	isLive    bool          // A trace is collecting until its FinishedAt.
 }
 
-func newFakeStore(t *testing.T, overrides ...string) *fakeStore {
+func newFakeStore(t testing.TB, overrides ...string) *fakeStore {
 	parsed, err := scenario.Parse([]byte(chainScenario), overrides)
 	if err != nil {
 		t.Fatal(err)
@@ -374,4 +374,17 @@ func TestUnrelatedRequestsAvoidTheServiceOfARecentFailure(t *testing.T) {
 	require.Equal(t, actual.Offered, actual.Unaffected.Complete)
 	require.Equal(t, expected, actual.Unrelated.Complete)
 	require.Zero(t, newFakeStore(t, "classes.0.async_probability=1").checkRequests(t, 1).Triggers["slow"].Unrelated.Offered)
+}
+
+// BenchmarkCheckRequest uses requests of the size in production.yaml.
+func BenchmarkCheckRequest(b *testing.B) {
+	store := newFakeStore(b, "client_spans=true", "fleet.hosts=128", "classes.0={name: chain, hosts: 6, spans_per_visit: {uniform: [1, 2]}, span_bytes: 112}")
+	checker, arrival := store.newChecker(workload.Machine{Count: 1}), store.workload.Streams[0].NewCursor().Arrival
+	w := &worker{checker.newVerifier(), store.workload.NewBuilder(), checker.newFaultIndex(nil), report.NewOutcomes(store.workload.Scenario, nil)}
+	traces, err := store.GetTraces(b.Context(), []client.TraceID{arrival.GetTraceID()})
+	require.NoError(b, err)
+	for b.Loop() {
+		w.checkRequest(w.builder.BuildRequest(arrival), traces[0], nil)
+	}
+	require.EqualValues(b, b.N, w.outcomes.Triggers["slow"].Complete)
 }

@@ -36,8 +36,9 @@ func newViolation(kind, format string, arguments ...any) *violation {
 // verifier compares stored traces with requests. It is not safe for concurrent use.
 type verifier struct {
 	*Checker
-	encoder *workload.SpanEncoder
-	fields  otlp.SpanFields
+	encoder    *workload.SpanEncoder
+	scanner    otlp.Scanner
+	comparison spanComparison
 	// isStored has one element for each span of the latest request. Those of visit v start at firstSpan[v], after
 	// one for each call.
 	isStored     []bool
@@ -81,32 +82,45 @@ func (v *verifier) mayLackSpans(request *workload.Request, hostName string) bool
 
 // compareSpans checks that each stored span is a distinct span of the request, byte for byte, and fills isStored
 // and lossTimes.
-func (v *verifier) compareSpans(request *workload.Request, tracesData []byte) (found *violation) {
+func (v *verifier) compareSpans(request *workload.Request, tracesData []byte) *violation {
 	v.isStored, v.firstSpan, v.spanBytes = append(v.isStored[:0], make([]bool, len(request.Calls))...), v.firstSpan[:0], 0
 	for index := range request.Visits {
 		v.firstSpan = append(v.firstSpan, int32(len(v.isStored)))
 		v.isStored = append(v.isStored, make([]bool, request.Visits[index].SpanCount)...)
 	}
-	err := otlp.ScanRequest(tracesData, func(source *otlp.Source, _ model.TraceID, span []byte) {
-		if found == nil {
-			found = v.compareSpan(request, source, span)
-		}
-	})
-	if err != nil {
+	v.comparison = spanComparison{verifier: v, request: request}
+	if err := v.scanner.Scan(tracesData, &v.comparison); err != nil {
 		return newViolation(violationAlteredSpan, "%v", err)
 	}
 	v.computeLossTimes(request)
-	return found
+	return v.comparison.found
 }
 
-func (v *verifier) compareSpan(request *workload.Request, source *otlp.Source, actual []byte) *violation {
-	if err := otlp.ScanSpan(actual, &v.fields); err != nil {
-		return newViolation(violationAlteredSpan, "%v", err)
+// spanComparison is the otlp.Visitor of one trace.
+type spanComparison struct {
+	verifier *verifier
+	request  *workload.Request
+	service  []byte
+	found    *violation
+}
+
+func (c *spanComparison) VisitSource(source *otlp.Source) { c.service = otlp.GetServiceName(source) }
+
+func (c *spanComparison) VisitSpan(span []byte, fields *otlp.SpanFields) {
+	if c.found == nil {
+		c.found = c.verifier.compareSpan(c.request, c.service, span, fields)
 	}
-	spanID := v.fields.SpanID[:]
-	visit, call, spanIndex := request.FindSpan(v.fields.SpanID)
-	if visit == nil || v.fields.TraceID != request.TraceID {
-		return newViolation(violationForeignSpan, "the request has no span %x with trace ID %v", spanID, v.fields.TraceID)
+}
+
+func (c *spanComparison) RejectSpan(_ model.TraceID, cause error) {
+	c.found = newViolation(violationAlteredSpan, "%v", cause)
+}
+
+func (v *verifier) compareSpan(request *workload.Request, service, actual []byte, fields *otlp.SpanFields) *violation {
+	spanID := fields.SpanID[:]
+	visit, call, spanIndex := request.FindSpan(fields.SpanID)
+	if visit == nil || fields.TraceID != request.TraceID {
+		return newViolation(violationForeignSpan, "the request has no span %x with trace ID %v", spanID, fields.TraceID)
 	}
 	var expected []byte
 	var spanBytes int
@@ -121,8 +135,8 @@ func (v *verifier) compareSpan(request *workload.Request, source *otlp.Source, a
 	if !bytes.Equal(expected, actual) {
 		return newViolation(violationAlteredSpan, "span %x differs from the generated span", spanID)
 	}
-	if expected := v.workload.GetServiceName(int(visit.Host)); string(otlp.GetServiceName(source)) != expected {
-		return newViolation(violationAlteredSpan, "span %x has service %q, expected %q", spanID, otlp.GetServiceName(source), expected)
+	if expected := v.workload.GetServiceName(int(visit.Host)); string(service) != expected {
+		return newViolation(violationAlteredSpan, "span %x has service %q, expected %q", spanID, service, expected)
 	}
 	if *isStored {
 		return newViolation(violationDuplicateSpan, "span %x is stored twice", spanID)
