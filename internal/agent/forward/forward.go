@@ -24,12 +24,12 @@ import (
 )
 
 const (
-	batchBytes       = 512 << 10
-	maxQueuedBytes   = 8 << 20
-	flushInterval    = time.Second
-	attemptTimeout   = 10 * time.Second
-	minRetryDelay    = 100 * time.Millisecond
-	maxRetryDelay    = 5 * time.Second
+	batchBytes     = 512 << 10
+	maxQueuedBytes = 8 << 20
+	flushInterval  = time.Second
+	attemptTimeout = 10 * time.Second
+	// maxRetryCount limits the retries after a failure that may concern only the batch, such as its size.
+	maxRetryCount    = 10
 	settingsTimeout  = 3 * time.Second
 	shutdownDuration = 2 * time.Second
 )
@@ -171,7 +171,7 @@ func (forwarder *Forwarder) sendBatch(ctx context.Context, batch *otlp.Builder) 
 		if err != nil && attempt == 0 {
 			forwarder.logger.Warn("forwarding failed", "span_count", spanCount, "error", err)
 		}
-		if errors.Is(err, otlpclient.ErrRejected) {
+		if errors.Is(err, otlpclient.ErrRejected) || otlpclient.ConcernsRequest(err) && attempt >= maxRetryCount {
 			rejectedCount, err = spanCount, nil
 		}
 		if err == nil {
@@ -180,7 +180,7 @@ func (forwarder *Forwarder) sendBatch(ctx context.Context, batch *otlp.Builder) 
 			forwarder.sentSpans.Add(float64(spanCount - rejectedCount))
 			return
 		}
-		wait.Sleep(ctx, min(minRetryDelay<<min(attempt, 10), maxRetryDelay))
+		wait.Sleep(ctx, otlpclient.GetRetryDelay(err, attempt))
 	}
 }
 
