@@ -17,34 +17,48 @@ const (
 	maxLogReserve     = 256 * bytesize.MB
 )
 
+// diskState describes the file system of one directory.
+type diskState struct {
+	freeBytes   atomic.Int64
+	isLow       atomic.Bool // Free space is below the reserve, which is for the triggers already accepted.
+	isExhausted atomic.Bool // It takes no more span data.
+}
+
+func (d *diskState) hasSpace() bool { return !d.isExhausted.Load() }
+
 // capacity holds the latest results of the background checks.
 type capacity struct {
-	diskLow       atomic.Bool // Free space is below the reserve, which is for the triggers already accepted.
-	diskExhausted atomic.Bool // This replica takes no more segments.
-	voterDiskLow  atomic.Bool // diskLow of another voter.
-	overSizeCap   atomic.Bool
+	disk         diskState
+	voterDiskLow atomic.Bool // disk.isLow of another voter.
+	overSizeCap  atomic.Bool
 }
 
 // HasCapacity reports whether the leader may accept triggers: the back end is usable, no reachable voter is low on disk
 // space, and the shard is within its size cap or can delete enough.
 func (s *Shard) HasCapacity() bool {
-	return !s.capacity.diskLow.Load() && !s.capacity.voterDiskLow.Load() && !s.capacity.overSizeCap.Load() && s.CheckBackend() == nil
+	return !s.capacity.disk.isLow.Load() && !s.capacity.voterDiskLow.Load() && !s.capacity.overSizeCap.Load() && s.CheckBackend() == nil
+}
+
+func (node *Node) measureFreeSpace(directory string, state *diskState) error {
+	usage, err := node.measureDisk(directory)
+	if err == nil {
+		reserve := cmp.Or(node.config.MinFreeDiskBytes, min(usage.TotalBytes/defaultReserveDivisor, maxDefaultReserve))
+		state.freeBytes.Store(usage.FreeBytes)
+		state.isLow.Store(usage.FreeBytes < reserve)
+		state.isExhausted.Store(usage.FreeBytes < min(reserve/logReserveDivisor, maxLogReserve))
+	}
+	return err
 }
 
 func (s *Shard) checkLocalDisk() error {
-	usage, err := s.node.measureDisk(s.directory)
-	if err != nil {
-		return err
-	}
-	reserve := cmp.Or(s.node.config.MinFreeDiskBytes, min(usage.TotalBytes/defaultReserveDivisor, maxDefaultReserve))
-	isLow := usage.FreeBytes < reserve
-	if wasLow := s.capacity.diskLow.Swap(isLow); isLow && !wasLow {
-		s.logger.Warn("free disk space is below --min-free-disk, so the shard refuses triggers", "free_bytes", usage.FreeBytes, "min_free_bytes", reserve)
+	disk := &s.capacity.disk
+	wasLow, err := disk.isLow.Load(), s.node.measureFreeSpace(s.directory, disk)
+	if isLow := disk.isLow.Load(); isLow && !wasLow {
+		s.logger.Warn("free disk space is below --min-free-disk, so the shard refuses triggers", "free_bytes", disk.freeBytes.Load())
 	} else if wasLow && !isLow {
-		s.logger.Info("free disk space is above --min-free-disk again", "free_bytes", usage.FreeBytes)
+		s.logger.Info("free disk space is above --min-free-disk again", "free_bytes", disk.freeBytes.Load())
 	}
-	s.capacity.diskExhausted.Store(usage.FreeBytes < min(reserve/logReserveDivisor, maxLogReserve))
-	return nil
+	return err
 }
 
 func (s *Shard) checkVoterDisks() error {
@@ -59,5 +73,5 @@ func (s *Shard) checkVoterDisks() error {
 }
 
 func (s *Shard) serveDiskLow(context.Context, struct{}) (bool, error) {
-	return s.capacity.diskLow.Load(), nil
+	return s.capacity.disk.isLow.Load(), nil
 }

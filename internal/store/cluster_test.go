@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -32,16 +34,19 @@ type testCluster struct {
 	config    Config
 	configure func(*Node)
 	replicas  [3]*testReplica
-	leader    atomic.Pointer[testReplica]
-	builder   segment.Builder
-	sequence  uint64
+	// nodes starts with replicas. The others only hold fragments.
+	nodes    []*testReplica
+	leader   atomic.Pointer[testReplica]
+	builder  segment.Builder
+	sequence uint64
 
-	mutex sync.Mutex // Guards the fields below, and each replica's address and shard.
-	term  uint64
-	log   [][]byte
+	mutex           sync.Mutex // Guards the fields below, and each replica's address, isRemoved and shard.
+	term            uint64
+	log             [][]byte
+	pendingTriggers map[model.TraceID][]model.Trigger
 }
 
-// testReplica implements Group.
+// testReplica implements Group and Coordinator.
 type testReplica struct {
 	cluster   *testCluster
 	name      string
@@ -49,7 +54,11 @@ type testReplica struct {
 	address   string
 	freeBytes atomic.Int64
 	server    *http.Server
-	shard     *Shard // Nil while stopped.
+	zone      string
+	isRemoved bool
+	pause     sync.RWMutex // While it is locked, the node answers nothing.
+	node      *Node        // Nil while stopped.
+	shard     *Shard       // Nil while stopped.
 }
 
 func useSmallLimits(node *Node) {
@@ -58,17 +67,37 @@ func useSmallLimits(node *Node) {
 }
 
 func startCluster(t testing.TB, config Config, configure func(*Node)) *testCluster {
-	c := &testCluster{t: t, config: config, configure: configure}
-	for index := range c.replicas {
-		c.replicas[index] = &testReplica{cluster: c, name: fmt.Sprint("node-", index), directory: t.TempDir(), address: "127.0.0.1:0"}
-		c.replicas[index].freeBytes.Store(testDiskBytes)
+	return startClusterInZones(t, config, configure, "", "", "")
+}
+
+// startClusterInZones starts one node for each element of zones.
+func startClusterInZones(t testing.TB, config Config, configure func(*Node), zones ...string) *testCluster {
+	c := &testCluster{t: t, config: config, configure: configure, pendingTriggers: make(map[model.TraceID][]model.Trigger)}
+	for index, zone := range zones {
+		c.nodes = append(c.nodes, &testReplica{cluster: c, name: fmt.Sprint("node-", index), zone: zone, directory: t.TempDir(), address: "127.0.0.1:0"})
+		c.nodes[index].freeBytes.Store(testDiskBytes)
 	}
-	for _, replica := range c.replicas {
+	copy(c.replicas[:], c.nodes)
+	for _, replica := range c.nodes {
 		replica.start()
 		t.Cleanup(replica.stop)
 	}
 	c.electLeader(0)
+	c.waitForConnections()
 	return c
+}
+
+// waitForConnections waits until each running node can write to all running members.
+func (c *testCluster) waitForConnections() {
+	running := slices.DeleteFunc(slices.Clone(c.nodes), func(r *testReplica) bool { return r.node == nil || r.isRemoved })
+	for _, replica := range running {
+		testutil.WaitUntil(c.t, replica.name+" reaches all nodes", func() bool {
+			if c.config.Backend == BackendS3 {
+				return replica.node.CheckBackend() == nil
+			}
+			return replica.node.holders.CountWritable() == len(running)
+		})
+	}
 }
 
 // start opens the replica on a new port and replays the whole log.
@@ -84,21 +113,46 @@ func (r *testReplica) startWithReplayDelay(delay time.Duration) {
 		return filesystem.Usage{TotalBytes: testDiskBytes, FreeBytes: r.freeBytes.Load()}, nil
 	}
 	c.configure(node)
-	node.Start()
-	shard, err := node.OpenShard(0, r.directory, filepath.Dir(r.directory), r)
-	require.NoError(c.t, err)
+	require.NoError(c.t, os.MkdirAll(r.directory, 0o700))
+	node.Start(filepath.Join(r.directory, "fragments"), r)
+	var shard *Shard
+	if r.node = node; slices.Contains(c.replicas[:], r) {
+		shard, err = node.OpenShard(0, r.directory, c.replicas[0].directory, r)
+		require.NoError(c.t, err)
+	}
 	server, listener := network.NewServer(mux), r.listen()
 	r.server = server
-	go func() { _ = server.Serve(listener) }()
+	go func() { _ = server.Serve(pausableListener{listener, &r.pause}) }()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for index := 0; index < len(c.log); index++ {
+	for index := 0; index < len(c.log) && shard != nil; index++ {
 		shard.Apply(uint64(index), c.term, c.log[index])
 		c.mutex.Unlock()
 		time.Sleep(delay)
 		c.mutex.Lock()
 	}
 	r.shard = shard
+}
+
+type pausableListener struct {
+	net.Listener
+	pause *sync.RWMutex
+}
+
+func (l pausableListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return pausableConn{connection, l.pause}, err
+}
+
+type pausableConn struct {
+	net.Conn
+	pause *sync.RWMutex
+}
+
+func (c pausableConn) Write(data []byte) (int, error) {
+	c.pause.RLock()
+	defer c.pause.RUnlock()
+	return c.Conn.Write(data)
 }
 
 // listen gives the replica a new address. Without a server on the listener, the replica behaves as a paused process.
@@ -116,12 +170,15 @@ func (r *testReplica) stop() {
 	shard := r.shard
 	r.shard, r.address = nil, "127.0.0.1:0"
 	r.cluster.mutex.Unlock()
-	if shard != nil {
-		r.server.Close()
-		shard.Close()
-		shard.node.Close()
-		shard.node.network.Close()
+	if r.node == nil {
+		return
 	}
+	if r.server.Close(); shard != nil {
+		shard.Close()
+	}
+	r.node.Close()
+	r.node.network.Close()
+	r.node = nil
 }
 
 func (r *testReplica) restartEmpty() {
@@ -144,6 +201,47 @@ func (r *testReplica) ProposeAndWait(_ context.Context, command []byte) error {
 	}
 	r.cluster.commit(command)
 	return nil
+}
+
+func (r *testReplica) GetLeadingTerm() uint64 {
+	r.cluster.mutex.Lock()
+	defer r.cluster.mutex.Unlock()
+	if !r.IsLeading() || r.shard == nil {
+		return 0
+	}
+	return r.cluster.term
+}
+
+func (r *testReplica) ProposeInTerm(term uint64, command []byte) error {
+	if term != r.GetLeadingTerm() {
+		return errors.New("not the leader of this term")
+	}
+	r.cluster.commit(command)
+	return nil
+}
+
+func (r *testReplica) GetStorageTopology() Topology {
+	r.cluster.mutex.Lock()
+	defer r.cluster.mutex.Unlock()
+	topology := Topology{LocalAddress: r.address, ReplicaCount: len(r.cluster.replicas)}
+	for _, node := range r.cluster.nodes {
+		if !node.isRemoved {
+			topology.Members = append(topology.Members, Member{Name: node.name, Zone: node.zone, Address: node.address})
+		}
+	}
+	return topology
+}
+
+func (r *testReplica) GetPendingTriggers(_ int, id model.TraceID) []model.Trigger {
+	r.cluster.mutex.Lock()
+	defer r.cluster.mutex.Unlock()
+	return r.cluster.pendingTriggers[id]
+}
+
+func (r *testReplica) ListPendingTraces(int) []model.TraceID {
+	r.cluster.mutex.Lock()
+	defer r.cluster.mutex.Unlock()
+	return slices.Collect(maps.Keys(r.cluster.pendingTriggers))
 }
 
 func (r *testReplica) GetReplicas() (replicas []Replica) {

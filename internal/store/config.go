@@ -20,12 +20,15 @@ const (
 const (
 	defaultRetention     = 7 * 24 * time.Hour
 	defaultScrubInterval = 7 * 24 * time.Hour
+	defaultRepairDelay   = 10 * time.Minute
 	defaultPackBytes     = 64 << 20
 	// minPacksPerLimit keeps packs, the unit of deletion, small against the retention and the size cap.
 	minPacksPerLimit = 8
+	maxParity        = 3
 )
 
-// Config configures the store. A zero Backend, Retention, ScrubInterval or MinFreeDiskBytes selects the default.
+// Config configures the store. A zero Backend, Retention, ScrubInterval, RepairDelay or MinFreeDiskBytes
+// selects the default.
 type Config struct {
 	Backend   string
 	Retention time.Duration
@@ -35,6 +38,12 @@ type Config struct {
 	MinRetention     time.Duration
 	MinFreeDiskBytes int64
 	ScrubInterval    time.Duration
+	// Parity is the number of nodes whose loss erasure-coded data survives, if that exceeds a minority of the replicas.
+	Parity      int
+	RepairDelay time.Duration
+	// DisableErasureCoding keeps a whole copy on each replica: reads are local, and one disk suffices for a forced recovery.
+	// It is off because it doubles the disk and network bytes of large traces: see journal/erasure-coding.md.
+	DisableErasureCoding bool
 	// DisableCompression saves leader CPU for spans that do not compress. It is off because compression otherwise
 	// stores a quarter to a third fewer bytes for about the same total CPU: see journal/stored-bytes.md.
 	DisableCompression bool
@@ -51,6 +60,9 @@ func (config *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&config.MinRetention, "min-retention", time.Hour, "age below which --max-shard-size deletes nothing and refuses triggers instead")
 	bytesize.RegisterFlag(flags, &config.MinFreeDiskBytes, "min-free-disk", 0, "free disk space below which triggers are refused; 0 means a fifth of the file system, at most 4GB")
 	flags.DurationVar(&config.ScrubInterval, "scrub-interval", defaultScrubInterval, "time in which every checksum of the replicated store is verified")
+	flags.IntVar(&config.Parity, "store-parity", 0, "number of coordinators whose loss erasure-coded spans survive; at least a minority of a shard's replicas")
+	flags.DurationVar(&config.RepairDelay, "repair-delay", defaultRepairDelay, "silence after which a coordinator's fragments are rebuilt on the others")
+	flags.BoolVar(&config.DisableErasureCoding, "no-erasure-coding", false, "store a whole copy of new traces on each replica of their shard")
 	flags.BoolVar(&config.DisableCompression, "no-store-compression", false, "store traces as the agents sent them, without a second compression")
 	config.S3.RegisterFlags(flags)
 }
@@ -59,15 +71,19 @@ func (config *Config) setDefaults() {
 	config.Backend = cmp.Or(config.Backend, BackendReplicated)
 	config.Retention = cmp.Or(config.Retention, defaultRetention)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, defaultScrubInterval)
+	config.RepairDelay = cmp.Or(config.RepairDelay, defaultRepairDelay)
 }
 
 func (config *Config) validate() error {
 	if config.Backend != BackendReplicated && config.Backend != BackendS3 {
 		return fmt.Errorf("--store=%q, expected %s or %s", config.Backend, BackendReplicated, BackendS3)
 	}
-	if min(config.Retention, config.MinRetention, config.ScrubInterval) < 0 {
-		return fmt.Errorf("--retention=%s, --min-retention=%s and --scrub-interval=%s must not be negative",
-			config.Retention, config.MinRetention, config.ScrubInterval)
+	if min(config.Retention, config.MinRetention, config.ScrubInterval, config.RepairDelay) < 0 {
+		return fmt.Errorf("--retention=%s, --min-retention=%s, --scrub-interval=%s and --repair-delay=%s must not be negative",
+			config.Retention, config.MinRetention, config.ScrubInterval, config.RepairDelay)
+	}
+	if config.Parity < 0 || config.Parity > maxParity {
+		return fmt.Errorf("--store-parity=%d, expected 0 to %d", config.Parity, maxParity)
 	}
 	return nil
 }
@@ -83,4 +99,13 @@ func (config *Config) getPackBytes() int64 {
 // getPackDuration returns the time after which the leader seals a pack of any length.
 func (config *Config) getPackDuration() time.Duration {
 	return min(time.Hour, config.Retention/minPacksPerLimit)
+}
+
+// getExpiryMargin returns how long a pack outlives the retention, for the sake of triggers that follow its last write.
+func (config *Config) getExpiryMargin() time.Duration {
+	shortestRetention := config.Retention
+	if config.MaxShardBytes > 0 {
+		shortestRetention = min(shortestRetention, config.MinRetention)
+	}
+	return min(time.Minute, shortestRetention/minPacksPerLimit)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"time"
@@ -23,6 +24,8 @@ const tableFetchTimeout = 2 * time.Second
 type indexer struct {
 	demand   wait.Signal
 	advanced notifier
+	// erasedBytes holds the size of each Pack.Erased that is known to be applied to the pack's table.
+	erasedBytes map[catalog.PackID]int64
 }
 
 // readIndexed calls read with the current catalog, and repeats it until the index covers that catalog.
@@ -31,8 +34,8 @@ func (s *Shard) readIndexed(ctx context.Context, read func(*catalog.Catalog) err
 	for {
 		advanced := s.indexer.advanced.getChannel()
 		err := read(state)
-		// Files of packs that expired during the read may be gone.
-		if latest := s.getCatalog(); err != nil && latest.StartPosition != state.StartPosition {
+		// Files that expired or were rewritten during the read may be gone.
+		if latest := s.getCatalog(); err != nil && ctx.Err() == nil && (latest.StartPosition != state.StartPosition || latest.RewriteCount != state.RewriteCount) {
 			state = latest
 			continue
 		}
@@ -62,10 +65,14 @@ func (s *Shard) advanceIndex() error {
 		var err error
 		switch {
 		case isSealed && position == pack.GetEndPosition():
+			if len(pack.Erased) > 0 { // The rows may come from a copy that is not erased yet.
+				delete(s.indexer.erasedBytes, pack.ID)
+				s.purger.tableRewriteCount.Store(0)
+			}
 			err = s.index.SealPack(pack)
 		case position >= state.EndPosition:
 			s.indexer.advanced.notifyAll()
-			return s.index.RemoveExpired(state)
+			return errors.Join(s.index.RemoveExpired(state), s.eraseRows(state))
 		case isSealed && position == pack.Position && s.indexWholePack(pack) == nil:
 		default:
 			err = s.indexSegment(reader, pack, position-pack.Position)
@@ -75,6 +82,28 @@ func (s *Shard) advanceIndex() error {
 		}
 		s.indexer.advanced.notifyAll()
 	}
+	return nil
+}
+
+// eraseRows applies Pack.Erased to the tables of state, which must be indexed.
+func (s *Shard) eraseRows(state *catalog.Catalog) error {
+	const maxRoundTime = 50 * time.Millisecond // Readers wait for this goroutine.
+	if s.purger.tableRewriteCount.Load() == state.RewriteCount {
+		return nil
+	}
+	maps.DeleteFunc(s.indexer.erasedBytes, func(id catalog.PackID, _ int64) bool { return state.IsGarbage(id) })
+	startTime := time.Now()
+	for _, pack := range state.Sealed {
+		if pack.Erased.CountBytes() != s.indexer.erasedBytes[pack.ID] {
+			if err := s.index.EraseRows(pack); err != nil {
+				return err
+			}
+			if s.indexer.erasedBytes[pack.ID] = pack.Erased.CountBytes(); time.Since(startTime) > maxRoundTime {
+				return nil
+			}
+		}
+	}
+	s.purger.tableRewriteCount.Store(state.RewriteCount)
 	return nil
 }
 
@@ -115,17 +144,21 @@ func (s *Shard) indexSegment(reader segment.PackReader, pack catalog.Pack, offse
 	return err
 }
 
-// readFooter returns the extent and the footer of the segment that starts at offset.
-func (s *Shard) readFooter(ctx context.Context, reader segment.PackReader, id catalog.PackID, offset int64) (catalog.Extent, table.Decoded, error) {
-	var header segment.Header
-	var rows table.Decoded
-	err := reader.Read(ctx, id, offset, make([]byte, segment.HeaderBytes), func(data []byte) (err error) {
+func (s *Shard) readSegmentHeader(ctx context.Context, reader segment.PackReader, id catalog.PackID, offset int64) (header segment.Header, err error) {
+	err = reader.Read(ctx, id, offset, make([]byte, segment.HeaderBytes), func(data []byte) (err error) {
 		expected := segment.Location{LogID: s.logID, Pack: id, Offset: offset}
 		if header, err = segment.DecodeHeader(data); err == nil && header.Location != expected {
 			return fmt.Errorf("%w: segment has location %v, expected %v", checksum.ErrCorrupt, header.Location, expected)
 		}
 		return err
 	})
+	return header, err
+}
+
+// readFooter returns the extent and the footer of the segment that starts at offset.
+func (s *Shard) readFooter(ctx context.Context, reader segment.PackReader, id catalog.PackID, offset int64) (catalog.Extent, table.Decoded, error) {
+	var rows table.Decoded
+	header, err := s.readSegmentHeader(ctx, reader, id, offset)
 	if err == nil {
 		err = reader.Read(ctx, id, header.GetExtent().End-header.FooterLength, make([]byte, header.FooterLength), func(data []byte) (err error) {
 			rows, err = table.Decode(data)

@@ -6,45 +6,42 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dalmora-pay/retrace/internal/compression"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
-// MaxLookupBytes is the limit on the stored bytes that one Lookup of several traces returns.
-const MaxLookupBytes = 1 << 30
+const (
+	// MaxLookupBytes is the limit on the memory of one Lookup of several traces.
+	MaxLookupBytes = 2 << 30
+	// maxUnreservedPageBytes is the size of the pages that a lookup may read to learn the size of their payloads.
+	maxUnreservedPageBytes = 4 << 20
+)
 
 // Lookup returns, for each ID, the revisions that were applied before the call, in commit order. Each list is empty
-// or starts with a revision numbered 1: a trace whose first revision has expired is expired as a whole. Without
-// withData, Revision.Data is nil. Bytes that are missing or corrupt on this replica are read from another.
+// or starts with a revision numbered 1. Without withData, Revision.Data is nil, and an intact replica asks no other
+// node. Bytes that are missing or corrupt are read from another node or reconstructed.
 func (s *Shard) Lookup(ctx context.Context, ids []model.TraceID, withData bool) ([][]model.Revision, error) {
-	return s.lookup(ctx, ids, withData, nil)
+	return s.LookupWithin(ctx, ids, getDefaultReserve(withData))
 }
 
-// LookupWithin is Lookup with data. It calls reserve before it allocates that many bytes, and returns its error.
-func (s *Shard) LookupWithin(ctx context.Context, ids []model.TraceID, reserve func(byteCount int64) error) ([][]model.Revision, error) {
-	return s.lookup(ctx, ids, true, reserve)
+func getDefaultReserve(withData bool) func(int64) error {
+	if !withData {
+		return nil
+	}
+	return func(int64) error { return nil }
 }
 
-// IsDeleted reports whether an operator has deleted the trace.
-func (s *Shard) IsDeleted(id model.TraceID) bool { return s.getCatalog().IsDeleted(id) }
-
-func (s *Shard) lookup(ctx context.Context, ids []model.TraceID, withData bool, reserve func(int64) error) ([][]model.Revision, error) {
-	var traces [][]model.Revision
-	err := s.readIndexed(ctx, func(state *catalog.Catalog) error {
-		pages, err := s.index.FindPages(state, ids)
-		if err != nil {
-			return err
+// LookupWithin is Lookup with data, unless reserve is nil. It calls reserve, usually once, before it allocates that
+// many bytes, and returns its error.
+func (s *Shard) LookupWithin(ctx context.Context, ids []model.TraceID, reserve func(byteCount int64) error) (traces [][]model.Revision, err error) {
+	err = s.readIndexed(ctx, func(state *catalog.Catalog) error {
+		locations, err := s.index.FindPages(state, ids)
+		if err == nil {
+			traces, err = s.readTracesWithin(ctx, state, ids, locations, reserve)
 		}
-		if size := sumPageLengths(pages); withData && len(ids) > 1 && size > MaxLookupBytes {
-			return fmt.Errorf("they have %d stored bytes, expected at most %d in one request", size, MaxLookupBytes)
-		}
-		if reserve != nil {
-			if err := reserve(sumPageLengths(pages)); err != nil {
-				return err
-			}
-		}
-		traces, err = s.readTraces(ctx, state, ids, pages, withData)
 		return err
 	})
 	if err != nil {
@@ -53,14 +50,68 @@ func (s *Shard) lookup(ctx context.Context, ids []model.TraceID, withData bool, 
 	return traces, nil
 }
 
-func (s *Shard) readTraces(ctx context.Context, state *catalog.Catalog, ids []model.TraceID, pages [][]index.Location, withData bool) ([][]model.Revision, error) {
-	traces := make([][]model.Revision, len(ids))
+func (s *Shard) readTraces(ctx context.Context, state *catalog.Catalog, ids []model.TraceID, locations [][]index.Location, withData bool) ([][]model.Revision, error) {
+	return s.readTracesWithin(ctx, state, ids, locations, getDefaultReserve(withData))
+}
+
+func (s *Shard) readTracesWithin(
+	ctx context.Context, state *catalog.Catalog, ids []model.TraceID, locations [][]index.Location, reserve func(int64) error,
+) ([][]model.Revision, error) {
+	budget := lookupBudget{reserve: reserve, isLimited: len(ids) > 1}
+	for _, pages := range locations {
+		for _, page := range pages {
+			budget.addFrame(int64(page.Length))
+		}
+	}
+	if err := budget.reserveAbove(maxUnreservedPageBytes); err != nil {
+		return nil, err
+	}
+	traces, err := s.readPages(ctx, state, ids, locations, reserve != nil)
+	if err == nil && reserve != nil {
+		err = s.readPayloads(ctx, state, traces, &budget)
+	}
+	revisions := make([][]model.Revision, len(ids))
+	for index := 0; index < len(traces) && err == nil; index++ {
+		revisions[index], err = traces[index].listRevisions()
+	}
+	return revisions, err
+}
+
+// lookupBudget accounts for the memory of one lookup. With a nil reserve it permits everything.
+type lookupBudget struct {
+	reserve                   func(int64) error
+	isLimited                 bool // By MaxLookupBytes.
+	totalBytes, reservedBytes int64
+}
+
+// addFrame counts a frame twice if it may be compressed.
+func (b *lookupBudget) addFrame(length int64) {
+	if b.totalBytes += length; length <= compression.MaxBytes {
+		b.totalBytes += length
+	}
+}
+
+// reserveAbove reserves the frames since its last reservation, if they exceed threshold bytes.
+func (b *lookupBudget) reserveAbove(threshold int64) error {
+	addedBytes := b.totalBytes - b.reservedBytes
+	if b.reserve == nil || addedBytes <= threshold {
+		return nil
+	}
+	if b.isLimited && b.totalBytes > MaxLookupBytes {
+		return fmt.Errorf("they need %d bytes of memory, expected at most %d in one request", b.totalBytes, int64(MaxLookupBytes))
+	}
+	b.reservedBytes = b.totalBytes
+	return b.reserve(addedBytes)
+}
+
+func (s *Shard) readPages(ctx context.Context, state *catalog.Catalog, ids []model.TraceID, locations [][]index.Location, withData bool) ([]tracePages, error) {
+	traces := make([]tracePages, len(ids))
 	stride := max(1, min(len(ids), s.backend.GetReadConcurrency()))
 	readShare := func(first int) (err error) {
 		reader := traceReader{packs: s.backend.NewReader(), state: state, withData: withData}
 		defer reader.packs.Close()
 		for index := first; index < len(ids) && err == nil; index += stride {
-			traces[index], err = reader.readRevisions(ctx, ids[index], pages[index])
+			traces[index], err = reader.readTrace(ctx, ids[index], locations[index])
 		}
 		return err
 	}
@@ -72,6 +123,36 @@ func (s *Shard) readTraces(ctx context.Context, state *catalog.Catalog, ids []mo
 		readers.Go(func() error { return readShare(first) })
 	}
 	return traces, readers.Wait()
+}
+
+// readPayloads completes the pages of traces whose span data is in a blob.
+func (s *Shard) readPayloads(ctx context.Context, state *catalog.Catalog, traces []tracePages, budget *lookupBudget) error {
+	var required []*segment.Page
+	optional := make(map[*segment.Page]*tracePages) // In blobs whose loss is accepted, but not determined yet.
+	for traceIndex := range traces {
+		for pageIndex := range traces[traceIndex].pages {
+			if page := &traces[traceIndex].pages[pageIndex]; page.HasPayload() {
+				budget.addFrame(page.Payload.Range.Length())
+				if blob, _ := state.FindBlob(page.Payload.Stripe.Blob); blob.IsLossAccepted {
+					optional[page] = &traces[traceIndex]
+				} else {
+					required = append(required, page)
+				}
+			}
+		}
+	}
+	if err := budget.reserveAbove(0); err != nil {
+		return err
+	}
+	for page, trace := range optional {
+		if s.blobs.ReadPayloads(ctx, state, []*segment.Page{page}) != nil {
+			trace.hasLoss, trace.isLossConfirmed = true, true
+		}
+	}
+	if len(required) == 0 || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return s.blobs.ReadPayloads(ctx, state, required)
 }
 
 func sumPageLengths(traces [][]index.Location) (size int64) {

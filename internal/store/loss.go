@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,16 +15,19 @@ import (
 // maxLossFingerprints bounds the catalog's list of the traces in one lost extent.
 const maxLossFingerprints = 16384
 
-// AcceptDataLoss records the segments that no replica holds as lost, and returns their size. Until then, reads that
-// depend on them fail and repair keeps looking for a copy. Only an operator's command may call it, on the leader.
+// AcceptDataLoss records the data that no node can supply as lost, and returns its size. Until then, reads that
+// depend on it fail and repair keeps looking for a copy. Only an operator's command may call it, on the leader.
 func (s *Shard) AcceptDataLoss(ctx context.Context) (lostBytes int64, err error) {
-	if !s.group.IsLeading() {
-		return 0, errors.New("this node does not lead shard " + s.label)
+	if !s.IsLeading() {
+		return 0, errNotLeading
 	}
 	state := s.getCatalog()
 	losses, err := s.backend.FindLosses(ctx, state)
 	if err != nil {
 		return 0, fmt.Errorf("find lost segments of shard %s: %w", s.label, err)
+	}
+	if lostBytes, err = s.blobs.AcceptDataLoss(ctx); err != nil {
+		return 0, fmt.Errorf("find lost span data of shard %s: %w", s.label, err)
 	}
 	for _, loss := range losses {
 		loss.Fingerprints = s.listLostTraces(state, loss)
@@ -67,8 +69,8 @@ func (s *Shard) listLostTraces(state *catalog.Catalog, loss catalog.Loss) (finge
 	return slices.Compact(fingerprints)
 }
 
-// markStorageLoss makes the last readable revision of a trace say that stored spans are, or may be, lost.
-func markStorageLoss(revision *model.Revision, confirmed bool, detail string) error {
+// MarkStorageLoss makes the last readable revision of a trace say that stored spans are, or may be, lost.
+func MarkStorageLoss(revision *model.Revision, confirmed bool, detail string) error {
 	stored, err := manifest.Decode(revision.Manifest)
 	if err != nil {
 		return fmt.Errorf("read trace %s: %w", revision.Header.TraceID, err)

@@ -2,12 +2,16 @@ package store
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const proposalTimeout = 5 * time.Second
+
+var errNotLeading = errors.New("this node does not lead the shard")
 
 // startMaintenance runs each task on its own goroutine, so that one that waits for a peer delays no other.
 func (s *Shard) startMaintenance() {
@@ -29,10 +33,26 @@ func (s *Shard) startMaintenance() {
 	})
 	s.startTask("maintain back end", nil, func() error {
 		// A catalog from the previous round does not list the segments that are still arriving from the leader.
-		err := s.backend.Maintain(s.ctx, previousState, s.group.IsLeading())
+		err := s.maintainBackend(previousState)
 		previousState = s.getCatalog()
 		return err
 	})
+	s.startTask("close blobs", nil, func() error { return s.blobs.CloseBlobs(s.ctx) })
+	s.startTask("audit blobs", nil, func() error { return s.blobs.Audit(s.ctx) })
+	s.startTask("scrub blobs", nil, func() error { return s.blobs.Scrub(s.ctx) })
+	s.startPeriodicTask("purge deleted traces", purgeCheckInterval, nil, func() error { return s.purgeIfDue(time.Now()) })
+}
+
+func (s *Shard) maintainBackend(state *catalog.Catalog) error {
+	isLeading := s.IsLeading()
+	maintainErr := s.backend.Maintain(s.ctx, state, isLeading)
+	isErased, err := s.backend.ErasePages(s.ctx, state, isLeading)
+	if isErased {
+		s.purger.packRewriteCount.Store(state.RewriteCount)
+	} else {
+		s.purger.packRewriteCount.Store(0)
+	}
+	return errors.Join(maintainErr, err)
 }
 
 func (s *Shard) startTask(name string, demand <-chan struct{}, run func() error) {
@@ -41,7 +61,7 @@ func (s *Shard) startTask(name string, demand <-chan struct{}, run func() error)
 
 // compactIndex pauses on a full disk, because a merge needs space for a second copy of its runs.
 func (s *Shard) compactIndex() error {
-	if s.capacity.diskLow.Load() {
+	if s.capacity.disk.isLow.Load() {
 		return nil
 	}
 	return s.index.Compact(s.ctx, s.getCatalog().StartPosition)
@@ -53,18 +73,33 @@ func (s *Shard) propose(ctx context.Context, command []byte) error {
 	return s.group.ProposeAndWait(ctx, command)
 }
 
+// waitInTerm polls condition until it is true. It fails if this node does not lead in term, or the shard closes.
+func (s *Shard) waitInTerm(ctx context.Context, term uint64, condition func() bool) error {
+	for delay := time.Millisecond; term != 0 && s.group.GetLeadingTerm() == term && s.ctx.Err() == nil; delay = min(delay+delay/2, s.node.maintenanceInterval) {
+		if condition() {
+			return nil
+		}
+		if !wait.Sleep(ctx, delay) {
+			return ctx.Err()
+		}
+	}
+	return errNotLeading
+}
+
 func (s *Shard) updateGauges() {
 	state, gauges := s.getCatalog(), s.node.metrics
 	var lostBytes, full int64
 	for _, pack := range state.ListPacks() {
-		for _, extent := range pack.GetLostExtents() {
-			lostBytes += extent.Length()
-		}
+		lostBytes += pack.GetLostExtents().CountBytes()
+	}
+	for index := range state.ClosedBlobs {
+		lostBytes += state.ClosedBlobs[index].Lost.CountBytes()
 	}
 	if !s.HasCapacity() {
 		full = 1
 	}
-	gauges.storedBytes.WithLabelValues(s.label).Set(float64(state.EndPosition - state.StartPosition))
+	gauges.storedBytes.WithLabelValues(s.label).Set(float64(state.GetSize()))
+	gauges.degradedBytes.WithLabelValues(s.label).Set(float64(s.blobs.CountDegradedBytes()))
 	gauges.missingBytes.WithLabelValues(s.label).Set(float64(s.backend.CountMissingBytes(state)))
 	gauges.lostBytes.WithLabelValues(s.label).Set(float64(lostBytes))
 	gauges.full.WithLabelValues(s.label).Set(float64(full))

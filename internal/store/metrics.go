@@ -8,8 +8,10 @@ import (
 type metrics struct {
 	writeSeconds                                             prometheus.Histogram
 	writtenBytes, writeFailures, repairedBytes, corruptBytes prometheus.Counter
+	stripeBytes, repeatedStripes, degradedReads              prometheus.Counter
+	writableNodes                                            prometheus.Gauge
 	// These have the label "shard".
-	storedBytes, missingBytes, lostBytes, unexportedBytes, full *prometheus.GaugeVec
+	storedBytes, missingBytes, degradedBytes, lostBytes, unexportedBytes, full *prometheus.GaugeVec
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -25,11 +27,16 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		writeSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "write_seconds", Help: "Time to make a segment durable.", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 15),
 		}),
-		writtenBytes:    newCounter("written_bytes_total", "Segment bytes that this node made durable as a leader."),
+		writableNodes:   factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "writable_nodes", Help: "Coordinators to which this node sends fragments: not down, slow or full."}),
+		writtenBytes:    newCounter("written_bytes_total", "Bytes that this node made durable as a leader, without redundancy."),
 		writeFailures:   newCounter("write_failures_total", "Segment writes that failed and must be retried."),
-		repairedBytes:   newCounter("repaired_bytes_total", "Segment bytes that this node fetched from peers."),
-		corruptBytes:    newCounter("corrupt_bytes_total", "Bytes of local segments that failed verification."),
-		storedBytes:     newShardGauge("stored_bytes", "Bytes of the shard's segments."),
+		repairedBytes:   newCounter("repaired_bytes_total", "Bytes of segments that this node fetched from peers, and of fragments that it rebuilt."),
+		corruptBytes:    newCounter("corrupt_bytes_total", "Bytes of local segments and fragments that failed verification."),
+		stripeBytes:     newCounter("erasure_coded_bytes_total", "The part of the written bytes that is erasure-coded, without parity."),
+		repeatedStripes: newCounter("repeated_stripes_total", "Writes of span data that were abandoned because a node was slow or failed."),
+		degradedReads:   newCounter("degraded_reads_total", "Attempts to reconstruct the span data of a revision from parity."),
+		degradedBytes:   newShardGauge("degraded_bytes", "Bytes of fragments that are unreachable or damaged, on the shard's leader."),
+		storedBytes:     newShardGauge("stored_bytes", "Bytes of the shard's traces, without redundancy."),
 		missingBytes:    newShardGauge("missing_bytes", "Segment bytes that this replica has yet to fetch."),
 		lostBytes:       newShardGauge("lost_bytes", "Bytes of segments that an operator has declared lost."),
 		unexportedBytes: newShardGauge("unexported_bytes", "Segment bytes that the OTLP export has yet to deliver."),
@@ -38,7 +45,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 }
 
 func (m *metrics) deleteShard(label string) {
-	for _, gauge := range []*prometheus.GaugeVec{m.storedBytes, m.missingBytes, m.lostBytes, m.unexportedBytes, m.full} {
+	for _, gauge := range []*prometheus.GaugeVec{m.storedBytes, m.missingBytes, m.degradedBytes, m.lostBytes, m.unexportedBytes, m.full} {
 		gauge.DeleteLabelValues(label)
 	}
 }

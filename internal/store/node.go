@@ -2,7 +2,8 @@
 //
 // Span data does not pass through Raft. Shard.Write makes a segment durable in a back end and returns a small
 // command. The segment becomes visible when that command is applied to the catalog. Each replica then indexes it
-// from its footer. Retention, repair, scrub and garbage collection run in the background.
+// from its footer. Large span data is kept apart, in package erasure.
+// Retention, repair, scrub and garbage collection run in the background.
 //
 // Nothing is deleted unless the applied catalog rules out its use in every later state, so the store is safe while
 // Raft replays its log after a restart.
@@ -12,27 +13,54 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dalmora-pay/retrace/internal/filesystem"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/erasure"
+	"github.com/dalmora-pay/retrace/internal/store/fragment"
 	"github.com/dalmora-pay/retrace/internal/store/s3"
+	"github.com/dalmora-pay/retrace/internal/store/scrub"
 	"github.com/dalmora-pay/retrace/internal/transport"
 )
 
 const pathPrefix = "/store/v1/"
 
+// Member is a coordinator of the cluster.
+type Member = erasure.Member
+
+// Topology describes the cluster.
+type Topology = erasure.Topology
+
+// Coordinator is the process that a Node belongs to. Its methods are called concurrently.
+type Coordinator interface {
+	GetStorageTopology() Topology
+	// GetPendingTriggers returns the accepted triggers of a trace that no committed revision has finished.
+	GetPendingTriggers(shard int, id model.TraceID) []model.Trigger
+	// ListPendingTraces returns the traces that have such triggers.
+	ListPendingTraces(shard int) []model.TraceID
+}
+
 // Node holds what the shards of one coordinator share.
 type Node struct {
 	*taskGroup
-	config  Config
-	name    string
-	network *transport.Network
-	metrics *metrics
-	bucket  *s3.Bucket // Nil for the replicated back end.
-	access  bucketAccess
+	config      Config
+	name        string
+	network     *transport.Network
+	metrics     *metrics
+	bucket      *s3.Bucket // Nil for the replicated back end.
+	access      bucketAccess
+	scrubReader scrub.Reader
+	mux         *http.ServeMux
+
+	// Start sets these.
+	coordinator Coordinator
+	holders     *erasure.Cluster
+	disk        diskState
 
 	// Tests replace these before OpenShard.
 	packBytes           int64
@@ -50,7 +78,7 @@ func NewNode(config Config, nodeName string, network *transport.Network, mux *ht
 		return nil, fmt.Errorf("configure store: %w", err)
 	}
 	node := &Node{
-		config: config, name: nodeName, network: network, taskGroup: newTaskGroup(logger), metrics: newMetrics(registry),
+		config: config, name: nodeName, network: network, mux: mux, scrubReader: scrub.NewReader(), taskGroup: newTaskGroup(logger), metrics: newMetrics(registry),
 		packBytes: config.getPackBytes(), maintenanceInterval: 250 * time.Millisecond,
 		measureDisk: filesystem.GetUsage, shards: make(map[string]*Shard),
 	}
@@ -65,28 +93,55 @@ func NewNode(config Config, nodeName string, network *transport.Network, mux *ht
 	return node, nil
 }
 
-// Start starts the background work that the shards share.
-func (node *Node) Start() {
-	node.startPeriodicTask("check bucket access", node.maintenanceInterval, nil, node.checkBucketAccess)
+// Start opens the fragment files in directory, and starts the work that the shards share. It must precede OpenShard.
+func (node *Node) Start(directory string, coordinator Coordinator) {
+	node.coordinator = coordinator
+	node.holders = erasure.NewCluster(erasure.ClusterOptions{
+		LocalName: node.name, Network: node.network, IsDiskLow: node.disk.isLow.Load, Logger: node.logger,
+		GetTopology: coordinator.GetStorageTopology, MinParity: node.config.Parity,
+		Disk: &fragment.Disk{
+			Directory: directory, ScrubReader: node.scrubReader, HasSpace: node.disk.hasSpace, Logger: node.logger, CorruptBytes: node.metrics.corruptBytes,
+		},
+	})
+	checkDisk := func() error { return node.measureFreeSpace(filepath.Dir(directory), &node.disk) }
+	pollHolders := func() error {
+		node.holders.Poll(node.ctx)
+		node.metrics.writableNodes.Set(float64(node.holders.CountWritable()))
+		return nil
+	}
+	if node.bucket != nil {
+		node.startPeriodicTask("check bucket access", node.maintenanceInterval, nil, node.checkBucketAccess)
+		return
+	}
+	_, _ = checkDisk(), pollHolders() // The periodic task logs a failure.
+	node.startPeriodicTask("check fragment disk", node.maintenanceInterval, nil, checkDisk)
+	node.startPeriodicTask("poll fragment holders", node.maintenanceInterval, nil, pollHolders)
+	handler := node.holders.NewHandler()
+	node.mux.Handle(fragment.PathPrefix, transport.RequireRole(transport.RoleCoordinator,
+		http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { node.serveRequest(handler, writer, request) })))
 }
 
-// CheckReady returns nil if the node can store traces, and otherwise the reason.
-func (node *Node) CheckReady() error { return node.CheckBackend() }
+// CheckReady returns nil if the node can store traces and has the fragments that it should, and otherwise the reason.
+func (node *Node) CheckReady() error {
+	if node.bucket != nil {
+		return node.CheckBackend()
+	}
+	return node.holders.CheckReady()
+}
 
 // Close stops the work of Start and waits for it. All shards must be closed.
-func (node *Node) Close() { node.stopTasks() }
+func (node *Node) Close() {
+	node.stopTasks()
+	node.holders.Close()
+}
 
 func (node *Node) routeRequest(writer http.ResponseWriter, request *http.Request) {
 	node.mutex.Lock()
 	shard := node.shards[request.PathValue("log")]
-	if shard != nil {
-		shard.goroutines.Add(1)
-	}
 	node.mutex.Unlock()
 	if shard == nil {
 		http.Error(writer, "this node has no replica of the shard", http.StatusServiceUnavailable)
 		return
 	}
-	defer shard.goroutines.Done()
-	shard.serveRequest(writer, request)
+	shard.serveRequest(http.StripPrefix(shard.peers.PathPrefix, shard.mux), writer, request)
 }

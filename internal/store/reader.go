@@ -26,9 +26,22 @@ func (t *tracePages) listRevisions() (revisions []model.Revision, err error) {
 		revisions = append(append(revisions, t.pages[index].Earlier...), t.pages[index].Revision)
 	}
 	if t.hasLoss {
-		err = markStorageLoss(&revisions[len(revisions)-1], t.isLossConfirmed, "a lost segment may have held spans of this trace")
+		err = MarkStorageLoss(&revisions[len(revisions)-1], t.isLossConfirmed, "a lost segment may have held spans of this trace")
 	}
 	return revisions, err
+}
+
+// dropLostPayloads records the payloads that are lost, and reports whether the loss of another is accepted.
+func (t *tracePages) dropLostPayloads(state *catalog.Catalog) (isLossAccepted bool) {
+	for index := range t.pages {
+		if page := &t.pages[index]; page.HasPayload() {
+			blob, _ := state.FindBlob(page.Payload.Stripe.Blob)
+			if isLossAccepted = isLossAccepted || blob.IsLossAccepted; blob.IsLost(page.Payload.Stripe.Extent, page.Payload.Range) {
+				page.Payload, t.hasLoss, t.isLossConfirmed = segment.Pointer{}, true, true
+			}
+		}
+	}
+	return isLossAccepted
 }
 
 // traceReader decodes the pages of traces on one goroutine. It reads no payloads.
@@ -70,14 +83,9 @@ func (r *traceReader) readTrace(ctx context.Context, id model.TraceID, locations
 	if len(trace.pages) > 0 {
 		trace.hasLoss, trace.isLossConfirmed = r.state.FindLostRevision(id, trace.firstPosition)
 	}
-	for index := range trace.pages {
-		if page := &trace.pages[index]; page.HasPayload() {
-			blob, _ := r.state.FindBlob(page.Payload.Stripe.Blob)
-			if blob.IsLost(page.Payload.Stripe.Extent, page.Payload.Range) {
-				page.Payload, trace.hasLoss, trace.isLossConfirmed = segment.Pointer{}, true, true
-			}
-			trace.hasLoss = trace.hasLoss || blob.IsLossAccepted && !r.withData
-		}
+	// A read of the payloads settles whether an accepted loss concerns this trace.
+	if isLossAccepted := trace.dropLostPayloads(r.state); isLossAccepted && !r.withData {
+		trace.hasLoss = true
 	}
 	return trace, nil
 }

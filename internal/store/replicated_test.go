@@ -15,7 +15,9 @@ import (
 
 func TestReplicatedConformance(t *testing.T) {
 	t.Parallel()
-	runConformanceSuite(t, backendFixture{Config{Backend: BackendReplicated}, func(replica *testReplica) (count int, size int64) {
+	config := Config{Backend: BackendReplicated, DisableErasureCoding: true}
+	runLifecycleSuite(t, lifecycleFixture{config: config})
+	runConformanceSuite(t, backendFixture{config, func(replica *testReplica) (count int, size int64) {
 		for _, content := range replica.readPackFiles() {
 			count, size = count+1, size+int64(len(content))
 		}
@@ -147,7 +149,7 @@ func TestLowDiskRefusesTriggersBeforeSegments(t *testing.T) {
 	}
 	for _, replica := range cluster.replicas[1:] {
 		replica.freeBytes.Store(900)
-		testutil.WaitUntil(t, "the replica takes no segments", replica.shard.capacity.diskExhausted.Load)
+		testutil.WaitUntil(t, "the replica takes no segments", replica.shard.capacity.disk.isExhausted.Load)
 	}
 	if _, err := cluster.write(revisions[3]); err == nil {
 		t.Fatal("a write used the space that is reserved for the Raft log")

@@ -21,12 +21,15 @@ type retentionEnforcer struct {
 func (r *retentionEnforcer) enforce(now time.Time) error {
 	s, config := r.shard, &r.shard.node.config
 	state := s.getCatalog()
-	startPosition, isLeading := planExpiry(state, config, now), s.group.IsLeading()
+	term := s.group.GetLeadingTerm()
+	isLeading := term != 0
+	startPosition, size := planExpiry(state, config, now)
 	if isLeading && startPosition > state.StartPosition {
 		// Deletion is irreversible, so this node's clock alone does not decide it.
-		startPosition = planExpiry(state, config, s.fetchMajorityTime(now))
+		startPosition, size = planExpiry(state, config, s.fetchMajorityTime(now))
+		startPosition = s.limitExpiry(state, startPosition)
 	}
-	overSizeCap := config.exceedsSizeCap(state.EndPosition - startPosition)
+	overSizeCap := config.exceedsSizeCap(size)
 	s.capacity.overSizeCap.Store(overSizeCap)
 	if r.openPack != state.Open.ID {
 		r.openPack, r.openSince = state.Open.ID, time.UnixMicro(min(now.UnixMicro(), state.Open.WrittenAtUnixMicro))
@@ -38,10 +41,18 @@ func (r *retentionEnforcer) enforce(now time.Time) error {
 		return s.propose(s.ctx, catalog.EncodeExpire(startPosition))
 	}
 	mustSeal := now.Sub(r.openSince) >= config.getPackDuration() || overSizeCap && len(state.Sealed) == 0
-	if state.Open.Length > 0 && mustSeal && s.allocator.closePack(state.Open) {
-		return s.propose(s.ctx, catalog.EncodeSeal(state.Open.ID))
+	if state.Open.Length > 0 && mustSeal {
+		return s.sealPack(s.ctx, term, state.Open)
 	}
 	return nil
+}
+
+// sealPack directs later writes to a new pack and a new blob. It seals the open pack unless a write to it is in flight.
+func (s *Shard) sealPack(ctx context.Context, term uint64, open catalog.Pack) error {
+	if s.blobs.StartNewBlob(); !s.allocator.closePack(term, open) {
+		return nil
+	}
+	return s.propose(ctx, catalog.EncodeSeal(open.ID))
 }
 
 // fetchMajorityTime returns the latest time that the clocks of a majority of the voters have reached, or the zero time
@@ -78,16 +89,15 @@ func listExpirablePacks(state *catalog.Catalog, config *Config) []catalog.Pack {
 	})]
 }
 
-// planExpiry returns the start position after deleting every pack that may be deleted.
-func planExpiry(state *catalog.Catalog, config *Config, now time.Time) int64 {
-	position := state.StartPosition
+// planExpiry returns the start position and the size after deleting every pack that may be deleted.
+func planExpiry(state *catalog.Catalog, config *Config, now time.Time) (position, size int64) {
+	position, size = state.StartPosition, state.GetSize()
 	for _, pack := range listExpirablePacks(state, config) {
-		age := now.Sub(time.UnixMicro(pack.WrittenAtUnixMicro))
-		isDue := age >= config.Retention || age >= config.MinRetention && config.exceedsSizeCap(state.EndPosition-position)
-		if !isDue {
+		age := now.Sub(time.UnixMicro(pack.WrittenAtUnixMicro).Add(config.getExpiryMargin()))
+		if isDue := age >= config.Retention || age >= config.MinRetention && config.exceedsSizeCap(size); !isDue {
 			break
 		}
-		position = pack.GetEndPosition()
+		position, size = pack.GetEndPosition(), size-pack.GetSize()
 	}
-	return position
+	return position, size
 }

@@ -31,6 +31,16 @@ func TestS3Conformance(t *testing.T) {
 		}
 		return count, size
 	}})
+	runLifecycleSuite(t, lifecycleFixture{config, func(shard *Shard) (content []byte) {
+		options := minio.ListObjectsOptions{Prefix: "test/" + shard.formatLogID() + "/", Recursive: true}
+		for info := range client.ListObjectsIter(t.Context(), testserver.S3Bucket, options) {
+			object, err := client.GetObject(t.Context(), testserver.S3Bucket, info.Key, minio.GetObjectOptions{})
+			require.NoError(t, err)
+			data, _ := io.ReadAll(object) // A merge may have deleted it.
+			content = append(content, data...)
+		}
+		return content
+	}})
 	t.Run("Outage", func(t *testing.T) {
 		t.Parallel()
 		var isDown atomic.Bool

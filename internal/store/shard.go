@@ -18,6 +18,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/durable"
 	"github.com/dalmora-pay/retrace/internal/peerrpc"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/erasure"
 	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
 	"github.com/dalmora-pay/retrace/internal/store/replicated"
@@ -35,6 +36,10 @@ type Group interface {
 	ProposeAndWait(ctx context.Context, command []byte) error
 	// IsLeading reports whether this node leads and has applied an entry of its own term.
 	IsLeading() bool
+	// GetLeadingTerm returns that term, or zero.
+	GetLeadingTerm() uint64
+	// ProposeInTerm appends a command after those proposed before. It fails only if the term is over.
+	ProposeInTerm(term uint64, command []byte) error
 	GetReplicas() []Replica
 }
 
@@ -46,6 +51,8 @@ type backend interface {
 	GetReadConcurrency() int
 	// Maintain brings the stored bytes closer to state, which may be out of date.
 	Maintain(ctx context.Context, state *catalog.Catalog, leading bool) error
+	// ErasePages applies Pack.Erased to the stored bytes for which this replica is responsible.
+	ErasePages(ctx context.Context, state *catalog.Catalog, leading bool) (isFinished bool, err error)
 	// FindLosses returns the segments of state of which no copy exists.
 	FindLosses(ctx context.Context, state *catalog.Catalog) ([]catalog.Loss, error)
 	CountMissingBytes(state *catalog.Catalog) int64
@@ -55,18 +62,22 @@ type backend interface {
 // Shard is one replica of one shard's store. It is safe for concurrent use.
 type Shard struct {
 	*taskGroup
-	node      *Node
-	label     string // The shard number.
-	logID     uint64
-	directory string
-	group     Group
-	peers     *peer.Client
-	mux       *http.ServeMux
-	backend   backend
-	index     *index.Index
-	indexer   indexer
-	allocator allocator
-	capacity  capacity
+	node        *Node
+	number      int
+	label       string // The text of number.
+	logID       uint64
+	directory   string
+	group       Group
+	peers       *peer.Client
+	mux         *http.ServeMux
+	backend     backend
+	index       *index.Index
+	indexer     indexer
+	allocator   allocator
+	capacity    capacity
+	blobs       *erasure.Shard
+	purger      purger
+	importMutex sync.Mutex
 
 	catalogMutex sync.Mutex
 	catalog      catalog.Catalog
@@ -76,12 +87,12 @@ type Shard struct {
 
 // OpenShard opens the replica in directory, with an empty catalog. Raft then restores and replays the catalog.
 func (node *Node) OpenShard(shard int, directory, clusterID string, group Group) (*Shard, error) {
-	s := &Shard{node: node, label: strconv.Itoa(shard), directory: directory, group: group, mux: http.NewServeMux()}
+	s := &Shard{node: node, number: shard, label: strconv.Itoa(shard), directory: directory, group: group, mux: http.NewServeMux()}
 	s.taskGroup = newTaskGroup(node.logger.With("shard", shard))
 	s.logID = xxhash.Sum64String(clusterID + "/" + s.label)
 	s.peers = &peer.Client{LocalName: node.name, Network: node.network, PathPrefix: pathPrefix + s.formatLogID(), GetReplicas: group.GetReplicas}
-	s.allocator.packBytes = node.packBytes
-	s.indexer.demand = wait.NewSignal()
+	s.allocator.logID, s.allocator.packBytes = s.logID, node.packBytes
+	s.indexer.demand, s.indexer.erasedBytes = wait.NewSignal(), make(map[catalog.PackID]int64)
 	var err error
 	if s.index, err = index.Open(filepath.Join(directory, "index"), s.logger); err != nil {
 		return nil, fmt.Errorf("open store of shard %d: %w", shard, err)
@@ -93,6 +104,8 @@ func (node *Node) OpenShard(shard int, directory, clusterID string, group Group)
 	s.mux.HandleFunc("GET /tables/{pack}", s.serveTable)
 	s.mux.Handle("POST /disk-low", peerrpc.NewHandler(s.serveDiskLow))
 	s.mux.Handle("POST /time", peerrpc.NewHandler(serveTime))
+	s.mux.Handle("POST /rewrite-count", peerrpc.NewHandler(s.serveRewriteCount))
+	s.blobs = s.openBlobs()
 	s.startMaintenance()
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
@@ -124,23 +137,19 @@ func (s *Shard) openBackend() (backend, error) {
 	}
 	return replicated.Open(replicated.Options{
 		Directory: filepath.Join(s.directory, "packs"), LogID: s.logID, Peers: s.peers, Logger: s.logger,
-		HasSpace:      func() bool { return !s.capacity.diskExhausted.Load() },
-		ScrubInterval: s.node.config.ScrubInterval,
+		HasSpace:      s.capacity.disk.hasSpace,
+		ScrubInterval: s.node.config.ScrubInterval, ScrubReader: s.node.scrubReader,
 		RepairedBytes: s.node.metrics.repairedBytes, CorruptBytes: s.node.metrics.corruptBytes,
 	}, s.mux)
 }
 
-// serveRequest runs a handler for a peer. Close interrupts it, even if the peer has stopped reading.
-func (s *Shard) serveRequest(writer http.ResponseWriter, request *http.Request) {
-	interrupted := make(chan struct{})
-	stop := context.AfterFunc(s.ctx, func() {
-		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now()) // Fails only if the connection is closed.
-		close(interrupted)
+func (s *Shard) openBlobs() *erasure.Shard {
+	node := s.node
+	return node.holders.OpenShard(erasure.Options{
+		LogID: s.logID, GetCatalog: s.getCatalog, GetLeadingTerm: s.group.GetLeadingTerm, Propose: s.propose,
+		BlobBytes: node.packBytes, ScrubInterval: node.config.ScrubInterval, RepairDelay: node.config.RepairDelay,
+		RepairedBytes: node.metrics.repairedBytes, RepeatedStripes: node.metrics.repeatedStripes, DegradedReads: node.metrics.degradedReads,
 	})
-	http.StripPrefix(s.peers.PathPrefix, s.mux).ServeHTTP(writer, request.WithContext(s.ctx))
-	if !stop() {
-		<-interrupted
-	}
 }
 
 func (s *Shard) getCatalog() *catalog.Catalog {
@@ -193,6 +202,7 @@ func (s *Shard) Close() {
 	delete(s.node.shards, s.formatLogID())
 	s.node.mutex.Unlock()
 	s.stopTasks()
+	s.blobs.Close()
 	s.backend.Close()
 	s.index.Close()
 	s.node.metrics.deleteShard(s.label)

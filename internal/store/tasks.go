@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ type taskGroup struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	stopMutex  sync.Mutex // Orders the start of a request and cancel.
 }
 
 func newTaskGroup(logger *slog.Logger) *taskGroup {
@@ -42,7 +44,34 @@ func (g *taskGroup) startPeriodicTask(name string, interval time.Duration, deman
 	})
 }
 
+// serveRequest runs a handler for a peer. stopTasks interrupts it, even if the peer has stopped reading or writing.
+func (g *taskGroup) serveRequest(handler http.Handler, writer http.ResponseWriter, request *http.Request) {
+	g.stopMutex.Lock()
+	isStopped := g.ctx.Err() != nil
+	if !isStopped {
+		g.goroutines.Add(1)
+		defer g.goroutines.Done()
+	}
+	g.stopMutex.Unlock()
+	if isStopped {
+		http.Error(writer, "the store is closed", http.StatusServiceUnavailable)
+		return
+	}
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(g.ctx, func() {
+		controller := http.NewResponseController(writer)
+		_, _ = controller.SetReadDeadline(time.Now()), controller.SetWriteDeadline(time.Now()) // They fail only if the connection is closed.
+		close(interrupted)
+	})
+	handler.ServeHTTP(writer, request.WithContext(g.ctx))
+	if !stop() {
+		<-interrupted
+	}
+}
+
 func (g *taskGroup) stopTasks() {
+	g.stopMutex.Lock()
 	g.cancel()
+	g.stopMutex.Unlock()
 	g.goroutines.Wait()
 }

@@ -73,6 +73,15 @@ func EncodeCloseBlobs(limit BlobID) []byte { return appendPackID(encodeCommand(k
 // blob.Generation is one more than the current one.
 func EncodeReplaceBlob(blob Blob) []byte { return appendBlob(encodeCommand(kindReplaceBlob), blob) }
 
+// EncodeBlobLoss returns the command that sets IsLossAccepted of closed blobs.
+func EncodeBlobLoss(ids []BlobID) []byte {
+	command := encodeCommand(kindBlobLoss)
+	for _, id := range ids {
+		command = appendPackID(command, id)
+	}
+	return command
+}
+
 func findBlobIndex(blobs []Blob, id BlobID) (int, bool) {
 	return slices.BinarySearchFunc(blobs, id, func(blob Blob, id BlobID) int { return blob.ID.Compare(id) })
 }
@@ -115,9 +124,6 @@ func (c *Catalog) appendStripe(stripe Stripe, layout Layout) error {
 	}
 	blob := &c.OpenBlobs[index]
 	blob.Extents, blob.EndPosition = blob.Extents.Add(stripe.Extent), c.EndPosition
-	dataBytes := stripe.Extent.Length() * int64(layout.DataCount)
-	c.Open.StripeBytes += dataBytes
-	c.stripeBytes += dataBytes
 	return nil
 }
 
@@ -142,6 +148,16 @@ func (c *Catalog) replaceBlob(blob Blob) {
 		c.ClosedBlobs[index] = blob
 		c.RewriteCount++
 	}
+}
+
+func (c *Catalog) acceptBlobLoss(reader *codec.Reader) {
+	c.ClosedBlobs = slices.Clone(c.ClosedBlobs)
+	for reader.HasMore() {
+		if index, found := findBlobIndex(c.ClosedBlobs, readPackID(reader)); found {
+			c.ClosedBlobs[index].IsLossAccepted = true
+		}
+	}
+	c.RewriteCount++
 }
 
 func appendLayout(dst []byte, layout Layout) []byte {

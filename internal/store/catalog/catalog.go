@@ -84,7 +84,7 @@ type Catalog struct {
 
 	Refusals   Refusals
 	Tombstones []Tombstone // Sorted by trace ID.
-	// RewriteCount counts the commands that have replaced a blob or erased pages.
+	// RewriteCount counts the commands that have changed a closed blob or erased pages.
 	RewriteCount int64
 }
 
@@ -121,7 +121,9 @@ func (c *Catalog) findSealedIndex(id PackID) (int, bool) {
 }
 
 // IsFinal reports whether no further segment of the pack can be committed.
-func (c *Catalog) IsFinal(id PackID) bool { return id.Compare(c.LatestID) <= 0 && id != c.Open.ID }
+func (c *Catalog) IsFinal(id PackID) bool {
+	return (id.Compare(c.LatestID) <= 0 || id.Term < c.ClosedBlobLimit.Term) && id != c.Open.ID
+}
 
 // IsGarbage reports whether the pack has expired or can never be committed. A true result holds for every later
 // state, so it is safe to act on while Raft replays the log.

@@ -24,6 +24,7 @@ const (
 	kindErase
 	kindExpireTombstones
 	kindRefusalChange
+	kindBlobLoss
 )
 
 // Append commits one durable segment.
@@ -37,6 +38,11 @@ type Append struct {
 	// Stripe and Layout are zero if the segment holds all its span data.
 	Stripe Stripe
 	Layout Layout
+}
+
+// GetStripeBytes returns the size of the segment's stripe without parity.
+func (segment *Append) GetStripeBytes() int64 {
+	return segment.Stripe.Extent.Length() * int64(segment.Layout.DataCount)
 }
 
 // EncodeAppend returns the command that commits a segment. A segment of a new pack seals the open pack.
@@ -147,6 +153,8 @@ func (c *Catalog) Apply(command []byte) error {
 		next.expireTombstones(readInteger(&reader))
 	case kindRefusalChange:
 		next.Refusals = next.Refusals.Apply(readRefusalChange(&reader))
+	case kindBlobLoss:
+		next.acceptBlobLoss(&reader)
 	default:
 		reader.Fail()
 	}
@@ -176,6 +184,8 @@ func (c *Catalog) appendSegment(segment Append) error {
 		c.Sealed = slices.Clone(c.Sealed)
 		c.Sealed[index].WrittenAtUnixMicro = max(c.Sealed[index].WrittenAtUnixMicro, segment.WrittenAtUnixMicro)
 	}
+	c.Open.StripeBytes += segment.GetStripeBytes()
+	c.stripeBytes += segment.GetStripeBytes()
 	if segment.Layout.DataCount > 0 {
 		return c.appendStripe(segment.Stripe, segment.Layout)
 	}

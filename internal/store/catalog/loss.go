@@ -64,6 +64,11 @@ func (c *Catalog) FindLostRevision(id model.TraceID, position int64) (found, con
 	return found, false
 }
 
+// HasLoss reports whether an operator has given up any segment or part of a blob that has not expired.
+func (c *Catalog) HasLoss() bool {
+	return c.lossEndPosition > 0 || slices.ContainsFunc(c.ClosedBlobs, func(blob Blob) bool { return blob.IsLossAccepted || len(blob.Lost) > 0 })
+}
+
 func (c *Catalog) recordLoss(loss Loss) {
 	pack := &c.Open
 	if index, found := c.findSealedIndex(loss.Pack); found {

@@ -10,7 +10,6 @@ package replicated
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
@@ -21,6 +20,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/peerrpc"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
+	"github.com/dalmora-pay/retrace/internal/store/scrub"
 )
 
 // Options configures a Backend.
@@ -32,6 +32,7 @@ type Options struct {
 	HasSpace func() bool
 	// ScrubInterval is the longest time in which every pack is verified once.
 	ScrubInterval time.Duration
+	ScrubReader   scrub.Reader
 	Logger        *slog.Logger
 	RepairedBytes prometheus.Counter
 	CorruptBytes  prometheus.Counter
@@ -40,9 +41,8 @@ type Options struct {
 // Backend is one replica of one shard. It is safe for concurrent use.
 type Backend struct {
 	Options
-	disk           *disk
-	receiveBuffers sync.Pool
-	rejectionLog   rate.Sometimes
+	disk         *disk
+	rejectionLog rate.Sometimes
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -51,9 +51,7 @@ type Backend struct {
 	mutex   sync.Mutex
 	targets map[string]*target // By node name.
 
-	// Only Maintain uses these fields.
-	scrubCount uint32
-	scrubbedAt time.Time
+	scrubSchedule *scrub.Schedule // Only Maintain uses it.
 }
 
 // Open recovers the packs in options.Directory and registers the handlers for peers on mux. A handler returns once
@@ -65,11 +63,9 @@ func Open(options Options, mux *http.ServeMux) (*Backend, error) {
 	}
 	b := &Backend{Options: options, disk: local, targets: make(map[string]*target)}
 	b.ctx, b.cancel = context.WithCancel(context.Background())
-	b.receiveBuffers.New = func() any { return new([]byte) }
 	b.rejectionLog.Interval = 10 * time.Second
-	// A random start keeps frequent restarts from leaving the same packs unverified.
-	b.scrubCount, b.scrubbedAt = rand.Uint32(), time.Now()
-	mux.HandleFunc("/segments", b.serveSegmentStream)
+	b.scrubSchedule = scrub.NewSchedule(options.ScrubInterval, time.Now())
+	mux.Handle("/segments", peer.RequireNode(b.Peers.LocalName, peer.NewStreamHandler(b.receiveSegment)))
 	mux.HandleFunc("GET /packs/{pack}", b.serveRange)
 	mux.Handle("POST /extents", peerrpc.NewHandler(b.serveExtents))
 	return b, nil
@@ -92,7 +88,7 @@ func (b *Backend) Maintain(ctx context.Context, state *catalog.Catalog, isLeadin
 	if err := b.disk.reconcile(state); err != nil {
 		b.Logger.Warn("pack cleanup failed", "error", err)
 	}
-	b.scrub(state)
+	b.scrub(ctx, state)
 	return b.repair(ctx, state)
 }
 
@@ -103,6 +99,6 @@ func (b *Backend) Close() {
 	b.mutex.Unlock()
 	b.goroutines.Wait()
 	for _, destination := range b.targets {
-		destination.closeIdleStreams()
+		destination.idleStreams.CloseAll()
 	}
 }

@@ -27,7 +27,9 @@ type packState struct {
 	held     catalog.ExtentSet
 	incoming catalog.ExtentSet // Segments from the leader that are being received or written.
 	complete bool
-	suspect  bool // A read of held bytes failed.
+	// erasedBytes is the size of the Pack.Erased that is known to be applied to the file.
+	erasedBytes int64
+	suspect     bool // A read of held bytes failed.
 }
 
 // disk is the directory of pack files.
@@ -76,7 +78,7 @@ func (d *disk) recoverFile(id catalog.PackID, isPack bool) error {
 	if err := d.syncPack(id); err != nil {
 		return err
 	}
-	held, err := d.scanPack(id)
+	held, err := d.scanPack(id, os.ReadFile)
 	d.packs[id] = packState{held: held}
 	return err
 }
@@ -165,13 +167,13 @@ func (d *disk) write(id catalog.PackID, offset int64, data []byte) error {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	d.updateState(id, func(state *packState) { state.held = state.held.Add(extent) })
+	d.updateState(id, func(state *packState) { state.held, state.erasedBytes = state.held.Add(extent), 0 })
 	return nil
 }
 
 // scanPack returns the valid segments of a pack file. A missing file or an I/O error means that the rest is invalid.
-func (d *disk) scanPack(id catalog.PackID) (catalog.ExtentSet, error) {
-	data, err := os.ReadFile(d.getPath(id, packSuffix))
+func (d *disk) scanPack(id catalog.PackID, readFile func(string) ([]byte, error)) (catalog.ExtentSet, error) {
+	data, err := readFile(d.getPath(id, packSuffix))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return nil, err
 	}
@@ -183,9 +185,9 @@ func (d *disk) markSuspect(id catalog.PackID) {
 }
 
 // verifyPack stops holding the damaged segments of a pack, and returns them.
-func (d *disk) verifyPack(id catalog.PackID) (catalog.ExtentSet, error) {
+func (d *disk) verifyPack(id catalog.PackID, readFile func(string) ([]byte, error)) (catalog.ExtentSet, error) {
 	held := d.getState(id).held
-	valid, err := d.scanPack(id)
+	valid, err := d.scanPack(id, readFile)
 	if err != nil {
 		return nil, err
 	}
@@ -226,7 +228,7 @@ func (d *disk) reconcile(state *catalog.Catalog) error {
 
 // markComplete also removes the segments that a former leader wrote beyond the committed length.
 func (d *disk) markComplete(pack catalog.Pack) error {
-	if held := d.getState(pack.ID).held; held[len(held)-1].End > pack.Length {
+	if status, err := os.Stat(d.getPath(pack.ID, packSuffix)); err == nil && status.Size() > pack.Length {
 		if err := os.Truncate(d.getPath(pack.ID, packSuffix), pack.Length); err != nil {
 			return err
 		}

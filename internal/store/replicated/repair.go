@@ -16,19 +16,17 @@ const (
 	maxRepairedPacksPerRound = 256
 	// maxRepairRoundTime keeps a long repair from delaying garbage collection.
 	maxRepairRoundTime = 10 * time.Second
-	maxScrubDelay      = time.Minute
 )
 
 // scrub verifies the packs on which a read failed, and one further pack if it is due.
-func (b *Backend) scrub(state *catalog.Catalog) {
-	if time.Since(b.scrubbedAt) >= min(maxScrubDelay, b.ScrubInterval/time.Duration(len(state.Sealed)+1)) {
-		b.scrubCount, b.scrubbedAt = b.scrubCount+1, time.Now()
-		if packs := state.ListPacks(); len(packs) > 0 {
-			b.disk.markSuspect(packs[int(b.scrubCount)%len(packs)].ID)
-		}
+func (b *Backend) scrub(ctx context.Context, state *catalog.Catalog) {
+	packs := state.ListPacks()
+	if index, isDue := b.scrubSchedule.SelectFile(time.Now(), len(packs)); isDue {
+		b.disk.markSuspect(packs[index].ID)
 	}
+	readFile := func(path string) ([]byte, error) { return b.ScrubReader.ReadFile(ctx, path) }
 	for _, id := range b.disk.listPacks(func(_ catalog.PackID, local packState) bool { return local.suspect }) {
-		damaged, err := b.disk.verifyPack(id)
+		damaged, err := b.disk.verifyPack(id, readFile)
 		if err != nil {
 			b.Logger.Warn("pack verification failed", "pack", id, "error", err)
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 
 	"golang.org/x/sync/semaphore"
 
@@ -25,7 +24,7 @@ var errDiskFull = errors.New("the remaining disk space is reserved for the Raft 
 // target is the leader's state for writing to one node.
 type target struct {
 	inFlight    *semaphore.Weighted
-	idleStreams chan net.Conn
+	idleStreams peer.StreamPool
 }
 
 // Write returns nil once a majority of the voters has fsynced the segment. Transfers that have started continue after
@@ -68,7 +67,7 @@ func (b *Backend) startTransfers(ctx context.Context, nodes []peer.Replica, writ
 	for _, node := range nodes {
 		destination := b.targets[node.Name]
 		if destination == nil {
-			destination = &target{semaphore.NewWeighted(maxInFlightBytes), make(chan net.Conn, maxInFlightCount)}
+			destination = &target{semaphore.NewWeighted(maxInFlightBytes), make(peer.StreamPool, maxInFlightCount)}
 			b.targets[node.Name] = destination
 		}
 		if node.Voter {

@@ -39,15 +39,17 @@ type Backend struct {
 	// listings caches the extents of each pack's objects, in key order. A listing may be incomplete or stale.
 	listings map[catalog.PackID][]catalog.Extent
 
-	// Only Maintain uses these fields.
+	// Only Maintain and ErasePages use these fields.
 	sweptAt    time.Time
 	sweptState catalog.Catalog
+	// erasedBytes holds the size of each Pack.Erased that is known to be applied to the objects.
+	erasedBytes map[catalog.PackID]int64
 }
 
 // NewBackend returns the back end of the shard with this log ID.
 func NewBackend(bucket *Bucket, logID uint64) *Backend {
 	prefix := path.Join(strings.Trim(bucket.prefix, "/"), fmt.Sprintf("%016x", logID)) + "/"
-	return &Backend{bucket: bucket, logID: logID, prefix: prefix, listings: make(map[catalog.PackID][]catalog.Extent)}
+	return &Backend{bucket: bucket, logID: logID, prefix: prefix, listings: make(map[catalog.PackID][]catalog.Extent), erasedBytes: make(map[catalog.PackID]int64)}
 }
 
 func (b *Backend) formatPackPrefix(id catalog.PackID) string { return b.prefix + id.String() + "/" }

@@ -36,8 +36,6 @@ type Builder struct {
 	footer       table.Builder
 	sealed       *Segment
 	spares       []*Segment
-	// skippedPayloadCount is the number of payloads to store without compression before the next attempt.
-	skippedPayloadCount int
 }
 
 // record is one page that is not encoded yet.
@@ -54,6 +52,12 @@ type record struct {
 func (b *Builder) Add(revision *model.Revision) {
 	b.records = append(b.records, record{})
 	b.setRecord(&b.records[len(b.records)-1], revision, revision.Data)
+}
+
+// AddPage is Add for a revision that may carry earlier ones.
+func (b *Builder) AddPage(page *Page) {
+	b.records = append(b.records, record{})
+	b.Replace(len(b.records)-1, &page.Revision, page.Earlier)
 }
 
 // Replace replaces the revision at index, and sets the Earlier of its page.
@@ -161,9 +165,9 @@ func (b *Builder) SealWithStripe(compress bool, stripe catalog.Stripe) *Segment 
 		if len(page.Shared) > maxInlineSharedBytes {
 			pages = b.referToSharedFrame(pages, &page, sharedFrames, compress)
 		}
-		pageStart := len(pages)
+		pageStart, compressPage := len(pages), compress && (inlineCount == 0 || b.isCompressible(r))
 		pages = append(startFrame(pages), b.descriptions[r.descriptionStart:r.descriptionEnd]...)
-		pages = b.finishFrame(page.appendTrailer(appendHostData(pages, b.hostData[r.hostDataStart:], inlineCount)), pageStart, compress)
+		pages = b.finishFrame(page.appendTrailer(appendHostData(pages, b.hostData[r.hostDataStart:], inlineCount)), pageStart, compressPage)
 		s.bodyChecksum = checksum.ComputeWithSeed(s.bodyChecksum, pages[checksumStart:]) // While the page is in the CPU cache.
 		b.footer.Add(&page.Header, pageStart, len(pages)-pageStart)
 		s.Commit.MinAcceptedAt = min(s.Commit.MinAcceptedAt, page.Header.AcceptedAtUnixMicro)

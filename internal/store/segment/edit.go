@@ -22,6 +22,20 @@ func decodeSegment(data []byte) (Header, table.Decoded, error) {
 	return header, footer, err
 }
 
+// EncodePages returns a segment that has no location and holds all its span data, or nil if there are no pages.
+func EncodePages(pages []Page, compress bool) []byte {
+	if len(pages) == 0 {
+		return nil
+	}
+	var builder Builder
+	for index := range pages {
+		builder.AddPage(&pages[index])
+	}
+	sealed := builder.Seal(compress)
+	sealed.encode(sealed.data)
+	return sealed.data
+}
+
 // DecodePages returns the pages of a whole segment, with their Shared bytes. They may alias data.
 func DecodePages(data []byte) ([]Page, error) {
 	_, footer, err := decodeSegment(data)
@@ -58,6 +72,9 @@ func DecodePages(data []byte) ([]Page, error) {
 // segment, it zeroes only the pages.
 func ErasePages(data []byte, start Location, erased catalog.ExtentSet) error {
 	erased = erased.Intersect(catalog.ExtentSet{{Start: start.Offset, End: start.Offset + int64(len(data))}})
+	if len(erased) == 0 {
+		return nil
+	}
 	var headers []Header
 	for _, valid := range FindValidExtents(data, start) {
 		for offset := valid.Start; offset < valid.End; {
@@ -88,4 +105,15 @@ func ErasePages(data []byte, start Location, erased catalog.ExtentSet) error {
 		header.encode(encoded)
 	}
 	return nil
+}
+
+// ArePagesErased reports whether readAt returns only zeros for pages.
+func ArePagesErased(pages catalog.ExtentSet, readAt func(offset int64, buffer []byte) error) bool {
+	for _, page := range pages {
+		buffer := make([]byte, page.Length())
+		if readAt(page.Start, buffer) != nil || slices.Max(buffer) != 0 {
+			return false
+		}
+	}
+	return true
 }

@@ -1,0 +1,151 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
+)
+
+// A chunk ends with the segment that reaches one of these limits.
+const (
+	maxChunkBytes        = 8 << 20
+	maxChunkSegmentCount = 512
+)
+
+// BackupPack describes the committed part of one pack to a backup.
+type BackupPack struct {
+	ID       catalog.PackID
+	Position int64
+	Length   int64
+	Size     int64 // Includes the span data in blobs.
+	// Version changes if a deletion makes an earlier copy of the pack obsolete.
+	Version int64
+}
+
+// BackupLog describes a shard to a backup.
+type BackupLog struct {
+	StartPosition int64        // Everything below it has expired.
+	Packs         []BackupPack // In commit order.
+}
+
+// BackupRange selects whole segments of a pack.
+type BackupRange struct {
+	Pack   catalog.PackID
+	Extent catalog.Extent
+}
+
+// BackupChunk holds the revisions of a prefix of a BackupRange.
+type BackupChunk struct {
+	// Segment has no location and needs no blob. It is empty if no revision remains.
+	Segment []byte
+	// End is the offset after the prefix. It is zero if the pack has expired.
+	End int64
+}
+
+// ListBackupPacks describes all packs.
+func (s *Shard) ListBackupPacks(ctx context.Context) (log BackupLog, err error) {
+	err = s.readIndexed(ctx, func(state *catalog.Catalog) error {
+		deletedPages, err := s.findDeletedPages(state, state.Tombstones)
+		log = BackupLog{StartPosition: state.StartPosition}
+		for _, pack := range state.ListPacks() {
+			deletedBytes := pack.Erased.CountBytes()
+			for _, page := range deletedPages[pack.ID] {
+				deletedBytes += int64(page.location.Length)
+			}
+			log.Packs = append(log.Packs, BackupPack{pack.ID, pack.Position, pack.Length, pack.GetSize(), deletedBytes})
+		}
+		return err
+	})
+	return log, err
+}
+
+// ReadBackupChunk leaves out deleted traces, and marks those that lost data as a read does.
+func (s *Shard) ReadBackupChunk(ctx context.Context, selected BackupRange) (chunk BackupChunk, err error) {
+	err = s.readIndexed(ctx, func(state *catalog.Catalog) error {
+		pack, found := state.FindPack(selected.Pack)
+		if chunk = (BackupChunk{}); state.IsGarbage(selected.Pack) {
+			return nil
+		}
+		if !found || selected.Extent.Start < 0 || selected.Extent.Length() <= 0 || selected.Extent.End > pack.Length {
+			return fmt.Errorf("the pack has %d bytes", pack.Length)
+		}
+		traces, end, err := s.readSegments(ctx, state, pack, selected.Extent)
+		if err == nil {
+			err = s.readPayloads(ctx, state, traces, &lookupBudget{})
+		}
+		if chunk.End = end; err == nil {
+			chunk.Segment, err = encodeBackupSegment(traces)
+		}
+		return err
+	})
+	if err != nil {
+		return BackupChunk{}, fmt.Errorf("back up offsets %d to %d of pack %s in shard %s: %w", selected.Extent.Start, selected.Extent.End, selected.Pack, s.label, err)
+	}
+	return chunk, nil
+}
+
+// readSegments returns each live page of the first segments in extent as a trace of its own, and their end.
+func (s *Shard) readSegments(ctx context.Context, state *catalog.Catalog, pack catalog.Pack, extent catalog.Extent) (traces []tracePages, offset int64, err error) {
+	reader := traceReader{packs: s.backend.NewReader(), state: state}
+	defer reader.packs.Close()
+	hasLoss := state.HasLoss()
+	var size int64
+	offset = extent.Start
+	for count := 0; offset < extent.End && size < maxChunkBytes && count < maxChunkSegmentCount; count++ {
+		if lost, isLost := pack.GetLostExtents().Find(offset); isLost {
+			offset = lost.End
+			continue
+		}
+		var pages []segment.Page
+		header, err := s.readSegmentHeader(ctx, reader.packs, pack.ID, offset)
+		if err == nil {
+			err = reader.packs.Read(ctx, pack.ID, offset, make([]byte, header.Length), func(data []byte) (err error) {
+				// This copy may predate an erasure whose tombstone has expired.
+				if err = segment.ErasePages(data, header.Location, pack.Erased); err == nil {
+					pages, err = segment.DecodePages(data)
+				}
+				return err
+			})
+		}
+		for index := 0; index < len(pages) && err == nil; index++ {
+			if id := pages[index].Header.TraceID; !state.IsDeleted(id) && pages[index].Header.Revision != discardedRevision {
+				var trace tracePages
+				if hasLoss {
+					trace, err = s.findLosses(ctx, &reader, id)
+				}
+				trace.pages, size = pages[index:index+1], size+pages[index].Payload.Range.Length()
+				trace.dropLostPayloads(state)
+				traces = append(traces, trace)
+			}
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		offset, size = offset+header.Length, size+header.Length
+	}
+	return traces, offset, nil
+}
+
+// findLosses returns the whole trace, whose other pages may have lost data.
+func (s *Shard) findLosses(ctx context.Context, reader *traceReader, id model.TraceID) (tracePages, error) {
+	locations, err := s.index.FindPages(reader.state, []model.TraceID{id})
+	if err != nil {
+		return tracePages{}, err
+	}
+	return reader.readTrace(ctx, id, locations[0])
+}
+
+func encodeBackupSegment(traces []tracePages) ([]byte, error) {
+	pages := make([]segment.Page, len(traces))
+	for index := range traces {
+		revisions, err := traces[index].listRevisions()
+		if err != nil {
+			return nil, err
+		}
+		pages[index] = segment.Page{Revision: revisions[len(revisions)-1], Earlier: revisions[:len(revisions)-1]}
+	}
+	return segment.EncodePages(pages, true), nil
+}

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
+)
+
+const (
+	// maxTombstoneCount bounds the catalog, and so the deletions of one shard per tombstoneLifetime.
+	maxTombstoneCount = 1_000_000
+	// discardedRevision is the number of a revision that no reader accepts, because it has no predecessor.
+	discardedRevision = math.MaxUint32
+)
+
+// Delete hides the traces from every later read and export, and discards their later revisions. Purge removes their
+// bytes. It fails unless this node leads.
+func (s *Shard) Delete(ctx context.Context, ids []model.TraceID) error {
+	if count := len(s.getCatalog().Tombstones) + len(ids); count > maxTombstoneCount {
+		return fmt.Errorf("shard %s would have %d deletions within %s, expected at most %d", s.label, count, tombstoneLifetime, maxTombstoneCount)
+	}
+	return s.propose(ctx, catalog.EncodeDelete(ids, time.Now().UnixMicro()))
+}
+
+// IsDeleted reports whether an operator has deleted the trace.
+func (s *Shard) IsDeleted(id model.TraceID) bool { return s.getCatalog().IsDeleted(id) }
+
+// discardDeletedTraces leaves an empty page for each, because the caller commits the segment even if nothing else remains.
+func (s *Shard) discardDeletedTraces(builder *segment.Builder) {
+	state := s.getCatalog()
+	var revision model.Revision
+	for index := 0; index < builder.Count() && len(state.Tombstones) > 0; index++ {
+		if builder.GetRevision(index, &revision); state.IsDeleted(revision.Header.TraceID) {
+			builder.Replace(index, &model.Revision{Header: model.TraceHeader{
+				TraceID: revision.Header.TraceID, Revision: discardedRevision, Status: model.StatusCollecting,
+				AcceptedAtUnixMicro: revision.Header.AcceptedAtUnixMicro,
+			}}, nil)
+		}
+	}
+}

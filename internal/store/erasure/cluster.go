@@ -1,0 +1,203 @@
+package erasure
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/dalmora-pay/retrace/internal/store/fragment"
+	"github.com/dalmora-pay/retrace/internal/store/peer"
+	"github.com/dalmora-pay/retrace/internal/transport"
+)
+
+const (
+	maxIdleStreamCount = 64
+	// maxConcurrentRebuilds bounds the memory of a node's repairs, each of which holds one blob.
+	maxConcurrentRebuilds = 2
+	// A node that was slow or failed a write is avoided for a time that doubles while it keeps doing so.
+	minAvoidance = 2 * time.Second
+	maxAvoidance = 32 * time.Second
+	// At most 1/maxSlowDivisor of the nodes count as slow. When more are, the cause is load, and a repeated write adds to it.
+	maxSlowDivisor = 3
+)
+
+// Topology describes the cluster. It has no members until the node knows one.
+type Topology struct {
+	LocalAddress string
+	Members      []Member
+	ReplicaCount int // Of each shard.
+}
+
+// ClusterOptions configures a Cluster.
+type ClusterOptions struct {
+	LocalName   string
+	Disk        *fragment.Disk
+	Network     *transport.Network
+	GetTopology func() Topology
+	// MinParity is the number of nodes whose loss a blob survives, if that exceeds a minority of a shard's replicas.
+	MinParity int
+	// IsDiskLow reports whether this node should get no new blobs.
+	IsDiskLow func() bool
+	Logger    *slog.Logger
+}
+
+// nodeState is what one node knows of another.
+type nodeState struct {
+	holder     *fragment.Holder
+	status     nodeStatus // The latest answer.
+	isUp       bool
+	isPolled   bool // A poll has ended, with or without an answer.
+	isPolling  bool
+	lastSeenAt time.Time
+
+	isSlow       bool // The reason for avoidedUntil is a slow write, not a failed one.
+	avoidance    time.Duration
+	avoidedUntil time.Time
+}
+
+func (n *nodeState) isResponsive(now time.Time) bool { return n.isUp && now.After(n.avoidedUntil) }
+
+// Cluster is one node's view of all nodes that hold fragments. Its shards share it. It is safe for concurrent use.
+type Cluster struct {
+	ClusterOptions
+	incarnation uint64
+	rebuilds    *semaphore.Weighted
+	polls       sync.WaitGroup
+
+	mutex     sync.Mutex
+	members   []Member
+	placement *placement
+	// nodes holds the members, and the former members that still send polls.
+	nodes map[string]*nodeState
+	// version increases whenever an audit might have another result.
+	version   uint64
+	shards    map[*Shard]bool
+	isReady   bool
+	pollRound int
+}
+
+// NewCluster returns a view without members. Poll fills it.
+func NewCluster(options ClusterOptions) *Cluster {
+	return &Cluster{
+		ClusterOptions: options, incarnation: rand.Uint64(), rebuilds: semaphore.NewWeighted(maxConcurrentRebuilds),
+		placement: &placement{}, nodes: make(map[string]*nodeState), shards: make(map[*Shard]bool),
+	}
+}
+
+// Close waits for the polls, whose context must have ended, and closes the idle connections.
+func (c *Cluster) Close() {
+	c.polls.Wait()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, node := range c.nodes {
+		node.holder.Streams.CloseAll()
+	}
+}
+
+func (c *Cluster) addNodeLocked(name, address string) *nodeState {
+	node := c.nodes[name]
+	if node != nil && node.holder.Address == address {
+		return node
+	}
+	if node != nil {
+		node.holder.Streams.CloseAll()
+	}
+	node = &nodeState{lastSeenAt: time.Now(), holder: &fragment.Holder{
+		Name: name, Address: address, Network: c.Network, Streams: make(peer.StreamPool, maxIdleStreamCount),
+	}}
+	if name == c.LocalName {
+		node.holder.Local = c.Disk
+	}
+	c.nodes[name] = node
+	return node
+}
+
+// getNode returns a copy of the state of a node. Its holder is nil if the node is unknown.
+func (c *Cluster) getNode(name string) nodeState {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if node := c.nodes[name]; node != nil {
+		return *node
+	}
+	return nodeState{}
+}
+
+// clusterView is a copy of the state of a Cluster.
+type clusterView struct {
+	*placement
+	nodes   map[string]nodeState
+	version uint64
+}
+
+func (c *Cluster) getView() clusterView {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	view := clusterView{c.placement, make(map[string]nodeState, len(c.nodes)), c.version}
+	for name, node := range c.nodes {
+		view.nodes[name] = *node
+	}
+	return view
+}
+
+// listWritable returns the placement, and the members that should get new fragments, in the order of its ring.
+func (c *Cluster) listWritable() (*placement, []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	return c.placement, slices.DeleteFunc(slices.Clone(c.placement.ring), func(name string) bool {
+		return !c.nodes[name].isResponsive(now) || c.nodes[name].status.IsDiskLow
+	})
+}
+
+// avoidNode keeps writes away from a node for a while, and reports whether it does. Only a slow node can be refused.
+func (c *Cluster) avoidNode(name string, isSlow bool, cause error) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	node, now, slowCount := c.nodes[name], time.Now(), 0
+	if node == nil || !node.isResponsive(now) {
+		return true
+	}
+	for _, other := range c.nodes {
+		if other.isSlow && now.Before(other.avoidedUntil) {
+			slowCount++
+		}
+	}
+	if isSlow && slowCount >= len(c.members)/maxSlowDivisor {
+		return false
+	}
+	if now.Sub(node.avoidedUntil) > maxAvoidance {
+		node.avoidance = 0
+	}
+	node.avoidance = min(max(2*node.avoidance, minAvoidance), maxAvoidance)
+	node.isSlow, node.avoidedUntil = isSlow, now.Add(node.avoidance)
+	c.Logger.Warn("span data is written to other coordinators for a while", "coordinator", name, "duration", node.avoidance, "cause", cause)
+	return true
+}
+
+// listUnresponsive returns the nodes that a read should ask last.
+func (c *Cluster) listUnresponsive(now time.Time) (names []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for name, node := range c.nodes {
+		if !node.isResponsive(now) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (c *Cluster) getVersion() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.version
+}
+
+// CountWritable returns the number of members that get new fragments.
+func (c *Cluster) CountWritable() int {
+	_, writable := c.listWritable()
+	return len(writable)
+}

@@ -1,0 +1,216 @@
+package erasure
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/fragment"
+	"github.com/dalmora-pay/retrace/internal/store/peer"
+)
+
+// blobContent holds the fragment files of a blob in memory.
+type blobContent struct {
+	blob  *catalog.Blob
+	files [][]byte // Nil for a fragment that was not fetched.
+	// stripes maps the extent of each committed stripe to the fragments that have a valid piece of it.
+	stripes map[catalog.Extent]fragmentSet
+	// failures holds the errors of members, which may have valid pieces.
+	failures error
+}
+
+// listUnrecoverable returns the committed extents that have too few valid pieces.
+func (c *blobContent) listUnrecoverable() catalog.ExtentSet {
+	var recoverable []catalog.Extent
+	for stripe, valid := range c.stripes {
+		if len(listSources(c.blob, ^valid)) == c.blob.DataCount {
+			recoverable = append(recoverable, stripe)
+		}
+	}
+	return c.blob.Extents.Subtract(catalog.NewExtentSet(recoverable))
+}
+
+// fetchBlob reads as many fragments outside doubtful as the blob has of data, and the others only if those do not suffice.
+func (s *Shard) fetchBlob(ctx context.Context, blob *catalog.Blob, doubtful fragmentSet) *blobContent {
+	content := &blobContent{blob: blob, files: make([][]byte, len(blob.Fragments)), stripes: make(map[catalog.Extent]fragmentSet)}
+	view := s.cluster.getView()
+	var mutex sync.Mutex
+	fetchFragment := func(index int) {
+		name, key := blob.Fragments[index].Node, fragment.NewKey(s.LogID, blob, index)
+		file, err := []byte(nil), errors.New("no answer")
+		if node := view.nodes[name]; node.isUp {
+			file = make([]byte, blob.Extents.GetEnd())
+			err = node.holder.Read(ctx, []fragment.Range{{Key: key, Buffer: file}}, peer.GetTransferTimeout(0))
+		}
+		pieces := fragment.FindPieces(key, file)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if content.files[index] = file; err != nil && (view.isMember(name) || file != nil) {
+			content.failures = errors.Join(content.failures, fmt.Errorf("coordinator %s: %w", name, err))
+		}
+		for _, stripe := range pieces {
+			if blob.Extents.Contains(stripe) {
+				content.stripes[stripe] |= 1 << index
+			}
+		}
+	}
+	sources := listSources(blob, doubtful)
+	for _, isSource := range [...]bool{true, false} {
+		var fetches sync.WaitGroup
+		for index := range blob.Fragments {
+			if slices.Contains(sources, index) == isSource {
+				fetches.Go(func() { fetchFragment(index) })
+			}
+		}
+		if fetches.Wait(); len(content.listUnrecoverable()) == 0 {
+			break
+		}
+	}
+	return content
+}
+
+// countLostBytes returns the size of the data pieces that are neither valid nor recoverable.
+func (c *blobContent) countLostBytes() int64 {
+	unrecoverable := c.listUnrecoverable()
+	count := unrecoverable.CountBytes() * int64(c.blob.DataCount)
+	for stripe, valid := range c.stripes {
+		for index := range c.blob.DataCount {
+			if valid.contains(index) && unrecoverable.Contains(stripe) {
+				count -= stripe.Length()
+			}
+		}
+	}
+	return count
+}
+
+// encodeFiles turns c.files into the files of rebuilt, with zeros in place of erased. It adds the data that it cannot
+// recover to rebuilt.Lost.
+func (c *blobContent) encodeFiles(logID uint64, rebuilt *catalog.Blob, erased catalog.ExtentSet) error {
+	c.files = append(c.files, make([][]byte, max(0, len(rebuilt.Fragments)-len(c.files)))...)
+	for index, file := range c.files {
+		if file == nil {
+			c.files[index] = make([]byte, c.blob.Extents.GetEnd())
+		}
+	}
+	var encoded []catalog.Extent
+	for stripe, valid := range c.stripes {
+		if err := c.encodeStripe(logID, rebuilt, stripe, valid, erased); err != nil {
+			return err
+		}
+		encoded = append(encoded, stripe)
+	}
+	holes := catalog.ExtentSet{{End: c.blob.Extents.GetEnd()}}.Subtract(catalog.NewExtentSet(encoded))
+	for _, hole := range holes {
+		for _, file := range c.files {
+			clear(file[hole.Start:hole.End])
+		}
+	}
+	for _, lost := range holes.Intersect(c.blob.Extents) {
+		rebuilt.Lost = rebuilt.Lost.Add(rebuilt.GetDataExtent(lost, catalog.Extent{End: lost.Length() * int64(rebuilt.DataCount)}))
+	}
+	return nil
+}
+
+func (c *blobContent) encodeStripe(logID uint64, rebuilt *catalog.Blob, stripe catalog.Extent, valid fragmentSet, erased catalog.ExtentSet) error {
+	dataCount, bodyBytes := rebuilt.DataCount, stripe.Length()-fragment.HeaderBytes
+	isRecoverable := len(listSources(c.blob, ^valid)) == dataCount
+	coder, pieces := getCoder(dataCount, len(c.files)), make([][]byte, len(c.files))
+	for index, file := range c.files {
+		if pieces[index] = file[stripe.End-bodyBytes : stripe.End]; isRecoverable && index < dataCount && !valid.contains(index) {
+			pieces[index] = pieces[index][:0]
+		}
+	}
+	if isRecoverable {
+		if err := coder.ReconstructData(pieces); err != nil {
+			return err
+		}
+	}
+	for index, body := range pieces[:dataCount] {
+		extent := rebuilt.GetDataExtent(stripe, catalog.Extent{Start: int64(index) * bodyBytes, End: int64(index+1) * bodyBytes})
+		if !isRecoverable && !valid.contains(index) {
+			clear(body)
+			rebuilt.Lost = rebuilt.Lost.Add(extent)
+		}
+		for _, part := range (catalog.ExtentSet{extent}).Intersect(erased) {
+			clear(body[part.Start-extent.Start : part.End-extent.Start])
+		}
+	}
+	if err := coder.Encode(pieces); err != nil {
+		return err
+	}
+	for index := range rebuilt.Fragments {
+		fragment.Header{Key: fragment.NewKey(logID, rebuilt, index), Extent: stripe}.Append(c.files[index][:stripe.Start], pieces[index])
+	}
+	return nil
+}
+
+// rebuildBlob moves a closed blob to nodes. It writes every fragment that kept does not name, and commits them. erased
+// is in the offsets of Blob.GetDataExtent. If it is not empty, or the blob's loss is accepted, kept must name none.
+func (s *Shard) rebuildBlob(ctx context.Context, blob catalog.Blob, nodes, kept []string, erased catalog.ExtentSet) error {
+	if err := s.cluster.rebuilds.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.cluster.rebuilds.Release(1)
+	rebuilt, version := blob, catalog.Version{Generation: blob.Generation + 1, Nonce: rand.Uint32()}
+	rebuilt.Generation, rebuilt.IsLossAccepted, rebuilt.Fragments = version.Generation, false, make([]catalog.Fragment, len(nodes))
+	var doubtful fragmentSet
+	for index, name := range nodes {
+		rebuilt.Fragments[index] = catalog.Fragment{Node: name, Version: version}
+	}
+	for index, name := range kept {
+		if name == "" {
+			doubtful |= 1 << index
+		} else {
+			rebuilt.Fragments[index] = blob.Fragments[index]
+		}
+	}
+	content := s.fetchBlob(ctx, &blob, doubtful)
+	if unrecoverable := content.listUnrecoverable(); len(unrecoverable) > 0 && (!blob.IsLossAccepted || content.failures != nil) {
+		return errors.Join(content.failures, fmt.Errorf(
+			"too few reachable coordinators hold offset %d of blob %s: restore a fragment, or run `retrace admin force-recovery --accept-data-loss`",
+			unrecoverable[0].Start, blob.ID))
+	}
+	if err := content.encodeFiles(s.LogID, &rebuilt, erased); err != nil {
+		return fmt.Errorf("rebuild blob %s: %w", blob.ID, err)
+	}
+	var writes errgroup.Group
+	for index, target := range rebuilt.Fragments {
+		if target.Version == version {
+			writes.Go(func() error { return s.putFragment(ctx, &rebuilt, index, content.files[index]) })
+		}
+	}
+	if err := writes.Wait(); err != nil {
+		// A new generation with the same fragments makes the files of this attempt garbage.
+		blob.Generation++
+		return errors.Join(err, s.Propose(ctx, catalog.EncodeReplaceBlob(blob)))
+	}
+	if err := s.Propose(ctx, catalog.EncodeReplaceBlob(rebuilt)); err != nil {
+		return err
+	}
+	if current, found := s.GetCatalog().FindBlob(blob.ID); found && !slices.Equal(current.Fragments, rebuilt.Fragments) {
+		return fmt.Errorf("blob %s changed during its rebuild", blob.ID)
+	}
+	return nil
+}
+
+func (s *Shard) putFragment(ctx context.Context, blob *catalog.Blob, index int, content []byte) error {
+	name := blob.Fragments[index].Node
+	holder, err := s.getHolder(name)
+	if err == nil {
+		err = holder.Put(ctx, fragment.NewKey(s.LogID, blob, index), content)
+	}
+	if err != nil {
+		if ctx.Err() == nil {
+			s.cluster.avoidNode(name, false, err)
+		}
+		return fmt.Errorf("write fragment %d of blob %s to %s: %w", index, blob.ID, name, err)
+	}
+	s.RepairedBytes.Add(float64(len(content)))
+	return nil
+}

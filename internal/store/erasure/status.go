@@ -1,0 +1,153 @@
+package erasure
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/peerrpc"
+	"github.com/dalmora-pay/retrace/internal/store/fragment"
+	"github.com/dalmora-pay/retrace/internal/store/peer"
+)
+
+const (
+	statusPath = fragment.PathPrefix + "status"
+	// roundsPerPoll is the number of calls of Poll between two requests to a node that answers.
+	roundsPerPoll       = 4
+	pollTimeout         = 3 * time.Second
+	formerMemberExpiry  = 30 * time.Second
+	retainedStreamCount = 8
+)
+
+// statusRequest names its sender, so that a removed node stays reachable until its fragments have moved.
+type statusRequest struct {
+	Name, Address string
+	Incarnation   uint64
+}
+
+type nodeStatus struct {
+	Incarnation, DamageCount uint64
+	IsDiskLow                bool
+	// IsAuditPending says that a shard which the node leads has not found all fragments of the sender intact yet.
+	IsAuditPending bool
+}
+
+// NewHandler serves fragment.PathPrefix.
+func (c *Cluster) NewHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(fragment.PathPrefix, c.Disk.NewHandler(c.LocalName))
+	mux.Handle("POST "+statusPath, peer.RequireNode(c.LocalName, peerrpc.NewHandler(c.serveStatus)))
+	return mux
+}
+
+func (c *Cluster) serveStatus(_ context.Context, request statusRequest) (nodeStatus, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.placement.isMember(request.Name) {
+		c.addNodeLocked(request.Name, request.Address).lastSeenAt = time.Now()
+	}
+	status := nodeStatus{Incarnation: c.incarnation, DamageCount: c.Disk.GetDamageCount(), IsDiskLow: c.IsDiskLow()}
+	for shard := range c.shards {
+		status.IsAuditPending = status.IsAuditPending || shard.isAuditPending(request.Name, request.Incarnation)
+	}
+	return status, nil
+}
+
+// updateMembers returns the address of this node.
+func (c *Cluster) updateMembers() (localAddress string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	topology := c.GetTopology()
+	if !slices.Equal(topology.Members, c.members) {
+		c.members, c.placement = topology.Members, newPlacement(topology.Members, c.LocalName)
+		c.placement.copyCount, c.placement.parity = topology.ReplicaCount, max(c.MinParity, (topology.ReplicaCount-1)/2)
+		c.version++
+		for _, member := range c.members {
+			c.addNodeLocked(member.Name, member.Address)
+		}
+	}
+	if !c.placement.isMember(c.LocalName) {
+		c.addNodeLocked(c.LocalName, topology.LocalAddress)
+	}
+	return topology.LocalAddress
+}
+
+// Poll updates the members, and starts the status requests that are due.
+func (c *Cluster) Poll(ctx context.Context) {
+	localAddress := c.updateMembers()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pollRound++
+	for name, node := range c.nodes {
+		node.holder.Streams.CloseSurplus(retainedStreamCount)
+		switch {
+		case !c.placement.isMember(name) && time.Since(node.lastSeenAt) > formerMemberExpiry:
+			node.holder.Streams.CloseAll()
+			delete(c.nodes, name)
+		case !node.isPolling && (!node.isUp || !c.isReady || c.pollRound%roundsPerPoll == 0):
+			node.isPolling = true
+			c.polls.Go(func() { c.pollNode(ctx, node, statusRequest{c.LocalName, localAddress, c.incarnation}) })
+		}
+	}
+}
+
+func (c *Cluster) pollNode(ctx context.Context, node *nodeState, request statusRequest) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	var status nodeStatus
+	var err error
+	if holder := node.holder; holder.Local != nil {
+		status, err = c.serveStatus(ctx, request)
+	} else {
+		status, err = peerrpc.Call[nodeStatus](ctx, c.Network.Client(), holder.Address, statusPath+"?node="+url.QueryEscape(holder.Name), request)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err == nil {
+		if status.Incarnation != node.status.Incarnation {
+			node.avoidedUntil = time.Time{}
+		}
+		if !node.isUp || status.Incarnation != node.status.Incarnation || status.DamageCount != node.status.DamageCount {
+			c.version++
+		}
+		node.status, node.lastSeenAt = status, time.Now()
+	} else if node.isUp {
+		c.version++
+	}
+	node.isUp, node.isPolled, node.isPolling = err == nil, true, false
+	c.isReady = c.isReady || len(c.members) > 0 && c.findPendingAuditLocked() == ""
+}
+
+// findPendingAuditLocked returns the name of a member whose shards may lack fragments on this node, or "".
+func (c *Cluster) findPendingAuditLocked() string {
+	for _, member := range c.members {
+		if node := c.nodes[member.Name]; !node.isPolled || node.isUp && node.status.IsAuditPending {
+			return member.Name
+		}
+	}
+	return ""
+}
+
+// CheckReady returns an error until the leaders that answer have found this node's fragments intact, once since it
+// started. For a removed node it returns one while fragments remain.
+func (c *Cluster) CheckReady() error {
+	members := c.GetTopology().Members
+	if len(members) == 0 {
+		return nil
+	}
+	if !slices.ContainsFunc(members, func(member Member) bool { return member.Name == c.LocalName }) {
+		if count := c.Disk.CountFiles(); count > 0 {
+			return fmt.Errorf("coordinator %s is not a cluster member and still holds %d fragments", c.LocalName, count)
+		}
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isReady {
+		return fmt.Errorf("shard leaders are checking or rebuilding the fragments of coordinator %s", c.LocalName)
+	}
+	return nil
+}

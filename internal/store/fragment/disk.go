@@ -1,0 +1,205 @@
+package fragment
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/filesystem"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/scrub"
+)
+
+var errDiskFull = errors.New("the remaining disk space is reserved for the Raft log")
+
+// File is one element of an inventory.
+type File struct {
+	Key       Key
+	Size      int64
+	IsDamaged bool // It failed a verification since the node started.
+}
+
+// Committed names a file and the extents of it that a catalog refers to.
+type Committed struct {
+	Key     Key
+	Extents catalog.ExtentSet
+}
+
+// Disk is the directory of one node's fragment files. It is safe for concurrent use.
+type Disk struct {
+	Directory   string
+	ScrubReader scrub.Reader
+	// HasSpace reports whether the disk can take data without endangering the Raft log.
+	HasSpace     func() bool
+	Logger       *slog.Logger
+	CorruptBytes prometheus.Counter
+
+	damageCount atomic.Uint64
+	damaged     sync.Map // Has a Key for each file that failed a verification.
+	latestPaths sync.Map // Log ID to the path of the file that an append created last.
+}
+
+// GetDamageCount returns the number of files that have failed a verification since the node started.
+func (d *Disk) GetDamageCount() uint64 { return d.damageCount.Load() }
+
+// CountFiles returns the number of fragment files of all shards.
+func (d *Disk) CountFiles() int {
+	paths, _ := fs.Glob(os.DirFS(d.Directory), "*/*.fragment") // Fails only for a malformed pattern.
+	return len(paths)
+}
+
+func (d *Disk) getLogDirectory(logID uint64) string {
+	return filepath.Join(d.Directory, fmt.Sprintf("%016x", logID))
+}
+
+func (d *Disk) getPath(key Key) string {
+	return filepath.Join(d.getLogDirectory(key.LogID), key.String())
+}
+
+// write makes parts durable at offset, in a file that must have at least durableBytes. Each call opens its own
+// descriptor, because the kernel reports a writeback error only once per descriptor.
+func (d *Disk) write(key Key, offset, durableBytes int64, parts ...[]byte) error {
+	if !d.HasSpace() {
+		return errDiskFull
+	}
+	path, flags := d.getPath(key), os.O_WRONLY
+	if durableBytes == 0 {
+		flags |= os.O_CREATE
+		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+			return err
+		}
+	}
+	file, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writeAndSync(file, offset, durableBytes, parts), file.Close()); err != nil || durableBytes > 0 {
+		return err
+	}
+	// Few stored traces are read, and later writes are faster into recycled pages (journal/store-packs.md).
+	if previous, _ := d.latestPaths.Swap(key.LogID, path); previous != nil && previous != path {
+		filesystem.DropCache(previous.(string))
+	}
+	return errors.Join(durable.SyncDirectory(filepath.Dir(path)), durable.SyncDirectory(d.Directory), durable.SyncDirectory(filepath.Dir(d.Directory)))
+}
+
+func writeAndSync(file *os.File, offset, durableBytes int64, parts [][]byte) error {
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	if size < durableBytes {
+		return fmt.Errorf("%s has %d bytes, expected at least %d", file.Name(), size, durableBytes)
+	}
+	for _, part := range parts {
+		if _, err := file.WriteAt(part, offset); err != nil {
+			return err
+		}
+		offset += int64(len(part))
+	}
+	return file.Sync()
+}
+
+// isDataLoss reports whether a read failed because the bytes are gone, and not for a lack of resources.
+func isDataLoss(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+}
+
+// fileReader keeps the file of its last read open.
+type fileReader struct {
+	disk *Disk
+	key  Key
+	file *os.File
+}
+
+// readAt returns zeros for bytes that are gone. The checksums of the content reveal them.
+func (r *fileReader) readAt(key Key, offset int64, buffer []byte) (err error) {
+	if r.file == nil || r.key != key {
+		r.close()
+		r.key = key
+		r.file, err = os.Open(r.disk.getPath(key))
+	}
+	count := 0
+	if err == nil {
+		count, err = r.file.ReadAt(buffer, offset)
+	}
+	if clear(buffer[count:]); isDataLoss(err) {
+		return nil
+	}
+	return err
+}
+
+func (r *fileReader) close() {
+	if r.file != nil {
+		r.file.Close()
+	}
+}
+
+func (d *Disk) listFiles(_ context.Context, logID uint64) (files []File, err error) {
+	entries, err := os.ReadDir(d.getLogDirectory(logID))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		key, isValid := parseFileName(logID, entry.Name())
+		if status, err := entry.Info(); err == nil && isValid {
+			_, isDamaged := d.damaged.Load(key)
+			files = append(files, File{key, status.Size(), isDamaged})
+		}
+	}
+	return files, err
+}
+
+func (d *Disk) deleteFiles(_ context.Context, keys []Key) (_ struct{}, err error) {
+	for _, key := range keys {
+		d.damaged.Delete(key)
+		err = errors.Join(err, os.RemoveAll(d.getPath(key)))
+	}
+	return struct{}{}, err
+}
+
+// verifyFile lists the file as damaged unless valid pieces cover its committed extents.
+func (d *Disk) verifyFile(ctx context.Context, committed Committed) (struct{}, error) {
+	path := d.getPath(committed.Key)
+	content, err := d.ScrubReader.ReadFile(ctx, path)
+	if err != nil && !isDataLoss(err) {
+		return struct{}{}, err
+	}
+	filesystem.DropCache(path)
+	if invalid := committed.Extents.Subtract(catalog.NewExtentSet(FindPieces(committed.Key, content))); len(invalid) > 0 {
+		if _, wasKnown := d.damaged.Swap(committed.Key, true); !wasKnown {
+			d.damageCount.Add(1)
+			d.CorruptBytes.Add(float64(invalid.CountBytes()))
+			d.Logger.Error("fragment is corrupt or missing and will be repaired", "path", path, "offset", invalid[0].Start, "length", invalid.CountBytes())
+		}
+	}
+	return struct{}{}, nil
+}
+
+// trimFile removes the pieces of failed writes, which a deletion could not find.
+func (d *Disk) trimFile(_ context.Context, committed Committed) (struct{}, error) {
+	file, err := os.OpenFile(d.getPath(committed.Key), os.O_WRONLY, 0)
+	if err != nil {
+		return struct{}{}, err
+	}
+	size, err := file.Seek(0, io.SeekEnd)
+	if end := min(size, committed.Extents.GetEnd()); err == nil {
+		err = file.Truncate(end)
+		for _, hole := range (catalog.ExtentSet{{End: end}}).Subtract(committed.Extents) {
+			_, writeErr := file.WriteAt(make([]byte, hole.Length()), hole.Start)
+			err = errors.Join(err, writeErr)
+		}
+	}
+	return struct{}{}, errors.Join(err, file.Sync(), file.Close())
+}

@@ -1,0 +1,212 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/peer"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
+)
+
+const (
+	// purgeDelay collects deletions, so that a pack or a blob is rewritten once for all of them.
+	purgeDelay         = time.Hour
+	purgeCheckInterval = time.Minute
+	// tombstoneLifetime is how long a deleted trace stays deleted despite new triggers and spans.
+	tombstoneLifetime = 24 * time.Hour
+)
+
+// purger is the state of the removal of deleted traces from the disks.
+type purger struct {
+	mutex sync.Mutex // Serializes purges.
+	// packRewriteCount and tableRewriteCount are the Catalog.RewriteCount up to which this replica's files are erased.
+	packRewriteCount, tableRewriteCount atomic.Int64
+	// startedAtUnixMicro is the start of this replica's last successful purge.
+	startedAtUnixMicro atomic.Int64
+}
+
+// deletedPage is a page that the index lists for a trace with a tombstone.
+type deletedPage struct {
+	traceID  model.TraceID
+	location index.Location
+}
+
+// Purge removes the span data and the search terms of all deleted traces from every node that answers, and from the
+// bucket. It returns the other nodes, which follow once they are back. It fails unless this node leads.
+func (s *Shard) Purge(ctx context.Context) (silentNodes []string, err error) {
+	s.purger.mutex.Lock()
+	defer s.purger.mutex.Unlock()
+	startTime, term, tombstones := time.Now(), s.group.GetLeadingTerm(), s.getCatalog().Tombstones
+	if len(tombstones) > 0 {
+		if err = s.sealEarlierWrites(ctx, term); err == nil {
+			err = s.eraseTraces(ctx, tombstones)
+		}
+	}
+	if err == nil {
+		silentNodes, err = s.waitForErasure(ctx, term)
+	}
+	var silentHolders []string
+	if err == nil && s.node.bucket == nil {
+		silentHolders, err = s.blobs.RemoveUncommitted(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("purge deleted traces of shard %s: %w", s.label, err)
+	}
+	s.purger.startedAtUnixMicro.Store(startTime.UnixMicro())
+	return append(silentNodes, silentHolders...), nil
+}
+
+// sealEarlierWrites returns nil once every write that has started is in a sealed pack and a closed blob. Later writes
+// discard the traces that are deleted now.
+func (s *Shard) sealEarlierWrites(ctx context.Context, term uint64) error {
+	s.importMutex.Lock()
+	allocated := s.allocator.getState(term)
+	s.importMutex.Unlock()
+	startedSequence := allocated.startedSequence
+	err := s.waitInTerm(ctx, term, func() bool {
+		if allocated.lastSequence < startedSequence {
+			allocated = s.allocator.getState(term)
+		}
+		return allocated.lastSequence >= startedSequence && allocated.end.isCommitted(s.getCatalog())
+	})
+	if err != nil {
+		return err
+	}
+	latest := s.getCatalog().LatestID
+	err = s.waitInTerm(ctx, term, func() bool {
+		open := s.getCatalog().Open
+		if open.Length == 0 || open.ID != latest {
+			return true
+		}
+		_ = s.sealPack(ctx, term, open) // The next call sees the result.
+		return false
+	})
+	if err != nil {
+		return err
+	}
+	return s.blobs.CloseAllBlobs(ctx)
+}
+
+// findDeletedPages returns the pages of tombstones that are not erased yet, by pack.
+func (s *Shard) findDeletedPages(state *catalog.Catalog, tombstones []catalog.Tombstone) (map[catalog.PackID][]deletedPage, error) {
+	const lookupBatchSize = 1024
+	pagesByPack := make(map[catalog.PackID][]deletedPage)
+	for batch := range slices.Chunk(tombstones, lookupBatchSize) {
+		ids := make([]model.TraceID, len(batch))
+		for index, tombstone := range batch {
+			ids[index] = tombstone.TraceID
+		}
+		found, err := s.index.FindPages(state, ids)
+		if err != nil {
+			return nil, err
+		}
+		for index, locations := range found {
+			for _, location := range locations {
+				if pack, _ := state.FindPackAt(location.Position); !pack.IsErased(location.Position - pack.Position) {
+					pagesByPack[pack.ID] = append(pagesByPack[pack.ID], deletedPage{ids[index], location})
+				}
+			}
+		}
+	}
+	return pagesByPack, nil
+}
+
+// eraseTraces continues after a pack that fails.
+func (s *Shard) eraseTraces(ctx context.Context, tombstones []catalog.Tombstone) error {
+	var pagesByPack map[catalog.PackID][]deletedPage
+	failure := s.readIndexed(ctx, func(state *catalog.Catalog) (err error) {
+		pagesByPack, err = s.findDeletedPages(state, tombstones)
+		return err
+	})
+	for id, pages := range pagesByPack {
+		if err := s.erasePages(ctx, id, pages); err != nil && !s.getCatalog().IsGarbage(id) {
+			failure = err
+		}
+	}
+	return failure
+}
+
+// erasePages erases the payloads before the pages, which alone say where they are.
+func (s *Shard) erasePages(ctx context.Context, id catalog.PackID, pages []deletedPage) error {
+	reader := traceReader{packs: s.backend.NewReader(), state: s.getCatalog()}
+	defer reader.packs.Close()
+	pack, found := reader.state.FindPack(id)
+	if !found || !reader.state.IsFinal(id) || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	var extents []catalog.Extent
+	var payloads []segment.Pointer
+	for _, deleted := range pages {
+		page, isOwnPage, err := reader.readPage(ctx, deleted.traceID, deleted.location)
+		if err != nil {
+			return err
+		}
+		offset := deleted.location.Position - pack.Position
+		if _, isLost := pack.GetLostExtents().Find(offset); isOwnPage || isLost {
+			extents = append(extents, catalog.Extent{Start: offset, End: offset + int64(deleted.location.Length)})
+		}
+		if isOwnPage && page.HasPayload() {
+			payloads = append(payloads, page.Payload)
+		}
+	}
+	if err := s.blobs.ErasePayloads(ctx, payloads); err != nil {
+		return err
+	}
+	return s.propose(ctx, catalog.EncodeErase(id, catalog.NewExtentSet(extents)))
+}
+
+func (s *Shard) serveRewriteCount(context.Context, struct{}) (int64, error) {
+	return min(s.purger.packRewriteCount.Load(), s.purger.tableRewriteCount.Load()), nil
+}
+
+// waitForErasure waits until each replica that answers has applied the erasures of the catalog to its files.
+func (s *Shard) waitForErasure(ctx context.Context, term uint64) (silentNodes []string, err error) {
+	expected := s.getCatalog().RewriteCount
+	s.purger.packRewriteCount.Store(0) // As a follower, this replica was not responsible for the bucket.
+	err = s.waitInTerm(ctx, term, func() bool {
+		if local, _ := s.serveRewriteCount(ctx, struct{}{}); local < expected {
+			return false
+		}
+		peers := s.peers.ListPeers()
+		counts := peer.QueryAll[int64](ctx, s.peers, peers, "/rewrite-count", struct{}{})
+		silentNodes = nil
+		for _, replica := range peers {
+			if count, hasAnswered := counts[replica]; !hasAnswered {
+				silentNodes = append(silentNodes, replica.Name)
+			} else if count < expected {
+				return false
+			}
+		}
+		return true
+	})
+	return silentNodes, errors.Join(err, ctx.Err())
+}
+
+// purgeIfDue purges once a deletion is purgeDelay old, and drops the tombstones that have served their time.
+func (s *Shard) purgeIfDue(now time.Time) error {
+	if !s.IsLeading() {
+		return nil
+	}
+	expiredBefore, purgedBefore := now.Add(-tombstoneLifetime).UnixMicro(), s.purger.startedAtUnixMicro.Load()
+	isDue := func(tombstone catalog.Tombstone) bool {
+		// A deletion commits up to proposalTimeout after its time, so a purge may have missed it.
+		deletedAt := tombstone.DeletedAtUnixMicro
+		return deletedAt+purgeDelay.Microseconds() < expiredBefore ||
+			deletedAt+proposalTimeout.Microseconds() >= purgedBefore && deletedAt+purgeDelay.Microseconds() < now.UnixMicro()
+	}
+	if !slices.ContainsFunc(s.getCatalog().Tombstones, isDue) {
+		return nil
+	}
+	if _, err := s.Purge(s.ctx); err != nil {
+		return err
+	}
+	return s.propose(s.ctx, catalog.EncodeExpireTombstones(expiredBefore))
+}

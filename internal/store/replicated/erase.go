@@ -1,0 +1,64 @@
+package replicated
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/filesystem"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
+)
+
+// ErasePages applies Pack.Erased to the local pack files, and reports whether none is left. A pack that is being
+// repaired waits. Calls must not overlap with each other or with Maintain.
+func (b *Backend) ErasePages(ctx context.Context, state *catalog.Catalog, _ bool) (isFinished bool, failures error) {
+	isFinished, startTime := true, time.Now()
+	for _, pack := range state.Sealed {
+		erasedBytes := pack.Erased.CountBytes()
+		if erasedBytes == 0 || b.disk.getState(pack.ID).erasedBytes == erasedBytes {
+			continue
+		}
+		if len(b.getMissingExtents(pack)) > 0 || len(b.disk.getState(pack.ID).incoming) > 0 || time.Since(startTime) > maxRepairRoundTime || ctx.Err() != nil {
+			isFinished = false
+		} else if err := b.disk.erasePages(pack); err != nil {
+			isFinished, failures = false, errors.Join(failures, fmt.Errorf("erase pages of pack %s: %w", pack.ID, err))
+		} else {
+			b.disk.updateState(pack.ID, func(local *packState) { local.erasedBytes = erasedBytes })
+		}
+	}
+	return isFinished, failures
+}
+
+// erasePages replaces the file atomically, so pages of zeros show that their footers are rewritten too.
+func (d *disk) erasePages(pack catalog.Pack) error {
+	path := d.getPath(pack.ID, packSuffix)
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	readAt := func(offset int64, buffer []byte) error {
+		_, err := file.ReadAt(buffer, offset)
+		return err
+	}
+	if segment.ArePagesErased(pack.Erased, readAt) {
+		return nil
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	data = data[:min(int64(len(data)), pack.Length)]
+	if err := segment.ErasePages(data, segment.Location{LogID: d.logID, Pack: pack.ID}, pack.Erased); err != nil {
+		return err
+	}
+	defer filesystem.DropCache(path)
+	return durable.WriteFile(path, data)
+}
