@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -172,11 +173,18 @@ func (a *Agent) openBuffer() (err error) {
 		PrepareToCopy: a.budget.PrepareToCopy,
 		Redact:        func(source *otlp.Source, span []byte) (*otlp.Source, []byte) { return p.redactor.Redact(source, span) },
 	}
-	if a.predecessor != nil {
-		options.WaitForRelease = a.waitForRelease
+	if a.predecessor == nil {
+		// An agent that is still starting has the buffer's lock, but no takeover socket yet.
+		if p.Buffer, err = buffer.Open(options); errors.Is(err, syscall.EWOULDBLOCK) && a.config.Takeover {
+			err = a.waitForPredecessor()
+		}
 	}
-	if p.Buffer, err = buffer.Open(options); err != nil {
-		return fmt.Errorf("open buffer in --buffer-dir=%s: %w", a.config.BufferDirectory, err)
+	if err == nil && a.predecessor != nil {
+		options.WaitForRelease = a.waitForRelease
+		p.Buffer, err = buffer.Open(options)
+	}
+	if err != nil {
+		return fmt.Errorf("open --buffer-dir=%s: %w", a.config.BufferDirectory, err)
 	}
 	p.SetExportWait(time.Duration(a.settings.cluster.Load().ExportWait))
 	if p.pauses.checkedAt = time.Now(); a.predecessor != nil {

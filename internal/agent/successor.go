@@ -38,6 +38,16 @@ func (a *Agent) contactPredecessor() error {
 	return fmt.Errorf("take over from the agent in --buffer-dir=%s: %w", a.config.BufferDirectory, err)
 }
 
+func (a *Agent) waitForPredecessor() error {
+	const startTimeout = 5 * time.Second
+	for deadline := time.Now().Add(startTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if err := a.contactPredecessor(); err != nil || a.predecessor != nil {
+			return err
+		}
+	}
+	return errors.New("the agent that has the buffer's lock does not support --takeover: stop it first")
+}
+
 func (a *Agent) requestOffer(conn takeover.Conn) error {
 	_ = conn.SetDeadline(time.Now().Add(takeoverTimeout)) // It fails only for a closed socket.
 	var offer takeover.Offer

@@ -39,6 +39,9 @@ func (matcher *Matcher) FindField(span []byte) (start, end int) {
 	return start, end
 }
 
+// IsShortScalar recognizes most values that Scalars would yield unchanged, at a fraction of its cost.
+func (value Value) IsShortScalar() bool { return len(value) < 0x80 && isShortScalar(value) }
+
 // cutShortAttribute returns a nil value unless the first field of span passes isShortPair.
 func cutShortAttribute(span []byte) (key, value []byte, size int) {
 	if len(span) < 4 {

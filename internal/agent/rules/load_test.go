@@ -37,9 +37,10 @@ func TestErrorNamesTheLine(t *testing.T) {
 		header + "    error: true\n    service:":    `line 6: value is missing`,
 		header + "    error: true\n---\nrules: []":  `line 6: expected one YAML document`,
 		header + "    error: true\n  - name: first": `line 6: rule "first": name is used`,
-		header + "    attribute:\n      key: k\n      matches: (":    `line 7: rule "second": attribute.matches is invalid`,
-		header + "    error: true\n    related: {links: 101}":        `line 6: rule "second": related.links must be`,
-		header + "    repeated_calls: 2\n    latency_percentile: 99": `line 4: rule "second": has more than one`,
+		header + "    attribute:\n      key: k\n      matches: (":              `line 7: rule "second": attribute.matches is invalid`,
+		header + "    attribute:\n      key: k\n      matches: |\n        a\n": `line 7: rule "second": attribute.matches ends with`,
+		header + "    error: true\n    related: {links: 101}":                  `line 6: rule "second": related.links must be`,
+		header + "    repeated_calls: 2\n    latency_percentile: 99":           `line 4: rule "second": has more than one`,
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("expected %q, actual %v", expected, err)

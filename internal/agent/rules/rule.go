@@ -7,6 +7,7 @@ package rules
 import (
 	"fmt"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -90,6 +91,7 @@ func (rule *Rule) validate() (path, problem string) {
 		{isOutside(rule.DurationAbove, 0, model.UnlimitedAge), "duration_above", "must be a positive duration, such as 500ms"},
 		{isOutside(rule.TraceIDRatio, 0, 1), "trace_id_ratio", "must be from 0 to 1"},
 		{attribute != nil && attribute.Key == "", "attribute.key", "is required"},
+		{attribute != nil && strings.HasSuffix(attribute.Matches, "\n"), "attribute.matches", `ends with a line break: use "|-" or quotes`},
 		{attribute != nil && attribute.Min != nil && attribute.Max != nil && *attribute.Min > *attribute.Max, "attribute.min", "must not exceed max"},
 		{isOutside(rule.LatencyPercentile, 50, 99.999), "latency_percentile", "must be from 50 to 99.999"},
 		{rare != nil && rare.Key == "", "rare_attribute.key", "is required"},

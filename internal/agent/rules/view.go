@@ -129,6 +129,9 @@ func (view *spanView) findScalar(keyIndex int, matches func(otlp.Value) bool) (f
 }
 
 func findElement(value otlp.Value, matches func(otlp.Value) bool) otlp.Value {
+	if value.IsShortScalar() && !matches(value) {
+		return nil
+	}
 	for scalar := range value.Scalars() {
 		if matches(scalar) {
 			return scalar
