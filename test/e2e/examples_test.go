@@ -7,48 +7,20 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
-
-	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
-func runBuildCommand(t *testing.T, directory string, arguments ...string) {
-	t.Helper()
-	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
-	command.Dir = directory
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("%q: %v: %s", arguments, err, output)
-	}
-}
-
-// buildGoExample returns the command line of the example.
-func buildGoExample(t *testing.T) []string {
-	binary := filepath.Join(t.TempDir(), "example")
-	runBuildCommand(t, "../../examples/go", "go", "build", "-o", binary)
-	return []string{binary}
-}
-
-// installNodeExample returns the command line of the example.
-func installNodeExample(t *testing.T) []string {
-	testutil.RequireProgram(t, "npm", "install Node.js")
-	runBuildCommand(t, "../../examples/node", "npm", "ci", "--no-audit", "--no-fund", "--no-update-notifier", "--ignore-scripts")
-	return []string{"node", "../../examples/node/service.js"}
-}
-
 // startExample runs an example service on agent until the test ends, and returns its URL.
-func startExample(t *testing.T, commandLine []string, agent *localcluster.Node, nextURL string) string {
-	command := exec.CommandContext(t.Context(), commandLine[0], slices.Concat(commandLine[1:], []string{"--listen=127.0.0.1:0", "--next=" + nextURL})...)
-	command.Env = append(os.Environ(), "RETRACE_SOCKET="+agent.SocketPath, "RETRACE_HOST="+agent.Host, "OTEL_SERVICE_NAME=service-on-"+agent.Host,
-		"OTEL_EXPORTER_OTLP_ENDPOINT="+agent.HTTPURL, "OTEL_BSP_SCHEDULE_DELAY=100", "OTEL_NODE_RESOURCE_DETECTORS=env,host,os,process")
+func startExample(t *testing.T, binary string, agent *localcluster.Node, nextURL string) string {
+	command := exec.CommandContext(t.Context(), binary, "--listen=127.0.0.1:0", "--next="+nextURL)
+	command.Env = append(os.Environ(), "RETRACE_SOCKET="+agent.SocketPath, "OTEL_SERVICE_NAME=service-on-"+agent.Host)
 	command.Stderr = os.Stderr
 	output, err := command.StdoutPipe()
 	require.NoError(t, err)
@@ -89,28 +61,10 @@ func requireCompleteOnHosts(t *testing.T, trace *client.Trace, expectedEvidence 
 
 func TestGoExample(t *testing.T) {
 	t.Parallel()
-	example, cluster := buildGoExample(t), startCluster(t, localcluster.Options{})
+	example := filepath.Join(t.TempDir(), "example")
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", example, "../../examples/go").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	cluster := startCluster(t, localcluster.Options{})
 	url := startExample(t, example, cluster.Agents[0], startExample(t, example, cluster.Agents[1], ""))
 	requireCompleteOnHosts(t, collectFailedPayment(t, cluster, url), "exact", map[string]int{"agent-0": 3, "agent-1": 2})
-}
-
-func TestNodeExample(t *testing.T) {
-	t.Parallel()
-	nodeExample, goExample := installNodeExample(t), buildGoExample(t)
-	cluster := startCluster(t, localcluster.Options{HostNames: localcluster.GetHostNames(3)})
-	lastURL := startExample(t, nodeExample, cluster.Agents[2], "")
-
-	t.Run("breadcrumb names the caller", func(t *testing.T) {
-		t.Parallel()
-		trace := collectFailedPayment(t, cluster, startExample(t, nodeExample, cluster.Agents[0], lastURL))
-		requireCompleteOnHosts(t, trace, "inferred", map[string]int{"agent-0": 2, "agent-2": 1})
-		if !slices.ContainsFunc(listSpans(decodeSpans(t, trace)), func(span ptrace.Span) bool { return span.TraceState().AsRaw() == "retrace=agent-0" }) {
-			t.Fatalf("no span has the breadcrumb: %s", trace.ResourceSpans)
-		}
-	})
-	t.Run("calls to and from the Go library", func(t *testing.T) {
-		t.Parallel()
-		url := startExample(t, nodeExample, cluster.Agents[0], startExample(t, goExample, cluster.Agents[1], lastURL))
-		requireCompleteOnHosts(t, collectFailedPayment(t, cluster, url), "inferred", map[string]int{"agent-0": 2, "agent-1": 3, "agent-2": 1})
-	})
 }

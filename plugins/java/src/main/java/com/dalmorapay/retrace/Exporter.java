@@ -1,0 +1,234 @@
+package com.dalmorapay.retrace;
+
+import com.google.gson.JsonObject;
+import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.Tracer;
+import io.opentelemetry.exporter.internal.otlp.traces.LowAllocationTraceRequestMarshaler;
+import io.opentelemetry.sdk.common.CompletableResultCode;
+import io.opentelemetry.sdk.resources.Resource;
+import io.opentelemetry.sdk.trace.ReadableSpan;
+import io.opentelemetry.sdk.trace.SdkTracerProvider;
+import io.opentelemetry.sdk.trace.data.SpanData;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.logging.Logger;
+import java.util.regex.Pattern;
+
+/** A bounded queue of spans and records, and the thread that sends them to the agent in order. */
+final class Exporter {
+  static final int FLUSH_TIMEOUT_MILLIS = 2000;
+
+  private static final int EXPORT_INTERVAL_MILLIS = 150;
+  private static final int SETTINGS_INTERVAL_MILLIS = 5000;
+  private static final int WARNING_INTERVAL_MILLIS = 60_000;
+  // Added to the age in an L record. The record is repeated if its delivery takes longer.
+  private static final int LOSS_MARGIN_MILLIS = 1000;
+  private static final int BATCH_ITEM_COUNT = 1024;
+  // Capacity beyond maxQueueSize that only records may use, so that they can count dropped spans.
+  private static final int RECORD_RESERVE = 65_536;
+  private static final long NO_LOSS = Long.MAX_VALUE;
+
+  // The latest response to GET /api/v1/propagation.
+  volatile String token = "";
+  volatile Pattern externalAddresses;
+
+  private final AgentClient agent;
+  private final int maxQueueSize;
+  // SpanData, String records, and CompletableResultCodes that succeed after all earlier items.
+  private final Queue<Object> queue = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger itemCount = new AtomicInteger();
+  private final AtomicLong lossMillis = new AtomicLong(NO_LOSS);
+  private final Semaphore wakeups = new Semaphore(0);
+  private volatile long nextWarningMillis = Long.MIN_VALUE;
+
+  // Only the export thread uses these.
+  private final String processId = Visit.generateId();
+  private final LowAllocationTraceRequestMarshaler marshaler =
+      new LowAllocationTraceRequestMarshaler();
+  private Tracer markerTracer;
+  private long sequence;
+
+  Exporter(AgentClient agent, int maxQueueSize) {
+    this.agent = agent;
+    this.maxQueueSize = maxQueueSize;
+  }
+
+  static Thread createDaemonThread(String name, Runnable task) {
+    Thread created = new Thread(task, name);
+    created.setDaemon(true);
+    created.setContextClassLoader(null); // It must not retain an undeployed web application.
+    return created;
+  }
+
+  void startThread(Resource resource) {
+    markerTracer = SdkTracerProvider.builder().setResource(resource).build().get("retrace.visits");
+    createDaemonThread("retrace-export", this::runLoop).start();
+  }
+
+  void addSpan(SpanData span) {
+    if (!offerItem(span, maxQueueSize)) {
+      logWarning("dropped spans: the queue holds RETRACE_MAX_QUEUE_SIZE=" + maxQueueSize);
+    }
+  }
+
+  void addRecord(String line) {
+    if (!offerItem(line, maxQueueSize + RECORD_RESERVE)) {
+      lossMillis.compareAndSet(NO_LOSS, readClockMillis());
+    }
+  }
+
+  /** Returns a result that succeeds once the agent has every item that is queued now. */
+  CompletableResultCode flush() {
+    CompletableResultCode result = new CompletableResultCode();
+    if (!offerItem(result, maxQueueSize + RECORD_RESERVE)) {
+      return result.fail();
+    }
+    wakeups.release();
+    return result;
+  }
+
+  void logWarning(String message) {
+    if (readClockMillis() >= nextWarningMillis) {
+      nextWarningMillis = readClockMillis() + WARNING_INTERVAL_MILLIS;
+      Logger.getLogger(Exporter.class.getName()).warning("Retrace " + message);
+    }
+  }
+
+  private boolean offerItem(Object item, int capacity) {
+    if (itemCount.get() >= capacity) {
+      return false;
+    }
+    queue.add(item);
+    if (itemCount.incrementAndGet() == BATCH_ITEM_COUNT * 3 / 4) {
+      wakeups.release();
+    }
+    return true;
+  }
+
+  private void runLoop() {
+    long nextSettingsMillis = Long.MIN_VALUE;
+    while (true) {
+      long startMillis = readClockMillis();
+      if (startMillis >= nextSettingsMillis && fetchSettings()) {
+        nextSettingsMillis = startMillis + SETTINGS_INTERVAL_MILLIS;
+      }
+      int batchSize = Math.min(itemCount.get(), BATCH_ITEM_COUNT);
+      List<Object> batch = new ArrayList<>(batchSize);
+      while (batch.size() < batchSize) {
+        batch.add(queue.remove());
+      }
+      itemCount.addAndGet(-batchSize);
+      exportBatch(batch);
+      if (batchSize < BATCH_ITEM_COUNT) {
+        awaitWakeup(startMillis + EXPORT_INTERVAL_MILLIS - readClockMillis());
+      }
+    }
+  }
+
+  private boolean fetchSettings() {
+    try {
+      JsonObject fields = agent.sendRequest("/api/v1/propagation", null, null).parseJson();
+      String pattern = fields.get("external_addresses").getAsString();
+      externalAddresses = pattern.isEmpty() ? null : Pattern.compile(pattern);
+      token = fields.get("token").getAsString();
+      return !token.isEmpty();
+    } catch (IOException | RuntimeException e) {
+      return false; // The next export reports an agent that is unreachable or refuses requests.
+    }
+  }
+
+  /** Delivers {@code batch}, except for each span that cannot be encoded or that is rejected. */
+  private void exportBatch(List<Object> batch) {
+    List<SpanData> spans = new ArrayList<>(batch.size() + 1);
+    List<CompletableResultCode> flushes = new ArrayList<>();
+    StringBuilder records = new StringBuilder();
+    for (Object item : batch) {
+      if (item instanceof String) {
+        records.append((String) item).append('\n');
+      } else if (item instanceof CompletableResultCode) {
+        flushes.add((CompletableResultCode) item);
+      } else {
+        spans.add((SpanData) item);
+      }
+    }
+    long reportedLossMillis = lossMillis.getAndSet(NO_LOSS);
+    long startMillis = readClockMillis();
+    if (reportedLossMillis != NO_LOSS) {
+      records.append("L " + (startMillis - reportedLossMillis + LOSS_MARGIN_MILLIS) + "\n");
+    }
+    boolean isDelivered =
+        spans.isEmpty() && records.length() == 0 || deliverRequest(spans, records);
+    if (!isDelivered || readClockMillis() - startMillis > LOSS_MARGIN_MILLIS) {
+      lossMillis.accumulateAndGet(reportedLossMillis, Math::min);
+    }
+    if (isDelivered) {
+      flushes.forEach(CompletableResultCode::succeed);
+    } else if (batch.size() > 1) {
+      exportBatch(batch.subList(0, batch.size() / 2));
+      exportBatch(batch.subList(batch.size() / 2, batch.size()));
+    }
+  }
+
+  /** Repeats one request until it is accepted. Returns false if one of the spans prevents that. */
+  private boolean deliverRequest(List<SpanData> spans, StringBuilder records) {
+    byte[] body;
+    try {
+      body = encodeRequest(spans, "H 1 " + processId + " " + ++sequence + "\n" + records);
+    } catch (IOException | RuntimeException e) {
+      logWarning("dropped a span that cannot be encoded: " + e);
+      return false;
+    }
+    while (true) {
+      try {
+        int status = agent.sendRequest("/v1/traces", "application/x-protobuf", body).status;
+        if (status == 200) {
+          return true;
+        }
+        logWarning("cannot export to " + agent.url + ": status " + status);
+        if (!spans.isEmpty() && (status == 400 || status == 413)) {
+          return false;
+        }
+      } catch (IOException | RuntimeException e) {
+        logWarning("cannot export to " + agent.url + ": " + e);
+      }
+      awaitWakeup(EXPORT_INTERVAL_MILLIS);
+    }
+  }
+
+  private byte[] encodeRequest(List<SpanData> spans, String records) throws IOException {
+    Span marker = markerTracer.spanBuilder("retrace.visits").startSpan();
+    marker.setAttribute("retrace.records", records).end();
+    List<SpanData> spansAndMarker = new ArrayList<>(spans);
+    spansAndMarker.add(((ReadableSpan) marker).toSpanData());
+    try {
+      marshaler.initialize(spansAndMarker);
+      ByteArrayOutputStream body = new ByteArrayOutputStream(marshaler.getBinarySerializedSize());
+      marshaler.writeBinaryTo(body);
+      return body.toByteArray();
+    } finally {
+      marshaler.reset();
+    }
+  }
+
+  private void awaitWakeup(long timeoutMillis) {
+    try {
+      if (wakeups.tryAcquire(timeoutMillis, TimeUnit.MILLISECONDS)) {
+        wakeups.drainPermits();
+      }
+    } catch (InterruptedException e) {
+      logWarning("ignored an interrupt of its export thread");
+    }
+  }
+
+  private static long readClockMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+}

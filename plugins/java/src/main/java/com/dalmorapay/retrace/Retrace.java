@@ -1,0 +1,61 @@
+package com.dalmorapay.retrace;
+
+import io.opentelemetry.api.GlobalOpenTelemetry;
+import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.SpanContext;
+import io.opentelemetry.context.Context;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+
+/** The trigger call. No method blocks, and no returned future completes exceptionally. */
+public final class Retrace {
+  /**
+   * The Java agent loads the plug-in apart from the application's copy of this class. The
+   * propagator connects the two: it replaces this value, in an AtomicReference that is injected as
+   * a carrier, with its {@link #triggerFunction}.
+   */
+  static final String TRIGGER_FUNCTION_REQUEST = "retrace.trigger.v1";
+
+  /** Maps a name and a trace ID to a code and a message, in types that all class loaders share. */
+  static volatile BiFunction<String, String, CompletableFuture<String[]>> triggerFunction;
+
+  private Retrace() {}
+
+  /** Asks Retrace to store the trace of the current span. */
+  public static CompletableFuture<TriggerResult> trigger(String name) {
+    SpanContext context = Span.current().getSpanContext();
+    return context.isValid() || !findTriggerFunction()
+        ? trigger(name, context.getTraceId())
+        : createFailure("invalid", "there is no current span");
+  }
+
+  /** Asks Retrace to store the trace with the hexadecimal {@code traceId}. */
+  public static CompletableFuture<TriggerResult> trigger(String name, String traceId) {
+    if (!findTriggerFunction()) {
+      return createFailure("unavailable", "the Retrace plug-in is not installed in this process");
+    }
+    return triggerFunction
+        .apply(name, traceId)
+        .thenApply(fields -> new TriggerResult(fields[0], fields[1]));
+  }
+
+  @SuppressWarnings("unchecked")
+  private static boolean findTriggerFunction() {
+    if (triggerFunction == null) {
+      AtomicReference<Object> carrier = new AtomicReference<>(TRIGGER_FUNCTION_REQUEST);
+      GlobalOpenTelemetry.getOrNoop()
+          .getPropagators()
+          .getTextMapPropagator()
+          .inject(Context.root(), carrier, (unused, key, value) -> {});
+      if (carrier.get() instanceof BiFunction) {
+        triggerFunction = (BiFunction<String, String, CompletableFuture<String[]>>) carrier.get();
+      }
+    }
+    return triggerFunction != null;
+  }
+
+  private static CompletableFuture<TriggerResult> createFailure(String code, String message) {
+    return CompletableFuture.completedFuture(new TriggerResult(code, message));
+  }
+}

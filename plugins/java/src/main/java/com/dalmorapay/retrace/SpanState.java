@@ -1,0 +1,92 @@
+package com.dalmorapay.retrace;
+
+import io.opentelemetry.api.trace.SpanContext;
+import io.opentelemetry.api.trace.SpanKind;
+import io.opentelemetry.api.trace.TraceState;
+import io.opentelemetry.api.trace.TraceStateBuilder;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/**
+ * The plug-in's state of one span. It wraps the span's trace state, the only object that an SDK
+ * extension can attach to a span. That needs no shared map, and a span that never ends leaks
+ * nothing.
+ */
+final class SpanState implements TraceState {
+  String spanId;
+  SpanKind kind;
+  Visit visit;
+  SpanState ancestor; // The nearest one in the visit that is not internal, or null.
+  String callId; // Of an injected client span, or null.
+  boolean hasEnded;
+  boolean isCovered;
+  boolean isOverwritten; // A descendant has reused callId.
+
+  private final TraceState members;
+
+  /** Takes the members of {@code inherited} other than the breadcrumb. */
+  SpanState(TraceState inherited) {
+    if (inherited instanceof SpanState) {
+      members = ((SpanState) inherited).members;
+    } else if (inherited.get(BreadcrumbPropagator.TRACE_STATE_KEY) == null) {
+      members = inherited;
+    } else if (inherited.size() == 1) {
+      members = TraceState.getDefault();
+    } else {
+      members = inherited.toBuilder().remove(BreadcrumbPropagator.TRACE_STATE_KEY).build();
+    }
+  }
+
+  /** Returns the state of the span with {@code context}, or null if it is not of this process. */
+  static SpanState find(SpanContext context) {
+    TraceState state = context.getTraceState();
+    return state instanceof SpanState && context.getSpanId().equals(((SpanState) state).spanId)
+        ? (SpanState) state
+        : null;
+  }
+
+  @Override
+  public String get(String key) {
+    return members.get(key);
+  }
+
+  @Override
+  public int size() {
+    return members.size();
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return members.isEmpty();
+  }
+
+  @Override
+  public void forEach(BiConsumer<String, String> consumer) {
+    members.forEach(consumer);
+  }
+
+  @Override
+  public Map<String, String> asMap() {
+    return members.asMap();
+  }
+
+  @Override
+  public TraceStateBuilder toBuilder() {
+    return members.toBuilder();
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof SpanState && members.equals(((SpanState) other).members);
+  }
+
+  @Override
+  public int hashCode() {
+    return members.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return members.toString();
+  }
+}

@@ -1,0 +1,105 @@
+package com.dalmorapay.retrace;
+
+import io.opentelemetry.api.trace.SpanContext;
+import io.opentelemetry.api.trace.SpanId;
+import io.opentelemetry.api.trace.SpanKind;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * One execution of a request in this process. It writes the records of
+ * docs/formats/counted-visits.md. Its monitor also guards the state of its spans.
+ */
+final class Visit {
+  private final Exporter exporter;
+  private final String traceId;
+  private final String fields; // TRACE VISIT PARENT KIND
+  private final String breadcrumb; // With a leading space, or empty.
+  private int openCount = 1;
+  private int spanCount;
+  private int callCount;
+
+  Visit(Exporter exporter, String traceId, String visitId, SpanContext parent, SpanKind kind) {
+    this.exporter = exporter;
+    this.traceId = traceId;
+    String parentId = SpanState.find(parent) == null ? parent.getSpanId() : "local";
+    fields =
+        String.join(" ", traceId, visitId, parent.isValid() ? parentId : "root", formatKind(kind));
+    String value = parent.getTraceState().get(BreadcrumbPropagator.TRACE_STATE_KEY);
+    breadcrumb = value == null ? "" : " " + value;
+  }
+
+  static String generateId() {
+    long id = ThreadLocalRandom.current().nextLong();
+    return SpanId.fromLong(id == 0 ? 1 : id);
+  }
+
+  private static String formatKind(SpanKind kind) {
+    return Integer.toString(kind.ordinal() + 1); // SpanKind has the order of OTLP.
+  }
+
+  void writeStart() {
+    exporter.addRecord("S " + fields + breadcrumb);
+  }
+
+  void writeEnd() {
+    exporter.addRecord("E " + fields + " " + spanCount + " " + callCount + breadcrumb);
+  }
+
+  /** Adds {@code span}, a child of {@code parent}. Returns false if the visit has ended. */
+  synchronized boolean addSpan(SpanState span, SpanState parent) {
+    if (openCount == 0) {
+      return false;
+    }
+    openCount++;
+    span.visit = this;
+    span.ancestor = parent.kind == SpanKind.INTERNAL ? parent.ancestor : parent;
+    if (span.ancestor != null && span.kind != SpanKind.INTERNAL) {
+      span.ancestor.isCovered = true;
+    }
+    return true;
+  }
+
+  synchronized void endSpan(SpanState span) {
+    span.hasEnded = true;
+    if (!span.isCovered && (span.kind == SpanKind.CLIENT || span.kind == SpanKind.PRODUCER)) {
+      writeCall(null, span.spanId, span.kind);
+    }
+    spanCount++;
+    if (--openCount == 0) {
+      writeEnd();
+    }
+  }
+
+  /** Records that {@code span} is injected. Returns the call ID, or null if the visit has ended. */
+  synchronized String injectSpan(SpanState span) {
+    if (openCount == 0) {
+      return null;
+    }
+    span.isCovered = true;
+    SpanState ancestor = span.ancestor;
+    if (ancestor != null) {
+      ancestor.isCovered = true;
+      boolean canReuse = ancestor.callId != null && !ancestor.hasEnded && !ancestor.isOverwritten;
+      if (canReuse && span.callId == null && span.kind == SpanKind.CLIENT) {
+        span.callId = ancestor.callId;
+        ancestor.isOverwritten = true;
+      }
+    }
+    String callId = writeCall(span.callId, span.spanId, span.kind);
+    if (span.kind == SpanKind.CLIENT) {
+      span.callId = callId;
+    }
+    return callId;
+  }
+
+  /** Writes a call and returns its ID. If {@code reusedId} is null, the call is new and counted. */
+  String writeCall(String reusedId, String spanId, SpanKind kind) {
+    String callId = reusedId;
+    if (callId == null) {
+      callId = generateId();
+      callCount++;
+    }
+    exporter.addRecord(String.join(" ", "C", traceId, callId, spanId, formatKind(kind)));
+    return callId;
+  }
+}

@@ -1,0 +1,183 @@
+// A bounded queue of spans and records, and the loop that sends them to the agent in order.
+'use strict';
+
+const { randomBytes } = require('node:crypto');
+const { setTimeout: sleep } = require('node:timers/promises');
+const { ProtobufTraceSerializer } = require('@opentelemetry/otlp-transformer');
+const { resources } = require('@opentelemetry/sdk-node');
+
+/** @import { tracing } from '@opentelemetry/sdk-node' */
+/** @typedef {tracing.ReadableSpan | string | (() => void)} Item A function is called once earlier items are delivered. */
+/** @typedef {{token: string, externalAddresses?: RegExp}} PropagationSettings */
+
+const EXPORT_INTERVAL_MS = 150;
+const SETTINGS_INTERVAL_MS = 5000;
+const FLUSH_TIMEOUT_MS = 2000;
+const WARNING_INTERVAL_MS = 60_000;
+// Added to the age in an L record. The record is repeated if its delivery takes longer.
+const LOSS_MARGIN_MS = 1000;
+const BATCH_ITEM_COUNT = 1024;
+// Queue capacity beyond maxQueueSize that only records may use, so that they can count the dropped spans.
+const RECORD_RESERVE = 65_536;
+
+const MARKER_CONTEXT = { traceId: '1'.padStart(32, '0'), spanId: '1'.padStart(16, '0'), traceFlags: 0 };
+/** @type {Omit<tracing.ReadableSpan, 'attributes' | 'resource'>} */
+const MARKER = {
+  name: 'retrace.visits',
+  instrumentationScope: { name: 'retrace.visits' },
+  spanContext: () => MARKER_CONTEXT,
+  kind: 0,
+  status: { code: 0 },
+  startTime: [0, 0],
+  endTime: [0, 0],
+  duration: [0, 0],
+  ended: true,
+  events: [],
+  links: [],
+  droppedAttributesCount: 0,
+  droppedEventsCount: 0,
+  droppedLinksCount: 0,
+};
+
+class Exporter {
+  /** @type {PropagationSettings} */
+  settings = { token: '' };
+  resource = resources.emptyResource();
+  /** @type {Item[]} */
+  #queue = [];
+  #maxQueueSize;
+  #processId = randomBytes(8).toString('hex');
+  #sequence = 0;
+  #lossTime = Infinity;
+  #nextWarningTime = 0;
+  #isExporting = false;
+  #isExportRequested = false;
+
+  /**
+   * @param {import('./agent').AgentClient} agent
+   * @param {number} maxQueueSize
+   */
+  constructor(agent, maxQueueSize) {
+    this.agent = agent;
+    this.#maxQueueSize = maxQueueSize;
+    void this.#pollSettings();
+    setInterval(() => {
+      if (this.#queue.length > 0 || this.#lossTime < Infinity) void this.#exportQueue();
+    }, EXPORT_INTERVAL_MS).unref();
+  }
+
+  /** @param {tracing.ReadableSpan} span */
+  addSpan(span) {
+    if (this.#queue.length >= this.#maxQueueSize) {
+      this.#logWarning(`dropped spans: the queue holds RETRACE_MAX_QUEUE_SIZE=${this.#maxQueueSize}`);
+    } else if (this.#queue.push(span) >= BATCH_ITEM_COUNT && !this.#isExportRequested) {
+      void this.#exportQueue();
+    }
+  }
+
+  /** @param {string} line */
+  addRecord(line) {
+    if (this.#queue.length < this.#maxQueueSize + RECORD_RESERVE) this.#queue.push(line);
+    else this.#lossTime = Math.min(this.#lossTime, performance.now());
+  }
+
+  /**
+   * Resolves once the agent has every item that is queued now, or after FLUSH_TIMEOUT_MS.
+   * @returns {Promise<void>}
+   */
+  flush() {
+    return new Promise((resolve) => {
+      const timer = setTimeout(resolve, FLUSH_TIMEOUT_MS); // It also keeps the process alive.
+      if (this.#queue.length >= this.#maxQueueSize + RECORD_RESERVE) return;
+      this.#queue.push(() => resolve(clearTimeout(timer)));
+      void this.#exportQueue();
+    });
+  }
+
+  async #pollSettings() {
+    for (;;) {
+      try {
+        const fields = JSON.parse((await this.agent.sendRequest('/api/v1/propagation')).body);
+        if (typeof fields.token === 'string') {
+          this.settings.externalAddresses = fields.external_addresses ? new RegExp(fields.external_addresses) : undefined;
+          this.settings.token = fields.token;
+        }
+      } catch {
+        // The next export reports an agent that is unreachable or refuses requests.
+      }
+      await sleep(this.settings.token ? SETTINGS_INTERVAL_MS : EXPORT_INTERVAL_MS, undefined, { ref: false });
+    }
+  }
+
+  async #exportQueue() {
+    this.#isExportRequested = true;
+    if (this.#isExporting) return;
+    this.#isExporting = true;
+    await undefined; // Encoding must not run inside the caller's span.end().
+    while (this.#isExportRequested) {
+      this.#isExportRequested = this.#queue.length > BATCH_ITEM_COUNT;
+      const batch = this.#queue.splice(0, BATCH_ITEM_COUNT);
+      await this.#exportBatch(batch);
+      for (const item of batch) if (typeof item === 'function') item();
+    }
+    this.#isExporting = false;
+  }
+
+  /**
+   * Delivers `batch`, except for each span that cannot be encoded or that the agent rejects.
+   * @param {Item[]} batch
+   */
+  async #exportBatch(batch) {
+    const spans = batch.filter((item) => typeof item === 'object');
+    const records = batch.filter((item) => typeof item === 'string');
+    const startTime = performance.now();
+    const lossTime = this.#lossTime;
+    this.#lossTime = Infinity;
+    if (lossTime < Infinity) records.push(`L ${Math.ceil(startTime - lossTime + LOSS_MARGIN_MS)}\n`);
+    if (spans.length === 0 && records.length === 0) return;
+    const isDelivered = await this.#deliverRequest(spans, records);
+    if (!isDelivered || performance.now() - startTime > LOSS_MARGIN_MS) {
+      this.#lossTime = Math.min(this.#lossTime, lossTime);
+    }
+    if (!isDelivered && batch.length > 1) {
+      await this.#exportBatch(batch.slice(0, batch.length >> 1));
+      await this.#exportBatch(batch.slice(batch.length >> 1));
+    }
+  }
+
+  /**
+   * Repeats one request until the agent accepts it. Returns false if one of `spans` prevents that.
+   * @param {tracing.ReadableSpan[]} spans
+   * @param {string[]} records
+   */
+  async #deliverRequest(spans, records) {
+    const attributes = { 'retrace.records': `H 1 ${this.#processId} ${++this.#sequence}\n${records.join('')}` };
+    let body;
+    try {
+      body = ProtobufTraceSerializer.serializeRequest([...spans, { ...MARKER, resource: this.resource, attributes }]);
+    } catch (error) {
+      this.#logWarning(`dropped a span that cannot be encoded: ${error}`);
+      return false;
+    }
+    for (;;) {
+      try {
+        const { status } = await this.agent.sendRequest('/v1/traces', body);
+        if (status === 200) return true;
+        this.#logWarning(`cannot export to ${this.agent.url.host}: status ${status}`);
+        if (spans.length > 0 && (status === 400 || status === 413)) return false;
+      } catch (error) {
+        this.#logWarning(`cannot export to ${this.agent.url.host}: ${error}`);
+      }
+      await sleep(EXPORT_INTERVAL_MS, undefined, { ref: false });
+    }
+  }
+
+  /** @param {string} message */
+  #logWarning(message) {
+    if (performance.now() < this.#nextWarningTime) return;
+    this.#nextWarningTime = performance.now() + WARNING_INTERVAL_MS;
+    process.emitWarning(`Retrace ${message}`);
+  }
+}
+
+module.exports = { Exporter, RECORD_RESERVE };

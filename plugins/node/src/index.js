@@ -1,0 +1,42 @@
+// The trigger call. public.d.ts documents it.
+'use strict';
+
+const { trace } = require('@opentelemetry/api');
+
+/** @import { TriggerResult } from './public' */
+
+const MAX_PENDING_TRIGGERS = 1024;
+let pendingCount = 0;
+
+/** @type {(code: string, message: string) => TriggerResult} */
+const createResult = (code, message) => ({ accepted: code === 'accepted', code, message });
+
+/**
+ * @param {string} name
+ * @param {string} [traceId]
+ * @returns {Promise<TriggerResult>}
+ */
+async function trigger(name, traceId = trace.getActiveSpan()?.spanContext().traceId) {
+  // The application and --require may resolve different copies of this package.
+  /** @type {import('./exporter').Exporter | undefined} */
+  const exporter = Reflect.get(globalThis, Symbol.for('retrace.exporter'));
+  if (!exporter) return createResult('unavailable', 'the Retrace plug-in is not installed in this process');
+  if (!traceId) return createResult('invalid', 'traceId is undefined and there is no active span');
+  if (pendingCount >= MAX_PENDING_TRIGGERS) {
+    return createResult('overloaded', `${MAX_PENDING_TRIGGERS} triggers of this process are pending`);
+  }
+  pendingCount++;
+  try {
+    await exporter.flush();
+    const response = await exporter.agent.sendRequest('/api/v1/triggers', JSON.stringify({ trace_id: traceId, name }));
+    if (response.status === 202) return createResult('accepted', '');
+    const { code, message } = JSON.parse(response.body).error;
+    return createResult(code, message);
+  } catch (error) {
+    return createResult('unavailable', `agent at ${exporter.agent.url.host}: ${error}`);
+  } finally {
+    pendingCount--;
+  }
+}
+
+module.exports = { trigger };

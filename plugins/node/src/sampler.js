@@ -1,0 +1,30 @@
+// Records every span, and leaves the sampled flag, which other exporters obey, to the service's own sampler.
+'use strict';
+
+const { trace } = require('@opentelemetry/api');
+const { tracing } = require('@opentelemetry/sdk-node');
+const { TRACE_STATE_KEY } = require('./visits');
+
+/** @import { tracing as sdk } from '@opentelemetry/sdk-node' */
+
+const { NOT_RECORD, RECORD } = tracing.SamplingDecision;
+
+/**
+ * @param {sdk.Sampler} delegate
+ * @returns {sdk.Sampler}
+ */
+function createRecordingSampler(delegate) {
+  return {
+    shouldSample(context, traceId, name, kind, attributes, links) {
+      const result = delegate.shouldSample(context, traceId, name, kind, attributes, links);
+      return {
+        decision: result.decision === NOT_RECORD ? RECORD : result.decision,
+        attributes: result.attributes,
+        traceState: (result.traceState ?? trace.getSpanContext(context)?.traceState)?.unset(TRACE_STATE_KEY),
+      };
+    },
+    toString: () => `Retrace{${delegate}}`,
+  };
+}
+
+module.exports = { createRecordingSampler };

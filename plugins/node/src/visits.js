@@ -1,0 +1,187 @@
+// Groups spans into visits and writes the records of docs/formats/counted-visits.md.
+'use strict';
+
+const { isSpanContextValid, trace } = require('@opentelemetry/api');
+const { tracing } = require('@opentelemetry/sdk-node');
+
+/** @import { Context, SpanContext } from '@opentelemetry/api' */
+/** @import { tracing as sdk } from '@opentelemetry/sdk-node' */
+
+/**
+ * @typedef {object} Visit
+ * @property {string} traceId
+ * @property {string} fields TRACE VISIT PARENT KIND
+ * @property {string} breadcrumb With a leading space, or empty.
+ * @property {number} openCount
+ * @property {number} spanCount
+ * @property {number} callCount
+ */
+
+/**
+ * @typedef {object} SpanState
+ * @property {Visit} visit
+ * @property {number} kind
+ * @property {SpanState | undefined} ancestor The nearest one in the visit that is not internal.
+ * @property {string} callId Of an injected client span.
+ * @property {boolean} isOpen
+ * @property {boolean} isCovered
+ * @property {boolean} isOverwritten A descendant has reused callId.
+ */
+
+const TRACE_STATE_KEY = 'retrace';
+const [INTERNAL, CLIENT, PRODUCER, CONSUMER] = [1, 3, 4, 5]; // OTLP span kinds, which are the API's plus 1.
+const STATE = Symbol('retrace.state');
+
+/** @typedef {{spanContext(): SpanContext, [STATE]?: SpanState}} TrackedSpan */
+
+/** @param {SpanContext} context */
+function getBreadcrumb(context) {
+  const value = context.traceState?.get(TRACE_STATE_KEY);
+  return value ? ` ${value}` : '';
+}
+
+class VisitProcessor {
+  #exporter;
+  #ids = new tracing.RandomIdGenerator();
+
+  /** @param {import('./exporter').Exporter} exporter */
+  constructor(exporter) {
+    this.#exporter = exporter;
+  }
+
+  /**
+   * @param {sdk.Span & TrackedSpan} span
+   * @param {Context} parentContext
+   */
+  onStart(span, parentContext) {
+    const kind = span.kind + 1;
+    /** @type {TrackedSpan | undefined} */
+    const parent = span.parentSpanContext && trace.getSpan(parentContext);
+    const parentState = parent?.[STATE];
+    let visit, ancestor;
+    if (parentState?.visit.openCount) {
+      visit = parentState.visit;
+      ancestor = parentState.kind === INTERNAL ? parentState.ancestor : parentState;
+      if (ancestor && kind !== INTERNAL) ancestor.isCovered = true;
+    } else {
+      const { traceId, spanId } = span.spanContext();
+      this.#exporter.resource = span.resource;
+      visit = this.#startVisit(traceId, spanId, parent, kind);
+    }
+    visit.openCount++;
+    span[STATE] = { visit, kind, ancestor, callId: '', isOpen: true, isCovered: false, isOverwritten: false };
+  }
+
+  /** @param {sdk.ReadableSpan & TrackedSpan} span */
+  onEnd(span) {
+    const state = /** @type {SpanState} */ (span[STATE]);
+    const { visit, kind } = state;
+    for (const link of span.links) this.#recordLink(link.context, state);
+    this.#exporter.addSpan(span);
+    state.isOpen = false;
+    if (!state.isCovered && (kind === CLIENT || kind === PRODUCER)) {
+      visit.callCount++;
+      this.#writeCall(visit, this.#ids.generateSpanId(), span.spanContext().spanId, kind);
+    }
+    visit.spanCount++;
+    if (--visit.openCount === 0) this.#endVisit(visit);
+  }
+
+  /**
+   * Records that `span` is injected.
+   * @param {TrackedSpan} span
+   * @returns {{callId: string, kind: number}}
+   */
+  recordCall(span) {
+    const state = span[STATE];
+    const kind = state?.kind ?? INTERNAL;
+    const { traceId, spanId } = span.spanContext();
+    if (state?.visit.openCount) {
+      const callId = this.#assignCallId(state);
+      this.#writeCall(state.visit, callId, spanId, kind);
+      return { callId, kind };
+    }
+    const visit = this.#startVisit(traceId, this.#ids.generateSpanId(), span, kind);
+    const callId = this.#ids.generateSpanId();
+    visit.callCount = 1;
+    this.#writeCall(visit, callId, spanId, kind);
+    this.#endVisit(visit);
+    return { callId, kind };
+  }
+
+  forceFlush() {
+    return this.#exporter.flush();
+  }
+
+  /** Flushes only: requests that are still running must be able to end their visits. */
+  shutdown() {
+    return this.#exporter.flush();
+  }
+
+  /** @param {SpanState} state */
+  #assignCallId(state) {
+    const { ancestor } = state;
+    let { callId } = state;
+    state.isCovered = true;
+    if (ancestor) {
+      ancestor.isCovered = true;
+      if (!callId && state.kind === CLIENT && ancestor.callId && ancestor.isOpen && !ancestor.isOverwritten) {
+        callId = ancestor.callId;
+        ancestor.isOverwritten = true;
+      }
+    }
+    if (!callId) {
+      callId = this.#ids.generateSpanId();
+      state.visit.callCount++;
+    }
+    if (state.kind === CLIENT) state.callId = callId;
+    return callId;
+  }
+
+  /**
+   * @param {SpanContext} link
+   * @param {SpanState} state
+   */
+  #recordLink(link, { visit, kind }) {
+    const breadcrumb = getBreadcrumb(link);
+    if (link.isRemote && link.traceId !== visit.traceId && (breadcrumb || kind === CONSUMER) && isSpanContextValid(link)) {
+      this.#exporter.addRecord(`E ${link.traceId} ${this.#ids.generateSpanId()} ${link.spanId} ${CONSUMER} 0 0${breadcrumb}\n`);
+    }
+  }
+
+  /**
+   * @param {string} traceId
+   * @param {string} visitId
+   * @param {TrackedSpan | undefined} parent
+   * @param {number} kind
+   * @returns {Visit}
+   */
+  #startVisit(traceId, visitId, parent, kind) {
+    let parentId = parent ? 'local' : 'root';
+    let breadcrumb = '';
+    if (parent && !parent[STATE]) {
+      parentId = parent.spanContext().spanId;
+      breadcrumb = getBreadcrumb(parent.spanContext());
+    }
+    const fields = `${traceId} ${visitId} ${parentId} ${kind}`;
+    this.#exporter.addRecord(`S ${fields}${breadcrumb}\n`);
+    return { traceId, fields, breadcrumb, openCount: 0, spanCount: 0, callCount: 0 };
+  }
+
+  /**
+   * @param {Visit} visit
+   * @param {string} callId
+   * @param {string} spanId
+   * @param {number} kind
+   */
+  #writeCall(visit, callId, spanId, kind) {
+    this.#exporter.addRecord(`C ${visit.traceId} ${callId} ${spanId} ${kind}\n`);
+  }
+
+  /** @param {Visit} visit */
+  #endVisit(visit) {
+    this.#exporter.addRecord(`E ${visit.fields} ${visit.spanCount} ${visit.callCount}${visit.breadcrumb}\n`);
+  }
+}
+
+module.exports = { CLIENT, TRACE_STATE_KEY, VisitProcessor };

@@ -1,0 +1,154 @@
+"""A bounded queue of spans and records, and the thread that sends them to the agent in order."""
+
+import logging
+import multiprocessing.util
+import os
+import re
+import threading
+import time
+from collections import deque
+
+from opentelemetry.exporter.otlp.proto.common.trace_encoder import encode_spans
+from opentelemetry.sdk.trace import ReadableSpan, TracerProvider
+from opentelemetry.sdk.util.instrumentation import InstrumentationScope
+from opentelemetry.trace import SpanContext
+
+from retrace_otel._agent import REQUEST_ERRORS, AgentConnection, Config, PropagationSettings
+
+EXPORT_INTERVAL_S = 0.15
+SETTINGS_INTERVAL_S = 5.0
+FLUSH_TIMEOUT_S = 2.0
+WARNING_INTERVAL_S = 60.0
+# Added to the age in an L record. The record is repeated if its delivery takes longer.
+LOSS_MARGIN_S = 1.0
+BATCH_ITEM_COUNT = 1024
+# Queue capacity beyond max_queue_size that only records may use, so that they can count the dropped spans.
+RECORD_RESERVE = 65536
+
+_MARKER_SCOPE = InstrumentationScope("retrace.visits")
+_MARKER_CONTEXT = SpanContext(trace_id=1, span_id=1, is_remote=False)
+_logger = logging.getLogger(__package__)
+
+# An event is set once all earlier items have been delivered.
+_Item = ReadableSpan | str | threading.Event
+
+
+class Exporter:
+    def __init__(self, config: Config, provider: TracerProvider) -> None:
+        self.settings = PropagationSettings()
+        self._config = config
+        self._provider = provider
+        self._next_warning_time = 0.0
+        self._start_thread()
+        os.register_at_fork(after_in_child=self._start_thread)
+        # A multiprocessing child runs these finalizers instead of the atexit handlers.
+        multiprocessing.util.register_after_fork(
+            self, lambda _: multiprocessing.util.Finalize(None, self.flush, exitpriority=0)
+        )
+
+    def _start_thread(self) -> None:
+        self._queue: deque[_Item] = deque()
+        self._wakeup = threading.Event()
+        self._loss_time: float | None = None
+        self._process_id = os.urandom(8).hex()
+        self._sequence = 0
+        self._connection = AgentConnection(self._config)
+        threading.Thread(target=self._run_loop, name="retrace-export", daemon=True).start()
+
+    def add_span(self, span: ReadableSpan) -> None:
+        item_count = len(self._queue)
+        if item_count >= self._config.max_queue_size:
+            self._log_warning(f"dropped spans: the queue holds RETRACE_MAX_QUEUE_SIZE={self._config.max_queue_size}")
+            return
+        self._queue.append(span)
+        if item_count >= BATCH_ITEM_COUNT and not self._wakeup.is_set():
+            self._wakeup.set()
+
+    def add_record(self, line: str) -> None:
+        if len(self._queue) < self._config.max_queue_size + RECORD_RESERVE:
+            self._queue.append(line)
+        elif self._loss_time is None:
+            self._loss_time = time.monotonic()
+
+    def flush(self, timeout_s: float = FLUSH_TIMEOUT_S) -> bool:
+        """Wait until the agent has every item that is queued now, and report whether it has."""
+        if len(self._queue) >= self._config.max_queue_size + RECORD_RESERVE:
+            return False
+        delivered = threading.Event()
+        self._queue.append(delivered)
+        self._wakeup.set()
+        return delivered.wait(timeout_s)
+
+    def _run_loop(self) -> None:
+        next_settings_time = 0.0
+        while True:
+            start_time = time.monotonic()
+            self._wakeup.clear()
+            if start_time >= next_settings_time and self._fetch_settings():
+                next_settings_time = start_time + SETTINGS_INTERVAL_S
+            for remaining_count in range(len(self._queue), 0, -BATCH_ITEM_COUNT):
+                batch = [self._queue.popleft() for _ in range(min(remaining_count, BATCH_ITEM_COUNT))]
+                self._export_batch(batch)
+                for item in batch:
+                    if isinstance(item, threading.Event):
+                        item.set()
+            self._export_batch([])  # Reports a remaining loss.
+            self._wakeup.wait(start_time + EXPORT_INTERVAL_S - time.monotonic())
+
+    def _fetch_settings(self) -> bool:
+        try:
+            self.settings.load_json(self._connection.send_request("/api/v1/propagation")[1])
+        except (*REQUEST_ERRORS, KeyError, TypeError, ValueError, re.error):
+            return False  # The next export reports an agent that is unreachable or refuses requests.
+        return bool(self.settings.token)
+
+    def _export_batch(self, batch: list[_Item]) -> None:
+        """Deliver `batch`, except for each span that cannot be encoded or that the agent rejects."""
+        spans = [item for item in batch if isinstance(item, ReadableSpan)]
+        records = [item for item in batch if isinstance(item, str)]
+        start_time, loss_time = time.monotonic(), self._loss_time
+        if loss_time is not None:
+            self._loss_time = None
+            records.append(f"L {int((start_time - loss_time + LOSS_MARGIN_S) * 1000)}\n")
+        if not spans and not records:
+            return
+        is_delivered = self._deliver_request(spans, records)
+        if loss_time is not None and (not is_delivered or time.monotonic() - start_time > LOSS_MARGIN_S):
+            self._loss_time = loss_time
+        if not is_delivered and len(batch) > 1:
+            self._export_batch(batch[: len(batch) // 2])
+            self._export_batch(batch[len(batch) // 2 :])
+
+    def _deliver_request(self, spans: list[ReadableSpan], records: list[str]) -> bool:
+        """Repeat one request until the agent accepts it. Return False if one of `spans` prevents that."""
+        self._sequence += 1
+        marker = ReadableSpan(
+            name=_MARKER_SCOPE.name,
+            context=_MARKER_CONTEXT,
+            resource=self._provider.resource,
+            instrumentation_scope=_MARKER_SCOPE,
+            attributes={"retrace.records": f"H 1 {self._process_id} {self._sequence}\n{''.join(records)}"},
+        )
+        try:
+            body = encode_spans([*spans, marker]).SerializeToString()
+        except Exception as error:  # Spans hold arbitrary application values.
+            self._log_warning(f"dropped a span that cannot be encoded: {error!r}")
+            return False
+        while True:
+            try:
+                status, _ = self._connection.send_request("/v1/traces", body, "application/x-protobuf")
+            except REQUEST_ERRORS as error:
+                status, cause = 0, repr(error)
+            else:
+                cause = f"status {status}"
+            if status == 200:
+                return True
+            self._log_warning(f"cannot export to {self._config.host}:{self._config.port}: {cause}")
+            if spans and status in (400, 413):
+                return False
+            time.sleep(EXPORT_INTERVAL_S)
+
+    def _log_warning(self, message: str) -> None:
+        if (now := time.monotonic()) >= self._next_warning_time:
+            self._next_warning_time = now + WARNING_INTERVAL_S
+            _logger.warning("Retrace %s", message)

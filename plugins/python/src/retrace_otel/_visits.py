@@ -1,0 +1,160 @@
+"""Groups spans into visits and writes the records of docs/formats/counted-visits.md."""
+
+import os
+import random
+import threading
+
+from opentelemetry.context import Context
+from opentelemetry.sdk.trace import ReadableSpan, Span, SpanProcessor
+from opentelemetry.trace import SpanContext, SpanKind
+
+from retrace_otel._exporter import Exporter
+
+TRACE_STATE_KEY = "retrace"
+INTERNAL, SERVER, CLIENT, PRODUCER, CONSUMER = range(1, 6)  # OTLP span kinds.
+
+_KINDS = (None, SpanKind.INTERNAL, SpanKind.SERVER, SpanKind.CLIENT, SpanKind.PRODUCER, SpanKind.CONSUMER)
+# A span shares its SpanContext object with its ended copy and its children, so the state is in that object's
+# __dict__ and is freed with it.
+_STATE_KEY = "_retrace_state"
+
+
+class _Visit:
+    __slots__ = ("breadcrumb", "call_count", "fields", "open_count", "span_count", "trace_id", "lock")
+
+    def __init__(self, trace_id: str, fields: str, breadcrumb: str, lock: object) -> None:
+        self.trace_id = trace_id
+        self.fields = fields  # TRACE VISIT PARENT KIND
+        self.breadcrumb = breadcrumb  # With a leading space, or empty.
+        self.lock = lock  # Differs from the processor's lock if the visit started before a fork.
+        self.open_count = self.span_count = self.call_count = 0
+
+
+class _SpanState:
+    __slots__ = ("ancestor", "call_id", "is_covered", "is_open", "is_overwritten", "kind", "visit")
+
+    def __init__(self, visit: _Visit, kind: int, ancestor: "_SpanState | None") -> None:
+        self.visit = visit
+        self.kind = kind
+        self.ancestor = ancestor  # The nearest one in the visit that is not internal.
+        self.call_id = ""  # Of an injected client span.
+        self.is_open = True
+        self.is_covered = False
+        self.is_overwritten = False  # A descendant has reused call_id.
+
+    def __reduce__(self) -> tuple[type[None], tuple[()]]:
+        return type(None), ()  # A pickled SpanContext is a remote one.
+
+
+def _get_breadcrumb(context: SpanContext) -> str:
+    state = context.trace_state
+    return f" {state[TRACE_STATE_KEY]}" if TRACE_STATE_KEY in state else ""
+
+
+class VisitProcessor(SpanProcessor):
+    def __init__(self, exporter: Exporter) -> None:
+        self._exporter = exporter
+        self._reset_process_state()
+        os.register_at_fork(after_in_child=self._reset_process_state)
+
+    def _reset_process_state(self) -> None:
+        self._lock = threading.RLock()  # A finalizer or signal handler can end a span while the lock is held.
+        self._random = random.Random()
+
+    def _generate_id(self) -> str:
+        return f"{self._random.getrandbits(64) or 1:016x}"
+
+    def on_start(self, span: Span, parent_context: Context | None = None) -> None:
+        context, parent, kind = span.context, span.parent, _KINDS.index(span.kind)
+        parent_state: _SpanState | None = parent.__dict__.get(_STATE_KEY) if parent else None
+        with self._lock:
+            if parent_state and parent_state.visit.open_count and parent_state.visit.lock is self._lock:
+                visit = parent_state.visit
+                ancestor = parent_state.ancestor if parent_state.kind == INTERNAL else parent_state
+                if ancestor and kind != INTERNAL:
+                    ancestor.is_covered = True
+            else:
+                visit, ancestor = self._start_visit(context, f"{context.span_id:016x}", parent, kind), None
+            visit.open_count += 1
+        context.__dict__[_STATE_KEY] = _SpanState(visit, kind, ancestor)
+
+    def on_end(self, span: ReadableSpan) -> None:
+        context = span.context
+        state: _SpanState | None = context.__dict__.get(_STATE_KEY)
+        if state is None or state.visit.lock is not self._lock:
+            return
+        visit = state.visit
+        for link in span.links:
+            self._record_link(link.context, context, state.kind)
+        self._exporter.add_span(span)
+        with self._lock:
+            state.is_open = False
+            if not state.is_covered and state.kind in (CLIENT, PRODUCER):
+                visit.call_count += 1
+                self._write_call(visit, self._generate_id(), f"{context.span_id:016x}", state.kind)
+            visit.span_count += 1
+            visit.open_count -= 1
+            if not visit.open_count:
+                self._end_visit(visit)
+
+    def record_call(self, context: SpanContext, span_id: str) -> tuple[str, int]:
+        """Record that the span with `context` and `span_id` is injected. Return the call ID and the span kind."""
+        state: _SpanState | None = context.__dict__.get(_STATE_KEY)
+        kind = state.kind if state else INTERNAL
+        with self._lock:
+            if state and state.visit.open_count and state.visit.lock is self._lock:
+                call_id = self._assign_call_id(state)
+                self._write_call(state.visit, call_id, span_id, kind)
+            else:
+                visit, call_id = self._start_visit(context, self._generate_id(), context, kind), self._generate_id()
+                visit.call_count = 1
+                self._write_call(visit, call_id, span_id, kind)
+                self._end_visit(visit)
+        return call_id, kind
+
+    def _assign_call_id(self, state: _SpanState) -> str:
+        state.is_covered = True
+        call_id = state.call_id
+        if ancestor := state.ancestor:
+            ancestor.is_covered = True
+            can_overwrite = ancestor.call_id and ancestor.is_open and not ancestor.is_overwritten
+            if can_overwrite and not call_id and state.kind == CLIENT:
+                call_id, ancestor.is_overwritten = ancestor.call_id, True
+        if not call_id:
+            call_id = self._generate_id()
+            state.visit.call_count += 1
+        if state.kind == CLIENT:
+            state.call_id = call_id
+        return call_id
+
+    def _record_link(self, link: SpanContext, context: SpanContext, kind: int) -> None:
+        breadcrumb = _get_breadcrumb(link)
+        if link.is_valid and link.is_remote and link.trace_id != context.trace_id and (breadcrumb or kind == CONSUMER):
+            self._exporter.add_record(
+                f"E {link.trace_id:032x} {self._generate_id()} {link.span_id:016x} {CONSUMER} 0 0{breadcrumb}\n"
+            )
+
+    def _start_visit(self, context: SpanContext, visit_id: str, parent: SpanContext | None, kind: int) -> _Visit:
+        if parent is None:
+            parent_id, breadcrumb = "root", ""
+        elif parent.__dict__.get(_STATE_KEY):
+            parent_id, breadcrumb = "local", ""
+        else:
+            parent_id, breadcrumb = f"{parent.span_id:016x}", _get_breadcrumb(parent)
+        trace_id = f"{context.trace_id:032x}"
+        visit = _Visit(trace_id, f"{trace_id} {visit_id} {parent_id} {kind}", breadcrumb, self._lock)
+        self._exporter.add_record(f"S {visit.fields}{breadcrumb}\n")
+        return visit
+
+    def _write_call(self, visit: _Visit, call_id: str, span_id: str, kind: int) -> None:
+        self._exporter.add_record(f"C {visit.trace_id} {call_id} {span_id} {kind}\n")
+
+    def _end_visit(self, visit: _Visit) -> None:
+        self._exporter.add_record(f"E {visit.fields} {visit.span_count} {visit.call_count}{visit.breadcrumb}\n")
+
+    def force_flush(self, timeout_millis: int = 30000) -> bool:
+        return self._exporter.flush(timeout_millis / 1000)
+
+    def shutdown(self) -> None:
+        """Flush only: requests that are still running must be able to end their visits."""
+        self._exporter.flush()
