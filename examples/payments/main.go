@@ -55,7 +55,7 @@ func runExample(exitWhenDone bool) error {
 		return err
 	}
 	defer cluster.Close()
-	services, err := stack.Start(ctx, ".", directory, cluster)
+	services, err := stack.Start(ctx, ".", directory, cluster, stack.Plugin)
 	if err != nil {
 		return err
 	}

@@ -44,10 +44,10 @@ type Stack struct {
 	Services          map[string]*Service
 	CardNetworkHeader atomic.Pointer[http.Header] // Of the latest request to the third party.
 
-	directory    string
-	ledgerBinary string
-	applications map[Language]string // Installed directories.
-	variables    []string
+	directory       string
+	binaryDirectory string
+	applications    map[Language]string // Installed directories.
+	variables       []string
 
 	mutex    sync.Mutex
 	cleanups []func()
@@ -55,23 +55,23 @@ type Stack struct {
 
 // Start runs each of ServiceNames on the agent of cluster with the same index. binaryDirectory holds the output of
 // BuildGoPrograms. ctx bounds only the start.
-func Start(ctx context.Context, repository, binaryDirectory string, cluster *localcluster.Cluster) (*Stack, error) {
+func Start(ctx context.Context, repository, binaryDirectory string, cluster *localcluster.Cluster, tracing Tracing) (*Stack, error) {
 	directory, err := os.MkdirTemp("", "retrace-payments-")
 	if err != nil {
 		return nil, err
 	}
-	s := &Stack{directory: directory, ledgerBinary: filepath.Join(binaryDirectory, "ledger"),
+	s := &Stack{directory: directory, binaryDirectory: binaryDirectory,
 		Services: map[string]*Service{}, applications: map[Language]string{}}
 	s.addCleanup(func() { _ = os.RemoveAll(directory) })
-	if err := s.startComponents(ctx, repository, cluster); err != nil {
+	if err := s.startComponents(ctx, repository, cluster, tracing); err != nil {
 		s.Close()
 		return nil, err
 	}
 	return s, nil
 }
 
-func (s *Stack) startComponents(ctx context.Context, repository string, cluster *localcluster.Cluster) error {
-	err := runCommand(ctx, repository, filepath.Join(filepath.Dir(s.ledgerBinary), "retrace"),
+func (s *Stack) startComponents(ctx context.Context, repository string, cluster *localcluster.Cluster, tracing Tracing) error {
+	err := runCommand(ctx, repository, filepath.Join(s.binaryDirectory, "retrace"),
 		"admin", "settings", "set", "examples/payments/settings.yaml", "--url", cluster.Coordinators[0].APIURL)
 	if err != nil {
 		return err
@@ -88,7 +88,7 @@ func (s *Stack) startComponents(ctx context.Context, repository string, cluster 
 		"DATABASE_URL=postgres://payments@" + formatAddress(databasePort) + "/postgres", fmt.Sprint("CARD_NETWORK_URL=http://localhost:", cardNetworkPort)}
 	for index, language := range []Language{Java, Python, "", Node, Node} {
 		name := ServiceNames[index]
-		s.Services[name] = &Service{Name: name, Language: language, Port: ports[serverPortCount+index], Tracing: Plugin, Agent: cluster.Agents[index]}
+		s.Services[name] = &Service{Name: name, Language: language, Port: ports[serverPortCount+index], Tracing: tracing, Agent: cluster.Agents[index]}
 	}
 
 	var group errgroup.Group
@@ -116,7 +116,7 @@ func (s *Stack) startComponents(ctx context.Context, repository string, cluster 
 
 // StartService starts a service that is not running, and waits until it listens.
 func (s *Stack) StartService(ctx context.Context, service *Service) (err error) {
-	command := []string{"RETRACE_SOCKET=" + service.Agent.SocketPath, s.ledgerBinary}
+	command := []string{"RETRACE_SOCKET=" + service.Agent.SocketPath, filepath.Join(s.binaryDirectory, "ledger")}
 	if directory, found := s.applications[service.Language]; found {
 		arguments := map[Language][]string{
 			Java: {"-Dsun.net.httpserver.nodelay=true", "example.Checkout"},

@@ -9,6 +9,8 @@ import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.ReadableSpan;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.data.SpanData;
+import io.opentelemetry.sdk.trace.export.SimpleSpanProcessor;
+import io.opentelemetry.sdk.trace.export.SpanExporter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -69,7 +71,13 @@ final class Exporter {
   }
 
   void startThread(Resource resource) {
-    markerTracer = SdkTracerProvider.builder().setResource(resource).build().get("retrace.visits");
+    markerTracer =
+        SdkTracerProvider.builder()
+            .setResource(resource)
+            // A provider with no processor records nothing.
+            .addSpanProcessor(SimpleSpanProcessor.create(SpanExporter.composite()))
+            .build()
+            .get("retrace.visits");
     createDaemonThread("retrace-export", this::runLoop).start();
   }
 

@@ -1,0 +1,181 @@
+package plugins
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+const (
+	inboundTraceID    = "4bf92f3577b34da6a3ce929d0e0e4736"
+	inboundSpanID     = "00f067aa0ba902b7"
+	inboundBreadcrumb = "2:" + inboundSpanID + ":7d3c9a10e45b2f68:695bb05d7ffa037715e5f4ddd44eddcd"
+)
+
+func buildInboundHeaders(traceState string) map[string]string {
+	return map[string]string{"traceparent": "00-" + inboundTraceID + "-" + inboundSpanID + "-01", "tracestate": traceState}
+}
+
+func TestExistingPipelineKeepsItsSamplingAndHeaders(t *testing.T) {
+	runForEachLoader(t, func(t *testing.T, l loader) {
+		agent, backend := startMockAgent(t), startMockAgent(t)
+		driver := l.startDriver(t, agent, "OTEL_EXPORTER_OTLP_ENDPOINT="+backend.URL,
+			"OTEL_TRACES_SAMPLER=parentbased_always_off", "OTEL_PROPAGATORS=tracecontext,baggage,b3")
+		driver.waitForToken(t, agent)
+		for name, suffix := range map[string]string{"sampled": "", "unsampled": ":u"} {
+			b3Flag := map[string]string{"sampled": "-1", "unsampled": "-0"}[name]
+			inbound := buildInboundHeaders("retrace=" + inboundBreadcrumb + suffix + ",vendor=1")
+			inbound["b3"] = inboundTraceID + "-" + inboundSpanID + b3Flag
+			spanID := driver.runCommand(t, command{Op: "start", Span: name, Kind: kindClient, Headers: inbound})["span_id"]
+			outbound := driver.runCommand(t, command{Op: "inject", Span: name})
+			driver.runCommand(t, command{Op: "end", Span: name})
+			require.Equal(t, inboundTraceID+"-"+spanID+b3Flag, outbound["b3"])
+			require.Regexp(t, "^retrace=2:"+spanID+":[0-9a-f:]+"+suffix+",vendor=1$", outbound["tracestate"])
+			actual := agent.takeRecords(t, 3)
+			require.Len(t, actual.spans, 1)
+			require.Contains(t, actual.records[0], inboundBreadcrumb)
+		}
+		driver.waitForExit(t)
+		actual := backend.takeRecords(t, 0)
+		require.Empty(t, actual.headers)
+		require.Len(t, actual.uncountedSpans, 1)
+		require.Equal(t, "sampled", actual.uncountedSpans[0].Name())
+		require.Equal(t, "vendor=1", actual.uncountedSpans[0].TraceState().AsRaw())
+	})
+}
+
+func TestExitFlushesEachSpanOnce(t *testing.T) {
+	runForEachLoader(t, func(t *testing.T, l loader) {
+		agent := startMockAgent(t)
+		driver := l.startDriver(t, agent) // Its stock OTLP exporter also has the agent's URL.
+		driver.runCommand(t, command{Op: "serve", Count: 10})
+		driver.waitForExit(t)
+		actual := agent.takeRecords(t, 0)
+		require.Len(t, actual.spans, 30)
+		require.Len(t, actual.filterRecords("E"), 10)
+		require.Empty(t, actual.uncountedSpans)
+	})
+}
+
+func TestLimits(t *testing.T) {
+	runForEachLoader(t, func(t *testing.T, l loader) {
+		agent := startMockAgent(t)
+		driver := l.startDriver(t, agent, "RETRACE_MAX_QUEUE_SIZE=100")
+		driver.waitForToken(t, agent)
+		t.Run("oversized span", func(t *testing.T) { checkOversizedSpan(t, driver, agent) })
+		t.Run("full trace state", func(t *testing.T) { checkFullTraceState(t, driver, agent) })
+		t.Run("outage", func(t *testing.T) { checkOutage(t, driver, agent) })
+	})
+}
+
+func checkOversizedSpan(t *testing.T, driver *driver, agent *mockAgent) {
+	driver.runCommand(t, command{Op: "start", Span: "small", Kind: kindServer})
+	driver.runCommand(t, command{Op: "start", Span: "large", Kind: kindServer, Parent: "small",
+		Attributes: map[string]string{"body": strings.Repeat("x", mockRequestLimitBytes)}})
+	driver.runCommand(t, command{Op: "end", Span: "large"})
+	driver.runCommand(t, command{Op: "end", Span: "small"})
+	actual := agent.takeRecords(t, 2)
+	require.Len(t, actual.spans, 1)
+	require.Regexp(t, "^E .* root 2 2 0$", actual.records[1])
+}
+
+func checkFullTraceState(t *testing.T, driver *driver, agent *mockAgent) {
+	var members []string
+	for index := range 32 {
+		members = append(members, fmt.Sprintf("k%d=v", index))
+	}
+	driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindClient, Headers: buildInboundHeaders(strings.Join(members, ","))})
+	actual := strings.Split(driver.runCommand(t, command{Op: "inject", Span: "a"})["tracestate"], ",")
+	require.Contains(t, actual[0], "retrace=")
+	require.Equal(t, members[:31], actual[1:])
+	agent.takeRecords(t, 2)
+}
+
+func checkOutage(t *testing.T, driver *driver, agent *mockAgent) {
+	const visitCount = 23_000 // Three records each, which exceed the reserve of 65,536.
+	agent.isUnavailable.Store(true)
+	driver.runCommand(t, command{Op: "serve", Count: visitCount})
+	latestLossTime := time.Now()
+	testutil.WaitUntil(t, "the plug-in repeats its request", func() bool {
+		refused, _ := agent.getBodies()
+		return len(refused) > 2
+	})
+	minLossAge := time.Since(latestLossTime)
+	agent.isUnavailable.Store(false)
+
+	actual := agent.takeExports(t, func(e exports) bool { return len(e.records) > 65_536 })
+	refused, _ := agent.getBodies()
+	require.Len(t, slices.Compact(refused), 1, "distinct bodies of the repeated request")
+	require.Less(t, len(actual.spans), 200)
+	for _, record := range actual.filterRecords("E") {
+		require.True(t, strings.HasSuffix(record, " root 2 3 1"), "%q must count the dropped spans", record)
+	}
+	require.NotEmpty(t, actual.filterRecords("L"))
+	ageMillis, err := strconv.ParseInt(actual.filterRecords("L")[0][2:], 10, 64)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, ageMillis, minLossAge.Milliseconds())
+}
+
+func TestTriggerResults(t *testing.T) {
+	runForEachLoader(t, func(t *testing.T, l loader) {
+		agent := startMockAgent(t)
+		driver := l.startDriver(t, agent)
+		traceID := driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindServer})["trace_id"]
+		submitTrigger := func(span, name string) map[string]string {
+			return driver.runCommand(t, command{Op: "trigger", Span: span, Name: name})
+		}
+		require.Equal(t, "accepted", submitTrigger("a", `refusé "\`)["code"])
+		_, bodies := agent.getBodies()
+		require.JSONEq(t, `{"trace_id": "`+traceID+`", "name": "refusé \"\\"}`, bodies[0])
+		require.Len(t, agent.takeRecords(t, 1).filterRecords("S "+traceID), 1)
+		require.Equal(t, map[string]string{"code": "overloaded", "message": "load is 2"}, submitTrigger("a", "storm"))
+		require.Equal(t, "invalid", submitTrigger("", "slow")["code"])
+		agent.Close()
+		require.Equal(t, "unavailable", submitTrigger("a", "slow")["code"])
+		driver.runCommand(t, command{Op: "end", Span: "a"})
+		driver.waitForExit(t) // An unreachable agent must not keep the process alive.
+	})
+}
+
+func TestInvalidSettingDisablesOnlyThePlugin(t *testing.T) {
+	runForEachLoader(t, func(t *testing.T, l loader) {
+		for name, value := range map[string]string{"RETRACE_AGENT_URL": "localhost:4318", "RETRACE_MAX_QUEUE_SIZE": "10k"} {
+			agent := startMockAgent(t)
+			driver := l.startDriver(t, agent, name+"="+value)
+			driver.runCommand(t, command{Op: "serve", Count: 1})
+			require.Equal(t, "unavailable", driver.runCommand(t, command{Op: "trigger", Name: "slow"})["code"])
+			driver.waitForExit(t)
+			require.Contains(t, readFile(t, driver.logPath), fmt.Sprintf("%s=%q is not", name, value))
+			require.Len(t, agent.takeRecords(t, 0).uncountedSpans, 3)
+		}
+	})
+}
+
+func TestPythonForkStartsItsOwnVisits(t *testing.T) {
+	t.Parallel()
+	agent := startMockAgent(t)
+	driver := pythonLoader.startDriver(t, agent)
+	driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindServer})
+	driver.runCommand(t, command{Op: "serve_in_fork", Parent: "a", Count: 1})
+	driver.runCommand(t, command{Op: "end", Span: "a"})
+	driver.waitForExit(t)
+	actual := agent.takeRecords(t, 0)
+	require.Len(t, actual.spans, 4)
+	require.Len(t, actual.records, 5)
+	require.Regexp(t, " local 2 3 1,E .* root 2 1 0$", strings.Join(actual.filterRecords("E"), ","))
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(actual.headers))), len(actual.headers), "distinct H records")
+}
+
+func TestNodeRemovesInboundBreadcrumb(t *testing.T) {
+	t.Parallel()
+	driver := nodeLoader.startDriver(t, startMockAgent(t))
+	inbound := buildInboundHeaders("retrace=" + inboundBreadcrumb + ",vendor=1")
+	require.Equal(t, "vendor=1", driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindServer, Headers: inbound})["inbound_tracestate"])
+}

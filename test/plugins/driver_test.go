@@ -1,0 +1,156 @@
+// Package plugins tests the packaged SDK plug-ins under the official loaders: against a mock agent through the
+// driver programs in testdata, and against a cluster through the payment example.
+package plugins
+
+import (
+	"encoding/json"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/examples/payments/stack"
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+const repository = "../.."
+
+// OTLP span kinds.
+const (
+	kindServer = 2
+	kindClient = 3
+)
+
+// loader is one way to load a plug-in.
+type loader struct {
+	name        string
+	language    stack.Language
+	program     string // The package manager.
+	application string // The directory whose dependencies the driver uses.
+	// useAutoconfiguration selects the Java SDK's autoconfiguration instead of the Java agent.
+	useAutoconfiguration bool
+}
+
+var (
+	pythonLoader = loader{"python", stack.Python, "python3", "test/plugins/testdata/python", false}
+	nodeLoader   = loader{"node", stack.Node, "npm", "examples/payments/authorizer", false}
+	loaders      = []loader{
+		{"java_agent", stack.Java, "mvn", "test/plugins/testdata/java", false},
+		{"java_sdk", stack.Java, "mvn", "test/plugins/testdata/java", true},
+		pythonLoader,
+		nodeLoader,
+	}
+)
+
+func runForEachLoader(t *testing.T, test func(*testing.T, loader)) {
+	t.Parallel()
+	for _, l := range loaders {
+		t.Run(l.name, func(t *testing.T) {
+			t.Parallel()
+			test(t, l)
+		})
+	}
+}
+
+// command is one line of a driver's input. The driver answers it with a JSON object of strings.
+type command struct {
+	// Op is start, inject, end, trigger, or serve, which makes Count visits of three spans and one call.
+	Op         string            `json:"op"`
+	Span       string            `json:"span,omitempty"`
+	Kind       int               `json:"kind,omitempty"`
+	Parent     string            `json:"parent,omitempty"`
+	Headers    map[string]string `json:"headers,omitempty"`
+	Attributes map[string]string `json:"attributes,omitempty"`
+	Link       *command          `json:"link,omitempty"`
+	Count      int               `json:"count"`
+	Name       string            `json:"name"`
+}
+
+type driver struct {
+	process *exec.Cmd
+	input   io.WriteCloser
+	output  *json.Decoder
+	logPath string
+}
+
+// buildCommand installs the driver and returns its arguments for env(1).
+func (l loader) buildCommand(t testing.TB, tracing stack.Tracing, agentURL string) []string {
+	testutil.RequireProgram(t, l.program, "see examples/README.md")
+	directory, err := stack.Install(t.Context(), repository, l.language, l.application)
+	require.NoError(t, err)
+	arguments := []string{"driver.Driver"}
+	switch {
+	case l.language == stack.Python:
+		arguments = []string{"testdata/python/driver.py"}
+	case l.language == stack.Node:
+		arguments = []string{"testdata/node/driver.js"}
+	case l.useAutoconfiguration && tracing != stack.Untraced:
+		arguments = slices.Insert(arguments, 0, "-Dotel.java.global-autoconfigure.enabled=true")
+		if tracing == stack.Stock {
+			arguments = slices.Insert(arguments, 0, "-Dretrace.agent.url=invalid") // It disables the plug-in.
+		}
+		tracing = stack.Untraced
+	}
+	return stack.BuildCommand(l.language, tracing, directory, agentURL, arguments...)
+}
+
+// startDriver runs the driver with the plug-in. variables override the default environment.
+func (l loader) startDriver(t *testing.T, agent *mockAgent, variables ...string) *driver {
+	arguments := l.buildCommand(t, stack.Plugin, agent.URL)
+	programIndex := slices.IndexFunc(arguments, func(argument string) bool { return !slices.Contains([]byte(argument), '=') })
+	return startDriverProcess(t, slices.Insert(arguments, programIndex, variables...))
+}
+
+func startDriverProcess(t testing.TB, arguments []string) *driver {
+	d := &driver{process: exec.CommandContext(t.Context(), "env", arguments...), logPath: filepath.Join(t.TempDir(), "log")}
+	logFile, err := os.Create(d.logPath)
+	require.NoError(t, err)
+	defer logFile.Close()
+	d.process.Stderr = logFile
+	d.input, err = d.process.StdinPipe()
+	require.NoError(t, err)
+	output, err := d.process.StdoutPipe()
+	require.NoError(t, err)
+	d.output = json.NewDecoder(output)
+	require.NoError(t, d.process.Start())
+	t.Cleanup(func() {
+		_ = d.process.Wait() // The end of the test's context has killed it.
+		if t.Failed() {
+			t.Logf("standard error of the driver:\n%s", readFile(t, d.logPath))
+		}
+	})
+	return d
+}
+
+func (d *driver) runCommand(t testing.TB, c command) (result map[string]string) {
+	t.Helper()
+	require.NoError(t, json.NewEncoder(d.input).Encode(c))
+	require.NoError(t, d.output.Decode(&result), "response to %s", c.Op)
+	return result
+}
+
+// waitForToken returns once the plug-in sends breadcrumbs, and discards the exports of this wait.
+func (d *driver) waitForToken(t testing.TB, agent *mockAgent) {
+	d.runCommand(t, command{Op: "start", Span: "probe", Kind: kindClient})
+	testutil.WaitUntil(t, "the plug-in sends a breadcrumb", func() bool {
+		return d.runCommand(t, command{Op: "inject", Span: "probe"})["tracestate"] != ""
+	})
+	d.runCommand(t, command{Op: "end", Span: "probe"})
+	agent.takeExports(t, func(e exports) bool { return len(e.filterRecords("E")) > 0 })
+}
+
+// waitForExit closes the driver's input, after which it must exit by itself.
+func (d *driver) waitForExit(t testing.TB) {
+	require.NoError(t, d.input.Close())
+	require.NoError(t, d.process.Wait())
+}
+
+func readFile(t testing.TB, path string) string {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return string(data)
+}

@@ -1,0 +1,126 @@
+package plugins
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+const mockRequestLimitBytes = 1 << 20
+
+// exports is the content of accepted OTLP requests.
+type exports struct {
+	headers        []string // The H records.
+	records        []string // The other records.
+	spans          []ptrace.Span
+	uncountedSpans []ptrace.Span // Of requests with no marker.
+}
+
+// mockAgent serves the agent's endpoints for plug-ins. It also stands in for another OTLP back end.
+type mockAgent struct {
+	*httptest.Server
+	isUnavailable atomic.Bool
+
+	mutex         sync.Mutex
+	exports       exports
+	refusedBodies []string
+	triggerBodies []string
+}
+
+func startMockAgent(t testing.TB) *mockAgent {
+	agent, mux := &mockAgent{}, newPropagationMux(t)
+	mux.HandleFunc("POST /", func(writer http.ResponseWriter, request *http.Request) {
+		body, err := io.ReadAll(request.Body)
+		agent.mutex.Lock()
+		defer agent.mutex.Unlock()
+		switch {
+		case err != nil: // The driver was killed.
+		case request.URL.Path == "/api/v1/triggers" && strings.Contains(string(body), "storm"):
+			http.Error(writer, `{"error": {"code": "overloaded", "message": "load is 2"}}`, http.StatusTooManyRequests)
+		case request.URL.Path == "/api/v1/triggers":
+			agent.triggerBodies = append(agent.triggerBodies, string(body))
+			writer.WriteHeader(http.StatusAccepted)
+		case agent.isUnavailable.Load():
+			agent.refusedBodies = append(agent.refusedBodies, string(body))
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		case len(body) > mockRequestLimitBytes:
+			writer.WriteHeader(http.StatusRequestEntityTooLarge)
+		default:
+			traces, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(body)
+			if assert.NoError(t, err) {
+				agent.exports.addRequest(traces)
+			}
+		}
+	})
+	agent.Server = httptest.NewServer(mux)
+	t.Cleanup(agent.Close)
+	return agent
+}
+
+func newPropagationMux(t testing.TB) *http.ServeMux {
+	mux, file := http.NewServeMux(), readVectors(t)
+	mux.HandleFunc("GET /api/v1/propagation", func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode(map[string]string{"token": file.Token, "external_addresses": file.ExternalAddresses})
+	})
+	return mux
+}
+
+func (e *exports) addRequest(traces ptrace.Traces) {
+	var spans []ptrace.Span
+	destination := &e.uncountedSpans
+	for _, resource := range traces.ResourceSpans().All() {
+		for _, scope := range resource.ScopeSpans().All() {
+			for _, span := range scope.Spans().All() {
+				if text, found := span.Attributes().Get("retrace.records"); found && scope.Scope().Name() == "retrace.visits" {
+					lines := strings.Split(text.Str(), "\n")
+					e.headers, e.records = append(e.headers, lines[0]), append(e.records, lines[1:len(lines)-1]...)
+					destination = &e.spans
+				} else {
+					spans = append(spans, span)
+				}
+			}
+		}
+	}
+	*destination = append(*destination, spans...)
+}
+
+func (e exports) filterRecords(prefix string) []string {
+	return slices.DeleteFunc(slices.Clone(e.records), func(record string) bool { return !strings.HasPrefix(record, prefix) })
+}
+
+// takeExports waits until isReady accepts the exports since the previous call, and returns them.
+func (a *mockAgent) takeExports(t testing.TB, isReady func(exports) bool) (taken exports) {
+	t.Helper()
+	testutil.WaitUntil(t, "the expected exports arrive", func() bool {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if !isReady(a.exports) {
+			return false
+		}
+		taken, a.exports = a.exports, exports{}
+		return true
+	})
+	return taken
+}
+
+func (a *mockAgent) takeRecords(t testing.TB, minCount int) exports {
+	t.Helper()
+	return a.takeExports(t, func(e exports) bool { return len(e.records) >= minCount })
+}
+
+func (a *mockAgent) getBodies() (refused, triggers []string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.Clone(a.refusedBodies), slices.Clone(a.triggerBodies)
+}

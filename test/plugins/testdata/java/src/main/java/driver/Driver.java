@@ -1,0 +1,112 @@
+package driver;
+
+import com.dalmorapay.retrace.Retrace;
+import com.dalmorapay.retrace.TriggerResult;
+import com.google.gson.Gson;
+import io.opentelemetry.api.GlobalOpenTelemetry;
+import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.SpanBuilder;
+import io.opentelemetry.api.trace.SpanKind;
+import io.opentelemetry.api.trace.Tracer;
+import io.opentelemetry.context.Context;
+import io.opentelemetry.context.propagation.TextMapGetter;
+import io.opentelemetry.context.propagation.TextMapPropagator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Scanner;
+
+/** Runs the commands of driver_test.go. */
+public final class Driver implements TextMapGetter<Map<String, String>> {
+  private record Command(
+      String op,
+      String span,
+      int kind,
+      String parent,
+      Map<String, String> headers,
+      Map<String, String> attributes,
+      Command link,
+      int count,
+      String name) {}
+
+  private final Tracer tracer = GlobalOpenTelemetry.getTracer("driver");
+  private final TextMapPropagator propagator =
+      GlobalOpenTelemetry.getPropagators().getTextMapPropagator();
+  private final Map<String, Span> spans = new HashMap<>();
+
+  /** Answers each line of the standard input. */
+  public static void main(String[] arguments) {
+    Driver driver = new Driver();
+    Gson gson = new Gson();
+    for (Scanner input = new Scanner(System.in, "UTF-8"); input.hasNextLine(); ) {
+      Command command = gson.fromJson(input.nextLine(), Command.class);
+      System.out.println(gson.toJson(driver.runCommand(command)));
+    }
+  }
+
+  private Map<String, String> runCommand(Command command) {
+    Map<String, String> result = new HashMap<>();
+    switch (command.op) {
+      case "start" -> {
+        SpanKind kind = SpanKind.values()[command.kind - 1];
+        Span span = startSpan(command.span, kind, getParent(command), command);
+        spans.put(command.span, span);
+        result.put("trace_id", span.getSpanContext().getTraceId());
+        result.put("span_id", span.getSpanContext().getSpanId());
+      }
+      case "inject" -> propagator.inject(getContext(command.span), result, Map::put);
+      case "end" -> spans.get(command.span).end();
+      case "serve" -> serveRequests(command);
+      case "trigger" -> {
+        TriggerResult outcome =
+            getContext(command.span).wrapSupplier(() -> Retrace.trigger(command.name)).get().join();
+        result = Map.of("code", outcome.getCode(), "message", outcome.getMessage());
+      }
+      default -> throw new IllegalArgumentException("unknown op " + command.op);
+    }
+    return result;
+  }
+
+  private void serveRequests(Command command) {
+    for (int index = 0; index < command.count; index++) {
+      Context parent = getParent(command);
+      Span server = startSpan("server", SpanKind.SERVER, parent, command);
+      Span internal = tracer.spanBuilder("internal").setParent(parent.with(server)).startSpan();
+      Span client = startSpan("client", SpanKind.CLIENT, parent.with(internal), command);
+      propagator.inject(parent.with(client), new HashMap<String, String>(), Map::put);
+      client.end();
+      internal.end();
+      server.end();
+    }
+  }
+
+  private Span startSpan(String name, SpanKind kind, Context parent, Command command) {
+    SpanBuilder builder = tracer.spanBuilder(name).setSpanKind(kind).setParent(parent);
+    if (command.attributes != null) {
+      command.attributes.forEach(builder::setAttribute);
+    }
+    if (command.link != null) {
+      builder.addLink(Span.fromContext(getParent(command.link)).getSpanContext());
+    }
+    return builder.startSpan();
+  }
+
+  private Context getParent(Command command) {
+    return command.headers == null
+        ? getContext(command.parent)
+        : propagator.extract(Context.root(), command.headers, this);
+  }
+
+  private Context getContext(String spanName) {
+    return Context.root().with(spans.getOrDefault(spanName, Span.getInvalid()));
+  }
+
+  @Override
+  public Iterable<String> keys(Map<String, String> carrier) {
+    return carrier.keySet();
+  }
+
+  @Override
+  public String get(Map<String, String> carrier, String key) {
+    return carrier.get(key);
+  }
+}

@@ -1,0 +1,55 @@
+// Runs the commands of driver_test.go.
+'use strict';
+
+const readline = require('node:readline');
+const { trigger } = require('@dalmora-pay/retrace-otel');
+const { ROOT_CONTEXT, SpanKind, context, propagation, trace } = require('@opentelemetry/api');
+
+const tracer = trace.getTracer('driver');
+const spans = {};
+
+const getContext = (span) => (span ? trace.setSpan(ROOT_CONTEXT, span) : ROOT_CONTEXT);
+
+function runInSpan(name, options, parent, body) {
+  tracer.startActiveSpan(name, options, parent, (span) => {
+    body();
+    span.end();
+  });
+}
+
+const operations = {
+  start({ span, kind, parent, headers, link, attributes }) {
+    const parentContext = headers ? propagation.extract(ROOT_CONTEXT, headers) : getContext(spans[parent]);
+    const links = link ? [{ context: trace.getSpanContext(propagation.extract(ROOT_CONTEXT, link.headers)) }] : [];
+    spans[span] = tracer.startSpan(span, { kind: kind - 1, attributes, links }, parentContext);
+    const { traceId, spanId } = spans[span].spanContext();
+    return { trace_id: traceId, span_id: spanId, inbound_tracestate: headers?.tracestate };
+  },
+  inject({ span }) {
+    const headers = {};
+    propagation.inject(getContext(spans[span]), headers);
+    return headers;
+  },
+  end: ({ span }) => spans[span].end(),
+  serve({ count, headers, attributes }) {
+    for (let index = 0; index < count; index++) {
+      const parent = propagation.extract(ROOT_CONTEXT, { ...headers });
+      runInSpan('server', { kind: SpanKind.SERVER, attributes }, parent, () =>
+        runInSpan('internal', {}, context.active(), () =>
+          runInSpan('client', { kind: SpanKind.CLIENT, attributes }, context.active(), () =>
+            propagation.inject(context.active(), {}),
+          ),
+        ),
+      );
+    }
+  },
+  async trigger({ span, name }) {
+    const { code, message } = await context.with(getContext(spans[span]), () => trigger(name));
+    return { code, message };
+  },
+};
+
+readline.createInterface({ input: process.stdin }).on('line', async (line) => {
+  const command = JSON.parse(line);
+  console.log(JSON.stringify((await operations[command.op](command)) ?? {}));
+});

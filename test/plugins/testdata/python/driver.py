@@ -1,0 +1,67 @@
+"""Runs the commands of driver_test.go."""
+
+import json
+import multiprocessing
+import sys
+
+from opentelemetry import propagate, trace
+from opentelemetry.context import Context
+from opentelemetry.trace import Link, SpanKind
+
+import retrace_otel
+
+tracer = trace.get_tracer("driver")
+spans = {}
+
+
+def get_context(name):
+    return trace.set_span_in_context(spans[name]) if name else Context()
+
+
+def start_span(command):
+    headers = command.get("headers")
+    parent = propagate.extract(headers) if headers else get_context(command.get("parent"))
+    links = []
+    if link := command.get("link"):
+        links.append(Link(trace.get_current_span(propagate.extract(link["headers"])).get_span_context()))
+    name = command["span"]
+    spans[name] = tracer.start_span(name, parent, SpanKind(command["kind"] - 1), command.get("attributes"), links)
+    context = spans[name].get_span_context()
+    return {"trace_id": f"{context.trace_id:032x}", "span_id": f"{context.span_id:016x}"}
+
+
+def serve_requests(command):
+    attributes = command.get("attributes")
+    for _ in range(command["count"]):
+        parent = propagate.extract(command.get("headers", {}), get_context(command.get("parent")))
+        with (
+            tracer.start_as_current_span("server", parent, SpanKind.SERVER, attributes),
+            tracer.start_as_current_span("internal"),
+            tracer.start_as_current_span("client", kind=SpanKind.CLIENT, attributes=attributes),
+        ):
+            propagate.inject({})
+
+
+def run_command(command):
+    result = {}
+    match command["op"]:
+        case "start":
+            result = start_span(command)
+        case "inject":
+            propagate.inject(result, get_context(command["span"]))
+        case "end":
+            spans[command["span"]].end()
+        case "serve":
+            serve_requests(command)
+        case "serve_in_fork":
+            child = multiprocessing.get_context("fork").Process(target=serve_requests, args=[command])
+            child.start()
+            child.join()
+        case "trigger":
+            with trace.use_span(spans.get(command.get("span"), trace.INVALID_SPAN)):
+                result = vars(retrace_otel.trigger(command["name"]).result())
+    return result
+
+
+for line in sys.stdin:
+    print(json.dumps(run_command(json.loads(line))), flush=True)
