@@ -81,6 +81,9 @@ type driver struct {
 func (l loader) buildCommand(t testing.TB, tracing stack.Tracing, agentURL string) []string {
 	testutil.RequireProgram(t, l.program, "see examples/README.md")
 	directory, err := stack.Install(t.Context(), repository, l.language, l.application)
+	if err != nil && os.Getenv("CI") != "true" {
+		t.Skipf("the toolchain is too old or cannot reach its registry: %v", err)
+	}
 	require.NoError(t, err)
 	arguments := []string{"driver.Driver"}
 	switch {

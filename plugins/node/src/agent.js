@@ -82,4 +82,5 @@ class AgentClient {
   }
 }
 
-module.exports = { AgentClient, readConfig };
+exports.AgentClient = AgentClient;
+exports.readConfig = readConfig;

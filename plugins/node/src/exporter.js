@@ -180,4 +180,4 @@ class Exporter {
   }
 }
 
-module.exports = { Exporter, RECORD_RESERVE };
+exports.Exporter = Exporter;

@@ -39,4 +39,4 @@ async function trigger(name, traceId = trace.getActiveSpan()?.spanContext().trac
   }
 }
 
-module.exports = { trigger };
+exports.trigger = trigger;

@@ -94,4 +94,4 @@ class BreadcrumbPropagator {
   }
 }
 
-module.exports = { BreadcrumbPropagator };
+exports.BreadcrumbPropagator = BreadcrumbPropagator;

@@ -22,7 +22,7 @@ const START_TIMEOUT_MS = 10_000;
  * Returns the processors that the SDK would use, except for an OTLP exporter from the environment that would send
  * `agent` a second, uncounted copy of every span.
  * @param {SdkOptions} options
- * @param {AgentClient} agent
+ * @param {import('./agent').AgentClient} agent
  */
 function createStockProcessors(options, agent) {
   if (options.spanProcessors) return options.spanProcessors;

@@ -27,4 +27,4 @@ function createRecordingSampler(delegate) {
   };
 }
 
-module.exports = { createRecordingSampler };
+exports.createRecordingSampler = createRecordingSampler;

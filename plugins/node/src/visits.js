@@ -184,4 +184,6 @@ class VisitProcessor {
   }
 }
 
-module.exports = { CLIENT, TRACE_STATE_KEY, VisitProcessor };
+exports.CLIENT = CLIENT;
+exports.TRACE_STATE_KEY = TRACE_STATE_KEY;
+exports.VisitProcessor = VisitProcessor;

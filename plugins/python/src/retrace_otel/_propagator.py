@@ -41,7 +41,8 @@ class BreadcrumbPropagator(TextMapPropagator):
             members = [f"{key}={state[key]}" for key in state if key != TRACE_STATE_KEY]
             if not self._is_external(span):
                 if token := self._settings.token:
-                    suffix = ("" if kind == CLIENT else ":m") + ("" if flags & TraceFlags.SAMPLED else _UNSAMPLED_SUFFIX)
+                    suffix = "" if kind == CLIENT else ":m"
+                    suffix += "" if flags & TraceFlags.SAMPLED else _UNSAMPLED_SUFFIX
                     members.insert(0, f"{TRACE_STATE_KEY}=2:{span_id}:{call_id}:{token}{suffix}")
                 flags |= TraceFlags.SAMPLED
             headers["traceparent"] = f"00-{span_context.trace_id:032x}-{span_id}-{flags:02x}"

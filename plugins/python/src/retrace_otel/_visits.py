@@ -20,7 +20,7 @@ _STATE_KEY = "_retrace_state"
 
 
 class _Visit:
-    __slots__ = ("breadcrumb", "call_count", "fields", "open_count", "span_count", "trace_id", "lock")
+    __slots__ = ("breadcrumb", "call_count", "fields", "lock", "open_count", "span_count", "trace_id")
 
     def __init__(self, trace_id: str, fields: str, breadcrumb: str, lock: object) -> None:
         self.trace_id = trace_id
