@@ -1,20 +1,126 @@
-// Requests to /api/v1. The bearer token is kept until the browser tab closes.
+// Requests to /api/v1, and the notice that says when a page is out of date.
 
-const TOKEN_KEY = 'retrace-token';
+import { createNotice, createProblemList } from './components.js';
+import { getElement, updateChildren } from './dom.js';
+import { formatTimeOfDay } from './format.js';
+import { getToken, promptForToken } from './token.js';
 
-export function saveToken(token) {
-  sessionStorage.setItem(TOKEN_KEY, token);
+const SLOW_RESPONSE_MS = 2500;
+const RETRY_INTERVAL_MS = 3000;
+// A refresh that takes long, as that of a large trace does, is repeated less often.
+const IDLE_TO_BUSY_RATIO = 2;
+const MAX_REFRESH_INTERVAL_MS = 10_000;
+
+/** @type {Set<{startTime: number}>} */
+const slowRequests = new Set();
+/** @type {{error: unknown, refreshTime: number} | null} */
+let refreshFailure = null;
+
+class APIError extends Error {
+  /** @param {string} message @param {number} status @param {ClusterStatus['problems']} problems The causes of status 503. */
+  constructor(message, status, problems = []) {
+    super(message);
+    this.status = status;
+    this.problems = problems;
+  }
 }
 
-/** Sends a GET request, or a POST request if there is a body. An error has the HTTP status in its status field. */
+/** @param {unknown} error @param {number} status */
+export function hasStatus(error, status) {
+  return error instanceof APIError && error.status === status;
+}
+
+/** @param {string} title @param {unknown} error */
+export function createErrorNotice(title, error) {
+  if (error instanceof APIError && error.problems.length > 0) return createNotice('error', title, createProblemList(error.problems));
+  return createNotice('error', title, error instanceof Error ? error.message : String(error));
+}
+
+function showConnectionState() {
+  const [oldest] = slowRequests;
+  const notice = refreshFailure
+    ? createErrorNotice(`This page is out of date: it was last updated at ${formatTimeOfDay(refreshFailure.refreshTime)}`, refreshFailure.error)
+    : oldest && createNotice('warning', 'This page may be out of date',
+      `The coordinator has not answered since ${formatTimeOfDay(oldest.startTime)}. If this lasts, open another coordinator.`);
+  updateChildren(getElement('#connection'), notice);
+}
+
+/** @param {string} path @param {RequestInit} options */
+async function fetchResponse(path, options) {
+  const request = { startTime: Date.now() };
+  const timer = setTimeout(() => {
+    slowRequests.add(request);
+    showConnectionState();
+  }, SLOW_RESPONSE_MS);
+  try {
+    return await fetch(`/api/v1/${path}`, options);
+  } catch {
+    throw new APIError('The coordinator that serves this page cannot be reached. Start it, or open another coordinator.', 503);
+  } finally {
+    clearTimeout(timer);
+    slowRequests.delete(request);
+    showConnectionState();
+  }
+}
+
+/**
+ * Sends a GET request, or a POST request if there is a body. It asks for a token for as long as the server rejects it.
+ * @template Result
+ * @param {string} path
+ * @param {object} [body]
+ * @returns {Promise<Result>}
+ */
 export async function callAPI(path, body) {
-  const token = sessionStorage.getItem(TOKEN_KEY);
-  const response = await fetch(`/api/v1/${path}`, {
-    method: body ? 'POST' : 'GET',
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
-    body: JSON.stringify(body),
+  const token = getToken();
+  const response = await fetchResponse(path, {
+    method: body ? 'POST' : 'GET', headers: token ? { Authorization: `Bearer ${token}` } : {}, body: JSON.stringify(body),
   });
   if (response.ok) return response.json();
-  const content = await response.json().catch(() => null);
-  throw Object.assign(new Error(content?.error?.message ?? `HTTP status ${response.status}`), { status: response.status });
+  const { status } = response;
+  const message = (await response.json().catch(() => null))?.error?.message ?? `HTTP status ${status}`;
+  if (status === 401 || status === 403) {
+    const rejection = status === 401 ? 'The coordinator does not know it. It may be mistyped, or have been rotated.' : message;
+    if (token !== getToken() || await promptForToken(rejection)) return callAPI(path, body);
+  }
+  /** @type {ClusterStatus | null} */
+  const cluster = status === 503 && path !== 'status' ? await callAPI('status').catch(() => null) : null;
+  throw new APIError(message, status, cluster?.health === 'failing' ? cluster.problems : []);
+}
+
+/**
+ * Calls showContent until it succeeds or fails for good, so that a page recovers with the cluster.
+ * @param {() => Promise<void>} showContent
+ * @param {(error: unknown) => void} showError
+ */
+export async function retryWhileUnavailable(showContent, showError) {
+  try {
+    await showContent();
+  } catch (error) {
+    showError(error);
+    if (hasStatus(error, 503) || hasStatus(error, 429)) setTimeout(retryWhileUnavailable, RETRY_INTERVAL_MS, showContent, showError);
+  }
+}
+
+/**
+ * Calls refreshPage while the tab is visible, and shows a failure until the next success.
+ * @param {() => number} getInterval Returns the least delay before the next call, in milliseconds.
+ * @param {() => Promise<void>} refreshPage
+ */
+export async function repeatRefresh(getInterval, refreshPage) {
+  for (let refreshTime = Date.now(), busyMilliseconds = 0; ;) {
+    const delay = Math.min(Math.max(getInterval(), IDLE_TO_BUSY_RATIO * busyMilliseconds), MAX_REFRESH_INTERVAL_MS);
+    await new Promise((resolve) => {
+      setTimeout(resolve, delay);
+      document.onvisibilitychange = resolve;
+    });
+    if (document.hidden) continue;
+    const startTime = Date.now();
+    try {
+      await refreshPage();
+      [refreshTime, busyMilliseconds, refreshFailure] = [Date.now(), Date.now() - startTime, null];
+    } catch (error) {
+      [busyMilliseconds, refreshFailure] = [0, { error, refreshTime }];
+    }
+    showConnectionState();
+  }
 }

@@ -1,130 +1,100 @@
-// The health of coordinators, shards and hosts, and the trigger counts. It refreshes by itself.
+// The state of the cluster and its causes. Each table lists first what needs attention. The page refreshes by itself.
 
-import { callAPI } from './api.js';
-import { createBadge, createElement, createFigures, createNotice, createTable, setChildren } from './dom.js';
-import { formatCount, formatDuration, formatList } from './format.js';
+import { callAPI, repeatRefresh } from './api.js';
+import { createCoordinatorTable, createHostTable, createShardTable, createTriggerTable, createUnresolvedTable } from './cluster-tables.js';
+import { createFigures, createNotice, createProblemList } from './components.js';
+import { createElement, updateChildren } from './dom.js';
+import { formatCount, formatDuration, formatTimeOfDay } from './format.js';
+import { compareKeys } from './table.js';
 
-const REFRESH_INTERVAL_MS = 3000;
-const MAX_HOST_ROWS = 100;
+const REFRESH_INTERVAL_MS = 2000;
+const NO_LIMIT = Number.MAX_VALUE;
+const SEVERITY_BY_HEALTH = /** @type {const} */ ({ healthy: 'ok', degraded: 'warning', failing: 'error' });
+const SEVERITY_ORDER = ['error', 'warning', 'ok'];
 
-const COORDINATOR_COLUMNS = [
-  { title: 'Name', render: (node) => node.name },
-  { title: 'Address', render: (node) => node.address },
-  { title: 'Zone', render: (node) => node.zone ?? '–' },
-  { title: 'State', render: describeCoordinator },
-];
-const TRIGGER_COLUMNS = [
-  { title: 'Name', render: (counts) => counts.name },
-  { title: 'Accepted', isNumber: true, render: (counts) => formatCount(counts.accepted) },
-  { title: 'Refused', isNumber: true, render: (counts) => (counts.refused > 0 ? createBadge(formatCount(counts.refused), 'error') : '0') },
-];
-const SHARD_COLUMNS = [
-  { title: 'Shard', render: (shard) => shard.shard },
-  { title: 'State', render: describeShard },
-  { title: 'Leader', render: (shard) => shard.leader || '–' },
-  { title: 'Replicas', render: (shard) => shard.replicas.join(', ') },
-  { title: 'Term', isNumber: true, render: (shard) => shard.term },
-  { title: 'Pending', isNumber: true, render: (shard) => formatCount(shard.pending_count) },
-  { title: 'Load', isNumber: true, render: (shard) => createMeter(shard.load) },
-];
-const HOST_COLUMNS = [
-  { title: 'Host', render: (host) => host.host },
-  { title: 'State', render: (host) => (host.connected ? createBadge('connected', 'ok') : createBadge('disconnected', 'error')) },
-  { title: 'Services', render: (host) => formatList(host.services ?? [], 4) },
-  { title: 'History', isNumber: true, render: (host) => host.connected && describeHistory(host) },
-  { title: 'Pins', isNumber: true, render: (host) => host.connected && formatCount(host.pin_count) },
-  { title: 'Pinned', isNumber: true, render: (host) => host.connected && `${(host.pinned_bytes / 1e6).toFixed(1)} MB` },
-  { title: 'Pin pressure', isNumber: true, render: (host) => host.connected && createMeter(host.pin_pressure) },
-];
-
-function createMeter(share) {
-  return [`${Math.round(100 * share)}%`, createElement('meter', { value: share, low: 0.5, high: 0.8, optimum: 0 })];
-}
-
-function describeCoordinator(node) {
-  if (!node.reachable) return createBadge('unreachable', 'error');
-  return node.ready ? createBadge('ready', 'ok') : [createBadge('not ready', 'warning'), node.reason];
-}
-
-function describeShard(shard) {
-  if (!shard.leader) return createBadge('no leader', 'error');
-  return shard.isDegraded ? createBadge('degraded', 'warning') : createBadge('healthy', 'ok');
-}
-
-function describeHistory(host) {
-  return [!host.wrapped && createElement('span.muted', {}, 'buffer not full · '), formatDuration(1000 * host.history_s)];
-}
-
-/** Only a full buffer limits the history. */
+/** Only a full buffer limits the history. @param {AgentStatus} host */
 function getHistoryLimit(host) {
-  return host.connected && host.wrapped ? host.history_s : Number.MAX_VALUE;
+  return host.connected && host.wrapped ? host.history_s : NO_LIMIT;
 }
 
-function compareHostsByRisk(a, b) {
-  return a.connected - b.connected || b.pin_pressure - a.pin_pressure || getHistoryLimit(a) - getHistoryLimit(b)
-    || a.host.localeCompare(b.host, undefined, { numeric: true });
+/** The risk of a connected host is its pin pressure, or the share of the median history that it lacks. @param {AgentStatus[]} hosts */
+function sortHostsByRisk(hosts) {
+  const medianLimit = hosts.map(getHistoryLimit).sort(compareKeys)[hosts.length >> 1] || 1;
+  /** Rounding keeps rows from moving at every refresh. @param {AgentStatus} host */
+  const getRisk = (host) => Math.round(10 * (host.connected ? Math.max(host.pin_pressure, 1 - getHistoryLimit(host) / medianLimit) : 2)) * (host.left ? -1 : 1);
+  return hosts.toSorted((a, b) => getRisk(b) - getRisk(a) || (getRisk(a) && getHistoryLimit(a) - getHistoryLimit(b)) || compareKeys(a.host, b.host));
 }
 
-function createSection(title, content, control) {
-  return createElement('section.card', {}, createElement('header', {}, createElement('h2', {}, title), control), content);
+/** @param {ShardStatus} shard @param {Set<string>} readyNames @returns {{state: string, severity: Severity}} */
+function describeShard(shard, readyNames) {
+  if (!shard.leader || shard.storage_full) return { state: shard.leader ? 'storage full' : 'no leader', severity: 'error' };
+  return shard.replicas.every((name) => readyNames.has(name)) ? { state: 'healthy', severity: 'ok' } : { state: 'degraded', severity: 'warning' };
 }
 
-function createOverview({ coordinators, shards, hosts, triggers }) {
-  const formatRatio = (items, predicate) => `${formatCount(items.filter(predicate).length)} of ${formatCount(items.length)}`;
-  const formatSum = (field) => formatCount(triggers.reduce((sum, counts) => sum + counts[field], 0));
-  const isReady = (name) => coordinators.some((node) => node.name === name && node.ready);
+/** @param {ClusterStatus} status */
+function listShardRows({ coordinators, shards }) {
+  const readyNames = new Set(coordinators.filter((node) => node.ready).map((node) => node.name));
+  return shards.map((shard) => ({ ...shard, ...describeShard(shard, readyNames) }))
+    .sort((a, b) => SEVERITY_ORDER.indexOf(a.severity) - SEVERITY_ORDER.indexOf(b.severity));
+}
+
+/** @template Item @param {Item[]} items @param {(item: Item) => unknown} predicate */
+function formatRatio(items, predicate) {
+  return `${formatCount(items.filter(predicate).length)} of ${formatCount(items.length)}`;
+}
+
+/** @param {ClusterStatus} status */
+function createOverview({ health, problems, reported_by: reporter, cluster_version: version, coordinators, shards, hosts, triggers }) {
+  /** @param {'accepted_per_s' | 'refused_per_s'} field */
+  const formatRate = (field) => `${formatCount(triggers.reduce((sum, counts) => sum + counts[field], 0))}/s`;
   const shortestHistory = Math.min(...hosts.map(getHistoryLimit));
   return [
+    createNotice(SEVERITY_BY_HEALTH[health], `The cluster is ${health}`,
+      problems.length === 0 && 'It accepts triggers, and every coordinator and host answers.',
+      createProblemList(problems)),
     createElement('section.card.summary', {}, createFigures([
       ['Coordinators ready', formatRatio(coordinators, (node) => node.ready)],
       ['Shards with a leader', formatRatio(shards, (shard) => shard.leader)],
-      ['Hosts connected', formatRatio(hosts, (host) => host.connected)],
-      ['Shortest history', shortestHistory < Number.MAX_VALUE ? formatDuration(1000 * shortestHistory) : 'no buffer is full'],
-      ['Triggers accepted', formatSum('accepted')],
-      ['Triggers refused', formatSum('refused')],
+      ['Hosts connected', formatRatio(hosts.filter((host) => !host.left), (host) => host.connected)],
+      ['Shortest history', shortestHistory < NO_LIMIT ? formatDuration(1000 * shortestHistory) : 'no buffer is full'],
+      ['Triggers accepted', formatRate('accepted_per_s')],
+      ['Triggers refused', formatRate('refused_per_s')],
+      ['Cluster version', version],
+      [`As seen by ${reporter}`, createElement('time', {}, formatTimeOfDay(Date.now()))],
     ])),
-    createElement('div.columns', {},
-      createSection('Coordinators', createTable(COORDINATOR_COLUMNS, coordinators)),
-      createSection('Triggers since the coordinators started', createTable(TRIGGER_COLUMNS, triggers))),
-    createSection('Shards', createTable(SHARD_COLUMNS, shards.map((shard) => ({ ...shard, isDegraded: !shard.replicas.every(isReady) })))),
   ];
 }
 
-function createHostTable(hosts, filterText) {
-  const matches = hosts.filter((host) => `${host.host} ${host.services ?? ''}`.includes(filterText)).sort(compareHostsByRisk);
-  return [
-    createTable(HOST_COLUMNS, matches.slice(0, MAX_HOST_ROWS)),
-    matches.length > MAX_HOST_ROWS && createElement('p.empty', {}, `${formatCount(matches.length - MAX_HOST_ROWS)} hosts with less risk are not shown.`),
-  ];
+/** @param {ReturnType<typeof createUnresolvedTable>} table */
+async function refreshUnresolved(table) {
+  try {
+    /** @type {{unresolved: Unresolved[]}} */
+    const response = await callAPI('unresolved');
+    table.setRows(response.unresolved);
+  } catch {
+    table.setRows([], 'This list is unavailable now.');
+  }
 }
 
-async function loadStatus() {
-  const status = await callAPI('status');
-  for (const list of ['coordinators', 'shards', 'hosts', 'triggers']) status[list] ??= [];
-  return status;
-}
-
+/** @param {HTMLElement} container */
 export async function showClusterPage(container) {
   document.title = 'Cluster · Retrace';
-  let status = await loadStatus();
   const overview = createElement('div.stack');
-  const hostTable = createElement('div');
-  const filter = createElement('input', { type: 'search', placeholder: 'Filter by host or service', ariaLabel: 'Filter hosts' });
-  const renderStatus = (notice) => {
-    setChildren(overview, notice, createOverview(status));
-    setChildren(hostTable, createHostTable(status.hosts, filter.value.trim()));
-  };
+  const [triggers, unresolved, hosts, coordinators, shards] = [createTriggerTable(), createUnresolvedTable(), createHostTable(), createCoordinatorTable(), createShardTable()];
+  /** It must not delay the status. @type {Promise<void> | null} */
+  let unresolvedRefresh = null;
   const refreshStatus = async () => {
-    try {
-      if (!document.hidden) status = await loadStatus();
-      renderStatus();
-    } catch (error) {
-      renderStatus(createNotice('error', 'The values below are out of date', error.message));
-    }
-    setTimeout(refreshStatus, REFRESH_INTERVAL_MS);
+    /** @type {ClusterStatus} */
+    const status = await callAPI('status');
+    unresolvedRefresh ??= refreshUnresolved(unresolved).finally(() => { unresolvedRefresh = null; });
+    updateChildren(overview, createOverview(status));
+    triggers.setRows(status.triggers.sort((a, b) =>
+      b.accepted_per_s + b.refused_per_s - a.accepted_per_s - a.refused_per_s || b.accepted + b.refused - a.accepted - a.refused));
+    hosts.setRows(sortHostsByRisk(status.hosts));
+    coordinators.setRows(status.coordinators.toSorted((a, b) => Number(a.ready) - Number(b.ready) || compareKeys(a.name, b.name)));
+    shards.setRows(listShardRows(status));
   };
-  filter.addEventListener('input', () => renderStatus());
-  setChildren(container, overview, createSection('Hosts', hostTable, filter));
-  renderStatus();
-  setTimeout(refreshStatus, REFRESH_INTERVAL_MS);
+  await refreshStatus();
+  container.replaceChildren(overview, createElement('div.columns', {}, triggers.element, unresolved.element), hosts.element, coordinators.element, shards.element);
+  repeatRefresh(() => REFRESH_INTERVAL_MS, refreshStatus);
 }

@@ -1,45 +1,63 @@
 // Element construction. Strings always become text nodes, never markup.
 
-/** Creates an element from a selector such as "td.number", with DOM properties. Null and false children are omitted. */
+/**
+ * Creates an element from a selector such as "td.number", with DOM properties. Null and false children are omitted.
+ * @template {string} Selector
+ * @param {Selector} selector
+ * @param {Record<string, unknown> & {style?: Record<string, string | number>}} properties
+ * @param {Child[]} children
+ * @returns {Selector extends keyof HTMLElementTagNameMap ? HTMLElementTagNameMap[Selector] : HTMLElement}
+ */
 export function createElement(selector, properties = {}, ...children) {
   const [tag, ...classNames] = selector.split('.');
   const { style = {}, ...others } = properties;
   const element = Object.assign(document.createElement(tag), others);
   element.classList.add(...classNames);
-  for (const [name, value] of Object.entries(style)) element.style.setProperty(name, value);
-  setChildren(element, ...children);
-  return element;
+  for (const [name, value] of Object.entries(style)) element.style.setProperty(name, String(value));
+  for (const node of listNodes(children)) element.append(node);
+  return /** @type {never} */ (element);
 }
 
-export function setChildren(element, ...children) {
-  element.replaceChildren(...children.flat(Infinity).filter((child) => child != null && child !== false));
+/** @param {Child} child @returns {Node[]} */
+function listNodes(child) {
+  if (Array.isArray(child)) return child.flatMap(listNodes);
+  if (child === null || child === undefined || child === false || child === '') return [];
+  return [child instanceof Node ? child : new Text(String(child))];
 }
 
-/** Each column is {title, render(row), isNumber}. */
-export function createTable(columns, rows) {
-  const createCell = (tag, column, content) => createElement(column.isNumber ? `${tag}.number` : tag, {}, content);
-  const createRow = (row) => createElement('tr', {}, columns.map((column) => createCell('td', column, column.render(row))));
-  return createElement('div.table-frame', {}, createElement('table', {},
-    createElement('thead', {}, createElement('tr', {}, columns.map((column) => createCell('th', column, column.title)))),
-    createElement('tbody', {}, rows.map(createRow))));
+/** Returns an element of index.html. @param {string} selector */
+export function getElement(selector) {
+  return /** @type {HTMLElement} */ (document.querySelector(selector));
 }
 
-/** The severity is ok, warning, error or neutral. */
-export function createBadge(text, severity = 'neutral') {
-  return createElement(`span.badge.${severity}`, {}, text);
+/**
+ * Makes the children of parent equal to new ones, but keeps the existing nodes where the tags agree. So focus, scroll
+ * positions, selected text and open disclosures survive a refresh. Of the event handlers, it copies only onclick.
+ * @param {Node} parent
+ * @param {Child[]} children
+ */
+export function updateChildren(parent, ...children) {
+  const currentNodes = [...parent.childNodes];
+  const newNodes = listNodes(children);
+  for (const surplus of currentNodes.slice(newNodes.length)) surplus.remove();
+  newNodes.forEach((node, index) => {
+    const current = currentNodes[index];
+    if (!current) parent.appendChild(node);
+    else if (current.nodeName !== node.nodeName) current.replaceWith(node);
+    else if (current instanceof HTMLElement && node instanceof HTMLElement) updateElement(current, node);
+    else if (current.nodeValue !== node.nodeValue) current.nodeValue = node.nodeValue;
+  });
 }
 
-export function createStatusBadge(status, hasConfirmedLoss) {
-  if (status !== 'incomplete') return createBadge(status, status === 'complete' ? 'ok' : 'neutral');
-  return hasConfirmedLoss ? createBadge('incomplete: confirmed loss', 'error') : createBadge('incomplete: unverified', 'warning');
-}
-
-/** Each entry is [label, value]. */
-export function createFigures(entries) {
-  return createElement('dl.figures', {}, entries.map(([label, value]) =>
-    createElement('div', {}, createElement('dt', {}, label), createElement('dd', {}, value))));
-}
-
-export function createNotice(severity, title, ...content) {
-  return createElement(`section.notice.${severity}`, {}, createElement('h2', {}, title), content);
+/** @param {HTMLElement} current @param {HTMLElement} updated */
+function updateElement(current, updated) {
+  for (const name of new Set([...current.getAttributeNames(), ...updated.getAttributeNames()])) {
+    const value = updated.getAttribute(name);
+    if (name === 'open' || value === current.getAttribute(name)) continue;
+    if (name === 'style') current.style.cssText = updated.style.cssText; // The content security policy forbids the attribute.
+    else if (value === null) current.removeAttribute(name);
+    else current.setAttribute(name, value);
+  }
+  current.onclick = updated.onclick;
+  updateChildren(current, [...updated.childNodes]);
 }

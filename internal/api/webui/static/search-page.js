@@ -1,26 +1,26 @@
-// The search form and its results. The form's fields are the API's parameters, except for range and status.
+// The results of a search.
 
-import { callAPI } from './api.js';
-import { createBadge, createElement, createNotice, createStatusBadge, createTable, setChildren } from './dom.js';
+import { callAPI, createErrorNotice, hasStatus, retryWhileUnavailable } from './api.js';
+import { createBadge, createNotice, createStatusBadge } from './components.js';
+import { createElement, updateChildren } from './dom.js';
+import { createDurationPlot } from './duration-plot.js';
 import { formatCount, formatDuration, formatList, formatTime } from './format.js';
+import { buildQuery, showSearchForm } from './search-form.js';
+import { createTable } from './table.js';
 
-const RANGE_OPTIONS = [['', 'Any time'], ['5', 'Last 5 minutes'], ['60', 'Last hour'], ['1440', 'Last 24 hours'], ['custom', 'Custom']];
-const STATUS_OPTIONS = [
-  ['', 'Any status'], ['complete', 'Complete'], ['incomplete', 'Incomplete'], ['confirmed_loss', 'Confirmed loss'], ['collecting', 'Collecting'],
-];
-const DIRECT_PARAMETERS = ['service', 'trigger', 'min_duration', 'max_duration', 'attribute', 'has_error', 'page_token'];
-
+/** @type {Column<Summary>[]} */
 const RESULT_COLUMNS = [
   { title: 'Trace', render: createTraceLink },
-  { title: 'Triggers', render: (trace) => trace.trigger_names.map((name) => createBadge(name)) },
-  { title: 'Status', render: (trace) => createStatusBadge(trace.status, trace.confirmed_loss) },
-  { title: 'Services', render: (trace) => formatList(trace.services, 3) },
   { title: 'Duration', isNumber: true, render: (trace) => formatDuration(trace.duration_ms) },
+  { title: 'Status', render: (trace) => createStatusBadge(trace.status, trace.confirmed_loss) },
+  { title: 'Triggers', render: (trace) => formatList(trace.trigger_names, 3) },
+  { title: 'Services', render: (trace) => formatList(trace.services, 3) },
   { title: 'Spans', isNumber: true, render: (trace) => formatCount(trace.span_count) },
   { title: 'Hosts', isNumber: true, render: (trace) => formatCount(trace.host_count) },
   { title: 'Triggered', isNumber: true, render: (trace) => formatTime(trace.accepted_at) },
 ];
 
+/** @param {Summary} trace */
 function createTraceLink(trace) {
   return [
     createElement('a.trace-link', { href: `/traces/${trace.trace_id}` }, trace.root_name || 'No root span'),
@@ -29,63 +29,26 @@ function createTraceLink(trace) {
   ];
 }
 
-function createForm(fields, services) {
-  const createLabel = (text, control) => createElement('label', {}, text, control);
-  const createInput = (text, name, properties) => createLabel(text, createElement('input', { name, ...properties, value: fields.get(name) }));
-  const createSelect = (text, name, options) => createLabel(text, createElement('select', { name },
-    options.map(([value, label]) => new Option(label, value, false, value === fields.get(name)))));
-  const serviceOptions = [...new Set([...services, fields.get('service')])].filter(Boolean).map((name) => [name, name]);
-  return createElement('form.card.filters', {},
-    createSelect('Triggered', 'range', RANGE_OPTIONS),
-    createInput('From', 'from', { type: 'datetime-local', step: 1 }),
-    createInput('To', 'to', { type: 'datetime-local', step: 1 }),
-    createSelect('Service', 'service', [['', 'Any service'], ...serviceOptions]),
-    createInput('Trigger name', 'trigger', { placeholder: 'slow' }),
-    createSelect('Status', 'status', STATUS_OPTIONS),
-    createSelect('Errors', 'has_error', [['', 'Any'], ['true', 'With errors']]),
-    createInput('Min duration', 'min_duration', { placeholder: '250ms' }),
-    createInput('Max duration', 'max_duration', { placeholder: '5s' }),
-    createInput('Indexed attribute', 'attribute', { placeholder: 'payment.id=42' }),
-    createElement('button.primary', {}, 'Search'));
-}
-
-function buildQuery(fields) {
-  const query = new URLSearchParams([...fields].filter(([name]) => DIRECT_PARAMETERS.includes(name)));
-  const status = fields.get('status') ?? '';
-  if (status === 'confirmed_loss') query.set('confirmed_loss', 'true');
-  else query.set('status', status);
-  const range = fields.get('range');
-  if (range === 'custom') {
-    for (const name of ['from', 'to'].filter((bound) => fields.get(bound))) query.set(name, new Date(fields.get(name)).toISOString());
-  } else if (range) {
-    query.set('from', new Date(Date.now() - Number(range) * 60_000).toISOString());
-  }
-  return query;
-}
-
-function createResults(page, fields) {
-  if (page.traces.length === 0) {
-    return createElement('p.card.empty', {}, 'No stored trace matches. Retrace stores only the requests that were triggered.');
-  }
+/** @param {ResultPage} page @param {URLSearchParams} fields */
+function createResults({ traces, next_page_token: nextToken, possible_matches: possibleIDs }, fields) {
   const nextFields = new URLSearchParams(fields);
-  nextFields.set('page_token', page.next_page_token);
+  nextFields.set('page_token', nextToken ?? '');
   return [
-    createElement('section.card', {}, createTable(RESULT_COLUMNS, page.traces)),
-    page.next_page_token && createElement('a.next-page', { href: `/?${nextFields}` }, 'Older traces →'),
+    possibleIDs && createNotice('warning', 'These traces have too many distinct values to index them all, and may match',
+      possibleIDs.map((id) => createElement('div', {}, createElement('a', { href: `/traces/${id}` }, id)))),
+    traces.length > 0
+      ? [createDurationPlot(traces), createElement('section.card', {}, createTable(RESULT_COLUMNS, traces))]
+      : createElement('p.card.empty', {}, 'No stored trace matches. Retrace stores only the requests that were triggered.'),
+    nextToken && createElement('a.next-page', { href: `/?${nextFields}` }, 'Next page →'),
   ];
 }
 
-async function loadResults(fields) {
-  try {
-    return createResults(await callAPI(`traces?${buildQuery(fields)}`), fields);
-  } catch (error) {
-    if (error.status !== 400) throw error;
-    return createNotice('error', 'The search is not valid', error.message);
-  }
-}
-
+/** @param {HTMLElement} container */
 export async function showSearchPage(container) {
   const fields = new URLSearchParams(location.search);
-  const [{ services }, results] = await Promise.all([callAPI('services'), loadResults(fields)]);
-  setChildren(container, createForm(fields, services), results);
+  showSearchForm(container, fields);
+  const results = container.appendChild(createElement('div.stack', {}, createElement('p.empty', {}, 'Searching…')));
+  await retryWhileUnavailable(
+    async () => updateChildren(results, createResults(await callAPI(`traces?${buildQuery(fields)}`), fields)),
+    (error) => updateChildren(results, createErrorNotice(hasStatus(error, 400) ? 'The search is not valid' : 'The search failed', error)));
 }

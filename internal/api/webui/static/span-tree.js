@@ -1,102 +1,129 @@
-// Converts OTLP/JSON into the depth-first list that the waterfall shows. It does not use the DOM.
+// Converts a trace into the depth-first list that the waterfall shows. It does not use the DOM. The rules for unusual
+// times, parents and service names are those of package otlp.
+
+import { addTimings } from './critical-path.js';
+import { formatAttribute } from './format.js';
 
 const KIND_SERVER = 2;
 const KIND_CLIENT = 3;
 const STATUS_ERROR = 2;
 const GOLDEN_ANGLE_DEGREES = 137.5;
 
-/** Returns the text of an OTLP AnyValue. */
-export function formatValue(value = {}) {
-  if (value.arrayValue) return `[${(value.arrayValue.values ?? []).map(formatValue).join(', ')}]`;
-  if (value.kvlistValue) return `{${(value.kvlistValue.values ?? []).map((entry) => `${entry.key}: ${formatValue(entry.value)}`).join(', ')}}`;
-  return String(Object.values(value)[0] ?? '');
+/** Returns zero if the span has no time. A Number cannot hold Unix nanoseconds exactly. @param {Span} span */
+export function getStartUnixNano(span) {
+  return BigInt(span.startTimeUnixNano ?? 0) || BigInt(span.endTimeUnixNano ?? 0);
 }
 
-/** Subtracts before it converts, because a Number cannot hold Unix nanoseconds exactly. */
-export function getElapsedMilliseconds(fromUnixNano = 0, toUnixNano = 0) {
-  return Number(BigInt(toUnixNano) - BigInt(fromUnixNano)) / 1e6;
+/** @template {Partial<TreeNode>} Fields @param {Fields} fields @returns {TreeNode & Fields} */
+function createNode(fields) {
+  return {
+    key: '', name: '', service: '', host: '', hasError: false, scope: {}, resource: {}, parent: null, children: [], depth: 0, hue: 0,
+    start: 0, duration: 0, selfDuration: 0, criticalIntervals: [], ...fields,
+  };
 }
 
-function createNodes(resourceSpans) {
-  return resourceSpans.flatMap(({ resource = {}, scopeSpans = [] }) => {
-    const service = formatValue(resource.attributes?.find(({ key }) => key === 'service.name')?.value) || 'unknown service';
-    return scopeSpans.flatMap(({ scope = {}, spans = [] }) => spans.map((span) => ({
-      span, scope, resource, service,
-      name: span.name ?? '',
-      startUnixNano: BigInt(span.startTimeUnixNano ?? 0),
-      duration: Math.max(0, getElapsedMilliseconds(span.startTimeUnixNano, span.endTimeUnixNano)),
-      hasError: span.status?.code === STATUS_ERROR,
-      children: [],
+/** Returns the nodes in order of their start. @param {Trace} trace @returns {SpanNode[]} */
+function createSpanNodes(trace) {
+  const nodes = trace.resourceSpans.flatMap(({ resource = {}, scopeSpans = [] }, index) => {
+    const service = formatAttribute(resource, 'service.name') || 'unknown_service';
+    return scopeSpans.flatMap(({ scope = {}, spans = [] }) => spans.map((span) => createNode({
+      span, scope, resource, service, host: trace.resource_hosts[index], name: span.name ?? '',
+      hasError: span.status?.code === STATUS_ERROR, startUnixNano: getStartUnixNano(span),
     })));
+  }).sort((a, b) => Number(a.startUnixNano - b.startUnixNano));
+  const timedNodes = nodes.filter((node) => node.startUnixNano);
+  for (const node of timedNodes) {
+    node.start = Number(node.startUnixNano - timedNodes[0].startUnixNano) / 1e6;
+    node.duration = Math.max(0, Number(BigInt(node.span.endTimeUnixNano ?? 0) - node.startUnixNano) / 1e6);
+  }
+  return nodes;
+}
+
+/**
+ * Chooses among spans with one ID, such as the attempts of a retry: the last that started no later than child.
+ * @param {SpanNode} child @param {SpanNode[]} group @param {number} [kind]
+ */
+function selectParent(child, group = [], kind) {
+  const candidates = kind ? group.filter((node) => node.span.kind === kind) : group;
+  return candidates.findLast((node) => node.start <= child.start) ?? candidates.at(0);
+}
+
+/**
+ * Sets key and parent. If a client and a server span share an ID, as in Zipkin, the server span is the child of the client
+ * span and the parent of the ID's children.
+ * @param {Map<string, SpanNode[]>} groupByID
+ */
+function linkSpans(groupByID) {
+  for (const [id, group] of groupByID) {
+    for (const [index, node] of group.entries()) {
+      const { kind, parentSpanId = id } = node.span;
+      const parents = parentSpanId === id ? [] : groupByID.get(parentSpanId);
+      node.key = index === 0 ? id : `${id}.${index}`;
+      node.parent = (kind === KIND_SERVER ? selectParent(node, group, KIND_CLIENT) : null)
+        ?? selectParent(node, parents, KIND_SERVER) ?? selectParent(node, parents) ?? null;
+    }
+  }
+}
+
+/**
+ * Links a node for each gap: above a span whose parent is absent, below a call with no callee, and otherwise below the
+ * host's first span. An unverified host has no position in the request, so it gets no node.
+ * @param {Missing[]} missing @param {SpanNode[]} spanNodes @param {Map<string, SpanNode[]>} groupByID
+ */
+function createGapNodes(missing, spanNodes, groupByID) {
+  const nodesByHost = Map.groupBy(spanNodes, (node) => node.host);
+  return missing.filter(isGap).map((gap) => {
+    const anchor = (groupByID.get(gap.span_id ?? '') ?? nodesByHost.get(gap.host))?.[0] ?? null;
+    /** @type {TreeNode} */
+    const node = createNode({ gap, key: getGapKey(gap), host: gap.host, parent: anchor, start: anchor?.start ?? 0, duration: anchor?.duration ?? 0 });
+    if (anchor && gap.reason === 'parent_not_found') [node.parent, anchor.parent] = [anchor.parent, node];
+    return node;
   });
 }
 
-/** If a client and a server span share an ID, the server span is the client span's child and the ID's children's parent. */
-function linkNodes(nodes) {
-  const nodeByID = new Map();
-  const clientByID = new Map();
-  for (const node of nodes.filter(({ span }) => span.spanId)) {
-    if (node.span.kind === KIND_CLIENT) clientByID.set(node.span.spanId, node);
-    if (node.span.kind === KIND_SERVER || !nodeByID.has(node.span.spanId)) nodeByID.set(node.span.spanId, node);
-  }
-  const roots = [];
-  for (const node of nodes) {
-    const parent = (node.span.kind === KIND_SERVER && clientByID.get(node.span.spanId)) || nodeByID.get(node.span.parentSpanId);
-    (parent?.children ?? roots).push(node);
-  }
-  return roots;
+/** @param {Missing} entry */
+export function isGap(entry) {
+  return entry.confirmed || Boolean(entry.span_id);
 }
 
-/** Sets parent and depth. It is iterative, so a chain of any length works, and it lists spans in a parent cycle too. */
+/** @param {Missing} gap */
+export function getGapKey(gap) {
+  return [gap.reason, gap.host, gap.span_id].filter(Boolean).join('.');
+}
+
+/**
+ * Sets children and depth. It is iterative, so a chain of any length works, and it breaks each cycle of parents.
+ * @param {TreeNode[]} nodes
+ */
 function orderDepthFirst(nodes) {
-  const ordered = [];
-  const stack = [...linkNodes(nodes), ...nodes].reverse().map((node) => [node, null]);
-  while (stack.length > 0) {
-    const [node, parent] = stack.pop();
-    if (node.depth !== undefined) continue;
-    ordered.push(Object.assign(node, { parent, depth: parent ? parent.depth + 1 : 0 }));
-    for (const child of node.children.toReversed()) stack.push([child, node]);
+  const childrenByParent = Map.groupBy(nodes, (node) => node.parent);
+  /** @type {Set<TreeNode>} */
+  const ordered = new Set();
+  for (const root of [...childrenByParent.get(null) ?? [], ...nodes]) {
+    if (ordered.has(root)) continue;
+    root.parent = null;
+    for (let stack = [root], node = stack.pop(); node; node = stack.pop()) {
+      ordered.add(node);
+      node.depth = node.parent ? node.parent.depth + 1 : 0;
+      node.children = (childrenByParent.get(node) ?? []).filter((child) => !ordered.has(child));
+      for (const child of node.children.toReversed()) stack.push(child);
+    }
   }
-  return ordered;
+  return [...ordered];
 }
 
-/** Returns {nodes, duration, serviceCount}. The start and duration of a node are milliseconds from the earliest start. */
-export function buildSpanTree(resourceSpans) {
-  const nodes = createNodes(resourceSpans).sort((a, b) => Number(a.startUnixNano - b.startUnixNano));
-  const hueByService = new Map();
-  let duration = 0;
-  for (const node of nodes) {
+/** @param {Trace} trace @returns {SpanTree} */
+export function buildSpanTree(trace) {
+  const spanNodes = createSpanNodes(trace);
+  const groupByID = Map.groupBy(spanNodes, (node) => node.span.spanId);
+  linkSpans(groupByID);
+  const nodes = orderDepthFirst([...spanNodes, ...createGapNodes(trace.missing, spanNodes, groupByID)]);
+  addTimings(nodes);
+  const serviceGroups = [...Map.groupBy(spanNodes, (node) => node.service).values()];
+  for (const [index, group] of serviceGroups.entries()) {
     // Hues near 25 degrees are red, which marks errors.
-    if (!hueByService.has(node.service)) hueByService.set(node.service, 60 + ((245 + hueByService.size * GOLDEN_ANGLE_DEGREES) % 360) * 0.8);
-    node.hue = hueByService.get(node.service);
-    node.start = getElapsedMilliseconds(nodes[0].startUnixNano, node.startUnixNano);
-    duration = Math.max(duration, node.start + node.duration);
+    for (const node of group) node.hue = 60 + ((245 + index * GOLDEN_ANGLE_DEGREES) % 360) * 0.8;
   }
-  return { nodes: orderDepthFirst(nodes), duration, serviceCount: hueByService.size };
-}
-
-function getSearchText(node) {
-  node.searchText ??= [node.service, node.name, node.span.spanId, ...(node.span.attributes ?? []).map(({ key, value }) => `${key}=${formatValue(value)}`)]
-    .join('\n').toLowerCase();
-  return node.searchText;
-}
-
-/** Returns the nodes that match the filter, with their ancestors, and sets isMatch. */
-export function filterNodes(nodes, text, onlyErrors) {
-  const included = new Set();
-  for (const node of nodes.toReversed()) {
-    node.isMatch = (!onlyErrors || node.hasError) && (text === '' || getSearchText(node).includes(text.toLowerCase()));
-    if (node.isMatch || included.has(node)) included.add(node).add(node.parent);
-  }
-  return nodes.filter((node) => included.has(node));
-}
-
-/** Omits the descendants of collapsed nodes. */
-export function listExpandedNodes(nodes) {
-  let collapsedDepth = Infinity;
-  return nodes.filter((node) => {
-    if (node.depth > collapsedDepth) return false;
-    collapsedDepth = node.isCollapsed ? node.depth : Infinity;
-    return true;
-  });
+  const duration = spanNodes.reduce((end, node) => Math.max(end, node.start + node.duration), 0);
+  return { nodes, duration, spanCount: spanNodes.length, serviceCount: serviceGroups.length };
 }

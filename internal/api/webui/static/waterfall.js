@@ -1,132 +1,190 @@
-// The waterfall. Rows have a fixed height, and only those near the viewport exist in the DOM.
+// The waterfall. Rows have a fixed height, and only those in the viewport exist in the DOM. The view, the filter, the zoom
+// and the selection are in the URL. They, the collapsed rows and the scroll position outlast a new revision.
 
-import { createElement, setChildren } from './dom.js';
+import { createSelect } from './components.js';
+import { createElement, updateChildren } from './dom.js';
 import { formatCount, formatDuration } from './format.js';
-import { createSpanDetails } from './span-details.js';
-import { filterNodes, listExpandedNodes } from './span-tree.js';
+import { createDetails } from './span-details.js';
+import { filterNodes, listExpandedNodes } from './span-filter.js';
+import { createAxisLabels, createRowCells } from './waterfall-row.js';
 
 const ROW_HEIGHT_PIXELS = 26;
-const OVERSCAN_ROW_COUNT = 10;
-const MAX_INDENT_DEPTH = 16;
-const AXIS_FRACTIONS = [0, 0.25, 0.5, 0.75, 1];
+const INDENT_PIXELS = 12;
+/** The share of the waterfall's width that indentation may take. */
+const MAX_INDENT_FRACTION = 0.15;
+/** Browsers limit the rate of history.replaceState. */
+const URL_UPDATE_DELAY_MS = 150;
+const VIEW_LABELS = { '': 'All spans', critical: 'Critical path', slowest: 'Slowest spans' };
 
 export class Waterfall {
-  #tree;
-  #filteredNodes;
-  #rows;
-  #selectedNode = null;
-  #timeRange;
-  #filterInput = createElement('input', { type: 'search', placeholder: 'Filter by name, service or attribute', ariaLabel: 'Filter spans' });
-  #errorsCheckbox = createElement('input', { type: 'checkbox' });
+  #onTrigger;
+  #parameters = new URLSearchParams(location.search);
+  #urlTimer = 0;
+  /** @type {SpanTree} */
+  #tree = { nodes: [], duration: 0, spanCount: 0, serviceCount: 0 };
+  /** @type {Map<string | null, TreeNode>} */
+  #nodeByKey = new Map();
+  /** @type {Set<string>} */
+  #collapsedKeys = new Set();
+  /** @type {Set<TreeNode>} */
+  #matches = new Set();
+  /** @type {TreeNode[]} */
+  #rows = [];
+  #viewSelect = createSelect({ ariaLabel: 'View' }, VIEW_LABELS, this.#parameters.get('view'));
+  #filterInput = createElement('input', { type: 'search', placeholder: 'Filter: text or key=value', ariaLabel: 'Filter spans', value: this.#parameters.get('filter') });
+  #errorsCheckbox = createElement('input', { type: 'checkbox', checked: this.#parameters.has('errors') });
   #countLabel = createElement('span.muted.span-count');
-  #resetButton = createElement('button', { onclick: () => this.#zoomTo(null) }, 'Reset zoom');
+  #resetButton = createElement('button', { onclick: () => this.#setParameters({ zoom: '' }) }, 'Reset zoom');
   #axis = createElement('div.timeline');
   #rowContainer = createElement('div');
   #viewport = createElement('div.viewport', { tabIndex: 0, role: 'tree', ariaLabel: 'Spans' }, this.#rowContainer);
-  #details = createElement('aside.card.details', { hidden: true });
+  #details = createElement('aside.card.details');
 
-  constructor(tree) {
-    this.#tree = tree;
+  /** @param {() => void} onTrigger */
+  constructor(onTrigger) {
+    this.#onTrigger = onTrigger;
     const toolbar = createElement('header', { oninput: () => this.#applyFilter() },
-      this.#filterInput, createElement('label.checkbox', {}, this.#errorsCheckbox, 'Errors only'), this.#countLabel, this.#resetButton);
-    const axisRow = createElement('div.row.axis', {}, createElement('div.span-label', {}, 'Service and span'), this.#axis);
-    this.element = createElement('div.trace-body', { style: { '--row-height': `${ROW_HEIGHT_PIXELS}px` } },
+      this.#viewSelect, this.#filterInput, createElement('label.checkbox', {}, this.#errorsCheckbox, 'Errors only'), this.#countLabel, this.#resetButton);
+    const axisRow = createElement('div.row.axis', {},
+      createElement('div.span-label', {}, 'Service and span (dark line: critical path)'), createElement('div.host', {}, 'Host'), this.#axis);
+    this.element = createElement('div.trace-body', { hidden: true, style: { '--row-height': `${ROW_HEIGHT_PIXELS}px` } },
       createElement('section.card.waterfall', {}, toolbar, axisRow, this.#viewport), this.#details);
     this.#viewport.addEventListener('scroll', () => this.#renderRows());
     this.#viewport.addEventListener('keydown', (event) => this.#handleKey(event));
     new ResizeObserver(() => this.#renderRows()).observe(this.#viewport);
-    this.#rows = [];
-    this.#zoomTo(null);
-    this.#applyFilter();
+  }
+
+  get #selectedNode() {
+    return this.#nodeByKey.get(this.#parameters.get('span'));
+  }
+
+  get #isTreeView() {
+    return this.#viewSelect.value !== 'slowest';
+  }
+
+  /** @returns {Interval} */
+  get #timeRange() {
+    const node = this.#nodeByKey.get(this.#parameters.get('zoom'));
+    return { start: node?.start ?? 0, duration: (node ?? this.#tree).duration || 0.001 };
+  }
+
+  /** @param {SpanTree} tree */
+  setTree(tree) {
+    const hadSelection = Boolean(this.#selectedNode);
+    this.#tree = tree;
+    this.#nodeByKey = new Map(tree.nodes.map((node) => [node.key, node]));
+    this.element.hidden = tree.nodes.length === 0;
+    this.#updateRows();
+    if (!hadSelection) this.#revealSelection();
+  }
+
+  /** Selects a node, and clears whatever hides it. @param {string} key */
+  showNode(key) {
+    if (!this.#rows.some((node) => node.key === key)) {
+      [this.#viewSelect.value, this.#filterInput.value, this.#errorsCheckbox.checked] = ['', '', false];
+      this.#applyFilter();
+    }
+    this.#setParameters({ span: key });
+    this.#revealSelection();
+    this.#viewport.focus();
+  }
+
+  /** @param {Record<string, string>} values An empty value removes its parameter. */
+  #setParameters(values) {
+    this.#parameters = new URLSearchParams(Object.entries({ ...Object.fromEntries(this.#parameters), ...values }).filter(([, value]) => value));
+    const url = Object.assign(new URL(location.href), { search: String(this.#parameters) });
+    clearTimeout(this.#urlTimer);
+    this.#urlTimer = setTimeout(() => history.replaceState(null, '', url), URL_UPDATE_DELAY_MS);
+    this.#renderView();
   }
 
   #applyFilter() {
-    const { nodes } = this.#tree;
-    for (const node of nodes) node.isCollapsed = false;
-    this.#filteredNodes = filterNodes(nodes, this.#filterInput.value.trim(), this.#errorsCheckbox.checked);
-    this.#rows = this.#filteredNodes;
-    this.#countLabel.textContent = `${formatCount(nodes.filter((node) => node.isMatch).length)} of ${formatCount(nodes.length)} spans`;
+    this.#collapsedKeys.clear();
     this.#viewport.scrollTop = 0;
-    this.#renderRows();
+    this.#updateRows();
+    this.#setParameters({ view: this.#viewSelect.value, filter: this.#filterInput.value, errors: this.#errorsCheckbox.checked ? 'true' : '' });
   }
 
-  /** Shows the time range of a node, or of the whole trace for null. */
-  #zoomTo(node) {
-    this.#timeRange = { start: node?.start ?? 0, duration: (node ?? this.#tree).duration || 0.001 };
-    this.#resetButton.hidden = !node;
-    setChildren(this.#axis, AXIS_FRACTIONS.map((fraction) => createElement('span', { style: { left: `${100 * fraction}%` } },
-      node && fraction > 0 && '+', formatDuration(fraction > 0 ? fraction * this.#timeRange.duration : this.#timeRange.start))));
-    this.#renderRows();
+  #updateRows() {
+    const filter = { view: this.#viewSelect.value, text: this.#filterInput.value.trim(), onlyErrors: this.#errorsCheckbox.checked };
+    const { matches, rows } = filterNodes(this.#tree.nodes, filter);
+    [this.#matches, this.#rows] = [matches, listExpandedNodes(rows, this.#collapsedKeys)];
+    this.#countLabel.textContent = `${formatCount([...matches].filter(({ span }) => span).length)} of ${formatCount(this.#tree.spanCount)} spans`;
+    this.#renderView();
   }
 
+  /** @param {TreeNode | undefined} node @param {boolean} isCollapsed */
   #setCollapsed(node, isCollapsed) {
-    if (!node) return;
-    node.isCollapsed = isCollapsed;
-    this.#rows = listExpandedNodes(this.#filteredNodes);
-    this.#renderRows();
+    if (!node || !this.#isTreeView) return;
+    if (isCollapsed) this.#collapsedKeys.add(node.key);
+    else this.#collapsedKeys.delete(node.key);
+    this.#updateRows();
   }
 
-  #selectNode(node) {
-    this.#selectedNode = node;
-    this.#details.hidden = !node;
-    setChildren(this.#details, node && createSpanDetails(node, { onZoom: () => this.#zoomTo(node), onClose: () => this.#selectNode(null) }));
-    this.#renderRows();
+  #findSelectedIndex() {
+    return this.#selectedNode ? this.#rows.indexOf(this.#selectedNode) : -1;
   }
 
-  #moveSelection(rowOffset) {
-    const index = Math.max(0, Math.min(this.#rows.indexOf(this.#selectedNode) + rowOffset, this.#rows.length - 1));
-    const top = index * ROW_HEIGHT_PIXELS;
-    this.#viewport.scrollTop = Math.min(top, Math.max(this.#viewport.scrollTop, top + ROW_HEIGHT_PIXELS - this.#viewport.clientHeight));
-    this.#selectNode(this.#rows[index]);
+  #revealSelection() {
+    const top = this.#findSelectedIndex() * ROW_HEIGHT_PIXELS;
+    if (top >= 0) this.#viewport.scrollTop = Math.min(top, Math.max(this.#viewport.scrollTop, top + 3 * ROW_HEIGHT_PIXELS - this.#viewport.clientHeight));
   }
 
+  /** @param {KeyboardEvent} event */
   #handleKey(event) {
-    const action = {
-      ArrowDown: () => this.#moveSelection(1),
-      ArrowUp: () => this.#moveSelection(-1),
-      ArrowLeft: () => this.#setCollapsed(this.#selectedNode, true),
-      ArrowRight: () => this.#setCollapsed(this.#selectedNode, false),
-      Escape: () => this.#selectNode(null),
-    }[event.key];
-    if (action && !event.altKey && !event.metaKey) {
-      event.preventDefault();
-      action();
-    }
+    if (event.altKey || event.metaKey || this.#rows.length === 0) return;
+    const pageRowCount = Math.floor(this.#viewport.clientHeight / ROW_HEIGHT_PIXELS);
+    const rowOffset = { ArrowDown: 1, ArrowUp: -1, PageDown: pageRowCount, PageUp: -pageRowCount, End: Infinity, Home: -Infinity }[event.key];
+    if (rowOffset) this.showNode(this.#rows[Math.max(0, Math.min(this.#findSelectedIndex() + rowOffset, this.#rows.length - 1))].key);
+    else if (event.key === 'ArrowLeft' || event.key === 'ArrowRight') this.#setCollapsed(this.#selectedNode, event.key === 'ArrowLeft');
+    else if (event.key === 'Escape') this.#setParameters({ span: '' });
+    else return;
+    event.preventDefault();
   }
 
+  #renderView() {
+    const node = this.#selectedNode;
+    this.#details.hidden = !node;
+    updateChildren(this.#details, node && createDetails(node, {
+      onZoom: () => this.#setParameters({ zoom: node.key }), onClose: () => this.#setParameters({ span: '' }), onTrigger: this.#onTrigger,
+    }));
+    this.#resetButton.hidden = !this.#parameters.has('zoom');
+    updateChildren(this.#axis, createAxisLabels(this.#timeRange));
+    this.#viewport.setAttribute('aria-activedescendant', node ? `row-${node.key}` : '');
+    this.#renderRows();
+  }
+
+  /** In a deep tree, indentation counts from the shallowest visible row and shrinks to fit, and each row shows its depth. */
   #renderRows() {
     // The height is set first, because it limits scrollTop.
     Object.assign(this.#rowContainer.style, { height: `${this.#rows.length * ROW_HEIGHT_PIXELS}px`, paddingTop: 0 });
-    const { scrollTop, clientHeight } = this.#viewport;
-    const firstIndex = Math.max(0, Math.floor(scrollTop / ROW_HEIGHT_PIXELS) - OVERSCAN_ROW_COUNT);
-    const endIndex = Math.ceil((scrollTop + clientHeight) / ROW_HEIGHT_PIXELS) + OVERSCAN_ROW_COUNT;
+    const { scrollTop, clientHeight, clientWidth } = this.#viewport;
+    const firstIndex = Math.max(0, Math.floor(scrollTop / ROW_HEIGHT_PIXELS));
+    const nodes = this.#rows.slice(firstIndex, Math.ceil((scrollTop + clientHeight) / ROW_HEIGHT_PIXELS) + 1);
+    const depths = nodes.map((node) => node.depth);
+    const [maxDepth, maxIndent] = [Math.max(...depths), MAX_INDENT_FRACTION * clientWidth];
+    const isDeep = maxDepth * INDENT_PIXELS > maxIndent;
+    const baseDepth = isDeep ? Math.min(...depths) : 0;
+    const indentStep = Math.min(INDENT_PIXELS, maxIndent / (maxDepth - baseDepth || 1));
     this.#rowContainer.style.paddingTop = `${firstIndex * ROW_HEIGHT_PIXELS}px`;
-    setChildren(this.#rowContainer, this.#rows.slice(firstIndex, endIndex).map((node) => this.#createRow(node)));
+    updateChildren(this.#rowContainer, nodes.map((node) => (this.#isTreeView
+      ? this.#createRow(node, (node.depth - baseDepth) * indentStep, isDeep && String(node.depth + 1))
+      : this.#createRow(node, 0, `${formatDuration(node.selfDuration)} own`))));
   }
 
-  #createRow(node) {
-    const hasChildren = node.children.length > 0;
-    const toggle = createElement('span.toggle');
-    const handleClick = ({ target }) => (target === toggle && hasChildren ? this.#setCollapsed(node, !node.isCollapsed) : this.#selectNode(node));
-    const label = createElement('div.span-label', { title: `${node.service}: ${node.name}` },
-      toggle, createElement('bdi.service', {}, node.service), createElement('bdi.name', {}, node.name));
+  /** @param {TreeNode} node @param {number} indentPixels @param {string | false} prefix */
+  #createRow(node, indentPixels, prefix) {
+    const isExpanded = this.#isTreeView && node.children.length > 0 ? !this.#collapsedKeys.has(node.key) : null;
     const row = createElement('div.row', {
-      role: 'treeitem',
-      ariaLevel: node.depth + 1,
-      ariaSelected: node === this.#selectedNode,
-      ariaExpanded: hasChildren ? !node.isCollapsed : null,
-      onclick: handleClick,
-      style: { '--hue': node.hue, '--depth': Math.min(node.depth, MAX_INDENT_DEPTH) },
-    }, label, createElement('div.timeline', {}, this.#createBar(node)));
+      id: `row-${node.key}`, role: 'treeitem', ariaLevel: node.depth + 1, ariaSelected: node === this.#selectedNode, ariaExpanded: isExpanded,
+      style: { '--hue': node.hue, '--indent': `${indentPixels}px` },
+    }, createRowCells(node, this.#timeRange, prefix));
+    row.onclick = ({ target }) => {
+      if (isExpanded !== null && target instanceof Element && target.matches('.toggle')) this.#setCollapsed(node, isExpanded);
+      else this.#setParameters({ span: node.key });
+    };
     row.classList.toggle('has-error', node.hasError);
-    row.classList.toggle('unmatched', !node.isMatch);
+    row.classList.toggle('unmatched', !this.#matches.has(node));
     return row;
-  }
-
-  #createBar(node) {
-    const [left, right] = [node.start, node.start + node.duration].map((time) => (100 * (time - this.#timeRange.start)) / this.#timeRange.duration);
-    if (right < 0 || left > 100) return null;
-    const style = { left: `${Math.max(left, 0)}%`, width: `${Math.min(right, 100) - Math.max(left, 0)}%` };
-    return createElement('div.bar', { style }, createElement('span', {}, formatDuration(node.duration)));
   }
 }

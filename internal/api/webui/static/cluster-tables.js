@@ -1,0 +1,122 @@
+// The tables of the cluster page.
+
+import { createBadge } from './components.js';
+import { createElement } from './dom.js';
+import { formatCount, formatDuration, formatList, formatTimeOfDay } from './format.js';
+import { quoteValue } from './search-form.js';
+import { TableCard } from './table.js';
+
+/** @template Row @param {string} title @param {(row: Row) => string} getText @returns {Column<Row>} */
+function createTextColumn(title, getText) {
+  return { title, getSortKey: getText, render: (row) => getText(row) || '–' };
+}
+
+/**
+ * @template Row
+ * @param {string} title
+ * @param {(row: Row) => number | false} getNumber Returns false for a value that is not known.
+ * @param {(value: number, row: Row) => Child} renderNumber
+ * @returns {Column<Row>}
+ */
+function createNumberColumn(title, getNumber, renderNumber = formatCount) {
+  /** @param {Row} row */
+  const getSortKey = (row) => (getNumber(row) === false ? -1 : Number(getNumber(row)));
+  return { title, isNumber: true, getSortKey, render: (row) => (getSortKey(row) < 0 ? '–' : renderNumber(getSortKey(row), row)) };
+}
+
+/** @param {number} share */
+function createMeter(share) {
+  return [`${Math.round(100 * share)}%`, createElement('meter', { value: share, low: 0.5, high: 0.8, optimum: 0, ariaHidden: true })];
+}
+
+/** @returns {TableCard<TriggerCounts>} */
+export function createTriggerTable() {
+  /** @type {Column<TriggerCounts>[]} */
+  const columns = [
+    {
+      title: 'Name',
+      getSortKey: ({ name }) => name,
+      render: ({ name }) => (name === '(other)' ? 'Names past the limit of the counters'
+        : createElement('a', { href: `/?${new URLSearchParams({ trigger: quoteValue(name) })}` }, name)),
+    },
+    createNumberColumn('Accepted/s', (counts) => counts.accepted_per_s),
+    createNumberColumn('Refused/s', (counts) => counts.refused_per_s, (rate) => (rate > 0 ? createBadge(formatCount(rate), 'error') : '0')),
+    createNumberColumn('Accepted', (counts) => counts.accepted),
+    createNumberColumn('Refused', (counts) => counts.refused),
+  ];
+  return new TableCard({ title: 'Triggers', columns, pageSize: 10, emptyText: 'No trigger has arrived yet.', getFilterText: ({ name }) => name });
+}
+
+/** @returns {TableCard<Unresolved>} */
+export function createUnresolvedTable() {
+  /** @type {Column<Unresolved>[]} */
+  const columns = [
+    createTextColumn('Destination or service', (entry) => entry.name),
+    { title: 'Setting that declares it', getSortKey: (entry) => entry.setting, render: (entry) => createElement('code', {}, entry.setting) },
+    createNumberColumn('Recent gaps', (entry) => entry.count),
+  ];
+  const emptyText = 'No recent trace has a call without a callee or a span without its parent.';
+  return new TableCard({ title: 'Unresolved', columns, pageSize: 10, emptyText, getFilterText: ({ name }) => name });
+}
+
+/** @returns {TableCard<AgentStatus>} */
+export function createHostTable() {
+  /** @type {Column<AgentStatus>[]} */
+  const columns = [
+    createTextColumn('Host', (host) => host.host),
+    { title: 'State', getSortKey: (host) => Number(host.connected), render: describeHost },
+    createNumberColumn('History', (host) => host.connected && host.history_s,
+      (seconds, host) => [!host.wrapped && createElement('span.muted', {}, 'not full · '), formatDuration(1000 * seconds)]),
+    createNumberColumn('Last heard', (host) => host.last_heard_at !== undefined && Date.parse(host.last_heard_at), formatTimeOfDay),
+    { title: 'Services', getSortKey: (host) => host.services[0] ?? '', render: (host) => formatList(host.services, 3) },
+    createNumberColumn('Pins', (host) => host.connected && host.pin_count),
+    createNumberColumn('Pinned', (host) => host.connected && host.pinned_bytes, (bytes) => `${formatCount(bytes / 1e6)} MB`),
+    createNumberColumn('Pin pressure', (host) => host.connected && host.pin_pressure, createMeter),
+    createTextColumn('Version', (host) => host.version),
+    createNumberColumn('Settings', (host) => host.connected && host.settings_revision),
+  ];
+  return new TableCard({ title: 'Hosts', columns, pageSize: 25, emptyText: 'No agent has connected yet.', getFilterText: (host) => `${host.host} ${host.services} ${host.version}` });
+}
+
+/** @param {AgentStatus} host */
+function describeHost(host) {
+  if (host.connected) return createBadge('connected', 'ok');
+  return host.left ? createBadge('left the fleet') : createBadge('disconnected', 'error');
+}
+
+/** @returns {TableCard<CoordinatorStatus>} */
+export function createCoordinatorTable() {
+  /** @type {Column<CoordinatorStatus>[]} */
+  const columns = [
+    createTextColumn('Name', (node) => node.name),
+    { title: 'State', getSortKey: (node) => Number(node.reachable) + Number(node.ready), render: describeCoordinator },
+    createTextColumn('Address', (node) => node.address),
+    createTextColumn('Zone', (node) => node.zone ?? ''),
+    createTextColumn('Version', (node) => node.version),
+    createNumberColumn('Settings', (node) => node.reachable && node.settings_revision),
+  ];
+  return new TableCard({ title: 'Coordinators', columns, pageSize: 10, emptyText: 'The cluster is not initialized.', getFilterText: (node) => `${node.name} ${node.address}` });
+}
+
+/** @param {CoordinatorStatus} node */
+function describeCoordinator(node) {
+  if (!node.reachable) return createBadge('unreachable', 'error');
+  return node.ready ? createBadge('ready', 'ok') : [createBadge('not ready', 'warning'), node.reason];
+}
+
+/** @typedef {ShardStatus & {state: string, severity: Severity}} ShardRow */
+
+/** @returns {TableCard<ShardRow>} */
+export function createShardTable() {
+  /** @type {Column<ShardRow>[]} */
+  const columns = [
+    createTextColumn('Shard', (shard) => String(shard.shard)),
+    { title: 'State', getSortKey: (shard) => shard.state, render: (shard) => createBadge(shard.state, shard.severity) },
+    createTextColumn('Leader', (shard) => shard.leader),
+    createTextColumn('Replicas', (shard) => shard.replicas.join(', ')),
+    createNumberColumn('Term', (shard) => shard.leader !== '' && shard.term),
+    createNumberColumn('Pending', (shard) => shard.leader !== '' && shard.pending_count),
+    createNumberColumn('Load', (shard) => shard.leader !== '' && shard.load, createMeter),
+  ];
+  return new TableCard({ title: 'Shards', columns, pageSize: 10, emptyText: 'The cluster is not initialized.', getFilterText: (shard) => `${shard.shard} ${shard.replicas}` });
+}

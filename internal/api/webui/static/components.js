@@ -1,0 +1,46 @@
+// Small parts that several pages show.
+
+import { createElement } from './dom.js';
+
+/** @param {string} text @param {Severity} severity */
+export function createBadge(text, severity = 'neutral') {
+  return createElement(`span.badge.${severity}`, {}, text);
+}
+
+/** @param {string} status @param {boolean} hasConfirmedLoss */
+export function createStatusBadge(status, hasConfirmedLoss) {
+  if (status !== 'incomplete') return createBadge(status, status === 'complete' ? 'ok' : 'neutral');
+  return hasConfirmedLoss ? createBadge('incomplete: confirmed loss', 'error') : createBadge('incomplete: unverified', 'warning');
+}
+
+/** @param {[label: string, value: Child][]} entries */
+export function createFigures(entries) {
+  return createElement('dl.figures', {}, entries.map(([label, value]) =>
+    createElement('div', {}, createElement('dt', {}, label), createElement('dd', {}, value))));
+}
+
+/** @param {Severity} severity @param {string} title @param {Child[]} content */
+export function createNotice(severity, title, ...content) {
+  return createElement(`section.notice.${severity}`, {}, createElement('h2', {}, title), content);
+}
+
+/** @param {string} title @param {Child[]} content */
+export function createDisclosure(title, ...content) {
+  return createElement('details', {}, createElement('summary', {}, title), content);
+}
+
+/** Shows the parts of text between backquotes as code. @param {string} text */
+export function createTextWithCode(text) {
+  return text.split('`').map((part, index) => (index % 2 === 1 ? createElement('code', {}, part) : part));
+}
+
+/** @param {Record<string, unknown>} properties @param {Record<string, string>} labelByValue @param {string | null} selectedValue */
+export function createSelect(properties, labelByValue, selectedValue) {
+  return createElement('select', properties, Object.entries(labelByValue).map(([value, label]) => new Option(label, value, false, value === selectedValue)));
+}
+
+/** @param {ClusterStatus['problems']} problems */
+export function createProblemList(problems) {
+  return problems.map(({ cause, impact, remedy }) => createElement('div.problem', {},
+    createElement('strong', {}, cause), createElement('p', {}, impact), createElement('p', {}, 'Next step: ', createTextWithCode(remedy))));
+}

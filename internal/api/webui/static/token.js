@@ -1,0 +1,46 @@
+// The bearer token, which is kept until the user signs out or the browser tab closes.
+
+import { createNotice } from './components.js';
+import { createElement } from './dom.js';
+
+const TOKEN_KEY = 'retrace-token';
+
+/** @type {Promise<boolean> | null} */
+let openPrompt = null;
+
+export function getToken() {
+  return sessionStorage.getItem(TOKEN_KEY);
+}
+
+function signOut() {
+  sessionStorage.removeItem(TOKEN_KEY);
+  location.reload();
+}
+
+export const signOutButton = createElement('button', { id: 'sign-out', hidden: !getToken(), onclick: signOut }, 'Sign out');
+
+/**
+ * Asks for a token, and reports whether the user entered one. Concurrent calls share one dialog.
+ * @param {string} rejection Why the server rejected the current token.
+ */
+export function promptForToken(rejection) {
+  openPrompt ??= new Promise((resolve) => {
+    const input = createElement('input', { type: 'password', required: true, pattern: '\\s*[!-~][ -~]*\\s*', ariaLabel: 'Token', placeholder: 'retrace_read_…' });
+    const dialog = createElement('dialog', {}, createElement('form.card.prompt', { method: 'dialog' },
+      createElement('h1', {}, 'Enter a token'),
+      getToken() && createNotice('error', 'The token was rejected', rejection),
+      createElement('p.muted', {}, 'Reading needs a token from read.token or admin.token. It is kept until this tab closes.'),
+      input, createElement('button.primary', { value: 'submitted' }, 'Continue')));
+    dialog.addEventListener('close', () => {
+      // A line of a token file may also hold a name.
+      if (dialog.returnValue) sessionStorage.setItem(TOKEN_KEY, input.value.trim().split(/\s/)[0]);
+      signOutButton.hidden = !getToken();
+      dialog.remove();
+      openPrompt = null;
+      resolve(Boolean(dialog.returnValue));
+    });
+    document.body.append(dialog);
+    dialog.showModal();
+  });
+  return openPrompt;
+}

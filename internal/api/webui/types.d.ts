@@ -1,0 +1,125 @@
+// The JSON of docs/api.md, and the types that the modules in static/ share. Only the type checker reads this file.
+
+type Child = Node | string | number | false | null | undefined | Child[];
+type Severity = 'ok' | 'warning' | 'error' | 'neutral';
+
+interface Column<Row> {
+  title: string;
+  render: (row: Row) => Child;
+  isNumber?: boolean;
+  getSortKey?: (row: Row) => number | string;
+}
+
+interface AnyValue { arrayValue?: { values?: AnyValue[] }; kvlistValue?: { values?: Attribute[] } }
+interface Attribute { key?: string; value?: AnyValue }
+interface Attributed { attributes?: Attribute[] }
+interface Scope extends Attributed { name?: string; version?: string }
+interface SpanEvent extends Attributed { name?: string; timeUnixNano?: string }
+interface SpanLink extends Attributed { traceId?: string; spanId?: string }
+interface Span extends Attributed {
+  spanId: string;
+  parentSpanId?: string;
+  name?: string;
+  kind?: number;
+  traceState?: string;
+  startTimeUnixNano?: string;
+  endTimeUnixNano?: string;
+  status?: { code?: number; message?: string };
+  events?: SpanEvent[];
+  links?: SpanLink[];
+  droppedAttributesCount?: number;
+  droppedEventsCount?: number;
+  droppedLinksCount?: number;
+}
+interface ResourceSpans { resource?: Attributed; scopeSpans?: { scope?: Scope; spans?: Span[] }[] }
+
+interface Missing { host: string; reason: string; confirmed: boolean; detail: string; span_id?: string; destination?: string }
+interface Trace {
+  trace_id: string;
+  status: string;
+  evidence: string;
+  revision: number;
+  watched_until?: string;
+  root_name?: string;
+  triggers: { name: string; host: string; accepted_at: string }[];
+  triggers_truncated?: boolean;
+  hosts: { host: string; span_count: number }[];
+  missing: Missing[];
+  warnings: { kind: string; host?: string; span_id?: string }[];
+  resourceSpans: ResourceSpans[];
+  resource_hosts: string[];
+}
+
+interface Summary {
+  trace_id: string;
+  status: string;
+  confirmed_loss: boolean;
+  has_error: boolean;
+  accepted_at: string;
+  duration_ms: number;
+  span_count: number;
+  host_count: number;
+  root_service?: string;
+  root_name?: string;
+  services: string[];
+  trigger_names: string[];
+}
+interface ResultPage { traces: Summary[]; next_page_token?: string; possible_matches?: string[] }
+
+interface CoordinatorStatus {
+  name: string; address: string; zone?: string; reachable: boolean; ready: boolean; reason?: string; version: string; settings_revision: number;
+}
+interface ShardStatus { shard: number; leader: string; term: number; replicas: string[]; pending_count: number; load: number; storage_full: boolean }
+interface AgentStatus {
+  host: string;
+  services: string[];
+  connected: boolean;
+  left: boolean;
+  history_s: number;
+  wrapped: boolean;
+  pin_count: number;
+  pinned_bytes: number;
+  pin_pressure: number;
+  version: string;
+  settings_revision: number;
+  last_heard_at?: string;
+}
+interface TriggerCounts { name: string; accepted: number; refused: number; accepted_per_s: number; refused_per_s: number }
+interface Unresolved { name: string; setting: string; count: number }
+interface ClusterStatus {
+  cluster_version: number;
+  reported_by: string;
+  health: 'healthy' | 'degraded' | 'failing';
+  problems: { cause: string; impact: string; remedy: string }[];
+  coordinators: CoordinatorStatus[];
+  shards: ShardStatus[];
+  hosts: AgentStatus[];
+  triggers: TriggerCounts[];
+}
+
+/** Milliseconds from the start of the trace. */
+interface Interval { start: number; duration: number }
+
+/** One row of the waterfall: a span, or a gap where spans are missing. */
+interface TreeNode extends Interval {
+  /** Identifies the node in URLs, and across revisions. */
+  key: string;
+  name: string;
+  service: string;
+  host: string;
+  hasError: boolean;
+  span?: Span;
+  scope: Scope;
+  resource: Attributed;
+  gap?: Missing;
+  parent: TreeNode | null;
+  children: TreeNode[];
+  depth: number;
+  hue: number;
+  /** The part of duration that no child covers. */
+  selfDuration: number;
+  criticalIntervals: Interval[];
+  searchText?: string;
+}
+interface SpanNode extends TreeNode { span: Span }
+interface SpanTree { nodes: TreeNode[]; duration: number; spanCount: number; serviceCount: number }

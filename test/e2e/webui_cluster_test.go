@@ -1,0 +1,113 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"github.com/chromedp/chromedp/kb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/testserver/browser"
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+func TestClusterPageFollowsFaults(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("partitions need Linux")
+	}
+	t.Parallel()
+	tab := browser.Start(t)
+	cluster := startCluster(t, localcluster.Options{Shards: 3, Partitionable: true})
+	viewed := cluster.Coordinators[0]
+	waitUntilHealthy := func() {
+		tab.WaitUntil(`document.querySelector('main .notice.ok') !== null && document.querySelector('.error, .warning') === null`)
+	}
+	tab.OpenURL(viewed.APIURL + "/cluster")
+	waitUntilHealthy()
+	tab.CheckLayout("cluster-empty")
+	for range 20 {
+		submitTrace(t, cluster, buildTraces(newTraceID(), "web", testSpan{name: "root", id: 1}))
+	}
+	id := submitCheckoutTrace(t, cluster)
+	const hasAllTriggers = `document.querySelector('tr:has([href="/?trigger=test"])').cells[3].textContent >= 20`
+	tab.WaitUntil(hasAllTriggers)
+	tab.WaitForText("[aria-label=Unresolved] td", "api.acquirer.example")
+	tab.CheckLayout("cluster")
+
+	tab.SendKeys("[aria-label=Hosts] input", "agent-1")
+	tab.SendKeys("[aria-label=Hosts] th button", kb.Enter)
+	cluster.Agents[1].Pause()
+	tab.WaitForText(".problem", "silent: 1 of 2 (agent-1)")
+	tab.WaitUntil(`document.activeElement.matches('[aria-sort] button') && document.querySelectorAll('[aria-label=Hosts] tbody tr').length === 1`)
+	cluster.Agents[1].Resume()
+	viewed.Pause()
+	tab.WaitForText("#connection", "has not answered")
+	tab.CheckLayout("cluster-paused")
+	viewed.Resume()
+	waitUntilHealthy()
+
+	heal, err := cluster.Partition(cluster.Coordinators[2])
+	require.NoError(t, err)
+	tab.WaitForText(".notice.warning .problem", "cannot reach: 1 of 3 (coordinator-2)")
+	heal()
+	waitUntilHealthy()
+
+	for _, node := range cluster.Coordinators[1:] {
+		node.Kill()
+	}
+	tab.WaitForText(".notice.error .problem", "without a leader: 3 of 3")
+	tab.WaitForText(".notice.error .problem", "(coordinator-1, coordinator-2)")
+	tab.WaitUntil(hasAllTriggers)
+	tab.CheckLayout("cluster-failed")
+	for name, path := range map[string]string{"trace-failed": "/traces/" + id.String(), "search-failed": "/"} {
+		tab.OpenURL(viewed.APIURL + path)
+		tab.WaitForText(".problem", "until each shard has a majority")
+		tab.CheckLayout(name)
+	}
+	for _, node := range cluster.Coordinators[1:] {
+		require.NoError(t, node.Start())
+	}
+	tab.WaitForText("main", "POST /checkout")
+}
+
+func TestClusterPageExplainsAFullDisk(t *testing.T) {
+	t.Parallel()
+	tab := browser.Start(t)
+	coordinator := startCluster(t, localcluster.Options{Coordinators: 1, CoordinatorFlags: []string{"--min-free-disk=100000GB"}}).Coordinators[0]
+	tab.OpenURL(coordinator.APIURL + "/cluster")
+	tab.WaitForText(".notice.error .problem", "Triggers are refused")
+	checkOutput(t, "status --url "+coordinator.APIURL, "failing", "--min-free-disk", "VERSION", "SETTINGS")
+	testutil.WaitUntil(t, "a trigger is refused", func() bool {
+		return client.HasStatus(coordinator.Client.Trigger(t.Context(), newTraceID(), "slow"), http.StatusTooManyRequests)
+	})
+	tab.WaitForText("[aria-label=Triggers] td", "slow")
+	tab.CheckLayout("cluster-full-disk")
+}
+
+func TestWebUIAsksAgainForARejectedToken(t *testing.T) {
+	t.Parallel()
+	tab, credentials := browser.Start(t), t.TempDir()
+	checkOutput(t, "admin credentials "+credentials)
+	setReadToken := func(token string) {
+		require.NoError(t, os.WriteFile(filepath.Join(credentials, "coordinator", "read.token"), []byte(token), 0o600))
+	}
+	setReadToken("the-first-read-token")
+	tab.OpenURL(startCluster(t, localcluster.Options{Coordinators: 1, CredentialsDirectory: credentials}).Coordinators[0].APIURL + "/cluster")
+	tab.SendKeys("[type=password]", "mistyped"+kb.Enter)
+	tab.WaitForText("dialog", "The token was rejected")
+	tab.CheckLayout("token")
+	tab.SendKeys("[type=password]", "the-first-read-token "+kb.Enter)
+	tab.WaitForText("main", "The cluster is")
+	setReadToken("the-second-read-token")
+	tab.WaitForText("dialog", "The token was rejected")
+	tab.WaitUntil(`document.querySelector('time').textContent = 'stale', true`)
+	tab.SendKeys("[type=password]", "the-second-read-token"+kb.Enter)
+	tab.WaitForText("time", ":")
+	tab.ClickElement("#sign-out")
+	tab.WaitUntil(`document.querySelector('dialog').open && sessionStorage.length === 0`)
+}
