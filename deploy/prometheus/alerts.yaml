@@ -27,13 +27,41 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Admission refuses {{ $labels.name }} triggers."}
-      - alert: RetraceTracesIncomplete
+      - alert: RetraceConfirmedLoss
         expr: |
-          sum(rate(retrace_coordinator_revisions_total{status="incomplete"}[10m]))
-            / sum(rate(retrace_coordinator_revisions_total{status!="collecting"}[10m])) > 0.05
+          sum(rate(retrace_coordinator_confirmed_loss_total[5m]))
+            / sum(rate(retrace_coordinator_revisions_total{status!="collecting"}[5m])) > 0.01
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "Over 5% of traces are incomplete. Run `retrace list --status incomplete`."}
+        annotations: {summary: "Over 1% of traces have lost spans. Run `retrace list --confirmed-loss`."}
+      - alert: RetraceCertificateExpiring
+        expr: retrace_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The cluster certificate of {{ $labels.instance }} expires within 30 days."}
+      - alert: RetraceAPICertificateExpiring
+        expr: retrace_api_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The --api-tls-cert of {{ $labels.instance }} expires within 14 days."}
+      - alert: RetraceExportsRefused
+        expr: sum(retrace_export_refused_traces) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The export destination refused {{ $value }} traces. Run `retrace export refused`, then `retrace export resend all`."}
+      - alert: RetraceExportStalled
+        expr: sum(rate(retrace_export_failed_requests_total[10m])) > 0 and sum(rate(retrace_export_sent_spans_total[10m])) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The export destination accepts nothing, so stored traces do not expire."}
+      - alert: RetraceMemoryShort
+        expr: retrace_coordinator_memory_collection_bytes / retrace_coordinator_memory_limit_bytes > 0.3
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} will soon refuse triggers for lack of memory. Raise --memory-limit."}
+      - alert: RetraceNetworkSlow
+        expr: retrace_coordinator_network_slow == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The network of {{ $labels.instance }} is slow."}
       - alert: RetraceReplicaBehind
         expr: min_over_time(retrace_store_missing_bytes[30m]) > 100e6
         labels: {severity: warning}

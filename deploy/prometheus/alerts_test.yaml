@@ -21,3 +21,27 @@ tests:
         exp_alerts:
           - exp_labels: {instance: busy, severity: warning}
             exp_annotations: {summary: busy holds under 10 s of spans. Raise --buffer-size.}
+  - interval: 1m
+    input_series:
+      - {series: 'retrace_coordinator_revisions_total{status="incomplete"}', values: 0+100x40}
+      - {series: retrace_coordinator_confirmed_loss_total, values: 0x20 0+5x20}
+      - {series: 'retrace_certificate_expiry_timestamp_seconds{instance="old"}', values: 86400x40}
+      - {series: 'retrace_certificate_expiry_timestamp_seconds{instance="new"}', values: 86400000x40}
+      - {series: retrace_export_refused_traces, values: 2x40}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: RetraceConfirmedLoss, exp_alerts: []}
+      - eval_time: 40m
+        alertname: RetraceConfirmedLoss
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Over 1% of traces have lost spans. Run `retrace list --confirmed-loss`."}
+      - eval_time: 40m
+        alertname: RetraceCertificateExpiring
+        exp_alerts:
+          - exp_labels: {instance: old, severity: warning}
+            exp_annotations: {summary: The cluster certificate of old expires within 30 days.}
+      - eval_time: 40m
+        alertname: RetraceExportsRefused
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The export destination refused 2 traces. Run `retrace export refused`, then `retrace export resend all`."}
