@@ -154,14 +154,24 @@ func FuzzParseQuery(f *testing.F) {
 	})
 }
 
-func TestServerUsesHTTPSWithACertificate(t *testing.T) {
+func TestServerUsesHTTPSWithARotatedCertificate(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, transport.CreateCertificates(directory, time.Hour))
 	directory = filepath.Join(directory, "coordinator")
 	server, err := Listen(Config{Address: "127.0.0.1:0", CertificateFile: filepath.Join(directory, "tls.crt"), KeyFile: filepath.Join(directory, "tls.key")}, "")
 	require.NoError(t, err)
-	server.Serve(Dependencies{Backend: newFakeBackend(), Metrics: prometheus.NewRegistry()}, slog.New(slog.DiscardHandler))
+	registry := prometheus.NewRegistry()
+	server.Serve(Dependencies{Backend: newFakeBackend(), Metrics: registry}, slog.New(slog.DiscardHandler))
 	defer server.Close()
+	rotated := t.TempDir()
+	require.NoError(t, transport.CreateCertificates(rotated, 48*time.Hour))
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.Rename(filepath.Join(rotated, "coordinator"), directory))
+	server.Reload()
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	require.Equal(t, "retrace_api_certificate_expiry_timestamp_seconds", families[0].GetName())
+	require.InDelta(t, time.Now().Add(48*time.Hour).Unix(), families[0].Metric[0].Gauge.GetValue(), 3600)
 	authority, err := os.ReadFile(filepath.Join(directory, "ca.crt"))
 	require.NoError(t, err)
 	tlsConfig := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "coordinator.retrace.internal"}

@@ -42,7 +42,7 @@ func (r *replica) lookUpTraces(ctx context.Context, request lookupRequest) (look
 		if err != nil {
 			return lookupResponse{RefusedBy: r.node.cluster.GetSelf().Name}, nil //nolint:nilerr // An error would lose its type on the way.
 		}
-		defer context.AfterFunc(ctx, release) // The context of a handler ends once its response is sent.
+		defer func() { context.AfterFunc(ctx, release) }() // The context of a handler ends once its response is sent.
 	}
 	for count := int64(len(request.IDs)); ; {
 		var neededBytes atomic.Int64

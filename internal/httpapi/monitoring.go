@@ -23,6 +23,6 @@ func RegisterMonitoring(mux *http.ServeMux, guard *Guard, metrics prometheus.Gat
 	})
 	mux.Handle("GET /metrics", guard.Require(ScopeMetrics, promhttp.HandlerFor(metrics, promhttp.HandlerOpts{DisableCompression: true})))
 	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-		mux.Handle("GET /debug/pprof/"+path, guard.Require(ScopeAdmin, handler))
+		mux.Handle("GET /debug/pprof/"+path, guard.RequireAndAudit(ScopeAdmin, handler))
 	}
 }

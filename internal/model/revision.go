@@ -49,7 +49,7 @@ func (header *TraceHeader) GetCursor() Cursor {
 	return Cursor{AcceptedAtUnixMicro: header.AcceptedAtUnixMicro, TraceID: header.TraceID}
 }
 
-// MaxTraceDuration, about 73 years, is the longest duration that the search index holds.
+// MaxTraceDuration is the longest duration that the search index holds: about 73 years.
 const MaxTraceDuration = 1<<61 - 1
 
 // GetDuration returns the time from the first span's start to the last span's end.
