@@ -61,9 +61,11 @@ func WithResource(r *resource.Resource) Option { return func(c *config) { c.reso
 // mean the same as in sdktrace.WithRawSpanLimits.
 func WithSpanLimits(limits sdktrace.SpanLimits) Option { return func(c *config) { c.limits = limits } }
 
-// WithConcurrency sets the maximum count of independently locked lanes in the queue. The default is four times
+// WithConcurrency sets the maximum count of independently locked subqueues in the queue. The default is four times
 // GOMAXPROCS, up to 32. With a single writing goroutine, 1 is fastest.
-func WithConcurrency(laneCount int) Option { return func(c *config) { c.concurrency = laneCount } }
+func WithConcurrency(subqueueCount int) Option {
+	return func(c *config) { c.concurrency = subqueueCount }
+}
 
 // WithBacklogBytes bounds the heap memory for records that wait while the queue is full or the agent has not yet
 // started. Further records are dropped and counted. The default is 64 MiB, allocated only while in use.

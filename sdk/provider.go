@@ -59,7 +59,7 @@ func NewProvider(options ...Option) *Provider {
 		SocketPath:      p.config.socketPath,
 		Service:         serviceName.AsString(),
 		Resource:        encodeResource(merged),
-		LaneCount:       p.config.concurrency,
+		SubqueueCount:   p.config.concurrency,
 		MaxBacklogBytes: p.config.backlogBytes,
 		OnError:         p.config.onError,
 	})

@@ -42,7 +42,7 @@ type host struct {
 
 func startHost(t testing.TB, name string, options ...sdk.Option) host {
 	agent := queuetest.NewAgent(t, name).Start()
-	provider := connectProvider(t, agent, append(options, sdk.WithConcurrency(1))...) // One lane orders all traces.
+	provider := connectProvider(t, agent, append(options, sdk.WithConcurrency(1))...) // One subqueue orders all traces.
 	return host{Provider: provider, agent: agent, tracer: provider.Tracer("test")}
 }
 

@@ -85,7 +85,7 @@ func requireResponse(t *testing.T, a *Agent, method, path string, body []byte, e
 func TestRestartKeepsSpansOfBothInputs(t *testing.T) {
 	config := newConfig(t)
 	a, source := startAgent(t, config), otlptest.NewSource("library")
-	producer := shmqueue.NewClient(shmqueue.ClientOptions{SocketPath: config.SocketPath, Resource: source.Resource, LaneCount: 1, OnError: func(error) {}})
+	producer := shmqueue.NewClient(shmqueue.ClientOptions{SocketPath: config.SocketPath, Resource: source.Resource, SubqueueCount: 1, OnError: func(error) {}})
 	defer producer.Close(t.Context())
 	if err := producer.WaitUntilConnected(t.Context()); err != nil {
 		t.Fatal(err)

@@ -8,7 +8,7 @@ const (
 	firstAssemblyBytes = 8 * maxPayloadBytes
 )
 
-// assembly is the incomplete span of one lane.
+// assembly is the incomplete span of one subqueue.
 type assembly struct {
 	data      []byte
 	isDropped bool // The remaining fragments are skipped.

@@ -3,7 +3,7 @@ package shmqueue
 const backlogChunkBytes = 32 << 10
 
 // backlog is a first-in, first-out list of records in the heap. No record spans two chunks, and no chunk is empty.
-// Unlike one growing buffer, it never copies old records while a service waits for the lane.
+// Unlike one growing buffer, it never copies old records while a service waits for the subqueue.
 type backlog struct {
 	chunks [][]byte
 }

@@ -37,8 +37,8 @@ type ClientOptions struct {
 	Service string
 	// Resource holds the encoded fields of a ResourceSpans message other than its scope spans.
 	Resource []byte
-	// LaneCount is the number of goroutines that are expected to write at the same time.
-	LaneCount int
+	// SubqueueCount is the number of goroutines that are expected to write at the same time.
+	SubqueueCount int
 	// MaxBacklogBytes bounds the records that wait in the heap while the queue is full or absent.
 	MaxBacklogBytes int64
 	// OnError, which is required, receives the first connection error of each outage.
@@ -209,7 +209,7 @@ func (c *Client) runConnection(clientContext context.Context) error {
 
 func (c *Client) performHandshake(conn *net.UnixConn) error {
 	service := c.options.Service[:min(len(c.options.Service), maxServiceNameBytes)]
-	request := hello{version: socketVersion, queueID: c.queueID, laneCount: min(max(c.options.LaneCount, 1), maxLaneCount), service: service}
+	request := hello{version: socketVersion, queueID: c.queueID, subqueueCount: min(max(c.options.SubqueueCount, 1), maxSubqueueCount), service: service}
 	if _, err := conn.Write(request.encode()); err != nil {
 		return err
 	}

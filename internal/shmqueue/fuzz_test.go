@@ -42,7 +42,7 @@ func FuzzDrain(f *testing.F) {
 	var event [recordHeaderBytes + maxEventBytes]byte
 	putRecordHeader(event[:], recordEvent, maxEventBytes)
 	encodeEvent((*[maxEventBytes]byte)(event[recordHeaderBytes:]), &model.Event{TraceID: model.TraceID{1}, Kind: model.EventCall, Call: model.Call{ID: 1}})
-	f.Add(event[:], []byte{}, uint64(minLaneBytes-9))
+	f.Add(event[:], []byte{}, uint64(minSubqueueBytes-9))
 	f.Add(encodeFragments([]byte("0123456789abcdef\x02\x00span")), []byte("\x01r\x01s"), uint64(0))
 	f.Add(encodeFragments([]byte("0123456789abcdef\xff\xff\x01r\x01sspan")), []byte{}, uint64(0))
 	f.Add([]byte("\x10\x00\x00\x030123456789abcdef\x02\x00\x00\x05\x00\x00"), []byte{}, uint64(0))
@@ -50,18 +50,18 @@ func FuzzDrain(f *testing.F) {
 		data := make([]byte, minQueueBytes)
 		m := &mapping{geometry: planGeometry(minQueueBytes, 1), data: data, header: (*sharedHeader)(unsafe.Pointer(&data[0]))}
 		copy(m.getSourceTable(), sourceTable)
-		lane := m.getRing(0)
-		lane.copyIn(int(tail%minLaneBytes), records)
-		lane.tail.Store(tail)
-		lane.head.Store(tail + uint64(len(records)))
+		subqueue := m.getRing(0)
+		subqueue.copyIn(int(tail%minSubqueueBytes), records)
+		subqueue.tail.Store(tail)
+		subqueue.head.Store(tail + uint64(len(records)))
 		q, err := newQueueReader(1, m)
 		if err != nil {
 			t.Fatal(err)
 		}
 		sink := &checkingSink{t: t}
 		d := drainer{assembler: assembler{maxAssembledBytes: 2 * maxPayloadBytes}}
-		if d.drainQueue(q, false, sink) == nil && lane.tail.Load() != lane.head.Load() {
-			t.Fatalf("drain succeeded with tail=%d and head=%d", lane.tail.Load(), lane.head.Load())
+		if d.drainQueue(q, false, sink) == nil && subqueue.tail.Load() != subqueue.head.Load() {
+			t.Fatalf("drain succeeded with tail=%d and head=%d", subqueue.tail.Load(), subqueue.head.Load())
 		}
 		if sink.callCount > len(records)/recordHeaderBytes {
 			t.Fatalf("%d deliveries from %d bytes", sink.callCount, len(records))
@@ -70,7 +70,7 @@ func FuzzDrain(f *testing.F) {
 }
 
 func FuzzSocketMessages(f *testing.F) {
-	f.Add(append(appendTrigger(hello{queueID: 1, laneCount: 2, service: "checkout"}.encode(), 7, model.TraceID{1}, "slow"), messageDoorbell))
+	f.Add(append(appendTrigger(hello{queueID: 1, subqueueCount: 2, service: "checkout"}.encode(), 7, model.TraceID{1}, "slow"), messageDoorbell))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		reader := bufio.NewReader(bytes.NewReader(stream))
 		request, err := readHello(reader)

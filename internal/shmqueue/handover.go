@@ -7,18 +7,18 @@ type Handover struct {
 
 // PartialSpan is a fragmented span whose last fragment has not been read.
 type PartialSpan struct {
-	QueueID   uint64 `json:"queue_id"`
-	LaneIndex int    `json:"lane_index"`
-	Data      []byte `json:"data"`
-	IsDropped bool   `json:"is_dropped"`
+	QueueID       uint64 `json:"queue_id"`
+	SubqueueIndex int    `json:"subqueue_index"`
+	Data          []byte `json:"data"`
+	IsDropped     bool   `json:"is_dropped"`
 }
 
 // GetHandover returns the state of a closed Server.
 func (s *Server) GetHandover() *Handover { return &s.handover }
 
 func (handover *Handover) addAssemblies(q *queueReader) {
-	for index := range q.lanes {
-		if current := q.lanes[index].assembly; current.data != nil || current.isDropped {
+	for index := range q.subqueues {
+		if current := q.subqueues[index].assembly; current.data != nil || current.isDropped {
 			handover.PartialSpans = append(handover.PartialSpans, PartialSpan{q.id, index, current.data, current.isDropped})
 		}
 	}
@@ -27,8 +27,8 @@ func (handover *Handover) addAssemblies(q *queueReader) {
 func (s *Server) restoreAssemblies(handover *Handover) {
 	for _, q := range *s.queues.Load() {
 		for _, span := range handover.PartialSpans {
-			if span.QueueID == q.id && span.LaneIndex < len(q.lanes) {
-				q.lanes[span.LaneIndex].assembly = assembly{data: span.Data, isDropped: span.IsDropped}
+			if span.QueueID == q.id && span.SubqueueIndex < len(q.subqueues) {
+				q.subqueues[span.SubqueueIndex].assembly = assembly{data: span.Data, isDropped: span.IsDropped}
 				s.drainer.heldBytes += cap(span.Data)
 			}
 		}

@@ -2,12 +2,12 @@
 // triggers through a Unix socket. Client is the service's end and Server is the agent's.
 //
 // The agent creates one file per process and passes its descriptor over the socket. The file holds a header, a table
-// of span sources and several lanes. A lane is a byte ring with one writer (under a mutex of the service process) and
-// one reader. The trace ID selects the lane, so the records of one trace keep their order.
+// of span sources and several subqueues. A subqueue is a byte ring with one writer (under a mutex of the service process) and
+// one reader. The trace ID selects the subqueue, so the records of one trace keep their order.
 // docs/formats/queue.md gives the byte layout.
 //
 // Invariants:
-//   - tail <= head <= tail + capacity in each lane. Only the client writes head and only the server writes tail.
+//   - tail <= head <= tail + capacity in each subqueue. Only the client writes head and only the server writes tail.
 //   - The client advances head after it has copied a whole record, so a crash publishes no partial record.
 //   - The server advances tail before it delivers a record. A crash of the agent loses at most that record, which the
 //     counts of its visit reveal. Redelivery was rejected: a repeated span could hide a dropped one in those counts.
@@ -33,13 +33,13 @@ const (
 	geometryBytes    = 16
 	headerBytes      = 8 << 10
 	sourceTableBytes = 16 << 10
-	lanesOffset      = headerBytes + sourceTableBytes
+	subqueuesOffset  = headerBytes + sourceTableBytes
 
-	maxLaneCount       = 32
-	minQueueBytes      = 64 << 10
-	maxQueueBytes      = 64 << 20
-	minLaneBytes       = minQueueBytes - lanesOffset
-	preferredLaneBytes = 128 << 10
+	maxSubqueueCount       = 32
+	minQueueBytes          = 64 << 10
+	maxQueueBytes          = 64 << 20
+	minSubqueueBytes       = minQueueBytes - subqueuesOffset
+	preferredSubqueueBytes = 128 << 10
 )
 
 // sharedHeader is the start of a queue file. Words with different writers are on different cache lines.
@@ -47,19 +47,19 @@ type sharedHeader struct {
 	_ [64]byte // The geometry, which never changes.
 	// doorbellArmed is set by the server when it drains, and cleared by the client when it sends a doorbell.
 	doorbellArmed atomic.Uint32
-	// backlogLaneCount counts the lanes with records in the client's backlog.
-	backlogLaneCount atomic.Int32
+	// backlogSubqueueCount counts the subqueues with records in the client's backlog.
+	backlogSubqueueCount atomic.Int32
 	// lossSinceUnixNano is the start of the possible loss that the server has not yet reported, or zero.
 	lossSinceUnixNano atomic.Int64
-	// backlogSinceUnixNano is when backlogLaneCount last became positive. Clients of a31326f leave it zero, and mark
+	// backlogSinceUnixNano is when backlogSubqueueCount last became positive. Clients of a31326f leave it zero, and mark
 	// each backlog in lossSinceUnixNano.
 	backlogSinceUnixNano atomic.Int64
 	_                    [40]byte
-	lanes                [maxLaneCount]laneCursors
+	subqueues            [maxSubqueueCount]subqueueCursors
 }
 
-// laneCursors counts the bytes written to and read from a lane since the file was created.
-type laneCursors struct {
+// subqueueCursors counts the bytes written to and read from a subqueue since the file was created.
+type subqueueCursors struct {
 	head atomic.Uint64
 	_    [56]byte
 	tail atomic.Uint64
@@ -68,26 +68,26 @@ type laneCursors struct {
 
 // geometry is the shape of a queue file.
 type geometry struct {
-	laneCount int
-	laneBytes int
+	subqueueCount int
+	subqueueBytes int
 }
 
-// planGeometry divides at most sizeBytes into at most requestedLaneCount lanes.
-func planGeometry(sizeBytes int64, requestedLaneCount int) geometry {
-	dataBytes := int(min(max(sizeBytes, minQueueBytes), maxQueueBytes)) - lanesOffset
-	laneCount := 1
-	for 2*laneCount <= min(requestedLaneCount, maxLaneCount, dataBytes/preferredLaneBytes) {
-		laneCount *= 2
+// planGeometry divides at most sizeBytes into at most requestedSubqueueCount subqueues.
+func planGeometry(sizeBytes int64, requestedSubqueueCount int) geometry {
+	dataBytes := int(min(max(sizeBytes, minQueueBytes), maxQueueBytes)) - subqueuesOffset
+	subqueueCount := 1
+	for 2*subqueueCount <= min(requestedSubqueueCount, maxSubqueueCount, dataBytes/preferredSubqueueBytes) {
+		subqueueCount *= 2
 	}
-	return geometry{laneCount: laneCount, laneBytes: dataBytes / laneCount &^ 63}
+	return geometry{subqueueCount: subqueueCount, subqueueBytes: dataBytes / subqueueCount &^ 63}
 }
 
-func (g geometry) getFileBytes() int { return lanesOffset + g.laneCount*g.laneBytes }
+func (g geometry) getFileBytes() int { return subqueuesOffset + g.subqueueCount*g.subqueueBytes }
 
 func (g geometry) encode() []byte {
 	encoded := binary.LittleEndian.AppendUint32([]byte(fileMagic), formatVersion)
-	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(g.laneCount))
-	return binary.LittleEndian.AppendUint32(encoded, uint32(g.laneBytes))
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(g.subqueueCount))
+	return binary.LittleEndian.AppendUint32(encoded, uint32(g.subqueueBytes))
 }
 
 func readGeometry(file *os.File) (geometry, error) {
@@ -104,9 +104,9 @@ func readGeometry(file *os.File) (geometry, error) {
 		return geometry{}, err
 	}
 	g := geometry{int(binary.LittleEndian.Uint32(encoded[8:])), int(binary.LittleEndian.Uint32(encoded[12:]))}
-	if g.laneCount < 1 || g.laneCount > maxLaneCount || g.laneCount&(g.laneCount-1) != 0 ||
-		g.laneBytes < minLaneBytes || g.getFileBytes() > maxQueueBytes || int64(g.getFileBytes()) != info.Size() {
-		return geometry{}, fmt.Errorf("queue of %d bytes has invalid lane_count=%d lane_bytes=%d", info.Size(), g.laneCount, g.laneBytes)
+	if g.subqueueCount < 1 || g.subqueueCount > maxSubqueueCount || g.subqueueCount&(g.subqueueCount-1) != 0 ||
+		g.subqueueBytes < minSubqueueBytes || g.getFileBytes() > maxQueueBytes || int64(g.getFileBytes()) != info.Size() {
+		return geometry{}, fmt.Errorf("queue of %d bytes has invalid subqueue_count=%d subqueue_bytes=%d", info.Size(), g.subqueueCount, g.subqueueBytes)
 	}
 	return g, nil
 }
@@ -132,11 +132,11 @@ func mapQueue(file *os.File) (*mapping, error) {
 	return &mapping{geometry: g, file: file, data: data, header: (*sharedHeader)(unsafe.Pointer(&data[0]))}, nil
 }
 
-func (m *mapping) getSourceTable() []byte { return m.data[headerBytes:lanesOffset] }
+func (m *mapping) getSourceTable() []byte { return m.data[headerBytes:subqueuesOffset] }
 
-func (m *mapping) getRing(laneIndex int) ring {
-	start := lanesOffset + laneIndex*m.laneBytes
-	return ring{laneCursors: &m.header.lanes[laneIndex], data: m.data[start : start+m.laneBytes]}
+func (m *mapping) getRing(subqueueIndex int) ring {
+	start := subqueuesOffset + subqueueIndex*m.subqueueBytes
+	return ring{subqueueCursors: &m.header.subqueues[subqueueIndex], data: m.data[start : start+m.subqueueBytes]}
 }
 
 func (m *mapping) containsAddress(address uintptr) bool {
@@ -148,9 +148,9 @@ func (m *mapping) close() {
 	_ = m.file.Close()
 }
 
-// ring is one lane of a mapping.
+// ring is one subqueue of a mapping.
 type ring struct {
-	*laneCursors
+	*subqueueCursors
 	data []byte
 }
 

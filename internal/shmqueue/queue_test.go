@@ -45,7 +45,7 @@ type producer struct {
 
 func newProducer(socketPath string, backlogBytes int64) *producer {
 	client := shmqueue.NewClient(shmqueue.ClientOptions{
-		SocketPath: socketPath, Service: "checkout", Resource: []byte("resource"), LaneCount: 4, MaxBacklogBytes: backlogBytes, OnError: func(error) {},
+		SocketPath: socketPath, Service: "checkout", Resource: []byte("resource"), SubqueueCount: 4, MaxBacklogBytes: backlogBytes, OnError: func(error) {},
 	})
 	return &producer{Client: client, scope: client.RegisterScope([]byte("scope"))}
 }
@@ -182,7 +182,7 @@ func TestSpanOverAgentLimitMarksOnlyItsTrace(t *testing.T) {
 	require.Empty(t, records.Drops)
 }
 
-func TestLargeSpansOfAllLanesNeedMemoryForTwo(t *testing.T) {
+func TestLargeSpansOfAllSubqueuesNeedMemoryForTwo(t *testing.T) {
 	const traceCount = 16
 	agent := queuetest.NewAgent(t, "host")
 	// A drain may read the start of one span before the end of the previous one.

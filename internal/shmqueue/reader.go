@@ -40,8 +40,8 @@ type Sink interface {
 // queueReader is the server's view of one queue. It trusts nothing in the mapping.
 type queueReader struct {
 	*mapping
-	id    uint64
-	lanes []laneReader
+	id        uint64
+	subqueues []subqueueReader
 	// maxUnreadAge bounds the age of the unread records. It is unknown for a recovered queue until its first drain.
 	maxUnreadAge time.Duration
 
@@ -55,18 +55,18 @@ type queueReader struct {
 	abandoned atomic.Bool // No process holds the file any more.
 }
 
-type laneReader struct {
+type subqueueReader struct {
 	ring
 	position uint64 // The private copy of tail.
 	assembly assembly
 }
 
 func newQueueReader(id uint64, m *mapping) (*queueReader, error) {
-	q := &queueReader{mapping: m, id: id, maxUnreadAge: unreadRecordAge, lanes: make([]laneReader, m.laneCount), sources: map[uint16]*otlp.Source{}}
+	q := &queueReader{mapping: m, id: id, maxUnreadAge: unreadRecordAge, subqueues: make([]subqueueReader, m.subqueueCount), sources: map[uint16]*otlp.Source{}}
 	return q, q.guardAccess(func() {
-		for index := range q.lanes {
+		for index := range q.subqueues {
 			r := m.getRing(index)
-			q.lanes[index] = laneReader{ring: r, position: r.tail.Load()}
+			q.subqueues[index] = subqueueReader{ring: r, position: r.tail.Load()}
 		}
 	})
 }
@@ -133,27 +133,27 @@ func (d *drainer) drainQueue(q *queueReader, isAbandoned bool, sink Sink) error 
 	// Loss is read first: a backlog that ends after this point has been reported.
 	if q.header.lossSinceUnixNano.Load() != 0 {
 		since := q.header.lossSinceUnixNano.Swap(0)
-		if q.header.backlogLaneCount.Load() > 0 {
+		if q.header.backlogSubqueueCount.Load() > 0 {
 			q.header.lossSinceUnixNano.CompareAndSwap(0, time.Now().UnixNano())
 		}
 		sink.RecordDrop(getAge(since))
 	}
-	if q.header.backlogLaneCount.Load() > 0 {
+	if q.header.backlogSubqueueCount.Load() > 0 {
 		if since := q.header.backlogSinceUnixNano.Load(); since != 0 && isAbandoned {
 			sink.RecordDrop(getAge(since))
 		} else if since != 0 {
 			d.backlogAge = max(d.backlogAge, getAge(since))
 		}
 	}
-	for index := range q.lanes {
-		lane := &q.lanes[index]
-		head := lane.head.Load()
-		if head-lane.position > uint64(len(lane.data)) {
-			return fmt.Errorf("lane %d has head=%d, tail=%d and capacity=%d", index, head, lane.position, len(lane.data))
+	for index := range q.subqueues {
+		subqueue := &q.subqueues[index]
+		head := subqueue.head.Load()
+		if head-subqueue.position > uint64(len(subqueue.data)) {
+			return fmt.Errorf("subqueue %d has head=%d, tail=%d and capacity=%d", index, head, subqueue.position, len(subqueue.data))
 		}
-		for lane.position != head {
+		for subqueue.position != head {
 			if err := d.drainChunk(q, index, head, sink); err != nil {
-				return fmt.Errorf("lane %d: %w", index, err)
+				return fmt.Errorf("subqueue %d: %w", index, err)
 			}
 		}
 	}
@@ -164,25 +164,25 @@ func getAge(unixNano int64) time.Duration {
 	return min(max(time.Since(time.Unix(0, unixNano)), 0), model.UnlimitedAge)
 }
 
-// drainChunk copies the next bytes of a lane into private memory and delivers the whole records among them.
-func (d *drainer) drainChunk(q *queueReader, laneIndex int, head uint64, sink Sink) error {
-	lane := &q.lanes[laneIndex]
-	chunk := d.chunk[:min(head-lane.position, chunkBytes)]
-	lane.copyOut(chunk, lane.position)
+// drainChunk copies the next bytes of a subqueue into private memory and delivers the whole records among them.
+func (d *drainer) drainChunk(q *queueReader, subqueueIndex int, head uint64, sink Sink) error {
+	subqueue := &q.subqueues[subqueueIndex]
+	chunk := d.chunk[:min(head-subqueue.position, chunkBytes)]
+	subqueue.copyOut(chunk, subqueue.position)
 	if chunk = d.scanChunk(chunk); len(chunk) == 0 {
-		return fmt.Errorf("record at position=%d exceeds head=%d or the size limit", lane.position, head)
+		return fmt.Errorf("record at position=%d exceeds head=%d or the size limit", subqueue.position, head)
 	}
 	sink.PrefetchForIngest(d.traceIDs)
-	prefetchRange := q.findPrefetchRange(laneIndex, lane.position+uint64(len(chunk)), head)
-	lane.tail.Add(0) // A barrier between the copy and storeTail.
+	prefetchRange := q.findPrefetchRange(subqueueIndex, subqueue.position+uint64(len(chunk)), head)
+	subqueue.tail.Add(0) // A barrier between the copy and storeTail.
 	for len(chunk) > 0 {
 		kind, recordBytes := parseRecordHeader(chunk)
-		lane.position += uint64(recordBytes)
-		lane.storeTail()
+		subqueue.position += uint64(recordBytes)
+		subqueue.storeTail()
 		prefetchBytes := min(recordBytes, len(prefetchRange))
 		prefetch.LoadSlice(prefetchRange[:prefetchBytes])
 		prefetchRange = prefetchRange[prefetchBytes:]
-		if !d.deliverRecord(q, lane, kind, chunk[recordHeaderBytes:recordBytes], sink) {
+		if !d.deliverRecord(q, subqueue, kind, chunk[recordHeaderBytes:recordBytes], sink) {
 			d.invalidRecordCount.Add(1)
 			sink.RecordDrop(q.maxUnreadAge)
 		}
@@ -196,16 +196,18 @@ func (d *drainer) drainChunk(q *queueReader, laneIndex int, head uint64, sink Si
 // compiler from reordering it.
 //
 //go:noinline
-func (lane *laneReader) storeTail() { *(*uint64)(unsafe.Pointer(&lane.tail)) = lane.position }
+func (subqueue *subqueueReader) storeTail() {
+	*(*uint64)(unsafe.Pointer(&subqueue.tail)) = subqueue.position
+}
 
 // findPrefetchRange returns the start of the chunk after the one that ends at position. Those bytes are in the cache of
 // the producer's core, so they are prefetched while the current chunk is delivered.
-func (q *queueReader) findPrefetchRange(laneIndex int, position, head uint64) []byte {
-	if position == head && laneIndex+1 < len(q.lanes) {
-		laneIndex++
-		position, head = q.lanes[laneIndex].position, q.lanes[laneIndex].head.Load()
+func (q *queueReader) findPrefetchRange(subqueueIndex int, position, head uint64) []byte {
+	if position == head && subqueueIndex+1 < len(q.subqueues) {
+		subqueueIndex++
+		position, head = q.subqueues[subqueueIndex].position, q.subqueues[subqueueIndex].head.Load()
 	}
-	data := q.lanes[laneIndex].data
+	data := q.subqueues[subqueueIndex].data
 	data = data[position%uint64(len(data)):]
 	return data[:min(head-position, uint64(len(data)))]
 }
@@ -231,7 +233,7 @@ func (d *drainer) scanChunk(chunk []byte) []byte {
 }
 
 // deliverRecord reports whether the record was valid.
-func (d *drainer) deliverRecord(q *queueReader, lane *laneReader, kind recordKind, payload []byte, sink Sink) bool {
+func (d *drainer) deliverRecord(q *queueReader, subqueue *subqueueReader, kind recordKind, payload []byte, sink Sink) bool {
 	switch kind {
 	case recordSpan:
 		return deliverSpan(q, payload, sink)
@@ -242,7 +244,7 @@ func (d *drainer) deliverRecord(q *queueReader, lane *laneReader, kind recordKin
 		sink.AddEvent(&d.event)
 		return true
 	case recordFirstFragment, recordMiddleFragment, recordLastFragment:
-		return d.deliverFragment(q, &lane.assembly, kind, payload, sink)
+		return d.deliverFragment(q, &subqueue.assembly, kind, payload, sink)
 	default:
 		return false
 	}

@@ -17,7 +17,7 @@ type recordKind uint8
 const (
 	recordSpan recordKind = iota + 1
 	recordEvent
-	// A span payload over maxPayloadBytes is split into consecutive fragments, so it may exceed its lane.
+	// A span payload over maxPayloadBytes is split into consecutive fragments, so it may exceed its subqueue.
 	recordFirstFragment
 	recordMiddleFragment
 	recordLastFragment

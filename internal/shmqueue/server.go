@@ -60,7 +60,7 @@ type Options struct {
 	Memory       Memory
 	HostName     string
 	Logger       *slog.Logger
-	// OnDoorbell asks for a Drain, which it may call itself. Producers send a doorbell only when a lane fills, so the
+	// OnDoorbell asks for a Drain, which it may call itself. Producers send a doorbell only when a subqueue fills, so the
 	// owner also drains on a timer, at least once a second.
 	OnDoorbell func()
 	// OnTriggers receives valid triggers on the goroutine of their connection. The slice is reused after the call.
@@ -259,7 +259,7 @@ func (s *Server) attachQueue(producer *Producer, request hello) (*queueReader, *
 	}
 	// The first queue gets half of the budget. The last quarter is left for queues of the minimum size.
 	sizeBytes := (s.options.BudgetBytes*3/4 - usedBytes) * 2 / int64(2*len(queues)+3)
-	q, err := s.directory.createQueue(planGeometry(sizeBytes, request.laneCount))
+	q, err := s.directory.createQueue(planGeometry(sizeBytes, request.subqueueCount))
 	if err != nil {
 		return nil, nil, fmt.Errorf("create queue: %w", err)
 	}
@@ -281,8 +281,8 @@ func (s *Server) detachQueue(q *queueReader, producer *Producer) {
 
 // removeQueue deletes a queue. A producer that is still connected reconnects and gets a new one.
 func (s *Server) removeQueue(q *queueReader) {
-	for index := range q.lanes {
-		s.drainer.discardAssembly(&q.lanes[index].assembly)
+	for index := range q.subqueues {
+		s.drainer.discardAssembly(&q.subqueues[index].assembly)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

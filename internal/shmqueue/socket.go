@@ -37,15 +37,15 @@ const (
 
 // hello is the first message of a client.
 type hello struct {
-	version   uint8
-	queueID   uint64 // The queue that the client already writes to, or zero.
-	laneCount int
-	service   string
+	version       uint8
+	queueID       uint64 // The queue that the client already writes to, or zero.
+	subqueueCount int
+	service       string
 }
 
 func (h hello) encode() []byte {
 	encoded := binary.LittleEndian.AppendUint64([]byte{h.version}, h.queueID)
-	return append(append(encoded, byte(h.laneCount), byte(len(h.service))), h.service...)
+	return append(append(encoded, byte(h.subqueueCount), byte(len(h.service))), h.service...)
 }
 
 func readHello(reader io.Reader) (hello, error) {
@@ -61,7 +61,7 @@ func readHello(reader io.Reader) (hello, error) {
 		return hello{}, fmt.Errorf("read service name: %w", err)
 	}
 	return hello{
-		version: min(prefix[0], socketVersion), queueID: binary.LittleEndian.Uint64(prefix[1:]), laneCount: int(prefix[9]), service: string(service),
+		version: min(prefix[0], socketVersion), queueID: binary.LittleEndian.Uint64(prefix[1:]), subqueueCount: int(prefix[9]), service: string(service),
 	}, nil
 }
 

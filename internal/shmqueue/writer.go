@@ -14,11 +14,11 @@ import (
 	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
-// maxUndrainedBytes is the fill of all lanes together at which a doorbell is due, unless a quarter of the queue is
+// maxUndrainedBytes is the fill of all subqueues together at which a doorbell is due, unless a quarter of the queue is
 // less. It trades wake-ups of the agent against the time for which one drain holds the agent's lock.
 const maxUndrainedBytes = 1 << 20
 
-// prefetchDistanceBytes is how far ahead of head the lane is prefetched. The store of head waits for the record's
+// prefetchDistanceBytes is how far ahead of head the subqueue is prefetched. The store of head waits for the record's
 // cache lines, which the agent's core read last. See journal/go-library.md.
 const prefetchDistanceBytes = 2 << 10
 
@@ -30,9 +30,9 @@ type Scope struct {
 
 // writer is the client's view of its queue.
 type writer struct {
-	lanes    [maxLaneCount]laneWriter
-	laneMask atomic.Uint32 // Changed only while every lane is locked.
-	// header and queue are changed only while every lane is locked. Without a queue, header is in the heap, and lane
+	subqueues    [maxSubqueueCount]subqueueWriter
+	subqueueMask atomic.Uint32 // Changed only while every subqueue is locked.
+	// header and queue are changed only while every subqueue is locked. Without a queue, header is in the heap, and subqueue
 	// 0 has no capacity and takes all records into its backlog.
 	header *sharedHeader
 	queue  *mapping
@@ -42,16 +42,16 @@ type writer struct {
 	droppedCount    atomic.Uint64
 	doorbellDue     atomic.Bool
 	wake            wait.Signal
-	// fragmentLane has published only a part of a span. The fragments of other lanes wait for the rest, because the
+	// fragmentSubqueue has published only a part of a span. The fragments of other subqueues wait for the rest, because the
 	// agent holds each incomplete span in its heap.
-	fragmentLane atomic.Pointer[laneWriter]
+	fragmentSubqueue atomic.Pointer[subqueueWriter]
 
-	sourceMutex sync.Mutex // Taken before the lane mutexes.
+	sourceMutex sync.Mutex // Taken before the subqueue mutexes.
 	resource    []byte     // With its length prefix.
 	sourceTable []byte
 }
 
-type laneWriter struct {
+type subqueueWriter struct {
 	mutex sync.Mutex
 	ring
 	position  uint64 // The private copy of head.
@@ -94,9 +94,9 @@ func (w *writer) WriteSpan(scope *Scope, id model.TraceID, span []byte) {
 		return
 	}
 	if len(span) > MaxSpanBytes || len(scope.inline) > MaxSourceBytes {
-		lane := w.lockLane(id)
+		subqueue := w.lockSubqueue(id)
 		w.dropRecordLocked()
-		lane.mutex.Unlock()
+		subqueue.mutex.Unlock()
 		return
 	}
 	w.writeRecords(id, nil, encodeFragments(slices.Concat(prefix[recordHeaderBytes:], scope.inline, span)))
@@ -113,59 +113,59 @@ func (w *writer) WriteEvent(event *model.Event) {
 // GetDroppedCount returns the number of records that were too large or found the queue and the backlog full.
 func (w *writer) GetDroppedCount() uint64 { return w.droppedCount.Load() }
 
-func selectLane(id model.TraceID, laneMask uint32) uint32 {
+func selectSubqueue(id model.TraceID, subqueueMask uint32) uint32 {
 	const multiplier = 0x9e3779b97f4a7c15 // Fibonacci hashing.
-	return uint32((binary.LittleEndian.Uint64(id[:])^binary.BigEndian.Uint64(id[8:]))*multiplier>>56) & laneMask
+	return uint32((binary.LittleEndian.Uint64(id[:])^binary.BigEndian.Uint64(id[8:]))*multiplier>>56) & subqueueMask
 }
 
-func (w *writer) lockLane(id model.TraceID) *laneWriter {
+func (w *writer) lockSubqueue(id model.TraceID) *subqueueWriter {
 	for {
-		laneMask := w.laneMask.Load()
-		lane := &w.lanes[selectLane(id, laneMask)]
-		lane.mutex.Lock()
-		if w.laneMask.Load() == laneMask {
-			return lane
+		subqueueMask := w.subqueueMask.Load()
+		subqueue := &w.subqueues[selectSubqueue(id, subqueueMask)]
+		subqueue.mutex.Lock()
+		if w.subqueueMask.Load() == subqueueMask {
+			return subqueue
 		}
-		lane.mutex.Unlock()
+		subqueue.mutex.Unlock()
 	}
 }
 
 // writeRecords writes the concatenation of prefix and body: one record, or all fragments of one span.
 func (w *writer) writeRecords(id model.TraceID, prefix, body []byte) {
-	lane := w.lockLane(id)
-	if !lane.backlog.isEmpty() {
-		w.flushLaneLocked(lane)
+	subqueue := w.lockSubqueue(id)
+	if !subqueue.backlog.isEmpty() {
+		w.flushSubqueueLocked(subqueue)
 	}
 	switch byteCount := len(prefix) + len(body); {
-	case lane.backlog.isEmpty() && lane.hasCapacity(byteCount):
-		w.publishLocked(lane, prefix, body)
+	case subqueue.backlog.isEmpty() && subqueue.hasCapacity(byteCount):
+		w.publishLocked(subqueue, prefix, body)
 	case w.backlogBytes.Load()+int64(byteCount) <= w.maxBacklogBytes:
-		w.deferLocked(lane, prefix, body)
+		w.deferLocked(subqueue, prefix, body)
 	default:
 		w.dropRecordLocked()
 	}
-	lane.mutex.Unlock()
+	subqueue.mutex.Unlock()
 }
 
-func (lane *laneWriter) hasCapacity(byteCount int) bool {
-	end := lane.position + uint64(byteCount)
-	if end-lane.knownTail > uint64(len(lane.data)) && lane.data != nil {
-		lane.knownTail = lane.tail.Load()
+func (subqueue *subqueueWriter) hasCapacity(byteCount int) bool {
+	end := subqueue.position + uint64(byteCount)
+	if end-subqueue.knownTail > uint64(len(subqueue.data)) && subqueue.data != nil {
+		subqueue.knownTail = subqueue.tail.Load()
 	}
-	return end-lane.knownTail <= uint64(len(lane.data))
+	return end-subqueue.knownTail <= uint64(len(subqueue.data))
 }
 
-func (w *writer) publishLocked(lane *laneWriter, prefix, body []byte) {
+func (w *writer) publishLocked(subqueue *subqueueWriter, prefix, body []byte) {
 	byteCount := len(prefix) + len(body)
-	lane.offset = lane.copyIn(lane.copyIn(lane.offset, prefix), body)
-	lane.position += uint64(byteCount)
-	lane.head.Store(lane.position)
-	if end := lane.offset + prefetchDistanceBytes; end <= len(lane.data) {
-		prefetch.LoadForWrite(lane.data[end-min(byteCount, prefetchDistanceBytes) : end])
+	subqueue.offset = subqueue.copyIn(subqueue.copyIn(subqueue.offset, prefix), body)
+	subqueue.position += uint64(byteCount)
+	subqueue.head.Store(subqueue.position)
+	if end := subqueue.offset + prefetchDistanceBytes; end <= len(subqueue.data) {
+		prefetch.LoadForWrite(subqueue.data[end-min(byteCount, prefetchDistanceBytes) : end])
 	}
-	if lane.position-lane.knownTail >= lane.watermark && w.header.doorbellArmed.Load() != 0 {
-		lane.knownTail = lane.tail.Load()
-		if lane.position-lane.knownTail >= lane.watermark {
+	if subqueue.position-subqueue.knownTail >= subqueue.watermark && w.header.doorbellArmed.Load() != 0 {
+		subqueue.knownTail = subqueue.tail.Load()
+		if subqueue.position-subqueue.knownTail >= subqueue.watermark {
 			w.requestDoorbellLocked()
 		}
 	}
@@ -178,15 +178,15 @@ func (w *writer) requestDoorbellLocked() {
 	}
 }
 
-func (w *writer) deferLocked(lane *laneWriter, prefix, body []byte) {
+func (w *writer) deferLocked(subqueue *subqueueWriter, prefix, body []byte) {
 	w.backlogBytes.Add(int64(len(prefix) + len(body)))
-	if lane.backlog.isEmpty() {
-		if w.header.backlogLaneCount.Add(1) == 1 {
+	if subqueue.backlog.isEmpty() {
+		if w.header.backlogSubqueueCount.Add(1) == 1 {
 			w.header.backlogSinceUnixNano.Store(time.Now().UnixNano())
 		}
 		w.wake.Notify()
 	}
-	lane.backlog.push(prefix, body)
+	subqueue.backlog.push(prefix, body)
 }
 
 func (w *writer) dropRecordLocked() {
@@ -196,34 +196,34 @@ func (w *writer) dropRecordLocked() {
 	}
 }
 
-// flushLaneLocked moves records from a backlog that is not empty to the lane, while they fit.
-func (w *writer) flushLaneLocked(lane *laneWriter) {
-	for !lane.backlog.isEmpty() {
-		record := lane.backlog.peekRecord()
+// flushSubqueueLocked moves records from a backlog that is not empty to the subqueue, while they fit.
+func (w *writer) flushSubqueueLocked(subqueue *subqueueWriter) {
+	for !subqueue.backlog.isEmpty() {
+		record := subqueue.backlog.peekRecord()
 		kind, _ := parseRecordHeader(record)
-		if !lane.hasCapacity(len(record)) || kind == recordFirstFragment && !w.fragmentLane.CompareAndSwap(nil, lane) {
+		if !subqueue.hasCapacity(len(record)) || kind == recordFirstFragment && !w.fragmentSubqueue.CompareAndSwap(nil, subqueue) {
 			w.requestDoorbellLocked()
 			return
 		}
-		w.publishLocked(lane, record, nil)
+		w.publishLocked(subqueue, record, nil)
 		if kind == recordLastFragment {
-			w.fragmentLane.CompareAndSwap(lane, nil)
+			w.fragmentSubqueue.CompareAndSwap(subqueue, nil)
 		}
-		lane.backlog.discard(len(record))
+		subqueue.backlog.discard(len(record))
 		w.backlogBytes.Add(-int64(len(record)))
 	}
-	w.header.backlogLaneCount.Add(-1)
+	w.header.backlogSubqueueCount.Add(-1)
 }
 
 // flushBacklog reports whether the backlog is empty afterwards.
 func (w *writer) flushBacklog() bool {
-	for index := 0; index < maxLaneCount && w.backlogBytes.Load() > 0; index++ {
-		lane := &w.lanes[index]
-		lane.mutex.Lock()
-		if !lane.backlog.isEmpty() {
-			w.flushLaneLocked(lane)
+	for index := 0; index < maxSubqueueCount && w.backlogBytes.Load() > 0; index++ {
+		subqueue := &w.subqueues[index]
+		subqueue.mutex.Lock()
+		if !subqueue.backlog.isEmpty() {
+			w.flushSubqueueLocked(subqueue)
 		}
-		lane.mutex.Unlock()
+		subqueue.mutex.Unlock()
 	}
 	return w.backlogBytes.Load() == 0
 }
@@ -233,13 +233,13 @@ func (w *writer) flushBacklog() bool {
 func (w *writer) replaceQueue(queue *mapping, unreadSince time.Time) {
 	w.sourceMutex.Lock()
 	defer w.sourceMutex.Unlock()
-	var backlogs [maxLaneCount]backlog
-	for index := range w.lanes {
-		lane := &w.lanes[index]
-		lane.mutex.Lock()
-		defer lane.mutex.Unlock()
-		backlogs[index] = lane.backlog
-		lane.ring, lane.backlog, lane.position, lane.knownTail = ring{}, backlog{}, 0, 0
+	var backlogs [maxSubqueueCount]backlog
+	for index := range w.subqueues {
+		subqueue := &w.subqueues[index]
+		subqueue.mutex.Lock()
+		defer subqueue.mutex.Unlock()
+		backlogs[index] = subqueue.backlog
+		subqueue.ring, subqueue.backlog, subqueue.position, subqueue.knownTail = ring{}, backlog{}, 0, 0
 	}
 	lossSince, backlogSince := w.header.lossSinceUnixNano.Load(), w.header.backlogSinceUnixNano.Load()
 	if w.queue != nil {
@@ -249,7 +249,7 @@ func (w *writer) replaceQueue(queue *mapping, unreadSince time.Time) {
 		w.queue.close()
 	}
 	w.backlogBytes.Store(0)
-	w.fragmentLane.Store(nil)
+	w.fragmentSubqueue.Store(nil)
 	w.queue = queue
 	if queue == nil {
 		w.header, w.maxBacklogBytes = new(sharedHeader), 0
@@ -264,29 +264,29 @@ func (w *writer) replaceQueue(queue *mapping, unreadSince time.Time) {
 
 func (w *writer) adoptQueueLocked(lossSinceUnixNano int64) {
 	w.header = w.queue.header
-	w.header.backlogLaneCount.Store(0)
+	w.header.backlogSubqueueCount.Store(0)
 	w.header.lossSinceUnixNano.Store(lossSinceUnixNano)
 	copy(w.queue.getSourceTable(), w.sourceTable)
-	w.laneMask.Store(uint32(w.queue.laneCount - 1))
-	for index := range w.queue.laneCount {
-		lane := &w.lanes[index]
-		lane.ring = w.queue.getRing(index)
-		lane.position, lane.knownTail = lane.head.Load(), lane.tail.Load()
-		lane.offset = int(lane.position % uint64(len(lane.data)))
-		lane.watermark = uint64(min(w.queue.laneBytes/4, maxUndrainedBytes/w.queue.laneCount))
+	w.subqueueMask.Store(uint32(w.queue.subqueueCount - 1))
+	for index := range w.queue.subqueueCount {
+		subqueue := &w.subqueues[index]
+		subqueue.ring = w.queue.getRing(index)
+		subqueue.position, subqueue.knownTail = subqueue.head.Load(), subqueue.tail.Load()
+		subqueue.offset = int(subqueue.position % uint64(len(subqueue.data)))
+		subqueue.watermark = uint64(min(w.queue.subqueueBytes/4, maxUndrainedBytes/w.queue.subqueueCount))
 	}
 }
 
-// redistributeLocked moves the records of a previous backlog to the lanes of the current queue.
+// redistributeLocked moves the records of a previous backlog to the subqueues of the current queue.
 func (w *writer) redistributeLocked(previous *backlog) {
-	lane := &w.lanes[0]
+	subqueue := &w.subqueues[0]
 	for !previous.isEmpty() {
 		record := previous.peekRecord()
 		// A later fragment has no trace ID. It follows the first fragment.
 		if kind, _ := parseRecordHeader(record); kind != recordMiddleFragment && kind != recordLastFragment {
-			lane = &w.lanes[selectLane(model.TraceID(record[recordHeaderBytes:]), w.laneMask.Load())]
+			subqueue = &w.subqueues[selectSubqueue(model.TraceID(record[recordHeaderBytes:]), w.subqueueMask.Load())]
 		}
-		w.deferLocked(lane, record, nil)
+		w.deferLocked(subqueue, record, nil)
 		previous.discard(len(record))
 	}
 }

@@ -149,7 +149,7 @@ func writeQueue(t *testing.T, directory string) {
 	agent.Options.Directory = directory
 	agent.Start()
 	producer := shmqueue.NewClient(shmqueue.ClientOptions{
-		SocketPath: agent.Options.SocketPath, Resource: source.Resource, LaneCount: 2, MaxBacklogBytes: 1 << 20, OnError: func(error) {},
+		SocketPath: agent.Options.SocketPath, Resource: source.Resource, SubqueueCount: 2, MaxBacklogBytes: 1 << 20, OnError: func(error) {},
 	})
 	require.NoError(t, producer.WaitUntilConnected(t.Context()))
 	agent.Stop()
