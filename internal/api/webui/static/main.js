@@ -2,7 +2,7 @@
 
 import { createErrorNotice, retryWhileUnavailable } from './api.js';
 import { showClusterPage } from './cluster-page.js';
-import { createElement, getElement } from './dom.js';
+import { getElement } from './dom.js';
 import { createLookupForm } from './lookup.js';
 import { showSearchPage } from './search-page.js';
 import { signOutButton } from './token.js';
