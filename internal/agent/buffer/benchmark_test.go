@@ -2,6 +2,7 @@ package buffer
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
@@ -167,18 +168,26 @@ func BenchmarkPin(b *testing.B) {
 	}
 }
 
-// BenchmarkMatch looks up one fingerprint that a full 1 GB buffer does not hold.
-func BenchmarkMatch(b *testing.B) {
-	load := newTraffic(b, trafficShape{"attributes", 10, 500, 10_000}, 1e9, ring.CompressionDelayed)
-	fingerprints, matches, next := make([]model.Fingerprint, 256), []model.TraceID(nil), model.Fingerprint(0)
-	for b.Loop() {
-		for index := range fingerprints {
-			next += 0x9e3779b9
-			fingerprints[index] = next
-		}
-		matches = load.Match(fingerprints, matches[:0])
+// BenchmarkFeed handles batches of triggers that no buffer holds. The 64 MB buffers take turns, as on a machine with many
+// agents, so that each batch finds a cold CPU cache.
+func BenchmarkFeed(b *testing.B) {
+	for name, sizes := range map[string][]int64{"1GB": {1e9}, "64MB": slices.Repeat([]int64{64e6}, 16)} {
+		b.Run(name, func(b *testing.B) {
+			var loads []*traffic
+			for _, sizeBytes := range sizes {
+				loads = append(loads, newTraffic(b, trafficShape{"attributes", 10, 500, 10_000}, sizeBytes, ring.CompressionDelayed))
+			}
+			const keyCount = 500
+			feed, ack, random := new(model.Feed), new(model.FeedAck), rand.NewPCG(1, 2)
+			for index := 0; b.Loop(); index++ {
+				for feed.Keys = feed.Keys[:0]; feed.Keys.Len() < keyCount; {
+					feed.Keys = feed.Keys.Append(model.FeedKey(random.Uint64() >> 24))
+				}
+				loads[index%len(loads)].HandleFeed(feed, func(*model.Report) {}, ack)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*keyCount), "ns/key")
+		})
 	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(fingerprints)), "ns/fingerprint")
 }
 
 // BenchmarkRecovery reopens a full 1 GB buffer.
