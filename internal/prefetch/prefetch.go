@@ -15,3 +15,10 @@ func LoadSlice[Element any](values []Element) {
 func LoadValue[Value any](value *Value) {
 	loadBytes(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))) // Through LoadSlice it would not be inlined.
 }
+
+// LoadBuckets prefetches the start of table[hash*len(table)>>32] for each hash. It costs much less than a call for each.
+func LoadBuckets[Bucket any, Hash ~uint32](table []Bucket, hashes []Hash) {
+	if len(hashes) > 0 {
+		loadBuckets(unsafe.Pointer(&table[0]), len(table), int(unsafe.Sizeof(table[0])), unsafe.Pointer(&hashes[0]), len(hashes))
+	}
+}

@@ -2,4 +2,8 @@
 
 package prefetch
 
+import "unsafe"
+
 func loadBytes([]byte) {}
+
+func loadBuckets(unsafe.Pointer, int, int, unsafe.Pointer, int) {}

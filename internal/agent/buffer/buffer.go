@@ -97,7 +97,7 @@ func (b *Buffer) SetTime(now time.Time) {
 // about 4 to 500 traces.
 func (b *Buffer) PrefetchForIngest(ids []model.TraceID) {
 	b.prefetchTraces(ids)
-	b.ring.ForEachPrefetchMiss(b.triggers.Prefetch)
+	b.triggers.Prefetch(b.ring.GetPrefetchMisses())
 }
 
 func (b *Buffer) prefetchTraces(ids []model.TraceID) {

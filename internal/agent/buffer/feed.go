@@ -1,6 +1,7 @@
 package buffer
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -75,20 +76,30 @@ func (shard *shardPosition) advanceTime(feedTime time.Duration, now summary.Time
 	return shard.timeOffset + time.Duration(now)
 }
 
-// matchKeys watches keys, and appends their traces to ack.Matches and ack.Overwritten.
-func (b *Buffer) matchKeys(keys model.FeedKeys, ack *model.FeedAck) {
+// matchKeys watches up to keyBatchSize keys, and appends their traces to ack.Matches and ack.Overwritten.
+func (b *Buffer) matchKeys(encoded model.FeedKeys, ack *model.FeedAck) {
+	keys := make([]model.FeedKey, keyBatchSize)[:encoded.Len()]
+	b.fingerprints = slices.Grow(b.fingerprints[:0], len(keys))[:len(keys)]
+	for index := range keys {
+		key := encoded.At(index)
+		keys[index], b.fingerprints[index] = key, key.Fingerprint()
+	}
+	b.ring.PrefetchBuckets(b.fingerprints)
+	b.overwritten.Prefetch(b.fingerprints...)
+	b.triggers.Prefetch(b.fingerprints)
+	liveCandidates, start := b.ring.FilterFingerprints(b.fingerprints), len(ack.Matches)
 	b.fingerprints = b.fingerprints[:0]
-	for index := range keys.Len() {
-		key := keys.At(index)
-		b.fingerprints = append(b.fingerprints, key.Fingerprint())
-		b.triggers.Prefetch(key.Fingerprint())
-		b.overwritten.Prefetch(key.Fingerprint())
+	for rest := liveCandidates; rest != 0; rest &= rest - 1 {
+		b.fingerprints = append(b.fingerprints, keys[bits.TrailingZeros64(rest)].Fingerprint())
 	}
 	b.ring.Prefetch(b.fingerprints)
+	overwrittenCandidates := b.overwritten.FilterKeys(keys)
 	b.triggers.Add(keys)
-	for index := range keys.Len() {
-		key, start := keys.At(index), len(ack.Matches)
-		ack.Matches = b.ring.AppendKeyMatches(ack.Matches, key)
+	for ; liveCandidates != 0; liveCandidates &= liveCandidates - 1 {
+		ack.Matches = b.ring.AppendKeyMatches(ack.Matches, keys[bits.TrailingZeros64(liveCandidates)])
+	}
+	for ; overwrittenCandidates != 0; overwrittenCandidates &= overwrittenCandidates - 1 {
+		key := keys[bits.TrailingZeros64(overwrittenCandidates)]
 		if state, arrivedBy := b.overwritten.Find(key); state != fingerprint.StateAbsent {
 			id, isWhole := b.pins.FindPin(key)
 			if id != (model.TraceID{}) && !slices.Contains(ack.Matches[start:], id) {

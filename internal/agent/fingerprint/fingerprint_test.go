@@ -103,9 +103,7 @@ func TestTriggerSetRetention(t *testing.T) {
 		set, secondCount := NewTriggerSet(make([]byte, setBytes)), 3*test.minSeconds
 		keys := drawKeys(2, secondCount*test.ratePerSecond)
 		for second := range secondCount {
-			for _, key := range keys[second*test.ratePerSecond:][:test.ratePerSecond] {
-				set.Add(model.FeedKeys{}.Append(key))
-			}
+			set.Add(keys[second*test.ratePerSecond:][:test.ratePerSecond])
 			set.Expire(summary.Time(second+1)*1e9, 10*time.Second, 10*time.Minute)
 			require.GreaterOrEqual(t, second+1-int(set.GetForgottenTime()/1e9), min(second+1, test.minSeconds), name)
 		}

@@ -98,9 +98,23 @@ func (s *OverwrittenSet) isLive(epoch uint8) bool {
 	return uint8(s.header.epoch)-epoch < liveEpochCount
 }
 
-// Prefetch starts to load the home bucket of the keys with this fingerprint into the CPU cache.
-func (s *OverwrittenSet) Prefetch(fingerprint model.Fingerprint) {
-	prefetch.LoadValue(&s.buckets[getIndex(fingerprint, len(s.buckets))])
+// Prefetch starts to load the home buckets of the keys with these fingerprints into the CPU cache.
+func (s *OverwrittenSet) Prefetch(fingerprints ...model.Fingerprint) {
+	prefetch.LoadBuckets(s.buckets, fingerprints)
+}
+
+// FilterKeys takes up to 64 keys, and sets bit i of its result unless the home bucket rules out the key at index i.
+func (s *OverwrittenSet) FilterKeys(keys []model.FeedKey) (candidates uint64) {
+	epoch := uint8(s.header.epoch)
+	for index, key := range keys {
+		home := &s.buckets[getIndex(key.Fingerprint(), len(s.buckets))]
+		evidence := home.matchTags(uint16(key)) | uint64(^(epoch-home.overflowEpochs[key%4])&liveEpochCount)
+		candidates |= -evidence >> 63 << (index & 63)
+	}
+	for rest := candidates; rest != 0; rest &= rest - 1 {
+		prefetch.LoadValue(s.getBucket(keys[bits.TrailingZeros64(rest)], 1))
+	}
+	return candidates
 }
 
 // Find returns the state of a trace, and an upper bound of the arrival time of its newest overwritten record.

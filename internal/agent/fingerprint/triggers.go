@@ -52,21 +52,20 @@ func (s *TriggerSet) getCell(fingerprint model.Fingerprint) *cell {
 	return &s.cells[getIndex(fingerprint, len(s.cells))]
 }
 
-// Prefetch starts to load the cell of the keys with this fingerprint into the CPU cache.
-func (s *TriggerSet) Prefetch(fingerprint model.Fingerprint) {
-	prefetch.LoadValue(s.getCell(fingerprint))
+// Prefetch starts to load the cells of the keys with these fingerprints into the CPU cache.
+func (s *TriggerSet) Prefetch(fingerprints []model.Fingerprint) {
+	prefetch.LoadBuckets(s.cells, fingerprints)
 }
 
 // Add adds keys to the current generation.
-func (s *TriggerSet) Add(keys model.FeedKeys) {
+func (s *TriggerSet) Add(keys []model.FeedKey) {
 	generation := s.header.generation % generationCount
-	for index := range keys.Len() {
-		key := keys.At(index)
+	for _, key := range keys {
 		words := &s.getCell(key.Fingerprint())[generation]
 		first, second := computeMasks(key)
 		words[0], words[1] = words[0]|first, words[1]|second
 	}
-	s.header.insertionCount += uint64(keys.Len())
+	s.header.insertionCount += uint64(len(keys))
 }
 
 // MayContain is true for each key that was added since GetForgottenTime.

@@ -1,6 +1,9 @@
 package ring
 
-import "github.com/dalmora-pay/retrace/internal/model"
+import (
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/prefetch"
+)
 
 // index is a hash table whose chains run through the records of a log, from newer to older. A chain ends at the
 // log's tail, so eviction needs no deletion and the table never fills.
@@ -57,4 +60,22 @@ func followLink[Distance uint32 | uint64](position uint64, distance Distance) ui
 		return 0
 	}
 	return position - uint64(distance)
+}
+
+// PrefetchBuckets starts to load what FilterFingerprints reads into the CPU cache.
+func (r *Ring) PrefetchBuckets(fingerprints []model.Fingerprint) {
+	prefetch.LoadBuckets(r.recent.index, fingerprints)
+	prefetch.LoadBuckets(r.fragments, fingerprints)
+}
+
+// FilterFingerprints takes up to 64 fingerprints, and sets bit i of its result if the ring may have a trace with the one
+// at index i.
+func (r *Ring) FilterFingerprints(fingerprints []model.Fingerprint) (candidates uint64) {
+	recent, fragments := r.recent.index, r.fragments
+	for index, fingerprint := range fingerprints {
+		filter := getFilterBits(fingerprint)
+		absentBits := min(filter&^uint16(*recent.getBucket(fingerprint)), filter&^uint16(*fragments.getBucket(fingerprint)))
+		candidates |= (uint64(absentBits) - 1) >> 63 << (index & 63)
+	}
+	return candidates
 }

@@ -25,25 +25,17 @@ type prefetchCursor struct {
 
 // Prefetch loads the newest record or fragment of each trace into the CPU cache.
 func (r *Ring) Prefetch(fingerprints []model.Fingerprint) {
-	for _, fingerprint := range fingerprints {
-		prefetch.LoadValue(r.recent.index.getBucket(fingerprint))
-	}
+	prefetch.LoadBuckets(r.recent.index, fingerprints)
 	r.prefetchNewestRecords(fingerprints)
 	r.prefetchNewestFragments()
 }
 
-// ForEachPrefetchMiss visits the fingerprints of the latest Prefetch that the recent log does not have.
-func (r *Ring) ForEachPrefetchMiss(visit func(model.Fingerprint)) {
-	for _, fingerprint := range r.prefetchMisses {
-		visit(fingerprint)
-	}
-}
+// GetPrefetchMisses returns the fingerprints of the latest Prefetch that the recent log does not have.
+func (r *Ring) GetPrefetchMisses() []model.Fingerprint { return r.prefetchMisses }
 
 // PrefetchWholeTraces follows Prefetch, and loads what ReadTrace reads for a new pin.
 func (r *Ring) PrefetchWholeTraces(fingerprints []model.Fingerprint) {
-	for _, fingerprint := range fingerprints {
-		r.overwritten.Prefetch(fingerprint)
-	}
+	r.overwritten.Prefetch(fingerprints...)
 	r.prefetchNewestRecords(fingerprints)
 	r.recent.prefetchRecords(r.prefetchPositions, func(position uint64, record *recordHeader) uint64 {
 		previous := followLink(position, record.previous)
