@@ -70,13 +70,13 @@ func newFakeBackend() *fakeBackend {
 func (b *fakeBackend) addTrace(number int, missing []manifest.Missing, spans ...*tracepb.Span) {
 	id := otlptest.NewTraceID(number)
 	description := manifest.Manifest{
-		Status: model.StatusComplete, Evidence: manifest.EvidenceExact, StoredAtUnixMicro: 2_000_000, Missing: missing,
+		Status: model.StatusComplete, Evidence: manifest.EvidenceExact, StoredAtUnixMicro: 2_000_000, Gaps: missing,
 		Triggers: []model.Trigger{{Name: "slow", Host: "agent-0", AcceptedAtUnixMicro: 123_000}},
 		Hosts:    []manifest.Host{{Name: "agent-0", PinnedAtUnixMicro: 1_000_000}},
 	}
 	if len(missing) > 0 {
 		description.Status = model.StatusIncomplete
-		description.Warnings = []manifest.Warning{{Kind: manifest.WarningParentNotFound, SpanID: [8]byte{7: 9}}}
+		description.Warnings = []manifest.Warning{{Kind: "parent_not_found", SpanID: [8]byte{7: 9}}}
 	}
 	var encoder block.Encoder
 	for _, span := range spans {

@@ -104,7 +104,10 @@ func (a *Assembler) mergeRevisions(stored model.StoredTrace) (*client.Trace, err
 		}
 		triggers, header = mergeTriggers(triggers, latest.Triggers), revision.Header
 	}
-	trace := describeTrace(&latest, len(stored.Pending) > 0)
+	trace, err := describeTrace(&latest, &stored)
+	if err != nil {
+		return nil, fmt.Errorf("%w: revision %d: %w", ErrDamaged, header.Revision, err)
+	}
 	trace.Triggers = convertTriggers(mergeTriggers(triggers, stored.Pending))
 	trace.TriggersTruncated = model.MayOmitTriggers(len(trace.Triggers))
 	trace.RootService, trace.RootName = header.GetRoot()

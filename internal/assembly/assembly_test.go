@@ -26,7 +26,7 @@ func buildRevision(number uint32, hostNames []string, data ...model.HostData) mo
 	description := manifest.Manifest{
 		Status: model.StatusIncomplete, Evidence: manifest.EvidenceExact, StoredAtUnixMicro: 5,
 		Triggers: []model.Trigger{{Name: "slow", Host: "a"}},
-		Missing:  []manifest.Missing{{Host: "z", Reason: model.ReasonUnreachable}},
+		Gaps:     []manifest.Missing{{Host: "z", Reason: model.ReasonUnreachable}},
 	}
 	for _, name := range hostNames {
 		description.Hosts = append(description.Hosts, manifest.Host{Name: name})

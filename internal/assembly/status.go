@@ -2,13 +2,16 @@ package assembly
 
 import (
 	"encoding/hex"
+	"slices"
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-func describeTrace(latest *manifest.Manifest, isPending bool) *client.Trace {
+// describeTrace converts the latest manifest of a trace. A finished status holds until a new trigger or new spans, so a
+// pending trigger with no name does not change it.
+func describeTrace(latest *manifest.Manifest, stored *model.StoredTrace) (*client.Trace, error) {
 	trace := &client.Trace{
 		Status:    client.StatusCollecting,
 		Evidence:  string(latest.Evidence),
@@ -16,20 +19,31 @@ func describeTrace(latest *manifest.Manifest, isPending bool) *client.Trace {
 		Missing:   []client.Missing{},
 		Warnings:  []client.Warning{},
 	}
-	if isPending || latest.Status == model.StatusCollecting {
-		return trace
+	isNamed := func(trigger model.Trigger) bool { return trigger.Name != "" }
+	if len(stored.Revisions) == 0 || latest.Status == model.StatusCollecting || slices.ContainsFunc(stored.Pending, isNamed) {
+		return trace, nil
 	}
 	trace.Status, trace.FinishedAt = latest.Status.String(), convertTime(latest.StoredAtUnixMicro)
-	for _, missing := range latest.Missing {
-		trace.Missing = append(trace.Missing,
-			client.Missing{Host: missing.Host, Reason: string(missing.Reason), Confirmed: missing.Confirmed, Detail: missing.Detail})
+	if latest.WatchedUntilUnixMicro != 0 {
+		trace.WatchedUntil = convertTime(latest.WatchedUntilUnixMicro)
+	}
+	entries, err := latest.ListMissing(stored.Revisions[len(stored.Revisions)-1].Shared)
+	for _, missing := range entries {
+		trace.Missing = append(trace.Missing, client.Missing{
+			Host: missing.Host, Reason: string(missing.Reason), Confirmed: missing.Confirmed, Detail: missing.Detail,
+			SpanID: formatSpanID(missing.SpanID), Destination: missing.Destination,
+		})
 	}
 	for _, warning := range latest.Warnings {
-		converted := client.Warning{Kind: string(warning.Kind), Host: warning.Host}
-		if warning.SpanID != [8]byte{} {
-			converted.SpanID = hex.EncodeToString(warning.SpanID[:])
-		}
-		trace.Warnings = append(trace.Warnings, converted)
+		trace.Warnings = append(trace.Warnings, client.Warning{Kind: warning.Kind, Host: warning.Host, SpanID: formatSpanID(warning.SpanID)})
 	}
-	return trace
+	return trace, err
+}
+
+// formatSpanID returns the empty string for the zero ID.
+func formatSpanID(id [8]byte) string {
+	if id == [8]byte{} {
+		return ""
+	}
+	return hex.EncodeToString(id[:])
 }

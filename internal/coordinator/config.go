@@ -32,7 +32,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.IndexedAttributes, "indexed-attributes", nil,
 		"attribute keys to make searchable, such as payment.id; use the same list on every coordinator")
 	bytesize.RegisterFlag(flags, &c.BroadcastBytesPerSecond, "broadcast-budget", defaultBroadcastBytesPerSecond,
-		"broadcast bytes per second and shard, summed over agents, above which triggers are refused")
+		"bytes per second and shard for repeating the trigger feed to agents that have missed it")
 	c.Transport.RegisterFlags(flags)
 	c.Membership.RegisterFlags(flags)
 	c.Store.RegisterFlags(flags)

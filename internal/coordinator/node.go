@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -37,6 +38,7 @@ type Node struct {
 	metrics *collector.Metrics
 
 	replicas          sync.Map // Shard index to *replica.
+	leaderCount       atomic.Int64
 	attempts          attemptLimiter
 	triggerHistory    triggerHistory
 	leadershipChanged wait.Signal

@@ -31,15 +31,15 @@ type replica struct {
 	leadership atomic.Pointer[leadership]
 	collectors sync.WaitGroup
 
-	openedAt      time.Time
-	admission     *admission.Controller
+	admission     *admission.Guard
 	timeAppliedAt time.Time // When the replica last received a shard time.
 	command       shard.Command
 }
 
 func (r *replica) Apply(index, term uint64, entry []byte) {
 	if err := r.command.Decode(entry); err != nil {
-		panic(fmt.Sprintf("apply entry %d of shard %d: %v", index, r.shardIndex, err))
+		r.group.Halt(fmt.Errorf("entry %d: %w", index, err))
+		return
 	}
 	r.State.Apply(index, term, &r.command)
 	if r.command.Time != 0 {
@@ -48,7 +48,9 @@ func (r *replica) Apply(index, term uint64, entry []byte) {
 	if leader := r.leadership.Load(); leader != nil {
 		leader.HandleApplied(index, &r.command)
 	} else if r.group.GetStatus().Ready { // A replica that is catching up applies faster than the shard ever worked.
-		r.admission.RecordForeignTriggers(time.Since(r.openedAt), len(r.command.Completions))
+		r.admission.Update(func(controller *admission.Controller, now time.Duration) {
+			controller.RecordForeignTriggers(now, len(r.command.Completions))
+		})
 	}
 }
 
@@ -65,7 +67,8 @@ func (r *replica) SetLeadership(term uint64, leading bool) {
 		r.leadership.Store(&leadership{term: term, Collector: collector.Start(collector.Options{
 			Shard: r.shardIndex, Term: term, Group: r.group, State: r.State, Store: r.store, Hub: r.node.hub,
 			ShardEpoch: r.timeAppliedAt.Add(-r.GetTime()),
-			Admission:  r.admission, AdmissionEpoch: r.openedAt, BroadcastBytesPerSecond: r.node.config.BroadcastBytesPerSecond,
+			Admission:  r.admission, ShardCount: r.node.getShardCount(), GetSettings: r.node.cluster.GetSettings,
+			GetMemoryLoad: r.node.config.Budget.GetCollectionLoad, LeaderCount: &r.node.leaderCount, ReplayBytesPerSecond: r.node.config.BroadcastBytesPerSecond,
 			Metrics: r.node.metrics, Logger: r.node.logger.With("shard", r.shardIndex, "term", term),
 		}, &r.collectors)})
 	}
@@ -98,7 +101,7 @@ func (h replicaHost) OpenReplica(shardIndex int, directory string, group *raftgr
 	}
 	opened := &replica{
 		State: shard.NewState(shardStore), node: h.node, shardIndex: shardIndex, group: group, store: shardStore,
-		openedAt: time.Now(), timeAppliedAt: time.Now(), admission: admission.NewController(),
+		timeAppliedAt: time.Now(), admission: admission.NewGuard(),
 		stopExport: h.node.export.StartShard(shardStore),
 	}
 	h.node.replicas.Store(shardIndex, opened)
@@ -141,3 +144,5 @@ func (n *Node) getLeader(shardIndex int) *leadership {
 	}
 	return nil
 }
+
+func (n *Node) getShardCount() int { return len(n.cluster.GetTopology().Shards) }

@@ -55,7 +55,7 @@ func (s *testSource) addRevision(id model.TraceID, status model.Status, spanName
 	described := manifest.Manifest{Status: status, Evidence: manifest.EvidenceExact,
 		Triggers: []model.Trigger{{Name: "slow", Host: "agent-0"}}, Hosts: []manifest.Host{{Name: "agent-0"}}}
 	if status == model.StatusIncomplete {
-		described.Missing = []manifest.Missing{{Host: "agent-9", Reason: model.ReasonEvicted, Confirmed: true}}
+		described.Gaps = []manifest.Missing{{Host: "agent-9", Reason: model.ReasonEvicted, Confirmed: true}}
 	}
 	s.histories[id] = append(s.histories[id], model.Revision{
 		Header:   model.TraceHeader{TraceID: id, Revision: uint32(len(s.histories[id]) + 1), Status: status},

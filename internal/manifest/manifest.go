@@ -1,36 +1,45 @@
-// Package manifest describes what one revision of a trace holds and lacks. It contains the finish function, which
-// maps the collected evidence to a status, and the stored encoding (docs/formats/manifest.md). It performs no I/O.
+// Package manifest describes what one revision of a trace holds and lacks. It contains the status function (status.go)
+// and the stored encoding (docs/formats/manifest.md). It reads no clock and performs no I/O.
 //
-// Invariant: Missing is not empty exactly when Status is model.StatusIncomplete.
+// A field of type time.Duration is a shard time (package shard).
 package manifest
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// Evidence says how the host set of a trace was established.
+// Evidence says whether a trace's spans were counted at their source.
 type Evidence string
 
 const (
-	// EvidenceExact says that every span came with exact breadcrumbs and counts.
+	// EvidenceExact says that every visit is counted.
 	EvidenceExact Evidence = "exact"
-	// EvidenceInferred says that some span arrived over OTLP, or that the trace has no span.
+	// EvidenceInferred says that some span came from a stock SDK, or that the trace has no record.
 	EvidenceInferred Evidence = "inferred"
 )
 
 // Manifest describes a whole trace as of one revision.
 type Manifest struct {
-	Status            model.Status
-	Evidence          Evidence
-	Broadcast         bool // The trace joined a broadcast.
-	StoredAtUnixMicro int64
-	Triggers          []model.Trigger // Named triggers only.
-	Hosts             []Host          // Hosts that reported a span or a breadcrumb.
-	Missing           []Missing
-	Warnings          []Warning
-	Progress          Progress
+	Status                model.Status
+	StoredAtUnixMicro     int64
+	WatchedUntilUnixMicro int64 // Zero in a collecting revision and in version 1.
+	Facts                 Facts
+
+	Evidence  Evidence
+	Broadcast bool            // Breadcrumbs alone did not prove the set of hosts.
+	Triggers  []model.Trigger // Named triggers only.
+	Hosts     []Host          // Hosts that reported a record or a loss.
+	Gaps      []Missing
+	Warnings  []Warning // Only version 1 wrote any.
+	Progress  Progress
+}
+
+// HasConfirmedLoss reports whether a record proves that some host's spans are absent.
+func (m *Manifest) HasConfirmedLoss() bool {
+	return slices.ContainsFunc(m.Gaps, func(gap Missing) bool { return gap.Confirmed })
 }
 
 // HostFlags describes the state of one host's part of a trace. Its values are stored.
@@ -49,6 +58,16 @@ const (
 	HostHistoryExpired
 	// HostBufferLost says that the host lost its buffer before its part of the trace was stored.
 	HostBufferLost
+	// HostSpansLost says that the records that the other flags declare lost include a span.
+	HostSpansLost
+	// HostSummaryReplaced says that the host has had several summaries of the trace, so a visit's records may be in two.
+	HostSummaryReplaced
+	// HostUncounted says that the host has spans from a stock SDK.
+	HostUncounted
+	// HostUnlinked says that the host has a counted visit with a parent and no breadcrumb of this cluster.
+	HostUnlinked
+	// HostUndelivered says that the host has pinned spans that have not been received.
+	HostUndelivered
 )
 
 // Host is one host's part of a trace.
@@ -64,84 +83,64 @@ type Host struct {
 	// AccountedSpanCount is the length of the prefix of the summary's spans, in arrival order, that is included in
 	// SpanCount or EvictedSpanCount.
 	AccountedSpanCount uint32
-	// VisitCount and CallCount are the lengths of the prefixes of the summary's breadcrumbs that were traversed.
-	VisitCount uint32
-	CallCount  uint32
+	VisitCount         uint32
+	CallCount          uint32
 }
 
-// Missing names a host whose spans are, or may be, absent.
+// Missing names a host whose spans are, or may be, absent. For a gap on an unknown host, it names the host that holds
+// the dangling record.
 type Missing struct {
-	Host      string
-	Reason    model.Reason
-	Confirmed bool // The host is known to be on the request's path.
-	Detail    string
+	Host        string
+	Reason      model.Reason
+	Confirmed   bool // A record proves that spans of Host are absent.
+	Detail      string
+	SpanID      [8]byte // The span whose parent or callee is absent, or zero.
+	Destination string  // The text that declares the absent callee, or the service of the span with no parent.
 }
 
-// WarningKind classifies a doubt that does not make a trace incomplete.
-type WarningKind string
-
-const (
-	// WarningHostUnverified sets Host: it gave no proof that it holds nothing, and nothing ties it to the trace.
-	WarningHostUnverified WarningKind = "host_unverified"
-	// WarningParentNotFound sets SpanID to a parent span ID that no host holds.
-	WarningParentNotFound WarningKind = "parent_not_found"
-	// WarningCalleeNotFound sets SpanID to a client span that has no child and does not call a database.
-	WarningCalleeNotFound WarningKind = "callee_not_found"
-)
-
-// Warning is an unverified host or a structural gap.
+// Warning is a doubt that version 1 stored beside the status.
 type Warning struct {
-	Kind   WarningKind
+	Kind   string
 	Host   string
 	SpanID [8]byte
 }
 
-// TraceFlags holds facts that stay true for a trace once they are observed. Its values are stored.
+// TraceFlags describes the records of a trace. Its values are stored.
 type TraceFlags uint8
 
 const (
-	// TraceRootFound says that some visit started the trace.
+	// TraceRootFound says that a visit or a span is the root.
 	TraceRootFound TraceFlags = 1 << iota
-	// TraceVerified says that a finished revision has checked the hosts' histories against the age of the request.
-	TraceVerified
-	// TraceHintSpans says that some span arrived over OTLP.
-	TraceHintSpans
-	// TraceRemoteParent says that some visit has a remote parent that sent no breadcrumb.
-	TraceRemoteParent
-	// TraceIndirectCall says that some call may have reached a host that no breadcrumb names.
-	TraceIndirectCall
-	// TraceProducerSpan says that some span has kind PRODUCER.
-	TraceProducerSpan
-	// TraceAgeLost says that a host has discarded records, so no later report shows how old the request is.
-	TraceAgeLost
+	// TraceStartKnown says that Facts.Start is the start of the root.
+	TraceStartKnown
+	// TraceClosed says that no record refers to an absent parent or callee.
+	TraceClosed
+	// TraceCallsUnlisted says that Progress.MatchedCalls lacks the calls that version 1 matched.
+	TraceCallsUnlisted
+	// TraceFinished says that a revision has been finished.
+	TraceFinished
 )
 
-// Progress is the evidence, beyond Hosts, from which a later traversal continues. Matched calls are not kept, so all
-// lists are empty for a trace that breadcrumbs closed.
+// Progress is the evidence, beyond Hosts, from which a later traversal continues.
 type Progress struct {
 	Flags TraceFlags
 	// SpanKibibytes is the uncompressed size of the stored spans, rounded down.
 	SpanKibibytes uint32
-	// TriggeredAt is the shard time of the latest named trigger. A complete revision does not store it.
-	TriggeredAt time.Duration
-	// AwaitedHosts names the hosts that the trace needs and that have not delivered an answer or all their data.
+	// WaitStart is the time from which the wait for the trace's gaps counts.
+	WaitStart time.Duration
+	// AwaitedHosts names the hosts that are known to hold records that they have not delivered.
 	AwaitedHosts []string
 	OpenCalls    []OpenCall
-	Unverified   []UnverifiedHost
+	// MatchedCalls has the lower half of the ID of each other call.
+	MatchedCalls []uint32
+	// ResolvedSpans lists the spans whose call has a callee with no span in this trace, or expects none.
+	ResolvedSpans [][8]byte
 }
 
-// OpenCall is a call that is not matched at both ends, or whose result is not known yet.
+// OpenCall is a call that is not matched by ID at both ends, or whose result is not known yet.
 type OpenCall struct {
 	model.Call
-	Caller   model.HostKey
+	Caller   model.HostKey // Zero unless a record proves the caller.
 	Recorded bool          // The caller reported the call. Otherwise only a visit refers to it.
 	Visited  model.HostKey // A host that reported a visit for the call, or zero.
-}
-
-// UnverifiedHost is a host that could not prove that it lost nothing during the request.
-type UnverifiedHost struct {
-	Name      string
-	Reason    model.Reason
-	Confirmed bool // The host is known to be on the request's path.
-	Required  bool // The trace is not complete without the proof.
 }

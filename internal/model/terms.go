@@ -29,8 +29,8 @@ const (
 	TermTrigger
 	// TermError has an empty value. Some span has status ERROR.
 	TermError
-	// TermLastPass has an empty value. A new leader finds by it the finished traces that await their last broadcast.
-	TermLastPass
+	// TermUnreachable has an empty value. A leader finds by it the incomplete traces that a returning host may complete.
+	TermUnreachable
 	// TermOverflow has an empty value. The trace has more distinct terms than are indexed, so a search may miss it.
 	TermOverflow
 )

@@ -22,3 +22,12 @@ func LoadBuckets[Bucket any, Hash ~uint32](table []Bucket, hashes []Hash) {
 		loadBuckets(unsafe.Pointer(&table[0]), len(table), int(unsafe.Sizeof(table[0])), unsafe.Pointer(&hashes[0]), len(hashes))
 	}
 }
+
+// maxTailBytes bounds the memory that LoadTail prefetches.
+const maxTailBytes = 1024
+
+// LoadTail prefetches the end of list, with space for appendCount more elements.
+func LoadTail[Element any](list []Element, appendCount int) {
+	end := min(len(list)+appendCount, cap(list))
+	LoadSlice(list[max(end-maxTailBytes/int(unsafe.Sizeof(list[0])), 0):end])
+}

@@ -76,7 +76,7 @@ func MarkStorageLoss(revision *model.Revision, confirmed bool, detail string) er
 		return fmt.Errorf("read trace %s: %w", revision.Header.TraceID, err)
 	}
 	stored.Status = model.StatusIncomplete
-	stored.Missing = append(stored.Missing, manifest.Missing{
+	stored.Gaps = append(stored.Gaps, manifest.Missing{
 		Host: "store", Reason: model.ReasonStorageLost, Confirmed: confirmed, Detail: detail,
 	})
 	revision.Manifest = stored.Append(nil)

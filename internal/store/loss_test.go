@@ -114,7 +114,7 @@ func describeTraces(t *testing.T, shard *Shard, ids []model.TraceID) (descriptio
 		stored, err := manifest.Decode(revisions[len(revisions)-1].Manifest)
 		require.NoError(t, err)
 		var reasons []any
-		for _, missing := range stored.Missing {
+		for _, missing := range stored.Gaps {
 			reasons = append(reasons, missing.Reason, missing.Confirmed)
 		}
 		description += fmt.Sprint(stored.Status, reasons, " ")

@@ -241,12 +241,21 @@ func TestLostBufferIsReported(t *testing.T) {
 	requireOnlyMissingHost(t, exact, "agent-1", "buffer_lost")
 	inferred := waitForTrace(t, cluster.Coordinators[0], inferredID)
 	requireTrace(t, inferred, client.StatusIncomplete, "child")
-	if actual := inferred.Missing; len(actual) != 1 || actual[0].Host != "agent-1" || actual[0].Reason != "buffer_lost" || actual[0].Confirmed {
-		t.Errorf("expected agent-1 with an unconfirmed buffer_lost, actual %+v", actual)
-	}
+	requireUnconfirmedEntries(t, inferred, "agent-0 parent_not_found", "agent-1 buffer_lost")
 }
 
-func TestFreshClusterCompletesOldAndLongSpans(t *testing.T) {
+// requireUnconfirmedEntries checks the host and the reason of each missing entry.
+func requireUnconfirmedEntries(t *testing.T, trace *client.Trace, expected ...string) {
+	t.Helper()
+	var actual []string
+	for _, missing := range trace.Missing {
+		actual = append(actual, missing.Host+" "+missing.Reason)
+	}
+	require.Equal(t, expected, actual)
+	require.False(t, trace.HasConfirmedLoss())
+}
+
+func TestFreshClusterVerifiesOldAndLongSpans(t *testing.T) {
 	t.Parallel()
 	cluster, id := startCollectionCluster(t), newTraceID()
 	sendTraces(t, cluster.Agents[1], buildTraces(id, "service-1", testSpan{name: "old", id: 2, parentID: 1, customize: func(span ptrace.Span) {
@@ -255,13 +264,11 @@ func TestFreshClusterCompletesOldAndLongSpans(t *testing.T) {
 		span.SetEndTimestamp(pcommon.NewTimestampFromTime(start.Add(time.Hour)))
 	}}))
 	trace := cluster.collectTrace(t, id)
-	requireTrace(t, trace, client.StatusComplete, "old")
-	if len(trace.Warnings) != 1 || trace.Warnings[0].Kind != "parent_not_found" {
-		t.Errorf("expected one parent_not_found warning, actual %+v", trace.Warnings)
-	}
+	requireTrace(t, trace, client.StatusIncomplete, "old")
+	requireUnconfirmedEntries(t, trace, "agent-1 parent_not_found")
 }
 
-func TestLastPassSurvivesCoordinatorRestart(t *testing.T) {
+func TestLateWindowSurvivesCoordinatorRestart(t *testing.T) {
 	t.Parallel()
 	cluster, id := startCollectionCluster(t), newTraceID()
 	sendTraces(t, cluster.Agents[0], buildTraces(id, "front", testSpan{name: "root", id: 1}))

@@ -33,23 +33,23 @@ func TestManifestOfVersion1Opens(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, manifest.Manifest{
 		Status: model.StatusIncomplete, Evidence: manifest.EvidenceInferred, StoredAtUnixMicro: 1000,
+		Facts: manifest.Facts{HasGap: true, HasUncountedSpan: true},
 		Hosts: []manifest.Host{{
 			Name: "a", PinnedAtUnixMicro: 990, SummaryTag: 7, VisitCount: 2, CallCount: 3, SpanCount: 4,
-			Flags: manifest.HostRunning | manifest.HostSizeLimit | manifest.HostBufferLost, EvictedSpanCount: 5, AccountedSpanCount: 6,
+			Flags: manifest.HostRunning | manifest.HostSizeLimit | manifest.HostBufferLost | manifest.HostUnlinked | manifest.HostUncounted, EvictedSpanCount: 5, AccountedSpanCount: 6,
 		}},
 		Triggers: []model.Trigger{
 			{Name: "slow", Host: "a", AcceptedAtUnixMicro: 980},
 			{Name: "manual", Host: "c1", FromCoordinator: true, AcceptedAtUnixMicro: 1001},
 		},
-		Missing:  []manifest.Missing{{Host: "b", Reason: model.ReasonEvicted, Confirmed: true, Detail: "detail"}},
-		Warnings: []manifest.Warning{{Kind: manifest.WarningHostUnverified, Host: "c", SpanID: [8]byte{8}}},
+		Gaps:     []manifest.Missing{{Host: "b", Reason: model.ReasonEvicted, Confirmed: true, Detail: "detail"}},
+		Warnings: []manifest.Warning{{Kind: "host_unverified", Host: "c", SpanID: [8]byte{8}}},
 		Progress: manifest.Progress{
-			Flags:         manifest.TraceRootFound | manifest.TraceHintSpans | manifest.TraceIndirectCall | manifest.TraceAgeLost,
-			SpanKibibytes: 9, TriggeredAt: 77, AwaitedHosts: []string{"d"},
+			Flags:         manifest.TraceRootFound | manifest.TraceCallsUnlisted,
+			SpanKibibytes: 9, WaitStart: 77, AwaitedHosts: []string{"d"},
 			OpenCalls: []manifest.OpenCall{{
 				Call: model.Call{ID: 11, Callee: 12, Flags: model.CallAwaitingResult}, Caller: 13, Visited: 14, Recorded: true,
 			}},
-			Unverified: []manifest.UnverifiedHost{{Name: "e", Reason: model.ReasonUnreachable, Required: true}},
 		},
 	}, actual)
 }

@@ -153,7 +153,7 @@ func (c *cluster) requireExchange(host string, coordinators ...string) {
 	triggers.Wait()
 	for index, name := range coordinators {
 		require.Equal(c.t, model.OutcomeAccepted, outcomes[index], "trigger from %s to %s", host, name)
-		require.Equal(c.t, 1, c.coordinators[name].countMessages(host, wire.TypeBroadcastReply), "broadcast from %s to %s", name, host)
+		require.Equal(c.t, 1, c.coordinators[name].countMessages(host, wire.TypeFeedAck), "feed from %s to %s", name, host)
 		require.NotZero(c.t, c.coordinators[name].countMessages(host, wire.TypeReport), "pin from %s to %s", name, host)
 	}
 }
@@ -216,5 +216,5 @@ func (n *coordinator) sendRequests(hostName string, shard int, id model.TraceID)
 	if host := n.findHost(hostName); host != nil {
 		host.Send(wire.Paced, wire.AppendPinRequest(nil, &model.PinRequest{TraceID: id, TriggerIndex: 1}))
 	}
-	n.Broadcast(wire.AppendBroadcast(nil, &model.Broadcast{Shard: uint32(shard), Fingerprints: []model.Fingerprint{id.Fingerprint()}}))
+	n.Broadcast(wire.AppendFeed(nil, &model.Feed{Shard: uint32(shard), Keys: model.FeedKeys{}.Append(id.FeedKey())}))
 }

@@ -9,6 +9,8 @@ package admission
 
 import (
 	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 const (
@@ -22,15 +24,15 @@ const (
 	// allowance is used up in burstDuration above the target, and restored in the same time well below it.
 	burstDelay    = time.Second
 	burstDuration = 3 * time.Second
-	// A new leader repeats all pending traces at once, and finishes those of stock SDKs together one settle window
-	// later. For inheritanceDuration they add to the burst allowance.
+	// A new leader repeats all pending traces at once. For inheritanceDuration they add to the burst allowance.
 	inheritanceDuration = 10 * time.Second
 	// A shard that has cleared nothing recently accepts this backlog. The limit grows from there with throughput.
 	initialBacklogTraces = 2048
 	initialBacklogBytes  = 32 << 20
 
-	// maxActiveTraces bounds the leader's memory. The heaviest name is refused at this count, and all at twice that.
+	// These bound the leader's memory. The heaviest name is refused at either count, and all at twice that.
 	maxActiveTraces = 150_000
+	maxParkedTraces = 1_500_000
 	// pressureThreshold is the pin pressure at which the heaviest name is refused. All are refused at twice that.
 	pressureThreshold = 0.4
 	// pressureChargeDuration is how long a pin on a host makes the trigger name answer for that host's pressure.
@@ -44,14 +46,16 @@ const (
 // Backlog is the work that a leader has admitted and not yet done.
 type Backlog struct {
 	// Traces counts those that wait for the log, a responsive agent's answer or data, or their earlier revisions. It
-	// excludes those that wait for a running request, a settle window, a silent host or a segment write.
+	// excludes those that wait for a running request, the feed, a lagging host or a segment write.
 	Traces int
 	// Bytes is the pinned data that is not yet stored.
 	Bytes int64
-	// ActiveTraces counts all unfinished traces.
+	// ActiveTraces counts unfinished traces.
 	ActiveTraces int
-	// BroadcastDelay is the time that the broadcast budget needs for the fingerprints that are due.
-	BroadcastDelay time.Duration
+	// ParkedTraces counts the traces that keep only a small record. ActiveTraces excludes them.
+	ParkedTraces int
+	// MemoryLoad is the heap that collection uses, relative to its share of the memory limit.
+	MemoryLoad float64
 	// SchedulingDelay is the time for which this measurement was overdue.
 	SchedulingDelay time.Duration
 }
@@ -61,7 +65,7 @@ type Backlog struct {
 type Controller struct {
 	backlog         Backlog
 	traceRate       rateHistory
-	storedRate      rateHistory // In traces. Those that waited for a settle window are stored long after they were admitted.
+	storedRate      rateHistory // In traces. Those that waited for the feed are stored long after they were admitted.
 	byteRate        rateHistory
 	traceLimit      float64
 	byteLimit       float64
@@ -76,6 +80,10 @@ type Controller struct {
 	bytesPerTrace float64
 	hasRefused    bool // Since the last SetBacklog.
 	cpuBoundUntil time.Duration
+
+	limits          map[string]*nameLimit
+	grants          []model.Grant
+	grantsUpdatedAt time.Duration
 }
 
 // NewController returns a Controller with no history.
@@ -95,8 +103,13 @@ func (c *Controller) Admit(now time.Duration, name, service string, originPressu
 	weight := c.shares.getRelativeUsage(nameShare) * (0.9 + 0.1*nameShare.getRelativeUsage(serviceShare))
 	if max(c.computeLoad(c.traceLimit+(1-weight)*c.usedBurstTraces), pressure/pressureThreshold) >= 2-weight {
 		c.hasRefused = true
+		nameShare.grant.refusedCount++
 		return false
 	}
+	if len(c.limits) > 0 && !c.limits[name].takeToken(now) {
+		return false
+	}
+	nameShare.grant.admittedCount++
 	c.shares.chargeChild(nameShare)
 	nameShare.chargeChild(serviceShare)
 	c.backlog.Traces++
@@ -154,6 +167,7 @@ func (c *Controller) resetBacklog(now time.Duration, backlog Backlog) {
 	c.backlog = backlog
 	c.updateTraceLimit(now)
 	c.byteLimit = initialBacklogBytes + c.byteRate.getPeakPerSecond(now)*targetDelay.Seconds()
+	c.updateGrants(now)
 	c.shares.decayUntil(now)
 }
 
@@ -182,6 +196,7 @@ func (c *Controller) computeLoad(traceLimit float64) float64 {
 		traces/traceLimit,
 		max(float64(c.backlog.Bytes), traces*c.bytesPerTrace)/c.byteLimit,
 		float64(c.backlog.ActiveTraces)/maxActiveTraces,
-		c.backlog.BroadcastDelay.Seconds()/targetDelay.Seconds(),
+		float64(c.backlog.ParkedTraces)/maxParkedTraces,
+		c.backlog.MemoryLoad,
 	)
 }

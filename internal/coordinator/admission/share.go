@@ -22,6 +22,7 @@ type share struct {
 
 	pressure       float64
 	pressureExpiry time.Duration
+	grant          grantState
 }
 
 func (s *share) getChild(key string) *share {

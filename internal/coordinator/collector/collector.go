@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
@@ -22,6 +23,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
+	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
@@ -41,24 +43,36 @@ type Options struct {
 	Store *store.Shard
 	Hub   *hub.Hub
 	// ShardEpoch is the local time from which shard time counts in this term.
-	ShardEpoch time.Time
-	// Admission belongs to the Collector from Start until Stop. Its clock counts from AdmissionEpoch.
-	Admission      *admission.Controller
-	AdmissionEpoch time.Time
-	// BroadcastBytesPerSecond is the budget for broadcasts, summed over agents.
-	BroadcastBytesPerSecond int64
-	Metrics                 *Metrics
-	Logger                  *slog.Logger
+	ShardEpoch           time.Time
+	Admission            *admission.Guard
+	ShardCount           int
+	GetSettings          func() *settings.Settings
+	ReplayBytesPerSecond int64
+	// GetMemoryLoad returns admission.Backlog.MemoryLoad.
+	GetMemoryLoad func() float64
+	// LeaderCount counts the node's running collectors, which share its budget for span data.
+	LeaderCount *atomic.Int64
+	Metrics     *Metrics
+	Logger      *slog.Logger
+
+	clock *shardClock
 }
 
 // proposeCommand reports whether the command was appended. Otherwise the term is over.
 func (o *Options) proposeCommand(command *shard.Command) bool {
-	command.Time = time.Since(o.ShardEpoch)
+	command.Time = o.clock.getTime()
 	err := o.Group.Propose(o.Term, command.Encode())
 	if err != nil && !errors.Is(err, raftgroup.ErrNotLeader) {
 		panic(fmt.Sprintf("propose command %d of term %d to shard %d: %v", command.Sequence, o.Term, o.Shard, err))
 	}
 	return err == nil
+}
+
+// checkSequence panics unless a command was applied in the order in which this term proposed it.
+func (o *Options) checkSequence(applied, expected uint64) {
+	if applied != expected {
+		panic(fmt.Sprintf("shard %d applied command %d of term %d, expected %d", o.Shard, applied, o.Term, expected))
+	}
 }
 
 // Collector is the leader of a shard. Its methods are thread-safe and do not block.
@@ -72,17 +86,19 @@ type Collector struct {
 // goroutines are added to goroutines, and end after Stop.
 func Start(options Options, goroutines *sync.WaitGroup) *Collector {
 	ctx, cancel := context.WithCancel(context.Background())
+	options.clock = &shardClock{epoch: options.ShardEpoch}
 	collector := &Collector{
 		cancel: cancel,
-		intake: &intake{options: &options, wake: wait.NewSignal()},
+		intake: &intake{options: &options, admission: options.Admission, wake: wait.NewSignal()},
 		inbox:  &inbox{wake: wait.NewSignal()},
 	}
 	loop := newEventLoop(ctx, &options, collector, goroutines)
 	pending := options.State.ListPending()
-	options.Admission.StartTerm(time.Since(options.AdmissionEpoch), len(pending))
+	options.Admission.Update(func(controller *admission.Controller, now time.Duration) { controller.StartTerm(now, len(pending)) })
 	goroutines.Go(func() { loop.run(pending) })
-	goroutines.Go(func() { loop.loader.run(ctx) })
-	goroutines.Go(func() { loop.loader.resumeLastPasses(ctx, loop.engine.GetLastPassWindow()) })
+	goroutines.Go(func() { loop.manifestLoader.run(ctx) })
+	goroutines.Go(func() { loop.dataLoader.run(ctx) })
+	goroutines.Go(func() { loop.rechecker.run(ctx) })
 	goroutines.Go(func() { collector.intake.runProposer(ctx) })
 	return collector
 }
@@ -93,7 +109,7 @@ func (c *Collector) Stop() {
 	c.intake.close()
 }
 
-// HandleMessages handles agents' trigger requests, reports and broadcast replies.
+// HandleMessages handles agents' trigger requests, reports and feed acks.
 func (c *Collector) HandleMessages(messages []hub.Message) {
 	if c.inbox.addMessages(messages) < len(messages) {
 		c.intake.submitRequests(messages)
@@ -107,17 +123,22 @@ func (c *Collector) SubmitTrigger(request *model.TriggerRequest, receiver string
 
 // HandleHostConnected repeats the requests that the host may have missed.
 func (c *Collector) HandleHostConnected(host *hub.Host) {
-	c.inbox.addAction(func(loop *eventLoop) { loop.connectedHosts = append(loop.connectedHosts, host.Key) })
+	c.inbox.addAction(func(loop *eventLoop) {
+		if view := loop.tracker.Resolve(host.Key); view != nil {
+			view.SessionCount++
+		}
+	})
 }
 
 // HandleApplied is called in log order for each command of this term, after State has applied it.
 func (c *Collector) HandleApplied(index uint64, command *shard.Command) {
 	switch {
 	case len(command.Submissions) > 0:
-		submissions := c.intake.acceptOldestBatch()
+		submissions := c.intake.acceptBatch(command.Sequence)
 		c.inbox.addAction(func(loop *eventLoop) { loop.startTraversals(index, submissions) })
 	case command.Sequence > 0:
-		c.inbox.addAction((*eventLoop).finishOldestSegment)
+		sequence := command.Sequence
+		c.inbox.addAction(func(loop *eventLoop) { loop.finishSegment(sequence) })
 	}
 }
 

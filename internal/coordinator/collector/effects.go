@@ -4,21 +4,26 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
+	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
+	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
-// This file implements traversal.Effects.
+// This file implements traversal.Effects and feed.Sender.
 
-func (l *eventLoop) SendPin(key model.HostKey, request *model.PinRequest) {
-	host := l.fleet.byKey[key]
+// recoveryDuration is the time after a host has lagged in which its pin pressure refuses no other host's triggers.
+const recoveryDuration = 30 * time.Second
+
+func (l *eventLoop) SendPin(view *feed.Host, request *model.PinRequest) {
+	host := l.fleet.byKey[view.Key]
 	if host == nil {
 		return
 	}
 	l.outbox.addHost(host)
 	host.pins = wire.AppendPinRequest(host.pins, request)
 	l.pinRequestCount++
-	if pressure := host.agent.GetStatus().PinPressure; admission.IsChargeable(pressure) && host.view.Connected {
+	if pressure := host.agent.GetStatus().PinPressure; admission.IsChargeable(pressure) && l.now-view.GetLagTime() >= recoveryDuration {
 		triggers := l.options.State.GetTriggers(request.TraceID)
 		l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
 			for _, trigger := range triggers {
@@ -28,49 +33,42 @@ func (l *eventLoop) SendPin(key model.HostKey, request *model.PinRequest) {
 	}
 }
 
-func (l *eventLoop) SendRelease(key model.HostKey, release *model.Release) {
-	if host := l.fleet.byKey[key]; host != nil {
+func (l *eventLoop) SendRelease(view *feed.Host, release *model.Release) {
+	if host := l.fleet.byKey[view.Key]; host != nil {
 		l.outbox.addHost(host)
 		host.releases = wire.AppendRelease(host.releases, release)
 	}
 }
 
-func (l *eventLoop) SendBroadcast(message *model.Broadcast) {
-	l.message = wire.AppendBroadcast(l.message[:0], message)
+// SendFeed sends the pins first, so that their hosts do not list them as matches.
+func (l *eventLoop) SendFeed(batch *model.Feed) {
+	l.outbox.sendAll()
+	l.message = wire.AppendFeed(l.message[:0], batch)
 	l.options.Hub.Broadcast(l.message)
-	l.chargeBroadcast(len(l.fleet.hosts))
-	l.options.Metrics.broadcastFingerprints.Add(float64(len(message.Fingerprints) + len(message.LastPassFingerprints)))
+	l.options.Metrics.feedBytes.Add(float64(len(l.message) * len(l.fleet.byKey)))
+	l.options.Metrics.feedKeys.Add(float64(batch.Keys.Len()))
 }
 
-func (l *eventLoop) SendBroadcastTo(keys []model.HostKey, message *model.Broadcast) {
-	l.message = wire.AppendBroadcast(l.message[:0], message)
-	for _, key := range keys {
-		l.fleet.byKey[key].agent.Send(wire.Paced, l.message)
+func (l *eventLoop) SendReplay(key model.HostKey, batch *model.Feed) {
+	l.message = wire.AppendFeed(l.message[:0], batch)
+	l.fleet.byKey[key].agent.Send(wire.Paced, l.message)
+	l.options.Metrics.feedBytes.Add(float64(len(l.message)))
+	l.options.Metrics.replays.Inc()
+}
+
+func (l *eventLoop) LoadRevisions(load traversal.Load) {
+	if load.WithData {
+		l.dataLoader.queueLoads(load)
+	} else {
+		l.manifestLoader.queueLoads(load)
 	}
-	l.chargeBroadcast(len(keys))
-}
-
-// chargeBroadcast counts hostCount copies of l.message. A broadcast never waits for the budget, because accepted triggers
-// are racing the buffers. An overdraft is charged to admission.
-func (l *eventLoop) chargeBroadcast(hostCount int) {
-	byteCount := float64(len(l.message) * hostCount)
-	cost := time.Duration(byteCount / float64(l.options.BroadcastBytesPerSecond) * float64(time.Second))
-	l.broadcastPaidAt = max(l.broadcastPaidAt, l.now) + cost
-	l.options.Metrics.broadcastBytes.Add(byteCount)
-}
-
-func (l *eventLoop) LoadRevisions(id model.TraceID) {
-	l.loadingCount++
-	l.loader.queueLoads(id)
 }
 
 func (l *eventLoop) StoreRevision(revision *model.Revision, triggerIndex uint64) {
-	l.options.Metrics.revisions[revision.Header.Status].Inc()
+	if l.options.Metrics.revisions[revision.Header.Status].Inc(); revision.Header.ConfirmedLoss {
+		l.options.Metrics.confirmedLoss.Inc()
+	}
 	l.segments.addRevision(l.ctx, revision, triggerIndex)
 }
 
-func (l *eventLoop) Reopen(id model.TraceID, key model.HostKey) {
-	if host := l.fleet.byKey[key]; host != nil {
-		l.intake.reopen(id, host.view.Name)
-	}
-}
+func (l *eventLoop) Reopen(id model.TraceID, host string) { l.intake.reopen(id, host) }

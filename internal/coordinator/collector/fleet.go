@@ -3,75 +3,91 @@ package collector
 import (
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
-	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
+	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// fleetHost pairs a host of the hub with the engine's copy of its state.
+// fleetRefreshDelayPerHost bounds the share of the event loop that copying the hub's hosts takes.
+const fleetRefreshDelayPerHost = 100 * time.Microsecond
+
+// fleetHost pairs a host of the hub with the tracker's view of it.
 type fleetHost struct {
-	view         traversal.Host
 	agent        *hub.Host
-	messageCount uint64
+	view         *feed.Host
+	info         *model.HostInfo // The source of registration.
+	registration feed.Registration
 
 	pins, releases []byte // Messages in the outbox.
 }
 
 // fleet is the event loop's copy of the hub's hosts, so that the engine reads them without locks.
-// It implements traversal.Fleet.
 type fleet struct {
-	hub     *hub.Hub
-	version uint64
-	// byKey has name keys and address keys. An address that several hosts announce maps to nil.
-	byKey map[model.HostKey]*fleetHost
-	hosts []*fleetHost
-	views []*traversal.Host
+	hub         *hub.Hub
+	tracker     *feed.Tracker
+	version     uint64
+	refreshedAt time.Duration
+	byKey       map[model.HostKey]*fleetHost
 }
 
-func (f *fleet) Resolve(key model.HostKey) *traversal.Host {
-	if host := f.byKey[key]; host != nil {
-		return &host.view
-	}
-	return nil
-}
-
-func (f *fleet) GetHosts() []*traversal.Host { return f.views }
-
-func (f *fleet) refresh(now time.Duration) {
-	if version := f.hub.GetFleetVersion(); version != f.version {
-		f.version = version
+// findSender returns the host of a session, or nil if the hub no longer lists it. It first applies an announcement that
+// adds the host or changes its roles, because the message that follows may depend on it.
+func (f *fleet) findSender(now time.Duration, agent *hub.Host) *fleetHost {
+	host := f.byKey[agent.Key]
+	if host == nil || host.agent != agent {
 		f.copyHosts(now)
+		return f.byKey[agent.Key]
 	}
-	for _, host := range f.hosts {
-		host.view.Connected, host.view.SpanHistory = host.agent.IsConnected(), 0
-		if status := host.agent.GetStatus(); status.Wrapped {
-			host.view.SpanHistory = status.SpanHistory
-		}
-		if messageCount := host.agent.CountMessages(); messageCount != host.messageCount {
-			host.messageCount, host.view.LastMessageAt = messageCount, now
-		}
+	if agent.GetInfo() != host.info {
+		host.readRegistration(now)
+		host.view.Registration = host.registration
+	}
+	return host
+}
+
+func (f *fleet) refreshIfDue(now time.Duration) {
+	if now-f.refreshedAt >= fleetRefreshDelayPerHost*time.Duration(len(f.byKey)) {
+		f.copyHosts(now)
 	}
 }
 
 func (f *fleet) copyHosts(now time.Duration) {
-	previous := f.byKey
-	f.byKey, f.hosts, f.views = make(map[model.HostKey]*fleetHost, len(previous)), nil, nil
-	for _, agent := range f.hub.ListHosts() {
+	version := f.hub.GetFleetVersion()
+	if version == f.version {
+		return
+	}
+	previous, agents := f.byKey, f.hub.ListHosts()
+	f.version, f.refreshedAt, f.byKey = version, now, make(map[model.HostKey]*fleetHost, len(agents))
+	registrations := make([]feed.Registration, len(agents))
+	for index, agent := range agents {
 		host := previous[agent.Key]
 		if host == nil {
-			host = &fleetHost{view: traversal.Host{Key: agent.Key, Name: agent.Name, LastMessageAt: now}}
+			host = new(fleetHost)
 		}
-		info := agent.GetInfo()
-		host.agent = agent
-		host.view.Services, host.view.Incarnation, host.view.FirstIncarnation = info.Services, info.Incarnation, !agent.IsReincarnated()
-		f.byKey[agent.Key], f.hosts, f.views = host, append(f.hosts, host), append(f.views, &host.view)
+		host.agent, f.byKey[agent.Key] = agent, host
+		host.readRegistration(now)
+		registrations[index] = host.registration
+	}
+	f.tracker.SetHosts(now, registrations)
+	for key, host := range f.byKey {
+		host.view = f.tracker.Resolve(key)
+	}
+}
+
+func (host *fleetHost) readRegistration(now time.Duration) {
+	registration := &host.registration
+	if info := host.agent.GetInfo(); info != host.info {
+		host.info, *registration = info, feed.Registration{Name: info.Name, Roles: info.Roles, IsFirstIncarnation: !info.Reincarnated}
 		for _, address := range info.Addresses {
-			key := model.HashHostAddress(address)
-			if owner, taken := f.byKey[key]; taken && owner != host {
-				f.byKey[key] = nil
-			} else {
-				f.byKey[key] = host
-			}
+			registration.Addresses = append(registration.Addresses, model.HashHostAddress(address))
 		}
+		for _, service := range info.Services {
+			registration.Services = append(registration.Services, manifest.HashService([]byte(service)))
+		}
+	}
+	leftAt, isExpired := host.agent.GetDeparture()
+	if registration.HasLeft, registration.IsExpired = !leftAt.IsZero(), isExpired; registration.HasLeft {
+		registration.LeftAt = now - time.Since(leftAt)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
@@ -102,6 +101,7 @@ func decodeTriggerRequests(messages []hub.Message, request *model.TriggerRequest
 
 // triggerBatch is one log entry. waiters is parallel to submissions.
 type triggerBatch struct {
+	sequence    uint64
 	submissions []shard.Submission
 	waiters     []waiter
 }
@@ -112,11 +112,12 @@ type intake struct {
 	options *Options
 	wake    wait.Signal
 
-	mutex  sync.Mutex // Also guards options.Admission.
-	closed bool
+	admission *admission.Guard // Its mutex also guards the following fields.
+	closed    bool
 	// batches holds the uncommitted batches in order. The first proposedCount of them are proposed.
 	batches       []*triggerBatch
 	proposedCount int
+	batchCount    uint64
 	// submittedCount counts the triggers that were ever added to a batch.
 	submittedCount int
 	request        model.TriggerRequest
@@ -126,8 +127,8 @@ type intake struct {
 // submitRequests handles the trigger requests among messages.
 func (in *intake) submitRequests(messages []hub.Message) {
 	now := time.Now()
-	in.mutex.Lock()
-	defer in.mutex.Unlock()
+	in.admission.Lock()
+	defer in.admission.Unlock()
 	for session := range decodeTriggerRequests(messages, &in.request) {
 		if in.refusals.matchesRequest(session, &in.request) {
 			in.refusals.addResult(session, &in.request, in.refusals.outcome)
@@ -147,8 +148,8 @@ func (in *intake) submitRequests(messages []hub.Message) {
 // submit handles a trigger that the coordinator named receiver got over HTTP.
 func (in *intake) submit(request *model.TriggerRequest, receiver string) <-chan model.Outcome {
 	now, result := time.Now(), make(chan model.Outcome, 1)
-	in.mutex.Lock()
-	defer in.mutex.Unlock()
+	in.admission.Lock()
+	defer in.admission.Unlock()
 	if outcome := in.admitLocked(now, request, 0); outcome != model.OutcomeAccepted {
 		countRefusals(in.options.Metrics, request.Name, outcome, 1)
 		result <- outcome
@@ -161,8 +162,8 @@ func (in *intake) submit(request *model.TriggerRequest, receiver string) <-chan 
 
 // reopen submits a nameless trigger, which is exempt from admission.
 func (in *intake) reopen(id model.TraceID, hostName string) {
-	in.mutex.Lock()
-	defer in.mutex.Unlock()
+	in.admission.Lock()
+	defer in.admission.Unlock()
 	if !in.closed {
 		in.appendLocked(id, model.Trigger{Host: hostName, AcceptedAtUnixMicro: time.Now().UnixMicro()}, waiter{})
 	}
@@ -176,8 +177,11 @@ func (in *intake) admitLocked(now time.Time, request *model.TriggerRequest, orig
 	case request.TraceID == model.TraceID{} || model.ValidateTriggerName(request.Name) != nil:
 		return model.OutcomeInvalid
 	case !in.options.Store.HasCapacity():
+		if in.options.Store.CheckBackend() != nil {
+			return model.OutcomeUnknown
+		}
 		return model.OutcomeStorageFull
-	case in.options.Admission.Admit(now.Sub(in.options.AdmissionEpoch), request.Name, request.Service, originPressure):
+	case in.admission.Controller.Admit(in.admission.GetTimeAt(now), request.Name, request.Service, originPressure):
 		return model.OutcomeAccepted
 	}
 	return model.OutcomeOverloaded
@@ -185,7 +189,8 @@ func (in *intake) admitLocked(now time.Time, request *model.TriggerRequest, orig
 
 func (in *intake) appendLocked(id model.TraceID, trigger model.Trigger, recipient waiter) {
 	if len(in.batches) == in.proposedCount || len(in.batches[len(in.batches)-1].waiters) == maxTriggersPerProposal {
-		in.batches = append(in.batches, &triggerBatch{})
+		in.batchCount++
+		in.batches = append(in.batches, &triggerBatch{sequence: in.batchCount})
 		in.wake.Notify()
 	}
 	batch := in.batches[len(in.batches)-1]
@@ -196,29 +201,28 @@ func (in *intake) appendLocked(id model.TraceID, trigger model.Trigger, recipien
 
 func (in *intake) runProposer(ctx context.Context) {
 	pacer := pacing.Pacer{BusyPerSecond: busyTriggersPerSecond, Phase: rand.N(pacing.Period)}
-	var sequence uint64
 	for wait.ForChannel(ctx, in.wake) && wait.Sleep(ctx, pacer.GetDelay(time.Now())) {
-		in.mutex.Lock()
+		in.admission.Lock()
 		batches := in.batches[in.proposedCount:]
 		in.proposedCount = len(in.batches)
-		in.mutex.Unlock()
+		in.admission.Unlock()
 		for _, batch := range batches {
-			sequence++
 			pacer.AddItems(len(batch.submissions))
-			if !in.options.proposeCommand(&shard.Command{Sequence: sequence, Submissions: batch.submissions}) {
+			if !in.options.proposeCommand(&shard.Command{Sequence: batch.sequence, Submissions: batch.submissions}) {
 				return
 			}
 		}
 	}
 }
 
-// acceptOldestBatch answers the batch that has just been applied, and returns its triggers.
-func (in *intake) acceptOldestBatch() []shard.Submission {
-	in.mutex.Lock()
-	batch, lane := in.batches[0], selectLane(in.options.Admission)
+// acceptBatch answers the batch that has just been applied, and returns its triggers.
+func (in *intake) acceptBatch(sequence uint64) []shard.Submission {
+	in.admission.Lock()
+	batch, lane := in.batches[0], selectLane(in.admission.Controller)
 	in.batches = in.batches[1:]
 	in.proposedCount--
-	in.mutex.Unlock()
+	in.admission.Unlock()
+	in.options.checkSequence(sequence, batch.sequence)
 	batch.sendOutcome(lane, model.OutcomeAccepted)
 	runLength := 0
 	for i, submission := range batch.submissions {
@@ -237,19 +241,19 @@ func (b *triggerBatch) sendOutcome(lane wire.Lane, outcome model.Outcome) {
 	}
 }
 
-// updateAdmission runs update on the controller, unless the term has ended and the replica owns it again.
+// updateAdmission runs update on the controller, unless the term has ended.
 func (in *intake) updateAdmission(update func(controller *admission.Controller, now time.Duration)) {
-	in.mutex.Lock()
-	defer in.mutex.Unlock()
-	if !in.closed {
-		update(in.options.Admission, time.Since(in.options.AdmissionEpoch))
-	}
+	in.admission.Update(func(controller *admission.Controller, now time.Duration) {
+		if !in.closed {
+			update(controller, now)
+		}
+	})
 }
 
 // close answers every waiter. A proposed batch may still commit under the next leader.
 func (in *intake) close() {
-	in.mutex.Lock()
-	defer in.mutex.Unlock()
+	in.admission.Lock()
+	defer in.admission.Unlock()
 	in.closed = true
 	for i, batch := range in.batches {
 		if i < in.proposedCount {

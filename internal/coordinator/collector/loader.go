@@ -8,13 +8,15 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 const (
-	maxTracesPerLookup = 256
-	lookupTimeout      = 30 * time.Second
+	maxManifestsPerLookup = 256
+	maxTracesPerLookup    = 16 // With their spans.
+	lookupTimeout         = 30 * time.Second
 )
 
 // loader reads stored revisions for the engine. Its reads are linearizable, because the engine releases the pins of
@@ -22,30 +24,39 @@ const (
 type loader struct {
 	options  *Options
 	inbox    *inbox
+	withData bool
 	wake     wait.Signal
 	errorLog rate.Sometimes
 
 	mutex  sync.Mutex
-	queued []model.TraceID
+	queued []traversal.Load
 }
 
-func (l *loader) queueLoads(ids ...model.TraceID) {
+func newLoader(options *Options, events *inbox, withData bool) *loader {
+	return &loader{options: options, inbox: events, withData: withData, wake: wait.NewSignal(), errorLog: rate.Sometimes{Interval: errorLogInterval}}
+}
+
+func (l *loader) queueLoads(loads ...traversal.Load) {
 	l.mutex.Lock()
-	l.queued = append(l.queued, ids...)
+	l.queued = append(l.queued, loads...)
 	l.mutex.Unlock()
 	l.wake.Notify()
 }
 
 func (l *loader) run(ctx context.Context) {
 	limiter := rate.NewLimiter(rate.Every(segmentInterval), segmentBurst)
+	chunkLength := maxManifestsPerLookup
+	if l.withData {
+		chunkLength = maxTracesPerLookup
+	}
 	for wait.ForChannel(ctx, l.wake) && limiter.Wait(ctx) == nil {
 		l.mutex.Lock()
-		ids := l.queued
+		loads := l.queued
 		l.queued = nil
 		l.mutex.Unlock()
-		failed := ids
+		failed := loads
 		if l.options.Group.WaitForReadIndex(ctx) == nil {
-			failed = l.loadInChunks(ctx, ids, maxTracesPerLookup)
+			failed = l.loadInChunks(ctx, loads, chunkLength)
 		}
 		if len(failed) > 0 && wait.Sleep(ctx, retryInterval) {
 			l.queueLoads(failed...)
@@ -54,24 +65,30 @@ func (l *loader) run(ctx context.Context) {
 }
 
 // loadInChunks repeats a failed chunk trace by trace, so that one unreadable trace holds up no other.
-func (l *loader) loadInChunks(ctx context.Context, ids []model.TraceID, chunkLength int) (failed []model.TraceID) {
-	for chunk := range slices.Chunk(ids, chunkLength) {
+func (l *loader) loadInChunks(ctx context.Context, loads []traversal.Load, chunkLength int) (failed []traversal.Load) {
+	for chunk := range slices.Chunk(loads, chunkLength) {
 		switch err := l.loadChunk(ctx, chunk); {
 		case err == nil || ctx.Err() != nil:
 		case len(chunk) > 1:
 			failed = append(failed, l.loadInChunks(ctx, chunk, 1)...)
 		default:
 			failed = append(failed, chunk...)
-			l.errorLog.Do(func() { l.options.Logger.Warn("trace lookup failed; retrying", "trace_id", chunk[0], "error", err) })
+			l.errorLog.Do(func() {
+				l.options.Logger.Warn("trace lookup failed; retrying", "trace_id", chunk[0].TraceID, "error", err)
+			})
 		}
 	}
 	return failed
 }
 
-func (l *loader) loadChunk(ctx context.Context, ids []model.TraceID) error {
+func (l *loader) loadChunk(ctx context.Context, loads []traversal.Load) error {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	revisions, err := l.options.Store.Lookup(ctx, ids, true)
+	ids := make([]model.TraceID, len(loads))
+	for index, load := range loads {
+		ids[index] = load.TraceID
+	}
+	revisions, err := l.options.Store.Lookup(ctx, ids, l.withData)
 	if err != nil {
 		return err
 	}
@@ -79,9 +96,8 @@ func (l *loader) loadChunk(ctx context.Context, ids []model.TraceID) error {
 		return err // The term is over, so the result may include entries that the engine has not seen.
 	}
 	l.inbox.addAction(func(loop *eventLoop) {
-		loop.loadingCount -= len(ids)
-		for i, id := range ids {
-			loop.engine.HandleLoaded(loop.now, id, revisions[i])
+		for index, load := range loads {
+			loop.engine.HandleLoaded(loop.now, load, revisions[index])
 		}
 	})
 	return nil

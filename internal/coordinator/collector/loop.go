@@ -7,26 +7,31 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
+	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/prefetch"
+	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
 const (
-	tickInterval         = 10 * time.Millisecond
-	fleetRefreshInterval = 100 * time.Millisecond
-	// maxClockStep limits how far the engine's clock advances at once, so that timeouts exclude a pause of the process.
+	tickInterval     = 10 * time.Millisecond
+	idleTickInterval = 100 * time.Millisecond
+	// A longer step of the clock is a pause of the process.
 	maxClockStep = 250 * time.Millisecond
+	// maxClockError is how far the shard time may be behind a host's lower bound of it.
+	maxClockError = 10 * time.Millisecond
 	// shardTimeInterval bounds the shard time that a restarted replica misses while triggers are pending.
 	shardTimeInterval = time.Second
 	// eventsPerClockRead is the number of events between checks of the clock.
 	eventsPerClockRead = 256
+	// The shards that a node leads share nodeDataBudgetBytes for span data in traversals and unwritten segments.
+	nodeDataBudgetBytes = 2 * traversal.DataBudgetBytes
+	minDataBudgetBytes  = 32 << 20
 )
 
 // eventLoop is the goroutine that owns the engine.
@@ -35,60 +40,56 @@ type eventLoop struct {
 	options  *Options
 	intake   *intake
 	inbox    *inbox
+	tracker  *feed.Tracker
 	engine   *traversal.Engine
 	fleet    fleet
 	outbox   outbox
 	segments *segmentWriter
-	loader   *loader
+	settings *settings.Settings
 
-	now                          time.Duration // Time for which the leader has been running.
-	clockReadAt                  time.Time
-	nextTickAt, fleetRefreshedAt time.Duration
-	shardTimeProposedAt          time.Duration
-	timer                        *time.Timer
-	wakeupAt                     time.Duration // When timer fires.
-	broadcastPaidAt              time.Duration // When the budget will have covered all broadcasts so far.
+	manifestLoader, dataLoader *loader
+	rechecker                  *rechecker
+	recheckedReturnCount       int
 
-	connectedHosts     []model.HostKey // Those that the engine has not been told about.
-	startedCount       int             // Triggers of this term that the engine has received.
-	loadingCount       int
+	now                             time.Duration // Shard time.
+	nextTickAt, shardTimeProposedAt time.Duration
+	timer                           *time.Timer
+	wakeupAt                        time.Duration // When timer fires.
+
+	startedCount       int // Triggers of this term that the engine has received.
+	load               float64
 	hasReportedBacklog bool // Admission counts a backlog, which only a later tick removes.
 	pinRequestCount    int  // Not yet added to the metric.
 
 	message []byte
 	report  model.Report
-	reply   model.BroadcastReply
+	ack     model.FeedAck
 }
 
 func newEventLoop(ctx context.Context, options *Options, collector *Collector, goroutines *sync.WaitGroup) *eventLoop {
 	loop := &eventLoop{
 		ctx: ctx, options: options, intake: collector.intake, inbox: collector.inbox,
-		fleet:    fleet{hub: options.Hub},
-		outbox:   outbox{pinLane: wire.Paced},
-		segments: newSegmentWriter(options, goroutines),
-		loader: &loader{
-			options: options, inbox: collector.inbox,
-			wake: wait.NewSignal(), errorLog: rate.Sometimes{Interval: errorLogInterval},
-		},
-		clockReadAt: time.Now(), timer: time.NewTimer(tickInterval),
+		outbox:         outbox{pinLane: wire.Paced},
+		segments:       newSegmentWriter(options, goroutines),
+		manifestLoader: newLoader(options, collector.inbox, false), dataLoader: newLoader(options, collector.inbox, true),
+		rechecker: &rechecker{options: options, inbox: collector.inbox, wake: wait.NewSignal()},
+		now:       options.clock.getTime(), timer: time.NewTimer(0),
 	}
-	// Clocks with a common phase make the broadcasts of all shards coincide, so they share frames and wake-ups.
-	loop.now = time.Duration(loop.clockReadAt.UnixNano()) % time.Hour
-	loop.engine = traversal.NewEngine(traversal.Options{
-		Shard: uint32(options.Shard), Term: options.Term,
-		ShardTimeOffset: loop.clockReadAt.Sub(options.ShardEpoch) - loop.now,
-	}, &loop.fleet, loop)
+	loop.tracker = feed.NewTracker(uint32(options.Shard), options.Term, options.State.GetFeed(), options.ReplayBytesPerSecond, loop)
+	loop.tracker.Phase = time.Duration(time.Now().UnixNano())%time.Hour - loop.now
+	loop.fleet = fleet{hub: options.Hub, tracker: loop.tracker}
+	loop.engine = traversal.NewEngine(loop.now, traversal.Options{MaxTraceBytes: model.MaxTraceBytes, GetWallTime: time.Now}, loop.tracker, loop)
+	loop.applySettings()
 	return loop
 }
 
 func (l *eventLoop) run(pending []shard.PendingTrace) {
 	defer l.options.Metrics.removeShard(strconv.Itoa(l.options.Shard))
-	l.fleet.refresh(l.now)
+	l.options.LeaderCount.Add(1)
+	defer l.options.LeaderCount.Add(-1)
+	l.fleet.copyHosts(l.now)
 	for _, trace := range pending {
-		for _, trigger := range trace.Triggers {
-			l.engine.AddTrigger(l.now, trace.TraceID, trace.TriggerIndex, trigger, true)
-		}
-		l.engine.SetTriggerTime(trace.TraceID, trace.TriggeredAt)
+		l.engine.ResumeTrace(trace.TraceID, trace.TriggerIndex, trace.Triggers, trace.TriggeredAt)
 	}
 	defer l.timer.Stop()
 	var events []event
@@ -114,53 +115,67 @@ func (l *eventLoop) run(pending []shard.PendingTrace) {
 }
 
 // scheduleWakeup sets the timer to a multiple of its interval, so that all shards share a wake-up. An engine with no
-// trace needs ticks only to start last passes. See journal/idle-cost.md.
+// trace needs ticks only for the feed. See journal/idle-cost.md.
 func (l *eventLoop) scheduleWakeup() {
 	interval := tickInterval
-	if stats := l.engine.GetStats(); stats.ActiveTraces+stats.BroadcastBacklog == 0 && !l.hasReportedBacklog {
-		interval = fleetRefreshInterval
+	if !l.hasTraces() && !l.hasReportedBacklog {
+		interval = idleTickInterval
 	}
-	if wakeupAt := l.now.Truncate(interval) + interval; wakeupAt != l.wakeupAt {
+	if wakeupAt := l.getNextMultiple(interval); wakeupAt != l.wakeupAt {
 		l.wakeupAt = wakeupAt
 		l.timer.Reset(wakeupAt - l.now)
 	}
 }
 
+func (l *eventLoop) getNextMultiple(interval time.Duration) time.Duration {
+	return (l.now + l.tracker.Phase).Truncate(interval) + interval - l.tracker.Phase
+}
+
+func (l *eventLoop) hasTraces() bool {
+	stats := l.engine.GetStats()
+	return stats.ActiveTraces+stats.ParkedTraces+stats.QueuedTraces > 0
+}
+
 func (l *eventLoop) advanceClock() {
-	now := time.Now()
-	elapsed := now.Sub(l.clockReadAt)
-	l.now, l.clockReadAt = l.now+min(elapsed, maxClockStep), now
-	if elapsed > maxClockStep {
-		l.engine.HandlePause(elapsed - maxClockStep)
+	previous := l.now
+	if l.now = l.options.clock.getTime(); l.now-previous > maxClockStep {
+		l.engine.HandlePause(l.now, l.now-previous)
 	}
 }
 
 func (l *eventLoop) runDueTasks() {
-	sinceRefresh := l.now - l.fleetRefreshedAt
-	if sinceRefresh >= fleetRefreshInterval || sinceRefresh >= tickInterval && len(l.connectedHosts) > 0 {
-		l.fleetRefreshedAt = l.now.Truncate(tickInterval)
-		l.fleet.refresh(l.now)
-		for _, key := range l.connectedHosts {
-			l.engine.HandleHostConnected(l.now, key)
-		}
-		l.connectedHosts = nil
-	}
 	if l.now >= l.nextTickAt {
 		schedulingDelay := l.now - l.nextTickAt
-		l.nextTickAt = l.now.Truncate(tickInterval) + tickInterval
+		l.nextTickAt = l.getNextMultiple(tickInterval)
+		l.fleet.refreshIfDue(l.now)
+		l.applySettings()
 		l.engine.Tick(l.now)
 		l.reportBacklog(schedulingDelay)
 		l.proposeShardTime()
+		if l.recheckedReturnCount != l.tracker.ReturnCount {
+			l.recheckedReturnCount = l.tracker.ReturnCount
+			l.rechecker.wake.Notify()
+		}
 	}
+	l.tracker.SendDueBatch(l.now, l.hasTraces())
 	l.outbox.sendAll()
 	l.segments.sealIfDue(l.ctx)
 }
 
+func (l *eventLoop) applySettings() {
+	if current := l.options.GetSettings(); current != l.settings {
+		l.settings = current
+		l.engine.SetSettings(current)
+		l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
+			controller.SetLimits(now, current.TriggerLimits, l.options.ShardCount)
+		})
+	}
+}
+
 // proposeShardTime proposes an empty command if traces are waiting and the log has no recent one.
 func (l *eventLoop) proposeShardTime() {
-	now := time.Since(l.options.ShardEpoch)
-	if l.hasReportedBacklog && now-max(l.shardTimeProposedAt, l.options.State.GetTime()) >= shardTimeInterval {
-		l.shardTimeProposedAt = now
+	if l.hasReportedBacklog && l.now-max(l.shardTimeProposedAt, l.options.State.GetTime()) >= shardTimeInterval {
+		l.shardTimeProposedAt = l.now
 		l.options.proposeCommand(&shard.Command{})
 	}
 }
@@ -168,16 +183,16 @@ func (l *eventLoop) proposeShardTime() {
 // prefetchEvents loads the traces of the first batch of events, and the messages of the second.
 func (l *eventLoop) prefetchEvents(events []event) {
 	const batchLength, reportHeaderBytes = traversal.PrefetchBatchLength, 192
-	accesses := make([]traversal.Access, 0, batchLength)
+	ids := make([]model.TraceID, 0, batchLength)
 	for i := range min(len(events), 2*batchLength) {
 		switch message := &events[i].message; {
 		case i >= batchLength:
 			prefetch.LoadSlice(message.Body[:min(len(message.Body), reportHeaderBytes)])
 		case message.Type == wire.TypeReport && len(message.Body) >= len(model.TraceID{}):
-			accesses = append(accesses, traversal.Access{TraceID: model.TraceID(message.Body), Host: message.Session.Host.Key})
+			ids = append(ids, model.TraceID(message.Body))
 		}
 	}
-	l.engine.PrefetchTraces(accesses)
+	l.engine.PrefetchTraces(ids)
 }
 
 func (l *eventLoop) handleEvent(event *event) {
@@ -187,55 +202,78 @@ func (l *eventLoop) handleEvent(event *event) {
 	}
 	var err error
 	sender := event.message.Session
-	if event.message.Type == wire.TypeReport {
+	switch host := l.fleet.findSender(l.now, sender.Host); {
+	case host == nil:
+	case event.message.Type == wire.TypeReport:
 		if err = wire.DecodeReport(event.message.Body, &l.report); err == nil {
-			l.engine.HandleReport(l.now, sender.Host.Key, sender.Incarnation, &l.report)
+			l.engine.HandleReport(l.now, host.view, sender.Incarnation, &l.report)
 		}
-	} else if err = wire.DecodeBroadcastReply(event.message.Body, &l.reply); err == nil {
-		l.engine.HandleBroadcastReply(l.now, sender.Host.Key, sender.Incarnation, &l.reply)
+	default:
+		if err = wire.DecodeFeedAck(event.message.Body, &l.ack); err == nil && l.ack.Term == l.options.Term {
+			l.handleAck(host.view, sender.Incarnation)
+		}
 	}
 	if err != nil {
 		sender.Fail(fmt.Errorf("decode message of type %d: %w", event.message.Type, err))
 	}
 }
 
+func (l *eventLoop) handleAck(host *feed.Host, incarnation uint64) {
+	if l.ack.ShardTime > l.now { // The clock was read before this batch of events.
+		if missed := l.ack.ShardTime - l.options.clock.getTime(); missed > maxClockError {
+			l.options.clock.addTime(missed)
+			l.tracker.Phase -= missed
+		}
+		l.advanceClock()
+	}
+	for _, refusal := range l.ack.Refusals {
+		l.options.Metrics.countTriggers(refusal.Name, model.OutcomeOverloaded, int(refusal.Count))
+		l.intake.updateAdmission(func(controller *admission.Controller, _ time.Duration) {
+			controller.RecordHostRefusals(refusal.Name, int(refusal.Count))
+		})
+	}
+	l.engine.HandleAck(l.now, host, incarnation, &l.ack)
+}
+
 func (l *eventLoop) startTraversals(index uint64, submissions []shard.Submission) {
 	l.startedCount += len(submissions)
 	for i := range submissions {
-		l.engine.AddTrigger(l.now, submissions[i].TraceID, index, submissions[i].Trigger, false)
+		l.engine.AddTrigger(l.now, submissions[i].TraceID, index, submissions[i].Trigger)
 	}
 }
 
-func (l *eventLoop) finishOldestSegment() {
-	committed := l.segments.takeOldest()
+func (l *eventLoop) finishSegment(sequence uint64) {
+	committed := l.segments.takeCommitted(sequence)
 	defer l.segments.recycle(committed)
 	l.options.Metrics.storedBytes.Add(float64(committed.byteCount))
 	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
-		controller.RecordStored(now, len(committed.traceIDs), committed.byteCount)
+		controller.RecordStored(now, len(committed.completions), committed.byteCount)
 	})
 	l.engine.HandleCommitted(l.now, committed.traceIDs...)
 }
 
 func (l *eventLoop) reportBacklog(schedulingDelay time.Duration) {
-	l.engine.SetDataBudget(max(traversal.DataBudgetBytes-l.segments.countBytes(), 0))
+	budget := min(max(nodeDataBudgetBytes/l.options.LeaderCount.Load(), minDataBudgetBytes), traversal.DataBudgetBytes)
+	l.engine.SetDataBudget(max(budget-l.segments.countBytes(), 0))
 	stats := l.engine.GetStats()
 	backlog := admission.Backlog{
-		Traces:          stats.AwaitingTraces + l.loadingCount,
+		Traces:          stats.AwaitingTraces,
 		Bytes:           stats.UnfetchedBytes + l.segments.countBytes(),
 		ActiveTraces:    stats.ActiveTraces,
-		BroadcastDelay:  l.broadcastPaidAt - l.now,
+		ParkedTraces:    stats.ParkedTraces,
+		MemoryLoad:      l.options.GetMemoryLoad(),
 		SchedulingDelay: schedulingDelay,
 	}
-	l.hasReportedBacklog = backlog.Traces+backlog.ActiveTraces > 0
-	var load float64
+	l.hasReportedBacklog = backlog.Traces+backlog.ActiveTraces+backlog.ParkedTraces > 0
 	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
 		unstartedCount := l.intake.submittedCount - l.startedCount
 		backlog.Traces += unstartedCount
 		backlog.ActiveTraces += unstartedCount
 		controller.SetBacklog(now, backlog)
-		load, l.outbox.pinLane = controller.GetLoad(), selectLane(controller)
+		l.load, l.outbox.pinLane = controller.GetLoad(), selectLane(controller)
+		l.tracker.SetGrants(controller.GetGrants())
 	})
-	l.options.Metrics.recordBacklog(strconv.Itoa(l.options.Shard), load, backlog)
+	l.options.Metrics.recordBacklog(strconv.Itoa(l.options.Shard), l.load, backlog)
 	l.options.Metrics.pinRequests.Add(float64(l.pinRequestCount))
 	l.pinRequestCount = 0
 }

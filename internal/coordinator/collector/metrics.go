@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxCountedNames bounds the label values of the trigger counter. Further names count as overflowName.
-	maxCountedNames = 1000
+	maxCountedNames = 10_000
 	overflowName    = "(other)"
 )
 
@@ -27,9 +27,9 @@ type Metrics struct {
 	// nameCount is the size of byName.
 	nameCount atomic.Int64
 
-	reopened, pinRequests, storedBytes, broadcastFingerprints, broadcastBytes prometheus.Counter
-	revisions                                                                 [model.StatusIncomplete + 1]prometheus.Counter
-	load, activeTraces, backlogBytes                                          *prometheus.GaugeVec
+	reopened, pinRequests, storedBytes, feedKeys, feedBytes, replays, confirmedLoss prometheus.Counter
+	revisions                                                                       [model.StatusIncomplete + 1]prometheus.Counter
+	load, activeTraces, parkedTraces, backlogBytes                                  *prometheus.GaugeVec
 }
 
 // NewMetrics registers the metrics of docs/monitoring.md.
@@ -43,15 +43,18 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		return factory.NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, []string{"shard"})
 	}
 	metrics := &Metrics{
-		triggers:              prometheus.NewDesc("triggers_total", "Admission decisions.", []string{"name", "outcome"}, nil),
-		reopened:              newCounter("reopened_traces_total", "Finished traces that a host reopened."),
-		pinRequests:           newCounter("pin_requests_total", "Pin and fetch requests sent to agents."),
-		storedBytes:           newCounter("stored_bytes_total", "Bytes of committed segments, before replication."),
-		broadcastFingerprints: newCounter("broadcast_fingerprints_total", "Trace fingerprints broadcast to the fleet."),
-		broadcastBytes:        newCounter("broadcast_bytes_total", "Broadcast bytes, summed over agents."),
-		load:                  newShardGauge("load_ratio", "Backlog of a led shard relative to its limit. Refusals start at 1."),
-		activeTraces:          newShardGauge("active_traces", "Unfinished traces of a led shard."),
-		backlogBytes:          newShardGauge("backlog_bytes", "Pinned bytes that a led shard has not stored yet."),
+		triggers:      prometheus.NewDesc("triggers_total", "Admission decisions.", []string{"name", "outcome"}, nil),
+		reopened:      newCounter("reopened_traces_total", "Finished traces that a host reopened."),
+		pinRequests:   newCounter("pin_requests_total", "Pin and fetch requests sent to agents."),
+		storedBytes:   newCounter("stored_bytes_total", "Bytes of committed segments, before replication."),
+		feedKeys:      newCounter("broadcast_fingerprints_total", "Triggers sent in the feed."),
+		feedBytes:     newCounter("broadcast_bytes_total", "Bytes of the trigger feed, summed over agents."),
+		replays:       newCounter("feed_replays_total", "Batches of the trigger feed that were repeated for one agent."),
+		confirmedLoss: newCounter("confirmed_loss_total", "Finished revisions in which a record proves the loss of spans."),
+		parkedTraces:  newShardGauge("parked_traces", "Unfinished traces of a led shard whose spans are stored."),
+		load:          newShardGauge("load_ratio", "Backlog of a led shard relative to its limit. Refusals start at 1."),
+		activeTraces:  newShardGauge("active_traces", "Unfinished traces of a led shard."),
+		backlogBytes:  newShardGauge("backlog_bytes", "Pinned bytes that a led shard has not stored yet."),
 	}
 	revisions := factory.NewCounterVec(prometheus.CounterOpts{Name: "revisions_total", Help: "Trace revisions written."}, []string{"status"})
 	for status := model.StatusCollecting; status <= model.StatusIncomplete; status++ {
@@ -107,12 +110,13 @@ func (m *Metrics) Collect(samples chan<- prometheus.Metric) {
 
 func (m *Metrics) recordBacklog(shard string, load float64, backlog admission.Backlog) {
 	m.load.WithLabelValues(shard).Set(load)
-	m.activeTraces.WithLabelValues(shard).Set(float64(backlog.ActiveTraces))
+	m.activeTraces.WithLabelValues(shard).Set(float64(backlog.ActiveTraces + backlog.ParkedTraces))
+	m.parkedTraces.WithLabelValues(shard).Set(float64(backlog.ParkedTraces))
 	m.backlogBytes.WithLabelValues(shard).Set(float64(backlog.Bytes))
 }
 
 func (m *Metrics) removeShard(shard string) {
-	for _, gauge := range []*prometheus.GaugeVec{m.load, m.activeTraces, m.backlogBytes} {
+	for _, gauge := range []*prometheus.GaugeVec{m.load, m.activeTraces, m.parkedTraces, m.backlogBytes} {
 		gauge.DeleteLabelValues(shard)
 	}
 }

@@ -25,6 +25,7 @@ const (
 // openSegment is a segment from its first revision until its commit.
 type openSegment struct {
 	builder     segment.Builder
+	sequence    uint64
 	byteCount   int64
 	traceIDs    []model.TraceID
 	completions []shard.Completion
@@ -81,7 +82,7 @@ func (w *segmentWriter) sealSegment(ctx context.Context) {
 	w.sequence++
 	sealed, sequence := w.current, w.sequence
 	proposed := make(chan struct{})
-	sealed.byteCount, sealed.proposed = int64(sealed.builder.Size()), proposed
+	sealed.sequence, sealed.byteCount, sealed.proposed = sequence, int64(sealed.builder.Size()), proposed
 	mayWrite, mayPropose := w.getProposedSignal(maxConcurrentWrites), w.getProposedSignal(1)
 	w.current, w.sealed = w.unused.Get().(*openSegment), append(w.sealed, sealed)
 	w.sealedBytes += sealed.byteCount
@@ -121,9 +122,10 @@ func (w *segmentWriter) writeUntilDurable(ctx context.Context, sequence uint64, 
 	}
 }
 
-// takeOldest removes the segment that has just been committed. The caller passes it to recycle.
-func (w *segmentWriter) takeOldest() *openSegment {
+// takeCommitted removes the segment that has just been committed. The caller passes it to recycle.
+func (w *segmentWriter) takeCommitted(sequence uint64) *openSegment {
 	committed := w.sealed[0]
+	w.options.checkSequence(sequence, committed.sequence)
 	w.sealed[0], w.sealed = nil, w.sealed[1:]
 	w.sealedBytes -= committed.byteCount
 	return committed

@@ -16,7 +16,7 @@ type Message struct {
 type Handler interface {
 	// HandleHello is called for each announcement. connected is true for the first of a session.
 	HandleHello(host *Host, connected bool)
-	// HandleShardMessages gets one frame's trigger requests, reports and broadcast replies for one shard.
+	// HandleShardMessages gets one frame's trigger requests, reports and feed acks for one shard.
 	// The slice is reused after the call.
 	HandleShardMessages(shard int, messages []Message)
 }

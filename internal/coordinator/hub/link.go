@@ -125,7 +125,7 @@ func (l *link) forwardFrame(frame []byte) (routing *wire.Routing, err error) {
 			if envelope.Lane.IsPaced() {
 				pacedCount++
 			}
-		case wire.TypeBroadcast, wire.TypeFeed:
+		case wire.TypeFeed:
 			message := wire.AppendMessage(nil, wire.Message{Type: messageType, Body: body})
 			for _, agent := range l.agents {
 				wire.Channel{Conn: agent, ID: l.id}.Send(wire.Batched, message) // All shards broadcast at about the same time.

@@ -109,7 +109,7 @@ func (s *Session) receiveMessage(message wire.Message, batch *shardBatch) {
 	switch message.Type {
 	case wire.TypeTriggerRequest, wire.TypeReport:
 		err = batch.addMessage(wire.PeekTraceID(message.Body).Shard(len(batch.byShard)), Message{message, s})
-	case wire.TypeBroadcastReply:
+	case wire.TypeFeedAck:
 		err = batch.addMessage(wire.PeekShard(message.Body), Message{message, s})
 	case wire.TypeHeartbeat:
 		status := new(model.HostStatus)

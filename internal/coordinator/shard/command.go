@@ -9,8 +9,11 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// formatVersion is the first byte of every command and snapshot.
-const formatVersion = 1
+// The first byte of every command and snapshot.
+const (
+	commandVersion  = 1
+	snapshotVersion = 2
+)
 
 // Submission is a trigger for one trace.
 type Submission struct {
@@ -39,7 +42,7 @@ type Command struct {
 // Encode returns the command as a log entry.
 func (c *Command) Encode() []byte {
 	dst := make([]byte, 0, 128+len(c.StoreCommand)+24*(len(c.Submissions)+len(c.Completions)))
-	dst = binary.AppendUvarint(append(dst, formatVersion), c.Sequence)
+	dst = binary.AppendUvarint(append(dst, commandVersion), c.Sequence)
 	dst = codec.AppendDuration(dst, c.Time)
 	dst = binary.AppendUvarint(dst, uint64(len(c.Submissions)))
 	var previous model.Trigger
@@ -57,7 +60,7 @@ func (c *Command) Encode() []byte {
 // Decode replaces c with the command in entry. It reuses the slices of c, and StoreCommand aliases entry.
 func (c *Command) Decode(entry []byte) error {
 	reader := codec.NewReader(entry)
-	if err := checkVersion(&reader); err != nil {
+	if _, err := readVersion(&reader, commandVersion); err != nil {
 		return err
 	}
 	c.Sequence, c.Time = reader.ReadUvarint(), reader.ReadDuration()
@@ -73,11 +76,12 @@ func (c *Command) Decode(entry []byte) error {
 	return reader.Finish()
 }
 
-func checkVersion(reader *codec.Reader) error {
-	if version := reader.ReadUint8(); version != formatVersion {
-		return fmt.Errorf("shard format version is %d, expected %d", version, formatVersion)
+func readVersion(reader *codec.Reader, newest uint8) (uint8, error) {
+	version := reader.ReadUint8()
+	if version == 0 || version > newest {
+		return 0, fmt.Errorf("shard format version is %d, expected at most %d: upgrade this binary", version, newest)
 	}
-	return nil
+	return version, nil
 }
 
 // appendTrigger encodes a trigger that equals *previous as one byte, which is the common case in a storm.

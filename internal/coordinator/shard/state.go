@@ -1,5 +1,5 @@
-// Package shard is the replicated state of one shard: the pending triggers, beside the store's segment catalog
-// (docs/formats/shard.md). It reads no clock and performs no I/O.
+// Package shard is the replicated state of one shard: the pending triggers and the trigger feed, beside the store's
+// segment catalog (docs/formats/shard.md). It reads no clock and performs no I/O.
 //
 // Invariant: a trace is pending from its first submission until a completion names the index of its latest
 // submission. The catalog change of that command is applied first, so a reader that finds a trace not pending and
@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -54,12 +55,14 @@ type State struct {
 	mutex     sync.RWMutex
 	shardTime time.Duration
 	pending   map[model.TraceID]pendingEntry
-	peakCount int // Of pending, since it was last copied.
+	feed      *feed.Log
+	keys      model.FeedKeys // Reused by Apply.
+	peakCount int            // Of pending, since it was last copied.
 }
 
 // NewState returns the state before the first log entry.
 func NewState(catalog Catalog) *State {
-	return &State{catalog: catalog, pending: map[model.TraceID]pendingEntry{}}
+	return &State{catalog: catalog, pending: map[model.TraceID]pendingEntry{}, feed: new(feed.Log)}
 }
 
 // Apply applies the committed command at index.
@@ -71,7 +74,9 @@ func (s *State) Apply(index, term uint64, command *Command) {
 	defer s.mutex.Unlock()
 	s.shardTime = max(s.shardTime, command.Time)
 	var shared []model.Trigger
+	s.keys = s.keys[:0]
 	for _, submission := range command.Submissions {
+		s.keys = s.keys.Append(submission.TraceID.FeedKey())
 		if entry, found := s.pending[submission.TraceID]; found {
 			if submission.Trigger.Name != "" {
 				entry.triggeredAt = s.shardTime
@@ -83,6 +88,9 @@ func (s *State) Apply(index, term uint64, command *Command) {
 			shared = []model.Trigger{submission.Trigger}
 		}
 		s.pending[submission.TraceID] = pendingEntry{index, s.shardTime, shared}
+	}
+	if len(s.keys) > 0 {
+		s.feed.Append(index, s.shardTime, s.keys)
 	}
 	s.peakCount = max(s.peakCount, len(s.pending))
 	for _, completion := range command.Completions {
@@ -100,6 +108,13 @@ func (s *State) GetTime() time.Duration {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.shardTime
+}
+
+// GetFeed returns the trigger feed, which Restore replaces.
+func (s *State) GetFeed() *feed.Log {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.feed
 }
 
 // GetTriggers returns the unfinished triggers of a trace. The caller must not modify them.
@@ -128,14 +143,14 @@ func (s *State) ListPending() []PendingTrace {
 	return traces
 }
 
-// Snapshot encodes the catalog and the pending traces.
+// Snapshot encodes the catalog, the pending traces and the feed.
 func (s *State) Snapshot() ([]byte, error) {
 	catalog, err := s.catalog.Snapshot()
 	if err != nil {
 		return nil, fmt.Errorf("snapshot segment catalog: %w", err)
 	}
 	traces := s.ListPending()
-	dst := codec.AppendDuration([]byte{formatVersion}, s.GetTime())
+	dst := codec.AppendDuration([]byte{snapshotVersion}, s.GetTime())
 	dst = binary.AppendUvarint(codec.AppendBytes(dst, catalog), uint64(len(traces)))
 	var previous model.Trigger
 	for _, trace := range traces {
@@ -145,13 +160,14 @@ func (s *State) Snapshot() ([]byte, error) {
 			dst = appendTrigger(dst, trigger, &previous)
 		}
 	}
-	return dst, nil
+	return s.GetFeed().AppendSnapshot(dst), nil
 }
 
 // Restore replaces the state with a result of Snapshot.
 func (s *State) Restore(snapshot []byte) error {
 	reader := codec.NewReader(snapshot)
-	if err := checkVersion(&reader); err != nil {
+	version, err := readVersion(&reader, snapshotVersion)
+	if err != nil {
 		return err
 	}
 	shardTime, catalog := reader.ReadDuration(), reader.ReadBytes()
@@ -164,6 +180,10 @@ func (s *State) Restore(snapshot []byte) error {
 		}
 		pending[id] = entry
 	}
+	log := new(feed.Log)
+	if version >= 2 {
+		log = feed.ReadLog(&reader)
+	}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("decode shard snapshot of %d bytes: %w", len(snapshot), err)
 	}
@@ -172,6 +192,6 @@ func (s *State) Restore(snapshot []byte) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.shardTime, s.pending = shardTime, pending
+	s.shardTime, s.pending, s.feed = shardTime, pending, log
 	return nil
 }

@@ -1,227 +1,240 @@
-// Package traversal collects triggered traces: it follows breadcrumbs from host to host, broadcasts when they cannot
-// prove the host set, fetches spans within a memory budget, and decides when a trace is finished.
+// Package traversal collects triggered traces. Its parts have one job each:
+//
+//   - finder (finder.go, report.go) follows breadcrumbs and feed matches from host to host.
+//   - fetcher (fetch.go) transfers span data within a memory budget.
+//   - verifier (verifier.go) decides how long a trace waits for its gaps and for the feed.
+//   - writer (writer.go) stores revisions and releases pins.
+//   - reopener (reopener.go) handles hosts that hold something of a trace that is not being collected.
+//   - Engine moves each trace through those parts (review.go, load.go).
 //
 // An Engine serves one shard for one Raft term. It is a deterministic state machine: it performs no I/O, starts no
-// goroutine and is not thread-safe. The parameter now is the leader's running time and never decreases.
+// goroutine and is not thread-safe. Its only clock is the shard time in the parameter now, which never decreases.
 //
 // Invariants:
 //   - A release covers only data that a committed revision holds, or that the size cap excludes.
-//   - At most one revision and one load of a trace are in flight.
-//   - A trace finishes only on host state that was read after its latest trigger. The exception is a silent host whose
-//     part was already received in full.
-//   - Only a trace that breadcrumbs closed with no loss is stored without loading its earlier revisions.
-//   - Handling a report costs time proportional to the report. Work proportional to a whole trace (review.go) runs on
-//     a timer, at the end of a pass, or when no host and no call is outstanding.
+//   - A trace has at most one revision or one load in flight.
+//   - Only a trace with no gap is stored without loading its earlier revisions.
+//   - Handling a report costs time proportional to the report, unless the trace is small and awaits nothing more.
 package traversal
 
 import (
 	"slices"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/block"
-	"github.com/dalmora-pay/retrace/internal/coordinator/broadcast"
-	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/breadcrumb"
+	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/settings"
 )
 
-const (
-	// DataBudgetBytes bounds the span data that one leader holds in traversals and unwritten segments.
-	DataBudgetBytes = 256 << 20
-	maxPooledTraces = 1 << 14
-	// The pool loses an eighth of its traces in each poolDecayInterval, so that the heap shrinks after a storm.
-	poolDecayInterval = time.Second
-)
+// DataBudgetBytes is the initial limit on the span data that one leader holds.
+const DataBudgetBytes = 256 << 20
 
 // Engine runs the traversals of one shard leader.
 type Engine struct {
-	options Options
-	fleet   Fleet
-	effects Effects
+	environment
+	traces traceTable
+	pool   collectionPool
+	timers timerWheel
 
-	now        time.Duration
-	startedAt  time.Duration // The first value of now.
-	isStarted  bool
-	pausedTime time.Duration
-
-	traces        traceTable
-	pool          []*trace
-	poolDecayedAt time.Duration
-	peers         map[model.HostKey]*peer
-	loads         map[model.TraceID]*load
-	timers        timerWheel
-	fetcher       fetcher
-	broadcasts    *broadcast.Tracker
-	lastPasses    lastPassQueue
-	stats         Stats
-
-	connectionCount     uint32        // The sum over all peers.
-	shortestSpanHistory time.Duration // Among the responsive hosts, at the latest pass.
-
-	// Reused, so that the arguments of effects are not allocated.
-	request  model.PinRequest
-	release  model.Release
-	manifest manifest.Manifest
-	revision model.Revision
-	decoder  block.Decoder
+	fetcher  fetcher
+	finder   finder
+	verifier verifier
+	writer   writer
+	reopener reopener
 }
 
-// NewEngine returns an engine with no trace. The caller adds every pending trigger before it passes any report.
-func NewEngine(options Options, fleet Fleet, effects Effects) *Engine {
-	options.applyDefaults()
-	return &Engine{
-		options: options, fleet: fleet, effects: effects,
-		traces:     newTraceTable(),
-		peers:      make(map[model.HostKey]*peer),
-		loads:      make(map[model.TraceID]*load),
-		fetcher:    fetcher{budget: DataBudgetBytes},
-		broadcasts: broadcast.NewTracker(options.Shard, options.Term),
-	}
+// NewEngine returns an engine with no trace. The caller resumes every pending trace before it passes any message.
+func NewEngine(now time.Duration, options Options, tracker *feed.Tracker, effects Effects) *Engine {
+	e := &Engine{environment: environment{Options: options, effects: effects, tracker: tracker, now: now}, traces: newTraceTable()}
+	e.timers.start(now)
+	e.fetcher = fetcher{environment: &e.environment, budget: DataBudgetBytes, peers: map[*feed.Host]*peer{}}
+	e.finder = finder{environment: &e.environment, fetcher: &e.fetcher}
+	e.verifier = verifier{environment: &e.environment}
+	e.writer = writer{environment: &e.environment}
+	e.reopener = reopener{environment: &e.environment, traces: &e.traces, inquiries: map[model.TraceID]*inquiry{}}
+	e.SetSettings(settings.NewDefault())
+	return e
 }
 
-// AddTrigger starts the traversal for a committed trigger, or joins the one in progress. triggerIndex is its Raft
-// index. resumed says that the trigger was pending at the election, so an earlier leader may have stored a revision.
-func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex uint64, trigger model.Trigger, resumed bool) {
-	e.setTime(now)
-	t := e.traces.findTrace(id)
-	if t == nil {
-		t = e.createTrace(id, triggerIndex, trigger)
-	} else if triggerIndex > t.triggerIndex {
-		t.triggerIndex, t.needsRefresh = triggerIndex, true
-	}
-	t.triggers = model.MergeTrigger(t.triggers, trigger)
-	t.triggeredAt, t.settlesAt, t.isSettled, t.isResumed = now, now+e.options.SettleWindow, false, resumed
-	if trigger.Name != "" {
-		t.waitStart = now
-	}
-	e.invalidatePasses(t)
-	if resumed || trigger.Name == "" {
-		e.loadRevisions(t)
-	}
-	e.addOrigin(t, trigger)
-	e.advanceTrace(t)
-}
-
-// SetTriggerTime passes the shard time of a resumed trace's latest trigger. Options.SettleWindow and
-// Options.TraceTimeout count from then, so that repeated elections cannot postpone the finish without end.
-func (e *Engine) SetTriggerTime(id model.TraceID, shardTime time.Duration) {
-	t := e.traces.findTrace(id)
-	e.continueWait(t, shardTime)
-	t.settlesAt = t.waitStart + e.options.SettleWindow
-}
-
-func (e *Engine) continueWait(t *trace, shardTime time.Duration) {
-	t.waitStart = min(t.waitStart, shardTime-e.getShardTime(0))
-}
-
-// HandleHostConnected says that the host has a new connection, so messages to and from it may have been lost. Each
-// trace that involves the host repeats its request at its next review.
-func (e *Engine) HandleHostConnected(now time.Duration, host model.HostKey) {
-	e.setTime(now)
-	e.broadcasts.RequestFullBroadcast(host)
-	if p := e.peers[host]; p != nil {
-		p.connectionCount++
-		e.connectionCount++
-		p.isAwaited = false
-	}
-}
-
-// HandlePause accounts for real time that the caller excludes from now, such as a suspension of the process. Timeouts
-// ignore that time, but ages that hosts report include it.
-func (e *Engine) HandlePause(duration time.Duration) { e.pausedTime += duration }
-
-// Tick runs the timers that are due. The caller invokes it about every 10 ms.
-func (e *Engine) Tick(now time.Duration) {
-	e.setTime(now)
-	e.timers.fireDue(now, e.reviewTrace)
-	e.startLastPasses()
-	e.recheckReturnedHosts()
-	e.sendPasses()
-	e.endPasses()
-	e.sendFetches()
-	if now-e.poolDecayedAt >= poolDecayInterval {
-		e.pool, e.poolDecayedAt = slices.Delete(e.pool, 0, (len(e.pool)+7)/8), now
-	}
+// SetSettings applies the cluster settings to the spans that are read from now on.
+func (e *Engine) SetSettings(current *settings.Settings) {
+	e.exportWait = time.Duration(current.ExportWait)
+	e.verifier.scanner.Declarations, e.verifier.scanner.BreadcrumbKey = settings.NewMatcher(current), breadcrumb.NewKey(current.ClusterID)
 }
 
 // SetDataBudget sets the span bytes that the engine may hold or have requested. At zero it pins with no credit.
 func (e *Engine) SetDataBudget(bytes int64) { e.fetcher.budget = bytes }
 
-// GetStats returns the backlog and the counters in constant time.
+// GetStats returns the backlog in constant time.
 func (e *Engine) GetStats() Stats {
 	stats := e.stats
-	stats.ActiveTraces = e.traces.count
-	stats.BroadcastBacklog, stats.BroadcastFingerprints = e.broadcasts.GetBacklog(), e.broadcasts.GetFingerprintCount()
+	stats.ParkedTraces, stats.QueuedTraces = e.traces.count-stats.ActiveTraces, len(e.reopener.inquiries)
 	return stats
 }
 
-func (e *Engine) setTime(now time.Duration) {
-	if !e.isStarted {
-		e.isStarted, e.startedAt = true, now
-		e.timers.start(now)
-	}
+// AddTrigger starts the traversal for a committed trigger, or joins the one in progress. triggerIndex is its Raft index.
+func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex uint64, trigger model.Trigger) {
 	e.now = now
-}
-
-// getRealTime returns the time on the clock that ages from hosts are compared with.
-func (e *Engine) getRealTime() time.Duration { return e.now + e.pausedTime }
-
-// getShardTime converts a value of now. The result is late by any pause since then.
-func (e *Engine) getShardTime(now time.Duration) time.Duration {
-	return now + e.pausedTime + e.options.ShardTimeOffset
-}
-
-func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger model.Trigger) *trace {
-	var t *trace
-	if last := len(e.pool) - 1; last >= 0 {
-		t, e.pool[last], e.pool = e.pool[last], nil, e.pool[:last]
-		prefetchHeaders(e.pool[max(last-2, 0):max(last-1, 0)])
-	} else {
-		t = newTrace()
+	fedAt, t := e.tracker.AddPosition(now, triggerIndex), e.traces.findTrace(id)
+	if t == nil {
+		t = e.createTrace(id, triggerIndex, trigger, now)
 	}
-	t.id, t.firstTriggerIndex, t.triggerIndex = id, triggerIndex, triggerIndex
-	t.acceptedAtUnixMicro, t.waitStart, t.requestStart = trigger.AcceptedAtUnixMicro, e.now, e.getRealTime()
-	t.connectionCount, t.subscribedAt = e.connectionCount, broadcast.NeverSubscribed
+	t.triggerIndex, t.isNamed = triggerIndex, t.isNamed || trigger.Name != ""
+	t.triggers = model.MergeTrigger(t.triggers, trigger)
+	source, hasOrigin := getOrigin(trigger)
+	if t.isFinishing() {
+		if t.isNamedAgain = t.isNamedAgain || trigger.Name != ""; hasOrigin {
+			t.origins = append(t.origins, source)
+		}
+		return
+	}
+	e.verifier.recordTrigger(t, fedAt)
+	if trigger.Name == "" || !hasOrigin || len(t.origins) > 0 {
+		e.loadRevisions(t)
+	}
+	if trigger.Name != "" || hasOrigin {
+		e.unparkTrace(t)
+		t.parked = nil
+	}
+	if hasOrigin && t.loadNumber != 0 {
+		t.origins = append(t.origins, source)
+	} else if hasOrigin {
+		e.finder.askOrigin(t, source)
+	}
+	e.advanceTrace(t)
+}
+
+func getOrigin(trigger model.Trigger) (source origin, hasOrigin bool) {
+	return origin{name: trigger.Host, hasRecords: trigger.Name == ""}, trigger.Host != "" && !trigger.FromCoordinator
+}
+
+// ResumeTrace continues a trace that was pending at the election. acceptedAt is the shard time of its trigger.
+func (e *Engine) ResumeTrace(id model.TraceID, triggerIndex uint64, triggers []model.Trigger, acceptedAt time.Duration) {
+	t := e.createTrace(id, triggerIndex, triggers[0], acceptedAt)
+	t.triggers = slices.Clip(triggers)
+	for _, trigger := range triggers {
+		if source, hasOrigin := getOrigin(trigger); hasOrigin {
+			source.isResumed = true
+			t.origins = append(t.origins, source)
+		}
+		t.isNamed = t.isNamed || trigger.Name != ""
+	}
+	e.verifier.renewTrigger(t) // The hosts' answers to the feed went to the previous leader.
+	e.loadRevisions(t)
+	e.updateCounts(t)
+}
+
+// HandleReport applies an answer, an update or a reminder. The engine keeps report.Data, which must not change, and
+// nothing else of the report.
+func (e *Engine) HandleReport(now time.Duration, host *feed.Host, incarnation uint64, report *model.Report) {
+	if e.now = now; report.Flags&model.ReportAnswer == 0 {
+		host.CountUpdate()
+	}
+	t := e.traces.findTrace(report.TraceID)
+	if t == nil || t.isFinishing() {
+		e.reopener.addReport(host, incarnation, report)
+		return
+	}
+	e.unparkTrace(t)
+	if mayBeStored := e.finder.applyReport(t, host, incarnation, report); mayBeStored {
+		e.loadRevisions(t)
+	}
+	e.advanceTrace(t)
+	e.fetcher.sendFetches()
+}
+
+// HandleAck asks the host for each trace that it has matched, and records what its ack proves.
+func (e *Engine) HandleAck(now time.Duration, host *feed.Host, incarnation uint64, ack *model.FeedAck) {
+	e.now = now
+	for id, t := range e.traces.lookUpTraces(ack.Matches) {
+		if t == nil || t.isFinishing() {
+			e.reopener.addMatch(host, id)
+			continue
+		}
+		e.unparkTrace(t)
+		e.finder.requireHost(t, host)
+		e.advanceTrace(t)
+	}
+	e.tracker.HandleAck(now, host, incarnation, ack)
+}
+
+// HandleCommitted says that the revisions of these traces from Effects.StoreRevision are committed. The caller has
+// already added every trigger that precedes them in the log.
+func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
+	e.now = now
+	for _, t := range e.traces.lookUpTraces(ids) {
+		wasFinishing := t.isFinishing()
+		if e.writer.releasePins(t); !wasFinishing {
+			e.continueTrace(t)
+			continue
+		}
+		e.detachCollection(t)
+		e.traces.removeTrace(t)
+		if t.timerTick = 0; t.triggerIndex > t.storedTriggerIndex { // As if those triggers had arrived after the commit.
+			next := e.createTrace(t.id, t.triggerIndex, t.triggers[0], now)
+			next.triggers, next.origins, next.isNamed = t.triggers, append(next.origins, t.origins...), t.isNamedAgain
+			e.loadRevisions(next)
+			e.updateCounts(next)
+		}
+	}
+}
+
+// Recheck reopens a finished trace if one of the hosts that it lists as unreachable has returned.
+func (e *Engine) Recheck(id model.TraceID, unreachableHosts []string) {
+	if slices.ContainsFunc(unreachableHosts, func(name string) bool { return e.tracker.GetHost(name).IsAwaited() }) && e.traces.findTrace(id) == nil {
+		e.reopener.getInquiry(id).needsRecheck = true
+	}
+}
+
+// HandlePause says that the leader has not run for duration, so the hosts get time to be heard before any timeout.
+func (e *Engine) HandlePause(now, duration time.Duration) {
+	e.tracker.HandlePause(duration)
+	e.verifier.graceEndsAt = max(e.verifier.graceEndsAt, now+min(duration, replyGrace))
+}
+
+// Tick runs the timers that are due. The caller invokes it about every 10 ms.
+func (e *Engine) Tick(now time.Duration) {
+	e.now = now
+	e.tracker.Refresh(now)
+	e.timers.fireDue(now, e.reviewTrace)
+	e.fetcher.sendFetches()
+	e.fetcher.removeIdlePeers()
+	e.reopener.startLoads()
+	e.pool.decayPool(now)
+}
+
+func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger model.Trigger, acceptedAt time.Duration) *trace {
+	t := &trace{id: id, firstTriggerIndex: triggerIndex, triggerIndex: triggerIndex, acceptedAtUnixMicro: trigger.AcceptedAtUnixMicro}
+	e.verifier.startPeriod(t, acceptedAt)
+	e.attachCollection(t)
 	e.traces.addTrace(t)
-	e.timers.schedule(t, e.now+minReviewInterval)
-	if len(e.loads) > 0 {
-		e.adoptReminders(t)
-	}
+	t.origins = e.reopener.takeHosts(id)
 	return t
 }
 
-func (e *Engine) removeTrace(t *trace) {
-	e.discardEvidence(t)
-	e.updateAwaitingCount(t)
-	e.traces.removeTrace(t)
-	t.lifecycle = lifecycle{triggers: t.triggers[:0]}
-	if len(e.pool) < maxPooledTraces && t.isSmall() {
-		e.pool = append(e.pool, t)
-	}
+func (e *Engine) attachCollection(t *trace) {
+	t.collection = e.pool.takeCollection()
+	e.stats.ActiveTraces++
+	e.timers.schedule(t, e.now+minReviewInterval)
 }
 
-// discardEvidence forgets everything that hosts reported for the trace, and returns its share of the budget.
-func (e *Engine) discardEvidence(t *trace) {
-	for _, m := range t.members {
-		e.returnCredit(m)
-		e.setStream(t, m, 0, 0)
+// detachCollection forgets everything that hosts reported for the trace, and returns its share of the budget.
+func (e *Engine) detachCollection(t *trace) {
+	if t.collection == nil {
+		return
 	}
-	e.dropChunks(t)
-	t.resetEvidence()
+	if e.fetcher.cancelTransfers(t); t.parked != nil {
+		t.facts.CalleeServices = slices.Clone(t.facts.CalleeServices) // It aliased the collection.
+	}
+	e.pool.returnCollection(t.collection)
+	t.collection = nil
+	e.stats.ActiveTraces--
+	e.updateCounts(t)
 }
 
-// updateAwaitingCount leaves out resumed traces that broadcast. A failover resumes a whole settle window of them at once,
-// and their hosts still hold the pins.
-func (e *Engine) updateAwaitingCount(t *trace) {
-	setCounted(&t.isAwaiting, t.unansweredCount+t.unfetchedCount > t.excludedCount && (!t.isResumed || !t.hasBroadcast), &e.stats.AwaitingTraces)
-}
-
-// setCounted sets *flag to value and keeps *count equal to the count of set flags.
-func setCounted(flag *bool, value bool, count *int) {
-	switch {
-	case value && !*flag:
-		*count++
-	case !value && *flag:
-		*count--
-	}
-	*flag = value
+func (e *Engine) updateCounts(t *trace) {
+	isActive := t.collection != nil
+	setCounted(&t.isAwaiting, isActive && t.isNamed && (t.promptCount > 0 || t.loadNumber != 0), &e.stats.AwaitingTraces)
+	setCounted(&t.isReopened, isActive && !t.isNamed, &e.reopener.activeCount)
 }

@@ -1,6 +1,11 @@
 package traversal
 
 import (
+	"maps"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/evidence"
+	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
@@ -11,25 +16,55 @@ const (
 	maxFetchCredit  = 1 << 20
 	// hostBudgetDivisor bounds the share of the budget that requests to one host may take.
 	hostBudgetDivisor = 8
+	pinAverageWeight  = 64
+	peerSweepInterval = time.Minute
 )
 
-// fetcher schedules requests for pinned data, oldest first.
+// fetcher sends requests with credit for span data, and holds that data until it is stored. It fetches the oldest first.
 //
-// The budget cannot deadlock: credit returns when a host answers or falls silent, and a trace stores what it holds
-// after Options.CollectingDelay even if it lacks other data.
+// The budget cannot deadlock: credit returns when a host answers or lags, and a trace stores what it holds after
+// collectingDelay even if it lacks other data.
 type fetcher struct {
+	*environment
 	budget         int64
+	peers          map[*feed.Host]*peer
+	peersSweptAt   time.Duration
 	queue          []memberReference
 	unblockedPeers []*peer // Peers that have blocked fetches and returned credit.
 	scaledPinBytes uint64  // pinAverageWeight times the moving average of the size of a pin.
+	request        model.PinRequest
 }
 
-const pinAverageWeight = 64
+// peer is the state of the transfers from one host, over all traces.
+type peer struct {
+	host           *feed.Host
+	answeredAt     time.Duration
+	requestedBytes int64
+	blockedFetches []memberReference // Waiting until requestedBytes is below the cap for one host.
+	isUnblocked    bool              // The peer is in fetcher.unblockedPeers.
+}
 
 type memberReference struct {
 	trace      *trace
-	member     *member
+	collection *collection
 	generation uint32
+	index      int32
+}
+
+func (f *fetcher) getPeer(host *feed.Host) *peer {
+	p := f.peers[host]
+	if p == nil {
+		p = &peer{host: host}
+		f.peers[host] = p
+	}
+	return p
+}
+
+func (f *fetcher) removeIdlePeers() {
+	if f.now-f.peersSweptAt >= peerSweepInterval {
+		f.peersSweptAt = f.now
+		maps.DeleteFunc(f.peers, func(host *feed.Host, _ *peer) bool { return f.tracker.Resolve(host.Key) != host })
+	}
 }
 
 func (f *fetcher) recordPinSize(size uint64) {
@@ -38,13 +73,12 @@ func (f *fetcher) recordPinSize(size uint64) {
 
 func (f *fetcher) isPeerFull(p *peer) bool { return p.requestedBytes*hostBudgetDivisor >= f.budget }
 
-func (e *Engine) getUsedBytes() int64 { return e.stats.HeldBytes + e.stats.RequestedBytes }
+func (f *fetcher) getUsedBytes() int64 { return f.stats.HeldBytes + f.stats.RequestedBytes }
 
 // getInlineCredit returns the credit for a request to a host whose data size is unknown. The last quarter of the
 // budget is for fetches, so older traces go first under load.
-func (e *Engine) getInlineCredit(p *peer) uint32 {
-	f := &e.fetcher
-	switch used := e.getUsedBytes(); {
+func (f *fetcher) getInlineCredit(p *peer) uint32 {
+	switch used := f.getUsedBytes(); {
 	case used >= f.budget/4*3 || f.isPeerFull(p):
 		return 0
 	case used+maxInlineCredit <= f.budget/(2*hostBudgetDivisor):
@@ -54,72 +88,98 @@ func (e *Engine) getInlineCredit(p *peer) uint32 {
 	}
 }
 
+// sendRequest sends nothing to a host that no trace awaits. On its return the feed finds what it holds.
+func (f *fetcher) sendRequest(t *trace, m *member, credit uint32, isFetch bool) {
+	host := m.peer.host
+	if !m.isUnanswered && !m.isFetching {
+		m.awaitedSince = f.now
+	}
+	if m.requestedAt, m.isFetching, m.sessionCount = f.now, isFetch, host.SessionCount; !host.IsAwaited() {
+		m.sessionCount--
+		return
+	}
+	f.reserveCredit(m, credit)
+	f.request = model.PinRequest{TraceID: t.id, TriggerIndex: t.triggerIndex, PinID: m.pinID, Offset: m.offset, Credit: credit, Fetch: isFetch}
+	f.effects.SendPin(host, &f.request)
+}
+
 // reserveCredit replaces the member's credit.
-func (e *Engine) reserveCredit(m *member, credit uint32) {
+func (f *fetcher) reserveCredit(m *member, credit uint32) {
 	p, change := m.peer, int64(credit)-int64(m.credit)
+	if change == 0 {
+		return
+	}
 	m.credit = credit
 	p.requestedBytes += change
-	e.stats.RequestedBytes += change
+	f.stats.RequestedBytes += change
 	if change < 0 && len(p.blockedFetches) > 0 && !p.isUnblocked {
 		p.isUnblocked = true
-		e.fetcher.unblockedPeers = append(e.fetcher.unblockedPeers, p)
+		f.unblockedPeers = append(f.unblockedPeers, p)
 	}
 }
 
-func (e *Engine) returnCredit(m *member) { e.reserveCredit(m, 0) }
-
-func (e *Engine) setStream(t *trace, m *member, offset, endOffset uint64) {
-	e.stats.UnfetchedBytes += int64(endOffset-offset) - int64(m.endOffset-m.offset)
+// setStream sets the member's offsets, and updates its share of the backlog. A host that lags has no share.
+func (f *fetcher) setStream(t *trace, m *member, offset, endOffset uint64) {
+	if m.isPrompt {
+		f.stats.UnfetchedBytes -= int64(m.endOffset - m.offset)
+	}
 	m.offset, m.endOffset = offset, endOffset
-	setCounted(&m.isUnfetched, offset < endOffset, &t.unfetchedCount)
+	isOverdue := (m.isUnanswered || m.isFetching) && f.now-m.awaitedSince >= gapTimeout
+	if setCounted(&m.isPrompt, m.isAwaited() && m.peer.host.IsPrompt() && !isOverdue, &t.promptCount); m.isPrompt {
+		f.stats.UnfetchedBytes += int64(endOffset - offset)
+	} else {
+		f.reserveCredit(m, 0)
+	}
 }
 
 // receiveData takes the part of a report's data that continues the member's stream, and queues a fetch for the rest.
-func (e *Engine) receiveData(t *trace, m *member, report *model.Report) {
-	offset, endOffset := m.offset, max(m.endOffset, report.EndOffset)
+func (f *fetcher) receiveData(t *trace, index int, report *model.Report) {
+	m, isAnswer := &t.members[index], report.Flags&model.ReportAnswer != 0
+	offset, endOffset, dataEnd := m.offset, max(m.endOffset, report.EndOffset), report.DataOffset+uint64(len(report.Data))
 	if report.ReleasedOffset > offset {
 		offset, m.hasSkipped = report.ReleasedOffset, true
-		e.loadRevisions(t)
 	}
-	dataEnd := report.DataOffset + uint64(len(report.Data))
-	// Credit that an answer left is not reserved, so updates can exceed the budget. They are then fetched again.
-	hasCapacity := report.Flags&model.ReportAnswer != 0 || e.stats.HeldBytes < e.fetcher.budget
+	// Data without reserved credit can exceed the budget. It is then fetched again.
+	hasCapacity := m.credit > 0 || f.stats.HeldBytes < f.budget
+	// A repeated answer must not end the current fetch, or each one would start another chain of fetches.
+	if isAnswer && (dataEnd > m.offset || offset == endOffset) || !m.isFetching {
+		m.isFetching, m.peer.answeredAt = false, f.now
+		f.reserveCredit(m, 0)
+	}
 	if hasCapacity && report.DataOffset <= offset && offset < dataEnd && !t.isOversized {
 		blocks := report.Data[offset-report.DataOffset:]
-		spanBytes := t.spanBytes + uint64(len(blocks))*report.SpanBytes/max(report.EndOffset, dataEnd)
-		if t.isOversized = spanBytes > e.options.MaxTraceBytes; !t.isOversized {
-			e.holdChunk(t, chunk{member: m, blocks: blocks})
-			offset, t.spanBytes = dataEnd, spanBytes
+		spanBytes := t.evidence.SpanBytes + uint64(len(blocks))*report.SpanBytes/max(report.EndOffset, dataEnd)
+		if t.isOversized = spanBytes > f.MaxTraceBytes; !t.isOversized {
+			f.holdChunk(t, chunk{index, blocks})
+			offset, t.evidence.SpanBytes = dataEnd, spanBytes
 		}
 	}
-	if t.isOversized && offset < endOffset {
-		offset, m.AccountedSpanCount = endOffset, m.seenSpanCount
-		m.Flags |= manifest.HostSizeLimit
+	isCutOff := t.isOversized && offset < endOffset
+	if isCutOff {
+		offset = endOffset
+		t.evidence.AddFlags(index, manifest.HostSizeLimit)
 	}
-	e.setStream(t, m, offset, max(offset, endOffset))
-	if m.isUnfetched {
-		e.queueFetch(t, m)
-	} else if m.seenSpanCount > m.AccountedSpanCount {
-		m.SpanCount += m.seenSpanCount - m.AccountedSpanCount
-		m.AccountedSpanCount, t.hasGrown = m.seenSpanCount, true
+	if offset >= endOffset {
+		m.isFetching = false
+		t.evidence.Parts[index].AccountForSpans(!isCutOff)
+	} else if !m.isQueued && !m.isFetching {
+		m.isQueued = true
+		f.queue = append(f.queue, memberReference{t, t.collection, t.generation, int32(index)})
 	}
+	f.setStream(t, m, offset, max(offset, endOffset))
 }
 
-func (e *Engine) holdChunk(t *trace, received chunk) {
-	if len(t.chunks) == 0 {
-		t.heldSince = e.now
-		e.timers.schedule(t, e.now+e.options.CollectingDelay)
-	}
-	if t.chunks = append(t.chunks, received); len(t.chunks) == inlineLength+1 {
+func (f *fetcher) holdChunk(t *trace, received chunk) {
+	if t.chunks = append(t.chunks, received); len(t.chunks) == evidence.InlineLength+1 {
 		clear(t.inline.chunks[:]) // The list has moved. Its old copy would keep network frames alive.
 	}
 	t.heldBytes += int64(len(received.blocks))
-	e.stats.HeldBytes += int64(len(received.blocks))
+	f.stats.HeldBytes += int64(len(received.blocks))
 }
 
 // copyChunks moves the held data of a waiting trace out of network frames, which are much larger than one chunk.
-func (t *trace) copyChunks() {
-	aliased, size := t.chunks[t.copiedCount:], 0
+func (c *collection) copyChunks() {
+	aliased, size := c.chunks[c.copiedCount:], 0
 	prefetchChunks(aliased)
 	for _, held := range aliased {
 		size += len(held.blocks)
@@ -129,53 +189,54 @@ func (t *trace) copyChunks() {
 		copied = append(copied, held.blocks...)
 		aliased[index].blocks = copied[len(copied)-len(held.blocks):]
 	}
-	t.copiedCount = len(t.chunks)
+	c.copiedCount = len(c.chunks)
 }
 
-func (e *Engine) dropChunks(t *trace) {
+func (e *environment) dropChunks(t *trace) {
 	e.stats.HeldBytes -= t.heldBytes
 	clear(t.chunks)
-	t.chunks, t.copiedCount, t.heldBytes = t.chunks[:0], 0, 0
+	t.chunks, t.copiedCount, t.scannedCount, t.heldBytes = t.chunks[:0], 0, 0, 0
 }
 
-func (e *Engine) queueFetch(t *trace, m *member) {
-	if !m.isQueued && !m.isFetching {
-		m.isQueued = true
-		e.fetcher.queue = append(e.fetcher.queue, memberReference{t, m, t.generation})
+// cancelTransfers returns the trace's share of the budget and of the backlog.
+func (f *fetcher) cancelTransfers(t *trace) {
+	for index := range t.members {
+		t.members[index].isUnanswered = false
+		f.setStream(t, &t.members[index], 0, 0)
 	}
+	f.dropChunks(t)
 }
 
 // sendFetches sends queued fetches while the budget has space.
-func (e *Engine) sendFetches() {
-	f := &e.fetcher
-	for e.getUsedBytes() < f.budget {
+func (f *fetcher) sendFetches() {
+	for f.getUsedBytes() < f.budget {
 		switch {
 		case len(f.unblockedPeers) > 0:
 			if p := f.unblockedPeers[0]; len(p.blockedFetches) > 0 && !f.isPeerFull(p) {
-				e.sendFetch(popFront(&p.blockedFetches))
+				f.sendFetch(popFront(&p.blockedFetches))
 			} else {
 				popFront(&f.unblockedPeers).isUnblocked = false
 			}
 		case len(f.queue) > 0:
-			e.sendFetch(popFront(&f.queue))
+			f.sendFetch(popFront(&f.queue))
 		default:
 			return
 		}
 	}
 }
 
-func (e *Engine) sendFetch(reference memberReference) {
-	t, m := reference.trace, reference.member
-	switch {
-	case reference.generation != t.generation:
-	case !m.isUnfetched || m.isUnanswered: // An answer queues the fetch again.
+func (f *fetcher) sendFetch(reference memberReference) {
+	if reference.generation != reference.collection.generation {
+		return
+	}
+	switch m := &reference.collection.members[reference.index]; {
+	case !m.isUnfetched() || m.isUnanswered: // An answer queues the fetch again.
 		m.isQueued = false
-	case e.fetcher.isPeerFull(m.peer):
+	case f.isPeerFull(m.peer):
 		m.peer.blockedFetches = append(m.peer.blockedFetches, reference)
 	default:
 		m.isQueued = false
-		e.stats.Fetches++
-		credit := min(m.endOffset-m.offset+minInlineCredit, maxFetchCredit, uint64(e.fetcher.budget/hostBudgetDivisor)+1)
-		e.sendRequest(t, m, uint32(credit), true)
+		credit := min(m.endOffset-m.offset+minInlineCredit, maxFetchCredit, uint64(f.budget/hostBudgetDivisor)+1)
+		f.sendRequest(reference.trace, m, uint32(credit), true)
 	}
 }

@@ -1,60 +1,54 @@
 package traversal
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// load is a call of Effects.LoadRevisions that has no result yet.
-type load struct {
-	reminders []reminder
-	// isStale says that a traversal started after the load, so the result may lack a revision.
-	isStale bool
+// loadRevisions starts to load the trace's last manifest unless that was done, and reports whether a load is in flight.
+func (e *Engine) loadRevisions(t *trace) bool {
+	if !t.isLoaded && t.loadNumber == 0 {
+		t.loadNumber = e.startLoad(t.id, false)
+	}
+	return t.loadNumber != 0
 }
 
-// HandleLoaded passes the result of Effects.LoadRevisions: the trace's revisions in commit order, which the engine
-// keeps. The caller must have been the shard's leader when the result was read.
-func (e *Engine) HandleLoaded(now time.Duration, id model.TraceID, revisions []model.Revision) {
-	e.setTime(now)
-	finished, t := e.loads[id], e.traces.findTrace(id)
-	delete(e.loads, id)
-	switch {
-	case finished == nil:
-	case t == nil && !finished.isStale:
-		e.answerReminders(id, finished.reminders, revisions)
-	case t == nil && len(finished.reminders) > 0:
-		e.startLoad(id).reminders = finished.reminders
-	case t == nil || t.load != loadRunning:
-	case finished.isStale:
-		e.startLoad(id)
-	default:
-		t.load = loadDone
-		if stored, isValid := decodeLastManifest(revisions); isValid {
-			e.restoreTrace(t, &stored, revisions)
+// HandleLoaded passes the result of Effects.LoadRevisions: the trace's revisions in commit order. The caller must have
+// been the shard's leader when the result was read.
+func (e *Engine) HandleLoaded(now time.Duration, load Load, revisions []model.Revision) {
+	e.now = now
+	t := e.traces.findTrace(load.TraceID)
+	if t == nil || t.loadNumber != load.Number {
+		e.reopener.handleLoaded(load, revisions)
+		return
+	}
+	t.loadNumber, t.isLoaded = 0, true
+	if load.WithData {
+		e.scanRevisions(t, revisions)
+	} else if stored, isValid := decodeLastManifest(revisions); isValid {
+		e.restoreTrace(t, &stored, &revisions[len(revisions)-1])
+	} else {
+		t.markSkippedDataLost()
+	}
+	for _, source := range t.origins {
+		e.finder.askOrigin(t, source)
+	}
+	t.origins = nil
+	e.reviewTrace(t)
+}
+
+// markSkippedDataLost handles data that hosts have released for a revision that retention has since deleted.
+func (t *trace) markSkippedDataLost() {
+	for index := range t.members {
+		if t.members[index].hasSkipped {
+			t.evidence.AddFlags(index, manifest.HostHistoryExpired|manifest.HostSpansLost|manifest.HostSummaryReplaced)
 		}
-		e.reviewTrace(t)
 	}
-}
-
-// loadRevisions loads the earlier revisions of an active trace, once.
-func (e *Engine) loadRevisions(t *trace) {
-	if t.load == loadNotStarted && t.storingStatus == 0 {
-		t.load = loadRunning
-		e.startLoad(t.id)
-	}
-}
-
-func (e *Engine) startLoad(id model.TraceID) *load {
-	running := e.loads[id]
-	if running == nil {
-		running = new(load)
-		e.loads[id] = running
-		e.effects.LoadRevisions(id)
-	}
-	return running
 }
 
 // decodeLastManifest returns false if there is no revision that a traversal can continue from. The next revision is
@@ -67,72 +61,105 @@ func decodeLastManifest(revisions []model.Revision) (manifest.Manifest, bool) {
 	return stored, err == nil
 }
 
-// restoreTrace replaces the evidence of a trace with that of its last revision, and asks every host again, so that each
-// report is judged against what is stored.
-func (e *Engine) restoreTrace(t *trace, stored *manifest.Manifest, revisions []model.Revision) {
-	pinnedPeers := make([]*peer, len(t.members))
-	for index, m := range t.members {
-		pinnedPeers[index] = m.peer
+// restoreTrace replaces the records of a trace with those of its last revision. It asks the previous members again, so
+// that each report is judged against what is stored.
+func (e *Engine) restoreTrace(t *trace, stored *manifest.Manifest, revision *model.Revision) {
+	for index, part := range t.evidence.Parts {
+		isStored := slices.ContainsFunc(stored.Hosts, func(host manifest.Host) bool { return host.Name == part.Name })
+		t.origins = append(t.origins, origin{name: part.Name, hasRecords: !isStored && (part.SummaryTag != 0 || t.members[index].isMatched)})
 	}
-	e.discardEvidence(t)
-	t.passes = nil // A new member would take a pass that it matched for proof that it held nothing.
-	pendingTriggers := t.triggers
-	isNamed := func(trigger model.Trigger) bool { return trigger.Name != "" }
-	if stored.Status != model.StatusComplete && !slices.ContainsFunc(pendingTriggers, isNamed) {
-		e.continueWait(t, stored.Progress.TriggeredAt) // A late span does not repeat a wait that has already failed.
-	}
-	t.restoreFields(stored, revisions)
-	for _, host := range stored.Hosts {
-		e.restoreMember(t, host, slices.Contains(stored.Progress.AwaitedHosts, host.Name))
-	}
-	for _, name := range stored.Progress.AwaitedHosts {
-		e.addNamedMember(t, model.HashHostName(name), name)
-	}
-	for _, call := range stored.Progress.OpenCalls {
-		e.restoreCall(t, call)
-	}
-	for _, p := range pinnedPeers {
-		e.addNamedMember(t, p.key, p.name)
-	}
-	for _, trigger := range pendingTriggers {
-		t.triggers = model.MergeTrigger(t.triggers, trigger)
-		e.addOrigin(t, trigger)
-	}
-}
-
-func (t *trace) restoreFields(stored *manifest.Manifest, revisions []model.Revision) {
-	header := &revisions[len(revisions)-1].Header
-	t.revision, t.acceptedAtUnixMicro, t.triggers = header.Revision, header.AcceptedAtUnixMicro, stored.Triggers
-	t.mergeSearchFields(header.StartUnixNano, header.EndUnixNano, header.Terms)
-	t.flags, t.spanBytes = stored.Progress.Flags, uint64(stored.Progress.SpanKibibytes)<<10
-	t.hasBroadcast = t.hasBroadcast || stored.Broadcast
-	t.storedUnverified = stored.Progress.Unverified
-	t.wasVerified, t.isAgeUnknown = t.flags&manifest.TraceVerified != 0, t.flags&manifest.TraceAgeLost != 0
-	for _, name := range stored.Progress.AwaitedHosts {
-		isListed := slices.ContainsFunc(t.storedUnverified, func(host manifest.UnverifiedHost) bool { return host.Name == name })
-		if stored.Status == model.StatusIncomplete && !isListed { // The revision proved nothing about this host's history.
-			t.storedUnverified = append(t.storedUnverified, manifest.UnverifiedHost{
-				Name: name, Reason: model.ReasonUnreachable, Confirmed: true, Required: true,
-			})
+	e.detachCollection(t)
+	e.restoreCollection(t, stored, &revision.Header)
+	t.hasStructure, t.parked = false, nil
+	for index := range t.members {
+		if t.members[index].isUnanswered || t.evidence.Parts[index].Flags&manifest.HostRunning != 0 {
+			e.finder.requestState(t, index)
 		}
 	}
-	t.structure.unscanned = revisions
-}
-
-func (e *Engine) restoreMember(t *trace, host manifest.Host, isAwaited bool) {
-	m := e.addNamedMember(t, model.HashHostName(host.Name), host.Name)
-	m.Host = host
-	setCounted(&m.isRunning, host.Flags&manifest.HostRunning != 0, &t.runningCount)
-	m.wasStored = !isAwaited && !m.isRunning && (t.wasVerified || t.flags&manifest.TraceHintSpans == 0)
-	m.isSealed = m.wasStored
-}
-
-func (e *Engine) restoreCall(t *trace, call manifest.OpenCall) {
-	edge := t.graph.getEdge(call.ID, false)
-	if call.Recorded {
-		e.followCall(t, edge, call.Call, call.Caller)
+	pendingTriggers := t.triggers
+	t.revision, t.acceptedAtUnixMicro, t.triggers = revision.Header.Revision, revision.Header.AcceptedAtUnixMicro, stored.Triggers
+	for _, trigger := range pendingTriggers {
+		t.triggers = model.MergeTrigger(t.triggers, trigger)
 	}
-	if call.Visited != 0 {
-		t.graph.recordVisit(edge, model.Visit{CallID: call.ID, Caller: call.Caller}, call.Visited, e.addMember(t, call.Caller))
+	e.verifier.restorePeriod(t, stored, revision.Shared)
+}
+
+// restorePeriod continues from the facts of a stored revision.
+func (v *verifier) restorePeriod(t *trace, stored *manifest.Manifest, shared []byte) {
+	t.isVerified = stored.Status == model.StatusComplete
+	t.wasFinished = stored.Status != model.StatusCollecting || stored.Progress.Flags&manifest.TraceFinished != 0
+	if !t.isVerified && !t.isNamed {
+		t.waitStart = min(t.waitStart, stored.Progress.WaitStart) // A late span does not repeat a wait that has failed.
+	}
+	if stored.Facts.TriggeredAt != 0 { // Version 1 stored no period.
+		t.facts.Start, t.facts.End = stored.Facts.Start, stored.Facts.End
+		if t.wasFinished && stored.Facts.TriggeredAt >= v.tracker.GetWatchStart() {
+			t.facts.TriggeredAt = stored.Facts.TriggeredAt
+		}
+	}
+	t.formerExceptions = listFormerExceptions(v.tracker, stored, shared)
+}
+
+// listFormerExceptions returns the exceptions of a revision that no registered host will report again.
+func listFormerExceptions(tracker *feed.Tracker, stored *manifest.Manifest, shared []byte) (former []manifest.Exception) {
+	isRegistered := func(name string) bool { return tracker.Resolve(model.HashHostName(name)) != nil }
+	exceptions, _ := manifest.DecodeExceptions(shared) // The segment's checksum has covered these bytes.
+	for _, exception := range exceptions.GetList() {
+		if !isRegistered(exception.Host) {
+			former = append(former, exception)
+		}
+	}
+	for _, missing := range stored.Gaps { // Version 1 listed its unverified hosts here, with no interval.
+		if stored.Facts.TriggeredAt == 0 && missing.Detail == manifest.Version1UnverifiedDetail && (missing.Reason != model.ReasonUnreachable || !isRegistered(missing.Host)) {
+			former = append(former, manifest.Exception{Host: missing.Host, Reason: missing.Reason, Roles: model.RoleUnlinked, From: -manifest.MaxTime, To: manifest.MaxTime})
+		}
+	}
+	return former
+}
+
+// restoreCollection gives a trace with no collection one that has the records of stored. It sends nothing.
+func (e *Engine) restoreCollection(t *trace, stored *manifest.Manifest, header *model.TraceHeader) {
+	e.attachCollection(t)
+	t.evidence.Restore(stored, header)
+	for _, host := range stored.Hosts {
+		t.members = append(t.members, member{peer: e.fetcher.getPeer(e.tracker.GetHost(host.Name))})
+	}
+	for _, name := range stored.Progress.AwaitedHosts {
+		index := e.finder.addMember(t, e.tracker.GetHost(name))
+		m := &t.members[index]
+		m.isUnanswered, m.isRequired, m.awaitedSince = true, true, e.now
+		m.requestedAt, m.sessionCount = e.now, m.peer.host.SessionCount-1 // The next review repeats the request.
+		e.fetcher.setStream(t, m, 0, 0)
+	}
+}
+
+// unparkTrace gives a parked trace its collection back.
+func (e *Engine) unparkTrace(t *trace) {
+	if t.collection != nil {
+		return
+	}
+	status := manifest.Manifest{Status: model.StatusCollecting, Facts: t.facts}
+	stored, err := manifest.Decode(append(status.AppendStatus(nil), t.parked.records...))
+	if err != nil {
+		panic(fmt.Sprintf("decode the parked record of trace %s: %v", t.id, err))
+	}
+	e.restoreCollection(t, &stored, &t.parked.header)
+	t.evidence.Structure, t.hasStructure = t.parked.structure.Clone(), t.parked.hasStructure
+}
+
+// scanRevisions reads the structure of the stored spans.
+func (e *Engine) scanRevisions(t *trace, revisions []model.Revision) {
+	t.hasStructure, t.parked = true, nil
+	for index := range revisions {
+		stored, _ := decodeLastManifest(revisions[:index+1])
+		for _, data := range revisions[index].Data {
+			if int(data.HostIndex) < len(stored.Hosts) { // Otherwise the absent spans show as gaps.
+				partIndex := e.finder.addMember(t, e.tracker.GetHost(stored.Hosts[data.HostIndex].Name))
+				if t.evidence.Parts[partIndex].SummaryTag == 0 { // Only an independent earlier traversal met the host.
+					t.evidence.AddFlags(partIndex, stored.Hosts[data.HostIndex].Flags&manifest.HostUncounted|manifest.HostUnlinked)
+				}
+				e.verifier.scanner.ScanBlocks(&t.evidence, partIndex, data.Blocks)
+			}
+		}
 	}
 }

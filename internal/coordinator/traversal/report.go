@@ -1,199 +1,114 @@
 package traversal
 
 import (
-	"time"
-
+	"github.com/dalmora-pay/retrace/internal/coordinator/evidence"
+	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// truncationFlags are the losses that a truncated summary appears to show.
-const truncationFlags = manifest.HostHistoryExpired | manifest.HostRecordsDropped
-
-// HandleReport applies an answer, an update or a reminder from the host with this name key. The engine keeps
-// report.Data, which must not change, and nothing else of the report.
-func (e *Engine) HandleReport(now time.Duration, host model.HostKey, incarnation uint64, report *model.Report) {
-	e.setTime(now)
-	isReminder := report.Flags&model.ReportReminder != 0
-	t := e.traces.findTrace(report.TraceID)
-	if t == nil {
-		if isReminder || report.TriggerIndex == probeTriggerIndex {
-			e.handleReminder(host, incarnation, report)
-		}
-		return
+// applyReport returns true if the report shows that the trace may have a revision.
+func (f *finder) applyReport(t *trace, host *feed.Host, incarnation uint64, report *model.Report) (mayBeStored bool) {
+	if report.Flags&model.ReportReminder != 0 || report.TriggerIndex < t.firstTriggerIndex {
+		f.applyReminder(t, host, incarnation, report)
+		return false
 	}
-	m := e.addMember(t, host)
-	if m == nil || !e.isCurrentReport(m, incarnation, report) {
-		return
-	}
+	index := f.addMember(t, host)
+	m := &t.members[index]
 	isNewPin := incarnation != m.incarnation || report.PinID != m.pinID
-	switch {
-	case isReminder:
-		if !m.isUnanswered && (isNewPin || report.Version > m.version) {
-			m.isSealed = m.isSealed && report.SummaryID == 0
-			e.requestState(t, m) // An update was lost.
-		}
-	case report.TriggerIndex >= t.firstTriggerIndex:
-		if isNewPin || report.Version > m.version {
-			e.applyState(t, m, incarnation, report, isNewPin)
-		}
-		e.applyAnswer(t, m, report)
-		e.receiveData(t, m, report)
+	if incarnation == m.incarnation && report.PinID < m.pinID {
+		return false // A delayed answer to a fetch.
 	}
-	e.advanceTrace(t)
-	e.sendFetches()
-}
-
-// isCurrentReport rejects a delayed report of an earlier pin or incarnation.
-func (e *Engine) isCurrentReport(m *member, incarnation uint64, report *model.Report) bool {
-	if m.pinID == 0 || incarnation == m.incarnation {
-		return report.PinID >= m.pinID
-	}
-	host := e.fleet.Resolve(m.peer.key)
-	return host != nil && host.Incarnation == incarnation
-}
-
-func (e *Engine) applyAnswer(t *trace, m *member, report *model.Report) {
-	m.peer.isAwaited, m.peer.reportedAt = false, e.now
-	m.readIndex = max(m.readIndex, report.TriggerIndex)
-	if m.isUnanswered && m.readIndex >= m.requestedIndex {
-		setCounted(&m.isUnanswered, false, &t.unansweredCount)
-		m.peer.answerDelay = e.now - m.requestedAt
-		t.needsRefresh = t.needsRefresh || m.readIndex < t.triggerIndex
-	}
-	// A repeated answer must not end the current fetch, or each one would start another chain of fetches.
-	isProgress := report.DataOffset+uint64(len(report.Data)) > m.offset || !m.isUnfetched
-	if report.Flags&model.ReportAnswer != 0 && isProgress || !m.isFetching {
-		m.isFetching = false
-		e.returnCredit(m)
-	}
-}
-
-// applyState applies everything in the newest report of a member except its data.
-func (e *Engine) applyState(t *trace, m *member, incarnation uint64, report *model.Report, isNewPin bool) {
-	tag := computeSummaryTag(incarnation, report.SummaryID)
-	isTruncated := report.Flags&model.ReportSummaryTruncated != 0
 	if isNewPin {
-		e.replacePin(t, m, incarnation, report, tag)
+		f.replacePin(t, index, incarnation, report)
 	}
-	m.version = report.Version
-	m.horizon = min(m.horizon, e.getRealTime()-report.HistoryAge)
-	flags := getHostFlags(report)
-	if isTruncated && m.wasStored {
-		// The host forgot a part that is stored, so its counts do not show a loss. A broadcast replaces them.
-		flags &^= truncationFlags
-		t.flags |= manifest.TraceIndirectCall
+	if isNewPin || report.Version > m.version {
+		m.version = report.Version
+		f.applyRecords(t, index, incarnation, report)
+		m = &t.members[index] // The list may have grown.
 	}
-	t.isAgeUnknown = t.isAgeUnknown || flags&truncationFlags != 0
-	if isTruncated || report.EvictedSpanCount > 0 {
-		t.flags |= manifest.TraceAgeLost
+	if m.isUnanswered && report.TriggerIndex >= m.requestedIndex {
+		m.isUnanswered, m.isRequired = false, false
 	}
-	m.Flags = m.Flags&^manifest.HostRunning | flags
-	setCounted(&m.isRunning, flags&manifest.HostRunning != 0, &t.runningCount)
-	if report.SummaryID == 0 {
-		return
+	m.isReleased = false
+	t.markModified(f.now)
+	f.fetcher.receiveData(t, index, report)
+	if m.hasSkipped && t.isLoaded && t.revision == 0 {
+		t.markSkippedDataLost()
 	}
-	m.SummaryTag = tag
-	m.hasHintSpans = report.Flags&model.ReportHintSpans != 0
-	m.isSealed = !m.isRunning && (!m.hasHintSpans || t.wasVerified)
-	if m.PinnedAtUnixMicro == 0 {
-		m.PinnedAtUnixMicro = report.PinnedAtUnixMicro
+	return m.hasSkipped || report.Flags&model.ReportPreviouslyStored != 0
+}
+
+// applyReminder handles a report that answers no request of this traversal.
+func (f *finder) applyReminder(t *trace, host *feed.Host, incarnation uint64, report *model.Report) {
+	index, content := f.addMember(t, host), evidence.GetContent(incarnation, report)
+	switch m := &t.members[index]; {
+	case incarnation == m.incarnation && report.PinID == m.pinID && report.Version <= m.version && !m.isReleased:
+	case !content.IsCoveredBy(&t.evidence.Parts[index].Host):
+		f.requireHost(t, host)
+	case t.isModified || t.storingStatus != 0 || m.isAwaited():
+		f.askHost(t, host, false) // The next revision releases the pin.
+	case content.Flags&manifest.HostRunning == 0:
+		release := buildFinalRelease(report)
+		f.effects.SendRelease(host, &release)
 	}
-	if report.EvictedSpanCount > m.AccountedSpanCount {
-		m.EvictedSpanCount += report.EvictedSpanCount - m.AccountedSpanCount
-		m.AccountedSpanCount = report.EvictedSpanCount
-		t.isAgeUnknown = true // Only the spans showed how long they waited before they reached the buffer.
-	}
-	m.seenSpanCount = report.SeenSpanCount
-	e.applyTraceFacts(t, m, report)
-	if e.followBreadcrumbs(t, m, report) && !isNewPin {
-		t.mayHaveRedelivery = true
+}
+
+func buildFinalRelease(report *model.Report) model.Release {
+	return model.Release{
+		TraceID: report.TraceID, TriggerIndex: report.TriggerIndex, PinID: report.PinID, Version: report.Version,
+		Offset: report.EndOffset, Final: true,
 	}
 }
 
 // replacePin starts to read the stream of another pin.
-func (e *Engine) replacePin(t *trace, m *member, incarnation uint64, report *model.Report, tag uint32) {
-	if report.Flags&model.ReportPreviouslyStored != 0 {
-		e.loadRevisions(t)
-	}
-	if incarnation != m.peer.replyIncarnation {
-		e.invalidatePasses(t) // The known loss intervals belong to another buffer.
+func (f *finder) replacePin(t *trace, index int, incarnation uint64, report *model.Report) {
+	m, part := &t.members[index], &t.evidence.Parts[index]
+	if report.Flags&model.ReportOverwritten != 0 {
+		f.tracker.RecordOverwritten(t.id.FeedKey(), m.peer.host, f.now-report.OverwrittenAge)
 	}
 	var offset uint64
-	switch {
-	case m.SummaryTag == 0:
-		e.fetcher.recordPinSize(report.EndOffset)
-	case m.SummaryTag != tag:
-		t.replaceSummary(m, report.HistoryAge >= model.UnlimitedAge || m.pinID != 0 && incarnation != m.incarnation)
-	case report.SeenSpanCount == m.AccountedSpanCount && report.Flags&model.ReportSummaryTruncated == 0:
-		offset = report.EndOffset // The pin repeats spans that are stored.
-	}
-	m.incarnation, m.pinID, m.horizon, m.seenSpanCount = incarnation, report.PinID, model.UnlimitedAge, 0
-	m.isFetching = false
-	e.setStream(t, m, offset, report.EndOffset)
-}
-
-// replaceSummary handles a host that no longer has the summary that the member's counts refer to.
-func (t *trace) replaceSummary(m *member, isBufferLost bool) {
-	switch {
-	case m.isDelivered() || m.wasStored && m.pinID == 0:
-	case isBufferLost:
-		m.Flags |= manifest.HostBufferLost
-	default:
-		m.Flags |= manifest.HostHistoryExpired
-	}
-	m.AccountedSpanCount, m.VisitCount, m.CallCount, m.wasStored = 0, 0, 0, false
-	t.isAgeUnknown = t.isAgeUnknown || !m.hasAge
-	t.flags |= manifest.TraceAgeLost
-}
-
-func (e *Engine) applyTraceFacts(t *trace, m *member, report *model.Report) {
-	if m.hasHintSpans {
-		t.flags |= manifest.TraceHintSpans
-	}
-	if report.Flags&model.ReportProducerSpan != 0 {
-		t.flags |= manifest.TraceProducerSpan
-	}
-	if len(report.Visits) > 0 && e.now-t.triggeredAt < e.options.TraceTimeout {
-		e.invalidatePasses(t)
-	}
-	// A delayed report must not make the request seem younger, so the first age counts from the request.
-	readTime := e.getRealTime()
-	if !m.hasAge {
-		readTime, m.hasAge = m.earliestRead, true
-	}
-	t.requestStart = min(t.requestStart, readTime-report.TraceAge)
-	t.mergeSearchFields(report.StartUnixNano, report.EndUnixNano, report.Terms)
-}
-
-// getHostFlags returns the manifest flags that a report implies.
-func getHostFlags(report *model.Report) manifest.HostFlags {
-	var flags manifest.HostFlags
-	for _, visit := range report.Visits {
-		if visit.Flags&model.VisitOpen != 0 {
-			flags |= manifest.HostRunning
+	if part.SummaryTag == 0 {
+		f.fetcher.recordPinSize(report.EndOffset)
+	} else {
+		isBufferLost := m.pinID != 0 && incarnation != m.incarnation || f.tracker.ExplainAbsence(part.Name, &t.facts) == model.ReasonBufferLost
+		if t.evidence.CheckSummary(index, incarnation, report, isBufferLost) {
+			f.extendPeriod(t)
+		}
+		if report.SeenSpanCount == part.AccountedSpanCount {
+			offset = report.EndOffset // The pin repeats spans that were received.
 		}
 	}
-	if report.Flags&model.ReportRecordsDropped != 0 {
-		flags |= manifest.HostRecordsDropped
-	}
-	if report.Flags&model.ReportPinCapacity != 0 {
-		flags |= manifest.HostPinCapacity
-	}
-	if report.Flags&model.ReportSizeLimit != 0 {
-		flags |= manifest.HostSizeLimit
-	}
-	if report.Flags&model.ReportSummaryTruncated != 0 {
-		flags |= manifest.HostHistoryExpired
-	}
-	return flags
+	m.incarnation, m.pinID, m.isFetching = incarnation, report.PinID, false
+	f.fetcher.setStream(t, m, offset, report.EndOffset)
 }
 
-// computeSummaryTag hashes the identity of a summary. It is zero only for no summary. Stored data depends on it.
-func computeSummaryTag(incarnation, summaryID uint64) uint32 {
-	if summaryID == 0 {
-		return 0
+// applyRecords merges a report's records and asks the hosts that they name.
+func (f *finder) applyRecords(t *trace, index int, incarnation uint64, report *model.Report) {
+	for visitIndex := range report.Visits {
+		f.followBreadcrumb(t, report.Visits[visitIndex].Caller)
 	}
-	const multiplier = 0x9e3779b97f4a7c15 // 2^64 divided by the golden ratio.
-	return max(1, uint32((incarnation*multiplier^summaryID)*multiplier>>32))
+	for callIndex := range report.Calls {
+		if call := &report.Calls[callIndex]; call.Flags&model.CallNoCallee == 0 {
+			f.followBreadcrumb(t, call.Callee)
+		}
+	}
+	for _, key := range report.Hints {
+		f.followBreadcrumb(t, key)
+	}
+	// The host read the report after the trigger, and after each ack that arrived before it. Only a fetch is overtaken.
+	m, readAt := &t.members[index], t.acceptedAt
+	if !m.isFetching {
+		readAt = max(readAt, m.peer.host.GetAcknowledgedTime())
+	}
+	if t.evidence.AddReport(index, incarnation, report, readAt) {
+		f.extendPeriod(t)
+	}
+}
+
+// extendPeriod says that the request may have been active until now. The period ends early enough that the exporters'
+// wait fits in before the deadline. Anything later adds a revision.
+func (e *environment) extendPeriod(t *trace) {
+	t.facts.End = max(t.facts.End, min(e.tracker.GetNextBatchTime(e.now), t.acceptedAt+maxVerifiedAge-e.exportWait))
+	t.isVerified = false
 }

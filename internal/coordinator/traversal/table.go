@@ -54,13 +54,13 @@ func (table *traceTable) findTrace(id model.TraceID) *trace {
 }
 
 // predictTraces is findTrace for a prefetch. It compares only hashes, so it does not wait for the traces' memory.
-func (table *traceTable) predictTraces(accesses []Access) (traces [PrefetchBatchLength]*trace) {
+func (table *traceTable) predictTraces(ids []model.TraceID) (traces [PrefetchBatchLength]*trace) {
 	var hashes [PrefetchBatchLength]uint64
-	for index := range accesses {
-		hashes[index] = maphash.Comparable(table.seed, accesses[index].TraceID)
+	for index := range ids {
+		hashes[index] = maphash.Comparable(table.seed, ids[index])
 		prefetch.LoadValue(&table.slots[hashes[index]&table.getMask()])
 	}
-	for index, hash := range hashes[:len(accesses)] {
+	for index, hash := range hashes[:len(ids)] {
 		traces[index] = table.slots[table.findSlot(hash, hash)].trace
 	}
 	return traces

@@ -16,7 +16,7 @@ func TestTraceTableAgreesWithMap(t *testing.T) {
 		case actual != expected[id]:
 			t.Fatalf("trace %s: expected %p, actual %p", id, expected[id], actual)
 		case actual == nil:
-			expected[id] = &trace{lifecycle: lifecycle{id: id}}
+			expected[id] = &trace{id: id}
 			table.addTrace(expected[id])
 		default:
 			table.removeTrace(actual)

@@ -1,202 +1,143 @@
 package traversal
 
 import (
+	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/dalmora-pay/retrace/internal/coordinator/broadcast"
+	"github.com/dalmora-pay/retrace/internal/coordinator/evidence"
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-const (
-	maxTermBytes = 64 << 10
-	inlineLength = 8
-	// maxPooledLength bounds the lists of a trace whose memory is reused.
-	maxPooledLength = 128
-)
-
-// trace is the state of one active traversal.
+// trace is the state of one unfinished trace.
 type trace struct {
-	lifecycle
-	evidence
-	// inline is the first memory of the lists, so that a typical trace is one heap object. The fields with no pointer
-	// are last, because the garbage collector does not scan them.
-	inline struct {
-		memberList                     [2 * inlineLength]*member
-		chunks                         [inlineLength]chunk
-		edges                          [inlineLength]edge
-		members                        [inlineLength]member
-		memberKeys, edgeKeys, termKeys [2 * inlineLength]uint64
-		terms                          [32 * inlineLength]byte
-	}
-}
+	// collection is nil while the trace is parked.
+	*collection
+	// parked is not nil if it describes the trace as it is now, and a revision holds all its data.
+	parked *parkedRevision
 
-func newTrace() *trace {
-	t := new(trace)
-	inline := &t.inline
-	for index := range inline.members {
-		inline.memberList[index] = &inline.members[index]
-	}
-	t.members, t.memberIndex.keys, t.chunks = inline.memberList[:0], inline.memberKeys[:0], inline.chunks[:0]
-	t.graph.edges, t.graph.index.keys = inline.edges[:0], inline.edgeKeys[:0]
-	t.terms, t.termIndex.keys = inline.terms[:0], inline.termKeys[:0]
-	return t
-}
-
-// allocateMember extends the member list by one element, whose content is undefined. Members never move, and the
-// list keeps them beyond its length for reuse.
-func (t *trace) allocateMember() *member {
-	index := len(t.members)
-	if index == cap(t.members) || t.members[:index+1][index] == nil {
-		block := new([inlineLength]member)
-		for offset := range block {
-			t.members = append(t.members, &block[offset])
-		}
-	}
-	t.members = t.members[:index+1]
-	return t.members[index]
-}
-
-type loadState uint8
-
-const (
-	loadNotStarted loadState = iota
-	loadRunning
-	loadDone
-)
-
-// lifecycle is the part of a trace that a load of its revisions keeps.
-type lifecycle struct {
-	timerTick int64 // Zero if no timer is set.
 	id        model.TraceID
+	timerTick int64 // Zero if no timer is set.
 
-	firstTriggerIndex   uint64
-	triggerIndex        uint64
-	triggers            []model.Trigger
-	triggeredAt         time.Duration // When this engine received the latest trigger.
-	waitStart           time.Duration // Of the latest named trigger, which may precede this engine.
-	settlesAt           time.Duration // The end of the latest trigger's settle window.
-	acceptedAtUnixMicro int64         // Of the first trigger.
-	requestStart        time.Duration // Real time. No host saw the trace before it.
+	triggers          []model.Trigger
+	origins           []origin // Those that have not been asked yet.
+	firstTriggerIndex uint64
+	triggerIndex      uint64
+	acceptedAt        time.Duration // Of the oldest unfinished trigger.
+	fedAt             time.Duration // Awaited candidates must acknowledge the feed up to this time.
+	waitStart         time.Duration // Of the wait for gaps.
 
-	load               loadState
-	revision           uint32       // The number of the last revision that was loaded or stored.
-	storingStatus      model.Status // Of the revision in flight, or zero.
-	storedTriggerIndex uint64
+	facts manifest.Facts
+	// formerExceptions are those of an earlier revision whose hosts are no longer registered.
+	formerExceptions []manifest.Exception
 
-	passes          []*broadcast.Pass // Ended passes, in order.
-	joinedPass      *broadcast.Pass   // The pass that has not ended, or nil.
-	subscribedAt    time.Duration     // Real time of the latest ended pass that had the fingerprint.
-	replyDeadline   time.Duration     // minReplyWait after the trace first lacked only replies, or zero.
-	minSequence     uint64            // An earlier pass was sent before the trace last changed.
-	connectionCount uint32            // Engine.connectionCount when no member had a newer connection.
-	isFirstPassLate bool
-	hasBroadcast    bool
-	isResumed       bool // An earlier leader accepted the latest trigger.
-	isSettled       bool // The settle window of the latest trigger has ended.
-	needsRefresh    bool // Some member may have answered only for an earlier trigger.
-	isAwaiting      bool
+	acceptedAtUnixMicro int64  // Of the first trigger ever.
+	loadNumber          uint64 // Of the load in flight, or zero.
+	storedTriggerIndex  uint64
+	revision            uint32       // The number of the last revision that was loaded or stored.
+	storingStatus       model.Status // Of the revision in flight, or zero.
+
+	isLoaded     bool // The trace continues from its last revision, or has none that matters.
+	isRenewing   bool // The trace awaits a nameless trigger that enters it in the feed again.
+	isNamed      bool // An unfinished trigger has a name.
+	isNamedAgain bool // Such a trigger has arrived while the finished revision was in flight.
+	wasFinished  bool // Some revision is finished.
+	isVerified   bool // The last revision is complete, and no record has arrived since.
+
+	// The trace counts in these fields of Stats and of reopener.
+	isAwaiting, isReopened bool
 }
 
-// evidence is what hosts and earlier revisions say about a trace.
-type evidence struct {
-	generation  uint32 // Invalidates queued references to members.
-	members     []*member
-	memberIndex keyIndex
-	graph       callGraph
-	flags       manifest.TraceFlags
+// origin is a host from which a trigger came.
+type origin struct {
+	name       string
+	hasRecords bool // The host has reported records that no revision holds.
+	isResumed  bool // An earlier leader accepted the trigger, and may have stored the host's part.
+}
 
-	// Counts of members.
-	unansweredCount int
-	excludedCount   int // The part of unansweredCount plus unfetchedCount that was due to silent or slow hosts at the last review.
-	unfetchedCount  int
-	runningCount    int
+// isFinishing reports whether a finished revision is in flight. No message changes such a trace.
+func (t *trace) isFinishing() bool { return t.storingStatus > model.StatusCollecting }
 
-	chunks      []chunk // Received and not stored.
-	copiedCount int     // Length of the prefix of chunks that does not alias a network frame.
-	heldBytes   int64
-	heldSince   time.Duration
-	spanBytes   uint64 // Estimated uncompressed size of all accepted data.
-	isOversized bool
+// markModified says that the last revision does not describe the trace, or does not release all its pins.
+func (t *trace) markModified(now time.Duration) {
+	if t.parked = nil; !t.isModified {
+		t.isModified, t.modifiedAt = true, now
+	}
+}
 
-	startUnixNano uint64
-	endUnixNano   uint64
-	terms         model.Terms
-	termIndex     keyIndex
-	structure     spanStructure
+// parkedRevision is the small record of a trace that only waits.
+type parkedRevision struct {
+	header       model.TraceHeader
+	records      []byte // From manifest.Manifest.AppendRecords.
+	structure    evidence.Structure
+	hasStructure bool
+}
 
-	storedUnverified  []manifest.UnverifiedHost
-	wasVerified       bool // An earlier revision finished with some host's part.
-	mayHaveRedelivery bool // An indirect call was in progress after the members answered.
-	hasGrown          bool // Some span is in no earlier revision.
-	isAgeUnknown      bool // A host lost records, so the request may be older than requestStart.
+// collection is the state of a trace that exchanges messages with its hosts.
+type collection struct {
+	collectionState
+	evidence evidence.Trace
+	inline   struct {
+		members [evidence.InlineLength]member
+		chunks  [evidence.InlineLength]chunk
+	}
+}
+
+type collectionState struct {
+	generation uint32   // Invalidates queued references to members.
+	members    []member // Parallel to evidence.Parts.
+	// promptCount counts the members that are awaited and prompt.
+	promptCount int
+
+	chunks       []chunk // Received and not stored.
+	copiedCount  int     // Length of the prefix of chunks that does not alias a network frame.
+	scannedCount int     // Length of the prefix of chunks that the structure includes.
+	heldBytes    int64
+	modifiedAt   time.Duration
+
+	isModified   bool
+	isOversized  bool
+	hasStructure bool // The structure includes all stored spans.
 }
 
 // chunk is a sequence of whole blocks from one member.
 type chunk struct {
-	member    *member
-	blocks    []byte
-	isScanned bool
+	memberIndex int
+	blocks      []byte
 }
 
-func (t *trace) resetEvidence() {
-	t.evidence = evidence{
-		generation: t.generation + 1,
-		members:    t.members[:0], memberIndex: t.memberIndex.reuseMemory(),
-		graph:  callGraph{edges: t.graph.edges[:0], index: t.graph.index.reuseMemory()},
-		chunks: t.chunks[:0], terms: t.terms[:0], termIndex: t.termIndex.reuseMemory(),
-		structure: spanStructure{links: t.structure.links[:0]},
+const (
+	maxPooledCollections = 1 << 14
+	// The pool loses an eighth of its collections in each poolDecayInterval, so that the heap shrinks after a storm.
+	poolDecayInterval = time.Second
+)
+
+// collectionPool reuses the memory of collections.
+type collectionPool struct {
+	unused    []*collection
+	decayedAt time.Duration
+}
+
+func (p *collectionPool) takeCollection() (c *collection) {
+	if last := len(p.unused) - 1; last >= 0 {
+		c, p.unused[last], p.unused = p.unused[last], nil, p.unused[:last]
+	} else {
+		c = new(collection)
+		c.members, c.chunks = c.inline.members[:], c.inline.chunks[:]
+	}
+	c.collectionState = collectionState{generation: c.generation, members: c.members[:0], chunks: c.chunks[:0], hasStructure: true}
+	c.evidence.Reset()
+	return c
+}
+
+func (p *collectionPool) returnCollection(c *collection) {
+	if c.generation++; len(p.unused) < maxPooledCollections && c.evidence.IsSmall() {
+		p.unused = append(p.unused, c)
 	}
 }
 
-func (t *trace) isSmall() bool {
-	return max(cap(t.members), cap(t.graph.edges), cap(t.chunks), cap(t.structure.links)) <= maxPooledLength
-}
-
-func (t *trace) findMember(key model.HostKey) *member {
-	if index := t.memberIndex.findKey(uint64(key)); index >= 0 {
-		return t.members[index]
-	}
-	return nil
-}
-
-// isQuiescent reports whether every member has delivered everything, every visit has ended and every call is matched.
-func (t *trace) isQuiescent() bool {
-	return t.unansweredCount+t.unfetchedCount+t.runningCount+t.graph.unmatchedCount == 0 && !t.needsRefresh
-}
-
-// needsSettling reports whether a stock SDK may take part in the trace, so that spans may arrive seconds late.
-func (t *trace) needsSettling() bool {
-	lacksRoot := t.flags&manifest.TraceRootFound == 0 && t.graph.unmatchedCount == 0 && t.unansweredCount <= t.excludedCount
-	return lacksRoot || t.flags&(manifest.TraceHintSpans|manifest.TraceRemoteParent) != 0
-}
-
-// mayHideHosts reports whether the request may have reached a host that no breadcrumb names.
-func (t *trace) mayHideHosts() bool {
-	return t.needsSettling() || t.flags&manifest.TraceIndirectCall != 0 || t.graph.indirectCount > 0 ||
-		t.graph.awaitingCount > 0 && t.runningCount == 0
-}
-
-func (t *trace) addTerm(kind model.TermKind, value []byte) {
-	if len(t.terms) >= maxTermBytes {
-		return
-	}
-	if _, isNew := t.termIndex.addKey(xxhash.Sum64(value) + uint64(kind)); isNew {
-		t.terms = model.AppendTerm(t.terms, kind, value)
-	}
-}
-
-// mergeSearchFields adds the time range and the terms of a report or a revision.
-func (t *trace) mergeSearchFields(startUnixNano, endUnixNano uint64, terms model.Terms) {
-	if startUnixNano != 0 && (t.startUnixNano == 0 || startUnixNano < t.startUnixNano) {
-		t.startUnixNano = startUnixNano
-	}
-	t.endUnixNano = max(t.endUnixNano, endUnixNano)
-	for kind, value := range terms.All() {
-		if kind != model.TermTrigger { // Each revision derives these from its triggers.
-			t.addTerm(kind, value)
-		}
+func (p *collectionPool) decayPool(now time.Duration) {
+	if now-p.decayedAt >= poolDecayInterval {
+		p.unused, p.decayedAt = slices.Delete(p.unused, 0, (len(p.unused)+7)/8), now
 	}
 }

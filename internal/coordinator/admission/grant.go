@@ -1,0 +1,67 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// A name that is refused in bulk for grantDelay gets a rate per host, so that the agents refuse most of its triggers
+// themselves. The rate follows the value at which hosts submit grantSurplus times what the shard admits, which keeps
+// the shard busy. See journal/admission.md.
+const (
+	grantInterval = 250 * time.Millisecond
+	grantDelay    = 1500 * time.Millisecond
+	grantSurplus  = 1.25
+	// minGrantRefusals in one interval count as bulk.
+	minGrantRefusals = 32
+	// maxGrantStep bounds the factor by which a rate changes in one interval.
+	maxGrantStep = 2
+	minGrantRate = 1
+)
+
+// grantState is the part of a name's share that sets its grant. The counts are those of the current interval.
+type grantState struct {
+	admittedCount, refusedCount, hostRefusedCount float64
+	refusedDuration                               time.Duration
+	perSecond                                     float64 // Zero if the name has no grant.
+}
+
+// RecordHostRefusals counts triggers that a host refused under a grant.
+func (c *Controller) RecordHostRefusals(name string, count int) {
+	c.shares.getChild(name).grant.hostRefusedCount += float64(count)
+}
+
+// GetGrants returns the current grants. The caller must not modify them.
+func (c *Controller) GetGrants() []model.Grant { return c.grants }
+
+func (c *Controller) updateGrants(now time.Duration) {
+	elapsed := now - c.grantsUpdatedAt
+	if elapsed < grantInterval {
+		return
+	}
+	c.grants, c.grantsUpdatedAt = nil, now
+	for name, nameShare := range c.shares.children {
+		if nameShare.grant.endInterval(elapsed); nameShare.grant.perSecond > 0 && name != "" {
+			c.grants = append(c.grants, model.Grant{Name: name, PerSecond: nameShare.grant.perSecond})
+		}
+	}
+}
+
+func (g *grantState) endInterval(elapsed time.Duration) {
+	factor := grantSurplus * (g.admittedCount + 1) / (g.admittedCount + g.refusedCount + 1)
+	switch {
+	case g.perSecond > 0 && g.refusedCount+g.hostRefusedCount > 0:
+		if g.refusedCount == 0 { // The shard has spare capacity of unknown size.
+			factor = maxGrantStep
+		}
+		g.perSecond = max(g.perSecond*max(factor, 1.0/maxGrantStep), minGrantRate)
+	case g.refusedCount < minGrantRefusals || factor >= 1:
+		g.perSecond, g.refusedDuration = 0, 0
+	default:
+		if g.refusedDuration += min(elapsed, 2*grantInterval); g.refusedDuration >= grantDelay {
+			g.perSecond = max(g.admittedCount/elapsed.Seconds(), minGrantRate)
+		}
+	}
+	g.admittedCount, g.refusedCount, g.hostRefusedCount = 0, 0, 0
+}

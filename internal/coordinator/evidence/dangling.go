@@ -1,0 +1,196 @@
+package evidence
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// gapSearch is the memory for finding the gaps of one trace, in time proportional to its spans and calls.
+type gapSearch struct {
+	trace *Trace
+	links []spanLink
+	// slots is a hash table of the links by ID. Each element is an index plus one.
+	slots []int32
+	// balances is parallel to links: the span's entry children that can stand for a call, less its unmatched calls.
+	balances []int32
+	gaps     []Gap
+}
+
+// FindGaps returns the records that refer to something absent. If t.NeedsStructure, all spans must have been scanned.
+// hasStructure says that they have been. The result is valid until the next call of any method.
+func (s *Scanner) FindGaps(t *Trace, hasStructure bool) []Gap {
+	search := &s.search
+	search.trace, search.links, search.gaps = t, nil, search.gaps[:0]
+	if !t.NeedsStructure() && !t.IsRunning() {
+		return nil
+	}
+	if hasStructure {
+		search.indexLinks()
+		search.findAbsentParents()
+	}
+	if t.NeedsStructure() {
+		search.findAbsentCallees()
+	}
+	if t.flags&manifest.TraceRootFound == 0 && len(search.gaps) == 0 {
+		if index := slices.IndexFunc(t.Parts, func(part Part) bool { return part.SummaryTag != 0 }); index >= 0 {
+			search.gaps = append(search.gaps, Gap{Kind: GapRoot, PartIndex: index})
+		}
+	} else if len(search.gaps) == 0 {
+		t.flags |= manifest.TraceClosed
+	}
+	for index := range t.Parts {
+		if t.Parts[index].Flags&manifest.HostRunning != 0 {
+			search.gaps = append(search.gaps, Gap{Kind: GapVisitEnd, PartIndex: index})
+		}
+	}
+	return search.gaps
+}
+
+func (s *gapSearch) indexLinks() {
+	s.links = s.trace.Structure.links
+	s.slots = append(s.slots[:0], make([]int32, 2<<bits.Len(uint(len(s.links))))...)
+	s.balances = append(s.balances[:0], make([]int32, len(s.links))...)
+	duplicateCount := -len(s.links)
+	for index := range s.trace.Parts {
+		duplicateCount += int(s.trace.Parts[index].SpanCount)
+	}
+	for index := range s.links {
+		link := &s.links[index]
+		link.flags &^= linkHasCallee | linkDuplicate
+		if slot := s.findSlot(link.id); *slot == 0 {
+			*slot = int32(index + 1)
+		} else if s.links[*slot-1].digest == link.digest {
+			link.flags |= linkDuplicate
+			duplicateCount++
+		} else if first := &s.links[*slot-1]; (first.flags^link.flags)&(linkCall|linkEntry) == linkCall|linkEntry {
+			first.flags |= linkHasCallee // Zipkin gives both ends of a call one span ID.
+		}
+	}
+	s.trace.search.duplicateCount = uint32(max(duplicateCount, 0))
+}
+
+func (s *gapSearch) findSlot(id uint64) *int32 {
+	const multiplier = 0x9e3779b97f4a7c15
+	for index := id * multiplier >> 32; ; index++ {
+		if slot := &s.slots[index&uint64(len(s.slots)-1)]; *slot == 0 || s.links[*slot-1].id == id {
+			return slot
+		}
+	}
+}
+
+// findLink returns the index of the first span with this ID, or -1.
+func (s *gapSearch) findLink(id uint64) int { return int(*s.findSlot(id)) - 1 }
+
+// findAbsentParents also marks the spans that have a callee.
+func (s *gapSearch) findAbsentParents() {
+	t := s.trace
+	for index := range s.links {
+		link := &s.links[index]
+		if link.parent == 0 || link.flags&linkDuplicate != 0 {
+			continue
+		}
+		part, gap := &t.Parts[link.partIndex], Gap{Kind: GapParent, PartIndex: int(link.partIndex), spanID: link.id}
+		switch parentIndex := s.findLink(link.parent); {
+		case parentIndex >= 0:
+			s.recordChild(link, parentIndex)
+		case link.flags&linkEdgeEntry != 0:
+			if t.addRoot(part); link.flags&linkCall == 0 {
+				t.search.addTerm(model.TermRoot, model.ShortenTermValue(slices.Clone(t.Structure.getText(link))))
+			}
+		case link.flags&linkLocalParent != 0 && part.Flags&manifest.HostRunning != 0:
+			s.gaps = append(s.gaps, Gap{Kind: GapVisitEnd, PartIndex: gap.PartIndex, isSpanAbsent: true})
+		case part.Flags&unlinkedFlags != 0: // For any other part, a breadcrumb or a count shows the same gap.
+			if gap.isSpanAbsent = link.flags&linkLocalParent != 0; link.flags&linkCall == 0 {
+				gap.text = t.Structure.getText(link)
+			}
+			s.gaps = append(s.gaps, gap)
+		}
+	}
+}
+
+func (s *gapSearch) recordChild(child *spanLink, parentIndex int) {
+	part, parent := &s.trace.Parts[child.partIndex], &s.links[parentIndex]
+	isEntry := child.flags&linkEntry != 0 || child.partIndex != parent.partIndex
+	if isEntry && part.Flags&unlinkedFlags != 0 && child.flags&linkHasCallID == 0 {
+		part.isIndirectCallee = true
+		// Any span may be the parent of unrecorded calls. Only with an uncounted child is every host a candidate, so that
+		// mistaking one of those for a recorded call hides no failed host.
+		if parent.flags&linkCall != 0 || part.Flags&manifest.HostUncounted != 0 {
+			s.balances[parentIndex]++
+		}
+	}
+	for child.flags&linkInternal == 0 && parent.flags&linkHasCallee == 0 {
+		parent.flags |= linkHasCallee
+		if parentIndex = s.findLink(parent.parent); parent.flags&linkInternal == 0 || parentIndex < 0 {
+			return
+		}
+		parent = &s.links[parentIndex]
+	}
+}
+
+// findAbsentCallees checks the calls that no visit matches, and then the client spans that have no call record.
+func (s *gapSearch) findAbsentCallees() {
+	t, graph := s.trace, &s.trace.graph
+	for index := range graph.edges {
+		edge := &graph.edges[index]
+		linkIndex := s.findLink(binary.BigEndian.Uint64(edge.SpanID[:]))
+		if linkIndex < 0 {
+			continue
+		}
+		if link := &s.links[linkIndex]; edge.isUnmatched {
+			s.balances[linkIndex]--
+		} else if link.flags&linkCall != 0 && t.Parts[link.partIndex].Flags&manifest.HostUncounted != 0 {
+			graph.resolveSpan(edge.SpanID) // A counted span on a host that also has stock SDKs.
+		}
+	}
+	for index := range graph.edges {
+		if graph.edges[index].isUnmatched {
+			s.checkUnmatchedCall(&graph.edges[index])
+		}
+	}
+	for index := range s.links {
+		link := &s.links[index]
+		if link.flags&(linkCall|linkDuplicate) == linkCall && t.Parts[link.partIndex].Flags&manifest.HostUncounted != 0 &&
+			link.flags&linkExempt == 0 && !s.isResolved(&s.links[s.findLink(link.id)]) {
+			s.gaps = append(s.gaps, Gap{Kind: GapCallee, PartIndex: int(link.partIndex), spanID: link.id, text: t.Structure.getText(link)})
+		}
+	}
+}
+
+// isResolved reports whether a client or producer span has a callee or expects none.
+func (s *gapSearch) isResolved(link *spanLink) bool {
+	return link.flags&(linkExempt|linkHasCallee) != 0 || s.trace.graph.resolvedSpans[link.id]
+}
+
+func (s *gapSearch) checkUnmatchedCall(edge *edge) {
+	t := s.trace
+	gap := Gap{Kind: GapCallee, PartIndex: t.FindPart(edge.Caller), spanID: binary.BigEndian.Uint64(edge.SpanID[:])}
+	if !edge.Recorded {
+		if gap.Kind = GapCall; gap.PartIndex < 0 {
+			gap.Kind, gap.PartIndex = GapParent, t.FindPart(edge.Visited)
+		}
+		s.gaps = append(s.gaps, gap)
+		return
+	}
+	calleeIndex := t.FindPart(edge.getNamedCallee())
+	// Only a span on the callee's host can stand for a call that is known to have reached it.
+	mayMatchSpan := edge.getNamedCallee() == 0 || calleeIndex >= 0 && t.Parts[calleeIndex].Flags&unlinkedFlags != 0
+	isResolved := t.graph.resolvedSpans[gap.spanID]
+	if linkIndex := s.findLink(gap.spanID); linkIndex >= 0 {
+		isResolved = isResolved && s.balances[linkIndex] == -1 || s.balances[linkIndex] >= 0
+		if link := &s.links[linkIndex]; link.flags&linkCall != 0 {
+			// A descendant of a counted span may be the callee of another call record, as in a retry.
+			isResolved, gap.text = isResolved || link.flags&linkExempt != 0, t.Structure.getText(link)
+		}
+	}
+	if calleeIndex >= 0 {
+		gap.Kind, gap.PartIndex = GapVisit, calleeIndex
+	}
+	if !isResolved || !mayMatchSpan {
+		s.gaps = append(s.gaps, gap)
+	}
+}

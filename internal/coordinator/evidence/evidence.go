@@ -1,0 +1,201 @@
+// Package evidence merges what hosts and earlier revisions say about one trace, and finds its gaps. It reads no clock,
+// performs no I/O and is not thread-safe.
+package evidence
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/prefetch"
+)
+
+// InlineLength is the count of hosts for which a Trace allocates no memory.
+const InlineLength = 8
+
+// Trace holds the merged records of one trace. It must be Reset before use, and must not be copied.
+type Trace struct {
+	state
+	// inline is the first memory of the lists. The fields with no pointer are last, because the garbage collector does
+	// not scan them.
+	inline struct {
+		parts                        [InlineLength]Part
+		edges                        [InlineLength]edge
+		services                     [InlineLength]partService
+		partKeys, edgeKeys, termKeys [2 * InlineLength]uint64
+		terms                        [32 * InlineLength]byte
+	}
+}
+
+type state struct {
+	// Parts only grows, so an index stays valid.
+	Parts     []Part
+	partIndex keyIndex
+	services  []partService
+	graph     callGraph
+	search    searchFields
+	// Structure describes the spans that were passed to Scanner.ScanBlocks.
+	Structure Structure
+
+	flags          manifest.TraceFlags
+	hostFlags      manifest.HostFlags // The union over all parts and times.
+	runningCount   int
+	hasMessage     bool
+	hasUncounted   bool
+	calleeServices []manifest.ServiceKey // As of the last call of GetFacts.
+	startedAt      time.Duration         // Valid with manifest.TraceStartKnown.
+	// SpanBytes estimates the uncompressed size of all accepted spans.
+	SpanBytes uint64
+}
+
+type partService struct {
+	partIndex int32
+	service   manifest.ServiceKey
+}
+
+// Reset removes all records.
+func (t *Trace) Reset() {
+	if inline := &t.inline; t.Parts == nil {
+		t.Parts, t.partIndex.keys, t.services = inline.parts[:], inline.partKeys[:], inline.services[:]
+		t.graph.edges, t.graph.index.keys = inline.edges[:], inline.edgeKeys[:]
+		t.search.terms, t.search.termIndex.keys = inline.terms[:], inline.termKeys[:]
+	}
+	t.state = state{
+		Parts: t.Parts[:0], partIndex: t.partIndex.reuseMemory(), services: t.services[:0], calleeServices: t.calleeServices[:0],
+		graph:     callGraph{edges: t.graph.edges[:0], index: t.graph.index.reuseMemory()},
+		search:    searchFields{terms: t.search.terms[:0], termIndex: t.search.termIndex.reuseMemory()},
+		Structure: Structure{links: t.Structure.links[:0], text: t.Structure.text[:0]},
+	}
+}
+
+// IsSmall reports whether the memory of the trace is worth reusing.
+func (t *Trace) IsSmall() bool {
+	const maxLength = 128
+	return max(cap(t.Parts), cap(t.graph.edges), cap(t.Structure.links)/8, cap(t.search.terms)/64) <= maxLength
+}
+
+// FindPart returns the index of the part of the host with this name key, or -1.
+func (t *Trace) FindPart(key model.HostKey) int { return t.partIndex.findKey(uint64(key)) }
+
+// AddPart appends an empty part for a host that has none.
+func (t *Trace) AddPart(key model.HostKey, name string) int {
+	t.partIndex.addKey(uint64(key))
+	t.Parts = append(t.Parts, Part{Host: manifest.Host{Name: name}, Key: key, startedAt: manifest.MaxTime})
+	return len(t.Parts) - 1
+}
+
+// IsRunning reports whether some visit has not ended.
+func (t *Trace) IsRunning() bool { return t.runningCount > 0 }
+
+// IsStartKnown reports whether the start of the root is known.
+func (t *Trace) IsStartKnown() bool { return t.flags&manifest.TraceStartKnown != 0 }
+
+// NeedsStructure reports whether the gaps depend on the links between spans, because breadcrumbs do not close the trace.
+func (t *Trace) NeedsStructure() bool {
+	isClosed := t.flags&manifest.TraceRootFound != 0 && t.hostFlags&unlinkedFlags == 0 && t.graph.unmatchedCount == 0
+	return !isClosed && t.flags&manifest.TraceClosed == 0
+}
+
+// GetFacts sets the fields of facts that follow from the records, except HasGap. It leaves Start unchanged if the start
+// of the root is unknown. CalleeServices is valid until Reset.
+func (t *Trace) GetFacts(facts *manifest.Facts, fleet Fleet) {
+	facts.HasUncountedSpan, facts.HasMessage = t.hasUncounted, t.hasMessage
+	if t.flags&manifest.TraceStartKnown != 0 {
+		facts.Start = t.startedAt
+	}
+	if t.graph.indirectCount > 0 {
+		t.addCalleeServices(fleet)
+	}
+	facts.CalleeServices = t.calleeServices
+}
+
+func (t *Trace) addCalleeServices(fleet Fleet) {
+	for key := range t.graph.listIndirectCallees {
+		if index := t.FindPart(key); index >= 0 {
+			t.Parts[index].isIndirectCallee = true
+		}
+	}
+	addService := func(service manifest.ServiceKey) {
+		if !slices.Contains(t.calleeServices, service) {
+			t.calleeServices = append(t.calleeServices, service)
+		}
+	}
+	for _, listed := range t.services {
+		if t.Parts[listed.partIndex].isIndirectCallee {
+			addService(listed.service)
+		}
+	}
+	for index := range t.Parts {
+		if part := &t.Parts[index]; part.isIndirectCallee && !part.hasService { // No span says which service it was.
+			for _, service := range fleet.GetServices(part.Key) {
+				addService(service)
+			}
+		}
+	}
+}
+
+// Describe sets the fields of stored and header that follow from the records. It sets Part.StoredIndex.
+func (t *Trace) Describe(stored *manifest.Manifest, header *model.TraceHeader) {
+	stored.Hosts, header.SpanCount = stored.Hosts[:0], 0
+	for index := range t.Parts {
+		if part := &t.Parts[index]; part.SummaryTag != 0 || part.Flags != 0 {
+			part.StoredIndex, stored.Hosts = uint32(len(stored.Hosts)), append(stored.Hosts, part.Host)
+			header.SpanCount += part.SpanCount
+		}
+	}
+	header.SpanCount -= min(t.search.duplicateCount, header.SpanCount)
+	header.HostCount, header.Terms = uint32(len(stored.Hosts)), append(header.Terms[:0], t.search.terms...)
+	header.StartUnixNano, header.EndUnixNano = t.search.interval.StartUnixNano, t.search.interval.EndUnixNano
+	if stored.Evidence = manifest.EvidenceExact; t.hostFlags&manifest.HostUncounted != 0 || len(stored.Hosts) == 0 {
+		stored.Evidence = manifest.EvidenceInferred
+	}
+	stored.Progress.Flags, stored.Progress.SpanKibibytes = t.flags, uint32(t.SpanBytes>>10)
+	t.graph.describeCalls(&stored.Progress)
+}
+
+// Restore is the inverse of Describe, on a trace that was Reset. The parts have the indexes of stored.Hosts.
+func (t *Trace) Restore(stored *manifest.Manifest, header *model.TraceHeader) {
+	t.flags, t.SpanBytes, t.startedAt = stored.Progress.Flags, uint64(stored.Progress.SpanKibibytes)<<10, stored.Facts.Start
+	t.hasMessage, t.hasUncounted = stored.Facts.HasMessage, stored.Facts.HasUncountedSpan
+	t.calleeServices = append(t.calleeServices, stored.Facts.CalleeServices...)
+	var spanCount uint32
+	for _, host := range stored.Hosts {
+		part := &t.Parts[t.AddPart(model.HashHostName(host.Name), host.Name)]
+		t.setFlags(part, host.Flags)
+		part.Host, spanCount = host, spanCount+host.SpanCount
+	}
+	t.search.duplicateCount = spanCount - min(header.SpanCount, spanCount)
+	t.search.addInterval(header.StartUnixNano, header.EndUnixNano)
+	for kind, value := range header.Terms.All() {
+		if kind != model.TermTrigger && kind != model.TermUnreachable { // Each revision derives these again.
+			t.search.addTerm(kind, value)
+		}
+	}
+	t.graph.restoreCalls(&stored.Progress)
+}
+
+// PrefetchState starts to load the fields from which PrefetchLists finds the lists.
+func (t *Trace) PrefetchState() { prefetch.LoadValue(&t.state) }
+
+// PrefetchLists starts to load the memory that a report touches.
+func (t *Trace) PrefetchLists() {
+	prefetch.LoadTail(t.Parts, 1)
+	prefetch.LoadTail(t.partIndex.keys, 1)
+	prefetch.LoadTail(t.services, 1)
+	prefetch.LoadTail(t.graph.edges, 2)
+	prefetch.LoadTail(t.graph.index.keys, 2)
+	prefetch.LoadTail(t.search.termIndex.keys, 2)
+	prefetch.LoadTail(t.search.terms[len(t.search.terms):], 64)
+}
+
+// setCounted sets *flag to value and keeps *count equal to the count of set flags.
+func setCounted(flag *bool, value bool, count *int) {
+	switch {
+	case value && !*flag:
+		*count++
+	case !value && *flag:
+		*count--
+	}
+	*flag = value
+}

@@ -1,0 +1,209 @@
+package evidence
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	// unlinkedFlags mark a part with spans whose parents no breadcrumb names.
+	unlinkedFlags = manifest.HostUncounted | manifest.HostUnlinked
+	// countFlags follow from the counts in end records, so a record that arrives later can clear them.
+	countFlags = manifest.HostRecordsDropped | manifest.HostSpansLost
+	// truncationFlags are the losses that a truncated summary appears to show.
+	truncationFlags = manifest.HostHistoryExpired | countFlags
+)
+
+// Part is one host's part of a trace.
+type Part struct {
+	manifest.Host
+	Key model.HostKey
+	// StoredIndex is the index of the host in the manifest that Describe last filled.
+	StoredIndex uint32
+	// seenSpanCount is the count of spans in the host's last report. AccountedSpanCount reaches it with the last data.
+	seenSpanCount uint32
+	startedAt     time.Duration // No later than the host's earliest activity, or manifest.MaxTime.
+
+	// wasWhole says that a report of the current summary had every record up to then.
+	wasWhole         bool
+	hasService       bool
+	isIndirectCallee bool
+}
+
+// Content identifies the records in a report.
+type Content manifest.Host
+
+// GetContent returns what a Part records once it holds the whole pin.
+func GetContent(incarnation uint64, report *model.Report) Content {
+	content := Content{
+		SummaryTag:         computeSummaryTag(incarnation, report.SummaryID),
+		AccountedSpanCount: report.SeenSpanCount, VisitCount: uint32(len(report.Visits)), CallCount: uint32(len(report.Calls)),
+	}
+	var visitFlags model.VisitFlags
+	for index := range report.Visits {
+		visitFlags |= report.Visits[index].Flags
+	}
+	add := func(condition bool, flags manifest.HostFlags) {
+		if condition {
+			content.Flags |= flags
+		}
+	}
+	add(visitFlags&model.VisitOpen != 0, manifest.HostRunning)
+	add(visitFlags&model.VisitRemoteParent != 0, manifest.HostUnlinked)
+	add(report.Flags&model.ReportHintSpans != 0, manifest.HostUncounted)
+	add(report.Flags&model.ReportRecordsDropped != 0, manifest.HostRecordsDropped)
+	add(report.Flags&model.ReportSpansDropped != 0, countFlags)
+	add(report.Flags&model.ReportPinCapacity != 0, manifest.HostPinCapacity)
+	add(report.Flags&model.ReportSizeLimit != 0, manifest.HostSizeLimit)
+	add(report.Flags&model.ReportSummaryTruncated != 0, manifest.HostHistoryExpired)
+	return content
+}
+
+// computeSummaryTag hashes the identity of a summary. It is zero only for no summary. Stored data depends on it.
+func computeSummaryTag(incarnation, summaryID uint64) uint32 {
+	if summaryID == 0 {
+		return 0
+	}
+	const multiplier = 0x9e3779b97f4a7c15 // 2^64 divided by the golden ratio.
+	return max(1, uint32((incarnation*multiplier^summaryID)*multiplier>>32))
+}
+
+// IsCoveredBy reports whether a host's part already has every record of c.
+func (c *Content) IsCoveredBy(host *manifest.Host) bool {
+	flags := c.Flags
+	if flags&manifest.HostHistoryExpired != 0 {
+		flags &^= truncationFlags // The host has forgotten records that the part has, so it may also list fewer.
+	} else if c.SummaryTag != 0 && (c.VisitCount != host.VisitCount || c.CallCount != host.CallCount) {
+		return false
+	}
+	return c.SummaryTag == 0 || c.SummaryTag == host.SummaryTag && c.AccountedSpanCount == host.AccountedSpanCount &&
+		host.Flags&(flags|manifest.HostRunning) == flags
+}
+
+// AddReport merges everything in a host's report except its data, and reports whether that added a record or a loss.
+// The host read the report no earlier than readAt. The hosts that its breadcrumbs name have parts already, if they
+// are in the fleet.
+func (t *Trace) AddReport(partIndex int, incarnation uint64, report *model.Report, readAt time.Duration) (hasChanged bool) {
+	part, content := &t.Parts[partIndex], GetContent(incarnation, report)
+	if content.IsCoveredBy(&part.Host) && t.graph.awaitingCount == 0 || report.SummaryID == 0 {
+		return false
+	}
+	if content.Flags&manifest.HostHistoryExpired == 0 {
+		part.wasWhole = true
+	} else if content.SummaryTag == part.SummaryTag && (part.wasWhole || part.Flags&manifest.HostRunning == 0) {
+		// The host has forgotten records that the part has. Its counts prove nothing, so the spans' links replace them.
+		content.Flags = content.Flags&^truncationFlags | manifest.HostUnlinked
+	}
+	keptFlags := part.Flags &^ manifest.HostRunning
+	if part.Flags&manifest.HostSummaryReplaced == 0 {
+		keptFlags &^= countFlags
+	} else {
+		content.Flags &^= manifest.HostSpansLost // The earlier summary may have had those spans.
+	}
+	t.setFlags(part, keptFlags|content.Flags)
+	if part.PinnedAtUnixMicro == 0 {
+		part.PinnedAtUnixMicro = report.PinnedAtUnixMicro
+	}
+	if report.EvictedSpanCount > part.AccountedSpanCount {
+		part.EvictedSpanCount += report.EvictedSpanCount - part.AccountedSpanCount
+		part.AccountedSpanCount = report.EvictedSpanCount
+	}
+	if part.SummaryTag, part.seenSpanCount = content.SummaryTag, report.SeenSpanCount; part.seenSpanCount > part.AccountedSpanCount {
+		part.Flags |= manifest.HostUndelivered
+	}
+	part.startedAt = min(part.startedAt, readAt-report.TraceAge)
+	t.flags &^= manifest.TraceClosed
+	t.hasMessage = t.hasMessage || report.Flags&model.ReportProducerSpan != 0
+	t.addSearchFields(partIndex, report)
+	t.addBreadcrumbs(part, report)
+	return true
+}
+
+// CheckSummary handles the first report of a pin. It reports whether the host has lost records with an earlier summary.
+func (t *Trace) CheckSummary(partIndex int, incarnation uint64, report *model.Report, isBufferLost bool) (hasLoss bool) {
+	part := &t.Parts[partIndex]
+	if tag := computeSummaryTag(incarnation, report.SummaryID); part.SummaryTag == 0 || part.SummaryTag == tag {
+		return false
+	}
+	flags := part.Flags
+	if flags&manifest.HostUndelivered != 0 {
+		flags |= manifest.HostSpansLost
+	}
+	if hasLoss = flags&(manifest.HostUndelivered|manifest.HostRunning) != 0; hasLoss && isBufferLost {
+		flags |= manifest.HostBufferLost
+	} else if hasLoss {
+		flags |= manifest.HostHistoryExpired
+	}
+	t.setFlags(part, flags&^(manifest.HostUndelivered|manifest.HostRunning)|manifest.HostSummaryReplaced)
+	part.AccountedSpanCount, part.seenSpanCount, part.VisitCount, part.CallCount, part.wasWhole = 0, 0, 0, 0, false
+	return hasLoss
+}
+
+// AddFlags adds a loss that the coordinator has observed.
+func (t *Trace) AddFlags(partIndex int, flags manifest.HostFlags) {
+	t.setFlags(&t.Parts[partIndex], t.Parts[partIndex].Flags|flags)
+}
+
+func (t *Trace) setFlags(part *Part, flags manifest.HostFlags) {
+	wasRunning := part.Flags&manifest.HostRunning != 0
+	setCounted(&wasRunning, flags&manifest.HostRunning != 0, &t.runningCount)
+	part.Flags, t.hostFlags = flags, t.hostFlags|flags
+	t.hasUncounted = t.hasUncounted || flags&manifest.HostUncounted != 0
+}
+
+// AccountForSpans says that the stream of the part's last report has ended. isReceived is false if it was cut off.
+func (p *Part) AccountForSpans(isReceived bool) {
+	if p.seenSpanCount > p.AccountedSpanCount && isReceived {
+		p.SpanCount += p.seenSpanCount - p.AccountedSpanCount
+	}
+	p.AccountedSpanCount, p.Flags = max(p.AccountedSpanCount, p.seenSpanCount), p.Flags&^manifest.HostUndelivered
+}
+
+func (t *Trace) addSearchFields(partIndex int, report *model.Report) {
+	t.search.addInterval(report.StartUnixNano, report.EndUnixNano)
+	part := &t.Parts[partIndex]
+	hadService := part.hasService
+	for kind, value := range report.Terms.All() {
+		if t.search.addTerm(kind, value); kind != model.TermService {
+			continue
+		}
+		if service := (partService{int32(partIndex), manifest.HashService(value)}); !hadService || !slices.Contains(t.services, service) {
+			t.services, part.hasService = append(t.services, service), true
+		}
+	}
+}
+
+func (t *Trace) addBreadcrumbs(part *Part, report *model.Report) {
+	// Version 1 implied that a breadcrumb within the counts is matched unless it is an open call.
+	areCallsUnlisted := t.flags&manifest.TraceCallsUnlisted != 0
+	for index, visit := range report.Visits {
+		t.hasMessage = t.hasMessage || visit.Flags&model.VisitMessage != 0
+		switch {
+		case visit.Flags&model.VisitRoot != 0:
+			t.addRoot(part)
+		case visit.CallID != 0:
+			if visit.Flags&model.VisitRemoteParent != 0 || t.FindPart(visit.Caller) < 0 { // The caller may be outside the fleet.
+				visit.Caller = 0
+				t.setFlags(part, part.Flags|manifest.HostUnlinked)
+			}
+			t.graph.recordVisit(t.graph.getEdge(visit.CallID, areCallsUnlisted && index < int(part.VisitCount)), visit.Caller, part.Key)
+		case visit.Flags&model.VisitMessage != 0:
+			t.graph.resolveSpan(visit.ParentSpanID)
+		}
+	}
+	for index, call := range report.Calls {
+		t.hasMessage = t.hasMessage || call.Flags&model.CallMessage != 0
+		t.graph.recordCall(t.graph.getEdge(call.ID, areCallsUnlisted && index < int(part.CallCount)), call, part.Key)
+	}
+	part.VisitCount, part.CallCount = uint32(len(report.Visits)), uint32(len(report.Calls))
+}
+
+func (t *Trace) addRoot(part *Part) {
+	t.flags |= manifest.TraceRootFound
+	if part.startedAt != manifest.MaxTime && (t.flags&manifest.TraceStartKnown == 0 || part.startedAt < t.startedAt) {
+		t.startedAt, t.flags = part.startedAt, t.flags|manifest.TraceStartKnown
+	}
+}

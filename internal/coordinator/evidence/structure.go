@@ -1,0 +1,143 @@
+package evidence
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/dalmora-pay/retrace/internal/block"
+	"github.com/dalmora-pay/retrace/internal/breadcrumb"
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/settings"
+)
+
+// Structure holds the parent links of a trace's spans, in 32 bytes each.
+type Structure struct {
+	links []spanLink
+	text  []byte
+}
+
+// Clone returns a copy with no spare capacity.
+func (s Structure) Clone() Structure { return Structure{slices.Clone(s.links), slices.Clone(s.text)} }
+
+// SaveStructure returns a copy of the Structure that fits the trace which Restore builds from the last Describe.
+func (t *Trace) SaveStructure() Structure {
+	saved := t.Structure.Clone()
+	for index := range saved.links {
+		saved.links[index].partIndex = int32(t.Parts[saved.links[index].partIndex].StoredIndex)
+	}
+	return saved
+}
+
+// Len returns the count of spans.
+func (s Structure) Len() int { return len(s.links) }
+
+type spanLink struct {
+	id, parent uint64 // parent is zero for a root.
+	digest     uint32 // Of the encoding, which an exporter or a later pin may repeat.
+	partIndex  int32
+	// The text is the destination of a call, or the service and the name of a span that may lack its parent.
+	textOffset uint32
+	textLength uint16
+	flags      linkFlags
+}
+
+type linkFlags uint16
+
+const (
+	linkInternal    linkFlags = 1 << iota
+	linkCall                  // A client or producer span.
+	linkExempt                // A call that expects no callee.
+	linkEntry                 // The parent is in another process.
+	linkLocalParent           // The parent is in the same process.
+	linkEdgeEntry             // An entry span of an edge service, with no breadcrumb of this cluster.
+	linkHasCallID             // The span's tracestate names the call that it received.
+
+	// Each search for gaps derives these flags again.
+	linkHasCallee
+	linkDuplicate
+)
+
+func (s *Structure) getText(link *spanLink) []byte { return s.text[link.textOffset:][:link.textLength] }
+
+// Scanner reads the structure of spans and finds gaps. One Scanner serves many traces.
+type Scanner struct {
+	Declarations *settings.Matcher
+	// BreadcrumbKey recognizes the breadcrumbs of this cluster.
+	BreadcrumbKey *breadcrumb.Key
+
+	decoder block.Decoder
+	search  gapSearch
+}
+
+// ScanBlocks adds the spans in blocks to the trace's Structure.
+func (s *Scanner) ScanBlocks(t *Trace, partIndex int, blocks []byte) {
+	err := s.decoder.ForEachSpan(blocks, func(source *otlp.Source, span []byte) error {
+		var fields otlp.SpanFields
+		err := otlp.ScanSpan(span, &fields)
+		if err == nil {
+			s.addLink(t, partIndex, source, span, &fields)
+		}
+		return err
+	})
+	if err != nil {
+		t.AddFlags(partIndex, manifest.HostRecordsDropped|manifest.HostSummaryReplaced)
+	}
+}
+
+func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []byte, fields *otlp.SpanFields) {
+	part, structure := &t.Parts[partIndex], &t.Structure
+	link := spanLink{id: binary.BigEndian.Uint64(fields.SpanID[:]), partIndex: int32(partIndex), textOffset: uint32(len(structure.text))}
+	link.digest = uint32(xxh3.Hash(span))
+	if fields.IsRoot() {
+		t.addRoot(part)
+	} else {
+		link.parent = binary.BigEndian.Uint64(fields.ParentSpanID[:])
+		link.flags = s.classifyParent(t, part, source, fields)
+	}
+	switch {
+	// A name lookup below a client span is not the callee of that span.
+	case fields.Kind == otlp.SpanKindInternal || fields.Kind == otlp.SpanKindClient && bytes.HasPrefix(fields.Name, []byte("dns.")):
+		link.flags |= linkInternal
+	case fields.Kind != otlp.SpanKindClient && fields.Kind != otlp.SpanKindProducer:
+	case s.Declarations.IsExternalCall(source, span) || fields.StatusCode == otlp.StatusError && otlp.IsUnsentCall(span):
+		link.flags |= linkCall | linkExempt
+	default:
+		link.flags |= linkCall
+		structure.text = settings.AppendDestination(structure.text, source, span)
+	}
+	if link.flags&(linkEntry|linkCall) == linkEntry && part.Flags&unlinkedFlags != 0 {
+		if structure.text = append(structure.text, otlp.GetServiceName(source)...); link.flags&linkEdgeEntry != 0 {
+			structure.text = append(append(structure.text, model.TermSeparator...), fields.Name...)
+		}
+	}
+	link.textLength = uint16(min(len(structure.text)-int(link.textOffset), math.MaxUint16))
+	structure.text, structure.links = structure.text[:link.textOffset+uint32(link.textLength)], append(structure.links, link)
+}
+
+// classifyParent also matches the call that a span without a linked visit carries in its tracestate.
+func (s *Scanner) classifyParent(t *Trace, part *Part, source *otlp.Source, fields *otlp.SpanFields) linkFlags {
+	switch {
+	case fields.Flags&(otlp.FlagHasIsRemote|otlp.FlagIsRemote) == otlp.FlagHasIsRemote:
+		return linkLocalParent
+	case !fields.IsEntry():
+		return 0
+	case part.Flags&unlinkedFlags == 0:
+		return linkEntry
+	}
+	exact, isVerified := s.BreadcrumbKey.Parse(breadcrumb.FindValue(fields.TraceState))
+	flags := linkEntry
+	if exact.CallID != 0 && exact.ParentSpanID == fields.ParentSpanID {
+		t.graph.recordVisit(t.graph.getEdge(exact.CallID, false), 0, part.Key)
+		flags |= linkHasCallID
+	}
+	if !isVerified && s.Declarations.IsEdgeService(otlp.GetServiceName(source)) {
+		flags |= linkEdgeEntry
+	}
+	return flags
+}

@@ -1,0 +1,140 @@
+package traversal
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/evidence"
+	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
+	"github.com/dalmora-pay/retrace/internal/manifest"
+)
+
+// These times count from a trace's oldest unfinished trigger.
+const (
+	// maxJoinAge is the last time at which a further trigger extends the wait for the feed.
+	maxJoinAge = 30 * time.Second
+	// gapTimeout ends the wait for a gap that no failure explains.
+	gapTimeout = 35 * time.Second
+	// maxVerifiedAge is the time by which the hosts' export wait for the end of the period has passed.
+	maxVerifiedAge = 36 * time.Second
+	// finishTimeout ends the wait for any host.
+	finishTimeout = 38 * time.Second
+)
+
+const (
+	// explainedGapWait is the wait for a gap on a host that is unreachable or has lost input.
+	explainedGapWait = 2 * time.Second
+	// exportMargin covers the time from a span's export to its report.
+	exportMargin = time.Second
+	// replyGrace is the least time that hosts get to answer after a renewal or a pause of the leader.
+	replyGrace = 4 * time.Second
+	// minUnknownPeriod is the least length of the period of a trace with no root.
+	minUnknownPeriod = time.Minute
+)
+
+// verifier derives the facts of a trace, and decides when they are final enough for its status.
+type verifier struct {
+	*environment
+	scanner     evidence.Scanner
+	gaps        []evidence.Gap // Of the last call of assessTrace.
+	graceEndsAt time.Duration
+}
+
+func (v *verifier) startPeriod(t *trace, acceptedAt time.Duration) {
+	t.acceptedAt, t.waitStart, t.fedAt = acceptedAt, acceptedAt, v.tracker.GetNextBatchTime(v.now)
+	t.facts.Start, t.facts.TriggeredAt = acceptedAt-max(v.tracker.GetLateWindow(), minUnknownPeriod), t.fedAt
+	v.extendPeriod(t)
+}
+
+// recordTrigger handles a trigger that enters the feed at fedAt. A host that has acknowledged an earlier trigger still
+// watches the trace, so it needs to acknowledge this one only while it is awaited.
+func (v *verifier) recordTrigger(t *trace, fedAt time.Duration) {
+	if !t.isRenewing && v.now >= t.acceptedAt+maxJoinAge {
+		return
+	}
+	if t.facts.TriggeredAt < v.tracker.GetWatchStart() || t.isRenewing && !t.wasFinished {
+		t.facts.TriggeredAt = fedAt
+	}
+	t.fedAt, t.isRenewing = fedAt, false
+}
+
+// renewTrigger makes every host check the trace again.
+func (v *verifier) renewTrigger(t *trace) {
+	t.isRenewing = true
+	v.effects.Reopen(t.id, "")
+}
+
+// scanChunks adds the held spans to the trace's structure.
+func (v *verifier) scanChunks(t *trace) {
+	if !t.hasStructure {
+		return // A load of all revisions will include them.
+	}
+	prefetchChunks(t.chunks[t.scannedCount:])
+	for ; t.scannedCount < len(t.chunks); t.scannedCount++ {
+		v.scanner.ScanBlocks(&t.evidence, t.chunks[t.scannedCount].memberIndex, t.chunks[t.scannedCount].blocks)
+	}
+}
+
+// assessTrace sets v.gaps and t.facts. If the gaps depend on the structure, the trace has it.
+func (v *verifier) assessTrace(t *trace, members memberState) {
+	if t.evidence.NeedsStructure() || t.evidence.IsRunning() {
+		v.scanChunks(t)
+	}
+	v.gaps = v.scanner.FindGaps(&t.evidence, t.hasStructure)
+	t.evidence.GetFacts(&t.facts, v.tracker)
+	t.facts.HasGap = len(v.gaps) > 0 || members.hasMissing || !t.evidence.HasSpans() || t.evidence.HasLoss()
+}
+
+// getGapWait returns the time for which the trace of the last assessTrace waits for absent records. Whatever arrives
+// afterwards adds a revision, so the wait is short if a failure explains the gap.
+func (v *verifier) getGapWait(t *trace, members memberState) time.Duration {
+	if !t.facts.HasGap {
+		return 0
+	}
+	var timeout time.Duration
+	if !t.evidence.HasSpans() && !t.evidence.HasLoss() {
+		timeout = v.exportWait + exportMargin
+	}
+	hasFailure := members.hasMissing || t.evidence.HasLoss() || t.facts.HasUnverifiedHost(v.tracker.GetExceptions(t.facts.Start, false))
+	for _, gap := range v.gaps {
+		switch {
+		case t.evidence.Explain(gap, &t.facts, v.tracker) != "":
+			timeout = max(timeout, explainedGapWait)
+		case !gap.IsHostKnown() && hasFailure:
+			timeout = max(timeout, v.exportWait+exportMargin)
+		default:
+			timeout = gapTimeout
+		}
+	}
+	deadline := min(v.now+members.lagWait, v.getDeadline(t))
+	return max(deadline, t.waitStart+timeout, v.graceEndsAt, v.now) - v.now
+}
+
+func (v *verifier) getDeadline(t *trace) time.Duration {
+	return max(t.acceptedAt+finishTimeout, t.fedAt+replyGrace, v.graceEndsAt)
+}
+
+// checkFeed returns the time for which the trace waits for its candidates. At zero it also returns the exceptions from
+// which the status follows.
+func (v *verifier) checkFeed(t *trace) (time.Duration, *manifest.Exceptions) {
+	if t.isRenewing {
+		return maxReviewInterval, nil
+	}
+	wait, remaining := v.tracker.EstimateWait(v.now, &t.facts, t.fedAt), v.getDeadline(t)-v.now
+	if wait > 0 && remaining > 0 {
+		return min(wait, remaining), nil
+	}
+	// A host that has stopped watching the trace would not have reported a later span.
+	if t.fedAt < max(v.tracker.GetWatchStart(), v.now-feed.OverwriteRetention) && t.fedAt < t.acceptedAt+maxJoinAge {
+		v.renewTrigger(t)
+		return maxReviewInterval, nil
+	}
+	if t.isVerified && !t.facts.HasGap {
+		return 0, nil
+	}
+	exceptions := v.tracker.GetExceptions(t.facts.Start, wait > 0)
+	if len(t.formerExceptions) > 0 {
+		exceptions = manifest.NewExceptions(slices.Concat(t.formerExceptions, exceptions.GetList()))
+	}
+	return 0, exceptions
+}

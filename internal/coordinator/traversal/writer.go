@@ -1,0 +1,170 @@
+package traversal
+
+import (
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/evidence"
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// writer stores the revisions of traces, and releases the pins that a committed revision holds.
+type writer struct {
+	*environment
+	// Reused, so that the arguments of effects are not allocated.
+	manifest manifest.Manifest
+	records  []byte
+	revision model.Revision
+	release  model.Release
+}
+
+// pendingRelease is sent when the revision in flight is committed, unless pinID is zero.
+type pendingRelease struct {
+	pinID, offset uint64
+	version       uint32
+	isFinal       bool
+}
+
+// storeCollecting stores the held spans. With isIdle, it also prepares the record that replaces the collection.
+func (w *writer) storeCollecting(t *trace, isIdle bool) {
+	t.evidence.GetFacts(&t.facts, w.tracker)
+	if w.describeRecords(t, nil); isIdle {
+		w.saveParked(t)
+	}
+	w.storeWithData(t, model.StatusCollecting, nil)
+}
+
+// storeFinished stores the status of a trace that was just assessed, with any held spans.
+func (w *writer) storeFinished(t *trace, gaps []evidence.Gap, exceptions *manifest.Exceptions) {
+	var missing []manifest.Missing
+	if t.wasFinished = true; t.facts.HasGap {
+		missing = w.listGaps(t, gaps)
+	}
+	w.describeRecords(t, missing)
+	w.storeWithData(t, t.facts.ComputeStatus(exceptions), exceptions)
+}
+
+// storeStatus finishes a parked trace with no gap.
+func (w *writer) storeStatus(t *trace, exceptions *manifest.Exceptions) {
+	terms := append(w.revision.Header.Terms[:0], t.parked.header.Terms...)
+	w.revision.Header, w.revision.Data = t.parked.header, w.revision.Data[:0]
+	w.revision.Header.Terms = terms
+	w.storeRevision(t, t.facts.ComputeStatus(exceptions), exceptions, t.parked.records)
+}
+
+// describeParked sets t.parked for a trace that holds no data.
+func (w *writer) describeParked(t *trace) {
+	w.describeRecords(t, nil)
+	w.saveParked(t)
+}
+
+func (w *writer) saveParked(t *trace) {
+	encoded := slices.Concat(w.records, w.revision.Header.Terms)
+	t.parked = &parkedRevision{w.revision.Header, encoded[:len(w.records)], t.evidence.SaveStructure(), t.hasStructure}
+	t.parked.header.Terms = encoded[len(w.records):]
+}
+
+func (w *writer) listGaps(t *trace, gaps []evidence.Gap) []manifest.Missing {
+	var awaitedIndexes []int
+	for index := range t.members {
+		if t.members[index].isMissing() {
+			awaitedIndexes = append(awaitedIndexes, index)
+		}
+	}
+	missing := t.evidence.ListMissing(gaps, awaitedIndexes, &t.facts, w.tracker)
+	if len(missing) > 0 {
+		return missing
+	}
+	for _, trigger := range t.triggers {
+		gap := manifest.Missing{Host: trigger.Host, Reason: model.ReasonNotFound, Detail: "no host holds a span of this trace"}
+		if trigger.Name != "" && !slices.Contains(missing, gap) {
+			missing = append(missing, gap)
+		}
+	}
+	return missing
+}
+
+// describeRecords sets w.records and the header of w.revision.
+func (w *writer) describeRecords(t *trace, gaps []manifest.Missing) {
+	described, header := &w.manifest, &w.revision.Header
+	described.Progress.AwaitedHosts, described.Triggers = nil, described.Triggers[:0]
+	for index := range t.members {
+		if t.members[index].isMissing() {
+			described.Progress.AwaitedHosts = append(described.Progress.AwaitedHosts, t.evidence.Parts[index].Name)
+		}
+	}
+	*header = model.TraceHeader{TraceID: t.id, AcceptedAtUnixMicro: t.acceptedAtUnixMicro, Terms: header.Terms}
+	t.evidence.Describe(described, header)
+	described.Broadcast = t.facts.GetCandidateRoles() != model.RoleUnlinked || len(t.facts.CalleeServices) > 0
+	var previousName string
+	for _, trigger := range t.triggers {
+		if trigger.Name == "" {
+			continue
+		}
+		if trigger.Name != previousName {
+			header.Terms, previousName = model.AppendTerm(header.Terms, model.TermTrigger, trigger.Name), trigger.Name
+		}
+		described.Triggers, described.Broadcast = append(described.Triggers, trigger), described.Broadcast || trigger.FromCoordinator
+	}
+	if described.Progress.WaitStart, described.Gaps = t.waitStart, gaps; t.wasFinished {
+		described.Progress.Flags |= manifest.TraceFinished
+	}
+	header.ConfirmedLoss, w.records = described.HasConfirmedLoss(), described.AppendRecords(w.records[:0])
+}
+
+// storeWithData stores the described records with the held data, and prepares the releases that follow the commit.
+// The pin of an open visit stays until the trace is finished, because it holds the visit's counts.
+func (w *writer) storeWithData(t *trace, status model.Status, exceptions *manifest.Exceptions) {
+	for index := range t.members {
+		if m := &t.members[index]; !m.isReleased {
+			isRunning := status == model.StatusCollecting && t.evidence.Parts[index].Flags&manifest.HostRunning != 0
+			m.isReleased = !m.isAwaited() && !isRunning
+			m.release = pendingRelease{pinID: m.pinID, offset: m.offset, version: m.version, isFinal: m.isReleased}
+		}
+	}
+	w.revision.Data = w.revision.Data[:0]
+	for _, held := range t.chunks {
+		w.revision.Data = append(w.revision.Data, model.HostData{HostIndex: t.evidence.Parts[held.memberIndex].StoredIndex, Blocks: held.blocks})
+	}
+	w.storeRevision(t, status, exceptions, w.records)
+	clear(w.revision.Data)
+	w.dropChunks(t)
+	t.isModified = false
+}
+
+func (w *writer) storeRevision(t *trace, status model.Status, exceptions *manifest.Exceptions, records []byte) {
+	t.revision++
+	t.storingStatus, t.storedTriggerIndex, t.isLoaded = status, t.triggerIndex, true
+	described, revision := &w.manifest, &w.revision
+	described.Status, described.Facts = status, t.facts
+	described.StoredAtUnixMicro, described.WatchedUntilUnixMicro = w.GetWallTime().UnixMicro(), 0
+	if status != model.StatusCollecting {
+		described.WatchedUntilUnixMicro = described.StoredAtUnixMicro + max(t.fedAt+w.tracker.GetLateWindow()-w.now, 0).Microseconds()
+	}
+	revision.Header.Revision, revision.Header.Status, revision.Shared = t.revision, status, nil
+	if status == model.StatusIncomplete {
+		revision.Shared = exceptions.Encode()
+		if exceptions.HasUnreachableHost() || t.facts.HasGap && len(described.Progress.AwaitedHosts) > 0 {
+			revision.Header.Terms = model.AppendTerm(revision.Header.Terms, model.TermUnreachable, "")
+		}
+	}
+	revision.Manifest = append(described.AppendStatus(revision.Manifest[:0]), records...)
+	w.effects.StoreRevision(revision, t.triggerIndex)
+}
+
+// releasePins follows the commit of the trace's revision.
+func (w *writer) releasePins(t *trace) {
+	if t.storingStatus = 0; t.collection == nil {
+		return
+	}
+	for index := range t.members {
+		if m := &t.members[index]; m.release.pinID != 0 {
+			w.release = model.Release{
+				TraceID: t.id, TriggerIndex: t.storedTriggerIndex, PinID: m.release.pinID, Version: m.release.version,
+				Offset: m.release.offset, Final: m.release.isFinal,
+			}
+			w.effects.SendRelease(m.peer.host, &w.release)
+			m.release.pinID = 0
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package manifest
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// Facts is all that the status of a trace depends on, besides the fleet's Exceptions.
+type Facts struct {
+	HasGap           bool
+	HasUncountedSpan bool
+	HasMessage       bool
+	// CalleeServices lists the services that received an indirect call.
+	CalleeServices []ServiceKey
+	// Start and End bound the request's period.
+	Start, End time.Duration
+	// TriggeredAt is the time at which the trigger entered the feed.
+	TriggeredAt time.Duration
+}
+
+// ComputeStatus returns model.StatusComplete exactly if the trace has no gap and no unverified host.
+func (f *Facts) ComputeStatus(exceptions *Exceptions) model.Status {
+	if f.HasGap || f.HasUnverifiedHost(exceptions) {
+		return model.StatusIncomplete
+	}
+	return model.StatusComplete
+}
+
+// HasUnverifiedHost reports whether an exception of a candidate applies to the trace.
+func (f *Facts) HasUnverifiedHost(exceptions *Exceptions) bool {
+	return exceptions.findCandidate(f.GetCandidateRoles(), f.CalleeServices, f.IsAffectedBy)
+}
+
+// GetCandidateRoles returns the roles of the hosts that may hold a span that no record refers to. The hosts of
+// CalleeServices are candidates too.
+func (f *Facts) GetCandidateRoles() model.HostRoles {
+	roles := model.RoleUnlinked
+	if f.HasMessage {
+		roles |= model.RoleConsumer
+	}
+	if f.HasUncountedSpan {
+		roles |= model.RoleService
+	}
+	if f.HasGap {
+		roles |= model.RoleService | model.RoleFormerService
+	}
+	return roles
+}
+
+// IsAffectedBy reports whether the exception lasts into the period, and either starts before its end or includes the
+// acknowledgement of the trigger.
+func (f *Facts) IsAffectedBy(exception *Exception) bool {
+	return exception.To >= f.Start && (exception.From < f.End || exception.AcknowledgedAt < f.TriggeredAt)
+}
+
+// ListMissing returns the gaps and then the unverified hosts. shared is the revision's encoded Exceptions.
+func (m *Manifest) ListMissing(shared []byte) ([]Missing, error) {
+	exceptions, err := DecodeExceptions(shared)
+	if exceptions == nil {
+		return m.Gaps, err
+	}
+	missing, isListed := slices.Clip(m.Gaps), map[string]bool{}
+	for _, gap := range m.Gaps {
+		isListed[gap.Host+" "+string(gap.Reason)] = true
+	}
+	exceptions.findCandidate(m.Facts.GetCandidateRoles(), m.Facts.CalleeServices, func(exception *Exception) bool {
+		if key := exception.Host + " " + string(exception.Reason); m.Facts.IsAffectedBy(exception) && !isListed[key] {
+			isListed[key] = true
+			missing = append(missing, Missing{Host: exception.Host, Reason: exception.Reason, Detail: "the host cannot prove that it had no further span"})
+		}
+		return false
+	})
+	return missing, nil
+}
