@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"bytes"
 	"net/http"
 	"slices"
 
@@ -28,6 +29,8 @@ func (h *Hub) ServeAgent(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (a *agentStream) closeSessions() { a.closeSessionsExcept(nil) }
+
+func (a *agentStream) isForwarding() bool { return len(a.tunnels) > 0 }
 
 func (a *agentStream) handleMessage(message wire.Message) (err error) {
 	switch {
@@ -62,6 +65,9 @@ func (a *agentStream) handleMessage(message wire.Message) (err error) {
 	case message.Type == wire.TypeMalformed:
 		err = errUnexpectedMessage
 	case a.direct != nil:
+		if a.reusesFrame {
+			message.Body = bytes.Clone(message.Body)
+		}
 		a.direct.receiveMessage(message, &a.batch)
 	}
 	return err

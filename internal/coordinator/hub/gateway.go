@@ -26,6 +26,8 @@ func (g *gatewayStream) closeSessions() {
 	}
 }
 
+func (g *gatewayStream) isForwarding() bool { return false }
+
 func (g *gatewayStream) handleMessage(message wire.Message) error {
 	switch message.Type {
 	case wire.TypeMalformed:

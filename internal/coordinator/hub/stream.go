@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync/atomic"
 
+	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/transport"
 	"github.com/dalmora-pay/retrace/internal/wire"
@@ -17,7 +18,8 @@ type stream struct {
 	conn               *wire.Conn
 	isLink             bool
 	receivesBroadcasts atomic.Bool
-	batch              shardBatch // Used only by the reader.
+	batch              shardBatch // Used only by the reader, like reusesFrame.
+	reusesFrame        bool
 
 	// Guarded by Hub.mutex.
 	hasRouting      bool
@@ -29,6 +31,8 @@ type streamReader interface {
 	// handleMessage returns an error to end the stream.
 	handleMessage(message wire.Message) error
 	closeSessions()
+	// isForwarding reports whether most messages are only copied to links, so that the frame can be reused.
+	isForwarding() bool
 }
 
 // serveStream accepts a stream and reads it until it ends.
@@ -77,8 +81,12 @@ func (h *Hub) admitStream() (shardCount int, isAdmitted bool) {
 
 // readFrames returns nil when the connection ends, and the reader's error for an invalid message.
 func (s *stream) readFrames(reader streamReader) error {
+	var scratch []byte
 	for {
-		frame, err := s.conn.ReadFrame(nil)
+		if s.reusesFrame = reader.isForwarding(); !s.reusesFrame {
+			scratch = nil
+		}
+		frame, err := s.conn.ReadFrame(scratch)
 		if err != nil {
 			s.hub.logger.Debug("stream ended", "error", err)
 			return nil
@@ -92,5 +100,8 @@ func (s *stream) readFrames(reader streamReader) error {
 			}
 		}
 		s.batch.deliverMessages(s.hub.handler)
+		if s.reusesFrame {
+			scratch = codec.ResetScratch(frame)
+		}
 	}
 }
