@@ -31,6 +31,29 @@ Most of that is the leader waiting out the election timeout before it treats the
 After the fixes, 400 seeds passed, and so did 200 new ones after the election timing changed. An end-to-end test also showed a decommissioned host in a later trace. Another node's cache could lag, or its queued registration could undo the removal.
 The command now cancels queued registrations and sends the new state to every node.
 
+## A reboot while one of three is down
+
+With C down, B reboots and loses its mark. A is current, but cannot verify B: B and C may have committed entries without A, and B may have been rolled back.
+So every shard waited for C.
+
+Two sequences cannot both resume by themselves. In X, C fails, B reboots, and A verifies B. In Y, C fails, A falls silent, C returns, and B continues with C.
+If Y is allowed while A still runs, then a rollback of B and a second failure of C look to A exactly like X. Reboots and pod replacements are
+routine, so X wins, and the design keeps as much of Y as it can.
+
+| Option | Verdict |
+|---|---|
+| Demote C to a learner | Not built. Safe, but Y then always needs an operator, even if A returns with an empty disk. Each short outage would cost two membership changes. |
+| Commit that C votes but does not count toward commits | Not built. Undoing that without A is unsafe, so it equals the first option. |
+| B hands its mark to A at shutdown | Not built. It does not cover a crash or a power loss. |
+| **Pairing** | Built. |
+
+B accepts messages only from A while C is unreachable, and stores that promise beside its mark. A remembers the promise in memory only, as a *witness*, and its
+log then gives B a floor. Before B listens to C again, it has A discard the witness. Because the witness ends with A's process, any answer from a
+restarted A, or a refused connection, releases B too. Y waits only while A is silent, and `force-recovery` then loses nothing.
+
+A refused connection is the one new assumption. A loss would take a firewall that rejects the connections to a running A in Y, then a rollback of B, and then
+a second failure of C before A has heard from it.
+
 ## Deliberately broken builds
 
 Each change was compiled with `go test -overlay` and run against `internal/raftgroup`.
