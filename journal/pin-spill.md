@@ -21,3 +21,21 @@ requests and almost no spill, that agent takes 0.24 core.
 
 Writes stay on the mapping, where one fault covers about ten pins. A larger arena was rejected, because that host has
 only 2.1 s of history.
+
+## Writing in the background
+
+Stores to the mapping and the zeros that grew the file both ran under the buffer's lock. When the kernel throttles dirty
+pages, that stops ingest, heartbeats and every other pin.
+
+| Option | Verdict |
+|---|---|
+| A goroutine moves whole pins from memory to the file | Not built. Each move rewrites the pin's state, and a release that races with it needs a second protocol. |
+| A write-behind queue on the heap | Not built. After a crash, committed pins would refer to bytes that never reached the file. |
+| **A write log in the buffer file** | Built. It is as durable as the arena, so it needs no timer: a batch is written when it is full. |
+
+The file is no longer mapped or filled with zeros, and a read verifies its checksum. A pin reads only as much of the ring as the
+arena takes without waiting. Blocks spill from three quarters of the arena and states from seven eighths, so states mostly
+stay in memory. A block outside the page cache (`RWF_NOWAIT`) is loaded in the background.
+
+Three waits remain. Ingest waits up to 250 ms, four times per wrap of the ring, if spans of a pin would otherwise be evicted.
+A write that fits neither the memory nor the log waits up to 2 s. A spilled *state* that has left the page cache is read in place.
