@@ -100,7 +100,7 @@ func (s *Scenario) readFault(m *mapping) Fault {
 	if (fault.Action == ActionUpgrade || fault.RemovesHost()) && !fault.TargetsAgents() {
 		m.reportf("action", "%s applies only to agents, not to %s", fault.Action, fault.Target)
 	}
-	if fault.EveryS > 0 && s.DurationS-fault.AtS > maxOccurrences*fault.EveryS {
+	if len(*m.problems) == 0 && fault.EveryS > 0 && s.DurationS-fault.AtS > maxOccurrences*fault.EveryS {
 		m.reportf("every_s", "%v repeats the fault over %d times", fault.EveryS, maxOccurrences)
 	}
 	return fault

@@ -84,7 +84,7 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 }
 
 func TestInvalidDurationIsTheOnlyProblem(t *testing.T) {
-	_, actual := Parse([]byte(minimalScenario), []string{`duration_s="20"`, "faults.0.at_s=3"})
+	_, actual := Parse([]byte(minimalScenario), []string{`duration_s="20"`, "faults.0.at_s=3", "faults.0.every_s=1"})
 	if expected := `duration_s: expected a number from 0 to 604800, found "20"`; actual == nil || actual.Error() != expected {
 		t.Errorf("expected the error %q, actual %v", expected, actual)
 	}
