@@ -103,19 +103,23 @@ func (c *Client) callJSON(ctx context.Context, method, path string, body, result
 	return nil
 }
 
-// sendRequest sends body as JSON unless it is nil, and returns the body of a 2xx response. The caller must close it.
+// sendRequest sends body as JSON unless it is nil or a []byte, and returns the body of a 2xx response.
+// The caller must close it.
 func (c *Client) sendRequest(ctx context.Context, method, path string, body any) (io.ReadCloser, error) {
-	var encoded bytes.Buffer
-	if body != nil {
-		if err := json.NewEncoder(&encoded).Encode(body); err != nil {
+	raw, isRaw := body.([]byte)
+	encoded, contentType := bytes.NewBuffer(raw), "application/json"
+	if isRaw {
+		contentType = "application/octet-stream"
+	} else if body != nil {
+		if err := json.NewEncoder(encoded).Encode(body); err != nil {
 			return nil, err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, &encoded)
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, encoded)
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Content-Type", contentType)
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}

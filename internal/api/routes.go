@@ -42,6 +42,7 @@ type Backend interface {
 type Dependencies struct {
 	Backend    Backend
 	Membership Membership
+	Storage    Storage
 	Export     Export
 	Metrics    *prometheus.Registry
 	// Budget limits the processors that convert traces.
@@ -78,6 +79,7 @@ func newHandler(dependencies Dependencies, guard *httpapi.Guard) http.Handler {
 	mux.Handle("GET /api/v1/settings", guard.RequireAndAudit(httpapi.ScopeRead, endpoint(e.getSettings)))
 	mux.Handle("PUT /api/v1/settings", guard.RequireAndAudit(httpapi.ScopeAdmin, endpoint(e.putSettings)))
 	e.registerExport(mux, guard)
+	e.registerStorage(mux, guard)
 	httpapi.RegisterTriggers(mux, guard, e.Backend.SubmitTrigger, nil)
 	httpapi.RegisterMonitoring(mux, guard, e.Metrics, e.Backend.CheckReady)
 	httpapi.RegisterFallback(mux)

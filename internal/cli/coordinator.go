@@ -54,7 +54,7 @@ func (config *coordinatorConfig) runCoordinator(ctx context.Context, logger *slo
 	defer node.Close()
 	defer server.Close()
 	server.Serve(api.Dependencies{
-		Backend: node, Export: node, Membership: node.Membership(), Metrics: registry, Budget: config.node.Budget,
+		Backend: node, Storage: node, Export: node, Membership: node.Membership(), Metrics: registry, Budget: config.node.Budget,
 	}, logger)
 	logger.Info("coordinator started", "api_address", config.api.Address, "cluster_address", config.node.ClusterAddress)
 	for {

@@ -46,7 +46,7 @@ func newRootCommand(version string) *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
 	addCommandGroup(root, "Run nodes:", newUpCommand(), newAgentCommand(), newCoordinatorCommand())
-	addCommandGroup(root, "Work with traces:", newTriggerCommand(), newGetCommand(), newListCommand())
+	addCommandGroup(root, "Work with traces:", newTriggerCommand(), newGetCommand(), newListCommand(), newDeleteCommand())
 	addCommandGroup(root, "Operate a cluster:", newStatusCommand(), newAdminCommand(), newRulesCommand(), newExportCommand())
 	return root
 }

@@ -44,6 +44,7 @@ func (n *Node) registerPeerHandlers(mux *http.ServeMux) {
 	lookupOperation.register(n, mux)
 	searchOperation.register(n, mux)
 	termsOperation.register(n, mux)
+	n.registerStorageHandlers(mux)
 	refusalListOperation.register(n, mux)
 	refusalCommandOperation.register(n, mux)
 	mux.Handle("POST "+nodeStatusPath, peerrpc.NewHandler(n.getNodeStatus))

@@ -1,17 +1,63 @@
 package coordinator
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
 	"path/filepath"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/peerrpc"
 	"github.com/dalmora-pay/retrace/internal/store"
+	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 // startStore starts the background work that the node's shards share. n.cluster must be set.
 func (n *Node) startStore() {
 	n.store.Start(filepath.Join(n.config.Membership.DataDirectory, "fragments"), replicaHost{n})
+}
+
+func (n *Node) registerStorageHandlers(mux *http.ServeMux) {
+	deleteOperation.register(n, mux)
+	purgeOperation.register(n, mux)
+	backupListOperation.register(n, mux)
+	backupReadOperation.register(n, mux)
+	importOperation.register(n, mux)
+	mux.HandleFunc("POST "+importOperation.path+"/{shard}", n.serveImport)
+}
+
+// callLeader tries call on the shard's nodes for shardTimeout. It prefers the error of a leader to that of a follower.
+func (n *Node) callLeader(ctx context.Context, shardIndex int, call func(membership.Node) error) (failure error) {
+	for deadline := time.Now().Add(shardTimeout); ; {
+		for _, node := range n.listReplicaNodes(shardIndex) {
+			err := call(node)
+			if err == nil {
+				return nil
+			}
+			if _, isUnanswered := errors.AsType[*url.Error](err); failure == nil || !isUnanswered && !errors.Is(err, peerrpc.ErrNotStarted) {
+				failure = fmt.Errorf("shard %d cannot answer: coordinator %s: %w", shardIndex, node.Name, err)
+			}
+		}
+		if time.Now().After(deadline) || !wait.Sleep(ctx, retryInterval) {
+			return failure
+		}
+	}
+}
+
+// runOnLeader runs an operation that only the leader of a shard serves.
+func runOnLeader[Request, Response any](
+	ctx context.Context, n *Node, operation shardOperation[Request, Response], shardIndex int, request Request,
+) (response Response, err error) {
+	err = n.callLeader(ctx, shardIndex, func(node membership.Node) (err error) {
+		response, err = operation.makeAttempt(ctx, n, node, forwardedRequest[Request]{shardIndex, request})
+		return err
+	})
+	return response, err
 }
 
 // GetStorageTopology and the next two methods implement store.Coordinator.

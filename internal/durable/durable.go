@@ -3,6 +3,7 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -34,12 +35,19 @@ func CreateDirectory(path string) error {
 
 // WriteFile replaces path atomically. Calls for one path must not overlap.
 func WriteFile(path string, data []byte) error {
+	return CreateFile(path, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	})
+}
+
+// CreateFile is WriteFile for the content that write produces.
+func CreateFile(path string, write func(io.Writer) error) error {
 	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(write(file), file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {

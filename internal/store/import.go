@@ -14,6 +14,9 @@ import (
 // that is older than the shard's trace with its ID, so it is idempotent. It returns the number of new traces, and
 // fails unless this node leads.
 func (s *Shard) Import(ctx context.Context, pages []segment.Page) (addedCount int, err error) {
+	if len(pages) == 0 {
+		return 0, nil
+	}
 	s.importMutex.Lock()
 	defer s.importMutex.Unlock()
 	term := s.group.GetLeadingTerm()
@@ -45,7 +48,10 @@ func (s *Shard) Import(ctx context.Context, pages []segment.Page) (addedCount in
 	if builder.Count() == 0 {
 		return 0, nil
 	}
-	return len(isAdded), s.commitImport(term, &builder)
+	if err := s.commitImport(term, &builder); err != nil {
+		return 0, err
+	}
+	return len(isAdded), nil
 }
 
 func supersedes(stored, imported *model.Revision) bool {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -88,9 +89,8 @@ func TestSizeCapRefusesTriggersUntilTracesExpire(t *testing.T) {
 	})
 }
 
-func TestExportSurvivesOutageAndFailover(t *testing.T) {
-	t.Parallel()
-	var isUp atomic.Bool
+// startRecordingDestination starts an OTLP/HTTP server that answers 503 unless isUp is set.
+func startRecordingDestination(t *testing.T, isUp *atomic.Bool) (url string, isReceived func(client.TraceID) bool) {
 	var received sync.Map
 	destination := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, err := io.ReadAll(request.Body)
@@ -101,13 +101,23 @@ func TestExportSurvivesOutageAndFailover(t *testing.T) {
 		}
 	}))
 	t.Cleanup(destination.Close)
-	cluster := startCluster(t, localcluster.Options{CoordinatorFlags: []string{"--export-endpoint=" + destination.URL}})
+	return destination.URL, func(id client.TraceID) bool {
+		_, found := received.Load(id)
+		return found
+	}
+}
+
+func TestExportSurvivesOutageAndFailover(t *testing.T) {
+	t.Parallel()
+	var isUp atomic.Bool
+	destination, isReceived := startRecordingDestination(t, &isUp)
+	cluster := startCluster(t, localcluster.Options{CoordinatorFlags: []string{"--export-endpoint=" + destination}})
 	ids := storeOneSpanTraces(t, cluster, 40)
 	cluster.Coordinators[0].Kill()
 	isUp.Store(true)
 	testutil.WaitForSuccess(t, func() error {
 		for _, id := range ids {
-			if _, found := received.Load(id); !found {
+			if !isReceived(id) {
 				return fmt.Errorf("trace %s is not exported", id)
 			}
 		}
@@ -115,13 +125,30 @@ func TestExportSurvivesOutageAndFailover(t *testing.T) {
 	})
 }
 
-func TestS3StoreServesTracesAfterRestartOfAllCoordinators(t *testing.T) {
-	t.Parallel()
+func startS3Cluster(t *testing.T, coordinatorCount int) *localcluster.Cluster {
 	endpoint := testserver.StartS3(t).EndpointURL().String()
-	cluster := startCluster(t, localcluster.Options{CoordinatorFlags: []string{
+	return startCluster(t, localcluster.Options{Coordinators: coordinatorCount, Shards: 3, CoordinatorFlags: []string{
 		"--store=s3", "--s3-endpoint=" + endpoint, "--s3-bucket=" + testserver.S3Bucket,
 		"--s3-access-key-id=" + testserver.S3AccessKeyID, "--s3-secret-access-key=" + testserver.S3SecretAccessKey,
 	}})
+}
+
+func TestCoordinatorWithWrongS3SecretIsNotReadyAndAcceptsNoTrigger(t *testing.T) {
+	t.Parallel()
+	coordinator := startS3Cluster(t, 1).Coordinators[0]
+	coordinator.Kill()
+	coordinator.Command = append(coordinator.Command, "--s3-secret-access-key=wrong")
+	require.NoError(t, coordinator.Start())
+	id := newTraceID()
+	testutil.WaitForSuccess(t, func() error { return checkTraceIsAbsent(t, coordinator, id) }) // The shard has a leader.
+	require.Error(t, coordinator.Client.Trigger(newWaitContext(t), id, "slow"))
+	require.NoError(t, checkTraceIsAbsent(t, coordinator, id))
+	testutil.WaitForSuccess(t, func() error { return checkUnreadyReason(t, coordinator, "and the credentials") })
+}
+
+func TestS3StoreServesTracesAfterRestartOfAllCoordinators(t *testing.T) {
+	t.Parallel()
+	cluster := startS3Cluster(t, 3)
 	ids := storeOneSpanTraces(t, cluster, 20)
 	for _, coordinator := range cluster.Coordinators {
 		coordinator.Kill()
@@ -132,4 +159,26 @@ func TestS3StoreServesTracesAfterRestartOfAllCoordinators(t *testing.T) {
 	for _, id := range ids {
 		requireTrace(t, waitForTrace(t, cluster.Coordinators[1], id), client.StatusComplete, "charge")
 	}
+}
+
+func TestRetentionCountsFromLatestTrigger(t *testing.T) {
+	t.Parallel()
+	const retention = 24 * time.Second
+	cluster := startCluster(t, localcluster.Options{Shards: 1, HostNames: localcluster.GetHostNames(1), CoordinatorFlags: []string{"--retention=" + retention.String()}})
+	coordinator, provider := cluster.Coordinators[0], connectLibrary(t, cluster.Agents[0])
+	traces := make([]codedTrace, 3)
+	for index := range traces {
+		traces[index] = recordCodedTrace(t.Context(), provider)
+		require.NoError(t, provider.Trigger(traces[index].ctx, "slow"))
+		requireCodedTraces(t, coordinator, traces[index:index+1])
+	}
+	time.Sleep(retention * 2 / 3)
+	require.NoError(t, provider.Trigger(traces[0].ctx, "slow"))
+	triggerTrace(t, coordinator, traces[1].id, "dispute")
+	testutil.WaitForSuccess(t, func() error { return checkTraceIsAbsent(t, coordinator, traces[2].id) })
+	for _, trace := range traces[:2] {
+		_, err := coordinator.Client.GetTrace(t.Context(), trace.id)
+		require.NoError(t, err)
+	}
+	requireCodedTraces(t, coordinator, traces[:2])
 }

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/checksum"
@@ -65,6 +66,26 @@ func DecodePages(data []byte) ([]Page, error) {
 		}
 	}
 	return pages, nil
+}
+
+// ReadSegment reads and decodes one result of EncodePages.
+func ReadSegment(input io.Reader) (data []byte, pages []Page, err error) {
+	data = make([]byte, HeaderBytes)
+	if _, err := io.ReadFull(input, data); err != nil {
+		return nil, nil, err
+	}
+	header, err := DecodeHeader(data)
+	if err == nil {
+		data = slices.Grow(data, int(header.Length)-HeaderBytes)[:header.Length]
+		_, err = io.ReadFull(input, data[HeaderBytes:])
+	}
+	if err == nil {
+		pages, err = DecodePages(data)
+	}
+	if index := slices.IndexFunc(pages, func(page Page) bool { return page.HasPayload() }); index >= 0 {
+		return nil, nil, fmt.Errorf("the span data of trace %s is outside the segment", pages[index].Header.TraceID)
+	}
+	return data, pages, err
 }
 
 // ErasePages zeroes the pages at erased in data, which holds the bytes of a pack from start on, and removes their rows

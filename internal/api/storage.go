@@ -1,0 +1,140 @@
+package api
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/httpapi"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/peerrpc"
+	"github.com/dalmora-pay/retrace/internal/store"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
+)
+
+const purgeTimeout = 24 * time.Hour
+
+// Storage is the part of the coordinator that deletes, backs up and restores traces.
+type Storage interface {
+	DeleteTraces(ctx context.Context, ids []model.TraceID) error
+	PurgeDeletedTraces(ctx context.Context) (silentNodes []string, err error)
+	ListBackupPacks(ctx context.Context) (clusterID string, logs []store.BackupLog, err error)
+	ReadBackupChunk(ctx context.Context, shard int, selected store.BackupRange) (store.BackupChunk, error)
+	ImportPages(ctx context.Context, pages []segment.Page) (addedCount int, err error)
+}
+
+func (e endpoints) registerStorage(mux *http.ServeMux, guard *httpapi.Guard) {
+	for pattern, handler := range map[string]http.Handler{
+		"DELETE /api/v1/traces/{trace_id}": endpoint(e.deleteTrace),
+		"POST /api/v1/admin/delete":        endpoint(e.deleteTraceBatch),
+		"POST /api/v1/admin/purge": http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			writeFailure(writer, endpoint(e.purgeDeletedTraces).runWithTimeout(writer, request, purgeTimeout))
+		}),
+		"GET /api/v1/admin/backup":                endpoint(e.getBackupListing),
+		"GET /api/v1/admin/backup/{shard}/{pack}": streamEndpoint(e.getBackupSegment),
+		"POST /api/v1/admin/restore":              streamEndpoint(e.restoreSegment),
+	} {
+		mux.Handle(pattern, guard.RequireAndAudit(httpapi.ScopeAdmin, handler))
+	}
+}
+
+// deleteTrace accepts no abbreviated ID: a truncated one would delete another trace and report success.
+func (e endpoints) deleteTrace(writer http.ResponseWriter, request *http.Request) error {
+	text := request.PathValue("trace_id")
+	id, err := model.ParseTraceID(text)
+	if err != nil || len(text) != len(id.String()) {
+		return newInvalidError("trace ID is %.64q, expected 32 hexadecimal digits that are not all zero", text)
+	}
+	if err := e.Storage.DeleteTraces(request.Context(), []model.TraceID{id}); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (e endpoints) deleteTraceBatch(writer http.ResponseWriter, request *http.Request) error {
+	var batch client.BatchRequest
+	if !httpapi.ReadJSON(writer, request, maxBatchRequestBytes, &batch) {
+		return nil
+	}
+	if count := len(batch.TraceIDs); count == 0 || count > client.MaxBatchSize || slices.Contains(batch.TraceIDs, model.TraceID{}) {
+		return newInvalidError("trace_ids has %d elements, expected 1 to %d that are not null", count, client.MaxBatchSize)
+	}
+	auditTraces(request, "", batch.TraceIDs)
+	if err := e.Storage.DeleteTraces(request.Context(), batch.TraceIDs); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (e endpoints) purgeDeletedTraces(writer http.ResponseWriter, request *http.Request) error {
+	silentNodes, err := e.Storage.PurgeDeletedTraces(request.Context())
+	if err == nil {
+		httpapi.WriteJSON(writer, http.StatusOK, client.PurgeResult{PendingCoordinators: append([]string{}, silentNodes...)})
+	}
+	return err
+}
+
+func (e endpoints) getBackupListing(writer http.ResponseWriter, request *http.Request) error {
+	clusterID, logs, err := e.Storage.ListBackupPacks(request.Context())
+	if err != nil {
+		return err
+	}
+	listing := client.BackupListing{ClusterID: clusterID}
+	for _, log := range logs {
+		shard := client.BackupShard{StartPosition: log.StartPosition, Packs: []client.BackupPack{}}
+		for _, pack := range log.Packs {
+			shard.Packs = append(shard.Packs, client.BackupPack{
+				ID: pack.ID.String(), Position: pack.Position, Length: pack.Length, Size: pack.Size, Version: pack.Version,
+			})
+		}
+		listing.Shards = append(listing.Shards, shard)
+	}
+	httpapi.WriteJSON(writer, http.StatusOK, listing)
+	return nil
+}
+
+func (e endpoints) getBackupSegment(writer http.ResponseWriter, request *http.Request) error {
+	shard, shardErr := strconv.ParseUint(request.PathValue("shard"), 10, 31)
+	pack, packErr := catalog.ParsePackID(request.PathValue("pack"))
+	start, startErr := strconv.ParseUint(request.FormValue("start"), 10, 31)
+	end, endErr := strconv.ParseUint(request.FormValue("end"), 10, 31)
+	if errors.Join(shardErr, packErr, startErr, endErr) != nil || start >= end {
+		return newInvalidError("expected a shard index, a pack ID, and the offsets start and end with start < end")
+	}
+	selected := store.BackupRange{Pack: pack, Extent: catalog.Extent{Start: int64(start), End: int64(end)}}
+	chunk, err := e.Storage.ReadBackupChunk(request.Context(), int(shard), selected)
+	switch {
+	case errors.Is(err, peerrpc.ErrInvalidRequest):
+		return newInvalidError("%v", err)
+	case err != nil:
+		return err
+	case chunk.End == 0:
+		return &client.Error{StatusCode: http.StatusGone, Code: httpapi.CodeNotFound, Message: "pack " + pack.String() + " has expired"}
+	}
+	prefix := binary.LittleEndian.AppendUint64(nil, uint64(chunk.End))
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(prefix)+len(chunk.Segment)))
+	_, _ = writer.Write(prefix)
+	_, _ = writer.Write(chunk.Segment) // The client detects a short body.
+	return nil
+}
+
+func (e endpoints) restoreSegment(writer http.ResponseWriter, request *http.Request) error {
+	_, pages, err := segment.ReadSegment(request.Body)
+	if err != nil {
+		return newInvalidError("request body is not a segment of a backup: %v", err)
+	}
+	addedCount, err := e.Storage.ImportPages(request.Context(), pages)
+	if err == nil {
+		httpapi.WriteJSON(writer, http.StatusOK, client.RestoreResult{AddedTraces: addedCount})
+	}
+	return err
+}

@@ -1,0 +1,220 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/filesystem"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
+)
+
+// Source is the part of *client.Client that Create uses.
+type Source interface {
+	GetBackupListing(ctx context.Context) (client.BackupListing, error)
+	GetBackupSegment(ctx context.Context, shard int, packID string, start, end int64) (segment []byte, next int64, err error)
+}
+
+// CreateResult describes a finished backup.
+type CreateResult struct {
+	ClusterID   string    `json:"cluster_id"`
+	TakenAt     time.Time `json:"taken_at"`
+	TotalBytes  int64     `json:"total_bytes"`
+	CopiedBytes int64     `json:"copied_bytes"`
+}
+
+// Create makes directory hold exactly the traces that the cluster stores now. It copies only what the directory lacks,
+// and removes what has expired or was deleted.
+func Create(ctx context.Context, source Source, directory string, progress *Progress) (CreateResult, error) {
+	if err := durable.CreateDirectory(directory); err != nil {
+		return CreateResult{}, err
+	}
+	lock, err := filesystem.TryLock(directory)
+	if err != nil {
+		return CreateResult{}, fmt.Errorf("lock %s, which another backup may be writing: %w", directory, err)
+	}
+	defer lock.Close()
+	takenAt := time.Now().UTC().Truncate(time.Second)
+	listing, err := source.GetBackupListing(ctx)
+	if err != nil {
+		return CreateResult{}, err
+	}
+	previous, err := preparePrevious(directory, &listing)
+	if err != nil {
+		return CreateResult{}, err
+	}
+	next := manifest{formatVersion, listing.ClusterID, takenAt, make([][]file, len(listing.Shards))}
+	var copiedBytes atomic.Int64
+	for _, shard := range listing.Shards {
+		for _, pack := range shard.Packs {
+			progress.TotalBytes.Add(pack.Size)
+		}
+	}
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(shardConcurrency)
+	for index, shard := range listing.Shards {
+		copier := shardCopier{source, index, getShardDirectory(directory, index), progress, &copiedBytes}
+		copies.Go(func() (err error) {
+			next.Shards[index], err = copier.copyPacks(ctx, shard.Packs, previous.Shards[index])
+			return err
+		})
+	}
+	if err = copies.Wait(); err == nil {
+		err = writeManifest(directory, &next)
+	}
+	for index := 0; index < len(next.Shards) && err == nil; index++ {
+		err = removeUnlisted(getShardDirectory(directory, index), next.Shards[index])
+	}
+	return CreateResult{next.ClusterID, takenAt, next.countBytes(), copiedBytes.Load()}, err
+}
+
+func writeManifest(directory string, m *manifest) error {
+	encoded, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(directory, manifestName), encoded)
+}
+
+// preparePrevious returns the manifest in directory, which it creates if necessary. It fails if an update would remove
+// traces that the cluster has lost, because the backup may be their last copy.
+func preparePrevious(directory string, listing *client.BackupListing) (manifest, error) {
+	previous, err := readManifest(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(getShardDirectory(directory, 0)); err == nil {
+			return previous, fmt.Errorf("%s has files of a backup but no %s: use a new directory", directory, manifestName)
+		}
+		previous = manifest{FormatVersion: formatVersion, ClusterID: listing.ClusterID, Shards: make([][]file, len(listing.Shards))}
+		err = writeManifest(directory, &previous)
+	}
+	if err != nil {
+		return previous, err
+	}
+	if previous.ClusterID != listing.ClusterID || len(previous.Shards) != len(listing.Shards) {
+		return previous, fmt.Errorf("%s holds a backup of cluster %s, and this is cluster %s: use a new directory", directory, previous.ClusterID, listing.ClusterID)
+	}
+	for index, shard := range listing.Shards {
+		lengths := make(map[string]int64)
+		for _, pack := range shard.Packs {
+			if _, err := catalog.ParsePackID(pack.ID); err != nil {
+				return previous, err
+			}
+			lengths[pack.ID] = pack.Length
+		}
+		for _, listed := range previous.Shards[index] {
+			if listed.Position+listed.End > shard.StartPosition && listed.End > lengths[listed.Pack] {
+				return previous, fmt.Errorf("%s holds traces that shard %d has lost in a forced recovery: restore it, and back up to a new directory", directory, index)
+			}
+		}
+	}
+	return previous, nil
+}
+
+// removeUnlisted deletes obsolete and temporary files. It leaves files that a backup did not write.
+func removeUnlisted(directory string, files []file) error {
+	isListed := make(map[string]bool)
+	for _, listed := range files {
+		isListed[listed.getName()] = true
+	}
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if _, isOwn := parseFileName(strings.TrimSuffix(entry.Name(), ".tmp")); isOwn && !isListed[entry.Name()] {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
+		}
+	}
+	return err
+}
+
+// shardCopier writes the files of one shard.
+type shardCopier struct {
+	source      Source
+	shard       int
+	directory   string
+	progress    *Progress
+	copiedBytes *atomic.Int64
+}
+
+// listReusable returns, by pack, the files of the previous backup that kept their size, and those of interrupted ones.
+func (c *shardCopier) listReusable(previous []file) (map[string][]file, error) {
+	if err := durable.CreateDirectory(c.directory); err != nil {
+		return nil, err
+	}
+	sizes, filesByPack := make(map[string]int64), make(map[string][]file)
+	for _, listed := range previous {
+		sizes[listed.getName()] = listed.Bytes
+	}
+	entries, err := os.ReadDir(c.directory)
+	for _, entry := range entries {
+		found, isValid := parseFileName(entry.Name())
+		status, err := entry.Info()
+		if size, isListed := sizes[entry.Name()]; isValid && err == nil && (!isListed || size == status.Size()) {
+			found.Bytes = status.Size()
+			filesByPack[found.Pack] = append(filesByPack[found.Pack], found)
+		}
+	}
+	return filesByPack, err
+}
+
+func (c *shardCopier) copyPacks(ctx context.Context, packs []client.BackupPack, previous []file) (files []file, err error) {
+	reusable, err := c.listReusable(previous)
+	for index := 0; index < len(packs) && err == nil; index++ {
+		pack := packs[index]
+		for offset := int64(0); offset < pack.Length && err == nil; {
+			next := file{Pack: pack.ID, Version: pack.Version, Position: pack.Position, Start: offset}
+			for _, found := range reusable[pack.ID] {
+				if found.Version == pack.Version && found.Start == offset && found.End > max(offset, next.End) && found.End <= pack.Length {
+					next.End, next.Bytes = found.End, found.Bytes
+				}
+			}
+			if next.End == 0 {
+				next.End = pack.Length
+				err = durable.CreateFile(filepath.Join(c.directory, next.getName()), func(output io.Writer) error { return c.copyRange(ctx, &next, output) })
+			}
+			files, offset = append(files, next), next.End
+		}
+		// The pack has expired, and so have those before it. Their traces would lack the revisions that it held.
+		if c.progress.DoneBytes.Add(pack.Size); client.HasStatus(err, http.StatusGone) {
+			files, err = nil, nil
+		}
+	}
+	return files, err
+}
+
+func (c *shardCopier) copyRange(ctx context.Context, target *file, output io.Writer) error {
+	for offset := target.Start; offset < target.End; {
+		var data []byte
+		var next int64
+		err := retryRequest(ctx, func() (err error) {
+			if data, next, err = c.source.GetBackupSegment(ctx, c.shard, target.Pack, offset, target.End); err != nil {
+				return err
+			}
+			if next <= offset || segment.FindValidExtents(data, segment.Location{}).CountBytes() != int64(len(data)) {
+				return errors.New("the response is corrupt")
+			}
+			return nil
+		})
+		if err == nil {
+			_, err = output.Write(data)
+		}
+		if err != nil {
+			return fmt.Errorf("copy offset %d of pack %s in shard %d: %w", offset, target.Pack, c.shard, err)
+		}
+		offset, target.Bytes = next, target.Bytes+int64(len(data))
+		c.copiedBytes.Add(int64(len(data)))
+	}
+	return nil
+}

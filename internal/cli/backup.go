@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/dalmora-pay/retrace/internal/backup"
+	"github.com/dalmora-pay/retrace/internal/cli/terminal"
+	"github.com/dalmora-pay/retrace/internal/wait"
+)
+
+const progressInterval = 2 * time.Second
+
+// extendTimeout raises the default of --timeout for a command whose work grows with the stored data.
+func extendTimeout(command *cobra.Command) *cobra.Command {
+	flag := command.Flags().Lookup("timeout")
+	flag.DefValue = "24h0m0s"
+	_ = flag.Value.Set(flag.DefValue) // The text is valid.
+	return command
+}
+
+func formatByteCount(count int64) string { return humanize.Bytes(uint64(count)) }
+
+// printProgress prints one line per progressInterval until stop is called.
+func printProgress(ctx context.Context, output io.Writer, progress *backup.Progress) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var printer sync.WaitGroup
+	printer.Go(func() {
+		for wait.Sleep(ctx, progressInterval) {
+			if doneBytes, totalBytes := progress.DoneBytes.Load(), progress.TotalBytes.Load(); totalBytes > 0 {
+				fmt.Fprintf(output, "%s of %s (%d%%)\n", formatByteCount(doneBytes), formatByteCount(totalBytes), 100*doneBytes/totalBytes)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		printer.Wait()
+	}
+}
+
+func newBackupCommand() (command *cobra.Command) {
+	command = newClientCommand("backup DIRECTORY", "Create or update a backup of all stored traces", func(ctx context.Context, s *session) error {
+		var progress backup.Progress
+		stop := printProgress(ctx, command.ErrOrStderr(), &progress)
+		result, err := backup.Create(ctx, s.client, s.arguments[0], &progress)
+		if stop(); err != nil {
+			return err
+		}
+		return s.printResult(result, func() error {
+			_, err := fmt.Fprintf(s.output, "The backup has every trace that was stored at %s: %s, of which %s were copied now.\n",
+				result.TakenAt.Format(time.RFC3339), formatByteCount(result.TotalBytes), formatByteCount(result.CopiedBytes))
+			return err
+		})
+	})
+	return extendTimeout(command)
+}
+
+func newRestoreCommand() (command *cobra.Command) {
+	var isDryRun bool
+	command = newClientCommand("restore DIRECTORY", "Add the traces of a backup to a running cluster", func(ctx context.Context, s *session) error {
+		var destination backup.Destination
+		if !isDryRun {
+			destination = s.client
+		}
+		var progress backup.Progress
+		stop := printProgress(ctx, command.ErrOrStderr(), &progress)
+		result, err := backup.Restore(ctx, destination, s.arguments[0], &progress)
+		if stop(); err != nil {
+			return err
+		}
+		return s.printResult(result, func() error { return printRestoreResult(s.output, &result, isDryRun) })
+	})
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only verify the backup and report what it holds; needs no cluster")
+	return extendTimeout(command)
+}
+
+func printRestoreResult(output io.Writer, result *backup.RestoreResult, isDryRun bool) error {
+	text := fmt.Sprintf("The backup of cluster %s from %s holds %d traces (%s).\n",
+		terminal.Escape(result.ClusterID), result.TakenAt.Format(time.RFC3339), result.Traces, formatByteCount(result.TotalBytes))
+	if result.Traces > 0 {
+		text += fmt.Sprintf("They were triggered from %s to %s.\n", result.FirstAcceptedAt.Format(time.RFC3339), result.LastAcceptedAt.Format(time.RFC3339))
+	}
+	if result.UnfinishedTraces > 0 {
+		text += fmt.Sprintf("%d were still being collected, and are restored as incomplete.\n", result.UnfinishedTraces)
+	}
+	switch {
+	case isDryRun:
+		text += "All checksums are valid. Nothing was restored.\n"
+	case result.AddedTraces < result.Traces:
+		text += fmt.Sprintf("Restored %d traces. The cluster already had the others, or has deleted them.\n", result.AddedTraces)
+	default:
+		text += fmt.Sprintf("Restored %d traces.\n", result.AddedTraces)
+	}
+	_, err := io.WriteString(output, text)
+	return err
+}

@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/cli/terminal"
+)
+
+// deletion is the result of the command delete.
+type deletion struct {
+	DryRun   bool             `json:"dry_run"`
+	TraceIDs []client.TraceID `json:"trace_ids"`
+	// PossibleMatches are not deleted. See client.Page.
+	PossibleMatches []client.TraceID    `json:"possible_matches,omitempty"`
+	Purge           *client.PurgeResult `json:"purge,omitempty"`
+}
+
+func newDeleteCommand() (command *cobra.Command) {
+	var buildQuery func() (client.Query, error)
+	var shouldPurge bool
+	result := deletion{TraceIDs: []client.TraceID{}}
+	command = newClientCommand("delete [TRACE_ID...]", "Delete traces by ID, or all that match the filters", func(ctx context.Context, s *session) error {
+		query, err := buildQuery()
+		if err = errors.Join(err, rejectEmptyFlags(command)); err == nil {
+			err = result.selectTraces(ctx, s, query)
+		}
+		if err == nil && !result.DryRun {
+			err = result.deleteTraces(ctx, s.client, shouldPurge)
+		}
+		if err != nil {
+			return err
+		}
+		return s.printResult(result, func() error {
+			_, err := fmt.Fprint(s.output, result.formatText())
+			return err
+		})
+	})
+	command.Args, buildQuery = cobra.ArbitraryArgs, addSearchFlags(command)
+	command.Flags().BoolVar(&result.DryRun, "dry-run", false, "list the traces and delete nothing")
+	command.Flags().BoolVar(&shouldPurge, "purge", false, "also remove their bytes from all disks now, instead of within 24 hours")
+	return extendTimeout(command)
+}
+
+// rejectEmptyFlags keeps an unset shell variable from widening a deletion.
+func rejectEmptyFlags(command *cobra.Command) (err error) {
+	var filters cobra.Command
+	addSearchFlags(&filters)
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		values := []string{flag.Value.String()}
+		if list, isList := flag.Value.(pflag.SliceValue); isList {
+			values = list.GetSlice()
+		}
+		if filters.Flags().Lookup(flag.Name) != nil && slices.ContainsFunc(values, func(value string) bool { return strings.TrimSpace(value) == "" }) {
+			err = fmt.Errorf("--%s is empty, so it would match every trace", flag.Name)
+		}
+	})
+	return err
+}
+
+func (d *deletion) selectTraces(ctx context.Context, s *session, query client.Query) error {
+	if hasFilter := !reflect.ValueOf(query).IsZero(); hasFilter == (len(s.arguments) > 0) {
+		return errors.New("expected either trace IDs or at least one filter, such as --attribute or --to")
+	}
+	for _, argument := range s.arguments {
+		id, err := client.FindTraceID(argument)
+		if err != nil {
+			return err
+		}
+		if !strings.Contains(strings.ToLower(strings.ReplaceAll(argument, "-", "")), id.String()) {
+			return fmt.Errorf("trace ID %q is abbreviated or truncated, expected all 32 hexadecimal digits", argument)
+		}
+		d.TraceIDs = append(d.TraceIDs, id)
+	}
+	query.Limit = client.MaxBatchSize
+	for hasMore := len(s.arguments) == 0; hasMore; hasMore = query.PageToken != "" {
+		page, err := s.client.ListTraces(ctx, query)
+		if err != nil {
+			return err
+		}
+		for _, summary := range page.Traces {
+			d.TraceIDs = append(d.TraceIDs, summary.TraceID)
+		}
+		d.PossibleMatches, query.PageToken = append(d.PossibleMatches, page.PossibleMatches...), page.NextPageToken
+	}
+	return nil
+}
+
+func (d *deletion) deleteTraces(ctx context.Context, apiClient *client.Client, shouldPurge bool) error {
+	deletedCount := 0
+	for ids := range slices.Chunk(d.TraceIDs, client.MaxBatchSize) {
+		if err := apiClient.DeleteTraces(ctx, ids); err != nil {
+			return fmt.Errorf("deletion stopped after %d of %d traces: %w", deletedCount, len(d.TraceIDs), err)
+		}
+		deletedCount += len(ids)
+	}
+	if shouldPurge {
+		purge, err := apiClient.Purge(ctx)
+		if d.Purge = &purge; err != nil {
+			return fmt.Errorf("%d traces are deleted, but the purge failed; repeat it with 'retrace admin purge': %w", deletedCount, err)
+		}
+	}
+	return nil
+}
+
+func (d *deletion) formatText() string {
+	var text strings.Builder
+	for _, id := range d.TraceIDs {
+		fmt.Fprintln(&text, id)
+	}
+	switch {
+	case d.DryRun:
+		fmt.Fprintf(&text, "Traces that would be deleted: %d.\n", len(d.TraceIDs))
+	case d.Purge != nil:
+		fmt.Fprintf(&text, "Deleted traces: %d. %s\n", len(d.TraceIDs), describePurge(*d.Purge))
+	case len(d.TraceIDs) == 0:
+		fmt.Fprintln(&text, "No trace matches.")
+	default:
+		fmt.Fprintf(&text, "Deleted traces: %d. Their bytes leave the disks within 24 hours, or with 'retrace admin purge'.\n", len(d.TraceIDs))
+	}
+	if len(d.PossibleMatches) > 0 {
+		fmt.Fprintf(&text, "Not deleted, but with too many values to index them all, so they may match too: %v\n", d.PossibleMatches)
+	}
+	return text.String()
+}
+
+func describePurge(result client.PurgeResult) string {
+	if len(result.PendingCoordinators) == 0 {
+		return "No copy of a deleted trace remains."
+	}
+	return "Copies remain only on coordinators that did not answer, until they are back: " + terminal.Escape(strings.Join(result.PendingCoordinators, ", ")) + "."
+}
+
+func newPurgeCommand() *cobra.Command {
+	return extendTimeout(newClientCommand("purge", "Remove the bytes of deleted traces from all disks now", func(ctx context.Context, s *session) error {
+		result, err := s.client.Purge(ctx)
+		if err != nil {
+			return err
+		}
+		return s.printResult(result, func() error {
+			_, err := fmt.Fprintln(s.output, describePurge(result))
+			return err
+		})
+	}))
+}

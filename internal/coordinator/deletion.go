@@ -1,0 +1,76 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/raftgroup"
+)
+
+var (
+	deleteOperation = shardOperation[[]model.TraceID, struct{}]{"/shard/v1/delete", (*replica).confirmLeadership, (*replica).deleteTraces}
+	purgeOperation  = shardOperation[struct{}, []string]{"/shard/v1/purge", (*replica).confirmLeadership, (*replica).purgeDeletedTraces}
+)
+
+// confirmLeadership returns nil if a majority accepts this replica as the leader.
+func (r *replica) confirmLeadership(ctx context.Context) error {
+	if !r.group.GetStatus().Leading {
+		return raftgroup.ErrNotLeader
+	}
+	return r.waitForReadIndex(ctx)
+}
+
+func (r *replica) deleteTraces(ctx context.Context, ids []model.TraceID) (struct{}, error) {
+	return struct{}{}, r.store.Delete(ctx, ids)
+}
+
+func (r *replica) purgeDeletedTraces(ctx context.Context, _ struct{}) ([]string, error) {
+	return r.store.Purge(ctx)
+}
+
+// forEachShardOf calls process concurrently for each shard that has elements, with those elements in their order.
+func forEachShardOf[Element any](
+	ctx context.Context, n *Node, elements []Element, getID func(*Element) model.TraceID, process func(context.Context, int, []Element) error,
+) error {
+	shards, err := n.listShardIndexes()
+	if err != nil {
+		return err
+	}
+	elementsByShard := make(map[int][]Element)
+	for index := range elements {
+		shard := getID(&elements[index]).Shard(len(shards))
+		elementsByShard[shard] = append(elementsByShard[shard], elements[index])
+	}
+	return readShards(ctx, slices.Collect(maps.Keys(elementsByShard)), func(ctx context.Context, shard int) error {
+		return process(ctx, shard, elementsByShard[shard])
+	})
+}
+
+// DeleteTraces returns nil once the deletion is committed in every shard that it concerns.
+func (n *Node) DeleteTraces(ctx context.Context, ids []model.TraceID) error {
+	getID := func(id *model.TraceID) model.TraceID { return *id }
+	return forEachShardOf(ctx, n, ids, getID, func(ctx context.Context, shard int, ids []model.TraceID) error {
+		_, err := runOnLeader(ctx, n, deleteOperation, shard, ids)
+		return err
+	})
+}
+
+// PurgeDeletedTraces purges every shard, also if another fails. It returns the sorted names of the nodes that did not answer.
+func (n *Node) PurgeDeletedTraces(ctx context.Context) (silentNodes []string, err error) {
+	shards, err := n.listShardIndexes()
+	namesByShard := make([][]string, len(shards))
+	var purges errgroup.Group
+	for shard := range shards {
+		purges.Go(func() (err error) {
+			namesByShard[shard], err = runOnLeader(ctx, n, purgeOperation, shard, struct{}{})
+			return err
+		})
+	}
+	err = errors.Join(err, purges.Wait())
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(namesByShard...)))), err
+}

@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+func TestDeletedTracesLeaveReadsExportAndDisksUnderLoad(t *testing.T) {
+	t.Parallel()
+	var isDestinationUp atomic.Bool
+	destination, isExported := startRecordingDestination(t, &isDestinationUp)
+	cluster := startCluster(t, localcluster.Options{Shards: 3, HostNames: localcluster.GetHostNames(1), CoordinatorFlags: []string{"--export-endpoint=" + destination}})
+	nodes, provider := cluster.Coordinators, connectLibrary(t, cluster.Agents[0])
+	runDelete := func(arguments ...string) (string, error) {
+		return runRetrace(t, append([]string{"delete", "--url", nodes[0].APIURL}, arguments...)...)
+	}
+	load := startStorageLoad(t, provider)
+	deleted := make([]codedTrace, 6)
+	for index := range deleted {
+		deleted[index] = recordCodedTrace(t.Context(), provider)
+		require.NoError(t, provider.Trigger(deleted[index].ctx, []string{"by_id", "by_search"}[min(index, 1)]))
+		load.waitForMore(2)
+	}
+	requireCodedTraces(t, nodes[0], deleted)
+	listCopies := func(nodes ...*localcluster.Node) (paths []string) {
+		for _, trace := range deleted {
+			for _, text := range []string{trace.name, trace.body[:20], trace.body[len(trace.body)-20:]} {
+				paths = append(paths, listFilesContaining(text, nodes...)...)
+			}
+		}
+		return paths
+	}
+	require.Contains(t, fmt.Sprint(listCopies(nodes...)), ".fragment")
+	require.Contains(t, fmt.Sprint(listCopies(nodes[2])), ".pack")
+
+	for expected, arguments := range map[string][]string{
+		"at least one filter": nil, "either trace IDs": {deleted[0].id.String(), "--trigger=load"},
+		"--service is empty": {"--trigger=load", "--service="}, "32 hexadecimal digits": {"4bf92f3577b34da6"},
+	} {
+		_, err := runDelete(arguments...)
+		require.ErrorContains(t, err, expected)
+	}
+	output, err := runDelete("--trigger=by_search", "--dry-run")
+	require.NoError(t, err)
+	require.Contains(t, output, "would be deleted: 5.")
+	requireCodedTraces(t, nodes[0], deleted)
+
+	runningCtx, running := provider.Tracer("test").Start(t.Context(), "running")
+	inFlight := recordCodedTrace(runningCtx, provider)
+	require.NoError(t, provider.Trigger(runningCtx, "by_id"))
+	nodes[2].Kill()
+	status, body := sendRequest(t, http.MethodDelete, nodes[1].APIURL+"/api/v1/traces/"+inFlight.id.String(), nil)
+	require.Equal(t, http.StatusNoContent, status, "%s", body)
+	for _, argument := range []string{deleted[0].id.String(), "--trigger=by_search"} {
+		_, err = runDelete(argument)
+		require.NoError(t, err)
+	}
+	deleted = append(deleted, inFlight, recordCodedTrace(deleted[0].ctx, provider))
+	requireAbsent := func(node *localcluster.Node) {
+		for _, trace := range deleted {
+			require.NoError(t, checkTraceIsAbsent(t, node, trace.id))
+		}
+		for _, name := range []string{"by_id", "by_search"} {
+			page, err := node.Client.ListTraces(t.Context(), client.Query{Trigger: name})
+			require.NoError(t, err)
+			require.Empty(t, page.Traces)
+		}
+	}
+	requireAbsent(nodes[1])
+
+	running.End()
+	triggerTrace(t, cluster.Agents[0], deleted[0].id, "by_id")
+	kept := load.waitForMore(20)
+	isDestinationUp.Store(true)
+	for _, trace := range kept {
+		testutil.WaitUntil(t, "the other traces are exported", func() bool { return isExported(trace.id) })
+	}
+	require.Contains(t, requireAdminSuccess(t, nodes[0], "purge"), "until they are back: "+nodes[2].Name+".")
+	require.Empty(t, listCopies(nodes[:2]...))
+	load.stop()
+	require.NoError(t, nodes[2].Start())
+	testutil.WaitUntil(t, "the node that was down is purged", func() bool { return len(listCopies(nodes...)) == 0 })
+	require.NoError(t, localcluster.WaitUntilReady(newWaitContext(t), nodes...))
+	requireAbsent(nodes[2])
+	nodes[0].Kill()
+	requireCodedTraces(t, nodes[2], load.listAccepted())
+}
