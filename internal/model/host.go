@@ -68,44 +68,10 @@ type LossInterval struct {
 	StartAge time.Duration // UnlimitedAge if the start is unknown.
 	EndAge   time.Duration
 	Reason   Reason // ReasonSpansDropped or ReasonBufferLost.
-	// OTLPOnly says that producer queues lost nothing, as when an agent restarts with its buffer.
-	OTLPOnly bool
 }
 
 // Coverage states the times for which "this is all I had" is proof. Ages are relative to the moment it was read.
 type Coverage struct {
 	HistoryAge time.Duration // Age of the newest trace that has left the set of overwritten traces, or UnlimitedAge.
 	Losses     []LossInterval
-}
-
-// SubscriptionDuration is the least time for which a host remembers a fingerprint of Broadcast.Fingerprints.
-const SubscriptionDuration = 8 * time.Second
-
-// Broadcast asks a host which of these traces it holds, and which traces of earlier broadcasts have arrived since.
-// The order of the fingerprints has no meaning, and encoding changes it.
-type Broadcast struct {
-	Shard    uint32
-	Term     uint64
-	Sequence uint64
-	// IsFull says that Fingerprints includes every subscription of the shard that has not expired.
-	IsFull bool
-	// Fingerprints are matched now, and subscribed for SubscriptionDuration.
-	Fingerprints []Fingerprint
-	// LastPassFingerprints are only matched now.
-	LastPassFingerprints []Fingerprint
-}
-
-// BroadcastReply lists every trace with a summary or a non-empty pin that matches a fingerprint of the Broadcast, and
-// every subscribed trace of the shard whose summary was created since the previous reply. It may list other traces.
-// The host drains its producer queues first. It pins nothing: the leader sends a PinRequest for each true match.
-type BroadcastReply struct {
-	Shard    uint32
-	Term     uint64
-	Sequence uint64
-	IsFull   bool // Copied from the Broadcast.
-	// Number is one more than in the host's previous reply for the shard, unless the host has since discarded a
-	// subscription or an arrival.
-	Number   uint64
-	Matches  []TraceID
-	Coverage Coverage
 }

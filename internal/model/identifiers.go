@@ -56,7 +56,7 @@ func (id TraceID) Hash() uint64 {
 // Shard returns the index of the shard that owns the trace. It uses the lower half of Hash.
 func (id TraceID) Shard(shardCount int) int { return int(uint32(id.Hash()) % uint32(shardCount)) }
 
-// Fingerprint identifies a trace in a broadcast. Different traces may share one.
+// Fingerprint identifies a trace in an agent's indexes. Different traces may share one.
 type Fingerprint uint32
 
 // Fingerprint returns the upper half of Hash.

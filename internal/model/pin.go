@@ -83,9 +83,6 @@ type Report struct {
 	// TraceAge is the time from the earliest activity of the trace on this host to this report. For a span that arrived
 	// over OTLP it includes the span's duration. It is zero if the host has seen nothing.
 	TraceAge time.Duration
-	// HistoryAge is the age, at this report, of the newest summary that was evicted before the pin was created, or
-	// UnlimitedAge. The host has forgotten nothing of this trace that is more recent.
-	HistoryAge time.Duration
 	// OverwrittenAge is OverwrittenTrace.Age for ReportOverwritten, and otherwise zero.
 	OverwrittenAge time.Duration
 	// PinnedAtUnixMicro is the host's wall clock when the pin was created. It is for display and measurement only.

@@ -48,76 +48,8 @@ func DecodeKeepalive(body []byte, heartbeatCount *uint64) error {
 	return finishMessage(&reader)
 }
 
-// PeekShard returns the shard index that starts the body of a broadcast or its reply.
+// PeekShard returns the shard index that starts the body of a feed batch or its ack.
 func PeekShard(body []byte) int {
 	reader := codec.NewReader(body)
 	return int(reader.ReadUvarint32())
-}
-
-// AppendBroadcast appends a TypeBroadcast message.
-func AppendBroadcast(dst []byte, broadcast *model.Broadcast) []byte {
-	dst, bodyOffset := beginMessage(dst, TypeBroadcast)
-	dst = binary.AppendUvarint(dst, uint64(broadcast.Shard))
-	dst = binary.AppendUvarint(dst, broadcast.Term)
-	dst = binary.AppendUvarint(dst, broadcast.Sequence)
-	dst = codec.AppendBool(dst, broadcast.IsFull)
-	dst = appendFingerprints(appendFingerprints(dst, broadcast.Fingerprints), broadcast.LastPassFingerprints)
-	return endMessage(dst, bodyOffset)
-}
-
-// DecodeBroadcast decodes the body of a TypeBroadcast message.
-func DecodeBroadcast(body []byte, broadcast *model.Broadcast) error {
-	reader := codec.NewReader(body)
-	broadcast.Shard = reader.ReadUvarint32()
-	broadcast.Term = reader.ReadUvarint()
-	broadcast.Sequence = reader.ReadUvarint()
-	broadcast.IsFull = reader.ReadBool()
-	broadcast.Fingerprints = readFingerprints(&reader, broadcast.Fingerprints[:0])
-	broadcast.LastPassFingerprints = readFingerprints(&reader, broadcast.LastPassFingerprints[:0])
-	return finishMessage(&reader)
-}
-
-// AppendBroadcastReply appends a TypeBroadcastReply message.
-func AppendBroadcastReply(dst []byte, reply *model.BroadcastReply) []byte {
-	dst, bodyOffset := beginMessage(dst, TypeBroadcastReply)
-	dst = binary.AppendUvarint(dst, uint64(reply.Shard))
-	dst = binary.AppendUvarint(dst, reply.Term)
-	dst = binary.AppendUvarint(dst, reply.Sequence)
-	dst = binary.AppendUvarint(codec.AppendBool(dst, reply.IsFull), reply.Number)
-	dst = binary.AppendUvarint(dst, uint64(len(reply.Matches)))
-	for _, id := range reply.Matches {
-		dst = append(dst, id[:]...)
-	}
-	dst = appendAge(dst, reply.Coverage.HistoryAge)
-	dst = binary.AppendUvarint(dst, uint64(len(reply.Coverage.Losses)))
-	for _, loss := range reply.Coverage.Losses {
-		dst = appendAge(appendAge(dst, loss.StartAge), loss.EndAge)
-		dst = codec.AppendBool(dst, loss.Reason == model.ReasonBufferLost)
-		dst = codec.AppendBool(dst, loss.OTLPOnly)
-	}
-	return endMessage(dst, bodyOffset)
-}
-
-// DecodeBroadcastReply decodes the body of a TypeBroadcastReply message.
-func DecodeBroadcastReply(body []byte, reply *model.BroadcastReply) error {
-	reader := codec.NewReader(body)
-	reply.Shard = reader.ReadUvarint32()
-	reply.Term = reader.ReadUvarint()
-	reply.Sequence = reader.ReadUvarint()
-	reply.IsFull, reply.Number = reader.ReadBool(), reader.ReadUvarint()
-	reply.Matches = reply.Matches[:0]
-	for range reader.ReadCount(len(model.TraceID{})) {
-		reply.Matches = append(reply.Matches, reader.ReadTraceID())
-	}
-	reply.Coverage.HistoryAge = readAge(&reader)
-	reply.Coverage.Losses = reply.Coverage.Losses[:0]
-	for range reader.ReadCount(4) {
-		loss := model.LossInterval{StartAge: readAge(&reader), EndAge: readAge(&reader), Reason: model.ReasonSpansDropped}
-		if reader.ReadBool() {
-			loss.Reason = model.ReasonBufferLost
-		}
-		loss.OTLPOnly = reader.ReadBool()
-		reply.Coverage.Losses = append(reply.Coverage.Losses, loss)
-	}
-	return finishMessage(&reader)
 }

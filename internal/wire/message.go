@@ -49,8 +49,8 @@ const (
 	TypePinRequest
 	TypeReport
 	TypeRelease
-	TypeBroadcast
-	TypeBroadcastReply
+	_ // Types 10 and 11 are reserved.
+	_
 	TypeAttach
 	TypeEnvelope
 	TypeClose

@@ -29,7 +29,7 @@ func newSample[T any](value T, appendMessage func([]byte, *T) []byte, decode fun
 func newSampleReport() model.Report {
 	return model.Report{
 		TraceID: model.TraceID{1, 15: 2}, TriggerIndex: 300, PinID: 1 << 60, Version: 4, Flags: model.ReportAnswer | model.ReportReminder,
-		SummaryID: 5, SeenSpanCount: 6, EvictedSpanCount: 3, SpanBytes: 7000, TraceAge: time.Second, HistoryAge: model.UnlimitedAge,
+		SummaryID: 5, SeenSpanCount: 6, EvictedSpanCount: 3, SpanBytes: 7000, TraceAge: time.Second, OverwrittenAge: model.UnlimitedAge,
 		PinnedAtUnixMicro: 8, Visits: []model.Visit{{CallID: 9, Caller: 10, Flags: model.VisitOpen}},
 		Calls: []model.Call{{ID: 11, Callee: 12, Flags: model.CallDirect}}, Hints: []model.HostKey{13},
 		StartUnixNano: 14, EndUnixNano: 15, Terms: model.AppendTerm(nil, model.TermService, "ledger"),
@@ -51,14 +51,19 @@ func newSamples() map[Type]sample {
 		TypePinRequest:     newSample(model.PinRequest{TraceID: id, TriggerIndex: 1, PinID: 2, Offset: 3, Credit: 4, Fetch: true}, AppendPinRequest, DecodePinRequest),
 		TypeReport:         newSample(newSampleReport(), AppendReport, DecodeReport),
 		TypeRelease:        newSample(model.Release{TraceID: id, TriggerIndex: 1, PinID: 2, Version: 3, Offset: 4, Final: true}, AppendRelease, DecodeRelease),
-		TypeBroadcast: newSample(model.Broadcast{
-			Shard: 1, Term: 2, Sequence: 3, IsFull: true, Fingerprints: []model.Fingerprint{4, 5}, LastPassFingerprints: []model.Fingerprint{6},
-		}, AppendBroadcast, DecodeBroadcast),
-		TypeBroadcastReply: newSample(model.BroadcastReply{Shard: 1, Term: 2, Sequence: 3, IsFull: true, Number: 4, Matches: []model.TraceID{id}, Coverage: model.Coverage{
-			Losses: []model.LossInterval{
+		TypeFeed: newSample(model.Feed{
+			Shard: 1, Term: 2, Time: time.Hour, From: 3, To: 4, Keys: model.FeedKeys{}.Append(id.FeedKey()), Resync: true,
+			Grants: []model.Grant{{Name: "slow", PerSecond: 0.5}},
+		}, AppendFeed, DecodeFeed),
+		TypeFeedAck: newSample(model.FeedAck{
+			Shard: 1, Term: 2, Time: time.Hour, From: 3, To: 4, Resync: true, Position: 5, Number: 6, UpdateCount: 7, ShardTime: 2 * time.Hour,
+			Matches: []model.TraceID{id}, Overwritten: []model.OverwrittenTrace{{Key: id.FeedKey(), Age: time.Minute}},
+			InputDelay: time.Second, WatchAge: model.UnlimitedAge, Refusals: []model.RefusalCount{{Name: "slow", Count: 8}},
+			Coverage: model.Coverage{HistoryAge: time.Hour, Losses: []model.LossInterval{
 				{StartAge: model.UnlimitedAge, EndAge: time.Second, Reason: model.ReasonBufferLost},
-				{StartAge: time.Second, Reason: model.ReasonSpansDropped, OTLPOnly: true},
-			}}}, AppendBroadcastReply, DecodeBroadcastReply),
+				{StartAge: time.Second, Reason: model.ReasonSpansDropped},
+			}},
+		}, AppendFeedAck, DecodeFeedAck),
 	}
 }
 

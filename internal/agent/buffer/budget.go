@@ -21,12 +21,6 @@ func getArenaBudget(sizeBytes int64) int {
 // 250,000 for 64 MB and about 690,000 for 1 GB. The pins of an OTLP storm last 7 s each.
 func getMaxPinCount(sizeBytes int64) int { return int(min(sizeBytes/160, 220_000+sizeBytes/2125)) }
 
-// getSubscriptionFilterBytes returns the Go heap that remembers broadcast fingerprints. A larger buffer takes in more
-// traces, each of which may be a false match.
-func getSubscriptionFilterBytes(sizeBytes int64) int {
-	return int(min(max(sizeBytes/256, 1<<20), 4<<20))
-}
-
 // getOverwrittenSetBytes returns the memory of the set of overwritten traces, which takes 5.3 bytes for each: 10% of up
 // to 64 MB, and 27 MB of 1 GB. With the summaries, that covers 10 minutes of 10,000 traces per second.
 func getOverwrittenSetBytes(sizeBytes int64) int {

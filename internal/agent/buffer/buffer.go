@@ -15,7 +15,6 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/pin"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
-	"github.com/dalmora-pay/retrace/internal/agent/subscription"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
@@ -57,10 +56,9 @@ type Buffer struct {
 	arena     *arena.Arena
 	pins      *pin.Table
 
-	trailer       *trailer
-	overwritten   *fingerprint.OverwrittenSet
-	triggers      *fingerprint.TriggerSet
-	subscriptions *subscription.Table
+	trailer     *trailer
+	overwritten *fingerprint.OverwrittenSet
+	triggers    *fingerprint.TriggerSet
 
 	shardCount        int
 	exportWait        time.Duration
@@ -142,9 +140,6 @@ func (b *Buffer) MarkDropped(id model.TraceID) {
 
 func (b *Buffer) handleRecord(id model.TraceID, added ring.LateRecord) {
 	b.trailer.input.lastRecordAt = b.clock.Now
-	if added.IsFirst {
-		b.subscriptions.HandleFirstRecord(id)
-	}
 	if added.IsFirst && !added.IsLate {
 		b.watchNewTrace(id)
 	}
@@ -174,15 +169,11 @@ func (b *Buffer) FlushReports(send func(*model.Report)) {
 		b.nextMaintenanceAt = b.clock.Now.Add(maintenanceInterval)
 		b.ring.ReleaseScratch()
 		b.pins.ReleaseScratch()
-		b.subscriptions.ReleaseIfIdle(time.Duration(b.clock.Now))
 		if err := b.arena.MaintainSpillFile(); err != nil {
 			b.options.Logger.Warn("pin spill file is not writable", "error", err)
 		}
 	}
 }
-
-// RepeatReminders makes each reminder that has no answer due again, because it may not have reached a leader.
-func (b *Buffer) RepeatReminders() { b.pins.RepeatReminders() }
 
 // SetIndexedAttributes sets the attribute keys that yield search terms for spans that are pinned from now on.
 func (b *Buffer) SetIndexedAttributes(keys []string) { b.pins.SetIndexedAttributes(keys) }

@@ -11,7 +11,6 @@ import (
 
 func TestSummaryOutlivesSpans(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
-	fingerprints := []model.Fingerprint{id.Fingerprint()}
 	call := model.Call{ID: 7, Callee: model.HashHostName("b"), Flags: model.CallDirect}
 	f.addVisit(id, 1, 5, 100)
 	f.AddEvent(&model.Event{TraceID: id, Kind: model.EventCall, Call: call})
@@ -19,7 +18,7 @@ func TestSummaryOutlivesSpans(t *testing.T) {
 	requireEqual(t, "wrapped", false, f.GetStatus().Wrapped)
 	f.fillUntil(5000, func() bool { return !f.HoldsSpans(id) })
 	requireEqual(t, "wrapped", true, f.GetStatus().Wrapped)
-	requireEqual(t, "matches", []model.TraceID{id}, f.Match(fingerprints, nil))
+	requireEqual(t, "matches", []model.TraceID{id}, f.findSummaries(id))
 
 	expected := f.addVisit(id, 3, 7, 100)
 	report := f.pinTrace(id)
@@ -27,17 +26,13 @@ func TestSummaryOutlivesSpans(t *testing.T) {
 	requireEqual(t, "seen and evicted spans", []uint32{12, 5}, []uint32{report.SeenSpanCount, report.EvictedSpanCount})
 	requireEqual(t, "calls", []model.Call{call}, report.Calls)
 	requireSpans(t, expected, report.Data)
-	requireEqual(t, "matches with a summary and a pin", []model.TraceID{id}, f.Match(fingerprints, nil))
 
-	lastRecordAt := f.now
 	f.evictEverything()
-	requireEqual(t, "matches with only a pin", []model.TraceID{id}, f.Match(fingerprints, nil))
 	f.releaseReport(report, true)
-	requireEqual(t, "match count", 0, len(f.Match(fingerprints, nil)))
+	requireEqual(t, "match count", 0, len(f.findSummaries(id)))
 	report = f.pinTrace(id)
-	if report.SummaryID != 0 || report.HistoryAge > f.now.Sub(lastRecordAt) || f.GetCoverage().HistoryAge != report.HistoryAge {
-		t.Fatalf("expected no summary and a history of at most %v, actual %+v", f.now.Sub(lastRecordAt), report)
-	}
+	requireEqual(t, "summary ID", 0, report.SummaryID)
+	requireEqual(t, "flags after the trace was stored and evicted", model.ReportAnswer|model.ReportPreviouslyStored, report.Flags)
 }
 
 func TestHistoryExcludesSpanEvictedWithAnOlderOne(t *testing.T) {
@@ -52,7 +47,7 @@ func TestHistoryExcludesSpanEvictedWithAnOlderOne(t *testing.T) {
 	}
 }
 
-func TestMatchReturnsAllTracesWithOneFingerprint(t *testing.T) {
+func TestTracesWithOneFingerprintStayApart(t *testing.T) {
 	f, seen := newFixture(t), map[model.Fingerprint]model.TraceID{}
 	second := makeTraceID(0)
 	for number := uint64(1); seen[second.Fingerprint()] == (model.TraceID{}); number++ {
@@ -61,7 +56,7 @@ func TestMatchReturnsAllTracesWithOneFingerprint(t *testing.T) {
 	first := seen[second.Fingerprint()]
 	firstSpans, secondSpans := f.addVisit(first, 1, 2, 100), f.addVisit(second, 1, 3, 100)
 	for range 2 {
-		requireEqual(t, "matches", []model.TraceID{second, first}, f.Match([]model.Fingerprint{first.Fingerprint()}, nil))
+		requireEqual(t, "matches", []model.TraceID{second, first}, append(f.findSummaries(second), f.findSummaries(first)...))
 		f.addVisitSpans(makeTraceID(1<<50), 1, slices.Repeat([][]byte{makeSpan(makeTraceID(1<<50), 1, 100_000, true)}, 15)) // Seals both traces.
 	}
 	requireSpans(t, firstSpans, f.pinTrace(first).Data)

@@ -61,8 +61,13 @@ func (b *Buffer) HandleFeed(feed *model.Feed, send func(*model.Report), ack *mod
 	ack.ShardTime = shard.advanceTime(feed.Time, now)
 	b.triggers.Expire(now, b.exportWait+minWatchDuration, model.LateWindow)
 	ack.InputDelay, ack.WatchAge = b.getInputDelay(), b.triggers.GetForgottenTime().GetAge(now)
-	ack.Coverage.HistoryAge = b.overwritten.GetForgottenTime().GetAge(now)
-	ack.Coverage.Losses = b.header.losses.AppendIntervals(ack.Coverage.Losses[:0], now)
+	ack.Coverage = b.GetCoverage()
+}
+
+// GetCoverage returns the times for which the host can account for every trace. The next call reuses Losses.
+func (b *Buffer) GetCoverage() model.Coverage {
+	b.losses = b.header.losses.AppendIntervals(b.losses[:0], b.clock.Now)
+	return model.Coverage{HistoryAge: b.overwritten.GetForgottenTime().GetAge(b.clock.Now), Losses: b.losses}
 }
 
 // advanceTime takes a Feed.Time and returns model.FeedAck.ShardTime.
@@ -96,7 +101,7 @@ func (b *Buffer) matchKeys(encoded model.FeedKeys, ack *model.FeedAck) {
 	overwrittenCandidates := b.overwritten.FilterKeys(keys)
 	b.triggers.Add(keys)
 	for ; liveCandidates != 0; liveCandidates &= liveCandidates - 1 {
-		ack.Matches = b.ring.AppendKeyMatches(ack.Matches, keys[bits.TrailingZeros64(liveCandidates)])
+		ack.Matches = b.ring.AppendMatches(ack.Matches, keys[bits.TrailingZeros64(liveCandidates)])
 	}
 	for ; overwrittenCandidates != 0; overwrittenCandidates &= overwrittenCandidates - 1 {
 		key := keys[bits.TrailingZeros64(overwrittenCandidates)]

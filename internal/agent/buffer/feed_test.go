@@ -215,3 +215,8 @@ func TestResentPluginSpanIsCountedOnce(t *testing.T) {
 	require.Equal(t, model.ReportAnswer, report.Flags)
 	requireSpans(t, expected, report.Data)
 }
+
+// findSummaries returns the traces in the ring that have the key of id.
+func (f *fixture) findSummaries(id model.TraceID) []model.TraceID {
+	return f.ring.AppendMatches(nil, id.FeedKey())
+}

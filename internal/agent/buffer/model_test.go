@@ -85,6 +85,11 @@ func (run *modelRun) receiveReport(report *model.Report) {
 }
 
 func (run *modelRun) pinAndCheck(trace *modelTrace) {
+	if trace.admittedCount == 0 && len(trace.spans) > 0 && run.random.IntN(2) == 0 {
+		if ack := run.feedTraces(trace.id); !slices.Contains(ack.Matches, trace.id) && len(ack.Overwritten) == 0 && trace.latest == nil {
+			run.t.Fatalf("trace %v has %d spans and matches nothing in the feed", trace.id, len(trace.spans))
+		}
+	}
 	report := run.pinTrace(trace.id)
 	run.receiveReport(report)
 	hasCapacity := report.Flags&model.ReportPinCapacity == 0
@@ -97,15 +102,12 @@ func (run *modelRun) pinAndCheck(trace *modelTrace) {
 		case trace.received[span.hash]:
 		case span.protected && run.options.SpillBytes > 0:
 			run.t.Fatalf("trace %v: span %d arrived during a pin and is lost", trace.id, index)
-		case index < forgottenCount && span.addedAt.GetAge(run.clock.Now) >= report.HistoryAge:
+		case index < forgottenCount && report.Flags&model.ReportOverwritten != 0 && span.addedAt.GetAge(run.clock.Now) >= report.OverwrittenAge:
 		case index >= forgottenCount && index < forgottenCount+int(report.EvictedSpanCount):
 		default:
 			report.Data = nil
 			run.t.Fatalf("trace %v: span %d of %d is silently lost: %+v", trace.id, index, len(trace.spans), report)
 		}
-	}
-	if hasCapacity && report.SeenSpanCount > 0 {
-		requireEqual(run.t, "matches", []model.TraceID{trace.id}, run.Match([]model.Fingerprint{trace.id.Fingerprint()}, nil))
 	}
 	trace.latest, trace.admittedCount = report, len(trace.spans)
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/pin"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
-	"github.com/dalmora-pay/retrace/internal/agent/subscription"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -86,7 +85,7 @@ func Open(options Options) (*Buffer, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	b := &Buffer{options: options, exportWait: settings.DefaultExportWait, subscriptions: subscription.NewTable(getSubscriptionFilterBytes(options.SizeBytes))}
+	b := &Buffer{options: options, exportWait: settings.DefaultExportWait}
 	var err error
 	if b.file, err = mapped.OpenUnlocked(options.Directory, bufferFileName); err != nil {
 		return nil, fmt.Errorf("open buffer: %w", err)

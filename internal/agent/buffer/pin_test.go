@@ -32,7 +32,6 @@ func TestPinOfRunningVisitReportsLaterRecords(t *testing.T) {
 	requireEqual(t, "flags", model.ReportAnswer, answer.Flags)
 	requireEqual(t, "visits", []model.Visit{{Flags: model.VisitRoot | model.VisitOpen}}, answer.Visits)
 	requireEqual(t, "trace age", time.Second, answer.TraceAge)
-	requireEqual(t, "history age", model.UnlimitedAge, answer.HistoryAge)
 	requireSpans(t, [][]byte{first}, answer.Data)
 	requireEqual(t, "repeated answer", answer, f.pinTrace(id))
 	requireEqual(t, "reports without a change", 0, len(f.collectReports(flushInterval)))
@@ -107,12 +106,11 @@ func TestFirmPinRemindsUntilReleased(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
 	expected := f.addVisit(id, 1, 1, 100)
 	f.pinTrace(id)
-	f.RepeatReminders()
 	requireEqual(t, "reports after 4 s", 0, len(f.collectReports(4*time.Second)))
 	for range 100 {
 		requireEqual(t, "flags", model.ReportReminder, f.requireOneReport(10*time.Second).Flags)
 	}
-	f.RepeatReminders()
+	f.pins.Resync(0)
 	requireEqual(t, "flags", model.ReportReminder, f.requireOneReport(time.Second).Flags)
 	report := f.pinTrace(id)
 	requireSpans(t, expected, report.Data)
@@ -145,7 +143,6 @@ func TestLateSpanReopensFinishedTrace(t *testing.T) {
 					step(f)
 				}
 			}
-			requireEqual(t, "match count", test.earlySpanCount, len(f.Match([]model.Fingerprint{id.Fingerprint()}, nil)))
 			expected := f.addVisit(id, 2, 1, 100)
 			requireEqual(t, "flags", model.ReportReminder|model.ReportPreviouslyStored, f.requireOneReport(flushInterval).Flags)
 			f.evictEverything()

@@ -28,8 +28,8 @@ func TestRestartKeepsSpansAndPinsAndRecordsDowntime(t *testing.T) {
 	f.restartBuffer()
 	requireEqual(t, "incarnation", incarnation, f.Incarnation())
 	losses := f.GetCoverage().Losses
-	if len(losses) != 2 || losses[1].Reason != model.ReasonSpansDropped || !losses[1].OTLPOnly {
-		t.Fatalf("expected the first start and an OTLP-only interval, actual %+v", losses)
+	if len(losses) != 2 || losses[1].Reason != model.ReasonSpansDropped {
+		t.Fatalf("expected the first start and the downtime, actual %+v", losses)
 	}
 	reminder := f.requireOneReport(flushInterval)
 	requireEqual(t, "flags", model.ReportReminder, reminder.Flags)

@@ -170,7 +170,7 @@ func (t *Table) createPin(id model.TraceID) uint32 {
 	x := &t.current
 	x.reset()
 	x.traceID = id
-	x.pinID, x.version, x.historyStartAt, x.pinnedAtUnixMicro = *t.LastPinID, 1, t.Ring.GetEvictionTime(), t.Clock.UnixMicro
+	x.pinID, x.version, x.pinnedAtUnixMicro = *t.LastPinID, 1, t.Clock.UnixMicro
 	x.begin(0)
 	index := t.allocateSlot(len(t.Roots))
 	if index != 0 {

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// firstReminderDelay exceeds the settle window, for which a leader holds the pins of an OTLP trace.
+	// firstReminderDelay exceeds the time that a busy leader takes to store a pin.
 	firstReminderDelay    = 8 * time.Second
 	repeatedReminderDelay = 10 * time.Second
 	sweepInterval         = 100 * time.Millisecond
@@ -82,15 +82,6 @@ func (t *Table) flushPin(index uint32, send func(*model.Report)) {
 	}
 }
 
-// RepeatReminders makes each reminder that has no answer due again.
-func (t *Table) RepeatReminders() {
-	for index := uint32(1); index < t.slotCount; index++ {
-		if pinned := t.getSlot(index); pinned.hasAny(slotReminded) {
-			pinned.deadline = t.Clock.getTimeAfter(0)
-		}
-	}
-}
-
 func (t *Table) sweepDeadlines() {
 	if t.pinCount == 0 {
 		return
@@ -147,7 +138,7 @@ func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 	*report = model.Report{
 		TraceID: x.traceID, TriggerIndex: x.triggerIndex, PinID: x.pinID, Version: x.version, Flags: x.flags | kind,
 		SummaryID: uint64(x.summaryID), SeenSpanCount: x.seenSpanCount, EvictedSpanCount: x.evictedSpanCount,
-		SpanBytes: uint64(x.spanBytes), HistoryAge: x.historyStartAt.GetAge(t.Clock.Now), PinnedAtUnixMicro: x.pinnedAtUnixMicro,
+		SpanBytes: uint64(x.spanBytes), PinnedAtUnixMicro: x.pinnedAtUnixMicro,
 		Visits: report.Visits[:0], Calls: report.Calls[:0], Hints: x.hints,
 		StartUnixNano: x.interval.StartUnixNano, EndUnixNano: x.interval.EndUnixNano, Terms: x.terms,
 		ReleasedOffset: uint64(x.releasedOffset), EndOffset: uint64(x.endOffset), DataOffset: uint64(x.releasedOffset),
@@ -160,7 +151,7 @@ func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 		report.TraceAge = max(startedAt.GetAge(t.Clock.Now), time.Microsecond)
 	}
 	if x.flags&model.ReportOverwritten != 0 {
-		report.OverwrittenAge = x.historyStartAt.GetAge(t.Clock.Now)
+		report.OverwrittenAge = x.overwrittenAt.GetAge(t.Clock.Now)
 	}
 	x.breadcrumbs.FillReport(report, x.exactSpanCount, t.Input.HasReceivedPluginSpans())
 	return report

@@ -21,7 +21,7 @@ type stateHeader struct {
 	summaryID          summary.Time
 	cursor             summary.Summary // The ring's summary when the pin last read it.
 	earliestActivityAt summary.Time    // The origin of Report.TraceAge.
-	historyStartAt     summary.Time    // The origin of Report.HistoryAge.
+	overwrittenAt      summary.Time    // The origin of Report.OverwrittenAge.
 	pinnedAtUnixMicro  int64
 	interval           otlp.Interval
 	version            uint32

@@ -172,16 +172,6 @@ func (t *Table) PrefetchPins(fingerprints []model.Fingerprint) []model.Fingerpri
 	})
 }
 
-// AppendMatches appends each trace with this fingerprint that has a non-empty pin and is not in dst[start:].
-func (t *Table) AppendMatches(dst []model.TraceID, start int, fingerprint model.Fingerprint) []model.TraceID {
-	for index := range t.iterateSlots(fingerprint) {
-		if t.loadPin(index); t.current.summaryID != 0 && !slices.Contains(dst[start:], t.current.traceID) {
-			dst = append(dst, t.current.traceID)
-		}
-	}
-	return dst
-}
-
 // SetIndexedAttributes sets the attribute keys that yield search terms for spans that are pinned from now on.
 func (t *Table) SetIndexedAttributes(keys []string) { t.current.extractor.setIndexedKeys(keys) }
 

@@ -163,7 +163,7 @@ func (x *transaction) readRing(source *ring.Ring, maxBytes int, mayMissSummary b
 		// With a truncated summary, StateLost refers to that summary, whose counts describe the loss.
 		state, arrivedBy := source.GetOverwrittenSet().Find(x.traceID.FeedKey())
 		if state == fingerprint.StateLostEarlier || state == fingerprint.StateLost && !result.Truncated && x.flags&model.ReportSummaryTruncated == 0 {
-			x.flags, x.historyStartAt, x.modified = x.flags|model.ReportOverwritten, arrivedBy, true
+			x.flags, x.overwrittenAt, x.modified = x.flags|model.ReportOverwritten, arrivedBy, true
 			x.version++
 		}
 	}

@@ -223,34 +223,24 @@ func (r *Ring) deliverSpan(number uint32, sourcePosition uint64) {
 	reader.visitor.VisitSpan(&reader.span)
 }
 
-// AppendMatches appends the ID of each trace that has this fingerprint and at least one record, once.
-func (r *Ring) AppendMatches(dst []model.TraceID, fingerprint model.Fingerprint) []model.TraceID {
-	start := len(dst)
+// AppendMatches appends the ID of each trace that has this key and at least one record, once.
+func (r *Ring) AppendMatches(dst []model.TraceID, key model.FeedKey) []model.TraceID {
+	start, fingerprint := len(dst), key.Fingerprint()
 	if chain := r.recent.index.getBucket(fingerprint); chain.mayContain(fingerprint) {
 		for position := chain.getNewest(r.recent.head); position >= r.recent.tail; {
 			record := r.recent.getRecord(position)
-			if record.kind != kindWatch && record.traceID.Fingerprint() == fingerprint {
+			if record.kind != kindWatch && record.traceID.FeedKey() == key {
 				dst = append(dst, record.traceID)
 			}
 			position = followLink(position, record.nextInBucket)
 		}
 	}
 	r.forEachFragment(fingerprint, func(id model.TraceID, position uint64) bool {
-		if !slices.Contains(dst[start:], id) && r.readFragment(position).summary.ID != 0 {
+		if id.FeedKey() == key && !slices.Contains(dst[start:], id) && r.readFragment(position).summary.ID != 0 {
 			dst = append(dst, id)
 		}
 		return true
 	})
-	return dst
-}
-
-// AppendKeyMatches is AppendMatches for the traces with this key.
-func (r *Ring) AppendKeyMatches(dst []model.TraceID, key model.FeedKey) []model.TraceID {
-	for _, id := range r.AppendMatches(dst, key.Fingerprint())[len(dst):] {
-		if id.FeedKey() == key {
-			dst = append(dst, id)
-		}
-	}
 	return dst
 }
 

@@ -20,7 +20,7 @@ const (
 	LossBuffer
 )
 
-// maxLossCount bounds the intervals in a LossLog, because each broadcast reply carries them all.
+// maxLossCount bounds the intervals in a LossLog, because each model.FeedAck carries them all.
 const maxLossCount = 12
 
 type lossInterval struct {
@@ -101,8 +101,7 @@ func (l *LossLog) AppendIntervals(dst []model.LossInterval, now Time) []model.Lo
 			reason = model.ReasonBufferLost
 		}
 		dst = append(dst, model.LossInterval{
-			StartAge: interval.start.GetAge(now), EndAge: interval.end.GetAge(now),
-			Reason: reason, OTLPOnly: interval.kind == LossDroppedOTLP,
+			StartAge: interval.start.GetAge(now), EndAge: interval.end.GetAge(now), Reason: reason,
 		})
 	}
 	return dst

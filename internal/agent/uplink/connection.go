@@ -21,10 +21,10 @@ var (
 	errDuplicate     = errors.New("coordinator is connected under another address")
 )
 
-// deferredRequest is a request that is answered later, on the channel that it arrived on.
-type deferredRequest[Request any] struct {
+// deferredFetch is a fetch that is answered later, on the channel that it arrived on.
+type deferredFetch struct {
 	channel wire.ChannelID
-	request Request
+	request model.PinRequest
 }
 
 // connection is one stream to a coordinator node.
@@ -37,17 +37,14 @@ type connection struct {
 	openedAt time.Time
 
 	// Guarded by Uplink.mutex.
-	routing                  *wire.Routing
-	heartbeatCount           uint64
-	heartbeatSentAt          time.Time // Of the latest one.
-	unansweredHeartbeats     int
-	channels                 []wire.ChannelID // Those that have a session.
-	lastFrameAt              time.Time
-	roundTrip                time.Duration                       // The shortest time in which the hello or a heartbeat was answered.
-	deferredFetches          []deferredRequest[model.PinRequest] // While it is not empty, serveDeferredFetches is running.
-	deferredBroadcasts       []deferredRequest[model.Broadcast]  // Received before Uplink.catchUpUntil.
-	deferredFingerprintCount int
-	reply                    model.BroadcastReply
+	routing              *wire.Routing
+	heartbeatCount       uint64
+	heartbeatSentAt      time.Time // Of the latest one.
+	unansweredHeartbeats int
+	channels             []wire.ChannelID // Those that have a session.
+	lastFrameAt          time.Time
+	roundTrip            time.Duration   // The shortest time in which the hello or a heartbeat was answered.
+	deferredFetches      []deferredFetch // While it is not empty, serveDeferredFetches is running.
 
 	// Used only by the reader goroutine.
 	answers            []byte
@@ -57,7 +54,6 @@ type connection struct {
 	dataLimit          int // The size up to which answers may grow by span data.
 	pinRequest         model.PinRequest
 	release            model.Release
-	broadcast          model.Broadcast
 }
 
 // serveConnection handles frames until the connection fails or ctx ends, and returns the cause.
@@ -161,7 +157,7 @@ func accessesPin(messageType wire.Type) bool {
 }
 
 func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, message wire.Message) (err error) {
-	isForSession := message.Type == wire.TypePinRequest || message.Type == wire.TypeBroadcast || message.Type == wire.TypeFeed || message.Type == wire.TypeClose
+	isForSession := message.Type == wire.TypePinRequest || message.Type == wire.TypeFeed || message.Type == wire.TypeClose
 	if isForSession && !slices.Contains(c.channels, channel) {
 		return nil // The answer would be lost, and the leader repeats its request on the new session.
 	}
@@ -178,10 +174,6 @@ func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, 
 		var result model.TriggerResult
 		if err = wire.DecodeTriggerResult(body, &result); err == nil {
 			u.handleResultLocked(&result)
-		}
-	case wire.TypeBroadcast:
-		if err = wire.DecodeBroadcast(body, &c.broadcast); err == nil {
-			c.handleBroadcastLocked(now, channel)
 		}
 	case wire.TypeFeed:
 		if err = wire.DecodeFeed(body, &c.feed); err == nil {

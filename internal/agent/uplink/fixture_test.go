@@ -24,7 +24,6 @@ type fakeBuffer struct {
 	provisionalCount int
 	releases         []model.Release
 	updates          []model.Report
-	reminders        []model.Report
 	status           model.HostStatus
 	roles            model.HostRoles
 	services         []string
@@ -34,8 +33,6 @@ func (*fakeBuffer) Lock(time.Time)                                    {}
 func (*fakeBuffer) PrefetchForPins([]model.TraceID)                   {}
 func (*fakeBuffer) Unlock()                                           {}
 func (*fakeBuffer) SetIndexedAttributes([]string)                     {}
-func (*fakeBuffer) GetCoverage() model.Coverage                       { return model.Coverage{HistoryAge: time.Minute} }
-func (b *fakeBuffer) RepeatReminders()                                { b.updates = append(b.updates, b.reminders...) }
 func (b *fakeBuffer) GetStatus() model.HostStatus                     { return b.status }
 func (b *fakeBuffer) GetServices() []string                           { return b.services }
 func (b *fakeBuffer) PinProvisional(model.TraceID) bool               { b.provisionalCount++; return true }
@@ -63,10 +60,6 @@ func (b *fakeBuffer) GetRoles() model.HostRoles     { return b.roles }
 func (b *fakeBuffer) HandleFeed(feed *model.Feed, send func(*model.Report), ack *model.FeedAck) {
 	b.FlushReports(send)
 	*ack = model.FeedAck{Shard: feed.Shard, Term: feed.Term, To: feed.To}
-}
-
-func (*fakeBuffer) MatchBroadcast(_ int, broadcast *model.Broadcast, reply *model.BroadcastReply) {
-	*reply = model.BroadcastReply{Shard: broadcast.Shard, Sequence: broadcast.Sequence, Matches: []model.TraceID{{byte(broadcast.Fingerprints[0])}}}
 }
 
 // fakeCoordinator answers heartbeats and records all messages.

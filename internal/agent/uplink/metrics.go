@@ -8,8 +8,8 @@ import (
 )
 
 type metrics struct {
-	triggers                                                [model.OutcomeInvalid + 1]prometheus.Counter
-	pinRequests, updates, broadcasts, feedKeys, disconnects prometheus.Counter
+	triggers                                    [model.OutcomeInvalid + 1]prometheus.Counter
+	pinRequests, updates, feedKeys, disconnects prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, getStatus func() Status) metrics {
@@ -20,7 +20,6 @@ func newMetrics(registry prometheus.Registerer, getStatus func() Status) metrics
 	result := metrics{
 		pinRequests: newCounter("retrace_agent_pin_requests_total", "Pin and fetch requests from shard leaders."),
 		updates:     newCounter("retrace_agent_pin_updates_total", "Updates and reminders sent without a request."),
-		broadcasts:  newCounter("retrace_agent_broadcasts_total", "Broadcast batches answered."),
 		feedKeys:    newCounter("retrace_agent_feed_keys_total", "Triggers of the whole fleet that this host has checked."),
 		disconnects: newCounter("retrace_agent_coordinator_disconnects_total", "Connections to coordinators that ended."),
 	}

@@ -48,7 +48,7 @@ func (c *connection) handlePinLocked(channel wire.ChannelID, request *model.PinR
 	case len(c.deferredFetches) == maxDeferredFetches:
 		return fmt.Errorf("more than %d fetches wait for the connection", maxDeferredFetches)
 	default:
-		c.deferredFetches = append(c.deferredFetches, deferredRequest[model.PinRequest]{channel, *request})
+		c.deferredFetches = append(c.deferredFetches, deferredFetch{channel, *request})
 		if len(c.deferredFetches) == 1 {
 			u.goroutines.Go(c.serveDeferredFetches)
 		}

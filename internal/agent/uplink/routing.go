@@ -99,10 +99,6 @@ func (u *Uplink) applySettingsLocked(encoded []byte) error {
 // updateRoutesLocked reacts to a change of the connections or of their routing. mayMove is that of updateSessionsLocked.
 func (u *Uplink) updateRoutesLocked(now time.Time, mayMove bool) {
 	u.updateSessionsLocked(now, mayMove || !now.Before(u.activeUntil))
-	if !slices.Equal(u.routes, u.previousRoutes) {
-		u.previousRoutes = slices.Clone(u.routes)
-		u.buffer.RepeatReminders()
-	}
 	if !slices.Contains(u.routes, route{}) {
 		u.fullyRoutedAt = now
 	}

@@ -114,15 +114,10 @@ func (u *Uplink) attachSessionsLocked(c *connection) {
 	}
 	if !slices.Equal(channels, c.channels) {
 		c.channels = channels
-		c.deferredFetches = dropDetached(c.deferredFetches, channels)
-		c.deferredBroadcasts = dropDetached(c.deferredBroadcasts, channels)
+		c.deferredFetches = slices.DeleteFunc(c.deferredFetches, func(fetch deferredFetch) bool { return !slices.Contains(channels, fetch.channel) })
 		u.attachSequence++
 		c.conn.Send(wire.Immediate, wire.AppendAttach(nil, &wire.Attach{Sequence: u.attachSequence, Channels: channels}))
 	}
-}
-
-func dropDetached[Request any](requests []deferredRequest[Request], channels []wire.ChannelID) []deferredRequest[Request] {
-	return slices.DeleteFunc(requests, func(deferred deferredRequest[Request]) bool { return !slices.Contains(channels, deferred.channel) })
 }
 
 // exceedGenerationLocked lets the next sessions replace those of another agent process with this generation.

@@ -21,10 +21,6 @@ const (
 	maxUnansweredHeartbeats = 3
 	// An active agent returns to its preferred gateway after meanRebalanceHeartbeats on average, so that few move at once.
 	meanRebalanceHeartbeats = 60
-	// A timer that is minPause late shows that the process was paused. OTLP exports then wait in sockets and exporters,
-	// so for catchUpDuration the absence of a trace proves nothing, and broadcasts wait.
-	minPause        = time.Second
-	catchUpDuration = time.Second
 )
 
 func (u *Uplink) activateLocked(now time.Time) {
@@ -52,11 +48,6 @@ func (u *Uplink) handleTick() {
 	defer u.unlockAll()
 	u.announceHostLocked()
 	u.buffer.FlushReports(u.sendUpdate)
-	if !now.Before(u.catchUpUntil) {
-		for _, c := range u.connections {
-			c.answerDeferredBroadcastsLocked()
-		}
-	}
 	status := u.buffer.GetStatus()
 	isHeartbeatDue := !now.Before(u.nextHeartbeat)
 	if isHeartbeatDue {

@@ -1,12 +1,12 @@
 // Package uplink gives an agent a session with every coordinator node. It submits triggers, answers pins and
-// broadcasts, and sends heartbeats, updates and reminders.
+// the trigger feed, and sends heartbeats, updates and reminders.
 //
 // The agent dials few nodes (peer.go). In a large cluster all its sessions run through one of them, its gateway, and
 // the other connections stand by (session.go).
 //
 // Answers return on the session that asked. Everything else about a trace goes to the node that claims its shard
 // with the highest term. Any message may be lost: triggers are submitted again until their deadline, a leader repeats
-// its requests to a host that reconnects, and the buffer repeats reminders.
+// its requests to a host that reconnects, and it asks for reminders when a model.FeedAck shows a gap.
 //
 // Each connection has a reader and a writer goroutine, and one timer drives all periodic work. Uplink.mutex guards
 // all state and is acquired before the Buffer's lock. Neither is held during a blocking write.
@@ -49,9 +49,6 @@ type Buffer interface {
 	HandleFeed(feed *model.Feed, send func(*model.Report), ack *model.FeedAck)
 	GetLastRecordAge() time.Duration
 	GetRoles() model.HostRoles
-	RepeatReminders()
-	MatchBroadcast(shardCount int, broadcast *model.Broadcast, reply *model.BroadcastReply)
-	GetCoverage() model.Coverage
 	GetStatus() model.HostStatus
 	SetIndexedAttributes(keys []string)
 	// GetServices returns the names of the host's services. The list only grows.
@@ -99,7 +96,6 @@ type Uplink struct {
 	ranking          []string           // The result of rankCoordinators.
 	sessions         map[string]session // By coordinator name.
 	routes           []route            // By shard. Empty until a coordinator has sent its Routing.
-	previousRoutes   []route            // At the last call of updateRoutesLocked.
 	streams          []shardStream      // By shard.
 	fullyRoutedAt    time.Time          // When every shard last had a leader.
 	attachSequence   uint64
@@ -111,7 +107,6 @@ type Uplink struct {
 	nextTick         time.Time
 	nextHeartbeat    time.Time
 	activeUntil      time.Time
-	catchUpUntil     time.Time
 	reportedPressure float64
 }
 
@@ -170,9 +165,6 @@ func (u *Uplink) Activate() {
 func (u *Uplink) lockAll() time.Time {
 	u.mutex.Lock()
 	now := time.Now()
-	if now.Sub(u.nextTick) > minPause {
-		u.catchUpUntil = now.Add(catchUpDuration)
-	}
 	u.buffer.Lock(now)
 	return now
 }

@@ -111,58 +111,13 @@ func TestSilentPartitionHealsWithinASecond(t *testing.T) {
 	})
 }
 
-func TestBroadcastWaitsForOTLPInputAfterAPause(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		start := time.Now()
-		f.accessBuffer(func(*fakeBuffer) { f.nextTick = start.Add(-2 * minPause) })
-		frame := wire.AppendBroadcast(nil, &model.Broadcast{Sequence: 1, Fingerprints: []model.Fingerprint{1}})
-		frame = wire.AppendBroadcast(frame, &model.Broadcast{Sequence: 2, Fingerprints: []model.Fingerprint{2}})
-		f.b.send(wire.AppendPinRequest(frame, &model.PinRequest{TraceID: model.TraceID{7}}))
-		if receiveMessage(t, f.b, wire.TypeReport, wire.DecodeReport); time.Since(start) >= catchUpDuration {
-			t.Errorf("the pin was answered after %s, expected no wait", time.Since(start))
-		}
-		for expected := byte(1); expected <= 2; expected++ {
-			reply := receiveMessage(t, f.b, wire.TypeBroadcastReply, wire.DecodeBroadcastReply)
-			if time.Since(start) < catchUpDuration || !slices.Equal(reply.Matches, []model.TraceID{{expected}}) {
-				t.Errorf("reply %+v after %s, expected match %d after %s", reply, time.Since(start), expected, catchUpDuration)
-			}
-		}
-	})
-}
-
-func TestBroadcastReplyDoesNotOvertakeUpdates(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.accessBuffer(func(buffer *fakeBuffer) { buffer.updates = []model.Report{{TraceID: model.TraceID{7}}} })
-		f.a.send(wire.AppendBroadcast(nil, &model.Broadcast{Sequence: 1, Fingerprints: []model.Fingerprint{7}}))
-		receiveMessage(t, f.a, wire.TypeBroadcastReply, wire.DecodeBroadcastReply)
-		if updateCount := len(f.a.inbox[wire.TypeReport]); updateCount != 1 {
-			t.Errorf("%d updates preceded the reply, expected 1", updateCount)
-		}
-	})
-}
-
-func TestNewLeaderGetsUnansweredReminders(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		expected := model.TraceID{7}
-		f.accessBuffer(func(buffer *fakeBuffer) { buffer.reminders = []model.Report{{TraceID: expected}} })
-		f.b.claimShard(9)
-		if actual := receiveMessage(t, f.b, wire.TypeReport, wire.DecodeReport).TraceID; actual != expected {
-			t.Errorf("reminder is for trace %v, expected %v", actual, expected)
-		}
-	})
-}
-
 func TestAnswersReturnToTheSenderAndUpdatesGoToTheLeader(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		id, release := model.TraceID{7}, model.Release{TraceID: model.TraceID{8}, Final: true}
 		frame := wire.AppendPinRequest(wire.AppendRelease(nil, &release), &model.PinRequest{TraceID: id, Credit: 100})
-		f.b.send(wire.AppendBroadcast(frame, &model.Broadcast{Sequence: 5, Fingerprints: []model.Fingerprint{7}}))
+		f.b.send(frame)
 		if report := receiveMessage(t, f.b, wire.TypeReport, wire.DecodeReport); report.TraceID != id || len(report.Data) != 100 {
 			t.Errorf("unexpected answer %+v", report)
-		}
-		reply := receiveMessage(t, f.b, wire.TypeBroadcastReply, wire.DecodeBroadcastReply)
-		if reply.Sequence != 5 || !slices.Equal(reply.Matches, []model.TraceID{id}) || reply.Coverage.HistoryAge != time.Minute {
-			t.Errorf("unexpected reply %+v", reply)
 		}
 		<-f.b.inbox[wire.TypeHello]
 		start := time.Now()
