@@ -179,13 +179,15 @@ func (s *gapSearch) checkUnmatchedCall(edge *edge) {
 	calleeIndex := t.FindPart(edge.getNamedCallee())
 	// Only a span on the callee's host can stand for a call that is known to have reached it.
 	mayMatchSpan := edge.getNamedCallee() == 0 || calleeIndex >= 0 && t.Parts[calleeIndex].Flags&unlinkedFlags != 0
-	isResolved := t.graph.resolvedSpans[gap.spanID]
+	var isResolved bool
 	if linkIndex := s.findLink(gap.spanID); linkIndex >= 0 {
-		isResolved = isResolved && s.balances[linkIndex] == -1 || s.balances[linkIndex] >= 0
-		if link := &s.links[linkIndex]; link.flags&linkCall != 0 {
-			// A descendant of a counted span may be the callee of another call record, as in a retry.
-			isResolved, gap.text = isResolved || link.flags&linkExempt != 0, t.Structure.getText(link)
+		link, balance := &s.links[linkIndex], s.balances[linkIndex]
+		if link.flags&linkCall != 0 {
+			if gap.text = t.Structure.getText(link); t.graph.resolvedSpans[link.id] {
+				balance++
+			}
 		}
+		isResolved = balance >= 0 || link.flags&linkExempt != 0
 	}
 	if calleeIndex >= 0 {
 		gap.Kind, gap.PartIndex = GapVisit, calleeIndex

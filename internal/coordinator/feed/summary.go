@@ -90,6 +90,10 @@ func (t *Tracker) refreshSummary(now time.Duration) {
 			s.byService[service] = slowest
 		}
 	}
+	if t.timedOutAt != 0 && s.overall.verifiedUntil >= t.timedOutAt {
+		t.timedOutAt = 0
+		t.ReturnCount++
+	}
 }
 
 func (t *Tracker) classifyHosts(now time.Duration) {
@@ -145,6 +149,9 @@ func (t *Tracker) EstimateWait(now time.Duration, facts *manifest.Facts, fedAt t
 func (t *Tracker) GetExceptions(start time.Duration, includeAwaited bool) *manifest.Exceptions {
 	s := &t.summary
 	key := exceptionsKey{max(s.refreshedAt-start, 0).Truncate(exceptionStep) + exceptionStep, includeAwaited}
+	if includeAwaited {
+		t.timedOutAt = s.refreshedAt
+	}
 	if key == s.latestKey {
 		return s.latest
 	}

@@ -55,7 +55,8 @@ type Tracker struct {
 
 	summary     summary
 	overwritten overwrittenSet
-	// ReturnCount increases when a host that traces had stopped waiting for answers again.
+	timedOutAt  time.Duration // When a trace last finished without an awaited host that has not caught up since, or zero.
+	// ReturnCount increases when a host that some trace had stopped waiting for answers again.
 	ReturnCount int
 }
 
@@ -196,7 +197,7 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, incarnation uint64, a
 	} else if now >= host.replayDeadline && t.replaysSentAt < now+replayBurst {
 		t.prepareBatch(now, host.position, maxReplayKeys)
 		t.batch.Resync = t.batch.Time != 0
-		host.replayFrom, host.replayDeadline = host.position, now+replayTimeout+host.lag
+		host.replayFrom, host.replayDeadline = host.position, now+replayTimeout+min(max(now-host.dueSince, 0), MaxLag)
 		t.replaysSentAt = max(t.replaysSentAt, now) + time.Duration(len(t.batch.Keys))*time.Second/time.Duration(t.replayBytesPerSecond)
 		t.sender.SendReplay(host.Key, &t.batch)
 	}

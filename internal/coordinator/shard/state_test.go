@@ -72,7 +72,7 @@ func TestSnapshotRestoresTriggersAndCatalog(t *testing.T) {
 		t.Errorf("shard time is %v, expected 3s", actual)
 	}
 	snapshot[0]++
-	if err := restored.Restore(snapshot); err == nil || !strings.Contains(err.Error(), "version is 2") {
+	if err := restored.Restore(snapshot); err == nil || !strings.Contains(err.Error(), "version is 3") {
 		t.Errorf("error is %v, expected it to name the version", err)
 	}
 }

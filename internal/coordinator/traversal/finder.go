@@ -117,6 +117,8 @@ type memberState struct {
 	lagWait time.Duration
 	// isRunning says that a prompt host has an open visit.
 	isRunning bool
+	// isFetching says that an awaited host has data to send.
+	isFetching bool
 	// hasMissing says that some member isMissing.
 	hasMissing bool
 	longestLag time.Duration // Among the prompt hosts.
@@ -140,7 +142,7 @@ func (f *finder) checkMembers(t *trace) (state memberState) {
 		if f.fetcher.setStream(t, m, m.offset, m.endOffset); m.isMissing() {
 			state.hasMissing = true
 			if !host.IsPrompt() && host.IsAwaited() {
-				state.lagWait = max(state.lagWait, feed.MaxLag-host.GetLag())
+				state.lagWait, state.isFetching = max(state.lagWait, feed.MaxLag-host.GetLag()), state.isFetching || m.isUnfetched()
 			}
 		}
 	}

@@ -77,7 +77,7 @@ func (e *Engine) reviewTrace(t *trace) {
 			holdTime = e.getStatusHoldTime(t, wait)
 		}
 	}
-	e.waitForReview(t, wait, holdTime, t.promptCount == 0 && !members.isRunning)
+	e.waitForReview(t, wait, holdTime, t.promptCount == 0 && !members.isRunning && !members.isFetching)
 	e.updateCounts(t)
 }
 

@@ -1,0 +1,45 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGrantConvergesToTheCapacityAndEndsWithTheOverload(t *testing.T) {
+	const hostCount, capacity = 100, 1000 // Per interval.
+	var state grantState
+	runInterval := func(offeredCount float64) (submittedCount float64) {
+		if submittedCount = offeredCount; state.perSecond > 0 {
+			submittedCount = min(offeredCount, state.perSecond*grantInterval.Seconds()*hostCount)
+		}
+		state.admittedCount = min(submittedCount, capacity)
+		state.refusedCount, state.hostRefusedCount = submittedCount-state.admittedCount, offeredCount-submittedCount
+		state.endInterval(grantInterval)
+		return submittedCount
+	}
+	for range grantDelay / grantInterval {
+		require.EqualValues(t, 10*capacity, runInterval(10*capacity))
+	}
+	for range 10 {
+		require.GreaterOrEqual(t, runInterval(10*capacity), float64(capacity))
+	}
+	require.InEpsilon(t, grantSurplus*capacity, runInterval(10*capacity), 0.05)
+	runInterval(capacity / 2)
+	require.Zero(t, state.perSecond)
+}
+
+func TestLimitsCapAndMuteOnlyTheirNames(t *testing.T) {
+	controller, admittedCounts := NewController(), map[string]int{}
+	controller.SetLimits(0, map[string]float64{"capped": 40, "muted": 0}, 4)
+	for now := time.Duration(0); now < 5*time.Second; now += 10 * time.Millisecond {
+		for _, name := range []string{"capped", "muted", "other"} {
+			if controller.Admit(now, name, "", 0) {
+				admittedCounts[name]++
+			}
+		}
+	}
+	require.InDelta(t, 50, admittedCounts["capped"], 1)
+	require.Equal(t, []int{0, 500}, []int{admittedCounts["muted"], admittedCounts["other"]})
+}

@@ -1,0 +1,166 @@
+package traversal_test
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// The oracle knows what the requests wrote, which faults happened, and what readers see. It reads none of the engine's facts.
+
+func (r *simulatedRequest) isStored(span writtenSpan) bool { return r.spanHosts[span.id] != "" }
+
+func (r *simulatedRequest) isWhole(visit *simulatedVisit) bool {
+	return !slices.ContainsFunc(visit.spans, func(span writtenSpan) bool { return !r.isStored(span) })
+}
+
+func (r *simulatedRequest) hasVisit(isMatch func(*simulatedVisit) bool) bool {
+	return slices.ContainsFunc(r.visits, isMatch)
+}
+
+func (r *simulatedRequest) hasAllSpans() bool {
+	return !r.hasVisit(func(visit *simulatedVisit) bool { return !r.isWhole(visit) })
+}
+
+func (r *simulatedRequest) isListed(host *simulatedHost) bool {
+	return slices.ContainsFunc(r.missing, func(missing manifest.Missing) bool { return missing.Host == host.Name })
+}
+
+// checkRevision checks each revision that readers see as finished.
+func (s *randomSchedule) checkRevision(trace *committedTrace) {
+	r := s.requests[trace.id[15]]
+	if r.manifest.Status == model.StatusCollecting {
+		return
+	}
+	if r.unfinishedSince != 0 && s.now > r.unfinishedSince+40*time.Second && !s.mayFinishLate {
+		s.reportViolation("trace %d finished %v after its trigger", r.id[15], s.now-r.unfinishedSince)
+	}
+	isComplete := r.manifest.Status == model.StatusComplete
+	if r.unfinishedSince = 0; isComplete != (len(r.missing) == 0) {
+		s.reportViolation("trace %d is %s", r.id[15], trace)
+	}
+	if r.hasCompletedWhole && !isComplete {
+		s.reportViolation("trace %d was complete with every span and became incomplete", r.id[15])
+	}
+	r.hasCompletedWhole = isComplete && r.hasAllSpans()
+	s.checkAbsentSpans(r, false)
+	for _, missing := range r.missing {
+		s.checkListedHost(r, missing)
+	}
+}
+
+// checkAbsentSpans requires a declaration for each absent span that ended before the trigger or before a stored span, or
+// that a stored record refers to. In the end, isFinal, that also holds for any span of a host that has lost nothing.
+func (s *randomSchedule) checkAbsentSpans(r *simulatedRequest, isFinal bool) {
+	dueAt, storedCount := r.triggeredAt, 0
+	for _, visit := range r.visits {
+		for _, span := range visit.spans {
+			if r.spanHosts[span.id] == visit.host.Name {
+				dueAt, storedCount = max(dueAt, min(span.endedAt, r.triggeredAt+30*time.Second)), storedCount+1
+			}
+		}
+	}
+	if storedCount != len(r.spanHosts) {
+		s.reportViolation("trace %d has a foreign span, or a span with the wrong host", r.id[15])
+	}
+	for _, visit := range r.visits {
+		for _, span := range visit.spans {
+			switch faults := s.faults[visit.host]; {
+			case r.isStored(span):
+			case isFinal && !faults.mayHaveLostSpans:
+				s.reportViolation("trace %d lacks span %d, which %s still had", r.id[15], span.id, visit.host.Name)
+			case len(r.missing) == 0 && r.isReferredTo(visit, span):
+				s.reportViolation("trace %d is complete, but a record refers to the absent span %d", r.id[15], span.id)
+			case span.endedAt <= dueAt && !s.isDeclared(r, visit):
+				s.reportViolation("trace %d silently lacks span %d of %s", r.id[15], span.id, visit.host.Name)
+			}
+		}
+	}
+}
+
+// isReferredTo reports whether the stored records certainly show that a span is absent.
+func (r *simulatedRequest) isReferredTo(visit *simulatedVisit, span writtenSpan) bool {
+	hasStoredSpan := slices.ContainsFunc(visit.spans, r.isStored)
+	if hasStoredSpan && (visit.host.input != model.InputStock || span.id == visit.spanID) {
+		return true
+	}
+	if r.hasVisit(func(child *simulatedVisit) bool {
+		return child.call != nil && child.call.parentSpanID == span.id && r.spanHosts[child.spanID] != ""
+	}) {
+		return true
+	}
+	call := visit.call
+	if call == nil || span.id != visit.spanID || r.spanHosts[call.parentSpanID] == "" || call.id == 0 && call.parentSpanID == call.caller.spanID {
+		return false
+	}
+	return !r.hasVisit(func(other *simulatedVisit) bool { // Another child of the same span may pass for the callee.
+		return other.call != nil && r.spanHosts[other.spanID] != "" &&
+			(other.call == call || other.call.parentSpanID == call.parentSpanID && other.host.input == model.InputStock)
+	})
+}
+
+// isDeclared reports whether the trace lists the host of a visit, or of an absent visit that led to it. A host that had
+// left the fleet when the request started needs no entry.
+func (s *randomSchedule) isDeclared(r *simulatedRequest, visit *simulatedVisit) bool {
+	if r.isListed(visit.host) || visit.host.HasLeft && visit.host.LeftAt < r.visits[0].start {
+		return true
+	}
+	return visit.call != nil && !r.isWhole(visit.call.caller) && s.isDeclared(r, visit.call.caller)
+}
+
+// checkListedHost requires a cause for an entry.
+func (s *randomSchedule) checkListedHost(r *simulatedRequest, missing manifest.Missing) {
+	if missing.Reason == model.ReasonNotFound && len(r.spanHosts) == 0 && !missing.Confirmed {
+		return
+	}
+	host := s.hosts[slices.IndexFunc(s.hosts, func(host *simulatedHost) bool { return host.Name == missing.Host })]
+	lacksSpan := r.hasVisit(func(visit *simulatedVisit) bool { return visit.host == host && !r.isWhole(visit) })
+	if missing.Confirmed && !lacksSpan {
+		s.reportViolation("trace %d confirms a loss on %s, but has all its spans", r.id[15], host.Name)
+	}
+	mayLackRecord := func(visit *simulatedVisit) bool { return !r.isWhole(visit) || s.faults[visit.host].endsAt > 0 }
+	hasAbsentNeighbor := r.hasVisit(func(visit *simulatedVisit) bool {
+		return visit.call != nil && (visit.host == host && mayLackRecord(visit.call.caller) || visit.call.caller.host == host && mayLackRecord(visit))
+	})
+	isDangling := missing.Reason == model.ReasonCallUnresolved || missing.Reason == model.ReasonParentNotFound
+	// The period starts early by up to the time for which a report was delayed.
+	isFaulty := s.faults[host].endsAt > 0 && (s.faults[host].endsAt >= r.visits[0].start-20*time.Second || mayLackRecord(r.visits[0]) || s.mayFinishLate)
+	if !lacksSpan && !(isDangling && (hasAbsentNeighbor || mayLackRecord(r.visits[0]))) && !(isFaulty && r.isCandidate(host, mayLackRecord)) {
+		s.reportViolation("trace %d lists %s as %s without a cause", r.id[15], host.Name, missing.Reason)
+	}
+}
+
+// isCandidate applies the table of candidates in docs/architecture.md.
+func (r *simulatedRequest) isCandidate(host *simulatedHost, mayLackRecord func(*simulatedVisit) bool) bool {
+	return host.Roles&model.RoleUnlinked != 0 || slices.Contains(r.sources, host.Name) || r.manifest.HasConfirmedLoss() || len(r.manifest.Gaps) > 0 ||
+		r.hasVisit(func(visit *simulatedVisit) bool {
+			if visit.host.input == model.InputStock || visit.host == host && mayLackRecord(visit) {
+				return true
+			}
+			call := visit.call
+			isDirect := call == nil || !call.isProxied && !call.isMessage && !call.isUnrecorded && visit.host.input|call.caller.host.input == model.InputLibrary
+			return !isDirect && (visit.host.service == host.service || call.isMessage && host.Roles&model.RoleConsumer != 0)
+		})
+}
+
+// checkFinalState checks liveness after the faults have ended.
+func (s *randomSchedule) checkFinalState() {
+	for _, r := range s.requests {
+		if r.triggeredAt == 0 {
+			continue
+		}
+		if s.checkAbsentSpans(r, true); s.isLossless && !r.hasCompletedWhole {
+			s.reportViolation("trace %d is %s although nothing was lost", r.id[15], r.committedTrace)
+		}
+		if header := r.revisions[len(r.revisions)-1].Header; r.hasCompletedWhole && int(header.SpanCount) != len(r.spanHosts) && int(header.Revision) == len(r.revisions) {
+			s.reportViolation("trace %d has %d spans, but its header counts %d", r.id[15], len(r.spanHosts), header.SpanCount)
+		}
+	}
+}
+
+func (c *simulatedCluster) isIdle() bool {
+	return c.state.CountPending() == 0 && c.engine.GetStats() == traversal.Stats{} && !slices.ContainsFunc(c.hosts, (*simulatedHost).hasPins)
+}

@@ -1,0 +1,318 @@
+package traversal_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/block"
+	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
+	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
+	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+const tickInterval = 100 * time.Millisecond
+
+// simulatedCluster surrounds the production engine, tracker and shard state with a clock, a network, hosts and a store.
+// It implements traversal.Effects and feed.Sender, and all its choices come from one seed.
+type simulatedCluster struct {
+	random *rand.Rand
+	now    time.Duration
+	events []simulatedEvent // In descending order of time.
+	hosts  []*simulatedHost
+
+	maxDelay        time.Duration
+	lossProbability float64
+	maxTraceBytes   uint64
+	budget          int64
+
+	engine      *traversal.Engine
+	tracker     *feed.Tracker
+	term        uint64
+	pausedUntil time.Duration
+	returnCount int
+
+	state      *shard.State
+	logIndex   uint64
+	traces     []*committedTrace // By the last byte of the ID.
+	onCommit   func(*committedTrace)
+	history    []string
+	violations []string
+}
+
+type simulatedEvent struct {
+	time time.Duration
+	run  func()
+}
+
+// committedTrace is what the store holds of one trace.
+type committedTrace struct {
+	id        model.TraceID
+	revisions []model.Revision
+	manifest  manifest.Manifest
+	missing   []manifest.Missing
+	spanHosts map[uint64]string
+}
+
+func newSimulatedCluster(seed uint64) *simulatedCluster {
+	return &simulatedCluster{
+		random: rand.New(rand.NewPCG(seed, 0)), budget: 64 << 20, maxTraceBytes: model.MaxTraceBytes, state: shard.NewState(nil),
+		onCommit: func(*committedTrace) {},
+	}
+}
+
+func (c *simulatedCluster) addTrace() *committedTrace {
+	trace := &committedTrace{id: model.TraceID{0: 1, 15: byte(len(c.traces))}, spanHosts: map[uint64]string{}}
+	c.traces = append(c.traces, trace)
+	return trace
+}
+
+func (c *simulatedCluster) addHost(name, service string, input model.InputKind) *simulatedHost {
+	host := &simulatedHost{cluster: c, key: model.HashHostName(name), service: service, input: input, isConnected: true}
+	host.Registration = feed.Registration{Name: name, Services: []manifest.ServiceKey{manifest.HashService([]byte(service))}}
+	host.createBuffer()
+	c.hosts = append(c.hosts, host)
+	return host
+}
+
+func (c *simulatedCluster) publishRegistry() {
+	var registrations []feed.Registration
+	for _, host := range c.hosts {
+		if !host.HasLeft || c.now < host.LeftAt+model.LateWindow {
+			registrations = append(registrations, host.Registration)
+		}
+	}
+	c.tracker.SetHosts(c.now, registrations)
+}
+
+// electLeader discards the engine and everything that it had in flight.
+func (c *simulatedCluster) electLeader() {
+	c.term++
+	c.tracker, c.pausedUntil, c.returnCount = feed.NewTracker(0, c.term, c.state.GetFeed(), 1<<30, c), 0, -1
+	c.publishRegistry()
+	options := traversal.Options{MaxTraceBytes: c.maxTraceBytes, GetWallTime: func() time.Time { return time.Unix(0, int64(c.now)) }}
+	c.engine = traversal.NewEngine(c.now, options, c.tracker, c)
+	c.engine.SetDataBudget(c.budget)
+	pending := c.state.ListPending()
+	for _, trace := range pending {
+		c.engine.ResumeTrace(trace.TraceID, trace.TriggerIndex, trace.Triggers, trace.TriggeredAt)
+	}
+}
+
+// pauseLeader delays everything that the leader would handle in the next duration.
+func (c *simulatedCluster) pauseLeader(duration time.Duration) {
+	if c.now >= c.pausedUntil {
+		c.pausedUntil = c.now + duration
+		c.engine.HandlePause(c.pausedUntil, duration)
+	}
+}
+
+func (c *simulatedCluster) logEvent(format string, arguments ...any) {
+	c.history = append(c.history, fmt.Sprintf("%.3f ", c.now.Seconds())+fmt.Sprintf(format, arguments...))
+}
+
+func (c *simulatedCluster) reportViolation(format string, arguments ...any) {
+	c.violations = append(c.violations, fmt.Sprintf("at %v: ", c.now)+fmt.Sprintf(format, arguments...))
+}
+
+// scheduleAt runs the events of one time in the order of the calls.
+func (c *simulatedCluster) scheduleAt(at time.Duration, run func()) {
+	index := sort.Search(len(c.events), func(index int) bool { return c.events[index].time <= at })
+	c.events = slices.Insert(c.events, index, simulatedEvent{at, run})
+}
+
+func (c *simulatedCluster) runFor(duration time.Duration) {
+	for end := c.now + duration; c.now < end; {
+		tickTime := min(c.now+tickInterval, end)
+		for len(c.events) > 0 && c.events[len(c.events)-1].time <= tickTime {
+			event := c.events[len(c.events)-1]
+			c.events, c.now = c.events[:len(c.events)-1], max(c.now, event.time)
+			event.run()
+		}
+		if c.now = tickTime; c.now >= c.pausedUntil {
+			c.tickLeader()
+		}
+	}
+}
+
+func (c *simulatedCluster) tickLeader() {
+	c.engine.Tick(c.now)
+	c.tracker.SendDueBatch(c.now, c.state.CountPending() > 0)
+	if c.returnCount != c.tracker.ReturnCount {
+		c.returnCount = c.tracker.ReturnCount
+		c.scheduleOnLeader(c.now+2*time.Second, c.term, c.recheckTraces)
+	}
+}
+
+func (c *simulatedCluster) recheckTraces() {
+	for _, trace := range c.traces {
+		for _, missing := range trace.missing {
+			if missing.Reason == model.ReasonUnreachable && trace.revisions[len(trace.revisions)-1].Header.Terms.Contains(model.TermUnreachable, nil) {
+				c.engine.Recheck(trace.id, []string{missing.Host})
+			}
+		}
+	}
+}
+
+func (c *simulatedCluster) drawDuration(limit time.Duration) time.Duration {
+	return time.Millisecond + time.Duration(c.random.Int64N(int64(limit)+1))
+}
+
+func (c *simulatedCluster) drawBool(probability float64) bool {
+	return c.random.Float64() < probability
+}
+
+// scheduleOnLeader runs an event on the leader of term, unless another leader is elected first.
+func (c *simulatedCluster) scheduleOnLeader(at time.Duration, term uint64, run func()) {
+	c.scheduleAt(at, func() {
+		if c.term == term && c.now < c.pausedUntil {
+			c.scheduleOnLeader(c.pausedUntil, term, run)
+		} else if c.term == term {
+			run()
+		}
+	})
+}
+
+func (c *simulatedCluster) scheduleInTerm(run func()) {
+	c.scheduleOnLeader(c.now+c.drawDuration(c.maxDelay), c.term, run)
+}
+
+func (c *simulatedCluster) sendToHost(key model.HostKey, handle func(*simulatedHost)) {
+	host := c.hosts[slices.IndexFunc(c.hosts, func(host *simulatedHost) bool { return host.key == key })]
+	if !host.isConnected || c.drawBool(c.lossProbability) {
+		return
+	}
+	session := host.session
+	host.inboundEndsAt = max(host.inboundEndsAt, c.now+host.extraDelay+c.drawDuration(c.maxDelay))
+	c.scheduleAt(host.inboundEndsAt, func() {
+		if host.session == session {
+			handle(host)
+		}
+	})
+}
+
+// sendToLeader keeps the order of a host's messages, except that later ones may overtake one with isBulk.
+func (c *simulatedCluster) sendToLeader(host *simulatedHost, term uint64, isBulk bool, handle func(*feed.Host)) {
+	if !host.isConnected || c.drawBool(c.lossProbability) {
+		return
+	}
+	host.outboundEndsAt = max(host.outboundEndsAt, c.now+c.drawDuration(c.maxDelay))
+	arrivesAt, session := host.outboundEndsAt, host.session
+	if isBulk {
+		arrivesAt += c.drawDuration(3 * c.maxDelay)
+	}
+	c.scheduleOnLeader(arrivesAt, term, func() {
+		if view := c.tracker.Resolve(host.key); view != nil && host.session == session {
+			handle(view)
+		}
+	})
+}
+
+func (c *simulatedCluster) applyCommand(command shard.Command) {
+	c.logIndex++
+	command.Time = c.now
+	c.state.Apply(c.logIndex, c.term, &command)
+}
+
+func (c *simulatedCluster) commitTrigger(id model.TraceID, trigger model.Trigger) {
+	trigger.AcceptedAtUnixMicro = c.now.Microseconds()
+	c.applyCommand(shard.Command{Submissions: []shard.Submission{{TraceID: id, Trigger: trigger}}})
+	c.engine.AddTrigger(c.now, id, c.logIndex, trigger)
+}
+
+func (c *simulatedCluster) commitRevision(revision model.Revision, triggerIndex uint64) {
+	trace := c.traces[revision.Header.TraceID[15]]
+	if last := len(trace.revisions) - 1; revision.Header.Revision > 1 && revision.Header.Revision != trace.revisions[last].Header.Revision+1 {
+		c.reportViolation("revision %d follows revision %d", revision.Header.Revision, trace.revisions[last].Header.Revision)
+	}
+	if err := trace.addRevision(revision); err != nil {
+		c.reportViolation("read revision: %v", err)
+	}
+	if revision.Header.Status != model.StatusCollecting {
+		c.applyCommand(shard.Command{Completions: []shard.Completion{{TraceID: trace.id, TriggerIndex: triggerIndex}}})
+	}
+	c.logEvent("trace %d: revision %d is %s", trace.id[15], revision.Header.Revision, trace)
+	c.onCommit(trace)
+}
+
+func (t *committedTrace) addRevision(revision model.Revision) (err error) {
+	t.revisions = append(t.revisions, revision)
+	if t.manifest, err = manifest.Decode(revision.Manifest); err != nil {
+		return err
+	}
+	var decoder block.Decoder
+	for _, data := range revision.Data {
+		if err := decoder.ForEachSpan(data.Blocks, func(_ *otlp.Source, span []byte) error {
+			var fields otlp.SpanFields
+			err := otlp.ScanSpan(span, &fields)
+			t.spanHosts[binary.BigEndian.Uint64(fields.SpanID[:])] = t.manifest.Hosts[data.HostIndex].Name
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	t.missing, err = t.manifest.ListMissing(revision.Shared)
+	return err
+}
+
+func (t *committedTrace) String() string {
+	text := fmt.Sprintf("%v with %d spans", t.manifest.Status, len(t.spanHosts))
+	for _, missing := range t.missing {
+		if text += fmt.Sprintf(", %s %s", missing.Host, missing.Reason); missing.Confirmed {
+			text += " confirmed"
+		}
+	}
+	return text
+}
+
+func (c *simulatedCluster) SendPin(view *feed.Host, request *model.PinRequest) {
+	term, copied := c.term, *request
+	c.sendToHost(view.Key, func(host *simulatedHost) { host.handlePin(term, copied) })
+}
+
+func (c *simulatedCluster) SendRelease(view *feed.Host, release *model.Release) {
+	copied := *release
+	c.sendToHost(view.Key, func(host *simulatedHost) { host.handleRelease(copied) })
+}
+
+func (c *simulatedCluster) SendFeed(batch *model.Feed) {
+	for _, host := range c.hosts {
+		c.SendReplay(host.key, batch)
+	}
+}
+
+func (c *simulatedCluster) SendReplay(key model.HostKey, batch *model.Feed) {
+	copied := *batch
+	copied.Keys = slices.Clone(batch.Keys)
+	c.sendToHost(key, func(host *simulatedHost) { host.handleFeed(&copied) })
+}
+
+func (c *simulatedCluster) LoadRevisions(load traversal.Load) {
+	revisions := slices.Clone(c.traces[load.TraceID[15]].revisions) // The oldest result that linearizability allows.
+	for index := 0; index < len(revisions) && !load.WithData; index++ {
+		revisions[index].Data = nil
+	}
+	c.scheduleInTerm(func() { c.engine.HandleLoaded(c.now, load, revisions) })
+}
+
+func (c *simulatedCluster) StoreRevision(revision *model.Revision, triggerIndex uint64) {
+	copied := model.Revision{Header: revision.Header, Manifest: slices.Clone(revision.Manifest), Shared: revision.Shared, Data: slices.Clone(revision.Data)}
+	copied.Header.Terms = slices.Clone(copied.Header.Terms)
+	c.scheduleInTerm(func() {
+		c.commitRevision(copied, triggerIndex)
+		c.engine.HandleCommitted(c.now, copied.Header.TraceID)
+	})
+}
+
+func (c *simulatedCluster) Reopen(id model.TraceID, host string) {
+	c.scheduleInTerm(func() {
+		c.logEvent("trace %d: reopened by %q", id[15], host)
+		c.commitTrigger(id, model.Trigger{Host: host})
+	})
+}

@@ -1,0 +1,399 @@
+package traversal_test
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dalmora-pay/retrace/internal/block"
+	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/settings"
+)
+
+const reminderInterval = 8 * time.Second
+
+var inputDelays = map[model.InputKind]time.Duration{model.InputPlugin: 300 * time.Millisecond, model.InputStock: settings.DefaultExportWait}
+
+// simulatedHost implements the agent's side of the protocol in package model.
+type simulatedHost struct {
+	feed.Registration
+	simulatedBuffer
+	cluster     *simulatedCluster
+	key         model.HostKey
+	service     string
+	input       model.InputKind
+	incarnation uint64
+
+	isConnected, isStopped        bool
+	session                       int
+	inboundEndsAt, outboundEndsAt time.Duration
+	extraDelay                    time.Duration // Of each message to the host.
+	dropsInputUntil               time.Duration
+	losesUpdates                  bool
+}
+
+// simulatedBuffer is the state that a host loses with its buffer.
+type simulatedBuffer struct {
+	traces                   [8]hostTrace // By the last byte of the ID.
+	lastID                   uint64
+	historyStart, watchStart time.Duration
+	losses                   []simulatedLoss
+	position, ackNumber      uint64
+	updateCount              uint32
+}
+
+type simulatedLoss struct {
+	from, to time.Duration
+	reason   model.Reason
+}
+
+type hostTrace struct {
+	summary       *simulatedSummary
+	pin           *simulatedPin
+	overwrittenAt time.Duration // The last record of a discarded summary, or zero.
+	isWatched     bool
+	isMatchDue    bool
+}
+
+type simulatedSummary struct {
+	id                      uint64
+	startedAt, lastRecordAt time.Duration
+	spans                   []simulatedSpan
+	evictedCount            int
+	visits                  []model.Event
+	calls                   []model.Call
+	flags                   model.ReportFlags
+	isStored, hasBeenStored bool
+}
+
+type simulatedSpan struct {
+	id, parent uint64
+	kind       otlp.SpanKind
+	padding    int
+	block      []byte
+}
+
+type simulatedPin struct {
+	id, triggerIndex           uint64
+	version                    uint32
+	evictedCount               int
+	releasedOffset, sentOffset uint64
+	credit                     int
+	isRequested                bool
+	requestedAt                time.Duration
+}
+
+func encodeSpanBlock(id model.TraceID, span simulatedSpan) []byte {
+	var encoded []byte
+	padding := make([]byte, span.padding)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(padding) // Incompressible.
+	for index, value := range [][]byte{id[:], binary.BigEndian.AppendUint64(nil, span.id), nil, binary.BigEndian.AppendUint64(nil, span.parent), padding} {
+		encoded = protowire.AppendBytes(protowire.AppendTag(encoded, protowire.Number(index+1), protowire.BytesType), value)
+	}
+	encoded = protowire.AppendVarint(protowire.AppendTag(encoded, 6, protowire.VarintType), uint64(span.kind))
+	var encoder block.Encoder
+	encoder.AddSpan(&otlp.Source{}, encoded)
+	return encoder.AppendBlock(nil)
+}
+
+// record changes the summary of a trace for a record of work that started at startedAt.
+func (h *simulatedHost) record(id model.TraceID, startedAt time.Duration, change func(*simulatedSummary)) {
+	state, now := &h.traces[id[15]], h.cluster.now
+	if h.isStopped || now < h.dropsInputUntil {
+		return
+	}
+	if state.summary == nil {
+		h.lastID++
+		state.summary = &simulatedSummary{id: h.lastID, startedAt: startedAt}
+	}
+	summary := state.summary
+	if state.pin == nil && (summary.hasBeenStored || state.isWatched) {
+		h.createPin(id)
+		state.isMatchDue = !summary.hasBeenStored
+	}
+	summary.startedAt, summary.lastRecordAt, summary.isStored = min(summary.startedAt, startedAt), now, false
+	if change(summary); state.pin == nil {
+		return
+	}
+	if state.pin.version++; state.pin.isRequested {
+		h.sendReport(id, h.cluster.term, 0, false)
+	} else if summary.hasBeenStored {
+		h.sendReport(id, h.cluster.term, model.ReportReminder, false)
+	}
+}
+
+func (h *simulatedHost) addSpan(id model.TraceID, startedAt time.Duration, span simulatedSpan) {
+	span.block = encodeSpanBlock(id, span)
+	h.record(id, startedAt, func(summary *simulatedSummary) {
+		if summary.spans = append(summary.spans, span); h.input == model.InputStock {
+			summary.flags |= model.ReportHintSpans
+		}
+	})
+}
+
+func (h *simulatedHost) addCall(id model.TraceID, call model.Call) {
+	h.record(id, h.cluster.now, func(summary *simulatedSummary) {
+		summary.calls = append(slices.DeleteFunc(summary.calls, func(listed model.Call) bool { return listed.ID == call.ID }), call)
+	})
+}
+
+func (h *simulatedHost) addVisit(startedAt time.Duration, event model.Event) {
+	h.record(event.TraceID, startedAt, func(summary *simulatedSummary) {
+		summary.visits = append(slices.DeleteFunc(summary.visits, func(listed model.Event) bool { return listed.VisitID == event.VisitID }), event)
+	})
+}
+
+func (h *simulatedHost) evictSpans() {
+	for _, state := range h.traces {
+		if state.summary != nil {
+			state.summary.evictedCount = len(state.summary.spans)
+		}
+	}
+}
+
+func (h *simulatedHost) evictSummaries() {
+	h.evictSpans()
+	for index := range h.traces {
+		if state := &h.traces[index]; state.summary != nil && state.pin == nil {
+			if !state.summary.isStored {
+				state.overwrittenAt = state.summary.lastRecordAt
+			}
+			state.summary = nil
+		}
+	}
+}
+
+func (h *simulatedHost) evictFingerprints() {
+	h.evictSummaries()
+	h.historyStart = h.cluster.now
+	for index := range h.traces {
+		h.traces[index].overwrittenAt = 0
+	}
+}
+
+func (h *simulatedHost) endWatches() {
+	h.watchStart = h.cluster.now
+	for index := range h.traces {
+		h.traces[index].isWatched = false
+	}
+}
+
+func (h *simulatedHost) dropInput(duration time.Duration) {
+	h.dropsInputUntil = max(h.dropsInputUntil, h.cluster.now+duration)
+	h.losses = append(h.losses, simulatedLoss{h.cluster.now - inputDelays[h.input], h.cluster.now + duration, model.ReasonSpansDropped})
+}
+
+func (h *simulatedHost) createBuffer() {
+	h.incarnation++
+	h.IsFirstIncarnation = h.incarnation == 1
+	h.simulatedBuffer = simulatedBuffer{
+		lastID: h.cluster.random.Uint64() >> 1, historyStart: -model.UnlimitedAge, watchStart: -model.UnlimitedAge,
+		losses: []simulatedLoss{{-model.UnlimitedAge, h.cluster.now, model.ReasonBufferLost}},
+	}
+}
+
+func (h *simulatedHost) loseBuffer() {
+	h.createBuffer()
+	h.dropsInputUntil = 0
+	h.cluster.publishRegistry()
+	h.setConnected(h.isConnected)
+}
+
+func (h *simulatedHost) setConnected(isConnected bool) {
+	h.session++
+	if h.isConnected = isConnected && !h.isStopped; h.isConnected {
+		h.HasLeft, h.IsExpired = false, false
+		h.cluster.publishRegistry()
+		h.cluster.tracker.Resolve(h.key).SessionCount++
+		return
+	}
+	session := h.session
+	h.cluster.scheduleAt(h.cluster.now+time.Minute, func() {
+		if h.session == session && !h.HasLeft {
+			h.HasLeft, h.IsExpired, h.LeftAt = true, true, h.cluster.now
+			h.cluster.publishRegistry()
+		}
+	})
+}
+
+func (h *simulatedHost) stop() {
+	h.isStopped = true
+	h.setConnected(false)
+}
+
+func (h *simulatedHost) leaveFleet(lastSpanAt time.Duration) {
+	h.HasLeft, h.LeftAt = true, lastSpanAt
+	h.stop()
+	h.cluster.publishRegistry()
+}
+
+func (h *simulatedHost) hasPins() bool {
+	return !h.isStopped && slices.ContainsFunc(h.traces[:], func(state hostTrace) bool { return state.pin != nil })
+}
+
+func (h *simulatedHost) createPin(id model.TraceID) {
+	h.lastID++
+	state := &h.traces[id[15]]
+	if state.pin = (&simulatedPin{id: h.lastID, requestedAt: h.cluster.now}); state.summary != nil {
+		state.pin.evictedCount = state.summary.evictedCount
+	}
+	h.scheduleReminder(id, state.pin)
+}
+
+func (h *simulatedHost) scheduleReminder(id model.TraceID, pin *simulatedPin) {
+	h.cluster.scheduleAt(h.cluster.now+reminderInterval, func() {
+		if h.traces[id[15]].pin != pin || h.isStopped {
+			return
+		}
+		if h.cluster.now-pin.requestedAt >= reminderInterval {
+			h.sendReport(id, h.cluster.term, model.ReportReminder, false)
+		}
+		h.scheduleReminder(id, pin)
+	})
+}
+
+func (h *simulatedHost) handlePin(term uint64, request model.PinRequest) {
+	state := &h.traces[request.TraceID[15]]
+	if state.pin == nil {
+		h.createPin(request.TraceID)
+	}
+	pin := state.pin
+	if pin.triggerIndex != 0 && request.TriggerIndex > pin.triggerIndex && state.summary != nil {
+		state.summary.flags |= model.ReportPreviouslyStored
+	}
+	pin.triggerIndex, pin.credit, state.isMatchDue = max(pin.triggerIndex, request.TriggerIndex), int(request.Credit), false
+	pin.isRequested, pin.requestedAt, pin.sentOffset = true, h.cluster.now, pin.releasedOffset
+	if request.PinID == pin.id {
+		pin.sentOffset = max(pin.sentOffset, request.Offset)
+	}
+	h.sendReport(request.TraceID, term, model.ReportAnswer, request.Fetch)
+}
+
+func (h *simulatedHost) getAge(at time.Duration) time.Duration {
+	return min(max(h.cluster.now-at, 0), model.UnlimitedAge)
+}
+
+func (s *simulatedSummary) describeBreadcrumbs(report *model.Report) {
+	missingSpanCount, missingCallCount, isRunning := -len(s.spans), -len(s.calls), false
+	for _, event := range s.visits {
+		if event.Kind == model.EventVisitStart {
+			event.Visit.Flags, isRunning = event.Visit.Flags|model.VisitOpen, true
+		}
+		missingSpanCount, missingCallCount = missingSpanCount+int(event.SpanCount), missingCallCount+int(event.CallCount)
+		report.Visits = append(report.Visits, event.Visit)
+	}
+	if report.Calls = slices.Clone(s.calls); missingSpanCount > 0 {
+		report.Flags |= model.ReportRecordsDropped | model.ReportSpansDropped
+	} else if missingCallCount > 0 || !isRunning && s.flags&model.ReportHintSpans == 0 && missingSpanCount+missingCallCount < 0 {
+		report.Flags |= model.ReportRecordsDropped
+	}
+}
+
+func (h *simulatedHost) sendReport(id model.TraceID, term uint64, kind model.ReportFlags, isFetch bool) {
+	state := &h.traces[id[15]]
+	pin, incarnation := state.pin, h.incarnation
+	pin.sentOffset = max(pin.sentOffset, pin.releasedOffset)
+	report := model.Report{
+		TraceID: id, TriggerIndex: pin.triggerIndex, PinID: pin.id, Version: pin.version, Flags: kind,
+		ReleasedOffset: pin.releasedOffset, DataOffset: pin.sentOffset,
+	}
+	if state.overwrittenAt != 0 {
+		report.Flags, report.OverwrittenAge = report.Flags|model.ReportOverwritten, h.getAge(state.overwrittenAt)
+	}
+	if summary := state.summary; summary != nil {
+		report.Flags |= summary.flags
+		report.SummaryID, report.TraceAge = summary.id, h.getAge(summary.startedAt)
+		report.SeenSpanCount, report.EvictedSpanCount = uint32(len(summary.spans)), uint32(pin.evictedCount)
+		summary.describeBreadcrumbs(&report)
+		for _, span := range summary.spans[pin.evictedCount:] {
+			fits := len(span.block) <= pin.credit || isFetch && report.Data == nil
+			if kind != model.ReportReminder && report.EndOffset == pin.sentOffset && fits {
+				report.Data = append(report.Data, span.block...)
+				pin.sentOffset, pin.credit = pin.sentOffset+uint64(len(span.block)), pin.credit-len(span.block)
+			}
+			report.EndOffset, report.Terms = report.EndOffset+uint64(len(span.block)), model.AppendTerm(report.Terms[:0], model.TermService, h.service)
+		}
+	}
+	if report.SpanBytes = report.EndOffset; kind != model.ReportAnswer {
+		h.updateCount++
+	}
+	if kind != 0 || !h.losesUpdates {
+		h.cluster.sendToLeader(h, term, isFetch, func(view *feed.Host) { h.cluster.engine.HandleReport(h.cluster.now, view, incarnation, &report) })
+	}
+}
+
+func (h *simulatedHost) handleRelease(release model.Release) {
+	state := &h.traces[release.TraceID[15]]
+	pin, summary := state.pin, state.summary
+	if pin == nil || pin.id != release.PinID {
+		return
+	}
+	isFinal := release.Final && pin.triggerIndex <= release.TriggerIndex
+	isDeleted := isFinal && pin.version <= release.Version
+	if pin.releasedOffset = max(pin.releasedOffset, release.Offset); summary != nil {
+		offset := uint64(0)
+		for _, span := range summary.spans[pin.evictedCount:] {
+			isStored := h.cluster.traces[release.TraceID[15]].spanHosts[span.id] == h.Name
+			if (offset < release.Offset || isDeleted) && !isStored && h.cluster.maxTraceBytes == model.MaxTraceBytes {
+				h.cluster.reportViolation("host %s released span %d, which no committed revision holds", h.Name, span.id)
+			}
+			offset += uint64(len(span.block))
+		}
+		if isFinal {
+			summary.flags, summary.hasBeenStored, summary.isStored = summary.flags|model.ReportPreviouslyStored, true, isDeleted
+		}
+	}
+	if isDeleted {
+		state.pin, state.isMatchDue = nil, false
+	} else if isFinal {
+		pin.isRequested = false
+		h.sendReport(release.TraceID, h.cluster.term, model.ReportReminder, false)
+	}
+}
+
+func (h *simulatedHost) handleFeed(batch *model.Feed) {
+	ack := model.FeedAck{
+		Term: batch.Term, Time: batch.Time, From: batch.From, To: batch.To, Resync: batch.Resync, Position: h.position,
+		InputDelay: inputDelays[h.input], WatchAge: h.getAge(h.watchStart), Coverage: model.Coverage{HistoryAge: h.getAge(h.historyStart)},
+	}
+	if h.position >= batch.From {
+		h.position = batch.To
+	}
+	for _, trace := range h.cluster.traces {
+		h.matchTrace(trace.id, batch, &ack)
+	}
+	for _, loss := range h.losses {
+		ack.Coverage.Losses = append(ack.Coverage.Losses, model.LossInterval{StartAge: h.getAge(loss.from), EndAge: h.getAge(loss.to), Reason: loss.reason})
+	}
+	h.ackNumber++
+	ack.Number, ack.UpdateCount, h.updateCount = h.ackNumber, h.updateCount, 0
+	incarnation := h.incarnation
+	h.cluster.sendToLeader(h, batch.Term, false, func(view *feed.Host) { h.cluster.engine.HandleAck(h.cluster.now, view, incarnation, &ack) })
+}
+
+func (h *simulatedHost) matchTrace(id model.TraceID, batch *model.Feed, ack *model.FeedAck) {
+	state := &h.traces[id[15]]
+	for index := range batch.Keys.Len() {
+		if batch.Keys.At(index) != id.FeedKey() {
+			continue
+		}
+		if state.isWatched = true; state.pin == nil && state.summary != nil && !state.summary.isStored {
+			h.createPin(id)
+			state.isMatchDue = true
+		}
+		if state.overwrittenAt != 0 {
+			ack.Overwritten = append(ack.Overwritten, model.OverwrittenTrace{Key: id.FeedKey(), Age: h.getAge(state.overwrittenAt)})
+		}
+	}
+	if batch.Resync && state.pin != nil {
+		h.sendReport(id, batch.Term, model.ReportReminder, false)
+	}
+	if state.isMatchDue {
+		ack.Matches, state.isMatchDue = append(ack.Matches, id), false
+	}
+}

@@ -1,0 +1,214 @@
+package traversal_test
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+)
+
+var (
+	firstSeed     = flag.Uint64("seed", 1, "seed of the first simulated schedule")
+	scheduleCount = flag.Uint64("schedules", 2000, "count of simulated schedules")
+)
+
+// TestSimulation runs the engine under seeded schedules of requests and faults.
+func TestSimulation(t *testing.T) {
+	outcomes := make(map[string]int)
+	for offset := range *scheduleCount {
+		for _, trace := range requireNoViolation(t, *firstSeed+offset).traces {
+			outcomes[trace.manifest.Status.String()]++
+			for _, missing := range trace.missing {
+				outcomes[string(missing.Reason)]++
+			}
+		}
+	}
+	t.Log(outcomes)
+}
+
+func requireNoViolation(t *testing.T, seed uint64) *randomSchedule {
+	t.Helper()
+	schedule := runSchedule(seed)
+	if len(schedule.violations) > 0 {
+		t.Fatalf("reproduce with -seed %d -schedules 1\n%s\nviolations:\n%s", seed, strings.Join(schedule.history, "\n"), strings.Join(schedule.violations, "\n"))
+	}
+	return schedule
+}
+
+func TestSimulationIsReproducible(t *testing.T) {
+	for seed := range uint64(50) {
+		if expected, actual := runSchedule(seed).history, runSchedule(seed).history; !slices.Equal(expected, actual) {
+			t.Fatalf("seed %d: expected history %q, actual %q", seed, expected, actual)
+		}
+	}
+}
+
+// randomSchedule is a cluster with random requests and faults.
+type randomSchedule struct {
+	*simulatedCluster
+	requests []*simulatedRequest
+	faults   map[*simulatedHost]*hostFaults
+	endsAt   time.Duration // Of the last record, trigger or temporary fault.
+	// isLossless says that no fault destroys data, so every trace must end complete.
+	isLossless bool
+	// mayFinishLate says that the leader loses time, to an election, a pause, lost messages or a tiny budget.
+	mayFinishLate bool
+}
+
+type hostFaults struct {
+	endsAt           time.Duration // Zero if the host has had no fault.
+	mayHaveLostSpans bool
+}
+
+func runSchedule(seed uint64) *randomSchedule {
+	s := &randomSchedule{simulatedCluster: newSimulatedCluster(seed), faults: map[*simulatedHost]*hostFaults{}}
+	s.onCommit, s.isLossless = s.checkRevision, s.drawBool(0.3)
+	s.maxDelay = []time.Duration{time.Millisecond, 30 * time.Millisecond, 200 * time.Millisecond}[s.random.IntN(3)]
+	s.budget = []int64{1, 4 << 10, 64 << 20, 64 << 20}[s.random.IntN(4)]
+	s.mayFinishLate = s.budget < 1<<20
+	inputKindCount := 1 + s.random.IntN(3)
+	for service := range 1 + s.random.IntN(4) {
+		input := model.InputKind(1 << s.random.IntN(inputKindCount))
+		for range 2 {
+			s.faults[s.addHost(fmt.Sprint("host-", len(s.hosts)), fmt.Sprint("service-", service), input)] = new(hostFaults)
+		}
+	}
+	for range 1 + s.random.IntN(3) {
+		s.planRequest()
+	}
+	s.electLeader()
+	for range s.random.IntN([]int{4, 8, 24}[s.random.IntN(3)]) {
+		s.scheduleAt(s.drawDuration(s.drawDuration(s.endsAt+10*time.Second)), s.injectFault)
+	}
+	for ; s.now < s.endsAt+30*time.Second || !s.isIdle(); s.runFor(time.Second) {
+		if s.now > s.endsAt+5*time.Minute {
+			s.reportViolation("%d traces are pending, or pins remain; the backlog is %+v", s.state.CountPending(), s.engine.GetStats())
+			return s
+		}
+	}
+	s.checkFinalState()
+	return s
+}
+
+func (s *randomSchedule) drawHost() *simulatedHost { return s.hosts[s.random.IntN(len(s.hosts))] }
+
+func (s *randomSchedule) planRequest() {
+	r := s.addRequest()
+	r.hasClientSpans, r.maxPadding, s.requests = s.drawBool(0.5), 600, append(s.requests, r)
+	start := s.drawDuration(2 * time.Second)
+	if s.drawBool(0.1) { // After a dead host has expired.
+		start += 70 * time.Second
+	}
+	s.planVisit(r, r.addVisit(s.drawHost(), nil, start, start+s.drawLongTailedDuration()), 0)
+	for range 1 + s.random.IntN(3) {
+		visit := r.visits[s.random.IntN(len(r.visits))]
+		source, at := visit.host.Name, visit.spans[s.random.IntN(len(visit.spans))].endedAt+s.drawLongTailedDuration()
+		if s.drawBool(0.1) {
+			source = "coordinator"
+		}
+		s.endsAt = max(s.endsAt, at)
+		s.scheduleAt(at, func() { r.trigger(source) })
+	}
+}
+
+func (s *randomSchedule) drawLongTailedDuration() time.Duration {
+	if s.drawBool(0.15) {
+		return s.drawDuration(s.drawDuration(80 * time.Second))
+	}
+	return s.drawDuration(s.drawDuration(time.Second))
+}
+
+func (s *randomSchedule) planVisit(r *simulatedRequest, visit *simulatedVisit, depth int) {
+	if s.endsAt = max(s.endsAt, visit.end); s.drawBool(0.5) {
+		r.addSpan(visit, visit.spanID, otlp.SpanKindInternal, (visit.start+visit.end)/2)
+	}
+	for range s.random.IntN(4 - depth) {
+		calleeIndex := s.random.IntN(len(s.hosts))
+		call := r.addCall(simulatedCall{
+			caller: visit, sentAt: visit.start + (visit.end-visit.start)/4,
+			isProxied: s.drawBool(0.3), isMessage: s.drawBool(0.1), isUnrecorded: s.drawBool(0.07), isTimedOut: s.drawBool(0.1),
+		}, s.hosts[calleeIndex])
+		start, end := (visit.start+visit.end)/2, visit.end
+		if call.isMessage || call.isTimedOut {
+			start += s.drawLongTailedDuration()
+			end = start + s.drawLongTailedDuration()
+		}
+		s.planVisit(r, r.addVisit(s.hosts[calleeIndex], call, start, end), depth+1)
+		if call.isMessage && s.drawBool(0.3) { // A second subscriber.
+			start += s.drawLongTailedDuration()
+			s.planVisit(r, r.addVisit(s.drawHost(), call, start, start+s.drawDuration(time.Second)), 3)
+		} else if call.isProxied && s.drawBool(0.4) { // The proxy also tries the other host of the service.
+			start = call.sentAt + s.drawDuration(end-call.sentAt)
+			s.planVisit(r, r.addVisit(s.hosts[calleeIndex^1], call, start, start+s.drawDuration(time.Second)), 3)
+		}
+	}
+}
+
+// injectFault injects one of the first losslessFaultCount kinds into a lossless schedule.
+func (s *randomSchedule) injectFault() {
+	const losslessFaultCount = 5
+	host, duration := s.drawHost(), s.drawDuration(s.drawDuration(s.drawDuration(2*time.Minute)))
+	recordFault := func(host *simulatedHost, duration time.Duration) {
+		s.faults[host].endsAt, s.endsAt = max(s.faults[host].endsAt, s.now+duration), max(s.endsAt, s.now+duration)
+	}
+	kinds := []struct {
+		name   string
+		inject func()
+	}{
+		{"failover", func() { s.mayFinishLate = true; s.electLeader() }},
+		{"leader pause", func() { s.mayFinishLate = true; s.pauseLeader(duration / 4) }},
+		{"message loss", func() {
+			s.mayFinishLate, s.lossProbability = true, 0.2*s.random.Float64()
+			s.scheduleAt(s.now+duration, func() { s.lossProbability = 0 })
+			for _, host := range s.hosts {
+				recordFault(host, duration)
+			}
+		}},
+		{"partition", func() { host.setConnected(false); s.scheduleAt(s.now+duration, func() { host.setConnected(true) }) }},
+		{"slow host", func() { host.extraDelay = duration / 8; s.scheduleAt(s.now+duration, func() { host.extraDelay = 0 }) }},
+		{"span eviction", host.evictSpans},
+		{"summary eviction", host.evictSummaries},
+		{"fingerprint eviction", host.evictFingerprints},
+		{"buffer loss", host.loseBuffer},
+		{"input loss", func() { host.dropInput(duration / 16) }},
+		{"death", func() { host.stop(); s.faults[host].endsAt = manifest.MaxTime }},
+		{"drain", func() { s.drainHost(host) }},
+	}
+	if s.isLossless {
+		kinds = kinds[:losslessFaultCount]
+	}
+	index := s.random.IntN(len(kinds))
+	if s.endsAt = max(s.endsAt, s.now+duration/4); host.isStopped {
+		return
+	}
+	if s.logEvent("%s, %s, %v", kinds[index].name, host.Name, duration); index > 2 {
+		recordFault(host, duration)
+		s.faults[host].mayHaveLostSpans = s.faults[host].mayHaveLostSpans || index >= losslessFaultCount
+	}
+	kinds[index].inject()
+}
+
+// drainHost makes the host leave once its last visit is 15 s old and its pins are stored.
+func (s *randomSchedule) drainHost(host *simulatedHost) {
+	var lastSpanAt time.Duration
+	for _, r := range s.requests {
+		for _, visit := range r.visits {
+			if visit.host == host {
+				lastSpanAt = max(lastSpanAt, visit.end+inputDelays[host.input])
+			}
+		}
+	}
+	s.scheduleAt(max(s.now, lastSpanAt+15*time.Second), func() {
+		if host.isConnected && !host.hasPins() {
+			s.logEvent("%s leaves", host.Name)
+			s.faults[host].endsAt = manifest.MaxTime
+			host.leaveFleet(lastSpanAt)
+		}
+	})
+}
