@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"syscall"
 	"testing"
@@ -25,38 +26,106 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkWrite reports the CPU time of building, replicating and indexing, per trace and replica.
-func BenchmarkWrite(b *testing.B) {
-	for _, shape := range []struct{ traceBytes, batchSize int }{{2000, 1}, {2000, 660}, {27_000, 40}} {
-		b.Run(fmt.Sprintf("trace_bytes=%d/batch=%d", shape.traceBytes, shape.batchSize), func(b *testing.B) {
-			cluster := startCluster(b, Config{MaxShardBytes: 1 << 30}, useDefaultLimits)
-			revisions := newTraceGenerator((shape.traceBytes - 450) / hostsPerTrace).generateTraces(shape.batchSize)
-			traceCount, startCPUTime := uint64(0), getProcessCPUTime(b)
-			for b.Loop() {
-				for index := range revisions {
-					traceCount++
-					binary.BigEndian.PutUint64(revisions[index].Header.TraceID[:], traceCount)
-				}
-				cluster.storeSegments(shape.batchSize, revisions...)
-			}
-			cluster.requireStored(revisions)
-			b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/float64(3*traceCount), "cpu-ns/trace/replica")
-			b.ReportMetric(float64(cluster.getLeaderShard().getCatalog().EndPosition)/float64(traceCount), "B/trace")
+// forEachLayout runs one benchmark for each way to store span data.
+func forEachLayout(b *testing.B, run func(*testing.B, *testCluster)) {
+	for _, layout := range []struct {
+		name      string
+		nodeCount int
+		config    Config
+	}{
+		{"copies=3", 3, Config{DisableErasureCoding: true}},
+		{"code=2+1", 3, Config{}},
+		{"code=3+1", 4, Config{}},
+		{"code=4+2", 6, Config{Parity: 2}},
+		{"code=6+2", 8, Config{Parity: 2}},
+	} {
+		b.Run(layout.name, func(b *testing.B) {
+			layout.config.MaxShardBytes = 2 << 30
+			run(b, startClusterInZones(b, layout.config, useDefaultLimits, make([]string, layout.nodeCount)...))
 		})
 	}
 }
 
+// generateSizedTraces returns traces whose header and manifest take about 1 KB at most.
+func generateSizedTraces(traceBytes, count int) []model.Revision {
+	revisions := newTraceGenerator((traceBytes - 450) / hostsPerTrace).generateTraces(count)
+	for index := range revisions {
+		revisions[index].Manifest = revisions[index].Manifest[:min(len(revisions[index].Manifest), 600)]
+	}
+	return revisions
+}
+
+// storeAsNewTraces gives revisions new IDs, and stores them in one segment.
+func (c *testCluster) storeAsNewTraces(revisions []model.Revision) {
+	for index := range revisions {
+		binary.BigEndian.PutUint64(revisions[index].Header.TraceID[:], c.sequence)
+	}
+	c.storeSegments(len(revisions), revisions...)
+}
+
+// BenchmarkWrite reports the costs of building, distributing and indexing, summed over all nodes.
+func BenchmarkWrite(b *testing.B) {
+	for _, shape := range []struct{ traceBytes, batchSize int }{{2000, 660}, {22_500, 1}, {22_500, 40}} {
+		b.Run(fmt.Sprintf("trace_bytes=%d/batch=%d", shape.traceBytes, shape.batchSize), func(b *testing.B) {
+			forEachLayout(b, func(b *testing.B, cluster *testCluster) {
+				revisions, startCPUTime := generateSizedTraces(shape.traceBytes, shape.batchSize), getProcessCPUTime(b)
+				for b.Loop() {
+					cluster.storeAsNewTraces(revisions)
+				}
+				traceCount, state := float64(b.N*shape.batchSize), cluster.getLeaderShard().getCatalog()
+				b.ReportMetric(float64(cluster.sentBytes.Load())/traceCount, "sent-B/trace")
+				cluster.requireStored(revisions)
+				b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/traceCount, "cpu-ns/trace")
+				retainedCount := traceCount * float64(state.EndPosition-state.StartPosition) / float64(state.EndPosition)
+				b.ReportMetric(float64(cluster.measureFiles(fragmentPattern)+cluster.measureFiles("packs/*"))/retainedCount, "disk-B/trace")
+			})
+		})
+	}
+}
+
+// storeFullSizeTraces stores about 450 MB.
+func (c *testCluster) storeFullSizeTraces() (ids []model.TraceID) {
+	revisions := generateSizedTraces(22_500, 40)
+	for range 500 {
+		c.storeAsNewTraces(revisions)
+		ids = append(ids, listTraceIDs(revisions)...)
+	}
+	return ids
+}
+
+// BenchmarkRepair reports the rate, in stored bytes without redundancy, at which a lost disk is made up for.
 func BenchmarkRepair(b *testing.B) {
-	cluster := startCluster(b, Config{}, useDefaultLimits)
-	revisions := newTraceGenerator(4400).generateTraces(100)
-	for range 400 {
-		cluster.storeSegments(len(revisions), revisions...)
-	}
-	b.SetBytes(cluster.getLeaderShard().getCatalog().EndPosition)
-	for b.Loop() {
-		cluster.replicas[1].restartEmpty()
-		testutil.WaitUntil(b, "the replica holds all segments", cluster.replicas[1].shard.HoldsAllSegments)
-	}
+	forEachLayout(b, func(b *testing.B, cluster *testCluster) {
+		cluster.storeFullSizeTraces()
+		size, replica := cluster.getLeaderShard().getCatalog().GetSize(), cluster.replicas[1]
+		b.SetBytes(size)
+		cluster.sentBytes.Store(0)
+		for b.Loop() {
+			replica.restartEmpty()
+			testutil.WaitUntil(b, "the replica holds all segments", replica.shard.HoldsAllSegments)
+			testutil.WaitForSuccess(b, replica.node.CheckReady)
+		}
+		b.ReportMetric(float64(cluster.sentBytes.Load())/float64(int64(b.N)*size), "sent-B/B")
+	})
+}
+
+func BenchmarkFullSizeLookup(b *testing.B) {
+	forEachLayout(b, func(b *testing.B, cluster *testCluster) {
+		ids, shard := cluster.storeFullSizeTraces(), cluster.getLeaderShard()
+		runLookupBenchmark(b, "without_data", shard, ids, 1, false)
+		for _, condition := range []string{"intact", "one_node_down"} {
+			runLookupBenchmark(b, condition, shard, ids, 1, true)
+			runLookupBenchmark(b, condition, shard, ids, 100, true)
+			cluster.replicas[1].stop()
+		}
+	})
+}
+
+func runLookupBenchmark(b *testing.B, name string, shard *Shard, ids []model.TraceID, count int, withData bool) {
+	runLatencyBenchmark(b, fmt.Sprint(name, "/ids=", count), count, func() (int, error) {
+		traces, err := shard.Lookup(b.Context(), ids[rand.IntN(len(ids)-count+1):][:count], withData)
+		return len(slices.DeleteFunc(traces, func(revisions []model.Revision) bool { return len(revisions) != 1 })), err
+	})
 }
 
 func runLatencyBenchmark(b *testing.B, name string, expectedCount int, operation func() (resultCount int, err error)) {
@@ -87,10 +156,7 @@ func BenchmarkRead(b *testing.B) {
 	}
 	shard := cluster.getLeaderShard()
 	for _, count := range []int{1, batchSize} {
-		runLatencyBenchmark(b, fmt.Sprint("lookup/ids=", count), count, func() (int, error) {
-			traces, err := shard.Lookup(b.Context(), ids[generator.random.IntN(len(ids)-count+1):][:count], true)
-			return len(slices.DeleteFunc(traces, func(revisions []model.Revision) bool { return len(revisions) != 1 })), err
-		})
+		runLookupBenchmark(b, "lookup", shard, ids, count, true)
 	}
 	var commonTerms model.Terms
 	for index := range hostsPerTrace + 1 {

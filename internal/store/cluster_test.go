@@ -35,10 +35,11 @@ type testCluster struct {
 	configure func(*Node)
 	replicas  [3]*testReplica
 	// nodes starts with replicas. The others only hold fragments.
-	nodes    []*testReplica
-	leader   atomic.Pointer[testReplica]
-	builder  segment.Builder
-	sequence uint64
+	nodes     []*testReplica
+	leader    atomic.Pointer[testReplica]
+	builder   segment.Builder
+	sequence  uint64
+	sentBytes atomic.Int64 // Between nodes, in both directions.
 
 	mutex           sync.Mutex // Guards the fields below, and each replica's address, isRemoved and shard.
 	term            uint64
@@ -122,7 +123,7 @@ func (r *testReplica) startWithReplayDelay(delay time.Duration) {
 	}
 	server, listener := network.NewServer(mux), r.listen()
 	r.server = server
-	go func() { _ = server.Serve(pausableListener{listener, &r.pause}) }()
+	go func() { _ = server.Serve(testListener{listener, r}) }()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index := 0; index < len(c.log) && shard != nil; index++ {
@@ -134,24 +135,32 @@ func (r *testReplica) startWithReplayDelay(delay time.Duration) {
 	r.shard = shard
 }
 
-type pausableListener struct {
+type testListener struct {
 	net.Listener
-	pause *sync.RWMutex
+	replica *testReplica
 }
 
-func (l pausableListener) Accept() (net.Conn, error) {
+func (l testListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
-	return pausableConn{connection, l.pause}, err
+	return testConn{connection, l.replica}, err
 }
 
-type pausableConn struct {
+// testConn implements testReplica.pause and testCluster.sentBytes.
+type testConn struct {
 	net.Conn
-	pause *sync.RWMutex
+	replica *testReplica
 }
 
-func (c pausableConn) Write(data []byte) (int, error) {
-	c.pause.RLock()
-	defer c.pause.RUnlock()
+func (c testConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.replica.cluster.sentBytes.Add(int64(count))
+	return count, err
+}
+
+func (c testConn) Write(data []byte) (int, error) {
+	c.replica.pause.RLock()
+	defer c.replica.pause.RUnlock()
+	c.replica.cluster.sentBytes.Add(int64(len(data)))
 	return c.Conn.Write(data)
 }
 

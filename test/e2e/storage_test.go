@@ -177,8 +177,10 @@ func TestRetentionCountsFromLatestTrigger(t *testing.T) {
 	triggerTrace(t, coordinator, traces[1].id, "dispute")
 	testutil.WaitForSuccess(t, func() error { return checkTraceIsAbsent(t, coordinator, traces[2].id) })
 	for _, trace := range traces[:2] {
-		_, err := coordinator.Client.GetTrace(t.Context(), trace.id)
+		actual, err := coordinator.Client.GetTrace(t.Context(), trace.id)
 		require.NoError(t, err)
+		require.Greater(t, actual.Revision, 1)
+		require.Equal(t, "slow", actual.Triggers[0].Name)
 	}
 	requireCodedTraces(t, coordinator, traces[:2])
 }
