@@ -78,7 +78,9 @@ func appendRecordHeader(dst []byte, kind byte, length int) []byte {
 func appendTrace(dst []byte, trace *Trace) []byte {
 	dst = appendStrings(dst, trace.Status, trace.Evidence)
 	dst = codec.AppendBool(appendCount(dst, trace.Revision), trace.Broadcast)
-	dst = appendOptionalTime(appendOptionalTime(dst, trace.FinishedAt), trace.WatchedUntil)
+	for _, optional := range []time.Time{trace.FinishedAt, trace.FirstFinishedAt, trace.WatchedUntil} {
+		dst = appendOptionalTime(dst, optional)
+	}
 	dst = appendCount(dst, len(trace.Triggers))
 	for _, trigger := range trace.Triggers {
 		dst = appendTime(appendStrings(dst, trigger.Name, trigger.Host), trigger.AcceptedAt)
@@ -168,7 +170,7 @@ func (d *batchDecoder) readRecord(input io.Reader, id TraceID) (trace *Trace, er
 
 func (d *batchDecoder) readTrace(id TraceID) *Trace {
 	trace := &Trace{TraceID: id, Status: d.readText(), Evidence: d.readText(), Revision: int(d.ReadUvarint32()), Broadcast: d.ReadBool()}
-	trace.FinishedAt, trace.WatchedUntil = d.readOptionalTime(), d.readOptionalTime()
+	trace.FinishedAt, trace.FirstFinishedAt, trace.WatchedUntil = d.readOptionalTime(), d.readOptionalTime(), d.readOptionalTime()
 	trace.Triggers = readList(d, func() Trigger {
 		return Trigger{Name: d.readText(), Host: d.readText(), AcceptedAt: d.readTime()}
 	})

@@ -22,9 +22,9 @@ func buildBatch() (traces []*Trace, ids []TraceID, encoded []byte) {
 			{Host: "c", Reason: "evicted", Confirmed: true, Detail: "1 of 2 spans overwritten"},
 			{Host: "a", Reason: ReasonCallUnresolved, SpanID: "0000000000000001", Destination: "api.partner.example"},
 		},
-		WatchedUntil: at.Add(time.Minute),
-		Warnings:     []Warning{{Kind: "span_id_reused", Host: "d", SpanID: "01"}},
-		Protobuf:     []byte("spans"),
+		WatchedUntil: at.Add(time.Minute), FirstFinishedAt: at,
+		Warnings: []Warning{{Kind: "span_id_reused", Host: "d", SpanID: "01"}},
+		Protobuf: []byte("spans"),
 	}}
 	return traces, []TraceID{{1}, {2}}, encodeBatch(traces)
 }

@@ -42,6 +42,8 @@ type Trace struct {
 	Broadcast bool    `json:"broadcast"` // Breadcrumbs left doubt, so every host was asked.
 	// FinishedAt is the time of the latest revision. It is zero while the trace is collecting.
 	FinishedAt time.Time `json:"finished_at,omitzero"`
+	// FirstFinishedAt is the time at which the trace last stopped collecting. It is zero if FinishedAt is.
+	FirstFinishedAt time.Time `json:"first_finished_at,omitzero"`
 	// WatchedUntil is the time until which a late span on any host still adds a revision. It is zero while the trace is
 	// collecting, and if the revision does not record it.
 	WatchedUntil time.Time `json:"watched_until,omitzero"`

@@ -94,6 +94,7 @@ func (a *Assembler) mergeRevisions(stored model.StoredTrace) (*client.Trace, err
 	latest, header := manifest.Manifest{Evidence: manifest.EvidenceInferred}, model.TraceHeader{}
 	// A traversal that meets no host of an earlier one starts again at revision 1 and lists only its own triggers.
 	var triggers []model.Trigger
+	var firstFinishedAt time.Time
 	for _, revision := range stored.Revisions {
 		var err error
 		if latest, err = manifest.Decode(revision.Manifest); err == nil {
@@ -102,11 +103,20 @@ func (a *Assembler) mergeRevisions(stored model.StoredTrace) (*client.Trace, err
 		if err != nil {
 			return nil, fmt.Errorf("%w: revision %d: %w", ErrDamaged, revision.Header.Revision, err)
 		}
+		earlierTriggerCount := len(triggers)
 		triggers, header = mergeTriggers(triggers, latest.Triggers), revision.Header
+		if latest.Status == model.StatusCollecting {
+			firstFinishedAt = time.Time{}
+		} else if firstFinishedAt.IsZero() || len(triggers) > earlierTriggerCount {
+			firstFinishedAt = convertTime(latest.StoredAtUnixMicro)
+		}
 	}
 	trace, err := describeTrace(&latest, &stored)
 	if err != nil {
 		return nil, fmt.Errorf("%w: revision %d: %w", ErrDamaged, header.Revision, err)
+	}
+	if !trace.FinishedAt.IsZero() {
+		trace.FirstFinishedAt = firstFinishedAt
 	}
 	trace.Triggers = convertTriggers(mergeTriggers(triggers, stored.Pending))
 	trace.TriggersTruncated = model.MayOmitTriggers(len(trace.Triggers))

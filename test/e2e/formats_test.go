@@ -126,8 +126,11 @@ func TestCoordinatorDirectoryOfVersion1Opens(t *testing.T) {
 		actual, err := api.WaitForTrace(ctx, finished.TraceID)
 		require.NoError(t, err)
 		require.JSONEq(t, string(finished.ResourceSpans), string(actual.ResourceSpans))
-		actual.ResourceSpans = finished.ResourceSpans
-		require.Equal(t, finished, actual)
+		require.Equal(t, finished, &client.Trace{ // The fields that the release had.
+			TraceID: actual.TraceID, Status: actual.Status, Evidence: actual.Evidence, Revision: actual.Revision, Broadcast: actual.Broadcast,
+			FinishedAt: actual.FinishedAt, Triggers: actual.Triggers, Hosts: actual.Hosts, Missing: actual.Missing, Warnings: actual.Warnings,
+			ResourceSpans: finished.ResourceSpans,
+		})
 	}
 	for _, pending := range expected.Pending {
 		actual, err := api.WaitForTrace(ctx, pending.TraceID)

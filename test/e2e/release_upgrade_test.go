@@ -29,7 +29,7 @@ type releasedFleet struct {
 
 func startReleasedFleet(t *testing.T) releasedFleet {
 	serviceBinary := testutil.BuildWithRelease(t, "testdata/releasedservice")
-	cluster := startCluster(t, localcluster.Options{Binary: testutil.GetRelease(t).Binary, HostNames: localcluster.GetHostNames(3)})
+	cluster := startCluster(t, localcluster.Options{Binary: testutil.GetRelease(t).Binary, HostNames: localcluster.GetHostNames(4)})
 	gate := make(chan string)
 	gateURL := startHTTPService(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		for range 2 {
@@ -82,7 +82,9 @@ func TestUpgradeFromTheReleaseKeepsTracesPinsAndServices(t *testing.T) {
 	t.Parallel()
 	fleet := startReleasedFleet(t)
 	exact := waitForTrace(t, fleet.Coordinators[0], fleet.callFront(t, "trigger&call="+fleet.backURL))
-	inferred := fleet.readFirstStatus(t, 0, fleet.exportRequest(t))
+	inferredID := newTraceID()
+	fleet.exportSpans(t, 3, inferredID, testSpan{name: "root", id: 1})
+	inferred := fleet.readFirstStatus(t, 3, inferredID)
 	pendingID := fleet.killCoordinatorsDuringRequest(t)
 	bufferedID := fleet.callFront(t, "call="+fleet.backURL)
 
@@ -98,15 +100,13 @@ func TestUpgradeFromTheReleaseKeepsTracesPinsAndServices(t *testing.T) {
 
 	for _, expected := range []*client.Trace{exact, inferred} {
 		actual := waitForTrace(t, fleet.Coordinators[1], expected.TraceID)
-		require.NoError(t, checkComplete(actual, 2, 1))
+		require.Equal(t, client.StatusComplete, actual.Status)
+		require.Equal(t, expected.Hosts, actual.Hosts)
 		require.JSONEq(t, string(expected.ResourceSpans), string(actual.ResourceSpans))
 		require.Equal(t, expected.Triggers, actual.Triggers)
 	}
 	fleet.waitUntilComplete(t, pendingID, 3, 1)
-	// The hosts took OTLP and were down in this request's period, so they may be unverified.
-	buffered := fleet.readFirstStatus(t, 0, bufferedID)
-	require.Equal(t, 3, decodeSpans(t, buffered).SpanCount())
-	require.False(t, buffered.HasConfirmedLoss(), "%+v", buffered.Missing)
+	require.NoError(t, checkComplete(fleet.readFirstStatus(t, 0, bufferedID), 2, 1))
 
 	currentURL := fleet.startLibraryServer(t, 2, http.NotFoundHandler())
 	fromReleased := waitForTrace(t, fleet.Coordinators[0], fleet.callFront(t, "trigger&call="+fleet.backURL+"&call="+currentURL.String()))

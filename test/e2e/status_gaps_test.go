@@ -60,7 +60,9 @@ func testRunningRoot(t *testing.T) {
 	fleet, id := startStockFleet(t), newTraceID()
 	fleet.exportSpans(t, 0, id, newSpanOfKind(ptrace.SpanKindClient, 2, 1))
 	fleet.exportSpans(t, 1, id, newSpanOfKind(ptrace.SpanKindServer, 3, 2))
-	requireOnlyEntry(t, fleet.readFirstStatus(t, 1, id), client.Missing{Host: "agent-0", Reason: client.ReasonParentNotFound, SpanID: newSpanID(2).String()})
+	first := fleet.readFirstStatus(t, 1, id)
+	requireOnlyEntry(t, first, client.Missing{Host: "agent-0", Reason: client.ReasonParentNotFound, SpanID: newSpanID(2).String()})
 	fleet.exportSpans(t, 0, id, newSpanOfKind(ptrace.SpanKindServer, 1, 0))
 	fleet.waitUntilComplete(t, id, 2, 1)
+	require.Equal(t, first.FinishedAt, waitForTrace(t, fleet.Coordinators[0], id).FirstFinishedAt)
 }

@@ -21,6 +21,7 @@ var (
 	faultRate        = flag.Uint("rate", 40, "requests per second")
 	faultDuration    = flag.Duration("duration", 20*time.Second, "time in which requests and faults start")
 	maxFaultTime     = flag.Duration("max-fault-time", 4*time.Second, "longest duration of one fault")
+	faultGap         = flag.Duration("fault-gap", time.Second, "time between two faults of one role")
 	otlpShare        = flag.Float64("otlp-share", defaultOTLPShare, "share of the requests that have stock SDKs or plug-ins")
 	backgroundRate   = flag.Uint("background-rate", 0, "bytes per second of untriggered spans for the first agent")
 	coordinatorCount = flag.Int("coordinators", 3, "coordinator count; with more than 3, agents use gateways")
@@ -106,7 +107,7 @@ func injectFaults(t *testing.T, random *rand.Rand, nodes []*localcluster.Node, f
 	start := time.Now()
 	for {
 		for _, index := range random.Perm(len(faults)) {
-			if time.Sleep(time.Second); time.Since(start) > *faultDuration {
+			if time.Sleep(*faultGap); time.Since(start) > *faultDuration {
 				return
 			}
 			node, duration := drawElement(random, nodes), time.Duration(random.Int64N(int64(*maxFaultTime)))

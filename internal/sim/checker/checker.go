@@ -7,6 +7,7 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -89,7 +90,11 @@ func (c *Checker) CheckRequests(ctx context.Context, reader TraceReader, faults 
 }
 
 func (c *Checker) isFinished(trace *client.Trace) bool {
-	return trace != nil && trace.Status != client.StatusCollecting && c.clock.ConvertTimestamp(trace.FinishedAt) <= c.endTime+c.drainExtension
+	return trace != nil && trace.Status != client.StatusCollecting && !c.isAfterDrain(cmp.Or(trace.FirstFinishedAt, trace.FinishedAt))
+}
+
+func (c *Checker) isAfterDrain(timestamp time.Time) bool {
+	return c.clock.ConvertTimestamp(timestamp) > c.endTime+c.drainExtension
 }
 
 // isAccepted reports whether the ledger has the source's trigger as accepted, or recorded lists its host.

@@ -168,6 +168,9 @@ func TestCheckerClassifiesEachDefect(t *testing.T) {
 		{"lost accepted trigger", "violation lost_trigger", func(store *fakeStore, _ *storedTrace) { store.traces = store.traces[1:] }},
 		{"still collecting", "violation unfinished", func(_ *fakeStore, first *storedTrace) { first.Status = client.StatusCollecting }},
 		{"finished after the drain", "violation unfinished", func(_ *fakeStore, first *storedTrace) { first.FinishedAt = first.FinishedAt.Add(5 * time.Second) }},
+		{"revised after the drain", "incomplete revised_after_drain", func(_ *fakeStore, first *storedTrace) {
+			first.FirstFinishedAt, first.FinishedAt = first.FinishedAt, first.FinishedAt.Add(5*time.Second)
+		}},
 		{"incomplete with no host", "violation invalid_status", func(_ *fakeStore, first *storedTrace) { first.Status = client.StatusIncomplete }},
 		{"loss before the listed host", "violation unlisted_host", func(_ *fakeStore, first *storedTrace) { first.markIncomplete(2, 3) }},
 		{"loss behind the listed host", "incomplete evicted", func(_ *fakeStore, first *storedTrace) { first.markIncomplete(2, 2) }},

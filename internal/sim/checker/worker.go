@@ -65,6 +65,9 @@ func (w *worker) checkRequest(request *workload.Request, trace *client.Trace, re
 		o.Refused = 1
 		answer := w.answers.GetAnswer(ledger.NewKey(request.Index, 0))
 		o.addFinding(w.outcomes.RefusalReasons, answer.String(), func() string { return "on " + w.workload.HostNames[request.Sources[0].Host] })
+	case w.isAfterDrain(trace.FinishedAt): // The revision that was current at the end of the drain is not readable.
+		o.Incomplete, o.Whole = 1, 0
+		w.recordMissingReasons(o, []client.Missing{{Reason: "revised_after_drain"}})
 	case trace.Status == client.StatusComplete:
 		o.Complete, o.HostPins, o.SpanBytes = 1, int64(len(trace.Hosts)), w.spanBytes
 	default:
@@ -75,6 +78,7 @@ func (w *worker) checkRequest(request *workload.Request, trace *client.Trace, re
 		if o.pinLatency = w.computePinLatency(request, trace, trigger.Time); trace.Broadcast {
 			o.Broadcast = 1
 		}
+		w.recordSlowFinish(o, trace)
 	}
 	w.recordOutcome(o)
 }
@@ -112,6 +116,17 @@ func (w *worker) verifyTrace(o *outcome, trace *client.Trace) *violation {
 		o.ExcusedVisits++
 	}
 	return nil
+}
+
+func (w *worker) recordSlowFinish(o *outcome, trace *client.Trace) {
+	const maxFinishTime = 40 * time.Second
+	if !slices.ContainsFunc(trace.Triggers, func(trigger client.Trigger) bool {
+		return trace.FirstFinishedAt.Sub(trigger.AcceptedAt) <= maxFinishTime
+	}) {
+		o.addFinding(w.outcomes.SlowFinishes, trace.Status, func() string {
+			return fmt.Sprintf("finished at %.1f s", w.clock.ConvertTimestamp(trace.FirstFinishedAt).Seconds())
+		})
+	}
 }
 
 func (w *worker) recordMissingReasons(o *outcome, entries []client.Missing) {

@@ -38,10 +38,12 @@ func (findings Findings) Merge(others Findings) {
 	}
 }
 
-// Reasons explains the requests that are not complete.
+// Reasons explains the requests that are not complete in time.
 type Reasons struct {
 	Violations     Findings `json:"violations"`
 	RefusalReasons Findings `json:"refusal_reasons"`
+	// SlowFinishes counts, by status, the traces that finished over 40 s after their latest acceptance.
+	SlowFinishes Findings `json:"slow_finishes"`
 	// IncompleteReasons counts each reason in the missing list of a trace once. The remaining fields are subsets of it.
 	IncompleteReasons          Findings `json:"incomplete_reasons"`
 	WholeIncompleteReasons     Findings `json:"whole_incomplete_reasons"`
@@ -58,7 +60,7 @@ func (r *Reasons) listFindings() []labeledFindings {
 	return []labeledFindings{
 		{"violation", &r.Violations}, {"refused", &r.RefusalReasons}, {"incomplete", &r.IncompleteReasons},
 		{"whole but incomplete", &r.WholeIncompleteReasons}, {"unrelated but incomplete", &r.UnrelatedIncompleteReasons},
-		{"unaffected but partial", &r.UnaffectedPartialReasons},
+		{"unaffected but partial", &r.UnaffectedPartialReasons}, {"finished after 40 s as", &r.SlowFinishes},
 	}
 }
 
