@@ -24,7 +24,7 @@ const (
 
 // delivery sends requests one at a time and collects the traces that the destination refuses.
 type delivery struct {
-	*Exporter
+	*shardExport
 	onOverload func() // Called after a failure that more concurrent requests would not help.
 
 	refusals        catalog.Refusals
@@ -37,7 +37,13 @@ type delivery struct {
 // A failure of the destination as a whole is retried without limit. So is any failure while the destination also fails an
 // empty request. Otherwise the request is split, so that one bad trace or span costs no other.
 func (d *delivery) deliverRequest(ctx context.Context, r request) error {
-	for attemptIndex, refusalCount := 0, 0; len(r.data) > 0; attemptIndex++ {
+	for attemptIndex, refusalCount := 0, 0; ; attemptIndex++ {
+		if !d.waitWhilePaused(ctx) {
+			return ctx.Err()
+		}
+		if r = r.removeTraces(d.source.IsDeleted); len(r.data) == 0 {
+			break
+		}
 		err := d.sendRequest(ctx, r)
 		if err == nil {
 			d.hasAcceptedSpan = true
@@ -48,7 +54,7 @@ func (d *delivery) deliverRequest(ctx context.Context, r request) error {
 		}
 		d.failedRequests.Inc()
 		d.logFailure("export request failed", err)
-		isRefusal := otlpclient.ConcernsRequest(err) && d.sendRequest(ctx, request{}) == nil
+		isRefusal := otlpclient.ConcernsRequest(err) && d.waitWhilePaused(ctx) && d.sendRequest(ctx, request{}) == nil
 		if !isRefusal || errors.Is(err, otlpclient.ErrExhausted) {
 			d.onOverload()
 		}
@@ -100,13 +106,18 @@ func (d *delivery) recordRefusal(part tracePart, cause error) {
 	}}})
 }
 
-// sendRequest makes one attempt, after any pause that the destination has asked this coordinator for.
-func (e *Exporter) sendRequest(ctx context.Context, r request) error {
+// waitWhilePaused returns false if ctx ends during a pause that the destination has asked this coordinator for.
+func (e *Exporter) waitWhilePaused(ctx context.Context) bool {
 	for pause := e.extendPause(0); pause > 0; pause = e.extendPause(0) {
 		if !wait.Sleep(ctx, pause+otlpclient.GetRetryDelay(nil, 0)) {
-			return ctx.Err()
+			return false
 		}
 	}
+	return true
+}
+
+// sendRequest makes one attempt.
+func (e *Exporter) sendRequest(ctx context.Context, r request) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	rejectedCount, err := e.client.Send(ctx, r.data)

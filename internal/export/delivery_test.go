@@ -182,3 +182,19 @@ func TestPositionWaitsForTheOldestOfConcurrentRequests(t *testing.T) {
 	source.exportAll(t, destination.url)
 	require.Len(t, destination.describeSpans(), 4)
 }
+
+func TestTraceDeletedDuringOutageIsNotSent(t *testing.T) {
+	t.Parallel()
+	source := newTestSource()
+	destination := startDestination(t, func([]receivedSpan) int {
+		if _, isDeleted := source.deleted.LoadOrStore(model.TraceID{2}, true); !isDeleted {
+			return http.StatusServiceUnavailable
+		}
+		return http.StatusOK
+	})
+	for index, name := range []string{"before", "deleted", "after"} {
+		source.addRevision(model.TraceID{byte(index + 1)}, model.StatusComplete, name)
+	}
+	source.exportAll(t, destination.url)
+	requireEqual(t, destination.describeSpans(), []string{"before", "after"})
+}

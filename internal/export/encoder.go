@@ -46,6 +46,14 @@ func (e *traceEncoder) addTrace(ctx context.Context, revisions, exported []model
 
 func (e *traceEncoder) addDifference(ctx context.Context, revisions, exported []model.Revision, position int64) error {
 	header := &revisions[len(revisions)-1].Header
+	if !slices.ContainsFunc(revisions[len(exported):], func(added model.Revision) bool { return len(added.Data) > 0 }) {
+		// Only the status can differ, so no span needs decoding.
+		revisions = slices.Clone(revisions)
+		for index := range revisions {
+			revisions[index].Data = nil
+		}
+		exported = revisions[:len(exported)]
+	}
 	previous, err := e.assembler.Describe(ctx, header.TraceID, model.StoredTrace{Revisions: exported})
 	if err != nil {
 		return err
@@ -110,6 +118,9 @@ func (e *traceEncoder) addChunk(part tracePart, chunk, annotation []byte) (err e
 		}
 		if e.pending.data == nil {
 			e.pending.data = e.exporter.takeBuffer()
+		}
+		if len(e.pending.data) > maxRequestBytes/8 { // The request will probably fill.
+			e.pending.data = slices.Grow(e.pending.data, maxRequestBytes-len(e.pending.data))
 		}
 		part.spanCount = spanCount
 		e.pending.addGroup(part, group, annotation)

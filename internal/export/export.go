@@ -46,6 +46,7 @@ func (config *Config) RegisterFlags(flags *pflag.FlagSet) {
 // Source is the part of store.Shard that the export uses.
 type Source interface {
 	IsLeading() bool
+	IsDeleted(id model.TraceID) bool
 	GetExportPosition() int64
 	CommitExportPosition(ctx context.Context, position int64) error
 	ReadFinished(ctx context.Context, position int64, visit func(revisions []model.Revision, endPosition int64) error) (int64, error)

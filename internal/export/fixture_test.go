@@ -31,6 +31,7 @@ type testSource struct {
 	resource  []byte
 	spanCount uint64
 
+	deleted  sync.Map
 	position atomic.Int64
 	refusals atomic.Pointer[catalog.Refusals]
 }
@@ -67,6 +68,11 @@ func (s *testSource) addRevision(id model.TraceID, status model.Status, spanName
 }
 
 func (s *testSource) IsLeading() bool { return true }
+
+func (s *testSource) IsDeleted(id model.TraceID) bool {
+	_, found := s.deleted.Load(id)
+	return found
+}
 
 func (s *testSource) GetExportPosition() int64 { return s.position.Load() }
 

@@ -116,7 +116,7 @@ func (p *pipeline) startRequest(ctx context.Context, r request, position int64) 
 		defer p.requestEnded.Notify()
 		defer p.inFlightCount.Add(-1)
 		defer release()
-		d := delivery{Exporter: p.Exporter, onOverload: func() { p.successCount.Store(0) }}
+		d := delivery{shardExport: p.shardExport, onOverload: func() { p.successCount.Store(0) }}
 		if d.deliverRequest(ctx, r) == nil {
 			refusals <- d.refusals
 		}

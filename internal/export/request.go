@@ -1,6 +1,8 @@
 package export
 
 import (
+	"slices"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
@@ -36,6 +38,20 @@ func (r *request) addGroup(part tracePart, resourceSpans, annotation []byte) {
 		r.parts = r.parts[:last]
 	}
 	r.parts = append(r.parts, part)
+}
+
+// removeTraces returns the request without the traces that isRemoved selects. It does not modify r.
+func (r request) removeTraces(isRemoved func(model.TraceID) bool) (kept request) {
+	if !slices.ContainsFunc(r.parts, func(part tracePart) bool { return isRemoved(part.id) }) {
+		return r
+	}
+	for _, part := range r.parts {
+		if !isRemoved(part.id) {
+			kept.data, kept.parts = append(kept.data, r.data[:part.byteCount]...), append(kept.parts, part)
+		}
+		r.data = r.data[part.byteCount:]
+	}
+	return kept
 }
 
 // splitInHalves divides a request of at least two spans between its traces, or if it has only one, between its spans.

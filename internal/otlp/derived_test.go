@@ -83,3 +83,11 @@ func TestHasValidUTF8AgreesWithStrictDecoder(t *testing.T) {
 		require.Equal(t, proto.Unmarshal(request, new(tracepb.TracesData)) == nil, otlp.HasValidUTF8(request), "offset %d", index)
 	}
 }
+
+func BenchmarkHasValidUTF8(b *testing.B) {
+	request := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 200)...)
+	b.SetBytes(int64(len(request)))
+	for b.Loop() {
+		require.True(b, otlp.HasValidUTF8(request))
+	}
+}

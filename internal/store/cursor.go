@@ -2,17 +2,20 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 )
 
-// One lookup of ReadFinished takes no further trace once it has reached either limit.
+// The limits of one lookup of ReadFinished, unless it has a single trace.
 const (
-	exportLookupBytes      = 4 << 20
-	exportLookupTraceCount = 512
+	exportLookupBytes      = 8 << 20
+	exportLookupTraceCount = 128
 )
+
+var errLookupTooLarge = errors.New("the traces are too large for one lookup")
 
 // IsLeading reports whether this replica leads the shard.
 func (s *Shard) IsLeading() bool { return s.group.IsLeading() }
@@ -83,12 +86,18 @@ func (s *Shard) lookupPrefix(ctx context.Context, ids []model.TraceID, endPositi
 		if err != nil {
 			return err
 		}
-		count := 0
-		for size := int64(0); count < len(ids) && size < exportLookupBytes; count++ {
-			size += sumPageLengths(pages[count : count+1])
+		for count := len(ids); ; count /= 2 {
+			var totalBytes int64
+			traces, err = s.readTracesWithin(ctx, state, ids[:count], pages[:count], func(byteCount int64) error {
+				if totalBytes += byteCount; totalBytes > exportLookupBytes && count > 1 {
+					return errLookupTooLarge
+				}
+				return nil
+			})
+			if !errors.Is(err, errLookupTooLarge) {
+				return err
+			}
 		}
-		traces, err = s.readTraces(ctx, state, ids[:count], pages[:count], true)
-		return err
 	})
 	return traces, err
 }

@@ -92,4 +92,7 @@ func TestDeletedTracesLeaveReadsExportAndDisksUnderLoad(t *testing.T) {
 	requireAbsent(nodes[2])
 	nodes[0].Kill()
 	requireCodedTraces(t, nodes[2], load.listAccepted())
+	for _, trace := range deleted {
+		require.False(t, isExported(trace.id))
+	}
 }

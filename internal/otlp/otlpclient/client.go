@@ -9,14 +9,10 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 )
 
@@ -29,10 +25,10 @@ const (
 
 // Client is safe for concurrent use.
 type Client struct {
-	url        string
-	headers    metadata.MD
-	httpClient *http.Client
-	connection *grpc.ClientConn // Nil for OTLP/HTTP.
+	url         string
+	headers     metadata.MD
+	httpClient  *http.Client
+	connections *connectionPool // Nil for OTLP/HTTP.
 }
 
 // New returns a client that connects on first use. The scheme of endpoint is http or https for OTLP/HTTP, where an
@@ -66,8 +62,7 @@ func New(endpoint string, headers []string) (*Client, error) {
 		if target.Scheme == "grpcs" {
 			security = credentials.NewTLS(nil)
 		}
-		client.connection, err = grpc.NewClient(target.Host, grpc.WithTransportCredentials(security), grpc.WithDisableServiceConfig(),
-			grpc.WithWriteBufferSize(writeBufferBytes), grpc.WithConnectParams(getConnectParams()))
+		client.connections, err = newConnectionPool(target.Host, security)
 		return client, err
 	}
 	return nil, fmt.Errorf("endpoint %q is not a URL with scheme http, https, grpc or grpcs", endpoint)
@@ -77,7 +72,7 @@ func New(endpoint string, headers []string) (*Client, error) {
 // success rejected.
 func (client *Client) Send(ctx context.Context, request []byte) (rejectedSpanCount int64, err error) {
 	send := client.sendHTTP
-	if client.connection != nil {
+	if client.connections != nil {
 		send = client.sendGRPC
 	}
 	body, err := send(ctx, request)
@@ -109,39 +104,10 @@ func (client *Client) sendHTTP(ctx context.Context, body []byte) ([]byte, error)
 	return content, err
 }
 
-// getConnectParams reconnects as soon as a request would be retried. The default backoff of gRPC reaches 2 minutes.
-func getConnectParams() grpc.ConnectParams {
-	params := grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: 20 * time.Second}
-	params.Backoff.MaxDelay = maxRetryDelay
-	return params
-}
-
-func (client *Client) sendGRPC(ctx context.Context, body []byte) (response []byte, err error) {
-	ctx = metadata.NewOutgoingContext(ctx, client.headers)
-	if err := client.connection.Invoke(ctx, exportMethod, body, &response, grpc.ForceCodecV2(rawCodec{})); err != nil {
-		return nil, classifyGRPCFailure(err)
-	}
-	return response, nil
-}
-
-// rawCodec sends an encoded message without a copy, and receives one into a *[]byte.
-type rawCodec struct{}
-
-func (rawCodec) Name() string { return "proto" }
-
-func (rawCodec) Marshal(message any) (mem.BufferSlice, error) {
-	return mem.BufferSlice{mem.SliceBuffer(message.([]byte))}, nil
-}
-
-func (rawCodec) Unmarshal(data mem.BufferSlice, message any) error {
-	*message.(*[]byte) = data.Materialize()
-	return nil
-}
-
 // Close releases the client's connections.
 func (client *Client) Close() error {
-	if client.connection != nil {
-		return client.connection.Close()
+	if client.connections != nil {
+		return client.connections.closeAll()
 	}
 	client.httpClient.CloseIdleConnections()
 	return nil
