@@ -3,8 +3,8 @@
 
 const { randomBytes } = require('node:crypto');
 const { setTimeout: sleep } = require('node:timers/promises');
-const { ProtobufTraceSerializer } = require('@opentelemetry/otlp-transformer');
 const { resources } = require('@opentelemetry/sdk-node');
+const { encodeRequest } = require('./encoder');
 
 /** @import { tracing } from '@opentelemetry/sdk-node' */
 /** @typedef {tracing.ReadableSpan | string | (() => void)} Item A function is called once earlier items are delivered. */
@@ -154,7 +154,7 @@ class Exporter {
     const attributes = { 'retrace.records': `H 1 ${this.#processId} ${++this.#sequence}\n${records.join('')}` };
     let body;
     try {
-      body = ProtobufTraceSerializer.serializeRequest([...spans, { ...MARKER, resource: this.resource, attributes }]);
+      body = encodeRequest([...spans, { ...MARKER, resource: this.resource, attributes }]);
     } catch (error) {
       this.#logWarning(`dropped a span that cannot be encoded: ${error}`);
       return false;

@@ -3,13 +3,14 @@
 
 const { TraceFlags, isSpanContextValid, trace } = require('@opentelemetry/api');
 const { core } = require('@opentelemetry/sdk-node');
-const { CLIENT, TRACE_STATE_KEY } = require('./visits');
+const { BREADCRUMB, CLIENT, TRACE_STATE_KEY } = require('./visits');
 
 /** @import { Attributes, Context, Span, TextMapGetter, TextMapPropagator, TextMapSetter } from '@opentelemetry/api' */
 
 const MAX_MEMBER_COUNT = 32;
 const UNSAMPLED_SUFFIX = ':u';
 const MEMBER_PATTERN = new RegExp(`(?:^|,)\\s*${TRACE_STATE_KEY}=[^,]*`, 'g');
+const VALUE_PATTERN = new RegExp(`(?:^|,)\\s*${TRACE_STATE_KEY}=([!-+\\--~]{1,256})`);
 const TRACE_CONTEXT = new core.W3CTraceContextPropagator();
 
 /** @param {string} header */
@@ -83,14 +84,26 @@ class BreadcrumbPropagator {
    */
   extract(parentContext, carrier, getter) {
     let context = this.#delegate.extract(parentContext, carrier, getter);
-    if (!String(getter.get(carrier, 'tracestate')).includes(TRACE_STATE_KEY)) return context;
+    const header = String(getter.get(carrier, 'tracestate') ?? '');
+    const breadcrumb = VALUE_PATTERN.exec(header)?.[1];
+    if (!breadcrumb) return context;
     // Another propagator, such as B3, may have replaced the parent with one that has no trace state.
     if (!trace.getSpanContext(context)?.traceState) context = TRACE_CONTEXT.extract(context, carrier, getter);
-    // A service that forwards its inbound headers must send no breadcrumb. Reflect.set tolerates a frozen carrier.
-    if (typeof carrier?.tracestate === 'string') Reflect.set(carrier, 'tracestate', removeMember(carrier.tracestate));
     const parent = trace.getSpanContext(context);
-    if (!parent?.traceState?.get(TRACE_STATE_KEY)?.endsWith(UNSAMPLED_SUFFIX)) return context;
-    return trace.setSpanContext(context, { ...parent, traceFlags: parent.traceFlags & ~TraceFlags.SAMPLED });
+    if (!parent?.isRemote) return context;
+    const otherMembers = removeMember(header);
+    // A service that forwards its inbound headers must send no breadcrumb. Reflect.set tolerates a frozen carrier.
+    if (carrier?.tracestate === header) Reflect.set(carrier, 'tracestate', otherMembers);
+    /** @type {import('./visits').RemoteContext} */
+    const remote = {
+      traceId: parent.traceId,
+      spanId: parent.spanId,
+      isRemote: true,
+      traceFlags: breadcrumb.endsWith(UNSAMPLED_SUFFIX) ? parent.traceFlags & ~TraceFlags.SAMPLED : parent.traceFlags,
+      traceState: otherMembers ? new core.TraceState(otherMembers) : undefined,
+      [BREADCRUMB]: breadcrumb,
+    };
+    return trace.setSpanContext(context, remote);
   }
 }
 

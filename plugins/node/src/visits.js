@@ -30,13 +30,15 @@ const { tracing } = require('@opentelemetry/sdk-node');
 
 const TRACE_STATE_KEY = 'retrace';
 const [INTERNAL, CLIENT, PRODUCER, CONSUMER] = [1, 3, 4, 5]; // OTLP span kinds, which are the API's plus 1.
+const BREADCRUMB = Symbol('retrace.breadcrumb');
 const STATE = Symbol('retrace.state');
 
 /** @typedef {{spanContext(): SpanContext, [STATE]?: SpanState}} TrackedSpan */
+/** @typedef {SpanContext & {[BREADCRUMB]?: string}} RemoteContext */
 
-/** @param {SpanContext} context */
+/** @param {RemoteContext} context */
 function getBreadcrumb(context) {
-  const value = context.traceState?.get(TRACE_STATE_KEY);
+  const value = context[BREADCRUMB] ?? context.traceState?.get(TRACE_STATE_KEY);
   return value ? ` ${value}` : '';
 }
 
@@ -184,6 +186,7 @@ class VisitProcessor {
   }
 }
 
+exports.BREADCRUMB = BREADCRUMB;
 exports.CLIENT = CLIENT;
 exports.TRACE_STATE_KEY = TRACE_STATE_KEY;
 exports.VisitProcessor = VisitProcessor;

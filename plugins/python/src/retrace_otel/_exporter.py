@@ -8,12 +8,12 @@ import threading
 import time
 from collections import deque
 
-from opentelemetry.exporter.otlp.proto.common.trace_encoder import encode_spans
 from opentelemetry.sdk.trace import ReadableSpan, TracerProvider
 from opentelemetry.sdk.util.instrumentation import InstrumentationScope
 from opentelemetry.trace import SpanContext
 
 from retrace_otel._agent import REQUEST_ERRORS, AgentConnection, Config, PropagationSettings
+from retrace_otel._encoder import encode_request
 
 EXPORT_INTERVAL_S = 0.15
 SETTINGS_INTERVAL_S = 5.0
@@ -130,7 +130,7 @@ class Exporter:
             attributes={"retrace.records": f"H 1 {self._process_id} {self._sequence}\n{''.join(records)}"},
         )
         try:
-            body = encode_spans([*spans, marker]).SerializeToString()
+            body = encode_request([*spans, marker])
         except Exception as error:  # Spans hold arbitrary application values.
             self._log_warning(f"dropped a span that cannot be encoded: {error!r}")
             return False

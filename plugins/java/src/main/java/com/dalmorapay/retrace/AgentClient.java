@@ -81,7 +81,8 @@ final class AgentClient {
   }
 
   /** POSTs {@code body}, or GETs if it is null. The request has no span and no metrics. */
-  Response sendRequest(String path, String contentType, byte[] body) throws IOException {
+  Response sendRequest(String path, String contentType, ByteArrayOutputStream body)
+      throws IOException {
     Context[] untraced = new Context[1];
     InstrumentationUtil.suppressInstrumentation(() -> untraced[0] = Context.current());
     Scope scope = untraced[0].makeCurrent();
@@ -96,7 +97,8 @@ final class AgentClient {
       if (body != null) {
         connection.setRequestProperty("Content-Type", contentType);
         connection.setDoOutput(true);
-        connection.getOutputStream().write(body);
+        connection.setFixedLengthStreamingMode(body.size());
+        body.writeTo(connection.getOutputStream());
       }
       return new Response(connection);
     } finally {

@@ -4,6 +4,7 @@ import com.google.gson.JsonObject;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.Tracer;
 import io.opentelemetry.exporter.internal.otlp.traces.LowAllocationTraceRequestMarshaler;
+import io.opentelemetry.exporter.internal.otlp.traces.TraceRequestMarshaler;
 import io.opentelemetry.sdk.common.CompletableResultCode;
 import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.ReadableSpan;
@@ -14,6 +15,7 @@ import io.opentelemetry.sdk.trace.export.SpanExporter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -53,6 +55,7 @@ final class Exporter {
 
   // Only the export thread uses these.
   private final String processId = Visit.generateId();
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
   private final LowAllocationTraceRequestMarshaler marshaler =
       new LowAllocationTraceRequestMarshaler();
   private Tracer markerTracer;
@@ -187,9 +190,8 @@ final class Exporter {
 
   /** Repeats one request until it is accepted. Returns false if one of the spans prevents that. */
   private boolean deliverRequest(List<SpanData> spans, StringBuilder records) {
-    byte[] body;
     try {
-      body = encodeRequest(spans, "H 1 " + processId + " " + ++sequence + "\n" + records);
+      encodeRequest(spans, "H 1 " + processId + " " + ++sequence + "\n" + records);
     } catch (IOException | RuntimeException e) {
       logWarning("dropped a span that cannot be encoded: " + e);
       return false;
@@ -211,19 +213,19 @@ final class Exporter {
     }
   }
 
-  private byte[] encodeRequest(List<SpanData> spans, String records) throws IOException {
+  private void encodeRequest(List<SpanData> spans, String records) throws IOException {
     Span marker = markerTracer.spanBuilder("retrace.visits").startSpan();
     marker.setAttribute("retrace.records", records).end();
-    List<SpanData> spansAndMarker = new ArrayList<>(spans);
-    spansAndMarker.add(((ReadableSpan) marker).toSpanData());
+    body.reset();
     try {
-      marshaler.initialize(spansAndMarker);
-      ByteArrayOutputStream body = new ByteArrayOutputStream(marshaler.getBinarySerializedSize());
+      marshaler.initialize(spans);
       marshaler.writeBinaryTo(body);
-      return body.toByteArray();
     } finally {
       marshaler.reset();
     }
+    // This marshaler is faster for one long string. Two requests concatenate to one.
+    TraceRequestMarshaler.create(Collections.singleton(((ReadableSpan) marker).toSpanData()))
+        .writeBinaryTo(body);
   }
 
   private void awaitWakeup(long timeoutMillis) {

@@ -1,6 +1,7 @@
 package com.dalmorapay.retrace;
 
 import com.google.gson.JsonObject;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -51,8 +52,9 @@ final class TriggerClient {
     JsonObject request = new JsonObject();
     request.addProperty("trace_id", traceId);
     request.addProperty("name", name);
-    byte[] body = request.toString().getBytes(StandardCharsets.UTF_8);
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
     try {
+      body.write(request.toString().getBytes(StandardCharsets.UTF_8));
       AgentClient.Response response =
           agent.sendRequest("/api/v1/triggers", "application/json", body);
       if (response.status == 202) {
