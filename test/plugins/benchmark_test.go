@@ -114,7 +114,8 @@ func BenchmarkServiceCPU(b *testing.B) {
 // BenchmarkSpanCPU is the worst case: programs that call the tracing API in a loop, with no instrumented library.
 func BenchmarkSpanCPU(b *testing.B) {
 	const commandRate = 50
-	requestsPerCommand := map[stack.Language]int{stack.Java: 400, stack.Python: 20, stack.Node: 100}
+	// The stock Java exporter drops spans at a few times this rate.
+	requestsPerCommand := map[stack.Language]int{stack.Java: 50, stack.Python: 20, stack.Node: 100}
 	mux := newPropagationMux(b)
 	mux.HandleFunc("POST /", func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(io.Discard, request.Body) })
 	agent := httptest.NewServer(mux)

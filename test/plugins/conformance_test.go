@@ -64,13 +64,14 @@ func TestExitFlushesEachSpanOnce(t *testing.T) {
 	})
 }
 
-func TestLimits(t *testing.T) {
+func TestEdgeCases(t *testing.T) {
 	runForEachLoader(t, func(t *testing.T, l loader) {
 		agent := startMockAgent(t)
 		driver := l.startDriver(t, agent, "RETRACE_MAX_QUEUE_SIZE=100")
 		driver.waitForToken(t, agent)
 		t.Run("oversized span", func(t *testing.T) { checkOversizedSpan(t, driver, agent) })
 		t.Run("full trace state", func(t *testing.T) { checkFullTraceState(t, driver, agent) })
+		t.Run("repeated injection", func(t *testing.T) { checkRepeatedInjection(t, driver, agent) })
 		t.Run("outage", func(t *testing.T) { checkOutage(t, driver, agent) })
 	})
 }
@@ -96,6 +97,14 @@ func checkFullTraceState(t *testing.T, driver *driver, agent *mockAgent) {
 	require.Contains(t, actual[0], "retrace=")
 	require.Equal(t, members[:31], actual[1:])
 	agent.takeRecords(t, 2)
+}
+
+func checkRepeatedInjection(t *testing.T, driver *driver, agent *mockAgent) {
+	driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindProducer})
+	headers := driver.runCommand(t, command{Op: "inject", Span: "a"})
+	require.Equal(t, headers, driver.runCommand(t, command{Op: "inject", Span: "a", Headers: headers}))
+	driver.runCommand(t, command{Op: "end", Span: "a"})
+	require.Regexp(t, "^E .* root 4 1 1$", agent.takeRecords(t, 4).records[3])
 }
 
 func checkOutage(t *testing.T, driver *driver, agent *mockAgent) {
@@ -156,6 +165,29 @@ func TestInvalidSettingDisablesOnlyThePlugin(t *testing.T) {
 			require.Len(t, agent.takeRecords(t, 0).uncountedSpans, 3)
 		}
 	})
+}
+
+func TestEncoderMatchesStockExporter(t *testing.T) {
+	t.Parallel()
+	for _, l := range []loader{pythonLoader, nodeLoader} {
+		agent, backend := startMockAgent(t), startMockAgent(t)
+		driver := l.startDriver(t, agent, "OTEL_EXPORTER_OTLP_ENDPOINT="+backend.URL, "OTEL_SPAN_ATTRIBUTE_COUNT_LIMIT=6")
+		inbound := buildInboundHeaders("vendor=1")
+		for _, start := range []command{
+			{Span: "root"}, {Span: "child", Parent: "root"}, {Span: "arrays"}, {Span: "events"},
+			{Span: "remote", Headers: inbound, Attributes: map[string]string{"a": "", "b": "", "c": "", "d": ""}},
+			{Span: "linked", Link: &command{Headers: inbound}},
+		} {
+			start.Kind = kindServer
+			for _, start.Op = range []string{"start", "set_all_fields", "end"} {
+				driver.runCommand(t, start)
+			}
+		}
+		driver.waitForExit(t)
+		expected := backend.takeRecords(t, 0).spanDocuments
+		require.Len(t, expected, 6)
+		require.ElementsMatch(t, expected, agent.takeRecords(t, 0).spanDocuments, l.name)
+	}
 }
 
 func TestPythonForkStartsItsOwnVisits(t *testing.T) {

@@ -21,8 +21,9 @@ const repository = "../.."
 
 // OTLP span kinds.
 const (
-	kindServer = 2
-	kindClient = 3
+	kindServer   = 2
+	kindClient   = 3
+	kindProducer = 4
 )
 
 // loader is one way to load a plug-in.
@@ -58,7 +59,7 @@ func runForEachLoader(t *testing.T, test func(*testing.T, loader)) {
 
 // command is one line of a driver's input. The driver answers it with a JSON object of strings.
 type command struct {
-	// Op is start, inject, end, trigger, or serve, which makes Count visits of three spans and one call.
+	// Op is start, set_all_fields, inject, end, trigger, or serve, which makes Count visits of three spans and one call.
 	Op         string            `json:"op"`
 	Span       string            `json:"span,omitempty"`
 	Kind       int               `json:"kind,omitempty"`

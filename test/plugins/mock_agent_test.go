@@ -25,6 +25,7 @@ type exports struct {
 	records        []string // The other records.
 	spans          []ptrace.Span
 	uncountedSpans []ptrace.Span // Of requests with no marker.
+	spanDocuments  []string      // Each span with its resource and scope, as JSON.
 }
 
 // mockAgent serves the agent's endpoints for plug-ins. It also stands in for another OTLP back end.
@@ -88,11 +89,23 @@ func (e *exports) addRequest(traces ptrace.Traces) {
 					destination = &e.spans
 				} else {
 					spans = append(spans, span)
+					e.spanDocuments = append(e.spanDocuments, encodeSpanJSON(resource, scope, span))
 				}
 			}
 		}
 	}
 	*destination = append(*destination, spans...)
+}
+
+func encodeSpanJSON(resource ptrace.ResourceSpans, scope ptrace.ScopeSpans, span ptrace.Span) string {
+	traces := ptrace.NewTraces()
+	resourceCopy := traces.ResourceSpans().AppendEmpty()
+	scopeCopy := resourceCopy.ScopeSpans().AppendEmpty()
+	resource.Resource().CopyTo(resourceCopy.Resource())
+	scope.Scope().CopyTo(scopeCopy.Scope())
+	span.CopyTo(scopeCopy.Spans().AppendEmpty())
+	document, _ := new(ptrace.JSONMarshaler).MarshalTraces(traces) // It writes to memory.
+	return string(document)
 }
 
 func (e exports) filterRecords(prefix string) []string {

@@ -50,7 +50,7 @@ class BreadcrumbPropagator {
 
   /**
    * @param {Context} context
-   * @param {unknown} carrier
+   * @param {Record<string, unknown> | undefined} carrier
    * @param {TextMapSetter} setter
    */
   inject(context, carrier, setter) {
@@ -63,7 +63,7 @@ class BreadcrumbPropagator {
     const span = trace.getSpan(context);
     if (!span || core.isTracingSuppressed(context) || !isSpanContextValid(span.spanContext())) return;
     const { traceId, spanId, traceFlags, traceState } = span.spanContext();
-    const { callId, kind } = this.#processor.recordCall(span);
+    const { callId, kind } = this.#processor.recordCall(span, String(carrier?.traceparent).includes(spanId));
     const { token, externalAddresses } = this.#settings;
     const isExternal = externalAddresses && matchAddress(externalAddresses, span);
     let header = removeMember(traceState?.serialize() ?? '');

@@ -22,7 +22,7 @@ const { tracing } = require('@opentelemetry/sdk-node');
  * @property {Visit} visit
  * @property {number} kind
  * @property {SpanState | undefined} ancestor The nearest one in the visit that is not internal.
- * @property {string} callId Of an injected client span.
+ * @property {string} callId Of the latest injection.
  * @property {boolean} isOpen
  * @property {boolean} isCovered
  * @property {boolean} isOverwritten A descendant has reused callId.
@@ -92,13 +92,15 @@ class VisitProcessor {
   /**
    * Records that `span` is injected.
    * @param {TrackedSpan} span
+   * @param {boolean} isRepeated The carrier already has the context of `span`.
    * @returns {{callId: string, kind: number}}
    */
-  recordCall(span) {
+  recordCall(span, isRepeated) {
     const state = span[STATE];
     const kind = state?.kind ?? INTERNAL;
     const { traceId, spanId } = span.spanContext();
     if (state?.visit.openCount) {
+      if (kind !== CLIENT && !isRepeated) state.callId = '';
       const callId = this.#assignCallId(state);
       this.#writeCall(state.visit, callId, spanId, kind);
       return { callId, kind };
@@ -127,7 +129,8 @@ class VisitProcessor {
     state.isCovered = true;
     if (ancestor) {
       ancestor.isCovered = true;
-      if (!callId && state.kind === CLIENT && ancestor.callId && ancestor.isOpen && !ancestor.isOverwritten) {
+      const canReuse = ancestor.callId && ancestor.isOpen && !ancestor.isOverwritten;
+      if (canReuse && !callId && state.kind === CLIENT && ancestor.kind === CLIENT) {
         callId = ancestor.callId;
         ancestor.isOverwritten = true;
       }
@@ -136,7 +139,7 @@ class VisitProcessor {
       callId = this.#ids.generateSpanId();
       state.visit.callCount++;
     }
-    if (state.kind === CLIENT) state.callId = callId;
+    state.callId = callId;
     return callId;
   }
 

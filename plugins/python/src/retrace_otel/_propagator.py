@@ -36,7 +36,8 @@ class BreadcrumbPropagator(TextMapPropagator):
         span_context = span.get_span_context()
         if span_context.is_valid:
             span_id, flags = f"{span_context.span_id:016x}", int(span_context.trace_flags)
-            call_id, kind = self._processor.record_call(span_context, span_id)
+            is_repeated = isinstance(carrier, dict) and span_id in str(carrier.get("traceparent"))
+            call_id, kind = self._processor.record_call(span_context, span_id, is_repeated)
             state = span_context.trace_state
             members = [f"{key}={state[key]}" for key in state if key != TRACE_STATE_KEY]
             if not self._is_external(span):

@@ -37,7 +37,7 @@ class _SpanState:
         self.visit = visit
         self.kind = kind
         self.ancestor = ancestor  # The nearest one in the visit that is not internal.
-        self.call_id = ""  # Of an injected client span.
+        self.call_id = ""  # Of the latest injection.
         self.is_open = True
         self.is_covered = False
         self.is_overwritten = False  # A descendant has reused call_id.
@@ -97,12 +97,17 @@ class VisitProcessor(SpanProcessor):
             if not visit.open_count:
                 self._end_visit(visit)
 
-    def record_call(self, context: SpanContext, span_id: str) -> tuple[str, int]:
-        """Record that the span with `context` and `span_id` is injected. Return the call ID and the span kind."""
+    def record_call(self, context: SpanContext, span_id: str, is_repeated: bool) -> tuple[str, int]:
+        """Record that the span with `context` and `span_id` is injected. Return the call ID and the span kind.
+
+        `is_repeated` says that the carrier already has `context`.
+        """
         state: _SpanState | None = context.__dict__.get(_STATE_KEY)
         kind = state.kind if state else INTERNAL
         with self._lock:
             if state and state.visit.open_count and state.visit.lock is self._lock:
+                if kind != CLIENT and not is_repeated:
+                    state.call_id = ""
                 call_id = self._assign_call_id(state)
                 self._write_call(state.visit, call_id, span_id, kind)
             else:
@@ -118,13 +123,12 @@ class VisitProcessor(SpanProcessor):
         if ancestor := state.ancestor:
             ancestor.is_covered = True
             can_overwrite = ancestor.call_id and ancestor.is_open and not ancestor.is_overwritten
-            if can_overwrite and not call_id and state.kind == CLIENT:
+            if can_overwrite and not call_id and state.kind == ancestor.kind == CLIENT:
                 call_id, ancestor.is_overwritten = ancestor.call_id, True
         if not call_id:
             call_id = self._generate_id()
             state.visit.call_count += 1
-        if state.kind == CLIENT:
-            state.call_id = call_id
+        state.call_id = call_id
         return call_id
 
     def _record_link(self, link: SpanContext, context: SpanContext, kind: int) -> None:

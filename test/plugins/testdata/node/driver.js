@@ -25,12 +25,18 @@ const operations = {
     const { traceId, spanId } = spans[span].spanContext();
     return { trace_id: traceId, span_id: spanId, inbound_tracestate: headers?.tracestate };
   },
-  inject({ span }) {
-    const headers = {};
+  inject({ span, headers = {} }) {
     propagation.inject(getContext(spans[span]), headers);
     return headers;
   },
   end: ({ span }) => spans[span].end(),
+  async set_all_fields({ span }) {
+    await spans[span].resource.waitForAsyncAttributes(); // The stock exporter waits for them, and the plug-in does not.
+    const numbers = [0, 128, -5, 2 ** 32, 2 ** 53, 2 ** 63, 0.5];
+    const texts = ['', 'é', '😀', ...[48, 49, 127, 128, 16_383, 16_384].map((length) => 'x'.repeat(length)), null];
+    spans[span].setAttributes({ numbers, texts, flag: false }).addEvent('event', { numbers });
+    spans[span].setStatus({ code: 2, message: 'declined' });
+  },
   serve({ count, headers, attributes }) {
     for (let index = 0; index < count; index++) {
       const parent = propagation.extract(ROOT_CONTEXT, { ...headers });

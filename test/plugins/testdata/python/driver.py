@@ -42,15 +42,28 @@ def serve_requests(command):
             propagate.inject({})
 
 
+def set_all_fields(span):
+    span.set_attributes({"text": "é" * 200, "empty": "", "zero": 0, "negative": -5, "ratio": 0.5, "flag": False})
+    span.set_status(trace.StatusCode.ERROR, "declined")
+    match span.name:
+        case "arrays":
+            span.set_attribute("array", ["a", "b"])
+        case "events":
+            span.add_event("event", {"count": 1})
+
+
 def run_command(command):
     result = {}
     match command["op"]:
         case "start":
             result = start_span(command)
         case "inject":
+            result = command.get("headers", {})
             propagate.inject(result, get_context(command["span"]))
         case "end":
             spans[command["span"]].end()
+        case "set_all_fields":
+            set_all_fields(spans[command["span"]])
         case "serve":
             serve_requests(command)
         case "serve_in_fork":

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 
@@ -55,7 +56,13 @@ final class BreadcrumbPropagator implements TextMapPropagator {
     SpanContext context = span.getSpanContext();
     SpanState state = SpanState.find(context);
     SpanKind kind = state == null ? SpanKind.INTERNAL : state.kind;
-    String callId = recordCall(context, state, kind);
+    // The RabbitMQ instrumentation, for one, injects twice into each message.
+    Object traceParent = carrier instanceof Map ? ((Map<?, ?>) carrier).get("traceparent") : null;
+    boolean isRepeated = String.valueOf(traceParent).contains(context.getSpanId());
+    String callId = state == null ? null : state.visit.injectSpan(state, isRepeated);
+    if (callId == null) {
+      callId = recordCallInNewVisit(context, kind);
+    }
     String token = exporter.token;
     boolean isExternal = isExternal(span);
     List<String> members = new ArrayList<>(1);
@@ -84,14 +91,11 @@ final class BreadcrumbPropagator implements TextMapPropagator {
     }
   }
 
-  private String recordCall(SpanContext context, SpanState state, SpanKind kind) {
-    String callId = state == null ? null : state.visit.injectSpan(state);
-    if (callId == null) {
-      Visit visit = new Visit(exporter, context.getTraceId(), Visit.generateId(), context, kind);
-      visit.writeStart();
-      callId = visit.writeCall(null, context.getSpanId(), kind);
-      visit.writeEnd();
-    }
+  private String recordCallInNewVisit(SpanContext context, SpanKind kind) {
+    Visit visit = new Visit(exporter, context.getTraceId(), Visit.generateId(), context, kind);
+    visit.writeStart();
+    String callId = visit.writeCall(null, context.getSpanId(), kind);
+    visit.writeEnd();
     return callId;
   }
 

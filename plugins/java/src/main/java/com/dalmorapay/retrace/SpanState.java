@@ -17,7 +17,7 @@ final class SpanState implements TraceState {
   SpanKind kind;
   Visit visit;
   SpanState ancestor; // The nearest one in the visit that is not internal, or null.
-  String callId; // Of an injected client span, or null.
+  String callId; // Of the latest injection, or null.
   boolean hasEnded;
   boolean isCovered;
   boolean isOverwritten; // A descendant has reused callId.

@@ -70,26 +70,27 @@ final class Visit {
     }
   }
 
-  /** Records that {@code span} is injected. Returns the call ID, or null if the visit has ended. */
-  synchronized String injectSpan(SpanState span) {
+  /**
+   * Records that {@code span} is injected, into a carrier that already has its context if {@code
+   * isRepeated}. Returns the call ID, or null if the visit has ended.
+   */
+  synchronized String injectSpan(SpanState span, boolean isRepeated) {
     if (openCount == 0) {
       return null;
     }
     span.isCovered = true;
+    boolean isClient = span.kind == SpanKind.CLIENT;
     SpanState ancestor = span.ancestor;
     if (ancestor != null) {
       ancestor.isCovered = true;
       boolean canReuse = ancestor.callId != null && !ancestor.hasEnded && !ancestor.isOverwritten;
-      if (canReuse && span.callId == null && span.kind == SpanKind.CLIENT) {
+      if (canReuse && span.callId == null && isClient && ancestor.kind == SpanKind.CLIENT) {
         span.callId = ancestor.callId;
         ancestor.isOverwritten = true;
       }
     }
-    String callId = writeCall(span.callId, span.spanId, span.kind);
-    if (span.kind == SpanKind.CLIENT) {
-      span.callId = callId;
-    }
-    return callId;
+    span.callId = writeCall(isClient || isRepeated ? span.callId : null, span.spanId, span.kind);
+    return span.callId;
   }
 
   /** Writes a call and returns its ID. If {@code reusedId} is null, the call is new and counted. */

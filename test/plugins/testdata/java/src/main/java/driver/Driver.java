@@ -44,7 +44,8 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
   }
 
   private Map<String, String> runCommand(Command command) {
-    Map<String, String> result = new HashMap<>();
+    Map<String, String> result =
+        new HashMap<>(command.headers == null ? Map.of() : command.headers);
     switch (command.op) {
       case "start" -> {
         SpanKind kind = SpanKind.values()[command.kind - 1];
