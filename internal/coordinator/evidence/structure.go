@@ -104,6 +104,9 @@ func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []b
 	// A name lookup below a client span is not the callee of that span.
 	case fields.Kind == otlp.SpanKindInternal || fields.Kind == otlp.SpanKindClient && bytes.HasPrefix(fields.Name, []byte("dns.")):
 		link.flags |= linkInternal
+		if fields.Kind == otlp.SpanKindClient {
+			link.flags |= linkExempt
+		}
 	case fields.Kind != otlp.SpanKindClient && fields.Kind != otlp.SpanKindProducer:
 	case s.Declarations.IsExternalCall(source, span) || fields.StatusCode == otlp.StatusError && otlp.IsUnsentCall(span):
 		link.flags |= linkCall | linkExempt

@@ -88,14 +88,14 @@ func TestDeadHostIsListedOnlyIfItIsACandidate(t *testing.T) {
 	}
 }
 
-// This is the schedule that seed 73028642 produced at commit a31326f: a proxy repeats a call on a member, and the member's
-// update is lost without a reconnection.
+// This is the schedule that seed 73028642 produced at commit a31326f: a proxy repeats a call on a member just as the last
+// known visit ends, and the member's update is lost without a reconnection.
 func TestRedeliveryToMemberWhoseUpdateIsLost(t *testing.T) {
 	s := newFixedSchedule(t, model.InputLibrary)
 	s.callHost(s.c, simulatedCall{})
 	call := s.addCall(simulatedCall{caller: s.root, sentAt: requestStart, isProxied: true, isTimedOut: true}, s.b)
 	s.addVisit(s.b, call, requestStart, 5*time.Second)
-	s.addVisit(s.c, call, 4*time.Second, 4500*time.Millisecond)
+	s.addVisit(s.c, call, 5*time.Second, 5170*time.Millisecond)
 	s.c.losesUpdates = true
 	s.onCommit = func(trace *committedTrace) {
 		require.True(t, trace.manifest.Status == model.StatusCollecting || s.hasAllSpans(), "%q", s.history)
