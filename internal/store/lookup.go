@@ -24,14 +24,10 @@ const (
 // or starts with a revision numbered 1. Without withData, Revision.Data is nil, and an intact replica asks no other
 // node. Bytes that are missing or corrupt are read from another node or reconstructed.
 func (s *Shard) Lookup(ctx context.Context, ids []model.TraceID, withData bool) ([][]model.Revision, error) {
-	return s.LookupWithin(ctx, ids, getDefaultReserve(withData))
-}
-
-func getDefaultReserve(withData bool) func(int64) error {
 	if !withData {
-		return nil
+		return s.LookupWithin(ctx, ids, nil)
 	}
-	return func(int64) error { return nil }
+	return s.LookupWithin(ctx, ids, func(int64) error { return nil })
 }
 
 // LookupWithin is Lookup with data, unless reserve is nil. It calls reserve, usually once, before it allocates that
@@ -48,10 +44,6 @@ func (s *Shard) LookupWithin(ctx context.Context, ids []model.TraceID, reserve f
 		return nil, fmt.Errorf("look up %d traces in shard %s: %w", len(ids), s.label, err)
 	}
 	return traces, nil
-}
-
-func (s *Shard) readTraces(ctx context.Context, state *catalog.Catalog, ids []model.TraceID, locations [][]index.Location, withData bool) ([][]model.Revision, error) {
-	return s.readTracesWithin(ctx, state, ids, locations, getDefaultReserve(withData))
 }
 
 func (s *Shard) readTracesWithin(
@@ -98,7 +90,7 @@ func (b *lookupBudget) reserveAbove(threshold int64) error {
 		return nil
 	}
 	if b.isLimited && b.totalBytes > MaxLookupBytes {
-		return fmt.Errorf("they need %d bytes of memory, expected at most %d in one request", b.totalBytes, int64(MaxLookupBytes))
+		return fmt.Errorf("%w: they need %d bytes of memory, expected at most %d", errLookupTooLarge, b.totalBytes, int64(MaxLookupBytes))
 	}
 	b.reservedBytes = b.totalBytes
 	return b.reserve(addedBytes)

@@ -1,8 +1,8 @@
 package store
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -169,6 +169,8 @@ func (s *Shard) serveRewriteCount(context.Context, struct{}) (int64, error) {
 
 // waitForErasure waits until each replica that answers has applied the erasures of the catalog to its files.
 func (s *Shard) waitForErasure(ctx context.Context, term uint64) (silentNodes []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, purgeDelay) // A replica that cannot write must not hold up the next purge.
+	defer cancel()
 	expected := s.getCatalog().RewriteCount
 	s.purger.packRewriteCount.Store(0) // As a follower, this replica was not responsible for the bucket.
 	err = s.waitInTerm(ctx, term, func() bool {
@@ -187,7 +189,10 @@ func (s *Shard) waitForErasure(ctx context.Context, term uint64) (silentNodes []
 		}
 		return true
 	})
-	return silentNodes, errors.Join(err, ctx.Err())
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return nil, fmt.Errorf("wait for the replicas to rewrite their files: %w", err)
+	}
+	return silentNodes, nil
 }
 
 // purgeIfDue purges once a deletion is purgeDelay old, and drops the tombstones that have served their time.

@@ -96,3 +96,27 @@ func TestDeletedTracesLeaveReadsExportAndDisksUnderLoad(t *testing.T) {
 		require.False(t, isExported(trace.id))
 	}
 }
+
+func TestTracesOfReleasedVersionAreDeletedAndBackedUp(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Binary: testutil.GetRelease(t).Binary, Shards: 1, HostNames: localcluster.GetHostNames(1)})
+	nodes, ids, directory := cluster.Coordinators, storeOneSpanTraces(t, cluster, 10), t.TempDir()
+	for _, node := range append(cluster.Agents, nodes...) {
+		node.Kill()
+	}
+	for _, node := range nodes {
+		node.Command[0] = retraceBinary
+		require.NoError(t, node.Start())
+	}
+	require.NoError(t, localcluster.WaitUntilReady(newWaitContext(t), nodes...))
+	require.Contains(t, fmt.Sprint(listFilesContaining(string(ids[0][:]), nodes...)), ".pack")
+	output, err := runRetrace(t, "delete", ids[0].String(), "--purge", "--url", nodes[0].APIURL)
+	require.NoError(t, err)
+	require.Contains(t, output, "No copy of a deleted trace remains.")
+	require.NotRegexp(t, `\.(pack|table)`, fmt.Sprint(listFilesContaining(string(ids[0][:]), nodes...)))
+	for _, id := range ids[1:] {
+		requireTrace(t, waitForTrace(t, nodes[1], id), client.StatusComplete, "charge")
+	}
+	requireAdminSuccess(t, nodes[0], "backup", directory)
+	require.Contains(t, requireAdminSuccess(t, nodes[0], "restore", directory, "--dry-run"), "holds 9 traces")
+}

@@ -165,22 +165,16 @@ func TestRetentionCountsFromLatestTrigger(t *testing.T) {
 	t.Parallel()
 	const retention = 24 * time.Second
 	cluster := startCluster(t, localcluster.Options{Shards: 1, HostNames: localcluster.GetHostNames(1), CoordinatorFlags: []string{"--retention=" + retention.String()}})
-	coordinator, provider := cluster.Coordinators[0], connectLibrary(t, cluster.Agents[0])
-	traces := make([]codedTrace, 3)
-	for index := range traces {
-		traces[index] = recordCodedTrace(t.Context(), provider)
-		require.NoError(t, provider.Trigger(traces[index].ctx, "slow"))
-		requireCodedTraces(t, coordinator, traces[index:index+1])
-	}
-	time.Sleep(retention * 2 / 3)
-	require.NoError(t, provider.Trigger(traces[0].ctx, "slow"))
-	triggerTrace(t, coordinator, traces[1].id, "dispute")
-	testutil.WaitForSuccess(t, func() error { return checkTraceIsAbsent(t, coordinator, traces[2].id) })
-	for _, trace := range traces[:2] {
-		actual, err := coordinator.Client.GetTrace(t.Context(), trace.id)
+	coordinator, ids := cluster.Coordinators[0], storeOneSpanTraces(t, cluster, 3)
+	first := waitForTrace(t, coordinator, ids[0]).Triggers[0]
+	time.Sleep(time.Until(first.AcceptedAt.Add(retention * 3 / 4)))
+	triggerTrace(t, cluster.Agents[0], ids[0], first.Name)
+	triggerTrace(t, coordinator, ids[1], "dispute")
+	testutil.WaitForSuccess(t, func() error { return checkTraceIsAbsent(t, coordinator, ids[2]) })
+	for _, id := range ids[:2] {
+		actual, err := coordinator.Client.WaitForTrace(newWaitContext(t), id)
 		require.NoError(t, err)
-		require.Greater(t, actual.Revision, 1)
-		require.Equal(t, "slow", actual.Triggers[0].Name)
+		requireTrace(t, actual, client.StatusComplete, "charge")
+		require.Equal(t, first.Name, actual.Triggers[0].Name)
 	}
-	requireCodedTraces(t, coordinator, traces[:2])
 }

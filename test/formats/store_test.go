@@ -1,12 +1,14 @@
 package formats
 
 import (
+	"encoding/hex"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/fragment"
 )
 
 func TestCatalogOfVersion1Opens(t *testing.T) {
@@ -41,4 +43,17 @@ func TestHashesOfVersion1AreUnchanged(t *testing.T) {
 	require.Equal(t, 1623, id.Shard(4093))
 	require.Equal(t, model.Fingerprint(0xbb4e9596), id.Fingerprint())
 	require.Equal(t, model.HostKey(0xd24ec4f1a98c6e5b), model.HashHostName("a"))
+}
+
+func TestPieceOfVersion1IsValid(t *testing.T) {
+	key := fragment.Key{LogID: 7, Blob: catalog.BlobID{Term: 2, Number: 3}, Index: 1}
+	extent := catalog.Extent{End: fragment.HeaderBytes + 4}
+	piece, err := hex.DecodeString("525446520101070000000000000002000000000000000300000000000000320000000000000050c93f263d319aaf626f6479")
+	require.NoError(t, err)
+	require.Equal(t, []catalog.Extent{extent}, fragment.FindPieces(key, piece))
+	for offset := range piece {
+		piece[offset] ^= 1
+		require.Empty(t, fragment.FindPieces(key, piece), "with offset %d damaged", offset)
+		piece[offset] ^= 1
+	}
 }

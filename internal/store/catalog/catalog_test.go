@@ -91,9 +91,11 @@ func TestAppendOutOfOrderIsRejected(t *testing.T) {
 }
 
 func FuzzApplyAndDecode(f *testing.F) {
-	for count, command := range listTestCommands() {
-		c := applyCommands(f, listTestCommands()[:count])
-		f.Add(c.Encode(), command)
+	for _, commands := range [][][]byte{listTestCommands(), listBlobCommands()} {
+		for count, command := range commands {
+			c := applyCommands(f, commands[:count])
+			f.Add(c.Encode(), command)
+		}
 	}
 	f.Fuzz(func(t *testing.T, snapshot, command []byte) {
 		expected, err := Decode(snapshot)

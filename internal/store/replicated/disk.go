@@ -52,6 +52,9 @@ func openDisk(directory string, logID uint64) (*disk, error) {
 		return nil, fmt.Errorf("open pack directory: %w", err)
 	}
 	for _, file := range files {
+		if strings.HasSuffix(file.Name(), packSuffix+".tmp") { // From an interrupted erasure.
+			os.Remove(filepath.Join(directory, file.Name()))
+		}
 		name, isPack := strings.CutSuffix(file.Name(), packSuffix)
 		if id, err := catalog.ParsePackID(strings.TrimSuffix(name, completeSuffix)); err == nil {
 			if err := d.recoverFile(id, isPack); err != nil {

@@ -21,7 +21,8 @@ func (b *Backend) ErasePages(ctx context.Context, state *catalog.Catalog, leadin
 			}
 		}
 	}
-	return failures == nil, failures
+	isSwept := !leading || b.sweptState.LatestID == state.LatestID // The sweep deletes the uncommitted copies.
+	return failures == nil && isSwept, failures
 }
 
 // erasePack replaces each object under its own key, because an erasure changes no offset.
