@@ -106,7 +106,7 @@ func TestFalseMatchLeavesTraceAsItWas(t *testing.T) {
 	f.feedTraces(held, late)
 	expected[late] = f.addVisit(late, 1, 2, 100)
 	f.collectReports(2 * time.Second)
-	require.EqualValues(t, 2, f.GetStatus().PinCount)
+	require.EqualValues(t, 1, f.GetStatus().PinCount, "the pin of an arrival is not counted")
 	f.addVisit(makeTraceID(3), 1, 15, 100_000) // Seals both traces.
 	for id := range expected {
 		f.Release(&model.Release{TraceID: id, Final: true})
@@ -219,4 +219,17 @@ func TestResentPluginSpanIsCountedOnce(t *testing.T) {
 // findSummaries returns the traces in the ring that have the key of id.
 func (f *fixture) findSummaries(id model.TraceID) []model.TraceID {
 	return f.ring.AppendMatches(nil, id.FeedKey())
+}
+
+func TestChangeAfterReminderPrecedesTheNextAck(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	f.startVisit(id, 1)
+	f.pinTrace(id)
+	f.restartBuffer()
+	_, before := f.sendFeed(model.Feed{Resync: true})
+	f.advanceTime(flushInterval)
+	f.endVisit(id, 1, 0, 0)
+	_, after := f.sendFeed(model.Feed{})
+	require.Len(t, after, 1)
+	require.Greater(t, after[0].Version, before[0].Version)
 }

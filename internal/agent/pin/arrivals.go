@@ -23,7 +23,17 @@ type arrival struct {
 type arrivalTable struct {
 	byID        map[model.TraceID]arrival
 	freeIndexes []uint32
+	pinnedCount int
 	unlisted    [][]model.TraceID // By shard: the arrivals for the next model.FeedAck.
+}
+
+func (table *arrivalTable) setPinned(entry *arrival, isPinned bool) {
+	if entry.isPinned {
+		table.pinnedCount--
+	}
+	if entry.isPinned = isPinned; isPinned {
+		table.pinnedCount++
+	}
 }
 
 // SetShardCount must precede AppendUnreported and Resync. It makes every arrival due to be listed.
@@ -66,11 +76,12 @@ func (t *Table) queueArrival(id model.TraceID, entry arrival) {
 func (t *Table) removeArrival(id model.TraceID) (wasPinned bool) {
 	table := &t.arrivals
 	entry, found := table.byID[id]
-	if found {
+	if wasPinned = entry.isPinned; found {
 		delete(table.byID, id)
 		t.Arrivals[entry.index], table.freeIndexes = model.TraceID{}, append(table.freeIndexes, entry.index)
 	}
-	return entry.isPinned
+	table.setPinned(&entry, false)
+	return wasPinned
 }
 
 // appendArrivals appends the shard's arrivals that are due to be listed.
@@ -91,7 +102,7 @@ func (t *Table) sweepArrivals() {
 	for id, entry := range t.arrivals.byID {
 		if t.Clock.hasReached(entry.deadline) {
 			if index := t.findSlot(id); index == 0 || !entry.isPinned {
-				entry.isPinned = t.PinProvisional(id)
+				t.arrivals.setPinned(&entry, t.PinProvisional(id))
 			} else if pinned := t.getSlot(index); !pinned.hasAny(slotFirm) {
 				pinned.deadline = t.Clock.getTimeAfter(provisionalTimeout)
 			}

@@ -235,7 +235,8 @@ func (t *Table) refreshPin(index uint32) {
 		pinned.nextRefreshAt = t.Clock.getTimeAfter(0)
 		t.markStale(index)
 	}
-	if x.version != x.committedVersion && pinned.hasAny(slotRequested) {
+	// A leader that knows the committed version does not answer a reminder, so it relies on another one for each change.
+	if x.version != x.committedVersion && pinned.hasAny(slotRequested|slotReminded) {
 		t.markUnreported(index)
 	}
 }

@@ -24,7 +24,7 @@ const (
 	slotUsed slotFlags = 1 << iota
 	slotFirm
 	slotRequested   // A leader expects updates.
-	slotReminded    // The last report was a reminder.
+	slotReminded    // The last report was a reminder, or came from an earlier process.
 	slotStale       // The ring may have records that the pin has not read.
 	slotPartial     // The last read of the ring stopped at maxReadBytes, or for the disk.
 	slotUnanswered  // The next report with data is the answer to a request.

@@ -116,6 +116,7 @@ func (t *Table) Recover() error {
 			pinned.triggerCount, pinned.deadline = 1, t.Clock.getTimeAfter(provisionalTimeout)
 			t.chargeProvisional(0, t.current.chargedBytes)
 		}
+		pinned.setFlags(slotReminded, t.current.firm)
 		t.markStale(index)
 	}
 	return nil
@@ -187,9 +188,10 @@ func (t *Table) ReleaseScratch() {
 	t.shrinkArrivals()
 }
 
-// FillStatus sets the fields of status that describe pins.
+// FillStatus sets the fields of status that describe pins. PinCount omits the provisional pins of arrivals, because false
+// matches keep creating those for minutes after a storm.
 func (t *Table) FillStatus(status *model.HostStatus) {
-	status.PinCount = uint64(t.pinCount)
+	status.PinCount = uint64(t.pinCount - min(t.arrivals.pinnedCount, t.provisionalCount))
 	status.PinCapacityBytes = uint64(t.Arena.GetCapacityBytes())
 	if firmCount := t.pinCount - t.provisionalCount; firmCount > 0 {
 		status.PinnedBytes = uint64(t.Arena.GetUsedBytes() - t.provisionalBytes)
