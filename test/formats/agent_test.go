@@ -4,6 +4,7 @@ package formats
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -31,6 +32,11 @@ import (
 // The pinned traces exceed the arena, and the others exceed the recent log.
 const pinnedTraceCount, traceCount, payloadBytes = 130, 330, 8000
 
+// Only buffers from version 2 on have the state of the feed.
+const feedPosition = 77
+
+var overwrittenID, watchedID, arrivedID = model.TraceID{1}, model.TraceID{2}, model.TraceID{3}
+
 // buildSpan gives all spans the same random payload, which is incompressible in a pin and small in an archive.
 func buildSpan(id model.TraceID, payloadBytes int) []byte {
 	payload := make([]byte, payloadBytes)
@@ -52,7 +58,9 @@ func buildEvents(id model.TraceID) []model.Event {
 }
 
 func openBuffer(t *testing.T, directory string) *buffer.Buffer {
-	opened, err := buffer.Open(buffer.Options{Directory: directory, SpillDirectory: directory, SizeBytes: 8_000_000, SpillBytes: 1 << 20})
+	opened, err := buffer.Open(buffer.Options{
+		Directory: directory, SpillDirectory: directory, SizeBytes: 8_000_000, SpillBytes: 1 << 20, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	})
 	require.NoError(t, err)
 	return opened
 }
@@ -61,6 +69,14 @@ func openBuffer(t *testing.T, directory string) *buffer.Buffer {
 func writeBuffer(t *testing.T, directory string) {
 	written, now := openBuffer(t, directory), time.Now()
 	defer written.Close()
+	written.MarkDropped(overwrittenID)
+	for number := range model.CallID(400_000) { // One summary that takes all of the pool compresses well in an archive.
+		written.AddEvent(&model.Event{TraceID: model.TraceID{4}, Kind: model.EventCall, Call: model.Call{ID: number % 1024}})
+	}
+	written.SetCluster("cluster", 1)
+	keys := model.FeedKeys{}.Append(watchedID.FeedKey()).Append(arrivedID.FeedKey())
+	written.HandleFeed(&model.Feed{To: feedPosition, Keys: keys}, func(*model.Report) {}, new(model.FeedAck))
+	written.MarkDropped(arrivedID)
 	for number := 1; number <= traceCount; number++ {
 		id, isExact := otlptest.NewTraceID(number), number%2 == 0
 		written.SetTime(now.Add(time.Duration(number) * 200 * time.Millisecond)) // Older blocks are compressed.
@@ -92,7 +108,8 @@ func bindBuffer(t *testing.T, directory string) uint64 {
 	} {
 		binary.LittleEndian.PutUint64(content[offset:], value)
 	}
-	binary.LittleEndian.PutUint32(content[40:], crc32.Checksum(content[:40], crc32.MakeTable(crc32.Castagnoli)))
+	identity := slices.Concat(content[:4], []byte{1}, content[5:40]) // The checksum takes the version as 1.
+	binary.LittleEndian.PutUint32(content[40:], crc32.Checksum(identity, crc32.MakeTable(crc32.Castagnoli)))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "buffer"), content, 0o600))
 	return binary.LittleEndian.Uint64(content[32:])
 }
@@ -110,11 +127,24 @@ func pinTrace(t *testing.T, opened *buffer.Buffer, id model.TraceID) (report *mo
 	return report, spans
 }
 
-func TestBufferOfVersion1Opens(t *testing.T) {
-	directory := testutil.ExtractFixture(t, "../../testdata/formats/buffer-v1.zip", writeBuffer)
+func TestBufferOfVersion1Opens(t *testing.T) { openAndCheckBuffer(t, "buffer-v1.zip") }
+
+func TestBufferOfVersion2Opens(t *testing.T) {
+	opened, ack := openAndCheckBuffer(t, "buffer-v2.zip"), new(model.FeedAck)
+	opened.SetCluster("cluster", 1)
+	opened.MarkDropped(watchedID)
+	opened.HandleFeed(&model.Feed{Keys: model.FeedKeys{}.Append(overwrittenID.FeedKey())}, func(*model.Report) {}, ack)
+	require.EqualValues(t, feedPosition, ack.Position)
+	require.Equal(t, []model.TraceID{arrivedID, watchedID}, ack.Matches)
+	require.Len(t, ack.Overwritten, 1)
+}
+
+// openAndCheckBuffer reads and releases the traces of writeBuffer.
+func openAndCheckBuffer(t *testing.T, archiveName string) *buffer.Buffer {
+	directory := testutil.ExtractFixture(t, "../../testdata/formats/"+archiveName, writeBuffer)
 	incarnation := bindBuffer(t, directory)
 	opened := openBuffer(t, directory)
-	defer opened.Close()
+	t.Cleanup(func() { require.NoError(t, opened.Close()) })
 	require.Equal(t, incarnation, opened.Incarnation())
 	require.EqualValues(t, pinnedTraceCount, opened.GetStatus().PinCount)
 	for number := 1; number <= traceCount; number++ {
@@ -132,6 +162,7 @@ func TestBufferOfVersion1Opens(t *testing.T) {
 		}
 		opened.Release(&model.Release{TraceID: id, TriggerIndex: 1, PinID: report.PinID, Version: report.Version, Offset: report.EndOffset, Final: true})
 	}
+	return opened
 }
 
 // buildQueuedSpans returns a span that fits in one record, and one that needs three fragments.

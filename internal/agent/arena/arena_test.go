@@ -82,7 +82,7 @@ func TestStringsSurviveFragmentationAndRestart(t *testing.T) {
 	}
 
 	if a.spill.result != nil {
-		<-a.spill.result // As after a crash, the closed batch remains in the log.
+		require.NoError(t, <-a.spill.result) // As after a crash, the closed batch remains in the log.
 	}
 	recovered := New(a.memory.data, logMemory, a.spill.file, 0)
 	recovered.Recover(1 << 20)

@@ -25,6 +25,8 @@ func TestPinsWaitInTheRingWhileTheDiskIsBlocked(t *testing.T) {
 	file := blockedFile{f.spillFile, make(chan struct{})}
 	*f.arena = *arena.New(make([]byte, 512<<10), make([]byte, 512<<10), file, 64<<20)
 	expected, unanswered := map[model.TraceID][][]byte{}, map[model.TraceID]bool{}
+	lateID := makeTraceID(1000)
+	stored := f.pinTrace(lateID)
 	for number := range uint64(100) {
 		id := makeTraceID(number)
 		expected[id] = f.addVisit(id, 1, 3, 10_000)
@@ -36,15 +38,23 @@ func TestPinsWaitInTheRingWhileTheDiskIsBlocked(t *testing.T) {
 		}
 	}
 	require.Greater(t, len(unanswered), 50)
+	lateSpans := f.addVisit(lateID, 1, 1, 100)
+	f.releaseReport(stored, true)
 	f.FlushReports(func(report *model.Report) { t.Errorf("unexpected report for trace %v", report.TraceID) })
 
 	close(file.unblocked)
 	for range 50 {
 		for _, report := range f.collectReports(flushInterval) {
+			if report.TraceID == lateID {
+				continue
+			}
 			require.Equal(t, model.ReportAnswer, report.Flags)
 			requireSpans(t, expected[report.TraceID], report.Data)
 			delete(unanswered, report.TraceID)
 		}
 	}
 	require.Empty(t, unanswered)
+	late := f.pinTrace(lateID)
+	require.Equal(t, stored.PinID, late.PinID, "a pin with unread records must outlive a final release")
+	requireSpans(t, lateSpans, late.Data)
 }
