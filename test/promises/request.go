@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
-
 	"github.com/dalmora-pay/retrace/sdk"
 )
 
@@ -100,7 +98,8 @@ func (r *request) execute(ctx context.Context) {
 	r.triggerEarly = isTriggered && r.drawBool(earlyTriggerProbability)
 	r.delaysExports = r.drawBool(delayedExportProbability)
 	defer r.exports.Wait()
-	rootID := r.runVisit(ctx, r.drawVisit())
+	root := r.drawVisit()
+	rootID := r.runVisit(ctx, root)
 	if isTriggered && !r.triggerEarly {
 		r.startTrigger(ctx, "ended")
 	}
@@ -113,7 +112,7 @@ func (r *request) execute(ctx context.Context) {
 	}
 	r.pollUntilFinished(ctx)
 	if r.drawBool(lateSpanProbability) && r.getElapsed() < r.duration {
-		r.exportLateSpan(ctx, r.visited[0], rootID)
+		r.runLateVisit(ctx, &visit{host: root.host, input: root.input}, rootID)
 	}
 	if r.drawBool(reopenProbability) {
 		r.reopenTrace(ctx, rootID)
@@ -129,17 +128,16 @@ func (r *request) reopenTrace(ctx context.Context, rootID []byte) {
 			return
 		}
 		if time.Sleep(delay); r.drawBool(0.5) {
-			r.exportLateSpan(ctx, drawElement(r.random, r.allAgents), rootID)
+			r.runLateVisit(ctx, r.drawVisit(), rootID)
 		} else {
 			r.startTrigger(ctx, fmt.Sprint("reopened_", index))
 		}
 	}
 }
 
-func (r *request) exportLateSpan(ctx context.Context, host *agent, parentID []byte) {
-	late := r.startSpan(tracepb.Span_SPAN_KIND_INTERNAL, parentID)
-	late.EndTimeUnixNano = r.getUnixNano()
-	r.exportSpans(ctx, &visit{host: host, input: inputStock, isUnreferenced: true, spans: []*tracepb.Span{late}, endTime: r.getElapsed()})
+func (r *request) runLateVisit(ctx context.Context, late *visit, parentID []byte) {
+	late.inbound, late.depth, late.isUnreferenced = sdk.CallContext{TraceID: r.traceID, ParentSpanID: [8]byte(parentID)}, maxCallDepth, true
+	r.runVisit(ctx, late)
 }
 
 func (r *request) pollUntilFinished(ctx context.Context) {
