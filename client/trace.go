@@ -57,8 +57,8 @@ type Trace struct {
 	RootService string  `json:"root_service,omitempty"`
 	RootName    string  `json:"root_name,omitempty"`
 	DurationMS  float64 `json:"duration_ms"`
-	// ResourceHosts names the host of each element of ResourceSpans. GetTrace sets it.
-	ResourceHosts []string `json:"resource_hosts,omitzero"`
+	// SpanHosts names the host of each span, in the order of ResourceSpans. GetTrace sets it.
+	SpanHosts []SpanRun `json:"span_hosts"`
 	// ResourceSpans is the spans as an OTLP/JSON array. GetTrace sets it.
 	ResourceSpans json.RawMessage `json:"resourceSpans,omitzero"`
 	// Protobuf is the spans as an OTLP TracesData message. GetTraces sets it.
@@ -82,6 +82,26 @@ type Host struct {
 	Host      string    `json:"host"`
 	SpanCount int       `json:"span_count"`
 	PinnedAt  time.Time `json:"pinned_at"`
+}
+
+// SpanRun is a sequence of consecutive spans from one host.
+type SpanRun struct {
+	Host      string `json:"host"`
+	SpanCount int    `json:"span_count"`
+}
+
+// IterateSpanHosts returns a function whose calls return the host of each span in turn, and then "".
+func (trace *Trace) IterateSpanHosts() (getNextHost func() string) {
+	runs, usedCount := trace.SpanHosts, 0
+	return func() string {
+		for len(runs) > 0 && usedCount >= runs[0].SpanCount {
+			runs, usedCount = runs[1:], 0
+		}
+		if usedCount++; len(runs) == 0 {
+			return ""
+		}
+		return runs[0].Host
+	}
 }
 
 // Missing is a gap or an unverified host. If the host of a gap is unknown, Host holds the record that refers to it.

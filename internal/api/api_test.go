@@ -30,8 +30,8 @@ func TestGetTrace(t *testing.T) {
 	url := startServer(t, newFakeBackend(), "") + "/api/v1/traces/"
 	checkResponse(t, url+"1", 200, `{"trace_id":"00000000000000000000000000000001","status":"complete","evidence":"exact","revision":1,`,
 		`"triggers":[{"name":"slow","host":"agent-0","accepted_at":"1970-01-01T00:00:00.123Z"}]`,
-		`"hosts":[{"host":"agent-0","span_count":1,`, `"missing":[],"warnings":[],`, `"resource_hosts":["agent-0"]`,
-		`"root_service":"shop/web","root_name":"checkout","duration_ms":1.5,"resourceSpans":[{`, `"spanId":"0000000000000001"`)
+		`"hosts":[{"host":"agent-0","span_count":1,`, `"missing":[],"warnings":[],`, `"span_hosts":[{"host":"agent-0","span_count":1}],"resourceSpans":[{`,
+		`"root_service":"shop/web","root_name":"checkout","duration_ms":1.5,`, `"spanId":"0000000000000001"`)
 	checkResponse(t, url+"2", 200, `{"host":"agent-3","reason":"evicted","confirmed":true,"detail":"5 of 12 spans overwritten"}`,
 		`"warnings":[{"kind":"parent_not_found","span_id":"0000000000000009"}]`)
 	checkResponse(t, url+"3", 200, `"status":"collecting"`, `"hosts":[],"missing":[],"warnings":[],`, `"resourceSpans":[]`)
@@ -59,7 +59,7 @@ func TestBatchEqualsSingleReads(t *testing.T) {
 		}
 		expected, _ := api.GetTrace(t.Context(), ids[index])
 		if expected != nil { // The batch format lacks these fields.
-			expected.RootService, expected.RootName, expected.DurationMS, expected.ResourceHosts = "", "", 0, nil
+			expected.RootService, expected.RootName, expected.DurationMS, expected.SpanHosts = "", "", 0, nil
 		}
 		if formatJSON(t, actual) != formatJSON(t, expected) {
 			t.Errorf("batch has %s, expected %s", formatJSON(t, actual), formatJSON(t, expected))

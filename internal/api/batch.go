@@ -35,7 +35,7 @@ func (e endpoints) getTraceBatch(writer http.ResponseWriter, request *http.Reque
 			return nil
 		}
 		stream.Write(client.AppendBatchRecordStart(stream.AvailableBuffer(), trace, spans.GetProtobufSize()))
-		err := spans.ForEachChunk(request.Context(), func(_ string, protobuf []byte) error {
+		err := spans.ForEachChunk(request.Context(), func(protobuf []byte) error {
 			stream.Write(protobuf)
 			return stream.flushIfFull()
 		})

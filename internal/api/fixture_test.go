@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 
+	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/block"
 	"github.com/dalmora-pay/retrace/internal/httpapi"
 	"github.com/dalmora-pay/retrace/internal/manifest"
@@ -124,6 +125,10 @@ func (b *fakeBackend) ListTerms(_ context.Context, kind model.TermKind, prefix s
 }
 
 func (*fakeBackend) GetIndexedAttributes() []string { return []string{"payment.id"} }
+
+func (*fakeBackend) ListUnresolved(context.Context) client.UnresolvedList {
+	return client.UnresolvedList{Unresolved: []client.Unresolved{}}
+}
 
 func (*fakeBackend) GetRecoveryAdvice() string { return "" }
 

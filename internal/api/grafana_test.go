@@ -27,6 +27,7 @@ func TestJaegerTrace(t *testing.T) {
 		`"references":[{"refType":"CHILD_OF","traceID":"00000000000000000000000000000002","spanID":"0000000000000001"}]`,
 		`"startTime":1800000000002000,"duration":5000`, `{"key":"attempt","type":"int64","value":3}`, `{"key":"error","type":"bool","value":true}`,
 		`{"key":"span.kind","type":"string","value":"client"}`, `"fields":[{"key":"event","type":"string","value":"retry"}]`,
+		`{"key":"retrace.host","type":"string","value":"agent-0"}`, `{"key":"retrace.confirmed_loss","type":"string","value":"true"}`,
 		`"processes":{"p1":{"serviceName":"shop/web"`, `"processID":"p1","warnings":["Incomplete trace: host agent-3, evicted`)
 	checkResponse(t, base+"9", 200, `"key":"nan","type":"string"`, `"value":"9007199254740993"`, `"duration":0`)
 	checkResponse(t, base+"5", 404, `{"data":null,"errors":[{"code":404,"msg":`)

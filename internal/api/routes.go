@@ -34,6 +34,7 @@ type Backend interface {
 	// GetIndexedAttributes returns the attribute keys that a search may name.
 	GetIndexedAttributes() []string
 	GetClusterStatus(ctx context.Context) model.ClusterStatus
+	ListUnresolved(ctx context.Context) client.UnresolvedList
 	CheckReady() error
 	GetRecoveryAdvice() string
 }
@@ -74,7 +75,9 @@ func newHandler(dependencies Dependencies, guard *httpapi.Guard) http.Handler {
 	} {
 		mux.Handle(pattern, guard.RequireAndAudit(httpapi.ScopeRead, handler))
 	}
-	mux.Handle("GET /api/v1/status", guard.Require(httpapi.ScopeRead, endpoint(e.getStatus))) // It is polled, and holds no trace data.
+	// These two are polled and return no spans, so they are not audited.
+	mux.Handle("GET /api/v1/status", guard.Require(httpapi.ScopeRead, endpoint(e.getStatus)))
+	mux.Handle("GET /api/v1/unresolved", guard.Require(httpapi.ScopeRead, endpoint(e.listUnresolved)))
 	mux.Handle("POST /api/v1/admin/{operation}", guard.RequireAndAudit(httpapi.ScopeAdmin, endpoint(e.runAdminOperation)))
 	mux.Handle("GET /api/v1/settings", guard.RequireAndAudit(httpapi.ScopeRead, endpoint(e.getSettings)))
 	mux.Handle("PUT /api/v1/settings", guard.RequireAndAudit(httpapi.ScopeAdmin, endpoint(e.putSettings)))
@@ -152,5 +155,10 @@ func newInternalError(cause error) error {
 
 func (e endpoints) getStatus(writer http.ResponseWriter, request *http.Request) error {
 	httpapi.WriteJSON(writer, http.StatusOK, e.Backend.GetClusterStatus(request.Context()))
+	return nil
+}
+
+func (e endpoints) listUnresolved(writer http.ResponseWriter, request *http.Request) error {
+	httpapi.WriteJSON(writer, http.StatusOK, e.Backend.ListUnresolved(request.Context()))
 	return nil
 }

@@ -90,12 +90,12 @@ func (l *jsonList) startElement() *responseStream {
 }
 
 // chunkSource is the signature of assembly.Assembler.ForEachChunk.
-type chunkSource func(ctx context.Context, visit func(host string, protobuf []byte) error) error
+type chunkSource func(ctx context.Context, visit func(protobuf []byte) error) error
 
 // convertChunks calls convert, which appends to the stream, within the readers' share of the processors.
-func (s *responseStream) convertChunks(forEachChunk chunkSource, convert func(host string, protobuf []byte) error) error {
-	return forEachChunk(s.ctx, func(host string, protobuf []byte) error {
-		if err := s.budget.RunTask(s.ctx, func() error { return newInternalError(convert(host, protobuf)) }); err != nil {
+func (s *responseStream) convertChunks(forEachChunk chunkSource, convert func(protobuf []byte) error) error {
+	return forEachChunk(s.ctx, func(protobuf []byte) error {
+		if err := s.budget.RunTask(s.ctx, func() error { return newInternalError(convert(protobuf)) }); err != nil {
 			return err
 		}
 		return s.flushIfFull()

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"net/http"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/assembly"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpjson"
@@ -19,21 +17,15 @@ func (e endpoints) getTrace(writer http.ResponseWriter, request *http.Request) e
 		}
 		stream.Truncate(stream.Len() - len("}"))
 		stream.WriteString(`,"resourceSpans":[`)
-		resources, hosts := jsonList{stream: stream}, []string{}
-		err := stream.convertChunks(spans.ForEachChunk, func(host string, protobuf []byte) error {
+		resources := jsonList{stream: stream}
+		err := stream.convertChunks(spans.ForEachChunk, func(protobuf []byte) error {
 			document, err := otlpjson.ConvertToJSON(protobuf)
-			if err != nil {
-				return err
+			if err == nil {
+				resources.startElement().Write(extractResourceSpans(document))
 			}
-			resources.startElement().Write(extractResourceSpans(document))
-			for len(protobuf) > 0 {
-				_, _, size := protowire.ConsumeField(protobuf)
-				hosts, protobuf = append(hosts, host), protobuf[size:]
-			}
-			return nil
+			return err
 		})
-		stream.writeJSON(`],"resource_hosts":`, hosts)
-		stream.WriteString("}\n")
+		stream.WriteString("]}\n")
 		return err
 	}))
 }

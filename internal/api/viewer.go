@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -30,35 +31,40 @@ func (s *responseStream) convertForViewer(trace *client.Trace, spans *assembly.A
 	if spans.GetProtobufSize() == 0 {
 		var builder otlp.Builder
 		builder.Add(export.EncodeStatusSpan(&header))
-		forEachChunk = func(_ context.Context, visit func(string, []byte) error) error {
-			return visit("", builder.AppendRequest(nil))
+		forEachChunk = func(_ context.Context, visit func([]byte) error) error {
+			return visit(builder.AppendRequest(nil))
 		}
 	}
 	annotation, startUnixNano := export.EncodeAnnotation(trace), cmp.Or(spans.GetStartUnixNano(), uint64(header.AcceptedAtUnixMicro)*1000)
-	return s.convertChunks(forEachChunk, func(host string, protobuf []byte) error {
-		traces, err := decodeAnnotated(protobuf, annotation)
+	getNextHost, host, hostAnnotation := trace.IterateSpanHosts(), "", annotation
+	getNextAnnotation := func() []byte {
+		if next := getNextHost(); next != host {
+			host, hostAnnotation = next, slices.Concat(annotation, export.EncodeHostAnnotation(next))
+		}
+		return hostAnnotation
+	}
+	return s.convertChunks(forEachChunk, func(protobuf []byte) error {
+		traces, err := decodeAnnotated(protobuf, getNextAnnotation)
 		if err != nil {
 			return fmt.Errorf("decode the spans of trace %s: %w", trace.TraceID, err)
 		}
 		for _, resource := range traces.ResourceSpans().All() {
-			if host != "" {
-				resource.Resource().Attributes().PutStr("retrace.host", host)
-			}
 			normalizeResource(resource, startUnixNano)
 		}
 		return convert(traces)
 	})
 }
 
-// decodeAnnotated adds annotation to each resource, and sets its service.name to the name under which search lists it.
-func decodeAnnotated(protobuf, annotation []byte) (ptrace.Traces, error) {
+// decodeAnnotated annotates each span's resource, and sets its service.name to the name under which search lists it.
+func decodeAnnotated(protobuf []byte, getNextAnnotation func() []byte) (ptrace.Traces, error) {
 	var builder otlp.Builder
-	var annotated []byte
+	var annotated, previous []byte
 	var services []string // Parallel to the resources of builder.
 	repaired, repairErr := otlp.RepairUTF8(protobuf)
 	scanErr := otlp.ScanRequest(repaired, func(source *otlp.Source, _ model.TraceID, span []byte) {
-		if annotated == nil || string(annotated[:len(annotated)-len(annotation)]) != string(source.Resource) {
-			annotated, services = slices.Concat(source.Resource, annotation), append(services, string(otlp.GetServiceName(source)))
+		previous, annotated = annotated, append(append(previous[:0], source.Resource...), getNextAnnotation()...)
+		if !bytes.Equal(annotated, previous) {
+			services = append(services, string(otlp.GetServiceName(source)))
 		}
 		builder.Add(&otlp.Source{Resource: annotated, Scope: source.Scope}, span)
 	})

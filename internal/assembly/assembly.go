@@ -35,8 +35,9 @@ type Assembler struct {
 	spanIDs          []uint64
 	duplicateIndexes []int // Ascending, as numbered by forEachStoredSpan.
 	protobufBytes    int
-	protobuf         []byte // The content of cachedChunks.
-	cachedChunks     []cachedChunk
+	protobuf         []byte // The cached chunks.
+	chunkEndOffsets  []int
+	spanHosts        []client.SpanRun
 }
 
 // Assemble is Describe, but also sets Protobuf, which is valid until the next call.
@@ -85,7 +86,7 @@ func (a *Assembler) buildTrace(ctx context.Context, id model.TraceID, stored mod
 	if err != nil {
 		return nil, fmt.Errorf("assemble trace %s: %w", id, err)
 	}
-	trace.TraceID, trace.Warnings = id, append(trace.Warnings, warnings...)
+	trace.TraceID, trace.SpanHosts, trace.Warnings = id, a.spanHosts, append(trace.Warnings, warnings...)
 	return trace, nil
 }
 

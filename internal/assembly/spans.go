@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 
@@ -20,72 +21,71 @@ type part struct {
 	blocks    []byte
 }
 
-type cachedChunk struct{ hostIndex, endOffset int }
-
 // GetProtobufSize returns the sum of the lengths that ForEachChunk yields.
 func (a *Assembler) GetProtobufSize() int { return a.protobufBytes }
 
-// ForEachChunk calls visit with the spans of the last described trace, as OTLP TracesData messages of about 128 KiB that
-// each come from one host. Their concatenation is a TracesData message too. protobuf is valid until visit returns.
-func (a *Assembler) ForEachChunk(ctx context.Context, visit func(host string, protobuf []byte) error) error {
+// ForEachChunk calls visit with the spans of the last described trace, as OTLP TracesData messages of about 128 KiB.
+// Their concatenation is a TracesData message too. protobuf is valid until visit returns.
+func (a *Assembler) ForEachChunk(ctx context.Context, visit func(protobuf []byte) error) error {
 	if a.protobufBytes > len(a.protobuf) {
-		return a.buildChunks(ctx, func(int, []byte) {}, func(hostIndex int, chunk []byte) error { return visit(a.hosts[hostIndex].Host, chunk) })
+		return a.buildChunks(ctx, func(int, []byte) {}, visit)
 	}
 	startOffset := 0
-	for _, chunk := range a.cachedChunks {
-		if err := visit(a.hosts[chunk.hostIndex].Host, a.protobuf[startOffset:chunk.endOffset]); err != nil {
+	for _, endOffset := range a.chunkEndOffsets {
+		if err := visit(a.protobuf[startOffset:endOffset]); err != nil {
 			return err
 		}
-		startOffset = chunk.endOffset
+		startOffset = endOffset
 	}
 	return nil
 }
 
 // measureSpans counts the spans that are not known to be duplicates, lists their IDs, and caches up to maxBytes of them.
 func (a *Assembler) measureSpans(ctx context.Context, maxBytes int) error {
-	a.spanIDs, a.protobuf, a.cachedChunks, a.protobufBytes = a.spanIDs[:0], a.protobuf[:0], a.cachedChunks[:0], 0
+	a.spanIDs, a.protobuf, a.chunkEndOffsets, a.protobufBytes = a.spanIDs[:0], a.protobuf[:0], a.chunkEndOffsets[:0], 0
+	a.spanHosts = make([]client.SpanRun, 0, len(a.hosts))
 	for index := range a.hosts {
 		a.hosts[index].SpanCount = 0
 	}
+	runHostIndex := -1
 	countSpan := func(hostIndex int, span []byte) {
+		if hostIndex != runHostIndex {
+			a.spanHosts, runHostIndex = append(a.spanHosts, client.SpanRun{Host: a.hosts[hostIndex].Host}), hostIndex
+		}
+		a.spanHosts[len(a.spanHosts)-1].SpanCount++
 		a.hosts[hostIndex].SpanCount++
 		a.spanIDs = append(a.spanIDs, a.scanSpanID(span))
 		a.interval = a.interval.Union(a.fields.GetInterval())
 	}
-	return a.buildChunks(ctx, countSpan, func(hostIndex int, chunk []byte) error {
+	return a.buildChunks(ctx, countSpan, func(chunk []byte) error {
 		if a.protobufBytes += len(chunk); a.protobufBytes <= maxBytes {
-			a.protobuf, a.cachedChunks = append(a.protobuf, chunk...), append(a.cachedChunks, cachedChunk{hostIndex, a.protobufBytes})
+			a.protobuf, a.chunkEndOffsets = append(a.protobuf, chunk...), append(a.chunkEndOffsets, a.protobufBytes)
 		}
 		return nil
 	})
 }
 
 // buildChunks decodes the spans that are not known to be duplicates.
-func (a *Assembler) buildChunks(ctx context.Context, visitSpan func(hostIndex int, span []byte), visitChunk func(hostIndex int, chunk []byte) error) error {
-	chunkHostIndex, duplicates := 0, a.duplicateIndexes
+func (a *Assembler) buildChunks(ctx context.Context, visitSpan func(hostIndex int, span []byte), visitChunk func(chunk []byte) error) error {
+	duplicates := a.duplicateIndexes
 	flushChunk := func() error {
-		if a.builder.Count() == 0 {
-			return nil
-		}
 		a.chunk = a.builder.AppendRequest(a.chunk[:0])
 		a.builder.Reset()
-		return visitChunk(chunkHostIndex, a.chunk)
+		return visitChunk(a.chunk)
 	}
 	a.builder.Reset()
-	err := a.forEachStoredSpan(ctx, func(spanIndex, hostIndex int, source *otlp.Source, span []byte) (err error) {
+	err := a.forEachStoredSpan(ctx, func(spanIndex, hostIndex int, source *otlp.Source, span []byte) error {
 		if len(duplicates) > 0 && duplicates[0] == spanIndex {
 			duplicates = duplicates[1:]
 			return nil
 		}
-		if hostIndex != chunkHostIndex || a.builder.Size() >= chunkBytes {
-			err = flushChunk()
-		}
-		chunkHostIndex = hostIndex
-		a.builder.Add(source, span)
 		visitSpan(hostIndex, span)
-		return err
+		if a.builder.Add(source, span); a.builder.Size() >= chunkBytes {
+			return flushChunk()
+		}
+		return nil
 	})
-	if err != nil {
+	if err != nil || a.builder.Count() == 0 {
 		return err
 	}
 	return flushChunk()

@@ -47,7 +47,7 @@ func newRootCommand(version string) *cobra.Command {
 	})
 	addCommandGroup(root, "Run nodes:", newUpCommand(), newAgentCommand(), newCoordinatorCommand())
 	addCommandGroup(root, "Work with traces:", newTriggerCommand(), newGetCommand(), newListCommand(), newDeleteCommand())
-	addCommandGroup(root, "Operate a cluster:", newStatusCommand(), newAdminCommand(), newRulesCommand(), newExportCommand())
+	addCommandGroup(root, "Operate a cluster:", newStatusCommand(), newUnresolvedCommand(), newAdminCommand(), newRulesCommand(), newExportCommand())
 	return root
 }
 

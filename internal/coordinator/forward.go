@@ -48,6 +48,7 @@ func (n *Node) registerPeerHandlers(mux *http.ServeMux) {
 	refusalListOperation.register(n, mux)
 	refusalCommandOperation.register(n, mux)
 	mux.Handle("POST "+nodeStatusPath, peerrpc.NewHandler(n.getNodeStatus))
+	mux.Handle("POST "+nodeUnresolvedPath, peerrpc.NewHandler(n.listLocalUnresolved))
 }
 
 func (o shardOperation[Request, Response]) register(n *Node, mux *http.ServeMux) {

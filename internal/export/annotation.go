@@ -73,6 +73,11 @@ func EncodeAnnotation(trace *client.Trace) []byte {
 	return encodeResource(attributes...)
 }
 
+// EncodeHostAnnotation is like EncodeAnnotation, for the host that held a span.
+func EncodeHostAnnotation(host string) []byte {
+	return encodeResource(newAttribute("retrace.host", host))
+}
+
 func describeMissing(hosts []client.Missing) []*commonpb.KeyValue {
 	var confirmed, unconfirmed []string
 	for _, missing := range hosts {

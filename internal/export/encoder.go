@@ -65,7 +65,7 @@ func (e *traceEncoder) addDifference(ctx context.Context, revisions, exported []
 	part, annotation := tracePart{id: header.TraceID, position: position}, EncodeAnnotation(trace)
 	// An assembled trace starts with the spans of its earlier revisions.
 	if skipCount := countSpans(previous); countSpans(trace) > skipCount {
-		return e.assembler.ForEachChunk(ctx, func(_ string, chunk []byte) error {
+		return e.assembler.ForEachChunk(ctx, func(chunk []byte) error {
 			return e.addChunk(part, e.skipSpans(chunk, &skipCount), annotation)
 		})
 	}

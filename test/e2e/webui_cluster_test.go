@@ -38,6 +38,10 @@ func TestClusterPageFollowsFaults(t *testing.T) {
 	tab.WaitUntil(hasAllTriggers)
 	tab.WaitForText("[aria-label=Unresolved] td", "api.acquirer.example")
 	tab.CheckLayout("cluster")
+	checkOutput(t, "unresolved --url "+cluster.Coordinators[1].APIURL, "api.acquirer.example", "external_destinations", id.String())
+	_, err := viewed.Client.UpdateSettings(newWaitContext(t), []byte(`{"external_destinations": ["*.acquirer.example"]}`))
+	require.NoError(t, err)
+	tab.WaitForText("[aria-label=Unresolved]", "No recent trace")
 
 	tab.SendKeys("[aria-label=Hosts] input", "agent-1")
 	tab.SendKeys("[aria-label=Hosts] th button", kb.Enter)

@@ -47,7 +47,7 @@ interface Trace {
   missing: Missing[];
   warnings: { kind: string; host?: string; span_id?: string }[];
   resourceSpans: ResourceSpans[];
-  resource_hosts: string[];
+  span_hosts: { host: string; span_count: number }[];
 }
 
 interface Summary {
@@ -85,7 +85,7 @@ interface AgentStatus {
   last_heard_at?: string;
 }
 interface TriggerCounts { name: string; accepted: number; refused: number; accepted_per_s: number; refused_per_s: number }
-interface Unresolved { name: string; setting: string; count: number }
+interface Unresolved { name: string; setting: string; count: number; example_trace_id: string }
 interface ClusterStatus {
   cluster_version: number;
   reported_by: string;

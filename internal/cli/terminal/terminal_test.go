@@ -26,7 +26,7 @@ func printSpans(t *testing.T, trace client.Trace, spans ...string) string {
 
 func TestWaterfallListsEverySpanOnce(t *testing.T) {
 	trace := client.Trace{
-		TraceID: client.TraceID{15: 1}, Status: "incomplete", Evidence: "inferred", ResourceHosts: []string{"a"},
+		TraceID: client.TraceID{15: 1}, Status: "incomplete", Evidence: "inferred", SpanHosts: []client.SpanRun{{Host: "b", SpanCount: 2}, {Host: "a", SpanCount: 4}},
 		Missing: []client.Missing{{Host: "agent-3", Reason: "evicted", Confirmed: true, Detail: "1 of 2 spans overwritten"}},
 	}
 	actual := printSpans(t, trace,
@@ -40,8 +40,8 @@ agent-3       evicted  confirmed  -     -            1 of 2 spans overwritten
 
 HOST  SERVICE  SPAN        DURATION  0                           32ns
 a     web      client      32ns      ████████████████████████████████
-a     web        server    20ns      ········████████████████████····
-a     web          child   8ns       ················████████········
+b     web        server    20ns      ········████████████████████····
+b     web          child   8ns       ················████████········
 a     web      own parent  0s        ··█·····························
 a     web      orphan      0s        ·······························█
 a     web        no time   0s        █·······························

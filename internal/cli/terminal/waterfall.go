@@ -39,17 +39,16 @@ func parseSpans(trace *client.Trace) (spans []*spanNode, whole otlp.Interval, er
 	if err != nil {
 		return nil, whole, err
 	}
-	for index, resource := range traces.ResourceSpans().All() {
+	getNextHost := trace.IterateSpanHosts()
+	for _, resource := range traces.ResourceSpans().All() {
 		template := spanNode{service: otlp.UnknownService}
 		if value, found := resource.Resource().Attributes().Get("service.name"); found {
 			template.service = cmp.Or(value.AsString(), otlp.UnknownService)
 		}
-		if index < len(trace.ResourceHosts) {
-			template.host = trace.ResourceHosts[index]
-		}
 		for _, scope := range resource.ScopeSpans().All() {
 			for _, span := range scope.Spans().All() {
-				template.Span, template.interval = span, otlp.NewInterval(uint64(span.StartTimestamp()), uint64(span.EndTimestamp()))
+				template.Span, template.host = span, getNextHost()
+				template.interval = otlp.NewInterval(uint64(span.StartTimestamp()), uint64(span.EndTimestamp()))
 				spans, whole = append(spans, new(template)), whole.Union(template.interval)
 			}
 		}

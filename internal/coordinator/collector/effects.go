@@ -6,6 +6,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
+	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
@@ -72,3 +73,10 @@ func (l *eventLoop) StoreRevision(revision *model.Revision, triggerIndex uint64)
 }
 
 func (l *eventLoop) Reopen(id model.TraceID, host string) { l.intake.reopen(id, host) }
+
+func (l *eventLoop) CountGaps(id model.TraceID, gaps []manifest.Missing) {
+	now := time.Now()
+	for _, gap := range gaps {
+		l.options.Metrics.Unresolved.CountGap(now, id, gap.Reason, gap.Destination)
+	}
+}

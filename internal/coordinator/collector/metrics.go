@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
+	"github.com/dalmora-pay/retrace/internal/coordinator/unresolved"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -22,6 +23,8 @@ type outcomeCounts [model.OutcomeStorageFull + 1]atomic.Uint64
 
 // Metrics is shared by all collectors of a node.
 type Metrics struct {
+	Unresolved unresolved.Counter
+
 	triggers *prometheus.Desc
 	byName   sync.Map // Trigger name to *outcomeCounts.
 	// nameCount is the size of byName.

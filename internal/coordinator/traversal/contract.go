@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
+	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -19,6 +20,8 @@ type Effects interface {
 	StoreRevision(revision *model.Revision, triggerIndex uint64)
 	// Reopen commits a nameless trigger, unless the term ends. host has new records of the trace, or is empty.
 	Reopen(id model.TraceID, host string)
+	// CountGaps receives the gaps of a trace when it first finishes.
+	CountGaps(id model.TraceID, gaps []manifest.Missing)
 }
 
 // Load identifies one read of a trace's revisions.

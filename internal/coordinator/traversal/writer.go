@@ -37,9 +37,12 @@ func (w *writer) storeCollecting(t *trace, isIdle bool) {
 // storeFinished stores the status of a trace that was just assessed, with any held spans.
 func (w *writer) storeFinished(t *trace, gaps []evidence.Gap, exceptions *manifest.Exceptions) {
 	var missing []manifest.Missing
-	if t.wasFinished = true; t.facts.HasGap {
-		missing = w.listGaps(t, gaps)
+	if t.facts.HasGap {
+		if missing = w.listGaps(t, gaps); !t.wasFinished {
+			w.effects.CountGaps(t.id, missing)
+		}
 	}
+	t.wasFinished = true
 	w.describeRecords(t, missing)
 	w.storeWithData(t, t.facts.ComputeStatus(exceptions), exceptions)
 }

@@ -51,9 +51,13 @@ export function createTriggerTable() {
 export function createUnresolvedTable() {
   /** @type {Column<Unresolved>[]} */
   const columns = [
-    createTextColumn('Destination or service', (entry) => entry.name),
+    {
+      title: 'Destination or service',
+      getSortKey: (entry) => entry.name,
+      render: (entry) => createElement('a', { href: `/traces/${entry.example_trace_id}` }, entry.name || '(unknown)'),
+    },
     { title: 'Setting that declares it', getSortKey: (entry) => entry.setting, render: (entry) => createElement('code', {}, entry.setting) },
-    createNumberColumn('Recent gaps', (entry) => entry.count),
+    createNumberColumn('Gaps in 10 min', (entry) => entry.count),
   ];
   const emptyText = 'No recent trace has a call without a callee or a span without its parent.';
   return new TableCard({ title: 'Unresolved', columns, pageSize: 10, emptyText, getFilterText: ({ name }) => name });

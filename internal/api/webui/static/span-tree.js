@@ -24,10 +24,12 @@ function createNode(fields) {
 
 /** Returns the nodes in order of their start. @param {Trace} trace @returns {SpanNode[]} */
 function createSpanNodes(trace) {
-  const nodes = trace.resourceSpans.flatMap(({ resource = {}, scopeSpans = [] }, index) => {
+  const hosts = trace.span_hosts.flatMap(({ host, span_count: length }) => Array.from({ length }, () => host));
+  let spanIndex = 0;
+  const nodes = trace.resourceSpans.flatMap(({ resource = {}, scopeSpans = [] }) => {
     const service = formatAttribute(resource, 'service.name') || 'unknown_service';
     return scopeSpans.flatMap(({ scope = {}, spans = [] }) => spans.map((span) => createNode({
-      span, scope, resource, service, host: trace.resource_hosts[index], name: span.name ?? '',
+      span, scope, resource, service, host: hosts[spanIndex++], name: span.name ?? '',
       hasError: span.status?.code === STATUS_ERROR, startUnixNano: getStartUnixNano(span),
     })));
   }).sort((a, b) => Number(a.startUnixNano - b.startUnixNano));
