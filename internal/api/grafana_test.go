@@ -1,18 +1,23 @@
 package api
 
 import (
+	"encoding/json"
+	"io"
 	"math"
+	"net/http"
 	"net/url"
 	"strings"
 	"testing"
 	"time"
 
+	"go.opentelemetry.io/collector/pdata/ptrace"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
 )
@@ -47,6 +52,46 @@ func TestJaegerSearch(t *testing.T) {
 	checkQuery(t, *backend.lastQuery.Load(),
 		model.Query{From: time.UnixMicro(1000001).UTC(), To: time.UnixMicro(2000000).UTC(), MinDuration: 1200 * time.Millisecond, Limit: 1},
 		map[model.TermKind]string{model.TermService: "web", model.TermTrigger: "slow", model.TermError: "", model.TermAttribute: "payment.id\x007"})
+}
+
+func TestFailureAfterTheFirstByteIsNotAShorterResult(t *testing.T) {
+	backend := newFakeBackend()
+	backend.addTrace(unavailableTrace, nil)
+	backend.addTrace(9, nil, newSpan(strings.Repeat("x", flushBytes), 1, 0))
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, startServer(t, backend, "")+"/jaeger/api/traces", nil)
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	_, err = io.ReadAll(response.Body)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+}
+
+func TestEveryFormatJoinsTheChunksOfALargeTrace(t *testing.T) {
+	const spanCount = 3000
+	backend, name, spans := newFakeBackend(), strings.Repeat("x", 1000), []*tracepb.Span(nil)
+	for index := range spanCount + 100 { // The last 100 are duplicates.
+		spans = append(spans, newSpan(name, 1+index%spanCount, 0))
+	}
+	backend.addTrace(9, nil, spans...)
+	base := startServer(t, backend, "")
+	for _, path := range []string{"/api/v1/traces/9", "/jaeger/api/traces/9", "/tempo/api/v2/traces/9"} {
+		_, body := getResponse(t, base+path, "*/*")
+		require.True(t, json.Valid(body), path)
+		require.Equal(t, spanCount, strings.Count(string(body), name), path)
+	}
+	var tracesData []byte
+	for _, body := getResponse(t, base+"/tempo/api/v2/traces/9", tempoProtobufType); len(body) > 0; {
+		content, length := protowire.ConsumeBytes(body[1:])
+		tracesData, body = append(tracesData, content...), body[1+length:]
+	}
+	batch, err := client.New(base, "").GetTraces(t.Context(), []client.TraceID{otlptest.NewTraceID(9)})
+	require.NoError(t, err)
+	for _, protobuf := range [][]byte{tracesData, batch[0].Protobuf} {
+		traces, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(protobuf)
+		require.NoError(t, err)
+		require.Equal(t, spanCount, traces.SpanCount())
+	}
 }
 
 func TestTempoTrace(t *testing.T) {

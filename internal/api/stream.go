@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
+	"log/slog"
 	"net/http"
 	"time"
 
@@ -59,6 +61,9 @@ func (s *responseStream) flushBuffer() (err error) {
 func (s *responseStream) finishResponse(err error) error {
 	if err != nil && !s.isStarted {
 		return err
+	}
+	if err != nil && !errors.Is(s.ctx.Err(), context.Canceled) {
+		slog.Warn("read failed after its response had started", "error", err)
 	}
 	if err != nil || s.flushBuffer() != nil {
 		panic(http.ErrAbortHandler)
