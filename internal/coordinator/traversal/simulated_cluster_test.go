@@ -316,3 +316,5 @@ func (c *simulatedCluster) Reopen(id model.TraceID, host string) {
 		c.commitTrigger(id, model.Trigger{Host: host})
 	})
 }
+
+func (*simulatedCluster) CountGaps(model.TraceID, []manifest.Missing) {}
