@@ -54,6 +54,8 @@ type Backlog struct {
 	ActiveTraces int
 	// ParkedTraces counts the traces that keep only a small record. ActiveTraces excludes them.
 	ParkedTraces int
+	// InboxDelay is the time for which the oldest unhandled message may have waited.
+	InboxDelay time.Duration
 	// MemoryLoad is the heap that collection uses, relative to its share of the memory limit.
 	MemoryLoad float64
 	// SchedulingDelay is the time for which this measurement was overdue.
@@ -198,5 +200,6 @@ func (c *Controller) computeLoad(traceLimit float64) float64 {
 		float64(c.backlog.ActiveTraces)/maxActiveTraces,
 		float64(c.backlog.ParkedTraces)/maxParkedTraces,
 		c.backlog.MemoryLoad,
+		c.backlog.InboxDelay.Seconds()/burstDelay.Seconds(),
 	)
 }

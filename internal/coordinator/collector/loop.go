@@ -52,6 +52,7 @@ type eventLoop struct {
 	recheckedReturnCount       int
 
 	now                             time.Duration // Shard time.
+	handledUntil                    time.Duration // Every event that entered the inbox before this time has been handled.
 	nextTickAt, shardTimeProposedAt time.Duration
 	timer                           *time.Timer
 	wakeupAt                        time.Duration // When timer fires.
@@ -88,6 +89,7 @@ func (l *eventLoop) run(pending []shard.PendingTrace) {
 	l.options.LeaderCount.Add(1)
 	defer l.options.LeaderCount.Add(-1)
 	l.fleet.copyHosts(l.now)
+	l.handledUntil = l.now
 	for _, trace := range pending {
 		l.engine.ResumeTrace(trace.TraceID, trace.TriggerIndex, trace.Triggers, trace.TriggeredAt)
 	}
@@ -98,8 +100,9 @@ func (l *eventLoop) run(pending []shard.PendingTrace) {
 		case <-l.inbox.wake:
 		case <-l.timer.C:
 		}
-		events = l.inbox.takeEvents(events)
 		l.advanceClock()
+		takenAt := l.now
+		events = l.inbox.takeEvents(events)
 		for i := range events {
 			if i%traversal.PrefetchBatchLength == 0 {
 				l.prefetchEvents(events[i:])
@@ -109,6 +112,7 @@ func (l *eventLoop) run(pending []shard.PendingTrace) {
 				l.runDueTasks()
 			}
 		}
+		l.handledUntil = takenAt
 		l.runDueTasks()
 		l.scheduleWakeup()
 	}
@@ -140,6 +144,7 @@ func (l *eventLoop) advanceClock() {
 	previous := l.now
 	if l.now = l.options.clock.getTime(); l.now-previous > maxClockStep {
 		l.engine.HandlePause(l.now, l.now-previous)
+		l.handledUntil += l.now - previous
 	}
 }
 
@@ -149,7 +154,7 @@ func (l *eventLoop) runDueTasks() {
 		l.nextTickAt = l.getNextMultiple(tickInterval)
 		l.fleet.refreshIfDue(l.now)
 		l.applySettings()
-		l.engine.Tick(l.now)
+		l.engine.Tick(l.now, l.now-l.handledUntil)
 		l.reportBacklog(schedulingDelay)
 		l.proposeShardTime()
 		if l.recheckedReturnCount != l.tracker.ReturnCount {
@@ -260,6 +265,7 @@ func (l *eventLoop) reportBacklog(schedulingDelay time.Duration) {
 		Traces:          stats.AwaitingTraces,
 		Bytes:           stats.UnfetchedBytes + l.segments.countBytes(),
 		ActiveTraces:    stats.ActiveTraces,
+		InboxDelay:      l.now - l.handledUntil,
 		ParkedTraces:    stats.ParkedTraces,
 		MemoryLoad:      l.options.GetMemoryLoad(),
 		SchedulingDelay: schedulingDelay,

@@ -102,7 +102,8 @@ func (t *Trace) ListMissing(gaps []Gap, awaitedIndexes []int, facts *manifest.Fa
 	for _, index := range awaitedIndexes {
 		part := &t.Parts[index]
 		list.add(manifest.Missing{
-			Host: part.Name, Reason: model.ReasonUnreachable, Confirmed: part.Flags&manifest.HostUndelivered != 0, Detail: "no answer before the timeout",
+			Host: part.Name, Reason: model.ReasonUnreachable, Confirmed: part.Flags&manifest.HostUndelivered != 0 && !part.mayRepeatSpans(),
+			Detail: "no answer before the timeout",
 		})
 	}
 	for _, gap := range gaps {
@@ -163,7 +164,7 @@ func (l *missingList) add(missing manifest.Missing) {
 func (l *missingList) addLosses(part *Part) {
 	if part.EvictedSpanCount > 0 {
 		detail := fmt.Sprintf("%d of %d spans overwritten", part.EvictedSpanCount, part.EvictedSpanCount+part.SpanCount)
-		l.add(manifest.Missing{Host: part.Name, Reason: model.ReasonEvicted, Confirmed: true, Detail: detail})
+		l.add(manifest.Missing{Host: part.Name, Reason: model.ReasonEvicted, Confirmed: !part.mayRepeatSpans(), Detail: detail})
 	}
 	for _, loss := range hostLosses {
 		if part.Flags&loss.flag != 0 {

@@ -129,7 +129,7 @@ func (t *Trace) CheckSummary(partIndex int, incarnation uint64, report *model.Re
 		return false
 	}
 	flags := part.Flags
-	if flags&manifest.HostUndelivered != 0 {
+	if flags&manifest.HostUndelivered != 0 && !part.mayRepeatSpans() {
 		flags |= manifest.HostSpansLost
 	}
 	if hasLoss = flags&(manifest.HostUndelivered|manifest.HostRunning) != 0; hasLoss && isBufferLost {
@@ -152,6 +152,12 @@ func (t *Trace) setFlags(part *Part, flags manifest.HostFlags) {
 	setCounted(&wasRunning, flags&manifest.HostRunning != 0, &t.runningCount)
 	part.Flags, t.hostFlags = flags, t.hostFlags|flags
 	t.hasUncounted = t.hasUncounted || flags&manifest.HostUncounted != 0
+}
+
+// mayRepeatSpans reports whether a span that the host counted may be a copy of one that is stored: an exporter's retry, or
+// one in a buffer that was restored from an older copy.
+func (p *Part) mayRepeatSpans() bool {
+	return p.Flags&(manifest.HostUncounted|manifest.HostSummaryReplaced) != 0 && p.SpanCount > 0
 }
 
 // AccountForSpans says that the stream of the part's last report has ended. isReceived is false if it was cut off.

@@ -47,8 +47,10 @@ type exceptionsKey struct {
 	includeAwaited bool
 }
 
-// Refresh updates the state from which waits and exceptions are computed, if that is due.
-func (t *Tracker) Refresh(now time.Duration) {
+// Refresh updates the state from which waits and exceptions are computed, if that is due. inputDelay is the time for
+// which acks may have waited at the leader, which is not the hosts' lag.
+func (t *Tracker) Refresh(now, inputDelay time.Duration) {
+	t.inputDelay = inputDelay
 	age := now - t.summary.refreshedAt
 	if age >= maxRefreshInterval || t.summary.isStale && age >= refreshDelayPerHost*time.Duration(len(t.hosts)) {
 		t.refreshSummary(now)
@@ -99,7 +101,7 @@ func (t *Tracker) refreshSummary(now time.Duration) {
 func (t *Tracker) classifyHosts(now time.Duration) {
 	promptLag, laggingCount := maxPromptLag+t.getInterval(), 0
 	for _, host := range t.hosts {
-		if host.lag = max(now-host.dueSince, 0); host.lag > promptLag && host.lag < maxOverloadLag && !host.HasLeft {
+		if host.lag = max(now-t.inputDelay-host.dueSince, 0); host.lag > promptLag && host.lag < maxOverloadLag && !host.HasLeft {
 			laggingCount++
 		}
 	}

@@ -54,6 +54,7 @@ type Tracker struct {
 	Phase time.Duration
 
 	summary     summary
+	inputDelay  time.Duration
 	overwritten overwrittenSet
 	timedOutAt  time.Duration // When a trace last finished without an awaited host that has not caught up since, or zero.
 	// ReturnCount increases when a host that some trace had stopped waiting for answers again.

@@ -90,10 +90,10 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 		return
 	}
 	e.verifier.recordTrigger(t, fedAt)
-	if trigger.Name == "" || !hasOrigin || len(t.origins) > 0 {
+	if trigger.Name == "" || !hasOrigin || len(t.pins) > 0 {
 		e.loadRevisions(t)
 	}
-	if trigger.Name != "" || hasOrigin {
+	if trigger.Name != "" || hasOrigin || t.parked == nil && t.loadNumber == 0 {
 		e.unparkTrace(t)
 		t.parked = nil
 	}
@@ -132,8 +132,8 @@ func (e *Engine) HandleReport(now time.Duration, host *feed.Host, incarnation ui
 		host.CountUpdate()
 	}
 	t := e.traces.findTrace(report.TraceID)
-	if t == nil || t.isFinishing() {
-		e.reopener.addReport(host, incarnation, report)
+	if t == nil || t.isFinishing() || report.Flags&model.ReportReminder != 0 || report.TriggerIndex < t.firstTriggerIndex {
+		e.handlePin(t, describePin(host, incarnation, report))
 		return
 	}
 	e.unparkTrace(t)
@@ -148,15 +148,23 @@ func (e *Engine) HandleReport(now time.Duration, host *feed.Host, incarnation ui
 func (e *Engine) HandleAck(now time.Duration, host *feed.Host, incarnation uint64, ack *model.FeedAck) {
 	e.now = now
 	for id, t := range e.traces.lookUpTraces(ack.Matches) {
-		if t == nil || t.isFinishing() {
-			e.reopener.addMatch(host, id)
-			continue
-		}
-		e.unparkTrace(t)
-		e.finder.requireHost(t, host)
-		e.advanceTrace(t)
+		e.handlePin(t, describeMatch(host, id))
 	}
 	e.tracker.HandleAck(now, host, incarnation, ack)
+}
+
+// handlePin handles a feed match or a reminder. t may be nil.
+func (e *Engine) handlePin(t *trace, pin reportedPin) {
+	switch {
+	case t == nil || t.isFinishing():
+		e.reopener.addPin(pin)
+	case t.loadNumber != 0:
+		t.pins = replacePin(t.pins, pin)
+	default:
+		e.unparkTrace(t)
+		e.finder.applyReminder(t, &pin)
+		e.advanceTrace(t)
+	}
 }
 
 // HandleCommitted says that the revisions of these traces from Effects.StoreRevision are committed. The caller has
@@ -173,7 +181,7 @@ func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
 		e.traces.removeTrace(t)
 		if t.timerTick = 0; t.triggerIndex > t.storedTriggerIndex { // As if those triggers had arrived after the commit.
 			next := e.createTrace(t.id, t.triggerIndex, t.triggers[0], now)
-			next.triggers, next.origins, next.isNamed = t.triggers, append(next.origins, t.origins...), t.isNamedAgain
+			next.triggers, next.origins, next.isNamed = t.triggers, t.origins, t.isNamedAgain
 			e.loadRevisions(next)
 			e.updateCounts(next)
 		}
@@ -193,10 +201,11 @@ func (e *Engine) HandlePause(now, duration time.Duration) {
 	e.verifier.graceEndsAt = max(e.verifier.graceEndsAt, now+min(duration, replyGrace))
 }
 
-// Tick runs the timers that are due. The caller invokes it about every 10 ms.
-func (e *Engine) Tick(now time.Duration) {
-	e.now = now
-	e.tracker.Refresh(now)
+// Tick runs the timers that are due. The caller invokes it about every 10 ms. inputDelay is the longest time for which a
+// host's message may have waited in the caller's queue, which no timeout counts.
+func (e *Engine) Tick(now, inputDelay time.Duration) {
+	e.now, e.verifier.inputDelay = now, inputDelay
+	e.tracker.Refresh(now, inputDelay)
 	e.timers.fireDue(now, e.reviewTrace)
 	e.fetcher.sendFetches()
 	e.fetcher.removeIdlePeers()
@@ -207,9 +216,8 @@ func (e *Engine) Tick(now time.Duration) {
 func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger model.Trigger, acceptedAt time.Duration) *trace {
 	t := &trace{id: id, firstTriggerIndex: triggerIndex, triggerIndex: triggerIndex, acceptedAtUnixMicro: trigger.AcceptedAtUnixMicro}
 	e.verifier.startPeriod(t, acceptedAt)
-	e.attachCollection(t)
 	e.traces.addTrace(t)
-	t.origins = e.reopener.takeHosts(id)
+	t.pins = e.reopener.removeInquiry(id).pins
 	return t
 }
 
@@ -235,6 +243,6 @@ func (e *Engine) detachCollection(t *trace) {
 
 func (e *Engine) updateCounts(t *trace) {
 	isActive := t.collection != nil
-	setCounted(&t.isAwaiting, isActive && t.isNamed && (t.promptCount > 0 || t.loadNumber != 0), &e.stats.AwaitingTraces)
-	setCounted(&t.isReopened, isActive && !t.isNamed, &e.reopener.activeCount)
+	setCounted(&t.isAwaiting, t.isNamed && (t.loadNumber != 0 || isActive && t.promptCount > 0), &e.stats.AwaitingTraces)
+	setCounted(&t.isReopened, !t.isNamed && (t.loadNumber != 0 || isActive), &e.reopener.activeCount)
 }

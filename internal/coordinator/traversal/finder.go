@@ -54,6 +54,7 @@ func (m *member) isMissing() bool { return m.isUnanswered && m.isRequired || m.i
 type finder struct {
 	*environment
 	fetcher *fetcher
+	release model.Release
 }
 
 // addMember returns the index of the host's member, and sends nothing.

@@ -28,6 +28,7 @@ func (e *Engine) HandleLoaded(now time.Duration, load Load, revisions []model.Re
 		return
 	}
 	t.loadNumber, t.isLoaded = 0, true
+	e.unparkTrace(t)
 	if load.WithData {
 		e.scanRevisions(t, revisions)
 	} else if stored, isValid := decodeLastManifest(revisions); isValid {
@@ -38,7 +39,10 @@ func (e *Engine) HandleLoaded(now time.Duration, load Load, revisions []model.Re
 	for _, source := range t.origins {
 		e.finder.askOrigin(t, source)
 	}
-	t.origins = nil
+	for index := range t.pins {
+		e.finder.applyReminder(t, &t.pins[index])
+	}
+	t.origins, t.pins = nil, nil
 	e.reviewTrace(t)
 }
 
@@ -133,9 +137,13 @@ func (e *Engine) restoreCollection(t *trace, stored *manifest.Manifest, header *
 	}
 }
 
-// unparkTrace gives a parked trace its collection back.
+// unparkTrace gives a trace a collection, with the records that it had when it was parked.
 func (e *Engine) unparkTrace(t *trace) {
 	if t.collection != nil {
+		return
+	}
+	if t.parked == nil {
+		e.attachCollection(t)
 		return
 	}
 	status := manifest.Manifest{Status: model.StatusCollecting, Facts: t.facts}

@@ -37,9 +37,28 @@ type inquiry struct {
 
 // reportedPin describes a host's pin. For a feed match, release.PinID is zero and the content is unknown.
 type reportedPin struct {
-	host    *feed.Host
-	content evidence.Content
-	release model.Release
+	host        *feed.Host
+	incarnation uint64
+	content     evidence.Content
+	release     model.Release
+}
+
+func describeMatch(host *feed.Host, id model.TraceID) reportedPin {
+	return reportedPin{host: host, release: model.Release{TraceID: id, Final: true}}
+}
+
+func describePin(host *feed.Host, incarnation uint64, report *model.Report) reportedPin {
+	return reportedPin{host, incarnation, evidence.GetContent(incarnation, report), model.Release{
+		TraceID: report.TraceID, TriggerIndex: report.TriggerIndex, PinID: report.PinID, Version: report.Version,
+		Offset: report.EndOffset, Final: true,
+	}}
+}
+
+func (p *reportedPin) isMatch() bool { return p.release.PinID == 0 }
+
+// replacePin returns pins with pin as the only one of its host.
+func replacePin(pins []reportedPin, pin reportedPin) []reportedPin {
+	return append(slices.DeleteFunc(pins, func(listed reportedPin) bool { return listed.host == pin.host }), pin)
 }
 
 func (r *reopener) getInquiry(id model.TraceID) *inquiry {
@@ -52,31 +71,12 @@ func (r *reopener) getInquiry(id model.TraceID) *inquiry {
 }
 
 func (r *reopener) addPin(pin reportedPin) {
+	if pin.isMatch() && !r.tracker.IsTriggered(pin.release.TraceID) {
+		r.effects.SendRelease(pin.host, new(pin.release))
+		return
+	}
 	pending := r.getInquiry(pin.release.TraceID)
-	pending.pins = append(slices.DeleteFunc(pending.pins, func(listed reportedPin) bool { return listed.host == pin.host }), pin)
-}
-
-func (r *reopener) addReport(host *feed.Host, incarnation uint64, report *model.Report) {
-	r.addPin(reportedPin{host, evidence.GetContent(incarnation, report), buildFinalRelease(report)})
-}
-
-func (r *reopener) addMatch(host *feed.Host, id model.TraceID) {
-	if dismissal := (model.Release{TraceID: id, Final: true}); r.tracker.IsTriggered(id) {
-		r.addPin(reportedPin{host: host, release: dismissal})
-	} else {
-		r.effects.SendRelease(host, &dismissal)
-	}
-}
-
-// takeHosts ends the inquiry of a trace that has become active, and returns its hosts.
-func (r *reopener) takeHosts(id model.TraceID) (hosts []origin) {
-	if len(r.inquiries) == 0 {
-		return nil
-	}
-	for _, pin := range r.removeInquiry(id).pins {
-		hosts = append(hosts, origin{name: pin.host.Name, hasRecords: pin.release.PinID == 0})
-	}
-	return hosts
+	pending.pins = replacePin(pending.pins, pin)
 }
 
 func (r *reopener) removeInquiry(id model.TraceID) inquiry {
@@ -129,7 +129,7 @@ func (r *reopener) handleLoaded(load Load, revisions []model.Revision) {
 
 // isCoveredBy reports whether a traversal would learn nothing from the pin.
 func (p *reportedPin) isCoveredBy(stored *manifest.Manifest) bool {
-	if p.release.PinID == 0 || slices.Contains(stored.Progress.AwaitedHosts, p.host.Name) {
+	if p.isMatch() || slices.Contains(stored.Progress.AwaitedHosts, p.host.Name) {
 		return false
 	}
 	index := slices.IndexFunc(stored.Hosts, func(host manifest.Host) bool { return host.Name == p.host.Name })

@@ -1,7 +1,6 @@
 package traversal
 
 import (
-	"github.com/dalmora-pay/retrace/internal/coordinator/evidence"
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -9,10 +8,6 @@ import (
 
 // applyReport returns true if the report shows that the trace may have a revision.
 func (f *finder) applyReport(t *trace, host *feed.Host, incarnation uint64, report *model.Report) (mayBeStored bool) {
-	if report.Flags&model.ReportReminder != 0 || report.TriggerIndex < t.firstTriggerIndex {
-		f.applyReminder(t, host, incarnation, report)
-		return false
-	}
 	index := f.addMember(t, host)
 	m := &t.members[index]
 	isNewPin := incarnation != m.incarnation || report.PinID != m.pinID
@@ -39,25 +34,21 @@ func (f *finder) applyReport(t *trace, host *feed.Host, incarnation uint64, repo
 	return m.hasSkipped || report.Flags&model.ReportPreviouslyStored != 0
 }
 
-// applyReminder handles a report that answers no request of this traversal.
-func (f *finder) applyReminder(t *trace, host *feed.Host, incarnation uint64, report *model.Report) {
-	index, content := f.addMember(t, host), evidence.GetContent(incarnation, report)
+// applyReminder handles a feed match, or a report that answers no request of this traversal.
+func (f *finder) applyReminder(t *trace, pin *reportedPin) {
+	host, content := pin.host, &pin.content
+	index := f.addMember(t, host)
 	switch m := &t.members[index]; {
-	case incarnation == m.incarnation && report.PinID == m.pinID && report.Version <= m.version && !m.isReleased:
+	case pin.isMatch():
+		f.requireHost(t, host)
+	case pin.incarnation == m.incarnation && pin.release.PinID == m.pinID && pin.release.Version <= m.version && !m.isReleased:
 	case !content.IsCoveredBy(&t.evidence.Parts[index].Host):
 		f.requireHost(t, host)
 	case t.isModified || t.storingStatus != 0 || m.isAwaited():
 		f.askHost(t, host, false) // The next revision releases the pin.
 	case content.Flags&manifest.HostRunning == 0:
-		release := buildFinalRelease(report)
-		f.effects.SendRelease(host, &release)
-	}
-}
-
-func buildFinalRelease(report *model.Report) model.Release {
-	return model.Release{
-		TraceID: report.TraceID, TriggerIndex: report.TriggerIndex, PinID: report.PinID, Version: report.Version,
-		Offset: report.EndOffset, Final: true,
+		f.release = pin.release
+		f.effects.SendRelease(host, &f.release)
 	}
 }
 

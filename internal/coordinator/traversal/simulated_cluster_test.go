@@ -142,7 +142,7 @@ func (c *simulatedCluster) runFor(duration time.Duration) {
 }
 
 func (c *simulatedCluster) tickLeader() {
-	c.engine.Tick(c.now)
+	c.engine.Tick(c.now, 0)
 	c.tracker.SendDueBatch(c.now, c.state.CountPending() > 0)
 	if c.returnCount != c.tracker.ReturnCount {
 		c.returnCount = c.tracker.ReturnCount

@@ -11,7 +11,7 @@ import (
 
 // trace is the state of one unfinished trace.
 type trace struct {
-	// collection is nil while the trace is parked.
+	// collection is nil while the trace is parked, or only awaits its first load.
 	*collection
 	// parked is not nil if it describes the trace as it is now, and a revision holds all its data.
 	parked *parkedRevision
@@ -20,7 +20,8 @@ type trace struct {
 	timerTick int64 // Zero if no timer is set.
 
 	triggers          []model.Trigger
-	origins           []origin // Those that have not been asked yet.
+	origins           []origin      // Those that have not been asked yet.
+	pins              []reportedPin // Those that hosts reported during a load.
 	firstTriggerIndex uint64
 	triggerIndex      uint64
 	acceptedAt        time.Duration // Of the oldest unfinished trigger.

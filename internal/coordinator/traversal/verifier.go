@@ -38,6 +38,7 @@ type verifier struct {
 	scanner     evidence.Scanner
 	gaps        []evidence.Gap // Of the last call of assessTrace.
 	graceEndsAt time.Duration
+	inputDelay  time.Duration
 }
 
 func (v *verifier) startPeriod(t *trace, acceptedAt time.Duration) {
@@ -107,11 +108,11 @@ func (v *verifier) getGapWait(t *trace, members memberState) time.Duration {
 		}
 	}
 	deadline := min(v.now+members.lagWait, v.getDeadline(t))
-	return max(deadline, t.waitStart+timeout, v.graceEndsAt, v.now) - v.now
+	return max(deadline, t.waitStart+timeout+v.inputDelay, v.graceEndsAt, v.now) - v.now
 }
 
 func (v *verifier) getDeadline(t *trace) time.Duration {
-	return max(t.acceptedAt+finishTimeout, t.fedAt+replyGrace, v.graceEndsAt)
+	return max(t.acceptedAt+finishTimeout, t.fedAt+replyGrace, v.graceEndsAt) + v.inputDelay
 }
 
 // checkFeed returns the time for which the trace waits for its candidates. At zero it also returns the exceptions from
