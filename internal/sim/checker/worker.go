@@ -66,7 +66,10 @@ func (w *worker) checkRequest(request *workload.Request, trace *client.Trace, re
 		answer := w.answers.GetAnswer(ledger.NewKey(request.Index, 0))
 		o.addFinding(w.outcomes.RefusalReasons, answer.String(), func() string { return "on " + w.workload.HostNames[request.Sources[0].Host] })
 	case w.isAfterDrain(trace.FinishedAt): // The revision that was current at the end of the drain is not readable.
-		o.Incomplete, o.Whole = 1, 0
+		o.Incomplete = 1
+		if !o.isUnaffected || slices.ContainsFunc(trace.Hosts, func(host client.Host) bool { return w.isAfterDrain(host.PinnedAt) }) {
+			o.Whole = 0 // The later revision may have added spans.
+		}
 		w.recordMissingReasons(o, []client.Missing{{Reason: "revised_after_drain"}})
 	case trace.Status == client.StatusComplete:
 		o.Complete, o.HostPins, o.SpanBytes = 1, int64(len(trace.Hosts)), w.spanBytes
