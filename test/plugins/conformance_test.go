@@ -205,6 +205,21 @@ func TestPythonForkStartsItsOwnVisits(t *testing.T) {
 	require.Len(t, slices.Compact(slices.Sorted(slices.Values(actual.headers))), len(actual.headers), "distinct H records")
 }
 
+func TestPythonTriggersUnderGevent(t *testing.T) {
+	t.Parallel()
+	driver := pythonLoader.startDriver(t, startMockAgent(t))
+	driver.runCommand(t, command{Op: "patch_with_gevent"})
+	driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindServer})
+	require.Equal(t, "accepted", driver.runCommand(t, command{Op: "trigger", Span: "a", Name: "slow"})["code"])
+}
+
+func TestPythonRemovesInboundBreadcrumb(t *testing.T) {
+	t.Parallel()
+	driver := pythonLoader.startDriver(t, startMockAgent(t))
+	actual := driver.runCommand(t, command{Op: "extract", Headers: buildInboundHeaders("a=1, retrace=" + inboundBreadcrumb + ",b=2")})
+	require.Equal(t, map[string]string{"wsgi": "a=1,b=2", "asgi": "a=1,b=2"}, actual)
+}
+
 func TestNodeRemovesInboundBreadcrumb(t *testing.T) {
 	t.Parallel()
 	driver := nodeLoader.startDriver(t, startMockAgent(t))

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -132,6 +133,7 @@ func startDriverProcess(t testing.TB, arguments []string) *driver {
 
 func (d *driver) runCommand(t testing.TB, c command) (result map[string]string) {
 	t.Helper()
+	defer time.AfterFunc(testutil.Timeout, func() { _ = d.process.Process.Kill() }).Stop()
 	require.NoError(t, json.NewEncoder(d.input).Encode(c))
 	require.NoError(t, d.output.Decode(&result), "response to %s", c.Op)
 	return result

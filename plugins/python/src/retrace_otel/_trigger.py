@@ -37,17 +37,19 @@ class TriggerClient:
     def __init__(self, config: Config, exporter: Exporter) -> None:
         self._config = config
         self._exporter = exporter
-        self._create_pool()
-        os.register_at_fork(after_in_child=self._create_pool)
+        self._reset_pool()
+        os.register_at_fork(after_in_child=self._reset_pool)
 
-    def _create_pool(self) -> None:
-        self._pool = ThreadPoolExecutor(THREAD_COUNT, "retrace-trigger")
+    def _reset_pool(self) -> None:
+        # The pool is created on first use: a pool from before gevent's monkey patching would block the process.
+        self._pool: ThreadPoolExecutor | None = None
         self._slots = threading.Semaphore(MAX_PENDING_TRIGGERS)
 
     def submit_trigger(self, name: str, trace_id: str) -> Future[TriggerResult]:
         body = json.dumps({"trace_id": trace_id, "name": name}).encode()
         if not self._slots.acquire(blocking=False):
             return create_failure("overloaded", f"{MAX_PENDING_TRIGGERS} triggers of this process are pending")
+        self._pool = self._pool or ThreadPoolExecutor(THREAD_COUNT, "retrace-trigger")
         try:
             future = self._pool.submit(self._send_trigger, body, time.monotonic() + REQUEST_TIMEOUT_S)
         except RuntimeError as error:  # The interpreter is exiting, or cannot start a thread.

@@ -4,8 +4,11 @@ import json
 import multiprocessing
 import sys
 
+from gevent import monkey
 from opentelemetry import propagate, trace
 from opentelemetry.context import Context
+from opentelemetry.instrumentation.asgi import asgi_getter
+from opentelemetry.instrumentation.wsgi import wsgi_getter
 from opentelemetry.trace import Link, SpanKind
 
 import retrace_otel
@@ -52,6 +55,14 @@ def set_all_fields(span):
             span.add_event("event", {"count": 1})
 
 
+def extract_request_headers(headers):
+    environment = {f"HTTP_{key.upper()}": value for key, value in headers.items()}
+    scope = {"asgi": {}, "headers": [(key.encode(), value.encode()) for key, value in headers.items()]}
+    propagate.extract(environment, getter=wsgi_getter)
+    propagate.extract(scope, getter=asgi_getter)
+    return {"wsgi": environment["HTTP_TRACESTATE"], "asgi": asgi_getter.get(scope, "tracestate")[0]}
+
+
 def run_command(command):
     result = {}
     match command["op"]:
@@ -70,6 +81,10 @@ def run_command(command):
             child = multiprocessing.get_context("fork").Process(target=serve_requests, args=[command])
             child.start()
             child.join()
+        case "patch_with_gevent":
+            monkey.patch_all(ssl=False)
+        case "extract":
+            result = extract_request_headers(command["headers"])
         case "trigger":
             with trace.use_span(spans.get(command.get("span"), trace.INVALID_SPAN)):
                 result = vars(retrace_otel.trigger(command["name"]).result())
