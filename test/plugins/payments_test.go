@@ -111,10 +111,14 @@ func (d *deployment) checkKilledServices(t *testing.T) {
 		ids[name] = id
 	}
 	for name, id := range ids {
+		expectedEntries := []string{name + " still_running"}
+		if name == "checkout" { // The span that would count as the root is absent.
+			expectedEntries = slices.Insert(expectedEntries, 0, "checkout parent_not_found")
+		}
 		t.Run(name, func(t *testing.T) {
 			d.waitForTrace(t, id, func(trace *client.Trace) error {
 				require.Equal(t, client.StatusIncomplete, trace.Status)
-				return expectMissing(name + " still_running")(trace)
+				return expectMissing(expectedEntries...)(trace)
 			})
 		})
 	}
@@ -161,8 +165,7 @@ func (d *deployment) checkScaleIn(t *testing.T) {
 	oldAgent := service.Agent
 	earlierID := d.requirePayment(t, "", http.StatusOK)
 	oldAgent.Terminate()
-	service.Process.Terminate()
-	<-service.Process.Exited()
+	service.Process.Stop() // After SIGTERM, gunicorn would wait for nginx's idle connections until the agent has left.
 	d.triggerTrace(t, earlierID)
 	service.Agent = d.cluster.Agents[len(stack.ServiceNames)]
 	require.NoError(t, d.StartService(t.Context(), service))
