@@ -25,13 +25,17 @@ type Structure struct {
 // Clone returns a copy with no spare capacity.
 func (s Structure) Clone() Structure { return Structure{slices.Clone(s.links), slices.Clone(s.text)} }
 
-// SaveStructure returns a copy of the Structure that fits the trace which Restore builds from the last Describe.
-func (t *Trace) SaveStructure() Structure {
-	saved := t.Structure.Clone()
+// SaveStructure returns a copy of the Structure that fits the trace which Restore builds from the last Describe. It saves
+// none if client spans show that every call has ended, because a further span is then rare.
+func (t *Trace) SaveStructure() (saved Structure, isSaved bool) {
+	if t.flags&manifest.TraceClosed != 0 && slices.ContainsFunc(t.Structure.links, func(link spanLink) bool { return link.flags&linkCall != 0 }) {
+		return Structure{}, false
+	}
+	saved = t.Structure.Clone()
 	for index := range saved.links {
 		saved.links[index].partIndex = int32(t.Parts[saved.links[index].partIndex].StoredIndex)
 	}
-	return saved
+	return saved, true
 }
 
 // Len returns the count of spans.

@@ -63,7 +63,8 @@ func (w *writer) describeParked(t *trace) {
 
 func (w *writer) saveParked(t *trace) {
 	encoded := slices.Concat(w.records, w.revision.Header.Terms)
-	t.parked = &parkedRevision{w.revision.Header, encoded[:len(w.records)], t.evidence.SaveStructure(), t.hasStructure}
+	structure, isSaved := t.evidence.SaveStructure()
+	t.parked = &parkedRevision{w.revision.Header, encoded[:len(w.records)], structure, t.hasStructure && isSaved}
 	t.parked.header.Terms = encoded[len(w.records):]
 }
 
