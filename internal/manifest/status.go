@@ -74,3 +74,15 @@ func (m *Manifest) ListMissing(shared []byte) ([]Missing, error) {
 	})
 	return missing, nil
 }
+
+// ListUnreachableHosts returns the missing hosts if their return can complete the trace, and otherwise nil.
+func (m *Manifest) ListUnreachableHosts(shared []byte) (names []string) {
+	entries, _ := m.ListMissing(shared) // A read of the trace reports the error.
+	for _, missing := range entries {
+		if missing.Reason != model.ReasonUnreachable {
+			return nil
+		}
+		names = append(names, missing.Host)
+	}
+	return names
+}

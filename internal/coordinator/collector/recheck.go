@@ -13,8 +13,8 @@ const (
 	// recheckDelay lets hosts that return together share one scan, after their own records have been collected.
 	recheckDelay = 2 * time.Second
 	// A scan passes on one page in each recheckPageInterval, while the shard's load is below maxRecheckLoad.
-	recheckPageLength   = 256
-	recheckPageInterval = 250 * time.Millisecond
+	recheckPageLength   = 1024
+	recheckPageInterval = 100 * time.Millisecond
 	maxRecheckLoad      = 0.5
 )
 
@@ -84,12 +84,6 @@ func listUnreachableHosts(revisions []model.Revision) (names []string) {
 		return nil
 	}
 	last := &revisions[len(revisions)-1]
-	stored, _ := manifest.Decode(last.Manifest) // A read of the trace reports these errors.
-	entries, _ := stored.ListMissing(last.Shared)
-	for _, missing := range entries {
-		if missing.Reason == model.ReasonUnreachable {
-			names = append(names, missing.Host)
-		}
-	}
-	return names
+	stored, _ := manifest.Decode(last.Manifest) // A read of the trace reports the error.
+	return stored.ListUnreachableHosts(last.Shared)
 }

@@ -188,9 +188,10 @@ func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
 	}
 }
 
-// Recheck reopens a finished trace if one of the hosts that it lists as unreachable has returned.
+// Recheck reopens a finished trace that lacks only unreachableHosts, if all of them have returned.
 func (e *Engine) Recheck(id model.TraceID, unreachableHosts []string) {
-	if slices.ContainsFunc(unreachableHosts, func(name string) bool { return e.tracker.GetHost(name).IsAwaited() }) && e.traces.findTrace(id) == nil {
+	isAway := func(name string) bool { return !e.tracker.GetHost(name).IsAwaited() }
+	if len(unreachableHosts) > 0 && !slices.ContainsFunc(unreachableHosts, isAway) && e.traces.findTrace(id) == nil {
 		e.reopener.getInquiry(id).needsRecheck = true
 	}
 }

@@ -152,10 +152,8 @@ func (c *simulatedCluster) tickLeader() {
 
 func (c *simulatedCluster) recheckTraces() {
 	for _, trace := range c.traces {
-		for _, missing := range trace.missing {
-			if missing.Reason == model.ReasonUnreachable && trace.revisions[len(trace.revisions)-1].Header.Terms.Contains(model.TermUnreachable, nil) {
-				c.engine.Recheck(trace.id, []string{missing.Host})
-			}
+		if last := len(trace.revisions) - 1; last >= 0 && trace.revisions[last].Header.Terms.Contains(model.TermUnreachable, nil) {
+			c.engine.Recheck(trace.id, trace.manifest.ListUnreachableHosts(trace.revisions[last].Shared))
 		}
 	}
 }

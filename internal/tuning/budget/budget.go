@@ -133,6 +133,7 @@ func (b *Budget) measureLocked() {
 	// Reservations explain between 0 and peakBytes of the heap. Within that range the last estimate stands.
 	b.collectionBytes = min(max(b.collectionBytes, liveBytes-b.peakBytes), liveBytes)
 	b.liveBytes, b.peakBytes = liveBytes, b.reservedBytes
+	b.pacer.addLargeBytes(0, b.collectionBytes)
 }
 
 // Usage is the state of a Budget.

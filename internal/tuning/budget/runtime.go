@@ -17,6 +17,9 @@ const (
 	MinLimitBytes = 128 * bytesize.MB
 	// largeGCPercent is the garbage that may accumulate for each 100 bytes of large reservations.
 	largeGCPercent = 20
+	// The garbage of collection is limited to maxGarbageBytes, or to minGCPercent of its live heap if that is more.
+	maxGarbageBytes = 800 * bytesize.MB
+	minGCPercent    = 60
 )
 
 // processorCount is read before tuning.ScaleProcessors lowers GOMAXPROCS. It follows a container's CPU limit.
@@ -53,13 +56,18 @@ func NewForProcess(limitBytes int64, registry prometheus.Registerer) (*Budget, e
 // pacer keeps large reservations from multiplying: with GOGC=200, a trace of 240 MB would allow 480 MB of garbage.
 type pacer struct {
 	basePercent int // The GC percentage with no large reservation. Unless it is positive, the pacer changes nothing.
+	percent     int
 	largeBytes  int64
 }
 
 func (p *pacer) addLargeBytes(byteCount, collectionBytes int64) {
-	p.largeBytes += byteCount
-	if p.basePercent > 0 {
-		otherBytes := max(collectionBytes, 1)
-		debug.SetGCPercent(int((int64(p.basePercent)*otherBytes + largeGCPercent*p.largeBytes) / (otherBytes + p.largeBytes)))
+	if p.largeBytes += byteCount; p.basePercent <= 0 {
+		return
+	}
+	otherBytes := max(collectionBytes, 1)
+	otherPercent := min(int64(p.basePercent), max(100*maxGarbageBytes/otherBytes, minGCPercent))
+	if percent := int((otherPercent*otherBytes + largeGCPercent*p.largeBytes) / (otherBytes + p.largeBytes)); percent != p.percent {
+		p.percent = percent
+		debug.SetGCPercent(percent)
 	}
 }
