@@ -46,10 +46,15 @@ func forEachLayout(b *testing.B, run func(*testing.B, *testCluster)) {
 	}
 }
 
-// generateSizedTraces returns traces whose header and manifest take about 1 KB at most.
+// generateSizedTraces returns traces whose header and manifest take about 1 KB at most. Smaller ones are status
+// revisions, which have no span data.
 func generateSizedTraces(traceBytes, count int) []model.Revision {
-	revisions := newTraceGenerator((traceBytes - 450) / hostsPerTrace).generateTraces(count)
+	generator := newTraceGenerator((traceBytes - 450) / hostsPerTrace)
+	revisions := generator.generateTraces(count)
 	for index := range revisions {
+		if traceBytes < 1000 {
+			revisions[index].Manifest, revisions[index].Data = generator.generateBytes(300), nil
+		}
 		revisions[index].Manifest = revisions[index].Manifest[:min(len(revisions[index].Manifest), 600)]
 	}
 	return revisions
@@ -65,7 +70,7 @@ func (c *testCluster) storeAsNewTraces(revisions []model.Revision) {
 
 // BenchmarkWrite reports the costs of building, distributing and indexing, summed over all nodes.
 func BenchmarkWrite(b *testing.B) {
-	for _, shape := range []struct{ traceBytes, batchSize int }{{2000, 660}, {22_500, 1}, {22_500, 40}} {
+	for _, shape := range []struct{ traceBytes, batchSize int }{{600, 660}, {2000, 660}, {22_500, 1}, {22_500, 40}} {
 		b.Run(fmt.Sprintf("trace_bytes=%d/batch=%d", shape.traceBytes, shape.batchSize), func(b *testing.B) {
 			forEachLayout(b, func(b *testing.B, cluster *testCluster) {
 				revisions, startCPUTime := generateSizedTraces(shape.traceBytes, shape.batchSize), getProcessCPUTime(b)

@@ -95,11 +95,8 @@ func TestTracesSurviveLossOfAnyNodeOrZone(t *testing.T) {
 				cluster.storeSegments(1+3*index, revisions[12*index:][:12]...)
 			}
 			cluster.waitForEqualPackFiles()
-			overhead := 3.0 // A node that is slow for a moment gives some blobs a narrower code.
-			for _, blob := range cluster.getLeaderShard().getCatalog().ListBlobs() {
-				overhead = min(overhead, float64(len(blob.Fragments))/float64(blob.DataCount))
-			}
-			require.InDelta(t, test.expectedOverhead, overhead, 0.001)
+			state := cluster.getLeaderShard().getCatalog()
+			require.InDelta(t, test.expectedOverhead, float64(cluster.measureFiles(fragmentPattern))/float64(state.GetSize()-state.EndPosition), 0.001)
 			for _, indexes := range test.failures {
 				for _, index := range indexes {
 					cluster.nodes[index].stop()
@@ -116,7 +113,7 @@ func TestTracesSurviveLossOfAnyNodeOrZone(t *testing.T) {
 
 func TestWritesAndReadsAvoidPausedAndFullNodes(t *testing.T) {
 	t.Parallel()
-	cluster := startClusterInZones(t, Config{MinFreeDiskBytes: 8000}, useSmallBlobs, make([]string, 6)...)
+	cluster := startClusterInZones(t, Config{MinFreeDiskBytes: 8000}, useSmallLimits, make([]string, 6)...)
 	revisions := newTraceGenerator(largeBlockBytes).generateTraces(40)
 	cluster.electLeader(2)
 	cluster.storeSegments(2, revisions[:14]...)
@@ -269,7 +266,9 @@ func TestAcceptedLossOfFragmentsMarksExactlyTheirTraces(t *testing.T) {
 	for index := range revisions {
 		revisions[index].Header.Status, revisions[index].Manifest = model.StatusComplete, (&manifest.Manifest{Status: model.StatusComplete}).Append(nil)
 	}
-	cluster.storeSegments(5, revisions...)
+	cluster.storeSegments(5, revisions[:5]...)
+	cluster.electLeader(0)
+	cluster.storeSegments(5, revisions[5:]...)
 	cluster.waitForEqualPackFiles()
 	cluster.replicas[1].stop()
 	cluster.replicas[2].restartEmpty()
@@ -277,6 +276,7 @@ func TestAcceptedLossOfFragmentsMarksExactlyTheirTraces(t *testing.T) {
 	_, err := shard.AcceptDataLoss(t.Context())
 	require.ErrorContains(t, err, "node-1 may hold blob")
 	cluster.replicas[1].restartEmpty()
+	require.NoError(t, os.Remove(cluster.replicas[0].listFiles(fragmentPattern)[0])) // Nothing is left of the first blob.
 	cluster.waitForConnections()
 	_, err = shard.Lookup(t.Context(), listTraceIDs(revisions), true)
 	require.ErrorContains(t, err, "fewer than")

@@ -32,6 +32,7 @@ type lifecycleFixture struct {
 
 func useSmallBlobs(node *Node) {
 	node.packBytes = min(node.packBytes, 128<<10)
+	node.minSlowDelay = time.Minute // A busy test machine must not change the layouts.
 	node.maintenanceInterval = 10 * time.Millisecond
 }
 

@@ -62,9 +62,10 @@ type Node struct {
 	holders     *erasure.Cluster
 	disk        diskState
 
-	// Tests replace these before OpenShard.
+	// Tests replace these before Start.
 	packBytes           int64
 	maintenanceInterval time.Duration
+	minSlowDelay        time.Duration
 	measureDisk         func(directory string) (filesystem.Usage, error)
 
 	mutex  sync.Mutex
@@ -79,7 +80,7 @@ func NewNode(config Config, nodeName string, network *transport.Network, mux *ht
 	}
 	node := &Node{
 		config: config, name: nodeName, network: network, mux: mux, scrubReader: scrub.NewReader(), taskGroup: newTaskGroup(logger), metrics: newMetrics(registry),
-		packBytes: config.getPackBytes(), maintenanceInterval: 250 * time.Millisecond,
+		packBytes: config.getPackBytes(), maintenanceInterval: 250 * time.Millisecond, minSlowDelay: 250 * time.Millisecond,
 		measureDisk: filesystem.GetUsage, shards: make(map[string]*Shard),
 	}
 	if config.Backend == BackendS3 {
@@ -98,7 +99,7 @@ func (node *Node) Start(directory string, coordinator Coordinator) {
 	node.coordinator = coordinator
 	node.holders = erasure.NewCluster(erasure.ClusterOptions{
 		LocalName: node.name, Network: node.network, IsDiskLow: node.disk.isLow.Load, Logger: node.logger,
-		GetTopology: coordinator.GetStorageTopology, MinParity: node.config.Parity,
+		GetTopology: coordinator.GetStorageTopology, MinParity: node.config.Parity, MinSlowDelay: node.minSlowDelay,
 		Disk: &fragment.Disk{
 			Directory: directory, ScrubReader: node.scrubReader, HasSpace: node.disk.hasSpace, Logger: node.logger, CorruptBytes: node.metrics.corruptBytes,
 		},

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/fragment"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
 	"github.com/dalmora-pay/retrace/internal/transport"
@@ -40,6 +41,8 @@ type ClusterOptions struct {
 	GetTopology func() Topology
 	// MinParity is the number of nodes whose loss a blob survives, if that exceeds a minority of a shard's replicas.
 	MinParity int
+	// MinSlowDelay is the latency below which no node is slow.
+	MinSlowDelay time.Duration
 	// IsDiskLow reports whether this node should get no new blobs.
 	IsDiskLow func() bool
 	Logger    *slog.Logger
@@ -66,6 +69,7 @@ type Cluster struct {
 	ClusterOptions
 	incarnation uint64
 	rebuilds    *semaphore.Weighted
+	latencies   latencyTracker
 	polls       sync.WaitGroup
 
 	mutex     sync.Mutex
@@ -150,6 +154,26 @@ func (c *Cluster) listWritable() (*placement, []string) {
 	now := time.Now()
 	return c.placement, slices.DeleteFunc(slices.Clone(c.placement.ring), func(name string) bool {
 		return !c.nodes[name].isResponsive(now) || c.nodes[name].status.IsDiskLow
+	})
+}
+
+// recordLatency ignores the local node, whose writes need no network.
+func (c *Cluster) recordLatency(name string, latency time.Duration) {
+	if name != c.LocalName {
+		c.latencies.recordLatency(time.Now(), name, latency)
+	}
+}
+
+// avoidSlowNode reports whether a write that has waited this long for pending should be repeated on other nodes.
+func (c *Cluster) avoidSlowNode(pending []catalog.Fragment, waited time.Duration) bool {
+	for _, stored := range pending {
+		c.recordLatency(stored.Node, waited)
+	}
+	now := time.Now()
+	return slices.ContainsFunc(pending, func(stored catalog.Fragment) bool {
+		delay, isKnown := c.latencies.getSlowDelay(now, stored.Node)
+		node := c.getNode(stored.Node)
+		return !node.isResponsive(now) || isKnown && waited >= max(delay, c.MinSlowDelay) && c.avoidNode(stored.Node, true, errSlowWrite)
 	})
 }
 

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// hedgeTimeout is how long a read waits for a node before it uses the parity.
-	hedgeTimeout = 500 * time.Millisecond
+	// minHedgeTimeout is how long a read waits for a node before it uses the parity, unless all nodes are slow.
+	minHedgeTimeout = 500 * time.Millisecond
 	// maxWindowBytes bounds what one round of reconstruction reads from each fragment.
 	maxWindowBytes = 4 << 20
 )
@@ -74,7 +74,8 @@ type payloadReader struct {
 // ReadPayloads attaches the payload of each page, with one request to each node while all are intact. It reconstructs
 // a payload whose node is slow or down, or whose checksum is wrong.
 func (s *Shard) ReadPayloads(ctx context.Context, state *catalog.Catalog, pages []*segment.Page) error {
-	reader := payloadReader{shard: s, stallTimeout: hedgeTimeout, failures: make(map[string]error), ranges: make(map[string][]fragment.Range)}
+	slowDelay, _ := s.cluster.latencies.getSlowDelay(time.Now(), "")
+	reader := payloadReader{shard: s, stallTimeout: max(minHedgeTimeout, slowDelay), failures: make(map[string]error), ranges: make(map[string][]fragment.Range)}
 	reads, now := make([]*payloadRead, len(pages)), time.Now()
 	for index, page := range pages {
 		stripe := page.Payload.Stripe

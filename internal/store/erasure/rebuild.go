@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -98,21 +99,19 @@ func (c *blobContent) encodeFiles(logID uint64, rebuilt *catalog.Blob, erased ca
 			c.files[index] = make([]byte, c.blob.Extents.GetEnd())
 		}
 	}
-	var encoded []catalog.Extent
+	// Consecutive stripes of which no piece is left become one stripe of zeros, so that the new files pass the scrub.
+	for _, lost := range c.blob.Extents.Subtract(catalog.NewExtentSet(slices.Collect(maps.Keys(c.stripes)))) {
+		c.stripes[lost] = 0
+	}
 	for stripe, valid := range c.stripes {
 		if err := c.encodeStripe(logID, rebuilt, stripe, valid, erased); err != nil {
 			return err
 		}
-		encoded = append(encoded, stripe)
 	}
-	holes := catalog.ExtentSet{{End: c.blob.Extents.GetEnd()}}.Subtract(catalog.NewExtentSet(encoded))
-	for _, hole := range holes {
+	for _, hole := range (catalog.ExtentSet{{End: c.blob.Extents.GetEnd()}}).Subtract(c.blob.Extents) {
 		for _, file := range c.files {
 			clear(file[hole.Start:hole.End])
 		}
-	}
-	for _, lost := range holes.Intersect(c.blob.Extents) {
-		rebuilt.Lost = rebuilt.Lost.Add(rebuilt.GetDataExtent(lost, catalog.Extent{End: lost.Length() * int64(rebuilt.DataCount)}))
 	}
 	return nil
 }

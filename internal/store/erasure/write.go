@@ -15,12 +15,9 @@ import (
 )
 
 const (
-	maxWriteAttempts = 4
-	// A piece is slow after slowFactor times the time in which half of its stripe became durable, within these bounds.
-	slowFactor   = 4
-	minSlowDelay = 250 * time.Millisecond
-	maxSlowDelay = 1500 * time.Millisecond
-	// slowDelayPerByte extends both bounds for a large piece. It equals 50 MB/s.
+	maxWriteAttempts  = 4
+	slowCheckInterval = 50 * time.Millisecond
+	// slowDelayPerByte is the part of a piece's latency that does not count toward slowness. It equals 50 MB/s.
 	slowDelayPerByte = 20 * time.Nanosecond
 )
 
@@ -93,32 +90,29 @@ func (s *Shard) writePieces(ctx context.Context, allocated *allocation, pieces [
 		})
 	}
 	sizeDelay := time.Duration(allocated.extent.Length()) * slowDelayPerByte
-	slowTimer := time.NewTimer(maxSlowDelay + sizeDelay)
+	slowTimer := time.NewTimer(sizeDelay + slowCheckInterval)
 	defer slowTimer.Stop()
-	isDurable := make([]bool, len(pieces))
-	for durableCount := 0; durableCount < len(pieces); {
+	pending := slices.Clone(allocated.Fragments)
+	for len(pending) > 0 {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-slowTimer.C:
-			for index, stored := range allocated.Fragments {
-				if !isDurable[index] && s.cluster.avoidNode(stored.Node, true, errSlowWrite) {
-					return errSlowWrite
-				}
+			if s.cluster.avoidSlowNode(pending, time.Since(startTime)-sizeDelay) {
+				return errSlowWrite
 			}
-			slowTimer.Reset(minSlowDelay)
+			slowTimer.Reset(slowCheckInterval)
 		case finished := <-results:
+			stored := allocated.Fragments[finished.index]
 			if finished.err != nil {
 				if ctx.Err() == nil {
-					s.cluster.avoidNode(allocated.Fragments[finished.index].Node, false, finished.err)
+					s.cluster.avoidNode(stored.Node, false, finished.err)
 				}
 				return finished.err
 			}
-			isDurable[finished.index] = true
-			if durableCount++; durableCount == (len(pieces)+1)/2 {
-				elapsed := time.Since(startTime)
-				slowTimer.Reset(min(max(slowFactor*elapsed, minSlowDelay), maxSlowDelay) + sizeDelay - elapsed)
-			}
+			s.cluster.recordLatency(stored.Node, time.Since(startTime)-sizeDelay)
+			index := slices.Index(pending, stored)
+			pending = slices.Delete(pending, index, index+1)
 		}
 	}
 	return nil
