@@ -85,6 +85,11 @@ func (t *Trace) AddPart(key model.HostKey, name string) int {
 	return len(t.Parts) - 1
 }
 
+// AddSpanBytes says that the trace has received further spans, of this uncompressed size.
+func (t *Trace) AddSpanBytes(byteCount uint64) {
+	t.SpanBytes, t.flags = t.SpanBytes+byteCount, t.flags&^manifest.TraceClosed
+}
+
 // IsRunning reports whether some visit has not ended.
 func (t *Trace) IsRunning() bool { return t.runningCount > 0 }
 

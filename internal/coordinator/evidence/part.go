@@ -73,14 +73,21 @@ func computeSummaryTag(incarnation, summaryID uint64) uint32 {
 
 // IsCoveredBy reports whether a host's part already has every record of c.
 func (c *Content) IsCoveredBy(host *manifest.Host) bool {
-	flags := c.Flags
-	if flags&manifest.HostHistoryExpired != 0 {
-		flags &^= truncationFlags // The host has forgotten records that the part has, so it may also list fewer.
-	} else if c.SummaryTag != 0 && (c.VisitCount != host.VisitCount || c.CallCount != host.CallCount) {
-		return false
+	if c.SummaryTag == 0 || c.SummaryTag != host.SummaryTag || c.AccountedSpanCount > host.AccountedSpanCount {
+		return c.SummaryTag == 0
 	}
-	return c.SummaryTag == 0 || c.SummaryTag == host.SummaryTag && c.AccountedSpanCount == host.AccountedSpanCount &&
-		host.Flags&(flags|manifest.HostRunning) == flags
+	flags := c.Flags
+	switch {
+	case c.AccountedSpanCount < host.AccountedSpanCount: // A delayed answer to a fetch.
+		return true
+	case flags&manifest.HostHistoryExpired != 0: // The host has forgotten records that the part has, so it may list fewer.
+		flags &^= truncationFlags
+	case c.VisitCount != host.VisitCount || c.CallCount != host.CallCount:
+		return c.VisitCount <= host.VisitCount && c.CallCount <= host.CallCount
+	case flags&^host.Flags&manifest.HostRunning != 0: // The same visits have ended since.
+		return true
+	}
+	return host.Flags&(flags|manifest.HostRunning) == flags
 }
 
 // AddReport merges everything in a host's report except its data, and reports whether that added a record or a loss.

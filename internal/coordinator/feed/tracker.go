@@ -163,8 +163,20 @@ func (t *Tracker) prepareBatch(now time.Duration, from uint64, maxKeyCount int) 
 	}
 }
 
-// CountUpdate counts a report without model.ReportAnswer.
-func (h *Host) CountUpdate() { h.updateCount++ }
+// RecordReport must precede the handling of each report.
+func (t *Tracker) RecordReport(now time.Duration, host *Host, incarnation uint64, flags model.ReportFlags) {
+	if t.checkIncarnation(now, host, incarnation); flags&model.ReportAnswer == 0 {
+		host.updateCount++
+	}
+}
+
+// checkIncarnation discards the progress of a host that has lost its buffer, and with it the pins of its matches.
+func (t *Tracker) checkIncarnation(now time.Duration, host *Host, incarnation uint64) {
+	if host.hasAnswered && host.incarnation != incarnation {
+		host.stream, host.progress = stream{}, progress{-manifest.MaxTime, -manifest.MaxTime}
+		t.refreshSummary(now)
+	}
+}
 
 // HandleAck records what an ack proves, and starts a replay if the host has missed a batch or lost a message. The caller
 // has handled ack.Matches.
@@ -172,7 +184,7 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, incarnation uint64, a
 	for _, overwritten := range ack.Overwritten {
 		t.RecordOverwritten(overwritten.Key, host, now-overwritten.Age)
 	}
-	if !host.hasAnswered || host.incarnation != incarnation {
+	if t.checkIncarnation(now, host, incarnation); !host.hasAnswered {
 		host.stream = stream{incarnation: incarnation, hasAnswered: true, position: t.firstPosition, ackNumber: ack.Number}
 	}
 	isContiguous := ack.Number == host.ackNumber+1 && ack.UpdateCount == host.updateCount

@@ -128,9 +128,8 @@ func (e *Engine) ResumeTrace(id model.TraceID, triggerIndex uint64, triggers []m
 // HandleReport applies an answer, an update or a reminder. The engine keeps report.Data, which must not change, and
 // nothing else of the report.
 func (e *Engine) HandleReport(now time.Duration, host *feed.Host, incarnation uint64, report *model.Report) {
-	if e.now = now; report.Flags&model.ReportAnswer == 0 {
-		host.CountUpdate()
-	}
+	e.now = now
+	e.tracker.RecordReport(now, host, incarnation, report.Flags)
 	t := e.traces.findTrace(report.TraceID)
 	if t == nil || t.isFinishing() || report.Flags&model.ReportReminder != 0 || report.TriggerIndex < t.firstTriggerIndex {
 		e.handlePin(t, describePin(host, incarnation, report))

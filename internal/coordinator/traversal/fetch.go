@@ -148,10 +148,11 @@ func (f *fetcher) receiveData(t *trace, index int, report *model.Report) {
 	}
 	if hasCapacity && report.DataOffset <= offset && offset < dataEnd && !t.isOversized {
 		blocks := report.Data[offset-report.DataOffset:]
-		spanBytes := t.evidence.SpanBytes + uint64(len(blocks))*report.SpanBytes/max(report.EndOffset, dataEnd)
-		if t.isOversized = spanBytes > f.MaxTraceBytes; !t.isOversized {
+		spanBytes := uint64(len(blocks))*report.SpanBytes/max(report.EndOffset, dataEnd)
+		if t.isOversized = t.evidence.SpanBytes+spanBytes > f.MaxTraceBytes; !t.isOversized {
 			f.holdChunk(t, chunk{index, blocks})
-			offset, t.evidence.SpanBytes = dataEnd, spanBytes
+			t.evidence.AddSpanBytes(spanBytes)
+			offset = dataEnd
 		}
 	}
 	isCutOff := t.isOversized && offset < endOffset

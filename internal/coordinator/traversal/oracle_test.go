@@ -121,6 +121,9 @@ func (s *randomSchedule) checkListedHost(r *simulatedRequest, missing manifest.M
 	if missing.Confirmed && !lacksSpan {
 		s.reportViolation("trace %d confirms a loss on %s, but has all its spans", r.id[15], host.Name)
 	}
+	if missing.Reason == model.ReasonStillRunning && r.hasVisit(func(visit *simulatedVisit) bool { return visit.host == host && visit.end > s.now-2*time.Second }) {
+		return // The end record follows the last span, and may still be in flight.
+	}
 	mayLackRecord := func(visit *simulatedVisit) bool { return !r.isWhole(visit) || s.faults[visit.host].endsAt > 0 }
 	hasAbsentNeighbor := r.hasVisit(func(visit *simulatedVisit) bool {
 		return visit.call != nil && (visit.host == host && mayLackRecord(visit.call.caller) || visit.call.caller.host == host && mayLackRecord(visit))

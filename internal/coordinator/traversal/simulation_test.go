@@ -32,6 +32,12 @@ func TestSimulation(t *testing.T) {
 	t.Log(outcomes)
 }
 
+func TestSchedulesThatFoundBugs(t *testing.T) {
+	for _, seed := range []uint64{1000013, 5002140, 10000370, 16000099, 100602174, 102970893, 103186273, 104284688} {
+		requireNoViolation(t, seed)
+	}
+}
+
 func requireNoViolation(t *testing.T, seed uint64) *randomSchedule {
 	t.Helper()
 	schedule := runSchedule(seed)
