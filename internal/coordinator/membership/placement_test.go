@@ -106,12 +106,28 @@ func TestDefaultPlacementIsEvenAndGrowsWithFewMoves(t *testing.T) {
 		if leaderSpread != 0 || replicaSpread != 0 {
 			t.Errorf("%+v: leader counts differ by %d and replica counts by %d", size, leaderSpread, replicaSpread)
 		}
+		replicasPerNode := 3 * len(topology.Shards) / size.nodeCount
 		for _, removed := range []string{"", "node-1"} {
 			next, err := topology.changeNodes(removed, &Node{"new", nodes[1].Zone, "new"})
 			require.NoError(t, err)
-			if moveCount := countMoves(topology, next); moveCount < 4 || moveCount > 6 || computeSpread(next.Nodes, listLeaders(next.Shards)) > 1 {
-				t.Errorf("%+v, removed=%q: expected 4 to 6 moves and even leaders, actual %d moves to %v", size, removed, moveCount, next.Shards)
+			if moveCount := countMoves(topology, next); moveCount < 4 || moveCount > replicasPerNode || computeSpread(next.Nodes, listLeaders(next.Shards)) > 1 {
+				t.Errorf("%+v, removed=%q: expected 4 to %d moves and even leaders, actual %d moves to %v", size, removed, replicasPerNode, moveCount, next.Shards)
 			}
+		}
+	}
+}
+
+func TestEveryNodeLeadsAShardAsADefaultClusterGrowsTo24(t *testing.T) {
+	for _, zoneCount := range []int{1, 3} {
+		nodes := createNodes(24, zoneCount)
+		topology, err := newTopology("cluster", nodes[:3], 0, 0)
+		require.NoError(t, err)
+		for _, node := range nodes[3:] {
+			topology, err = topology.changeNodes("", &node)
+			require.NoError(t, err)
+			leaders := listLeaders(topology.Shards)
+			require.LessOrEqual(t, computeSpread(topology.Nodes, leaders), 1)
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(leaders))), len(topology.Nodes))
 		}
 	}
 }

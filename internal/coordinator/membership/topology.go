@@ -75,10 +75,20 @@ func formatGroupName(group int) string {
 	return fmt.Sprintf("shard-%d", group)
 }
 
+// getDefaultShardCount gives each node the same number of shards, and at least two. A replicated cluster gets enough
+// for each of 24 nodes to lead one, because the count cannot change later.
+func getDefaultShardCount(nodeCount int) int {
+	const minReplicatedShardCount = 24
+	if nodeCount < 3 {
+		return 2 * nodeCount
+	}
+	return nodeCount * max(2, (minReplicatedShardCount+nodeCount-1)/nodeCount)
+}
+
 // newTopology places shardCount shards on nodes. A zero count selects its default.
 func newTopology(clusterID string, nodes []Node, shardCount, replicaCount int) (*Topology, error) {
 	if shardCount == 0 {
-		shardCount = 2 * len(nodes)
+		shardCount = getDefaultShardCount(len(nodes))
 	}
 	if replicaCount == 0 {
 		replicaCount = min(3, len(nodes))
