@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,8 +20,24 @@ func newNodeError(node *yaml.Node, format string, arguments ...any) error {
 	return fmt.Errorf("line %d: %s", node.Line, fmt.Sprintf(format, arguments...))
 }
 
+// jsonEscape matches a surrogate pair, or else any escape, so that a match never starts at an escaped backslash.
+var jsonEscape = regexp.MustCompile(`(?i)\\ud[89ab][0-9a-f]{2}\\ud[c-f][0-9a-f]{2}|\\.`)
+
+// decodeSurrogatePairs removes the one form of valid JSON that is not YAML.
+func decodeSurrogatePairs(text []byte) []byte {
+	return jsonEscape.ReplaceAllFunc(text, func(escape []byte) []byte {
+		if decoded := ""; len(escape) > 2 && json.Unmarshal(fmt.Appendf(nil, `"%s"`, escape), &decoded) == nil {
+			return []byte(decoded)
+		}
+		return escape
+	})
+}
+
 // parseDocument returns the root of the only non-empty YAML document of text. JSON is YAML.
 func parseDocument(text []byte) (root *yaml.Node, err error) {
+	if json.Valid(text) {
+		text = decodeSurrogatePairs(text)
+	}
 	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
 		var document yaml.Node
 		switch err := decoder.Decode(&document); {
@@ -30,7 +47,7 @@ func parseDocument(text []byte) (root *yaml.Node, err error) {
 			// Decoding refuses duplicate keys, alias cycles and excessive aliasing.
 			return root, root.Decode(new(any))
 		case err != nil:
-			return nil, fmt.Errorf("%w (a value that starts with * or @ needs quotes)", err)
+			return nil, fmt.Errorf("%w (indent with plain spaces; a value that starts with * or @ needs quotes)", err)
 		case document.Content[0].ShortTag() == nullTag:
 		case root != nil:
 			return nil, newNodeError(&document, "expected one YAML document, found a second")

@@ -159,7 +159,7 @@ func parseTriggerLimits(node *yaml.Node) (any, error) {
 		if strings.EqualFold(value.Value, "mute") || strings.EqualFold(value.Value, "muted") {
 			limit = 0
 		} else if isValid := value.Decode(&limit) == nil && limit >= 0 && limit <= maxTriggerLimit; !isValid {
-			return nil, newNodeError(value, "the limit of %q is not mute or a number of triggers per second from 0 to %.0f", name, maxTriggerLimit)
+			return nil, newNodeError(value, "the limit of %q is not mute or an unquoted number of triggers per second from 0 to %.0f", name, maxTriggerLimit)
 		}
 		limits[name] = limit
 	}

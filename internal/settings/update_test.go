@@ -113,3 +113,8 @@ func TestVersionOfAnotherClusterOrALaterRevisionSupersedes(t *testing.T) {
 		require.Equal(t, expected, offered.Supersedes(applied), offered)
 	}
 }
+
+func TestJSONWithSurrogatePairsIsRead(t *testing.T) {
+	actual := applyDocument(t, NewDefault(), `{"edge_services": ["\ud83d\ude00", "\\ud83d\\ude00"]}`).EdgeServices
+	require.Equal(t, []string{"\U0001F600", `\ud83d\ude00`}, actual)
+}
