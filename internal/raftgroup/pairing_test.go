@@ -52,7 +52,10 @@ func TestRolledBackLeaderOfPairGetsEveryCommandFromItsPartner(t *testing.T) {
 	c, _ := startPairedCluster(t)
 	oldLog := c.nodes[0].readFile(logFile)
 	c.commitCommands(5, c.nodes...)
+	c.isolateNode(c.nodes[1])
 	rebootNode(c.nodes[0], oldLog)
+	c.waitForReason(c.nodes[0], "which a peer holds")
+	c.clearFaults()
 	c.verifyReplicas(c.nodes[:2]...)
 }
 
@@ -88,4 +91,11 @@ func TestFormerPartnerDoesNotVerifyRolledBackReplica(t *testing.T) {
 	c.requireStable("the rolled-back replica is not ready", func() bool { return !c.nodes[1].getStatus().Ready })
 	startNodes(c.nodes[2])
 	c.verifyReplicas(c.nodes...)
+}
+
+func TestMessageOfAThirdReplicaEndsAWitness(t *testing.T) {
+	state := pairing{witness: witness{ReplicaID: 2, requestTick: 10}, heardTicks: map[uint64]uint64{2: 20, 3: 9}}
+	require.Equal(t, state.witness, state.getWitness())
+	state.heardTicks[3] = 10
+	require.Zero(t, state.getWitness())
 }
