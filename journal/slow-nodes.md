@@ -21,5 +21,10 @@ themselves. The node decides alone and announces the result, so there is no vote
 **Wrong first version.** It decided in a single interval. When all nodes became overloaded at once, each compared its new delay with
 its peers' old reports, and half of the nodes in the unit test called themselves slow. The verdict now needs four intervals in a row.
 
-**Flapping.** A node whose bandwidth is low looks healthy once its work is gone. It stays slow for 5 s after the last evidence, and that
-time doubles up to 160 s with each relapse. In the unit test such a node gets its work back 7 times in 10 minutes.
+**Wrong second version.** A node stayed slow for only 5 s, doubling with each relapse, and any peer that was not slow took its shards. That passed
+with a limited network on one machine. On three real machines with 8 cores, whose overlay network shares the processors, `production.yaml` at
+100,000/s made each node slow in turn, with 28 to 45 ms of delay from its own load. Leadership moved every 4 to 8 s, each new leader resumed
+150,000 traces, and the cluster collapsed. Near capacity, nodes do not degrade together: one tips first, and its work tips the next.
+
+Four rules came from that. A node with busy processors does not blame its network. A loaded node takes no shard. At most a fifth of the nodes is slow.
+A delay that ends as soon as the work is gone holds for 2 to 16 minutes, so such a node gets its work back twice in 10 minutes instead of 7 times.

@@ -40,7 +40,6 @@ func (r agentRouter) HandleShardMessages(shard int, messages []hub.Message) {
 func (n *Node) publishRouting(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := n.cluster.Changed()
-		n.cluster.SetNetworkSlow(n.hub.IsNodeSlow(n.cluster.GetSelf().Name))
 		if topology := n.cluster.GetTopology(); topology != nil {
 			n.hub.SetSettings(n.cluster.GetSettings())
 			n.hub.SetRouting(n.buildRouting(topology))
@@ -48,7 +47,6 @@ func (n *Node) publishRouting(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-changed:
-		case <-n.hub.HealthChanged():
 		case <-time.After(adviceInterval):
 		case <-n.leadershipChanged:
 		}

@@ -91,6 +91,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	ctx, cancel := context.WithCancel(context.Background())
 	node.cancel = cancel
 	node.goroutines.Go(func() { node.publishRouting(ctx) })
+	node.goroutines.Go(func() { node.followCondition(ctx) })
 	node.goroutines.Go(func() { node.triggerHistory.sampleCounts(ctx, node.metrics.ListTriggerCounts) })
 	node.goroutines.Go(func() {
 		if err := node.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -9,6 +9,18 @@ const transferDelay = 2 * time.Second
 // slowWriteLatency is the mean log write latency from which a node yields leadership to one with a faster disk.
 const slowWriteLatency = 100 * time.Millisecond
 
+// Condition is what a node knows about itself, apart from its disk.
+type Condition struct {
+	// SlowNetwork makes the node give its leaderships to others, and take none back.
+	SlowNetwork bool `json:"slow_network"`
+	// Loaded keeps it from taking those of a node with a slow network. A change of leader repeats work, and so would
+	// deepen an overload.
+	Loaded bool `json:"loaded"`
+}
+
+// SetCondition replaces the node's Condition.
+func (h *Host) SetCondition(condition Condition) { h.condition.Store(&condition) }
+
 // leaderBalancer moves leadership to the first healthy node of the placement. Placements spread their first nodes
 // evenly, so leaders spread without coordination between groups.
 type leaderBalancer struct {
@@ -43,8 +55,7 @@ func (r *replica) findTransferTarget(view *leaderView) Member {
 			continue
 		}
 		peerReport := r.host.fetchReports(r.ctx, reportRequest{Group: r.group.key}, []Peer{peer})[peer.Name]
-		if peerReport != nil && peerReport.ID == member.ID && peerReport.Healthy && (!peerReport.SlowNetwork || view.diskDegraded) &&
-			view.prefersPeer(rank, ownRank, peerReport.WriteLatency) {
+		if peerReport != nil && peerReport.ID == member.ID && peerReport.Healthy && view.prefersPeer(rank, ownRank, peerReport) {
 			return member
 		}
 	}
@@ -55,13 +66,17 @@ func (v *leaderView) isDegraded() bool { return v.diskDegraded || v.slowNetwork 
 
 // prefersPeer compares disks, because a leader applies an entry only after its own fsync. The two ratios differ,
 // so that leadership does not alternate between similar disks.
-func (v *leaderView) prefersPeer(peerRank, ownRank int, peerLatency time.Duration) bool {
+func (v *leaderView) prefersPeer(peerRank, ownRank int, peer *report) bool {
 	switch {
-	case v.isDegraded() || ownRank == len(v.placement.Peers):
+	case v.diskDegraded:
+		return true
+	case peer.SlowNetwork || v.slowNetwork && peer.Loaded && peerRank > ownRank:
+		return false
+	case v.slowNetwork || ownRank == len(v.placement.Peers):
 		return true
 	case peerRank < ownRank:
-		return peerLatency < max(slowWriteLatency, 2*v.writeLatency)
+		return peer.WriteLatency < max(slowWriteLatency, 2*v.writeLatency)
 	default:
-		return 4*peerLatency < v.writeLatency
+		return 4*peer.WriteLatency < v.writeLatency
 	}
 }

@@ -247,12 +247,16 @@ func TestMajorityResumesWhenLastEntryIsMembershipChange(t *testing.T) {
 	c.verifyReplicas(remaining...)
 }
 
-func TestLeadershipAvoidsSlowNetworksAndReturns(t *testing.T) {
+func TestLeadershipLeavesASlowNetworkOnlyForANodeWithCapacity(t *testing.T) {
 	c := startCluster(t, 3, 3)
-	c.nodes[1].process.Load().host.SetNetworkSlow(true)
-	c.nodes[0].process.Load().host.SetNetworkSlow(true)
+	setCondition := func(index int, condition Condition) { c.nodes[index].process.Load().host.SetCondition(condition) }
+	setCondition(2, Condition{Loaded: true})
+	setCondition(1, Condition{SlowNetwork: true})
+	setCondition(0, Condition{SlowNetwork: true})
+	c.requireStable("no other node can lead", func() bool { return c.nodes[0].getStatus().Leading })
+	setCondition(2, Condition{})
 	c.waitForLeader(c.nodes[2])
 	c.requireStable("a slow node does not lead", func() bool { return c.nodes[2].getStatus().Leading })
-	c.nodes[0].process.Load().host.SetNetworkSlow(false)
+	setCondition(0, Condition{})
 	c.waitForLeader(c.nodes[0])
 }

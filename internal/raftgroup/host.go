@@ -56,16 +56,16 @@ type HostOptions struct {
 
 // Host is what the groups of one node share: streams, the tick and the disk reserve.
 type Host struct {
-	options       HostOptions
-	sender        *peerstream.Sender
-	reserve       *diskReserve
-	metrics       *metrics
-	isNetworkSlow atomic.Bool
-	groups        sync.Map // GroupKey to *Group.
-	replicas      sync.Map // Raft ID to *replica. IDs are random, so a message needs no group or cluster ID.
-	ctx           context.Context
-	cancel        context.CancelFunc
-	goroutines    sync.WaitGroup
+	options    HostOptions
+	sender     *peerstream.Sender
+	reserve    *diskReserve
+	metrics    *metrics
+	condition  atomic.Pointer[Condition]
+	groups     sync.Map // GroupKey to *Group.
+	replicas   sync.Map // Raft ID to *replica. IDs are random, so a message needs no group or cluster ID.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
 }
 
 // NewHost creates the directories and starts the tick.
@@ -78,6 +78,7 @@ func NewHost(options HostOptions) (*Host, error) {
 		options.syncFile = (*os.File).Sync
 	}
 	h := &Host{options: options}
+	h.SetCondition(Condition{})
 	h.reserve = &diskReserve{options.LogDirectory, cmp.Or(options.reserveBytes, defaultReserveBytes), options.Logger}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.metrics = newMetrics(options.Registry)
@@ -107,9 +108,6 @@ func (h *Host) NewGroup(key GroupKey, placement Placement, holdsAllData func() b
 	g.SetPlacement(placement)
 	return g
 }
-
-// SetNetworkSlow makes the node's replicas give up leadership, and refuse a transfer of it, while isSlow holds.
-func (h *Host) SetNetworkSlow(isSlow bool) { h.isNetworkSlow.Store(isSlow) }
 
 // HasLog reports whether this node has a log file of the named group.
 func (h *Host) HasLog(groupName string) bool {

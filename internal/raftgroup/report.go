@@ -36,9 +36,9 @@ type report struct {
 	// Healthy says that the replica is ready, holds all data, and has a disk that has not stalled recently.
 	Healthy      bool          `json:"healthy"`
 	WriteLatency time.Duration `json:"write_latency_ns"`
-	SlowNetwork  bool          `json:"slow_network"`
-	PartnerID    uint64        `json:"partner_id,string"`
-	Witness      witness       `json:"witness"`
+	Condition
+	PartnerID uint64  `json:"partner_id,string"`
+	Witness   witness `json:"witness"`
 }
 
 func (h *Host) serveReport(ctx context.Context, request reportRequest) (*report, error) {
@@ -78,7 +78,7 @@ func (r *replica) buildReport() (*report, error) {
 	return &report{
 		ID: r.id, Name: r.host.options.NodeName, LogState: r.logState, Term: r.term, Last: r.last, Config: *r.config,
 		Healthy: r.getUnreadyReasonLocked() == "" && r.tickCount >= r.disk.degradedUntilTick, WriteLatency: r.disk.writeLatency,
-		SlowNetwork: r.host.isNetworkSlow.Load(), PartnerID: r.pairing.partner.ID, Witness: r.pairing.getWitness(),
+		Condition: *r.host.condition.Load(), PartnerID: r.pairing.partner.ID, Witness: r.pairing.getWitness(),
 	}, nil
 }
 

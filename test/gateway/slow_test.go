@@ -36,6 +36,7 @@ func TestSessionsLeaveASlowGatewayWithinTwoSeconds(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		c.addLatency(target, -answerTime/3)
+		time.Sleep(time.Second)
 		requireRecovery(t, c)
 		requireSlowNode("")
 	})

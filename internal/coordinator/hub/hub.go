@@ -35,6 +35,7 @@ type Hub struct {
 	forwardedCount atomic.Int64 // Envelopes for agents that may each cost a frame, since monitorLinks last read it.
 	networkDelay   atomic.Int64
 	healthChanged  wait.Signal
+	isSaturated    atomic.Bool
 	isBusy         atomic.Bool
 
 	mutex      sync.RWMutex

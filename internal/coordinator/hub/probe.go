@@ -45,6 +45,7 @@ func (p *prober) takeSample(path *health.Path) (isProbeDue bool) {
 func (h *Hub) probeLinksLocked(keepalive []byte) (hasChanged bool) {
 	paths, probe := make([]*health.Path, 0, len(h.links)), wire.AppendProbe(nil, h.GetNetworkDelay())
 	for _, l := range h.links {
+		l.path.IsPeerSlow = l.target.Slow
 		if paths = append(paths, l.path); l.prober.takeSample(l.path) {
 			l.conn.Send(wire.Immediate, probe)
 		} else {
@@ -52,13 +53,16 @@ func (h *Hub) probeLinksLocked(keepalive []byte) (hasChanged bool) {
 		}
 	}
 	wasSlow := h.health.IsSlow()
-	h.health.Update(paths)
+	h.health.Update(paths, h.isSaturated.Load())
 	h.networkDelay.Store(int64(h.health.GetDelay()))
 	return h.health.IsSlow() != wasSlow
 }
 
 // GetNetworkDelay returns the median, over this node's links, of the round trip above its usual value.
 func (h *Hub) GetNetworkDelay() time.Duration { return time.Duration(h.networkDelay.Load()) }
+
+// SetSaturated says whether the node is so short of processor time that its round trips say nothing about its network.
+func (h *Hub) SetSaturated(isSaturated bool) { h.isSaturated.Store(isSaturated) }
 
 // HealthChanged receives a value after this node has become slow, or has recovered. It has one consumer.
 func (h *Hub) HealthChanged() <-chan struct{} { return h.healthChanged }

@@ -175,8 +175,8 @@ func (c *Cluster) CheckReady() error {
 	return c.replicas.checkReady(topology)
 }
 
-// SetNetworkSlow is raftgroup.Host.SetNetworkSlow.
-func (c *Cluster) SetNetworkSlow(isSlow bool) { c.raftHost.SetNetworkSlow(isSlow) }
+// SetCondition is raftgroup.Host.SetCondition.
+func (c *Cluster) SetCondition(condition raftgroup.Condition) { c.raftHost.SetCondition(condition) }
 
 // getLedMetadataGroup returns nil unless this node leads the metadata group.
 func (c *Cluster) getLedMetadataGroup() *raftgroup.Group {

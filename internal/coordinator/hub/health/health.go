@@ -23,17 +23,25 @@ const (
 	// confirmationCount intervals let the peers report an overload that began on all nodes at once.
 	confirmationCount = 4
 
-	// A node that sheds its work looks healthy. It therefore stays slow for a hold time, which doubles whenever it is
-	// slow again within relapseWindow.
-	minHoldTime   = 5 * time.Second
-	maxHoldTime   = 160 * time.Second
-	relapseWindow = 2 * time.Minute
+	// One node may be slow, or one in nodesPerSlowNode. The work that it sheds then cannot make the others slow in turn.
+	nodesPerSlowNode = 5
+
+	// Within shedTime a slow node has no work left. A delay that outlasts it is a fault of the network, and the work
+	// returns recoveryTime after its end.
+	shedTime     = 10 * time.Second
+	recoveryTime = 10 * time.Second
+	// A delay that ends sooner would return with the work, so the node stays slow for minHoldTime. That doubles whenever
+	// it is slow again within relapseWindow.
+	minHoldTime   = 2 * time.Minute
+	maxHoldTime   = 16 * time.Minute
+	relapseWindow = 10 * time.Minute
 )
 
 // Path holds the round trips to one peer. The zero value is ready.
 type Path struct {
 	// PeerDelay is the peer's last result of Monitor.GetDelay.
-	PeerDelay time.Duration
+	PeerDelay  time.Duration
+	IsPeerSlow bool
 
 	sampleCount int
 	recent      [recentSampleCount]time.Duration
@@ -60,38 +68,58 @@ func (p *Path) getDelay() time.Duration {
 
 // Monitor is one node's verdict on itself. The zero value is healthy.
 type Monitor struct {
-	delay        time.Duration
-	suspectCount int // Consecutive intervals in which the node stood out.
-	holdTime     time.Duration
-	healthyTime  time.Duration // Since the last evidence of slowness.
+	delay         time.Duration
+	suspectCount  int // Consecutive intervals in which the node stood out.
+	isSlow        bool
+	stateTime     time.Duration // Since isSlow changed.
+	healthyTime   time.Duration // Since the node last stood out.
+	lastDelayTime time.Duration // For how long it had then stood out without interruption.
+	holdTime      time.Duration
 }
 
-// Update ends an Interval. paths are those that have a connection.
-func (m *Monitor) Update(paths []*Path) {
+// Update ends an Interval. paths are those that have a connection. isSaturated says that the node lacks processor time.
+func (m *Monitor) Update(paths []*Path, isSaturated bool) {
 	if len(paths) == 0 {
 		return
 	}
-	m.delay = getLowerMedian(paths, (*Path).getDelay)
-	if m.suspectCount++; m.delay < max(slowDelay, slowRatio*getLowerMedian(paths, func(p *Path) time.Duration { return p.PeerDelay })) {
+	m.delay, m.stateTime, m.healthyTime = getLowerMedian(paths, (*Path).getDelay), m.stateTime+Interval, m.healthyTime+Interval
+	if m.suspectCount++; isSaturated || m.delay < max(slowDelay, slowRatio*getLowerMedian(paths, func(p *Path) time.Duration { return p.PeerDelay })) {
 		m.suspectCount = 0
+	} else if m.suspectCount >= confirmationCount {
+		m.healthyTime, m.lastDelayTime = 0, time.Duration(m.suspectCount)*Interval
 	}
-	if m.suspectCount < confirmationCount {
-		m.healthyTime += Interval
-		return
+	switch {
+	case m.isSlow && m.healthyTime >= m.getRequiredHealthyTime():
+		m.isSlow, m.stateTime = false, 0
+	case !m.isSlow && m.healthyTime == 0 && countSlowPeers(paths) < max((len(paths)+1)/nodesPerSlowNode, 1):
+		if m.stateTime > relapseWindow {
+			m.holdTime = 0
+		}
+		m.isSlow, m.stateTime, m.holdTime = true, 0, min(max(2*m.holdTime, minHoldTime), maxHoldTime)
 	}
-	if m.healthyTime > m.holdTime+relapseWindow {
-		m.holdTime = minHoldTime
-	} else if !m.IsSlow() {
-		m.holdTime = min(max(2*m.holdTime, minHoldTime), maxHoldTime)
+}
+
+func (m *Monitor) getRequiredHealthyTime() time.Duration {
+	if m.holdTime == minHoldTime && m.lastDelayTime >= shedTime {
+		return recoveryTime
 	}
-	m.healthyTime = 0
+	return m.holdTime
+}
+
+func countSlowPeers(paths []*Path) (count int) {
+	for _, path := range paths {
+		if path.IsPeerSlow {
+			count++
+		}
+	}
+	return count
 }
 
 // GetDelay returns the node's delay in the last Interval.
 func (m *Monitor) GetDelay() time.Duration { return m.delay }
 
 // IsSlow reports whether work should avoid the node.
-func (m *Monitor) IsSlow() bool { return m.healthyTime < m.holdTime }
+func (m *Monitor) IsSlow() bool { return m.isSlow }
 
 func getLowerMedian(paths []*Path, getValue func(*Path) time.Duration) time.Duration {
 	values := make([]time.Duration, len(paths))

@@ -13,10 +13,11 @@ type testCluster struct {
 	monitors    []Monitor
 	paths       map[[2]int]*Path
 	extraDelays []time.Duration
+	isSaturated bool
 }
 
 func newTestCluster(nodeCount int) *testCluster {
-	c := &testCluster{make([]Monitor, nodeCount), map[[2]int]*Path{}, make([]time.Duration, nodeCount)}
+	c := &testCluster{make([]Monitor, nodeCount), map[[2]int]*Path{}, make([]time.Duration, nodeCount), false}
 	c.advanceTime(time.Second)
 	return c
 }
@@ -31,10 +32,11 @@ func (c *testCluster) advanceTime(duration time.Duration) (slowNodes []int) {
 				if key := [2]int{node, peer}; peer != node {
 					c.paths[key] = cmp.Or(c.paths[key], new(Path))
 					c.paths[key].AddSample(time.Duration(min(node%3^peer%3, 1))*80*time.Millisecond + c.extraDelays[node] + c.extraDelays[peer])
+					c.paths[key].IsPeerSlow = c.monitors[peer].IsSlow()
 					c.paths[key].PeerDelay, paths = c.monitors[peer].GetDelay(), append(paths, c.paths[key])
 				}
 			}
-			if c.monitors[node].Update(paths); c.monitors[node].IsSlow() {
+			if c.monitors[node].Update(paths, c.isSaturated); c.monitors[node].IsSlow() {
 				slowNodes = append(slowNodes, node)
 			}
 		}
@@ -50,7 +52,7 @@ func TestOnlyTheSlowNodeIsDetectedWithinASecondAndRecovers(t *testing.T) {
 		require.Equal(t, []int{1}, c.advanceTime(time.Second))
 		require.Equal(t, []int{1}, c.advanceTime(25*time.Second))
 		c.extraDelays[1] = 0
-		require.Empty(t, c.advanceTime(minHoldTime))
+		require.Empty(t, c.advanceTime(recoveryTime))
 	}
 }
 
@@ -78,5 +80,20 @@ func TestNodeThatIsSlowOnlyUnderLoadGetsItsWorkBackLessAndLessOften(t *testing.T
 		}
 		wasSlow = isSlow
 	}
-	require.Equal(t, 7, returnCount) // After 5, 10, 20, 40, 80, 160 and 160 s.
+	require.Equal(t, 2, returnCount) // After 2 minutes, and 4 more.
+}
+
+func TestSaturatedNodeIsNotSlow(t *testing.T) {
+	c := newTestCluster(3)
+	c.extraDelays[0], c.isSaturated = 45*time.Millisecond, true
+	require.Empty(t, c.advanceTime(time.Minute))
+}
+
+func TestShedWorkMakesNoSecondNodeOfThreeSlow(t *testing.T) {
+	c := newTestCluster(3)
+	for round := range 12 {
+		clear(c.extraDelays)
+		c.extraDelays[round%3] = 45 * time.Millisecond
+		require.Equal(t, []int{0}, c.advanceTime(6*time.Second))
+	}
 }
