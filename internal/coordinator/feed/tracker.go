@@ -35,6 +35,7 @@ type Sender interface {
 // Tracker is the leader's side of the feed for one term.
 type Tracker struct {
 	log    *Log
+	filter keyFilter
 	sender Sender
 	batch  model.Feed
 
@@ -65,7 +66,7 @@ type Tracker struct {
 func NewTracker(shard uint32, term uint64, log *Log, replayBytesPerSecond int64, sender Sender) *Tracker {
 	position := log.GetPosition()
 	return &Tracker{
-		log: log, sender: sender, replayBytesPerSecond: replayBytesPerSecond,
+		log: log, filter: log.buildFilter(position), sender: sender, replayBytesPerSecond: replayBytesPerSecond,
 		batch: model.Feed{Shard: shard, Term: term}, byKey: map[model.HostKey]*Host{},
 		firstPosition: position, sentPosition: position, position: position, sentAt: -manifest.MaxTime,
 	}
@@ -112,12 +113,19 @@ func (t *Tracker) GetHost(name string) *Host {
 }
 
 // IsTriggered reports whether the trace may have had a trigger in the late window.
-func (t *Tracker) IsTriggered(id model.TraceID) bool { return t.log.Contains(id.FeedKey()) }
+func (t *Tracker) IsTriggered(id model.TraceID) bool {
+	return t.filter.mayContain(id.FeedKey()) && t.log.Contains(id.FeedKey())
+}
 
-// AddPosition makes the triggers up to position due. It returns a time that only the batches with them reach.
-func (t *Tracker) AddPosition(now time.Duration, position uint64) time.Duration {
-	t.position = max(t.position, position)
-	return t.GetNextBatchTime(now)
+// AddTrigger makes the triggers up to position due. It returns a time that only the batches with them reach, and whether
+// the trace may have had an earlier trigger in the late window.
+func (t *Tracker) AddTrigger(now time.Duration, id model.TraceID, position uint64) (fedAt time.Duration, mayRepeat bool) {
+	if position > t.position && t.filter.isFull() {
+		t.filter = t.log.buildFilter(t.position)
+	}
+	t.position, mayRepeat = max(t.position, position), t.filter.mayContain(id.FeedKey())
+	t.filter.addKey(id.FeedKey())
+	return t.GetNextBatchTime(now), mayRepeat
 }
 
 // GetNextBatchTime returns the earliest time of the batches that have not been sent yet.

@@ -13,7 +13,7 @@
 // Invariants:
 //   - A release covers only data that a committed revision holds, or that the size cap excludes.
 //   - A trace has at most one revision or one load in flight.
-//   - Only a trace with no gap is stored without loading its earlier revisions.
+//   - Only a trace with no gap, and no earlier trigger in the late window, is stored without loading its revisions.
 //   - Handling a report costs time proportional to the report, unless the trace is small and awaits nothing more.
 package traversal
 
@@ -76,9 +76,13 @@ func (e *Engine) GetStats() Stats {
 // AddTrigger starts the traversal for a committed trigger, or joins the one in progress. triggerIndex is its Raft index.
 func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex uint64, trigger model.Trigger) {
 	e.now = now
-	fedAt, t := e.tracker.AddPosition(now, triggerIndex), e.traces.findTrace(id)
+	fedAt, mayRepeat := e.tracker.AddTrigger(now, id, triggerIndex)
+	t := e.traces.findTrace(id)
 	if t == nil {
 		t = e.createTrace(id, triggerIndex, trigger, now)
+		if mayRepeat {
+			e.loadRevisions(t)
+		}
 	}
 	t.triggerIndex, t.isNamed = triggerIndex, t.isNamed || trigger.Name != ""
 	t.triggers = model.MergeTrigger(t.triggers, trigger)

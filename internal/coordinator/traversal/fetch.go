@@ -148,7 +148,7 @@ func (f *fetcher) receiveData(t *trace, index int, report *model.Report) {
 	}
 	if hasCapacity && report.DataOffset <= offset && offset < dataEnd && !t.isOversized {
 		blocks := report.Data[offset-report.DataOffset:]
-		spanBytes := uint64(len(blocks))*report.SpanBytes/max(report.EndOffset, dataEnd)
+		spanBytes := uint64(len(blocks)) * report.SpanBytes / max(report.EndOffset, dataEnd)
 		if t.isOversized = t.evidence.SpanBytes+spanBytes > f.MaxTraceBytes; !t.isOversized {
 			f.holdChunk(t, chunk{index, blocks})
 			t.evidence.AddSpanBytes(spanBytes)

@@ -105,7 +105,7 @@ func (r *simulatedRequest) isReferredTo(visit *simulatedVisit, span writtenSpan)
 // isDeclared reports whether the trace lists the host of a visit, or of an absent visit that led to it. A host that had
 // left the fleet when the request started needs no entry.
 func (s *randomSchedule) isDeclared(r *simulatedRequest, visit *simulatedVisit) bool {
-	if r.isListed(visit.host) || visit.host.HasLeft && visit.host.LeftAt < r.visits[0].start {
+	if r.isListed(visit.host) || visit.host.wasOutsideFleet(r.visits[0].start) {
 		return true
 	}
 	return visit.call != nil && !r.isWhole(visit.call.caller) && s.isDeclared(r, visit.call.caller)

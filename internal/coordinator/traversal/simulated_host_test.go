@@ -34,6 +34,7 @@ type simulatedHost struct {
 	inboundEndsAt, outboundEndsAt time.Duration
 	extraDelay                    time.Duration // Of each message to the host.
 	dropsInputUntil               time.Duration
+	absences                      []simulatedLoss // From an expiry to the return.
 	losesUpdates                  bool
 }
 
@@ -207,6 +208,9 @@ func (h *simulatedHost) loseBuffer() {
 func (h *simulatedHost) setConnected(isConnected bool) {
 	h.session++
 	if h.isConnected = isConnected && !h.isStopped; h.isConnected {
+		if h.HasLeft {
+			h.absences = append(h.absences, simulatedLoss{from: h.LeftAt, to: h.cluster.now})
+		}
 		h.HasLeft, h.IsExpired = false, false
 		h.cluster.publishRegistry()
 		h.cluster.tracker.Resolve(h.key).SessionCount++
@@ -219,6 +223,10 @@ func (h *simulatedHost) setConnected(isConnected bool) {
 			h.cluster.publishRegistry()
 		}
 	})
+}
+
+func (h *simulatedHost) wasOutsideFleet(at time.Duration) bool {
+	return h.HasLeft && h.LeftAt < at || slices.ContainsFunc(h.absences, func(absence simulatedLoss) bool { return absence.from < at && at < absence.to })
 }
 
 func (h *simulatedHost) stop() {
