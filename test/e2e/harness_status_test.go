@@ -123,6 +123,17 @@ func (f statusFleet) waitUntilComplete(t *testing.T, id client.TraceID, spanCoun
 	})
 }
 
+// waitUntilWhole accepts unverified hosts, but no confirmed loss.
+func (f statusFleet) waitUntilWhole(t *testing.T, id client.TraceID, spanCount int) {
+	t.Helper()
+	var trace *client.Trace
+	testutil.WaitUntil(t, fmt.Sprintf("trace %s has %d spans", id, spanCount), func() bool {
+		trace = waitForTrace(t, f.Coordinators[0], id)
+		return decodeSpans(t, trace).SpanCount() == spanCount
+	})
+	require.False(t, trace.HasConfirmedLoss(), "%+v", trace.Missing)
+}
+
 // requireOnlyEntry checks the missing list, except the text of its detail.
 func requireOnlyEntry(t *testing.T, trace *client.Trace, expected client.Missing) {
 	t.Helper()

@@ -105,8 +105,10 @@ func TestUpgradeFromTheReleaseKeepsTracesPinsAndServices(t *testing.T) {
 		require.JSONEq(t, string(expected.ResourceSpans), string(actual.ResourceSpans))
 		require.Equal(t, expected.Triggers, actual.Triggers)
 	}
-	fleet.waitUntilComplete(t, pendingID, 3, 1)
-	require.NoError(t, checkComplete(fleet.readFirstStatus(t, 0, bufferedID), 2, 1))
+	// A released agent kept no fingerprints and no input kinds, so its host may be unverified for the time before the upgrade.
+	triggerTrace(t, fleet.Agents[0], bufferedID, "slow")
+	fleet.waitUntilWhole(t, pendingID, 4)
+	fleet.waitUntilWhole(t, bufferedID, 3)
 
 	currentURL := fleet.startLibraryServer(t, 2, http.NotFoundHandler())
 	fromReleased := waitForTrace(t, fleet.Coordinators[0], fleet.callFront(t, "trigger&call="+fleet.backURL+"&call="+currentURL.String()))

@@ -83,12 +83,7 @@ func testRollingRestartWithLibrary(t *testing.T) {
 func testRollingRestartWithStockSDKs(t *testing.T) {
 	fleet := startStockFleet(t)
 	for _, id := range fleet.replaceAgentsInTurn(t, stopAndStartNode, fleet.exportRequest) {
-		var trace *client.Trace
-		testutil.WaitUntil(t, "the trace has 3 spans", func() bool {
-			trace = waitForTrace(t, fleet.Coordinators[0], id)
-			return decodeSpans(t, trace).SpanCount() == 3
-		})
-		require.False(t, trace.HasConfirmedLoss(), "%+v", trace.Missing)
+		fleet.waitUntilWhole(t, id, 3)
 	}
 	time.Sleep(8 * time.Second) // The period of a stock trace reaches back by the export wait.
 	require.NoError(t, checkComplete(fleet.readFirstStatus(t, 0, fleet.exportRequest(t)), 2, 1))
