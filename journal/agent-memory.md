@@ -32,7 +32,7 @@ the kernel needs them. It costs about 3,400 kernel mappings, an estimated 0.8 MB
 ## One budget instead of fixed shares
 
 Fixed shares cannot work: at 64 MB, a 16 MB batch needs all that is left. Counting objects in a semaphore would miss pins,
-rule statistics and whatever libraries allocate. So `overhead.Budget` reads the live heap from the runtime, subtracts
+rule statistics and whatever libraries allocate. So `memlimit.Budget` reads the live heap from the runtime, subtracts
 mappings from the Go memory limit, and collects garbage before it refuses. Reading RSS instead was rejected, because it
 would refuse everything under the race detector.
 
