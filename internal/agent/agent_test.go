@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -25,6 +26,7 @@ import (
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
@@ -182,4 +184,38 @@ func TestTriggersBeyondConnectionLimitAreRefusedAndCounted(t *testing.T) {
 	stopTriggers()
 	triggers.Wait()
 	requireResponse(t, a, http.MethodGet, "/metrics", nil, http.StatusOK, `retrace_agent_triggers_total{outcome="overloaded"} [1-9]`)
+}
+
+func TestNothingIsPinnedBeforeTheClusterRedactionIsKnown(t *testing.T) {
+	a, id := startAgent(t, newConfig(t)), otlptest.NewTraceID(1)
+	requireResponse(t, a, http.MethodPost, "/v1/traces", encodeExport(1), http.StatusOK, "")
+	a.pipeline.runLocked(func() {
+		require.False(t, a.pipeline.PinProvisional(id))
+		a.receiveSettingsLocked(settings.NewDefault())
+		require.True(t, a.pipeline.PinProvisional(id))
+	})
+}
+
+func TestClusterRulesThatExceedTheMemoryAreReported(t *testing.T) {
+	a, received := startAgent(t, newConfig(t)), settings.NewDefault()
+	var definitions []string
+	for index := range 100 {
+		definitions = append(definitions, fmt.Sprintf(`{"name": "rule-%d", "latency_percentile": 99}`, index))
+	}
+	received.Rules = []byte("[" + strings.Join(definitions, ",") + "]")
+	a.pipeline.runLocked(func() { a.receiveSettingsLocked(received) })
+	testutil.WaitUntil(t, "the status has the error", func() bool {
+		current, _ := a.getStatus()
+		return strings.Contains(current.SettingsError, "--buffer-size")
+	})
+}
+
+func TestServiceNamesBeyondTheLimitAreCounted(t *testing.T) {
+	a, span := startAgent(t, newConfig(t)), otlptest.Marshal(otlptest.NewSpan(1, "name"))
+	var request []byte
+	for index := range maxServiceCount + 2 {
+		request = append(request, otlptest.NewRequest(fmt.Sprint("service-", index), span)...)
+	}
+	requireResponse(t, a, http.MethodPost, "/v1/traces", request, http.StatusOK, "")
+	requireResponse(t, a, http.MethodGet, "/metrics", nil, http.StatusOK, "retrace_agent_unlisted_services_total 2")
 }

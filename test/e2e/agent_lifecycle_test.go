@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -156,4 +157,16 @@ func TestClusterRulesAndRedactionApplyWithoutRestartAndWithoutCoordinators(t *te
 	waitForAgentStatus(t, agent, `"pending_trigger_count":1`)
 	require.NoError(t, coordinator.Start())
 	require.Contains(t, string(waitForTrace(t, coordinator, id).ResourceSpans), expected)
+}
+
+func TestReplacedAgentIdlesUntilASignal(t *testing.T) {
+	t.Parallel()
+	agent := startCluster(t, localcluster.Options{Coordinators: 1, AgentFlags: []string{"--idle-after-takeover"}}).Agents[0]
+	replacedPID, result := agent.GetPID(), make(chan error, 1)
+	go func() { result <- agent.Upgrade(newWaitContext(t)) }()
+	waitForLogLine(t, agent, "has taken over")
+	require.Never(t, func() bool { return len(result) > 0 }, time.Second, 50*time.Millisecond)
+	require.NoError(t, syscall.Kill(replacedPID, syscall.SIGTERM))
+	require.NoError(t, <-result)
+	sendFailedSpan(t, agent, "pay")
 }
