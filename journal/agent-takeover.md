@@ -24,7 +24,9 @@ Both supervisors need help. systemd follows `MAINPID=`, which the new process se
 a container that exits, which would take the buffer back, hence `--idle-after-takeover`. Neither supervisor was run: the unit's reload
 command was run in a shell, and the notification is tested with a socket.
 
-PAUSETABLE
+The new process maps the buffer and fills its page table before the pause, and skips verification after a clean close. With 1 GB and
+9,800 triggers/s, 12 pauses on a dedicated machine took 11 to 39 ms, and pin p99 was 25 to 36 ms against 24 to 26 without them.
+On a loaded machine the old process took 2 to 20 ms of a 25 to 62 ms pause, and opening the buffer most of the rest.
 
 ## Drain
 

@@ -28,3 +28,15 @@ In gRPC the proof is a trailer. A header commits the RPC and would disable the c
 ## What went wrong
 
 The demo's gRPC calls all broadcast at first, while the unit tests passed. The demo registered a unary method as a stream with neither streaming flag, and the interceptor that names the callee did not run. The traces were still complete, so only an end-to-end assertion on the `broadcast` field showed it.
+
+## The doorbell's threshold
+
+Cores per agent at 50 MB/s, in `host-cost.yaml` with 3 hosts and 20 s, median of three alternating runs on a dedicated machine:
+
+| Threshold | 256 KiB | 1 MiB (kept) | 4 MiB |
+|---|---|---|---|
+| `a31326f` | 0.140 | 0.123 | 0.120 |
+| With the trigger feed and the fingerprint sets | 0.163 | 0.143 | 0.137 |
+
+4 MiB does not reach the target of 0.10, and a pin would wait for a drain of up to about 10 ms instead of 2.5. In the profile, compressing the
+ring and moving its records take 44%, validation 7%, index prefetches 6% and the presence check 3%.

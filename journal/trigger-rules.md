@@ -56,3 +56,9 @@ User CPU of `BenchmarkEvaluateSpan` with ten rules, builds running at the same t
 Batching halved the sketch's share of a whole agent's profile, which the cached benchmark does not show. A separate loop that only
 skips other keys gained nothing. On the dedicated machine ten rules now add 0.040 core instead of 0.053 to 0.057: 22% over gRPC and 31%
 from the library, so the goal is still missed. Selecting during validation was not built, because agents without rules would pay for it.
+
+## Outside the buffer's lock
+
+Rules now run after each 32 KB chunk is stored, so a heartbeat waits for one chunk at most. A pin still waits for the drain that precedes it.
+They also read array elements and the attributes of events and resources, and `matches` uses the [DFA of redaction](redaction.md).
+Together that gave 346 ns (320 to 414) against 384 (373 to 396) in three alternating runs: no measurable change.

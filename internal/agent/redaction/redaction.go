@@ -32,6 +32,7 @@ type Redactor struct {
 	keyPattern *regexp.Regexp // Nil if no key is redacted.
 	keyMatches map[string]bool
 	patterns   []*pattern.Pattern
+	cardPrefix *pattern.Filter // Nil if no card number is redacted.
 	filter     *pattern.Filter // For patterns and card numbers together.
 	matcher    otlp.Matcher
 	rewriter   otlp.Rewriter
@@ -64,6 +65,7 @@ func New(config Config) (*Redactor, error) {
 	}
 	if config.CardNumbers {
 		expressions = append(expressions, getCardPrefixExpression())
+		redactor.cardPrefix, _ = pattern.NewFilter(maxFilterBytes/4, getCardPrefixExpression()) // The expression is valid.
 	}
 	if redactor.filter, err = pattern.NewFilter(maxFilterBytes, expressions...); err != nil {
 		return nil, fmt.Errorf("--redact-pattern: %w", err)
@@ -81,7 +83,7 @@ func (redactor *Redactor) Clone() *Redactor {
 
 // Redact returns the redacted form of a valid source and span: the arguments, or copies that are valid until the next call.
 func (redactor *Redactor) Redact(source *otlp.Source, span []byte) (*otlp.Source, []byte) {
-	if redactor.keyPattern == nil && len(redactor.patterns) == 0 && !redactor.config.CardNumbers {
+	if redactor.keyPattern == nil && len(redactor.patterns) == 0 && redactor.cardPrefix == nil {
 		return source, span
 	}
 	return redactor.redactSource(source), redactor.redactSpan(span)
@@ -154,7 +156,7 @@ func (redactor *Redactor) redactText(text []byte) []byte {
 		return text
 	}
 	var matches []pattern.Range
-	if redactor.config.CardNumbers {
+	if redactor.cardPrefix != nil && redactor.cardPrefix.MayMatch(text) {
 		matches = findCardNumbers(text)
 	}
 	for _, compiled := range redactor.patterns {
