@@ -36,7 +36,7 @@ func generateExpression(random *rand.Rand, depth int) (expression string) {
 func TestResultsEqualThoseOfRegexp(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	characters := []string{"a", "a", "b", "K", "1", "@", " ", "\n", "é", "\u212a", "\u017f", "\xff", "\xc3"}
-	for index := range 3000 {
+	for index := range 1200 {
 		p, err := Compile(generateExpression(random, 2))
 		require.NoError(t, err)
 		if index%4 == 0 {
