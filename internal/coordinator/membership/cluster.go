@@ -136,7 +136,7 @@ func (c *Cluster) newHandler() http.Handler {
 	mux.Handle("POST "+changePath, peerrpc.NewHandler(c.serveChange))
 	mux.Handle("POST "+responsiveHostsPath, peerrpc.NewHandler(c.serveResponsiveHosts))
 	mux.Handle("POST "+forgetHostPath, peerrpc.NewHandler(c.serveForgetHost))
-	mux.Handle("POST "+assessmentPath, peerrpc.NewHandler(c.serveAssessment))
+	mux.Handle("POST "+assessmentPath, peerrpc.NewAcknowledgingHandler(c.serveAssessment))
 	return mux
 }
 

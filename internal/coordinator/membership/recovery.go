@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/peerrpc"
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
 	"github.com/dalmora-pay/retrace/internal/wait"
 )
@@ -58,11 +59,11 @@ type assessmentRequest struct {
 	AcceptDataLoss bool `json:"accept_data_loss"`
 }
 
-func (c *Cluster) serveAssessment(ctx context.Context, request assessmentRequest) (result raftgroup.Recovery, err error) {
+func (c *Cluster) serveAssessment(ctx context.Context, request assessmentRequest, acknowledge func()) (result raftgroup.Recovery, err error) {
 	if group := c.replicas.getGroup(request.Shard); group == nil || !group.GetStatus().Leading {
 		return result, raftgroup.ErrNotLeader
 	}
-	if request.AcceptDataLoss {
+	if acknowledge(); request.AcceptDataLoss {
 		result.LostBytes, err = c.replicas.host.AcceptDataLoss(ctx, request.Shard)
 	}
 	result.LastWriteAt = c.replicas.host.GetLastWriteTime(request.Shard)
@@ -71,14 +72,17 @@ func (c *Cluster) serveAssessment(ctx context.Context, request assessmentRequest
 
 // assessStoredData completes result from the shard's leader, which a recovered group has yet to elect.
 func (c *Cluster) assessStoredData(ctx context.Context, topology *Topology, request assessmentRequest, result *raftgroup.Recovery) error {
-	const electionWaitTimeout = 10 * time.Second
+	const electionWaitTimeout, assessmentTimeout = 10 * time.Second, 50 * time.Second // AcceptDataLoss may read whole files.
+	requestAssessment := func(ctx context.Context, address string) (raftgroup.Recovery, error) {
+		return peerrpc.CallAcknowledged[raftgroup.Recovery](ctx, requestTimeout, c.client, address, assessmentPath, request)
+	}
 	for deadline := time.Now().Add(electionWaitTimeout); ; {
-		responses, err := callNodes[raftgroup.Recovery](ctx, c, topology.listAddresses(), assessmentPath, request)
-		for _, response := range responses {
-			result.LostBytes, result.LastWriteAt = max(result.LostBytes, response.LostBytes), response.LastWriteAt
-		}
-		if len(responses) > 0 {
-			return nil
+		var err error
+		for _, answer := range peerrpc.CallEach(ctx, assessmentTimeout, topology.listAddresses(), requestAssessment) {
+			if err = errors.Join(err, answer.Err); answer.Err == nil {
+				result.LostBytes, result.LastWriteAt = answer.Response.LostBytes, answer.Response.LastWriteAt
+				return nil
+			}
 		}
 		if time.Now().After(deadline) || ctx.Err() != nil || !wait.ForChannelOrTimeout(c.ctx, ctx.Done(), retryInterval) {
 			return err
