@@ -38,6 +38,20 @@ coordinator, two nodes each get half as much more.
 A rate per connection cannot: the hottest host gets about 450 pins/s in normal traffic, and most hosts get under 150/s in a
 storm. So a gateway batches on all its connections once it forwards 6,000 requests/s in total.
 
+## Span data that skips the gateway
+
+A gateway receives and sends each span byte, and the leader receives it again, so the coordinators' interfaces carry it three times. With 100 KB
+traces, bandwidth bound the fleet. We built the other design, in which the agent has a direct session with every coordinator, and compared both with
+128 agents, 12 coordinators and 4,000 traces/s. That is 52 pins/s for each pair of agent and coordinator, near the 43 of `fleet-full-size.yaml` on 28.
+
+Direct sessions cut the bytes per trace from 82.4 to 62.3 KB, and pin p99 from 93 to 42 ms because nothing waits for a batch. Packets rose from 26 to 76, the
+agents' cores from 5.1 to 14.6, and the coordinators' from 9.1 to 11.0 (medians of three runs). The fleet's overlay network limits packets as well as bytes, and
+small traces gain no bytes, so gateways stay the default and `--direct-sessions` is a switch. Switching by trace size was not built: it would open a
+TLS connection for every pair at the start of a storm.
+
+In a profile with 6 coordinators, the hub and its writers took 18% of the processor time, mostly in TLS and system calls. `ReadFrame` allocated 57% of all bytes,
+because even a frame that was only forwarded got a new buffer. A gateway now reuses that buffer and copies out the few messages for its own shards. We did not time that change alone.
+
 ## Failures found after the first version
 
 An independent review wrote `test/gateway`, which failed for the first five.

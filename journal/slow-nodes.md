@@ -28,3 +28,10 @@ with a limited network on one machine. On three real machines with 8 cores, whos
 
 Four rules came from that. A node with busy processors does not blame its network. A loaded node takes no shard. At most a fifth of the nodes is slow.
 A delay that ends as soon as the work is gone holds for 2 to 16 minutes, so such a node gets its work back twice in 10 minutes instead of 7 times.
+
+## The latency peak once a minute
+
+The first guesses were the index merges and the poll for expired hosts, which also ran every 60 s. Sampling the coordinators of `a31326f` each second, with
+400 full-size traces/s on 6 shards, showed another cause. At 61 s and 121 s their reads rose from 34 MB to 769 and 1,145 MB, and their processor time doubled.
+Every replica of every shard scrubbed a whole 64 MB pack in the same second, because all had started together. The scrub now starts at a random phase and
+shares one rate limit for the node.

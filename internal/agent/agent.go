@@ -204,7 +204,7 @@ func (a *Agent) createUplink() error {
 		Addresses: a.config.Coordinators, DialStream: a.network.DialStream,
 		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), HasSpareMemory: a.budget.HasSpareMemory,
 		Settings: a.settings.cluster.Load().Version, OnSettings: a.receiveSettingsLocked, OnCluster: a.propagation.setCluster,
-		Buffer: &a.pipeline, Release: a.config.Version, Logger: a.logger, Registry: a.registry,
+		Buffer: &a.pipeline, Release: a.config.Version, DirectSessions: a.config.DirectSessions, Logger: a.logger, Registry: a.registry,
 	})
 	return nil
 }

@@ -32,6 +32,7 @@ type Config struct {
 	Host            string
 	HostAddresses   []string
 	Coordinators    []string
+	DirectSessions  bool
 	HTTPAddress     string
 	GRPCAddress     string
 	InsecureHTTP    bool
@@ -61,6 +62,7 @@ func (config *Config) RegisterFlags(flags *pflag.FlagSet) {
 		"IP addresses at which other hosts call this host's services (default: the global unicast addresses of its interfaces)")
 	flags.StringSliceVar(&config.Coordinators, "coordinators", []string{"127.0.0.1:7481"},
 		"cluster addresses of some coordinators; the agent learns the others")
+	flags.BoolVar(&config.DirectSessions, "direct-sessions", false, "connect to every coordinator, which saves network bytes and costs packets")
 	flags.StringVar(&config.HTTPAddress, "http-address", "127.0.0.1:4318", "listen address for OTLP/HTTP, triggers and metrics")
 	flags.StringVar(&config.GRPCAddress, "grpc-address", "127.0.0.1:4317", "listen address for OTLP/gRPC")
 	flags.BoolVar(&config.InsecureHTTP, "insecure-http", false, "allow a non-loopback --http-address without a bearer token")

@@ -38,11 +38,12 @@ const (
 // cluster is coordinators, of which number i leads shard i, and agents. A node's name is also its address.
 type cluster struct {
 	*network
-	t            *testing.T
-	names        []string
-	coordinators map[string]*coordinator
-	agents       map[string]*uplink.Uplink
-	handlers     sync.WaitGroup
+	t                  *testing.T
+	names              []string
+	coordinators       map[string]*coordinator
+	agents             map[string]*uplink.Uplink
+	usesDirectSessions bool
+	handlers           sync.WaitGroup
 
 	mutex    sync.Mutex
 	isKilled map[string]bool
@@ -124,7 +125,8 @@ func (c *cluster) startAgent(host string) uint64 {
 	require.NoError(c.t, err)
 	agent := uplink.New(uplink.Options{
 		Host: model.HostInfo{Name: host, Incarnation: opened.Incarnation()}, Addresses: c.names[:2], DialStream: c.newDialer(host),
-		Buffer: hostBuffer{opened}, Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
+		DirectSessions: c.usesDirectSessions,
+		Buffer:         hostBuffer{opened}, Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
 	})
 	c.agents[host] = agent
 	agent.Start()

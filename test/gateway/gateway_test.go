@@ -129,3 +129,19 @@ func TestDelayedHelloOfAnEarlierProcessReplacesNoSession(t *testing.T) {
 		requireRecovery(t, c)
 	})
 }
+
+func TestDirectSessionsUseNoLinkAndFallBackToAGateway(t *testing.T) {
+	runWithCluster(t, coordinatorCount, func(t *testing.T, c *cluster) {
+		c.usesDirectSessions = true
+		c.startAgent(host)
+		time.Sleep(settleTime)
+		for _, name := range c.names {
+			c.stallTraffic(name, c.names...)
+		}
+		c.requireExchange(host, c.names...)
+		c.resumeTraffic()
+		c.stallTraffic(host, c.names[3])
+		time.Sleep(settleTime)
+		c.requireExchange(host, c.names...)
+	})
+}

@@ -96,6 +96,11 @@ func (u *Uplink) updateSessionsLocked(now time.Time, mayMove bool) {
 			}
 		}
 	}
+	for _, gateway := range gateways {
+		if c := gateway.connection; u.options.DirectSessions && c.unansweredHeartbeats <= 1 {
+			sessions[c.routing.Sender] = session{c, wire.DirectChannel}
+		}
+	}
 	u.sessions = sessions
 	clear(u.routes)
 	for _, gateway := range gateways {

@@ -62,7 +62,11 @@ type Options struct {
 	// Addresses are the cluster addresses of some coordinators. The others are learned from them.
 	Addresses  []string
 	DialStream wire.Dialer
-	Buffer     Buffer
+	// DirectSessions connects to every coordinator, so that span data skips the gateway. With 100 KB traces that saves a
+	// quarter of the network bytes and half of the pin latency. It is off because it triples the packets and the agent's
+	// CPU time per pin. Turn it on where the coordinators' bandwidth binds (journal/gateways.md).
+	DirectSessions bool
+	Buffer         Buffer
 	// BacklogBytes limits the span data in all send queues.
 	BacklogBytes int
 	// HasSpareMemory reports whether the queue of triggers may grow.
