@@ -1,8 +1,10 @@
 package api
 
 import (
+	"encoding/hex"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/dalmora-pay/retrace/internal/httpapi"
@@ -11,9 +13,9 @@ import (
 
 // auditTraces names the traces whose spans a request reads, after the search that selected them, which may be empty.
 func auditTraces(request *http.Request, search string, ids []model.TraceID) {
-	object := []byte(search + " ")
+	object := slices.Grow([]byte(search+" "), len(ids)*(2*len(model.TraceID{})+1))
 	for _, id := range ids {
-		object = append(append(object, id.String()...), ',')
+		object = append(hex.AppendEncode(object, id[:]), ',')
 	}
 	httpapi.SetAuditObject(request, strings.Trim(string(object), " ,"))
 }

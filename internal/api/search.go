@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"net/url"
 	"slices"
@@ -32,7 +33,7 @@ func (e endpoints) listTraces(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	page := client.Page{Traces: []client.Summary{}}
+	page := client.Page{Traces: make([]client.Summary, 0, len(headers))}
 	if len(headers) > pageSize {
 		headers = headers[:pageSize]
 		last := query.GetCursor(&headers[pageSize-1])
@@ -42,13 +43,16 @@ func (e endpoints) listTraces(writer http.ResponseWriter, request *http.Request)
 			query.From = time.UnixMicro(last.AcceptedAtUnixMicro)
 		}
 	}
-	for index := range headers {
-		page.Traces = append(page.Traces, assembly.SummarizeTrace(&headers[index]))
+	if page.PossibleMatches, err = e.findPossibleMatches(request.Context(), query, headers); err != nil {
+		return err
 	}
-	if page.PossibleMatches, err = e.findPossibleMatches(request.Context(), query, headers); err == nil {
-		httpapi.WriteJSON(writer, http.StatusOK, page)
-	}
-	return err
+	stream := e.newStream(writer, request, jsonContentType)
+	return stream.finishResponse(e.Budget.RunTask(request.Context(), func() error {
+		for index := range headers {
+			page.Traces = append(page.Traces, assembly.SummarizeTrace(&headers[index]))
+		}
+		return json.NewEncoder(stream).Encode(page)
+	}))
 }
 
 // buildIndexedQuery rejects an attribute that is not indexed, because an empty result would read as "no such trace".

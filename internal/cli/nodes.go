@@ -47,9 +47,9 @@ func newLogger(output io.Writer, levelName, format string) (*slog.Logger, error)
 	}
 	switch options := (&slog.HandlerOptions{Level: level}); format {
 	case "text":
-		return slog.New(slog.NewTextHandler(output, options)), nil
+		return slog.New(newNodeLogHandler(slog.NewTextHandler, output, options)), nil
 	case "json":
-		return slog.New(slog.NewJSONHandler(output, options)), nil
+		return slog.New(newNodeLogHandler(slog.NewJSONHandler, output, options)), nil
 	}
 	return nil, fmt.Errorf("--log-format is %q, expected text or json", format)
 }

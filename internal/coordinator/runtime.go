@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/tuning"
+	"github.com/dalmora-pay/retrace/internal/tuning/budget"
 )
 
 // TuneRuntime sets the process-wide scheduler and heap parameters for a coordinator, unless the GOMAXPROCS and GOGC
@@ -15,5 +16,7 @@ func TuneRuntime() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(200)
 	}
-	tuning.ScaleProcessors(tuning.ProcessorScaling{MinCount: 2, MaxCount: math.MaxInt, Utilization: 0.6, SampleInterval: 100 * time.Millisecond})
+	tuning.ScaleProcessors(tuning.ProcessorScaling{
+		MinCount: 2, MaxCount: math.MaxInt, Utilization: 0.6, SampleInterval: 100 * time.Millisecond, Demand: budget.GetProcessorDemand(),
+	})
 }

@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// AuditMessage is the message of each audit line.
+const AuditMessage = "audit"
+
 const maxForwardedForBytes = 256
 
 // auditRecord is one line of the audit log (docs/security.md).
@@ -36,7 +39,7 @@ func SetAuditObject(request *http.Request, object string) {
 
 // writeLine calls the handler directly, so that --log-level cannot suppress the line.
 func (r *auditRecord) writeLine(logger *slog.Logger) {
-	line := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
+	line := slog.NewRecord(time.Now(), slog.LevelInfo, AuditMessage, 0)
 	line.Add("endpoint", r.endpoint, "name", r.tokenName, "client", r.client, "status", r.status)
 	if r.forwardedFor != "" {
 		line.Add("forwarded_for", r.forwardedFor)

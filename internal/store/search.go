@@ -19,6 +19,7 @@ const (
 	MaxSearchLimit = 10_000
 	// maxUnreservedBytes is the size of a trace's pages from which a search reserves memory to read them.
 	maxUnreservedBytes = 256 << 10
+	candidatesPerTask  = 64
 )
 
 // Search returns the latest header of each trace whose latest revision matches, in the order of model.Query.After.
@@ -102,11 +103,11 @@ func (s *searcher) searchPack(ctx context.Context, pack catalog.Pack) error {
 				return err
 			})
 		})
-		for index := 0; err == nil && index < len(candidates); index++ {
+		for index := 0; err == nil && index < len(candidates); index += candidatesPerTask {
 			if !s.fitsPage(candidates[index].cursor) {
 				return nil
 			}
-			err = s.addIfLatest(ctx, candidates[index])
+			err = s.addCandidates(ctx, candidates[index:min(len(candidates), index+candidatesPerTask)])
 		}
 		if err != nil || len(candidates) < maxCount {
 			return err
@@ -145,34 +146,27 @@ func (s *searcher) selectCandidates(reader *table.Reader, pack catalog.Pack, aft
 	return best, err
 }
 
-// addIfLatest adds a revision to the results, unless it is superseded or its trace has expired.
-func (s *searcher) addIfLatest(ctx context.Context, match candidate) error {
-	header, err := s.readHeaderIfLatest(ctx, match)
-	if err != nil || header == nil || !table.MatchesHeader(header, s.query) { // A lost segment changes the status.
+// addCandidates adds those of the sorted candidates that are not superseded.
+func (s *searcher) addCandidates(ctx context.Context, candidates []candidate) error {
+	ids := make([]model.TraceID, len(candidates))
+	for index, match := range candidates {
+		ids[index] = match.cursor.TraceID
+	}
+	pages, err := s.shard.index.FindPages(s.reader.state, ids)
+	if err != nil {
 		return err
 	}
-	for kind, value := range s.query.Terms.All() {
-		if !header.Terms.Contains(kind, value) {
-			return nil
+	var largestBytes int64
+	for index, match := range candidates {
+		if count := len(pages[index]); count > 0 && pages[index][count-1].Position != match.position {
+			pages[index] = nil
 		}
+		largestBytes = max(largestBytes, sumPageLengths(pages[index:index+1]))
 	}
-	rank, _ := slices.BinarySearchFunc(s.results, match.cursor, func(result model.TraceHeader, cursor model.Cursor) int {
-		return s.query.GetCursor(&result).Compare(cursor)
-	})
-	s.results = slices.Insert(s.results, rank, *header)
-	s.results = s.results[:min(len(s.results), s.query.Limit)]
-	return nil
-}
-
-func (s *searcher) readHeaderIfLatest(ctx context.Context, match candidate) (header *model.TraceHeader, err error) {
-	found, err := s.shard.index.FindPages(s.reader.state, []model.TraceID{match.cursor.TraceID})
-	if err != nil || len(found[0]) == 0 || found[0][len(found[0])-1].Position != match.position {
-		return nil, err
-	}
-	if byteCount := sumPageLengths(found); byteCount > maxUnreservedBytes {
-		release, err := s.limits.Reserve(ctx, 2*byteCount)
+	if largestBytes > maxUnreservedBytes {
+		release, err := s.limits.Reserve(ctx, 2*largestBytes)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		defer func() {
 			s.reader.buffer = nil
@@ -183,12 +177,30 @@ func (s *searcher) readHeaderIfLatest(ctx context.Context, match candidate) (hea
 	if s.shard.backend.GetReadConcurrency() > 1 { // The pages are remote, so reading them takes no processor.
 		limits = nil
 	}
-	err = limits.RunTask(ctx, func() error {
-		revisions, err := s.reader.readRevisions(ctx, match.cursor.TraceID, found[0])
-		if len(revisions) > 0 {
-			header = &revisions[len(revisions)-1].Header
+	return limits.RunTask(ctx, func() (err error) {
+		for index := 0; err == nil && index < len(candidates) && s.fitsPage(candidates[index].cursor); index++ {
+			var revisions []model.Revision
+			if revisions, err = s.reader.readRevisions(ctx, ids[index], pages[index]); len(revisions) > 0 {
+				s.addIfMatching(&revisions[len(revisions)-1].Header)
+			}
 		}
 		return err
 	})
-	return header, err
+}
+
+// addIfMatching checks what the table cannot: a lost segment changes the status, and two terms may share a hash.
+func (s *searcher) addIfMatching(header *model.TraceHeader) {
+	if !table.MatchesHeader(header, s.query) {
+		return
+	}
+	for kind, value := range s.query.Terms.All() {
+		if !header.Terms.Contains(kind, value) {
+			return
+		}
+	}
+	rank, _ := slices.BinarySearchFunc(s.results, s.query.GetCursor(header), func(result model.TraceHeader, cursor model.Cursor) int {
+		return s.query.GetCursor(&result).Compare(cursor)
+	})
+	s.results = slices.Insert(s.results, rank, *header)
+	s.results = s.results[:min(len(s.results), s.query.Limit)]
 }

@@ -18,6 +18,8 @@ type ProcessorScaling struct {
 	// Utilization is the highest share of the processors that should be busy.
 	Utilization    float64
 	SampleInterval time.Duration
+	// Demand announces a count of processors that are about to be busy, without the delay of a sample. It may be nil.
+	Demand <-chan int
 }
 
 // usageHalfLife is how quickly a past peak of CPU use stops counting.
@@ -37,16 +39,21 @@ func ScaleProcessors(scaling ProcessorScaling) {
 	runtime.GOMAXPROCS(count)
 	go func() {
 		lastSample, lastCPU, peakUsage := time.Now(), getCPUTime(), 0.0
-		for range time.Tick(scaling.SampleInterval) {
-			now, cpu := time.Now(), getCPUTime()
-			elapsed := now.Sub(lastSample).Seconds()
-			peakUsage = max((cpu-lastCPU).Seconds()/elapsed, peakUsage*math.Exp2(-elapsed/usageHalfLife.Seconds()))
+		for ticks, usage := time.Tick(scaling.SampleInterval), 0.0; ; {
+			select {
+			case demand := <-scaling.Demand:
+				peakUsage = max(peakUsage, usage+float64(demand))
+			case <-ticks:
+				now, cpu := time.Now(), getCPUTime()
+				elapsed := now.Sub(lastSample).Seconds()
+				usage, lastSample, lastCPU = (cpu-lastCPU).Seconds()/elapsed, now, cpu
+				peakUsage = max(usage, peakUsage*math.Exp2(-elapsed/usageHalfLife.Seconds()))
+			}
 			// A change stops the world, so the count falls only when it is well above the need.
 			if needed := peakUsage / scaling.Utilization; needed > float64(count) || needed < 0.75*float64(count-1) {
 				count = min(max(int(math.Ceil(needed)), scaling.MinCount), maxCount)
 				runtime.GOMAXPROCS(count)
 			}
-			lastSample, lastCPU = now, cpu
 		}
 	}()
 }

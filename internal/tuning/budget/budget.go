@@ -167,6 +167,7 @@ func (b *Budget) RunTask(ctx context.Context, task func() error) error {
 	select {
 	case b.taskSlots <- struct{}{}:
 		defer func() { <-b.taskSlots }()
+		announceTasks(len(b.taskSlots))
 		return task()
 	case <-ctx.Done():
 		return ctx.Err()

@@ -25,6 +25,24 @@ const (
 // processorCount is read before tuning.ScaleProcessors lowers GOMAXPROCS. It follows a container's CPU limit.
 var processorCount = runtime.GOMAXPROCS(0)
 
+// processorDemand is process-wide, like GOMAXPROCS.
+var processorDemand = make(chan int, 1)
+
+// GetProcessorDemand returns the value for tuning.ProcessorScaling.Demand.
+func GetProcessorDemand() <-chan int { return processorDemand }
+
+// announceTasks raises GOMAXPROCS at once when tasks take over half of it. Collection would otherwise queue behind them
+// until the scaling has measured their CPU use.
+func announceTasks(runningCount int) {
+	if runningCount > 1 && 2*runningCount > runtime.GOMAXPROCS(0) {
+		select {
+		case processorDemand <- 2 * runningCount:
+			runtime.Gosched()
+		default:
+		}
+	}
+}
+
 // NewForProcess returns the budget for a value of --memory-limit, and lets it control the garbage collector. Zero selects
 // 80% of the container's or the machine's memory. Call it once, after any other change of the GC percentage.
 func NewForProcess(limitBytes int64, registry prometheus.Registerer) (*Budget, error) {

@@ -26,7 +26,7 @@ function createBar(selector, { start, duration }, range, label) {
 /** @param {TreeNode} node @param {Interval} range The time that the axis shows. @param {string | false} prefix Precedes the name. */
 export function createRowCells(node, range, prefix) {
   const { gap } = node;
-  const name = gap ? [explainReason(gap.reason).meaning, gap.destination].filter(Boolean).join(': ') : node.name;
+  const name = gap ? [gap.destination, explainReason(gap.reason).meaning].filter(Boolean).join(': ') : node.name;
   const subject = gap ? createBadge(getGapTitle(gap), gap.confirmed ? 'error' : 'warning') : createElement('bdi.service', {}, node.service);
   return [
     createElement('div.span-label', { title: `${subject.textContent}: ${name}` },
