@@ -11,8 +11,6 @@ import (
 	"runtime/metrics"
 	"sync"
 	"time"
-
-	"github.com/dalmora-pay/retrace/internal/bytesize"
 )
 
 const (
@@ -63,7 +61,7 @@ func (b *Budget) Reserve(ctx context.Context, byteCount int64) (release func(), 
 		return func() {}, nil
 	}
 	if byteCount > b.getHeapLimit() {
-		return nil, fmt.Errorf("%w: it needs %d bytes, which --memory-limit=%s never allows", ErrExhausted, byteCount, bytesize.Size(b.limitBytes))
+		return nil, fmt.Errorf("%w: it needs %d bytes, which --memory-limit=%s never allows", ErrExhausted, byteCount, formatBytes(b.limitBytes))
 	}
 	for {
 		released := b.tryReserve(byteCount)
@@ -75,7 +73,7 @@ func (b *Budget) Reserve(ctx context.Context, byteCount int64) (release func(), 
 		case <-time.After(pollInterval):
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%w: it needs %d bytes, and collection and other reads are using --memory-limit=%s",
-				ErrExhausted, byteCount, bytesize.Size(b.limitBytes))
+				ErrExhausted, byteCount, formatBytes(b.limitBytes))
 		}
 	}
 }

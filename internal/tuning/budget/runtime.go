@@ -6,19 +6,18 @@ import (
 	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"github.com/dalmora-pay/retrace/internal/bytesize"
 )
 
 const (
 	// MinLimitBytes is the smallest valid --memory-limit.
-	MinLimitBytes = 128 * bytesize.MB
+	MinLimitBytes = 128 * humanize.MByte
 	// largeGCPercent is the garbage that may accumulate for each 100 bytes of large reservations.
 	largeGCPercent = 20
 	// The garbage of collection is limited to maxGarbageBytes, or to minGCPercent of its live heap if that is more.
-	maxGarbageBytes = 800 * bytesize.MB
+	maxGarbageBytes = 800 * humanize.MByte
 	minGCPercent    = 60
 )
 
@@ -51,13 +50,13 @@ func NewForProcess(limitBytes int64, registry prometheus.Registerer) (*Budget, e
 		if err != nil {
 			return nil, fmt.Errorf("find the default of --memory-limit: %w", err)
 		}
-		limitBytes = int64(available/bytesize.MB) * 8 / 10 * bytesize.MB
+		limitBytes = int64(available/humanize.MByte) * 8 / 10 * humanize.MByte
 	}
 	if limitBytes < MinLimitBytes {
-		return nil, fmt.Errorf("--memory-limit is %s, expected at least %s", bytesize.Size(limitBytes), bytesize.Size(MinLimitBytes))
+		return nil, fmt.Errorf("--memory-limit is %s, expected at least %s", formatBytes(limitBytes), formatBytes(MinLimitBytes))
 	}
 	// The runtime's limit does not count the executable or mapped files. A lower GOMEMLIMIT stays in force.
-	debug.SetMemoryLimit(min(limitBytes/10*9-32*bytesize.MB, debug.SetMemoryLimit(-1)))
+	debug.SetMemoryLimit(min(limitBytes/10*9-32*humanize.MByte, debug.SetMemoryLimit(-1)))
 	b := New(limitBytes)
 	b.pacer.basePercent = debug.SetGCPercent(100)
 	debug.SetGCPercent(b.pacer.basePercent)
@@ -70,6 +69,8 @@ func NewForProcess(limitBytes int64, registry prometheus.Registerer) (*Budget, e
 	addGauge("reserved_bytes", "Memory reserved by reads and export.", func() int64 { return b.GetUsage().ReservedBytes })
 	return b, nil
 }
+
+func formatBytes(byteCount int64) string { return humanize.Bytes(uint64(byteCount)) }
 
 // pacer keeps large reservations from multiplying: with GOGC=200, a trace of 240 MB would allow 480 MB of garbage.
 type pacer struct {
