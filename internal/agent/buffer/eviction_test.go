@@ -7,6 +7,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 
 func TestSummaryOutlivesSpans(t *testing.T) {
@@ -77,11 +78,16 @@ func TestHugeTraceIsPinnedInSteps(t *testing.T) {
 	expected := slices.Repeat([][]byte{makeSpan(id, 1, 1<<20, true)}, 20)
 	f.addVisitSpans(id, 1, expected)
 	first := f.requestPin(id)
-	if first.TriggerIndex != 0 || first.Flags != 0 || first.SeenSpanCount != 8 || len(first.Data) != 0 {
-		t.Fatalf("expected a report of 8 spans that is no answer, actual %+v", first)
+	if first.TriggerIndex != 0 || first.Flags != 0 || first.SeenSpanCount > 8 || len(first.Data) != 0 {
+		t.Fatalf("expected a report of at most 8 spans that is no answer, actual %+v", first)
 	}
 	requireEqual(t, "reports after the second step", 0, len(f.collectReports(0)))
-	answer := f.requireOneReport(0)
+	var reports []*model.Report
+	for range expected {
+		reports = append(reports, f.collectReports(0)...)
+	}
+	requireEqual(t, "report count", 1, len(reports))
+	answer := reports[0]
 	requireEqual(t, "flags", model.ReportAnswer, answer.Flags)
 	requireEqual(t, "trigger index", 1, answer.TriggerIndex)
 	requireSpans(t, expected, answer.Data)
@@ -158,4 +164,17 @@ func TestRingKeepsSpansThatThePinHadNoCapacityFor(t *testing.T) {
 	requireEqual(t, "flags", model.ReportAnswer|model.ReportPinCapacity, f.pinTrace(id).Flags)
 	f.addVisit(makeTraceID(2), 1, 15, 100_000)
 	requireEqual(t, "ring holds the span", true, f.HoldsSpans(id))
+}
+
+func TestSlowRedactionIsDoneInSteps(t *testing.T) {
+	f, id := newFixture(t, func(o *Options) {
+		o.Redact = func(source *otlp.Source, span []byte) (*otlp.Source, []byte) {
+			time.Sleep(25 * time.Millisecond)
+			return source, span
+		}
+	}), makeTraceID(1)
+	expected := slices.Repeat([][]byte{makeSpan(id, 1, 300_000, true)}, 4)
+	f.addVisitSpans(id, 1, expected)
+	requireEqual(t, "spans after the first call", 2, f.requestPin(id).SeenSpanCount)
+	requireSpans(t, expected, f.pinTrace(id).Data)
 }

@@ -16,8 +16,6 @@ const (
 	provisionalTimeout = 30 * time.Second
 	// provisionalShare is the inverse of the share of the arena's memory that provisional pins may use.
 	provisionalShare = 4
-	// maxDiskWait limits the time for which ingest waits, so that pins can save their spans from eviction.
-	maxDiskWait = 250 * time.Millisecond
 )
 
 // PinProvisional pins a trace whose trigger is not yet accepted. It returns false if provisional pins are at their
@@ -149,21 +147,6 @@ func (t *Table) pinLateTrace(id model.TraceID, stored *summary.Summary) bool {
 	return true
 }
 
-// refreshStalePins copies new records into their pins before the ring evicts them. It runs four times in that period.
-func (t *Table) refreshStalePins() {
-	deadline := time.Now().Add(maxDiskWait)
-	t.refreshedAtBytes = t.Ring.GetWrittenBytes()
-	for _, index := range t.queue {
-		for hasBacklog := t.getSlot(index).hasAny(slotStale); hasBacklog; hasBacklog = t.getSlot(index).hasAny(slotPartial) {
-			if t.getWritableBytes() <= 0 && !t.Arena.WaitForDisk(time.Until(deadline)) {
-				return
-			}
-			t.loadPin(index)
-			t.refreshAndCommit(index)
-		}
-	}
-}
-
 // createPin makes a new provisional pin the current one. It returns its slot, or zero if there is no free slot.
 func (t *Table) createPin(id model.TraceID) uint32 {
 	mapped.Commit(t.LastPinID, *t.LastPinID+1)
@@ -205,49 +188,6 @@ func (t *Table) makeFirm(index uint32) {
 		pinned := t.getSlot(index)
 		pinned.flags, pinned.deadline = pinned.flags|slotFirm, t.Clock.getTimeAfter(firstReminderDelay)
 	}
-}
-
-// refreshPin reads the ring if the current pin is stale.
-func (t *Table) refreshPin(index uint32) {
-	x, pinned := &t.current, t.getSlot(index)
-	if pinned.hasAny(slotFirm) && index != 0 {
-		t.makeFirm(index) // The commit that made the pin firm may have failed.
-	}
-	if !pinned.hasAny(slotStale) {
-		return
-	}
-	isPartial := true
-	for remainingBytes := maxReadBytes; isPartial && remainingBytes > 0; {
-		stepBytes, startBytes := remainingBytes, x.spanBytes
-		if x.firm {
-			stepBytes = min(stepBytes, t.getWritableBytes())
-		}
-		if stepBytes <= 0 { // The records wait in the ring until the disk has caught up.
-			pinned.flags |= slotUncommitted
-			break
-		}
-		// The ring may have evicted a summary before the pin existed, or while the pin could not grow.
-		isPartial = x.readRing(t.Ring, stepBytes, x.root == 0 || x.cursor.ID == 0 || pinned.hasAny(slotUncommitted))
-		pinned.flags &^= slotUncommitted
-		remainingBytes -= max(stepBytes, int(x.spanBytes-startBytes))
-	}
-	if pinned.setFlags(slotStale|slotPartial, isPartial); isPartial {
-		pinned.nextRefreshAt = t.Clock.getTimeAfter(0)
-		t.markStale(index)
-	}
-	// A leader that knows the committed version does not answer a reminder, so it relies on another one for each change.
-	if x.version != x.committedVersion && pinned.hasAny(slotRequested|slotReminded) {
-		t.markUnreported(index)
-	}
-}
-
-// getWritableBytes returns how much a firm pin can read without waiting for the disk. A read may exceed its limit by one
-// fragment of the ring.
-func (t *Table) getWritableBytes() int { return t.Arena.GetWritableBytes() - targetBlockBytes }
-
-func (t *Table) refreshAndCommit(index uint32) bool {
-	t.refreshPin(index)
-	return t.commitPin(index)
 }
 
 // commitPin commits the current pin and reports whether it still exists. If there is no space, a new or provisional

@@ -26,7 +26,7 @@ const (
 	slotRequested   // A leader expects updates.
 	slotReminded    // The last report was a reminder, or came from an earlier process.
 	slotStale       // The ring may have records that the pin has not read.
-	slotPartial     // The last read of the ring stopped at maxReadBytes, or for the disk.
+	slotPartial     // The last read of the ring stopped at a limit, or for the disk.
 	slotUnanswered  // The next report with data is the answer to a request.
 	slotFetch       // That request had PinRequest.Fetch.
 	slotUnreported  // A report is due.

@@ -21,8 +21,6 @@ import (
 const (
 	targetBlockBytes = 60 << 10
 	maxClockLead     = time.Second
-	// maxReadBytes limits the spans that one call copies into a pin, so that a huge trace does not delay others.
-	maxReadBytes = 8 << 20
 	// maxBreadcrumbCount limits the visits and calls of one pin. A pin with more has model.ReportSizeLimit.
 	maxBreadcrumbCount = 1 << 16
 	// maxStreamBytes limits a pin's stream, which repeats sources that model.MaxTraceBytes does not count.
