@@ -291,7 +291,7 @@ func TestResentBatchIsPinnedOnce(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
 	var batch [][]byte
 	for number := range uint64(300) {
-		batch = append(batch, makeSpan(id, number/2, 50+int(number%2), false)) // Pairs share a span ID and differ in content.
+		batch = append(batch, makeSpan(id, number/2, 1000+int(number%2), false)) // Pairs share a span ID and differ in content.
 	}
 	for _, span := range slices.Concat(batch, batch) {
 		f.AddSpan(f.source, id, span, model.InputStock)

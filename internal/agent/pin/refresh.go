@@ -4,9 +4,10 @@ import "time"
 
 const (
 	// One call copies at most maxReadBytes into a pin, and stops after maxReadDuration, so that neither a huge trace nor a
-	// slow redaction pattern delays other work. It reads the clock after each maxStepBytes.
+	// slow redaction pattern delays other work. It reads the clock between steps, which double from firstStepBytes
+	// because each walks the rest of the trace.
 	maxReadBytes    = 8 << 20
-	maxStepBytes    = 256 << 10
+	firstStepBytes  = 256 << 10
 	maxReadDuration = 20 * time.Millisecond
 	// maxDiskWait limits the time for which ingest waits, so that pins can save their spans from eviction.
 	maxDiskWait = 250 * time.Millisecond
@@ -38,7 +39,7 @@ func (t *Table) refreshPin(index uint32) {
 	}
 	isPartial, deadline := true, time.Time{}
 	for remainingBytes := maxReadBytes; isPartial && remainingBytes > 0; {
-		stepBytes, startBytes := min(remainingBytes, maxStepBytes), x.spanBytes
+		stepBytes, startBytes := min(remainingBytes, max(maxReadBytes-remainingBytes, firstStepBytes)), x.spanBytes
 		if x.firm {
 			stepBytes = min(stepBytes, t.getWritableBytes())
 		}
@@ -56,6 +57,7 @@ func (t *Table) refreshPin(index uint32) {
 			break
 		}
 	}
+	x.hashSet = nil
 	if pinned.setFlags(slotStale|slotPartial, isPartial); isPartial {
 		pinned.nextRefreshAt = t.Clock.getTimeAfter(0)
 		t.markStale(index)

@@ -168,7 +168,7 @@ func (x *transaction) readRing(source *ring.Ring, maxBytes int, mayMissSummary b
 	if result.Summary.ID != 0 && result.Summary != x.cursor {
 		x.flushBlock()
 		x.advanceCursor(result)
-		x.hashSet, x.modified = nil, true
+		x.modified = true
 		x.version++
 	}
 	return result.Partial
