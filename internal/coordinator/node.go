@@ -118,7 +118,7 @@ func (n *Node) GetRecoveryAdvice() string { return n.hub.GetRecoveryAdvice() }
 func (n *Node) ReloadCredentials() { n.network.ReloadCredentials() }
 
 // CheckReady returns nil if every replica of the node has caught up, and otherwise the reason.
-func (n *Node) CheckReady() error { return cmp.Or(n.store.CheckReady(), n.cluster.CheckReady()) }
+func (n *Node) CheckReady() error { return n.store.CheckReady(n.cluster.CheckReady()) }
 
 // Close stops the node and waits for its goroutines.
 func (n *Node) Close() {

@@ -64,7 +64,7 @@ func runOnLeader[Request, Response any](
 func (h replicaHost) GetStorageTopology() store.Topology {
 	result := store.Topology{LocalAddress: h.node.cluster.GetSelf().Address}
 	if topology := h.node.cluster.GetTopology(); topology != nil {
-		result.ReplicaCount = len(topology.Shards[0])
+		result.ShardCount, result.ReplicaCount = len(topology.Shards), len(topology.Shards[0])
 		for _, node := range topology.Nodes {
 			result.Members = append(result.Members, store.Member{Name: node.Name, Zone: node.Zone, Address: node.Address})
 		}

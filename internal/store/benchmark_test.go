@@ -108,7 +108,7 @@ func BenchmarkRepair(b *testing.B) {
 		for b.Loop() {
 			replica.restartEmpty()
 			testutil.WaitUntil(b, "the replica holds all segments", replica.shard.HoldsAllSegments)
-			testutil.WaitForSuccess(b, replica.node.CheckReady)
+			testutil.WaitForSuccess(b, replica.node.holders.CheckReady)
 		}
 		b.ReportMetric(float64(cluster.sentBytes.Load())/float64(int64(b.N)*size), "sent-B/B")
 	})

@@ -232,7 +232,7 @@ func (r *testReplica) ProposeInTerm(term uint64, command []byte) error {
 func (r *testReplica) GetStorageTopology() Topology {
 	r.cluster.mutex.Lock()
 	defer r.cluster.mutex.Unlock()
-	topology := Topology{LocalAddress: r.address, ReplicaCount: len(r.cluster.replicas)}
+	topology := Topology{LocalAddress: r.address, ShardCount: 1, ReplicaCount: len(r.cluster.replicas)}
 	for _, node := range r.cluster.nodes {
 		if !node.isRemoved {
 			topology.Members = append(topology.Members, Member{Name: node.name, Zone: node.zone, Address: node.address})

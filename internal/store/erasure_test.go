@@ -189,7 +189,7 @@ func TestFragmentsLeaveRemovedNodes(t *testing.T) {
 		removed.removeFromCluster()
 	}
 	for _, removed := range cluster.nodes[3:] {
-		testutil.WaitForSuccess(t, removed.node.CheckReady)
+		testutil.WaitForSuccess(t, removed.node.holders.CheckRemoved)
 		require.Empty(t, removed.listFiles(fragmentPattern))
 		removed.stop()
 	}
@@ -210,6 +210,21 @@ func TestFragmentsOfSilentNodeAreRebuiltAfterDelay(t *testing.T) {
 	cluster.nodes[3].stop()
 	cluster.waitForIntactFragments()
 	cluster.nodes[1].stop()
+	cluster.requireStored(revisions)
+}
+
+func TestEmptyNodeIsNotReadyWhileAShardHasNoLeader(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterInZones(t, Config{}, useSmallBlobs, make([]string, 4)...)
+	revisions, emptied := newTraceGenerator(largeBlockBytes).generateTraces(6), cluster.nodes[3]
+	cluster.storeSegments(3, revisions...)
+	cluster.leader.Store(nil)
+	emptied.restartEmpty()
+	cluster.waitForConnections()
+	require.ErrorContains(t, emptied.node.CheckReady(nil), "no leader has checked")
+	cluster.electLeader(1)
+	testutil.WaitForSuccess(t, emptied.node.holders.CheckReady)
+	cluster.nodes[0].stop()
 	cluster.requireStored(revisions)
 }
 
@@ -253,7 +268,7 @@ func TestRandomFaultsLoseNoTrace(t *testing.T) {
 		storeTraces()
 		cluster.waitForConnections()
 		cluster.requireStored(stored)
-		testutil.WaitForSuccess(t, faulty.node.CheckReady)
+		testutil.WaitForSuccess(t, faulty.node.holders.CheckReady)
 		cluster.waitForIntactFragments()
 		cluster.waitForEqualPackFiles()
 	}
@@ -280,14 +295,14 @@ func TestAcceptedLossOfFragmentsMarksExactlyTheirTraces(t *testing.T) {
 	cluster.waitForConnections()
 	_, err = shard.Lookup(t.Context(), listTraceIDs(revisions), true)
 	require.ErrorContains(t, err, "fewer than")
-	require.Error(t, cluster.replicas[1].node.CheckReady())
+	require.Error(t, cluster.replicas[1].node.holders.CheckReady())
 
 	lostBytes, err := shard.AcceptDataLoss(t.Context())
 	require.NoError(t, err)
 	require.Positive(t, lostBytes)
 	expected := describeTraces(t, shard, listTraceIDs(revisions))
 	cluster.waitForIntactFragments()
-	testutil.WaitForSuccess(t, cluster.replicas[1].node.CheckReady)
+	testutil.WaitForSuccess(t, cluster.replicas[1].node.holders.CheckReady)
 	require.Equal(t, expected, describeTraces(t, shard, listTraceIDs(revisions)))
 	require.Contains(t, expected, "complete [] incomplete [storage_lost true] ")
 	cluster.requireStored(slices.DeleteFunc(revisions, func(revision model.Revision) bool {

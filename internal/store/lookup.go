@@ -2,10 +2,12 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dalmora-pay/retrace/internal/checksum"
 	"github.com/dalmora-pay/retrace/internal/compression"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
@@ -137,8 +139,11 @@ func (s *Shard) readPayloads(ctx context.Context, state *catalog.Catalog, traces
 		return err
 	}
 	for page, trace := range optional {
-		if s.blobs.ReadPayloads(ctx, state, []*segment.Page{page}) != nil {
-			trace.hasLoss, trace.isLossConfirmed = true, true
+		if err := s.blobs.ReadPayloads(ctx, state, []*segment.Page{page}); err != nil {
+			if s.getCatalog().RewriteCount != state.RewriteCount {
+				return err // The repair may have replaced the files, so readIndexed repeats the read.
+			}
+			trace.hasLoss, trace.isLossConfirmed = true, trace.isLossConfirmed || errors.Is(err, checksum.ErrCorrupt)
 		}
 	}
 	if len(required) == 0 || ctx.Err() != nil {

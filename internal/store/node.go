@@ -10,6 +10,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -122,12 +123,13 @@ func (node *Node) Start(directory string, coordinator Coordinator) {
 		http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { node.serveRequest(handler, writer, request) })))
 }
 
-// CheckReady returns nil if the node can store traces and has the fragments that it should, and otherwise the reason.
-func (node *Node) CheckReady() error {
+// CheckReady returns nil if the node can store traces and has the fragments that it should, and replicaErr, the
+// readiness of its replicas, is nil. Otherwise it returns the reason that an operator should address first.
+func (node *Node) CheckReady(replicaErr error) error {
 	if node.bucket != nil {
-		return node.CheckBackend()
+		return cmp.Or(node.CheckBackend(), replicaErr)
 	}
-	return node.holders.CheckReady()
+	return cmp.Or(node.holders.CheckRemoved(), replicaErr, node.holders.CheckReady())
 }
 
 // Close stops the work of Start and waits for it. All shards must be closed.

@@ -146,7 +146,7 @@ func (s *Shard) openBackend() (backend, error) {
 func (s *Shard) openBlobs() *erasure.Shard {
 	node := s.node
 	return node.holders.OpenShard(erasure.Options{
-		LogID: s.logID, GetCatalog: s.getCatalog, GetLeadingTerm: s.group.GetLeadingTerm, Propose: s.propose,
+		Number: s.number, LogID: s.logID, GetCatalog: s.getCatalog, GetLeadingTerm: s.group.GetLeadingTerm, Propose: s.propose,
 		BlobBytes: node.packBytes, ScrubInterval: node.config.ScrubInterval, RepairDelay: node.config.RepairDelay,
 		RepairedBytes: node.metrics.repairedBytes, RepeatedStripes: node.metrics.repeatedStripes, DegradedReads: node.metrics.degradedReads,
 	})

@@ -76,11 +76,11 @@ func (i *inventory) isIntact(blob *catalog.Blob, index int) bool {
 	return found && !file.IsDamaged && file.Size >= blob.Extents.GetEnd()
 }
 
-// isAuditPending reports whether this replica leads, and has yet to find that incarnation's fragments intact.
-func (s *Shard) isAuditPending(name string, incarnation uint64) bool {
+// confirmsFragments reports whether this replica, as the leader, has found that no fragment of that incarnation is missing.
+func (s *Shard) confirmsFragments(name string, incarnation uint64) bool {
 	verified, _ := s.verifiedIncarnations.Load(name)
-	state := s.GetCatalog()
-	return verified != incarnation && len(state.ClosedBlobs)+len(state.OpenBlobs) > 0 && s.GetLeadingTerm() != 0
+	isLeading, state := s.GetLeadingTerm() != 0, s.GetCatalog()
+	return verified == incarnation || isLeading && len(state.ClosedBlobs)+len(state.OpenBlobs) == 0
 }
 
 // CountDegradedBytes returns the size of the fragments that the leader's last audit did not find intact.

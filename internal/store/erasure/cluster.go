@@ -30,6 +30,7 @@ const (
 type Topology struct {
 	LocalAddress string
 	Members      []Member
+	ShardCount   int
 	ReplicaCount int // Of each shard.
 }
 
@@ -78,17 +79,17 @@ type Cluster struct {
 	// nodes holds the members, and the former members that still send polls.
 	nodes map[string]*nodeState
 	// version increases whenever an audit might have another result.
-	version   uint64
-	shards    map[*Shard]bool
-	isReady   bool
-	pollRound int
+	version         uint64
+	shards          map[*Shard]bool
+	confirmedShards map[int]bool
+	pollRound       int
 }
 
 // NewCluster returns a view without members. Poll fills it.
 func NewCluster(options ClusterOptions) *Cluster {
 	return &Cluster{
 		ClusterOptions: options, incarnation: rand.Uint64(), rebuilds: semaphore.NewWeighted(maxConcurrentRebuilds),
-		placement: &placement{}, nodes: make(map[string]*nodeState), shards: make(map[*Shard]bool),
+		placement: &placement{}, nodes: make(map[string]*nodeState), shards: make(map[*Shard]bool), confirmedShards: make(map[int]bool),
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 
 // Options configures a Shard. Its functions are called concurrently.
 type Options struct {
+	Number     int // Of the shard.
 	LogID      uint64
 	GetCatalog func() *catalog.Catalog
 	// GetLeadingTerm returns zero unless this node leads and has applied an entry of its own term.

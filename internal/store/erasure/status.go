@@ -31,8 +31,8 @@ type statusRequest struct {
 type nodeStatus struct {
 	Incarnation, DamageCount uint64
 	IsDiskLow                bool
-	// IsAuditPending says that a shard which the node leads has not found all fragments of the sender intact yet.
-	IsAuditPending bool
+	// ConfirmedShards lists the shards whose leader, on this node, has found all fragments of the sender intact.
+	ConfirmedShards []int
 }
 
 // NewHandler serves fragment.PathPrefix.
@@ -51,13 +51,14 @@ func (c *Cluster) serveStatus(_ context.Context, request statusRequest) (nodeSta
 	}
 	status := nodeStatus{Incarnation: c.incarnation, DamageCount: c.Disk.GetDamageCount(), IsDiskLow: c.IsDiskLow()}
 	for shard := range c.shards {
-		status.IsAuditPending = status.IsAuditPending || shard.isAuditPending(request.Name, request.Incarnation)
+		if shard.confirmsFragments(request.Name, request.Incarnation) {
+			status.ConfirmedShards = append(status.ConfirmedShards, shard.Number)
+		}
 	}
 	return status, nil
 }
 
-// updateMembers returns the address of this node.
-func (c *Cluster) updateMembers() (localAddress string) {
+func (c *Cluster) updateMembers() Topology {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	topology := c.GetTopology()
@@ -72,12 +73,12 @@ func (c *Cluster) updateMembers() (localAddress string) {
 	if !c.placement.isMember(c.LocalName) {
 		c.addNodeLocked(c.LocalName, topology.LocalAddress)
 	}
-	return topology.LocalAddress
+	return topology
 }
 
 // Poll updates the members, and starts the status requests that are due.
 func (c *Cluster) Poll(ctx context.Context) {
-	localAddress := c.updateMembers()
+	topology := c.updateMembers()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.pollRound++
@@ -87,9 +88,9 @@ func (c *Cluster) Poll(ctx context.Context) {
 		case !c.placement.isMember(name) && time.Since(node.lastSeenAt) > formerMemberExpiry:
 			node.holder.Streams.CloseAll()
 			delete(c.nodes, name)
-		case !node.isPolling && (!node.isUp || !c.isReady || c.pollRound%roundsPerPoll == 0):
+		case !node.isPolling && (!node.isUp || len(c.confirmedShards) < topology.ShardCount || c.pollRound%roundsPerPoll == 0):
 			node.isPolling = true
-			c.polls.Go(func() { c.pollNode(ctx, node, statusRequest{c.LocalName, localAddress, c.incarnation}) })
+			c.polls.Go(func() { c.pollNode(ctx, node, statusRequest{c.LocalName, topology.LocalAddress, c.incarnation}) })
 		}
 	}
 }
@@ -118,36 +119,32 @@ func (c *Cluster) pollNode(ctx context.Context, node *nodeState, request statusR
 		c.version++
 	}
 	node.isUp, node.isPolled, node.isPolling = err == nil, true, false
-	c.isReady = c.isReady || len(c.members) > 0 && c.findPendingAuditLocked() == ""
-}
-
-// findPendingAuditLocked returns the name of a member whose shards may lack fragments on this node, or "".
-func (c *Cluster) findPendingAuditLocked() string {
-	for _, member := range c.members {
-		if node := c.nodes[member.Name]; !node.isPolled || node.isUp && node.status.IsAuditPending {
-			return member.Name
-		}
+	for _, number := range status.ConfirmedShards {
+		c.confirmedShards[number] = true
 	}
-	return ""
 }
 
-// CheckReady returns an error until the leaders that answer have found this node's fragments intact, once since it
-// started. For a removed node it returns one while fragments remain.
-func (c *Cluster) CheckReady() error {
+// CheckRemoved returns an error while this node is no member and still has fragments.
+func (c *Cluster) CheckRemoved() error {
 	members := c.GetTopology().Members
-	if len(members) == 0 {
-		return nil
-	}
-	if !slices.ContainsFunc(members, func(member Member) bool { return member.Name == c.LocalName }) {
+	if len(members) > 0 && !slices.ContainsFunc(members, func(member Member) bool { return member.Name == c.LocalName }) {
 		if count := c.Disk.CountFiles(); count > 0 {
 			return fmt.Errorf("coordinator %s is not a cluster member and still holds %d fragments", c.LocalName, count)
 		}
-		return nil
 	}
+	return nil
+}
+
+// CheckReady returns an error until every shard has confirmed this node's fragments, once since the node started.
+// Silence confirms nothing: an operator takes readiness as the signal to replace the next disk.
+func (c *Cluster) CheckReady() error {
+	shardCount := c.GetTopology().ShardCount
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isReady {
-		return fmt.Errorf("shard leaders are checking or rebuilding the fragments of coordinator %s", c.LocalName)
+	for number := range shardCount {
+		if !c.confirmedShards[number] {
+			return fmt.Errorf("shard %d: no leader has checked or rebuilt the fragments of this coordinator yet", number)
+		}
 	}
 	return nil
 }
