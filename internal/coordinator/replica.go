@@ -49,7 +49,7 @@ func (r *replica) Apply(index, term uint64, entry []byte) {
 		leader.HandleApplied(index, &r.command)
 	} else if r.group.GetStatus().Ready { // A replica that is catching up applies faster than the shard ever worked.
 		r.admission.Update(func(controller *admission.Controller, now time.Duration) {
-			controller.RecordForeignTriggers(now, len(r.command.Completions))
+			controller.RecordForeignTriggers(now, len(r.command.Submissions))
 		})
 	}
 }

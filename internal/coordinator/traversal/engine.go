@@ -116,7 +116,7 @@ func getOrigin(trigger model.Trigger) (source origin, hasOrigin bool) {
 // ResumeTrace continues a trace that was pending at the election. acceptedAt is the shard time of its trigger.
 func (e *Engine) ResumeTrace(id model.TraceID, triggerIndex uint64, triggers []model.Trigger, acceptedAt time.Duration) {
 	t := e.createTrace(id, triggerIndex, triggers[0], acceptedAt)
-	t.triggers = slices.Clip(triggers)
+	t.triggers, t.isResumed = slices.Clip(triggers), true
 	for _, trigger := range triggers {
 		if source, hasOrigin := getOrigin(trigger); hasOrigin {
 			source.isResumed = true
@@ -245,8 +245,9 @@ func (e *Engine) detachCollection(t *trace) {
 	e.updateCounts(t)
 }
 
+// updateCounts leaves out the loads of resumed traces. Most of those were only waiting for their status.
 func (e *Engine) updateCounts(t *trace) {
 	isActive := t.collection != nil
-	setCounted(&t.isAwaiting, t.isNamed && (t.loadNumber != 0 || isActive && t.promptCount > 0), &e.stats.AwaitingTraces)
+	setCounted(&t.isAwaiting, t.isNamed && (t.loadNumber != 0 && !t.isResumed || isActive && t.promptCount > 0), &e.stats.AwaitingTraces)
 	setCounted(&t.isReopened, !t.isNamed && (t.loadNumber != 0 || isActive), &e.reopener.activeCount)
 }
