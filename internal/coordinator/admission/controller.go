@@ -8,6 +8,7 @@
 package admission
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -67,7 +68,7 @@ type Backlog struct {
 type Controller struct {
 	backlog         Backlog
 	traceRate       rateHistory
-	storedRate      rateHistory // In traces. Those that waited for the feed are stored long after they were admitted.
+	storedRate      rateHistory // In traces.
 	byteRate        rateHistory
 	traceLimit      float64
 	byteLimit       float64
@@ -81,6 +82,7 @@ type Controller struct {
 	// bytesPerTrace estimates the size of an admitted trace until its hosts have reported.
 	bytesPerTrace float64
 	hasRefused    bool // Since the last SetBacklog.
+	refusalCause  string
 	cpuBoundUntil time.Duration
 
 	limits          map[string]*nameLimit
@@ -103,12 +105,14 @@ func (c *Controller) Admit(now time.Duration, name, service string, originPressu
 		pressure = max(pressure, nameShare.pressure)
 	}
 	weight := c.shares.getRelativeUsage(nameShare) * (0.9 + 0.1*nameShare.getRelativeUsage(serviceShare))
-	if max(c.computeLoad(c.traceLimit+(1-weight)*c.usedBurstTraces), pressure/pressureThreshold) >= 2-weight {
-		c.hasRefused = true
+	loads := c.computeLoads(c.traceLimit+(1-weight)*c.usedBurstTraces, pressure)
+	if load := slices.Max(loads[:]); load >= 2-weight {
+		c.hasRefused, c.refusalCause = true, measureNames[slices.Index(loads[:], load)]
 		nameShare.grant.refusedCount++
 		return false
 	}
 	if len(c.limits) > 0 && !c.limits[name].takeToken(now) {
+		c.refusalCause = "trigger_limit"
 		return false
 	}
 	nameShare.grant.admittedCount++
@@ -135,7 +139,7 @@ func (c *Controller) RecordForeignTriggers(now time.Duration, count int) {
 	c.traceRate.add(now, float64(count))
 }
 
-// RecordStored counts a committed segment.
+// RecordStored counts a committed segment, of which traceCount revisions have span data.
 func (c *Controller) RecordStored(now time.Duration, traceCount int, byteCount int64) {
 	const averagedTraceCount = 1000
 	c.storedRate.add(now, float64(traceCount))
@@ -190,16 +194,26 @@ func (c *Controller) updateTraceLimit(now time.Duration) {
 }
 
 // GetLoad returns the highest ratio of a backlog measure to its limit.
-func (c *Controller) GetLoad() float64 { return c.computeLoad(c.traceLimit) }
+func (c *Controller) GetLoad() float64 {
+	loads := c.computeLoads(c.traceLimit, 0)
+	return slices.Max(loads[:])
+}
 
-func (c *Controller) computeLoad(traceLimit float64) float64 {
+// GetRefusalCause returns the measure that caused the last refusal.
+func (c *Controller) GetRefusalCause() string { return c.refusalCause }
+
+var measureNames = [...]string{"traces", "bytes", "active_traces", "parked_traces", "memory", "inbox_delay", "pin_pressure"}
+
+// computeLoads returns the ratio of each of measureNames to its limit.
+func (c *Controller) computeLoads(traceLimit, pressure float64) [len(measureNames)]float64 {
 	traces := float64(c.backlog.Traces)
-	return max(
-		traces/traceLimit,
-		max(float64(c.backlog.Bytes), traces*c.bytesPerTrace)/c.byteLimit,
-		float64(c.backlog.ActiveTraces)/maxActiveTraces,
-		float64(c.backlog.ParkedTraces)/maxParkedTraces,
+	return [...]float64{
+		traces / traceLimit,
+		max(float64(c.backlog.Bytes), traces*c.bytesPerTrace) / c.byteLimit,
+		float64(c.backlog.ActiveTraces) / maxActiveTraces,
+		float64(c.backlog.ParkedTraces) / maxParkedTraces,
 		c.backlog.MemoryLoad,
-		c.backlog.InboxDelay.Seconds()/burstDelay.Seconds(),
-	)
+		c.backlog.InboxDelay.Seconds() / burstDelay.Seconds(),
+		pressure / pressureThreshold,
+	}
 }

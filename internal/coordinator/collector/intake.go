@@ -184,6 +184,7 @@ func (in *intake) admitLocked(now time.Time, request *model.TriggerRequest, orig
 	case in.admission.Controller.Admit(in.admission.GetTimeAt(now), request.Name, request.Service, originPressure):
 		return model.OutcomeAccepted
 	}
+	in.options.Metrics.refusalCauses.WithLabelValues(in.admission.Controller.GetRefusalCause()).Inc()
 	return model.OutcomeOverloaded
 }
 

@@ -252,7 +252,7 @@ func (l *eventLoop) finishSegment(sequence uint64) {
 	defer l.segments.recycle(committed)
 	l.options.Metrics.storedBytes.Add(float64(committed.byteCount))
 	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
-		controller.RecordStored(now, len(committed.completions), committed.byteCount)
+		controller.RecordStored(now, committed.dataCount, committed.byteCount)
 	})
 	l.engine.HandleCommitted(l.now, committed.traceIDs...)
 }

@@ -31,6 +31,7 @@ type Metrics struct {
 	nameCount atomic.Int64
 
 	reopened, pinRequests, storedBytes, feedKeys, feedBytes, replays, confirmedLoss prometheus.Counter
+	refusalCauses                                                                   *prometheus.CounterVec
 	revisions                                                                       [model.StatusIncomplete + 1]prometheus.Counter
 	load, activeTraces, parkedTraces, backlogBytes                                  *prometheus.GaugeVec
 }
@@ -59,6 +60,9 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		activeTraces:  newShardGauge("active_traces", "Unfinished traces of a led shard."),
 		backlogBytes:  newShardGauge("backlog_bytes", "Pinned bytes that a led shard has not stored yet."),
 	}
+	metrics.refusalCauses = factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "overload_decisions_total", Help: "Decisions to refuse one or several consecutive triggers, by the measure that was over its limit.",
+	}, []string{"cause"})
 	revisions := factory.NewCounterVec(prometheus.CounterOpts{Name: "revisions_total", Help: "Trace revisions written."}, []string{"status"})
 	for status := model.StatusCollecting; status <= model.StatusIncomplete; status++ {
 		metrics.revisions[status] = revisions.WithLabelValues(status.String())

@@ -27,6 +27,7 @@ type openSegment struct {
 	builder     segment.Builder
 	sequence    uint64
 	byteCount   int64
+	dataCount   int // Revisions with span data.
 	traceIDs    []model.TraceID
 	completions []shard.Completion
 	proposed    chan struct{}
@@ -63,6 +64,7 @@ func (w *segmentWriter) countBytes() int64 { return w.sealedBytes + int64(w.curr
 func (w *segmentWriter) addRevision(ctx context.Context, revision *model.Revision, triggerIndex uint64) {
 	id := revision.Header.TraceID
 	w.current.builder.Add(revision)
+	w.current.dataCount += min(len(revision.Data), 1)
 	w.current.traceIDs = append(w.current.traceIDs, id)
 	if revision.Header.Status != model.StatusCollecting {
 		w.current.completions = append(w.current.completions, shard.Completion{TraceID: id, TriggerIndex: triggerIndex})
@@ -133,6 +135,6 @@ func (w *segmentWriter) takeCommitted(sequence uint64) *openSegment {
 
 func (w *segmentWriter) recycle(committed *openSegment) {
 	committed.builder.Reset()
-	committed.traceIDs, committed.completions = committed.traceIDs[:0], committed.completions[:0]
+	committed.traceIDs, committed.completions, committed.dataCount = committed.traceIDs[:0], committed.completions[:0], 0
 	w.unused.Put(committed)
 }

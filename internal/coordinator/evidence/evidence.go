@@ -180,14 +180,16 @@ func (t *Trace) Restore(stored *manifest.Manifest, header *model.TraceHeader) {
 	t.graph.restoreCalls(&stored.Progress)
 }
 
-// PrefetchState starts to load the fields from which PrefetchLists finds the lists.
+// PrefetchState starts to load the fields from which the other two functions find their lists.
 func (t *Trace) PrefetchState() { prefetch.LoadValue(&t.state) }
 
-// PrefetchLists starts to load the memory that a report touches.
-func (t *Trace) PrefetchLists() {
-	prefetch.LoadTail(t.Parts, 1)
-	prefetch.LoadTail(t.partIndex.keys, 1)
-	prefetch.LoadTail(t.services, 1)
+// PrefetchHostKeys starts to load the memory that FindPart reads.
+func (t *Trace) PrefetchHostKeys() { prefetch.LoadTail(t.partIndex.keys, 1) }
+
+// PrefetchRecords starts to load the memory that AddReport touches.
+func (t *Trace) PrefetchRecords() {
+	prefetch.LoadTail(t.Parts, 0)
+	prefetch.LoadTail(t.services[len(t.services):], 1)
 	prefetch.LoadTail(t.graph.edges, 2)
 	prefetch.LoadTail(t.graph.index.keys, 2)
 	prefetch.LoadTail(t.search.termIndex.keys, 2)

@@ -80,7 +80,9 @@ func (h *Hub) openSession(channel wire.Channel, hello *wire.Hello) *Session {
 		host.attachSequence = hello.AttachSequence
 		h.recordHelloLocked(host, hello)
 		if previous := host.session.Swap(session); previous != nil && generationOrder > 0 {
-			h.logger.Warn("an agent replaced another one that was connected: if this repeats, --host is not unique", "host", hello.Name)
+			if previous.Incarnation != hello.Incarnation { // A takeover keeps the buffer.
+				h.logger.Warn("an agent replaced another one that was connected: if this repeats, --host is not unique", "host", hello.Name)
+			}
 			previous.abort()
 		}
 	}

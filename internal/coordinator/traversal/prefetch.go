@@ -11,11 +11,17 @@ import (
 // PrefetchBatchLength is the count of events whose state fits in the CPU's first cache levels together.
 const PrefetchBatchLength = 16
 
-// PrefetchTraces starts to load the state of up to PrefetchBatchLength traces. In a storm a trace has left the cache
+// PrefetchTraces starts to load the state for up to PrefetchBatchLength reports. In a storm a trace has left the cache
 // between any two of its events.
 func (e *Engine) PrefetchTraces(ids []model.TraceID) {
 	traces := e.traces.predictTraces(ids)
 	prefetchTraces(traces[:len(ids)])
+	for _, t := range traces[:len(ids)] {
+		if t != nil && t.collection != nil {
+			prefetch.LoadTail(t.chunks[len(t.chunks):], 1)
+			t.evidence.PrefetchRecords()
+		}
+	}
 }
 
 // lookUpTraces yields each ID with its trace or nil.
@@ -51,8 +57,7 @@ func prefetchTraces(traces []*trace) {
 	for _, t := range traces {
 		if t != nil && t.collection != nil {
 			prefetch.LoadTail(t.members, 1)
-			prefetch.LoadTail(t.chunks, 1)
-			t.evidence.PrefetchLists()
+			t.evidence.PrefetchHostKeys()
 		}
 	}
 }

@@ -40,7 +40,7 @@ type trace struct {
 
 	isLoaded     bool // The trace continues from its last revision, or has none that matters.
 	isRenewing   bool // The trace awaits a nameless trigger that enters it in the feed again.
-	isResumed bool // An earlier leader accepted the trigger.
+	isResumed    bool // An earlier leader accepted the trigger.
 	isNamed      bool // An unfinished trigger has a name.
 	isNamedAgain bool // Such a trigger has arrived while the finished revision was in flight.
 	wasFinished  bool // Some revision is finished.
