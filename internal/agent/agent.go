@@ -190,7 +190,7 @@ func (a *Agent) openBuffer() (err error) {
 	if p.pauses.checkedAt = time.Now(); a.predecessor != nil {
 		p.pauses.checkedAt = a.releaseRequestedAt.Add(-a.inherited.ExportDelay)
 	}
-	p.serviceSet = map[string]bool{}
+	p.serviceSet, p.watermarks = map[string]bool{}, watermarkTable{}
 	for _, service := range a.inherited.Services {
 		p.registerServiceLocked(service)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/takeover"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/otlp/counted"
 )
 
 // otlpSink implements receiver.Sink. After a takeover it relays each call to the process that has the buffer.
@@ -60,6 +61,10 @@ func (sink otlpSink) RecordDrop(since time.Duration) {
 	sink.addRecords(takeover.Records{LossAge: &since})
 }
 
+func (sink otlpSink) RecordWatermark(watermark counted.Watermark) {
+	sink.addRecords(takeover.Records{Watermark: &watermark})
+}
+
 func (sink otlpSink) RecordLoss() { sink.RecordDrop(exportTimeout) }
 
 func (sink otlpSink) addRecords(records takeover.Records) {
@@ -69,7 +74,8 @@ func (sink otlpSink) addRecords(records takeover.Records) {
 }
 
 func (p *pipeline) ingestRecords(records takeover.Records) {
-	p.Lock(time.Now())
+	now := time.Now()
+	p.Lock(now)
 	defer p.Unlock()
 	for index := range records.Events {
 		p.AddEvent(&records.Events[index])
@@ -78,7 +84,12 @@ func (p *pipeline) ingestRecords(records takeover.Records) {
 		p.MarkDropped(id)
 	}
 	if records.LossAge != nil {
-		p.RecordLoss(*records.LossAge, true)
+		p.RecordLoss(*records.LossAge+p.watermarks.measureLag(now, now), true) // The report of the loss has waited too.
+	}
+	if records.Watermark != nil {
+		if delay := p.watermarks.recordWatermark(now, *records.Watermark); delay >= minPause {
+			p.RecordBacklog(delay)
+		}
 	}
 }
 

@@ -40,6 +40,7 @@ type pipeline struct {
 
 	mutex sync.Mutex
 	*buffer.Buffer
+	watermarks          watermarkTable
 	redactor            *redaction.Redactor
 	hasClusterSettings  bool
 	services            []string
@@ -67,21 +68,24 @@ func (p *pipeline) runLocked(action func()) {
 	action()
 }
 
-// DrainInput ingests what the producer queues hold. It returns the time before which all input that reached this host is
-// in the buffer or recorded as lost. The caller must not hold the buffer's lock.
+// DrainInput ingests what the producer queues hold. It returns the time before which all input, apart from the export wait,
+// is in the buffer or recorded as lost. The caller must not hold the buffer's lock.
 func (p *pipeline) DrainInput() (completeUntil time.Time) {
 	p.ingestMutex.Lock()
 	defer p.ingestMutex.Unlock()
 	now := time.Now()
 	pause, socketDelay := p.pauses.measureDelay(now, max(p.httpBacklog.GetAge(), p.grpcBacklog.GetAge()))
-	if pause > 0 {
-		p.runLocked(func() {
-			if p.RecordBacklog(pause); pause > exportTimeout && p.HasReceivedOTLP() {
-				p.RecordLoss(pause, true)
-			}
-		})
-	}
-	return now.Add(-max(socketDelay, p.queues.Drain(&p.library)))
+	var pluginLag time.Duration
+	p.runLocked(func() {
+		if pause > 0 {
+			p.RecordBacklog(pause)
+		}
+		if pause > exportTimeout && p.HasReceivedOTLP() {
+			p.RecordLoss(pause, true)
+		}
+		pluginLag = p.watermarks.measureLag(now, p.pauses.resumedAt)
+	})
+	return now.Add(-max(socketDelay, pluginLag-buffer.PluginExportWait, p.queues.Drain(&p.library)))
 }
 
 // PinProvisional pins nothing before the agent knows the cluster's redaction, because a pin redacts its spans only once.

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// pluginExportWait covers the 200 ms batch delay of the SDK plug-ins.
-	pluginExportWait = 300 * time.Millisecond
+	// PluginExportWait covers the 200 ms batch delay of the SDK plug-ins.
+	PluginExportWait = 300 * time.Millisecond
 	// After downtime, an exporter's backoff delays its later spans too. It lasts up to firstRetryDelay plus the downtime,
 	// and at most maxRetryDelay.
 	firstRetryDelay = 8 * time.Second
@@ -79,7 +79,7 @@ func (b *Buffer) GetLastRecordAge() time.Duration {
 // getExportWait returns the longest export wait among the kinds of input that have arrived within maxAge.
 func (b *Buffer) getExportWait(maxAge time.Duration) (wait time.Duration) {
 	if b.trailer.input.lastPluginSpanAt.GetAge(b.clock.Now) < maxAge {
-		wait = pluginExportWait
+		wait = PluginExportWait
 	}
 	if b.trailer.input.lastStockSpanAt.GetAge(b.clock.Now) < maxAge {
 		wait = max(wait, b.exportWait)

@@ -32,6 +32,12 @@ func (sink *recordingSink) RecordDrop(since time.Duration) {
 	sink.calls = append(sink.calls, fmt.Sprint("drop ", since))
 }
 
+func (sink *recordingSink) RecordWatermark(watermark counted.Watermark) {
+	if watermark.Time != 0 {
+		sink.calls = append(sink.calls, fmt.Sprint("watermark ", watermark.Time))
+	}
+}
+
 func (sink *recordingSink) recordCountedSpans(spans []Span) {
 	for _, span := range spans {
 		if span.Input == model.InputPlugin {
@@ -72,8 +78,9 @@ func TestCountedRequestIsStoredOnceWithEndsLast(t *testing.T) {
 		encoder := counted.NewEncoder(nil)
 		first := slices.Concat(newRequest("a"), newMarker(encoder), newRequest("b"))
 		encoder.AddLoss(3 * time.Second)
+		encoder.AddWatermark(4 * time.Second)
 		sink, _ := exportAll(t, isJSON, first, first, newRequest("stock"), encoder.AppendMarker(nil), counted.NewEncoder(nil).AppendMarker(newRequest("c")))
-		require.Equal(t, []string{"start", "call", "span a", "span b", "end", "drop 3s", "span c"}, sink.calls)
+		require.Equal(t, []string{"start", "call", "span a", "span b", "end", "drop 3s", "watermark 4s", "span c"}, sink.calls)
 		require.Equal(t, effects{SpanCount: 4}, sink.effects)
 	}
 }

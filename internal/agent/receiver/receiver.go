@@ -61,6 +61,8 @@ type Sink interface {
 	AddEvents(events []model.Event)
 	// RecordDrop records that an SDK plug-in lost records between `since` ago and now.
 	RecordDrop(since time.Duration)
+	// RecordWatermark follows the spans and records of an SDK plug-in's request.
+	RecordWatermark(watermark counted.Watermark)
 	// MarkDropped records that the trace may lack a span.
 	MarkDropped(id model.TraceID)
 	// RecordLoss records that spans of unknown traces were refused just now.
@@ -207,6 +209,7 @@ func (receiver *Receiver) storeSpans(request []byte, isJSON bool) (err error) {
 		receiver.batcher.addRecords(marker.RecordsBeforeSpans(key))
 		err = receiver.scanSpans(request, model.InputPlugin)
 		receiver.batcher.addRecords(marker.RecordsAfterSpans(key))
+		receiver.sink.RecordWatermark(marker.GetWatermark())
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/otlp/counted"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
 )
 
@@ -41,7 +42,8 @@ type Records struct {
 	Events     []model.Event   `json:"events,omitempty"`
 	DroppedIDs []model.TraceID `json:"dropped_ids,omitempty"`
 	// LossAge is the start of a period in which spans of unknown traces were lost.
-	LossAge *time.Duration `json:"loss_age_ns,omitempty"`
+	LossAge   *time.Duration     `json:"loss_age_ns,omitempty"`
+	Watermark *counted.Watermark `json:"watermark,omitempty"`
 }
 
 // Trigger triggers a trace or, with Related, only the traces that are related to it.

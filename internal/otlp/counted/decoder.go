@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"iter"
+	"math"
 	"strconv"
 	"time"
 
@@ -55,6 +56,23 @@ func FindMarker(request []byte) (marker Marker, found bool, err error) {
 	return marker, true, nil
 }
 
+// Watermark says that the agent has everything that a process wrote before Time, on the process's own clock, and that
+// another request follows. Time is zero if the process is idle.
+type Watermark struct {
+	ProcessID uint64        `json:"process_id"`
+	Time      time.Duration `json:"time_ns"`
+}
+
+// GetWatermark returns the watermark of the request. A malformed one counts as absent.
+func (marker Marker) GetWatermark() Watermark {
+	for line := range bytes.SplitSeq(marker.records, []byte("\n")) {
+		if digits, found := bytes.CutPrefix(line, []byte("W ")); found {
+			return Watermark{ProcessID: marker.ProcessID, Time: (&fieldReader{rest: digits}).readMilliseconds(math.MaxInt64)}
+		}
+	}
+	return Watermark{ProcessID: marker.ProcessID}
+}
+
 // Record is one line of a marker: an event, or a loss if Event.Kind is zero.
 type Record struct {
 	Event model.Event
@@ -84,7 +102,7 @@ func (marker Marker) yieldRecords(types string, key *breadcrumb.Key, yield func(
 func parseRecord(line []byte, key *breadcrumb.Key) (record Record) {
 	fields, event := fieldReader{rest: line[2:]}, &record.Event
 	if line[0] == 'L' {
-		return Record{LossAge: time.Duration(min(fields.readNumber(64), uint64(model.UnlimitedAge.Milliseconds()))) * time.Millisecond}
+		return Record{LossAge: fields.readMilliseconds(model.UnlimitedAge)}
 	}
 	if fields.readHexadecimal(event.TraceID[:]); fields.isMalformed {
 		return Record{}
@@ -143,6 +161,10 @@ func (r *fieldReader) readNumber(bitCount int) uint64 {
 	number, err := strconv.ParseUint(string(r.readText()), 10, bitCount)
 	r.isMalformed = r.isMalformed || err != nil
 	return number
+}
+
+func (r *fieldReader) readMilliseconds(limit time.Duration) time.Duration {
+	return time.Duration(min(r.readNumber(64), uint64(limit.Milliseconds()))) * time.Millisecond
 }
 
 func (r *fieldReader) readID() uint64 {

@@ -80,6 +80,11 @@ func (e *Encoder) AddLoss(age time.Duration) {
 	e.records = fmt.Appendf(e.records, "L %d\n", age.Milliseconds())
 }
 
+// AddWatermark sets the Watermark.Time of the next marker. processTime must be at least a millisecond.
+func (e *Encoder) AddWatermark(processTime time.Duration) {
+	e.records = fmt.Appendf(e.records, "W %d\n", processTime.Milliseconds())
+}
+
 // IsEmpty reports whether no record was added since the last AppendMarker.
 func (e *Encoder) IsEmpty() bool { return len(e.records) == 0 }
 

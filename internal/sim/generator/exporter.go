@@ -54,14 +54,16 @@ type exporter struct {
 	firstLoss atomic.Pointer[batch]
 
 	// The remaining fields belong to the host's worker.
-	records        *counted.Encoder // Nil for a stock SDK.
-	source         otlp.Source
-	spans          otlp.Builder
-	tick, interval time.Duration
-	nextExportTime time.Duration
-	startTime      time.Duration // Of the open batch.
-	latestTick     time.Duration // The time of the last finished tick.
-	batches        []*batch
+	records             *counted.Encoder // Nil for a stock SDK.
+	source              otlp.Source
+	spans               otlp.Builder
+	tick, interval      time.Duration
+	nextExportTime      time.Duration
+	startTime           time.Duration // Of the open batch.
+	latestTick          time.Duration // The time of the last finished tick.
+	batches             []*batch
+	createdAt           time.Time
+	hasAnnouncedRequest bool // The last request had a watermark.
 }
 
 // batch is one export request. It holds events of the ticks after startTime and up to endTime.
@@ -91,7 +93,7 @@ func (g *Generator) newExporter(agent Agent, interval time.Duration, records *co
 		connection: connection, logger: logger, getTime: g.getTime,
 		queue: make(chan *batch, maxQueuedBatches), cancel: cancel, buffers: sync.Pool{New: func() any { return new([]byte) }},
 		records: records, source: otlp.Source{Resource: encodedResource}, tick: g.options.Tick, interval: interval,
-		nextExportTime: g.getFirstTimerTime(agent.Host, interval), startTime: g.startTime, latestTick: g.startTime,
+		nextExportTime: g.getFirstTimerTime(agent.Host, interval), startTime: g.startTime, latestTick: g.startTime, createdAt: time.Now(),
 	}
 	e.sending.Go(func() { e.sendBatches(ctx) })
 	return e, nil
@@ -119,8 +121,12 @@ func (e *exporter) flushBatch(endTime time.Duration) {
 		lossTime = lost.lossTime
 		e.records.AddLoss(e.getTime() - lossTime)
 	}
-	if e.spans.Count() == 0 && (e.records == nil || e.records.IsEmpty()) {
+	isEmpty := e.spans.Count() == 0 && (e.records == nil || e.records.IsEmpty())
+	if isEmpty && !e.hasAnnouncedRequest {
 		return
+	}
+	if e.hasAnnouncedRequest = !isEmpty && e.records != nil; e.hasAnnouncedRequest {
+		e.records.AddWatermark(time.Since(e.createdAt) + time.Millisecond)
 	}
 	flushed := &batch{request: e.buffers.Get().(*[]byte), spanCount: int64(e.spans.Count()), startTime: startTime, endTime: endTime, lossTime: lossTime}
 	flushed.deliveryTime.Store(int64(workload.Never))
@@ -217,6 +223,7 @@ func (e *exporter) shutDown(ctx context.Context) {
 	defer context.AfterFunc(ctx, e.cancel)()
 	if ctx.Err() == nil {
 		e.flushBatch(e.latestTick)
+		e.flushBatch(e.latestTick) // A plug-in reports that it is idle.
 	}
 	close(e.queue)
 	e.sending.Wait()
