@@ -13,6 +13,9 @@ import (
 	oteltrace "go.opentelemetry.io/otel/trace"
 
 	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp/counted"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
 	"github.com/dalmora-pay/retrace/sdk"
 	"github.com/dalmora-pay/retrace/sdk/retracehttp"
 )
@@ -23,6 +26,7 @@ func TestVisitWithNoCallRecordIsCollected(t *testing.T) {
 		"forwarded headers":         testForwardedHeaders,
 		"stock propagator":          testStockPropagator,
 		"second subscriber":         testSecondSubscriber,
+		"plug-in whose export lags": testLaggingPlugin,
 	})
 }
 
@@ -83,4 +87,30 @@ func testSecondSubscriber(t *testing.T) {
 	require.Greater(t, first.WatchedUntil, time.Now())
 	fleet.receiveContext(t, 2, headers, oteltrace.SpanKindConsumer)
 	fleet.waitUntilComplete(t, id, 1, 1, 1)
+}
+
+func testLaggingPlugin(t *testing.T) {
+	fleet, encoder := startStatusFleet(t), counted.NewEncoder(nil)
+	exportVisit := func(id client.TraceID, parentID []byte) {
+		span := otlptest.NewSpan(0, "serve")
+		span.TraceId, span.ParentSpanId = id[:], parentID
+		encoder.AddEvent(&model.Event{
+			TraceID: model.TraceID(id), Kind: model.EventVisitEnd, VisitID: 1, SpanCount: 1,
+			Visit: model.Visit{ParentSpanID: [8]byte(parentID), Flags: model.VisitRemoteParent},
+		})
+		request := encoder.AppendMarker(otlptest.NewRequest("callee", otlptest.Marshal(span)))
+		status, _ := sendRequest(t, http.MethodPost, fleet.Agents[1].HTTPURL+"/v1/traces", request, "Content-Type", "application/x-protobuf")
+		require.Equal(t, http.StatusOK, status)
+	}
+	id, headers := sendContext(t, connectLibrary(t, fleet.Agents[0]), propagation.TraceContext{}, oteltrace.SpanKindServer)
+	parentID := oteltrace.SpanContextFromContext(propagation.TraceContext{}.Extract(t.Context(), headers)).SpanID()
+	encoder.AddWatermark(time.Hour)
+	exportVisit(newTraceID(), parentID[:])
+	triggerTrace(t, fleet.Agents[0], id, "slow")
+	time.Sleep(time.Second) // Longer than the export wait of a plug-in.
+	if trace, err := fleet.Coordinators[0].Client.GetTrace(t.Context(), id); err == nil {
+		require.Equal(t, client.StatusCollecting, trace.Status)
+	}
+	exportVisit(id, parentID[:])
+	require.NoError(t, checkComplete(waitForTrace(t, fleet.Coordinators[0], id), 1, 1))
 }
