@@ -51,8 +51,12 @@ func (l *eventLoop) SendFeed(batch *model.Feed) {
 }
 
 func (l *eventLoop) SendReplay(key model.HostKey, batch *model.Feed) {
+	host := l.fleet.byKey[key]
+	if host == nil {
+		return
+	}
 	l.message = wire.AppendFeed(l.message[:0], batch)
-	l.fleet.byKey[key].agent.Send(wire.Paced, l.message)
+	host.agent.Send(wire.Paced, l.message)
 	l.options.Metrics.feedBytes.Add(float64(len(l.message)))
 	l.options.Metrics.replays.Inc()
 }

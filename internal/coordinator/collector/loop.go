@@ -49,7 +49,7 @@ type eventLoop struct {
 
 	manifestLoader, dataLoader *loader
 	rechecker                  *rechecker
-	recheckedReturnCount       int
+	recheckVersion             int
 
 	now                             time.Duration // Shard time.
 	handledUntil                    time.Duration // Every event that entered the inbox before this time has been handled.
@@ -157,8 +157,8 @@ func (l *eventLoop) runDueTasks() {
 		l.engine.Tick(l.now, l.now-l.handledUntil)
 		l.reportBacklog(schedulingDelay)
 		l.proposeShardTime()
-		if l.recheckedReturnCount != l.tracker.ReturnCount {
-			l.recheckedReturnCount = l.tracker.ReturnCount
+		if l.recheckVersion != l.engine.GetRecheckVersion() {
+			l.recheckVersion = l.engine.GetRecheckVersion()
 			l.rechecker.wake.Notify()
 		}
 	}
@@ -228,6 +228,9 @@ func (l *eventLoop) handleAck(host *feed.Host, incarnation uint64) {
 		if missed := l.ack.ShardTime - l.options.clock.getTime(); missed > maxClockError {
 			l.options.clock.addTime(missed)
 			l.tracker.Phase -= missed
+			l.advanceClock()
+			l.fleet.version = 0 // The hosts' departure times were converted with the earlier clock.
+			l.fleet.copyHosts(l.now)
 		}
 		l.advanceClock()
 	}

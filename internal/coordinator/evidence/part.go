@@ -76,7 +76,7 @@ func (c *Content) IsCoveredBy(host *manifest.Host) bool {
 	if c.SummaryTag == 0 || c.SummaryTag != host.SummaryTag || c.AccountedSpanCount > host.AccountedSpanCount {
 		return c.SummaryTag == 0
 	}
-	flags := c.Flags
+	flags := c.Flags &^ manifest.HostPinCapacity // The pin has no span that the part has not accounted for.
 	switch {
 	case c.AccountedSpanCount < host.AccountedSpanCount: // A delayed answer to a fetch.
 		return true
@@ -103,6 +103,9 @@ func (t *Trace) AddReport(partIndex int, incarnation uint64, report *model.Repor
 	} else if content.SummaryTag == part.SummaryTag && (part.wasWhole || part.Flags&manifest.HostRunning == 0) {
 		// The host has forgotten records that the part has. Its counts prove nothing, so the spans' links replace them.
 		content.Flags = content.Flags&^truncationFlags | manifest.HostUnlinked
+	}
+	if content.SummaryTag == part.SummaryTag && report.SeenSpanCount <= part.AccountedSpanCount {
+		content.Flags &^= manifest.HostPinCapacity
 	}
 	keptFlags := part.Flags &^ manifest.HostRunning
 	if part.Flags&manifest.HostSummaryReplaced == 0 {
@@ -147,6 +150,19 @@ func (t *Trace) CheckSummary(partIndex int, incarnation uint64, report *model.Re
 	t.setFlags(part, flags&^(manifest.HostUndelivered|manifest.HostRunning)|manifest.HostSummaryReplaced)
 	part.AccountedSpanCount, part.seenSpanCount, part.VisitCount, part.CallCount, part.wasWhole = 0, 0, 0, 0, false
 	return hasLoss
+}
+
+// ClearPinCapacity removes the loss manifest.HostPinCapacity if the pin in report holds every span of the part, and reports
+// whether it did. The part then counts its spans from zero again.
+func (t *Trace) ClearPinCapacity(partIndex int, incarnation uint64, report *model.Report) bool {
+	part := &t.Parts[partIndex]
+	if part.Flags&(manifest.HostPinCapacity|manifest.HostSummaryReplaced) != manifest.HostPinCapacity ||
+		report.Flags&model.ReportPinCapacity != 0 || report.EvictedSpanCount > 0 || report.SeenSpanCount < part.AccountedSpanCount ||
+		part.SummaryTag != computeSummaryTag(incarnation, report.SummaryID) {
+		return false
+	}
+	part.Flags, part.SpanCount, part.EvictedSpanCount, part.AccountedSpanCount = part.Flags&^manifest.HostPinCapacity, 0, 0, 0
+	return true
 }
 
 // AddFlags adds a loss that the coordinator has observed.

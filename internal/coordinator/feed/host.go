@@ -37,6 +37,7 @@ type Host struct {
 	progress
 	watchStart   time.Duration // The host watches the triggers from then on.
 	historyStart time.Duration // The host has a record or a fingerprint of every trace from then on.
+	bufferStart  time.Duration
 	losses       []loss
 }
 
@@ -90,17 +91,22 @@ func (h *Host) GetLag() time.Duration { return h.lag }
 // GetAcknowledgedTime returns the time of the latest batch for which the host's answer is whole.
 func (h *Host) GetAcknowledgedTime() time.Duration { return h.acknowledgedAt }
 
+// GetBufferStart returns the time at which the host created its buffer, or zero if that is unknown.
+func (h *Host) GetBufferStart() time.Duration { return h.bufferStart }
+
 // GetLagTime returns the last time at which the host was not prompt.
 func (h *Host) GetLagTime() time.Duration { return h.laggedAt }
 
 // recordCoverage converts the ages of an ack, which the host read between ack.Time and now, to the widest intervals.
-func (h *Host) recordCoverage(now time.Duration, ack *model.FeedAck) {
+// The host's buffer counts as started no earlier than minBufferStart.
+func (h *Host) recordCoverage(now, minBufferStart time.Duration, ack *model.FeedAck) {
 	h.watchStart, h.historyStart, h.losses = now-ack.WatchAge, now-ack.Coverage.HistoryAge, h.losses[:0]
 	for _, interval := range ack.Coverage.Losses {
-		h.losses = append(h.losses, loss{
-			from: ack.Time - interval.StartAge, to: now - interval.EndAge, reason: interval.Reason,
-			isStart: interval.Reason == model.ReasonBufferLost && interval.StartAge >= model.UnlimitedAge,
-		})
+		added := loss{from: ack.Time - interval.StartAge, to: now - interval.EndAge, reason: interval.Reason}
+		if added.isStart = interval.Reason == model.ReasonBufferLost && interval.StartAge >= model.UnlimitedAge; added.isStart {
+			h.bufferStart, added.to = added.to, max(added.to, minBufferStart)
+		}
+		h.losses = append(h.losses, added)
 	}
 }
 

@@ -6,6 +6,7 @@
 package feed
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -54,6 +55,11 @@ type Tracker struct {
 	// share frames.
 	Phase time.Duration
 
+	// isClockVerified says that a host has kept its buffer, and so has measured the time, since an earlier term. Otherwise the
+	// shard time may lack an outage of any length, and no age proves that a buffer is older than this term.
+	isClockVerified bool
+	firstBatchTime  time.Duration
+
 	summary     summary
 	inputDelay  time.Duration
 	overwritten overwrittenSet
@@ -68,7 +74,7 @@ func NewTracker(shard uint32, term uint64, log *Log, replayBytesPerSecond int64,
 	return &Tracker{
 		log: log, filter: log.buildFilter(position), sender: sender, replayBytesPerSecond: replayBytesPerSecond,
 		batch: model.Feed{Shard: shard, Term: term}, byKey: map[model.HostKey]*Host{},
-		firstPosition: position, sentPosition: position, position: position, sentAt: -manifest.MaxTime,
+		firstPosition: position, sentPosition: position, position: position, sentAt: -manifest.MaxTime, isClockVerified: position == 0,
 	}
 }
 
@@ -167,7 +173,7 @@ func (t *Tracker) prepareBatch(now time.Duration, from uint64, maxKeyCount int) 
 	batch.From, batch.Time, batch.Resync = from, 0, false
 	if batch.Keys, batch.To = t.log.appendKeys(batch.Keys[:0], from, t.position, maxKeyCount); batch.To == t.position {
 		t.lastBatchTime = t.GetNextBatchTime(now)
-		batch.Time = t.lastBatchTime
+		batch.Time, t.firstBatchTime = t.lastBatchTime, cmp.Or(t.firstBatchTime, t.lastBatchTime)
 	}
 }
 
@@ -194,6 +200,7 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, incarnation uint64, a
 	}
 	if t.checkIncarnation(now, host, incarnation); !host.hasAnswered {
 		host.stream = stream{incarnation: incarnation, hasAnswered: true, position: t.firstPosition, ackNumber: ack.Number}
+		t.isClockVerified = t.isClockVerified || ack.Position != 0
 	}
 	isContiguous := ack.Number == host.ackNumber+1 && ack.UpdateCount == host.updateCount
 	if host.isInSync && !isContiguous {
@@ -214,7 +221,7 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, incarnation uint64, a
 	t.summary.isStale = true
 	if host.isInSync && host.position == ack.To && ack.Time != 0 {
 		host.progress = progress{acknowledgedAt: ack.Time, verifiedUntil: ack.Time - ack.InputDelay}
-		host.recordCoverage(now, ack)
+		host.recordCoverage(now, t.getMinBufferStart(), ack)
 	} else if now >= host.replayDeadline && t.replaysSentAt < now+replayBurst {
 		t.prepareBatch(now, host.position, maxReplayKeys)
 		t.batch.Resync = t.batch.Time != 0
@@ -222,6 +229,13 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, incarnation uint64, a
 		t.replaysSentAt = max(t.replaysSentAt, now) + time.Duration(len(t.batch.Keys))*time.Second/time.Duration(t.replayBytesPerSecond)
 		t.sender.SendReplay(host.Key, &t.batch)
 	}
+}
+
+func (t *Tracker) getMinBufferStart() time.Duration {
+	if t.isClockVerified {
+		return -manifest.MaxTime
+	}
+	return t.firstBatchTime
 }
 
 // HandlePause excludes time in which the leader did not run from the hosts' lag.

@@ -36,6 +36,8 @@ type Engine struct {
 	traces traceTable
 	pool   collectionPool
 	timers timerWheel
+	// outdatedCount counts the incomplete revisions that were in flight when a host returned.
+	outdatedCount int
 
 	fetcher  fetcher
 	finder   finder
@@ -175,6 +177,9 @@ func (e *Engine) handlePin(t *trace, pin reportedPin) {
 func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
 	e.now = now
 	for _, t := range e.traces.lookUpTraces(ids) {
+		if t.storingStatus == model.StatusIncomplete && t.storedReturnCount != e.tracker.ReturnCount {
+			e.outdatedCount++
+		}
 		wasFinishing := t.isFinishing()
 		if e.writer.releasePins(t); !wasFinishing {
 			e.continueTrace(t)
@@ -190,6 +195,9 @@ func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
 		}
 	}
 }
+
+// GetRecheckVersion returns a number that increases when the caller must pass the stored incomplete traces to Recheck.
+func (e *Engine) GetRecheckVersion() int { return e.tracker.ReturnCount + e.outdatedCount }
 
 // Recheck reopens a finished trace that lacks only unreachableHosts, if all of them have returned.
 func (e *Engine) Recheck(id model.TraceID, unreachableHosts []string) {

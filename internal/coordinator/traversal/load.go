@@ -109,7 +109,7 @@ func listFormerExceptions(tracker *feed.Tracker, stored *manifest.Manifest, shar
 	isRegistered := func(name string) bool { return tracker.Resolve(model.HashHostName(name)) != nil }
 	exceptions, _ := manifest.DecodeExceptions(shared) // The segment's checksum has covered these bytes.
 	for _, exception := range exceptions.GetList() {
-		if !isRegistered(exception.Host) {
+		if !isRegistered(exception.Host) || isForgottenByHost(tracker, &exception, &stored.Facts) {
 			former = append(former, exception)
 		}
 	}
@@ -119,6 +119,13 @@ func listFormerExceptions(tracker *feed.Tracker, stored *manifest.Manifest, shar
 		}
 	}
 	return former
+}
+
+// isForgottenByHost reports whether an exception of a trace is permanent, although its host reports none: it is a loss, or
+// the registry has purged the host and another one has taken its name.
+func isForgottenByHost(tracker *feed.Tracker, exception *manifest.Exception, facts *manifest.Facts) bool {
+	isPermanent := exception.Reason != model.ReasonUnreachable || tracker.GetHost(exception.Host).GetBufferStart() > facts.TriggeredAt+model.LateWindow
+	return isPermanent && facts.IsAffectedBy(exception) && tracker.ExplainAbsence(exception.Host, facts) == ""
 }
 
 // restoreCollection gives a trace with no collection one that has the records of stored. It sends nothing.

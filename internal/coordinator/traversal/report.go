@@ -14,10 +14,11 @@ func (f *finder) applyReport(t *trace, host *feed.Host, incarnation uint64, repo
 	if incarnation == m.incarnation && report.PinID < m.pinID {
 		return false // A delayed answer to a fetch.
 	}
+	isRecovered := (isNewPin || report.Version >= m.version) && t.evidence.ClearPinCapacity(index, incarnation, report)
 	if isNewPin {
 		f.replacePin(t, index, incarnation, report)
 	}
-	if isNewPin || report.Version > m.version {
+	if isNewPin || isRecovered || report.Version > m.version {
 		m.version = report.Version
 		f.applyRecords(t, index, incarnation, report)
 		m = &t.members[index] // The list may have grown.
@@ -66,7 +67,7 @@ func (f *finder) replacePin(t *trace, index int, incarnation uint64, report *mod
 		if t.evidence.CheckSummary(index, incarnation, report, isBufferLost) {
 			f.extendPeriod(t)
 		}
-		if report.SeenSpanCount == part.AccountedSpanCount {
+		if report.SeenSpanCount == part.AccountedSpanCount && part.Flags&manifest.HostPinCapacity == 0 {
 			offset = report.EndOffset // The pin repeats spans that were received.
 		}
 	}

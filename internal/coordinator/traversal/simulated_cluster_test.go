@@ -28,15 +28,16 @@ type simulatedCluster struct {
 	hosts  []*simulatedHost
 
 	maxDelay        time.Duration
+	commitDelay     time.Duration // Added for each revision.
 	lossProbability float64
 	maxTraceBytes   uint64
 	budget          int64
 
-	engine      *traversal.Engine
-	tracker     *feed.Tracker
-	term        uint64
-	pausedUntil time.Duration
-	returnCount int
+	engine         *traversal.Engine
+	tracker        *feed.Tracker
+	term           uint64
+	pausedUntil    time.Duration
+	recheckVersion int
 
 	state      *shard.State
 	logIndex   uint64
@@ -94,7 +95,7 @@ func (c *simulatedCluster) publishRegistry() {
 // electLeader discards the engine and everything that it had in flight.
 func (c *simulatedCluster) electLeader() {
 	c.term++
-	c.tracker, c.pausedUntil, c.returnCount = feed.NewTracker(0, c.term, c.state.GetFeed(), 1<<30, c), 0, -1
+	c.tracker, c.pausedUntil, c.recheckVersion = feed.NewTracker(0, c.term, c.state.GetFeed(), 1<<30, c), 0, -1
 	c.publishRegistry()
 	options := traversal.Options{MaxTraceBytes: c.maxTraceBytes, GetWallTime: func() time.Time { return time.Unix(0, int64(c.now)) }}
 	c.engine = traversal.NewEngine(c.now, options, c.tracker, c)
@@ -144,8 +145,8 @@ func (c *simulatedCluster) runFor(duration time.Duration) {
 func (c *simulatedCluster) tickLeader() {
 	c.engine.Tick(c.now, 0)
 	c.tracker.SendDueBatch(c.now, c.state.CountPending() > 0)
-	if c.returnCount != c.tracker.ReturnCount {
-		c.returnCount = c.tracker.ReturnCount
+	if c.recheckVersion != c.engine.GetRecheckVersion() {
+		c.recheckVersion = c.engine.GetRecheckVersion()
 		c.scheduleOnLeader(c.now+2*time.Second, c.term, c.recheckTraces)
 	}
 }
@@ -302,7 +303,7 @@ func (c *simulatedCluster) LoadRevisions(load traversal.Load) {
 func (c *simulatedCluster) StoreRevision(revision *model.Revision, triggerIndex uint64) {
 	copied := model.Revision{Header: revision.Header, Manifest: slices.Clone(revision.Manifest), Shared: revision.Shared, Data: slices.Clone(revision.Data)}
 	copied.Header.Terms = slices.Clone(copied.Header.Terms)
-	c.scheduleInTerm(func() {
+	c.scheduleOnLeader(c.now+c.commitDelay+c.drawDuration(c.maxDelay), c.term, func() {
 		c.commitRevision(copied, triggerIndex)
 		c.engine.HandleCommitted(c.now, copied.Header.TraceID)
 	})

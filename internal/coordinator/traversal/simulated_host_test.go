@@ -36,6 +36,8 @@ type simulatedHost struct {
 	dropsInputUntil               time.Duration
 	absences                      []simulatedLoss // From an expiry to the return.
 	losesUpdates                  bool
+	isArenaFull                   bool          // Reports have model.ReportPinCapacity and no data.
+	missedShardTime               time.Duration // Real time since the start of the buffer that the shard time lacks.
 }
 
 // simulatedBuffer is the state that a host loses with its buffer.
@@ -327,6 +329,10 @@ func (h *simulatedHost) sendReport(id model.TraceID, term uint64, kind model.Rep
 			report.EndOffset, report.Terms = report.EndOffset+uint64(len(span.block)), model.AppendTerm(report.Terms[:0], model.TermService, h.service)
 		}
 	}
+	if h.isArenaFull {
+		report.Flags, report.Data, report.EndOffset, pin.sentOffset = report.Flags|model.ReportPinCapacity, nil, 0, 0
+		state.pin = nil
+	}
 	if report.SpanBytes = report.EndOffset; kind != model.ReportAnswer {
 		h.updateCount++
 	}
@@ -376,7 +382,7 @@ func (h *simulatedHost) handleFeed(batch *model.Feed) {
 		h.matchTrace(trace.id, batch, &ack)
 	}
 	for _, loss := range h.losses {
-		ack.Coverage.Losses = append(ack.Coverage.Losses, model.LossInterval{StartAge: h.getAge(loss.from), EndAge: h.getAge(loss.to), Reason: loss.reason})
+		ack.Coverage.Losses = append(ack.Coverage.Losses, model.LossInterval{StartAge: h.getAge(loss.from), EndAge: h.getAge(loss.to) + h.missedShardTime, Reason: loss.reason})
 	}
 	h.ackNumber++
 	ack.Number, ack.UpdateCount, h.updateCount = h.ackNumber, h.updateCount, 0

@@ -35,6 +35,7 @@ type trace struct {
 	acceptedAtUnixMicro int64  // Of the first trigger ever.
 	loadNumber          uint64 // Of the load in flight, or zero.
 	storedTriggerIndex  uint64
+	storedReturnCount   int          // feed.Tracker.ReturnCount when the revision in flight was written.
 	revision            uint32       // The number of the last revision that was loaded or stored.
 	storingStatus       model.Status // Of the revision in flight, or zero.
 

@@ -137,7 +137,7 @@ func (w *writer) storeWithData(t *trace, status model.Status, exceptions *manife
 }
 
 func (w *writer) storeRevision(t *trace, status model.Status, exceptions *manifest.Exceptions, records []byte) {
-	t.revision++
+	t.revision, t.storedReturnCount = t.revision+1, w.tracker.ReturnCount
 	t.storingStatus, t.storedTriggerIndex, t.isLoaded = status, t.triggerIndex, true
 	described, revision := &w.manifest, &w.revision
 	described.Status, described.Facts = status, t.facts

@@ -1,0 +1,76 @@
+package traversal_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+func TestFullArenaIsNoLossOfStoredSpans(t *testing.T) {
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.triggerAfterRequest()
+	s.requireTrace(2*time.Second, "complete with 1 spans")
+	s.a.isArenaFull = true
+	s.trigger("a")
+	s.requireTrace(5*time.Second, "complete with 1 spans")
+}
+
+func TestLaterPinSuppliesSpansThatAFullArenaOmitted(t *testing.T) {
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.a.isArenaFull = true
+	s.triggerAfterRequest()
+	s.requireTrace(5*time.Second, "incomplete with 0 spans, a pin_capacity confirmed")
+	s.a.isArenaFull = false
+	s.trigger("a")
+	s.requireTrace(5*time.Second, "complete with 1 spans")
+}
+
+// No record refers to the span on b, which b's exporter still holds at the power loss. The agents start a minute before
+// the coordinators, and no node knows how long the shard had no leader.
+func TestPowerLossOfAllNodesLeavesHostsUnverified(t *testing.T) {
+	s := newFixedSchedule(t, model.InputStock)
+	s.addVisit(s.b, s.addCall(simulatedCall{caller: s.root}, s.b), requestStart, 8*time.Second)
+	s.b.dropsInputUntil = time.Hour
+	s.runUntil(8 * time.Second)
+	s.trigger("a")
+	s.requireTrace(time.Second, "collecting with 1 spans")
+	for _, host := range s.hosts {
+		host.loseBuffer()
+		host.missedShardTime, host.dropsInputUntil = time.Minute, time.Hour
+	}
+	s.electLeader()
+	const expected = "incomplete with 1 spans, b buffer_lost, a buffer_lost, c buffer_lost, d buffer_lost"
+	s.requireTrace(15*time.Second, expected)
+	s.electLeader()
+	s.runFor(2 * time.Second)
+	s.trigger("a")
+	s.requireTrace(15*time.Second, expected)
+}
+
+func TestHostThatReturnsDuringASlowCommitCompletesTheTrace(t *testing.T) {
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.callHost(s.b, simulatedCall{isProxied: true})
+	s.scheduleAt(requestEnd, func() { s.c.setConnected(false) })
+	s.triggerAfterRequest()
+	s.runFor(5 * time.Second)
+	s.commitDelay = 6 * time.Second
+	s.requireTrace(6*time.Second, "collecting with 2 spans")
+	s.c.setConnected(true)
+	s.requireTrace(time.Minute, "complete with 2 spans")
+}
+
+func TestNewHostWithTheNameOfAPurgedOneProvesNothing(t *testing.T) {
+	s := newFixedSchedule(t, model.InputStock)
+	s.callHost(s.b, simulatedCall{})
+	s.b.stop()
+	s.triggerAfterRequest()
+	s.requireTrace(model.LateWindow+2*time.Minute, "incomplete with 1 spans, b unreachable")
+	s.publishRegistry()
+	s.b.createBuffer()
+	s.b.IsFirstIncarnation, s.b.isStopped = true, false
+	s.b.setConnected(true)
+	s.runFor(5 * time.Second)
+	s.trigger("a")
+	s.requireTrace(15*time.Second, "incomplete with 1 spans, b unreachable")
+}
