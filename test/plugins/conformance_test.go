@@ -69,17 +69,19 @@ func TestEdgeCases(t *testing.T) {
 		agent := startMockAgent(t)
 		driver := l.startDriver(t, agent, "RETRACE_MAX_QUEUE_SIZE=100")
 		driver.waitForToken(t, agent)
-		t.Run("oversized span", func(t *testing.T) { checkOversizedSpan(t, driver, agent) })
+		for _, spanBytes := range []int{mockRequestLimitBytes, mockAbortLimitBytes} {
+			t.Run("oversized span", func(t *testing.T) { checkOversizedSpan(t, driver, agent, spanBytes) })
+		}
 		t.Run("full trace state", func(t *testing.T) { checkFullTraceState(t, driver, agent) })
 		t.Run("repeated injection", func(t *testing.T) { checkRepeatedInjection(t, driver, agent) })
 		t.Run("outage", func(t *testing.T) { checkOutage(t, driver, agent) })
 	})
 }
 
-func checkOversizedSpan(t *testing.T, driver *driver, agent *mockAgent) {
+func checkOversizedSpan(t *testing.T, driver *driver, agent *mockAgent, spanBytes int) {
 	driver.runCommand(t, command{Op: "start", Span: "small", Kind: kindServer})
 	driver.runCommand(t, command{Op: "start", Span: "large", Kind: kindServer, Parent: "small",
-		Attributes: map[string]string{"body": strings.Repeat("x", mockRequestLimitBytes)}})
+		Attributes: map[string]string{"body": strings.Repeat("x", spanBytes)}})
 	driver.runCommand(t, command{Op: "end", Span: "large"})
 	driver.runCommand(t, command{Op: "end", Span: "small"})
 	actual := agent.takeRecords(t, 2)

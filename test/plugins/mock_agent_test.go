@@ -17,7 +17,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
-const mockRequestLimitBytes = 1 << 20
+const (
+	mockRequestLimitBytes = 1 << 20 // A larger request gets status 413.
+	mockAbortLimitBytes   = 4 << 20 // A larger request gets no response.
+)
 
 // exports is the content of accepted OTLP requests.
 type exports struct {
@@ -55,6 +58,8 @@ func startMockAgent(t testing.TB) *mockAgent {
 		case agent.isUnavailable.Load():
 			agent.refusedBodies = append(agent.refusedBodies, string(body))
 			writer.WriteHeader(http.StatusServiceUnavailable)
+		case len(body) > mockAbortLimitBytes:
+			panic(http.ErrAbortHandler)
 		case len(body) > mockRequestLimitBytes:
 			writer.WriteHeader(http.StatusRequestEntityTooLarge)
 		default:

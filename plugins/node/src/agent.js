@@ -1,15 +1,11 @@
 // Configuration of the local agent, and HTTP requests to it.
 'use strict';
 
-const { Agent, request } = require('node:http');
 const { urlToHttpOptions } = require('node:url');
-const { ROOT_CONTEXT, context } = require('@opentelemetry/api');
-const { core } = require('@opentelemetry/sdk-node');
+const { Connection } = require('./connection');
 
-const REQUEST_TIMEOUT_MS = 12_000; // The agent answers within 10 s.
 const LOOPBACK_HOSTS = ['localhost', '127.0.0.1', '[::1]'];
 const OTLP_PORTS = ['4317', '4318'];
-const UNTRACED_CONTEXT = core.suppressTracing(ROOT_CONTEXT);
 
 /** @typedef {{url: URL, bearerToken: string, maxQueueSize: number}} Config */
 
@@ -33,6 +29,8 @@ function readConfig(environment) {
 }
 
 class AgentClient {
+  /** @type {import('./connection').Connection[]} */
+  #idleConnections = [];
   #options;
   #headers;
 
@@ -40,8 +38,9 @@ class AgentClient {
   constructor({ url, bearerToken }) {
     this.url = url;
     const { hostname, port } = urlToHttpOptions(url);
-    this.#options = { hostname, port, agent: new Agent({ keepAlive: true, timeout: REQUEST_TIMEOUT_MS }) };
-    this.#headers = bearerToken ? { authorization: `Bearer ${bearerToken}` } : {};
+    this.#options = { host: String(hostname), port: Number(port ?? 80) };
+    this.#headers = `Host: ${url.host}\r\nConnection: keep-alive\r\n`;
+    if (bearerToken) this.#headers += `Authorization: Bearer ${bearerToken}\r\n`;
   }
 
   /**
@@ -62,23 +61,19 @@ class AgentClient {
    * POSTs `body`, or GETs if it is undefined. Only a trigger keeps the process alive.
    * @param {string} path
    * @param {string | Uint8Array} [body] A JSON string or protobuf bytes.
-   * @returns {Promise<{status: number | undefined, body: string}>}
    */
-  sendRequest(path, body) {
+  async sendRequest(path, body) {
     const isJson = typeof body === 'string';
-    const headers = { ...this.#headers, 'content-type': isJson ? 'application/json' : 'application/x-protobuf' };
-    const options = { ...this.#options, path, headers, method: body ? 'POST' : 'GET' };
-    return new Promise((resolve, reject) => {
-      const outbound = context.with(UNTRACED_CONTEXT, () => request(options));
-      outbound.on('response', (response) => {
-        let text = '';
-        response.setEncoding('utf8').on('data', (chunk) => (text += chunk));
-        response.on('error', reject).on('end', () => resolve({ status: response.statusCode, body: text }));
-      });
-      if (!isJson) outbound.on('socket', (socket) => socket.unref());
-      outbound.on('timeout', () => outbound.destroy(new Error(`no response in ${REQUEST_TIMEOUT_MS} ms`)));
-      outbound.on('error', reject).end(body);
-    });
+    const content = isJson ? Buffer.from(body) : (body ?? Buffer.alloc(0));
+    const head =
+      `${body ? 'POST' : 'GET'} ${path} HTTP/1.0\r\n${this.#headers}` +
+      `Content-Type: application/${isJson ? 'json' : 'x-protobuf'}\r\nContent-Length: ${content.length}\r\n\r\n`;
+    this.#idleConnections = this.#idleConnections.filter(({ socket }) => socket.readyState === 'open');
+    const connection = this.#idleConnections.pop() ?? new Connection(this.#options);
+    connection.socket[isJson ? 'ref' : 'unref']();
+    const response = await connection.sendRequest(Buffer.concat([Buffer.from(head), content]));
+    this.#idleConnections.push(connection);
+    return response;
   }
 }
 

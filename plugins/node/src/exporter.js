@@ -17,6 +17,8 @@ const WARNING_INTERVAL_MS = 60_000;
 // Added to the age in an L record. The record is repeated if its delivery takes longer.
 const LOSS_MARGIN_MS = 1000;
 const BATCH_ITEM_COUNT = 1024;
+// Above its size limit, an agent can close the connection before the client reads the status.
+const MAX_REQUEST_BYTES = 4_000_000;
 // Queue capacity beyond maxQueueSize that only records may use, so that they can count the dropped spans.
 const RECORD_RESERVE = 65_536;
 
@@ -159,6 +161,7 @@ class Exporter {
       this.#logWarning(`dropped a span that cannot be encoded: ${error}`);
       return false;
     }
+    if (spans.length > 0 && body.length > MAX_REQUEST_BYTES) return false;
     for (;;) {
       try {
         const { status } = await this.agent.sendRequest('/v1/traces', body);

@@ -7,25 +7,44 @@ messages in place, and leaves the less common spans to the SDK.
 from typing import Any
 
 from opentelemetry.exporter.otlp.proto.common.trace_encoder import encode_spans
-from opentelemetry.proto.trace.v1.trace_pb2 import ScopeSpans, Span, SpanFlags
+from opentelemetry.proto.trace.v1.trace_pb2 import ScopeSpans, Span, SpanFlags, TracesData
 from opentelemetry.sdk.trace import ReadableSpan
 
+_MAX_TEMPLATE_COUNT = 256
 _VALUE_FIELDS = {str: "string_value", int: "int_value", bool: "bool_value", float: "double_value"}
 _LOCAL_PARENT_FLAGS: int = SpanFlags.SPAN_FLAGS_CONTEXT_HAS_IS_REMOTE_MASK
 _REMOTE_PARENT_FLAGS = _LOCAL_PARENT_FLAGS | SpanFlags.SPAN_FLAGS_CONTEXT_IS_REMOTE_MASK
 
 
-def encode_request(spans: list[ReadableSpan]) -> bytes:
-    groups: dict[tuple[int, int], list[ReadableSpan]] = {}
-    for span in spans:
-        groups.setdefault((id(span.resource), id(span.instrumentation_scope)), []).append(span)
-    parts = []
-    for first_span, *other_spans in groups.values():
-        messages = ScopeSpans()
-        request = encode_spans([first_span, *(span for span in other_spans if not _add_simple_span(messages, span))])
-        request.resource_spans[0].scope_spans[0].MergeFrom(messages)
-        parts.append(request.SerializeToString())
-    return b"".join(parts)
+class Encoder:
+    """For one thread."""
+
+    def __init__(self) -> None:
+        # A request with no spans, by the identities of its resource and scope. The span keeps both objects alive.
+        self._templates: dict[tuple[int, int], tuple[bytes, ReadableSpan]] = {}
+
+    def encode_request(self, spans: list[ReadableSpan]) -> bytes:
+        groups: dict[tuple[int, int], list[ReadableSpan]] = {}
+        for span in spans:
+            groups.setdefault((id(span.resource), id(span.instrumentation_scope)), []).append(span)
+        parts, other_spans = [], []
+        for key, group in groups.items():
+            request = TracesData.FromString(self._get_template(key, group[0]))
+            messages = request.resource_spans[0].scope_spans[0]
+            other_spans += [span for span in group if not _add_simple_span(messages, span)]
+            parts.append(request.SerializeToString())
+        if other_spans:
+            parts.append(encode_spans(other_spans).SerializeToString())
+        return b"".join(parts)
+
+    def _get_template(self, key: tuple[int, int], span: ReadableSpan) -> bytes:
+        if key not in self._templates:
+            if len(self._templates) >= _MAX_TEMPLATE_COUNT:
+                self._templates.clear()
+            request = encode_spans([span])
+            del request.resource_spans[0].scope_spans[0].spans[:]
+            self._templates[key] = request.SerializeToString(), span
+        return self._templates[key][0]
 
 
 def _add_simple_span(messages: ScopeSpans, span: ReadableSpan) -> bool:

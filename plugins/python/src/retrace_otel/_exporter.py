@@ -13,7 +13,7 @@ from opentelemetry.sdk.util.instrumentation import InstrumentationScope
 from opentelemetry.trace import SpanContext
 
 from retrace_otel._agent import REQUEST_ERRORS, AgentConnection, Config, PropagationSettings
-from retrace_otel._encoder import encode_request
+from retrace_otel._encoder import Encoder
 
 EXPORT_INTERVAL_S = 0.15
 SETTINGS_INTERVAL_S = 5.0
@@ -22,6 +22,8 @@ WARNING_INTERVAL_S = 60.0
 # Added to the age in an L record. The record is repeated if its delivery takes longer.
 LOSS_MARGIN_S = 1.0
 BATCH_ITEM_COUNT = 1024
+# Above its size limit, an agent can close the connection before the client reads the status.
+MAX_REQUEST_BYTES = 4_000_000
 # Queue capacity beyond max_queue_size that only records may use, so that they can count the dropped spans.
 RECORD_RESERVE = 65536
 
@@ -52,6 +54,7 @@ class Exporter:
         self._loss_time: float | None = None
         self._process_id = os.urandom(8).hex()
         self._sequence = 0
+        self._encoder = Encoder()
         self._connection = AgentConnection(self._config)
         threading.Thread(target=self._run_loop, name="retrace-export", daemon=True).start()
 
@@ -130,9 +133,11 @@ class Exporter:
             attributes={"retrace.records": f"H 1 {self._process_id} {self._sequence}\n{''.join(records)}"},
         )
         try:
-            body = encode_request([*spans, marker])
+            body = self._encoder.encode_request([*spans, marker])
         except Exception as error:  # Spans hold arbitrary application values.
             self._log_warning(f"dropped a span that cannot be encoded: {error!r}")
+            return False
+        if spans and len(body) > MAX_REQUEST_BYTES:
             return False
         while True:
             try:

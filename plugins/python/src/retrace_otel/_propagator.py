@@ -11,12 +11,24 @@ from opentelemetry.trace import NonRecordingSpan, SpanContext, TraceFlags
 from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
 
 from retrace_otel._agent import PropagationSettings, parse_address
-from retrace_otel._visits import CLIENT, TRACE_STATE_KEY, VisitProcessor
+from retrace_otel._visits import BREADCRUMB_KEY, CLIENT, TRACE_STATE_KEY, VisitProcessor
 
 _MAX_MEMBER_COUNT = 32
 _UNSAMPLED_SUFFIX = ":u"
-_MEMBER_PATTERN = re.compile(rf"(?:^|,)\s*{TRACE_STATE_KEY}=[^,]*")
+_MEMBER_PATTERN = re.compile(rf"(?:^|,)\s*{TRACE_STATE_KEY}=([!-+\--~]{{0,256}})[^,]*")
 _TRACE_CONTEXT = TraceContextTextMapPropagator()
+
+
+class _TraceStateOverride(Getter[Any]):
+    def __init__(self, delegate: Getter[Any], trace_state: str) -> None:
+        self._delegate = delegate
+        self._values = [trace_state] if trace_state else None
+
+    def get(self, carrier: Any, key: str) -> list[str] | None:
+        return self._values if key == "tracestate" else self._delegate.get(carrier, key)
+
+    def keys(self, carrier: Any) -> list[str]:
+        return self._delegate.keys(carrier)
 
 
 class BreadcrumbPropagator(TextMapPropagator):
@@ -53,20 +65,26 @@ class BreadcrumbPropagator(TextMapPropagator):
                 setter.set(carrier, key, value)
 
     def extract(self, carrier: Any, context: Context | None = None, getter: Getter[Any] = default_getter) -> Context:
+        values = getter.get(carrier, "tracestate")
+        member = _MEMBER_PATTERN.search(",".join(map(str, values))) if values else None
+        if member is None:
+            return self._delegate.extract(carrier, context, getter)
+        other_members = _remove_member(member.string)
+        getter = _TraceStateOverride(getter, other_members)
         context = self._delegate.extract(carrier, context, getter)
         parent = trace.get_current_span(context).get_span_context()
-        if TRACE_STATE_KEY not in parent.trace_state:
-            if not any(TRACE_STATE_KEY in value for value in getter.get(carrier, "tracestate") or ()):
-                return context
-            # Another propagator, such as B3, has replaced the parent with one that has no trace state.
+        if not parent.is_remote or (other_members and not parent.trace_state):
+            # The service's propagators lack Trace Context, or another one, such as B3, has replaced its parent.
             context = _TRACE_CONTEXT.extract(carrier, context, getter)
             parent = trace.get_current_span(context).get_span_context()
         _remove_inbound_breadcrumb(carrier)
-        if not parent.trace_state.get(TRACE_STATE_KEY, "").endswith(_UNSAMPLED_SUFFIX):
-            return context
-        flags = TraceFlags(parent.trace_flags & ~TraceFlags.SAMPLED)
-        unsampled = SpanContext(parent.trace_id, parent.span_id, True, flags, parent.trace_state)
-        return trace.set_span_in_context(NonRecordingSpan(unsampled), context)
+        if parent.is_remote:
+            if member[1].endswith(_UNSAMPLED_SUFFIX):
+                flags = TraceFlags(parent.trace_flags & ~TraceFlags.SAMPLED)
+                parent = SpanContext(parent.trace_id, parent.span_id, True, flags, parent.trace_state)
+                context = trace.set_span_in_context(NonRecordingSpan(parent), context)
+            parent.__dict__[BREADCRUMB_KEY] = member[1]
+        return context
 
     def _is_external(self, span: trace.Span) -> bool:
         pattern = self._settings.external_addresses

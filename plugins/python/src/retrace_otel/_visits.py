@@ -17,6 +17,7 @@ _KINDS = (None, SpanKind.INTERNAL, SpanKind.SERVER, SpanKind.CLIENT, SpanKind.PR
 # A span shares its SpanContext object with its ended copy and its children, so the state is in that object's
 # __dict__ and is freed with it.
 _STATE_KEY = "_retrace_state"
+BREADCRUMB_KEY = "_retrace_breadcrumb"  # Likewise, in an extracted SpanContext.
 
 
 class _Visit:
@@ -47,8 +48,8 @@ class _SpanState:
 
 
 def _get_breadcrumb(context: SpanContext) -> str:
-    state = context.trace_state
-    return f" {state[TRACE_STATE_KEY]}" if TRACE_STATE_KEY in state else ""
+    value = context.__dict__.get(BREADCRUMB_KEY) or context.trace_state.get(TRACE_STATE_KEY)
+    return f" {value}" if value else ""
 
 
 class VisitProcessor(SpanProcessor):

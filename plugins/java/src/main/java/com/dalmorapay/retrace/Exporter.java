@@ -36,6 +36,8 @@ final class Exporter {
   // Added to the age in an L record. The record is repeated if its delivery takes longer.
   private static final int LOSS_MARGIN_MILLIS = 1000;
   private static final int BATCH_ITEM_COUNT = 1024;
+  // Above its size limit, an agent can close the connection before the client reads the status.
+  private static final int MAX_REQUEST_BYTES = 4_000_000;
   // Capacity beyond maxQueueSize that only records may use, so that they can count dropped spans.
   private static final int RECORD_RESERVE = 65_536;
   private static final long NO_LOSS = Long.MAX_VALUE;
@@ -55,7 +57,7 @@ final class Exporter {
 
   // Only the export thread uses these.
   private final String processId = Visit.generateId();
-  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private ByteArrayOutputStream body = new ByteArrayOutputStream();
   private final LowAllocationTraceRequestMarshaler marshaler =
       new LowAllocationTraceRequestMarshaler();
   private Tracer markerTracer;
@@ -194,6 +196,10 @@ final class Exporter {
       encodeRequest(spans, "H 1 " + processId + " " + ++sequence + "\n" + records);
     } catch (IOException | RuntimeException e) {
       logWarning("dropped a span that cannot be encoded: " + e);
+      return false;
+    }
+    if (!spans.isEmpty() && body.size() > MAX_REQUEST_BYTES) {
+      body = new ByteArrayOutputStream();
       return false;
     }
     while (true) {
