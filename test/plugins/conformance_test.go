@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 const (
@@ -61,6 +59,7 @@ func TestExitFlushesEachSpanOnce(t *testing.T) {
 		require.Len(t, actual.spans, 30)
 		require.Len(t, actual.filterRecords("E"), 10)
 		require.Empty(t, actual.uncountedSpans)
+		require.True(t, actual.isIdle())
 	})
 }
 
@@ -114,10 +113,7 @@ func checkOutage(t *testing.T, driver *driver, agent *mockAgent) {
 	agent.isUnavailable.Store(true)
 	driver.runCommand(t, command{Op: "serve", Count: visitCount})
 	latestLossTime := time.Now()
-	testutil.WaitUntil(t, "the plug-in repeats its request", func() bool {
-		refused, _ := agent.getBodies()
-		return len(refused) > 2
-	})
+	agent.waitForRetries(t)
 	minLossAge := time.Since(latestLossTime)
 	agent.isUnavailable.Store(false)
 
@@ -132,6 +128,29 @@ func checkOutage(t *testing.T, driver *driver, agent *mockAgent) {
 	ageMillis, err := strconv.ParseInt(actual.filterRecords("L")[0][2:], 10, 64)
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, ageMillis, minLossAge.Milliseconds())
+}
+
+func TestWatermarkWaitsForTheBacklog(t *testing.T) {
+	const visitCount, recordsPerVisit = 1000, 3 // Several batches.
+	runForEachLoader(t, func(t *testing.T, l loader) {
+		agent := startMockAgent(t)
+		driver := l.startDriver(t, agent)
+		agent.isUnavailable.Store(true)
+		driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindServer})
+		agent.waitForRetries(t)
+		driver.runCommand(t, command{Op: "serve", Count: visitCount})
+		agent.isUnavailable.Store(false)
+
+		actual := agent.takeExports(t, exports.isIdle).watermarks
+		require.Greater(t, len(actual), 4)
+		lastIndex := len(actual) - 2 // The idle request follows it.
+		require.Positive(t, actual[0].millis)
+		for _, earlier := range actual[:lastIndex] {
+			require.Equal(t, actual[0].millis, earlier.millis)
+		}
+		require.Greater(t, actual[lastIndex].millis, actual[0].millis)
+		require.Equal(t, 1+visitCount*recordsPerVisit, actual[lastIndex].recordCount)
+	})
 }
 
 func TestTriggerResults(t *testing.T) {

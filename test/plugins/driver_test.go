@@ -146,7 +146,7 @@ func (d *driver) waitForToken(t testing.TB, agent *mockAgent) {
 		return d.runCommand(t, command{Op: "inject", Span: "probe"})["tracestate"] != ""
 	})
 	d.runCommand(t, command{Op: "end", Span: "probe"})
-	agent.takeExports(t, func(e exports) bool { return len(e.filterRecords("E")) > 0 })
+	agent.takeExports(t, func(e exports) bool { return len(e.filterRecords("E")) > 0 && e.isIdle() })
 }
 
 // waitForExit closes the driver's input, after which it must exit by itself.

@@ -2,6 +2,7 @@ package plugins
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -22,10 +23,16 @@ const (
 	mockAbortLimitBytes   = 4 << 20 // A larger request gets no response.
 )
 
+type watermark struct {
+	millis      int64 // Zero without a W record.
+	recordCount int   // The length of exports.records after the request.
+}
+
 // exports is the content of accepted OTLP requests.
 type exports struct {
-	headers        []string // The H records.
-	records        []string // The other records.
+	headers        []string    // The H records.
+	records        []string    // Neither H nor W.
+	watermarks     []watermark // One for each marker.
 	spans          []ptrace.Span
 	uncountedSpans []ptrace.Span // Of requests with no marker.
 	spanDocuments  []string      // Each span with its resource and scope, as JSON.
@@ -89,8 +96,7 @@ func (e *exports) addRequest(traces ptrace.Traces) {
 		for _, scope := range resource.ScopeSpans().All() {
 			for _, span := range scope.Spans().All() {
 				if text, found := span.Attributes().Get("retrace.records"); found && scope.Scope().Name() == "retrace.visits" {
-					lines := strings.Split(text.Str(), "\n")
-					e.headers, e.records = append(e.headers, lines[0]), append(e.records, lines[1:len(lines)-1]...)
+					e.addMarker(text.Str())
 					destination = &e.spans
 				} else {
 					spans = append(spans, span)
@@ -100,6 +106,21 @@ func (e *exports) addRequest(traces ptrace.Traces) {
 		}
 	}
 	*destination = append(*destination, spans...)
+}
+
+func (e *exports) addMarker(text string) {
+	var millis int64
+	lines := strings.Split(text, "\n")
+	for _, line := range lines[1 : len(lines)-1] {
+		if _, err := fmt.Sscanf(line, "W %d", &millis); err != nil {
+			e.records = append(e.records, line)
+		}
+	}
+	e.headers, e.watermarks = append(e.headers, lines[0]), append(e.watermarks, watermark{millis, len(e.records)})
+}
+
+func (e exports) isIdle() bool {
+	return len(e.watermarks) > 0 && e.watermarks[len(e.watermarks)-1].millis == 0
 }
 
 func encodeSpanJSON(resource ptrace.ResourceSpans, scope ptrace.ScopeSpans, span ptrace.Span) string {
@@ -141,4 +162,11 @@ func (a *mockAgent) getBodies() (refused, triggers []string) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return slices.Clone(a.refusedBodies), slices.Clone(a.triggerBodies)
+}
+
+func (a *mockAgent) waitForRetries(t testing.TB) {
+	testutil.WaitUntil(t, "the plug-in repeats its request", func() bool {
+		refused, _ := a.getBodies()
+		return len(refused) > 2
+	})
 }

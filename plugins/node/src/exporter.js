@@ -41,6 +41,8 @@ const MARKER = {
   droppedLinksCount: 0,
 };
 
+const readWatermark = () => Math.max(Math.floor(performance.now()), 1);
+
 class Exporter {
   /** @type {PropagationSettings} */
   settings = { token: '' };
@@ -50,6 +52,8 @@ class Exporter {
   #maxQueueSize;
   #processId = randomBytes(8).toString('hex');
   #sequence = 0;
+  #watermark = readWatermark(); // Of the previous round.
+  #isIdle = true; // The agent expects no further request.
   #lossTime = Infinity;
   #nextWarningTime = 0;
   #isExporting = false;
@@ -63,9 +67,7 @@ class Exporter {
     this.agent = agent;
     this.#maxQueueSize = maxQueueSize;
     void this.#pollSettings();
-    setInterval(() => {
-      if (this.#queue.length > 0 || this.#lossTime < Infinity) void this.#exportQueue();
-    }, EXPORT_INTERVAL_MS).unref();
+    setInterval(() => void this.#exportQueue(), EXPORT_INTERVAL_MS).unref();
   }
 
   /** @param {tracing.ReadableSpan} span */
@@ -84,16 +86,23 @@ class Exporter {
   }
 
   /**
-   * Resolves once the agent has every item that is queued now, or after FLUSH_TIMEOUT_MS.
-   * @returns {Promise<void>}
+   * Resolves to true once the agent has every item that is queued now, or to false after FLUSH_TIMEOUT_MS.
+   * @returns {Promise<boolean>}
    */
   flush() {
     return new Promise((resolve) => {
-      const timer = setTimeout(resolve, FLUSH_TIMEOUT_MS); // It also keeps the process alive.
+      const timer = setTimeout(resolve, FLUSH_TIMEOUT_MS, false); // It also keeps the process alive.
       if (this.#queue.length >= this.#maxQueueSize + RECORD_RESERVE) return;
-      this.#queue.push(() => resolve(clearTimeout(timer)));
+      this.#queue.push(() => {
+        clearTimeout(timer);
+        resolve(true);
+      });
       void this.#exportQueue();
     });
+  }
+
+  async flushBeforeExit() {
+    if (await this.flush()) await this.flush(); // An empty round tells the agent that no request will follow.
   }
 
   async #pollSettings() {
@@ -117,33 +126,51 @@ class Exporter {
     this.#isExporting = true;
     await undefined; // Encoding must not run inside the caller's span.end().
     while (this.#isExportRequested) {
-      this.#isExportRequested = this.#queue.length > BATCH_ITEM_COUNT;
-      const batch = this.#queue.splice(0, BATCH_ITEM_COUNT);
-      await this.#exportBatch(batch);
-      for (const item of batch) if (typeof item === 'function') item();
+      this.#isExportRequested = false;
+      await this.#exportRound();
     }
     this.#isExporting = false;
+  }
+
+  /** Delivers the items that are queued now. Only the last request advances the watermark. */
+  async #exportRound() {
+    const watermark = readWatermark();
+    let itemCount = this.#queue.length;
+    for (; itemCount > BATCH_ITEM_COUNT; itemCount -= BATCH_ITEM_COUNT) {
+      await this.#exportBatch(this.#queue.splice(0, BATCH_ITEM_COUNT));
+    }
+    await this.#exportBatch(this.#queue.splice(0, itemCount), watermark);
+    this.#watermark = watermark;
   }
 
   /**
    * Delivers `batch`, except for each span that cannot be encoded or that the agent rejects.
    * @param {Item[]} batch
+   * @param {number} [watermark] Undefined unless `batch` ends its round.
    */
-  async #exportBatch(batch) {
+  async #exportBatch(batch, watermark) {
     const spans = batch.filter((item) => typeof item === 'object');
     const records = batch.filter((item) => typeof item === 'string');
     const startTime = performance.now();
     const lossTime = this.#lossTime;
     this.#lossTime = Infinity;
     if (lossTime < Infinity) records.push(`L ${Math.ceil(startTime - lossTime + LOSS_MARGIN_MS)}\n`);
-    if (spans.length === 0 && records.length === 0) return;
-    const isDelivered = await this.#deliverRequest(spans, records);
+    let isDelivered = true;
+    if (spans.length > 0 || records.length > 0) {
+      records.push(`W ${watermark ?? this.#watermark}\n`);
+      isDelivered = await this.#deliverRequest(spans, records);
+      this.#isIdle = false;
+    } else if (watermark && !this.#isIdle) {
+      this.#isIdle = await this.#deliverRequest([], []);
+    }
     if (!isDelivered || performance.now() - startTime > LOSS_MARGIN_MS) {
       this.#lossTime = Math.min(this.#lossTime, lossTime);
     }
-    if (!isDelivered && batch.length > 1) {
+    if (isDelivered) {
+      for (const item of batch) if (typeof item === 'function') item();
+    } else if (batch.length > 1) {
       await this.#exportBatch(batch.slice(0, batch.length >> 1));
-      await this.#exportBatch(batch.slice(batch.length >> 1));
+      await this.#exportBatch(batch.slice(batch.length >> 1), watermark);
     }
   }
 

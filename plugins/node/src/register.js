@@ -62,7 +62,7 @@ function addPlugin(options) {
   const propagator = createStockPropagator(options);
   const sampler = options.sampler ?? createSamplerFromEnv() ?? new tracing.ParentBasedSampler({ root: new tracing.AlwaysOnSampler() });
   Reflect.set(globalThis, EXPORTER_KEY, exporter);
-  process.once('beforeExit', () => void exporter.flush());
+  process.once('beforeExit', () => void exporter.flushBeforeExit());
   return {
     ...options,
     sampler: createRecordingSampler(sampler),

@@ -113,13 +113,13 @@ class VisitProcessor {
     return { callId, kind };
   }
 
-  forceFlush() {
-    return this.#exporter.flush();
+  async forceFlush() {
+    await this.#exporter.flush();
   }
 
   /** Flushes only: requests that are still running must be able to end their visits. */
   shutdown() {
-    return this.#exporter.flush();
+    return this.#exporter.flushBeforeExit();
   }
 
   /** @param {SpanState} state */

@@ -35,6 +35,10 @@ _logger = logging.getLogger(__package__)
 _Item = ReadableSpan | str | threading.Event
 
 
+def _read_watermark() -> int:
+    return max(time.monotonic_ns() // 1_000_000, 1)
+
+
 class Exporter:
     def __init__(self, config: Config, provider: TracerProvider) -> None:
         self.settings = PropagationSettings()
@@ -45,7 +49,7 @@ class Exporter:
         os.register_at_fork(after_in_child=self._start_thread)
         # A multiprocessing child runs these finalizers instead of the atexit handlers.
         multiprocessing.util.register_after_fork(
-            self, lambda _: multiprocessing.util.Finalize(None, self.flush, exitpriority=0)
+            self, lambda _: multiprocessing.util.Finalize(None, self.flush_before_exit, exitpriority=0)
         )
 
     def _start_thread(self) -> None:
@@ -54,6 +58,8 @@ class Exporter:
         self._loss_time: float | None = None
         self._process_id = os.urandom(8).hex()
         self._sequence = 0
+        self._watermark = _read_watermark()  # Of the previous round.
+        self._is_idle = True  # The agent expects no further request.
         self._encoder = Encoder()
         self._connection = AgentConnection(self._config)
         threading.Thread(target=self._run_loop, name="retrace-export", daemon=True).start()
@@ -82,6 +88,10 @@ class Exporter:
         self._wakeup.set()
         return delivered.wait(timeout_s)
 
+    def flush_before_exit(self) -> None:
+        if self.flush():
+            self.flush()  # An empty round tells the agent that no request will follow.
+
     def _run_loop(self) -> None:
         next_settings_time = 0.0
         while True:
@@ -89,14 +99,18 @@ class Exporter:
             self._wakeup.clear()
             if start_time >= next_settings_time and self._fetch_settings():
                 next_settings_time = start_time + SETTINGS_INTERVAL_S
-            for remaining_count in range(len(self._queue), 0, -BATCH_ITEM_COUNT):
-                batch = [self._queue.popleft() for _ in range(min(remaining_count, BATCH_ITEM_COUNT))]
-                self._export_batch(batch)
-                for item in batch:
-                    if isinstance(item, threading.Event):
-                        item.set()
-            self._export_batch([])  # Reports a remaining loss.
+            self._export_round()
             self._wakeup.wait(start_time + EXPORT_INTERVAL_S - time.monotonic())
+
+    def _export_round(self) -> None:
+        """Deliver the items that are queued now. Only the last request advances the watermark."""
+        watermark = _read_watermark()
+        item_count = len(self._queue)
+        while item_count > BATCH_ITEM_COUNT:
+            self._export_batch([self._queue.popleft() for _ in range(BATCH_ITEM_COUNT)], None)
+            item_count -= BATCH_ITEM_COUNT
+        self._export_batch([self._queue.popleft() for _ in range(item_count)], watermark)
+        self._watermark = watermark
 
     def _fetch_settings(self) -> bool:
         try:
@@ -105,22 +119,32 @@ class Exporter:
             return False  # The next export reports an agent that is unreachable or refuses requests.
         return bool(self.settings.token)
 
-    def _export_batch(self, batch: list[_Item]) -> None:
-        """Deliver `batch`, except for each span that cannot be encoded or that the agent rejects."""
+    def _export_batch(self, batch: list[_Item], watermark: int | None) -> None:
+        """Deliver `batch`, except for each span that cannot be encoded or that the agent rejects.
+
+        `watermark` is None unless `batch` ends its round.
+        """
         spans = [item for item in batch if isinstance(item, ReadableSpan)]
         records = [item for item in batch if isinstance(item, str)]
         start_time, loss_time = time.monotonic(), self._loss_time
         if loss_time is not None:
             self._loss_time = None
             records.append(f"L {int((start_time - loss_time + LOSS_MARGIN_S) * 1000)}\n")
-        if not spans and not records:
-            return
-        is_delivered = self._deliver_request(spans, records)
+        is_delivered = True
+        if spans or records:
+            is_delivered = self._deliver_request(spans, [*records, f"W {watermark or self._watermark}\n"])
+            self._is_idle = False
+        elif watermark and not self._is_idle:
+            self._is_idle = self._deliver_request([], [])
         if loss_time is not None and (not is_delivered or time.monotonic() - start_time > LOSS_MARGIN_S):
             self._loss_time = loss_time
-        if not is_delivered and len(batch) > 1:
-            self._export_batch(batch[: len(batch) // 2])
-            self._export_batch(batch[len(batch) // 2 :])
+        if is_delivered:
+            for item in batch:
+                if isinstance(item, threading.Event):
+                    item.set()
+        elif len(batch) > 1:
+            self._export_batch(batch[: len(batch) // 2], None)
+            self._export_batch(batch[len(batch) // 2 :], watermark)
 
     def _deliver_request(self, spans: list[ReadableSpan], records: list[str]) -> bool:
         """Repeat one request until the agent accepts it. Return False if one of `spans` prevents that."""

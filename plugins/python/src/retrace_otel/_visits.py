@@ -162,4 +162,4 @@ class VisitProcessor(SpanProcessor):
 
     def shutdown(self) -> None:
         """Flush only: requests that are still running must be able to end their visits."""
-        self._exporter.flush()
+        self._exporter.flush_before_exit()

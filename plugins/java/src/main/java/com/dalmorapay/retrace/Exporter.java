@@ -36,11 +36,14 @@ final class Exporter {
   // Added to the age in an L record. The record is repeated if its delivery takes longer.
   private static final int LOSS_MARGIN_MILLIS = 1000;
   private static final int BATCH_ITEM_COUNT = 1024;
+  private static final int WAKEUP_ITEM_COUNT = 768;
   // Above its size limit, an agent can close the connection before the client reads the status.
   private static final int MAX_REQUEST_BYTES = 4_000_000;
   // Capacity beyond maxQueueSize that only records may use, so that they can count dropped spans.
   private static final int RECORD_RESERVE = 65_536;
   private static final long NO_LOSS = Long.MAX_VALUE;
+  private static final long NO_WATERMARK = 0; // Of a batch that does not end its round.
+  private static final long CLOCK_ORIGIN_NANOS = System.nanoTime();
 
   // The latest response to GET /api/v1/propagation.
   volatile String token = "";
@@ -62,6 +65,8 @@ final class Exporter {
       new LowAllocationTraceRequestMarshaler();
   private Tracer markerTracer;
   private long sequence;
+  private long previousWatermark = readClockMillis();
+  private boolean isIdle = true; // The agent expects no further request.
 
   Exporter(AgentClient agent, int maxQueueSize) {
     this.agent = agent;
@@ -119,8 +124,10 @@ final class Exporter {
     if (itemCount.get() >= capacity) {
       return false;
     }
+    // The count rises first, so that a round which takes itemCount items leaves no earlier one.
+    int newCount = itemCount.incrementAndGet();
     queue.add(item);
-    if (itemCount.incrementAndGet() == BATCH_ITEM_COUNT * 3 / 4) {
+    if (newCount == WAKEUP_ITEM_COUNT) {
       wakeups.release();
     }
     return true;
@@ -133,17 +140,32 @@ final class Exporter {
       if (startMillis >= nextSettingsMillis && fetchSettings()) {
         nextSettingsMillis = startMillis + SETTINGS_INTERVAL_MILLIS;
       }
-      int batchSize = Math.min(itemCount.get(), BATCH_ITEM_COUNT);
-      List<Object> batch = new ArrayList<>(batchSize);
-      while (batch.size() < batchSize) {
-        batch.add(queue.remove());
-      }
-      itemCount.addAndGet(-batchSize);
-      exportBatch(batch);
-      if (batchSize < BATCH_ITEM_COUNT) {
+      exportRound();
+      if (itemCount.get() < WAKEUP_ITEM_COUNT) {
         awaitWakeup(startMillis + EXPORT_INTERVAL_MILLIS - readClockMillis());
       }
     }
+  }
+
+  /** Delivers the items that are queued now. Only the last request advances the watermark. */
+  private void exportRound() {
+    long watermark = readClockMillis();
+    int remainingCount = itemCount.get();
+    do {
+      int batchSize = Math.min(remainingCount, BATCH_ITEM_COUNT);
+      remainingCount -= batchSize;
+      exportBatch(takeItems(batchSize), remainingCount == 0 ? watermark : NO_WATERMARK);
+    } while (remainingCount > 0);
+    previousWatermark = watermark;
+  }
+
+  private List<Object> takeItems(int maxCount) {
+    List<Object> items = new ArrayList<>(maxCount);
+    for (Object item; items.size() < maxCount && (item = queue.poll()) != null; ) {
+      items.add(item);
+    }
+    itemCount.addAndGet(-items.size());
+    return items;
   }
 
   private boolean fetchSettings() {
@@ -159,7 +181,7 @@ final class Exporter {
   }
 
   /** Delivers {@code batch}, except for each span that cannot be encoded or that is rejected. */
-  private void exportBatch(List<Object> batch) {
+  private void exportBatch(List<Object> batch, long watermark) {
     List<SpanData> spans = new ArrayList<>(batch.size() + 1);
     List<CompletableResultCode> flushes = new ArrayList<>();
     StringBuilder records = new StringBuilder();
@@ -177,16 +199,22 @@ final class Exporter {
     if (reportedLossMillis != NO_LOSS) {
       records.append("L " + (startMillis - reportedLossMillis + LOSS_MARGIN_MILLIS) + "\n");
     }
-    boolean isDelivered =
-        spans.isEmpty() && records.length() == 0 || deliverRequest(spans, records);
+    boolean isDelivered = true;
+    if (!spans.isEmpty() || records.length() > 0) {
+      records.append("W " + Math.max(watermark, previousWatermark) + "\n");
+      isDelivered = deliverRequest(spans, records);
+      isIdle = false;
+    } else if (watermark != NO_WATERMARK && !isIdle) {
+      isIdle = deliverRequest(spans, records);
+    }
     if (!isDelivered || readClockMillis() - startMillis > LOSS_MARGIN_MILLIS) {
       lossMillis.accumulateAndGet(reportedLossMillis, Math::min);
     }
     if (isDelivered) {
       flushes.forEach(CompletableResultCode::succeed);
     } else if (batch.size() > 1) {
-      exportBatch(batch.subList(0, batch.size() / 2));
-      exportBatch(batch.subList(batch.size() / 2, batch.size()));
+      exportBatch(batch.subList(0, batch.size() / 2), NO_WATERMARK);
+      exportBatch(batch.subList(batch.size() / 2, batch.size()), watermark);
     }
   }
 
@@ -245,6 +273,6 @@ final class Exporter {
   }
 
   private static long readClockMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - CLOCK_ORIGIN_NANOS) + 1;
   }
 }

@@ -80,8 +80,13 @@ final class VisitProcessor implements SpanProcessor {
   /** Flushes only: requests that are still running must be able to end their visits. */
   @Override
   public CompletableResultCode shutdown() {
-    return exporter.flush().join(Exporter.FLUSH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).isSuccess()
+    // The second, empty round tells the agent that no request will follow.
+    return awaitFlush() && awaitFlush()
         ? CompletableResultCode.ofSuccess()
         : CompletableResultCode.ofFailure();
+  }
+
+  private boolean awaitFlush() {
+    return exporter.flush().join(Exporter.FLUSH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).isSuccess();
   }
 }
