@@ -29,9 +29,15 @@ with a limited network on one machine. On three real machines with 8 cores, whos
 Four rules came from that. A node with busy processors does not blame its network. A loaded node takes no shard. At most a fifth of the nodes is slow.
 A delay that ends as soon as the work is gone holds for 2 to 16 minutes, so such a node gets its work back twice in 10 minutes instead of 7 times.
 
+## Result
+
+`scenarios/slow-coordinator` limits one of six coordinators to 100 Mbit/s. The node called itself slow after 0.90 s in each of three runs, and had given up its
+shards after 1.1 to 1.2 s. No trigger was refused, against 19 to 25% at `a31326f`. That comparison includes the smaller span encoding and the erasure coding;
+we did not run this mechanism alone. The kernel had no `netem`, so loss was not tested, and added delay only on the simulated network of `test/gateway`.
+
 ## The latency peak once a minute
 
 The first guesses were the index merges and the poll for expired hosts, which also ran every 60 s. Sampling the coordinators of `a31326f` each second, with
 400 full-size traces/s on 6 shards, showed another cause. At 61 s and 121 s their reads rose from 34 MB to 769 and 1,145 MB, and their processor time doubled.
 Every replica of every shard scrubbed a whole 64 MB pack in the same second, because all had started together. The scrub now starts at a random phase and
-shares one rate limit for the node.
+shares one rate limit for the node. In the same run, the reads then stayed between 21 and 28 MB in every second.
