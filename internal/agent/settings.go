@@ -86,21 +86,25 @@ func (a *Agent) followSettings(ctx context.Context, saved *settings.Settings) {
 	}
 }
 
+// applyClusterRedactionLocked suspends forwarding unless the cluster's redaction is known and in force.
 func (a *Agent) applyClusterRedactionLocked(cluster *settings.Settings) {
+	var forwarderRedactor *redaction.Redactor
 	if a.settings.redactionErr = a.setRedactionLocked(a.config.Redaction.Union(redaction.Config(cluster.Redaction))); a.settings.redactionErr != nil {
 		a.logger.Error("redaction of the cluster settings is not applied", "revision", cluster.Revision, "error", a.settings.redactionErr)
+	} else if a.pipeline.forwarder != nil && a.pipeline.hasClusterSettings {
+		forwarderRedactor = a.pipeline.redactor.Clone()
+	}
+	if a.pipeline.forwarder != nil {
+		a.pipeline.forwarder.SetRedactor(forwarderRedactor)
 	}
 }
 
 func (a *Agent) setRedactionLocked(config redaction.Config) error {
 	redactor, err := redaction.New(config)
-	if err != nil {
-		return err
+	if err == nil {
+		a.pipeline.redactor = redactor
 	}
-	if a.pipeline.redactor = redactor; a.pipeline.forwarder != nil {
-		a.pipeline.forwarder.SetRedactor(redactor.Clone(), a.pipeline.hasClusterSettings)
-	}
-	return nil
+	return err
 }
 
 func (a *Agent) applyClusterRules(cluster *settings.Settings) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,7 +31,6 @@ const (
 	attemptTimeout = 10 * time.Second
 	// maxRetryCount limits the retries after a failure that may concern only the batch, such as its size.
 	maxRetryCount    = 10
-	settingsTimeout  = 3 * time.Second
 	shutdownDuration = 2 * time.Second
 )
 
@@ -51,16 +51,15 @@ func (config *Config) RegisterFlags(flags *pflag.FlagSet) {
 
 // Forwarder batches and sends spans. It is safe for concurrent use.
 type Forwarder struct {
-	ratio              float64
-	client             *otlpclient.Client
-	redactor           atomic.Pointer[redaction.Redactor] // Only the sender goroutine calls it.
-	hasClusterSettings atomic.Bool
-	budget             *memlimit.Budget
-	logger             *slog.Logger
-	wake               wait.Signal
-	closing            chan struct{}
-	cancel             context.CancelFunc
-	sender             sync.WaitGroup
+	ratio    float64
+	client   *otlpclient.Client
+	redactor atomic.Pointer[redaction.Redactor] // Only the sender goroutine calls it.
+	budget   *memlimit.Budget
+	logger   *slog.Logger
+	wake     wait.Signal
+	closing  wait.Signal
+	cancel   context.CancelFunc
+	sender   sync.WaitGroup
 
 	sentSpans, rejectedSpans, droppedSpans prometheus.Counter
 
@@ -69,7 +68,7 @@ type Forwarder struct {
 	queuedBytes int
 }
 
-// Start returns a Forwarder whose SetRedactor the caller must call before AddSpan.
+// Start returns a Forwarder that only queues spans until SetRedactor is called.
 func Start(config Config, budget *memlimit.Budget, logger *slog.Logger, registry prometheus.Registerer) (*Forwarder, error) {
 	if isValid := config.Ratio >= 0 && config.Ratio <= 1; !isValid {
 		return nil, fmt.Errorf("--forward-ratio is %v, expected 0 to 1", config.Ratio)
@@ -84,7 +83,7 @@ func Start(config Config, budget *memlimit.Budget, logger *slog.Logger, registry
 	ctx, cancel := context.WithCancel(context.Background())
 	forwarder := &Forwarder{
 		ratio: config.Ratio, client: client, budget: budget, logger: logger,
-		wake: wait.NewSignal(), closing: make(chan struct{}), cancel: cancel,
+		wake: wait.NewSignal(), closing: wait.NewSignal(), cancel: cancel,
 		sentSpans:     spans.WithLabelValues("sent"),
 		rejectedSpans: spans.WithLabelValues("rejected"),
 		droppedSpans:  spans.WithLabelValues("dropped"),
@@ -93,11 +92,10 @@ func Start(config Config, budget *memlimit.Budget, logger *slog.Logger, registry
 	return forwarder, nil
 }
 
-// SetRedactor gives the Forwarder exclusive use of a Redactor for all spans that it has not yet encoded. Until one
-// includes the cluster's settings, but at most for settingsTimeout, the Forwarder sends nothing.
-func (forwarder *Forwarder) SetRedactor(redactor *redaction.Redactor, hasClusterSettings bool) {
+// SetRedactor gives the Forwarder exclusive use of a Redactor for all spans that it has not yet encoded. While it has
+// none, it encodes no span.
+func (forwarder *Forwarder) SetRedactor(redactor *redaction.Redactor) {
 	forwarder.redactor.Store(redactor)
-	forwarder.hasClusterSettings.Store(hasClusterSettings)
 }
 
 // AddSpan copies a valid span into the queue if its trace is in the ratio.
@@ -131,39 +129,47 @@ func (forwarder *Forwarder) AddSpan(source *otlp.Source, id model.TraceID, span 
 func (forwarder *Forwarder) Close() error {
 	defer forwarder.cancel()
 	defer time.AfterFunc(shutdownDuration, forwarder.cancel).Stop()
-	close(forwarder.closing)
+	forwarder.closing.Notify()
 	forwarder.sender.Wait()
 	return forwarder.client.Close()
 }
 
 func (forwarder *Forwarder) runSender(ctx context.Context) {
-	for startedAt, isClosing := time.Now(), false; !isClosing; {
+	for isClosing := false; !isClosing; {
 		select {
 		case <-forwarder.wake:
 		case <-time.After(flushInterval):
 		case <-forwarder.closing:
 			isClosing = true
 		}
-		if !forwarder.hasClusterSettings.Load() && time.Since(startedAt) < settingsTimeout {
-			continue
+		forwarder.sendQueuedBatches(ctx)
+	}
+}
+
+// sendQueuedBatches sends the batches that exist at the time of the call, while there is a Redactor.
+func (forwarder *Forwarder) sendQueuedBatches(ctx context.Context) {
+	forwarder.mutex.Lock()
+	batchCount := len(forwarder.batches)
+	forwarder.mutex.Unlock()
+	for range batchCount {
+		redactor := forwarder.redactor.Load()
+		if redactor == nil {
+			return
 		}
 		forwarder.mutex.Lock()
-		batches := forwarder.batches
-		forwarder.batches = nil
+		batch := forwarder.batches[0]
+		forwarder.batches = slices.Delete(forwarder.batches, 0, 1)
 		forwarder.mutex.Unlock()
-		for index, batch := range batches {
-			forwarder.sendBatch(ctx, batch)
-			forwarder.mutex.Lock()
-			forwarder.queuedBytes -= batch.Size()
-			forwarder.mutex.Unlock()
-			batches[index] = nil
-		}
+		forwarder.sendBatch(ctx, batch, redactor)
+		forwarder.mutex.Lock()
+		forwarder.queuedBytes -= batch.Size()
+		forwarder.mutex.Unlock()
 	}
 }
 
 // sendBatch retries until the destination accepts or rejects the batch, or ctx ends.
-func (forwarder *Forwarder) sendBatch(ctx context.Context, batch *otlp.Builder) {
-	request, spanCount := forwarder.encodeBatch(batch), int64(batch.Count())
+func (forwarder *Forwarder) sendBatch(ctx context.Context, batch *otlp.Builder, redactor *redaction.Redactor) {
+	request, spanCount := encodeBatch(batch, redactor), int64(batch.Count())
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		rejectedCount, err := forwarder.client.Send(attemptCtx, request)
@@ -186,10 +192,10 @@ func (forwarder *Forwarder) sendBatch(ctx context.Context, batch *otlp.Builder) 
 
 // encodeBatch redacts the spans and repairs their UTF-8, outside the ingest path. Neither scan can fail, because
 // AddSpan takes only valid spans.
-func (forwarder *Forwarder) encodeBatch(batch *otlp.Builder) []byte {
+func encodeBatch(batch *otlp.Builder, redactor *redaction.Redactor) []byte {
 	var redacted otlp.Builder
 	_ = otlp.ScanRequest(batch.AppendRequest(nil), func(source *otlp.Source, _ model.TraceID, span []byte) {
-		redacted.Add(forwarder.redactor.Load().Redact(source, span))
+		redacted.Add(redactor.Redact(source, span))
 	})
 	request, _ := otlp.RepairUTF8(redacted.AppendRequest(nil))
 	return request

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -9,9 +10,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
+	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/agent/redaction"
@@ -32,7 +35,7 @@ func startForwarder(t *testing.T, ratio float64, destination http.HandlerFunc) *
 	if err != nil {
 		t.Fatal(err)
 	}
-	forwarder.SetRedactor(redactor, true)
+	forwarder.SetRedactor(redactor)
 	return forwarder
 }
 
@@ -84,5 +87,29 @@ func TestStalledDestinationDropsAndCounts(t *testing.T) {
 	var dropped dto.Metric
 	if err := forwarder.droppedSpans.Write(&dropped); err != nil || dropped.Counter.GetValue() != 12 {
 		t.Errorf("expected 12 dropped spans, actual %v and error %v", dropped.Counter, err)
+	}
+}
+
+func TestNothingIsForwardedWithoutTheClusterRedaction(t *testing.T) {
+	for _, receivesSettings := range []bool{false, true} {
+		t.Run(fmt.Sprint("receives_settings=", receivesSettings), func(t *testing.T) {
+			t.Parallel()
+			bodies := make(chan []byte, 1)
+			forwarder := startForwarder(t, 1, func(_ http.ResponseWriter, request *http.Request) {
+				body, _ := io.ReadAll(request.Body)
+				bodies <- body
+			})
+			clusterRedactor := forwarder.redactor.Load()
+			forwarder.SetRedactor(nil)
+			span := otlptest.NewSpan(1, "name", otlptest.NewAttribute("password", "secret"))
+			forwarder.AddSpan(otlptest.NewSource("service"), otlptest.NewTraceID(1), otlptest.Marshal(span))
+			time.Sleep(4 * flushInterval)
+			if receivesSettings {
+				forwarder.SetRedactor(clusterRedactor)
+				require.Contains(t, string(<-bodies), redaction.Placeholder)
+			}
+			require.NoError(t, forwarder.Close())
+			require.Empty(t, bodies)
+		})
 	}
 }
