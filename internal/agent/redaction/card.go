@@ -43,7 +43,7 @@ func findCardNumbers(text []byte) (matches []pattern.Range) {
 		if !isDigit(text[start]) || start > 0 && isDigit(text[start-1]) && !endsWithEscape(text[:start]) {
 			continue
 		}
-		if end := start + measureCardNumber(text[start:]); end > start && !isInOtherToken(text, start, end) {
+		if end := start + measureCardNumber(text[start:]); end > start && !isInOtherToken(text, start, end) && !isLabeledID(text, start, end) {
 			matches = append(matches, pattern.Range{Start: start, End: end})
 		}
 	}

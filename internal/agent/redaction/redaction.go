@@ -124,10 +124,14 @@ func (redactor *Redactor) mayRedactNumber(number otlp.Value) bool {
 	return redactor.filter.MayMatch(redactor.text)
 }
 
-// redactValue replaces the value of a listed key, and a number whose text form needs redaction.
+// redactValue replaces the value of a listed key, and a number whose text form needs redaction. It keeps a span or trace ID
+// that only resembles a card number.
 func (redactor *Redactor) redactValue(key []byte, value otlp.Value) otlp.Value {
 	if key != nil && redactor.keyPattern != nil && redactor.matchKey(key) {
 		return otlp.AppendStringValue(nil, []byte(Placeholder))
+	}
+	if redactor.cardPrefix != nil && isIDAttribute(key, value) && !redactor.hasPatternMatch(value) {
+		return value
 	}
 	if _, isNumber := value.GetNumber(); isNumber && redactor.mayRedactNumber(value) {
 		if redacted := redactor.redactText(redactor.text); !bytes.Equal(redacted, redactor.text) {
@@ -135,6 +139,16 @@ func (redactor *Redactor) redactValue(key []byte, value otlp.Value) otlp.Value {
 		}
 	}
 	return nil
+}
+
+func (redactor *Redactor) hasPatternMatch(value otlp.Value) bool {
+	for element := range value.Scalars() {
+		text, _ := element.GetString()
+		if slices.ContainsFunc(redactor.patterns, func(compiled *pattern.Pattern) bool { return len(compiled.AppendMatches(nil, text)) > 0 }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (redactor *Redactor) matchKey(key []byte) bool {
