@@ -1,0 +1,258 @@
+package evidence
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+
+	"github.com/dalmora-pay/retrace/internal/block"
+	"github.com/dalmora-pay/retrace/internal/breadcrumb"
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+	"github.com/dalmora-pay/retrace/internal/settings"
+)
+
+const (
+	kindInternal = tracepb.Span_SPAN_KIND_INTERNAL
+	kindServer   = tracepb.Span_SPAN_KIND_SERVER
+	kindClient   = tracepb.Span_SPAN_KIND_CLIENT
+	kindProducer = tracepb.Span_SPAN_KIND_PRODUCER
+	reportTime   = time.Minute
+)
+
+var (
+	clusterKey = breadcrumb.NewKey("cluster")
+	rootVisits = []model.Visit{{Flags: model.VisitRoot}}
+	keyA, keyB = model.HashHostName("a"), model.HashHostName("b")
+)
+
+// fixture is a trace whose hosts each run a service with the host's name. It implements Fleet.
+type fixture struct {
+	*Trace
+	scanner  Scanner
+	absences map[string]model.Reason
+}
+
+func newFixture() *fixture {
+	declared := settings.NewDefault()
+	declared.EdgeServices, declared.ExternalDestinations = []string{"edge"}, []settings.Destination{settings.ParseDestination("*.partner.example")}
+	f := &fixture{Trace: new(Trace), scanner: Scanner{Declarations: settings.NewMatcher(declared), BreadcrumbKey: clusterKey}}
+	f.Reset()
+	return f
+}
+
+func (*fixture) GetServices(model.HostKey) []manifest.ServiceKey { return nil }
+
+func (f *fixture) ExplainAbsence(host string, _ *manifest.Facts) model.Reason {
+	return f.absences[host]
+}
+
+func (f *fixture) getPartIndex(host string) int {
+	if index := f.FindPart(model.HashHostName(host)); index >= 0 {
+		return index
+	}
+	return f.AddPart(model.HashHostName(host), host)
+}
+
+// deliverReport adds a report and its spans, which report.SeenSpanCount does not include yet.
+func (f *fixture) deliverReport(host string, report model.Report, spans ...*tracepb.Span) (hasChanged bool) {
+	report.SummaryID, report.Terms = 1, model.AppendTerm(nil, model.TermService, host)
+	report.SeenSpanCount += uint32(len(spans))
+	index := f.getPartIndex(host)
+	hasChanged = f.AddReport(index, 1, &report, reportTime)
+	var encoder block.Encoder
+	for _, span := range spans {
+		encoder.AddSpan(otlptest.NewSource(host), otlptest.Marshal(span))
+	}
+	f.scanner.ScanBlocks(f.Trace, index, encoder.AppendBlock(nil))
+	f.Parts[index].AccountForSpans(true)
+	return hasChanged
+}
+
+func (f *fixture) formatMissing() string {
+	var entries []string
+	for _, missing := range f.ListMissing(f.scanner.FindGaps(f.Trace, true), nil, new(manifest.Facts), f) {
+		entry := strings.TrimSpace(fmt.Sprint(missing.Host, " ", missing.Reason, " ", missing.Destination))
+		if missing.SpanID != [8]byte{} {
+			entry += fmt.Sprint(" span=", missing.SpanID[7])
+		}
+		if missing.Confirmed {
+			entry += " confirmed"
+		}
+		entries = append(entries, entry)
+	}
+	return strings.Join(entries, ", ")
+}
+
+// storeAndRestore replaces the trace with what its encoded manifest and its saved structure hold.
+func (f *fixture) storeAndRestore(t *testing.T) (stored manifest.Manifest, header model.TraceHeader) {
+	stored.Status = model.StatusCollecting
+	f.GetFacts(&stored.Facts, f)
+	f.Describe(&stored, &header)
+	stored, err := manifest.Decode(stored.Append(nil))
+	require.NoError(t, err)
+	structure, isSaved := f.SaveStructure()
+	require.True(t, isSaved)
+	f.Reset()
+	f.Restore(&stored, &header)
+	f.Structure = structure
+	return stored, header
+}
+
+func newSpan(id, parent byte, kind tracepb.Span_SpanKind, attributes ...*commonpb.KeyValue) *tracepb.Span {
+	span := otlptest.NewSpan(1, "name", attributes...)
+	if span.SpanId, span.Kind = []byte{7: id}, kind; parent != 0 {
+		span.ParentSpanId = []byte{7: parent}
+	}
+	return span
+}
+
+func newHTTPCall(address, errorMessage string) *tracepb.Span {
+	span := newSpan(2, 1, kindClient, otlptest.NewAttribute("server.address", address), otlptest.NewAttribute("http.request.method", "GET"))
+	if errorMessage != "" {
+		span.Status = &tracepb.Status{Code: tracepb.Status_STATUS_CODE_ERROR, Message: errorMessage}
+	}
+	return span
+}
+
+func TestGapsOfUncountedSpans(t *testing.T) {
+	type hostSpans = map[string][]*tracepb.Span
+	const unresolved = "a call_unresolved ledger span=2"
+	root, call := newSpan(1, 0, kindServer), newHTTPCall("ledger", "")
+	lookup, localChild, linkedEntry := newSpan(3, 2, kindClient), newSpan(3, 9, kindInternal), newSpan(1, 9, kindServer)
+	lookup.Name, localChild.Flags = "dns.lookup", uint32(tracepb.SpanFlags_SPAN_FLAGS_CONTEXT_HAS_IS_REMOTE_MASK)
+	linkedEntry.TraceState = "retrace=" + clusterKey.Format(breadcrumb.Exact{ParentSpanID: [8]byte{7: 9}, CallID: 1, Caller: keyB})
+	for name, test := range map[string]struct {
+		spans    hostSpans
+		expected string
+	}{
+		"callee":                         {hostSpans{"a": {root, call}, "b": {newSpan(3, 2, kindServer)}}, ""},
+		"no callee":                      {hostSpans{"a": {root, call}}, unresolved},
+		"repeated export":                {hostSpans{"a": {root, call, call}}, unresolved},
+		"only an internal child":         {hostSpans{"a": {root, call, newSpan(3, 2, kindInternal)}}, unresolved},
+		"only a name lookup":             {hostSpans{"a": {root, call, lookup}}, unresolved},
+		"callee below an internal span":  {hostSpans{"a": {root, call, newSpan(3, 2, kindInternal)}, "b": {newSpan(4, 3, kindServer)}}, ""},
+		"span ID shared with the callee": {hostSpans{"a": {root, call}, "b": {newSpan(2, 1, kindServer)}}, ""},
+		"external destination":           {hostSpans{"a": {root, newHTTPCall("api.partner.example", "")}}, ""},
+		"database":                       {hostSpans{"a": {root, newSpan(2, 1, kindClient, otlptest.NewAttribute("db.system", "redis"))}}, ""},
+		"refused connection":             {hostSpans{"a": {root, newHTTPCall("ledger", "connect: connection refused")}}, ""},
+		"timeout":                        {hostSpans{"a": {root, newHTTPCall("ledger", "deadline exceeded")}}, unresolved},
+		"absent remote parent":           {hostSpans{"a": {newSpan(1, 9, kindServer)}}, "a parent_not_found a span=1"},
+		"absent local parent":            {hostSpans{"a": {root, localChild}}, "a parent_not_found span=3 confirmed"},
+		"edge service":                   {hostSpans{"edge": {newSpan(1, 9, kindServer)}}, ""},
+		"edge service with a breadcrumb": {hostSpans{"edge": {linkedEntry}}, "edge parent_not_found edge span=1"},
+		"cycle of parents":               {hostSpans{"a": {newSpan(1, 2, kindInternal), newSpan(2, 1, kindInternal), newSpan(3, 1, kindServer)}}, "a parent_not_found"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, hosts := range [][]string{{"a", "b", "edge"}, {"edge", "b", "a"}} {
+				f := newFixture()
+				for _, host := range hosts {
+					if spans := test.spans[host]; spans != nil {
+						f.deliverReport(host, model.Report{Flags: model.ReportHintSpans}, spans...)
+					}
+				}
+				require.Equal(t, test.expected, f.formatMissing())
+			}
+		})
+	}
+}
+
+func TestGapsOfACountedVisit(t *testing.T) {
+	for name, test := range map[string]struct {
+		report   model.Report
+		absences map[string]model.Reason
+		expected string
+	}{
+		"unsent call":        {model.Report{Calls: []model.Call{{ID: 1, Flags: model.CallNoCallee}}}, nil, ""},
+		"unknown callee":     {model.Report{Calls: []model.Call{{ID: 1, SpanID: [8]byte{7: 1}}}}, nil, "a call_unresolved span=1"},
+		"known callee":       {model.Report{Calls: []model.Call{{ID: 1, Callee: keyB}}}, nil, "b call_unresolved"},
+		"unreachable callee": {model.Report{Calls: []model.Call{{ID: 1, Callee: keyB}}}, map[string]model.Reason{"b": model.ReasonUnreachable}, "b unreachable confirmed"},
+		"absent call":        {model.Report{Visits: []model.Visit{{CallID: 1, Caller: keyB}}}, nil, "b spans_dropped"},
+		"open visit":         {model.Report{Visits: []model.Visit{{Flags: model.VisitContinuation | model.VisitOpen}}}, nil, "a still_running"},
+		"dropped breadcrumb": {model.Report{Flags: model.ReportRecordsDropped}, nil, "a spans_dropped"},
+		"dropped span":       {model.Report{Flags: model.ReportSpansDropped}, nil, "a spans_dropped confirmed"},
+		"overwritten span":   {model.Report{SeenSpanCount: 1, EvictedSpanCount: 1}, nil, "a evicted confirmed"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture()
+			f.absences, test.report.Visits = test.absences, append(test.report.Visits, rootVisits...)
+			f.getPartIndex("b")
+			f.deliverReport("a", test.report, newSpan(1, 0, kindServer))
+			require.Equal(t, test.expected, f.formatMissing())
+		})
+	}
+}
+
+func TestConsumerInAnotherTraceIsTheCalleeOfItsProducerOnly(t *testing.T) {
+	f, topic := newFixture(), otlptest.NewAttribute("messaging.destination.name", "orders")
+	f.deliverReport("b", model.Report{Visits: []model.Visit{{ParentSpanID: [8]byte{7: 2}, Flags: model.VisitRemoteParent | model.VisitMessage}}})
+	stored, _ := f.storeAndRestore(t)
+	require.True(t, stored.Facts.HasMessage)
+	f.deliverReport("a", model.Report{Flags: model.ReportHintSpans}, newSpan(1, 0, kindServer), newSpan(2, 1, kindProducer, topic), newSpan(3, 1, kindProducer, topic))
+	require.Regexp(t, `^a call_unresolved \S*orders span=3$`, f.formatMissing())
+}
+
+func TestRestoredTraceContinuesFromItsOpenCalls(t *testing.T) {
+	f := newFixture()
+	caller := model.Report{Visits: rootVisits, Calls: []model.Call{{ID: 1}, {ID: 2}}, TraceAge: time.Second}
+	f.deliverReport("a", caller, newSpan(1, 0, kindServer))
+	caller.SeenSpanCount = 1
+	f.deliverReport("b", model.Report{Visits: []model.Visit{{CallID: 1, Caller: keyA}}}, newSpan(2, 1, kindServer))
+	f.storeAndRestore(t)
+	require.False(t, f.deliverReport("a", caller))
+	require.Equal(t, "a call_unresolved", f.formatMissing())
+
+	f.deliverReport("c", model.Report{Visits: []model.Visit{{CallID: 2, Caller: keyA}}}, newSpan(3, 1, kindServer))
+	// The report repeats call 1, whose visit only the stored revision has.
+	require.True(t, f.deliverReport("a", caller, newSpan(4, 1, kindInternal)))
+	require.Empty(t, f.formatMissing())
+	stored, header := f.storeAndRestore(t)
+	require.Equal(t, manifest.Facts{
+		Start: reportTime - time.Second, CalleeServices: []manifest.ServiceKey{manifest.HashService([]byte("b")), manifest.HashService([]byte("c"))},
+	}, stored.Facts)
+	require.Equal(t, manifest.EvidenceExact, stored.Evidence)
+	require.EqualValues(t, 4, header.SpanCount)
+}
+
+func TestHeaderCountsARepeatedSpanOnce(t *testing.T) {
+	f, root := newFixture(), newSpan(1, 0, kindServer)
+	f.deliverReport("a", model.Report{Flags: model.ReportHintSpans}, root, root, newSpan(1, 0, kindInternal))
+	require.Empty(t, f.formatMissing())
+	for range 2 {
+		stored, header := f.storeAndRestore(t)
+		require.EqualValues(t, 2, header.SpanCount)
+		require.Equal(t, manifest.EvidenceInferred, stored.Evidence)
+	}
+}
+
+func TestLostBufferIsAGapOnlyBeforeDelivery(t *testing.T) {
+	for isDelivered, expected := range map[bool]string{true: "", false: "a buffer_lost confirmed"} {
+		f := newFixture()
+		index := f.getPartIndex("a")
+		if f.AddReport(index, 1, &model.Report{SummaryID: 1, SeenSpanCount: 1, Visits: rootVisits}, reportTime); isDelivered {
+			f.Parts[index].AccountForSpans(true)
+		}
+		require.Equal(t, !isDelivered, f.CheckSummary(index, 2, new(model.Report), true))
+		require.Equal(t, !isDelivered, f.HasLoss())
+		require.Equal(t, expected, f.formatMissing())
+	}
+}
+
+func TestWideRequestHasAGapUntilItsLastVisit(t *testing.T) {
+	f, caller := newFixture(), model.Report{Visits: rootVisits}
+	for index := range 300 {
+		caller.Calls = append(caller.Calls, model.Call{ID: model.CallID(index + 1)})
+	}
+	f.deliverReport("a", caller)
+	for _, call := range caller.Calls {
+		require.Equal(t, "a call_unresolved", f.formatMissing())
+		f.deliverReport(fmt.Sprint("host-", call.ID), model.Report{Visits: []model.Visit{{CallID: call.ID, Caller: keyA}}})
+	}
+	require.Empty(t, f.formatMissing())
+}
