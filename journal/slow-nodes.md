@@ -15,7 +15,7 @@ networks lost packets or bandwidth. They still answered heartbeats, so they kept
 | **A probe on each link, in place of its keepalive** | Built. It waits in the same queues as span data. A cluster of three now has links for this alone. |
 
 An absolute threshold would call a site at 80 ms slow, so each path is compared with its own lowest round trip of the last 5 to 10
-minutes. A node takes the median over its paths, and is slow if that is 15 ms and four times what its peers report for
+minutes. A node takes the median over its paths, and is slow if that is 50 ms and four times what its peers report for
 themselves. The node decides alone and announces the result, so there is no vote, and all parts of the cluster act on one verdict.
 
 **Wrong first version.** It decided in a single interval. When all nodes became overloaded at once, each compared its new delay with
@@ -34,6 +34,9 @@ A delay that ends as soon as the work is gone holds for 2 to 16 minutes, so such
 `scenarios/slow-coordinator` limits one of six coordinators to 100 Mbit/s. The node called itself slow after 0.90 s in each of three runs, and had given up its
 shards after 1.1 to 1.2 s. No trigger was refused, against 19 to 25% at `a31326f`. That comparison includes the smaller span encoding and the erasure coding;
 we did not run this mechanism alone. The kernel had no `netem`, so loss was not tested, and added delay only on the simulated network of `test/gateway`.
+
+**Wrong threshold.** It was 15 ms at first. With 6 coordinators and 560 agents on real machines, each run then moved shards for a delay of
+17 to 35 ms that had refused nothing. The lower value now only tells whether the fault of a slow node persists.
 
 ## The latency peak once a minute
 

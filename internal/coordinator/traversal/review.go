@@ -101,7 +101,7 @@ func (e *Engine) tryFinish(t *trace, members memberState) time.Duration {
 	}
 	e.addOverwrites(t) // The root is no longer expected, so the longer period stands.
 	wait, exceptions := e.verifier.checkFeed(t)
-	if wait == 0 && !(t.facts.HasGap && e.loadRevisions(t)) {
+	if wait == 0 && (!t.facts.HasGap || !e.loadRevisions(t)) {
 		e.writer.storeFinished(t, e.verifier.gaps, exceptions)
 	}
 	return wait

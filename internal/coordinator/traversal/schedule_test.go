@@ -53,7 +53,7 @@ func (s *fixedSchedule) runUntil(at time.Duration) { s.runFor(at - s.now) }
 func (s *fixedSchedule) requireTrace(duration time.Duration, expected string) {
 	s.t.Helper()
 	s.runFor(duration)
-	require.Equal(s.t, expected, s.committedTrace.String(), "%q", s.history)
+	require.Equal(s.t, expected, s.String(), "%q", s.history)
 	require.Empty(s.t, s.violations)
 }
 

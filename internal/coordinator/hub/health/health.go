@@ -18,8 +18,11 @@ const (
 	recentSampleCount   = 5
 	baselineSampleCount = int(5 * time.Minute / Interval)
 
-	slowDelay = 15 * time.Millisecond
-	slowRatio = 4
+	// A delay below slowDelay costs less than a change of leaders. A slow node has no queues left, so residualDelay already
+	// shows that its fault persists.
+	slowDelay     = 50 * time.Millisecond
+	residualDelay = 15 * time.Millisecond
+	slowRatio     = 4
 	// confirmationCount intervals let the peers report an overload that began on all nodes at once.
 	confirmationCount = 4
 
@@ -83,7 +86,11 @@ func (m *Monitor) Update(paths []*Path, isSaturated bool) {
 		return
 	}
 	m.delay, m.stateTime, m.healthyTime = getLowerMedian(paths, (*Path).getDelay), m.stateTime+Interval, m.healthyTime+Interval
-	if m.suspectCount++; isSaturated || m.delay < max(slowDelay, slowRatio*getLowerMedian(paths, func(p *Path) time.Duration { return p.PeerDelay })) {
+	threshold := slowDelay
+	if m.isSlow {
+		threshold = residualDelay
+	}
+	if m.suspectCount++; isSaturated || m.delay < max(threshold, slowRatio*getLowerMedian(paths, func(p *Path) time.Duration { return p.PeerDelay })) {
 		m.suspectCount = 0
 	} else if m.suspectCount >= confirmationCount {
 		m.healthyTime, m.lastDelayTime = 0, time.Duration(m.suspectCount)*Interval

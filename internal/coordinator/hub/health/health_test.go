@@ -48,7 +48,7 @@ func TestOnlyTheSlowNodeIsDetectedWithinASecondAndRecovers(t *testing.T) {
 	for _, nodeCount := range []int{3, 4, 42} {
 		c := newTestCluster(nodeCount)
 		require.Empty(t, c.advanceTime(time.Second))
-		c.extraDelays[1] = 20 * time.Millisecond
+		c.extraDelays[1] = 60 * time.Millisecond
 		require.Equal(t, []int{1}, c.advanceTime(time.Second))
 		require.Equal(t, []int{1}, c.advanceTime(25*time.Second))
 		c.extraDelays[1] = 0
@@ -85,7 +85,7 @@ func TestNodeThatIsSlowOnlyUnderLoadGetsItsWorkBackLessAndLessOften(t *testing.T
 
 func TestSaturatedNodeIsNotSlow(t *testing.T) {
 	c := newTestCluster(3)
-	c.extraDelays[0], c.isSaturated = 45*time.Millisecond, true
+	c.extraDelays[0], c.isSaturated = 90*time.Millisecond, true
 	require.Empty(t, c.advanceTime(time.Minute))
 }
 
@@ -93,7 +93,7 @@ func TestShedWorkMakesNoSecondNodeOfThreeSlow(t *testing.T) {
 	c := newTestCluster(3)
 	for round := range 12 {
 		clear(c.extraDelays)
-		c.extraDelays[round%3] = 45 * time.Millisecond
+		c.extraDelays[round%3] = 90 * time.Millisecond
 		require.Equal(t, []int{0}, c.advanceTime(6*time.Second))
 	}
 }
