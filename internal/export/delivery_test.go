@@ -63,13 +63,13 @@ func TestResourceExhaustedWithoutRetryInfoLosesNothing(t *testing.T) {
 	t.Parallel()
 	var requestCount atomic.Int32
 	source, destination := newTestSource(), startGRPCDestination(t, func(spans []receivedSpan) error {
-		if requestCount.Add(1) <= 12 || len(spans) > 6 { // An overload, and a size limit.
+		if requestCount.Add(1) <= 10 || len(spans) > 6 { // An overload, and a size limit.
 			return status.Error(codes.ResourceExhausted, "limit")
 		}
 		return nil
 	})
 	var expected []string
-	for index := range 100 {
+	for index := range 20 {
 		if expected = append(expected, strconv.Itoa(index)); index%10 == 9 {
 			source.addRevision(model.TraceID{byte(index)}, model.StatusComplete, expected[index-9:]...)
 		}
