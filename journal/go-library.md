@@ -74,3 +74,9 @@ Builds of `BenchmarkSpanWithoutReader` ran at the same time on one core, which r
 more than that, so none was kept: an attribute loop on local variables with a byte filter, one atomic counter for references and spans, and
 storing `head` without a fence. Removing whole parts shows why. The attributes are 25% of a span, the queue 17% and the clock 12 to 16%,
 so the target of 50 times needs more than all three.
+
+## With encrypted breadcrumbs
+
+Three alternating runs against a31326f gave 1,096 to 1,235 ns of CPU per span against 797 to 1,196 (`Start`, one goroutine), on a
+machine whose speed drifted by as much. The median ratios to the stock SDK were 4.1 to 5.8 against 4.1 to 6.1, and 18 to 21 against 18
+to 22 with export. The profile is unchanged: no function has over 13% of the time, so nothing further was tried.

@@ -78,3 +78,19 @@ inferred traces now use a hash that ignores field order and default values.
   spans, so the whole spans of a truncated group cannot be kept either.
 - That the last field of an `AnyValue` is its value. Fuzzing against the generated decoder found a trailing unknown field.
 - That a size limit bounds the memory of JSON. With pdata, each `{}` became a whole object.
+
+## A gRPC server without grpc-go
+
+At 50 MB/s a profile gave grpc-go's reader 21%, its writer 12% and the scheduler 10%, against 36% for the buffer and 9% for
+validation. A request of 217 KB took 6.7 reads, 1.8 writes and 1.8 wake-ups. Two changes were measured with
+`benchmarks/`, `-only agent -rows 'gRPC$' -duration 7s`, in three rounds on a dedicated virtual machine whose speed drifted by 30%:
+
+| Version | Cores at 50 MB/s | Highest MB/s |
+|---|---|---|
+| a31326f | 0.190, 0.230, 0.246 | 474, 382, 327 |
+| grpc-go as configured | 0.167, 0.201, 0.246 | 434, 370, 350 |
+| A read buffer of 512 KiB | 0.206, 0.249, 0.223 | 461, 337, 393 |
+| A prototype on `http2.Framer`: one goroutine per connection, with no limits, authorization or gzip | 0.179, 0.204, 0.199 | 325, 269, 300 |
+
+The guess was that the prototype would save a fifth. Its median equals that of grpc-go, and it cannot read while it decodes.
+Neither change was kept or committed. The private stream methods stay, behind a checked assertion with a fallback to `RecvMsg`.
