@@ -1,0 +1,47 @@
+# Export: failures and throughput
+
+## Which failures belong to a trace
+
+At a31326f, `ResourceExhausted` without `RetryInfo` discarded spans, and one trace that got HTTP 500 blocked its shard. OTLP calls
+both non-retryable, but destinations also use them for overload. An empty request separates the two only in part, because a
+destination may accept it without asking its back end.
+
+| Option (by analysis) | Result |
+|---|---|
+| Follow the specification and drop | Loses spans in an overload. |
+| Retry for ever | One trace blocks the export and then retention. |
+| List the trace after a long timeout | Each bad trace holds a request slot for that time, and a longer outage still needs an operator. |
+| List it after three attempts, and send it again automatically | Chosen. A wrong classification only delays the trace. |
+
+The first test for `ResourceExhausted` passed at a31326f too: its overload ended before the halving reached a single span.
+
+## Throughput
+
+The target is 12,000 traces/s at 0.3 ms of CPU each. That rate needs 310 MB in flight at 250 ms. The limit of 16 requests of 3 MiB on
+12 shards allows 23,400/s. `benchmarks/`, `-only export`, medians of three runs that alternated with a31326f:
+
+| Version | HTTP, traces/s | CPU, ms | gRPC, traces/s | CPU, ms |
+|---|---|---|---|---|
+| a31326f | 1,110 | 1.80 | 1,090 | 1.90 |
+| 93e373f: concurrent requests, UTF-8 checked instead of rewritten, whole resource groups copied | 20,700 | 0.58 | 6,300 | 0.79 |
+| bc4c6fa: also up to 8 gRPC connections | 21,300 | 0.61 | 21,000 | 0.75 |
+
+The three changes of the second row were not measured separately. The third row also includes changes to the store and the block
+format. With one connection, gRPC may have been bound by the benchmark's destination, whose connection window is 4 MiB.
+
+The rate is met and the CPU target is missed. A profile of the coordinators over HTTP, at 0.56 ms per trace on a shared machine:
+
+| Part | Share |
+|---|---|
+| Decoding blocks into spans | 28% |
+| Checking UTF-8 | 17% |
+| The rest of assembly: span IDs, duplicates, chunks | 13% |
+| Reading the store, and serving other nodes' reads | 15% |
+| Writing to the socket | 9% |
+
+Decoding, reading and writing alone take 0.29 ms, so the target leaves nothing for the two checks. Both are promises: no
+duplicate spans, and requests that a strict decoder accepts.
+
+A loop that skipped ASCII attributes without the generic field reader was slower in `BenchmarkHasValidUTF8`: 64 and 72 µs against 50 and
+57 µs for 99 KB, on a shared machine. It was not kept. Not tried: checking UTF-8 on the agent as it pins, which moves that cost to
+hosts even where no export runs.
