@@ -95,8 +95,8 @@ func (p *Provider) callsExternal(b *spanBuilder) bool {
 
 func (c *Call) claim() bool { return !c.claimed.Swap(true) }
 
-// start records the call in visit, to which the caller holds a reference.
-func (c *Call) start(visit *sharedVisit, spanID [8]byte) OutboundCall {
+// startInVisit records the call in visit, to which the caller holds a reference.
+func (c *Call) startInVisit(visit *sharedVisit, spanID [8]byte) OutboundCall {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	visit.retain()

@@ -93,7 +93,7 @@ func (p *propagator) recordInjection(ctx context.Context, current trace.Span, ca
 	case call.ID != 0:
 		visit.ReplaceCall(call)
 	case tracked != nil && tracked.claim():
-		call = tracked.start(visit, call.SpanID)
+		call = tracked.startInVisit(visit, call.SpanID)
 	default:
 		call.ID = NewCallID()
 		visit.RecordCall(call)

@@ -55,8 +55,8 @@ func startGRPCDestination(t *testing.T, chooseError func([]receivedSpan) error) 
 	return d
 }
 
-func hasPoison(spans []receivedSpan) bool {
-	return slices.ContainsFunc(spans, func(span receivedSpan) bool { return span.name == "poison" })
+func hasRejectedSpan(spans []receivedSpan) bool {
+	return slices.ContainsFunc(spans, func(span receivedSpan) bool { return span.name == "rejected" })
 }
 
 func TestResourceExhaustedWithoutRetryInfoLosesNothing(t *testing.T) {
@@ -83,13 +83,13 @@ func TestFailingTraceBlocksNoOtherAndIsSentAgain(t *testing.T) {
 	t.Parallel()
 	var isRepaired atomic.Bool
 	overGRPC := startGRPCDestination(t, func(spans []receivedSpan) error {
-		if hasPoison(spans) && !isRepaired.Load() {
+		if hasRejectedSpan(spans) && !isRepaired.Load() {
 			return status.Error(codes.FailedPrecondition, "TRACE_TOO_LARGE")
 		}
 		return nil
 	})
 	overHTTP := startDestination(t, func(spans []receivedSpan) int {
-		if hasPoison(spans) && !isRepaired.Load() {
+		if hasRejectedSpan(spans) && !isRepaired.Load() {
 			return http.StatusInternalServerError
 		}
 		return http.StatusOK
@@ -97,7 +97,7 @@ func TestFailingTraceBlocksNoOtherAndIsSentAgain(t *testing.T) {
 	sources := map[*testDestination]*testSource{}
 	for reason, destination := range map[string]*testDestination{"TRACE_TOO_LARGE": &overGRPC.testDestination, "HTTP status 500": overHTTP} {
 		source := newTestSource()
-		source.addRevision(model.TraceID{1}, model.StatusComplete, "sibling", "poison")
+		source.addRevision(model.TraceID{1}, model.StatusComplete, "sibling", "rejected")
 		source.addRevision(model.TraceID{2}, model.StatusComplete, "later")
 		require.Equal(t, 1.0, source.exportAll(t, destination.url).countRefusals())
 		requireEqual(t, destination.describeSpans(), []string{"later"})
@@ -108,7 +108,7 @@ func TestFailingTraceBlocksNoOtherAndIsSentAgain(t *testing.T) {
 	isRepaired.Store(true)
 	for destination, source := range sources {
 		testutil.WaitUntil(t, "the list is empty", func() bool { return len(source.ListRefusals()) == 0 })
-		requireEqual(t, destination.describeSpans(), []string{"later", "sibling", "poison"})
+		requireEqual(t, destination.describeSpans(), []string{"later", "sibling", "rejected"})
 	}
 }
 
@@ -119,7 +119,7 @@ func TestInvalidTraceCostsFewRequestsAndWaitsForOperator(t *testing.T) {
 		requestCount.Add(1)
 		return status.Error(codes.InvalidArgument, "invalid")
 	})
-	source.addRevision(model.TraceID{1}, model.StatusComplete, slices.Repeat([]string{"poison"}, 1000)...)
+	source.addRevision(model.TraceID{1}, model.StatusComplete, slices.Repeat([]string{"rejected"}, 1000)...)
 	exporter := source.exportAll(t, destination.url)
 	require.Less(t, requestCount.Load(), int32(40))
 	require.False(t, source.ListRefusals()[0].IsQueued)

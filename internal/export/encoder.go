@@ -112,7 +112,7 @@ func (e *traceEncoder) addChunk(part tracePart, chunk, annotation []byte) (err e
 			continue
 		}
 		if len(e.pending.data) > 0 && len(e.pending.data)+len(group)+len(annotation) > maxRequestBytes {
-			if err := e.flush(); err != nil {
+			if err := e.flushRequest(); err != nil {
 				return err
 			}
 		}
@@ -128,8 +128,8 @@ func (e *traceEncoder) addChunk(part tracePart, chunk, annotation []byte) (err e
 	return nil
 }
 
-// flush submits the pending request, even if it is empty.
-func (e *traceEncoder) flush() error {
+// flushRequest submits the pending request, even if it is empty.
+func (e *traceEncoder) flushRequest() error {
 	full := e.pending
 	e.pending = request{}
 	return e.submit(full)

@@ -81,7 +81,7 @@ func (p *pipeline) readSegments(ctx context.Context) error {
 		}
 		// At the end of the log or after a failure, send what whole segments added. A failed segment is read again.
 		if position != flushedPosition {
-			if err := encoder.flush(); err != nil {
+			if err := encoder.flushRequest(); err != nil {
 				return err
 			}
 		}

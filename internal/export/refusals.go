@@ -122,7 +122,7 @@ func (s *shardExport) resendTrace(ctx context.Context, refusal catalog.Refusal) 
 	d := delivery{shardExport: s, onOverload: func() {}}
 	encoder := traceEncoder{exporter: s.Exporter, submit: func(r request) error { return d.deliverRequest(ctx, r) }}
 	if revisions := cutAtLastFinished(traces[0]); len(revisions) > 0 {
-		if err := errors.Join(encoder.addTrace(ctx, revisions, nil, refusal.Position), encoder.flush()); err != nil {
+		if err := errors.Join(encoder.addTrace(ctx, revisions, nil, refusal.Position), encoder.flushRequest()); err != nil {
 			return err
 		}
 	}

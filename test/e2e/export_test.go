@@ -25,7 +25,7 @@ func TestRefusedExportSurvivesRestartAndIsSentAgain(t *testing.T) {
 	)
 	destination := startHTTPService(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
-		if bytes.Contains(body, []byte("poison")) && !isRepaired.Load() {
+		if bytes.Contains(body, []byte("rejected")) && !isRepaired.Load() {
 			http.Error(writer, "span name is not allowed", http.StatusBadRequest)
 			return
 		}
@@ -51,7 +51,7 @@ func TestRefusedExportSurvivesRestartAndIsSentAgain(t *testing.T) {
 		require.NoError(t, err)
 		return output
 	}
-	resent, discarded := storeTrace("poison"), storeTrace("poison")
+	resent, discarded := storeTrace("rejected"), storeTrace("rejected")
 	waitForExport(storeTrace("valid"), 2)
 	for _, coordinator := range cluster.Coordinators {
 		coordinator.Kill()

@@ -75,8 +75,8 @@ func (b *batcher) flush() {
 	}
 }
 
-// finish ends a request.
-func (b *batcher) finish() exportResponse {
+// finishRequest returns the response and resets the batcher.
+func (b *batcher) finishRequest() exportResponse {
 	response := b.exportResponse
 	b.exportResponse, b.lastDroppedID = exportResponse{}, model.TraceID{}
 	return response

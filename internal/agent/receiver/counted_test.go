@@ -55,7 +55,7 @@ func exportAll(t *testing.T, isJSON bool, requests ...[]byte) (sink *recordingSi
 			request, err = otlpjson.ConvertToJSON(request)
 			require.NoError(t, err)
 		}
-		last, err = receiver.export(t.Context(), payload{reader: bytes.NewReader(request), length: -1, isJSON: isJSON})
+		last, err = receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(request), length: -1, isJSON: isJSON})
 		require.NoError(t, err)
 	}
 	return sink, last

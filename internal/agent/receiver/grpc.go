@@ -93,7 +93,7 @@ func (receiver *Receiver) receiveMessage(stream grpc.ServerStream, transport grp
 		return exportResponse{}, err
 	}
 	isGzip := bytes.HasPrefix(message, []byte{0x1f, 0x8b}) // 0x1f is no valid protobuf tag.
-	return receiver.export(stream.Context(), payload{reader: bytes.NewReader(message), length: int64(len(message)), isGzip: isGzip})
+	return receiver.ingestRequest(stream.Context(), payload{reader: bytes.NewReader(message), length: int64(len(message)), isGzip: isGzip})
 }
 
 // wholeMessage is a request that wholeMessageCodec does not decode.
@@ -116,7 +116,7 @@ func (receiver *Receiver) receiveInPieces(ctx context.Context, stream messageStr
 		return exportResponse{}, fmt.Errorf("read message header: %w", err)
 	}
 	length := int(binary.BigEndian.Uint32(header[1:]))
-	response, err := receiver.export(ctx, payload{
+	response, err := receiver.ingestRequest(ctx, payload{
 		reader: &messageReader{stream, length}, length: int64(length), isGzip: header[0] != 0,
 		bufferedBytes: min(length, receiver.memory.windowBytes),
 	})
@@ -158,7 +158,7 @@ func convertError(err error) *status.Status {
 	return status.New(code, formatError(err))
 }
 
-// deferredGzip makes grpc-go accept grpc-encoding gzip. Receiver.export inflates the message.
+// deferredGzip makes grpc-go accept grpc-encoding gzip. Receiver.ingestRequest inflates the message.
 type deferredGzip struct{}
 
 func (deferredGzip) Type() string { return "gzip" }

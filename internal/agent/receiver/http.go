@@ -28,7 +28,7 @@ func (receiver *Receiver) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	// The deadline is best effort: not every ResponseWriter supports one.
 	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(readTimeout))
 	body.reader, body.length = request.Body, request.ContentLength
-	switch response, err := receiver.export(request.Context(), body); {
+	switch response, err := receiver.ingestRequest(request.Context(), body); {
 	case errors.Is(err, errTooLarge):
 		writeMessage(writer, http.StatusRequestEntityTooLarge, body.isJSON, convertError(err).Proto())
 	case errors.Is(err, errBusy):

@@ -163,8 +163,8 @@ func (response exportResponse) toMessage() *collectorpb.ExportTraceServiceRespon
 	return message
 }
 
-// export reads a request, stores its valid spans and reports the others to the sink.
-func (receiver *Receiver) export(ctx context.Context, sent payload) (exportResponse, error) {
+// ingestRequest reads a request, stores its valid spans and reports the others to the sink.
+func (receiver *Receiver) ingestRequest(ctx context.Context, sent payload) (exportResponse, error) {
 	defer receiver.sink.FinishRequest()
 	content := body{memory: receiver.memory}
 	defer content.release()
@@ -177,7 +177,7 @@ func (receiver *Receiver) export(ctx context.Context, sent payload) (exportRespo
 		// Input without any span is not a loss, so that stray requests do not make the host's traces incomplete.
 		receiver.sink.RecordLoss()
 	}
-	response := receiver.batcher.finish()
+	response := receiver.batcher.finishRequest()
 	receiver.rejectedSpans.Add(float64(response.rejectedCount))
 	switch {
 	case err != nil:

@@ -197,7 +197,7 @@ func TestStalledLargeRequestDelaysOnlyLargeRequests(t *testing.T) {
 	small := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 512)...)
 	large := bytes.Repeat(small, 8)
 	exportBody := func(ctx context.Context, reader io.Reader) error {
-		_, err := receiver.export(ctx, payload{reader: reader, length: -1})
+		_, err := receiver.ingestRequest(ctx, payload{reader: reader, length: -1})
 		return err
 	}
 	reader, writer := io.Pipe()
@@ -224,10 +224,10 @@ func TestExhaustedBudgetRefusesOnlyLargeRequests(t *testing.T) {
 	sink := new(recordingSink)
 	receiver := New(sink, getTestKey, 8*bytesize.MB, memlimit.NewBudget(0), prometheus.NewRegistry())
 	usual := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 512)...)
-	if _, err := receiver.export(t.Context(), payload{reader: bytes.NewReader(usual), length: -1}); err != nil || sink.HostLoss {
+	if _, err := receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(usual), length: -1}); err != nil || sink.HostLoss {
 		t.Errorf("expected success, actual %v and %+v", err, sink.effects)
 	}
-	if _, err := receiver.export(t.Context(), payload{reader: bytes.NewReader(bytes.Repeat(usual, 8)), length: -1}); !errors.Is(err, errBusy) || !sink.HostLoss {
+	if _, err := receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(bytes.Repeat(usual, 8)), length: -1}); !errors.Is(err, errBusy) || !sink.HostLoss {
 		t.Errorf("expected errBusy and a loss, actual %v and %+v", err, sink.effects)
 	}
 }
@@ -282,7 +282,7 @@ func TestExportAllocatesNothingPerSpan(t *testing.T) {
 	receiver := New(new(recordingSink), getTestKey, bytesize.GB, memlimit.NewBudget(0), prometheus.NewRegistry())
 	body := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 2000)...)
 	exportBody := func() {
-		_, _ = receiver.export(t.Context(), payload{reader: bytes.NewReader(body), length: int64(len(body))})
+		_, _ = receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(body), length: int64(len(body))})
 	}
 	if allocationCount := testing.AllocsPerRun(5, exportBody); allocationCount > 10 {
 		t.Errorf("a request with 2000 spans made %v allocations", allocationCount)
