@@ -18,10 +18,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/goleak"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/transport"
 )

@@ -55,7 +55,7 @@ func (d *Destination) UnmarshalJSON(data []byte) error {
 	return json.Unmarshal(data, (*destinationFields)(d))
 }
 
-func (d Destination) validate() error {
+func (d Destination) validateFields() error {
 	if d.Equals != "" && d.Attribute == "" {
 		return errors.New("equals needs the key of an attribute in attribute")
 	}

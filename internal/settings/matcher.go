@@ -70,7 +70,7 @@ func (m *Matcher) IsExternalDestination(text string) bool {
 
 // IsEdgeService reports whether callers outside the fleet may be the parents of the service's entry spans.
 func (m *Matcher) IsEdgeService(service []byte) bool {
-	return slices.ContainsFunc(m.edgeServices, func(p pattern) bool { return p.matches(service) })
+	return slices.ContainsFunc(m.edgeServices, func(p pattern) bool { return p.matchesText(service) })
 }
 
 func (m *Matcher) isDeclared(c *call) bool {
@@ -83,8 +83,8 @@ func (m *Matcher) isDeclared(c *call) bool {
 }
 
 func (d *compiledDestination) matchesCall(c *call) bool {
-	return d.host.matchesPresent(c.host) && (d.port == 0 || d.port == c.port) &&
-		d.topic.matchesPresent(c.topic) && d.scope.matchesPresent(c.scope) &&
+	return d.host.matchesPresentText(c.host) && (d.port == 0 || d.port == c.port) &&
+		d.topic.matchesPresentText(c.topic) && d.scope.matchesPresentText(c.scope) &&
 		(!d.prefix.IsValid() || d.containsHost(c.host)) && (d.attribute == "" || d.matchesAttribute(c.span))
 }
 
@@ -100,7 +100,7 @@ func (d *compiledDestination) matchesAttribute(span []byte) bool {
 	for key, value := range otlp.SpanAttributes(span) {
 		if string(key) == d.attribute {
 			var scratch [128]byte
-			if text, _ := value.AppendText(scratch[:0]); d.value.matches(text) {
+			if text, _ := value.AppendText(scratch[:0]); d.value.matchesText(text) {
 				return true
 			}
 		}

@@ -12,7 +12,7 @@ func compilePattern(text string) pattern {
 	return bytes.Split([]byte(text), []byte("*"))
 }
 
-func (p pattern) matches(text []byte) bool {
+func (p pattern) matchesText(text []byte) bool {
 	if len(p) <= 1 {
 		return p == nil || bytes.Equal(p[0], text)
 	}
@@ -23,7 +23,7 @@ func (p pattern) matches(text []byte) bool {
 	return found && bytes.HasSuffix(text, p[len(p)-1])
 }
 
-// matchesPresent is matches for a value that is absent if it is empty.
-func (p pattern) matchesPresent(text []byte) bool {
-	return p == nil || len(text) > 0 && p.matches(text)
+// matchesPresentText is matchesText for a value that is absent if it is empty.
+func (p pattern) matchesPresentText(text []byte) bool {
+	return p == nil || len(text) > 0 && p.matchesText(text)
 }

@@ -69,7 +69,7 @@ func parseDestinations(node *yaml.Node) (any, error) {
 			return nil, err
 		}
 		for _, destination := range parsed {
-			if err := destination.validate(); err != nil {
+			if err := destination.validateFields(); err != nil {
 				return nil, newNodeError(element, "%v", err)
 			}
 		}

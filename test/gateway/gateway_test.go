@@ -131,7 +131,7 @@ func TestDelayedHelloOfAnEarlierProcessReplacesNoSession(t *testing.T) {
 }
 
 func TestDirectSessionsUseNoLinkAndFallBackToAGateway(t *testing.T) {
-	runWithCluster(t, coordinatorCount, func(t *testing.T, c *cluster) {
+	runWithCluster(t, coordinatorCount, func(_ *testing.T, c *cluster) {
 		c.usesDirectSessions = true
 		c.startAgent(host)
 		time.Sleep(settleTime)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
-
 	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )

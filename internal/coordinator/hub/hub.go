@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
-
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/internal/wire"

@@ -6,9 +6,8 @@ import (
 	"net"
 	"sync"
 
-	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
-
 	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
 	"github.com/dalmora-pay/retrace/internal/pacing"
 	"github.com/dalmora-pay/retrace/internal/wire"
 )

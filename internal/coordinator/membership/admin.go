@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/model/version"
-
 	"golang.org/x/sync/errgroup"
+
+	"github.com/dalmora-pay/retrace/internal/model/version"
 )
 
 const (
