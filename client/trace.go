@@ -39,7 +39,7 @@ type Trace struct {
 	Status    string  `json:"status"`
 	Evidence  string  `json:"evidence"`  // "exact" or "inferred".
 	Revision  int     `json:"revision"`  // Zero until something is stored.
-	Broadcast bool    `json:"broadcast"` // Breadcrumbs left doubt, so every host was asked.
+	Broadcast bool    `json:"broadcast"` // Breadcrumbs alone did not prove the set of hosts.
 	// FinishedAt is the time of the latest revision. It is zero while the trace is collecting.
 	FinishedAt time.Time `json:"finished_at,omitzero"`
 	// FirstFinishedAt is the time at which the trace last stopped collecting. It is zero if FinishedAt is.
