@@ -74,7 +74,7 @@ func (s *randomSchedule) checkAbsentSpans(r *simulatedRequest, isFinal bool) {
 				s.reportViolation("trace %d lacks span %d, which %s still had", r.id[15], span.id, visit.host.Name)
 			case len(r.missing) == 0 && r.isReferredTo(visit, span):
 				s.reportViolation("trace %d is complete, but a record refers to the absent span %d", r.id[15], span.id)
-			case span.endedAt <= dueAt && !s.isDeclared(r, visit):
+			case span.endedAt <= dueAt && !s.isDeclared(r, visit, span.endedAt):
 				s.reportViolation("trace %d silently lacks span %d of %s", r.id[15], span.id, visit.host.Name)
 			}
 		}
@@ -102,13 +102,13 @@ func (r *simulatedRequest) isReferredTo(visit *simulatedVisit, span writtenSpan)
 	})
 }
 
-// isDeclared reports whether the trace lists the host of a visit, or of an absent visit that led to it. A host that had
-// left the fleet when the request started needs no entry.
-func (s *randomSchedule) isDeclared(r *simulatedRequest, visit *simulatedVisit) bool {
-	if r.isListed(visit.host) || visit.host.wasOutsideFleet(r.visits[0].start) {
+// isDeclared reports whether the trace lists the host of a visit, or of an absent visit that led to it. A host that was
+// outside the fleet both at the request's start and at endedAt needs no entry.
+func (s *randomSchedule) isDeclared(r *simulatedRequest, visit *simulatedVisit, endedAt time.Duration) bool {
+	if r.isListed(visit.host) || visit.host.wasOutsideFleet(r.visits[0].start) && visit.host.wasOutsideFleet(endedAt) {
 		return true
 	}
-	return visit.call != nil && !r.isWhole(visit.call.caller) && s.isDeclared(r, visit.call.caller)
+	return visit.call != nil && !r.isWhole(visit.call.caller) && s.isDeclared(r, visit.call.caller, visit.call.sentAt)
 }
 
 // checkListedHost requires a cause for an entry.
