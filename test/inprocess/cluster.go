@@ -223,3 +223,9 @@ func (h *Host) SubmitTrigger(traceNumber int) {
 	defer api.Close()
 	testutil.WaitForSuccess(h.cluster.t, func() error { return api.Trigger(h.cluster.t.Context(), otlptest.NewTraceID(traceNumber), "slow") })
 }
+
+// DrainAgent drains and stops the agent.
+func (h *Host) DrainAgent() {
+	<-h.agent.StartDrain()
+	h.StopAgent()
+}

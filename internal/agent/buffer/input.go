@@ -76,6 +76,15 @@ func (b *Buffer) GetLastRecordAge() time.Duration {
 	return b.trailer.input.lastRecordAt.GetAge(b.clock.Now)
 }
 
+// GetIdleTime returns the time since the host last received input, or may have lost some.
+func (b *Buffer) GetIdleTime() time.Duration {
+	idleTime := b.GetLastRecordAge()
+	for _, loss := range b.GetCoverage().Losses {
+		idleTime = min(idleTime, loss.EndAge)
+	}
+	return idleTime
+}
+
 // getExportWait returns the longest export wait among the kinds of input that have arrived within maxAge.
 func (b *Buffer) getExportWait(maxAge time.Duration) (wait time.Duration) {
 	if b.trailer.input.lastPluginSpanAt.GetAge(b.clock.Now) < maxAge {

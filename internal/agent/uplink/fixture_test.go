@@ -51,11 +51,11 @@ func (b *fakeBuffer) FlushReports(send func(*model.Report)) {
 	b.updates = nil
 }
 
-func (*fakeBuffer) DrainInput() time.Time           { return time.Now().Add(-inputDelay) }
-func (*fakeBuffer) GetLastRecordAge() time.Duration { return time.Minute }
-func (*fakeBuffer) SetCluster(string, int)          {}
-func (*fakeBuffer) SetExportWait(time.Duration)     {}
-func (b *fakeBuffer) GetRoles() model.HostRoles     { return b.roles }
+func (*fakeBuffer) DrainInput() time.Time       { return time.Now().Add(-inputDelay) }
+func (*fakeBuffer) GetIdleTime() time.Duration  { return time.Minute }
+func (*fakeBuffer) SetCluster(string, int)      {}
+func (*fakeBuffer) SetExportWait(time.Duration) {}
+func (b *fakeBuffer) GetRoles() model.HostRoles { return b.roles }
 
 func (b *fakeBuffer) HandleFeed(feed *model.Feed, send func(*model.Report), ack *model.FeedAck) {
 	b.FlushReports(send)

@@ -8,11 +8,11 @@ import (
 	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
-// Leave makes the host leave the fleet as of its last record, and returns nil once that is committed. It cannot be
+// Leave makes the host leave the fleet as of its last input, and returns nil once that is committed. It cannot be
 // undone by this process, so the caller must not accept spans afterwards.
 func (u *Uplink) Leave(ctx context.Context) error {
 	u.lockAll()
-	u.hello.IsLeaving, u.hello.IdleTime = true, u.buffer.GetLastRecordAge()
+	u.hello.IsLeaving, u.hello.IdleTime = true, u.buffer.GetIdleTime()
 	u.sendToAllLocked(wire.AppendHello(nil, &u.hello))
 	u.unlockAll()
 	select {

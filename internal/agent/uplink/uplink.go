@@ -47,7 +47,7 @@ type Buffer interface {
 	SetCluster(clusterID string, shardCount int)
 	SetExportWait(exportWait time.Duration)
 	HandleFeed(feed *model.Feed, send func(*model.Report), ack *model.FeedAck)
-	GetLastRecordAge() time.Duration
+	GetIdleTime() time.Duration
 	GetRoles() model.HostRoles
 	GetStatus() model.HostStatus
 	SetIndexedAttributes(keys []string)

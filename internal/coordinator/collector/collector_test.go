@@ -62,3 +62,19 @@ func TestRunningLeaderAppliesNewSettings(t *testing.T) {
 	a.SubmitTrigger(1)
 	cluster.WaitForTrace(1, "complete [call entry] []")
 }
+
+func TestHostThatDrainsAfterLosingItsBufferIsUnverified(t *testing.T) {
+	t.Parallel()
+	cluster := inprocess.StartCluster(t, 1)
+	a, b := cluster.AddHost("a"), cluster.AddHost("b")
+	a.ExportSpan(inprocess.NewSpan(1, "root", 1, 0))
+	b.ExportSpan(inprocess.NewSpan(1, "lost", 2, 1))
+	b.StopAgent()
+	b.DeleteBuffer()
+	b.StartAgent()
+	b.DrainAgent()
+	cluster.StopNode(0) // The next leader has only the departure, and none of the host's acks.
+	cluster.StartNode(0)
+	a.SubmitTrigger(1)
+	cluster.WaitForTrace(1, "incomplete [root] [b unreachable]")
+}

@@ -162,6 +162,7 @@ func (t *Trace) ClearPinCapacity(partIndex int, incarnation uint64, report *mode
 		return false
 	}
 	part.Flags, part.SpanCount, part.EvictedSpanCount, part.AccountedSpanCount = part.Flags&^manifest.HostPinCapacity, 0, 0, 0
+	t.search.duplicateCount = 0 // It included the omitted spans.
 	return true
 }
 

@@ -27,6 +27,8 @@ type Host struct {
 	// SessionCount increases when messages to or from the host may have been lost.
 	SessionCount uint32
 
+	// isInherited says that the host was registered at the election, so stored traces may list it as unreachable.
+	isInherited bool
 	// dueSince is the time of the oldest batch that the host has not answered, or manifest.MaxTime.
 	dueSince time.Duration
 	// The state at the tracker's last refresh.
@@ -81,6 +83,9 @@ func newHost(name string, now time.Duration) *Host {
 
 // IsAwaited reports whether traces wait for the host: it has answered the feed within MaxLag.
 func (h *Host) IsAwaited() bool { return h.isAwaited }
+
+// IsAnswering is IsAwaited, but false until the host's first ack in this term.
+func (h *Host) IsAnswering() bool { return h.isAwaited && h.hasAnswered }
 
 // IsPrompt reports whether the host answers about as fast as the rest of the fleet.
 func (h *Host) IsPrompt() bool { return h.isPrompt }

@@ -86,6 +86,7 @@ func (t *Tracker) SetHosts(now time.Duration, registrations []Registration) {
 		host := previous[model.HashHostName(registration.Name)]
 		if host == nil {
 			host = newHost(registration.Name, now)
+			host.isInherited = len(previousHosts) == 0
 		}
 		host.Registration = registration
 		t.hosts, t.byKey[host.Key] = append(t.hosts, host), host
@@ -201,6 +202,9 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, incarnation uint64, a
 	if t.checkIncarnation(now, host, incarnation); !host.hasAnswered {
 		host.stream = stream{incarnation: incarnation, hasAnswered: true, position: t.firstPosition, ackNumber: ack.Number}
 		t.isClockVerified = t.isClockVerified || ack.Position != 0
+		if host.isInherited && host.isAwaited {
+			t.ReturnCount++
+		}
 	}
 	isContiguous := ack.Number == host.ackNumber+1 && ack.UpdateCount == host.updateCount
 	if host.isInSync && !isContiguous {

@@ -146,7 +146,7 @@ func TestSilentCandidateIsAwaitedUntilMaxLag(t *testing.T) {
 	f.commitTrigger()
 	f.requireVerdict(t, 0, "unreachable")
 
-	f.dropsBatches = false
+	f.dropsBatches, f.ReturnCount = false, 0
 	f.requireVerdict(t, time.Second, "verified")
 	require.Contains(t, string(f.receivedKeys), string(model.FeedKeys{}.Append(missedID.FeedKey())))
 	require.Equal(t, 1, f.ReturnCount)

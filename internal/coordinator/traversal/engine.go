@@ -201,8 +201,8 @@ func (e *Engine) GetRecheckVersion() int { return e.tracker.ReturnCount + e.outd
 
 // Recheck reopens a finished trace that lacks only unreachableHosts, if all of them have returned.
 func (e *Engine) Recheck(id model.TraceID, unreachableHosts []string) {
-	isAway := func(name string) bool { return !e.tracker.GetHost(name).IsAwaited() }
-	if len(unreachableHosts) > 0 && !slices.ContainsFunc(unreachableHosts, isAway) && e.traces.findTrace(id) == nil {
+	isSilent := func(name string) bool { return !e.tracker.GetHost(name).IsAnswering() }
+	if len(unreachableHosts) > 0 && !slices.ContainsFunc(unreachableHosts, isSilent) && e.traces.findTrace(id) == nil {
 		e.reopener.getInquiry(id).needsRecheck = true
 	}
 }

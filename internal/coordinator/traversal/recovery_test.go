@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -73,4 +75,31 @@ func TestNewHostWithTheNameOfAPurgedOneProvesNothing(t *testing.T) {
 	s.runFor(5 * time.Second)
 	s.trigger("a")
 	s.requireTrace(15*time.Second, "incomplete with 1 spans, b unreachable")
+}
+
+func TestShortWatchOfOneHostHidesNoOverwrittenRoot(t *testing.T) {
+	s := newFixedSchedule(t, model.InputStock)
+	s.callHost(s.b, simulatedCall{})
+	s.runUntil(100 * time.Second)
+	s.a.evictSummaries()
+	s.d.endWatches()
+	s.runFor(10 * time.Second)
+	s.trigger("b")
+	s.requireTrace(40*time.Second, "incomplete with 1 spans, a history_expired, b parent_not_found")
+}
+
+func TestNewLeaderReopensATraceOnlyAfterItsHostAnswers(t *testing.T) {
+	for _, hasReturned := range []bool{false, true} {
+		s := newFixedSchedule(t, model.InputStock)
+		s.d.setConnected(false)
+		s.triggerAfterRequest()
+		s.requireTrace(15*time.Second, "incomplete with 1 spans, d unreachable")
+		revisionCount := len(s.revisions)
+		s.electLeader()
+		s.runFor(5 * time.Second)
+		s.d.setConnected(hasReturned)
+		s.runFor(20 * time.Second)
+		require.Equal(t, hasReturned, len(s.revisions) > revisionCount)
+		require.Equal(t, hasReturned, s.manifest.Status == model.StatusComplete)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 const (
@@ -109,7 +110,11 @@ func (e *Engine) tryFinish(t *trace, members memberState) time.Duration {
 
 // addOverwrites records a loss for each host that has overwritten a trace with this one's key within the period.
 func (e *Engine) addOverwrites(t *trace) {
-	for _, overwrite := range e.tracker.ListOverwrites(t.id, t.facts.Start) {
+	start := t.facts.Start
+	if !t.evidence.IsStartKnown() { // The host with the shortest watch does not limit what the others remember.
+		start = min(start, t.acceptedAt-model.LateWindow)
+	}
+	for _, overwrite := range e.tracker.ListOverwrites(t.id, start) {
 		t.evidence.AddFlags(e.finder.addMember(t, overwrite.Host), manifest.HostHistoryExpired)
 		t.facts.HasGap = true
 	}
