@@ -74,22 +74,22 @@ func (a *allocator) finishImport(term uint64) {
 	a.advanced.notifyAll()
 }
 
-func (a *allocator) assignLocation(ctx context.Context, term, sequence uint64, sealed *segment.Segment) error {
-	if sealed.Length > segment.MaxBytes {
-		return fmt.Errorf("segment has %d bytes, expected at most %d", sealed.Length, segment.MaxBytes)
+func (a *allocator) assignLocation(ctx context.Context, term, sequence uint64, encoded *segment.Segment) error {
+	if encoded.Length > segment.MaxBytes {
+		return fmt.Errorf("segment has %d bytes, expected at most %d", encoded.Length, segment.MaxBytes)
 	}
 	for {
 		advanced := a.advanced.getChannel()
 		state := a.updateState(term, func() {
-			isRetry := sealed.Pack.Term == term
+			isRetry := encoded.Pack.Term == term
 			if !isRetry && !a.isImporting && (sequence == importSequence || sequence == a.lastSequence+1) {
-				a.assignLocked(sequence, sealed)
+				a.assignLocked(sequence, encoded)
 			}
 		})
 		switch {
 		case term < state.end.pack.Term:
 			return fmt.Errorf("term %d has begun", state.end.pack.Term)
-		case sealed.Pack.Term == term:
+		case encoded.Pack.Term == term:
 			a.advanced.notifyAll()
 			return nil
 		case sequence != importSequence && sequence <= state.lastSequence:
@@ -103,21 +103,21 @@ func (a *allocator) assignLocation(ctx context.Context, term, sequence uint64, s
 	}
 }
 
-func (a *allocator) assignLocked(sequence uint64, sealed *segment.Segment) {
+func (a *allocator) assignLocked(sequence uint64, encoded *segment.Segment) {
 	if sequence == importSequence {
 		a.isImporting, a.importPredecessor = true, a.end
 	} else {
 		a.lastSequence = sequence
 	}
-	size := sealed.Length + sealed.Commit.GetStripeBytes()
+	size := encoded.Length + encoded.Commit.GetStripeBytes()
 	if !a.isPackOpen || a.size+size > a.packBytes || a.revisionCount >= maxPackRevisionCount {
 		a.end.pack.Number++
 		a.end.offset, a.size, a.revisionCount, a.isPackOpen = 0, 0, 0, true
 	}
-	sealed.SetLocation(segment.Location{LogID: a.logID, Pack: a.end.pack, Offset: a.end.offset})
-	a.end.offset += sealed.Length
+	encoded.SetLocation(segment.Location{LogID: a.logID, Pack: a.end.pack, Offset: a.end.offset})
+	a.end.offset += encoded.Length
 	a.size += size
-	a.revisionCount += sealed.RevisionCount
+	a.revisionCount += encoded.RevisionCount
 }
 
 // closePack stops assigning locations in pack, and reports whether no commit to it can follow.

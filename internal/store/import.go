@@ -76,7 +76,7 @@ func (s *Shard) commitImport(term uint64, builder *segment.Builder) error {
 		return err
 	}
 	s.allocator.finishImport(term)
-	end := packEnd{builder.GetSealed().Pack, builder.GetSealed().GetExtent().End}
+	end := packEnd{builder.GetEncoded().Pack, builder.GetEncoded().GetExtent().End}
 	// In a later term the pack may be sealed without the segment.
 	return s.waitInTerm(s.ctx, term, func() bool { return end.isCommitted(s.getCatalog()) && s.group.GetLeadingTerm() == term })
 }

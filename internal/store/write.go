@@ -22,30 +22,30 @@ const minStripeBytes = 12 << 10
 func (s *Shard) Write(ctx context.Context, term, sequence uint64, builder *segment.Builder) (_ []byte, err error) {
 	startTime := time.Now()
 	s.allocator.startSequence(term, sequence)
-	sealed := builder.GetSealed()
-	if sealed == nil {
-		sealed, err = s.sealSegment(ctx, term, builder)
+	encoded := builder.GetEncoded()
+	if encoded == nil {
+		encoded, err = s.encodeSegment(ctx, term, builder)
 	}
 	if err == nil {
-		err = s.allocator.assignLocation(ctx, term, sequence, sealed)
+		err = s.allocator.assignLocation(ctx, term, sequence, encoded)
 	}
 	if err == nil {
-		err = s.backend.Write(ctx, sealed)
+		err = s.backend.Write(ctx, encoded)
 	}
 	if err != nil {
 		s.node.metrics.writeFailures.Inc()
 		s.node.access.isDue.Store(true)
 		return nil, fmt.Errorf("write segment %d of term %d in shard %s: %w", sequence, term, s.label, err)
 	}
-	s.node.metrics.writtenBytes.Add(float64(sealed.Length + sealed.Commit.GetStripeBytes()))
-	s.node.metrics.stripeBytes.Add(float64(sealed.Commit.GetStripeBytes()))
+	s.node.metrics.writtenBytes.Add(float64(encoded.Length + encoded.Commit.GetStripeBytes()))
+	s.node.metrics.stripeBytes.Add(float64(encoded.Commit.GetStripeBytes()))
 	s.node.metrics.writeSeconds.Observe(time.Since(startTime).Seconds())
-	sealed.Commit.Pack, sealed.Commit.Extent, sealed.Commit.WrittenAtUnixMicro = sealed.Pack, sealed.GetExtent(), time.Now().UnixMicro()
-	return catalog.EncodeAppend(sealed.Commit), nil
+	encoded.Commit.Pack, encoded.Commit.Extent, encoded.Commit.WrittenAtUnixMicro = encoded.Pack, encoded.GetExtent(), time.Now().UnixMicro()
+	return catalog.EncodeAppend(encoded.Commit), nil
 }
 
-// sealSegment first makes the segment's stripe durable, if it gets one. Otherwise the span data stays in the segment.
-func (s *Shard) sealSegment(ctx context.Context, term uint64, builder *segment.Builder) (*segment.Segment, error) {
+// encodeSegment first makes the segment's stripe durable, if it gets one. Otherwise the span data stays in the segment.
+func (s *Shard) encodeSegment(ctx context.Context, term uint64, builder *segment.Builder) (*segment.Segment, error) {
 	s.discardDeletedTraces(builder)
 	retainedPack, err := s.carryEarlierRevisions(ctx, builder)
 	if err != nil {
@@ -57,7 +57,7 @@ func (s *Shard) sealSegment(ctx context.Context, term uint64, builder *segment.B
 	if s.node.bucket == nil && !s.node.config.DisableErasureCoding && builder.CountPayloadBytes() >= minStripeBytes && s.blobs.CanWrite() {
 		stripe, layout = s.blobs.WriteStripe(ctx, term, func(dst []byte) []byte { return builder.AppendPayloads(dst, compress) })
 	}
-	sealed := builder.SealWithStripe(compress, stripe)
-	sealed.Commit.Layout, sealed.Commit.RetainedPack = layout, retainedPack
-	return sealed, nil
+	encoded := builder.EncodeWithStripe(compress, stripe)
+	encoded.Commit.Layout, encoded.Commit.RetainedPack = layout, retainedPack
+	return encoded, nil
 }

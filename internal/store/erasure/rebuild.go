@@ -37,8 +37,8 @@ func (c *blobContent) listUnrecoverable() catalog.ExtentSet {
 	return c.blob.Extents.Subtract(catalog.NewExtentSet(recoverable))
 }
 
-// fetchBlob reads as many fragments outside doubtful as the blob has of data, and the others only if those do not suffice.
-func (s *Shard) fetchBlob(ctx context.Context, blob *catalog.Blob, doubtful fragmentSet) *blobContent {
+// fetchBlob reads as many fragments outside unverified as the blob has of data, and the others only if those do not suffice.
+func (s *Shard) fetchBlob(ctx context.Context, blob *catalog.Blob, unverified fragmentSet) *blobContent {
 	content := &blobContent{blob: blob, files: make([][]byte, len(blob.Fragments)), stripes: make(map[catalog.Extent]fragmentSet)}
 	view := s.cluster.getView()
 	var mutex sync.Mutex
@@ -61,7 +61,7 @@ func (s *Shard) fetchBlob(ctx context.Context, blob *catalog.Blob, doubtful frag
 			}
 		}
 	}
-	sources := listSources(blob, doubtful)
+	sources := listSources(blob, unverified)
 	for _, isSource := range [...]bool{true, false} {
 		var fetches sync.WaitGroup
 		for index := range blob.Fragments {
@@ -158,18 +158,18 @@ func (s *Shard) rebuildBlob(ctx context.Context, blob catalog.Blob, nodes, kept 
 	defer s.cluster.rebuilds.Release(1)
 	rebuilt, version := blob, catalog.Version{Generation: blob.Generation + 1, Nonce: rand.Uint32()}
 	rebuilt.Generation, rebuilt.IsLossAccepted, rebuilt.Fragments = version.Generation, false, make([]catalog.Fragment, len(nodes))
-	var doubtful fragmentSet
+	var unverified fragmentSet
 	for index, name := range nodes {
 		rebuilt.Fragments[index] = catalog.Fragment{Node: name, Version: version}
 	}
 	for index, name := range kept {
 		if name == "" {
-			doubtful |= 1 << index
+			unverified |= 1 << index
 		} else {
 			rebuilt.Fragments[index] = blob.Fragments[index]
 		}
 	}
-	content := s.fetchBlob(ctx, &blob, doubtful)
+	content := s.fetchBlob(ctx, &blob, unverified)
 	if unrecoverable := content.listUnrecoverable(); len(unrecoverable) > 0 && (!blob.IsLossAccepted || content.failures != nil) {
 		return errors.Join(content.failures, fmt.Errorf(
 			"too few reachable coordinators hold offset %d of blob %s: restore a fragment, or run `retrace admin force-recovery --accept-data-loss`",

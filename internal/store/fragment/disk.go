@@ -67,9 +67,9 @@ func (d *Disk) getPath(key Key) string {
 	return filepath.Join(d.getLogDirectory(key.LogID), key.String())
 }
 
-// write makes parts durable at offset, in a file that must have at least durableBytes. Each call opens its own
+// writeParts makes parts durable at offset, in a file that must have at least durableBytes. Each call opens its own
 // descriptor, because the kernel reports a writeback error only once per descriptor.
-func (d *Disk) write(key Key, offset, durableBytes int64, parts ...[]byte) error {
+func (d *Disk) writeParts(key Key, offset, durableBytes int64, parts ...[]byte) error {
 	if !d.HasSpace() {
 		return errDiskFull
 	}

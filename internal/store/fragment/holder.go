@@ -44,7 +44,7 @@ func (h *Holder) formatPath(operation string) string {
 func (h *Holder) Append(ctx context.Context, header Header, body []byte) error {
 	encoded := header.Append(make([]byte, 0, HeaderBytes), body)
 	if h.Local != nil {
-		return h.Local.write(header.Key, header.Extent.Start, header.DurableBytes, encoded, body)
+		return h.Local.writeParts(header.Key, header.Extent.Start, header.DurableBytes, encoded, body)
 	}
 	return h.Streams.Send(ctx, func(ctx context.Context) (net.Conn, error) {
 		return h.Network.DialStream(ctx, h.Address, h.formatPath("append"))
@@ -54,12 +54,12 @@ func (h *Holder) Append(ctx context.Context, header Header, body []byte) error {
 // Put returns nil once a new file with this content is durable.
 func (h *Holder) Put(ctx context.Context, key Key, content []byte) error {
 	if h.Local != nil {
-		return h.Local.write(key, 0, 0, content)
+		return h.Local.writeParts(key, 0, 0, content)
 	}
 	ctx, cancel := context.WithTimeout(ctx, peer.GetTransferTimeout(int64(len(content))))
 	defer cancel()
 	prefix := binary.LittleEndian.AppendUint32(appendKey(nil, key), checksum.Compute(content))
-	return h.post(ctx, "put", binary.AppendUvarint(prefix, uint64(len(content))), content, func(io.Reader) error { return nil })
+	return h.postRequest(ctx, "put", binary.AppendUvarint(prefix, uint64(len(content))), content, func(io.Reader) error { return nil })
 }
 
 // Read fills the buffers of ranges, with zeros where the node has lost the bytes. It fails if a remote node makes no
@@ -83,7 +83,7 @@ func (h *Holder) Read(ctx context.Context, ranges []Range, stallTimeout time.Dur
 	defer cancel(nil)
 	timer := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("no data for %s", stallTimeout)) })
 	defer timer.Stop()
-	return h.post(ctx, "read", request, nil, func(response io.Reader) error {
+	return h.postRequest(ctx, "read", request, nil, func(response io.Reader) error {
 		for _, selected := range ranges {
 			for chunk := range slices.Chunk(selected.Buffer, responseBufferBytes) {
 				if _, err := io.ReadFull(response, chunk); err != nil {
@@ -96,7 +96,7 @@ func (h *Holder) Read(ctx context.Context, ranges []Range, stallTimeout time.Dur
 	})
 }
 
-func (h *Holder) post(ctx context.Context, operation string, prefix, content []byte, readResponse func(io.Reader) error) error {
+func (h *Holder) postRequest(ctx context.Context, operation string, prefix, content []byte, readResponse func(io.Reader) error) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+h.Address+h.formatPath(operation), bytes.NewReader(prefix))
 	if err != nil {
 		return err
@@ -118,7 +118,7 @@ func (h *Holder) post(ctx context.Context, operation string, prefix, content []b
 	return readResponse(response.Body)
 }
 
-func call[Request, Response any](
+func callOperation[Request, Response any](
 	ctx context.Context, h *Holder, operation string, serve func(*Disk, context.Context, Request) (Response, error), request Request,
 ) (Response, error) {
 	if h.Local != nil {
@@ -131,23 +131,23 @@ func call[Request, Response any](
 
 // ListFiles returns the node's inventory for one shard.
 func (h *Holder) ListFiles(ctx context.Context, logID uint64) ([]File, error) {
-	return call(ctx, h, "list", (*Disk).listFiles, logID)
+	return callOperation(ctx, h, "list", (*Disk).listFiles, logID)
 }
 
 // DeleteFiles succeeds also for files that do not exist.
 func (h *Holder) DeleteFiles(ctx context.Context, keys []Key) error {
-	_, err := call(ctx, h, "delete", (*Disk).deleteFiles, keys)
+	_, err := callOperation(ctx, h, "delete", (*Disk).deleteFiles, keys)
 	return err
 }
 
 // VerifyFile checks the checksums of a file. ListFiles reports the result.
 func (h *Holder) VerifyFile(ctx context.Context, committed Committed) error {
-	_, err := call(ctx, h, "verify", (*Disk).verifyFile, committed)
+	_, err := callOperation(ctx, h, "verify", (*Disk).verifyFile, committed)
 	return err
 }
 
 // TrimFile removes all but the committed bytes from a file of a closed blob.
 func (h *Holder) TrimFile(ctx context.Context, committed Committed) error {
-	_, err := call(ctx, h, "trim", (*Disk).trimFile, committed)
+	_, err := callOperation(ctx, h, "trim", (*Disk).trimFile, committed)
 	return err
 }

@@ -51,7 +51,7 @@ func (d *Disk) receivePiece(stream net.Conn, rejectionLog *rate.Sometimes) error
 	}
 	return peer.ReceiveMessage(stream, encodedHeader[:], header.Extent.Length(), func(piece []byte) bool {
 		if err = checksum.ErrCorrupt; header.hasValidBody(piece) {
-			err = d.write(header.Key, header.Extent.Start, header.DurableBytes, piece)
+			err = d.writeParts(header.Key, header.Extent.Start, header.DurableBytes, piece)
 		}
 		if err != nil {
 			rejectionLog.Do(func() {
@@ -128,7 +128,7 @@ func (d *Disk) servePut(writer http.ResponseWriter, request *http.Request) {
 		err = checksum.ErrCorrupt
 	}
 	if err == nil {
-		err = d.write(key, 0, 0, content)
+		err = d.writeParts(key, 0, 0, content)
 	}
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)

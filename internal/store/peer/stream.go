@@ -39,7 +39,7 @@ type StreamPool chan net.Conn
 func (pool StreamPool) Send(ctx context.Context, dial func(context.Context) (net.Conn, error), parts ...[]byte) error {
 	select {
 	case stream := <-pool:
-		if err := pool.exchange(ctx, stream, parts); err == nil || errors.Is(err, errRejected) || ctx.Err() != nil {
+		if err := pool.exchangeMessage(ctx, stream, parts); err == nil || errors.Is(err, errRejected) || ctx.Err() != nil {
 			return err
 		}
 		// The node may have restarted, which broke all its idle streams.
@@ -50,11 +50,11 @@ func (pool StreamPool) Send(ctx context.Context, dial func(context.Context) (net
 	if err != nil {
 		return err
 	}
-	return pool.exchange(ctx, stream, parts)
+	return pool.exchangeMessage(ctx, stream, parts)
 }
 
-// exchange sends one message and reads the answer. It then closes the stream or makes it idle.
-func (pool StreamPool) exchange(ctx context.Context, stream net.Conn, parts [][]byte) error {
+// exchangeMessage sends one message and reads the answer. It then closes the stream or makes it idle.
+func (pool StreamPool) exchangeMessage(ctx context.Context, stream net.Conn, parts [][]byte) error {
 	stop := context.AfterFunc(ctx, func() { stream.Close() })
 	writer := writers.Get().(*bufio.Writer)
 	writer.Reset(stream)

@@ -88,7 +88,7 @@ func (b *Backend) Maintain(ctx context.Context, state *catalog.Catalog, isLeadin
 	if err := b.disk.reconcile(state); err != nil {
 		b.Logger.Warn("pack cleanup failed", "error", err)
 	}
-	b.scrub(ctx, state)
+	b.scrubPacks(ctx, state)
 	return b.repair(ctx, state)
 }
 

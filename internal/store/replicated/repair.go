@@ -18,8 +18,8 @@ const (
 	maxRepairRoundTime = 10 * time.Second
 )
 
-// scrub verifies the packs on which a read failed, and one further pack if it is due.
-func (b *Backend) scrub(ctx context.Context, state *catalog.Catalog) {
+// scrubPacks verifies the packs on which a read failed, and one further pack if it is due.
+func (b *Backend) scrubPacks(ctx context.Context, state *catalog.Catalog) {
 	packs := state.ListPacks()
 	if index, isDue := b.scrubSchedule.SelectFile(time.Now(), len(packs)); isDue {
 		b.disk.markSuspect(packs[index].ID)

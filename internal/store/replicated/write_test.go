@@ -43,9 +43,9 @@ func openTestBackend(t *testing.T, replicas ...peer.Replica) *Backend {
 func buildSegment(offset int64) *segment.Segment {
 	var builder segment.Builder
 	builder.Add(&model.Revision{})
-	sealed := builder.Seal(true)
-	sealed.SetLocation(segment.Location{Pack: catalog.PackID{Term: 1, Number: 1}, Offset: offset})
-	return sealed
+	encoded := builder.Encode(true)
+	encoded.SetLocation(segment.Location{Pack: catalog.PackID{Term: 1, Number: 1}, Offset: offset})
+	return encoded
 }
 
 func TestFailedFsyncIsNotAcknowledged(t *testing.T) {

@@ -24,7 +24,7 @@ const (
 
 // Builder packs revisions into one segment. The zero value is empty. It is not safe for concurrent use.
 //
-// Add copies only headers. Span data, compression, checksums and the footer are left to AppendPayloads and Seal, which
+// Add copies only headers. Span data, compression, checksums and the footer are left to AppendPayloads and Encode, which
 // may run on another goroutine.
 type Builder struct {
 	frameEncoder
@@ -34,7 +34,7 @@ type Builder struct {
 	earlier      map[int][]model.Revision // Page.Earlier, by the index in records.
 	sizeBytes    int
 	footer       table.Builder
-	sealed       *Segment
+	encoded      *Segment
 	spares       []*Segment
 }
 
@@ -47,8 +47,8 @@ type record struct {
 	payload                          catalog.Extent // From AppendPayloads.
 }
 
-// Add adds a revision to the segment. Its Blocks and Shared must not change until Seal. Revisions whose Shared is the
-// same slice store it once. Add must not be called between Seal and Reset.
+// Add adds a revision to the segment. Its Blocks and Shared must not change until Encode. Revisions whose Shared is the
+// same slice store it once. Add must not be called between Encode and Reset.
 func (b *Builder) Add(revision *model.Revision) {
 	b.records = append(b.records, record{})
 	b.setRecord(&b.records[len(b.records)-1], revision, revision.Data)
@@ -74,8 +74,8 @@ func (b *Builder) Replace(index int, revision *model.Revision, earlier []model.R
 }
 
 func (b *Builder) setRecord(r *record, revision *model.Revision, data []model.HostData) {
-	if b.sealed != nil {
-		panic("segment.Builder was modified between Seal and Reset")
+	if b.encoded != nil {
+		panic("segment.Builder was modified between Encode and Reset")
 	}
 	r.descriptionStart, r.hostDataStart, r.hostDataCount = len(b.descriptions), len(b.hostData), len(data)
 	b.descriptions, b.hostData = appendDescription(b.descriptions, revision), append(b.hostData, data...)
@@ -86,7 +86,7 @@ func (b *Builder) setRecord(r *record, revision *model.Revision, data []model.Ho
 	b.sizeBytes += r.descriptionEnd - r.descriptionStart + r.dataBytes
 }
 
-// GetRevision sets revision to the one at index. It aliases the Builder, and is valid until Seal.
+// GetRevision sets revision to the one at index. It aliases the Builder, and is valid until Encode.
 func (b *Builder) GetRevision(index int, revision *model.Revision) {
 	r := &b.records[index]
 	reader := codec.NewReader(b.descriptions[r.descriptionStart:r.descriptionEnd])
@@ -97,8 +97,8 @@ func (b *Builder) GetRevision(index int, revision *model.Revision) {
 	}
 }
 
-// GetSealed returns the result of Seal, or nil if it was not called since Reset.
-func (b *Builder) GetSealed() *Segment { return b.sealed }
+// GetEncoded returns the result of Encode, or nil if it was not called since Reset.
+func (b *Builder) GetEncoded() *Segment { return b.encoded }
 
 // Count returns the number of revisions.
 func (b *Builder) Count() int { return len(b.records) }
@@ -108,19 +108,19 @@ func (b *Builder) Size() int { return b.sizeBytes }
 
 // Reset empties the Builder. A retained Segment stays valid.
 func (b *Builder) Reset() {
-	if b.sizeBytes > maxSpareBytes || b.sealed != nil && IsOversized(b.sealed.data) {
+	if b.sizeBytes > maxSpareBytes || b.encoded != nil && IsOversized(b.encoded.data) {
 		*b = Builder{}
 		return
 	}
-	if clear(b.hostData); b.sealed != nil {
+	if clear(b.hostData); b.encoded != nil {
 		if len(b.spares) == maxSpareCount {
 			b.spares = slices.Delete(b.spares, 0, 1)
 		}
-		b.spares = append(b.spares, b.sealed)
+		b.spares = append(b.spares, b.encoded)
 	}
 	clear(b.records)
 	b.descriptions, b.hostData, b.records = b.descriptions[:0], b.hostData[:0], b.records[:0]
-	b.earlier, b.sizeBytes, b.sealed = nil, 0, nil
+	b.earlier, b.sizeBytes, b.encoded = nil, 0, nil
 }
 
 // IsOversized reports whether the buffer of an encoded segment is so much larger than the segment that it should not be
@@ -140,11 +140,13 @@ func (b *Builder) takeSpareBuffer() []byte {
 	return nil
 }
 
-// Seal completes a segment that holds all its span data, except for its location. Count must be positive.
-func (b *Builder) Seal(compress bool) *Segment { return b.SealWithStripe(compress, catalog.Stripe{}) }
+// Encode completes a segment that holds all its span data, except for its location. Count must be positive.
+func (b *Builder) Encode(compress bool) *Segment {
+	return b.EncodeWithStripe(compress, catalog.Stripe{})
+}
 
-// SealWithStripe is Seal for a segment whose payloads are in stripe, unless that is zero.
-func (b *Builder) SealWithStripe(compress bool, stripe catalog.Stripe) *Segment {
+// EncodeWithStripe is Encode for a segment whose payloads are in stripe, unless that is zero.
+func (b *Builder) EncodeWithStripe(compress bool, stripe catalog.Stripe) *Segment {
 	s := &Segment{RevisionCount: b.Count(), Commit: catalog.Append{MinAcceptedAt: math.MaxInt64, MaxAcceptedAt: math.MinInt64, Stripe: stripe}}
 	hasStripe, sizeBytes := stripe.Extent.End > 0, b.sizeBytes
 	if hasStripe {
@@ -177,7 +179,7 @@ func (b *Builder) SealWithStripe(compress bool, stripe catalog.Stripe) *Segment 
 	s.Length, s.FooterLength = int64(len(s.data)), int64(len(s.data)-len(pages))
 	s.bodyChecksum = checksum.ComputeWithSeed(s.bodyChecksum, s.data[len(pages):])
 	clear(b.hostData)
-	b.sealed, b.earlier = s, nil
+	b.encoded, b.earlier = s, nil
 	return s
 }
 

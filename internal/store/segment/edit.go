@@ -32,9 +32,9 @@ func EncodePages(pages []Page, compress bool) []byte {
 	for index := range pages {
 		builder.AddPage(&pages[index])
 	}
-	sealed := builder.Seal(compress)
-	sealed.encode(sealed.data)
-	return sealed.data
+	encoded := builder.Encode(compress)
+	encoded.encode(encoded.data)
+	return encoded.data
 }
 
 // DecodePages returns the pages of a whole segment, with their Shared bytes. They may alias data.

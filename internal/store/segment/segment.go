@@ -111,7 +111,7 @@ func FindValidExtents(data []byte, start Location) catalog.ExtentSet {
 type Segment struct {
 	Header
 	RevisionCount int
-	// Commit is the segment's catalog command. Seal sets the acceptance times and the stripe.
+	// Commit is the segment's catalog command. Encode sets the acceptance times and the stripe.
 	Commit catalog.Append
 
 	data           []byte

@@ -29,13 +29,13 @@ func getTestLocation(offset int64) Location {
 func buildSegment(builder *Builder, number byte, location Location) *Segment {
 	builder.Reset()
 	builder.Add(makeRevision(number))
-	sealed := builder.Seal(number%2 == 0)
-	sealed.SetLocation(location)
-	return sealed
+	encoded := builder.Encode(number%2 == 0)
+	encoded.SetLocation(location)
+	return encoded
 }
 
-func getOnlyPage(sealed *Segment) []byte {
-	return sealed.Bytes()[HeaderBytes : sealed.Length-sealed.FooterLength]
+func getOnlyPage(encoded *Segment) []byte {
+	return encoded.Bytes()[HeaderBytes : encoded.Length-encoded.FooterLength]
 }
 
 func TestPageRoundTrip(t *testing.T) {
@@ -51,8 +51,8 @@ func TestScanExcludesExactlyTheDamagedSegment(t *testing.T) {
 	var pack []byte
 	var extents []catalog.Extent
 	for number := range byte(3) {
-		sealed := buildSegment(new(Builder), number+1, getTestLocation(int64(len(pack))))
-		pack, extents = append(pack, sealed.Bytes()...), append(extents, sealed.GetExtent())
+		encoded := buildSegment(new(Builder), number+1, getTestLocation(int64(len(pack))))
+		pack, extents = append(pack, encoded.Bytes()...), append(extents, encoded.GetExtent())
 	}
 	for _, damaged := range extents {
 		expected := catalog.ExtentSet{{End: int64(len(pack))}}.Subtract(catalog.ExtentSet{damaged})
@@ -103,9 +103,9 @@ func FuzzDecodePage(f *testing.F) {
 		}
 		var builder Builder
 		builder.Add(&expected.Revision)
-		sealed := builder.Seal(true)
-		sealed.SetLocation(getTestLocation(0))
-		if actual, err := DecodePages(sealed.Bytes()); err != nil || !reflect.DeepEqual(actual[0].Revision, expected.Revision) {
+		encoded := builder.Encode(true)
+		encoded.SetLocation(getTestLocation(0))
+		if actual, err := DecodePages(encoded.Bytes()); err != nil || !reflect.DeepEqual(actual[0].Revision, expected.Revision) {
 			t.Errorf("page decodes to %+v with error %v, expected %+v", actual, err, expected)
 		}
 	})
@@ -130,7 +130,7 @@ func TestSmallSegmentReleasesTheBufferOfALargeSegment(t *testing.T) {
 	large := makeRevision(1)
 	large.Data[0].Blocks = make([]byte, largeBytes)
 	builder.Add(large)
-	builder.Seal(false)
+	builder.Encode(false)
 	for index, expected := range []bool{true, false} {
 		if capacity := cap(buildSegment(&builder, 1, getTestLocation(0)).data); (capacity >= largeBytes) != expected {
 			t.Errorf("small segment %d has capacity %d, expected reuse of the large buffer: %t", index, capacity, expected)
