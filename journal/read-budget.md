@@ -47,3 +47,6 @@ table in place, keeps the best candidates only, and asks each shard for its shar
 With a quarter of the cores for readers, the median acceptance time under searches fell from 2.2 ms or more to 1.0 to 1.3 ms, but p99
 stayed high. An idle coordinator runs with `GOMAXPROCS=2` and raises it in steps of 100 ms, so a burst of searches could hold every
 processor for several steps.
+
+That cause is inferred from the code, not from a profile. Since `8507d11`, tasks raise `GOMAXPROCS` at once, a task reads 64 pages
+instead of one, and encoding a page of results is a task too. That commit has not been timed on a quiet machine.
