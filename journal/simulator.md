@@ -16,7 +16,7 @@ A request is a pure function of its stream and index, and a span is a pure funct
 | Question | Chosen | Rejected without building |
 |---|---|---|
 | How does a callee get its call context? | It derives the call ID and the caller from the seed. The library lets the caller choose the call ID. | Messages between generators: 3 million per second in `fleet.yaml`, and a fault on one machine would stall the others. |
-| How do goroutines share the work? | Each owns hosts and filters all arrivals, as a machine does. One lock per tick. | One builder that sends events to writers: a second code path, and a cache transfer for each event. |
+| How do goroutines share the work? | Each owns hosts. They take turns to build the requests, and pass the visits to their owners in one list per tick. One lock per tick. | One builder that sends single events to writers: a cache transfer for each event. |
 | How does a machine skip requests? | It draws the hosts before the tree, and builds the rest only if one is its own. The sequence of hosts does not depend on the tree, so the distribution is unchanged. | An arrival process per machine would make the cost constant, but the machines of one request could not agree on it. |
 | How does the checker find a span? | The span ID is an invertible hash of visit and index. It regenerates the span and compares bytes. | A record of spans or of their hashes: gigabytes, on other machines. |
 | Causal order between goroutines | A trigger waits until every worker has finished its tick, and no worker leads another by more than 20 ms. | A full barrier per tick: late workers would catch up at one scheduling delay per tick. |
@@ -50,6 +50,34 @@ about 6% for the events. The rest is spread over system calls, the library and t
 
 One machine of `fleet.yaml` at 120,000 triggers/s used 0.41 core as one of 100, and 0.19 to 0.33 as one of 1,000, where
 half is the drawing of every request's hosts. That fits beside the agents, so it was left as it is.
+
+## Mixed ingest
+
+This profile is of `production.yaml` with 157,000 requests/s at `198101d`, when the generator used 4.6 cores. The changes
+were not timed on an idle machine, so only shares of a profile and counts are given.
+
+| Part | Share | Change | Afterwards |
+|---|---|---|---|
+| Building requests. Each of about 8 workers drew the hosts of every request, and built those that visited its own. | 20% | Each request is built once per machine | 8% |
+| Garbage collection, from the text of plug-in records | 10% | The encoder does not allocate | Under 7% |
+| Scheduling events, mostly cache misses | 17% | None | 17% |
+| Sending over gRPC, mostly in the kernel | 10% | None: the records and spans must cross a socket | 9% |
+| The checker, which scanned each span twice | After the run | One scan | 0 allocations per request, from 6 |
+
+Encoding an exporter's spans when their request is built would remove most events. It was not built: a batch would then be
+ordered by trace and not by time, which would spare the agent cache misses that real traffic causes.
+
+A scenario with a partition routes all cluster traffic through relays in the generator. With 32 hosts and 5,300 triggers/s, the
+generator used 2.9 cores for `incident.yaml` and 0.9 for `production.yaml`. Relaying only the partitioned agents is not
+possible, because every node dials the same advertised addresses.
+
+## Departures and first reads
+
+| Question | Chosen | Rejected without building |
+|---|---|---|
+| How do all machines learn that a host has retired? | Agent targets are planned from the seed before the run, so a request stays a pure function of its index and start. | Choosing at run time, as for coordinators: it needs messages between generators, and the checker could not rebuild a request. |
+| Which spans had reached an agent before a trigger? | Each machine logs the end of each tick and the acknowledgement of each export. Spans absent from a first read go through the exchange, and their host's machine decides. | A fixed margin after the export interval: a late generator would cause false violations, and a wide margin would hide real ones. |
+| What is the outcome of a trace that was revised after the drain? | Incomplete, if `first_finished_at` is within the drain. A wrong status in the replaced revision is then seen only if the request was polled. | A violation, which a host that returns late would cause. Its latest status, which would count work done after the deadline. |
 
 ## Sharing the check
 
