@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"bytes"
 	"crypto/rand"
+	"encoding/hex"
 	"fmt"
 	"maps"
+	"net/http"
 	"sync"
 	"testing"
 
@@ -87,6 +90,18 @@ func (f statusFleet) overwriteSummaries(t *testing.T, hostIndex int) {
 		}
 		require.NoError(t, provider.ForceFlush(newWaitContext(t)))
 	}
+}
+
+// overwriteOldestSpans writes large spans until the ring wraps for the first time, so that the summaries remain.
+func (f statusFleet) overwriteOldestSpans(t *testing.T, hostIndex int) {
+	provider, name := connectLibrary(t, f.Agents[hostIndex]), make([]byte, 32<<10)
+	testutil.WaitUntil(t, "the ring wraps", func() bool {
+		_, _ = rand.Read(name) // It never fails.
+		_, span := provider.Tracer("test").Start(t.Context(), hex.EncodeToString(name))
+		span.End()
+		_, status := sendRequest(t, http.MethodGet, f.Agents[hostIndex].HTTPURL+"/api/v1/status", nil)
+		return bytes.Contains(status, []byte(`"wrapped":true`))
+	})
 }
 
 // readFirstStatus triggers the trace and returns its first finished read.

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	oteltrace "go.opentelemetry.io/otel/trace"
 
 	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp/counted"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
@@ -22,11 +25,14 @@ import (
 
 func TestVisitWithNoCallRecordIsCollected(t *testing.T) {
 	runCasesConcurrently(t, map[string]func(*testing.T){
-		"callback of a third party": testThirdPartyCallback,
-		"forwarded headers":         testForwardedHeaders,
-		"stock propagator":          testStockPropagator,
-		"second subscriber":         testSecondSubscriber,
-		"plug-in whose export lags": testLaggingPlugin,
+		"callback of a third party":               testThirdPartyCallback,
+		"forwarded headers":                       testForwardedHeaders,
+		"stock propagator":                        testStockPropagator,
+		"second subscriber":                       testSecondSubscriber,
+		"root read after a restart":               func(t *testing.T) { testRootReadLate(t, (*localcluster.Node).Kill) },
+		"root read after a pause":                 func(t *testing.T) { testRootReadLate(t, (*localcluster.Node).Pause) },
+		"root read by an agent with a new buffer": testRootReadIntoNewBuffer,
+		"plug-in whose export lags":               testLaggingPlugin,
 	})
 }
 
@@ -113,4 +119,35 @@ func testLaggingPlugin(t *testing.T) {
 	}
 	exportVisit(id, parentID[:])
 	require.NoError(t, checkComplete(waitForTrace(t, fleet.Coordinators[0], id), 1, 1))
+}
+
+// The period starts when the service wrote the root, and not when the agent read it from the queue.
+func testRootReadLate(t *testing.T, stopAgent func(*localcluster.Node)) {
+	fleet := startStatusFleet(t)
+	agent, caller := fleet.Agents[0], connectLibrary(t, fleet.Agents[0])
+	stopAgent(agent)
+	for range 8 { // The root then waits in the library's backlog, which outlives the agent's files.
+		_, span := caller.Tracer("test").Start(t.Context(), strings.Repeat("x", 1<<18))
+		span.End()
+	}
+	id, headers := sendContext(t, caller, propagation.TraceContext{}, oteltrace.SpanKindServer)
+	fleet.receiveContext(t, 1, headers, oteltrace.SpanKindServer)
+	for range 2 {
+		fleet.overwriteSummaries(t, 1)
+		time.Sleep(5 * time.Second)
+	}
+	if agent.Resume(); !agent.IsRunning() {
+		require.NoError(t, agent.Start())
+	}
+	require.NoError(t, caller.WaitUntilConnected(newWaitContext(t)))
+	fleet.overwriteOldestSpans(t, 0) // The summary that remains has no timestamp.
+	trace := fleet.readFirstStatus(t, 0, id)
+	require.Contains(t, listMissingHosts(trace), "agent-1")
+}
+
+func testRootReadIntoNewBuffer(t *testing.T) {
+	testRootReadLate(t, func(agent *localcluster.Node) {
+		agent.Kill()
+		require.NoError(t, os.RemoveAll(agent.BufferDirectory))
+	})
 }

@@ -208,6 +208,7 @@ func (b *Buffer) createContent(bufferMetadata, spillMetadata mapped.Metadata) er
 	b.header.stalls.Initialize()
 	b.SetTime(time.Now())
 	b.header.losses.Add(summary.LossBuffer, 0, b.clock.Now)
+	b.RecordBacklog(model.LateWindow) // The records that producers hold have waited for an unknown time.
 	b.header.identity = identity{
 		magic: formatMagic, version: formatVersion, sizeBytes: b.options.SizeBytes, bootIDHash: xxhash.Sum64String(mapped.GetBootID()),
 		bufferInode: bufferMetadata.Inode, incarnation: rand.Uint64() | 1,

@@ -22,7 +22,7 @@ import (
 const flushInterval = 10 * time.Millisecond
 
 func TestPinOfRunningVisitReportsLaterRecords(t *testing.T) {
-	f, id := newFixture(t), makeTraceID(1)
+	f, id := newRunningFixture(t), makeTraceID(1)
 	first, second := makeSpan(id, 1, 100, false), makeSpan(id, 2, 100, false)
 	f.startVisit(id, 1)
 	f.AddEvent(&model.Event{TraceID: id, Kind: model.EventCall, Call: model.Call{ID: 7, Flags: model.CallAwaitingResult}})
@@ -338,7 +338,7 @@ func TestPinRedactsAndDescribesSpans(t *testing.T) {
 func TestStockSpanCountsAtLeastTheExportWait(t *testing.T) {
 	const duration = time.Second
 	for clockOffset, expected := range map[time.Duration]time.Duration{0: duration + 6*time.Second, -time.Minute: duration + time.Minute, -time.Hour: duration + 6*time.Second, time.Hour: duration + 6*time.Second} {
-		f, id := newFixture(t), makeTraceID(1)
+		f, id := newRunningFixture(t), makeTraceID(1)
 		end := uint64(f.now.Add(clockOffset).UnixMicro() * 1000)
 		f.AddSpan(f.source, id, marshalMessage(&tracepb.Span{
 			TraceId: id[:], SpanId: []byte("12345678"), StartTimeUnixNano: end - uint64(duration), EndTimeUnixNano: end,
@@ -349,7 +349,7 @@ func TestStockSpanCountsAtLeastTheExportWait(t *testing.T) {
 
 func TestRecordWithNoReliableTimestampIsDatedFromTheStartOfAStall(t *testing.T) {
 	const stall = 5 * time.Second
-	f := newFixture(t)
+	f := newRunningFixture(t)
 	measureAges := func(firstNumber uint64) (ages [3]time.Duration) {
 		for index, clockOffset := range []time.Duration{0, -time.Hour} {
 			id, end := makeTraceID(firstNumber+uint64(index)), uint64(f.now.Add(clockOffset).UnixMicro()*1000)
@@ -404,4 +404,11 @@ func TestPinStopsAtTraceSizeLimit(t *testing.T) {
 	}
 	requireEqual(t, "flags", model.ReportAnswer|model.ReportSizeLimit, report.Flags)
 	requireEqual(t, "span bytes", uint64(255*len(span)), report.SpanBytes)
+}
+
+// newRunningFixture returns a buffer that has read the input from before its creation.
+func newRunningFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.advanceTime(2 * time.Second)
+	return f
 }

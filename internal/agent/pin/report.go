@@ -1,6 +1,7 @@
 package pin
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/codec"
@@ -132,6 +133,8 @@ func (t *Table) buildReport(index uint32) *model.Report {
 	return report
 }
 
+func isVisitOpen(visit model.Visit) bool { return visit.Flags&model.VisitOpen != 0 }
+
 // describePin returns a report of the current pin without data.
 func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 	x, report := &t.current, &t.report
@@ -144,8 +147,9 @@ func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 		ReleasedOffset: uint64(x.releasedOffset), EndOffset: uint64(x.endOffset), DataOffset: uint64(x.releasedOffset),
 		Data: codec.ResetScratch(report.Data),
 	}
+	x.breadcrumbs.FillReport(report, x.exactSpanCount, t.Input.HasReceivedPluginSpans())
 	if startedAt := x.earliestActivityAt; startedAt != 0 {
-		if x.interval.StartUnixNano == 0 { // Breadcrumbs have no timestamp that shows how long they waited.
+		if x.interval.StartUnixNano == 0 || slices.ContainsFunc(report.Visits, isVisitOpen) { // Breadcrumbs have no timestamp that shows how long they waited.
 			startedAt = t.Stalls.GetEarliestWriteTime(startedAt)
 		}
 		report.TraceAge = max(startedAt.GetAge(t.Clock.Now), time.Microsecond)
@@ -153,7 +157,6 @@ func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 	if x.flags&model.ReportOverwritten != 0 {
 		report.OverwrittenAge = x.overwrittenAt.GetAge(t.Clock.Now)
 	}
-	x.breadcrumbs.FillReport(report, x.exactSpanCount, t.Input.HasReceivedPluginSpans())
 	return report
 }
 

@@ -124,7 +124,10 @@ func (t *Trace) AddReport(partIndex int, incarnation uint64, report *model.Repor
 	if part.SummaryTag, part.seenSpanCount = content.SummaryTag, report.SeenSpanCount; part.seenSpanCount > part.AccountedSpanCount {
 		part.Flags |= manifest.HostUndelivered
 	}
-	part.startedAt = min(part.startedAt, readAt-report.TraceAge)
+	// A lost span may have been the only record that showed how long the input waited for the agent.
+	if report.EvictedSpanCount == 0 && report.Flags&model.ReportSpansDropped == 0 {
+		part.startedAt = min(part.startedAt, readAt-report.TraceAge)
+	}
 	t.flags &^= manifest.TraceClosed
 	t.hasMessage = t.hasMessage || report.Flags&model.ReportProducerSpan != 0
 	t.addSearchFields(partIndex, report)
