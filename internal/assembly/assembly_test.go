@@ -98,3 +98,15 @@ func TestDamagedRevisionIsAnErrorAndNotAPartialTrace(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstFinishedAtIsTheEndOfTheLastCollection(t *testing.T) {
+	var stored model.StoredTrace
+	for index, status := range []model.Status{model.StatusIncomplete, model.StatusCollecting, model.StatusIncomplete, model.StatusComplete} {
+		description := manifest.Manifest{Status: status, Evidence: manifest.EvidenceExact, StoredAtUnixMicro: int64(index + 1)}
+		stored.Revisions = append(stored.Revisions, model.Revision{Manifest: description.Append(nil)})
+	}
+	trace, err := new(Assembler).Assemble(model.TraceID{1}, stored)
+	if err != nil || trace.FirstFinishedAt.UnixMicro() != 3 || trace.FinishedAt.UnixMicro() != 4 {
+		t.Fatalf("got %+v, %v; expected first_finished_at=3 and finished_at=4", trace, err)
+	}
+}

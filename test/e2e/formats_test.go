@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -111,8 +112,16 @@ func resumeCoordinator(t *testing.T, directory, name string) *client.Client {
 }
 
 func TestCoordinatorDirectoryOfVersion1Opens(t *testing.T) {
+	checkCoordinatorFixture(t, "coordinator-v1.zip")
+}
+
+func TestCoordinatorDirectoryOfVersion2Opens(t *testing.T) {
+	checkCoordinatorFixture(t, "coordinator-v2.zip")
+}
+
+func checkCoordinatorFixture(t *testing.T, archiveName string) {
 	t.Parallel()
-	directory := testutil.ExtractFixture(t, "../../testdata/formats/coordinator-v1.zip", writeCoordinatorDirectory)
+	directory := testutil.ExtractFixture(t, "../../testdata/formats/"+archiveName, writeCoordinatorDirectory)
 	var expected fixtureAnswers
 	content, err := os.ReadFile(filepath.Join(directory, fixtureAnswersFile))
 	require.NoError(t, errors.Join(err, json.Unmarshal(content, &expected)))
@@ -126,11 +135,10 @@ func TestCoordinatorDirectoryOfVersion1Opens(t *testing.T) {
 		actual, err := api.WaitForTrace(ctx, finished.TraceID)
 		require.NoError(t, err)
 		require.JSONEq(t, string(finished.ResourceSpans), string(actual.ResourceSpans))
-		require.Equal(t, finished, &client.Trace{ // The fields that the release had.
-			TraceID: actual.TraceID, Status: actual.Status, Evidence: actual.Evidence, Revision: actual.Revision, Broadcast: actual.Broadcast,
-			FinishedAt: actual.FinishedAt, Triggers: actual.Triggers, Hosts: actual.Hosts, Missing: actual.Missing, Warnings: actual.Warnings,
-			ResourceSpans: finished.ResourceSpans,
-		})
+		if actual.ResourceSpans = finished.ResourceSpans; finished.FirstFinishedAt.IsZero() { // Version 1 lacked these fields.
+			actual.RootService, actual.RootName, actual.DurationMS, actual.SpanHosts, actual.FirstFinishedAt = "", "", 0, nil, time.Time{}
+		}
+		require.Equal(t, finished, actual)
 	}
 	for _, pending := range expected.Pending {
 		actual, err := api.WaitForTrace(ctx, pending.TraceID)

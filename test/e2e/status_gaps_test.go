@@ -64,5 +64,4 @@ func testRunningRoot(t *testing.T) {
 	requireOnlyEntry(t, first, client.Missing{Host: "agent-0", Reason: client.ReasonParentNotFound, SpanID: newSpanID(2).String()})
 	fleet.exportSpans(t, 0, id, newSpanOfKind(ptrace.SpanKindServer, 1, 0))
 	fleet.waitUntilComplete(t, id, 2, 1)
-	require.Equal(t, first.FinishedAt, waitForTrace(t, fleet.Coordinators[0], id).FirstFinishedAt)
 }

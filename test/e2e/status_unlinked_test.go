@@ -101,7 +101,7 @@ func testLaggingPlugin(t *testing.T) {
 		span := otlptest.NewSpan(0, "serve")
 		span.TraceId, span.ParentSpanId = id[:], parentID
 		encoder.AddEvent(&model.Event{
-			TraceID: model.TraceID(id), Kind: model.EventVisitEnd, VisitID: 1, SpanCount: 1,
+			TraceID: id, Kind: model.EventVisitEnd, VisitID: 1, SpanCount: 1,
 			Visit: model.Visit{ParentSpanID: [8]byte(parentID), Flags: model.VisitRemoteParent},
 		})
 		request := encoder.AppendMarker(otlptest.NewRequest("callee", otlptest.Marshal(span)))

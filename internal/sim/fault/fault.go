@@ -136,9 +136,9 @@ func (in *injector) applyAction(ctx context.Context, fault scenario.Fault, targe
 			case scenario.ActionRestart:
 				failures[index] = target.restartAt(ctx, end, func() error { return snapshot.applyDiskMode(target, fault.Disk) })
 			case scenario.ActionUpgrade:
-				failures[index] = target.upgrade(ctx)
+				failures[index] = target.upgradeAgent(ctx)
 			case scenario.ActionRetire:
-				target.retire(ctx, in.services)
+				target.retireAgent(ctx, in.services)
 			}
 		})
 	}

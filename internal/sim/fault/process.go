@@ -82,7 +82,7 @@ func (p *process) throttleUntil(ctx context.Context, end time.Time) {
 	p.hasFault.Store(false)
 }
 
-func (p *process) upgrade(ctx context.Context) error {
+func (p *process) upgradeAgent(ctx context.Context) error {
 	defer p.hasFault.Store(false)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), upgradeTimeout)
 	defer cancel()
@@ -91,7 +91,7 @@ func (p *process) upgrade(ctx context.Context) error {
 	return p.node.Upgrade(ctx)
 }
 
-func (p *process) retire(ctx context.Context, services Services) {
+func (p *process) retireAgent(ctx context.Context, services Services) {
 	if services.WaitForRetirement(ctx, p.host) {
 		p.node.Terminate()
 		select {
