@@ -189,8 +189,7 @@ func TestInvalidSettingDisablesOnlyThePlugin(t *testing.T) {
 }
 
 func TestEncoderMatchesStockExporter(t *testing.T) {
-	t.Parallel()
-	for _, l := range []loader{pythonLoader, nodeLoader} {
+	runForEachLoader(t, func(t *testing.T, l loader) {
 		agent, backend := startMockAgent(t), startMockAgent(t)
 		driver := l.startDriver(t, agent, "OTEL_EXPORTER_OTLP_ENDPOINT="+backend.URL, "OTEL_SPAN_ATTRIBUTE_COUNT_LIMIT=6")
 		inbound := buildInboundHeaders("vendor=1")
@@ -207,8 +206,8 @@ func TestEncoderMatchesStockExporter(t *testing.T) {
 		driver.waitForExit(t)
 		expected := backend.takeRecords(t, 0).spanDocuments
 		require.Len(t, expected, 6)
-		require.ElementsMatch(t, expected, agent.takeRecords(t, 0).spanDocuments, l.name)
-	}
+		require.ElementsMatch(t, expected, agent.takeRecords(t, 0).spanDocuments)
+	})
 }
 
 func TestPythonForkStartsItsOwnVisits(t *testing.T) {

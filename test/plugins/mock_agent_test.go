@@ -127,7 +127,7 @@ func encodeSpanJSON(resource ptrace.ResourceSpans, scope ptrace.ScopeSpans, span
 	traces := ptrace.NewTraces()
 	resourceCopy := traces.ResourceSpans().AppendEmpty()
 	scopeCopy := resourceCopy.ScopeSpans().AppendEmpty()
-	resource.Resource().CopyTo(resourceCopy.Resource())
+	resource.Resource().Attributes().CopyTo(resourceCopy.Resource().Attributes()) // Plug-ins send no entity references.
 	scope.Scope().CopyTo(scopeCopy.Scope())
 	span.CopyTo(scopeCopy.Spans().AppendEmpty())
 	document, _ := new(ptrace.JSONMarshaler).MarshalTraces(traces) // It writes to memory.

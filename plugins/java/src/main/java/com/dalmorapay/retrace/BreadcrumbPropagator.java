@@ -109,8 +109,8 @@ final class BreadcrumbPropagator implements TextMapPropagator {
       return false;
     }
     String host = address.toLowerCase(Locale.ROOT);
-    return pattern.matcher(host).find()
-        || pattern.matcher(host + ":" + ((ReadableSpan) span).getAttribute(PORT)).find();
+    return pattern.matcher(host).matches()
+        || pattern.matcher(host + ":" + ((ReadableSpan) span).getAttribute(PORT)).matches();
   }
 
   @Override

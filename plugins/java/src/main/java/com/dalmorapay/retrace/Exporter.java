@@ -1,21 +1,12 @@
 package com.dalmorapay.retrace;
 
 import com.google.gson.JsonObject;
-import io.opentelemetry.api.trace.Span;
-import io.opentelemetry.api.trace.Tracer;
-import io.opentelemetry.exporter.internal.otlp.traces.LowAllocationTraceRequestMarshaler;
-import io.opentelemetry.exporter.internal.otlp.traces.TraceRequestMarshaler;
 import io.opentelemetry.sdk.common.CompletableResultCode;
 import io.opentelemetry.sdk.resources.Resource;
-import io.opentelemetry.sdk.trace.ReadableSpan;
-import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.data.SpanData;
-import io.opentelemetry.sdk.trace.export.SimpleSpanProcessor;
-import io.opentelemetry.sdk.trace.export.SpanExporter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -60,10 +51,8 @@ final class Exporter {
 
   // Only the export thread uses these.
   private final String processId = Visit.generateId();
-  private ByteArrayOutputStream body = new ByteArrayOutputStream();
-  private final LowAllocationTraceRequestMarshaler marshaler =
-      new LowAllocationTraceRequestMarshaler();
-  private Tracer markerTracer;
+  private Encoder encoder = new Encoder();
+  private Resource resource;
   private long sequence;
   private long previousWatermark = readClockMillis();
   private boolean isIdle = true; // The agent expects no further request.
@@ -81,13 +70,7 @@ final class Exporter {
   }
 
   void startThread(Resource resource) {
-    markerTracer =
-        SdkTracerProvider.builder()
-            .setResource(resource)
-            // A provider with no processor records nothing.
-            .addSpanProcessor(SimpleSpanProcessor.create(SpanExporter.composite()))
-            .build()
-            .get("retrace.visits");
+    this.resource = resource;
     createDaemonThread("retrace-export", this::runLoop).start();
   }
 
@@ -220,14 +203,16 @@ final class Exporter {
 
   /** Repeats one request until it is accepted. Returns false if one of the spans prevents that. */
   private boolean deliverRequest(List<SpanData> spans, StringBuilder records) {
+    ByteArrayOutputStream body;
     try {
-      encodeRequest(spans, "H 1 " + processId + " " + ++sequence + "\n" + records);
-    } catch (IOException | RuntimeException e) {
+      String text = "H 1 " + processId + " " + ++sequence + "\n" + records;
+      body = encoder.encodeRequest(spans, resource, text);
+    } catch (RuntimeException e) {
       logWarning("dropped a span that cannot be encoded: " + e);
       return false;
     }
     if (!spans.isEmpty() && body.size() > MAX_REQUEST_BYTES) {
-      body = new ByteArrayOutputStream();
+      encoder = new Encoder(); // Releases the large buffer.
       return false;
     }
     while (true) {
@@ -245,21 +230,6 @@ final class Exporter {
       }
       awaitWakeup(EXPORT_INTERVAL_MILLIS);
     }
-  }
-
-  private void encodeRequest(List<SpanData> spans, String records) throws IOException {
-    Span marker = markerTracer.spanBuilder("retrace.visits").startSpan();
-    marker.setAttribute("retrace.records", records).end();
-    body.reset();
-    try {
-      marshaler.initialize(spans);
-      marshaler.writeBinaryTo(body);
-    } finally {
-      marshaler.reset();
-    }
-    // This marshaler is faster for one long string. Two requests concatenate to one.
-    TraceRequestMarshaler.create(Collections.singleton(((ReadableSpan) marker).toSpanData()))
-        .writeBinaryTo(body);
   }
 
   private void awaitWakeup(long timeoutMillis) {

@@ -4,14 +4,18 @@ import com.dalmorapay.retrace.Retrace;
 import com.dalmorapay.retrace.TriggerResult;
 import com.google.gson.Gson;
 import io.opentelemetry.api.GlobalOpenTelemetry;
+import io.opentelemetry.api.common.AttributeKey;
+import io.opentelemetry.api.common.Value;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanBuilder;
 import io.opentelemetry.api.trace.SpanKind;
+import io.opentelemetry.api.trace.StatusCode;
 import io.opentelemetry.api.trace.Tracer;
 import io.opentelemetry.context.Context;
 import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.context.propagation.TextMapPropagator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
 
@@ -56,6 +60,7 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
       }
       case "inject" -> propagator.inject(getContext(command.span), result, Map::put);
       case "end" -> spans.get(command.span).end();
+      case "set_all_fields" -> setAllFields(spans.get(command.span));
       case "serve" -> serveRequests(command);
       case "trigger" -> {
         TriggerResult outcome =
@@ -65,6 +70,14 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
       default -> throw new IllegalArgumentException("unknown op " + command.op);
     }
     return result;
+  }
+
+  private static void setAllFields(Span span) {
+    span.setAttribute("text", "é".repeat(9000)).setAttribute("negative", -5);
+    span.setAttribute(AttributeKey.doubleArrayKey("ratios"), List.of(0.0, 0.5));
+    Value<?> array = Value.of(Value.of(""), Value.of(false), Value.of(new byte[] {1}));
+    span.setAttribute(AttributeKey.valueKey("map"), Value.of(Map.of("array", array)));
+    span.recordException(new IllegalStateException()).setStatus(StatusCode.ERROR, "declined");
   }
 
   private void serveRequests(Command command) {

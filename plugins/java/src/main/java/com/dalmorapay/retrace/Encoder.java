@@ -1,0 +1,191 @@
+package com.dalmorapay.retrace;
+
+import io.opentelemetry.api.common.Attributes;
+import io.opentelemetry.api.common.KeyValue;
+import io.opentelemetry.api.common.Value;
+import io.opentelemetry.api.common.ValueType;
+import io.opentelemetry.api.trace.SpanContext;
+import io.opentelemetry.sdk.common.InstrumentationScopeInfo;
+import io.opentelemetry.sdk.resources.Resource;
+import io.opentelemetry.sdk.trace.data.EventData;
+import io.opentelemetry.sdk.trace.data.LinkData;
+import io.opentelemetry.sdk.trace.data.SpanData;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+
+/**
+ * Encodes counted OTLP requests, for one thread. It gives the same spans as the SDK's marshaler,
+ * which is no public API, and its lower cost pays for the records. Field numbers are those of
+ * opentelemetry/proto/trace/v1/trace.proto.
+ */
+final class Encoder {
+  private static final InstrumentationScopeInfo MARKER_SCOPE =
+      InstrumentationScopeInfo.create("retrace.visits");
+  private static final int HAS_IS_REMOTE_FLAG = 0x100;
+  private static final int IS_REMOTE_FLAG = 0x200;
+
+  private final ProtobufWriter writer = new ProtobufWriter();
+
+  /** Returns a request that is valid until the next call. */
+  ByteArrayOutputStream encodeRequest(List<SpanData> spans, Resource process, String records) {
+    Map<Resource, Map<InstrumentationScopeInfo, List<SpanData>>> groups = new IdentityHashMap<>();
+    for (SpanData span : spans) {
+      groups
+          .computeIfAbsent(span.getResource(), key -> new IdentityHashMap<>())
+          .computeIfAbsent(span.getInstrumentationScopeInfo(), key -> new ArrayList<>())
+          .add(span);
+    }
+    writer.reset();
+    groups.forEach(
+        (resource, scopes) -> writeResource(resource, () -> scopes.forEach(this::writeSpans)));
+    writeResource(process, () -> writeScope(MARKER_SCOPE, () -> writeMarker(records)));
+    return writer;
+  }
+
+  private void writeResource(Resource resource, Runnable writeContent) {
+    final int start = writer.startMessage(1);
+    int resourceStart = writer.startMessage(1);
+    writeAttributes(1, resource.getAttributes(), 0);
+    writer.endMessage(resourceStart);
+    writeContent.run();
+    writer.writeString(3, resource.getSchemaUrl());
+    writer.endMessage(start);
+  }
+
+  private void writeScope(InstrumentationScopeInfo scope, Runnable writeContent) {
+    final int start = writer.startMessage(2);
+    final int scopeStart = writer.startMessage(1);
+    writer.writeString(1, scope.getName());
+    writer.writeString(2, scope.getVersion());
+    writeAttributes(3, scope.getAttributes(), 0);
+    writer.endMessage(scopeStart);
+    writeContent.run();
+    writer.writeString(3, scope.getSchemaUrl());
+    writer.endMessage(start);
+  }
+
+  private void writeMarker(String records) {
+    final int start = writer.startMessage(2);
+    writer.writeHex(1, "00000000000000000000000000000001");
+    writer.writeHex(2, "0000000000000001");
+    writeKeyValue(9, "retrace.records", records);
+    writer.endMessage(start);
+  }
+
+  private void writeSpans(InstrumentationScopeInfo scope, List<SpanData> spans) {
+    writeScope(scope, () -> spans.forEach(this::writeSpan));
+  }
+
+  private void writeSpan(SpanData span) {
+    final int start = writer.startMessage(2);
+    SpanContext parent = span.getParentSpanContext();
+    writeContext(span.getSpanContext());
+    if (parent.isValid()) {
+      writer.writeHex(4, parent.getSpanId());
+    }
+    writer.writeString(5, span.getName());
+    writer.writeInteger(6, span.getKind().ordinal() + 1);
+    writer.writeFixed(7, span.getStartEpochNanos(), Long.BYTES);
+    writer.writeFixed(8, span.getEndEpochNanos(), Long.BYTES);
+    writeAttributes(9, span.getAttributes(), span.getTotalAttributeCount());
+    span.getEvents().forEach(this::writeEvent);
+    writer.writeUnlessZero(12, span.getTotalRecordedEvents() - span.getEvents().size());
+    span.getLinks().forEach(this::writeLink);
+    writer.writeUnlessZero(14, span.getTotalRecordedLinks() - span.getLinks().size());
+    int statusStart = writer.startMessage(15);
+    String description = span.getStatus().getDescription();
+    writer.writeString(2, description.isEmpty() ? null : description);
+    writer.writeUnlessZero(3, span.getStatus().getStatusCode().ordinal());
+    writer.endMessage(statusStart);
+    writeFlags(16, span.getSpanContext(), parent.isRemote());
+    writer.endMessage(start);
+  }
+
+  private void writeEvent(EventData event) {
+    final int start = writer.startMessage(11);
+    writer.writeFixed(1, event.getEpochNanos(), Long.BYTES);
+    writer.writeString(2, event.getName());
+    writeAttributes(3, event.getAttributes(), event.getTotalAttributeCount());
+    writer.endMessage(start);
+  }
+
+  private void writeLink(LinkData link) {
+    final int start = writer.startMessage(13);
+    writeContext(link.getSpanContext());
+    writeAttributes(4, link.getAttributes(), link.getTotalAttributeCount());
+    writeFlags(6, link.getSpanContext(), link.getSpanContext().isRemote());
+    writer.endMessage(start);
+  }
+
+  private void writeContext(SpanContext context) {
+    writer.writeHex(1, context.getTraceId());
+    writer.writeHex(2, context.getSpanId());
+    if (!context.getTraceState().isEmpty()) {
+      StringJoiner members = new StringJoiner(",");
+      context.getTraceState().forEach((key, value) -> members.add(key + "=" + value));
+      writer.writeString(3, members.toString());
+    }
+  }
+
+  private void writeFlags(int field, SpanContext context, boolean isRemote) {
+    int flags = context.getTraceFlags().asByte() & 0xff | HAS_IS_REMOTE_FLAG;
+    writer.writeFixed(field, isRemote ? flags | IS_REMOTE_FLAG : flags, Integer.BYTES);
+  }
+
+  /** Also writes the dropped count, in the next field, if {@code totalCount} shows one. */
+  private void writeAttributes(int field, Attributes attributes, int totalCount) {
+    attributes.forEach((key, value) -> writeKeyValue(field, key.getKey(), value));
+    writer.writeUnlessZero(field + 1, Math.max(totalCount - attributes.size(), 0));
+  }
+
+  private void writeKeyValue(int field, String key, Object value) {
+    int start = writer.startMessage(field);
+    writer.writeString(1, key);
+    writeValue(2, value);
+    writer.endMessage(start);
+  }
+
+  private void writeValue(int field, Object value) {
+    int start = writer.startMessage(field);
+    if (value instanceof String) {
+      writer.writeString(1, (String) value);
+    } else if (value instanceof Value) {
+      Value<?> wrapper = (Value<?>) value;
+      writeContent(wrapper.getValue(), wrapper.getType() == ValueType.KEY_VALUE_LIST);
+    } else {
+      writeContent(value, false);
+    }
+    writer.endMessage(start);
+  }
+
+  private void writeContent(Object value, boolean isMap) {
+    if (value instanceof Long) {
+      writer.writeInteger(3, (Long) value);
+    } else if (value instanceof String) {
+      writer.writeString(1, (String) value);
+    } else if (value instanceof Boolean) {
+      writer.writeInteger(2, (Boolean) value ? 1 : 0);
+    } else if (value instanceof Double) {
+      writer.writeFixed(4, Double.doubleToRawLongBits((Double) value), Long.BYTES);
+    } else if (value instanceof ByteBuffer) {
+      byte[] bytes = new byte[((ByteBuffer) value).remaining()];
+      ((ByteBuffer) value).duplicate().get(bytes);
+      writer.writeByteArray(7, bytes);
+    } else if (value instanceof List) {
+      int start = writer.startMessage(isMap ? 6 : 5);
+      for (Object element : (List<?>) value) {
+        if (isMap) {
+          writeKeyValue(1, ((KeyValue) element).getKey(), ((KeyValue) element).getValue());
+        } else {
+          writeValue(1, element);
+        }
+      }
+      writer.endMessage(start);
+    }
+  }
+}
