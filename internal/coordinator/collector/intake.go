@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// busyTriggersPerSecond is the rate from which a shard proposes once per pacing.Period instead of at once.
-	busyTriggersPerSecond  = 600
+	// busyTriggersPerSecond is the rate, over all shards that a node leads, from which each proposes once per pacing.Period instead of at once.
+	busyTriggersPerSecond  = 1200
 	maxTriggersPerProposal = 8192
 )
 
@@ -203,6 +203,7 @@ func (in *intake) appendLocked(id model.TraceID, trigger model.Trigger, recipien
 func (in *intake) runProposer(ctx context.Context) {
 	pacer := pacing.Pacer{BusyPerSecond: busyTriggersPerSecond, Phase: rand.N(pacing.Period)}
 	for wait.ForChannel(ctx, in.wake) && wait.Sleep(ctx, pacer.GetDelay(time.Now())) {
+		pacer.BusyPerSecond = busyTriggersPerSecond / float64(max(in.options.LeaderCount.Load(), 2))
 		in.admission.Lock()
 		batches := in.batches[in.proposedCount:]
 		in.proposedCount = len(in.batches)

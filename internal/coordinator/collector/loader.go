@@ -44,7 +44,7 @@ func (l *loader) queueLoads(loads ...traversal.Load) {
 }
 
 func (l *loader) run(ctx context.Context) {
-	limiter := rate.NewLimiter(rate.Every(segmentInterval), segmentBurst)
+	limiter := rate.NewLimiter(rate.Every(minSegmentInterval), segmentBurst)
 	chunkLength := maxManifestsPerLookup
 	if l.withData {
 		chunkLength = maxTracesPerLookup

@@ -164,7 +164,7 @@ func (l *eventLoop) runDueTasks() {
 	}
 	l.tracker.SendDueBatch(l.now, l.hasTraces())
 	l.outbox.sendAll()
-	l.segments.sealIfDue(l.ctx)
+	l.segments.submitIfDue(l.ctx)
 }
 
 func (l *eventLoop) applySettings() {

@@ -13,13 +13,15 @@ import (
 	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
-// A quiet shard writes each revision at once. A busy one seals a segment per segmentInterval, later if the store is
-// slow, and earlier when it reaches maxSegmentBytes.
+// A quiet shard writes each revision at once. A busy one submits a segment per interval, later if the store is slow, and
+// earlier when it reaches maxSegmentBytes. A segment has a fixed cost, so the interval grows with the shards that the node leads.
 const (
-	segmentInterval     = 40 * time.Millisecond
-	segmentBurst        = 4
-	maxSegmentBytes     = 4 << 20
-	maxConcurrentWrites = 4
+	segmentIntervalPerShard = 20 * time.Millisecond
+	minSegmentInterval      = 40 * time.Millisecond
+	maxSegmentInterval      = 160 * time.Millisecond
+	segmentBurst            = 4
+	maxSegmentBytes         = 4 << 20
+	maxConcurrentWrites     = 4
 )
 
 // openSegment is a segment from its first revision until its commit.
@@ -41,25 +43,25 @@ type segmentWriter struct {
 	limiter    *rate.Limiter
 	errorLog   rate.Sometimes
 
-	current     *openSegment
-	sealed      []*openSegment // In sequence order.
-	sealedBytes int64
-	sequence    uint64
-	unused      sync.Pool
+	current        *openSegment
+	submitted      []*openSegment // In sequence order.
+	submittedBytes int64
+	sequence       uint64
+	unused         sync.Pool
 }
 
 func newSegmentWriter(options *Options, goroutines *sync.WaitGroup) *segmentWriter {
 	return &segmentWriter{
 		options:    options,
 		goroutines: goroutines,
-		limiter:    rate.NewLimiter(rate.Every(segmentInterval), segmentBurst),
+		limiter:    rate.NewLimiter(rate.Every(minSegmentInterval), segmentBurst),
 		errorLog:   rate.Sometimes{Interval: errorLogInterval},
 		current:    &openSegment{},
 		unused:     sync.Pool{New: func() any { return &openSegment{} }},
 	}
 }
 
-func (w *segmentWriter) countBytes() int64 { return w.sealedBytes + int64(w.current.builder.Size()) }
+func (w *segmentWriter) countBytes() int64 { return w.submittedBytes + int64(w.current.builder.Size()) }
 
 func (w *segmentWriter) addRevision(ctx context.Context, revision *model.Revision, triggerIndex uint64) {
 	id := revision.Header.TraceID
@@ -70,50 +72,51 @@ func (w *segmentWriter) addRevision(ctx context.Context, revision *model.Revisio
 		w.current.completions = append(w.current.completions, shard.Completion{TraceID: id, TriggerIndex: triggerIndex})
 	}
 	if w.current.builder.Size() >= maxSegmentBytes {
-		w.sealSegment(ctx)
+		w.submitSegment(ctx)
 	}
 }
 
-func (w *segmentWriter) sealIfDue(ctx context.Context) {
-	if len(w.current.traceIDs) > 0 && len(w.sealed) < maxConcurrentWrites && w.limiter.Allow() {
-		w.sealSegment(ctx)
+func (w *segmentWriter) submitIfDue(ctx context.Context) {
+	if len(w.current.traceIDs) > 0 && len(w.submitted) < maxConcurrentWrites && w.limiter.Allow() {
+		w.submitSegment(ctx)
 	}
 }
 
-func (w *segmentWriter) sealSegment(ctx context.Context) {
+func (w *segmentWriter) submitSegment(ctx context.Context) {
+	w.limiter.SetLimit(rate.Every(min(max(time.Duration(w.options.LeaderCount.Load())*segmentIntervalPerShard, minSegmentInterval), maxSegmentInterval)))
 	w.sequence++
-	sealed, sequence := w.current, w.sequence
+	submitted, sequence := w.current, w.sequence
 	proposed := make(chan struct{})
-	sealed.sequence, sealed.byteCount, sealed.proposed = sequence, int64(sealed.builder.Size()), proposed
+	submitted.sequence, submitted.byteCount, submitted.proposed = sequence, int64(submitted.builder.Size()), proposed
 	mayWrite, mayPropose := w.getProposedSignal(maxConcurrentWrites), w.getProposedSignal(1)
-	w.current, w.sealed = w.unused.Get().(*openSegment), append(w.sealed, sealed)
-	w.sealedBytes += sealed.byteCount
+	w.current, w.submitted = w.unused.Get().(*openSegment), append(w.submitted, submitted)
+	w.submittedBytes += submitted.byteCount
 	w.goroutines.Go(func() {
 		if mayWrite != nil && !wait.ForChannel(ctx, mayWrite) {
 			return
 		}
-		storeCommand, written := w.writeUntilDurable(ctx, sequence, sealed)
+		storeCommand, written := w.writeUntilDurable(ctx, sequence, submitted)
 		if !written || mayPropose != nil && !wait.ForChannel(ctx, mayPropose) {
 			return
 		}
-		if w.options.proposeCommand(&shard.Command{Sequence: sequence, StoreCommand: storeCommand, Completions: sealed.completions}) {
+		if w.options.proposeCommand(&shard.Command{Sequence: sequence, StoreCommand: storeCommand, Completions: submitted.completions}) {
 			close(proposed)
 		}
 	})
 }
 
-// getProposedSignal returns the channel of the segment that was sealed distance segments ago, or nil if that segment
+// getProposedSignal returns the channel of the segment that was submitted distance segments ago, or nil if that segment
 // is committed.
 func (w *segmentWriter) getProposedSignal(distance int) <-chan struct{} {
-	if len(w.sealed) < distance {
+	if len(w.submitted) < distance {
 		return nil
 	}
-	return w.sealed[len(w.sealed)-distance].proposed
+	return w.submitted[len(w.submitted)-distance].proposed
 }
 
-func (w *segmentWriter) writeUntilDurable(ctx context.Context, sequence uint64, sealed *openSegment) ([]byte, bool) {
+func (w *segmentWriter) writeUntilDurable(ctx context.Context, sequence uint64, submitted *openSegment) ([]byte, bool) {
 	for {
-		storeCommand, err := w.options.Store.Write(ctx, w.options.Term, sequence, &sealed.builder)
+		storeCommand, err := w.options.Store.Write(ctx, w.options.Term, sequence, &submitted.builder)
 		if err == nil {
 			return storeCommand, true
 		}
@@ -126,10 +129,10 @@ func (w *segmentWriter) writeUntilDurable(ctx context.Context, sequence uint64, 
 
 // takeCommitted removes the segment that has just been committed. The caller passes it to recycle.
 func (w *segmentWriter) takeCommitted(sequence uint64) *openSegment {
-	committed := w.sealed[0]
+	committed := w.submitted[0]
 	w.options.checkSequence(sequence, committed.sequence)
-	w.sealed[0], w.sealed = nil, w.sealed[1:]
-	w.sealedBytes -= committed.byteCount
+	w.submitted[0], w.submitted = nil, w.submitted[1:]
+	w.submittedBytes -= committed.byteCount
 	return committed
 }
 

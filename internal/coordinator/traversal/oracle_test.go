@@ -131,7 +131,8 @@ func (s *randomSchedule) checkListedHost(r *simulatedRequest, missing manifest.M
 	isDangling := missing.Reason == model.ReasonCallUnresolved || missing.Reason == model.ReasonParentNotFound
 	// The period starts early by up to the time for which a report was delayed.
 	isFaulty := s.faults[host].endsAt > 0 && (s.faults[host].endsAt >= r.visits[0].start-20*time.Second || mayLackRecord(r.visits[0]) || s.mayFinishLate)
-	if !lacksSpan && !(isDangling && (hasAbsentNeighbor || mayLackRecord(r.visits[0]))) && !(isFaulty && r.isCandidate(host, mayLackRecord)) {
+	hasCause := lacksSpan || isDangling && (hasAbsentNeighbor || mayLackRecord(r.visits[0])) || isFaulty && r.isCandidate(host, mayLackRecord)
+	if !hasCause {
 		s.reportViolation("trace %d lists %s as %s without a cause", r.id[15], host.Name, missing.Reason)
 	}
 }
