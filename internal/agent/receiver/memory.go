@@ -53,11 +53,11 @@ type requestMemory struct {
 }
 
 func newRequestMemory(bufferBytes int64, budget *memlimit.Budget) *requestMemory {
-	pooledBytes := min(max(bufferBytes/60, 2<<20), 16<<20)
+	pooledBytes := min(max(bufferBytes/60, 4<<20), 16<<20)
 	return &requestMemory{
 		budget:          budget,
 		maxRequestBytes: int(min(bufferBytes/4+2_200_000, bufferBytes/10+11_000_000, MaxRequestBytes)),
-		maxPooledBytes:  int(pooledBytes / 4),
+		maxPooledBytes:  int(max(pooledBytes/4, 2<<20)),
 		windowBytes:     int(min(max(bufferBytes/768, 64<<10), 2<<20)),
 		pooledBytes:     semaphore.NewWeighted(pooledBytes),
 		waitingBytes:    semaphore.NewWeighted(max(bufferBytes/24, 4<<20)),
