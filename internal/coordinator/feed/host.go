@@ -32,8 +32,8 @@ type Host struct {
 	// dueSince is the time of the oldest batch that the host has not answered, or manifest.MaxTime.
 	dueSince time.Duration
 	// The state at the tracker's last refresh.
-	isAwaited, isPrompt bool
-	lag, laggedAt       time.Duration
+	isAwaited, isResponsive bool
+	lag, laggedAt           time.Duration
 
 	stream
 	progress
@@ -76,7 +76,7 @@ func newHost(name string, now time.Duration) *Host {
 	const never = -manifest.MaxTime
 	return &Host{
 		Registration: Registration{Name: name}, Key: model.HashHostName(name),
-		dueSince: now, isAwaited: true, isPrompt: true, laggedAt: never,
+		dueSince: now, isAwaited: true, isResponsive: true, laggedAt: never,
 		progress: progress{never, never}, watchStart: never, historyStart: never,
 	}
 }
@@ -87,8 +87,8 @@ func (h *Host) IsAwaited() bool { return h.isAwaited }
 // IsAnswering is IsAwaited, but false until the host's first ack in this term.
 func (h *Host) IsAnswering() bool { return h.isAwaited && h.hasAnswered }
 
-// IsPrompt reports whether the host answers about as fast as the rest of the fleet.
-func (h *Host) IsPrompt() bool { return h.isPrompt }
+// IsResponsive reports whether the host answers about as fast as the rest of the fleet.
+func (h *Host) IsResponsive() bool { return h.isResponsive }
 
 // GetLag returns the age of the oldest batch that the host has not answered.
 func (h *Host) GetLag() time.Duration { return h.lag }
@@ -99,7 +99,7 @@ func (h *Host) GetAcknowledgedTime() time.Duration { return h.acknowledgedAt }
 // GetBufferStart returns the time at which the host created its buffer, or zero if that is unknown.
 func (h *Host) GetBufferStart() time.Duration { return h.bufferStart }
 
-// GetLagTime returns the last time at which the host was not prompt.
+// GetLagTime returns the last time at which the host was not responsive.
 func (h *Host) GetLagTime() time.Duration { return h.laggedAt }
 
 // recordCoverage converts the ages of an ack, which the host read between ack.Time and now, to the widest intervals.

@@ -10,11 +10,11 @@ import (
 const (
 	// MaxLag is the lag at which traces stop waiting for a host.
 	MaxLag = 10 * time.Second
-	// A host is prompt up to a lag of maxPromptLag. If over a quarter of the hosts lag by more, but by less than
-	// maxOverloadLag, the leader is the likelier cause, and they count as prompt too.
-	maxPromptLag   = 500 * time.Millisecond
-	maxOverloadLag = 4 * time.Second
-	// firstReplyWait is how long a trace waits for prompt hosts that are not candidates. Their reply would show a host's
+	// A host is responsive up to a lag of maxResponsiveLag. If over a quarter of the hosts lag by more, but by less than
+	// maxOverloadLag, the leader is the likelier cause, and they count as responsive too.
+	maxResponsiveLag = 500 * time.Millisecond
+	maxOverloadLag   = 4 * time.Second
+	// firstReplyWait is how long a trace waits for responsive hosts that are not candidates. Their reply would show a host's
 	// very first unlinked visit.
 	firstReplyWait = 250 * time.Millisecond
 
@@ -31,10 +31,10 @@ type summary struct {
 	isStale     bool
 
 	// The progress of the slowest awaited host.
-	overall   progress
-	byRole    [manifest.RoleCount]progress
-	byService map[manifest.ServiceKey]progress
-	prompt    progress
+	overall    progress
+	byRole     [manifest.RoleCount]progress
+	byService  map[manifest.ServiceKey]progress
+	responsive progress
 
 	watchStart time.Duration
 	exceptions map[exceptionsKey]*manifest.Exceptions
@@ -65,7 +65,7 @@ func (t *Tracker) refreshSummary(now time.Duration) {
 	}
 	clear(s.byService)
 	clear(s.exceptions)
-	*s = summary{refreshedAt: now, overall: unlimited, prompt: unlimited, watchStart: now - model.LateWindow, byService: s.byService, exceptions: s.exceptions}
+	*s = summary{refreshedAt: now, overall: unlimited, responsive: unlimited, watchStart: now - model.LateWindow, byService: s.byService, exceptions: s.exceptions}
 	for bit := range s.byRole {
 		s.byRole[bit] = unlimited
 	}
@@ -76,8 +76,8 @@ func (t *Tracker) refreshSummary(now time.Duration) {
 		}
 		s.overall.includeHost(host.progress)
 		s.watchStart = max(s.watchStart, host.watchStart)
-		if host.isPrompt {
-			s.prompt.includeHost(host.progress)
+		if host.isResponsive {
+			s.responsive.includeHost(host.progress)
 		}
 		for bit, roles := 0, host.getRoles(); bit < manifest.RoleCount; bit++ {
 			if roles&(1<<bit) != 0 {
@@ -99,21 +99,21 @@ func (t *Tracker) refreshSummary(now time.Duration) {
 }
 
 func (t *Tracker) classifyHosts(now time.Duration) {
-	promptLag, laggingCount := maxPromptLag+t.getInterval(), 0
+	responsiveLag, laggingCount := maxResponsiveLag+t.getInterval(), 0
 	for _, host := range t.hosts {
-		if host.lag = max(now-t.inputDelay-host.dueSince, 0); host.lag > promptLag && host.lag < maxOverloadLag && !host.HasLeft {
+		if host.lag = max(now-t.inputDelay-host.dueSince, 0); host.lag > responsiveLag && host.lag < maxOverloadLag && !host.HasLeft {
 			laggingCount++
 		}
 	}
 	if laggingCount > max(len(t.hosts)/4, 1) {
-		promptLag = maxOverloadLag
+		responsiveLag = maxOverloadLag
 	}
 	for _, host := range t.hosts {
 		wasAwaited := host.isAwaited
 		if host.isAwaited = host.lag < MaxLag && !host.HasLeft; host.isAwaited && !wasAwaited {
 			t.ReturnCount++
 		}
-		if host.isPrompt = host.isAwaited && host.lag <= promptLag; !host.isPrompt {
+		if host.isResponsive = host.isAwaited && host.lag <= responsiveLag; !host.isResponsive {
 			host.laggedAt = now
 		}
 	}
@@ -137,13 +137,13 @@ func (t *Tracker) EstimateWait(now time.Duration, facts *manifest.Facts, fedAt t
 			slowest.includeHost(other)
 		}
 	}
-	if isSufficient(slowest) && (s.prompt.acknowledgedAt >= fedAt || now >= fedAt+firstReplyWait) {
+	if isSufficient(slowest) && (s.responsive.acknowledgedAt >= fedAt || now >= fedAt+firstReplyWait) {
 		return 0
 	}
 	if exportsEndAt := facts.End + slowest.acknowledgedAt - slowest.verifiedUntil; exportsEndAt > now {
 		return exportsEndAt - now + t.getInterval()
 	}
-	return max((now-max(fedAt, min(slowest.acknowledgedAt, s.prompt.acknowledgedAt)))/2, 1) // The wait grows with the lag.
+	return max((now-max(fedAt, min(slowest.acknowledgedAt, s.responsive.acknowledgedAt)))/2, 1) // The wait grows with the lag.
 }
 
 // GetExceptions returns the exceptions that can apply to a period from start on. They include the awaited hosts only

@@ -100,7 +100,7 @@ func (t *Tracker) SetHosts(now time.Duration, registrations []Registration) {
 	}
 	for _, host := range previousHosts {
 		if t.byKey[host.Key] == nil {
-			host.isAwaited, host.isPrompt = false, false
+			host.isAwaited, host.isResponsive = false, false
 		}
 	}
 	t.refreshSummary(now)
@@ -114,7 +114,7 @@ func (t *Tracker) GetHost(name string) *Host {
 	host := t.byKey[model.HashHostName(name)]
 	if host == nil {
 		host = newHost(name, 0)
-		host.isAwaited, host.isPrompt = false, false
+		host.isAwaited, host.isResponsive = false, false
 	}
 	return host
 }

@@ -43,11 +43,11 @@ type Options struct {
 type Stats struct {
 	ActiveTraces   int   // Unfinished traces that are not parked.
 	ParkedTraces   int   // Traces whose spans are stored, and that wait for their status.
-	AwaitingTraces int   // Newly triggered traces that await a load, or an answer or data from a prompt host.
+	AwaitingTraces int   // Newly triggered traces that await a load, or an answer or data from a responsive host.
 	QueuedTraces   int   // Finished traces that wait to be reopened.
 	HeldBytes      int64 // Span data in memory that was not passed to StoreRevision yet.
 	RequestedBytes int64 // Credit of unanswered requests.
-	UnfetchedBytes int64 // Span data that prompt hosts have pinned and not sent.
+	UnfetchedBytes int64 // Span data that responsive hosts have pinned and not sent.
 }
 
 // environment is what all parts of an Engine share.

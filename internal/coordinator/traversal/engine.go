@@ -49,12 +49,12 @@ type Engine struct {
 // NewEngine returns an engine with no trace. The caller resumes every pending trace before it passes any message.
 func NewEngine(now time.Duration, options Options, tracker *feed.Tracker, effects Effects) *Engine {
 	e := &Engine{environment: environment{Options: options, effects: effects, tracker: tracker, now: now}, traces: newTraceTable()}
-	e.timers.start(now)
+	e.timers.setStartTime(now)
 	e.fetcher = fetcher{environment: &e.environment, budget: DataBudgetBytes, peers: map[*feed.Host]*peer{}}
 	e.finder = finder{environment: &e.environment, fetcher: &e.fetcher}
 	e.verifier = verifier{environment: &e.environment}
 	e.writer = writer{environment: &e.environment}
-	e.reopener = reopener{environment: &e.environment, traces: &e.traces, inquiries: map[model.TraceID]*inquiry{}}
+	e.reopener = reopener{environment: &e.environment, traces: &e.traces, checks: map[model.TraceID]*pendingCheck{}}
 	e.SetSettings(settings.NewDefault())
 	return e
 }
@@ -71,7 +71,7 @@ func (e *Engine) SetDataBudget(bytes int64) { e.fetcher.budget = bytes }
 // GetStats returns the backlog in constant time.
 func (e *Engine) GetStats() Stats {
 	stats := e.stats
-	stats.ParkedTraces, stats.QueuedTraces = e.traces.count-stats.ActiveTraces, len(e.reopener.inquiries)
+	stats.ParkedTraces, stats.QueuedTraces = e.traces.count-stats.ActiveTraces, len(e.reopener.checks)
 	return stats
 }
 
@@ -203,7 +203,7 @@ func (e *Engine) GetRecheckVersion() int { return e.tracker.ReturnCount + e.outd
 func (e *Engine) Recheck(id model.TraceID, unreachableHosts []string) {
 	isSilent := func(name string) bool { return !e.tracker.GetHost(name).IsAnswering() }
 	if len(unreachableHosts) > 0 && !slices.ContainsFunc(unreachableHosts, isSilent) && e.traces.findTrace(id) == nil {
-		e.reopener.getInquiry(id).needsRecheck = true
+		e.reopener.getCheck(id).needsRecheck = true
 	}
 }
 
@@ -229,14 +229,14 @@ func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger mode
 	t := &trace{id: id, firstTriggerIndex: triggerIndex, triggerIndex: triggerIndex, acceptedAtUnixMicro: trigger.AcceptedAtUnixMicro}
 	e.verifier.startPeriod(t, acceptedAt)
 	e.traces.addTrace(t)
-	t.pins = e.reopener.removeInquiry(id).pins
+	t.pins = e.reopener.removeCheck(id).pins
 	return t
 }
 
 func (e *Engine) attachCollection(t *trace) {
 	t.collection = e.pool.takeCollection()
 	e.stats.ActiveTraces++
-	e.timers.schedule(t, e.now+minReviewInterval)
+	e.timers.scheduleReview(t, e.now+minReviewInterval)
 }
 
 // detachCollection forgets everything that hosts reported for the trace, and returns its share of the budget.
@@ -256,6 +256,6 @@ func (e *Engine) detachCollection(t *trace) {
 // updateCounts leaves out the loads of resumed traces. Most of those were only waiting for their status.
 func (e *Engine) updateCounts(t *trace) {
 	isActive := t.collection != nil
-	setCounted(&t.isAwaiting, t.isNamed && (t.loadNumber != 0 && !t.isResumed || isActive && t.promptCount > 0), &e.stats.AwaitingTraces)
+	setCounted(&t.isAwaiting, t.isNamed && (t.loadNumber != 0 && !t.isResumed || isActive && t.responsiveCount > 0), &e.stats.AwaitingTraces)
 	setCounted(&t.isReopened, !t.isNamed && (t.loadNumber != 0 || isActive), &e.reopener.activeCount)
 }

@@ -120,12 +120,12 @@ func (f *fetcher) reserveCredit(m *member, credit uint32) {
 
 // setStream sets the member's offsets, and updates its share of the backlog. A host that lags has no share.
 func (f *fetcher) setStream(t *trace, m *member, offset, endOffset uint64) {
-	if m.isPrompt {
+	if m.isResponsive {
 		f.stats.UnfetchedBytes -= int64(m.endOffset - m.offset)
 	}
 	m.offset, m.endOffset = offset, endOffset
 	isOverdue := (m.isUnanswered || m.isFetching) && f.now-m.awaitedSince >= gapTimeout
-	if setCounted(&m.isPrompt, m.isAwaited() && m.peer.host.IsPrompt() && !isOverdue, &t.promptCount); m.isPrompt {
+	if setCounted(&m.isResponsive, m.isAwaited() && m.peer.host.IsResponsive() && !isOverdue, &t.responsiveCount); m.isResponsive {
 		f.stats.UnfetchedBytes += int64(endOffset - offset)
 	} else {
 		f.reserveCredit(m, 0)

@@ -32,8 +32,8 @@ type member struct {
 	isUnanswered bool
 	isFetching   bool
 	isQueued     bool
-	// isPrompt says that the member is awaited and its host is prompt. Only then does it count as backlog.
-	isPrompt bool
+	// isResponsive says that the member is awaited and its host is responsive. Only then does it count as backlog.
+	isResponsive bool
 	// isRequired says that the host is known to hold something that it has not delivered.
 	isRequired bool
 	isMatched  bool // The host has listed the trace in an ack or a reminder.
@@ -112,17 +112,17 @@ func (f *finder) requestState(t *trace, index int) {
 	f.fetcher.setStream(t, m, m.offset, m.endOffset)
 }
 
-// memberState describes the members of a trace beyond promptCount.
+// memberState describes the members of a trace beyond responsiveCount.
 type memberState struct {
 	// lagWait is the time until no required member that lags is awaited any more.
 	lagWait time.Duration
-	// isRunning says that a prompt host has an open visit.
+	// isRunning says that a responsive host has an open visit.
 	isRunning bool
 	// isFetching says that an awaited host has data to send.
 	isFetching bool
 	// hasMissing says that some member isMissing.
 	hasMissing bool
-	longestLag time.Duration // Among the prompt hosts.
+	longestLag time.Duration // Among the responsive hosts.
 }
 
 // checkMembers repeats the requests that may have been lost.
@@ -134,7 +134,7 @@ func (f *finder) checkMembers(t *trace) (state memberState) {
 			continue
 		}
 		host := m.peer.host
-		if host.IsPrompt() {
+		if host.IsResponsive() {
 			state.isRunning, state.longestLag = state.isRunning || isRunning, max(state.longestLag, host.GetLag())
 		}
 		if f.isRequestLost(m) {
@@ -142,7 +142,7 @@ func (f *finder) checkMembers(t *trace) (state memberState) {
 		}
 		if f.fetcher.setStream(t, m, m.offset, m.endOffset); m.isMissing() {
 			state.hasMissing = true
-			if !host.IsPrompt() && host.IsAwaited() {
+			if !host.IsResponsive() && host.IsAwaited() {
 				state.lagWait, state.isFetching = max(state.lagWait, feed.MaxLag-host.GetLag()), state.isFetching || m.isUnfetched()
 			}
 		}

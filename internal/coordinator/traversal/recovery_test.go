@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -102,4 +103,21 @@ func TestNewLeaderReopensATraceOnlyAfterItsHostAnswers(t *testing.T) {
 		require.Equal(t, hasReturned, len(s.revisions) > revisionCount)
 		require.Equal(t, hasReturned, s.manifest.Status == model.StatusComplete)
 	}
+}
+
+func TestTraceFromAnOlderClusterKeepsItsUnverifiedHost(t *testing.T) {
+	const clockDifference = 24 * time.Hour
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.triggerAfterRequest()
+	s.requireTrace(2*time.Second, "complete with 1 spans")
+	restored, revision := s.manifest, &s.revisions[len(s.revisions)-1]
+	facts := &restored.Facts
+	facts.Start, facts.End, facts.TriggeredAt = facts.Start+clockDifference, facts.End+clockDifference, facts.TriggeredAt+clockDifference
+	restored.Status, revision.Header.Status = model.StatusIncomplete, model.StatusIncomplete
+	revision.Manifest = restored.AppendRecords(restored.AppendStatus(nil))
+	revision.Shared = manifest.NewExceptions([]manifest.Exception{
+		{Host: "former", Reason: model.ReasonUnreachable, Roles: model.RoleUnlinked, From: facts.Start, To: facts.End, AcknowledgedAt: facts.Start},
+	}).Encode()
+	s.trigger("a")
+	s.requireTrace(5*time.Second, "incomplete with 1 spans, former unreachable")
 }

@@ -12,7 +12,7 @@ import (
 // A host that returns can have records of very many finished traces. These limits keep that work from displacing new
 // triggers. The host's pins keep the records safe meanwhile.
 const (
-	maxInquiryLoads   = 512
+	maxCheckLoads     = 512
 	maxReopenedTraces = 2048
 )
 
@@ -20,16 +20,16 @@ const (
 // either releases the host's pin or reopens the trace.
 type reopener struct {
 	*environment
-	traces    *traceTable
-	inquiries map[model.TraceID]*inquiry
-	queue     []model.TraceID // Inquiries whose load has not started.
+	traces *traceTable
+	checks map[model.TraceID]*pendingCheck
+	queue  []model.TraceID // Checks whose load has not started.
 
 	loadingCount int
 	activeCount  int // Reopened traces that are not parked.
 }
 
-// inquiry holds what hosts have said about one trace.
-type inquiry struct {
+// pendingCheck holds what hosts have said about one trace.
+type pendingCheck struct {
 	pins         []reportedPin
 	needsRecheck bool
 	loadNumber   uint64
@@ -61,11 +61,11 @@ func replacePin(pins []reportedPin, pin reportedPin) []reportedPin {
 	return append(slices.DeleteFunc(pins, func(listed reportedPin) bool { return listed.host == pin.host }), pin)
 }
 
-func (r *reopener) getInquiry(id model.TraceID) *inquiry {
-	pending := r.inquiries[id]
+func (r *reopener) getCheck(id model.TraceID) *pendingCheck {
+	pending := r.checks[id]
 	if pending == nil {
-		pending = new(inquiry)
-		r.inquiries[id], r.queue = pending, append(r.queue, id)
+		pending = new(pendingCheck)
+		r.checks[id], r.queue = pending, append(r.queue, id)
 	}
 	return pending
 }
@@ -75,25 +75,25 @@ func (r *reopener) addPin(pin reportedPin) {
 		r.effects.SendRelease(pin.host, new(pin.release))
 		return
 	}
-	pending := r.getInquiry(pin.release.TraceID)
+	pending := r.getCheck(pin.release.TraceID)
 	pending.pins = replacePin(pending.pins, pin)
 }
 
-func (r *reopener) removeInquiry(id model.TraceID) inquiry {
-	pending := r.inquiries[id]
+func (r *reopener) removeCheck(id model.TraceID) pendingCheck {
+	pending := r.checks[id]
 	if pending == nil {
-		return inquiry{}
+		return pendingCheck{}
 	}
-	if delete(r.inquiries, id); pending.loadNumber != 0 {
+	if delete(r.checks, id); pending.loadNumber != 0 {
 		r.loadingCount--
 	}
 	return *pending
 }
 
 func (r *reopener) startLoads() {
-	for count := len(r.queue); count > 0 && r.loadingCount < maxInquiryLoads && r.activeCount < maxReopenedTraces; count-- {
+	for count := len(r.queue); count > 0 && r.loadingCount < maxCheckLoads && r.activeCount < maxReopenedTraces; count-- {
 		id := popFront(&r.queue)
-		switch pending := r.inquiries[id]; {
+		switch pending := r.checks[id]; {
 		case pending == nil || pending.loadNumber != 0:
 		case r.traces.findTrace(id) != nil: // Its finished revision is not committed yet.
 			r.queue = append(r.queue, id)
@@ -105,10 +105,10 @@ func (r *reopener) startLoads() {
 }
 
 func (r *reopener) handleLoaded(load Load, revisions []model.Revision) {
-	if pending := r.inquiries[load.TraceID]; pending == nil || pending.loadNumber != load.Number {
+	if pending := r.checks[load.TraceID]; pending == nil || pending.loadNumber != load.Number {
 		return
 	}
-	pending := r.removeInquiry(load.TraceID)
+	pending := r.removeCheck(load.TraceID)
 	stored, isValid := decodeLastManifest(revisions)
 	for index := range pending.pins {
 		switch pin := &pending.pins[index]; {

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A trace that awaits a prompt host is reviewed after a quarter of its age, within these bounds.
+	// A trace that awaits a responsive host is reviewed after a quarter of its age, within these bounds.
 	minReviewInterval = 250 * time.Millisecond
 	maxReviewInterval = time.Second
 	// A trace with more spans than maxEagerSpanCount is reviewed only on its timer once it has been scanned.
@@ -21,7 +21,7 @@ const (
 const (
 	// collectingDelay applies while the request runs or has a gap.
 	collectingDelay = 2 * time.Second
-	// backlogDelay applies while prompt hosts have not answered. An extra revision would add to the overload.
+	// backlogDelay applies while responsive hosts have not answered. An extra revision would add to the overload.
 	backlogDelay = 10 * time.Second
 	// These two apply while only the status waits, on a shard with fewer than busyTraceCount active traces, or more.
 	quietStatusDelay = 20 * time.Millisecond
@@ -32,7 +32,7 @@ const (
 // advanceTrace takes the steps that need no timer, in constant time unless the trace may have all its records.
 func (e *Engine) advanceTrace(t *trace) {
 	if t.collection == nil || t.heldBytes >= maxHeldBytes ||
-		t.promptCount == 0 && !t.evidence.IsRunning() && t.evidence.Structure.Len() <= maxEagerSpanCount {
+		t.responsiveCount == 0 && !t.evidence.IsRunning() && t.evidence.Structure.Len() <= maxEagerSpanCount {
 		e.reviewTrace(t)
 	}
 	e.updateCounts(t)
@@ -40,7 +40,7 @@ func (e *Engine) advanceTrace(t *trace) {
 
 // continueTrace follows the commit of a collecting revision.
 func (e *Engine) continueTrace(t *trace) {
-	if t.parked != nil && t.promptCount == 0 && t.timerTick != 0 {
+	if t.parked != nil && t.responsiveCount == 0 && t.timerTick != 0 {
 		e.detachCollection(t)
 	} else {
 		e.reviewTrace(t)
@@ -54,7 +54,7 @@ func (e *Engine) reviewTrace(t *trace) {
 	}
 	if t.collection == nil && !t.facts.HasGap && len(e.tracker.ListOverwrites(t.id, t.facts.Start)) == 0 {
 		if wait, exceptions := e.verifier.checkFeed(t); wait > 0 {
-			e.timers.schedule(t, e.now+wait)
+			e.timers.scheduleReview(t, e.now+wait)
 		} else {
 			e.writer.storeStatus(t, exceptions)
 		}
@@ -63,7 +63,7 @@ func (e *Engine) reviewTrace(t *trace) {
 	e.unparkTrace(t)
 	members, age := e.finder.checkMembers(t), e.now-t.acceptedAt
 	wait, holdTime := min(max(age/4, minReviewInterval), maxReviewInterval), collectingDelay+2*members.longestLag
-	if t.promptCount > 0 {
+	if t.responsiveCount > 0 {
 		holdTime = backlogDelay
 	} else if !members.isRunning || age >= collectingDelay {
 		statusWait := e.tryFinish(t, members)
@@ -78,7 +78,7 @@ func (e *Engine) reviewTrace(t *trace) {
 			holdTime = e.getStatusHoldTime(t, wait)
 		}
 	}
-	e.waitForReview(t, wait, holdTime, t.promptCount == 0 && !members.isRunning && !members.isFetching)
+	e.waitForReview(t, wait, holdTime, t.responsiveCount == 0 && !members.isRunning && !members.isFetching)
 	e.updateCounts(t)
 }
 
@@ -161,5 +161,5 @@ func (e *Engine) waitForReview(t *trace, wait, holdTime time.Duration, isIdle bo
 		}
 		e.detachCollection(t)
 	}
-	e.timers.schedule(t, e.now+wait)
+	e.timers.scheduleReview(t, e.now+wait)
 }

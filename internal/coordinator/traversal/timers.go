@@ -14,10 +14,10 @@ type timerWheel struct {
 	tick  int64 // The last tick that has fired.
 }
 
-func (w *timerWheel) start(now time.Duration) { w.tick = int64(now / timerResolution) }
+func (w *timerWheel) setStartTime(now time.Duration) { w.tick = int64(now / timerResolution) }
 
-// schedule sets the trace's timer to deadline, unless it is set to an earlier time.
-func (w *timerWheel) schedule(t *trace, deadline time.Duration) {
+// scheduleReview sets the trace's timer to deadline, unless it is set to an earlier time.
+func (w *timerWheel) scheduleReview(t *trace, deadline time.Duration) {
 	tick := int64((deadline + timerResolution - 1) / timerResolution)
 	tick = min(max(tick, w.tick+1), w.tick+timerSlotCount-1)
 	if t.timerTick == 0 || tick < t.timerTick {

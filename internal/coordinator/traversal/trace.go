@@ -89,8 +89,8 @@ type collection struct {
 type collectionState struct {
 	generation uint32   // Invalidates queued references to members.
 	members    []member // Parallel to evidence.Parts.
-	// promptCount counts the members that are awaited and prompt.
-	promptCount int
+	// responsiveCount counts the members that are awaited and responsive.
+	responsiveCount int
 
 	chunks       []chunk // Received and not stored.
 	copiedCount  int     // Length of the prefix of chunks that does not alias a network frame.
