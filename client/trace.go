@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 // The values of Trace.Status. StatusComplete and StatusIncomplete are finished.

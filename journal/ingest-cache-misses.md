@@ -27,7 +27,7 @@ Shared machine. The versions in one comparison ran at the same time, once unless
 The batch prefetch shows nothing in the benchmark, but saves 12% of a real agent. The likely reason is that an agent
 sleeps between drains and wakes with cold caches.
 
-The Go runtime's monitor thread was 19% of the agent's samples, nearly all in `nanosleep`. `internal/tuning` gives that
+The Go runtime's monitor thread was 19% of the agent's samples, nearly all in `nanosleep`. `internal/system/tuning` gives that
 thread 1 ms of timer slack. Linux allows this only with `CAP_SYS_NICE`, so an agent without it does not get that gain.
 
 ## Result: the target is missed

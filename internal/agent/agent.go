@@ -26,10 +26,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/takeover"
 	"github.com/dalmora-pay/retrace/internal/agent/uplink"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
-	"github.com/dalmora-pay/retrace/internal/transport"
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 // maxBacklogBytes limits the span data that waits for the connections to coordinators.

@@ -16,10 +16,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/buffer"
 	"github.com/dalmora-pay/retrace/internal/agent/forward"
 	"github.com/dalmora-pay/retrace/internal/agent/redaction"
-	"github.com/dalmora-pay/retrace/internal/bytesize"
-	"github.com/dalmora-pay/retrace/internal/filesystem"
+	"github.com/dalmora-pay/retrace/internal/encoding/bytesize"
+	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
-	"github.com/dalmora-pay/retrace/internal/transport"
+	"github.com/dalmora-pay/retrace/internal/system/filesystem"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"sync"
 
 	"github.com/dalmora-pay/retrace/internal/breadcrumb"
-	"github.com/dalmora-pay/retrace/internal/httpapi"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/network/httpapi"
 	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
 )

@@ -13,9 +13,9 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/agent/redaction"
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
-	"github.com/dalmora-pay/retrace/internal/durable"
 	"github.com/dalmora-pay/retrace/internal/settings"
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/durable"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const settingsFileName = "cluster-settings.json"

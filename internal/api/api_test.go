@@ -21,9 +21,9 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpjson"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
-	"github.com/dalmora-pay/retrace/internal/transport"
 )
 
 func TestGetTrace(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/dalmora-pay/retrace/internal/httpapi"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/network/httpapi"
 )
 
 // auditTraces names the traces whose spans a request reads, after the search that selected them, which may be empty.

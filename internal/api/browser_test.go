@@ -7,8 +7,8 @@ import (
 	"github.com/chromedp/chromedp/kb"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 
+	"github.com/dalmora-pay/retrace/internal/localcluster/testserver/browser"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/testserver/browser"
 )
 
 // TestWebUI covers the sizes and shapes that a small cluster does not produce. test/e2e covers the rest.

@@ -12,7 +12,7 @@ import (
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/assembly"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/tuning/budget"
+	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
 )
 
 const (

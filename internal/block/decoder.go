@@ -3,9 +3,9 @@ package block
 import (
 	"fmt"
 
-	"github.com/dalmora-pay/retrace/internal/codec"
-	"github.com/dalmora-pay/retrace/internal/compression"
-	"github.com/dalmora-pay/retrace/internal/compression/fieldcodec"
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
+	"github.com/dalmora-pay/retrace/internal/encoding/compression"
+	"github.com/dalmora-pay/retrace/internal/encoding/compression/fieldcodec"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 

@@ -15,8 +15,8 @@ import (
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
 	"github.com/dalmora-pay/retrace/internal/cli/terminal"
-	"github.com/dalmora-pay/retrace/internal/httpapi"
-	"github.com/dalmora-pay/retrace/internal/transport"
+	"github.com/dalmora-pay/retrace/internal/network/httpapi"
+	"github.com/dalmora-pay/retrace/internal/network/transport"
 )
 
 const movingReplicasMessage = "The change is committed. Replicas move in the background; 'retrace status' shows the progress."

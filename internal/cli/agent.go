@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dalmora-pay/retrace/internal/agent"
-	"github.com/dalmora-pay/retrace/internal/tuning"
+	"github.com/dalmora-pay/retrace/internal/system/tuning"
 )
 
 func newAgentCommand() (command *cobra.Command) {

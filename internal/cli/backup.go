@@ -12,7 +12,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/backup"
 	"github.com/dalmora-pay/retrace/internal/cli/terminal"
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const progressInterval = 2 * time.Second

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dalmora-pay/retrace/internal/api"
-	"github.com/dalmora-pay/retrace/internal/bytesize"
 	"github.com/dalmora-pay/retrace/internal/coordinator"
-	"github.com/dalmora-pay/retrace/internal/tuning/budget"
+	"github.com/dalmora-pay/retrace/internal/encoding/bytesize"
+	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
 )
 
 // coordinatorConfig holds the flags of the coordinator command.

@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/cli/demo"
 	"github.com/dalmora-pay/retrace/internal/cli/terminal"
-	"github.com/dalmora-pay/retrace/internal/demo"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 )
 

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/dalmora-pay/retrace/internal/agent/buffer"
-	"github.com/dalmora-pay/retrace/internal/bytesize"
-	"github.com/dalmora-pay/retrace/internal/config"
-	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/cli/config"
+	"github.com/dalmora-pay/retrace/internal/encoding/bytesize"
+	"github.com/dalmora-pay/retrace/internal/system/durable"
 )
 
 const (

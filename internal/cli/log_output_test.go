@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dalmora-pay/retrace/internal/httpapi"
+	"github.com/dalmora-pay/retrace/internal/network/httpapi"
 )
 
 func TestBlockedOutputDelaysOnlyAuditLines(t *testing.T) {

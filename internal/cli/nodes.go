@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
-	"github.com/dalmora-pay/retrace/internal/config"
+	"github.com/dalmora-pay/retrace/internal/cli/config"
 )
 
 // newNodeCommand returns a command that reads its settings and calls run, which returns when ctx ends.

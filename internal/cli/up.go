@@ -18,7 +18,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/cli/terminal"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/collector"
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
 // adviceInterval is the period at which the routing picks up a change of the recovery advice.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/peerrpc"
+	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
 )
 
 // maxRemoteAttempts limits the concurrent attempts on a remote target, each of which occupies a connection.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
-	"github.com/dalmora-pay/retrace/internal/peerrpc"
+	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/tuning/budget"
+	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
 )
 
 const (

@@ -19,10 +19,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/export"
+	"github.com/dalmora-pay/retrace/internal/network/transport"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/store"
-	"github.com/dalmora-pay/retrace/internal/transport"
-	"github.com/dalmora-pay/retrace/internal/wait"
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 // Node is a running coordinator. Its methods are thread-safe.

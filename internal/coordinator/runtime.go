@@ -6,8 +6,8 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/tuning"
-	"github.com/dalmora-pay/retrace/internal/tuning/budget"
+	"github.com/dalmora-pay/retrace/internal/system/tuning"
+	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
 )
 
 // TuneRuntime sets the process-wide scheduler and heap parameters for a coordinator, unless the GOMAXPROCS and GOGC

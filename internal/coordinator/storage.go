@@ -12,9 +12,9 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/peerrpc"
+	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
 	"github.com/dalmora-pay/retrace/internal/store"
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 // startStore starts the background work that the node's shards share. n.cluster must be set.

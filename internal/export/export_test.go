@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dalmora-pay/retrace/internal/localcluster/testserver"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/testserver"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 

@@ -6,8 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/dalmora-pay/retrace/internal/durable"
-	"github.com/dalmora-pay/retrace/internal/filesystem"
+	"github.com/dalmora-pay/retrace/internal/system/durable"
+	"github.com/dalmora-pay/retrace/internal/system/filesystem"
 )
 
 const logDirectoryName = "logs"

@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"github.com/dalmora-pay/retrace/client"
-	"github.com/dalmora-pay/retrace/internal/bytesize"
-	"github.com/dalmora-pay/retrace/internal/transport"
+	"github.com/dalmora-pay/retrace/internal/encoding/bytesize"
+	"github.com/dalmora-pay/retrace/internal/network/transport"
 )
 
 // A coordinator has an API port and a cluster port. An agent has a gRPC port and an HTTP port.

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/rawsocket"
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/rawsocket"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/dalmora-pay/retrace/internal/durable"
+	"github.com/dalmora-pay/retrace/internal/system/durable"
 )
 
 // pairing lets one of three replicas reboot while another is down (journal/replica-rejoin.md).

@@ -9,7 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/dalmora-pay/retrace/internal/peerrpc"
+	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
 )
 
 // ErrDataLossNotAccepted means that a group can be recovered only from a minority of its voters.

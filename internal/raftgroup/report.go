@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/peerrpc"
+	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 var (

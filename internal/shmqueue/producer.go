@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/rawsocket"
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/rawsocket"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (

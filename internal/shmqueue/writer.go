@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/prefetch"
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/prefetch"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 // maxUndrainedBytes is the fill of all subqueues together at which a doorbell is due, unless a quarter of the queue is

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const proposalTimeout = 5 * time.Second

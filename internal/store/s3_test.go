@@ -12,8 +12,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dalmora-pay/retrace/internal/localcluster/testserver"
 	"github.com/dalmora-pay/retrace/internal/store/s3"
-	"github.com/dalmora-pay/retrace/internal/testserver"
 )
 
 func TestS3Conformance(t *testing.T) {

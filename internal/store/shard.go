@@ -15,8 +15,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/dalmora-pay/retrace/internal/durable"
-	"github.com/dalmora-pay/retrace/internal/peerrpc"
+	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/erasure"
 	"github.com/dalmora-pay/retrace/internal/store/index"
@@ -24,7 +23,8 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/replicated"
 	"github.com/dalmora-pay/retrace/internal/store/s3"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/durable"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 // Replica is a member of a shard's Raft group.

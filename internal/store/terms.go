@@ -10,7 +10,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/table"
-	"github.com/dalmora-pay/retrace/internal/tuning/budget"
+	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
 )
 
 // ListTerms reads no further pack once it has maxListedTerms values, or has read maxListedPacks.

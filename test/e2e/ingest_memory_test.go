@@ -18,12 +18,12 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
-	"github.com/dalmora-pay/retrace/internal/bytesize"
+	"github.com/dalmora-pay/retrace/internal/encoding/bytesize"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpclient"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 	"github.com/dalmora-pay/retrace/internal/testutil"
-	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/sdk"
 )
 

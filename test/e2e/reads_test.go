@@ -19,7 +19,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
-	"github.com/dalmora-pay/retrace/internal/testserver/browser"
+	"github.com/dalmora-pay/retrace/internal/localcluster/testserver/browser"
 )
 
 const tenantHeaderKey = "http.request.header.x-tenant"

@@ -13,8 +13,8 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/testutil"
-	"github.com/dalmora-pay/retrace/internal/transport"
 )
 
 func TestClusterWithMutualTLSAndTokens(t *testing.T) {

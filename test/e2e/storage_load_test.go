@@ -21,8 +21,8 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 	"github.com/dalmora-pay/retrace/internal/testutil"
-	"github.com/dalmora-pay/retrace/internal/wait"
 	"github.com/dalmora-pay/retrace/sdk"
 )
 

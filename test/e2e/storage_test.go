@@ -19,8 +19,8 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/localcluster/testserver"
 	"github.com/dalmora-pay/retrace/internal/otlp"
-	"github.com/dalmora-pay/retrace/internal/testserver"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 

@@ -20,8 +20,8 @@ import (
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/model/version"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 	"github.com/dalmora-pay/retrace/internal/testutil"
-	"github.com/dalmora-pay/retrace/internal/wait"
 )
 
 // restartNodes stops all of nodes, starts them from binary, and waits until they are ready.

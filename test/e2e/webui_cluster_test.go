@@ -12,7 +12,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
-	"github.com/dalmora-pay/retrace/internal/testserver/browser"
+	"github.com/dalmora-pay/retrace/internal/localcluster/testserver/browser"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 

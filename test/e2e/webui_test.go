@@ -11,7 +11,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
-	"github.com/dalmora-pay/retrace/internal/testserver/browser"
+	"github.com/dalmora-pay/retrace/internal/localcluster/testserver/browser"
 )
 
 const rowNames = `[...document.querySelectorAll('.row:has(.service):not(.unmatched) .name')].map((name) => name.textContent).join()`

@@ -16,9 +16,9 @@ import (
 	"unsafe"
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
-	"github.com/dalmora-pay/retrace/internal/checksum"
-	"github.com/dalmora-pay/retrace/internal/codec"
-	"github.com/dalmora-pay/retrace/internal/prefetch"
+	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
+	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
 const (

@@ -3,7 +3,7 @@ package arena
 import (
 	"math/bits"
 
-	"github.com/dalmora-pay/retrace/internal/prefetch"
+	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
 const (

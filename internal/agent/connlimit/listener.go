@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
-	"github.com/dalmora-pay/retrace/internal/rawsocket"
+	"github.com/dalmora-pay/retrace/internal/system/rawsocket"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (

@@ -23,7 +23,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
-	"github.com/dalmora-pay/retrace/internal/prefetch"
+	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
 // RedactFunc returns a span and its source as they may be stored. The results must stay valid until the next call,

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dalmora-pay/retrace/internal/config"
+	"github.com/dalmora-pay/retrace/internal/cli/config"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
 )
 

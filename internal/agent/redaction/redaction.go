@@ -11,7 +11,7 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/agent/pattern"
-	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 

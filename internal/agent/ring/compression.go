@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/dalmora-pay/retrace/internal/compression"
+	"github.com/dalmora-pay/retrace/internal/encoding/compression"
 )
 
 // Compression selects when the ring compresses spans. It implements pflag.Value. It may change between restarts.

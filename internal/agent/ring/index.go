@@ -2,7 +2,7 @@ package ring
 
 import (
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/prefetch"
+	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
 // index is a hash table whose chains run through the records of a log, from newer to older. A chain ends at the

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
-	"github.com/dalmora-pay/retrace/internal/checksum"
+	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
 )
 
 const (

@@ -2,7 +2,7 @@ package ring
 
 import (
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/prefetch"
+	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
 // Each step of a lookup or of a walk along a trace is a cache miss that depends on the step before. The functions

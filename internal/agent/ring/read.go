@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
-	"github.com/dalmora-pay/retrace/internal/codec"
-	"github.com/dalmora-pay/retrace/internal/compression"
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
+	"github.com/dalmora-pay/retrace/internal/encoding/compression"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )

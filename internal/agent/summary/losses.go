@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
-	"github.com/dalmora-pay/retrace/internal/checksum"
+	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
 // shardStream is the volatile state of the host's exchange with one shard.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
 const (

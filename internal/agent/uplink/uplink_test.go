@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
 func TestOneConnectionPerNode(t *testing.T) {

@@ -22,11 +22,11 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
 	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/store"
-	"github.com/dalmora-pay/retrace/internal/wait"
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (

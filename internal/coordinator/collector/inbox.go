@@ -4,8 +4,8 @@ import (
 	"sync"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
-	"github.com/dalmora-pay/retrace/internal/wait"
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 // event is a message from an agent, or an action to run on the event loop.

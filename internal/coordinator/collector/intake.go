@@ -11,9 +11,9 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/pacing"
-	"github.com/dalmora-pay/retrace/internal/wait"
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/system/pacing"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/prefetch"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/settings"
-	"github.com/dalmora-pay/retrace/internal/wait"
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/system/prefetch"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (

@@ -1,6 +1,6 @@
 package collector
 
-import "github.com/dalmora-pay/retrace/internal/wire"
+import "github.com/dalmora-pay/retrace/internal/network/wire"
 
 // maxRetainedOutboxBytes is the capacity up to which each buffer of a host is reused.
 const maxRetainedOutboxBytes = 16 << 10

@@ -8,7 +8,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/prefetch"
+	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
 // InlineLength is the count of hosts for which a Trace allocates no memory.

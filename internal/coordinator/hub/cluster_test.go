@@ -3,7 +3,7 @@ package hub_test
 import (
 	"testing"
 
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/test/inprocess"
 )
 

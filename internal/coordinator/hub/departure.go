@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
 // departure is a committed membership.Departure as this node knows it.

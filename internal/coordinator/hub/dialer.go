@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
-	"github.com/dalmora-pay/retrace/internal/wait"
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const meanRedialDelay = 200 * time.Millisecond

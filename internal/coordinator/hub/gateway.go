@@ -3,7 +3,7 @@ package hub
 import (
 	"net/http"
 
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
 // gatewayStream is the link of another node to this one. It carries the sessions of that gateway's agents.

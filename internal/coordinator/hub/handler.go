@@ -3,7 +3,7 @@ package hub
 import (
 	"fmt"
 
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
 // Message is a message for a shard. Body aliases a frame that is never reused.

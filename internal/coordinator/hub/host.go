@@ -7,7 +7,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
 // responsiveTimeout is how long after its last heartbeat a connected agent counts as running.

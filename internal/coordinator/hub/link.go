@@ -6,10 +6,10 @@ import (
 	"net"
 	"sync"
 
-	"github.com/dalmora-pay/retrace/internal/codec"
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
-	"github.com/dalmora-pay/retrace/internal/pacing"
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/system/pacing"
 )
 
 const (

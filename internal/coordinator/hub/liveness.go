@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
-	"github.com/dalmora-pay/retrace/internal/pacing"
-	"github.com/dalmora-pay/retrace/internal/wait"
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/system/pacing"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (

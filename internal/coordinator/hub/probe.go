@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
 // prober measures the round trip of a link, with one probe in flight. A probe shares the connection with span data, and

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/settings"
-	"github.com/dalmora-pay/retrace/internal/wait"
-	"github.com/dalmora-pay/retrace/internal/wire"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 // routingInterval is the time over which changes of links coalesce into one Routing message.

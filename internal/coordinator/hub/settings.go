@@ -1,8 +1,8 @@
 package hub
 
 import (
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/settings"
-	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
 // encodedSettings holds the latest TypeSettings message.

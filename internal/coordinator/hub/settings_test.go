@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/settings"
-	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
 func TestAgentReceivesEachLaterRevisionOnce(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
+	"github.com/dalmora-pay/retrace/internal/network/transport"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/settings"
-	"github.com/dalmora-pay/retrace/internal/transport"
-	"github.com/dalmora-pay/retrace/internal/wire"
 )
 
 // stream is a connection that an agent or a gateway opened to this node.

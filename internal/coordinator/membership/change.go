@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const changeTimeout = 15 * time.Second

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/dalmora-pay/retrace/internal/durable"
-	"github.com/dalmora-pay/retrace/internal/filesystem"
+	"github.com/dalmora-pay/retrace/internal/system/durable"
+	"github.com/dalmora-pay/retrace/internal/system/filesystem"
 )
 
 const (

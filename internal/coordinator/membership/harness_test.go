@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
-	"github.com/dalmora-pay/retrace/internal/transport"
 )
 
 const testTimeout = 45 * time.Second

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/durable"
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/durable"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const replicaCheckInterval = 500 * time.Millisecond

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/prefetch"
+	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
 // PrefetchBatchLength is the count of events whose state fits in the CPU's first cache levels together.

@@ -4,7 +4,7 @@ import (
 	"hash/maphash"
 
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/prefetch"
+	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
 const minTableLength = 4096

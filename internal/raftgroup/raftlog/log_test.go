@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/dalmora-pay/retrace/internal/checksum"
+	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
 )
 
 const testReplicaID = 7

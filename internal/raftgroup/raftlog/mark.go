@@ -7,7 +7,7 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/dalmora-pay/retrace/internal/checksum"
+	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 // Clock follows the local monotonic clock, so a step of the wall clock during a run does not change the schedule.

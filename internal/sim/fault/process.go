@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/localcluster"
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (

@@ -3,8 +3,8 @@ package generator
 import (
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/prefetch"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
+	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 	"github.com/dalmora-pay/retrace/sdk"
 )
 

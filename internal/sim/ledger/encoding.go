@@ -8,7 +8,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 )
 
 // Encode returns the recorded answers for MergeEncoded on another machine of the run: a zstd frame with, in key order,

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 )
 
 // Extent is the byte range [Start, End) of a pack or a fragment.

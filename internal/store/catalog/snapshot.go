@@ -3,7 +3,7 @@ package catalog
 import (
 	"fmt"
 
-	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 )
 
 // Encode returns a snapshot of the catalog.

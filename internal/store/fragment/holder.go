@@ -12,10 +12,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/checksum"
-	"github.com/dalmora-pay/retrace/internal/peerrpc"
+	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
+	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
+	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
-	"github.com/dalmora-pay/retrace/internal/transport"
 )
 
 const callTimeout = time.Minute

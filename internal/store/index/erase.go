@@ -5,9 +5,9 @@ import (
 	"os"
 	"slices"
 
-	"github.com/dalmora-pay/retrace/internal/durable"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/table"
+	"github.com/dalmora-pay/retrace/internal/system/durable"
 )
 
 // EraseRows removes the rows and the terms of pack.Erased from the table file of a pack. Only the writer calls it.

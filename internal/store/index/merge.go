@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 // mergeRatio sets the merge policy: a run is merged with all newer ones once they hold mergeRatio times its entries.

@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
-	"github.com/dalmora-pay/retrace/internal/transport"
 )
 
 // On a write stream the sender writes one message, and the receiver answers with one of these bytes. Unlike an HTTP

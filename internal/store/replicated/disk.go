@@ -11,10 +11,10 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/dalmora-pay/retrace/internal/durable"
-	"github.com/dalmora-pay/retrace/internal/filesystem"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/system/durable"
+	"github.com/dalmora-pay/retrace/internal/system/filesystem"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/durable"
-	"github.com/dalmora-pay/retrace/internal/filesystem"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/system/durable"
+	"github.com/dalmora-pay/retrace/internal/system/filesystem"
 )
 
 // ErasePages applies Pack.Erased to the local pack files, and reports whether none is left. A pack that is being

@@ -16,11 +16,11 @@ import (
 	"weak"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 	"github.com/dalmora-pay/retrace/internal/testutil"
-	"github.com/dalmora-pay/retrace/internal/transport"
 )
 
 func openTestBackend(t *testing.T, replicas ...peer.Replica) *Backend {

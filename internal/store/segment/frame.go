@@ -3,9 +3,9 @@ package segment
 import (
 	"fmt"
 
-	"github.com/dalmora-pay/retrace/internal/checksum"
-	"github.com/dalmora-pay/retrace/internal/codec"
-	"github.com/dalmora-pay/retrace/internal/compression"
+	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
+	"github.com/dalmora-pay/retrace/internal/encoding/compression"
 )
 
 // A frame is an encoding byte, a record in that encoding, and a checksum.

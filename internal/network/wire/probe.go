@@ -3,7 +3,7 @@ package wire
 import (
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 )
 
 // TypeProbe measures the round trip of a link: the node that accepted the link answers at once with a TypeProbe.

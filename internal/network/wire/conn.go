@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/dalmora-pay/retrace/internal/pacing"
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/pacing"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (

@@ -3,7 +3,7 @@ package fieldcodec
 import (
 	"bytes"
 
-	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 )
 
 // dictionary holds attribute keys and scope names of OpenTelemetry's semantic conventions and instrumentations, and

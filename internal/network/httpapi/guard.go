@@ -9,9 +9,9 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/dalmora-pay/retrace/internal/filesystem/reload"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/transport"
+	"github.com/dalmora-pay/retrace/internal/network/transport"
+	"github.com/dalmora-pay/retrace/internal/system/filesystem/reload"
 )
 
 // ErrUnauthenticated says that a request has no known token. Other errors of Guard.Authorize mean a missing scope.

@@ -17,7 +17,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/dalmora-pay/retrace/internal/filesystem/reload"
+	"github.com/dalmora-pay/retrace/internal/system/filesystem/reload"
 )
 
 // credentials is one valid content of a credentials directory.

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/dalmora-pay/retrace/internal/codec"
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 )
 
 // Text of lower-case hexadecimal digits and at most one other character, the separator, is packed at two characters per

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/pacing"
+	"github.com/dalmora-pay/retrace/internal/system/pacing"
 )
 
 // runWithPair runs test on a simulated clock with both ends of an unbuffered connection.

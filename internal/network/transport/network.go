@@ -19,8 +19,8 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
-	"github.com/dalmora-pay/retrace/internal/filesystem/reload"
-	"github.com/dalmora-pay/retrace/internal/rawsocket"
+	"github.com/dalmora-pay/retrace/internal/system/filesystem/reload"
+	"github.com/dalmora-pay/retrace/internal/system/rawsocket"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/wait"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 // hedgeInterval is the period of further connection attempts while the first one has no answer.
