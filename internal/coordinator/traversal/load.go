@@ -72,8 +72,10 @@ func (e *Engine) restoreTrace(t *trace, stored *manifest.Manifest, revision *mod
 		t.origins = append(t.origins, origin{name: part.Name, hasRecords: !isStored && (part.SummaryTag != 0 || t.members[index].isMatched)})
 	}
 	e.detachCollection(t)
+	formerExceptions := listFormerExceptions(e.tracker, stored, revision.Shared)
+	e.verifier.convertClock(&stored.Facts, formerExceptions, time.UnixMicro(revision.Header.AcceptedAtUnixMicro))
 	e.restoreCollection(t, stored, &revision.Header)
-	t.hasStructure, t.parked = false, nil
+	t.hasStructure, t.parked, t.formerExceptions = false, nil, formerExceptions
 	for index := range t.members {
 		if t.members[index].isUnanswered || t.evidence.Parts[index].Flags&manifest.HostRunning != 0 {
 			e.finder.requestState(t, index)
@@ -84,7 +86,7 @@ func (e *Engine) restoreTrace(t *trace, stored *manifest.Manifest, revision *mod
 	for _, trigger := range pendingTriggers {
 		t.triggers = model.MergeTrigger(t.triggers, trigger)
 	}
-	e.verifier.restorePeriod(t, stored, revision.Shared)
+	e.verifier.restorePeriod(t, stored)
 }
 
 // restoreCollection gives a trace with no collection one that has the records of stored. It sends nothing.

@@ -9,7 +9,7 @@ import (
 )
 
 // restorePeriod continues from the facts of a stored revision.
-func (v *verifier) restorePeriod(t *trace, stored *manifest.Manifest, shared []byte) {
+func (v *verifier) restorePeriod(t *trace, stored *manifest.Manifest) {
 	t.isVerified = stored.Status == model.StatusComplete
 	t.wasFinished = stored.Status != model.StatusCollecting || stored.Progress.Flags&manifest.TraceFinished != 0
 	if !t.isVerified && !t.isNamed {
@@ -21,20 +21,22 @@ func (v *verifier) restorePeriod(t *trace, stored *manifest.Manifest, shared []b
 			t.facts.TriggeredAt = stored.Facts.TriggeredAt
 		}
 	}
-	t.formerExceptions = listFormerExceptions(v.tracker, stored, shared)
-	if stored.Facts.TriggeredAt > v.now+finishTimeout { // The revision comes from the backup of an older cluster.
-		age := min(max(v.GetWallTime().Sub(time.UnixMicro(t.acceptedAtUnixMicro)), 0), model.UnlimitedAge)
-		t.shiftPeriod(v.now - age - stored.Facts.TriggeredAt)
-	}
 }
 
-// shiftPeriod converts the restored times of a trace from the clock of another cluster.
-func (t *trace) shiftPeriod(offset time.Duration) {
-	shiftTime := func(value time.Duration) time.Duration { return max(value+offset, -manifest.MaxTime) }
-	t.facts.Start, t.facts.End, t.facts.TriggeredAt = shiftTime(t.facts.Start), shiftTime(t.facts.End), t.fedAt
-	for index := range t.formerExceptions {
-		former := &t.formerExceptions[index]
-		former.From, former.To, former.AcknowledgedAt = shiftTime(former.From), shiftTime(former.To), shiftTime(former.AcknowledgedAt)
+// convertClock shifts the times of a revision that was restored from the backup of an older cluster.
+func (v *verifier) convertClock(facts *manifest.Facts, exceptions []manifest.Exception, acceptedAt time.Time) {
+	if facts.TriggeredAt <= v.now+finishTimeout {
+		return
+	}
+	offset := v.now - min(max(v.GetWallTime().Sub(acceptedAt), 0), model.UnlimitedAge) - facts.TriggeredAt
+	shiftTimes := func(values ...*time.Duration) {
+		for _, value := range values {
+			*value = max(*value+offset, -manifest.MaxTime)
+		}
+	}
+	shiftTimes(&facts.Start, &facts.End, &facts.TriggeredAt)
+	for index := range exceptions {
+		shiftTimes(&exceptions[index].From, &exceptions[index].To, &exceptions[index].AcknowledgedAt)
 	}
 }
 
