@@ -22,6 +22,9 @@ const (
 	maxTriggersPerProposal = 8192
 )
 
+// proposalPhase is the same for all shards of a process, so that their Raft messages share writes and wake-ups.
+var proposalPhase = rand.N(pacing.Period)
+
 // waiter is the recipient of a trigger's outcome: an agent's session, a channel, or nobody.
 type waiter struct {
 	session   *hub.Session
@@ -201,7 +204,7 @@ func (in *intake) appendLocked(id model.TraceID, trigger model.Trigger, recipien
 }
 
 func (in *intake) runProposer(ctx context.Context) {
-	pacer := pacing.Pacer{BusyPerSecond: busyTriggersPerSecond, Phase: rand.N(pacing.Period)}
+	pacer := pacing.Pacer{BusyPerSecond: busyTriggersPerSecond, Phase: proposalPhase}
 	for wait.ForChannel(ctx, in.wake) && wait.Sleep(ctx, pacer.GetDelay(time.Now())) {
 		pacer.BusyPerSecond = busyTriggersPerSecond / float64(max(in.options.LeaderCount.Load(), 2))
 		in.admission.Lock()
