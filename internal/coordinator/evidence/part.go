@@ -125,7 +125,8 @@ func (t *Trace) AddReport(partIndex int, incarnation uint64, report *model.Repor
 		part.Flags |= manifest.HostUndelivered
 	}
 	// A lost span may have been the only record that showed how long the input waited for the agent.
-	if report.EvictedSpanCount == 0 && report.Flags&model.ReportSpansDropped == 0 {
+	// Such a report dates no part, but it can show that a dated one started earlier.
+	if part.startedAt != manifest.MaxTime || report.EvictedSpanCount == 0 && report.Flags&model.ReportSpansDropped == 0 {
 		part.startedAt = min(part.startedAt, readAt-report.TraceAge)
 	}
 	t.flags &^= manifest.TraceClosed

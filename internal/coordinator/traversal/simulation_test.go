@@ -33,7 +33,7 @@ func TestSimulation(t *testing.T) {
 }
 
 func TestSchedulesThatFoundBugs(t *testing.T) {
-	for _, seed := range []uint64{1000013, 5002140, 10000370, 16000099, 100602174, 101526961, 101949524, 102970893, 103186273, 104284688} {
+	for _, seed := range []uint64{1000013, 5002140, 10000370, 16000099, 100602174, 101526961, 101949524, 102970893, 103186273, 104284688, 202004488} {
 		requireNoViolation(t, seed)
 	}
 }
