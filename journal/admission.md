@@ -55,4 +55,8 @@ the intake from 4% to 3% of the profile). Both were measured together, alternate
 | 432 | 13,370 | 15,352 | 19,538 | 79% |
 | 433 | 13,177 | 18,055 | 21,252 | 85% |
 
-Refusing at the agent, from a rate that the leader grants, was not built.
+## Grants
+
+The leader still read and answered every refused trigger. A shard that refuses a name now puts a rate for it into the trigger feed.
+Agents refuse the excess themselves and report the counts in their acks. Its gain by itself was not measured;
+[release-comparison.md](release-comparison.md) compares whole releases.

@@ -66,3 +66,18 @@ of the time, and probably waits for the rest. Peaks of 17 s at 201,000/s, at `79
 
 Twelve shards took about 1.4 more coordinator cores, at a tenth more goodput, and their runs also had less stolen time. The
 default stays 6, because `full-size-traces.yaml` has no CPU to spare. It was not run with 12.
+
+## The cost of 24 shards on three nodes
+
+Each shard had its own 40 ms between segments and its own phase for proposals. `storm.yaml` with 32 hosts at 28,400/s for 16 s, on five
+machines with 8 cores, took these CPU seconds in the coordinators:
+
+| Build | Median | Range |
+|---|---|---|
+| `a31326f`, 6 shards | 44.3 | 42.4 to 47.3 |
+| 6 shards | 50.8 | 44.7 to 54.6 |
+| 24 shards | 67.7 | 65.7 to 72.5 |
+| 24 shards, with 20 ms between segments for each shard that the node leads (kept) | 64.1 | 61.2 to 67.4 |
+
+The guess that segments were most of the cost was wrong. One phase for all proposals of a node was kept too, but not measured alone.
+A default of 12 shards passed 170,000/s with 16% less CPU than 24 in one pair of runs, but leaves half of 24 coordinators idle.
