@@ -133,6 +133,25 @@ func TestWritesAndReadsAvoidPausedAndFullNodes(t *testing.T) {
 	cluster.waitForIntactFragments()
 }
 
+func TestReadOfDamagedFragmentWaitsForSlowParity(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, Config{}, useSmallBlobs)
+	revisions := newTraceGenerator(largeBlockBytes).generateTraces(1)
+	cluster.storeSegments(1, revisions...)
+	blob := cluster.getLeaderShard().getCatalog().ListBlobs()[0]
+	damaged, slow := cluster.findHolder(blob, 0), cluster.findHolder(blob, blob.DataCount)
+	corruptFile(t, damaged.listFiles(fragmentPattern)[0], 0.4)
+	slow.pause.Lock()
+	time.AfterFunc(2*time.Second, slow.pause.Unlock) // Longer than the hedge timeout.
+	actual, err := damaged.shard.Lookup(t.Context(), listTraceIDs(revisions), true)
+	require.NoError(t, err)
+	require.Equal(t, revisions, actual[0])
+}
+
+func (c *testCluster) findHolder(blob catalog.Blob, fragmentIndex int) *testReplica {
+	return c.nodes[slices.IndexFunc(c.nodes, func(r *testReplica) bool { return r.name == blob.Fragments[fragmentIndex].Node })]
+}
+
 func TestDamagedFragmentIsRebuilt(t *testing.T) {
 	t.Parallel()
 	damages := map[string]func(*testing.T, string){
@@ -157,7 +176,7 @@ func TestDamagedFragmentIsRebuilt(t *testing.T) {
 				// The first fragment has data whatever the code is.
 				blobs := cluster.getLeaderShard().getCatalog().ListBlobs()
 				blob := blobs[len(blobs)-1]
-				replica := cluster.nodes[slices.IndexFunc(cluster.nodes, func(r *testReplica) bool { return r.name == blob.Fragments[0].Node })]
+				replica := cluster.findHolder(blob, 0)
 				damages[name](t, replica.listFiles("fragments/*/" + fragment.NewKey(0, &blob, 0).String())[0])
 				switch detection {
 				case "read":

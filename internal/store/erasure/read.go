@@ -88,10 +88,11 @@ func (s *Shard) ReadPayloads(ctx context.Context, state *catalog.Catalog, pages 
 	for _, name := range s.cluster.listUnresponsive(now) {
 		reader.failures[name] = errSlowWrite
 	}
-	if reads = reader.readAvailable(ctx, reads); len(reads) > 0 && len(reader.failures) > 0 {
+	reads = reader.readAvailable(ctx, reads)
+	reader.stallTimeout = peer.GetTransferTimeout(0) // The remaining reads may have no alternative to a slow node.
+	if len(reads) > 0 && len(reader.failures) > 0 {
 		s.cluster.updateMembers()
 		clear(reader.failures)
-		reader.stallTimeout = peer.GetTransferTimeout(0)
 		reads = reader.readAvailable(ctx, reads)
 	}
 	for _, read := range reads {
