@@ -22,6 +22,8 @@ const (
 	// minBodyBytes is all that a request holds until it has sent that much, so stalled clients displace no others.
 	minBodyBytes = 16 << 10
 	growthFactor = 2
+	// minPoolBytes keeps batches of about 1 MB out of mappings, whatever the buffer size.
+	minPoolBytes = 4 << 20
 	// mappingStepBytes is the unit in which a mapping is charged to the budget. The first step is never refused, so
 	// batches of usual size are accepted whatever else holds the memory.
 	mappingStepBytes = 512 << 10
@@ -53,11 +55,11 @@ type requestMemory struct {
 }
 
 func newRequestMemory(bufferBytes int64, budget *memlimit.Budget) *requestMemory {
-	pooledBytes := min(max(bufferBytes/60, 4<<20), 16<<20)
+	pooledBytes := min(max(bufferBytes/60, minPoolBytes), 16<<20)
 	return &requestMemory{
 		budget:          budget,
 		maxRequestBytes: int(min(bufferBytes/4+2_200_000, bufferBytes/10+11_000_000, MaxRequestBytes)),
-		maxPooledBytes:  int(max(pooledBytes/4, 2<<20)),
+		maxPooledBytes:  int(max(pooledBytes/4, minPoolBytes/2)),
 		windowBytes:     int(min(max(bufferBytes/768, 64<<10), 2<<20)),
 		pooledBytes:     semaphore.NewWeighted(pooledBytes),
 		waitingBytes:    semaphore.NewWeighted(max(bufferBytes/24, 4<<20)),

@@ -195,7 +195,8 @@ func TestStalledLargeRequestDelaysOnlyLargeRequests(t *testing.T) {
 	sink := new(recordingSink)
 	receiver := New(sink, getTestKey, 8*bytesize.MB, memlimit.NewBudget(0), prometheus.NewRegistry())
 	small := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 512)...)
-	large := bytes.Repeat(small, 8)
+	repeatCount := receiver.memory.maxPooledBytes/len(small) + 2
+	large := bytes.Repeat(small, repeatCount)
 	exportBody := func(ctx context.Context, reader io.Reader) error {
 		_, err := receiver.ingestRequest(ctx, payload{reader: reader, length: -1})
 		return err
@@ -210,10 +211,10 @@ func TestStalledLargeRequestDelaysOnlyLargeRequests(t *testing.T) {
 		t.Errorf("expected errBusy and a loss, actual %v and %+v", err, sink.effects)
 	}
 	err := errors.Join(exportBody(t.Context(), bytes.NewReader(small)), writer.Close(), <-stalledResult, exportBody(t.Context(), bytes.NewReader(large)))
-	if expected := 17 * 512; err != nil || sink.SpanCount != expected {
+	if expected := (2*repeatCount + 1) * 512; err != nil || sink.SpanCount != expected {
 		t.Errorf("expected %d spans, actual %d and error %v", expected, sink.SpanCount, err)
 	}
-	if !receiver.memory.pooledBytes.TryAcquire(4 * int64(receiver.memory.maxPooledBytes)) {
+	if !receiver.memory.pooledBytes.TryAcquire(minPoolBytes) {
 		t.Error("finished requests still hold memory")
 	}
 }
