@@ -88,15 +88,7 @@ func TestUpgradeFromTheReleaseKeepsTracesPinsAndServices(t *testing.T) {
 	pendingID := fleet.killCoordinatorsDuringRequest(t)
 	bufferedID := fleet.callFront(t, "call="+fleet.backURL)
 
-	nodes := slices.Concat(fleet.Coordinators, fleet.Agents)
-	for _, node := range nodes {
-		node.Stop()
-	}
-	for _, node := range nodes {
-		node.Command[0] = retraceBinary
-		require.NoError(t, node.Start())
-	}
-	require.NoError(t, localcluster.WaitUntilReady(newWaitContext(t), nodes...))
+	restartNodes(t, retraceBinary, slices.Concat(fleet.Coordinators, fleet.Agents)...)
 
 	for _, expected := range []*client.Trace{exact, inferred} {
 		actual := waitForTrace(t, fleet.Coordinators[1], expected.TraceID)

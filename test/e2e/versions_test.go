@@ -43,8 +43,8 @@ func buildNextRelease(t *testing.T) (binary string) {
 	for file, edit := range map[string][2]string{
 		"model/version/version.go": {fmt.Sprint("Newest = ", version.Newest), fmt.Sprint("Newest = ", version.Newest+1)},
 		"model/host.go":            {"type HostInfo struct {", "type HostInfo struct {\nRack string"},
-		"wire/routing.go":          {"appendJSONMessage(dst, TypeRouting", "appendJSONMessage(appendJSONMessage(dst, 200, nil), TypeRouting"},
-		"wire/session.go":          {"appendJSONMessage(dst, TypeHello, hello)", "appendJSONMessage(appendJSONMessage(dst, TypeHello, hello), 201, nil)"},
+		"network/wire/routing.go":  {"appendJSONMessage(dst, TypeRouting", "appendJSONMessage(appendJSONMessage(dst, 200, nil), TypeRouting"},
+		"network/wire/session.go":  {"appendJSONMessage(dst, TypeHello, hello)", "appendJSONMessage(appendJSONMessage(dst, TypeHello, hello), 201, nil)"},
 	} {
 		path, err := filepath.Abs(filepath.Join("../../internal", file))
 		require.NoError(t, err)
