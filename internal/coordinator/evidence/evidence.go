@@ -81,7 +81,7 @@ func (t *Trace) FindPart(key model.HostKey) int { return t.partIndex.findKey(uin
 // AddPart appends an empty part for a host that has none.
 func (t *Trace) AddPart(key model.HostKey, name string) int {
 	t.partIndex.addKey(uint64(key))
-	t.Parts = append(t.Parts, Part{Host: manifest.Host{Name: name}, Key: key, startedAt: manifest.MaxTime})
+	t.Parts = append(t.Parts, Part{Host: manifest.Host{Name: name}, Key: key, startedAt: manifest.MaxTime, pinStartedAt: manifest.MaxTime})
 	return len(t.Parts) - 1
 }
 

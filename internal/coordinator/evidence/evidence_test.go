@@ -70,7 +70,7 @@ func (f *fixture) deliverReport(host string, report model.Report, spans ...*trac
 	for _, span := range spans {
 		encoder.AddSpan(otlptest.NewSource(host), otlptest.Marshal(span))
 	}
-	f.scanner.ScanBlocks(f.Trace, index, encoder.AppendBlock(nil))
+	f.scanner.ScanBlocks(f.Trace, index, encoder.AppendBlock(nil), true)
 	f.Parts[index].AccountForSpans(true)
 	return hasChanged
 }
@@ -255,4 +255,24 @@ func TestWideRequestHasAGapUntilItsLastVisit(t *testing.T) {
 		f.deliverReport(fmt.Sprint("host-", call.ID), model.Report{Visits: []model.Visit{{CallID: call.ID, Caller: keyA}}})
 	}
 	require.Empty(t, f.formatMissing())
+}
+
+func TestRootInALaterPinDatesTheRequest(t *testing.T) {
+	for name, test := range map[string]struct {
+		evictedSpanCount uint32
+		expectedStart    time.Duration
+	}{
+		"only the stored span is omitted": {1, reportTime - 7*time.Second},
+		"another span is lost":            {2, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture()
+			f.deliverReport("a", model.Report{Flags: model.ReportHintSpans, TraceAge: time.Second}, newSpan(2, 1, kindInternal))
+			f.storeAndRestore(t)
+			report := model.Report{Flags: model.ReportHintSpans, TraceAge: 7 * time.Second, SeenSpanCount: test.evictedSpanCount, EvictedSpanCount: test.evictedSpanCount}
+			f.deliverReport("a", report, newSpan(1, 0, kindServer))
+			stored, _ := f.storeAndRestore(t)
+			require.Equal(t, test.expectedStart, stored.Facts.Start)
+		})
+	}
 }

@@ -26,6 +26,8 @@ type Part struct {
 	// seenSpanCount is the count of spans in the host's last report. AccountedSpanCount reaches it with the last data.
 	seenSpanCount uint32
 	startedAt     time.Duration // No later than the host's earliest activity, or manifest.MaxTime.
+	// pinStartedAt is like startedAt, but may ignore the spans of earlier revisions, which a later pin omits.
+	pinStartedAt time.Duration
 
 	// wasWhole says that a report of the current summary had every record up to then.
 	wasWhole         bool
@@ -126,9 +128,13 @@ func (t *Trace) AddReport(partIndex int, incarnation uint64, report *model.Repor
 	}
 	// A lost span may have been the only record that showed how long the input waited for the agent.
 	// Such a report dates no part, but it can show that a dated one started earlier.
-	if part.startedAt != manifest.MaxTime || report.EvictedSpanCount == 0 && report.Flags&model.ReportSpansDropped == 0 {
-		part.startedAt = min(part.startedAt, readAt-report.TraceAge)
+	updateStart := func(startedAt *time.Duration, lostSpanCount uint32) {
+		if *startedAt != manifest.MaxTime || lostSpanCount == 0 && report.Flags&model.ReportSpansDropped == 0 {
+			*startedAt = min(*startedAt, readAt-report.TraceAge)
+		}
 	}
+	updateStart(&part.startedAt, report.EvictedSpanCount)
+	updateStart(&part.pinStartedAt, part.EvictedSpanCount)
 	t.flags &^= manifest.TraceClosed
 	t.hasMessage = t.hasMessage || report.Flags&model.ReportProducerSpan != 0
 	t.addSearchFields(partIndex, report)
@@ -217,7 +223,7 @@ func (t *Trace) addBreadcrumbs(part *Part, report *model.Report) {
 		t.hasMessage = t.hasMessage || visit.Flags&model.VisitMessage != 0
 		switch {
 		case visit.Flags&model.VisitRoot != 0:
-			t.addRoot(part)
+			t.addRoot(part, true)
 		case visit.CallID != 0:
 			if visit.Flags&model.VisitRemoteParent != 0 || t.FindPart(visit.Caller) < 0 { // The caller may be outside the fleet.
 				visit.Caller = 0
@@ -235,9 +241,14 @@ func (t *Trace) addBreadcrumbs(part *Part, report *model.Report) {
 	part.VisitCount, part.CallCount = uint32(len(report.Visits)), uint32(len(report.Calls))
 }
 
-func (t *Trace) addRoot(part *Part) {
+// addRoot dates the request. isPinned says that the root's record came from a pin, not from a stored revision.
+func (t *Trace) addRoot(part *Part, isPinned bool) {
+	startedAt := part.startedAt
+	if isPinned && t.flags&manifest.TraceRootFound == 0 {
+		startedAt = min(startedAt, part.pinStartedAt)
+	}
 	t.flags |= manifest.TraceRootFound
-	if part.startedAt != manifest.MaxTime && (t.flags&manifest.TraceStartKnown == 0 || part.startedAt < t.startedAt) {
-		t.startedAt, t.flags = part.startedAt, t.flags|manifest.TraceStartKnown
+	if startedAt != manifest.MaxTime && (t.flags&manifest.TraceStartKnown == 0 || startedAt < t.startedAt) {
+		t.startedAt, t.flags = startedAt, t.flags|manifest.TraceStartKnown
 	}
 }

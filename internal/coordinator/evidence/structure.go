@@ -79,13 +79,13 @@ type Scanner struct {
 	search  gapSearch
 }
 
-// ScanBlocks adds the spans in blocks to the trace's Structure.
-func (s *Scanner) ScanBlocks(t *Trace, partIndex int, blocks []byte) {
+// ScanBlocks adds the spans in blocks to the trace's Structure. isPinned is false for the blocks of a stored revision.
+func (s *Scanner) ScanBlocks(t *Trace, partIndex int, blocks []byte, isPinned bool) {
 	err := s.decoder.ForEachSpan(blocks, func(source *otlp.Source, span []byte) error {
 		var fields otlp.SpanFields
 		err := otlp.ScanSpan(span, &fields)
 		if err == nil {
-			s.addLink(t, partIndex, source, span, &fields)
+			s.addLink(t, partIndex, source, span, &fields, isPinned)
 		}
 		return err
 	})
@@ -94,12 +94,12 @@ func (s *Scanner) ScanBlocks(t *Trace, partIndex int, blocks []byte) {
 	}
 }
 
-func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []byte, fields *otlp.SpanFields) {
+func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []byte, fields *otlp.SpanFields, isPinned bool) {
 	part, structure := &t.Parts[partIndex], &t.Structure
 	link := spanLink{id: binary.BigEndian.Uint64(fields.SpanID[:]), partIndex: int32(partIndex), textOffset: uint32(len(structure.text))}
 	link.digest = uint32(xxh3.Hash(span))
 	if fields.IsRoot() {
-		t.addRoot(part)
+		t.addRoot(part, isPinned)
 	} else {
 		link.parent = binary.BigEndian.Uint64(fields.ParentSpanID[:])
 		link.flags = s.classifyParent(t, part, source, fields)

@@ -72,7 +72,7 @@ func (v *verifier) scanChunks(t *trace) {
 	}
 	prefetchChunks(t.chunks[t.scannedCount:])
 	for ; t.scannedCount < len(t.chunks); t.scannedCount++ {
-		v.scanner.ScanBlocks(&t.evidence, t.chunks[t.scannedCount].memberIndex, t.chunks[t.scannedCount].blocks)
+		v.scanner.ScanBlocks(&t.evidence, t.chunks[t.scannedCount].memberIndex, t.chunks[t.scannedCount].blocks, true)
 	}
 }
 
