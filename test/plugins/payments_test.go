@@ -163,6 +163,7 @@ func (d *deployment) checkRollingUpgrade(t *testing.T) {
 func (d *deployment) checkScaleIn(t *testing.T) {
 	service := d.Services["risk"]
 	oldAgent := service.Agent
+	lateTriggerID := d.requirePayment(t, "", http.StatusOK)
 	earlierID := d.requirePayment(t, "", http.StatusOK)
 	oldAgent.Terminate()
 	service.Process.Stop() // After SIGTERM, gunicorn would wait for nginx's idle connections until the agent has left.
@@ -170,7 +171,15 @@ func (d *deployment) checkScaleIn(t *testing.T) {
 	service.Agent = d.cluster.Agents[len(stack.ServiceNames)]
 	require.NoError(t, d.StartService(t.Context(), service))
 	<-oldAgent.Exited()
+	d.triggerTrace(t, lateTriggerID)
 
+	d.waitForTrace(t, lateTriggerID, func(trace *client.Trace) error {
+		require.Equal(t, client.StatusIncomplete, trace.Status)
+		require.True(t, slices.ContainsFunc(trace.Missing, func(entry client.Missing) bool {
+			return entry.Host == "risk" && entry.Reason == "unreachable"
+		}), "expected the departed host, actual %+v", trace.Missing)
+		return nil
+	})
 	d.waitForCompleteTrace(t, earlierID, "exact", paymentSpanCounts)
 	spanCounts := maps.Clone(paymentSpanCounts)
 	spanCounts[spareHost] = spanCounts["risk"]
