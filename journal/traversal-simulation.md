@@ -48,7 +48,7 @@ About 8 million further schedules found nine failing seeds. With `-fault-limit` 
 The last four rows all concern traces that were already `incomplete`. Each further few million schedules have found another such case,
 so more probably remain.
 
-Seed 73028642 still fails. A proxy repeats a call on a member that has answered, just as the last known visit ends, and that member's update
+Seed 73028642 failed at `a31326f`. A proxy repeats a call on a member that has answered, just as the last known visit ends, and that member's update
 is lost with no reconnection. The trace is `complete` 22 ms before the span is written, and gains it in a revision. `docs/completeness.md` states
 that limit, and the oracle does not allow it. A real connection delivers the update before the broadcast reply, or reconnects. Removing the case
 would double the pins of every trace with a proxy.
@@ -66,3 +66,18 @@ Each row is one edit to the engine, run against 3,000 schedules and the six scri
 | Ignore loss intervals | 67 | 95 | 1 |
 | Ignore loaded revisions | 499 | 1 | 4 |
 | Send a final release for unfetched data | 1 | 1,767 | 0; a script for it was then added |
+
+## With the trigger feed
+
+The sections above describe the engine of `a31326f`. The simulation was rewritten with the [status rule](status-and-feed.md), so its seeds
+changed, and the schedule of seed 73028642 is a named test. It now generates client spans, remote parents, unrecorded calls, queue delays,
+departures and dead hosts. Its oracle also rejects a host that is listed without a cause. A schedule takes about 3 ms.
+
+| Run of 5.1 million schedules | Result |
+|---|---|
+| First | 60 of 64 workers failed, from three bugs |
+| Second | Three failures: a repeated trigger could start a second series of revisions, and the oracle was wrong once |
+| Third, at `eabda88` | One failure, seed 202004488. A fix for late roots ignored the age in any report with evicted spans. A root's host then kept a start that was too late, and an overwrite before that start went unreported. |
+
+A model that had not written the oracle's changes checked them, and tightened one. Each of 26 mutants of `manifest/status.go` fails a test.
+The simulation omits clock corrections, full arenas and declarations, which have scripted tests only.
