@@ -217,5 +217,5 @@ func (n *coordinator) sendRequests(hostName string, shard int, id model.TraceID)
 	if host := n.findHost(hostName); host != nil {
 		host.Send(wire.Paced, wire.AppendPinRequest(nil, &model.PinRequest{TraceID: id, TriggerIndex: 1}))
 	}
-	n.Broadcast(wire.AppendFeed(nil, &model.Feed{Shard: uint32(shard), Keys: model.FeedKeys{}.Append(id.FeedKey())}))
+	n.Broadcast(wire.Paced, wire.AppendFeed(nil, &model.Feed{Shard: uint32(shard), Keys: model.FeedKeys{}.Append(id.FeedKey())}))
 }

@@ -61,7 +61,12 @@ type Backlog struct {
 	MemoryLoad float64
 	// SchedulingDelay is the time for which this measurement was overdue.
 	SchedulingDelay time.Duration
+	// LeaderCount is the number of shards that the node leads.
+	LeaderCount int
 }
+
+// getFixedShare scales the fixed allowances, so that a node has those of at most two shards.
+func (b *Backlog) getFixedShare() float64 { return 2 / float64(max(b.LeaderCount, 2)) }
 
 // Controller holds the admission state of one shard replica. A follower reports commits to it too, so that it knows
 // the shard's throughput when it becomes the leader.
@@ -172,20 +177,20 @@ func (c *Controller) StartTerm(now time.Duration, pendingCount int) {
 func (c *Controller) resetBacklog(now time.Duration, backlog Backlog) {
 	c.backlog = backlog
 	c.updateTraceLimit(now)
-	c.byteLimit = initialBacklogBytes + c.byteRate.getPeakPerSecond(now)*targetDelay.Seconds()
+	c.byteLimit = initialBacklogBytes*backlog.getFixedShare() + c.byteRate.getPeakPerSecond(now)*targetDelay.Seconds()
 	c.updateGrants(now)
 	c.shares.decayUntil(now)
 }
 
 func (c *Controller) updateTraceLimit(now time.Duration) {
 	perSecond := max(c.traceRate.getMeanPerSecond(now), c.storedRate.getMeanPerSecond(now))
-	target := minBacklogTraces + perSecond*(targetQueueDelay.Seconds()+2*c.latency.seconds)
+	target := minBacklogTraces*c.backlog.getFixedShare() + perSecond*(targetQueueDelay.Seconds()+2*c.latency.seconds)
 	if step, traces := (now-c.updatedAt).Seconds()/burstDuration.Seconds(), float64(c.backlog.Traces); traces > target {
 		c.usedBurstShare = min(c.usedBurstShare+step, 1)
 	} else if traces < target/2 {
 		c.usedBurstShare = max(c.usedBurstShare-step, 0)
 	}
-	burst := initialBacklogTraces - minBacklogTraces + c.traceRate.getPeakPerSecond(now)*burstDelay.Seconds()
+	burst := (initialBacklogTraces-minBacklogTraces)*c.backlog.getFixedShare() + c.traceRate.getPeakPerSecond(now)*burstDelay.Seconds()
 	if now-c.inheritedAt < inheritanceDuration {
 		burst += c.inheritedTraces
 	}

@@ -45,7 +45,11 @@ func (l *eventLoop) SendRelease(view *feed.Host, release *model.Release) {
 func (l *eventLoop) SendFeed(batch *model.Feed) {
 	l.outbox.sendAll()
 	l.message = wire.AppendFeed(l.message[:0], batch)
-	l.options.Hub.Broadcast(l.message)
+	lane := wire.Batched // The periodic batches of all shards then share a frame.
+	if l.tracker.IsBatchImmediate() {
+		lane = wire.Paced
+	}
+	l.options.Hub.Broadcast(lane, l.message)
 	l.options.Metrics.feedBytes.Add(float64(len(l.message) * len(l.fleet.byKey)))
 	l.options.Metrics.feedKeys.Add(float64(batch.Keys.Len()))
 }

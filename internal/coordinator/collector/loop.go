@@ -264,6 +264,7 @@ func (l *eventLoop) reportBacklog(schedulingDelay time.Duration) {
 	budget := min(max(nodeDataBudgetBytes/l.options.LeaderCount.Load(), minDataBudgetBytes), traversal.DataBudgetBytes)
 	l.engine.SetDataBudget(max(budget-l.segments.countBytes(), 0))
 	stats := l.engine.GetStats()
+	l.tracker.LeaderCount = int(l.options.LeaderCount.Load())
 	backlog := admission.Backlog{
 		Traces:          stats.AwaitingTraces,
 		Bytes:           stats.UnfetchedBytes + l.segments.countBytes(),
@@ -272,6 +273,7 @@ func (l *eventLoop) reportBacklog(schedulingDelay time.Duration) {
 		ParkedTraces:    stats.ParkedTraces,
 		MemoryLoad:      l.options.GetMemoryLoad(),
 		SchedulingDelay: schedulingDelay,
+		LeaderCount:     l.tracker.LeaderCount,
 	}
 	l.hasReportedBacklog = backlog.Traces+backlog.ActiveTraces+backlog.ParkedTraces > 0
 	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {

@@ -54,6 +54,9 @@ type Tracker struct {
 	// Periodic batches go out when the shard time plus Phase is a multiple of the interval, so that those of all shards
 	// share frames.
 	Phase time.Duration
+	// LeaderCount is the number of shards that the node leads. They share the allowance for immediate batches.
+	LeaderCount int
+	isImmediate bool
 
 	// isClockVerified says that a host has kept its buffer, and so has measured the time, since an earlier term. Otherwise the
 	// shard time may lack an outage of any length, and no age proves that a buffer is older than this term.
@@ -155,12 +158,14 @@ func (t *Tracker) SendDueBatch(now time.Duration, hasTraces bool) {
 		period = interval
 	}
 	isPeriodic := (now + t.Phase).Truncate(period) > t.sentAt+t.Phase
-	if !isPeriodic && (!hasKeys || t.burstEndsAt > now+(burstBatchCount-1)*interval) {
+	burstInterval := interval * time.Duration(max(t.LeaderCount/2, 1))
+	if !isPeriodic && (!hasKeys || t.burstEndsAt > now+(burstBatchCount-1)*burstInterval) {
 		return
 	}
 	if hasKeys {
-		t.burstEndsAt = min(max(t.burstEndsAt, now)+interval*5/4, now+(burstBatchCount+1)*interval)
+		t.burstEndsAt = min(max(t.burstEndsAt, now)+burstInterval*5/4, now+(burstBatchCount+1)*burstInterval)
 	}
+	t.isImmediate = !isPeriodic
 	t.prepareBatch(now, t.sentPosition, math.MaxInt)
 	t.sentPosition, t.sentAt = t.position, t.batch.Time
 	for _, host := range t.hosts {
@@ -168,6 +173,9 @@ func (t *Tracker) SendDueBatch(now time.Duration, hasTraces bool) {
 	}
 	t.sender.SendFeed(&t.batch)
 }
+
+// IsBatchImmediate reports whether the latest batch to all hosts was sent ahead of its period.
+func (t *Tracker) IsBatchImmediate() bool { return t.isImmediate }
 
 func (t *Tracker) prepareBatch(now time.Duration, from uint64, maxKeyCount int) {
 	batch := &t.batch

@@ -73,12 +73,12 @@ func (h *Hub) Close() {
 }
 
 // Broadcast sends an encoded broadcast to every agent that has a session. Each gateway gets one copy.
-func (h *Hub) Broadcast(message []byte) {
+func (h *Hub) Broadcast(lane wire.Lane, message []byte) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	for stream := range h.streams {
 		if stream.receivesBroadcasts.Load() {
-			stream.conn.Send(wire.Paced, message)
+			stream.conn.Send(lane, message)
 		}
 	}
 }
