@@ -80,7 +80,7 @@ func (p *pipeline) DrainInput() (completeUntil time.Time) {
 		if pause > 0 {
 			p.RecordBacklog(pause)
 		}
-		if pause > exportTimeout && p.HasReceivedOTLP() {
+		if pause > exportTimeout && p.MayReceiveOTLP() {
 			p.RecordLoss(pause, true)
 		}
 		pluginLag = p.watermarks.measureLag(now, p.pauses.resumedAt)

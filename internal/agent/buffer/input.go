@@ -71,6 +71,11 @@ func (b *Buffer) HasReceivedOTLP() bool {
 	return b.trailer.input.lastStockSpanAt != 0 || b.trailer.input.lastPluginSpanAt != 0
 }
 
+// MayReceiveOTLP is also true before the first record, because a new buffer does not know the input of the one it replaced.
+func (b *Buffer) MayReceiveOTLP() bool {
+	return b.HasReceivedOTLP() || b.trailer.input.lastRecordAt == 0
+}
+
 // GetLastRecordAge returns the time since the latest span, event or rejection, or model.UnlimitedAge.
 func (b *Buffer) GetLastRecordAge() time.Duration {
 	return b.trailer.input.lastRecordAt.GetAge(b.clock.Now)
@@ -121,7 +126,7 @@ func (b *Buffer) RecordLoss(since time.Duration, otlpOnly bool) {
 // recordDowntime records that no agent has read the queues or served the OTLP ports for downtime.
 func (b *Buffer) recordDowntime(downtime time.Duration) {
 	b.RecordBacklog(downtime)
-	if input := &b.trailer.input; b.HasReceivedOTLP() {
+	if input := &b.trailer.input; b.MayReceiveOTLP() {
 		if b.clock.Now.Add(-downtime) < input.retriesEndAt {
 			downtime = input.resumedAt.GetAge(b.clock.Now)
 		}

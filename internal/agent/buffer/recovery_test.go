@@ -185,6 +185,14 @@ func TestRecoveryKeepsTimeOfLastUseAfterClockIsSetBack(t *testing.T) {
 	requireEqual(t, "time of last use", expected, f.header.usedAtUnixMicro)
 }
 
+func TestDowntimeBeforeTheFirstRecordIsALoss(t *testing.T) {
+	f := newFixture(t)
+	f.restartBuffer()
+	losses := f.GetCoverage().Losses
+	requireEqual(t, "loss count", 2, len(losses))
+	requireEqual(t, "reason", model.ReasonSpansDropped, losses[1].Reason)
+}
+
 func TestDowntimeIsNoLossWithoutOTLPInput(t *testing.T) {
 	f := newFixture(t)
 	f.addVisit(makeTraceID(1), 1, 1, 100)
