@@ -126,3 +126,70 @@ late pin loses spans, and a refusal is explicit.
 
 At 120,000/s and with 100 KB traces, a tenth of the coordinators refuse while the median load is 0.1. A leader already hands
 over when its disk is slow. Doing the same for a slow network, and moving agents off a slow gateway, was not built.
+
+## Figures of release `a31326f`
+
+### Storms
+
+Each run had 100 agent machines. In each run of `fleet.yaml`, a coordinator lost power at the peak. It returned after
+10 s in the first row, and did not return in the others.
+
+| Scenario and rate | Commit, seed | Coordinators | Goodput/s | Complete in the storm | Pin p99 ms: steady, storm, loss | Cores: coordinators, agents |
+|---|---|---|---|---|---|---|
+| `fleet.yaml`, 60,000/s | `be3bfdc`, 62 | 42 | 59,995 | **100%** | 116, 539, 573 | 67, 71 |
+| The same with `ingest=otlp`, `drain_s=45` | `be3bfdc`, 63 | 40 | 59,978 | **99.987%** | 408, 539, 963 | 66, 117 |
+| `fleet.yaml`, 120,000/s | `be3bfdc`, 122 | 42 | 117,844 | 98.19% | 128, 1,130, 1,408 | 84, 90 |
+| The same; a hot host's machine stalled for 20 s | `be3bfdc`, 123 | 40 | 117,512 | 97.91% | 133, 1,901, 1,588 | 81, 89 |
+| The same, shortened to a 60 s storm | `311651a`, 124 | 56 | 118,819 | 99.05% | 198, 1,274, 1,043 | 101, 90 |
+| `fleet-full-size.yaml`, 60,000/s | `311651a`, 65 | 56 | 58,800 | 98.04% | 133, 1,353, none | 83, 52 |
+
+The first row is 1.29 million host pins/s and 309 MB/s of spans, and the last is 5.8 GB/s. Of the storms at 120,000/s,
+0.04 to 0.4% were marked incomplete and the other misses were refusals. In the last row every accepted trace was complete,
+and 0.26% of the rare trigger name was refused. The runs with 40 coordinators omitted two machines that had lost many packets.
+
+![Pin latency over time in the first row](fleet-latency.svg)
+
+| Scaled down | `fleet.yaml` | `fleet-full-size.yaml` | Production |
+|---|---|---|---|
+| Agents; per machine | 4,000; 40 | 1,000; 10 | 4,000; 1 |
+| Buffer per host | 32 MB | 128 MB | 1 GB |
+| Shortest history | 5 s; 2 s at 120,000/s | 18 s | 20 s or more |
+| Background spans per host | 1.6 MB/s | 3.2 MB/s | 50 MB/s |
+| Requests with calls | 22,000 to 140,000/s | Only the triggered ones | 2,000,000/s |
+| Trace size | 5 KB | 100 KB | 100 KB |
+
+A short run at `311651a` spread the 4,000 agents over 422 machines with one core, with 8 coordinators of 4 cores. At 5,000
+triggers/s for 10 s, every trace was complete and pin p99 was 889 ms. No run reached 1,000 machines.
+
+### What binds
+
+**The network of the slowest coordinators binds.** In the last two runs, 6 and 4 of the 56 coordinators refused most of
+what was refused. They retransmitted 26 to 170 packets/s against under 10 elsewhere, or lost over a core to other
+tenants. The median shard's load was 0.1, a coordinator used about 2 cores, and its disk wrote under 170 MB/s.
+Retrace does not move a shard's leadership away from a slow network.
+
+To measure capacity, `fleet-full-size.yaml` ran at `9083355` with 25 hosts and 3,000 triggers/s per coordinator, for 20 s.
+
+| Coordinators | Agent machines | Goodput/s | Span MB/s | Share of linear growth from the row above | Pin p99 |
+|---|---|---|---|---|---|
+| 5 | 13 | 11,163 | 1,072 | | 2.6 s |
+| 10 | 25 | 20,760 | 2,039 | 0.93 | 2.2 s |
+| 20 | 50 | 33,422 | 3,290 | 0.80 | 1.6 s |
+
+![Goodput against coordinator count](fleet-scaling.svg)
+
+The busiest coordinator then received and sent about 500 MB/s in total. That build did not send breadcrumbs ahead of span data on
+a congested link, as Retrace does now. In one pair of runs with 5 coordinators, doing so cut pin p99 by a third and goodput in overload by a fifth.
+
+## Mixed fleets
+
+[docs/fleet.md](../docs/fleet.md) has the current runs. These came before them.
+
+| Run | Result |
+|---|---|
+| `fleet-production.yaml` scaled to 560 agents, 6 coordinators and 17,085/s | 98.3%, with refusals after leadership moved for a delay of 35 ms |
+| `fleet-full-size.yaml` scaled to 214 agents, 6 coordinators and 12,845/s | 100%, pin p99 252 ms. The same rate per coordinator failed on 28, so scaling down hides the slowest machine. |
+| `fleet-production.yaml`, rising to 120,000/s, with 6 cores per coordinator and no choice of agent machines | Invalid: 18% of the spans were late, by up to 66 s. Goodput peaked near 57,000/s. 213,662 traces finished after the 20 s drain. 21 omitted a host; the cause was not established. |
+
+A coordinator's profile in the last run was flat: 43% in the event loops, 15% in system calls, 4% each in restoring parked traces and in
+finding the sender of a message, and 3% in encoding the host registry. Those three were not optimized.
