@@ -78,6 +78,9 @@ departures and dead hosts. Its oracle also rejects a host that is listed without
 | First | 60 of 64 workers failed, from three bugs |
 | Second | Three failures: a repeated trigger could start a second series of revisions, and the oracle was wrong once |
 | Third, at `eabda88` | One failure, seed 202004488. A fix for late roots ignored the age in any report with evicted spans. A root's host then kept a start that was too late, and an overwrite before that start went unreported. |
+| Fourth | Three failures. A change to how pins date a root had already fixed one. In two an `incomplete` trace dropped a host from `missing`: a root was dated from a later summary, and a host answered one leader and was silent for the next. |
+| Fifth | About a fifth of the workers failed. The first fix for the silent host decided at the load, and so kept hosts that answered before the finish. |
+| Sixth, deciding at the finish | No failure in 5.06 million |
 
 A model that had not written the oracle's changes checked them, and tightened one. Each of 26 mutants of `manifest/status.go` fails a test.
 The simulation omits clock corrections, full arenas and declarations, which have scripted tests only.

@@ -244,6 +244,9 @@ func (t *Trace) addBreadcrumbs(part *Part, report *model.Report) {
 // addRoot dates the request. isPinned says that the root's record came from a pin, not from a stored revision.
 func (t *Trace) addRoot(part *Part, isPinned bool) {
 	startedAt := part.startedAt
+	if part.Flags&manifest.HostSummaryReplaced != 0 && (!isPinned || t.flags&manifest.TraceRootFound != 0) {
+		startedAt = manifest.MaxTime // The current summary may be younger than the root.
+	}
 	if isPinned && t.flags&manifest.TraceRootFound == 0 {
 		startedAt = min(startedAt, part.pinStartedAt)
 	}

@@ -86,6 +86,7 @@ func (e *Engine) restoreTrace(t *trace, stored *manifest.Manifest, revision *mod
 	for _, trigger := range pendingTriggers {
 		t.triggers = model.MergeTrigger(t.triggers, trigger)
 	}
+	t.unreachableExceptions = listUnreachableExceptions(&stored.Facts, revision.Shared)
 	e.verifier.restorePeriod(t, stored)
 }
 

@@ -1,6 +1,7 @@
 package traversal
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
@@ -62,4 +63,27 @@ func listFormerExceptions(tracker *feed.Tracker, stored *manifest.Manifest, shar
 func isForgottenByHost(tracker *feed.Tracker, exception *manifest.Exception, facts *manifest.Facts) bool {
 	isPermanent := exception.Reason != model.ReasonUnreachable || tracker.GetHost(exception.Host).GetBufferStart() > facts.TriggeredAt+model.LateWindow
 	return isPermanent && facts.IsAffectedBy(exception) && tracker.ExplainAbsence(exception.Host, facts) == ""
+}
+
+// listUnreachableExceptions returns the exceptions of the hosts that a revision could not reach.
+func listUnreachableExceptions(facts *manifest.Facts, shared []byte) (unreachable []manifest.Exception) {
+	exceptions, _ := manifest.DecodeExceptions(shared)
+	for _, exception := range exceptions.GetList() {
+		if exception.Reason == model.ReasonUnreachable && facts.IsAffectedBy(&exception) {
+			unreachable = append(unreachable, exception)
+		}
+	}
+	return unreachable
+}
+
+// listStoredExceptions returns the exceptions of earlier revisions that still apply. A host that has returned and is silent
+// again stays listed, because its answer may have gone to an earlier leader.
+func (v *verifier) listStoredExceptions(t *trace) []manifest.Exception {
+	stored := slices.Clip(t.formerExceptions)
+	for _, exception := range t.unreachableExceptions {
+		if !v.tracker.GetHost(exception.Host).IsAwaited() && v.tracker.ExplainAbsence(exception.Host, &t.facts) == "" {
+			stored = append(stored, exception)
+		}
+	}
+	return stored
 }

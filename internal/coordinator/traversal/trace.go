@@ -30,7 +30,8 @@ type trace struct {
 
 	facts manifest.Facts
 	// formerExceptions are those of an earlier revision whose hosts are no longer registered.
-	formerExceptions []manifest.Exception
+	formerExceptions      []manifest.Exception
+	unreachableExceptions []manifest.Exception // Of the revision that was loaded.
 
 	acceptedAtUnixMicro int64  // Of the first trigger ever.
 	loadNumber          uint64 // Of the load in flight, or zero.

@@ -107,6 +107,9 @@ func (v *verifier) getGapWait(t *trace, members memberState) time.Duration {
 			timeout = gapTimeout
 		}
 	}
+	if timeout == gapTimeout && len(v.tracker.ListOverwrites(t.id, t.facts.Start)) > 0 && !t.evidence.IsRunning() {
+		timeout = v.exportWait + exportMargin // The absent records were probably overwritten.
+	}
 	deadline := min(v.now+members.lagWait, v.getDeadline(t))
 	return max(deadline, t.waitStart+timeout+v.inputDelay, v.graceEndsAt, v.now) - v.now
 }
@@ -134,8 +137,8 @@ func (v *verifier) checkFeed(t *trace) (time.Duration, *manifest.Exceptions) {
 		return 0, nil
 	}
 	exceptions := v.tracker.GetExceptions(t.facts.Start, wait > 0)
-	if len(t.formerExceptions) > 0 {
-		exceptions = manifest.NewExceptions(slices.Concat(t.formerExceptions, exceptions.GetList()))
+	if stored := v.listStoredExceptions(t); len(stored) > 0 {
+		exceptions = manifest.NewExceptions(slices.Concat(stored, exceptions.GetList()))
 	}
 	return 0, exceptions
 }
