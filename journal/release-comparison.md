@@ -1,0 +1,151 @@
+# Comparison with `a31326f` and `1ebb676`
+
+The work for mixed fleets made a healthy Go fleet slower. This file has every run of the comparison;
+[docs/performance.md](../docs/performance.md) has the commands and hardware. Each of the first three sections used its own machine.
+*Stolen* is the time that the virtual CPUs waited for the physical host, over all runs of one side and seed.
+
+## `eabda88` against `a31326f`
+
+Alternating runs with seeds 7101 to 7103 and each side's default shard count. The storm had a drain of only 3 s.
+
+| Measure | `a31326f`, 6 shards | `eabda88`, 24 shards |
+|---|---|---|
+| Stolen, s | 198; 1; 416 | 7; 5; 283 |
+| Short storm at 170,000/s: goodput | 143,923; 169,951; 169,976 | 80,806; 70,988 (invalid); 83,196 (invalid) |
+| Its violations (kinds not recorded) | 0 | 18,947; 39,815; 5,768 |
+| Its agent + coordinator cores | 11.7 + 9.6; 10.2 + 10.7; 9.9 + 10.3 | 15.3 + 10.8; 15.8 + 12.1; 13.3 + 7.5 |
+| 100 KB traces at 12,050/s for 15 s: goodput | 9,457; 12,038; 12,022 | 9,854; 8,780; 8,022 |
+| The same at 24,000/s, seed 7102, 8 s drain | 7,614 | 2,951, with 39 violations |
+| `steady.yaml`: pin p99, ms | 74; 10; 84 | 54; 36; 130 |
+| Its agent CPU, s | 84; 61; 76 | 131; 134; 134 |
+| `wide-fanout.yaml`: pin p99, ms | 30; 23; 2,836 (invalid) | 76; 57; 173 |
+| Its agent CPU, s | 79; 71; 86 | 154; 153; 144 |
+| Durable and readable p99 at 50/s, ms | 20; 14; 57 | 39; 43; 65 |
+
+## `e3d752b` alone
+
+The first guess was that 24 shards explained the whole loss. With 6 shards the overload had no violation, but agent CPU stayed high.
+The first four rows (seed 7201) had 204 s stolen, so their rates are low estimates. The last two had 9 s and 42 s.
+
+| Run | Result |
+|---|---|
+| Short storm at 170,000/s, 20 s drain | Invalid. 58,637/s; 33,888 `unfinished` violations; 160,449 `history_expired`, 104,334 `evicted` |
+| The same with `--shards 6`, 5 s drain | 90,256/s; every accepted trace complete |
+| `wide-fanout.yaml --shards 6` | Pin p99 95 ms; agent CPU 127 s |
+| 100 KB traces at 12,050/s, `--shards 6` | 6,970/s |
+| `production.yaml`, seed 7202, 12 s drain | 59,979/s, all complete |
+| `incident.yaml`, seed 7203, 20 s drain | 26,429/s; 653 `unfinished` violations; 1,127,764 `spans_dropped`, 959,291 `unreachable`, 237,474 `call_unresolved` |
+
+## `34742b3` against `1ebb676`
+
+`34742b3` sends the periodic feed of all shards in one frame, and shares admission's fixed allowances among a node's shards.
+It did not run beside `e3d752b`, so its own gain is unknown. Alternating runs with seeds 7301 to 7303, at most 21 s stolen and no violation.
+
+| Scenario | Offered/s | `1ebb676`: goodput | CPU per trace, µs | Pin p99, ms | `34742b3`: goodput | CPU per trace, µs | Pin p99, ms |
+|---|---|---|---|---|---|---|---|
+| Short storm | 80,033 | 79,917 | 322 | 1,108 | All | 235 | 103 |
+| | 110,062 | 74,757 | 353 | 2,566 | All | 201 | 107 |
+| | 140,278 | 67,719 | 394 | 2,780 | All | 184 | 162 |
+| 100 KB traces, 10 s | 6,031 | All | 1,760 | 219 | All | 1,280 | 120 |
+| | 8,016 | All | 1,350 | 758 | All | 1,100 | 116 |
+| | 9,926 | 9,225 | 1,170 | 2,466 | All | 1,060 | 247 |
+
+## The builds that led to `a31326f`
+
+Below, "current" is the commit that each section names, with 6 shards, and `baseline` is `1ebb676`.
+
+### Storm
+
+`retrace-sim run scenarios/storm.yaml --set triggers.1.rate_per_s=RATE`, at full length, offers `RATE` + 2,000. The current
+code is `38205b5`. Each side's rate rose after a pass and fell after a failure.
+
+| Seed | `baseline`: offered | Goodput | Stolen, s | Current: offered | Goodput | Pin p99, ms | Stolen, s |
+|---|---|---|---|---|---|---|---|
+| 441 | 80,000 | 56,628 | 105 | 190,000 | **Passed** | 183 | 18 |
+| 442 | 70,000 | **Passed** | 32 | 200,000 | **Passed** | 176 | 2 |
+| 443 | 80,000 | **Passed** | 2 | 210,000 | 202,793 | 854 | 6 |
+
+The highest passing rates differ by a factor of 2.5. 200,000 traces/s are 1,222,000 host pins/s and 217 MB/s, on 10.7 cores
+for agents, 10.9 for coordinators and 4.5 for the generator. The last run refused the rest, and completed every accepted trace.
+With 40 s stolen, two runs of `58d29c1` at 200,000/s gave 177,452 and 182,406.
+CPU binds, apparently first in the single event loop of each shard: `--shards 12` passed two short runs at
+200,000/s on a machine where 6 shards failed four ([journal](batching.md#what-binds-at-200000s)).
+
+### Full-size traces
+
+`taskset -c 11-31 retrace-sim run scenarios/full-size-traces.yaml --node-cpus 0-10 --set triggers.0.rate_per_s=12050`, at
+full length, at `38205b5`. That is 241,000 host pins/s and 1.2 GB/s.
+
+| Seed | `baseline`: goodput | CPU-s per 1,000 | Current: goodput | CPU-s per 1,000 | Readable p99, ms |
+|---|---|---|---|---|---|
+| 451 | 7,666 | 1.43 | 12,076, all offered | 0.75 | 237 |
+| 452 | 7,361 | 1.48 | 12,069, all offered | 0.77 | 279 |
+| 453 | 7,851 | 1.39 | 12,042, all offered | 0.72 | 183 |
+
+There is little margin. Runs of 20 s on other machines took up to 0.86 CPU-s, and two runs of `0ec09fc` with over a tenth
+of their CPU time stolen gave 9,675 and 9,893/s. Late pins find their spans already compressed, which costs more CPU
+([journal](full-size-traces.md)).
+
+Hindsight `c534f2c` passed 3,000/s at 2.5 CPU-s per 1,000 on 11 cores of a shared machine, and one of two 10 s runs at
+4,000/s. It keeps one unsynced copy, and its readable p99 at 50/s was 202 and 244 ms. It did not run beside the current
+code, so read no exact ratio from this.
+
+### Latency
+
+The p99 of the slowest trigger name in ms, at `40a91b9`, with `--set warmup_s=2 --set duration_s=12` and seeds 461 to 463.
+This was another machine than the one above. The runs of the first two scenarios had 11 to 53 s stolen,
+and the current code's first `steady.yaml` run 76 s.
+
+| Scenario | Measure | `baseline` | Current |
+|---|---|---|---|
+| `steady.yaml` | Pin | 31.5, 37.7, 26.8 | 24.8, 13.6, 14.4 |
+| `steady.yaml` | Readable, name `slow` | 215, 156, 187 | 202, 176, 191 |
+| `wide-fanout.yaml` | Pin | 94.6, 79.1, 77.5 | 43.4, 47.9, 35.5 |
+| `full-size-traces.yaml --node-cpus 0-10 --set triggers.0.rate_per_s=50 --data-dir DISK` | Durable and readable | 22.0, 20.7, 21.1 | 19.9, 23.8, 23.3 |
+
+The figure for a killed leader is for the triggers from 25 s to 30 s of one run of `storm-faults.yaml`, which were all
+complete. The plot shows a whole shared run of an older build. There, a leader that was cut off instead gave about 570 ms.
+
+![Pin latency in storm-faults.yaml](../docs/images/storm-faults.svg)
+
+### Overload
+
+The three coordinators shared one core (`--node-cpus 1-23 --coordinator-cpus 0`), so that one machine could offer ten times
+their capacity. `storm.yaml` ran at `3714a14` with a 20 s peak and a rare name at 500/s, which was 100% complete in every run.
+
+```sh
+taskset -c 24-31 retrace-sim run scenarios/storm.yaml --node-cpus 1-23 --coordinator-cpus 0 --set seed=431 \
+  --set warmup_s=2 --set duration_s=25 --set drain_s=6 --set triggers.0.rate_per_s=500 \
+  --set triggers.1.start_s=2 --set triggers.1.end_s=25 --set triggers.1.rate_per_s=200000   # or 24000
+```
+
+![Goodput against offered load](../docs/images/overload.svg)
+
+| Seed | Goodput at 24,500/s | At 200,500/s | Ratio | Accepted and marked incomplete | Pin p99 |
+|---|---|---|---|---|---|
+| 431 | 19,782 | 15,502 | 78% | 3 of 376,000 | 1.6 s |
+| 432 | 19,538 | 15,352 | 79% | 3 of 381,000 | 1.6 s |
+| 433 | 21,252 | 18,055 | 85% | 2 of 437,000 | 1.6 s |
+
+The last two columns are for 200,500/s. The leader reads and answers every refused trigger, on the core that the accepted ones need.
+
+A leader's memory is bounded per shard by 300,000 unfinished traces and 256 MiB of span data. With two led shards on each
+coordinator, the highest RSS in the storms from the Go library was 3.5 GB.
+
+### Stock SDKs
+
+`retrace-sim run scenarios/storm.yaml --set ingest=otlp --set drain_s=45`, at full length, at `8521b89` and `5f77639`. The
+rare name and every accepted trace were complete. 60,000/s are 366,000 host pins/s and 65 MB/s.
+
+| Seed | Offered/s | Storm name complete | Pin p99, ms | Agent and coordinator cores | Coordinator RSS, GB |
+|---|---|---|---|---|---|
+| 311 | 60,000 | 100% | 279 | 16.5 | 5.4 |
+| 312 | 60,000 | 100% | 268 | 14.4 | 5.8 |
+| 313 | 60,000 | 99.87% | 347 | 17.9 | 6.3 |
+| 314 | 90,000 | 97.95% | 925 | 20.8 | 8.6 |
+
+Seed 313 was the first run on a fresh machine, and refused one burst. Untouched memory is the suspected cause
+([journal](broadcast-subscriptions.md)).
+
+With one agent dead, a leaf span on that host can be absent from a `complete` trace, which then has a `host_unverified`
+warning ([limits](../docs/completeness.md)). The simulator writes no client spans, so it reports those traces as violations.
