@@ -242,7 +242,8 @@ func TestMajorityResumesWhenLastEntryIsMembershipChange(t *testing.T) {
 			return !isMember && r.disk.pendingCount == 0
 		})
 	}
-	stopNodes(c.nodes...)
+	stopNodes(c.nodes[3]) // If it stopped last, it could become the partner that a remaining node waits for.
+	stopNodes(remaining...)
 	startNodes(remaining...)
 	c.verifyReplicas(remaining...)
 }
