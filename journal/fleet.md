@@ -193,3 +193,19 @@ a congested link, as Retrace does now. In one pair of runs with 5 coordinators, 
 
 A coordinator's profile in the last run was flat: 43% in the event loops, 15% in system calls, 4% each in restoring parked traces and in
 finding the sender of a message, and 3% in encoding the host registry. Those three were not optimized.
+
+## The independent check on real machines
+
+Six coordinators and four machines with four agents and one `promises record` client each, with mutual TLS. Both runs had a power loss of one
+coordinator, one-way partitions of a coordinator and of an agent machine, a disk at 40 operations per second, a replaced machine, two agent
+restarts (one without its buffer), an agent machine one hour ahead, and a step of one hour in a coordinator's clock.
+
+| Commit | Further power loss | Requests | Silently partial, lost, unfinished or wrongly confirmed | Whole but `incomplete` at the end | `invalid_response` |
+|---|---|---|---|---|---|
+| `34742b3` | All six | 184,000 | 0 | 30,020 | 14,954 |
+| `145b81a` | Three | 36,000 | 0 | 7,051 | 0 |
+
+`promises check` failed in both runs with `wrongly_incomplete`, because a record of an outside cluster lists no faults. A separate count of the entries
+in `missing` found that hosts without a fault were listed only for dangling records or `not_found`, except for 25 reads with `unreachable` in the first run.
+Those were not explained. The sampled `invalid_response` cases were the documented 429 of the read budget, during faults. The checker does not accept it.
+Reads that wait for an unreachable shard probably hold their reservations.
