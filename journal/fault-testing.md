@@ -282,3 +282,44 @@ An invalid run had a late generator. All its requests were still checked.
 | 232 | Its buffer was emptied or rolled back after the visit. These include all 123 of seed 503, so neither of its earlier causes recurred. |
 | 71 | Its agent was down, or was killed within one export interval. The generator reported dropped exports, which I did not match to spans. |
 | 1 | Its agent was down, and no export was dropped. It was a hot host, and the coordinators lost their majority 1.5 s after its return, so it probably overwrote the span. |
+
+## Fourth check: mixed fleets, the feed and erasure coding
+
+Another model that had written none of the product repeated the check, and then wrote these fixes. Each has a regression test.
+
+| Promise | Found by | Result | Cause |
+|---|---|---|---|
+| P2 | `test/promises` seeds 1101 and 1102: 69 of 18,000 requests | `wrongly_incomplete` | A root arrived in its host's second pin, which counts the stored spans as evicted. The start stayed unknown, so every fault of the last 10 minutes applied. |
+| P2 | `random-faults.yaml` seed 1129 with 6 coordinators | 7,964 `unlisted_host`, and 4,797 after the fix | An agent restarted again before its new buffer had an OTLP span, and so recorded no loss for its downtime. |
+| P6 | `TestDamagedFragmentIsRebuilt` on busy cores | A read failed with enough intact fragments. | The search for the damaged fragment kept the 500 ms hedge timeout. |
+
+**Not fixed.**
+
+- The other 4,797 requests of seed 1129 lack stock spans from the 7 s after a hot agent returned from a 20 s outage, during which it was also
+  slowed. All are `incomplete`, but do not list that host. The exporter reported drops, probably from its full queue. I did not match them to spans.
+  Counting the whole retry period as a loss would list the host, and would keep traces incomplete for 8 to 20 s more after every restart.
+- A root that is still running, or has a wrong clock, gets a 10-minute period in the first second of a new buffer. The checker reports that as
+  `wrongly_incomplete`: 15 requests in seed 1103, whose span clock was 1 h behind, and 1 in seed 1105.
+
+Odd seeds of `random-faults.yaml` used 6 coordinators. Up to six runs shared 32 cores, at 567e299 also with CI. An invalid run had a late
+generator, and all its requests were still checked. No pin remained. **No commit has 20 valid runs without a violation.**
+
+| Commit | Run | Invalid | Requests | Requests with a violation |
+|---|---|---|---|---|
+| eabda88 | `random-faults.yaml`, seeds 1101 to 1104 | 0 | 959,142 | 0 |
+| ea86937 | Seeds 1121 to 1140 | 4 | 4,798,278 | 7,964 in seed 1129 |
+| 567e299 | Seeds 1129 and 1141 to 1151 | 7 | 2,879,191 | 4,797 in seed 1129 |
+| eabda88 | `test/promises`, seeds 1101 to 1103, 90 s each | | 27,000 | 60, 9 and 15 |
+| ea86937 | Seeds 1101 and 1102 | | 18,000 | 0 |
+| 567e299 | Seeds 1104 and 1105 | | 18,000 | 0 and 1 |
+
+In seeds 1121 to 1140, 3,646,382 traces were `incomplete`, and 2,984,966 of those had every span. Each run crashes a host, which then
+cannot verify any later trace. 221,012 traces finished after over 40 s. I did not subtract the time without a leader.
+
+**Changed fault tests.** A model that wrote none of a change read it.
+
+| Change | Result |
+|---|---|
+| A killed edge service also lists `parent_not_found`. | As strict: the list is still compared exactly. |
+| The scale-in stops gunicorn with SIGINT. | The assertions are the same, but no trigger followed the agent's departure any more. The test now also requires such a trace to list the host as `unreachable`. |
+| `TestMajorityResumesWhenLastEntryIsMembershipChange` stops the absent node first. | As strict for the membership change. It no longer covers stops in sequence, in which a remaining replica once paired with the absent node and then waited for it. That is a cost of [pairing](replica-rejoin.md). |
