@@ -291,6 +291,7 @@ Another model that had written none of the product repeated the check, and then 
 |---|---|---|---|
 | P2 | `test/promises` seeds 1101 and 1102: 69 of 18,000 requests | `wrongly_incomplete` | A root arrived in its host's second pin, which counts the stored spans as evicted. The start stayed unknown, so every fault of the last 10 minutes applied. |
 | P2 | `random-faults.yaml` seed 1129 with 6 coordinators | 7,964 `unlisted_host`, and 4,797 after the fix | An agent restarted again before its new buffer had an OTLP span, and so recorded no loss for its downtime. |
+| P2 | `TestLostBufferIsReported` on busy cores | A trace with a gap did not list a host that had lost its buffer. | The host was no candidate without a registered service, and was probably killed before its first one was registered. |
 | P6 | `TestDamagedFragmentIsRebuilt` on busy cores | A read failed with enough intact fragments. | The search for the damaged fragment kept the 500 ms hedge timeout. |
 
 **Not fixed.**

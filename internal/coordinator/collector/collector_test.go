@@ -45,6 +45,18 @@ func TestNewLeaderResumesATriggerAndRechecksItForAReturningHost(t *testing.T) {
 	cluster.WaitForTrace(1, "incomplete [root] [b buffer_lost]")
 }
 
+func TestGapListsALostBufferOfAHostWithNoRegisteredService(t *testing.T) {
+	t.Parallel()
+	cluster := inprocess.StartCluster(t, 1)
+	a, b := cluster.AddHost("a"), cluster.AddHost("b")
+	a.ExportSpan(inprocess.NewSpan(1, "child", 2, 1))
+	b.StopAgent()
+	b.DeleteBuffer()
+	b.StartAgent()
+	a.SubmitTrigger(1)
+	cluster.WaitForTrace(1, "incomplete [child] [a parent_not_found b buffer_lost]")
+}
+
 func TestRunningLeaderAppliesNewSettings(t *testing.T) {
 	t.Parallel()
 	cluster := inprocess.StartCluster(t, 1)

@@ -146,7 +146,9 @@ func (h *Host) appendExceptions(dst []manifest.Exception, since time.Duration, i
 	}
 	for _, loss := range h.losses {
 		if !loss.isStart || !h.IsFirstIncarnation {
-			add(loss.reason, loss.from, loss.to, manifest.MaxTime)
+			if add(loss.reason, loss.from, loss.to, manifest.MaxTime); loss.isStart && loss.to >= since {
+				dst[len(dst)-1].Roles |= model.RoleFormerService // The lost buffer may have had a service that was not yet registered.
+			}
 		}
 	}
 	add(model.ReasonHistoryExpired, -manifest.MaxTime, h.historyStart, manifest.MaxTime)
