@@ -149,3 +149,16 @@ Seed 313 was the first run on a fresh machine, and refused one burst. Untouched 
 
 With one agent dead, a leaf span on that host can be absent from a `complete` trace, which then has a `host_unverified`
 warning ([limits](../docs/completeness.md)). The simulator writes no client spans, so it reports those traces as violations.
+
+## `145b81a` against `a31326f`
+
+The short storm at 170,000/s with a 10 s drain, alternately. Other tenants took much CPU time. Only the last run of `a31326f` was valid, and none had a violation.
+
+| Seed | `a31326f` | `145b81a` | Its accepted traces that were `incomplete` |
+|---|---|---|---|
+| 1710 | 125,917 | 110,894 | 0 |
+| 1711 | 128,689 | 103,268 | 0 |
+| 1712 | 170,026 | 81,697 | 218,432 |
+
+The storm behind proxies with four agents cut off and a hot one paused (seed 5103), of which `a31326f` completed 7%, ran once at `145b81a`. It was valid,
+with no violation and 2.1 GB. Of the unaffected requests, 99.82% were whole and 0.18% refused.

@@ -153,3 +153,9 @@ that the rise ends after about 40 minutes. The values are per coordinator, in MB
 
 The part outside the heap still rose by 0.9 MB in the last 50 minutes, which I did not explain. Goroutines stayed at 172 to 175, files at 202 to
 203, and an agent's resident memory at 79 MB.
+
+## Mixed ingest
+
+A soak with mixed ingest, proxies, upgrades and scale-in ran at `ca6f36d` on a shared machine. Its 4.0 million requests had no violation and left no pin.
+**The leak check failed** on one coordinator: its live heap grew from 73 to 84 MB, its RSS from 436 to 504 MB and its descriptors from 278 to 310.
+The sums over all coordinators rose by 3 to 5%, so moved leaders may explain it. That is unconfirmed, and the run was not repeated.
