@@ -81,3 +81,7 @@ machines with 8 cores, took these CPU seconds in the coordinators:
 
 The guess that segments were most of the cost was wrong. One phase for all proposals of a node was kept too, but not measured alone.
 A default of 12 shards passed 170,000/s with 16% less CPU than 24 in one pair of runs, but leaves half of 24 coordinators idle.
+
+Three more changes were kept with no figure of their own: periodic feed batches share a frame, the shards of a node share admission's fixed allowances,
+and a small agent pools requests of up to 2 MiB. A comparison of the first two on 8-core machines varied more between machines than between builds:
+17,124 and 45,354 traces/s with them, and 27,490 and 31,289 without. The third followed a profile with 21% of agent CPU in reading request bodies.

@@ -324,3 +324,9 @@ cannot verify any later trace. 221,012 traces finished after over 40 s. I did no
 | A killed edge service also lists `parent_not_found`. | As strict: the list is still compared exactly. |
 | The scale-in stops gunicorn with SIGINT. | The assertions are the same, but no trigger followed the agent's departure any more. The test now also requires such a trace to list the host as `unreachable`. |
 | `TestMajorityResumesWhenLastEntryIsMembershipChange` stops the absent node first. | As strict for the membership change. It no longer covers stops in sequence, in which a remaining replica once paired with the absent node and then waited for it. That is a cost of [pairing](replica-rejoin.md). |
+
+## An intermittent failure of `TestRecoveryAfterSIGKILL`
+
+At `2f077fc` it failed once among the package tests, and then in 39 of 240 repeats with 48 processes on 32 cores. The failures that were read had 502 to 506
+pins where 501 are allowed. The cause is unknown, and the test is unchanged. One guess is that a pin keeps its slot after a final release while its spill
+write is pending, and the test's writer answers no reminder.
