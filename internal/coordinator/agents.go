@@ -1,17 +1,29 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/collector"
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
+	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
-// adviceInterval is the period at which the routing picks up a change of the recovery advice.
-const adviceInterval = time.Second
+const (
+	// adviceInterval is the period at which the routing picks up a change of the recovery advice.
+	adviceInterval = time.Second
+	// minPause is the time without a run of publishRouting from which the process counts as having been paused.
+	minPause = adviceInterval * 3 / 2
+	// heartbeatTimeout is how long a node must have run before a missing heartbeat says anything about the host.
+	heartbeatTimeout      = 3 * wire.HeartbeatInterval
+	heartbeatPollInterval = 50 * time.Millisecond
+)
 
 // agentRouter implements hub.Handler. It passes agents' messages to the shards that the node leads.
 type agentRouter struct{ node *Node }
@@ -39,6 +51,7 @@ func (r agentRouter) HandleShardMessages(shard int, messages []hub.Message) {
 // publishRouting keeps the hub's settings and routing up to date until ctx ends.
 func (n *Node) publishRouting(ctx context.Context) {
 	for ctx.Err() == nil {
+		n.pauses.recordActivity()
 		changed := n.cluster.Changed()
 		if topology := n.cluster.GetTopology(); topology != nil {
 			n.hub.SetSettings(n.cluster.GetSettings())
@@ -70,4 +83,50 @@ func (n *Node) buildRouting(topology *membership.Topology) *wire.Routing {
 	}
 	routing.Targets = []wire.Target{self}
 	return routing
+}
+
+// pauseDetector measures how long the process has run without a pause. The zero value is ready.
+type pauseDetector struct {
+	mutex               sync.Mutex
+	activeAt, resumedAt time.Time
+}
+
+// recordActivity returns the time since the process started or was last resumed.
+func (d *pauseDetector) recordActivity() time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(d.activeAt) >= minPause {
+		d.resumedAt = now
+	}
+	d.activeAt = now
+	return now.Sub(d.resumedAt)
+}
+
+// listAgentStatuses waits for the heartbeats that this node could not receive while it was stopped or paused.
+func (n *Node) listAgentStatuses(ctx context.Context) []model.AgentStatus {
+	isSilent := func(agent model.AgentStatus) bool { return !agent.Connected && !agent.Left }
+	for {
+		agents := n.describeHosts()
+		if n.pauses.recordActivity() >= heartbeatTimeout || !slices.ContainsFunc(agents, isSilent) || !wait.Sleep(ctx, heartbeatPollInterval) {
+			slices.SortFunc(agents, func(a, b model.AgentStatus) int { return cmp.Compare(a.Host, b.Host) })
+			return agents
+		}
+	}
+}
+
+func (n *Node) describeHosts() []model.AgentStatus {
+	agents := []model.AgentStatus{}
+	for _, host := range n.hub.ListHosts() {
+		heartbeat := host.GetStatus()
+		leftAt, isExpired := host.GetDeparture()
+		agents = append(agents, model.AgentStatus{
+			Host: host.Name, Services: append([]string{}, host.GetInfo().Services...), Connected: host.IsResponsive(),
+			Left: !leftAt.IsZero(), Expired: isExpired, LastHeardAt: host.GetLastHeardAt().UTC().Truncate(time.Millisecond),
+			Version: host.GetHello().Build.Release, SettingsRevision: host.GetHello().Settings.Revision,
+			HistorySeconds: heartbeat.SpanHistory.Seconds(), Wrapped: heartbeat.Wrapped,
+			PinCount: heartbeat.PinCount, PinnedBytes: heartbeat.PinnedBytes, PinPressure: heartbeat.PinPressure,
+		})
+	}
+	return agents
 }

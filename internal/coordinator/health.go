@@ -76,6 +76,12 @@ func listDegradations(status *model.ClusterStatus) []model.Problem {
 		Impact: "Their spans cannot be collected, and traces that they may have served are incomplete.",
 		Remedy: "Start their agents or repair the network. A host that is gone leaves the fleet after --host-expiry.",
 	}, {
+		Severity: model.HealthDegraded, Code: "host_expired",
+		Cause: describeMatches("Hosts that expired without a drain", status.Hosts,
+			func(host model.AgentStatus) (any, bool) { return host.Host, host.Expired }),
+		Impact: "They are outside the fleet. If they still serve requests, those spans are not collected, and a trace may not list them as missing.",
+		Remedy: "Start their agents or repair the network. For a host that is gone, run `retrace admin decommission`.",
+	}, {
 		Severity: model.HealthDegraded, Code: "history_short",
 		Cause: describeMatches(fmt.Sprintf("Hosts with under %d s of history", minHistorySeconds), status.Hosts,
 			func(host model.AgentStatus) (any, bool) {

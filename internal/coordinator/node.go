@@ -41,6 +41,7 @@ type Node struct {
 	leaderCount       atomic.Int64
 	attempts          attemptLimiter
 	triggerHistory    triggerHistory
+	pauses            pauseDetector
 	leadershipChanged wait.Signal
 	cancel            context.CancelFunc
 	goroutines        sync.WaitGroup

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -62,7 +61,7 @@ func (n *Node) GetClusterStatus(ctx context.Context) (status model.ClusterStatus
 	status = model.ClusterStatus{
 		ReportedBy: n.cluster.GetSelf().Name, ClusterVersion: n.cluster.GetClusterVersion(),
 		Coordinators: []model.CoordinatorStatus{}, Shards: []model.ShardStatus{},
-		Hosts: n.listAgentStatuses(), Triggers: []model.TriggerCounts{},
+		Hosts: n.listAgentStatuses(ctx), Triggers: []model.TriggerCounts{},
 	}
 	topology := n.cluster.GetTopology()
 	if topology == nil {
@@ -88,6 +87,9 @@ func (n *Node) GetClusterStatus(ctx context.Context) (status model.ClusterStatus
 			Name: node.Name, Zone: node.Zone, Address: node.Address,
 			Reachable: result.Err == nil, Ready: answer.UnreadyReason == "", Reason: answer.UnreadyReason,
 			Version: answer.Version, SettingsRevision: answer.SettingsRevision,
+		}
+		if start := answer.Triggers.StartUnixNano; start != 0 {
+			status.Coordinators[index].StartedAt = time.Unix(0, start).UTC().Truncate(time.Millisecond)
 		}
 	}
 	status.Triggers = n.triggerHistory.mergeReports(reports)
@@ -121,21 +123,4 @@ func addOutgoingReplicas(status *model.ClusterStatus, answers []nodeStatus) {
 			}
 		}
 	}
-}
-
-func (n *Node) listAgentStatuses() []model.AgentStatus {
-	agents := []model.AgentStatus{}
-	for _, host := range n.hub.ListHosts() {
-		heartbeat := host.GetStatus()
-		leftAt, _ := host.GetDeparture()
-		agents = append(agents, model.AgentStatus{
-			Host: host.Name, Services: append([]string{}, host.GetInfo().Services...), Connected: host.IsResponsive(),
-			Left: !leftAt.IsZero(), LastHeardAt: host.GetLastHeardAt().UTC().Truncate(time.Millisecond),
-			Version: host.GetHello().Build.Release, SettingsRevision: host.GetHello().Settings.Revision,
-			HistorySeconds: heartbeat.SpanHistory.Seconds(), Wrapped: heartbeat.Wrapped,
-			PinCount: heartbeat.PinCount, PinnedBytes: heartbeat.PinnedBytes, PinPressure: heartbeat.PinPressure,
-		})
-	}
-	slices.SortFunc(agents, func(a, b model.AgentStatus) int { return cmp.Compare(a.Host, b.Host) })
-	return agents
 }

@@ -49,6 +49,8 @@ type CoordinatorStatus struct {
 	// Version and SettingsRevision are zero for an unreachable node.
 	Version          string `json:"version"`
 	SettingsRevision uint64 `json:"settings_revision"`
+	// StartedAt is when the node began to count ClusterStatus.Triggers, on its own clock. It is zero for an unreachable node.
+	StartedAt time.Time `json:"started_at,omitzero"`
 }
 
 // ShardStatus describes one shard, as reported by its leader.
@@ -70,6 +72,7 @@ type AgentStatus struct {
 	Services         []string `json:"services"`
 	Connected        bool     `json:"connected"` // It is false 3 s after the last heartbeat.
 	Left             bool     `json:"left"`      // The host has drained or expired, so it no longer belongs to the fleet.
+	Expired          bool     `json:"expired"`   // The host has left without a drain, and is not decommissioned.
 	HistorySeconds   float64  `json:"history_s"`
 	Wrapped          bool     `json:"wrapped"`
 	PinCount         uint64   `json:"pin_count"`

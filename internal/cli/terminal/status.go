@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -39,7 +40,24 @@ func PrintStatus(output io.Writer, status model.ClusterStatus) error {
 	for _, counts := range status.Triggers {
 		table.AddRow(counts.Name, counts.Accepted, counts.Refused, fmt.Sprintf("%.1f", counts.AcceptedPerSecond), fmt.Sprintf("%.1f", counts.RefusedPerSecond))
 	}
+	if len(status.Triggers) > 0 {
+		table.AddSection(describeTotals(status.Coordinators))
+	}
 	return table.Flush()
+}
+
+// describeTotals says which triggers the totals may lack.
+func describeTotals(coordinators []model.CoordinatorStatus) string {
+	var lastStart time.Time
+	for _, node := range coordinators {
+		if node.StartedAt.IsZero() {
+			return "The counts are partial: " + node.Name + " did not answer."
+		}
+		if node.StartedAt.After(lastStart) {
+			lastStart = node.StartedAt
+		}
+	}
+	return "The totals may lack triggers before " + lastStart.Local().Format(timeLayout) + ", when a coordinator last started."
 }
 
 func describeCoordinator(node model.CoordinatorStatus) string {
@@ -60,7 +78,9 @@ func addHostRow(table Table, host model.AgentStatus) {
 	}
 	if !host.Connected {
 		state := "disconnected"
-		if host.Left {
+		if host.Expired {
+			state = "expired"
+		} else if host.Left {
 			state = "left"
 		}
 		table.AddRow(host.Host, state, "-", "-", "-", "-", version, "-", lastHeard, services)
