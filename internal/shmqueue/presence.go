@@ -66,6 +66,12 @@ func openPresence(socketPath string) (file *os.File, wasMarked bool, err error) 
 // HasUnattachedProducer reports whether some process records spans without a queue. After a false result, a Drain
 // delivers or reports as lost every record that was written before this call. It must not be called concurrently.
 func (s *Server) HasUnattachedProducer() bool {
-	descriptor := int(s.presence.Fd())
-	return unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB) != nil || unix.Flock(descriptor, unix.LOCK_UN) != nil
+	descriptor := s.presence.Fd()
+	return !tryFlock(descriptor, unix.LOCK_EX) || !tryFlock(descriptor, unix.LOCK_UN)
+}
+
+// tryFlock never blocks, so it bypasses the Go scheduler, which would wake its monitor thread on each drain.
+func tryFlock(descriptor, operation uintptr) bool {
+	_, _, errno := unix.RawSyscall(unix.SYS_FLOCK, descriptor, operation|unix.LOCK_NB, 0)
+	return errno == 0
 }
