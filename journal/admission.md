@@ -60,3 +60,26 @@ the intake from 4% to 3% of the profile). Both were measured together, alternate
 The leader still read and answered every refused trigger. A shard that refuses a name now puts a rate for it into the trigger feed.
 Agents refuse the excess themselves and report the counts in their acks. Its gain by itself was not measured;
 [release-comparison.md](release-comparison.md) compares whole releases.
+
+## Operator limits
+
+Each shard had a bucket with its share of the rate and one second of burst. With 24 shards and a limit of 10/s that is one token
+every 2.4 s, so random trace IDs met an empty bucket: 14% were refused at 2/s and 49% at 10/s.
+
+| Option | Verdict |
+|---|---|
+| A deeper bucket for each shard or node | Not built. Ten tokens for each of 24 shards let 24 s of the rate through at once. |
+| One node owns a name's bucket | Not built. Every trigger would wait for a second node, and fail with it. |
+| Each node has the whole bucket, and reports its admissions to its peers at most every 250 ms | Built. It sends nothing while no limited name is admitted. |
+
+Between reports a node assumes that each peer admitted as many as itself, which bounds the first burst. The bucket holds 5 s,
+because a stock SDK delivers 5 s of rule matches at once. `TestLimitHoldsForTheWholeCluster` simulates one minute with a limit of 10/s:
+
+| Offered | Ideal | 1 node | 3 nodes | 9 nodes | 40 nodes |
+|---|---|---|---|---|---|
+| 2/s, evenly or in batches of 10 | 120 | 120 | 120 | 120 | 120 |
+| 10/s | 600 | 600 | 600 | 600 | 600 |
+| 5,000/s | 650 | 649 | 650 | 653 | 650 |
+
+A limit also answered `overloaded`, which rules retry. A muted name then filled its rule's queue of 4,096, displaced the rule's other
+names, and was stored when the mute was lifted. `muted` and `limited` are now final outcomes, and the queue is bounded by name.

@@ -13,6 +13,10 @@ import (
 var (
 	// ErrOverloaded says that the trigger was refused and not recorded. A later retry may succeed.
 	ErrOverloaded = shmqueue.ErrOverloaded
+	// ErrLimited says that the name is above its rate in the cluster setting trigger_limits. It wraps ErrOverloaded.
+	ErrLimited = shmqueue.ErrLimited
+	// ErrMuted says that the cluster setting trigger_limits mutes the name. The trigger was not recorded; do not retry it.
+	ErrMuted = shmqueue.ErrMuted
 	// ErrStorageFull says that the trigger was refused for lack of disk space and not recorded.
 	ErrStorageFull = shmqueue.ErrStorageFull
 	// ErrUnavailable says that the trigger may or may not be recorded. A retry is safe.

@@ -27,6 +27,14 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Admission refuses {{ $labels.name }} triggers."}
+      - alert: RetraceRuleTriggersDropped
+        expr: sum by (rule, result) (increase(retrace_agent_rule_triggers_total{result=~"rate_limited|expired|queue_full"}[10m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Rule {{ $labels.rule }} drops triggers ({{ $labels.result }}). Run `retrace status`."}
+      - alert: RetraceRuleTriggersLimited
+        expr: sum by (rule, result) (increase(retrace_agent_rule_triggers_total{result=~"muted|limited"}[10m])) > 0
+        labels: {severity: info}
+        annotations: {summary: "The setting trigger_limits drops triggers of rule {{ $labels.rule }} ({{ $labels.result }})."}
       - alert: RetraceConfirmedLoss
         expr: |
           sum(rate(retrace_coordinator_confirmed_loss_total[5m]))

@@ -45,3 +45,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "The export destination refused 2 traces. Run `retrace export refused`, then `retrace export resend all`."}
+  - interval: 1m
+    input_series:
+      - {series: 'retrace_agent_rule_triggers_total{rule="error",result="accepted"}', values: 0+100x10}
+      - {series: 'retrace_agent_rule_triggers_total{rule="error",result="rate_limited"}', values: 0x4 1x5}
+      - {series: 'retrace_agent_rule_triggers_total{rule="noisy",result="muted"}', values: 0+100x10}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: RetraceRuleTriggersDropped, exp_alerts: []}
+      - eval_time: 10m
+        alertname: RetraceRuleTriggersDropped
+        exp_alerts:
+          - exp_labels: {rule: error, result: rate_limited, severity: warning}
+            exp_annotations: {summary: "Rule error drops triggers (rate_limited). Run `retrace status`."}
+      - eval_time: 10m
+        alertname: RetraceRuleTriggersLimited
+        exp_alerts:
+          - exp_labels: {rule: noisy, result: muted, severity: info}
+            exp_annotations: {summary: "The setting trigger_limits drops triggers of rule noisy (muted)."}

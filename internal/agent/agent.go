@@ -80,7 +80,7 @@ func Start(config Config, logger *slog.Logger, registry *prometheus.Registry) (*
 	a.closing, a.cancelAll = context.WithCancel(context.Background())
 	a.releasing, a.cancelWorkers = context.WithCancel(context.Background())
 	a.settings.changed, a.propagation = wait.NewSignal(), newPropagationPublisher(&config, logger)
-	a.dispatcher = rules.NewDispatcher(registry, a.budget.HasSpareMemory)
+	a.dispatcher = rules.NewDispatcher(registry, a.budget.HasSpareMemory, a.isMuted)
 	a.pipeline.logger, a.pipeline.budget, a.pipeline.maxSpanBytes = logger, a.budget, memlimit.GetMaxSpanBytes(config.BufferBytes)
 	a.pipeline.evaluator = rules.NewEvaluator(a.dispatcher, memlimit.GetWorkingBytes(config.BufferBytes)/3)
 	a.pipeline.library = librarySink{pipeline: &a.pipeline, sources: map[*otlp.Source]checkedSource{}}
@@ -202,7 +202,7 @@ func (a *Agent) createUplink() error {
 	a.uplink = uplink.New(uplink.Options{
 		Host:      model.HostInfo{Name: a.config.Host, Addresses: a.addresses, Incarnation: a.pipeline.Incarnation()},
 		Addresses: a.config.Coordinators, DialStream: a.network.DialStream,
-		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), HasSpareMemory: a.budget.HasSpareMemory,
+		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), HasSpareMemory: a.budget.HasSpareMemory, IsMuted: a.isMuted,
 		Settings: a.settings.cluster.Load().Version, OnSettings: a.receiveSettingsLocked, OnCluster: a.propagation.setCluster,
 		Buffer: &a.pipeline, Release: a.config.Version, DirectSessions: a.config.DirectSessions, Logger: a.logger, Registry: a.registry,
 	})

@@ -32,6 +32,8 @@ type settingsState struct {
 	rulesErr     error
 }
 
+func (a *Agent) isMuted(name string) bool { return a.settings.cluster.Load().IsMuted(name) }
+
 func (a *Agent) getSettingsPath() string {
 	return filepath.Join(a.config.DataDirectory, settingsFileName)
 }

@@ -8,31 +8,40 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dalmora-pay/retrace/internal/agent/uplink"
+	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 // status is the body of GET /api/v1/status, and the source of the buffer's metrics.
 type status struct {
-	Host             string   `json:"host"`
-	Version          string   `json:"version"`
-	SettingsRevision uint64   `json:"settings_revision"`
-	SettingsError    string   `json:"settings_error,omitempty"`
-	Incarnation      uint64   `json:"incarnation,string"`
-	Services         []string `json:"services"`
-	BufferBytes      int64    `json:"buffer_bytes"`
-	HistorySeconds   float64  `json:"history_s"`
-	Wrapped          bool     `json:"wrapped"`
-	PinCount         uint64   `json:"pin_count"`
-	PinnedBytes      uint64   `json:"pinned_bytes"`
-	PinCapacityBytes uint64   `json:"pin_capacity_bytes"`
-	PinPressure      float64  `json:"pin_pressure"`
-	ProducerCount    int      `json:"producer_count"`
-	RuleCount        int      `json:"rule_count"`
+	Host             string          `json:"host"`
+	Version          string          `json:"version"`
+	SettingsRevision uint64          `json:"settings_revision"`
+	SettingsError    string          `json:"settings_error,omitempty"`
+	Incarnation      uint64          `json:"incarnation,string"`
+	Services         []string        `json:"services"`
+	BufferBytes      int64           `json:"buffer_bytes"`
+	HistorySeconds   float64         `json:"history_s"`
+	Wrapped          bool            `json:"wrapped"`
+	PinCount         uint64          `json:"pin_count"`
+	PinnedBytes      uint64          `json:"pinned_bytes"`
+	PinCapacityBytes uint64          `json:"pin_capacity_bytes"`
+	PinPressure      float64         `json:"pin_pressure"`
+	ProducerCount    int             `json:"producer_count"`
+	RuleCount        int             `json:"rule_count"`
+	RuleDrops        model.RuleDrops `json:"rule_drops"`
 	uplink.Status
 
 	librarySpans, otlpSpans   spanCounts
 	invalidRecordCount        uint64
 	omittedServiceCount       uint64
 	lastRecordAge, inputDelay time.Duration
+}
+
+// GetStatus returns the content of a heartbeat. The caller holds the mutex.
+func (p *pipeline) GetStatus() model.HostStatus {
+	host := p.Buffer.GetStatus()
+	host.RuleDrops = p.evaluator.GetDrops()
+	return host
 }
 
 // getStatus returns false after a takeover, with only the values that do not come from the buffer.
@@ -47,6 +56,7 @@ func (a *Agent) getStatus() (result status, isOwner bool) {
 			result.HistorySeconds, result.Wrapped = host.SpanHistory.Seconds(), host.Wrapped
 			result.PinCount, result.PinPressure = host.PinCount, host.PinPressure
 			result.PinnedBytes, result.PinCapacityBytes = host.PinnedBytes, host.PinCapacityBytes
+			result.RuleDrops = host.RuleDrops
 		})
 	})
 	for _, mutex := range []*sync.Mutex{&a.settings.rulesMutex, &p.ingestMutex, &p.mutex} {

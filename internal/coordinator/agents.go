@@ -125,7 +125,7 @@ func (n *Node) describeHosts() []model.AgentStatus {
 			Left: !leftAt.IsZero(), Expired: isExpired, LastHeardAt: host.GetLastHeardAt().UTC().Truncate(time.Millisecond),
 			Version: host.GetHello().Build.Release, SettingsRevision: host.GetHello().Settings.Revision,
 			HistorySeconds: heartbeat.SpanHistory.Seconds(), Wrapped: heartbeat.Wrapped,
-			PinCount: heartbeat.PinCount, PinnedBytes: heartbeat.PinnedBytes, PinPressure: heartbeat.PinPressure,
+			PinCount: heartbeat.PinCount, PinnedBytes: heartbeat.PinnedBytes, PinPressure: heartbeat.PinPressure, RuleDrops: heartbeat.RuleDrops,
 		})
 	}
 	return agents

@@ -68,7 +68,15 @@ func listDegradations(status *model.ClusterStatus) []model.Problem {
 		Cause: describeMatches("Trigger names with refusals in the last 10 s", status.Triggers,
 			func(counts model.TriggerCounts) (any, bool) { return counts.Name, counts.RefusedPerSecond > 0 }),
 		Impact: "Some triggers are refused, so their requests are not stored.",
-		Remedy: "Unless storage or the setting trigger_limits is the cause, limit the busiest name there, or add coordinators.",
+		Remedy: "Unless storage is the cause, limit the busiest name in the setting trigger_limits, or add coordinators.",
+	}, {
+		Severity: model.HealthDegraded, Code: "rule_triggers_dropped",
+		Cause: describeMatches("Hosts on which a rule dropped triggers in the last minute", status.Hosts,
+			func(host model.AgentStatus) (any, bool) {
+				return fmt.Sprintf("%s: rule %q", host.Host, host.RuleDrops.RecentRule), host.Connected && host.RuleDrops.RecentRule != ""
+			}),
+		Impact: "Requests that matched the rule are not stored.",
+		Remedy: "For rate_limited, narrow the rule or raise its max_per_second. For expired and queue_full, find out why the cluster accepted no triggers.",
 	}, {
 		Severity: model.HealthDegraded, Code: "host_disconnected",
 		Cause: describeMatches("Hosts whose agent is silent", status.Hosts,

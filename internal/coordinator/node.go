@@ -36,6 +36,7 @@ type Node struct {
 	export  *export.Exporter
 	hub     *hub.Hub
 	metrics *collector.Metrics
+	limits  triggerLimits
 
 	replicas          sync.Map // Shard index to *replica.
 	leaderCount       atomic.Int64
@@ -65,6 +66,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	}
 	node.hub = hub.New(agentRouter{node}, network.DialStream, logger)
 	peerMux := http.NewServeMux()
+	node.limits = newTriggerLimits(peerMux)
 	config.Store.RetainUnexported = config.Export.Endpoint != ""
 	config.Export.Budget = config.Budget
 	node.store, err = store.NewNode(config.Store, config.Membership.Name, network, peerMux, logger, registry)
@@ -92,6 +94,8 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	ctx, cancel := context.WithCancel(context.Background())
 	node.cancel = cancel
 	node.goroutines.Go(func() { node.publishRouting(ctx) })
+	node.goroutines.Go(func() { node.followLimits(ctx) })
+	node.goroutines.Go(func() { node.reportAdmissions(ctx) })
 	node.goroutines.Go(func() { node.followCondition(ctx) })
 	node.goroutines.Go(func() { node.triggerHistory.sampleCounts(ctx, node.metrics.ListTriggerCounts) })
 	node.goroutines.Go(func() {

@@ -23,7 +23,7 @@ func (totals countsByName) addCounts(list []model.TriggerCounts) {
 	for _, counts := range list {
 		total := totals[counts.Name]
 		totals[counts.Name] = model.TriggerCounts{
-			Name: counts.Name, Accepted: total.Accepted + counts.Accepted, Refused: total.Refused + counts.Refused,
+			Name: counts.Name, Accepted: total.Accepted + counts.Accepted, Refused: total.Refused + counts.Refused, Limited: total.Limited + counts.Limited,
 			AcceptedPerSecond: total.AcceptedPerSecond + counts.AcceptedPerSecond, RefusedPerSecond: total.RefusedPerSecond + counts.RefusedPerSecond,
 		}
 	}

@@ -101,7 +101,7 @@ func (h replicaHost) OpenReplica(shardIndex int, directory string, group *raftgr
 	}
 	opened := &replica{
 		State: shard.NewState(shardStore), node: h.node, shardIndex: shardIndex, group: group, store: shardStore,
-		timeAppliedAt: time.Now(), admission: admission.NewGuard(),
+		timeAppliedAt: time.Now(), admission: admission.NewGuard(h.node.limits.Limiter),
 		stopExport: h.node.export.StartShard(shardStore),
 	}
 	h.node.replicas.Store(shardIndex, opened)

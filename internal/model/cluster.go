@@ -68,18 +68,19 @@ type ShardStatus struct {
 
 // AgentStatus describes one registered or connected host, from its last heartbeat.
 type AgentStatus struct {
-	Host             string   `json:"host"`
-	Services         []string `json:"services"`
-	Connected        bool     `json:"connected"` // It is false 3 s after the last heartbeat.
-	Left             bool     `json:"left"`      // The host has drained or expired, so it no longer belongs to the fleet.
-	Expired          bool     `json:"expired"`   // The host has left without a drain, and is not decommissioned.
-	HistorySeconds   float64  `json:"history_s"`
-	Wrapped          bool     `json:"wrapped"`
-	PinCount         uint64   `json:"pin_count"`
-	PinnedBytes      uint64   `json:"pinned_bytes"`
-	PinPressure      float64  `json:"pin_pressure"`
-	Version          string   `json:"version"`
-	SettingsRevision uint64   `json:"settings_revision"`
+	Host             string    `json:"host"`
+	Services         []string  `json:"services"`
+	Connected        bool      `json:"connected"` // It is false 3 s after the last heartbeat.
+	Left             bool      `json:"left"`      // The host has drained or expired, so it no longer belongs to the fleet.
+	Expired          bool      `json:"expired"`   // The host has left without a drain, and is not decommissioned.
+	HistorySeconds   float64   `json:"history_s"`
+	Wrapped          bool      `json:"wrapped"`
+	PinCount         uint64    `json:"pin_count"`
+	PinnedBytes      uint64    `json:"pinned_bytes"`
+	PinPressure      float64   `json:"pin_pressure"`
+	Version          string    `json:"version"`
+	SettingsRevision uint64    `json:"settings_revision"`
+	RuleDrops        RuleDrops `json:"rule_drops"`
 	// LastHeardAt is on the clock of ClusterStatus.ReportedBy. It is zero if that node has never heard from the agent.
 	LastHeardAt time.Time `json:"last_heard_at,omitzero"`
 }
@@ -89,6 +90,8 @@ type TriggerCounts struct {
 	Name     string `json:"name"`
 	Accepted uint64 `json:"accepted"`
 	Refused  uint64 `json:"refused"`
+	// Limited counts those that the setting trigger_limits refused. Agents refuse a muted name themselves.
+	Limited uint64 `json:"limited"`
 	// The rates are averages of about the last 10 s.
 	AcceptedPerSecond float64 `json:"accepted_per_s"`
 	RefusedPerSecond  float64 `json:"refused_per_s"`

@@ -61,6 +61,7 @@ type HostStatus struct {
 	PinCapacityBytes uint64
 	// PinPressure is the used share of the pin bytes, or the square of that of the pin slots if it is higher.
 	PinPressure float64
+	RuleDrops   RuleDrops
 }
 
 // LossInterval is a period in which a host may have lost input. StartAge >= EndAge.

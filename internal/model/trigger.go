@@ -3,6 +3,7 @@ package model
 import (
 	"errors"
 	"fmt"
+	"time"
 	"unicode/utf8"
 )
 
@@ -36,11 +37,17 @@ const (
 	OutcomeInvalid
 	// OutcomeNotLeader says that the node does not lead the shard and recorded nothing. Users never see it.
 	OutcomeNotLeader
+	// OutcomeMuted says that the setting trigger_limits mutes the name. Nothing was recorded (HTTP 429).
+	OutcomeMuted
+	// OutcomeLimited says that the name is above its rate in the setting trigger_limits. Nothing was recorded (HTTP 429).
+	OutcomeLimited
+	// OutcomeCount is one more than the highest Outcome.
+	OutcomeCount
 )
 
 // String returns the error code of the HTTP API, which is also the metric label.
 func (outcome Outcome) String() string {
-	names := [...]string{"unavailable", "accepted", "overloaded", "storage_full", "invalid", "not_leader"}
+	names := [OutcomeCount]string{"unavailable", "accepted", "overloaded", "storage_full", "invalid", "not_leader", "muted", "limited"}
 	if int(outcome) >= len(names) {
 		return names[OutcomeUnknown]
 	}
@@ -59,6 +66,20 @@ type TriggerRequest struct {
 type TriggerResult struct {
 	RequestID uint64
 	Outcome   Outcome
+}
+
+// RecentDropDuration is the time for which RuleDrops names a rule.
+const RecentDropDuration = time.Minute
+
+// RuleDrops counts the triggers that the rules of one agent process selected and that were never accepted, by cause.
+type RuleDrops struct {
+	Muted       uint64 `json:"muted"`
+	Limited     uint64 `json:"limited"`
+	RateLimited uint64 `json:"rate_limited"`
+	Expired     uint64 `json:"expired"`
+	QueueFull   uint64 `json:"queue_full"`
+	// RecentRule is the last rule that had a drop within RecentDropDuration, other than by the setting trigger_limits.
+	RecentRule string `json:"recent_rule,omitempty"`
 }
 
 // MaxRelatedTraces limits each field of Related.

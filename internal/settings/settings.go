@@ -84,6 +84,12 @@ func (s *Settings) Encode() []byte {
 	return data
 }
 
+// IsMuted reports whether TriggerLimits mutes a trigger name.
+func (s *Settings) IsMuted(name string) bool {
+	perSecond, isLimited := s.TriggerLimits[name]
+	return isLimited && perSecond == 0
+}
+
 // GetRuleFile returns Rules as the content of a rule file.
 func (s *Settings) GetRuleFile() []byte { return formatRuleFile(s.Rules) }
 

@@ -36,6 +36,9 @@ func (p *Producer) SendResults(results []model.TriggerResult) {
 	p.mutex.Lock()
 	if len(p.unsent) < maxUnsentResultBytes {
 		for _, result := range results {
+			if p.version <= minServerVersion && (result.Outcome == model.OutcomeMuted || result.Outcome == model.OutcomeLimited) {
+				result.Outcome = model.OutcomeOverloaded
+			}
 			p.unsent = appendResult(p.unsent, result)
 		}
 	}

@@ -17,7 +17,9 @@ import (
 
 const (
 	// socketVersion is the version of this client. The server also answers version 1, which gets no propagation message.
-	socketVersion = 2
+	socketVersion = 3
+	// minServerVersion is the lowest version that this client accepts. It has no model.OutcomeMuted or model.OutcomeLimited.
+	minServerVersion = 2
 
 	handshakeTimeout    = 10 * time.Second
 	socketBufferBytes   = 16 << 10
@@ -96,9 +98,9 @@ func receiveWelcome(conn *net.UnixConn) (welcome, error) {
 		return welcome{}, errors.New("welcome has no file descriptor")
 	}
 	file := os.NewFile(uintptr(descriptors[0]), "retrace-queue")
-	if byteCount != welcomeBytes || encoded[0] != socketVersion {
+	if byteCount != welcomeBytes || encoded[0] < minServerVersion || encoded[0] > socketVersion {
 		_ = file.Close()
-		return welcome{}, fmt.Errorf("welcome has %d bytes and version=%d, expected %d and %d", byteCount, encoded[0], welcomeBytes, socketVersion)
+		return welcome{}, fmt.Errorf("welcome has %d bytes and version=%d, expected %d and %d to %d", byteCount, encoded[0], welcomeBytes, minServerVersion, socketVersion)
 	}
 	return welcome{
 		queueID: binary.LittleEndian.Uint64(encoded[1:]),

@@ -19,6 +19,8 @@ const (
 // The errors of a trigger.
 var (
 	ErrOverloaded     = errors.New("trigger refused and not recorded: overloaded")
+	ErrLimited        = fmt.Errorf("%w: its name is above its rate in the setting trigger_limits", ErrOverloaded)
+	ErrMuted          = errors.New("trigger refused and not recorded: the setting trigger_limits mutes its name")
 	ErrStorageFull    = errors.New("trigger refused and not recorded: storage is full")
 	ErrInvalidTrigger = errors.New("invalid trigger")
 	ErrUnavailable    = errors.New("trigger outcome is unknown: the agent or the coordinator did not answer")
@@ -49,6 +51,10 @@ func (t *pendingTrigger) getError() error {
 		return ErrOverloaded
 	case t.outcome == model.OutcomeStorageFull && t.sendCount == 1:
 		return ErrStorageFull
+	case t.outcome == model.OutcomeLimited && t.sendCount == 1:
+		return ErrLimited
+	case t.outcome == model.OutcomeMuted && t.sendCount == 1:
+		return ErrMuted
 	default:
 		return ErrUnavailable
 	}

@@ -35,6 +35,8 @@ func TestTriggerOutcomes(t *testing.T) {
 		model.OutcomeAccepted:    nil,
 		model.OutcomeOverloaded:  shmqueue.ErrOverloaded,
 		model.OutcomeStorageFull: shmqueue.ErrStorageFull,
+		model.OutcomeMuted:       shmqueue.ErrMuted,
+		model.OutcomeLimited:     shmqueue.ErrLimited,
 		model.OutcomeInvalid:     shmqueue.ErrInvalidTrigger,
 		model.OutcomeUnknown:     shmqueue.ErrUnavailable,
 	} {

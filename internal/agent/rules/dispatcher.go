@@ -8,14 +8,13 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (
-	maxPendingPerRule = 4096
+	maxPendingPerName = 4096
 	maxPendingTotal   = 16384
 	minPendingTotal   = 256 // That many need no spare memory.
 	minRetryDelay     = 500 * time.Millisecond
@@ -23,14 +22,8 @@ const (
 	relatedSuffix     = ".related"
 )
 
-// The values of the result label.
-const (
-	resultAccepted    = "accepted"
-	resultDryRun      = "dry_run"
-	resultRateLimited = "rate_limited"
-	resultExpired     = "expired"
-	resultQueueFull   = "queue_full"
-)
+// finalResults has the outcomes that end a trigger. A retry would defeat the setting trigger_limits, and fill the queue.
+var finalResults = map[model.Outcome]string{model.OutcomeAccepted: resultAccepted, model.OutcomeMuted: resultMuted, model.OutcomeLimited: resultLimited}
 
 type pendingTrigger struct {
 	request  model.TriggerRequest
@@ -42,7 +35,8 @@ type pendingTrigger struct {
 
 // Dispatcher submits the triggers of an Evaluator outside the ingest path. It is safe for concurrent use.
 type Dispatcher struct {
-	results        *prometheus.CounterVec
+	resultCounter
+	isMuted        func(name string) bool
 	wake           wait.Signal
 	hasSpareMemory func() bool
 
@@ -50,28 +44,26 @@ type Dispatcher struct {
 	pending       map[uint64]*pendingTrigger // By RequestID. Each is in flight, in unsent or in refused.
 	unsent        []model.TriggerRequest
 	refused       []*pendingTrigger
-	countByRule   map[string]int
+	countByName   map[string]int
 	lastRequestID uint64
 	log           *triggerLog // Nil until OpenLog.
 }
 
 // NewDispatcher returns a Dispatcher that queues triggers until Run. While hasSpareMemory returns false, neither
 // its queue nor the statistics of its Evaluator grow past a minimum.
-func NewDispatcher(registry prometheus.Registerer, hasSpareMemory func() bool) *Dispatcher {
+func NewDispatcher(registry prometheus.Registerer, hasSpareMemory func() bool, isMuted func(name string) bool) *Dispatcher {
 	return &Dispatcher{
-		results: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
-			Name: "retrace_agent_rule_triggers_total",
-			Help: "Traces that a rule selected, by result: accepted, dry_run, rate_limited, expired or queue_full.",
-		}, []string{"rule", "result"}),
+		resultCounter:  resultCounter{results: newResultMetric(registry)},
+		isMuted:        isMuted,
 		hasSpareMemory: hasSpareMemory,
 		wake:           wait.NewSignal(),
 		pending:        map[uint64]*pendingTrigger{},
-		countByRule:    map[string]int{},
+		countByName:    map[string]int{},
 	}
 }
 
 // Run submits triggers until ctx ends. submit must lead to one result for each request, through SendResults. A
-// trigger that is not accepted is submitted again, with exponential backoff, while holdsSpans is true for its trace.
+// trigger that is not in finalResults is submitted again, with exponential backoff, while holdsSpans is true for its trace.
 func (d *Dispatcher) Run(ctx context.Context, submit func([]model.TriggerRequest), holdsSpans func(model.TraceID) bool) {
 	var retryTimer <-chan time.Time
 	for {
@@ -108,8 +100,8 @@ func (d *Dispatcher) SendResults(results []model.TriggerResult) {
 	defer d.mutex.Unlock()
 	for _, result := range results {
 		trigger := d.pending[result.RequestID]
-		if result.Outcome == model.OutcomeAccepted {
-			d.finishTriggerLocked(trigger, resultAccepted)
+		if final, isFinal := finalResults[result.Outcome]; isFinal {
+			d.finishTriggerLocked(trigger, final)
 			continue
 		}
 		trigger.delay = min(max(2*trigger.delay, minRetryDelay), maxRetryDelay)
@@ -145,7 +137,7 @@ func (d *Dispatcher) requeueRefused(now time.Time, holdsSpans func(model.TraceID
 func (d *Dispatcher) addTrigger(ruleName string, request model.TriggerRequest, origin model.TraceID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if len(d.pending) == maxPendingTotal || d.countByRule[ruleName] == maxPendingPerRule ||
+	if len(d.pending) == maxPendingTotal || d.countByName[request.Name] == maxPendingPerName ||
 		len(d.pending) >= minPendingTotal && !d.hasSpareMemory() {
 		d.countResult(ruleName, resultQueueFull)
 		return
@@ -159,7 +151,7 @@ func (d *Dispatcher) addTrigger(ruleName string, request model.TriggerRequest, o
 
 func (d *Dispatcher) enqueueLocked(trigger *pendingTrigger) {
 	d.pending[trigger.request.RequestID] = trigger
-	d.countByRule[trigger.ruleName]++
+	d.countByName[trigger.request.Name]++
 	d.unsent = append(d.unsent, trigger.request)
 	d.wake.Notify()
 }
@@ -176,11 +168,9 @@ func (d *Dispatcher) addRelated(ruleName string, origin model.TriggerRequest, id
 
 func (d *Dispatcher) finishTriggerLocked(trigger *pendingTrigger, result string) {
 	delete(d.pending, trigger.request.RequestID)
-	d.countByRule[trigger.ruleName]--
+	if d.countByName[trigger.request.Name]--; d.countByName[trigger.request.Name] == 0 {
+		delete(d.countByName, trigger.request.Name)
+	}
 	d.countResult(trigger.ruleName, result)
 	d.log.appendRecord(logRecord{RequestID: trigger.request.RequestID}, d.pending)
-}
-
-func (d *Dispatcher) countResult(ruleName, result string) {
-	d.results.WithLabelValues(ruleName, result).Inc()
 }

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"hash/maphash"
 	"math"
 	"reflect"
 	"slices"
@@ -25,11 +26,13 @@ type Evaluator struct {
 
 const matchedTraceCount = 2048
 
+var nameSeed = maphash.MakeSeed()
+
 type compiledRule struct {
 	conditions []condition
 	definition Rule
 	limiter    *rate.Limiter
-	// matchedTraces is a direct-mapped set of trace ID hashes, so that further spans of a trace do not match again.
+	// matchedTraces is a direct-mapped set of hashes of a trace ID and a trigger name, so that further spans of a trace do not match again.
 	matchedTraces *[matchedTraceCount]uint64
 }
 
@@ -75,6 +78,7 @@ func estimateTableBytes(definitions []Rule) (byteCount int) {
 func (evaluator *Evaluator) GetRuleCount() int { return len(evaluator.rules) }
 
 func (evaluator *Evaluator) compileRule(definition Rule) compiledRule {
+	evaluator.dispatcher.createSeries(definition.Name)
 	conditions := evaluator.view.compileFilters(&definition)
 	if definition.Related.LastRequests > 0 {
 		conditions = append(conditions, func() bool {
@@ -127,18 +131,23 @@ func (evaluator *Evaluator) addToHistory() {
 
 func (evaluator *Evaluator) handleMatch(now time.Time, rule *compiledRule) {
 	view, definition := &evaluator.view, &rule.definition
-	hash := view.fields.TraceID.Hash()
+	name := evaluator.getTriggerName(definition)
+	hash := view.fields.TraceID.Hash() ^ maphash.String(nameSeed, name)
 	slot := &rule.matchedTraces[hash%uint64(len(rule.matchedTraces))]
 	if *slot == hash {
 		return
 	}
 	switch *slot = hash; {
+	case definition.DryRun && rule.limiter.AllowN(now, 1):
+		evaluator.dispatcher.countResult(definition.Name, resultDryRun)
+	case definition.DryRun:
+		evaluator.dispatcher.countResult(definition.Name, resultDryRunRateLimited)
+	case evaluator.dispatcher.isMuted(name): // It uses no token, which the other names of the rule may need.
+		evaluator.dispatcher.countResult(definition.Name, resultMuted)
 	case !rule.limiter.AllowN(now, 1):
 		evaluator.dispatcher.countResult(definition.Name, resultRateLimited)
-	case definition.DryRun:
-		evaluator.dispatcher.countResult(definition.Name, resultDryRun)
 	default:
-		origin := model.TriggerRequest{TraceID: view.fields.TraceID, Name: evaluator.getTriggerName(definition), Service: view.source.GetService()}
+		origin := model.TriggerRequest{TraceID: view.fields.TraceID, Name: name, Service: view.source.GetService()}
 		evaluator.dispatcher.addTrigger(definition.Name, origin, origin.TraceID)
 		related := relatedSet{origin: origin.TraceID, remaining: definition.Related}
 		evaluator.collectRelated(&related, true)

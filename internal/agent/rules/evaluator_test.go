@@ -31,8 +31,10 @@ type fixture struct {
 	now time.Time
 }
 
+func isNoisy(name string) bool { return name == "noisy" }
+
 func newFixture(t *testing.T, rules string) *fixture {
-	f := &fixture{T: t, Evaluator: NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasSpareMemory), 16<<20), now: time.Now()}
+	f := &fixture{T: t, Evaluator: NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasSpareMemory, isNoisy), 16<<20), now: time.Now()}
 	f.loadRules(rules)
 	return f
 }
@@ -158,7 +160,7 @@ func TestLatencyPercentileIsPerOperation(t *testing.T) {
 }
 
 func TestRulesThatExceedTheirMemoryAreRefused(t *testing.T) {
-	evaluator := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasSpareMemory), 1<<20)
+	evaluator := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasSpareMemory, isNoisy), 1<<20)
 	rules := slices.Repeat([]Rule{{Name: "p99", LatencyPercentile: new(99.0)}}, 20)
 	require.NoError(t, evaluator.SetRules(rules[:2]))
 	require.ErrorContains(t, evaluator.SetRules(rules), "--buffer-size")
@@ -210,7 +212,7 @@ func TestRefusedTriggerIsRetriedWhileSpansAreBuffered(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go f.dispatcher.Run(ctx, submit, func(id model.TraceID) bool { return !isEvicted.Load() || id == otlptest.NewTraceID(1) })
-		for number := 1; number <= maxPendingPerRule+1; number++ {
+		for number := 1; number <= maxPendingPerName+1; number++ {
 			f.now = f.now.Add(time.Second)
 			f.addSpans(newFailedSpan(number, "a"))
 		}
@@ -219,10 +221,43 @@ func TestRefusedTriggerIsRetriedWhileSpansAreBuffered(t *testing.T) {
 		f.checkCount(resultExpired, 0)
 		isEvicted.Store(true)
 		time.Sleep(2 * maxRetryDelay)
-		f.checkCount(resultExpired, maxPendingPerRule-1)
+		f.checkCount(resultExpired, maxPendingPerName-1)
 		isRecovered.Store(true)
 		time.Sleep(2 * maxRetryDelay)
 		f.checkCount(resultAccepted, 1)
+	})
+}
+
+func newRequestingSpan(traceNumber int, triggerName string) *tracepb.Span {
+	span := otlptest.NewSpan(traceNumber, "pay")
+	span.Attributes = append(span.Attributes, otlptest.NewAttribute(triggerAttributeKey, triggerName))
+	return span
+}
+
+func TestMutedNameDisplacesNoOtherNameOfItsRule(t *testing.T) {
+	f := newFixture(t, "{name: r, trigger_attribute: true, max_per_second: 1}")
+	for number := 1; number <= 2*maxPendingPerName; number++ {
+		f.addSpans(newRequestingSpan(number, "noisy"))
+	}
+	f.addSpans(newRequestingSpan(2*maxPendingPerName, "rare"), newRequestingSpan(1, "rare"))
+	f.checkTriggers("rare:2000", "rare:1")
+	require.Equal(t, model.RuleDrops{Muted: 2 * maxPendingPerName}, f.GetDrops())
+}
+
+func TestRefusedNameDoesNotFillTheQueueOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, "{name: r, trigger_attribute: true, max_per_second: 10000}")
+		for number := 1; number <= maxPendingPerName+1; number++ {
+			f.addSpans(newRequestingSpan(number, "storm"))
+		}
+		f.dispatcher.unsent = nil
+		f.addSpans(newRequestingSpan(1, "rare"))
+		f.checkTriggers("rare:1")
+		f.dispatcher.SendResults([]model.TriggerResult{{RequestID: 1, Outcome: model.OutcomeLimited}, {RequestID: 2, Outcome: model.OutcomeMuted}})
+		require.Empty(t, f.dispatcher.refused)
+		require.Equal(t, model.RuleDrops{Muted: 1, Limited: 1, QueueFull: 1, RecentRule: "r"}, f.GetDrops())
+		time.Sleep(model.RecentDropDuration + time.Second)
+		require.Empty(t, f.GetDrops().RecentRule)
 	})
 }
 
@@ -259,7 +294,7 @@ func BenchmarkEvaluateSpan(b *testing.B) {
 	}
 	for _, ruleCount := range []int{0, 10} {
 		b.Run(fmt.Sprint(ruleCount, " rules"), func(b *testing.B) {
-			evaluator, now := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasSpareMemory), 16<<20), time.Now()
+			evaluator, now := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasSpareMemory, isNoisy), 16<<20), time.Now()
 			require.NoError(b, evaluator.SetRules(rules[:ruleCount]))
 			b.ReportAllocs()
 			for number := 0; b.Loop(); number++ {

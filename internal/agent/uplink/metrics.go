@@ -8,7 +8,7 @@ import (
 )
 
 type metrics struct {
-	triggers                                    [model.OutcomeInvalid + 1]prometheus.Counter
+	triggers                                    [model.OutcomeCount]prometheus.Counter
 	pinRequests, updates, feedKeys, disconnects prometheus.Counter
 }
 
@@ -27,7 +27,9 @@ func newMetrics(registry prometheus.Registerer, getStatus func() Status) metrics
 		Name: "retrace_agent_triggers_total", Help: "Triggers submitted through this agent, by outcome.",
 	}, []string{"outcome"})
 	for outcome := range result.triggers {
-		result.triggers[outcome] = triggers.WithLabelValues(model.Outcome(outcome).String())
+		if model.Outcome(outcome) != model.OutcomeNotLeader {
+			result.triggers[outcome] = triggers.WithLabelValues(model.Outcome(outcome).String())
+		}
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "retrace_agent_coordinator_connections", Help: "Open connections to coordinators."},
 		func() float64 { return float64(getStatus().ConnectionCount) })

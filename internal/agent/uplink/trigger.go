@@ -79,6 +79,8 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 		switch pendingCount := len(table.pending); {
 		case request.TraceID == model.TraceID{} || model.ValidateTriggerName(request.Name) != nil:
 			u.answerTriggerLocked(&t, model.OutcomeInvalid)
+		case u.options.IsMuted != nil && u.options.IsMuted(request.Name):
+			u.answerTriggerLocked(&t, model.OutcomeMuted)
 		case u.ctx.Err() != nil:
 			u.answerTriggerLocked(&t, model.OutcomeUnknown)
 		case len(u.streams) > 0 && !u.getStreamLocked(request.TraceID).grants.admitTrigger(now, request.Name),
@@ -174,7 +176,7 @@ func (u *Uplink) finishTriggerLocked(requestID uint64, t *trigger, outcome model
 	} else {
 		delete(table.countByName, t.request.Name)
 	}
-	if t.uncertain && outcome != model.OutcomeAccepted || outcome > model.OutcomeInvalid {
+	if t.uncertain && outcome != model.OutcomeAccepted || outcome >= model.OutcomeCount {
 		outcome = model.OutcomeUnknown
 	}
 	if t.pinned {

@@ -71,6 +71,8 @@ type Options struct {
 	BacklogBytes int
 	// HasSpareMemory reports whether the queue of triggers may grow.
 	HasSpareMemory func() bool
+	// IsMuted reports whether the cluster settings mute a trigger name. It may be nil.
+	IsMuted func(name string) bool
 	// Settings is the version of the cluster settings that the agent has. OnSettings receives each later version.
 	// OnCluster receives the cluster ID whenever it changes. Both run under the Buffer's lock and must not block.
 	Settings   settings.Version

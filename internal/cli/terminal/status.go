@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,11 +35,12 @@ func PrintStatus(output io.Writer, status model.ClusterStatus) error {
 	for _, host := range status.Hosts {
 		addHostRow(table, host)
 	}
+	addRuleDrops(table, status.Hosts)
 	if len(status.Triggers) > 0 {
-		table.AddSection("TRIGGER", "ACCEPTED", "REFUSED", "ACCEPTED/S", "REFUSED/S")
+		table.AddSection("TRIGGER", "ACCEPTED", "REFUSED", "LIMITED", "ACCEPTED/S", "REFUSED/S")
 	}
 	for _, counts := range status.Triggers {
-		table.AddRow(counts.Name, counts.Accepted, counts.Refused, fmt.Sprintf("%.1f", counts.AcceptedPerSecond), fmt.Sprintf("%.1f", counts.RefusedPerSecond))
+		table.AddRow(counts.Name, counts.Accepted, counts.Refused, counts.Limited, fmt.Sprintf("%.1f", counts.AcceptedPerSecond), fmt.Sprintf("%.1f", counts.RefusedPerSecond))
 	}
 	if len(status.Triggers) > 0 {
 		table.AddSection(describeTotals(status.Coordinators))
@@ -58,6 +60,17 @@ func describeTotals(coordinators []model.CoordinatorStatus) string {
 		}
 	}
 	return "The totals may lack triggers before " + lastStart.Local().Format(timeLayout) + ", when a coordinator last started."
+}
+
+func addRuleDrops(table Table, hosts []model.AgentStatus) {
+	hosts = slices.DeleteFunc(slices.Clone(hosts), func(host model.AgentStatus) bool { return host.RuleDrops == model.RuleDrops{} })
+	if len(hosts) > 0 {
+		table.AddSection("DROPPED BY RULES ON", "MUTED", "LIMITED", "RATE LIMITED", "EXPIRED", "QUEUE FULL")
+	}
+	for _, host := range hosts {
+		drops := host.RuleDrops
+		table.AddRow(host.Host, drops.Muted, drops.Limited, drops.RateLimited, drops.Expired, drops.QueueFull)
+	}
 }
 
 func describeCoordinator(node model.CoordinatorStatus) string {

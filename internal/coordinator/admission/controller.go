@@ -90,7 +90,6 @@ type Controller struct {
 	refusalCause  string
 	cpuBoundUntil time.Duration
 
-	limits          map[string]*nameLimit
 	grants          []model.Grant
 	grantsUpdatedAt time.Duration
 }
@@ -114,10 +113,6 @@ func (c *Controller) Admit(now time.Duration, name, service string, originPressu
 	if load := slices.Max(loads[:]); load >= 2-weight {
 		c.hasRefused, c.refusalCause = true, measureNames[slices.Index(loads[:], load)]
 		nameShare.grant.refusedCount++
-		return false
-	}
-	if len(c.limits) > 0 && !c.limits[name].takeToken(now) {
-		c.refusalCause = "trigger_limit"
 		return false
 	}
 	nameShare.grant.admittedCount++

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -28,18 +27,4 @@ func TestGrantConvergesToTheCapacityAndEndsWithTheOverload(t *testing.T) {
 	require.InEpsilon(t, grantSurplus*capacity, runInterval(10*capacity), 0.05)
 	runInterval(capacity / 2)
 	require.Zero(t, state.perSecond)
-}
-
-func TestLimitsCapAndMuteOnlyTheirNames(t *testing.T) {
-	controller, admittedCounts := NewController(), map[string]int{}
-	controller.SetLimits(0, map[string]float64{"capped": 40, "muted": 0}, 4)
-	for now := time.Duration(0); now < 5*time.Second; now += 10 * time.Millisecond {
-		for _, name := range []string{"capped", "muted", "other"} {
-			if controller.Admit(now, name, "", 0) {
-				admittedCounts[name]++
-			}
-		}
-	}
-	require.InDelta(t, 50, admittedCounts["capped"], 1)
-	require.Equal(t, []int{0, 500}, []int{admittedCounts["muted"], admittedCounts["other"]})
 }

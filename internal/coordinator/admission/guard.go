@@ -10,11 +10,15 @@ type Guard struct {
 	sync.Mutex
 	// Controller may be used only while the mutex is held.
 	Controller *Controller
-	epoch      time.Time
+	// Limiter is shared by all shards of the node.
+	Limiter *Limiter
+	epoch   time.Time
 }
 
 // NewGuard returns a Guard whose Controller has no history.
-func NewGuard() *Guard { return &Guard{Controller: NewController(), epoch: time.Now()} }
+func NewGuard(limiter *Limiter) *Guard {
+	return &Guard{Controller: NewController(), Limiter: limiter, epoch: time.Now()}
+}
 
 // GetTimeAt converts now to the Controller's time.
 func (g *Guard) GetTimeAt(now time.Time) time.Duration { return now.Sub(g.epoch) }

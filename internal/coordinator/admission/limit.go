@@ -1,34 +1,110 @@
 package admission
 
-import "time"
+import (
+	"sync"
+	"time"
 
-// limitBurstDuration is the time for which a capped name can save its unused rate.
-const limitBurstDuration = time.Second
+	"github.com/dalmora-pay/retrace/internal/model"
+)
 
-// nameLimit is an operator's cap on one trigger name, as a token bucket.
-type nameLimit struct {
-	perSecond  float64
-	tokenCount float64
-	updatedAt  time.Duration
+// limitBurstDuration is the time for which a name can save its unused rate. Stock SDKs export that much at once.
+const limitBurstDuration = 5 * time.Second
+
+// Limiter enforces the setting trigger_limits on one node. Every node has a copy of each name's whole token bucket, and
+// subtracts its own admissions and those that its peers report. It is safe for concurrent use. See journal/admission.md.
+type Limiter struct {
+	onAdmission func()
+
+	mutex     sync.Mutex
+	buckets   map[string]*limitBucket
+	peerCount int
 }
 
-// SetLimits replaces the operator's caps. This shard admits its share of each fleet-wide rate.
-func (c *Controller) SetLimits(now time.Duration, perSecondByName map[string]float64, shardCount int) {
-	c.limits = make(map[string]*nameLimit, len(perSecondByName))
+type limitBucket struct {
+	perSecond       float64
+	tokenCount      float64 // Negative after the nodes together have admitted too many.
+	updatedAt       time.Time
+	unreportedCount int
+}
+
+func (b *limitBucket) getCapacity() float64 { return max(b.perSecond*limitBurstDuration.Seconds(), 1) }
+
+func (b *limitBucket) refillTokens(now time.Time) {
+	if now.After(b.updatedAt) {
+		b.tokenCount, b.updatedAt = b.tokenCount+now.Sub(b.updatedAt).Seconds()*b.perSecond, now
+	}
+	b.tokenCount = min(b.tokenCount, b.getCapacity())
+}
+
+// NewLimiter returns a Limiter with no limits. onAdmission must not block. It signals that TakeAdmissions has a result.
+func NewLimiter(onAdmission func()) *Limiter { return &Limiter{onAdmission: onAdmission} }
+
+// SetLimits replaces the cluster-wide rates. A name whose rate is unchanged keeps its tokens.
+func (l *Limiter) SetLimits(now time.Time, perSecondByName map[string]float64, nodeCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	buckets := make(map[string]*limitBucket, len(perSecondByName))
 	for name, perSecond := range perSecondByName {
-		c.limits[name] = &nameLimit{perSecond: perSecond / float64(shardCount), tokenCount: 1, updatedAt: now}
+		bucket := l.buckets[name]
+		if bucket == nil || bucket.perSecond != perSecond {
+			bucket = &limitBucket{perSecond: perSecond, updatedAt: now}
+			bucket.tokenCount = bucket.getCapacity()
+		}
+		buckets[name] = bucket
+	}
+	l.buckets, l.peerCount = buckets, max(nodeCount-1, 0)
+}
+
+// Admit returns model.OutcomeMuted or model.OutcomeLimited, or else the result of decide, which must not call the Limiter.
+// Only model.OutcomeAccepted uses a token.
+func (l *Limiter) Admit(now time.Time, name string, decide func() model.Outcome) model.Outcome {
+	l.mutex.Lock()
+	bucket := l.buckets[name]
+	if bucket == nil {
+		l.mutex.Unlock()
+		return decide()
+	}
+	defer l.mutex.Unlock()
+	if bucket.perSecond == 0 {
+		return model.OutcomeMuted
+	}
+	// Trace IDs are random, so each peer has about as many unreported admissions as this node.
+	if bucket.refillTokens(now); bucket.tokenCount < float64(1+bucket.unreportedCount*l.peerCount) {
+		return model.OutcomeLimited
+	}
+	outcome := decide()
+	if outcome == model.OutcomeAccepted {
+		bucket.tokenCount--
+		bucket.unreportedCount++
+		l.onAdmission()
+	}
+	return outcome
+}
+
+// TakeAdmissions returns the counts by name since the previous call. The caller passes them to every peer's AddPeerAdmissions.
+func (l *Limiter) TakeAdmissions() map[string]int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	counts := map[string]int{}
+	for name, bucket := range l.buckets {
+		if bucket.unreportedCount > 0 {
+			counts[name], bucket.unreportedCount = bucket.unreportedCount, 0
+		}
+	}
+	return counts
+}
+
+// AddPeerAdmissions subtracts the tokens that another node has used. The debt is bounded, because a paused node gets late reports at once.
+func (l *Limiter) AddPeerAdmissions(now time.Time, counts map[string]int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for name, count := range counts {
+		if bucket := l.buckets[name]; bucket != nil {
+			bucket.refillTokens(now)
+			bucket.tokenCount = max(bucket.tokenCount-float64(count), -bucket.getCapacity()-float64(l.peerCount))
+		}
 	}
 }
 
-// takeToken reports whether the cap allows another trigger. A nil limit allows all.
-func (l *nameLimit) takeToken(now time.Duration) bool {
-	if l == nil {
-		return true
-	}
-	l.tokenCount = min(l.tokenCount+(now-l.updatedAt).Seconds()*l.perSecond, max(l.perSecond*limitBurstDuration.Seconds(), 1))
-	if l.updatedAt = now; l.tokenCount < 1 || l.perSecond == 0 {
-		return false
-	}
-	l.tokenCount--
-	return true
-}
+// SetLimits does nothing. Limiter has replaced it.
+func (c *Controller) SetLimits(time.Duration, map[string]float64, int) {}

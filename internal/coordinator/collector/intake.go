@@ -179,6 +179,12 @@ func (in *intake) admitLocked(now time.Time, request *model.TriggerRequest, orig
 		return model.OutcomeNotLeader
 	case request.TraceID == model.TraceID{} || model.ValidateTriggerName(request.Name) != nil:
 		return model.OutcomeInvalid
+	}
+	return in.admission.Limiter.Admit(now, request.Name, func() model.Outcome { return in.checkCapacityLocked(now, request, originPressure) })
+}
+
+func (in *intake) checkCapacityLocked(now time.Time, request *model.TriggerRequest, originPressure float64) model.Outcome {
+	switch {
 	case !in.options.Store.HasCapacity():
 		if in.options.Store.CheckBackend() != nil {
 			return model.OutcomeUnknown

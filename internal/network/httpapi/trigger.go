@@ -81,6 +81,11 @@ func writeFailure(writer http.ResponseWriter, request *http.Request, outcome mod
 	case model.OutcomeStorageFull:
 		writer.Header().Set("Retry-After", "10")
 		WriteError(writer, http.StatusTooManyRequests, outcome.String(), "trigger refused and not recorded: the trace store is full")
+	case model.OutcomeLimited:
+		writer.Header().Set("Retry-After", "1")
+		WriteError(writer, http.StatusTooManyRequests, outcome.String(), "trigger refused and not recorded: its name is above its rate in the setting trigger_limits")
+	case model.OutcomeMuted:
+		WriteError(writer, http.StatusTooManyRequests, outcome.String(), "trigger refused and not recorded: the setting trigger_limits mutes its name")
 	case model.OutcomeInvalid:
 		WriteError(writer, http.StatusBadRequest, CodeInvalid, "trace_id or name is invalid")
 	default:
