@@ -22,6 +22,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/store"
+	"github.com/dalmora-pay/retrace/internal/system/pacing"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -38,6 +39,7 @@ type Node struct {
 	metrics *collector.Metrics
 	limits  triggerLimits
 
+	clock             pacing.Clock
 	replicas          sync.Map // Shard index to *replica.
 	leaderCount       atomic.Int64
 	attempts          attemptLimiter
@@ -64,7 +66,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 		config: config, logger: logger, network: network,
 		metrics: collector.NewMetrics(registry), leadershipChanged: wait.NewSignal(),
 	}
-	node.hub = hub.New(agentRouter{node}, network.DialStream, logger)
+	node.hub = hub.New(agentRouter{node}, network.DialStream, &node.clock, logger)
 	peerMux := http.NewServeMux()
 	node.limits = newTriggerLimits(peerMux)
 	config.Store.RetainUnexported = config.Export.Endpoint != ""

@@ -41,6 +41,7 @@ func (r *replica) Apply(index, term uint64, entry []byte) {
 		r.group.Halt(fmt.Errorf("entry %d: %w", index, err))
 		return
 	}
+	r.node.clock.AddItems(len(r.command.Submissions))
 	r.State.Apply(index, term, &r.command)
 	if r.command.Time != 0 {
 		r.timeAppliedAt = time.Now()
@@ -65,7 +66,7 @@ func (r *replica) SetLeadership(term uint64, leading bool) {
 	}
 	if leading {
 		r.leadership.Store(&leadership{term: term, Collector: collector.Start(collector.Options{
-			Shard: r.shardIndex, Term: term, Group: r.group, State: r.State, Store: r.store, Hub: r.node.hub,
+			Shard: r.shardIndex, Term: term, Group: r.group, State: r.State, Store: r.store, Hub: r.node.hub, Clock: &r.node.clock,
 			ShardEpoch: r.timeAppliedAt.Add(-r.GetTime()),
 			Admission:  r.admission, ShardCount: r.node.getShardCount(), GetSettings: r.node.cluster.GetSettings,
 			GetMemoryLoad: r.node.config.Budget.GetCollectionLoad, LeaderCount: &r.node.leaderCount, ReplayBytesPerSecond: r.node.config.BroadcastBytesPerSecond,

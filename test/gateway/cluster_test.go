@@ -59,7 +59,7 @@ func runWithCluster(t *testing.T, coordinatorCount int, test func(*testing.T, *c
 		var members []wire.Coordinator
 		for index := range coordinatorCount {
 			name, node := fmt.Sprint("coordinator-", index), &coordinator{messageCounts: map[messageKey]int{}}
-			node.Hub = hub.New(node, c.newDialer(name), slog.New(slog.DiscardHandler))
+			node.Hub = hub.New(node, c.newDialer(name), nil, slog.New(slog.DiscardHandler))
 			t.Cleanup(node.Close)
 			c.names, c.coordinators[name], members = append(c.names, name), node, append(members, wire.Coordinator{Name: name, Address: name})
 		}

@@ -26,6 +26,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
 	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/store"
+	"github.com/dalmora-pay/retrace/internal/system/pacing"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -42,6 +43,7 @@ type Options struct {
 	State *shard.State
 	Store *store.Shard
 	Hub   *hub.Hub
+	Clock *pacing.Clock
 	// ShardEpoch is the local time from which shard time counts in this term.
 	ShardEpoch           time.Time
 	Admission            *admission.Guard

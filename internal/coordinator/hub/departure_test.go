@@ -16,7 +16,7 @@ import (
 func TestDepartureKeepsItsTimeUntilTheHostIsHeardAgain(t *testing.T) {
 	for _, departure := range []membership.Departure{{Cause: membership.CauseDrained, IdleTime: 15 * time.Second}, {Cause: membership.CauseExpired}} {
 		synctest.Test(t, func(t *testing.T) {
-			hub, info := New(discardingHandler{}, nil, slog.New(slog.DiscardHandler)), model.HostInfo{Name: "host"}
+			hub, info := New(discardingHandler{}, nil, nil, slog.New(slog.DiscardHandler)), model.HostInfo{Name: "host"}
 			defer hub.Close()
 			expected := time.Now().Add(-departure.IdleTime)
 			for range 2 {

@@ -16,6 +16,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/system/pacing"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -23,6 +24,7 @@ import (
 type Hub struct {
 	handler Handler
 	dial    wire.Dialer
+	clock   *pacing.Clock
 	logger  *slog.Logger
 
 	ctx        context.Context
@@ -51,9 +53,9 @@ type Hub struct {
 }
 
 // New returns a Hub that refuses connections until SetRouting is called.
-func New(handler Handler, dial wire.Dialer, logger *slog.Logger) *Hub {
+func New(handler Handler, dial wire.Dialer, clock *pacing.Clock, logger *slog.Logger) *Hub {
 	hub := &Hub{
-		handler: handler, dial: dial, logger: logger, linksChanged: wait.NewSignal(), healthChanged: wait.NewSignal(),
+		handler: handler, dial: dial, clock: clock, logger: logger, linksChanged: wait.NewSignal(), healthChanged: wait.NewSignal(),
 		hosts: map[model.HostKey]*Host{}, streams: map[*stream]bool{},
 		dialers: map[wire.Coordinator]context.CancelFunc{}, links: map[wire.ChannelID]*link{},
 	}

@@ -17,7 +17,7 @@ type discardingHandler struct{ Handler }
 func (discardingHandler) HandleHello(*Host, bool) {}
 
 func TestUnregisteredHostStaysOnlyWhileConnectedOrAnnounced(t *testing.T) {
-	hub := New(discardingHandler{}, nil, slog.New(slog.DiscardHandler))
+	hub := New(discardingHandler{}, nil, nil, slog.New(slog.DiscardHandler))
 	defer hub.Close()
 	for _, name := range []string{"connected", "announced", "removed", "removed before its registration was seen"} {
 		if session := hub.openSession(wire.Channel{}, &wire.Hello{HostInfo: model.HostInfo{Name: name}}); name != "connected" {

@@ -12,7 +12,7 @@ import (
 )
 
 func TestAgentReceivesEachLaterRevisionOnce(t *testing.T) {
-	hub := New(discardingHandler{}, nil, slog.New(slog.DiscardHandler))
+	hub := New(discardingHandler{}, nil, nil, slog.New(slog.DiscardHandler))
 	defer hub.Close()
 	hubSocket, agentSocket := net.Pipe()
 	s, agent := &stream{conn: wire.NewConn(hubSocket, wire.ConnOptions{})}, wire.NewConn(agentSocket, wire.ConnOptions{})

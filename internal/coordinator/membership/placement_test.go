@@ -117,10 +117,10 @@ func TestDefaultPlacementIsEvenAndGrowsWithFewMoves(t *testing.T) {
 	}
 }
 
-func TestEveryNodeLeadsAShardAsADefaultClusterGrowsTo24(t *testing.T) {
+func TestEveryNodeLeadsAShardAsAClusterOf24ShardsGrows(t *testing.T) {
 	for _, zoneCount := range []int{1, 3} {
 		nodes := createNodes(24, zoneCount)
-		topology, err := newTopology("cluster", nodes[:3], 0, 0)
+		topology, err := newTopology("cluster", nodes[:3], 24, 0)
 		require.NoError(t, err)
 		for _, node := range nodes[3:] {
 			topology, err = topology.changeNodes("", &node)

@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	maxNodeCount    = 1000
-	maxShardCount   = 4096
-	maxReplicaCount = 7
+	maxNodeCount         = 1000
+	defaultShardsPerNode = 2 // See journal/shard-count.md.
+	maxShardCount        = 4096
+	maxReplicaCount      = 7
 
 	// metadataGroup is the group index of the metadata group. A shard's group index is its shard index.
 	metadataGroup = -1
@@ -75,20 +76,10 @@ func formatGroupName(group int) string {
 	return fmt.Sprintf("shard-%d", group)
 }
 
-// getDefaultShardCount gives each node the same number of shards, and at least two. A replicated cluster gets enough
-// for each of 24 nodes to lead one, because the count cannot change later.
-func getDefaultShardCount(nodeCount int) int {
-	const minReplicatedShardCount = 24
-	if nodeCount < 3 {
-		return 2 * nodeCount
-	}
-	return nodeCount * max(2, (minReplicatedShardCount+nodeCount-1)/nodeCount)
-}
-
 // newTopology places shardCount shards on nodes. A zero count selects its default.
 func newTopology(clusterID string, nodes []Node, shardCount, replicaCount int) (*Topology, error) {
 	if shardCount == 0 {
-		shardCount = getDefaultShardCount(len(nodes))
+		shardCount = defaultShardsPerNode * len(nodes)
 	}
 	if replicaCount == 0 {
 		replicaCount = min(3, len(nodes))
