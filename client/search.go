@@ -14,7 +14,8 @@ const (
 	OrderSlowest = "slowest"
 )
 
-// Query selects stored traces. A zero field matches every trace.
+// Query selects stored traces. A zero field matches every trace. With Service, the fields HasError, MinDuration, MaxDuration
+// and Order apply to the spans of that service, or to those of Operation, and otherwise to the whole trace.
 type Query struct {
 	From, To      time.Time // From <= time of the first accepted trigger < To.
 	Trigger       string
@@ -34,7 +35,7 @@ type Query struct {
 // Page is one page of search results.
 type Page struct {
 	Traces        []Summary `json:"traces"`
-	NextPageToken string    `json:"next_page_token,omitempty"` // Empty on the last page.
+	NextPageToken string    `json:"next_page_token,omitempty"` // Empty on the last page. An earlier page may be short or empty.
 	// PossibleMatches lists up to 10 traces in the page's range that have too many distinct values to index them all, and
 	// that match apart from Operation and Attributes.
 	PossibleMatches []TraceID `json:"possible_matches,omitempty"`
@@ -54,6 +55,9 @@ type Summary struct {
 	RootName      string    `json:"root_name,omitempty"`
 	Services      []string  `json:"services"`
 	TriggerNames  []string  `json:"trigger_names"`
+	// SpanDurationMS is the duration of the longest selected span. It is nil unless the query has Service with HasError, a
+	// duration or OrderSlowest.
+	SpanDurationMS *float64 `json:"span_duration_ms,omitempty"`
 }
 
 // ListTraces returns one page of the traces that match query.

@@ -116,10 +116,12 @@ func TestEverySearchFieldReachesTheBackend(t *testing.T) {
 	})
 	require.NoError(t, err)
 	checkQuery(t, *backend.lastQuery.Load(),
-		model.Query{From: from, To: to, Status: model.StatusIncomplete, ConfirmedLoss: new(false), MinDuration: time.Microsecond, MaxDuration: time.Hour, Limit: 8},
+		model.Query{From: from, To: to, Status: model.StatusIncomplete, ConfirmedLoss: new(false), MinDuration: time.Microsecond, Limit: 8},
 		map[model.TermKind]string{
 			model.TermTrigger: "a&b", model.TermService: "web", model.TermOperation: "web\x00GET /", model.TermError: "", model.TermAttribute: "payment.id\x00x==",
 		})
+	checkResponse(t, startServer(t, backend, "")+"/api/v1/traces?max_duration=1h", 200, "traces") // With a service it bounds spans, not the index.
+	checkQuery(t, *backend.lastQuery.Load(), model.Query{MaxDuration: time.Hour, Limit: defaultPageSize + 1}, map[model.TermKind]string{})
 }
 
 func TestSearchIgnoresSpaceUnlessItIsQuoted(t *testing.T) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp/kb"
@@ -9,12 +10,13 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/localcluster/testserver/browser"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
 )
 
 // TestWebUI covers the sizes and shapes that a small cluster does not produce. test/e2e covers the rest.
 func TestWebUI(t *testing.T) {
 	tab := browser.Start(t)
-	for _, checkPage := range []func(*testing.T, browser.Tab){checkConfirmedLoss, checkDeepTrace, checkMalformedTree, checkLargeFleet} {
+	for _, checkPage := range []func(*testing.T, browser.Tab){checkConfirmedLoss, checkDeepTrace, checkMalformedTree, checkLargeFleet, checkCriticalPath, checkSelection, checkPartialLists} {
 		checkPage(t, tab)
 	}
 }
@@ -90,4 +92,63 @@ func checkLargeFleet(t *testing.T, tab browser.Tab) {
 	tab.WaitForText(firstHost, "host-3974")
 	tab.SendKeys("[aria-label=Hosts] input", "HOST-1234")
 	tab.WaitForText(firstHost, "host-1234")
+}
+
+func checkCriticalPath(t *testing.T, tab browser.Tab) {
+	for expected, intervals := range map[string][][2]float64{
+		"root,a,b":   {{0, 950}, {949.9, 1000}},
+		"root,a,b,c": {{0, 950}, {949.8, 949.88}, {949.9, 1000}},
+		"root,a,c":   {{0, 950}, {949.92, 949.95}, {949.9, 1000}}, // b is within c.
+		"root,b,c":   {{0, 950}, {1, 800}, {800, 1000}},           // a runs beside both.
+		"root,b":     {{0, 500}, {0.1, 1000}},
+	} {
+		backend, spans := newFakeBackend(), []*tracepb.Span{newTimedSpan("root", 1, 0, 0, 1000)}
+		for index, interval := range intervals {
+			spans = append(spans, newTimedSpan("abc"[index:index+1], index+2, 1, interval[0], interval[1]))
+		}
+		backend.addTrace(9, nil, spans...)
+		tab.OpenURL(startServer(t, backend, "") + "/traces/9?view=critical")
+		tab.WaitUntil(fmt.Sprintf(`[...document.querySelectorAll('.name')].map((name) => name.textContent).join() === %q`, expected))
+	}
+}
+
+func checkSelection(t *testing.T, tab browser.Tab) {
+	backend, spans := newFakeBackend(), []*tracepb.Span{newSpan("root", 1, 0)}
+	for number := 2; number <= 300; number++ {
+		span := newSpan(fmt.Sprint("step-", number), number, 1)
+		for index := range 60 {
+			span.Attributes = append(span.Attributes, otlptest.NewAttribute(fmt.Sprint("key-", index), index))
+		}
+		spans = append(spans, span)
+	}
+	backend.service = strings.Repeat("payments-", 20)
+	backend.addTrace(9, nil, spans...)
+	tab.OpenURL(startServer(t, backend, "") + "/traces/9?filter=step-250")
+	tab.ClickElement("[role=treeitem]:last-child")
+	tab.SetValue("[type=search]", "")
+	tab.WaitForText(".span-count", "300 of 300")
+	tab.WaitForText(".row[aria-selected=true]", "step-250")
+	tab.WaitUntil(`(document.querySelector('.details-body').scrollTop = 200) === document.querySelector('.details-body').scrollTop`)
+	tab.SendKeys(".viewport", kb.ArrowUp)
+	tab.WaitForText(".details h2", "step-249")
+	tab.WaitUntil(`document.querySelector('.details-body').scrollTop === 0`)
+	tab.WaitUntil(`[...document.querySelectorAll('.name')].every((name) => name.scrollWidth <= name.clientWidth
+		&& name.getBoundingClientRect().right <= name.parentElement.getBoundingClientRect().right + 1)`)
+	tab.CheckLayout("trace-long-service")
+}
+
+func checkPartialLists(t *testing.T, tab browser.Tab) {
+	backend := newFakeBackend()
+	backend.isTruncated = true
+	backend.status = model.ClusterStatus{
+		Health: model.HealthOK, Problems: []model.Problem{}, Coordinators: []model.CoordinatorStatus{}, Shards: []model.ShardStatus{},
+		Hosts: []model.AgentStatus{}, Triggers: []model.TriggerCounts{},
+	}
+	url := startServer(t, backend, "")
+	tab.OpenURL(url + "/?service=shop/web")
+	tab.WaitForText("label:has([name=service])", "omit older traces")
+	tab.WaitForText("label:has([name=operation])", "omit older traces")
+	tab.CheckLayout("search-truncated")
+	tab.OpenURL(url + "/cluster")
+	tab.WaitForText("[aria-label=Unresolved]", "This list is partial")
 }

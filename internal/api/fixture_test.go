@@ -32,14 +32,18 @@ const (
 	unknownTrace
 )
 
+const baseUnixNano = 1_800_000_000_000_000_000
+
 const markupName = `<img src=x onerror="document.title='markup'">`
 
 type fakeBackend struct {
-	Backend   // Nil: a call of any other method is a bug in the test.
-	traces    map[model.TraceID]model.StoredTrace
-	headers   []model.TraceHeader // Newest first.
-	status    model.ClusterStatus
-	lastQuery atomic.Pointer[model.Query]
+	Backend     // Nil: a call of any other method is a bug in the test.
+	traces      map[model.TraceID]model.StoredTrace
+	headers     []model.TraceHeader // Newest first.
+	status      model.ClusterStatus
+	service     string // Of the spans that addTrace adds.
+	isTruncated bool   // Of every list.
+	lastQuery   atomic.Pointer[model.Query]
 }
 
 func newSpan(name string, number, parentNumber int) *tracepb.Span {
@@ -48,13 +52,19 @@ func newSpan(name string, number, parentNumber int) *tracepb.Span {
 	if span.SpanId = id[8:]; parentNumber != 0 {
 		span.ParentSpanId = parentID[8:]
 	}
-	span.StartTimeUnixNano = 1_800_000_000_000_000_000 + uint64(number)*1_000_000
+	span.StartTimeUnixNano = baseUnixNano + uint64(number)*1_000_000
 	span.EndTimeUnixNano = span.StartTimeUnixNano + 5_000_000
 	return span
 }
 
+func newTimedSpan(name string, number, parentNumber int, startMS, endMS float64) *tracepb.Span {
+	span := newSpan(name, number, parentNumber)
+	span.StartTimeUnixNano, span.EndTimeUnixNano = baseUnixNano+uint64(startMS*1e6), baseUnixNano+uint64(endMS*1e6)
+	return span
+}
+
 func newFakeBackend() *fakeBackend {
-	backend := &fakeBackend{traces: map[model.TraceID]model.StoredTrace{
+	backend := &fakeBackend{service: "shop/web", traces: map[model.TraceID]model.StoredTrace{
 		otlptest.NewTraceID(pendingTrace): {Pending: []model.Trigger{{Name: "slow", Host: "agent-0"}}},
 	}}
 	failed := newSpan(markupName, 2, 1)
@@ -82,7 +92,7 @@ func (b *fakeBackend) addTrace(number int, missing []manifest.Missing, spans ...
 	var encoder block.Encoder
 	for _, span := range spans {
 		span.TraceId = id[:]
-		encoder.AddSpan(otlptest.NewSource("shop/web"), otlptest.Marshal(span))
+		encoder.AddSpan(otlptest.NewSource(b.service), otlptest.Marshal(span))
 	}
 	header := model.TraceHeader{TraceID: id, Revision: 1, Status: description.Status, AcceptedAtUnixMicro: int64(number), EndUnixNano: 1_500_000}
 	header.Terms = model.AppendTerm(header.Terms, model.TermService, "shop/web")
@@ -121,13 +131,13 @@ func (b *fakeBackend) Search(_ context.Context, query model.Query) (headers []mo
 }
 
 func (b *fakeBackend) ListTerms(_ context.Context, kind model.TermKind, prefix string) (model.TermList, error) {
-	return model.TermList{Values: slices.DeleteFunc(b.headers[0].Terms.ListValues(kind), func(value string) bool { return !strings.HasPrefix(value, prefix) })}, nil
+	return model.TermList{Truncated: b.isTruncated, Values: slices.DeleteFunc(b.headers[0].Terms.ListValues(kind), func(value string) bool { return !strings.HasPrefix(value, prefix) })}, nil
 }
 
 func (*fakeBackend) GetIndexedAttributes() []string { return []string{"payment.id"} }
 
-func (*fakeBackend) ListUnresolved(context.Context) client.UnresolvedList {
-	return client.UnresolvedList{Unresolved: []client.Unresolved{}}
+func (b *fakeBackend) ListUnresolved(context.Context) client.UnresolvedList {
+	return client.UnresolvedList{Unresolved: []client.Unresolved{}, Truncated: b.isTruncated}
 }
 
 func (*fakeBackend) GetRecoveryAdvice() string { return "" }

@@ -47,11 +47,11 @@ func TestJaegerSearch(t *testing.T) {
 	checkResponse(t, base+"/jaeger/api/services/shop/operations", 200, `"data":[]`)
 	checkResponse(t, base+"/jaeger/api/traces?tags=error", 400, "JSON object")
 	checkResponse(t, base+"/api/traces?service=web&limit=0", 200, `"total":2`)
-	checkResponse(t, base+"/jaeger/api/traces?service=web&start=1000001&end=2000000&lookback=custom&minDuration=1.2s&maxDuration=&limit=1"+
+	checkResponse(t, base+"/jaeger/api/traces?service=shop/web&start=1000001&end=2000000&lookback=custom&minDuration=1.2ms&maxDuration=&limit=1"+
 		"&tag=retrace.trigger:slow&tags="+url.QueryEscape(`{"error":"true","payment.id":"7"}`), 200, `"total":1`, `"operationName":"checkout"`)
 	checkQuery(t, *backend.lastQuery.Load(),
-		model.Query{From: time.UnixMicro(1000001).UTC(), To: time.UnixMicro(2000000).UTC(), MinDuration: 1200 * time.Millisecond, Limit: 1},
-		map[model.TermKind]string{model.TermService: "web", model.TermTrigger: "slow", model.TermError: "", model.TermAttribute: "payment.id\x007"})
+		model.Query{From: time.UnixMicro(1000001).UTC(), To: time.UnixMicro(2000000).UTC(), MinDuration: 1200 * time.Microsecond, Limit: 1},
+		map[model.TermKind]string{model.TermService: "shop/web", model.TermTrigger: "slow", model.TermError: "", model.TermAttribute: "payment.id\x007"})
 }
 
 func TestFailureAfterTheFirstByteIsNotAShorterResult(t *testing.T) {

@@ -70,10 +70,13 @@ func (e endpoints) searchJaegerTraces(request *http.Request, data *jsonList) err
 	if err != nil {
 		return err
 	}
-	headers, err := e.Backend.Search(request.Context(), query)
-	ids := make([]model.TraceID, len(headers))
-	for index, header := range headers {
-		ids[index] = header.TraceID
+	result, err := e.findMatches(request.Context(), query, buildSpanFilter(query, parameters))
+	if result.resumeAfter != nil { // The protocol has no page token.
+		err = newSearchTimeoutError(*result.resumeAfter)
+	}
+	ids := make([]model.TraceID, len(result.matches))
+	for index, match := range result.matches {
+		ids[index] = match.header.TraceID
 	}
 	if auditTraces(request, describeSearch(parameters), ids); err != nil {
 		return err

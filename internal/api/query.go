@@ -89,10 +89,7 @@ func applyParameter(query *model.Query, name, value, service string) (err error)
 
 func appendSearchTerm(terms model.Terms, name, value, service string) (model.Terms, error) {
 	appendTerm := func(kind model.TermKind, parts ...string) (model.Terms, error) {
-		for index, part := range parts {
-			parts[index] = unquoteValue(strings.TrimSpace(part))
-		}
-		return model.AppendTerm(terms, kind, model.ShortenTermValue([]byte(strings.Join(parts, model.TermSeparator)))), nil
+		return model.AppendTerm(terms, kind, buildTermValue(parts...)), nil
 	}
 	switch name {
 	case "trigger":
@@ -117,6 +114,13 @@ func appendSearchTerm(terms model.Terms, name, value, service string) (model.Ter
 		return model.AppendTerm(terms, model.TermError, ""), nil
 	}
 	return nil, errors.New("unknown parameter")
+}
+
+func buildTermValue(parts ...string) []byte {
+	for index, part := range parts {
+		parts[index] = unquoteValue(strings.TrimSpace(part))
+	}
+	return model.ShortenTermValue([]byte(strings.Join(parts, model.TermSeparator)))
 }
 
 // unquoteValue removes one pair of double quotes, which protect the space or the quotes around a value.

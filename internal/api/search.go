@@ -27,29 +27,36 @@ func (e endpoints) listTraces(writer http.ResponseWriter, request *http.Request)
 		return err
 	}
 	httpapi.SetAuditObject(request, describeSearch(parameters))
-	pageSize := query.Limit
+	pageSize, filter := query.Limit, buildSpanFilter(query, parameters)
 	query.Limit++ // One more result shows whether another page exists.
-	headers, err := e.Backend.Search(request.Context(), query)
+	result, err := e.findMatches(request.Context(), query, filter)
 	if err != nil {
 		return err
 	}
-	page := client.Page{Traces: make([]client.Summary, 0, len(headers))}
-	if len(headers) > pageSize {
-		headers = headers[:pageSize]
-		last := query.GetCursor(&headers[pageSize-1])
-		if page.NextPageToken = formatPageToken(last); query.SlowestFirst {
+	matches, last := result.matches, result.resumeAfter
+	if len(matches) > pageSize {
+		matches, last = matches[:pageSize], &matches[pageSize-1].cursor
+	}
+	if filter != nil {
+		query = buildCandidateQuery(query)
+	}
+	page := client.Page{Traces: make([]client.Summary, len(matches))}
+	if last != nil {
+		if page.NextPageToken = formatPageToken(*last); query.SlowestFirst {
 			query.MinDuration = last.Duration
 		} else {
 			query.From = time.UnixMicro(last.AcceptedAtUnixMicro)
 		}
 	}
-	if page.PossibleMatches, err = e.findPossibleMatches(request.Context(), query, headers); err != nil {
+	if page.PossibleMatches, err = e.findPossibleMatches(request.Context(), query, matches); err != nil {
 		return err
 	}
 	stream := e.newStream(writer, request, jsonContentType)
 	return stream.finishResponse(e.Budget.RunTask(request.Context(), func() error {
-		for index := range headers {
-			page.Traces = append(page.Traces, assembly.SummarizeTrace(&headers[index]))
+		for index, match := range matches {
+			if page.Traces[index] = assembly.SummarizeTrace(&match.header); match.spanDuration != nil {
+				page.Traces[index].SpanDurationMS = new(float64(*match.spanDuration) / float64(time.Millisecond))
+			}
 		}
 		return json.NewEncoder(stream).Encode(page)
 	}))
@@ -71,7 +78,7 @@ func (e endpoints) buildIndexedQuery(parameters url.Values) (model.Query, error)
 }
 
 // findPossibleMatches returns the value of client.Page.PossibleMatches.
-func (e endpoints) findPossibleMatches(ctx context.Context, query model.Query, matches []model.TraceHeader) (ids []model.TraceID, err error) {
+func (e endpoints) findPossibleMatches(ctx context.Context, query model.Query, matches []match) (ids []model.TraceID, err error) {
 	var certainTerms model.Terms
 	for kind, value := range query.Terms.All() {
 		if kind != model.TermAttribute && kind != model.TermOperation {
@@ -84,7 +91,7 @@ func (e endpoints) findPossibleMatches(ctx context.Context, query model.Query, m
 	query.Terms, query.Limit = model.AppendTerm(certainTerms, model.TermOverflow, ""), maxPossibleMatches+len(matches)
 	headers, err := e.Backend.Search(ctx, query)
 	for _, header := range headers {
-		isMatch := slices.ContainsFunc(matches, func(match model.TraceHeader) bool { return match.TraceID == header.TraceID })
+		isMatch := slices.ContainsFunc(matches, func(listed match) bool { return listed.header.TraceID == header.TraceID })
 		if !isMatch && len(ids) < maxPossibleMatches {
 			ids = append(ids, header.TraceID)
 		}

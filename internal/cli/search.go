@@ -45,13 +45,13 @@ func addSearchFlags(command *cobra.Command) (buildQuery func() (client.Query, er
 	flags.StringVar(&from, "from", "", "earliest trigger time: RFC 3339, or an age such as 15m")
 	flags.StringVar(&to, "to", "", "end of the trigger times: RFC 3339, or an age such as 5m")
 	flags.StringVar(&query.Trigger, "trigger", "", "trigger name")
-	flags.StringVar(&query.Service, "service", "", "service that took part")
-	flags.StringVar(&query.Operation, "operation", "", "name of an entry span of --service")
+	flags.StringVar(&query.Service, "service", "", "service that took part; errors and durations are then those of its spans")
+	flags.StringVar(&query.Operation, "operation", "", "name of an entry span of --service; errors and durations are then those of that span")
 	flags.StringVar(&query.Status, "status", "", "collecting, complete or incomplete")
 	flags.BoolVar(&onlyConfirmedLoss, "confirmed-loss", false, "a stored record proves that spans are absent; =false selects the other traces")
 	flags.BoolVar(&query.HasError, "has-error", false, "some span has status ERROR")
-	flags.Var((*durationValue)(&query.MinDuration), "min-duration", "shortest trace duration")
-	flags.Var((*durationValue)(&query.MaxDuration), "max-duration", "longest trace duration")
+	flags.Var((*durationValue)(&query.MinDuration), "min-duration", "shortest duration of the trace, or of the longest span of --service or --operation")
+	flags.Var((*durationValue)(&query.MaxDuration), "max-duration", "longest such duration")
 	flags.StringArrayVar(&query.Attributes, "attribute", nil, "KEY=VALUE, for an indexed key; repeatable")
 	return func() (client.Query, error) {
 		if flags.Changed("confirmed-loss") {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/proto"
@@ -56,6 +57,58 @@ func fetchText(t *testing.T, url string) string {
 	status, body := sendRequest(t, http.MethodGet, url, nil)
 	require.Equal(t, http.StatusOK, status, string(body))
 	return string(body)
+}
+
+// Request number n lasts 1000 - n ms, and its operation "charge" n ms, so the two orders are opposite.
+func TestSearchAppliesErrorsAndDurationsToTheService(t *testing.T) {
+	t.Parallel()
+	const requestCount = 40
+	cluster, ids := startCluster(t, localcluster.Options{Coordinators: 1}), []client.TraceID{}
+	coordinator, start := cluster.Coordinators[0], time.Now().Add(-time.Second)
+	newSpan := func(name string, id, parentID uint64, kind ptrace.SpanKind, milliseconds int, hasError bool) testSpan {
+		return testSpan{name, id, parentID, func(span ptrace.Span) {
+			span.SetKind(kind)
+			span.SetStartTimestamp(pcommon.NewTimestampFromTime(start))
+			span.SetEndTimestamp(pcommon.NewTimestampFromTime(start.Add(time.Duration(milliseconds) * time.Millisecond)))
+			if hasError {
+				span.Status().SetCode(ptrace.StatusCodeError)
+			}
+		}}
+	}
+	for number := 1; number <= requestCount; number++ {
+		id := newTraceID()
+		sendTraces(t, cluster.Agents[1], buildTraces(id, "payments",
+			newSpan("charge", 2, 1, ptrace.SpanKindServer, number, number%20 == 3),
+			newSpan("refund", 3, 1, ptrace.SpanKindServer, 20, false),
+			newSpan("charge", 4, 3, ptrace.SpanKindInternal, 10, number == 30)))
+		ids = append(ids, submitTrace(t, cluster, buildTraces(id, "web", newSpan("checkout", 1, 0, ptrace.SpanKindServer, 1000-number, true))))
+	}
+	for _, id := range ids {
+		waitForTrace(t, coordinator, id)
+	}
+	for expected, query := range map[string]client.Query{
+		"30:10 23:23 3:3":               {HasError: true},
+		"23:23 3:3":                     {Operation: "charge", HasError: true},
+		"23:23 30:10 3:3":               {HasError: true, Order: client.OrderSlowest},
+		"40:40 39:39 38:38 37:37 36:36": {Operation: "charge", Order: client.OrderSlowest, MinDuration: 36 * time.Millisecond},
+		"5:5 4:4 3:3 2:2 1:1":           {Operation: "charge", Order: client.OrderSlowest, MaxDuration: 5 * time.Millisecond},
+		"22:22 21:21":                   {MinDuration: 21 * time.Millisecond, MaxDuration: 22 * time.Millisecond},
+		"":                              {Operation: "refund", HasError: true},
+	} {
+		var actual []string
+		query.Service, query.Limit = "payments", 2
+		for hasMore := true; hasMore; hasMore = query.PageToken != "" {
+			page, err := coordinator.Client.ListTraces(newWaitContext(t), query)
+			require.NoError(t, err)
+			for _, trace := range page.Traces {
+				actual = append(actual, fmt.Sprint(1000-trace.DurationMS, ":", *trace.SpanDurationMS))
+			}
+			query.PageToken = page.NextPageToken
+		}
+		require.Equal(t, expected, strings.Join(actual, " "), "query %+v", query)
+	}
+	checkOutput(t, "list --service payments --operation charge --order slowest --limit 1 --url "+coordinator.APIURL, ids[requestCount-1].String(), "SPAN DURATION", " 40ms ")
+	require.Contains(t, fetchText(t, coordinator.APIURL+"/jaeger/api/traces?service=payments&tag=error:true"), `"total":3}`)
 }
 
 func TestReadersAgreeOnUnusualSpans(t *testing.T) {

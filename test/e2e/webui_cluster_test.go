@@ -2,10 +2,16 @@ package e2e
 
 import (
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
@@ -67,16 +73,99 @@ func TestClusterPageFollowsFaults(t *testing.T) {
 	tab.WaitForText(".notice.error .problem", "without a leader: 3 of 3")
 	tab.WaitForText(".notice.error .problem", "(coordinator-1, coordinator-2)")
 	tab.WaitUntil(hasAllTriggers)
+	tab.WaitForText("[aria-label=Triggers] .caveat", "partial: coordinator-1, coordinator-2 did not answer")
 	tab.CheckLayout("cluster-failed")
 	for name, path := range map[string]string{"trace-failed": "/traces/" + id.String(), "search-failed": "/"} {
 		tab.OpenURL(viewed.APIURL + path)
 		tab.WaitForText(".problem", "until each shard has a majority")
 		tab.CheckLayout(name)
 	}
+	// One more attempt must pass, and fail, with no change to the page.
+	tab.WaitUntil(`performance.clearResourceTimings(), window.changeCount = 0,
+		new MutationObserver(() => changeCount++).observe(document.body, {childList: true, characterData: true, subtree: true}), true`)
+	tab.WaitUntil(`performance.getEntriesByType('resource').some(({name}) => name.includes('/api/v1/traces'))`)
+	tab.WaitUntil(`changeCount === 0`)
 	for _, node := range cluster.Coordinators[1:] {
 		require.NoError(t, node.Start())
 	}
 	tab.WaitForText("main", "POST /checkout")
+	tab.OpenURL(viewed.APIURL + "/cluster")
+	tab.WaitForText("[aria-label=Triggers] .caveat", "when a coordinator last started")
+	checkOutput(t, "status --url "+viewed.APIURL, "The totals may lack triggers before")
+}
+
+func TestClusterPageNamesAnExpiredHost(t *testing.T) {
+	t.Parallel()
+	tab := browser.Start(t)
+	cluster := startCluster(t, localcluster.Options{Coordinators: 1, CoordinatorFlags: []string{"--host-expiry=5s"}})
+	apiURL := cluster.Coordinators[0].APIURL
+	tab.OpenURL(apiURL + "/cluster")
+	cluster.Agents[1].Kill()
+	tab.WaitForText(".problem", "expired without a drain: 1 of 2 (agent-1)")
+	tab.WaitForText("[aria-label=Hosts] tbody tr:first-child", "agent-1expired")
+	tab.CheckLayout("cluster-expired")
+	checkOutput(t, "status --url "+apiURL, "degraded", "expired without a drain: 1 of 2 (agent-1)")
+	checkOutput(t, "admin decommission agent-1 --url "+apiURL)
+	tab.WaitForText(".notice.ok", "healthy")
+}
+
+func TestStatusDoesNotBlameHostsForTheCoordinatorsPause(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Coordinators: 1, HostNames: localcluster.GetHostNames(6)})
+	coordinator := cluster.Coordinators[0]
+	cluster.Agents[0].Kill()
+	for name, interruptCoordinator := range map[string]func(){
+		"pause": func() {
+			coordinator.Pause()
+			time.AfterFunc(4*time.Second, coordinator.Resume) // The request is queued beside the heartbeats.
+		},
+		"restart": func() {
+			coordinator.Kill()
+			require.NoError(t, coordinator.Start())
+		},
+	} {
+		interruptCoordinator()
+		var output string
+		testutil.WaitForSuccess(t, func() (err error) {
+			output, err = runRetrace(t, "status", "--url", coordinator.APIURL)
+			return err
+		})
+		require.Contains(t, output, "silent: 1 of 6 (agent-0)", name)
+	}
+}
+
+// startFailingProxy returns the URL of a reverse proxy that answers 502 to the first request for each of failingPaths.
+func startFailingProxy(t *testing.T, target string, failingPaths ...string) string {
+	targetURL, err := url.Parse(target)
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(targetURL)
+	var seenPaths sync.Map
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if _, isSeen := seenPaths.LoadOrStore(request.URL.Path, true); !isSeen && slices.Contains(failingPaths, request.URL.Path) {
+			http.Error(writer, "<html>Bad Gateway</html>", http.StatusBadGateway)
+		} else {
+			proxy.ServeHTTP(writer, request)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestWebUIPagesUpdateByThemselves(t *testing.T) {
+	t.Parallel()
+	tab := browser.Start(t)
+	cluster := startCluster(t, localcluster.Options{Coordinators: 1})
+	proxyURL, id := startFailingProxy(t, cluster.Coordinators[0].APIURL, "/static/table.js", "/api/v1/traces"), newTraceID()
+	tab.OpenURL(proxyURL)
+	tab.WaitForText(".notice.error", "502")
+	tab.WaitForText(".empty", "No stored trace matches")
+	submitTrace(t, cluster, buildTraces(newTraceID(), "web", testSpan{name: "first request", id: 1}))
+	tab.WaitForText(".trace-link", "first request")
+
+	tab.OpenURL(proxyURL + "/traces/" + id.String())
+	tab.WaitForText("h1", "This trace is not stored")
+	submitTrace(t, cluster, buildTraces(id, "web", testSpan{name: "second request", id: 1}))
+	tab.WaitForText(".row", "second request")
 }
 
 func TestClusterPageExplainsAFullDisk(t *testing.T) {
@@ -112,6 +201,12 @@ func TestWebUIAsksAgainForARejectedToken(t *testing.T) {
 	tab.WaitUntil(`document.querySelector('time').textContent = 'stale', true`)
 	tab.SendKeys("[type=password]", "the-second-read-token"+kb.Enter)
 	tab.WaitForText("time", ":")
+
+	tab.MarkPage()
+	tab.ClickElement(`nav [href="/"]`)
+	tab.WaitForText("main", "No stored trace matches")
 	tab.ClickElement("#sign-out")
 	tab.WaitUntil(`document.querySelector('dialog').open && sessionStorage.length === 0`)
+	tab.GoBackToMarkedPage()
+	tab.WaitUntil(`document.querySelector('dialog').open && document.querySelector('main').textContent.includes('Loading')`)
 }

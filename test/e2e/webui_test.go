@@ -97,9 +97,21 @@ func checkSearchPage(tab browser.Tab, baseURL string) {
 	tab.WaitUntil(resultNames + ` === 'GET /receipt,POST /checkout' && document.querySelectorAll('.point').length === 2`)
 	tab.WaitUntil(`document.querySelector('[name=operation]').list.options.length === 2`)
 	tab.CheckLayout("search")
+	tab.MarkPage()
 	tab.SetValue("[name=order]", "slowest")
+	tab.SetValue("[name=max_duration]", "1h")
 	tab.ClickElement(".filters button")
 	tab.WaitUntil(resultNames + ` === 'POST /checkout,GET /receipt'`)
+	tab.GoBackToMarkedPage()
+	tab.WaitUntil(resultNames + ` === 'GET /receipt,POST /checkout'
+		&& [...new FormData(document.querySelector('.filters')).values()].filter(Boolean).join() === '15m,web'`)
+
+	tab.OpenURL(baseURL + "/?service=risk&has_error=true")
+	tab.WaitForText(".empty", "No stored trace matches")
+	tab.OpenURL(baseURL + "/?service=payments&operation=charge&has_error=true&order=slowest")
+	tab.WaitForText("tbody tr", "430 ms500 ms")
+	tab.WaitForText(".duration-axis", "430 ms")
+	tab.CheckLayout("search-spans")
 	for name, value := range map[string]string{"operation": "POST /checkout ", "attribute": "payment.id=pay_42 ", "min_duration": "300 ms"} {
 		tab.OpenURL(baseURL + "/?service=web")
 		tab.SendKeys("[name="+name+"]", value+kb.Enter)

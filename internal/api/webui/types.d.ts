@@ -57,6 +57,7 @@ interface Summary {
   has_error: boolean;
   accepted_at: string;
   duration_ms: number;
+  span_duration_ms?: number;
   span_count: number;
   host_count: number;
   root_service?: string;
@@ -68,6 +69,7 @@ interface ResultPage { traces: Summary[]; next_page_token?: string; possible_mat
 
 interface CoordinatorStatus {
   name: string; address: string; zone?: string; reachable: boolean; ready: boolean; reason?: string; version: string; settings_revision: number;
+  started_at?: string;
 }
 interface ShardStatus { shard: number; leader: string; term: number; replicas: string[]; pending_count: number; load: number; storage_full: boolean }
 interface AgentStatus {
@@ -75,6 +77,7 @@ interface AgentStatus {
   services: string[];
   connected: boolean;
   left: boolean;
+  expired: boolean;
   history_s: number;
   wrapped: boolean;
   pin_count: number;

@@ -5,14 +5,15 @@ import { getElement, updateChildren } from './dom.js';
 import { formatTimeOfDay } from './format.js';
 import { getToken, promptForToken } from './token.js';
 
-const SLOW_RESPONSE_MS = 2500;
+const SLOW_RESPONSE_MS = 1500;
 const RETRY_INTERVAL_MS = 3000;
-// A refresh that takes long, as that of a large trace does, is repeated less often.
+// A refresh that takes long, as that of a large trace or of a wide search does, is repeated less often.
 const IDLE_TO_BUSY_RATIO = 2;
 const MAX_REFRESH_INTERVAL_MS = 10_000;
 
-/** @type {Set<{startTime: number}>} */
-const slowRequests = new Set();
+/** The start of the probe that the coordinator has not answered yet, or zero. */
+let probeStartTime = 0;
+let isCoordinatorSilent = false;
 /** @type {{error: unknown, refreshTime: number} | null} */
 let refreshFailure = null;
 
@@ -30,6 +31,11 @@ export function hasStatus(error, status) {
   return error instanceof APIError && error.status === status;
 }
 
+/** Reports whether a later attempt may succeed. A reverse proxy answers 502 or 504 for a stopped coordinator. @param {unknown} error */
+function isTransient(error) {
+  return error instanceof APIError && (error.status >= 500 || error.status === 408 || error.status === 429);
+}
+
 /** @param {string} title @param {unknown} error */
 export function createErrorNotice(title, error) {
   if (error instanceof APIError && error.problems.length > 0) return createNotice('error', title, createProblemList(error.problems));
@@ -37,29 +43,38 @@ export function createErrorNotice(title, error) {
 }
 
 function showConnectionState() {
-  const [oldest] = slowRequests;
   const notice = refreshFailure
     ? createErrorNotice(`This page is out of date: it was last updated at ${formatTimeOfDay(refreshFailure.refreshTime)}`, refreshFailure.error)
-    : oldest && createNotice('warning', 'This page may be out of date',
-      `The coordinator has not answered since ${formatTimeOfDay(oldest.startTime)}. If this lasts, open another coordinator.`);
+    : isCoordinatorSilent && createNotice('warning', 'This page may be out of date',
+      `The coordinator has not answered since ${formatTimeOfDay(probeStartTime)}. If this lasts, open another coordinator.`);
   updateChildren(getElement('#connection'), notice);
 }
 
-/** @param {string} path @param {RequestInit} options */
-async function fetchResponse(path, options) {
-  const request = { startTime: Date.now() };
+/** A request also waits while a shard has no leader or a search runs, so only a slow liveness check shows a silent coordinator. */
+async function probeCoordinator() {
+  if (probeStartTime) return;
+  probeStartTime = Date.now();
   const timer = setTimeout(() => {
-    slowRequests.add(request);
+    isCoordinatorSilent = true;
     showConnectionState();
   }, SLOW_RESPONSE_MS);
+  await fetch('/healthz', { cache: 'no-store' }).catch(() => null); // The slow request reports its own failure.
+  clearTimeout(timer);
+  [probeStartTime, isCoordinatorSilent] = [0, false];
+  showConnectionState();
+}
+
+/** @param {string} path @param {RequestInit} options @returns {Promise<{ok: boolean, status: number, content: any}>} */
+async function fetchJSON(path, options) {
+  const timer = setInterval(probeCoordinator, SLOW_RESPONSE_MS);
   try {
-    return await fetch(`/api/v1/${path}`, options);
+    const response = await fetch(`/api/v1/${path}`, options);
+    const content = response.json();
+    return { ok: response.ok, status: response.status, content: await (response.ok ? content : content.catch(() => null)) };
   } catch {
     throw new APIError('The coordinator that serves this page cannot be reached. Start it, or open another coordinator.', 503);
   } finally {
-    clearTimeout(timer);
-    slowRequests.delete(request);
-    showConnectionState();
+    clearInterval(timer);
   }
 }
 
@@ -72,12 +87,11 @@ async function fetchResponse(path, options) {
  */
 export async function callAPI(path, body) {
   const token = getToken();
-  const response = await fetchResponse(path, {
+  const { ok, status, content } = await fetchJSON(path, {
     method: body ? 'POST' : 'GET', headers: token ? { Authorization: `Bearer ${token}` } : {}, body: JSON.stringify(body),
   });
-  if (response.ok) return response.json();
-  const { status } = response;
-  const message = (await response.json().catch(() => null))?.error?.message ?? `HTTP status ${status}`;
+  if (ok) return content;
+  const message = content?.error?.message ?? `HTTP status ${status}`;
   if (status === 401 || status === 403) {
     const rejection = status === 401 ? 'The coordinator does not know it. It may be mistyped, or have been rotated.' : message;
     if (token !== getToken() || await promptForToken(rejection)) return callAPI(path, body);
@@ -97,7 +111,7 @@ export async function retryWhileUnavailable(showContent, showError) {
     await showContent();
   } catch (error) {
     showError(error);
-    if (hasStatus(error, 503) || hasStatus(error, 429)) setTimeout(retryWhileUnavailable, RETRY_INTERVAL_MS, showContent, showError);
+    if (isTransient(error)) setTimeout(retryWhileUnavailable, RETRY_INTERVAL_MS, showContent, showError);
   }
 }
 

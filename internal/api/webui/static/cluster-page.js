@@ -4,10 +4,11 @@ import { callAPI, repeatRefresh } from './api.js';
 import { createCoordinatorTable, createHostTable, createShardTable, createTriggerTable, createUnresolvedTable } from './cluster-tables.js';
 import { createFigures, createNotice, createProblemList } from './components.js';
 import { createElement, updateChildren } from './dom.js';
-import { formatCount, formatDuration, formatTimeOfDay } from './format.js';
+import { formatCount, formatDuration, formatList, formatTime, formatTimeOfDay } from './format.js';
 import { compareKeys } from './table.js';
 
 const REFRESH_INTERVAL_MS = 2000;
+const UNRESOLVED_WINDOW_MS = 600_000;
 const NO_LIMIT = Number.MAX_VALUE;
 const SEVERITY_BY_HEALTH = /** @type {const} */ ({ healthy: 'ok', degraded: 'warning', failing: 'error' });
 const SEVERITY_ORDER = ['error', 'warning', 'ok'];
@@ -17,11 +18,16 @@ function getHistoryLimit(host) {
   return host.connected && host.wrapped ? host.history_s : NO_LIMIT;
 }
 
+/** Reports whether the host has drained or was decommissioned. @param {AgentStatus} host */
+function isRetired(host) {
+  return host.left && !host.expired;
+}
+
 /** The risk of a connected host is its pin pressure, or the share of the median history that it lacks. @param {AgentStatus[]} hosts */
 function sortHostsByRisk(hosts) {
   const medianLimit = hosts.map(getHistoryLimit).sort(compareKeys)[hosts.length >> 1] || 1;
   /** Rounding keeps rows from moving at every refresh. @param {AgentStatus} host */
-  const getRisk = (host) => Math.round(10 * (host.connected ? Math.max(host.pin_pressure, 1 - getHistoryLimit(host) / medianLimit) : 2)) * (host.left ? -1 : 1);
+  const getRisk = (host) => Math.round(10 * (host.connected ? Math.max(host.pin_pressure, 1 - getHistoryLimit(host) / medianLimit) : 2)) * (isRetired(host) ? -1 : 1);
   return hosts.toSorted((a, b) => getRisk(b) - getRisk(a) || (getRisk(a) && getHistoryLimit(a) - getHistoryLimit(b)) || compareKeys(a.host, b.host));
 }
 
@@ -55,7 +61,7 @@ function createOverview({ health, problems, reported_by: reporter, cluster_versi
     createElement('section.card.summary', {}, createFigures([
       ['Coordinators ready', formatRatio(coordinators, (node) => node.ready)],
       ['Shards with a leader', formatRatio(shards, (shard) => shard.leader)],
-      ['Hosts connected', formatRatio(hosts.filter((host) => !host.left), (host) => host.connected)],
+      ['Hosts connected', formatRatio(hosts.filter((host) => !isRetired(host)), (host) => host.connected)],
       ['Shortest history', shortestHistory < NO_LIMIT ? formatDuration(1000 * shortestHistory) : 'no buffer is full'],
       ['Triggers accepted', formatRate('accepted_per_s')],
       ['Triggers refused', formatRate('refused_per_s')],
@@ -65,14 +71,27 @@ function createOverview({ health, problems, reported_by: reporter, cluster_versi
   ];
 }
 
-/** @param {ReturnType<typeof createUnresolvedTable>} table */
-async function refreshUnresolved(table) {
+/**
+ * Says what the counts of the last windowMilliseconds may lack. A coordinator forgets its counts when it stops.
+ * @param {CoordinatorStatus[]} coordinators @param {number} windowMilliseconds
+ */
+function describeCountLimit(coordinators, windowMilliseconds) {
+  const silentNames = coordinators.filter((node) => !node.reachable).map((node) => node.name);
+  if (silentNames.length > 0) return `These counts are partial: ${formatList(silentNames, 3)} did not answer.`;
+  const lastStart = Math.max(...coordinators.map((node) => Date.parse(node.started_at ?? '')));
+  return Date.now() - lastStart < windowMilliseconds ? `These counts may lack what came before ${formatTime(lastStart)}, when a coordinator last started.` : '';
+}
+
+/** @param {ReturnType<typeof createUnresolvedTable>} table @param {CoordinatorStatus[]} coordinators */
+async function refreshUnresolved(table, coordinators) {
   try {
-    /** @type {{unresolved: Unresolved[]}} */
-    const response = await callAPI('unresolved');
-    table.setRows(response.unresolved);
+    /** @type {{unresolved: Unresolved[], truncated: boolean}} */
+    const { unresolved, truncated } = await callAPI('unresolved');
+    table.setRows(unresolved, truncated
+      ? { emptyText: 'No gap is known.', caveat: 'This list is partial: there are further names, or a coordinator did not answer.' }
+      : { caveat: describeCountLimit(coordinators, UNRESOLVED_WINDOW_MS) });
   } catch {
-    table.setRows([], 'This list is unavailable now.');
+    table.setRows([], { emptyText: 'This list is unavailable now.' });
   }
 }
 
@@ -86,10 +105,11 @@ export async function showClusterPage(container) {
   const refreshStatus = async () => {
     /** @type {ClusterStatus} */
     const status = await callAPI('status');
-    unresolvedRefresh ??= refreshUnresolved(unresolved).finally(() => { unresolvedRefresh = null; });
+    unresolvedRefresh ??= refreshUnresolved(unresolved, status.coordinators).finally(() => { unresolvedRefresh = null; });
     updateChildren(overview, createOverview(status));
     triggers.setRows(status.triggers.sort((a, b) =>
-      b.accepted_per_s + b.refused_per_s - a.accepted_per_s - a.refused_per_s || b.accepted + b.refused - a.accepted - a.refused));
+      b.accepted_per_s + b.refused_per_s - a.accepted_per_s - a.refused_per_s || b.accepted + b.refused - a.accepted - a.refused),
+    { caveat: describeCountLimit(status.coordinators, Infinity) });
     hosts.setRows(sortHostsByRisk(status.hosts));
     coordinators.setRows(status.coordinators.toSorted((a, b) => Number(a.ready) - Number(b.ready) || compareKeys(a.name, b.name)));
     shards.setRows(listShardRows(status));

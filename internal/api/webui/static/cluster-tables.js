@@ -85,6 +85,7 @@ export function createHostTable() {
 /** @param {AgentStatus} host */
 function describeHost(host) {
   if (host.connected) return createBadge('connected', 'ok');
+  if (host.expired) return createBadge('expired', 'error');
   return host.left ? createBadge('left the fleet') : createBadge('disconnected', 'error');
 }
 

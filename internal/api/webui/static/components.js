@@ -36,7 +36,7 @@ export function createTextWithCode(text) {
 
 /** @param {Record<string, unknown>} properties @param {Record<string, string>} labelByValue @param {string | null} selectedValue */
 export function createSelect(properties, labelByValue, selectedValue) {
-  return createElement('select', properties, Object.entries(labelByValue).map(([value, label]) => new Option(label, value, false, value === selectedValue)));
+  return createElement('select', properties, Object.entries(labelByValue).map(([value, label]) => new Option(label, value, value === selectedValue, value === selectedValue)));
 }
 
 /** @param {ClusterStatus['problems']} problems */

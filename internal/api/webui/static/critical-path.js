@@ -2,6 +2,8 @@
 
 const KIND_CONSUMER = 5;
 
+/** @typedef {{node: TreeNode, start: number, end: number}} PathSegment */
+
 /** @param {Interval} interval */
 function getEnd({ start, duration }) {
   return start + duration;
@@ -18,21 +20,38 @@ function computeSelfDuration(node) {
 }
 
 /**
- * Walks back from the end of root. At each time it follows the child that ended last, within its parent's interval, because
- * the clocks of two hosts differ. No span waits for the consumer of its message.
- * @param {TreeNode} root
+ * Returns the children that a span waited for within start and end, last first. Each is the one that ended closest to the start
+ * of its successor. A late end of a span or clock skew may make the two overlap, but by less than half of the earlier one.
+ * No span waits for the consumer of its message.
+ * @param {PathSegment} parent
  */
+function listAwaitedChildren({ node: { children }, start, end }) {
+  const earlier = children.filter(({ span }) => span && span.kind !== KIND_CONSUMER)
+    .map((node) => ({ node, start: Math.max(node.start, start), end: Math.min(getEnd(node), end) }))
+    .filter((child) => child.start < child.end).sort((a, b) => a.end - b.end || b.start - a.start);
+  /** @type {PathSegment[][]} */
+  const [overlapping, awaited] = [[], []];
+  for (let time = end; ;) {
+    for (const child of earlier.splice(earlier.findLastIndex((other) => other.end <= time) + 1).reverse()) overlapping.push(child);
+    overlapping.length = overlapping.findLastIndex((child) => time - child.start > child.end - time) + 1;
+    const isOverlapCloser = (overlapping.at(-1)?.end ?? Infinity) - time < time - (earlier.at(-1)?.end ?? -Infinity);
+    const child = (isOverlapCloser ? overlapping : earlier).pop();
+    if (!child) return awaited;
+    awaited.push({ ...child, end: Math.min(child.end, time) });
+    time = child.start;
+  }
+}
+
+/** Each child counts only within its parent's interval, because the clocks of two hosts differ. @param {TreeNode} root */
 function markCriticalPath(root) {
-  const tasks = [{ node: root, start: root.start, end: getEnd(root) }];
-  for (const { node, start, end } of tasks) {
-    let time = end;
-    const children = node.children.filter(({ span }) => span && span.kind !== KIND_CONSUMER).sort((a, b) => getEnd(b) - getEnd(a));
-    for (const child of children) {
-      const task = { node: child, start: Math.max(child.start, start), end: Math.min(getEnd(child), end) };
-      if (task.end > time || task.end <= task.start) continue; // It ran beside a later child, or outside its parent.
-      if (task.end < time) node.criticalIntervals.push({ start: task.end, duration: time - task.end });
-      tasks.push(task);
-      time = task.start;
+  const segments = [{ node: root, start: root.start, end: getEnd(root) }];
+  for (const segment of segments) {
+    const { node, start } = segment;
+    let time = segment.end;
+    for (const child of listAwaitedChildren(segment)) {
+      if (child.end < time) node.criticalIntervals.push({ start: child.end, duration: time - child.end });
+      segments.push(child);
+      time = child.start;
     }
     if (start < time) node.criticalIntervals.push({ start, duration: time - start });
   }

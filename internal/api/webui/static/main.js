@@ -1,17 +1,14 @@
-// Selects the page from the URL. Every state that is worth sharing is in the URL.
+// Loads the other modules. A browser never repeats a failed import, so after one it reloads once the server answers.
 
-import { createErrorNotice, retryWhileUnavailable } from './api.js';
-import { showClusterPage } from './cluster-page.js';
-import { getElement } from './dom.js';
-import { createLookupForm } from './lookup.js';
-import { showSearchPage } from './search-page.js';
-import { signOutButton } from './token.js';
-import { showTracePage } from './trace-page.js';
+const RETRY_INTERVAL_MS = 3000;
 
-const container = getElement('main');
-const [, section, traceID] = location.pathname.split('/');
-const showPage = { traces: showTracePage, cluster: showClusterPage }[section] ?? showSearchPage;
+async function reloadWhenAvailable() {
+  const response = await fetch(location.href, { method: 'HEAD', cache: 'no-store' }).catch(() => null);
+  if (response?.ok) location.reload();
+  else setTimeout(reloadWhenAvailable, RETRY_INTERVAL_MS);
+}
 
-getElement(section === 'cluster' ? 'nav a[href="/cluster"]' : 'nav a[href="/"]').ariaCurrent = 'page';
-getElement('.top-bar').append(signOutButton, createLookupForm());
-retryWhileUnavailable(() => showPage(container, traceID), (error) => container.replaceChildren(createErrorNotice('The page could not be loaded', error)));
+import('./router.js').catch((error) => {
+  setTimeout(reloadWhenAvailable, RETRY_INTERVAL_MS);
+  console.warn(error);
+});

@@ -50,10 +50,11 @@ function submitSearch(form) {
 
 /** Suggestions are optional: any name can be typed, and the search itself reports a failure. @param {HTMLInputElement} input @param {string} path */
 async function loadSuggestions(input, path) {
-  /** @type {Record<string, string[] | undefined>} */
-  const response = await callAPI(path).catch(() => ({}));
-  const names = response[`${input.name}s`] ?? [];
-  if (input.list) updateChildren(input.list, names.map((name) => createElement('option', { value: quoteValue(name) })));
+  /** @type {{services?: string[], operations?: string[], truncated?: boolean}} */
+  const { services, operations, truncated } = await callAPI(path).catch(() => ({}));
+  if (input.list) updateChildren(input.list, (services ?? operations)?.map((name) => createElement('option', { value: quoteValue(name) })));
+  input.nextElementSibling?.remove();
+  if (truncated) input.after(createElement('span.caveat', {}, 'Suggestions omit older traces'));
 }
 
 /** Protects the space or the quotes around a value, which the API otherwise removes. @param {string} value */
@@ -61,12 +62,12 @@ export function quoteValue(value) {
   return /^[\s"]|\s$/.test(value) ? `"${value}"` : value;
 }
 
-/** @param {HTMLElement} container @param {URLSearchParams} fields */
+/** The fields are the form's default values, so form.reset() restores them. @param {HTMLElement} container @param {URLSearchParams} fields */
 export function showSearchForm(container, fields) {
   /** @param {string} name @param {string} placeholder */
-  const createInput = (name, placeholder) => createElement('input', { name, placeholder, value: fields.get(name), autocomplete: 'off' });
+  const createInput = (name, placeholder) => createElement('input', { name, placeholder, defaultValue: fields.get(name) ?? '' });
   /** @param {string} name */
-  const createTimeInput = (name) => createElement('input', { name, type: 'datetime-local', step: 1, value: convertToLocalTime(fields.get(name)) });
+  const createTimeInput = (name) => createElement('input', { name, type: 'datetime-local', step: 1, defaultValue: convertToLocalTime(fields.get(name)) });
   /** @param {string} name @param {Record<string, string>} labels */
   const createChoice = (name, labels) => createSelect({ name }, labels, fields.get(name));
   const [service, operation] = [createInput('service', 'Any service'), createInput('operation', 'Any operation')];
@@ -83,9 +84,9 @@ export function showSearchForm(container, fields) {
     'Min duration': createInput('min_duration', '250 ms'),
     'Max duration': createInput('max_duration', '5 s'),
     Order: createChoice('order', { '': 'Newest first', slowest: 'Slowest first' }),
-    Results: createElement('input', { name: 'limit', type: 'number', min: 1, max: 1000, placeholder: 50, value: fields.get('limit') }),
+    Results: createElement('input', { name: 'limit', type: 'number', min: 1, max: 1000, placeholder: 50, defaultValue: fields.get('limit') ?? '' }),
   };
-  const form = createElement('form', { className: 'card filters' },
+  const form = createElement('form', { className: 'card filters', autocomplete: 'off' },
     Object.entries(controlByLabel).map(([label, control]) => createElement('label', {}, label, control)), createElement('button.primary', {}, 'Search'));
   for (const input of [service, operation]) {
     input.setAttribute('list', `${input.name}-names`);
@@ -96,8 +97,12 @@ export function showSearchForm(container, fields) {
     submitSearch(form);
   });
   container.replaceChildren(form);
+  // The back/forward cache restores the form as it was submitted, which is the next search.
+  addEventListener('pageshow', ({ persisted }) => persisted && form.reset());
   const loadOperations = () => service.value && loadSuggestions(operation, `operations?${new URLSearchParams({ service: service.value })}`);
-  service.addEventListener('change', loadOperations);
+  const loadServices = () => loadSuggestions(service, 'services');
+  service.addEventListener('focus', loadServices);
+  operation.addEventListener('focus', loadOperations);
   loadOperations();
-  loadSuggestions(service, 'services');
+  loadServices();
 }

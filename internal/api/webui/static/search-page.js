@@ -1,6 +1,6 @@
-// The results of a search.
+// The results of a search. They refresh by themselves.
 
-import { callAPI, createErrorNotice, hasStatus, retryWhileUnavailable } from './api.js';
+import { callAPI, createErrorNotice, hasStatus, repeatRefresh, retryWhileUnavailable } from './api.js';
 import { createBadge, createNotice, createStatusBadge } from './components.js';
 import { createElement, updateChildren } from './dom.js';
 import { createDurationPlot } from './duration-plot.js';
@@ -8,10 +8,14 @@ import { formatCount, formatDuration, formatList, formatTime } from './format.js
 import { buildQuery, showSearchForm } from './search-form.js';
 import { createTable } from './table.js';
 
+const REFRESH_INTERVAL_MS = 5000;
+
+/** @type {Column<Summary>} */
+const SPAN_DURATION_COLUMN = { title: 'Span duration', isNumber: true, render: (trace) => formatDuration(trace.span_duration_ms ?? 0) };
 /** @type {Column<Summary>[]} */
 const RESULT_COLUMNS = [
   { title: 'Trace', render: createTraceLink },
-  { title: 'Duration', isNumber: true, render: (trace) => formatDuration(trace.duration_ms) },
+  { title: 'Trace duration', isNumber: true, render: (trace) => formatDuration(trace.duration_ms) },
   { title: 'Status', render: (trace) => createStatusBadge(trace.status, trace.confirmed_loss) },
   { title: 'Triggers', render: (trace) => formatList(trace.trigger_names, 3) },
   { title: 'Services', render: (trace) => formatList(trace.services, 3) },
@@ -33,12 +37,14 @@ function createTraceLink(trace) {
 function createResults({ traces, next_page_token: nextToken, possible_matches: possibleIDs }, fields) {
   const nextFields = new URLSearchParams(fields);
   nextFields.set('page_token', nextToken ?? '');
+  const columns = traces[0]?.span_duration_ms === undefined ? RESULT_COLUMNS : RESULT_COLUMNS.toSpliced(1, 0, SPAN_DURATION_COLUMN);
+  const emptyText = nextToken ? 'No match among the traces that the search has read so far.' : 'No stored trace matches. Retrace stores only the requests that were triggered.';
   return [
     possibleIDs && createNotice('warning', 'These traces have too many distinct values to index them all, and may match',
       possibleIDs.map((id) => createElement('div', {}, createElement('a', { href: `/traces/${id}` }, id)))),
     traces.length > 0
-      ? [createDurationPlot(traces), createElement('section.card', {}, createTable(RESULT_COLUMNS, traces))]
-      : createElement('p.card.empty', {}, 'No stored trace matches. Retrace stores only the requests that were triggered.'),
+      ? [createDurationPlot(traces), createElement('section.card', {}, createTable(columns, traces))]
+      : createElement('p.card.empty', {}, emptyText),
     nextToken && createElement('a.next-page', { href: `/?${nextFields}` }, 'Next page →'),
   ];
 }
@@ -48,7 +54,13 @@ export async function showSearchPage(container) {
   const fields = new URLSearchParams(location.search);
   showSearchForm(container, fields);
   const results = container.appendChild(createElement('div.stack', {}, createElement('p.empty', {}, 'Searching…')));
-  await retryWhileUnavailable(
-    async () => updateChildren(results, createResults(await callAPI(`traces?${buildQuery(fields)}`), fields)),
-    (error) => updateChildren(results, createErrorNotice(hasStatus(error, 400) ? 'The search is not valid' : 'The search failed', error)));
+  /** A link must not change its target while the user is about to follow it. */
+  const refreshResults = async () => {
+    const content = createResults(await callAPI(`traces?${buildQuery(fields)}`), fields);
+    if (!results.querySelector('a:hover, a:focus-visible')) updateChildren(results, content);
+  };
+  await retryWhileUnavailable(async () => {
+    await refreshResults();
+    repeatRefresh(() => REFRESH_INTERVAL_MS, refreshResults);
+  }, (error) => updateChildren(results, createErrorNotice(hasStatus(error, 400) ? 'The search is not valid' : 'The search failed', error)));
 }

@@ -31,6 +31,7 @@ export class TableCard {
   #order = null;
   #pageIndex = 0;
   #emptyText = '';
+  #caveat = '';
   #filterInput;
   #content = createElement('div');
 
@@ -42,9 +43,12 @@ export class TableCard {
       createElement('header', {}, createElement('h2', {}, options.title), this.#filterInput), this.#content);
   }
 
-  /** @param {Row[]} rows In the order to show until the user selects a column. */
-  setRows(rows, emptyText = this.#options.emptyText) {
-    [this.#rows, this.#emptyText] = [rows, emptyText];
+  /**
+   * @param {Row[]} rows In the order to show until the user selects a column.
+   * @param {{emptyText?: string, caveat?: string}} texts caveat says what the rows omit.
+   */
+  setRows(rows, { emptyText = this.#options.emptyText, caveat = '' } = {}) {
+    [this.#rows, this.#emptyText, this.#caveat] = [rows, emptyText, caveat];
     this.#showPage(this.#pageIndex);
   }
 
@@ -62,6 +66,7 @@ export class TableCard {
       rows.length > 0
         ? createTable(columns, pageRows, (column) => this.#createHeader(column))
         : createElement('p.empty', {}, filterText ? 'Nothing matches the filter.' : this.#emptyText),
+      this.#caveat && createElement('p.caveat', {}, this.#caveat),
       rows.length > pageSize && createElement('footer', {},
         `${formatCount(startIndex + 1)} to ${formatCount(startIndex + pageRows.length)} of ${formatCount(rows.length)}`,
         createElement('button', { onclick: () => this.#showPage(this.#pageIndex - 1) }, 'Previous'),

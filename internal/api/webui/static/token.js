@@ -1,7 +1,7 @@
 // The bearer token, which is kept until the user signs out or the browser tab closes.
 
 import { createNotice } from './components.js';
-import { createElement } from './dom.js';
+import { createElement, getElement } from './dom.js';
 
 const TOKEN_KEY = 'retrace-token';
 
@@ -12,9 +12,25 @@ export function getToken() {
   return sessionStorage.getItem(TOKEN_KEY);
 }
 
+/** It removes the content first, because a reload waits for the server. */
+function reloadWithoutContent() {
+  document.title = 'Retrace';
+  getElement('main').remove();
+  location.reload();
+}
+
 function signOut() {
   sessionStorage.removeItem(TOKEN_KEY);
-  location.reload();
+  reloadWithoutContent();
+}
+
+/** The back/forward cache restores a page with its data. That must not outlast the token that read it. */
+export function discardPageAfterSignOut() {
+  let tokenAtExit = getToken();
+  addEventListener('pagehide', () => { tokenAtExit = getToken(); });
+  addEventListener('pageshow', ({ persisted }) => {
+    if (persisted && getToken() !== tokenAtExit) reloadWithoutContent();
+  });
 }
 
 export const signOutButton = createElement('button', { id: 'sign-out', hidden: !getToken(), onclick: signOut }, 'Sign out');

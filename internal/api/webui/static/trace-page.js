@@ -1,4 +1,4 @@
-// One trace. The page follows its revisions for as long as they can change.
+// One trace. The page waits until it is stored, and follows its revisions for as long as they can change.
 
 import { callAPI, createErrorNotice, hasStatus, repeatRefresh } from './api.js';
 import { createNotice } from './components.js';
@@ -61,7 +61,7 @@ export async function showTracePage(container, traceID) {
   }
 
   async function refreshTrace() {
-    if (!isRefreshRequired && trace?.status !== 'collecting' && !isWatched(trace)) return;
+    if (trace && !isRefreshRequired && trace.status !== 'collecting' && !isWatched(trace)) return;
     const hasChanged = formatVersion(await loadTrace(`traces/${traceID}?spans=false`)) !== formatVersion(trace);
     if (hasChanged) trace = await loadTrace(`traces/${traceID}`);
     // One refresh follows the end of the watch, also if the tab is hidden until then.

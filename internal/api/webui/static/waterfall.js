@@ -39,6 +39,8 @@ export class Waterfall {
   #rowContainer = createElement('div');
   #viewport = createElement('div.viewport', { tabIndex: 0, role: 'tree', ariaLabel: 'Spans' }, this.#rowContainer);
   #details = createElement('aside.card.details');
+  /** @type {string | undefined} */
+  #detailsKey;
 
   /** @param {() => void} onTrigger */
   constructor(onTrigger) {
@@ -103,6 +105,7 @@ export class Waterfall {
     this.#viewport.scrollTop = 0;
     this.#updateRows();
     this.#setParameters({ view: this.#viewSelect.value, filter: this.#filterInput.value, errors: this.#errorsCheckbox.checked ? 'true' : '' });
+    this.#revealSelection();
   }
 
   #updateRows() {
@@ -148,6 +151,8 @@ export class Waterfall {
     updateChildren(this.#details, node && createDetails(node, {
       onZoom: () => this.#setParameters({ zoom: node.key }), onClose: () => this.#setParameters({ span: '' }), onTrigger: this.#onTrigger,
     }));
+    if (this.#detailsKey !== node?.key) this.#details.lastElementChild?.scrollTo(0, 0);
+    this.#detailsKey = node?.key;
     this.#resetButton.hidden = !this.#parameters.has('zoom');
     updateChildren(this.#axis, createAxisLabels(this.#timeRange));
     this.#viewport.setAttribute('aria-activedescendant', node ? `row-${node.key}` : '');

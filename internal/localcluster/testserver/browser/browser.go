@@ -69,6 +69,19 @@ func (tab Tab) OpenURL(url string) {
 	tab.runAction(chromedp.Navigate(url))
 }
 
+// MarkPage lets GoBackToMarkedPage recognize the current document.
+func (tab Tab) MarkPage() {
+	tab.t.Helper()
+	tab.WaitUntil("addEventListener('pageshow', (event) => event.persisted && sessionStorage.setItem('restored', location.href)), true")
+}
+
+// GoBackToMarkedPage requires that the back/forward cache restores the page, whatever the page then does.
+func (tab Tab) GoBackToMarkedPage() {
+	tab.t.Helper()
+	tab.WaitUntil("sessionStorage.removeItem('restored'), setTimeout(() => history.back()), true")
+	tab.WaitUntil("sessionStorage.getItem('restored') === location.href")
+}
+
 // SendKeys focuses an element and types keys.
 func (tab Tab) SendKeys(selector, keys string) {
 	tab.t.Helper()

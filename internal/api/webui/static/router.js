@@ -1,0 +1,18 @@
+// Selects the page from the URL. Every state that is worth sharing is in the URL.
+
+import { createErrorNotice, retryWhileUnavailable } from './api.js';
+import { showClusterPage } from './cluster-page.js';
+import { getElement } from './dom.js';
+import { createLookupForm } from './lookup.js';
+import { showSearchPage } from './search-page.js';
+import { discardPageAfterSignOut, signOutButton } from './token.js';
+import { showTracePage } from './trace-page.js';
+
+const container = getElement('main');
+const [, section, traceID] = location.pathname.split('/');
+const showPage = { traces: showTracePage, cluster: showClusterPage }[section] ?? showSearchPage;
+
+discardPageAfterSignOut();
+getElement(section === 'cluster' ? 'nav a[href="/cluster"]' : 'nav a[href="/"]').ariaCurrent = 'page';
+getElement('.top-bar').append(signOutButton, createLookupForm());
+retryWhileUnavailable(() => showPage(container, traceID), (error) => container.replaceChildren(createErrorNotice('The page could not be loaded', error)));
