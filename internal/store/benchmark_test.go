@@ -34,10 +34,10 @@ func forEachLayout(b *testing.B, run func(*testing.B, *testCluster)) {
 		config    Config
 	}{
 		{"copies=3", 3, Config{DisableErasureCoding: true}},
-		{"code=2+1", 3, Config{}},
-		{"code=3+1", 4, Config{}},
-		{"code=4+2", 6, Config{Parity: 2}},
-		{"code=6+2", 8, Config{Parity: 2}},
+		{"code=2+1", 3, oneParity},
+		{"code=3+1", 4, oneParity},
+		{"code=2+2", 4, Config{}},
+		{"code=4+2", 6, Config{}},
 	} {
 		b.Run(layout.name, func(b *testing.B) {
 			layout.config.MaxShardBytes = 2 << 30

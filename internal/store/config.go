@@ -24,10 +24,11 @@ const (
 	defaultPackBytes     = 64 << 20
 	// minPacksPerLimit keeps packs, the unit of deletion, small against the retention and the size cap.
 	minPacksPerLimit = 8
+	defaultParity    = 2
 	maxParity        = 3
 )
 
-// Config configures the store. A zero Backend, Retention, ScrubInterval, RepairDelay or MinFreeDiskBytes
+// Config configures the store. A zero Backend, Retention, ScrubInterval, Parity, RepairDelay or MinFreeDiskBytes
 // selects the default.
 type Config struct {
 	Backend   string
@@ -39,6 +40,7 @@ type Config struct {
 	MinFreeDiskBytes int64
 	ScrubInterval    time.Duration
 	// Parity is the number of nodes whose loss erasure-coded data survives, if that exceeds a minority of the replicas.
+	// A value of 1 halves the disk use of three nodes, but two lost disks then lose spans: see journal/erasure-coding.md.
 	Parity      int
 	RepairDelay time.Duration
 	// DisableErasureCoding keeps a whole copy on each replica: reads are local, and one disk suffices for a forced recovery.
@@ -60,7 +62,7 @@ func (config *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&config.MinRetention, "min-retention", time.Hour, "age below which --max-shard-size deletes nothing and refuses triggers instead")
 	bytesize.RegisterFlag(flags, &config.MinFreeDiskBytes, "min-free-disk", 0, "free disk space below which triggers are refused; 0 means a fifth of the file system, at most 4GB")
 	flags.DurationVar(&config.ScrubInterval, "scrub-interval", defaultScrubInterval, "time in which every checksum of the replicated store is verified")
-	flags.IntVar(&config.Parity, "store-parity", 0, "number of coordinators whose loss erasure-coded spans survive; at least a minority of a shard's replicas")
+	flags.IntVar(&config.Parity, "store-parity", defaultParity, "number of coordinators whose loss erasure-coded spans survive; at least a minority of a shard's replicas")
 	flags.DurationVar(&config.RepairDelay, "repair-delay", defaultRepairDelay, "silence after which a coordinator's fragments are rebuilt on the others")
 	flags.BoolVar(&config.DisableErasureCoding, "no-erasure-coding", false, "store a whole copy of new traces on each replica of their shard")
 	flags.BoolVar(&config.DisableCompression, "no-store-compression", false, "store traces as the agents sent them, without a second compression")
@@ -71,6 +73,7 @@ func (config *Config) setDefaults() {
 	config.Backend = cmp.Or(config.Backend, BackendReplicated)
 	config.Retention = cmp.Or(config.Retention, defaultRetention)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, defaultScrubInterval)
+	config.Parity = cmp.Or(config.Parity, defaultParity)
 	config.RepairDelay = cmp.Or(config.RepairDelay, defaultRepairDelay)
 }
 
@@ -83,7 +86,7 @@ func (config *Config) validate() error {
 			config.Retention, config.MinRetention, config.ScrubInterval, config.RepairDelay)
 	}
 	if config.Parity < 0 || config.Parity > maxParity {
-		return fmt.Errorf("--store-parity=%d, expected 0 to %d", config.Parity, maxParity)
+		return fmt.Errorf("--store-parity=%d, expected 1 to %d", config.Parity, maxParity)
 	}
 	return nil
 }

@@ -20,7 +20,15 @@ import (
 
 const fragmentPattern = "fragments/*/*.fragment"
 
+// oneParity makes three nodes use erasure coding.
+var oneParity = Config{Parity: 1}
+
 func TestErasureCodedLifecycle(t *testing.T) {
+	t.Parallel()
+	runLifecycleSuite(t, lifecycleFixture{config: oneParity})
+}
+
+func TestWholeCopyLifecycle(t *testing.T) {
 	t.Parallel()
 	runLifecycleSuite(t, lifecycleFixture{})
 }
@@ -72,6 +80,15 @@ func (r *testReplica) removeFromCluster() {
 	r.isRemoved = true
 }
 
+func listPairs(count int) (pairs [][]int) {
+	for second := range count {
+		for first := range second {
+			pairs = append(pairs, []int{first, second})
+		}
+	}
+	return pairs
+}
+
 func TestTracesSurviveLossOfAnyNodeOrZone(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -80,11 +97,14 @@ func TestTracesSurviveLossOfAnyNodeOrZone(t *testing.T) {
 		expectedOverhead float64
 		failures         [][]int
 	}{
-		"three nodes":   {make([]string, 3), 0, 1.5, [][]int{{0}, {1}, {2}}},
-		"five nodes":    {make([]string, 5), 0, 4.0 / 3, [][]int{{0}, {1}, {2}, {3}, {4}}},
-		"two parities":  {make([]string, 6), 2, 1.5, [][]int{{0, 1}, {1, 3}, {2, 5}, {4, 5}}},
-		"three zones":   {strings.Split("abcabc", ""), 0, 1.5, [][]int{{0, 3}, {1, 4}, {2, 5}}},
-		"unequal zones": {strings.Split("abaa", ""), 0, 2, [][]int{{0, 2, 3}, {1}}},
+		"three nodes":               {make([]string, 3), 0, 0, listPairs(3)},
+		"four nodes":                {make([]string, 4), 0, 2, listPairs(4)},
+		"six nodes":                 {make([]string, 6), 0, 1.5, listPairs(6)},
+		"three zones":               {strings.Split("abcabc", ""), 0, 1.5, listPairs(6)},
+		"one parity, three nodes":   {make([]string, 3), 1, 1.5, [][]int{{0}, {1}, {2}}},
+		"one parity, five nodes":    {make([]string, 5), 1, 4.0 / 3, [][]int{{0}, {1}, {2}, {3}, {4}}},
+		"one parity, three zones":   {strings.Split("abcabc", ""), 1, 1.5, [][]int{{0, 3}, {1, 4}, {2, 5}}},
+		"one parity, unequal zones": {strings.Split("abaa", ""), 1, 2, [][]int{{0, 2, 3}, {1}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -96,7 +116,7 @@ func TestTracesSurviveLossOfAnyNodeOrZone(t *testing.T) {
 			}
 			cluster.waitForEqualPackFiles()
 			state := cluster.getLeaderShard().getCatalog()
-			require.InDelta(t, test.expectedOverhead, float64(cluster.measureFiles(fragmentPattern))/float64(state.GetSize()-state.EndPosition), 0.001)
+			require.InDelta(t, test.expectedOverhead, float64(cluster.measureFiles(fragmentPattern))/float64(max(1, state.GetSize()-state.EndPosition)), 0.001)
 			for _, indexes := range test.failures {
 				for _, index := range indexes {
 					cluster.nodes[index].stop()
@@ -135,7 +155,7 @@ func TestWritesAndReadsAvoidPausedAndFullNodes(t *testing.T) {
 
 func TestReadOfDamagedFragmentWaitsForSlowParity(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, Config{}, useSmallBlobs)
+	cluster := startCluster(t, oneParity, useSmallBlobs)
 	revisions := newTraceGenerator(largeBlockBytes).generateTraces(1)
 	cluster.storeSegments(1, revisions...)
 	blob := cluster.getLeaderShard().getCatalog().ListBlobs()[0]
@@ -165,7 +185,7 @@ func TestDamagedFragmentIsRebuilt(t *testing.T) {
 		for _, name := range names {
 			t.Run(detection+"/"+name, func(t *testing.T) {
 				t.Parallel()
-				var config Config
+				config := oneParity
 				if detection == "scrub" {
 					config.ScrubInterval = 50 * time.Millisecond
 				}
@@ -222,13 +242,14 @@ func TestFragmentsLeaveRemovedNodes(t *testing.T) {
 
 func TestFragmentsOfSilentNodeAreRebuiltAfterDelay(t *testing.T) {
 	t.Parallel()
-	cluster := startClusterInZones(t, Config{RepairDelay: 200 * time.Millisecond}, useSmallBlobs, make([]string, 5)...)
+	cluster := startClusterInZones(t, Config{RepairDelay: 200 * time.Millisecond}, useSmallBlobs, make([]string, 7)...) // 4+2 and a spare node.
 	revisions := newTraceGenerator(largeBlockBytes).generateTraces(30)
 	cluster.storeSegments(3, revisions...)
 	cluster.waitForEqualPackFiles()
 	cluster.nodes[3].stop()
 	cluster.waitForIntactFragments()
 	cluster.nodes[1].stop()
+	cluster.nodes[2].stop()
 	cluster.requireStored(revisions)
 }
 
@@ -295,7 +316,7 @@ func TestRandomFaultsLoseNoTrace(t *testing.T) {
 
 func TestAcceptedLossOfFragmentsMarksExactlyTheirTraces(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, Config{}, useSmallBlobs)
+	cluster := startCluster(t, oneParity, useSmallBlobs)
 	shard, revisions := cluster.getLeaderShard(), newTraceGenerator(largeBlockBytes).generateTraces(15)
 	for index := range revisions {
 		revisions[index].Header.Status, revisions[index].Manifest = model.StatusComplete, (&manifest.Manifest{Status: model.StatusComplete}).Append(nil)
@@ -343,4 +364,28 @@ func TestUnreadableEarlierRevisionsRetainTheirPack(t *testing.T) {
 	cluster.storeSegments(1, generator.reviseTraces(first)...)
 	state := cluster.getLeaderShard().getCatalog()
 	require.Equal(t, state.Open.WrittenAtUnixMicro, state.Sealed[0].WrittenAtUnixMicro)
+}
+
+func TestBlobsWithOneParityGainASecond(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{3, 6} {
+		cluster := startClusterInZones(t, oneParity, useSmallBlobs, make([]string, nodeCount)...)
+		revisions := newTraceGenerator(largeBlockBytes).generateTraces(20)
+		cluster.storeSegments(4, revisions...)
+		cluster.waitForEqualPackFiles()
+		cluster.config = Config{}
+		for _, node := range cluster.nodes {
+			node.stop()
+			node.start()
+		}
+		cluster.electLeader(0)
+		testutil.WaitUntil(t, "every blob has a second parity fragment", func() bool {
+			return !slices.ContainsFunc(cluster.getLeaderShard().getCatalog().ListBlobs(), func(blob catalog.Blob) bool {
+				return len(blob.Fragments) < blob.DataCount+2
+			})
+		})
+		cluster.nodes[1].stop()
+		cluster.nodes[2].stop()
+		cluster.requireStored(revisions)
+	}
 }

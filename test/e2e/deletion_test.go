@@ -17,7 +17,7 @@ func TestDeletedTracesLeaveReadsExportAndDisksUnderLoad(t *testing.T) {
 	t.Parallel()
 	var isDestinationUp atomic.Bool
 	destination, isExported := startRecordingDestination(t, &isDestinationUp)
-	cluster := startCluster(t, localcluster.Options{Shards: 3, HostNames: localcluster.GetHostNames(1), CoordinatorFlags: []string{"--export-endpoint=" + destination}})
+	cluster := startCluster(t, localcluster.Options{Shards: 3, HostNames: localcluster.GetHostNames(1), CoordinatorFlags: []string{"--export-endpoint=" + destination, "--store-parity=1"}})
 	nodes, provider := cluster.Coordinators, connectLibrary(t, cluster.Agents[0])
 	runDelete := func(arguments ...string) (string, error) {
 		return runRetrace(t, append([]string{"delete", "--url", nodes[0].APIURL}, arguments...)...)

@@ -63,3 +63,22 @@ func TestErasureCodedTracesSurviveFaultsUnderLoad(t *testing.T) {
 	}
 	requireCodedTraces(t, nodes[1], load.listAccepted())
 }
+
+func TestTracesSurviveTwoLostDisksByDefault(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Coordinators: 6, Shards: 6, HostNames: localcluster.GetHostNames(1)})
+	nodes := cluster.Coordinators
+	stored := storeCodedTraces(t, cluster, 30)
+	require.NotEmpty(t, listFragments(t, nodes[0]))
+	cluster.Agents[0].Kill()
+	for _, node := range nodes[:2] {
+		node.Kill()
+	}
+	for _, node := range nodes[:2] {
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "fragments")))
+	}
+	for _, node := range nodes[:2] {
+		require.NoError(t, node.Start())
+	}
+	requireCodedTraces(t, nodes[5], stored)
+}

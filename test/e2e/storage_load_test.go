@@ -44,6 +44,18 @@ func recordCodedTrace(ctx context.Context, provider *sdk.Provider) codedTrace {
 	return codedTrace{ctx, client.TraceID(span.SpanContext().TraceID()), name, body.String()}
 }
 
+// storeCodedTraces returns count finished traces of the first agent, each in a segment of its own.
+func storeCodedTraces(t *testing.T, cluster *localcluster.Cluster, count int) []codedTrace {
+	t.Helper()
+	provider, traces := connectLibrary(t, cluster.Agents[0]), make([]codedTrace, count)
+	for index := range traces {
+		traces[index] = recordCodedTrace(t.Context(), provider)
+		testutil.WaitForSuccess(t, func() error { return provider.Trigger(traces[index].ctx, "slow") })
+		requireCodedTraces(t, cluster.Coordinators[0], traces[index:index+1])
+	}
+	return traces
+}
+
 // storageLoad triggers codedTraces in the background.
 type storageLoad struct {
 	t    *testing.T

@@ -8,9 +8,9 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 )
 
-// maxDataPerParity bounds the width of a code. A wider one saves little space, and each of its writes waits for more
-// nodes: see journal/erasure-coding.md.
-const maxDataPerParity = 3
+// getMaxDataCount bounds the width of a code, to 3+1, 4+2 or 6+3. A wider one saves little space, and each of its writes
+// costs more CPU and waits for more nodes: see journal/erasure-coding.md.
+func getMaxDataCount(parity int) int { return max(3, 2*parity) }
 
 // Member is a coordinator of the cluster.
 type Member struct{ Name, Zone, Address string }
@@ -102,7 +102,7 @@ func (p *placement) completeLayout(nodes []string, dataCount int, candidates []s
 // p.copyCount copies.
 func (p *placement) chooseLayout(candidates []string) (layout catalog.Layout, found bool) {
 	bestDataCount, bestTotalCount := 1, p.copyCount
-	for dataCount := 1; dataCount <= maxDataPerParity*p.parity; dataCount++ {
+	for dataCount := 1; p.parity > 0 && dataCount <= getMaxDataCount(p.parity); dataCount++ {
 		nodes := p.completeLayout(make([]string, dataCount), dataCount, candidates)
 		if nodes != nil && len(nodes)*bestDataCount < bestTotalCount*dataCount {
 			bestDataCount, bestTotalCount = dataCount, len(nodes)

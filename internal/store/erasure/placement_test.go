@@ -26,6 +26,7 @@ func TestLayoutTakesTheLeastSpace(t *testing.T) {
 	}{
 		{"a", 0, 1, "0+0"}, {"aa", 0, 2, "0+0"}, {"aaa", 1, 3, "2+1"}, {"aaaaaaaa", 1, 3, "3+1"}, {"aaabbbccc", 1, 3, "2+1"},
 		{"aabb", 1, 3, "1+1"}, {"aabbccdd", 1, 3, "3+1"}, {"aaa", 2, 3, "0+0"}, {"aaaaa", 2, 5, "3+2"}, {"aaabbbccc", 2, 3, "4+2"},
+		{"aaaa", 2, 3, "2+2"}, {"aaaaaaaa", 2, 3, "4+2"}, {"aabbcc", 2, 3, "4+2"},
 	} {
 		placement := newPlacement(makeMembers(test.zones), "node-00")
 		placement.parity, placement.copyCount = test.parity, test.copyCount

@@ -64,7 +64,8 @@ func (c *Cluster) updateMembers() Topology {
 	topology := c.GetTopology()
 	if !slices.Equal(topology.Members, c.members) {
 		c.members, c.placement = topology.Members, newPlacement(topology.Members, c.LocalName)
-		c.placement.copyCount, c.placement.parity = topology.ReplicaCount, max(c.MinParity, (topology.ReplicaCount-1)/2)
+		c.placement.copyCount = topology.ReplicaCount
+		c.placement.parity = max(0, min(max(c.MinParity, (topology.ReplicaCount-1)/2), len(c.members)-1))
 		c.version++
 		for _, member := range c.members {
 			c.addNodeLocked(member.Name, member.Address)
