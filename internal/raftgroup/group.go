@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // MaxCommandBytes is the size limit of one command.
@@ -148,31 +150,39 @@ func (g *Group) IsRemoved() bool {
 	return g.removed.Load() && !g.placement.Load().contains(g.host.options.NodeName)
 }
 
-// Propose appends a copy of command in term, or returns an error. It does not block, and commands keep their order.
-// After nil, the command is applied unless SetLeadership(term, false) comes first. After ErrNotLeader, no later
-// proposal for term succeeds.
-func (g *Group) Propose(term uint64, command []byte) error {
-	r, err := g.getReplicaForCommand(command)
-	if err != nil {
+// Propose appends commands in term with one message to each follower and one fsync, or returns an error. It does not block,
+// and commands keep their order. The caller must not modify them afterwards. After nil, they are applied unless
+// SetLeadership(term, false) comes first. After ErrNotLeader, no later proposal for term succeeds.
+func (g *Group) Propose(term uint64, commands ...[]byte) error {
+	r, err := g.getReplicaForCommands(commands...)
+	if err != nil || len(commands) == 0 {
 		return err
+	}
+	entries := make([]*raftpb.Entry, len(commands))
+	for i, command := range commands {
+		entries[i] = &raftpb.Entry{Data: command}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.proposeLocked(term, func() error { return r.node.Propose(command) })
+	return r.proposeLocked(term, func() error {
+		return r.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &r.id, Entries: entries})
+	})
 }
 
 // ProposeAndWait appends command in the current term, and returns nil once this replica has applied it.
 func (g *Group) ProposeAndWait(ctx context.Context, command []byte) error {
-	r, err := g.getReplicaForCommand(command)
+	r, err := g.getReplicaForCommands(command)
 	if err != nil {
 		return err
 	}
 	return r.proposeAndWait(ctx, func() error { return r.node.Propose(command) })
 }
 
-func (g *Group) getReplicaForCommand(command []byte) (*replica, error) {
-	if len(command) == 0 || len(command) > MaxCommandBytes {
-		return nil, fmt.Errorf("propose to %s: command has %d bytes, expected 1 to %d", g.key.Name, len(command), MaxCommandBytes)
+func (g *Group) getReplicaForCommands(commands ...[]byte) (*replica, error) {
+	for _, command := range commands {
+		if len(command) == 0 || len(command) > MaxCommandBytes {
+			return nil, fmt.Errorf("propose to %s: command has %d bytes, expected 1 to %d", g.key.Name, len(command), MaxCommandBytes)
+		}
 	}
 	if r := g.replica.Load(); r != nil {
 		return r, nil

@@ -11,8 +11,6 @@ package collector
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -57,31 +55,16 @@ type Options struct {
 	Metrics     *Metrics
 	Logger      *slog.Logger
 
-	clock *shardClock
-}
-
-// proposeCommand reports whether the command was appended. Otherwise the term is over.
-func (o *Options) proposeCommand(command *shard.Command) bool {
-	command.Time = o.clock.getTime()
-	err := o.Group.Propose(o.Term, command.Encode())
-	if err != nil && !errors.Is(err, raftgroup.ErrNotLeader) {
-		panic(fmt.Sprintf("propose command %d of term %d to shard %d: %v", command.Sequence, o.Term, o.Shard, err))
-	}
-	return err == nil
-}
-
-// checkSequence panics unless a command was applied in the order in which this term proposed it.
-func (o *Options) checkSequence(applied, expected uint64) {
-	if applied != expected {
-		panic(fmt.Sprintf("shard %d applied command %d of term %d, expected %d", o.Shard, applied, o.Term, expected))
-	}
+	clock    *shardClock
+	proposer *proposer
 }
 
 // Collector is the leader of a shard. Its methods are thread-safe and do not block.
 type Collector struct {
-	cancel context.CancelFunc
-	intake *intake
-	inbox  *inbox
+	cancel   context.CancelFunc
+	proposer *proposer
+	intake   *intake
+	inbox    *inbox
 }
 
 // Start resumes every pending trigger. The caller must not apply a log entry during the call. The Collector's
@@ -89,11 +72,9 @@ type Collector struct {
 func Start(options Options, goroutines *sync.WaitGroup) *Collector {
 	ctx, cancel := context.WithCancel(context.Background())
 	options.clock = &shardClock{epoch: options.ShardEpoch}
-	collector := &Collector{
-		cancel: cancel,
-		intake: &intake{options: &options, admission: options.Admission, wake: wait.NewSignal()},
-		inbox:  &inbox{wake: wait.NewSignal()},
-	}
+	options.proposer = newProposer(&options)
+	collector := &Collector{cancel: cancel, proposer: options.proposer, inbox: &inbox{wake: wait.NewSignal()}}
+	collector.intake = &intake{options: &options, admission: options.Admission, inbox: collector.inbox}
 	loop := newEventLoop(ctx, &options, collector, goroutines)
 	pending := options.State.ListPending()
 	options.Admission.Update(func(controller *admission.Controller, now time.Duration) { controller.StartTerm(now, len(pending)) })
@@ -101,7 +82,7 @@ func Start(options Options, goroutines *sync.WaitGroup) *Collector {
 	goroutines.Go(func() { loop.manifestLoader.run(ctx) })
 	goroutines.Go(func() { loop.dataLoader.run(ctx) })
 	goroutines.Go(func() { loop.rechecker.run(ctx) })
-	goroutines.Go(func() { collector.intake.runProposer(ctx) })
+	goroutines.Go(func() { options.proposer.run(ctx, collector.intake.queueBatches) })
 	return collector
 }
 
@@ -134,14 +115,7 @@ func (c *Collector) HandleHostConnected(host *hub.Host) {
 
 // HandleApplied is called in log order for each command of this term, after State has applied it.
 func (c *Collector) HandleApplied(index uint64, command *shard.Command) {
-	switch {
-	case len(command.Submissions) > 0:
-		submissions := c.intake.acceptBatch(command.Sequence)
-		c.inbox.addAction(func(loop *eventLoop) { loop.startTraversals(index, submissions) })
-	case command.Sequence > 0:
-		sequence := command.Sequence
-		c.inbox.addAction(func(loop *eventLoop) { loop.finishSegment(sequence) })
-	}
+	c.proposer.handleApplied(index, command.Sequence)
 }
 
 // GetLoad returns the admission load.

@@ -1,10 +1,9 @@
 package collector
 
 import (
-	"context"
 	"fmt"
 	"iter"
-	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
@@ -12,18 +11,9 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
-	"github.com/dalmora-pay/retrace/internal/system/pacing"
-	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
-const (
-	// busyTriggersPerSecond is the rate, over all shards that a node leads, from which each proposes once per pacing.Period instead of at once.
-	busyTriggersPerSecond  = 1200
-	maxTriggersPerProposal = 8192
-)
-
-// proposalPhase is the same for all shards of a process, so that their Raft messages share writes and wake-ups.
-var proposalPhase = rand.N(pacing.Period)
+const maxTriggersPerProposal = 8192
 
 // waiter is the recipient of a trigger's outcome: an agent's session, a channel, or nobody.
 type waiter struct {
@@ -39,14 +29,6 @@ func (w waiter) sendOutcome(lane wire.Lane, outcome model.Outcome) {
 		var buffer [32]byte
 		w.session.Send(lane, wire.AppendTriggerResult(buffer[:0], &model.TriggerResult{RequestID: w.requestID, Outcome: outcome}))
 	}
-}
-
-// selectLane returns the lane of pin requests and acceptances. See journal/admission.md.
-func selectLane(controller *admission.Controller) wire.Lane {
-	if controller.IsCPUBound() {
-		return wire.Throttled
-	}
-	return wire.Paced
 }
 
 // refusalBatch collects the results of consecutive requests with the same session, name and service, which share one
@@ -104,7 +86,6 @@ func decodeTriggerRequests(messages []hub.Message, request *model.TriggerRequest
 
 // triggerBatch is one log entry. waiters is parallel to submissions.
 type triggerBatch struct {
-	sequence    uint64
 	submissions []shard.Submission
 	waiters     []waiter
 }
@@ -113,14 +94,13 @@ type triggerBatch struct {
 // so a backlog there delays neither acceptance nor refusal.
 type intake struct {
 	options *Options
-	wake    wait.Signal
+	inbox   *inbox
 
 	admission *admission.Guard // Its mutex also guards the following fields.
 	closed    bool
 	// batches holds the uncommitted batches in order. The first proposedCount of them are proposed.
 	batches       []*triggerBatch
 	proposedCount int
-	batchCount    uint64
 	// submittedCount counts the triggers that were ever added to a batch.
 	submittedCount int
 	request        model.TriggerRequest
@@ -199,9 +179,8 @@ func (in *intake) checkCapacityLocked(now time.Time, request *model.TriggerReque
 
 func (in *intake) appendLocked(id model.TraceID, trigger model.Trigger, recipient waiter) {
 	if len(in.batches) == in.proposedCount || len(in.batches[len(in.batches)-1].waiters) == maxTriggersPerProposal {
-		in.batchCount++
-		in.batches = append(in.batches, &triggerBatch{sequence: in.batchCount})
-		in.wake.Notify()
+		in.batches = append(in.batches, &triggerBatch{})
+		in.options.proposer.wake.Notify()
 	}
 	batch := in.batches[len(in.batches)-1]
 	batch.submissions = append(batch.submissions, shard.Submission{TraceID: id, Trigger: trigger})
@@ -209,32 +188,24 @@ func (in *intake) appendLocked(id model.TraceID, trigger model.Trigger, recipien
 	in.submittedCount++
 }
 
-func (in *intake) runProposer(ctx context.Context) {
-	pacer := pacing.Pacer{BusyPerSecond: busyTriggersPerSecond, Phase: proposalPhase}
-	for wait.ForChannel(ctx, in.wake) && wait.Sleep(ctx, pacer.GetDelay(time.Now())) {
-		pacer.BusyPerSecond = busyTriggersPerSecond / float64(max(in.options.LeaderCount.Load(), 2))
-		in.admission.Lock()
-		batches := in.batches[in.proposedCount:]
-		in.proposedCount = len(in.batches)
-		in.admission.Unlock()
-		for _, batch := range batches {
-			pacer.AddItems(len(batch.submissions))
-			if !in.options.proposeCommand(&shard.Command{Sequence: batch.sequence, Submissions: batch.submissions}) {
-				return
-			}
-		}
+// queueBatches closes the open batches and passes them to the proposer.
+func (in *intake) queueBatches() {
+	in.admission.Lock()
+	defer in.admission.Unlock()
+	for _, batch := range in.batches[in.proposedCount:] {
+		in.options.proposer.queueCommand(&shard.Command{Submissions: batch.submissions}, func(index uint64) { in.acceptBatch(batch, index) })
 	}
+	in.proposedCount = len(in.batches)
 }
 
-// acceptBatch answers the batch that has just been applied, and returns its triggers.
-func (in *intake) acceptBatch(sequence uint64) []shard.Submission {
+// acceptBatch answers a batch that has been applied at index, and starts its traversals.
+func (in *intake) acceptBatch(batch *triggerBatch, index uint64) {
 	in.admission.Lock()
-	batch, lane := in.batches[0], selectLane(in.admission.Controller)
-	in.batches = in.batches[1:]
+	in.batches = slices.DeleteFunc(in.batches, func(other *triggerBatch) bool { return other == batch })
 	in.proposedCount--
 	in.admission.Unlock()
-	in.options.checkSequence(sequence, batch.sequence)
-	batch.sendOutcome(lane, model.OutcomeAccepted)
+	in.inbox.addAction(func(loop *eventLoop) { loop.startTraversals(index, batch.submissions) })
+	batch.sendOutcome(wire.Paced, model.OutcomeAccepted)
 	runLength := 0
 	for i, submission := range batch.submissions {
 		runLength++
@@ -243,7 +214,6 @@ func (in *intake) acceptBatch(sequence uint64) []shard.Submission {
 			runLength = 0
 		}
 	}
-	return batch.submissions
 }
 
 func (b *triggerBatch) sendOutcome(lane wire.Lane, outcome model.Outcome) {

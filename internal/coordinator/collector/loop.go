@@ -70,8 +70,7 @@ type eventLoop struct {
 func newEventLoop(ctx context.Context, options *Options, collector *Collector, goroutines *sync.WaitGroup) *eventLoop {
 	loop := &eventLoop{
 		ctx: ctx, options: options, intake: collector.intake, inbox: collector.inbox,
-		outbox:         outbox{pinLane: wire.Paced},
-		segments:       newSegmentWriter(options, goroutines),
+		segments:       newSegmentWriter(options, collector.inbox, goroutines),
 		manifestLoader: newLoader(options, collector.inbox, false), dataLoader: newLoader(options, collector.inbox, true),
 		rechecker: &rechecker{options: options, inbox: collector.inbox, wake: wait.NewSignal()},
 		now:       options.clock.getTime(), timer: time.NewTimer(0),
@@ -181,7 +180,7 @@ func (l *eventLoop) applySettings() {
 func (l *eventLoop) proposeShardTime() {
 	if l.hasReportedBacklog && l.now-max(l.shardTimeProposedAt, l.options.State.GetTime()) >= shardTimeInterval {
 		l.shardTimeProposedAt = l.now
-		l.options.proposeCommand(&shard.Command{})
+		l.options.proposer.queueCommand(&shard.Command{}, nil)
 	}
 }
 
@@ -250,8 +249,8 @@ func (l *eventLoop) startTraversals(index uint64, submissions []shard.Submission
 	}
 }
 
-func (l *eventLoop) finishSegment(sequence uint64) {
-	committed := l.segments.takeCommitted(sequence)
+func (l *eventLoop) finishSegment(committed *openSegment) {
+	l.segments.removeCommitted(committed)
 	defer l.segments.recycle(committed)
 	l.options.Metrics.storedBytes.Add(float64(committed.byteCount))
 	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
@@ -281,7 +280,7 @@ func (l *eventLoop) reportBacklog(schedulingDelay time.Duration) {
 		backlog.Traces += unstartedCount
 		backlog.ActiveTraces += unstartedCount
 		controller.SetBacklog(now, backlog)
-		l.load, l.outbox.pinLane = controller.GetLoad(), selectLane(controller)
+		l.load = controller.GetLoad()
 		l.tracker.SetGrants(controller.GetGrants())
 	})
 	l.options.Metrics.recordBacklog(strconv.Itoa(l.options.Shard), l.load, backlog)

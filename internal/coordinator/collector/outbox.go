@@ -8,8 +8,7 @@ const maxRetainedOutboxBytes = 16 << 10
 // outbox lists the hosts whose pins and releases the event loop has not passed to their connections yet. A connection's
 // lock stalls the loop until all its earlier cache misses have ended, so it takes each lock once per batch of events.
 type outbox struct {
-	hosts   []*fleetHost
-	pinLane wire.Lane
+	hosts []*fleetHost
 }
 
 // addHost must precede each append to host.pins or host.releases.
@@ -21,7 +20,7 @@ func (o *outbox) addHost(host *fleetHost) {
 
 func (o *outbox) sendAll() {
 	for _, host := range o.hosts {
-		host.releases, host.pins = host.sendMessages(wire.Deferred, host.releases), host.sendMessages(o.pinLane, host.pins)
+		host.releases, host.pins = host.sendMessages(wire.Deferred, host.releases), host.sendMessages(wire.Paced, host.pins)
 	}
 	o.hosts = o.hosts[:0]
 }

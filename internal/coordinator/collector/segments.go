@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,20 +15,20 @@ import (
 )
 
 // A quiet shard writes each revision at once. A busy one submits a segment per interval, later if the store is slow, and
-// earlier when it reaches maxSegmentBytes. A segment has a fixed cost, so the interval grows with the shards that the node leads.
+// earlier when it reaches maxSegmentBytes. A segment has a fixed cost, so a node submits one per ticksPerSegment ticks of its
+// clock, however many shards it leads.
 const (
-	segmentIntervalPerShard = 20 * time.Millisecond
-	minSegmentInterval      = 40 * time.Millisecond
-	maxSegmentInterval      = 160 * time.Millisecond
-	segmentBurst            = 4
-	maxSegmentBytes         = 4 << 20
-	maxConcurrentWrites     = 4
+	ticksPerSegment     = 4
+	minSegmentInterval  = 40 * time.Millisecond
+	maxSegmentInterval  = 160 * time.Millisecond
+	segmentBurst        = 4
+	maxSegmentBytes     = 4 << 20
+	maxConcurrentWrites = 4
 )
 
 // openSegment is a segment from its first revision until its commit.
 type openSegment struct {
 	builder     segment.Builder
-	sequence    uint64
 	byteCount   int64
 	dataCount   int // Revisions with span data.
 	traceIDs    []model.TraceID
@@ -39,6 +40,7 @@ type openSegment struct {
 // The traversal goroutine owns it.
 type segmentWriter struct {
 	options    *Options
+	inbox      *inbox
 	goroutines *sync.WaitGroup
 	limiter    *rate.Limiter
 	errorLog   rate.Sometimes
@@ -50,9 +52,10 @@ type segmentWriter struct {
 	unused         sync.Pool
 }
 
-func newSegmentWriter(options *Options, goroutines *sync.WaitGroup) *segmentWriter {
+func newSegmentWriter(options *Options, inbox *inbox, goroutines *sync.WaitGroup) *segmentWriter {
 	return &segmentWriter{
 		options:    options,
+		inbox:      inbox,
 		goroutines: goroutines,
 		limiter:    rate.NewLimiter(rate.Every(minSegmentInterval), segmentBurst),
 		errorLog:   rate.Sometimes{Interval: errorLogInterval},
@@ -83,11 +86,12 @@ func (w *segmentWriter) submitIfDue(ctx context.Context) {
 }
 
 func (w *segmentWriter) submitSegment(ctx context.Context) {
-	w.limiter.SetLimit(rate.Every(min(max(time.Duration(w.options.LeaderCount.Load())*segmentIntervalPerShard, minSegmentInterval), maxSegmentInterval)))
+	interval := time.Duration(w.options.LeaderCount.Load()) * ticksPerSegment * w.options.Clock.GetTick()
+	w.limiter.SetLimit(rate.Every(min(max(interval, minSegmentInterval), maxSegmentInterval)))
 	w.sequence++
 	submitted, sequence := w.current, w.sequence
 	proposed := make(chan struct{})
-	submitted.sequence, submitted.byteCount, submitted.proposed = sequence, int64(submitted.builder.Size()), proposed
+	submitted.byteCount, submitted.proposed = int64(submitted.builder.Size()), proposed
 	mayWrite, mayPropose := w.getProposedSignal(maxConcurrentWrites), w.getProposedSignal(1)
 	w.current, w.submitted = w.unused.Get().(*openSegment), append(w.submitted, submitted)
 	w.submittedBytes += submitted.byteCount
@@ -99,9 +103,10 @@ func (w *segmentWriter) submitSegment(ctx context.Context) {
 		if !written || mayPropose != nil && !wait.ForChannel(ctx, mayPropose) {
 			return
 		}
-		if w.options.proposeCommand(&shard.Command{Sequence: sequence, StoreCommand: storeCommand, Completions: submitted.completions}) {
-			close(proposed)
-		}
+		w.options.proposer.queueCommand(&shard.Command{StoreCommand: storeCommand, Completions: submitted.completions}, func(uint64) {
+			w.inbox.addAction(func(loop *eventLoop) { loop.finishSegment(submitted) })
+		})
+		close(proposed)
 	})
 }
 
@@ -127,13 +132,10 @@ func (w *segmentWriter) writeUntilDurable(ctx context.Context, sequence uint64, 
 	}
 }
 
-// takeCommitted removes the segment that has just been committed. The caller passes it to recycle.
-func (w *segmentWriter) takeCommitted(sequence uint64) *openSegment {
-	committed := w.submitted[0]
-	w.options.checkSequence(sequence, committed.sequence)
-	w.submitted[0], w.submitted = nil, w.submitted[1:]
+// removeCommitted removes a segment that has been committed. The caller passes it to recycle.
+func (w *segmentWriter) removeCommitted(committed *openSegment) {
+	w.submitted = slices.DeleteFunc(w.submitted, func(other *openSegment) bool { return other == committed })
 	w.submittedBytes -= committed.byteCount
-	return committed
 }
 
 func (w *segmentWriter) recycle(committed *openSegment) {

@@ -5,9 +5,7 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
-	"github.com/dalmora-pay/retrace/internal/system/pacing"
 )
 
 // agentStream is an agent's connection to this node.
@@ -40,7 +38,6 @@ func (a *agentStream) handleMessage(message wire.Message) (err error) {
 			if isFirst {
 				a.hub.sendFirstRouting(&a.stream, a.hello.Settings)
 			}
-			a.conn.SetPhase(pacing.GetHostPhase(model.HashHostName(a.hello.Name)))
 			a.sendToSessions(wire.Paced, message)
 		}
 	case message.Type == wire.TypeHeartbeat:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/system/pacing"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -49,7 +50,7 @@ func (h *Hub) runDialer(ctx context.Context, peer wire.Coordinator) {
 }
 
 func (h *Hub) serveLink(ctx context.Context, socket net.Conn, path *health.Path) error {
-	l := &link{hub: h, path: path, conn: h.newLinkConn(socket), agents: map[wire.ChannelID]*wire.Conn{}}
+	l := &link{hub: h, path: path, conn: h.newLinkConn(socket, pacing.PhaseToLeaders), agents: map[wire.ChannelID]*wire.Conn{}}
 	defer context.AfterFunc(ctx, l.conn.Abort)()
 	h.mutex.Lock()
 	h.lastLinkID++

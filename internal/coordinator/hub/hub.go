@@ -31,13 +31,11 @@ type Hub struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	fleetVersion   atomic.Uint64
-	linksChanged   wait.Signal
-	forwardedCount atomic.Int64 // Envelopes for agents that may each cost a frame, since monitorLinks last read it.
-	networkDelay   atomic.Int64
-	healthChanged  wait.Signal
-	isSaturated    atomic.Bool
-	isBusy         atomic.Bool
+	fleetVersion  atomic.Uint64
+	linksChanged  wait.Signal
+	networkDelay  atomic.Int64
+	healthChanged wait.Signal
+	isSaturated   atomic.Bool
 
 	mutex      sync.RWMutex
 	hosts      map[model.HostKey]*Host

@@ -2,7 +2,6 @@ package hub
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"sync"
 
@@ -15,8 +14,6 @@ import (
 const (
 	// maxLinkQueueBytes exceeds the span data that the shards of one leader request from one gateway's agents.
 	maxLinkQueueBytes = 1 << 30
-	// A busy node's packet rate is its link count divided by their period, so only a small cluster halves the period.
-	maxNodesWithShortPeriod = 16
 	// Above congestedLinkBytes of queue, pins return at most congestedCredit bytes of spans with their breadcrumbs. The
 	// leader fetches the rest, which then waits in the bulk lane.
 	congestedLinkBytes = 256 << 10
@@ -50,17 +47,9 @@ type tunnel struct {
 	channel wire.Channel
 }
 
-// newLinkConn returns either end of a link.
-func (h *Hub) newLinkConn(socket net.Conn) *wire.Conn {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	period := pacing.Period
-	if len(h.routing.Coordinators) <= maxNodesWithShortPeriod {
-		period /= 2
-	}
-	conn := wire.NewConn(socket, wire.ConnOptions{BatchPeriod: period, MaxQueuedBytes: maxLinkQueueBytes, IsNodeBusy: &h.isBusy})
-	conn.SetPhase(rand.N(pacing.Period))
-	return conn
+// newLinkConn returns either end of a link, which writes at phase.
+func (h *Hub) newLinkConn(socket net.Conn, phase pacing.Phase) *wire.Conn {
+	return wire.NewConn(socket, wire.ConnOptions{Clock: h.clock, Phase: phase, MaxQueuedBytes: maxLinkQueueBytes})
 }
 
 // openTunnel opens a session for an agent. handshake starts with its hello.
@@ -108,7 +97,6 @@ func (l *link) readFrames() (err error) {
 func (l *link) forwardFrame(frame []byte) (routing *wire.Routing, err error) {
 	l.agentsMutex.Lock()
 	defer l.agentsMutex.Unlock()
-	var pacedCount int64
 	isCongested := l.conn.GetQueuedBytes() > congestedLinkBytes
 	for messageType, body := range wire.Messages(frame) {
 		switch messageType {
@@ -120,9 +108,6 @@ func (l *link) forwardFrame(frame []byte) (routing *wire.Routing, err error) {
 					wire.LimitInlineCredit(envelope.Messages, congestedCredit)
 				}
 				wire.Channel{Conn: agent, ID: l.id}.Send(envelope.Lane, envelope.Messages)
-			}
-			if envelope.Lane.IsPaced() {
-				pacedCount++
 			}
 		case wire.TypeFeed:
 			message := wire.AppendMessage(nil, wire.Message{Type: messageType, Body: body})
@@ -141,7 +126,6 @@ func (l *link) forwardFrame(frame []byte) (routing *wire.Routing, err error) {
 			return nil, fmt.Errorf("message of type %d: %w", messageType, err)
 		}
 	}
-	l.hub.forwardedCount.Add(pacedCount)
 	return routing, nil
 }
 

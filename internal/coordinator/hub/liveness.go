@@ -5,7 +5,6 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
-	"github.com/dalmora-pay/retrace/internal/system/pacing"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -17,17 +16,12 @@ const (
 	// deadLinkTicks the link ends. Counts, unlike timeouts, do not expire while this node is paused.
 	silentLinkTicks = 4
 	deadLinkTicks   = 20
-	// busyEnvelopesPerSecond is the rate of requests for its agents from which a gateway batches on all its connections.
-	// Their own rates cannot decide that: a hot host's normal rate exceeds that of most hosts in a storm.
-	busyEnvelopesPerSecond = 6000
 )
 
-// monitorLinks sends keepalives, detects silent links and decides whether the node is busy, until the hub is closed.
+// monitorLinks sends keepalives and detects silent links, until the hub is closed.
 func (h *Hub) monitorLinks() {
-	pacer, keepalive := pacing.Pacer{BusyPerSecond: busyEnvelopesPerSecond}, wire.AppendKeepalive(nil, 0)
+	keepalive := wire.AppendKeepalive(nil, 0)
 	for wait.Sleep(h.ctx, wait.GetAlignedDelay(keepaliveInterval)) {
-		pacer.AddItems(int(h.forwardedCount.Swap(0)))
-		h.isBusy.Store(pacer.GetDelay(time.Now()) > 0)
 		h.mutex.Lock()
 		if h.probeLinksLocked(keepalive) {
 			h.logger.Warn("network health changed", "slow", h.health.IsSlow(), "delay", h.GetNetworkDelay())

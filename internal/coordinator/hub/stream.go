@@ -10,6 +10,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/settings"
+	"github.com/dalmora-pay/retrace/internal/system/pacing"
 )
 
 // stream is a connection that an agent or a gateway opened to this node.
@@ -49,9 +50,9 @@ func (h *Hub) serveStream(writer http.ResponseWriter, request *http.Request, s *
 	}
 	s.hub, s.batch.byShard = h, make([][]Message, shardCount)
 	if s.isLink {
-		s.conn = h.newLinkConn(socket)
+		s.conn = h.newLinkConn(socket, pacing.PhaseToGateways)
 	} else {
-		s.conn = wire.NewConn(socket, wire.ConnOptions{IsNodeBusy: &h.isBusy})
+		s.conn = wire.NewConn(socket, wire.ConnOptions{Clock: h.clock, Phase: pacing.PhaseAfterFeed})
 	}
 	defer s.conn.Close()
 	defer reader.closeSessions()
@@ -99,9 +100,20 @@ func (s *stream) readFrames(reader streamReader) error {
 				return fmt.Errorf("message of type %d: %w", messageType, err)
 			}
 		}
+		s.hub.clock.AddItems(countItems(frame))
 		s.batch.deliverMessages(s.hub.handler)
 		if s.reusesFrame {
 			scratch = codec.ResetScratch(frame)
 		}
 	}
+}
+
+// countItems returns the number of triggers and reports in frame, for this node or to be forwarded.
+func countItems(frame []byte) (count int) {
+	for _, message := range wire.ChannelMessages(frame) {
+		if message.Type == wire.TypeTriggerRequest || message.Type == wire.TypeReport {
+			count++
+		}
+	}
+	return count
 }

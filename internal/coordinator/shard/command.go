@@ -29,8 +29,8 @@ type Completion struct {
 
 // Command is one entry of a shard's Raft log. Its parts take effect atomically.
 type Command struct {
-	// Sequence lets the proposing leader recognize the command. Commands with submissions and commands with a
-	// segment are numbered separately, from 1 in each term. It is zero for the store's own commands.
+	// Sequence identifies the command to the leader that proposed it, within its term. It is zero if the leader takes no
+	// action when the command is applied.
 	Sequence uint64
 	// Time is the shard time of the proposal. It is zero for the store's own commands.
 	Time         time.Duration

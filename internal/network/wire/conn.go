@@ -33,14 +33,13 @@ const (
 
 // ConnOptions configures a Conn. The zero value selects the defaults in parentheses.
 type ConnOptions struct {
-	// BatchPeriod is the time between the frames of a busy connection. It must divide pacing.Period (pacing.Period).
-	BatchPeriod time.Duration
+	// Clock and Phase say when Paced messages are written. With no Clock, the connection's own message rate decides.
+	Clock *pacing.Clock
+	Phase pacing.Phase
 	// MaxQueuedBytes limits the messages that wait for a frame (MaxFrameBytes).
 	MaxQueuedBytes int
 	// RetainedBytes is the capacity up to which each of the two frame buffers is reused (1 MiB).
 	RetainedBytes int
-	// IsNodeBusy makes the connection busy whatever its own message rate, if it is not nil and is set.
-	IsNodeBusy *atomic.Bool
 }
 
 // Conn batches messages into frames. Any goroutine may send; one goroutine reads. A failed write or a full queue
@@ -73,7 +72,6 @@ type Conn struct {
 
 // NewConn starts a writer goroutine, which Close stops.
 func NewConn(socket net.Conn, options ConnOptions) *Conn {
-	options.BatchPeriod = cmp.Or(options.BatchPeriod, pacing.Period)
 	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, MaxFrameBytes)
 	options.RetainedBytes = cmp.Or(options.RetainedBytes, 1<<20)
 	conn := &Conn{
@@ -93,7 +91,7 @@ func NewConn(socket net.Conn, options ConnOptions) *Conn {
 	return conn
 }
 
-// SetPhase sets the phase at which a busy connection writes Paced messages.
+// SetPhase sets the phase at which a busy connection with no Clock writes Paced messages.
 func (c *Conn) SetPhase(phase time.Duration) {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
@@ -109,11 +107,8 @@ func (c *Conn) sendOnChannel(channel ChannelID, lane Lane, messages []byte) {
 	if !c.enqueueLocked(channel, lane, messages) {
 		return
 	}
-	if lane.IsPaced() {
+	if lane == Paced {
 		c.countPacedLocked(messages)
-	}
-	if lane == Paced && c.options.IsNodeBusy != nil && c.options.IsNodeBusy.Load() {
-		lane = Batched
 	}
 	c.scheduleLocked(lane)
 }
@@ -134,6 +129,9 @@ func (c *Conn) SendInline(messages []byte) {
 }
 
 func (c *Conn) countPacedLocked(messages []byte) {
+	if c.options.Clock != nil {
+		return
+	}
 	for range Messages(messages) {
 		c.pacer.AddItems(1)
 	}
@@ -182,13 +180,13 @@ func (c *Conn) scheduleLocked(lane Lane) {
 		delay = DeferredDelay
 	case Lazy:
 		delay = LazyDelay
-	case Throttled:
-		delay = c.options.BatchPeriod
-		fallthrough
 	case Batched:
-		delay += c.limitToBatchPeriod(pacing.GetTimeToPhase(time.Now(), c.pacer.Phase))
+		delay = pacing.GetTimeToPhase(time.Now(), c.pacer.Phase)
+		if c.options.Clock.GetTick() > 0 {
+			delay = c.getPacedDelayLocked()
+		}
 	case Paced:
-		delay = c.limitToBatchPeriod(c.pacer.GetDelay(time.Now()))
+		delay = c.getPacedDelayLocked()
 	}
 	if delay > 0 {
 		c.timer.Reset(delay)
@@ -197,9 +195,11 @@ func (c *Conn) scheduleLocked(lane Lane) {
 	c.wake.Notify()
 }
 
-// limitToBatchPeriod subtracts whole batch periods from delay until it is at most one.
-func (c *Conn) limitToBatchPeriod(delay time.Duration) time.Duration {
-	return (delay-1)%c.options.BatchPeriod + 1
+func (c *Conn) getPacedDelayLocked() time.Duration {
+	if c.options.Clock == nil {
+		return c.pacer.GetDelay(time.Now())
+	}
+	return c.options.Clock.GetPhaseDelay(time.Now(), c.options.Phase)
 }
 
 func (c *Conn) runWriter() {

@@ -6,7 +6,6 @@ import (
 	"net"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -116,32 +115,18 @@ func TestOversizedFrameIsRefusedBeforeItsBody(t *testing.T) {
 
 func TestBusyNodeBatchesAQuietConnection(t *testing.T) {
 	runWithPair(t, func(t *testing.T, sender, receiver *Conn) {
-		sender.options.BatchPeriod, sender.options.IsNodeBusy = pacing.Period/2, new(atomic.Bool)
-		sender.options.IsNodeBusy.Store(true)
+		clock := new(pacing.Clock)
+		sender.options.Clock, sender.options.Phase = clock, pacing.PhaseToGateways
+		clock.GetTick()
+		clock.AddItems(1e6)
+		time.Sleep(time.Second)
+		expected := clock.GetPhaseDelay(time.Now(), pacing.PhaseToGateways)
 		start := time.Now()
 		Channel{sender, 7}.Send(Paced, AppendKeepalive(nil, 0))
 		var envelope Envelope
 		err := DecodeEnvelope(readFrame(t, receiver)[messageHeaderBytes:], &envelope)
-		if err != nil || envelope.Channel != 7 || envelope.Lane != Paced || time.Since(start) != pacing.Period/2 {
-			t.Errorf("envelope %+v with error %v after %v, expected channel 7 and lane %d after one batch period", envelope, err, time.Since(start), Paced)
-		}
-	})
-}
-
-func TestThrottledMessagesSkipOnePeriodUnlessAPacedMessageFollows(t *testing.T) {
-	runWithPair(t, func(t *testing.T, sender, receiver *Conn) {
-		start := time.Now()
-		sender.Send(Throttled, []byte("a"))
-		time.Sleep(pacing.Period * 3 / 2)
-		sender.Send(Throttled, []byte("b"))
-		if frame := readFrame(t, receiver); string(frame) != "ab" || time.Since(start) != 2*pacing.Period {
-			t.Errorf("frame is %q after %v, expected \"ab\" after two periods", frame, time.Since(start))
-		}
-		start = time.Now()
-		sender.Send(Throttled, []byte("c"))
-		sender.Send(Paced, []byte("d"))
-		if frame := readFrame(t, receiver); string(frame) != "cd" || time.Since(start) != 0 {
-			t.Errorf("frame is %q after %v, expected \"cd\" at once", frame, time.Since(start))
+		if err != nil || envelope.Channel != 7 || envelope.Lane != Paced || expected == 0 || time.Since(start) != expected {
+			t.Errorf("envelope %+v with error %v after %v, expected channel 7 and lane %d after %v", envelope, err, time.Since(start), Paced, expected)
 		}
 	})
 }

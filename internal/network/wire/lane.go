@@ -8,13 +8,10 @@ type Lane uint8
 const (
 	// Immediate messages are written at once.
 	Immediate Lane = iota
-	// Paced messages are written at once on a quiet connection, and in batches on a busy one (package pacing).
+	// Paced messages are written at once on a quiet node, and at the connection's phase of each tick on a busy one (package pacing).
 	Paced
 	// Batched messages go with the next frame, or when a busy connection would write.
 	Batched
-	// Throttled messages go with the next frame, or one batch period after Batched ones would. A leader that is short
-	// of CPU time uses this lane in place of Paced.
-	Throttled
 	// Lazy messages go with the next frame, or after LazyDelay.
 	Lazy
 	// Deferred messages go with the next frame, or after DeferredDelay.
@@ -29,6 +26,3 @@ const (
 	// DeferredDelay exceeds the usual gap between frames in a storm on a large fleet (journal/fleet.md).
 	DeferredDelay = time.Second
 )
-
-// IsPaced reports whether the lane's messages count toward the rate at which a connection or a gateway is busy.
-func (l Lane) IsPaced() bool { return l == Paced || l == Throttled }

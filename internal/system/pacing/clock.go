@@ -17,8 +17,10 @@ const (
 	PhaseLeaders Phase = 1
 	// PhaseToGateways is when leaders write to gateways. The proposals of PhaseLeaders are usually committed by then.
 	PhaseToGateways Phase = 5
-	// PhaseToAgents is when gateways write to agents.
+	// PhaseToAgents is when gateways write the feed to agents, and with it all messages that wait.
 	PhaseToAgents Phase = 6
+	// PhaseAfterFeed is when gateways write the messages that no feed batch has carried.
+	PhaseAfterFeed Phase = 7
 
 	phaseCount = 8
 )

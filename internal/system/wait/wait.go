@@ -8,6 +8,9 @@ import (
 
 // Sleep waits for duration and reports whether ctx is still active.
 func Sleep(ctx context.Context, duration time.Duration) bool {
+	if duration <= 0 {
+		return ctx.Err() == nil
+	}
 	return ForChannel(ctx, time.After(duration))
 }
 
@@ -46,6 +49,14 @@ func NewSignal() Signal { return make(Signal, 1) }
 func (s Signal) Notify() {
 	select {
 	case s <- struct{}{}:
+	default:
+	}
+}
+
+// Clear removes a pending notification. It never blocks.
+func (s Signal) Clear() {
+	select {
+	case <-s:
 	default:
 	}
 }
