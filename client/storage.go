@@ -34,11 +34,16 @@ type BackupPack struct {
 	Length   int64  `json:"length"`
 	Size     int64  `json:"size"` // The stored bytes, with the span data outside the log.
 	Version  int64  `json:"version"`
+	// LossVersion changes if a forced recovery gives up data that an earlier copy of the pack may have.
+	LossVersion int64 `json:"loss_version,omitempty"`
 }
 
-// RestoreResult is the outcome of RestoreSegment.
+// RestoreResult is the outcome of RestoreSegment or RepairTraces.
 type RestoreResult struct {
-	AddedTraces int `json:"added_traces"`
+	AddedTraces    int `json:"added_traces"`
+	RepairedTraces int `json:"repaired_traces,omitempty"`
+	// DamagedTraceIDs lists the traces that RestoreSegment skipped because the cluster has lost some of their spans.
+	DamagedTraceIDs []TraceID `json:"damaged_trace_ids,omitempty"`
 }
 
 // DeleteTrace returns nil once the deletion is committed, also for an unknown trace. It needs the admin scope.
@@ -88,5 +93,13 @@ func (c *Client) GetBackupSegment(ctx context.Context, shard int, packID string,
 // restored in order.
 func (c *Client) RestoreSegment(ctx context.Context, segment []byte) (result RestoreResult, err error) {
 	err = c.callJSON(ctx, http.MethodPost, "/api/v1/admin/restore", segment, &result)
+	return result, err
+}
+
+// RepairTraces returns lost spans to the traces of RestoreResult.DamagedTraceIDs. segment has one page for each, with all
+// its revisions from one shard of a backup of clusterID. That shard's log ended at position.
+func (c *Client) RepairTraces(ctx context.Context, segment []byte, clusterID string, position int64) (result RestoreResult, err error) {
+	path := fmt.Sprintf("/api/v1/admin/repair?cluster_id=%s&position=%d", url.QueryEscape(clusterID), position)
+	err = c.callJSON(ctx, http.MethodPost, path, segment, &result)
 	return result, err
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -26,7 +25,7 @@ type Storage interface {
 	PurgeDeletedTraces(ctx context.Context) (silentNodes []string, err error)
 	ListBackupPacks(ctx context.Context) (clusterID string, logs []store.BackupLog, err error)
 	ReadBackupChunk(ctx context.Context, shard int, selected store.BackupRange) (store.BackupChunk, error)
-	ImportPages(ctx context.Context, pages []segment.Page) (addedCount int, err error)
+	ImportPages(ctx context.Context, pages []segment.Page, sourceClusterID string, options store.ImportOptions) (store.ImportResult, error)
 }
 
 func (e endpoints) registerStorage(mux *http.ServeMux, guard *httpapi.Guard) {
@@ -38,18 +37,26 @@ func (e endpoints) registerStorage(mux *http.ServeMux, guard *httpapi.Guard) {
 		}),
 		"GET /api/v1/admin/backup":                endpoint(e.getBackupListing),
 		"GET /api/v1/admin/backup/{shard}/{pack}": streamEndpoint(e.getBackupSegment),
+		"POST /api/v1/admin/repair":               streamEndpoint(e.repairTraces),
 		"POST /api/v1/admin/restore":              streamEndpoint(e.restoreSegment),
 	} {
 		mux.Handle(pattern, guard.RequireAndAudit(httpapi.ScopeAdmin, handler))
 	}
 }
 
-// deleteTrace accepts no abbreviated ID: a truncated one would delete another trace and report success.
-func (e endpoints) deleteTrace(writer http.ResponseWriter, request *http.Request) error {
-	text := request.PathValue("trace_id")
+// parseWholeTraceID accepts no abbreviated ID: a truncated one would delete another trace and report success.
+func parseWholeTraceID(text string) (model.TraceID, error) {
 	id, err := model.ParseTraceID(text)
 	if err != nil || len(text) != len(id.String()) {
-		return newInvalidError("trace ID is %.64q, expected 32 hexadecimal digits that are not all zero", text)
+		return id, newInvalidError("trace ID is %.64q, expected 32 hexadecimal digits that are not all zero", text)
+	}
+	return id, nil
+}
+
+func (e endpoints) deleteTrace(writer http.ResponseWriter, request *http.Request) error {
+	id, err := parseWholeTraceID(request.PathValue("trace_id"))
+	if err != nil {
+		return err
 	}
 	if err := e.Storage.DeleteTraces(request.Context(), []model.TraceID{id}); err != nil {
 		return err
@@ -58,16 +65,24 @@ func (e endpoints) deleteTrace(writer http.ResponseWriter, request *http.Request
 	return nil
 }
 
-func (e endpoints) deleteTraceBatch(writer http.ResponseWriter, request *http.Request) error {
-	var batch client.BatchRequest
+func (e endpoints) deleteTraceBatch(writer http.ResponseWriter, request *http.Request) (err error) {
+	var batch struct {
+		TraceIDs []string `json:"trace_ids"`
+	}
 	if !httpapi.ReadJSON(writer, request, maxBatchRequestBytes, &batch) {
 		return nil
 	}
-	if count := len(batch.TraceIDs); count == 0 || count > client.MaxBatchSize || slices.Contains(batch.TraceIDs, model.TraceID{}) {
-		return newInvalidError("trace_ids has %d elements, expected 1 to %d that are not null", count, client.MaxBatchSize)
+	if count := len(batch.TraceIDs); count == 0 || count > client.MaxBatchSize {
+		return newInvalidError("trace_ids has %d elements, expected 1 to %d", count, client.MaxBatchSize)
 	}
-	auditTraces(request, "", batch.TraceIDs)
-	if err := e.Storage.DeleteTraces(request.Context(), batch.TraceIDs); err != nil {
+	ids := make([]model.TraceID, len(batch.TraceIDs))
+	for index, text := range batch.TraceIDs {
+		if ids[index], err = parseWholeTraceID(text); err != nil {
+			return err
+		}
+	}
+	auditTraces(request, "", ids)
+	if err := e.Storage.DeleteTraces(request.Context(), ids); err != nil {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)
@@ -92,7 +107,7 @@ func (e endpoints) getBackupListing(writer http.ResponseWriter, request *http.Re
 		shard := client.BackupShard{StartPosition: log.StartPosition, Packs: []client.BackupPack{}}
 		for _, pack := range log.Packs {
 			shard.Packs = append(shard.Packs, client.BackupPack{
-				ID: pack.ID.String(), Position: pack.Position, Length: pack.Length, Size: pack.Size, Version: pack.Version,
+				ID: pack.ID.String(), Position: pack.Position, Length: pack.Length, Size: pack.Size, Version: pack.Version, LossVersion: pack.LossVersion,
 			})
 		}
 		listing.Shards = append(listing.Shards, shard)
@@ -128,13 +143,28 @@ func (e endpoints) getBackupSegment(writer http.ResponseWriter, request *http.Re
 }
 
 func (e endpoints) restoreSegment(writer http.ResponseWriter, request *http.Request) error {
+	return e.importSegment(writer, request, "", store.ImportOptions{})
+}
+
+func (e endpoints) repairTraces(writer http.ResponseWriter, request *http.Request) error {
+	parameters := request.URL.Query()
+	position, err := strconv.ParseUint(parameters.Get("position"), 10, 63)
+	if err != nil {
+		return newInvalidError("parameter position is %.64q, expected an integer that is not negative", parameters.Get("position"))
+	}
+	return e.importSegment(writer, request, parameters.Get("cluster_id"), store.ImportOptions{IsRepair: true, CoveredPosition: int64(position)})
+}
+
+func (e endpoints) importSegment(writer http.ResponseWriter, request *http.Request, sourceClusterID string, options store.ImportOptions) error {
 	_, pages, err := segment.ReadSegment(request.Body)
 	if err != nil {
 		return newInvalidError("request body is not a segment of a backup: %v", err)
 	}
-	addedCount, err := e.Storage.ImportPages(request.Context(), pages)
+	result, err := e.Storage.ImportPages(request.Context(), pages, sourceClusterID, options)
 	if err == nil {
-		httpapi.WriteJSON(writer, http.StatusOK, client.RestoreResult{AddedTraces: addedCount})
+		httpapi.WriteJSON(writer, http.StatusOK, client.RestoreResult{
+			AddedTraces: result.AddedCount, RepairedTraces: result.RepairedCount, DamagedTraceIDs: result.DamagedIDs,
+		})
 	}
 	return err
 }

@@ -64,16 +64,22 @@ func Create(ctx context.Context, source Source, directory string, progress *Prog
 			progress.TotalBytes.Add(pack.Size)
 		}
 	}
-	copies, ctx := errgroup.WithContext(ctx)
+	copies, copyCtx := errgroup.WithContext(ctx)
 	copies.SetLimit(shardConcurrency)
 	for index, shard := range listing.Shards {
 		copier := shardCopier{source, index, getShardDirectory(directory, index), progress, &copiedBytes}
 		copies.Go(func() (err error) {
-			next.Shards[index], err = copier.copyPacks(ctx, shard.Packs, previous.Shards[index])
+			next.Shards[index], err = copier.copyPacks(copyCtx, shard.Packs, previous.Shards[index])
 			return err
 		})
 	}
 	if err = copies.Wait(); err == nil {
+		listing, err = source.GetBackupListing(ctx) // A forced recovery may have run during the copy.
+	}
+	if err == nil {
+		err = checkUpdate(directory, &previous, &listing)
+	}
+	if err == nil {
 		err = writeManifest(directory, &next)
 	}
 	for index := 0; index < len(next.Shards) && err == nil; index++ {
@@ -90,8 +96,7 @@ func writeManifest(directory string, m *manifest) error {
 	return durable.WriteFile(filepath.Join(directory, manifestName), encoded)
 }
 
-// preparePrevious returns the manifest in directory, which it creates if necessary. It fails if an update would remove
-// traces that the cluster has lost, because the backup may be their last copy.
+// preparePrevious returns the manifest in directory, which it creates if necessary.
 func preparePrevious(directory string, listing *client.BackupListing) (manifest, error) {
 	previous, err := readManifest(directory)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -104,24 +109,31 @@ func preparePrevious(directory string, listing *client.BackupListing) (manifest,
 	if err != nil {
 		return previous, err
 	}
+	return previous, checkUpdate(directory, &previous, listing)
+}
+
+// checkUpdate fails if the cluster has lost data that previous holds. An update could remove or replace its last copy.
+func checkUpdate(directory string, previous *manifest, listing *client.BackupListing) error {
 	if previous.ClusterID != listing.ClusterID || len(previous.Shards) != len(listing.Shards) {
-		return previous, fmt.Errorf("%s holds a backup of cluster %s, and this is cluster %s: use a new directory", directory, previous.ClusterID, listing.ClusterID)
+		return fmt.Errorf("%s holds a backup of cluster %s, and this is cluster %s: use a new directory", directory, previous.ClusterID, listing.ClusterID)
 	}
 	for index, shard := range listing.Shards {
-		lengths := make(map[string]int64)
+		packs := make(map[string]client.BackupPack)
 		for _, pack := range shard.Packs {
 			if _, err := catalog.ParsePackID(pack.ID); err != nil {
-				return previous, err
+				return err
 			}
-			lengths[pack.ID] = pack.Length
+			packs[pack.ID] = pack
 		}
 		for _, listed := range previous.Shards[index] {
-			if listed.Position+listed.End > shard.StartPosition && listed.End > lengths[listed.Pack] {
-				return previous, fmt.Errorf("%s holds traces that shard %d has lost in a forced recovery: restore it, and back up to a new directory", directory, index)
+			pack := packs[listed.Pack]
+			if listed.Position+listed.End > shard.StartPosition && (listed.End > pack.Length || listed.LossVersion != pack.LossVersion) {
+				return fmt.Errorf("%s may hold the only copy of spans that shard %d has lost in a forced recovery: "+
+					"run `retrace admin restore` with it, and then back up to a new directory", directory, index)
 			}
 		}
 	}
-	return previous, nil
+	return nil
 }
 
 // removeUnlisted deletes obsolete and temporary files. It leaves files that a backup did not write.
@@ -174,7 +186,7 @@ func (c *shardCopier) copyPacks(ctx context.Context, packs []client.BackupPack, 
 	for index := 0; index < len(packs) && err == nil; index++ {
 		pack := packs[index]
 		for offset := int64(0); offset < pack.Length && err == nil; {
-			next := file{Pack: pack.ID, Version: pack.Version, Position: pack.Position, Start: offset}
+			next := file{Pack: pack.ID, Version: pack.Version, Position: pack.Position, Start: offset, LossVersion: pack.LossVersion}
 			for _, found := range reusable[pack.ID] {
 				if found.Version == pack.Version && found.Start == offset && found.End > max(offset, next.End) && found.End <= pack.Length {
 					next.End, next.Bytes = found.End, found.Bytes

@@ -49,6 +49,8 @@ type file struct {
 	Start    int64  `json:"start"`
 	End      int64  `json:"end"`
 	Bytes    int64  `json:"bytes"`
+	// LossVersion is that of the pack when the file was listed.
+	LossVersion int64 `json:"loss_version,omitempty"`
 }
 
 const fileNameFormat = "%25s-%d-%d-%d.segments"

@@ -23,6 +23,7 @@ import (
 // Destination is the part of *client.Client that Restore uses.
 type Destination interface {
 	RestoreSegment(ctx context.Context, segment []byte) (client.RestoreResult, error)
+	RepairTraces(ctx context.Context, segment []byte, clusterID string, position int64) (client.RestoreResult, error)
 }
 
 // RestoreResult describes the content of a backup, and what a cluster took from it.
@@ -34,7 +35,9 @@ type RestoreResult struct {
 	// UnfinishedTraces were being collected when the backup was taken. They are restored as incomplete.
 	UnfinishedTraces int `json:"unfinished_traces"`
 	// AddedTraces leaves out those that the cluster already had, or has deleted.
-	AddedTraces     int       `json:"added_traces"`
+	AddedTraces int `json:"added_traces"`
+	// RepairedTraces were in the cluster, but had lost spans.
+	RepairedTraces  int       `json:"repaired_traces"`
 	FirstAcceptedAt time.Time `json:"first_accepted_at,omitzero"`
 	LastAcceptedAt  time.Time `json:"last_accepted_at,omitzero"`
 }
@@ -75,39 +78,22 @@ func Restore(ctx context.Context, destination Destination, directory string, pro
 
 // shardState follows the traces of one shard of the backup.
 type shardState struct {
-	isKnown    map[uint64]bool // By the hash of the trace ID.
+	directory  string
+	files      []file
+	pageCounts map[uint64]int32 // By the hash of the trace ID.
 	unfinished map[model.TraceID]segment.Page
+	isDamaged  map[model.TraceID]bool // In the cluster.
 }
 
-func (r *restorer) restoreShard(ctx context.Context, directory string, files []file) (damage, err error) {
-	state := shardState{make(map[uint64]bool), make(map[model.TraceID]segment.Page)}
-	for index := 0; index < len(files) && damage == nil; index++ {
-		path := filepath.Join(directory, files[index].getName())
-		if damage, err = r.restoreFile(ctx, &state, path, files[index].Bytes); err != nil {
-			return nil, err
-		}
+// forEachSegment returns the first error of a file as damage, and that of visit as err.
+func (state *shardState) forEachSegment(visit func(data []byte, pages []segment.Page) error) (damage, err error) {
+	for index := 0; index < len(state.files) && damage == nil && err == nil; index++ {
+		damage, err = readFile(filepath.Join(state.directory, state.files[index].getName()), state.files[index].Bytes, visit)
 	}
-	const pagesPerSegment = 1000
-	for pages := range slices.Chunk(slices.Collect(maps.Values(state.unfinished)), pagesPerSegment) {
-		// After a damage, a repeated restore from an intact copy would still finish these traces.
-		if damage != nil {
-			break
-		}
-		for index := range pages {
-			pages[index].Header.Revision++
-			err = errors.Join(err, store.MarkStorageLoss(&pages[index].Revision, false, "the backup was taken while this trace was being collected"))
-		}
-		if err == nil {
-			err = r.sendSegment(ctx, segment.EncodePages(pages, true))
-		}
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.result.UnfinishedTraces += len(state.unfinished)
 	return damage, err
 }
 
-func (r *restorer) restoreFile(ctx context.Context, state *shardState, path string, size int64) (damage, err error) {
+func readFile(path string, size int64, visit func(data []byte, pages []segment.Page) error) (damage, err error) {
 	input, err := os.Open(path)
 	if err != nil {
 		return err, nil
@@ -121,25 +107,91 @@ func (r *restorer) restoreFile(ctx context.Context, state *shardState, path stri
 		if readErr != nil {
 			return fmt.Errorf("read offset %d of %s: %w", offset, path, readErr), nil
 		}
-		r.countPages(state, pages)
-		offset, err = offset+int64(len(data)), r.sendSegment(ctx, data)
-		r.progress.DoneBytes.Add(int64(len(data)))
+		offset, err = offset+int64(len(data)), visit(data, pages)
 	}
 	return nil, err
 }
+
+func (r *restorer) restoreShard(ctx context.Context, directory string, files []file) (damage, err error) {
+	state := shardState{directory, files, make(map[uint64]int32), make(map[model.TraceID]segment.Page), make(map[model.TraceID]bool)}
+	damage, err = state.forEachSegment(func(data []byte, pages []segment.Page) error {
+		defer r.progress.DoneBytes.Add(int64(len(data)))
+		r.countPages(&state, pages)
+		return r.sendSegment(ctx, &state, data)
+	})
+	r.mutex.Lock()
+	r.result.UnfinishedTraces += len(state.unfinished)
+	r.mutex.Unlock()
+	// After a damage, a repeated restore from an intact copy would still repair and finish these traces.
+	if damage == nil && err == nil && len(state.isDamaged) > 0 {
+		damage, err = r.repairTraces(ctx, &state)
+	}
+	if damage == nil && err == nil {
+		err = r.finishTraces(ctx, &state)
+	}
+	return damage, err
+}
+
+// repairTraces reads the shard again, and sends each damaged trace as one page once it has read its last revision.
+func (r *restorer) repairTraces(ctx context.Context, state *shardState) (damage, err error) {
+	lastFile, earlier := state.files[len(state.files)-1], make(map[model.TraceID][]model.Revision)
+	return state.forEachSegment(func(_ []byte, pages []segment.Page) error {
+		var whole []segment.Page
+		for _, page := range pages {
+			id := page.Header.TraceID
+			if !state.isDamaged[id] || len(earlier[id]) == 0 && isOrphan(&page) {
+				continue
+			}
+			page.Earlier = append(earlier[id], page.Earlier...)
+			if state.pageCounts[id.Hash()]--; state.pageCounts[id.Hash()] > 0 {
+				earlier[id] = append(page.Earlier, page.Revision)
+			} else {
+				whole = append(whole, page)
+				delete(earlier, id)
+			}
+		}
+		if len(whole) == 0 {
+			return nil
+		}
+		data := segment.EncodePages(whole, true)
+		return r.sendRequest(ctx, state, func() (client.RestoreResult, error) {
+			return r.destination.RepairTraces(ctx, data, r.result.ClusterID, lastFile.Position+lastFile.End)
+		})
+	})
+}
+
+// finishTraces adds an incomplete revision to each trace that was being collected.
+func (r *restorer) finishTraces(ctx context.Context, state *shardState) error {
+	const pagesPerSegment = 1000
+	for pages := range slices.Chunk(slices.Collect(maps.Values(state.unfinished)), pagesPerSegment) {
+		for index := range pages {
+			pages[index].Header.Revision++
+			if err := store.MarkStorageLoss(&pages[index].Revision, false, "the backup was taken while this trace was being collected"); err != nil {
+				return err
+			}
+		}
+		if err := r.sendSegment(ctx, state, segment.EncodePages(pages, true)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isOrphan reports whether the page is unreadable without an earlier page of its trace, which may have expired.
+func isOrphan(page *segment.Page) bool { return page.Header.Revision > 1 && len(page.Earlier) == 0 }
 
 func (r *restorer) countPages(state *shardState, pages []segment.Page) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, page := range pages {
 		header := page.Header
-		if !state.isKnown[header.TraceID.Hash()] {
-			if header.Revision > 1 && len(page.Earlier) == 0 {
-				continue // The trace had expired.
+		if state.pageCounts[header.TraceID.Hash()] == 0 {
+			if isOrphan(&page) {
+				continue
 			}
-			state.isKnown[header.TraceID.Hash()] = true
 			r.result.addTrace(time.UnixMicro(header.AcceptedAtUnixMicro).UTC())
 		}
+		state.pageCounts[header.TraceID.Hash()]++
 		if delete(state.unfinished, header.TraceID); header.Status == model.StatusCollecting {
 			header.Terms = slices.Clone(header.Terms)
 			state.unfinished[header.TraceID] = segment.Page{Revision: model.Revision{Header: header, Manifest: slices.Clone(page.Manifest), Shared: page.Shared}}
@@ -156,15 +208,23 @@ func (result *RestoreResult) addTrace(acceptedAt time.Time) {
 	}
 }
 
-func (r *restorer) sendSegment(ctx context.Context, data []byte) error {
+func (r *restorer) sendSegment(ctx context.Context, state *shardState, data []byte) error {
 	if r.destination == nil {
 		return ctx.Err()
 	}
+	return r.sendRequest(ctx, state, func() (client.RestoreResult, error) { return r.destination.RestoreSegment(ctx, data) })
+}
+
+func (r *restorer) sendRequest(ctx context.Context, state *shardState, send func() (client.RestoreResult, error)) error {
 	return retryRequest(ctx, func() error {
-		response, err := r.destination.RestoreSegment(ctx, data)
+		response, err := send()
+		for _, id := range response.DamagedTraceIDs {
+			state.isDamaged[id] = true
+		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.result.AddedTraces += response.AddedTraces
+		r.result.RepairedTraces += response.RepairedTraces
 		return err
 	})
 }

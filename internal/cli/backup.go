@@ -27,14 +27,14 @@ func extendTimeout(command *cobra.Command) *cobra.Command {
 
 func formatByteCount(count int64) string { return humanize.Bytes(uint64(count)) }
 
-// printProgress prints one line per progressInterval until stop is called.
-func printProgress(ctx context.Context, output io.Writer, progress *backup.Progress) (stop func()) {
+// printProgress prints one result of describe per progressInterval, unless it is empty, until stop is called.
+func printProgress(ctx context.Context, output io.Writer, describe func() string) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var printer sync.WaitGroup
 	printer.Go(func() {
 		for wait.Sleep(ctx, progressInterval) {
-			if doneBytes, totalBytes := progress.DoneBytes.Load(), progress.TotalBytes.Load(); totalBytes > 0 {
-				fmt.Fprintf(output, "%s of %s (%d%%)\n", formatByteCount(doneBytes), formatByteCount(totalBytes), 100*doneBytes/totalBytes)
+			if line := describe(); line != "" {
+				fmt.Fprintln(output, line)
 			}
 		}
 	})
@@ -44,10 +44,20 @@ func printProgress(ctx context.Context, output io.Writer, progress *backup.Progr
 	}
 }
 
+func printByteProgress(ctx context.Context, output io.Writer, progress *backup.Progress) (stop func()) {
+	return printProgress(ctx, output, func() string {
+		doneBytes, totalBytes := progress.DoneBytes.Load(), progress.TotalBytes.Load()
+		if totalBytes == 0 {
+			return ""
+		}
+		return fmt.Sprintf("%s of %s (%d%%)", formatByteCount(doneBytes), formatByteCount(totalBytes), 100*doneBytes/totalBytes)
+	})
+}
+
 func newBackupCommand() (command *cobra.Command) {
 	command = newClientCommand("backup DIRECTORY", "Create or update a backup of all stored traces", func(ctx context.Context, s *session) error {
 		var progress backup.Progress
-		stop := printProgress(ctx, command.ErrOrStderr(), &progress)
+		stop := printByteProgress(ctx, command.ErrOrStderr(), &progress)
 		result, err := backup.Create(ctx, s.client, s.arguments[0], &progress)
 		if stop(); err != nil {
 			return err
@@ -69,7 +79,7 @@ func newRestoreCommand() (command *cobra.Command) {
 			destination = s.client
 		}
 		var progress backup.Progress
-		stop := printProgress(ctx, command.ErrOrStderr(), &progress)
+		stop := printByteProgress(ctx, command.ErrOrStderr(), &progress)
 		result, err := backup.Restore(ctx, destination, s.arguments[0], &progress)
 		if stop(); err != nil {
 			return err
@@ -89,13 +99,17 @@ func printRestoreResult(output io.Writer, result *backup.RestoreResult, isDryRun
 	if result.UnfinishedTraces > 0 {
 		text += fmt.Sprintf("%d were still being collected, and are restored as incomplete.\n", result.UnfinishedTraces)
 	}
+	outcome := fmt.Sprintf("Restored %d traces", result.AddedTraces)
+	if result.RepairedTraces > 0 {
+		outcome += fmt.Sprintf(", and repaired %d that had lost spans", result.RepairedTraces)
+	}
 	switch {
 	case isDryRun:
 		text += "All checksums are valid. Nothing was restored.\n"
-	case result.AddedTraces < result.Traces:
-		text += fmt.Sprintf("Restored %d traces. The cluster already had the others, or has deleted them.\n", result.AddedTraces)
+	case result.AddedTraces+result.RepairedTraces < result.Traces:
+		text += outcome + ". The cluster already had the others, or has deleted them.\n"
 	default:
-		text += fmt.Sprintf("Restored %d traces.\n", result.AddedTraces)
+		text += outcome + ".\n"
 	}
 	_, err := io.WriteString(output, text)
 	return err

@@ -1,37 +1,47 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"reflect"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/term"
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/cli/terminal"
 )
 
+// maxUnconfirmedCount is the number of traces that a narrow filter deletes without a confirmation.
+const maxUnconfirmedCount = 100
+
 // deletion is the result of the command delete.
 type deletion struct {
 	DryRun   bool             `json:"dry_run"`
 	TraceIDs []client.TraceID `json:"trace_ids"`
-	// PossibleMatches are not deleted. See client.Page.
+	// PossibleMatches are not deleted. A redacted value decides whether they match.
 	PossibleMatches []client.TraceID    `json:"possible_matches,omitempty"`
 	Purge           *client.PurgeResult `json:"purge,omitempty"`
 }
 
 func newDeleteCommand() (command *cobra.Command) {
 	var buildQuery func() (client.Query, error)
-	var shouldPurge bool
+	var shouldPurge, isConfirmed bool
 	result := deletion{TraceIDs: []client.TraceID{}}
 	command = newClientCommand("delete [TRACE_ID...]", "Delete traces by ID, or all that match the filters", func(ctx context.Context, s *session) error {
 		query, err := buildQuery()
 		if err = errors.Join(err, rejectEmptyFlags(command)); err == nil {
-			err = result.selectTraces(ctx, s, query)
+			err = result.selectTraces(ctx, s, query, command.ErrOrStderr())
+		}
+		if err == nil && !result.DryRun && !isConfirmed && len(s.arguments) == 0 && isWideDeletion(query, len(result.TraceIDs)) {
+			err = confirmDeletion(command.InOrStdin(), command.ErrOrStderr(), len(result.TraceIDs))
 		}
 		if err == nil && !result.DryRun {
 			err = result.deleteTraces(ctx, s.client, shouldPurge)
@@ -39,14 +49,20 @@ func newDeleteCommand() (command *cobra.Command) {
 		if err != nil {
 			return err
 		}
-		return s.printResult(result, func() error {
+		err = s.printResult(result, func() error {
 			_, err := fmt.Fprint(s.output, result.formatText())
 			return err
 		})
+		if count := len(result.PossibleMatches); err == nil && count > 0 && !result.DryRun {
+			return fmt.Errorf("%d traces may match and remain, because their value is redacted: select them by another attribute, "+
+				"or delete them by ID", count)
+		}
+		return err
 	})
 	command.Args, buildQuery = cobra.ArbitraryArgs, addSearchFlags(command)
 	command.Flags().BoolVar(&result.DryRun, "dry-run", false, "list the traces and delete nothing")
 	command.Flags().BoolVar(&shouldPurge, "purge", false, "also remove their bytes from all disks now, instead of within 24 hours")
+	command.Flags().BoolVar(&isConfirmed, "yes", false, "confirm a deletion of more than 100 traces, or one with no --attribute, --trigger or --service")
 	return extendTimeout(command)
 }
 
@@ -66,7 +82,23 @@ func rejectEmptyFlags(command *cobra.Command) (err error) {
 	return err
 }
 
-func (d *deletion) selectTraces(ctx context.Context, s *session, query client.Query) error {
+func isWideDeletion(query client.Query, traceCount int) bool {
+	isNarrow := len(query.Attributes) > 0 || query.Trigger != "" || query.Service != ""
+	return traceCount > maxUnconfirmedCount || traceCount > 0 && !isNarrow
+}
+
+// confirmDeletion asks only if input is a terminal, because a pipe may never deliver a line.
+func confirmDeletion(input io.Reader, output io.Writer, traceCount int) error {
+	if file, isFile := input.(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
+		fmt.Fprintf(output, "Delete %d traces? This cannot be undone. Type yes to continue: ", traceCount)
+		if answer, _ := bufio.NewReader(input).ReadString('\n'); strings.EqualFold(strings.TrimSpace(answer), "yes") {
+			return nil
+		}
+	}
+	return fmt.Errorf("the filters match %d traces, and nothing was deleted: list them with --dry-run, or confirm with --yes", traceCount)
+}
+
+func (d *deletion) selectTraces(ctx context.Context, s *session, query client.Query, progressOutput io.Writer) error {
 	if hasFilter := !reflect.ValueOf(query).IsZero(); hasFilter == (len(s.arguments) > 0) {
 		return errors.New("expected either trace IDs or at least one filter, such as --attribute or --to")
 	}
@@ -80,18 +112,12 @@ func (d *deletion) selectTraces(ctx context.Context, s *session, query client.Qu
 		}
 		d.TraceIDs = append(d.TraceIDs, id)
 	}
-	query.Limit = client.MaxBatchSize
-	for hasMore := len(s.arguments) == 0; hasMore; hasMore = query.PageToken != "" {
-		page, err := s.client.ListTraces(ctx, query)
-		if err != nil {
-			return err
-		}
-		for _, summary := range page.Traces {
-			d.TraceIDs = append(d.TraceIDs, summary.TraceID)
-		}
-		d.PossibleMatches, query.PageToken = append(d.PossibleMatches, page.PossibleMatches...), page.NextPageToken
+	if len(s.arguments) > 0 {
+		return nil
 	}
-	return nil
+	certain, possible, err := selectByQuery(ctx, s.client, query, progressOutput)
+	d.TraceIDs, d.PossibleMatches = append(d.TraceIDs, certain...), possible
+	return err
 }
 
 func (d *deletion) deleteTraces(ctx context.Context, apiClient *client.Client, shouldPurge bool) error {
@@ -119,6 +145,8 @@ func (d *deletion) formatText() string {
 	switch {
 	case d.DryRun:
 		fmt.Fprintf(&text, "Traces that would be deleted: %d.\n", len(d.TraceIDs))
+	case len(d.PossibleMatches) > 0:
+		fmt.Fprintf(&text, "Deleted traces: %d. The deletion is not complete.\n", len(d.TraceIDs))
 	case d.Purge != nil:
 		fmt.Fprintf(&text, "Deleted traces: %d. %s\n", len(d.TraceIDs), describePurge(*d.Purge))
 	case len(d.TraceIDs) == 0:
@@ -127,16 +155,18 @@ func (d *deletion) formatText() string {
 		fmt.Fprintf(&text, "Deleted traces: %d. Their bytes leave the disks within 24 hours, or with 'retrace admin purge'.\n", len(d.TraceIDs))
 	}
 	if len(d.PossibleMatches) > 0 {
-		fmt.Fprintf(&text, "Not deleted, but with too many values to index them all, so they may match too: %v\n", d.PossibleMatches)
+		fmt.Fprintf(&text, "Not deleted, but they may match, because their value is redacted: %v\n", d.PossibleMatches)
 	}
 	return text.String()
 }
 
+// describePurge names the copies that the cluster cannot know of, so that its claim holds whether or not they exist.
 func describePurge(result client.PurgeResult) string {
-	if len(result.PendingCoordinators) == 0 {
-		return "No copy of a deleted trace remains."
+	text := "No copy of a deleted trace remains in the cluster's storage."
+	if len(result.PendingCoordinators) > 0 {
+		text = "Copies remain on coordinators that did not answer, until they are back: " + terminal.Escape(strings.Join(result.PendingCoordinators, ", ")) + "."
 	}
-	return "Copies remain only on coordinators that did not answer, until they are back: " + terminal.Escape(strings.Join(result.PendingCoordinators, ", ")) + "."
+	return text + "\nA backup keeps its copies until the next 'retrace admin backup' into its directory, and an export destination keeps its own."
 }
 
 func newPurgeCommand() *cobra.Command {

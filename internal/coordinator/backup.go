@@ -2,10 +2,10 @@ package coordinator
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
-	"strconv"
-	"sync/atomic"
+	"sync"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -19,8 +19,13 @@ var (
 	// The response is a slice of one element, because peerrpc encodes only slices in binary.
 	backupReadOperation = shardOperation[store.BackupRange, []store.BackupChunk]{"/shard/v1/backup-read", (*replica).waitForReadIndex, (*replica).readBackupChunk}
 	// Its pages reach another node through serveImport, because they may exceed the limit of a JSON request.
-	importOperation = shardOperation[[]segment.Page, int]{"/shard/v1/import", (*replica).confirmLeadership, (*replica).importPages}
+	importOperation = shardOperation[importRequest, store.ImportResult]{"/shard/v1/import", (*replica).confirmLeadership, (*replica).importPages}
 )
+
+type importRequest struct {
+	pages   []segment.Page
+	options store.ImportOptions
+}
 
 func (r *replica) listBackupPacks(ctx context.Context, _ struct{}) (store.BackupLog, error) {
 	return r.store.ListBackupPacks(ctx)
@@ -31,8 +36,8 @@ func (r *replica) readBackupChunk(ctx context.Context, selected store.BackupRang
 	return []store.BackupChunk{chunk}, err
 }
 
-func (r *replica) importPages(ctx context.Context, pages []segment.Page) (int, error) {
-	return r.store.Import(ctx, pages)
+func (r *replica) importPages(ctx context.Context, request importRequest) (store.ImportResult, error) {
+	return r.store.Import(ctx, request.pages, request.options)
 }
 
 // ListBackupPacks describes each shard as of a linearizable read.
@@ -60,48 +65,61 @@ func (n *Node) ReadBackupChunk(ctx context.Context, shard int, selected store.Ba
 	return chunks[0], nil
 }
 
-// ImportPages stores pages from a backup of a cluster with any shard count, and returns the number of new traces.
-func (n *Node) ImportPages(ctx context.Context, pages []segment.Page) (int, error) {
-	var addedCount atomic.Int64
+// ImportPages stores pages from a backup of a cluster with any shard count. options.CoveredPosition counts only if
+// sourceClusterID is this cluster's.
+func (n *Node) ImportPages(ctx context.Context, pages []segment.Page, sourceClusterID string, options store.ImportOptions) (total store.ImportResult, err error) {
+	if topology := n.cluster.GetTopology(); topology == nil || topology.ClusterID != sourceClusterID {
+		options.CoveredPosition = 0
+	}
+	var mutex sync.Mutex
 	getID := func(page *segment.Page) model.TraceID { return page.Header.TraceID }
-	err := forEachShardOf(ctx, n, pages, getID, func(ctx context.Context, shard int, pages []segment.Page) error {
+	err = forEachShardOf(ctx, n, pages, getID, func(ctx context.Context, shard int, pages []segment.Page) error {
 		return n.callLeader(ctx, shard, func(node membership.Node) error {
-			count, err := n.importOnNode(ctx, node, shard, pages)
-			addedCount.Add(int64(count))
+			result, err := n.importOnNode(ctx, node, shard, importRequest{pages, options})
+			mutex.Lock()
+			defer mutex.Unlock()
+			total.AddedCount += result.AddedCount
+			total.RepairedCount += result.RepairedCount
+			total.DamagedIDs = append(total.DamagedIDs, result.DamagedIDs...)
 			return err
 		})
 	})
-	return int(addedCount.Load()), err
+	return total, err
 }
 
-func (n *Node) importOnNode(ctx context.Context, node membership.Node, shard int, pages []segment.Page) (int, error) {
+func (n *Node) importOnNode(ctx context.Context, node membership.Node, shard int, request importRequest) (result store.ImportResult, err error) {
 	if node.Name == n.cluster.GetSelf().Name {
-		return importOperation.runLocally(ctx, n, forwardedRequest[[]segment.Page]{shard, pages}, func() {})
+		return importOperation.runLocally(ctx, n, forwardedRequest[importRequest]{shard, request}, func() {})
 	}
 	// A request without pages shows, within attemptTimeout, whether the node leads.
-	if _, err := importOperation.makeAttempt(ctx, n, node, forwardedRequest[[]segment.Page]{Shard: shard}); err != nil {
-		return 0, err
+	if _, err := importOperation.makeAttempt(ctx, n, node, forwardedRequest[importRequest]{Shard: shard}); err != nil {
+		return result, err
 	}
-	response, err := peerrpc.Post(ctx, n.network.Client(), node.Address, importOperation.path+"/"+strconv.Itoa(shard), segment.EncodePages(pages, false))
-	if err != nil {
-		return 0, err
+	path := fmt.Sprintf("%s/"+importArgumentsFormat, importOperation.path, shard, request.options.IsRepair, request.options.CoveredPosition)
+	response, err := peerrpc.Post(ctx, n.network.Client(), node.Address, path, segment.EncodePages(request.pages, false))
+	if err == nil {
+		err = json.Unmarshal(response, &result)
 	}
-	return strconv.Atoi(string(response))
+	return result, err
 }
 
+// importArgumentsFormat holds the shard and the store.ImportOptions.
+const importArgumentsFormat = "%d,%t,%d"
+
 func (n *Node) serveImport(writer http.ResponseWriter, request *http.Request) {
-	var forwarded forwardedRequest[[]segment.Page]
-	var addedCount int
-	var err error
-	if forwarded.Shard, err = strconv.Atoi(request.PathValue("shard")); err == nil {
-		_, forwarded.Request, err = segment.ReadSegment(request.Body)
+	var forwarded forwardedRequest[importRequest]
+	var result store.ImportResult
+	options := &forwarded.Request.options
+	_, err := fmt.Sscanf(request.PathValue("arguments"), importArgumentsFormat, &forwarded.Shard, &options.IsRepair, &options.CoveredPosition)
+	if err == nil {
+		_, forwarded.Request.pages, err = segment.ReadSegment(request.Body)
 	}
 	if err == nil {
-		addedCount, err = importOperation.runLocally(request.Context(), n, forwarded, func() {})
+		result, err = importOperation.runLocally(request.Context(), n, forwarded, func() {})
 	}
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	fmt.Fprint(writer, addedCount)
+	_ = json.NewEncoder(writer).Encode(result) // The client detects a short body.
 }

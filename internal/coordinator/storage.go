@@ -28,7 +28,7 @@ func (n *Node) registerStorageHandlers(mux *http.ServeMux) {
 	backupListOperation.register(n, mux)
 	backupReadOperation.register(n, mux)
 	importOperation.register(n, mux)
-	mux.HandleFunc("POST "+importOperation.path+"/{shard}", n.serveImport)
+	mux.HandleFunc("POST "+importOperation.path+"/{arguments}", n.serveImport)
 }
 
 // callLeader tries call on the shard's nodes for shardTimeout. It prefers the error of a leader to that of a follower.

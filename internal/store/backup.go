@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
@@ -23,6 +24,8 @@ type BackupPack struct {
 	Size     int64 // Includes the span data in blobs.
 	// Version changes if a deletion makes an earlier copy of the pack obsolete.
 	Version int64
+	// LossVersion changes if a forced recovery gives up data that an earlier copy of the pack may have.
+	LossVersion int64
 }
 
 // BackupLog describes a shard to a backup.
@@ -50,16 +53,31 @@ func (s *Shard) ListBackupPacks(ctx context.Context) (log BackupLog, err error) 
 	err = s.readIndexed(ctx, func(state *catalog.Catalog) error {
 		deletedPages, err := s.findDeletedPages(state, state.Tombstones)
 		log = BackupLog{StartPosition: state.StartPosition}
+		damagedBlobs := slices.DeleteFunc(state.ListBlobs(), func(blob catalog.Blob) bool { return !blob.IsLossAccepted && len(blob.Lost) == 0 })
 		for _, pack := range state.ListPacks() {
 			deletedBytes := pack.Erased.CountBytes()
 			for _, page := range deletedPages[pack.ID] {
 				deletedBytes += int64(page.location.Length)
 			}
-			log.Packs = append(log.Packs, BackupPack{pack.ID, pack.Position, pack.Length, pack.GetSize(), deletedBytes})
+			log.Packs = append(log.Packs, BackupPack{pack.ID, pack.Position, pack.Length, pack.GetSize(), deletedBytes, getLossVersion(pack, damagedBlobs)})
 		}
 		return err
 	})
 	return log, err
+}
+
+// getLossVersion sums the lost bytes of the pack and of the blobs that its pages may refer to. A loss whose size the repair
+// has yet to determine counts as one byte.
+func getLossVersion(pack catalog.Pack, damagedBlobs []catalog.Blob) int64 {
+	version := pack.GetLostExtents().CountBytes()
+	for _, blob := range damagedBlobs {
+		if blob.ID.Term == pack.ID.Term && blob.EndPosition > pack.Position {
+			if version += blob.Lost.CountBytes(); blob.IsLossAccepted {
+				version++
+			}
+		}
+	}
+	return version
 }
 
 // ReadBackupChunk leaves out deleted traces, and marks those that lost data as a read does.

@@ -10,58 +10,87 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
+// ImportOptions says what the pages of an Import are.
+type ImportOptions struct {
+	// IsRepair means that each page holds all revisions that the backup has of a trace in ImportResult.DamagedIDs.
+	IsRepair bool
+	// CoveredPosition is the end of the part of this shard's log that the backup holds, or zero.
+	CoveredPosition int64
+}
+
+// ImportResult is the outcome of an Import.
+type ImportResult struct {
+	AddedCount, RepairedCount int
+	// DamagedIDs lists the traces that were skipped because they have lost data, and so need a repair. It may repeat an ID.
+	DamagedIDs []model.TraceID
+}
+
 // Import stores and commits pages from a backup, in their order. It skips a revision that the shard already has, or
-// that is older than the shard's trace with its ID, so it is idempotent. It returns the number of new traces, and
-// fails unless this node leads.
-func (s *Shard) Import(ctx context.Context, pages []segment.Page) (addedCount int, err error) {
+// that is older than the shard's trace with its ID, so it is idempotent. It fails unless this node leads.
+func (s *Shard) Import(ctx context.Context, pages []segment.Page, options ImportOptions) (result ImportResult, err error) {
 	if len(pages) == 0 {
-		return 0, nil
+		return result, nil
 	}
 	s.importMutex.Lock()
 	defer s.importMutex.Unlock()
 	term := s.group.GetLeadingTerm()
 	if term == 0 {
-		return 0, errNotLeading
+		return result, errNotLeading
 	}
 	if !s.HasCapacity() {
-		return 0, errors.Join(fmt.Errorf("shard %s has no space: see --min-free-disk and --max-shard-size", s.label), s.CheckBackend())
+		return result, errors.Join(fmt.Errorf("shard %s has no space: see --min-free-disk and --max-shard-size", s.label), s.CheckBackend())
 	}
+	if options.IsRepair {
+		result.RepairedCount, err = s.repairTraces(ctx, term, pages, options.CoveredPosition)
+		return result, err
+	}
+	return s.addRevisions(ctx, term, pages)
+}
+
+func (s *Shard) addRevisions(ctx context.Context, term uint64, pages []segment.Page) (result ImportResult, err error) {
 	ids := make([]model.TraceID, len(pages))
 	for index := range pages {
 		ids[index] = pages[index].Header.TraceID
 	}
-	stored, err := s.Lookup(ctx, ids, false)
+	traces, err := s.Lookup(ctx, ids, false)
 	if err != nil {
-		return 0, err
+		return result, err
 	}
 	var builder segment.Builder
 	isAdded := make(map[model.TraceID]bool)
-	for index, id := range ids {
-		page := &pages[index]
-		if s.IsDeleted(id) || slices.ContainsFunc(stored[index], func(revision model.Revision) bool { return supersedes(&revision, &page.Revision) }) {
-			continue
+	for index, stored := range traces {
+		switch page := &pages[index]; {
+		case s.IsDeleted(ids[index]):
+		case len(stored) > 0 && hasStorageLoss(&stored[len(stored)-1]) && !hasStorageLoss(&page.Revision):
+			result.DamagedIDs = append(result.DamagedIDs, ids[index])
+		case !slices.ContainsFunc(stored, func(revision model.Revision) bool { return supersedes(&revision, &page.Revision) }):
+			if builder.AddPage(page); len(stored) == 0 && (page.Header.Revision == 1 || len(page.Earlier) > 0) {
+				isAdded[ids[index]] = true
+			}
 		}
-		if builder.AddPage(page); len(stored[index]) == 0 && (page.Header.Revision == 1 || len(page.Earlier) > 0) {
-			isAdded[id] = true
-		}
-	}
-	if builder.Count() == 0 {
-		return 0, nil
 	}
 	if err := s.commitImport(term, &builder); err != nil {
-		return 0, err
+		return ImportResult{}, err
 	}
-	return len(isAdded), nil
+	result.AddedCount = len(isAdded)
+	return result, nil
 }
 
 func supersedes(stored, imported *model.Revision) bool {
-	a, b := &stored.Header, &imported.Header
-	return a.AcceptedAtUnixMicro > b.AcceptedAtUnixMicro ||
-		a.AcceptedAtUnixMicro == b.AcceptedAtUnixMicro && a.Revision == b.Revision && slices.Equal(stored.Manifest, imported.Manifest)
+	return stored.Header.AcceptedAtUnixMicro > imported.Header.AcceptedAtUnixMicro || isSameRevision(stored, imported)
+}
+
+// isSameRevision reports whether a and b are copies of one revision of a trace. MarkStorageLoss may have changed either.
+func isSameRevision(a, b *model.Revision) bool {
+	return a.Header.AcceptedAtUnixMicro == b.Header.AcceptedAtUnixMicro && a.Header.Revision == b.Header.Revision &&
+		(slices.Equal(a.Manifest, b.Manifest) || hasStorageLoss(a) || hasStorageLoss(b))
 }
 
 // commitImport ignores the caller's context: once a segment has a location, no later one can commit without it.
 func (s *Shard) commitImport(term uint64, builder *segment.Builder) error {
+	if builder.Count() == 0 {
+		return nil
+	}
 	var command []byte
 	err := s.waitInTerm(s.ctx, term, func() bool {
 		if command == nil {

@@ -211,11 +211,11 @@ func testBackupIsImportedBesideOtherWrites(t *testing.T, fixture lifecycleFixtur
 	chunks := readBackupPages(t, source.replicas[1].shard)
 	importChunks := func(total *int) error {
 		for _, pages := range chunks {
-			addedCount, err := target.getLeaderShard().Import(t.Context(), pages)
+			result, err := target.getLeaderShard().Import(t.Context(), pages, ImportOptions{})
 			if err != nil {
 				return err
 			}
-			*total += addedCount
+			*total += result.AddedCount
 		}
 		return nil
 	}

@@ -83,3 +83,12 @@ func MarkStorageLoss(revision *model.Revision, confirmed bool, detail string) er
 	revision.Header.Status, revision.Header.ConfirmedLoss = stored.Status, stored.HasConfirmedLoss()
 	return nil
 }
+
+// hasStorageLoss reports whether MarkStorageLoss has changed the revision.
+func hasStorageLoss(revision *model.Revision) bool {
+	if revision.Header.Status != model.StatusIncomplete {
+		return false
+	}
+	stored, err := manifest.Decode(revision.Manifest)
+	return err == nil && slices.ContainsFunc(stored.Gaps, func(gap manifest.Missing) bool { return gap.Reason == model.ReasonStorageLost })
+}

@@ -12,6 +12,8 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
+const lossDetail = "a lost segment may have held spans of this trace"
+
 // tracePages holds the pages whose revisions make up a trace.
 type tracePages struct {
 	pages []segment.Page
@@ -26,7 +28,7 @@ func (t *tracePages) listRevisions() (revisions []model.Revision, err error) {
 		revisions = append(append(revisions, t.pages[index].Earlier...), t.pages[index].Revision)
 	}
 	if t.hasLoss {
-		err = MarkStorageLoss(&revisions[len(revisions)-1], t.isLossConfirmed, "a lost segment may have held spans of this trace")
+		err = MarkStorageLoss(&revisions[len(revisions)-1], t.isLossConfirmed, lossDetail)
 	}
 	return revisions, err
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -76,4 +77,52 @@ func TestBackupUnderLoadIsRestoredIntoAnotherCluster(t *testing.T) {
 	damagedPath := listFilesContaining(string(stored[0].id[:]), backupFiles)[0]
 	require.NoError(t, os.Truncate(damagedPath, 0))
 	requireAdminError(t, admin, damagedPath, "restore", directory, "--dry-run")
+}
+
+func TestBackupKeepsLostSpansAndRestoreRepairsThem(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Coordinators: 4, Shards: 2, HostNames: localcluster.GetHostNames(1)})
+	nodes, admin, directory := cluster.Coordinators, cluster.Coordinators[0], t.TempDir()
+	traces := storeCodedTraces(t, cluster, 16)
+	stored, unrelated := traces[:12], []client.TraceID{traces[12].id, traces[13].id, traces[14].id, traces[15].id}
+	requireAdminSuccess(t, admin, "backup", directory)
+	for _, node := range append(cluster.Agents, nodes...) {
+		node.Kill()
+	}
+	for _, node := range nodes {
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "fragments")))
+	}
+	for _, node := range nodes {
+		require.NoError(t, node.Start())
+	}
+	testutil.WaitForSuccess(t, func() error {
+		_, err := admin.Client.ForceRecovery(t.Context(), true)
+		if err == nil {
+			_, err = admin.Client.GetTraces(t.Context(), []client.TraceID{stored[0].id, stored[1].id})
+		}
+		return err
+	})
+	require.NoError(t, localcluster.WaitUntilReady(newWaitContext(t), nodes...))
+	requireTrace(t, waitForTrace(t, admin, stored[0].id), client.StatusIncomplete)
+	require.NoError(t, admin.Client.DeleteTraces(t.Context(), unrelated))
+	requireAdminError(t, admin, "has lost", "backup", directory)
+
+	damagedDirectory := t.TempDir()
+	requireAdminSuccess(t, admin, "backup", damagedDirectory)
+	require.Contains(t, requireAdminSuccess(t, admin, "restore", damagedDirectory), "Restored 0 traces. The cluster")
+	require.Contains(t, requireAdminSuccess(t, nodes[1], "restore", directory), "repaired 12")
+	requireCodedTraces(t, admin, stored)
+	for _, repeated := range []string{directory, damagedDirectory} {
+		require.Contains(t, requireAdminSuccess(t, admin, "restore", repeated), "Restored 0 traces. The cluster")
+	}
+	requireCodedTraces(t, admin, stored)
+	require.NoError(t, checkTraceIsAbsent(t, admin, unrelated[0]))
+	page, err := admin.Client.ListTraces(t.Context(), client.Query{Status: client.StatusComplete})
+	require.NoError(t, err)
+	require.Len(t, page.Traces, len(stored))
+
+	requireAdminSuccess(t, admin, "backup", damagedDirectory)
+	target := startCluster(t, localcluster.Options{Coordinators: 1, HostNames: localcluster.GetHostNames(1)}).Coordinators[0]
+	requireAdminSuccess(t, target, "restore", damagedDirectory)
+	requireCodedTraces(t, target, stored)
 }

@@ -7,8 +7,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/otel/attribute"
+	oteltrace "go.opentelemetry.io/otel/trace"
 
 	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/agent/redaction"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
@@ -112,11 +115,60 @@ func TestTracesOfReleasedVersionAreDeletedAndBackedUp(t *testing.T) {
 	require.Contains(t, fmt.Sprint(listFilesContaining(string(ids[0][:]), nodes...)), ".pack")
 	output, err := runRetrace(t, "delete", ids[0].String(), "--purge", "--url", nodes[0].APIURL)
 	require.NoError(t, err)
-	require.Contains(t, output, "No copy of a deleted trace remains.")
+	require.Contains(t, output, "No copy of a deleted trace remains in the cluster's storage.")
 	require.NotRegexp(t, `\.(pack|table)`, fmt.Sprint(listFilesContaining(string(ids[0][:]), nodes...)))
 	for _, id := range ids[1:] {
 		requireTrace(t, waitForTrace(t, nodes[1], id), client.StatusComplete, "charge")
 	}
 	requireAdminSuccess(t, nodes[0], "backup", directory)
 	require.Contains(t, requireAdminSuccess(t, nodes[0], "restore", directory, "--dry-run"), "holds 9 traces")
+}
+
+func TestDeleteByAttributeFindsWhatTheIndexLacks(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Coordinators: 1, HostNames: localcluster.GetHostNames(1)})
+	coordinator, agent := cluster.Coordinators[0], cluster.Agents[0]
+	provider := connectLibrary(t, agent)
+	storeTrace := func(customer string) client.TraceID {
+		_, span := provider.Tracer("test").Start(t.Context(), "charge", oteltrace.WithAttributes(attribute.String("customer.id", customer)))
+		span.End()
+		id := client.TraceID(span.SpanContext().TraceID())
+		triggerTrace(t, agent, id, "slow")
+		waitForTrace(t, coordinator, id)
+		return id
+	}
+	runDelete := func(arguments ...string) (string, error) {
+		return runRetrace(t, append([]string{"delete", "--url", coordinator.APIURL}, arguments...)...)
+	}
+	deleted, kept := []client.TraceID{storeTrace("c_42"), storeTrace("c_42")}, storeTrace("c_421")
+	_, err := coordinator.Client.UpdateSettings(t.Context(), []byte(`{"indexed_attributes": ["customer.id"]}`))
+	require.NoError(t, err)
+	deleted = append(deleted, storeTrace("c_42"))
+	output, err := runDelete("--attribute", "customer.id=c_42", "--purge")
+	require.NoError(t, err)
+	require.Contains(t, output, "Deleted traces: 3.")
+	require.Contains(t, output, "retrace admin backup")
+	for _, id := range deleted {
+		require.NoError(t, checkTraceIsAbsent(t, coordinator, id))
+	}
+
+	redacted, matching := storeTrace(redaction.Placeholder), storeTrace("c_42")
+	output, err = runDelete("--attribute", "customer.id=c_42", "--purge")
+	require.ErrorContains(t, err, "redacted")
+	require.Contains(t, output, redacted.String())
+	require.NotContains(t, output, "No copy")
+	require.NoError(t, checkTraceIsAbsent(t, coordinator, matching))
+	_, err = runDelete("--attribute", "customer.id="+redaction.Placeholder)
+	require.NoError(t, err)
+	require.NoError(t, checkTraceIsAbsent(t, coordinator, redacted))
+
+	_, err = runDelete("--from", "1h")
+	require.ErrorContains(t, err, "--yes")
+	status, body := sendRequest(t, http.MethodPost, coordinator.APIURL+"/api/v1/admin/delete",
+		fmt.Appendf(nil, `{"trace_ids": ["%s", "abc"]}`, kept), "Content-Type", "application/json")
+	require.Equal(t, http.StatusBadRequest, status, "%s", body)
+	requireTrace(t, waitForTrace(t, coordinator, kept), client.StatusComplete, "charge")
+	_, err = runDelete("--from", "1h", "--yes")
+	require.NoError(t, err)
+	require.NoError(t, checkTraceIsAbsent(t, coordinator, kept))
 }
