@@ -23,7 +23,6 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/shmqueue/queuetest"
 	"github.com/dalmora-pay/retrace/sdk"
 	"github.com/dalmora-pay/retrace/sdk/retracegrpc"
@@ -147,7 +146,7 @@ func TestHTTPTransportRetryIsIndirect(t *testing.T) {
 
 func TestFailedDialExpectsNoCallee(t *testing.T) {
 	for _, dialErr := range []error{syscall.ECONNREFUSED, &net.DNSError{Err: "no such host", Name: "ledger", IsNotFound: true}} {
-		caller, unwrapped, server := startHost(t, "caller"), startHost(t, "unwrapped"), startHTTPServer(t, nil)
+		caller, server := startHost(t, "caller"), startHTTPServer(t, nil)
 		base := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, dialErr }}
 		require.Error(t, sendRequest(t.Context(), retracehttp.NewTransport(caller.Provider, base), server))
 		conn, err := grpc.NewClient(server.Listener.Addr().String(), append(retracegrpc.NewDialOptions(caller.Provider),
@@ -158,9 +157,6 @@ func TestFailedDialExpectsNoCallee(t *testing.T) {
 		require.Error(t, err)
 		require.NoError(t, conn.Close())
 		caller.checkCalls(t, model.Call{Flags: model.CallNoCallee}, model.Call{Flags: model.CallNoCallee})
-
-		require.Error(t, sendRequest(t.Context(), otelhttp.NewTransport(base, unwrapped.getStockOptions()...), server))
-		require.True(t, otlp.IsUnsentCall(unwrapped.agent.WaitForSpans(1).Spans[0].Encoded))
 	}
 }
 

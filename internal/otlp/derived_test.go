@@ -53,21 +53,24 @@ func TestAllAttributesYieldsEachText(t *testing.T) {
 }
 
 func TestIsUnsentCall(t *testing.T) {
+	const node = "@opentelemetry/instrumentation-http"
 	for _, test := range []struct {
-		message    string
-		attributes []any
-		expected   bool
+		scope, message string
+		attributes     []any
+		expected       bool
 	}{
-		{"", []any{"error.type", "java.net.ConnectException"}, true},
-		{"", []any{"http.request.method", "GET", "error.type", "ENOTFOUND"}, true},
-		{"ConnectionError: [Errno 111] Connection refused", []any{"http.method", "GET"}, true},
-		{"upstream: connection refused", []any{"http.request.method", "GET", "http.response.status_code", 502}, false},
-		{"connection refused", []any{"rpc.grpc.status_code", 14}, false},
-		{"connection reset by peer", []any{"http.request.method", "GET", "error.type", "ECONNRESET"}, false},
+		{"io.opentelemetry.okhttp-3.0", "", []any{"error.type", "java.net.ConnectException"}, true},
+		{"io.opentelemetry.java-http-client", "", []any{"error.type", "java.net.ConnectException"}, false},
+		{"opentelemetry.instrumentation.httpx", "ConnectError: [Errno 111] Connection refused", nil, true},
+		{"opentelemetry.instrumentation.requests", "ConnectionError: [Errno 111] Connection refused", nil, false},
+		{node, "", []any{"error.type", "ENOTFOUND"}, true},
+		{node, "upstream: connection refused", []any{"http.response.status_code", 502}, false},
+		{node, "connection reset by peer", []any{"error.type", "ECONNRESET"}, false},
 	} {
 		span := otlptest.NewSpan(1, "GET", newAttributes(test.attributes...)...)
 		span.Kind, span.Status = tracepb.Span_SPAN_KIND_CLIENT, &tracepb.Status{Code: tracepb.Status_STATUS_CODE_ERROR, Message: test.message}
-		require.Equal(t, test.expected, otlp.IsUnsentCall(otlptest.Marshal(span)), test)
+		source := &otlp.Source{Scope: otlptest.Marshal(&tracepb.ScopeSpans{Scope: &commonpb.InstrumentationScope{Name: test.scope}})}
+		require.Equal(t, test.expected, otlp.IsUnsentCall(source, otlptest.Marshal(span)), test)
 	}
 }
 

@@ -141,7 +141,7 @@ func TestGapsOfUncountedSpans(t *testing.T) {
 		"span ID shared with the callee": {hostSpans{"a": {root, call}, "b": {newSpan(2, 1, kindServer)}}, ""},
 		"external destination":           {hostSpans{"a": {root, newHTTPCall("api.partner.example", "")}}, ""},
 		"database":                       {hostSpans{"a": {root, newSpan(2, 1, kindClient, otlptest.NewAttribute("db.system", "redis"))}}, ""},
-		"refused connection":             {hostSpans{"a": {root, newHTTPCall("ledger", "connect: connection refused")}}, ""},
+		"refused last attempt":           {hostSpans{"a": {root, newHTTPCall("ledger", "connect: connection refused")}}, unresolved},
 		"timeout":                        {hostSpans{"a": {root, newHTTPCall("ledger", "deadline exceeded")}}, unresolved},
 		"absent remote parent":           {hostSpans{"a": {newSpan(1, 9, kindServer)}}, "a parent_not_found a span=1"},
 		"absent local parent":            {hostSpans{"a": {root, localChild}}, "a parent_not_found span=3 confirmed"},

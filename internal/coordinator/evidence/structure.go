@@ -112,7 +112,7 @@ func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []b
 			link.flags |= linkExempt
 		}
 	case fields.Kind != otlp.SpanKindClient && fields.Kind != otlp.SpanKindProducer:
-	case s.Declarations.IsExternalCall(source, span) || fields.StatusCode == otlp.StatusError && otlp.IsUnsentCall(span):
+	case s.Declarations.IsExternalCall(source, span) || fields.StatusCode == otlp.StatusError && otlp.IsUnsentCall(source, span):
 		link.flags |= linkCall | linkExempt
 	default:
 		link.flags |= linkCall
