@@ -22,6 +22,9 @@ const (
 	// VisitMessage marks a visit that consumed a message. It may have no span: a consumer that links to the producer
 	// from another trace records an empty visit in the producer's trace.
 	VisitMessage
+	// VisitKeepsBreadcrumb marks a linked visit whose inbound headers are read-only. The service may have forwarded them
+	// with their breadcrumb, so any host may have a further visit that looks linked.
+	VisitKeepsBreadcrumb
 )
 
 // Visit is one execution of a request on one host.

@@ -88,7 +88,7 @@ func decodeEvent(payload []byte, event *model.Event) bool {
 		event.CallCount = binary.LittleEndian.Uint32(payload[44:])
 		copy(event.Visit.ParentSpanID[:], payload[eventBytes:])
 		if flags &^= model.VisitMessage; callID != 0 {
-			return flags == 0 || flags == model.VisitRemoteParent
+			return flags&^model.VisitKeepsBreadcrumb == 0 || flags == model.VisitRemoteParent
 		}
 		return flags == model.VisitRoot || flags == model.VisitRemoteParent || flags == model.VisitContinuation
 	default:
