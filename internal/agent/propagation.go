@@ -1,15 +1,17 @@
 package agent
 
 import (
+	"encoding/json"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 
 	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/network/httpapi"
 	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
 )
@@ -19,6 +21,7 @@ import (
 // It is safe for concurrent use.
 type propagationPublisher struct {
 	host          model.HostKey
+	grpcPort      string
 	clusterIDPath string
 	logger        *slog.Logger
 
@@ -32,7 +35,8 @@ func newPropagationPublisher(config *Config, logger *slog.Logger) *propagationPu
 	p := &propagationPublisher{
 		host: model.HashHostName(config.Host), clusterIDPath: filepath.Join(config.BufferDirectory, "cluster-id"), logger: logger,
 	}
-	saved, _ := os.ReadFile(p.clusterIDPath) // Without the file, the cluster is unknown until the first connection.
+	_, p.grpcPort, _ = net.SplitHostPort(config.GRPCAddress) // The listener reports an invalid address.
+	saved, _ := os.ReadFile(p.clusterIDPath)                 // Without the file, the cluster is unknown until the first connection.
 	p.clusterID, p.current.Key = string(saved), breadcrumb.NewKey(string(saved))
 	return p
 }
@@ -74,12 +78,17 @@ func (p *propagationPublisher) getCurrent() breadcrumb.Propagation {
 
 func (p *propagationPublisher) getKey() *breadcrumb.Key { return p.getCurrent().Key }
 
-// ServeHTTP implements GET /api/v1/propagation.
+// ServeHTTP implements GET /api/v1/propagation. The response proves to a plug-in that its connection leads to an agent, so
+// the connection must stay open for the next request. With HTTP/1.0 that needs a Content-Length.
 func (p *propagationPublisher) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
 	current := p.getCurrent()
-	response := map[string]string{"token": string(current.Key.AppendToken(nil, p.host)), "external_addresses": ""}
+	response := map[string]string{"token": string(current.Key.AppendToken(nil, p.host)), "external_addresses": "", "grpc_port": p.grpcPort}
 	if current.ExternalAddresses != nil {
 		response["external_addresses"] = current.ExternalAddresses.String()
 	}
-	httpapi.WriteJSON(writer, http.StatusOK, response)
+	body, _ := json.Marshal(response) // A map of strings always encodes.
+	writer.Header().Del("Connection")
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	_, _ = writer.Write(body) // The status is sent, so a write error cannot be reported.
 }
