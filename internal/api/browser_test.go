@@ -81,10 +81,12 @@ func checkLargeFleet(t *testing.T, tab browser.Tab) {
 		})
 	}
 	backend.status.Hosts[3000].HistorySeconds, backend.status.Hosts[3000].PinPressure = 20, 0
+	backend.status.Hosts[3000].RuleDrops = model.RuleDrops{Muted: 7, RateLimited: 2}
 	const firstHost = "[aria-label=Hosts] tbody tr:first-child"
 	tab.OpenURL(startServer(t, backend, "") + "/cluster")
 	tab.WaitForText("[aria-label=Triggers] tbody tr:first-child", markupName)
 	tab.WaitForText(firstHost, "host-3000")
+	tab.WaitForText(firstHost, "7 muted, 2 rate limited")
 	tab.CheckLayout("cluster-large")
 	tab.SendKeys("[aria-label=Hosts] th button", kb.Enter+kb.Enter)
 	tab.WaitForText(firstHost, "host-3999")

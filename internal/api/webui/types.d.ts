@@ -85,9 +85,10 @@ interface AgentStatus {
   pin_pressure: number;
   version: string;
   settings_revision: number;
+  rule_drops: Record<string, number | string>;
   last_heard_at?: string;
 }
-interface TriggerCounts { name: string; accepted: number; refused: number; accepted_per_s: number; refused_per_s: number }
+interface TriggerCounts { name: string; accepted: number; refused: number; limited: number; accepted_per_s: number; refused_per_s: number }
 interface Unresolved { name: string; setting: string; count: number; example_trace_id: string }
 interface ClusterStatus {
   cluster_version: number;

@@ -43,6 +43,7 @@ export function createTriggerTable() {
     createNumberColumn('Refused/s', (counts) => counts.refused_per_s, (rate) => (rate > 0 ? createBadge(formatCount(rate), 'error') : '0')),
     createNumberColumn('Accepted', (counts) => counts.accepted),
     createNumberColumn('Refused', (counts) => counts.refused),
+    createNumberColumn('Limited', (counts) => counts.limited),
   ];
   return new TableCard({ title: 'Triggers', columns, pageSize: 10, emptyText: 'No trigger has arrived yet.', getFilterText: ({ name }) => name });
 }
@@ -63,6 +64,11 @@ export function createUnresolvedTable() {
   return new TableCard({ title: 'Unresolved', columns, pageSize: 10, emptyText, getFilterText: ({ name }) => name });
 }
 
+/** Returns the counts of triggers that the host's rules dropped, by reason. @param {AgentStatus} host @returns {[string, number][]} */
+function listRuleDrops(host) {
+  return Object.entries(host.rule_drops).flatMap(([reason, count]) => (typeof count === 'number' && count > 0 ? [[reason, count]] : []));
+}
+
 /** @returns {TableCard<AgentStatus>} */
 export function createHostTable() {
   /** @type {Column<AgentStatus>[]} */
@@ -76,6 +82,8 @@ export function createHostTable() {
     createNumberColumn('Pins', (host) => host.connected && host.pin_count),
     createNumberColumn('Pinned', (host) => host.connected && host.pinned_bytes, (bytes) => `${formatCount(bytes / 1e6)} MB`),
     createNumberColumn('Pin pressure', (host) => host.connected && host.pin_pressure, createMeter),
+    createNumberColumn('Rule drops', (host) => listRuleDrops(host).reduce((sum, [, count]) => sum + count, 0),
+      (_, host) => listRuleDrops(host).map(([reason, count]) => `${formatCount(count)} ${reason.replace('_', ' ')}`).join(', ') || '0'),
     createTextColumn('Version', (host) => host.version),
     createNumberColumn('Settings', (host) => host.connected && host.settings_revision),
   ];
