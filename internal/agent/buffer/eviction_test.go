@@ -1,9 +1,13 @@
 package buffer
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -45,6 +49,30 @@ func TestHistoryExcludesSpanEvictedWithAnOlderOne(t *testing.T) {
 	f.fillUntil(5000, func() bool { return !f.HoldsSpans(id) })
 	if actual, limit := f.GetStatus().SpanHistory, f.now.Sub(lastSpanAt); actual > limit {
 		t.Fatalf("history is %v, but a span of age %v is evicted", actual, limit)
+	}
+}
+
+func TestRingHoldsEverySpanWithinItsHistory(t *testing.T) {
+	t.Parallel()
+	for _, workload := range []struct{ payloadBytes, sourceCount, sourceBytes int }{{10, 1, 10}, {200, 50, 300}, {5000, 3, 10}, {500, 4, 5000}} {
+		f := newFixture(t)
+		var sources []*otlp.Source
+		for index := range workload.sourceCount {
+			sources = append(sources, makeSource(fmt.Sprint(index, strings.Repeat("s", workload.sourceBytes))))
+		}
+		const traceInterval = 10 * time.Microsecond
+		for number := range 4 * MinSizeBytes / (workload.payloadBytes + 150) {
+			f.advanceTime(traceInterval)
+			id := makeTraceID(uint64(number))
+			f.AddSpan(sources[number/20%len(sources)], id, makeSpan(id, 1, workload.payloadBytes, false), model.InputLibrary)
+			if number%997 != 0 {
+				continue
+			}
+			oldest := number - int(f.GetStatus().SpanHistory/traceInterval) + 1
+			for checked := oldest; checked <= number; checked += 1 + (checked-oldest)/8 {
+				require.True(t, f.HoldsSpans(makeTraceID(uint64(checked))), "trace %d of %d to %d with %+v", checked, oldest, number, workload)
+			}
+		}
 	}
 }
 

@@ -98,20 +98,23 @@ func (r *Ring) stageFragment(position uint64) uint64 {
 			break
 		}
 	}
-	s.finishFragment(staged, record)
+	r.finishFragment(staged, record)
 	return position
 }
 
 // finishFragment copies the staged spans into the block, unless a revision or a firm pin holds them.
-func (s *sealer) finishFragment(staged *fragment, last *recordHeader) {
+func (r *Ring) finishFragment(staged *fragment, last *recordHeader) {
+	s := &r.sealer
 	last.sealed = true
 	staged.traceID = last.traceID
 	staged.summary = last.summary
 	staged.watch, staged.lastArrivedAt, staged.spanCount = last.watch, last.arrivedAt, uint32(len(s.spanRecords))
 	if last.watch != WatchStored && last.pinState != pinHeld {
-		var sourcePosition uint64
+		var previousSource uint64
 		for _, record := range s.spanRecords {
-			sourcePosition = s.appendEntry(record, sourcePosition)
+			source := r.renewSource(binary.LittleEndian.Uint64(record.getPayload()))
+			s.appendEntry(record, source, previousSource)
+			previousSource = source
 		}
 	}
 	staged.length = uint32(len(s.block)) - staged.offset
@@ -132,10 +135,9 @@ func (s *sealer) stageRecord(staged *fragment, record *recordHeader) {
 	}
 }
 
-// appendEntry adds a span to the block. It takes and returns the source position of the fragment's last span.
-func (s *sealer) appendEntry(record *recordHeader, previousSource uint64) uint64 {
-	payload := record.getPayload()
-	source, span := binary.LittleEndian.Uint64(payload), payload[sourcePositionBytes:]
+// appendEntry adds a span to the block. previousSource is the source position of the fragment's last span.
+func (s *sealer) appendEntry(record *recordHeader, source, previousSource uint64) {
+	span := record.getPayload()[sourcePositionBytes:]
 	var descriptor uint64
 	if len(span) >= traceIDFieldBytes && len(span) <= maxShortenedSpanBytes &&
 		string(span[:len(traceIDTag)]) == traceIDTag && model.TraceID(span[len(traceIDTag):]) == record.traceID {
@@ -150,7 +152,6 @@ func (s *sealer) appendEntry(record *recordHeader, previousSource uint64) uint64
 		s.block = binary.AppendUvarint(binary.AppendUvarint(s.block, descriptor|entryHasSource), source)
 	}
 	s.block = append(s.block, span...)
-	return source
 }
 
 // flushBlock commits the block and then its fragments.

@@ -24,6 +24,9 @@ type sourceTable struct {
 	isLastPlugin bool
 	encoded      []byte
 	scratch      []byte
+
+	renewedFrom, renewedTo uint64 // The last argument and result of renewSource.
+	renewed                []byte
 }
 
 // decodeSource reads a source frame. One of format version 1 ends before isPlugin.
@@ -35,26 +38,44 @@ func decodeSource(body []byte) (source otlp.Source, isPlugin bool) {
 // internSource returns the position of a recent frame that holds source.
 func (r *Ring) internSource(source *otlp.Source, isPlugin bool) uint64 {
 	table := &r.sources
-	if r.isSourceRecent(table.lastPosition) && isPlugin == table.isLastPlugin &&
+	if r.isSourceRecent(table.lastPosition, len(table.encoded)) && isPlugin == table.isLastPlugin &&
 		bytes.Equal(source.Scope, table.last.Scope) && bytes.Equal(source.Resource, table.last.Resource) {
 		return table.lastPosition
 	}
 	table.encoded = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(table.encoded[:0], source.Resource), source.Scope), isPlugin)
-	hash := xxhash.Sum64(table.encoded)
+	table.lastPosition = r.findOrAppendSource(table.encoded)
+	table.last, table.isLastPlugin = decodeSource(table.encoded)
+	return table.lastPosition
+}
+
+// renewSource returns the position of a recent frame with the source at position, unless that is evicted. Sealing calls it,
+// because the fragments of the whole recent log may lie between a span's source and its own fragment.
+func (r *Ring) renewSource(position uint64) uint64 {
+	table := &r.sources
+	if r.isSourceRecent(position, 0) || position < r.summaries.tail {
+		return position
+	}
+	stored := r.summaries.readFrame(position)
+	if position != table.renewedFrom || !r.isSourceRecent(table.renewedTo, stored.bodyBytes) {
+		table.renewed = append(table.renewed[:0], r.summaries.readBody(stored, &table.scratch)...)
+		table.renewedFrom, table.renewedTo = position, r.findOrAppendSource(table.renewed)
+	}
+	return table.renewedTo
+}
+
+func (r *Ring) findOrAppendSource(encoded []byte) uint64 {
+	table, hash := &r.sources, xxhash.Sum64(encoded)
 	position := table.positions[hash]
-	if !r.isSourceRecent(position) || !bytes.Equal(r.summaries.readBody(r.summaries.readFrame(position), &table.scratch), table.encoded) {
+	if !r.isSourceRecent(position, len(encoded)) || !bytes.Equal(r.summaries.readBody(r.summaries.readFrame(position), &table.scratch), encoded) {
 		if table.positions == nil || len(table.positions) >= maxInternedSourceCount {
 			table.positions = map[uint64]uint64{}
 		}
-		position = r.appendFrame(&r.summaries, frameSource, WatchNone, table.encoded)
+		position = r.appendFrame(&r.summaries, frameSource, WatchNone, encoded)
 		table.positions[hash] = position
 	}
-	table.lastPosition = position
-	table.last, table.isLastPlugin = decodeSource(table.encoded)
 	return position
 }
 
-func (r *Ring) isSourceRecent(position uint64) bool {
-	return position >= r.summaries.tail &&
-		r.summaries.head-position <= r.GetPoolBytes()/sourceRenewalShare+uint64(len(r.sources.encoded))
+func (r *Ring) isSourceRecent(position uint64, sourceBytes int) bool {
+	return position >= r.summaries.tail && r.summaries.head-position <= r.GetPoolBytes()/sourceRenewalShare+uint64(sourceBytes)
 }
