@@ -26,6 +26,7 @@ const spansPerVisit = 12
 type discardSink struct{}
 
 func (discardSink) PrefetchForIngest([]model.TraceID)           {}
+func (discardSink) IsFull() bool                                { return false }
 func (discardSink) Flush()                                      {}
 func (discardSink) AddSpan(*otlp.Source, model.TraceID, []byte) {}
 func (discardSink) AddEvent(*model.Event)                       {}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/agent/buffer"
 	"github.com/dalmora-pay/retrace/internal/agent/forward"
+	"github.com/dalmora-pay/retrace/internal/agent/gate"
 	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
 	"github.com/dalmora-pay/retrace/internal/agent/takeover"
@@ -82,6 +83,7 @@ func Start(config Config, logger *slog.Logger, registry *prometheus.Registry) (*
 	a.settings.changed, a.propagation = wait.NewSignal(), newPropagationPublisher(&config, logger)
 	a.dispatcher = rules.NewDispatcher(registry, a.budget.HasSpareMemory, a.isMuted)
 	a.pipeline.logger, a.pipeline.budget, a.pipeline.maxSpanBytes = logger, a.budget, memlimit.GetMaxSpanBytes(config.BufferBytes)
+	a.pipeline.gate, a.pipeline.ingestDue = gate.New(), wait.NewSignal()
 	a.pipeline.evaluator = rules.NewEvaluator(a.dispatcher, memlimit.GetWorkingBytes(config.BufferBytes)/3)
 	a.pipeline.library = librarySink{pipeline: &a.pipeline, sources: map[*otlp.Source]checkedSource{}}
 	defer func() {
@@ -201,12 +203,20 @@ func (a *Agent) openBuffer() (err error) {
 func (a *Agent) createUplink() error {
 	a.uplink = uplink.New(uplink.Options{
 		Host:      model.HostInfo{Name: a.config.Host, Addresses: a.addresses, Incarnation: a.pipeline.Incarnation()},
-		Addresses: a.config.Coordinators, DialStream: a.network.DialStream,
+		Addresses: a.config.Coordinators, DialStream: a.dialCoordinator,
 		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), HasSpareMemory: a.budget.HasSpareMemory, IsMuted: a.isMuted,
 		Settings: a.settings.cluster.Load().Version, OnSettings: a.receiveSettingsLocked, OnCluster: a.propagation.setCluster,
 		Buffer: &a.pipeline, Release: a.config.Version, DirectSessions: a.config.DirectSessions, Logger: a.logger, Registry: a.registry,
 	})
 	return nil
+}
+
+func (a *Agent) dialCoordinator(ctx context.Context, address, path string) (net.Conn, error) {
+	conn, err := a.network.DialStream(ctx, address, path)
+	if err != nil {
+		return nil, err
+	}
+	return a.pipeline.gate.WatchConn(conn), nil
 }
 
 func (a *Agent) openQueues() (err error) {
@@ -216,7 +226,8 @@ func (a *Agent) openQueues() (err error) {
 		SocketPath: a.config.SocketPath, Listener: a.listeners.producers.Listener.(*net.UnixListener), Handover: a.inherited.Queues,
 		Directory:   filepath.Join(a.config.BufferDirectory, "queues"),
 		BudgetBytes: buffer.GetQueueBudget(a.config.BufferBytes), HostName: a.config.Host, Logger: a.logger,
-		MaxSpanBytes: a.pipeline.maxSpanBytes, Memory: a.budget, OnDoorbell: a.drainQueues,
+		MaxSpanBytes: a.pipeline.maxSpanBytes, Memory: a.budget, OnDoorbell: a.pipeline.ingestDue.Notify,
+		WrapConnection: func(conn net.Conn) net.Conn { return a.pipeline.gate.WatchConn(conn) },
 		OnTriggers: func(producer *shmqueue.Producer, requests []model.TriggerRequest) {
 			a.uplink.SubmitTriggers(producer, requests)
 		},
@@ -228,11 +239,6 @@ func (a *Agent) openQueues() (err error) {
 	return nil
 }
 
-func (a *Agent) drainQueues() {
-	a.pipeline.DrainInput()
-	a.uplink.Activate()
-}
-
 func (a *Agent) startWorkers() error {
 	submit := func(requests []model.TriggerRequest) { a.uplink.SubmitTriggers(a.dispatcher, requests) }
 	holdsSpans := func(id model.TraceID) (holds bool) {
@@ -240,11 +246,7 @@ func (a *Agent) startWorkers() error {
 		return holds
 	}
 	a.workers.Go(func() { a.dispatcher.Run(a.releasing, submit, holdsSpans) })
-	a.workers.Go(func() {
-		for wait.Sleep(a.releasing, drainInterval) {
-			a.drainQueues()
-		}
-	})
+	a.workers.Go(func() { a.runIngest(a.releasing) })
 	saved := a.settings.cluster.Load()
 	a.goroutines.Go(func() { a.followSettings(a.releasing, saved) })
 	return nil

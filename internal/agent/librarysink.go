@@ -47,6 +47,8 @@ func (sink *librarySink) lockPipeline() *pipeline {
 	return sink.pipeline
 }
 
+func (sink *librarySink) IsFull() bool { return sink.pipeline.isFull.Load() }
+
 func (sink *librarySink) AddSpan(source *otlp.Source, id model.TraceID, span []byte) {
 	p := sink.lockPipeline()
 	if source != sink.lastSource.source {

@@ -19,6 +19,7 @@ func (sink otlpSink) CanHold(source *otlp.Source, span []byte) bool {
 }
 
 func (sink otlpSink) AddSpans(source *otlp.Source, spans []receiver.Span) {
+	sink.agent.waitForRoom()
 	if a := sink.agent; !a.runAsOwner(func() { a.pipeline.ingestSpans(rules.NewSource(source), spans) }) {
 		call := takeover.Call{Source: source}
 		for _, span := range spans {
@@ -50,10 +51,12 @@ func (p *pipeline) ingestSpans(source *rules.Source, spans []receiver.Span) {
 }
 
 func (sink otlpSink) AddEvents(events []model.Event) {
+	sink.agent.waitForRoom()
 	sink.addRecords(takeover.Records{Events: events})
 }
 
 func (sink otlpSink) MarkDropped(id model.TraceID) {
+	sink.agent.waitForRoom()
 	sink.addRecords(takeover.Records{DroppedIDs: []model.TraceID{id}})
 }
 

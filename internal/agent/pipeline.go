@@ -3,17 +3,21 @@ package agent
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/agent/buffer"
 	"github.com/dalmora-pay/retrace/internal/agent/connlimit"
 	"github.com/dalmora-pay/retrace/internal/agent/forward"
+	"github.com/dalmora-pay/retrace/internal/agent/gate"
 	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
+	"github.com/dalmora-pay/retrace/internal/agent/receiver"
 	"github.com/dalmora-pay/retrace/internal/agent/redaction"
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (
@@ -30,6 +34,10 @@ type pipeline struct {
 	forwarder                *forward.Forwarder // Nil if forwarding is off.
 	maxSpanBytes             int
 	httpBacklog, grpcBacklog connlimit.Backlog
+	requestBacklog           receiver.Backlog
+	gate                     *gate.Gate
+	ingestDue                wait.Signal
+	isFull, needsEviction    atomic.Bool // The buffer's state at the last Unlock.
 
 	// ingestMutex guards the work on input that needs no access to the buffer. It is acquired before mutex.
 	ingestMutex sync.Mutex
@@ -59,7 +67,15 @@ func (p *pipeline) Lock(now time.Time) {
 	p.SetTime(now)
 }
 
-func (p *pipeline) Unlock() { p.mutex.Unlock() }
+func (p *pipeline) Unlock() {
+	if needsEviction := p.NeedsEviction(); needsEviction || p.needsEviction.Load() {
+		p.isFull.Store(p.IsFull())
+		if !p.needsEviction.Swap(needsEviction) {
+			p.ingestDue.Notify()
+		}
+	}
+	p.mutex.Unlock()
+}
 
 // runLocked calls action between Lock and Unlock.
 func (p *pipeline) runLocked(action func()) {
@@ -68,13 +84,13 @@ func (p *pipeline) runLocked(action func()) {
 	action()
 }
 
-// DrainInput ingests what the producer queues hold. It returns the time before which all input, apart from the export wait,
-// is in the buffer or recorded as lost. The caller must not hold the buffer's lock.
+// DrainInput ingests what the producer queues hold, as far as that overwrites nothing. It returns the time before which all
+// input, apart from the export wait, is in the buffer or recorded as lost. The caller must not hold the buffer's lock.
 func (p *pipeline) DrainInput() (completeUntil time.Time) {
 	p.ingestMutex.Lock()
 	defer p.ingestMutex.Unlock()
 	now := time.Now()
-	pause, socketDelay := p.pauses.measureDelay(now, max(p.httpBacklog.GetAge(), p.grpcBacklog.GetAge()))
+	pause, socketDelay := p.pauses.measureDelay(now, max(p.httpBacklog.GetAge(), p.grpcBacklog.GetAge(), p.requestBacklog.GetAge()))
 	var pluginLag time.Duration
 	p.runLocked(func() {
 		if pause > 0 {
@@ -85,7 +101,11 @@ func (p *pipeline) DrainInput() (completeUntil time.Time) {
 		}
 		pluginLag = p.watermarks.measureLag(now, p.pauses.resumedAt)
 	})
-	return now.Add(-max(socketDelay, pluginLag-buffer.PluginExportWait, p.queues.Drain(&p.library)))
+	queueLag := p.queues.Drain(&p.library)
+	if queueLag >= minPause && p.isFull.Load() {
+		p.runLocked(func() { p.RecordBacklog(min(queueLag, model.LateWindow)) })
+	}
+	return now.Add(-max(socketDelay, pluginLag-buffer.PluginExportWait, queueLag))
 }
 
 // PinProvisional pins nothing before the agent knows the cluster's redaction, because a pin redacts its spans only once.

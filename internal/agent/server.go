@@ -54,7 +54,7 @@ func (a *Agent) newGuard(address string, insecure bool, insecureFlag string) (*h
 
 func (a *Agent) startServers() error {
 	s := &a.servers
-	otlpReceiver := receiver.New(otlpSink{a}, a.propagation.getKey, a.config.BufferBytes, a.budget, a.registry)
+	otlpReceiver := receiver.New(otlpSink{a}, a.propagation.getKey, a.config.BufferBytes, a.budget, &a.pipeline.requestBacklog, a.registry)
 	s.grpc = otlpReceiver.NewGRPCServer(func(authorization, clientAddress string) error {
 		return s.grpcGuard.Authorize(httpapi.ScopeTrigger, authorization, "OTLP/gRPC", clientAddress)
 	})
@@ -62,12 +62,22 @@ func (a *Agent) startServers() error {
 		Backlog: &a.pipeline.grpcBacklog, ConnectionBytes: grpcConnectionBytes,
 	})
 	handler := httpapi.WithAdvice(a.newMux(s.httpGuard, otlpReceiver), a.uplink.GetRecoveryAdvice)
-	s.http = s.httpGuard.NewServer(a.pipeline.httpBacklog.LimitKeepAlive(handler))
+	s.http = s.httpGuard.NewServer(a.pipeline.httpBacklog.LimitKeepAlive(exemptOtherRequests(handler)))
 	s.http.MaxHeaderBytes, s.http.ConnContext, s.http.ConnState = receiver.MaxHeaderBytes, connlimit.AddConnectionToContext, connlimit.TrackState
 	s.httpListener = a.startServer(s.http.Serve, a.listeners.http.Listener, "http", connlimit.ListenerOptions{
-		Backlog: &a.pipeline.httpBacklog, ConnectionBytes: httpConnectionBytes, Refusal: httpRefusal,
+		Backlog: &a.pipeline.httpBacklog, ConnectionBytes: httpConnectionBytes, Refusal: httpRefusal, Gate: a.pipeline.gate,
 	})
 	return nil
+}
+
+// exemptOtherRequests lets eviction ignore the connection of a request that is no trigger.
+func exemptOtherRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/api/v1/triggers" {
+			connlimit.ExemptConnection(request.Context())
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 // startServer runs serve with a connlimit.Listener in front of socket. It sets the options that all protocols share.

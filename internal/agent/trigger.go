@@ -21,7 +21,11 @@ func (a *Agent) submitHTTPTrigger(ctx context.Context, id model.TraceID, name st
 // trigger that the takeover interrupted.
 func (a *Agent) submitTrigger(ctx context.Context, id model.TraceID, name string) model.Outcome {
 	outcomes := make(outcomeChannel, 1)
+	// An HTTP server reads the connection while its handler runs, so the connection does not show that the trigger waits.
+	releaseGate := a.pipeline.gate.Hold()
+	connlimit.ExemptConnection(ctx)
 	isSubmitted := a.runAsOwner(func() { a.uplink.SubmitTriggers(outcomes, []model.TriggerRequest{{TraceID: id, Name: name}}) })
+	releaseGate()
 	if isSubmitted {
 		select {
 		case outcome := <-outcomes:

@@ -7,10 +7,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 const fileNameFormat = "queue-%016x"
@@ -84,7 +83,7 @@ func (d directory) recoverQueues(logger *slog.Logger) (queues []*queueReader, lo
 			lost = true
 			continue
 		}
-		q.maxUnreadAge = model.UnlimitedAge
+		q.drainedAt = time.Time{}
 		queues = append(queues, q)
 	}
 	return queues, lost, nil

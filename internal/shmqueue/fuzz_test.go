@@ -22,6 +22,8 @@ func (s *checkingSink) PrefetchForIngest([]model.TraceID) {}
 
 func (s *checkingSink) Flush() {}
 
+func (s *checkingSink) IsFull() bool { return false }
+
 func (s *checkingSink) AddSpan(source *otlp.Source, id model.TraceID, _ []byte) {
 	if s.callCount++; source == nil || id == (model.TraceID{}) {
 		s.t.Fatalf("invalid span: source=%v trace_id=%s", source, id)
@@ -60,7 +62,7 @@ func FuzzDrain(f *testing.F) {
 		}
 		sink := &checkingSink{t: t}
 		d := drainer{assembler: assembler{maxAssembledBytes: 2 * maxPayloadBytes}}
-		if d.drainQueue(q, false, sink) == nil && subqueue.tail.Load() != subqueue.head.Load() {
+		if d.drainQueue(q, sink) == nil && subqueue.tail.Load() != subqueue.head.Load() {
 			t.Fatalf("drain succeeded with tail=%d and head=%d", subqueue.tail.Load(), subqueue.head.Load())
 		}
 		if sink.callCount > len(records)/recordHeaderBytes {

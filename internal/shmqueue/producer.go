@@ -67,6 +67,10 @@ func (s *Server) serveProducer(serverContext context.Context, conn *net.UnixConn
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 
 	stream := rawsocket.Wrap(conn)
+	if s.options.WrapConnection != nil {
+		stream = s.options.WrapConnection(stream)
+	}
+	defer stream.Close()
 	handshakeTimer := time.AfterFunc(handshakeTimeout, cancel)
 	request, err := readHello(stream)
 	handshakeTimer.Stop()

@@ -100,6 +100,26 @@ func listQueueFiles(t *testing.T, agent *queuetest.Agent) []string {
 	return paths
 }
 
+func TestInterruptedDrainsServeEveryQueueAndReportTheirLag(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host").Start()
+	busy, quiet := startProducer(t, agent, 0), startProducer(t, agent, 0)
+	agent.Drain()
+	writtenAt, records := time.Now(), new(queuetest.Records)
+	quiet.writeSpans(2, 1, 100)
+	isQuietSpan := func(span queuetest.Span) bool { return span.TraceID[0] == 2 }
+	for drainCount := 0; !slices.ContainsFunc(records.Spans, isQuietSpan); drainCount++ {
+		require.Less(t, drainCount, 4)
+		busy.writeSpans(1, 5, 10_000) // More than one drain takes.
+		records.MaxSpanCount = len(records.Spans) + 1
+		if minAge, age := time.Since(writtenAt), agent.Server.Drain(records); !slices.ContainsFunc(records.Spans, isQuietSpan) {
+			require.GreaterOrEqual(t, age, minAge)
+		}
+	}
+	records.MaxSpanCount = 0
+	require.Zero(t, agent.Server.Drain(records))
+	checkSpans(t, records, int(busy.sequences[1])+1)
+}
+
 func TestConcurrentWritersLoseNothingAcrossAgentRestarts(t *testing.T) {
 	const writerCount, spanCount = 16, 2000
 	agent := queuetest.NewAgent(t, "host").Start()

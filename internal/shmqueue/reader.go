@@ -18,11 +18,16 @@ import (
 
 const chunkBytes = 2 * maxPayloadBytes
 
-var errMemoryFault = errors.New("memory fault: the queue file was truncated")
+var (
+	errMemoryFault = errors.New("memory fault: the queue file was truncated")
+	errSinkFull    = errors.New("sink is full")
+)
 
 // Sink receives the records of the queues. A span is valid until Flush, a Source is immutable, and other arguments are
 // valid only during the call. Records of one trace and one process arrive in the order they were written, at most once.
 type Sink interface {
+	// IsFull precedes each chunk of records, and ends the Drain if it returns true.
+	IsFull() bool
 	// PrefetchForIngest announces the traces of the next records, so that the sink can overlap its cache misses.
 	PrefetchForIngest(ids []model.TraceID)
 	// AddSpan receives an encoded OTLP Span, whose content is not validated.
@@ -42,8 +47,10 @@ type queueReader struct {
 	*mapping
 	id        uint64
 	subqueues []subqueueReader
-	// maxUnreadAge bounds the age of the unread records. It is unknown for a recovered queue until its first drain.
-	maxUnreadAge time.Duration
+	// drainedAt is the start of the last pass that finished the queue. It is zero for a recovered queue until then.
+	drainedAt  time.Time
+	isInPass   bool // The current pass has set the passHead of each subqueue.
+	isLastPass bool // The queue was abandoned by then.
 
 	sources          map[uint16]*otlp.Source
 	sourceBytes      int // Size of the cached scopes.
@@ -58,17 +65,23 @@ type queueReader struct {
 type subqueueReader struct {
 	ring
 	position uint64 // The private copy of tail.
+	passHead uint64 // Where the current pass ends.
 	assembly assembly
 }
 
 func newQueueReader(id uint64, m *mapping) (*queueReader, error) {
-	q := &queueReader{mapping: m, id: id, maxUnreadAge: unreadRecordAge, subqueues: make([]subqueueReader, m.subqueueCount), sources: map[uint16]*otlp.Source{}}
+	q := &queueReader{mapping: m, id: id, drainedAt: time.Now(), subqueues: make([]subqueueReader, m.subqueueCount), sources: map[uint16]*otlp.Source{}}
 	return q, q.guardAccess(func() {
 		for index := range q.subqueues {
 			r := m.getRing(index)
 			q.subqueues[index] = subqueueReader{ring: r, position: r.tail.Load()}
 		}
 	})
+}
+
+// getMaxUnreadAge bounds the age of the unread records.
+func (q *queueReader) getMaxUnreadAge() time.Duration {
+	return min(max(time.Since(q.drainedAt), unreadRecordAge), model.UnlimitedAge)
 }
 
 // guardAccess runs access and turns a memory fault inside the mapping into an error. Other panics continue.
@@ -120,13 +133,36 @@ type drainer struct {
 	chunk              [chunkBytes]byte
 	event              model.Event
 	traceIDs           []model.TraceID
-	backlogAge         time.Duration // Of the oldest backlog that the current Drain found.
+	startedAt          time.Time     // Of the current pass.
+	backlogAge         time.Duration // Of the oldest backlog that the pass found.
 	invalidRecordCount atomic.Uint64
 }
 
-// drainQueue delivers the records that were published before the call. The caller guards against memory faults.
-// After an error the queue is unusable.
-func (d *drainer) drainQueue(q *queueReader, isAbandoned bool, sink Sink) error {
+// drainQueue delivers the records that were published when the pass reached the queue. The caller guards against memory
+// faults. After an error other than errSinkFull the queue is unusable.
+func (d *drainer) drainQueue(q *queueReader, sink Sink) error {
+	if !q.isInPass {
+		if err := d.enterQueue(q, sink); err != nil {
+			return err
+		}
+	}
+	for index := range q.subqueues {
+		for subqueue := &q.subqueues[index]; subqueue.position != subqueue.passHead; {
+			if sink.IsFull() {
+				return errSinkFull
+			}
+			if err := d.drainChunk(q, index, subqueue.passHead, sink); err != nil {
+				return fmt.Errorf("subqueue %d: %w", index, err)
+			}
+		}
+	}
+	q.isInPass, q.drainedAt = false, d.startedAt
+	return nil
+}
+
+// enterQueue reports the queue's loss and backlog, and sets the extent of the pass.
+func (d *drainer) enterQueue(q *queueReader, sink Sink) error {
+	q.isInPass, q.isLastPass = true, q.abandoned.Load()
 	if q.header.doorbellArmed.Load() == 0 {
 		q.header.doorbellArmed.Store(1)
 	}
@@ -139,7 +175,7 @@ func (d *drainer) drainQueue(q *queueReader, isAbandoned bool, sink Sink) error 
 		sink.RecordDrop(getAge(since))
 	}
 	if q.header.backlogSubqueueCount.Load() > 0 {
-		if since := q.header.backlogSinceUnixNano.Load(); since != 0 && isAbandoned {
+		if since := q.header.backlogSinceUnixNano.Load(); since != 0 && q.isLastPass {
 			sink.RecordDrop(getAge(since))
 		} else if since != 0 {
 			d.backlogAge = max(d.backlogAge, getAge(since))
@@ -151,11 +187,7 @@ func (d *drainer) drainQueue(q *queueReader, isAbandoned bool, sink Sink) error 
 		if head-subqueue.position > uint64(len(subqueue.data)) {
 			return fmt.Errorf("subqueue %d has head=%d, tail=%d and capacity=%d", index, head, subqueue.position, len(subqueue.data))
 		}
-		for subqueue.position != head {
-			if err := d.drainChunk(q, index, head, sink); err != nil {
-				return fmt.Errorf("subqueue %d: %w", index, err)
-			}
-		}
+		subqueue.passHead = head
 	}
 	return nil
 }
@@ -184,7 +216,7 @@ func (d *drainer) drainChunk(q *queueReader, subqueueIndex int, head uint64, sin
 		prefetchRange = prefetchRange[prefetchBytes:]
 		if !d.deliverRecord(q, subqueue, kind, chunk[recordHeaderBytes:recordBytes], sink) {
 			d.invalidRecordCount.Add(1)
-			sink.RecordDrop(q.maxUnreadAge)
+			sink.RecordDrop(q.getMaxUnreadAge())
 		}
 		chunk = chunk[recordBytes:]
 	}
@@ -205,7 +237,7 @@ func (subqueue *subqueueReader) storeTail() {
 func (q *queueReader) findPrefetchRange(subqueueIndex int, position, head uint64) []byte {
 	if position == head && subqueueIndex+1 < len(q.subqueues) {
 		subqueueIndex++
-		position, head = q.subqueues[subqueueIndex].position, q.subqueues[subqueueIndex].head.Load()
+		position, head = q.subqueues[subqueueIndex].position, q.subqueues[subqueueIndex].passHead
 	}
 	data := q.subqueues[subqueueIndex].data
 	data = data[position%uint64(len(data)):]

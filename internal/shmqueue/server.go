@@ -44,7 +44,7 @@ type Memory interface {
 	AddMappedBytes(byteCount int)
 }
 
-// Options configures a Server. All fields except Listener and Handover are required.
+// Options configures a Server. All fields except Listener, Handover and WrapConnection are required.
 type Options struct {
 	SocketPath string
 	// Listener, if not nil, already listens on SocketPath. The Server closes it.
@@ -60,7 +60,9 @@ type Options struct {
 	Memory       Memory
 	HostName     string
 	Logger       *slog.Logger
-	// OnDoorbell asks for a Drain, which it may call itself. Producers send a doorbell only when a subqueue fills, so the
+	// WrapConnection, if not nil, returns the stream on which a producer's triggers are read.
+	WrapConnection func(net.Conn) net.Conn
+	// OnDoorbell asks for a Drain. Producers send a doorbell only when a subqueue fills, so the
 	// owner also drains on a timer, at least once a second.
 	OnDoorbell func()
 	// OnTriggers receives valid triggers on the goroutine of their connection. The slice is reused after the call.
@@ -92,8 +94,11 @@ type Server struct {
 
 	drainMutex sync.Mutex // Taken before mutex. It guards drainer and the read state of each queue.
 	drainer    drainer
-	attachedAt time.Time // When every producer last had a queue.
-	handover   Handover  // Set by Close.
+	passQueues []*queueReader // Those that the current pass has not finished. It is empty between passes.
+	// completeUntil is the time before which all records were delivered or reported, as of the last finished pass.
+	completeUntil time.Time
+	attachedAt    time.Time // When every producer last had a queue.
+	handover      Handover  // Set by Close.
 
 	// pendingLossAge is a time.Duration: the start of a loss that no queue header records, or zero.
 	pendingLossAge atomic.Int64
@@ -156,40 +161,6 @@ func ListenUnix(path string) (*net.UnixListener, error) {
 	return listener, nil
 }
 
-// Drain passes to sink every record that was published before the call. It returns the age of the oldest record that
-// may still wait in a producer's heap, or zero. After Close it passes nothing, and all later records count as waiting.
-func (s *Server) Drain(sink Sink) (backlogAge time.Duration) {
-	s.drainMutex.Lock()
-	defer s.drainMutex.Unlock()
-	defer sink.Flush()
-	if s.drainer.backlogAge = 0; s.HasUnattachedProducer() {
-		s.drainer.backlogAge = min(time.Since(s.attachedAt), model.UnlimitedAge)
-	} else {
-		s.attachedAt = time.Now()
-	}
-	if s.pendingLossAge.Load() != 0 {
-		sink.RecordDrop(time.Duration(s.pendingLossAge.Swap(0)))
-	}
-	for _, q := range *s.queues.Load() {
-		abandoned := q.abandoned.Load()
-		var err error
-		if fault := q.guardAccess(func() { err = s.drainer.drainQueue(q, abandoned, sink) }); fault != nil {
-			err = fault
-		}
-		if err != nil {
-			s.options.Logger.Warn("discarding a corrupt producer queue", "path", s.directory.getPath(q.id), "error", err)
-			s.drainer.invalidRecordCount.Add(1)
-			sink.RecordDrop(q.maxUnreadAge)
-			sink.Flush() // A fault may have interrupted a chunk.
-		}
-		q.maxUnreadAge = unreadRecordAge
-		if err != nil || abandoned {
-			s.removeQueue(q)
-		}
-	}
-	return s.drainer.backlogAge
-}
-
 // GetStats may be called concurrently with Drain.
 func (s *Server) GetStats() Stats {
 	queues := *s.queues.Load()
@@ -216,6 +187,7 @@ func (s *Server) Close() error {
 	s.group.Wait()
 	s.drainMutex.Lock()
 	defer s.drainMutex.Unlock()
+	s.passQueues = nil
 	for _, q := range s.replaceQueues(nil) {
 		s.handover.addAssemblies(q)
 		q.close()

@@ -119,6 +119,21 @@ func (b *Buffer) PrefetchForPins(ids []model.TraceID) {
 // CanHold reports whether a span is small enough for the buffer. It may be called concurrently with any method.
 func (b *Buffer) CanHold(source *otlp.Source, span []byte) bool { return b.ring.CanHold(source, span) }
 
+// IsFull reports whether further input must wait for EvictAhead, or else overwrite the oldest records.
+func (b *Buffer) IsFull() bool { return b.ring.IsFull() || b.pins.IsRefreshOverdue() }
+
+// NeedsEviction reports whether EvictAhead is due. It precedes IsFull.
+func (b *Buffer) NeedsEviction() bool { return b.ring.NeedsEviction() || b.pins.IsRefreshOverdue() }
+
+// EvictAhead frees space for further input. It evicts nothing and returns false while a pin needs the oldest records.
+func (b *Buffer) EvictAhead() bool {
+	isReady := b.pins.PrepareForEviction()
+	if isReady {
+		b.ring.EvictAhead()
+	}
+	return isReady
+}
+
 // AddSpan copies a valid span into the buffer. A span that is too large for the buffer has the effect of MarkDropped.
 func (b *Buffer) AddSpan(source *otlp.Source, id model.TraceID, span []byte, kind model.InputKind) {
 	b.trailer.input.recordSpan(b.clock.Now, kind)

@@ -50,7 +50,7 @@ func runCrashWriter(t *testing.T, directory string) {
 		}
 		if number%pinnedTraceStride == 0 {
 			f.Pin(&model.PinRequest{TraceID: makeTraceID(number)})
-			f.releaseReport(f.Pin(&model.PinRequest{TraceID: makeTraceID(number - pinLifetime), TriggerIndex: 2}), true)
+			f.releaseReport(f.pinForTrigger(makeTraceID(number-pinLifetime), 2), true)
 		}
 		if mapped.Commit(progress, number+1); number%500 == 0 {
 			fmt.Println("writing")

@@ -71,6 +71,14 @@ func (f *fixture) restartBuffer(whileClosed ...func()) {
 	f.openBuffer(f.options)
 }
 
+// AddSpan evicts ahead of the input, as an agent does.
+func (f *fixture) AddSpan(source *otlp.Source, id model.TraceID, span []byte, kind model.InputKind) {
+	for f.NeedsEviction() && !f.EvictAhead() {
+		f.arena.WaitForDisk(time.Minute)
+	}
+	f.Buffer.AddSpan(source, id, span, kind)
+}
+
 func (f *fixture) advanceTime(duration time.Duration) {
 	f.now = f.now.Add(duration)
 	f.SetTime(f.now)
@@ -191,11 +199,13 @@ func (f *fixture) requestPin(id model.TraceID) *model.Report {
 	return cloneReport(f.Pin(&model.PinRequest{TraceID: id, TriggerIndex: 1, Credit: unlimitedCredit}))
 }
 
-// pinTrace repeats the request until the pin has copied the whole trace.
-func (f *fixture) pinTrace(id model.TraceID) *model.Report {
+func (f *fixture) pinTrace(id model.TraceID) *model.Report { return f.pinForTrigger(id, 1) }
+
+// pinForTrigger repeats the request until the pin has copied the whole trace.
+func (f *fixture) pinForTrigger(id model.TraceID, triggerIndex uint64) *model.Report {
 	for {
-		if report := f.requestPin(id); report.TriggerIndex != 0 {
-			return report
+		if report := f.Pin(&model.PinRequest{TraceID: id, TriggerIndex: triggerIndex, Credit: unlimitedCredit}); report.TriggerIndex != 0 {
+			return cloneReport(report)
 		}
 		f.arena.WaitForDisk(time.Minute)
 	}

@@ -42,6 +42,8 @@ func TestPinsWaitInTheRingWhileTheDiskIsBlocked(t *testing.T) {
 	f.releaseReport(stored, true)
 	f.FlushReports(func(report *model.Report) { t.Errorf("unexpected report for trace %v", report.TraceID) })
 
+	require.False(t, f.EvictAhead(), "pins still need the ring's records")
+
 	close(file.unblocked)
 	for range 50 {
 		for _, report := range f.collectReports(flushInterval) {
@@ -54,6 +56,7 @@ func TestPinsWaitInTheRingWhileTheDiskIsBlocked(t *testing.T) {
 		}
 	}
 	require.Empty(t, unanswered)
+	require.True(t, f.EvictAhead())
 	late := f.pinTrace(lateID)
 	require.Equal(t, stored.PinID, late.PinID, "a pin with unread records must outlive a final release")
 	requireSpans(t, lateSpans, late.Data)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/dalmora-pay/retrace/internal/agent/gate"
 	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/system/rawsocket"
 )
@@ -27,12 +28,14 @@ const (
 	admissionPollInterval = time.Millisecond
 )
 
-// ListenerOptions configures a Listener. All fields except Refusal are required.
+// ListenerOptions configures a Listener. All fields except Refusal and Gate are required.
 type ListenerOptions struct {
 	Budget  *memlimit.Budget
 	Backlog *Backlog
 	// MaxBytes is the fixed limit of all connections, and ConnectionBytes the estimate for one.
 	MaxBytes, ConnectionBytes int
+	// Gate, if not nil, waits for each HTTP request until it gets a response or ExemptConnection is called.
+	Gate *gate.Gate
 	// Refusal is written to a refused connection.
 	Refusal string
 	// OnRefusal precedes the refusal of a connection. OnIdleClose follows the replacement of an idle one.
@@ -43,11 +46,12 @@ type ListenerOptions struct {
 // idle the longest, so stalled clients displace no others. Further connections wait in the kernel meanwhile.
 type Listener struct {
 	net.Listener
-	options   ListenerOptions
-	epoch     time.Time
-	fullSince time.Time                          // Zero if the last connection was admitted. Only Accept uses it.
-	watchers  sync.WaitGroup                     // Only Accept uses it.
-	transfer  atomic.Pointer[func(*net.TCPConn)] // Set by TransferConnections.
+	options      ListenerOptions
+	epoch        time.Time
+	fullSince    time.Time                          // Zero if the last connection was admitted. Only Accept uses it.
+	watchers     sync.WaitGroup                     // Only Accept uses it.
+	removeSource func()                             // Only Accept uses it.
+	transfer     atomic.Pointer[func(*net.TCPConn)] // Set by TransferConnections.
 
 	mutex           sync.Mutex
 	connections     map[*connection]struct{} // Those that are open and not suspended.
@@ -65,10 +69,17 @@ func NewListener(listener net.Listener, options ListenerOptions) *Listener {
 
 // Accept returns the next admitted connection. It must not be called concurrently.
 func (l *Listener) Accept() (net.Conn, error) {
+	if l.options.Gate != nil && l.removeSource == nil {
+		l.removeSource = l.options.Gate.AddSource(l.Listener, l.getGateMode)
+	}
 	for {
 		l.options.Backlog.resetIfEmpty(l.Listener.(syscall.Conn))
 		socket, err := l.Listener.Accept()
 		if err != nil {
+			if l.removeSource != nil {
+				l.removeSource()
+				l.removeSource = nil
+			}
 			l.watchers.Wait()
 			return nil, err
 		}
@@ -80,6 +91,14 @@ func (l *Listener) Accept() (net.Conn, error) {
 		_, _ = socket.Write([]byte(l.options.Refusal)) // It fits in the empty send buffer.
 		_ = socket.Close()
 	}
+}
+
+// getGateMode exempts a long accept queue, which only the progress of ingest may shorten.
+func (l *Listener) getGateMode() gate.Mode {
+	if l.options.Backlog.GetAge() >= keepAliveBacklogAge {
+		return gate.ModeExempt
+	}
+	return gate.ModeReading
 }
 
 func (l *Listener) waitForCapacity() bool {
@@ -164,6 +183,10 @@ func (l *Listener) findIdleConnection() (idle *connection) {
 
 func (l *Listener) wrapConnection(socket *net.TCPConn) *connection {
 	c := &connection{Conn: rawsocket.Wrap(socket), socket: socket, listener: l}
+	if l.options.Gate != nil {
+		c.watched = l.options.Gate.WatchConn(c.Conn)
+		c.Conn = c.watched
+	}
 	l.addConnection(c)
 	return c
 }
@@ -181,12 +204,19 @@ type connection struct {
 	net.Conn
 	socket   *net.TCPConn
 	listener *Listener
+	watched  *gate.Conn   // Nil without ListenerOptions.Gate.
 	activeAt atomic.Int64 // A time.Duration since listener.epoch.
 	boundary requestBoundary
 	isClosed bool // Guarded by listener.mutex.
 }
 
 func (c *connection) markActive() { c.activeAt.Store(int64(time.Since(c.listener.epoch))) }
+
+func (c *connection) setExempt(isExempt bool) {
+	if c.watched != nil {
+		c.watched.SetExempt(isExempt)
+	}
+}
 
 // CloseWrite lets net/http deliver a response before it closes a connection with an unread request body.
 func (c *connection) CloseWrite() error { return c.socket.CloseWrite() }

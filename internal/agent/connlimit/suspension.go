@@ -16,6 +16,13 @@ func AddConnectionToContext(ctx context.Context, accepted net.Conn) context.Cont
 	return context.WithValue(ctx, connectionKey{}, accepted)
 }
 
+// ExemptConnection says that the rest of the request, if requestContext has one, holds no trigger.
+func ExemptConnection(requestContext context.Context) {
+	if c, isRequest := requestContext.Value(connectionKey{}).(*connection); isRequest {
+		c.setExempt(true)
+	}
+}
+
 // SuspendConnection runs wait, during which the connection of a request is not closed as idle. Suspended connections
 // have a limit of their own, so they displace no others. At that limit it returns false at once. name is the trigger name.
 func SuspendConnection(requestContext context.Context, name string, wait func()) bool {

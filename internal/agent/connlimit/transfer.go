@@ -21,7 +21,11 @@ type requestBoundary struct {
 
 // TrackState is the http.Server.ConnState of a server whose Listener may call TransferConnections.
 func TrackState(accepted net.Conn, state http.ConnState) {
-	boundary := &accepted.(*connection).boundary
+	c := accepted.(*connection)
+	if state == http.StateIdle {
+		c.setExempt(false)
+	}
+	boundary := &c.boundary
 	boundary.mutex.Lock()
 	defer boundary.mutex.Unlock()
 	boundary.isIdle = state == http.StateNew || state == http.StateIdle
@@ -88,6 +92,7 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 
 func (c *connection) Write(data []byte) (int, error) {
 	defer c.markActive()
+	c.setExempt(true) // The write lasts as long as the client chooses.
 	c.boundary.mutex.Lock()
 	c.boundary.hasInput = false
 	c.boundary.mutex.Unlock()

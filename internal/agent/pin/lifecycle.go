@@ -124,9 +124,6 @@ func (t *Table) HandleRecord(id model.TraceID, late ring.LateRecord) {
 	if late.IsLate {
 		t.pinLateTrace(id, late.Stored)
 	}
-	if t.Ring.GetWrittenBytes()-t.refreshedAtBytes > t.Ring.GetPoolBytes()/4 {
-		t.refreshStalePins()
-	}
 }
 
 // pinLateTrace gives a finished trace a firm pin, or defers it and returns false. stored is ring.LateRecord.Stored.

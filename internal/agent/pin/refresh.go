@@ -9,23 +9,33 @@ const (
 	maxReadBytes    = 8 << 20
 	firstStepBytes  = 256 << 10
 	maxReadDuration = 20 * time.Millisecond
-	// maxDiskWait limits the time for which ingest waits, so that pins can save their spans from eviction.
-	maxDiskWait = 250 * time.Millisecond
 )
 
-// refreshStalePins copies new records into their pins before the ring evicts them. It runs four times in that period.
-func (t *Table) refreshStalePins() {
-	deadline := time.Now().Add(maxDiskWait)
-	t.refreshedAtBytes = t.Ring.GetWrittenBytes()
+// IsRefreshOverdue reports whether input must wait for PrepareForEviction. Large spans lead to that, because each evicts
+// more than the ring's reserve.
+func (t *Table) IsRefreshOverdue() bool {
+	return t.Ring.GetWrittenBytes()-t.refreshedAtBytes > t.Ring.GetPoolBytes()/3
+}
+
+// PrepareForEviction copies into their pins the records that the ring may evict next. It returns false if some wait for
+// the disk, or exceed what one call copies.
+func (t *Table) PrepareForEviction() (isReady bool) {
+	// A pin that has read its whole trace lacks only new records, which last until the ring has been written once.
+	reasons, writtenBytes := slotPartial, t.Ring.GetWrittenBytes()
+	if writtenBytes-t.refreshedAtBytes > t.Ring.GetPoolBytes()/5 {
+		reasons, t.refreshedAtBytes = slotStale, writtenBytes
+	}
+	isReady = true
 	for _, index := range t.queue {
-		for hasBacklog := t.getSlot(index).hasAny(slotStale); hasBacklog; hasBacklog = t.getSlot(index).hasAny(slotPartial) {
-			if t.getWritableBytes() <= 0 && !t.Arena.WaitForDisk(time.Until(deadline)) {
-				return
+		if pinned := t.getSlot(index); pinned.hasAny(reasons) {
+			if !pinned.hasAny(slotPartial) || t.getWritableBytes() > 0 {
+				t.loadPin(index)
+				t.refreshAndCommit(index)
 			}
-			t.loadPin(index)
-			t.refreshAndCommit(index)
+			isReady = isReady && !pinned.hasAny(slotPartial)
 		}
 	}
+	return isReady
 }
 
 // refreshPin reads the ring if the current pin is stale.

@@ -71,7 +71,7 @@ type Table struct {
 	provisionalBytes int
 	provisionalCount int
 	nextSweepAt      summary.Time
-	// refreshedAtBytes is Ring.GetWrittenBytes when no pin was stale.
+	// refreshedAtBytes is Ring.GetWrittenBytes when all stale pins were last refreshed.
 	refreshedAtBytes uint64
 
 	current transaction
@@ -117,7 +117,7 @@ func (t *Table) Recover() error {
 			t.chargeProvisional(0, t.current.chargedBytes)
 		}
 		pinned.setFlags(slotReminded, t.current.firm)
-		t.markStale(index)
+		t.enqueueSlot(index, slotStale|slotPartial) // Its unread records may be of any age.
 	}
 	return nil
 }

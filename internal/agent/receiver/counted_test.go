@@ -48,7 +48,7 @@ func (sink *recordingSink) recordCountedSpans(spans []Span) {
 
 func exportAll(t *testing.T, isJSON bool, requests ...[]byte) (sink *recordingSink, last exportResponse) {
 	sink = new(recordingSink)
-	receiver := New(sink, getTestKey, bytesize.GB, memlimit.NewBudget(0), prometheus.NewRegistry())
+	receiver := New(sink, getTestKey, bytesize.GB, memlimit.NewBudget(0), new(Backlog), prometheus.NewRegistry())
 	for _, request := range requests {
 		var err error
 		if isJSON {

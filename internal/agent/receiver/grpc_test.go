@@ -30,7 +30,7 @@ func connectToServer(t *testing.T, server *grpc.Server) *grpc.ClientConn {
 
 // callHandler sends one span to handle, as a further method of the receiver's server.
 func callHandler(t *testing.T, sink Sink, handle func(*Receiver, grpc.ServerStream), options ...grpc.CallOption) {
-	receiver := New(sink, getTestKey, bytesize.GB, memlimit.NewBudget(0), prometheus.NewRegistry())
+	receiver := New(sink, getTestKey, bytesize.GB, memlimit.NewBudget(0), new(Backlog), prometheus.NewRegistry())
 	server := receiver.NewGRPCServer(nil)
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "test", Streams: []grpc.StreamDesc{{StreamName: "Call", Handler: func(_ any, stream grpc.ServerStream) error {
 		handle(receiver, stream)

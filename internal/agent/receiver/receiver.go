@@ -75,6 +75,7 @@ type Sink interface {
 type Receiver struct {
 	sink             Sink
 	getKey           func() *breadcrumb.Key
+	backlog          *Backlog
 	requests         *prometheus.CounterVec
 	rejectedSpans    prometheus.Counter
 	memory           *requestMemory
@@ -90,10 +91,10 @@ type Receiver struct {
 
 // New returns a Receiver that writes to sink. Its memory limits follow bufferBytes, the size of the agent's buffer.
 // getKey returns the key that verifies the breadcrumbs of SDK plug-ins.
-func New(sink Sink, getKey func() *breadcrumb.Key, bufferBytes int64, budget *memlimit.Budget, registry prometheus.Registerer) *Receiver {
+func New(sink Sink, getKey func() *breadcrumb.Key, bufferBytes int64, budget *memlimit.Budget, backlog *Backlog, registry prometheus.Registerer) *Receiver {
 	factory := promauto.With(registry)
 	return &Receiver{
-		sink: sink, getKey: getKey,
+		sink: sink, getKey: getKey, backlog: backlog,
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "retrace_agent_otlp_requests_total", Help: "OTLP requests by result: success, partial, invalid, too_large or busy.",
 		}, []string{"result"}),
@@ -169,6 +170,7 @@ func (receiver *Receiver) ingestRequest(ctx context.Context, sent payload) (expo
 	content := body{memory: receiver.memory}
 	defer content.release()
 	err := receiver.readPayload(ctx, sent, &content)
+	defer receiver.backlog.removeRequest(receiver.backlog.addRequest())
 	receiver.decodeMutex.Lock()
 	defer receiver.decodeMutex.Unlock()
 	if err == nil {

@@ -92,7 +92,7 @@ func postBody(sink Sink, contentType, encoding string, body io.Reader) *httptest
 	request := httptest.NewRequest(http.MethodPost, "/v1/traces", body)
 	request.Header = http.Header{"Content-Type": {contentType}, "Content-Encoding": {encoding}}
 	recorder := httptest.NewRecorder()
-	New(sink, getTestKey, bytesize.GB, memlimit.NewBudget(0), prometheus.NewRegistry()).ServeHTTP(recorder, request)
+	New(sink, getTestKey, bytesize.GB, memlimit.NewBudget(0), new(Backlog), prometheus.NewRegistry()).ServeHTTP(recorder, request)
 	return recorder
 }
 
@@ -119,7 +119,7 @@ func exportHTTP(t *testing.T, body []byte, useGzip bool) effects {
 }
 
 func startGRPC(t *testing.T, sink Sink, authorize func(string, string) error) *grpc.ClientConn {
-	return connectToServer(t, New(sink, getTestKey, bytesize.GB, memlimit.NewBudget(0), prometheus.NewRegistry()).NewGRPCServer(authorize))
+	return connectToServer(t, New(sink, getTestKey, bytesize.GB, memlimit.NewBudget(0), new(Backlog), prometheus.NewRegistry()).NewGRPCServer(authorize))
 }
 
 func exportGRPC(t *testing.T, body []byte, useGzip bool) effects {
@@ -193,7 +193,7 @@ func TestExport(t *testing.T) {
 
 func TestStalledLargeRequestDelaysOnlyLargeRequests(t *testing.T) {
 	sink := new(recordingSink)
-	receiver := New(sink, getTestKey, 8*bytesize.MB, memlimit.NewBudget(0), prometheus.NewRegistry())
+	receiver := New(sink, getTestKey, 8*bytesize.MB, memlimit.NewBudget(0), new(Backlog), prometheus.NewRegistry())
 	small := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 512)...)
 	repeatCount := receiver.memory.maxPooledBytes/len(small) + 2
 	large := bytes.Repeat(small, repeatCount)
@@ -223,7 +223,7 @@ func TestExhaustedBudgetRefusesOnlyLargeRequests(t *testing.T) {
 	previousLimit := debug.SetMemoryLimit(0)
 	defer debug.SetMemoryLimit(previousLimit)
 	sink := new(recordingSink)
-	receiver := New(sink, getTestKey, 8*bytesize.MB, memlimit.NewBudget(0), prometheus.NewRegistry())
+	receiver := New(sink, getTestKey, 8*bytesize.MB, memlimit.NewBudget(0), new(Backlog), prometheus.NewRegistry())
 	usual := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 512)...)
 	if _, err := receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(usual), length: -1}); err != nil || sink.HostLoss {
 		t.Errorf("expected success, actual %v and %+v", err, sink.effects)
@@ -280,7 +280,7 @@ func TestGRPCAuthorization(t *testing.T) {
 }
 
 func TestExportAllocatesNothingPerSpan(t *testing.T) {
-	receiver := New(new(recordingSink), getTestKey, bytesize.GB, memlimit.NewBudget(0), prometheus.NewRegistry())
+	receiver := New(new(recordingSink), getTestKey, bytesize.GB, memlimit.NewBudget(0), new(Backlog), prometheus.NewRegistry())
 	body := otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, 2000)...)
 	exportBody := func() {
 		_, _ = receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(body), length: int64(len(body))})

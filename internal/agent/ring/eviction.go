@@ -13,6 +13,13 @@ const (
 	retainedSummaryShare = 32
 	// evictionLookaheadBytes is how far past the summary log's tail the buckets of the overwritten set are prefetched.
 	evictionLookaheadBytes = 8 * typicalFragmentBytes
+
+	// The reserve of free pages is the pool size divided by reserveShare, within these bounds.
+	reserveShare    = 16
+	minReserveBytes = 6 * pageBytes
+	maxReserveBytes = 4 << 20
+	// minFreeBytes covers what one chunk of input seals, unless a span or a trace is larger.
+	minFreeBytes = 3 * pageBytes
 )
 
 // ReserveTail makes the ring stop using the last sizeBytes of its memory, and record later evictions in overwritten.
@@ -31,6 +38,19 @@ func (r *Ring) appendFrame(log *pagedLog, kind frameKind, watch Watch, body []by
 	r.evictUntilFree(frameHeaderBytes + len(body))
 	return log.appendFrame(kind, watch, body)
 }
+
+func (r *Ring) getReserveBytes() int {
+	return min(max(len(r.pool.data)/reserveShare, minReserveBytes), maxReserveBytes)
+}
+
+// IsFull reports whether the next chunk of input may evict something.
+func (r *Ring) IsFull() bool { return !r.pool.hasCapacity(minFreeBytes) }
+
+// NeedsEviction reports whether input has used a quarter of the reserve.
+func (r *Ring) NeedsEviction() bool { return !r.pool.hasCapacity(r.getReserveBytes() * 3 / 4) }
+
+// EvictAhead restores the reserve. It lets the owner choose the moments at which the ring loses records.
+func (r *Ring) EvictAhead() { r.evictUntilFree(r.getReserveBytes()) }
 
 func (r *Ring) evictUntilFree(sizeBytes int) {
 	for !r.pool.hasCapacity(sizeBytes) {

@@ -91,7 +91,7 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 		default:
 			table.countByName[request.Name]++
 			table.peakCount = max(table.peakCount, pendingCount)
-			t.pinned = !u.expectsRefusalLocked(&request) && u.buffer.PinProvisional(request.TraceID)
+			t.pinned = u.buffer.PinProvisional(request.TraceID)
 			u.sendTriggerLocked(&t, u.getRouteLocked(request.TraceID))
 		}
 	}
@@ -117,7 +117,7 @@ func (outcomes outcomeChannel) SendResults(results []model.TriggerResult) {
 }
 
 // expectsRefusalLocked reports whether the leader will probably refuse request. Such a trigger is still
-// submitted, but is worth neither a provisional pin nor a frame of its own.
+// pinned and submitted, but is not worth a frame of its own.
 func (u *Uplink) expectsRefusalLocked(request *model.TriggerRequest) bool {
 	return len(u.streams) > 0 && u.getStreamLocked(request.TraceID).refusedName == request.Name
 }

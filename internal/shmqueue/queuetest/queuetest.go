@@ -29,12 +29,16 @@ type Span struct {
 
 // Records is a shmqueue.Sink that keeps everything.
 type Records struct {
-	Spans      []Span
-	Events     []model.Event
-	Drops      []time.Duration
-	DroppedIDs []model.TraceID
-	BacklogAge time.Duration // Of the last drain.
+	Spans        []Span
+	Events       []model.Event
+	Drops        []time.Duration
+	DroppedIDs   []model.TraceID
+	BacklogAge   time.Duration // Of the last drain.
+	MaxSpanCount int           // If it is not zero, the sink is full once it has that many spans.
 }
+
+// IsFull implements shmqueue.Sink.
+func (r *Records) IsFull() bool { return r.MaxSpanCount > 0 && len(r.Spans) >= r.MaxSpanCount }
 
 // PrefetchForIngest implements shmqueue.Sink.
 func (r *Records) PrefetchForIngest([]model.TraceID) {}

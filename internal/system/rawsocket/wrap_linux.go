@@ -31,6 +31,9 @@ type conn struct {
 	reader, writer *direction
 }
 
+// NetConn returns the wrapped socket, as tls.Conn does.
+func (c *conn) NetConn() net.Conn { return c.Conn }
+
 func (c *conn) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil

@@ -1,0 +1,130 @@
+package agent
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+	"github.com/dalmora-pay/retrace/internal/settings"
+	"github.com/dalmora-pay/retrace/internal/shmqueue"
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+// libraryProcess is a service on the Go library.
+type libraryProcess struct {
+	*shmqueue.Client
+	scope shmqueue.Scope
+}
+
+func startLibraryProcess(t *testing.T, config Config) *libraryProcess {
+	source := otlptest.NewSource("library")
+	client := shmqueue.NewClient(shmqueue.ClientOptions{
+		SocketPath: config.SocketPath, Resource: source.Resource, SubqueueCount: 1, MaxBacklogBytes: 64 << 20, OnError: func(error) {},
+	})
+	t.Cleanup(func() { _ = client.Close(t.Context()) })
+	require.NoError(t, client.WaitUntilConnected(t.Context()))
+	return &libraryProcess{client, client.RegisterScope(source.Scope)}
+}
+
+func encodeRandomSpan(traceNumber int) []byte {
+	payload := make([]byte, 8000)
+	_, _ = rand.Read(payload)
+	return otlptest.Marshal(otlptest.NewSpan(traceNumber, "name", otlptest.NewAttribute("payload", payload)))
+}
+
+func (p *libraryProcess) writeTraces(firstNumber, count int) {
+	for number := firstNumber; number < firstNumber+count; number++ {
+		p.WriteSpan(&p.scope, otlptest.NewTraceID(number), encodeRandomSpan(number))
+	}
+}
+
+// fillRing writes traces until the ring has wrapped, and returns the number of the oldest one that it holds.
+func fillRing(t *testing.T, a *Agent, process *libraryProcess) (oldestNumber int) {
+	const traceCount = 1000
+	process.writeTraces(1, traceCount)
+	testutil.WaitUntil(t, "the agent has stored all traces", func() bool {
+		return countSpans(a, traceCount) == 1 && !a.pipeline.needsEviction.Load()
+	})
+	for oldestNumber = 1; countSpans(a, oldestNumber) == 0; {
+		oldestNumber++
+	}
+	require.Greater(t, oldestNumber, 1)
+	return oldestNumber
+}
+
+func TestTriggersThatWaitedInAPausePrecedeTheInput(t *testing.T) {
+	config := newConfig(t)
+	a := startAgent(t, config)
+	a.pipeline.runLocked(func() { a.receiveSettingsLocked(settings.NewDefault()) })
+	busy, triggering := startLibraryProcess(t, config), startLibraryProcess(t, config)
+	oldestNumber, triggerConnection := fillRing(t, a, busy), dialHTTP(t, a)
+
+	a.pipeline.mutex.Lock() // Pauses ingest and pins.
+	busy.writeTraces(10_000, 1000)
+	var exports sync.WaitGroup
+	for number := range 100 {
+		if conn := dialHTTP(t, a); number%10 == 0 {
+			exports.Go(func() {
+				for range 10 {
+					assert.NoError(t, conn.finishRequest(encodeHTTPExport(otlptest.NewRequest("stock", encodeRandomSpan(20_000+number)))))
+				}
+			})
+		}
+	}
+	const earlierTriggerCount = 2000
+	for range earlierTriggerCount {
+		triggering.SubmitTrigger(otlptest.NewTraceID(30_000), "earlier", 0, func(model.TraceID, uint64, error) {})
+	}
+	triggering.SubmitTrigger(otlptest.NewTraceID(oldestNumber), "library", 0, func(model.TraceID, uint64, error) {})
+	body := fmt.Sprintf(`{"trace_id": "%s", "name": "http"}`, otlptest.NewTraceID(oldestNumber+1))
+	_, err := fmt.Fprintf(triggerConnection, "%s /api/v1/triggers HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
+		http.MethodPost, len(body), body)
+	assert.NoError(t, err)
+	time.Sleep(300 * time.Millisecond) // The process writes its triggers in the background.
+	a.pipeline.mutex.Unlock()
+
+	exports.Wait()
+	testutil.WaitUntil(t, "the input has overwritten the ring", func() bool {
+		return countSpans(a, 10_999) == 1 && a.uplink.GetStatus().PendingTriggerCount == earlierTriggerCount+2
+	})
+	require.Zero(t, countSpans(a, oldestNumber+2))
+	for _, number := range []int{oldestNumber, oldestNumber + 1} {
+		var report model.Report
+		a.pipeline.runLocked(func() { report = *a.pipeline.Pin(&model.PinRequest{TraceID: otlptest.NewTraceID(number)}) })
+		require.Equal(t, []uint32{1, 0}, []uint32{report.SeenSpanCount, report.EvictedSpanCount}, "seen and evicted spans of trace %d", number)
+	}
+}
+
+func TestInputThatWaitsForATriggerIsReportedAsIncomplete(t *testing.T) {
+	config := newConfig(t)
+	a := startAgent(t, config)
+	process := startLibraryProcess(t, config)
+	oldestNumber := fillRing(t, a, process)
+	releaseGate := a.pipeline.gate.Hold()
+	process.writeTraces(10_000, 1000)
+	writtenAt := time.Now()
+	testutil.WaitUntil(t, "the ring is full", a.pipeline.isFull.Load)
+	require.True(t, a.pipeline.DrainInput().Before(writtenAt))
+
+	var export sync.WaitGroup
+	conn := dialHTTP(t, a)
+	export.Go(func() { assert.NoError(t, conn.finishRequest(encodeHTTPExport(encodeExport(20_000)))) })
+	testutil.WaitUntil(t, "the export has waited", func() bool { return a.pipeline.requestBacklog.GetAge() > 0 })
+	require.EqualValues(t, 1, countSpans(a, oldestNumber))
+	releaseGate()
+	export.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, process.Flush(ctx))
+	testutil.WaitUntil(t, "the input is complete", func() bool { return a.pipeline.DrainInput().After(writtenAt) })
+	requireNoLossSinceFirstStart(t, a)
+}

@@ -1,0 +1,38 @@
+package receiver
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// Backlog tracks the requests that have been read and are not stored yet. It is safe for concurrent use.
+type Backlog struct {
+	mutex   sync.Mutex
+	readAts []time.Time // In ascending order.
+}
+
+// GetAge returns the time for which the oldest of them has waited.
+func (b *Backlog) GetAge() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.readAts) == 0 {
+		return 0
+	}
+	return time.Since(b.readAts[0])
+}
+
+func (b *Backlog) addRequest() (readAt time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	readAt = time.Now()
+	b.readAts = append(b.readAts, readAt)
+	return readAt
+}
+
+func (b *Backlog) removeRequest(readAt time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	index := slices.Index(b.readAts, readAt)
+	b.readAts = slices.Delete(b.readAts, index, index+1)
+}
