@@ -13,7 +13,7 @@ const (
 	maxInternedSourceCount = 4096
 	// A source is appended again once the summary log has grown by the pool size divided by sourceRenewalShare. That
 	// is well below the share of fragments that outlive their spans, so a source outlives the spans that refer to it.
-	sourceRenewalShare = 8 * retainedSummaryShare
+	sourceRenewalShare = 3 * retainedSummaryShare
 )
 
 // sourceTable remembers where in the summary log the recently used sources are.
