@@ -68,7 +68,7 @@ func (r *replica) SetLeadership(term uint64, leading bool) {
 		r.leadership.Store(&leadership{term: term, Collector: collector.Start(collector.Options{
 			Shard: r.shardIndex, Term: term, Group: r.group, State: r.State, Store: r.store, Hub: r.node.hub, Clock: &r.node.clock,
 			ShardEpoch: r.timeAppliedAt.Add(-r.GetTime()),
-			Admission:  r.admission, ShardCount: r.node.getShardCount(), GetSettings: r.node.cluster.GetSettings,
+			Admission:  r.admission, GetSettings: r.node.cluster.GetSettings,
 			GetMemoryLoad: r.node.config.Budget.GetCollectionLoad, LeaderCount: &r.node.leaderCount, ReplayBytesPerSecond: r.node.config.BroadcastBytesPerSecond,
 			Metrics: r.node.metrics, Logger: r.node.logger.With("shard", r.shardIndex, "term", term),
 		}, &r.collectors)})
@@ -145,5 +145,3 @@ func (n *Node) getLeader(shardIndex int) *leadership {
 	}
 	return nil
 }
-
-func (n *Node) getShardCount() int { return len(n.cluster.GetTopology().Shards) }

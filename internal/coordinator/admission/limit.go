@@ -105,6 +105,3 @@ func (l *Limiter) AddPeerAdmissions(now time.Time, counts map[string]int) {
 		}
 	}
 }
-
-// SetLimits does nothing. Limiter has replaced it.
-func (c *Controller) SetLimits(time.Duration, map[string]float64, int) {}

@@ -45,7 +45,6 @@ type Options struct {
 	// ShardEpoch is the local time from which shard time counts in this term.
 	ShardEpoch           time.Time
 	Admission            *admission.Guard
-	ShardCount           int
 	GetSettings          func() *settings.Settings
 	ReplayBytesPerSecond int64
 	// GetMemoryLoad returns admission.Backlog.MemoryLoad.

@@ -66,7 +66,7 @@ func TestRunningLeaderAppliesNewSettings(t *testing.T) {
 	cluster.SetSetting("edge_services", `["a"]`)
 	cluster.SetSetting("trigger_limits", `{"muted": 0}`)
 	testutil.WaitUntil(t, "the trigger name is muted", func() bool {
-		return cluster.Nodes[0].SubmitTrigger(t.Context(), otlptest.NewTraceID(1), "muted") == model.OutcomeOverloaded
+		return cluster.Nodes[0].SubmitTrigger(t.Context(), otlptest.NewTraceID(1), "muted") == model.OutcomeMuted
 	})
 	require.Equal(t, model.OutcomeInvalid, cluster.Nodes[0].SubmitTrigger(t.Context(), model.TraceID{}, "slow"))
 	a.ExportSpan(inprocess.NewSpan(1, "entry", 1, 9))

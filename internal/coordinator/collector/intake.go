@@ -63,7 +63,7 @@ func (b *refusalBatch) sendResults(metrics *Metrics) {
 
 // countRefusals ignores an outcome that is not an admission decision.
 func countRefusals(metrics *Metrics, name string, outcome model.Outcome, count int) {
-	if outcome == model.OutcomeOverloaded || outcome == model.OutcomeStorageFull {
+	if slices.Contains(countedOutcomes, outcome) {
 		metrics.countTriggers(name, outcome, count)
 	}
 }

@@ -170,9 +170,6 @@ func (l *eventLoop) applySettings() {
 	if current := l.options.GetSettings(); current != l.settings {
 		l.settings = current
 		l.engine.SetSettings(current)
-		l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
-			controller.SetLimits(now, current.TriggerLimits, l.options.ShardCount)
-		})
 	}
 }
 

@@ -19,7 +19,10 @@ const (
 )
 
 // outcomeCounts is indexed by model.Outcome.
-type outcomeCounts [model.OutcomeStorageFull + 1]atomic.Uint64
+type outcomeCounts [model.OutcomeCount]atomic.Uint64
+
+// countedOutcomes are the decisions of admission.
+var countedOutcomes = []model.Outcome{model.OutcomeAccepted, model.OutcomeOverloaded, model.OutcomeStorageFull, model.OutcomeMuted, model.OutcomeLimited}
 
 // Metrics is shared by all collectors of a node.
 type Metrics struct {
@@ -97,6 +100,7 @@ func (m *Metrics) ListTriggerCounts() []model.TriggerCounts {
 			Name:     name.(string),
 			Accepted: counts[model.OutcomeAccepted].Load(),
 			Refused:  counts[model.OutcomeOverloaded].Load() + counts[model.OutcomeStorageFull].Load(),
+			Limited:  counts[model.OutcomeMuted].Load() + counts[model.OutcomeLimited].Load(),
 		})
 	}
 	return list
@@ -108,7 +112,7 @@ func (m *Metrics) Describe(descriptions chan<- *prometheus.Desc) { descriptions 
 // Collect implements prometheus.Collector for the trigger counter.
 func (m *Metrics) Collect(samples chan<- prometheus.Metric) {
 	for name, value := range m.byName.Range {
-		for outcome := model.OutcomeAccepted; outcome <= model.OutcomeStorageFull; outcome++ {
+		for _, outcome := range countedOutcomes {
 			count := float64(value.(*outcomeCounts)[outcome].Load())
 			samples <- prometheus.MustNewConstMetric(m.triggers, prometheus.CounterValue, count, name.(string), outcome.String())
 		}

@@ -16,7 +16,15 @@ func AppendHeartbeat(dst []byte, status *model.HostStatus) []byte {
 	dst = binary.AppendUvarint(dst, status.PinCount)
 	dst = binary.AppendUvarint(dst, status.PinnedBytes)
 	dst = binary.AppendUvarint(dst, status.PinCapacityBytes)
-	return endMessage(binary.LittleEndian.AppendUint64(dst, math.Float64bits(status.PinPressure)), bodyOffset)
+	dst = binary.LittleEndian.AppendUint64(dst, math.Float64bits(status.PinPressure))
+	for _, count := range listDropCounts(&status.RuleDrops) {
+		dst = binary.AppendUvarint(dst, *count)
+	}
+	return endMessage(codec.AppendBytes(dst, status.RuleDrops.RecentRule), bodyOffset)
+}
+
+func listDropCounts(drops *model.RuleDrops) [5]*uint64 {
+	return [...]*uint64{&drops.Muted, &drops.Limited, &drops.RateLimited, &drops.Expired, &drops.QueueFull}
 }
 
 // DecodeHeartbeat decodes the body of a TypeHeartbeat message.
@@ -31,6 +39,10 @@ func DecodeHeartbeat(body []byte, status *model.HostStatus) error {
 	if math.IsNaN(status.PinPressure) {
 		reader.Fail()
 	}
+	for _, count := range listDropCounts(&status.RuleDrops) {
+		*count = reader.ReadUvarint()
+	}
+	status.RuleDrops.RecentRule = reader.ReadString()
 	return finishMessage(&reader)
 }
 

@@ -42,7 +42,8 @@ func newSamples() map[Type]sample {
 	return map[Type]sample{
 		TypeHello:   newSample(Hello{Generation: 1 << 63, HostInfo: model.HostInfo{Name: "a", Addresses: []netip.Addr{netip.IPv6Loopback()}, Incarnation: 1<<63 + 1}}, AppendHello, DecodeHello),
 		TypeRouting: newSample(Routing{ClusterID: "c", ShardCount: 2, Targets: []Target{{Name: "b", Channel: 7, Silent: true, Leading: []Leadership{{1, 7}}}}}, AppendRouting, DecodeRouting),
-		TypeHeartbeat: newSample(model.HostStatus{SpanHistory: time.Minute, Wrapped: true, PinCount: 1, PinnedBytes: 2, PinCapacityBytes: 3, PinPressure: 0.5},
+		TypeHeartbeat: newSample(model.HostStatus{SpanHistory: time.Minute, Wrapped: true, PinCount: 1, PinnedBytes: 2, PinCapacityBytes: 3, PinPressure: 0.5,
+			RuleDrops: model.RuleDrops{Muted: 4, Limited: 5, RateLimited: 6, Expired: 7, QueueFull: 8, RecentRule: "error"}},
 			AppendHeartbeat, DecodeHeartbeat),
 		TypeClose:          newSample(Close{300}, AppendClose, DecodeClose),
 		TypeAttach:         newSample(Attach{9, []ChannelID{DirectChannel, 300}}, AppendAttach, DecodeAttach),
