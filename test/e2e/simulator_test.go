@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -136,18 +135,21 @@ func TestSimulatorMergesTheResultsOfThreeMachines(t *testing.T) {
 	ports, releasePorts, err := localcluster.ReservePorts(1)
 	require.NoError(t, err)
 	defer releasePorts()
-	arguments = append(arguments, "--exchange-address", fmt.Sprintf("127.0.0.1:%d", ports[0]), "--start-time", fmt.Sprint(time.Now().Add(15*time.Second).Unix()))
+	arguments = append(arguments, "--exchange-address", fmt.Sprintf("127.0.0.1:%d", ports[0]))
 	var running sync.WaitGroup
 	for index := range resultPaths {
 		resultPaths[index] = filepath.Join(t.TempDir(), "result.json.gz")
 		running.Go(func() {
 			// The merged report shows any failure of a machine.
-			_ = runSimulator(t, slices.Concat(arguments, []string{"--machine-index", fmt.Sprint(index), "--result", resultPaths[index]})...)
+			_ = runSimulator(t, slices.Concat(arguments, []string{"--machine-index", fmt.Sprint(index), "--result", resultPaths[index], "--report", resultPaths[index] + ".report"})...)
 		})
 	}
 	running.Wait()
 	actual := requireSimulatorReport(t, append([]string{"merge"}, resultPaths...)...)
 	requireSmokeComplete(t, actual)
+	gathered, err := report.ReadReport(resultPaths[0] + ".report")
+	require.NoError(t, err)
+	require.Equal(t, actual, gathered, "the report of machine 0")
 	if slow := actual.Triggers["slow"]; len(actual.Faults) != 2 || len(actual.Faults[1].Nodes) != 4 || slow.Unaffected.Offered == slow.Offered {
 		t.Errorf("expected a declared fault that affects some requests and 4 upgrades, actual %+v and %+v", actual.Faults, slow)
 	}

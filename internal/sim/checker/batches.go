@@ -20,13 +20,13 @@ const (
 )
 
 // sendBatches sends this machine's batches, each once it may be read, and closes batches.
-func (c *Checker) sendBatches(ctx context.Context, batches chan<- []workload.Arrival) {
+func (c *Checker) sendBatches(ctx context.Context, shardCount int, batches chan<- []workload.Arrival) {
 	drain := scenario.ToDuration(c.workload.Scenario.DrainS)
 	var phases sync.WaitGroup
 	for _, stream := range c.workload.GetPhaseStreams() {
 		phases.Go(func() {
 			batchIndex := 0
-			for batch := range c.splitStream(stream) {
+			for batch := range c.splitStream(stream, shardCount) {
 				if ctx.Err() != nil || c.isContinuous && !c.clock.WaitUntil(ctx, batch[len(batch)-1].Start+drain) {
 					return
 				}
@@ -43,8 +43,8 @@ func (c *Checker) sendBatches(ctx context.Context, batches chan<- []workload.Arr
 
 // splitStream yields the same batches on every machine. A batch holds consecutive arrivals of one shard, whose traces
 // are stored together, and is valid until the next one.
-func (c *Checker) splitStream(stream *workload.Stream) iter.Seq[[]workload.Arrival] {
-	batchSize, byShard := c.chooseBatchSize(stream), make([][]workload.Arrival, max(1, c.ShardCount))
+func (c *Checker) splitStream(stream *workload.Stream, shardCount int) iter.Seq[[]workload.Arrival] {
+	batchSize, byShard := c.chooseBatchSize(stream), make([][]workload.Arrival, shardCount)
 	flushInterval := c.endTime
 	if c.isContinuous {
 		flushInterval = maxContinuousDelay

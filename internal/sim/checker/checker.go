@@ -16,6 +16,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/sim/clock"
+	"github.com/dalmora-pay/retrace/internal/sim/hostlog"
 	"github.com/dalmora-pay/retrace/internal/sim/ledger"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
@@ -28,12 +29,10 @@ type TraceReader interface {
 
 // Checker checks one machine's share of the requests.
 type Checker struct {
-	// ShardCount, if set, lets each read go to one shard. It has no effect on outcomes.
-	ShardCount int
-
 	workload       *workload.Workload
 	machine        workload.Machine
 	answers        *ledger.Ledger
+	getHostLog     func(host int) *hostlog.Log
 	clock          *clock.Clock
 	endTime        time.Duration
 	drainExtension time.Duration
@@ -42,9 +41,10 @@ type Checker struct {
 	checkedCount   atomic.Int64
 }
 
-// New returns the checker of a machine whose generator records into answers.
-func New(w *workload.Workload, machine workload.Machine, answers *ledger.Ledger, runClock *clock.Clock) *Checker {
-	c := &Checker{workload: w, machine: machine, answers: answers, clock: runClock, endTime: w.Scenario.GetEndTime(), hostIndexes: map[string]int{}}
+// New returns the checker of a machine whose generator records into answers. getHostLog returns the log of a host's
+// machine, and is called only for a host whose span is absent and for the source of that request.
+func New(w *workload.Workload, machine workload.Machine, answers *ledger.Ledger, getHostLog func(host int) *hostlog.Log, runClock *clock.Clock) *Checker {
+	c := &Checker{workload: w, machine: machine, answers: answers, getHostLog: getHostLog, clock: runClock, endTime: w.Scenario.GetEndTime(), hostIndexes: map[string]int{}}
 	for index, name := range w.HostNames {
 		c.hostIndexes[name] = index
 	}
@@ -68,21 +68,20 @@ func (c *Checker) GetCheckedCount() int64 { return c.checkedCount.Load() }
 // continuous. An accepted request whose read fails is a violation, so reader should retry. newOutcomes returns an
 // empty accumulator.
 func (c *Checker) CheckRequests(ctx context.Context, reader TraceReader, faults []report.Fault, workerCount int, newOutcomes func() *report.Outcomes) *report.Outcomes {
-	faultIndex := c.newFaultIndex(faults)
+	faultIndex, outcomes := c.newFaultIndex(faults), newOutcomes()
 	batches := make(chan []workload.Arrival)
 	workers := make([]*worker, workerCount)
 	var running sync.WaitGroup
 	for index := range workers {
-		workers[index] = &worker{verifier: c.newVerifier(), builder: c.workload.NewBuilder(), faults: faultIndex, outcomes: newOutcomes()}
+		workers[index] = c.newWorker(faultIndex, newOutcomes())
 		running.Go(func() {
 			for batch := range batches {
 				workers[index].checkBatch(ctx, reader, batch)
 			}
 		})
 	}
-	c.sendBatches(ctx, batches)
+	c.sendBatches(ctx, len(outcomes.Shards), batches)
 	running.Wait()
-	outcomes := newOutcomes()
 	for _, finished := range workers {
 		outcomes.Merge(finished.outcomes)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/sim/clock"
+	"github.com/dalmora-pay/retrace/internal/sim/hostlog"
 	"github.com/dalmora-pay/retrace/internal/sim/ledger"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
@@ -53,14 +54,16 @@ type storedTrace struct {
 
 // fakeStore starts with a correct trace for each request. Hosts and spans are in the order of the visits.
 type fakeStore struct {
-	workload  *workload.Workload
-	clock     *clock.Clock
-	traces    []*storedTrace // By request index.
-	refused   map[ledger.Key]bool
-	faults    []report.Fault
-	readErr   error
-	retention time.Duration // Unless zero, a trace is deleted this long after its FinishedAt.
-	isLive    bool          // A trace is collecting until its FinishedAt.
+	workload    *workload.Workload
+	clock       *clock.Clock
+	traces      []*storedTrace // By request index.
+	refused     map[ledger.Key]bool
+	faults      []report.Fault
+	readErr     error
+	log         *hostlog.Log // Every span reaches its agent at once. No host has a history.
+	answerDelay time.Duration
+	retention   time.Duration // Unless zero, a trace is deleted this long after its FinishedAt.
+	isLive      bool          // A trace is collecting until its FinishedAt.
 }
 
 func newFakeStore(t testing.TB, overrides ...string) *fakeStore {
@@ -69,7 +72,10 @@ func newFakeStore(t testing.TB, overrides ...string) *fakeStore {
 		t.Fatal(err)
 	}
 	w, epoch := workload.New(parsed), time.Now()
-	store := &fakeStore{workload: w, clock: clock.New(epoch, 0), refused: map[ledger.Key]bool{}}
+	store := &fakeStore{workload: w, clock: clock.New(epoch, 0), refused: map[ledger.Key]bool{}, log: hostlog.New(0, time.Millisecond)}
+	for tickTime := time.Duration(0); tickTime <= parsed.GetEndTime(); tickTime += time.Millisecond {
+		store.log.AddTick(tickTime)
+	}
 	builder, encoder := w.NewBuilder(), w.NewSpanEncoder(epoch)
 	for cursor := w.Streams[0].NewCursor(); cursor.IsValid(); cursor.Advance() {
 		request := builder.BuildRequest(cursor.Arrival)
@@ -128,16 +134,14 @@ func (s *fakeStore) newChecker(machine workload.Machine) *Checker {
 			if s.refused[key] {
 				answer = ledger.Overloaded
 			}
-			answers.RecordAnswer(key, answer)
+			answers.RecordAnswer(key, answer, s.answerDelay)
 		}
 	}
-	checker := New(s.workload, machine, answers, s.clock)
-	checker.ShardCount = shardCount
-	return checker
+	return New(s.workload, machine, answers, func(int) *hostlog.Log { return s.log }, s.clock)
 }
 
 func (s *fakeStore) checkRequests(t *testing.T, machineCount int) *report.Outcomes {
-	newOutcomes := func() *report.Outcomes { return report.NewOutcomes(s.workload.Scenario, nil) }
+	newOutcomes := func() *report.Outcomes { return report.NewOutcomes(s.workload.Scenario, nil, shardCount) }
 	outcomes := newOutcomes()
 	for index := range machineCount {
 		outcomes.Merge(s.newChecker(workload.Machine{Index: index, Count: machineCount}).CheckRequests(t.Context(), s, s.faults, 2, newOutcomes))
@@ -220,6 +224,8 @@ func TestPinLatencyIsInfiniteForALostSpanUnlessAFaultAffectsIt(t *testing.T) {
 	if actual := store.checkRequests(t, 1).Triggers["slow"].PinLatency.GetPercentiles(); *actual.P50 < 6.9 || *actual.P50 > 7 || actual.Max != nil {
 		t.Errorf("expected a median of 7 ms and an infinite maximum, actual %v and %v", *actual.P50, actual.Max)
 	}
+	lags, lostHost := store.checkRequests(t, 1).HostLags, slices.Index(store.workload.HostNames, store.traces[0].Hosts[3].Host)
+	require.Equal(t, []int64{1, 7, 7 * lags.PinCounts[lostHost]}, []int64{lags.LostCounts[lostHost], lags.MaxesMS[lostHost], lags.SumsMS[lostHost]})
 	// The fault begins after every request has ended, but within 5 s of each.
 	store.faults = []report.Fault{{Agent: true, Nodes: []string{store.traces[0].Hosts[3].Host}, StartS: 4, EndS: 5}}
 	var expected int64
@@ -262,9 +268,8 @@ func TestMachinesReadEqualSharesOfAStormFromOneHost(t *testing.T) {
 	w, readCounts := workload.New(parsed), map[client.TraceID]int{}
 	for index := range machineCount {
 		var store emptyStore
-		checker := New(w, workload.Machine{Index: index, Count: machineCount}, ledger.New(w.TriggeredCount), clock.New(time.Now(), 0))
-		checker.ShardCount = shardCount
-		checker.CheckRequests(t.Context(), &store, nil, 1, func() *report.Outcomes { return report.NewOutcomes(parsed, nil) })
+		checker := New(w, workload.Machine{Index: index, Count: machineCount}, ledger.New(w.TriggeredCount), nil, clock.New(time.Now(), 0))
+		checker.CheckRequests(t.Context(), &store, nil, 1, func() *report.Outcomes { return report.NewOutcomes(parsed, nil, shardCount) })
 		require.InEpsilon(t, w.TriggeredCount/machineCount, checker.GetCheckedCount(), 0.05, "requests of machine %d", index)
 		for _, ids := range store.reads {
 			for _, id := range ids {
@@ -285,7 +290,7 @@ func TestContinuousCheckReadsAfterTheDrainAndBeforeExpiry(t *testing.T) {
 		store.traces[0].FinishedAt = store.traces[0].FinishedAt.Add(5 * time.Second)
 		checker := store.newChecker(workload.Machine{Count: 1})
 		checker.EnableContinuousCheck()
-		outcomes := checker.CheckRequests(t.Context(), store, nil, 2, func() *report.Outcomes { return report.NewOutcomes(store.workload.Scenario, nil) })
+		outcomes := checker.CheckRequests(t.Context(), store, nil, 2, func() *report.Outcomes { return report.NewOutcomes(store.workload.Scenario, nil, shardCount) })
 		counts, violations := outcomes.Triggers["slow"].Counts, outcomes.Violations
 		if counts.Offered != offered || counts.Complete != offered-2 || violations[violationLostTrigger].Count != 1 || violations[violationUnfinished].Count != 1 {
 			t.Errorf("expected 1 lost and 1 unfinished trace in %d requests, actual %+v and %+v", offered, counts, violations)
@@ -297,34 +302,33 @@ func TestReadableLatencyIsMeasuredByPolling(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newFakeStore(t)
 		store.isLive, store.traces = true, store.traces[1:]
-		actual := store.pollSamples(t, 0).Triggers["slow"].ReadableLatency.GetPercentiles()
+		actual := store.pollSamples(t).Triggers["slow"].ReadableLatency.GetPercentiles()
 		if *actual.P50 < 198 || *actual.P50 > 216 || actual.Max != nil || actual.SampleCount != int64(store.workload.TriggeredCount) {
 			t.Errorf("expected a median just over %v and an infinite maximum, actual %v in %+v", finishDelay, *actual.P50, actual)
 		}
 	})
 }
 
-// constantDelay is a DeliveryLog in which every span takes the same time to reach its agent.
-type constantDelay time.Duration
-
-func (constantDelay) GetWriteTime(eventTime time.Duration) time.Duration { return eventTime }
-
-func (delay constantDelay) GetDeliveryTime(_ int, spanTime time.Duration) time.Duration {
-	return spanTime + time.Duration(delay)
+// delayDelivery makes every span reach its agent at deliveryTime.
+func (s *fakeStore) delayDelivery(deliveryTime time.Duration) {
+	for host := range s.workload.Hosts {
+		s.log.MarkDelivered(deliveryTime, s.log.AddBatch(host, -1, workload.Never))
+	}
 }
 
-func (s *fakeStore) pollSamples(t *testing.T, deliveryDelay time.Duration) *report.Outcomes {
-	checker, outcomes := s.newChecker(workload.Machine{Count: 1}), report.NewOutcomes(s.workload.Scenario, nil)
-	checker.RecordPolling(outcomes, checker.PollSamples(t.Context(), s), constantDelay(deliveryDelay), s.faults)
+func (s *fakeStore) pollSamples(t *testing.T) *report.Outcomes {
+	checker, outcomes := s.newChecker(workload.Machine{Count: 1}), report.NewOutcomes(s.workload.Scenario, nil, shardCount)
+	checker.RecordPolling(outcomes, checker.PollSamples(t.Context(), s), s.faults)
 	return outcomes
 }
 
 func TestFirstReadNeedsOnlySpansThatHadReachedAnAgent(t *testing.T) {
-	for deliveryDelay, expected := range map[time.Duration]int64{0: 1, time.Second: 0} {
+	for deliveryTime, expected := range map[time.Duration]int64{0: 1, time.Second: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			store := newFakeStore(t)
 			store.isLive, store.traces[0].spans = true, store.traces[0].spans[:7]
-			require.Equal(t, expected, store.pollSamples(t, deliveryDelay).Violations["first_read_silently_partial"].Count)
+			store.delayDelivery(deliveryTime)
+			require.Equal(t, expected, store.pollSamples(t).Violations["first_read_silently_partial"].Count)
 		})
 	}
 }
@@ -383,7 +387,7 @@ func TestUnrelatedRequestsAvoidTheServiceOfARecentFailure(t *testing.T) {
 func BenchmarkCheckRequest(b *testing.B) {
 	store := newFakeStore(b, "client_spans=true", "fleet.hosts=128", "classes.0={name: chain, hosts: 6, spans_per_visit: {uniform: [1, 2]}, span_bytes: 112}")
 	checker, arrival := store.newChecker(workload.Machine{Count: 1}), store.workload.Streams[0].NewCursor().Arrival
-	w := &worker{checker.newVerifier(), store.workload.NewBuilder(), checker.newFaultIndex(nil), report.NewOutcomes(store.workload.Scenario, nil)}
+	w := checker.newWorker(checker.newFaultIndex(nil), report.NewOutcomes(store.workload.Scenario, nil, shardCount))
 	traces, err := store.GetTraces(b.Context(), []client.TraceID{arrival.GetTraceID()})
 	require.NoError(b, err)
 	for b.Loop() {

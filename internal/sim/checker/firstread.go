@@ -1,8 +1,6 @@
 package checker
 
 import (
-	"time"
-
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
@@ -12,19 +10,12 @@ import (
 // firstReadPrefix starts the kind of each violation at the first finished read of a trace.
 const firstReadPrefix = "first_read_"
 
-// FirstReadLoss is a loss at the first finished read of a trace. It is a violation if the span had reached its agent
-// before the trigger, which only the machine of Host knows.
-type FirstReadLoss struct {
+// firstReadLoss is a loss at the first finished read of a trace. It is a violation if the span had reached its agent
+// before the trigger, which is known only after the run.
+type firstReadLoss struct {
 	Loss
-	Sample      report.Sample
-	TriggerHost int
-	TriggerTime time.Duration
-}
-
-// DeliveryLog has the contract of generator.Generator.
-type DeliveryLog interface {
-	GetWriteTime(eventTime time.Duration) time.Duration
-	GetDeliveryTime(host int, spanTime time.Duration) time.Duration
+	sample  report.Sample
+	trigger workload.Source
 }
 
 // checkFirstRead follows compareSpans, whose result is found.
@@ -37,31 +28,29 @@ func (p *poller) checkFirstRead(request *workload.Request, trace *client.Trace, 
 		return
 	}
 	for _, loss := range p.listLosses(request, trace, trigger.Time) {
-		p.result.Losses = append(p.result.Losses, FirstReadLoss{loss, newSample(request, trigger.Time, loss.Detail), trigger.Host, trigger.Time})
+		p.result.losses = append(p.result.losses, firstReadLoss{loss, newSample(request, trigger.Time, loss.Detail), trigger})
 	}
 }
 
-// RecordPolling adds the latencies and violations of polled to outcomes. polled.Losses must hold those of all machines.
-func (c *Checker) RecordPolling(outcomes *report.Outcomes, polled *PollResult, deliveries DeliveryLog, faults []report.Fault) {
+// RecordPolling adds the latencies and violations of polled to outcomes.
+func (c *Checker) RecordPolling(outcomes *report.Outcomes, polled *PollResult, faults []report.Fault) {
 	for name, latencies := range polled.latencies {
 		outcomes.Triggers[name].ReadableLatency, outcomes.Triggers[name].StoredLatency = latencies.finished, latencies.stored
 	}
 	outcomes.Violations.Merge(polled.violations)
 	index, isReported := c.newFaultIndex(faults), map[client.TraceID]bool{}
-	for _, loss := range polled.Losses {
-		if !isReported[loss.Sample.TraceID] && !index.excusesLoss(&loss.Loss) && c.hadReachedAgent(&loss, deliveries, index) {
-			isReported[loss.Sample.TraceID] = true
-			outcomes.Violations.AddRequest(firstReadPrefix+loss.Kind, func() report.Sample { return loss.Sample })
+	for _, loss := range polled.losses {
+		if !isReported[loss.sample.TraceID] && !index.excusesLoss(&loss.Loss) && c.hadReachedAgent(&loss, index) {
+			isReported[loss.sample.TraceID] = true
+			outcomes.Violations.AddRequest(firstReadPrefix+loss.Kind, func() report.Sample { return loss.sample })
 		}
 	}
 }
 
-func (c *Checker) hadReachedAgent(loss *FirstReadLoss, deliveries DeliveryLog, faults *faultIndex) bool {
-	submissionTime, deliveryTime := loss.TriggerTime, deliveries.GetDeliveryTime(int(loss.Host), loss.SpanTime)
-	if c.machine.HasHost(loss.TriggerHost) {
-		submissionTime = deliveries.GetWriteTime(loss.TriggerTime)
-	}
-	if deliveryTime > submissionTime {
+func (c *Checker) hadReachedAgent(loss *firstReadLoss, faults *faultIndex) bool {
+	submissionTime := c.getHostLog(loss.trigger.Host).GetWriteTime(loss.trigger.Time)
+	deliveryTime := c.getHostLog(int(loss.Host)).GetDeliveryTime(int(loss.Host), loss.SpanTime)
+	if deliveryTime > submissionTime || submissionTime == workload.Never {
 		return false
 	}
 	return c.workload.Hosts[loss.Host].Ingest != scenario.IngestLibrary || !faults.stopsByHost[loss.Host].coversInterval(deliveryTime+queueReadDelay, submissionTime)

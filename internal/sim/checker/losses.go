@@ -38,13 +38,14 @@ func (v *verifier) listLosses(request *workload.Request, trace *client.Trace, li
 	return losses
 }
 
+func (v *verifier) describeHost(host int32) string {
+	return fmt.Sprintf("%s (%s, %v)", v.workload.HostNames[host], v.workload.GetServiceName(int(host)), v.workload.Hosts[host].Ingest)
+}
+
 func (v *verifier) describeLoss(request *workload.Request, trace *client.Trace, visit *workload.Visit) string {
-	describeHost := func(host int32) string {
-		return fmt.Sprintf("%s (%s, %v)", v.workload.HostNames[host], v.workload.GetServiceName(int(host)), v.workload.Hosts[host].Ingest)
-	}
-	detail := fmt.Sprintf("%s lacks a span of %.3f s in visit %d of %d", describeHost(visit.Host), v.lossTimes[visit.Index].Seconds(), visit.Index, len(request.Visits))
+	detail := fmt.Sprintf("%s lacks a span of %.3f s in visit %d of %d", v.describeHost(visit.Host), v.lossTimes[visit.Index].Seconds(), visit.Index, len(request.Visits))
 	if visit.Parent != workload.NoParent {
-		detail += fmt.Sprintf(", called by %s with %+v, redelivered: %t", describeHost(request.Visits[visit.Parent].Host), visit.Inbound, visit.IsRedelivery())
+		detail += fmt.Sprintf(", called by %s with %+v, redelivered: %t", v.describeHost(request.Visits[visit.Parent].Host), visit.Inbound, visit.IsRedelivery())
 	}
 	return fmt.Sprintf("%s; revision %d finished at %.3f s and lists %+v", detail, trace.Revision, v.clock.ConvertTimestamp(trace.FinishedAt).Seconds(), trace.Missing)
 }

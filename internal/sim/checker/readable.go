@@ -23,7 +23,7 @@ const (
 
 // PollResult is what polling finds during a run.
 type PollResult struct {
-	Losses     []FirstReadLoss
+	losses     []firstReadLoss
 	violations report.Findings
 	latencies  map[string]*pollLatencies // By trigger name.
 }

@@ -3,28 +3,29 @@ package checker
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
-	"github.com/dalmora-pay/retrace/internal/sim/report"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
 )
 
 // The kinds of violation, as the report names them.
 const (
-	violationLostTrigger      = "lost_trigger"
-	violationUnreadable       = "unreadable"
-	violationUnfinished       = "unfinished"
-	violationDuplicateSpan    = "duplicate_span"
-	violationAlteredSpan      = "altered_span"
-	violationForeignSpan      = "foreign_span"
-	violationSilentlyPartial  = "silently_partial"
-	violationUnlistedHost     = "unlisted_host"
-	violationWronglyConfirmed = "wrongly_confirmed"
-	violationInvalidStatus    = "invalid_status"
+	violationLostTrigger         = "lost_trigger"
+	violationUnreadable          = "unreadable"
+	violationUnfinished          = "unfinished"
+	violationDuplicateSpan       = "duplicate_span"
+	violationAlteredSpan         = "altered_span"
+	violationForeignSpan         = "foreign_span"
+	violationSilentlyPartial     = "silently_partial"
+	violationUnlistedHost        = "unlisted_host"
+	violationWronglyConfirmed    = "wrongly_confirmed"
+	violationLostAfterAcceptance = "lost_after_acceptance"
+	violationInvalidStatus       = "invalid_status"
 )
 
 type violation struct{ kind, detail string }
@@ -41,15 +42,14 @@ type verifier struct {
 	comparison spanComparison
 	// isStored has one element for each span of the latest request. Those of visit v start at firstSpan[v], after
 	// one for each call.
-	isStored     []bool
-	firstSpan    []int32
-	lossTimes    []time.Duration // By visit: the time of its first absent span, or workload.Never.
-	spanBytes    int64           // Of the stored spans of the latest request.
-	pinLatencies []time.Duration // By host index.
+	isStored  []bool
+	firstSpan []int32
+	lossTimes []time.Duration // By visit: the time of its first absent span, or workload.Never.
+	spanBytes int64           // Of the stored spans of the latest request.
 }
 
 func (c *Checker) newVerifier() verifier {
-	return verifier{Checker: c, encoder: c.workload.NewSpanEncoder(c.clock.Epoch), pinLatencies: make([]time.Duration, len(c.hostIndexes))}
+	return verifier{Checker: c, encoder: c.workload.NewSpanEncoder(c.clock.Epoch)}
 }
 
 // verifyMissingEntries checks the list of a finished trace against its status and its spans. It follows compareSpans.
@@ -166,33 +166,24 @@ func (v *verifier) computeLossTimes(request *workload.Request) {
 	}
 }
 
+// listAbsentSpans yields the host and the time of each span of the latest request that is not stored.
+func (v *verifier) listAbsentSpans(request *workload.Request) iter.Seq2[int, time.Duration] {
+	return func(yield func(int, time.Duration) bool) {
+		for index := range request.Visits {
+			visit := &request.Visits[index]
+			for spanIndex, isStored := range v.getStoredFlags(visit) {
+				if !isStored && !yield(int(visit.Host), visit.GetSpanTime(int32(spanIndex))) {
+					return
+				}
+			}
+		}
+		for index, call := range request.Calls {
+			if call.HasSpan && !v.isStored[index] && !yield(int(request.Visits[call.Caller].Host), call.End) {
+				return
+			}
+		}
+	}
+}
+
 // hasLostSpan reports whether a span that the latest request wrote up to the time limit is not stored.
 func (v *verifier) hasLostSpan(limit time.Duration) bool { return slices.Min(v.lossTimes) <= limit }
-
-// computePinLatency returns the time from triggerTime until each host that had written a span was pinned.
-// It follows a compareSpans call that found no violation.
-func (v *verifier) computePinLatency(request *workload.Request, trace *client.Trace, triggerTime time.Duration) time.Duration {
-	if v.hasLostSpan(triggerTime) {
-		return report.InfiniteLatency
-	}
-	for index := range request.Visits {
-		v.pinLatencies[request.Visits[index].Host] = report.InfiniteLatency
-	}
-	for _, host := range trace.Hosts {
-		if hostIndex, found := v.hostIndexes[host.Host]; found && !host.PinnedAt.IsZero() {
-			v.pinLatencies[hostIndex] = v.clock.ConvertTimestamp(host.PinnedAt) - triggerTime
-		}
-	}
-	var latency time.Duration
-	for index := range request.Visits {
-		if visit := &request.Visits[index]; visit.GetSpanTime(0) <= triggerTime {
-			latency = max(latency, v.pinLatencies[visit.Host])
-		}
-	}
-	for index := range request.Calls {
-		if call := &request.Calls[index]; call.HasSpan && call.End <= triggerTime {
-			latency = max(latency, v.pinLatencies[request.Visits[call.Caller].Host])
-		}
-	}
-	return latency
-}

@@ -18,6 +18,11 @@ type worker struct {
 	builder  *workload.Builder
 	faults   *faultIndex
 	outcomes *report.Outcomes
+	hostPins []hostPin // By host index.
+}
+
+func (c *Checker) newWorker(faults *faultIndex, outcomes *report.Outcomes) *worker {
+	return &worker{c.newVerifier(), c.workload.NewBuilder(), faults, outcomes, make([]hostPin, len(c.hostIndexes))}
 }
 
 // outcome is the result of one request.
@@ -27,6 +32,9 @@ type outcome struct {
 	triggerTime, pinLatency   time.Duration
 	isUnaffected, isUnrelated bool
 }
+
+// hasPinLatency reports whether the percentiles of pin latency cover the request.
+func (o *outcome) hasPinLatency() bool { return o.isUnaffected && o.Accepted > 0 }
 
 func (o *outcome) addFinding(findings report.Findings, kind string, describe func() string) {
 	findings.AddRequest(kind, func() report.Sample { return newSample(o.request, o.triggerTime, describe()) })
@@ -78,10 +86,12 @@ func (w *worker) checkRequest(request *workload.Request, trace *client.Trace, re
 		w.recordMissingReasons(o, trace.Missing)
 	}
 	if o.Complete+o.Incomplete > 0 {
-		if o.pinLatency = w.computePinLatency(request, trace, trigger.Time); trace.Broadcast {
+		if w.recordSlowFinish(o, trace); trace.Broadcast {
 			o.Broadcast = 1
 		}
-		w.recordSlowFinish(o, trace)
+	}
+	if o.Complete+o.Incomplete > 0 || found != nil && found.kind == violationLostAfterAcceptance {
+		w.measurePinLatency(o, trace)
 	}
 	w.recordOutcome(o)
 }
@@ -118,7 +128,10 @@ func (w *worker) verifyTrace(o *outcome, trace *client.Trace) *violation {
 		}
 		o.ExcusedVisits++
 	}
-	return nil
+	if o.Whole > 0 {
+		return nil
+	}
+	return w.findLossAfterAcceptance(o.request, trace)
 }
 
 func (w *worker) recordSlowFinish(o *outcome, trace *client.Trace) {
@@ -152,7 +165,7 @@ func (w *worker) recordMissingReasons(o *outcome, entries []client.Missing) {
 
 func (w *worker) recordOutcome(o *outcome) {
 	record := func(total *report.Counts, pinLatencies *report.Histogram) {
-		if total.Merge(&o.Counts); o.isUnaffected && o.Accepted > 0 {
+		if total.Merge(&o.Counts); o.hasPinLatency() {
 			pinLatencies.AddSample(o.pinLatency)
 		}
 	}
@@ -163,6 +176,11 @@ func (w *worker) recordOutcome(o *outcome) {
 	}
 	if o.isUnrelated {
 		trigger.Unrelated.Merge(&o.Counts)
+	}
+	shard := &w.outcomes.Shards[o.request.TraceID.Shard(len(w.outcomes.Shards))]
+	record(&shard.Counts, &shard.PinLatency)
+	if key := ledger.NewKey(o.request.Index, 0); o.isUnaffected && w.answers.GetAnswer(key) == ledger.Accepted {
+		shard.AcceptanceLatency.AddSample(w.answers.GetDelay(key))
 	}
 	triggerS := o.triggerTime.Seconds()
 	if second := int(triggerS); second < len(w.outcomes.Seconds) {

@@ -15,7 +15,7 @@ import (
 
 func newRunCommand() *cobra.Command {
 	var options runner.Options
-	var reportPath, resultPath string
+	var reportPath string
 	command := &cobra.Command{
 		Use:     "run SCENARIO",
 		Short:   "Run a scenario; the exit status is 0 only for a valid run with no violation",
@@ -23,23 +23,20 @@ func newRunCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.ScenarioPath = arguments[0]
-			return runScenario(command, options, reportPath, resultPath)
+			return runScenario(command, options, reportPath)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&reportPath, "report", "", "write the JSON report to this `file`")
 	flags.DurationVar(&options.SoakRetention, "soak-retention", 0, "run a soak test with this retention: check requests during the run, and fail if a resource of a node grows")
 	registerRunFlags(flags, &options)
-	flags.StringVar(&resultPath, "result", "", "write this machine's input to \"retrace-sim merge\" to this `file`")
+	flags.StringVar(&options.ResultPath, "result", "", "write this machine's input to \"retrace-sim merge\" to this `file`")
 	registerDistributedFlags(flags, &options)
 	return command
 }
 
-func runScenario(command *cobra.Command, options runner.Options, reportPath, resultPath string) error {
-	if options.Machine.Count > 1 && resultPath == "" {
-		return errors.New("--machine-count above 1 requires --result")
-	}
-	for _, path := range []string{reportPath, resultPath} {
+func runScenario(command *cobra.Command, options runner.Options, reportPath string) error {
+	for _, path := range []string{reportPath, options.ResultPath} {
 		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 			return fmt.Errorf("create the directory of %s: %w", path, err)
 		}
@@ -48,11 +45,8 @@ func runScenario(command *cobra.Command, options runner.Options, reportPath, res
 	if err != nil {
 		return err
 	}
-	if resultPath != "" {
-		err = result.WriteFile(resultPath)
-	}
 	built := result.BuildReport()
-	return errors.Join(err, publishReport(command, built, reportPath), built.CheckPassed())
+	return errors.Join(publishReport(command, built, reportPath), built.CheckPassed())
 }
 
 func registerRunFlags(flags *pflag.FlagSet, options *runner.Options) {
@@ -83,8 +77,8 @@ func registerDistributedFlags(flags *pflag.FlagSet, options *runner.Options) {
 	flags.StringVar(&options.TokenFile, "token-file", "", "`file` with a read token for those coordinators; profiles and external calls need an admin token (default: that of --credentials-dir)")
 	flags.IntVar(&options.Machine.Index, "machine-index", 0, "`index` of this machine, from 0")
 	flags.IntVar(&options.Machine.Count, "machine-count", 1, "`count` of machines that run agents")
-	flags.StringVar(&options.ExchangeAddress, "exchange-address", "", "`host:port` on which machine 0 listens, to give each machine the answers to all triggers")
-	flags.Int64Var(&options.StartUnixS, "start-time", 0, "start of the warmup in Unix `seconds`, equal on all machines")
+	flags.StringVar(&options.ExchangeAddress, "exchange-address", "", "`host:port` on which machine 0 listens, to start the run, share the answers to triggers and merge the results")
+	flags.Int64Var(&options.StartUnixS, "start-time", 0, "start of the warmup in Unix `seconds`, equal on all machines (default: once all machines are ready)")
 	flags.DurationVar(&options.ClockOffset, "clock-offset", 0, "declare that the clocks of some machines are wrong by this much, such as 1h or -1h")
 	flags.BoolVar(&options.SkipExternalFaults, "skip-external-faults", false, "omit the scenario's partitions and coordinator faults, in order to inject them from outside")
 	flags.StringArrayVar(&options.DeclaredFaults, "declare-fault", nil, "declare a fault that is injected from outside, as `ACTION,ROLE=NAME,START_S,END_S` with ROLE coordinator, host or machine (repeatable)")

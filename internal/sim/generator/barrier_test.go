@@ -3,12 +3,11 @@ package generator
 import (
 	"testing"
 	"testing/synctest"
-	"time"
 )
 
 func TestBarrierWaitsForTheSlowestWorker(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		barrier, commonCounts := newTickBarrier(2, func() time.Duration { return 0 }), make(chan int, 1)
+		barrier, commonCounts := newTickBarrier(2, func() {}), make(chan int, 1)
 		go func() { commonCounts <- barrier.publishAndWait(0, 12, 2) }()
 		barrier.publishAndWait(1, 1, 1)
 		if synctest.Wait(); len(commonCounts) != 0 {

@@ -1,10 +1,8 @@
 package generator
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +21,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/counted"
+	"github.com/dalmora-pay/retrace/internal/sim/hostlog"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
@@ -43,6 +42,8 @@ type exporter struct {
 	connection *grpc.ClientConn
 	logger     *slog.Logger
 	getTime    func() time.Duration
+	log        *hostlog.Log
+	host       int
 	queue      chan *batch
 	cancel     context.CancelFunc
 	sending    sync.WaitGroup
@@ -61,18 +62,16 @@ type exporter struct {
 	nextExportTime      time.Duration
 	startTime           time.Duration // Of the open batch.
 	latestTick          time.Duration // The time of the last finished tick.
-	batches             []*batch
 	createdAt           time.Time
 	hasAnnouncedRequest bool // The last request had a watermark.
 }
 
-// batch is one export request. It holds events of the ticks after startTime and up to endTime.
+// batch is one export request.
 type batch struct {
-	request            *[]byte
-	spanCount          int64
-	startTime, endTime time.Duration
-	lossTime           time.Duration // The lower of startTime and the time of the loss that the request reports.
-	deliveryTime       atomic.Int64
+	request   *[]byte
+	spanCount int64
+	lossTime  time.Duration // The lower of its start time and the time of the loss that the request reports.
+	logged    *hostlog.Batch
 }
 
 func (g *Generator) newExporter(agent Agent, interval time.Duration, records *counted.Encoder, logger *slog.Logger) (*exporter, error) {
@@ -90,7 +89,7 @@ func (g *Generator) newExporter(agent Agent, interval time.Duration, records *co
 	connection.Connect()
 	ctx, cancel := context.WithCancel(context.Background())
 	e := &exporter{
-		connection: connection, logger: logger, getTime: g.getTime,
+		connection: connection, logger: logger, getTime: g.getTime, log: g.log, host: agent.Host,
 		queue: make(chan *batch, maxQueuedBatches), cancel: cancel, buffers: sync.Pool{New: func() any { return new([]byte) }},
 		records: records, source: otlp.Source{Resource: encodedResource}, tick: g.options.Tick, interval: interval,
 		nextExportTime: g.getFirstTimerTime(agent.Host, interval), startTime: g.startTime, latestTick: g.startTime, createdAt: time.Now(),
@@ -128,13 +127,11 @@ func (e *exporter) flushBatch(endTime time.Duration) {
 	if e.hasAnnouncedRequest = !isEmpty && e.records != nil; e.hasAnnouncedRequest {
 		e.records.AddWatermark(time.Since(e.createdAt) + time.Millisecond)
 	}
-	flushed := &batch{request: e.buffers.Get().(*[]byte), spanCount: int64(e.spans.Count()), startTime: startTime, endTime: endTime, lossTime: lossTime}
-	flushed.deliveryTime.Store(int64(workload.Never))
+	flushed := &batch{request: e.buffers.Get().(*[]byte), spanCount: int64(e.spans.Count()), lossTime: lossTime, logged: e.log.AddBatch(e.host, startTime, endTime)}
 	if *flushed.request = e.spans.AppendRequest((*flushed.request)[:0]); e.records != nil {
 		*flushed.request = e.records.AppendMarker(*flushed.request)
 	}
 	e.spans.Reset()
-	e.batches = append(e.batches, flushed)
 	e.pendingCount.Add(1)
 	select {
 	case e.queue <- flushed:
@@ -157,27 +154,29 @@ func (e *exporter) dropBatch(dropped *batch) {
 
 func (e *exporter) sendBatches(ctx context.Context) {
 	for next := range e.queue {
-		if err := e.sendRequest(ctx, *next.request); err != nil {
+		rejectedCount, err := e.sendRequest(ctx, *next.request)
+		if err != nil {
 			e.logger.Debug("export failed", "span_count", next.spanCount, "error", err)
 			e.dropBatch(next)
 			continue
 		}
-		next.deliveryTime.Store(int64(e.getTime()))
+		if e.droppedCount.Add(rejectedCount); rejectedCount == 0 {
+			e.log.MarkDelivered(e.getTime(), next.logged)
+		}
 		e.buffers.Put(next.request)
 		next.request = nil
 		e.pendingCount.Add(-1)
 	}
 }
 
-func (e *exporter) sendRequest(ctx context.Context, encoded []byte) error {
+func (e *exporter) sendRequest(ctx context.Context, encoded []byte) (rejectedCount int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, exportTimeout)
 	defer cancel()
 	for interval := minRetryInterval; ; interval = min(2*interval, maxRetryInterval) {
 		response, err := collectorpb.NewTraceServiceClient(e.connection).Export(ctx, &collectorpb.ExportTraceServiceRequest{},
 			grpc.ForceCodecV2(encodedRequestCodec{encoding.GetCodecV2("proto"), encoded}))
-		e.droppedCount.Add(response.GetPartialSuccess().GetRejectedSpans())
 		if !isRetryable(err) || !wait.Sleep(ctx, interval) {
-			return err
+			return response.GetPartialSuccess().GetRejectedSpans(), err
 		}
 	}
 }
@@ -204,17 +203,9 @@ func (codec encodedRequestCodec) Marshal(any) (mem.BufferSlice, error) {
 	return mem.BufferSlice{codec.request}, nil
 }
 
-// getDeliveryTime returns the time at which the agent had acknowledged every span of the tick at tickTime.
-func (e *exporter) getDeliveryTime(tickTime time.Duration) time.Duration {
-	if tickTime > e.startTime {
-		return workload.Never
-	}
-	index, _ := slices.BinarySearchFunc(e.batches, tickTime, func(b *batch, target time.Duration) int { return cmp.Compare(b.endTime, target) })
-	deliveryTime := tickTime
-	for ; index < len(e.batches) && e.batches[index].startTime < tickTime; index++ {
-		deliveryTime = max(deliveryTime, time.Duration(e.batches[index].deliveryTime.Load()))
-	}
-	return deliveryTime
+func (e *exporter) finishRun() int64 {
+	e.log.AddBatch(e.host, e.startTime, workload.Never)
+	return e.droppedCount.Load()
 }
 
 // shutDown sends the remaining spans until ctx ends. The worker must have stopped using the exporter.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/otlp/counted"
 	"github.com/dalmora-pay/retrace/internal/sim/clock"
+	"github.com/dalmora-pay/retrace/internal/sim/hostlog"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
 	"github.com/dalmora-pay/retrace/internal/testutil"
@@ -45,7 +46,7 @@ func TestPluginExporterRetriesAndReportsALostBatch(t *testing.T) {
 	defer server.Stop()
 	parsed, err := scenario.Parse([]byte("{duration_s: 1, fleet: {hosts: 1}}"), nil)
 	require.NoError(t, err)
-	g := &Generator{workload: workload.New(parsed), hosts: make([]*host, 1), clock: clock.New(time.Now().Add(-time.Minute), 0)}
+	g := &Generator{workload: workload.New(parsed), hosts: make([]*host, 1), log: hostlog.New(time.Second, time.Second), clock: clock.New(time.Now().Add(-time.Minute), 0)}
 	e, err := g.newExporter(Agent{GRPCAddress: listener.Addr().String()}, time.Second, counted.NewEncoder(nil), slog.Default())
 	require.NoError(t, err)
 	defer e.shutDown(t.Context())
@@ -53,6 +54,7 @@ func TestPluginExporterRetriesAndReportsALostBatch(t *testing.T) {
 	for second := range time.Duration(3) {
 		e.writeSpan(&activeVisit{}, nil)
 		e.finishTick((second + 1) * time.Second)
+		g.log.AddTick(g.getTime())
 		testutil.WaitUntil(t, "the export ends", func() bool { return e.pendingCount.Load() == 0 })
 	}
 	first := <-agent.requests
@@ -60,6 +62,6 @@ func TestPluginExporterRetriesAndReportsALostBatch(t *testing.T) {
 	require.NotContains(t, <-agent.requests, `\nL `)
 	require.Contains(t, <-agent.requests, `\nL `)
 	for second, isDelivered := range []bool{true, false, true, false} {
-		require.Equal(t, isDelivered, e.getDeliveryTime(time.Duration(second+1)*time.Second) != workload.Never, "second %d", second+1)
+		require.Equal(t, isDelivered, g.log.GetDeliveryTime(0, time.Duration(second+1)*time.Second) != workload.Never, "second %d", second+1)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/sim/clock"
+	"github.com/dalmora-pay/retrace/internal/sim/hostlog"
 	"github.com/dalmora-pay/retrace/internal/sim/ledger"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
@@ -47,6 +48,7 @@ type Generator struct {
 	workload       *workload.Workload
 	options        Options
 	answers        *ledger.Ledger
+	log            *hostlog.Log
 	hosts          []*host // By host index; nil on other machines.
 	local          []*host
 	hostKeys       []sdk.HostKey
@@ -60,13 +62,15 @@ type Generator struct {
 	hasEnded           atomic.Bool
 	barrier            *tickBarrier
 	stopping           sync.WaitGroup
-	submittedCount     atomic.Int64
+
+	submittedCount, acceptedCount, refusedCount atomic.Int64
 }
 
-// Connect returns a generator once it is connected to all agents. It records the answers to triggers in answers.
-func Connect(ctx context.Context, w *workload.Workload, agents []Agent, answers *ledger.Ledger, options Options, logger *slog.Logger) (*Generator, error) {
+// Connect returns a generator once it is connected to all agents. It records the answers to triggers in answers, and
+// the delivery of spans in log.
+func Connect(ctx context.Context, w *workload.Workload, agents []Agent, answers *ledger.Ledger, log *hostlog.Log, options Options, logger *slog.Logger) (*Generator, error) {
 	g := &Generator{
-		workload: w, options: options, answers: answers, hosts: make([]*host, len(w.HostNames)),
+		workload: w, options: options, answers: answers, log: log, hosts: make([]*host, len(w.HostNames)),
 		startTime: scenario.ToDuration(-w.Scenario.WarmupS), endTime: w.Scenario.GetEndTime(),
 	}
 	for _, name := range w.HostNames {
@@ -101,7 +105,7 @@ func (g *Generator) Run(ctx context.Context, runClock *clock.Clock) report.Traff
 		traffic.Merge(&w.traffic)
 	}
 	for _, h := range g.local {
-		traffic.DroppedRecordCount += h.getDroppedCount()
+		traffic.DroppedRecordCount += h.ingest.finishRun()
 	}
 	return traffic
 }
@@ -121,7 +125,7 @@ func (g *Generator) createWorkers() {
 			w.buildRequests(tick)
 		}
 	}
-	g.barrier = newTickBarrier(len(g.workers), g.getTime)
+	g.barrier = newTickBarrier(len(g.workers), func() { g.log.AddTick(g.getTime()) })
 }
 
 // getTick returns the first tick that is not before eventTime.
@@ -145,25 +149,6 @@ func (g *Generator) WaitForRetirement(ctx context.Context, host int) bool {
 	}
 }
 
-// GetWriteTime returns the time at which this machine had written every event up to eventTime, or workload.Never.
-// It submits no trigger of eventTime earlier.
-func (g *Generator) GetWriteTime(eventTime time.Duration) time.Duration {
-	return g.barrier.getCompletionTime(g.getTick(eventTime))
-}
-
-// GetDeliveryTime returns the time at which a span of spanTime was in the library's queue or acknowledged by the agent.
-// It is workload.Never for a host of another machine. It must follow Run.
-func (g *Generator) GetDeliveryTime(host int, spanTime time.Duration) time.Duration {
-	switch h := g.hosts[host]; {
-	case h == nil || spanTime >= h.CrashTime:
-		return workload.Never
-	case h.exporter != nil:
-		return h.exporter.getDeliveryTime(g.getTickTime(g.getTick(spanTime)))
-	default:
-		return g.GetWriteTime(spanTime)
-	}
-}
-
 // Progress counts the triggers so far.
 type Progress struct {
 	Submitted, Accepted, Refused int64
@@ -174,12 +159,7 @@ type Progress struct {
 // GetProgress may be called during Run. now is the scenario time.
 func (g *Generator) GetProgress(now time.Duration) Progress {
 	nextTick := g.barrier.getCommonCount()
-	progress := Progress{Submitted: g.submittedCount.Load(), Lag: max(0, now-g.getTickTime(nextTick))}
-	for _, h := range g.local {
-		progress.Accepted += h.acceptedCount.Load()
-		progress.Refused += h.refusedCount.Load()
-	}
-	return progress
+	return Progress{g.submittedCount.Load(), g.acceptedCount.Load(), g.refusedCount.Load(), max(0, now-g.getTickTime(nextTick))}
 }
 
 // Close disconnects from the agents. It must not be called during Run.

@@ -4,14 +4,12 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.opentelemetry.io/otel/sdk/resource"
 
 	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/otlp/counted"
-	"github.com/dalmora-pay/retrace/internal/sim/ledger"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
 	"github.com/dalmora-pay/retrace/sdk"
@@ -20,11 +18,10 @@ import (
 // host is the simulated service process of one host. In every ingest mode it submits triggers through the Go library.
 type host struct {
 	workload.Host
-	index          int
-	provider       *sdk.Provider
-	ingest         ingestPath
-	exporter       *exporter // Nil with the Go library.
-	answerCallback sdk.TriggerCallback
+	index    int
+	provider *sdk.Provider
+	ingest   ingestPath
+	exporter *exporter // Nil with the Go library.
 
 	background          workload.Background
 	backgroundBytesPerS float64
@@ -35,8 +32,6 @@ type host struct {
 
 	stopOnce sync.Once
 	stopped  chan struct{}
-
-	acceptedCount, refusedCount atomic.Int64
 }
 
 func (g *Generator) connectHost(ctx context.Context, agent Agent, logger *slog.Logger) (err error) {
@@ -49,11 +44,10 @@ func (g *Generator) connectHost(ctx context.Context, agent Agent, logger *slog.L
 		backgroundBytesPerS: g.workload.GetBackgroundRate(agent.Host),
 		nextBackgroundTime:  g.getFirstTimerTime(agent.Host, backgroundInterval),
 	}
-	h.answerCallback = func(_ sdk.TraceID, token uint64, err error) { g.recordAnswer(h, ledger.Key(token), err) }
 	g.hosts[agent.Host], g.local = h, append(g.local, h)
 	switch h.Ingest {
 	case scenario.IngestLibrary:
-		h.ingest = &libraryIngest{h.provider, g}
+		h.ingest = &libraryIngest{provider: h.provider, generator: g, host: agent.Host, latestTick: g.startTime - g.options.Tick}
 	case scenario.IngestOTLP:
 		h.exporter, err = g.newExporter(agent, scenario.ToDuration(g.workload.Scenario.ExportDelayMS/1000), nil, logger)
 		h.ingest = stockIngest{h.exporter}
@@ -87,11 +81,4 @@ func (h *host) stopService(timeout time.Duration) {
 		_ = h.provider.Shutdown(ctx) // The checker finds the records and triggers that the agent did not take.
 		close(h.stopped)
 	})
-}
-
-func (h *host) getDroppedCount() int64 {
-	if h.exporter != nil {
-		return h.exporter.droppedCount.Load()
-	}
-	return int64(h.provider.GetStats().DroppedRecordCount)
 }

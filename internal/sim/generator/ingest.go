@@ -1,9 +1,12 @@
 package generator
 
 import (
+	"context"
 	"encoding/binary"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/sim/hostlog"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
 	"github.com/dalmora-pay/retrace/sdk"
@@ -15,6 +18,9 @@ type ingestPath interface {
 	startCall(visit *activeVisit, call *workload.Call)
 	writeSpan(visit *activeVisit, encoded []byte)
 	endVisit(visit *activeVisit)
+	finishTick(tickTime time.Duration)
+	// finishRun logs that no span after the last finished tick is delivered, and returns the count of dropped records.
+	finishRun() (droppedCount int64)
 }
 
 func encodeSpanID(id uint64) (encoded [8]byte) {
@@ -47,6 +53,37 @@ func (visit *activeVisit) describeCall(call *workload.Call) sdk.OutboundCall {
 type libraryIngest struct {
 	provider  *sdk.Provider
 	generator *Generator
+	host      int
+
+	latestTick   time.Duration
+	droppedCount uint64
+	backlog      []*hostlog.Batch // One for each tick since the library's backlog was last empty.
+}
+
+// endedContext makes ForceFlush report whether there is a backlog, without waiting.
+var endedContext = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+func (l *libraryIngest) finishTick(tickTime time.Duration) {
+	log, hasBacklog := l.generator.log, l.provider.ForceFlush(endedContext) != nil
+	if droppedCount := l.provider.GetStats().DroppedRecordCount; droppedCount != l.droppedCount {
+		l.droppedCount = droppedCount
+		log.AddBatch(l.host, l.latestTick, tickTime)
+	} else if hasBacklog {
+		l.backlog = append(l.backlog, log.AddBatch(l.host, l.latestTick, tickTime))
+	}
+	if l.latestTick = tickTime; !hasBacklog && len(l.backlog) > 0 {
+		log.MarkDelivered(l.generator.getTime(), l.backlog...)
+		l.backlog = l.backlog[:0]
+	}
+}
+
+func (l *libraryIngest) finishRun() int64 {
+	l.generator.log.AddBatch(l.host, min(l.latestTick, l.generator.hosts[l.host].CrashTime-1), workload.Never)
+	return int64(l.provider.GetStats().DroppedRecordCount)
 }
 
 func (l *libraryIngest) startVisit(visit *activeVisit) {

@@ -26,10 +26,14 @@ func (w *worker) submitTriggers(tickCount int) {
 	for w.triggers.nextTick < tickCount {
 		w.triggers.drainTick(func(triggers []trigger) { due = append(due, triggers...) })
 	}
+	if len(due) == 0 {
+		return
+	}
+	firstTime := slices.MinFunc(due, func(a, b trigger) int { return cmp.Compare(a.time, b.time) }).time
+	callback := func(_ sdk.TraceID, token uint64, err error) { w.recordAnswer(ledger.Key(token), firstTime, err) }
 	slices.SortFunc(due, func(a, b trigger) int { return cmp.Compare(a.host, b.host) })
 	for _, next := range due {
-		host := w.hosts[next.host]
-		host.provider.SubmitTrigger(next.traceID, next.phase.Name, uint64(next.key), host.answerCallback)
+		w.hosts[next.host].provider.SubmitTrigger(next.traceID, next.phase.Name, uint64(next.key), callback)
 	}
 	now := w.clock.GetTime()
 	for _, submitted := range due {
@@ -39,19 +43,20 @@ func (w *worker) submitTriggers(tickCount int) {
 	w.dueTriggers = due
 }
 
-func (g *Generator) recordAnswer(host *host, key ledger.Key, err error) {
+// recordAnswer records the answer to a trigger that was not scheduled before firstTime.
+func (g *Generator) recordAnswer(key ledger.Key, firstTime time.Duration, err error) {
 	if g.hasEnded.Load() {
 		return
 	}
-	answer, counter := ledger.Unavailable, &host.refusedCount
+	answer, counter := ledger.Unavailable, &g.refusedCount
 	switch {
 	case err == nil:
-		answer, counter = ledger.Accepted, &host.acceptedCount
+		answer, counter = ledger.Accepted, &g.acceptedCount
 	case errors.Is(err, sdk.ErrOverloaded):
 		answer = ledger.Overloaded
 	case errors.Is(err, sdk.ErrStorageFull):
 		answer = ledger.StorageFull
 	}
-	g.answers.RecordAnswer(key, answer)
+	g.answers.RecordAnswer(key, answer, g.getTime()-firstTime)
 	counter.Add(1)
 }

@@ -71,9 +71,7 @@ func (w *worker) runTicks(ctx context.Context) {
 		w.events.drainTick(w.writeEvents)
 		for _, host := range w.owned {
 			w.writeBackground(host, tickTime)
-			if host.exporter != nil {
-				host.exporter.finishTick(tickTime)
-			}
+			host.ingest.finishTick(tickTime)
 		}
 		w.traffic.Spans.AddSamples(w.clock.GetTime()-tickTime+w.options.Tick, w.tickSpanCount)
 		commonCount := w.waitForWorkers(tick, tickTime)

@@ -12,17 +12,17 @@ import (
 )
 
 // Encode returns the recorded answers for MergeEncoded on another machine of the run: a zstd frame with, in key order,
-// the difference from the preceding key as a uvarint and the answer as a byte.
+// the difference from the preceding key as a uvarint and the entry as a byte.
 func (l *Ledger) Encode() []byte {
 	var entries []byte
 	var previous Key
-	appendEntry := func(key Key, answer Answer) {
-		if answer != Unanswered {
-			entries, previous = append(binary.AppendUvarint(entries, uint64(key-previous)), byte(answer)), key
+	appendEntry := func(key Key, value entry) {
+		if value != 0 {
+			entries, previous = append(binary.AppendUvarint(entries, uint64(key-previous)), byte(value)), key
 		}
 	}
 	for key := range Key(l.requestCount) {
-		appendEntry(key, l.GetAnswer(key))
+		appendEntry(key, l.getEntry(key))
 	}
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
@@ -41,12 +41,12 @@ func (l *Ledger) MergeEncoded(encoded []byte) error {
 	reader := codec.NewReader(entries)
 	for key := Key(0); reader.HasMore(); {
 		key += Key(reader.ReadUvarint())
-		answer := Answer(reader.ReadUint8())
-		if key.getRequestIndex() >= l.requestCount || answer > Unavailable {
+		value := entry(reader.ReadUint8())
+		if answer := value.getAnswer(); key.getRequestIndex() >= l.requestCount || answer > Unavailable {
 			return fmt.Errorf("request index %d has answer %d, expected an index below %d and an answer of at most %d",
 				key.getRequestIndex(), answer, l.requestCount, Unavailable)
 		}
-		l.RecordAnswer(key, answer)
+		l.setEntry(key, value)
 	}
 	return reader.Finish()
 }

@@ -1,9 +1,12 @@
-// Package ledger records the answer to each trigger of a run, in one byte per request.
+// Package ledger records the answer to each trigger of a run and its delay, in one byte per request.
 package ledger
 
 import (
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Answer is what a service learned about its trigger.
@@ -23,6 +26,22 @@ func (answer Answer) String() string {
 	return [...]string{"unanswered", "accepted", "overloaded", "storage_full", "unavailable"}[answer]
 }
 
+// entry has an Answer in its low answerBits, and above them the index in delayBounds of its delay.
+type entry uint8
+
+const answerBits = 3
+
+func (e entry) getAnswer() Answer { return Answer(e % (1 << answerBits)) }
+
+// delayBounds rises from 32 ms to 33 s in steps of 26%. The last bound exceeds the length of any run.
+var delayBounds = func() (bounds [1 << (8 - answerBits)]time.Duration) {
+	for index := range bounds {
+		bounds[index] = time.Duration(32*math.Exp2(float64(index)/3)) * time.Millisecond
+	}
+	bounds[len(bounds)-1] = math.MaxInt64 / 2
+	return bounds
+}()
+
 // Key identifies one source of one triggered request.
 type Key uint64
 
@@ -40,31 +59,41 @@ func (key Key) getRequestIndex() int { return int(key % (1 << requestIndexBits))
 // Ledger is safe for concurrent use.
 type Ledger struct {
 	requestCount int
-	firstSources []atomic.Uint32 // Four answers in each.
+	firstSources []atomic.Uint32 // Four entries in each.
 	mutex        sync.RWMutex
-	otherSources map[Key]Answer
+	otherSources map[Key]entry
 }
 
 // New returns a ledger for the request indexes below requestCount.
 func New(requestCount int) *Ledger {
-	return &Ledger{requestCount: requestCount, firstSources: make([]atomic.Uint32, requestCount/4+1), otherSources: map[Key]Answer{}}
+	return &Ledger{requestCount: requestCount, firstSources: make([]atomic.Uint32, requestCount/4+1), otherSources: map[Key]entry{}}
 }
 
-// RecordAnswer must not be called with two different answers for one key.
-func (l *Ledger) RecordAnswer(key Key, answer Answer) {
+// RecordAnswer must be called at most once for each key. delay starts at the scheduled time of the trigger.
+func (l *Ledger) RecordAnswer(key Key, answer Answer, delay time.Duration) {
+	boundIndex, _ := slices.BinarySearch(delayBounds[:], delay)
+	l.setEntry(key, entry(boundIndex<<answerBits)|entry(answer))
+}
+
+func (l *Ledger) setEntry(key Key, value entry) {
 	if key.isFirstSource() {
-		l.firstSources[key/4].Or(uint32(answer) << (key % 4 * 8))
+		l.firstSources[key/4].Or(uint32(value) << (key % 4 * 8))
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.otherSources[key] = answer
+	l.otherSources[key] = value
 }
 
 // GetAnswer returns the recorded answer, or Unanswered.
-func (l *Ledger) GetAnswer(key Key) Answer {
+func (l *Ledger) GetAnswer(key Key) Answer { return l.getEntry(key).getAnswer() }
+
+// GetDelay returns an upper bound of the delay of a recorded answer.
+func (l *Ledger) GetDelay(key Key) time.Duration { return delayBounds[l.getEntry(key)>>answerBits] }
+
+func (l *Ledger) getEntry(key Key) entry {
 	if key.isFirstSource() {
-		return Answer(l.firstSources[key/4].Load() >> (key % 4 * 8))
+		return entry(l.firstSources[key/4].Load() >> (key % 4 * 8))
 	}
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -10,9 +11,9 @@ func TestMergeEncodedAddsTheAnswersOfAnotherLedger(t *testing.T) {
 	expected := map[Key]Answer{NewKey(0, 0): Accepted, NewKey(999, 0): Unavailable, NewKey(5, 2): StorageFull, NewKey(7, 1): Accepted}
 	remote, local := New(1000), New(1000)
 	for key, answer := range expected {
-		remote.RecordAnswer(key, answer)
+		remote.RecordAnswer(key, answer, time.Second)
 	}
-	local.RecordAnswer(NewKey(1, 0), Overloaded)
+	local.RecordAnswer(NewKey(1, 0), Overloaded, 0)
 	expected[NewKey(1, 0)], expected[NewKey(5, 0)] = Overloaded, Unanswered
 	for range 2 {
 		require.NoError(t, local.MergeEncoded(remote.Encode()))
@@ -21,6 +22,7 @@ func TestMergeEncodedAddsTheAnswersOfAnotherLedger(t *testing.T) {
 	for key, answer := range expected {
 		require.Equal(t, answer, local.GetAnswer(key), "key %x", key)
 	}
+	require.Equal(t, 1024*time.Millisecond, local.GetDelay(NewKey(7, 1)))
 	require.ErrorContains(t, New(999).MergeEncoded(remote.Encode()), "request index 999")
 	require.ErrorContains(t, local.MergeEncoded(remote.Encode()[1:]), "decompress")
 }

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"bytes"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -13,24 +14,41 @@ import (
 )
 
 const (
-	resultVersion  = 1
+	resultVersion  = 2
 	maxResultBytes = 256 << 20
 )
 
-// MergeResultFiles merges one or more results of a run. The merged run is invalid unless every machine is present.
+// MergeResultFiles merges one or more files that Result.WriteFile wrote.
 func MergeResultFiles(paths []string) (*Result, error) {
-	var merged *Result
+	var merger Merger
 	for _, path := range paths {
-		result, err := readResult(path)
+		content, err := os.ReadFile(path)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("read result: %w", err)
 		}
-		if merged == nil {
-			merged = result
-		} else if err := merged.merge(result); err != nil {
+		if err := merger.AddResult(bytes.NewReader(content)); err != nil {
 			return nil, fmt.Errorf("merge %s: %w", path, err)
 		}
 	}
+	return merger.Finish(), nil
+}
+
+// Merger merges the results of the machines of a run.
+type Merger struct{ merged *Result }
+
+// AddResult adds the output of Result.Encode.
+func (m *Merger) AddResult(encoded io.Reader) error {
+	result, err := decodeResult(encoded)
+	if err == nil && m.merged != nil {
+		return m.merged.merge(result)
+	}
+	m.merged = result
+	return err
+}
+
+// Finish follows at least one AddResult, and no failed one. The run is invalid unless every machine is present.
+func (m *Merger) Finish() *Result {
+	merged := m.merged
 	if count := len(merged.MachineIndexes); count < merged.Run.MachineCount {
 		firstMissing := 0
 		for slices.Contains(merged.MachineIndexes, firstMissing) {
@@ -39,13 +57,13 @@ func MergeResultFiles(paths []string) (*Result, error) {
 		merged.Errors = append(merged.Errors, fmt.Sprintf("only %d of %d machines have a result; the first missing is machine %d",
 			count, merged.Run.MachineCount, firstMissing))
 	}
-	return merged, nil
+	return merged
 }
 
 // merge adds the result of other machines of the same run.
 func (r *Result) merge(other *Result) error {
-	if !reflect.DeepEqual(r.Run, other.Run) {
-		return errors.New("the scenario, start time, machine count or declared faults differ from those of the first result")
+	if !reflect.DeepEqual(r.Run, other.Run) || len(r.Leaders) != len(other.Leaders) {
+		return errors.New("the scenario, start time, machine count, shard count or declared faults differ from those of the first result")
 	}
 	for _, index := range other.MachineIndexes {
 		if slices.Contains(r.MachineIndexes, index) {
@@ -74,29 +92,20 @@ func (r *Result) mergeFault(added Fault) {
 	fault.Nodes, fault.StartS, fault.EndS = append(fault.Nodes, added.Nodes...), min(fault.StartS, added.StartS), max(fault.EndS, added.EndS)
 }
 
-// WriteFile writes the result as gzip-compressed JSON.
+// WriteFile writes the output of Encode.
 func (r *Result) WriteFile(path string) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return fmt.Errorf("write result: %w", err)
 	}
-	r.Version = resultVersion
-	compressor := gzip.NewWriter(file)
-	return errors.Join(json.NewEncoder(compressor).Encode(r), compressor.Close(), file.Close())
+	return errors.Join(r.Encode(file), file.Close())
 }
 
-// readResult reads a file that Result.WriteFile wrote.
-func readResult(path string) (*Result, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, fmt.Errorf("read result: %w", err)
-	}
-	defer file.Close()
-	result, err := decodeResult(file)
-	if err != nil {
-		return nil, fmt.Errorf("read result %s: %w", path, err)
-	}
-	return result, nil
+// Encode writes the result as gzip-compressed JSON.
+func (r *Result) Encode(output io.Writer) error {
+	r.Version = resultVersion
+	compressor := gzip.NewWriter(output)
+	return errors.Join(json.NewEncoder(compressor).Encode(r), compressor.Close())
 }
 
 func decodeResult(compressed io.Reader) (*Result, error) {
@@ -119,8 +128,11 @@ func decodeResult(compressed io.Reader) (*Result, error) {
 	if actual == nil || len(actual.Seconds) != countSeconds(&result.Run.Scenario) {
 		return nil, errors.New("the time series does not match the length of the scenario")
 	}
-	expected := NewOutcomes(&result.Run.Scenario, result.Run.ExternalFaults)
-	if len(actual.Windows) != len(expected.Windows) ||
+	if fleet := result.Run.Scenario.Fleet; fleet.Services < 1 || fleet.Services > fleet.Hosts || !actual.HostLags.hasLength(fleet.Hosts) || result.Run.MachineCount < 1 {
+		return nil, errors.New("the hosts do not match the scenario")
+	}
+	expected := NewOutcomes(&result.Run.Scenario, result.Run.ExternalFaults, len(result.Leaders))
+	if len(actual.Windows) != len(expected.Windows) || len(actual.Shards) != len(expected.Shards) ||
 		!maps.EqualFunc(expected.Triggers, actual.Triggers, func(_, trigger *TriggerOutcomes) bool { return trigger != nil }) {
 		return nil, errors.New("the outcomes do not match the scenario")
 	}

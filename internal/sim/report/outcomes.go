@@ -80,13 +80,17 @@ type Outcomes struct {
 	// Windows are the periods between changes of the offered rate, and the periods after faults. They may overlap.
 	Windows []PeriodOutcomes `json:"windows"`
 	// Seconds has one element for each second from time 0 to the end of the drain.
-	Seconds []PeriodOutcomes `json:"seconds"`
+	Seconds  []PeriodOutcomes `json:"seconds"`
+	Shards   []ShardOutcomes  `json:"shards"`
+	HostLags HostLags         `json:"host_lags"`
 	Reasons
 }
 
 // NewOutcomes returns empty outcomes. externalFaults are the faults that the scenario does not list.
-func NewOutcomes(s *scenario.Scenario, externalFaults []Fault) *Outcomes {
-	outcomes := &Outcomes{Triggers: map[string]*TriggerOutcomes{}, Reasons: newReasons()}
+func NewOutcomes(s *scenario.Scenario, externalFaults []Fault, shardCount int) *Outcomes {
+	outcomes := &Outcomes{
+		Triggers: map[string]*TriggerOutcomes{}, Reasons: newReasons(), Shards: make([]ShardOutcomes, shardCount), HostLags: newHostLags(s.Fleet.Hosts),
+	}
 	for _, name := range s.GetTriggerNames() {
 		outcomes.Triggers[name] = &TriggerOutcomes{}
 	}
@@ -159,6 +163,13 @@ func (o *Outcomes) Merge(other *Outcomes) {
 	}
 	mergePeriods(o.Windows, other.Windows)
 	mergePeriods(o.Seconds, other.Seconds)
+	for index := range other.Shards {
+		shard, added := &o.Shards[index], &other.Shards[index]
+		shard.Merge(&added.Counts)
+		shard.AcceptanceLatency.Merge(&added.AcceptanceLatency)
+		shard.PinLatency.Merge(&added.PinLatency)
+	}
+	o.HostLags.merge(&other.HostLags)
 	o.mergeReasons(&other.Reasons)
 }
 

@@ -31,6 +31,8 @@ type Report struct {
 	Faults  []Fault        `json:"faults"`
 	Windows []PeriodReport `json:"windows"`
 	Seconds []PeriodReport `json:"seconds"`
+	Shards  []ShardReport  `json:"shards"`
+	Hosts   []HostReport   `json:"hosts"`
 	Soak    *soak.Analysis `json:"soak,omitempty"`
 }
 
@@ -41,6 +43,9 @@ type Goodput struct {
 	TracesPerS    float64 `json:"traces_per_s"`
 	HostPinsPerS  float64 `json:"host_pins_per_s"`
 	MegabytesPerS float64 `json:"megabytes_per_s"`
+	// CoordinatorMicrosPerTrace is the coordinators' CPU time per complete trace, or 0 with none.
+	CoordinatorMicrosPerTrace float64     `json:"coordinator_us_per_trace"`
+	PinLatencyMS              Percentiles `json:"pin_latency_ms"`
 }
 
 // TriggerReport describes the requests of one trigger name.
@@ -70,6 +75,7 @@ func (r *Result) BuildReport() *Report {
 		Reasons:  outcomes.Reasons,
 		Faults:   append(append([]Fault{}, r.Faults...), r.Run.ExternalFaults...),
 		Windows:  buildPeriodReports(outcomes.Windows), Seconds: buildPeriodReports(outcomes.Seconds), Soak: r.Soak,
+		Shards: buildShardReports(outcomes.Shards, r.Leaders), Hosts: outcomes.HostLags.buildReports(s, r.Run.MachineCount),
 	}
 	report.Valid = len(report.InvalidReasons) == 0
 	slices.SortStableFunc(report.Faults, func(a, b Fault) int { return cmp.Compare(a.StartS, b.StartS) })
@@ -91,6 +97,10 @@ func (r *Result) BuildReport() *Report {
 			report.Goodput = Goodput{
 				Interval: peak, OfferedPerS: float64(window.Offered) / lengthS, TracesPerS: float64(window.Complete) / lengthS,
 				HostPinsPerS: float64(window.HostPins) / lengthS, MegabytesPerS: float64(window.SpanBytes) / 1e6 / lengthS,
+				PinLatencyMS: window.PinLatencyMS,
+			}
+			if window.Complete > 0 {
+				report.Goodput.CoordinatorMicrosPerTrace = 1e6 * r.Resources.PeakCores.Coordinators / report.Goodput.TracesPerS
 			}
 		}
 	}

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 )
 
@@ -22,7 +24,7 @@ func newFleetResult(t testing.TB, machineIndex int) *Result {
 	if err != nil {
 		t.Fatal(err)
 	}
-	result := &Result{Run: RunIdentity{Scenario: *s, MachineCount: 2}, MachineIndexes: []int{machineIndex}, Outcomes: NewOutcomes(s, nil)}
+	result := &Result{Run: RunIdentity{Scenario: *s, MachineCount: 2}, MachineIndexes: []int{machineIndex}, Outcomes: NewOutcomes(s, nil, 1), Leaders: []string{"c0"}}
 	random := rand.New(rand.NewPCG(1, uint64(machineIndex)))
 	for _, periods := range [][]PeriodOutcomes{result.Outcomes.Windows, result.Outcomes.Seconds} {
 		for index := range periods {
@@ -49,6 +51,10 @@ func writeResults(t *testing.T, results ...*Result) (paths []string) {
 func TestSmallResultFilesMergeIntoOneReport(t *testing.T) {
 	first, second := newFleetResult(t, 0), newFleetResult(t, 1)
 	second.Outcomes.Violations.AddRequest("lost_trigger", func() Sample { return Sample{TraceID: [16]byte{1}} })
+	first.Resources.PeakCores.Coordinators = 1.2 / 85
+	first.Outcomes.HostLags.AddSample(7, 3*time.Second, 100*time.Millisecond)
+	second.Outcomes.HostLags.AddSample(7, 9*time.Second, 300*time.Millisecond)
+	second.Outcomes.Shards[0].PinLatency.AddSample(InfiniteLatency)
 	paths := writeResults(t, first, second)
 	if info, err := os.Stat(paths[0]); err != nil || info.Size() > 50000 {
 		t.Fatalf("expected a result of at most 50 KB, actual %+v, error %v", info, err)
@@ -58,8 +64,12 @@ func TestSmallResultFilesMergeIntoOneReport(t *testing.T) {
 		t.Fatal(err)
 	}
 	actual := merged.BuildReport()
-	if expected := (Goodput{Interval: Interval{35, 120}, OfferedPerS: 1200.0 / 85, TracesPerS: 1200.0 / 85}); actual.Goodput != expected {
-		t.Errorf("expected %+v, actual %+v", expected, actual.Goodput)
+	var summary strings.Builder
+	actual.PrintSummary(&summary)
+	for _, expected := range []string{
+		"goodput from 35 s to 120 s: 14 traces/s of 14 offered", " 1000 µs/trace", "(index 7, library): 200\n", "(index 7, library) at 9 s: 300\n", "0 (c0): +Inf\n",
+	} {
+		require.Contains(t, summary.String(), expected)
 	}
 	if latency := actual.Seconds[9].PinLatencyMS; latency.SampleCount != 1200 || math.Abs(*latency.P50-50) > 5 {
 		t.Errorf("expected 1200 samples with a median near 50 ms, actual %d and %v", latency.SampleCount, *latency.P50)
@@ -104,8 +114,8 @@ func TestPercentileIsInfiniteOnlyPastItsRank(t *testing.T) {
 }
 
 func FuzzDecodeResult(f *testing.F) {
-	f.Add([]byte(`{"version": 1, "run": {"scenario": {"DurationS": 1}}, "outcomes": {"windows": [{}], "seconds": [{"pin_latency": {"sketch": "BAI="}}]}}`))
-	f.Add([]byte(`{"version": 1, "run": {"scenario": {"DurationS": 1e15}}, "outcomes": {}}`))
+	f.Add([]byte(`{"version": 2, "run": {"scenario": {"DurationS": 1}}, "outcomes": {"windows": [{}], "seconds": [{"pin_latency": {"sketch": "BAI="}}]}}`))
+	f.Add([]byte(`{"version": 2, "run": {"scenario": {"DurationS": 1e15}}, "outcomes": {}}`))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		var compressed bytes.Buffer
 		compressor, _ := gzip.NewWriterLevel(&compressed, gzip.NoCompression)

@@ -147,15 +147,17 @@ type RunIdentity struct {
 
 // Result holds the measurements of some machines of a run.
 type Result struct {
-	Version        int            `json:"version"`
-	Run            RunIdentity    `json:"run"`
-	MachineIndexes []int          `json:"machine_indexes"`
-	Deployment     Deployment     `json:"deployment"`
-	Traffic        Traffic        `json:"traffic"`
-	Resources      Resources      `json:"resources"`
-	Faults         []Fault        `json:"faults"`
-	Outcomes       *Outcomes      `json:"outcomes"`
-	Soak           *soak.Analysis `json:"soak,omitempty"`
+	Version        int         `json:"version"`
+	Run            RunIdentity `json:"run"`
+	MachineIndexes []int       `json:"machine_indexes"`
+	Deployment     Deployment  `json:"deployment"`
+	// Leaders names the leader of each shard at the start of the run.
+	Leaders   []string       `json:"leaders"`
+	Traffic   Traffic        `json:"traffic"`
+	Resources Resources      `json:"resources"`
+	Faults    []Fault        `json:"faults"`
+	Outcomes  *Outcomes      `json:"outcomes"`
+	Soak      *soak.Analysis `json:"soak,omitempty"`
 	// Errors make the run invalid, such as a fault that could not be injected.
 	Errors []string `json:"errors"`
 }

@@ -10,7 +10,7 @@ import (
 	"text/tabwriter"
 )
 
-// PrintSummary writes the main figures as text, with the verdict last.
+// PrintSummary writes the main figures as text, with the verdict and the key figures in the last line.
 func (r *Report) PrintSummary(output io.Writer) {
 	fmt.Fprintf(output, "%s, seed %d: %d agents, %d coordinators (%s), %d shards with %d replicas, %d cores\n",
 		r.ScenarioName, r.Seed, r.AgentCount, r.CoordinatorCount, r.CoordinatorStorage, r.ShardCount, r.ReplicaCount, r.CoreCount)
@@ -18,6 +18,7 @@ func (r *Report) PrintSummary(output io.Writer) {
 		printFindings(output, field.label, *field.findings)
 	}
 	r.printTable(output)
+	r.printLags(output)
 	fmt.Fprintf(output, "CPU s (cores at peak): agents %.1f (%.2f), coordinators %.1f (%.2f), generator %.1f (%.2f)\n",
 		r.CPUSeconds.Agents, r.PeakCores.Agents, r.CPUSeconds.Coordinators, r.PeakCores.Coordinators, r.CPUSeconds.Generator, r.PeakCores.Generator)
 	fmt.Fprintf(output, "peak RSS: agent %d MB, coordinator %d MB; min history %.1f s; pins at end %d; broadcast %.2f%%\n",
@@ -28,12 +29,22 @@ func (r *Report) PrintSummary(output io.Writer) {
 	if r.MachineCount > 1 && len(r.Traffic.LateMachines) > 0 {
 		fmt.Fprintln(output, "late machines:", r.Traffic.LateMachines)
 	}
-	fmt.Fprintf(output, "goodput from %g s to %g s: %.0f traces/s of %.0f offered, %.0f host pins/s, %.1f MB/s\n",
-		r.Goodput.StartS, r.Goodput.EndS, r.Goodput.TracesPerS, r.Goodput.OfferedPerS, r.Goodput.HostPinsPerS, r.Goodput.MegabytesPerS)
+	fmt.Fprintf(output, "goodput from %g s to %g s: %.0f traces/s of %.0f offered, %.0f host pins/s, %.1f MB/s, %.0f µs of coordinator CPU per trace\n",
+		r.Goodput.StartS, r.Goodput.EndS, r.Goodput.TracesPerS, r.Goodput.OfferedPerS, r.Goodput.HostPinsPerS, r.Goodput.MegabytesPerS, r.Goodput.CoordinatorMicrosPerTrace)
 	if r.Soak != nil {
 		r.Soak.PrintTrends(output)
 	}
-	fmt.Fprintf(output, "valid: %t, violations: %d\n", r.Valid, r.ViolationCount)
+	r.printKeyFigures(output)
+}
+
+func (r *Report) printKeyFigures(output io.Writer) {
+	fmt.Fprintf(output, "valid: %t, violations: %d; complete:", r.Valid, r.ViolationCount)
+	for _, name := range slices.Sorted(maps.Keys(r.Triggers)) {
+		fmt.Fprintf(output, " %q %s", name, formatShare(r.Triggers[name].Complete, r.Triggers[name].Offered))
+	}
+	fmt.Fprintf(output, "; peak: %.0f traces/s, pin p99 %s ms, %.0f µs/trace; cores: agents %.2f, coordinators %.2f, generator %.2f; coordinator RSS %d MB\n",
+		r.Goodput.TracesPerS, formatLatency(r.Goodput.PinLatencyMS.P99), r.Goodput.CoordinatorMicrosPerTrace,
+		r.PeakCores.Agents, r.PeakCores.Coordinators, r.PeakCores.Generator, r.CoordinatorPeakRSSBytes/1e6)
 }
 
 func (r *Report) printTable(output io.Writer) {

@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -47,7 +46,7 @@ func newCoordinatorAPI(urls []string, token string, firstIndex int) *coordinator
 // locateReplicas must precede all reads of traces. addresses are the coordinators' cluster addresses. If their order is
 // not that of urls, reads are only slower.
 func (api *coordinatorAPI) locateReplicas(status client.ClusterStatus, addresses []string) {
-	api.replicaIndexes = make([][]int, max(1, len(status.Shards)))
+	api.replicaIndexes = make([][]int, len(status.Shards))
 	for _, coordinator := range status.Coordinators {
 		index := slices.Index(addresses, coordinator.Address)
 		for shard := range status.Shards {
@@ -113,16 +112,10 @@ func (api *coordinatorAPI) getStatus(ctx context.Context) (status client.Cluster
 func (api *coordinatorAPI) download(ctx context.Context, url string, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return api.sendRequest(ctx, http.MethodGet, url, nil)
-}
-
-// sendRequest sends the token and jsonBody, which may be empty, and returns the body of a response with status 200.
-func (api *coordinatorAPI) sendRequest(ctx context.Context, method, url string, jsonBody []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(jsonBody))
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Content-Type", "application/json")
 	if api.token != "" {
 		request.Header.Set("Authorization", "Bearer "+api.token)
 	}
@@ -132,7 +125,7 @@ func (api *coordinatorAPI) sendRequest(ctx context.Context, method, url string, 
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s %s: status %d", method, url, response.StatusCode)
+		return nil, fmt.Errorf("GET %s: status %d", url, response.StatusCode)
 	}
 	return io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
 }

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -82,24 +83,34 @@ func (r *run) startCluster(ctx context.Context) (*localcluster.Cluster, error) {
 	return localcluster.Start(ctx, options)
 }
 
-func (r *run) connectAPI() (*coordinatorAPI, error) {
-	urls, token := slices.Clone(r.options.APIURLs), r.cluster.AdminToken
+// readToken returns an empty token without --token-file.
+func (r *run) readToken() (token string, err error) {
+	if r.options.TokenFile != "" {
+		if token, err = httpapi.ReadToken(r.options.TokenFile); err != nil {
+			return "", fmt.Errorf("read --token-file: %w", err)
+		}
+	}
+	return token, nil
+}
+
+func (r *run) connectAPI(token string) *coordinatorAPI {
+	urls := slices.Clone(r.options.APIURLs)
 	for _, node := range r.cluster.Coordinators {
 		urls = append(urls, node.APIURL)
 	}
-	if r.options.TokenFile != "" {
-		var err error
-		if token, err = httpapi.ReadToken(r.options.TokenFile); err != nil {
-			return nil, fmt.Errorf("read --token-file: %w", err)
-		}
-	}
-	return newCoordinatorAPI(urls, token, r.options.Machine.Index), nil
+	return newCoordinatorAPI(urls, token, r.options.Machine.Index)
 }
 
 func (r *run) readTopology(ctx context.Context) error {
 	status, err := r.api.getStatus(ctx)
 	if err != nil {
 		return fmt.Errorf("read the cluster status: %w", err)
+	}
+	if len(status.Shards) == 0 {
+		return errors.New("the cluster has no shard: run \"retrace admin init\" first")
+	}
+	for _, shard := range status.Shards {
+		r.result.Leaders = append(r.result.Leaders, shard.Leader)
 	}
 	addresses := slices.Clone(r.options.CoordinatorAddresses)
 	for _, node := range r.cluster.Coordinators {
@@ -155,7 +166,7 @@ func (r *run) reportCrashes() {
 			if len(r.result.Errors) == 0 {
 				r.progress.printLine("the log of %s ends with:\n%s", node.Name, node.ReadLogTail())
 			}
-			r.result.Errors = append(r.result.Errors, node.Name+" exited unexpectedly")
+			r.addError("%s exited unexpectedly", node.Name)
 		}
 	}
 }

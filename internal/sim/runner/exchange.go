@@ -1,156 +1,177 @@
 package runner
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"crypto/subtle"
+	"crypto/sha256"
+	"encoding/gob"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"net"
-	"net/http"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/network/httpapi"
-	"github.com/dalmora-pay/retrace/internal/network/transport"
-	"github.com/dalmora-pay/retrace/internal/sim/checker"
-	"github.com/dalmora-pay/retrace/internal/sim/ledger"
+	"github.com/dalmora-pay/retrace/internal/sim/exchange"
+	"github.com/dalmora-pay/retrace/internal/sim/hostlog"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
-	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
+// The values that the machines of a run exchange, in the order of their use. Only machine 0 writes start and union.
 const (
-	// gatherTimeout is how long after the first machine's answers the exchange continues without a missing machine.
-	gatherTimeout   = 20 * time.Second
-	exchangeTimeout = 2 * gatherTimeout
+	valueReady   = "readiness"
+	valueStart   = "start"
+	valueHostLog = "host-log"
+	valueAnswers = "answers"
+	valueUnion   = "union"
+	valueResult  = "result"
 )
 
-// triggerAnswers is what some machines learned about their triggers and faults. After the drain each machine sends its own to
-// machine 0 and receives the union, so that any machine can check any request.
+// The time from machine 0's choice of a start time until that time.
+const (
+	sharedStartDelay     = time.Second
+	startDelayPerMachine = 3 * time.Millisecond
+)
+
+// triggerAnswers is what some machines learned about their triggers and faults. After the drain each machine receives
+// the union, so that any machine can check any request.
 type triggerAnswers struct {
-	MachineIndexes []int                   `json:"machine_indexes"`
-	Lateness       report.Lateness         `json:"lateness"`
-	Faults         []report.Fault          `json:"faults"`
-	Losses         []checker.FirstReadLoss `json:"losses"`
-	Ledger         []byte                  `json:"ledger"`
+	Lateness    report.Lateness
+	Faults      []report.Fault
+	Ledger      []byte
+	LostIndexes []int // Of the machines that the union lacks.
 }
 
-// getExchangePath keeps a machine of another run out of the exchange.
-func getExchangePath(startUnixS int64) string { return fmt.Sprintf("/runs/%d/answers", startUnixS) }
-
-// exchangeHandler is machine 0's side of the exchange.
-type exchangeHandler struct {
-	machineCount int
-	token        string
-	gathering    context.Context // Ends once all machines have sent their answers, or one has waited for gatherTimeout.
-	endGathering func()
-	getUnion     func() triggerAnswers
-
-	mutex   sync.Mutex
-	union   triggerAnswers // Without Ledger.
-	answers *ledger.Ledger
+// startDecision lets no machine start unless all are ready.
+type startDecision struct {
+	Start       time.Time
+	LostIndexes []int
 }
 
-func newExchangeHandler(ctx context.Context, machineCount, requestCount int, token string) *exchangeHandler {
-	h := &exchangeHandler{machineCount: machineCount, token: token, answers: ledger.New(requestCount)}
-	h.gathering, h.endGathering = context.WithCancel(ctx)
-	h.getUnion = sync.OnceValue(func() triggerAnswers {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		union := h.union
-		union.Ledger = h.answers.Encode()
-		return union
-	})
-	return h
-}
-
-func (h *exchangeHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if h.token != "" && subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+h.token)) == 0 {
-		http.Error(writer, "the bearer token differs from that of machine 0", http.StatusUnauthorized)
-		return
-	}
-	var added triggerAnswers
-	if !httpapi.ReadJSON(writer, request, maxBodyBytes, &added) {
-		return
-	}
-	if err := h.addAnswers(added); err != nil {
-		http.Error(writer, err.Error(), http.StatusBadRequest)
-		return
-	}
-	wait.Sleep(h.gathering, gatherTimeout)
-	h.endGathering()
-	httpapi.WriteJSON(writer, http.StatusOK, h.getUnion())
-}
-
-// addAnswers ignores a repeated request.
-func (h *exchangeHandler) addAnswers(added triggerAnswers) error {
-	if indexes := added.MachineIndexes; len(indexes) != 1 || indexes[0] < 0 || indexes[0] >= h.machineCount {
-		return fmt.Errorf("machine_indexes is %v, expected one index below %d", indexes, h.machineCount)
-	}
-	if err := h.answers.MergeEncoded(added.Ledger); err != nil {
+func (r *run) openExchange(token string) (err error) {
+	identity, err := json.Marshal([]any{r.result.Run, r.options.StartUnixS})
+	if err != nil {
 		return err
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if index := added.MachineIndexes[0]; !slices.Contains(h.union.MachineIndexes, index) {
-		h.union.Lateness.Merge(&added.Lateness)
-		h.union.Faults, h.union.Losses = append(h.union.Faults, added.Faults...), append(h.union.Losses, added.Losses...)
-		if h.union.MachineIndexes = append(h.union.MachineIndexes, index); len(h.union.MachineIndexes) == h.machineCount {
-			h.endGathering()
-		}
+	runID := fmt.Sprintf("%.8x", sha256.Sum256(identity))
+	r.exchange, err = exchange.Open(exchange.Options{Machine: r.options.Machine, Address: r.options.ExchangeAddress, RunID: runID, Token: token})
+	if err != nil {
+		return fmt.Errorf("listen on --exchange-address: %w", err)
 	}
 	return nil
 }
 
-// serveExchange listens on --exchange-address. stop waits for the responses that are being sent, unless ctx has ended.
-func (r *run) serveExchange(ctx context.Context) (stop func(), err error) {
-	listener, err := net.Listen("tcp", r.options.ExchangeAddress)
-	if err != nil {
-		return nil, fmt.Errorf("listen on --exchange-address: %w", err)
+func decodeValue(encoded []byte, value any) error {
+	return gob.NewDecoder(bytes.NewReader(encoded)).Decode(value)
+}
+
+func (r *run) writeValue(ctx context.Context, name string, value any) error {
+	var encoded bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(value); err != nil {
+		return err
 	}
-	mux := http.NewServeMux()
-	mux.Handle("POST "+getExchangePath(r.options.StartUnixS), newExchangeHandler(ctx, r.options.Machine.Count, r.workload.TriggeredCount, r.api.token))
-	server := transport.NewHTTPServer(mux, false)
-	var serving sync.WaitGroup
-	serving.Go(func() { _ = server.Serve(listener) }) // After a failure, each machine reports that its exchange failed.
-	return func() {
-		ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
-		defer cancel()
-		if server.Shutdown(ctx) != nil {
-			server.Close()
+	return r.exchange.WriteValue(ctx, name, encoded.Bytes())
+}
+
+// broadcastValue sets value on all machines to what compute sets it to on machine 0.
+func (r *run) broadcastValue(ctx context.Context, name string, value any, compute func() error) error {
+	if r.options.Machine.Index == 0 {
+		if err := compute(); err != nil {
+			return err
 		}
-		serving.Wait()
-	}, nil
+		return r.writeValue(ctx, name, value)
+	}
+	encoded, err := r.exchange.ReadValue(ctx, name, 0)
+	if err != nil {
+		return err
+	}
+	return decodeValue(encoded, value)
+}
+
+// agreeOnStart returns the start of the warmup, once every machine is ready.
+func (r *run) agreeOnStart(ctx context.Context) (time.Time, error) {
+	var decision startDecision
+	err := r.exchange.WriteValue(ctx, valueReady, nil)
+	if err == nil {
+		err = r.broadcastValue(ctx, valueStart, &decision, func() (err error) {
+			decision.LostIndexes, err = r.exchange.ReadValues(ctx, valueReady, func(int, []byte) error { return nil })
+			decision.Start = time.Now().Add(sharedStartDelay + time.Duration(r.options.Machine.Count)*startDelayPerMachine)
+			return err
+		})
+	}
+	if err == nil && len(decision.LostIndexes) > 0 {
+		err = fmt.Errorf("machines %v did not become ready", decision.LostIndexes)
+	}
+	return decision.Start, err
 }
 
 // exchangeAnswers adds the other machines' answers to the ledger, and returns the union of own and their other fields.
-func (r *run) exchangeAnswers(ctx context.Context, own triggerAnswers) (triggerAnswers, error) {
-	own.MachineIndexes, own.Ledger = []int{r.options.Machine.Index}, r.answers.Encode()
-	union, err := r.postAnswers(ctx, own)
+func (r *run) exchangeAnswers(ctx context.Context, own triggerAnswers) (union triggerAnswers, err error) {
+	own.Ledger = r.answers.Encode()
+	encodedLog, err := r.hostLog.Encode()
 	if err != nil {
 		return own, err
 	}
-	err = r.answers.MergeEncoded(union.Ledger)
-	if count := len(union.MachineIndexes); err == nil && count < r.options.Machine.Count {
-		err = fmt.Errorf("only %d of %d machines sent theirs within %v", count, r.options.Machine.Count, gatherTimeout)
+	if err := errors.Join(r.exchange.WriteValue(ctx, valueHostLog, encodedLog), r.writeValue(ctx, valueAnswers, own)); err != nil {
+		return own, err
+	}
+	if err := r.broadcastValue(ctx, valueUnion, &union, func() error { return r.combineAnswers(ctx, &union) }); err != nil {
+		return own, err
+	}
+	if err = r.answers.MergeEncoded(union.Ledger); err == nil && len(union.LostIndexes) > 0 {
+		err = fmt.Errorf("machines %v sent none", union.LostIndexes)
 	}
 	return union, err
 }
 
-func (r *run) postAnswers(ctx context.Context, own triggerAnswers) (union triggerAnswers, err error) {
-	body, err := json.Marshal(own)
-	if err != nil {
-		return union, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
-	defer cancel()
-	for {
-		response, err := r.api.sendRequest(ctx, http.MethodPost, "http://"+r.options.ExchangeAddress+getExchangePath(r.options.StartUnixS), body)
-		if err == nil {
-			err = json.Unmarshal(response, &union)
+func (r *run) combineAnswers(ctx context.Context, union *triggerAnswers) (err error) {
+	union.LostIndexes, err = r.exchange.ReadValues(ctx, valueAnswers, func(_ int, encoded []byte) error {
+		var added triggerAnswers
+		if err := decodeValue(encoded, &added); err != nil {
+			return err
 		}
-		if err == nil || !wait.Sleep(ctx, readRetryInterval) {
-			return union, err
-		}
+		union.Lateness.Merge(&added.Lateness)
+		union.Faults = append(union.Faults, added.Faults...)
+		return r.answers.MergeEncoded(added.Ledger)
+	})
+	union.Ledger = r.answers.Encode()
+	return err
+}
+
+// newHostLogReader returns a function that finds the log of a host's machine. It downloads each log once, when it is
+// first needed. A log that is not available is empty, and makes the run invalid.
+func (r *run) newHostLogReader(ctx context.Context) func(host int) *hostlog.Log {
+	readers := make([]func() *hostlog.Log, r.options.Machine.Count)
+	for index := range readers {
+		readers[index] = sync.OnceValue(func() *hostlog.Log {
+			if index == r.options.Machine.Index {
+				return r.hostLog
+			}
+			encoded, err := r.exchange.ReadValue(ctx, valueHostLog, index)
+			decoded, decodeErr := hostlog.Decode(encoded)
+			if err = cmp.Or(err, decodeErr); err != nil {
+				r.addError("read the host log of machine %d: %v", index, err)
+				return r.newHostLog()
+			}
+			return decoded
+		})
 	}
+	return func(host int) *hostlog.Log { return readers[host%len(readers)]() }
+}
+
+// gatherResults sends this machine's result to machine 0. It returns the result of the whole run there, and this
+// machine's elsewhere.
+func (r *run) gatherResults(ctx context.Context) (*report.Result, error) {
+	var encoded bytes.Buffer
+	if err := r.result.Encode(&encoded); err != nil {
+		return nil, err
+	}
+	if err := r.exchange.WriteValue(ctx, valueResult, encoded.Bytes()); err != nil || r.options.Machine.Index > 0 {
+		return &r.result, err
+	}
+	var merger report.Merger
+	if _, err := r.exchange.ReadValues(ctx, valueResult, func(_ int, value []byte) error { return merger.AddResult(bytes.NewReader(value)) }); err != nil {
+		return nil, err
+	}
+	return merger.Finish(), nil
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/sim/soak"
 )
 
-const hostSampleInterval = 3 * time.Second
+const memorySampleInterval = 3 * time.Second
 
 // measureCPU returns the CPU seconds of the whole run and the mean cores at the peak.
 func (r *run) measureCPU(ctx context.Context) (seconds, peakCores report.CPU) {
@@ -58,32 +58,6 @@ func (counter *cpuCounter) update(metrics string) {
 	}
 }
 
-// sampleHosts records history and pinned bytes from the heartbeats in the cluster status. Machine 0 does so for all hosts.
-func (r *run) sampleHosts(ctx context.Context) {
-	resources, endTime := &r.result.Resources, r.scenario.GetEndTime()
-	resources.MinHistoryS = r.scenario.WarmupS + endTime.Seconds()
-	for next := endTime % hostSampleInterval; r.options.Machine.Index == 0 && next <= endTime && r.clock.WaitUntil(ctx, next); next += hostSampleInterval {
-		if r.clock.GetTime() > next+hostSampleInterval && next < endTime {
-			continue
-		}
-		sampleContext, cancel := context.WithTimeout(ctx, 2*statusTimeout)
-		status, err := r.api.getStatus(sampleContext)
-		cancel()
-		if err != nil {
-			continue // A fault may have stopped every coordinator.
-		}
-		for _, host := range status.Hosts {
-			if !host.Connected {
-				continue
-			}
-			if host.Wrapped {
-				resources.MinHistoryS = min(resources.MinHistoryS, host.HistorySeconds)
-			}
-			resources.AgentPeakPinnedBytes = max(resources.AgentPeakPinnedBytes, int64(host.PinnedBytes))
-		}
-	}
-}
-
 // listMonitoredCoordinators returns the URLs of the external coordinators on machine 0, which accounts for all of them.
 func (r *run) listMonitoredCoordinators() []string {
 	if r.options.Machine.Index > 0 {
@@ -109,7 +83,7 @@ func (r *run) scrapeMetrics(ctx context.Context, urls []string, timeout time.Dur
 
 // sampleExternalMemory returns the highest sampled resident memory of an external coordinator.
 func (r *run) sampleExternalMemory(ctx context.Context) (peakBytes int64) {
-	for next := time.Duration(0); next < r.scenario.GetEndTime() && r.clock.WaitUntil(ctx, next); next += hostSampleInterval {
+	for next := time.Duration(0); next < r.scenario.GetEndTime() && r.clock.WaitUntil(ctx, next); next += memorySampleInterval {
 		for _, metrics := range r.scrapeMetrics(ctx, r.listMonitoredCoordinators(), pollTimeout) {
 			residentBytes, _ := soak.FindMetric(metrics, "process_resident_memory_bytes")
 			peakBytes = max(peakBytes, int64(residentBytes))

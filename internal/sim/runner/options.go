@@ -50,6 +50,7 @@ type Options struct {
 	Generator        generator.Options
 	CheckWorkerCount int
 	ProfileDirectory string
+	ResultPath       string
 
 	// The remaining fields are for a run against coordinators that are already running.
 	Machine              workload.Machine
@@ -57,7 +58,7 @@ type Options struct {
 	APIURLs              []string
 	ExchangeAddress      string
 	TokenFile            string
-	StartUnixS           int64 // The start of the warmup. With 0 it is as soon as the agents are ready.
+	StartUnixS           int64 // The start of the warmup. With 0 it is as soon as all machines are ready.
 	ClockOffset          time.Duration
 	SkipExternalFaults   bool
 	DeclaredFaults       []string
@@ -99,8 +100,10 @@ func (o *Options) validate(s *scenario.Scenario) error {
 		return fmt.Errorf("--machine-index is %d, expected 0 to %d", o.Machine.Index, o.Machine.Count-1)
 	case !isExternal && len(o.APIURLs) > 0:
 		return errors.New("--api-urls requires --coordinator-addresses")
-	case o.Machine.Count > 1 && (!isExternal || o.StartUnixS == 0 || o.ExchangeAddress == ""):
-		return errors.New("--machine-count above 1 requires --coordinator-addresses, --exchange-address and --start-time")
+	case o.Machine.Count > 1 && (!isExternal || o.ExchangeAddress == ""):
+		return errors.New("--machine-count above 1 requires --coordinator-addresses and --exchange-address")
+	case o.ClockOffset != 0 && o.StartUnixS == 0:
+		return errors.New("--clock-offset requires --start-time")
 	case isExternal && slices.ContainsFunc(s.Faults, fault.NeedsLocalCoordinators):
 		return errors.New("partitions and coordinator faults cannot be injected with --coordinator-addresses: pass --skip-external-faults, " +
 			"inject them from outside, and describe each with --declare-fault")

@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,8 +19,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/sim/checker"
 	"github.com/dalmora-pay/retrace/internal/sim/clock"
+	"github.com/dalmora-pay/retrace/internal/sim/exchange"
 	"github.com/dalmora-pay/retrace/internal/sim/fault"
 	"github.com/dalmora-pay/retrace/internal/sim/generator"
+	"github.com/dalmora-pay/retrace/internal/sim/hostlog"
 	"github.com/dalmora-pay/retrace/internal/sim/ledger"
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
@@ -36,27 +39,40 @@ const (
 )
 
 type run struct {
-	options  Options
-	progress progressWriter
-	logger   *slog.Logger
-	scenario *scenario.Scenario
-	workload *workload.Workload
-	hosts    []int // This machine's host indexes, in the order of cluster.Agents.
-	answers  *ledger.Ledger
-	result   report.Result
+	options     Options
+	progress    progressWriter
+	logger      *slog.Logger
+	scenario    *scenario.Scenario
+	workload    *workload.Workload
+	hosts       []int // This machine's host indexes, in the order of cluster.Agents.
+	answers     *ledger.Ledger
+	hostLog     *hostlog.Log
+	result      report.Result
+	errorsMutex sync.Mutex // Guards result.Errors.
 
 	dataDirectory string
 	cluster       *localcluster.Cluster
 	api           *coordinatorAPI
 	clock         *clock.Clock
+	exchange      *exchange.Exchange // Nil in a run on one machine.
 }
 
-// Run returns the result of this machine. An invalid run or a violation is not an error.
+// Run returns the result of this machine, or on machine 0 that of all machines. An invalid run or a violation is not an error.
 func Run(ctx context.Context, options Options, progress io.Writer, logger *slog.Logger) (*report.Result, error) {
 	r := &run{options: options, progress: newProgressWriter(progress), logger: logger}
 	err := r.loadScenario()
 	if err != nil {
 		return nil, err
+	}
+	token, err := r.readToken()
+	if err != nil {
+		return nil, err
+	}
+	if options.Machine.Count > 1 {
+		if err := r.openExchange(token); err != nil {
+			return nil, err
+		}
+		defer r.exchange.Close()
 	}
 	if r.dataDirectory, err = createDataDirectory(options.DataDirectory); err != nil {
 		return nil, err
@@ -68,9 +84,7 @@ func Run(ctx context.Context, options Options, progress io.Writer, logger *slog.
 		return nil, err
 	}
 	defer r.cluster.Close()
-	if r.api, err = r.connectAPI(); err != nil {
-		return nil, err
-	}
+	r.api = r.connectAPI(cmp.Or(token, r.cluster.AdminToken))
 	defer r.api.close()
 	if err := r.readTopology(ctx); err != nil {
 		return nil, err
@@ -81,17 +95,29 @@ func Run(ctx context.Context, options Options, progress io.Writer, logger *slog.
 	if err := r.declareExternalDestination(ctx); err != nil {
 		return nil, err
 	}
-	if options.Machine.Count > 1 && options.Machine.Index == 0 {
-		stopExchange, err := r.serveExchange(ctx)
-		if err != nil {
-			return nil, err
-		}
-		defer stopExchange()
-	}
 	if err := r.runScenario(ctx); err != nil {
 		return nil, err
 	}
+	if options.ResultPath != "" {
+		if err := r.result.WriteFile(options.ResultPath); err != nil {
+			return nil, err
+		}
+	}
+	if r.exchange != nil {
+		return r.gatherResults(ctx)
+	}
 	return &r.result, nil
+}
+
+// addError makes the run invalid.
+func (r *run) addError(format string, arguments ...any) {
+	r.errorsMutex.Lock()
+	defer r.errorsMutex.Unlock()
+	r.result.Errors = append(r.result.Errors, fmt.Sprintf(format, arguments...))
+}
+
+func (r *run) newHostLog() *hostlog.Log {
+	return hostlog.New(scenario.ToDuration(-r.scenario.WarmupS), r.options.Generator.Tick)
 }
 
 func (r *run) loadScenario() (err error) {
@@ -109,7 +135,7 @@ func (r *run) loadScenario() (err error) {
 	}
 	machine := r.options.Machine
 	r.workload = workload.New(r.scenario)
-	r.hosts, r.answers = machine.ListHosts(r.scenario.Fleet.Hosts), ledger.New(r.workload.TriggeredCount)
+	r.hosts, r.answers, r.hostLog = machine.ListHosts(r.scenario.Fleet.Hosts), ledger.New(r.workload.TriggeredCount), r.newHostLog()
 	r.result = report.Result{Run: report.RunIdentity{Scenario: *r.scenario, MachineCount: machine.Count}, MachineIndexes: []int{machine.Index}}
 	for _, text := range r.options.DeclaredFaults {
 		declared, err := parseDeclaredFault(text, r.workload.HostNames, machine.Count)
@@ -145,21 +171,21 @@ func (r *run) runScenario(ctx context.Context) error {
 	for index, node := range r.cluster.Agents {
 		agents = append(agents, generator.Agent{Host: r.hosts[index], SocketPath: node.SocketPath, GRPCAddress: node.GRPCAddress})
 	}
-	traffic, err := generator.Connect(ctx, r.workload, agents, r.answers, r.options.Generator, r.logger)
+	traffic, err := generator.Connect(ctx, r.workload, agents, r.answers, r.hostLog, r.options.Generator, r.logger)
 	if err != nil {
 		return err
 	}
 	defer traffic.Close()
-	if err := r.startClock(); err != nil {
+	if err := r.startClock(ctx); err != nil {
 		return err
 	}
-	requestChecker := checker.New(r.workload, r.options.Machine, r.answers, r.clock)
+	requestChecker := checker.New(r.workload, r.options.Machine, r.answers, r.newHostLogReader(ctx), r.clock)
 	var waitForSoak func()
 	if r.options.SoakRetention > 0 {
 		waitForSoak = r.startSoak(ctx, requestChecker)
 	}
 	polled := r.generateTraffic(ctx, traffic, requestChecker)
-	shared := triggerAnswers{Lateness: r.result.Traffic.Triggers, Faults: r.result.Faults, Losses: polled.Losses}
+	shared := triggerAnswers{Lateness: r.result.Traffic.Triggers, Faults: r.result.Faults}
 	if waitForSoak != nil {
 		waitForSoak()
 	} else {
@@ -168,16 +194,19 @@ func (r *run) runScenario(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	polled.Losses = shared.Losses
-	requestChecker.RecordPolling(r.result.Outcomes, polled, traffic, slices.Concat(shared.Faults, r.result.Run.ExternalFaults))
+	requestChecker.RecordPolling(r.result.Outcomes, polled, slices.Concat(shared.Faults, r.result.Run.ExternalFaults))
 	r.reportCrashes()
 	return context.Cause(ctx)
 }
 
-func (r *run) startClock() error {
+func (r *run) startClock(ctx context.Context) (err error) {
 	start, warmup := time.Now().Add(startDelay), scenario.ToDuration(r.scenario.WarmupS)
 	if r.options.StartUnixS != 0 {
 		start = time.Unix(r.options.StartUnixS, 0)
+	} else if r.exchange != nil {
+		if start, err = r.agreeOnStart(ctx); err != nil {
+			return fmt.Errorf("agree on the start time: %w", err)
+		}
 	}
 	r.clock = clock.New(start.Add(warmup), r.options.ClockOffset)
 	r.result.Run.EpochUnixNano = r.clock.Epoch.UnixNano()
@@ -200,7 +229,7 @@ func (r *run) generateTraffic(ctx context.Context, traffic *generator.Generator,
 	var running sync.WaitGroup
 	running.Go(func() { r.result.Traffic = traffic.Run(ctx, r.clock) })
 	running.Go(func() { resources.CPUSeconds, resources.PeakCores = r.measureCPU(ctx) })
-	running.Go(func() { r.sampleHosts(ctx) })
+	running.Go(func() { r.sampleAgents(ctx) })
 	running.Go(func() { resources.CoordinatorPeakRSSBytes = r.sampleExternalMemory(ctx) })
 	running.Go(func() { r.injectFaults(ctx, traffic) })
 	running.Go(func() {
@@ -225,17 +254,17 @@ func (r *run) generateTraffic(ctx context.Context, traffic *generator.Generator,
 func (r *run) injectFaults(ctx context.Context, services fault.Services) {
 	var err error
 	if r.result.Faults, err = fault.Run(ctx, r.cluster, r.scenario, services, r.clock.Epoch); err != nil {
-		r.result.Errors = append(r.result.Errors, fmt.Sprintf("inject faults: %v", err))
+		r.addError("inject faults: %v", err)
 	}
 }
 
 // checkAfterDrain returns the union of shared over all machines.
 func (r *run) checkAfterDrain(ctx context.Context, requestChecker *checker.Checker, shared triggerAnswers) triggerAnswers {
 	start := time.Now()
-	if r.options.Machine.Count > 1 {
+	if r.exchange != nil {
 		var err error
 		if shared, err = r.exchangeAnswers(ctx, shared); err != nil {
-			r.result.Errors = append(r.result.Errors, fmt.Sprintf("exchange the answers to triggers: %v", err))
+			r.addError("exchange the answers to triggers: %v", err)
 		}
 	}
 	if shared.Lateness.IsInvalid() {
@@ -243,7 +272,6 @@ func (r *run) checkAfterDrain(ctx context.Context, requestChecker *checker.Check
 		requestChecker.ExtendDrain(ctx, scenario.ToDuration(shared.Lateness.MaxMS/1000))
 	}
 	r.api.resetFailures()
-	requestChecker.ShardCount = r.result.Deployment.ShardCount
 	defer r.progress.startUpdates(func() string {
 		return fmt.Sprintf("checked %d requests; the run has %d", requestChecker.GetCheckedCount(), r.workload.TriggeredCount)
 	})()
@@ -259,5 +287,5 @@ func (r *run) classifyRequests(ctx context.Context, requestChecker *checker.Chec
 	}
 	externalFaults := r.result.Run.ExternalFaults
 	r.result.Outcomes = requestChecker.CheckRequests(ctx, r.newRetryingReader(), slices.Concat(faults, externalFaults), workerCount,
-		func() *report.Outcomes { return report.NewOutcomes(r.scenario, externalFaults) })
+		func() *report.Outcomes { return report.NewOutcomes(r.scenario, externalFaults, len(r.result.Leaders)) })
 }

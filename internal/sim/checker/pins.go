@@ -1,0 +1,55 @@
+package checker
+
+import (
+	"time"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/sim/report"
+	"github.com/dalmora-pay/retrace/internal/sim/workload"
+)
+
+// hostPin is the state of one host in the latest request.
+type hostPin struct {
+	latency time.Duration
+	// isPending says that the host had written a span before the trigger, and has not been counted yet.
+	isPending bool
+}
+
+// measurePinLatency sets o.pinLatency, and adds that of each host to the outcomes. It follows a compareSpans call that
+// found no violation.
+func (w *worker) measurePinLatency(o *outcome, trace *client.Trace) {
+	visits := o.request.Visits
+	for index := range visits {
+		w.hostPins[visits[index].Host] = hostPin{latency: report.InfiniteLatency}
+	}
+	for _, host := range trace.Hosts {
+		if hostIndex, found := w.hostIndexes[host.Host]; found && !host.PinnedAt.IsZero() {
+			w.hostPins[hostIndex].latency = w.clock.ConvertTimestamp(host.PinnedAt) - o.triggerTime
+		}
+	}
+	w.markWritingHosts(o.request, o.triggerTime)
+	o.pinLatency = 0
+	for index := range visits {
+		if pin := &w.hostPins[visits[index].Host]; pin.isPending {
+			if pin.isPending, o.pinLatency = false, max(o.pinLatency, pin.latency); o.hasPinLatency() {
+				w.outcomes.HostLags.AddSample(int(visits[index].Host), o.triggerTime, pin.latency)
+			}
+		}
+	}
+}
+
+// markWritingHosts marks the hosts that had written a span by triggerTime. One that lost such a span was never pinned.
+func (w *worker) markWritingHosts(request *workload.Request, triggerTime time.Duration) {
+	for index := range request.Visits {
+		visit := &request.Visits[index]
+		pin := &w.hostPins[visit.Host]
+		if pin.isPending = pin.isPending || visit.GetSpanTime(0) <= triggerTime; w.lossTimes[index] <= triggerTime {
+			pin.latency = report.InfiniteLatency
+		}
+	}
+	for index := range request.Calls {
+		if call := &request.Calls[index]; call.HasSpan && call.End <= triggerTime {
+			w.hostPins[request.Visits[call.Caller].Host].isPending = true
+		}
+	}
+}
