@@ -117,7 +117,9 @@ func (n *Node) listAgentStatuses(ctx context.Context) []model.AgentStatus {
 
 func (n *Node) describeHosts() []model.AgentStatus {
 	agents := []model.AgentStatus{}
+	isListed := map[string]bool{}
 	for _, host := range n.hub.ListHosts() {
+		isListed[host.Name] = true
 		heartbeat := host.GetStatus()
 		leftAt, isExpired := host.GetDeparture()
 		agents = append(agents, model.AgentStatus{
@@ -127,6 +129,11 @@ func (n *Node) describeHosts() []model.AgentStatus {
 			HistorySeconds: heartbeat.SpanHistory.Seconds(), Wrapped: heartbeat.Wrapped,
 			PinCount: heartbeat.PinCount, PinnedBytes: heartbeat.PinnedBytes, PinPressure: heartbeat.PinPressure, RuleDrops: heartbeat.RuleDrops,
 		})
+	}
+	for _, record := range n.cluster.GetHosts() {
+		if record.Departure.IsArchived && !isListed[record.Name] {
+			agents = append(agents, model.AgentStatus{Host: record.Name, Services: append([]string{}, record.Services...), Left: true, Expired: true})
+		}
 	}
 	return agents
 }

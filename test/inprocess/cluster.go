@@ -210,7 +210,7 @@ func (h *Host) ExportSpan(span *tracepb.Span) {
 	require.Equal(t, http.StatusOK, response.StatusCode)
 	for _, node := range h.cluster.Nodes {
 		testutil.WaitUntil(t, "the host's service is registered", func() bool {
-			return node == nil || slices.ContainsFunc(node.Membership().GetHosts(), func(record membership.HostRecord) bool {
+			return node == nil || slices.ContainsFunc(node.Membership().GetHosts(), func(record *membership.HostRecord) bool {
 				return slices.Contains(record.Services, h.config.Host)
 			})
 		})

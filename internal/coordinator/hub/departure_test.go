@@ -20,7 +20,7 @@ func TestDepartureKeepsItsTimeUntilTheHostIsHeardAgain(t *testing.T) {
 			defer hub.Close()
 			expected := time.Now().Add(-departure.IdleTime)
 			for range 2 {
-				hub.SetRegistry([]membership.HostRecord{{HostInfo: info, Generation: 1, Departure: departure}}, nil)
+				hub.SetRegistry([]*membership.HostRecord{{HostInfo: info, Generation: 1, Departure: departure}}, nil)
 				time.Sleep(time.Second)
 			}
 			host := hub.ListHosts()[0]

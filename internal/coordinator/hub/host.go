@@ -29,6 +29,8 @@ type Host struct {
 	// Those of the newest session. They change under Hub.mutex.
 	generation     atomic.Uint64
 	attachSequence uint64
+
+	merged mergedRecord // Guarded by Hub.mutex.
 }
 
 func newHost(name string) *Host {

@@ -24,7 +24,7 @@ func TestUnregisteredHostStaysOnlyWhileConnectedOrAnnounced(t *testing.T) {
 			session.close()
 		}
 	}
-	hub.SetRegistry([]membership.HostRecord{{HostInfo: model.HostInfo{Name: "removed"}}}, func(string) bool { return true })
+	hub.SetRegistry([]*membership.HostRecord{{HostInfo: model.HostInfo{Name: "removed"}}}, func(string) bool { return true })
 	require.Len(t, hub.ListHosts(), 4)
 
 	hub.SetRegistry(nil, func(name string) bool { return slices.Contains([]string{"announced", "removed"}, name) })

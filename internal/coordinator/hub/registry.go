@@ -8,17 +8,29 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
+// mergedRecord is the registry entry that a Host last took in.
+type mergedRecord struct {
+	record       *membership.HostRecord
+	wasConnected bool
+}
+
 // SetRegistry implements membership.Fleet. A host that is not registered is removed, unless it is connected, or
 // isAnnounced holds for its name and it has not been registered yet.
-func (h *Hub) SetRegistry(records []membership.HostRecord, isAnnounced func(name string) bool) {
+func (h *Hub) SetRegistry(records []*membership.HostRecord, isAnnounced func(name string) bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	registered := make(map[model.HostKey]bool, len(records))
 	for _, record := range records {
+		if record.Departure.IsArchived {
+			continue
+		}
 		host := h.getOrAddHostLocked(record.Name)
 		registered[host.Key] = true
-		host.mergeInfo(record.HostInfo, !host.IsConnected())
-		host.setDeparture(&record)
+		if merged := (mergedRecord{record, host.IsConnected()}); merged != host.merged {
+			host.merged = merged
+			host.mergeInfo(record.HostInfo, !merged.wasConnected)
+			host.setDeparture(record)
+		}
 	}
 	for key, host := range h.hosts {
 		switch {

@@ -22,13 +22,17 @@ import (
 const (
 	pollInterval    = 250 * time.Millisecond
 	persistInterval = 500 * time.Millisecond
+	// Until one host in hostsPerDeltaHost has changed, only a delta is written, to the state file's path with deltaSuffix.
+	hostsPerDeltaHost = 32
+	deltaSuffix       = ".delta"
 )
 
 // stateCache is the newest cluster state that this node has seen.
 type stateCache struct {
 	path        string
 	fileMutex   sync.Mutex
-	fileVersion uint64
+	baseVersion uint64 // Of the state file.
+	fileVersion uint64 // Of the state file with its delta.
 	current     atomic.Pointer[cacheEntry]
 	// unsupported says why a newer state was not adopted.
 	unsupported atomic.Pointer[error]
@@ -49,23 +53,49 @@ func newCacheEntry(state *clusterState, previous *settings.Settings) *cacheEntry
 	return entry
 }
 
-// loadStateCache reads an encoded state and its checksum. A corrupt file is ignored, because peers supply the state again.
+var errCorruptFile = errors.New("checksum mismatch")
+
+// loadStateCache reads the state file and its delta. If one is corrupt both are ignored, because peers supply the state again.
 func loadStateCache(path string, logger *slog.Logger) (*stateCache, error) {
-	state := &clusterState{}
-	switch data, err := os.ReadFile(path); {
+	base, baseError := loadFile[clusterState](path)
+	delta, deltaError := loadFile[stateDelta](path+deltaSuffix)
+	if err := errors.Join(baseError, deltaError); errors.Is(err, errCorruptFile) {
+		logger.Warn("cached cluster state is corrupt and will be fetched from a peer", "error", err)
+		base, delta = new(clusterState), new(stateDelta)
+		if err := errors.Join(os.RemoveAll(path), os.RemoveAll(path+deltaSuffix)); err != nil {
+			return nil, err
+		}
+	} else if err != nil {
+		return nil, err
+	}
+	state := base
+	if base.Topology != nil && delta.State.Topology != nil && base.Topology.ClusterID == delta.State.Topology.ClusterID {
+		state = base.applyDelta(delta)
+	}
+	if err := checkClusterVersion(state.getClusterVersion()); err != nil {
+		return nil, fmt.Errorf("load %s: %w", path, err)
+	}
+	cache := &stateCache{path: path, baseVersion: base.Version, fileVersion: state.Version}
+	cache.current.Store(newCacheEntry(state, nil))
+	return cache, nil
+}
+
+// loadFile reads an encoded value and its checksum. A missing file gives the zero value.
+func loadFile[T any](path string) (*T, error) {
+	data, err := os.ReadFile(path)
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
+		return new(T), nil
 	case err != nil:
 		return nil, err
 	case !checksum.IsValid(data):
-		logger.Warn("cached cluster state is corrupt and will be fetched from a peer", "path", path)
-	default:
-		if state, err = decodeState(data[:len(data)-checksum.Size]); err != nil {
-			return nil, fmt.Errorf("load %s: %w", path, err)
-		}
+		return nil, fmt.Errorf("load %s: %w", path, errCorruptFile)
 	}
-	cache := &stateCache{path: path, fileVersion: state.Version}
-	cache.current.Store(newCacheEntry(state, nil))
-	return cache, nil
+	value, err := decodeVersioned[T](data[:len(data)-checksum.Size])
+	if err != nil {
+		return nil, fmt.Errorf("load %s: %w", path, err)
+	}
+	return value, nil
 }
 
 // persist makes the current state durable.
@@ -76,8 +106,16 @@ func (s *stateCache) persist() error {
 	if state.Version == s.fileVersion {
 		return nil
 	}
-	if err := durable.WriteFile(s.path, checksum.Append(encodeVersioned(state), 0)); err != nil {
-		return err
+	delta := state.buildDelta(s.baseVersion)
+	if delta.BaseVersion > 0 && len(delta.State.Hosts)+len(delta.RemovedHosts) < len(state.Hosts)/hostsPerDeltaHost {
+		if err := durable.WriteFile(s.path+deltaSuffix, checksum.Append(encodeVersioned(delta), 0)); err != nil {
+			return err
+		}
+	} else {
+		if err := durable.WriteFile(s.path, checksum.Append(encodeVersioned(state), 0)); err != nil {
+			return err
+		}
+		s.baseVersion = state.Version
 	}
 	s.fileVersion = state.Version
 	return nil
@@ -140,19 +178,20 @@ func (c *Cluster) choosePollAddress(topology *Topology) string {
 
 // refreshState adopts the newest state among the nodes that answer.
 func (c *Cluster) refreshState(ctx context.Context, addresses []string) {
-	states, err := callNodes[clusterState](ctx, c, addresses, statePath, c.cache.getState().Version)
+	known := c.cache.getState()
+	deltas, err := callNodes[stateDelta](ctx, c, addresses, deltaPath, known.Version)
 	if err != nil {
 		c.logger.Debug("poll cluster state", "error", err)
 	}
-	for _, state := range states {
-		c.cache.publish(&state)
+	for _, delta := range deltas {
+		c.cache.publish(known.applyDelta(&delta))
 	}
 }
 
-// serveState returns the cached state if it is newer than the caller's, and otherwise nil.
-func (c *Cluster) serveState(_ context.Context, knownVersion uint64) (newer *clusterState, _ error) {
+// serveDelta returns what the caller's state lacks, or nil if the cached state is not newer.
+func (c *Cluster) serveDelta(_ context.Context, knownVersion uint64) (delta *stateDelta, _ error) {
 	if state := c.cache.getState(); state.Version > knownVersion {
-		newer = state
+		delta = state.buildDelta(knownVersion)
 	}
-	return newer, nil
+	return delta, nil
 }

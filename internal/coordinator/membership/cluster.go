@@ -31,7 +31,7 @@ import (
 const (
 	pathPrefix          = "/membership/v2/"
 	identityPath        = pathPrefix + "identity"
-	statePath           = pathPrefix + "state"
+	deltaPath           = pathPrefix + "delta"
 	installPath         = pathPrefix + "install"
 	changePath          = pathPrefix + "change"
 	forgetHostPath      = pathPrefix + "forget-host"
@@ -131,7 +131,7 @@ func (c *Cluster) Start(fleet Fleet) {
 func (c *Cluster) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+identityPath, peerrpc.NewHandler(c.serveIdentity))
-	mux.Handle("POST "+statePath, peerrpc.NewHandler(c.serveState))
+	mux.Handle("POST "+deltaPath, peerrpc.NewHandler(c.serveDelta))
 	mux.Handle("POST "+installPath, peerrpc.NewHandler(c.serveInstall))
 	mux.Handle("POST "+changePath, peerrpc.NewHandler(c.serveChange))
 	mux.Handle("POST "+responsiveHostsPath, peerrpc.NewHandler(c.serveResponsiveHosts))
@@ -157,7 +157,7 @@ func (c *Cluster) GetSelf() Node {
 func (c *Cluster) GetTopology() *Topology { return c.cache.getState().Topology }
 
 // GetHosts returns the cached host registry, which is immutable and sorted by name.
-func (c *Cluster) GetHosts() []HostRecord { return c.cache.getState().Hosts }
+func (c *Cluster) GetHosts() []*HostRecord { return c.cache.getState().Hosts }
 
 // Changed returns a channel that is closed at the next change of the topology, the registry or the settings.
 // Call it before reading them, and again after each change.

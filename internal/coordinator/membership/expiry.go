@@ -21,11 +21,11 @@ type absenceKey struct {
 type absences map[absenceKey]time.Duration
 
 // advanceTime returns the absences after elapsed, and the command that they call for.
-func (a absences) advanceTime(hosts []HostRecord, isResponsive map[string]bool, elapsed, expiry time.Duration) (absences, *command) {
+func (a absences) advanceTime(hosts []*HostRecord, isResponsive map[string]bool, elapsed, expiry time.Duration) (absences, *command) {
 	next, change := absences{}, &command{}
 	for _, host := range hosts {
 		key := absenceKey{host.Name, host.Departure}
-		if !host.HasDeparted() && isResponsive[host.Name] {
+		if !host.HasDeparted() && isResponsive[host.Name] || host.Departure.IsArchived {
 			continue
 		}
 		if previous, wasAbsent := a[key]; wasAbsent {
@@ -33,9 +33,12 @@ func (a absences) advanceTime(hosts []HostRecord, isResponsive map[string]bool, 
 		} else {
 			next[key] = 0
 		}
-		if !host.HasDeparted() && next[key] >= expiry {
+		switch {
+		case !host.HasDeparted() && next[key] >= expiry:
 			change.ExpireHosts = append(change.ExpireHosts, host.Name)
-		} else if host.HasDeparted() && next[key] >= model.LateWindow {
+		case host.Departure.Cause == CauseExpired && next[key] >= model.LateWindow:
+			change.ArchiveHosts = append(change.ArchiveHosts, host.Name)
+		case host.HasDeparted() && next[key] >= model.LateWindow:
 			change.PurgeHosts = append(change.PurgeHosts, host.Name)
 		}
 	}
@@ -61,7 +64,8 @@ func (c *Cluster) expireHosts() {
 		var change *command
 		if absent, change = absent.advanceTime(state.Hosts, c.pollHosts(state), elapsed, c.config.HostExpiry); !change.isEmpty() {
 			err := group.ProposeAndWait(c.ctx, encodeVersioned(change))
-			c.logger.Info("expire hosts", "expired_count", len(change.ExpireHosts), "purged_count", len(change.PurgeHosts), "error", err)
+			c.logger.Info("expire hosts", "expired_count", len(change.ExpireHosts), "archived_count", len(change.ArchiveHosts),
+				"purged_count", len(change.PurgeHosts), "error", err)
 		}
 	}
 }

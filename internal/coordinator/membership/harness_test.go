@@ -61,7 +61,7 @@ func (n *testNode) OpenReplica(shard int, _ string, group *raftgroup.Group) (raf
 func (n *testNode) HoldsAllData(int) bool  { return true }
 func (n *testNode) CloseReplica(shard int) { n.machines.Delete(shard) }
 
-func (n *testNode) SetRegistry([]HostRecord, func(string) bool) {}
+func (n *testNode) SetRegistry([]*HostRecord, func(string) bool) {}
 
 func (n *testNode) ListResponsiveHosts() []HostRecord {
 	if host := n.responsive.Load(); host != nil {

@@ -30,10 +30,10 @@ func TestOnlyANewProcessUndoesADrain(t *testing.T) {
 	require.Equal(t, Departure{Cause: CauseDrained, StateVersion: 2}, state.Hosts[0].Departure)
 	require.True(t, state.containsHost(running.RegisterHosts[0]) && state.containsHost(leaving.RegisterHosts[0]))
 	state = applyCommands(t, state, restarted, leaving, &command{PurgeHosts: []string{"host"}})
-	require.Equal(t, restarted.RegisterHosts, state.Hosts)
+	require.Equal(t, []*HostRecord{&restarted.RegisterHosts[0]}, state.Hosts)
 }
 
-func TestSilentHostExpiresAndStaysListedForTheLateWindow(t *testing.T) {
+func TestSilentHostExpiresAndIsArchivedUntilItReturnsOrIsDecommissioned(t *testing.T) {
 	state := applyCommands(t, &clusterState{Topology: new(Topology)}, newRegistration(1, ""))
 	var absent absences
 	advanceTime := func(duration time.Duration, isResponsive bool) {
@@ -50,9 +50,30 @@ func TestSilentHostExpiresAndStaysListedForTheLateWindow(t *testing.T) {
 	advanceTime(time.Second, false)
 	require.Equal(t, CauseExpired, state.Hosts[0].Departure.Cause)
 	advanceTime(model.LateWindow, false)
+	require.False(t, state.Hosts[0].Departure.IsArchived)
+	advanceTime(time.Second, false)
+	require.True(t, state.Hosts[0].Departure.IsArchived)
+	advanceTime(2*model.LateWindow, false)
+	require.Len(t, state.Hosts, 1)
+	require.Empty(t, applyCommands(t, state, &command{DecommissionHosts: []string{"host"}}).Hosts)
+	require.Zero(t, applyCommands(t, state, newRegistration(1, "")).Hosts[0].Departure)
+
+	state = applyCommands(t, state, newRegistration(2, CauseDrained))
+	advanceTime(model.LateWindow, false)
 	require.Len(t, state.Hosts, 1)
 	advanceTime(time.Second, false)
 	require.Empty(t, state.Hosts)
+}
+
+func TestArchiveDropsTheHostsThatExpiredFirst(t *testing.T) {
+	state := applyCommands(t, &clusterState{Topology: new(Topology)}, newFleetCommand(0, maxArchivedHosts+2, 1))
+	var names []string
+	for _, host := range state.Hosts[1:] {
+		names = append(names, host.Name)
+	}
+	state = applyCommands(t, state, &command{ExpireHosts: []string{"host-7"}}, &command{ExpireHosts: names}, &command{ArchiveHosts: names})
+	require.Len(t, state.Hosts, maxArchivedHosts+1)
+	require.Nil(t, state.getHost("host-7"))
 }
 
 func TestRolesThatOutlastAnAnnouncement(t *testing.T) {

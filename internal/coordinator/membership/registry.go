@@ -24,8 +24,9 @@ const (
 
 // Fleet is a node's sessions with agents.
 type Fleet interface {
-	// SetRegistry replaces the registered hosts. It is called before any replica opens, and after each change.
-	SetRegistry(records []HostRecord, isAnnounced func(name string) bool)
+	// SetRegistry replaces the registered hosts. It is called before any replica opens, and after each change. Records are
+	// immutable, and one that has not changed usually keeps its address.
+	SetRegistry(records []*HostRecord, isAnnounced func(name string) bool)
 	// ListResponsiveHosts returns the announcements of the agents that the node hears.
 	ListResponsiveHosts() []HostRecord
 }
@@ -99,7 +100,7 @@ func (q *registrationQueue) recheckHosts(responsive []HostRecord, state *cluster
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for name := range q.announced {
-		if _, isRegistered := state.findHost(name); isRegistered && !q.pending[name] {
+		if host := state.getHost(name); host != nil && !host.Departure.IsArchived && !q.pending[name] {
 			delete(q.announced, name)
 		}
 	}

@@ -21,9 +21,11 @@ const formatVersion = 2
 type clusterState struct {
 	Version        uint64             `json:"version"`
 	Topology       *Topology          `json:"topology"`           // Nil at version 0.
-	Hosts          []HostRecord       `json:"hosts"`              // Sorted by name.
+	Hosts          []*HostRecord      `json:"hosts"`              // Sorted by name. States share the records that did not change.
 	Settings       *settings.Settings `json:"settings,omitempty"` // Nil before the first update.
 	ClusterVersion int                `json:"cluster_version,omitempty"`
+
+	log changeLog
 }
 
 // command is an entry of the metadata group's log. Its fields apply in order. A new field needs a new cluster
@@ -37,7 +39,8 @@ type command struct {
 	RemoveHosts       []string        `json:"remove_hosts,omitempty"` // Only in logs of format version 1.
 	ExpireHosts       []string        `json:"expire_hosts,omitempty"`
 	DecommissionHosts []string        `json:"decommission_hosts,omitempty"`
-	PurgeHosts        []string        `json:"purge_hosts,omitempty"` // Removed unless they have returned.
+	PurgeHosts        []string        `json:"purge_hosts,omitempty"`   // Removed unless they have returned.
+	ArchiveHosts      []string        `json:"archive_hosts,omitempty"` // Archived if they are still expired.
 	UpdateSettings    settings.Update `json:"update_settings,omitempty"`
 	RaiseVersion      *versionChange  `json:"raise_version,omitempty"`
 }
@@ -50,7 +53,7 @@ type versionChange struct {
 
 func (c *command) isEmpty() bool { return bytes.Equal(encodeVersioned(c), encodeVersioned(&command{})) }
 
-func encodeVersioned[T command | clusterState](value *T) []byte {
+func encodeVersioned[T command | clusterState | stateDelta](value *T) []byte {
 	data, _ := json.Marshal(value) // Cannot fail for these types.
 	return append([]byte{formatVersion}, data...)
 }
@@ -86,7 +89,7 @@ func decodeCommand(data []byte) (*command, error) {
 }
 
 func (s *clusterState) findHost(name string) (index int, found bool) {
-	return slices.BinarySearchFunc(s.Hosts, name, func(host HostRecord, name string) int { return cmp.Compare(host.Name, name) })
+	return slices.BinarySearchFunc(s.Hosts, name, func(host *HostRecord, name string) int { return cmp.Compare(host.Name, name) })
 }
 
 // applyCommand returns the state after c. It fails only for a command that a later build proposed.
@@ -102,7 +105,7 @@ func (s *clusterState) applyCommand(c *command) (_ *clusterState, err error) {
 	if c.Topology != nil && c.Topology.Version == next.Topology.Version+1 {
 		next.Topology = c.Topology
 	}
-	next.applyHostChanges(c)
+	next.logChanges(next.Version-1, next.applyHostChanges(c))
 	if len(c.UpdateSettings) > 0 {
 		if next.Settings, err = next.getSettings().ApplyUpdate(c.UpdateSettings); err != nil {
 			return nil, err

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"reflect"
 	"slices"
 	"strconv"
 	"testing"
@@ -31,11 +30,9 @@ func TestApplyCommand(t *testing.T) {
 	}
 	expected := &clusterState{
 		Version: 12, Topology: &Topology{Version: 2, ClusterID: "first"},
-		Hosts: []HostRecord{{HostInfo: model.HostInfo{Name: "a", Incarnation: 2, Reincarnated: true}}, {HostInfo: model.HostInfo{Name: "c", Incarnation: 1}}},
+		Hosts: []*HostRecord{{HostInfo: model.HostInfo{Name: "a", Incarnation: 2, Reincarnated: true}}, {HostInfo: model.HostInfo{Name: "c", Incarnation: 1}}},
 	}
-	if !reflect.DeepEqual(expected, actual) {
-		t.Errorf("expected %s, actual %s", encodeVersioned(expected), encodeVersioned(actual))
-	}
+	require.Equal(t, string(encodeVersioned(expected)), string(encodeVersioned(actual)))
 }
 
 func TestRegistryKeepsServicesOfRestartedAgent(t *testing.T) {
