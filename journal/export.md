@@ -45,3 +45,19 @@ duplicate spans, and requests that a strict decoder accepts.
 A loop that skipped ASCII attributes without the generic field reader was slower in `BenchmarkHasValidUTF8`: 64 and 72 µs against 50 and
 57 µs for 99 KB, on a shared machine. It was not kept. Not tried: checking UTF-8 on the agent as it pins, which moves that cost to
 hosts even where no export runs.
+
+## Speed
+
+`cd benchmarks && go run . -only export`: 103 KB traces, 3 coordinators, 12 shards, and a destination that answers in 250 ms.
+Median and range of three runs on a dedicated 32-core AMD EPYC virtual machine, at commit `bc4c6fa`.
+
+| Protocol | Traces/s | Coordinator CPU per trace, ms | Peak RSS of a coordinator |
+|---|---|---|---|
+| OTLP/HTTP | 21,300 (20,500 to 21,500) | 0.61 (0.59 to 0.64) | 835 MB |
+| OTLP/gRPC | 21,000 (20,500 to 21,000) | 0.75 (0.75 to 0.76) | 839 MB |
+
+## Refused credentials
+
+OTLP does not make 401 retryable. The export repeated it every 5 s for each request in flight. Dropping the traces would turn an expired
+token into data loss, and a fixed pause of a minute made `TestOutageLosesNothing`, whose outage includes some 401 answers, time out.
+The whole coordinator now pauses for as long as the refusals have lasted, from 2 s to a minute, and status names the error.

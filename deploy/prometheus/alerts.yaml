@@ -56,10 +56,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The export destination refused {{ $value }} traces. Run `retrace export refused`, then `retrace export resend all`."}
       - alert: RetraceExportStalled
-        expr: sum(rate(retrace_export_failed_requests_total[10m])) > 0 and sum(rate(retrace_export_sent_spans_total[10m])) == 0
-        for: 15m
+        expr: retrace_export_stalled_seconds > 300
         labels: {severity: warning}
-        annotations: {summary: "The export destination accepts nothing, so stored traces do not expire."}
+        annotations: {summary: "The export of {{ $labels.instance }} has failed for 5 minutes, so stored traces do not expire. Run `retrace status`."}
       - alert: RetraceMemoryShort
         expr: retrace_coordinator_memory_collection_bytes / retrace_coordinator_memory_limit_bytes > 0.3
         for: 15m

@@ -62,3 +62,13 @@ tests:
         exp_alerts:
           - exp_labels: {rule: noisy, result: muted, severity: info}
             exp_annotations: {summary: "The setting trigger_limits drops triggers of rule noisy (muted)."}
+  - interval: 1m
+    input_series:
+      - {series: 'retrace_export_stalled_seconds{instance="a"}', values: 0+60x10}
+      - {series: 'retrace_export_stalled_seconds{instance="b"}', values: 0x10}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: RetraceExportStalled
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "The export of a has failed for 5 minutes, so stored traces do not expire. Run `retrace status`."}

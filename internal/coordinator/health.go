@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 )
@@ -17,7 +18,7 @@ const (
 // assessHealth sets Problems and Health from the other fields of status.
 func assessHealth(status *model.ClusterStatus) {
 	status.Health, status.Problems = model.HealthOK, []model.Problem{}
-	for _, problem := range slices.Concat(listFailures(status), listDegradations(status)) {
+	for _, problem := range slices.Concat(listFailures(status), listDegradations(status), listExportProblems(status.Coordinators)) {
 		if problem.Cause != "" {
 			status.Problems = append(status.Problems, problem)
 			status.Health = status.Problems[0].Severity
@@ -97,6 +98,25 @@ func listDegradations(status *model.ClusterStatus) []model.Problem {
 			}),
 		Impact: "They may overwrite the spans of a slow request before its trigger arrives.",
 		Remedy: "Raise --buffer-size on these hosts, or find the service that writes so many spans.",
+	}}
+}
+
+// listExportProblems is like listFailures.
+func listExportProblems(nodes []model.CoordinatorStatus) []model.Problem {
+	return []model.Problem{{
+		Severity: model.HealthDegraded, Code: "export_failing",
+		Cause: describeMatches("Coordinators whose export fails", nodes, func(node model.CoordinatorStatus) (any, bool) {
+			return fmt.Sprintf("%s for %s: %q", node.Name, time.Duration(node.ExportStalledSeconds)*time.Second, node.ExportError), node.ExportError != ""
+		}),
+		Impact: "New traces do not reach the destination. They do not expire either, so the store may fill and refuse triggers.",
+		Remedy: "Repair the destination, --export-endpoint or --export-header. The export then resumes with no loss.",
+	}, {
+		Severity: model.HealthDegraded, Code: "export_refused",
+		Cause: describeMatches("Coordinators with traces that the export destination refused", nodes, func(node model.CoordinatorStatus) (any, bool) {
+			return fmt.Sprintf("%s: %d", node.Name, node.ExportRefusedCount), node.ExportRefusedCount > 0
+		}),
+		Impact: "The destination lacks these traces.",
+		Remedy: "Run `retrace export refused` for the reasons, then `retrace export resend all` or `retrace export discard all`.",
 	}}
 }
 

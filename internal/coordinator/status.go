@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
+	"github.com/dalmora-pay/retrace/internal/export"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
 )
@@ -26,12 +27,13 @@ type nodeStatus struct {
 	Triggers         triggerReport
 	Version          string
 	SettingsRevision uint64
+	Export           export.Status
 }
 
 func (n *Node) getNodeStatus(context.Context, struct{}) (*nodeStatus, error) {
 	status := &nodeStatus{
 		Triggers: n.triggerHistory.buildReport(time.Now(), n.metrics.ListTriggerCounts()), Members: map[int][]string{},
-		Version: n.cluster.GetBuild().Release, SettingsRevision: n.cluster.GetSettings().Revision,
+		Version: n.cluster.GetBuild().Release, SettingsRevision: n.cluster.GetSettings().Revision, Export: n.export.GetStatus(time.Now()),
 	}
 	if err := n.CheckReady(); err != nil {
 		if status.UnreadyReason = err.Error(); strings.HasSuffix(status.UnreadyReason, "group has no leader") {
@@ -87,6 +89,7 @@ func (n *Node) GetClusterStatus(ctx context.Context) (status model.ClusterStatus
 			Name: node.Name, Zone: node.Zone, Address: node.Address,
 			Reachable: result.Err == nil, Ready: answer.UnreadyReason == "", Reason: answer.UnreadyReason,
 			Version: answer.Version, SettingsRevision: answer.SettingsRevision,
+			ExportError: answer.Export.Failure, ExportStalledSeconds: answer.Export.StalledFor.Seconds(), ExportRefusedCount: answer.Export.RefusedCount,
 		}
 		if start := answer.Triggers.StartUnixNano; start != 0 {
 			status.Coordinators[index].StartedAt = time.Unix(0, start).UTC().Truncate(time.Millisecond)

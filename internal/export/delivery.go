@@ -26,6 +26,7 @@ const (
 type delivery struct {
 	*shardExport
 	onOverload func() // Called after a failure that more concurrent requests would not help.
+	onFailure  func(error)
 
 	refusals        catalog.Refusals
 	refusedCounts   map[model.TraceID]int // Of requests.
@@ -53,6 +54,7 @@ func (d *delivery) deliverRequest(ctx context.Context, r request) error {
 			return ctx.Err()
 		}
 		d.failedRequests.Inc()
+		d.onFailure(err)
 		d.logFailure("export request failed", err)
 		isRefusal := otlpclient.ConcernsRequest(err) && d.waitWhilePaused(ctx) && d.sendRequest(ctx, request{}) == nil
 		if !isRefusal || errors.Is(err, otlpclient.ErrExhausted) {

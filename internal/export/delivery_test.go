@@ -99,7 +99,7 @@ func TestFailingTraceBlocksNoOtherAndIsSentAgain(t *testing.T) {
 		source := newTestSource()
 		source.addRevision(model.TraceID{1}, model.StatusComplete, "sibling", "rejected")
 		source.addRevision(model.TraceID{2}, model.StatusComplete, "later")
-		require.Equal(t, 1.0, source.exportAll(t, destination.url).countRefusals())
+		require.Equal(t, 1, source.exportAll(t, destination.url).GetStatus(time.Now()).RefusedCount)
 		requireEqual(t, destination.describeSpans(), []string{"later"})
 		require.Equal(t, model.TraceID{1}, source.ListRefusals()[0].TraceID)
 		require.Contains(t, source.ListRefusals()[0].Reason, reason)

@@ -76,6 +76,8 @@ type shardExport struct {
 	*Exporter
 	source Source
 
+	readStall, deliveryStall stallTracker
+
 	refusalMutex sync.Mutex // Serializes changes of the refusals, and guards resendTimes.
 	resendTimes  map[catalog.Refusal]time.Time
 }
@@ -102,7 +104,10 @@ func New(config Config, logger *slog.Logger, registry prometheus.Registerer) (*E
 	}
 	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "retrace_export_refused_traces", Help: "Traces that the destination refused, in the shards that this coordinator leads.",
-	}, e.countRefusals)
+	}, func() float64 { return float64(e.GetStatus(time.Now()).RefusedCount) })
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "retrace_export_stalled_seconds", Help: "Longest time for which the export of a led shard has had failures and no progress.",
+	}, func() float64 { return e.GetStatus(time.Now()).StalledFor.Seconds() })
 	return e, nil
 }
 
@@ -129,6 +134,8 @@ func (e *Exporter) StartShard(source Source) (stop func()) {
 func (s *shardExport) exportWhileLeading(ctx context.Context) {
 	for wait.Sleep(ctx, pollInterval) {
 		if !s.source.IsLeading() {
+			s.readStall.Store(nil)
+			s.deliveryStall.Store(nil)
 			continue
 		}
 		if err := s.runPipeline(ctx); ctx.Err() == nil && s.source.IsLeading() {

@@ -75,6 +75,9 @@ func (p *pipeline) readSegments(ctx context.Context) error {
 	}
 	for flushedPosition := position; ctx.Err() == nil; {
 		next, err := p.source.ReadFinished(ctx, position, addTrace)
+		if err == nil {
+			p.readStall.Store(nil)
+		}
 		if err == nil && next != position {
 			position = next
 			continue
@@ -86,6 +89,7 @@ func (p *pipeline) readSegments(ctx context.Context) error {
 			}
 		}
 		if encoder.pending, flushedPosition = (request{}), position; err != nil && ctx.Err() == nil {
+			p.readStall.recordFailure(err)
 			p.logFailure("reading traces for export failed and will be repeated", err)
 			wait.Sleep(ctx, readRetryDelay)
 		}
@@ -116,7 +120,7 @@ func (p *pipeline) startRequest(ctx context.Context, r request, position int64) 
 		defer p.requestEnded.Notify()
 		defer p.inFlightCount.Add(-1)
 		defer release()
-		d := delivery{shardExport: p.shardExport, onOverload: func() { p.successCount.Store(0) }}
+		d := delivery{shardExport: p.shardExport, onOverload: func() { p.successCount.Store(0) }, onFailure: p.deliveryStall.recordFailure}
 		if d.deliverRequest(ctx, r) == nil {
 			refusals <- d.refusals
 		}
@@ -145,6 +149,7 @@ func (p *pipeline) collectCheckpoints(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		p.deliveryStall.Store(nil)
 		p.deliveredPosition.Store(next.position)
 		p.positionAdvanced.Notify()
 	}

@@ -119,7 +119,7 @@ func (s *shardExport) resendTrace(ctx context.Context, refusal catalog.Refusal) 
 	if err != nil {
 		return err
 	}
-	d := delivery{shardExport: s, onOverload: func() {}}
+	d := delivery{shardExport: s, onOverload: func() {}, onFailure: func(error) {}}
 	encoder := traceEncoder{exporter: s.Exporter, submit: func(r request) error { return d.deliverRequest(ctx, r) }}
 	if revisions := cutAtLastFinished(traces[0]); len(revisions) > 0 {
 		if err := errors.Join(encoder.addTrace(ctx, revisions, nil, refusal.Position), encoder.flushRequest()); err != nil {
@@ -138,16 +138,4 @@ func (s *shardExport) resendTrace(ctx context.Context, refusal catalog.Refusal) 
 		return nil
 	}
 	return s.source.ChangeRefusals(ctx, catalog.RefusalChange{Removed: []model.TraceID{refusal.TraceID}, Updated: d.refusals})
-}
-
-// countRefusals counts the refusals of the shards that this coordinator leads.
-func (e *Exporter) countRefusals() (count float64) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for source := range e.shards {
-		if source.IsLeading() {
-			count += float64(len(source.ListRefusals()))
-		}
-	}
-	return count
 }

@@ -49,6 +49,10 @@ type CoordinatorStatus struct {
 	// Version and SettingsRevision are zero for an unreachable node.
 	Version          string `json:"version"`
 	SettingsRevision uint64 `json:"settings_revision"`
+	// The export fields cover the shards that the node leads. ExportError is set once one of them has stalled for 10 s.
+	ExportError          string  `json:"export_error,omitempty"`
+	ExportStalledSeconds float64 `json:"export_stalled_s,omitempty"`
+	ExportRefusedCount   int     `json:"export_refused_count,omitempty"`
 	// StartedAt is when the node began to count ClusterStatus.Triggers, on its own clock. It is zero for an unreachable node.
 	StartedAt time.Time `json:"started_at,omitzero"`
 }

@@ -59,8 +59,32 @@ func TestRefusedExportSurvivesRestartAndIsSentAgain(t *testing.T) {
 	}
 	waitForExport(storeTrace("valid"), 2)
 	require.Regexp(t, resent.String()+".*span name is not allowed", runCommand(0, "export", "refused"))
+	require.Regexp(t, `(?s)degraded.*export destination refused`, runCommand(0, "status"))
 	require.Contains(t, runCommand(1, "export", "discard", discarded.String()), ": 1")
 	isRepaired.Store(true)
 	runCommand(2, "export", "resend", "all")
 	waitForExport(resent, 0)
+}
+
+func TestFailingExportDegradesTheClusterUntilItResumes(t *testing.T) {
+	t.Parallel()
+	var isRepaired atomic.Bool
+	destination := startHTTPService(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if !isRepaired.Load() {
+			http.Error(writer, "maintenance", http.StatusServiceUnavailable)
+		}
+	}))
+	cluster := startCluster(t, localcluster.Options{Shards: 1, CoordinatorFlags: []string{"--export-endpoint", destination.String()}})
+	triggerTrace(t, cluster.Agents[0], sendFailedSpan(t, cluster.Agents[0], "pay"), "slow")
+	waitForHealth := func(expected model.Health) (status model.ClusterStatus) {
+		testutil.WaitUntil(t, "the cluster is "+string(expected), func() bool {
+			status, _ = cluster.Coordinators[1].Client.GetStatus(t.Context())
+			return status.Health == expected
+		})
+		return status
+	}
+	waitForHealth(model.HealthOK)
+	require.Contains(t, waitForHealth(model.HealthDegraded).Problems[0].Cause, "HTTP status 503: maintenance")
+	isRepaired.Store(true)
+	waitForHealth(model.HealthOK)
 }

@@ -32,9 +32,12 @@ type resultCounter struct {
 }
 
 func newResultMetric(registry prometheus.Registerer) *prometheus.CounterVec {
-	return promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+	results := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "retrace_agent_rule_triggers_total", Help: "Traces that a rule selected, by the result of their trigger.",
 	}, []string{"rule", "result"})
+	results.WithLabelValues("", resultExpired) // The related traces of the API have no rule.
+	results.WithLabelValues("", resultQueueFull)
+	return results
 }
 
 // createSeries exports zeros, without which Prometheus would not see the first drops of a rule as an increase.

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
 	"google.golang.org/grpc/credentials"
@@ -28,7 +30,8 @@ type Client struct {
 	url         string
 	headers     metadata.MD
 	httpClient  *http.Client
-	connections *connectionPool // Nil for OTLP/HTTP.
+	connections *connectionPool           // Nil for OTLP/HTTP.
+	refusedAt   atomic.Pointer[time.Time] // The first of the current refusals of the credentials, or nil.
 }
 
 // New returns a client that connects on first use. The scheme of endpoint is http or https for OTLP/HTTP, where an
@@ -76,6 +79,7 @@ func (client *Client) Send(ctx context.Context, request []byte) (rejectedSpanCou
 		send = client.sendGRPC
 	}
 	body, err := send(ctx, request)
+	err = client.throttleCredentials(err)
 	response := ptraceotlp.NewExportResponse()
 	if err != nil || response.UnmarshalProto(body) != nil { // Some destinations answer a success with other content.
 		return 0, err

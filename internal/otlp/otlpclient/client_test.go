@@ -8,7 +8,10 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/require"
 	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -77,4 +80,22 @@ func TestInvalidEndpointIsAnError(t *testing.T) {
 			t.Errorf("expected an error for %q", endpoint)
 		}
 	}
+}
+
+func TestPauseGrowsWhileTheCredentialsAreRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			client Client
+			actual []float64
+		)
+		unauthorized := classifyHTTPFailure(&http.Response{StatusCode: http.StatusUnauthorized}, nil)
+		unauthenticated := classifyGRPCFailure(status.Error(codes.Unauthenticated, ""))
+		throttled := classifyHTTPFailure(&http.Response{StatusCode: http.StatusUnauthorized, Header: http.Header{"Retry-After": {"120"}}}, nil)
+		for _, err := range []error{unauthorized, unauthorized, unauthenticated, unauthorized, throttled, unauthorized, nil, unauthorized} {
+			pause := GetRetryAfter(client.throttleCredentials(err))
+			actual = append(actual, pause.Seconds())
+			time.Sleep(pause)
+		}
+		require.Equal(t, []float64{2, 2, 4, 8, 120, 60, 0, 2}, actual)
+	})
 }

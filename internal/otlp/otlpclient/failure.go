@@ -1,6 +1,7 @@
 package otlpclient
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -20,6 +21,9 @@ const (
 	minRetryDelay = 100 * time.Millisecond
 	maxRetryDelay = 5 * time.Second
 	maxRetryAfter = 10 * time.Minute
+	// A refusal of the credentials is followed by a pause as long as such refusals have lasted, within these bounds.
+	minCredentialsPause = 2 * time.Second
+	maxCredentialsPause = time.Minute
 )
 
 // The failures that OTLP does not make retryable and that may concern one request. Any other failure concerns the
@@ -33,12 +37,27 @@ var (
 	ErrFailed = errors.New("destination failed to process the request")
 )
 
-// ConcernsRequest reports whether err is one of those three.
+var errCredentials = errors.New("destination refused the credentials")
+
+// throttleCredentials makes the attempts with wrong credentials rare. They cannot stop: the export would lose its traces, or
+// would not notice a repair at the destination.
+func (client *Client) throttleCredentials(err error) error {
+	if !errors.Is(err, errCredentials) {
+		client.refusedAt.Store(nil)
+		return err
+	}
+	firstAt := new(time.Now())
+	client.refusedAt.CompareAndSwap(nil, firstAt)
+	firstAt = cmp.Or(client.refusedAt.Load(), firstAt)
+	return throttledError{err, max(GetRetryAfter(err), min(max(time.Since(*firstAt), minCredentialsPause), maxCredentialsPause))}
+}
+
+// ConcernsRequest reports whether err is ErrRejected, ErrExhausted or ErrFailed.
 func ConcernsRequest(err error) bool {
 	return errors.Is(err, ErrRejected) || errors.Is(err, ErrExhausted) || errors.Is(err, ErrFailed)
 }
 
-// throttledError is a failure with a Retry-After header or a RetryInfo detail.
+// throttledError is a failure after which the destination gets no request for delay.
 type throttledError struct {
 	error
 	delay time.Duration
@@ -46,7 +65,7 @@ type throttledError struct {
 
 func (e throttledError) Unwrap() error { return e.error }
 
-// GetRetryAfter returns the time for which the destination has asked to get no request, or zero.
+// GetRetryAfter returns the time for which the destination must get no request, or zero.
 func GetRetryAfter(err error) time.Duration {
 	throttled, _ := errors.AsType[throttledError](err)
 	return min(max(throttled.delay, 0), maxRetryAfter)
@@ -65,7 +84,9 @@ func classifyHTTPFailure(response *http.Response, body []byte) error {
 	err := errors.New(strings.TrimSuffix(fmt.Sprintf("HTTP status %d: %.200s", response.StatusCode, strings.TrimSpace(string(body))), ": "))
 	switch code := response.StatusCode; code {
 	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout, http.StatusRequestTimeout:
-	case http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusProxyAuthRequired:
+	case http.StatusNotFound, http.StatusMethodNotAllowed:
+	case http.StatusUnauthorized, http.StatusForbidden, http.StatusProxyAuthRequired:
+		err = fmt.Errorf("%w: %w", errCredentials, err)
 	case http.StatusBadRequest, http.StatusRequestEntityTooLarge:
 		err = fmt.Errorf("%w: %w", ErrRejected, err)
 	default:
@@ -91,9 +112,10 @@ func classifyGRPCFailure(err error) error {
 		}
 	}
 	switch failure.Code() {
-	case codes.Canceled, codes.DeadlineExceeded, codes.Aborted, codes.OutOfRange, codes.Unavailable, codes.DataLoss,
-		codes.Unauthenticated, codes.PermissionDenied, codes.Unimplemented:
+	case codes.Canceled, codes.DeadlineExceeded, codes.Aborted, codes.OutOfRange, codes.Unavailable, codes.DataLoss, codes.Unimplemented:
 		return err
+	case codes.Unauthenticated, codes.PermissionDenied:
+		return fmt.Errorf("%w: %w", errCredentials, err)
 	case codes.InvalidArgument:
 		return fmt.Errorf("%w: %w", ErrRejected, err)
 	case codes.ResourceExhausted:
