@@ -43,3 +43,18 @@ triggers in a crash. They are appended to a file on tmpfs instead, before the ex
 The uplink's timer, the pipeline's lock and the buffer's clock each detected a pause, with thresholds of 1 s, 10 s and 2 s. Now
 `DrainInput` returns the time up to which input is complete. It covers a stopped process, an accept queue, a producer's backlog and a
 producer without a queue, and the feed's acknowledgement waits for it.
+
+## A successor that cannot connect
+
+A new agent with a wrong address or wrong credentials took over, and both pods then failed `/readyz`. A DaemonSet rollout does not count
+an unready old pod against `maxSurge`, so that, or a coordinator outage, would replace every agent at once.
+
+| Option | Verdict |
+|---|---|
+| Hand the buffer back after a failed takeover | Not built: a second handover, and a loss of coverage in between. |
+| Connect fully before the takeover | Not built: the hello ends the predecessor's sessions. |
+| Take over if the predecessor is disconnected too | Not built: a wrong setting would then spread during an outage, and outlast it. |
+| Complete the stream handshake with one coordinator, then close | Built. It checks address, certificate, role and protocol version. It does not detect another cluster with the same credentials. |
+
+The chart uses `/readyz` as startup probe and `/healthz` for readiness, which makes readiness latch with no new endpoint. The chart is
+rendered and linted, but this behavior has not run on Kubernetes.

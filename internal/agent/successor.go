@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -8,10 +10,18 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/dalmora-pay/retrace/internal/agent/takeover"
+	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
-// takeoverTimeout limits each step of a takeover that either process can still abandon.
-const takeoverTimeout = 20 * time.Second
+const (
+	// takeoverTimeout limits each step of a takeover that either process can still abandon.
+	takeoverTimeout = 20 * time.Second
+	// probeTimeout is below the initial delay of the Helm chart's probes, which the predecessor would answer.
+	probeTimeout  = 5 * time.Second
+	probeInterval = 250 * time.Millisecond
+)
 
 func (config *Config) getIdentity() takeover.Identity {
 	var stat unix.Stat_t
@@ -28,6 +38,9 @@ func (a *Agent) contactPredecessor() error {
 	if err == nil {
 		if err = a.requestOffer(conn); err == nil {
 			a.predecessor = &conn
+			if err := a.checkCoordinators(); err != nil {
+				return fmt.Errorf("the running agent keeps this host, because this one reaches none of --coordinators within %s: %w", probeTimeout, err)
+			}
 			return a.listeners.openMissing()
 		}
 		_ = conn.Close()
@@ -36,6 +49,33 @@ func (a *Agent) contactPredecessor() error {
 		return nil
 	}
 	return fmt.Errorf("take over from the agent in --buffer-dir=%s: %w", a.config.BufferDirectory, err)
+}
+
+// checkCoordinators returns nil once a coordinator has accepted this agent's credentials and protocol version. It sends no
+// hello, which would end the predecessor's sessions. A host that has never reached a cluster has nothing to lose.
+func (a *Agent) checkCoordinators() error {
+	if !a.pipeline.hasClusterSettings {
+		return nil
+	}
+	probe := func(ctx context.Context, address string) (_ struct{}, firstErr error) {
+		for isActive := true; isActive; isActive = wait.Sleep(ctx, probeInterval) {
+			socket, err := a.network.DialStream(ctx, address, wire.Path)
+			if err == nil {
+				_ = socket.Close()
+				return struct{}{}, nil
+			}
+			firstErr = cmp.Or(firstErr, err)
+		}
+		return struct{}{}, firstErr
+	}
+	var failures []error
+	for _, result := range peerrpc.CallEach(a.closing, probeTimeout, a.config.Coordinators, probe) {
+		if result.Err == nil {
+			return nil
+		}
+		failures = append(failures, result.Err)
+	}
+	return cmp.Or(errors.Join(failures...), errors.New("the list is empty"))
 }
 
 func (a *Agent) waitForPredecessor() error {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -72,6 +73,13 @@ func TestWaitingTriggersSurviveTakeoverAndRuleTriggersACrash(t *testing.T) {
 	crashed.Kill()
 	require.NoError(t, crashed.Start())
 	waitForAgentStatus(t, upgraded, `"pending_trigger_count":3`)
+	// The new process takes over only after a handshake, which the paused coordinator cannot answer.
+	handshakeOnly := startHTTPService(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		protocol, _, _ := strings.Cut(request.Header.Get("Upgrade"), ",")
+		writer.Header().Set("Upgrade", protocol)
+		writer.WriteHeader(http.StatusSwitchingProtocols)
+	}))
+	upgraded.Command = append(upgraded.Command, "--coordinators", handshakeOnly.Host)
 	upgradeResult := make(chan error)
 	go func() { upgradeResult <- upgraded.Upgrade(newWaitContext(t)) }()
 	waitForLogLine(t, upgraded, "took over")
@@ -84,6 +92,26 @@ func TestWaitingTriggersSurviveTakeoverAndRuleTriggersACrash(t *testing.T) {
 	for name, id := range idsBySpanName {
 		require.Contains(t, string(waitForTrace(t, coordinator, id).ResourceSpans), name)
 	}
+}
+
+func TestAgentThatReachesNoCoordinatorDoesNotTakeOver(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Coordinators: 1})
+	coordinator, agent := cluster.Coordinators[0], cluster.Agents[0]
+	waitForLogLine(t, agent, "cluster settings received")
+	pid, command, wrongServer := agent.GetPID(), agent.Command, startHTTPService(t, http.NotFoundHandler())
+	agent.Command = slices.Clone(command)
+	for index, argument := range command {
+		agent.Command[index] = strings.ReplaceAll(argument, coordinator.ClusterAddress, wrongServer.Host)
+	}
+	require.ErrorContains(t, agent.Upgrade(newWaitContext(t)), "reaches none of --coordinators")
+	require.Equal(t, pid, agent.GetPID())
+	id := sendFailedSpan(t, agent, "pay")
+	triggerTrace(t, agent, id, "slow")
+	requireTrace(t, waitForTrace(t, coordinator, id), client.StatusComplete, "pay")
+
+	agent.Command = command
+	require.NoError(t, agent.Upgrade(newWaitContext(t)))
 }
 
 func TestOnlyAFinishedDrainLeavesTheFleet(t *testing.T) {

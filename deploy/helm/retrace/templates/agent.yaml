@@ -11,7 +11,7 @@ spec:
     {{- else }}
     rollingUpdate: {maxSurge: 0, maxUnavailable: {{ .Values.agent.updateBatch }}}
     {{- end }}
-  minReadySeconds: 10 # Until the takeover, the old pod answers the probes of the new one.
+  minReadySeconds: 20
   template:
     metadata:
       labels: {{ $labels }}
@@ -50,8 +50,11 @@ spec:
           env:
             - {name: HOST_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
+          # A pod becomes ready once it has reached every shard, and stays ready: Kubernetes would replace all unready pods at
+          # once. Until the takeover, the old pod answers the probes of the new one, which exits within the delay if it cannot connect.
+          startupProbe: {httpGet: {path: /readyz, port: 4318}, initialDelaySeconds: 10, periodSeconds: 5, failureThreshold: 1000000}
           livenessProbe: {httpGet: {path: /healthz, port: 4318}, failureThreshold: 6}
-          readinessProbe: {httpGet: {path: /readyz, port: 4318}}
+          readinessProbe: {httpGet: {path: /healthz, port: 4318}}
           resources: {{ toJson .Values.agent.resources }}
           volumeMounts:
             - {name: buffer, mountPath: /buffer}
