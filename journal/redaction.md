@@ -44,3 +44,31 @@ The false negative rate covers generated formats of the listed issuers only.
 
 Commas and line breaks are read as separators. Splitting keys at spaces too was rejected: `card number` would then remove every
 attribute named `number`. Such entries are refused.
+
+## Cost on a hot host
+
+```sh
+retrace-sim run scenarios/hot-host.yaml --set duration_s=15 --set drain_s=6 --node-cpus 0-7 \
+  --agent-flag=--rules=$PWD/internal/agent/rules/testdata/ten-rules.yaml \
+  --agent-flag=--redact-card-numbers --agent-flag=--redact-pattern='[\w.+-]+@[\w-]+\.[\w.]+'
+```
+
+| One host, 50 MB/s, all triggered | Refused | Pin p99, ms | Agent cores |
+|---|---|---|---|
+| Without the three agent flags | 0 | 25 (24 to 26) | 0.39 (0.37 to 0.39) |
+| With them | 0 | 25 (24 to 26) | 0.54 (0.52 to 0.55) |
+
+Median and range of three runs on a dedicated 32-core AMD EPYC virtual machine. The simulator fails the second run with 107
+`altered_span` violations in 1.8 million spans, because a few of its random 16-digit hexadecimal IDs are valid card numbers.
+
+## Error rates of card detection
+
+`go test ./internal/agent/redaction -run Rate -v -card-samples 1000000` measures both error rates on generated values.
+
+| Input, 1,000,000 each | Error rate |
+|---|---|
+| Card numbers in 21 formats, with 11 separators, in 24 contexts | 0 missed |
+| Doubles; compact, formatted and Unix timestamps; UUIDs; hexadecimal IDs of 24 to 64 digits | 0 altered |
+| Hexadecimal IDs of 16 digits, with no such label | 0.007% altered |
+| Random decimal IDs of 13, 14 and 15 digits | 1.1%, 0.7%, 0.4% altered |
+| The same with 16, 17, 18, 19 and 20 digits | 4.7%, 0.3%, 0.4%, 3.4%, 0 altered |

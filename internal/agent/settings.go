@@ -45,6 +45,9 @@ func (a *Agent) loadSettings() error {
 			return err
 		}
 	}
+	if err := a.config.Redaction.Validate(); err != nil {
+		return err
+	}
 	saved := settings.NewDefault()
 	data, err := os.ReadFile(a.getSettingsPath())
 	if err == nil {

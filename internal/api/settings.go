@@ -1,19 +1,32 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"io"
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/agent/redaction"
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/network/httpapi"
 	"github.com/dalmora-pay/retrace/internal/settings"
 )
+
+const weakerRedactionParameter = "allow_weaker_redaction"
+
+// updatedSettings is the answer to PUT /api/v1/settings.
+type updatedSettings struct {
+	*settings.Settings
+	Changes []string `json:"changes"`
+}
 
 // ParseSettings is settings.ParseUpdate with the checks that every agent will make.
 func ParseSettings(document []byte) (settings.Update, error) {
@@ -23,8 +36,7 @@ func ParseSettings(document []byte) (settings.Update, error) {
 			return err
 		},
 		ValidateRedaction: func(r settings.Redaction) error {
-			_, err := redaction.New(redaction.Config{Keys: r.Keys, Patterns: r.Patterns, CardNumbers: r.CardNumbers})
-			return err
+			return new(redaction.Config(r)).Validate()
 		},
 	})
 }
@@ -46,12 +58,48 @@ func (e endpoints) putSettings(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return newInvalidError("%v", err)
 	}
-	httpapi.SetAuditObject(request, strings.Join(slices.Sorted(maps.Keys(update)), ","))
-	updated, err := e.Membership.UpdateSettings(request.Context(), update)
-	if errors.Is(err, membership.ErrInvalidRequest) {
+	isWeakeningAllowed, err := strconv.ParseBool(cmp.Or(request.URL.Query().Get(weakerRedactionParameter), "false"))
+	if err != nil {
+		return newInvalidError("%s must be true or false", weakerRedactionParameter)
+	}
+	audited := slices.Sorted(maps.Keys(update))
+	if isWeakeningAllowed {
+		audited = append(audited, weakerRedactionParameter)
+	}
+	httpapi.SetAuditObject(request, strings.Join(audited, ","))
+	result, err := e.commitSettings(request.Context(), update, isWeakeningAllowed)
+	switch {
+	case errors.Is(err, settings.ErrConflict):
+		return &client.Error{StatusCode: http.StatusConflict, Code: httpapi.CodeConflict, Message: err.Error()}
+	case errors.Is(err, membership.ErrInvalidRequest):
 		return newInvalidError("%v", err)
-	} else if err == nil {
-		httpapi.WriteJSON(writer, http.StatusOK, updated)
+	case err == nil:
+		httpapi.WriteJSON(writer, http.StatusOK, result)
 	}
 	return err
+}
+
+// commitSettings checks update again whenever another update was committed since the check.
+func (e endpoints) commitSettings(ctx context.Context, update settings.Update, isWeakeningAllowed bool) (*updatedSettings, error) {
+	current, err := e.Membership.FetchSettings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		conditional, expected, err := current.PrepareUpdate(update, isWeakeningAllowed)
+		if err != nil {
+			return nil, err
+		}
+		actual, err := e.Membership.UpdateSettings(ctx, conditional)
+		if err != nil {
+			return nil, err
+		}
+		if bytes.Equal(actual.Encode(), expected.Encode()) {
+			return &updatedSettings{actual, current.ListChanges(actual)}, nil
+		}
+		if actual.Revision == current.Revision {
+			return nil, errors.New("the update was committed, but this coordinator cannot read the result: check it with 'retrace admin settings get'")
+		}
+		current = actual
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -28,23 +29,40 @@ func printSettings(ctx context.Context, s *session) error {
 
 func newSetSettingsCommand() (command *cobra.Command) {
 	const summary = "Replace the settings that a YAML or JSON file names (- reads standard input)"
-	return newClientCommand("set FILE", summary, func(ctx context.Context, s *session) error {
+	var allowWeakerRedaction bool
+	command = newClientCommand("set FILE", summary, func(ctx context.Context, s *session) error {
 		update, err := readSettingsUpdate(s.arguments[0], command.InOrStdin())
 		if err != nil {
 			return err
 		}
-		updated, err := s.client.UpdateSettings(ctx, update)
+		commit := s.client.UpdateSettings
+		if allowWeakerRedaction {
+			commit = s.client.UpdateSettingsAllowingWeakerRedaction
+		}
+		updated, err := commit(ctx, update)
 		if err != nil {
 			return err
 		}
-		return s.printResult(updated, func() error {
-			decoded, err := settings.Decode(updated)
-			if err == nil {
-				_, err = fmt.Fprintf(s.output, "Settings revision %d is committed. 'retrace status' shows the revision of each node.\n", decoded.Revision)
-			}
-			return err
-		})
+		return s.printResult(updated, func() error { return printSettingsChanges(s.output, updated) })
 	})
+	command.Flags().BoolVar(&allowWeakerRedaction, "allow-weaker-redaction", false, "allow the file to remove redacted keys, patterns or card numbers")
+	return command
+}
+
+func printSettingsChanges(output io.Writer, updated json.RawMessage) error {
+	var result struct {
+		settings.Version
+		Changes []string `json:"changes"`
+	}
+	if err := json.Unmarshal(updated, &result); err != nil {
+		return err
+	}
+	if len(result.Changes) == 0 {
+		result.Changes = []string{"No value has changed."}
+	}
+	_, err := fmt.Fprintf(output, "%s\nSettings revision %d is committed. 'retrace status' shows the revision of each node.\n",
+		strings.Join(result.Changes, "\n"), result.Revision)
+	return err
 }
 
 func readSettingsUpdate(path string, standardInput io.Reader) (_ json.RawMessage, err error) {

@@ -5,13 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/dalmora-pay/retrace/internal/encoding/yamlfile"
 )
 
 const nullTag = "!!null"
@@ -20,41 +20,12 @@ func newNodeError(node *yaml.Node, format string, arguments ...any) error {
 	return fmt.Errorf("line %d: %s", node.Line, fmt.Sprintf(format, arguments...))
 }
 
-// jsonEscape matches a surrogate pair, or else any escape, so that a match never starts at an escaped backslash.
-var jsonEscape = regexp.MustCompile(`(?i)\\ud[89ab][0-9a-f]{2}\\ud[c-f][0-9a-f]{2}|\\.`)
-
-// decodeSurrogatePairs removes the one form of valid JSON that is not YAML.
-func decodeSurrogatePairs(text []byte) []byte {
-	return jsonEscape.ReplaceAllFunc(text, func(escape []byte) []byte {
-		if decoded := ""; len(escape) > 2 && json.Unmarshal(fmt.Appendf(nil, `"%s"`, escape), &decoded) == nil {
-			return []byte(decoded)
-		}
-		return escape
-	})
-}
-
-// parseDocument returns the root of the only non-empty YAML document of text. JSON is YAML.
-func parseDocument(text []byte) (root *yaml.Node, err error) {
-	if json.Valid(text) {
-		text = decodeSurrogatePairs(text)
+func parseDocument(text []byte) (*yaml.Node, error) {
+	root, err := yamlfile.Parse(text)
+	if err == nil && root == nil {
+		return nil, errors.New("the document is empty, expected a mapping from setting names to values")
 	}
-	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
-		var document yaml.Node
-		switch err := decoder.Decode(&document); {
-		case errors.Is(err, io.EOF) && root == nil:
-			return nil, errors.New("the document is empty, expected a mapping from setting names to values")
-		case errors.Is(err, io.EOF):
-			// Decoding refuses duplicate keys, alias cycles and excessive aliasing.
-			return root, root.Decode(new(any))
-		case err != nil:
-			return nil, fmt.Errorf("%w (indent with plain spaces; a value that starts with * or @ needs quotes)", err)
-		case document.Content[0].ShortTag() == nullTag:
-		case root != nil:
-			return nil, newNodeError(&document, "expected one YAML document, found a second")
-		default:
-			root = document.Content[0]
-		}
-	}
+	return root, err
 }
 
 func resolveAlias(node *yaml.Node) *yaml.Node {
@@ -112,15 +83,15 @@ func parseString(node *yaml.Node) (string, error) {
 
 // parseStrings reads a string or a list of strings, splits each at the separators, and removes duplicates.
 func parseStrings(node *yaml.Node, separators string) ([]string, error) {
-	values := []string{}
+	values, seen := []string{}, map[string]bool{}
 	for _, element := range listElements(node) {
 		text, err := parseString(element)
 		if err != nil {
 			return nil, err
 		}
 		for value := range strings.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune(separators, r) }) {
-			if value = strings.TrimSpace(value); value != "" && !slices.Contains(values, value) {
-				values = append(values, value)
+			if value = strings.TrimSpace(value); value != "" && !seen[value] {
+				values, seen[value] = append(values, value), true
 			}
 			if len(values) > maxListLength {
 				return nil, newNodeError(element, "the list exceeds %d elements", maxListLength)

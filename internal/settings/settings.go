@@ -5,6 +5,7 @@
 package settings
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -98,11 +99,14 @@ func formatRuleFile(list []byte) []byte { return fmt.Appendf(nil, `{"rules": %s}
 // Update maps the keys to replace to the JSON encoding of their new values.
 type Update map[string]json.RawMessage
 
-// ApplyUpdate returns the next revision, or s itself if update changes nothing.
+// ApplyUpdate returns the next revision, or s itself if update changes nothing or names another revision.
 func (s *Settings) ApplyUpdate(update Update) (*Settings, error) {
 	current, values := s.Encode(), Update{}
 	if err := json.Unmarshal(current, &values); err != nil {
 		return nil, err
+	}
+	if revision := update[revisionKey]; revision != nil && !bytes.Equal(revision, values[revisionKey]) {
+		return s, nil
 	}
 	for key := range update {
 		if values[key] == nil {
@@ -118,7 +122,7 @@ func (s *Settings) ApplyUpdate(update Update) (*Settings, error) {
 	if err != nil {
 		return nil, err
 	}
-	if next.Revision = s.Revision; string(next.Encode()) == string(current) {
+	if next.Version = s.Version; string(next.Encode()) == string(current) {
 		return s, nil
 	}
 	next.Revision++

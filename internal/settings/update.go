@@ -2,19 +2,20 @@ package settings
 
 import (
 	"encoding/json"
-	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/dalmora-pay/retrace/internal/encoding/yamlfile"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 const (
 	// MaxBytes limits a document for ParseUpdate, and the encoded Settings.
-	MaxBytes = 1 << 20
+	MaxBytes = yamlfile.MaxBytes
 
 	maxListLength   = 4096
 	maxExportWait   = 30 * time.Second // A trigger must finish within 40 s.
@@ -29,19 +30,17 @@ type Validators struct {
 	ValidateRedaction func(Redaction) error
 }
 
-// ParseUpdate reads and validates a JSON or YAML document that sets some keys. It ignores the keys of Version, so the
-// encoded Settings are such a document. An error names the key and the line.
+// ParseUpdate reads and validates a JSON or YAML document that sets some keys. The encoded Settings are such a
+// document, also with the key changes of the API's answer. An error names the key and the line.
 func ParseUpdate(text []byte, validators Validators) (Update, error) {
-	if len(text) > MaxBytes {
-		return nil, fmt.Errorf("the document exceeds %d bytes", MaxBytes)
-	}
 	root, err := parseDocument(text)
 	if err != nil {
 		return nil, err
 	}
-	ignoreValue := func(*yaml.Node) error { return nil }
-	update, parsers := Update{}, fieldParsers{"cluster_id": ignoreValue, "revision": ignoreValue}
+	update, parsers := Update{}, fieldParsers{"changes": func(*yaml.Node) error { return nil }}
 	for key, parse := range map[string]func(*yaml.Node) (any, error){
+		clusterIDKey:            func(node *yaml.Node) (any, error) { return node.Value, nil },
+		revisionKey:             parseRevision,
 		"external_destinations": parseDestinations,
 		"edge_services":         func(node *yaml.Node) (any, error) { return parseStrings(node, nameSeparators) },
 		"export_wait":           parseExportWait,
@@ -59,6 +58,14 @@ func ParseUpdate(text []byte, validators Validators) (Update, error) {
 		}
 	}
 	return update, parsers.parseMapping(root)
+}
+
+func parseRevision(node *yaml.Node) (any, error) {
+	revision, err := strconv.ParseUint(node.Value, 10, 64)
+	if err != nil {
+		return nil, newNodeError(node, "%q is not a whole number", node.Value)
+	}
+	return revision, nil
 }
 
 func parseDestinations(node *yaml.Node) (any, error) {
@@ -147,8 +154,8 @@ func (v Validators) parseRedaction(node *yaml.Node) (any, error) {
 }
 
 func parseTriggerLimits(node *yaml.Node) (any, error) {
-	if node.Kind != yaml.MappingNode || len(node.Content) > 2*maxListLength {
-		return nil, newNodeError(node, "expected a mapping from at most %d trigger names to triggers per second", maxListLength)
+	if node.Kind != yaml.MappingNode {
+		return nil, newNodeError(node, "expected a mapping from trigger names to triggers per second")
 	}
 	limits := map[string]float64{}
 	for entry := range slices.Chunk(expandMergeKeys(node), 2) {
@@ -162,6 +169,9 @@ func parseTriggerLimits(node *yaml.Node) (any, error) {
 			return nil, newNodeError(value, "the limit of %q is not mute or an unquoted number of triggers per second from 0 to %.0f", name, maxTriggerLimit)
 		}
 		limits[name] = limit
+	}
+	if len(limits) > maxListLength {
+		return nil, newNodeError(node, "the mapping exceeds %d names", maxListLength)
 	}
 	return limits, nil
 }

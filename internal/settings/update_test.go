@@ -17,6 +17,7 @@ func applyDocument(t testing.TB, current *Settings, document string) *Settings {
 	t.Helper()
 	update, err := ParseUpdate([]byte(document), acceptingValidators)
 	require.NoError(t, err, document)
+	delete(update, revisionKey)
 	updated, err := current.ApplyUpdate(update)
 	require.NoError(t, err)
 	return updated

@@ -5,11 +5,16 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
@@ -70,4 +75,35 @@ redaction: {keys: password}
 	restartNodes(t, retraceBinary, cluster.Coordinators...)
 	require.Equal(t, printed, requireAdminSuccess(t, cluster.Coordinators[0], "settings", "get"))
 	require.Contains(t, requireAdminSuccess(t, admin, "settings", "set", writeSettings(printed)), "revision 2")
+
+	requireAdminError(t, admin, `stop redacting the key "password"`, "settings", "set", writeSettings("redaction: {keys: [ssn]}"))
+	require.Contains(t, requireAdminSuccess(t, admin, "settings", "set", path, "--allow-weaker-redaction"),
+		"- redaction.keys: \"password\"\n+ redaction.keys: \"ssn\"\nSettings revision 3")
+	requireAdminError(t, admin, "the file has revision 2, and the cluster has revision 3", "settings", "set", writeSettings(printed), "--allow-weaker-redaction")
+	status, body = sendRequest(t, http.MethodPut, admin.APIURL+"/api/v1/settings",
+		[]byte("rules: [&a "+strings.Repeat("x", 80_000)+strings.Repeat(", *a", 20_000)+"]"))
+	require.Equal(t, http.StatusBadRequest, status)
+	require.Contains(t, string(body), "aliases expanded")
+}
+
+func TestOnlyOneOfConcurrentEditsOfARevisionIsCommitted(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Shards: 1})
+	var (
+		editors        sync.WaitGroup
+		committedCount atomic.Int32
+	)
+	for index := range 12 {
+		editors.Go(func() {
+			_, err := cluster.Coordinators[index%3].Client.UpdateSettings(t.Context(), fmt.Appendf(nil, `{"revision": 0, "edge_services": ["web-%d"]}`, index))
+			if err == nil {
+				committedCount.Add(1)
+			} else {
+				assert.True(t, client.HasStatus(err, http.StatusConflict), err)
+			}
+		})
+	}
+	editors.Wait()
+	require.EqualValues(t, 1, committedCount.Load())
+	waitForSettingsRevision(t, cluster.Coordinators[0], 1)
 }

@@ -16,12 +16,15 @@ type Pattern struct {
 type Range struct{ Start, End int }
 
 // Compile is like regexp.Compile.
-func Compile(expression string) (*Pattern, error) {
+func Compile(expression string) (*Pattern, error) { return CompileWithLimit(expression, MaxBytes) }
+
+// CompileWithLimit is Compile with another limit than MaxBytes. A lower one can only make matching slower.
+func CompileWithLimit(expression string, maxBytes int) (*Pattern, error) {
 	compiled, err := regexp.Compile(expression)
 	if err != nil {
 		return nil, err
 	}
-	filter, err := NewFilter(MaxBytes, expression)
+	filter, err := NewFilter(maxBytes, expression)
 	if err != nil {
 		return nil, err
 	}

@@ -40,6 +40,32 @@ func (config *Config) Union(other Config) Config {
 	}
 }
 
+// maxPatternCount and pattern.MaxSize keep a Redactor within the memory of the smallest agent.
+const maxPatternCount = 256
+
+// Validate checks the size before it compiles anything. New has no size limit, so that an agent never leaves out a
+// redaction that the cluster has already stored.
+func (config *Config) Validate() error {
+	expressions, totalSize := splitPatterns(config.Patterns), len(strings.Join(config.Keys, ","))
+	if len(expressions) > maxPatternCount {
+		return fmt.Errorf("there are %d redaction patterns, expected at most %d", len(expressions), maxPatternCount)
+	}
+	for _, expression := range expressions {
+		size, err := pattern.MeasureSize(expression)
+		if err != nil {
+			return fmt.Errorf("--redact-pattern %#.200q is invalid: %w", expression, err)
+		}
+		if totalSize += size; totalSize > pattern.MaxSize {
+			break
+		}
+	}
+	if totalSize > pattern.MaxSize {
+		return fmt.Errorf("the redacted keys and patterns exceed %d elements, with repetitions such as {8} expanded: remove some, or use * and +", pattern.MaxSize)
+	}
+	_, err := New(*config)
+	return err
+}
+
 // foreignSyntaxPattern finds the signs of a list or a regular expression in a key. Such a key would match no attribute.
 var foreignSyntaxPattern = regexp.MustCompile(`[\pZ\pC\p{Pi}\p{Pf};|\\"'` + "`" + `]|^[\[{(^#]|^\.\*|\$$`)
 
@@ -78,12 +104,12 @@ func splitPatterns(lists []string) (expressions []string) {
 }
 
 // compilePattern also rejects a valid expression that probably does not match what its author intended.
-func compilePattern(expression string) (*pattern.Pattern, error) {
+func compilePattern(expression string, maxBytes int) (*pattern.Pattern, error) {
 	parsed, err := syntax.Parse(expression, syntax.Perl)
 	if err != nil {
 		return nil, err
 	}
-	compiled, err := pattern.Compile(expression)
+	compiled, err := pattern.CompileWithLimit(expression, maxBytes)
 	switch {
 	case err != nil:
 		return nil, err

@@ -24,6 +24,8 @@ const (
 	maxCachedKeyBytes    = 128
 	maxCachedSourceBytes = 128 << 10
 	maxFilterBytes       = 512 << 10
+	// maxPatternFilterBytes is shared by the DFAs of the single patterns.
+	maxPatternFilterBytes = 512 << 10
 )
 
 // Redactor applies a Config. It is not thread-safe.
@@ -57,7 +59,7 @@ func New(config Config) (*Redactor, error) {
 	}
 	expressions := splitPatterns(config.Patterns)
 	for _, expression := range expressions {
-		compiled, err := compilePattern(expression)
+		compiled, err := compilePattern(expression, min(pattern.MaxBytes, maxPatternFilterBytes/len(expressions)))
 		if err != nil {
 			return nil, fmt.Errorf("--redact-pattern %#q is invalid: %w", expression, err)
 		}

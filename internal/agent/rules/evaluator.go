@@ -68,7 +68,8 @@ func estimateTableBytes(definitions []Rule) (byteCount int) {
 			byteCount += statisticBytes
 		}
 		if definition.Attribute != nil && definition.Attribute.Matches != "" {
-			byteCount += pattern.MaxBytes
+			size, _ := pattern.MeasureSize(definition.Attribute.Matches) // Parse has checked it.
+			byteCount += pattern.MaxBytes + size*pattern.BytesPerSize
 		}
 	}
 	return byteCount

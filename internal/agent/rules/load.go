@@ -1,22 +1,18 @@
 package rules
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/dalmora-pay/retrace/internal/encoding/yamlfile"
 	"github.com/dalmora-pay/retrace/internal/system/filesystem"
 )
 
-const (
-	maxFileBytes = 1 << 20
-	maxRuleCount = 256
-)
+const maxRuleCount = 256
 
 // File is the top level of a rule file.
 type File struct {
@@ -25,7 +21,7 @@ type File struct {
 
 // Load reads and checks a rule file. An error names the file and the line.
 func Load(path string) ([]Rule, error) {
-	text, err := filesystem.ReadPrefix(path, maxFileBytes+1)
+	text, err := filesystem.ReadPrefix(path, yamlfile.MaxBytes+1)
 	if err != nil {
 		return nil, fmt.Errorf("read rules: %w", err)
 	}
@@ -38,34 +34,24 @@ func Load(path string) ([]Rule, error) {
 
 // Parse checks the text of a rule file. An error names the line.
 func Parse(text []byte) ([]Rule, error) {
-	if len(text) > maxFileBytes {
-		return nil, fmt.Errorf("file exceeds the limit of %d bytes", maxFileBytes)
-	}
-	var (
-		file         File
-		root, second yaml.Node
-	)
-	if err := yaml.Unmarshal(text, &root); err != nil {
+	root, err := yamlfile.Parse(text)
+	if err != nil {
 		return nil, err
 	}
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	var file File
+	decoder := yamlfile.NewDecoder(text) // Only a decoder can refuse unknown fields.
 	decoder.KnownFields(true)
-	if err := decoder.Decode(&file); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+	if err := decoder.Decode(&file); err != nil && root != nil {
+		return nil, fmt.Errorf("%.2000s", err)
 	}
 	if file.Rules == nil {
 		return nil, errors.New(`line 1: expected a list under "rules"; write "rules: []" for no rules`)
 	}
-	if err := decoder.Decode(&second); err == nil && second.Content[0].Tag != "!!null" {
-		return nil, fmt.Errorf("line %d: expected one YAML document, found a second", second.Line)
-	} else if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
 	// A null would decode as an absent field, which silently widens a rule.
-	if null := findNull(&root); null != nil {
+	if null := findNull(root); null != nil {
 		return nil, fmt.Errorf("line %d: value is missing", null.Line)
 	}
-	return file.Rules, validateRules(file.Rules, findNode(root.Content[0], "rules"))
+	return file.Rules, validateRules(file.Rules, findNode(root, "rules"))
 }
 
 func validateRules(rules []Rule, list *yaml.Node) error {

@@ -39,6 +39,7 @@ func TestErrorNamesTheLine(t *testing.T) {
 		header + "    error: true\n  - name: first": `line 6: rule "first": name is used`,
 		header + "    attribute:\n      key: k\n      matches: (":              `line 7: rule "second": attribute.matches is invalid`,
 		header + "    attribute:\n      key: k\n      matches: |\n        a\n": `line 7: rule "second": attribute.matches ends with`,
+		header + "    attribute: {key: k, matches: '^\\pL{1000}'}":             `line 5: rule "second": attribute.matches is invalid: it has`,
 		header + "    error: true\n    related: {links: 101}":                  `line 6: rule "second": related.links must be`,
 		header + "    repeated_calls: 2\n    latency_percentile: 99":           `line 4: rule "second": has more than one`,
 	} {

@@ -6,10 +6,10 @@ package rules
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/agent/pattern"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
@@ -74,7 +74,7 @@ func (rule *Rule) validate() (path, problem string) {
 	}
 	attribute, rare := rule.Attribute, rule.RareAttribute
 	if attribute != nil {
-		if _, err := regexp.Compile(attribute.Matches); err != nil {
+		if _, err := pattern.MeasureSize(attribute.Matches); err != nil {
 			return "attribute.matches", "is invalid: " + err.Error()
 		}
 	}

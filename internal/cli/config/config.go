@@ -3,11 +3,9 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"regexp"
 	"strings"
@@ -15,12 +13,12 @@ import (
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 
+	"github.com/dalmora-pay/retrace/internal/encoding/yamlfile"
 	"github.com/dalmora-pay/retrace/internal/system/filesystem"
 )
 
 const (
 	fileFlagName  = "config"
-	maxFileBytes  = 1 << 20
 	commaListType = "stringSlice"
 )
 
@@ -91,7 +89,7 @@ func ApplyEnvironment(flags *pflag.FlagSet) error {
 
 // ApplyFile sets flags from a YAML mapping. A key is a flag name, with hyphens or underscores.
 func ApplyFile(flags *pflag.FlagSet, path string) error {
-	content, err := filesystem.ReadPrefix(path, maxFileBytes+1)
+	content, err := filesystem.ReadPrefix(path, yamlfile.MaxBytes+1)
 	if err != nil {
 		return fmt.Errorf("read configuration: %w", err)
 	}
@@ -127,24 +125,14 @@ func applyYAML(flags *pflag.FlagSet, content []byte) error {
 
 // parseMapping returns alternating keys and values. An empty document has none.
 func parseMapping(content []byte) (entries []*yaml.Node, err error) {
-	if len(content) > maxFileBytes {
-		return nil, fmt.Errorf("file exceeds %d bytes", maxFileBytes)
+	root, err := yamlfile.Parse(content)
+	if err != nil || root == nil {
+		return nil, err
 	}
-	for decoder := yaml.NewDecoder(bytes.NewReader(content)); ; {
-		var document yaml.Node
-		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
-			return entries, nil
-		} else if err != nil {
-			return nil, err
-		}
-		switch root := document.Content[0]; {
-		case root.ShortTag() == "!!null":
-		case root.Kind != yaml.MappingNode || entries != nil:
-			return nil, fmt.Errorf("line %d: expected one mapping from setting names to values", root.Line)
-		default:
-			entries = root.Content
-		}
+	if root.Kind != yaml.MappingNode {
+		return nil, fmt.Errorf("line %d: expected one mapping from setting names to values", root.Line)
 	}
+	return root.Content, nil
 }
 
 // foldedLinesPattern finds a space that does not follow a comma.

@@ -52,16 +52,16 @@ func TestListElementsAreTrimmed(t *testing.T) {
 
 func TestErrorsNameTheirSource(t *testing.T) {
 	for content, expected := range map[string]string{
-		"host: a\nhots: b":                  `line 2: unknown setting "hots"`,
-		"data-dir: a\ndata_dir: b":          "line 2: data-dir is already set on line 1",
-		"\nretention: 5":                    "line 2: retention",
-		"host: [a]":                         "line 1: host: expected a value of type string",
-		"host:":                             "line 1: host: expected a value",
-		"peers: [{a: b}]":                   "line 1: peers: expected a list of scalar values",
-		"- host":                            "line 1: expected one mapping",
-		"host: a\n---\nzone: b":             "line 3: expected one mapping",
-		"config: other.yaml":                "unknown setting",
-		strings.Repeat("#", maxFileBytes+1): "file exceeds",
+		"host: a\nhots: b":           `line 2: unknown setting "hots"`,
+		"data-dir: a\ndata_dir: b":   "line 2: data-dir is already set on line 1",
+		"\nretention: 5":             "line 2: retention",
+		"host: [a]":                  "line 1: host: expected a value of type string",
+		"host:":                      "line 1: host: expected a value",
+		"peers: [{a: b}]":            "line 1: peers: expected a list of scalar values",
+		"- host":                     "line 1: expected one mapping",
+		"host: a\n---\nzone: b":      "line 2: expected one YAML document",
+		"config: other.yaml":         "unknown setting",
+		strings.Repeat("#", 1<<20+1): "file exceeds",
 	} {
 		if err := applyYAML(newFlags(), []byte(content)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
