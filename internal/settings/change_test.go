@@ -37,7 +37,7 @@ func TestOldRevisionIsRefused(t *testing.T) {
 	_, _, err := prepareDocument(t, second, string(first.Encode()), true)
 	require.ErrorIs(t, err, ErrConflict)
 	require.ErrorContains(t, err, "\n- edge_services: \"mobile\"\n- export_wait: \"1s\"\n+ export_wait: \"6s\"")
-	for _, document := range []string{"revision: 1\nexport_wait: 1s", "revision: 2\nexport_wait: 2s", "cluster_id: other\nrevision: 9\nexport_wait: 2s"} {
+	for _, document := range []string{"revision: 1\nexport_wait: 1s", "revision: 2.0\nexport_wait: 2s", "cluster_id: other\nrevision: 9\nexport_wait: 2s"} {
 		_, next, err := prepareDocument(t, second, document, false)
 		require.NoError(t, err, document)
 		require.Equal(t, second.ClusterID, next.ClusterID)

@@ -61,7 +61,7 @@ func ParseUpdate(text []byte, validators Validators) (Update, error) {
 }
 
 func parseRevision(node *yaml.Node) (any, error) {
-	revision, err := strconv.ParseUint(node.Value, 10, 64)
+	revision, err := strconv.ParseUint(strings.TrimSuffix(node.Value, ".0"), 10, 64)
 	if err != nil {
 		return nil, newNodeError(node, "%q is not a whole number", node.Value)
 	}

@@ -14,6 +14,10 @@ import (
 
 const maxRuleCount = 256
 
+// typeNames replaces the Go types in the errors of the YAML library.
+var typeNames = strings.NewReplacer("into float64", "into a number, which has no quotes", "into int", "into a whole number, which has no quotes",
+	"into bool", "into true or false, which have no quotes", "into time.Duration", "into a duration with a unit, such as 500ms")
+
 // File is the top level of a rule file.
 type File struct {
 	Rules []Rule `yaml:"rules"`
@@ -42,7 +46,7 @@ func Parse(text []byte) ([]Rule, error) {
 	decoder := yamlfile.NewDecoder(text) // Only a decoder can refuse unknown fields.
 	decoder.KnownFields(true)
 	if err := decoder.Decode(&file); err != nil && root != nil {
-		return nil, fmt.Errorf("%.2000s", err)
+		return nil, fmt.Errorf("%.2000s", typeNames.Replace(err.Error()))
 	}
 	if file.Rules == nil {
 		return nil, errors.New(`line 1: expected a list under "rules"; write "rules: []" for no rules`)

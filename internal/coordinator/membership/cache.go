@@ -58,7 +58,7 @@ var errCorruptFile = errors.New("checksum mismatch")
 // loadStateCache reads the state file and its delta. If one is corrupt both are ignored, because peers supply the state again.
 func loadStateCache(path string, logger *slog.Logger) (*stateCache, error) {
 	base, baseError := loadFile[clusterState](path)
-	delta, deltaError := loadFile[stateDelta](path+deltaSuffix)
+	delta, deltaError := loadFile[stateDelta](path + deltaSuffix)
 	if err := errors.Join(baseError, deltaError); errors.Is(err, errCorruptFile) {
 		logger.Warn("cached cluster state is corrupt and will be fetched from a peer", "error", err)
 		base, delta = new(clusterState), new(stateDelta)

@@ -51,7 +51,7 @@ func Parse(text []byte) (root *yaml.Node, err error) {
 		case errors.Is(err, io.EOF):
 			return root, checkNode(root, 0, new(MaxBytes))
 		case err != nil:
-			return nil, fmt.Errorf("%w (indent with plain spaces; a value that starts with * or @ needs quotes)", err)
+			return nil, fmt.Errorf("%w (%s)", err, suggestCause(text))
 		case document.Content[0].ShortTag() == "!!null":
 		case root != nil:
 			return nil, fmt.Errorf("line %d: expected one YAML document, found a second", document.Line)
@@ -59,6 +59,23 @@ func Parse(text []byte) (root *yaml.Node, err error) {
 			root = document.Content[0]
 		}
 	}
+}
+
+// suggestCause names the first form that pasted text often has and that YAML does not allow.
+func suggestCause(text []byte) string {
+	lineNumber := 0
+	for line := range bytes.Lines(text) {
+		lineNumber++
+		switch trimmed := bytes.TrimLeft(line, " "); {
+		case bytes.HasPrefix(trimmed, []byte("```")):
+			return fmt.Sprintf("remove the Markdown fence on line %d", lineNumber)
+		case bytes.HasPrefix(bytes.TrimSpace(line), []byte("//")):
+			return fmt.Sprintf("start the comment on line %d with #", lineNumber)
+		case bytes.HasPrefix(trimmed, []byte("\t")) || bytes.ContainsRune(line, '\u00a0'):
+			return fmt.Sprintf("line %d has a tab or a no-break space: use plain spaces", lineNumber)
+		}
+	}
+	return "check the indentation; a value that starts with * or @ needs quotes"
 }
 
 // checkNode visits the tree with its aliases expanded, and subtracts its size from remainingBytes.

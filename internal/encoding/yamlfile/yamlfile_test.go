@@ -35,3 +35,15 @@ func TestEscapesOfJSONAreRead(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "a/b \U0001F600 \\/", root.Value)
 }
+
+func TestSyntaxErrorNamesItsCause(t *testing.T) {
+	for text, expected := range map[string]string{
+		"```yaml\na: 1\n```\n":        "Markdown fence on line 1",
+		"a:\u00a01\nb: 2\n":           "line 1 has a tab or a no-break space",
+		"a:\n\tb: 2\n":                "line 2 has a tab",
+		"// Settings\n{\n\"a\": 1\n}": "comment on line 1",
+	} {
+		_, err := Parse([]byte(text))
+		require.ErrorContains(t, err, expected)
+	}
+}
