@@ -137,6 +137,7 @@ func (n *Node) startProcessLocked(arguments []string) error {
 func (n *Node) superviseProcess(command *exec.Cmd, started chan<- error, exited chan<- struct{}) {
 	// Linux sends the parent-death signal when the creating thread exits, so that thread must outlive the child.
 	runtime.LockOSThread()
+	restoreThreadPriority()
 	err := command.Start()
 	if started <- err; err != nil {
 		return

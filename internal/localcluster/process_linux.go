@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"os"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -10,6 +11,28 @@ import (
 func getProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
+
+// initialNiceness is the launcher's before RaisePriority. The system call returns 20 minus the niceness.
+var initialNiceness = func() int {
+	priority, _ := syscall.Getpriority(syscall.PRIO_PROCESS, 0) // It fails only for invalid arguments.
+	return 20 - priority
+}()
+
+// RaisePriority lowers the niceness of this process by 10, and not that of the nodes that it starts, so that nodes that
+// saturate the machine do not delay it. Without CAP_SYS_NICE it has no effect.
+func RaisePriority() {
+	const decrement = 10
+	// Each thread has its own niceness, which a new thread inherits. The second pass finds those that started during the first.
+	for range 2 {
+		threads, _ := procfs.AllThreads(os.Getpid())
+		for _, thread := range threads {
+			_ = syscall.Setpriority(syscall.PRIO_PROCESS, thread.PID, initialNiceness-decrement)
+		}
+	}
+}
+
+// restoreThreadPriority undoes RaisePriority for the calling thread, and so for its children. That needs no privilege.
+func restoreThreadPriority() { _ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, initialNiceness) }
 
 // readProcessUsage returns zero values for a process that has exited.
 func readProcessUsage(pid int) (usage Usage) {

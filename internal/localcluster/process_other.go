@@ -34,3 +34,8 @@ func queryProcess(pid int, columns string) string {
 	output, _ := exec.Command("ps", "-o", columns, "-p", strconv.Itoa(pid)).Output()
 	return strings.TrimSpace(string(output))
 }
+
+// RaisePriority has an effect only on Linux.
+func RaisePriority() {}
+
+func restoreThreadPriority() {}

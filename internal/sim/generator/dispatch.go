@@ -34,11 +34,8 @@ func (w *worker) buildRequests(tick int) {
 	}
 	for _, cursor := range w.cursors {
 		for ; cursor.Start <= tickTime; cursor.Advance() {
-			if cursor.Index%len(w.workers) != w.index {
-				continue
-			}
-			if request := w.builder.BuildRequestOnHosts(cursor.Arrival, w.isLocal); request != nil {
-				w.dispatchRequest(request, outbox)
+			if cursor.Position%len(w.workers) == w.index {
+				w.dispatchRequest(w.builder.BuildRequest(cursor.Arrival), outbox)
 			}
 		}
 	}

@@ -41,6 +41,8 @@ type Options struct {
 	WorkerCount int
 	// ClusterID selects the key of the breadcrumbs that plug-in hosts receive.
 	ClusterID string
+	// Shares holds the part of each stream that visits the hosts of the generator.
+	Shares []*workload.Share
 }
 
 // Generator runs once.

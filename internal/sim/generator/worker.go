@@ -23,7 +23,7 @@ type worker struct {
 	index     int
 	owned     []*host
 	removable []*host // The owned hosts that will retire or crash.
-	cursors   []*workload.Cursor
+	cursors   []*workload.ShareCursor
 	builder   *workload.Builder
 	encoder   *workload.SpanEncoder
 
@@ -50,8 +50,8 @@ func (g *Generator) newWorker(index, workerCount int, hostIndexes []int) *worker
 			w.removable = append(w.removable, g.hosts[hostIndex])
 		}
 	}
-	for _, stream := range g.workload.Streams {
-		w.cursors = append(w.cursors, stream.NewCursor())
+	for _, share := range g.options.Shares {
+		w.cursors = append(w.cursors, share.NewCursor())
 	}
 	return w
 }

@@ -74,6 +74,9 @@ func Run(ctx context.Context, options Options, progress io.Writer, logger *slog.
 		}
 		defer r.exchange.Close()
 	}
+	for _, stream := range r.workload.Streams {
+		r.options.Generator.Shares = append(r.options.Generator.Shares, r.workload.ComputeShare(stream, options.Machine))
+	}
 	if r.dataDirectory, err = createDataDirectory(options.DataDirectory); err != nil {
 		return nil, err
 	}

@@ -15,7 +15,7 @@ type hostDraw struct{ host, retryHost int32 }
 // Builder builds requests without allocation. It is not safe for concurrent use.
 //
 // It draws the hosts before the tree. That gives the distribution of FORMAT.md, because the sequence of hosts does not
-// depend on the tree, and it lets a generator reject a request that visits none of its hosts at two draws per visit.
+// depend on the tree, and it lets ComputeShare reject a request that visits none of its hosts at two draws per visit.
 type Builder struct {
 	workload *Workload
 	request  Request
@@ -42,24 +42,6 @@ func (w *Workload) NewBuilder() *Builder {
 func (b *Builder) BuildRequest(arrival Arrival) *Request {
 	b.drawHosts(arrival)
 	return b.finishRequest(arrival)
-}
-
-// BuildRequestOnHosts is like BuildRequest, but may return nil if the request visits no host h with isSelected[h].
-func (b *Builder) BuildRequestOnHosts(arrival Arrival, isSelected []bool) *Request {
-	b.drawHosts(arrival)
-	maxCallCount := 2 * len(b.draws) // Each base visit has an inbound call and may make a revisit.
-	for _, draw := range b.draws {
-		if isSelected[draw.host] || draw.retryHost != noRetry && isSelected[draw.retryHost] {
-			return b.finishRequest(arrival)
-		}
-		if draw.retryHost != noRetry {
-			maxCallCount++
-		}
-	}
-	if b.redeliveryGap < maxCallCount {
-		return b.finishRequest(arrival)
-	}
-	return nil
 }
 
 func (b *Builder) drawHosts(arrival Arrival) {

@@ -4,7 +4,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -127,22 +126,19 @@ func TestRequestsFollowTheTimingRules(t *testing.T) {
 	}
 }
 
-func TestHostFilterKeepsEveryRequestThatVisitsASelectedHost(t *testing.T) {
-	w := loadWorkload(t, "storm.yaml", "classes.0.retry_probability=0.5", "classes.0.proxy_probability=1", "classes.0.redelivery_probability=0.005", "triggers.1.rate_per_s=100")
-	isSelected := make([]bool, len(w.HostNames))
-	isSelected[40] = true
-	full, filtering := w.NewBuilder(), w.NewBuilder()
-	rejectedCount := 0
-	for cursor := w.Streams[1].NewCursor(); cursor.IsValid(); cursor.Advance() {
-		expected, actual := full.BuildRequest(cursor.Arrival), filtering.BuildRequestOnHosts(cursor.Arrival, isSelected)
-		if actual == nil && !slices.ContainsFunc(expected.Visits, func(visit Visit) bool { return isSelected[visit.Host] }) {
-			rejectedCount++
-		} else if actual == nil || !reflect.DeepEqual(expected.Visits, actual.Visits) {
-			t.Fatalf("expected %+v, actual %+v", expected, actual)
+func TestShareHasExactlyTheRequestsThatVisitTheMachine(t *testing.T) {
+	w := loadWorkload(t, "storm.yaml", "classes.0.retry_probability=0.2", "classes.0.proxy_probability=1", "classes.0.redelivery_probability=0.02", "classes.0.rate_per_s=400")
+	builder, stream := w.NewBuilder(), w.Streams[2]
+	for _, machine := range []Machine{{0, 1}, {40, 128}} {
+		actual := w.ComputeShare(stream, machine).NewCursor()
+		for cursor := stream.NewCursor(); cursor.IsValid(); cursor.Advance() {
+			if slices.ContainsFunc(builder.BuildRequest(cursor.Arrival).Visits, func(visit Visit) bool { return machine.HasHost(int(visit.Host)) }) {
+				require.True(t, cursor.Arrival == actual.Arrival, "expected %+v, actual %+v", cursor.Arrival, actual.Arrival)
+				actual.Advance()
+			}
 		}
-	}
-	if rejectedCount < 5000 {
-		t.Errorf("expected at least 5000 rejected requests, actual %d", rejectedCount)
+		require.Equal(t, Never, actual.Start)
+		require.Greater(t, actual.Position, 1000)
 	}
 }
 
@@ -189,15 +185,10 @@ func TestRequestsAvoidRemovedHosts(t *testing.T) {
 	}
 }
 
-// BenchmarkFleetRequest is the cost of one request of the whole fleet on one of 100 machines.
-func BenchmarkFleetRequest(b *testing.B) {
-	w := loadWorkload(b, "fleet.yaml")
-	isSelected := make([]bool, len(w.HostNames))
-	for _, host := range (Machine{Index: 1, Count: 100}).ListHosts(len(isSelected)) {
-		isSelected[host] = true
-	}
-	builder := w.NewBuilder()
-	for cursor := w.Streams[1].NewCursor(); b.Loop(); cursor.Advance() {
-		builder.BuildRequestOnHosts(cursor.Arrival, isSelected)
+// BenchmarkComputeShare is the preparation of a storm of 5 million requests on one of 1,000 machines.
+func BenchmarkComputeShare(b *testing.B) {
+	w := loadWorkload(b, "fleet-production.yaml")
+	for b.Loop() {
+		w.ComputeShare(w.Streams[1], Machine{Index: 1, Count: 1000})
 	}
 }
