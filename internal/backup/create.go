@@ -194,7 +194,7 @@ func (c *shardCopier) copyPacks(ctx context.Context, packs []client.BackupPack, 
 			}
 			if next.End == 0 {
 				next.End = pack.Length
-				err = durable.CreateFile(filepath.Join(c.directory, next.getName()), func(output io.Writer) error { return c.copyRange(ctx, &next, output) })
+				err = durable.CreateFile(filepath.Join(c.directory, next.getName()), func(output *os.File) error { return c.copyRange(ctx, &next, output) })
 			}
 			files, offset = append(files, next), next.End
 		}

@@ -113,8 +113,8 @@ func (s *Shard) readSegments(ctx context.Context, state *catalog.Catalog, pack c
 	var size int64
 	offset = extent.Start
 	for count := 0; offset < extent.End && size < maxChunkBytes && count < maxChunkSegmentCount; count++ {
-		if lost, isLost := pack.GetLostExtents().Find(offset); isLost {
-			offset = lost.End
+		if absent, isAbsent := pack.FindAbsentSegments(offset); isAbsent {
+			offset = min(absent.End, extent.End)
 			continue
 		}
 		var pages []segment.Page

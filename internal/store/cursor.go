@@ -65,8 +65,8 @@ func (s *Shard) listFinished(ctx context.Context, position int64) (ids []model.T
 		return nil, max(position, state.StartPosition), nil
 	}
 	pack, _ := state.FindPackAt(position)
-	if lost, isLost := pack.GetLostExtents().Find(position - pack.Position); isLost {
-		return nil, pack.Position + lost.End, nil
+	if absent, isAbsent := pack.FindAbsentSegments(position - pack.Position); isAbsent {
+		return nil, pack.Position + absent.End, nil
 	}
 	reader := s.backend.NewReader()
 	defer reader.Close()

@@ -133,8 +133,8 @@ func (s *Shard) serveTable(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (s *Shard) indexSegment(reader segment.PackReader, pack catalog.Pack, offset int64) error {
-	if lost, isLost := pack.GetLostExtents().Find(offset); isLost {
-		s.index.Skip(pack, lost)
+	if absent, isAbsent := pack.FindAbsentSegments(offset); isAbsent {
+		s.index.Skip(pack, absent)
 		return nil
 	}
 	extent, rows, err := s.readFooter(s.ctx, reader, pack.ID, offset)

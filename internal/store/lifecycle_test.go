@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -41,6 +43,7 @@ func runLifecycleSuite(t *testing.T, fixture lifecycleFixture) {
 		"RetentionCountsFromLatestTrigger":  testRetentionCountsFromLatestTrigger,
 		"TriggerDuringExpiryIsNotLost":      testTriggerDuringExpiryIsNotLost,
 		"PurgeRemovesEveryCopy":             testPurgeRemovesEveryCopy,
+		"PurgeFreesSpace":                   testPurgeFreesSpace,
 		"TombstonesExpireOnlyAfterAPurge":   testTombstonesExpireOnlyAfterAPurge,
 		"BackupIsImportedBesideOtherWrites": testBackupIsImportedBesideOtherWrites,
 		"SharedBytesAreStoredOnce":          testSharedBytesAreStoredOnce,
@@ -164,6 +167,68 @@ func testPurgeRemovesEveryCopy(t *testing.T, fixture lifecycleFixture) {
 	requireSearch(t, cluster.replicas[1].shard, kept, model.Query{})
 }
 
+// measureAllocatedBytes returns the disk space of the packs and fragments, and the size of the objects.
+func (fixture lifecycleFixture) measureAllocatedBytes(cluster *testCluster) (size int64) {
+	for _, replica := range cluster.nodes {
+		for _, path := range append(replica.listFiles("packs/*"), replica.listFiles(fragmentPattern)...) {
+			if status, err := os.Stat(path); err == nil {
+				size += status.Sys().(*syscall.Stat_t).Blocks * 512
+			}
+		}
+	}
+	if fixture.readBucket != nil {
+		size += int64(len(fixture.readBucket(cluster.getLeaderShard())))
+	}
+	return size
+}
+
+func testPurgeFreesSpace(t *testing.T, fixture lifecycleFixture) {
+	fixture.config.ScrubInterval = 100 * time.Millisecond
+	for _, blockBytes := range []int{100, largeBlockBytes} {
+		cluster, generator := startCluster(t, fixture.config, useSmallBlobs), newTraceGenerator(blockBytes)
+		revisions := generator.generateTraces(100)
+		revisions[20].Shared = generator.generateBytes(500)
+		cluster.storeSegments(2, revisions[:50]...)
+		cluster.electLeader(1)
+		cluster.storeSegments(1, revisions[50:]...)
+		cluster.requireStored(revisions)
+		shard := cluster.getLeaderShard()
+		allocatedBytes, size := fixture.measureAllocatedBytes(cluster), shard.getCatalog().GetSize()
+		kept := slices.Concat(revisions[:3], revisions[45:46])
+		for _, deleted := range [][]model.Revision{revisions[3:11], revisions[11:45], revisions[46:]} {
+			require.NoError(t, shard.Delete(t.Context(), listTraceIDs(deleted)))
+			_, err := shard.Purge(t.Context())
+			require.NoError(t, err)
+		}
+		require.Less(t, fixture.measureAllocatedBytes(cluster), allocatedBytes*6/10)
+		require.Less(t, shard.getCatalog().GetSize(), size/10)
+		restored, err := catalog.Decode(shard.getCatalog().Encode())
+		require.NoError(t, err)
+		require.Equal(t, shard.getCatalog().GetSize(), restored.GetSize())
+		require.Equal(t, shard.getCatalog().Sealed[0].Removed, restored.Sealed[0].Removed)
+
+		require.NoError(t, shard.purgeIfDue(time.Now().Add(2*tombstoneLifetime)))
+		var corruptBytes dto.Metric
+		require.NoError(t, shard.node.metrics.corruptBytes.Write(&corruptBytes))
+		require.Zero(t, corruptBytes.GetCounter().GetValue())
+		for _, replica := range []*testReplica{cluster.replicas[0], cluster.replicas[2]} {
+			replica.restartEmpty()
+			cluster.waitForConnections()
+			testutil.WaitUntil(t, "the replica holds all segments", replica.shard.HoldsAllSegments)
+			testutil.WaitForSuccess(t, func() error { return replica.node.CheckReady(nil) })
+		}
+		require.NoError(t, os.RemoveAll(cluster.replicas[0].listFiles("index")[0]+"/"+restored.Sealed[0].ID.String()+".table"))
+		cluster.requireLookup(revisions, kept)
+		requireSearch(t, cluster.replicas[0].shard, kept, model.Query{})
+		require.Len(t, slices.Concat(readBackupPages(t, shard)...), len(kept))
+		require.Less(t, fixture.measureAllocatedBytes(cluster), allocatedBytes*6/10)
+		for position := int64(0); position < restored.EndPosition; {
+			position, err = shard.ReadFinished(t.Context(), position, func([]model.Revision, int64) error { return nil })
+			require.NoError(t, err)
+		}
+	}
+}
+
 func testTombstonesExpireOnlyAfterAPurge(t *testing.T, fixture lifecycleFixture) {
 	cluster := startCluster(t, fixture.config, useSmallBlobs)
 	shard, revisions := cluster.getLeaderShard(), newTraceGenerator(largeBlockBytes).generateTraces(3)
@@ -187,9 +252,11 @@ func readBackupPages(t *testing.T, shard *Shard) (chunks [][]segment.Page) {
 		for offset := int64(0); offset < pack.Length; {
 			chunk, err := shard.ReadBackupChunk(t.Context(), BackupRange{pack.ID, catalog.Extent{Start: offset, End: pack.Length}})
 			require.NoError(t, err)
-			pages, err := segment.DecodePages(chunk.Segment)
-			require.NoError(t, err)
-			chunks, offset = append(chunks, pages), chunk.End
+			if offset = chunk.End; len(chunk.Segment) > 0 {
+				pages, err := segment.DecodePages(chunk.Segment)
+				require.NoError(t, err)
+				chunks = append(chunks, pages)
+			}
 		}
 	}
 	return chunks

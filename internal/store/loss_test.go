@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
@@ -120,4 +122,45 @@ func describeTraces(t *testing.T, shard *Shard, ids []model.TraceID) (descriptio
 		description += fmt.Sprint(stored.Status, reasons, " ")
 	}
 	return description
+}
+
+func TestRepairEndsOnlyTheLossThatTheBackupCovers(t *testing.T) {
+	t.Parallel()
+	cluster, generator := startCluster(t, Config{ScrubInterval: 50 * time.Millisecond}, useSmallLimits), newTraceGenerator(500)
+	first := generator.generateTraces(2)
+	var second, third []model.Revision
+	for index := range first {
+		second = append(second, generator.generateNextRevision(first[index].Header))
+		third = append(third, generator.generateNextRevision(second[index].Header))
+	}
+	for _, pack := range [][]model.Revision{first, second, third} {
+		for index := range pack {
+			pack[index].Header.Status, pack[index].Header.ConfirmedLoss = model.StatusComplete, false
+			pack[index].Manifest = (&manifest.Manifest{Status: model.StatusComplete}).Append(nil)
+		}
+		cluster.electLeader(0)
+		cluster.storeSegments(2, pack...)
+	}
+	cluster.waitForEqualPackFiles()
+	cluster.requireStored(slices.Concat(first, second, third))
+	cluster.deleteSecondPack(true)
+	shard, ids := cluster.getLeaderShard(), listTraceIDs(first)
+	testutil.WaitUntil(t, "the loss is recorded", func() bool {
+		lostBytes, err := shard.AcceptDataLoss(t.Context())
+		return err == nil && lostBytes > 0
+	})
+	importPage := func(page segment.Page, options ImportOptions) ImportResult {
+		result, err := shard.Import(t.Context(), []segment.Page{page}, options)
+		require.NoError(t, err)
+		return result
+	}
+	require.Equal(t, ImportResult{DamagedIDs: ids[:1]}, importPage(segment.Page{Revision: first[0]}, ImportOptions{}))
+	packs := shard.getCatalog().ListPacks()
+	require.Zero(t, importPage(segment.Page{Revision: first[0]}, ImportOptions{true, packs[0].GetEndPosition()}))
+	for _, expectedCount := range []int{1, 0} {
+		page := segment.Page{Revision: second[1], Earlier: first[1:]}
+		require.Equal(t, expectedCount, importPage(page, ImportOptions{true, packs[1].GetEndPosition()}).RepairedCount)
+	}
+	require.Equal(t, "incomplete [storage_lost true] complete [] ", describeTraces(t, shard, ids))
+	cluster.requireStored([]model.Revision{first[1], second[1], third[1]})
 }

@@ -13,7 +13,9 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
+	"github.com/dalmora-pay/retrace/internal/store/s3"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 
 const (
@@ -54,7 +56,9 @@ func (s *Shard) Purge(ctx context.Context) (silentNodes []string, err error) {
 		silentNodes, err = s.waitForErasure(ctx, term)
 	}
 	var silentHolders []string
-	if err == nil && s.node.bucket == nil {
+	if bucket, isS3 := s.backend.(*s3.Backend); err == nil && isS3 {
+		err = bucket.RemoveOldVersions(ctx)
+	} else if err == nil {
 		silentHolders, err = s.blobs.RemoveUncommitted(ctx)
 	}
 	if err != nil {
@@ -143,6 +147,8 @@ func (s *Shard) erasePages(ctx context.Context, id catalog.PackID, pages []delet
 		return ctx.Err()
 	}
 	var extents []catalog.Extent
+	var bodyOffsets []int64 // Where the first frame of a segment may be.
+	erasure := catalog.Erasure{Pack: id}
 	var payloads []segment.Pointer
 	for _, deleted := range pages {
 		page, isOwnPage, err := reader.readPage(ctx, deleted.traceID, deleted.location)
@@ -154,13 +160,48 @@ func (s *Shard) erasePages(ctx context.Context, id catalog.PackID, pages []delet
 			extents = append(extents, catalog.Extent{Start: offset, End: offset + int64(deleted.location.Length)})
 		}
 		if isOwnPage && page.HasPayload() {
-			payloads = append(payloads, page.Payload)
+			payloads, erasure.PayloadBytes = append(payloads, page.Payload), erasure.PayloadBytes+page.Payload.Range.Length()
+		}
+		if isOwnPage && page.SharedFrame.Length() > 0 {
+			bodyOffsets = append(bodyOffsets, offset+page.SharedFrame.Start)
 		}
 	}
 	if err := s.blobs.ErasePayloads(ctx, payloads); err != nil {
 		return err
 	}
-	return s.propose(ctx, catalog.EncodeErase(id, catalog.NewExtentSet(extents)))
+	erasure.Pages = catalog.NewExtentSet(extents)
+	erased := catalog.NewExtentSet(slices.Concat(pack.Erased, erasure.Pages))
+	for _, page := range erasure.Pages {
+		enclosing, _ := erased.Find(page.Start)
+		bodyOffsets = append(bodyOffsets, enclosing.Start)
+	}
+	erasure.Segments = s.findEmptySegments(ctx, reader.packs, id, bodyOffsets, erased)
+	return s.propose(ctx, catalog.EncodeErasure(erasure))
+}
+
+// findEmptySegments returns the segments whose header ends at one of bodyOffsets and whose pages are all in erased. It leaves
+// out one that it cannot read, which only costs space.
+func (s *Shard) findEmptySegments(ctx context.Context, reader segment.PackReader, id catalog.PackID, bodyOffsets []int64, erased catalog.ExtentSet) catalog.ExtentSet {
+	var segments []catalog.Extent
+	slices.Sort(bodyOffsets)
+	for _, bodyOffset := range slices.Compact(bodyOffsets) {
+		// Other bytes than a header are no damage, so this read must not report them to the back end.
+		offset, buffer := bodyOffset-segment.HeaderBytes, make([]byte, segment.HeaderBytes)
+		if offset < 0 || reader.Read(ctx, id, offset, buffer, func([]byte) error { return nil }) != nil {
+			continue
+		}
+		if header, err := segment.DecodeHeader(buffer); err != nil || header.Location != (segment.Location{LogID: s.logID, Pack: id, Offset: offset}) {
+			continue
+		}
+		extent, footer, err := s.readFooter(ctx, reader, id, offset)
+		if err == nil && !slices.ContainsFunc(footer.ListRows(), func(row table.Row) bool {
+			_, isErased := erased.Find(offset + int64(row.PageOffset))
+			return !isErased
+		}) {
+			segments = append(segments, extent)
+		}
+	}
+	return catalog.NewExtentSet(segments)
 }
 
 func (s *Shard) serveRewriteCount(context.Context, struct{}) (int64, error) {

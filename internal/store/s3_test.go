@@ -16,6 +16,21 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/s3"
 )
 
+// newBucketFixture reads every version of each object.
+func newBucketFixture(t *testing.T, client *minio.Client, config Config) lifecycleFixture {
+	return lifecycleFixture{config, func(shard *Shard) (content []byte) {
+		options := minio.ListObjectsOptions{Prefix: "test/" + shard.formatLogID() + "/", Recursive: true, WithVersions: true}
+		for info := range client.ListObjectsIter(t.Context(), config.S3.Bucket, options) {
+			require.NoError(t, info.Err)
+			object, err := client.GetObject(t.Context(), config.S3.Bucket, info.Key, minio.GetObjectOptions{VersionID: info.VersionID})
+			require.NoError(t, err)
+			data, _ := io.ReadAll(object) // It may be a delete marker, or a merge may have deleted it.
+			content = append(content, data...)
+		}
+		return content
+	}}
+}
+
 func TestS3Conformance(t *testing.T) {
 	t.Parallel()
 	client := testserver.StartS3(t)
@@ -31,16 +46,15 @@ func TestS3Conformance(t *testing.T) {
 		}
 		return count, size
 	}})
-	runLifecycleSuite(t, lifecycleFixture{config, func(shard *Shard) (content []byte) {
-		options := minio.ListObjectsOptions{Prefix: "test/" + shard.formatLogID() + "/", Recursive: true}
-		for info := range client.ListObjectsIter(t.Context(), testserver.S3Bucket, options) {
-			object, err := client.GetObject(t.Context(), testserver.S3Bucket, info.Key, minio.GetObjectOptions{})
-			require.NoError(t, err)
-			data, _ := io.ReadAll(object) // A merge may have deleted it.
-			content = append(content, data...)
-		}
-		return content
-	}})
+	runLifecycleSuite(t, newBucketFixture(t, client, config))
+	t.Run("VersionedBucket", func(t *testing.T) {
+		t.Parallel()
+		versioned := config
+		versioned.S3.Bucket = "versioned"
+		require.NoError(t, client.MakeBucket(t.Context(), versioned.S3.Bucket, minio.MakeBucketOptions{}))
+		require.NoError(t, client.EnableVersioning(t.Context(), versioned.S3.Bucket))
+		testPurgeRemovesEveryCopy(t, newBucketFixture(t, client, versioned))
+	})
 	t.Run("Outage", func(t *testing.T) {
 		t.Parallel()
 		var isDown atomic.Bool

@@ -23,7 +23,7 @@ func listBlobCommands() [][]byte {
 		EncodeSeal(PackID{1, 1}),
 		EncodeDelete([]model.TraceID{{3}, {1}, {3}}, 10),
 		EncodeDelete([]model.TraceID{{2}, {1}}, 20),
-		EncodeErase(PackID{1, 1}, ExtentSet{{45, 60}}),
+		EncodeErasure(Erasure{Pack: PackID{1, 1}, Pages: ExtentSet{{45, 60}}}),
 		EncodeExpireTombstones(15),
 		EncodeExpire(100),
 	}
@@ -52,6 +52,6 @@ func TestSnapshotKeepsBlobsAndRenewedTombstones(t *testing.T) {
 	actual, err := Decode(expected.Encode())
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
-	require.EqualValues(t, 140, actual.GetSize())
+	require.EqualValues(t, 125, actual.GetSize())
 	require.Equal(t, []Tombstone{{model.TraceID{1}, 20}, {model.TraceID{2}, 20}}, actual.Tombstones)
 }

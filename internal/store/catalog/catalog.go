@@ -57,10 +57,12 @@ type Pack struct {
 	Losses []Loss
 	// Erased holds the pages of deleted traces, which every copy of the pack is to overwrite.
 	Erased ExtentSet
+	// Removed holds the segments in which every page is erased. It is a part of Erased, and no copy of it is needed.
+	Removed ExtentSet
 }
 
 // GetSize returns the stored bytes that expire with the pack, without redundancy.
-func (pack Pack) GetSize() int64 { return pack.Length + pack.StripeBytes }
+func (pack Pack) GetSize() int64 { return pack.Length - pack.Erased.CountBytes() + pack.StripeBytes }
 
 // GetEndPosition returns the position after the pack's last committed byte.
 func (pack Pack) GetEndPosition() int64 { return pack.Position + pack.Length }
@@ -81,6 +83,7 @@ type Catalog struct {
 	ClosedBlobs, OpenBlobs []Blob
 	ClosedBlobLimit        BlobID
 	stripeBytes            int64 // The sum of Pack.StripeBytes.
+	erasedBytes            int64 // The size of all Pack.Erased.
 
 	Refusals   Refusals
 	Tombstones []Tombstone // Sorted by trace ID.
@@ -89,7 +92,9 @@ type Catalog struct {
 }
 
 // GetSize returns the sum of the sizes of all packs.
-func (c *Catalog) GetSize() int64 { return c.EndPosition - c.StartPosition + c.stripeBytes }
+func (c *Catalog) GetSize() int64 {
+	return c.EndPosition - c.StartPosition - c.erasedBytes + c.stripeBytes
+}
 
 // ListPacks returns all packs in commit order, in a new slice.
 func (c *Catalog) ListPacks() []Pack {

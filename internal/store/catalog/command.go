@@ -21,10 +21,11 @@ const (
 	kindCloseBlobs
 	kindReplaceBlob
 	kindDelete
-	kindErase
+	kindErase // Only in older logs. It is kindErasure without the last two arguments.
 	kindExpireTombstones
 	kindRefusalChange
 	kindBlobLoss
+	kindErasure
 )
 
 // Append commits one durable segment.
@@ -148,7 +149,9 @@ func (c *Catalog) Apply(command []byte) error {
 	case kindDelete:
 		next.addTombstones(&reader)
 	case kindErase:
-		next.erasePages(readPackID(&reader), readExtentSet(&reader))
+		next.erasePages(Erasure{Pack: readPackID(&reader), Pages: readExtentSet(&reader)})
+	case kindErasure:
+		next.erasePages(Erasure{readPackID(&reader), readExtentSet(&reader), readExtentSet(&reader), readInteger(&reader)})
 	case kindExpireTombstones:
 		next.expireTombstones(readInteger(&reader))
 	case kindRefusalChange:
@@ -203,6 +206,7 @@ func (c *Catalog) expirePacks(position int64) {
 	for len(c.Sealed) > 0 && c.Sealed[0].GetEndPosition() <= position {
 		c.StartPosition = c.Sealed[0].GetEndPosition()
 		c.stripeBytes -= c.Sealed[0].StripeBytes
+		c.erasedBytes -= c.Sealed[0].Erased.CountBytes()
 		c.Sealed = c.Sealed[1:]
 	}
 	c.expireBlobs()

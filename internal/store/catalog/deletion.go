@@ -23,9 +23,20 @@ func EncodeDelete(ids []model.TraceID, deletedAtUnixMicro int64) []byte {
 	return command
 }
 
-// EncodeErase returns the command that adds pages to Pack.Erased of a sealed pack.
-func EncodeErase(id PackID, pages ExtentSet) []byte {
-	return appendExtentSet(appendPackID(encodeCommand(kindErase), id), pages)
+// Erasure names the bytes of deleted traces in a sealed pack.
+type Erasure struct {
+	Pack  PackID
+	Pages ExtentSet
+	// Segments holds those in which no other page remains.
+	Segments ExtentSet
+	// PayloadBytes is the size of the span data in blobs that Pages refer to.
+	PayloadBytes int64
+}
+
+// EncodeErasure returns the command that adds to Pack.Erased and Pack.Removed.
+func EncodeErasure(erasure Erasure) []byte {
+	command := appendExtentSet(appendPackID(encodeCommand(kindErasure), erasure.Pack), erasure.Pages)
+	return appendIntegers(appendExtentSet(command, erasure.Segments), erasure.PayloadBytes)
 }
 
 // EncodeExpireTombstones returns the command that removes the tombstones from before a time.
@@ -72,12 +83,22 @@ func (c *Catalog) addTombstones(reader *codec.Reader) {
 	c.Tombstones = append(merged, remaining...)
 }
 
-func (c *Catalog) erasePages(id PackID, pages ExtentSet) {
-	if index, found := c.findSealedIndex(id); found {
-		c.Sealed = slices.Clone(c.Sealed)
-		c.Sealed[index].Erased = NewExtentSet(slices.Concat(c.Sealed[index].Erased, pages))
-		c.RewriteCount++
+func (c *Catalog) erasePages(erasure Erasure) {
+	index, found := c.findSealedIndex(erasure.Pack)
+	if !found {
+		return
 	}
+	c.Sealed = slices.Clone(c.Sealed)
+	pack := &c.Sealed[index]
+	if len(erasure.Pages.Intersect(pack.Erased)) == 0 { // A repeated command frees nothing more.
+		freedBytes := min(erasure.PayloadBytes, pack.StripeBytes)
+		pack.StripeBytes, c.stripeBytes = pack.StripeBytes-freedBytes, c.stripeBytes-freedBytes
+	}
+	c.erasedBytes -= pack.Erased.CountBytes()
+	pack.Erased = NewExtentSet(slices.Concat(pack.Erased, erasure.Pages, erasure.Segments))
+	pack.Removed = NewExtentSet(slices.Concat(pack.Removed, erasure.Segments))
+	c.erasedBytes += pack.Erased.CountBytes()
+	c.RewriteCount++
 }
 
 func (c *Catalog) expireTombstones(beforeUnixMicro int64) {

@@ -40,9 +40,17 @@ func (pack Pack) GetLostExtents() (lost ExtentSet) {
 	return lost
 }
 
-// GetExtents returns the committed bytes that are not lost.
+// GetExtents returns the committed segments that are neither lost nor removed.
 func (pack Pack) GetExtents() ExtentSet {
-	return ExtentSet{{0, pack.Length}}.Subtract(pack.GetLostExtents())
+	return ExtentSet{{0, pack.Length}}.Subtract(pack.GetLostExtents()).Subtract(pack.Removed)
+}
+
+// FindAbsentSegments returns a range of lost or removed segments that contains offset.
+func (pack Pack) FindAbsentSegments(offset int64) (Extent, bool) {
+	if removed, found := pack.Removed.Find(offset); found {
+		return removed, true
+	}
+	return pack.GetLostExtents().Find(offset)
 }
 
 // FindLostRevision reports whether a lost segment that ends after position may hold a revision of the trace.

@@ -27,7 +27,13 @@ func (c *Catalog) Encode() []byte {
 	for _, tombstone := range c.Tombstones {
 		snapshot = appendIntegers(append(snapshot, tombstone.TraceID[:]...), tombstone.DeletedAtUnixMicro)
 	}
-	return appendRefusals(snapshot, c.Refusals)
+	snapshot = appendRefusals(snapshot, c.Refusals)
+	for _, pack := range c.Sealed {
+		if len(pack.Removed) > 0 {
+			snapshot = appendExtentSet(appendPackID(snapshot, pack.ID), pack.Removed)
+		}
+	}
+	return snapshot
 }
 
 // Decode is the inverse of Catalog.Encode.
@@ -67,6 +73,7 @@ func (c *Catalog) readOpenPack(reader *codec.Reader, version byte) {
 	if version >= 2 {
 		c.Open.StripeBytes, c.Open.Erased = readInteger(reader), readExtentSet(reader)
 		c.stripeBytes += c.Open.StripeBytes
+		c.erasedBytes += c.Open.Erased.CountBytes()
 	}
 	if c.Open.Length == 0 {
 		reader.Fail()
@@ -85,4 +92,11 @@ func (c *Catalog) readVersion2Fields(reader *codec.Reader) {
 		c.Tombstones = append(c.Tombstones, Tombstone{reader.ReadTraceID(), readInteger(reader)})
 	}
 	c.Refusals = readRefusals(reader)
+	for reader.HasMore() {
+		if index, found := c.findSealedIndex(readPackID(reader)); found {
+			c.Sealed[index].Removed = readExtentSet(reader)
+		} else {
+			reader.Fail()
+		}
+	}
 }

@@ -91,7 +91,7 @@ func (c *blobContent) countLostBytes() int64 {
 }
 
 // encodeFiles turns c.files into the files of rebuilt, with zeros in place of erased. It adds the data that it cannot
-// recover to rebuilt.Lost.
+// recover to rebuilt.Lost, and takes the stripes that become empty out of rebuilt.Extents.
 func (c *blobContent) encodeFiles(logID uint64, rebuilt *catalog.Blob, erased catalog.ExtentSet) error {
 	c.files = append(c.files, make([][]byte, max(0, len(rebuilt.Fragments)-len(c.files)))...)
 	for index, file := range c.files {
@@ -103,17 +103,33 @@ func (c *blobContent) encodeFiles(logID uint64, rebuilt *catalog.Blob, erased ca
 	for _, lost := range c.blob.Extents.Subtract(catalog.NewExtentSet(slices.Collect(maps.Keys(c.stripes)))) {
 		c.stripes[lost] = 0
 	}
+	var emptied []catalog.Extent
 	for stripe, valid := range c.stripes {
 		if err := c.encodeStripe(logID, rebuilt, stripe, valid, erased); err != nil {
 			return err
 		}
-	}
-	for _, hole := range (catalog.ExtentSet{{End: c.blob.Extents.GetEnd()}}).Subtract(c.blob.Extents) {
-		for _, file := range c.files {
-			clear(file[hole.Start:hole.End])
+		if c.isEmptied(stripe, erased) {
+			emptied = append(emptied, stripe)
 		}
 	}
+	rebuilt.Extents = rebuilt.Extents.Subtract(catalog.NewExtentSet(emptied))
+	holes := catalog.ExtentSet{{End: rebuilt.Extents.GetEnd()}}.Subtract(rebuilt.Extents)
+	for index, file := range c.files {
+		for _, hole := range holes {
+			clear(file[hole.Start:hole.End])
+		}
+		c.files[index] = file[:rebuilt.Extents.GetEnd()]
+	}
 	return nil
+}
+
+// isEmptied reports whether erased took the last payload of an encoded stripe. A payload has a checksum and a trace ID, so it is not
+// all zeros. One that is lost is, but no read asks for it.
+func (c *blobContent) isEmptied(stripe catalog.Extent, erased catalog.ExtentSet) bool {
+	data := c.blob.GetDataExtent(stripe, catalog.Extent{End: stripe.Length() * int64(c.blob.DataCount)})
+	return len(catalog.ExtentSet{data}.Intersect(erased)) > 0 && !slices.ContainsFunc(c.files[:c.blob.DataCount], func(file []byte) bool {
+		return slices.Max(file[stripe.Start+fragment.HeaderBytes:stripe.End]) != 0
+	})
 }
 
 func (c *blobContent) encodeStripe(logID uint64, rebuilt *catalog.Blob, stripe catalog.Extent, valid fragmentSet, erased catalog.ExtentSet) error {

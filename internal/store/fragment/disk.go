@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -70,6 +71,15 @@ func (d *Disk) getPath(key Key) string {
 // writeParts makes parts durable at offset, in a file that must have at least durableBytes. Each call opens its own
 // descriptor, because the kernel reports a writeback error only once per descriptor.
 func (d *Disk) writeParts(key Key, offset, durableBytes int64, parts ...[]byte) error {
+	return d.writeFile(key, durableBytes, func(file *os.File) error { return writeAt(file, offset, durableBytes, parts) })
+}
+
+// putFile makes a new file durable. The erased parts of content take no disk space.
+func (d *Disk) putFile(key Key, content []byte) error {
+	return d.writeFile(key, 0, func(file *os.File) error { return filesystem.WriteSparse(file, content) })
+}
+
+func (d *Disk) writeFile(key Key, durableBytes int64, write func(*os.File) error) error {
 	if !d.HasSpace() {
 		return errDiskFull
 	}
@@ -84,7 +94,7 @@ func (d *Disk) writeParts(key Key, offset, durableBytes int64, parts ...[]byte) 
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writeAndSync(file, offset, durableBytes, parts), file.Close()); err != nil || durableBytes > 0 {
+	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil || durableBytes > 0 {
 		return err
 	}
 	// Few stored traces are read, and later writes are faster into recycled pages (journal/store-packs.md).
@@ -94,7 +104,7 @@ func (d *Disk) writeParts(key Key, offset, durableBytes int64, parts ...[]byte) 
 	return errors.Join(durable.SyncDirectory(filepath.Dir(path)), durable.SyncDirectory(d.Directory), durable.SyncDirectory(filepath.Dir(d.Directory)))
 }
 
-func writeAndSync(file *os.File, offset, durableBytes int64, parts [][]byte) error {
+func writeAt(file *os.File, offset, durableBytes int64, parts [][]byte) error {
 	size, err := file.Seek(0, io.SeekEnd)
 	if err != nil {
 		return err
@@ -108,7 +118,7 @@ func writeAndSync(file *os.File, offset, durableBytes int64, parts [][]byte) err
 		}
 		offset += int64(len(part))
 	}
-	return file.Sync()
+	return nil
 }
 
 // isDataLoss reports whether a read failed because the bytes are gone, and not for a lack of resources.
@@ -189,7 +199,7 @@ func (d *Disk) verifyFile(ctx context.Context, committed Committed) (struct{}, e
 
 // trimFile removes the pieces of failed writes, which a deletion could not find.
 func (d *Disk) trimFile(_ context.Context, committed Committed) (struct{}, error) {
-	file, err := os.OpenFile(d.getPath(committed.Key), os.O_WRONLY, 0)
+	file, err := os.OpenFile(d.getPath(committed.Key), os.O_RDWR, 0)
 	if err != nil {
 		return struct{}{}, err
 	}
@@ -197,8 +207,13 @@ func (d *Disk) trimFile(_ context.Context, committed Committed) (struct{}, error
 	if end := min(size, committed.Extents.GetEnd()); err == nil {
 		err = file.Truncate(end)
 		for _, hole := range (catalog.ExtentSet{{End: end}}).Subtract(committed.Extents) {
-			_, writeErr := file.WriteAt(make([]byte, hole.Length()), hole.Start)
-			err = errors.Join(err, writeErr)
+			// Zeros may be a hole of the file, which a write would allocate.
+			content := make([]byte, hole.Length())
+			if _, readErr := file.ReadAt(content, hole.Start); readErr != nil || slices.Max(content) != 0 {
+				clear(content)
+				_, writeErr := file.WriteAt(content, hole.Start)
+				err = errors.Join(err, writeErr)
+			}
 		}
 	}
 	return struct{}{}, errors.Join(err, file.Sync(), file.Close())

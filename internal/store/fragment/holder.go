@@ -54,7 +54,7 @@ func (h *Holder) Append(ctx context.Context, header Header, body []byte) error {
 // Put returns nil once a new file with this content is durable.
 func (h *Holder) Put(ctx context.Context, key Key, content []byte) error {
 	if h.Local != nil {
-		return h.Local.writeParts(key, 0, 0, content)
+		return h.Local.putFile(key, content)
 	}
 	ctx, cancel := context.WithTimeout(ctx, peer.GetTransferTimeout(int64(len(content))))
 	defer cancel()

@@ -128,7 +128,7 @@ func (d *Disk) servePut(writer http.ResponseWriter, request *http.Request) {
 		err = checksum.ErrCorrupt
 	}
 	if err == nil {
-		err = d.writeParts(key, 0, 0, content)
+		err = d.putFile(key, content)
 	}
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)

@@ -28,7 +28,7 @@ func (x *Index) AddTable(pack catalog.Pack, extent catalog.Extent, rows table.De
 	x.openPack, x.position = pack.ID, pack.Position+extent.End
 }
 
-// Skip advances the position over lost segments of the pack that is being indexed.
+// Skip advances the position over lost or removed segments of the pack that is being indexed.
 func (x *Index) Skip(pack catalog.Pack, lost catalog.Extent) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()

@@ -188,13 +188,13 @@ func (d *disk) markSuspect(id catalog.PackID) {
 }
 
 // verifyPack stops holding the damaged segments of a pack, and returns them.
-func (d *disk) verifyPack(id catalog.PackID, readFile func(string) ([]byte, error)) (catalog.ExtentSet, error) {
+func (d *disk) verifyPack(id catalog.PackID, removed catalog.ExtentSet, readFile func(string) ([]byte, error)) (catalog.ExtentSet, error) {
 	held := d.getState(id).held
 	valid, err := d.scanPack(id, readFile)
 	if err != nil {
 		return nil, err
 	}
-	damaged := held.Subtract(valid)
+	damaged := held.Subtract(valid).Subtract(removed)
 	if len(damaged) > 0 {
 		err = d.unmarkComplete(id)
 	}
@@ -218,7 +218,8 @@ func (d *disk) reconcile(state *catalog.Catalog) error {
 	}
 	for _, pack := range state.Sealed {
 		local := d.getState(pack.ID)
-		switch holdsAll := local.held.Contains(catalog.Extent{End: pack.Length}); {
+		required := catalog.ExtentSet{{End: pack.Length}}.Subtract(pack.Removed)
+		switch holdsAll := len(required.Subtract(local.held)) == 0; {
 		case holdsAll && !local.complete:
 			err = errors.Join(err, d.markComplete(pack))
 		case !holdsAll && local.complete: // The file was truncated, possibly within a segment.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"time"
@@ -45,8 +46,10 @@ func (d *disk) erasePages(pack catalog.Pack) error {
 	}
 	defer file.Close()
 	readAt := func(offset int64, buffer []byte) error {
-		_, err := file.ReadAt(buffer, offset)
-		return err
+		if _, err := file.ReadAt(buffer, offset); !errors.Is(err, io.EOF) { // A repair does not fetch removed segments at the end.
+			return err
+		}
+		return nil
 	}
 	if segment.ArePagesErased(pack.Erased, readAt) {
 		return nil
@@ -60,5 +63,5 @@ func (d *disk) erasePages(pack catalog.Pack) error {
 		return err
 	}
 	defer filesystem.DropCache(path)
-	return durable.WriteFile(path, data)
+	return durable.CreateFile(path, func(output *os.File) error { return filesystem.WriteSparse(output, data) })
 }

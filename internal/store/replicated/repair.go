@@ -26,7 +26,8 @@ func (b *Backend) scrubPacks(ctx context.Context, state *catalog.Catalog) {
 	}
 	readFile := func(path string) ([]byte, error) { return b.ScrubReader.ReadFile(ctx, path) }
 	for _, id := range b.disk.listPacks(func(_ catalog.PackID, local packState) bool { return local.suspect }) {
-		damaged, err := b.disk.verifyPack(id, readFile)
+		pack, _ := state.FindPack(id)
+		damaged, err := b.disk.verifyPack(id, pack.Removed, readFile)
 		if err != nil {
 			b.Logger.Warn("pack verification failed", "pack", id, "error", err)
 		}

@@ -83,8 +83,12 @@ func (b *Backend) putObject(ctx context.Context, item object, data []byte) error
 	defer cancel()
 	key := b.formatKey(item)
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
-	if _, err := b.bucket.client.Client.PutObject(ctx, b.bucket.name, key, bytes.NewReader(data), int64(len(data)), options); err != nil {
+	info, err := b.bucket.client.Client.PutObject(ctx, b.bucket.name, key, bytes.NewReader(data), int64(len(data)), options)
+	if err != nil {
 		return fmt.Errorf("put object %s: %w", key, err)
+	}
+	if info.VersionID != "" {
+		b.bucket.isVersioned.Store(true)
 	}
 	return nil
 }

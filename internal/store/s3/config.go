@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -37,6 +38,8 @@ type Bucket struct {
 	client minio.Core
 	name   string
 	prefix string
+	// isVersioned is set once the service has given an object a version ID.
+	isVersioned atomic.Bool
 }
 
 // NewBucket validates config. It sends no request, so a node starts during an outage.
@@ -62,5 +65,5 @@ func NewBucket(config Config) (*Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create client for --s3-endpoint=%q: %w", config.Endpoint, err)
 	}
-	return &Bucket{*client, config.Bucket, config.Prefix}, nil
+	return &Bucket{client: *client, name: config.Bucket, prefix: config.Prefix}, nil
 }

@@ -1,9 +1,14 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
+	"net/http"
+
+	"github.com/minio/minio-go/v7"
 
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
@@ -25,7 +30,7 @@ func (b *Backend) ErasePages(ctx context.Context, state *catalog.Catalog, leadin
 	return failures == nil && isSwept, failures
 }
 
-// erasePack replaces each object under its own key, because an erasure changes no offset.
+// erasePack replaces each object under its own key, because an erasure changes no offset, or deletes it if nothing in it remains.
 func (b *Backend) erasePack(ctx context.Context, pack catalog.Pack) error {
 	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
 	defer cancel()
@@ -38,6 +43,9 @@ func (b *Backend) erasePack(ctx context.Context, pack catalog.Pack) error {
 		return err
 	}
 	return forEachObject(ctx, objects, func(ctx context.Context, item object) error {
+		if pack.Removed.Contains(item.extent) {
+			return b.deleteObjects(ctx, []object{item})
+		}
 		readAt := func(offset int64, buffer []byte) error { return b.getObjectRange(ctx, item, offset, buffer) }
 		if segment.ArePagesErased(catalog.ExtentSet{item.extent}.Intersect(pack.Erased), readAt) {
 			return nil
@@ -51,4 +59,34 @@ func (b *Backend) erasePack(ctx context.Context, pack catalog.Pack) error {
 		}
 		return b.putObject(ctx, item, data)
 	})
+}
+
+// RemoveOldVersions deletes what a versioned bucket has kept of the shard's replaced and deleted objects.
+func (b *Backend) RemoveOldVersions(ctx context.Context) error {
+	var versions, markers []minio.ObjectInfo
+	options := minio.ListObjectsOptions{Prefix: b.prefix, Recursive: true, WithVersions: true}
+	for info := range b.bucket.client.ListObjectsIter(ctx, b.bucket.name, options) {
+		_, isOwn := b.parseKey(info.Key)
+		switch {
+		case info.Err != nil && !b.bucket.isVersioned.Load() && (IsRefusal(info.Err) || minio.ToErrorResponse(info.Err).StatusCode == http.StatusNotImplemented):
+			return nil // Only a versioned bucket needs this operation and its permission.
+		case info.Err != nil:
+			return fmt.Errorf("list the object versions under %s, which needs s3:ListBucketVersions: %w", b.prefix, info.Err)
+		case isOwn && info.IsDeleteMarker:
+			markers = append(markers, info)
+		case isOwn && !info.IsLatest:
+			versions = append(versions, info)
+		}
+	}
+	removeVersion := func(ctx context.Context, info minio.ObjectInfo) error {
+		if err := b.bucket.client.RemoveObject(ctx, b.bucket.name, info.Key, minio.RemoveObjectOptions{VersionID: info.VersionID}); err != nil {
+			return fmt.Errorf("delete version %s of object %s, which needs s3:DeleteObjectVersion and no object lock: %w", info.VersionID, info.Key, err)
+		}
+		return nil
+	}
+	// Without its delete marker, the version before it would become the object again.
+	if err := cmp.Or(ctx.Err(), forEachObject(ctx, versions, removeVersion)); err != nil {
+		return err
+	}
+	return forEachObject(ctx, markers, removeVersion)
 }

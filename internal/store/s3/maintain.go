@@ -99,7 +99,7 @@ func (b *Backend) cleanPack(ctx context.Context, state *catalog.Catalog, objects
 		for committedCount > 0 && objects[committedCount-1].extent.End > pack.Length {
 			committedCount--
 		}
-		if pack.Length >= int64(committedCount)*minMeanObjectBytes {
+		if pack.Length >= int64(committedCount)*minMeanObjectBytes || len(pack.Removed) > 0 {
 			return b.deleteObjects(ctx, objects[committedCount:])
 		}
 		if err := b.mergeObjects(ctx, objects[:committedCount], merged); err != nil {
@@ -133,7 +133,7 @@ func (b *Backend) deleteObjects(ctx context.Context, objects []object) error {
 	})
 }
 
-func forEachObject(ctx context.Context, objects []object, process func(context.Context, object) error) error {
+func forEachObject[Object any](ctx context.Context, objects []Object, process func(context.Context, Object) error) error {
 	requests, ctx := errgroup.WithContext(ctx)
 	requests.SetLimit(requestConcurrency)
 	for _, item := range objects {

@@ -89,7 +89,7 @@ func ReadSegment(input io.Reader) (data []byte, pages []Page, err error) {
 }
 
 // ErasePages zeroes the pages at erased in data, which holds the bytes of a pack from start on, and removes their rows
-// and terms from the footers. Every segment stays valid and keeps its extent. In bytes that belong to no valid
+// and terms from the footers. Every segment keeps its extent, and stays valid unless erased holds all of it. In bytes that belong to no valid
 // segment, it zeroes only the pages.
 func ErasePages(data []byte, start Location, erased catalog.ExtentSet) error {
 	erased = erased.Intersect(catalog.ExtentSet{{Start: start.Offset, End: start.Offset + int64(len(data))}})
@@ -107,7 +107,7 @@ func ErasePages(data []byte, start Location, erased catalog.ExtentSet) error {
 				_, found := erased.Find(header.Offset + int64(row.PageOffset))
 				return found
 			}
-			if offset += header.Length; slices.ContainsFunc(footer.ListRows(), isErased) {
+			if offset += header.Length; !erased.Contains(header.GetExtent()) && slices.ContainsFunc(footer.ListRows(), isErased) {
 				encoded, filtered := data[offset-start.Offset-header.FooterLength:offset-start.Offset], footer.EncodeWithout(isErased)
 				if len(filtered) > len(encoded) {
 					return fmt.Errorf("footer without erased rows has %d bytes, expected at most %d", len(filtered), len(encoded))

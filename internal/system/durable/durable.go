@@ -3,7 +3,6 @@ package durable
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -35,14 +34,14 @@ func CreateDirectory(path string) error {
 
 // WriteFile replaces path atomically. Calls for one path must not overlap.
 func WriteFile(path string, data []byte) error {
-	return CreateFile(path, func(output io.Writer) error {
+	return CreateFile(path, func(output *os.File) error {
 		_, err := output.Write(data)
 		return err
 	})
 }
 
 // CreateFile is WriteFile for the content that write produces.
-func CreateFile(path string, write func(io.Writer) error) error {
+func CreateFile(path string, write func(*os.File) error) error {
 	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
