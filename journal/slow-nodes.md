@@ -29,6 +29,15 @@ with a limited network on one machine. On three real machines with 8 cores, whos
 Four rules came from that. A node with busy processors does not blame its network. A loaded node takes no shard. At most a fifth of the nodes is slow.
 A delay that ends as soon as the work is gone holds for 2 to 16 minutes, so such a node gets its work back twice in 10 minutes instead of 7 times.
 
+**Wrong third version.** Leaders still moved as the load rose on a fleet whose machines had idle cores. Utilization is a poor test of
+whether a node is busy: the process may have fewer processors than the machine, and one goroutine may be the limit. The node now
+measures the time itself. From each round trip it subtracts the time for which the link's reader was handling earlier frames, and four times the
+delay of a goroutine in the run queue. It still reports the whole delay to its peers. Otherwise the only idle node among busy ones would stand out.
+`TCP_INFO` would leave out this time too, but also the queue in the socket.
+
+With `GOMAXPROCS=1` on a machine of 32 cores, one shard and `storm.yaml` at 52,000/s, the leader called its loopback network slow, at a delay of
+127 ms. With the change it did not. One run each.
+
 ## Result
 
 `scenarios/slow-coordinator` limits one of six coordinators to 100 Mbit/s. The node called itself slow after 0.90 s in each of three runs, and had given up its

@@ -99,3 +99,13 @@ func TestMessageOfAThirdReplicaEndsAWitness(t *testing.T) {
 	state.heardTicks[3] = 10
 	require.Zero(t, state.getWitness())
 }
+
+func TestMajorityWaitsForItsPartnerAndResumesWhenItReturns(t *testing.T) {
+	c, _ := startPairedCluster(t)
+	stopNodes(c.nodes[:2]...) // The listener of node 0 stays open.
+	startNodes(c.nodes[1:]...)
+	c.waitForReason(c.nodes[1], "last ran with "+c.nodes[0].peer.Name+" alone")
+	c.requireNoLeader()
+	startNodes(c.nodes[0])
+	c.verifyReplicas(c.nodes...)
+}

@@ -78,6 +78,16 @@ func (f releasedFleet) killCoordinatorsDuringRequest(t *testing.T) (id client.Tr
 	return id
 }
 
+// requireOnlyUnverified accepts in trace.Missing only unconfirmed entries whose host and reason are among allowed.
+func requireOnlyUnverified(t *testing.T, trace *client.Trace, allowed ...string) {
+	t.Helper()
+	require.Equal(t, len(trace.Missing) == 0, trace.Status == client.StatusComplete)
+	for _, missing := range trace.Missing {
+		require.Contains(t, allowed, missing.Host+" "+missing.Reason)
+		require.False(t, missing.Confirmed, "%+v", missing)
+	}
+}
+
 func TestUpgradeFromTheReleaseKeepsTracesPinsAndServices(t *testing.T) {
 	t.Parallel()
 	fleet := startReleasedFleet(t)
@@ -97,10 +107,12 @@ func TestUpgradeFromTheReleaseKeepsTracesPinsAndServices(t *testing.T) {
 		require.JSONEq(t, string(expected.ResourceSpans), string(actual.ResourceSpans))
 		require.Equal(t, expected.Triggers, actual.Triggers)
 	}
-	// A released agent kept no fingerprints and no input kinds, so its host may be unverified for the time before the upgrade.
+	// The host with a stock SDK may have missed exports during its restart. A released agent kept no fingerprints of what it overwrote.
 	triggerTrace(t, fleet.Agents[0], bufferedID, "slow")
 	fleet.waitUntilWhole(t, pendingID, 4)
 	fleet.waitUntilWhole(t, bufferedID, 3)
+	requireOnlyUnverified(t, waitForTrace(t, fleet.Coordinators[0], pendingID), "agent-3 spans_dropped", "agent-0 history_expired")
+	requireOnlyUnverified(t, waitForTrace(t, fleet.Coordinators[0], bufferedID), "agent-3 spans_dropped")
 
 	currentURL := fleet.startLibraryServer(t, 2, http.NotFoundHandler())
 	fromReleased := waitForTrace(t, fleet.Coordinators[0], fleet.callFront(t, "trigger&call="+fleet.backURL+"&call="+currentURL.String()))

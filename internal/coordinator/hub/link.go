@@ -83,7 +83,9 @@ func (l *link) readFrames() (err error) {
 	var frame []byte
 	for err == nil {
 		var routing *wire.Routing
+		l.prober.setHandling(false)
 		if frame, err = l.conn.ReadFrame(codec.ResetScratch(frame)); err == nil {
+			l.prober.setHandling(true)
 			routing, err = l.forwardFrame(frame)
 		}
 		if routing != nil && err == nil {

@@ -21,9 +21,14 @@ const (
 // monitorLinks sends keepalives and detects silent links, until the hub is closed.
 func (h *Hub) monitorLinks() {
 	keepalive := wire.AppendKeepalive(nil, 0)
-	for wait.Sleep(h.ctx, wait.GetAlignedDelay(keepaliveInterval)) {
+	for {
+		dueAt := time.Now().Add(wait.GetAlignedDelay(keepaliveInterval))
+		if !wait.Sleep(h.ctx, time.Until(dueAt)) {
+			return
+		}
+		schedulingDelay := measureSchedulingDelay(dueAt)
 		h.mutex.Lock()
-		if h.probeLinksLocked(keepalive) {
+		if h.probeLinksLocked(keepalive, schedulingDelay) {
 			h.logger.Warn("network health changed", "slow", h.health.IsSlow(), "delay", h.GetNetworkDelay())
 			h.linksChanged.Notify()
 			h.healthChanged.Notify()

@@ -1,12 +1,17 @@
 package hub
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
+
+// schedulingHopCount bounds how often a probe and its answer wait for a processor of the prober's node: in the link's writer,
+// in the network poller and in the link's reader, which may also be preempted.
+const schedulingHopCount = 4
 
 // prober measures the round trip of a link, with one probe in flight. A probe shares the connection with span data, and
 // so meets the same queues and retransmissions. It is thread-safe.
@@ -15,38 +20,69 @@ type prober struct {
 	sentAt    time.Time // Zero unless a probe is in flight.
 	roundTrip time.Duration
 	peerDelay time.Duration
+
+	// An answer waits while the link's reader handles the frames before it.
+	handlingSince      time.Time     // Zero while the reader waits for a frame.
+	handlingTime       time.Duration // Since sentAt, and until handlingSince.
+	answerHandlingTime time.Duration // The part of roundTrip.
+}
+
+// setHandling says whether the link's reader is handling a frame.
+func (p *prober) setHandling(isHandling bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.updateHandlingTimeLocked()
+	if p.handlingSince = (time.Time{}); isHandling {
+		p.handlingSince = time.Now()
+	}
+}
+
+func (p *prober) updateHandlingTimeLocked() {
+	if !p.handlingSince.IsZero() {
+		now := time.Now()
+		p.handlingTime, p.handlingSince = p.handlingTime+now.Sub(p.handlingSince), now
+	}
 }
 
 func (p *prober) handleAnswer(body []byte) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.roundTrip, p.sentAt = time.Since(p.sentAt), time.Time{}
+	p.updateHandlingTimeLocked()
+	p.roundTrip, p.answerHandlingTime, p.sentAt = time.Since(p.sentAt), p.handlingTime, time.Time{}
 	return wire.DecodeProbe(body, &p.peerDelay)
 }
 
 // takeSample adds a sample to path, and reports whether the caller must send the next probe.
-func (p *prober) takeSample(path *health.Path) (isProbeDue bool) {
+func (p *prober) takeSample(path *health.Path, schedulingDelay time.Duration) (isProbeDue bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	sample := p.roundTrip
+	p.updateHandlingTimeLocked()
+	sample, handlingTime := p.roundTrip, p.answerHandlingTime
 	if isProbeDue = p.sentAt.IsZero(); isProbeDue {
-		p.sentAt = time.Now()
-	} else {
-		sample = max(sample, time.Since(p.sentAt))
+		p.sentAt, p.handlingTime = time.Now(), 0
+	} else if elapsed := time.Since(p.sentAt); elapsed > sample {
+		sample, handlingTime = elapsed, p.handlingTime
 	}
 	if p.roundTrip > 0 {
-		path.AddSample(sample)
+		path.AddSample(sample, handlingTime+schedulingHopCount*schedulingDelay)
 		path.PeerDelay = p.peerDelay
 	}
 	return isProbeDue
 }
 
+// measureSchedulingDelay returns how late a goroutine that was due at dueAt gets a processor. It yields first, because a timer's
+// goroutine passes the run queue, and one that a socket wakes does not.
+func measureSchedulingDelay(dueAt time.Time) time.Duration {
+	runtime.Gosched()
+	return max(time.Since(dueAt), 0)
+}
+
 // probeLinksLocked sends a probe or a keepalive on each link, and reports whether the node's health has changed.
-func (h *Hub) probeLinksLocked(keepalive []byte) (hasChanged bool) {
+func (h *Hub) probeLinksLocked(keepalive []byte, schedulingDelay time.Duration) (hasChanged bool) {
 	paths, probe := make([]*health.Path, 0, len(h.links)), wire.AppendProbe(nil, h.GetNetworkDelay())
 	for _, l := range h.links {
 		l.path.IsPeerSlow = l.target.Slow
-		if paths = append(paths, l.path); l.prober.takeSample(l.path) {
+		if paths = append(paths, l.path); l.prober.takeSample(l.path, schedulingDelay) {
 			l.conn.Send(wire.Immediate, probe)
 		} else {
 			l.conn.Send(wire.Paced, keepalive)

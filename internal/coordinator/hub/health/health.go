@@ -3,7 +3,8 @@
 //
 // A path's delay is its recent round trip above its own baseline, so distance is not slowness. A node's delay is the
 // median over its paths, so one slow peer does not affect it. A node is slow only in comparison with the delays that its
-// peers report, so an overload of the whole cluster moves nothing.
+// peers report, so an overload of the whole cluster moves nothing. Nor does the node's own overload: its verdict leaves out
+// the part of each round trip that the probe spent waiting for the node itself.
 package health
 
 import (
@@ -48,11 +49,13 @@ type Path struct {
 
 	sampleCount int
 	recent      [recentSampleCount]time.Duration
-	baselines   [2]time.Duration // The lowest samples of the current and the previous window.
+	external    [recentSampleCount]time.Duration // recent without the node's own time.
+	baselines   [2]time.Duration                 // The lowest samples of the current and the previous window.
 }
 
-// AddSample records a round trip, or the time for which a probe has been unanswered.
-func (p *Path) AddSample(roundTrip time.Duration) {
+// AddSample records a round trip, or the time for which a probe has been unanswered. ownTime is an upper bound of the part
+// for which the probe and its answer waited inside this node.
+func (p *Path) AddSample(roundTrip, ownTime time.Duration) {
 	if p.sampleCount == 0 {
 		p.baselines[0] = roundTrip
 	}
@@ -61,12 +64,17 @@ func (p *Path) AddSample(roundTrip time.Duration) {
 	}
 	p.baselines[0] = min(p.baselines[0], roundTrip)
 	p.recent[p.sampleCount%recentSampleCount] = roundTrip
+	p.external[p.sampleCount%recentSampleCount] = roundTrip - ownTime
 	p.sampleCount++
 }
 
 // getDelay uses the lowest recent sample, which a garbage collection or a burst does not raise.
 func (p *Path) getDelay() time.Duration {
 	return max(slices.Min(p.recent[:])-slices.Min(p.baselines[:]), 0)
+}
+
+func (p *Path) getExternalDelay() time.Duration {
+	return slices.Min(p.external[:]) - slices.Min(p.baselines[:])
 }
 
 // Monitor is one node's verdict on itself. The zero value is healthy.
@@ -90,7 +98,8 @@ func (m *Monitor) Update(paths []*Path, isSaturated bool) {
 	if m.isSlow {
 		threshold = residualDelay
 	}
-	if m.suspectCount++; isSaturated || m.delay < max(threshold, slowRatio*getLowerMedian(paths, func(p *Path) time.Duration { return p.PeerDelay })) {
+	threshold = max(threshold, slowRatio*getLowerMedian(paths, func(p *Path) time.Duration { return p.PeerDelay }))
+	if m.suspectCount++; isSaturated || getLowerMedian(paths, (*Path).getExternalDelay) < threshold {
 		m.suspectCount = 0
 	} else if m.suspectCount >= confirmationCount {
 		m.healthyTime, m.lastDelayTime = 0, time.Duration(m.suspectCount)*Interval
@@ -122,7 +131,7 @@ func countSlowPeers(paths []*Path) (count int) {
 	return count
 }
 
-// GetDelay returns the node's delay in the last Interval.
+// GetDelay returns the node's delay in the last Interval. It includes the node's own time, because the peers' probes wait as long.
 func (m *Monitor) GetDelay() time.Duration { return m.delay }
 
 // IsSlow reports whether work should avoid the node.

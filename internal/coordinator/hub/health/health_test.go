@@ -13,11 +13,12 @@ type testCluster struct {
 	monitors    []Monitor
 	paths       map[[2]int]*Path
 	extraDelays []time.Duration
+	ownDelays   []time.Duration // The parts of extraDelays that arise inside each node.
 	isSaturated bool
 }
 
 func newTestCluster(nodeCount int) *testCluster {
-	c := &testCluster{make([]Monitor, nodeCount), map[[2]int]*Path{}, make([]time.Duration, nodeCount), false}
+	c := &testCluster{make([]Monitor, nodeCount), map[[2]int]*Path{}, make([]time.Duration, nodeCount), make([]time.Duration, nodeCount), false}
 	c.advanceTime(time.Second)
 	return c
 }
@@ -31,7 +32,7 @@ func (c *testCluster) advanceTime(duration time.Duration) (slowNodes []int) {
 			for peer := range c.monitors {
 				if key := [2]int{node, peer}; peer != node {
 					c.paths[key] = cmp.Or(c.paths[key], new(Path))
-					c.paths[key].AddSample(time.Duration(min(node%3^peer%3, 1))*80*time.Millisecond + c.extraDelays[node] + c.extraDelays[peer])
+					c.paths[key].AddSample(time.Duration(min(node%3^peer%3, 1))*80*time.Millisecond+c.extraDelays[node]+c.extraDelays[peer], c.ownDelays[node])
 					c.paths[key].IsPeerSlow = c.monitors[peer].IsSlow()
 					c.paths[key].PeerDelay, paths = c.monitors[peer].GetDelay(), append(paths, c.paths[key])
 				}
@@ -96,4 +97,23 @@ func TestShedWorkMakesNoSecondNodeOfThreeSlow(t *testing.T) {
 		c.extraDelays[round%3] = 90 * time.Millisecond
 		require.Equal(t, []int{0}, c.advanceTime(6*time.Second))
 	}
+}
+
+func TestDelayInsideBusyNodesMakesNoNodeSlow(t *testing.T) {
+	for _, busyCount := range []int{1, 5} {
+		c := newTestCluster(6)
+		for node := range busyCount {
+			c.extraDelays[node], c.ownDelays[node] = 200*time.Millisecond, 300*time.Millisecond
+		}
+		require.Empty(t, c.advanceTime(time.Minute), "%d busy nodes", busyCount)
+		clear(c.extraDelays)
+		clear(c.ownDelays)
+		require.Empty(t, c.advanceTime(time.Minute), "after %d nodes were busy", busyCount)
+	}
+}
+
+func TestBusyNodeWithASlowNetworkIsSlow(t *testing.T) {
+	c := newTestCluster(6)
+	c.extraDelays[0], c.ownDelays[0] = 200*time.Millisecond, 100*time.Millisecond
+	require.Equal(t, []int{0}, c.advanceTime(time.Second))
 }
