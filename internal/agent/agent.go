@@ -189,10 +189,7 @@ func (a *Agent) openBuffer() (err error) {
 		return fmt.Errorf("open --buffer-dir=%s: %w", a.config.BufferDirectory, err)
 	}
 	p.SetExportWait(time.Duration(a.settings.cluster.Load().ExportWait))
-	if p.pauses.checkedAt = time.Now(); a.predecessor != nil {
-		p.pauses.checkedAt = a.releaseRequestedAt.Add(-a.inherited.ExportDelay)
-	}
-	p.serviceSet, p.watermarks = map[string]bool{}, watermarkTable{}
+	p.serviceSet, p.watermarks = map[string]bool{}, importProcesses(a.releaseRequestedAt, a.inherited.Processes)
 	for _, service := range a.inherited.Services {
 		p.registerServiceLocked(service)
 	}
@@ -226,7 +223,7 @@ func (a *Agent) openQueues() (err error) {
 		SocketPath: a.config.SocketPath, Listener: a.listeners.producers.Listener.(*net.UnixListener), Handover: a.inherited.Queues,
 		Directory:   filepath.Join(a.config.BufferDirectory, "queues"),
 		BudgetBytes: buffer.GetQueueBudget(a.config.BufferBytes), HostName: a.config.Host, Logger: a.logger,
-		MaxSpanBytes: a.pipeline.maxSpanBytes, Memory: a.budget, OnDoorbell: a.pipeline.ingestDue.Notify,
+		MaxSpanBytes: a.pipeline.maxSpanBytes, Memory: a.budget, OnDoorbell: a.pipeline.ingestDue.Notify, OnLostProducer: a.pipeline.recordLostProducer,
 		WrapConnection: func(conn net.Conn) net.Conn { return a.pipeline.gate.WatchConn(conn) },
 		OnTriggers: func(producer *shmqueue.Producer, requests []model.TriggerRequest) {
 			a.uplink.SubmitTriggers(producer, requests)

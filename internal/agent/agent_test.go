@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/agent/buffer"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
 	"github.com/dalmora-pay/retrace/internal/settings"
@@ -145,9 +146,24 @@ func TestInputIsIncompleteWhileAProducerHasNoQueue(t *testing.T) {
 	testutil.WaitUntil(t, "the input is complete", func() bool { return a.pipeline.DrainInput().After(lockedAt) })
 }
 
+func TestProcessThatExitsBeforeItGetsAQueueIsALoss(t *testing.T) {
+	config := newConfig(t)
+	a := startAgent(t, config)
+	process, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: config.SocketPath})
+	require.NoError(t, err)
+	defer process.Close()
+	require.NoError(t, process.CloseRead()) // As if it had exited after its hello.
+	_, err = process.Write([]byte{2, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0})
+	require.NoError(t, err)
+	testutil.WaitUntil(t, "the loss is recorded", func() (hasLoss bool) {
+		a.pipeline.runLocked(func() { hasLoss = len(a.pipeline.GetCoverage().Losses) == 2 })
+		return hasLoss
+	})
+}
+
 func TestInputIsIncompleteDuringABacklogOfConnections(t *testing.T) {
 	a := startAgent(t, newConfig(t))
-	isDelayed := func() bool { return time.Since(a.pipeline.DrainInput()) >= minPause }
+	isDelayed := func() bool { return time.Since(a.pipeline.DrainInput()) >= buffer.MinStall }
 	var clients []net.Conn
 	testutil.WaitUntil(t, "the backlog is reported", func() bool {
 		for range 8 {

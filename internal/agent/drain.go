@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/agent/buffer"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -13,13 +14,16 @@ const (
 	quietDuration = 15 * time.Second
 	// maxDrainDuration is below the 30 s after which Kubernetes kills a pod by default.
 	maxDrainDuration = 25 * time.Second
+	// pluginPollTimeout exceeds the interval at which a plug-in polls /api/v1/propagation.
+	pluginPollTimeout = 7 * time.Second
 	// leaveTimeout covers an election in the metadata group.
 	leaveTimeout = 5 * time.Second
 	pollInterval = 50 * time.Millisecond
 )
 
-// StartDrain makes the agent serve until all triggers are answered, all pins are stored and no span has arrived for
-// quietDuration, and then leave the fleet. The channel is closed after that, or after maxDrainDuration without leaving.
+// StartDrain makes the agent serve until all triggers are answered, all pins are stored, no process with the Go library
+// or a plug-in is attached and no span has arrived for quietDuration, and then leave the fleet.
+// The channel is closed after that, or after maxDrainDuration without leaving.
 // If a successor takes over first, it stays open.
 func (a *Agent) StartDrain() <-chan struct{} {
 	a.logger.Info("draining; a second signal stops the agent at once", "timeout", maxDrainDuration)
@@ -53,11 +57,18 @@ func (a *Agent) StartDrain() <-chan struct{} {
 func (a *Agent) checkQuiet() error {
 	current, _ := a.getStatus()
 	triggerCount := current.PendingTriggerCount + a.dispatcher.GetPendingCount()
-	if current.PinCount == 0 && triggerCount == 0 && current.lastRecordAge >= quietDuration && current.inputDelay < minPause {
+	var processCount int
+	a.runAsOwner(func() {
+		a.pipeline.runLocked(func() { processCount = current.ProducerCount + len(a.pipeline.watermarks) })
+	})
+	if processCount == 0 && time.Since(a.propagation.getPolledAt()) < pluginPollTimeout {
+		processCount = 1 // An idle plug-in of an earlier release exports nothing.
+	}
+	if current.PinCount == 0 && triggerCount == 0 && processCount == 0 && current.lastRecordAge >= quietDuration && current.inputDelay < buffer.MinStall {
 		return nil
 	}
-	return fmt.Errorf("the drain ended with pin_count=%d, pending_trigger_count=%d and last_span_age=%s",
-		current.PinCount, triggerCount, current.lastRecordAge.Round(time.Millisecond))
+	return fmt.Errorf("the drain ended with pin_count=%d, pending_trigger_count=%d, attached_process_count=%d and last_span_age=%s",
+		current.PinCount, triggerCount, processCount, current.lastRecordAge.Round(time.Millisecond))
 }
 
 // leaveFleet first stops the servers, so that the agent acknowledges no span that the fleet would not know of.

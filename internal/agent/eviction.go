@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/agent/buffer"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -14,7 +15,7 @@ const diskPollInterval = time.Millisecond
 // triggers drain too, but only into that reserve, so they never overwrite anything.
 func (a *Agent) runIngest(ctx context.Context) {
 	p := &a.pipeline
-	timer := time.NewTimer(drainInterval)
+	timer := time.NewTimer(buffer.CheckInterval)
 	defer timer.Stop()
 	for {
 		select {
@@ -23,7 +24,7 @@ func (a *Agent) runIngest(ctx context.Context) {
 		case <-p.ingestDue:
 		case <-timer.C:
 		}
-		timer.Reset(drainInterval)
+		timer.Reset(buffer.CheckInterval)
 		p.DrainInput()
 		a.uplink.Activate()
 		if wasFull := p.isFull.Load(); p.needsEviction.Load() && (!a.evictAhead() || wasFull) {
@@ -33,10 +34,10 @@ func (a *Agent) runIngest(ctx context.Context) {
 }
 
 // evictAhead restores the ring's reserve once no trigger waits and no pin needs the oldest records. It returns false if
-// that does not happen within drainInterval. The caller holds no lock.
+// that does not happen within buffer.CheckInterval. The caller holds no lock.
 func (a *Agent) evictAhead() (isDone bool) {
 	p := &a.pipeline
-	ctx, cancel := context.WithTimeout(a.releasing, drainInterval)
+	ctx, cancel := context.WithTimeout(a.releasing, buffer.CheckInterval)
 	defer cancel()
 	for p.gate.Wait(ctx) {
 		if !a.runAsOwner(func() { p.runLocked(func() { isDone = p.EvictAhead() }) }) || isDone || !wait.Sleep(ctx, diskPollInterval) {

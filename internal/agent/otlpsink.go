@@ -3,6 +3,7 @@ package agent
 import (
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/agent/buffer"
 	"github.com/dalmora-pay/retrace/internal/agent/receiver"
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
 	"github.com/dalmora-pay/retrace/internal/agent/takeover"
@@ -68,7 +69,7 @@ func (sink otlpSink) RecordWatermark(watermark counted.Watermark) {
 	sink.addRecords(takeover.Records{Watermark: &watermark})
 }
 
-func (sink otlpSink) RecordLoss() { sink.RecordDrop(exportTimeout) }
+func (sink otlpSink) RecordLoss() { sink.RecordDrop(buffer.ExportTimeout) }
 
 func (sink otlpSink) addRecords(records takeover.Records) {
 	if a := sink.agent; !a.runAsOwner(func() { a.pipeline.ingestRecords(records) }) {
@@ -87,10 +88,10 @@ func (p *pipeline) ingestRecords(records takeover.Records) {
 		p.MarkDropped(id)
 	}
 	if records.LossAge != nil {
-		p.RecordLoss(*records.LossAge+p.watermarks.measureLag(now, now), true) // The report of the loss has waited too.
+		p.RecordLoss(*records.LossAge+p.watermarks.measureLag(now), true) // The report of the loss has waited too.
 	}
 	if records.Watermark != nil {
-		if delay := p.watermarks.recordWatermark(now, *records.Watermark); delay >= minPause {
+		if delay := p.watermarks.recordWatermark(now, *records.Watermark); delay >= buffer.MinStall {
 			p.RecordBacklog(delay)
 		}
 	}

@@ -20,11 +20,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
-const (
-	maxServiceCount = 4096 // With names of 255 bytes, that many still fit in a hello.
-	// exportTimeout is the default timeout of OTLP exporters, after which they discard a batch.
-	exportTimeout = 10 * time.Second
-)
+const maxServiceCount = 4096 // With names of 255 bytes, that many still fit in a hello.
 
 // pipeline is the buffer and everything that sees each span on its way there. It implements uplink.Buffer.
 type pipeline struct {
@@ -44,7 +40,6 @@ type pipeline struct {
 	queues      *shmqueue.Server
 	library     librarySink
 	evaluator   *rules.Evaluator
-	pauses      pauseDetector
 
 	mutex sync.Mutex
 	*buffer.Buffer
@@ -90,22 +85,34 @@ func (p *pipeline) DrainInput() (completeUntil time.Time) {
 	p.ingestMutex.Lock()
 	defer p.ingestMutex.Unlock()
 	now := time.Now()
-	pause, socketDelay := p.pauses.measureDelay(now, max(p.httpBacklog.GetAge(), p.grpcBacklog.GetAge(), p.requestBacklog.GetAge()))
-	var pluginLag time.Duration
-	p.runLocked(func() {
-		if pause > 0 {
-			p.RecordBacklog(pause)
-		}
-		if pause > exportTimeout && p.MayReceiveOTLP() {
-			p.RecordLoss(pause, true)
-		}
-		pluginLag = p.watermarks.measureLag(now, p.pauses.resumedAt)
-	})
+	waitAge := max(p.httpBacklog.GetAge(), p.grpcBacklog.GetAge(), p.requestBacklog.GetAge())
+	p.Lock(now)
+	exportDelay := p.checkExportsLocked(now, waitAge)
+	p.Unlock()
 	queueLag := p.queues.Drain(&p.library)
-	if queueLag >= minPause && p.isFull.Load() {
+	if queueLag >= buffer.MinStall && p.isFull.Load() {
 		p.runLocked(func() { p.RecordBacklog(min(queueLag, model.LateWindow)) })
 	}
-	return now.Add(-max(socketDelay, pluginLag-buffer.PluginExportWait, queueLag))
+	return now.Add(-max(exportDelay, queueLag))
+}
+
+// checkExportsLocked returns the age of the oldest OTLP input that may not have arrived, apart from the export wait.
+func (p *pipeline) checkExportsLocked(now time.Time, waitAge time.Duration) time.Duration {
+	delay := p.CheckStall(waitAge)
+	if delay > 0 {
+		p.watermarks.restartTimeouts(now)
+	}
+	if lag := p.watermarks.removeSilentProcesses(now); lag > 0 {
+		p.RecordLoss(lag, true)
+	}
+	delay = max(delay, p.watermarks.measureLag(now)-buffer.PluginExportWait)
+	p.SetExportDelay(delay)
+	return delay
+}
+
+// recordLostProducer records that a process has had records and no queue to put them in.
+func (p *pipeline) recordLostProducer() {
+	p.runLocked(func() { p.RecordLoss(shmqueue.MaxUnreadAge+p.CheckStall(0), false) })
 }
 
 // PinProvisional pins nothing before the agent knows the cluster's redaction, because a pin redacts its spans only once.

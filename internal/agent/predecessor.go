@@ -72,6 +72,5 @@ func (a *Agent) handOver(conn takeover.Conn, requested takeover.Identity) {
 
 // exportState follows stopBufferUsers.
 func (p *pipeline) exportState() takeover.State {
-	_, exportDelay := p.pauses.measureDelay(time.Now(), 0)
-	return takeover.State{Services: p.services, Queues: p.queues.GetHandover(), ExportDelay: exportDelay}
+	return takeover.State{Services: p.services, Queues: p.queues.GetHandover(), Processes: p.watermarks.exportProcesses(time.Now())}
 }

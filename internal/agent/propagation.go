@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -28,6 +29,7 @@ type propagationPublisher struct {
 	mutex     sync.Mutex
 	clusterID string
 	current   breadcrumb.Propagation
+	polledAt  time.Time
 	queues    *shmqueue.Server // Nil until the socket is open.
 }
 
@@ -76,12 +78,22 @@ func (p *propagationPublisher) getCurrent() breadcrumb.Propagation {
 	return p.current
 }
 
+// getPolledAt returns when a plug-in last asked.
+func (p *propagationPublisher) getPolledAt() time.Time {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.polledAt
+}
+
 func (p *propagationPublisher) getKey() *breadcrumb.Key { return p.getCurrent().Key }
 
 // ServeHTTP implements GET /api/v1/propagation. The response proves to a plug-in that its connection leads to an agent, so
 // the connection must stay open for the next request. With HTTP/1.0 that needs a Content-Length.
 func (p *propagationPublisher) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
-	current := p.getCurrent()
+	p.mutex.Lock()
+	current := p.current
+	p.polledAt = time.Now()
+	p.mutex.Unlock()
 	response := map[string]string{"token": string(current.Key.AppendToken(nil, p.host)), "external_addresses": "", "grpc_port": p.grpcPort}
 	if current.ExternalAddresses != nil {
 		response["external_addresses"] = current.ExternalAddresses.String()

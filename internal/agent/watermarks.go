@@ -3,11 +3,12 @@ package agent
 import (
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/agent/takeover"
 	"github.com/dalmora-pay/retrace/internal/otlp/counted"
 )
 
 const (
-	// watermarkTimeout is the silence after which a plug-in process that announced another request counts as killed.
+	// watermarkTimeout is the silence after which a plug-in process that has not made its final export counts as killed.
 	watermarkTimeout = 5 * time.Second
 	// maxWatermarkCount limits the tracked processes. The export wait alone covers any further ones.
 	maxWatermarkCount = 1024
@@ -22,6 +23,7 @@ type processWatermark struct {
 	// clockOrigin is the zero of the process's clock, estimated from its fastest request.
 	clockOrigin               time.Time
 	receivedAt, completeUntil time.Time
+	silentSince               time.Time // receivedAt, or the end of a later stall of the agent.
 }
 
 // recordWatermark follows the last record of a request, and returns the time for which the request waited.
@@ -35,19 +37,51 @@ func (table watermarkTable) recordWatermark(now time.Time, watermark counted.Wat
 	if drifted := previous.clockOrigin.Add(now.Sub(previous.receivedAt) / clockDriftDivisor); isKnown && drifted.Before(origin) {
 		origin = drifted
 	}
-	table[watermark.ProcessID] = processWatermark{clockOrigin: origin, receivedAt: now, completeUntil: origin.Add(watermark.Time)}
+	table[watermark.ProcessID] = processWatermark{clockOrigin: origin, receivedAt: now, silentSince: now, completeUntil: origin.Add(watermark.Time)}
 	return now.Sub(origin) - watermark.Time
 }
 
-// measureLag returns the age of the oldest item that an active process may still hold. Silence counts toward
-// watermarkTimeout only since resumedAt, the end of the agent's last pause.
-func (table watermarkTable) measureLag(now, resumedAt time.Time) (lag time.Duration) {
+// restartTimeouts follows a stall of the agent, in which no process could be heard.
+func (table watermarkTable) restartTimeouts(now time.Time) {
 	for id, process := range table {
-		if min(now.Sub(process.receivedAt), now.Sub(resumedAt)) > watermarkTimeout {
-			delete(table, id)
-		} else {
+		process.silentSince = now
+		table[id] = process
+	}
+}
+
+// removeSilentProcesses returns the age of the oldest item that one of them may have lost, or zero.
+func (table watermarkTable) removeSilentProcesses(now time.Time) (lag time.Duration) {
+	for id, process := range table {
+		if now.Sub(process.silentSince) > watermarkTimeout {
 			lag = max(lag, now.Sub(process.completeUntil))
+			delete(table, id)
 		}
 	}
 	return lag
+}
+
+// measureLag returns the age of the oldest item that a process may still hold.
+func (table watermarkTable) measureLag(now time.Time) (lag time.Duration) {
+	for _, process := range table {
+		lag = max(lag, now.Sub(process.completeUntil))
+	}
+	return lag
+}
+
+func (table watermarkTable) exportProcesses(now time.Time) (processes []takeover.Process) {
+	for id, process := range table {
+		processes = append(processes, takeover.Process{ID: id, ClockAge: now.Sub(process.clockOrigin), Lag: now.Sub(process.completeUntil)})
+	}
+	return processes
+}
+
+// importProcesses takes the result of a call of exportProcesses after exportedAt.
+func importProcesses(exportedAt time.Time, processes []takeover.Process) watermarkTable {
+	table := watermarkTable{}
+	for _, process := range processes {
+		table[process.ID] = processWatermark{
+			clockOrigin: exportedAt.Add(-process.ClockAge), completeUntil: exportedAt.Add(-process.Lag), receivedAt: exportedAt, silentSince: time.Now(),
+		}
+	}
+	return table
 }

@@ -17,12 +17,15 @@ func TestLagFollowsTheBacklogOfAPluginProcess(t *testing.T) {
 	}
 	require.Zero(t, recordWatermark(0, time.Hour))
 	require.InDelta(t, 3*time.Second, recordWatermark(4*time.Second, time.Hour+time.Second), tolerance)
-	require.InDelta(t, 5*time.Second, table.measureLag(start.Add(6*time.Second), time.Time{}), tolerance)
-	require.InDelta(t, 29*time.Second, table.measureLag(start.Add(30*time.Second), start.Add(28*time.Second)), tolerance,
-		"the timeout does not run while the agent is paused")
-	require.Zero(t, table.measureLag(start.Add(34*time.Second), start.Add(28*time.Second)), "the process was killed")
+	require.InDelta(t, 5*time.Second, table.measureLag(start.Add(6*time.Second)), tolerance)
+	table.restartTimeouts(start.Add(28 * time.Second))
+	require.Zero(t, table.removeSilentProcesses(start.Add(30*time.Second)), "the timeout does not run while the agent is paused")
+	successor := importProcesses(start.Add(30*time.Second), table.exportProcesses(start.Add(30*time.Second)))
+	require.InDelta(t, 29*time.Second, successor.measureLag(start.Add(30*time.Second)), tolerance)
+	require.InDelta(t, 33*time.Second, table.removeSilentProcesses(start.Add(34*time.Second)), tolerance, "the process was killed")
+	require.Empty(t, table)
 
 	recordWatermark(40*time.Second, 2*time.Hour)
 	recordWatermark(41*time.Second, 0)
-	require.Zero(t, table.measureLag(start.Add(42*time.Second), time.Time{}), "the process is idle")
+	require.Empty(t, table, "the process has made its final export")
 }

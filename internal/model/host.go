@@ -69,6 +69,9 @@ type LossInterval struct {
 	StartAge time.Duration // UnlimitedAge if the start is unknown.
 	EndAge   time.Duration
 	Reason   Reason // ReasonSpansDropped or ReasonBufferLost.
+	// IsGapOnly says that only OTLP input can have been lost, and that the host has had none. The interval then counts only
+	// for a trace with a gap.
+	IsGapOnly bool
 }
 
 // Coverage states the times for which "this is all I had" is proof. Ages are relative to the moment it was read.

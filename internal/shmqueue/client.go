@@ -228,7 +228,7 @@ func (c *Client) performHandshake(conn *net.UnixConn) error {
 		return errors.Join(err, answer.file.Close())
 	}
 	c.queueID, c.queueInfo = answer.queueID, info
-	c.replaceQueue(queue, c.disconnectedAt.Add(-unreadRecordAge))
+	c.replaceQueue(queue, c.disconnectedAt.Add(-MaxUnreadAge))
 	c.releasePresence()
 	return nil
 }

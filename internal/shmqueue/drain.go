@@ -27,8 +27,9 @@ func (s *Server) startPass(now time.Time, sink Sink) {
 		s.attachedAt = now
 	}
 	s.drainer.startedAt, s.drainer.backlogAge = now, min(now.Sub(s.attachedAt), model.UnlimitedAge)
-	if s.pendingLossAge.Load() != 0 {
-		sink.RecordDrop(time.Duration(s.pendingLossAge.Swap(0)))
+	if s.hasUnreportedLoss {
+		s.hasUnreportedLoss = false
+		sink.RecordDrop(model.UnlimitedAge)
 	}
 	s.passQueues = *s.queues.Load()
 }

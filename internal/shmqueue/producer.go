@@ -84,8 +84,7 @@ func (s *Server) serveProducer(serverContext context.Context, conn *net.UnixConn
 	producer := &Producer{conn: stream, wake: wait.NewSignal(), version: request.version}
 	q, file, err := s.attachQueue(producer, request)
 	if err != nil {
-		// The process records spans that this agent cannot read. It retries more often than unreadRecordAge.
-		s.pendingLossAge.CompareAndSwap(0, int64(unreadRecordAge))
+		s.options.OnLostProducer()
 		s.refusalLog.Do(func() { s.options.Logger.Warn("producer has no queue", "service", request.service, "error", err) })
 		return
 	}
@@ -96,6 +95,8 @@ func (s *Server) serveProducer(serverContext context.Context, conn *net.UnixConn
 		s.group.Go(func() { producer.writeResults(ctx) })
 		s.options.OnDoorbell()
 		s.readMessages(bufio.NewReaderSize(stream, socketBufferBytes), producer, strings.ToValidUTF8(request.service, ""))
+	} else if q.id != request.queueID && serverContext.Err() == nil {
+		s.options.OnLostProducer() // It has exited while it waited for the queue.
 	}
 	s.detachQueue(q, producer)
 	if serverContext.Err() == nil {

@@ -81,7 +81,7 @@ func newQueueReader(id uint64, m *mapping) (*queueReader, error) {
 
 // getMaxUnreadAge bounds the age of the unread records.
 func (q *queueReader) getMaxUnreadAge() time.Duration {
-	return min(max(time.Since(q.drainedAt), unreadRecordAge), model.UnlimitedAge)
+	return min(max(time.Since(q.drainedAt), MaxUnreadAge), model.UnlimitedAge)
 }
 
 // guardAccess runs access and turns a memory fault inside the mapping into an error. Other panics continue.

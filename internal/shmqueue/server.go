@@ -32,8 +32,8 @@ const (
 	reapInterval       = 5 * time.Second
 	refusalLogInterval = 10 * time.Second
 	acceptRetryDelay   = 100 * time.Millisecond
-	// unreadRecordAge bounds the age of an unread record, given that the agent drains at least this often.
-	unreadRecordAge = 2 * time.Second
+	// MaxUnreadAge bounds the age of an unread record, given that the agent drains at least this often.
+	MaxUnreadAge = 2 * time.Second
 )
 
 // Memory is the memory budget of the agent's process.
@@ -65,6 +65,9 @@ type Options struct {
 	// OnDoorbell asks for a Drain. Producers send a doorbell only when a subqueue fills, so the
 	// owner also drains on a timer, at least once a second.
 	OnDoorbell func()
+	// OnLostProducer says that a process has got no queue, so the records in its heap may never arrive. It retries more
+	// often than MaxUnreadAge, unless it has exited.
+	OnLostProducer func()
 	// OnTriggers receives valid triggers on the goroutine of their connection. The slice is reused after the call.
 	// The owner drains before it pins, and answers each request with Producer.SendResults.
 	OnTriggers func(*Producer, []model.TriggerRequest)
@@ -100,8 +103,7 @@ type Server struct {
 	attachedAt    time.Time // When every producer last had a queue.
 	handover      Handover  // Set by Close.
 
-	// pendingLossAge is a time.Duration: the start of a loss that no queue header records, or zero.
-	pendingLossAge atomic.Int64
+	hasUnreportedLoss bool // Listen found a loss of unknown age, which no queue header records.
 }
 
 // Listen recovers the queues in options.Directory and accepts producers on options.SocketPath.
@@ -128,9 +130,7 @@ func Listen(options Options) (_ *Server, err error) {
 	if options.Handover != nil {
 		s.restoreAssemblies(options.Handover)
 	}
-	if lost || wasMarked && options.Handover == nil {
-		s.pendingLossAge.Store(int64(model.UnlimitedAge))
-	}
+	s.hasUnreportedLoss = lost || wasMarked && options.Handover == nil
 	ctx, cancel := context.WithCancel(context.Background())
 	s.cancel = cancel
 	s.group.Go(func() { s.acceptProducers(ctx) })

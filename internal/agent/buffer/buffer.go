@@ -56,6 +56,8 @@ type Buffer struct {
 	arena     *arena.Arena
 	pins      *pin.Table
 
+	hadPredecessor bool // An earlier agent has run on this host, even if its buffer is lost.
+
 	trailer     *trailer
 	overwritten *fingerprint.OverwrittenSet
 	triggers    *fingerprint.TriggerSet
@@ -63,6 +65,7 @@ type Buffer struct {
 	shardCount        int
 	exportWait        time.Duration
 	clock             pin.Clock
+	stall             stallState
 	openedAt          time.Time
 	openedAtClock     summary.Time
 	nextMaintenanceAt summary.Time

@@ -64,12 +64,6 @@ func (b *Buffer) HandleFeed(feed *model.Feed, send func(*model.Report), ack *mod
 	ack.Coverage = b.GetCoverage()
 }
 
-// GetCoverage returns the times for which the host can account for every trace. The next call reuses Losses.
-func (b *Buffer) GetCoverage() model.Coverage {
-	b.losses = b.header.losses.AppendIntervals(b.losses[:0], b.clock.Now)
-	return model.Coverage{HistoryAge: b.overwritten.GetForgottenTime().GetAge(b.clock.Now), Losses: b.losses}
-}
-
 // advanceTime takes a Feed.Time and returns model.FeedAck.ShardTime.
 func (shard *shardPosition) advanceTime(feedTime time.Duration, now summary.Time) time.Duration {
 	if offset := feedTime - time.Duration(now); feedTime != 0 && (shard.timeOffset == 0 || offset > shard.timeOffset) {

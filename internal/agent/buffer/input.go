@@ -7,14 +7,8 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-const (
-	// PluginExportWait covers the 200 ms batch delay of the SDK plug-ins.
-	PluginExportWait = 300 * time.Millisecond
-	// After downtime, an exporter's backoff delays its later spans too. It lasts up to firstRetryDelay plus the downtime,
-	// and at most maxRetryDelay.
-	firstRetryDelay = 8 * time.Second
-	maxRetryDelay   = 20 * time.Second
-)
+// PluginExportWait covers the 200 ms batch delay of the SDK plug-ins.
+const PluginExportWait = 300 * time.Millisecond
 
 // inputLog records what kinds of input the host receives. It is in mapped memory. Each time is zero for never.
 type inputLog struct {
@@ -71,8 +65,8 @@ func (b *Buffer) HasReceivedOTLP() bool {
 	return b.trailer.input.lastStockSpanAt != 0 || b.trailer.input.lastPluginSpanAt != 0
 }
 
-// MayReceiveOTLP is also true before the first record, because a new buffer does not know the input of the one it replaced.
-func (b *Buffer) MayReceiveOTLP() bool {
+// mayReceiveOTLP is also true before the first record, because a new buffer does not know the input of the one it replaced.
+func (b *Buffer) mayReceiveOTLP() bool {
 	return b.HasReceivedOTLP() || b.trailer.input.lastRecordAt == 0
 }
 
@@ -85,7 +79,9 @@ func (b *Buffer) GetLastRecordAge() time.Duration {
 func (b *Buffer) GetIdleTime() time.Duration {
 	idleTime := b.GetLastRecordAge()
 	for _, loss := range b.GetCoverage().Losses {
-		idleTime = min(idleTime, loss.EndAge)
+		if !loss.IsGapOnly {
+			idleTime = min(idleTime, loss.EndAge)
+		}
 	}
 	return idleTime
 }
@@ -101,13 +97,17 @@ func (b *Buffer) getExportWait(maxAge time.Duration) (wait time.Duration) {
 	return wait
 }
 
+// getMaxExportWait returns the export wait of any OTLP input that the host has had, or may have for the first time.
+func (b *Buffer) getMaxExportWait() time.Duration {
+	if b.HasReceivedOTLP() {
+		return b.getExportWait(model.UnlimitedAge)
+	}
+	return b.exportWait
+}
+
 // getInputDelay returns model.FeedAck.InputDelay, apart from the input that waits in the agent's sockets and queues.
 func (b *Buffer) getInputDelay() time.Duration {
-	delay, input := b.getExportWait(model.LateWindow), &b.trailer.input
-	if b.clock.Now < input.retriesEndAt {
-		delay = max(delay, input.resumedAt.GetAge(b.clock.Now))
-	}
-	return delay
+	return max(b.getExportWait(model.LateWindow), b.getRetryDelay())
 }
 
 // RecordLoss records that input of unknown traces may have been lost during the last period of length since.
@@ -115,27 +115,15 @@ func (b *Buffer) getInputDelay() time.Duration {
 // in terms of the times at which spans ended.
 func (b *Buffer) RecordLoss(since time.Duration, otlpOnly bool) {
 	kind, since := summary.LossDropped, max(since, 0)
-	if otlpOnly && b.HasReceivedOTLP() {
-		kind, since = summary.LossDroppedOTLP, since+b.getExportWait(model.UnlimitedAge)
-	} else if otlpOnly {
-		kind, since = summary.LossDroppedOTLP, since+b.exportWait
+	if otlpOnly {
+		kind, since = summary.LossDroppedOTLP, since+b.getMaxExportWait()
 	}
 	b.header.losses.Add(kind, b.clock.Now.Add(-since), b.clock.Now)
 }
 
-// recordDowntime records that no agent has read the queues or served the OTLP ports for downtime.
-func (b *Buffer) recordDowntime(downtime time.Duration) {
-	b.RecordBacklog(downtime)
-	if input := &b.trailer.input; b.MayReceiveOTLP() {
-		if b.clock.Now.Add(-downtime) < input.retriesEndAt {
-			downtime = input.resumedAt.GetAge(b.clock.Now)
-		}
-		b.RecordLoss(downtime, true)
-		input.resumedAt, input.retriesEndAt = b.clock.Now, b.clock.Now.Add(min(firstRetryDelay+downtime, maxRetryDelay))
-	}
-}
-
-// RecordBacklog records that the input that arrives now may have waited for age.
-func (b *Buffer) RecordBacklog(age time.Duration) {
-	b.header.stalls.RecordBacklog(b.clock.Now.Add(-age), b.clock.Now)
+// GetCoverage returns the times for which the host can account for every trace. The next call reuses Losses.
+func (b *Buffer) GetCoverage() model.Coverage {
+	b.recordRetries()
+	b.losses = b.header.losses.AppendIntervals(b.losses[:0], b.clock.Now, b.mayReceiveOTLP())
+	return model.Coverage{HistoryAge: b.overwritten.GetForgottenTime().GetAge(b.clock.Now), Losses: b.losses}
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"time"
 	"unsafe"
 
@@ -29,8 +31,6 @@ const (
 	formatVersion  = 2
 
 	maxRecoveryDuration = 5 * time.Second
-	// After maxHandoffDuration, exports that wait in the inherited listeners may have timed out.
-	maxHandoffDuration = 5 * time.Second
 )
 
 // identity is the part of the header that is constant during an incarnation.
@@ -53,6 +53,7 @@ type header struct {
 	lastPinID        uint64
 	losses           summary.LossLog
 	stalls           summary.StallLog
+	exportDelay      time.Duration // See SetExportDelay. Earlier releases leave it zero.
 }
 
 // trailer is the state that format version 2 added. It follows the ring. The spill log, the arrivals and the
@@ -70,7 +71,7 @@ func (i identity) computeChecksum() uint32 {
 }
 
 // Open locks and maps the buffer in options.Directory. If it can verify the content that an earlier process left, it
-// keeps that. The downtime is then a loss of OTLP input, if the host has had any and this is no takeover. Otherwise Open
+// keeps that. The downtime is then a loss of OTLP input, unless this is a takeover. Otherwise Open
 // starts a new incarnation and records that everything before now is lost.
 func Open(options Options) (*Buffer, error) {
 	if options.SizeBytes < MinSizeBytes || options.SizeBytes > MaxSizeBytes {
@@ -86,7 +87,8 @@ func Open(options Options) (*Buffer, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	b := &Buffer{options: options, exportWait: settings.DefaultExportWait}
-	var err error
+	_, err := os.Stat(filepath.Join(options.SpillDirectory, spillFileName))
+	b.hadPredecessor = err == nil
 	if b.file, err = mapped.OpenUnlocked(options.Directory, bufferFileName); err != nil {
 		return nil, fmt.Errorf("open buffer: %w", err)
 	}
@@ -209,6 +211,9 @@ func (b *Buffer) createContent(bufferMetadata, spillMetadata mapped.Metadata) er
 	b.SetTime(time.Now())
 	b.header.losses.Add(summary.LossBuffer, 0, b.clock.Now)
 	b.RecordBacklog(model.LateWindow) // The records that producers hold have waited for an unknown time.
+	if b.stall.checkedAt = b.clock.Now; b.hadPredecessor {
+		b.expectRetries(maxRetryDelay)
+	}
 	b.header.identity = identity{
 		magic: formatMagic, version: formatVersion, sizeBytes: b.options.SizeBytes, bootIDHash: xxhash.Sum64String(mapped.GetBootID()),
 		bufferInode: bufferMetadata.Inode, incarnation: rand.Uint64() | 1,
@@ -288,10 +293,8 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata mapped.Metadata) e
 	stoppedAt := b.header.usedAt
 	// The loss is committed before the time of last use, from which the next process would derive it after a crash.
 	b.clock.Now = b.openedAtClock.Add(now.Sub(b.openedAt))
-	downtime := stoppedAt.GetAge(b.clock.Now)
-	if !isHandoff || downtime > maxHandoffDuration {
-		b.recordDowntime(downtime)
-	}
+	b.stall = stallState{checkedAt: stoppedAt.Add(-b.header.exportDelay), retriesRecordedAt: stoppedAt}
+	b.checkStall(0, !isHandoff)
 	b.header.usedAtUnixMicro = max(usedAtUnixMicro, now.UnixMicro())
 	b.SetTime(now)
 	if id := b.ring.GetNewestTrace(); !wasClosed && id != (model.TraceID{}) {

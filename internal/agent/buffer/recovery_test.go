@@ -193,13 +193,6 @@ func TestDowntimeBeforeTheFirstRecordIsALoss(t *testing.T) {
 	requireEqual(t, "reason", model.ReasonSpansDropped, losses[1].Reason)
 }
 
-func TestDowntimeIsNoLossWithoutOTLPInput(t *testing.T) {
-	f := newFixture(t)
-	f.addVisit(makeTraceID(1), 1, 1, 100)
-	f.restartBuffer()
-	requireEqual(t, "loss count", 1, len(f.GetCoverage().Losses))
-}
-
 func TestTakeoverRecordsLossOnlyAfterCrash(t *testing.T) {
 	for expectedLossCount, release := range []func(*Buffer) error{(*Buffer).Close, (*Buffer).closeFiles} {
 		f := newFixture(t)

@@ -18,6 +18,8 @@ const (
 	LossDroppedOTLP
 	// LossBuffer is the whole content of an earlier buffer.
 	LossBuffer
+	// LossOutage is OTLP input, if the host has any, for which the agent was unavailable.
+	LossOutage
 )
 
 // maxLossCount bounds the intervals in a LossLog, because each model.FeedAck carries them all.
@@ -93,8 +95,8 @@ func (l *LossLog) IsValid() bool {
 	return current.count >= 1 && current.count <= maxLossCount && current.checksum == current.computeChecksum()
 }
 
-// AppendIntervals appends all intervals, with their ages at now.
-func (l *LossLog) AppendIntervals(dst []model.LossInterval, now Time) []model.LossInterval {
+// AppendIntervals appends all intervals, with their ages at now. hasOTLP says that the host may have OTLP input.
+func (l *LossLog) AppendIntervals(dst []model.LossInterval, now Time, hasOTLP bool) []model.LossInterval {
 	for _, interval := range l.getIntervals() {
 		reason := model.ReasonSpansDropped
 		if interval.kind == LossBuffer {
@@ -102,6 +104,7 @@ func (l *LossLog) AppendIntervals(dst []model.LossInterval, now Time) []model.Lo
 		}
 		dst = append(dst, model.LossInterval{
 			StartAge: interval.start.GetAge(now), EndAge: interval.end.GetAge(now), Reason: reason,
+			IsGapOnly: interval.kind == LossOutage && !hasOTLP,
 		})
 	}
 	return dst

@@ -2,8 +2,8 @@ package summary
 
 import "time"
 
-// backlogDuration is the time after a stall in which the input that waited still arrives.
-const backlogDuration = time.Second
+// CatchUpDuration is the time after a stall in which the input that waited still arrives.
+const CatchUpDuration = time.Second
 
 // StallLog lists the intervals in which the agent was paused, down or backlogged, so that its input waited. Like a LossLog it lives
 // in mapped memory and forgets no interval.
@@ -23,7 +23,7 @@ func (l *StallLog) RecordBacklog(start, now Time) {
 // GetEarliestWriteTime returns the start of the stall during which a record may have waited, or else arrivedAt.
 func (l *StallLog) GetEarliestWriteTime(arrivedAt Time) Time {
 	for _, stall := range l.intervals.getIntervals() {
-		if stall.start < arrivedAt && arrivedAt <= stall.end.Add(backlogDuration) {
+		if stall.start < arrivedAt && arrivedAt <= stall.end.Add(CatchUpDuration) {
 			return stall.start
 		}
 	}

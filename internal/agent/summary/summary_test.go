@@ -76,7 +76,7 @@ func TestFullLossLogKeepsRecentGaps(t *testing.T) {
 	expected := []model.LossInterval{
 		{StartAge: 110, EndAge: 100, Reason: model.ReasonSpansDropped}, {StartAge: 10, Reason: model.ReasonSpansDropped},
 	}
-	if actual := log.AppendIntervals(nil, 10_000)[maxLossCount-2:]; !slices.Equal(expected, actual) {
+	if actual := log.AppendIntervals(nil, 10_000, true)[maxLossCount-2:]; !slices.Equal(expected, actual) {
 		t.Errorf("expected %+v, actual %+v", expected, actual)
 	}
 }

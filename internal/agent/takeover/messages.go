@@ -76,8 +76,15 @@ type Proceed struct{}
 
 // State is what the predecessor held only in its heap when it stopped using the buffer.
 type State struct {
-	Services []string           `json:"services"`
-	Queues   *shmqueue.Handover `json:"queues"`
-	// ExportDelay is the time for which OTLP exports may have been waiting.
-	ExportDelay time.Duration `json:"export_delay_ns"`
+	Services  []string           `json:"services"`
+	Queues    *shmqueue.Handover `json:"queues"`
+	Processes []Process          `json:"processes,omitempty"`
+}
+
+// Process is a plug-in process that has not made its final export.
+type Process struct {
+	ID uint64 `json:"id"`
+	// ClockAge is the time on the process's clock, and Lag the age of its last watermark.
+	ClockAge time.Duration `json:"clock_age_ns"`
+	Lag      time.Duration `json:"lag_ns"`
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -92,6 +93,8 @@ type Agent struct {
 	t       testing.TB
 	mutex   sync.Mutex
 	records Records
+
+	lostProducerCount atomic.Int32 // Since the last Drain.
 }
 
 // NewAgent returns a stopped agent that accepts every trigger.
@@ -111,6 +114,7 @@ func NewAgent(t testing.TB, hostName string) *Agent {
 		OnDoorbell:   func() {},
 		OnTriggers:   AnswerTriggers(model.OutcomeAccepted),
 	}}
+	a.Options.OnLostProducer = func() { a.lostProducerCount.Add(1) }
 	t.Cleanup(func() {
 		a.Stop()
 		_ = os.RemoveAll(directory)
@@ -172,6 +176,9 @@ func (a *Agent) DrainTo(sink shmqueue.Sink) {
 func (a *Agent) Drain() *Records {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	for range a.lostProducerCount.Swap(0) {
+		a.records.RecordDrop(shmqueue.MaxUnreadAge)
+	}
 	a.records.BacklogAge = a.Server.Drain(&a.records)
 	return new(a.records)
 }
