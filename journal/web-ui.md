@@ -29,3 +29,7 @@ and an end before the start gives a duration of centuries.
 A fixed tolerance for overlap would suit only one time scale. The first fix took the child that ended last, if most of it preceded
 the next one. That lets a background span of 0 to 950 ms displace the real chain of 1 to 800 and 800 to 1,000 ms. The path now takes the child
 that ended closest to the start of the next, on either side.
+
+Once the status no longer listed silent hosts after a pause, the cluster page's fault test failed on two cores. It saw `healthy` just after
+one coordinator resumed, cut off another, and every shard stopped: the two that had stayed up were still [paired](replica-rejoin.md). The
+false report had delayed the test past that moment. The status now names a pairing, and a page keeps its notice until it has new data.

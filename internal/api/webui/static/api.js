@@ -11,9 +11,10 @@ const RETRY_INTERVAL_MS = 3000;
 const IDLE_TO_BUSY_RATIO = 2;
 const MAX_REFRESH_INTERVAL_MS = 10_000;
 
-/** The start of the probe that the coordinator has not answered yet, or zero. */
-let probeStartTime = 0;
-let isCoordinatorSilent = false;
+let pendingCount = 0;
+let isProbing = false;
+/** The start of the probe that was not answered in time, or zero. */
+let silenceStartTime = 0;
 /** @type {{error: unknown, refreshTime: number} | null} */
 let refreshFailure = null;
 
@@ -45,28 +46,36 @@ export function createErrorNotice(title, error) {
 function showConnectionState() {
   const notice = refreshFailure
     ? createErrorNotice(`This page is out of date: it was last updated at ${formatTimeOfDay(refreshFailure.refreshTime)}`, refreshFailure.error)
-    : isCoordinatorSilent && createNotice('warning', 'This page may be out of date',
-      `The coordinator has not answered since ${formatTimeOfDay(probeStartTime)}. If this lasts, open another coordinator.`);
+    : silenceStartTime > 0 && createNotice('warning', 'This page may be out of date',
+      `The coordinator has not answered since ${formatTimeOfDay(silenceStartTime)}. If this lasts, open another coordinator.`);
   updateChildren(getElement('#connection'), notice);
 }
 
-/** A request also waits while a shard has no leader or a search runs, so only a slow liveness check shows a silent coordinator. */
+/** @param {number} time */
+function setSilenceStart(time) {
+  silenceStartTime = time;
+  showConnectionState();
+}
+
+/**
+ * A request also waits while a shard has no leader or a search runs, so only a slow liveness check shows a silent coordinator.
+ * A late answer to it does not end the notice, because the page is then still out of date.
+ */
 async function probeCoordinator() {
-  if (probeStartTime) return;
-  probeStartTime = Date.now();
-  const timer = setTimeout(() => {
-    isCoordinatorSilent = true;
-    showConnectionState();
-  }, SLOW_RESPONSE_MS);
+  if (isProbing) return;
+  isProbing = true;
+  const startTime = Date.now();
+  const timer = setTimeout(setSilenceStart, SLOW_RESPONSE_MS, silenceStartTime || startTime);
   await fetch('/healthz', { cache: 'no-store' }).catch(() => null); // The slow request reports its own failure.
   clearTimeout(timer);
-  [probeStartTime, isCoordinatorSilent] = [0, false];
-  showConnectionState();
+  isProbing = false;
+  if (pendingCount === 0 || Date.now() - startTime < SLOW_RESPONSE_MS) setSilenceStart(0);
 }
 
 /** @param {string} path @param {RequestInit} options @returns {Promise<{ok: boolean, status: number, content: any}>} */
 async function fetchJSON(path, options) {
   const timer = setInterval(probeCoordinator, SLOW_RESPONSE_MS);
+  pendingCount++;
   try {
     const response = await fetch(`/api/v1/${path}`, options);
     const content = response.json();
@@ -75,6 +84,8 @@ async function fetchJSON(path, options) {
     throw new APIError('The coordinator that serves this page cannot be reached. Start it, or open another coordinator.', 503);
   } finally {
     clearInterval(timer);
+    pendingCount--;
+    setSilenceStart(0);
   }
 }
 
