@@ -2,7 +2,7 @@
 
 import { createErrorNotice, retryWhileUnavailable } from './api.js';
 import { showClusterPage } from './cluster-page.js';
-import { getElement } from './dom.js';
+import { getElement, updateChildren } from './dom.js';
 import { createLookupForm } from './lookup.js';
 import { showSearchPage } from './search-page.js';
 import { discardPageAfterSignOut, signOutButton } from './token.js';
@@ -15,4 +15,4 @@ const showPage = { traces: showTracePage, cluster: showClusterPage }[section] ??
 discardPageAfterSignOut();
 getElement(section === 'cluster' ? 'nav a[href="/cluster"]' : 'nav a[href="/"]').ariaCurrent = 'page';
 getElement('.top-bar').append(signOutButton, createLookupForm());
-retryWhileUnavailable(() => showPage(container, traceID), (error) => container.replaceChildren(createErrorNotice('The page could not be loaded', error)));
+retryWhileUnavailable(() => showPage(container, traceID), (error) => updateChildren(container, createErrorNotice('The page could not be loaded', error)));
