@@ -61,3 +61,18 @@ Median and range of three runs on a dedicated 32-core AMD EPYC virtual machine, 
 OTLP does not make 401 retryable. The export repeated it every 5 s for each request in flight. Dropping the traces would turn an expired
 token into data loss, and a fixed pause of a minute made `TestOutageLosesNothing`, whose outage includes some 401 answers, time out.
 The whole coordinator now pauses for as long as the refusals have lasted, from 2 s to a minute, and status names the error.
+
+## Where encoding spends its time
+
+`BenchmarkEncodeTrace` covers the path from a stored trace of 98 KB to a request. Shares of one profile, on a shared machine:
+
+| Part | Share |
+|---|---|
+| Decoding the block | 40% |
+| Checking UTF-8 | 31% |
+| Scanning span IDs and times | 8% |
+| Grouping spans, and copying them into the request | 9% |
+
+The export's own copy is 3%, so nothing was changed. The target needs the UTF-8 check to move to where a block's distinct strings
+are visible, such as the field codec; that was not tried. A first version of the benchmark repeated span IDs, which made the search
+for duplicates decode the trace again and take 41%.
