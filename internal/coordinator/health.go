@@ -50,6 +50,7 @@ func listFailures(status *model.ClusterStatus) []model.Problem {
 
 // listDegradations is like listFailures.
 func listDegradations(status *model.ClusterStatus) []model.Problem {
+	isEveryNodeReachable := !slices.ContainsFunc(status.Coordinators, func(node model.CoordinatorStatus) bool { return !node.Reachable })
 	return []model.Problem{{
 		Severity: model.HealthDegraded, Code: "coordinator_unreachable",
 		Cause: describeMatches("Coordinators that "+status.ReportedBy+" cannot reach", status.Coordinators,
@@ -64,6 +65,14 @@ func listDegradations(status *model.ClusterStatus) []model.Problem {
 			}),
 		Impact: "Their shards have fewer up-to-date copies.",
 		Remedy: "Wait until they have caught up. If that does not happen, read their logs.",
+	}, {
+		Severity: model.HealthDegraded, Code: "coordinator_paired",
+		Cause: describeMatches("Coordinators that still depend on one peer", status.Coordinators,
+			func(node model.CoordinatorStatus) (any, bool) {
+				return node.Name, node.PairedWith != "" && isEveryNodeReachable
+			}),
+		Impact: "Their shards stop if that peer is cut off.",
+		Remedy: "Wait before you stop another coordinator. If this lasts, repair the network between the coordinators.",
 	}, {
 		Severity: model.HealthDegraded, Code: "triggers_refused",
 		Cause: describeMatches("Trigger names with refusals in the last 10 s", status.Triggers,

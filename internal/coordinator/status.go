@@ -22,6 +22,7 @@ const (
 // nodeStatus is what one node knows first-hand.
 type nodeStatus struct {
 	UnreadyReason    string
+	PairedWith       string
 	LedShards        []model.ShardStatus
 	Members          map[int][]string // By shard, as this node's replica has applied them.
 	Triggers         triggerReport
@@ -43,7 +44,9 @@ func (n *Node) getNodeStatus(context.Context, struct{}) (*nodeStatus, error) {
 	for _, value := range n.replicas.Range {
 		replica := value.(*replica)
 		var names []string
-		for _, member := range replica.group.GetStatus().Members {
+		group := replica.group.GetStatus()
+		status.PairedWith = max(status.PairedWith, group.Partner)
+		for _, member := range group.Members {
 			names = append(names, member.Name)
 		}
 		status.Members[replica.shardIndex] = names
@@ -88,7 +91,7 @@ func (n *Node) GetClusterStatus(ctx context.Context) (status model.ClusterStatus
 		answers[index], status.Coordinators[index] = answer, model.CoordinatorStatus{
 			Name: node.Name, Zone: node.Zone, Address: node.Address,
 			Reachable: result.Err == nil, Ready: answer.UnreadyReason == "", Reason: answer.UnreadyReason,
-			Version: answer.Version, SettingsRevision: answer.SettingsRevision,
+			PairedWith: answer.PairedWith, Version: answer.Version, SettingsRevision: answer.SettingsRevision,
 			ExportError: answer.Export.Failure, ExportStalledSeconds: answer.Export.StalledFor.Seconds(), ExportRefusedCount: answer.Export.RefusedCount,
 		}
 		if start := answer.Triggers.StartUnixNano; start != 0 {

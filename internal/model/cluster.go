@@ -46,6 +46,8 @@ type CoordinatorStatus struct {
 	Reachable bool   `json:"reachable"`
 	Ready     bool   `json:"ready"`
 	Reason    string `json:"reason,omitempty"` // Why the node is not ready.
+	// PairedWith names a node without which some replica of this one can form no majority.
+	PairedWith string `json:"paired_with,omitempty"`
 	// Version and SettingsRevision are zero for an unreachable node.
 	Version          string `json:"version"`
 	SettingsRevision uint64 `json:"settings_revision"`

@@ -47,6 +47,8 @@ type Status struct {
 	Ready        bool     `json:"ready"`   // This replica is a current voter that has caught up and knows a leader.
 	Reason       string   `json:"reason,omitempty"`
 	AppliedIndex uint64   `json:"applied_index"`
+	// Partner is the only node from which a paired replica accepts messages, and otherwise empty.
+	Partner string `json:"partner,omitempty"`
 	// RecoveryAdvice is set while the group has no leader and may need a forced recovery.
 	RecoveryAdvice string `json:"recovery_advice,omitempty"`
 }
@@ -210,7 +212,7 @@ func (g *Group) GetStatus() Status {
 	reason := r.getUnreadyReasonLocked()
 	leader, _ := r.config.findMemberByID(r.leaderID)
 	return Status{
-		Term: r.term, Leader: leader.Name, Leading: r.leading, Members: r.config.Members,
+		Term: r.term, Leader: leader.Name, Leading: r.leading, Members: r.config.Members, Partner: r.pairing.partner.Name,
 		Ready: reason == "", Reason: reason, AppliedIndex: r.applied.Index, RecoveryAdvice: r.getRecoveryAdviceLocked(),
 	}
 }
