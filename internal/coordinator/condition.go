@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	conditionInterval = 250 * time.Millisecond
+	conditionInterval = 500 * time.Millisecond
 	// From saturatedUtilization of its processors, a node's own work explains a long round trip.
 	saturatedUtilization = 0.75
 	// From loadedUtilization, or a mean shard load of loadedShardLoad, a node could not take half as much work again.
@@ -23,7 +23,7 @@ const (
 // followCondition tells the hub and the replicas how busy the node is and whether its network is slow, until ctx ends.
 func (n *Node) followCondition(ctx context.Context) {
 	var meter utilizationMeter
-	for wait.ForChannelOrTimeout(ctx, n.hub.HealthChanged(), conditionInterval) {
+	for wait.ForChannelOrTimeout(ctx, n.hub.HealthChanged(), wait.GetAlignedDelay(conditionInterval)) {
 		utilization := meter.measureUtilization()
 		n.hub.SetSaturated(utilization >= saturatedUtilization)
 		n.cluster.SetCondition(raftgroup.Condition{
@@ -52,7 +52,7 @@ type utilizationMeter struct {
 }
 
 func (m *utilizationMeter) measureUtilization() float64 {
-	if elapsed := time.Since(m.measuredAt); elapsed >= conditionInterval {
+	if elapsed := time.Since(m.measuredAt); elapsed >= conditionInterval/2 {
 		busySeconds := readBusySeconds()
 		m.utilization = (m.utilization + max(busySeconds[0]-m.busySeconds[0], busySeconds[1]-m.busySeconds[1], 0)/elapsed.Seconds()) / 2
 		m.measuredAt, m.busySeconds = time.Now(), busySeconds

@@ -61,8 +61,9 @@ type Host struct {
 	reserve    *diskReserve
 	metrics    *metrics
 	condition  atomic.Pointer[Condition]
-	groups     sync.Map // GroupKey to *Group.
-	replicas   sync.Map // Raft ID to *replica. IDs are random, so a message needs no group or cluster ID.
+	groups     sync.Map    // GroupKey to *Group.
+	replicas   sync.Map    // Raft ID to *replica. IDs are random, so a message needs no group or cluster ID.
+	unsteady   wait.Signal // A replica may need every tick on time.
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -77,7 +78,7 @@ func NewHost(options HostOptions) (*Host, error) {
 	if options.syncFile == nil {
 		options.syncFile = (*os.File).Sync
 	}
-	h := &Host{options: options}
+	h := &Host{options: options, unsteady: wait.NewSignal()}
 	h.SetCondition(Condition{})
 	h.reserve = &diskReserve{options.LogDirectory, cmp.Or(options.reserveBytes, defaultReserveBytes), options.Logger}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
@@ -134,15 +135,6 @@ func (h *Host) NewHandler() http.Handler {
 	mux.Handle("POST "+reportPath, peerrpc.NewHandler(h.serveReport))
 	mux.Handle("POST "+recoverPath, peerrpc.NewHandler(h.serveRecovery))
 	return mux
-}
-
-// tickReplicas drops the ticks that a paused or starved process misses, so timeouts count running time.
-func (h *Host) tickReplicas() {
-	for wait.Sleep(h.ctx, tickInterval) {
-		for _, r := range h.replicas.Range {
-			r.(*replica).tick()
-		}
-	}
 }
 
 func (h *Host) findReplica(key GroupKey) (*replica, error) {

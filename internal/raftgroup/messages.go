@@ -86,6 +86,7 @@ func (r *replica) dispatchLocked() {
 func (r *replica) observeStateLocked(ready *raft.Ready) {
 	if ready.SoftState != nil {
 		r.role, r.leaderID = ready.RaftState, ready.Lead
+		r.host.unsteady.Notify()
 	}
 	if ready.HardState != nil {
 		r.term, r.commitIndex = ready.GetTerm(), ready.GetCommit()

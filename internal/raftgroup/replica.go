@@ -14,7 +14,7 @@ import (
 
 const (
 	tickInterval   = 20 * time.Millisecond
-	heartbeatTicks = 4
+	heartbeatTicks = 5
 	electionTicks  = 32
 
 	maxMessageBytes     = 1 << 20
@@ -139,7 +139,8 @@ func (r *replica) start() {
 	r.goroutines.Go(newLogWriter(r).run)
 	r.goroutines.Go(r.applier.run)
 	r.host.replicas.Store(r.id, r)
-	r.tick()
+	r.tick(1)
+	r.host.unsteady.Notify()
 }
 
 // stop waits for the replica's goroutines and leaves the log open.
@@ -150,19 +151,6 @@ func (r *replica) stop() {
 	r.leading, r.electedTerm = false, 0
 	r.mutex.Unlock()
 	r.goroutines.Wait()
-}
-
-func (r *replica) tick() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.tickCount++
-	r.disk.update(r.tickCount)
-	r.flushAppendsLocked()
-	if r.logState.participates() {
-		r.tickElectionLocked()
-		r.retryReadLocked()
-	}
-	r.dispatchLocked()
 }
 
 func (r *replica) getUnreadyReasonLocked() string {

@@ -15,7 +15,7 @@ const supervisionInterval = 100 * time.Millisecond
 // transfers; otherwise, verifying or discarding the local log.
 func (g *Group) runSupervisor() {
 	balancer := &leaderBalancer{}
-	for running := true; running; running = wait.Sleep(g.ctx, wait.GetAlignedDelay(supervisionInterval)) {
+	for running := true; running; running = wait.SleepAligned(g.ctx, supervisionInterval) {
 		r := g.replica.Load()
 		if r.ctx.Err() != nil {
 			g.retryFailedRestart(r)

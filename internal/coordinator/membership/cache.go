@@ -20,8 +20,10 @@ import (
 )
 
 const (
-	pollInterval    = 250 * time.Millisecond
-	persistInterval = 500 * time.Millisecond
+	pollInterval = 300 * time.Millisecond
+	// A node whose own replica is current polls only to learn of a forced recovery that left it out.
+	replicaPollInterval = 2 * time.Second
+	persistInterval     = 500 * time.Millisecond
 	// Until one host in hostsPerDeltaHost has changed, only a delta is written, to the state file's path with deltaSuffix.
 	hostsPerDeltaHost = 32
 	deltaSuffix       = ".delta"
@@ -145,7 +147,7 @@ func (s *stateCache) publish(state *clusterState) {
 // persistState writes each new state, at most once per persistInterval and once more when the cluster closes.
 func (c *Cluster) persistState() {
 	for running := true; running; {
-		running = wait.Sleep(c.ctx, persistInterval)
+		running = wait.SleepAligned(c.ctx, persistInterval)
 		if err := c.cache.persist(); err != nil {
 			c.logger.Error("cache cluster state", "error", err)
 		}
@@ -154,12 +156,17 @@ func (c *Cluster) persistState() {
 
 // pollState asks a random node for a newer state. Requests overlap, so that a silent node delays no other poll.
 func (c *Cluster) pollState() {
+	var polledAt time.Time
 	for interval := time.Duration(0); wait.Sleep(c.ctx, interval); {
 		addresses := c.config.Peers
 		interval = retryInterval
 		if topology := c.GetTopology(); topology != nil {
-			interval, addresses = pollInterval, []string{c.resolveAddress(topology, c.choosePollAddress(topology))}
+			interval, addresses = wait.GetAlignedDelay(pollInterval), []string{c.resolveAddress(topology, c.choosePollAddress(topology))}
 		}
+		if group := c.replicas.getGroup(metadataGroup); group != nil && group.GetStatus().Ready && time.Since(polledAt) < replicaPollInterval {
+			continue
+		}
+		polledAt = time.Now()
 		for _, index := range rand.Perm(len(addresses))[:min(len(addresses), 3)] {
 			c.goroutines.Go(func() { c.refreshState(c.ctx, addresses[index:index+1]) })
 		}

@@ -26,6 +26,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
 	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (
@@ -110,6 +111,7 @@ func Open(config Config, network *transport.Network, mux *http.ServeMux, host Re
 		return nil, err
 	}
 	c.registrations.announced, c.registrations.pending = map[string]HostRecord{}, map[string]bool{}
+	c.registrations.wake = wait.NewSignal()
 	c.metadata = newMetadataMachine(c.cache)
 	c.replicas = &replicaSet{cluster: c, host: host, groups: map[int]*raftgroup.Group{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

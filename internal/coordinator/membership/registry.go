@@ -35,6 +35,8 @@ type Fleet interface {
 type registrationQueue struct {
 	submitMutex sync.Mutex // Held while a batch is submitted, and acquired before mutex.
 
+	wake wait.Signal // A host may be pending.
+
 	mutex     sync.Mutex
 	announced map[string]HostRecord
 	pending   map[string]bool // Names that are yet to be compared with the registry.
@@ -49,6 +51,7 @@ func (c *Cluster) RegisterHost(host HostRecord) {
 		host = supersedeHost(previous, host)
 	}
 	q.announced[host.Name], q.pending[host.Name] = host, true
+	q.wake.Notify()
 }
 
 // isAnnounced reports whether this node holds an announcement of the host, which the registry may lack.
@@ -69,6 +72,7 @@ func (q *registrationQueue) takeBatch(state *clusterState) (hosts []HostRecord) 
 		if host, found := q.announced[name]; found && !state.containsHost(host) {
 			hosts = append(hosts, host)
 			if batchBytes += estimateEncodedBytes(host); batchBytes > maxRegistrationBytes {
+				q.wake.Notify()
 				break
 			}
 		}
@@ -89,6 +93,7 @@ func (q *registrationQueue) requeueLocked(hosts []HostRecord) {
 	for _, host := range hosts {
 		if !q.pending[host.Name] {
 			q.announced[host.Name], q.pending[host.Name] = host, true
+			q.wake.Notify()
 		}
 	}
 }
@@ -108,9 +113,10 @@ func (q *registrationQueue) recheckHosts(responsive []HostRecord, state *cluster
 }
 
 func (c *Cluster) submitRegistrations() {
-	for delay := registrationInterval; wait.Sleep(c.ctx, delay); {
+	for delay := registrationInterval; wait.ForChannel(c.ctx, c.registrations.wake) && wait.Sleep(c.ctx, delay); {
 		state := c.cache.getState()
 		if state.Topology == nil {
+			c.registrations.wake.Notify()
 			continue
 		}
 		delay = registrationInterval + rand.N(time.Duration(len(state.Topology.Nodes))*registrationJitterPerNode)

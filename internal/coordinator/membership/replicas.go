@@ -47,7 +47,7 @@ func (s *replicaSet) followTopology() {
 			s.lastError = err
 			s.mutex.Unlock()
 		}
-		running = wait.ForChannelOrTimeout(s.cluster.ctx, changed, replicaCheckInterval)
+		running = wait.ForChannelOrTimeout(s.cluster.ctx, changed, wait.GetAlignedDelay(replicaCheckInterval))
 	}
 	for index, group := range s.groups {
 		s.closeGroup(index, group)

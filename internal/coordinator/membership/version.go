@@ -29,7 +29,7 @@ func (c *Cluster) GetBuild() version.Build { return version.NewBuild(c.config.Re
 
 // raiseClusterVersion runs on the metadata leader while its binary supports more than the cluster version.
 func (c *Cluster) raiseClusterVersion() {
-	for wait.Sleep(c.ctx, versionCheckInterval) {
+	for wait.SleepAligned(c.ctx, versionCheckInterval) {
 		if state := c.metadata.state.Load(); state.Topology != nil && state.getClusterVersion() < version.Newest && c.getLedMetadataGroup() != nil {
 			if err := c.commitCommonVersion(c.ctx, state); err != nil {
 				c.logger.Debug("raise cluster version", "error", err)

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	acknowledgementInterval = 200 * time.Millisecond
+	acknowledgementInterval = 250 * time.Millisecond
 	receiveTimeout          = 10 * time.Second
 )
 

@@ -29,7 +29,7 @@ const (
 	maxFrameBytes     = 32 << 20
 	bufferBytes       = 64 << 10
 	queueLength       = 4096
-	keepaliveInterval = 250 * time.Millisecond
+	keepaliveInterval = 300 * time.Millisecond
 	livenessTimeout   = 1500 * time.Millisecond
 	dialTimeout       = time.Second
 	redialInterval    = 50 * time.Millisecond
@@ -179,7 +179,7 @@ func readAcknowledgements(conn net.Conn) error {
 
 func writeFrames(ctx context.Context, conn io.Writer, queue <-chan *raftpb.Message) (err error) {
 	writer := bufio.NewWriterSize(conn, bufferBytes)
-	keepalive := time.NewTicker(keepaliveInterval)
+	keepalive := time.NewTimer(wait.GetAlignedDelay(keepaliveInterval))
 	defer keepalive.Stop()
 	var frame []byte
 	for err == nil {
@@ -188,6 +188,7 @@ func writeFrames(ctx context.Context, conn io.Writer, queue <-chan *raftpb.Messa
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-keepalive.C:
+			keepalive.Reset(wait.GetAlignedDelay(keepaliveInterval))
 		case message := <-queue:
 			if frame, err = (proto.MarshalOptions{}).MarshalAppend(frame, message); err != nil {
 				return err

@@ -20,6 +20,11 @@ func GetAlignedDelay(interval time.Duration) time.Duration {
 	return interval - time.Duration(uint64(time.Now().UnixNano())%uint64(interval))
 }
 
+// SleepAligned is Sleep for GetAlignedDelay(interval).
+func SleepAligned(ctx context.Context, interval time.Duration) bool {
+	return Sleep(ctx, GetAlignedDelay(interval))
+}
+
 // ForChannel waits until channel delivers a value or is closed, and reports whether ctx is still active.
 func ForChannel[T any](ctx context.Context, channel <-chan T) bool {
 	select {
