@@ -46,6 +46,7 @@ type Disk struct {
 	Logger       *slog.Logger
 	CorruptBytes prometheus.Counter
 
+	openFiles   durable.FileCache[Key]
 	damageCount atomic.Uint64
 	damaged     sync.Map // Has a Key for each file that failed a verification.
 	latestPaths sync.Map // Log ID to the path of the file that an append created last.
@@ -68,10 +69,18 @@ func (d *Disk) getPath(key Key) string {
 	return filepath.Join(d.getLogDirectory(key.LogID), key.String())
 }
 
-// writeParts makes parts durable at offset, in a file that must have at least durableBytes. Each call opens its own
-// descriptor, because the kernel reports a writeback error only once per descriptor.
-func (d *Disk) writeParts(key Key, offset, durableBytes int64, parts ...[]byte) error {
-	return d.writeFile(key, durableBytes, func(file *os.File) error { return writeAt(file, offset, durableBytes, parts) })
+// writePiece makes the parts of an encoded piece durable.
+func (d *Disk) writePiece(header *Header, parts ...[]byte) error {
+	return d.writeFile(header.Key, header.DurableBytes, func(file *os.File) error {
+		offset := header.Extent.Start
+		for _, part := range parts {
+			if _, err := file.WriteAt(part, offset); err != nil {
+				return err
+			}
+			offset += int64(len(part))
+		}
+		return nil
+	})
 }
 
 // putFile makes a new file durable. The erased parts of content take no disk space.
@@ -79,46 +88,38 @@ func (d *Disk) putFile(key Key, content []byte) error {
 	return d.writeFile(key, 0, func(file *os.File) error { return filesystem.WriteSparse(file, content) })
 }
 
+// writeFile makes the result of write durable, in a file that must have at least durableBytes.
 func (d *Disk) writeFile(key Key, durableBytes int64, write func(*os.File) error) error {
 	if !d.HasSpace() {
 		return errDiskFull
 	}
-	path, flags := d.getPath(key), os.O_WRONLY
-	if durableBytes == 0 {
-		flags |= os.O_CREATE
-		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	openFile := func() (*os.File, error) {
+		if durableBytes > 0 {
+			return os.OpenFile(d.getPath(key), os.O_WRONLY, 0)
+		}
+		if err := os.MkdirAll(d.getLogDirectory(key.LogID), 0o700); err != nil {
+			return nil, err
+		}
+		return os.OpenFile(d.getPath(key), os.O_WRONLY|os.O_CREATE, 0o600)
+	}
+	err := d.openFiles.Write(key, openFile, func(file *os.File, size int64) error {
+		if size < durableBytes {
+			return fmt.Errorf("%s has %d bytes, expected at least %d", file.Name(), size, durableBytes)
+		}
+		if err := write(file); err != nil {
 			return err
 		}
-	}
-	file, err := os.OpenFile(path, flags, 0o600)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil || durableBytes > 0 {
+		return file.Sync()
+	})
+	if err != nil || durableBytes > 0 {
 		return err
 	}
 	// Few stored traces are read, and later writes are faster into recycled pages (journal/store-packs.md).
+	path := d.getPath(key)
 	if previous, _ := d.latestPaths.Swap(key.LogID, path); previous != nil && previous != path {
 		filesystem.DropCache(previous.(string))
 	}
 	return errors.Join(durable.SyncDirectory(filepath.Dir(path)), durable.SyncDirectory(d.Directory), durable.SyncDirectory(filepath.Dir(d.Directory)))
-}
-
-func writeAt(file *os.File, offset, durableBytes int64, parts [][]byte) error {
-	size, err := file.Seek(0, io.SeekEnd)
-	if err != nil {
-		return err
-	}
-	if size < durableBytes {
-		return fmt.Errorf("%s has %d bytes, expected at least %d", file.Name(), size, durableBytes)
-	}
-	for _, part := range parts {
-		if _, err := file.WriteAt(part, offset); err != nil {
-			return err
-		}
-		offset += int64(len(part))
-	}
-	return nil
 }
 
 // isDataLoss reports whether a read failed because the bytes are gone, and not for a lack of resources.

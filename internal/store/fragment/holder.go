@@ -44,7 +44,7 @@ func (h *Holder) formatPath(operation string) string {
 func (h *Holder) Append(ctx context.Context, header Header, body []byte) error {
 	encoded := header.Append(make([]byte, 0, HeaderBytes), body)
 	if h.Local != nil {
-		return h.Local.writeParts(header.Key, header.Extent.Start, header.DurableBytes, encoded, body)
+		return h.Local.writePiece(&header, encoded, body)
 	}
 	return h.Streams.Send(ctx, func(ctx context.Context) (net.Conn, error) {
 		return h.Network.DialStream(ctx, h.Address, h.formatPath("append"))

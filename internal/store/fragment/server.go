@@ -51,7 +51,7 @@ func (d *Disk) receivePiece(stream net.Conn, rejectionLog *rate.Sometimes) error
 	}
 	return peer.ReceiveMessage(stream, encodedHeader[:], header.Extent.Length(), func(piece []byte) bool {
 		if err = checksum.ErrCorrupt; header.hasValidBody(piece) {
-			err = d.writeParts(header.Key, header.Extent.Start, header.DurableBytes, piece)
+			err = d.writePiece(&header, piece)
 		}
 		if err != nil {
 			rejectionLog.Do(func() {

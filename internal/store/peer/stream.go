@@ -122,11 +122,20 @@ func NewStreamHandler(receive func(net.Conn) error) http.Handler {
 		}
 		defer stream.Close()
 		defer context.AfterFunc(request.Context(), func() { stream.Close() })()
+		buffered := &bufferedStream{stream, bufio.NewReaderSize(stream, coalescedBytes)}
 		for err == nil {
-			err = receive(stream)
+			err = receive(buffered)
 		}
 	})
 }
+
+// bufferedStream gets the header and the body of a small message with one system call.
+type bufferedStream struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+func (s *bufferedStream) Read(buffer []byte) (int, error) { return s.reader.Read(buffer) }
 
 // ReceiveMessage reads the rest of a message of length bytes, passes the whole message to store, and answers.
 func ReceiveMessage(stream net.Conn, header []byte, length int64, store func(message []byte) (isDurable bool)) error {

@@ -37,6 +37,7 @@ type disk struct {
 	directory string
 	logID     uint64
 	syncFile  func(*os.File) error
+	openFiles durable.FileCache[catalog.PackID]
 
 	mutex sync.Mutex
 	packs map[catalog.PackID]packState
@@ -144,8 +145,7 @@ func (d *disk) markIncoming(header segment.Header) (unmark func()) {
 	}
 }
 
-// write makes whole, valid segments durable. Each call opens its own descriptor: the kernel reports a writeback
-// error once per descriptor, so with a shared one a concurrent fsync could consume the error of this write.
+// write makes whole, valid segments durable.
 func (d *disk) write(id catalog.PackID, offset int64, data []byte) error {
 	extent := catalog.Extent{Start: offset, End: offset + int64(len(data))}
 	held := d.getState(id).held
@@ -156,18 +156,23 @@ func (d *disk) write(id catalog.PackID, offset int64, data []byte) error {
 	if len(held) == 0 {
 		flags |= os.O_CREATE
 	}
-	file, err := os.OpenFile(d.getPath(id, packSuffix), flags, 0o600)
-	if err != nil {
-		d.markSuspect(id)
-		return err
+	openFile := func() (*os.File, error) {
+		file, err := os.OpenFile(d.getPath(id, packSuffix), flags, 0o600)
+		if err != nil {
+			d.markSuspect(id)
+		}
+		return file, err
 	}
-	if _, err = file.WriteAt(data, offset); err == nil {
-		err = d.syncFile(file)
-	}
+	err := d.openFiles.Write(id, openFile, func(file *os.File, _ int64) error {
+		if _, err := file.WriteAt(data, offset); err != nil {
+			return err
+		}
+		return d.syncFile(file)
+	})
 	if err == nil && len(held) == 0 {
 		err = durable.SyncDirectory(d.directory)
 	}
-	if err := errors.Join(err, file.Close()); err != nil {
+	if err != nil {
 		return err
 	}
 	d.updateState(id, func(state *packState) { state.held, state.erasedBytes = state.held.Add(extent), 0 })
