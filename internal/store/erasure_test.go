@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -133,12 +134,14 @@ func TestTracesSurviveLossOfAnyNodeOrZone(t *testing.T) {
 
 func TestWritesAndReadsAvoidPausedAndFullNodes(t *testing.T) {
 	t.Parallel()
-	cluster := startClusterInZones(t, Config{MinFreeDiskBytes: 8000}, useSmallLimits, make([]string, 6)...)
+	cluster := startClusterInZones(t, Config{MinFreeDiskBytes: 8000}, useSmallLimits, make([]string, 8)...) // 4+2 and two spare nodes.
 	revisions := newTraceGenerator(largeBlockBytes).generateTraces(40)
 	cluster.electLeader(2)
 	cluster.storeSegments(2, revisions[:14]...)
 	paused, full := cluster.nodes[3], cluster.nodes[4]
 	paused.pause.Lock()
+	resume := sync.OnceFunc(paused.pause.Unlock)
+	defer resume()
 	full.freeBytes.Store(0)
 	testutil.WaitUntil(t, "the disk is full", full.node.disk.isExhausted.Load)
 	cluster.storeSegments(2, revisions[14:]...)
@@ -147,7 +150,7 @@ func TestWritesAndReadsAvoidPausedAndFullNodes(t *testing.T) {
 	for _, stored := range blobs[len(blobs)-1].Fragments {
 		require.NotContains(t, []string{paused.name, full.name}, stored.Node)
 	}
-	paused.pause.Unlock()
+	resume()
 	full.freeBytes.Store(testDiskBytes)
 	cluster.waitForConnections()
 	cluster.waitForIntactFragments()

@@ -35,7 +35,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		stripeBytes:     newCounter("erasure_coded_bytes_total", "The part of the written bytes that is erasure-coded, without parity."),
 		repeatedStripes: newCounter("repeated_stripes_total", "Writes of span data that were abandoned because a node was slow or failed."),
 		degradedReads:   newCounter("degraded_reads_total", "Attempts to reconstruct the span data of a revision from parity."),
-		degradedBytes:   newShardGauge("degraded_bytes", "Bytes of fragments that are unreachable or damaged, on the shard's leader."),
+		degradedBytes:   newShardGauge("degraded_bytes", "Bytes of fragments that are unreachable, damaged or yet to be added, on the shard's leader."),
 		storedBytes:     newShardGauge("stored_bytes", "Bytes of the shard's traces, without redundancy."),
 		missingBytes:    newShardGauge("missing_bytes", "Segment bytes that this replica has yet to fetch."),
 		lostBytes:       newShardGauge("lost_bytes", "Bytes of segments that an operator has declared lost."),

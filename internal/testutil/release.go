@@ -13,18 +13,24 @@ import (
 // ReleaseCommit is the release that wrote version 1 of every format.
 const ReleaseCommit = "a31326ff66da7c5c60fb700775f2b796ea5cefaf"
 
-// Release is the source tree and the executable of ReleaseCommit. All tests share them and must not modify them.
+// SecondReleaseCommit is the release that added erasure coding, deletion and backups.
+const SecondReleaseCommit = "2ede81872a91f58b767dd0263ed52c596abf0b96"
+
+// Release is the source tree and the executable of a commit. All tests share them and must not modify them.
 type Release struct {
 	SourceDirectory string
 	Binary          string // Path of the retrace executable.
 }
 
-// GetRelease extracts ReleaseCommit from the git history and builds it. The result stays in the user's cache directory.
-func GetRelease(t testing.TB) Release {
+// GetRelease is GetReleaseAt for ReleaseCommit.
+func GetRelease(t testing.TB) Release { return GetReleaseAt(t, ReleaseCommit) }
+
+// GetReleaseAt extracts commit from the git history and builds it. The result stays in the user's cache directory.
+func GetReleaseAt(t testing.TB, commit string) Release {
 	t.Helper()
 	cacheDirectory, err := os.UserCacheDir()
 	require.NoError(t, err)
-	directory := filepath.Join(cacheDirectory, "retrace-releases", ReleaseCommit)
+	directory := filepath.Join(cacheDirectory, "retrace-releases", commit)
 	release := Release{SourceDirectory: filepath.Join(directory, "source"), Binary: filepath.Join(directory, "retrace")}
 	require.NoError(t, os.MkdirAll(release.SourceDirectory, 0o755))
 	lock, err := os.Open(directory)
@@ -34,7 +40,7 @@ func GetRelease(t testing.TB) Release {
 	if _, err := os.Stat(release.Binary); err == nil {
 		return release
 	}
-	extractRelease(t, release.SourceDirectory)
+	extractRelease(t, commit, release.SourceDirectory)
 	buildPackage(t, release.SourceDirectory, "./cmd/retrace", release.Binary+".partial")
 	require.NoError(t, os.Rename(release.Binary+".partial", release.Binary))
 	return release
@@ -45,17 +51,17 @@ func GetRelease(t testing.TB) Release {
 func BuildWithRelease(t testing.TB, programDirectory string) string {
 	t.Helper()
 	moduleDirectory, binary := t.TempDir(), filepath.Join(t.TempDir(), filepath.Base(programDirectory))
-	extractRelease(t, moduleDirectory)
+	extractRelease(t, ReleaseCommit, moduleDirectory)
 	require.NoError(t, os.CopyFS(filepath.Join(moduleDirectory, "cmd", "program"), os.DirFS(programDirectory)))
 	buildPackage(t, moduleDirectory, "./cmd/program", binary)
 	return binary
 }
 
-func extractRelease(t testing.TB, directory string) {
+func extractRelease(t testing.TB, commit, directory string) {
 	t.Helper()
 	const script = `git -C "$(git rev-parse --show-toplevel)" archive "$1" | tar -x -C "$2"`
-	output, err := exec.Command("bash", "-o", "pipefail", "-c", script, "extract", ReleaseCommit, directory).CombinedOutput()
-	require.NoError(t, err, "extract commit %s, which needs a clone with its history: %s", ReleaseCommit, output)
+	output, err := exec.Command("bash", "-o", "pipefail", "-c", script, "extract", commit, directory).CombinedOutput()
+	require.NoError(t, err, "extract commit %s, which needs a clone with its history: %s", commit, output)
 }
 
 // buildPackage uses -trimpath so that the build cache serves every copy of the module.
@@ -64,5 +70,5 @@ func buildPackage(t testing.TB, moduleDirectory, packagePath, binary string) {
 	command := exec.Command("go", "build", "-race=false", "-trimpath", "-buildvcs=false", "-o", binary, packagePath)
 	command.Dir = moduleDirectory
 	output, err := command.CombinedOutput()
-	require.NoError(t, err, "build %s of commit %s: %s", packagePath, ReleaseCommit, output)
+	require.NoError(t, err, "build %s in %s: %s", packagePath, moduleDirectory, output)
 }

@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
@@ -81,4 +84,46 @@ func TestTracesSurviveTwoLostDisksByDefault(t *testing.T) {
 		require.NoError(t, node.Start())
 	}
 	requireCodedTraces(t, nodes[5], stored)
+}
+
+func TestDataOfSecondReleaseOpensWholeAndGainsParity(t *testing.T) {
+	t.Parallel()
+	oldBinary, directory := testutil.GetReleaseAt(t, testutil.SecondReleaseCommit).Binary, t.TempDir()
+	cluster := startCluster(t, localcluster.Options{Binary: oldBinary, Shards: 1, HostNames: localcluster.GetHostNames(1)})
+	nodes, ids := cluster.Coordinators, make([]client.TraceID, 12)
+	stored := make([]codedTrace, len(ids))
+	for index := range stored {
+		trace := codedTrace{id: newTraceID(), name: "charge", body: generateBody()}
+		sendTraces(t, cluster.Agents[0], buildTraces(trace.id, "checkout", testSpan{name: trace.name, id: 1, customize: func(span ptrace.Span) {
+			span.Attributes().PutStr("body", trace.body)
+		}}))
+		triggerTrace(t, cluster.Agents[0], trace.id, "slow")
+		stored[index], ids[index] = trace, trace.id
+	}
+	requireCodedTraces(t, nodes[0], stored)
+	for _, arguments := range [][]string{{"delete", "--purge", ids[0].String()}, {"admin", "backup", directory}} {
+		output, err := exec.CommandContext(t.Context(), oldBinary, append(arguments, "--url", nodes[0].APIURL)...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	oldFragmentCount := len(listFragments(t, nodes[0]))
+	require.Positive(t, oldFragmentCount)
+	for _, node := range append(cluster.Agents, nodes...) {
+		node.Kill()
+	}
+	for _, node := range nodes {
+		node.Command[0] = retraceBinary
+		require.NoError(t, node.Start())
+	}
+	requireCodedTraces(t, nodes[0], stored[1:])
+	require.NoError(t, checkTraceIsAbsent(t, nodes[0], ids[0]))
+	testutil.WaitUntil(t, "2+1 has become 2+4", func() bool { return len(listFragments(t, nodes[0])) == 2*oldFragmentCount })
+	require.Contains(t, requireAdminSuccess(t, nodes[0], "restore", directory), "holds 11 traces")
+	_, err := runRetrace(t, "delete", "--purge", ids[1].String(), "--url", nodes[0].APIURL)
+	require.NoError(t, err)
+	requireAdminSuccess(t, nodes[0], "backup", directory)
+	require.Contains(t, requireAdminSuccess(t, nodes[0], "restore", directory, "--dry-run"), "holds 10 traces")
+	for _, node := range nodes[1:] {
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "fragments")))
+	}
+	requireCodedTraces(t, nodes[0], stored[2:])
 }

@@ -33,15 +33,19 @@ type codedTrace struct {
 	name, body string
 }
 
-func recordCodedTrace(ctx context.Context, provider *sdk.Provider) codedTrace {
+func generateBody() string {
 	var body strings.Builder
 	for body.Len() < 30_000 {
 		body.WriteString(rand.Text())
 	}
-	name := rand.Text()
-	ctx, span := provider.Tracer("test").Start(ctx, name, oteltrace.WithAttributes(attribute.String("body", body.String())))
+	return body.String()
+}
+
+func recordCodedTrace(ctx context.Context, provider *sdk.Provider) codedTrace {
+	name, body := rand.Text(), generateBody()
+	ctx, span := provider.Tracer("test").Start(ctx, name, oteltrace.WithAttributes(attribute.String("body", body)))
 	span.End()
-	return codedTrace{ctx, client.TraceID(span.SpanContext().TraceID()), name, body.String()}
+	return codedTrace{ctx, client.TraceID(span.SpanContext().TraceID()), name, body}
 }
 
 // storeCodedTraces returns count finished traces of the first agent, each in a segment of its own.

@@ -83,7 +83,7 @@ func (s *Shard) confirmsFragments(name string, incarnation uint64) bool {
 	return verified == incarnation || isLeading && len(state.ClosedBlobs)+len(state.OpenBlobs) == 0
 }
 
-// CountDegradedBytes returns the size of the fragments that the leader's last audit did not find intact.
+// CountDegradedBytes returns the size of the fragments that the leader's last audit did not find intact, or that a blob still needs.
 func (s *Shard) CountDegradedBytes() int64 { return s.degradedBytes.Load() }
 
 // Audit compares the files of all nodes with the catalog, if this node leads and an audit is due. It deletes what the
@@ -158,7 +158,11 @@ func (s *Shard) repairBlobs(ctx context.Context, taken *inventory) (damagedNodes
 				damagedNodes[stored.Node], degradedBytes = taken.hasAnswered(stored.Node), degradedBytes+blob.Extents.CountBytes()
 			}
 		}
-		if kept, needsRepair := s.selectKeptFragments(taken, &blob); needsRepair && taken.state.IsBlobClosed(blob.ID) {
+		kept, needsRepair := s.selectKeptFragments(taken, &blob)
+		if needsRepair && !slices.Contains(kept, "") { // The blob lacks parity.
+			degradedBytes += blob.Extents.CountBytes()
+		}
+		if needsRepair && taken.state.IsBlobClosed(blob.ID) {
 			repairs = append(repairs, func() error { return s.repairBlob(ctx, taken.placement, blob, kept) })
 		} else if needsRepair {
 			s.StartNewBlob()
