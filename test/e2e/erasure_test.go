@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -74,15 +76,15 @@ func TestTracesSurviveTwoLostDisksByDefault(t *testing.T) {
 	stored := storeCodedTraces(t, cluster, 30)
 	require.NotEmpty(t, listFragments(t, nodes[0]))
 	cluster.Agents[0].Kill()
-	for _, node := range nodes[:2] {
-		node.Kill()
-	}
-	for _, node := range nodes[:2] {
-		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "fragments")))
-	}
-	for _, node := range nodes[:2] {
-		require.NoError(t, node.Start())
-	}
+	restartWithEmptyDisk(t, nodes[:2]...)
+	testutil.WaitForSuccess(t, func() error { // The shards that had both nodes need a forced recovery.
+		if _, err := nodes[5].Client.ForceRecovery(t.Context(), true); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		return localcluster.WaitUntilReady(ctx, nodes...)
+	})
 	requireCodedTraces(t, nodes[5], stored)
 }
 
