@@ -26,7 +26,7 @@ const maxUnconfirmedCount = 100
 type deletion struct {
 	DryRun   bool             `json:"dry_run"`
 	TraceIDs []client.TraceID `json:"trace_ids"`
-	// PossibleMatches are not deleted. A redacted value decides whether they match.
+	// PossibleMatches are not deleted. Whether they match depends on a redacted value, or on an operation that is not indexed.
 	PossibleMatches []client.TraceID    `json:"possible_matches,omitempty"`
 	Purge           *client.PurgeResult `json:"purge,omitempty"`
 }
@@ -54,7 +54,7 @@ func newDeleteCommand() (command *cobra.Command) {
 			return err
 		})
 		if count := len(result.PossibleMatches); err == nil && count > 0 && !result.DryRun {
-			return fmt.Errorf("%d traces may match and remain, because their value is redacted: select them by another attribute, "+
+			return fmt.Errorf("%d traces may match and remain, because a value is redacted or an operation is not indexed: select them by another filter, "+
 				"or delete them by ID", count)
 		}
 		return err
@@ -155,7 +155,7 @@ func (d *deletion) formatText() string {
 		fmt.Fprintf(&text, "Deleted traces: %d. Their bytes leave the disks within 24 hours, or with 'retrace admin purge'.\n", len(d.TraceIDs))
 	}
 	if len(d.PossibleMatches) > 0 {
-		fmt.Fprintf(&text, "Not deleted, but they may match, because their value is redacted: %v\n", d.PossibleMatches)
+		fmt.Fprintf(&text, "Not deleted, but they may match too: %v\n", d.PossibleMatches)
 	}
 	return text.String()
 }

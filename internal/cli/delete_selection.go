@@ -31,7 +31,7 @@ type matchLevel int
 
 const (
 	matchNone     matchLevel = iota
-	matchPossible            // The value is redacted where it would decide.
+	matchPossible            // A value that would decide is redacted, or is an operation beyond the limit of the index.
 	matchCertain
 )
 
@@ -56,43 +56,29 @@ func compareValue(stored, expected string) matchLevel {
 	return matchNone
 }
 
-// spanFilter holds the conditions of a query for which the index is no proof of absence: it lacks attributes from before their
-// key was indexed, and the values of a trace beyond a limit.
-type spanFilter struct {
-	attributes         [][2]string // Key and value.
-	service, operation string
-}
+// attributeFilter holds keys and values. The index is no proof of their absence: it lacks those from before the key was
+// indexed, and those of a trace beyond a limit.
+type attributeFilter [][2]string
 
-func newSpanFilter(query client.Query) (filter spanFilter, err error) {
-	filter.service, filter.operation = parseSearchValue(query.Service), parseSearchValue(query.Operation)
-	if filter.operation != "" && filter.service == "" {
-		return filter, fmt.Errorf("--operation=%q requires --service", query.Operation)
-	}
-	for _, attribute := range query.Attributes {
+func parseAttributeFilter(attributes []string) (filter attributeFilter, err error) {
+	for _, attribute := range attributes {
 		key, value, found := strings.Cut(attribute, "=")
 		if !found || strings.TrimSpace(key) == "" {
-			return filter, fmt.Errorf("--attribute is %q, expected KEY=VALUE", attribute)
+			return nil, fmt.Errorf("--attribute is %q, expected KEY=VALUE", attribute)
 		}
-		filter.attributes = append(filter.attributes, [2]string{parseSearchValue(key), parseSearchValue(value)})
+		filter = append(filter, [2]string{parseSearchValue(key), parseSearchValue(value)})
 	}
 	return filter, nil
 }
 
-// matchTrace takes a TracesData message.
-func (f *spanFilter) matchTrace(protobuf []byte) (matchLevel, error) {
-	levels := make([]matchLevel, 1+len(f.attributes)) // The first is that of the operation.
-	if f.operation == "" {
-		levels[0] = matchCertain
-	}
-	var fields otlp.SpanFields
+// matchTrace takes a TracesData message. The filter must not be empty.
+func (filter attributeFilter) matchTrace(protobuf []byte) (matchLevel, error) {
+	levels := make([]matchLevel, len(filter))
 	err := otlp.ScanRequest(protobuf, func(source *otlp.Source, _ model.TraceID, span []byte) {
-		if levels[0] != matchCertain && otlp.ScanSpan(span, &fields) == nil && fields.IsEntry() && string(otlp.GetServiceName(source)) == f.service {
-			levels[0] = max(levels[0], compareValue(string(fields.Name), f.operation))
-		}
 		for key, value := range otlp.AllAttributes(source, span) {
-			for index, attribute := range f.attributes {
+			for index, attribute := range filter {
 				if string(key) == attribute[0] {
-					levels[1+index] = max(levels[1+index], compareScalars(value, attribute[1]))
+					levels[index] = max(levels[index], compareScalars(value, attribute[1]))
 				}
 			}
 		}
@@ -109,14 +95,14 @@ func compareScalars(value otlp.Value, expected string) (level matchLevel) {
 	return level
 }
 
-func forEachPage(ctx context.Context, apiClient *client.Client, query client.Query, visit func([]client.Summary)) error {
+func forEachPage(ctx context.Context, apiClient *client.Client, query client.Query, visit func(client.Page)) error {
 	query.Limit = client.MaxBatchSize
 	for {
 		page, err := apiClient.ListTraces(ctx, query)
 		if err != nil {
 			return err
 		}
-		if visit(page.Traces); page.NextPageToken == "" {
+		if visit(page); page.NextPageToken == "" {
 			return nil
 		}
 		query.PageToken = page.NextPageToken
@@ -126,7 +112,7 @@ func forEachPage(ctx context.Context, apiClient *client.Client, query client.Que
 // traceSelector finds every stored trace that matches a query.
 type traceSelector struct {
 	client *client.Client
-	filter spanFilter
+	filter attributeFilter
 
 	mutex  sync.Mutex
 	levels map[client.TraceID]matchLevel // Without matchNone.
@@ -137,18 +123,23 @@ type traceSelector struct {
 // selectByQuery returns the sorted IDs of the matches, and of the traces that may match. It reports a long scan to progressOutput.
 func selectByQuery(ctx context.Context, apiClient *client.Client, query client.Query, progressOutput io.Writer) (certain, possible []client.TraceID, err error) {
 	s := traceSelector{client: apiClient, levels: make(map[client.TraceID]matchLevel)}
-	if s.filter, err = newSpanFilter(query); err != nil {
+	if s.filter, err = parseAttributeFilter(query.Attributes); err != nil {
 		return nil, nil, err
 	}
 	// The index also has the terms of spans that a forced recovery gave up.
-	err = forEachPage(ctx, apiClient, query, func(traces []client.Summary) {
-		for _, trace := range traces {
+	err = forEachPage(ctx, apiClient, query, func(page client.Page) {
+		for _, trace := range page.Traces {
 			s.levels[trace.TraceID] = matchCertain
+		}
+		for _, id := range page.PossibleMatches {
+			if len(s.filter) == 0 { // Otherwise the scan decides.
+				s.levels[id] = max(s.levels[id], matchPossible)
+			}
 		}
 	})
 	// Status 400 may mean that a key is not indexed. The scan reports any other invalid filter again.
-	if needsScan := len(query.Attributes) > 0 || query.Operation != ""; needsScan && (err == nil || client.HasStatus(err, http.StatusBadRequest)) {
-		query.Attributes, query.Operation = nil, ""
+	if len(s.filter) > 0 && (err == nil || client.HasStatus(err, http.StatusBadRequest)) {
+		query.Attributes = nil
 		stop := printProgress(ctx, progressOutput, s.describeProgress)
 		err = s.scanTraces(ctx, query)
 		stop()
@@ -176,14 +167,17 @@ func (s *traceSelector) describeProgress() string {
 func (s *traceSelector) scanTraces(ctx context.Context, query client.Query) error {
 	batches, batchCtx := errgroup.WithContext(ctx)
 	batches.SetLimit(scanConcurrency)
-	err := forEachPage(batchCtx, s.client, query, func(traces []client.Summary) {
-		for len(traces) > 0 {
+	err := forEachPage(batchCtx, s.client, query, func(page client.Page) {
+		if len(page.PossibleMatches) > 0 { // The index does not say whether they have the operation.
+			batches.Go(func() error { return s.scanBatch(batchCtx, page.PossibleMatches, matchPossible) })
+		}
+		for traces := page.Traces; len(traces) > 0; {
 			var ids []client.TraceID
 			for spanCount := 0; len(traces) > 0 && spanCount < scanBatchSpanCount; traces = traces[1:] {
 				ids, spanCount = append(ids, traces[0].TraceID), spanCount+traces[0].SpanCount
 				s.reachedUnixMicro.Store(traces[0].AcceptedAt.UnixMicro())
 			}
-			batches.Go(func() error { return s.scanBatch(batchCtx, ids) })
+			batches.Go(func() error { return s.scanBatch(batchCtx, ids, matchCertain) })
 		}
 	})
 	if err = cmp.Or(batches.Wait(), err); err != nil {
@@ -192,7 +186,7 @@ func (s *traceSelector) scanTraces(ctx context.Context, query client.Query) erro
 	return nil
 }
 
-func (s *traceSelector) scanBatch(ctx context.Context, ids []client.TraceID) error {
+func (s *traceSelector) scanBatch(ctx context.Context, ids []client.TraceID, maxLevel matchLevel) error {
 	traces, err := s.client.GetTraces(ctx, ids)
 	for _, trace := range traces {
 		if trace == nil { // It has expired since the search.
@@ -204,7 +198,7 @@ func (s *traceSelector) scanBatch(ctx context.Context, ids []client.TraceID) err
 		}
 		if s.scannedCount.Add(1); level != matchNone {
 			s.mutex.Lock()
-			s.levels[trace.TraceID] = max(s.levels[trace.TraceID], level)
+			s.levels[trace.TraceID] = max(s.levels[trace.TraceID], min(level, maxLevel))
 			s.mutex.Unlock()
 		}
 	}

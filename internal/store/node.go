@@ -81,7 +81,7 @@ func NewNode(config Config, nodeName string, network *transport.Network, mux *ht
 	}
 	node := &Node{
 		config: config, name: nodeName, network: network, mux: mux, scrubReader: scrub.NewReader(), taskGroup: newTaskGroup(logger), metrics: newMetrics(registry),
-		packBytes: config.getPackBytes(), maintenanceInterval: 250 * time.Millisecond, minSlowDelay: 250 * time.Millisecond,
+		packBytes: config.getPackBytes(), maintenanceInterval: 300 * time.Millisecond, minSlowDelay: 250 * time.Millisecond,
 		measureDisk: filesystem.GetUsage, shards: make(map[string]*Shard),
 	}
 	if config.Backend == BackendS3 {

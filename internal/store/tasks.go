@@ -35,7 +35,7 @@ func newTaskGroup(logger *slog.Logger) *taskGroup {
 func (g *taskGroup) startPeriodicTask(name string, interval time.Duration, demand <-chan struct{}, run func() error) {
 	g.goroutines.Go(func() {
 		failureLog := rate.Sometimes{Interval: failureLogPeriod}
-		for wait.ForChannelOrTimeout(g.ctx, demand, interval) {
+		for wait.ForChannelOrTimeout(g.ctx, demand, wait.GetAlignedDelay(interval)) {
 			if err := run(); err != nil && g.ctx.Err() == nil {
 				failureLog.Do(func() { g.logger.Warn("store task failed and will be retried", "task", name, "error", err) })
 				time.Sleep(retryDelay)
