@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -66,7 +65,7 @@ func registerRunFlags(flags *pflag.FlagSet, options *runner.Options) {
 	flags.StringArrayVar(&options.CoordinatorFlags, "coordinator-flag", nil, "add this `argument` to each coordinator's command line (repeatable)")
 	flags.StringVar(&options.CredentialsDirectory, "credentials-dir", "", "output `directory` of \"retrace admin credentials\"; enables mutual TLS and tokens")
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "save profiles of a coordinator, two agents and the generator at the peak in this `directory`")
-	flags.DurationVar(&options.Generator.Tick, "tick", 2*time.Millisecond, "interval at which the generator writes due events; latencies include the wait for it")
+	flags.DurationVar(&options.Generator.Tick, "tick", 0, "interval at which the generator writes due events; latencies include the wait for it (default: 2ms, or 5ms under heavy load)")
 	flags.IntVar(&options.Generator.WorkerCount, "generator-workers", 0, "`count` of goroutines that write traffic (default: by the scenario's load)")
 	flags.IntVar(&options.CheckWorkerCount, "check-workers", 0, "`count` of concurrent reads in the check (default: by the core and coordinator counts)")
 }

@@ -33,11 +33,11 @@ type Agent struct {
 	GRPCAddress string
 }
 
-// Options configures a Generator.
+// Options configures a Generator. ApplyDefaults must precede Connect.
 type Options struct {
 	// Tick is the interval between a worker's wake-ups. It adds half its length to the mean of measured latencies.
 	Tick time.Duration
-	// WorkerCount is the number of writing goroutines. If it is 0, it follows the scenario's load.
+	// WorkerCount is the number of writing goroutines.
 	WorkerCount int
 	// ClusterID selects the key of the breadcrumbs that plug-in hosts receive.
 	ClusterID string

@@ -88,7 +88,7 @@ func (o *Options) applyExternalDefaults() error {
 func (o *Options) validate(s *scenario.Scenario) error {
 	isExternal := o.hasExternalCoordinators()
 	switch {
-	case o.Generator.Tick < minTick || o.Generator.Tick > maxTick:
+	case o.Generator.Tick != 0 && (o.Generator.Tick < minTick || o.Generator.Tick > maxTick):
 		return fmt.Errorf("--tick is %v, expected %v to %v", o.Generator.Tick, minTick, maxTick)
 	case min(o.Generator.WorkerCount, o.CheckWorkerCount, o.ShardCount, o.NodeNiceness) < 0:
 		return errors.New("--generator-workers, --check-workers, --shards and --node-niceness must not be negative")

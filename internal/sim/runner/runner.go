@@ -138,7 +138,9 @@ func (r *run) loadScenario() (err error) {
 	}
 	machine := r.options.Machine
 	r.workload = workload.New(r.scenario)
-	r.hosts, r.answers, r.hostLog = machine.ListHosts(r.scenario.Fleet.Hosts), ledger.New(r.workload.TriggeredCount), r.newHostLog()
+	r.hosts = machine.ListHosts(r.scenario.Fleet.Hosts)
+	r.options.Generator.ApplyDefaults(r.workload, r.hosts)
+	r.answers, r.hostLog = ledger.New(r.workload.TriggeredCount), r.newHostLog()
 	r.result = report.Result{Run: report.RunIdentity{Scenario: *r.scenario, MachineCount: machine.Count}, MachineIndexes: []int{machine.Index}}
 	for _, text := range r.options.DeclaredFaults {
 		declared, err := parseDeclaredFault(text, r.workload.HostNames, machine.Count)
