@@ -28,14 +28,23 @@ const (
 // agentRouter implements hub.Handler. It passes agents' messages to the shards that the node leads.
 type agentRouter struct{ node *Node }
 
-func (r agentRouter) HandleHello(host *hub.Host, connected bool) {
+func (r agentRouter) HandleHello(host *hub.Host) {
 	r.node.cluster.RegisterHost(host.GetAnnouncement())
-	if !connected {
-		return
+	for leader := range r.listLeaders {
+		leader.HandleHello(host)
 	}
+}
+
+func (r agentRouter) HandleSession(session *hub.Session, isOpen bool) {
+	for leader := range r.listLeaders {
+		leader.HandleSession(session, isOpen)
+	}
+}
+
+func (r agentRouter) listLeaders(yield func(*leadership) bool) {
 	for shard := range r.node.replicas.Range {
-		if leader := r.node.getLeader(shard.(int)); leader != nil {
-			leader.HandleHostConnected(host)
+		if leader := r.node.getLeader(shard.(int)); leader != nil && !yield(leader) {
+			return
 		}
 	}
 }

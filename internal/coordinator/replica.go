@@ -65,13 +65,13 @@ func (r *replica) SetLeadership(term uint64, leading bool) {
 		previous.Stop()
 	}
 	if leading {
-		r.leadership.Store(&leadership{term: term, Collector: collector.Start(collector.Options{
+		collector.Start(collector.Options{
 			Shard: r.shardIndex, Term: term, Group: r.group, State: r.State, Store: r.store, Hub: r.node.hub, Clock: &r.node.clock,
 			ShardEpoch: r.timeAppliedAt.Add(-r.GetTime()),
 			Admission:  r.admission, GetSettings: r.node.cluster.GetSettings,
 			GetMemoryLoad: r.node.config.Budget.GetCollectionLoad, LeaderCount: &r.node.leaderCount, ReplayBytesPerSecond: r.node.config.BroadcastBytesPerSecond,
 			Metrics: r.node.metrics, Logger: r.node.logger.With("shard", r.shardIndex, "term", term),
-		}, &r.collectors)})
+		}, func(started *collector.Collector) { r.leadership.Store(&leadership{started, term}) }, &r.collectors)
 	}
 	r.node.leadershipChanged.Notify()
 }

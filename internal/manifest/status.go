@@ -44,7 +44,7 @@ func (f *Facts) GetCandidateRoles() model.HostRoles {
 		roles |= model.RoleService
 	}
 	if f.HasGap {
-		roles |= model.RoleService | model.RoleFormerService
+		roles |= model.RoleService | model.RoleWasDown
 	}
 	return roles
 }

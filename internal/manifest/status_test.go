@@ -10,7 +10,7 @@ import (
 
 // Each condition in status.go decides at least one case alone.
 func TestStatus(t *testing.T) {
-	const unlinked, consumer, service, former = model.RoleUnlinked, model.RoleConsumer, model.RoleService, model.RoleFormerService
+	const unlinked, consumer, service, former = model.RoleUnlinked, model.RoleConsumer, model.RoleService, model.RoleWasDown
 	during := func(roles model.HostRoles, services ...ServiceKey) Exception {
 		return Exception{Roles: roles, Services: services, From: 12, To: 18, AcknowledgedAt: MaxTime}
 	}

@@ -38,24 +38,33 @@ func (keys FeedKeys) At(index int) FeedKey {
 	return FeedKey(binary.LittleEndian.Uint32(encoded[1:]))<<8 | FeedKey(encoded[0])
 }
 
-// Feed is a batch of one shard's trigger feed. A position is the Raft index of an entry with triggers. The leader sends
-// a batch to all hosts at least once per second, and replays older ones to a host that has missed some.
+// Feed is a section of one shard's trigger feed. A position is the Raft index of an entry with triggers. The leader sends
+// each section to all gateways, which merge the sections of all shards into batches, and replays older keys to a host
+// that has a new session.
 //
-// A host handles every Feed in the same way, in any order. It drains its input, pins each trace of the shard that has
-// one of the keys, watches the keys for traces that arrive later, sends the updates of its pins and then one FeedAck.
+// A host handles every Feed in the same way, in any order. It pins and reports each trace of the shard that has one of the
+// keys, and watches the keys for traces that arrive later.
 type Feed struct {
+	FeedHeader
+	Keys FeedKeys
+	// Grants replaces the shard's earlier grants. They expire after GrantDuration.
+	Grants []Grant
+	// Credit is PinRequest.Credit for each match.
+	Credit uint32
+}
+
+// FeedHeader identifies a Feed.
+type FeedHeader struct {
 	Shard uint32
 	Term  uint64
 	// Time is the shard time at which To was the latest position. It is zero in a replay that ends before that position.
 	Time time.Duration
-	// Keys holds the triggers after position From, up to and including position To. A host whose position is at least
-	// From sets it to To, even if that lowers it.
+	// The keys are those after position From, up to and including position To. A host whose position is at least From
+	// sets it to To, even if that lowers it.
 	From, To uint64
-	Keys     FeedKeys
-	// Resync asks the host to send a reminder for each firm pin of the shard, and to list each unanswered match again.
-	Resync bool
-	// Grants replaces the shard's earlier grants. They expire after GrantDuration.
-	Grants []Grant
+	// IsReplay says that the Feed is for one host, which answers with a FeedAck. If Time is not zero, the host first sends
+	// a reminder for each firm pin of the shard.
+	IsReplay bool
 }
 
 // GrantDuration is the time for which a Grant applies.
@@ -68,42 +77,65 @@ type Grant struct {
 	PerSecond float64
 }
 
-// FeedAck answers a Feed. Its ages are relative to the moment at which the host sends it.
-type FeedAck struct {
-	// These fields are copied from the Feed.
-	Shard    uint32
-	Term     uint64
-	Time     time.Duration
-	From, To uint64
-	Resync   bool
+// BatchAck is a host's one answer to a gateway's batch. It follows every report and FeedAck that the batch has caused, and
+// the updates of all pins.
+type BatchAck struct {
+	Number uint64
+	Watermark
+}
 
-	// Position is the host's position before this Feed. It is zero for a new buffer or another cluster.
+// Watermark says how current a host's answer is. Its ages are relative to the moment of the answer.
+type Watermark struct {
+	// Backlog is the time for which input may have waited beyond FeedAck.ExportWait. Every span that ended on the host
+	// before the sum of the two has arrived, or is covered by a loss interval.
+	Backlog time.Duration
+	// WatchAge is the time since the host received the newest key that it no longer watches, or UnlimitedAge.
+	WatchAge time.Duration
+}
+
+// GatewayAck combines the BatchAck messages of a gateway's agents for one shard. Every agent that is not in Laggards has
+// acknowledged the Feed with this header. Watermark is the worst of theirs.
+type GatewayAck struct {
+	FeedHeader
+	Watermark
+	Laggards []Laggard
+}
+
+// Laggard is an agent that has not acknowledged a batch in time, or whose input is late.
+type Laggard struct {
+	ConnectionID uint64
+	// Time and To are those of the last Feed of the term that the agent has acknowledged, or zero.
+	Time    time.Duration
+	To      uint64
+	Backlog time.Duration
+}
+
+// FeedAck is what a BatchAck cannot say to one shard. A host sends one for each replay, and otherwise only if it has
+// coverage, matches, overwritten traces or refusals. Its ages are relative to the moment at which the host sends it.
+type FeedAck struct {
+	FeedHeader // Of the shard's latest Feed.
+	Watermark
+
+	// Position is the host's position before that Feed. It is zero for a new buffer or another cluster.
 	Position uint64
-	// Number is one more than in the host's previous ack for the shard, unless it has since restarted or discarded a
-	// report. UpdateCount counts the reports without ReportAnswer that it has sent to the shard since that ack. From
-	// these two fields the leader detects any lost message.
-	Number      uint64
-	UpdateCount uint32
 	// ShardTime is a lower bound of the current shard time: the highest sum of a Feed.Time and the time since the host
 	// received it. It lets a new leader account for the time in which the shard had none.
 	ShardTime time.Duration
 
-	// Matches lists traces that match a key of this Feed, or that have arrived since the previous ack and may be watched.
-	// It omits a trace whose pin a leader has requested, and one whose records all had a final release. The leader
-	// answers each with a PinRequest, or with a final Release whose PinID is zero if the trace was not triggered.
+	// Matches lists the traces that may be triggered and have no report yet: an arrival that only the inexact set of older
+	// keys matches, or a pin whose update is delayed. The leader answers each with a PinRequest, or with a final Release
+	// whose PinID is zero if the trace was not triggered.
 	Matches []TraceID
-	// Overwritten lists the keys of this Feed for which the host has discarded records that no pin or revision holds.
+	// Overwritten lists the keys for which the host has discarded records that no pin or revision holds.
 	Overwritten []OverwrittenTrace
-
-	// InputDelay is the host's export wait: every span that ended on the host before that age has arrived, or is
-	// covered by a loss interval.
-	InputDelay time.Duration
-	// WatchAge is the time since the host received the newest key that it no longer watches, or UnlimitedAge.
-	WatchAge time.Duration
-	Coverage Coverage
-
 	// Refusals counts the triggers that the host has refused under a Grant since the previous ack.
 	Refusals []RefusalCount
+
+	// HasCoverage says that the next two fields are set. They are in the answer to a replay, and after each change.
+	HasCoverage bool
+	// ExportWait is the longest time for which an exporter on the host holds a span that has ended.
+	ExportWait time.Duration
+	Coverage   Coverage
 }
 
 // OverwrittenTrace is a match in a host's set of overwritten traces.

@@ -37,8 +37,8 @@ const (
 	RoleConsumer
 	// RoleService says that the host has had a service. Only coordinators set it.
 	RoleService
-	// RoleFormerService is RoleService for a host that has expired within LateWindow. Only coordinators set it.
-	RoleFormerService
+	// RoleWasDown marks an exception that applies to every trace with a gap. Only coordinators set it.
+	RoleWasDown
 )
 
 // HostInfo is what an agent announces and what the host registry keeps.

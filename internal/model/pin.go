@@ -45,7 +45,7 @@ const (
 	ReportPreviouslyStored
 	// ReportSummaryTruncated says that an older part of the summary was evicted, so the counts are lower bounds.
 	ReportSummaryTruncated
-	// ReportAnswer marks the answer to a PinRequest, as opposed to an update or a reminder. A host copies a large
+	// ReportAnswer marks the answer to a PinRequest or to a key of the feed, as opposed to an update or a reminder. A host copies a large
 	// trace in steps, and until the last one reports it with no data, no TriggerIndex and without this flag.
 	ReportAnswer
 	// ReportReminder marks a report that asks the shard about a pin: a late span created it, it changed after the
@@ -60,11 +60,11 @@ const (
 )
 
 // Report is the whole state of one pin, so a report with a higher Version replaces an earlier one and reports may be
-// lost, repeated or reordered. Only Data is incremental. A host sends one in answer to each PinRequest, when a firm
+// lost, repeated or reordered. Only Data is incremental. A host sends one for each match and each PinRequest, when a firm
 // pin that a leader has requested changes, and as a reminder until the pin has a final release.
 type Report struct {
 	TraceID      TraceID
-	TriggerIndex uint64 // The highest value in a PinRequest. The state was read after that trigger committed.
+	TriggerIndex uint64 // The highest PinRequest.TriggerIndex or matching Feed.To. The state was read after that entry committed.
 	// PinID identifies the pin and its stream. It is not zero, and a later pin on the host has a higher one, across
 	// restarts too while the incarnation is unchanged.
 	PinID   uint64
@@ -109,7 +109,8 @@ type Report struct {
 // another PinID.
 //
 // With Final, the trace is finished. The host then deletes the pin and sets the watch bit of the summary, unless the
-// pin has a higher TriggerIndex (a new traversal needs it) or a higher Version (the host sends a reminder).
+// pin has a higher TriggerIndex (a new traversal needs it) or a higher Version (the host sends a reminder). A final
+// release with PinID zero says that the trace was not triggered up to TriggerIndex.
 type Release struct {
 	TraceID      TraceID
 	TriggerIndex uint64

@@ -75,7 +75,7 @@ func writeBuffer(t *testing.T, directory string) {
 	}
 	written.SetCluster("cluster", 1)
 	keys := model.FeedKeys{}.Append(watchedID.FeedKey()).Append(arrivedID.FeedKey())
-	written.HandleFeed(&model.Feed{To: feedPosition, Keys: keys}, func(*model.Report) {}, new(model.FeedAck))
+	written.HandleFeed(&model.Feed{FeedHeader: model.FeedHeader{To: feedPosition}, Keys: keys}, func(*model.Report) {}, new(model.FeedAck))
 	written.MarkDropped(arrivedID)
 	for number := 1; number <= traceCount; number++ {
 		id, isExact := otlptest.NewTraceID(number), number%2 == 0
@@ -134,6 +134,7 @@ func TestBufferOfVersion2Opens(t *testing.T) {
 	opened.SetCluster("cluster", 1)
 	opened.MarkDropped(watchedID)
 	opened.HandleFeed(&model.Feed{Keys: model.FeedKeys{}.Append(overwrittenID.FeedKey())}, func(*model.Report) {}, ack)
+	opened.FinishAck(func(*model.Report) {}, ack)
 	require.EqualValues(t, feedPosition, ack.Position)
 	require.Equal(t, []model.TraceID{arrivedID, watchedID}, ack.Matches)
 	require.Len(t, ack.Overwritten, 1)

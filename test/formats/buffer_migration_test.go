@@ -33,7 +33,7 @@ func TestFullBufferOfTheReleaseKeepsPinsAndRecentHistory(t *testing.T) {
 		}
 		var ack model.FeedAck
 		opened.SetCluster("cluster", 1)
-		opened.HandleFeed(&model.Feed{}, func(*model.Report) {}, &ack)
+		opened.FinishAck(func(*model.Report) {}, &ack)
 		require.Less(t, ack.Coverage.HistoryAge, model.UnlimitedAge, "version 1 kept no fingerprints")
 		require.True(t, opened.HasReceivedOTLP())
 		require.NoError(t, opened.Close())

@@ -154,7 +154,7 @@ func (c *cluster) requireExchange(host string, coordinators ...string) {
 	triggers.Wait()
 	for index, name := range coordinators {
 		require.Equal(c.t, model.OutcomeAccepted, outcomes[index], "trigger from %s to %s", host, name)
-		require.Equal(c.t, 1, c.coordinators[name].countMessages(host, wire.TypeFeedAck), "feed from %s to %s", name, host)
+		require.Equal(c.t, 1, c.coordinators[name].countMessages(host, wire.TypeGatewayAck), "feed from %s to %s", name, host)
 		require.NotZero(c.t, c.coordinators[name].countMessages(host, wire.TypeReport), "pin from %s to %s", name, host)
 	}
 }
@@ -177,19 +177,49 @@ type coordinator struct {
 	*hub.Hub
 	mutex         sync.Mutex
 	messageCounts map[messageKey]int // Since sendRequests.
+	sessions      map[string]*hub.Session
+	position      uint64
 }
 
-func (*coordinator) HandleHello(*hub.Host, bool) {}
+func (*coordinator) HandleHello(*hub.Host) {}
+
+func (n *coordinator) HandleSession(session *hub.Session, isOpen bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.sessions == nil {
+		n.sessions = map[string]*hub.Session{}
+	}
+	if isOpen {
+		n.sessions[session.Host.Name] = session
+	} else if n.sessions[session.Host.Name] == session {
+		delete(n.sessions, session.Host.Name)
+	}
+}
 
 func (n *coordinator) HandleShardMessages(_ int, messages []hub.Message) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, message := range messages {
+		var ack model.GatewayAck
+		if message.Type == wire.TypeGatewayAck && wire.DecodeGatewayAck(message.Body, &ack) == nil {
+			n.countGatewayAckLocked(message.Session.GatewayID, &ack)
+			continue
+		}
 		n.messageCounts[messageKey{message.Session.Host.Name, message.Type}]++
 		var request model.TriggerRequest
 		if message.Type == wire.TypeTriggerRequest && wire.DecodeTriggerRequest(message.Body, &request) == nil {
 			result := model.TriggerResult{RequestID: request.RequestID, Outcome: model.OutcomeAccepted}
 			message.Session.Send(wire.Paced, wire.AppendTriggerResult(nil, &result))
+		}
+	}
+}
+
+// countGatewayAckLocked counts an ack of the latest section for each host of the gateway that is no laggard.
+func (n *coordinator) countGatewayAckLocked(gatewayID uint64, ack *model.GatewayAck) {
+	for name, session := range n.sessions {
+		isLaggard := func(laggard model.Laggard) bool { return laggard.ConnectionID == session.ConnectionID }
+		if session.GatewayID == gatewayID && ack.To == n.position && !slices.ContainsFunc(ack.Laggards, isLaggard) {
+			n.messageCounts[messageKey{name, wire.TypeGatewayAck}]++
 		}
 	}
 }
@@ -213,9 +243,11 @@ func (n *coordinator) findHost(name string) *hub.Host {
 func (n *coordinator) sendRequests(hostName string, shard int, id model.TraceID) {
 	n.mutex.Lock()
 	clear(n.messageCounts)
+	n.position++
+	header := model.FeedHeader{Shard: uint32(shard), Term: 1, To: n.position}
 	n.mutex.Unlock()
 	if host := n.findHost(hostName); host != nil {
 		host.Send(wire.Paced, wire.AppendPinRequest(nil, &model.PinRequest{TraceID: id, TriggerIndex: 1}))
 	}
-	n.Broadcast(wire.Paced, wire.AppendFeed(nil, &model.Feed{Shard: uint32(shard), Keys: model.FeedKeys{}.Append(id.FeedKey())}))
+	n.SendFeed(&model.Feed{FeedHeader: header, Keys: model.FeedKeys{}.Append(id.FeedKey())})
 }

@@ -104,9 +104,9 @@ func (c *Cluster) SetSetting(key, value string) {
 	})
 }
 
-// WaitForTrace waits until the trace otlptest.NewTraceID(traceNumber) has no pending trigger and matches expected: its
+// WaitForTrace waits until the trace otlptest.NewTraceID(traceNumber) has no pending trigger and matches one of expected: its
 // status, its sorted span names and its missing hosts, as in "incomplete [root] [b unreachable]".
-func (c *Cluster) WaitForTrace(traceNumber int, expected string) {
+func (c *Cluster) WaitForTrace(traceNumber int, expected ...string) {
 	c.t.Helper()
 	testutil.WaitForSuccess(c.t, func() error {
 		var actual string
@@ -114,7 +114,7 @@ func (c *Cluster) WaitForTrace(traceNumber int, expected string) {
 			actual, err = formatTrace(trace)
 			return err
 		})
-		if err == nil && actual != expected {
+		if err == nil && !slices.Contains(expected, actual) {
 			return fmt.Errorf("trace %d is %q, expected %q", traceNumber, actual, expected)
 		}
 		return err

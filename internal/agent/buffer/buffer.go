@@ -62,7 +62,7 @@ type Buffer struct {
 	overwritten *fingerprint.OverwrittenSet
 	triggers    *fingerprint.TriggerSet
 
-	shardCount        int
+	feed              feedState
 	exportWait        time.Duration
 	clock             pin.Clock
 	stall             stallState

@@ -21,6 +21,11 @@ const (
 	keyBatchSize = 64
 	// A key is watched for the export wait plus minWatchDuration at any trigger rate.
 	minWatchDuration = 4 * time.Second
+	// maxRecentSetBytes holds most keys of the last second at 120,000 triggers/s.
+	maxRecentSetBytes = 1 << 20
+	// The reported start of the history is later than the true one by its age divided by historyMarginDivisor, so that
+	// it is sent again only when the true one has passed it.
+	historyMarginDivisor = 8
 )
 
 // shardPosition is what a host has received of one shard's feed.
@@ -29,39 +34,82 @@ type shardPosition struct {
 	timeOffset time.Duration // The highest Feed.Time minus the time of its arrival, or zero.
 }
 
+// feedState is the volatile state of the feed.
+type feedState struct {
+	recentKeys   fingerprint.RecentSet
+	matches      []model.TraceID
+	historyStart summary.Time
+	shards       []shardState
+}
+
+type shardState struct {
+	credit       uint32
+	sentCoverage coverageVersion
+}
+
+// coverageVersion identifies the content of model.FeedAck.Coverage and ExportWait.
+type coverageVersion struct {
+	lossVersion    uint64
+	historyStart   summary.Time
+	exportWait     time.Duration
+	mayReceiveOTLP bool
+}
+
 // SetCluster must precede HandleFeed. It discards the feed positions of another cluster.
 func (b *Buffer) SetCluster(clusterID string, shardCount int) {
 	if hash := xxhash.Sum64String(clusterID) + uint64(shardCount); hash != b.trailer.clusterHash {
 		clear(b.trailer.shards[:])
 		b.trailer.clusterHash = hash
 	}
-	b.shardCount = shardCount
+	b.feed.shards, b.feed.recentKeys = make([]shardState, shardCount), fingerprint.NewRecentSet(int(min(b.options.SizeBytes/60, maxRecentSetBytes)))
 	b.pins.SetShardCount(shardCount)
 	b.pins.SetBreadcrumbKey(breadcrumb.NewKey(clusterID))
 }
 
-// HandleFeed pins and watches the traces of a batch, and then passes the reports that are due to send, as FlushReports
-// does. It sets all fields of ack except Number, UpdateCount and Refusals, and reuses its lists.
+// HandleFeed pins and watches the traces of a feed, and passes their reports to send as FlushReports does. It sets the
+// header and the position of the shard's ack, and appends to its Overwritten.
 func (b *Buffer) HandleFeed(feed *model.Feed, send func(*model.Report), ack *model.FeedAck) {
-	shard, now := &b.trailer.shards[feed.Shard], b.clock.Now
-	ack.Shard, ack.Term, ack.Time, ack.From, ack.To, ack.Resync = feed.Shard, feed.Term, feed.Time, feed.From, feed.To, feed.Resync
-	ack.Position, ack.Matches, ack.Overwritten = shard.position, ack.Matches[:0], ack.Overwritten[:0]
-	if feed.Resync {
-		b.pins.Resync(int(feed.Shard))
-	}
+	shard := &b.trailer.shards[feed.Shard]
+	ack.FeedHeader, ack.Position, b.feed.shards[feed.Shard].credit = feed.FeedHeader, shard.position, feed.Credit
 	for keys := range slices.Chunk(feed.Keys, keyBatchSize*model.FeedKeyBytes) {
 		b.matchKeys(keys, ack)
 	}
-	b.pinMatches(ack)
-	b.pins.FlushReports(send)
-	ack.Matches = b.pins.AppendUnreported(ack.Matches, int(feed.Shard))
+	b.pinMatches(&ack.FeedHeader, send)
 	if shard.position >= feed.From {
 		shard.position = feed.To
 	}
-	ack.ShardTime = shard.advanceTime(feed.Time, now)
+	ack.ShardTime = shard.advanceTime(feed.Time, b.clock.Now)
+}
+
+// Resync makes a reminder due for each firm pin of the shard, and lists its arrivals again.
+func (b *Buffer) Resync(shard int) { b.pins.Resync(shard) }
+
+// FinishAck completes an ack that HandleFeed has started, except for Refusals. It follows FlushReports. It passes the
+// reports of the shard's arrivals to send.
+func (b *Buffer) FinishAck(send func(*model.Report), ack *model.FeedAck) {
+	state, now := &b.feed, b.clock.Now
+	ack.Matches = slices.DeleteFunc(b.pins.AppendArrivals(ack.Matches[:0], int(ack.Shard)), func(id model.TraceID) bool {
+		isTriggered := state.recentKeys.Contains(id.FeedKey())
+		if isTriggered {
+			state.matches = append(state.matches, id)
+		}
+		return isTriggered
+	})
+	b.pinMatches(&model.FeedHeader{Shard: ack.Shard, From: ack.To, To: ack.To}, send)
+	ack.Matches = b.pins.AppendUnreported(ack.Matches, int(ack.Shard))
+
 	b.triggers.Expire(now, b.exportWait+minWatchDuration, model.LateWindow)
-	ack.InputDelay, ack.WatchAge = b.getInputDelay(), b.triggers.GetForgottenTime().GetAge(now)
-	ack.Coverage = b.GetCoverage()
+	ack.ExportWait = b.getExportWait(model.LateWindow)
+	ack.Watermark = model.Watermark{Backlog: b.getInputDelay() - ack.ExportWait, WatchAge: b.triggers.GetForgottenTime().GetAge(now)}
+	if forgottenAt := b.overwritten.GetForgottenTime(); forgottenAt > state.historyStart {
+		state.historyStart = forgottenAt.Add(forgottenAt.GetAge(now) / historyMarginDivisor)
+	}
+	b.recordRetries()
+	version, sent := coverageVersion{b.header.losses.GetVersion(), state.historyStart, ack.ExportWait, b.mayReceiveOTLP()}, &state.shards[ack.Shard].sentCoverage
+	if ack.HasCoverage = ack.IsReplay || version != *sent; ack.HasCoverage {
+		*sent, ack.Coverage = version, b.GetCoverage()
+		ack.Coverage.HistoryAge = state.historyStart.GetAge(now)
+	}
 }
 
 // advanceTime takes a Feed.Time and returns model.FeedAck.ShardTime.
@@ -75,7 +123,7 @@ func (shard *shardPosition) advanceTime(feedTime time.Duration, now summary.Time
 	return shard.timeOffset + time.Duration(now)
 }
 
-// matchKeys watches up to keyBatchSize keys, and appends their traces to ack.Matches and ack.Overwritten.
+// matchKeys watches up to keyBatchSize keys, and appends their traces to b.feed.matches and ack.Overwritten.
 func (b *Buffer) matchKeys(encoded model.FeedKeys, ack *model.FeedAck) {
 	keys := make([]model.FeedKey, keyBatchSize)[:encoded.Len()]
 	b.fingerprints = slices.Grow(b.fingerprints[:0], len(keys))[:len(keys)]
@@ -86,7 +134,8 @@ func (b *Buffer) matchKeys(encoded model.FeedKeys, ack *model.FeedAck) {
 	b.ring.PrefetchBuckets(b.fingerprints)
 	b.overwritten.Prefetch(b.fingerprints...)
 	b.triggers.Prefetch(b.fingerprints)
-	liveCandidates, start := b.ring.FilterFingerprints(b.fingerprints), len(ack.Matches)
+	matches := b.feed.matches
+	liveCandidates, start := b.ring.FilterFingerprints(b.fingerprints), len(matches)
 	b.fingerprints = b.fingerprints[:0]
 	for rest := liveCandidates; rest != 0; rest &= rest - 1 {
 		b.fingerprints = append(b.fingerprints, keys[bits.TrailingZeros64(rest)].Fingerprint())
@@ -94,35 +143,40 @@ func (b *Buffer) matchKeys(encoded model.FeedKeys, ack *model.FeedAck) {
 	b.ring.Prefetch(b.fingerprints)
 	overwrittenCandidates := b.overwritten.FilterKeys(keys)
 	b.triggers.Add(keys)
+	b.feed.recentKeys.Add(keys)
 	for ; liveCandidates != 0; liveCandidates &= liveCandidates - 1 {
-		ack.Matches = b.ring.AppendMatches(ack.Matches, keys[bits.TrailingZeros64(liveCandidates)])
+		matches = b.ring.AppendMatches(matches, keys[bits.TrailingZeros64(liveCandidates)])
 	}
 	for ; overwrittenCandidates != 0; overwrittenCandidates &= overwrittenCandidates - 1 {
 		key := keys[bits.TrailingZeros64(overwrittenCandidates)]
 		if state, arrivedBy := b.overwritten.Find(key); state != fingerprint.StateAbsent {
 			id, isWhole := b.pins.FindPin(key)
-			if id != (model.TraceID{}) && !slices.Contains(ack.Matches[start:], id) {
-				ack.Matches = append(ack.Matches, id)
+			if id != (model.TraceID{}) && !slices.Contains(matches[start:], id) {
+				matches = append(matches, id)
 			}
 			if !isWhole {
 				ack.Overwritten = append(ack.Overwritten, model.OverwrittenTrace{Key: key, Age: arrivedBy.GetAge(b.clock.Now)})
 			}
 		}
 	}
+	b.feed.matches = matches
 }
 
-// pinMatches pins the traces in ack.Matches, and keeps those that the leader must answer.
-func (b *Buffer) pinMatches(ack *model.FeedAck) {
-	listed := ack.Matches[:0]
-	for batch := range slices.Chunk(ack.Matches, keyBatchSize) {
+// pinMatches pins and reports the traces in b.feed.matches.
+func (b *Buffer) pinMatches(header *model.FeedHeader, send func(*model.Report)) {
+	state := &b.feed
+	for batch := range slices.Chunk(state.matches, keyBatchSize) {
 		b.PrefetchForPins(batch)
 		for _, id := range batch {
-			if id.Shard(b.shardCount) == int(ack.Shard) && b.ring.GetWatch(id) != ring.WatchStored && b.pins.PinMatch(id) {
-				listed = append(listed, id)
+			if id.Shard(len(state.shards)) != int(header.Shard) || b.ring.GetWatch(id) == ring.WatchStored {
+				continue
+			}
+			if report := b.pins.PinMatch(id, header, state.shards[header.Shard].credit); report != nil {
+				send(report)
 			}
 		}
 	}
-	ack.Matches = listed
+	state.matches = state.matches[:0]
 }
 
 // watchNewTrace follows the first record of a summary.

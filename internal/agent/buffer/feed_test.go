@@ -9,21 +9,31 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// sendFeed returns the ack of a batch with the keys of ids, and the reports that precede it.
-func (f *fixture) sendFeed(feed model.Feed, ids ...model.TraceID) (ack model.FeedAck, reports []*model.Report) {
+// sendFeed returns the ack of a section with the keys of ids, and the reports that precede it.
+func (f *fixture) sendFeed(header model.FeedHeader, ids ...model.TraceID) (ack model.FeedAck, reports []*model.Report) {
+	feed := model.Feed{FeedHeader: header, Credit: 1 << 20}
 	for _, id := range ids {
 		feed.Keys = feed.Keys.Append(id.FeedKey())
 	}
-	f.HandleFeed(&feed, func(report *model.Report) { reports = append(reports, cloneReport(report)) }, &ack)
+	if header.IsReplay {
+		f.Resync(int(header.Shard))
+	}
+	send := func(report *model.Report) { reports = append(reports, cloneReport(report)) }
+	f.HandleFeed(&feed, send, &ack)
+	f.FlushReports(send)
+	f.FinishAck(send, &ack)
+	if !ack.HasCoverage {
+		ack.Coverage = f.GetCoverage()
+	}
 	return ack, reports
 }
 
 func (f *fixture) feedTraces(ids ...model.TraceID) model.FeedAck {
-	ack, _ := f.sendFeed(model.Feed{}, ids...)
+	ack, _ := f.sendFeed(model.FeedHeader{}, ids...)
 	return ack
 }
 
-func TestFeedPinsHeldTracesAtOnce(t *testing.T) {
+func TestMatchIsReportedOnceWithItsSpans(t *testing.T) {
 	f := newFixture(t)
 	held, requested, stored, absent := makeTraceID(1), makeTraceID(2), makeTraceID(3), makeTraceID(4)
 	expected := f.addVisit(held, 1, 2, 100)
@@ -32,19 +42,51 @@ func TestFeedPinsHeldTracesAtOnce(t *testing.T) {
 	f.addVisit(stored, 1, 1, 100)
 	f.releaseReport(f.pinTrace(stored), true)
 
-	ack, updates := f.sendFeed(model.Feed{}, held, requested, stored, absent)
-	require.Equal(t, []model.TraceID{held}, ack.Matches)
-	require.Len(t, updates, 1)
-	require.Equal(t, requested, updates[0].TraceID)
+	ack, reports := f.sendFeed(model.FeedHeader{To: 1}, held, requested, stored, absent)
+	require.Empty(t, ack.Matches)
+	require.Len(t, reports, 2)
+	require.Equal(t, model.ReportAnswer, reports[0].Flags)
+	requireSpans(t, expected, reports[0].Data)
+	require.Equal(t, requested, reports[1].TraceID)
 	f.evictEverything()
-	ack = f.feedTraces(held, requested, stored, absent)
-	require.Equal(t, []model.TraceID{held}, ack.Matches)
+	ack, repeated := f.sendFeed(model.FeedHeader{To: 1}, held, requested, stored, absent)
+	require.Empty(t, repeated)
 	require.Empty(t, ack.Overwritten)
-	report := f.pinTrace(held)
-	require.Equal(t, model.ReportAnswer, report.Flags)
-	requireSpans(t, expected, report.Data)
-	f.releaseReport(report, true)
+	requireSpans(t, expected, f.pinTrace(held).Data)
+	f.releaseReport(reports[0], true)
 	require.Empty(t, f.feedTraces(held).Overwritten)
+}
+
+func TestArrivalWithARecentKeyIsReportedWithoutARequest(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	f.sendFeed(model.FeedHeader{To: 3}, id)
+	expected := f.addVisit(id, 1, 2, 100)
+	ack, reports := f.sendFeed(model.FeedHeader{From: 3, To: 4})
+	require.Empty(t, ack.Matches)
+	require.Len(t, reports, 1)
+	requireSpans(t, expected, reports[0].Data)
+	f.releaseReport(reports[0], true)
+	f.requireNoPins()
+}
+
+func TestDismissalSparesAMatchOfALaterTrigger(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	f.addVisit(id, 1, 2, 100)
+	f.sendFeed(model.FeedHeader{To: 1}, id)
+	_, reports := f.sendFeed(model.FeedHeader{From: 1, To: 2}, id)
+	require.Len(t, reports, 1)
+	f.Release(&model.Release{TraceID: id, TriggerIndex: 1, Final: true})
+	require.EqualValues(t, 1, f.GetStatus().PinCount)
+}
+
+func TestCoverageIsSentAfterAChangeAndOnAReplay(t *testing.T) {
+	f := newFixture(t)
+	require.True(t, f.feedTraces().HasCoverage)
+	require.False(t, f.feedTraces().HasCoverage)
+	f.RecordLoss(time.Second, false)
+	require.True(t, f.feedTraces().HasCoverage)
+	ack, _ := f.sendFeed(model.FeedHeader{IsReplay: true})
+	require.True(t, ack.HasCoverage)
 }
 
 func TestOverwrittenTraceIsReported(t *testing.T) {
@@ -59,7 +101,7 @@ func TestOverwrittenTraceIsReported(t *testing.T) {
 
 	ack := f.feedTraces(forgotten, makeTraceID(3), revisited)
 	require.Equal(t, model.UnlimitedAge, ack.Coverage.HistoryAge)
-	require.Equal(t, []model.TraceID{revisited}, ack.Matches)
+	require.EqualValues(t, 1, f.GetStatus().PinCount)
 	require.Len(t, ack.Overwritten, 2)
 	for index, id := range []model.TraceID{forgotten, revisited} {
 		report := f.pinTrace(id)
@@ -84,7 +126,7 @@ func TestArrivalIsKeptUntilItIsAnswered(t *testing.T) {
 	require.Equal(t, []model.TraceID{id}, f.feedTraces().Matches)
 	require.Empty(t, f.feedTraces().Matches)
 	f.requireNoPins()
-	ack, _ := f.sendFeed(model.Feed{Resync: true})
+	ack, _ := f.sendFeed(model.FeedHeader{IsReplay: true})
 	require.Equal(t, []model.TraceID{id}, ack.Matches)
 
 	f.restartBuffer()
@@ -104,6 +146,7 @@ func TestFalseMatchLeavesTraceAsItWas(t *testing.T) {
 	f, held, late := newFixture(t), makeTraceID(1), makeTraceID(2)
 	expected := map[model.TraceID][][]byte{held: f.addVisit(held, 1, 2, 100)}
 	f.feedTraces(held, late)
+	clear(f.feed.recentKeys)
 	expected[late] = f.addVisit(late, 1, 2, 100)
 	f.collectReports(2 * time.Second)
 	require.EqualValues(t, 1, f.GetStatus().PinCount, "the pin of an arrival is not counted")
@@ -113,7 +156,7 @@ func TestFalseMatchLeavesTraceAsItWas(t *testing.T) {
 		expected[id] = append(expected[id], f.addVisit(id, 2, 1, 100)...)
 	}
 	f.requireNoPins()
-	ack, _ := f.sendFeed(model.Feed{Resync: true})
+	ack, _ := f.sendFeed(model.FeedHeader{IsReplay: true})
 	require.Empty(t, ack.Matches)
 	for id, spans := range expected {
 		requireSpans(t, spans, f.pinTrace(id).Data)
@@ -125,9 +168,10 @@ func TestTooManyArrivalsAreALoss(t *testing.T) {
 	count := getMaxArrivalCount(f.options.SizeBytes)
 	for number := range uint64(count + 1) {
 		require.Len(t, f.feedTraces(makeTraceID(number)).Coverage.Losses, 1)
+		clear(f.feed.recentKeys)
 		f.startVisit(makeTraceID(number), 1)
 	}
-	ack, _ := f.sendFeed(model.Feed{Resync: true})
+	ack, _ := f.sendFeed(model.FeedHeader{IsReplay: true})
 	require.Len(t, ack.Matches, count)
 	require.Len(t, ack.Coverage.Losses, 2)
 }
@@ -141,7 +185,7 @@ func TestResyncRemindsOnlyItsShard(t *testing.T) {
 			expected = append(expected, id)
 		}
 	}
-	_, reminders := f.sendFeed(model.Feed{Shard: 1, Resync: true})
+	_, reminders := f.sendFeed(model.FeedHeader{Shard: 1, IsReplay: true})
 	for _, reminder := range reminders {
 		require.Equal(t, model.ReportReminder, reminder.Flags)
 		actual = append(actual, reminder.TraceID)
@@ -158,7 +202,7 @@ func TestDelayedUpdateIsListedAsMatch(t *testing.T) {
 	f.endVisit(id, 1, 0, 0)
 	f.requireOneReport(0)
 	f.endVisit(id, 2, 0, 0)
-	ack, updates := f.sendFeed(model.Feed{})
+	ack, updates := f.sendFeed(model.FeedHeader{})
 	require.Empty(t, updates)
 	require.Equal(t, []model.TraceID{id}, ack.Matches)
 }
@@ -166,12 +210,12 @@ func TestDelayedUpdateIsListedAsMatch(t *testing.T) {
 func TestFeedPositionAndShardTimeSurviveRestart(t *testing.T) {
 	f := newFixture(t)
 	for _, step := range []struct{ from, to, expected uint64 }{{5, 9, 0}, {0, 9, 0}, {9, 12, 9}, {3, 10, 12}, {11, 20, 10}, {10, 10, 10}} {
-		ack, _ := f.sendFeed(model.Feed{From: step.from, To: step.to, Time: time.Hour})
+		ack, _ := f.sendFeed(model.FeedHeader{From: step.from, To: step.to, Time: time.Hour})
 		require.Equal(t, step.expected, ack.Position)
 	}
 	f.advanceTime(time.Minute)
 	f.restartBuffer()
-	ack, _ := f.sendFeed(model.Feed{From: 10, To: 10, Time: time.Second})
+	ack, _ := f.sendFeed(model.FeedHeader{From: 10, To: 10, Time: time.Second})
 	require.EqualValues(t, 10, ack.Position)
 	require.Equal(t, time.Hour+time.Minute, ack.ShardTime.Truncate(time.Minute))
 	f.SetCluster("other", 1)
@@ -184,7 +228,7 @@ func TestInputDelayAndRolesFollowInput(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
 	requireState := func(delay time.Duration, roles model.HostRoles) {
 		t.Helper()
-		require.Equal(t, delay, f.feedTraces().InputDelay)
+		require.Equal(t, delay, f.feedTraces().ExportWait)
 		require.Equal(t, roles, f.GetRoles())
 	}
 	f.addVisit(id, 1, 1, 10)
@@ -196,7 +240,7 @@ func TestInputDelayAndRolesFollowInput(t *testing.T) {
 	f.restartBuffer()
 	require.GreaterOrEqual(t, f.feedTraces().Coverage.Losses[1].StartAge, 6*time.Second)
 	f.advanceTime(7 * time.Second)
-	require.GreaterOrEqual(t, f.feedTraces().InputDelay, 7*time.Second, "exporters may still be in their backoff")
+	require.GreaterOrEqual(t, f.feedTraces().Backlog, time.Second, "exporters may still be in their backoff")
 	f.advanceTime(model.LateWindow)
 	requireState(0, 0)
 	f.AddEvent(&model.Event{TraceID: id, Kind: model.EventVisitStart, Visit: model.Visit{Flags: model.VisitRemoteParent | model.VisitMessage}})
@@ -226,10 +270,10 @@ func TestChangeAfterReminderPrecedesTheNextAck(t *testing.T) {
 	f.startVisit(id, 1)
 	f.pinTrace(id)
 	f.restartBuffer()
-	_, before := f.sendFeed(model.Feed{Resync: true})
+	_, before := f.sendFeed(model.FeedHeader{IsReplay: true})
 	f.advanceTime(flushInterval)
 	f.endVisit(id, 1, 0, 0)
-	_, after := f.sendFeed(model.Feed{})
+	_, after := f.sendFeed(model.FeedHeader{})
 	require.Len(t, after, 1)
 	require.Greater(t, after[0].Version, before[0].Version)
 }

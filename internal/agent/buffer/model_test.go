@@ -86,7 +86,9 @@ func (run *modelRun) receiveReport(report *model.Report) {
 
 func (run *modelRun) pinAndCheck(trace *modelTrace) {
 	if trace.admittedCount == 0 && len(trace.spans) > 0 && run.random.IntN(2) == 0 {
-		if ack := run.feedTraces(trace.id); !slices.Contains(ack.Matches, trace.id) && len(ack.Overwritten) == 0 && trace.latest == nil {
+		ack, reports := run.sendFeed(model.FeedHeader{}, trace.id)
+		isReported := slices.ContainsFunc(reports, func(report *model.Report) bool { return report.TraceID == trace.id })
+		if !isReported && len(ack.Overwritten) == 0 && trace.latest == nil {
 			run.t.Fatalf("trace %v has %d spans and matches nothing in the feed", trace.id, len(trace.spans))
 		}
 	}

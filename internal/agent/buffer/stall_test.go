@@ -65,7 +65,7 @@ func TestDowntimeOfALibraryHostCountsFullyAfterItsFirstStockSpan(t *testing.T) {
 	f.addSpanOfKind(model.InputLibrary)
 	f.restartBuffer()
 	require.True(t, f.runFor(time.Second).IsGapOnly)
-	require.Zero(t, f.feedTraces().InputDelay)
+	require.Zero(t, f.feedTraces().Backlog)
 	f.addSpanOfKind(model.InputStock)
 	loss := f.runFor(time.Second)
 	require.False(t, loss.IsGapOnly)

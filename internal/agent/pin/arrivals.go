@@ -84,8 +84,8 @@ func (t *Table) removeArrival(id model.TraceID) (wasPinned bool) {
 	return wasPinned
 }
 
-// appendArrivals appends the shard's arrivals that are due to be listed.
-func (t *Table) appendArrivals(dst []model.TraceID, shard int) []model.TraceID {
+// AppendArrivals appends the shard's arrivals that are due to be listed.
+func (t *Table) AppendArrivals(dst []model.TraceID, shard int) []model.TraceID {
 	table := &t.arrivals
 	for _, id := range table.unlisted[shard] {
 		if entry := table.byID[id]; entry.isQueued {

@@ -2,25 +2,30 @@ package pin
 
 import "github.com/dalmora-pay/retrace/internal/model"
 
-// PinMatch gives a firm pin to a trace that has a key of the trigger feed. It reports whether the trace must be listed
-// in model.FeedAck.Matches, because no leader expects its updates.
-func (t *Table) PinMatch(id model.TraceID) bool {
-	if index := t.findSlot(id); index != 0 && t.getSlot(index).hasAny(slotFirm) {
-		return !t.getSlot(index).hasAny(slotRequested)
+// PinMatch is Pin for a trace that has a key of the feed with this header. It returns nil if a leader already expects the
+// pin's updates for that key.
+func (t *Table) PinMatch(id model.TraceID, header *model.FeedHeader, credit uint32) *model.Report {
+	t.removeArrival(id)
+	x, index := &t.current, t.openFirmPin(id)
+	request := model.PinRequest{TraceID: id, TriggerIndex: header.To, Credit: credit}
+	if pinned := t.getSlot(index); x.root == 0 {
+		x.isMatchOnly = true
+	} else if pinned.hasAny(slotRequested) {
+		if !x.isMatchOnly || x.triggerIndex > header.From {
+			return nil
+		}
+		request.PinID, request.Offset = x.pinID, uint64(pinned.sentOffset)
 	}
-	index := t.openFirmPin(id)
-	t.current.isMatchOnly = t.current.root == 0
-	t.refreshAndCommit(index)
-	return true
+	return t.answerRequest(index, &request)
 }
 
-// dismissMatch handles the answer that a listed trace was not triggered.
-func (t *Table) dismissMatch(id model.TraceID) {
+// dismissMatch handles the answer that a trace was not triggered up to triggerIndex.
+func (t *Table) dismissMatch(id model.TraceID, triggerIndex uint64) {
 	if t.removeArrival(id) {
 		t.ResolveProvisional(id, model.OutcomeOverloaded)
 	}
-	if index := t.findSlot(id); index != 0 {
-		if t.loadPin(index); t.current.isMatchOnly && t.current.flags&model.ReportPreviouslyStored == 0 {
+	if x, index := &t.current, t.findSlot(id); index != 0 {
+		if t.loadPin(index); x.isMatchOnly && x.triggerIndex <= triggerIndex && x.flags&model.ReportPreviouslyStored == 0 {
 			t.deletePin(index)
 		}
 	}
@@ -57,12 +62,12 @@ func (t *Table) isInShard(pinned *slot, shard int) bool {
 	return pinned.shardHash%uint32(t.getShardCount()) == uint32(shard)
 }
 
-// AppendUnreported follows FlushReports. It appends the shard's new arrivals, and the traces whose report is delayed.
+// AppendUnreported follows FlushReports. It appends the shard's traces whose report is delayed.
 func (t *Table) AppendUnreported(dst []model.TraceID, shard int) []model.TraceID {
 	for _, index := range t.queue {
 		if pinned := t.getSlot(index); pinned.hasAny(slotStale|slotUnreported) && pinned.hasAny(slotFirm) && t.isInShard(pinned, shard) {
 			dst = append(dst, t.getTraceID(index))
 		}
 	}
-	return t.appendArrivals(dst, shard)
+	return dst
 }

@@ -65,6 +65,12 @@ func (t *Table) Pin(request *model.PinRequest) *model.Report {
 	if x.isMatchOnly {
 		x.isMatchOnly, x.modified = false, true
 	}
+	return t.answerRequest(index, request)
+}
+
+// answerRequest applies a request to the current pin, which is firm.
+func (t *Table) answerRequest(index uint32, request *model.PinRequest) *model.Report {
+	x := &t.current
 	if request.TriggerIndex > x.triggerIndex {
 		if x.triggerIndex != 0 {
 			x.flags |= model.ReportPreviouslyStored // The final release for the earlier trigger may be lost or delayed.
@@ -87,7 +93,7 @@ func (t *Table) Pin(request *model.PinRequest) *model.Report {
 // Release handles a Release.
 func (t *Table) Release(release *model.Release) {
 	if release.PinID == 0 {
-		t.dismissMatch(release.TraceID)
+		t.dismissMatch(release.TraceID, release.TriggerIndex)
 		return
 	}
 	x, index := &t.current, t.findSlot(release.TraceID)
@@ -110,6 +116,7 @@ func (t *Table) Release(release *model.Release) {
 		t.getSlot(index).flags &^= slotRequested
 		t.markUnreported(index)
 	}
+	x.isMatchOnly, x.modified = false, x.modified || x.isMatchOnly
 	x.releaseBlocks(release.Offset)
 	t.commitPin(index)
 }

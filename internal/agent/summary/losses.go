@@ -109,3 +109,6 @@ func (l *LossLog) AppendIntervals(dst []model.LossInterval, now Time, hasOTLP bo
 	}
 	return dst
 }
+
+// GetVersion returns a number that changes with each Add.
+func (l *LossLog) GetVersion() uint64 { return l.generation }

@@ -179,6 +179,11 @@ func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, 
 		if err = wire.DecodeFeed(body, &c.feed); err == nil {
 			err = c.handleFeedLocked(now, channel, &c.feed)
 		}
+	case wire.TypeBatchEnd:
+		var number uint64
+		if err = wire.DecodeBatchEnd(body, &number); err == nil {
+			c.handleBatchEndLocked(now, number)
+		}
 	case wire.TypeRouting:
 		routing := new(wire.Routing)
 		if err = wire.DecodeRouting(body, routing); err == nil {

@@ -2,7 +2,6 @@ package uplink
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -11,18 +10,11 @@ import (
 
 // shardStream is the volatile state of the host's exchange with one shard.
 type shardStream struct {
-	ackNumber   uint64 // Of the latest model.FeedAck, or higher if a report has since been discarded.
-	updateCount uint32 // Since that ack.
+	source      session       // Of the latest model.Feed.
+	ack         model.FeedAck // For that feed.
+	needsResync bool          // A report was discarded for lack of a route.
 	grants      grantTable
 	refusedName string // The trigger name that the shard refused last, since the previous heartbeat.
-}
-
-func newShardStreams(shardCount int) []shardStream {
-	streams := make([]shardStream, shardCount)
-	for index := range streams {
-		streams[index].ackNumber = rand.Uint64N(1 << 34) // The leader then detects a restart.
-	}
-	return streams
 }
 
 // getStreamLocked requires that a Routing has arrived.
@@ -30,25 +22,56 @@ func (u *Uplink) getStreamLocked(id model.TraceID) *shardStream {
 	return &u.streams[id.Shard(len(u.streams))]
 }
 
-// handleFeedLocked enqueues the earlier answers of the frame, the reports that are due and the ack, in that order.
+// handleFeedLocked reports the matches of a feed. It ignores a leader that another one has replaced.
 func (c *connection) handleFeedLocked(now time.Time, channel wire.ChannelID, feed *model.Feed) error {
 	u := c.uplink
 	if int(feed.Shard) >= len(u.streams) {
 		return fmt.Errorf("feed is for shard %d with shard_count=%d", feed.Shard, len(u.streams))
 	}
 	u.metrics.feedKeys.Add(float64(feed.Keys.Len()))
-	c.claimShardLocked(now, channel, feed)
-	c.enqueueAnswersLocked()
-	stream, ack := &u.streams[feed.Shard], &u.ack
-	u.buffer.HandleFeed(feed, u.sendUpdate, ack)
-	stream.ackNumber++
-	ack.Number, ack.UpdateCount, stream.updateCount = stream.ackNumber, stream.updateCount, 0
-	ack.InputDelay += now.Sub(c.inputCompleteUntil)
-	ack.Refusals = stream.grants.appendRefusals(ack.Refusals[:0])
-	stream.grants.replaceGrants(now, feed.Grants)
-	c.answers = wire.AppendOnChannel(c.answers, channel, wire.Paced, func(dst []byte) []byte { return wire.AppendFeedAck(dst, ack) })
-	c.enqueueAnswersLocked()
+	if c.claimShardLocked(now, channel, feed); feed.Term < u.routes[feed.Shard].term {
+		return nil
+	}
+	u.answering = c
+	defer func() { u.answering = nil }()
+	stream := &u.streams[feed.Shard]
+	if stream.needsResync || feed.IsReplay && feed.Time != 0 {
+		u.buffer.Resync(int(feed.Shard))
+	}
+	stream.source, stream.needsResync = session{c, channel}, false
+	u.buffer.HandleFeed(feed, u.sendUpdate, &stream.ack)
+	stream.ack.Refusals = stream.grants.appendRefusals(stream.ack.Refusals)
+	if stream.grants.replaceGrants(now, feed.Grants); feed.IsReplay {
+		u.buffer.FlushReports(u.sendUpdate)
+		c.finishAckLocked(now, stream)
+	}
 	return nil
+}
+
+// handleBatchEndLocked sends what is due for each shard whose feed arrives on c, and then the one ack of the batch.
+func (c *connection) handleBatchEndLocked(now time.Time, number uint64) {
+	u, ack := c.uplink, model.BatchAck{Number: number, Watermark: model.Watermark{WatchAge: model.UnlimitedAge}}
+	u.answering = c
+	defer func() { u.answering = nil }()
+	u.buffer.FlushReports(u.sendUpdate)
+	for index := range u.streams {
+		if stream := &u.streams[index]; stream.source.connection == c {
+			c.finishAckLocked(now, stream)
+			ack.Watermark = stream.ack.Watermark
+		}
+	}
+	c.answers = wire.AppendBatchAck(c.answers, &ack)
+}
+
+// finishAckLocked sends the shard's own ack if it says more than a model.BatchAck.
+func (c *connection) finishAckLocked(now time.Time, stream *shardStream) {
+	ack := &stream.ack
+	c.uplink.buffer.FinishAck(c.uplink.sendUpdate, ack)
+	ack.Backlog += now.Sub(c.inputCompleteUntil)
+	if ack.HasCoverage || len(ack.Matches)+len(ack.Overwritten)+len(ack.Refusals) > 0 {
+		c.answers = wire.AppendOnChannel(c.answers, stream.source.channel, wire.Paced, func(dst []byte) []byte { return wire.AppendFeedAck(dst, ack) })
+	}
+	ack.IsReplay, ack.Overwritten, ack.Refusals = false, ack.Overwritten[:0], ack.Refusals[:0]
 }
 
 // claimShardLocked treats a feed as a claim to lead its shard, which the next Routing may bring only later.

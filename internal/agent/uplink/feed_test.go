@@ -11,9 +11,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
-func (c *fakeCoordinator) exchangeFeed(t *testing.T, feed model.Feed) model.FeedAck {
-	c.send(wire.AppendFeed(nil, &feed))
-	return receiveMessage(t, c, wire.TypeFeedAck, wire.DecodeFeedAck)
+// exchangeFeed sends a batch with one section.
+func (c *fakeCoordinator) exchangeFeed(t *testing.T, term uint64, grants ...model.Grant) model.BatchAck {
+	c.send(wire.AppendBatchEnd(wire.AppendFeed(nil, &model.Feed{FeedHeader: model.FeedHeader{Term: term}, Grants: grants}), 7))
+	return receiveMessage(t, c, wire.TypeBatchAck, wire.DecodeBatchAck)
 }
 
 func (c *fakeCoordinator) receiveLastHello(t *testing.T) (hello wire.Hello) {
@@ -23,46 +24,47 @@ func (c *fakeCoordinator) receiveLastHello(t *testing.T) (hello wire.Hello) {
 	return hello
 }
 
-func TestAckFollowsRolesAndCountedUpdates(t *testing.T) {
+func TestAckFollowsRolesAndUpdates(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		first := f.a.exchangeFeed(t, model.Feed{Term: 1})
 		f.accessBuffer(func(b *fakeBuffer) {
 			b.roles, b.updates = model.RoleConsumer, []model.Report{{}, {Flags: model.ReportAnswer}, {}}
 		})
-		second := f.a.exchangeFeed(t, model.Feed{Term: 1})
-		require.Equal(t, first.Number+1, second.Number)
-		require.EqualValues(t, 2, second.UpdateCount)
-		require.Equal(t, inputDelay, second.InputDelay)
+		ack := f.a.exchangeFeed(t, 1)
+		require.EqualValues(t, 7, ack.Number)
+		require.Equal(t, inputDelay, ack.Backlog)
 		require.Len(t, f.a.inbox[wire.TypeReport], 3)
+		require.Empty(t, f.a.inbox[wire.TypeFeedAck])
 		require.Equal(t, model.RoleConsumer, f.a.receiveLastHello(t).Roles)
 	})
 }
 
-func TestFeedClaimsItsShardAndShowsDiscardedUpdate(t *testing.T) {
+func TestFeedClaimsItsShardAndRepeatsDiscardedUpdates(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		first := f.a.exchangeFeed(t, model.Feed{Term: 1})
+		f.a.exchangeFeed(t, 1)
 		f.a.claimShard(0)
 		time.Sleep(time.Second)
 		f.accessBuffer(func(b *fakeBuffer) { b.updates = []model.Report{{}} })
 		time.Sleep(2 * time.Second)
 		f.accessBuffer(func(b *fakeBuffer) { b.updates = []model.Report{{}} })
-		second := f.b.exchangeFeed(t, model.Feed{Term: 2})
-		require.Greater(t, second.Number, first.Number+1)
+		f.b.exchangeFeed(t, 2)
+		f.b.exchangeFeed(t, 2)
+		f.accessBuffer(func(b *fakeBuffer) { require.Equal(t, 1, b.resyncCount) })
 		require.Len(t, f.b.inbox[wire.TypeReport], 1)
 	})
 }
 
 func TestGrantLimitsOneNameUntilItExpires(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		feed := model.Feed{Term: 1, Grants: []model.Grant{{Name: "storm", PerSecond: 100}, {Name: "muted"}}}
-		f.a.exchangeFeed(t, feed)
+		grants := []model.Grant{{Name: "storm", PerSecond: 100}, {Name: "muted"}}
+		f.a.exchangeFeed(t, 1, grants...)
 		require.Equal(t, model.OutcomeOverloaded, <-f.startTrigger("muted"))
 		f.startTrigger("rare")
 		for range 1000 {
 			f.startTrigger("storm")
 			time.Sleep(time.Millisecond)
 		}
-		ack := f.a.exchangeFeed(t, feed)
+		f.a.exchangeFeed(t, 1, grants...)
+		ack := receiveMessage(t, f.a, wire.TypeFeedAck, wire.DecodeFeedAck)
 		submittedCount := len(f.a.inbox[wire.TypeTriggerRequest])
 		require.InDelta(t, 121, submittedCount, 1)
 		require.Equal(t, []model.RefusalCount{{Name: "storm", Count: uint32(1001 - submittedCount)}, {Name: "muted", Count: 1}}, ack.Refusals)

@@ -22,6 +22,7 @@ const inputDelay = 3 * time.Second
 // fakeBuffer has unlimited data for every trace. The uplink's mutex guards it.
 type fakeBuffer struct {
 	provisionalCount int
+	resyncCount      int
 	releases         []model.Release
 	updates          []model.Report
 	status           model.HostStatus
@@ -57,10 +58,13 @@ func (*fakeBuffer) SetCluster(string, int)      {}
 func (*fakeBuffer) SetExportWait(time.Duration) {}
 func (b *fakeBuffer) GetRoles() model.HostRoles { return b.roles }
 
-func (b *fakeBuffer) HandleFeed(feed *model.Feed, send func(*model.Report), ack *model.FeedAck) {
-	b.FlushReports(send)
-	*ack = model.FeedAck{Shard: feed.Shard, Term: feed.Term, To: feed.To}
+func (*fakeBuffer) HandleFeed(feed *model.Feed, _ func(*model.Report), ack *model.FeedAck) {
+	ack.FeedHeader = feed.FeedHeader
 }
+
+func (*fakeBuffer) FinishAck(_ func(*model.Report), ack *model.FeedAck) { ack.Backlog = 0 }
+
+func (b *fakeBuffer) Resync(int) { b.resyncCount++ }
 
 // fakeCoordinator answers heartbeats and records all messages.
 type fakeCoordinator struct {
@@ -69,7 +73,7 @@ type fakeCoordinator struct {
 	conn      atomic.Pointer[wire.Conn]
 	term      atomic.Uint64 // It claims the only shard if this is not zero.
 	isSilent  atomic.Bool   // It reads nothing, and connection attempts that start now get no answer.
-	inbox     [wire.TypeFeedAck + 1]chan []byte
+	inbox     [wire.TypeBatchAck + 1]chan []byte
 }
 
 func (c *fakeCoordinator) send(messages []byte) { c.conn.Load().Send(wire.Immediate, messages) }

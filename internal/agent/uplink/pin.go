@@ -35,13 +35,16 @@ func (c *connection) waitForBacklog(maxBytes int) {
 	}
 }
 
+// countFreeBytes returns the size by which the answers to the current frame may grow through span data.
+func (c *connection) countFreeBytes() int { return max(c.dataLimit-c.enqueuedBytes-len(c.answers), 0) }
+
 func (c *connection) handlePinLocked(channel wire.ChannelID, request *model.PinRequest) error {
 	u := c.uplink
 	u.metrics.pinRequests.Inc()
-	switch freeBytes := max(c.dataLimit-c.enqueuedBytes-len(c.answers), 0); {
+	switch freeBytes := c.countFreeBytes(); {
 	case !request.Fetch:
 		request.Credit = min(request.Credit, uint32(freeBytes))
-		report := u.pinLocked(request)
+		report := u.buffer.Pin(request)
 		c.answers = wire.AppendOnChannel(c.answers, channel, wire.Paced, func(dst []byte) []byte { return wire.AppendReport(dst, report) })
 	case freeBytes > 0 && len(c.deferredFetches) == 0:
 		c.dataLimit -= c.answerFetchLocked(channel, request)
@@ -56,20 +59,11 @@ func (c *connection) handlePinLocked(channel wire.ChannelID, request *model.PinR
 	return nil
 }
 
-// pinLocked counts the first report of a large pin, which is no answer, as an update.
-func (u *Uplink) pinLocked(request *model.PinRequest) *model.Report {
-	report := u.buffer.Pin(request)
-	if report.Flags&model.ReportAnswer == 0 {
-		u.getStreamLocked(report.TraceID).updateCount++
-	}
-	return report
-}
-
 // answerFetchLocked returns the size of the answer.
 func (c *connection) answerFetchLocked(channel wire.ChannelID, request *model.PinRequest) int {
 	u := c.uplink
 	request.Credit = min(request.Credit, uint32(u.getBacklogLimitLocked()))
-	answer := wire.AppendReport(u.message[:0], u.pinLocked(request))
+	answer := wire.AppendReport(u.message[:0], u.buffer.Pin(request))
 	session{c, channel}.send(wire.Bulk, answer)
 	u.message = codec.ResetScratch(answer)
 	return len(answer)
@@ -93,26 +87,31 @@ func (c *connection) serveDeferredFetches() {
 	}
 }
 
-// sendUpdateLocked sends an update or a reminder. On a congested connection it omits the data, which the leader
-// then fetches.
+// sendUpdateLocked sends the report of a match, an update or a reminder. On a congested connection it omits the data, which
+// the leader then fetches.
 func (u *Uplink) sendUpdateLocked(report *model.Report) {
 	if len(u.streams) == 0 {
 		return
 	}
-	stream, leader := u.getStreamLocked(report.TraceID), u.getRouteLocked(report.TraceID).leader
-	if leader.connection == nil {
-		stream.ackNumber++
+	stream, target := u.getStreamLocked(report.TraceID), u.getRouteLocked(report.TraceID)
+	if !target.hasLeader() || target.term < stream.ack.Term {
+		stream.needsResync = true
 		return
 	}
-	if report.Flags&model.ReportAnswer == 0 {
-		stream.updateCount++
-	}
-	update := *report
-	if len(update.Data) > 0 && leader.connection.conn.GetQueuedBytes() > u.getBacklogLimitLocked() {
-		update.Data = nil
-	}
-	u.message = wire.AppendReport(u.message[:0], &update)
-	leader.send(wire.Paced, u.message)
-	u.message = codec.ResetScratch(u.message)
 	u.metrics.updates.Inc()
+	c, data := target.leader.connection, report.Data
+	if c == u.answering {
+		if c.countFreeBytes() == 0 {
+			report.Data = nil
+		}
+		c.answers = wire.AppendOnChannel(c.answers, target.leader.channel, wire.Paced, func(dst []byte) []byte { return wire.AppendReport(dst, report) })
+	} else {
+		if len(data) > 0 && c.conn.GetQueuedBytes() > u.getBacklogLimitLocked() {
+			report.Data = nil
+		}
+		u.message = wire.AppendReport(u.message[:0], report)
+		target.leader.send(wire.Paced, u.message)
+		u.message = codec.ResetScratch(u.message)
+	}
+	report.Data = data
 }

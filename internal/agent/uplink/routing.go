@@ -68,7 +68,7 @@ func (u *Uplink) applyRoutingLocked(now time.Time, sender *connection, routing *
 	}
 	sender.routing, sender.peer.nodeName = routing, routing.Sender
 	if u.clusterID != routing.ClusterID || len(u.streams) != routing.ShardCount {
-		u.streams = newShardStreams(routing.ShardCount)
+		u.streams = make([]shardStream, routing.ShardCount)
 		u.buffer.SetCluster(routing.ClusterID, routing.ShardCount)
 		if u.clusterID = routing.ClusterID; u.options.OnCluster != nil {
 			u.options.OnCluster(u.clusterID)

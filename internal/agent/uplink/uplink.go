@@ -5,8 +5,8 @@
 // the other connections stand by (session.go).
 //
 // Answers return on the session that asked. Everything else about a trace goes to the node that claims its shard
-// with the highest term. Any message may be lost: triggers are submitted again until their deadline, a leader repeats
-// its requests to a host that reconnects, and it asks for reminders when a model.FeedAck shows a gap.
+// with the highest term. A message is lost only with its session: triggers are submitted again until their deadline, and
+// a leader repeats its requests and asks for reminders on each new session.
 //
 // Each connection has a reader and a writer goroutine, and one timer drives all periodic work. Uplink.mutex guards
 // all state and is acquired before the Buffer's lock. Neither is held during a blocking write.
@@ -47,6 +47,8 @@ type Buffer interface {
 	SetCluster(clusterID string, shardCount int)
 	SetExportWait(exportWait time.Duration)
 	HandleFeed(feed *model.Feed, send func(*model.Report), ack *model.FeedAck)
+	FinishAck(send func(*model.Report), ack *model.FeedAck)
+	Resync(shard int)
 	GetIdleTime() time.Duration
 	GetRoles() model.HostRoles
 	GetStatus() model.HostStatus
@@ -106,7 +108,7 @@ type Uplink struct {
 	fullyRoutedAt    time.Time          // When every shard last had a leader.
 	attachSequence   uint64
 	triggers         triggerTable
-	ack              model.FeedAck
+	answering        *connection         // The connection whose feed is being handled, or nil.
 	sendUpdate       func(*model.Report) // sendUpdateLocked, allocated once.
 	message          []byte              // Scratch space for one message.
 	prefetchIDs      []model.TraceID     // The traces of the current frame or trigger batch.

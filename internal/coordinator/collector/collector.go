@@ -6,6 +6,8 @@
 // are released only after the engine has seen the revision's commit. The inbox has no fixed size: admission bounds
 // the active traces, and credit bounds the data that hosts send for them.
 //
+// A trigger is answered once it is committed and the gateways have written its key to their agents.
+//
 // Nothing here is replicated. When the term ends, the next leader starts again from the pending triggers.
 package collector
 
@@ -66,23 +68,23 @@ type Collector struct {
 	inbox    *inbox
 }
 
-// Start resumes every pending trigger. The caller must not apply a log entry during the call. The Collector's
-// goroutines are added to goroutines, and end after Stop.
-func Start(options Options, goroutines *sync.WaitGroup) *Collector {
+// Start resumes every pending trigger. The caller must not apply a log entry during the call. publish must make the hub's
+// events reach the Collector. The Collector's goroutines are added to goroutines, and end after Stop.
+func Start(options Options, publish func(*Collector), goroutines *sync.WaitGroup) {
 	ctx, cancel := context.WithCancel(context.Background())
 	options.clock = &shardClock{epoch: options.ShardEpoch}
 	options.proposer = newProposer(&options)
-	collector := &Collector{cancel: cancel, proposer: options.proposer, inbox: &inbox{wake: wait.NewSignal()}}
+	collector := &Collector{cancel: cancel, proposer: options.proposer, inbox: &inbox{clock: options.Clock, wake: wait.NewSignal()}}
 	collector.intake = &intake{options: &options, admission: options.Admission, inbox: collector.inbox}
-	loop := newEventLoop(ctx, &options, collector, goroutines)
 	pending := options.State.ListPending()
 	options.Admission.Update(func(controller *admission.Controller, now time.Duration) { controller.StartTerm(now, len(pending)) })
+	publish(collector)
+	loop := newEventLoop(ctx, &options, collector, goroutines)
 	goroutines.Go(func() { loop.run(pending) })
 	goroutines.Go(func() { loop.manifestLoader.run(ctx) })
 	goroutines.Go(func() { loop.dataLoader.run(ctx) })
 	goroutines.Go(func() { loop.rechecker.run(ctx) })
 	goroutines.Go(func() { options.proposer.run(ctx, collector.intake.queueBatches) })
-	return collector
 }
 
 // Stop answers the triggers that wait, and ends the goroutines.
@@ -103,11 +105,18 @@ func (c *Collector) SubmitTrigger(request *model.TriggerRequest, receiver string
 	return c.intake.submit(request, receiver)
 }
 
-// HandleHostConnected repeats the requests that the host may have missed.
-func (c *Collector) HandleHostConnected(host *hub.Host) {
+// HandleHello applies a host's announcement before its later messages, which may depend on its roles.
+func (c *Collector) HandleHello(host *hub.Host) {
+	c.inbox.addAction(func(loop *eventLoop) { loop.fleet.updateHost(loop.now, host) })
+}
+
+// HandleSession implements hub.Handler.
+func (c *Collector) HandleSession(session *hub.Session, isOpen bool) {
 	c.inbox.addAction(func(loop *eventLoop) {
-		if view := loop.tracker.Resolve(host.Key); view != nil {
-			view.SessionCount++
+		if isOpen {
+			loop.fleet.setSession(loop.now, loop.fleet.updateHost(loop.now, session.Host), session)
+		} else if host := loop.fleet.byKey[session.Host.Key]; host != nil && host.session == session {
+			loop.fleet.setSession(loop.now, host, nil)
 		}
 	})
 }

@@ -85,8 +85,8 @@ func TestHostThatDrainsAfterLosingItsBufferIsUnverified(t *testing.T) {
 	b.DeleteBuffer()
 	b.StartAgent()
 	b.DrainAgent()
-	cluster.StopNode(0) // The next leader has only the departure, and none of the host's acks.
+	cluster.StopNode(0) // The next leader has the departure, and the host's acks only if a record was committed in time.
 	cluster.StartNode(0)
 	a.SubmitTrigger(1)
-	cluster.WaitForTrace(1, "incomplete [root] [b unreachable]")
+	cluster.WaitForTrace(1, "incomplete [root] [b unreachable]", "incomplete [root] [b buffer_lost b unreachable]")
 }

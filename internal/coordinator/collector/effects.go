@@ -3,7 +3,6 @@ package collector
 import (
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/manifest"
@@ -13,55 +12,32 @@ import (
 
 // This file implements traversal.Effects and feed.Sender.
 
-// recoveryDuration is the time after a host has lagged in which its pin pressure refuses no other host's triggers.
-const recoveryDuration = 30 * time.Second
-
 func (l *eventLoop) SendPin(view *feed.Host, request *model.PinRequest) {
-	host := l.fleet.byKey[view.Key]
-	if host == nil {
-		return
-	}
-	l.outbox.addHost(host)
-	host.pins = wire.AppendPinRequest(host.pins, request)
-	l.pinRequestCount++
-	if pressure := host.agent.GetStatus().PinPressure; admission.IsChargeable(pressure) && l.now-view.GetLagTime() >= recoveryDuration {
-		triggers := l.options.State.GetTriggers(request.TraceID)
-		l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
-			for _, trigger := range triggers {
-				controller.ChargePressure(now, trigger.Name, pressure)
-			}
-		})
+	if host := l.fleet.getHost(view); host != nil {
+		l.outbox.addHost(host)
+		host.pins = wire.AppendPinRequest(host.pins, request)
+		l.pinRequestCount++
 	}
 }
 
 func (l *eventLoop) SendRelease(view *feed.Host, release *model.Release) {
-	if host := l.fleet.byKey[view.Key]; host != nil {
+	if host := l.fleet.getHost(view); host != nil {
 		l.outbox.addHost(host)
 		host.releases = wire.AppendRelease(host.releases, release)
 	}
 }
 
-// SendFeed sends the pins first, so that their hosts do not list them as matches.
-func (l *eventLoop) SendFeed(batch *model.Feed) {
+// SendFeed sends the pin requests first, so that their hosts do not report twice.
+func (l *eventLoop) SendFeed(section *model.Feed) {
 	l.outbox.sendAll()
-	l.message = wire.AppendFeed(l.message[:0], batch)
-	lane := wire.Batched // The periodic batches of all shards then share a frame.
-	if l.tracker.IsBatchImmediate() {
-		lane = wire.Paced
-	}
-	l.options.Hub.Broadcast(lane, l.message)
-	l.options.Metrics.feedBytes.Add(float64(len(l.message) * len(l.fleet.byKey)))
-	l.options.Metrics.feedKeys.Add(float64(batch.Keys.Len()))
+	l.options.Hub.SendFeed(section)
+	l.options.Metrics.feedBytes.Add(float64(len(section.Keys) * len(l.fleet.byKey)))
+	l.options.Metrics.feedKeys.Add(float64(section.Keys.Len()))
 }
 
-func (l *eventLoop) SendReplay(key model.HostKey, batch *model.Feed) {
-	host := l.fleet.byKey[key]
-	if host == nil {
-		return
-	}
-	l.message = wire.AppendFeed(l.message[:0], batch)
-	host.agent.Send(wire.Paced, l.message)
-	l.options.Metrics.feedBytes.Add(float64(len(l.message)))
+func (l *eventLoop) SendReplay(view *feed.Host, section *model.Feed) {
+	l.fleet.getHost(view).session.Send(wire.Paced, wire.AppendFeed(nil, section))
+	l.options.Metrics.feedBytes.Add(float64(len(section.Keys)))
 	l.options.Metrics.replays.Inc()
 }
 

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"maps"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
@@ -9,85 +10,108 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// fleetRefreshDelayPerHost bounds the share of the event loop that copying the hub's hosts takes.
+// fleetRefreshDelayPerHost bounds the share of the event loop that comparing its hosts with the hub's takes.
 const fleetRefreshDelayPerHost = 100 * time.Microsecond
 
 // fleetHost pairs a host of the hub with the tracker's view of it.
 type fleetHost struct {
-	agent        *hub.Host
-	view         *feed.Host
-	info         *model.HostInfo // The source of registration.
-	registration feed.Registration
+	view    *feed.Host
+	session *hub.Session // The one that the tracker knows, or nil.
 
 	pins, releases []byte // Messages in the outbox.
+
+	// The sources of the view's registration.
+	agent   *hub.Host
+	info    *model.HostInfo
+	leftAt  time.Time
+	version uint64 // Of the last refresh that found the host in the hub.
 }
 
-// fleet is the event loop's copy of the hub's hosts, so that the engine reads them without locks.
+// fleet keeps the tracker's hosts equal to the hub's, so that the engine reads them without locks.
 type fleet struct {
 	hub         *hub.Hub
 	tracker     *feed.Tracker
 	version     uint64
 	refreshedAt time.Duration
 	byKey       map[model.HostKey]*fleetHost
+	byIndex     []*fleetHost // By feed.Host.Index.
 }
 
-// findSender returns the host of a session, or nil if the hub no longer lists it. It first applies an announcement that
-// adds the host or changes its roles, because the message that follows may depend on it.
-func (f *fleet) findSender(now time.Duration, agent *hub.Host) *fleetHost {
+func (f *fleet) getHost(view *feed.Host) *fleetHost { return f.byIndex[view.Index] }
+
+// updateHost applies a host's announcement or registry entry, if it has changed.
+func (f *fleet) updateHost(now time.Duration, agent *hub.Host) *fleetHost {
 	host := f.byKey[agent.Key]
-	if host == nil || host.agent != agent {
-		f.copyHosts(now)
-		return f.byKey[agent.Key]
+	if host == nil {
+		host = new(fleetHost)
+		f.byKey[agent.Key] = host
 	}
-	if agent.GetInfo() != host.info {
-		host.readRegistration(now)
-		host.view.Registration = host.registration
+	info := agent.GetInfo()
+	if leftAt, _ := agent.GetDeparture(); info != host.info || !leftAt.Equal(host.leftAt) {
+		host.agent, host.info, host.leftAt, host.view = agent, info, leftAt, f.tracker.SetHost(now, readRegistration(now, agent))
+		f.byIndex = append(f.byIndex, make([]*fleetHost, max(host.view.Index+1-len(f.byIndex), 0))...)
+		f.byIndex[host.view.Index] = host
 	}
 	return host
 }
 
-func (f *fleet) refreshIfDue(now time.Duration) {
-	if now-f.refreshedAt >= fleetRefreshDelayPerHost*time.Duration(len(f.byKey)) {
-		f.copyHosts(now)
+// setSession tells the tracker of a host's session, which is nil if it has ended.
+func (f *fleet) setSession(now time.Duration, host *fleetHost, session *hub.Session) {
+	switch {
+	case session == host.session:
+	case session == nil:
+		f.tracker.CloseSession(host.view)
+	default:
+		f.tracker.OpenSession(now, host.view, session.Incarnation, session.GatewayID, session.ConnectionID)
 	}
+	host.session = session
 }
 
-func (f *fleet) copyHosts(now time.Duration) {
-	version := f.hub.GetFleetVersion()
-	if version == f.version {
-		return
-	}
-	previous, agents := f.byKey, f.hub.ListHosts()
-	f.version, f.refreshedAt, f.byKey = version, now, make(map[model.HostKey]*fleetHost, len(agents))
+// newFleet creates the tracker, and gives it the sessions that opened before the term.
+func newFleet(now time.Duration, source *hub.Hub, options feed.Options, sender feed.Sender) *fleet {
+	agents := source.ListHosts()
 	registrations := make([]feed.Registration, len(agents))
 	for index, agent := range agents {
-		host := previous[agent.Key]
-		if host == nil {
-			host = new(fleetHost)
-		}
-		host.agent, f.byKey[agent.Key] = agent, host
-		host.readRegistration(now)
-		registrations[index] = host.registration
+		registrations[index] = readRegistration(now, agent)
 	}
-	f.tracker.SetHosts(now, registrations)
-	for key, host := range f.byKey {
-		host.view = f.tracker.Resolve(key)
+	f := &fleet{hub: source, tracker: feed.NewTracker(now, options, registrations, sender), byKey: map[model.HostKey]*fleetHost{}, byIndex: make([]*fleetHost, 1)}
+	for _, agent := range agents {
+		f.setSession(now, f.updateHost(now, agent), agent.GetSession())
 	}
+	return f
 }
 
-func (host *fleetHost) readRegistration(now time.Duration) {
-	registration := &host.registration
-	if info := host.agent.GetInfo(); info != host.info {
-		host.info, *registration = info, feed.Registration{Name: info.Name, Roles: info.Roles, IsFirstIncarnation: !info.Reincarnated}
-		for _, address := range info.Addresses {
-			registration.Addresses = append(registration.Addresses, model.HashHostAddress(address))
-		}
-		for _, service := range info.Services {
-			registration.Services = append(registration.Services, manifest.HashService([]byte(service)))
-		}
+// refreshIfDue applies the changes of the registry.
+func (f *fleet) refreshIfDue(now time.Duration) {
+	version := f.hub.GetFleetVersion()
+	if version == f.version || now-f.refreshedAt < fleetRefreshDelayPerHost*time.Duration(len(f.byKey)) {
+		return
 	}
-	leftAt, isExpired := host.agent.GetDeparture()
-	if registration.HasLeft, registration.IsExpired = !leftAt.IsZero(), isExpired; registration.HasLeft {
-		registration.LeftAt = now - time.Since(leftAt)
+	f.version, f.refreshedAt = version, now
+	for _, agent := range f.hub.ListHosts() {
+		f.updateHost(now, agent).version = version
 	}
+	maps.DeleteFunc(f.byKey, func(_ model.HostKey, host *fleetHost) bool {
+		if host.version != version {
+			f.byIndex[host.view.Index] = nil
+			f.tracker.RemoveHost(now, host.view)
+		}
+		return host.version != version
+	})
+}
+
+func readRegistration(now time.Duration, agent *hub.Host) feed.Registration {
+	info := agent.GetInfo()
+	registration := feed.Registration{Name: info.Name, Roles: info.Roles, IsFirstIncarnation: !info.Reincarnated}
+	for _, address := range info.Addresses {
+		registration.Addresses = append(registration.Addresses, model.HashHostAddress(address))
+	}
+	for _, service := range info.Services {
+		registration.Services = append(registration.Services, manifest.HashService([]byte(service)))
+	}
+	if leftAt, isExpired := agent.GetDeparture(); !leftAt.IsZero() {
+		registration.HasLeft, registration.IsExpired = true, isExpired
+		registration.LeftAt, registration.DepartureID = now-time.Since(leftAt), agent.GetDepartureID()
+	}
+	return registration
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/system/pacing"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -16,6 +17,7 @@ type event struct {
 
 // inbox is the ordered queue of the event loop. Producers never block, and the consumer takes all events at once.
 type inbox struct {
+	clock  *pacing.Clock
 	wake   wait.Signal
 	mutex  sync.Mutex
 	events []event
@@ -31,7 +33,7 @@ func (q *inbox) addMessages(messages []hub.Message) (count int) {
 		}
 	}
 	q.mutex.Unlock()
-	if count > 0 {
+	if count > 0 && q.clock.GetTick() == 0 { // A busy loop takes them at its next tick.
 		q.wake.Notify()
 	}
 	return count

@@ -88,17 +88,17 @@ func decodeTriggerRequests(messages []hub.Message, request *model.TriggerRequest
 type triggerBatch struct {
 	submissions []shard.Submission
 	waiters     []waiter
+	fedAt       time.Duration // The shard time of its keys, once the event loop has them.
 }
 
-// intake admits triggers, proposes them in batches and answers them. It does not depend on the traversal goroutine,
-// so a backlog there delays neither acceptance nor refusal.
+// intake admits triggers, proposes them in batches and answers them. A refusal does not wait for the event loop.
 type intake struct {
 	options *Options
 	inbox   *inbox
 
 	admission *admission.Guard // Its mutex also guards the following fields.
 	closed    bool
-	// batches holds the uncommitted batches in order. The first proposedCount of them are proposed.
+	// batches holds the unanswered batches in order. The first proposedCount of them are proposed.
 	batches       []*triggerBatch
 	proposedCount int
 	// submittedCount counts the triggers that were ever added to a batch.
@@ -193,18 +193,23 @@ func (in *intake) queueBatches() {
 	in.admission.Lock()
 	defer in.admission.Unlock()
 	for _, batch := range in.batches[in.proposedCount:] {
-		in.options.proposer.queueCommand(&shard.Command{Submissions: batch.submissions}, func(index uint64) { in.acceptBatch(batch, index) })
+		in.options.proposer.queueCommand(&shard.Command{Submissions: batch.submissions}, func(index uint64) {
+			in.inbox.addAction(func(loop *eventLoop) { loop.startTraversals(index, batch) })
+		})
 	}
 	in.proposedCount = len(in.batches)
 }
 
-// acceptBatch answers a batch that has been applied at index, and starts its traversals.
-func (in *intake) acceptBatch(batch *triggerBatch, index uint64) {
+// acceptBatch answers a batch that is committed and whose keys the gateways have written, unless the term has ended.
+func (in *intake) acceptBatch(batch *triggerBatch) {
 	in.admission.Lock()
+	if in.closed {
+		in.admission.Unlock()
+		return
+	}
 	in.batches = slices.DeleteFunc(in.batches, func(other *triggerBatch) bool { return other == batch })
 	in.proposedCount--
 	in.admission.Unlock()
-	in.inbox.addAction(func(loop *eventLoop) { loop.startTraversals(index, batch.submissions) })
 	batch.sendOutcome(wire.Paced, model.OutcomeAccepted)
 	runLength := 0
 	for i, submission := range batch.submissions {

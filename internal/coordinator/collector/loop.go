@@ -2,7 +2,7 @@ package collector
 
 import (
 	"context"
-	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -12,9 +12,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/settings"
-	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -23,8 +21,6 @@ const (
 	idleTickInterval = 100 * time.Millisecond
 	// A longer step of the clock is a pause of the process.
 	maxClockStep = 250 * time.Millisecond
-	// maxClockError is how far the shard time may be behind a host's lower bound of it.
-	maxClockError = 10 * time.Millisecond
 	// shardTimeInterval bounds the shard time that a restarted replica misses while triggers are pending.
 	shardTimeInterval = time.Second
 	// eventsPerClockRead is the number of events between checks of the clock.
@@ -42,7 +38,7 @@ type eventLoop struct {
 	inbox    *inbox
 	tracker  *feed.Tracker
 	engine   *traversal.Engine
-	fleet    fleet
+	fleet    *fleet
 	outbox   outbox
 	segments *segmentWriter
 	settings *settings.Settings
@@ -62,9 +58,11 @@ type eventLoop struct {
 	hasReportedBacklog bool // Admission counts a backlog, which only a later tick removes.
 	pinRequestCount    int  // Not yet added to the metric.
 
-	message []byte
-	report  model.Report
-	ack     model.FeedAck
+	unaccepted []*triggerBatch // Committed, in order.
+
+	gatewayAck model.GatewayAck
+	report     model.Report
+	ack        model.FeedAck
 }
 
 func newEventLoop(ctx context.Context, options *Options, collector *Collector, goroutines *sync.WaitGroup) *eventLoop {
@@ -75,9 +73,12 @@ func newEventLoop(ctx context.Context, options *Options, collector *Collector, g
 		rechecker: &rechecker{options: options, inbox: collector.inbox, wake: wait.NewSignal()},
 		now:       options.clock.getTime(), timer: time.NewTimer(0),
 	}
-	loop.tracker = feed.NewTracker(uint32(options.Shard), options.Term, options.State.GetFeed(), options.ReplayBytesPerSecond, loop)
+	loop.fleet = newFleet(loop.now, options.Hub, feed.Options{
+		Shard: uint32(options.Shard), Term: options.Term, Log: options.State.GetFeed(), Record: options.State.GetCoverage(),
+		CommittedAt: options.State.GetTime(), ReplayBytesPerSecond: options.ReplayBytesPerSecond,
+	}, loop)
+	loop.tracker = loop.fleet.tracker
 	loop.tracker.Phase = time.Duration(time.Now().UnixNano())%time.Hour - loop.now
-	loop.fleet = fleet{hub: options.Hub, tracker: loop.tracker}
 	loop.engine = traversal.NewEngine(loop.now, traversal.Options{MaxTraceBytes: model.MaxTraceBytes, GetWallTime: time.Now}, loop.tracker, loop)
 	loop.applySettings()
 	return loop
@@ -87,7 +88,6 @@ func (l *eventLoop) run(pending []shard.PendingTrace) {
 	defer l.options.Metrics.removeShard(strconv.Itoa(l.options.Shard))
 	l.options.LeaderCount.Add(1)
 	defer l.options.LeaderCount.Add(-1)
-	l.fleet.copyHosts(l.now)
 	l.handledUntil = l.now
 	for _, trace := range pending {
 		l.engine.ResumeTrace(trace.TraceID, trace.TriggerIndex, trace.Triggers, trace.TriggeredAt)
@@ -117,16 +117,20 @@ func (l *eventLoop) run(pending []shard.PendingTrace) {
 	}
 }
 
-// scheduleWakeup sets the timer to a multiple of its interval, so that all shards share a wake-up. An engine with no
-// trace needs ticks only for the feed. See journal/idle-cost.md.
+// scheduleWakeup sets the timer to the node's next tick, or to a multiple of its interval, so that all shards share a wake-up.
+// An engine with no trace needs ticks only for the feed. See journal/idle-cost.md.
 func (l *eventLoop) scheduleWakeup() {
-	interval := tickInterval
-	if !l.hasTraces() && !l.hasReportedBacklog {
-		interval = idleTickInterval
+	delay := l.options.Clock.GetDelay(time.Now())
+	switch {
+	case delay > 0:
+	case l.hasTraces() || l.hasReportedBacklog:
+		delay = l.getNextMultiple(tickInterval) - l.now
+	default:
+		delay = l.getNextMultiple(idleTickInterval) - l.now
 	}
-	if wakeupAt := l.getNextMultiple(interval); wakeupAt != l.wakeupAt {
-		l.wakeupAt = wakeupAt
-		l.timer.Reset(wakeupAt - l.now)
+	if l.now+delay != l.wakeupAt {
+		l.wakeupAt = l.now + delay
+		l.timer.Reset(delay)
 	}
 }
 
@@ -149,19 +153,23 @@ func (l *eventLoop) advanceClock() {
 
 func (l *eventLoop) runDueTasks() {
 	if l.now >= l.nextTickAt {
-		schedulingDelay := l.now - l.nextTickAt
 		l.nextTickAt = l.getNextMultiple(tickInterval)
+		l.tracker.Tick = l.options.Clock.GetTick()
 		l.fleet.refreshIfDue(l.now)
 		l.applySettings()
 		l.engine.Tick(l.now, l.now-l.handledUntil)
-		l.reportBacklog(schedulingDelay)
-		l.proposeShardTime()
+		l.reportBacklog()
+		l.proposeCoverage()
 		if l.recheckVersion != l.engine.GetRecheckVersion() {
 			l.recheckVersion = l.engine.GetRecheckVersion()
 			l.rechecker.wake.Notify()
 		}
 	}
-	l.tracker.SendDueBatch(l.now, l.hasTraces())
+	l.tracker.SendDueSections(l.now, l.hasTraces())
+	for settledAt := l.tracker.GetSettledTime(); len(l.unaccepted) > 0 && l.unaccepted[0].fedAt <= settledAt; {
+		l.intake.acceptBatch(l.unaccepted[0])
+		l.unaccepted = slices.Delete(l.unaccepted, 0, 1)
+	}
 	l.outbox.sendAll()
 	l.segments.submitIfDue(l.ctx)
 }
@@ -173,77 +181,22 @@ func (l *eventLoop) applySettings() {
 	}
 }
 
-// proposeShardTime proposes an empty command if traces are waiting and the log has no recent one.
-func (l *eventLoop) proposeShardTime() {
-	if l.hasReportedBacklog && l.now-max(l.shardTimeProposedAt, l.options.State.GetTime()) >= shardTimeInterval {
+// proposeCoverage proposes the tracker's record if it is due, and otherwise an empty command if traces are waiting and the
+// log has no recent shard time.
+func (l *eventLoop) proposeCoverage() {
+	record := l.tracker.TakeRecord(l.now)
+	if record != nil || l.hasReportedBacklog && l.now-max(l.shardTimeProposedAt, l.options.State.GetTime()) >= shardTimeInterval {
 		l.shardTimeProposedAt = l.now
-		l.options.proposer.queueCommand(&shard.Command{}, nil)
+		l.options.proposer.queueCommand(&shard.Command{Coverage: record}, nil)
 	}
 }
 
-// prefetchEvents loads the traces of the first batch of events, and the messages of the second.
-func (l *eventLoop) prefetchEvents(events []event) {
-	const batchLength, reportHeaderBytes = traversal.PrefetchBatchLength, 192
-	ids := make([]model.TraceID, 0, batchLength)
-	for i := range min(len(events), 2*batchLength) {
-		switch message := &events[i].message; {
-		case i >= batchLength:
-			prefetch.LoadSlice(message.Body[:min(len(message.Body), reportHeaderBytes)])
-		case message.Type == wire.TypeReport && len(message.Body) >= len(model.TraceID{}):
-			ids = append(ids, model.TraceID(message.Body))
-		}
+func (l *eventLoop) startTraversals(index uint64, batch *triggerBatch) {
+	l.startedCount += len(batch.submissions)
+	for _, submission := range batch.submissions {
+		l.engine.AddTrigger(l.now, submission.TraceID, index, submission.Trigger)
 	}
-	l.engine.PrefetchTraces(ids)
-}
-
-func (l *eventLoop) handleEvent(event *event) {
-	if event.action != nil {
-		event.action(l)
-		return
-	}
-	var err error
-	sender := event.message.Session
-	switch host := l.fleet.findSender(l.now, sender.Host); {
-	case host == nil:
-	case event.message.Type == wire.TypeReport:
-		if err = wire.DecodeReport(event.message.Body, &l.report); err == nil {
-			l.engine.HandleReport(l.now, host.view, sender.Incarnation, &l.report)
-		}
-	default:
-		if err = wire.DecodeFeedAck(event.message.Body, &l.ack); err == nil && l.ack.Term == l.options.Term {
-			l.handleAck(host.view, sender.Incarnation)
-		}
-	}
-	if err != nil {
-		sender.Fail(fmt.Errorf("decode message of type %d: %w", event.message.Type, err))
-	}
-}
-
-func (l *eventLoop) handleAck(host *feed.Host, incarnation uint64) {
-	if l.ack.ShardTime > l.now { // The clock was read before this batch of events.
-		if missed := l.ack.ShardTime - l.options.clock.getTime(); missed > maxClockError {
-			l.options.clock.addTime(missed)
-			l.tracker.Phase -= missed
-			l.advanceClock()
-			l.fleet.version = 0 // The hosts' departure times were converted with the earlier clock.
-			l.fleet.copyHosts(l.now)
-		}
-		l.advanceClock()
-	}
-	for _, refusal := range l.ack.Refusals {
-		l.options.Metrics.countTriggers(refusal.Name, model.OutcomeOverloaded, int(refusal.Count))
-		l.intake.updateAdmission(func(controller *admission.Controller, _ time.Duration) {
-			controller.RecordHostRefusals(refusal.Name, int(refusal.Count))
-		})
-	}
-	l.engine.HandleAck(l.now, host, incarnation, &l.ack)
-}
-
-func (l *eventLoop) startTraversals(index uint64, submissions []shard.Submission) {
-	l.startedCount += len(submissions)
-	for i := range submissions {
-		l.engine.AddTrigger(l.now, submissions[i].TraceID, index, submissions[i].Trigger)
-	}
+	batch.fedAt, l.unaccepted = l.tracker.GetNextSectionTime(l.now), append(l.unaccepted, batch)
 }
 
 func (l *eventLoop) finishSegment(committed *openSegment) {
@@ -256,20 +209,18 @@ func (l *eventLoop) finishSegment(committed *openSegment) {
 	l.engine.HandleCommitted(l.now, committed.traceIDs...)
 }
 
-func (l *eventLoop) reportBacklog(schedulingDelay time.Duration) {
+func (l *eventLoop) reportBacklog() {
 	budget := min(max(nodeDataBudgetBytes/l.options.LeaderCount.Load(), minDataBudgetBytes), traversal.DataBudgetBytes)
 	l.engine.SetDataBudget(max(budget-l.segments.countBytes(), 0))
 	stats := l.engine.GetStats()
-	l.tracker.LeaderCount = int(l.options.LeaderCount.Load())
 	backlog := admission.Backlog{
-		Traces:          stats.AwaitingTraces,
-		Bytes:           stats.UnfetchedBytes + l.segments.countBytes(),
-		ActiveTraces:    stats.ActiveTraces,
-		InboxDelay:      l.now - l.handledUntil,
-		ParkedTraces:    stats.ParkedTraces,
-		MemoryLoad:      l.options.GetMemoryLoad(),
-		SchedulingDelay: schedulingDelay,
-		LeaderCount:     l.tracker.LeaderCount,
+		Traces:       stats.AwaitingTraces,
+		Bytes:        stats.UnfetchedBytes + l.segments.countBytes(),
+		ActiveTraces: stats.ActiveTraces,
+		InboxDelay:   l.now - l.handledUntil,
+		ParkedTraces: stats.ParkedTraces,
+		MemoryLoad:   l.options.GetMemoryLoad(),
+		LeaderCount:  int(l.options.LeaderCount.Load()),
 	}
 	l.hasReportedBacklog = backlog.Traces+backlog.ActiveTraces+backlog.ParkedTraces > 0
 	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {

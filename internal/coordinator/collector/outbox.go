@@ -27,8 +27,8 @@ func (o *outbox) sendAll() {
 
 // sendMessages returns an empty buffer for the next messages.
 func (host *fleetHost) sendMessages(lane wire.Lane, messages []byte) []byte {
-	if len(messages) > 0 {
-		host.agent.Send(lane, messages)
+	if len(messages) > 0 && host.session != nil {
+		host.session.Send(lane, messages)
 	}
 	if cap(messages) > maxRetainedOutboxBytes {
 		return nil

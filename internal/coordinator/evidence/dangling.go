@@ -101,10 +101,9 @@ func (s *gapSearch) findAbsentParents() {
 			if t.addRoot(part, false); link.flags&linkCall == 0 {
 				t.search.addTerm(model.TermRoot, model.ShortenTermValue(slices.Clone(t.Structure.getText(link))))
 			}
-		case link.flags&linkLocalParent != 0 && part.Flags&manifest.HostRunning != 0:
-			s.gaps = append(s.gaps, Gap{Kind: GapVisitEnd, PartIndex: gap.PartIndex, isSpanAbsent: true})
+		case link.flags&linkLocalParent != 0 && part.Flags&manifest.HostRunning != 0: // The open visit is the gap.
 		case part.Flags&unlinkedFlags != 0: // For any other part, a breadcrumb or a count shows the same gap.
-			if gap.isSpanAbsent = link.flags&linkLocalParent != 0; link.flags&linkCall == 0 {
+			if gap.isLocal = link.flags&linkLocalParent != 0; link.flags&linkCall == 0 {
 				gap.text = t.Structure.getText(link)
 			}
 			s.gaps = append(s.gaps, gap)

@@ -144,7 +144,7 @@ func TestGapsOfUncountedSpans(t *testing.T) {
 		"refused last attempt":           {hostSpans{"a": {root, newHTTPCall("ledger", "connect: connection refused")}}, unresolved},
 		"timeout":                        {hostSpans{"a": {root, newHTTPCall("ledger", "deadline exceeded")}}, unresolved},
 		"absent remote parent":           {hostSpans{"a": {newSpan(1, 9, kindServer)}}, "a parent_not_found a span=1"},
-		"absent local parent":            {hostSpans{"a": {root, localChild}}, "a parent_not_found span=3 confirmed"},
+		"absent local parent":            {hostSpans{"a": {root, localChild}}, "a parent_not_found span=3"},
 		"edge service":                   {hostSpans{"edge": {newSpan(1, 9, kindServer)}}, ""},
 		"edge service with a breadcrumb": {hostSpans{"edge": {linkedEntry}}, "edge parent_not_found edge span=1"},
 		"cycle of parents":               {hostSpans{"a": {newSpan(1, 2, kindInternal), newSpan(2, 1, kindInternal), newSpan(3, 1, kindServer)}}, "a parent_not_found"},

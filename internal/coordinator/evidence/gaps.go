@@ -34,10 +34,9 @@ const (
 type Gap struct {
 	Kind      GapKind
 	PartIndex int
-	// isSpanAbsent says that a span of the host of PartIndex is known to be absent.
-	isSpanAbsent bool
-	spanID       uint64
-	text         []byte
+	isLocal   bool // The absent parent is in the same process.
+	spanID    uint64
+	text      []byte
 }
 
 // IsHostKnown reports whether the absent record belongs to the host of PartIndex.
@@ -126,13 +125,13 @@ var gapDescriptions = [...]struct {
 
 func (t *Trace) describeGap(gap Gap, explanation model.Reason) manifest.Missing {
 	part, description := &t.Parts[gap.PartIndex], gapDescriptions[gap.Kind]
-	missing := manifest.Missing{Host: part.Name, Reason: description.reason, Confirmed: gap.isSpanAbsent, Detail: description.detail}
+	missing := manifest.Missing{Host: part.Name, Reason: description.reason, Detail: description.detail}
 	if explanation != "" {
-		// A host with some spans may have lost only a breadcrumb.
-		missing.Reason, missing.Confirmed = explanation, gap.isSpanAbsent || part.SpanCount == 0
+		// A host with some spans may have lost only a breadcrumb, and a visit with no end may still be running.
+		missing.Reason, missing.Confirmed = explanation, gap.Kind != GapVisitEnd && part.SpanCount == 0
 		return missing
 	}
-	if missing.SpanID, missing.Destination = encodeSpanID(gap.spanID), string(gap.text); gap.Kind == GapParent && gap.isSpanAbsent {
+	if missing.SpanID, missing.Destination = encodeSpanID(gap.spanID), string(gap.text); gap.isLocal {
 		missing.Detail = "the span's parent in the same process has not ended, or was not exported"
 	}
 	return missing

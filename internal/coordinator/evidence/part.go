@@ -221,6 +221,7 @@ func (t *Trace) addBreadcrumbs(part *Part, report *model.Report) {
 	areCallsUnlisted := t.flags&manifest.TraceCallsUnlisted != 0
 	for index, visit := range report.Visits {
 		t.hasMessage = t.hasMessage || visit.Flags&model.VisitMessage != 0
+		t.hasUncounted = t.hasUncounted || visit.Flags&model.VisitKeepsBreadcrumb != 0 // Any service may have received its headers.
 		switch {
 		case visit.Flags&model.VisitRoot != 0:
 			t.addRoot(part, true)

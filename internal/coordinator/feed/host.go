@@ -7,112 +7,163 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
+// never precedes every shard time.
+const never = -manifest.MaxTime
+
 // Registration is what the host registry says about a host.
 type Registration struct {
-	Name      string
-	Addresses []model.HostKey
-	Services  []manifest.ServiceKey
-	Roles     model.HostRoles
+	Name      string                `json:"name"`
+	Addresses []model.HostKey       `json:"-"`
+	Services  []manifest.ServiceKey `json:"services,omitempty"`
+	Roles     model.HostRoles       `json:"roles,omitempty"`
 	// IsFirstIncarnation says that the start of the host's buffer lost no earlier one.
-	IsFirstIncarnation bool
+	IsFirstIncarnation bool `json:"first,omitempty"`
 	// HasLeft says that the host belonged to the fleet only until LeftAt. With IsExpired it left by falling silent.
-	HasLeft, IsExpired bool
-	LeftAt             time.Duration
+	HasLeft     bool          `json:"left,omitempty"`
+	IsExpired   bool          `json:"expired,omitempty"`
+	LeftAt      time.Duration `json:"left_at,omitempty"`
+	DepartureID uint64        `json:"departure,omitempty"`
 }
 
 // Host is the leader's view of one host.
 type Host struct {
-	Registration
 	Key model.HostKey
+	// Index is dense and differs among the registered hosts, so that a caller can keep its own state in a slice. It is
+	// zero for a host that is not registered.
+	Index int
 	// SessionCount increases when messages to or from the host may have been lost.
 	SessionCount uint32
 
-	// isInherited says that the host was registered at the election, so stored traces may list it as unreachable.
+	session
+	cursor // Out of date while isFollowing.
+	// isIndividual says that the host is in Tracker.individuals.
+	isIndividual   bool
+	isReplayQueued bool
+	// isInherited says that the host has not answered since the election, so stored traces may list it as unreachable.
 	isInherited bool
-	// dueSince is the time of the oldest batch that the host has not answered, or manifest.MaxTime.
+	laggedAt    time.Duration
+
+	incarnation    uint64 // Of the last session, or zero.
+	isDated        bool
+	minBufferStart time.Duration
+	coverage
+	Registration
+}
+
+// session is the state of the exchange on a host's current session.
+type session struct {
+	gateway *gateway // Nil if the host has no session.
+	// isSynced says that the host has answered a replay, after which the session has brought it every key.
+	isSynced bool
+	// isFollowing says that the gateway's last ack did not list the host, so that the gateway's cursor is its own.
+	isFollowing  bool
+	connectionID uint64
+	listedAt     time.Duration // The time of the last GatewayAck that listed it.
+}
+
+// cursor says how far one host, or all that follow one gateway, have answered the feed.
+type cursor struct {
+	position       uint64        // The leader has the answers for every trigger up to here,
+	acknowledgedAt time.Duration // which are those up to this time,
+	drainedUntil   time.Duration // and every record that had reached an agent by this time.
+	// dueSince is the time of the oldest section that is not answered, or manifest.MaxTime.
 	dueSince time.Duration
+
 	// The state at the tracker's last refresh.
+	lag                     time.Duration
 	isAwaited, isResponsive bool
-	lag, laggedAt           time.Duration
-
-	stream
-	progress
-	watchStart   time.Duration // The host watches the triggers from then on.
-	historyStart time.Duration // The host has a record or a fingerprint of every trace from then on.
-	bufferStart  time.Duration
-	losses       []loss
 }
 
-// stream is the state of the exchange with one incarnation of a host.
-type stream struct {
-	incarnation uint64
-	hasAnswered bool
-	position    uint64 // The leader has received the host's answer for every trigger up to here.
-	ackNumber   uint64
-	updateCount uint32 // Since the last ack.
-	isInSync    bool   // No message from the host has been lost since its last resync.
-	// replayDeadline is the time at which the replay from replayFrom counts as lost.
-	replayDeadline time.Duration
-	replayFrom     uint64
+func newCursor(position uint64, dueSince time.Duration) cursor {
+	return cursor{position: position, acknowledgedAt: never, drainedUntil: never, dueSince: dueSince, isAwaited: true, isResponsive: true}
 }
 
-// progress says how far a host, or the slowest of several, has checked the feed.
-type progress struct {
-	acknowledgedAt time.Duration // For the triggers up to this time,
-	verifiedUntil  time.Duration // it has reported every span that ended up to this time.
-}
-
-func (p *progress) includeHost(other progress) {
-	p.acknowledgedAt, p.verifiedUntil = min(p.acknowledgedAt, other.acknowledgedAt), min(p.verifiedUntil, other.verifiedUntil)
-}
-
-type loss struct {
-	from, to time.Duration
-	reason   model.Reason
-	isStart  bool // The interval precedes the host's buffer.
-}
-
-func newHost(name string, now time.Duration) *Host {
-	const never = -manifest.MaxTime
-	return &Host{
-		Registration: Registration{Name: name}, Key: model.HashHostName(name),
-		dueSince: now, isAwaited: true, isResponsive: true, laggedAt: never,
-		progress: progress{never, never}, watchStart: never, historyStart: never,
+// advance records the answer to the section with this time and end position. sentAt is the time of the latest section.
+func (c *cursor) advance(at time.Duration, position uint64, backlog, sentAt time.Duration) {
+	c.position, c.acknowledgedAt, c.drainedUntil = max(c.position, position), max(c.acknowledgedAt, at), max(c.drainedUntil, at-backlog)
+	if c.dueSince = max(c.dueSince, at); at >= sentAt {
+		c.dueSince = manifest.MaxTime
 	}
 }
 
-// IsAwaited reports whether traces wait for the host: it has answered the feed within MaxLag.
+// progress says how far a host, or the slowest of several, has verified the feed.
+type progress struct {
+	AcknowledgedAt time.Duration `json:"acknowledged_at"` // For the triggers up to this time,
+	VerifiedUntil  time.Duration `json:"verified_until"`  // it has reported every span that ended up to this time.
+}
+
+var unlimitedProgress = progress{manifest.MaxTime, manifest.MaxTime}
+
+func (p *progress) include(other progress) {
+	p.AcknowledgedAt, p.VerifiedUntil = min(p.AcknowledgedAt, other.AcknowledgedAt), min(p.VerifiedUntil, other.VerifiedUntil)
+}
+
+// coverage is a host's last model.Coverage in shard time.
+type coverage struct {
+	ExportWait   time.Duration `json:"export_wait,omitempty"`
+	HistoryStart time.Duration `json:"history_start"` // The host has a record or a fingerprint of every trace from then on.
+	Losses       []loss        `json:"losses,omitempty"`
+}
+
+type loss struct {
+	From      time.Duration `json:"from"`
+	To        time.Duration `json:"to"`
+	Reason    model.Reason  `json:"reason"`
+	IsStart   bool          `json:"start,omitempty"` // The interval precedes the host's buffer.
+	IsGapOnly bool          `json:"gap_only,omitempty"`
+}
+
+func newHost(name string) *Host {
+	host := &Host{Key: model.HashHostName(name), cursor: newCursor(0, 0), laggedAt: never, minBufferStart: never}
+	host.Name, host.HistoryStart, host.isAwaited, host.isResponsive = name, never, false, false
+	return host
+}
+
+func (h *Host) getCursor() *cursor {
+	if h.isFollowing {
+		return &h.gateway.cursor
+	}
+	return &h.cursor
+}
+
+func (h *Host) getProgress() progress {
+	c := h.getCursor()
+	return progress{c.acknowledgedAt, max(c.drainedUntil-h.ExportWait, never)}
+}
+
+// IsAwaited reports whether traces wait for the host: it belongs to the fleet and has answered the feed within MaxLag.
 func (h *Host) IsAwaited() bool { return h.isAwaited }
 
 // IsAnswering is IsAwaited, but false until the host's first ack in this term.
-func (h *Host) IsAnswering() bool { return h.isAwaited && h.hasAnswered }
+func (h *Host) IsAnswering() bool { return h.isAwaited && !h.isInherited }
 
 // IsResponsive reports whether the host answers about as fast as the rest of the fleet.
 func (h *Host) IsResponsive() bool { return h.isResponsive }
 
-// GetLag returns the age of the oldest batch that the host has not answered.
-func (h *Host) GetLag() time.Duration { return h.lag }
+// GetLag returns the age of the oldest section that the host has not answered.
+func (h *Host) GetLag() time.Duration { return h.getCursor().lag }
 
-// GetAcknowledgedTime returns the time of the latest batch for which the host's answer is whole.
-func (h *Host) GetAcknowledgedTime() time.Duration { return h.acknowledgedAt }
-
-// GetBufferStart returns the time at which the host created its buffer, or zero if that is unknown.
-func (h *Host) GetBufferStart() time.Duration { return h.bufferStart }
+// GetAcknowledgedTime returns the time of the latest section for which the host's answer is whole.
+func (h *Host) GetAcknowledgedTime() time.Duration { return h.getCursor().acknowledgedAt }
 
 // GetLagTime returns the last time at which the host was not responsive.
 func (h *Host) GetLagTime() time.Duration { return h.laggedAt }
 
-// recordCoverage converts the ages of an ack, which the host read between ack.Time and now, to the widest intervals.
-// The host's buffer counts as started no earlier than minBufferStart.
-func (h *Host) recordCoverage(now, minBufferStart time.Duration, ack *model.FeedAck) {
-	h.watchStart, h.historyStart, h.losses = now-ack.WatchAge, now-ack.Coverage.HistoryAge, h.losses[:0]
+// recordCoverage converts the ages of an ack, which the host read between ack.Time and now, to the widest intervals. It
+// returns the latest time that one of its exceptions includes.
+func (h *Host) recordCoverage(now time.Duration, ack *model.FeedAck) (until time.Duration) {
+	h.coverage = coverage{ack.ExportWait, now - ack.Coverage.HistoryAge, h.Losses[:0]}
+	until = h.HistoryStart
 	for _, interval := range ack.Coverage.Losses {
-		added := loss{from: ack.Time - interval.StartAge, to: now - interval.EndAge, reason: interval.Reason}
-		if added.isStart = interval.Reason == model.ReasonBufferLost && interval.StartAge >= model.UnlimitedAge; added.isStart {
-			h.bufferStart, added.to = added.to, max(added.to, minBufferStart)
+		added := loss{From: ack.Time - interval.StartAge, To: now - interval.EndAge, Reason: interval.Reason, IsGapOnly: interval.IsGapOnly}
+		if added.IsStart = interval.Reason == model.ReasonBufferLost && interval.StartAge >= model.UnlimitedAge; added.IsStart {
+			added.To = max(added.To, h.minBufferStart)
 		}
-		h.losses = append(h.losses, added)
+		if h.Losses = append(h.Losses, added); !added.IsStart || !h.IsFirstIncarnation {
+			until = max(until, added.To)
+		}
 	}
+	return until
 }
 
 func (h *Host) getRoles() model.HostRoles {
@@ -123,34 +174,42 @@ func (h *Host) getRoles() model.HostRoles {
 }
 
 // appendExceptions appends the host's exceptions that last until since or later. The time that an awaited host has not
-// verified yet is one only if includeAwaited is set.
+// verified yet is one only if includeAwaited is set. A host that was down may have had a service that it never announced,
+// so it is a candidate of every trace with a gap.
 func (h *Host) appendExceptions(dst []manifest.Exception, since time.Duration, includeAwaited bool) []manifest.Exception {
-	add := func(reason model.Reason, from, to, acknowledgedAt time.Duration) {
-		if to >= since {
-			dst = append(dst, manifest.Exception{
-				Host: h.Name, Reason: reason, Roles: h.getRoles(), Services: h.Services, From: from, To: to, AcknowledgedAt: acknowledgedAt,
-			})
+	verified := h.getProgress()
+	add := func(isGapOnly bool, reason model.Reason, from, to time.Duration) {
+		if to < since {
+			return
 		}
+		exception := manifest.Exception{Host: h.Name, Reason: reason, From: from, To: to, AcknowledgedAt: manifest.MaxTime}
+		if !isGapOnly {
+			exception.Roles, exception.Services = h.getRoles(), h.Services
+		}
+		if reason != model.ReasonHistoryExpired {
+			exception.Roles |= model.RoleWasDown
+		}
+		if reason == model.ReasonUnreachable {
+			exception.AcknowledgedAt = verified.AcknowledgedAt
+		}
+		dst = append(dst, exception)
 	}
 	switch {
-	case h.HasLeft && h.verifiedUntil >= h.LeftAt:
-		add(model.ReasonUnreachable, manifest.MaxTime, h.LeftAt, h.acknowledgedAt)
+	case h.HasLeft && verified.VerifiedUntil >= h.LeftAt:
+		add(false, model.ReasonUnreachable, manifest.MaxTime, h.LeftAt)
 	case h.HasLeft:
-		add(model.ReasonUnreachable, h.verifiedUntil, h.LeftAt, h.acknowledgedAt)
+		add(false, model.ReasonUnreachable, verified.VerifiedUntil, h.LeftAt)
 	case !h.isAwaited || includeAwaited:
-		add(model.ReasonUnreachable, h.verifiedUntil, manifest.MaxTime, h.acknowledgedAt)
+		add(false, model.ReasonUnreachable, verified.VerifiedUntil, manifest.MaxTime)
 	}
-	if h.IsExpired && len(h.Services) > 0 {
-		add(model.ReasonUnreachable, h.verifiedUntil, manifest.MaxTime, h.acknowledgedAt)
-		dst[len(dst)-1].Roles, dst[len(dst)-1].Services = model.RoleFormerService, nil
+	if h.IsExpired {
+		add(true, model.ReasonUnreachable, verified.VerifiedUntil, h.LeftAt+model.LateWindow)
 	}
-	for _, loss := range h.losses {
-		if !loss.isStart || !h.IsFirstIncarnation {
-			if add(loss.reason, loss.from, loss.to, manifest.MaxTime); loss.isStart && loss.to >= since {
-				dst[len(dst)-1].Roles |= model.RoleFormerService // The lost buffer may have had a service that was not yet registered.
-			}
+	for _, loss := range h.Losses {
+		if !loss.IsStart || !h.IsFirstIncarnation {
+			add(loss.IsGapOnly, loss.Reason, loss.From, loss.To)
 		}
 	}
-	add(model.ReasonHistoryExpired, -manifest.MaxTime, h.historyStart, manifest.MaxTime)
+	add(false, model.ReasonHistoryExpired, never, h.HistoryStart)
 	return dst
 }

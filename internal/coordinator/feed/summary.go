@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/manifest"
@@ -16,105 +18,134 @@ const (
 	maxOverloadLag   = 4 * time.Second
 	// firstReplyWait is how long a trace waits for responsive hosts that are not candidates. Their reply would show a host's
 	// very first unlinked visit.
-	firstReplyWait = 250 * time.Millisecond
+	firstReplyWait = ackTimeout
 
 	refreshDelayPerHost = 10 * time.Microsecond
-	maxRefreshInterval  = 100 * time.Millisecond
-
-	// Traces whose periods start within one exceptionStep share a list of exceptions.
-	exceptionStep = 30 * time.Second
 )
 
 // summary is the state of all hosts at one moment, so that a trace's status costs no time per host.
 type summary struct {
-	refreshedAt time.Duration
-	isStale     bool
+	refreshedAt, inputDelay time.Duration
+	isStale, areWaitsStale  bool
 
-	// The progress of the slowest awaited host.
-	overall    progress
-	byRole     [manifest.RoleCount]progress
-	byService  map[manifest.ServiceKey]progress
-	responsive progress
-
-	watchStart time.Duration
-	exceptions map[exceptionsKey]*manifest.Exceptions
-	latest     *manifest.Exceptions // The element of exceptions for latestKey.
-	latestKey  exceptionsKey
+	// followers is the progress of the slowest gateway, without the export wait of its hosts.
+	followers progress
+	// waits holds the longest export wait.
+	waits maximums
+	// These hold how far the slowest awaited individual is behind manifest.MaxTime.
+	unacknowledged, unverified maximums
+	// firstRepliesAt is the time up to which all responsive hosts have acknowledged the feed.
+	firstRepliesAt time.Duration
 }
 
-type exceptionsKey struct {
-	duration       time.Duration
-	includeAwaited bool
+// maximums holds the highest value among all hosts, and among those of each role and service. Without a host it is zero.
+type maximums struct {
+	overall   time.Duration
+	byRole    [manifest.RoleCount]time.Duration
+	byService map[manifest.ServiceKey]time.Duration
+}
+
+func (m *maximums) reset() {
+	clear(m.byService)
+	*m = maximums{byService: m.byService}
+}
+
+func (m *maximums) include(host *Host, value time.Duration) {
+	if m.overall = max(m.overall, value); m.byService == nil {
+		m.byService = map[manifest.ServiceKey]time.Duration{}
+	}
+	for bit, roles := 0, host.getRoles(); bit < manifest.RoleCount; bit++ {
+		if roles&(1<<bit) != 0 {
+			m.byRole[bit] = max(m.byRole[bit], value)
+		}
+	}
+	for _, service := range host.Services {
+		m.byService[service] = max(m.byService[service], value)
+	}
+}
+
+// getForCandidates returns the highest value among the candidates of a trace.
+func (m *maximums) getForCandidates(facts *manifest.Facts) (value time.Duration) {
+	for bit, roles := 0, facts.GetCandidateRoles(); bit < manifest.RoleCount; bit++ {
+		if roles&(1<<bit) != 0 {
+			value = max(value, m.byRole[bit])
+		}
+	}
+	for index := 0; index < len(facts.CalleeServices) && value < m.overall; index++ {
+		value = max(value, m.byService[facts.CalleeServices[index]])
+	}
+	return value
 }
 
 // Refresh updates the state from which waits and exceptions are computed, if that is due. inputDelay is the time for
 // which acks may have waited at the leader, which is not the hosts' lag.
 func (t *Tracker) Refresh(now, inputDelay time.Duration) {
-	t.inputDelay = inputDelay
 	age := now - t.summary.refreshedAt
-	if age >= maxRefreshInterval || t.summary.isStale && age >= refreshDelayPerHost*time.Duration(len(t.hosts)) {
-		t.refreshSummary(now)
+	if age >= waitingInterval || t.summary.isStale && age >= refreshDelayPerHost*time.Duration(len(t.individuals)) {
+		t.refreshSummary(now, inputDelay)
 		t.overwritten.discardExpired(now)
 	}
 }
 
-func (t *Tracker) refreshSummary(now time.Duration) {
-	s, unlimited := &t.summary, progress{manifest.MaxTime, manifest.MaxTime}
-	if s.byService == nil {
-		s.byService, s.exceptions = map[manifest.ServiceKey]progress{}, map[exceptionsKey]*manifest.Exceptions{}
-	}
-	clear(s.byService)
-	clear(s.exceptions)
-	*s = summary{refreshedAt: now, overall: unlimited, responsive: unlimited, watchStart: now - model.LateWindow, byService: s.byService, exceptions: s.exceptions}
-	for bit := range s.byRole {
-		s.byRole[bit] = unlimited
-	}
-	t.classifyHosts(now)
-	for _, host := range t.hosts {
-		if !host.isAwaited {
-			continue
+func (t *Tracker) refreshSummary(now, inputDelay time.Duration) {
+	s := &t.summary
+	s.refreshedAt, s.inputDelay, s.isStale, s.followers = now, inputDelay, false, unlimitedProgress
+	t.exceptions.discardUntil(math.MinInt64) // Those that include awaited hosts.
+	responsiveLag := maxResponsiveLag + t.GetInterval()
+	for _, g := range t.gateways {
+		if g.lag = max(now-inputDelay-g.dueSince, 0); g.followerCount > 0 && g.lag > responsiveLag {
+			t.stopAllFollowing(g)
+		} else if g.followerCount > 0 {
+			s.followers.include(progress{g.acknowledgedAt, g.drainedUntil})
 		}
-		s.overall.includeHost(host.progress)
-		s.watchStart = max(s.watchStart, host.watchStart)
-		if host.isResponsive {
-			s.responsive.includeHost(host.progress)
-		}
-		for bit, roles := 0, host.getRoles(); bit < manifest.RoleCount; bit++ {
-			if roles&(1<<bit) != 0 {
-				s.byRole[bit].includeHost(host.progress)
+	}
+	t.individuals = slices.DeleteFunc(t.individuals, func(host *Host) bool {
+		host.isIndividual = !host.isFollowing && !host.HasLeft
+		return !host.isIndividual
+	})
+	t.classifyIndividuals(now, responsiveLag)
+	if s.areWaitsStale {
+		s.waits.reset()
+		for _, host := range t.hosts {
+			if s.areWaitsStale = false; host != nil && !host.HasLeft {
+				s.waits.include(host, host.ExportWait)
 			}
 		}
-		for _, service := range host.Services {
-			slowest := host.progress
-			if other, exists := s.byService[service]; exists {
-				slowest.includeHost(other)
-			}
-			s.byService[service] = slowest
-		}
 	}
-	if t.timedOutAt != 0 && s.overall.verifiedUntil >= t.timedOutAt {
+	if t.timedOutAt != 0 && min(s.followers.VerifiedUntil-s.waits.overall, manifest.MaxTime-s.unverified.overall) >= t.timedOutAt {
 		t.timedOutAt = 0
 		t.ReturnCount++
 	}
 }
 
-func (t *Tracker) classifyHosts(now time.Duration) {
-	responsiveLag, laggingCount := maxResponsiveLag+t.getInterval(), 0
-	for _, host := range t.hosts {
-		if host.lag = max(now-t.inputDelay-host.dueSince, 0); host.lag > responsiveLag && host.lag < maxOverloadLag && !host.HasLeft {
+func (t *Tracker) classifyIndividuals(now, responsiveLag time.Duration) {
+	s, laggingCount := &t.summary, 0
+	for _, host := range t.individuals {
+		if host.lag = max(now-s.inputDelay-host.dueSince, 0); host.lag > responsiveLag && host.lag < maxOverloadLag {
 			laggingCount++
 		}
 	}
-	if laggingCount > max(len(t.hosts)/4, 1) {
+	if laggingCount > max(len(t.byKey)/4, 1) {
 		responsiveLag = maxOverloadLag
 	}
-	for _, host := range t.hosts {
-		wasAwaited := host.isAwaited
-		if host.isAwaited = host.lag < MaxLag && !host.HasLeft; host.isAwaited && !wasAwaited {
-			t.ReturnCount++
+	s.unacknowledged.reset()
+	s.unverified.reset()
+	s.firstRepliesAt = s.followers.AcknowledgedAt
+	for _, host := range t.individuals {
+		if isAwaited := host.lag < MaxLag; isAwaited != host.isAwaited {
+			if host.isAwaited = isAwaited; isAwaited {
+				t.ReturnCount++
+			}
+			t.discardExceptions()
 		}
-		if host.isResponsive = host.isAwaited && host.lag <= responsiveLag; !host.isResponsive {
+		if host.isResponsive = host.lag <= responsiveLag; host.isResponsive {
+			s.firstRepliesAt = min(s.firstRepliesAt, host.acknowledgedAt)
+		} else {
 			host.laggedAt = now
+		}
+		if verified := host.getProgress(); host.isAwaited {
+			s.unacknowledged.include(host, manifest.MaxTime-verified.AcknowledgedAt)
+			s.unverified.include(host, manifest.MaxTime-verified.VerifiedUntil)
 		}
 	}
 }
@@ -122,76 +153,24 @@ func (t *Tracker) classifyHosts(now time.Duration) {
 // EstimateWait returns zero if every awaited candidate of a trace has verified its period and has acknowledged the
 // trigger at fedAt. Otherwise it returns the time after which to ask again.
 func (t *Tracker) EstimateWait(now time.Duration, facts *manifest.Facts, fedAt time.Duration) time.Duration {
-	s, slowest := &t.summary, progress{manifest.MaxTime, manifest.MaxTime}
-	isSufficient := func(p progress) bool { return p.acknowledgedAt >= fedAt && p.verifiedUntil >= facts.End }
-	if isSufficient(s.overall) {
+	s, exportWait := &t.summary, t.summary.waits.getForCandidates(facts)
+	slowest := progress{s.followers.AcknowledgedAt, s.followers.VerifiedUntil - exportWait}
+	slowest.include(progress{manifest.MaxTime - s.unacknowledged.getForCandidates(facts), manifest.MaxTime - s.unverified.getForCandidates(facts)})
+	if slowest.AcknowledgedAt >= fedAt && slowest.VerifiedUntil >= facts.End && (s.firstRepliesAt >= fedAt || now >= fedAt+firstReplyWait) {
 		return 0
 	}
-	for bit, roles := 0, facts.GetCandidateRoles(); bit < manifest.RoleCount; bit++ {
-		if roles&(1<<bit) != 0 {
-			slowest.includeHost(s.byRole[bit])
-		}
+	dueAt := max(fedAt, facts.End+exportWait)
+	if dueAt > now {
+		return dueAt - now + 3*t.Tick
 	}
-	for _, service := range facts.CalleeServices {
-		if other, exists := s.byService[service]; exists {
-			slowest.includeHost(other)
-		}
-	}
-	if isSufficient(slowest) && (s.responsive.acknowledgedAt >= fedAt || now >= fedAt+firstReplyWait) {
-		return 0
-	}
-	if exportsEndAt := facts.End + slowest.acknowledgedAt - slowest.verifiedUntil; exportsEndAt > now {
-		return exportsEndAt - now + t.getInterval()
-	}
-	return max((now-max(fedAt, min(slowest.acknowledgedAt, s.responsive.acknowledgedAt)))/2, 1) // The wait grows with the lag.
+	t.isSectionDue = t.isSectionDue || t.sentAt < dueAt
+	return max((now-dueAt)/2, t.Tick, 1) // The wait grows with the lag.
 }
 
-// GetExceptions returns the exceptions that can apply to a period from start on. They include the awaited hosts only
-// if includeAwaited is set, so a caller that does not set it has had zero from EstimateWait.
-func (t *Tracker) GetExceptions(start time.Duration, includeAwaited bool) *manifest.Exceptions {
-	s := &t.summary
-	key := exceptionsKey{max(s.refreshedAt-start, 0).Truncate(exceptionStep) + exceptionStep, includeAwaited}
-	if includeAwaited {
-		t.timedOutAt = s.refreshedAt
-	}
-	if key == s.latestKey {
-		return s.latest
-	}
-	exceptions, exists := s.exceptions[key]
-	if !exists {
-		var list []manifest.Exception
-		for _, host := range t.hosts {
-			list = host.appendExceptions(list, s.refreshedAt-key.duration, includeAwaited)
-		}
-		exceptions = manifest.NewExceptions(list)
-		s.exceptions[key] = exceptions
-	}
-	s.latest, s.latestKey = exceptions, key
-	return exceptions
+// GetWatchStart returns the time from which every host still watches the triggers.
+func (t *Tracker) GetWatchStart() time.Duration {
+	return max(t.watchStart, t.summary.refreshedAt-model.LateWindow)
 }
 
-// ExplainAbsence returns why the host with this name may lack a record of a trace, or the empty reason.
-func (t *Tracker) ExplainAbsence(name string, facts *manifest.Facts) model.Reason {
-	var buffer [4]manifest.Exception
-	exceptions := t.GetHost(name).appendExceptions(buffer[:0], facts.Start, false)
-	for index := range exceptions {
-		if facts.IsAffectedBy(&exceptions[index]) {
-			return exceptions[index].Reason
-		}
-	}
-	return ""
-}
-
-// GetServices returns the services of the host with this name key.
-func (t *Tracker) GetServices(key model.HostKey) []manifest.ServiceKey {
-	if host := t.byKey[key]; host != nil {
-		return host.Services
-	}
-	return nil
-}
-
-// GetWatchStart returns the time from which every awaited host still watches the triggers.
-func (t *Tracker) GetWatchStart() time.Duration { return t.summary.watchStart }
-
-// GetLateWindow returns the time for which all awaited hosts currently watch a trigger.
-func (t *Tracker) GetLateWindow() time.Duration { return t.summary.refreshedAt - t.summary.watchStart }
+// GetLateWindow returns the time for which all hosts currently watch a trigger.
+func (t *Tracker) GetLateWindow() time.Duration { return t.summary.refreshedAt - t.GetWatchStart() }

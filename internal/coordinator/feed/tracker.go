@@ -1,13 +1,17 @@
 // Package feed sends a shard's triggers to every host, and derives from the hosts' answers which of them are verified.
-// It is deterministic, performs no I/O and, apart from Log, is not thread-safe. All times are shard times.
+// It is deterministic, performs no I/O and, apart from Log, is not thread-safe. A Tracker's times are shard times.
 //
-// Invariant: a host's progress advances only on an ack that follows, with no message lost, its answers for all earlier
-// triggers and the updates of all its pins.
+// A leader sends each section once to each gateway. A gateway's Merger turns its agents' acks into one position and a list
+// of laggards. The leader's Tracker therefore keeps one cursor for each gateway, and one for each host that lags, is
+// silent or has a new session. Its recurring work grows with those, not with the fleet.
+//
+// Invariant: a host's cursor advances only while it is synced: on its current session it has answered a replay up to the
+// then latest position, and a session loses no message until it ends.
 package feed
 
 import (
-	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/manifest"
@@ -15,244 +19,253 @@ import (
 )
 
 const (
-	// A shard with traces sends a batch every baseInterval for each hostsPerInterval hosts. Up to burstBatchCount batches
-	// of a quiet shard go out at once.
-	baseInterval     = 50 * time.Millisecond
-	hostsPerInterval = 1024
-	burstBatchCount  = 4
-	idleInterval     = time.Second
+	// Without keys, a shard sends a section in each waitingInterval if it has traces, and otherwise in each idleInterval.
+	waitingInterval = 100 * time.Millisecond
+	idleInterval    = time.Second
 
 	maxReplayKeys = 1 << 15
 	replayBurst   = 100 * time.Millisecond
-	replayTimeout = 2 * time.Second
 )
 
-// Sender delivers batches, or loses them. Its arguments are valid only during the call.
+// Sender delivers sections, or ends the sessions that lose them. Its arguments are valid only during the call.
 type Sender interface {
-	SendFeed(batch *model.Feed)
-	SendReplay(host model.HostKey, batch *model.Feed)
+	SendFeed(section *model.Feed)
+	SendReplay(host *Host, section *model.Feed)
+}
+
+// Options configures a Tracker.
+type Options struct {
+	Shard uint32
+	Term  uint64
+	Log   *Log
+	// Record is the last committed result of TakeRecord, or nil. CommittedAt is the time of the last committed command.
+	Record               []byte
+	CommittedAt          time.Duration
+	ReplayBytesPerSecond int64
 }
 
 // Tracker is the leader's side of the feed for one term.
 type Tracker struct {
-	log    *Log
-	filter keyFilter
-	sender Sender
-	batch  model.Feed
-
-	replayBytesPerSecond int64
-	replaysSentAt        time.Duration // When the replays so far would have been sent at that rate.
-
-	hosts []*Host
-	// byKey has name keys and address keys. An address that several hosts announce maps to nil.
-	byKey map[model.HostKey]*Host
+	options Options
+	filter  keyFilter
+	sender  Sender
+	section model.Feed
 
 	firstPosition, sentPosition, position uint64
-	sentAt                                time.Duration // Of the last batch to all hosts.
-	lastBatchTime                         time.Duration // Including replays.
-	burstEndsAt                           time.Duration // When the allowance for immediate batches is whole again.
-	// Periodic batches go out when the shard time plus Phase is a multiple of the interval, so that those of all shards
-	// share frames.
+	sentAt, keysSentAt                    time.Duration // Of the last section for all hosts, and the last with keys.
+	lastSectionTime                       time.Duration // Including replays.
+	isSectionDue                          bool          // A trace waits for a later section than the last.
+	// Periodic sections go out when the shard time plus Phase is a multiple of the interval, so that those of all shards
+	// share a batch.
 	Phase time.Duration
-	// LeaderCount is the number of shards that the node leads. They share the allowance for immediate batches.
-	LeaderCount int
-	isImmediate bool
+	// Tick is the time between the node's batches.
+	Tick time.Duration
 
-	// isClockVerified says that a host has kept its buffer, and so has measured the time, since an earlier term. Otherwise the
-	// shard time may lack an outage of any length, and no age proves that a buffer is older than this term.
-	isClockVerified bool
-	firstBatchTime  time.Duration
+	replayQueue   []*Host
+	replaysSentAt time.Duration // When the replays so far would have been sent at ReplayBytesPerSecond.
+
+	hostTable
+	gateways []*gateway
+	// individuals includes each host of the fleet that follows no gateway.
+	individuals []*Host
 
 	summary     summary
-	inputDelay  time.Duration
+	exceptions  exceptionCache
+	history     history
 	overwritten overwrittenSet
+	watchStart  time.Duration // Every host watches the triggers from then on.
 	timedOutAt  time.Duration // When a trace last finished without an awaited host that has not caught up since, or zero.
 	// ReturnCount increases when a host that some trace had stopped waiting for answers again.
 	ReturnCount int
 }
 
-// NewTracker returns a tracker with no host.
-func NewTracker(shard uint32, term uint64, log *Log, replayBytesPerSecond int64, sender Sender) *Tracker {
-	position := log.GetPosition()
-	return &Tracker{
-		log: log, filter: log.buildFilter(position), sender: sender, replayBytesPerSecond: replayBytesPerSecond,
-		batch: model.Feed{Shard: shard, Term: term}, byKey: map[model.HostKey]*Host{},
-		firstPosition: position, sentPosition: position, position: position, sentAt: -manifest.MaxTime, isClockVerified: position == 0,
+// NewTracker returns a tracker of the registered hosts, none of which has a session.
+func NewTracker(now time.Duration, options Options, registrations []Registration, sender Sender) *Tracker {
+	position := options.Log.GetPosition()
+	t := &Tracker{
+		options: options, filter: options.Log.buildFilter(position), sender: sender,
+		section:       model.Feed{FeedHeader: model.FeedHeader{Shard: options.Shard, Term: options.Term}},
+		firstPosition: position, sentPosition: position, position: position, sentAt: never, keysSentAt: never, watchStart: never,
+		hostTable: hostTable{hosts: make([]*Host, 1), byKey: map[model.HostKey]*Host{}, byAddress: map[model.HostKey][]*Host{}},
 	}
-}
-
-// SetHosts replaces the registered hosts.
-func (t *Tracker) SetHosts(now time.Duration, registrations []Registration) {
-	previous, previousHosts := t.byKey, t.hosts
-	t.hosts, t.byKey = make([]*Host, 0, len(registrations)), make(map[model.HostKey]*Host, len(previous))
 	for _, registration := range registrations {
-		host := previous[model.HashHostName(registration.Name)]
-		if host == nil {
-			host = newHost(registration.Name, now)
-			host.isInherited = len(previousHosts) == 0
-		}
-		host.Registration = registration
-		t.hosts, t.byKey[host.Key] = append(t.hosts, host), host
-		for _, key := range registration.Addresses {
-			if owner, isTaken := t.byKey[key]; isTaken && owner != host && !host.HasLeft {
-				t.byKey[key] = nil
-			} else if !host.HasLeft {
-				t.byKey[key] = host
-			}
-		}
+		t.SetHost(now, registration).isInherited = true
 	}
-	for _, host := range previousHosts {
-		if t.byKey[host.Key] == nil {
-			host.isAwaited, host.isResponsive = false, false
-		}
-	}
-	t.refreshSummary(now)
-}
-
-// Resolve returns the host with this name key or address key, or nil.
-func (t *Tracker) Resolve(key model.HostKey) *Host { return t.byKey[key] }
-
-// GetHost returns the host with this name. No trace waits for one that is not registered.
-func (t *Tracker) GetHost(name string) *Host {
-	host := t.byKey[model.HashHostName(name)]
-	if host == nil {
-		host = newHost(name, 0)
-		host.isAwaited, host.isResponsive = false, false
-	}
-	return host
+	t.restoreRecord(now)
+	t.refreshSummary(now, 0)
+	return t
 }
 
 // IsTriggered reports whether the trace may have had a trigger in the late window.
 func (t *Tracker) IsTriggered(id model.TraceID) bool {
-	return t.filter.mayContain(id.FeedKey()) && t.log.Contains(id.FeedKey())
+	return t.filter.mayContain(id.FeedKey()) && t.options.Log.Contains(id.FeedKey())
 }
 
-// AddTrigger makes the triggers up to position due. It returns a time that only the batches with them reach, and whether
+// AddTrigger makes the triggers up to position due. It returns a time that only the sections with them reach, and whether
 // the trace may have had an earlier trigger in the late window.
 func (t *Tracker) AddTrigger(now time.Duration, id model.TraceID, position uint64) (fedAt time.Duration, mayRepeat bool) {
 	if position > t.position && t.filter.isFull() {
-		t.filter = t.log.buildFilter(t.position)
+		t.filter = t.options.Log.buildFilter(t.position)
 	}
 	t.position, mayRepeat = max(t.position, position), t.filter.mayContain(id.FeedKey())
 	t.filter.addKey(id.FeedKey())
-	return t.GetNextBatchTime(now), mayRepeat
+	return t.GetNextSectionTime(now), mayRepeat
 }
 
-// GetNextBatchTime returns the earliest time of the batches that have not been sent yet.
-func (t *Tracker) GetNextBatchTime(now time.Duration) time.Duration {
-	return max(now, t.lastBatchTime+1)
+// GetPosition returns the position of the latest trigger.
+func (t *Tracker) GetPosition() uint64 { return t.position }
+
+// GetNextSectionTime returns the earliest time of the sections that have not been sent yet.
+func (t *Tracker) GetNextSectionTime(now time.Duration) time.Duration {
+	return max(now, t.lastSectionTime+1)
 }
 
-// SetGrants sets model.Feed.Grants of the following batches.
-func (t *Tracker) SetGrants(grants []model.Grant) { t.batch.Grants = grants }
+// SetGrants sets model.Feed.Grants of the following sections.
+func (t *Tracker) SetGrants(grants []model.Grant) { t.section.Grants = grants }
 
-func (t *Tracker) getInterval() time.Duration {
-	return baseInterval * time.Duration(1+len(t.hosts)/hostsPerInterval)
+// SetCredit sets model.Feed.Credit of the following sections.
+func (t *Tracker) SetCredit(credit uint32) { t.section.Credit = credit }
+
+// GetInterval returns the time between the batches that bring keys to a host.
+func (t *Tracker) GetInterval() time.Duration {
+	return max(GetBatchInterval(len(t.byKey)/max(len(t.gateways), 1)), t.Tick)
 }
 
-// SendDueBatch sends a batch to all hosts if one is due. hasTraces says that some trace may wait for the answers.
-func (t *Tracker) SendDueBatch(now time.Duration, hasTraces bool) {
-	interval, hasKeys := t.getInterval(), t.position > t.sentPosition
-	period := idleInterval
-	if hasTraces || hasKeys {
-		period = interval
+// SendDueSections sends the replays and the section that are due. hasTraces says that some trace may wait for the answers.
+func (t *Tracker) SendDueSections(now time.Duration, hasTraces bool) {
+	t.sendReplays(now)
+	interval, period := t.GetInterval(), idleInterval
+	if hasTraces {
+		period = waitingInterval
 	}
-	isPeriodic := (now + t.Phase).Truncate(period) > t.sentAt+t.Phase
-	burstInterval := interval * time.Duration(max(t.LeaderCount/2, 1))
-	if !isPeriodic && (!hasKeys || t.burstEndsAt > now+(burstBatchCount-1)*burstInterval) {
+	switch {
+	case t.position > t.sentPosition && now >= t.keysSentAt+interval-t.Tick:
+		t.keysSentAt = now
+	case t.isSectionDue && now >= t.sentAt+interval+t.Tick:
+	case (now+t.Phase).Truncate(period) > t.sentAt+t.Phase && now >= t.keysSentAt+interval+t.Tick:
+	default:
 		return
 	}
-	if hasKeys {
-		t.burstEndsAt = min(max(t.burstEndsAt, now)+burstInterval*5/4, now+(burstBatchCount+1)*burstInterval)
+	t.prepareSection(now, t.sentPosition, math.MaxInt)
+	t.sentPosition, t.sentAt, t.isSectionDue, t.section.IsReplay = t.position, t.section.Time, false, false
+	for c := range t.listCursors {
+		c.dueSince = min(c.dueSince, now)
 	}
-	t.isImmediate = !isPeriodic
-	t.prepareBatch(now, t.sentPosition, math.MaxInt)
-	t.sentPosition, t.sentAt = t.position, t.batch.Time
-	for _, host := range t.hosts {
-		host.dueSince = min(host.dueSince, now)
-	}
-	t.sender.SendFeed(&t.batch)
+	t.sender.SendFeed(&t.section)
 }
 
-// IsBatchImmediate reports whether the latest batch to all hosts was sent ahead of its period.
-func (t *Tracker) IsBatchImmediate() bool { return t.isImmediate }
-
-func (t *Tracker) prepareBatch(now time.Duration, from uint64, maxKeyCount int) {
-	batch := &t.batch
-	batch.From, batch.Time, batch.Resync = from, 0, false
-	if batch.Keys, batch.To = t.log.appendKeys(batch.Keys[:0], from, t.position, maxKeyCount); batch.To == t.position {
-		t.lastBatchTime = t.GetNextBatchTime(now)
-		batch.Time, t.firstBatchTime = t.lastBatchTime, cmp.Or(t.firstBatchTime, t.lastBatchTime)
+func (t *Tracker) listCursors(yield func(*cursor) bool) {
+	for _, g := range t.gateways {
+		if !yield(&g.cursor) {
+			return
+		}
+	}
+	for _, host := range t.individuals {
+		if !yield(&host.cursor) {
+			return
+		}
 	}
 }
 
-// RecordReport must precede the handling of each report.
-func (t *Tracker) RecordReport(now time.Duration, host *Host, incarnation uint64, flags model.ReportFlags) {
-	if t.checkIncarnation(now, host, incarnation); flags&model.ReportAnswer == 0 {
-		host.updateCount++
+func (t *Tracker) prepareSection(now time.Duration, from uint64, maxKeyCount int) {
+	section := &t.section
+	section.From, section.Time = from, 0
+	if section.Keys, section.To = t.options.Log.appendKeys(section.Keys[:0], from, t.position, maxKeyCount); section.To == t.position {
+		t.lastSectionTime = t.GetNextSectionTime(now)
+		section.Time = t.lastSectionTime
 	}
 }
 
-// checkIncarnation discards the progress of a host that has lost its buffer, and with it the pins of its matches.
-func (t *Tracker) checkIncarnation(now time.Duration, host *Host, incarnation uint64) {
-	if host.hasAnswered && host.incarnation != incarnation {
-		host.stream, host.progress = stream{}, progress{-manifest.MaxTime, -manifest.MaxTime}
-		t.refreshSummary(now)
+func (t *Tracker) queueReplay(host *Host) {
+	if host.isSynced = false; !host.isReplayQueued {
+		host.isReplayQueued, t.replayQueue = true, append(t.replayQueue, host)
 	}
 }
 
-// HandleAck records what an ack proves, and starts a replay if the host has missed a batch or lost a message. The caller
-// has handled ack.Matches.
-func (t *Tracker) HandleAck(now time.Duration, host *Host, incarnation uint64, ack *model.FeedAck) {
+func (t *Tracker) sendReplays(now time.Duration) {
+	sentCount := 0
+	for ; sentCount < len(t.replayQueue) && t.replaysSentAt < now+replayBurst; sentCount++ {
+		host := t.replayQueue[sentCount]
+		if host.isReplayQueued = false; host.gateway != nil {
+			t.prepareSection(now, host.position, maxReplayKeys)
+			t.section.IsReplay = true
+			t.replaysSentAt = max(t.replaysSentAt, now) + time.Duration(len(t.section.Keys))*time.Second/time.Duration(t.options.ReplayBytesPerSecond)
+			t.sender.SendReplay(host, &t.section)
+		}
+	}
+	t.replayQueue = slices.Delete(t.replayQueue, 0, sentCount)
+}
+
+// HandleAck records what a host's own ack says. It arrived on the current session, and the caller has handled its matches.
+func (t *Tracker) HandleAck(now time.Duration, host *Host, ack *model.FeedAck) {
+	if ack.Term != t.options.Term {
+		return
+	}
 	for _, overwritten := range ack.Overwritten {
 		t.RecordOverwritten(overwritten.Key, host, now-overwritten.Age)
 	}
-	if t.checkIncarnation(now, host, incarnation); !host.hasAnswered {
-		host.stream = stream{incarnation: incarnation, hasAnswered: true, position: t.firstPosition, ackNumber: ack.Number}
-		t.isClockVerified = t.isClockVerified || ack.Position != 0
-		if host.isInherited && host.isAwaited {
-			t.ReturnCount++
-		}
+	if ack.IsReplay && !host.isDated {
+		host.isDated, host.minBufferStart = true, t.dateBuffer(ack.Position != 0)
 	}
-	isContiguous := ack.Number == host.ackNumber+1 && ack.UpdateCount == host.updateCount
-	if host.isInSync && !isContiguous {
-		host.SessionCount++
+	if t.watchStart = max(t.watchStart, now-ack.WatchAge); ack.HasCoverage {
+		t.summary.areWaitsStale = t.summary.areWaitsStale || ack.ExportWait < host.ExportWait
+		t.exceptions.discardUntil(host.recordCoverage(now, ack))
+		t.summary.waits.include(host, host.ExportWait)
+		t.markChanged(host)
 	}
-	host.ackNumber, host.updateCount, host.isInSync = ack.Number, 0, isContiguous && (host.isInSync || ack.Resync)
+	if !ack.IsReplay || host.isSynced {
+		return
+	}
 	if host.position = min(host.position, ack.Position); ack.From <= host.position {
 		host.position = ack.To
 	}
-	if ack.From == host.replayFrom && (ack.Resync || ack.Time == 0) {
-		host.replayDeadline = 0
+	if host.position != ack.To || ack.Time == 0 {
+		t.queueReplay(host)
+		return
 	}
-	if ack.Time >= t.sentAt {
-		host.dueSince = manifest.MaxTime
-	} else if ack.Time != 0 {
-		host.dueSince = max(host.dueSince, ack.Time)
+	if host.isInherited && host.isAwaited {
+		t.ReturnCount++
 	}
-	t.summary.isStale = true
-	if host.isInSync && host.position == ack.To && ack.Time != 0 {
-		host.progress = progress{acknowledgedAt: ack.Time, verifiedUntil: ack.Time - ack.InputDelay}
-		host.recordCoverage(now, t.getMinBufferStart(), ack)
-	} else if now >= host.replayDeadline && t.replaysSentAt < now+replayBurst {
-		t.prepareBatch(now, host.position, maxReplayKeys)
-		t.batch.Resync = t.batch.Time != 0
-		host.replayFrom, host.replayDeadline = host.position, now+replayTimeout+min(max(now-host.dueSince, 0), MaxLag)
-		t.replaysSentAt = max(t.replaysSentAt, now) + time.Duration(len(t.batch.Keys))*time.Second/time.Duration(t.replayBytesPerSecond)
-		t.sender.SendReplay(host.Key, &t.batch)
+	host.isSynced, host.isInherited, host.gateway.candidates = true, false, append(host.gateway.candidates, host)
+	t.advanceHost(host, ack.Time, ack.To, ack.Backlog)
+}
+
+func (t *Tracker) advanceHost(host *Host, at time.Duration, position uint64, backlog time.Duration) {
+	if at > max(host.acknowledgedAt, 0) {
+		host.advance(at, position, backlog, t.sentAt)
+		t.markChanged(host)
+		t.summary.isStale = true
 	}
 }
 
-func (t *Tracker) getMinBufferStart() time.Duration {
-	if t.isClockVerified {
-		return -manifest.MaxTime
+// markChanged must follow each change of a host's progress or coverage.
+func (t *Tracker) markChanged(host *Host) {
+	if !host.isAwaited {
+		t.discardExceptions()
 	}
-	return t.firstBatchTime
 }
 
 // HandlePause excludes time in which the leader did not run from the hosts' lag.
 func (t *Tracker) HandlePause(duration time.Duration) {
-	for _, host := range t.hosts {
-		host.dueSince = min(host.dueSince+duration, manifest.MaxTime)
+	for c := range t.listCursors {
+		c.dueSince = min(c.dueSince+duration, manifest.MaxTime)
 	}
+}
+
+// HandleClockJump repeats the conversions to shard time that were made while it lacked an outage of length missed.
+func (t *Tracker) HandleClockJump(now, missed time.Duration) {
+	t.limitHistory(now)
+	for _, host := range t.hosts {
+		if host == nil {
+			continue
+		}
+		if host.HasLeft && host.LeftAt > t.history.inherited.Time { // The record has the earlier departures.
+			host.LeftAt += missed
+		}
+		if host.isSynced {
+			t.stopFollowing(host)
+			t.queueReplay(host)
+		}
+	}
+	t.discardExceptions()
 }

@@ -17,65 +17,77 @@ type trackerFixture struct {
 	now          time.Duration
 	registration Registration
 	facts        manifest.Facts
-	sentBatches  []model.Feed
+	options      Options
+	sentSections []model.Feed
 
-	incarnation             uint64
-	nextAck                 model.FeedAck
-	receivedKeys            model.FeedKeys
-	dropsBatches, dropsAcks bool
+	sessionCount uint64
+	position     uint64
+	nextAck      model.FeedAck
+	receivedKeys model.FeedKeys
+	isPaused     bool
 }
 
 func newTrackerFixture() *trackerFixture {
 	f := &trackerFixture{now: time.Hour, registration: Registration{Name: "a", Services: []manifest.ServiceKey{1}, IsFirstIncarnation: true}}
-	f.Tracker = NewTracker(0, 1, new(Log), 1<<30, f)
-	f.publishRegistration()
+	f.options.Log = new(Log)
+	f.startTerm(nil)
+	f.openSession(1)
 	f.runFor(2 * time.Second)
 	return f
 }
 
-func (f *trackerFixture) publishRegistration() { f.SetHosts(f.now, []Registration{f.registration}) }
+func (f *trackerFixture) startTerm(record []byte) {
+	f.options.Term, f.options.Record, f.options.ReplayBytesPerSecond = f.options.Term+1, record, 1<<30
+	f.Tracker = NewTracker(f.now, f.options, []Registration{f.registration}, f)
+}
 
-func (f *trackerFixture) SendReplay(_ model.HostKey, batch *model.Feed) { f.SendFeed(batch) }
+func (f *trackerFixture) publishRegistration() { f.SetHost(f.now, f.registration) }
 
-func (f *trackerFixture) SendFeed(batch *model.Feed) {
-	if copied := *batch; !f.dropsBatches {
-		copied.Keys = slices.Clone(batch.Keys)
-		f.sentBatches = append(f.sentBatches, copied)
-	}
+// openSession loses the messages of the previous one.
+func (f *trackerFixture) openSession(incarnation uint64) {
+	f.sessionCount, f.sentSections, f.isPaused = f.sessionCount+1, nil, false
+	f.OpenSession(f.now, f.GetHost("a"), incarnation, 0, f.sessionCount)
+}
+
+func (f *trackerFixture) SendReplay(_ *Host, section *model.Feed) { f.SendFeed(section) }
+
+func (f *trackerFixture) SendFeed(section *model.Feed) {
+	copied := *section
+	copied.Keys = slices.Clone(section.Keys)
+	f.sentSections = append(f.sentSections, copied)
 }
 
 func (f *trackerFixture) runFor(duration time.Duration) {
 	for end := f.now + duration; f.now < end; f.now += 10 * time.Millisecond {
-		f.SendDueBatch(f.now, true)
-		batches := f.sentBatches
-		f.sentBatches = nil
-		for _, batch := range batches {
-			f.answerBatch(batch)
+		if f.SendDueSections(f.now, true); !f.isPaused {
+			for _, section := range f.sentSections {
+				f.answerSection(section)
+			}
+			f.sentSections = nil
 		}
 		f.Refresh(f.now, 0)
 	}
 }
 
-func (f *trackerFixture) answerBatch(batch model.Feed) {
-	f.nextAck.Number++
+func (f *trackerFixture) answerSection(section model.Feed) {
 	ack := f.nextAck
-	ack.Time, ack.From, ack.To, ack.Resync = batch.Time, batch.From, batch.To, batch.Resync
-	if f.nextAck.UpdateCount, f.receivedKeys = 0, append(f.receivedKeys, batch.Keys...); ack.Position >= batch.From {
-		f.nextAck.Position = batch.To
+	ack.FeedHeader, ack.Position, ack.HasCoverage, ack.WatchAge = section.FeedHeader, f.position, true, model.UnlimitedAge
+	if f.receivedKeys = append(f.receivedKeys, section.Keys...); f.position >= section.From {
+		f.position = section.To
 	}
-	if ack.WatchAge = model.UnlimitedAge; ack.Coverage.HistoryAge == 0 {
+	if ack.Coverage.HistoryAge == 0 {
 		ack.Coverage.HistoryAge = model.UnlimitedAge
 	}
-	if !f.dropsAcks {
-		f.HandleAck(f.now, f.GetHost("a"), f.incarnation, &ack)
+	if f.HandleAck(f.now, f.GetHost("a"), &ack); !section.IsReplay {
+		f.HandleGatewayAck(f.now, 0, &model.GatewayAck{FeedHeader: ack.FeedHeader, Watermark: ack.Watermark})
 	}
 }
 
 // commitTrigger triggers a request that ran during the last second.
 func (f *trackerFixture) commitTrigger() model.TraceID {
-	position := f.log.GetPosition() + 1
+	position := f.options.Log.GetPosition() + 1
 	id := model.TraceID{15: byte(position)}
-	f.log.Append(position, f.now, model.FeedKeys{}.Append(id.FeedKey()))
+	f.options.Log.Append(position, f.now, model.FeedKeys{}.Append(id.FeedKey()))
 	fedAt, _ := f.AddTrigger(f.now, id, position)
 	f.facts = manifest.Facts{CalleeServices: f.registration.Services, Start: f.now - time.Second, End: fedAt, TriggeredAt: fedAt}
 	return id
@@ -106,36 +118,72 @@ func TestHealthyHostReceivesEachKeyOnce(t *testing.T) {
 		expected = expected.Append(id.FeedKey())
 		require.True(t, f.IsTriggered(id))
 		f.requireVerdict(t, 0, "waiting")
-		f.requireVerdict(t, 2*baseInterval, "verified")
+		f.requireVerdict(t, waitingInterval, "verified")
 	}
 	require.Equal(t, expected, f.receivedKeys)
 	require.False(t, f.IsTriggered(model.TraceID{1}))
 }
 
-func TestLostMessageStopsProgressUntilAReplay(t *testing.T) {
-	for name, injectFault := range map[string]func(*trackerFixture){
-		"batch":  func(f *trackerFixture) { f.dropsBatches = true; f.runFor(time.Second) },
-		"ack":    func(f *trackerFixture) { f.dropsAcks = true; f.runFor(time.Second) },
-		"update": func(f *trackerFixture) { f.nextAck.UpdateCount++ },
-		"buffer": func(f *trackerFixture) { f.runFor(time.Second); f.incarnation, f.nextAck = 2, model.FeedAck{} },
-	} {
+func TestNewSessionIsUnverifiedUntilAReplay(t *testing.T) {
+	for name, incarnation := range map[string]uint64{"same buffer": 1, "new buffer": 2} {
 		t.Run(name, func(t *testing.T) {
 			f := newTrackerFixture()
-			f.commitTrigger()
-			injectFault(f)
-			f.dropsBatches, f.dropsAcks = false, false
-			f.requireVerdict(t, time.Millisecond, "waiting")
-			require.Len(t, f.sentBatches, 1)
-			require.True(t, f.sentBatches[0].Resync)
-			require.Equal(t, name != "update", f.sentBatches[0].Keys.Len() == 1)
-			f.requireVerdict(t, time.Millisecond, "verified")
+			f.isPaused = true
+			id := f.commitTrigger()
+			f.runFor(time.Second)
+			f.openSession(incarnation)
+			f.HandleGatewayAck(f.now, 0, &model.GatewayAck{FeedHeader: model.FeedHeader{Term: 1, Time: f.now, To: 1}})
+			f.Refresh(f.now+waitingInterval, 0)
+			require.Equal(t, "waiting", f.getVerdict())
+			f.requireVerdict(t, 2*waitingInterval, "verified")
+			require.Equal(t, model.FeedKeys{}.Append(id.FeedKey()), f.receivedKeys)
 		})
 	}
 }
 
+func TestOnlyAnAckOfTheTermThatDoesNotListAHostVerifiesIt(t *testing.T) {
+	f := newTrackerFixture()
+	f.isPaused = true
+	f.commitTrigger()
+	f.runFor(waitingInterval)
+	header := f.sentSections[0].FeedHeader
+	other := header
+	other.Term++
+	f.HandleGatewayAck(f.now, 0, &model.GatewayAck{FeedHeader: other})
+	f.requireVerdict(t, waitingInterval, "waiting")
+	require.Less(t, f.GetSettledTime(), header.Time)
+	f.HandleGatewayAck(f.now, 0, &model.GatewayAck{FeedHeader: header, Laggards: []model.Laggard{{ConnectionID: f.sessionCount}}})
+	f.requireVerdict(t, waitingInterval, "waiting")
+	require.Equal(t, header.Time, f.GetSettledTime())
+	f.isPaused = false
+	f.requireVerdict(t, waitingInterval, "verified")
+}
+
+func TestNextLeaderKnowsSilentAndForgottenHostsFromTheRecord(t *testing.T) {
+	f := newTrackerFixture()
+	f.isPaused = true
+	f.commitTrigger()
+	f.runFor(2 * MaxLag)
+	f.startTerm(f.TakeRecord(f.now))
+	require.Equal(t, "unreachable", f.getVerdict())
+
+	f.RemoveHost(f.now, f.GetHost("a"))
+	f.now += model.LateWindow
+	record := f.TakeRecord(f.now)
+	listHosts := func() (names []string) {
+		for _, exception := range NewTracker(f.now, Options{Log: new(Log), Record: record}, nil, f).GetExceptions(f.facts.Start, false).GetList() {
+			names = append(names, exception.Host)
+		}
+		return names
+	}
+	require.Equal(t, []string{"a"}, listHosts())
+	f.now += 2 * model.LateWindow
+	require.Equal(t, []string{ForgottenHosts, "a"}, listHosts())
+}
+
 func TestSilentCandidateIsAwaitedUntilMaxLag(t *testing.T) {
 	f := newTrackerFixture()
-	f.dropsBatches = true
+	f.isPaused = true
 	missedID := f.commitTrigger()
 	f.requireVerdict(t, MaxLag-time.Second, "waiting")
 	require.Zero(t, f.EstimateWait(f.now, &manifest.Facts{End: f.facts.End}, f.facts.TriggeredAt), "the host is no candidate of this trace")
@@ -146,7 +194,7 @@ func TestSilentCandidateIsAwaitedUntilMaxLag(t *testing.T) {
 	f.commitTrigger()
 	f.requireVerdict(t, 0, "unreachable")
 
-	f.dropsBatches, f.ReturnCount = false, 0
+	f.isPaused, f.ReturnCount = false, 0
 	f.requireVerdict(t, time.Second, "verified")
 	require.Contains(t, string(f.receivedKeys), string(model.FeedKeys{}.Append(missedID.FeedKey())))
 	require.Equal(t, 1, f.ReturnCount)
@@ -154,7 +202,8 @@ func TestSilentCandidateIsAwaitedUntilMaxLag(t *testing.T) {
 
 func TestStatusWaitsForTheHostsInputDelay(t *testing.T) {
 	f := newTrackerFixture()
-	f.nextAck.InputDelay = 6 * time.Second
+	f.nextAck.ExportWait = 6 * time.Second
+	f.runFor(time.Second)
 	f.commitTrigger()
 	f.requireVerdict(t, 5900*time.Millisecond, "waiting")
 	require.True(t, f.facts.HasUnverifiedHost(f.GetExceptions(f.facts.Start, true)))
@@ -190,7 +239,7 @@ func TestCoverageAppliesOnlyToTheOverlappingPeriod(t *testing.T) {
 func TestOnlyAnExpiredHostRemainsACandidateOfLaterGaps(t *testing.T) {
 	for isExpired, expected := range map[bool]string{true: "unreachable", false: "verified"} {
 		f := newTrackerFixture()
-		f.dropsBatches, f.registration.HasLeft, f.registration.IsExpired, f.registration.LeftAt = true, true, isExpired, f.now
+		f.isPaused, f.registration.HasLeft, f.registration.IsExpired, f.registration.LeftAt = true, true, isExpired, f.now
 		f.publishRegistration()
 		f.commitTrigger()
 		f.requireVerdict(t, 2*time.Second, "unreachable")
@@ -203,10 +252,12 @@ func TestOnlyAnExpiredHostRemainsACandidateOfLaterGaps(t *testing.T) {
 
 func TestSharedAddressResolvesToNoHost(t *testing.T) {
 	f := newTrackerFixture()
-	f.SetHosts(f.now, []Registration{
-		{Name: "a", Addresses: []model.HostKey{1, 2}}, {Name: "b", Addresses: []model.HostKey{1}}, {Name: "c", Addresses: []model.HostKey{2}, HasLeft: true},
-	})
-	require.Nil(t, f.Resolve(1))
+	for _, registration := range []Registration{
+		{Name: "a", Addresses: []model.HostKey{4, 2}}, {Name: "b", Addresses: []model.HostKey{4}}, {Name: "c", Addresses: []model.HostKey{2}, HasLeft: true},
+	} {
+		f.SetHost(f.now, registration)
+	}
+	require.Nil(t, f.Resolve(4))
 	require.Equal(t, "a", f.Resolve(2).Name)
 }
 

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
+	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
@@ -16,8 +18,9 @@ type agentStream struct {
 	encodedHeartbeat []byte
 	heartbeatCount   uint64
 
-	direct  *Session                  // Nil unless the agent has attached wire.DirectChannel.
-	tunnels map[wire.ChannelID]tunnel // By link ID.
+	direct   *Session                  // Nil unless the agent has attached wire.DirectChannel.
+	tunnels  map[wire.ChannelID]tunnel // By link ID.
+	receiver *feed.Receiver            // Nil while the agent has no session here. Guarded by relay.mutex.
 }
 
 // ServeAgent serves one agent's stream until it ends.
@@ -49,7 +52,7 @@ func (a *agentStream) handleMessage(message wire.Message) (err error) {
 	case message.Type == wire.TypeAttach:
 		var attach wire.Attach
 		if err = wire.DecodeAttach(message.Body, &attach); err == nil {
-			a.hello.AttachSequence = attach.Sequence
+			a.hello.AttachSequence, a.hello.ConnectionID = attach.Sequence, a.id
 			a.closeSessionsExcept(attach.Channels)
 			a.openSessions(attach.Channels)
 		}
@@ -58,6 +61,12 @@ func (a *agentStream) handleMessage(message wire.Message) (err error) {
 		err = wire.DecodeEnvelope(message.Body, &envelope)
 		if tunnel, found := a.tunnels[envelope.Channel]; found && err == nil {
 			tunnel.send(envelope.Lane, envelope.Messages)
+		}
+	case message.Type == wire.TypeBatchAck:
+		var ack model.BatchAck
+		if err = wire.DecodeBatchAck(message.Body, &ack); err == nil {
+			a.batch.deliverMessages(a.hub.handler)
+			a.hub.relay.handleAck(a, &ack)
 		}
 	case message.Type == wire.TypeMalformed:
 		err = errUnexpectedMessage
@@ -92,8 +101,8 @@ func (a *agentStream) closeSessionsExcept(channels []wire.ChannelID) {
 	if a.direct != nil && !slices.Contains(channels, wire.DirectChannel) {
 		a.direct.close()
 		a.direct = nil
-		a.receivesBroadcasts.Store(false)
 	}
+	a.hub.relay.setAttached(a, len(channels) > 0)
 }
 
 // openSessions opens a session on each of channels that has none. It ignores a link that has ended, which the next
@@ -107,8 +116,7 @@ func (a *agentStream) openSessions(channels []wire.ChannelID) {
 		}
 	}
 	if a.direct == nil && slices.Contains(channels, wire.DirectChannel) {
-		a.receivesBroadcasts.Store(true)
-		a.direct = a.hub.openSession(wire.Channel{Conn: a.conn}, a.hello)
+		a.direct = a.hub.openSession(wire.Channel{Conn: a.conn}, 0, a.hello)
 		for _, message := range wire.ChannelMessages(a.encodedHeartbeat) {
 			a.direct.receiveMessage(message, &a.batch)
 		}

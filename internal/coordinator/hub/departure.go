@@ -46,6 +46,14 @@ func (h *Host) GetDeparture() (at time.Time, isExpired bool) {
 	return d.learnedAt.Add(-d.IdleTime), d.Cause == membership.CauseExpired
 }
 
+// GetDepartureID returns a number that distinguishes the host's departures, or zero.
+func (h *Host) GetDepartureID() uint64 {
+	if d := h.departure.Load(); d != nil {
+		return d.StateVersion
+	}
+	return 0
+}
+
 // GetAnnouncement returns what the registry should record for the agent's last hello.
 func (h *Host) GetAnnouncement() membership.HostRecord {
 	hello := h.GetHello()

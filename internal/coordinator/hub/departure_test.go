@@ -28,7 +28,7 @@ func TestDepartureKeepsItsTimeUntilTheHostIsHeardAgain(t *testing.T) {
 			require.Equal(t, expected, actual)
 			require.Equal(t, departure.Cause == membership.CauseExpired, isExpired)
 
-			hub.openSession(wire.Channel{}, &wire.Hello{HostInfo: info, Generation: 2}).close()
+			hub.openSession(wire.Channel{}, 0, &wire.Hello{HostInfo: info, Generation: 2}).close()
 			actual, _ = host.GetDeparture()
 			require.Zero(t, actual)
 		})

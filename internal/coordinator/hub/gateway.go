@@ -35,6 +35,8 @@ func (g *gatewayStream) handleMessage(message wire.Message) error {
 	case wire.TypeProbe:
 		g.conn.Send(wire.Immediate, wire.AppendProbe(nil, g.hub.GetNetworkDelay()))
 		return nil
+	case wire.TypeGatewayAck:
+		return g.batch.addMessage(wire.PeekShard(message.Body), Message{message, &Session{GatewayID: g.id}})
 	case wire.TypeEnvelope:
 		var envelope wire.Envelope
 		err := wire.DecodeEnvelope(message.Body, &envelope)
@@ -59,8 +61,10 @@ func (g *gatewayStream) handleEnvelope(envelope *wire.Envelope) {
 				channel.Send(wire.Paced, wire.AppendClose(nil, &wire.Close{}))
 				return
 			}
-			g.receivesBroadcasts.Store(true)
-			session = g.hub.openSession(channel, hello)
+			g.hub.mutex.Lock()
+			g.hub.gateways[&g.stream] = true
+			g.hub.mutex.Unlock()
+			session = g.hub.openSession(channel, g.id, hello)
 			g.sessions[envelope.Channel] = session
 		case messageType == wire.TypeClose:
 			session.close()

@@ -6,7 +6,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
-// Message is a message for a shard. Body aliases a frame that is never reused.
+// Message is a message for a shard. Body aliases a frame that is never reused. The Session of a gateway's ack has only a GatewayID.
 type Message struct {
 	wire.Message
 	Session *Session
@@ -14,8 +14,11 @@ type Message struct {
 
 // Handler receives events on the goroutine of each connection. Its methods must not block.
 type Handler interface {
-	// HandleHello is called for each announcement. connected is true for the first of a session.
-	HandleHello(host *Host, connected bool)
+	// HandleHello is called for each announcement.
+	HandleHello(host *Host)
+	// HandleSession is called when a session opens or ends, before the hub discards any message of the host's previous
+	// session. It must not call the Hub.
+	HandleSession(session *Session, isOpen bool)
 	// HandleShardMessages gets one frame's trigger requests, reports and feed acks for one shard.
 	// The slice is reused after the call.
 	HandleShardMessages(shard int, messages []Message)

@@ -62,6 +62,9 @@ func (h *Host) Send(lane wire.Lane, messages []byte) {
 	}
 }
 
+// GetSession returns the agent's session with this node, or nil.
+func (h *Host) GetSession() *Session { return h.session.Load() }
+
 // IsConnected reports whether the agent has a session with this node.
 func (h *Host) IsConnected() bool { return h.session.Load() != nil }
 

@@ -26,12 +26,14 @@ type Hub struct {
 	dial    wire.Dialer
 	clock   *pacing.Clock
 	logger  *slog.Logger
+	relay   *relay
 
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
 	fleetVersion  atomic.Uint64
+	lastStreamID  atomic.Uint64
 	linksChanged  wait.Signal
 	networkDelay  atomic.Int64
 	healthChanged wait.Signal
@@ -44,6 +46,7 @@ type Hub struct {
 	published  encodedRouting
 	settings   encodedSettings
 	streams    map[*stream]bool
+	gateways   map[*stream]bool // The links on which a session has opened.
 	dialers    map[wire.Coordinator]context.CancelFunc
 	links      map[wire.ChannelID]*link
 	lastLinkID wire.ChannelID
@@ -54,13 +57,15 @@ type Hub struct {
 func New(handler Handler, dial wire.Dialer, clock *pacing.Clock, logger *slog.Logger) *Hub {
 	hub := &Hub{
 		handler: handler, dial: dial, clock: clock, logger: logger, linksChanged: wait.NewSignal(), healthChanged: wait.NewSignal(),
-		hosts: map[model.HostKey]*Host{}, streams: map[*stream]bool{},
+		hosts: map[model.HostKey]*Host{}, streams: map[*stream]bool{}, gateways: map[*stream]bool{},
 		dialers: map[wire.Coordinator]context.CancelFunc{}, links: map[wire.ChannelID]*link{},
 	}
+	hub.relay = newRelay(hub)
 	hub.ctx, hub.cancel = context.WithCancel(context.Background())
 	hub.goroutines.Go(hub.closeSilentStreams)
 	hub.goroutines.Go(hub.publishLinkChanges)
 	hub.goroutines.Go(hub.monitorLinks)
+	hub.goroutines.Go(hub.relay.run)
 	return hub
 }
 
@@ -70,15 +75,4 @@ func (h *Hub) Close() {
 	h.cancel()
 	h.mutex.Unlock()
 	h.goroutines.Wait()
-}
-
-// Broadcast sends an encoded broadcast to every agent that has a session. Each gateway gets one copy.
-func (h *Hub) Broadcast(lane wire.Lane, message []byte) {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	for stream := range h.streams {
-		if stream.receivesBroadcasts.Load() {
-			stream.conn.Send(lane, message)
-		}
-	}
 }

@@ -14,13 +14,15 @@ import (
 
 type discardingHandler struct{ Handler }
 
-func (discardingHandler) HandleHello(*Host, bool) {}
+func (discardingHandler) HandleHello(*Host) {}
+
+func (discardingHandler) HandleSession(*Session, bool) {}
 
 func TestUnregisteredHostStaysOnlyWhileConnectedOrAnnounced(t *testing.T) {
 	hub := New(discardingHandler{}, nil, nil, slog.New(slog.DiscardHandler))
 	defer hub.Close()
 	for _, name := range []string{"connected", "announced", "removed", "removed before its registration was seen"} {
-		if session := hub.openSession(wire.Channel{}, &wire.Hello{HostInfo: model.HostInfo{Name: name}}); name != "connected" {
+		if session := hub.openSession(wire.Channel{}, 0, &wire.Hello{HostInfo: model.HostInfo{Name: name}}); name != "connected" {
 			session.close()
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
+	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/system/pacing"
 )
@@ -18,16 +19,17 @@ const (
 	// leader fetches the rest, which then waits in the bulk lane.
 	congestedLinkBytes = 256 << 10
 	congestedCredit    = 512
-	// Requests that were already forwarded can still overfill a frame. Their answers then use the bulk lane.
+	// Requests that were already forwarded can still overfill a frame. Their answers then lose their spans.
 	overflowingLinkBytes = wire.MaxFrameBytes / 2
 )
 
 // link is this node's connection, as a gateway, to another coordinator.
 type link struct {
-	hub    *Hub
-	conn   *wire.Conn
-	id     wire.ChannelID // The channel of this link on every agent's connection.
-	prober prober
+	hub     *Hub
+	conn    *wire.Conn
+	id      wire.ChannelID // The channel of this link on every agent's connection.
+	prober  prober
+	section model.Feed // Used only by the reader.
 
 	// Guarded by Hub.mutex.
 	target          wire.Target // Its name is empty until the peer's first Routing.
@@ -64,8 +66,8 @@ func (l *link) openTunnel(agent *wire.Conn, handshake []byte) tunnel {
 }
 
 func (t tunnel) send(lane wire.Lane, messages []byte) {
-	if len(messages) > 2*congestedCredit && wire.Type(messages[0]) == wire.TypeReport && t.link.conn.GetQueuedBytes() > overflowingLinkBytes {
-		lane = wire.Bulk
+	if lane != wire.Bulk && len(messages) > 2*congestedCredit && t.link.conn.GetQueuedBytes() > overflowingLinkBytes {
+		messages = wire.RemoveReportData(messages)
 	}
 	t.channel.Send(lane, messages)
 }
@@ -112,9 +114,11 @@ func (l *link) forwardFrame(frame []byte) (routing *wire.Routing, err error) {
 				wire.Channel{Conn: agent, ID: l.id}.Send(envelope.Lane, envelope.Messages)
 			}
 		case wire.TypeFeed:
-			message := wire.AppendMessage(nil, wire.Message{Type: messageType, Body: body})
-			for _, agent := range l.agents {
-				wire.Channel{Conn: agent, ID: l.id}.Send(wire.Batched, message) // All shards broadcast at about the same time.
+			if err = wire.DecodeFeed(body, &l.section); err == nil {
+				if isCongested {
+					l.section.Credit = min(l.section.Credit, congestedCredit)
+				}
+				l.hub.relay.addSection(l, &l.section)
 			}
 		case wire.TypeRouting:
 			routing = new(wire.Routing)

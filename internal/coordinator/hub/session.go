@@ -28,6 +28,8 @@ type Session struct {
 	// Host and Incarnation are set by the first hello.
 	Host        *Host
 	Incarnation uint64
+	// GatewayID names the link, and is zero for this node's own agents. ConnectionID is that of wire.Hello.
+	GatewayID, ConnectionID uint64
 
 	hub *Hub
 }
@@ -45,7 +47,12 @@ func (s *Session) abort() {
 }
 
 // close ends a session that the agent's side has already ended.
-func (s *Session) close() { s.Host.session.CompareAndSwap(s, nil) }
+func (s *Session) close() {
+	if s.isOpen() {
+		s.hub.handler.HandleSession(s, false)
+		s.Host.session.CompareAndSwap(s, nil)
+	}
+}
 
 func (s *Session) isOpen() bool { return s.Host.session.Load() == s }
 
@@ -68,10 +75,10 @@ func decodeHello(message wire.Message) (*wire.Hello, error) {
 
 // openSession makes channel the host's session. The result has already ended if the host opened a later session
 // whose hello arrived first.
-func (h *Hub) openSession(channel wire.Channel, hello *wire.Hello) *Session {
+func (h *Hub) openSession(channel wire.Channel, gatewayID uint64, hello *wire.Hello) *Session {
 	h.mutex.Lock()
 	host := h.getOrAddHostLocked(hello.Name)
-	session := &Session{Channel: channel, Host: host, Incarnation: hello.Incarnation, hub: h}
+	session := &Session{Channel: channel, Host: host, Incarnation: hello.Incarnation, GatewayID: gatewayID, ConnectionID: hello.ConnectionID, hub: h}
 	generationOrder := cmp.Compare(hello.Generation, host.generation.Load())
 	if generationOrder < 0 {
 		session.abort()
@@ -79,6 +86,7 @@ func (h *Hub) openSession(channel wire.Channel, hello *wire.Hello) *Session {
 		host.generation.Store(hello.Generation)
 		host.attachSequence = hello.AttachSequence
 		h.recordHelloLocked(host, hello)
+		h.handler.HandleSession(session, true)
 		if previous := host.session.Swap(session); previous != nil && generationOrder > 0 {
 			if previous.Incarnation != hello.Incarnation { // A takeover keeps the buffer.
 				h.logger.Warn("an agent replaced another one that was connected: if this repeats, --host is not unique", "host", hello.Name)
@@ -89,7 +97,7 @@ func (h *Hub) openSession(channel wire.Channel, hello *wire.Hello) *Session {
 	h.mutex.Unlock()
 	if session.isOpen() {
 		host.confirmDeparture()
-		h.handler.HandleHello(host, true)
+		h.handler.HandleHello(host)
 	}
 	return session
 }
@@ -144,6 +152,6 @@ func (s *Session) receiveLaterHello(message wire.Message) error {
 		s.hub.recordHelloLocked(s.Host, hello)
 	}
 	s.hub.mutex.Unlock()
-	s.hub.handler.HandleHello(s.Host, false)
+	s.hub.handler.HandleHello(s.Host)
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"sync/atomic"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/network/transport"
@@ -15,12 +14,12 @@ import (
 
 // stream is a connection that an agent or a gateway opened to this node.
 type stream struct {
-	hub                *Hub
-	conn               *wire.Conn
-	isLink             bool
-	receivesBroadcasts atomic.Bool
-	batch              shardBatch // Used only by the reader, like reusesFrame.
-	reusesFrame        bool
+	hub         *Hub
+	conn        *wire.Conn
+	isLink      bool
+	id          uint64
+	batch       shardBatch // Used only by the reader, like reusesFrame.
+	reusesFrame bool
 
 	// Guarded by Hub.mutex.
 	hasRouting      bool
@@ -48,7 +47,7 @@ func (h *Hub) serveStream(writer http.ResponseWriter, request *http.Request, s *
 	if err != nil {
 		return
 	}
-	s.hub, s.batch.byShard = h, make([][]Message, shardCount)
+	s.hub, s.id, s.batch.byShard = h, h.lastStreamID.Add(1), make([][]Message, shardCount)
 	if s.isLink {
 		s.conn = h.newLinkConn(socket, pacing.PhaseToGateways)
 	} else {
@@ -66,6 +65,7 @@ func (h *Hub) serveStream(writer http.ResponseWriter, request *http.Request, s *
 	}
 	h.mutex.Lock()
 	delete(h.streams, s)
+	delete(h.gateways, s)
 	h.mutex.Unlock()
 }
 

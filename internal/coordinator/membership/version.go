@@ -9,13 +9,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
-const (
-	// firstClusterVersion is that of a state which was stored without one.
-	firstClusterVersion  = 2
-	versionCheckInterval = time.Second
-)
+const versionCheckInterval = time.Second
 
-func (s *clusterState) getClusterVersion() int { return max(s.ClusterVersion, firstClusterVersion) }
+// getClusterVersion is never below version.Oldest, because all nodes restart together to reach that version.
+func (s *clusterState) getClusterVersion() int { return max(s.ClusterVersion, version.Oldest) }
 
 func checkClusterVersion(clusterVersion int) error {
 	return version.NewBuild("").CheckSupported(clusterVersion)

@@ -11,8 +11,8 @@ import (
 
 // The first byte of every command and snapshot.
 const (
-	commandVersion  = 1
-	snapshotVersion = 2
+	commandVersion  = 2
+	snapshotVersion = 3
 )
 
 // Submission is a trigger for one trace.
@@ -37,6 +37,8 @@ type Command struct {
 	Submissions  []Submission
 	StoreCommand []byte
 	Completions  []Completion
+	// Coverage replaces the record of package feed, unless it is empty.
+	Coverage []byte
 }
 
 // Encode returns the command as a log entry.
@@ -54,13 +56,14 @@ func (c *Command) Encode() []byte {
 	for i := range c.Completions {
 		dst = binary.AppendUvarint(append(dst, c.Completions[i].TraceID[:]...), c.Completions[i].TriggerIndex)
 	}
-	return dst
+	return codec.AppendBytes(dst, c.Coverage)
 }
 
-// Decode replaces c with the command in entry. It reuses the slices of c, and StoreCommand aliases entry.
+// Decode replaces c with the command in entry. It reuses the slices of c, and StoreCommand and Coverage alias entry.
 func (c *Command) Decode(entry []byte) error {
 	reader := codec.NewReader(entry)
-	if _, err := readVersion(&reader, commandVersion); err != nil {
+	version, err := readVersion(&reader, commandVersion)
+	if err != nil {
 		return err
 	}
 	c.Sequence, c.Time = reader.ReadUvarint(), reader.ReadDuration()
@@ -72,6 +75,9 @@ func (c *Command) Decode(entry []byte) error {
 	c.StoreCommand = reader.ReadBytes()
 	for range reader.ReadCount(len(model.TraceID{})) {
 		c.Completions = append(c.Completions, Completion{reader.ReadTraceID(), reader.ReadUvarint()})
+	}
+	if c.Coverage = nil; version >= 2 {
+		c.Coverage = reader.ReadBytes()
 	}
 	return reader.Finish()
 }

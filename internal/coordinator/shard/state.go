@@ -1,4 +1,4 @@
-// Package shard is the replicated state of one shard: the pending triggers and the trigger feed, beside the store's
+// Package shard is the replicated state of one shard: the pending triggers, the trigger feed and its coverage, beside the store's
 // segment catalog (docs/formats/shard.md). It reads no clock and performs no I/O.
 //
 // Invariant: a trace is pending from its first submission until a completion names the index of its latest
@@ -56,6 +56,7 @@ type State struct {
 	shardTime time.Duration
 	pending   map[model.TraceID]pendingEntry
 	feed      *feed.Log
+	coverage  []byte
 	keys      model.FeedKeys // Reused by Apply.
 	peakCount int            // Of pending, since it was last copied.
 }
@@ -72,7 +73,9 @@ func (s *State) Apply(index, term uint64, command *Command) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.shardTime = max(s.shardTime, command.Time)
+	if s.shardTime = max(s.shardTime, command.Time); len(command.Coverage) > 0 {
+		s.coverage = slices.Clone(command.Coverage)
+	}
 	var shared []model.Trigger
 	s.keys = s.keys[:0]
 	for _, submission := range command.Submissions {
@@ -117,6 +120,13 @@ func (s *State) GetFeed() *feed.Log {
 	return s.feed
 }
 
+// GetCoverage returns the last Command.Coverage, which the caller must not modify.
+func (s *State) GetCoverage() []byte {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.coverage
+}
+
 // GetTriggers returns the unfinished triggers of a trace. The caller must not modify them.
 func (s *State) GetTriggers(id model.TraceID) []model.Trigger {
 	s.mutex.RLock()
@@ -143,7 +153,7 @@ func (s *State) ListPending() []PendingTrace {
 	return traces
 }
 
-// Snapshot encodes the catalog, the pending traces and the feed.
+// Snapshot encodes the catalog, the pending traces, the feed and the coverage.
 func (s *State) Snapshot() ([]byte, error) {
 	catalog, err := s.catalog.Snapshot()
 	if err != nil {
@@ -160,7 +170,7 @@ func (s *State) Snapshot() ([]byte, error) {
 			dst = appendTrigger(dst, trigger, &previous)
 		}
 	}
-	return s.GetFeed().AppendSnapshot(dst), nil
+	return codec.AppendBytes(s.GetFeed().AppendSnapshot(dst), s.GetCoverage()), nil
 }
 
 // Restore replaces the state with a result of Snapshot.
@@ -184,6 +194,10 @@ func (s *State) Restore(snapshot []byte) error {
 	if version >= 2 {
 		log = feed.ReadLog(&reader)
 	}
+	var coverage []byte
+	if version >= 3 {
+		coverage = slices.Clone(reader.ReadBytes())
+	}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("decode shard snapshot of %d bytes: %w", len(snapshot), err)
 	}
@@ -192,6 +206,6 @@ func (s *State) Restore(snapshot []byte) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.shardTime, s.pending, s.feed = shardTime, pending, log
+	s.shardTime, s.pending, s.feed, s.coverage = shardTime, pending, log, coverage
 	return nil
 }

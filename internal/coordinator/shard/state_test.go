@@ -72,13 +72,13 @@ func TestSnapshotRestoresTriggersAndCatalog(t *testing.T) {
 		t.Errorf("shard time is %v, expected 3s", actual)
 	}
 	snapshot[0]++
-	if err := restored.Restore(snapshot); err == nil || !strings.Contains(err.Error(), "version is 3") {
+	if err := restored.Restore(snapshot); err == nil || !strings.Contains(err.Error(), "version is 4") {
 		t.Errorf("error is %v, expected it to name the version", err)
 	}
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add((&Command{1, time.Second, []Submission{newSubmission(1, "slow", "a")}, []byte("s"), []Completion{{model.TraceID{2}, 3}}}).Encode())
+	f.Add((&Command{1, time.Second, []Submission{newSubmission(1, "slow", "a")}, []byte("s"), []Completion{{model.TraceID{2}, 3}}, []byte("c")}).Encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		_ = NewState(&logCatalog{}).Restore(input)
 		var expected, actual Command

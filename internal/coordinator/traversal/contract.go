@@ -61,6 +61,14 @@ type environment struct {
 	loadCount  uint64
 }
 
+// breadcrumbHopCount is the depth of a typical request.
+const breadcrumbHopCount = 4
+
+// isFeedFaster reports whether the feed reaches a trace's hosts before requests would, which take a tick for each hop.
+func (e *environment) isFeedFaster() bool {
+	return e.tracker.Tick > 0 && breadcrumbHopCount*e.tracker.Tick >= e.tracker.GetInterval()
+}
+
 func (e *environment) startLoad(id model.TraceID, withData bool) (number uint64) {
 	e.loadCount++
 	e.effects.LoadRevisions(Load{id, withData, e.loadCount})

@@ -56,6 +56,7 @@ func NewEngine(now time.Duration, options Options, tracker *feed.Tracker, effect
 	e.writer = writer{environment: &e.environment}
 	e.reopener = reopener{environment: &e.environment, traces: &e.traces, checks: map[model.TraceID]*pendingCheck{}}
 	e.SetSettings(settings.NewDefault())
+	tracker.SetCredit(e.fetcher.getMatchCredit())
 	return e
 }
 
@@ -86,7 +87,7 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 			e.loadRevisions(t)
 		}
 	}
-	t.triggerIndex, t.isNamed = triggerIndex, t.isNamed || trigger.Name != ""
+	t.triggerIndex = triggerIndex
 	t.triggers = model.MergeTrigger(t.triggers, trigger)
 	source, hasOrigin := getOrigin(trigger)
 	if t.isFinishing() {
@@ -95,7 +96,7 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 		}
 		return
 	}
-	e.verifier.recordTrigger(t, fedAt)
+	e.verifier.recordTrigger(t, fedAt, trigger.Name != "")
 	if trigger.Name == "" || !hasOrigin || len(t.pins) > 0 {
 		e.loadRevisions(t)
 	}
@@ -124,7 +125,9 @@ func (e *Engine) ResumeTrace(id model.TraceID, triggerIndex uint64, triggers []m
 			source.isResumed = true
 			t.origins = append(t.origins, source)
 		}
-		t.isNamed = t.isNamed || trigger.Name != ""
+		if trigger.Name != "" {
+			t.isNamed, t.namedAt = true, acceptedAt
+		}
 	}
 	e.verifier.renewTrigger(t) // The hosts' answers to the feed went to the previous leader.
 	e.loadRevisions(t)
@@ -135,7 +138,6 @@ func (e *Engine) ResumeTrace(id model.TraceID, triggerIndex uint64, triggers []m
 // nothing else of the report.
 func (e *Engine) HandleReport(now time.Duration, host *feed.Host, incarnation uint64, report *model.Report) {
 	e.now = now
-	e.tracker.RecordReport(now, host, incarnation, report.Flags)
 	t := e.traces.findTrace(report.TraceID)
 	if t == nil || t.isFinishing() || report.Flags&model.ReportReminder != 0 || report.TriggerIndex < t.firstTriggerIndex {
 		e.handlePin(t, describePin(host, incarnation, report))
@@ -150,12 +152,12 @@ func (e *Engine) HandleReport(now time.Duration, host *feed.Host, incarnation ui
 }
 
 // HandleAck asks the host for each trace that it has matched, and records what its ack proves.
-func (e *Engine) HandleAck(now time.Duration, host *feed.Host, incarnation uint64, ack *model.FeedAck) {
+func (e *Engine) HandleAck(now time.Duration, host *feed.Host, ack *model.FeedAck) {
 	e.now = now
 	for id, t := range e.traces.lookUpTraces(ack.Matches) {
-		e.handlePin(t, describeMatch(host, id))
+		e.handlePin(t, describeMatch(host, id, ack.To))
 	}
-	e.tracker.HandleAck(now, host, incarnation, ack)
+	e.tracker.HandleAck(now, host, ack)
 }
 
 // handlePin handles a feed match or a reminder. t may be nil.
@@ -187,9 +189,11 @@ func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
 		}
 		e.detachCollection(t)
 		e.traces.removeTrace(t)
-		if t.timerTick = 0; t.triggerIndex > t.storedTriggerIndex { // As if those triggers had arrived after the commit.
+		if t.timerTick = 0; t.triggerIndex > t.joinedIndex { // As if those triggers had arrived after the commit.
 			next := e.createTrace(t.id, t.triggerIndex, t.triggers[0], now)
-			next.triggers, next.origins, next.isNamed = t.triggers, t.origins, t.isNamedAgain
+			if next.triggers, next.origins, next.isNamed = t.triggers, t.origins, t.isNamedAgain; next.isNamed {
+				next.namedAt = now
+			}
 			e.loadRevisions(next)
 			e.updateCounts(next)
 		}
@@ -218,6 +222,7 @@ func (e *Engine) HandlePause(now, duration time.Duration) {
 func (e *Engine) Tick(now, inputDelay time.Duration) {
 	e.now, e.verifier.inputDelay = now, inputDelay
 	e.tracker.Refresh(now, inputDelay)
+	e.tracker.SetCredit(e.fetcher.getMatchCredit())
 	e.timers.fireDue(now, e.reviewTrace)
 	e.fetcher.sendFetches()
 	e.fetcher.removeIdlePeers()
@@ -226,7 +231,7 @@ func (e *Engine) Tick(now, inputDelay time.Duration) {
 }
 
 func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger model.Trigger, acceptedAt time.Duration) *trace {
-	t := &trace{id: id, firstTriggerIndex: triggerIndex, triggerIndex: triggerIndex, acceptedAtUnixMicro: trigger.AcceptedAtUnixMicro}
+	t := &trace{id: id, firstTriggerIndex: triggerIndex, triggerIndex: triggerIndex, joinedIndex: triggerIndex, acceptedAtUnixMicro: trigger.AcceptedAtUnixMicro}
 	e.verifier.startPeriod(t, acceptedAt)
 	e.traces.addTrace(t)
 	t.pins = e.reopener.removeCheck(id).pins

@@ -88,6 +88,14 @@ func (f *fetcher) getInlineCredit(p *peer) uint32 {
 	}
 }
 
+// getMatchCredit returns the credit for each match of the feed. It is not reserved, because the matches are unknown.
+func (f *fetcher) getMatchCredit() uint32 {
+	if f.getUsedBytes() >= f.budget/4*3 {
+		return 0
+	}
+	return maxInlineCredit
+}
+
 // sendRequest sends nothing to a host that no trace awaits. On its return the feed finds what it holds.
 func (f *fetcher) sendRequest(t *trace, m *member, credit uint32, isFetch bool) {
 	host := m.peer.host

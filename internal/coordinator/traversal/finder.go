@@ -25,11 +25,13 @@ type member struct {
 
 	credit         uint32 // Included in Stats.RequestedBytes.
 	requestedIndex uint64
+	triggerIndex   uint64        // The highest in a report.
 	awaitedSince   time.Duration // Of the first request that is unanswered.
 	requestedAt    time.Duration
 	sessionCount   uint32
 
 	isUnanswered bool
+	awaitsFeed   bool // It is unanswered, and its ack of the trigger answers in place of a report.
 	isFetching   bool
 	isQueued     bool
 	// isResponsive says that the member is awaited and its host is responsive. Only then does it count as backlog.
@@ -67,12 +69,13 @@ func (f *finder) addMember(t *trace, host *feed.Host) int {
 	return index
 }
 
-// followBreadcrumb asks the host with this name key or address key, unless it is a member or not in the fleet.
+// followBreadcrumb adds the host with this name key or address key, unless it is not in the fleet. It asks a new member
+// that the feed would reach later.
 func (f *finder) followBreadcrumb(t *trace, key model.HostKey) {
 	if key == 0 || t.evidence.FindPart(key) >= 0 {
 		return
 	}
-	if host, memberCount := f.tracker.Resolve(key), len(t.members); host != nil && f.addMember(t, host) == memberCount {
+	if host, memberCount := f.tracker.Resolve(key), len(t.members); host != nil && f.addMember(t, host) == memberCount && !f.isFeedFaster() {
 		f.requestState(t, memberCount)
 	}
 }
@@ -86,9 +89,20 @@ func (f *finder) requireHost(t *trace, host *feed.Host) {
 // askOrigin asks a host from which a trigger came. A repeated trigger adds no gap to a finished trace.
 func (f *finder) askOrigin(t *trace, source origin) {
 	host := f.tracker.GetHost(source.name)
-	if source.hasRecords || !source.isResumed || t.evidence.FindPart(host.Key) < 0 {
+	if f.isFeedFaster() && !source.hasRecords && !t.isLoaded && t.evidence.FindPart(host.Key) < 0 {
+		f.expectHost(t, host).awaitsFeed = true
+	} else if source.hasRecords || !source.isResumed || t.evidence.FindPart(host.Key) < 0 {
 		f.askHost(t, host, source.hasRecords || !t.wasFinished && t.evidence.FindPart(host.Key) < 0)
 	}
+}
+
+// expectHost makes the trace await a report of the host, and sends nothing.
+func (f *finder) expectHost(t *trace, host *feed.Host) *member {
+	index := f.addMember(t, host)
+	m := &t.members[index]
+	m.isUnanswered, m.isRequired, m.awaitedSince, m.requestedAt, m.sessionCount = true, true, f.now, f.now, host.SessionCount
+	f.fetcher.setStream(t, m, m.offset, m.endOffset)
+	return m
 }
 
 func (f *finder) askHost(t *trace, host *feed.Host, isRequired bool) {
@@ -97,7 +111,7 @@ func (f *finder) askHost(t *trace, host *feed.Host, isRequired bool) {
 	if isRequired && !m.isRequired {
 		m.isRequired, t.parked = true, nil
 	}
-	if !m.isUnanswered {
+	if !m.isUnanswered || m.awaitsFeed {
 		f.requestState(t, index)
 	}
 }
@@ -106,8 +120,8 @@ func (f *finder) askHost(t *trace, host *feed.Host, isRequired bool) {
 func (f *finder) requestState(t *trace, index int) {
 	m := &t.members[index]
 	f.fetcher.sendRequest(t, m, f.fetcher.getInlineCredit(m.peer), false)
-	if !m.isUnanswered {
-		m.isUnanswered, m.requestedIndex = true, t.triggerIndex
+	if !m.isUnanswered || m.awaitsFeed {
+		m.isUnanswered, m.awaitsFeed, m.requestedIndex = true, false, t.triggerIndex
 	}
 	f.fetcher.setStream(t, m, m.offset, m.endOffset)
 }
@@ -137,7 +151,9 @@ func (f *finder) checkMembers(t *trace) (state memberState) {
 		if host.IsResponsive() {
 			state.isRunning, state.longestLag = state.isRunning || isRunning, max(state.longestLag, host.GetLag())
 		}
-		if f.isRequestLost(m) {
+		if m.awaitsFeed && m.sessionCount == host.SessionCount && host.GetAcknowledgedTime() >= t.fedAt {
+			m.isUnanswered, m.isRequired, m.awaitsFeed = false, false, false
+		} else if f.isRequestLost(m) {
 			f.requestState(t, index)
 		}
 		if f.fetcher.setStream(t, m, m.offset, m.endOffset); m.isMissing() {

@@ -72,10 +72,9 @@ func (e *Engine) restoreTrace(t *trace, stored *manifest.Manifest, revision *mod
 		t.origins = append(t.origins, origin{name: part.Name, hasRecords: !isStored && (part.SummaryTag != 0 || t.members[index].isMatched)})
 	}
 	e.detachCollection(t)
-	formerExceptions := listFormerExceptions(e.tracker, stored, revision.Shared)
-	e.verifier.convertClock(&stored.Facts, formerExceptions, time.UnixMicro(revision.Header.AcceptedAtUnixMicro))
+	e.verifier.restorePeriod(t, stored, revision.Shared)
 	e.restoreCollection(t, stored, &revision.Header)
-	t.hasStructure, t.parked, t.formerExceptions = false, nil, formerExceptions
+	t.hasStructure, t.parked = false, nil
 	for index := range t.members {
 		if t.members[index].isUnanswered || t.evidence.Parts[index].Flags&manifest.HostRunning != 0 {
 			e.finder.requestState(t, index)
@@ -86,8 +85,6 @@ func (e *Engine) restoreTrace(t *trace, stored *manifest.Manifest, revision *mod
 	for _, trigger := range pendingTriggers {
 		t.triggers = model.MergeTrigger(t.triggers, trigger)
 	}
-	t.unreachableExceptions = listUnreachableExceptions(&stored.Facts, revision.Shared)
-	e.verifier.restorePeriod(t, stored)
 }
 
 // restoreCollection gives a trace with no collection one that has the records of stored. It sends nothing.
@@ -98,11 +95,8 @@ func (e *Engine) restoreCollection(t *trace, stored *manifest.Manifest, header *
 		t.members = append(t.members, member{peer: e.fetcher.getPeer(e.tracker.GetHost(host.Name))})
 	}
 	for _, name := range stored.Progress.AwaitedHosts {
-		index := e.finder.addMember(t, e.tracker.GetHost(name))
-		m := &t.members[index]
-		m.isUnanswered, m.isRequired, m.awaitedSince = true, true, e.now
-		m.requestedAt, m.sessionCount = e.now, m.peer.host.SessionCount-1 // The next review repeats the request.
-		e.fetcher.setStream(t, m, 0, 0)
+		m := e.finder.expectHost(t, e.tracker.GetHost(name))
+		m.sessionCount = m.peer.host.SessionCount - 1 // The next review repeats the request.
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -45,7 +46,7 @@ func (s *randomSchedule) checkRevision(trace *committedTrace) {
 	if r.hasCompletedWhole && !isComplete {
 		s.reportViolation("trace %d was complete with every span and became incomplete", r.id[15])
 	}
-	r.hasCompletedWhole = isComplete && r.hasAllSpans()
+	r.hasCompletedWhole = isComplete && r.hasAllSpans() && !slices.ContainsFunc(s.state.GetTriggers(r.id), func(trigger model.Trigger) bool { return trigger.Name != "" })
 	s.checkAbsentSpans(r, false)
 	for _, missing := range r.missing {
 		s.checkListedHost(r, missing)
@@ -114,6 +115,12 @@ func (s *randomSchedule) isDeclared(r *simulatedRequest, visit *simulatedVisit, 
 // checkListedHost requires a cause for an entry.
 func (s *randomSchedule) checkListedHost(r *simulatedRequest, missing manifest.Missing) {
 	if missing.Reason == model.ReasonNotFound && len(r.spanHosts) == 0 && !missing.Confirmed {
+		return
+	}
+	if missing.Host == feed.ForgottenHosts { // Only an undated period can precede the first record, which an election may delay.
+		if root := r.visits[0]; !s.mayFinishLate || r.isWhole(root) && s.faults[root.host].endsAt == 0 {
+			s.reportViolation("trace %d lists forgotten hosts without a cause", r.id[15])
+		}
 		return
 	}
 	host := s.hosts[slices.IndexFunc(s.hosts, func(host *simulatedHost) bool { return host.Name == missing.Host })]

@@ -119,5 +119,5 @@ func TestTraceFromAnOlderClusterKeepsItsUnverifiedHost(t *testing.T) {
 		{Host: "former", Reason: model.ReasonUnreachable, Roles: model.RoleUnlinked, From: facts.Start, To: facts.End, AcknowledgedAt: facts.Start},
 	}).Encode()
 	s.trigger("a")
-	s.requireTrace(5*time.Second, "incomplete with 1 spans, former unreachable")
+	s.requireTrace(5*time.Second, "incomplete with 1 spans, (forgotten hosts) history_expired")
 }

@@ -43,8 +43,8 @@ type reportedPin struct {
 	release     model.Release
 }
 
-func describeMatch(host *feed.Host, id model.TraceID) reportedPin {
-	return reportedPin{host: host, release: model.Release{TraceID: id, Final: true}}
+func describeMatch(host *feed.Host, id model.TraceID, position uint64) reportedPin {
+	return reportedPin{host: host, release: model.Release{TraceID: id, TriggerIndex: position, Final: true}}
 }
 
 func describePin(host *feed.Host, incarnation uint64, report *model.Report) reportedPin {
@@ -113,7 +113,7 @@ func (r *reopener) handleLoaded(load Load, revisions []model.Revision) {
 	for index := range pending.pins {
 		switch pin := &pending.pins[index]; {
 		case len(revisions) == 0: // The match was false, or the trace has expired.
-			r.effects.SendRelease(pin.host, &model.Release{TraceID: load.TraceID, Final: true})
+			r.effects.SendRelease(pin.host, &model.Release{TraceID: load.TraceID, TriggerIndex: pin.release.TriggerIndex, Final: true})
 			r.effects.SendRelease(pin.host, &pin.release)
 		case isValid && pin.isCoveredBy(&stored):
 			r.effects.SendRelease(pin.host, &pin.release)

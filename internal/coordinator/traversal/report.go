@@ -1,6 +1,8 @@
 package traversal
 
 import (
+	"time"
+
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -23,8 +25,9 @@ func (f *finder) applyReport(t *trace, host *feed.Host, incarnation uint64, repo
 		f.applyRecords(t, index, incarnation, report)
 		m = &t.members[index] // The list may have grown.
 	}
+	m.triggerIndex = max(m.triggerIndex, report.TriggerIndex)
 	if m.isUnanswered && report.TriggerIndex >= m.requestedIndex {
-		m.isUnanswered, m.isRequired = false, false
+		m.isUnanswered, m.isRequired, m.awaitsFeed = false, false, false
 	}
 	m.isReleased = false
 	t.markModified(f.now)
@@ -101,6 +104,9 @@ func (f *finder) applyRecords(t *trace, index int, incarnation uint64, report *m
 // extendPeriod says that the request may have been active until now. The period ends early enough that the exporters'
 // wait fits in before the deadline. Anything later adds a revision.
 func (e *environment) extendPeriod(t *trace) {
-	t.facts.End = max(t.facts.End, min(e.tracker.GetNextBatchTime(e.now), t.acceptedAt+maxVerifiedAge-e.exportWait))
-	t.isVerified = false
+	t.facts.End = max(t.facts.End, min(e.tracker.GetNextSectionTime(e.now), e.getPeriodLimit(t)))
+}
+
+func (e *environment) getPeriodLimit(t *trace) time.Duration {
+	return t.acceptedAt + maxVerifiedAge - e.exportWait
 }

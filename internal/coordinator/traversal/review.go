@@ -23,16 +23,20 @@ const (
 	collectingDelay = 2 * time.Second
 	// backlogDelay applies while responsive hosts have not answered. An extra revision would add to the overload.
 	backlogDelay = 10 * time.Second
-	// These two apply while only the status waits, on a shard with fewer than busyTraceCount active traces, or more.
-	quietStatusDelay = 20 * time.Millisecond
-	busyStatusDelay  = 800 * time.Millisecond
-	busyTraceCount   = 16
+	// While only the status waits, the delay is minStatusDelay, two batches of the feed and statusTickCount ticks.
+	minStatusDelay  = 25 * time.Millisecond
+	statusTickCount = 16
 )
 
-// advanceTrace takes the steps that need no timer, in constant time unless the trace may have all its records.
+// advanceTrace reviews a trace that may have all its records. A busy node first waits for the other reports of two ticks.
 func (e *Engine) advanceTrace(t *trace) {
-	if t.collection == nil || t.heldBytes >= maxHeldBytes ||
-		t.responsiveCount == 0 && !t.evidence.IsRunning() && t.evidence.Structure.Len() <= maxEagerSpanCount {
+	switch {
+	case t.collection == nil || t.heldBytes >= maxHeldBytes:
+		e.reviewTrace(t)
+	case t.responsiveCount > 0 || t.evidence.IsRunning() || t.evidence.Structure.Len() > maxEagerSpanCount:
+	case e.isFeedFaster():
+		e.timers.scheduleReview(t, e.now+2*e.tracker.Tick)
+	default:
 		e.reviewTrace(t)
 	}
 	e.updateCounts(t)
@@ -122,10 +126,7 @@ func (e *Engine) addOverwrites(t *trace) {
 
 // getStatusHoldTime returns the time from t.modifiedAt after which a trace with no gap stores its spans.
 func (e *Engine) getStatusHoldTime(t *trace, wait time.Duration) time.Duration {
-	delay := busyStatusDelay
-	if e.stats.ActiveTraces < busyTraceCount {
-		delay = quietStatusDelay
-	}
+	delay := minStatusDelay + min(statusTickCount*e.tracker.Tick+2*e.tracker.GetInterval(), collectingDelay)
 	if storeAt := t.facts.End + delay; e.now+wait <= storeAt {
 		return storeAt - t.modifiedAt
 	}

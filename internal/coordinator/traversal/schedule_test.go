@@ -89,14 +89,14 @@ func TestDeadHostIsListedOnlyIfItIsACandidate(t *testing.T) {
 }
 
 // This is the schedule that seed 73028642 produced at commit a31326f: a proxy repeats a call on a member just as the last
-// known visit ends, and the member's update is lost without a reconnection.
+// known visit ends, and the member's update is discarded without a reconnection.
 func TestRedeliveryToMemberWhoseUpdateIsLost(t *testing.T) {
 	s := newFixedSchedule(t, model.InputLibrary)
 	s.callHost(s.c, simulatedCall{})
 	call := s.addCall(simulatedCall{caller: s.root, sentAt: requestStart, isProxied: true, isTimedOut: true}, s.b)
 	s.addVisit(s.b, call, requestStart, 5*time.Second)
 	s.addVisit(s.c, call, 5*time.Second, 5170*time.Millisecond)
-	s.c.losesUpdates = true
+	s.c.discardsUpdates = true
 	s.onCommit = func(trace *committedTrace) {
 		require.True(t, trace.manifest.Status == model.StatusCollecting || s.hasAllSpans(), "%q", s.history)
 	}
@@ -126,27 +126,21 @@ func TestReturningHostCompletesTraceAfterAFailover(t *testing.T) {
 	}
 }
 
-func TestRepeatedTriggerKeepsTheStatusAfterHostsHaveGone(t *testing.T) {
-	for _, isDeadBeforeTrigger := range []bool{false, true} {
-		s, expected := newFixedSchedule(t, model.InputStock), "complete with 2 spans"
-		if s.callHost(s.b, simulatedCall{}); isDeadBeforeTrigger {
-			s.d.stop()
-			expected = "incomplete with 2 spans, d unreachable"
-		}
-		s.triggerAfterRequest()
-		s.requireTrace(15*time.Second, expected)
-		if s.a.evictSummaries(); !isDeadBeforeTrigger {
-			s.b.evictFingerprints()
-			s.d.stop()
-		}
-		for _, delay := range []time.Duration{0, 2 * model.LateWindow} {
-			s.runFor(delay)
-			s.publishRegistry()
-			revisionCount := len(s.revisions)
-			s.trigger("a")
-			s.requireTrace(15*time.Second, expected)
-			require.Len(t, s.revisions, revisionCount+1)
-		}
+func TestRepeatedTriggerIsVerifiedUpToItsOwnTime(t *testing.T) {
+	s := newFixedSchedule(t, model.InputStock)
+	s.callHost(s.b, simulatedCall{})
+	s.triggerAfterRequest()
+	s.requireTrace(15*time.Second, "complete with 2 spans")
+	s.a.evictSummaries()
+	s.trigger("a")
+	s.requireTrace(15*time.Second, "complete with 2 spans")
+	s.d.stop()
+	for _, delay := range []time.Duration{0, 2 * model.LateWindow} {
+		s.runFor(delay)
+		s.publishRegistry()
+		s.electLeader()
+		s.trigger("a")
+		s.requireTrace(15*time.Second, "incomplete with 2 spans, d unreachable")
 	}
 }
 
@@ -169,14 +163,23 @@ func TestTriggerIsRenewedWhenAHostHasStoppedWatchingIt(t *testing.T) {
 	s.requireTrace(19*time.Second, "complete with 3 spans")
 }
 
-func TestFrequentTriggersDoNotKeepATraceCollecting(t *testing.T) {
+func TestTriggerAfterTheLimitOfThePeriodStartsAnotherRound(t *testing.T) {
 	s := newFixedSchedule(t, model.InputStock)
+	var finishedAt []time.Duration
+	s.onCommit = func(trace *committedTrace) {
+		if trace.manifest.Status == model.StatusComplete {
+			finishedAt = append(finishedAt, s.now)
+		}
+	}
 	s.triggerAfterRequest()
-	for range 3 {
+	for range 8 {
 		s.runFor(4 * time.Second)
 		s.trigger("a")
 	}
-	s.requireTrace(3*time.Second, "complete with 1 spans")
+	s.requireTrace(10*time.Second, "complete with 1 spans")
+	require.Len(t, finishedAt, 2)
+	require.Less(t, finishedAt[0], 43*time.Second)
+	require.Greater(t, finishedAt[1], 41*time.Second)
 	require.Zero(t, s.state.CountPending())
 }
 

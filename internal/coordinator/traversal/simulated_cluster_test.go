@@ -17,7 +17,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 
-const tickInterval = 100 * time.Millisecond
+const (
+	tickInterval = 100 * time.Millisecond
+	anyTerm      = 0
+)
 
 // simulatedCluster surrounds the production engine, tracker and shard state with a clock, a network, hosts and a store.
 // It implements traversal.Effects and feed.Sender, and all its choices come from one seed.
@@ -26,6 +29,11 @@ type simulatedCluster struct {
 	now    time.Duration
 	events []simulatedEvent // In descending order of time.
 	hosts  []*simulatedHost
+
+	gateways     []*simulatedGateway
+	sessionCount uint64
+	tick         time.Duration // Of the node's clock.
+	held         []func()      // The events that wait for a paused leader, in order.
 
 	maxDelay        time.Duration
 	commitDelay     time.Duration // Added for each revision.
@@ -62,10 +70,14 @@ type committedTrace struct {
 }
 
 func newSimulatedCluster(seed uint64) *simulatedCluster {
-	return &simulatedCluster{
+	c := &simulatedCluster{
 		random: rand.New(rand.NewPCG(seed, 0)), budget: 64 << 20, maxTraceBytes: model.MaxTraceBytes, state: shard.NewState(nil),
 		onCommit: func(*committedTrace) {},
 	}
+	for id := range uint64(2) {
+		c.gateways = append(c.gateways, &simulatedGateway{cluster: c, id: id, merger: feed.NewMerger()})
+	}
+	return c
 }
 
 func (c *simulatedCluster) addTrace() *committedTrace {
@@ -75,28 +87,45 @@ func (c *simulatedCluster) addTrace() *committedTrace {
 }
 
 func (c *simulatedCluster) addHost(name, service string, input model.InputKind) *simulatedHost {
-	host := &simulatedHost{cluster: c, key: model.HashHostName(name), service: service, input: input, isConnected: true}
+	host := &simulatedHost{cluster: c, key: model.HashHostName(name), service: service, input: input}
 	host.Registration = feed.Registration{Name: name, Services: []manifest.ServiceKey{manifest.HashService([]byte(service))}}
 	host.createBuffer()
 	c.hosts = append(c.hosts, host)
+	host.session = c.gateways[len(c.hosts)%2].openSession(host)
 	return host
 }
 
+func (h *simulatedHost) isRegistered() bool {
+	return !h.HasLeft || h.cluster.now < h.LeftAt+model.LateWindow
+}
+
 func (c *simulatedCluster) publishRegistry() {
-	var registrations []feed.Registration
 	for _, host := range c.hosts {
-		if !host.HasLeft || c.now < host.LeftAt+model.LateWindow {
-			registrations = append(registrations, host.Registration)
+		if view := c.tracker.Resolve(host.key); host.isRegistered() {
+			c.tracker.SetHost(c.now, host.Registration)
+		} else if view != nil {
+			c.tracker.RemoveHost(c.now, view)
 		}
 	}
-	c.tracker.SetHosts(c.now, registrations)
 }
 
 // electLeader discards the engine and everything that it had in flight.
 func (c *simulatedCluster) electLeader() {
 	c.term++
-	c.tracker, c.pausedUntil, c.recheckVersion = feed.NewTracker(0, c.term, c.state.GetFeed(), 1<<30, c), 0, -1
-	c.publishRegistry()
+	var registrations []feed.Registration
+	for _, host := range c.hosts {
+		if host.isRegistered() {
+			registrations = append(registrations, host.Registration)
+		}
+	}
+	c.tracker = feed.NewTracker(c.now, feed.Options{
+		Term: c.term, Log: c.state.GetFeed(), Record: c.state.GetCoverage(), CommittedAt: c.state.GetTime(), ReplayBytesPerSecond: 1 << 30,
+	}, registrations, c)
+	c.tracker.Tick, c.pausedUntil, c.recheckVersion = c.tick, 0, -1
+	for _, host := range c.hosts {
+		c.announceSession(host)
+	}
+	defer c.resumeLeader()
 	options := traversal.Options{MaxTraceBytes: c.maxTraceBytes, GetWallTime: func() time.Time { return time.Unix(0, int64(c.now)) }}
 	c.engine = traversal.NewEngine(c.now, options, c.tracker, c)
 	c.engine.SetDataBudget(c.budget)
@@ -111,6 +140,15 @@ func (c *simulatedCluster) pauseLeader(duration time.Duration) {
 	if c.now >= c.pausedUntil {
 		c.pausedUntil = c.now + duration
 		c.engine.HandlePause(c.pausedUntil, duration)
+		c.scheduleAt(c.pausedUntil, c.resumeLeader)
+	}
+}
+
+func (c *simulatedCluster) resumeLeader() {
+	for len(c.held) > 0 && c.now >= c.pausedUntil {
+		run := c.held[0]
+		c.held = c.held[1:]
+		run()
 	}
 }
 
@@ -144,7 +182,10 @@ func (c *simulatedCluster) runFor(duration time.Duration) {
 
 func (c *simulatedCluster) tickLeader() {
 	c.engine.Tick(c.now, 0)
-	c.tracker.SendDueBatch(c.now, c.state.CountPending() > 0)
+	c.tracker.SendDueSections(c.now, c.state.CountPending() > 0)
+	if record := c.tracker.TakeRecord(c.now); record != nil {
+		c.scheduleInTerm(func() { c.applyCommand(shard.Command{Coverage: record}) })
+	}
 	if c.recheckVersion != c.engine.GetRecheckVersion() {
 		c.recheckVersion = c.engine.GetRecheckVersion()
 		c.scheduleOnLeader(c.now+2*time.Second, c.term, c.recheckTraces)
@@ -170,47 +211,17 @@ func (c *simulatedCluster) drawBool(probability float64) bool {
 // scheduleOnLeader runs an event on the leader of term, unless another leader is elected first.
 func (c *simulatedCluster) scheduleOnLeader(at time.Duration, term uint64, run func()) {
 	c.scheduleAt(at, func() {
-		if c.term == term && c.now < c.pausedUntil {
-			c.scheduleOnLeader(c.pausedUntil, term, run)
-		} else if c.term == term {
-			run()
-		}
+		c.held = append(c.held, func() {
+			if c.term == term || term == anyTerm {
+				run()
+			}
+		})
+		c.resumeLeader()
 	})
 }
 
 func (c *simulatedCluster) scheduleInTerm(run func()) {
 	c.scheduleOnLeader(c.now+c.drawDuration(c.maxDelay), c.term, run)
-}
-
-func (c *simulatedCluster) sendToHost(key model.HostKey, handle func(*simulatedHost)) {
-	host := c.hosts[slices.IndexFunc(c.hosts, func(host *simulatedHost) bool { return host.key == key })]
-	if !host.isConnected || c.drawBool(c.lossProbability) {
-		return
-	}
-	session := host.session
-	host.inboundEndsAt = max(host.inboundEndsAt, c.now+host.extraDelay+c.drawDuration(c.maxDelay))
-	c.scheduleAt(host.inboundEndsAt, func() {
-		if host.session == session {
-			handle(host)
-		}
-	})
-}
-
-// sendToLeader keeps the order of a host's messages, except that later ones may overtake one with isBulk.
-func (c *simulatedCluster) sendToLeader(host *simulatedHost, term uint64, isBulk bool, handle func(*feed.Host)) {
-	if !host.isConnected || c.drawBool(c.lossProbability) {
-		return
-	}
-	host.outboundEndsAt = max(host.outboundEndsAt, c.now+c.drawDuration(c.maxDelay))
-	arrivesAt, session := host.outboundEndsAt, host.session
-	if isBulk {
-		arrivesAt += c.drawDuration(3 * c.maxDelay)
-	}
-	c.scheduleOnLeader(arrivesAt, term, func() {
-		if view := c.tracker.Resolve(host.key); view != nil && host.session == session {
-			handle(view)
-		}
-	})
 }
 
 func (c *simulatedCluster) applyCommand(command shard.Command) {
@@ -278,18 +289,6 @@ func (c *simulatedCluster) SendPin(view *feed.Host, request *model.PinRequest) {
 func (c *simulatedCluster) SendRelease(view *feed.Host, release *model.Release) {
 	copied := *release
 	c.sendToHost(view.Key, func(host *simulatedHost) { host.handleRelease(copied) })
-}
-
-func (c *simulatedCluster) SendFeed(batch *model.Feed) {
-	for _, host := range c.hosts {
-		c.SendReplay(host.key, batch)
-	}
-}
-
-func (c *simulatedCluster) SendReplay(key model.HostKey, batch *model.Feed) {
-	copied := *batch
-	copied.Keys = slices.Clone(batch.Keys)
-	c.sendToHost(key, func(host *simulatedHost) { host.handleFeed(&copied) })
 }
 
 func (c *simulatedCluster) LoadRevisions(load traversal.Load) {

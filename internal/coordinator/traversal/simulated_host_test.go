@@ -29,15 +29,16 @@ type simulatedHost struct {
 	input       model.InputKind
 	incarnation uint64
 
-	isConnected, isStopped        bool
-	session                       int
-	inboundEndsAt, outboundEndsAt time.Duration
-	extraDelay                    time.Duration // Of each message to the host.
-	dropsInputUntil               time.Duration
-	absences                      []simulatedLoss // From an expiry to the return.
-	losesUpdates                  bool
-	isArenaFull                   bool          // Reports have model.ReportPinCapacity and no data.
-	missedShardTime               time.Duration // Real time since the start of the buffer that the shard time lacks.
+	isStopped bool
+	// session is nil while the host is cut off. leaderSession is the one that the leader's node knows.
+	session, leaderSession              *simulatedSession
+	newestSessionID, disconnectionCount uint64
+	extraDelay                          time.Duration // Of each message to the host.
+	dropsInputUntil                     time.Duration
+	absences                            []simulatedLoss // From an expiry to the return.
+	discardsUpdates, needsResync        bool
+	isArenaFull                         bool          // Reports have model.ReportPinCapacity and no data.
+	missedShardTime                     time.Duration // Real time since the start of the buffer that the shard time lacks.
 }
 
 // simulatedBuffer is the state that a host loses with its buffer.
@@ -46,8 +47,10 @@ type simulatedBuffer struct {
 	lastID                   uint64
 	historyStart, watchStart time.Duration
 	losses                   []simulatedLoss
-	position, ackNumber      uint64
-	updateCount              uint32
+	position                 uint64
+	ack                      model.FeedAck // For the latest feed.
+	credit                   uint32
+	isCoverageSent           bool
 }
 
 type simulatedLoss struct {
@@ -87,7 +90,7 @@ type simulatedPin struct {
 	evictedCount               int
 	releasedOffset, sentOffset uint64
 	credit                     int
-	isRequested                bool
+	isRequested, isMatchOnly   bool
 	requestedAt                time.Duration
 }
 
@@ -173,7 +176,7 @@ func (h *simulatedHost) evictSummaries() {
 
 func (h *simulatedHost) evictFingerprints() {
 	h.evictSummaries()
-	h.historyStart = h.cluster.now
+	h.historyStart, h.isCoverageSent = h.cluster.now, false
 	for index := range h.traces {
 		h.traces[index].overwrittenAt = 0
 	}
@@ -187,7 +190,7 @@ func (h *simulatedHost) endWatches() {
 }
 
 func (h *simulatedHost) dropInput(duration time.Duration) {
-	h.dropsInputUntil = max(h.dropsInputUntil, h.cluster.now+duration)
+	h.dropsInputUntil, h.isCoverageSent = max(h.dropsInputUntil, h.cluster.now+duration), false
 	h.losses = append(h.losses, simulatedLoss{h.cluster.now - inputDelays[h.input], h.cluster.now + duration, model.ReasonSpansDropped})
 }
 
@@ -204,25 +207,28 @@ func (h *simulatedHost) loseBuffer() {
 	h.createBuffer()
 	h.dropsInputUntil = 0
 	h.cluster.publishRegistry()
-	h.setConnected(h.isConnected)
+	h.setConnected(h.session != nil)
 }
 
 func (h *simulatedHost) setConnected(isConnected bool) {
-	h.session++
-	if h.isConnected = isConnected && !h.isStopped; h.isConnected {
+	c, previous := h.cluster, h.session
+	if h.session = nil; previous != nil { // The gateway notices at once, or only by its timeout.
+		c.scheduleAt(c.now+[]time.Duration{0, sessionTimeout}[c.random.IntN(2)], previous.close)
+	}
+	if h.disconnectionCount++; isConnected && !h.isStopped {
 		if h.HasLeft {
-			h.absences = append(h.absences, simulatedLoss{from: h.LeftAt, to: h.cluster.now})
+			h.absences = append(h.absences, simulatedLoss{from: h.LeftAt, to: c.now})
 		}
 		h.HasLeft, h.IsExpired = false, false
-		h.cluster.publishRegistry()
-		h.cluster.tracker.Resolve(h.key).SessionCount++
+		c.publishRegistry()
+		h.session = c.gateways[c.random.IntN(len(c.gateways))].openSession(h)
 		return
 	}
-	session := h.session
-	h.cluster.scheduleAt(h.cluster.now+time.Minute, func() {
-		if h.session == session && !h.HasLeft {
-			h.HasLeft, h.IsExpired, h.LeftAt = true, true, h.cluster.now
-			h.cluster.publishRegistry()
+	count := h.disconnectionCount
+	c.scheduleAt(c.now+time.Minute, func() {
+		if h.disconnectionCount == count && !h.HasLeft {
+			h.HasLeft, h.IsExpired, h.LeftAt, h.DepartureID = true, true, c.now, count
+			c.publishRegistry()
 		}
 	})
 }
@@ -237,7 +243,7 @@ func (h *simulatedHost) stop() {
 }
 
 func (h *simulatedHost) leaveFleet(lastSpanAt time.Duration) {
-	h.HasLeft, h.LeftAt = true, lastSpanAt
+	h.HasLeft, h.LeftAt, h.DepartureID = true, lastSpanAt, h.disconnectionCount+1
 	h.stop()
 	h.cluster.publishRegistry()
 }
@@ -272,6 +278,12 @@ func (h *simulatedHost) handlePin(term uint64, request model.PinRequest) {
 	if state.pin == nil {
 		h.createPin(request.TraceID)
 	}
+	state.pin.isMatchOnly = false
+	h.answerRequest(term, request)
+}
+
+func (h *simulatedHost) answerRequest(term uint64, request model.PinRequest) {
+	state := &h.traces[request.TraceID[15]]
 	pin := state.pin
 	if pin.triggerIndex != 0 && request.TriggerIndex > pin.triggerIndex && state.summary != nil {
 		state.summary.flags |= model.ReportPreviouslyStored
@@ -333,12 +345,11 @@ func (h *simulatedHost) sendReport(id model.TraceID, term uint64, kind model.Rep
 		report.Flags, report.Data, report.EndOffset, pin.sentOffset = report.Flags|model.ReportPinCapacity, nil, 0, 0
 		state.pin = nil
 	}
-	if report.SpanBytes = report.EndOffset; kind != model.ReportAnswer {
-		h.updateCount++
+	if report.SpanBytes = report.EndOffset; kind == 0 && h.discardsUpdates {
+		h.needsResync = true
+		return
 	}
-	if kind != 0 || !h.losesUpdates {
-		h.cluster.sendToLeader(h, term, isFetch, func(view *feed.Host) { h.cluster.engine.HandleReport(h.cluster.now, view, incarnation, &report) })
-	}
+	h.sendToLeader(term, isFetch, func(view *feed.Host) { h.cluster.engine.HandleReport(h.cluster.now, view, incarnation, &report) })
 }
 
 func (h *simulatedHost) handleRelease(release model.Release) {
@@ -347,6 +358,7 @@ func (h *simulatedHost) handleRelease(release model.Release) {
 	if pin == nil || pin.id != release.PinID {
 		return
 	}
+	pin.isMatchOnly = false
 	isFinal := release.Final && pin.triggerIndex <= release.TriggerIndex
 	isDeleted := isFinal && pin.version <= release.Version
 	if pin.releasedOffset = max(pin.releasedOffset, release.Offset); summary != nil {
@@ -370,44 +382,86 @@ func (h *simulatedHost) handleRelease(release model.Release) {
 	}
 }
 
-func (h *simulatedHost) handleFeed(batch *model.Feed) {
-	ack := model.FeedAck{
-		Term: batch.Term, Time: batch.Time, From: batch.From, To: batch.To, Resync: batch.Resync, Position: h.position,
-		InputDelay: inputDelays[h.input], WatchAge: h.getAge(h.watchStart), Coverage: model.Coverage{HistoryAge: h.getAge(h.historyStart)},
+func (h *simulatedHost) handleBatch(sections []model.Feed, number uint64) {
+	for index := range sections {
+		h.handleFeed(&sections[index])
 	}
-	if h.position >= batch.From {
-		h.position = batch.To
-	}
-	for _, trace := range h.cluster.traces {
-		h.matchTrace(trace.id, batch, &ack)
-	}
-	for _, loss := range h.losses {
-		ack.Coverage.Losses = append(ack.Coverage.Losses, model.LossInterval{StartAge: h.getAge(loss.from), EndAge: h.getAge(loss.to) + h.missedShardTime, Reason: loss.reason})
-	}
-	h.ackNumber++
-	ack.Number, ack.UpdateCount, h.updateCount = h.ackNumber, h.updateCount, 0
-	incarnation := h.incarnation
-	h.cluster.sendToLeader(h, batch.Term, false, func(view *feed.Host) { h.cluster.engine.HandleAck(h.cluster.now, view, incarnation, &ack) })
+	h.sendAck()
+	session, ack := h.session, model.BatchAck{Number: number, Watermark: model.Watermark{WatchAge: h.getAge(h.watchStart)}}
+	session.sendToGateway(func() {
+		if session.gateway.merger.HandleAck(session.receiver, &ack) {
+			session.gateway.settleBatches()
+		}
+	})
 }
 
-func (h *simulatedHost) matchTrace(id model.TraceID, batch *model.Feed, ack *model.FeedAck) {
+func (h *simulatedHost) handleFeed(section *model.Feed) {
+	if section.Term < h.ack.Term {
+		return
+	}
+	h.ack.FeedHeader, h.ack.Position, h.credit = section.FeedHeader, h.position, section.Credit
+	if h.position >= section.From {
+		h.position = section.To
+	}
+	for _, trace := range h.cluster.traces {
+		if (h.needsResync || section.IsReplay && section.Time != 0) && h.traces[trace.id[15]].pin != nil {
+			h.sendReport(trace.id, section.Term, model.ReportReminder, false)
+		}
+		h.matchTrace(trace.id, section)
+	}
+	if h.needsResync = false; section.IsReplay {
+		h.isCoverageSent = false
+		h.sendAck()
+	}
+}
+
+// sendAck reports an arrival if the exact set of recent keys still has it, and otherwise lists it.
+func (h *simulatedHost) sendAck() {
+	ack := h.ack
+	h.ack.IsReplay, h.ack.Overwritten = false, nil
+	for _, trace := range h.cluster.traces {
+		if state := &h.traces[trace.id[15]]; state.isMatchDue && h.cluster.drawBool(0.5) {
+			ack.Matches, state.isMatchDue = append(ack.Matches, trace.id), false
+		} else if state.isMatchDue {
+			h.pinMatch(trace.id, model.FeedHeader{Term: ack.Term, From: ack.To, To: ack.To})
+		}
+	}
+	ack.WatchAge, ack.HasCoverage, h.isCoverageSent = h.getAge(h.watchStart), !h.isCoverageSent, true
+	ack.ExportWait, ack.Coverage = inputDelays[h.input], model.Coverage{HistoryAge: h.getAge(h.historyStart)}
+	for _, loss := range h.losses {
+		ack.Coverage.Losses = append(ack.Coverage.Losses, model.LossInterval{StartAge: h.getAge(loss.from), EndAge: h.getAge(loss.to) + h.missedShardTime, Reason: loss.reason})
+		h.isCoverageSent = h.isCoverageSent && loss.to <= h.cluster.now // The loss still grows.
+	}
+	if ack.HasCoverage || len(ack.Matches)+len(ack.Overwritten) > 0 {
+		h.sendToLeader(anyTerm, false, func(view *feed.Host) { h.cluster.engine.HandleAck(h.cluster.now, view, &ack) })
+	}
+}
+
+func (h *simulatedHost) matchTrace(id model.TraceID, section *model.Feed) {
 	state := &h.traces[id[15]]
-	for index := range batch.Keys.Len() {
-		if batch.Keys.At(index) != id.FeedKey() {
+	for index := range section.Keys.Len() {
+		if section.Keys.At(index) != id.FeedKey() {
 			continue
 		}
-		if state.isWatched = true; state.pin == nil && state.summary != nil && !state.summary.isStored {
-			h.createPin(id)
-			state.isMatchDue = true
+		if state.isWatched = true; state.summary != nil && !state.summary.isStored {
+			h.pinMatch(id, section.FeedHeader)
 		}
 		if state.overwrittenAt != 0 {
-			ack.Overwritten = append(ack.Overwritten, model.OverwrittenTrace{Key: id.FeedKey(), Age: h.getAge(state.overwrittenAt)})
+			h.ack.Overwritten = append(h.ack.Overwritten, model.OverwrittenTrace{Key: id.FeedKey(), Age: h.getAge(state.overwrittenAt)})
 		}
 	}
-	if batch.Resync && state.pin != nil {
-		h.sendReport(id, batch.Term, model.ReportReminder, false)
+}
+
+func (h *simulatedHost) pinMatch(id model.TraceID, header model.FeedHeader) {
+	state, request := &h.traces[id[15]], model.PinRequest{TraceID: id, TriggerIndex: header.To, Credit: h.credit}
+	if state.isMatchDue = false; state.pin == nil {
+		h.createPin(id)
+		state.pin.isMatchOnly = true
+	} else if pin := state.pin; pin.isRequested {
+		if !pin.isMatchOnly || pin.triggerIndex > header.From {
+			return
+		}
+		request.PinID, request.Offset = pin.id, pin.sentOffset
 	}
-	if state.isMatchDue {
-		ack.Matches, state.isMatchDue = append(ack.Matches, id), false
-	}
+	h.answerRequest(header.Term, request)
 }

@@ -146,7 +146,7 @@ func (r *simulatedRequest) trigger(source string) {
 		if r.sources = append(r.sources, source); r.triggeredAt == 0 {
 			r.triggeredAt = c.now
 		}
-		if r.unfinishedSince == 0 {
+		if r.hasCompletedWhole = false; r.unfinishedSince == 0 { // Each trigger is verified up to its own time.
 			r.unfinishedSince = c.now
 		}
 		c.commitTrigger(r.id, model.Trigger{Name: "slow", Host: source, FromCoordinator: source == "coordinator"})

@@ -78,6 +78,7 @@ func runSchedule(seed uint64) *randomSchedule {
 	s.onCommit, s.isLossless = s.checkRevision, s.drawBool(0.3)
 	s.maxDelay = []time.Duration{time.Millisecond, 30 * time.Millisecond, 200 * time.Millisecond}[s.random.IntN(3)]
 	s.budget = []int64{1, 4 << 10, 64 << 20, 64 << 20}[s.random.IntN(4)]
+	s.tick = []time.Duration{0, 40 * time.Millisecond}[s.random.IntN(2)]
 	s.mayFinishLate = s.budget < 1<<20
 	inputKindCount := 1 + s.random.IntN(3)
 	for service := range 1 + s.random.IntN(4) {
@@ -212,7 +213,7 @@ func (s *randomSchedule) drainHost(host *simulatedHost) {
 		}
 	}
 	s.scheduleAt(max(s.now, lastSpanAt+15*time.Second), func() {
-		if host.isConnected && !host.hasPins() {
+		if host.session != nil && !host.hasPins() {
 			s.logEvent("%s leaves", host.Name)
 			s.faults[host].endsAt = manifest.MaxTime
 			host.leaveFleet(lastSpanAt)

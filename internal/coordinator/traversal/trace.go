@@ -24,18 +24,16 @@ type trace struct {
 	pins              []reportedPin // Those that hosts reported during a load.
 	firstTriggerIndex uint64
 	triggerIndex      uint64
+	joinedIndex       uint64        // Of the latest trigger that this round finishes. A later one starts another round.
+	namedAt           time.Duration // Of the latest named trigger that it finishes.
 	acceptedAt        time.Duration // Of the oldest unfinished trigger.
 	fedAt             time.Duration // Awaited candidates must acknowledge the feed up to this time.
 	waitStart         time.Duration // Of the wait for gaps.
 
 	facts manifest.Facts
-	// formerExceptions are those of an earlier revision whose hosts are no longer registered.
-	formerExceptions      []manifest.Exception
-	unreachableExceptions []manifest.Exception // Of the revision that was loaded.
 
-	acceptedAtUnixMicro int64  // Of the first trigger ever.
-	loadNumber          uint64 // Of the load in flight, or zero.
-	storedTriggerIndex  uint64
+	acceptedAtUnixMicro int64        // Of the first trigger ever.
+	loadNumber          uint64       // Of the load in flight, or zero.
 	storedReturnCount   int          // feed.Tracker.ReturnCount when the revision in flight was written.
 	revision            uint32       // The number of the last revision that was loaded or stored.
 	storingStatus       model.Status // Of the revision in flight, or zero.
@@ -44,9 +42,8 @@ type trace struct {
 	isRenewing   bool // The trace awaits a nameless trigger that enters it in the feed again.
 	isResumed    bool // An earlier leader accepted the trigger.
 	isNamed      bool // An unfinished trigger has a name.
-	isNamedAgain bool // Such a trigger has arrived while the finished revision was in flight.
+	isNamedAgain bool // Such a trigger follows joinedIndex.
 	wasFinished  bool // Some revision is finished.
-	isVerified   bool // The last revision is complete, and no record has arrived since.
 
 	// The trace counts in these fields of Stats and of reopener.
 	isAwaiting, isReopened bool

@@ -1,7 +1,6 @@
 package traversal
 
 import (
-	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/evidence"
@@ -11,8 +10,6 @@ import (
 
 // These times count from a trace's oldest unfinished trigger.
 const (
-	// maxJoinAge is the last time at which a further trigger extends the wait for the feed.
-	maxJoinAge = 30 * time.Second
 	// gapTimeout ends the wait for a gap that no failure explains.
 	gapTimeout = 35 * time.Second
 	// maxVerifiedAge is the time by which the hosts' export wait for the end of the period has passed.
@@ -42,18 +39,26 @@ type verifier struct {
 }
 
 func (v *verifier) startPeriod(t *trace, acceptedAt time.Duration) {
-	t.acceptedAt, t.waitStart, t.fedAt = acceptedAt, acceptedAt, v.tracker.GetNextBatchTime(v.now)
+	t.acceptedAt, t.waitStart, t.fedAt = acceptedAt, acceptedAt, v.tracker.GetNextSectionTime(v.now)
 	t.facts.Start, t.facts.TriggeredAt = acceptedAt-max(v.tracker.GetLateWindow(), minUnknownPeriod), t.fedAt
 	v.extendPeriod(t)
 }
 
-// recordTrigger handles a trigger that enters the feed at fedAt. A host that has acknowledged an earlier trigger still
-// watches the trace, so it needs to acknowledge this one only while it is awaited.
-func (v *verifier) recordTrigger(t *trace, fedAt time.Duration) {
-	if !t.isRenewing && v.now >= t.acceptedAt+maxJoinAge {
+// recordTrigger handles a trigger that enters the feed at fedAt. A named trigger is verified up to its own time, so one
+// that follows the limit of the period starts another round. A nameless one only renews the hosts' watch.
+func (v *verifier) recordTrigger(t *trace, fedAt time.Duration, isNamed bool) {
+	isInPeriod := fedAt <= v.getPeriodLimit(t)
+	if t.isNamedAgain = t.isNamedAgain || isNamed && !isInPeriod; !t.isNamedAgain {
+		t.joinedIndex = t.triggerIndex
+	}
+	if isNamed && isInPeriod {
+		t.isNamed, t.namedAt = true, fedAt
+		v.extendPeriod(t)
+	}
+	if !isInPeriod && !t.isRenewing {
 		return
 	}
-	if t.facts.TriggeredAt < v.tracker.GetWatchStart() || t.isRenewing && !t.wasFinished {
+	if isNamed || t.facts.TriggeredAt < v.tracker.GetWatchStart() || t.isRenewing && t.isNamed {
 		t.facts.TriggeredAt = fedAt
 	}
 	t.fedAt, t.isRenewing = fedAt, false
@@ -129,16 +134,9 @@ func (v *verifier) checkFeed(t *trace) (time.Duration, *manifest.Exceptions) {
 		return min(wait, remaining), nil
 	}
 	// A host that has stopped watching the trace would not have reported a later span.
-	if t.fedAt < max(v.tracker.GetWatchStart(), v.now-feed.OverwriteRetention) && t.fedAt < t.acceptedAt+maxJoinAge {
+	if t.fedAt < max(v.tracker.GetWatchStart(), v.now-feed.OverwriteRetention) && t.fedAt < v.getPeriodLimit(t) {
 		v.renewTrigger(t)
 		return maxReviewInterval, nil
 	}
-	if t.isVerified && !t.facts.HasGap {
-		return 0, nil
-	}
-	exceptions := v.tracker.GetExceptions(t.facts.Start, wait > 0)
-	if stored := v.listStoredExceptions(t); len(stored) > 0 {
-		exceptions = manifest.NewExceptions(slices.Concat(stored, exceptions.GetList()))
-	}
-	return 0, exceptions
+	return 0, v.tracker.GetExceptions(t.facts.Start, wait > 0)
 }

@@ -20,9 +20,9 @@ type writer struct {
 
 // pendingRelease is sent when the revision in flight is committed, unless pinID is zero.
 type pendingRelease struct {
-	pinID, offset uint64
-	version       uint32
-	isFinal       bool
+	pinID, offset, triggerIndex uint64
+	version                     uint32
+	isFinal                     bool
 }
 
 // storeCollecting stores the held spans. With isIdle, it also prepares the record that replaces the collection.
@@ -123,7 +123,7 @@ func (w *writer) storeWithData(t *trace, status model.Status, exceptions *manife
 		if m := &t.members[index]; !m.isReleased {
 			isRunning := status == model.StatusCollecting && t.evidence.Parts[index].Flags&manifest.HostRunning != 0
 			m.isReleased = !m.isAwaited() && !isRunning
-			m.release = pendingRelease{pinID: m.pinID, offset: m.offset, version: m.version, isFinal: m.isReleased}
+			m.release = pendingRelease{pinID: m.pinID, offset: m.offset, triggerIndex: max(m.triggerIndex, t.triggerIndex), version: m.version, isFinal: m.isReleased}
 		}
 	}
 	w.revision.Data = w.revision.Data[:0]
@@ -138,7 +138,7 @@ func (w *writer) storeWithData(t *trace, status model.Status, exceptions *manife
 
 func (w *writer) storeRevision(t *trace, status model.Status, exceptions *manifest.Exceptions, records []byte) {
 	t.revision, t.storedReturnCount = t.revision+1, w.tracker.ReturnCount
-	t.storingStatus, t.storedTriggerIndex, t.isLoaded = status, t.triggerIndex, true
+	t.storingStatus, t.isLoaded = status, true
 	described, revision := &w.manifest, &w.revision
 	described.Status, described.Facts = status, t.facts
 	described.StoredAtUnixMicro, described.WatchedUntilUnixMicro = w.GetWallTime().UnixMicro(), 0
@@ -153,7 +153,7 @@ func (w *writer) storeRevision(t *trace, status model.Status, exceptions *manife
 		}
 	}
 	revision.Manifest = append(described.AppendStatus(revision.Manifest[:0]), records...)
-	w.effects.StoreRevision(revision, t.triggerIndex)
+	w.effects.StoreRevision(revision, t.joinedIndex)
 }
 
 // releasePins follows the commit of the trace's revision.
@@ -164,7 +164,7 @@ func (w *writer) releasePins(t *trace) {
 	for index := range t.members {
 		if m := &t.members[index]; m.release.pinID != 0 {
 			w.release = model.Release{
-				TraceID: t.id, TriggerIndex: t.storedTriggerIndex, PinID: m.release.pinID, Version: m.release.version,
+				TraceID: t.id, TriggerIndex: m.release.triggerIndex, PinID: m.release.pinID, Version: m.release.version,
 				Offset: m.release.offset, Final: m.release.isFinal,
 			}
 			w.effects.SendRelease(m.peer.host, &w.release)

@@ -7,10 +7,10 @@ package version
 import "fmt"
 
 const (
-	// Oldest is the lowest version that this build runs beside. Stored data of version 1 opens as this version.
-	Oldest = 2
+	// Oldest is the lowest version that this build runs beside. Stored data of earlier versions opens as this version.
+	Oldest = 3
 	// Newest is the highest version that this build supports.
-	Newest = 2
+	Newest = 3
 )
 
 // Build describes the binary of a node.

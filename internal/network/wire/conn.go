@@ -180,11 +180,6 @@ func (c *Conn) scheduleLocked(lane Lane) {
 		delay = DeferredDelay
 	case Lazy:
 		delay = LazyDelay
-	case Batched:
-		delay = pacing.GetTimeToPhase(time.Now(), c.pacer.Phase)
-		if c.options.Clock.GetTick() > 0 {
-			delay = c.getPacedDelayLocked()
-		}
 	case Paced:
 		delay = c.getPacedDelayLocked()
 	}

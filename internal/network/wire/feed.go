@@ -8,12 +8,30 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
+func appendFeedHeader(dst []byte, header *model.FeedHeader) []byte {
+	return codec.AppendBool(appendUvarints(dst, uint64(header.Shard), header.Term, uint64(header.Time), header.From, header.To), header.IsReplay)
+}
+
+func readFeedHeader(reader *codec.Reader) model.FeedHeader {
+	return model.FeedHeader{
+		Shard: reader.ReadUvarint32(), Term: reader.ReadUvarint(), Time: reader.ReadDuration(),
+		From: reader.ReadUvarint(), To: reader.ReadUvarint(), IsReplay: reader.ReadBool(),
+	}
+}
+
+func appendWatermark(dst []byte, watermark model.Watermark) []byte {
+	return appendAge(appendAge(dst, watermark.Backlog), watermark.WatchAge)
+}
+
+func readWatermark(reader *codec.Reader) model.Watermark {
+	return model.Watermark{Backlog: readAge(reader), WatchAge: readAge(reader)}
+}
+
 // AppendFeed appends a TypeFeed message.
 func AppendFeed(dst []byte, feed *model.Feed) []byte {
 	dst, bodyOffset := beginMessage(dst, TypeFeed)
-	dst = appendUvarints(dst, uint64(feed.Shard), feed.Term, uint64(feed.Time), feed.From, feed.To)
-	dst = codec.AppendBytes(codec.AppendBool(dst, feed.Resync), feed.Keys)
-	dst = binary.AppendUvarint(dst, uint64(len(feed.Grants)))
+	dst = codec.AppendBytes(appendFeedHeader(dst, &feed.FeedHeader), feed.Keys)
+	dst = appendUvarints(dst, uint64(feed.Credit), uint64(len(feed.Grants)))
 	for _, grant := range feed.Grants {
 		dst = binary.LittleEndian.AppendUint64(codec.AppendBytes(dst, grant.Name), math.Float64bits(grant.PerSecond))
 	}
@@ -23,14 +41,61 @@ func AppendFeed(dst []byte, feed *model.Feed) []byte {
 // DecodeFeed decodes the body of a TypeFeed message.
 func DecodeFeed(body []byte, feed *model.Feed) error {
 	reader := codec.NewReader(body)
-	feed.Shard, feed.Term, feed.Time = reader.ReadUvarint32(), reader.ReadUvarint(), reader.ReadDuration()
-	feed.From, feed.To, feed.Resync = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadBool()
+	feed.FeedHeader = readFeedHeader(&reader)
 	if feed.Keys = reader.ReadBytes(); len(feed.Keys)%model.FeedKeyBytes != 0 {
 		reader.Fail()
 	}
-	feed.Grants = feed.Grants[:0]
+	feed.Credit, feed.Grants = reader.ReadUvarint32(), feed.Grants[:0]
 	for range reader.ReadCount(9) {
 		feed.Grants = append(feed.Grants, model.Grant{Name: reader.ReadString(), PerSecond: math.Float64frombits(reader.ReadFixed64())})
+	}
+	return finishMessage(&reader)
+}
+
+// AppendBatchEnd appends a TypeBatchEnd message, which follows the sections of a gateway's batch.
+func AppendBatchEnd(dst []byte, number uint64) []byte {
+	dst, bodyOffset := beginMessage(dst, TypeBatchEnd)
+	return endMessage(binary.AppendUvarint(dst, number), bodyOffset)
+}
+
+// DecodeBatchEnd decodes the body of a TypeBatchEnd message.
+func DecodeBatchEnd(body []byte, number *uint64) error {
+	reader := codec.NewReader(body)
+	*number = reader.ReadUvarint()
+	return finishMessage(&reader)
+}
+
+// AppendBatchAck appends a TypeBatchAck message.
+func AppendBatchAck(dst []byte, ack *model.BatchAck) []byte {
+	dst, bodyOffset := beginMessage(dst, TypeBatchAck)
+	return endMessage(appendWatermark(binary.AppendUvarint(dst, ack.Number), ack.Watermark), bodyOffset)
+}
+
+// DecodeBatchAck decodes the body of a TypeBatchAck message.
+func DecodeBatchAck(body []byte, ack *model.BatchAck) error {
+	reader := codec.NewReader(body)
+	ack.Number, ack.Watermark = reader.ReadUvarint(), readWatermark(&reader)
+	return finishMessage(&reader)
+}
+
+// AppendGatewayAck appends a TypeGatewayAck message.
+func AppendGatewayAck(dst []byte, ack *model.GatewayAck) []byte {
+	dst, bodyOffset := beginMessage(dst, TypeGatewayAck)
+	dst = binary.AppendUvarint(appendWatermark(appendFeedHeader(dst, &ack.FeedHeader), ack.Watermark), uint64(len(ack.Laggards)))
+	for _, laggard := range ack.Laggards {
+		dst = appendAge(appendUvarints(dst, laggard.ConnectionID, uint64(laggard.Time), laggard.To), laggard.Backlog)
+	}
+	return endMessage(dst, bodyOffset)
+}
+
+// DecodeGatewayAck decodes the body of a TypeGatewayAck message.
+func DecodeGatewayAck(body []byte, ack *model.GatewayAck) error {
+	reader := codec.NewReader(body)
+	ack.FeedHeader, ack.Watermark, ack.Laggards = readFeedHeader(&reader), readWatermark(&reader), ack.Laggards[:0]
+	for range reader.ReadCount(4) {
+		ack.Laggards = append(ack.Laggards, model.Laggard{
+			ConnectionID: reader.ReadUvarint(), Time: reader.ReadDuration(), To: reader.ReadUvarint(), Backlog: readAge(&reader),
+		})
 	}
 	return finishMessage(&reader)
 }
@@ -38,8 +103,8 @@ func DecodeFeed(body []byte, feed *model.Feed) error {
 // AppendFeedAck appends a TypeFeedAck message.
 func AppendFeedAck(dst []byte, ack *model.FeedAck) []byte {
 	dst, bodyOffset := beginMessage(dst, TypeFeedAck)
-	dst = codec.AppendBool(appendUvarints(dst, uint64(ack.Shard), ack.Term, uint64(ack.Time), ack.From, ack.To), ack.Resync)
-	dst = appendUvarints(dst, ack.Position, ack.Number, uint64(ack.UpdateCount), uint64(ack.ShardTime), uint64(len(ack.Matches)))
+	dst = appendWatermark(appendFeedHeader(dst, &ack.FeedHeader), ack.Watermark)
+	dst = appendUvarints(dst, ack.Position, uint64(ack.ShardTime), uint64(len(ack.Matches)))
 	for _, id := range ack.Matches {
 		dst = append(dst, id[:]...)
 	}
@@ -47,14 +112,16 @@ func AppendFeedAck(dst []byte, ack *model.FeedAck) []byte {
 	for _, overwritten := range ack.Overwritten {
 		dst = appendAge(binary.AppendUvarint(dst, uint64(overwritten.Key)), overwritten.Age)
 	}
-	dst = appendAge(appendAge(appendAge(dst, ack.InputDelay), ack.WatchAge), ack.Coverage.HistoryAge)
-	dst = binary.AppendUvarint(dst, uint64(len(ack.Coverage.Losses)))
-	for _, loss := range ack.Coverage.Losses {
-		dst = codec.AppendBool(appendAge(appendAge(dst, loss.StartAge), loss.EndAge), loss.Reason == model.ReasonBufferLost)
-	}
 	dst = binary.AppendUvarint(dst, uint64(len(ack.Refusals)))
 	for _, refusal := range ack.Refusals {
 		dst = binary.AppendUvarint(codec.AppendBytes(dst, refusal.Name), uint64(refusal.Count))
+	}
+	if dst = codec.AppendBool(dst, ack.HasCoverage); ack.HasCoverage {
+		dst = binary.AppendUvarint(appendAge(appendAge(dst, ack.ExportWait), ack.Coverage.HistoryAge), uint64(len(ack.Coverage.Losses)))
+		for _, loss := range ack.Coverage.Losses {
+			dst = appendAge(appendAge(dst, loss.StartAge), loss.EndAge)
+			dst = codec.AppendBool(codec.AppendBool(dst, loss.Reason == model.ReasonBufferLost), loss.IsGapOnly)
+		}
 	}
 	return endMessage(dst, bodyOffset)
 }
@@ -62,28 +129,29 @@ func AppendFeedAck(dst []byte, ack *model.FeedAck) []byte {
 // DecodeFeedAck decodes the body of a TypeFeedAck message.
 func DecodeFeedAck(body []byte, ack *model.FeedAck) error {
 	reader := codec.NewReader(body)
-	ack.Shard, ack.Term, ack.Time = reader.ReadUvarint32(), reader.ReadUvarint(), reader.ReadDuration()
-	ack.From, ack.To, ack.Resync = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadBool()
-	ack.Position, ack.Number, ack.UpdateCount = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint32()
-	ack.ShardTime = reader.ReadDuration()
-	ack.Matches, ack.Overwritten = ack.Matches[:0], ack.Overwritten[:0]
-	ack.Coverage.Losses, ack.Refusals = ack.Coverage.Losses[:0], ack.Refusals[:0]
+	*ack = model.FeedAck{
+		FeedHeader: readFeedHeader(&reader), Watermark: readWatermark(&reader), Position: reader.ReadUvarint(), ShardTime: reader.ReadDuration(),
+		Matches: ack.Matches[:0], Overwritten: ack.Overwritten[:0], Refusals: ack.Refusals[:0], Coverage: model.Coverage{Losses: ack.Coverage.Losses[:0]},
+	}
 	for range reader.ReadCount(len(model.TraceID{})) {
 		ack.Matches = append(ack.Matches, reader.ReadTraceID())
 	}
 	for range reader.ReadCount(2) {
 		ack.Overwritten = append(ack.Overwritten, model.OverwrittenTrace{Key: model.FeedKey(reader.ReadUvarint()), Age: readAge(&reader)})
 	}
-	ack.InputDelay, ack.WatchAge, ack.Coverage.HistoryAge = readAge(&reader), readAge(&reader), readAge(&reader)
-	for range reader.ReadCount(3) {
-		loss := model.LossInterval{StartAge: readAge(&reader), EndAge: readAge(&reader), Reason: model.ReasonSpansDropped}
-		if reader.ReadBool() {
-			loss.Reason = model.ReasonBufferLost
-		}
-		ack.Coverage.Losses = append(ack.Coverage.Losses, loss)
-	}
 	for range reader.ReadCount(2) {
 		ack.Refusals = append(ack.Refusals, model.RefusalCount{Name: reader.ReadString(), Count: reader.ReadUvarint32()})
+	}
+	if ack.HasCoverage = reader.ReadBool(); ack.HasCoverage {
+		ack.ExportWait, ack.Coverage.HistoryAge = readAge(&reader), readAge(&reader)
+		for range reader.ReadCount(4) {
+			loss := model.LossInterval{StartAge: readAge(&reader), EndAge: readAge(&reader), Reason: model.ReasonSpansDropped}
+			if reader.ReadBool() {
+				loss.Reason = model.ReasonBufferLost
+			}
+			loss.IsGapOnly = reader.ReadBool()
+			ack.Coverage.Losses = append(ack.Coverage.Losses, loss)
+		}
 	}
 	return finishMessage(&reader)
 }

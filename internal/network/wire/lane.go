@@ -10,8 +10,6 @@ const (
 	Immediate Lane = iota
 	// Paced messages are written at once on a quiet node, and at the connection's phase of each tick on a busy one (package pacing).
 	Paced
-	// Batched messages go with the next frame, or when a busy connection would write.
-	Batched
 	// Lazy messages go with the next frame, or after LazyDelay.
 	Lazy
 	// Deferred messages go with the next frame, or after DeferredDelay.

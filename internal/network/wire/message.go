@@ -56,6 +56,9 @@ const (
 	TypeClose
 	TypeFeed
 	TypeFeedAck
+	TypeBatchEnd
+	TypeBatchAck
+	TypeGatewayAck
 )
 
 // Message is an undecoded message.

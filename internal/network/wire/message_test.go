@@ -38,6 +38,8 @@ func newSampleReport() model.Report {
 }
 
 func newSamples() map[Type]sample {
+	header := model.FeedHeader{Shard: 1, Term: 2, Time: time.Hour, From: 3, To: 4, IsReplay: true}
+	watermark := model.Watermark{Backlog: time.Second, WatchAge: model.UnlimitedAge}
 	id := model.TraceID{1, 15: 2}
 	return map[Type]sample{
 		TypeHello:   newSample(Hello{Generation: 1 << 63, HostInfo: model.HostInfo{Name: "a", Addresses: []netip.Addr{netip.IPv6Loopback()}, Incarnation: 1<<63 + 1}}, AppendHello, DecodeHello),
@@ -53,16 +55,20 @@ func newSamples() map[Type]sample {
 		TypeReport:         newSample(newSampleReport(), AppendReport, DecodeReport),
 		TypeRelease:        newSample(model.Release{TraceID: id, TriggerIndex: 1, PinID: 2, Version: 3, Offset: 4, Final: true}, AppendRelease, DecodeRelease),
 		TypeFeed: newSample(model.Feed{
-			Shard: 1, Term: 2, Time: time.Hour, From: 3, To: 4, Keys: model.FeedKeys{}.Append(id.FeedKey()), Resync: true,
-			Grants: []model.Grant{{Name: "slow", PerSecond: 0.5}},
+			FeedHeader: header, Keys: model.FeedKeys{}.Append(id.FeedKey()), Credit: 5, Grants: []model.Grant{{Name: "slow", PerSecond: 0.5}},
 		}, AppendFeed, DecodeFeed),
+		TypeBatchEnd: newSample(uint64(7), func(dst []byte, number *uint64) []byte { return AppendBatchEnd(dst, *number) }, DecodeBatchEnd),
+		TypeBatchAck: newSample(model.BatchAck{Number: 7, Watermark: watermark}, AppendBatchAck, DecodeBatchAck),
+		TypeGatewayAck: newSample(model.GatewayAck{
+			FeedHeader: header, Watermark: watermark, Laggards: []model.Laggard{{ConnectionID: 1, Time: time.Minute, To: 2, Backlog: time.Second}},
+		}, AppendGatewayAck, DecodeGatewayAck),
 		TypeFeedAck: newSample(model.FeedAck{
-			Shard: 1, Term: 2, Time: time.Hour, From: 3, To: 4, Resync: true, Position: 5, Number: 6, UpdateCount: 7, ShardTime: 2 * time.Hour,
+			FeedHeader: header, Watermark: watermark, Position: 5, ShardTime: 2 * time.Hour,
 			Matches: []model.TraceID{id}, Overwritten: []model.OverwrittenTrace{{Key: id.FeedKey(), Age: time.Minute}},
-			InputDelay: time.Second, WatchAge: model.UnlimitedAge, Refusals: []model.RefusalCount{{Name: "slow", Count: 8}},
+			Refusals: []model.RefusalCount{{Name: "slow", Count: 8}}, HasCoverage: true, ExportWait: time.Second,
 			Coverage: model.Coverage{HistoryAge: time.Hour, Losses: []model.LossInterval{
 				{StartAge: model.UnlimitedAge, EndAge: time.Second, Reason: model.ReasonBufferLost},
-				{StartAge: time.Second, Reason: model.ReasonSpansDropped},
+				{StartAge: time.Second, Reason: model.ReasonSpansDropped, IsGapOnly: true},
 			}},
 		}, AppendFeedAck, DecodeFeedAck),
 	}

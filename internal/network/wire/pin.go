@@ -50,6 +50,20 @@ func LimitInlineCredit(messages []byte, maxCredit uint32) {
 	}
 }
 
+// RemoveReportData returns a copy of messages in which no report has data.
+func RemoveReportData(messages []byte) (copied []byte) {
+	var report model.Report
+	for messageType, body := range Messages(messages) {
+		if messageType == TypeReport && DecodeReport(body, &report) == nil {
+			report.Data = nil
+			copied = AppendReport(copied, &report)
+		} else {
+			copied = AppendMessage(copied, Message{messageType, body})
+		}
+	}
+	return copied
+}
+
 // DecodePinRequest decodes the body of a TypePinRequest message.
 func DecodePinRequest(body []byte, request *model.PinRequest) error {
 	reader := codec.NewReader(body)

@@ -1,0 +1,110 @@
+package collector
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
+	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
+	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/system/prefetch"
+)
+
+// This file decodes the events of the event loop.
+
+const (
+	// maxClockError is how far the shard time may be behind a host's lower bound of it.
+	maxClockError = 10 * time.Millisecond
+	// recoveryDuration is the time after a host has lagged in which its pin pressure refuses no other host's triggers.
+	recoveryDuration = 30 * time.Second
+)
+
+// prefetchEvents loads the traces of the first batch of events, and the messages of the second.
+func (l *eventLoop) prefetchEvents(events []event) {
+	const batchLength, reportHeaderBytes = traversal.PrefetchBatchLength, 192
+	ids := make([]model.TraceID, 0, batchLength)
+	for i := range min(len(events), 2*batchLength) {
+		switch message := &events[i].message; {
+		case i >= batchLength:
+			prefetch.LoadSlice(message.Body[:min(len(message.Body), reportHeaderBytes)])
+		case message.Type == wire.TypeReport && len(message.Body) >= len(model.TraceID{}):
+			ids = append(ids, model.TraceID(message.Body))
+		}
+	}
+	l.engine.PrefetchTraces(ids)
+}
+
+func (l *eventLoop) handleEvent(event *event) {
+	message := &event.message
+	switch {
+	case event.action != nil:
+		event.action(l)
+	case message.Type == wire.TypeGatewayAck:
+		if err := wire.DecodeGatewayAck(message.Body, &l.gatewayAck); err != nil {
+			l.options.Logger.Warn("gateway sent an invalid ack", "error", err)
+		} else {
+			l.tracker.HandleGatewayAck(l.now, message.Session.GatewayID, &l.gatewayAck)
+		}
+	default: // A message of an earlier session is discarded, because the next one repeats it.
+		host := l.fleet.byKey[message.Session.Host.Key]
+		if host == nil || host.session != message.Session {
+			return
+		}
+		if err := l.handleHostMessage(host, message); err != nil {
+			l.fleet.setSession(l.now, host, nil)
+			message.Session.Fail(fmt.Errorf("decode message of type %d: %w", message.Type, err))
+		}
+	}
+}
+
+func (l *eventLoop) handleHostMessage(host *fleetHost, message *hub.Message) (err error) {
+	if message.Type == wire.TypeReport {
+		if err = wire.DecodeReport(message.Body, &l.report); err == nil {
+			l.engine.HandleReport(l.now, host.view, message.Session.Incarnation, &l.report)
+			l.chargePressure(host)
+		}
+	} else if err = wire.DecodeFeedAck(message.Body, &l.ack); err == nil {
+		l.correctClock(l.ack.ShardTime)
+		l.countRefusals(l.ack.Refusals)
+		l.engine.HandleAck(l.now, host.view, &l.ack)
+	}
+	return err
+}
+
+// chargePressure makes the trigger names of l.report answer for the pin pressure of its host.
+func (l *eventLoop) chargePressure(host *fleetHost) {
+	if pressure := host.agent.GetStatus().PinPressure; admission.IsChargeable(pressure) && l.now-host.view.GetLagTime() >= recoveryDuration {
+		triggers := l.options.State.GetTriggers(l.report.TraceID)
+		l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
+			for _, trigger := range triggers {
+				controller.ChargePressure(now, trigger.Name, pressure)
+			}
+		})
+	}
+}
+
+// correctClock adds the time in which the shard had no leader, as far as a host has measured it.
+func (l *eventLoop) correctClock(lowerBound time.Duration) {
+	if lowerBound <= l.now { // l.now was read before this batch of events.
+		return
+	}
+	missed := lowerBound - l.options.clock.getTime()
+	if missed > maxClockError {
+		l.options.clock.addTime(missed)
+		l.tracker.Phase -= missed
+	}
+	if l.advanceClock(); missed > maxClockError {
+		l.tracker.HandleClockJump(l.now, missed)
+	}
+}
+
+func (l *eventLoop) countRefusals(refusals []model.RefusalCount) {
+	for _, refusal := range refusals {
+		l.options.Metrics.countTriggers(refusal.Name, model.OutcomeOverloaded, int(refusal.Count))
+		l.intake.updateAdmission(func(controller *admission.Controller, _ time.Duration) {
+			controller.RecordHostRefusals(refusal.Name, int(refusal.Count))
+		})
+	}
+}

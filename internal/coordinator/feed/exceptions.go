@@ -1,0 +1,80 @@
+package feed
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	// Traces whose periods start within one exceptionStep share a list of exceptions.
+	exceptionStep  = 30 * time.Second
+	maxCachedLists = 64
+	// ForgottenHosts stands for the hosts that left the fleet before the shard's knowledge of it begins.
+	ForgottenHosts = "(forgotten hosts)"
+)
+
+// exceptionCache holds lists of exceptions until a host changes, so that a trace's status costs no time per host.
+type exceptionCache map[exceptionsKey]*manifest.Exceptions
+
+type exceptionsKey struct {
+	since          time.Duration
+	includeAwaited bool
+}
+
+// discardUntil discards the lists to which an exception that ends at until belongs.
+func (c exceptionCache) discardUntil(until time.Duration) {
+	maps.DeleteFunc(c, func(key exceptionsKey, _ *manifest.Exceptions) bool { return key.since <= until || key.includeAwaited })
+}
+
+// discardExceptions follows a change of the hosts that are not awaited.
+func (t *Tracker) discardExceptions() {
+	t.exceptions.discardUntil(manifest.MaxTime)
+	t.history.hasChanged = true
+}
+
+// GetExceptions returns the exceptions that can apply to a period from start on. They include the awaited hosts only
+// if includeAwaited is set, so a caller that does not set it has had zero from EstimateWait.
+func (t *Tracker) GetExceptions(start time.Duration, includeAwaited bool) *manifest.Exceptions {
+	key := exceptionsKey{(start - exceptionStep).Truncate(exceptionStep), includeAwaited}
+	if start > 0 {
+		key.since = start.Truncate(exceptionStep)
+	}
+	if includeAwaited {
+		t.timedOutAt = t.summary.refreshedAt
+	}
+	if exceptions, exists := t.exceptions[key]; exists {
+		return exceptions
+	}
+	var list []manifest.Exception
+	if knownSince := t.history.knownSince; knownSince >= key.since {
+		list = append(list, manifest.Exception{
+			Host: ForgottenHosts, Reason: model.ReasonHistoryExpired, Roles: model.RoleUnlinked, From: never, To: knownSince, AcknowledgedAt: manifest.MaxTime,
+		})
+	}
+	for _, host := range slices.Concat(t.hosts, t.history.formerHosts) {
+		if host != nil {
+			list = host.appendExceptions(list, key.since, includeAwaited)
+		}
+	}
+	if t.exceptions == nil || len(t.exceptions) == maxCachedLists {
+		t.exceptions = exceptionCache{}
+	}
+	t.exceptions[key] = manifest.NewExceptions(list)
+	return t.exceptions[key]
+}
+
+// ExplainAbsence returns why the host with this name may lack a record of a trace, or the empty reason.
+func (t *Tracker) ExplainAbsence(name string, facts *manifest.Facts) model.Reason {
+	var buffer [4]manifest.Exception
+	exceptions := t.GetHost(name).appendExceptions(buffer[:0], facts.Start, false)
+	for index := range exceptions {
+		if facts.IsAffectedBy(&exceptions[index]) {
+			return exceptions[index].Reason
+		}
+	}
+	return ""
+}

@@ -1,0 +1,124 @@
+package feed
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// maxGatewayLag is the lag from which an acceptance does not wait for a gateway.
+const maxGatewayLag = time.Second
+
+// gateway is the leader's view of a gateway through which some host has its session.
+type gateway struct {
+	id uint64
+	cursor
+	settledAt     time.Duration    // The gateway has written every section up to this time that it was sent.
+	hosts         map[uint64]*Host // By connection ID.
+	followerCount int
+	// candidates includes each synced host that does not follow.
+	candidates []*Host
+}
+
+// OpenSession replaces the host's session, and queues a replay. Messages of the previous session may have been lost.
+func (t *Tracker) OpenSession(now time.Duration, host *Host, incarnation, gatewayID, connectionID uint64) {
+	t.CloseSession(host)
+	g := t.findGateway(gatewayID)
+	if g == nil {
+		g = &gateway{id: gatewayID, cursor: newCursor(0, manifest.MaxTime), settledAt: t.sentAt, hosts: map[uint64]*Host{}}
+		t.gateways = append(t.gateways, g)
+	}
+	host.session, g.hosts[connectionID] = session{gateway: g, connectionID: connectionID}, host
+	host.SessionCount++
+	if host.incarnation != 0 && host.incarnation != incarnation { // The pins of its matches are lost with the buffer.
+		host.position, host.acknowledgedAt, host.drainedUntil, host.isDated = t.firstPosition, never, never, false
+		t.markChanged(host)
+		t.refreshSummary(now, t.summary.inputDelay)
+	}
+	host.incarnation = incarnation
+	t.queueReplay(host)
+}
+
+// CloseSession stops the host's progress until its next session.
+func (t *Tracker) CloseSession(host *Host) {
+	g := host.gateway
+	if g == nil {
+		return
+	}
+	t.stopFollowing(host)
+	if delete(g.hosts, host.connectionID); len(g.hosts) == 0 {
+		t.gateways = slices.DeleteFunc(t.gateways, func(other *gateway) bool { return other == g })
+	}
+	host.session = session{}
+}
+
+func (t *Tracker) findGateway(id uint64) *gateway {
+	if index := slices.IndexFunc(t.gateways, func(g *gateway) bool { return g.id == id }); index >= 0 {
+		return t.gateways[index]
+	}
+	return nil
+}
+
+// stopFollowing gives the host its own cursor.
+func (t *Tracker) stopFollowing(host *Host) {
+	if g := host.gateway; host.isFollowing {
+		host.advance(g.acknowledgedAt, g.position, g.acknowledgedAt-g.drainedUntil, manifest.MaxTime)
+		host.isFollowing, host.dueSince = false, g.dueSince
+		g.followerCount, g.candidates = g.followerCount-1, append(g.candidates, host)
+	}
+	if !host.isIndividual {
+		host.isIndividual, t.individuals = true, append(t.individuals, host)
+	}
+}
+
+func (t *Tracker) stopAllFollowing(g *gateway) {
+	for _, connectionID := range slices.Sorted(maps.Keys(g.hosts)) {
+		t.stopFollowing(g.hosts[connectionID])
+	}
+}
+
+// HandleGatewayAck advances each synced host of the gateway.
+func (t *Tracker) HandleGatewayAck(now time.Duration, gatewayID uint64, ack *model.GatewayAck) {
+	g := t.findGateway(gatewayID)
+	if g == nil || ack.Term != t.options.Term {
+		return
+	}
+	for _, laggard := range ack.Laggards {
+		if host := g.hosts[laggard.ConnectionID]; host != nil && host.isSynced {
+			t.stopFollowing(host)
+			host.listedAt = ack.Time
+			t.advanceHost(host, laggard.Time, laggard.To, laggard.Backlog)
+		}
+	}
+	g.advance(ack.Time, ack.To, ack.Backlog, t.sentAt)
+	g.drainedUntil = ack.Time - ack.Backlog // An earlier, higher value does not hold for a host that follows from now on.
+	g.settledAt, t.watchStart, t.summary.isStale = max(g.settledAt, ack.Time), max(t.watchStart, now-ack.WatchAge), true
+	g.candidates = slices.DeleteFunc(g.candidates, func(host *Host) bool {
+		switch {
+		case host.gateway != g || !host.isSynced || host.isFollowing:
+		case host.listedAt == ack.Time:
+			return false
+		case host.HasLeft || !host.isResponsive || host.acknowledgedAt > ack.Time: // Only a refresh makes a host responsive.
+			t.advanceHost(host, ack.Time, ack.To, ack.Backlog)
+			return false
+		default:
+			host.isFollowing = true
+			g.followerCount++
+		}
+		return true
+	})
+}
+
+// GetSettledTime returns the time up to which each gateway that answers has written the feed to its agents.
+func (t *Tracker) GetSettledTime() time.Duration {
+	settledAt := t.sentAt
+	for _, g := range t.gateways {
+		if g.lag < maxGatewayLag {
+			settledAt = min(settledAt, g.settledAt)
+		}
+	}
+	return settledAt
+}

@@ -1,0 +1,153 @@
+package feed
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	// A record is committed within minRecordInterval of a change, and at least once in maxRecordInterval.
+	minRecordInterval = time.Second
+	maxRecordInterval = time.Minute
+	// A record has up to maxRecordedHosts. One with more than maxRecordedServices is a candidate of every trace instead.
+	maxRecordedHosts    = 1024
+	maxRecordedServices = 16
+)
+
+// record is the replicated part of a shard's knowledge of the fleet. A host in it has proved what its entry says. Any other
+// host must prove its coverage to each new leader.
+type record struct {
+	Time time.Duration `json:"time"`
+	// KnownSince is the time from which every host that has belonged to the fleet is registered or in Hosts.
+	KnownSince time.Duration `json:"known_since"`
+	// MinBufferStart is the time of the last outage that the shard time may lack, because no buffer has outlived it.
+	MinBufferStart time.Duration `json:"min_buffer_start"`
+	// Hosts lists those that have left or are silent.
+	Hosts []recordedHost `json:"hosts,omitempty"`
+}
+
+type recordedHost struct {
+	Registration
+	progress
+	coverage
+	IsFormer bool `json:"former,omitempty"`
+}
+
+// history is what the tracker knows beyond the registered hosts.
+type history struct {
+	knownSince  time.Duration
+	formerHosts []*Host // No longer registered. They have left.
+	inherited   record  // The one that this term started from.
+	// These count the first acks of this term from buffers that have had the feed before, and from new ones.
+	oldBufferCount, newBufferCount int
+	recordedAt                     time.Duration
+	hasChanged                     bool
+}
+
+// restoreRecord continues from Options.Record. Without a readable one, only the registry's memory is known.
+func (t *Tracker) restoreRecord(now time.Duration) {
+	var last record
+	if json.Unmarshal(t.options.Record, &last) != nil {
+		last = record{Time: never, KnownSince: never, MinBufferStart: never}
+	}
+	t.history = history{knownSince: last.KnownSince, inherited: last, recordedAt: last.Time, hasChanged: true}
+	if t.options.CommittedAt == 0 && last.Time == never { // A new shard has forgotten nothing.
+		t.history.inherited.Time = now
+	}
+	t.limitHistory(now)
+	for _, entry := range last.Hosts {
+		host := t.byKey[model.HashHostName(entry.Name)]
+		if host == nil || entry.IsFormer {
+			host = newHost(entry.Name)
+			host.Registration = entry.Registration
+			t.addFormerHost(now, host)
+		} else if host.HasLeft && entry.HasLeft && host.DepartureID == entry.DepartureID {
+			host.LeftAt = entry.LeftAt
+		}
+		host.coverage, host.acknowledgedAt, host.drainedUntil = entry.coverage, entry.AcknowledgedAt, entry.VerifiedUntil+entry.ExportWait
+		host.dueSince, host.isAwaited, host.isResponsive = now-MaxLag, false, false
+	}
+}
+
+// limitHistory handles a shard that had no leader for so long that the registry may have forgotten a host meanwhile.
+func (t *Tracker) limitHistory(now time.Duration) {
+	if now-t.history.inherited.Time > model.LateWindow {
+		t.history.knownSince = max(t.history.knownSince, now-model.LateWindow)
+		t.discardExceptions()
+	}
+}
+
+// dateBuffer returns the earliest start that a host's buffer can prove at its first ack in the term. One that has never had
+// the feed may date from an outage that the shard time lacks, so its age does not show that it precedes the last commit.
+func (t *Tracker) dateBuffer(hasHadFeed bool) time.Duration {
+	h := &t.history
+	if hasHadFeed || t.firstPosition == 0 {
+		h.oldBufferCount, h.hasChanged = h.oldBufferCount+1, h.hasChanged || h.oldBufferCount == 0 && h.newBufferCount > 0
+		return h.inherited.MinBufferStart
+	}
+	if h.newBufferCount++; h.oldBufferCount == 0 && h.newBufferCount == 1 {
+		h.recordedAt = never // The host's next ack would pass for that of an old buffer.
+	}
+	return t.options.CommittedAt
+}
+
+func (t *Tracker) addFormerHost(now time.Duration, host *Host) {
+	if host.isAwaited, host.isResponsive = false, false; !host.HasLeft {
+		host.HasLeft, host.LeftAt = true, now
+	}
+	h := &t.history
+	if h.formerHosts = append(h.formerHosts, host); len(h.formerHosts) > maxRecordedHosts {
+		h.knownSince, h.formerHosts = max(h.knownSince, h.formerHosts[0].LeftAt), slices.Delete(h.formerHosts, 0, 1)
+	}
+	t.discardExceptions()
+}
+
+// IsKnown reports whether the host with this name is registered, or remembered as a former one.
+func (t *Tracker) IsKnown(name string) bool {
+	return t.byKey[model.HashHostName(name)] != nil || name == ForgottenHosts ||
+		slices.ContainsFunc(t.history.formerHosts, func(host *Host) bool { return host.Name == name })
+}
+
+// TakeRecord returns the record to commit if one is due, and otherwise nil.
+func (t *Tracker) TakeRecord(now time.Duration) []byte {
+	h := &t.history
+	if age := now - h.recordedAt; age < minRecordInterval || age < maxRecordInterval && !h.hasChanged {
+		return nil
+	}
+	h.recordedAt, h.hasChanged = now, false
+	next := record{Time: now, KnownSince: h.knownSince, MinBufferStart: h.inherited.MinBufferStart}
+	if h.oldBufferCount == 0 && h.newBufferCount > 0 {
+		next.MinBufferStart = t.options.CommittedAt
+	}
+	for _, host := range slices.Concat(h.formerHosts, t.hosts) {
+		if host != nil && !host.isAwaited {
+			entry := recordedHost{host.Registration, host.getProgress(), host.coverage, host.Index == 0}
+			if len(entry.Services) > maxRecordedServices {
+				entry.Services, entry.Roles = nil, entry.Roles|model.RoleUnlinked
+			}
+			next.Hosts = append(next.Hosts, entry)
+		}
+	}
+	// Silent hosts are omitted first. The next leader still finds them in the registry.
+	slices.SortStableFunc(next.Hosts, func(a, b recordedHost) int { return cmp.Compare(getDepartureTime(&a), getDepartureTime(&b)) })
+	if omittedCount := len(next.Hosts) - maxRecordedHosts; omittedCount > 0 {
+		next.KnownSince, next.Hosts = max(next.KnownSince, getDepartureTime(&next.Hosts[omittedCount-1])), next.Hosts[omittedCount:]
+	}
+	encoded, err := json.Marshal(next)
+	if err != nil {
+		panic(fmt.Sprintf("encode the coverage record of %d hosts: %v", len(next.Hosts), err))
+	}
+	return encoded
+}
+
+func getDepartureTime(host *recordedHost) time.Duration {
+	if host.HasLeft {
+		return host.LeftAt
+	}
+	return never
+}

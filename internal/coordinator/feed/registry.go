@@ -1,0 +1,91 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// hostTable holds the registered hosts.
+type hostTable struct {
+	hosts     []*Host // By Host.Index. An unused element is nil.
+	byKey     map[model.HostKey]*Host
+	byAddress map[model.HostKey][]*Host // Without the hosts that have left.
+}
+
+// SetHost adds a host or replaces its registration.
+func (t *Tracker) SetHost(now time.Duration, registration Registration) *Host {
+	host := t.byKey[model.HashHostName(registration.Name)]
+	if host == nil {
+		host = newHost(registration.Name)
+		if host.Index = 1 + slices.Index(t.hosts[1:], nil); host.Index == 0 {
+			host.Index, t.hosts = len(t.hosts), append(t.hosts, nil)
+		}
+		host.cursor, t.hosts[host.Index], t.byKey[host.Key] = newCursor(t.firstPosition, now), host, host
+	}
+	if host.HasLeft && registration.HasLeft && host.DepartureID == registration.DepartureID {
+		registration.LeftAt = host.LeftAt // A node that learns of a departure later dates it later.
+	} else if host.HasLeft {
+		host.dueSince = min(host.dueSince, now)
+	}
+	t.removeAddresses(host)
+	if host.Registration = registration; registration.HasLeft {
+		host.isAwaited, host.isResponsive, t.summary.areWaitsStale = false, false, true
+	} else {
+		for _, address := range registration.Addresses {
+			t.byAddress[address] = append(t.byAddress[address], host)
+		}
+	}
+	t.stopFollowing(host)
+	t.summary.waits.include(host, host.ExportWait)
+	t.exceptions.discardUntil(manifest.MaxTime)
+	t.markChanged(host)
+	t.summary.isStale = true
+	return host
+}
+
+// RemoveHost removes a host that the registry has forgotten. Its exceptions remain.
+func (t *Tracker) RemoveHost(now time.Duration, host *Host) {
+	t.CloseSession(host)
+	t.removeAddresses(host)
+	delete(t.byKey, host.Key)
+	t.hosts[host.Index], host.Index = nil, 0
+	t.addFormerHost(now, host)
+}
+
+func (t *hostTable) removeAddresses(host *Host) {
+	for _, address := range host.Addresses {
+		if t.byAddress[address] = slices.DeleteFunc(t.byAddress[address], func(other *Host) bool { return other == host }); len(t.byAddress[address]) == 0 {
+			delete(t.byAddress, address)
+		}
+	}
+}
+
+// Resolve returns the host with this name key or address key, or nil. An address of several hosts names none.
+func (t *hostTable) Resolve(key model.HostKey) *Host {
+	if !key.IsAddress() {
+		return t.byKey[key]
+	}
+	if owners := t.byAddress[key]; len(owners) == 1 {
+		return owners[0]
+	}
+	return nil
+}
+
+// GetHost returns the host with this name. No trace waits for one that is not registered.
+func (t *hostTable) GetHost(name string) *Host {
+	if host := t.byKey[model.HashHostName(name)]; host != nil {
+		return host
+	}
+	return newHost(name)
+}
+
+// GetServices returns the services of the host with this name key.
+func (t *hostTable) GetServices(key model.HostKey) []manifest.ServiceKey {
+	if host := t.byKey[key]; host != nil {
+		return host.Services
+	}
+	return nil
+}
