@@ -25,9 +25,6 @@ const (
 	shardTimeInterval = time.Second
 	// eventsPerClockRead is the number of events between checks of the clock.
 	eventsPerClockRead = 256
-	// The shards that a node leads share nodeDataBudgetBytes for span data in traversals and unwritten segments.
-	nodeDataBudgetBytes = 2 * traversal.DataBudgetBytes
-	minDataBudgetBytes  = 32 << 20
 )
 
 // eventLoop is the goroutine that owns the engine.
@@ -207,31 +204,4 @@ func (l *eventLoop) finishSegment(committed *openSegment) {
 		controller.RecordStored(now, committed.dataCount, committed.byteCount)
 	})
 	l.engine.HandleCommitted(l.now, committed.traceIDs...)
-}
-
-func (l *eventLoop) reportBacklog() {
-	budget := min(max(nodeDataBudgetBytes/l.options.LeaderCount.Load(), minDataBudgetBytes), traversal.DataBudgetBytes)
-	l.engine.SetDataBudget(max(budget-l.segments.countBytes(), 0))
-	stats := l.engine.GetStats()
-	backlog := admission.Backlog{
-		Traces:       stats.AwaitingTraces,
-		Bytes:        stats.UnfetchedBytes + l.segments.countBytes(),
-		ActiveTraces: stats.ActiveTraces,
-		InboxDelay:   l.now - l.handledUntil,
-		ParkedTraces: stats.ParkedTraces,
-		MemoryLoad:   l.options.GetMemoryLoad(),
-		LeaderCount:  int(l.options.LeaderCount.Load()),
-	}
-	l.hasReportedBacklog = backlog.Traces+backlog.ActiveTraces+backlog.ParkedTraces > 0
-	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
-		unstartedCount := l.intake.submittedCount - l.startedCount
-		backlog.Traces += unstartedCount
-		backlog.ActiveTraces += unstartedCount
-		controller.SetBacklog(now, backlog)
-		l.load = controller.GetLoad()
-		l.tracker.SetGrants(controller.GetGrants())
-	})
-	l.options.Metrics.recordBacklog(strconv.Itoa(l.options.Shard), l.load, backlog)
-	l.options.Metrics.pinRequests.Add(float64(l.pinRequestCount))
-	l.pinRequestCount = 0
 }

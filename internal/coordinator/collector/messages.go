@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -17,8 +16,6 @@ import (
 const (
 	// maxClockError is how far the shard time may be behind a host's lower bound of it.
 	maxClockError = 10 * time.Millisecond
-	// recoveryDuration is the time after a host has lagged in which its pin pressure refuses no other host's triggers.
-	recoveryDuration = 30 * time.Second
 )
 
 // prefetchEvents loads the traces of the first batch of events, and the messages of the second.
@@ -73,18 +70,6 @@ func (l *eventLoop) handleHostMessage(host *fleetHost, message *hub.Message) (er
 	return err
 }
 
-// chargePressure makes the trigger names of l.report answer for the pin pressure of its host.
-func (l *eventLoop) chargePressure(host *fleetHost) {
-	if pressure := host.agent.GetStatus().PinPressure; admission.IsChargeable(pressure) && l.now-host.view.GetLagTime() >= recoveryDuration {
-		triggers := l.options.State.GetTriggers(l.report.TraceID)
-		l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
-			for _, trigger := range triggers {
-				controller.ChargePressure(now, trigger.Name, pressure)
-			}
-		})
-	}
-}
-
 // correctClock adds the time in which the shard had no leader, as far as a host has measured it.
 func (l *eventLoop) correctClock(lowerBound time.Duration) {
 	if lowerBound <= l.now { // l.now was read before this batch of events.
@@ -97,14 +82,5 @@ func (l *eventLoop) correctClock(lowerBound time.Duration) {
 	}
 	if l.advanceClock(); missed > maxClockError {
 		l.tracker.HandleClockJump(l.now, missed)
-	}
-}
-
-func (l *eventLoop) countRefusals(refusals []model.RefusalCount) {
-	for _, refusal := range refusals {
-		l.options.Metrics.countTriggers(refusal.Name, model.OutcomeOverloaded, int(refusal.Count))
-		l.intake.updateAdmission(func(controller *admission.Controller, _ time.Duration) {
-			controller.RecordHostRefusals(refusal.Name, int(refusal.Count))
-		})
 	}
 }
