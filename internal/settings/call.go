@@ -86,10 +86,10 @@ func (c *call) isBuiltInExternal() bool {
 	return false
 }
 
-// AppendDestination appends the string that declares the destination of an encoded client or producer span in
-// external_destinations: topic=NAME, else the server's host, else scope=NAME, else nothing.
-func AppendDestination(destination []byte, source *otlp.Source, span []byte) []byte {
-	switch c := readCall(source, span); {
+// appendDestination appends the string that declares the call's destination in external_destinations: topic=NAME, else the
+// server's host, else scope=NAME, else nothing.
+func (c *call) appendDestination(destination []byte) []byte {
+	switch {
 	case len(c.topic) > 0:
 		return append(append(destination, topicPrefix...), c.topic...)
 	case len(c.host) > 0:

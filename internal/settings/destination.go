@@ -27,7 +27,7 @@ type Destination struct {
 // destinationFields is Destination without its JSON methods.
 type destinationFields Destination
 
-// ParseDestination reads the string form, which AppendDestination writes: an address, topic=NAME or scope=NAME.
+// ParseDestination reads the string form, which Matcher.ClassifyCall writes: an address, topic=NAME or scope=NAME.
 func ParseDestination(text string) Destination {
 	if topic, isTopic := strings.CutPrefix(text, topicPrefix); isTopic {
 		return Destination{Topic: topic}

@@ -53,14 +53,18 @@ func compileDestination(declared Destination) compiledDestination {
 	return compiled
 }
 
-// IsExternalCall reports whether an encoded client or producer span calls a declared or built-in external destination.
-func (m *Matcher) IsExternalCall(source *otlp.Source, span []byte) bool {
+// ClassifyCall reports whether an encoded client or producer span calls a declared or built-in external destination. If it
+// does not, it appends the string that would declare the destination to dst.
+func (m *Matcher) ClassifyCall(dst []byte, source *otlp.Source, span []byte) (appended []byte, isExternal bool) {
 	c := readCall(source, span)
-	return c.isBuiltInExternal() || m.isDeclared(&c)
+	if c.isBuiltInExternal() || m.isDeclared(&c) {
+		return dst, true
+	}
+	return c.appendDestination(dst), false
 }
 
-// IsExternalDestination is IsExternalCall for a call of which only a string is known: HOST, HOST:PORT or a result of
-// AppendDestination.
+// IsExternalDestination is ClassifyCall for a call of which only a string is known: HOST, HOST:PORT or a result of
+// ClassifyCall.
 func (m *Matcher) IsExternalDestination(text string) bool {
 	destination := ParseDestination(text)
 	c := call{topic: []byte(destination.Topic), scope: []byte(destination.Scope)}

@@ -58,7 +58,8 @@ func TestMatcherFindsDeclaredAndBuiltInDestinations(t *testing.T) {
 	} {
 		for _, attributes := range calls {
 			source, span := encodeCall(t, attributes)
-			require.Equal(t, expected, matcher.IsExternalCall(&source, span), attributes)
+			_, isExternal := matcher.ClassifyCall(nil, &source, span)
+			require.Equal(t, expected, isExternal, attributes)
 		}
 	}
 	for service, expected := range map[string]bool{"web": true, "gateway-eu": true, "webhook": false} {
@@ -72,17 +73,19 @@ func TestDestinationOfACallDeclaresIt(t *testing.T) {
 		"server.address=broker messaging.destination.name=orders": "topic=orders", "scope=@vendor/client": "scope=@vendor/client",
 	} {
 		source, span := encodeCall(t, attributes)
-		require.Equal(t, expected, string(AppendDestination(nil, &source, span)))
+		destination, _ := NewMatcher(NewDefault()).ClassifyCall(nil, &source, span)
+		require.Equal(t, expected, string(destination))
 		matcher := NewMatcher(applyDocument(t, NewDefault(), `external_destinations: ["`+expected+`"]`))
-		require.True(t, matcher.IsExternalCall(&source, span) && matcher.IsExternalDestination(expected), expected)
+		_, isExternal := matcher.ClassifyCall(nil, &source, span)
+		require.True(t, isExternal && matcher.IsExternalDestination(expected), expected)
 	}
 }
 
-func BenchmarkIsExternalCall(b *testing.B) {
+func BenchmarkClassifyCall(b *testing.B) {
 	matcher := NewMatcher(applyDocument(b, NewDefault(), declarations))
 	source, span := encodeCall(b, "http.request.method=GET url.full=http://ledger/ server.address=ledger server.port=80 http.response.status_code=200")
 	b.ReportAllocs()
 	for b.Loop() {
-		matcher.IsExternalCall(&source, span)
+		matcher.ClassifyCall(nil, &source, span)
 	}
 }

@@ -46,10 +46,10 @@ func (l *eventLoop) reportBacklog() {
 	l.pinRequestCount = 0
 }
 
-// chargePressure makes the trigger names of l.report answer for the pin pressure of its host.
-func (l *eventLoop) chargePressure(host *fleetHost) {
+// chargePressure makes the trigger names of a trace answer for the pin pressure of a host that reported it.
+func (l *eventLoop) chargePressure(host *fleetHost, id model.TraceID) {
 	if pressure := host.agent.GetStatus().PinPressure; admission.IsChargeable(pressure) && l.now-host.view.GetLagTime() >= recoveryDuration {
-		triggers := l.options.State.GetTriggers(l.report.TraceID)
+		triggers := l.options.State.GetTriggers(id)
 		l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
 			for _, trigger := range triggers {
 				controller.ChargePressure(now, trigger.Name, pressure)

@@ -13,6 +13,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/settings"
+	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -25,6 +26,8 @@ const (
 	shardTimeInterval = time.Second
 	// eventsPerClockRead is the number of events between checks of the clock.
 	eventsPerClockRead = 256
+	// The loop loads the first prefetchBytes of the message that is prefetchDistance events ahead.
+	prefetchDistance, prefetchBytes = 4, 256
 )
 
 // eventLoop is the goroutine that owns the engine.
@@ -58,7 +61,6 @@ type eventLoop struct {
 	unaccepted []*triggerBatch // Committed, in order.
 
 	gatewayAck model.GatewayAck
-	report     model.Report
 	ack        model.FeedAck
 }
 
@@ -100,8 +102,9 @@ func (l *eventLoop) run(pending []shard.PendingTrace) {
 		takenAt := l.now
 		events = l.inbox.takeEvents(events)
 		for i := range events {
-			if i%traversal.PrefetchBatchLength == 0 {
-				l.prefetchEvents(events[i:])
+			if ahead := i + prefetchDistance; ahead < len(events) {
+				body := events[ahead].message.Body
+				prefetch.LoadSlice(body[:min(len(body), prefetchBytes)])
 			}
 			if l.handleEvent(&events[i]); i%eventsPerClockRead == eventsPerClockRead-1 {
 				l.advanceClock()

@@ -5,10 +5,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
-	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
-	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
-	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
 // This file decodes the events of the event loop.
@@ -17,21 +14,6 @@ const (
 	// maxClockError is how far the shard time may be behind a host's lower bound of it.
 	maxClockError = 10 * time.Millisecond
 )
-
-// prefetchEvents loads the traces of the first batch of events, and the messages of the second.
-func (l *eventLoop) prefetchEvents(events []event) {
-	const batchLength, reportHeaderBytes = traversal.PrefetchBatchLength, 192
-	ids := make([]model.TraceID, 0, batchLength)
-	for i := range min(len(events), 2*batchLength) {
-		switch message := &events[i].message; {
-		case i >= batchLength:
-			prefetch.LoadSlice(message.Body[:min(len(message.Body), reportHeaderBytes)])
-		case message.Type == wire.TypeReport && len(message.Body) >= len(model.TraceID{}):
-			ids = append(ids, model.TraceID(message.Body))
-		}
-	}
-	l.engine.PrefetchTraces(ids)
-}
 
 func (l *eventLoop) handleEvent(event *event) {
 	message := &event.message
@@ -58,9 +40,8 @@ func (l *eventLoop) handleEvent(event *event) {
 
 func (l *eventLoop) handleHostMessage(host *fleetHost, message *hub.Message) (err error) {
 	if message.Type == wire.TypeReport {
-		if err = wire.DecodeReport(message.Body, &l.report); err == nil {
-			l.engine.HandleReport(l.now, host.view, message.Session.Incarnation, &l.report)
-			l.chargePressure(host)
+		if err = l.engine.HandleReport(l.now, host.view, message.Session.Incarnation, message.Body); err == nil {
+			l.chargePressure(host, wire.PeekTraceID(message.Body))
 		}
 	} else if err = wire.DecodeFeedAck(message.Body, &l.ack); err == nil {
 		l.correctClock(l.ack.ShardTime)

@@ -8,27 +8,10 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
-// InlineLength is the count of hosts for which a Trace allocates no memory.
-const InlineLength = 8
-
-// Trace holds the merged records of one trace. It must be Reset before use, and must not be copied.
+// Trace holds the merged records of one trace. The zero value is empty.
 type Trace struct {
-	state
-	// inline is the first memory of the lists. The fields with no pointer are last, because the garbage collector does
-	// not scan them.
-	inline struct {
-		parts                        [InlineLength]Part
-		edges                        [InlineLength]edge
-		services                     [InlineLength]partService
-		partKeys, edgeKeys, termKeys [2 * InlineLength]uint64
-		terms                        [32 * InlineLength]byte
-	}
-}
-
-type state struct {
 	// Parts only grows, so an index stays valid.
 	Parts     []Part
 	partIndex keyIndex
@@ -56,12 +39,7 @@ type partService struct {
 
 // Reset removes all records.
 func (t *Trace) Reset() {
-	if inline := &t.inline; t.Parts == nil {
-		t.Parts, t.partIndex.keys, t.services = inline.parts[:], inline.partKeys[:], inline.services[:]
-		t.graph.edges, t.graph.index.keys = inline.edges[:], inline.edgeKeys[:]
-		t.search.terms, t.search.termIndex.keys = inline.terms[:], inline.termKeys[:]
-	}
-	t.state = state{
+	*t = Trace{
 		Parts: t.Parts[:0], partIndex: t.partIndex.reuseMemory(), services: t.services[:0], calleeServices: t.calleeServices[:0],
 		graph:     callGraph{edges: t.graph.edges[:0], index: t.graph.index.reuseMemory()},
 		search:    searchFields{terms: t.search.terms[:0], termIndex: t.search.termIndex.reuseMemory()},
@@ -178,22 +156,6 @@ func (t *Trace) Restore(stored *manifest.Manifest, header *model.TraceHeader) {
 		}
 	}
 	t.graph.restoreCalls(&stored.Progress)
-}
-
-// PrefetchState starts to load the fields from which the other two functions find their lists.
-func (t *Trace) PrefetchState() { prefetch.LoadValue(&t.state) }
-
-// PrefetchHostKeys starts to load the memory that FindPart reads.
-func (t *Trace) PrefetchHostKeys() { prefetch.LoadTail(t.partIndex.keys, 1) }
-
-// PrefetchRecords starts to load the memory that AddReport touches.
-func (t *Trace) PrefetchRecords() {
-	prefetch.LoadTail(t.Parts, 0)
-	prefetch.LoadTail(t.services[len(t.services):], 1)
-	prefetch.LoadTail(t.graph.edges, 2)
-	prefetch.LoadTail(t.graph.index.keys, 2)
-	prefetch.LoadTail(t.search.termIndex.keys, 2)
-	prefetch.LoadTail(t.search.terms[len(t.search.terms):], 64)
 }
 
 // setCounted sets *flag to value and keeps *count equal to the count of set flags.

@@ -112,11 +112,14 @@ func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []b
 			link.flags |= linkExempt
 		}
 	case fields.Kind != otlp.SpanKindClient && fields.Kind != otlp.SpanKindProducer:
-	case s.Declarations.IsExternalCall(source, span) || fields.StatusCode == otlp.StatusError && otlp.IsUnsentCall(source, span):
+	case fields.StatusCode == otlp.StatusError && otlp.IsUnsentCall(source, span):
 		link.flags |= linkCall | linkExempt
 	default:
+		var isExternal bool
+		if structure.text, isExternal = s.Declarations.ClassifyCall(structure.text, source, span); isExternal {
+			link.flags |= linkExempt
+		}
 		link.flags |= linkCall
-		structure.text = settings.AppendDestination(structure.text, source, span)
 	}
 	if link.flags&(linkEntry|linkCall) == linkEntry && part.Flags&unlinkedFlags != 0 {
 		if structure.text = append(structure.text, otlp.GetServiceName(source)...); link.flags&linkEdgeEntry != 0 {

@@ -174,3 +174,6 @@ func (t *Tracker) GetWatchStart() time.Duration {
 
 // GetLateWindow returns the time for which all hosts currently watch a trigger.
 func (t *Tracker) GetLateWindow() time.Duration { return t.summary.refreshedAt - t.GetWatchStart() }
+
+// GetExportWait returns the longest export wait in the fleet.
+func (t *Tracker) GetExportWait() time.Duration { return t.summary.waits.overall }

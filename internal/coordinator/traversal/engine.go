@@ -1,6 +1,7 @@
 // Package traversal collects triggered traces. Its parts have one job each:
 //
 //   - finder (finder.go, report.go) follows breadcrumbs and feed matches from host to host.
+//   - reportQueue (queue.go) lets a busy node apply all reports of a trace at once.
 //   - fetcher (fetch.go) transfers span data within a memory budget.
 //   - verifier (verifier.go) decides how long a trace waits for its gaps and for the feed.
 //   - writer (writer.go) stores revisions and releases pins.
@@ -18,12 +19,15 @@
 package traversal
 
 import (
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/settings"
 )
 
@@ -33,9 +37,11 @@ const DataBudgetBytes = 256 << 20
 // Engine runs the traversals of one shard leader.
 type Engine struct {
 	environment
-	traces traceTable
-	pool   collectionPool
-	timers timerWheel
+	traces               map[model.TraceID]*trace
+	collections, queues  sync.Pool
+	report, queuedReport model.Report
+	timers               timerWheel
+	peakCount            int // Of traces, since the map was last copied.
 	// outdatedCount counts the incomplete revisions that were in flight when a host returned.
 	outdatedCount int
 
@@ -48,7 +54,8 @@ type Engine struct {
 
 // NewEngine returns an engine with no trace. The caller resumes every pending trace before it passes any message.
 func NewEngine(now time.Duration, options Options, tracker *feed.Tracker, effects Effects) *Engine {
-	e := &Engine{environment: environment{Options: options, effects: effects, tracker: tracker, now: now}, traces: newTraceTable()}
+	e := &Engine{environment: environment{Options: options, effects: effects, tracker: tracker, now: now}, traces: map[model.TraceID]*trace{}}
+	e.collections.New, e.queues.New = func() any { return new(collection) }, func() any { return new(reportQueue) }
 	e.timers.setStartTime(now)
 	e.fetcher = fetcher{environment: &e.environment, budget: DataBudgetBytes, peers: map[*feed.Host]*peer{}}
 	e.finder = finder{environment: &e.environment, fetcher: &e.fetcher}
@@ -72,7 +79,7 @@ func (e *Engine) SetDataBudget(bytes int64) { e.fetcher.budget = bytes }
 // GetStats returns the backlog in constant time.
 func (e *Engine) GetStats() Stats {
 	stats := e.stats
-	stats.ParkedTraces, stats.QueuedTraces = e.traces.count-stats.ActiveTraces, len(e.reopener.checks)
+	stats.ParkedTraces, stats.QueuedTraces = len(e.traces)-stats.ActiveTraces, len(e.reopener.checks)
 	return stats
 }
 
@@ -80,7 +87,7 @@ func (e *Engine) GetStats() Stats {
 func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex uint64, trigger model.Trigger) {
 	e.now = now
 	fedAt, mayRepeat := e.tracker.AddTrigger(now, id, triggerIndex)
-	t := e.traces.findTrace(id)
+	t := e.traces[id]
 	if t == nil {
 		t = e.createTrace(id, triggerIndex, trigger, now)
 		if mayRepeat {
@@ -90,7 +97,7 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 	t.triggerIndex = triggerIndex
 	t.triggers = model.MergeTrigger(t.triggers, trigger)
 	source, hasOrigin := getOrigin(trigger)
-	if t.isFinishing() {
+	if t.state == stateFinishing {
 		if t.isNamedAgain = t.isNamedAgain || trigger.Name != ""; hasOrigin {
 			t.origins = append(t.origins, source)
 		}
@@ -100,16 +107,29 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 	if trigger.Name == "" || !hasOrigin || len(t.pins) > 0 {
 		e.loadRevisions(t)
 	}
-	if trigger.Name != "" || hasOrigin || t.parked == nil && t.loadNumber == 0 {
-		e.unparkTrace(t)
+	if hasOrigin {
+		source.awaitsFeed = e.isFeedFaster() && t.state == stateWaiting && !t.isLoaded
+		t.origins = append(t.origins, source)
+	}
+	if source.awaitsFeed {
+		e.postponeFold(t)
+		return
+	}
+	if trigger.Name != "" || hasOrigin || t.parked == nil && t.state != stateLoading {
+		e.activateTrace(t)
+		e.askOrigins(t)
 		t.parked = nil
 	}
-	if hasOrigin && t.loadNumber != 0 {
-		t.origins = append(t.origins, source)
-	} else if hasOrigin {
-		e.finder.askOrigin(t, source)
-	}
 	e.advanceTrace(t)
+}
+
+func (e *Engine) askOrigins(t *trace) {
+	if t.state != stateLoading {
+		for _, source := range t.origins {
+			e.finder.askOrigin(t, source)
+		}
+		t.origins = nil
+	}
 }
 
 func getOrigin(trigger model.Trigger) (source origin, hasOrigin bool) {
@@ -134,61 +154,76 @@ func (e *Engine) ResumeTrace(id model.TraceID, triggerIndex uint64, triggers []m
 	e.updateCounts(t)
 }
 
-// HandleReport applies an answer, an update or a reminder. The engine keeps report.Data, which must not change, and
-// nothing else of the report.
-func (e *Engine) HandleReport(now time.Duration, host *feed.Host, incarnation uint64, report *model.Report) {
-	e.now = now
-	t := e.traces.findTrace(report.TraceID)
-	if t == nil || t.isFinishing() || report.Flags&model.ReportReminder != 0 || report.TriggerIndex < t.firstTriggerIndex {
-		e.handlePin(t, describePin(host, incarnation, report))
-		return
+// HandleReport handles the body of a wire.TypeReport message, which must not change afterwards.
+func (e *Engine) HandleReport(now time.Duration, host *feed.Host, incarnation uint64, encoded []byte) error {
+	report := &e.report
+	if err := wire.DecodeReport(encoded, report); err != nil {
+		return err
 	}
-	e.unparkTrace(t)
-	if mayBeStored := e.finder.applyReport(t, host, incarnation, report); mayBeStored {
+	e.now = now
+	received := receipt{host, incarnation, host.GetAcknowledgedTime(), e.tracker.GetNextSectionTime(now)}
+	switch t := e.traces[report.TraceID]; {
+	case t == nil || t.state == stateFinishing || report.Flags&model.ReportReminder != 0 || report.TriggerIndex < t.firstTriggerIndex:
+		e.handlePin(t, describePin(host, incarnation, report))
+	case e.mayQueue(t, report):
+		e.queueReport(t, queuedReport{received, encoded})
+	default:
+		e.activateTrace(t)
+		e.applyReport(t, received, report)
+		e.advanceTrace(t)
+		e.fetcher.sendFetches()
+	}
+	return nil
+}
+
+func (e *Engine) applyReport(t *trace, received receipt, report *model.Report) {
+	if mayBeStored := e.finder.applyReport(t, received, report); mayBeStored {
 		e.loadRevisions(t)
 	}
-	e.advanceTrace(t)
-	e.fetcher.sendFetches()
 }
 
 // HandleAck asks the host for each trace that it has matched, and records what its ack proves.
 func (e *Engine) HandleAck(now time.Duration, host *feed.Host, ack *model.FeedAck) {
 	e.now = now
-	for id, t := range e.traces.lookUpTraces(ack.Matches) {
-		e.handlePin(t, describeMatch(host, id, ack.To))
+	for _, id := range ack.Matches {
+		e.handlePin(e.traces[id], describeMatch(host, id, ack.To))
 	}
 	e.tracker.HandleAck(now, host, ack)
 }
 
 // handlePin handles a feed match or a reminder. t may be nil.
 func (e *Engine) handlePin(t *trace, pin reportedPin) {
-	switch {
-	case t == nil || t.isFinishing():
+	if t == nil || t.state == stateFinishing {
 		e.reopener.addPin(pin)
-	case t.loadNumber != 0:
-		t.pins = replacePin(t.pins, pin)
-	default:
-		e.unparkTrace(t)
-		e.finder.applyReminder(t, &pin)
-		e.advanceTrace(t)
+		return
 	}
+	if t.state != stateLoading {
+		e.activateTrace(t)
+	}
+	if t.state == stateLoading {
+		t.pins = replacePin(t.pins, pin)
+	} else {
+		e.finder.applyReminder(t, &pin)
+	}
+	e.advanceTrace(t)
 }
 
 // HandleCommitted says that the revisions of these traces from Effects.StoreRevision are committed. The caller has
 // already added every trigger that precedes them in the log.
 func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
 	e.now = now
-	for _, t := range e.traces.lookUpTraces(ids) {
-		if t.storingStatus == model.StatusIncomplete && t.storedReturnCount != e.tracker.ReturnCount {
+	for _, id := range ids {
+		t := e.traces[id]
+		if t.returnCount >= 0 && t.returnCount != e.tracker.ReturnCount {
 			e.outdatedCount++
 		}
-		wasFinishing := t.isFinishing()
+		wasFinishing := t.state == stateFinishing
 		if e.writer.releasePins(t); !wasFinishing {
 			e.continueTrace(t)
 			continue
 		}
 		e.detachCollection(t)
-		e.traces.removeTrace(t)
+		delete(e.traces, id)
 		if t.timerTick = 0; t.triggerIndex > t.joinedIndex { // As if those triggers had arrived after the commit.
 			next := e.createTrace(t.id, t.triggerIndex, t.triggers[0], now)
 			if next.triggers, next.origins, next.isNamed = t.triggers, t.origins, t.isNamedAgain; next.isNamed {
@@ -206,7 +241,7 @@ func (e *Engine) GetRecheckVersion() int { return e.tracker.ReturnCount + e.outd
 // Recheck reopens a finished trace that lacks only unreachableHosts, if all of them have returned.
 func (e *Engine) Recheck(id model.TraceID, unreachableHosts []string) {
 	isSilent := func(name string) bool { return !e.tracker.GetHost(name).IsAnswering() }
-	if len(unreachableHosts) > 0 && !slices.ContainsFunc(unreachableHosts, isSilent) && e.traces.findTrace(id) == nil {
+	if len(unreachableHosts) > 0 && !slices.ContainsFunc(unreachableHosts, isSilent) && e.traces[id] == nil {
 		e.reopener.getCheck(id).needsRecheck = true
 	}
 }
@@ -227,19 +262,25 @@ func (e *Engine) Tick(now, inputDelay time.Duration) {
 	e.fetcher.sendFetches()
 	e.fetcher.removeIdlePeers()
 	e.reopener.startLoads()
-	e.pool.decayPool(now)
+	if len(e.traces) < e.peakCount/32 { // A map keeps its largest capacity.
+		e.traces, e.peakCount = maps.Collect(maps.All(e.traces)), 0
+	}
 }
 
 func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger model.Trigger, acceptedAt time.Duration) *trace {
 	t := &trace{id: id, firstTriggerIndex: triggerIndex, triggerIndex: triggerIndex, joinedIndex: triggerIndex, acceptedAtUnixMicro: trigger.AcceptedAtUnixMicro}
 	e.verifier.startPeriod(t, acceptedAt)
-	e.traces.addTrace(t)
+	e.traces[id] = t
+	e.peakCount = max(e.peakCount, len(e.traces))
 	t.pins = e.reopener.removeCheck(id).pins
 	return t
 }
 
 func (e *Engine) attachCollection(t *trace) {
-	t.collection = e.pool.takeCollection()
+	c := e.collections.Get().(*collection)
+	c.collectionState = collectionState{generation: c.generation, members: c.members[:0], chunks: c.chunks[:0], hasStructure: true}
+	c.evidence.Reset()
+	t.collection = c
 	e.stats.ActiveTraces++
 	e.timers.scheduleReview(t, e.now+minReviewInterval)
 }
@@ -252,7 +293,9 @@ func (e *Engine) detachCollection(t *trace) {
 	if e.fetcher.cancelTransfers(t); t.parked != nil {
 		t.facts.CalleeServices = slices.Clone(t.facts.CalleeServices) // It aliased the collection.
 	}
-	e.pool.returnCollection(t.collection)
+	if t.generation++; t.evidence.IsSmall() {
+		e.collections.Put(t.collection)
+	}
 	t.collection = nil
 	e.stats.ActiveTraces--
 	e.updateCounts(t)
@@ -261,6 +304,6 @@ func (e *Engine) detachCollection(t *trace) {
 // updateCounts leaves out the loads of resumed traces. Most of those were only waiting for their status.
 func (e *Engine) updateCounts(t *trace) {
 	isActive := t.collection != nil
-	setCounted(&t.isAwaiting, t.isNamed && (t.loadNumber != 0 && !t.isResumed || isActive && t.responsiveCount > 0), &e.stats.AwaitingTraces)
-	setCounted(&t.isReopened, !t.isNamed && (t.loadNumber != 0 || isActive), &e.reopener.activeCount)
+	setCounted(&t.isAwaiting, t.isNamed && (t.state == stateLoading && !t.isResumed || isActive && t.responsiveCount > 0), &e.stats.AwaitingTraces)
+	setCounted(&t.isReopened, !t.isNamed && (t.state == stateLoading || isActive), &e.reopener.activeCount)
 }

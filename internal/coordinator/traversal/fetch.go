@@ -4,7 +4,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/coordinator/evidence"
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -179,9 +178,7 @@ func (f *fetcher) receiveData(t *trace, index int, report *model.Report) {
 }
 
 func (f *fetcher) holdChunk(t *trace, received chunk) {
-	if t.chunks = append(t.chunks, received); len(t.chunks) == evidence.InlineLength+1 {
-		clear(t.inline.chunks[:]) // The list has moved. Its old copy would keep network frames alive.
-	}
+	t.chunks = append(t.chunks, received)
 	t.heldBytes += int64(len(received.blocks))
 	f.stats.HeldBytes += int64(len(received.blocks))
 }
@@ -189,7 +186,6 @@ func (f *fetcher) holdChunk(t *trace, received chunk) {
 // copyChunks moves the held data of a waiting trace out of network frames, which are much larger than one chunk.
 func (c *collection) copyChunks() {
 	aliased, size := c.chunks[c.copiedCount:], 0
-	prefetchChunks(aliased)
 	for _, held := range aliased {
 		size += len(held.blocks)
 	}

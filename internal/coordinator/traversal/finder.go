@@ -89,8 +89,10 @@ func (f *finder) requireHost(t *trace, host *feed.Host) {
 // askOrigin asks a host from which a trigger came. A repeated trigger adds no gap to a finished trace.
 func (f *finder) askOrigin(t *trace, source origin) {
 	host := f.tracker.GetHost(source.name)
-	if f.isFeedFaster() && !source.hasRecords && !t.isLoaded && t.evidence.FindPart(host.Key) < 0 {
-		f.expectHost(t, host).awaitsFeed = true
+	if index := t.evidence.FindPart(host.Key); source.awaitsFeed && !t.isLoaded {
+		if index < 0 || t.members[index].pinID == 0 && !t.members[index].isUnanswered {
+			f.expectHost(t, host).awaitsFeed = true
+		}
 	} else if source.hasRecords || !source.isResumed || t.evidence.FindPart(host.Key) < 0 {
 		f.askHost(t, host, source.hasRecords || !t.wasFinished && t.evidence.FindPart(host.Key) < 0)
 	}

@@ -11,23 +11,23 @@ import (
 
 // loadRevisions starts to load the trace's last manifest unless that was done, and reports whether a load is in flight.
 func (e *Engine) loadRevisions(t *trace) bool {
-	if !t.isLoaded && t.loadNumber == 0 {
-		t.loadNumber = e.startLoad(t.id, false)
+	if !t.isLoaded && t.state == stateWaiting {
+		t.state, t.loadNumber = stateLoading, e.startLoad(t.id, false)
 	}
-	return t.loadNumber != 0
+	return t.state == stateLoading
 }
 
 // HandleLoaded passes the result of Effects.LoadRevisions: the trace's revisions in commit order. The caller must have
 // been the shard's leader when the result was read.
 func (e *Engine) HandleLoaded(now time.Duration, load Load, revisions []model.Revision) {
 	e.now = now
-	t := e.traces.findTrace(load.TraceID)
+	t := e.traces[load.TraceID]
 	if t == nil || t.loadNumber != load.Number {
 		e.reopener.handleLoaded(load, revisions)
 		return
 	}
-	t.loadNumber, t.isLoaded = 0, true
-	e.unparkTrace(t)
+	e.activateTrace(t)
+	t.state, t.isLoaded = stateWaiting, true
 	if load.WithData {
 		e.scanRevisions(t, revisions)
 	} else if stored, isValid := decodeLastManifest(revisions); isValid {
@@ -35,13 +35,11 @@ func (e *Engine) HandleLoaded(now time.Duration, load Load, revisions []model.Re
 	} else {
 		t.markSkippedDataLost()
 	}
-	for _, source := range t.origins {
-		e.finder.askOrigin(t, source)
-	}
+	e.askOrigins(t)
 	for index := range t.pins {
 		e.finder.applyReminder(t, &t.pins[index])
 	}
-	t.origins, t.pins = nil, nil
+	t.pins = nil
 	e.reviewTrace(t)
 }
 
@@ -100,15 +98,17 @@ func (e *Engine) restoreCollection(t *trace, stored *manifest.Manifest, header *
 	}
 }
 
-// unparkTrace gives a trace a collection, with the records that it had when it was parked.
-func (e *Engine) unparkTrace(t *trace) {
-	if t.collection != nil {
-		return
-	}
-	if t.parked == nil {
+// activateTrace gives a trace a collection with all its records.
+func (e *Engine) activateTrace(t *trace) {
+	if t.collection == nil && t.parked == nil {
 		e.attachCollection(t)
-		return
+	} else if t.collection == nil {
+		e.unparkTrace(t)
 	}
+	e.foldQueue(t)
+}
+
+func (e *Engine) unparkTrace(t *trace) {
 	status := manifest.Manifest{Status: model.StatusCollecting, Facts: t.facts}
 	stored, err := manifest.Decode(append(status.AppendStatus(nil), t.parked.records...))
 	if err != nil {

@@ -3,14 +3,13 @@ package traversal
 import (
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
 // applyReport returns true if the report shows that the trace may have a revision.
-func (f *finder) applyReport(t *trace, host *feed.Host, incarnation uint64, report *model.Report) (mayBeStored bool) {
-	index := f.addMember(t, host)
+func (f *finder) applyReport(t *trace, received receipt, report *model.Report) (mayBeStored bool) {
+	index, incarnation := f.addMember(t, received.host), received.incarnation
 	m := &t.members[index]
 	isNewPin := incarnation != m.incarnation || report.PinID != m.pinID
 	if incarnation == m.incarnation && report.PinID < m.pinID {
@@ -22,7 +21,7 @@ func (f *finder) applyReport(t *trace, host *feed.Host, incarnation uint64, repo
 	}
 	if isNewPin || isRecovered || report.Version > m.version {
 		m.version = report.Version
-		f.applyRecords(t, index, incarnation, report)
+		f.applyRecords(t, index, received, report)
 		m = &t.members[index] // The list may have grown.
 	}
 	m.triggerIndex = max(m.triggerIndex, report.TriggerIndex)
@@ -48,7 +47,7 @@ func (f *finder) applyReminder(t *trace, pin *reportedPin) {
 	case pin.incarnation == m.incarnation && pin.release.PinID == m.pinID && pin.release.Version <= m.version && !m.isReleased:
 	case !content.IsCoveredBy(&t.evidence.Parts[index].Host):
 		f.requireHost(t, host)
-	case t.isModified || t.storingStatus != 0 || m.isAwaited():
+	case t.isModified || t.state == stateStoring || m.isAwaited():
 		f.askHost(t, host, false) // The next revision releases the pin.
 	case content.Flags&manifest.HostRunning == 0:
 		f.release = pin.release
@@ -68,7 +67,7 @@ func (f *finder) replacePin(t *trace, index int, incarnation uint64, report *mod
 	} else {
 		isBufferLost := m.pinID != 0 && incarnation != m.incarnation || f.tracker.ExplainAbsence(part.Name, &t.facts) == model.ReasonBufferLost
 		if t.evidence.CheckSummary(index, incarnation, report, isBufferLost) {
-			f.extendPeriod(t)
+			f.extendPeriod(t, f.tracker.GetNextSectionTime(f.now))
 		}
 		if report.SeenSpanCount == part.AccountedSpanCount && part.Flags&manifest.HostPinCapacity == 0 {
 			offset = report.EndOffset // The pin repeats spans that were received.
@@ -79,7 +78,7 @@ func (f *finder) replacePin(t *trace, index int, incarnation uint64, report *mod
 }
 
 // applyRecords merges a report's records and asks the hosts that they name.
-func (f *finder) applyRecords(t *trace, index int, incarnation uint64, report *model.Report) {
+func (f *finder) applyRecords(t *trace, index int, received receipt, report *model.Report) {
 	for visitIndex := range report.Visits {
 		f.followBreadcrumb(t, report.Visits[visitIndex].Caller)
 	}
@@ -94,17 +93,17 @@ func (f *finder) applyRecords(t *trace, index int, incarnation uint64, report *m
 	// The host read the report after the trigger, and after each ack that arrived before it. Only a fetch is overtaken.
 	m, readAt := &t.members[index], t.acceptedAt
 	if !m.isFetching {
-		readAt = max(readAt, m.peer.host.GetAcknowledgedTime())
+		readAt = max(readAt, received.acknowledgedAt)
 	}
-	if t.evidence.AddReport(index, incarnation, report, readAt) {
-		f.extendPeriod(t)
+	if t.evidence.AddReport(index, received.incarnation, report, readAt) {
+		f.extendPeriod(t, received.sectionTime)
 	}
 }
 
-// extendPeriod says that the request may have been active until now. The period ends early enough that the exporters'
+// extendPeriod says that the request may have been active until end. The period ends early enough that the exporters'
 // wait fits in before the deadline. Anything later adds a revision.
-func (e *environment) extendPeriod(t *trace) {
-	t.facts.End = max(t.facts.End, min(e.tracker.GetNextSectionTime(e.now), e.getPeriodLimit(t)))
+func (e *environment) extendPeriod(t *trace, end time.Duration) {
+	t.facts.End = max(t.facts.End, min(end, e.getPeriodLimit(t)))
 }
 
 func (e *environment) getPeriodLimit(t *trace) time.Duration {

@@ -28,15 +28,10 @@ const (
 	statusTickCount = 16
 )
 
-// advanceTrace reviews a trace that may have all its records. A busy node first waits for the other reports of two ticks.
+// advanceTrace takes the steps that need no timer, in constant time unless the trace may have all its records.
 func (e *Engine) advanceTrace(t *trace) {
-	switch {
-	case t.collection == nil || t.heldBytes >= maxHeldBytes:
-		e.reviewTrace(t)
-	case t.responsiveCount > 0 || t.evidence.IsRunning() || t.evidence.Structure.Len() > maxEagerSpanCount:
-	case e.isFeedFaster():
-		e.timers.scheduleReview(t, e.now+2*e.tracker.Tick)
-	default:
+	if t.collection == nil || t.heldBytes >= maxHeldBytes ||
+		t.responsiveCount == 0 && !t.evidence.IsRunning() && t.evidence.Structure.Len() <= maxEagerSpanCount {
 		e.reviewTrace(t)
 	}
 	e.updateCounts(t)
@@ -44,7 +39,7 @@ func (e *Engine) advanceTrace(t *trace) {
 
 // continueTrace follows the commit of a collecting revision.
 func (e *Engine) continueTrace(t *trace) {
-	if t.parked != nil && t.responsiveCount == 0 && t.timerTick != 0 {
+	if t.parked != nil && t.queue == nil && t.responsiveCount == 0 && t.timerTick != 0 {
 		e.detachCollection(t)
 	} else {
 		e.reviewTrace(t)
@@ -53,10 +48,14 @@ func (e *Engine) continueTrace(t *trace) {
 
 // reviewTrace finishes the trace, or else stores and parks it if that is due, and sets its timer.
 func (e *Engine) reviewTrace(t *trace) {
-	if t.storingStatus != 0 || t.loadNumber != 0 { // The result reviews the trace.
+	if t.state != stateWaiting { // The result reviews the trace.
 		return
 	}
-	if t.collection == nil && !t.facts.HasGap && len(e.tracker.ListOverwrites(t.id, t.facts.Start)) == 0 {
+	if t.queue != nil && e.now < t.queue.foldAt {
+		e.timers.scheduleReview(t, t.queue.foldAt)
+		return
+	}
+	if t.collection == nil && t.queue == nil && !t.facts.HasGap && len(e.tracker.ListOverwrites(t.id, t.facts.Start)) == 0 {
 		if wait, exceptions := e.verifier.checkFeed(t); wait > 0 {
 			e.timers.scheduleReview(t, e.now+wait)
 		} else {
@@ -64,7 +63,10 @@ func (e *Engine) reviewTrace(t *trace) {
 		}
 		return
 	}
-	e.unparkTrace(t)
+	if e.activateTrace(t); t.state == stateLoading {
+		e.updateCounts(t)
+		return
+	}
 	members, age := e.finder.checkMembers(t), e.now-t.acceptedAt
 	wait, holdTime := min(max(age/4, minReviewInterval), maxReviewInterval), collectingDelay+2*members.longestLag
 	if t.responsiveCount > 0 {
@@ -89,7 +91,7 @@ func (e *Engine) reviewTrace(t *trace) {
 // tryFinish returns the time for which the trace waits, or zero if it has started a load or its finished revision.
 func (e *Engine) tryFinish(t *trace, members memberState) time.Duration {
 	if t.evidence.NeedsStructure() && !t.hasStructure {
-		t.loadNumber = e.startLoad(t.id, true)
+		t.state, t.loadNumber = stateLoading, e.startLoad(t.id, true)
 		return 0
 	}
 	for key := range t.evidence.ListExpectedHosts { // A revision does not keep the members that have no record.

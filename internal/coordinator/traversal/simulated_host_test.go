@@ -11,6 +11,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/block"
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/settings"
 )
@@ -349,7 +350,13 @@ func (h *simulatedHost) sendReport(id model.TraceID, term uint64, kind model.Rep
 		h.needsResync = true
 		return
 	}
-	h.sendToLeader(term, isFetch, func(view *feed.Host) { h.cluster.engine.HandleReport(h.cluster.now, view, incarnation, &report) })
+	h.sendToLeader(term, isFetch, func(view *feed.Host) {
+		for _, body := range wire.Messages(wire.AppendReport(nil, &report)) {
+			if err := h.cluster.engine.HandleReport(h.cluster.now, view, incarnation, body); err != nil {
+				h.cluster.reportViolation("decode report: %v", err)
+			}
+		}
+	})
 }
 
 func (h *simulatedHost) handleRelease(release model.Release) {

@@ -30,10 +30,7 @@ func (w *timerWheel) fireDue(now time.Duration, fire func(*trace)) {
 	for w.tick = max(w.tick, int64(now/timerResolution)-timerSlotCount); w.tick < int64(now/timerResolution); {
 		w.tick++
 		slot := &w.slots[w.tick%timerSlotCount]
-		for index, t := range *slot {
-			if index%PrefetchBatchLength == 0 {
-				prefetchTraces((*slot)[index:min(index+PrefetchBatchLength, len(*slot))])
-			}
+		for _, t := range *slot {
 			if t.timerTick != 0 && t.timerTick <= w.tick {
 				t.timerTick = 0
 				fire(t)

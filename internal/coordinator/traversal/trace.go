@@ -1,7 +1,6 @@
 package traversal
 
 import (
-	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/evidence"
@@ -9,44 +8,56 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// trace is the state of one unfinished trace.
+// state says which event moves a trace on.
+type state uint8
+
+const (
+	stateWaiting   state = iota // Its timer or a report.
+	stateLoading                // The read of its revisions.
+	stateStoring                // The commit of a collecting revision.
+	stateFinishing              // The commit of a finished revision. No message changes it.
+)
+
+// trace is one unfinished trace. Its records are the fold of its last revision and the reports since, of which those in
+// queue are not applied yet.
 type trace struct {
-	// collection is nil while the trace is parked, or only awaits its first load.
+	// collection is nil before the first fold, and while the trace is parked.
 	*collection
-	// parked is not nil if it describes the trace as it is now, and a revision holds all its data.
+	// parked is not nil if it describes the applied records, and a revision holds all their data.
 	parked *parkedRevision
+	queue  *reportQueue
 
 	id        model.TraceID
 	timerTick int64 // Zero if no timer is set.
-
-	triggers          []model.Trigger
-	origins           []origin      // Those that have not been asked yet.
-	pins              []reportedPin // Those that hosts reported during a load.
-	firstTriggerIndex uint64
-	triggerIndex      uint64
-	joinedIndex       uint64        // Of the latest trigger that this round finishes. A later one starts another round.
-	namedAt           time.Duration // Of the latest named trigger that it finishes.
-	acceptedAt        time.Duration // Of the oldest unfinished trigger.
-	fedAt             time.Duration // Awaited candidates must acknowledge the feed up to this time.
-	waitStart         time.Duration // Of the wait for gaps.
-
-	facts manifest.Facts
-
-	acceptedAtUnixMicro int64        // Of the first trigger ever.
-	loadNumber          uint64       // Of the load in flight, or zero.
-	storedReturnCount   int          // feed.Tracker.ReturnCount when the revision in flight was written.
-	revision            uint32       // The number of the last revision that was loaded or stored.
-	storingStatus       model.Status // Of the revision in flight, or zero.
+	state     state
 
 	isLoaded     bool // The trace continues from its last revision, or has none that matters.
 	isRenewing   bool // The trace awaits a nameless trigger that enters it in the feed again.
 	isResumed    bool // An earlier leader accepted the trigger.
-	isNamed      bool // An unfinished trigger has a name.
-	isNamedAgain bool // Such a trigger follows joinedIndex.
+	isNamed      bool // A trigger up to joinedIndex has a name.
+	isNamedAgain bool // A later one has.
 	wasFinished  bool // Some revision is finished.
-
 	// The trace counts in these fields of Stats and of reopener.
 	isAwaiting, isReopened bool
+
+	firstTriggerIndex uint64
+	joinedIndex       uint64 // Of the latest trigger that this round finishes. A later one starts another round.
+	triggerIndex      uint64
+	triggers          []model.Trigger
+	origins           []origin      // Those that have not been asked yet.
+	pins              []reportedPin // Those that hosts reported during a load.
+
+	acceptedAt time.Duration // Of the oldest unfinished trigger.
+	namedAt    time.Duration // Of the latest named trigger that this round finishes.
+	fedAt      time.Duration // Awaited candidates must acknowledge the feed up to this time.
+	waitStart  time.Duration // Of the wait for gaps.
+	facts      manifest.Facts
+
+	acceptedAtUnixMicro int64  // Of the first trigger ever.
+	loadNumber          uint64 // Of the latest load.
+	// returnCount is feed.Tracker.ReturnCount when an incomplete revision in flight was written, and otherwise -1.
+	returnCount int
+	revision    uint32 // The number of the last revision that was loaded or stored.
 }
 
 // origin is a host from which a trigger came.
@@ -54,10 +65,8 @@ type origin struct {
 	name       string
 	hasRecords bool // The host has reported records that no revision holds.
 	isResumed  bool // An earlier leader accepted the trigger, and may have stored the host's part.
+	awaitsFeed bool // The feed asks the host in place of a request.
 }
-
-// isFinishing reports whether a finished revision is in flight. No message changes such a trace.
-func (t *trace) isFinishing() bool { return t.storingStatus > model.StatusCollecting }
 
 // markModified says that the last revision does not describe the trace, or does not release all its pins.
 func (t *trace) markModified(now time.Duration) {
@@ -78,10 +87,6 @@ type parkedRevision struct {
 type collection struct {
 	collectionState
 	evidence evidence.Trace
-	inline   struct {
-		members [evidence.InlineLength]member
-		chunks  [evidence.InlineLength]chunk
-	}
 }
 
 type collectionState struct {
@@ -105,40 +110,4 @@ type collectionState struct {
 type chunk struct {
 	memberIndex int
 	blocks      []byte
-}
-
-const (
-	maxPooledCollections = 1 << 14
-	// The pool loses an eighth of its collections in each poolDecayInterval, so that the heap shrinks after a storm.
-	poolDecayInterval = time.Second
-)
-
-// collectionPool reuses the memory of collections.
-type collectionPool struct {
-	unused    []*collection
-	decayedAt time.Duration
-}
-
-func (p *collectionPool) takeCollection() (c *collection) {
-	if last := len(p.unused) - 1; last >= 0 {
-		c, p.unused[last], p.unused = p.unused[last], nil, p.unused[:last]
-	} else {
-		c = new(collection)
-		c.members, c.chunks = c.inline.members[:], c.inline.chunks[:]
-	}
-	c.collectionState = collectionState{generation: c.generation, members: c.members[:0], chunks: c.chunks[:0], hasStructure: true}
-	c.evidence.Reset()
-	return c
-}
-
-func (p *collectionPool) returnCollection(c *collection) {
-	if c.generation++; len(p.unused) < maxPooledCollections && c.evidence.IsSmall() {
-		p.unused = append(p.unused, c)
-	}
-}
-
-func (p *collectionPool) decayPool(now time.Duration) {
-	if now-p.decayedAt >= poolDecayInterval {
-		p.unused, p.decayedAt = slices.Delete(p.unused, 0, (len(p.unused)+7)/8), now
-	}
 }

@@ -41,7 +41,7 @@ type verifier struct {
 func (v *verifier) startPeriod(t *trace, acceptedAt time.Duration) {
 	t.acceptedAt, t.waitStart, t.fedAt = acceptedAt, acceptedAt, v.tracker.GetNextSectionTime(v.now)
 	t.facts.Start, t.facts.TriggeredAt = acceptedAt-max(v.tracker.GetLateWindow(), minUnknownPeriod), t.fedAt
-	v.extendPeriod(t)
+	v.extendPeriod(t, t.fedAt)
 }
 
 // recordTrigger handles a trigger that enters the feed at fedAt. A named trigger is verified up to its own time, so one
@@ -53,7 +53,7 @@ func (v *verifier) recordTrigger(t *trace, fedAt time.Duration, isNamed bool) {
 	}
 	if isNamed && isInPeriod {
 		t.isNamed, t.namedAt = true, fedAt
-		v.extendPeriod(t)
+		v.extendPeriod(t, fedAt)
 	}
 	if !isInPeriod && !t.isRenewing {
 		return
@@ -75,7 +75,6 @@ func (v *verifier) scanChunks(t *trace) {
 	if !t.hasStructure {
 		return // A load of all revisions will include them.
 	}
-	prefetchChunks(t.chunks[t.scannedCount:])
 	for ; t.scannedCount < len(t.chunks); t.scannedCount++ {
 		v.scanner.ScanBlocks(&t.evidence, t.chunks[t.scannedCount].memberIndex, t.chunks[t.scannedCount].blocks, true)
 	}

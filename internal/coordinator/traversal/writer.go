@@ -137,17 +137,17 @@ func (w *writer) storeWithData(t *trace, status model.Status, exceptions *manife
 }
 
 func (w *writer) storeRevision(t *trace, status model.Status, exceptions *manifest.Exceptions, records []byte) {
-	t.revision, t.storedReturnCount = t.revision+1, w.tracker.ReturnCount
-	t.storingStatus, t.isLoaded = status, true
+	t.revision, t.state, t.isLoaded, t.returnCount = t.revision+1, stateStoring, true, -1
 	described, revision := &w.manifest, &w.revision
 	described.Status, described.Facts = status, t.facts
 	described.StoredAtUnixMicro, described.WatchedUntilUnixMicro = w.GetWallTime().UnixMicro(), 0
 	if status != model.StatusCollecting {
+		t.state = stateFinishing
 		described.WatchedUntilUnixMicro = described.StoredAtUnixMicro + max(t.fedAt+w.tracker.GetLateWindow()-w.now, 0).Microseconds()
 	}
 	revision.Header.Revision, revision.Header.Status, revision.Shared = t.revision, status, nil
 	if status == model.StatusIncomplete {
-		revision.Shared = exceptions.Encode()
+		revision.Shared, t.returnCount = exceptions.Encode(), w.tracker.ReturnCount
 		if exceptions.HasUnreachableHost() || t.facts.HasGap && len(described.Progress.AwaitedHosts) > 0 {
 			revision.Header.Terms = model.AppendTerm(revision.Header.Terms, model.TermUnreachable, "")
 		}
@@ -158,7 +158,7 @@ func (w *writer) storeRevision(t *trace, status model.Status, exceptions *manife
 
 // releasePins follows the commit of the trace's revision.
 func (w *writer) releasePins(t *trace) {
-	if t.storingStatus = 0; t.collection == nil {
+	if t.state = stateWaiting; t.collection == nil {
 		return
 	}
 	for index := range t.members {
