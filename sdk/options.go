@@ -21,6 +21,7 @@ type config struct {
 	serviceName          string
 	resource             *resource.Resource
 	limits               sdktrace.SpanLimits
+	sampler              sdktrace.Sampler // Nil for parentbased_always_on.
 	concurrency          int
 	backlogBytes         int64
 	externalDestinations []string
@@ -39,6 +40,12 @@ func newConfig(options []Option) config {
 	}
 	for _, option := range options {
 		option(&c)
+	}
+	if c.sampler == nil {
+		var err error
+		if c.sampler, err = readSampler(); err != nil {
+			c.onError(err)
+		}
 	}
 	c.limits.AttributeValueDepthLimit = cmp.Or(c.limits.AttributeValueDepthLimit, sdktrace.DefaultAttributeValueDepthLimit)
 	return c
@@ -60,6 +67,10 @@ func WithResource(r *resource.Resource) Option { return func(c *config) { c.reso
 // WithSpanLimits replaces the limits of sdktrace.NewSpanLimits, which reads the OTEL_*_LIMIT variables. The values
 // mean the same as in sdktrace.WithRawSpanLimits.
 func WithSpanLimits(limits sdktrace.SpanLimits) Option { return func(c *config) { c.limits = limits } }
+
+// WithSampler replaces the sampler of OTEL_TRACES_SAMPLER. Every span is recorded: the sampler decides only the sampled
+// flag that callees receive, once for each visit.
+func WithSampler(sampler sdktrace.Sampler) Option { return func(c *config) { c.sampler = sampler } }
 
 // WithConcurrency sets the maximum count of independently locked subqueues in the queue. The default is four times
 // GOMAXPROCS, up to 32. With a single writing goroutine, 1 is fastest.

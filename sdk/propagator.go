@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"go.opentelemetry.io/contrib/propagators/autoprop"
 	"go.opentelemetry.io/otel/propagation"
@@ -20,6 +21,8 @@ type propagator struct {
 	provider *Provider
 	// mayLoseTraceState says that another format may replace the span context that W3C Trace Context extracted.
 	mayLoseTraceState bool
+	// carrierMutex lets several goroutines extract from one message, although Extract writes to it.
+	carrierMutex sync.Mutex
 }
 
 func newPropagator(provider *Provider) *propagator {
@@ -29,28 +32,56 @@ func newPropagator(provider *Provider) *propagator {
 			provider.config.onError(err)
 		}
 		if formats != nil {
-			return &propagator{formats, provider, slices.Contains(names, "tracecontext")}
+			return &propagator{TextMapPropagator: formats, provider: provider, mayLoseTraceState: slices.Contains(names, "tracecontext")}
 		}
 	}
-	return &propagator{propagation.NewCompositeTextMapPropagator(propagation.TraceContext{}, propagation.Baggage{}), provider, false}
+	return &propagator{TextMapPropagator: propagation.NewCompositeTextMapPropagator(propagation.TraceContext{}, propagation.Baggage{}), provider: provider}
 }
 
 // Propagator returns the propagator of the formats in OTEL_PROPAGATORS, by default W3C Trace Context and Baggage. It
 // records each injection as an outbound call and sends its breadcrumb in tracestate. Extract removes the breadcrumb from
-// a propagation.HeaderCarrier, so that a request that forwards those headers is not mistaken for the inbound call.
+// its carrier and from inbound gRPC metadata, so that a request that forwards those headers is not mistaken for the
+// inbound call.
 func (p *Provider) Propagator() propagation.TextMapPropagator { return p.propagator }
 
 func (p *propagator) Extract(ctx context.Context, carrier propagation.TextMapCarrier) context.Context {
+	if _, isHTTP := carrier.(propagation.HeaderCarrier); !isHTTP {
+		p.carrierMutex.Lock()
+		defer p.carrierMutex.Unlock()
+	}
 	ctx = p.TextMapPropagator.Extract(ctx, carrier)
-	if remote := trace.SpanContextFromContext(ctx); p.mayLoseTraceState && remote.IsRemote() && remote.TraceState().Len() == 0 {
+	remote := trace.SpanContextFromContext(ctx)
+	if p.mayLoseTraceState && remote.IsRemote() && remote.TraceState().Len() == 0 {
 		if standard := extractSpanContext(carrier); standard.TraceID() == remote.TraceID() && standard.SpanID() == remote.SpanID() {
-			ctx = trace.ContextWithSpanContext(ctx, standard)
+			remote = remote.WithTraceState(standard.TraceState())
+			ctx = trace.ContextWithSpanContext(ctx, remote)
 		}
 	}
+	value := remote.TraceState().Get(breadcrumb.TraceStateKey)
+	if breadcrumb.IsUnsampled(value) {
+		remote = remote.WithTraceFlags(remote.TraceFlags().WithSampled(false))
+		ctx = trace.ContextWithSpanContext(ctx, remote)
+	}
+	if !removeFromCarrier(carrier) && value != "" {
+		state, _ := remote.TraceState().Insert(breadcrumb.TraceStateKey, value+breadcrumb.KeptSuffix) // Only a foreign value can get too long.
+		ctx = trace.ContextWithSpanContext(ctx, remote.WithTraceState(state))
+	}
+	return breadcrumb.RemoveFromIncomingMetadata(ctx) // The carrier of otelgrpc is a copy.
+}
+
+// removeFromCarrier reports whether carrier has no breadcrumb afterwards.
+func removeFromCarrier(carrier propagation.TextMapCarrier) (isRemoved bool) {
 	if headers, isHTTP := carrier.(propagation.HeaderCarrier); isHTTP {
 		breadcrumb.RemoveFromHeaders(headers, "Tracestate")
+		return true
 	}
-	return ctx
+	traceState := []byte(carrier.Get("tracestate"))
+	if breadcrumb.FindValue(traceState) == nil {
+		return true
+	}
+	defer func() { _ = recover() }() // The Set method of a carrier that is meant only for extraction may panic.
+	carrier.Set("tracestate", string(breadcrumb.RemoveMember(traceState)))
+	return breadcrumb.FindValue([]byte(carrier.Get("tracestate"))) == nil
 }
 
 func (p *propagator) Inject(ctx context.Context, carrier propagation.TextMapCarrier) {
@@ -58,7 +89,6 @@ func (p *propagator) Inject(ctx context.Context, carrier propagation.TextMapCarr
 	if outbound := current.SpanContext(); outbound.IsValid() {
 		outbound = outbound.WithTraceState(removeBreadcrumb(outbound.TraceState()))
 		if !p.provider.config.isDisabled {
-			outbound = outbound.WithTraceFlags(outbound.TraceFlags() | trace.FlagsSampled)
 			if value := p.recordInjection(ctx, current, carrier); value != "" {
 				state, _ := outbound.TraceState().Insert(breadcrumb.TraceStateKey, value) // The key and the value are valid.
 				outbound = outbound.WithTraceState(state)
@@ -102,7 +132,7 @@ func (p *propagator) recordInjection(ctx context.Context, current trace.Span, ca
 		return ""
 	}
 	return p.provider.getKey().Format(breadcrumb.Exact{
-		ParentSpanID: call.SpanID, CallID: call.ID, Caller: p.provider.GetHost(), IsMessage: call.Route == RouteMessage, IsUnsampled: visit.isUnsampled,
+		ParentSpanID: call.SpanID, CallID: call.ID, Caller: p.provider.GetHost(), IsMessage: call.Route == RouteMessage,
 	})
 }
 

@@ -5,11 +5,14 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/contrib/instrumentation/google.golang.org/grpc/otelgrpc"
 	"go.opentelemetry.io/contrib/instrumentation/net/http/otelhttp"
 	"go.opentelemetry.io/otel/propagation"
+	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -62,8 +65,49 @@ func TestServersRemoveInboundBreadcrumb(t *testing.T) {
 		actual = metadata.ValueFromIncomingContext(ctx, "tracestate")
 		return handler(ctx, request)
 	})
-	callGRPC(t, append(retracegrpc.NewServerOptions(h.Provider), interceptor), retracegrpc.NewDialOptions(h.Provider), 0)
-	require.Empty(t, actual)
+	unwrapped := grpc.StatsHandler(otelgrpc.NewServerHandler(otelgrpc.WithTracerProvider(h.Provider), otelgrpc.WithPropagators(h.Propagator())))
+	for _, options := range [][]grpc.ServerOption{retracegrpc.NewServerOptions(h.Provider), {unwrapped}} {
+		callGRPC(t, append(options, interceptor), retracegrpc.NewDialOptions(h.Provider), 0)
+		require.Empty(t, actual)
+	}
+}
+
+type readOnlyCarrier struct{ propagation.MapCarrier }
+
+func (readOnlyCarrier) Set(string, string) { panic("read-only") }
+
+func TestExtractRemovesBreadcrumbOrMarksVisit(t *testing.T) {
+	caller, callee := startHost(t, "caller"), startHost(t, "callee")
+	carrier := caller.injectContext(caller.recordSpan(t.Context()))
+	callee.recordSpan(callee.Propagator().Extract(t.Context(), readOnlyCarrier{carrier}))
+	callee.recordSpan(callee.Propagator().Extract(t.Context(), carrier))
+	require.Empty(t, carrier["tracestate"])
+	id := caller.checkCalls(t, messageCall)[0].ID
+	callee.checkVisits(t, model.Visit{CallID: id, Caller: caller.GetHost(), Flags: model.VisitMessage | model.VisitKeepsBreadcrumb},
+		model.Visit{CallID: id, Caller: caller.GetHost(), Flags: model.VisitMessage})
+}
+
+// A stock callee must export exactly the traces that it would export behind a stock caller with the same sampler.
+func TestSampledFlagMatchesStockSDK(t *testing.T) {
+	t.Setenv("OTEL_TRACES_SAMPLER_ARG", "0.5")
+	for _, name := range []string{"parentbased_always_on", "parentbased_always_off", "parentbased_traceidratio", "always_on", "always_off", "traceidratio"} {
+		t.Setenv("OTEL_TRACES_SAMPLER", name)
+		h, stock := startHost(t, "host"), sdktrace.NewTracerProvider().Tracer("stock")
+		for index := range 60 {
+			// A parent with no span ID gives both SDKs the same trace ID for a root span.
+			parent := trace.SpanContextConfig{TraceID: trace.TraceID{0: 1, 8: byte(index * 4)}, Remote: true}
+			if index%3 > 0 {
+				parent.SpanID, parent.TraceFlags = remoteSpanID, trace.TraceFlags(index%3-1)
+			}
+			ctx := trace.ContextWithSpanContext(t.Context(), trace.NewSpanContext(parent))
+			_, expected := stock.Start(ctx, "span")
+			actual := strings.HasSuffix(h.injectContext(h.recordSpan(ctx))["traceparent"], "-01")
+			require.Equal(t, expected.SpanContext().IsSampled(), actual, "%s with the parent %v", name, parent)
+		}
+		h.agent.WaitForSpans(60)
+	}
+	h := startHost(t, "host", sdk.WithSampler(sdktrace.NeverSample()))
+	require.False(t, trace.SpanContextFromContext(h.recordSpan(t.Context())).IsSampled())
 }
 
 func TestClusterSettingsReachRunningProvider(t *testing.T) {

@@ -3,6 +3,7 @@ package sdk_test
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -127,7 +128,7 @@ func TestBreadcrumbRequiresMatchingParentSpan(t *testing.T) {
 	caller, callee := startHost(t, "caller"), startHost(t, "callee")
 	ctx := caller.recordSpan(t.Context())
 	carrier := caller.injectContext(ctx)
-	callee.recordSpan(callee.Propagator().Extract(t.Context(), carrier))
+	callee.recordSpan(callee.Propagator().Extract(t.Context(), maps.Clone(carrier)))
 	// An intermediary on a stock SDK replaces the span ID and forwards tracestate.
 	carrier["traceparent"] = strings.Replace(carrier["traceparent"], trace.SpanContextFromContext(ctx).SpanID().String(), "00f067aa0ba902b7", 1)
 	callee.recordSpan(callee.Propagator().Extract(t.Context(), carrier))
@@ -136,12 +137,12 @@ func TestBreadcrumbRequiresMatchingParentSpan(t *testing.T) {
 		model.Visit{ParentSpanID: remoteSpanID, Flags: model.VisitRemoteParent})
 }
 
-func TestUnsampledRequestIsRecordedDownstream(t *testing.T) {
+func TestUnsampledRequestIsRecordedAndStaysUnsampled(t *testing.T) {
 	h := startHost(t, "host")
 	inbound := propagation.MapCarrier{"traceparent": "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-00", "tracestate": "retrace=web-1,vendor=1", "baggage": "tenant=7"}
 	outbound := h.injectContext(h.recordSpan(h.Propagator().Extract(t.Context(), inbound)))
 	h.agent.WaitForSpans(1)
-	if !strings.HasSuffix(outbound["traceparent"], "-01") || !strings.HasSuffix(outbound["tracestate"], ":u,vendor=1") ||
+	if !strings.HasSuffix(outbound["traceparent"], "-00") || !strings.HasSuffix(outbound["tracestate"], ":m,vendor=1") ||
 		strings.Contains(outbound["tracestate"], "web-1") || outbound["baggage"] != "tenant=7" {
 		t.Fatalf("unexpected outbound headers %v", outbound)
 	}

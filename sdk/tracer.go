@@ -15,7 +15,6 @@ import (
 	"go.opentelemetry.io/otel/trace/embedded"
 	"go.opentelemetry.io/otel/trace/noop"
 
-	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
 )
@@ -28,7 +27,6 @@ type sharedVisit struct {
 	Visit
 	traceState     trace.TraceState
 	traceFlags     trace.TraceFlags
-	isUnsampled    bool         // As in breadcrumb.Exact.
 	referenceCount atomic.Int32 // Open spans and tracked calls.
 }
 
@@ -60,12 +58,8 @@ func (p *Provider) retainVisit(current trace.Span) *span {
 // context of current. kind is that of the first span.
 func (p *Provider) openVisit(visit *sharedVisit, current trace.Span, kind trace.SpanKind) trace.SpanContext {
 	parent := current.SpanContext()
-	if local, isLocal := current.(*span); isLocal {
-		visit.isUnsampled = local.visit.isUnsampled
-	}
 	visit.referenceCount.Store(1)
-	// Stock SDKs downstream record only a sampled trace.
-	visit.traceFlags, visit.traceState = parent.TraceFlags()|trace.FlagsSampled, removeBreadcrumb(parent.TraceState())
+	visit.traceFlags, visit.traceState = parent.TraceFlags(), removeBreadcrumb(parent.TraceState())
 	id, inbound := TraceID(parent.TraceID()), model.Visit{Flags: model.VisitContinuation}
 	switch {
 	case id == TraceID{}:
@@ -73,7 +67,6 @@ func (p *Provider) openVisit(visit *sharedVisit, current trace.Span, kind trace.
 		binary.LittleEndian.PutUint64(id[8:], generateID())
 		inbound.Flags = model.VisitRoot
 	case parent.IsRemote() || !parent.HasSpanID(): // Another host may have chosen the same trace ID.
-		visit.isUnsampled = parent.HasSpanID() && !parent.IsSampled() || breadcrumb.IsUnsampled(parent.TraceState().Get(breadcrumb.TraceStateKey))
 		inbound = p.readVisit(parent)
 	}
 	visit.Visit = p.startVisit(id, markConsumer(inbound, kind))
@@ -139,7 +132,7 @@ func (t *tracer) Start(ctx context.Context, name string, options ...trace.SpanSt
 		config = t.provider.applyOtherOptions(options)
 	}
 	kind := trace.ValidateSpanKind(config.SpanKind())
-	s, parentID, hasRemoteParent := t.provider.allocateSpan(trace.SpanFromContext(ctx), config.NewRoot(), kind)
+	s, parentID, hasRemoteParent := t.provider.allocateSpan(ctx, name, options, config.NewRoot(), kind)
 	s.parentContext = ctx
 	binary.LittleEndian.PutUint64(s.id[:], generateID())
 	s.builder = t.provider.builders.Get().(*spanBuilder)
@@ -164,7 +157,10 @@ func (t *tracer) Start(ctx context.Context, name string, options ...trace.SpanSt
 	return (*contextWithSpan)(s), s
 }
 
-func (p *Provider) allocateSpan(current trace.Span, newRoot bool, kind trace.SpanKind) (s *span, parentID trace.SpanID, hasRemoteParent bool) {
+func (p *Provider) allocateSpan(ctx context.Context, name string, options []trace.SpanStartOption, newRoot bool, kind trace.SpanKind) (
+	s *span, parentID trace.SpanID, hasRemoteParent bool,
+) {
+	current := trace.SpanFromContext(ctx)
 	if newRoot {
 		p.acknowledgeCall(current.SpanContext(), kind)
 		current = trace.SpanFromContext(context.Background())
@@ -176,6 +172,11 @@ func (p *Provider) allocateSpan(current trace.Span, newRoot bool, kind trace.Spa
 		visit sharedVisit
 	})
 	parent := p.openVisit(&first.visit, current, kind)
+	if p.config.sampler != nil {
+		p.applySampler(trace.ContextWithSpan(ctx, current), &first.visit, name, options)
+	} else if !parent.IsValid() {
+		first.visit.traceFlags |= trace.FlagsSampled
+	}
 	first.span.visit = &first.visit
 	return &first.span, parent.SpanID(), parent.IsRemote()
 }

@@ -11,8 +11,12 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// TraceStateKey is the key of the tracestate member.
-const TraceStateKey = "retrace"
+const (
+	// TraceStateKey is the key of the tracestate member.
+	TraceStateKey = "retrace"
+	// KeptSuffix is what a callee appends to its own copy of a value that it cannot remove from the inbound headers.
+	KeptSuffix = ":k"
+)
 
 const (
 	memberPrefix    = TraceStateKey + "="
@@ -32,13 +36,11 @@ type Exact struct {
 	CallID       model.CallID
 	Caller       model.HostKey
 	IsMessage    bool
-	// IsUnsampled says that the sampled flag is set only for Retrace, so other exporters should not get the trace.
-	IsUnsampled bool
 }
 
 // Format returns the value of the tracestate member, which is empty for a nil Key.
 func (key *Key) Format(exact Exact) string {
-	return string(key.AppendFormat(make([]byte, 0, hostOffset+2*tokenBytes+len(messageSuffix+unsampledSuffix)), exact))
+	return string(key.AppendFormat(make([]byte, 0, hostOffset+2*tokenBytes+len(messageSuffix)), exact))
 }
 
 // AppendFormat appends the result of Format.
@@ -52,9 +54,6 @@ func (key *Key) AppendFormat(text []byte, exact Exact) []byte {
 	text = key.AppendToken(append(hex.AppendEncode(text, call[:]), ':'), exact.Caller)
 	if exact.IsMessage {
 		text = append(text, messageSuffix...)
-	}
-	if exact.IsUnsampled {
-		text = append(text, unsampledSuffix...)
 	}
 	return text
 }
@@ -71,8 +70,7 @@ func (key *Key) Parse(value []byte) (exact Exact, isVerified bool) {
 		exact.Caller = model.HostKey(binary.BigEndian.Uint64(host[:]))
 		return exact, false
 	}
-	token := value[hostOffset:]
-	token, exact.IsUnsampled = bytes.CutSuffix(token, []byte(unsampledSuffix))
+	token := bytes.TrimSuffix(value[hostOffset:], []byte(unsampledSuffix))
 	token, exact.IsMessage = bytes.CutSuffix(token, []byte(messageSuffix))
 	if exact.Caller = key.DecryptToken(token); value[0] != '2' || exact.Caller == 0 {
 		return Exact{}, false
@@ -95,16 +93,22 @@ func decodeID(id *[8]byte, digits []byte) bool {
 // ReadVisit returns the visit of a remote parent that sent parentSpanID in traceparent and value, which may be empty, in
 // the tracestate member.
 func (key *Key) ReadVisit(parentSpanID [8]byte, value []byte) model.Visit {
+	value, isKept := bytes.CutSuffix(value, []byte(KeptSuffix))
 	exact, isVerified := key.Parse(value)
 	switch {
 	case exact.CallID == 0 || exact.ParentSpanID != parentSpanID:
 		return model.Visit{ParentSpanID: parentSpanID, Flags: model.VisitRemoteParent}
 	case !isVerified:
 		return model.Visit{CallID: exact.CallID, Caller: exact.Caller, ParentSpanID: parentSpanID, Flags: model.VisitRemoteParent}
-	case exact.IsMessage:
-		return model.Visit{CallID: exact.CallID, Caller: exact.Caller, Flags: model.VisitMessage}
 	}
-	return model.Visit{CallID: exact.CallID, Caller: exact.Caller}
+	visit := model.Visit{CallID: exact.CallID, Caller: exact.Caller}
+	if exact.IsMessage {
+		visit.Flags |= model.VisitMessage
+	}
+	if isKept {
+		visit.Flags |= model.VisitKeepsBreadcrumb
+	}
+	return visit
 }
 
 // FindValue returns the first non-empty value of the member in a whole tracestate header, or nil.
@@ -144,7 +148,8 @@ func RemoveFromHeaders(headers map[string][]string, name string) {
 	}
 }
 
-// IsUnsampled returns Exact.IsUnsampled of a value without verifying it.
+// IsUnsampled reports whether value is from an earlier library or plug-in, which set the sampled flag of every call, and
+// says that its sampler had refused the trace.
 func IsUnsampled(value string) bool { return strings.HasSuffix(value, unsampledSuffix) }
 
 // FindHost returns the host of this cluster that a whole tracestate header names in any form, or zero.

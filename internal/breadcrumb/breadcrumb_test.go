@@ -35,11 +35,11 @@ func TestRemoveMember(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	key := NewKey("cluster")
-	f.Add(key.Format(Exact{ParentSpanID: [8]byte{1}, CallID: 2, Caller: 3, IsMessage: true, IsUnsampled: true}))
+	f.Add(key.Format(Exact{ParentSpanID: [8]byte{1}, CallID: 2, Caller: 3, IsMessage: true}) + unsampledSuffix)
 	f.Add("1:00f067aa0ba902b7:0000000000000007:00000000000000ab")
 	f.Fuzz(func(t *testing.T, value string) {
 		if exact, isVerified := key.Parse([]byte(value)); isVerified {
-			require.Equal(t, strings.ToLower(value), key.Format(exact))
+			require.Equal(t, strings.ToLower(strings.TrimSuffix(value, unsampledSuffix)), key.Format(exact))
 		}
 	})
 }

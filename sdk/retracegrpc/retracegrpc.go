@@ -22,6 +22,7 @@ import (
 type (
 	callKey        struct{}
 	destinationKey struct{}
+	requestKey     struct{}
 )
 
 func addProviderOptions(provider *sdk.Provider, options []otelgrpc.Option) []otelgrpc.Option {
@@ -31,49 +32,41 @@ func addProviderOptions(provider *sdk.Provider, options []otelgrpc.Option) []ote
 // NewServerOptions replaces grpc.StatsHandler(otelgrpc.NewServerHandler(options...)).
 func NewServerOptions(provider *sdk.Provider, options ...otelgrpc.Option) []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.StatsHandler(otelgrpc.NewServerHandler(addProviderOptions(provider, options)...)),
+		grpc.StatsHandler(serverHandler{otelgrpc.NewServerHandler(addProviderOptions(provider, options)...)}),
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-			ctx, finish := receiveCall(ctx, provider)
-			defer finish()
+			defer receiveCall(ctx, provider)()
 			return handler(ctx, request)
 		}),
 		grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			ctx, finish := receiveCall(stream.Context(), provider)
-			defer finish()
-			return handler(server, serverStream{stream, ctx})
+			defer receiveCall(stream.Context(), provider)()
+			return handler(server, stream)
 		}),
 	}
 }
 
-// serverStream replaces the context of a stream.
-type serverStream struct {
-	grpc.ServerStream
-	ctx context.Context
-}
+// serverHandler saves the inbound headers for receiveCall, and removes their breadcrumb also from a filtered request.
+type serverHandler struct{ stats.Handler }
 
-func (stream serverStream) Context() context.Context { return stream.ctx }
-
-// receiveCall names the callee in a trailer. A header would commit the RPC and so disable the client's retry policy.
-// The inbound metadata of the returned context has no breadcrumb.
-func receiveCall(ctx context.Context, provider *sdk.Provider) (_ context.Context, finish func()) {
+func (h serverHandler) TagRPC(ctx context.Context, info *stats.RPCTagInfo) context.Context {
 	request := propagation.MapCarrier{}
 	for _, key := range (propagation.TraceContext{}).Fields() {
 		request[key] = strings.Join(metadata.ValueFromIncomingContext(ctx, key), ",")
 	}
+	return breadcrumb.RemoveFromIncomingMetadata(h.Handler.TagRPC(context.WithValue(ctx, requestKey{}, request), info))
+}
+
+// receiveCall names the callee in a trailer. A header would commit the RPC and so disable the client's retry policy.
+func receiveCall(ctx context.Context, provider *sdk.Provider) (finish func()) {
 	var clientAddress string
 	if client, ok := peer.FromContext(ctx); ok && client.Addr != nil {
 		clientAddress = client.Addr.String()
 	}
+	request, _ := ctx.Value(requestKey{}).(propagation.MapCarrier)
 	callee, finish := provider.ReceiveCall(request, clientAddress)
 	if callee != "" {
 		_ = grpc.SetTrailer(ctx, metadata.Pairs(sdk.CalleeHeader, callee)) // It fails only if the RPC has ended.
 	}
-	if request["tracestate"] != "" {
-		inbound, _ := metadata.FromIncomingContext(ctx)
-		breadcrumb.RemoveFromHeaders(inbound, "tracestate")
-		ctx = metadata.NewIncomingContext(ctx, inbound)
-	}
-	return ctx, finish
+	return finish
 }
 
 // NewDialOptions replaces grpc.WithStatsHandler(otelgrpc.NewClientHandler(options...)).

@@ -4,9 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os/exec"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +18,7 @@ import (
 	"go.opentelemetry.io/otel/propagation"
 	oteltrace "go.opentelemetry.io/otel/trace"
 
+	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 	"github.com/dalmora-pay/retrace/sdk/retracehttp"
@@ -76,4 +80,66 @@ func TestCountedVisitBetweenLibrariesGivesExactTrace(t *testing.T) {
 	trace := waitForTrace(t, cluster.Coordinators[0], id)
 	requireCompleteOnHosts(t, trace, "exact", map[string]int{"agent-0": 2, "agent-1": 2, "agent-2": 1})
 	require.NotContains(t, string(trace.ResourceSpans), "retrace=")
+}
+
+// net/http repeats a GET that fails on a reused connection, and reports only that the second attempt was refused.
+func TestRefusedRetryDoesNotHideTheFirstCallee(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{HostNames: localcluster.GetHostNames(1)})
+	var requestCount atomic.Int32
+	callee := httptest.NewUnstartedServer(nil)
+	callee.Config.Handler = http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		if requestCount.Add(1) == 2 { // The process dies before it has exported the span of this request.
+			_ = callee.Listener.Close()
+			panic(http.ErrAbortHandler)
+		}
+	})
+	callee.Start()
+	defer callee.Close()
+	caller := connectLibrary(t, cluster.Agents[0])
+	transport := retracehttp.NewTransport(caller, &http.Transport{})
+	sendTracedRequest(t, caller, transport, &url.URL{Scheme: "http", Host: callee.Listener.Addr().String()})
+
+	ctx, root := caller.Tracer("test").Start(t.Context(), "root")
+	_, err := transport.RoundTrip(httptest.NewRequestWithContext(ctx, http.MethodGet, callee.URL, http.NoBody)) //nolint:bodyclose // There is no response.
+	require.ErrorIs(t, err, syscall.ECONNREFUSED)
+	root.End()
+	id := client.TraceID(root.SpanContext().TraceID())
+	triggerTrace(t, cluster.Agents[0], id, "failed")
+	trace := waitForTrace(t, cluster.Coordinators[0], id)
+	require.Equal(t, client.StatusIncomplete, trace.Status)
+	require.EqualValues(t, "call_unresolved", trace.Missing[0].Reason)
+}
+
+// The middle service passes its inbound headers on through an uninstrumented client.
+func TestForwardedBreadcrumbDoesNotHideTheCallee(t *testing.T) {
+	t.Parallel()
+	for name, wrapCarrier := range map[string]func(propagation.MapCarrier) propagation.TextMapCarrier{
+		"writable": func(headers propagation.MapCarrier) propagation.TextMapCarrier { return headers },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, localcluster.Options{HostNames: localcluster.GetHostNames(3)})
+			caller, middle := connectLibrary(t, cluster.Agents[0]), connectLibrary(t, cluster.Agents[1])
+			backend := startHTTPService(t, retracehttp.NewHandler(connectLibrary(t, cluster.Agents[2]), http.NotFoundHandler(), "serve"))
+			triggerRequest := func() *client.Trace {
+				ctx, root := caller.Tracer("test").Start(t.Context(), "root", oteltrace.WithSpanKind(oteltrace.SpanKindClient))
+				headers := propagation.MapCarrier{}
+				caller.Propagator().Inject(ctx, headers)
+				_, span := middle.Tracer("test").Start(middle.Propagator().Extract(t.Context(), wrapCarrier(headers)), "forward")
+				sendRequest(t, http.MethodGet, backend.String(), nil, "traceparent", headers["traceparent"], "tracestate", headers["tracestate"])
+				span.End()
+				root.End()
+				id := client.TraceID(root.SpanContext().TraceID())
+				triggerTrace(t, cluster.Agents[0], id, "slow")
+				return waitForTrace(t, cluster.Coordinators[0], id)
+			}
+			require.Equal(t, client.StatusComplete, triggerRequest().Status)
+			cluster.Agents[2].Pause()
+			defer cluster.Agents[2].Resume()
+			trace := triggerRequest()
+			require.Equal(t, client.StatusIncomplete, trace.Status)
+			require.Equal(t, "agent-2", trace.Missing[0].Host)
+		})
+	}
 }

@@ -1,14 +1,21 @@
 package plugins
 
 import (
+	"context"
 	"fmt"
+	"net"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/examples/payments/stack"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 const (
@@ -21,46 +28,45 @@ func buildInboundHeaders(traceState string) map[string]string {
 	return map[string]string{"traceparent": "00-" + inboundTraceID + "-" + inboundSpanID + "-01", "tracestate": traceState}
 }
 
-func TestExistingPipelineKeepsItsSamplingAndHeaders(t *testing.T) {
+func TestExitFlushesEachSpanOnce(t *testing.T) { runForEachLoader(t, checkExitFlushesEachSpanOnce) }
+
+func checkExitFlushesEachSpanOnce(t *testing.T, l loader) {
+	agent := startMockAgent(t)
+	driver := l.startDriver(t, agent) // Its stock OTLP exporter also has the agent's URL.
+	driver.runCommand(t, command{Op: "serve", Count: 10})
+	driver.waitForExit(t)
+	actual := agent.takeRecords(t, 0)
+	require.Len(t, actual.spans, 30)
+	require.Len(t, actual.filterRecords("E"), 10)
+	require.Empty(t, actual.uncountedSpans)
+	require.True(t, actual.endsWithFinalExport())
+}
+
+// The agent can tell a killed process from an idle one only if the idle one keeps announcing a further request.
+func TestIdleProcessSendsWatermarksUntilItExits(t *testing.T) {
 	runForEachLoader(t, func(t *testing.T, l loader) {
-		agent, backend := startMockAgent(t), startMockAgent(t)
-		driver := l.startDriver(t, agent, "OTEL_EXPORTER_OTLP_ENDPOINT="+backend.URL,
-			"OTEL_TRACES_SAMPLER=parentbased_always_off", "OTEL_PROPAGATORS=tracecontext,baggage,b3")
-		driver.waitForToken(t, agent)
-		for name, suffix := range map[string]string{"sampled": "", "unsampled": ":u"} {
-			b3Flag := map[string]string{"sampled": "-1", "unsampled": "-0"}[name]
-			inbound := buildInboundHeaders("retrace=" + inboundBreadcrumb + suffix + ",vendor=1")
-			inbound["b3"] = inboundTraceID + "-" + inboundSpanID + b3Flag
-			spanID := driver.runCommand(t, command{Op: "start", Span: name, Kind: kindClient, Headers: inbound})["span_id"]
-			outbound := driver.runCommand(t, command{Op: "inject", Span: name})
-			driver.runCommand(t, command{Op: "end", Span: name})
-			require.Equal(t, inboundTraceID+"-"+spanID+b3Flag, outbound["b3"])
-			require.Regexp(t, "^retrace=2:"+spanID+":[0-9a-f:]+"+suffix+",vendor=1$", outbound["tracestate"])
-			actual := agent.takeRecords(t, 3)
-			require.Len(t, actual.spans, 1)
-			require.Contains(t, actual.records[0], inboundBreadcrumb)
+		agent := startMockAgent(t)
+		driver := l.startDriver(t, agent, "OTEL_TRACES_EXPORTER=none")
+		driver.runCommand(t, command{Op: "serve", Count: 1})
+		actual := agent.takeExports(t, func(e exports) bool {
+			return len(e.watermarks) > 5 && e.watermarks[len(e.watermarks)-5].recordCount == 3
+		})
+		for _, request := range actual.watermarks {
+			require.Positive(t, request.millis)
 		}
 		driver.waitForExit(t)
-		actual := backend.takeRecords(t, 0)
-		require.Empty(t, actual.headers)
-		require.Len(t, actual.uncountedSpans, 1)
-		require.Equal(t, "sampled", actual.uncountedSpans[0].Name())
-		require.Equal(t, "vendor=1", actual.uncountedSpans[0].TraceState().AsRaw())
+		require.True(t, agent.takeRecords(t, 0).endsWithFinalExport())
 	})
 }
 
-func TestExitFlushesEachSpanOnce(t *testing.T) {
-	runForEachLoader(t, func(t *testing.T, l loader) {
-		agent := startMockAgent(t)
-		driver := l.startDriver(t, agent) // Its stock OTLP exporter also has the agent's URL.
-		driver.runCommand(t, command{Op: "serve", Count: 10})
-		driver.waitForExit(t)
-		actual := agent.takeRecords(t, 0)
-		require.Len(t, actual.spans, 30)
-		require.Len(t, actual.filterRecords("E"), 10)
-		require.Empty(t, actual.uncountedSpans)
-		require.True(t, actual.isIdle())
-	})
+func TestNodeProcessExitSendsFinalExport(t *testing.T) {
+	t.Parallel()
+	agent := startMockAgent(t)
+	driver := nodeLoader.startDriver(t, agent)
+	driver.waitForToken(t, agent)
+	driver.runCommand(t, command{Op: "serve_and_exit", Count: 1})
+	driver.waitForExit(t)
+	require.Len(t, agent.takeExports(t, exports.endsWithFinalExport).spans, 3)
 }
 
 func TestEdgeCases(t *testing.T) {
@@ -136,20 +142,19 @@ func TestWatermarkWaitsForTheBacklog(t *testing.T) {
 		agent := startMockAgent(t)
 		driver := l.startDriver(t, agent)
 		agent.isUnavailable.Store(true)
-		driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindServer})
 		agent.waitForRetries(t)
+		agent.takeRecords(t, 0)
 		driver.runCommand(t, command{Op: "serve", Count: visitCount})
 		agent.isUnavailable.Store(false)
 
-		actual := agent.takeExports(t, exports.isIdle).watermarks
-		require.Greater(t, len(actual), 4)
-		lastIndex := len(actual) - 2 // The idle request follows it.
+		actual := agent.takeRecords(t, visitCount*recordsPerVisit).watermarks
+		lastIndex := slices.IndexFunc(actual, func(request watermark) bool { return request.recordCount == visitCount*recordsPerVisit })
+		require.Greater(t, lastIndex, 3)
 		require.Positive(t, actual[0].millis)
 		for _, earlier := range actual[:lastIndex] {
 			require.Equal(t, actual[0].millis, earlier.millis)
 		}
 		require.Greater(t, actual[lastIndex].millis, actual[0].millis)
-		require.Equal(t, 1+visitCount*recordsPerVisit, actual[lastIndex].recordCount)
 	})
 }
 
@@ -233,16 +238,64 @@ func TestPythonTriggersUnderGevent(t *testing.T) {
 	require.Equal(t, "accepted", driver.runCommand(t, command{Op: "trigger", Span: "a", Name: "slow"})["code"])
 }
 
-func TestPythonRemovesInboundBreadcrumb(t *testing.T) {
+func TestPythonExportsUnderUWSGI(t *testing.T) {
 	t.Parallel()
-	driver := pythonLoader.startDriver(t, startMockAgent(t))
-	actual := driver.runCommand(t, command{Op: "extract", Headers: buildInboundHeaders("a=1, retrace=" + inboundBreadcrumb + ",b=2")})
-	require.Equal(t, map[string]string{"wsgi": "a=1,b=2", "asgi": "a=1,b=2"}, actual)
+	for _, options := range [][]string{{"--master"}, {"--master", "--lazy-apps"}} {
+		t.Run(strings.Join(options, ""), func(t *testing.T) {
+			t.Parallel()
+			agent, directory, socketPath := startMockAgent(t), pythonLoader.installDriver(t), t.TempDir()+"/http"
+			arguments := stack.BuildCommand(stack.Python, stack.Plugin, directory, agent.URL, append(options, "--processes", "2",
+				"--die-on-term", "--no-orphans", "--worker-reload-mercy", "10", "--http-socket", socketPath, "--virtualenv", directory+"/venv", "--wsgi-file", "testdata/python/wsgi.py")...)
+			arguments[slices.Index(arguments, directory+"/venv/bin/python")] = directory + "/venv/bin/uwsgi"
+			server := startDriverProcess(t, arguments).process
+			client := &http.Client{Timeout: testutil.Timeout / 4, Transport: &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+				return new(net.Dialer).DialContext(ctx, "unix", socketPath)
+			}}}
+			for range 10 {
+				testutil.WaitForSuccess(t, func() error {
+					response, err := client.Get("http://uwsgi/")
+					if err != nil {
+						return err
+					}
+					return response.Body.Close()
+				})
+			}
+			actual := agent.takeRecords(t, 20)
+			require.Len(t, actual.spans, 10)
+			require.NoError(t, server.Process.Signal(syscall.SIGTERM))
+			require.NoError(t, server.Wait())
+			last := agent.takeRecords(t, 0)
+			require.Empty(t, append(actual.uncountedSpans, last.uncountedSpans...))
+			lastWatermarks := map[string]int64{}
+			for index, request := range append(actual.watermarks, last.watermarks...) {
+				lastWatermarks[strings.Fields(append(actual.headers, last.headers...)[index])[2]] = request.millis
+			}
+			for processID, millis := range lastWatermarks {
+				require.Zero(t, millis, "process %s sent no final export", processID)
+			}
+		})
+	}
 }
 
-func TestNodeRemovesInboundBreadcrumb(t *testing.T) {
-	t.Parallel()
-	driver := nodeLoader.startDriver(t, startMockAgent(t))
-	inbound := buildInboundHeaders("retrace=" + inboundBreadcrumb + ",vendor=1")
-	require.Equal(t, "vendor=1", driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindServer, Headers: inbound})["inbound_tracestate"])
+func TestInboundBreadcrumbIsRemovedOrReportedAsKept(t *testing.T) {
+	carriers := map[string]map[string]bool{ // Whether the plug-in can write to the carrier.
+		"java_agent": {"map": true, "read_only": false, "tomcat": true, "netty": true},
+		"java_sdk":   {"map": true, "read_only": false},
+		"python":     {"map": true, "read_only": false, "wsgi": true, "asgi": true},
+		"node":       {"map": true, "read_only": false, "buffers": true, "metadata": true},
+	}
+	runForEachLoader(t, func(t *testing.T, l loader) {
+		agent := startMockAgent(t)
+		driver := l.startDriver(t, agent, "TMPDIR="+t.TempDir())
+		for name, isWritable := range carriers[l.name] {
+			inbound := buildInboundHeaders("a=1,retrace=" + inboundBreadcrumb + ",b=2")
+			expectedHeader, expectedBreadcrumb := "a=1,b=2", inboundBreadcrumb
+			if !isWritable {
+				expectedHeader, expectedBreadcrumb = inbound["tracestate"], inboundBreadcrumb+":k"
+			}
+			require.Equal(t, expectedHeader, driver.runCommand(t, command{Op: "receive", Name: name, Headers: inbound})["tracestate"], name)
+			actual := agent.takeExports(t, func(e exports) bool { return len(e.filterRecords("E "+inboundTraceID)) > 0 })
+			require.Regexp(t, " "+expectedBreadcrumb+"$", actual.filterRecords("E " + inboundTraceID)[0], name)
+		}
+	})
 }

@@ -35,20 +35,21 @@ type loader struct {
 	application string // The directory whose dependencies the driver uses.
 	// useAutoconfiguration selects the Java SDK's autoconfiguration instead of the Java agent.
 	useAutoconfiguration bool
+	versions             string // Shell assignments for stack.Install.
+	runtime              string // Replaces the program node.
 }
 
 var (
-	pythonLoader = loader{"python", stack.Python, "python3", "test/plugins/testdata/python", false}
-	nodeLoader   = loader{"node", stack.Node, "npm", "examples/payments/authorizer", false}
-	loaders      = []loader{
-		{"java_agent", stack.Java, "mvn", "test/plugins/testdata/java", false},
-		{"java_sdk", stack.Java, "mvn", "test/plugins/testdata/java", true},
-		pythonLoader,
-		nodeLoader,
-	}
+	javaAgentLoader = loader{name: "java_agent", language: stack.Java, program: "mvn", application: "test/plugins/testdata/java"}
+	javaSDKLoader   = loader{name: "java_sdk", language: stack.Java, program: "mvn", application: "test/plugins/testdata/java", useAutoconfiguration: true}
+	pythonLoader    = loader{name: "python", language: stack.Python, program: "python3", application: "test/plugins/testdata/python"}
+	nodeLoader      = loader{name: "node", language: stack.Node, program: "npm", application: "examples/payments/authorizer"}
+	loaders         = []loader{javaAgentLoader, javaSDKLoader, pythonLoader, nodeLoader}
 )
 
-func runForEachLoader(t *testing.T, test func(*testing.T, loader)) {
+func runForEachLoader(t *testing.T, test func(*testing.T, loader)) { runForLoaders(t, loaders, test) }
+
+func runForLoaders(t *testing.T, loaders []loader, test func(*testing.T, loader)) {
 	t.Parallel()
 	for _, l := range loaders {
 		t.Run(l.name, func(t *testing.T) {
@@ -79,14 +80,19 @@ type driver struct {
 	logPath string
 }
 
-// buildCommand installs the driver and returns its arguments for env(1).
-func (l loader) buildCommand(t testing.TB, tracing stack.Tracing, agentURL string) []string {
+func (l loader) installDriver(t testing.TB) (directory string) {
 	testutil.RequireProgram(t, l.program, "see examples/README.md")
-	directory, err := stack.Install(t.Context(), repository, l.language, l.application)
+	directory, err := stack.Install(t.Context(), repository, l.language, l.application, l.versions)
 	if err != nil && os.Getenv("CI") != "true" {
 		t.Skipf("the toolchain is too old or cannot reach its registry: %v", err)
 	}
 	require.NoError(t, err)
+	return directory
+}
+
+// buildCommand installs the driver and returns its arguments for env(1).
+func (l loader) buildCommand(t testing.TB, tracing stack.Tracing, agentURL string) []string {
+	directory := l.installDriver(t)
 	arguments := []string{"driver.Driver"}
 	switch {
 	case l.language == stack.Python:
@@ -100,7 +106,12 @@ func (l loader) buildCommand(t testing.TB, tracing stack.Tracing, agentURL strin
 		}
 		tracing = stack.Untraced
 	}
-	return stack.BuildCommand(l.language, tracing, directory, agentURL, arguments...)
+	arguments = stack.BuildCommand(l.language, tracing, directory, agentURL, arguments...)
+	if l.runtime != "" {
+		testutil.RequireProgram(t, l.runtime, "run .ci/install-otel-tools")
+		arguments[slices.Index(arguments, "node")] = l.runtime
+	}
+	return arguments
 }
 
 // startDriver runs the driver with the plug-in. variables override the default environment.
@@ -146,7 +157,7 @@ func (d *driver) waitForToken(t testing.TB, agent *mockAgent) {
 		return d.runCommand(t, command{Op: "inject", Span: "probe"})["tracestate"] != ""
 	})
 	d.runCommand(t, command{Op: "end", Span: "probe"})
-	agent.takeExports(t, func(e exports) bool { return len(e.filterRecords("E")) > 0 && e.isIdle() })
+	agent.takeExports(t, func(e exports) bool { return len(e.filterRecords("E")) > 0 })
 }
 
 // waitForExit closes the driver's input, after which it must exit by itself.

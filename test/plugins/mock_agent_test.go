@@ -42,6 +42,7 @@ type exports struct {
 type mockAgent struct {
 	*httptest.Server
 	isUnavailable atomic.Bool
+	isCollector   atomic.Bool // An ordinary OTLP collector, which has no /api/v1/propagation.
 
 	mutex         sync.Mutex
 	exports       exports
@@ -76,7 +77,13 @@ func startMockAgent(t testing.TB) *mockAgent {
 			}
 		}
 	})
-	agent.Server = httptest.NewServer(mux)
+	agent.Server = httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if agent.isCollector.Load() && request.Method == http.MethodGet {
+			http.NotFound(writer, request)
+		} else {
+			mux.ServeHTTP(writer, request)
+		}
+	}))
 	t.Cleanup(agent.Close)
 	return agent
 }
@@ -84,7 +91,7 @@ func startMockAgent(t testing.TB) *mockAgent {
 func newPropagationMux(t testing.TB) *http.ServeMux {
 	mux, file := http.NewServeMux(), readVectors(t)
 	mux.HandleFunc("GET /api/v1/propagation", func(writer http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(writer).Encode(map[string]string{"token": file.Token, "external_addresses": file.ExternalAddresses})
+		_ = json.NewEncoder(writer).Encode(map[string]string{"token": file.Token, "external_addresses": file.ExternalAddresses, "grpc_port": "4317"})
 	})
 	return mux
 }
@@ -119,7 +126,7 @@ func (e *exports) addMarker(text string) {
 	e.headers, e.watermarks = append(e.headers, lines[0]), append(e.watermarks, watermark{millis, len(e.records)})
 }
 
-func (e exports) isIdle() bool {
+func (e exports) endsWithFinalExport() bool {
 	return len(e.watermarks) > 0 && e.watermarks[len(e.watermarks)-1].millis == 0
 }
 
@@ -151,6 +158,12 @@ func (a *mockAgent) takeExports(t testing.TB, isReady func(exports) bool) (taken
 		return true
 	})
 	return taken
+}
+
+// replaceWithCollector closes every connection, as the exit of an agent would.
+func (a *mockAgent) replaceWithCollector() {
+	a.isCollector.Store(true)
+	a.CloseClientConnections()
 }
 
 func (a *mockAgent) takeRecords(t testing.TB, minCount int) exports {

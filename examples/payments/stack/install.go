@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing/fstest"
 )
@@ -23,28 +24,31 @@ const (
 	Node   Language = "node"
 )
 
-// installScripts build the package of the plug-in in ../plugin, and install it with the application's dependencies.
+// installScripts build the package of the plug-in in ../plugin, and install it with the application's dependencies. Their
+// variables select other versions.
 var installScripts = map[Language]string{
 	Java: `mvn -B -q -f ../plugin install
 		mvn -B -q org.apache.maven.plugins:maven-compiler-plugin:3.16.0:compile
 		dependency=org.apache.maven.plugins:maven-dependency-plugin:3.11.0
-		mvn -B -q $dependency:copy-dependencies $dependency:copy -Dmdep.stripVersion \
-			-Dartifact=io.opentelemetry.javaagent:opentelemetry-javaagent:2.34.0
+		mvn -B -q $dependency:copy-dependencies $dependency:copy -Dmdep.stripVersion $MAVEN_PROPERTIES \
+			-Dartifact=io.opentelemetry.javaagent:opentelemetry-javaagent:${JAVA_AGENT_VERSION:-2.34.0}
 		mv target/dependency/opentelemetry-javaagent.jar .`,
 	Python: `python3 -m venv venv
 		venv/bin/pip wheel --no-deps ../plugin
-		venv/bin/pip install -r requirements.txt ./*.whl`,
+		venv/bin/pip install ${PIP_REQUIREMENTS:--r requirements.txt} ./*.whl`,
 	Node: `npm pack ../plugin
-		npm install --no-save --no-audit --no-fund --ignore-scripts ./*.tgz`,
+		npm install --no-save --no-audit --no-fund --ignore-scripts $NPM_PACKAGES ./*.tgz`,
 }
 
 var generatedNames = []string{"node_modules", "target", "dist", "__pycache__", ".mypy_cache", ".ruff_cache", "dependency-reduced-pom.xml"}
 
 // Install copies the application in sourceDirectory to the user's cache directory, installs the package of the
-// plug-in there, and returns the copy's directory. It reuses an installation of the same sources.
-func Install(ctx context.Context, repository string, language Language, sourceDirectory string) (string, error) {
+// plug-in there, and returns the copy's directory. It reuses an installation of the same sources. variables are
+// shell assignments for installScripts.
+func Install(ctx context.Context, repository string, language Language, sourceDirectory string, variables ...string) (string, error) {
 	files, digest := fstest.MapFS{}, sha256.New()
-	fmt.Fprint(digest, installScripts[language])
+	script := strings.Join(append(variables, installScripts[language]), "\n")
+	fmt.Fprint(digest, script)
 	for _, source := range [][2]string{{"plugin", filepath.Join("plugins", string(language))}, {"application", sourceDirectory}} {
 		tree := os.DirFS(filepath.Join(repository, source[1]))
 		err := fs.WalkDir(tree, ".", func(path string, entry fs.DirEntry, err error) error {
@@ -70,7 +74,7 @@ func Install(ctx context.Context, repository string, language Language, sourceDi
 		return "", err
 	}
 	directory := filepath.Join(cacheDirectory, "retrace-plugins", string(language), fmt.Sprintf("%.8x", digest.Sum(nil)))
-	if err := installFiles(ctx, files, installScripts[language], directory); err != nil {
+	if err := installFiles(ctx, files, script, directory); err != nil {
 		return "", fmt.Errorf("install %s: %w", sourceDirectory, err)
 	}
 	return filepath.Join(directory, "application"), nil

@@ -5,7 +5,6 @@ const { urlToHttpOptions } = require('node:url');
 const { Connection } = require('./connection');
 
 const LOOPBACK_HOSTS = ['localhost', '127.0.0.1', '[::1]'];
-const OTLP_PORTS = ['4317', '4318'];
 
 /** @typedef {{url: URL, bearerToken: string, maxQueueSize: number}} Config */
 
@@ -28,11 +27,21 @@ function readConfig(environment) {
   return { url: new URL(url), bearerToken, maxQueueSize: Number(size) };
 }
 
+/** It posts nothing on a connection until the peer has proved there that it is an agent. */
 class AgentClient {
-  /** @type {import('./connection').Connection[]} */
+  // The latest answer to GET /api/v1/propagation.
+  token = '';
+  /** @type {RegExp | undefined} */
+  externalAddresses;
+  isForeign = false; // The latest peer did not prove that it is an agent.
+  /** @type {number[]} */
+  #otlpPorts = [];
+
+  /** @type {Connection[]} */
   #idleConnections = [];
   #options;
   #headers;
+  #firstAttempt;
 
   /** @param {Config} config */
   constructor({ url, bearerToken }) {
@@ -41,39 +50,89 @@ class AgentClient {
     this.#options = { host: String(hostname), port: Number(port ?? 80) };
     this.#headers = `Host: ${url.host}\r\nConnection: keep-alive\r\n`;
     if (bearerToken) this.#headers += `Authorization: Bearer ${bearerToken}\r\n`;
+    this.#firstAttempt = this.fetchSettings();
   }
 
   /**
-   * Reports whether `endpoint`, a URL or "host:port", is an OTLP listener of the agent.
+   * Reports whether `endpoint`, a URL or "host:port", is an OTLP listener of a verified agent.
    * @param {string} endpoint
    */
-  hasEndpoint(endpoint) {
+  async hasEndpoint(endpoint) {
     const url = endpoint.includes('//') ? endpoint : `http://${endpoint}`;
     if (!URL.canParse(url)) return false;
-    const other = new URL(url);
-    /** @type {(key: 'hostname' | 'port', aliases: string[]) => boolean} */
-    const isEquivalent = (key, aliases) =>
-      other[key] === this.url[key] || (aliases.includes(other[key]) && aliases.includes(this.url[key]));
-    return isEquivalent('hostname', LOOPBACK_HOSTS) && isEquivalent('port', OTLP_PORTS);
+    const { hostname, port, protocol } = new URL(url);
+    if (hostname !== this.url.hostname && ![hostname, this.url.hostname].every((name) => LOOPBACK_HOSTS.includes(name))) return false;
+    await this.#firstAttempt;
+    return this.#otlpPorts.includes(Number(port || (protocol === 'https:' ? 443 : 80)));
+  }
+
+  async fetchSettings() {
+    try {
+      this.#idleConnections.push(await this.#verifyPeer(this.#takeIdleConnection() ?? new Connection(this.#options), false));
+    } catch {
+      // The next export reports the cause.
+    }
   }
 
   /**
-   * POSTs `body`, or GETs if it is undefined. Only a trigger keeps the process alive.
+   * Only a trigger keeps the process alive.
    * @param {string} path
-   * @param {string | Uint8Array} [body] A JSON string or protobuf bytes.
+   * @param {string | Uint8Array} body A JSON string or protobuf bytes.
    */
-  async sendRequest(path, body) {
-    const isJson = typeof body === 'string';
-    const content = isJson ? Buffer.from(body) : (body ?? Buffer.alloc(0));
-    const head =
-      `${body ? 'POST' : 'GET'} ${path} HTTP/1.0\r\n${this.#headers}` +
-      `Content-Type: application/${isJson ? 'json' : 'x-protobuf'}\r\nContent-Length: ${content.length}\r\n\r\n`;
-    this.#idleConnections = this.#idleConnections.filter(({ socket }) => socket.readyState === 'open');
-    const connection = this.#idleConnections.pop() ?? new Connection(this.#options);
-    connection.socket[isJson ? 'ref' : 'unref']();
-    const response = await connection.sendRequest(Buffer.concat([Buffer.from(head), content]));
+  async postBody(path, body) {
+    const isTrigger = typeof body === 'string';
+    const connection = this.#takeIdleConnection() ?? (await this.#verifyPeer(new Connection(this.#options), isTrigger));
+    connection.socket[isTrigger ? 'ref' : 'unref']();
+    const response = await connection.sendRequest(this.#formatRequest(`POST ${path}`, body));
+    connection.socket.unref();
     this.#idleConnections.push(connection);
     return response;
+  }
+
+  /**
+   * Writes a request to a verified connection, if one is idle, when the event loop will not run again.
+   * @param {string} path
+   * @param {Uint8Array} body
+   */
+  postBodyAtExit(path, body) {
+    this.#takeIdleConnection()?.socket.write(this.#formatRequest(`POST ${path}`, body)); // libuv tries to write at once.
+  }
+
+  #takeIdleConnection() {
+    this.#idleConnections = this.#idleConnections.filter(({ socket }) => socket.readyState === 'open');
+    return this.#idleConnections.pop();
+  }
+
+  /**
+   * Updates the settings and returns `connection`, or throws unless its peer is an agent.
+   * @param {Connection} connection
+   * @param {boolean} keepsProcessAlive
+   */
+  async #verifyPeer(connection, keepsProcessAlive) {
+    if (!keepsProcessAlive) connection.socket.unref();
+    const { status, body } = await connection.sendRequest(this.#formatRequest('GET /api/v1/propagation', ''));
+    try {
+      const { token, external_addresses: pattern, grpc_port: grpcPort } = JSON.parse(body);
+      if (typeof token !== 'string' || typeof pattern !== 'string') throw new TypeError('token or external_addresses is absent');
+      this.externalAddresses = pattern ? new RegExp(pattern) : undefined;
+      [this.token, this.#otlpPorts, this.isForeign] = [token, [this.#options.port, Number(grpcPort)], false];
+      return connection;
+    } catch (cause) {
+      connection.socket.destroy();
+      if (status >= 500) throw new Error(`status ${status}`, { cause });
+      [this.token, this.#otlpPorts, this.isForeign] = ['', [], true];
+      throw new Error(`the peer is not a Retrace agent, or refuses RETRACE_AGENT_TOKEN: GET /api/v1/propagation has status ${status}`, { cause });
+    }
+  }
+
+  /**
+   * @param {string} target
+   * @param {string | Uint8Array} body
+   */
+  #formatRequest(target, body) {
+    const [type, content] = typeof body === 'string' ? ['json', Buffer.from(body)] : ['x-protobuf', body];
+    const head = `${target} HTTP/1.0\r\n${this.#headers}Content-Type: application/${type}\r\nContent-Length: ${content.length}\r\n\r\n`;
+    return Buffer.concat([Buffer.from(head), content]);
   }
 }
 

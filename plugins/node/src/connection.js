@@ -1,11 +1,11 @@
 'use strict';
 
 const { connect } = require('node:net');
-const { ROOT_CONTEXT, context } = require('@opentelemetry/api');
-const { core } = require('@opentelemetry/sdk-node');
+const { ROOT_CONTEXT, context, createContextKey } = require('@opentelemetry/api');
 
 const REQUEST_TIMEOUT_MS = 12_000; // The agent answers within 10 s.
-const UNTRACED_CONTEXT = core.suppressTracing(ROOT_CONTEXT);
+const SUPPRESS_TRACING_KEY = createContextKey('OpenTelemetry SDK Context Key SUPPRESS_TRACING');
+const UNTRACED_CONTEXT = ROOT_CONTEXT.setValue(SUPPRESS_TRACING_KEY, true);
 
 /** @typedef {{status: number, body: string}} Response */
 
@@ -35,6 +35,7 @@ class Connection {
    */
   sendRequest(request) {
     return new Promise((resolve, reject) => {
+      if (this.socket.destroyed) throw new Error('the peer closed the connection');
       this.#received = '';
       this.#pending = { resolve, reject };
       this.socket.write(request);
@@ -57,3 +58,4 @@ class Connection {
 }
 
 exports.Connection = Connection;
+exports.SUPPRESS_TRACING_KEY = SUPPRESS_TRACING_KEY;

@@ -1,14 +1,12 @@
 // A bounded queue of spans and records, and the loop that sends them to the agent in order.
 'use strict';
 
-const { randomBytes } = require('node:crypto');
 const { setTimeout: sleep } = require('node:timers/promises');
-const { resources } = require('@opentelemetry/sdk-node');
 const { encodeRequest } = require('./encoder');
+const { generateId } = require('./ids');
 
 /** @import { tracing } from '@opentelemetry/sdk-node' */
 /** @typedef {tracing.ReadableSpan | string | (() => void)} Item A function is called once earlier items are delivered. */
-/** @typedef {{token: string, externalAddresses?: RegExp}} PropagationSettings */
 
 const EXPORT_INTERVAL_MS = 150;
 const SETTINGS_INTERVAL_MS = 5000;
@@ -42,21 +40,25 @@ const MARKER = {
 };
 
 const readWatermark = () => Math.max(Math.floor(performance.now()), 1);
+/** @type {(item: Item) => item is tracing.ReadableSpan} */
+const isSpan = (item) => typeof item === 'object';
+/** @type {(item: Item) => item is string} */
+const isRecord = (item) => typeof item === 'string';
 
 class Exporter {
-  /** @type {PropagationSettings} */
-  settings = { token: '' };
-  resource = resources.emptyResource();
+  resource = /** @type {tracing.ReadableSpan['resource']} */ ({ attributes: {} });
   /** @type {Item[]} */
   #queue = [];
   #maxQueueSize;
-  #processId = randomBytes(8).toString('hex');
+  #processId = generateId();
   #sequence = 0;
   #watermark = readWatermark(); // Of the previous round.
-  #isIdle = true; // The agent expects no further request.
+  #isExiting = false;
+  #hasSentFinalExport = false;
   #lossTime = Infinity;
   #nextWarningTime = 0;
   #isExporting = false;
+  #hasItemsInFlight = false;
   #isExportRequested = false;
 
   /**
@@ -67,6 +69,7 @@ class Exporter {
     this.agent = agent;
     this.#maxQueueSize = maxQueueSize;
     void this.#pollSettings();
+    void this.#exportQueue();
     setInterval(() => void this.#exportQueue(), EXPORT_INTERVAL_MS).unref();
   }
 
@@ -90,6 +93,7 @@ class Exporter {
    * @returns {Promise<boolean>}
    */
   flush() {
+    if (this.agent.isForeign) return Promise.resolve(false); // The service's own flush must not wait.
     return new Promise((resolve) => {
       const timer = setTimeout(resolve, FLUSH_TIMEOUT_MS, false); // It also keeps the process alive.
       if (this.#queue.length >= this.#maxQueueSize + RECORD_RESERVE) return;
@@ -101,22 +105,23 @@ class Exporter {
     });
   }
 
+  /** Delivers the queue, and then the final export in an empty round. */
   async flushBeforeExit() {
-    if (await this.flush()) await this.flush(); // An empty round tells the agent that no request will follow.
+    this.#isExiting = true;
+    if (await this.flush()) await this.flush();
+  }
+
+  /** Sends the queue as the final export during process.exit(), unless the agent could then lack earlier items. */
+  flushAtExit() {
+    if (this.#hasItemsInFlight || this.#lossTime < Infinity || (this.#hasSentFinalExport && this.#queue.length === 0)) return;
+    const body = this.#encodeItems(this.#queue.filter(isSpan), this.#queue.filter(isRecord));
+    if (body) this.agent.postBodyAtExit('/v1/traces', body);
   }
 
   async #pollSettings() {
     for (;;) {
-      try {
-        const fields = JSON.parse((await this.agent.sendRequest('/api/v1/propagation')).body);
-        if (typeof fields.token === 'string') {
-          this.settings.externalAddresses = fields.external_addresses ? new RegExp(fields.external_addresses) : undefined;
-          this.settings.token = fields.token;
-        }
-      } catch {
-        // The next export reports an agent that is unreachable or refuses requests.
-      }
-      await sleep(this.settings.token ? SETTINGS_INTERVAL_MS : EXPORT_INTERVAL_MS, undefined, { ref: false });
+      await sleep(this.agent.token || this.agent.isForeign ? SETTINGS_INTERVAL_MS : EXPORT_INTERVAL_MS, undefined, { ref: false });
+      await this.agent.fetchSettings();
     }
   }
 
@@ -136,11 +141,13 @@ class Exporter {
   async #exportRound() {
     const watermark = readWatermark();
     let itemCount = this.#queue.length;
+    this.#hasItemsInFlight = itemCount > 0 || this.#lossTime < Infinity;
     for (; itemCount > BATCH_ITEM_COUNT; itemCount -= BATCH_ITEM_COUNT) {
       await this.#exportBatch(this.#queue.splice(0, BATCH_ITEM_COUNT));
     }
     await this.#exportBatch(this.#queue.splice(0, itemCount), watermark);
     this.#watermark = watermark;
+    this.#hasItemsInFlight = false;
   }
 
   /**
@@ -149,19 +156,19 @@ class Exporter {
    * @param {number} [watermark] Undefined unless `batch` ends its round.
    */
   async #exportBatch(batch, watermark) {
-    const spans = batch.filter((item) => typeof item === 'object');
-    const records = batch.filter((item) => typeof item === 'string');
+    const spans = batch.filter(isSpan);
+    const records = batch.filter(isRecord);
     const startTime = performance.now();
     const lossTime = this.#lossTime;
     this.#lossTime = Infinity;
     if (lossTime < Infinity) records.push(`L ${Math.ceil(startTime - lossTime + LOSS_MARGIN_MS)}\n`);
     let isDelivered = true;
-    if (spans.length > 0 || records.length > 0) {
+    if (spans.length > 0 || records.length > 0 || (watermark && !this.#isExiting)) {
       records.push(`W ${watermark ?? this.#watermark}\n`);
       isDelivered = await this.#deliverRequest(spans, records);
-      this.#isIdle = false;
-    } else if (watermark && !this.#isIdle) {
-      this.#isIdle = await this.#deliverRequest([], []);
+      this.#hasSentFinalExport = false;
+    } else if (watermark && !this.#hasSentFinalExport) {
+      this.#hasSentFinalExport = await this.#deliverRequest([], []);
     }
     if (!isDelivered || performance.now() - startTime > LOSS_MARGIN_MS) {
       this.#lossTime = Math.min(this.#lossTime, lossTime);
@@ -175,30 +182,39 @@ class Exporter {
   }
 
   /**
+   * Returns the next request, or undefined if one of `spans` prevents it.
+   * @param {tracing.ReadableSpan[]} spans
+   * @param {string[]} records
+   */
+  #encodeItems(spans, records) {
+    const attributes = { 'retrace.records': `H 1 ${this.#processId} ${++this.#sequence}\n${records.join('')}` };
+    try {
+      const body = encodeRequest([...spans, { ...MARKER, resource: this.resource, attributes }]);
+      return spans.length > 0 && body.length > MAX_REQUEST_BYTES ? undefined : body;
+    } catch (error) {
+      this.#logWarning(`dropped a span that cannot be encoded: ${error}`);
+      return undefined;
+    }
+  }
+
+  /**
    * Repeats one request until the agent accepts it. Returns false if one of `spans` prevents that.
    * @param {tracing.ReadableSpan[]} spans
    * @param {string[]} records
    */
   async #deliverRequest(spans, records) {
-    const attributes = { 'retrace.records': `H 1 ${this.#processId} ${++this.#sequence}\n${records.join('')}` };
-    let body;
-    try {
-      body = encodeRequest([...spans, { ...MARKER, resource: this.resource, attributes }]);
-    } catch (error) {
-      this.#logWarning(`dropped a span that cannot be encoded: ${error}`);
-      return false;
-    }
-    if (spans.length > 0 && body.length > MAX_REQUEST_BYTES) return false;
+    const body = this.#encodeItems(spans, records);
+    if (!body) return false;
     for (;;) {
       try {
-        const { status } = await this.agent.sendRequest('/v1/traces', body);
+        const { status } = await this.agent.postBody('/v1/traces', body);
         if (status === 200) return true;
         this.#logWarning(`cannot export to ${this.agent.url.host}: status ${status}`);
         if (spans.length > 0 && (status === 400 || status === 413)) return false;
       } catch (error) {
         this.#logWarning(`cannot export to ${this.agent.url.host}: ${error}`);
       }
-      await sleep(EXPORT_INTERVAL_MS, undefined, { ref: false });
+      await sleep(this.agent.isForeign ? SETTINGS_INTERVAL_MS : EXPORT_INTERVAL_MS, undefined, { ref: false });
     }
   }
 

@@ -28,7 +28,7 @@ async function trigger(name, traceId = trace.getActiveSpan()?.spanContext().trac
   pendingCount++;
   try {
     await exporter.flush();
-    const response = await exporter.agent.sendRequest('/api/v1/triggers', JSON.stringify({ trace_id: traceId, name }));
+    const response = await exporter.agent.postBody('/api/v1/triggers', JSON.stringify({ trace_id: traceId, name }));
     if (response.status === 202) return createResult('accepted', '');
     const { code, message } = JSON.parse(response.body).error;
     return createResult(code, message);

@@ -1,21 +1,36 @@
-// Sends the breadcrumb in W3C Trace Context headers, beside the headers of the service's own propagators.
+// Sends the breadcrumb in the tracestate header, beside the headers of the service's own propagators.
 'use strict';
 
 const { TraceFlags, isSpanContextValid, trace } = require('@opentelemetry/api');
-const { core } = require('@opentelemetry/sdk-node');
+const { SUPPRESS_TRACING_KEY } = require('./connection');
 const { BREADCRUMB, CLIENT, TRACE_STATE_KEY } = require('./visits');
 
 /** @import { Attributes, Context, Span, TextMapGetter, TextMapPropagator, TextMapSetter } from '@opentelemetry/api' */
 
 const MAX_MEMBER_COUNT = 32;
 const UNSAMPLED_SUFFIX = ':u';
+const KEPT_SUFFIX = ':k';
 const MEMBER_PATTERN = new RegExp(`(?:^|,)\\s*${TRACE_STATE_KEY}=[^,]*`, 'g');
 const VALUE_PATTERN = new RegExp(`(?:^|,)\\s*${TRACE_STATE_KEY}=([!-+\\--~]{1,256})`);
-const TRACE_CONTEXT = new core.W3CTraceContextPropagator();
 
 /** @param {string} header */
 function removeMember(header) {
   return header && header.replace(MEMBER_PATTERN, '').replace(/^,/, '');
+}
+
+/**
+ * Edits plain headers or gRPC metadata, so that a service that forwards them sends no breadcrumb.
+ * @param {Record<string, unknown> | undefined} carrier
+ * @param {string} header
+ */
+function replaceTraceState(carrier, header) {
+  try {
+    if (typeof carrier?.tracestate === 'string') carrier.tracestate = header;
+    else if (Buffer.isBuffer(carrier?.tracestate)) carrier.tracestate = Buffer.from(header);
+    else if (typeof carrier?.set === 'function') carrier.set('tracestate', header);
+  } catch {
+    // The carrier is read-only.
+  }
 }
 
 /**
@@ -31,21 +46,21 @@ function matchAddress(pattern, { attributes = {} }) {
 class BreadcrumbPropagator {
   #delegate;
   #processor;
-  #settings;
+  #agent;
 
   /**
    * @param {TextMapPropagator} delegate
    * @param {import('./visits').VisitProcessor} processor
-   * @param {import('./exporter').PropagationSettings} settings
+   * @param {import('./agent').AgentClient} agent
    */
-  constructor(delegate, processor, settings) {
+  constructor(delegate, processor, agent) {
     this.#delegate = delegate;
     this.#processor = processor;
-    this.#settings = settings;
+    this.#agent = agent;
   }
 
   fields() {
-    return [...new Set([...this.#delegate.fields(), ...TRACE_CONTEXT.fields()])];
+    return [...new Set([...this.#delegate.fields(), 'tracestate'])];
   }
 
   /**
@@ -54,26 +69,24 @@ class BreadcrumbPropagator {
    * @param {TextMapSetter} setter
    */
   inject(context, carrier, setter) {
-    // Some setters append, so each header is set only once.
+    const previousHeaders = `${carrier?.traceparent} ${carrier?.tracestate}`;
+    let header = ''; // Some setters append, so each header is set only once.
     this.#delegate.inject(context, carrier, {
       set(_, key, value) {
-        if (key !== 'traceparent' && key !== 'tracestate') setter.set(carrier, key, value);
+        if (key === 'tracestate') header = removeMember(value);
+        else setter.set(carrier, key, value);
       },
     });
     const span = trace.getSpan(context);
-    if (!span || core.isTracingSuppressed(context) || !isSpanContextValid(span.spanContext())) return;
-    const { traceId, spanId, traceFlags, traceState } = span.spanContext();
-    const { callId, kind } = this.#processor.recordCall(span, String(carrier?.traceparent).includes(spanId));
-    const { token, externalAddresses } = this.#settings;
-    const isExternal = externalAddresses && matchAddress(externalAddresses, span);
-    let header = removeMember(traceState?.serialize() ?? '');
-    if (token && !isExternal) {
-      const suffix = (kind === CLIENT ? '' : ':m') + (traceFlags & TraceFlags.SAMPLED ? '' : UNSAMPLED_SUFFIX);
-      const member = `${TRACE_STATE_KEY}=2:${spanId}:${callId}:${token}${suffix}`;
-      header = header ? [member, ...header.split(',', MAX_MEMBER_COUNT - 1)].join(',') : member;
+    if (span && !context.getValue(SUPPRESS_TRACING_KEY) && isSpanContextValid(span.spanContext())) {
+      const { spanId } = span.spanContext();
+      const { callId, kind } = this.#processor.recordCall(span, previousHeaders.includes(spanId));
+      const { token, externalAddresses } = this.#agent;
+      if (token && !(externalAddresses && matchAddress(externalAddresses, span))) {
+        const member = `${TRACE_STATE_KEY}=2:${spanId}:${callId}:${token}${kind === CLIENT ? '' : ':m'}`;
+        header = header ? [member, ...header.split(',', MAX_MEMBER_COUNT - 1)].join(',') : member;
+      }
     }
-    const flags = isExternal ? traceFlags : traceFlags | TraceFlags.SAMPLED;
-    setter.set(carrier, 'traceparent', `00-${traceId}-${spanId}-${flags.toString(16).padStart(2, '0')}`);
     if (header) setter.set(carrier, 'tracestate', header);
   }
 
@@ -83,25 +96,20 @@ class BreadcrumbPropagator {
    * @param {TextMapGetter} getter
    */
   extract(parentContext, carrier, getter) {
-    let context = this.#delegate.extract(parentContext, carrier, getter);
-    const header = String(getter.get(carrier, 'tracestate') ?? '');
+    const context = this.#delegate.extract(parentContext, carrier, getter);
+    const readHeader = () => String(getter.get(carrier, 'tracestate') ?? '');
+    const header = readHeader();
     const breadcrumb = VALUE_PATTERN.exec(header)?.[1];
-    if (!breadcrumb) return context;
-    // Another propagator, such as B3, may have replaced the parent with one that has no trace state.
-    if (!trace.getSpanContext(context)?.traceState) context = TRACE_CONTEXT.extract(context, carrier, getter);
     const parent = trace.getSpanContext(context);
-    if (!parent?.isRemote) return context;
-    const otherMembers = removeMember(header);
-    // A service that forwards its inbound headers must send no breadcrumb. Reflect.set tolerates a frozen carrier.
-    if (carrier?.tracestate === header) Reflect.set(carrier, 'tracestate', otherMembers);
+    if (!breadcrumb || !parent?.isRemote) return context;
+    replaceTraceState(carrier, removeMember(header));
+    const traceState = parent.traceState?.unset(TRACE_STATE_KEY);
     /** @type {import('./visits').RemoteContext} */
     const remote = {
-      traceId: parent.traceId,
-      spanId: parent.spanId,
-      isRemote: true,
+      ...parent,
       traceFlags: breadcrumb.endsWith(UNSAMPLED_SUFFIX) ? parent.traceFlags & ~TraceFlags.SAMPLED : parent.traceFlags,
-      traceState: otherMembers ? new core.TraceState(otherMembers) : undefined,
-      [BREADCRUMB]: breadcrumb,
+      traceState: traceState?.serialize() ? traceState : undefined,
+      [BREADCRUMB]: VALUE_PATTERN.test(readHeader()) ? breadcrumb + KEPT_SUFFIX : breadcrumb,
     };
     return trace.setSpanContext(context, remote);
   }

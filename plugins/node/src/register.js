@@ -1,90 +1,50 @@
-// The entry point for --require. It must load before the NodeSDK starts.
-//
-// The official auto-instrumentation has no extension point, so this module wraps NodeSDK.start, edits the SDK's
-// private configuration and calls its internal readers of OTEL_* variables. package.json pins the SDK's version.
+// The entry point for --require. It must load before the NodeSDK starts, and must never throw.
 'use strict';
 
-const { NodeSDK, core, tracing } = require('@opentelemetry/sdk-node');
-const { createBatchSpanProcessorFromEnv, createSamplerFromEnv } = require('@opentelemetry/sdk-node/build/src/create-from-env');
-const { getPropagatorFromEnv, getSpanProcessorsFromEnv } = require('@opentelemetry/sdk-node/build/src/utils');
-const { AgentClient, readConfig } = require('./agent');
-const { Exporter } = require('./exporter');
-const { BreadcrumbPropagator } = require('./propagator');
-const { createRecordingSampler } = require('./sampler');
-const { VisitProcessor } = require('./visits');
-
-/** @typedef {Partial<import('@opentelemetry/sdk-node').NodeSDKConfiguration>} SdkOptions */
-
-const EXPORTER_KEY = Symbol.for('retrace.exporter');
+// plugin.js edits private fields of the SDK, so it runs only within the tested versions of @opentelemetry/sdk-node.
+const [MIN_MINOR_VERSION, MAX_MINOR_VERSION] = [200, 303];
 const START_TIMEOUT_MS = 10_000;
 
-/**
- * Returns the processors that the SDK would use, except for an OTLP exporter from the environment that would send
- * `agent` a second, uncounted copy of every span.
- * @param {SdkOptions} options
- * @param {import('./agent').AgentClient} agent
- */
-function createStockProcessors(options, agent) {
-  if (options.spanProcessors) return options.spanProcessors;
-  if (options.spanProcessor) return [options.spanProcessor];
-  if (options.traceExporter) return [createBatchSpanProcessorFromEnv(options.traceExporter)];
-  const endpoint =
-    core.getStringFromEnv('OTEL_EXPORTER_OTLP_TRACES_ENDPOINT') ?? core.getStringFromEnv('OTEL_EXPORTER_OTLP_ENDPOINT');
-  if (!agent.hasEndpoint(endpoint?.trim() ?? 'localhost:4318')) return getSpanProcessorsFromEnv(undefined);
-  const environment = process.env;
-  const names = core.getStringListFromEnv('OTEL_TRACES_EXPORTER')?.filter((name) => name !== 'otlp') ?? [];
-  process.env = { ...environment, OTEL_TRACES_EXPORTER: names.join(',') };
-  try {
-    return names.length > 0 ? getSpanProcessorsFromEnv(undefined) : [];
-  } finally {
-    process.env = environment;
+/** @param {unknown} cause */
+const logDisabled = (cause) => process.emitWarning(`Retrace is disabled: ${cause}`);
+
+function checkVersion() {
+  // The package does not export its package.json.
+  const { version } = require(require.resolve('@opentelemetry/sdk-node').replace(/(.*sdk-node)[\\/].*/, '$1/package.json'));
+  const [major, minor] = version.split('.').map(Number);
+  if (major !== 0 || minor < MIN_MINOR_VERSION || minor > MAX_MINOR_VERSION) {
+    throw new Error(`@opentelemetry/sdk-node ${version} is not from 0.${MIN_MINOR_VERSION} to 0.${MAX_MINOR_VERSION}`);
   }
 }
 
-/**
- * Returns the propagator that the SDK would use, or null if propagation is turned off.
- * @param {SdkOptions} options
- */
-function createStockPropagator({ textMapPropagator = getPropagatorFromEnv() }) {
-  if (textMapPropagator !== undefined) return textMapPropagator;
-  return new core.CompositePropagator({ propagators: [new core.W3CTraceContextPropagator(), new core.W3CBaggagePropagator()] });
-}
-
-/**
- * @param {SdkOptions} options
- * @returns {SdkOptions}
- */
-function addPlugin(options) {
-  const config = readConfig(process.env);
-  const agent = new AgentClient(config);
-  const exporter = new Exporter(agent, config.maxQueueSize);
-  const processor = new VisitProcessor(exporter);
-  const propagator = createStockPropagator(options);
-  const sampler = options.sampler ?? createSamplerFromEnv() ?? new tracing.ParentBasedSampler({ root: new tracing.AlwaysOnSampler() });
-  Reflect.set(globalThis, EXPORTER_KEY, exporter);
-  process.once('beforeExit', () => void exporter.flushBeforeExit());
-  return {
-    ...options,
-    sampler: createRecordingSampler(sampler),
-    spanProcessors: [...createStockProcessors(options, agent), processor],
-    textMapPropagator: propagator && new BreadcrumbPropagator(propagator, processor, exporter.settings),
+function wrapStart() {
+  const config = require('./agent').readConfig(process.env);
+  const { attachPlugin, ensureProvider } = require('./plugin');
+  const { prototype } = require('@opentelemetry/sdk-node').NodeSDK;
+  const startTimer = setTimeout(
+    logDisabled,
+    START_TIMEOUT_MS,
+    'no NodeSDK has started. Load the plug-in before the auto-instrumentation, ' +
+      'and check that both resolve the same CommonJS copy of @opentelemetry/sdk-node.',
+  ).unref();
+  const { start } = prototype;
+  prototype.start = function startWithPlugin() {
+    clearTimeout(startTimer);
+    prototype.start = start;
+    if (this['_disabled']) return start.call(this);
+    ensureProvider(this);
+    start.call(this);
+    try {
+      attachPlugin(this, config);
+    } catch (error) {
+      logDisabled(error);
+    }
   };
 }
 
-const { start } = NodeSDK.prototype;
-NodeSDK.prototype.start = function startWithPlugin() {
-  clearTimeout(startTimer);
-  try {
-    if (!this['_disabled']) this['_configuration'] = addPlugin(this['_configuration']);
-  } catch (error) {
-    process.emitWarning(`Retrace is disabled: ${error}`);
-  }
-  start.call(this);
-};
-
-const startTimer = setTimeout(() => {
-  process.emitWarning(
-    'Retrace is disabled: no NodeSDK has started. Load the plug-in before the auto-instrumentation, ' +
-      'and check that both resolve the same copy of @opentelemetry/sdk-node.',
-  );
-}, START_TIMEOUT_MS).unref();
+try {
+  checkVersion();
+  wrapStart();
+} catch (error) {
+  logDisabled(error);
+}

@@ -2,12 +2,11 @@
 'use strict';
 
 const { trace } = require('@opentelemetry/api');
-const { tracing } = require('@opentelemetry/sdk-node');
 const { TRACE_STATE_KEY } = require('./visits');
 
 /** @import { tracing as sdk } from '@opentelemetry/sdk-node' */
 
-const { NOT_RECORD, RECORD } = tracing.SamplingDecision;
+const [NOT_RECORD, RECORD] = [0, 1]; // SamplingDecision, which the SDK has moved between packages.
 
 /**
  * @param {sdk.Sampler} delegate

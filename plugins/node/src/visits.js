@@ -2,7 +2,7 @@
 'use strict';
 
 const { isSpanContextValid, trace } = require('@opentelemetry/api');
-const { tracing } = require('@opentelemetry/sdk-node');
+const { generateId } = require('./ids');
 
 /** @import { Context, SpanContext } from '@opentelemetry/api' */
 /** @import { tracing as sdk } from '@opentelemetry/sdk-node' */
@@ -44,7 +44,6 @@ function getBreadcrumb(context) {
 
 class VisitProcessor {
   #exporter;
-  #ids = new tracing.RandomIdGenerator();
 
   /** @param {import('./exporter').Exporter} exporter */
   constructor(exporter) {
@@ -76,14 +75,15 @@ class VisitProcessor {
 
   /** @param {sdk.ReadableSpan & TrackedSpan} span */
   onEnd(span) {
-    const state = /** @type {SpanState} */ (span[STATE]);
+    const state = span[STATE];
+    if (!state) return; // It started before the plug-in.
     const { visit, kind } = state;
     for (const link of span.links) this.#recordLink(link.context, state);
     this.#exporter.addSpan(span);
     state.isOpen = false;
     if (!state.isCovered && (kind === CLIENT || kind === PRODUCER)) {
       visit.callCount++;
-      this.#writeCall(visit, this.#ids.generateSpanId(), span.spanContext().spanId, kind);
+      this.#writeCall(visit, generateId(), span.spanContext().spanId, kind);
     }
     visit.spanCount++;
     if (--visit.openCount === 0) this.#endVisit(visit);
@@ -105,8 +105,8 @@ class VisitProcessor {
       this.#writeCall(state.visit, callId, spanId, kind);
       return { callId, kind };
     }
-    const visit = this.#startVisit(traceId, this.#ids.generateSpanId(), span, kind);
-    const callId = this.#ids.generateSpanId();
+    const visit = this.#startVisit(traceId, generateId(), span, kind);
+    const callId = generateId();
     visit.callCount = 1;
     this.#writeCall(visit, callId, spanId, kind);
     this.#endVisit(visit);
@@ -136,7 +136,7 @@ class VisitProcessor {
       }
     }
     if (!callId) {
-      callId = this.#ids.generateSpanId();
+      callId = generateId();
       state.visit.callCount++;
     }
     state.callId = callId;
@@ -150,7 +150,7 @@ class VisitProcessor {
   #recordLink(link, { visit, kind }) {
     const breadcrumb = getBreadcrumb(link);
     if (link.isRemote && link.traceId !== visit.traceId && (breadcrumb || kind === CONSUMER) && isSpanContextValid(link)) {
-      this.#exporter.addRecord(`E ${link.traceId} ${this.#ids.generateSpanId()} ${link.spanId} ${CONSUMER} 0 0${breadcrumb}\n`);
+      this.#exporter.addRecord(`E ${link.traceId} ${generateId()} ${link.spanId} ${CONSUMER} 0 0${breadcrumb}\n`);
     }
   }
 

@@ -3,30 +3,57 @@
 import http.client
 import json
 import re
+import time
 from collections.abc import Mapping
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
 REQUEST_TIMEOUT_S = 12.0  # The agent answers within 10 s.
 REQUEST_ERRORS = (OSError, http.client.HTTPException)
+FLUSH_TIMEOUT_S = 2.0
 
 _LOOPBACK_HOSTS = {"localhost", "127.0.0.1", "::1"}
-_OTLP_PORTS = {4317, 4318}
 
 
-@dataclass(frozen=True)
-class Config:
+@dataclass
+class Agent:
+    """The configuration, and the latest answer to GET /api/v1/propagation."""
+
     host: str
     port: int
     bearer_token: str
     max_queue_size: int
+    token: str = ""
+    external_addresses: re.Pattern[str] | None = None
+    otlp_ports: tuple[int, ...] = ()
+    is_foreign: bool = False  # The latest peer did not prove that it is an agent.
+    has_first_attempt: bool = False
 
-    def is_agent_endpoint(self, endpoint: str) -> bool:
-        """Report whether `endpoint`, a URL or "host:port", is an OTLP listener of the agent."""
+    def load_settings(self, status: int, body: bytes) -> None:
+        """Raise ConnectionError unless the response is that of an agent."""
+        if status >= 500:
+            raise ConnectionError(f"status {status}")
+        try:
+            fields = json.loads(body)
+            self.external_addresses = re.compile(fields["external_addresses"]) if fields["external_addresses"] else None
+            self.token, self.otlp_ports = str(fields["token"]), (self.port, int(fields.get("grpc_port", 0)))
+            self.is_foreign = False
+        except (KeyError, TypeError, ValueError, re.error):
+            self.token, self.otlp_ports, self.is_foreign = "", (), True
+            raise ConnectionError(
+                "the peer is not a Retrace agent, or refuses RETRACE_AGENT_TOKEN: "
+                f"GET /api/v1/propagation has status {status}"
+            ) from None
+
+    def has_endpoint(self, endpoint: str) -> bool:
+        """Report whether `endpoint`, a URL or "host:port", is an OTLP listener of a verified agent."""
         host, port = parse_address(endpoint if "//" in endpoint else f"//{endpoint}")
-        return (host == self.host or {host, self.host} <= _LOOPBACK_HOSTS) and (
-            port == self.port or {port, self.port} == _OTLP_PORTS
-        )
+        if host != self.host and not {host, self.host} <= _LOOPBACK_HOSTS:
+            return False
+        deadline = time.monotonic() + FLUSH_TIMEOUT_S
+        while not self.has_first_attempt and time.monotonic() < deadline:  # An Event is not safe across a fork.
+            time.sleep(0.01)
+        return port in self.otlp_ports
 
 
 def parse_address(url: str) -> tuple[str, int]:
@@ -38,7 +65,7 @@ def parse_address(url: str) -> tuple[str, int]:
         return "", 0
 
 
-def read_config(environment: Mapping[str, str]) -> Config:
+def read_config(environment: Mapping[str, str]) -> Agent:
     """Read the RETRACE_* variables, and raise ValueError for an invalid one."""
     url = environment.get("RETRACE_AGENT_URL", "").strip() or "http://127.0.0.1:4318"
     host, port = parse_address(url)
@@ -50,41 +77,45 @@ def read_config(environment: Mapping[str, str]) -> Config:
     token = environment.get("RETRACE_AGENT_TOKEN", "").strip()
     if not re.fullmatch("[!-~]*", token):
         raise ValueError("RETRACE_AGENT_TOKEN is not one word of printable ASCII")
-    return Config(host, port, token, int(size))
+    return Agent(host, port, token, int(size))
 
 
 class AgentConnection:
-    """One persistent connection, for one thread. No official instrumentation traces http.client."""
+    """One persistent connection, for one thread. No official instrumentation traces http.client.
 
-    def __init__(self, config: Config) -> None:
-        self._connection = http.client.HTTPConnection(config.host, config.port, timeout=REQUEST_TIMEOUT_S)
-        self._headers = {"Authorization": f"Bearer {config.bearer_token}"} if config.bearer_token else {}
+    It posts nothing on a socket until the peer has proved there that it is an agent. Its methods raise REQUEST_ERRORS.
+    """
 
-    def send_request(
-        self, path: str, body: bytes | None = None, content_type: str = "application/json"
-    ) -> tuple[int, bytes]:
-        """POST `body`, or GET if it is None. Return the status and body, or raise one of REQUEST_ERRORS."""
+    def __init__(self, agent: Agent) -> None:
+        self._agent = agent
+        self._connection = http.client.HTTPConnection(agent.host, agent.port, timeout=REQUEST_TIMEOUT_S)
+        self._headers = {"Authorization": f"Bearer {agent.bearer_token}"} if agent.bearer_token else {}
+
+    def fetch_settings(self) -> None:
         try:
-            method = "GET" if body is None else "POST"
-            self._connection.request(method, path, body, {"Content-Type": content_type, **self._headers})
-            response = self._connection.getresponse()
-            return response.status, response.read()
+            self._agent.load_settings(*self._send_request("GET", "/api/v1/propagation", None, self._headers))
+        except REQUEST_ERRORS:
+            self.close()
+            raise
+        finally:
+            self._agent.has_first_attempt = True
+
+    def post_body(self, path: str, body: bytes, content_type: str) -> tuple[int, bytes]:
+        """Return the status and the body of the response."""
+        if self._connection.sock is None:
+            self.fetch_settings()
+        if self._connection.sock is None:  # http.client would connect again, to an unverified peer.
+            raise ConnectionError("the peer closed the connection")
+        try:
+            return self._send_request("POST", path, body, {"Content-Type": content_type, **self._headers})
         except REQUEST_ERRORS:
             self.close()
             raise
 
+    def _send_request(self, method: str, path: str, body: bytes | None, headers: dict[str, str]) -> tuple[int, bytes]:
+        self._connection.request(method, path, body, headers)
+        response = self._connection.getresponse()
+        return response.status, response.read()
+
     def close(self) -> None:
         self._connection.close()
-
-
-class PropagationSettings:
-    """The latest response to GET /api/v1/propagation."""
-
-    def __init__(self) -> None:
-        self.token = ""
-        self.external_addresses: re.Pattern[str] | None = None
-
-    def load_json(self, body: bytes) -> None:
-        fields = json.loads(body)
-        self.external_addresses = re.compile(fields["external_addresses"]) if fields["external_addresses"] else None
-        self.token = fields["token"]

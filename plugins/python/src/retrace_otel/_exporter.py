@@ -3,7 +3,6 @@
 import logging
 import multiprocessing.util
 import os
-import re
 import threading
 import time
 from collections import deque
@@ -12,12 +11,12 @@ from opentelemetry.sdk.trace import ReadableSpan, TracerProvider
 from opentelemetry.sdk.util.instrumentation import InstrumentationScope
 from opentelemetry.trace import SpanContext
 
-from retrace_otel._agent import REQUEST_ERRORS, AgentConnection, Config, PropagationSettings
+from retrace_otel._agent import FLUSH_TIMEOUT_S, REQUEST_ERRORS, Agent, AgentConnection
 from retrace_otel._encoder import Encoder
+from retrace_otel._fork import has_unhandled_fork, is_uwsgi_parent, register_fork_handler
 
 EXPORT_INTERVAL_S = 0.15
 SETTINGS_INTERVAL_S = 5.0
-FLUSH_TIMEOUT_S = 2.0
 WARNING_INTERVAL_S = 60.0
 # Added to the age in an L record. The record is repeated if its delivery takes longer.
 LOSS_MARGIN_S = 1.0
@@ -40,48 +39,54 @@ def _read_watermark() -> int:
 
 
 class Exporter:
-    def __init__(self, config: Config, provider: TracerProvider) -> None:
-        self.settings = PropagationSettings()
-        self._config = config
+    def __init__(self, agent: Agent, provider: TracerProvider) -> None:
+        self._agent = agent
         self._provider = provider
         self._next_warning_time = 0.0
-        self._start_thread()
-        os.register_at_fork(after_in_child=self._start_thread)
+        self._start_thread(is_attached=True)
+        # Many children end with exec or os._exit, so a child attaches to the agent only with its first record.
+        register_fork_handler(lambda: self._start_thread(is_attached=False))
         # A multiprocessing child runs these finalizers instead of the atexit handlers.
         multiprocessing.util.register_after_fork(
             self, lambda _: multiprocessing.util.Finalize(None, self.flush_before_exit, exitpriority=0)
         )
 
-    def _start_thread(self) -> None:
+    def _start_thread(self, *, is_attached: bool) -> None:
         self._queue: deque[_Item] = deque()
         self._wakeup = threading.Event()
         self._loss_time: float | None = None
         self._process_id = os.urandom(8).hex()
         self._sequence = 0
         self._watermark = _read_watermark()  # Of the previous round.
-        self._is_idle = True  # The agent expects no further request.
+        self._is_attached = is_attached  # The agent expects a further request.
+        self._is_exiting = False
         self._encoder = Encoder()
-        self._connection = AgentConnection(self._config)
-        threading.Thread(target=self._run_loop, name="retrace-export", daemon=True).start()
+        self._connection = AgentConnection(self._agent)
+        if not is_uwsgi_parent():
+            threading.Thread(target=self._run_loop, name="retrace-export", daemon=True).start()
 
     def add_span(self, span: ReadableSpan) -> None:
         item_count = len(self._queue)
-        if item_count >= self._config.max_queue_size:
-            self._log_warning(f"dropped spans: the queue holds RETRACE_MAX_QUEUE_SIZE={self._config.max_queue_size}")
+        if item_count >= self._agent.max_queue_size:
+            self._log_warning(f"dropped spans: the queue holds RETRACE_MAX_QUEUE_SIZE={self._agent.max_queue_size}")
             return
         self._queue.append(span)
         if item_count >= BATCH_ITEM_COUNT and not self._wakeup.is_set():
             self._wakeup.set()
 
     def add_record(self, line: str) -> None:
-        if len(self._queue) < self._config.max_queue_size + RECORD_RESERVE:
+        if len(self._queue) < self._agent.max_queue_size + RECORD_RESERVE:
             self._queue.append(line)
+            if not self._is_attached:
+                self._wakeup.set()
         elif self._loss_time is None:
             self._loss_time = time.monotonic()
 
     def flush(self, timeout_s: float = FLUSH_TIMEOUT_S) -> bool:
         """Wait until the agent has every item that is queued now, and report whether it has."""
-        if len(self._queue) >= self._config.max_queue_size + RECORD_RESERVE:
+        if self._agent.is_foreign or has_unhandled_fork():
+            return True  # The service's own flush must neither wait nor fail.
+        if len(self._queue) >= self._agent.max_queue_size + RECORD_RESERVE:
             return False
         delivered = threading.Event()
         self._queue.append(delivered)
@@ -89,8 +94,10 @@ class Exporter:
         return delivered.wait(timeout_s)
 
     def flush_before_exit(self) -> None:
+        """Deliver the queue, and then the final export in an empty round."""
+        self._is_exiting = True
         if self.flush():
-            self.flush()  # An empty round tells the agent that no request will follow.
+            self.flush()
 
     def _run_loop(self) -> None:
         next_settings_time = 0.0
@@ -114,10 +121,10 @@ class Exporter:
 
     def _fetch_settings(self) -> bool:
         try:
-            self.settings.load_json(self._connection.send_request("/api/v1/propagation")[1])
-        except (*REQUEST_ERRORS, KeyError, TypeError, ValueError, re.error):
+            self._connection.fetch_settings()
+        except REQUEST_ERRORS:
             return False  # The next export reports an agent that is unreachable or refuses requests.
-        return bool(self.settings.token)
+        return bool(self._agent.token)
 
     def _export_batch(self, batch: list[_Item], watermark: int | None) -> None:
         """Deliver `batch`, except for each span that cannot be encoded or that the agent rejects.
@@ -131,11 +138,11 @@ class Exporter:
             self._loss_time = None
             records.append(f"L {int((start_time - loss_time + LOSS_MARGIN_S) * 1000)}\n")
         is_delivered = True
-        if spans or records:
+        if spans or records or (watermark and self._is_attached and not self._is_exiting):
+            self._is_attached = True
             is_delivered = self._deliver_request(spans, [*records, f"W {watermark or self._watermark}\n"])
-            self._is_idle = False
-        elif watermark and not self._is_idle:
-            self._is_idle = self._deliver_request([], [])
+        elif watermark and self._is_attached:
+            self._is_attached = not self._deliver_request([], [])
         if loss_time is not None and (not is_delivered or time.monotonic() - start_time > LOSS_MARGIN_S):
             self._loss_time = loss_time
         if is_delivered:
@@ -165,17 +172,17 @@ class Exporter:
             return False
         while True:
             try:
-                status, _ = self._connection.send_request("/v1/traces", body, "application/x-protobuf")
+                status, _ = self._connection.post_body("/v1/traces", body, "application/x-protobuf")
             except REQUEST_ERRORS as error:
                 status, cause = 0, repr(error)
             else:
                 cause = f"status {status}"
             if status == 200:
                 return True
-            self._log_warning(f"cannot export to {self._config.host}:{self._config.port}: {cause}")
+            self._log_warning(f"cannot export to {self._agent.host}:{self._agent.port}: {cause}")
             if spans and status in (400, 413):
                 return False
-            time.sleep(EXPORT_INTERVAL_S)
+            time.sleep(SETTINGS_INTERVAL_S if self._agent.is_foreign else EXPORT_INTERVAL_S)
 
     def _log_warning(self, message: str) -> None:
         if (now := time.monotonic()) >= self._next_warning_time:

@@ -2,7 +2,10 @@
 
 from typing import Any
 
+from opentelemetry.context import Context
 from opentelemetry.sdk.trace.sampling import Decision, Sampler, SamplingResult
+from opentelemetry.trace import SpanKind
+from opentelemetry.util.types import Attributes
 
 from retrace_otel._visits import TRACE_STATE_KEY
 
@@ -11,14 +14,23 @@ class RecordingSampler(Sampler):
     def __init__(self, delegate: Sampler) -> None:
         self._delegate = delegate
 
-    def should_sample(self, *args: Any, **kwargs: Any) -> SamplingResult:
-        result = self._delegate.should_sample(*args, **kwargs)
-        decision, state = result.decision, result.trace_state
+    def should_sample(
+        self,
+        parent_context: Context | None,
+        trace_id: int,
+        name: str,
+        kind: SpanKind | None = None,
+        attributes: Attributes = None,
+        *args: Any,
+        **kwargs: Any,
+    ) -> SamplingResult:
+        result = self._delegate.should_sample(parent_context, trace_id, name, kind, attributes, *args, **kwargs)
+        state = result.trace_state
         if state and TRACE_STATE_KEY in state:
             state = state.delete(TRACE_STATE_KEY)
-        elif decision is not Decision.DROP:
-            return result
-        return SamplingResult(Decision.RECORD_ONLY if decision is Decision.DROP else decision, result.attributes, state)
+        if result.decision is Decision.DROP:  # A span has only the attributes of the result, and this one has none.
+            return SamplingResult(Decision.RECORD_ONLY, attributes, state)
+        return result if state is result.trace_state else SamplingResult(result.decision, result.attributes, state)
 
     def get_description(self) -> str:
         return f"Retrace{{{self._delegate.get_description()}}}"

@@ -1,6 +1,5 @@
 """Groups spans into visits and writes the records of docs/formats/counted-visits.md."""
 
-import os
 import random
 import threading
 
@@ -9,6 +8,7 @@ from opentelemetry.sdk.trace import ReadableSpan, Span, SpanProcessor
 from opentelemetry.trace import SpanContext, SpanKind
 
 from retrace_otel._exporter import Exporter
+from retrace_otel._fork import detect_fork, register_fork_handler
 
 TRACE_STATE_KEY = "retrace"
 INTERNAL, SERVER, CLIENT, PRODUCER, CONSUMER = range(1, 6)  # OTLP span kinds.
@@ -56,7 +56,7 @@ class VisitProcessor(SpanProcessor):
     def __init__(self, exporter: Exporter) -> None:
         self._exporter = exporter
         self._reset_process_state()
-        os.register_at_fork(after_in_child=self._reset_process_state)
+        register_fork_handler(self._reset_process_state)
 
     def _reset_process_state(self) -> None:
         self._lock = threading.RLock()  # A finalizer or signal handler can end a span while the lock is held.
@@ -66,6 +66,7 @@ class VisitProcessor(SpanProcessor):
         return f"{self._random.getrandbits(64) or 1:016x}"
 
     def on_start(self, span: Span, parent_context: Context | None = None) -> None:
+        detect_fork()
         context, parent, kind = span.context, span.parent, _KINDS.index(span.kind)
         parent_state: _SpanState | None = parent.__dict__.get(_STATE_KEY) if parent else None
         with self._lock:
@@ -103,6 +104,7 @@ class VisitProcessor(SpanProcessor):
 
         `is_repeated` says that the carrier already has `context`.
         """
+        detect_fork()
         state: _SpanState | None = context.__dict__.get(_STATE_KEY)
         kind = state.kind if state else INTERNAL
         with self._lock:

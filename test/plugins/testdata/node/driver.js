@@ -17,13 +17,20 @@ function runInSpan(name, options, parent, body) {
   });
 }
 
+const carriers = {
+  map: (headers) => headers,
+  read_only: Object.freeze,
+  buffers: (headers) => Object.fromEntries(Object.entries(headers).map(([key, value]) => [key, Buffer.from(value)])),
+  metadata: (headers) => require('@grpc/grpc-js').Metadata.fromHttp2Headers(headers),
+};
+
 const operations = {
   start({ span, kind, parent, headers, link, attributes }) {
     const parentContext = headers ? propagation.extract(ROOT_CONTEXT, headers) : getContext(spans[parent]);
     const links = link ? [{ context: trace.getSpanContext(propagation.extract(ROOT_CONTEXT, link.headers)) }] : [];
     spans[span] = tracer.startSpan(span, { kind: kind - 1, attributes, links }, parentContext);
     const { traceId, spanId } = spans[span].spanContext();
-    return { trace_id: traceId, span_id: spanId, inbound_tracestate: headers?.tracestate };
+    return { trace_id: traceId, span_id: spanId };
   },
   inject({ span, headers = {} }) {
     propagation.inject(getContext(spans[span]), headers);
@@ -48,6 +55,18 @@ const operations = {
         ),
       );
     }
+  },
+  async serve_and_exit(command) {
+    await context.with(getContext(spans.probe), () => trigger('flush')); // Afterwards no span or record is in flight.
+    operations.serve(command);
+    console.log('{}');
+    process.exit();
+  },
+  receive({ name, headers }) {
+    const carrier = carriers[name](headers);
+    const getter = { get: (_, key) => (name === 'metadata' ? carrier.get(key)[0] : carrier[key])?.toString(), keys: () => [] };
+    tracer.startSpan('server', { kind: SpanKind.SERVER }, propagation.extract(ROOT_CONTEXT, carrier, getter)).end();
+    return { tracestate: getter.get(carrier, 'tracestate') };
   },
   async trigger({ span, name }) {
     const { code, message } = await context.with(getContext(spans[span]), () => trigger(name));

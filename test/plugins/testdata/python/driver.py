@@ -3,12 +3,12 @@
 import json
 import multiprocessing
 import sys
+from importlib import import_module
+from types import MappingProxyType
 
-from gevent import monkey
 from opentelemetry import propagate, trace
 from opentelemetry.context import Context
-from opentelemetry.instrumentation.asgi import asgi_getter
-from opentelemetry.instrumentation.wsgi import wsgi_getter
+from opentelemetry.propagators.textmap import default_getter
 from opentelemetry.trace import Link, SpanKind
 
 import retrace_otel
@@ -36,7 +36,7 @@ def start_span(command):
 def serve_requests(command):
     attributes = command.get("attributes")
     for _ in range(command["count"]):
-        parent = propagate.extract(command.get("headers", {}), get_context(command.get("parent")))
+        parent = propagate.extract(dict(command.get("headers", {})), get_context(command.get("parent")))
         with (
             tracer.start_as_current_span("server", parent, SpanKind.SERVER, attributes),
             tracer.start_as_current_span("internal"),
@@ -55,12 +55,19 @@ def set_all_fields(span):
             span.add_event("event", {"count": 1})
 
 
-def extract_request_headers(headers):
-    environment = {f"HTTP_{key.upper()}": value for key, value in headers.items()}
-    scope = {"asgi": {}, "headers": [(key.encode(), value.encode()) for key, value in headers.items()]}
-    propagate.extract(environment, getter=wsgi_getter)
-    propagate.extract(scope, getter=asgi_getter)
-    return {"wsgi": environment["HTTP_TRACESTATE"], "asgi": asgi_getter.get(scope, "tracestate")[0]}
+def receive_request(name, headers):
+    carrier, getter = headers, default_getter
+    match name:
+        case "read_only":
+            carrier = MappingProxyType(headers)
+        case "wsgi":
+            carrier = {f"HTTP_{key.upper()}": value for key, value in headers.items()}
+            getter = import_module("opentelemetry.instrumentation.wsgi").wsgi_getter
+        case "asgi":
+            carrier = {"asgi": {}, "headers": [(key.encode(), value.encode()) for key, value in headers.items()]}
+            getter = import_module("opentelemetry.instrumentation.asgi").asgi_getter
+    tracer.start_span("server", propagate.extract(carrier, getter=getter), SpanKind.SERVER).end()
+    return {"tracestate": getter.get(carrier, "tracestate")[0]}
 
 
 def run_command(command):
@@ -82,9 +89,9 @@ def run_command(command):
             child.start()
             child.join()
         case "patch_with_gevent":
-            monkey.patch_all(ssl=False)
-        case "extract":
-            result = extract_request_headers(command["headers"])
+            import_module("gevent.monkey").patch_all(ssl=False)
+        case "receive":
+            result = receive_request(command["name"], command["headers"])
         case "trigger":
             with trace.use_span(spans.get(command.get("span"), trace.INVALID_SPAN)):
                 result = vars(retrace_otel.trigger(command["name"]).result())

@@ -5,90 +5,118 @@ import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanContext;
 import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.api.trace.TraceFlags;
-import io.opentelemetry.api.trace.propagation.W3CTraceContextPropagator;
 import io.opentelemetry.context.Context;
 import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.context.propagation.TextMapPropagator;
 import io.opentelemetry.context.propagation.TextMapSetter;
 import io.opentelemetry.sdk.trace.ReadableSpan;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.List;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Replaces the W3C Trace Context propagator, records each call and sends its breadcrumb. */
+/** Adds the breadcrumb to the headers of the service's own propagators, and records each call. */
 final class BreadcrumbPropagator implements TextMapPropagator {
   static final String TRACE_STATE_KEY = "retrace";
 
+  private static final String HEADER_NAME = "tracestate";
   private static final int MAX_MEMBER_COUNT = 32;
   private static final int SAMPLED_FLAG = 1;
   private static final String UNSAMPLED_SUFFIX = ":u";
+  private static final String KEPT_SUFFIX = ":k";
+  private static final Pattern MEMBER =
+      Pattern.compile("(?:^|,)\\s*" + TRACE_STATE_KEY + "=([!-+\\--~]{0,254})[^,]*");
   private static final AttributeKey<String> ADDRESS = AttributeKey.stringKey("server.address");
   private static final AttributeKey<Long> PORT = AttributeKey.longKey("server.port");
 
+  private final Agent agent;
   private final Exporter exporter;
+  private TextMapPropagator delegate; // Final once the SDK is built.
 
-  BreadcrumbPropagator(Exporter exporter) {
+  BreadcrumbPropagator(Agent agent, Exporter exporter) {
+    this.agent = agent;
     this.exporter = exporter;
+  }
+
+  /** Takes over the next of the service's propagators, and returns its replacement. */
+  TextMapPropagator addDelegate(TextMapPropagator next) {
+    boolean isFirst = delegate == null;
+    delegate = isFirst ? next : TextMapPropagator.composite(delegate, next);
+    return isFirst ? this : TextMapPropagator.noop();
   }
 
   @Override
   public Collection<String> fields() {
-    return W3CTraceContextPropagator.getInstance().fields();
+    Set<String> names = new LinkedHashSet<>(delegate.fields());
+    names.add(HEADER_NAME);
+    return names;
   }
 
   @Override
   @SuppressWarnings("unchecked")
   public <C> void inject(Context context, C carrier, TextMapSetter<C> setter) {
     Span span = Span.fromContext(context);
-    if (span.getSpanContext().isValid()) {
-      injectSpan(span, carrier, setter);
-    } else if (carrier instanceof AtomicReference) {
+    if (carrier instanceof AtomicReference) {
       ((AtomicReference<Object>) carrier)
           .compareAndSet(Retrace.TRIGGER_FUNCTION_REQUEST, Retrace.triggerFunction);
     }
+    String breadcrumb = span.getSpanContext().isValid() ? recordCall(span, carrier) : null;
+    String[] otherMembers = {""}; // Some setters append, so each header is set only once.
+    delegate.inject(
+        context,
+        carrier,
+        (target, key, value) -> {
+          if (key.equals(HEADER_NAME)) {
+            otherMembers[0] = removeMember(value);
+          } else {
+            setter.set(target, key, value);
+          }
+        });
+    String header = breadcrumb == null ? otherMembers[0] : addMember(breadcrumb, otherMembers[0]);
+    if (!header.isEmpty()) {
+      setter.set(carrier, HEADER_NAME, header);
+    }
   }
 
-  private <C> void injectSpan(Span span, C carrier, TextMapSetter<C> setter) {
+  /** Returns the breadcrumb, or null if the call has none. */
+  private String recordCall(Span span, Object carrier) {
     SpanContext context = span.getSpanContext();
     SpanState state = SpanState.find(context);
     SpanKind kind = state == null ? SpanKind.INTERNAL : state.kind;
     // The RabbitMQ instrumentation, for one, injects twice into each message.
-    Object traceParent = carrier instanceof Map ? ((Map<?, ?>) carrier).get("traceparent") : null;
-    boolean isRepeated = String.valueOf(traceParent).contains(context.getSpanId());
+    Map<?, ?> headers = carrier instanceof Map ? (Map<?, ?>) carrier : Collections.emptyMap();
+    boolean isRepeated =
+        (headers.get("traceparent") + " " + headers.get(HEADER_NAME)).contains(context.getSpanId());
     String callId = state == null ? null : state.visit.injectSpan(state, isRepeated);
     if (callId == null) {
       callId = recordCallInNewVisit(context, kind);
     }
-    String token = exporter.token;
-    boolean isExternal = isExternal(span);
-    List<String> members = new ArrayList<>(1);
-    if (!isExternal && !token.isEmpty()) {
-      members.add(
-          String.join(":", TRACE_STATE_KEY + "=2", context.getSpanId(), callId, token)
-              .concat(kind == SpanKind.CLIENT ? "" : ":m")
-              .concat(context.isSampled() ? "" : UNSAMPLED_SUFFIX));
+    String token = agent.token;
+    if (token.isEmpty() || isExternal(span)) {
+      return null;
     }
-    context
-        .getTraceState()
-        .forEach(
-            (key, value) -> {
-              if (!key.equals(TRACE_STATE_KEY) && members.size() < MAX_MEMBER_COUNT) {
-                members.add(key + "=" + value);
-              }
-            });
-    int flags = context.getTraceFlags().asByte() | (isExternal ? 0 : SAMPLED_FLAG);
-    String hexFlags = TraceFlags.fromByte((byte) flags).asHex();
-    setter.set(
-        carrier,
-        "traceparent",
-        String.join("-", "00", context.getTraceId(), context.getSpanId(), hexFlags));
-    if (!members.isEmpty()) {
-      setter.set(carrier, "tracestate", String.join(",", members));
+    return String.join(":", "2", context.getSpanId(), callId, token)
+        .concat(kind == SpanKind.CLIENT ? "" : ":m");
+  }
+
+  private static String addMember(String breadcrumb, String header) {
+    StringJoiner members = new StringJoiner(",").add(TRACE_STATE_KEY + "=" + breadcrumb);
+    if (!header.isEmpty()) {
+      Arrays.stream(header.split(",")).limit(MAX_MEMBER_COUNT - 1).forEach(members::add);
     }
+    return members.toString();
+  }
+
+  private static String removeMember(String header) {
+    String rest = MEMBER.matcher(header).replaceAll("");
+    return rest.startsWith(",") ? rest.substring(1) : rest;
   }
 
   private String recordCallInNewVisit(SpanContext context, SpanKind kind) {
@@ -100,7 +128,7 @@ final class BreadcrumbPropagator implements TextMapPropagator {
   }
 
   private boolean isExternal(Span span) {
-    Pattern pattern = exporter.externalAddresses;
+    Pattern pattern = agent.externalAddresses;
     if (pattern == null || !(span instanceof ReadableSpan)) {
       return false;
     }
@@ -115,20 +143,27 @@ final class BreadcrumbPropagator implements TextMapPropagator {
 
   @Override
   public <C> Context extract(Context parentContext, C carrier, TextMapGetter<C> getter) {
-    Context context =
-        W3CTraceContextPropagator.getInstance().extract(parentContext, carrier, getter);
+    Context context = delegate.extract(parentContext, carrier, getter);
     SpanContext parent = Span.fromContext(context).getSpanContext();
-    String breadcrumb = parent.getTraceState().get(TRACE_STATE_KEY);
-    if (breadcrumb == null || !breadcrumb.endsWith(UNSAMPLED_SUFFIX)) {
+    String header = parent.isRemote() ? getter.get(carrier, HEADER_NAME) : null;
+    Matcher member = MEMBER.matcher(header == null ? "" : header);
+    boolean isInHeader = member.find();
+    // A propagator can also read a repeated header, of which the getter returns only the first.
+    String breadcrumb = isInHeader ? member.group(1) : parent.getTraceState().get(TRACE_STATE_KEY);
+    if (breadcrumb == null || breadcrumb.endsWith(KEPT_SUFFIX)) {
       return context;
     }
-    byte flags = (byte) (parent.getTraceFlags().asByte() & ~SAMPLED_FLAG);
+    boolean isRemoved =
+        isInHeader && InboundHeaders.replaceHeader(carrier, HEADER_NAME, removeMember(header));
+    int clearedFlags = breadcrumb.endsWith(UNSAMPLED_SUFFIX) ? SAMPLED_FLAG : 0;
     return context.with(
         Span.wrap(
             SpanContext.createFromRemoteParent(
                 parent.getTraceId(),
                 parent.getSpanId(),
-                TraceFlags.fromByte(flags),
-                parent.getTraceState())));
+                TraceFlags.fromByte((byte) (parent.getTraceFlags().asByte() & ~clearedFlags)),
+                parent.getTraceState().toBuilder()
+                    .put(TRACE_STATE_KEY, isRemoved ? breadcrumb : breadcrumb + KEPT_SUFFIX)
+                    .build())));
   }
 }

@@ -154,11 +154,11 @@ final class Encoder {
     int start = writer.startMessage(field);
     if (value instanceof String) {
       writer.writeString(1, (String) value);
-    } else if (value instanceof Value) {
+    } else if (value instanceof Number || value instanceof Boolean || value instanceof List) {
+      writeContent(value, false);
+    } else if (value != null) { // Older APIs lack the class Value, and never get here.
       Value<?> wrapper = (Value<?>) value;
       writeContent(wrapper.getValue(), wrapper.getType() == ValueType.KEY_VALUE_LIST);
-    } else {
-      writeContent(value, false);
     }
     writer.endMessage(start);
   }

@@ -1,6 +1,5 @@
 package com.dalmorapay.retrace;
 
-import com.google.gson.JsonObject;
 import io.opentelemetry.sdk.common.CompletableResultCode;
 import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.data.SpanData;
@@ -15,7 +14,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.logging.Logger;
-import java.util.regex.Pattern;
 
 /** A bounded queue of spans and records, and the thread that sends them to the agent in order. */
 final class Exporter {
@@ -36,30 +34,29 @@ final class Exporter {
   private static final long NO_WATERMARK = 0; // Of a batch that does not end its round.
   private static final long CLOCK_ORIGIN_NANOS = System.nanoTime();
 
-  // The latest response to GET /api/v1/propagation.
-  volatile String token = "";
-  volatile Pattern externalAddresses;
-
-  private final AgentClient agent;
+  private final Agent agent;
   private final int maxQueueSize;
   // SpanData, String records, and CompletableResultCodes that succeed after all earlier items.
   private final Queue<Object> queue = new ConcurrentLinkedQueue<>();
   private final AtomicInteger itemCount = new AtomicInteger();
   private final AtomicLong lossMillis = new AtomicLong(NO_LOSS);
   private final Semaphore wakeups = new Semaphore(0);
+  private volatile boolean isExiting;
   private volatile long nextWarningMillis = Long.MIN_VALUE;
 
   // Only the export thread uses these.
   private final String processId = Visit.generateId();
+  private final AgentConnection connection;
   private Encoder encoder = new Encoder();
   private Resource resource;
   private long sequence;
   private long previousWatermark = readClockMillis();
-  private boolean isIdle = true; // The agent expects no further request.
+  private boolean hasSentFinalExport;
 
-  Exporter(AgentClient agent, int maxQueueSize) {
+  Exporter(Agent agent, int maxQueueSize) {
     this.agent = agent;
     this.maxQueueSize = maxQueueSize;
+    connection = new AgentConnection(agent);
   }
 
   static Thread createDaemonThread(String name, Runnable task) {
@@ -89,11 +86,24 @@ final class Exporter {
   /** Returns a result that succeeds once the agent has every item that is queued now. */
   CompletableResultCode flush() {
     CompletableResultCode result = new CompletableResultCode();
+    if (agent.isForeign) {
+      return result.succeed(); // The service's own flush must neither wait nor fail.
+    }
     if (!offerItem(result, maxQueueSize + RECORD_RESERVE)) {
       return result.fail();
     }
     wakeups.release();
     return result;
+  }
+
+  /** Delivers the queue, and then the final export in an empty round. */
+  boolean flushBeforeExit() {
+    isExiting = true;
+    return awaitFlush() && awaitFlush();
+  }
+
+  boolean awaitFlush() {
+    return flush().join(FLUSH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).isSuccess();
   }
 
   void logWarning(String message) {
@@ -153,12 +163,9 @@ final class Exporter {
 
   private boolean fetchSettings() {
     try {
-      JsonObject fields = agent.sendRequest("/api/v1/propagation", null, null).parseJson();
-      String pattern = fields.get("external_addresses").getAsString();
-      externalAddresses = pattern.isEmpty() ? null : Pattern.compile(pattern);
-      token = fields.get("token").getAsString();
-      return !token.isEmpty();
-    } catch (IOException | RuntimeException e) {
+      connection.fetchSettings();
+      return !agent.token.isEmpty();
+    } catch (IOException e) {
       return false; // The next export reports an agent that is unreachable or refuses requests.
     }
   }
@@ -183,12 +190,12 @@ final class Exporter {
       records.append("L " + (startMillis - reportedLossMillis + LOSS_MARGIN_MILLIS) + "\n");
     }
     boolean isDelivered = true;
-    if (!spans.isEmpty() || records.length() > 0) {
+    if (!spans.isEmpty() || records.length() > 0 || watermark != NO_WATERMARK && !isExiting) {
       records.append("W " + Math.max(watermark, previousWatermark) + "\n");
       isDelivered = deliverRequest(spans, records);
-      isIdle = false;
-    } else if (watermark != NO_WATERMARK && !isIdle) {
-      isIdle = deliverRequest(spans, records);
+      hasSentFinalExport = false;
+    } else if (watermark != NO_WATERMARK && !hasSentFinalExport) {
+      hasSentFinalExport = deliverRequest(spans, records);
     }
     if (!isDelivered || readClockMillis() - startMillis > LOSS_MARGIN_MILLIS) {
       lossMillis.accumulateAndGet(reportedLossMillis, Math::min);
@@ -217,7 +224,7 @@ final class Exporter {
     }
     while (true) {
       try {
-        int status = agent.sendRequest("/v1/traces", "application/x-protobuf", body).status;
+        int status = connection.postBody("/v1/traces", "application/x-protobuf", body).status;
         if (status == 200) {
           return true;
         }
@@ -228,7 +235,7 @@ final class Exporter {
       } catch (IOException | RuntimeException e) {
         logWarning("cannot export to " + agent.url + ": " + e);
       }
-      awaitWakeup(EXPORT_INTERVAL_MILLIS);
+      awaitWakeup(agent.isForeign ? SETTINGS_INTERVAL_MILLIS : EXPORT_INTERVAL_MILLIS);
     }
   }
 

@@ -42,10 +42,12 @@ public final class Retrace {
 
   @SuppressWarnings("unchecked")
   private static boolean findTriggerFunction() {
-    if (triggerFunction == null) {
+    // Only under the Java agent is GlobalOpenTelemetry.get() free of side effects, and older APIs
+    // have no other getter.
+    if (triggerFunction == null
+        && Context.current().getClass().getName().startsWith("io.opentelemetry.javaagent.")) {
       AtomicReference<Object> carrier = new AtomicReference<>(TRIGGER_FUNCTION_REQUEST);
-      GlobalOpenTelemetry.getOrNoop()
-          .getPropagators()
+      GlobalOpenTelemetry.getPropagators()
           .getTextMapPropagator()
           .inject(Context.root(), carrier, (unused, key, value) -> {});
       if (carrier.get() instanceof BiFunction) {

@@ -1,25 +1,27 @@
 package com.dalmorapay.retrace;
 
-import io.opentelemetry.api.trace.propagation.W3CTraceContextPropagator;
+import io.opentelemetry.api.common.AttributeKey;
 import io.opentelemetry.sdk.autoconfigure.spi.AutoConfigurationCustomizer;
 import io.opentelemetry.sdk.autoconfigure.spi.AutoConfigurationCustomizerProvider;
 import io.opentelemetry.sdk.autoconfigure.spi.ConfigProperties;
 import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.SdkTracerProviderBuilder;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
+import io.opentelemetry.sdk.trace.export.SpanExporter;
+import java.util.Collections;
 import java.util.Map;
 import java.util.logging.Logger;
 
 /** The entry point, which the Java agent and SDK autoconfiguration load as a service. */
 public final class RetraceCustomizer implements AutoConfigurationCustomizerProvider {
-  private AgentClient agent;
+  // The plug-in uses only stable interfaces, which every later 1.x keeps.
+  private static final int MIN_SDK_MINOR_VERSION = 34;
+
+  private Agent agent;
   private Exporter exporter; // Null if the plug-in is disabled.
+  private BreadcrumbPropagator propagator;
   private Resource resource;
 
-  /** Runs last, so that it wraps the samplers of other extensions. */
+  /** Runs last, so that it wraps the samplers and propagators of other extensions. */
   @Override
   public int order() {
     return Integer.MAX_VALUE;
@@ -27,61 +29,73 @@ public final class RetraceCustomizer implements AutoConfigurationCustomizerProvi
 
   @Override
   public void customize(AutoConfigurationCustomizer customizer) {
+    String version =
+        Resource.getDefault().getAttribute(AttributeKey.stringKey("telemetry.sdk.version"));
+    if (!isSupported(version)) {
+      logDisabled("SDK " + version + " is not 1." + MIN_SDK_MINOR_VERSION + " or a later 1.x");
+      return;
+    }
     customizer
         .addPropertiesCustomizer(this::readConfig)
         .addResourceCustomizer((configured, config) -> resource = configured)
         .addPropagatorCustomizer(
-            (propagator, config) ->
-                exporter != null && propagator instanceof W3CTraceContextPropagator
-                    ? new BreadcrumbPropagator(exporter)
-                    : propagator)
+            (configured, config) ->
+                exporter == null ? configured : propagator.addDelegate(configured))
         .addSamplerCustomizer(
             (sampler, config) -> exporter == null ? sampler : new RecordingSampler(sampler))
+        .addSpanExporterCustomizer(
+            (stock, config) -> exporter == null ? stock : addDuplicateFilter(stock, config))
         .addTracerProviderCustomizer(
             (builder, config) -> exporter == null ? builder : addProcessor(builder));
   }
 
-  /** Creates the exporter, and returns the SDK properties to override. */
+  /** Also accepts an unknown version, as in a repackaged application with no version file. */
+  private static boolean isSupported(String version) {
+    if (version == null || !version.matches("\\d{1,4}\\.\\d{1,4}\\..*")) {
+      return true;
+    }
+    String[] parts = version.split("\\.");
+    return parts[0].equals("1") && Integer.parseInt(parts[1]) >= MIN_SDK_MINOR_VERSION;
+  }
+
+  private static void logDisabled(String cause) {
+    Logger.getLogger(RetraceCustomizer.class.getName()).severe("Retrace is disabled: " + cause);
+  }
+
+  /** Creates the exporter. It overrides no property. */
   private Map<String, String> readConfig(ConfigProperties config) {
-    Map<String, String> overrides = new HashMap<>();
-    if (config.getBoolean("otel.sdk.disabled", false)) {
-      return overrides;
-    }
     try {
-      createExporter(config);
+      if (!config.getBoolean("otel.sdk.disabled", false)) {
+        createExporter(config);
+      }
     } catch (IllegalArgumentException e) {
-      Logger.getLogger(getClass().getName()).severe("Retrace is disabled: " + e.getMessage());
-      return overrides;
+      logDisabled(e.getMessage());
     }
-
-    // The last propagator's parent wins, and only that of tracecontext has the breadcrumb.
-    List<String> propagators = getList(config, "otel.propagators", "baggage");
-    if (!propagators.contains("none")) {
-      propagators.removeIf("tracecontext"::equals);
-      propagators.add("tracecontext");
-      overrides.put("otel.propagators", String.join(",", propagators));
-    }
-
-    // A stock exporter would send the agent a second, uncounted copy of every span.
-    List<String> exporters = getList(config, "otel.traces.exporter", "otlp");
-    String endpoint = getString(config, "otel.exporter.otlp.endpoint", "http://localhost:4318");
-    if (agent.hasEndpoint(getString(config, "otel.exporter.otlp.traces.endpoint", endpoint))
-        && exporters.remove("otlp")) {
-      overrides.put(
-          "otel.traces.exporter", exporters.isEmpty() ? "none" : String.join(",", exporters));
-    }
-    return overrides;
+    return Collections.emptyMap();
   }
 
   private void createExporter(ConfigProperties config) {
     String url = getString(config, "retrace.agent.url", "http://127.0.0.1:4318");
-    agent = new AgentClient(url, getString(config, "retrace.agent.token", ""));
+    agent = new Agent(url, getString(config, "retrace.agent.token", ""));
     String size = getString(config, "retrace.max.queue.size", "16384");
     if (!size.matches("[1-9][0-9]{0,7}")) {
       throw new IllegalArgumentException(
           "RETRACE_MAX_QUEUE_SIZE=\"" + size + "\" is not an integer from 1 to 99999999");
     }
     exporter = new Exporter(agent, Integer.parseInt(size));
+    propagator = new BreadcrumbPropagator(agent, exporter);
+  }
+
+  private SpanExporter addDuplicateFilter(SpanExporter stock, ConfigProperties config) {
+    String name = stock.getClass().getSimpleName();
+    boolean isGrpc = name.equals("OtlpGrpcSpanExporter");
+    if (!isGrpc && !name.equals("OtlpHttpSpanExporter")) {
+      return stock;
+    }
+    String endpoint = isGrpc ? "http://localhost:4317" : "http://localhost:4318";
+    endpoint = getString(config, "otel.exporter.otlp.endpoint", endpoint);
+    endpoint = getString(config, "otel.exporter.otlp.traces.endpoint", endpoint);
+    return new DuplicateFilter(stock, endpoint, agent);
   }
 
   private SdkTracerProviderBuilder addProcessor(SdkTracerProviderBuilder builder) {
@@ -93,9 +107,5 @@ public final class RetraceCustomizer implements AutoConfigurationCustomizerProvi
   private static String getString(ConfigProperties config, String name, String defaultValue) {
     String value = config.getString(name, "").trim();
     return value.isEmpty() ? defaultValue : value;
-  }
-
-  private static List<String> getList(ConfigProperties config, String name, String defaultValue) {
-    return new ArrayList<>(config.getList(name, Arrays.asList(defaultValue)));
   }
 }

@@ -15,7 +15,7 @@ final class TriggerClient {
   private static final int MAX_PENDING_TRIGGERS = 1024;
   private static final int THREAD_COUNT = 32;
 
-  private final AgentClient agent;
+  private final Agent agent;
   private final Exporter exporter;
   private final ThreadPoolExecutor pool =
       new ThreadPoolExecutor(
@@ -26,7 +26,7 @@ final class TriggerClient {
           new ArrayBlockingQueue<>(MAX_PENDING_TRIGGERS - THREAD_COUNT),
           task -> Exporter.createDaemonThread("retrace-trigger", task));
 
-  TriggerClient(AgentClient agent, Exporter exporter) {
+  TriggerClient(Agent agent, Exporter exporter) {
     this.agent = agent;
     this.exporter = exporter;
     pool.allowCoreThreadTimeOut(true);
@@ -45,18 +45,18 @@ final class TriggerClient {
 
   private String[] sendTrigger(String name, String traceId, long submitNanos) {
     long queuedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - submitNanos);
-    if (queuedMillis > AgentClient.REQUEST_TIMEOUT_MILLIS) {
+    if (queuedMillis > AgentConnection.REQUEST_TIMEOUT_MILLIS) {
       return new String[] {"overloaded", "the trigger was queued for " + queuedMillis + " ms"};
     }
-    exporter.flush().join(Exporter.FLUSH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    exporter.awaitFlush();
     JsonObject request = new JsonObject();
     request.addProperty("trace_id", traceId);
     request.addProperty("name", name);
     ByteArrayOutputStream body = new ByteArrayOutputStream();
-    try {
+    try (AgentConnection connection = new AgentConnection(agent)) {
       body.write(request.toString().getBytes(StandardCharsets.UTF_8));
-      AgentClient.Response response =
-          agent.sendRequest("/api/v1/triggers", "application/json", body);
+      AgentConnection.Response response =
+          connection.postBody("/api/v1/triggers", "application/json", body);
       if (response.status == 202) {
         return new String[] {"accepted", ""};
       }

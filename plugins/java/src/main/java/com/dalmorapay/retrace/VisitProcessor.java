@@ -9,7 +9,6 @@ import io.opentelemetry.sdk.trace.ReadableSpan;
 import io.opentelemetry.sdk.trace.SpanProcessor;
 import io.opentelemetry.sdk.trace.data.LinkData;
 import io.opentelemetry.sdk.trace.data.SpanData;
-import java.util.concurrent.TimeUnit;
 
 /** Groups spans into visits, and queues them for export. */
 final class VisitProcessor implements SpanProcessor {
@@ -80,13 +79,8 @@ final class VisitProcessor implements SpanProcessor {
   /** Flushes only: requests that are still running must be able to end their visits. */
   @Override
   public CompletableResultCode shutdown() {
-    // The second, empty round tells the agent that no request will follow.
-    return awaitFlush() && awaitFlush()
+    return exporter.flushBeforeExit()
         ? CompletableResultCode.ofSuccess()
         : CompletableResultCode.ofFailure();
-  }
-
-  private boolean awaitFlush() {
-    return exporter.flush().join(Exporter.FLUSH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS).isSuccess();
   }
 }

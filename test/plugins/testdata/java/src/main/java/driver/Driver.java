@@ -32,13 +32,21 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
       int count,
       String name) {}
 
+  /** A class of its own, so that the driver also loads with an API that lacks Value. */
+  private static final class ComplexAttribute {
+    static void setOn(Span span) {
+      Value<?> array = Value.of(Value.of(""), Value.of(false), Value.of(new byte[] {1}));
+      span.setAttribute(AttributeKey.valueKey("map"), Value.of(Map.of("array", array)));
+    }
+  }
+
   private final Tracer tracer = GlobalOpenTelemetry.getTracer("driver");
   private final TextMapPropagator propagator =
       GlobalOpenTelemetry.getPropagators().getTextMapPropagator();
   private final Map<String, Span> spans = new HashMap<>();
 
   /** Answers each line of the standard input. */
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws Exception {
     Driver driver = new Driver();
     Gson gson = new Gson();
     for (Scanner input = new Scanner(System.in, "UTF-8"); input.hasNextLine(); ) {
@@ -47,7 +55,7 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
     }
   }
 
-  private Map<String, String> runCommand(Command command) {
+  private Map<String, String> runCommand(Command command) throws Exception {
     Map<String, String> result =
         new HashMap<>(command.headers == null ? Map.of() : command.headers);
     switch (command.op) {
@@ -62,6 +70,7 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
       case "end" -> spans.get(command.span).end();
       case "set_all_fields" -> setAllFields(spans.get(command.span));
       case "serve" -> serveRequests(command);
+      case "receive" -> result = Map.of("tracestate", receiveRequest(command));
       case "trigger" -> {
         TriggerResult outcome =
             getContext(command.span).wrapSupplier(() -> Retrace.trigger(command.name)).get().join();
@@ -75,9 +84,22 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
   private static void setAllFields(Span span) {
     span.setAttribute("text", "é".repeat(9000)).setAttribute("negative", -5);
     span.setAttribute(AttributeKey.doubleArrayKey("ratios"), List.of(0.0, 0.5));
-    Value<?> array = Value.of(Value.of(""), Value.of(false), Value.of(new byte[] {1}));
-    span.setAttribute(AttributeKey.valueKey("map"), Value.of(Map.of("array", array)));
+    ComplexAttribute.setOn(span);
     span.recordException(new IllegalStateException()).setStatus(StatusCode.ERROR, "declined");
+  }
+
+  /** Returns the tracestate header that the application sees. */
+  private String receiveRequest(Command command) throws Exception {
+    if (command.name.equals("tomcat")) {
+      return Servers.serveWithTomcat(command.headers);
+    } else if (command.name.equals("netty")) {
+      return Servers.serveWithNetty(command.headers);
+    }
+    Map<String, String> carrier =
+        command.name.equals("map") ? command.headers : Map.copyOf(command.headers);
+    Context parent = propagator.extract(Context.root(), carrier, this);
+    startSpan("server", SpanKind.SERVER, parent, command).end();
+    return carrier.get("tracestate");
   }
 
   private void serveRequests(Command command) {
@@ -107,7 +129,7 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
   private Context getParent(Command command) {
     return command.headers == null
         ? getContext(command.parent)
-        : propagator.extract(Context.root(), command.headers, this);
+        : propagator.extract(Context.root(), new HashMap<>(command.headers), this);
   }
 
   private Context getContext(String spanName) {

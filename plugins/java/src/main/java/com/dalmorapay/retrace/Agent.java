@@ -1,0 +1,97 @@
+package com.dalmorapay.retrace;
+
+import com.google.gson.JsonObject;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+
+/** The address of the local agent, and its latest answer to GET /api/v1/propagation. */
+final class Agent {
+  private static final List<String> LOOPBACK_HOSTS =
+      Arrays.asList("localhost", "127.0.0.1", "[::1]");
+
+  final URI url;
+  final String headers; // Of every request.
+  final CountDownLatch firstAttempt = new CountDownLatch(1);
+
+  volatile String token = "";
+  volatile Pattern externalAddresses;
+  volatile boolean isForeign; // The latest peer did not prove that it is an agent.
+  private volatile List<Integer> otlpPorts = Arrays.asList();
+
+  Agent(String url, String bearerToken) {
+    this.url = parseUrl(url);
+    if (this.url == null || !"http".equalsIgnoreCase(this.url.getScheme())) {
+      throw new IllegalArgumentException(
+          "RETRACE_AGENT_URL=\"" + url + "\" is not of the form http://HOST:PORT");
+    }
+    if (!bearerToken.matches("[!-~]*")) {
+      throw new IllegalArgumentException("RETRACE_AGENT_TOKEN is not one word of printable ASCII");
+    }
+    headers =
+        ("Host: " + this.url.getHost() + ":" + getPort(this.url))
+            + (bearerToken.isEmpty() ? "" : "\r\nAuthorization: Bearer " + bearerToken)
+            + "\r\nConnection: keep-alive\r\n";
+  }
+
+  /** Returns null unless {@code url} is a URL with a host. */
+  private static URI parseUrl(String url) {
+    try {
+      URI parsed = new URI(url);
+      return parsed.getHost() == null || parsed.getPort() > 65_535 ? null : parsed;
+    } catch (URISyntaxException e) {
+      return null;
+    }
+  }
+
+  static int getPort(URI url) {
+    return url.getPort() >= 0 ? url.getPort() : "https".equals(url.getScheme()) ? 443 : 80;
+  }
+
+  /** Throws unless {@code response} is that of an agent. */
+  void loadSettings(AgentConnection.Response response) throws IOException {
+    if (response.status >= 500) {
+      throw new IOException("status " + response.status);
+    }
+    try {
+      JsonObject fields = response.parseJson();
+      String pattern = fields.get("external_addresses").getAsString();
+      externalAddresses = pattern.isEmpty() ? null : Pattern.compile(pattern);
+      token = fields.get("token").getAsString();
+      int grpcPort = fields.has("grpc_port") ? fields.get("grpc_port").getAsInt() : 0;
+      otlpPorts = Arrays.asList(getPort(url), grpcPort);
+      isForeign = false;
+    } catch (RuntimeException e) {
+      token = "";
+      otlpPorts = Arrays.asList();
+      isForeign = true;
+      throw new IOException(
+          "the peer is not a Retrace agent, or refuses RETRACE_AGENT_TOKEN: GET"
+              + " /api/v1/propagation has status "
+              + response.status);
+    }
+  }
+
+  /** Reports whether {@code endpoint} is the URL of an OTLP listener of a verified agent. */
+  boolean hasEndpoint(String endpoint) {
+    URI other = parseUrl(endpoint);
+    if (other == null || !isSameHost(other.getHost(), url.getHost())) {
+      return false;
+    }
+    try {
+      firstAttempt.await(Exporter.FLUSH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return otlpPorts.contains(getPort(other));
+  }
+
+  private static boolean isSameHost(String first, String second) {
+    return first.equals(second) || LOOPBACK_HOSTS.containsAll(Arrays.asList(first, second));
+  }
+}

@@ -1,0 +1,143 @@
+package com.dalmorapay.retrace;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * One persistent HTTP/1.0 connection, for one thread. It posts nothing on a socket until the peer
+ * has proved there that it is an agent. The JDK's clients would reconnect unnoticed, and be traced.
+ */
+final class AgentConnection implements Closeable {
+  static final int REQUEST_TIMEOUT_MILLIS = 12_000; // The agent answers within 10 s.
+
+  private static final int MAX_RESPONSE_BYTES = 4 << 20;
+  private static final Pattern STATUS = Pattern.compile("http/1\\.\\d (\\d{3})");
+  private static final Pattern LENGTH = Pattern.compile("\ncontent-length: *(\\d{1,9})");
+
+  static final class Response {
+    int status;
+    String body;
+
+    JsonObject parseJson() {
+      return JsonParser.parseString(body).getAsJsonObject();
+    }
+  }
+
+  private final Agent agent;
+  private Socket socket; // Null if closed.
+  private InputStream input;
+
+  AgentConnection(Agent agent) {
+    this.agent = agent;
+  }
+
+  /** Connects if necessary and updates the agent's settings. It throws for any other peer. */
+  void fetchSettings() throws IOException {
+    try {
+      if (socket == null) {
+        openSocket();
+      }
+      agent.loadSettings(sendRequest("GET /api/v1/propagation", "", new ByteArrayOutputStream()));
+    } catch (IOException e) {
+      close();
+      throw e;
+    } finally {
+      agent.firstAttempt.countDown();
+    }
+  }
+
+  Response postBody(String path, String contentType, ByteArrayOutputStream body)
+      throws IOException {
+    if (socket == null) {
+      fetchSettings();
+    }
+    try {
+      return sendRequest("POST " + path, "Content-Type: " + contentType + "\r\n", body);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private void openSocket() throws IOException {
+    socket = new Socket(Proxy.NO_PROXY);
+    socket.setTcpNoDelay(true);
+    socket.setSoTimeout(REQUEST_TIMEOUT_MILLIS);
+    socket.connect(
+        new InetSocketAddress(agent.url.getHost(), Agent.getPort(agent.url)),
+        REQUEST_TIMEOUT_MILLIS);
+    input = new BufferedInputStream(socket.getInputStream());
+  }
+
+  private Response sendRequest(String target, String headers, ByteArrayOutputStream body)
+      throws IOException {
+    if (socket == null) {
+      throw new EOFException("the peer closed the connection");
+    }
+    String head = target + " HTTP/1.0\r\n" + agent.headers + headers;
+    head += "Content-Length: " + body.size() + "\r\n\r\n";
+    socket.getOutputStream().write(head.getBytes(StandardCharsets.ISO_8859_1));
+    body.writeTo(socket.getOutputStream());
+    return readResponse();
+  }
+
+  private Response readResponse() throws IOException {
+    String head = readHead();
+    Matcher status = STATUS.matcher(head);
+    if (!status.lookingAt()) {
+      throw new IOException("the response is not HTTP/1");
+    }
+    Matcher length = LENGTH.matcher(head);
+    boolean hasLength = length.find();
+    int byteCount = hasLength ? Integer.parseInt(length.group(1)) : MAX_RESPONSE_BYTES;
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    for (int next; body.size() < byteCount && (next = input.read()) >= 0; ) {
+      body.write(next);
+    }
+    if (hasLength && body.size() < byteCount) {
+      throw new EOFException("the connection closed within the response");
+    }
+    if (!hasLength || !head.contains("\nconnection: keep-alive")) {
+      close();
+    }
+    Response response = new Response();
+    response.status = Integer.parseInt(status.group(1));
+    response.body = body.toString("UTF-8");
+    return response;
+  }
+
+  /** Returns the status line and the headers in lower case. */
+  private String readHead() throws IOException {
+    StringBuilder head = new StringBuilder();
+    while (head.indexOf("\r\n\r\n", head.length() - 4) < 0) {
+      int next = input.read();
+      if (next < 0 || head.length() > MAX_RESPONSE_BYTES) {
+        throw new EOFException("the connection closed before the response");
+      }
+      head.append((char) next);
+    }
+    return head.toString().toLowerCase(Locale.ROOT);
+  }
+
+  @Override
+  public void close() throws IOException {
+    Socket closing = socket;
+    socket = null;
+    if (closing != null) {
+      closing.close();
+    }
+  }
+}

@@ -1,0 +1,80 @@
+// Attaches the plug-in to a NodeSDK. The auto-instrumentation has no extension point, so the SDK builds its own pipeline
+// and this module then edits its private fields.
+'use strict';
+
+const { AgentClient } = require('./agent');
+const { Exporter } = require('./exporter');
+const { BreadcrumbPropagator } = require('./propagator');
+const { createRecordingSampler } = require('./sampler');
+const { VisitProcessor } = require('./visits');
+
+/** @import { NodeSDK, tracing } from '@opentelemetry/sdk-node' */
+
+const EXPORT_SUCCESS = { code: 0 };
+
+/** @param {string} name */
+const readVariable = (name) => process.env[name]?.trim() || undefined;
+
+/** @param {NodeSDK} sdk */
+function hasConfiguredProcessors(sdk) {
+  const { spanProcessors, spanProcessor, traceExporter } = sdk['_configuration'];
+  return Boolean(spanProcessors ?? spanProcessor ?? traceExporter);
+}
+
+/**
+ * Gives `sdk` a processor that does nothing if it has none, because it would create no tracer provider.
+ * @param {NodeSDK} sdk
+ */
+function ensureProvider(sdk) {
+  const options = sdk['_configuration'];
+  const isEmpty = hasConfiguredProcessors(sdk) ? options.spanProcessors?.length === 0 : /^none\s*(,|$)/.test(readVariable('OTEL_TRACES_EXPORTER') ?? '');
+  if (!isEmpty) return;
+  const spanProcessors = [{ onStart() {}, onEnd() {}, async forceFlush() {}, async shutdown() {} }];
+  sdk['_configuration'] = { ...options, spanProcessors };
+  Reflect.set(sdk, '_tracerProviderConfig', { ...options, spanProcessors }); // Older versions read this copy.
+}
+
+/**
+ * Makes the OTLP exporter of the OTEL_* variables discard its spans while it would send `agent` uncounted copies.
+ * @param {tracing.SpanExporter} exporter
+ * @param {AgentClient} agent
+ */
+function filterDuplicates(exporter, agent) {
+  const readOption = (/** @type {string} */ name) => readVariable(`OTEL_EXPORTER_OTLP_TRACES_${name}`) ?? readVariable(`OTEL_EXPORTER_OTLP_${name}`);
+  const endpoint = readOption('ENDPOINT') ?? (readOption('PROTOCOL') === 'grpc' ? 'localhost:4317' : 'localhost:4318');
+  const exportSpans = exporter.export.bind(exporter);
+  exporter.export = (spans, callback) =>
+    void agent
+      .hasEndpoint(endpoint)
+      .then((isDuplicate) => (isDuplicate ? callback(EXPORT_SUCCESS) : exportSpans(spans, callback)))
+      .catch((error) => callback({ code: 1, error }));
+}
+
+/**
+ * @param {NodeSDK} sdk A started one.
+ * @param {import('./agent').Config} config
+ */
+function attachPlugin(sdk, config) {
+  const provider = sdk['_tracerProvider'];
+  const tracerOptions = provider?._tracerOptions ?? provider?._config;
+  const stockProcessors = provider?._activeSpanProcessor?._spanProcessors;
+  const globals = Reflect.get(globalThis, Symbol.for('opentelemetry.js.api.1'));
+  if (!tracerOptions?.sampler || !stockProcessors || !globals) throw new Error('the SDK has registered no known tracer provider');
+
+  const agent = new AgentClient(config);
+  const exporter = new Exporter(agent, config.maxQueueSize);
+  const processor = new VisitProcessor(exporter);
+  for (const { _exporter: stockExporter } of hasConfiguredProcessors(sdk) ? [] : stockProcessors) {
+    if (stockExporter?.constructor.name === 'OTLPTraceExporter') filterDuplicates(stockExporter, agent);
+  }
+  tracerOptions.sampler = createRecordingSampler(tracerOptions.sampler);
+  for (const tracer of provider._tracers.values()) tracer._sampler = tracerOptions.sampler;
+  provider._activeSpanProcessor._spanProcessors = [...stockProcessors, processor];
+  globals.propagation &&= new BreadcrumbPropagator(globals.propagation, processor, agent);
+  Reflect.set(globalThis, Symbol.for('retrace.exporter'), exporter);
+  process.once('beforeExit', () => void exporter.flushBeforeExit());
+  process.once('exit', () => exporter.flushAtExit());
+}
+
+exports.attachPlugin = attachPlugin;
+exports.ensureProvider = ensureProvider;

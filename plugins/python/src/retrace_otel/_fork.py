@@ -1,0 +1,45 @@
+"""Resets the plug-in in a child process, also if a server such as uWSGI forks without running Python's hooks."""
+
+import os
+import sys
+import threading
+from collections.abc import Callable
+
+_handlers: list[Callable[[], None]] = []
+_locks: dict[int, threading.Lock] = {}  # By process ID, because a parent's lock may be held at the fork.
+_initial_process_id = os.getpid()
+# uWSGI adds its module only after `opentelemetry-instrument` has installed the plug-in.
+_is_uwsgi = "uwsgi" in sys.modules or os.path.basename(os.path.realpath("/proc/self/exe")).startswith("uwsgi")
+
+
+def is_uwsgi_parent() -> bool:
+    """Report whether uWSGI may fork this process. It does not reset the GIL, so a thread could deadlock the child."""
+    if not _is_uwsgi or os.getpid() != _initial_process_id:
+        return False
+    get_worker_id = getattr(sys.modules.get("uwsgi"), "worker_id", None)
+    return not (get_worker_id and get_worker_id())
+
+
+_handled_process_id = 0 if is_uwsgi_parent() else _initial_process_id
+
+
+def register_fork_handler(handler: Callable[[], None]) -> None:
+    _handlers.append(handler)
+
+
+def has_unhandled_fork() -> bool:
+    return os.getpid() != _handled_process_id
+
+
+def detect_fork() -> None:
+    """Run the handlers, unless they have run in this process."""
+    global _handled_process_id
+    if has_unhandled_fork() and not is_uwsgi_parent():
+        with _locks.setdefault(os.getpid(), threading.Lock()):
+            if has_unhandled_fork():
+                for handler in _handlers:
+                    handler()
+                _handled_process_id = os.getpid()
+
+
+os.register_at_fork(after_in_child=detect_fork)
