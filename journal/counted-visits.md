@@ -31,8 +31,12 @@ A version 1 breadcrumb names no cluster. Ignoring it would leave the calls of a3
 
 ## The sampled flag
 
-Setting it on every call makes stock SDKs downstream record. It would also make each parent-based sampler send all traces to a service's existing exporter, so `:u` in the breadcrumb carries the original decision to the plug-ins.
+Setting it on every call made stock SDKs downstream record, and also made them send all traces to their existing exporter. The flag is now the sampler's own, and callees are migrated first.
+
+## Forwarded headers
+
+A forwarded breadcrumb gives a linked visit on a host that the status does not wait for. Removing it from the inbound headers is not always possible: Java has only a getter. A visit whose breadcrumb stays is therefore marked, and widens the candidates. Marking every visit with a carrier other than HTTP would also cover carriers that are copies, but would make every trace through a queue depend on the whole fleet.
 
 ## Calls that were not sent
 
-An error message is no proof: a gRPC server may return the text of its own refused connection. Messages count only for HTTP spans with no response status, and error types for any client span.
+An error describes only the last attempt. The JDK's `HttpClient` and Go's `net/http` repeat a request within one span, so a refused connection there hid a callee that had served the first attempt and was killed. Neither the method nor the error type excludes that: both clients can repeat a POST, and a name can vanish with its pod. The error now counts only in instrumentation that makes one span for each attempt.
