@@ -91,6 +91,14 @@ func TestSimulatorFindsNoViolationAfterAHostCrashes(t *testing.T) {
 	require.GreaterOrEqual(t, unaffected.Whole, unaffected.Accepted)
 }
 
+func TestSimulatorRepeatsAnUpgradeThatReachedNoCoordinator(t *testing.T) {
+	t.Parallel()
+	actual := requireSimulatorReport(t, "run", smokeScenario, "--binary", retraceBinary, "--set", "triggers=[]", "--set", "warmup_s=0", "--set", "duration_s=2", "--set", "drain_s=16",
+		"--set", "faults=[{at_s: 0, action: pause, target: coordinator, count: all, duration_s: 9}, {at_s: 1, action: upgrade, target: hot_agent}]")
+	require.Len(t, actual.Faults, 2)
+	require.Greater(t, actual.Faults[1].EndS, actual.Faults[0].EndS)
+}
+
 func TestSimulatorFindsNoViolationUnderFaults(t *testing.T) {
 	t.Parallel()
 	for name, coordinatorCount := range map[string]string{"direct": "3", "gateways": "5"} {
