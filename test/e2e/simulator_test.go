@@ -24,6 +24,9 @@ const (
 )
 
 func runSimulator(t *testing.T, arguments ...string) error {
+	if arguments[0] == "run" {
+		arguments = append(arguments, "--keep-priority") // Other tests share this process.
+	}
 	root := command.NewRoot()
 	root.SetArgs(arguments)
 	root.SetOut(t.Output())
