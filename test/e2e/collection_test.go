@@ -2,9 +2,7 @@ package e2e
 
 import (
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
-	"net/http"
 	"os"
 	"slices"
 	"testing"
@@ -110,13 +108,8 @@ func (c *collectionCluster) overwriteSpans(t *testing.T, hostIndex int) {
 			visit.End()
 		}
 		require.NoError(t, c.providers[hostIndex].ForceFlush(newWaitContext(t)))
-		var status struct {
-			HistorySeconds float64 `json:"history_s"`
-			Wrapped        bool    `json:"wrapped"`
-		}
 		elapsed := time.Since(start)
-		_, body := sendRequest(t, http.MethodGet, c.Agents[hostIndex].HTTPURL+"/api/v1/status", nil)
-		require.NoError(t, json.Unmarshal(body, &status))
+		status := getRingStatus(t, c.Agents[hostIndex])
 		if !status.Wrapped || status.HistorySeconds+0.1 > elapsed.Seconds() {
 			return fmt.Errorf("agent status is %+v after %v", status, elapsed)
 		}

@@ -1,12 +1,10 @@
 package e2e
 
 import (
-	"bytes"
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
 	"maps"
-	"net/http"
 	"sync"
 	"testing"
 
@@ -99,8 +97,7 @@ func (f statusFleet) overwriteOldestSpans(t *testing.T, hostIndex int) {
 		_, _ = rand.Read(name) // It never fails.
 		_, span := provider.Tracer("test").Start(t.Context(), hex.EncodeToString(name))
 		span.End()
-		_, status := sendRequest(t, http.MethodGet, f.Agents[hostIndex].HTTPURL+"/api/v1/status", nil)
-		return bytes.Contains(status, []byte(`"wrapped":true`))
+		return getRingStatus(t, f.Agents[hostIndex]).Wrapped
 	})
 }
 

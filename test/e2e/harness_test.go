@@ -23,7 +23,13 @@ import (
 // retraceBinary is set once, before any test runs.
 var retraceBinary string
 
-func TestMain(m *testing.M) { os.Exit(buildAndRunTests(m)) }
+func TestMain(m *testing.M) {
+	if socketPath := os.Getenv(libraryServiceVariable); socketPath != "" {
+		runLibraryService(socketPath)
+		return
+	}
+	os.Exit(buildAndRunTests(m))
+}
 
 func buildAndRunTests(m *testing.M) int {
 	directory, err := os.MkdirTemp("", "retrace-e2e-")

@@ -3,6 +3,7 @@ package e2e
 import (
 	"flag"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -121,17 +122,23 @@ func testReturningHost(t *testing.T, coordinatorFlags ...string) {
 	fleet.waitUntilComplete(t, redeliveredID, 2, 1, 1)
 }
 
+// Triggers within the export wait of each other keep one of them pending. The earlier ones still get a finished revision.
 func testRepeatedTrigger(t *testing.T) {
 	fleet := startStockFleet(t)
-	for id, expectedStatus := range map[client.TraceID]string{fleet.exportRequest(t): client.StatusComplete, fleet.exportCaller(t): client.StatusIncomplete} {
-		var triggerTime time.Time
-		testutil.WaitUntil(t, "the trace is "+expectedStatus, func() bool {
-			if time.Since(triggerTime) >= 4*time.Second {
+	expected := map[client.TraceID]string{fleet.exportRequest(t): client.StatusComplete, fleet.exportCaller(t): client.StatusIncomplete}
+	var triggerTime time.Time
+	testutil.WaitUntil(t, "a search shows the status of each trace", func() bool {
+		if time.Since(triggerTime) >= 4*time.Second {
+			for id := range expected {
 				triggerTrace(t, fleet.Agents[0], id, "slow")
-				triggerTime = time.Now()
 			}
-			trace, err := fleet.Coordinators[0].Client.GetTrace(t.Context(), id)
-			return err == nil && trace.Status == expectedStatus
-		})
+			triggerTime = time.Now()
+		}
+		page, err := fleet.Coordinators[0].Client.ListTraces(t.Context(), client.Query{})
+		return err == nil && len(page.Traces) == len(expected) &&
+			!slices.ContainsFunc(page.Traces, func(summary client.Summary) bool { return summary.Status != expected[summary.TraceID] })
+	})
+	for id, expectedStatus := range expected {
+		require.Equal(t, expectedStatus, waitForTrace(t, fleet.Coordinators[0], id).Status)
 	}
 }
