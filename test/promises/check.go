@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -10,32 +11,38 @@ import (
 
 // The kinds of violation. docs/guarantees.md maps them to the promises.
 const (
-	lostTrigger       = "lost_trigger"
-	unfinishedTrace   = "unfinished_trace"
-	silentlyPartial   = "silently_partial"
-	unlistedHost      = "unlisted_host"
-	unreportedDrop    = "unreported_drop"
-	unexplainedLoss   = "unexplained_loss"
-	wronglyConfirmed  = "wrongly_confirmed"
-	wronglyIncomplete = "wrongly_incomplete"
-	invalidResponse   = "invalid_response"
-	duplicateSpan     = "duplicate_span"
-	foreignSpan       = "foreign_span"
-	alteredSpan       = "altered_span"
-	refusalRecorded   = "refusal_recorded"
-	lateAnswer        = "late_answer"
-	untriggeredTrace  = "untriggered_trace"
-	readRegression    = "read_regression"
-	blockedService    = "blocked_service"
-	memoryExceeded    = "memory_exceeded"
-	leakedPin         = "leaked_pin"
-	unusableRecord    = "unusable_record"
+	lostTrigger         = "lost_trigger"
+	unfinishedTrace     = "unfinished_trace"
+	silentlyPartial     = "silently_partial"
+	unlistedHost        = "unlisted_host"
+	unreportedDrop      = "unreported_drop"
+	unexplainedLoss     = "unexplained_loss"
+	lostAfterAcceptance = "lost_after_acceptance"
+	wronglyConfirmed    = "wrongly_confirmed"
+	wronglyIncomplete   = "wrongly_incomplete"
+	invalidResponse     = "invalid_response"
+	duplicateSpan       = "duplicate_span"
+	foreignSpan         = "foreign_span"
+	alteredSpan         = "altered_span"
+	refusalRecorded     = "refusal_recorded"
+	lateAnswer          = "late_answer"
+	untriggeredTrace    = "untriggered_trace"
+	readRegression      = "read_regression"
+	blockedService      = "blocked_service"
+	memoryExceeded      = "memory_exceeded"
+	leakedPin           = "leaked_pin"
+	unusableRecord      = "unusable_record"
 )
 
 const (
 	maxAnswerTime = 10 * time.Second
 	// exportWait is the time after a trigger for which a host waits for the exports of stock SDKs.
 	exportWait = 6 * time.Second
+	// exportTimeout is the pause of an agent after which exports fail.
+	exportTimeout = 10 * time.Second
+	// After failed exports, stock SDKs retry for firstRetryDelay plus the outage, or newBufferRetryDelay if its length is unknown.
+	firstRetryDelay     = 8 * time.Second
+	newBufferRetryDelay = 20 * time.Second
 	// maxDeliveryTime is the time that an export may take to reach the socket of its agent.
 	maxDeliveryTime = time.Second
 	// maxLibraryWriteTime separates a wait for the agent from scheduling delay on a busy machine.
@@ -47,6 +54,7 @@ const (
 	// maxReconnectTime bounds the time for which the library writes to the queue of an earlier incarnation.
 	maxReconnectTime = time.Second
 	maxExampleCount  = 3
+	unlimitedTime    = time.Duration(math.MaxInt64 / 2)
 )
 
 type violation struct {
@@ -68,11 +76,15 @@ type history struct {
 	writes   []*writeEvent
 	triggers []*triggerEvent
 	reads    []*readEvent
+
+	isWronglyIncomplete bool // In some read.
 }
 
 type checker struct {
 	verdict
-	probes map[string][]*probeEvent // By node, in time order.
+	probes    map[string][]*probeEvent // By node, in time order.
+	faults    []*declaredFault
+	startedAt time.Time
 }
 
 func (c *checker) reportViolation(kind, format string, arguments ...any) {
@@ -87,17 +99,21 @@ func (c *checker) reportViolation(kind, format string, arguments ...any) {
 
 // checkRecord is a pure function of the record.
 func checkRecord(events []event) verdict {
-	c := checker{verdict{Violations: map[string]*violation{}, Counts: map[string]int{}}, map[string][]*probeEvent{}}
+	c := checker{verdict: verdict{Violations: map[string]*violation{}, Counts: map[string]int{}}, probes: map[string][]*probeEvent{}}
 	histories := map[string]*history{}
 	for _, e := range events {
-		if e.Probe != nil {
-			c.probes[e.Probe.Node] = append(c.probes[e.Probe.Node], e.Probe)
-			continue
-		}
-		if histories[e.TraceID] == nil {
+		if e.TraceID != "" && histories[e.TraceID] == nil {
 			histories[e.TraceID] = &history{traceID: e.TraceID}
 		}
 		switch h := histories[e.TraceID]; {
+		case e.StartedAt != nil:
+			c.startedAt = *e.StartedAt
+		case e.Fault != nil:
+			c.faults = append(c.faults, e.Fault)
+		case e.Probe != nil:
+			c.probes[e.Probe.Node] = append(c.probes[e.Probe.Node], e.Probe)
+		case h == nil:
+			c.reportViolation(unusableRecord, "an event has no trace_id")
 		case e.Write != nil:
 			h.writes = append(h.writes, e.Write)
 		case e.Trigger != nil:
@@ -114,6 +130,9 @@ func checkRecord(events []event) verdict {
 	}
 	if c.Counts["final_complete"] == 0 || c.Counts["final_probes"] == 0 {
 		c.reportViolation(unusableRecord, "the record has no complete trace or no final probe")
+	}
+	if len(c.faults) > 0 && c.startedAt.IsZero() {
+		c.reportViolation(unusableRecord, "the record has no start time to which the declared faults can be related")
 	}
 	return c.verdict
 }
@@ -149,12 +168,15 @@ func (c *checker) getProbes(node string, start, end time.Duration) []*probeEvent
 // hasOutage reports whether the probes show that a node was down, paused, restarted or cut off from the client.
 func hasOutage(probes []*probeEvent) bool {
 	return slices.ContainsFunc(probes, func(probe *probeEvent) bool {
-		return probe.Status == 0 || probe.End-probe.Start > maxProbeTime || probe.ProcessStart != probes[0].ProcessStart
+		return probe.isUnanswered() || probe.ProcessStart != probes[0].ProcessStart
 	})
 }
 
 // hasLostBuffer reports whether spans that the agent received at start may have left its buffer by end.
 func (c *checker) hasLostBuffer(host string, start, end time.Duration) bool {
+	if c.hasDeclaredFault(host, start, end, faultPowerLoss) {
+		return true
+	}
 	incarnation := ""
 	for _, probe := range c.probes[host] {
 		switch {

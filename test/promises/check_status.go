@@ -1,32 +1,45 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
-	"math"
 	"net/http"
 	"slices"
 	"time"
 )
 
-// isLate reports whether the trace may have finished before the write reached its host.
-func (h *history) isLate(write *writeEvent) bool { return h.isLateAt(write, write.End) }
+// isLate reports whether the status of read may date from before the write reached its host.
+func (h *history) isLate(write *writeEvent, read *readEvent) bool {
+	return h.isLateAt(write, read, write.End)
+}
 
 // isSentLate is isLate without the exports that were sent in time and then waited for their agent.
-func (h *history) isSentLate(write *writeEvent) bool {
-	return h.isLateAt(write, min(write.End, write.Start+maxDeliveryTime))
+func (h *history) isSentLate(write *writeEvent, read *readEvent) bool {
+	return h.isLateAt(write, read, min(write.End, write.Start+maxDeliveryTime))
 }
 
 // isLateAt is false for a referenced write, whose absence is a gap at any time.
-func (h *history) isLateAt(write *writeEvent, arrivalTime time.Duration) bool {
+func (h *history) isLateAt(write *writeEvent, read *readEvent, arrivalTime time.Duration) bool {
 	if write.Input == inputStock {
 		arrivalTime = max(write.VisitEnd, arrivalTime-exportWait)
 	}
-	return write.Unreferenced && arrivalTime > h.getFirstTriggerTime()
+	return write.Unreferenced && arrivalTime > h.getVerifiedTime(read)
+}
+
+// getVerifiedTime returns the start of the last trigger that read lists. Every trigger verifies up to its own time.
+func (h *history) getVerifiedTime(read *readEvent) time.Duration {
+	last := h.getFirstTriggerTime()
+	for _, trigger := range h.triggers {
+		if slices.Contains(read.TriggerNames, trigger.Name) {
+			last = max(last, trigger.Start)
+		}
+	}
+	return last
 }
 
 // getFirstTriggerTime returns the start of the first trigger that may have been accepted.
 func (h *history) getFirstTriggerTime() time.Duration {
-	first := time.Duration(math.MaxInt64 / 2)
+	first := unlimitedTime
 	for _, trigger := range h.triggers {
 		if trigger.Status != http.StatusTooManyRequests {
 			first = min(first, trigger.Start)
@@ -55,12 +68,15 @@ func (c *readChecker) checkCompleteness() {
 	}
 	absentWrites := c.listAbsentWrites(read)
 	for _, write := range absentWrites {
-		c.checkAbsentWrite(write)
+		if c.checkAbsentWrite(write); read.Final {
+			c.checkLossAfterAcceptance(write)
+		}
 	}
 	for _, missing := range read.Missing {
 		if missing.Confirmed && !slices.ContainsFunc(absentWrites, func(write *writeEvent) bool { return write.Node == missing.Host }) {
 			c.reportRead(wronglyConfirmed, "%s has every span of %s", describeRead(read), missing.Host)
 		} else if len(absentWrites) == 0 && !c.isDoubtExplained(missing.Host) {
+			c.isWronglyIncomplete = true
 			c.reportRead(wronglyIncomplete, "%s has every span, and %s had no fault", describeRead(read), missing.Host)
 		}
 	}
@@ -70,7 +86,7 @@ func (c *readChecker) checkAbsentWrite(write *writeEvent) {
 	switch read := c.read; {
 	case write.Status != http.StatusOK:
 		c.checkAbsentExport(write)
-	case c.isLate(write):
+	case c.isLate(write, read):
 		c.checkAbsentExport(write)
 		c.checkAbsentLateSpan(write)
 	case read.TraceStatus == "complete":
@@ -89,12 +105,12 @@ func describeWrite(write *writeEvent) string {
 
 // checkAbsentExport requires a trace to show that an agent was down, or refused or had not yet read spans of the request.
 func (c *readChecker) checkAbsentExport(write *writeEvent) {
-	if c.read.TraceStatus == "complete" && !c.isSentLate(write) {
-		c.reportRead(unreportedDrop, "%s, triggered at %s, lacks %s: %s", describeRead(c.read), c.getFirstTriggerTime(), describeWrite(write), write.Error)
+	if c.read.TraceStatus == "complete" && !c.isSentLate(write, c.read) {
+		c.reportRead(unreportedDrop, "%s, triggered at %s, lacks %s: %s", describeRead(c.read), c.getVerifiedTime(c.read), describeWrite(write), write.Error)
 	}
 }
 
-// isDoubtExplained reports whether the probes show a fault of the host between the start of the request's period and the
+// isDoubtExplained reports whether the host had a fault between the start of the request's period and the
 // first finished read of this revision.
 func (c *readChecker) isDoubtExplained(host string) bool {
 	start, end := c.getFirstTriggerTime(), c.read.End
@@ -107,8 +123,51 @@ func (c *readChecker) isDoubtExplained(host string) bool {
 		}
 	}
 	start -= exportWait + maxDeliveryTime
+	return c.wasUnreachable(host, start, end) || c.hasLostBuffer(host, start, end) || c.getRetriesEnd(host, start) >= start
+}
+
+// getRetriesEnd returns the time until which stock SDKs may drop spans because of the host's outages before a time.
+func (c *checker) getRetriesEnd(host string, before time.Duration) time.Duration {
+	type outage struct {
+		start, end  time.Duration
+		minDuration time.Duration // Of the retries.
+	}
+	var outages []outage
+	var previous *probeEvent
+	for _, probe := range c.getProbes(host, -unlimitedTime, before) {
+		if probe.Status != http.StatusOK {
+			continue
+		}
+		if previous != nil && probe.Incarnation != previous.Incarnation {
+			outages = append(outages, outage{previous.Start, probe.End, newBufferRetryDelay})
+		} else if previous != nil && (probe.ProcessStart != previous.ProcessStart || probe.End-previous.Start > exportTimeout) {
+			outages = append(outages, outage{previous.Start, probe.End, 0})
+		}
+		previous = probe
+	}
+	for _, fault := range c.faults {
+		if fault.affectsHost(host) && (fault.Kind == faultOutage || fault.Kind == faultPowerLoss) && len(c.probes[host]) == 0 {
+			outages = append(outages, outage{fault.Start.Sub(c.startedAt), fault.End.Sub(c.startedAt) + maxRecoveryTime, newBufferRetryDelay})
+		}
+	}
+	slices.SortFunc(outages, func(a, b outage) int { return cmp.Compare(a.start, b.start) })
+	resumedAt, retriesEnd := -unlimitedTime, -unlimitedTime
+	for _, next := range outages {
+		if next.start > before {
+			break
+		}
+		if next.start < retriesEnd { // The backoff has kept growing.
+			next.start = min(next.start, resumedAt)
+		}
+		resumedAt, retriesEnd = next.end, max(retriesEnd, next.end+max(firstRetryDelay+next.end-next.start, next.minDuration))
+	}
+	return retriesEnd
+}
+
+// wasUnreachable reports whether a fault of the host or of coordinators may have kept a leader from reaching the host.
+func (c *checker) wasUnreachable(host string, start, end time.Duration) bool {
 	probes := c.getProbes(host, start, end)
-	return hasOutage(probes) || wasDisconnected(probes) || c.hasLostBuffer(host, start, end)
+	return hasOutage(probes) || wasDisconnected(probes) || c.wasInterrupted(host, start, end) || c.wasInterrupted(coordinatorHost, start, end)
 }
 
 func wasDisconnected(probes []*probeEvent) bool {
@@ -161,6 +220,6 @@ func (c *readChecker) isLossExplained(write *writeEvent) bool {
 		return isListed(c.read) || slices.ContainsFunc(c.reads, isListed) && c.hasLostBuffer(write.Node, heldSince, c.read.End)
 	}
 	return c.hasLostBuffer(write.Node, heldSince, finishedAt) ||
-		hasReason("unreachable") && (wasDisconnected(probes) || hasOutage(probes)) ||
+		hasReason("unreachable") && c.wasUnreachable(write.Node, write.Start, finishedAt) ||
 		hasReason("spans_dropped") && write.Input == inputLibrary && hasOutage(probes)
 }

@@ -13,6 +13,7 @@ type sampleRecord struct {
 	accepted, refused triggerEvent
 	early, final      readEvent
 	probeA, probeB    probeEvent
+	extraEvents       []event
 }
 
 func newExchange(node string, second, status int) exchange {
@@ -38,10 +39,44 @@ func newSampleRecord() *sampleRecord {
 }
 
 func (r *sampleRecord) listEvents() []event {
-	return []event{
+	return append(r.extraEvents, []event{
 		{Write: &r.writeA}, {Write: &r.writeB}, {Trigger: &r.accepted}, {Trigger: &r.refused},
 		{Read: &r.early}, {Read: &r.final}, {Probe: &r.probeA}, {Probe: &r.probeB},
+	}...)
+}
+
+// declareFault adds a fault in the syntax of --fault. The record starts at the Unix time 1000.
+func (r *sampleRecord) declareFault(text string) {
+	fault, err := parseFault(text)
+	if err != nil {
+		panic(err)
 	}
+	startedAt := time.Unix(1000, 0)
+	r.extraEvents = append(r.extraEvents, event{StartedAt: &startedAt}, event{Fault: fault})
+}
+
+// overwriteSpansOfB removes the spans of host b, whose ring holds historySeconds.
+func (r *sampleRecord) overwriteSpansOfB(historySeconds float64) {
+	r.removeSpansOfB("b", "evicted")
+	r.probeB.Wrapped, r.probeB.HistorySeconds = true, historySeconds
+	for second := range 10 {
+		probe := r.probeB
+		probe.exchange, probe.Final = newExchange("b", second, 200), false
+		r.extraEvents = append(r.extraEvents, event{Probe: &probe})
+	}
+}
+
+// restartHostB adds the probes before and after an outage.
+func (r *sampleRecord) restartHostB(stopSecond, startSecond int) {
+	r.extraEvents = append(r.extraEvents, event{Probe: &probeEvent{exchange: newExchange("b", stopSecond, 200), ProcessStart: 1, Ready: true}})
+	for second := startSecond; second < 31; second++ {
+		r.extraEvents = append(r.extraEvents, event{Probe: &probeEvent{exchange: newExchange("b", second, 200), Ready: true}})
+	}
+}
+
+// acceptSecondTrigger makes the trigger "second" an accepted one at this second.
+func (r *sampleRecord) acceptSecondTrigger(second int) {
+	r.refused.exchange, r.final.TriggerNames = newExchange("a", second, 202), []string{"first", "second"}
 }
 
 // removeSpansOfB makes the final read incomplete, with one entry in missing.
@@ -70,7 +105,7 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		{"second accepted trigger is absent", func(r *sampleRecord) { r.refused.Status = 202 }, []string{lostTrigger}},
 		{"collecting after the drain", func(r *sampleRecord) { r.final.TraceStatus = "collecting" }, []string{unfinishedTrace}},
 		{"503 after the drain", func(r *sampleRecord) { r.final = readEvent{exchange: newExchange("c", 30, 503), Final: true} }, []string{unfinishedTrace}},
-		{"complete without a span", func(r *sampleRecord) { r.final.Spans = r.final.Spans[:1] }, []string{silentlyPartial}},
+		{"complete without a span", func(r *sampleRecord) { r.final.Spans = r.final.Spans[:1] }, []string{lostAfterAcceptance, silentlyPartial}},
 		{"complete without a refused span", func(r *sampleRecord) { r.final.Spans, r.writeB.Status = r.final.Spans[:1], 503 }, []string{unreportedDrop}},
 		{"confirmed host with every span", func(r *sampleRecord) {
 			r.listHostB()
@@ -79,9 +114,10 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		{"whole trace lists a healthy host", (*sampleRecord).listHostB, []string{wronglyIncomplete}},
 		{"whole trace lists a disconnected host", func(r *sampleRecord) { r.listHostB(); r.probeB.Ready = false }, nil},
 		{"exact with a stock span", func(r *sampleRecord) { r.writeB.Input = inputStock }, []string{invalidResponse}},
-		{"wrong host listed", func(r *sampleRecord) { r.removeSpansOfB("a", "evicted") }, []string{unlistedHost}},
-		{"healthy host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable") }, []string{unexplainedLoss}},
-		{"disconnected host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable"); r.probeB.Ready = false }, nil},
+		{"wrong host listed", func(r *sampleRecord) { r.removeSpansOfB("a", "evicted") }, []string{lostAfterAcceptance, unlistedHost}},
+		{"healthy host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable") }, []string{lostAfterAcceptance, unexplainedLoss}},
+		{"host without coordinators listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable"); r.probeB.Ready = false }, []string{lostAfterAcceptance}},
+		{"partitioned host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "unreachable"); r.declareFault("partition,1001,1030,b") }, nil},
 		{"wrapped host listed", func(r *sampleRecord) { r.removeSpansOfB("b", "evicted"); r.probeB.Wrapped = true }, nil},
 		{"disconnected host wraps before a later read", func(r *sampleRecord) {
 			r.early.Spans, r.early.TraceStatus, r.early.Missing = r.final.Spans[:1], "incomplete", []missingHost{{Host: "b", Reason: "unreachable"}}
@@ -91,7 +127,7 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		{"disconnected host reports a false eviction later", func(r *sampleRecord) {
 			r.early.Spans, r.early.TraceStatus, r.early.Missing = r.final.Spans[:1], "incomplete", []missingHost{{Host: "b", Reason: "unreachable"}}
 			r.removeSpansOfB("b", "evicted")
-			r.probeB.Ready = false
+			r.declareFault("partition,1001,1030,b")
 		}, []string{unexplainedLoss}},
 		{"restart with the buffer loses spans", func(r *sampleRecord) { r.removeSpansOfB("b", "buffer_lost"); r.probeB.Start = 0 }, []string{unexplainedLoss}},
 		{"late span on a host of the trace is never stored", func(r *sampleRecord) { r.omitUnreferencedExport(20); r.writeB.Node = "a" }, []string{silentlyPartial}},
@@ -100,12 +136,56 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		{"complete without an export after the late window", func(r *sampleRecord) { r.omitUnreferencedExport(8) }, nil},
 		{"complete without a late referenced export", func(r *sampleRecord) { r.omitUnreferencedExport(8); r.writeB.Unreferenced = false }, []string{silentlyPartial}},
 		{"complete without an export that waited for the agent", func(r *sampleRecord) { r.omitUnreferencedExport(1); r.writeB.End = 9 * time.Second }, []string{unreportedDrop}},
+		{"first finished read lacks a span", func(r *sampleRecord) { r.early.Spans, r.early.TraceStatus = r.final.Spans[:1], "complete" }, []string{silentlyPartial}},
+		{"complete without a span that precedes the second trigger", func(r *sampleRecord) {
+			r.omitUnreferencedExport(20)
+			r.acceptSecondTrigger(21)
+		}, []string{lostAfterAcceptance, silentlyPartial}},
+		{"complete without a span that follows the second trigger", func(r *sampleRecord) { r.omitUnreferencedExport(20); r.acceptSecondTrigger(10) }, nil},
+		{"second trigger finds a disconnected host", func(r *sampleRecord) {
+			r.early.Spans, r.early.TraceStatus, r.probeB.Ready = r.final.Spans, "complete", false
+			r.listHostB()
+			r.acceptSecondTrigger(10)
+		}, nil},
+		{"young span overwritten", func(r *sampleRecord) { r.overwriteSpansOfB(1.4) }, []string{lostAfterAcceptance}},
+		{"span beyond 75% of the history overwritten", func(r *sampleRecord) { r.overwriteSpansOfB(1.3) }, nil},
+		{"young span overwritten while coordinators are down", func(r *sampleRecord) {
+			r.probeB.Ready = false
+			r.overwriteSpansOfB(2)
+			r.declareFault("power_loss,1002,1010")
+		}, []string{lostAfterAcceptance}},
+		{"young span overwritten in an upgrade", func(r *sampleRecord) {
+			r.overwriteSpansOfB(2)
+			r.extraEvents[2].Probe.ProcessStart++
+			r.declareFault("upgrade,1002,1003,b")
+		}, []string{lostAfterAcceptance}},
+		{"young span overwritten in a restart", func(r *sampleRecord) { r.overwriteSpansOfB(2); r.extraEvents[2].Probe.ProcessStart++ }, nil},
+		{"young span overwritten in a partition", func(r *sampleRecord) { r.overwriteSpansOfB(2); r.declareFault("partition,1002,1010,a,b") }, nil},
+		{"young span overwritten before a partition", func(r *sampleRecord) {
+			r.overwriteSpansOfB(2)
+			r.declareFault("partition,1006,1010,b")
+		}, []string{lostAfterAcceptance}},
+		{"span lost in a power loss", func(r *sampleRecord) { r.removeSpansOfB("b", "buffer_lost"); r.declareFault("power_loss,1002,1003,b") }, nil},
+		{"span lost in an outage", func(r *sampleRecord) { r.removeSpansOfB("b", "buffer_lost"); r.declareFault("outage,1002,1003,b") }, []string{unexplainedLoss}},
+		{"complete after a power loss", func(r *sampleRecord) { r.final.Spans = r.final.Spans[:1]; r.declareFault("power_loss,1002,1003,b") }, []string{silentlyPartial}},
+		{"whole trace lists a failed host of another client", func(r *sampleRecord) {
+			r.listHostB()
+			r.final.Missing[0].Host = "web-7"
+			r.declareFault("power_loss,1002,1003,web-*")
+		}, nil},
+		{"whole trace lists a host that failed later", func(r *sampleRecord) { r.listHostB(); r.declareFault("partition,1031,1032,b") }, []string{wronglyIncomplete}},
+		{"whole trace lists a host during the retries after its outage", func(r *sampleRecord) { r.listHostB(); r.restartHostB(-20, -15) }, nil},
+		{"whole trace lists a host after those retries", func(r *sampleRecord) { r.listHostB(); r.restartHostB(-25, -21) }, []string{wronglyIncomplete}},
+		{"late answer of a coordinator without power", func(r *sampleRecord) {
+			r.refused.Node, r.refused.End = "http://c", r.refused.End+maxAnswerTime
+			r.declareFault("power_loss,1002,1003")
+		}, nil},
 		{"incomplete without a host", func(r *sampleRecord) { r.final.TraceStatus = "incomplete" }, []string{invalidResponse}},
 		{"read status 500", func(r *sampleRecord) { r.early.Status = 500 }, []string{invalidResponse}},
 		{"trigger status 500", func(r *sampleRecord) { r.refused.Status = 500 }, []string{invalidResponse}},
 		{"span twice", func(r *sampleRecord) { r.final.Spans = append(r.final.Spans, r.final.Spans[0]) }, []string{duplicateSpan}},
 		{"span of another request", func(r *sampleRecord) { r.final.Spans = append(r.final.Spans, span{"0c", 3}) }, []string{foreignSpan}},
-		{"changed content", func(r *sampleRecord) { r.final.Spans[0].Digest++ }, []string{alteredSpan, silentlyPartial}},
+		{"changed content", func(r *sampleRecord) { r.final.Spans[0].Digest++ }, []string{alteredSpan, lostAfterAcceptance, silentlyPartial}},
 		{"refused trigger listed", func(r *sampleRecord) { r.final.TriggerNames = []string{"first", "second"} }, []string{refusalRecorded}},
 		{"stored after refusals only", func(r *sampleRecord) { r.accepted.Status = 429 }, []string{refusalRecorded, untriggeredTrace}},
 		{"answer after 10 s", func(r *sampleRecord) { r.refused.End += maxAnswerTime }, []string{lateAnswer}},
@@ -131,16 +211,32 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			record := newSampleRecord()
 			test.modify(record)
-			events := record.listEvents()
+			var events []event
+			for _, e := range record.listEvents() {
+				e.TraceID = "modified"
+				events = append(events, e)
+			}
 			for _, e := range newSampleRecord().listEvents() { // A usable record needs one complete trace.
 				if e.TraceID = "correct"; e.Probe == nil {
 					events = append(events, e)
 				}
 			}
-			if actual := slices.Sorted(maps.Keys(checkRecord(events).Violations)); !slices.Equal(actual, test.expected) {
+			result := checkRecord(events)
+			if actual := slices.Sorted(maps.Keys(result.Violations)); !slices.Equal(actual, test.expected) {
 				t.Errorf("expected violations %v, actual %v", test.expected, actual)
 			}
+			if count := result.Counts["wrongly_incomplete_traces"]; (count == 1) != slices.Contains(test.expected, wronglyIncomplete) {
+				t.Errorf("wrongly_incomplete_traces is %d with violations %v", count, test.expected)
+			}
 		})
+	}
+}
+
+func TestMalformedFaultIsRejected(t *testing.T) {
+	for _, text := range []string{"", "partition,1", "flood,1,2", "outage,now,2", "outage,2,1", "outage,1,2,["} {
+		if _, err := parseFault(text); err == nil {
+			t.Errorf("expected an error for %q", text)
+		}
 	}
 }
 

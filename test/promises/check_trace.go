@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 )
 
 func (c *checker) checkHistory(h *history) {
@@ -22,6 +23,9 @@ func (c *checker) checkHistory(h *history) {
 	}
 	if index := slices.IndexFunc(h.reads, (*readEvent).isFinished); index >= 0 {
 		c.countStatus("first_", h, h.reads[index])
+	}
+	if h.isWronglyIncomplete {
+		c.Counts["wrongly_incomplete_traces"]++
 	}
 	index := slices.IndexFunc(h.reads, func(read *readEvent) bool { return read.Final })
 	if index < 0 {
@@ -46,7 +50,11 @@ func (c *checker) checkTriggerAnswer(h *history, trigger *triggerEvent) {
 	if !slices.Contains([]int{0, http.StatusAccepted, http.StatusTooManyRequests, http.StatusServiceUnavailable}, trigger.Status) {
 		c.reportViolation(invalidResponse, "trace %s: %s answered a trigger with status %d", h.traceID, trigger.Node, trigger.Status)
 	}
-	if hasOutage(c.getProbes(trigger.Node, trigger.Start, trigger.End)) {
+	host := trigger.Node
+	if strings.Contains(host, "://") {
+		host = coordinatorHost
+	}
+	if hasOutage(c.getProbes(trigger.Node, trigger.Start, trigger.End)) || c.hasDeclaredFault(host, trigger.Start, trigger.End, faultOutage, faultPowerLoss) {
 		return
 	}
 	latency := trigger.End - trigger.Start
@@ -104,14 +112,16 @@ func (c *readChecker) checkTriggers() {
 
 func (c *readChecker) checkEarlierReads() {
 	read := c.read
-	hasLateSpan := slices.ContainsFunc(c.writes, func(write *writeEvent) bool { return c.isLate(write) && write.Start < read.End })
 	for _, earlier := range c.reads {
 		if earlier.Status != http.StatusOK || earlier.End >= read.Start {
 			continue
 		}
+		// Only a late span or a further trigger extends the period that the hosts must verify.
+		isPeriodExtended := len(read.TriggerNames) > len(earlier.TriggerNames) ||
+			slices.ContainsFunc(c.writes, func(write *writeEvent) bool { return c.isLate(write, earlier) && write.Start < read.End })
 		if read.Status == http.StatusNotFound || read.Revision < earlier.Revision ||
 			!containsAll(read.Spans, earlier.Spans) || !containsAll(read.TriggerNames, earlier.TriggerNames) ||
-			earlier.TraceStatus == "complete" && read.TraceStatus == "incomplete" && !hasLateSpan {
+			earlier.TraceStatus == "complete" && read.TraceStatus == "incomplete" && !isPeriodExtended {
 			c.reportRead(readRegression, "%s follows %s at %s", describeRead(read), describeRead(earlier), earlier.End)
 			return
 		}

@@ -84,6 +84,7 @@ func recordRun(ctx context.Context, config clientConfig) error {
 		return err
 	}
 	c.startTime = time.Now()
+	c.record.appendEvent(event{StartedAt: &c.startTime})
 	stopProbes := c.startProbes(ctx)
 	traceIDs := c.runRequests(ctx)
 	for _, delay := range []time.Duration{0, feedReplayTime} {

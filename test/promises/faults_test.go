@@ -19,7 +19,7 @@ import (
 var (
 	faultSeed        = flag.Uint64("seed", 1, "selects the requests and the faults")
 	faultRate        = flag.Uint("rate", 40, "requests per second")
-	faultDuration    = flag.Duration("duration", 20*time.Second, "time in which requests and faults start")
+	faultDuration    = flag.Duration("duration", 20*time.Second, "time in which requests and faults start, after 10 s in which only coordinators fail")
 	maxFaultTime     = flag.Duration("max-fault-time", 4*time.Second, "longest duration of one fault")
 	faultGap         = flag.Duration("fault-gap", time.Second, "time between two faults of one role")
 	otlpShare        = flag.Float64("otlp-share", defaultOTLPShare, "share of the requests that have stock SDKs or plug-ins")
@@ -31,9 +31,17 @@ var (
 	outputDirectory  = flag.String("output-directory", "", "keep the record and the nodes' logs in this directory")
 )
 
+// agentFaultDelay is the time in which only coordinators fail. Once agents fail every few seconds, some host is always
+// unverified, and a check of complete traces would have none to check.
+const agentFaultDelay = 10 * time.Second
+
+// siteSplitName names the fault that also cuts off the first two agents.
+const siteSplitName = "partition together with two agents"
+
 // fault starts a failure of one node and returns the function that ends it.
 type fault struct {
 	name  string
+	kind  faultKind
 	start func(*localcluster.Node) (end func())
 }
 
@@ -68,13 +76,13 @@ func listFaults(t *testing.T, cluster *localcluster.Cluster) (agentFaults, coord
 		return heal
 	}
 	agentFaults = []fault{
-		{"restart", func(node *localcluster.Node) func() { return killNodes(node) }},
-		{"pause", func(node *localcluster.Node) func() {
+		{"restart", faultOutage, func(node *localcluster.Node) func() { return killNodes(node) }},
+		{"pause", faultOutage, func(node *localcluster.Node) func() {
 			node.Pause()
 			return node.Resume
 		}},
-		{"partition", func(node *localcluster.Node) func() { return partitionNodes(node) }},
-		{"empty disk", func(node *localcluster.Node) func() {
+		{"partition", faultPartition, func(node *localcluster.Node) func() { return partitionNodes(node) }},
+		{"empty disk", faultPowerLoss, func(node *localcluster.Node) func() {
 			if node.APIURL != "" { // P6 covers the loss of a minority of disks, so an earlier loss must be repaired.
 				reportError(localcluster.WaitUntilReady(t.Context(), cluster.Coordinators...))
 			}
@@ -84,15 +92,15 @@ func listFaults(t *testing.T, cluster *localcluster.Cluster) (agentFaults, coord
 			return restart
 		}},
 	}
-	restartAll := fault{"restart of all coordinators", func(*localcluster.Node) func() { return killNodes(cluster.Coordinators...) }}
-	splitSites := fault{"partition together with two agents", func(node *localcluster.Node) func() {
+	restartAll := fault{"restart of all coordinators", faultOutage, func(*localcluster.Node) func() { return killNodes(cluster.Coordinators...) }}
+	splitSites := fault{siteSplitName, faultPartition, func(node *localcluster.Node) func() {
 		return partitionNodes(node, cluster.Agents[0], cluster.Agents[1])
 	}}
-	upgrade := fault{"upgrade", func(node *localcluster.Node) func() {
+	upgrade := fault{"upgrade", faultUpgrade, func(node *localcluster.Node) func() {
 		reportError(node.Upgrade(t.Context()))
 		return func() {}
 	}}
-	drain := fault{"interrupted drain", func(node *localcluster.Node) func() {
+	drain := fault{"interrupted drain", faultOutage, func(node *localcluster.Node) func() {
 		node.Terminate()
 		return func() {
 			node.Stop()
@@ -102,19 +110,30 @@ func listFaults(t *testing.T, cluster *localcluster.Cluster) (agentFaults, coord
 	return append(slices.Clone(agentFaults), upgrade, drain), append(agentFaults, restartAll, splitSites)
 }
 
-// injectFaults applies one fault at a time to random nodes, and uses each kind before it repeats any.
-func injectFaults(t *testing.T, random *rand.Rand, nodes []*localcluster.Node, faults []fault) {
+// injectFaults applies one fault at a time to random nodes, and uses each kind before it repeats any. It returns the
+// faults that the checker cannot learn from its probes.
+func injectFaults(t *testing.T, random *rand.Rand, nodes []*localcluster.Node, faults []fault, delay time.Duration) (declared []event) {
 	start := time.Now()
+	time.Sleep(delay)
 	for {
 		for _, index := range random.Perm(len(faults)) {
-			if time.Sleep(*faultGap); time.Since(start) > *faultDuration {
-				return
+			if time.Sleep(*faultGap); time.Since(start) > agentFaultDelay+*faultDuration {
+				return declared
 			}
 			node, duration := drawElement(random, nodes), time.Duration(random.Int64N(int64(*maxFaultTime)))
 			t.Logf("%.1f s: %s on %s for %.1f s", time.Since(start).Seconds(), faults[index].name, node.Name, duration.Seconds())
+			declaration := &declaredFault{Kind: faults[index].kind, Start: time.Now()}
 			endFault := faults[index].start(node)
 			time.Sleep(duration)
 			endFault()
+			if declaration.End = time.Now(); faults[index].name == siteSplitName {
+				declaration.HostPatterns = localcluster.GetHostNames(2)
+			} else if node.Host != "" {
+				declaration.HostPatterns = []string{node.Host}
+			}
+			if len(declaration.HostPatterns) > 0 && (declaration.Kind == faultPartition || declaration.Kind == faultUpgrade) {
+				declared = append(declared, event{Fault: declaration})
+			}
 		}
 	}
 }
@@ -149,7 +168,7 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	defer cluster.Close()
 	config := clientConfig{
 		recordPath: filepath.Join(directory, "record.jsonl.gz"), seed: *faultSeed, otlpShare: *otlpShare, backgroundBytesPerSecond: *backgroundRate,
-		requestsPerSecond: *faultRate, duration: *faultDuration, drainTimeout: 2 * time.Minute, spanClockOffset: *spanClockOffset,
+		requestsPerSecond: *faultRate, duration: agentFaultDelay + *faultDuration, drainTimeout: 2 * time.Minute, spanClockOffset: *spanClockOffset,
 	}
 	for _, node := range cluster.Coordinators {
 		config.coordinatorURLs = append(config.coordinatorURLs, node.APIURL)
@@ -160,8 +179,13 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 
 	var injectors sync.WaitGroup
 	agentFaults, coordinatorFaults := listFaults(t, cluster)
-	injectors.Go(func() { injectFaults(t, rand.New(rand.NewPCG(*faultSeed, 0)), cluster.Agents, agentFaults) })
-	injectors.Go(func() { injectFaults(t, rand.New(rand.NewPCG(*faultSeed, 1)), cluster.Coordinators, coordinatorFaults) })
+	var declared [2][]event
+	injectors.Go(func() {
+		declared[0] = injectFaults(t, rand.New(rand.NewPCG(*faultSeed, 0)), cluster.Agents, agentFaults, agentFaultDelay)
+	})
+	injectors.Go(func() {
+		declared[1] = injectFaults(t, rand.New(rand.NewPCG(*faultSeed, 1)), cluster.Coordinators, coordinatorFaults, 0)
+	})
 	err = recordRun(t.Context(), config)
 	if injectors.Wait(); err != nil {
 		t.Fatal(err)
@@ -179,7 +203,7 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	result := checkRecord(events)
+	result := checkRecord(slices.Concat(events, declared[0], declared[1]))
 	text, _ := json.MarshalIndent(result, "", "  ")
 	if t.Logf("%s", text); len(result.Violations) > 0 {
 		t.Errorf("seed %d: expected no violation, actual %d kinds", *faultSeed, len(result.Violations))

@@ -1,7 +1,7 @@
 // Command promises checks a running Retrace cluster against docs/guarantees.md, from the outside.
 //
 //	promises record --file FILE --coordinator URL... --agent HOST,URL[,SOCKET]... [flags]
-//	promises check FILE...
+//	promises check [--fault KIND,START,END[,HOST...]]... FILE...
 //
 // "record" sends spans and triggers, reads traces from every coordinator, and writes each request and response to
 // FILE. It injects no fault. "check" compares records with the promises and exits with status 1 after any violation.
@@ -22,7 +22,7 @@ import (
 )
 
 func main() {
-	err := errors.New("usage: promises record --help | promises check FILE")
+	err := errors.New("usage: promises record --help | promises check --help")
 	switch {
 	case len(os.Args) > 2 && os.Args[1] == "record":
 		err = runRecordCommand(os.Args[2:])
@@ -75,15 +75,29 @@ func runRecordCommand(arguments []string) error {
 	return recordRun(context.Background(), config)
 }
 
-func runCheckCommand(paths []string) error {
+func runCheckCommand(arguments []string) error {
+	var faults []event
+	flags := flag.NewFlagSet("check", flag.ExitOnError)
+	flags.Func("fault", "`KIND,START,END[,HOST...]` of an injected fault (repeatable). KIND is partition, outage, power_loss or upgrade, the times "+
+		"are Unix seconds, and a HOST may contain *. With no HOST, it is a fault of coordinators.", func(text string) error {
+		fault, err := parseFault(text)
+		faults = append(faults, event{Fault: fault})
+		return err
+	})
+	if err := flags.Parse(arguments); err != nil {
+		return err
+	}
+	if flags.NArg() == 0 {
+		return errors.New("check requires at least one FILE")
+	}
 	var failures []error
 	encoder := json.NewEncoder(os.Stdout)
-	for _, path := range paths {
+	for _, path := range flags.Args() {
 		events, err := readRecord(path)
 		if err != nil {
 			return err
 		}
-		result := checkRecord(events)
+		result := checkRecord(append(events, faults...))
 		if err := encoder.Encode(result); err != nil {
 			return err
 		}

@@ -18,6 +18,9 @@ type event struct {
 	Trigger *triggerEvent `json:"trigger,omitempty"`
 	Read    *readEvent    `json:"read,omitempty"`
 	Probe   *probeEvent   `json:"probe,omitempty"`
+	// StartedAt is the wall time at which the client's monotonic clock was zero.
+	StartedAt *time.Time     `json:"started_at,omitempty"`
+	Fault     *declaredFault `json:"fault,omitempty"`
 }
 
 // exchange is one request and its response. Times are on the client's monotonic clock, from the start of the run.
@@ -83,7 +86,7 @@ type missingHost struct {
 	Confirmed bool   `json:"confirmed"`
 }
 
-// probeEvent is a periodic sample of a node. The checker learns of faults only from these.
+// probeEvent is a periodic sample of a node.
 type probeEvent struct {
 	exchange
 	agentStatus
@@ -92,6 +95,15 @@ type probeEvent struct {
 	RSSBytes float64 `json:"rss_bytes,omitempty"`
 	// ProcessStart is the metric process_start_time_seconds, which reveals a restart between two samples.
 	ProcessStart float64 `json:"process_start,omitempty"`
+}
+
+// isUnanswered reports whether the node was down, paused or cut off from the client.
+func (probe *probeEvent) isUnanswered() bool {
+	return probe.Status == 0 || probe.End-probe.Start > maxProbeTime
+}
+
+func (probe *probeEvent) getHistory() time.Duration {
+	return time.Duration(probe.HistorySeconds * float64(time.Second))
 }
 
 // agentStatus is part of an agent's GET /api/v1/status.

@@ -27,7 +27,7 @@ const (
 	maxRepeatDelay       = 10 * time.Second
 	maxReopenDelay       = 30 * time.Second
 	maxReopenCount       = 3
-	maxPollInterval      = 4 * time.Second
+	maxPollInterval      = time.Second
 
 	untriggeredProbability  = 0.1
 	earlyTriggerProbability = 0.2 // The trigger precedes the calls of the root visit.
@@ -110,7 +110,6 @@ func (r *request) execute(ctx context.Context) {
 	if r.triggers.Wait(); !r.isAccepted.Load() {
 		return
 	}
-	r.pollUntilFinished(ctx)
 	if r.drawBool(lateSpanProbability) && r.getElapsed() < r.duration {
 		r.runLateVisit(ctx, &visit{host: root.host, input: root.input}, rootID)
 	}
@@ -127,9 +126,12 @@ func (r *request) reopenTrace(ctx context.Context, rootID []byte) {
 		if r.getElapsed()+delay > r.duration {
 			return
 		}
-		if time.Sleep(delay); r.drawBool(0.5) {
+		time.Sleep(delay)
+		hasLateVisit := r.drawBool(0.5)
+		if hasLateVisit {
 			r.runLateVisit(ctx, r.drawVisit(), rootID)
-		} else {
+		}
+		if !hasLateVisit || r.drawBool(0.5) {
 			r.startTrigger(ctx, fmt.Sprint("reopened_", index))
 		}
 	}
@@ -140,19 +142,21 @@ func (r *request) runLateVisit(ctx context.Context, late *visit, parentID []byte
 	r.runVisit(ctx, late)
 }
 
-func (r *request) pollUntilFinished(ctx context.Context) {
-	for interval := 20 * time.Millisecond; !r.isPastDrain(); interval = min(4*interval, maxPollInterval) {
+// pollUntilFinished records the first status after a trigger. It asks the coordinators in turn, from coordinatorIndex.
+func (r *request) pollUntilFinished(ctx context.Context, coordinatorIndex int) {
+	for interval := 20 * time.Millisecond; !r.isPastDrain(); interval = min(2*interval, maxPollInterval) {
 		time.Sleep(interval)
-		if r.recordRead(ctx, drawElement(r.random, r.coordinatorURLs)).isFinished() {
+		if coordinatorIndex++; r.recordRead(ctx, r.coordinatorURLs[coordinatorIndex%len(r.coordinatorURLs)]).isFinished() {
 			return
 		}
 	}
 }
 
 // startTrigger submits a trigger in the background: to a coordinator, or to a visited host over HTTP or the library.
-// Directly after an acceptance it reads the trace from every coordinator.
+// Directly after an acceptance it reads the trace from every coordinator, and then polls it.
 func (r *request) startTrigger(ctx context.Context, name string) {
-	host, coordinatorURL, route := drawElement(r.random, r.visited), drawElement(r.random, r.coordinatorURLs), r.random.IntN(4)
+	host, coordinatorIndex, route := drawElement(r.random, r.visited), r.random.IntN(len(r.coordinatorURLs)), r.random.IntN(4)
+	coordinatorURL := r.coordinatorURLs[coordinatorIndex]
 	r.triggers.Go(func() {
 		trigger := &triggerEvent{Name: name}
 		switch {
@@ -169,6 +173,7 @@ func (r *request) startTrigger(ctx context.Context, name string) {
 			for _, url := range r.coordinatorURLs {
 				r.triggers.Go(func() { r.recordRead(ctx, url) })
 			}
+			r.pollUntilFinished(ctx, coordinatorIndex)
 		}
 	})
 }

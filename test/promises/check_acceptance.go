@@ -1,0 +1,59 @@
+package main
+
+import (
+	"net/http"
+	"time"
+)
+
+// protectedHistoryShare is the share of its host's history within which an accepted trigger must save a span.
+const protectedHistoryShare = 0.75
+
+// checkLossAfterAcceptance requires each span that a host held at some acceptance, whatever the status of the trace.
+func (c *readChecker) checkLossAfterAcceptance(absent *writeEvent) {
+	if absent.Status != http.StatusOK {
+		return
+	}
+	for _, trigger := range c.triggers {
+		if trigger.Status != http.StatusAccepted || trigger.End < absent.End {
+			continue
+		}
+		history := c.getHistory(absent.Node, trigger.End)
+		if float64(trigger.End-absent.Start) < protectedHistoryShare*float64(history) && !c.hasFaultBeforeOverwrite(absent, trigger) {
+			c.reportRead(lostAfterAcceptance, "%s lacks %s, which its host held when trigger %q was accepted at %s",
+				describeRead(c.read), describeWrite(absent), trigger.Name, trigger.End)
+			return
+		}
+	}
+}
+
+// getHistory returns the least history_s of the probes around a time, or unlimitedTime if the ring had not wrapped.
+func (c *checker) getHistory(host string, at time.Duration) time.Duration {
+	history := unlimitedTime
+	for _, probe := range c.getProbes(host, at, at) {
+		if probe.Wrapped {
+			history = min(history, probe.getHistory())
+		}
+	}
+	return history
+}
+
+// hasFaultBeforeOverwrite reports whether the host itself failed before its ring overwrote the write.
+// Coordinators that are unreachable excuse nothing, so the readiness of the agent does not count.
+func (c *readChecker) hasFaultBeforeOverwrite(write *writeEvent, trigger *triggerEvent) bool {
+	start, end := write.Start-maxReconnectTime, c.read.End
+	for _, probe := range c.getProbes(write.Node, trigger.End, end) {
+		if probe.Wrapped && probe.Start-probe.getHistory() > write.End {
+			end = probe.End
+			break
+		}
+	}
+	probes := c.getProbes(write.Node, start, end)
+	for index, probe := range probes {
+		previous := probes[max(index-1, 0)]
+		isRestarted := probe.ProcessStart != previous.ProcessStart && !c.hasDeclaredFault(write.Node, previous.Start, probe.End, faultUpgrade)
+		if probe.isUnanswered() || isRestarted || probe.Incarnation != previous.Incarnation {
+			return true
+		}
+	}
+	return c.wasInterrupted(write.Node, start, end)
+}
