@@ -100,6 +100,7 @@ func TestPinPressureIsChargedToTheNameThatPinsThere(t *testing.T) {
 func TestEachBacklogMeasureCanRefuseEveryName(t *testing.T) {
 	for _, backlog := range []Backlog{
 		{Traces: 2 * initialBacklogTraces}, {Bytes: 2 * initialBacklogBytes}, {ActiveTraces: 2 * maxActiveTraces}, {ParkedTraces: 2 * maxParkedTraces}, {MemoryLoad: 2},
+		{InboxDelay: 2 * burstDelay},
 	} {
 		controller := NewController()
 		if controller.SetBacklog(0, backlog); controller.Admit(0, "rare", "", 0) {

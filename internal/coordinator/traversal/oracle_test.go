@@ -12,6 +12,9 @@ import (
 
 // The oracle knows what the requests wrote, which faults happened, and what readers see. It reads none of the engine's facts.
 
+// maxConnectTime is the time after which a leader must know a new session.
+const maxConnectTime = 100 * time.Millisecond
+
 func (r *simulatedRequest) isStored(span writtenSpan) bool { return r.spanHosts[span.id] != "" }
 
 func (r *simulatedRequest) isWhole(visit *simulatedVisit) bool {
@@ -30,17 +33,25 @@ func (r *simulatedRequest) isListed(host *simulatedHost) bool {
 	return slices.ContainsFunc(r.missing, func(missing manifest.Missing) bool { return missing.Host == host.Name })
 }
 
+// getVerifiedTime returns the time of the last trigger that has a finished revision.
+func (r *simulatedRequest) getVerifiedTime() time.Duration {
+	return r.triggers[max(r.finishedCount, 1)-1].committedAt
+}
+
 // checkRevision checks each revision that readers see as finished.
 func (s *randomSchedule) checkRevision(trace *committedTrace) {
 	r := s.requests[trace.id[15]]
 	if r.manifest.Status == model.StatusCollecting {
 		return
 	}
-	if r.unfinishedSince != 0 && s.now > r.unfinishedSince+40*time.Second && !s.mayFinishLate {
-		s.reportViolation("trace %d finished %v after its trigger", r.id[15], s.now-r.unfinishedSince)
+	for ; r.finishedCount < len(r.triggers) && r.triggers[r.finishedCount].index <= r.triggerIndex; r.finishedCount++ {
+		if delay := s.now - r.triggers[r.finishedCount].committedAt; delay > 40*time.Second && !s.mayFinishLate {
+			s.reportViolation("trace %d finished %v after its trigger %d", r.id[15], delay, r.finishedCount)
+		}
+		r.hasCompletedWhole = false // Each trigger verifies up to its own time, when a host may have failed.
 	}
 	isComplete := r.manifest.Status == model.StatusComplete
-	if r.unfinishedSince = 0; isComplete != (len(r.missing) == 0) {
+	if isComplete != (len(r.missing) == 0) {
 		s.reportViolation("trace %d is %s", r.id[15], trace)
 	}
 	if r.hasCompletedWhole && !isComplete {
@@ -53,14 +64,14 @@ func (s *randomSchedule) checkRevision(trace *committedTrace) {
 	}
 }
 
-// checkAbsentSpans requires a declaration for each absent span that ended before the trigger or before a stored span, or
+// checkAbsentSpans requires a declaration for each absent span that ended before any finished trigger or before a stored span, or
 // that a stored record refers to. In the end, isFinal, that also holds for any span of a host that has lost nothing.
 func (s *randomSchedule) checkAbsentSpans(r *simulatedRequest, isFinal bool) {
-	dueAt, storedCount := r.triggeredAt, 0
+	dueAt, storedCount := r.getVerifiedTime(), 0
 	for _, visit := range r.visits {
 		for _, span := range visit.spans {
 			if r.spanHosts[span.id] == visit.host.Name {
-				dueAt, storedCount = max(dueAt, min(span.endedAt, r.triggeredAt+30*time.Second)), storedCount+1
+				dueAt, storedCount = max(dueAt, min(span.endedAt, r.triggers[0].committedAt+30*time.Second)), storedCount+1
 			}
 		}
 	}
@@ -78,6 +89,24 @@ func (s *randomSchedule) checkAbsentSpans(r *simulatedRequest, isFinal bool) {
 			case span.endedAt <= dueAt && !s.isDeclared(r, visit, span.endedAt):
 				s.reportViolation("trace %d silently lacks span %d of %s", r.id[15], span.id, visit.host.Name)
 			}
+		}
+	}
+}
+
+// recordAcceptance notes the spans that a connected host holds at the acceptance of a trigger.
+func (h *simulatedHost) recordAcceptance(trigger unacceptedTrigger) {
+	summary, session := h.traces[trigger.id[15]].summary, h.session
+	if summary != nil && session != nil && !session.gateway.isDead && session.openedAt < trigger.fedAt-maxConnectTime {
+		summary.acceptedCount = len(summary.spans)
+	}
+}
+
+// checkEviction is called before the ring evicts the spans of a trace. Another check covers the release of a pin.
+func (h *simulatedHost) checkEviction(traceIndex int) {
+	state := &h.traces[traceIndex]
+	for index := state.summary.evictedCount; index < state.summary.acceptedCount && state.pin == nil; index++ {
+		if id := state.summary.spans[index].id; h.cluster.traces[traceIndex].spanHosts[id] == "" {
+			h.cluster.reportViolation("lost_after_acceptance: %s overwrites span %d of trace %d", h.Name, id, traceIndex)
 		}
 	}
 }
@@ -109,6 +138,9 @@ func (s *randomSchedule) isDeclared(r *simulatedRequest, visit *simulatedVisit, 
 	if r.isListed(visit.host) || visit.host.wasOutsideFleet(r.visits[0].start) && visit.host.wasOutsideFleet(endedAt) {
 		return true
 	}
+	if root := r.visits[0]; len(r.missing) > 0 && endedAt < r.triggers[0].committedAt-model.LateWindow && (!r.isWhole(root) || s.faults[root.host].mayHaveLostSpans) {
+		return true // Without a root, the period starts with the late window.
+	}
 	return visit.call != nil && !r.isWhole(visit.call.caller) && s.isDeclared(r, visit.call.caller, visit.call.sentAt)
 }
 
@@ -125,8 +157,14 @@ func (s *randomSchedule) checkListedHost(r *simulatedRequest, missing manifest.M
 	}
 	host := s.hosts[slices.IndexFunc(s.hosts, func(host *simulatedHost) bool { return host.Name == missing.Host })]
 	lacksSpan := r.hasVisit(func(visit *simulatedVisit) bool { return visit.host == host && !r.isWhole(visit) })
-	if missing.Confirmed && !lacksSpan {
-		s.reportViolation("trace %d confirms a loss on %s, but has all its spans", r.id[15], host.Name)
+	// A call that has reached a failed host counts as proof, because no record says whether its visit has ended.
+	lacksEndedSpan := lacksSpan && s.faults[host].endsAt > 0 && !r.hasVisit(func(visit *simulatedVisit) bool {
+		return visit.host == host && slices.ContainsFunc(visit.spans, r.isStored)
+	}) || r.hasVisit(func(visit *simulatedVisit) bool {
+		return visit.host == host && slices.ContainsFunc(visit.spans, func(span writtenSpan) bool { return span.endedAt <= s.now && !r.isStored(span) })
+	})
+	if missing.Confirmed && (!lacksEndedSpan || missing.Reason == model.ReasonStillRunning) {
+		s.reportViolation("trace %d confirms a loss on %s as %s, but its absent spans may still be running", r.id[15], host.Name, missing.Reason)
 	}
 	if missing.Reason == model.ReasonStillRunning && r.hasVisit(func(visit *simulatedVisit) bool { return visit.host == host && visit.end > s.now-2*time.Second }) {
 		return // The end record follows the last span, and may still be in flight.
@@ -146,7 +184,7 @@ func (s *randomSchedule) checkListedHost(r *simulatedRequest, missing manifest.M
 
 // isCandidate applies the table of candidates in docs/architecture.md.
 func (r *simulatedRequest) isCandidate(host *simulatedHost, mayLackRecord func(*simulatedVisit) bool) bool {
-	return host.Roles&model.RoleUnlinked != 0 || slices.Contains(r.sources, host.Name) || r.manifest.HasConfirmedLoss() || len(r.manifest.Gaps) > 0 ||
+	return host.Roles&model.RoleUnlinked != 0 || slices.ContainsFunc(r.triggers, func(trigger simulatedTrigger) bool { return trigger.source == host.Name }) || r.manifest.HasConfirmedLoss() || len(r.manifest.Gaps) > 0 ||
 		r.hasVisit(func(visit *simulatedVisit) bool {
 			if visit.host.input == model.InputStock || visit.host == host && mayLackRecord(visit) {
 				return true
@@ -160,7 +198,11 @@ func (r *simulatedRequest) isCandidate(host *simulatedHost, mayLackRecord func(*
 // checkFinalState checks liveness after the faults have ended.
 func (s *randomSchedule) checkFinalState() {
 	for _, r := range s.requests {
-		if r.triggeredAt == 0 {
+		if len(r.triggers) == 0 {
+			continue
+		}
+		if r.finishedCount < len(r.triggers) {
+			s.reportViolation("trace %d has no finished revision for its trigger %d", r.id[15], r.finishedCount)
 			continue
 		}
 		if s.checkAbsentSpans(r, true); s.isLossless && !r.hasCompletedWhole {

@@ -144,6 +144,48 @@ func TestRepeatedTriggerIsVerifiedUpToItsOwnTime(t *testing.T) {
 	}
 }
 
+func TestHostThatDiedBeforeTheFirstTriggerStaysListed(t *testing.T) {
+	s := newFixedSchedule(t, model.InputStock)
+	s.callHost(s.b, simulatedCall{})
+	s.d.stop()
+	s.triggerAfterRequest()
+	for _, delay := range []time.Duration{15 * time.Second, 2 * model.LateWindow} {
+		s.requireTrace(delay, "incomplete with 2 spans, d unreachable")
+		s.a.evictSummaries()
+		revisionCount := len(s.revisions)
+		s.trigger("a")
+		s.requireTrace(15*time.Second, "incomplete with 2 spans, d unreachable")
+		require.Len(t, s.revisions, revisionCount+1)
+	}
+}
+
+func TestFirstTriggerAfterTheRegistryForgotADeadHostListsIt(t *testing.T) {
+	s := newFixedSchedule(t, model.InputStock)
+	s.callHost(s.b, simulatedCall{isUnrecorded: true})
+	s.runUntil(10 * time.Second)
+	s.b.stop()
+	s.runFor(model.LateWindow + 2*time.Minute)
+	s.electLeader()
+	s.trigger("a")
+	s.requireTrace(15*time.Second, "incomplete with 1 spans, b unreachable")
+}
+
+// The leader does not know yet that d has had an unlinked visit. No gateway's ack waits for d, which has a new session.
+func TestStatusWaitsForTheFirstReplyOfAHostThatIsNoCandidate(t *testing.T) {
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.callHost(s.d, simulatedCall{isUnrecorded: true})
+	s.d.Roles = 0
+	s.publishRegistry()
+	s.runUntil(3 * time.Second)
+	s.onCommit = func(trace *committedTrace) {
+		require.True(t, trace.manifest.Status == model.StatusCollecting || s.hasAllSpans(), "%q", s.history)
+	}
+	s.d.session.close()
+	s.d.session, s.d.extraDelay = s.addGateway().openSession(s.d), 130*time.Millisecond
+	s.trigger("a")
+	s.requireTrace(time.Second, "complete with 2 spans")
+}
+
 func TestDrainedHostStaysVerifiedForALateSpan(t *testing.T) {
 	s := newFixedSchedule(t, model.InputStock)
 	s.addVisit(s.b, s.addCall(simulatedCall{caller: s.root}, s.b), time.Minute, time.Minute+time.Second)

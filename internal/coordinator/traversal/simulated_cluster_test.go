@@ -30,10 +30,10 @@ type simulatedCluster struct {
 	events []simulatedEvent // In descending order of time.
 	hosts  []*simulatedHost
 
-	gateways     []*simulatedGateway
-	sessionCount uint64
-	tick         time.Duration // Of the node's clock.
-	held         []func()      // The events that wait for a paused leader, in order.
+	gateways                   []*simulatedGateway
+	gatewayCount, sessionCount uint64
+	tick                       time.Duration // Of the node's clock.
+	held                       []func()      // The events that wait for a paused leader, in order.
 
 	maxDelay        time.Duration
 	commitDelay     time.Duration // Added for each revision.
@@ -46,13 +46,21 @@ type simulatedCluster struct {
 	term           uint64
 	pausedUntil    time.Duration
 	recheckVersion int
+	unaccepted     []unacceptedTrigger
 
-	state      *shard.State
-	logIndex   uint64
-	traces     []*committedTrace // By the last byte of the ID.
-	onCommit   func(*committedTrace)
-	history    []string
-	violations []string
+	state        *shard.State
+	logIndex     uint64
+	traces       []*committedTrace // By the last byte of the ID.
+	onCommit     func(*committedTrace)
+	onAcceptance func()
+	history      []string
+	violations   []string
+}
+
+// unacceptedTrigger is committed, and waits for the gateways to write the section at fedAt.
+type unacceptedTrigger struct {
+	id    model.TraceID
+	fedAt time.Duration
 }
 
 type simulatedEvent struct {
@@ -67,16 +75,17 @@ type committedTrace struct {
 	manifest  manifest.Manifest
 	missing   []manifest.Missing
 	spanHosts map[uint64]string
+	// triggerIndex is the last trigger that the last revision covers.
+	triggerIndex uint64
 }
 
 func newSimulatedCluster(seed uint64) *simulatedCluster {
 	c := &simulatedCluster{
 		random: rand.New(rand.NewPCG(seed, 0)), budget: 64 << 20, maxTraceBytes: model.MaxTraceBytes, state: shard.NewState(nil),
-		onCommit: func(*committedTrace) {},
+		onCommit: func(*committedTrace) {}, onAcceptance: func() {},
 	}
-	for id := range uint64(2) {
-		c.gateways = append(c.gateways, &simulatedGateway{cluster: c, id: id, merger: feed.NewMerger()})
-	}
+	c.addGateway()
+	c.addGateway()
 	return c
 }
 
@@ -111,7 +120,7 @@ func (c *simulatedCluster) publishRegistry() {
 
 // electLeader discards the engine and everything that it had in flight.
 func (c *simulatedCluster) electLeader() {
-	c.term++
+	c.term, c.unaccepted = c.term+1, nil
 	var registrations []feed.Registration
 	for _, host := range c.hosts {
 		if host.isRegistered() {
@@ -186,9 +195,23 @@ func (c *simulatedCluster) tickLeader() {
 	if record := c.tracker.TakeRecord(c.now); record != nil {
 		c.scheduleInTerm(func() { c.applyCommand(shard.Command{Coverage: record}) })
 	}
+	c.acceptTriggers()
 	if c.recheckVersion != c.engine.GetRecheckVersion() {
 		c.recheckVersion = c.engine.GetRecheckVersion()
 		c.scheduleOnLeader(c.now+2*time.Second, c.term, c.recheckTraces)
+	}
+}
+
+// acceptTriggers answers triggers at the moment at which the collector does.
+func (c *simulatedCluster) acceptTriggers() {
+	for len(c.unaccepted) > 0 && c.unaccepted[0].fedAt <= c.tracker.GetSettledTime() {
+		accepted := c.unaccepted[0]
+		c.unaccepted = c.unaccepted[1:]
+		c.logEvent("trace %d: accepted", accepted.id[15])
+		for _, host := range c.hosts {
+			host.recordAcceptance(accepted)
+		}
+		c.scheduleAt(c.now, c.onAcceptance)
 	}
 }
 
@@ -233,7 +256,9 @@ func (c *simulatedCluster) applyCommand(command shard.Command) {
 func (c *simulatedCluster) commitTrigger(id model.TraceID, trigger model.Trigger) {
 	trigger.AcceptedAtUnixMicro = c.now.Microseconds()
 	c.applyCommand(shard.Command{Submissions: []shard.Submission{{TraceID: id, Trigger: trigger}}})
-	c.engine.AddTrigger(c.now, id, c.logIndex, trigger)
+	if c.engine.AddTrigger(c.now, id, c.logIndex, trigger); trigger.Name != "" {
+		c.unaccepted = append(c.unaccepted, unacceptedTrigger{id, c.tracker.GetNextSectionTime(c.now)})
+	}
 }
 
 func (c *simulatedCluster) commitRevision(revision model.Revision, triggerIndex uint64) {
@@ -247,6 +272,7 @@ func (c *simulatedCluster) commitRevision(revision model.Revision, triggerIndex 
 	if revision.Header.Status != model.StatusCollecting {
 		c.applyCommand(shard.Command{Completions: []shard.Completion{{TraceID: trace.id, TriggerIndex: triggerIndex}}})
 	}
+	trace.triggerIndex = triggerIndex
 	c.logEvent("trace %d: revision %d is %s", trace.id[15], revision.Header.Revision, trace)
 	c.onCommit(trace)
 }

@@ -19,6 +19,7 @@ type simulatedGateway struct {
 	sessions                      []*simulatedSession
 	sections                      []model.Feed
 	inboundEndsAt, outboundEndsAt time.Duration
+	isDead                        bool
 }
 
 // simulatedSession is a host's connection to a gateway. It delivers nothing after its first lost message.
@@ -27,7 +28,19 @@ type simulatedSession struct {
 	gateway                       *simulatedGateway
 	id, incarnation               uint64
 	receiver                      *feed.Receiver
+	openedAt                      time.Duration
+	keysReadAt                    time.Duration // When the host reads the last batch with keys that was written.
 	inboundEndsAt, outboundEndsAt time.Duration
+}
+
+func (c *simulatedCluster) newGateway() *simulatedGateway {
+	c.gatewayCount++
+	return &simulatedGateway{cluster: c, id: c.gatewayCount, merger: feed.NewMerger()}
+}
+
+func (c *simulatedCluster) addGateway() *simulatedGateway {
+	c.gateways = append(c.gateways, c.newGateway())
+	return c.gateways[len(c.gateways)-1]
 }
 
 // sendToLeader runs handle on the leader of any term, and with term only on that leader.
@@ -40,7 +53,24 @@ func (g *simulatedGateway) sendToLeader(term uint64, extraDelay time.Duration, h
 func (g *simulatedGateway) receiveFromLeader(handle func()) {
 	c := g.cluster
 	g.inboundEndsAt = max(g.inboundEndsAt, c.now+c.drawDuration(c.maxDelay/4))
-	c.scheduleAt(g.inboundEndsAt, handle)
+	c.scheduleAt(g.inboundEndsAt, func() {
+		if !g.isDead {
+			handle()
+		}
+	})
+}
+
+// killGateway replaces a gateway. Its hosts read what it has written, and connect again after downtime.
+func (c *simulatedCluster) killGateway(index int, downtime time.Duration) {
+	g := c.gateways[index]
+	g.isDead, c.gateways[index] = true, c.newGateway()
+	for _, session := range g.sessions {
+		c.scheduleAt(max(session.inboundEndsAt, c.now+downtime), func() {
+			if session.host.session == session {
+				session.host.replaceSession(true)
+			}
+		})
+	}
 }
 
 func (g *simulatedGateway) addSection(section model.Feed) {
@@ -52,10 +82,16 @@ func (g *simulatedGateway) addSection(section model.Feed) {
 }
 
 func (g *simulatedGateway) sendBatch() {
+	if g.isDead {
+		return
+	}
 	sections, number := g.sections, g.merger.CloseBatch(g.cluster.now)
 	g.sections = nil
 	for _, session := range slices.Clone(g.sessions) {
 		session.sendToHost(func() { session.host.handleBatch(sections, number) })
+		if slices.ContainsFunc(sections, func(section model.Feed) bool { return len(section.Keys) > 0 }) {
+			session.keysReadAt = session.inboundEndsAt
+		}
 	}
 	if delay := g.settleBatches(); delay > 0 {
 		g.cluster.scheduleAt(g.cluster.now+250*time.Millisecond, func() { g.settleBatches() })
@@ -64,6 +100,9 @@ func (g *simulatedGateway) sendBatch() {
 
 func (g *simulatedGateway) settleBatches() time.Duration {
 	c := g.cluster
+	if g.isDead {
+		return 0
+	}
 	return g.merger.Settle(c.now, func(ack *model.GatewayAck) {
 		copied := *ack
 		copied.Laggards = slices.Clone(ack.Laggards)
@@ -74,7 +113,7 @@ func (g *simulatedGateway) settleBatches() time.Duration {
 func (g *simulatedGateway) openSession(host *simulatedHost) *simulatedSession {
 	c := g.cluster
 	c.sessionCount++
-	session := &simulatedSession{host: host, gateway: g, id: c.sessionCount, incarnation: host.incarnation, receiver: g.merger.AddReceiver(c.sessionCount)}
+	session := &simulatedSession{host: host, openedAt: c.now, gateway: g, id: c.sessionCount, incarnation: host.incarnation, receiver: g.merger.AddReceiver(c.sessionCount)}
 	g.sessions = append(g.sessions, session)
 	g.sendToLeader(anyTerm, 0, func() {
 		if session.id > host.newestSessionID {
@@ -128,7 +167,7 @@ func (s *simulatedSession) sendToGateway(handle func()) {
 	c := s.gateway.cluster
 	s.outboundEndsAt = max(s.outboundEndsAt, c.now+c.drawDuration(c.maxDelay*3/4))
 	c.scheduleAt(s.outboundEndsAt, func() {
-		if s.isDelivering() {
+		if !s.gateway.isDead && s.isDelivering() {
 			handle()
 		}
 	})

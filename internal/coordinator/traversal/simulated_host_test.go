@@ -16,7 +16,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/settings"
 )
 
-const reminderInterval = 8 * time.Second
+const (
+	reminderInterval = 8 * time.Second
+	watermarkTimeout = 5 * time.Second
+)
 
 var inputDelays = map[model.InputKind]time.Duration{model.InputPlugin: 300 * time.Millisecond, model.InputStock: settings.DefaultExportWait}
 
@@ -48,6 +51,7 @@ type simulatedBuffer struct {
 	lastID                   uint64
 	historyStart, watchStart time.Duration
 	losses                   []simulatedLoss
+	killTimes                []time.Duration // Of the plug-ins that have not timed out yet.
 	position                 uint64
 	ack                      model.FeedAck // For the latest feed.
 	credit                   uint32
@@ -72,6 +76,8 @@ type simulatedSummary struct {
 	startedAt, lastRecordAt time.Duration
 	spans                   []simulatedSpan
 	evictedCount            int
+	// acceptedCount is the length of spans at the last acceptance of a trigger, unless the host has had a fault since.
+	acceptedCount           int
 	visits                  []model.Event
 	calls                   []model.Call
 	flags                   model.ReportFlags
@@ -156,10 +162,20 @@ func (h *simulatedHost) addVisit(startedAt time.Duration, event model.Event) {
 }
 
 func (h *simulatedHost) evictSpans() {
-	for _, state := range h.traces {
-		if state.summary != nil {
-			state.summary.evictedCount = len(state.summary.spans)
+	for index, state := range h.traces {
+		if summary := state.summary; summary != nil {
+			h.checkEviction(index)
+			summary.evictedCount = len(summary.spans)
 		}
+	}
+}
+
+// evictAfterReading calls evict once no key that a gateway has written to the host waits unread.
+func (h *simulatedHost) evictAfterReading(evict func()) {
+	if session := h.session; session != nil && session.keysReadAt >= h.cluster.now {
+		h.cluster.scheduleAt(session.keysReadAt+1, func() { h.evictAfterReading(evict) })
+	} else {
+		evict()
 	}
 }
 
@@ -195,6 +211,26 @@ func (h *simulatedHost) dropInput(duration time.Duration) {
 	h.losses = append(h.losses, simulatedLoss{h.cluster.now - inputDelays[h.input], h.cluster.now + duration, model.ReasonSpansDropped})
 }
 
+// awaitWatermark delays the host's coverage until a killed plug-in has timed out, and then records a loss.
+func (h *simulatedHost) awaitWatermark() {
+	c, watermark, incarnation := h.cluster, h.cluster.now-inputDelays[h.input], h.incarnation
+	h.killTimes = append(h.killTimes, c.now)
+	c.scheduleAt(c.now+watermarkTimeout, func() {
+		if h.incarnation == incarnation {
+			h.killTimes, h.losses = h.killTimes[1:], append(h.losses, simulatedLoss{watermark, c.now, model.ReasonSpansDropped})
+			h.isCoverageSent = false
+		}
+	})
+}
+
+// getBacklog returns model.Watermark.Backlog.
+func (h *simulatedHost) getBacklog() time.Duration {
+	if len(h.killTimes) == 0 {
+		return 0
+	}
+	return h.cluster.now - h.killTimes[0]
+}
+
 func (h *simulatedHost) createBuffer() {
 	h.incarnation++
 	h.IsFirstIncarnation = h.incarnation == 1
@@ -211,7 +247,17 @@ func (h *simulatedHost) loseBuffer() {
 	h.setConnected(h.session != nil)
 }
 
+// setConnected starts or ends a fault of the host's own connection, which excuses a loss after an acceptance.
 func (h *simulatedHost) setConnected(isConnected bool) {
+	for _, state := range h.traces {
+		if state.summary != nil {
+			state.summary.acceptedCount = 0
+		}
+	}
+	h.replaceSession(isConnected)
+}
+
+func (h *simulatedHost) replaceSession(isConnected bool) {
 	c, previous := h.cluster, h.session
 	if h.session = nil; previous != nil { // The gateway notices at once, or only by its timeout.
 		c.scheduleAt(c.now+[]time.Duration{0, sessionTimeout}[c.random.IntN(2)], previous.close)
@@ -230,6 +276,7 @@ func (h *simulatedHost) setConnected(isConnected bool) {
 		if h.disconnectionCount == count && !h.HasLeft {
 			h.HasLeft, h.IsExpired, h.LeftAt, h.DepartureID = true, true, c.now, count
 			c.publishRegistry()
+			c.scheduleAt(c.now+model.LateWindow, c.publishRegistry)
 		}
 	})
 }
@@ -394,7 +441,7 @@ func (h *simulatedHost) handleBatch(sections []model.Feed, number uint64) {
 		h.handleFeed(&sections[index])
 	}
 	h.sendAck()
-	session, ack := h.session, model.BatchAck{Number: number, Watermark: model.Watermark{WatchAge: h.getAge(h.watchStart)}}
+	session, ack := h.session, model.BatchAck{Number: number, Watermark: model.Watermark{Backlog: h.getBacklog(), WatchAge: h.getAge(h.watchStart)}}
 	session.sendToGateway(func() {
 		if session.gateway.merger.HandleAck(session.receiver, &ack) {
 			session.gateway.settleBatches()
@@ -434,6 +481,7 @@ func (h *simulatedHost) sendAck() {
 		}
 	}
 	ack.WatchAge, ack.HasCoverage, h.isCoverageSent = h.getAge(h.watchStart), !h.isCoverageSent, true
+	ack.Backlog = h.getBacklog()
 	ack.ExportWait, ack.Coverage = inputDelays[h.input], model.Coverage{HistoryAge: h.getAge(h.historyStart)}
 	for _, loss := range h.losses {
 		ack.Coverage.Losses = append(ack.Coverage.Losses, model.LossInterval{StartAge: h.getAge(loss.from), EndAge: h.getAge(loss.to) + h.missedShardTime, Reason: loss.reason})

@@ -17,10 +17,17 @@ type simulatedRequest struct {
 	lastID         uint64
 	visits         []*simulatedVisit
 
-	triggeredAt       time.Duration // Of the first trigger, or zero.
-	unfinishedSince   time.Duration // Of the oldest trigger with no finished revision, or zero.
-	sources           []string
+	triggers []simulatedTrigger
+	// finishedCount is the count of triggers that have a finished revision.
+	finishedCount     int
 	hasCompletedWhole bool
+}
+
+// simulatedTrigger is a committed trigger with a name.
+type simulatedTrigger struct {
+	source      string
+	index       uint64
+	committedAt time.Duration
 }
 
 // simulatedVisit is one execution on one host, and the call that led to it.
@@ -31,6 +38,7 @@ type simulatedVisit struct {
 	spans      []writtenSpan
 	callCount  uint32
 	call       *simulatedCall // Nil for the root.
+	isKilled   bool           // Its process died before it had exported the end.
 }
 
 type writtenSpan struct {
@@ -51,20 +59,25 @@ func (c *simulatedCluster) addRequest() *simulatedRequest {
 	return &simulatedRequest{committedTrace: c.addTrace(), cluster: c}
 }
 
-// deliverRecord runs add when a record that a service wrote at writtenAt reaches its agent.
-func (r *simulatedRequest) deliverRecord(host *simulatedHost, writtenAt time.Duration, add func()) {
+// deliverRecord runs add when a record that a visit wrote at writtenAt reaches its agent.
+func (r *simulatedRequest) deliverRecord(visit *simulatedVisit, writtenAt time.Duration, add func()) {
+	host := visit.host
 	delay := inputDelays[host.input] * 2 / 3
 	if host.input == model.InputStock {
 		delay = r.cluster.drawDuration(r.cluster.drawDuration(5 * time.Second))
 	}
-	r.cluster.scheduleAt(writtenAt+delay, add)
+	r.cluster.scheduleAt(writtenAt+delay, func() {
+		if !visit.isKilled {
+			add()
+		}
+	})
 }
 
 func (r *simulatedRequest) addSpan(visit *simulatedVisit, parent uint64, kind otlp.SpanKind, endedAt time.Duration) uint64 {
 	r.lastID++
 	span := simulatedSpan{id: r.lastID, parent: parent, kind: kind, padding: r.maxPadding - r.cluster.random.IntN(r.maxPadding/2+1)}
 	visit.spans = append(visit.spans, writtenSpan{span.id, endedAt})
-	r.deliverRecord(visit.host, endedAt, func() { visit.host.addSpan(r.id, visit.start, span) })
+	r.deliverRecord(visit, endedAt, func() { visit.host.addSpan(r.id, visit.start, span) })
 	return span.id
 }
 
@@ -86,8 +99,8 @@ func (r *simulatedRequest) addVisit(host *simulatedHost, call *simulatedCall, st
 	r.cluster.logEvent("trace %d: span %d with parent %d on %s (input %d) from %v to %v, call %+v", r.id[15], visit.spanID, parentSpanID, host.Name, host.input, start, end, call.describe())
 	if host.input != model.InputStock {
 		event := model.Event{TraceID: r.id, Kind: model.EventVisitStart, VisitID: visit.spanID, Visit: inbound}
-		r.deliverRecord(host, start, func() { host.addVisit(start, event) })
-		r.deliverRecord(host, end+1, func() {
+		r.deliverRecord(visit, start, func() { host.addVisit(start, event) })
+		r.deliverRecord(visit, end+1, func() {
 			event.Kind, event.SpanCount, event.CallCount = model.EventVisitEnd, uint32(len(visit.spans)), visit.callCount
 			host.addVisit(start, event)
 		})
@@ -134,8 +147,8 @@ func (r *simulatedRequest) addCall(call simulatedCall, callee *simulatedHost) *s
 			result.Callee = callee.key
 		}
 	}
-	r.deliverRecord(caller.host, call.sentAt, func() { caller.host.addCall(r.id, record) })
-	r.deliverRecord(caller.host, caller.end, func() { caller.host.addCall(r.id, result) })
+	r.deliverRecord(caller, call.sentAt, func() { caller.host.addCall(r.id, record) })
+	r.deliverRecord(caller, caller.end, func() { caller.host.addCall(r.id, result) })
 	return &call
 }
 
@@ -143,12 +156,7 @@ func (r *simulatedRequest) trigger(source string) {
 	c := r.cluster
 	c.scheduleOnLeader(c.now, c.term, func() {
 		c.logEvent("trace %d: trigger on %s", r.id[15], source)
-		if r.sources = append(r.sources, source); r.triggeredAt == 0 {
-			r.triggeredAt = c.now
-		}
-		if r.hasCompletedWhole = false; r.unfinishedSince == 0 { // Each trigger is verified up to its own time.
-			r.unfinishedSince = c.now
-		}
+		r.triggers = append(r.triggers, simulatedTrigger{source: source, index: c.logIndex + 1, committedAt: c.now})
 		c.commitTrigger(r.id, model.Trigger{Name: "slow", Host: source, FromCoordinator: source == "coordinator"})
 	})
 }

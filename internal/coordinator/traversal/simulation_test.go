@@ -66,6 +66,8 @@ type randomSchedule struct {
 	isLossless bool
 	// mayFinishLate says that the leader loses time, to an election, a pause, lost messages or a tiny budget.
 	mayFinishLate bool
+	// hasOldTriggers says that some triggers follow their request by more than the registry remembers a dead host.
+	hasOldTriggers bool
 }
 
 type hostFaults struct {
@@ -73,13 +75,15 @@ type hostFaults struct {
 	mayHaveLostSpans bool
 }
 
-func runSchedule(seed uint64) *randomSchedule {
+// newRandomSchedule returns hosts with no request and no leader.
+func newRandomSchedule(seed uint64) *randomSchedule {
 	s := &randomSchedule{simulatedCluster: newSimulatedCluster(seed), faults: map[*simulatedHost]*hostFaults{}}
-	s.onCommit, s.isLossless = s.checkRevision, s.drawBool(0.3)
+	s.isLossless = s.drawBool(0.3)
 	s.maxDelay = []time.Duration{time.Millisecond, 30 * time.Millisecond, 200 * time.Millisecond}[s.random.IntN(3)]
 	s.budget = []int64{1, 4 << 10, 64 << 20, 64 << 20}[s.random.IntN(4)]
 	s.tick = []time.Duration{0, 40 * time.Millisecond}[s.random.IntN(2)]
 	s.mayFinishLate = s.budget < 1<<20
+	s.hasOldTriggers = s.drawBool(0.03)
 	inputKindCount := 1 + s.random.IntN(3)
 	for service := range 1 + s.random.IntN(4) {
 		input := model.InputKind(1 << s.random.IntN(inputKindCount))
@@ -87,8 +91,14 @@ func runSchedule(seed uint64) *randomSchedule {
 			s.faults[s.addHost(fmt.Sprint("host-", len(s.hosts)), fmt.Sprint("service-", service), input)] = new(hostFaults)
 		}
 	}
+	return s
+}
+
+func runSchedule(seed uint64) *randomSchedule {
+	s := newRandomSchedule(seed)
+	s.onCommit, s.onAcceptance = s.checkRevision, s.overwriteAfterAcceptance
 	for range 1 + s.random.IntN(3) {
-		s.planRequest()
+		s.planTriggers(s.planRequest())
 	}
 	s.electLeader()
 	for range s.random.IntN([]int{4, 8, 24}[s.random.IntN(3)]) {
@@ -106,7 +116,7 @@ func runSchedule(seed uint64) *randomSchedule {
 
 func (s *randomSchedule) drawHost() *simulatedHost { return s.hosts[s.random.IntN(len(s.hosts))] }
 
-func (s *randomSchedule) planRequest() {
+func (s *randomSchedule) planRequest() *simulatedRequest {
 	r := s.addRequest()
 	r.hasClientSpans, r.maxPadding, s.requests = s.drawBool(0.5), 600, append(s.requests, r)
 	start := s.drawDuration(2 * time.Second)
@@ -114,11 +124,18 @@ func (s *randomSchedule) planRequest() {
 		start += 70 * time.Second
 	}
 	s.planVisit(r, r.addVisit(s.drawHost(), nil, start, start+s.drawLongTailedDuration()), 0)
+	return r
+}
+
+func (s *randomSchedule) planTriggers(r *simulatedRequest) {
 	for range 1 + s.random.IntN(3) {
 		visit := r.visits[s.random.IntN(len(r.visits))]
 		source, at := visit.host.Name, visit.spans[s.random.IntN(len(visit.spans))].endedAt+s.drawLongTailedDuration()
 		if s.drawBool(0.1) {
 			source = "coordinator"
+		}
+		if s.hasOldTriggers && s.drawBool(0.5) {
+			at += model.LateWindow + s.drawDuration(4*time.Minute)
 		}
 		s.endsAt = max(s.endsAt, at)
 		s.scheduleAt(at, func() { r.trigger(source) })
@@ -160,11 +177,8 @@ func (s *randomSchedule) planVisit(r *simulatedRequest, visit *simulatedVisit, d
 
 // injectFault injects one of the first losslessFaultCount kinds into a lossless schedule.
 func (s *randomSchedule) injectFault() {
-	const losslessFaultCount = 5
+	const leaderFaultCount, losslessFaultCount = 4, 6
 	host, duration := s.drawHost(), s.drawDuration(s.drawDuration(s.drawDuration(2*time.Minute)))
-	recordFault := func(host *simulatedHost, duration time.Duration) {
-		s.faults[host].endsAt, s.endsAt = max(s.faults[host].endsAt, s.now+duration), max(s.endsAt, s.now+duration)
-	}
 	kinds := []struct {
 		name   string
 		inject func()
@@ -175,16 +189,18 @@ func (s *randomSchedule) injectFault() {
 			s.mayFinishLate, s.lossProbability = true, 0.2*s.random.Float64()
 			s.scheduleAt(s.now+duration, func() { s.lossProbability = 0 })
 			for _, host := range s.hosts {
-				recordFault(host, duration)
+				s.recordFault(host, duration)
 			}
 		}},
+		{"gateway kill", func() { s.killCoordinator(duration / 8) }},
 		{"partition", func() { host.setConnected(false); s.scheduleAt(s.now+duration, func() { host.setConnected(true) }) }},
 		{"slow host", func() { host.extraDelay = duration / 8; s.scheduleAt(s.now+duration, func() { host.extraDelay = 0 }) }},
-		{"span eviction", host.evictSpans},
-		{"summary eviction", host.evictSummaries},
-		{"fingerprint eviction", host.evictFingerprints},
+		{"span eviction", func() { host.evictAfterReading(host.evictSpans) }},
+		{"summary eviction", func() { host.evictAfterReading(host.evictSummaries) }},
+		{"fingerprint eviction", func() { host.evictAfterReading(host.evictFingerprints) }},
 		{"buffer loss", host.loseBuffer},
 		{"input loss", func() { host.dropInput(duration / 16) }},
+		{"producer kill", func() { s.killProducer(host) }},
 		{"death", func() { host.stop(); s.faults[host].endsAt = manifest.MaxTime }},
 		{"drain", func() { s.drainHost(host) }},
 	}
@@ -195,11 +211,62 @@ func (s *randomSchedule) injectFault() {
 	if s.endsAt = max(s.endsAt, s.now+duration/4); host.isStopped {
 		return
 	}
-	if s.logEvent("%s, %s, %v", kinds[index].name, host.Name, duration); index > 2 {
-		recordFault(host, duration)
+	if s.logEvent("%s, %s, %v", kinds[index].name, host.Name, duration); index >= leaderFaultCount {
+		s.recordFault(host, duration)
 		s.faults[host].mayHaveLostSpans = s.faults[host].mayHaveLostSpans || index >= losslessFaultCount
 	}
 	kinds[index].inject()
+}
+
+// killCoordinator kills a gateway, which may also be the leader.
+func (s *randomSchedule) killCoordinator(downtime time.Duration) {
+	index := s.random.IntN(len(s.gateways))
+	for _, session := range s.gateways[index].sessions {
+		s.recordFault(session.host, downtime)
+	}
+	if s.killGateway(index, downtime); s.drawBool(0.5) {
+		s.electLeader()
+	}
+	s.mayFinishLate = true
+}
+
+// overwriteAfterAcceptance sometimes kills all coordinators right after an acceptance, and wraps every ring.
+func (s *randomSchedule) overwriteAfterAcceptance() {
+	if s.isLossless || !s.drawBool(0.03) {
+		return
+	}
+	downtime := s.drawDuration(3 * time.Second)
+	s.logEvent("all coordinators are killed for %v, and all rings wrap", downtime)
+	for index := range s.gateways {
+		s.killGateway(index, downtime)
+	}
+	s.electLeader()
+	for _, host := range s.hosts {
+		s.recordFault(host, downtime)
+		s.mayFinishLate, s.faults[host].mayHaveLostSpans = true, true
+		host.evictAfterReading(host.evictSpans)
+	}
+}
+
+func (s *randomSchedule) recordFault(host *simulatedHost, duration time.Duration) {
+	s.faults[host].endsAt, s.endsAt = max(s.faults[host].endsAt, s.now+duration), max(s.endsAt, s.now+duration)
+}
+
+// killProducer kills the counted process of a host and starts another. The visits that it has not exported lose their
+// remaining records, but their calls still happen.
+func (s *randomSchedule) killProducer(host *simulatedHost) {
+	if host.input == model.InputStock {
+		return // The loss would be invisible.
+	}
+	for _, r := range s.requests {
+		for _, visit := range r.visits {
+			visit.isKilled = visit.isKilled || visit.host == host && visit.start <= s.now && visit.end+inputDelays[host.input] >= s.now
+		}
+	}
+	if host.input == model.InputPlugin { // The agent still reads the queue of the Go library.
+		s.recordFault(host, watermarkTimeout)
+		host.awaitWatermark()
+	}
 }
 
 // drainHost makes the host leave once its last visit is 15 s old and its pins are stored.

@@ -42,7 +42,6 @@ type Options struct {
 	BasePort             int
 	NodeCPUs             string
 	CoordinatorCPUs      string
-	KeepPriority         bool
 	NodeNiceness         int
 	AgentFlags           []string
 	CoordinatorFlags     []string
