@@ -1,0 +1,57 @@
+# The feed as the storm's main path
+
+This changes three choices of [status-and-feed.md](status-and-feed.md). [node-clock.md](node-clock.md) has the batching, and
+[fleet.md](fleet.md) the runs on many machines.
+
+## Problem
+
+Behind proxies 98% of traces need the feed, but it was built as an addition to traversal. On 4,000 agents and 42 coordinators a trace
+took 1,780 µs of coordinator CPU. Every shard sent its own batches to every host and got its own acks, and walked all hosts
+25 times per second to summarize them: `refreshSummary`, `GetExceptions`, `findSender` and `copyHosts` were 30% of its event loop. Each
+host of a trace took a match, a request, a report and a release. Six nodes with 120 hosts used 3.4 cores at 150, 1,500 and 4,000
+triggers/s alike.
+
+Probes on `2ede818`, in µs per trace on 8 cores with 32 hosts:
+
+| Probe | Result |
+|---|---|
+| A raw `flock`, and 3 shards instead of 24 | `storm.yaml` 194 to 154; 100 KB traces 1,559 to 1,239 |
+| That, 6 shards, 40 ms frames, 160 ms segments and a loop on a 5 ms timer | `production.yaml` 285 to 205 |
+| No second revision (wrong statuses, so an upper bound) | Coordinators 235 to 215 |
+| No erasure coding and no second compression | 235 to 228 |
+| No TLS | 1% |
+
+## Choices
+
+| Question | Built | Alternative |
+|---|---|---|
+| When does the key enter the feed? | At the commit. "Accepted" waits for the gateways' acks of that section. | Beside the proposal: not built. It saves the commit's time, a few milliseconds because the phases of a tick put the commit before the gateways' write. It would need positions that are not Raft indexes, and pins for triggers that never commit. The promise is the same: an accepted key has been written. |
+| How does a gateway confirm a write? | By the combined ack, at most 250 ms after it | A separate message after the socket writes: not built. The ack arrives anyway, and is stronger. |
+| How is a lost message detected? | It is not: a session loses none until it ends, and a new one starts with a replay | Numbered acks with counts of reports. They cannot be combined, because each is about one shard. |
+| When does a host send its coverage? | After a change. The start of its history is reported an eighth of its age late, so that it changes rarely. | In every ack, which was most of an ack's bytes |
+| What does a late span cost? | One report, if an exact cache of the last second's keys has its trace | Listing it for the leader, because the Bloom filter of older keys matches 1 to 10% of other traces. Plug-ins export 200 ms late, so that was the common case. In `production.yaml` a coordinator now sends 762 pin requests for 100,000 traces. |
+| Releases | One for each pin, in the next frame of the feed | Cumulative: not built. One waiting trace would hold all later pins of its shard, and a release is 4% of the event loop. |
+| Who reads the links between spans? | The leader | The agent: not built. The scan is 8 to 9% of a coordinator in `production.yaml`. The leader must keep its scanner for stored spans, because a new declaration applies to them, so the logic would run in two places to save about 3% of one machine. |
+| How does a waiting trace get its status? | A second revision | From the committed coverage: not built. The probe above bounds the gain at 8%, and search, export, backup and retention would each need a case for a status that changes with no write. |
+
+## Coverage
+
+A host with no exception counted as verified, so whatever forgot an exception made a trace `complete`: a repeated trigger, a
+registry that purged a dead host, a new leader. Four patches carried exceptions along in each trace. Now a new leader starts with no host
+verified, and the shard's record keeps what silent and departed hosts had proved.
+
+- The record lists only those hosts. With all hosts it would be 4,000 entries after every rollout, and a host that answers proves its coverage
+  again within one round trip.
+- A status uses the leader's current state, not the last committed record. Waiting for the commit would add up to a second, and
+  an older record only has less proof.
+- First attempt at the power loss of all nodes: "a buffer that never had the feed is no older than the last commit", for each host and
+  term. The seeded simulation failed at the second election, when those buffers had had the feed. The record now keeps that time.
+- First attempt at "known since": ten minutes before the first record. A span with a wrong clock in the first second of a buffer has no
+  earliest start, so it listed forgotten hosts on a new cluster. A shard with an empty log has forgotten nothing.
+
+## Folding
+
+A busy leader queues the encoded reports of a trace and applies them together. That replaced a custom hash table, three levels of prefetching
+and inline arrays ([traversal-cache-misses.md](traversal-cache-misses.md)), about 260 lines. I expected a third less time in the event
+loop. Two simultaneous runs on a saturated machine showed no difference (83 and 86 µs per trace): the misses moved from the
+trace's records to its map entry, its queue and the second read of each report.
