@@ -21,8 +21,10 @@ A request is a pure function of its stream and index, and a span is a pure funct
 | How does the checker find a span? | The span ID is an invertible hash of visit and index. It regenerates the span and compares bytes. | A record of spans or of their hashes: gigabytes, on other machines. |
 | Causal order between goroutines | A trigger waits until every worker has finished its tick, and no worker leads another by more than 20 ms. | A full barrier per tick: late workers would catch up at one scheduling delay per tick. |
 
-The cost of skipping still grows with the fleet's request rate: about 1 µs per request on one of 100 machines, which
-includes building the requests that do visit it. That is 0.14 core at 140,000 requests/s.
+The cost of skipping grew with the fleet's request rate: about 1 µs per request on one of 100 machines, or 0.14 core at
+140,000 requests/s. It is now paid before the start, and leaves a list of the machine's own arrivals at about 4 bytes each. The
+5 million requests of the storm in `fleet-production.yaml` take 3.0 s of one core on one of 1,000 machines (`BenchmarkComputeShare`).
+The requests themselves are unchanged.
 
 ## Measured changes
 
@@ -101,6 +103,50 @@ traces on virtual machines, with different builds and sizes, so they show the sp
 
 The busiest coordinators then sent 300 to 400 MB/s with about 3 of 8 cores idle, which is near the limit of that network.
 Compressing the response is the next step, and was not built.
+
+## Losses after acceptance
+
+The rule needs three facts that are on three machines: the absent span (the checker's), the time of the answer (the source's), and
+the delivery and history (the host's).
+
+| Question | Chosen | Rejected without building |
+|---|---|---|
+| How does the checker learn deliveries and history? | Each machine uploads one log to machine 0. A checker downloads a log when a span of that machine is absent, so a clean run downloads none. First reads use the same logs. | Sending all logs to all machines: it grows with the square of the machine count. A second round for suspected losses: the outcome would already be counted. |
+| When was a trigger accepted? | Between `accepted_at`, which bounds what was received, and the answer, which bounds the age. The ledger's byte holds the delay in 32 steps. | `accepted_at` alone: it is stamped at admission, so a trigger that is committed after an election would look seconds earlier than it was. |
+| What is a host's history? | The agent's `history_s`, read each second by its own machine. An agent that understates it weakens the check. | `wrap_s`: overhead and storm traffic make the real history several times shorter. The cluster status: it lists every host, and is 3 s apart. |
+
+With `2ede818` and `slow-hot-host.yaml` cut to 14 s, the rule found 4,241 violations in 46,358 accepted requests, in a run that had no other.
+
+## Late generators
+
+A generator that shares saturated cores with the nodes is late although it needs only a third of them: one descheduled worker stops all
+others at the barrier. These runs had 128 hosts with 32 MB buffers and an 8 s storm. Everything was confined to 10 cores that other
+programs also used, so they show a direction and not a gain. Cells are the highest lateness, with the machine's load average at the start.
+
+| Generator | `incident.yaml`, 120,000/s | `production.yaml`, 150,000/s | `storm.yaml`, 300,000/s |
+|---|---|---|---|
+| `2ede818`: 10 workers, 2 ms tick | 11.0 s (30), 12.0 s (94), 10.0 s (67) | 10.0 s (88), 7.2 s (63) | 19.1 s (47), 6.8 s (61) |
+| Niceness -10 | 2.3 s (30 to 60) | | |
+| That, at most 7 workers and a 5 ms tick | 87 ms, valid (68); 7.0 s (135) | 65 ms, valid (81); 3.8 s (107) | 459 ms (82), 4.2 s (117) |
+| That with niceness -20 (chosen) | 73 ms, valid (91) | 80 ms, valid (87) | 230 ms, 18% of spans late (85) |
+
+With 48 hosts and `storm.yaml` at 150,000/s, the generator used 2.03 cores, 1.60 with only the tick at 5 ms, and 1.70 with only the workers
+cut to 3 (one run each). The longer tick adds 1.5 ms to mean latencies, so it is the default only above an estimated load of one core.
+
+What remains of `incident.yaml` at 120,000/s is 3.1 cores: 41% writing events, of which a third is the text of plug-in records, 18% building
+and scheduling requests, 13% relays, 6% gRPC and 4% the scheduler. Garbage collection is 2%. An event loop for the relays and exporting
+without a copy would each save about 4%, and were not built.
+
+On 6 virtual machines with 4 cores and 40 agents each, `fleet-production.yaml` scaled to 240 hosts and 7,200/s has the traffic per host of
+120,000/s. The generators used 0.5 core each and were at most 22 ms late. With 4 agents on one core and 1,400/s they used 0.18.
+
+## Results that went missing
+
+The exchange waited 20 s for a machine, which a late generator exceeded, and each result was a file to collect from its machine. Machines now send
+heartbeats and are waited for while they do, and machine 0 merges the results. It also chooses the start once all are ready, which replaces a
+guessed delay of a minute: 6 machines took about 54 s for a scenario of 37 s, including the start of the coordinators.
+
+Per-host lag is a count, a sum and a maximum. A sketch per host and machine would be 4 million sketches on 1,000 machines.
 
 ## Wrong guesses
 
