@@ -33,7 +33,8 @@ type pipeline struct {
 	requestBacklog           receiver.Backlog
 	gate                     *gate.Gate
 	ingestDue                wait.Signal
-	isFull, needsEviction    atomic.Bool // The buffer's state at the last Unlock.
+	isFull, needsEviction    atomic.Bool  // The buffer's state at the last Unlock.
+	inputLag                 atomic.Int64 // model.HostLoad.InputLag after the last drain.
 
 	// ingestMutex guards the work on input that needs no access to the buffer. It is acquired before mutex.
 	ingestMutex sync.Mutex
@@ -90,6 +91,7 @@ func (p *pipeline) DrainInput() (completeUntil time.Time) {
 	exportDelay := p.checkExportsLocked(now, waitAge)
 	p.Unlock()
 	queueLag := p.queues.Drain(&p.library)
+	p.inputLag.Store(int64(max(queueLag, waitAge)))
 	if queueLag >= buffer.MinStall && p.isFull.Load() {
 		p.runLocked(func() { p.RecordBacklog(min(queueLag, model.LateWindow)) })
 	}
@@ -118,6 +120,10 @@ func (p *pipeline) recordLostProducer() {
 // PinProvisional pins nothing before the agent knows the cluster's redaction, because a pin redacts its spans only once.
 func (p *pipeline) PinProvisional(id model.TraceID) bool {
 	return p.hasClusterSettings && p.Buffer.PinProvisional(id)
+}
+
+func (p *pipeline) GetLoad() model.HostLoad {
+	return model.HostLoad{InputLag: time.Duration(p.inputLag.Load()), PinShare: p.GetPinShare()}
 }
 
 func (p *pipeline) GetServices() []string { return p.services }

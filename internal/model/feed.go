@@ -82,7 +82,23 @@ type Grant struct {
 type BatchAck struct {
 	Number uint64
 	Watermark
+	HostLoad
 }
+
+// HostLoad is what admission needs to know of a host.
+type HostLoad struct {
+	// InputLag is the age of the oldest input that waits for the agent. Unlike Watermark.Backlog, it excludes the time for
+	// which exporters may be in a backoff.
+	InputLag time.Duration
+	// PinShare is the share of the feed's recent keys that the host has matched.
+	PinShare float32
+}
+
+// LagStep is the resolution of a LagHistogram.
+const LagStep = 25 * time.Millisecond
+
+// LagHistogram holds at index i the sum of HostLoad.PinShare over the hosts that lag by at least i+1 times LagStep.
+type LagHistogram [40]float32
 
 // Watermark says how current a host's answer is. Its ages are relative to the moment of the answer.
 type Watermark struct {
@@ -99,6 +115,7 @@ type GatewayAck struct {
 	FeedHeader
 	Watermark
 	Laggards []Laggard
+	Lags     LagHistogram // Of all its agents that answer.
 }
 
 // Laggard is an agent that has not acknowledged a batch in time, or whose input is late.

@@ -115,8 +115,10 @@ type hostBuffer struct{ *buffer.Buffer }
 
 func (b hostBuffer) Lock(now time.Time)  { b.SetTime(now) }
 func (hostBuffer) DrainInput() time.Time { return time.Now() }
-func (hostBuffer) Unlock()               {}
-func (hostBuffer) GetServices() []string { return nil }
+
+func (hostBuffer) GetLoad() model.HostLoad { return model.HostLoad{} }
+func (hostBuffer) Unlock()                 {}
+func (hostBuffer) GetServices() []string   { return nil }
 
 // startAgent starts an agent with a new buffer, which knows only the first two coordinators, and returns its incarnation.
 func (c *cluster) startAgent(host string) uint64 {

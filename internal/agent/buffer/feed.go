@@ -40,6 +40,7 @@ type feedState struct {
 	matches      []model.TraceID
 	historyStart summary.Time
 	shards       []shardState
+	share        pinShare
 }
 
 type shardState struct {
@@ -71,6 +72,7 @@ func (b *Buffer) SetCluster(clusterID string, shardCount int) {
 func (b *Buffer) HandleFeed(feed *model.Feed, send func(*model.Report), ack *model.FeedAck) {
 	shard := &b.trailer.shards[feed.Shard]
 	ack.FeedHeader, ack.Position, b.feed.shards[feed.Shard].credit = feed.FeedHeader, shard.position, feed.Credit
+	b.feed.share.addKeys(feed.Keys.Len())
 	for keys := range slices.Chunk(feed.Keys, keyBatchSize*model.FeedKeyBytes) {
 		b.matchKeys(keys, ack)
 	}
@@ -165,6 +167,7 @@ func (b *Buffer) matchKeys(encoded model.FeedKeys, ack *model.FeedAck) {
 // pinMatches pins and reports the traces in b.feed.matches.
 func (b *Buffer) pinMatches(header *model.FeedHeader, send func(*model.Report)) {
 	state := &b.feed
+	state.share.matchCount += float32(len(state.matches))
 	for batch := range slices.Chunk(state.matches, keyBatchSize) {
 		b.PrefetchForPins(batch)
 		for _, id := range batch {

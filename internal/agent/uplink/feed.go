@@ -60,6 +60,7 @@ func (c *connection) handleBatchEndLocked(now time.Time, number uint64) {
 			ack.Watermark = stream.ack.Watermark
 		}
 	}
+	ack.HostLoad = u.buffer.GetLoad()
 	c.answers = wire.AppendBatchAck(c.answers, &ack)
 }
 

@@ -181,3 +181,5 @@ func (f *fixture) startTrigger(name string) outcomeChannel {
 	f.SubmitTriggers(outcomes, []model.TriggerRequest{{TraceID: model.TraceID{1}, Name: name}})
 	return outcomes
 }
+
+func (*fakeBuffer) GetLoad() model.HostLoad { return model.HostLoad{} }

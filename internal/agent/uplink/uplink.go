@@ -48,6 +48,7 @@ type Buffer interface {
 	SetExportWait(exportWait time.Duration)
 	HandleFeed(feed *model.Feed, send func(*model.Report), ack *model.FeedAck)
 	FinishAck(send func(*model.Report), ack *model.FeedAck)
+	GetLoad() model.HostLoad
 	Resync(shard int)
 	GetIdleTime() time.Duration
 	GetRoles() model.HostRoles

@@ -38,10 +38,6 @@ const (
 	pressureThreshold = 0.4
 	// pressureChargeDuration is how long a pin on a host makes the trigger name answer for that host's pressure.
 	pressureChargeDuration = time.Second
-
-	// A shard is CPU-bound for cpuBoundDuration after a measurement that follows a refusal and is minSchedulingDelay late.
-	minSchedulingDelay = 5 * time.Millisecond
-	cpuBoundDuration   = 250 * time.Millisecond
 )
 
 // Backlog is the work that a leader has admitted and not yet done.
@@ -59,8 +55,8 @@ type Backlog struct {
 	InboxDelay time.Duration
 	// MemoryLoad is the heap that collection uses, relative to its share of the memory limit.
 	MemoryLoad float64
-	// SchedulingDelay is the time for which this measurement was overdue.
-	SchedulingDelay time.Duration
+	// HostLag is the time by which the hosts of most traces are behind the feed or their input.
+	HostLag time.Duration
 	// LeaderCount is the number of shards that the node leads.
 	LeaderCount int
 }
@@ -78,6 +74,7 @@ type Controller struct {
 	traceLimit      float64
 	byteLimit       float64
 	shares          shareTable
+	hosts           hostWindow
 	latency         unloadedLatency
 	usedBurstTraces float64 // A light name did not use up the burst allowance, so it keeps this part too.
 	usedBurstShare  float64 // As of updatedAt.
@@ -86,9 +83,7 @@ type Controller struct {
 	inheritedAt     time.Duration
 	// bytesPerTrace estimates the size of an admitted trace until its hosts have reported.
 	bytesPerTrace float64
-	hasRefused    bool // Since the last SetBacklog.
 	refusalCause  string
-	cpuBoundUntil time.Duration
 
 	grants          []model.Grant
 	grantsUpdatedAt time.Duration
@@ -111,13 +106,14 @@ func (c *Controller) Admit(now time.Duration, name, service string, originPressu
 	weight := c.shares.getRelativeUsage(nameShare) * (0.9 + 0.1*nameShare.getRelativeUsage(serviceShare))
 	loads := c.computeLoads(c.traceLimit+(1-weight)*c.usedBurstTraces, pressure)
 	if load := slices.Max(loads[:]); load >= 2-weight {
-		c.hasRefused, c.refusalCause = true, measureNames[slices.Index(loads[:], load)]
+		c.refusalCause = measureNames[slices.Index(loads[:], load)]
 		nameShare.grant.refusedCount++
 		return false
 	}
 	nameShare.grant.admittedCount++
 	c.shares.chargeChild(nameShare)
 	nameShare.chargeChild(serviceShare)
+	c.hosts.admittedCount++
 	c.backlog.Traces++
 	c.backlog.ActiveTraces++
 	return true
@@ -152,16 +148,9 @@ func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
 	clearedCount := float64(c.backlog.Traces - backlog.Traces)
 	c.traceRate.add(now, clearedCount)
 	c.latency.addSample(now, float64(backlog.Traces), clearedCount, c.GetLoad())
-	if c.hasRefused && backlog.SchedulingDelay >= minSchedulingDelay {
-		c.cpuBoundUntil = now + cpuBoundDuration
-	}
-	c.hasRefused = false
+	c.hosts.setLag(now, backlog.HostLag)
 	c.resetBacklog(now, backlog)
 }
-
-// IsCPUBound reports whether the shard refuses triggers while it waits for CPU time, as of the last measurement. Only then
-// do longer batches raise its throughput. Otherwise they would lower it, because the backlog limit is a count of traces.
-func (c *Controller) IsCPUBound() bool { return c.updatedAt < c.cpuBoundUntil }
 
 // StartTerm replaces the backlog with the pendingCount traces that a new leader inherits, and counts nothing as cleared.
 func (c *Controller) StartTerm(now time.Duration, pendingCount int) {
@@ -202,7 +191,7 @@ func (c *Controller) GetLoad() float64 {
 // GetRefusalCause returns the measure that caused the last refusal.
 func (c *Controller) GetRefusalCause() string { return c.refusalCause }
 
-var measureNames = [...]string{"traces", "bytes", "active_traces", "parked_traces", "memory", "inbox_delay", "pin_pressure"}
+var measureNames = [...]string{"traces", "bytes", "active_traces", "parked_traces", "memory", "inbox_delay", "pin_pressure", "host_lag"}
 
 // computeLoads returns the ratio of each of measureNames to its limit.
 func (c *Controller) computeLoads(traceLimit, pressure float64) [len(measureNames)]float64 {
@@ -215,5 +204,6 @@ func (c *Controller) computeLoads(traceLimit, pressure float64) [len(measureName
 		c.backlog.MemoryLoad,
 		c.backlog.InboxDelay.Seconds() / burstDelay.Seconds(),
 		pressure / pressureThreshold,
+		c.hosts.getLoad(),
 	}
 }

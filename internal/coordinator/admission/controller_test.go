@@ -101,6 +101,7 @@ func TestEachBacklogMeasureCanRefuseEveryName(t *testing.T) {
 	for _, backlog := range []Backlog{
 		{Traces: 2 * initialBacklogTraces}, {Bytes: 2 * initialBacklogBytes}, {ActiveTraces: 2 * maxActiveTraces}, {ParkedTraces: 2 * maxParkedTraces}, {MemoryLoad: 2},
 		{InboxDelay: 2 * burstDelay},
+		{InboxDelay: 2 * burstDelay},
 	} {
 		controller := NewController()
 		if controller.SetBacklog(0, backlog); controller.Admit(0, "rare", "", 0) {
@@ -157,32 +158,6 @@ func TestInheritedTracesDisplaceNoTriggerUntilTheyAreOverdue(t *testing.T) {
 		controller.SetBacklog(2*time.Minute+age, Backlog{Traces: pendingCount, ActiveTraces: pendingCount})
 		if expected, actual := age < inheritanceDuration, controller.Admit(2*time.Minute+age, "slow", "", 0); actual != expected {
 			t.Errorf("%v after the election: expected admission %t, actual %t", age, expected, actual)
-		}
-	}
-}
-
-func TestShardIsCPUBoundOnlyWhileItRefusesAndRunsLate(t *testing.T) {
-	const step = 10 * time.Millisecond
-	controller, now := NewController(), time.Duration(0)
-	for _, test := range []struct {
-		name                     string
-		elapsed, schedulingDelay time.Duration
-		refuses, expected        bool
-	}{
-		{"late with no refusal", step, time.Second, false, false},
-		{"refusal on schedule", step, minSchedulingDelay - 1, true, false},
-		{"late after an older refusal", step, time.Second, false, false},
-		{"late after a refusal", step, minSchedulingDelay, true, true},
-		{"before the expiry", cpuBoundDuration - step, 0, false, true},
-		{"refusal on schedule at the expiry", step, 0, true, false},
-	} {
-		if test.refuses && controller.Admit(now, "storm", "", 2*pressureThreshold) {
-			t.Fatalf("%s: the trigger was admitted, expected a refusal", test.name)
-		}
-		now += test.elapsed
-		controller.SetBacklog(now, Backlog{SchedulingDelay: test.schedulingDelay})
-		if actual := controller.IsCPUBound(); actual != test.expected {
-			t.Errorf("%s: IsCPUBound is %t, expected %t", test.name, actual, test.expected)
 		}
 	}
 }

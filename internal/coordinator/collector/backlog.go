@@ -28,6 +28,7 @@ func (l *eventLoop) reportBacklog() {
 		Bytes:        stats.UnfetchedBytes + l.segments.countBytes(),
 		ActiveTraces: stats.ActiveTraces,
 		InboxDelay:   l.now - l.handledUntil,
+		HostLag:      l.tracker.GetHostLag(),
 		ParkedTraces: stats.ParkedTraces,
 		MemoryLoad:   l.options.GetMemoryLoad(),
 		LeaderCount:  int(l.options.LeaderCount.Load()),

@@ -36,7 +36,7 @@ type Metrics struct {
 	reopened, pinRequests, storedBytes, feedKeys, feedBytes, replays, confirmedLoss prometheus.Counter
 	refusalCauses                                                                   *prometheus.CounterVec
 	revisions                                                                       [model.StatusIncomplete + 1]prometheus.Counter
-	load, activeTraces, parkedTraces, backlogBytes                                  *prometheus.GaugeVec
+	load, activeTraces, parkedTraces, backlogBytes, hostLag                         *prometheus.GaugeVec
 }
 
 // NewMetrics registers the metrics of docs/monitoring.md.
@@ -61,6 +61,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		parkedTraces:  newShardGauge("parked_traces", "Unfinished traces of a led shard whose spans are stored."),
 		load:          newShardGauge("load_ratio", "Backlog of a led shard relative to its limit. Refusals start at 1."),
 		activeTraces:  newShardGauge("active_traces", "Unfinished traces of a led shard."),
+		hostLag:       newShardGauge("host_lag_seconds", "Time by which the hosts of most traces are behind the feed or their input."),
 		backlogBytes:  newShardGauge("backlog_bytes", "Pinned bytes that a led shard has not stored yet."),
 	}
 	metrics.refusalCauses = factory.NewCounterVec(prometheus.CounterOpts{
@@ -123,11 +124,12 @@ func (m *Metrics) recordBacklog(shard string, load float64, backlog admission.Ba
 	m.load.WithLabelValues(shard).Set(load)
 	m.activeTraces.WithLabelValues(shard).Set(float64(backlog.ActiveTraces + backlog.ParkedTraces))
 	m.parkedTraces.WithLabelValues(shard).Set(float64(backlog.ParkedTraces))
+	m.hostLag.WithLabelValues(shard).Set(backlog.HostLag.Seconds())
 	m.backlogBytes.WithLabelValues(shard).Set(float64(backlog.Bytes))
 }
 
 func (m *Metrics) removeShard(shard string) {
-	for _, gauge := range []*prometheus.GaugeVec{m.load, m.activeTraces, m.parkedTraces, m.backlogBytes} {
+	for _, gauge := range []*prometheus.GaugeVec{m.load, m.activeTraces, m.parkedTraces, m.backlogBytes, m.hostLag} {
 		gauge.DeleteLabelValues(shard)
 	}
 }

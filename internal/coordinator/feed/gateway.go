@@ -19,6 +19,7 @@ type gateway struct {
 	settledAt     time.Duration    // The gateway has written every section up to this time that it was sent.
 	hosts         map[uint64]*Host // By connection ID.
 	followerCount int
+	lags          model.LagHistogram
 	// candidates includes each synced host that does not follow.
 	candidates []*Host
 }
@@ -93,6 +94,7 @@ func (t *Tracker) HandleGatewayAck(now time.Duration, gatewayID uint64, ack *mod
 			t.advanceHost(host, laggard.Time, laggard.To, laggard.Backlog)
 		}
 	}
+	g.lags = ack.Lags
 	g.advance(ack.Time, ack.To, ack.Backlog, t.sentAt)
 	g.drainedUntil = ack.Time - ack.Backlog // An earlier, higher value does not hold for a host that follows from now on.
 	g.settledAt, t.watchStart, t.summary.isStale = max(g.settledAt, ack.Time), max(t.watchStart, now-ack.WatchAge), true

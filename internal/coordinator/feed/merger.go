@@ -44,6 +44,7 @@ type Receiver struct {
 	connectionID uint64
 	acknowledged *batch
 	watermark    model.Watermark
+	load         receiverLoad
 }
 
 // NewMerger returns a Merger with no receiver.
@@ -54,7 +55,7 @@ func NewMerger() *Merger {
 
 // AddReceiver adds an agent that gets every later batch. The replay for its session covers the earlier ones.
 func (m *Merger) AddReceiver(connectionID uint64) *Receiver {
-	added := &Receiver{connectionID, m.latest, model.Watermark{WatchAge: model.UnlimitedAge}}
+	added := &Receiver{connectionID: connectionID, acknowledged: m.latest, watermark: model.Watermark{WatchAge: model.UnlimitedAge}}
 	m.receivers = append(m.receivers, added)
 	m.countAwaited(added, 1)
 	return added
@@ -91,11 +92,13 @@ func (m *Merger) CloseBatch(now time.Duration) uint64 {
 }
 
 // HandleAck reports whether Settle is due.
-func (m *Merger) HandleAck(receiver *Receiver, ack *model.BatchAck) bool {
+func (m *Merger) HandleAck(now time.Duration, receiver *Receiver, ack *model.BatchAck) bool {
+	wasSilent := receiver.isSilent(now)
 	m.countAwaited(receiver, -1)
 	for next := receiver.acknowledged.next; next != nil && next.number <= ack.Number; next = next.next {
 		receiver.acknowledged, receiver.watermark = next, ack.Watermark
 	}
+	receiver.recordLoad(now, wasSilent, ack.HostLoad)
 	m.countAwaited(receiver, 1)
 	return m.awaitedCount == 0
 }
@@ -111,6 +114,7 @@ func (m *Merger) Settle(now time.Duration, send func(*model.GatewayAck)) time.Du
 		}
 	}
 	if m.settled != previous {
+		m.measureLags(now, &m.ack.Lags)
 		m.sendAcks(previous, send)
 	}
 	if m.settled.next == nil {

@@ -29,13 +29,13 @@ func TestMergerWaitsOnceForASilentAgentAndThenListsIt(t *testing.T) {
 	}
 
 	first := sendBatch(time.Second, 1, 0, 1)
-	require.False(t, m.HandleAck(fast, first))
-	require.True(t, m.HandleAck(slow, first))
+	require.False(t, m.HandleAck(0, fast, first))
+	require.True(t, m.HandleAck(0, slow, first))
 	require.Zero(t, settle(time.Second))
 	require.Len(t, acks, 2)
 	require.Empty(t, acks[1].Laggards)
 
-	m.HandleAck(fast, sendBatch(2*time.Second, 2, 1))
+	m.HandleAck(0, fast, sendBatch(2*time.Second, 2, 1))
 	require.Equal(t, ackTimeout, settle(2*time.Second))
 	require.Empty(t, acks)
 	settle(2*time.Second + ackTimeout)
@@ -44,7 +44,7 @@ func TestMergerWaitsOnceForASilentAgentAndThenListsIt(t *testing.T) {
 
 	third := sendBatch(3*time.Second, 3, 1)
 	third.Backlog = time.Minute
-	require.True(t, m.HandleAck(fast, third))
+	require.True(t, m.HandleAck(0, fast, third))
 	settle(3 * time.Second)
 	require.Equal(t, []model.Laggard{{ConnectionID: 1, Time: 3 * time.Second, To: 3, Backlog: time.Minute}, {ConnectionID: 2, Time: time.Second, To: 1}}, acks[0].Laggards)
 	require.Zero(t, acks[0].Backlog)

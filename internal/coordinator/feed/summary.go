@@ -12,10 +12,8 @@ import (
 const (
 	// MaxLag is the lag at which traces stop waiting for a host.
 	MaxLag = 10 * time.Second
-	// A host is responsive up to a lag of maxResponsiveLag. If over a quarter of the hosts lag by more, but by less than
-	// maxOverloadLag, the leader is the likelier cause, and they count as responsive too.
+	// A host is responsive up to a lag of maxResponsiveLag.
 	maxResponsiveLag = 500 * time.Millisecond
-	maxOverloadLag   = 4 * time.Second
 	// firstReplyWait is how long a trace waits for responsive hosts that are not candidates. Their reply would show a host's
 	// very first unlinked visit.
 	firstReplyWait = ackTimeout
@@ -119,19 +117,12 @@ func (t *Tracker) refreshSummary(now, inputDelay time.Duration) {
 }
 
 func (t *Tracker) classifyIndividuals(now, responsiveLag time.Duration) {
-	s, laggingCount := &t.summary, 0
-	for _, host := range t.individuals {
-		if host.lag = max(now-s.inputDelay-host.dueSince, 0); host.lag > responsiveLag && host.lag < maxOverloadLag {
-			laggingCount++
-		}
-	}
-	if laggingCount > max(len(t.byKey)/4, 1) {
-		responsiveLag = maxOverloadLag
-	}
+	s := &t.summary
 	s.unacknowledged.reset()
 	s.unverified.reset()
 	s.firstRepliesAt = s.followers.AcknowledgedAt
 	for _, host := range t.individuals {
+		host.lag = max(now-s.inputDelay-host.dueSince, 0)
 		if isAwaited := host.lag < MaxLag; isAwaited != host.isAwaited {
 			if host.isAwaited = isAwaited; isAwaited {
 				t.ReturnCount++

@@ -31,7 +31,7 @@ func TestLaggardHasNoPositionFromAnEarlierTerm(t *testing.T) {
 	m := NewMerger()
 	receiver := m.AddReceiver(1)
 	m.AddSection(model.FeedHeader{Term: 1, Time: time.Hour, To: 5})
-	m.HandleAck(receiver, &model.BatchAck{Number: m.CloseBatch(0)})
+	m.HandleAck(0, receiver, &model.BatchAck{Number: m.CloseBatch(0)})
 	m.AddSection(model.FeedHeader{Term: 2, Time: time.Minute, To: 5})
 	m.CloseBatch(0)
 	var laggards []model.Laggard

@@ -79,7 +79,7 @@ func (r *relay) setAttached(agent *agentStream, isAttached bool) {
 func (r *relay) handleAck(agent *agentStream, ack *model.BatchAck) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if agent.receiver != nil && r.merger.HandleAck(agent.receiver, ack) {
+	if agent.receiver != nil && r.merger.HandleAck(time.Since(r.epoch), agent.receiver, ack) {
 		r.settleLocked()
 	}
 }

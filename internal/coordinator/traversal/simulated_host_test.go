@@ -443,7 +443,7 @@ func (h *simulatedHost) handleBatch(sections []model.Feed, number uint64) {
 	h.sendAck()
 	session, ack := h.session, model.BatchAck{Number: number, Watermark: model.Watermark{Backlog: h.getBacklog(), WatchAge: h.getAge(h.watchStart)}}
 	session.sendToGateway(func() {
-		if session.gateway.merger.HandleAck(session.receiver, &ack) {
+		if session.gateway.merger.HandleAck(session.gateway.cluster.now, session.receiver, &ack) {
 			session.gateway.settleBatches()
 		}
 	})

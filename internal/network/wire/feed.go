@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -26,6 +27,15 @@ func appendWatermark(dst []byte, watermark model.Watermark) []byte {
 func readWatermark(reader *codec.Reader) model.Watermark {
 	return model.Watermark{Backlog: readAge(reader), WatchAge: readAge(reader)}
 }
+
+// shareScale is the encoded value of a share of 1.
+const shareScale = 1 << 16
+
+func appendShare(dst []byte, share float32) []byte {
+	return binary.AppendUvarint(dst, uint64(share*shareScale))
+}
+
+func readShare(reader *codec.Reader) float32 { return float32(reader.ReadUvarint()) / shareScale }
 
 // AppendFeed appends a TypeFeed message.
 func AppendFeed(dst []byte, feed *model.Feed) []byte {
@@ -68,13 +78,15 @@ func DecodeBatchEnd(body []byte, number *uint64) error {
 // AppendBatchAck appends a TypeBatchAck message.
 func AppendBatchAck(dst []byte, ack *model.BatchAck) []byte {
 	dst, bodyOffset := beginMessage(dst, TypeBatchAck)
-	return endMessage(appendWatermark(binary.AppendUvarint(dst, ack.Number), ack.Watermark), bodyOffset)
+	dst = appendWatermark(binary.AppendUvarint(dst, ack.Number), ack.Watermark)
+	return endMessage(appendShare(appendAge(dst, ack.InputLag), ack.PinShare), bodyOffset)
 }
 
 // DecodeBatchAck decodes the body of a TypeBatchAck message.
 func DecodeBatchAck(body []byte, ack *model.BatchAck) error {
 	reader := codec.NewReader(body)
 	ack.Number, ack.Watermark = reader.ReadUvarint(), readWatermark(&reader)
+	ack.HostLoad = model.HostLoad{InputLag: readAge(&reader), PinShare: readShare(&reader)}
 	return finishMessage(&reader)
 }
 
@@ -84,6 +96,14 @@ func AppendGatewayAck(dst []byte, ack *model.GatewayAck) []byte {
 	dst = binary.AppendUvarint(appendWatermark(appendFeedHeader(dst, &ack.FeedHeader), ack.Watermark), uint64(len(ack.Laggards)))
 	for _, laggard := range ack.Laggards {
 		dst = appendAge(appendUvarints(dst, laggard.ConnectionID, uint64(laggard.Time), laggard.To), laggard.Backlog)
+	}
+	lags := ack.Lags[:]
+	if end := slices.Index(lags, 0); end >= 0 {
+		lags = lags[:end]
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(lags)))
+	for _, share := range lags {
+		dst = appendShare(dst, share)
 	}
 	return endMessage(dst, bodyOffset)
 }
@@ -96,6 +116,10 @@ func DecodeGatewayAck(body []byte, ack *model.GatewayAck) error {
 		ack.Laggards = append(ack.Laggards, model.Laggard{
 			ConnectionID: reader.ReadUvarint(), Time: reader.ReadDuration(), To: reader.ReadUvarint(), Backlog: readAge(&reader),
 		})
+	}
+	clear(ack.Lags[:])
+	for index := range min(reader.ReadCount(1), len(ack.Lags)) {
+		ack.Lags[index] = readShare(&reader)
 	}
 	return finishMessage(&reader)
 }
