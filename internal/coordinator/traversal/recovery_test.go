@@ -51,6 +51,15 @@ func TestPowerLossOfAllNodesLeavesHostsUnverified(t *testing.T) {
 	s.requireTrace(15*time.Second, expected)
 }
 
+func TestKilledPluginHidesNoVisitThatItHadNotExported(t *testing.T) {
+	s := newFixedSchedule(t, model.InputPlugin)
+	s.addVisit(s.b, s.addCall(simulatedCall{caller: s.root, isUnrecorded: true}, s.b), requestEnd, requestEnd).isKilled = true
+	s.publishRegistry()
+	s.scheduleAt(requestEnd, s.b.awaitWatermark)
+	s.triggerAfterRequest()
+	s.requireTrace(6*time.Second, "incomplete with 1 spans, b spans_dropped")
+}
+
 func TestHostThatReturnsDuringASlowCommitCompletesTheTrace(t *testing.T) {
 	s := newFixedSchedule(t, model.InputLibrary)
 	s.callHost(s.b, simulatedCall{isProxied: true})

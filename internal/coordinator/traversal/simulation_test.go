@@ -32,13 +32,6 @@ func TestSimulation(t *testing.T) {
 	t.Log(outcomes)
 }
 
-func TestSchedulesThatFoundBugs(t *testing.T) {
-	for _, seed := range []uint64{1000013, 5002140, 10000370, 16000099, 100602174, 101526961, 101949524, 102970893, 103186273, 104284688, 202004488,
-		301738334, 302873588, 304277372} {
-		requireNoViolation(t, seed)
-	}
-}
-
 func requireNoViolation(t *testing.T, seed uint64) *randomSchedule {
 	t.Helper()
 	schedule := runSchedule(seed)
@@ -99,6 +92,9 @@ func runSchedule(seed uint64) *randomSchedule {
 	s.onCommit, s.onAcceptance = s.checkRevision, s.overwriteAfterAcceptance
 	for range 1 + s.random.IntN(3) {
 		s.planTriggers(s.planRequest())
+	}
+	if visit := s.requests[0].visits[s.random.IntN(len(s.requests[0].visits))]; !s.isLossless && s.drawBool(0.1) {
+		s.scheduleAt(visit.start+s.drawDuration(200*time.Millisecond), func() { s.killProducer(visit.host) })
 	}
 	s.electLeader()
 	for range s.random.IntN([]int{4, 8, 24}[s.random.IntN(3)]) {
@@ -201,6 +197,7 @@ func (s *randomSchedule) injectFault() {
 		{"buffer loss", host.loseBuffer},
 		{"input loss", func() { host.dropInput(duration / 16) }},
 		{"producer kill", func() { s.killProducer(host) }},
+		{"partition beyond the late window", func() { s.partitionUntilForgotten(host) }},
 		{"death", func() { host.stop(); s.faults[host].endsAt = manifest.MaxTime }},
 		{"drain", func() { s.drainHost(host) }},
 	}
@@ -252,19 +249,30 @@ func (s *randomSchedule) recordFault(host *simulatedHost, duration time.Duration
 	s.faults[host].endsAt, s.endsAt = max(s.faults[host].endsAt, s.now+duration), max(s.endsAt, s.now+duration)
 }
 
+// partitionUntilForgotten makes a host return after the registry has forgotten it. It requires hasOldTriggers, for speed.
+func (s *randomSchedule) partitionUntilForgotten(host *simulatedHost) {
+	if duration := model.LateWindow + s.drawDuration(4*time.Minute); s.hasOldTriggers {
+		s.recordFault(host, duration)
+		host.setConnected(false)
+		s.scheduleAt(s.now+duration, func() { host.setConnected(true) })
+	}
+}
+
 // killProducer kills the counted process of a host and starts another. The visits that it has not exported lose their
 // remaining records, but their calls still happen.
 func (s *randomSchedule) killProducer(host *simulatedHost) {
-	if host.input == model.InputStock {
-		return // The loss would be invisible.
+	if host.input == model.InputStock || host.isStopped {
+		return // The loss of a stock SDK would be invisible.
 	}
+	s.logEvent("the process on %s is killed", host.Name)
+	s.recordFault(host, watermarkTimeout)
+	s.faults[host].mayHaveLostSpans = true
 	for _, r := range s.requests {
 		for _, visit := range r.visits {
 			visit.isKilled = visit.isKilled || visit.host == host && visit.start <= s.now && visit.end+inputDelays[host.input] >= s.now
 		}
 	}
 	if host.input == model.InputPlugin { // The agent still reads the queue of the Go library.
-		s.recordFault(host, watermarkTimeout)
 		host.awaitWatermark()
 	}
 }
