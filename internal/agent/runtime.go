@@ -20,5 +20,4 @@ func TuneRuntime(config Config) {
 	tuning.ScaleProcessors(tuning.ProcessorScaling{
 		MinCount: 1, MaxCount: 4, StartsBusy: config.Takeover, Utilization: 0.8, SampleInterval: time.Second,
 	})
-	_ = tuning.ReduceMonitorWakeups() // Best effort. It covers the system calls that do not use package rawsocket.
 }
