@@ -133,7 +133,11 @@ func (u *Uplink) runPeer(ctx context.Context, p *peer) {
 	for delay := minReconnectDelay; ctx.Err() == nil; {
 		u.mutex.Lock()
 		isDuplicate := u.findConnectionLocked(p.nodeName) != nil
-		maxDelay := maxReconnectDelay
+		// An agent with no connection dials every configured address. A fleet's handshakes must not grow with their count.
+		maxDelay, delayFactor := maxReconnectDelay, time.Duration(1)
+		if len(u.connections) == 0 {
+			delayFactor = time.Duration(max(len(u.options.Addresses)/wire.AgentConnectionCount, 1))
+		}
 		if !p.listed && len(u.connections) > 0 {
 			maxDelay = unlistedReconnectDelay
 		}
@@ -150,7 +154,7 @@ func (u *Uplink) runPeer(ctx context.Context, p *peer) {
 				u.options.Logger.Warn("no connection to coordinator, retrying", "address", p.address, "error", err)
 			}
 		}
-		wait.Sleep(ctx, delay/2+rand.N(delay))
+		wait.Sleep(ctx, delayFactor*(delay/2+rand.N(delay)))
 		delay = min(2*delay, maxDelay)
 	}
 }
