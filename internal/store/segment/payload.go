@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"slices"
+
 	"github.com/dalmora-pay/retrace/internal/block"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
@@ -9,6 +11,9 @@ import (
 // minPayloadBytes is the span data from which a revision may use a stripe. Below it, the saved copies are not worth a
 // remote read.
 const minPayloadBytes = 4 << 10
+
+// payloadOverheadBytes bounds the framing of one payload, with its trace ID.
+const payloadOverheadBytes = 32
 
 // isCompressible reports whether the agents left most of a record's span data uncompressed, or it has little.
 func (b *Builder) isCompressible(r *record) bool {
@@ -35,6 +40,7 @@ func (b *Builder) CountPayloadBytes() (count int) {
 // AppendPayloads appends to dst, which must be empty, the data of a stripe: one frame with the span data of each
 // revision that has enough.
 func (b *Builder) AppendPayloads(dst []byte, compress bool) []byte {
+	dst = slices.Grow(dst, b.CountPayloadBytes()+len(b.records)*payloadOverheadBytes)
 	for index := range b.records {
 		r, start := &b.records[index], len(dst)
 		if r.payload = (catalog.Extent{}); r.dataBytes < minPayloadBytes {
