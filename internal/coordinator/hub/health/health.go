@@ -98,7 +98,12 @@ func (m *Monitor) Update(paths []*Path, isSaturated bool) {
 	if m.isSlow {
 		threshold = residualDelay
 	}
-	threshold = max(threshold, slowRatio*getLowerMedian(paths, func(p *Path) time.Duration { return p.PeerDelay }))
+	// Nodes that degrade in the same interval do not know each other's verdicts. At most maxSlowCount can exceed this peer.
+	maxSlowCount := max((len(paths)+1)/nodesPerSlowNode, 1)
+	peerDelays := sortValues(paths, func(p *Path) time.Duration { return p.PeerDelay })
+	if threshold = max(threshold, slowRatio*peerDelays[(len(paths)-1)/2]); !m.isSlow {
+		threshold = max(threshold, peerDelays[len(paths)-maxSlowCount])
+	}
 	if m.suspectCount++; isSaturated || getLowerMedian(paths, (*Path).getExternalDelay) < threshold {
 		m.suspectCount = 0
 	} else if m.suspectCount >= confirmationCount {
@@ -107,7 +112,7 @@ func (m *Monitor) Update(paths []*Path, isSaturated bool) {
 	switch {
 	case m.isSlow && m.healthyTime >= m.getRequiredHealthyTime():
 		m.isSlow, m.stateTime = false, 0
-	case !m.isSlow && m.healthyTime == 0 && countSlowPeers(paths) < max((len(paths)+1)/nodesPerSlowNode, 1):
+	case !m.isSlow && m.healthyTime == 0 && countSlowPeers(paths) < maxSlowCount:
 		if m.stateTime > relapseWindow {
 			m.holdTime = 0
 		}
@@ -138,10 +143,14 @@ func (m *Monitor) GetDelay() time.Duration { return m.delay }
 func (m *Monitor) IsSlow() bool { return m.isSlow }
 
 func getLowerMedian(paths []*Path, getValue func(*Path) time.Duration) time.Duration {
+	return sortValues(paths, getValue)[(len(paths)-1)/2]
+}
+
+func sortValues(paths []*Path, getValue func(*Path) time.Duration) []time.Duration {
 	values := make([]time.Duration, len(paths))
 	for index, path := range paths {
 		values[index] = getValue(path)
 	}
 	slices.Sort(values)
-	return values[(len(values)-1)/2]
+	return values
 }

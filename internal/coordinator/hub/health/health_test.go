@@ -117,3 +117,11 @@ func TestBusyNodeWithASlowNetworkIsSlow(t *testing.T) {
 	c.extraDelays[0], c.ownDelays[0] = 200*time.Millisecond, 100*time.Millisecond
 	require.Equal(t, []int{0}, c.advanceTime(time.Second))
 }
+
+func TestOnlyTheSlowestFifthOfNodesThatDegradeAtOnceIsSlow(t *testing.T) {
+	c := newTestCluster(21)
+	for node := range 7 {
+		c.extraDelays[node] = time.Duration(350-40*node) * time.Millisecond
+	}
+	require.Equal(t, []int{0, 1, 2, 3}, c.advanceTime(2*time.Second))
+}
