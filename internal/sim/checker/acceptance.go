@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"slices"
+
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/sim/ledger"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
@@ -27,8 +29,9 @@ func (w *worker) findLossAfterAcceptance(request *workload.Request, trace *clien
 				w.faults.silenceByHost[host].overlapsInterval(spanTime, log.GetOverwriteTime(host, deliveryTime)) {
 				continue
 			}
-			return newViolation(violationLostAfterAcceptance, "%s lacks a span received at %.3f s; accepted by %.3f s with %.3f s of history; the trace lists %+v",
-				w.describeHost(int32(host)), deliveryTime.Seconds(), acceptance.end.Seconds(), history.Seconds(), trace.Missing)
+			entries := slices.DeleteFunc(slices.Clone(trace.Missing), func(entry client.Missing) bool { return entry.Host != w.workload.HostNames[host] })
+			return newViolation(violationLostAfterAcceptance, "%s lacks a span received at %.3f s; accepted by %.3f s with %.3f s of history; it is listed as %+v",
+				w.describeHost(int32(host)), deliveryTime.Seconds(), acceptance.end.Seconds(), history.Seconds(), entries)
 		}
 	}
 	return nil
