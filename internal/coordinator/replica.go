@@ -31,7 +31,7 @@ type replica struct {
 	leadership atomic.Pointer[leadership]
 	collectors sync.WaitGroup
 
-	admission     *admission.Guard
+	throughput    admission.Throughput
 	timeAppliedAt time.Time // When the replica last received a shard time.
 	command       shard.Command
 }
@@ -46,12 +46,12 @@ func (r *replica) Apply(index, term uint64, entry []byte) {
 	if r.command.Time != 0 {
 		r.timeAppliedAt = time.Now()
 	}
-	if leader := r.leadership.Load(); leader != nil {
+	leader := r.leadership.Load()
+	if leader != nil {
 		leader.HandleApplied(index, &r.command)
-	} else if r.group.GetStatus().Ready { // A replica that is catching up applies faster than the shard ever worked.
-		r.admission.Update(func(controller *admission.Controller, now time.Duration) {
-			controller.RecordForeignTriggers(now, len(r.command.Submissions))
-		})
+	}
+	if leader != nil || r.group.GetStatus().Ready { // A replica that is catching up applies faster than the shard ever worked.
+		r.throughput.AddTriggers(time.Now(), len(r.command.Submissions))
 	}
 }
 
@@ -68,7 +68,7 @@ func (r *replica) SetLeadership(term uint64, leading bool) {
 		collector.Start(collector.Options{
 			Shard: r.shardIndex, Term: term, Group: r.group, State: r.State, Store: r.store, Hub: r.node.hub, Clock: &r.node.clock,
 			ShardEpoch: r.timeAppliedAt.Add(-r.GetTime()),
-			Admission:  r.admission, GetSettings: r.node.cluster.GetSettings,
+			Throughput: r.throughput, Limiter: r.node.limits.Limiter, GetSettings: r.node.cluster.GetSettings,
 			GetMemoryLoad: r.node.config.Budget.GetCollectionLoad, LeaderCount: &r.node.leaderCount, ReplayBytesPerSecond: r.node.config.BroadcastBytesPerSecond,
 			Metrics: r.node.metrics, Logger: r.node.logger.With("shard", r.shardIndex, "term", term),
 		}, func(started *collector.Collector) { r.leadership.Store(&leadership{started, term}) }, &r.collectors)
@@ -102,7 +102,7 @@ func (h replicaHost) OpenReplica(shardIndex int, directory string, group *raftgr
 	}
 	opened := &replica{
 		State: shard.NewState(shardStore), node: h.node, shardIndex: shardIndex, group: group, store: shardStore,
-		timeAppliedAt: time.Now(), admission: admission.NewGuard(h.node.limits.Limiter),
+		timeAppliedAt: time.Now(), throughput: admission.NewThroughput(time.Now()),
 		stopExport: h.node.export.StartShard(shardStore),
 	}
 	h.node.replicas.Store(shardIndex, opened)

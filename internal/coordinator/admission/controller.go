@@ -21,19 +21,18 @@ const (
 	// unloaded latency, which covers round trips between sites.
 	targetQueueDelay = 400 * time.Millisecond
 	minBacklogTraces = 256
-	// A burst may add burstDelay at the peak rate, for the triggers that queue up during an election or a stall. That
-	// allowance is used up in burstDuration above the target, and restored in the same time well below it.
-	burstDelay    = time.Second
-	burstDuration = 3 * time.Second
+	// A burst may add burstDelay at the peak rate, for the triggers that queue up during an election or a stall, but only
+	// burstHistoryShare of the hosts' history. That allowance is used up in burstDuration above the target, and restored in
+	// the same time well below it.
+	burstDelay        = time.Second
+	burstHistoryShare = 0.25
+	burstDuration     = 3 * time.Second
 	// A new leader repeats all pending traces at once. For inheritanceDuration they add to the burst allowance.
 	inheritanceDuration = 10 * time.Second
 	// A shard that has cleared nothing recently accepts this backlog. The limit grows from there with throughput.
 	initialBacklogTraces = 2048
 	initialBacklogBytes  = 32 << 20
 
-	// These bound the leader's memory. The heaviest name is refused at either count, and all at twice that.
-	maxActiveTraces = 150_000
-	maxParkedTraces = 1_500_000
 	// pressureThreshold is the pin pressure at which the heaviest name is refused. All are refused at twice that.
 	pressureThreshold = 0.4
 	// pressureChargeDuration is how long a pin on a host makes the trigger name answer for that host's pressure.
@@ -47,16 +46,14 @@ type Backlog struct {
 	Traces int
 	// Bytes is the pinned data that is not yet stored.
 	Bytes int64
-	// ActiveTraces counts unfinished traces.
-	ActiveTraces int
-	// ParkedTraces counts the traces that keep only a small record. ActiveTraces excludes them.
-	ParkedTraces int
 	// InboxDelay is the time for which the oldest unhandled message may have waited.
 	InboxDelay time.Duration
 	// MemoryLoad is the heap that collection uses, relative to its share of the memory limit.
 	MemoryLoad float64
 	// HostLag is the time by which the hosts of most traces are behind the feed or their input.
 	HostLag time.Duration
+	// EvictionRate is the mean, over recent pins, of the share of its history that the host overwrites per second.
+	EvictionRate float64
 	// LeaderCount is the number of shards that the node leads.
 	LeaderCount int
 }
@@ -64,8 +61,7 @@ type Backlog struct {
 // getFixedShare scales the fixed allowances, so that a node has those of at most two shards.
 func (b *Backlog) getFixedShare() float64 { return 2 / float64(max(b.LeaderCount, 2)) }
 
-// Controller holds the admission state of one shard replica. A follower reports commits to it too, so that it knows
-// the shard's throughput when it becomes the leader.
+// Controller holds the admission state of one shard leader for one term.
 type Controller struct {
 	backlog         Backlog
 	traceRate       rateHistory
@@ -89,9 +85,11 @@ type Controller struct {
 	grantsUpdatedAt time.Duration
 }
 
-// NewController returns a Controller with no history.
-func NewController() *Controller {
-	return &Controller{traceLimit: initialBacklogTraces, byteLimit: initialBacklogBytes}
+// NewController returns the Controller of a leader that inherits pendingCount traces.
+func NewController(now time.Duration, throughput Throughput, pendingCount int) *Controller {
+	c := &Controller{traceRate: throughput.rate, inheritedTraces: float64(pendingCount), inheritedAt: now}
+	c.updateLimits(now, Backlog{})
+	return c
 }
 
 // Admit reports whether to propose a trigger, and if so adds it to the backlog. originPressure is the pin pressure of
@@ -115,7 +113,6 @@ func (c *Controller) Admit(now time.Duration, name, service string, originPressu
 	nameShare.chargeChild(serviceShare)
 	c.hosts.admittedCount++
 	c.backlog.Traces++
-	c.backlog.ActiveTraces++
 	return true
 }
 
@@ -129,11 +126,6 @@ func (c *Controller) ChargePressure(now time.Duration, name string, pressure flo
 
 // IsChargeable reports whether a host with this pin pressure can cause a refusal.
 func IsChargeable(pressure float64) bool { return pressure >= pressureThreshold }
-
-// RecordForeignTriggers counts triggers that another replica admitted as cleared.
-func (c *Controller) RecordForeignTriggers(now time.Duration, count int) {
-	c.traceRate.add(now, float64(count))
-}
 
 // RecordStored counts a committed segment, of which traceCount revisions have span data.
 func (c *Controller) RecordStored(now time.Duration, traceCount int, byteCount int64) {
@@ -149,16 +141,10 @@ func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
 	c.traceRate.add(now, clearedCount)
 	c.latency.addSample(now, float64(backlog.Traces), clearedCount, c.GetLoad())
 	c.hosts.setLag(now, backlog.HostLag)
-	c.resetBacklog(now, backlog)
+	c.updateLimits(now, backlog)
 }
 
-// StartTerm replaces the backlog with the pendingCount traces that a new leader inherits, and counts nothing as cleared.
-func (c *Controller) StartTerm(now time.Duration, pendingCount int) {
-	c.inheritedTraces, c.inheritedAt = float64(pendingCount), now
-	c.resetBacklog(now, Backlog{ActiveTraces: pendingCount})
-}
-
-func (c *Controller) resetBacklog(now time.Duration, backlog Backlog) {
+func (c *Controller) updateLimits(now time.Duration, backlog Backlog) {
 	c.backlog = backlog
 	c.updateTraceLimit(now)
 	c.byteLimit = initialBacklogBytes*backlog.getFixedShare() + c.byteRate.getPeakPerSecond(now)*targetDelay.Seconds()
@@ -174,7 +160,8 @@ func (c *Controller) updateTraceLimit(now time.Duration) {
 	} else if traces < target/2 {
 		c.usedBurstShare = max(c.usedBurstShare-step, 0)
 	}
-	burst := (initialBacklogTraces-minBacklogTraces)*c.backlog.getFixedShare() + c.traceRate.getPeakPerSecond(now)*burstDelay.Seconds()
+	burstSeconds := min(burstDelay.Seconds(), burstHistoryShare/c.backlog.EvictionRate)
+	burst := max((initialBacklogTraces-minBacklogTraces)*c.backlog.getFixedShare(), c.traceRate.getPeakPerSecond(now)*burstSeconds)
 	if now-c.inheritedAt < inheritanceDuration {
 		burst += c.inheritedTraces
 	}
@@ -191,7 +178,7 @@ func (c *Controller) GetLoad() float64 {
 // GetRefusalCause returns the measure that caused the last refusal.
 func (c *Controller) GetRefusalCause() string { return c.refusalCause }
 
-var measureNames = [...]string{"traces", "bytes", "active_traces", "parked_traces", "memory", "inbox_delay", "pin_pressure", "host_lag"}
+var measureNames = [...]string{"traces", "bytes", "memory", "inbox_delay", "pin_pressure", "host_lag"}
 
 // computeLoads returns the ratio of each of measureNames to its limit.
 func (c *Controller) computeLoads(traceLimit, pressure float64) [len(measureNames)]float64 {
@@ -199,8 +186,6 @@ func (c *Controller) computeLoads(traceLimit, pressure float64) [len(measureName
 	return [...]float64{
 		traces / traceLimit,
 		max(float64(c.backlog.Bytes), traces*c.bytesPerTrace) / c.byteLimit,
-		float64(c.backlog.ActiveTraces) / maxActiveTraces,
-		float64(c.backlog.ParkedTraces) / maxParkedTraces,
 		c.backlog.MemoryLoad,
 		c.backlog.InboxDelay.Seconds() / burstDelay.Seconds(),
 		pressure / pressureThreshold,

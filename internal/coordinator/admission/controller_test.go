@@ -5,6 +5,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 type flow struct {
@@ -19,6 +21,7 @@ type shardModel struct {
 	now               time.Duration
 	queued            int
 	maxQueued         int
+	evictionRate      float64
 }
 
 // run offers the flows for duration and returns the admitted rate of each.
@@ -38,7 +41,7 @@ func (m *shardModel) run(duration time.Duration, flows ...flow) []float64 {
 		m.maxQueued = max(m.maxQueued, m.queued)
 		if step%10 == 0 {
 			m.queued = max(m.queued-m.capacityPerSecond/100, 0)
-			m.controller.SetBacklog(m.now, Backlog{Traces: m.queued, ActiveTraces: m.queued})
+			m.controller.SetBacklog(m.now, Backlog{Traces: m.queued, EvictionRate: m.evictionRate})
 		}
 	}
 	return rates
@@ -55,7 +58,7 @@ func checkRates(t *testing.T, actual []float64, expected ...float64) {
 
 func TestOverloadSharesCapacityMaxMinFairly(t *testing.T) {
 	for _, capacity := range []int{2_000, 40_000} {
-		shard := &shardModel{controller: NewController(), capacityPerSecond: capacity}
+		shard := &shardModel{controller: NewController(0, Throughput{}, 0), capacityPerSecond: capacity}
 		flows := []flow{{"storm", "", 10 * capacity}, {"error", "", 2 * capacity}, {"slow", "", capacity / 10}, {"rare", "", 1}}
 		shard.run(5*time.Second, flows...)
 		checkRates(t, shard.run(5*time.Second, flows...), 0.45*float64(capacity), 0.45*float64(capacity), 0.1*float64(capacity), 1)
@@ -68,21 +71,21 @@ func TestOverloadSharesCapacityMaxMinFairly(t *testing.T) {
 }
 
 func TestStormOfOneServiceSparesAnotherWithTheSameName(t *testing.T) {
-	shard := &shardModel{controller: NewController(), capacityPerSecond: 5000}
+	shard := &shardModel{controller: NewController(0, Throughput{}, 0), capacityPerSecond: 5000}
 	flows := []flow{{"error", "ledger", 50_000}, {"error", "gateway", 100}}
 	shard.run(3*time.Second, flows...)
 	checkRates(t, shard.run(3*time.Second, flows...), 4900, 100)
 }
 
 func TestSuddenStormBelowCapacityIsAdmittedInFull(t *testing.T) {
-	shard := &shardModel{controller: NewController(), capacityPerSecond: 100_000}
+	shard := &shardModel{controller: NewController(0, Throughput{}, 0), capacityPerSecond: 100_000}
 	if actual := shard.run(time.Second, flow{"storm", "", 90_000})[0]; math.Round(actual) != 90_000 {
 		t.Errorf("admitted %.0f per second, expected 90000", actual)
 	}
 }
 
 func TestPinPressureIsChargedToTheNameThatPinsThere(t *testing.T) {
-	controller := NewController()
+	controller := NewController(0, Throughput{}, 0)
 	controller.Admit(0, "storm", "", 0)
 	controller.Admit(0, "slow", "", 0)
 	controller.ChargePressure(0, "storm", 0.5)
@@ -99,11 +102,11 @@ func TestPinPressureIsChargedToTheNameThatPinsThere(t *testing.T) {
 
 func TestEachBacklogMeasureCanRefuseEveryName(t *testing.T) {
 	for _, backlog := range []Backlog{
-		{Traces: 2 * initialBacklogTraces}, {Bytes: 2 * initialBacklogBytes}, {ActiveTraces: 2 * maxActiveTraces}, {ParkedTraces: 2 * maxParkedTraces}, {MemoryLoad: 2},
+		{Traces: 2 * initialBacklogTraces}, {Bytes: 2 * initialBacklogBytes}, {MemoryLoad: 2},
 		{InboxDelay: 2 * burstDelay},
 		{InboxDelay: 2 * burstDelay},
 	} {
-		controller := NewController()
+		controller := NewController(0, Throughput{}, 0)
 		if controller.SetBacklog(0, backlog); controller.Admit(0, "rare", "", 0) {
 			t.Errorf("admitted a trigger with backlog %+v", backlog)
 		}
@@ -111,7 +114,7 @@ func TestEachBacklogMeasureCanRefuseEveryName(t *testing.T) {
 }
 
 func TestDistinctNamesUseBoundedMemory(t *testing.T) {
-	controller := NewController()
+	controller := NewController(0, Throughput{}, 0)
 	for i := range 10 * maxChildren {
 		controller.Admit(0, fmt.Sprint(i), "", 0)
 	}
@@ -125,7 +128,7 @@ func TestDistinctNamesUseBoundedMemory(t *testing.T) {
 
 func TestBurstAfterStallIsAdmittedButLastingOverloadKeepsBacklogShort(t *testing.T) {
 	const capacity = 20_000
-	shard, normal := &shardModel{controller: NewController(), capacityPerSecond: capacity}, flow{"storm", "", capacity / 2}
+	shard, normal := &shardModel{controller: NewController(0, Throughput{}, 0), capacityPerSecond: capacity}, flow{"storm", "", capacity / 2}
 	shard.run(3*time.Second, normal)
 	shard.capacityPerSecond = 0
 	checkRates(t, shard.run(time.Second, normal), capacity/2)
@@ -139,7 +142,7 @@ func TestBurstAfterStallIsAdmittedButLastingOverloadKeepsBacklogShort(t *testing
 
 func TestTracesThatSettleAfterAStormCauseNoRefusal(t *testing.T) {
 	const storedPerStep, step = 100, 10 * time.Millisecond
-	controller := NewController()
+	controller := NewController(0, Throughput{}, 0)
 	for now := step; now < 10*time.Second; now += step {
 		controller.RecordStored(now, storedPerStep, 0)
 		controller.SetBacklog(now, Backlog{Traces: 10 * storedPerStep})
@@ -151,13 +154,36 @@ func TestTracesThatSettleAfterAStormCauseNoRefusal(t *testing.T) {
 
 func TestInheritedTracesDisplaceNoTriggerUntilTheyAreOverdue(t *testing.T) {
 	const pendingCount = 10 * initialBacklogTraces
-	controller := NewController()
-	controller.SetBacklog(time.Minute, Backlog{})
-	controller.StartTerm(2*time.Minute, pendingCount)
+	controller := NewController(2*time.Minute, Throughput{}, pendingCount)
 	for _, age := range []time.Duration{10 * time.Millisecond, inheritanceDuration} {
-		controller.SetBacklog(2*time.Minute+age, Backlog{Traces: pendingCount, ActiveTraces: pendingCount})
+		controller.SetBacklog(2*time.Minute+age, Backlog{Traces: pendingCount})
 		if expected, actual := age < inheritanceDuration, controller.Admit(2*time.Minute+age, "slow", "", 0); actual != expected {
 			t.Errorf("%v after the election: expected admission %t, actual %t", age, expected, actual)
 		}
+	}
+}
+
+func TestBurstAllowanceFollowsCapacityAndHistory(t *testing.T) {
+	const capacity = 20_000
+	for history, expected := range map[time.Duration]time.Duration{time.Minute: burstDelay, time.Second: time.Second / 4} {
+		shard := &shardModel{controller: NewController(0, Throughput{}, 0), capacityPerSecond: capacity, evictionRate: 1 / history.Seconds()}
+		shard.run(5*time.Second, flow{"storm", "", capacity})
+		shard.run(200*time.Millisecond, flow{"storm", "", 20 * capacity})
+		require.InDelta(t, (targetQueueDelay + expected).Seconds(), float64(shard.maxQueued)/capacity, 0.1, "history=%v", history)
+	}
+}
+
+func TestNewLeaderAdmitsTheTriggersThatQueuedUpDuringTheElection(t *testing.T) {
+	const perSecond = 50_000
+	now := time.Now()
+	throughput := NewThroughput(now)
+	for range 30 {
+		now = now.Add(100 * time.Millisecond)
+		throughput.AddTriggers(now, perSecond/10)
+	}
+	electedAt := throughput.GetTime(now) + time.Second
+	controller := NewController(electedAt, throughput, 0)
+	for range perSecond {
+		require.True(t, controller.Admit(electedAt, "storm", "", 0))
 	}
 }

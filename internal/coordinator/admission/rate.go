@@ -26,6 +26,23 @@ func (r *rateHistory) add(now time.Duration, amount float64) {
 	r.buckets[r.newestBucket%rateBucketCount] += amount
 }
 
+// Throughput is a replica's record of the shard's committed triggers, from which a new leader's Controller starts.
+type Throughput struct {
+	epoch time.Time
+	rate  rateHistory
+}
+
+// NewThroughput returns a Throughput with no history.
+func NewThroughput(now time.Time) Throughput { return Throughput{epoch: now} }
+
+// GetTime converts now to the time of a Controller that starts from t.
+func (t *Throughput) GetTime(now time.Time) time.Duration { return now.Sub(t.epoch) }
+
+// AddTriggers counts committed triggers.
+func (t *Throughput) AddTriggers(now time.Time, count int) {
+	t.rate.add(t.GetTime(now), float64(count))
+}
+
 // getPeakPerSecond does not fall during an election or a short stall, when the backlog grows and a lower limit would
 // refuse work that the shard can do.
 func (r *rateHistory) getPeakPerSecond(now time.Duration) float64 {

@@ -17,7 +17,16 @@ const (
 	minDataBudgetBytes  = 32 << 20
 	// recoveryDuration is the time after a host has lagged in which its pin pressure refuses no other host's triggers.
 	recoveryDuration = 30 * time.Second
+	// minHistory bounds the weight of one host in the mean of averagedSampleCount samples.
+	minHistory          = 500 * time.Millisecond
+	averagedSampleCount = 256
 )
+
+// pinSamples is the state of the sampling of reports.
+type pinSamples struct {
+	skippedCount int
+	evictionRate float64 // admission.Backlog.EvictionRate.
+}
 
 func (l *eventLoop) reportBacklog() {
 	budget := min(max(nodeDataBudgetBytes/l.options.LeaderCount.Load(), minDataBudgetBytes), traversal.DataBudgetBytes)
@@ -26,31 +35,41 @@ func (l *eventLoop) reportBacklog() {
 	backlog := admission.Backlog{
 		Traces:       stats.AwaitingTraces,
 		Bytes:        stats.UnfetchedBytes + l.segments.countBytes(),
-		ActiveTraces: stats.ActiveTraces,
 		InboxDelay:   l.now - l.handledUntil,
 		HostLag:      l.tracker.GetHostLag(),
-		ParkedTraces: stats.ParkedTraces,
 		MemoryLoad:   l.options.GetMemoryLoad(),
+		EvictionRate: l.samples.evictionRate,
 		LeaderCount:  int(l.options.LeaderCount.Load()),
 	}
-	l.hasReportedBacklog = backlog.Traces+backlog.ActiveTraces+backlog.ParkedTraces > 0
+	l.hasReportedBacklog = backlog.Traces+stats.ActiveTraces+stats.ParkedTraces > 0
 	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
 		unstartedCount := l.intake.submittedCount - l.startedCount
 		backlog.Traces += unstartedCount
-		backlog.ActiveTraces += unstartedCount
+		stats.ActiveTraces += unstartedCount
 		controller.SetBacklog(now, backlog)
 		l.load = controller.GetLoad()
 		l.tracker.SetGrants(controller.GetGrants())
 	})
-	l.options.Metrics.recordBacklog(strconv.Itoa(l.options.Shard), l.load, backlog)
+	l.options.Metrics.recordBacklog(strconv.Itoa(l.options.Shard), l.load, backlog, stats)
 	l.options.Metrics.pinRequests.Add(float64(l.pinRequestCount))
 	l.pinRequestCount = 0
 }
 
-// chargePressure makes the trigger names of a trace answer for the pin pressure of a host that reported it.
-func (l *eventLoop) chargePressure(host *fleetHost, id model.TraceID) {
-	if pressure := host.agent.GetStatus().PinPressure; admission.IsChargeable(pressure) && l.now-host.view.GetLagTime() >= recoveryDuration {
-		triggers := l.options.State.GetTriggers(id)
+// samplePin records the history of a host that has reported a trace, and makes the trace's trigger names answer for the
+// host's pin pressure. Reading the host's status misses the cache, so a busy node skips one report for each millisecond
+// of its tick.
+func (l *eventLoop) samplePin(host *fleetHost, id model.TraceID) {
+	if l.samples.skippedCount < int(l.tracker.Tick.Milliseconds()) {
+		l.samples.skippedCount++
+		return
+	}
+	status, evictionRate := host.agent.GetStatus(), 0.0
+	if status.Wrapped {
+		evictionRate = 1 / max(status.SpanHistory, minHistory).Seconds()
+	}
+	l.samples = pinSamples{evictionRate: l.samples.evictionRate + (evictionRate-l.samples.evictionRate)/averagedSampleCount}
+	if admission.IsChargeable(status.PinPressure) && l.now-host.view.GetLagTime() >= recoveryDuration {
+		triggers, pressure := l.options.State.GetTriggers(id), status.PinPressure
 		l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
 			for _, trigger := range triggers {
 				controller.ChargePressure(now, trigger.Name, pressure)

@@ -46,7 +46,8 @@ type Options struct {
 	Clock *pacing.Clock
 	// ShardEpoch is the local time from which shard time counts in this term.
 	ShardEpoch           time.Time
-	Admission            *admission.Guard
+	Throughput           admission.Throughput
+	Limiter              *admission.Limiter
 	GetSettings          func() *settings.Settings
 	ReplayBytesPerSecond int64
 	// GetMemoryLoad returns admission.Backlog.MemoryLoad.
@@ -75,9 +76,8 @@ func Start(options Options, publish func(*Collector), goroutines *sync.WaitGroup
 	options.clock = &shardClock{epoch: options.ShardEpoch}
 	options.proposer = newProposer(&options)
 	collector := &Collector{cancel: cancel, proposer: options.proposer, inbox: &inbox{clock: options.Clock, wake: wait.NewSignal()}}
-	collector.intake = &intake{options: &options, admission: options.Admission, inbox: collector.inbox}
 	pending := options.State.ListPending()
-	options.Admission.Update(func(controller *admission.Controller, now time.Duration) { controller.StartTerm(now, len(pending)) })
+	collector.intake = newIntake(&options, collector.inbox, len(pending))
 	publish(collector)
 	loop := newEventLoop(ctx, &options, collector, goroutines)
 	goroutines.Go(func() { loop.run(pending) })

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
@@ -96,8 +97,9 @@ type intake struct {
 	options *Options
 	inbox   *inbox
 
-	admission *admission.Guard // Its mutex also guards the following fields.
-	closed    bool
+	mutex      sync.Mutex
+	controller *admission.Controller
+	closed     bool
 	// batches holds the unanswered batches in order. The first proposedCount of them are proposed.
 	batches       []*triggerBatch
 	proposedCount int
@@ -107,11 +109,16 @@ type intake struct {
 	refusals       refusalBatch
 }
 
+func newIntake(options *Options, inbox *inbox, pendingCount int) *intake {
+	controller := admission.NewController(options.Throughput.GetTime(time.Now()), options.Throughput, pendingCount)
+	return &intake{options: options, inbox: inbox, controller: controller}
+}
+
 // submitRequests handles the trigger requests among messages.
 func (in *intake) submitRequests(messages []hub.Message) {
 	now := time.Now()
-	in.admission.Lock()
-	defer in.admission.Unlock()
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
 	for session := range decodeTriggerRequests(messages, &in.request) {
 		if in.refusals.matchesRequest(session, &in.request) {
 			in.refusals.addResult(session, &in.request, in.refusals.outcome)
@@ -131,8 +138,8 @@ func (in *intake) submitRequests(messages []hub.Message) {
 // submit handles a trigger that the coordinator named receiver got over HTTP.
 func (in *intake) submit(request *model.TriggerRequest, receiver string) <-chan model.Outcome {
 	now, result := time.Now(), make(chan model.Outcome, 1)
-	in.admission.Lock()
-	defer in.admission.Unlock()
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
 	if outcome := in.admitLocked(now, request, 0); outcome != model.OutcomeAccepted {
 		countRefusals(in.options.Metrics, request.Name, outcome, 1)
 		result <- outcome
@@ -145,8 +152,8 @@ func (in *intake) submit(request *model.TriggerRequest, receiver string) <-chan 
 
 // reopen submits a nameless trigger, which is exempt from admission.
 func (in *intake) reopen(id model.TraceID, hostName string) {
-	in.admission.Lock()
-	defer in.admission.Unlock()
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
 	if !in.closed {
 		in.appendLocked(id, model.Trigger{Host: hostName, AcceptedAtUnixMicro: time.Now().UnixMicro()}, waiter{})
 	}
@@ -160,7 +167,7 @@ func (in *intake) admitLocked(now time.Time, request *model.TriggerRequest, orig
 	case request.TraceID == model.TraceID{} || model.ValidateTriggerName(request.Name) != nil:
 		return model.OutcomeInvalid
 	}
-	return in.admission.Limiter.Admit(now, request.Name, func() model.Outcome { return in.checkCapacityLocked(now, request, originPressure) })
+	return in.options.Limiter.Admit(now, request.Name, func() model.Outcome { return in.checkCapacityLocked(now, request, originPressure) })
 }
 
 func (in *intake) checkCapacityLocked(now time.Time, request *model.TriggerRequest, originPressure float64) model.Outcome {
@@ -170,10 +177,10 @@ func (in *intake) checkCapacityLocked(now time.Time, request *model.TriggerReque
 			return model.OutcomeUnknown
 		}
 		return model.OutcomeStorageFull
-	case in.admission.Controller.Admit(in.admission.GetTimeAt(now), request.Name, request.Service, originPressure):
+	case in.controller.Admit(in.options.Throughput.GetTime(now), request.Name, request.Service, originPressure):
 		return model.OutcomeAccepted
 	}
-	in.options.Metrics.refusalCauses.WithLabelValues(in.admission.Controller.GetRefusalCause()).Inc()
+	in.options.Metrics.refusalCauses.WithLabelValues(in.controller.GetRefusalCause()).Inc()
 	return model.OutcomeOverloaded
 }
 
@@ -190,8 +197,8 @@ func (in *intake) appendLocked(id model.TraceID, trigger model.Trigger, recipien
 
 // queueBatches closes the open batches and passes them to the proposer.
 func (in *intake) queueBatches() {
-	in.admission.Lock()
-	defer in.admission.Unlock()
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
 	for _, batch := range in.batches[in.proposedCount:] {
 		in.options.proposer.queueCommand(&shard.Command{Submissions: batch.submissions}, func(index uint64) {
 			in.inbox.addAction(func(loop *eventLoop) { loop.startTraversals(index, batch) })
@@ -202,14 +209,14 @@ func (in *intake) queueBatches() {
 
 // acceptBatch answers a batch that is committed and whose keys the gateways have written, unless the term has ended.
 func (in *intake) acceptBatch(batch *triggerBatch) {
-	in.admission.Lock()
+	in.mutex.Lock()
 	if in.closed {
-		in.admission.Unlock()
+		in.mutex.Unlock()
 		return
 	}
 	in.batches = slices.DeleteFunc(in.batches, func(other *triggerBatch) bool { return other == batch })
 	in.proposedCount--
-	in.admission.Unlock()
+	in.mutex.Unlock()
 	batch.sendOutcome(wire.Paced, model.OutcomeAccepted)
 	runLength := 0
 	for i, submission := range batch.submissions {
@@ -227,19 +234,17 @@ func (b *triggerBatch) sendOutcome(lane wire.Lane, outcome model.Outcome) {
 	}
 }
 
-// updateAdmission runs update on the controller, unless the term has ended.
+// updateAdmission runs update with the mutex held.
 func (in *intake) updateAdmission(update func(controller *admission.Controller, now time.Duration)) {
-	in.admission.Update(func(controller *admission.Controller, now time.Duration) {
-		if !in.closed {
-			update(controller, now)
-		}
-	})
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	update(in.controller, in.options.Throughput.GetTime(time.Now()))
 }
 
 // close answers every waiter. A proposed batch may still commit under the next leader.
 func (in *intake) close() {
-	in.admission.Lock()
-	defer in.admission.Unlock()
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
 	in.closed = true
 	for i, batch := range in.batches {
 		if i < in.proposedCount {

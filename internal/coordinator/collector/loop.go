@@ -55,6 +55,7 @@ type eventLoop struct {
 
 	startedCount       int // Triggers of this term that the engine has received.
 	load               float64
+	samples            pinSamples
 	hasReportedBacklog bool // Admission counts a backlog, which only a later tick removes.
 	pinRequestCount    int  // Not yet added to the metric.
 

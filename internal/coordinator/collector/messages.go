@@ -41,7 +41,7 @@ func (l *eventLoop) handleEvent(event *event) {
 func (l *eventLoop) handleHostMessage(host *fleetHost, message *hub.Message) (err error) {
 	if message.Type == wire.TypeReport {
 		if err = l.engine.HandleReport(l.now, host.view, message.Session.Incarnation, message.Body); err == nil {
-			l.chargePressure(host, wire.PeekTraceID(message.Body))
+			l.samplePin(host, wire.PeekTraceID(message.Body))
 		}
 	} else if err = wire.DecodeFeedAck(message.Body, &l.ack); err == nil {
 		l.correctClock(l.ack.ShardTime)

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
+	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/coordinator/unresolved"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
@@ -120,10 +121,10 @@ func (m *Metrics) Collect(samples chan<- prometheus.Metric) {
 	}
 }
 
-func (m *Metrics) recordBacklog(shard string, load float64, backlog admission.Backlog) {
+func (m *Metrics) recordBacklog(shard string, load float64, backlog admission.Backlog, stats traversal.Stats) {
 	m.load.WithLabelValues(shard).Set(load)
-	m.activeTraces.WithLabelValues(shard).Set(float64(backlog.ActiveTraces + backlog.ParkedTraces))
-	m.parkedTraces.WithLabelValues(shard).Set(float64(backlog.ParkedTraces))
+	m.activeTraces.WithLabelValues(shard).Set(float64(stats.ActiveTraces + stats.ParkedTraces))
+	m.parkedTraces.WithLabelValues(shard).Set(float64(stats.ParkedTraces))
 	m.hostLag.WithLabelValues(shard).Set(backlog.HostLag.Seconds())
 	m.backlogBytes.WithLabelValues(shard).Set(float64(backlog.Bytes))
 }
