@@ -18,15 +18,20 @@ var initialNiceness = func() int {
 	return 20 - priority
 }()
 
-// RaisePriority lowers the niceness of this process by 10, and not that of the nodes that it starts, so that nodes that
-// saturate the machine do not delay it. Without CAP_SYS_NICE it has no effect.
-func RaisePriority() {
-	const decrement = 10
+// RaisePriority gives this process the highest priority until restore is called, so that nodes that saturate the
+// machine do not delay it. The nodes that it starts do not inherit that. Without CAP_SYS_NICE it has no effect.
+func RaisePriority() (restore func()) {
+	const minNiceness = -20
+	setProcessNiceness(minNiceness)
+	return func() { setProcessNiceness(initialNiceness) }
+}
+
+func setProcessNiceness(niceness int) {
 	// Each thread has its own niceness, which a new thread inherits. The second pass finds those that started during the first.
 	for range 2 {
 		threads, _ := procfs.AllThreads(os.Getpid())
 		for _, thread := range threads {
-			_ = syscall.Setpriority(syscall.PRIO_PROCESS, thread.PID, initialNiceness-decrement)
+			_ = syscall.Setpriority(syscall.PRIO_PROCESS, thread.PID, niceness)
 		}
 	}
 }

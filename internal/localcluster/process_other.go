@@ -36,6 +36,6 @@ func queryProcess(pid int, columns string) string {
 }
 
 // RaisePriority has an effect only on Linux.
-func RaisePriority() {}
+func RaisePriority() (restore func()) { return func() {} }
 
 func restoreThreadPriority() {}

@@ -24,6 +24,9 @@ const (
 )
 
 func runSimulator(t *testing.T, arguments ...string) error {
+	if arguments[0] == "run" {
+		arguments = append(arguments, "--keep-priority") // Other tests share this process.
+	}
 	root := command.NewRoot()
 	root.SetArgs(arguments)
 	root.SetOut(t.Output())
@@ -89,6 +92,14 @@ func TestSimulatorFindsNoViolationAfterAHostCrashes(t *testing.T) {
 	unaffected := actual.Triggers["error"].Unaffected
 	require.Positive(t, unaffected.Offered)
 	require.GreaterOrEqual(t, unaffected.Whole, unaffected.Accepted)
+}
+
+func TestSimulatorRepeatsAnUpgradeThatReachedNoCoordinator(t *testing.T) {
+	t.Parallel()
+	actual := requireSimulatorReport(t, "run", smokeScenario, "--binary", retraceBinary, "--set", "triggers=[]", "--set", "warmup_s=0", "--set", "duration_s=2", "--set", "drain_s=16",
+		"--set", "faults=[{at_s: 0, action: pause, target: coordinator, count: all, duration_s: 9}, {at_s: 1, action: upgrade, target: hot_agent}]")
+	require.Len(t, actual.Faults, 2)
+	require.Greater(t, actual.Faults[1].EndS, actual.Faults[0].EndS)
 }
 
 func TestSimulatorFindsNoViolationUnderFaults(t *testing.T) {

@@ -61,6 +61,7 @@ func registerRunFlags(flags *pflag.FlagSet, options *runner.Options) {
 	flags.StringVar(&options.NodeCPUs, "node-cpus", "", "restrict agents and coordinators to this CPU `list`, such as 0-10 (Linux)")
 	flags.StringVar(&options.CoordinatorCPUs, "coordinator-cpus", "", "restrict coordinators to this CPU `list` instead, to lower their capacity")
 	flags.IntVar(&options.NodeNiceness, "node-niceness", 0, "lower the priority of agents and coordinators by this `increment`, so that they cannot delay the generator")
+	flags.BoolVar(&options.KeepPriority, "keep-priority", false, "do not raise the generator's priority, which it otherwise does on Linux with CAP_SYS_NICE")
 	flags.StringArrayVar(&options.AgentFlags, "agent-flag", nil, "add this `argument` to each agent's command line (repeatable)")
 	flags.StringArrayVar(&options.CoordinatorFlags, "coordinator-flag", nil, "add this `argument` to each coordinator's command line (repeatable)")
 	flags.StringVar(&options.CredentialsDirectory, "credentials-dir", "", "output `directory` of \"retrace admin credentials\"; enables mutual TLS and tokens")

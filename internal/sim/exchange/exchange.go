@@ -77,7 +77,8 @@ func start(options Options, roundTripper http.RoundTripper) *Exchange {
 	e := &Exchange{options: options, client: &http.Client{Transport: roundTripper, Timeout: requestTimeout}, cancel: cancel}
 	e.deadline.Store(new(time.Now().Add(startTimeout)))
 	e.running.Go(func() {
-		for e.WriteValue(ctx, heartbeatName, nil) == nil && wait.Sleep(ctx, heartbeatInterval) {
+		for e.WriteValue(ctx, heartbeatName, nil) == nil && ctx.Err() == nil {
+			wait.Sleep(ctx, heartbeatInterval)
 		}
 	})
 	return e

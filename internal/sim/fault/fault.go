@@ -136,7 +136,7 @@ func (in *injector) applyAction(ctx context.Context, fault scenario.Fault, targe
 			case scenario.ActionRestart:
 				failures[index] = target.restartAt(ctx, end, func() error { return snapshot.applyDiskMode(target, fault.Disk) })
 			case scenario.ActionUpgrade:
-				failures[index] = target.upgradeAgent(ctx)
+				failures[index] = target.upgradeAgent(ctx, in.coordinators)
 			case scenario.ActionRetire:
 				target.retireAgent(ctx, in.services)
 			}

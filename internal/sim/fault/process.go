@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,9 +14,10 @@ import (
 const (
 	claimRetryInterval = 5 * time.Millisecond
 	// A slow process is stopped for slowStopTime of each slowPeriod.
-	slowPeriod     = 100 * time.Millisecond
-	slowStopTime   = 90 * time.Millisecond
-	upgradeTimeout = time.Minute
+	slowPeriod           = 100 * time.Millisecond
+	slowStopTime         = 90 * time.Millisecond
+	upgradeTimeout       = time.Minute
+	upgradeRetryInterval = time.Second
 )
 
 // process is a node with its fault state.
@@ -82,8 +84,31 @@ func (p *process) throttleUntil(ctx context.Context, end time.Time) {
 	p.hasFault.Store(false)
 }
 
-func (p *process) upgradeAgent(ctx context.Context) error {
+// upgradeAgent repeats a failed attempt if a coordinator had a fault during it, because a new process takes over only
+// once it has reached a coordinator.
+func (p *process) upgradeAgent(ctx context.Context, coordinators []*process) error {
 	defer p.hasFault.Store(false)
+	for {
+		hadFault := slices.ContainsFunc(coordinators, func(coordinator *process) bool { return coordinator.hasFault.Load() })
+		faultCount := countFaults(coordinators)
+		err := p.attemptUpgrade(ctx)
+		if err == nil || !hadFault && countFaults(coordinators) == faultCount {
+			return err
+		}
+		if !wait.Sleep(ctx, upgradeRetryInterval) {
+			return nil
+		}
+	}
+}
+
+func countFaults(processes []*process) (count int64) {
+	for _, p := range processes {
+		count += p.faultCount.Load()
+	}
+	return count
+}
+
+func (p *process) attemptUpgrade(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), upgradeTimeout)
 	defer cancel()
 	p.mutex.Lock()

@@ -101,13 +101,31 @@ func (r *run) connectAPI(token string) *coordinatorAPI {
 	return newCoordinatorAPI(urls, token, r.options.Machine.Index)
 }
 
-func (r *run) readTopology(ctx context.Context) error {
+// prepareCoordinators returns their status without its hosts.
+func (r *run) prepareCoordinators(ctx context.Context) (client.ClusterStatus, error) {
 	status, err := r.api.getStatus(ctx)
 	if err != nil {
-		return fmt.Errorf("read the cluster status: %w", err)
+		return status, fmt.Errorf("read the cluster status: %w", err)
 	}
 	if len(status.Shards) == 0 {
-		return errors.New("the cluster has no shard: run \"retrace admin init\" first")
+		return status, errors.New("the cluster has no shard: run \"retrace admin init\" first")
+	}
+	if err := r.checkSeedIsUnused(ctx); err != nil {
+		return status, err
+	}
+	status.Hosts = nil
+	return status, r.declareExternalDestination(ctx)
+}
+
+// readTopology asks the coordinators only on machine 0, because their status grows with the fleet.
+func (r *run) readTopology(ctx context.Context) error {
+	var status client.ClusterStatus
+	err := r.broadcastValue(ctx, valueTopology, &status, func() (err error) {
+		status, err = r.prepareCoordinators(ctx)
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	for _, shard := range status.Shards {
 		r.result.Leaders = append(r.result.Leaders, shard.Leader)
@@ -124,7 +142,7 @@ func (r *run) readTopology(ctx context.Context) error {
 
 // declareExternalDestination replaces the cluster setting external_destinations if the scenario has external calls.
 func (r *run) declareExternalDestination(ctx context.Context) error {
-	if r.options.Machine.Index > 0 || !slices.ContainsFunc(r.scenario.Classes, func(class scenario.Class) bool { return class.ExternalProbability > 0 }) {
+	if !slices.ContainsFunc(r.scenario.Classes, func(class scenario.Class) bool { return class.ExternalProbability > 0 }) {
 		return nil
 	}
 	err := r.api.callAnyCoordinator(ctx, nil, statusTimeout, func(ctx context.Context, node *client.Client) error {

@@ -17,14 +17,15 @@ import (
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 )
 
-// The values that the machines of a run exchange, in the order of their use. Only machine 0 writes start and union.
+// The values that the machines of a run exchange, in the order of their use. Only machine 0 writes topology, start and union.
 const (
-	valueReady   = "readiness"
-	valueStart   = "start"
-	valueHostLog = "host-log"
-	valueAnswers = "answers"
-	valueUnion   = "union"
-	valueResult  = "result"
+	valueTopology = "topology"
+	valueReady    = "readiness"
+	valueStart    = "start"
+	valueHostLog  = "host-log"
+	valueAnswers  = "answers"
+	valueUnion    = "union"
+	valueResult   = "result"
 )
 
 // The time from machine 0's choice of a start time until that time.
@@ -76,14 +77,14 @@ func (r *run) writeValue(ctx context.Context, name string, value any) error {
 // broadcastValue sets value on all machines to what compute sets it to on machine 0.
 func (r *run) broadcastValue(ctx context.Context, name string, value any, compute func() error) error {
 	if r.options.Machine.Index == 0 {
-		if err := compute(); err != nil {
+		if err := compute(); err != nil || r.exchange == nil {
 			return err
 		}
 		return r.writeValue(ctx, name, value)
 	}
 	encoded, err := r.exchange.ReadValue(ctx, name, 0)
 	if err != nil {
-		return err
+		return fmt.Errorf("read the %s from machine 0: %w", name, err)
 	}
 	return decodeValue(encoded, value)
 }

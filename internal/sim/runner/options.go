@@ -42,6 +42,7 @@ type Options struct {
 	BasePort             int
 	NodeCPUs             string
 	CoordinatorCPUs      string
+	KeepPriority         bool
 	NodeNiceness         int
 	AgentFlags           []string
 	CoordinatorFlags     []string

@@ -92,12 +92,6 @@ func Run(ctx context.Context, options Options, progress io.Writer, logger *slog.
 	if err := r.readTopology(ctx); err != nil {
 		return nil, err
 	}
-	if err := r.checkSeedIsUnused(ctx); err != nil {
-		return nil, err
-	}
-	if err := r.declareExternalDestination(ctx); err != nil {
-		return nil, err
-	}
 	if err := r.runScenario(ctx); err != nil {
 		return nil, err
 	}
@@ -156,7 +150,7 @@ func (r *run) loadScenario() (err error) {
 func (r *run) checkSeedIsUnused(ctx context.Context) error {
 	for _, stream := range r.workload.GetPhaseStreams() {
 		id := stream.NewCursor().GetTraceID()
-		traces, err := r.newRetryingReader().GetTraces(ctx, []client.TraceID{id})
+		traces, err := (&traceReader{api: r.api, attemptTimeout: readTimeout, retryTimeout: readRetryTimeout}).GetTraces(ctx, []client.TraceID{id})
 		if err != nil {
 			return fmt.Errorf("read from the coordinators: %w", err)
 		}
@@ -165,10 +159,6 @@ func (r *run) checkSeedIsUnused(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func (r *run) newRetryingReader() *traceReader {
-	return &traceReader{api: r.api, attemptTimeout: readTimeout, retryTimeout: readRetryTimeout, prefersReplica: true}
 }
 
 func (r *run) runScenario(ctx context.Context) error {
@@ -230,6 +220,9 @@ func (r *run) generateTraffic(ctx context.Context, traffic *generator.Generator,
 		return fmt.Sprintf("%4.0f s of %.0f s: %d triggers, %d accepted, %d refused, generator lag %d ms", now.Seconds(),
 			r.scenario.GetEndTime().Seconds(), progress.Submitted, progress.Accepted, progress.Refused, progress.Lag.Milliseconds())
 	})()
+	if !r.options.KeepPriority {
+		defer localcluster.RaisePriority()()
+	}
 	resources := &r.result.Resources
 	var running sync.WaitGroup
 	running.Go(func() { r.result.Traffic = traffic.Run(ctx, r.clock) })
@@ -288,9 +281,10 @@ func (r *run) checkAfterDrain(ctx context.Context, requestChecker *checker.Check
 func (r *run) classifyRequests(ctx context.Context, requestChecker *checker.Checker, faults []report.Fault) {
 	workerCount := r.options.CheckWorkerCount
 	if workerCount == 0 {
-		workerCount = max(2, min(readsPerCore*runtime.GOMAXPROCS(0), readsPerCoordinator*len(r.api.urls)/r.options.Machine.Count))
+		workerCount = max(1, min(readsPerCore*runtime.GOMAXPROCS(0), readsPerCoordinator*len(r.api.urls)/r.options.Machine.Count))
 	}
 	externalFaults := r.result.Run.ExternalFaults
-	r.result.Outcomes = requestChecker.CheckRequests(ctx, r.newRetryingReader(), slices.Concat(faults, externalFaults), workerCount,
+	reader := &traceReader{api: r.api, attemptTimeout: readTimeout, retryTimeout: readRetryTimeout, prefersReplica: true}
+	r.result.Outcomes = requestChecker.CheckRequests(ctx, reader, slices.Concat(faults, externalFaults), workerCount,
 		func() *report.Outcomes { return report.NewOutcomes(r.scenario, externalFaults, len(r.result.Leaders)) })
 }

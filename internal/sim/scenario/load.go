@@ -1,8 +1,10 @@
 package scenario
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"slices"
@@ -42,9 +44,13 @@ func Parse(content []byte, overrides []string) (*Scenario, error) {
 		return nil, fmt.Errorf("file has %d bytes, the limit is %d", len(content), maxFileBytes)
 	}
 	var document any
-	err := yaml.Unmarshal(content, &document)
-	if err != nil {
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	err := decoder.Decode(&document)
+	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
+	}
+	if extra := any(nil); !errors.Is(decoder.Decode(&extra), io.EOF) && extra != nil {
+		return nil, errors.New("the file has a second YAML document, expected one scenario")
 	}
 	for _, override := range overrides {
 		if document, err = applyOverride(document, override); err != nil {
@@ -149,7 +155,11 @@ func (s *Scenario) readPhase(m *mapping) Phase {
 		HotShare:     m.readNumber("hot_share", 0, 0, 1),
 	}
 	if !slices.ContainsFunc(phase.ClassWeights, func(weight float64) bool { return weight > 0 }) {
-		m.reportf("classes", "expected at least one defined class with a positive weight")
+		var names []string
+		for _, class := range s.Classes {
+			names = append(names, class.Name)
+		}
+		m.reportf("classes", "expected at least one of the classes %q with a positive weight", names)
 	}
 	if phase.HotShare > 0 && s.Fleet.HotHosts == 0 {
 		m.reportf("hot_share", "%v requires fleet.hot_hosts of at least 1", phase.HotShare)

@@ -59,7 +59,7 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 		"classes.0.hosts={lognormal: [3]}":  "classes.0.hosts: expected a number, {uniform",
 		"classes.0.retry_probability=1.1":   "classes.0.retry_probability: expected a number from 0 to 1",
 		"triggers.0.classes.b=1":            `unknown field "triggers.0.classes.b"`,
-		"triggers.0.classes.a=0":            "triggers.0.classes: expected at least one",
+		"triggers.0.classes.a=0":            `triggers.0.classes: expected at least one of the classes ["a"]`,
 		"triggers.0.end_s=11":               "triggers.0.end_s: expected a number from 0 to 10",
 		"faults.0.shard=1":                  "faults.0.shard: applies only to coordinator targets",
 		"faults.0.disk=old":                 "faults.0.disk: applies only to restart",
@@ -144,4 +144,11 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("accepted the invalid fleet %+v", parsed.Fleet)
 		}
 	})
+}
+
+func TestParseRejectsASecondDocument(t *testing.T) {
+	_, err := Parse([]byte("---"+minimalScenario+"---\n"), nil)
+	require.NoError(t, err)
+	_, err = Parse([]byte(minimalScenario+"---\nseed: 2\n"), nil)
+	require.ErrorContains(t, err, "second YAML document")
 }
