@@ -27,10 +27,12 @@ func TestOrderOfReportsNeverChangesTheStatus(t *testing.T) {
 func collectInRandomOrder(seed, orderSeed uint64) (statuses, history []string) {
 	s := newRandomSchedule(seed)
 	s.budget = max(s.budget, 4<<10)
+	s.electLeader()
+	s.runFor(5 * time.Second) // The delay of a report moves the start of a period, which must not cross that of the buffers.
 	for range 3 {
 		s.planRequest()
 	}
-	s.electLeader()
+	s.publishRegistry()
 	s.runFor(s.endsAt + 10*time.Second)
 	for range s.random.IntN(3) {
 		host := s.drawHost()

@@ -115,7 +115,7 @@ func (s *randomSchedule) drawHost() *simulatedHost { return s.hosts[s.random.Int
 func (s *randomSchedule) planRequest() *simulatedRequest {
 	r := s.addRequest()
 	r.hasClientSpans, r.maxPadding, s.requests = s.drawBool(0.5), 600, append(s.requests, r)
-	start := s.drawDuration(2 * time.Second)
+	start := s.now + s.drawDuration(2*time.Second)
 	if s.drawBool(0.1) { // After a dead host has expired.
 		start += 70 * time.Second
 	}
