@@ -330,3 +330,48 @@ cannot verify any later trace. 221,012 traces finished after over 40 s. I did no
 At `2f077fc` it failed once among the package tests, and then in 39 of 240 repeats with 48 processes on 32 cores. The failures that were read had 502 to 506
 pins where 501 are allowed. The cause is unknown, and the test is unchanged. One guess is that a pin keeps its slot after a final release while its spill
 write is pending, and the test's writer answers no reminder.
+
+## Fifth check: loss after acceptance, and every trigger
+
+A model that wrote none of the product wrote each known case as a test with real processes, and ran it before and after the fixes.
+
+| Case | At `2ede818` |
+|---|---|
+| All coordinators killed during a burst, then the buffers wrap | 26 to 64 of about 610 accepted traces lost a span. |
+| The leader paused instead | 48 to 102 of about 610 |
+| A paused or slow agent whose queues are full | 12 to 29 of about 110 |
+| Spans younger than `history_s` | 3 to 5 of about 74 were gone. |
+| A repeated trigger while a consumer's host is cut off | `complete` |
+| A first trigger 11 minutes after a host died | `complete`. The test takes that long, so it needs `-late-window`. The simulation has a scripted case. |
+| Twelve stock Go SDKs after an agent outage of 12 and 24 s | 17 and 13 of 36 traces lacked a span; 5 and 1 did not list the host. |
+| A plug-in killed before its export, with an unrecorded call or a refused retry | `complete` |
+| A Go library process killed with a backlog | Passed |
+| SIGTERM with the library or a plug-in attached | `complete` |
+| A breadcrumb forwarded in another carrier than HTTP headers, and a paused agent | `complete` |
+| A stream that outlasts the status | `confirmed`, with the library and with a stock SDK |
+| An agent that is down at its host's first stock call | Only the caller was listed. |
+
+Three first attempts did not reproduce their case:
+
+- `history_s` was right with large or overlapping requests. It was wrong only with many small ones.
+- One stock SDK dropped spans, but only while its host was still listed. Twelve cover the jitter of the retries.
+- A slow agent lost nothing while the triggered spans were in the newest 85% of its ring.
+
+After the fixes, the `history_s` test once lost 2 of 67 spans. It had read the figure without waiting for the agent to read its queues and free its reserve
+of pages. It now waits for both, and still fails at `2ede818`.
+
+**Changed fault tests.**
+
+- A trace that is triggered every 4 s always has a pending trigger, because each is verified up to its own time. Its test now expects each round's
+  status from a search, and from a read only after the last trigger.
+- `test/promises` allows a host to be listed during the retries of stock SDKs after its outage. With an agent fault every few seconds, 4 and 0 of about
+  1,350 traces were then `complete`, which left `silently_partial` nothing to check. Runs now start with 10 s in which only coordinators fail.
+
+`test/promises` now polls after every trigger, and compares each read with the last trigger that it lists. Seed 1 then found a `silently_partial` trace at
+`2ede818`, after a repeated trigger. A probe cannot tell an agent's partition from a failure of the coordinators, and only the first excuses a loss, so
+partitions must be declared. Declared faults have not been tried on real machines.
+
+| Run with the merged feed, on a shared machine | Stored traces | Complete | Violations |
+|---|---|---|---|
+| Seeds 1 to 3, 20 to 40 s, 3 and 6 coordinators | 4,470 | 867 | 0 |
+| Seeds 4 and 5, 90 s, agent faults 15 and 25 s apart, a wrapping buffer | 17,541 | 12,425 | 0 |

@@ -33,7 +33,7 @@ written, cannot meet that without listing every host that has ever wrapped. They
 ## Millions of schedules
 
 About 8 million further schedules found nine failing seeds. With `-fault-limit` at 24 to 60 instead of 8, another 8 of about
-12 million failed. `TestSchedulesThatFoundBugs` runs them all.
+12 million failed.
 
 | Bug | Fix |
 |---|---|
@@ -84,3 +84,43 @@ departures and dead hosts. Its oracle also rejects a host that is listed without
 
 A model that had not written the oracle's changes checked them, and tightened one. Each of 26 mutants of `manifest/status.go` fails a test.
 The simulation omits clock corrections, full arenas and declarations, which have scripted tests only.
+
+## With gateways and replicated coverage
+
+The simulation now runs the production merger in two gateways. A model that wrote none of the product compared it with that of `2ede818`.
+
+| Difference | Judgement |
+|---|---|
+| A lost message ends its session. Before, single messages were lost. | It follows the protocol. The simulation cannot show that the real connections keep that rule. |
+| A later trigger may make a complete trace incomplete. | It follows the status rule. A late span or a reopening still may not. |
+| A scripted case, a host that died before the first trigger and a count of revisions, was gone. | Restored. |
+| The 14 seeds that had found bugs draw other schedules. | Removed, since they tested nothing in particular. New findings get a scripted test. |
+
+Additions to the oracle and the schedules:
+
+| Addition | At `2ede818` |
+|---|---|
+| Each trigger must finish within 40 s, and account for every span that ended before it. 3% of the schedules trigger 10 to 14 minutes late. | 17 of 8,000 schedules lacked spans silently. I read one, an old trace with no root, for which the oracle now allows the documented period. |
+| `lost_after_acceptance`: a ring may not evict a span that a connected host held at an acceptance. Gateways are killed, and rings wrap, right after one. | Not run: it needs the gateways. |
+| Killed library and plug-in processes, and hosts that return after the registry has forgotten them | |
+| `confirmed` needs an absent span that has ended. | 60 of 20,000 schedules confirmed a call to a failed host whose visit was still running. No record says whether such a visit has ended, so the oracle allows it if the host has no stored span. |
+| `TestOrderOfReportsNeverChangesTheStatus` repeats one schedule with other network delays. | |
+
+| Found | In | Cause |
+|---|---|---|
+| A trigger finished after up to 41.1 s. | 3 of 890,000 schedules | A trigger after the limit of the period starts a second round, whose deadline counted from the commit of the first. |
+| One order gave `complete`, another `incomplete`. | 2 of 12,000 seeds | The second callee of a call did not make its service a candidate if its report followed a revision. |
+
+The order test first failed for two reasons of its own: a budget of one byte did not finish in its 45 s, and a report's delay moved the start of a period
+across the creation of the buffers.
+
+| Broken build | Tests that fail |
+|---|---|
+| Accept a host's ack, a gateway's ack or a laggard's position of another term | One test in `feed` each. No schedule of the 2,000 fails. |
+| Skip the clock correction | `TestShardTimeIncludesAnOutageOfAllCoordinators`. A first test, which expected a wrong status, passed without the correction. |
+| Report no `InboxDelay`, or ignore it in the load | `TestUnhandledMessagesCountAsLoad`, `TestEachBacklogMeasureCanRefuseEveryName` |
+| Do not wait for the first reply of hosts that are no candidates | `TestStatusWaitsForTheFirstReplyOfAHostThatIsNoCandidate` |
+| Do not extend the period for a repeated trigger, in a live or in a stored trace | `TestSimulation` and a scripted test |
+| Keep the stored `TriggeredAt` for a repeated trigger | None. It seems equivalent, because the period's end already includes the trigger. |
+| Accept before the gateways have written the key; forget a purged host; ignore a host's backlog | `TestSimulation` |
+| Ignore evicted spans, open visits, indirect calls, loss intervals or loaded hosts; release before the commit | `TestSimulation` |
