@@ -33,7 +33,7 @@ func (l *eventLoop) reportBacklog() {
 	l.engine.SetDataBudget(max(budget-l.segments.countBytes(), 0))
 	stats := l.engine.GetStats()
 	backlog := admission.Backlog{
-		Traces:       stats.AwaitingTraces,
+		Traces:       stats.AwaitingTraces + l.countOverdueTriggers(),
 		Bytes:        stats.UnfetchedBytes + l.segments.countBytes(),
 		InboxDelay:   l.now - l.handledUntil,
 		HostLag:      l.tracker.GetHostLag(),
@@ -53,6 +53,16 @@ func (l *eventLoop) reportBacklog() {
 	l.options.Metrics.recordBacklog(strconv.Itoa(l.options.Shard), l.load, backlog, stats)
 	l.options.Metrics.pinRequests.Add(float64(l.pinRequestCount))
 	l.pinRequestCount = 0
+}
+
+// countOverdueTriggers counts the triggers whose acceptance a gateway or its link delays. A few slow hosts cause a shorter wait.
+func (l *eventLoop) countOverdueTriggers() (count int) {
+	for _, batch := range l.unaccepted {
+		if l.now-batch.fedAt >= l.tracker.GetSettleTimeout() {
+			count += len(batch.submissions)
+		}
+	}
+	return count
 }
 
 // samplePin records the history of a host that has reported a trace, and makes the trace's trigger names answer for the

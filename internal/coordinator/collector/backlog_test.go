@@ -19,19 +19,24 @@ import (
 )
 
 func TestMeasurementsOfTheEventLoopCauseRefusals(t *testing.T) {
-	for cause, addBacklog := range map[string]func(*eventLoop){
-		"":            func(*eventLoop) {},
-		"traces":      func(l *eventLoop) { l.intake.submittedCount = 100_000 },
-		"inbox_delay": func(l *eventLoop) { l.handledUntil -= 2 * time.Second },
-		"memory":      func(l *eventLoop) { l.options.GetMemoryLoad = func() float64 { return 2 } },
-		"host_lag": func(l *eventLoop) {
+	batch := &triggerBatch{submissions: make([]shard.Submission, 100_000)}
+	for _, test := range []struct {
+		expectedCause string
+		addBacklog    func(*eventLoop)
+	}{
+		{"", func(l *eventLoop) { batch.fedAt, l.unaccepted = l.now, []*triggerBatch{batch} }},
+		{"traces", func(l *eventLoop) { batch.fedAt, l.unaccepted = l.now-time.Second, []*triggerBatch{batch} }},
+		{"traces", func(l *eventLoop) { l.intake.submittedCount = len(batch.submissions) }},
+		{"inbox_delay", func(l *eventLoop) { l.handledUntil -= 2 * time.Second }},
+		{"memory", func(l *eventLoop) { l.options.GetMemoryLoad = func() float64 { return 2 } }},
+		{"host_lag", func(l *eventLoop) {
 			l.tracker.OpenSession(l.now, l.tracker.SetHost(l.now, feed.Registration{Name: "a"}), 1, 1, 1)
 			ack := new(model.GatewayAck)
 			for index := range ack.Lags {
 				ack.Lags[index] = 1
 			}
 			l.tracker.HandleGatewayAck(l.now, 1, ack)
-		},
+		}},
 	} {
 		options := &Options{
 			State: shard.NewState(nil), Hub: hub.New(nil, nil, nil, slog.New(slog.DiscardHandler)), Throughput: admission.NewThroughput(time.Now()),
@@ -42,11 +47,11 @@ func TestMeasurementsOfTheEventLoopCauseRefusals(t *testing.T) {
 		options.LeaderCount.Add(1)
 		l := newEventLoop(t.Context(), options, &Collector{inbox: new(inbox), intake: newIntake(options, nil, 0)}, new(sync.WaitGroup))
 		l.handledUntil = l.now
-		addBacklog(l)
+		test.addBacklog(l)
 		l.reportBacklog()
 		for range 100 {
 			l.intake.controller.Admit(0, "storm", "", 0)
 		}
-		require.Equal(t, cause, l.intake.controller.GetRefusalCause())
+		require.Equal(t, test.expectedCause, l.intake.controller.GetRefusalCause())
 	}
 }
