@@ -225,6 +225,17 @@ func TestTriggerAfterTheLimitOfThePeriodStartsAnotherRound(t *testing.T) {
 	require.Zero(t, s.state.CountPending())
 }
 
+func TestTriggerOfTheSecondRoundFinishesWithin40Seconds(t *testing.T) {
+	s := newFixedSchedule(t, model.InputStock)
+	s.hasClientSpans = true
+	s.addCall(simulatedCall{caller: s.root, sentAt: requestStart}, s.b) // It has no callee, so each round waits for the gap.
+	s.triggerAfterRequest()
+	s.runFor(30 * time.Second)
+	s.scheduleAt(s.now+50*time.Millisecond, func() { s.trigger("a") })
+	s.runFor(39 * time.Second)
+	require.Zero(t, s.state.CountPending(), "%q", s.history)
+}
+
 func TestTraceThatAwaitsASilentHostKeepsOnlyASmallRecord(t *testing.T) {
 	s := newFixedSchedule(t, model.InputLibrary)
 	s.callHost(s.b, simulatedCall{})
