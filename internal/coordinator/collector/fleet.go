@@ -15,8 +15,9 @@ const fleetRefreshDelayPerHost = 100 * time.Microsecond
 
 // fleetHost pairs a host of the hub with the tracker's view of it.
 type fleetHost struct {
-	view    *feed.Host
-	session *hub.Session // The one that the tracker knows, or nil.
+	view        *feed.Host
+	session     *hub.Session // The one that the tracker knows, or nil.
+	incarnation uint64
 
 	pins, releases []byte // Messages in the outbox.
 
@@ -34,6 +35,7 @@ type fleet struct {
 	version     uint64
 	refreshedAt time.Duration
 	byKey       map[model.HostKey]*fleetHost
+	bySession   map[*hub.Session]*fleetHost
 	byIndex     []*fleetHost // By feed.Host.Index.
 }
 
@@ -57,14 +59,16 @@ func (f *fleet) updateHost(now time.Duration, agent *hub.Host) *fleetHost {
 
 // setSession tells the tracker of a host's session, which is nil if it has ended.
 func (f *fleet) setSession(now time.Duration, host *fleetHost, session *hub.Session) {
-	switch {
-	case session == host.session:
-	case session == nil:
-		f.tracker.CloseSession(host.view)
-	default:
-		f.tracker.OpenSession(now, host.view, session.Incarnation, session.GatewayID, session.ConnectionID)
+	if session == host.session {
+		return
 	}
-	host.session = session
+	delete(f.bySession, host.session)
+	if host.session = session; session == nil {
+		f.tracker.CloseSession(host.view)
+		return
+	}
+	f.bySession[session], host.incarnation = host, session.Incarnation
+	f.tracker.OpenSession(now, host.view, session.Incarnation, session.GatewayID, session.ConnectionID)
 }
 
 // newFleet creates the tracker, and gives it the sessions that opened before the term.
@@ -74,7 +78,10 @@ func newFleet(now time.Duration, source *hub.Hub, options feed.Options, sender f
 	for index, agent := range agents {
 		registrations[index] = readRegistration(now, agent)
 	}
-	f := &fleet{hub: source, tracker: feed.NewTracker(now, options, registrations, sender), byKey: map[model.HostKey]*fleetHost{}, byIndex: make([]*fleetHost, 1)}
+	f := &fleet{
+		hub: source, tracker: feed.NewTracker(now, options, registrations, sender), byKey: map[model.HostKey]*fleetHost{},
+		bySession: map[*hub.Session]*fleetHost{}, byIndex: make([]*fleetHost, 1),
+	}
 	for _, agent := range agents {
 		f.setSession(now, f.updateHost(now, agent), agent.GetSession())
 	}
@@ -93,6 +100,7 @@ func (f *fleet) refreshIfDue(now time.Duration) {
 	}
 	maps.DeleteFunc(f.byKey, func(_ model.HostKey, host *fleetHost) bool {
 		if host.version != version {
+			f.setSession(now, host, nil)
 			f.byIndex[host.view.Index] = nil
 			f.tracker.RemoveHost(now, host.view)
 		}

@@ -27,8 +27,8 @@ func (l *eventLoop) handleEvent(event *event) {
 			l.tracker.HandleGatewayAck(l.now, message.Session.GatewayID, &l.gatewayAck)
 		}
 	default: // A message of an earlier session is discarded, because the next one repeats it.
-		host := l.fleet.byKey[message.Session.Host.Key]
-		if host == nil || host.session != message.Session {
+		host := l.fleet.bySession[message.Session]
+		if host == nil {
 			return
 		}
 		if err := l.handleHostMessage(host, message); err != nil {
@@ -40,7 +40,7 @@ func (l *eventLoop) handleEvent(event *event) {
 
 func (l *eventLoop) handleHostMessage(host *fleetHost, message *hub.Message) (err error) {
 	if message.Type == wire.TypeReport {
-		if err = l.engine.HandleReport(l.now, host.view, message.Session.Incarnation, message.Body); err == nil {
+		if err = l.engine.HandleReport(l.now, host.view, host.incarnation, message.Body); err == nil {
 			l.samplePin(host, wire.PeekTraceID(message.Body))
 		}
 	} else if err = wire.DecodeFeedAck(message.Body, &l.ack); err == nil {

@@ -49,7 +49,7 @@ func (t *Trace) Reset() {
 
 // IsSmall reports whether the memory of the trace is worth reusing.
 func (t *Trace) IsSmall() bool {
-	const maxLength = 128
+	const maxLength = 512
 	return max(cap(t.Parts), cap(t.graph.edges), cap(t.Structure.links)/8, cap(t.search.terms)/64) <= maxLength
 }
 
@@ -87,7 +87,7 @@ func (t *Trace) GetFacts(facts *manifest.Facts, fleet Fleet) {
 	if t.flags&manifest.TraceStartKnown != 0 {
 		facts.Start = t.startedAt
 	}
-	if t.graph.indirectCount > 0 {
+	if t.graph.indirectCount > 0 && !t.hasUncounted { // Otherwise the hosts of all services are candidates.
 		t.addCalleeServices(fleet)
 	}
 	facts.CalleeServices = t.calleeServices

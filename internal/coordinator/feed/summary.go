@@ -168,3 +168,6 @@ func (t *Tracker) GetLateWindow() time.Duration { return t.summary.refreshedAt -
 
 // GetExportWait returns the longest export wait in the fleet.
 func (t *Tracker) GetExportWait() time.Duration { return t.summary.waits.overall }
+
+// GetAnsweredTime returns the time up to which all responsive hosts have acknowledged the feed.
+func (t *Tracker) GetAnsweredTime() time.Duration { return min(t.summary.firstRepliesAt, t.sentAt) }

@@ -19,6 +19,7 @@
 package traversal
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -57,7 +58,7 @@ func NewEngine(now time.Duration, options Options, tracker *feed.Tracker, effect
 	e := &Engine{environment: environment{Options: options, effects: effects, tracker: tracker, now: now}, traces: map[model.TraceID]*trace{}}
 	e.collections.New, e.queues.New = func() any { return new(collection) }, func() any { return new(reportQueue) }
 	e.timers.setStartTime(now)
-	e.fetcher = fetcher{environment: &e.environment, budget: DataBudgetBytes, peers: map[*feed.Host]*peer{}}
+	e.fetcher = fetcher{environment: &e.environment, budget: DataBudgetBytes}
 	e.finder = finder{environment: &e.environment, fetcher: &e.fetcher}
 	e.verifier = verifier{environment: &e.environment}
 	e.writer = writer{environment: &e.environment}
@@ -98,7 +99,7 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 	t.triggers = model.MergeTrigger(t.triggers, trigger)
 	source, hasOrigin := getOrigin(trigger)
 	if t.state == stateFinishing {
-		if t.isNamedAgain = t.isNamedAgain || trigger.Name != ""; hasOrigin {
+		if t.deferTrigger(now, trigger.Name != ""); hasOrigin {
 			t.origins = append(t.origins, source)
 		}
 		return
@@ -165,7 +166,7 @@ func (e *Engine) HandleReport(now time.Duration, host *feed.Host, incarnation ui
 	switch t := e.traces[report.TraceID]; {
 	case t == nil || t.state == stateFinishing || report.Flags&model.ReportReminder != 0 || report.TriggerIndex < t.firstTriggerIndex:
 		e.handlePin(t, describePin(host, incarnation, report))
-	case e.mayQueue(t, report):
+	case report.DataOffset+uint64(len(report.Data)) == report.EndOffset && e.mayQueue(t): // No fetch is due.
 		e.queueReport(t, queuedReport{received, encoded})
 	default:
 		e.activateTrace(t)
@@ -186,7 +187,11 @@ func (e *Engine) applyReport(t *trace, received receipt, report *model.Report) {
 func (e *Engine) HandleAck(now time.Duration, host *feed.Host, ack *model.FeedAck) {
 	e.now = now
 	for _, id := range ack.Matches {
-		e.handlePin(e.traces[id], describeMatch(host, id, ack.To))
+		if t := e.traces[id]; t != nil && t.state != stateFinishing && e.mayQueue(t) {
+			e.queueMatch(t, host)
+		} else {
+			e.handlePin(t, describeMatch(host, id, ack.To))
+		}
 	}
 	e.tracker.HandleAck(now, host, ack)
 }
@@ -225,8 +230,8 @@ func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
 		e.detachCollection(t)
 		delete(e.traces, id)
 		if t.timerTick = 0; t.triggerIndex > t.joinedIndex { // As if those triggers had arrived after the commit.
-			next := e.createTrace(t.id, t.triggerIndex, t.triggers[0], now)
-			if next.triggers, next.origins, next.isNamed = t.triggers, t.origins, t.isNamedAgain; next.isNamed {
+			next := e.createTrace(t.id, t.triggerIndex, t.triggers[0], cmp.Or(t.deferredAt, now))
+			if next.triggers, next.origins, next.isNamed = t.triggers, t.origins, t.deferredAt != 0; next.isNamed {
 				next.namedAt = now
 			}
 			e.loadRevisions(next)
@@ -260,7 +265,6 @@ func (e *Engine) Tick(now, inputDelay time.Duration) {
 	e.tracker.SetCredit(e.fetcher.getMatchCredit())
 	e.timers.fireDue(now, e.reviewTrace)
 	e.fetcher.sendFetches()
-	e.fetcher.removeIdlePeers()
 	e.reopener.startLoads()
 	if len(e.traces) < e.peakCount/32 { // A map keeps its largest capacity.
 		e.traces, e.peakCount = maps.Collect(maps.All(e.traces)), 0

@@ -1,7 +1,6 @@
 package traversal
 
 import (
-	"maps"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
@@ -16,7 +15,6 @@ const (
 	// hostBudgetDivisor bounds the share of the budget that requests to one host may take.
 	hostBudgetDivisor = 8
 	pinAverageWeight  = 64
-	peerSweepInterval = time.Minute
 )
 
 // fetcher sends requests with credit for span data, and holds that data until it is stored. It fetches the oldest first.
@@ -26,8 +24,7 @@ const (
 type fetcher struct {
 	*environment
 	budget         int64
-	peers          map[*feed.Host]*peer
-	peersSweptAt   time.Duration
+	peers          []*peer // By feed.Host.Index.
 	queue          []memberReference
 	unblockedPeers []*peer // Peers that have blocked fetches and returned credit.
 	scaledPinBytes uint64  // pinAverageWeight times the moving average of the size of a pin.
@@ -51,19 +48,11 @@ type memberReference struct {
 }
 
 func (f *fetcher) getPeer(host *feed.Host) *peer {
-	p := f.peers[host]
-	if p == nil {
-		p = &peer{host: host}
-		f.peers[host] = p
+	f.peers = append(f.peers, make([]*peer, max(host.Index+1-len(f.peers), 0))...)
+	if p := f.peers[host.Index]; p == nil || p.host != host {
+		f.peers[host.Index] = &peer{host: host}
 	}
-	return p
-}
-
-func (f *fetcher) removeIdlePeers() {
-	if f.now-f.peersSweptAt >= peerSweepInterval {
-		f.peersSweptAt = f.now
-		maps.DeleteFunc(f.peers, func(host *feed.Host, _ *peer) bool { return f.tracker.Resolve(host.Key) != host })
-	}
+	return f.peers[host.Index]
 }
 
 func (f *fetcher) recordPinSize(size uint64) {

@@ -11,11 +11,11 @@ import (
 )
 
 // On a busy node a trace has left the CPU cache between any two of its reports. So it only queues them, and folds them all
-// once they have stopped for foldTickCount ticks and the export wait of the plug-ins, or after maxFoldDelay.
+// once the hosts have answered the feed for maxFoldExportWait after the last one, or after maxFoldDelay. Lag thus makes the
+// batches larger, and causes no further work.
 const (
-	foldTickCount     = 3
 	maxFoldExportWait = 300 * time.Millisecond
-	maxFoldDelay      = 1200 * time.Millisecond
+	maxFoldDelay      = 3 * time.Second
 )
 
 // maxPrefetchBytes covers the records of a typical report.
@@ -31,28 +31,45 @@ type receipt struct {
 
 type queuedReport struct {
 	receipt
-	encoded []byte
+	encoded []byte // Nil for a listed match, whose host has been asked.
 }
 
 type reportQueue struct {
-	reports          []queuedReport
-	foldAt, latestAt time.Duration
+	reports  []queuedReport
+	quietAt  time.Duration // No further report is expected from hosts that have answered the feed up to this time.
+	latestAt time.Duration
 }
 
-// mayQueue reports whether nothing waits for the answer to a report.
-func (e *Engine) mayQueue(t *trace, report *model.Report) bool {
-	hasAllData := report.DataOffset+uint64(len(report.Data)) == report.EndOffset
-	return hasAllData && e.isFeedFaster() && e.stats.HeldBytes < e.fetcher.budget/2 && (t.collection == nil || t.responsiveCount == 0)
+// mayQueue reports whether the trace can wait with its next report.
+func (e *Engine) mayQueue(t *trace) bool {
+	return e.isFeedFaster() && e.stats.HeldBytes < e.fetcher.budget/2 && (t.queue != nil || t.collection == nil || t.responsiveCount == 0)
 }
 
-// postponeFold gives the trace a queue, and sets the time of its fold.
+// postponeFold gives the trace a queue, and restarts the wait for its reports.
 func (e *Engine) postponeFold(t *trace) {
-	if t.queue == nil {
+	isNew := t.queue == nil
+	if isNew {
 		t.queue = e.queues.Get().(*reportQueue)
 		t.queue.latestAt = e.now + maxFoldDelay
 	}
-	t.queue.foldAt = min(e.now+foldTickCount*e.tracker.Tick+min(e.tracker.GetExportWait(), maxFoldExportWait), t.queue.latestAt)
-	e.timers.scheduleReview(t, t.queue.foldAt)
+	if t.queue.quietAt = e.now + min(e.tracker.GetExportWait(), maxFoldExportWait); isNew {
+		e.timers.scheduleReview(t, e.now+e.getFoldWait(t.queue))
+	}
+}
+
+// getFoldWait returns zero if the queue is due, and otherwise the expected time until then.
+func (e *Engine) getFoldWait(queue *reportQueue) time.Duration {
+	if remaining := queue.quietAt - e.tracker.GetAnsweredTime(); remaining > 0 {
+		return max(min(remaining+e.tracker.Tick, queue.latestAt-e.now), 0)
+	}
+	return 0
+}
+
+// queueMatch asks a host for a trace that it has listed. The answer usually arrives before the fold.
+func (e *Engine) queueMatch(t *trace, host *feed.Host) {
+	e.fetcher.request = model.PinRequest{TraceID: t.id, TriggerIndex: t.triggerIndex, Credit: e.fetcher.getMatchCredit()}
+	e.effects.SendPin(host, &e.fetcher.request)
+	e.queueReport(t, queuedReport{receipt: receipt{host: host}})
 }
 
 func (e *Engine) queueReport(t *trace, report queuedReport) {
@@ -71,6 +88,11 @@ func (e *Engine) foldQueue(t *trace) {
 		prefetch.LoadSlice(queued.encoded[:min(len(queued.encoded), maxPrefetchBytes)])
 	}
 	for _, queued := range queue.reports {
+		if queued.encoded == nil {
+			m := e.finder.expectHost(t, queued.host)
+			m.isMatched, m.awaitsFeed, t.parked = true, false, nil
+			continue
+		}
 		if err := wire.DecodeReport(queued.encoded, &e.queuedReport); err != nil {
 			panic(fmt.Sprintf("decode a queued report of trace %s again: %v", t.id, err))
 		}

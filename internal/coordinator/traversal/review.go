@@ -51,18 +51,15 @@ func (e *Engine) reviewTrace(t *trace) {
 	if t.state != stateWaiting { // The result reviews the trace.
 		return
 	}
-	if t.queue != nil && e.now < t.queue.foldAt {
-		e.timers.scheduleReview(t, t.queue.foldAt)
-		return
-	}
-	if t.collection == nil && t.queue == nil && !t.facts.HasGap && len(e.tracker.ListOverwrites(t.id, t.facts.Start)) == 0 {
-		if wait, exceptions := e.verifier.checkFeed(t); wait > 0 {
+	if t.queue != nil {
+		if wait := e.getFoldWait(t.queue); wait > 0 {
 			e.timers.scheduleReview(t, e.now+wait)
-		} else {
-			e.writer.storeStatus(t, exceptions)
+			return
 		}
+	} else if t.collection == nil && t.awaitsOnlyFeed && e.reviewParked(t) {
 		return
 	}
+	t.awaitsOnlyFeed = false
 	if e.activateTrace(t); t.state == stateLoading {
 		e.updateCounts(t)
 		return
@@ -88,6 +85,19 @@ func (e *Engine) reviewTrace(t *trace) {
 	e.updateCounts(t)
 }
 
+// reviewParked takes constant time. It returns false if the status is due and needs the trace's records.
+func (e *Engine) reviewParked(t *trace) bool {
+	switch wait, exceptions := e.verifier.checkFeed(t); {
+	case wait > 0:
+		e.timers.scheduleReview(t, e.now+wait)
+	case t.facts.HasGap || len(e.tracker.ListOverwrites(t.id, t.facts.Start)) > 0:
+		return false
+	default:
+		e.writer.storeStatus(t, exceptions)
+	}
+	return true
+}
+
 // tryFinish returns the time for which the trace waits, or zero if it has started a load or its finished revision.
 func (e *Engine) tryFinish(t *trace, members memberState) time.Duration {
 	if t.evidence.NeedsStructure() && !t.hasStructure {
@@ -108,7 +118,7 @@ func (e *Engine) tryFinish(t *trace, members memberState) time.Duration {
 	}
 	e.addOverwrites(t) // The root is no longer expected, so the longer period stands.
 	wait, exceptions := e.verifier.checkFeed(t)
-	if wait == 0 && (!t.facts.HasGap || !e.loadRevisions(t)) {
+	if t.awaitsOnlyFeed = true; wait == 0 && (!t.facts.HasGap || !e.loadRevisions(t)) {
 		e.writer.storeFinished(t, e.verifier.gaps, exceptions)
 	}
 	return wait

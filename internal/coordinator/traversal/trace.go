@@ -31,12 +31,12 @@ type trace struct {
 	timerTick int64 // Zero if no timer is set.
 	state     state
 
-	isLoaded     bool // The trace continues from its last revision, or has none that matters.
-	isRenewing   bool // The trace awaits a nameless trigger that enters it in the feed again.
-	isResumed    bool // An earlier leader accepted the trigger.
-	isNamed      bool // A trigger up to joinedIndex has a name.
-	isNamedAgain bool // A later one has.
-	wasFinished  bool // Some revision is finished.
+	isLoaded       bool // The trace continues from its last revision, or has none that matters.
+	isRenewing     bool // The trace awaits a nameless trigger that enters it in the feed again.
+	isResumed      bool // An earlier leader accepted the trigger.
+	isNamed        bool // A trigger up to joinedIndex has a name.
+	awaitsOnlyFeed bool // The last review found no gap, or no reason to wait for one.
+	wasFinished    bool // Some revision is finished.
 	// The trace counts in these fields of Stats and of reopener.
 	isAwaiting, isReopened bool
 
@@ -49,6 +49,7 @@ type trace struct {
 
 	acceptedAt time.Duration // Of the oldest unfinished trigger.
 	namedAt    time.Duration // Of the latest named trigger that this round finishes.
+	deferredAt time.Duration // Of the first named trigger of the next round, or zero.
 	fedAt      time.Duration // Awaited candidates must acknowledge the feed up to this time.
 	waitStart  time.Duration // Of the wait for gaps.
 	facts      manifest.Facts
@@ -66,6 +67,12 @@ type origin struct {
 	hasRecords bool // The host has reported records that no revision holds.
 	isResumed  bool // An earlier leader accepted the trigger, and may have stored the host's part.
 	awaitsFeed bool // The feed asks the host in place of a request.
+}
+
+func (t *trace) deferTrigger(now time.Duration, isNamed bool) {
+	if isNamed && t.deferredAt == 0 {
+		t.deferredAt = now
+	}
 }
 
 // markModified says that the last revision does not describe the trace, or does not release all its pins.

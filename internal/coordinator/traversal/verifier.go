@@ -48,7 +48,7 @@ func (v *verifier) startPeriod(t *trace, acceptedAt time.Duration) {
 // that follows the limit of the period starts another round. A nameless one only renews the hosts' watch.
 func (v *verifier) recordTrigger(t *trace, fedAt time.Duration, isNamed bool) {
 	isInPeriod := fedAt <= v.getPeriodLimit(t)
-	if t.isNamedAgain = t.isNamedAgain || isNamed && !isInPeriod; !t.isNamedAgain {
+	if t.deferTrigger(fedAt, isNamed && !isInPeriod); t.deferredAt == 0 {
 		t.joinedIndex = t.triggerIndex
 	}
 	if isNamed && isInPeriod {
