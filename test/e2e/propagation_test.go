@@ -111,11 +111,16 @@ func TestRefusedRetryDoesNotHideTheFirstCallee(t *testing.T) {
 	require.EqualValues(t, "call_unresolved", trace.Missing[0].Reason)
 }
 
+type readOnlyCarrier struct{ propagation.MapCarrier }
+
+func (readOnlyCarrier) Set(string, string) {}
+
 // The middle service passes its inbound headers on through an uninstrumented client.
 func TestForwardedBreadcrumbDoesNotHideTheCallee(t *testing.T) {
 	t.Parallel()
 	for name, wrapCarrier := range map[string]func(propagation.MapCarrier) propagation.TextMapCarrier{
-		"writable": func(headers propagation.MapCarrier) propagation.TextMapCarrier { return headers },
+		"writable":  func(headers propagation.MapCarrier) propagation.TextMapCarrier { return headers },
+		"read-only": func(headers propagation.MapCarrier) propagation.TextMapCarrier { return readOnlyCarrier{headers} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -107,12 +108,14 @@ func (d *deployment) waitForCompleteTrace(t testing.TB, id client.TraceID, expec
 func (d *deployment) restartService(t *testing.T, name string, edit func(*stack.Service)) {
 	service := d.Services[name]
 	original := *service
-	service.Process.Stop()
-	edit(service)
-	require.NoError(t, d.StartService(t.Context(), service))
-	t.Cleanup(func() {
+	restart := func(edit func(*stack.Service)) {
 		service.Process.Stop()
-		*service = original
+		if service.Language == stack.Node && service.Tracing == stack.Plugin { // SIGINT ends Node.js without its exit handlers.
+			time.Sleep(killedProcessLossDuration)
+		}
+		edit(service)
 		require.NoError(t, d.StartService(context.Background(), service))
-	})
+	}
+	restart(edit)
+	t.Cleanup(func() { restart(func(service *stack.Service) { *service = original }) })
 }

@@ -20,6 +20,9 @@ import (
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
+// killedProcessLossDuration covers the time in which an agent notices that a plug-in has been killed.
+const killedProcessLossDuration = 7 * time.Second
+
 // pluginServiceNames has one service for each plug-in.
 var pluginServiceNames = []string{"checkout", "risk", "authorizer"}
 
@@ -105,13 +108,18 @@ func (d *deployment) checkKilledServices(t *testing.T) {
 		service := d.Services[name]
 		require.NoError(t, syscall.Kill(-service.Process.GetPID(), syscall.SIGKILL))
 		<-service.Process.Exited()
+		lossEnded := time.After(killedProcessLossDuration)
 		request.Wait()
 		d.triggerTrace(t, id)
 		require.NoError(t, d.StartService(t.Context(), service))
+		<-lossEnded
 		ids[name] = id
 	}
 	for name, id := range ids {
 		expectedEntries := []string{name + " still_running"}
+		if name != "ledger" { // A plug-in that sends no final export leaves a loss interval.
+			expectedEntries = []string{name + " spans_dropped"}
+		}
 		if name == "checkout" { // The span that would count as the root is absent.
 			expectedEntries = slices.Insert(expectedEntries, 0, "checkout parent_not_found")
 		}
