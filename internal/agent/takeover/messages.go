@@ -1,5 +1,5 @@
 // Package takeover is the protocol by which a new agent process, the successor, replaces a running one, the predecessor.
-// docs/formats/takeover.md describes the exchanges. The two may be different releases, so fields are only ever added.
+// docs/formats/takeover.md describes the exchanges. The two may be different releases, so no field ever changes its meaning.
 package takeover
 
 import (
