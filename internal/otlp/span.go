@@ -89,7 +89,7 @@ func ValidateSpan(span []byte, fields *SpanFields) error {
 func scanSpan(span []byte, fields *SpanFields, validate bool) error {
 	*fields = SpanFields{}
 	var f field
-	for span = fields.readCommonFields(span); len(span) > 0; span = fields.readCommonFields(span) {
+	for span = fields.readCommonFields(span, validate); len(span) > 0; span = fields.readCommonFields(span, validate) {
 		size := f.read(span)
 		if size == 0 {
 			return errMalformedSpan
@@ -110,12 +110,17 @@ func scanSpan(span []byte, fields *SpanFields, validate bool) error {
 // readCommonFields is the fast path of scanSpan. It consumes valid fields that have a one-byte tag and a one-byte
 // length or value, or are timestamps or flags, and returns the span from the first other field on.
 // A constant size lets the processor start on the next field before it has loaded this one's length.
-func (fields *SpanFields) readCommonFields(span []byte) []byte {
+func (fields *SpanFields) readCommonFields(span []byte, validate bool) []byte {
 	for len(span) >= 2 {
 		var size int
 		switch tag, next := span[0], span[1]; {
 		case tag == attributeTag:
-			if size = measureScalarAttributes(span); size == 0 {
+			if validate {
+				size = measureScalarAttributes(span)
+			} else {
+				size = measureShortAttributes(span)
+			}
+			if size == 0 {
 				return span
 			}
 			fields.extendAttributes(span, size)
@@ -144,6 +149,14 @@ func (fields *SpanFields) readCommonFields(span []byte) []byte {
 		span = span[size:]
 	}
 	return span
+}
+
+// measureShortAttributes returns the size of the attributes under 128 bytes at the start of span, whatever their content.
+func measureShortAttributes(span []byte) (size int) {
+	for size+2 <= len(span) && span[size] == attributeTag && span[size+1] < 0x80 && size+2+int(span[size+1]) <= len(span) {
+		size += 2 + int(span[size+1])
+	}
+	return size
 }
 
 // extendAttributes makes Attributes end with the first size bytes of rest, which is a suffix of the span.
