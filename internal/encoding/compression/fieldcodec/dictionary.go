@@ -35,22 +35,36 @@ var dictionary = [128]string{
 	"@opentelemetry/instrumentation-http", "io.opentelemetry.", "opentelemetry.instrumentation.",
 }
 
-var dictionaryIndexes = func() map[string]byte {
-	indexes := make(map[string]byte, len(dictionary))
-	for index, key := range dictionary {
-		indexes[key] = byte(index)
+// dictionaryIndexes is a hash table with linear probing, in which zero marks a free bucket. Unlike a map it takes few
+// cache lines, and the encoder usually finds it cold.
+var dictionaryIndexes = func() (indexes [512]byte) {
+	for index, key := range dictionary[1:] {
+		indexes[findDictionaryBucket(&indexes, []byte(key))] = byte(index + 1)
 	}
 	return indexes
 }()
+
+// findDictionaryBucket returns the bucket of key, or else a free one.
+func findDictionaryBucket(indexes *[512]byte, key []byte) uint64 {
+	bucket := hashBytes(key) >> 55
+	for indexes[bucket] != 0 && dictionary[indexes[bucket]] != string(key) {
+		bucket = (bucket + 1) % uint64(len(indexes))
+	}
+	return bucket
+}
+
+func findDictionaryIndex(key []byte) byte {
+	return dictionaryIndexes[findDictionaryBucket(&dictionaryIndexes, key)]
+}
 
 // keyHasSuffix marks a dictionary index that the rest of the key follows.
 const keyHasSuffix = 0x80
 
 func appendKey(dst, key []byte) []byte {
-	if index, found := dictionaryIndexes[string(key)]; found {
+	if index := findDictionaryIndex(key); index != 0 || len(key) == 0 {
 		return append(dst, index)
 	}
-	index := dictionaryIndexes[string(key[:bytes.LastIndexByte(key, '.')+1])]
+	index := findDictionaryIndex(key[:bytes.LastIndexByte(key, '.')+1])
 	return codec.AppendBytes(append(dst, index|keyHasSuffix), key[len(dictionary[index]):])
 }
 
