@@ -81,6 +81,11 @@ func (p *pipeline) ingestRecords(records takeover.Records) {
 	now := time.Now()
 	p.Lock(now)
 	defer p.Unlock()
+	p.prefetchIDs = p.prefetchIDs[:0]
+	for index := range records.Events {
+		p.prefetchIDs = append(p.prefetchIDs, records.Events[index].TraceID)
+	}
+	p.PrefetchForIngest(p.prefetchIDs)
 	for index := range records.Events {
 		p.AddEvent(&records.Events[index])
 	}
