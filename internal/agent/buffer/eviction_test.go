@@ -101,6 +101,14 @@ func TestPinnedTraceLargerThanRingIsComplete(t *testing.T) {
 	requireSpans(t, expected, append(report.Data, f.requireOneReport(flushInterval).Data...))
 }
 
+func TestTraceThatFollowsItsKeyOutlastsTheRing(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	f.feedTraces(id)
+	expected := f.addVisit(id, 1, 2, 100)
+	f.evictEverything()
+	requireSpans(t, expected, f.pinTrace(id).Data)
+}
+
 func TestHugeTraceIsPinnedInSteps(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
 	expected := slices.Repeat([][]byte{makeSpan(id, 1, 1<<20, true)}, 20)

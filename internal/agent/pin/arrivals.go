@@ -112,6 +112,16 @@ func (t *Table) sweepArrivals() {
 	}
 }
 
+// pinArrivals pins the arrivals before their deadline, which a fast ring may not last until.
+func (t *Table) pinArrivals() {
+	for id, entry := range t.arrivals.byID {
+		if !entry.isPinned {
+			t.arrivals.setPinned(&entry, t.PinProvisional(id))
+			t.arrivals.byID[id] = entry
+		}
+	}
+}
+
 func (t *Table) recoverArrivals() {
 	for index, id := range slices.Backward(t.Arrivals) {
 		if _, found := t.arrivals.byID[id]; !found && id != (model.TraceID{}) {

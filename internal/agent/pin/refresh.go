@@ -24,6 +24,7 @@ func (t *Table) PrepareForEviction() (isReady bool) {
 	reasons, writtenBytes := slotPartial, t.Ring.GetWrittenBytes()
 	if writtenBytes-t.refreshedAtBytes > t.Ring.GetPoolBytes()/5 {
 		reasons, t.refreshedAtBytes = slotStale, writtenBytes
+		t.pinArrivals()
 	}
 	isReady = true
 	for _, index := range t.queue {
