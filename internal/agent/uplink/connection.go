@@ -43,6 +43,7 @@ type connection struct {
 	unansweredHeartbeats int
 	channels             []wire.ChannelID // Those that have a session.
 	lastFrameAt          time.Time
+	busyAt               time.Time       // Of the last frame of a storm, or zero once those have stopped.
 	roundTrip            time.Duration   // The shortest time in which the hello or a heartbeat was answered.
 	deferredFetches      []deferredFetch // While it is not empty, serveDeferredFetches is running.
 
@@ -142,6 +143,9 @@ func (c *connection) handleFrame(frame []byte) (backlogLimit int, err error) {
 	}
 	if c.enqueueAnswersLocked(); c.enqueuedBytes > 0 && !now.Before(u.activeUntil) && u.buffer.GetStatus().PinCount > 0 {
 		u.activateLocked(now)
+	}
+	if c.enqueuedBytes > 0 && len(frame) >= busyFrameBytes {
+		c.handleBusyFrameLocked(now)
 	}
 	return backlogLimit, nil
 }

@@ -22,7 +22,11 @@ type session struct {
 	channel    wire.ChannelID
 }
 
+// send leaves Paced messages to the next answer of a busy connection, which saves a wake-up.
 func (s session) send(lane wire.Lane, messages []byte) {
+	if lane == wire.Paced && !s.connection.busyAt.IsZero() {
+		lane = wire.Lazy
+	}
 	wire.Channel{Conn: s.connection.conn, ID: s.channel}.Send(lane, messages)
 }
 

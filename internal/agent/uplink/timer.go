@@ -14,6 +14,9 @@ const (
 	// activeDuration afterwards. At other times the uplink wakes only for heartbeats.
 	activeInterval = 2 * pacing.Period
 	activeDuration = 2 * time.Second
+	// An answered frame of busyFrameBytes shows that its sender batches, so the next one comes within busyTimeout.
+	busyFrameBytes = 512
+	busyTimeout    = 60 * time.Millisecond
 	// pressureStep is the change of pin pressure that is reported without waiting for the next heartbeat.
 	pressureStep = 0.05
 	// maxUnansweredHeartbeats closes a silent connection. A count, unlike a timeout, does not expire while the agent
@@ -25,7 +28,7 @@ const (
 
 func (u *Uplink) activateLocked(now time.Time) {
 	u.activeUntil = now.Add(activeDuration)
-	if u.nextTick.Sub(now) > activeInterval {
+	if u.nextTick.Sub(now) > busyTimeout {
 		u.nextTick = now.Add(activeInterval)
 		u.timer.Reset(activeInterval)
 	}
@@ -38,14 +41,29 @@ func (u *Uplink) runTimer() {
 		case <-u.ctx.Done():
 			return
 		case <-u.timer.C:
-			u.handleTick()
+			u.handleTickLocked(u.lockAll())
+			u.unlockAll()
 		}
 	}
 }
 
-func (u *Uplink) handleTick() {
-	now := u.lockAll()
-	defer u.unlockAll()
+// handleBusyFrameLocked does the periodic work while the agent is awake anyway, so that the timer never fires in a storm.
+func (c *connection) handleBusyFrameLocked(now time.Time) {
+	u := c.uplink
+	if c.busyAt = now; now.Sub(u.tickedAt) >= activeInterval*3/4 {
+		u.handleTickLocked(now)
+	}
+	u.nextTick = now.Add(busyTimeout)
+	u.timer.Reset(busyTimeout)
+}
+
+func (u *Uplink) handleTickLocked(now time.Time) {
+	u.tickedAt = now
+	for _, c := range u.connections {
+		if now.Sub(c.busyAt) >= busyTimeout {
+			c.busyAt = time.Time{}
+		}
+	}
 	u.announceHostLocked()
 	u.buffer.FlushReports(u.sendUpdate)
 	status := u.buffer.GetStatus()

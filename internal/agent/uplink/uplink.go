@@ -114,6 +114,7 @@ type Uplink struct {
 	message          []byte              // Scratch space for one message.
 	prefetchIDs      []model.TraceID     // The traces of the current frame or trigger batch.
 	nextTick         time.Time
+	tickedAt         time.Time
 	nextHeartbeat    time.Time
 	activeUntil      time.Time
 	reportedPressure float64
