@@ -59,7 +59,7 @@ type connection struct {
 
 // serveConnection handles frames until the connection fails or ctx ends, and returns the cause.
 func (u *Uplink) serveConnection(ctx context.Context, p *peer, socket net.Conn) error {
-	c := &connection{uplink: u, peer: p, conn: wire.NewConn(socket, wire.ConnOptions{RetainedBytes: minBacklogBytes}), openedAt: time.Now()}
+	c := &connection{uplink: u, peer: p, conn: wire.NewConn(socket, wire.ConnOptions{}), openedAt: time.Now()}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	c.conn.SetPhase(u.phase + pacing.Period/2) // By then an answer has usually carried the triggers and updates.
 	// Closing a TLS socket may block, so it must not delay the next connection attempt.

@@ -19,7 +19,7 @@ const (
 	// leader fetches the rest, which then waits in the bulk lane.
 	congestedLinkBytes = 256 << 10
 	congestedCredit    = 512
-	// Requests that were already forwarded can still overfill a frame. Their answers then lose their spans.
+	// Requests that were already forwarded can still overfill the queue. Their answers then lose their spans.
 	overflowingLinkBytes = wire.MaxFrameBytes / 2
 )
 
@@ -35,7 +35,7 @@ type link struct {
 	target          wire.Target // Its name is empty until the peer's first Routing.
 	path            *health.Path
 	recoveryAdvice  string
-	frameCount      uint64
+	receivedBytes   uint64
 	silentTickCount int
 
 	agentsMutex   sync.Mutex

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// silenceTimeout is the period of the check that closes streams with no frame since the previous check.
+	// silenceTimeout is the period of the check that closes streams with no input since the previous check.
 	silenceTimeout    = 30 * time.Second
 	keepaliveInterval = health.Interval
-	// After silentLinkTicks keepalive intervals with no frame, agents that use the peer as their gateway leave it. After
+	// After silentLinkTicks keepalive intervals with no input, agents that use the peer as their gateway leave it. After
 	// deadLinkTicks the link ends. Counts, unlike timeouts, do not expire while this node is paused.
 	silentLinkTicks = 4
 	deadLinkTicks   = 20
@@ -47,8 +47,8 @@ func (h *Hub) monitorLinks() {
 
 func (l *link) checkSilenceLocked() {
 	l.silentTickCount++
-	if frameCount := l.conn.CountFrames(); frameCount != l.frameCount {
-		l.frameCount, l.silentTickCount = frameCount, 0
+	if receivedBytes := l.conn.CountReceivedBytes(); receivedBytes != l.receivedBytes {
+		l.receivedBytes, l.silentTickCount = receivedBytes, 0
 	}
 	if isSilent := l.silentTickCount >= silentLinkTicks; isSilent != l.target.Silent {
 		l.target.Silent = isSilent
@@ -65,7 +65,7 @@ func (h *Hub) closeSilentStreams() {
 		counts := map[*stream]uint64{}
 		h.mutex.RLock()
 		for s := range h.streams {
-			counts[s] = s.conn.CountFrames()
+			counts[s] = s.conn.CountReceivedBytes()
 			if previous, found := previousCounts[s]; found && previous == counts[s] {
 				s.conn.Abort()
 			}

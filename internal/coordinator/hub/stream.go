@@ -83,7 +83,7 @@ func (h *Hub) admitStream() (shardCount int, isAdmitted bool) {
 // readFrames returns nil when the connection ends, and the reader's error for an invalid message.
 func (s *stream) readFrames(reader streamReader) error {
 	var scratch []byte
-	for {
+	for isFirst := true; ; isFirst = false {
 		if s.reusesFrame = reader.isForwarding(); !s.reusesFrame {
 			scratch = nil
 		}
@@ -92,7 +92,7 @@ func (s *stream) readFrames(reader streamReader) error {
 			s.hub.logger.Debug("stream ended", "error", err)
 			return nil
 		}
-		if s.isLink && s.conn.CountFrames() == 1 {
+		if s.isLink && isFirst {
 			s.hub.sendFirstRouting(s, settings.Version{})
 		}
 		for messageType, body := range wire.Messages(frame) {

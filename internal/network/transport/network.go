@@ -114,7 +114,7 @@ func (network *Network) Listen(address string) (net.Listener, error) {
 	getConfig := func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		return network.credentials.Get().tlsConfig, nil
 	}
-	return tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: getConfig}), nil
+	return tls.NewListener(recordListener{listener}, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: getConfig}), nil
 }
 
 // Dial connects to the cluster listener of a coordinator.
@@ -128,7 +128,7 @@ func (network *Network) Dial(ctx context.Context, address string) (net.Conn, err
 	if socket = rawsocket.Wrap(socket); network.credentials == nil {
 		return socket, nil
 	}
-	connection := tls.Client(socket, network.credentials.Get().tlsConfig)
+	connection := tls.Client(&recordSocket{Conn: socket}, network.credentials.Get().tlsConfig)
 	if err := connection.HandshakeContext(ctx); err != nil {
 		socket.Close()
 		return nil, err

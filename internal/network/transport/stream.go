@@ -60,7 +60,7 @@ func (network *Network) DialStream(ctx context.Context, address, path string) (n
 		connection.Close()
 		return nil, fmt.Errorf("open stream to %s%s: %w", address, path, err)
 	}
-	return connection, nil
+	return coalesceWrites(connection), nil
 }
 
 func requestUpgrade(connection net.Conn, url string) error {
@@ -104,7 +104,7 @@ func AcceptStream(writer http.ResponseWriter, request *http.Request) (net.Conn, 
 	connection, _, err := http.NewResponseController(writer).Hijack()
 	if err == nil {
 		if _, err = fmt.Fprintf(connection, upgradeResponse, protocol); err == nil {
-			return connection, nil
+			return coalesceWrites(connection), nil
 		}
 		connection.Close()
 	}

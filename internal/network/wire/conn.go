@@ -14,21 +14,18 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 	"github.com/dalmora-pay/retrace/internal/system/pacing"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (
-	// MaxFrameBytes limits a frame.
+	// MaxFrameBytes limits a frame, and the queued messages of all lanes except Bulk.
 	MaxFrameBytes = 64 << 20
 
 	busyMessagesPerSecond = 500
-	bulkBytesPerFrame     = 256 << 10
 	frameHeaderBytes      = 4
 	readBufferBytes       = 16 << 10
-	// After quietFrameCount frames of at most smallFrameBytes, a connection frees the buffers that a storm has grown.
-	quietFrameCount = 64
-	smallFrameBytes = 16 << 10
 )
 
 // ConnOptions configures a Conn. The zero value selects the defaults in parentheses.
@@ -38,17 +35,15 @@ type ConnOptions struct {
 	Phase pacing.Phase
 	// MaxQueuedBytes limits the messages that wait for a frame (MaxFrameBytes).
 	MaxQueuedBytes int
-	// RetainedBytes is the capacity up to which each of the two frame buffers is reused (1 MiB).
-	RetainedBytes int
 }
 
 // Conn batches messages into frames. Any goroutine may send; one goroutine reads. A failed write or a full queue
 // closes the connection, which the reader sees as an error, so every message may be lost.
 type Conn struct {
-	socket     net.Conn
-	reader     *bufio.Reader
-	options    ConnOptions
-	frameCount atomic.Uint64
+	socket        net.Conn
+	reader        *bufio.Reader
+	options       ConnOptions
+	receivedBytes atomic.Uint64
 
 	wake      wait.Signal
 	timer     *time.Timer
@@ -58,35 +53,29 @@ type Conn struct {
 
 	// writeLock is held during a write, and acquired before queueMutex. It is not a sync.Mutex, because a wait for one
 	// stops the clock of testing/synctest.
-	writeLock       *semaphore.Weighted
-	spare           []byte
-	smallFrameCount int // Since the last larger frame.
+	writeLock *semaphore.Weighted
+	writing   []*bufferpool.Buffer
 
-	queueMutex sync.Mutex
-	control    []byte   // A frame under construction: space for the header, then messages.
-	bulk       [][]byte // Groups of whole messages.
-	bulkBytes  int      // Total size of bulk.
-	scheduled  Lane     // The most urgent lane for which the writer is due to run, or Bulk if there is none.
-	pacer      pacing.Pacer
+	queueMutex    sync.Mutex
+	control, bulk frameQueue
+	scheduled     Lane // The most urgent lane for which the writer is due to run, or Bulk if there is none.
+	pacer         pacing.Pacer
 }
 
 // NewConn starts a writer goroutine, which Close stops.
 func NewConn(socket net.Conn, options ConnOptions) *Conn {
 	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, MaxFrameBytes)
-	options.RetainedBytes = cmp.Or(options.RetainedBytes, 1<<20)
 	conn := &Conn{
 		options:   options,
 		socket:    socket,
-		reader:    bufio.NewReaderSize(socket, readBufferBytes),
 		wake:      wait.NewSignal(),
 		timer:     time.NewTimer(LazyDelay),
 		closed:    make(chan struct{}),
 		writeLock: semaphore.NewWeighted(1),
-		control:   make([]byte, frameHeaderBytes),
-		spare:     make([]byte, frameHeaderBytes),
 		scheduled: Bulk,
 		pacer:     pacing.Pacer{BusyPerSecond: busyMessagesPerSecond},
 	}
+	conn.reader = bufio.NewReaderSize(countingReader{conn}, readBufferBytes)
 	conn.writer.Go(conn.runWriter)
 	return conn
 }
@@ -125,7 +114,7 @@ func (c *Conn) SendInline(messages []byte) {
 	c.countPacedLocked(messages)
 	c.enqueueLocked(DirectChannel, Immediate, messages)
 	c.queueMutex.Unlock()
-	c.writeFrameLocked()
+	c.writeFramesLocked()
 }
 
 func (c *Conn) countPacedLocked(messages []byte) {
@@ -141,28 +130,22 @@ func (c *Conn) countPacedLocked(messages []byte) {
 func (c *Conn) GetQueuedBytes() int {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
-	return len(c.control) - frameHeaderBytes + c.bulkBytes
+	return c.control.byteCount + c.bulk.byteCount
 }
 
 func (c *Conn) enqueueLocked(channel ChannelID, lane Lane, messages []byte) bool {
 	maxBytes := messageHeaderBytes + envelopeHeaderBytes + len(messages)
-	appendMessages := func(dst []byte) []byte { return append(dst, messages...) }
 	switch {
 	case len(messages) == 0:
 		return false
-	case len(c.control)+maxBytes > MaxFrameBytes || len(c.control)+c.bulkBytes+maxBytes > c.options.MaxQueuedBytes:
+	case c.control.byteCount+maxBytes > MaxFrameBytes || c.control.byteCount+c.bulk.byteCount+maxBytes > c.options.MaxQueuedBytes:
 		c.Abort()
 		return false
-	case lane != Bulk:
-		c.control = AppendOnChannel(c.control, channel, lane, appendMessages)
-		return true
-	case len(c.bulk) == 0 || len(c.bulk[len(c.bulk)-1])+len(messages) > bulkBytesPerFrame:
-		c.bulk = append(c.bulk, make([]byte, 0, maxBytes))
+	case lane == Bulk:
+		c.bulk.appendMessages(channel, lane, messages)
+	default:
+		c.control.appendMessages(channel, lane, messages)
 	}
-	group := &c.bulk[len(c.bulk)-1]
-	previousBytes := len(*group)
-	*group = AppendOnChannel(*group, channel, lane, appendMessages)
-	c.bulkBytes += len(*group) - previousBytes
 	return true
 }
 
@@ -206,53 +189,35 @@ func (c *Conn) runWriter() {
 		case <-c.timer.C:
 		}
 		_ = c.writeLock.Acquire(context.Background(), 1) // It fails only when the context ends.
-		c.writeFrameLocked()
+		c.writeFramesLocked()
 		c.writeLock.Release(1)
 	}
 }
 
-// writeFrameLocked writes the control queue and the first bulk group. The caller holds writeLock.
-func (c *Conn) writeFrameLocked() {
-	frame := c.takeFrame(c.spare[:frameHeaderBytes])
-	c.retainBufferLocked(frame)
-	if len(frame) == frameHeaderBytes {
-		return
-	}
-	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
-	if _, err := c.socket.Write(frame); err != nil {
-		c.Abort()
-	}
-}
-
-// retainBufferLocked makes frame the spare buffer, unless it is larger than the connection now needs. The caller holds
-// writeLock.
-func (c *Conn) retainBufferLocked(frame []byte) {
-	if c.smallFrameCount++; len(frame) > smallFrameBytes {
-		c.smallFrameCount = 0
-	}
-	if c.spare = frame; cap(frame) > c.options.RetainedBytes || c.smallFrameCount > quietFrameCount && cap(frame) > 2*smallFrameBytes {
-		c.spare = make([]byte, frameHeaderBytes)
+// writeFramesLocked writes the control queue and the first bulk frame. The caller holds writeLock.
+func (c *Conn) writeFramesLocked() {
+	c.writing = c.takeFrames(c.writing[:0])
+	for index, frame := range c.writing {
+		if _, err := c.socket.Write(frame.Bytes); err != nil {
+			c.Abort()
+		}
+		frame.Release()
+		c.writing[index] = nil
 	}
 }
 
-func (c *Conn) takeFrame(emptyFrame []byte) []byte {
+func (c *Conn) takeFrames(frames []*bufferpool.Buffer) []*bufferpool.Buffer {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
-	frame := c.control
-	c.control = emptyFrame
 	if c.scheduled > Immediate && c.scheduled < Bulk {
 		c.timer.Stop()
 	}
 	c.scheduled = Bulk
-	if len(c.bulk) > 0 && len(frame)+len(c.bulk[0]) <= MaxFrameBytes {
-		frame = append(frame, c.bulk[0]...)
-		c.bulkBytes -= len(c.bulk[0])
-		c.bulk[0], c.bulk = nil, c.bulk[1:]
-	}
-	if len(c.bulk) > 0 {
+	frames = c.bulk.takeFrames(c.control.takeFrames(frames, len(c.control.frames)), min(len(c.bulk.frames), 1))
+	if len(c.bulk.frames) > 0 {
 		c.scheduleLocked(Bulk)
 	}
-	return frame
+	return frames
 }
 
 // ReadFrame returns the messages of the next frame. It reads into buffer if that is large enough, so a caller that
@@ -273,12 +238,20 @@ func (c *Conn) ReadFrame(buffer []byte) ([]byte, error) {
 	if _, err := io.ReadFull(c.reader, buffer[:length]); err != nil {
 		return nil, fmt.Errorf("read frame of %d bytes: %w", length, err)
 	}
-	c.frameCount.Add(1)
 	return buffer[:length], nil
 }
 
-// CountFrames returns the number of frames read. A change shows that the peer is alive.
-func (c *Conn) CountFrames() uint64 { return c.frameCount.Load() }
+// countingReader reads the socket of a Conn.
+type countingReader struct{ conn *Conn }
+
+func (r countingReader) Read(buffer []byte) (int, error) {
+	count, err := r.conn.socket.Read(buffer)
+	r.conn.receivedBytes.Add(uint64(count))
+	return count, err
+}
+
+// CountReceivedBytes returns the number of bytes read. A change shows that the peer is alive, also within a long frame.
+func (c *Conn) CountReceivedBytes() uint64 { return c.receivedBytes.Load() }
 
 // Abort makes current and future reads and writes fail. Unlike Close, which must follow, it never blocks.
 func (c *Conn) Abort() {

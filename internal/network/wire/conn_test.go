@@ -3,12 +3,15 @@ package wire
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
 	"net"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/system/pacing"
 )
@@ -82,7 +85,7 @@ func TestBusyConnectionCoalescesPacedMessages(t *testing.T) {
 func TestControlMessageOvertakesQueuedBulkData(t *testing.T) {
 	runWithPair(t, func(t *testing.T, sender, receiver *Conn) {
 		for range 10 {
-			sender.Send(Bulk, make([]byte, bulkBytesPerFrame))
+			sender.Send(Bulk, make([]byte, targetFrameBytes))
 		}
 		synctest.Wait()
 		sender.Send(Paced, []byte("control"))
@@ -131,13 +134,45 @@ func TestBusyNodeBatchesAQuietConnection(t *testing.T) {
 	})
 }
 
-func TestQuietConnectionFreesALargeBuffer(t *testing.T) {
-	conn, buffer := Conn{options: ConnOptions{RetainedBytes: 1 << 20}}, make([]byte, 1<<19)
-	conn.retainBufferLocked(buffer)
-	for count := 1; count <= quietFrameCount+1; count++ {
-		conn.retainBufferLocked(buffer[:100])
-		if actual, expected := cap(conn.spare) == cap(buffer), count <= quietFrameCount; actual != expected {
-			t.Fatalf("after %d small frames, buffer retention is %t, expected %t", count, actual, expected)
+func TestBacklogArrivesInOrderInBoundedFrames(t *testing.T) {
+	runWithPair(t, func(t *testing.T, sender, receiver *Conn) {
+		var expected, actual []byte
+		for index := range 3000 {
+			message := bytes.Repeat([]byte{byte(index)}, index)
+			sender.Send(Lazy, message)
+			expected = append(expected, message...)
 		}
+		require.Equal(t, len(expected), sender.GetQueuedBytes())
+		for len(actual) < len(expected) {
+			frame := readFrame(t, receiver)
+			require.LessOrEqual(t, len(frame), targetFrameBytes)
+			actual = append(actual, frame...)
+		}
+		require.True(t, bytes.Equal(expected, actual))
+		require.Zero(t, sender.GetQueuedBytes())
+	})
+}
+
+func TestPartOfAFrameShowsThatThePeerIsAlive(t *testing.T) {
+	runWithPair(t, func(t *testing.T, sender, receiver *Conn) {
+		go func() { _, _ = receiver.ReadFrame(nil) }()
+		_, err := sender.socket.Write(append(binary.LittleEndian.AppendUint32(nil, 1000), "part"...))
+		require.NoError(t, err)
+		synctest.Wait()
+		require.EqualValues(t, frameHeaderBytes+len("part"), receiver.CountReceivedBytes())
+	})
+}
+
+func BenchmarkSendBacklog(b *testing.B) {
+	left, right := net.Pipe()
+	sender, message := NewConn(left, ConnOptions{}), make([]byte, 1000)
+	defer sender.Close()
+	go func() { _, _ = io.Copy(io.Discard, right) }()
+	b.ReportAllocs()
+	for b.Loop() {
+		for range 4000 {
+			sender.Send(Deferred, message)
+		}
+		sender.Flush()
 	}
 }

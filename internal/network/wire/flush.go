@@ -17,5 +17,5 @@ func (c *Conn) Flush() {
 		return
 	}
 	defer c.writeLock.Release(1)
-	c.writeFrameLocked()
+	c.writeFramesLocked()
 }

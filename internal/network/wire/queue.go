@@ -1,0 +1,43 @@
+package wire
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
+)
+
+// targetFrameBytes limits a frame, unless the messages of one send are larger. A backlog is thus neither copied as it grows,
+// nor awaited in full by its reader.
+const targetFrameBytes = 256 << 10
+
+// frameQueue holds frames under construction. Each has space for its header, then whole messages.
+type frameQueue struct {
+	frames    []*bufferpool.Buffer
+	byteCount int // Without the headers.
+}
+
+func (q *frameQueue) appendMessages(channel ChannelID, lane Lane, messages []byte) {
+	maxBytes := messageHeaderBytes + envelopeHeaderBytes + len(messages)
+	if len(q.frames) == 0 || len(q.frames[len(q.frames)-1].Bytes)+maxBytes > targetFrameBytes {
+		frame := bufferpool.Get(frameHeaderBytes + maxBytes)
+		frame.Bytes = frame.Bytes[:frameHeaderBytes]
+		q.frames = append(q.frames, frame)
+	}
+	frame := q.frames[len(q.frames)-1]
+	frame.Grow(maxBytes)
+	q.byteCount -= len(frame.Bytes)
+	frame.Bytes = AppendOnChannel(frame.Bytes, channel, lane, func(dst []byte) []byte { return append(dst, messages...) })
+	q.byteCount += len(frame.Bytes)
+}
+
+// takeFrames moves the first count frames to dst, and completes their headers.
+func (q *frameQueue) takeFrames(dst []*bufferpool.Buffer, count int) []*bufferpool.Buffer {
+	for _, frame := range q.frames[:count] {
+		q.byteCount -= len(frame.Bytes) - frameHeaderBytes
+		binary.LittleEndian.PutUint32(frame.Bytes, uint32(len(frame.Bytes)-frameHeaderBytes))
+	}
+	dst = append(dst, q.frames[:count]...)
+	q.frames = slices.Delete(q.frames, 0, count)
+	return dst
+}
