@@ -38,6 +38,26 @@ func TestAckFollowsRolesAndUpdates(t *testing.T) {
 	})
 }
 
+func TestTriggerGoesWithTheNextAnswerOnlyDuringAStorm(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		batch := wire.AppendBatchEnd(wire.AppendFeed(nil, &model.Feed{FeedHeader: model.FeedHeader{Term: 1}, Keys: make([]byte, 200*model.FeedKeyBytes)}), 1)
+		countRequestsAfter := func(delay time.Duration) int {
+			time.Sleep(delay)
+			return len(f.a.inbox[wire.TypeTriggerRequest])
+		}
+		f.a.send(batch)
+		time.Sleep(time.Millisecond)
+		f.startTrigger("slow")
+		require.Zero(t, countRequestsAfter(40*time.Millisecond))
+		f.a.send(batch)
+		require.Equal(t, 1, countRequestsAfter(time.Millisecond))
+		f.startTrigger("slow")
+		require.Equal(t, 2, countRequestsAfter(wire.LazyDelay+time.Millisecond), "no further frame has come")
+		f.startTrigger("slow")
+		require.Equal(t, 3, countRequestsAfter(time.Millisecond))
+	})
+}
+
 func TestFeedClaimsItsShardAndRepeatsDiscardedUpdates(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.a.exchangeFeed(t, 1)

@@ -39,12 +39,14 @@ func (u *Uplink) addPeerLocked(address string) *peer {
 	return u.peers[address]
 }
 
+func comparePreference(host, a, b string) int {
+	return cmp.Compare(xxhash.Sum64String(host+"\x00"+a), xxhash.Sum64String(host+"\x00"+b))
+}
+
 // rankCoordinators returns the names of nodes in the order in which host prefers them. Rendezvous hashing spreads the
 // hosts evenly and moves few when a node is added. The first node of each zone precedes all others.
 func rankCoordinators(host string, nodes []wire.Coordinator) []string {
-	slices.SortFunc(nodes, func(a, b wire.Coordinator) int {
-		return cmp.Compare(xxhash.Sum64String(host+"\x00"+a.Name), xxhash.Sum64String(host+"\x00"+b.Name))
-	})
+	slices.SortFunc(nodes, func(a, b wire.Coordinator) int { return comparePreference(host, a.Name, b.Name) })
 	var zones, first, rest []string
 	for _, node := range slices.CompactFunc(nodes, func(a, b wire.Coordinator) bool { return a.Name == b.Name }) {
 		if slices.Contains(zones, node.Zone) {
@@ -106,12 +108,23 @@ func (u *Uplink) needsDirectConnectionLocked(now time.Time, nodeName string, c *
 	return mayLead && !slices.ContainsFunc(u.listRoutedConnectionsLocked(), func(other *connection) bool { return other != c && other.reachesLocked(nodeName) })
 }
 
+// isSeedDueLocked reports whether an agent with no coordinator dials a configured address yet. It starts with a few, so
+// that a fleet that starts together wastes no handshakes, and doubles their count each second.
+func (u *Uplink) isSeedDueLocked(now time.Time, address string) bool {
+	const maxDoublingCount = 16
+	doublingCount := min(now.Sub(u.connectedAt)/time.Second, maxDoublingCount)
+	return slices.Index(u.options.Addresses, address) < wire.AgentConnectionCount<<doublingCount
+}
+
 // updateDialingLocked starts and stops dialing. A configured address is also dialed while no coordinator is connected,
 // and while it is not known to belong to a member.
 func (u *Uplink) updateDialingLocked(now time.Time) {
 	selected, isConnected := u.selectNodesLocked(now), len(u.listRoutedConnectionsLocked()) > 0
+	if isConnected {
+		u.connectedAt = now
+	}
 	for address, p := range u.peers {
-		isSeed := p.configured && (!isConnected || !slices.Contains(u.ranking, p.nodeName))
+		isSeed := p.configured && (isConnected && !slices.Contains(u.ranking, p.nodeName) || !isConnected && (p.cancel != nil || u.isSeedDueLocked(now, address)))
 		isDialed := isSeed || (p.listed || p.configured) && slices.Contains(selected, p.nodeName)
 		switch {
 		case isDialed && p.cancel == nil:

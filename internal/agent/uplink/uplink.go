@@ -16,6 +16,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -106,6 +107,7 @@ type Uplink struct {
 	sessions         map[string]session // By coordinator name.
 	routes           []route            // By shard. Empty until a coordinator has sent its Routing.
 	streams          []shardStream      // By shard.
+	connectedAt      time.Time          // When a coordinator was last connected, or else the start.
 	fullyRoutedAt    time.Time          // When every shard last had a leader.
 	attachSequence   uint64
 	triggers         triggerTable
@@ -122,6 +124,7 @@ type Uplink struct {
 
 // New returns an Uplink that queues triggers and uses no connection until Start.
 func New(options Options) *Uplink {
+	options.Addresses = slices.SortedFunc(slices.Values(options.Addresses), func(a, b string) int { return comparePreference(options.Host.Name, a, b) })
 	u := &Uplink{
 		options:  options,
 		phase:    pacing.GetHostPhase(model.HashHostName(options.Host.Name)),
@@ -148,7 +151,8 @@ func (u *Uplink) Start() {
 	for _, address := range u.options.Addresses {
 		u.addPeerLocked(address).configured = true
 	}
-	u.updateDialingLocked(time.Now())
+	u.connectedAt = time.Now()
+	u.updateDialingLocked(u.connectedAt)
 	u.goroutines.Go(u.runTimer)
 }
 
