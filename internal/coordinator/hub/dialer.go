@@ -15,7 +15,7 @@ import (
 
 const meanRedialDelay = 200 * time.Millisecond
 
-// updateDialersLocked keeps one dialer for each peer. Where agents connect to every node, links carry only probes.
+// updateDialersLocked keeps one dialer for each peer.
 func (h *Hub) updateDialersLocked() {
 	var peers []wire.Coordinator
 	if h.ctx.Err() == nil {

@@ -1,7 +1,7 @@
 // Package hub holds a coordinator node's sessions with agents and its view of the fleet: the hosts of the replicated
 // registry together with those that are connected. It splits incoming frames by shard and interprets nothing else.
 //
-// In a cluster of more than wire.AgentConnectionCount nodes, each node is also the gateway of the agents that dial it.
+// Each node is also the gateway of the agents that dial it.
 // It keeps a link to every peer and copies envelopes between agent connections and links. The messages of all leaders
 // for one agent then share a frame, and so do those of all the gateway's agents for one leader (journal/gateways.md).
 // Only an agent opens a session. A session ends with the connection or link that carries it, and is never resumed.

@@ -76,7 +76,7 @@ func (h *Hub) buildAgentRoutingLocked(routing wire.Routing) *wire.Routing {
 	routing.Targets = slices.Clip(routing.Targets)
 	for _, id := range slices.Sorted(maps.Keys(h.links)) {
 		routing.RecoveryAdvice = cmp.Or(routing.RecoveryAdvice, h.links[id].recoveryAdvice)
-		if target := h.links[id].target; target.Name != "" && len(routing.Coordinators) > wire.AgentConnectionCount {
+		if target := h.links[id].target; target.Name != "" {
 			routing.Targets = append(routing.Targets, target)
 		}
 	}

@@ -25,8 +25,7 @@ const (
 	Path = "/agent/v1"
 	// LinkPath is the HTTP path of a gateway's stream to another coordinator.
 	LinkPath = "/link/v1"
-	// AgentConnectionCount is the number of working connections that an agent keeps. A cluster with no more
-	// coordinators than that has no links.
+	// AgentConnectionCount is the number of working connections that an agent keeps.
 	AgentConnectionCount = 3
 	// HeartbeatInterval is the period of an agent's heartbeats on each connection.
 	HeartbeatInterval = time.Second
