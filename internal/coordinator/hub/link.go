@@ -15,7 +15,7 @@ import (
 const (
 	// maxLinkQueueBytes exceeds the span data that the shards of one leader request from one gateway's agents.
 	maxLinkQueueBytes = 1 << 30
-	// Above congestedLinkBytes of queue, pins return at most congestedCredit bytes of spans with their breadcrumbs. The
+	// Above congestedLinkBytes behind a write, pins return at most congestedCredit bytes of spans with their breadcrumbs. The
 	// leader fetches the rest, which then waits in the bulk lane.
 	congestedLinkBytes = 256 << 10
 	congestedCredit    = 512
@@ -101,7 +101,7 @@ func (l *link) readFrames() (err error) {
 func (l *link) forwardFrame(frame []byte) (routing *wire.Routing, err error) {
 	l.agentsMutex.Lock()
 	defer l.agentsMutex.Unlock()
-	isCongested := l.conn.GetQueuedBytes() > congestedLinkBytes
+	isCongested := l.conn.GetBlockedBytes() > congestedLinkBytes
 	for messageType, body := range wire.Messages(frame) {
 		switch messageType {
 		case wire.TypeEnvelope:

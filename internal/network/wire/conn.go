@@ -55,6 +55,7 @@ type Conn struct {
 	// stops the clock of testing/synctest.
 	writeLock *semaphore.Weighted
 	writing   []*bufferpool.Buffer
+	isWriting atomic.Bool
 
 	queueMutex    sync.Mutex
 	control, bulk frameQueue
@@ -133,6 +134,14 @@ func (c *Conn) GetQueuedBytes() int {
 	return c.control.byteCount + c.bulk.byteCount
 }
 
+// GetBlockedBytes is GetQueuedBytes during a write. It is zero while messages only wait for their phase.
+func (c *Conn) GetBlockedBytes() int {
+	if !c.isWriting.Load() {
+		return 0
+	}
+	return c.GetQueuedBytes()
+}
+
 func (c *Conn) enqueueLocked(channel ChannelID, lane Lane, messages []byte) bool {
 	maxBytes := messageHeaderBytes + envelopeHeaderBytes + len(messages)
 	switch {
@@ -197,6 +206,8 @@ func (c *Conn) runWriter() {
 // writeFramesLocked writes the control queue and the first bulk frame. The caller holds writeLock.
 func (c *Conn) writeFramesLocked() {
 	c.writing = c.takeFrames(c.writing[:0])
+	c.isWriting.Store(true)
+	defer c.isWriting.Store(false)
 	for index, frame := range c.writing {
 		if _, err := c.socket.Write(frame.Bytes); err != nil {
 			c.Abort()
