@@ -104,6 +104,17 @@ func TestRedeliveryToMemberWhoseUpdateIsLost(t *testing.T) {
 	s.requireTrace(3*time.Second, "complete with 4 spans")
 }
 
+// The proxy tries two services. The dead host c runs the same one as b.
+func TestSecondCalleeAddsItsServiceBeforeAndAfterARevision(t *testing.T) {
+	for _, secondVisitAt := range []time.Duration{requestEnd, 5 * time.Second} {
+		s := newFixedSchedule(t, model.InputLibrary)
+		s.addVisit(s.b, s.callHost(s.d, simulatedCall{isProxied: true}), secondVisitAt, secondVisitAt)
+		s.c.stop()
+		s.triggerAfterRequest()
+		s.requireTrace(20*time.Second, "incomplete with 3 spans, c unreachable")
+	}
+}
+
 func TestReturningHostCompletesTraceAfterAFailover(t *testing.T) {
 	for _, outage := range []time.Duration{45 * time.Second, 5 * time.Minute} {
 		for _, returning := range []string{"member", "candidate"} {
