@@ -36,8 +36,10 @@ func (s *Scanner) FindGaps(t *Trace, hasStructure bool) []Gap {
 		search.findAbsentCallees()
 	}
 	if t.flags&manifest.TraceRootFound == 0 && len(search.gaps) == 0 {
-		if index := slices.IndexFunc(t.Parts, func(part Part) bool { return part.SummaryTag != 0 }); index >= 0 {
-			search.gaps = append(search.gaps, Gap{Kind: GapRoot, PartIndex: index})
+		for index := range t.Parts { // The lowest name makes the entry independent of the order of reports.
+			if part := &t.Parts[index]; part.SummaryTag != 0 && (len(search.gaps) == 0 || part.Name < t.Parts[search.gaps[0].PartIndex].Name) {
+				search.gaps = append(search.gaps[:0], Gap{Kind: GapRoot, PartIndex: index})
+			}
 		}
 	} else if len(search.gaps) == 0 {
 		t.flags |= manifest.TraceClosed

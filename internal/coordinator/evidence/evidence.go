@@ -87,7 +87,7 @@ func (t *Trace) GetFacts(facts *manifest.Facts, fleet Fleet) {
 	if t.flags&manifest.TraceStartKnown != 0 {
 		facts.Start = t.startedAt
 	}
-	if t.graph.indirectCount > 0 && !t.hasUncounted { // Otherwise the hosts of all services are candidates.
+	if t.graph.indirectCount+len(t.calleeServices) > 0 && !t.hasUncounted { // Otherwise the hosts of all services are candidates.
 		t.addCalleeServices(fleet)
 	}
 	facts.CalleeServices = t.calleeServices

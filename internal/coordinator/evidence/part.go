@@ -230,7 +230,10 @@ func (t *Trace) addBreadcrumbs(part *Part, report *model.Report) {
 				visit.Caller = 0
 				t.setFlags(part, part.Flags|manifest.HostUnlinked)
 			}
-			t.graph.recordVisit(t.graph.getEdge(visit.CallID, areCallsUnlisted && index < int(part.VisitCount)), visit.Caller, part.Key)
+			edge := t.graph.getEdge(visit.CallID, areCallsUnlisted && index < int(part.VisitCount))
+			t.graph.recordVisit(edge, visit.Caller, part.Key)
+			// A revision does not say which of its matched calls were indirect, but only such a call has a further visit.
+			part.isIndirectCallee = part.isIndirectCallee || edge.wasMatched && index >= int(part.VisitCount)
 		case visit.Flags&model.VisitMessage != 0:
 			t.graph.resolveSpan(visit.ParentSpanID)
 		}
