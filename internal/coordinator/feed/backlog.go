@@ -32,9 +32,11 @@ func (r *Receiver) isSilent(now time.Duration) bool {
 // recordLoad follows the update of r.acknowledged.
 func (r *Receiver) recordLoad(now time.Duration, wasSilent bool, reported model.HostLoad) {
 	load := &r.load
-	load.answeredAt, load.hasAnswered, load.pinShare = now, true, reported.PinShare
-	if load.lag = max(now-r.acknowledged.sentAt, reported.InputLag); load.lag < recoveredLag {
-		load.recoveringUntil = 0
+	load.answeredAt, load.hasAnswered, load.lag = now, true, max(now-r.acknowledged.sentAt, reported.InputLag)
+	// A host that lags matches too few keys, because it has not read their spans or has lost them.
+	load.pinShare = max(load.pinShare, reported.PinShare)
+	if load.lag < recoveredLag {
+		load.pinShare, load.recoveringUntil = reported.PinShare, 0
 	} else if wasSilent {
 		load.recoveringUntil = now + MaxLag
 	}

@@ -57,6 +57,9 @@ func TestLagCountsByTheShareOfPins(t *testing.T) {
 	require.Equal(t, lag/2, f.measureMaxLag(3*time.Second), "three slow hosts")
 	f.agents[1].load.PinShare = 0.8
 	require.Equal(t, lag, f.measureMaxLag(3*time.Second), "a slow host in most traces")
+	f.agents[1].load.PinShare = 0
+	f.measureMaxLag(time.Second)
+	require.Equal(t, lag, f.measureMaxLag(time.Second), "a slow host that loses its input")
 }
 
 func TestSilentHostHasNoLagUntilItHasCaughtUpOrHadTimeTo(t *testing.T) {
