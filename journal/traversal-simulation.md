@@ -124,3 +124,6 @@ across the creation of the buffers.
 | Keep the stored `TriggeredAt` for a repeated trigger | None. It seems equivalent, because the period's end already includes the trigger. |
 | Accept before the gateways have written the key; forget a purged host; ignore a host's backlog | `TestSimulation` |
 | Ignore evicted spans, open visits, indirect calls, loss intervals or loaded hosts; release before the commit | `TestSimulation` |
+
+Run long series in several processes with the default `GOGC`. With `GOGC=1000` and `GOMAXPROCS=1` the heap grew with each collection, to 39 GB. With the
+default it stayed at 6 MB or less for 20 s.
