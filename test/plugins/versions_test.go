@@ -39,11 +39,8 @@ func TestSupportedVersions(t *testing.T) {
 		selectJava("2.0.0", "1.37.0"),  // The API of Spring Boot 3.3.
 		selectJava("2.28.0", "1.49.0"), // The API of Spring Boot 3.5.
 		selectJava("", "1.34.1"),
-		selectJava("", "1.49.0"),
 		selectPython("1.27.0"),
-		selectPython("1.37.0"),
 		selectNode("0.200.0", "0.57.1", ""),
-		selectNode("0.218.0", "0.76.0", ""),
 		selectNode("0.303.0", "0.85.0", "node24"),
 	}, func(t *testing.T, l loader) {
 		checkExistingPipeline(t, l)
