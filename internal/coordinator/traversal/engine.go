@@ -224,10 +224,11 @@ func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
 		}
 		wasFinishing := t.state == stateFinishing
 		if e.writer.releasePins(t); !wasFinishing {
-			e.continueTrace(t)
+			if t.parked == nil || t.timerTick == 0 {
+				e.reviewTrace(t)
+			}
 			continue
 		}
-		e.detachCollection(t)
 		delete(e.traces, id)
 		if t.timerTick = 0; t.triggerIndex > t.joinedIndex { // As if those triggers had arrived after the commit.
 			next := e.createTrace(t.id, t.triggerIndex, t.triggers[0], cmp.Or(t.deferredAt, now))

@@ -41,7 +41,6 @@ type member struct {
 	isMatched  bool // The host has listed the trace in an ack or a reminder.
 	isReleased bool // A revision has the final release of everything that the host has reported.
 	hasSkipped bool // The host had released data that this traversal did not receive.
-	release    pendingRelease
 }
 
 func (m *member) isUnfetched() bool { return m.offset < m.endOffset }

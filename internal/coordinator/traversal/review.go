@@ -37,15 +37,6 @@ func (e *Engine) advanceTrace(t *trace) {
 	e.updateCounts(t)
 }
 
-// continueTrace follows the commit of a collecting revision.
-func (e *Engine) continueTrace(t *trace) {
-	if t.parked != nil && t.queue == nil && t.responsiveCount == 0 && t.timerTick != 0 {
-		e.detachCollection(t)
-	} else {
-		e.reviewTrace(t)
-	}
-}
-
 // reviewTrace finishes the trace, or else stores and parks it if that is due, and sets its timer.
 func (e *Engine) reviewTrace(t *trace) {
 	if t.state != stateWaiting { // The result reviews the trace.
@@ -120,6 +111,7 @@ func (e *Engine) tryFinish(t *trace, members memberState) time.Duration {
 	wait, exceptions := e.verifier.checkFeed(t)
 	if t.awaitsOnlyFeed = true; wait == 0 && (!t.facts.HasGap || !e.loadRevisions(t)) {
 		e.writer.storeFinished(t, e.verifier.gaps, exceptions)
+		e.detachCollection(t)
 	}
 	return wait
 }
@@ -159,8 +151,10 @@ func (e *Engine) waitForReview(t *trace, wait, holdTime time.Duration, isIdle bo
 		if (!isIdle || t.facts.HasGap) && e.loadRevisions(t) {
 			return
 		}
-		e.verifier.scanChunks(t) // The spans leave memory, and a later record may need their structure.
-		e.writer.storeCollecting(t, isIdle)
+		e.verifier.scanChunks(t)                         // The spans leave memory, and a later record may need their structure.
+		if e.writer.storeCollecting(t, isIdle); isIdle { // The next trace reuses the collection while it is in the CPU cache.
+			e.detachCollection(t)
+		}
 	case needsRevision:
 		if wait = min(wait, storeAt-e.now); e.now+wait-t.modifiedAt > 2*minReviewInterval {
 			t.copyChunks()

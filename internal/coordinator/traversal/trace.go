@@ -46,6 +46,7 @@ type trace struct {
 	triggers          []model.Trigger
 	origins           []origin      // Those that have not been asked yet.
 	pins              []reportedPin // Those that hosts reported during a load.
+	releases          []pendingRelease
 
 	acceptedAt time.Duration // Of the oldest unfinished trigger.
 	namedAt    time.Duration // Of the latest named trigger that this round finishes.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/evidence"
+	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
@@ -15,14 +16,12 @@ type writer struct {
 	manifest manifest.Manifest
 	records  []byte
 	revision model.Revision
-	release  model.Release
 }
 
-// pendingRelease is sent when the revision in flight is committed, unless pinID is zero.
+// pendingRelease is sent when the revision in flight is committed.
 type pendingRelease struct {
-	pinID, offset, triggerIndex uint64
-	version                     uint32
-	isFinal                     bool
+	host *feed.Host
+	model.Release
 }
 
 // storeCollecting stores the held spans. With isIdle, it also prepares the record that replaces the collection.
@@ -119,11 +118,14 @@ func (w *writer) describeRecords(t *trace, gaps []manifest.Missing) {
 // storeWithData stores the described records with the held data, and prepares the releases that follow the commit.
 // The pin of an open visit stays until the trace is finished, because it holds the visit's counts.
 func (w *writer) storeWithData(t *trace, status model.Status, exceptions *manifest.Exceptions) {
+	t.releases = make([]pendingRelease, 0, len(t.members))
 	for index := range t.members {
-		if m := &t.members[index]; !m.isReleased {
+		if m := &t.members[index]; !m.isReleased && m.pinID != 0 {
 			isRunning := status == model.StatusCollecting && t.evidence.Parts[index].Flags&manifest.HostRunning != 0
 			m.isReleased = !m.isAwaited() && !isRunning
-			m.release = pendingRelease{pinID: m.pinID, offset: m.offset, triggerIndex: max(m.triggerIndex, t.triggerIndex), version: m.version, isFinal: m.isReleased}
+			t.releases = append(t.releases, pendingRelease{m.peer.host, model.Release{
+				TraceID: t.id, TriggerIndex: max(m.triggerIndex, t.triggerIndex), PinID: m.pinID, Version: m.version, Offset: m.offset, Final: m.isReleased,
+			}})
 		}
 	}
 	w.revision.Data = w.revision.Data[:0]
@@ -158,17 +160,8 @@ func (w *writer) storeRevision(t *trace, status model.Status, exceptions *manife
 
 // releasePins follows the commit of the trace's revision.
 func (w *writer) releasePins(t *trace) {
-	if t.state = stateWaiting; t.collection == nil {
-		return
+	for index := range t.releases {
+		w.effects.SendRelease(t.releases[index].host, &t.releases[index].Release)
 	}
-	for index := range t.members {
-		if m := &t.members[index]; m.release.pinID != 0 {
-			w.release = model.Release{
-				TraceID: t.id, TriggerIndex: m.release.triggerIndex, PinID: m.release.pinID, Version: m.release.version,
-				Offset: m.release.offset, Final: m.release.isFinal,
-			}
-			w.effects.SendRelease(m.peer.host, &w.release)
-			m.release.pinID = 0
-		}
-	}
+	t.state, t.releases = stateWaiting, nil
 }
