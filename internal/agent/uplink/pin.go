@@ -16,6 +16,7 @@ const (
 	stallFactor     = 3
 	// backlogPollInterval is the period at which a congested connection checks its send queue.
 	backlogPollInterval = time.Millisecond
+	maxAnswerBytes      = 16 << 10
 	maxDeferredFetches  = 1 << 16
 )
 
@@ -44,8 +45,7 @@ func (c *connection) handlePinLocked(channel wire.ChannelID, request *model.PinR
 	switch freeBytes := c.countFreeBytes(); {
 	case !request.Fetch:
 		request.Credit = min(request.Credit, uint32(freeBytes))
-		report := u.buffer.Pin(request)
-		c.answers = wire.AppendOnChannel(c.answers, channel, wire.Paced, func(dst []byte) []byte { return wire.AppendReport(dst, report) })
+		c.appendReportLocked(channel, u.buffer.Pin(request))
 	case freeBytes > 0 && len(c.deferredFetches) == 0:
 		c.dataLimit -= c.answerFetchLocked(channel, request)
 	case len(c.deferredFetches) == maxDeferredFetches:
@@ -57,6 +57,14 @@ func (c *connection) handlePinLocked(channel wire.ChannelID, request *model.PinR
 		}
 	}
 	return nil
+}
+
+// appendReportLocked adds a report to the answers. It passes them on before their buffer is too large to be reused.
+func (c *connection) appendReportLocked(channel wire.ChannelID, report *model.Report) {
+	c.answers = wire.AppendOnChannel(c.answers, channel, wire.Paced, func(dst []byte) []byte { return wire.AppendReport(dst, report) })
+	if len(c.answers) >= maxAnswerBytes {
+		c.enqueueAnswersLocked()
+	}
 }
 
 // answerFetchLocked returns the size of the answer.
@@ -104,7 +112,7 @@ func (u *Uplink) sendUpdateLocked(report *model.Report) {
 		if c.countFreeBytes() == 0 {
 			report.Data = nil
 		}
-		c.answers = wire.AppendOnChannel(c.answers, target.leader.channel, wire.Paced, func(dst []byte) []byte { return wire.AppendReport(dst, report) })
+		c.appendReportLocked(target.leader.channel, report)
 	} else {
 		if len(data) > 0 && c.conn.GetQueuedBytes() > u.getBacklogLimitLocked() {
 			report.Data = nil
