@@ -15,8 +15,14 @@ coordinator CPU, against 10 µs on one machine with 128 agents. More coordinator
 | Leaders choose among a host's gateways | Not built. Two paths would be live at once, with the same problem. |
 | **Sessions: the agent opens a virtual connection to each coordinator through one gateway** | Built. It keeps the rule that the engine already had: messages are lost only when a connection is replaced. |
 
-A cluster of three coordinators has no links, and each session is direct. There a connection already has batches, and a
-paused follower then delays nothing.
+A cluster of three coordinators at first had only direct sessions, so that a paused follower delayed nothing. With the feed as the main
+path, each of the three then sent every agent its own batch. It now uses gateways too. Alternating runs of 16 s on a shared machine:
+
+| Scenario | Direct: cores of coordinators; of agents; pin p99 ms | One gateway (kept) |
+|---|---|---|
+| `steady.yaml`, 320 hosts | 2.26; 4.79; 101 | 1.62; 3.67; 169, at twice the machine's load |
+| `storm.yaml`, 128 hosts, 20,000/s | 1.98; 3.20; 97 | 1.72; 2.81; 101 |
+| `full-size-traces.yaml`, 32 hosts, 2,000/s, two pairs | 1.39, 1.58; 1.92, 2.05; 47, 62 | 1.38, 1.59; 1.76, 1.64; 55, 63 |
 
 ## Measurements
 

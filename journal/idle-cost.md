@@ -35,3 +35,19 @@ B is kept: 29% less CPU when idle, and no change under light load.
   writer starts on the second processor before the next group has queued its heartbeat.
 - One processor saves a further 0.02 to 0.05 cores per coordinator. It is not used, because every fsync would then hold
   the only processor until the runtime takes it back. These runs were on tmpfs and cannot show that cost.
+
+## One wake-up for each heartbeat
+
+Three coordinators and four agents with no trigger, started with `retrace up` on a shared machine. Variants ran at the same time, for
+three periods of 5 s. Each row includes those above it.
+
+| Variant | Cores of all three | Context switches/s |
+|---|---|---|
+| 24 shards | 0.27 to 0.29 | 2,800 to 3,100 |
+| 6 shards | 0.18 | 2,000 to 2,100 |
+| Five Raft ticks at once, with a heartbeat every 100 ms instead of 80; aligned keepalives; no polling by members of the metadata group | 0.093 to 0.104 | 800 to 1,300 |
+| The store's periodic tasks aligned too, every 300 ms instead of 250 | 0.063 to 0.067 | 530 to 630 |
+| The same with 24 shards | 0.098 to 0.115 | 570 to 770 |
+
+Aligning heartbeats had gained nothing above. The likely reason is that the tick of 20 ms and the other timers still woke the process.
+A replica that has no leader, or has not heard it for 300 ms, still gets each tick on time, so the election timeout is unchanged.

@@ -46,6 +46,9 @@ The guess was a saving of a third or more. It is 12% under paced load. With no p
 probably because the empty append already shared a write with the next entry. Shards propose batches at intervals, so the deferral stays.
 The cost is per entry far more than per byte, so batching in the caller matters more than anything in this layer.
 
+The held append was still sent at each tick of 20 ms. It is now dropped once the follower has acknowledged every entry, because the next heartbeat
+carries the commit index. A follower thus applies an entry up to 100 ms after its commit, or at once for a read. This was not timed alone.
+
 ## Scale
 
 With 100 coordinators and 200 shards in one process (`GOMAXPROCS=6`), creating the cluster and committing to every shard took 1.7 s.
