@@ -23,7 +23,7 @@ Eviction also waits for a pin that has not copied its trace yet, as while the sp
 
 With the gate, the same run evicted nothing of an accepted trace. But 20,162 of 58,804 had `spans_dropped`: the slow agent spent its CPU on
 pins, its ingest fell seconds behind, and its service's backlog overflowed. An agent cannot prevent that. Its acks show the lag of its
-input, and admission has to refuse by it.
+input, and admission has to refuse by it. Once it did, one run accepted 28,372 traces, and all were complete.
 
 ## Sources that were evicted before their spans
 
@@ -43,3 +43,7 @@ appended at each change, and can push out a source before its spans are sealed. 
 | A new buffer on a host that has had an agent | No retries expected | 20 s of retries |
 
 The cost is that a plain restart of a host with stock SDKs leaves about 8 s of traces `incomplete`. `--takeover` has none.
+
+Seed 1129 of `random-faults.yaml` with 6 coordinators then had no `unlisted_host` in two runs. It had 199 and 301 `lost_after_acceptance`. The samples
+are spans of one host that lost its buffer 7 s after their acceptance, while all coordinators were down. Why they were not stored in the 2 s before
+that outage is not known.
