@@ -126,6 +126,11 @@ func (d *deployment) checkKilledServices(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			d.waitForTrace(t, id, func(trace *client.Trace) error {
 				require.Equal(t, client.StatusIncomplete, trace.Status)
+				if name == "checkout" { // With no root, the period also covers the earlier restarts of the Node.js service.
+					trace.Missing = slices.DeleteFunc(trace.Missing, func(entry client.Missing) bool {
+						return entry.Host == "authorizer" && entry.Reason == "spans_dropped" && !entry.Confirmed
+					})
+				}
 				return expectMissing(expectedEntries...)(trace)
 			})
 		})
