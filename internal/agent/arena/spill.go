@@ -14,6 +14,8 @@ const (
 	minReadBytes = 512
 	// readAheadBytes is what a read in the background brings into the page cache.
 	readAheadBytes = 1 << 20
+	// A write to the page cache ends within fastOperationDuration.
+	fastOperationDuration = 3 * time.Millisecond
 	// After slowOperationDuration, the spill file stops counting as capacity. After maxOperationWait, writes fail.
 	slowOperationDuration = 250 * time.Millisecond
 	maxOperationWait      = 2 * time.Second
@@ -145,6 +147,11 @@ func (a *Arena) GetWritableBytes() int {
 
 // WaitForDisk reports whether no operation on the spill file is running, and waits up to timeout for that.
 func (a *Arena) WaitForDisk(timeout time.Duration) bool { return a.spill.finishOperation(timeout) }
+
+// WaitForFastDisk is WaitForDisk for as long as the running operation may be one that only reaches the page cache.
+func (a *Arena) WaitForFastDisk() bool {
+	return a.WaitForDisk(fastOperationDuration - time.Since(a.spill.startedAt))
+}
 
 // PrepareRead reports whether a string can be read without waiting for the disk. Otherwise it loads the string in the
 // background, and the caller asks again later.

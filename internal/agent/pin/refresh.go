@@ -79,9 +79,14 @@ func (t *Table) refreshPin(index uint32) {
 	}
 }
 
-// getWritableBytes returns how much a firm pin can read without waiting for the disk. A read may exceed its limit by one
-// fragment of the ring.
-func (t *Table) getWritableBytes() int { return t.Arena.GetWritableBytes() - targetBlockBytes }
+// getWritableBytes returns how much a firm pin can read without waiting for a slow disk. A short wait costs less than a
+// deferred report. A read may exceed its limit by one fragment of the ring.
+func (t *Table) getWritableBytes() int {
+	if writableBytes := t.Arena.GetWritableBytes() - targetBlockBytes; writableBytes > 0 || !t.Arena.WaitForFastDisk() {
+		return writableBytes
+	}
+	return t.Arena.GetWritableBytes() - targetBlockBytes
+}
 
 func (t *Table) refreshAndCommit(index uint32) bool {
 	t.refreshPin(index)

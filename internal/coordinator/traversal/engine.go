@@ -164,9 +164,11 @@ func (e *Engine) HandleReport(now time.Duration, host *feed.Host, incarnation ui
 	e.now = now
 	received := receipt{host, incarnation, host.GetAcknowledgedTime(), e.tracker.GetNextSectionTime(now)}
 	switch t := e.traces[report.TraceID]; {
+	case t != nil && t.state != stateFinishing && report.TriggerIndex == 0 && report.Flags&model.ReportReminder == 0 && e.mayQueue(t):
+		e.queueReport(t, queuedReport{receipt: received}) // The host is still copying the trace, and will answer.
 	case t == nil || t.state == stateFinishing || report.Flags&model.ReportReminder != 0 || report.TriggerIndex < t.firstTriggerIndex:
 		e.handlePin(t, describePin(host, incarnation, report))
-	case report.DataOffset+uint64(len(report.Data)) == report.EndOffset && e.mayQueue(t): // No fetch is due.
+	case report.EndOffset-report.DataOffset <= uint64(len(report.Data))+maxInlineCredit && e.mayQueue(t): // A larger fetch starts now.
 		e.queueReport(t, queuedReport{received, encoded})
 	default:
 		e.activateTrace(t)

@@ -2,6 +2,7 @@ package traversal
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
@@ -31,13 +32,23 @@ type receipt struct {
 
 type queuedReport struct {
 	receipt
-	encoded []byte // Nil for a listed match, whose host has been asked.
+	encoded []byte // Nil if the host has only announced a report.
 }
 
 type reportQueue struct {
 	reports  []queuedReport
 	quietAt  time.Duration // No further report is expected from hosts that have answered the feed up to this time.
 	latestAt time.Duration
+}
+
+// awaitsHost reports whether the host's latest entry announces a report.
+func (q *reportQueue) awaitsHost(host *feed.Host) bool {
+	for _, queued := range slices.Backward(q.reports) {
+		if queued.host == host {
+			return queued.encoded == nil
+		}
+	}
+	return false
 }
 
 // mayQueue reports whether the trace can wait with its next report.
@@ -67,6 +78,9 @@ func (e *Engine) getFoldWait(queue *reportQueue) time.Duration {
 
 // queueMatch asks a host for a trace that it has listed. The answer usually arrives before the fold.
 func (e *Engine) queueMatch(t *trace, host *feed.Host) {
+	if t.queue != nil && t.queue.awaitsHost(host) {
+		return
+	}
 	e.fetcher.request = model.PinRequest{TraceID: t.id, TriggerIndex: t.triggerIndex, Credit: e.fetcher.getMatchCredit()}
 	e.effects.SendPin(host, &e.fetcher.request)
 	e.queueReport(t, queuedReport{receipt: receipt{host: host}})
