@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmora-pay/retrace/internal/model/version"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (
@@ -63,7 +64,7 @@ func (c *Cluster) Initialize(ctx context.Context, shardCount, replicaCount int) 
 	defer cancel()
 	// Concurrent calls all start with the first node, which accepts only one of them.
 	state := &clusterState{Version: 1, Topology: topology, ClusterVersion: clusterVersion}
-	if _, err = callNode[struct{}](ctx, c, topology.Nodes[0].Address, installPath, state); errors.Is(err, ErrInvalidRequest) {
+	if err = c.installFirstState(ctx, topology.listAddresses()[:1], state); errors.Is(err, ErrInvalidRequest) {
 		return fmt.Errorf("%w by a concurrent request", ErrAlreadyInitialized)
 	}
 	if err == nil {
@@ -94,9 +95,19 @@ func (c *Cluster) listUninitializedNodes(ctx context.Context) ([]Node, int, erro
 	return nodes, getCommonVersion(identities), nil
 }
 
+// installFirstState repeats a call that fails or waits for a disk until ctx ends, because giving up leaves half a cluster.
+func (c *Cluster) installFirstState(ctx context.Context, addresses []string, state *clusterState) error {
+	for {
+		_, err := callNodes[struct{}](ctx, c, addresses, installPath, state)
+		if err == nil || errors.Is(err, ErrInvalidRequest) || !wait.Sleep(ctx, retryInterval) {
+			return err
+		}
+	}
+}
+
 func (c *Cluster) createGroups(ctx context.Context, state *clusterState) error {
 	topology := state.Topology
-	if _, err := callNodes[struct{}](ctx, c, topology.listAddresses(), installPath, state); err != nil {
+	if err := c.installFirstState(ctx, topology.listAddresses(), state); err != nil {
 		return err
 	}
 	err := topology.forEachGroup(func(index int) error {

@@ -184,3 +184,12 @@ func TestOpenRefusesInvalidConfig(t *testing.T) {
 		}
 	}
 }
+
+func TestInitializeWaitsForAStalledDisk(t *testing.T) {
+	f := startFleet(t, 3, 3, 0)
+	fileMutex := &f.nodes[1].cache.fileMutex
+	fileMutex.Lock()
+	time.AfterFunc(requestTimeout+time.Second, fileMutex.Unlock)
+	require.NoError(t, f.nodes[0].Initialize(t.Context(), 1, 0))
+	f.waitUntil("the node with the stalled disk is ready", func() bool { return f.nodes[1].CheckReady() == nil })
+}
