@@ -19,11 +19,11 @@ const (
 	targetDelay = 1500 * time.Millisecond
 	// Traces race the buffers until they are pinned, so their backlog may take only targetQueueDelay plus twice the
 	// unloaded latency, which covers round trips between sites.
-	targetQueueDelay = 400 * time.Millisecond
+	targetQueueDelay = 250 * time.Millisecond
 	minBacklogTraces = 256
 	// A burst may add burstDelay at the peak rate, for the triggers that queue up during an election or a stall, but only
 	// burstHistoryShare of the hosts' history. That allowance is used up in burstDuration above the target, and restored in
-	// the same time well below it.
+	// the same time once refusals have ended.
 	burstDelay        = time.Second
 	burstHistoryShare = 0.25
 	burstDuration     = 3 * time.Second
@@ -33,6 +33,8 @@ const (
 	initialBacklogTraces = 2048
 	initialBacklogBytes  = 32 << 20
 
+	// maxDelayLoad bounds the measures of delay, so that they admit each name with under half the rate of the heaviest.
+	maxDelayLoad = 1.5
 	// pressureThreshold is the pin pressure at which the heaviest name is refused. All are refused at twice that.
 	pressureThreshold = 0.4
 	// pressureChargeDuration is how long a pin on a host makes the trigger name answer for that host's pressure.
@@ -72,8 +74,8 @@ type Controller struct {
 	shares          shareTable
 	hosts           hostWindow
 	latency         unloadedLatency
-	usedBurstTraces float64 // A light name did not use up the burst allowance, so it keeps this part too.
 	usedBurstShare  float64 // As of updatedAt.
+	refusedAt       time.Duration
 	updatedAt       time.Duration
 	inheritedTraces float64
 	inheritedAt     time.Duration
@@ -102,8 +104,9 @@ func (c *Controller) Admit(now time.Duration, name, service string, originPressu
 		pressure = max(pressure, nameShare.pressure)
 	}
 	weight := c.shares.getRelativeUsage(nameShare) * (0.9 + 0.1*nameShare.getRelativeUsage(serviceShare))
-	loads := c.computeLoads(c.traceLimit+(1-weight)*c.usedBurstTraces, pressure)
+	loads := c.computeLoads(pressure)
 	if load := slices.Max(loads[:]); load >= 2-weight {
+		c.refusedAt = now
 		c.refusalCause = measureNames[slices.Index(loads[:], load)]
 		nameShare.grant.refusedCount++
 		return false
@@ -155,9 +158,9 @@ func (c *Controller) updateLimits(now time.Duration, backlog Backlog) {
 func (c *Controller) updateTraceLimit(now time.Duration) {
 	perSecond := max(c.traceRate.getMeanPerSecond(now), c.storedRate.getMeanPerSecond(now))
 	target := minBacklogTraces*c.backlog.getFixedShare() + perSecond*(targetQueueDelay.Seconds()+2*c.latency.seconds)
-	if step, traces := (now-c.updatedAt).Seconds()/burstDuration.Seconds(), float64(c.backlog.Traces); traces > target {
+	if step := (now - c.updatedAt).Seconds() / burstDuration.Seconds(); float64(c.backlog.Traces) > target {
 		c.usedBurstShare = min(c.usedBurstShare+step, 1)
-	} else if traces < target/2 {
+	} else if now-c.refusedAt >= enforcementDuration {
 		c.usedBurstShare = max(c.usedBurstShare-step, 0)
 	}
 	burstSeconds := min(burstDelay.Seconds(), burstHistoryShare/c.backlog.EvictionRate)
@@ -165,13 +168,12 @@ func (c *Controller) updateTraceLimit(now time.Duration) {
 	if now-c.inheritedAt < inheritanceDuration {
 		burst += c.inheritedTraces
 	}
-	c.usedBurstTraces = burst * c.usedBurstShare
-	c.traceLimit, c.updatedAt = target+burst-c.usedBurstTraces, now
+	c.traceLimit, c.updatedAt = target+burst*(1-c.usedBurstShare), now
 }
 
 // GetLoad returns the highest ratio of a backlog measure to its limit.
 func (c *Controller) GetLoad() float64 {
-	loads := c.computeLoads(c.traceLimit, 0)
+	loads := c.computeLoads(0)
 	return slices.Max(loads[:])
 }
 
@@ -181,14 +183,14 @@ func (c *Controller) GetRefusalCause() string { return c.refusalCause }
 var measureNames = [...]string{"traces", "bytes", "memory", "inbox_delay", "pin_pressure", "host_lag"}
 
 // computeLoads returns the ratio of each of measureNames to its limit.
-func (c *Controller) computeLoads(traceLimit, pressure float64) [len(measureNames)]float64 {
+func (c *Controller) computeLoads(pressure float64) [len(measureNames)]float64 {
 	traces := float64(c.backlog.Traces)
 	return [...]float64{
-		traces / traceLimit,
+		min(traces/c.traceLimit, maxDelayLoad),
 		max(float64(c.backlog.Bytes), traces*c.bytesPerTrace) / c.byteLimit,
 		c.backlog.MemoryLoad,
-		c.backlog.InboxDelay.Seconds() / burstDelay.Seconds(),
+		min(c.backlog.InboxDelay.Seconds()/burstDelay.Seconds(), maxDelayLoad),
 		pressure / pressureThreshold,
-		c.hosts.getLoad(),
+		min(c.hosts.getLoad(), maxDelayLoad),
 	}
 }

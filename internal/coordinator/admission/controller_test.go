@@ -100,17 +100,25 @@ func TestPinPressureIsChargedToTheNameThatPinsThere(t *testing.T) {
 	}
 }
 
-func TestEachBacklogMeasureCanRefuseEveryName(t *testing.T) {
-	for _, backlog := range []Backlog{
-		{Traces: 2 * initialBacklogTraces}, {Bytes: 2 * initialBacklogBytes}, {MemoryLoad: 2},
-		{InboxDelay: 2 * burstDelay},
-		{InboxDelay: 2 * burstDelay},
+func TestDelayRefusesOnlyHeavyNamesAndMemoryRefusesAll(t *testing.T) {
+	for backlog, admitsRareName := range map[Backlog]bool{
+		{Traces: 100 * initialBacklogTraces}: true, {InboxDelay: time.Minute}: true, {HostLag: time.Second}: true,
+		{Bytes: 2 * initialBacklogBytes}: false, {MemoryLoad: 2}: false,
 	} {
 		controller := NewController(0, Throughput{}, 0)
-		if controller.SetBacklog(0, backlog); controller.Admit(0, "rare", "", 0) {
-			t.Errorf("admitted a trigger with backlog %+v", backlog)
+		for range 100 {
+			controller.Admit(0, "storm", "", 0)
 		}
+		controller.SetBacklog(0, backlog)
+		require.False(t, controller.Admit(0, "storm", "", 0), "backlog=%+v", backlog)
+		require.Equal(t, admitsRareName, controller.Admit(0, "rare", "", 0), "backlog=%+v", backlog)
 	}
+}
+
+func TestManyLightNamesCannotFillAStalledShard(t *testing.T) {
+	shard := &shardModel{controller: NewController(0, Throughput{}, 0)}
+	shard.run(time.Minute, flow{"a", "", 5000}, flow{"b", "", 1000}, flow{"c", "", 100}, flow{"d", "", 10})
+	require.Less(t, shard.maxQueued, 2*initialBacklogTraces)
 }
 
 func TestDistinctNamesUseBoundedMemory(t *testing.T) {
@@ -157,7 +165,7 @@ func TestInheritedTracesDisplaceNoTriggerUntilTheyAreOverdue(t *testing.T) {
 	controller := NewController(2*time.Minute, Throughput{}, pendingCount)
 	for _, age := range []time.Duration{10 * time.Millisecond, inheritanceDuration} {
 		controller.SetBacklog(2*time.Minute+age, Backlog{Traces: pendingCount})
-		if expected, actual := age < inheritanceDuration, controller.Admit(2*time.Minute+age, "slow", "", 0); actual != expected {
+		if expected, actual := age < inheritanceDuration, controller.GetLoad() < 1; actual != expected {
 			t.Errorf("%v after the election: expected admission %t, actual %t", age, expected, actual)
 		}
 	}

@@ -11,8 +11,10 @@ import (
 // the shard busy. See journal/admission.md.
 const (
 	grantInterval = 250 * time.Millisecond
-	grantDelay    = 1500 * time.Millisecond
-	grantSurplus  = 1.25
+	grantDelay    = 500 * time.Millisecond
+	grantSurplus  = 1.5
+	// A shard admits in bursts, so the count that it admits is averaged over grantAverageCount intervals.
+	grantAverageCount = 8
 	// minGrantRefusals in one interval count as bulk.
 	minGrantRefusals = 32
 	// maxGrantStep bounds the factor by which a rate changes in one interval.
@@ -23,6 +25,7 @@ const (
 // grantState is the part of a name's share that sets its grant. The counts are those of the current interval.
 type grantState struct {
 	admittedCount, refusedCount, hostRefusedCount float64
+	meanAdmittedCount                             float64
 	refusedDuration                               time.Duration
 	perSecond                                     float64 // Zero if the name has no grant.
 }
@@ -30,6 +33,7 @@ type grantState struct {
 // RecordHostRefusals counts triggers that a host refused under a grant.
 func (c *Controller) RecordHostRefusals(name string, count int) {
 	c.shares.getChild(name).grant.hostRefusedCount += float64(count)
+	c.refusedAt = c.updatedAt
 }
 
 // GetGrants returns the current grants. The caller must not modify them.
@@ -49,18 +53,20 @@ func (c *Controller) updateGrants(now time.Duration) {
 }
 
 func (g *grantState) endInterval(elapsed time.Duration) {
-	factor := grantSurplus * (g.admittedCount + 1) / (g.admittedCount + g.refusedCount + 1)
+	g.meanAdmittedCount += (g.admittedCount - g.meanAdmittedCount) / grantAverageCount
+	expectedCount := max(g.admittedCount, g.meanAdmittedCount)
+	factor := grantSurplus * (expectedCount + 1) / (g.admittedCount + g.refusedCount + 1)
 	switch {
 	case g.perSecond > 0 && g.refusedCount+g.hostRefusedCount > 0:
 		if g.refusedCount == 0 { // The shard has spare capacity of unknown size.
 			factor = maxGrantStep
 		}
-		g.perSecond = max(g.perSecond*max(factor, 1.0/maxGrantStep), minGrantRate)
+		g.perSecond = max(g.perSecond*min(max(factor, 1.0/maxGrantStep), maxGrantStep), minGrantRate)
 	case g.refusedCount < minGrantRefusals || factor >= 1:
 		g.perSecond, g.refusedDuration = 0, 0
 	default:
 		if g.refusedDuration += min(elapsed, 2*grantInterval); g.refusedDuration >= grantDelay {
-			g.perSecond = max(g.admittedCount/elapsed.Seconds(), minGrantRate)
+			g.perSecond = max(expectedCount/elapsed.Seconds(), minGrantRate)
 		}
 	}
 	g.admittedCount, g.refusedCount, g.hostRefusedCount = 0, 0, 0

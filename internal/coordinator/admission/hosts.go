@@ -13,8 +13,6 @@ const (
 	hostRateTimeConstant = 500 * time.Millisecond
 	// The window is enforced from a lag of targetHostLag, and until it has not been the bottleneck for enforcementDuration.
 	enforcementDuration = 2 * time.Second
-	// maxHostLoad admits every name with under half the rate of the heaviest one.
-	maxHostLoad = 1.5
 )
 
 // hostWindow limits the traces that the hosts have not reached to those that they clear in targetHostLag. It has no burst
@@ -32,14 +30,14 @@ type admittedSample struct {
 	count float64
 }
 
-// setLag clears the traces that are older than lag. Its lower bound keeps the rate from more than doubling.
+// setLag clears the traces that are older than lag. Its lower bound limits the growth of the rate.
 func (w *hostWindow) setLag(now, lag time.Duration) {
 	if lag >= targetHostLag || lag >= targetHostLag/2 && w.getLoad() >= 1 {
 		w.enforcedUntil = now + enforcementDuration
 	}
 	previousCount := w.clearedCount
 	w.samples = slices.DeleteFunc(append(w.samples, admittedSample{now, w.admittedCount}), func(sample admittedSample) bool {
-		isCleared := now-sample.at >= max(lag, targetHostLag/2)
+		isCleared := now-sample.at >= max(lag, targetHostLag/4)
 		if isCleared {
 			w.clearedCount = sample.count
 		}
@@ -54,5 +52,5 @@ func (w *hostWindow) getLoad() float64 {
 	if w.updatedAt >= w.enforcedUntil {
 		return 0
 	}
-	return min((w.admittedCount-w.clearedCount)/(minHostBacklogTraces+w.clearedPerSecond*targetHostLag.Seconds()), maxHostLoad)
+	return (w.admittedCount - w.clearedCount) / (minHostBacklogTraces + w.clearedPerSecond*targetHostLag.Seconds())
 }
