@@ -89,7 +89,7 @@ type Controller struct {
 
 // NewController returns the Controller of a leader that inherits pendingCount traces.
 func NewController(now time.Duration, throughput Throughput, pendingCount int) *Controller {
-	c := &Controller{traceRate: throughput.rate, inheritedTraces: float64(pendingCount), inheritedAt: now}
+	c := &Controller{traceRate: throughput.rate, inheritedTraces: float64(pendingCount), inheritedAt: now, hosts: newHostWindow(now)}
 	c.updateLimits(now, Backlog{})
 	return c
 }

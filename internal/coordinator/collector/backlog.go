@@ -90,7 +90,7 @@ func (l *eventLoop) samplePin(host *fleetHost, id model.TraceID) {
 
 func (l *eventLoop) countRefusals(refusals []model.RefusalCount) {
 	for _, refusal := range refusals {
-		l.options.Metrics.countTriggers(refusal.Name, model.OutcomeOverloaded, int(refusal.Count))
+		countRefusals(l.options, refusal.Name, model.OutcomeOverloaded, int(refusal.Count))
 		l.intake.updateAdmission(func(controller *admission.Controller, _ time.Duration) {
 			controller.RecordHostRefusals(refusal.Name, int(refusal.Count))
 		})

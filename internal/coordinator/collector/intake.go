@@ -14,7 +14,12 @@ import (
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
-const maxTriggersPerProposal = 8192
+const (
+	maxTriggersPerProposal = 8192
+	// itemsPerRefusal is what a refused trigger adds to the node's clock, in place of its reports. Otherwise refusals
+	// would shorten the tick, whose fixed costs would lower the capacity further.
+	itemsPerRefusal = 10
+)
 
 // waiter is the recipient of a trigger's outcome: an agent's session, a channel, or nobody.
 type waiter struct {
@@ -54,18 +59,21 @@ func (b *refusalBatch) addResult(session *hub.Session, request *model.TriggerReq
 	b.count++
 }
 
-func (b *refusalBatch) sendResults(metrics *Metrics) {
+func (b *refusalBatch) sendResults(options *Options) {
 	if b.count > 0 {
 		b.session.Send(wire.Lazy, b.messages) // An overloaded node spends no write on refusals alone.
-		countRefusals(metrics, b.name, b.outcome, b.count)
+		countRefusals(options, b.name, b.outcome, b.count)
 		*b = refusalBatch{messages: b.messages[:0]}
 	}
 }
 
 // countRefusals ignores an outcome that is not an admission decision.
-func countRefusals(metrics *Metrics, name string, outcome model.Outcome, count int) {
+func countRefusals(options *Options, name string, outcome model.Outcome, count int) {
 	if slices.Contains(countedOutcomes, outcome) {
-		metrics.countTriggers(name, outcome, count)
+		options.Metrics.countTriggers(name, outcome, count)
+	}
+	if outcome == model.OutcomeOverloaded {
+		options.Clock.AddItems(count * itemsPerRefusal)
 	}
 }
 
@@ -124,7 +132,7 @@ func (in *intake) submitRequests(messages []hub.Message) {
 			in.refusals.addResult(session, &in.request, in.refusals.outcome)
 			continue
 		}
-		in.refusals.sendResults(in.options.Metrics)
+		in.refusals.sendResults(in.options)
 		if outcome := in.admitLocked(now, &in.request, session.Host.GetStatus().PinPressure); outcome != model.OutcomeAccepted {
 			in.refusals.addResult(session, &in.request, outcome)
 			continue
@@ -132,7 +140,7 @@ func (in *intake) submitRequests(messages []hub.Message) {
 		trigger := model.Trigger{Name: in.request.Name, Host: session.Host.Name, AcceptedAtUnixMicro: now.UnixMicro()}
 		in.appendLocked(in.request.TraceID, trigger, waiter{session: session, requestID: in.request.RequestID})
 	}
-	in.refusals.sendResults(in.options.Metrics)
+	in.refusals.sendResults(in.options)
 }
 
 // submit handles a trigger that the coordinator named receiver got over HTTP.
@@ -141,7 +149,7 @@ func (in *intake) submit(request *model.TriggerRequest, receiver string) <-chan 
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
 	if outcome := in.admitLocked(now, request, 0); outcome != model.OutcomeAccepted {
-		countRefusals(in.options.Metrics, request.Name, outcome, 1)
+		countRefusals(in.options, request.Name, outcome, 1)
 		result <- outcome
 		return result
 	}

@@ -5,12 +5,14 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/system/pacing"
 )
 
 func TestRefusalAppliesOnlyToValidRequestsOfTheSameSessionNameAndService(t *testing.T) {
@@ -52,7 +54,7 @@ func TestRefusalBatchAnswersAndCountsEachRequestAndThenEnds(t *testing.T) {
 			batch.addResult(session, &request, model.OutcomeOverloaded)
 			expectedFrame = wire.AppendTriggerResult(expectedFrame, &model.TriggerResult{RequestID: request.RequestID, Outcome: model.OutcomeOverloaded})
 		}
-		batch.sendResults(metrics)
+		batch.sendResults(&Options{Metrics: metrics})
 
 		if actual, err := agent.ReadFrame(nil); err != nil || !slices.Equal(actual, expectedFrame) {
 			t.Errorf("frame is %x with error %v, expected %x", actual, err, expectedFrame)
@@ -62,6 +64,20 @@ func TestRefusalBatchAnswersAndCountsEachRequestAndThenEnds(t *testing.T) {
 		}
 		if batch.matchesRequest(session, &request) {
 			t.Error("the refusal still applies after sendResults")
+		}
+	})
+}
+
+func TestRefusalsKeepTheNodesTickLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := &Options{Metrics: NewMetrics(prometheus.NewRegistry()), Clock: new(pacing.Clock)}
+		for range 10 {
+			options.Clock.GetTick()
+			countRefusals(options, "storm", model.OutcomeOverloaded, 1000)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if actual := options.Clock.GetTick(); actual < 20*time.Millisecond {
+			t.Errorf("tick is %v at 10,000 refusals/s, expected at least 20ms", actual)
 		}
 	})
 }
