@@ -23,4 +23,4 @@ With [one clock for each node](node-clock.md), 24 shards still cost 14% more tha
 | 24 | 0.10 to 0.12 | 1.62 to 1.67 |
 
 Pin p99 was 340, 347 and 123 ms with 6 shards, 138 and 150 ms with 12, and 233, 173 and 125 ms with 24. Other work kept the machine at a load average
-of 23 to 47, and we did not find the cause of the high values.
+of 23 to 47, and we did not find the cause of the high values. Two later runs with 6 shards had 118 and 101 ms.

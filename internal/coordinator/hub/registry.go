@@ -46,8 +46,10 @@ func (h *Hub) SetRegistry(records []*membership.HostRecord, isAnnounced func(nam
 }
 
 // ListResponsiveHosts implements membership.Fleet.
-func (h *Hub) ListResponsiveHosts() (announcements []membership.HostRecord) {
-	for _, host := range h.ListHosts() {
+func (h *Hub) ListResponsiveHosts() []membership.HostRecord {
+	hosts := h.ListHosts()
+	announcements := make([]membership.HostRecord, 0, len(hosts))
+	for _, host := range hosts {
 		if host.IsResponsive() {
 			announcements = append(announcements, host.GetAnnouncement())
 		}
