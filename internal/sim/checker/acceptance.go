@@ -30,11 +30,23 @@ func (w *worker) findLossAfterAcceptance(request *workload.Request, trace *clien
 				continue
 			}
 			entries := slices.DeleteFunc(slices.Clone(trace.Missing), func(entry client.Missing) bool { return entry.Host != w.workload.HostNames[host] })
-			return newViolation(violationLostAfterAcceptance, "%s lacks a span received at %.3f s; accepted by %.3f s with %.3f s of history; it is listed as %+v",
+			kind := violationLostAfterAcceptance
+			if w.faults.silenceByHost[host].overlapsInterval(acceptance.end, workload.Never) && isExplainedByHostFailure(entries) {
+				kind = violationLostInLaterFault
+			}
+			return newViolation(kind, "%s lacks a span received at %.3f s; accepted by %.3f s with %.3f s of history; it is listed as %+v",
 				w.describeHost(int32(host)), deliveryTime.Seconds(), acceptance.end.Seconds(), history.Seconds(), entries)
 		}
 	}
 	return nil
+}
+
+// isExplainedByHostFailure reports whether the entries of one host show a failure and no overwrite.
+func isExplainedByHostFailure(entries []client.Missing) bool {
+	hasReason := func(reasons ...string) bool {
+		return slices.ContainsFunc(entries, func(entry client.Missing) bool { return slices.Contains(reasons, string(entry.Reason)) })
+	}
+	return hasReason("buffer_lost", "unreachable") && !hasReason("evicted", "history_expired")
 }
 
 // boundAcceptance returns a period that contains the acceptance of a source's trigger. It starts when a coordinator

@@ -12,8 +12,28 @@ import (
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 )
 
-// The first request lacks the spans of its last visit, and lists that host. They are written within the first 0.3 s,
-// and are 1 s to 1.2 s old at the acceptance.
+// newStoreWithLoss returns a store whose first request lacks the spans of its last visit, and lists that host. They are
+// written within the first 0.3 s, and are 1 s to 1.2 s old at the acceptance.
+func newStoreWithLoss(t *testing.T, historyS float64) *fakeStore {
+	store := newFakeStore(t, "triggers.0.delay_ms=1000", "triggers.0.source_count=2")
+	store.traces[0].markIncomplete(3, 3)
+	for host := range store.workload.Hosts {
+		for sampleTime := time.Duration(0); sampleTime < 5*time.Second; sampleTime += time.Second / 2 {
+			store.log.AddHistory(host, hostlog.HistorySample{Time: sampleTime, History: scenario.ToDuration(historyS), IsWrapped: true})
+		}
+	}
+	return store
+}
+
+func TestLossInLaterFaultIsAViolation(t *testing.T) {
+	store := newStoreWithLoss(t, 1.7)
+	listed := &store.traces[0].Missing[0]
+	listed.Reason = "buffer_lost"
+	require.EqualValues(t, 1, store.checkRequests(t, 1).Violations[violationLostAfterAcceptance].Count)
+	store.faults = []report.Fault{{Action: scenario.ActionRestart, Agent: true, Nodes: []string{listed.Host}, StartS: 3, EndS: 4}}
+	require.EqualValues(t, 1, store.checkRequests(t, 1).Violations[violationLostInLaterFault].Count)
+}
+
 func TestLossAfterAcceptance(t *testing.T) {
 	addFault := func(action string, isAgent bool, startS, endS float64) func(*fakeStore) {
 		return func(store *fakeStore) {
@@ -48,14 +68,7 @@ func TestLossAfterAcceptance(t *testing.T) {
 		{"coordinator fault", 1.7, addFault(scenario.ActionKill, false, 0, 4), 1},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			store := newFakeStore(t, "triggers.0.delay_ms=1000", "triggers.0.source_count=2")
-			store.traces[0].markIncomplete(3, 3)
-			history := scenario.ToDuration(test.historyS)
-			for host := range store.workload.Hosts {
-				for sampleTime := time.Duration(0); sampleTime < 5*time.Second; sampleTime += time.Second / 2 {
-					store.log.AddHistory(host, hostlog.HistorySample{Time: sampleTime, History: history, IsWrapped: true})
-				}
-			}
+			store := newStoreWithLoss(t, test.historyS)
 			test.modify(store)
 			actual := store.checkRequests(t, 1)
 			require.Equal(t, test.expectedCount, actual.Violations[violationLostAfterAcceptance].Count)

@@ -26,6 +26,8 @@ const (
 	violationWronglyConfirmed    = "wrongly_confirmed"
 	violationLostAfterAcceptance = "lost_after_acceptance"
 	violationInvalidStatus       = "invalid_status"
+	// violationLostInLaterFault is a loss after acceptance whose host failed later, too late to be exempt.
+	violationLostInLaterFault = violationLostAfterAcceptance + "_in_later_fault"
 )
 
 type violation struct{ kind, detail string }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dalmora-pay/retrace/client"
@@ -90,7 +91,7 @@ func (w *worker) checkRequest(request *workload.Request, trace *client.Trace, re
 			o.Broadcast = 1
 		}
 	}
-	if o.Complete+o.Incomplete > 0 || found != nil && found.kind == violationLostAfterAcceptance {
+	if o.Complete+o.Incomplete > 0 || found != nil && strings.HasPrefix(found.kind, violationLostAfterAcceptance) {
 		w.measurePinLatency(o, trace)
 	}
 	w.recordOutcome(o)
