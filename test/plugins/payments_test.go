@@ -34,13 +34,14 @@ func TestPaymentExample(t *testing.T) {
 
 	lateID := d.requirePayment(t, "card=declined&broker_delay_ms=60000", http.StatusPaymentRequired)
 	earlyTrace := d.waitForTrace(t, lateID, expectMissing("checkout call_unresolved"))
+	// It precedes the kills, because a loss interval within its period would leave a host unverified.
+	t.Run("late consumer", func(t *testing.T) {
+		require.Greater(t, d.waitForCompleteTrace(t, lateID, "exact", paymentSpanCounts).Revision, earlyTrace.Revision)
+	})
 	for _, name := range pluginServiceNames {
 		t.Run("queue overflow in "+name, func(t *testing.T) { d.checkQueueOverflow(t, name) })
 	}
 	t.Run("killed services", d.checkKilledServices)
-	t.Run("late consumer", func(t *testing.T) {
-		require.Greater(t, d.waitForCompleteTrace(t, lateID, "exact", paymentSpanCounts).Revision, earlyTrace.Revision)
-	})
 	t.Run("rolling agent upgrade", d.checkRollingUpgrade)
 	for _, name := range pluginServiceNames {
 		t.Run("no plug-in in "+name, func(t *testing.T) {
