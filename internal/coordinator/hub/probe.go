@@ -89,7 +89,7 @@ func (h *Hub) probeLinksLocked(keepalive []byte, schedulingDelay time.Duration) 
 		}
 	}
 	wasSlow := h.health.IsSlow()
-	h.health.Update(paths, h.isSaturated.Load())
+	h.health.Update(paths, h.isSaturated.Load(), h.clock.GetTick())
 	h.networkDelay.Store(int64(h.health.GetDelay()))
 	return h.health.IsSlow() != wasSlow
 }

@@ -28,7 +28,7 @@ func TestLateAnswersMakeANodeSlowOnlyIfItWasWaitingForThem(t *testing.T) {
 			exchangeProbe := func(roundTrip time.Duration) {
 				for elapsed := time.Duration(0); elapsed < roundTrip; elapsed += health.Interval {
 					require.Equal(t, elapsed == 0, p.takeSample(path, test.schedulingDelay))
-					monitor.Update([]*health.Path{path}, false)
+					monitor.Update([]*health.Path{path}, false, 0)
 					time.Sleep(min(roundTrip-elapsed, health.Interval))
 				}
 				for _, body := range wire.Messages(wire.AppendProbe(nil, 0)) {

@@ -26,6 +26,9 @@ const (
 	slowRatio     = 4
 	// confirmationCount intervals let the peers report an overload that began on all nodes at once.
 	confirmationCount = 4
+	// A node is slow once the delays of consecutive intervals sum to delaySumTicks ticks of its clock, because the cost of
+	// moving its work grows with its load. At a tick of 40 ms that is 200 ms for 2 s, or a stall of 1 s.
+	delaySumTicks = 100
 
 	// One node may be slow, or one in nodesPerSlowNode. The work that it sheds then cannot make the others slow in turn.
 	nodesPerSlowNode = 5
@@ -80,7 +83,8 @@ func (p *Path) getExternalDelay() time.Duration {
 // Monitor is one node's verdict on itself. The zero value is healthy.
 type Monitor struct {
 	delay         time.Duration
-	suspectCount  int // Consecutive intervals in which the node stood out.
+	suspectCount  int           // Consecutive intervals in which the node stood out.
+	delaySum      time.Duration // Over those intervals.
 	isSlow        bool
 	stateTime     time.Duration // Since isSlow changed.
 	healthyTime   time.Duration // Since the node last stood out.
@@ -89,7 +93,7 @@ type Monitor struct {
 }
 
 // Update ends an Interval. paths are those that have a connection. isSaturated says that the node lacks processor time.
-func (m *Monitor) Update(paths []*Path, isSaturated bool) {
+func (m *Monitor) Update(paths []*Path, isSaturated bool, tick time.Duration) {
 	if len(paths) == 0 {
 		return
 	}
@@ -104,9 +108,10 @@ func (m *Monitor) Update(paths []*Path, isSaturated bool) {
 	if threshold = max(threshold, slowRatio*peerDelays[(len(paths)-1)/2]); !m.isSlow {
 		threshold = max(threshold, peerDelays[len(paths)-maxSlowCount])
 	}
-	if m.suspectCount++; isSaturated || getLowerMedian(paths, (*Path).getExternalDelay) < threshold {
-		m.suspectCount = 0
-	} else if m.suspectCount >= confirmationCount {
+	externalDelay := getLowerMedian(paths, (*Path).getExternalDelay)
+	if m.suspectCount, m.delaySum = m.suspectCount+1, m.delaySum+externalDelay; isSaturated || externalDelay < threshold {
+		m.suspectCount, m.delaySum = 0, 0
+	} else if m.suspectCount >= confirmationCount && (m.isSlow || m.delaySum >= delaySumTicks*tick) {
 		m.healthyTime, m.lastDelayTime = 0, time.Duration(m.suspectCount)*Interval
 	}
 	switch {

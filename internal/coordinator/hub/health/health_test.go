@@ -15,10 +15,11 @@ type testCluster struct {
 	extraDelays []time.Duration
 	ownDelays   []time.Duration // The parts of extraDelays that arise inside each node.
 	isSaturated bool
+	tick        time.Duration
 }
 
 func newTestCluster(nodeCount int) *testCluster {
-	c := &testCluster{make([]Monitor, nodeCount), map[[2]int]*Path{}, make([]time.Duration, nodeCount), make([]time.Duration, nodeCount), false}
+	c := &testCluster{make([]Monitor, nodeCount), map[[2]int]*Path{}, make([]time.Duration, nodeCount), make([]time.Duration, nodeCount), false, 0}
 	c.advanceTime(time.Second)
 	return c
 }
@@ -37,7 +38,7 @@ func (c *testCluster) advanceTime(duration time.Duration) (slowNodes []int) {
 					c.paths[key].PeerDelay, paths = c.monitors[peer].GetDelay(), append(paths, c.paths[key])
 				}
 			}
-			if c.monitors[node].Update(paths, c.isSaturated); c.monitors[node].IsSlow() {
+			if c.monitors[node].Update(paths, c.isSaturated, c.tick); c.monitors[node].IsSlow() {
 				slowNodes = append(slowNodes, node)
 			}
 		}
@@ -124,4 +125,16 @@ func TestOnlyTheSlowestFifthOfNodesThatDegradeAtOnceIsSlow(t *testing.T) {
 		c.extraDelays[node] = time.Duration(350-40*node) * time.Millisecond
 	}
 	require.Equal(t, []int{0, 1, 2, 3}, c.advanceTime(2*time.Second))
+}
+
+func TestBusyNodeIsSlowOnlyAfterALongOrPersistentDelay(t *testing.T) {
+	for delay, detectionTime := range map[time.Duration]time.Duration{60 * time.Millisecond: 8 * time.Second, time.Second: time.Second} {
+		c := newTestCluster(21)
+		c.tick, c.extraDelays[0] = 40*time.Millisecond, 200*time.Millisecond
+		require.Empty(t, c.advanceTime(2*time.Second))
+		c.extraDelays[0] = 0
+		require.Empty(t, c.advanceTime(time.Second))
+		c.extraDelays[0] = delay
+		require.Equal(t, []int{0}, c.advanceTime(detectionTime))
+	}
 }
