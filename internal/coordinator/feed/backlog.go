@@ -13,6 +13,9 @@ const (
 	// load. It counts again once the lag is below recoveredLag, or after MaxLag.
 	silenceTimeout = 2 * time.Second
 	recoveredLag   = 200 * time.Millisecond
+	// answerAllowance is the delay of an ack that is not lag. It delays pins but loses no input, and in a large fleet
+	// some gateway, whose agents have a pin in most traces, often has it.
+	answerAllowance = 400 * time.Millisecond
 	// minLaggingShare is the sum of model.HostLoad.PinShare from which lagging hosts are a backlog.
 	minLaggingShare = 0.5
 )
@@ -32,7 +35,7 @@ func (r *Receiver) isSilent(now time.Duration) bool {
 // recordLoad follows the update of r.acknowledged.
 func (r *Receiver) recordLoad(now time.Duration, wasSilent bool, reported model.HostLoad) {
 	load := &r.load
-	load.answeredAt, load.hasAnswered, load.lag = now, true, max(now-r.acknowledged.sentAt, reported.InputLag)
+	load.answeredAt, load.hasAnswered, load.lag = now, true, max(now-r.acknowledged.sentAt-answerAllowance, reported.InputLag)
 	// A host that lags matches too few keys, because it has not read their spans or has lost them.
 	load.pinShare = max(load.pinShare, reported.PinShare)
 	if load.lag < recoveredLag {

@@ -51,9 +51,9 @@ func (f *lagFixture) measureMaxLag(duration time.Duration) (maxLag time.Duration
 func TestLagCountsByTheShareOfPins(t *testing.T) {
 	const lag = 600 * time.Millisecond
 	f := newLagFixture(100, 0.2)
-	f.agents[0].delay, f.agents[1].load.InputLag = lag, lag
+	f.agents[0].delay, f.agents[1].load.InputLag = answerAllowance+lag, lag
 	require.Zero(t, f.measureMaxLag(3*time.Second), "two slow hosts in a hundred")
-	f.agents[2].delay = lag / 2
+	f.agents[2].delay = answerAllowance + lag/2
 	require.Equal(t, lag/2, f.measureMaxLag(3*time.Second), "three slow hosts")
 	f.agents[1].load.PinShare = 0.8
 	require.Equal(t, lag, f.measureMaxLag(3*time.Second), "a slow host in most traces")
@@ -78,4 +78,12 @@ func TestSilentHostHasNoLagUntilItHasCaughtUpOrHadTimeTo(t *testing.T) {
 	require.Zero(t, f.measureMaxLag(time.Second))
 	agent.load.InputLag = 500 * time.Millisecond
 	require.Equal(t, agent.load.InputLag, f.measureMaxLag(time.Second), "the host lags again after it has caught up")
+}
+
+func TestBriefDelayOfAWholeGatewayIsNoLag(t *testing.T) {
+	f := newLagFixture(190, 0.005)
+	for _, agent := range f.agents {
+		agent.delay = 350 * time.Millisecond
+	}
+	require.Zero(t, f.measureMaxLag(3*time.Second))
 }
