@@ -23,7 +23,7 @@ const (
 	maxSegmentInterval  = 160 * time.Millisecond
 	segmentBurst        = 4
 	maxSegmentBytes     = 4 << 20
-	maxConcurrentWrites = 4
+	maxConcurrentWrites = 8
 )
 
 // openSegment is a segment from its first revision until its commit.
