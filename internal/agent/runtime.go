@@ -18,6 +18,6 @@ func TuneRuntime(config Config) {
 		debug.SetMemoryLimit(memlimit.GetRuntimeLimit(config.BufferBytes) + buffer.GetQueueBudget(config.BufferBytes))
 	}
 	tuning.ScaleProcessors(tuning.ProcessorScaling{
-		MinCount: 1, MaxCount: 4, StartsBusy: config.Takeover, Utilization: 0.8, SampleInterval: time.Second,
+		MinCount: 1, MaxCount: 4, StartsBusy: config.Takeover, Utilization: 0.4, SampleInterval: time.Second,
 	})
 }
