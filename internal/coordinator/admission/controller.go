@@ -1,8 +1,8 @@
 // Package admission decides which triggers a shard leader proposes. It is pure: the caller passes the time and
 // serializes calls.
 //
-// The load of a shard is its backlog divided by the work it recently cleared in a target delay, in traces and in bytes,
-// so there is no capacity setting. The trigger name with the highest admitted rate is refused from load 1, and a name
+// The load of a shard is its backlog divided by the work it recently cleared in a target delay, at the leader and at the
+// hosts, so there is no capacity setting. The trigger name with the highest admitted rate is refused from load 1, and a name
 // with a rate near zero from load 2. Refusing the heaviest name first holds the load near 1, keeps every stage busy,
 // and converges to max-min fair shares. Services within a name are ordered in the same way.
 package admission
