@@ -49,7 +49,7 @@ func (c *Cluster) serveInstall(_ context.Context, state clusterState) (struct{},
 }
 
 // Initialize creates a cluster from this node and Config.Peers. All of them must answer, and none may know a cluster.
-// A shardCount of 0 selects two shards per node, and a replicaCount of 0 selects three or the node count.
+// A shardCount of 0 selects four shards per node, and a replicaCount of 0 selects three or the node count.
 func (c *Cluster) Initialize(ctx context.Context, shardCount, replicaCount int) error {
 	nodes, clusterVersion, err := c.listUninitializedNodes(ctx)
 	if err != nil {

@@ -9,7 +9,7 @@ import (
 
 const (
 	maxNodeCount         = 1000
-	defaultShardsPerNode = 2 // See journal/shard-count.md.
+	defaultShardsPerNode = 4 // See journal/shard-count.md.
 	maxShardCount        = 4096
 	maxReplicaCount      = 7
 
