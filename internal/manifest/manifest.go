@@ -68,6 +68,8 @@ const (
 	HostUnlinked
 	// HostUndelivered says that the host has pinned spans that have not been received.
 	HostUndelivered
+	// HostEvictedMayRepeat says that an evicted span may have been a copy of a stored one.
+	HostEvictedMayRepeat
 )
 
 // Host is one host's part of a trace.

@@ -57,6 +57,8 @@ const (
 	// ReportOverwritten says that the host discarded an earlier summary of the trace, with records that no pin or
 	// revision holds.
 	ReportOverwritten
+	// ReportEvictedMayRepeat says that an evicted span may have been a copy from the retry of a plug-in's exporter.
+	ReportEvictedMayRepeat
 )
 
 // Report is the whole state of one pin, so a report with a higher Version replaces an earlier one and reports may be

@@ -154,6 +154,9 @@ func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 		}
 		report.TraceAge = max(startedAt.GetAge(t.Clock.Now), time.Microsecond)
 	}
+	if x.evictedSpanCount > 0 && t.Input.HasReceivedPluginSpans() {
+		report.Flags |= model.ReportEvictedMayRepeat
+	}
 	if x.flags&model.ReportOverwritten != 0 {
 		report.OverwrittenAge = x.overwrittenAt.GetAge(t.Clock.Now)
 	}

@@ -276,3 +276,11 @@ func TestRootInALaterPinDatesTheRequest(t *testing.T) {
 		})
 	}
 }
+
+func TestEvictedSpanIsNoConfirmedLossIfAnExporterMayHaveRepeatedIt(t *testing.T) {
+	for flags, expected := range map[model.ReportFlags]string{0: "a evicted confirmed", model.ReportEvictedMayRepeat: "a evicted"} {
+		f := newFixture()
+		f.deliverReport("a", model.Report{Flags: flags, Visits: rootVisits, SeenSpanCount: 1, EvictedSpanCount: 1}, newSpan(1, 0, kindServer))
+		require.Equal(t, expected, f.formatMissing())
+	}
+}

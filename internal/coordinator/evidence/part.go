@@ -120,6 +120,9 @@ func (t *Trace) AddReport(partIndex int, incarnation uint64, report *model.Repor
 		part.PinnedAtUnixMicro = report.PinnedAtUnixMicro
 	}
 	if report.EvictedSpanCount > part.AccountedSpanCount {
+		if report.Flags&model.ReportEvictedMayRepeat != 0 {
+			part.Flags |= manifest.HostEvictedMayRepeat
+		}
 		part.EvictedSpanCount += report.EvictedSpanCount - part.AccountedSpanCount
 		part.AccountedSpanCount = report.EvictedSpanCount
 	}
@@ -191,7 +194,7 @@ func (t *Trace) setFlags(part *Part, flags manifest.HostFlags) {
 // mayRepeatSpans reports whether a span that the host counted may be a copy of one that is stored: an exporter's retry, or
 // one in a buffer that was restored from an older copy.
 func (p *Part) mayRepeatSpans() bool {
-	return p.Flags&(manifest.HostUncounted|manifest.HostSummaryReplaced) != 0 && p.SpanCount > 0
+	return p.Flags&(manifest.HostUncounted|manifest.HostSummaryReplaced|manifest.HostEvictedMayRepeat) != 0 && p.SpanCount > 0
 }
 
 // AccountForSpans says that the stream of the part's last report has ended. isReceived is false if it was cut off.

@@ -164,11 +164,12 @@ func (e *Engine) HandleReport(now time.Duration, host *feed.Host, incarnation ui
 	e.now = now
 	received := receipt{host, incarnation, host.GetAcknowledgedTime(), e.tracker.GetNextSectionTime(now)}
 	switch t := e.traces[report.TraceID]; {
-	case t != nil && t.state != stateFinishing && report.TriggerIndex == 0 && report.Flags&model.ReportReminder == 0 && e.mayQueue(t):
-		e.queueReport(t, queuedReport{receipt: received}) // The host is still copying the trace, and will answer.
-	case t == nil || t.state == stateFinishing || report.Flags&model.ReportReminder != 0 || report.TriggerIndex < t.firstTriggerIndex:
-		e.handlePin(t, describePin(host, incarnation, report))
-	case report.EndOffset-report.DataOffset <= uint64(len(report.Data))+maxInlineCredit && e.mayQueue(t): // A larger fetch starts now.
+	case t == nil || t.state == stateFinishing:
+		e.reopener.addPin(describePin(host, incarnation, report))
+	case e.mayQueue(t) && report.EndOffset-report.DataOffset <= uint64(len(report.Data))+maxInlineCredit: // A larger fetch starts now.
+		if report.TriggerIndex == 0 && report.Flags&model.ReportReminder == 0 {
+			encoded = nil // The host is still copying the trace, and will answer.
+		}
 		e.queueReport(t, queuedReport{received, encoded})
 	default:
 		e.activateTrace(t)
@@ -179,9 +180,21 @@ func (e *Engine) HandleReport(now time.Duration, host *feed.Host, incarnation ui
 	return nil
 }
 
+// applyReport requires a collection.
 func (e *Engine) applyReport(t *trace, received receipt, report *model.Report) {
-	if mayBeStored := e.finder.applyReport(t, received, report); mayBeStored {
+	if report.Flags&model.ReportReminder != 0 || report.TriggerIndex < t.firstTriggerIndex {
+		e.applyPin(t, describePin(received.host, received.incarnation, report))
+	} else if mayBeStored := e.finder.applyReport(t, received, report); mayBeStored {
 		e.loadRevisions(t)
+	}
+}
+
+// applyPin handles a listed match or a reminder. It requires a collection.
+func (e *Engine) applyPin(t *trace, pin reportedPin) {
+	if t.state == stateLoading {
+		t.pins = replacePin(t.pins, pin)
+	} else {
+		e.finder.applyReminder(t, &pin)
 	}
 }
 
@@ -189,31 +202,20 @@ func (e *Engine) applyReport(t *trace, received receipt, report *model.Report) {
 func (e *Engine) HandleAck(now time.Duration, host *feed.Host, ack *model.FeedAck) {
 	e.now = now
 	for _, id := range ack.Matches {
-		if t := e.traces[id]; t != nil && t.state != stateFinishing && e.mayQueue(t) {
+		switch t := e.traces[id]; {
+		case t == nil || t.state == stateFinishing:
+			e.reopener.addPin(describeMatch(host, id, ack.To))
+		case e.mayQueue(t):
 			e.queueMatch(t, host)
-		} else {
-			e.handlePin(t, describeMatch(host, id, ack.To))
+		default:
+			e.activateTrace(t)
+			e.applyPin(t, describeMatch(host, id, ack.To))
+			e.advanceTrace(t)
 		}
 	}
 	e.tracker.HandleAck(now, host, ack)
 }
 
-// handlePin handles a feed match or a reminder. t may be nil.
-func (e *Engine) handlePin(t *trace, pin reportedPin) {
-	if t == nil || t.state == stateFinishing {
-		e.reopener.addPin(pin)
-		return
-	}
-	if t.state != stateLoading {
-		e.activateTrace(t)
-	}
-	if t.state == stateLoading {
-		t.pins = replacePin(t.pins, pin)
-	} else {
-		e.finder.applyReminder(t, &pin)
-	}
-	e.advanceTrace(t)
-}
 
 // HandleCommitted says that the revisions of these traces from Effects.StoreRevision are committed. The caller has
 // already added every trigger that precedes them in the log.
