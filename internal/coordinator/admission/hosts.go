@@ -11,7 +11,7 @@ const (
 	// A shorter lag counts as minHostLag, which bounds the admitted rate relative to the recent one.
 	minHostLag           = 60 * time.Millisecond
 	minHostBacklogTraces = 16
-	hostRateTimeConstant = 500 * time.Millisecond
+	hostRateTimeConstant = 3 * time.Second
 	// The window is enforced from a lag of targetHostLag, and until it has not been the bottleneck for enforcementDuration.
 	enforcementDuration = 2 * time.Second
 )
