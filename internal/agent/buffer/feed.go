@@ -114,9 +114,13 @@ func (b *Buffer) FinishAck(send func(*model.Report), ack *model.FeedAck) {
 	}
 }
 
+// maxDriftStep is the most by which one section lowers the estimate of the shard time. Without it, the estimate of a
+// host with a fast clock would move ahead without bound.
+const maxDriftStep = 2 * time.Millisecond
+
 // advanceTime takes a Feed.Time and returns model.FeedAck.ShardTime.
 func (shard *shardPosition) advanceTime(feedTime time.Duration, now summary.Time) time.Duration {
-	if offset := feedTime - time.Duration(now); feedTime != 0 && (shard.timeOffset == 0 || offset > shard.timeOffset) {
+	if offset := feedTime - time.Duration(now); feedTime != 0 && (shard.timeOffset == 0 || offset > shard.timeOffset-maxDriftStep) {
 		shard.timeOffset = offset
 	}
 	if shard.timeOffset == 0 {

@@ -107,9 +107,13 @@ func (l *eventLoop) run(pending []shard.PendingTrace) {
 				body := events[ahead].message.Body
 				prefetch.LoadSlice(body[:min(len(body), prefetchBytes)])
 			}
+			isAction := events[i].action != nil // An action can involve thousands of traces.
 			if l.handleEvent(&events[i]); i%eventsPerClockRead == eventsPerClockRead-1 {
 				l.advanceClock()
 				l.runDueTasks()
+				l.advanceClock()
+			} else if isAction {
+				l.advanceClock()
 			}
 		}
 		l.handledUntil = takenAt
@@ -158,7 +162,10 @@ func (l *eventLoop) runDueTasks() {
 		l.tracker.Tick = l.options.Clock.GetTick()
 		l.fleet.refreshIfDue(l.now)
 		l.applySettings()
-		l.engine.Tick(l.now, l.now-l.handledUntil)
+		if l.engine.Tick(l.now, l.now-l.handledUntil) {
+			l.nextTickAt = l.now
+			l.inbox.wake.Notify()
+		}
 		l.reportBacklog()
 		l.proposeCoverage()
 		if l.recheckVersion != l.engine.GetRecheckVersion() {

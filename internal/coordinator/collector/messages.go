@@ -44,7 +44,9 @@ func (l *eventLoop) handleHostMessage(host *fleetHost, message *hub.Message) (er
 			l.samplePin(host, wire.PeekTraceID(message.Body))
 		}
 	} else if err = wire.DecodeFeedAck(message.Body, &l.ack); err == nil {
-		l.correctClock(l.ack.ShardTime)
+		if l.ack.IsReplay { // An outage precedes the term. A later difference is the drift of the host's clock.
+			l.correctClock(l.ack.ShardTime)
+		}
 		l.countRefusals(l.ack.Refusals)
 		l.engine.HandleAck(l.now, host.view, &l.ack)
 	}

@@ -12,6 +12,9 @@ import (
 // maxGatewayLag is the lag from which an acceptance does not wait for a gateway.
 const maxGatewayLag = time.Second
 
+// maxResyncWait is how long after an election or the loss of a gateway an acceptance waits for hosts to be synced.
+const maxResyncWait = 2 * time.Second
+
 // gateway is the leader's view of a gateway through which some host has its session.
 type gateway struct {
 	id uint64
@@ -52,6 +55,7 @@ func (t *Tracker) CloseSession(host *Host) {
 	t.stopFollowing(host)
 	if delete(g.hosts, host.connectionID); len(g.hosts) == 0 {
 		t.gateways = slices.DeleteFunc(t.gateways, func(other *gateway) bool { return other == g })
+		t.resyncEndsAt = max(t.resyncEndsAt, t.summary.refreshedAt+maxResyncWait)
 	}
 	host.session = session{}
 }
@@ -115,7 +119,13 @@ func (t *Tracker) HandleGatewayAck(now time.Duration, gatewayID uint64, ack *mod
 }
 
 // GetSettledTime returns the time up to which each gateway that answers has written the feed to its agents.
+// Running hosts that have lost their sessions together hold it back until they are synced again.
 func (t *Tracker) GetSettledTime() time.Duration {
+	if t.summary.refreshedAt < t.resyncEndsAt && slices.ContainsFunc(t.individuals, func(host *Host) bool {
+		return host.isAwaited && !host.isSynced && host.lag <= maxResyncWait
+	}) {
+		return never
+	}
 	settledAt := t.sentAt
 	for _, g := range t.gateways {
 		if g.lag < maxGatewayLag {

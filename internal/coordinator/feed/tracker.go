@@ -61,6 +61,7 @@ type Tracker struct {
 	// Tick is the time between the node's batches.
 	Tick time.Duration
 
+	resyncEndsAt  time.Duration // See maxResyncWait.
 	replayQueue   []*Host
 	replaysSentAt time.Duration // When the replays so far would have been sent at ReplayBytesPerSecond.
 
@@ -86,7 +87,8 @@ func NewTracker(now time.Duration, options Options, registrations []Registration
 		options: options, filter: options.Log.buildFilter(position), sender: sender,
 		section:       model.Feed{FeedHeader: model.FeedHeader{Shard: options.Shard, Term: options.Term}},
 		firstPosition: position, sentPosition: position, position: position, sentAt: never, keysSentAt: never, watchStart: never,
-		hostTable: hostTable{hosts: make([]*Host, 1), byKey: map[model.HostKey]*Host{}, byAddress: map[model.HostKey][]*Host{}},
+		resyncEndsAt: now + maxResyncWait,
+		hostTable:    hostTable{hosts: make([]*Host, 1), byKey: map[model.HostKey]*Host{}, byAddress: map[model.HostKey][]*Host{}},
 	}
 	for _, registration := range registrations {
 		t.SetHost(now, registration).isInherited = true

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -271,4 +272,29 @@ func TestOverwriteIsKeptForItsRetention(t *testing.T) {
 	require.Empty(t, f.ListOverwrites(id, lastRecordAt+1))
 	f.runFor(OverwriteRetention)
 	require.Empty(t, f.ListOverwrites(id, 0))
+}
+
+func TestAcceptanceWaitsForHostsThatLostTheirLeaderOrGateway(t *testing.T) {
+	for name, disrupt := range map[string]func(*trackerFixture){
+		"election":     func(f *trackerFixture) { f.startTerm(nil) },
+		"gateway_loss": func(f *trackerFixture) { f.CloseSession(f.GetHost("a")) },
+	} {
+		for _, returns := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s/returns=%t", name, returns), func(t *testing.T) {
+				f := newTrackerFixture()
+				disrupt(f)
+				f.isPaused = true
+				f.commitTrigger()
+				f.runFor(maxResyncWait / 2)
+				require.Less(t, f.GetSettledTime(), f.facts.TriggeredAt)
+				if returns {
+					f.openSession(1)
+				} else {
+					f.runFor(maxResyncWait / 2)
+				}
+				f.runFor(2 * waitingInterval)
+				require.GreaterOrEqual(t, f.GetSettledTime(), f.facts.TriggeredAt)
+			})
+		}
+	}
 }

@@ -216,7 +216,6 @@ func (e *Engine) HandleAck(now time.Duration, host *feed.Host, ack *model.FeedAc
 	e.tracker.HandleAck(now, host, ack)
 }
 
-
 // HandleCommitted says that the revisions of these traces from Effects.StoreRevision are committed. The caller has
 // already added every trigger that precedes them in the log.
 func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
@@ -263,17 +262,18 @@ func (e *Engine) HandlePause(now, duration time.Duration) {
 }
 
 // Tick runs the timers that are due. The caller invokes it about every 10 ms. inputDelay is the longest time for which a
-// host's message may have waited in the caller's queue, which no timeout counts.
-func (e *Engine) Tick(now, inputDelay time.Duration) {
+// host's message may have waited in the caller's queue, which no timeout counts. If hasMore is set, another call is due.
+func (e *Engine) Tick(now, inputDelay time.Duration) (hasMore bool) {
 	e.now, e.verifier.inputDelay = now, inputDelay
 	e.tracker.Refresh(now, inputDelay)
 	e.tracker.SetCredit(e.fetcher.getMatchCredit())
-	e.timers.fireDue(now, e.reviewTrace)
+	hasMore = e.timers.fireDue(now, e.reviewTrace)
 	e.fetcher.sendFetches()
 	e.reopener.startLoads()
 	if len(e.traces) < e.peakCount/32 { // A map keeps its largest capacity.
 		e.traces, e.peakCount = maps.Collect(maps.All(e.traces)), 0
 	}
+	return hasMore
 }
 
 func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger model.Trigger, acceptedAt time.Duration) *trace {

@@ -64,6 +64,9 @@ func (f *finder) addMember(t *trace, host *feed.Host) int {
 	if index < 0 {
 		index = t.evidence.AddPart(host.Key, host.Name)
 		t.members = append(t.members, member{peer: f.fetcher.getPeer(host)})
+	} else if m := &t.members[index]; m.peer.host != host && host.Index != 0 { // The host has registered since.
+		f.fetcher.reserveCredit(m, 0)
+		m.peer = f.fetcher.getPeer(host)
 	}
 	return index
 }

@@ -26,6 +26,9 @@ const (
 	// While only the status waits, the delay is minStatusDelay, two batches of the feed and statusTickCount ticks.
 	minStatusDelay  = 25 * time.Millisecond
 	statusTickCount = 16
+	// Below minBusyTick an extra revision is affordable, and spans that survive only on their host wait at most
+	// minReviewInterval.
+	minBusyTick = 20 * time.Millisecond
 )
 
 // advanceTrace takes the steps that need no timer, in constant time unless the trace may have all its records.
@@ -140,7 +143,7 @@ func (e *Engine) getStatusHoldTime(t *trace, wait time.Duration) time.Duration {
 // waitForReview stores a collecting revision once the trace has been modified for holdTime. isIdle says that no
 // message is expected soon, and that t.facts is current.
 func (e *Engine) waitForReview(t *trace, wait, holdTime time.Duration, isIdle bool) {
-	if e.stats.HeldBytes >= e.fetcher.budget/2 && e.fetcher.budget > 0 {
+	if e.tracker.Tick < minBusyTick || e.stats.HeldBytes >= e.fetcher.budget/2 && e.fetcher.budget > 0 {
 		holdTime = min(holdTime, minReviewInterval)
 	}
 	// Readers keep seeing a finished status until there are new spans.
