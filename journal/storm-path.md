@@ -55,3 +55,18 @@ A busy leader queues the encoded reports of a trace and applies them together. T
 and inline arrays ([traversal-cache-misses.md](traversal-cache-misses.md)), about 260 lines. I expected a third less time in the event
 loop. Two simultaneous runs on a saturated machine showed no difference (83 and 86 µs per trace): the misses moved from the
 trace's records to its map entry, its queue and the second read of each report.
+
+Folding on a fixed timer folded most traces twice under load. The fold now waits until the responsive hosts have acknowledged the trigger's section.
+A trace frees its records as soon as its revision is encoded, so the next trace reuses them while they are in the cache. Reminders queue like reports:
+on 21 coordinators, a new leader of 20,000 traces had restored a parked trace for each of its 21 pins, and sent up to 210,000 pin requests/s.
+
+## Faults in the first version
+
+| Found by | Fault | Rule now |
+|---|---|---|
+| A model of the event loop: of 30,000 traces with gaps, none finished after one pause of 1 s | A tick of over 250 ms was taken for a pause of the process, which set all their timers to one instant again. | A tick fires at most 1,024 timers. |
+| Random faults, seeds 2003 and 2004: 252 accepted traces were overwritten | Acceptance waited only for gateways with a session, and a new leader has none. | It waits up to 2 s for hosts that are not synced. |
+| Seeds 7, 1129, 2001 and 2002: hosts were wiped seconds after acceptance, during an outage of the coordinators | The leader held fetched spans for 2 to 10 s to save a revision. | A node that is not busy holds them for 250 ms. Only storing before the answer would close the window. |
+| Reading the code | A host's clock that ran fast moved the shard time, and each correction replayed the feed to all hosts. | Only the ack of a replay corrects the clock. |
+
+The target for `traversal`, `evidence` and `feed` was 3,000 lines. They have about 4,700, because `feed` gained the gateway's merger and the coverage record.
