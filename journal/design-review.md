@@ -88,3 +88,27 @@ opened with the wall clock 3 years behind and 20 years ahead, and the buffer wit
 
 Several packages drop an oversized buffer after a burst, each with its own ratio. They hold different containers, and each
 condition is one line, so they stay separate.
+
+## Fifth review
+
+It read the feed, the traversal, the collector, the gateway's relay and the agent's side of the feed. It found no wrong
+`complete`, no lost span and no lock cycle. It did not read `evidence` or the store.
+
+| Finding | Change |
+|---|---|
+| The event loop took a tick of its own of over 250 ms for a pause of the process. The grace period then moved every trace with a gap to one instant, whose tick was as long. In a model of the loop with the real engine, 30,000 such traces at 50 µs for each review and one pause of 1 s, none finished in 120 s. 8,000 always finished. | A tick fires at most 1,024 timers. In the same model, all of 60,000 finish. |
+| An agent kept its highest estimate of the shard time. By reading: a clock that is fast by 100 ppm would cause a replay for every host of every shard each 100 s. | Only the ack of a replay corrects the shard time, and the estimate follows drift. |
+| A trace that named a host before the leader's registry had it never fetched from that host. Found by reading. | A member follows the host's registration. |
+| No test of `hub` checked that a gateway's ack follows the reports that it vouches for. | Tests with scripted agents, on a direct connection and through a link |
+| Six small packages stood beside `agent` and `coordinator`. | `otlp/block`, `model/breadcrumb`, `revision/manifest`, `revision/assembly`, `coordinator/export`, `store/backup` |
+| "Sealed" had several meanings, and `Lane`, `Laggard`, doorbell and welcome were metaphors. | Only a pack is sealed: the ring compacts and the index flushes. `Priority`, `Straggler`, wake-up, hello reply |
+
+The packages' own tests cover 82% of the statements of `coordinator`, 90% of `hub` and 89% of `collector`. Most of that comes from
+clusters in the test's process. The duplicate detector reported 35 pairs in the new code: imports, constants, test setup and
+two short codecs of the same shape.
+
+Not changed:
+
+- The event loop still infers a pause from a step of its clock, so one action of over 250 ms counts as a pause.
+- The inbox of the event loop has no bound of its own. Admission bounds the triggers, but not the reminders of hosts.
+- `Options` in `collector` holds both the dependencies and two objects that `Start` creates.

@@ -44,7 +44,7 @@ func (w *worker) findLossAfterAcceptance(request *workload.Request, trace *clien
 // isExplainedByHostFailure reports whether the entries of one host show a failure and no overwrite.
 func isExplainedByHostFailure(entries []client.Missing) bool {
 	hasReason := func(reasons ...string) bool {
-		return slices.ContainsFunc(entries, func(entry client.Missing) bool { return slices.Contains(reasons, string(entry.Reason)) })
+		return slices.ContainsFunc(entries, func(entry client.Missing) bool { return slices.Contains(reasons, entry.Reason) })
 	}
 	return hasReason("buffer_lost", "unreachable") && !hasReason("evicted", "history_expired")
 }
