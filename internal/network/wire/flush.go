@@ -9,10 +9,13 @@ func (c *Conn) Enqueue(messages []byte) {
 	c.enqueueLocked(DirectChannel, Immediate, messages)
 }
 
-// Flush writes the queue on the calling goroutine, or wakes the writer if a write is in progress. It may block until the
-// connection is closed.
+// maxFlushBytes is the size from which a write is likely to wait for the network.
+const maxFlushBytes = 32 << 10
+
+// Flush writes a short queue on the calling goroutine. It wakes the writer for a long one, or if a write is in progress.
+// It may block until the connection is closed.
 func (c *Conn) Flush() {
-	if !c.writeLock.TryAcquire(1) {
+	if c.GetQueuedBytes() > maxFlushBytes || !c.writeLock.TryAcquire(1) {
 		c.wake.Notify()
 		return
 	}
