@@ -176,3 +176,22 @@ func BenchmarkSendBacklog(b *testing.B) {
 		sender.Flush()
 	}
 }
+
+func TestFlushOfALongQueueDoesNotWaitForTheNetwork(t *testing.T) {
+	runWithPair(t, func(t *testing.T, sender, receiver *Conn) {
+		messages := make([]byte, 2*maxFlushBytes)
+		sender.Enqueue(messages)
+		sender.Flush() // The receiver does not read yet.
+		require.Equal(t, messages, readFrame(t, receiver))
+	})
+}
+
+func TestOnlyMessagesBehindAWriteAreBlocked(t *testing.T) {
+	runWithPair(t, func(t *testing.T, sender, _ *Conn) {
+		sender.Send(Lazy, []byte("first"))
+		require.Zero(t, sender.GetBlockedBytes())
+		time.Sleep(2 * LazyDelay)
+		sender.Send(Lazy, []byte("second"))
+		require.Positive(t, sender.GetBlockedBytes())
+	})
+}
