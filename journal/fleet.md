@@ -209,3 +209,61 @@ restarts (one without its buffer), an agent machine one hour ahead, and a step o
 in `missing` found that hosts without a fault were listed only for dangling records or `not_found`, except for 25 reads with `unreachable` in the first run.
 Those were not explained. The sampled `invalid_response` cases were the documented 429 of the read budget, during faults. The checker does not accept it.
 Reads that wait for an unreachable shard probably hold their reservations.
+
+## The merged feed on 21 coordinators
+
+The target is `fleet-production.yaml` at 120,000/s on 21 coordinators of 8 cores. **It was not reached.** Each row is one valid run with seed 13, mutual
+TLS and a storm of 30 s that includes its 5 s ramp, unless noted. Rows with the same letter shared their machines. The machines differ by up to a
+factor of 2, and their overlay network takes 1.3 cores of each coordinator. The full size has 4,000 agents on 100 machines. A third is 7 coordinators and 1,333
+agents with 200 services on 33 machines, where 40,000/s is the same rate per coordinator. Agent machines had 4 cores, or 5 in C and D. In A and B
+the data was on a loop device, which cost up to a core; later runs used the disk directly.
+
+| Machines | Commit | Size, shards | Offered/s | Storm name complete | Goodput/s | Pin p99 | µs per trace | Violations |
+|---|---|---|---|---|---|---|---|---|
+| A | `38093c6` | Full, 42 | 120,000 | 8.2% | 7,903 | Infinite | 7,139 | 268,578 |
+| B | `c9926bb` | Third, 14 | 20,000 | 99.998% | 20,018 | 347 ms | 760 | 0 |
+| B | `c9926bb` | Third, 28 | 40,000 | 63.4% | 24,265 | 2.4 s | 919 | 0 |
+| C | Nearly `887e47e` | Third, 14 | 40,000 | 99.899% | 39,995 | 620 ms | 525 | 0 |
+| C | The same | Third, 28 | 40,000 | **99.998%** | 40,039 | 469 ms | 526 | 0 |
+| D | `887e47e` | Full, 42 | 120,000 | 61.9% | 70,846 | 1.6 s | 783 | 89 |
+| E | Nearly `58153fa` | Full, 42 | 120,000 | 48.3% | 53,356 | Infinite | 1,030 | 663 |
+| F | `66dcd9f` | Full, 84 | 120,000 | 65.9% | 75,808 | 1.0 s | 694 | 1 |
+| F | `66dcd9f`; 65 s, a coordinator killed for 10 s | Full, 42 | 60,000 | 98.8% | 59,299 | 983 ms | 660 | 0 |
+| F | `30e5657` and change 7; 25 s | Full, 84 | 120,000 | 55.9% | 61,225 | 4.3 s | 865 | 4 |
+
+In E, other tenants took 3.5 of one coordinator's 8 cores. F therefore used the fastest 21 of 26 and 100 of 104 machines by a CPU test of 3 s, with the
+hottest hosts on the fastest. That test did not exclude agent machines that fell behind later. Violations were `unfinished` in the last row, mostly so in the
+first, and otherwise `lost_after_acceptance`. The single one in F is unexplained: a plug-in host with 3.8 s of history lacked a span that it had received 1 s before the
+acceptance, and the trace did not list that host.
+
+### What bound, in order
+
+Several changes went into each run, so none has a figure of its own beyond its symptom.
+
+| | Symptom | Change | Afterwards |
+|---|---|---|---|
+| 1 | Agents of a cluster that was starting dialed all 21 addresses twice a second. Handshakes took 3 cores of each coordinator for 8 s. | The retry delay grows with the address count, and an agent first dials three. The runs also start agents only once the cluster is ready. | No such peak; that order alone may explain it |
+| 2 | In that peak 7 of 21 nodes called their network slow in one second, and shed all leaders and agents for 2 minutes. | Only a node above the slowest fifth of its peers can be slow. | At most 3 |
+| 3 | One tick's reports exceeded the 256 KiB from which a link was congested. Matches then came without spans: 10,000 fetches/s per node against 1,500. | Only bytes behind a write count. The leader's fold and the frame buffers changed too. | B to C |
+| 4 | Delays of 160 to 220 ms at the end of the ramp moved leaders and agents. A new leader of 20,000 traces sent up to 210,000 pin requests/s, and its node became slow in turn. | A busy node needs a sum of delays of 100 ticks. Four shards per node. | Three nodes still moved in E, none in F |
+| 5 | The agents of one gateway have a pin per trace, so 250 ms of delay at any gateway was host lag on every shard. | The first 400 ms of an ack's delay are not lag. | Host lag still caused nearly all refusals in F |
+| 6 | A write of a segment took 390 ms, so four at once carried only the 40 MB/s that one of 42 shards needs. | Eight at once. | Almost no refusal for bytes in F |
+| 7 | Hot agents dropped spans at 0.25 core on idle machines, most of all behind the gateways with the most traffic. Their reader wrote its answers itself, and while it waits for the network the ring cannot evict. | The writer goroutine takes answers above 32 KiB. | **Not shown.** In the last run the generators of two hot hosts' machines were late, and those two hosts lagged by up to 4.8 s. |
+
+A second processor for an agent from 0.4 cores was also not shown to help: the profiled hot agent stayed below that.
+
+### What binds now
+
+**Host lag, from the hottest hosts.** In F the coordinators had 3 to 4 idle cores and link delays of about 20 ms, and no leader moved under load. They accepted over
+100,000/s for up to 4 s at a time. Then the lag passed its target, admission refused up to 95% for 2 to 3 s, and the cycle repeated. Seven hosts each have
+14% of the traces, which is 17,000 pins/s and 12 MB/s on one connection, with 1.4 s of history in 64 MB. A third of the size hides this: its hottest hosts have
+about half that pin rate and 3.5 s of history. The rendezvous hash also puts two of the seven on each of two gateways, and the busiest gateway carried 1.5 times the mean.
+
+**The network is next.** At a third of the size a coordinator received 250 MB/s and sent 215 MB/s, of which the feed was 38. At full size the feed is 114 MB/s, so a
+coordinator must send about 290 MB/s. The highest seen was 306. From the counters, a trace is 14.6 KB of reports, 8.2 KB of stripe before parity and 2.5 KB of segment.
+
+**The restart** refused 5,088 triggers in its first 5 s. Another 29,266 were refused 11 to 13 s after the kill, when the node had returned, on shards of all nodes.
+
+**CPU** at 526 µs per trace: event loops 30% (folding 10%, scanning spans 7%), system calls 20%, compression of stored spans 5%, collection 3%. The target is 300.
+
+`fleet-incident.yaml` was not run.
