@@ -85,7 +85,7 @@ func newInitCommand() *cobra.Command {
 		}
 		return s.confirmResult(err, "The cluster is created.")
 	})
-	command.Flags().IntVar(&shardCount, "shards", 0, "count of shards, which cannot change later (default: 2 per coordinator, and at least 24 from 3 coordinators)")
+	command.Flags().IntVar(&shardCount, "shards", 0, "count of shards, which cannot change later (default: 4 per coordinator)")
 	command.Flags().IntVar(&replicaCount, "replicas", 0, "replicas per shard (default: 3, or the count of coordinators if that is lower)")
 	command.Flags().BoolVar(&ifNeeded, "if-needed", false, "succeed if the cluster already exists")
 	return command

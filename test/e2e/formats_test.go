@@ -119,6 +119,10 @@ func TestCoordinatorDirectoryOfVersion2Opens(t *testing.T) {
 	checkCoordinatorFixture(t, "coordinator-v2.zip")
 }
 
+func TestCoordinatorDirectoryOfVersion3Opens(t *testing.T) {
+	checkCoordinatorFixture(t, "coordinator-v3.zip")
+}
+
 func checkCoordinatorFixture(t *testing.T, archiveName string) {
 	t.Parallel()
 	directory := testutil.ExtractFixture(t, "../../testdata/formats/"+archiveName, writeCoordinatorDirectory)
