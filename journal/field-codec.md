@@ -19,7 +19,7 @@ attribute keys again.
 
 ## Size
 
-`go test ./internal/block -bench Block`. A sample is one request of a stock SDK, taken as one block.
+`go test ./internal/otlp/block -bench Block`. A sample is one request of a stock SDK, taken as one block.
 
 | Bytes per block | MinLZ | Fields |
 |---|---|---|

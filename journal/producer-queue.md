@@ -15,7 +15,7 @@ The alternatives below were rejected by analysis. None was built.
 | Agent crash during a record | Advance `tail` first: at most one record is lost, and the visit's counts reveal it | Redeliver: a repeated span can cancel a dropped one in the counts, and an outage causes both together. |
 | Is the producer alive? | A `flock` on the passed descriptor | A closed socket also means that the agent restarted. A PID means nothing across containers. |
 | Truncated file | Copy 32 KiB at a time under `debug.SetPanicOnFault` | A sealed `memfd` is Linux-only, and disappears if the service exits while the agent is down. |
-| Wake-ups | A doorbell at a fill watermark; the agent also drains before each pin | A wake-up per batch of spans costs 5 to 20 µs on these virtual machines. |
+| Wake-ups | A wake-up at a fill watermark; the agent also drains before each pin | A wake-up per batch of spans costs 5 to 20 µs on these virtual machines. |
 
 The backlog has a cost: the agent cannot see into it, so its answer to a broadcast proves nothing while one exists. The header says so, and the agent reports that time as possible loss. Exact traces are unaffected, because their counts confirm them.
 
@@ -29,7 +29,7 @@ In gRPC the proof is a trailer. A header commits the RPC and would disable the c
 
 The demo's gRPC calls all broadcast at first, while the unit tests passed. The demo registered a unary method as a stream with neither streaming flag, and the interceptor that names the callee did not run. The traces were still complete, so only an end-to-end assertion on the `broadcast` field showed it.
 
-## The doorbell's threshold
+## The wake-up's threshold
 
 Cores per agent at 50 MB/s, in `host-cost.yaml` with 3 hosts and 20 s, median of three alternating runs on a dedicated machine:
 

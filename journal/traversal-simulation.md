@@ -116,7 +116,7 @@ across the creation of the buffers.
 
 | Broken build | Tests that fail |
 |---|---|
-| Accept a host's ack, a gateway's ack or a laggard's position of another term | One test in `feed` each. No schedule of the 2,000 fails. |
+| Accept a host's ack, a gateway's ack or a straggler's position of another term | One test in `feed` each. No schedule of the 2,000 fails. |
 | Skip the clock correction | `TestShardTimeIncludesAnOutageOfAllCoordinators`. A first test, which expected a wrong status, passed without the correction. |
 | Report no `InboxDelay`, or ignore it in the load | `TestUnhandledMessagesCountAsLoad`, `TestEachBacklogMeasureCanRefuseEveryName` |
 | Do not wait for the first reply of hosts that are no candidates | `TestStatusWaitsForTheFirstReplyOfAHostThatIsNoCandidate` |

@@ -36,7 +36,7 @@ func (discardSink) RecordDrop(time.Duration)                    {}
 func connectDiscardingProvider(t testing.TB) *sdk.Provider {
 	agent := queuetest.NewAgent(t, "host")
 	agent.Options.BudgetBytes = 36_000_000
-	agent.Options.OnDoorbell = func() { agent.DrainTo(discardSink{}) }
+	agent.Options.OnWakeup = func() { agent.DrainTo(discardSink{}) }
 	return connectProvider(t, agent.Start())
 }
 

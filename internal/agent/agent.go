@@ -81,7 +81,7 @@ func Start(config Config, logger *slog.Logger, registry *prometheus.Registry) (*
 	a.closing, a.cancelAll = context.WithCancel(context.Background())
 	a.releasing, a.cancelWorkers = context.WithCancel(context.Background())
 	a.settings.changed, a.propagation = wait.NewSignal(), newPropagationPublisher(&config, logger)
-	a.dispatcher = rules.NewDispatcher(registry, a.budget.HasSpareMemory, a.isMuted)
+	a.dispatcher = rules.NewDispatcher(registry, a.budget.HasFreeMemory, a.isMuted)
 	a.pipeline.logger, a.pipeline.budget, a.pipeline.maxSpanBytes = logger, a.budget, memlimit.GetMaxSpanBytes(config.BufferBytes)
 	a.pipeline.gate, a.pipeline.ingestDue = gate.New(), wait.NewSignal()
 	a.pipeline.evaluator = rules.NewEvaluator(a.dispatcher, memlimit.GetWorkingBytes(config.BufferBytes)/3)
@@ -201,7 +201,7 @@ func (a *Agent) createUplink() error {
 	a.uplink = uplink.New(uplink.Options{
 		Host:      model.HostInfo{Name: a.config.Host, Addresses: a.addresses, Incarnation: a.pipeline.Incarnation()},
 		Addresses: a.config.Coordinators, DialStream: a.dialCoordinator,
-		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), HasSpareMemory: a.budget.HasSpareMemory, IsMuted: a.isMuted,
+		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), HasFreeMemory: a.budget.HasFreeMemory, IsMuted: a.isMuted,
 		Settings: a.settings.cluster.Load().Version, OnSettings: a.receiveSettingsLocked, OnCluster: a.propagation.setCluster,
 		Buffer: &a.pipeline, Release: a.config.Version, DirectSessions: a.config.DirectSessions, Logger: a.logger, Registry: a.registry,
 	})
@@ -223,7 +223,7 @@ func (a *Agent) openQueues() (err error) {
 		SocketPath: a.config.SocketPath, Listener: a.listeners.producers.Listener.(*net.UnixListener), Handover: a.inherited.Queues,
 		Directory:   filepath.Join(a.config.BufferDirectory, "queues"),
 		BudgetBytes: buffer.GetQueueBudget(a.config.BufferBytes), HostName: a.config.Host, Logger: a.logger,
-		MaxSpanBytes: a.pipeline.maxSpanBytes, Memory: a.budget, OnDoorbell: a.pipeline.ingestDue.Notify, OnLostProducer: a.pipeline.recordLostProducer,
+		MaxSpanBytes: a.pipeline.maxSpanBytes, Memory: a.budget, OnWakeup: a.pipeline.ingestDue.Notify, OnLostProducer: a.pipeline.recordLostProducer,
 		WrapConnection: func(conn net.Conn) net.Conn { return a.pipeline.gate.WatchConn(conn) },
 		OnTriggers: func(producer *shmqueue.Producer, requests []model.TriggerRequest) {
 			a.uplink.SubmitTriggers(producer, requests)

@@ -47,8 +47,8 @@ func (a *Agent) evictAhead() (isDone bool) {
 	return isDone
 }
 
-// waitForRoom delays OTLP input while the ring has no free pages.
-func (a *Agent) waitForRoom() {
+// waitForFreePages delays OTLP input while the ring has no free pages.
+func (a *Agent) waitForFreePages() {
 	for a.pipeline.isFull.Load() && a.releasing.Err() == nil {
 		a.evictAhead()
 	}

@@ -20,7 +20,7 @@ func (sink otlpSink) CanHold(source *otlp.Source, span []byte) bool {
 }
 
 func (sink otlpSink) AddSpans(source *otlp.Source, spans []receiver.Span) {
-	sink.agent.waitForRoom()
+	sink.agent.waitForFreePages()
 	if a := sink.agent; !a.runAsOwner(func() { a.pipeline.ingestSpans(rules.NewSource(source), spans) }) {
 		call := takeover.Call{Source: source}
 		for _, span := range spans {
@@ -52,12 +52,12 @@ func (p *pipeline) ingestSpans(source *rules.Source, spans []receiver.Span) {
 }
 
 func (sink otlpSink) AddEvents(events []model.Event) {
-	sink.agent.waitForRoom()
+	sink.agent.waitForFreePages()
 	sink.addRecords(takeover.Records{Events: events})
 }
 
 func (sink otlpSink) MarkDropped(id model.TraceID) {
-	sink.agent.waitForRoom()
+	sink.agent.waitForFreePages()
 	sink.addRecords(takeover.Records{DroppedIDs: []model.TraceID{id}})
 }
 

@@ -13,9 +13,9 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/api/jaegerjson"
-	"github.com/dalmora-pay/retrace/internal/assembly"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/httpapi"
+	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 )
 
 // newJaegerHandler wraps the elements that writeData appends, or its error, in the response envelope of Jaeger's query API.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/api/webui"
-	"github.com/dalmora-pay/retrace/internal/assembly"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/httpapi"
+	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
 )
 

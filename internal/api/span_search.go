@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/assembly"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 )
 
 // The index holds the errors and the duration of whole traces. Those bound the errors and durations of a service's spans,

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/client"
-	"github.com/dalmora-pay/retrace/internal/assembly"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
 )
 

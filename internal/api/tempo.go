@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dalmora-pay/retrace/client"
-	"github.com/dalmora-pay/retrace/internal/assembly"
+	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 )
 
 const tempoProtobufType = "application/protobuf"

@@ -5,8 +5,8 @@ import (
 	"net/http"
 
 	"github.com/dalmora-pay/retrace/client"
-	"github.com/dalmora-pay/retrace/internal/assembly"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpjson"
+	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 )
 
 func (e endpoints) getTrace(writer http.ResponseWriter, request *http.Request) error {

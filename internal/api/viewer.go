@@ -12,10 +12,10 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/dalmora-pay/retrace/client"
-	"github.com/dalmora-pay/retrace/internal/assembly"
-	"github.com/dalmora-pay/retrace/internal/export"
+	"github.com/dalmora-pay/retrace/internal/coordinator/export"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 )
 
 const maxDescribedMissing = 32

@@ -10,8 +10,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/dalmora-pay/retrace/internal/backup"
 	"github.com/dalmora-pay/retrace/internal/cli/terminal"
+	"github.com/dalmora-pay/retrace/internal/store/backup"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 

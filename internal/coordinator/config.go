@@ -3,9 +3,9 @@ package coordinator
 import (
 	"github.com/spf13/pflag"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/export"
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/encoding/bytesize"
-	"github.com/dalmora-pay/retrace/internal/export"
 	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/dalmora-pay/retrace/internal/export"
+	"github.com/dalmora-pay/retrace/internal/coordinator/export"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 )
 

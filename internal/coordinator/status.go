@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/export"
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
-	"github.com/dalmora-pay/retrace/internal/export"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
 )

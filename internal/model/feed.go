@@ -109,17 +109,17 @@ type Watermark struct {
 	WatchAge time.Duration
 }
 
-// GatewayAck combines the BatchAck messages of a gateway's agents for one shard. Every agent that is not in Laggards has
+// GatewayAck combines the BatchAck messages of a gateway's agents for one shard. Every agent that is not in Stragglers has
 // acknowledged the Feed with this header. Watermark is the worst of theirs.
 type GatewayAck struct {
 	FeedHeader
 	Watermark
-	Laggards []Laggard
-	Lags     LagHistogram // Of all its agents that answer.
+	Stragglers []Straggler
+	Lags       LagHistogram // Of all its agents that answer.
 }
 
-// Laggard is an agent that has not acknowledged a batch in time, or whose input is late.
-type Laggard struct {
+// Straggler is an agent that has not acknowledged a batch in time, or whose input is late.
+type Straggler struct {
 	ConnectionID uint64
 	// Time and To are those of the last Feed of the term that the agent has acknowledged, or zero.
 	Time    time.Duration

@@ -21,7 +21,7 @@ type PinRequest struct {
 	// updates together. The host sends whole blocks only. It omits a block that exceeds the remaining credit,
 	// except that with Fetch it sends at least one.
 	Credit uint32
-	// Fetch selects the bulk lane for the answer.
+	// Fetch selects bulk priority for the answer.
 	Fetch bool
 }
 

@@ -63,7 +63,7 @@ type Host struct {
 	condition  atomic.Pointer[Condition]
 	groups     sync.Map    // GroupKey to *Group.
 	replicas   sync.Map    // Raft ID to *replica. IDs are random, so a message needs no group or cluster ID.
-	unsteady   wait.Signal // A replica may need every tick on time.
+	needsTick  wait.Signal // A replica may need every tick on time.
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -78,7 +78,7 @@ func NewHost(options HostOptions) (*Host, error) {
 	if options.syncFile == nil {
 		options.syncFile = (*os.File).Sync
 	}
-	h := &Host{options: options, unsteady: wait.NewSignal()}
+	h := &Host{options: options, needsTick: wait.NewSignal()}
 	h.SetCondition(Condition{})
 	h.reserve = &diskReserve{options.LogDirectory, cmp.Or(options.reserveBytes, defaultReserveBytes), options.Logger}
 	h.ctx, h.cancel = context.WithCancel(context.Background())

@@ -86,7 +86,7 @@ func (r *replica) dispatchLocked() {
 func (r *replica) observeStateLocked(ready *raft.Ready) {
 	if ready.SoftState != nil {
 		r.role, r.leaderID = ready.RaftState, ready.Lead
-		r.host.unsteady.Notify()
+		r.host.needsTick.Notify()
 	}
 	if ready.HardState != nil {
 		r.term, r.commitIndex = ready.GetTerm(), ready.GetCommit()

@@ -140,7 +140,7 @@ func (r *replica) start() {
 	r.goroutines.Go(r.applier.run)
 	r.host.replicas.Store(r.id, r)
 	r.tick(1)
-	r.host.unsteady.Notify()
+	r.host.needsTick.Notify()
 }
 
 // stop waits for the replica's goroutines and leaves the log open.

@@ -20,7 +20,7 @@ func (h *Host) tickReplicas() {
 		tickCount := 1
 		if isSteady {
 			delay, start := wait.GetAlignedDelay(heartbeatTicks*tickInterval), time.Now()
-			wait.ForChannelOrTimeout(h.ctx, h.unsteady, delay)
+			wait.ForChannelOrTimeout(h.ctx, h.needsTick, delay)
 			tickCount = int(min(time.Since(start), delay).Round(tickInterval) / tickInterval)
 		} else {
 			wait.SleepAligned(h.ctx, tickInterval)

@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/model/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/system/pacing"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
@@ -213,7 +213,7 @@ func (c *Client) performHandshake(conn *net.UnixConn) error {
 	if _, err := conn.Write(request.encode()); err != nil {
 		return err
 	}
-	answer, err := receiveWelcome(conn)
+	answer, err := receiveHelloReply(conn)
 	if err != nil {
 		return err
 	}
@@ -233,7 +233,7 @@ func (c *Client) performHandshake(conn *net.UnixConn) error {
 	return nil
 }
 
-// sendMessages moves the backlog into the queue and writes doorbells and batches of triggers.
+// sendMessages moves the backlog into the queue and writes wake-ups and batches of triggers.
 func (c *Client) sendMessages(ctx context.Context, conn *net.UnixConn) error {
 	var batch []byte
 	var backlogSince time.Time
@@ -257,8 +257,8 @@ func (c *Client) sendMessages(ctx context.Context, conn *net.UnixConn) error {
 				pause = pacer.GetDelay(time.Now())
 			}
 		}
-		if c.doorbellDue.Swap(false) {
-			batch = append(batch, messageDoorbell)
+		if c.wakeupDue.Swap(false) {
+			batch = append(batch, messageWakeup)
 		}
 		if len(batch) > 0 {
 			if _, err := conn.Write(batch); err != nil {

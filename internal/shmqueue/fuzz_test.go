@@ -72,7 +72,7 @@ func FuzzDrain(f *testing.F) {
 }
 
 func FuzzSocketMessages(f *testing.F) {
-	f.Add(append(appendTrigger(hello{queueID: 1, subqueueCount: 2, service: "checkout"}.encode(), 7, model.TraceID{1}, "slow"), messageDoorbell))
+	f.Add(append(appendTrigger(hello{queueID: 1, subqueueCount: 2, service: "checkout"}.encode(), 7, model.TraceID{1}, "slow"), messageWakeup))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		reader := bufio.NewReader(bytes.NewReader(stream))
 		request, err := readHello(reader)
@@ -82,7 +82,7 @@ func FuzzSocketMessages(f *testing.F) {
 		if !bytes.HasPrefix(stream, request.encode()) {
 			t.Fatalf("hello %+v does not encode to its input", request)
 		}
-		server := &Server{options: Options{OnDoorbell: func() {}, OnTriggers: func(_ *Producer, triggers []model.TriggerRequest) {
+		server := &Server{options: Options{OnWakeup: func() {}, OnTriggers: func(_ *Producer, triggers []model.TriggerRequest) {
 			for _, trigger := range triggers {
 				if err := validateTrigger(trigger.TraceID, trigger.Name); err != nil {
 					t.Fatal(err)

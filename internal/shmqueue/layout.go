@@ -45,8 +45,8 @@ const (
 // sharedHeader is the start of a queue file. Words with different writers are on different cache lines.
 type sharedHeader struct {
 	_ [64]byte // The geometry, which never changes.
-	// doorbellArmed is set by the server when it drains, and cleared by the client when it sends a doorbell.
-	doorbellArmed atomic.Uint32
+	// wakeupArmed is set by the server when it drains, and cleared by the client when it sends a wake-up.
+	wakeupArmed atomic.Uint32
 	// backlogSubqueueCount counts the subqueues with records in the client's backlog.
 	backlogSubqueueCount atomic.Int32
 	// lossSinceUnixNano is the start of the possible loss that the server has not yet reported, or zero.

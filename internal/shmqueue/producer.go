@@ -88,12 +88,12 @@ func (s *Server) serveProducer(serverContext context.Context, conn *net.UnixConn
 		s.refusalLog.Do(func() { s.options.Logger.Warn("producer has no queue", "service", request.service, "error", err) })
 		return
 	}
-	err = welcome{version: request.version, queueID: q.id, host: model.HashHostName(s.options.HostName), file: file}.send(conn)
+	err = helloReply{version: request.version, queueID: q.id, host: model.HashHostName(s.options.HostName), file: file}.send(conn)
 	_ = file.Close()
 	if err == nil {
 		s.sendPropagation(producer)
 		s.group.Go(func() { producer.writeResults(ctx) })
-		s.options.OnDoorbell()
+		s.options.OnWakeup()
 		s.readMessages(bufio.NewReaderSize(stream, socketBufferBytes), producer, strings.ToValidUTF8(request.service, ""))
 	} else if q.id != request.queueID && serverContext.Err() == nil {
 		s.options.OnLostProducer() // It has exited while it waited for the queue.
@@ -111,8 +111,8 @@ func (s *Server) readMessages(reader *bufio.Reader, producer *Producer, service 
 	for {
 		messageType, err := reader.ReadByte()
 		switch {
-		case err == nil && messageType == messageDoorbell:
-			s.options.OnDoorbell()
+		case err == nil && messageType == messageWakeup:
+			s.options.OnWakeup()
 		case err != nil || messageType != messageTrigger || readTrigger(reader, &request) != nil:
 			return
 		case validateTrigger(request.TraceID, request.Name) != nil:

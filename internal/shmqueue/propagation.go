@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/dalmora-pay/retrace/internal/breadcrumb"
+	"github.com/dalmora-pay/retrace/internal/model/breadcrumb"
 )
 
 const (

@@ -377,27 +377,27 @@ func TestProducersShareBudget(t *testing.T) {
 	}
 }
 
-func TestDoorbellIsSentOncePerDrain(t *testing.T) {
+func TestWakeupIsSentOncePerDrain(t *testing.T) {
 	agent := queuetest.NewAgent(t, "host")
-	var doorbellCount atomic.Int32
-	agent.Options.OnDoorbell = func() { doorbellCount.Add(1) }
+	var wakeupCount atomic.Int32
+	agent.Options.OnWakeup = func() { wakeupCount.Add(1) }
 	p := startProducer(t, agent.Start(), 0)
-	checkDoorbells := func(expected int32) {
+	checkWakeups := func(expected int32) {
 		t.Helper()
-		// The second trigger follows any doorbell on the socket.
+		// The second trigger follows any wake-up on the socket.
 		require.NoError(t, <-submitTrigger(p, "first"))
 		require.NoError(t, <-submitTrigger(p, "second"))
-		if actual := doorbellCount.Swap(0); actual != expected {
-			t.Fatalf("expected %d doorbells, actual %d", expected, actual)
+		if actual := wakeupCount.Swap(0); actual != expected {
+			t.Fatalf("expected %d wakeups, actual %d", expected, actual)
 		}
 	}
-	checkDoorbells(1) // For the connection.
+	checkWakeups(1) // For the connection.
 	agent.Drain()
 	p.writeSpans(1, 10, 1000)
-	checkDoorbells(0)
+	checkWakeups(0)
 	for range 2 {
 		p.writeSpans(1, 200, 1000)
-		checkDoorbells(1)
+		checkWakeups(1)
 		agent.Drain()
 	}
 }

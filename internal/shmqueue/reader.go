@@ -163,8 +163,8 @@ func (d *drainer) drainQueue(q *queueReader, sink Sink) error {
 // enterQueue reports the queue's loss and backlog, and sets the extent of the pass.
 func (d *drainer) enterQueue(q *queueReader, sink Sink) error {
 	q.isInPass, q.isLastPass = true, q.abandoned.Load()
-	if q.header.doorbellArmed.Load() == 0 {
-		q.header.doorbellArmed.Store(1)
+	if q.header.wakeupArmed.Load() == 0 {
+		q.header.wakeupArmed.Store(1)
 	}
 	// Loss is read first: a backlog that ends after this point has been reported.
 	if q.header.lossSinceUnixNano.Load() != 0 {

@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/model/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -62,9 +62,9 @@ type Options struct {
 	Logger       *slog.Logger
 	// WrapConnection, if not nil, returns the stream on which a producer's triggers are read.
 	WrapConnection func(net.Conn) net.Conn
-	// OnDoorbell asks for a Drain. Producers send a doorbell only when a subqueue fills, so the
+	// OnWakeup asks for a Drain. Producers send a wake-up only when a subqueue fills, so the
 	// owner also drains on a timer, at least once a second.
-	OnDoorbell func()
+	OnWakeup func()
 	// OnLostProducer says that a process has got no queue, so the records in its heap may never arrive. It retries more
 	// often than MaxUnreadAge, unless it has exited.
 	OnLostProducer func()
@@ -286,6 +286,6 @@ func (s *Server) reapQueues() {
 	}
 	s.mutex.Unlock()
 	if found {
-		s.options.OnDoorbell()
+		s.options.OnWakeup()
 	}
 }

@@ -26,14 +26,14 @@ const (
 	maxServiceNameBytes = 255
 
 	helloPrefixBytes   = 11
-	welcomeBytes       = 17
+	helloReplyBytes    = 17
 	triggerPrefixBytes = 8 + traceIDBytes + 1
 	resultBytes        = 9
 )
 
 // After its hello, a client sends messages that start with one of these bytes.
 const (
-	messageDoorbell = iota + 1
+	messageWakeup = iota + 1
 	messageTrigger
 )
 
@@ -67,42 +67,42 @@ func readHello(reader io.Reader) (hello, error) {
 	}, nil
 }
 
-// welcome answers a hello.
-type welcome struct {
+// helloReply answers a hello.
+type helloReply struct {
 	version uint8 // The lower of the client's and the server's.
 	queueID uint64
 	host    model.HostKey
 	file    *os.File
 }
 
-func (w welcome) send(conn *net.UnixConn) error {
+func (w helloReply) send(conn *net.UnixConn) error {
 	encoded := binary.LittleEndian.AppendUint64([]byte{w.version}, w.queueID)
 	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(w.host))
 	_, _, err := conn.WriteMsgUnix(encoded, unix.UnixRights(int(w.file.Fd())), nil)
 	return err
 }
 
-func receiveWelcome(conn *net.UnixConn) (welcome, error) {
-	var encoded [welcomeBytes]byte
+func receiveHelloReply(conn *net.UnixConn) (helloReply, error) {
+	var encoded [helloReplyBytes]byte
 	control := make([]byte, unix.CmsgSpace(4))
 	byteCount, controlBytes, _, _, err := conn.ReadMsgUnix(encoded[:], control)
 	if err != nil {
-		return welcome{}, fmt.Errorf("read welcome: %w", err)
+		return helloReply{}, fmt.Errorf("read hello reply: %w", err)
 	}
 	messages, err := unix.ParseSocketControlMessage(control[:controlBytes])
 	if err != nil || len(messages) == 0 {
-		return welcome{}, errors.New("welcome has no control message")
+		return helloReply{}, errors.New("hello reply has no control message")
 	}
 	descriptors, err := unix.ParseUnixRights(&messages[0])
 	if err != nil || len(descriptors) == 0 {
-		return welcome{}, errors.New("welcome has no file descriptor")
+		return helloReply{}, errors.New("hello reply has no file descriptor")
 	}
 	file := os.NewFile(uintptr(descriptors[0]), "retrace-queue")
-	if byteCount != welcomeBytes || encoded[0] < minServerVersion || encoded[0] > socketVersion {
+	if byteCount != helloReplyBytes || encoded[0] < minServerVersion || encoded[0] > socketVersion {
 		_ = file.Close()
-		return welcome{}, fmt.Errorf("welcome has %d bytes and version=%d, expected %d and %d to %d", byteCount, encoded[0], welcomeBytes, minServerVersion, socketVersion)
+		return helloReply{}, fmt.Errorf("hello reply has %d bytes and version=%d, expected %d and %d to %d", byteCount, encoded[0], helloReplyBytes, minServerVersion, socketVersion)
 	}
-	return welcome{
+	return helloReply{
 		queueID: binary.LittleEndian.Uint64(encoded[1:]),
 		host:    model.HostKey(binary.LittleEndian.Uint64(encoded[9:])),
 		file:    file,

@@ -14,7 +14,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
-// maxUndrainedBytes is the fill of all subqueues together at which a doorbell is due, unless a quarter of the queue is
+// maxUndrainedBytes is the fill of all subqueues together at which a wake-up is due, unless a quarter of the queue is
 // less. It trades wake-ups of the agent against the time for which one drain holds the agent's lock.
 const maxUndrainedBytes = 1 << 20
 
@@ -40,7 +40,7 @@ type writer struct {
 	maxBacklogBytes int64
 	backlogBytes    atomic.Int64
 	droppedCount    atomic.Uint64
-	doorbellDue     atomic.Bool
+	wakeupDue       atomic.Bool
 	wake            wait.Signal
 	// fragmentSubqueue has published only a part of a span. The fragments of other subqueues wait for the rest, because the
 	// agent holds each incomplete span in its heap.
@@ -163,17 +163,17 @@ func (w *writer) publishLocked(subqueue *subqueueWriter, prefix, body []byte) {
 	if end := subqueue.offset + prefetchDistanceBytes; end <= len(subqueue.data) {
 		prefetch.LoadForWrite(subqueue.data[end-min(byteCount, prefetchDistanceBytes) : end])
 	}
-	if subqueue.position-subqueue.knownTail >= subqueue.watermark && w.header.doorbellArmed.Load() != 0 {
+	if subqueue.position-subqueue.knownTail >= subqueue.watermark && w.header.wakeupArmed.Load() != 0 {
 		subqueue.knownTail = subqueue.tail.Load()
 		if subqueue.position-subqueue.knownTail >= subqueue.watermark {
-			w.requestDoorbellLocked()
+			w.requestWakeupLocked()
 		}
 	}
 }
 
-func (w *writer) requestDoorbellLocked() {
-	if w.header.doorbellArmed.Load() != 0 && w.header.doorbellArmed.Swap(0) != 0 {
-		w.doorbellDue.Store(true)
+func (w *writer) requestWakeupLocked() {
+	if w.header.wakeupArmed.Load() != 0 && w.header.wakeupArmed.Swap(0) != 0 {
+		w.wakeupDue.Store(true)
 		w.wake.Notify()
 	}
 }
@@ -202,7 +202,7 @@ func (w *writer) flushSubqueueLocked(subqueue *subqueueWriter) {
 		record := subqueue.backlog.peekRecord()
 		kind, _ := parseRecordHeader(record)
 		if !subqueue.hasCapacity(len(record)) || kind == recordFirstFragment && !w.fragmentSubqueue.CompareAndSwap(nil, subqueue) {
-			w.requestDoorbellLocked()
+			w.requestWakeupLocked()
 			return
 		}
 		w.publishLocked(subqueue, record, nil)

@@ -60,8 +60,8 @@ func (s *Shard) advanceIndex() error {
 	reader := s.backend.NewReader()
 	defer reader.Close()
 	for s.ctx.Err() == nil {
-		position, sealedPosition := s.index.GetPositions()
-		pack, isSealed := state.FindPackAt(sealedPosition)
+		position, flushedPosition := s.index.GetPositions()
+		pack, isSealed := state.FindPackAt(flushedPosition)
 		var err error
 		switch {
 		case isSealed && position == pack.GetEndPosition():
@@ -69,7 +69,7 @@ func (s *Shard) advanceIndex() error {
 				delete(s.indexer.erasedBytes, pack.ID)
 				s.purger.tableRewriteCount.Store(0)
 			}
-			err = s.index.SealPack(pack)
+			err = s.index.FlushPack(pack)
 		case position >= state.EndPosition:
 			s.indexer.advanced.notifyAll()
 			return errors.Join(s.index.RemoveExpired(state), s.eraseRows(state))

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/client"
-	"github.com/dalmora-pay/retrace/internal/backup"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/store/backup"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 

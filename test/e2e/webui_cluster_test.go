@@ -73,7 +73,7 @@ func TestClusterPageFollowsFaults(t *testing.T) {
 	tab.WaitForText(".notice.error .problem", "without a leader: 3 of 3")
 	tab.WaitForText(".notice.error .problem", "(coordinator-1, coordinator-2)")
 	tab.WaitUntil(hasAllTriggers)
-	tab.WaitForText("[aria-label=Triggers] .caveat", "partial: coordinator-1, coordinator-2 did not answer")
+	tab.WaitForText("[aria-label=Triggers] .footnote", "partial: coordinator-1, coordinator-2 did not answer")
 	tab.CheckLayout("cluster-failed")
 	for name, path := range map[string]string{"trace-failed": "/traces/" + id.String(), "search-failed": "/"} {
 		tab.OpenURL(viewed.APIURL + path)
@@ -90,7 +90,7 @@ func TestClusterPageFollowsFaults(t *testing.T) {
 	}
 	tab.WaitForText("main", "POST /checkout")
 	tab.OpenURL(viewed.APIURL + "/cluster")
-	tab.WaitForText("[aria-label=Triggers] .caveat", "when a coordinator last started")
+	tab.WaitForText("[aria-label=Triggers] .footnote", "when a coordinator last started")
 	checkOutput(t, "status --url "+viewed.APIURL, "The totals may lack triggers before")
 }
 
@@ -109,7 +109,7 @@ func TestClusterPageNamesAnExpiredHost(t *testing.T) {
 	tab.WaitForText(".notice.ok", "healthy")
 }
 
-func TestStatusDoesNotBlameHostsForTheCoordinatorsPause(t *testing.T) {
+func TestStatusDoesNotListHostsAsSilentAfterTheCoordinatorsPause(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Options{Coordinators: 1, HostNames: localcluster.GetHostNames(6)})
 	coordinator := cluster.Coordinators[0]

@@ -216,11 +216,11 @@ func (n *coordinator) HandleShardMessages(_ int, messages []hub.Message) {
 	}
 }
 
-// countGatewayAckLocked counts an ack of the latest section for each host of the gateway that is no laggard.
+// countGatewayAckLocked counts an ack of the latest section for each host of the gateway that is no straggler.
 func (n *coordinator) countGatewayAckLocked(gatewayID uint64, ack *model.GatewayAck) {
 	for name, session := range n.sessions {
-		isLaggard := func(laggard model.Laggard) bool { return laggard.ConnectionID == session.ConnectionID }
-		if session.GatewayID == gatewayID && ack.To == n.position && !slices.ContainsFunc(ack.Laggards, isLaggard) {
+		isStraggler := func(straggler model.Straggler) bool { return straggler.ConnectionID == session.ConnectionID }
+		if session.GatewayID == gatewayID && ack.To == n.position && !slices.ContainsFunc(ack.Stragglers, isStraggler) {
 			n.messageCounts[messageKey{name, wire.TypeGatewayAck}]++
 		}
 	}

@@ -86,7 +86,7 @@ func TestTracesWithOneFingerprintStayApart(t *testing.T) {
 	firstSpans, secondSpans := f.addVisit(first, 1, 2, 100), f.addVisit(second, 1, 3, 100)
 	for range 2 {
 		requireEqual(t, "matches", []model.TraceID{second, first}, append(f.findSummaries(second), f.findSummaries(first)...))
-		f.addVisitSpans(makeTraceID(1<<50), 1, slices.Repeat([][]byte{makeSpan(makeTraceID(1<<50), 1, 100_000, true)}, 15)) // Seals both traces.
+		f.addVisitSpans(makeTraceID(1<<50), 1, slices.Repeat([][]byte{makeSpan(makeTraceID(1<<50), 1, 100_000, true)}, 15)) // Compacts both traces.
 	}
 	requireSpans(t, firstSpans, f.pinTrace(first).Data)
 	requireSpans(t, secondSpans, f.pinTrace(second).Data)
@@ -182,7 +182,7 @@ func TestOnlyFirmlyPinnedSpansLeaveTheRingEarly(t *testing.T) {
 	f.PinProvisional(refused)
 	f.pinTrace(extended)
 	expected[extended] = append(expected[extended], f.addVisit(extended, 2, 1, 100)...)
-	f.addVisit(makeTraceID(4), 1, 15, 100_000) // Seals the three traces.
+	f.addVisit(makeTraceID(4), 1, 15, 100_000) // Compacts the three traces.
 	f.ResolveProvisional(refused, model.OutcomeOverloaded)
 
 	requireEqual(t, "ring holds the firm pin's spans", false, f.HoldsSpans(firm))

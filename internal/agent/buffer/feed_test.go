@@ -69,7 +69,7 @@ func TestArrivalWithARecentKeyIsReportedWithoutARequest(t *testing.T) {
 	f.requireNoPins()
 }
 
-func TestDismissalSparesAMatchOfALaterTrigger(t *testing.T) {
+func TestDismissalPreservesAMatchOfALaterTrigger(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
 	f.addVisit(id, 1, 2, 100)
 	f.sendFeed(model.FeedHeader{To: 1}, id)
@@ -150,7 +150,7 @@ func TestFalseMatchLeavesTraceAsItWas(t *testing.T) {
 	expected[late] = f.addVisit(late, 1, 2, 100)
 	f.collectReports(2 * time.Second)
 	require.EqualValues(t, 1, f.GetStatus().PinCount, "the pin of an arrival is not counted")
-	f.addVisit(makeTraceID(3), 1, 15, 100_000) // Seals both traces.
+	f.addVisit(makeTraceID(3), 1, 15, 100_000) // Compacts both traces.
 	for id := range expected {
 		f.Release(&model.Release{TraceID: id, Final: true})
 		expected[id] = append(expected[id], f.addVisit(id, 2, 1, 100)...)

@@ -119,18 +119,18 @@ func TestFirmPinRemindsUntilReleased(t *testing.T) {
 }
 
 func TestLateSpanReopensFinishedTrace(t *testing.T) {
-	sealAll := func(f *fixture) { f.addVisit(makeTraceID(2), 1, 15, 100_000) }
+	compactAll := func(f *fixture) { f.addVisit(makeTraceID(2), 1, 15, 100_000) }
 	for name, test := range map[string]struct {
 		earlySpanCount              int
 		beforeRelease, afterRelease func(*fixture)
 	}{
-		"recent":                {1, nil, nil},
-		"sealed before release": {1, sealAll, nil},
-		"sealed after release":  {1, nil, sealAll},
-		"empty pin":             {0, nil, nil},
-		"sealed empty pin":      {0, nil, sealAll},
-		"restart":               {1, nil, func(f *fixture) { f.restartBuffer() }},
-		"summary evicted":       {0, (*fixture).evictEverything, nil},
+		"recent":                   {1, nil, nil},
+		"compacted before release": {1, compactAll, nil},
+		"compacted after release":  {1, nil, compactAll},
+		"empty pin":                {0, nil, nil},
+		"compacted empty pin":      {0, nil, compactAll},
+		"restart":                  {1, nil, func(f *fixture) { f.restartBuffer() }},
+		"summary evicted":          {0, (*fixture).evictEverything, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, id := newFixture(t), makeTraceID(1)

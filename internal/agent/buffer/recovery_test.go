@@ -50,7 +50,7 @@ func (f *fixture) requireNewIncarnation(previous uint64) {
 	requireSpans(f.t, f.addVisit(makeTraceID(1), 1, 1, 100), f.pinTrace(makeTraceID(1)).Data)
 }
 
-// populateAllTiers returns three traces, by number: in a spilled pin, sealed, and in the recent log. Trace 3 has a pin
+// populateAllTiers returns three traces, by number: in a spilled pin, compacted, and in the recent log. Trace 3 has a pin
 // in memory.
 func (f *fixture) populateAllTiers() (spans [3][][]byte) {
 	spans[0] = f.addVisit(makeTraceID(0), 1, 1, 1_000_000)
@@ -70,10 +70,10 @@ func TestDamagedBufferStartsNewIncarnation(t *testing.T) {
 			require.NoError(f.t, f.spillFile.Map(int(f.getSpillFileBytes())))
 			flipBit(f.spillFile.Data, spans[0][0][999_000:999_020])
 		},
-		"sealed block":  func(f *fixture, spans [3][][]byte) { flipBit(f.file.Data, spans[1][0][100:120]) },
-		"recent record": func(f *fixture, spans [3][][]byte) { flipBit(f.file.Data, spans[2][199][100:120]) },
-		"pin state":     func(f *fixture, _ [3][][]byte) { flipBit(f.file.Data, pinnedID[:]) },
-		"identity":      func(f *fixture, _ [3][][]byte) { f.header.incarnation++ },
+		"compacted block": func(f *fixture, spans [3][][]byte) { flipBit(f.file.Data, spans[1][0][100:120]) },
+		"recent record":   func(f *fixture, spans [3][][]byte) { flipBit(f.file.Data, spans[2][199][100:120]) },
+		"pin state":       func(f *fixture, _ [3][][]byte) { flipBit(f.file.Data, pinnedID[:]) },
+		"identity":        func(f *fixture, _ [3][][]byte) { f.header.incarnation++ },
 		"newer version": func(f *fixture, _ [3][][]byte) {
 			f.header.version++
 			f.header.identityChecksum = f.header.computeChecksum()

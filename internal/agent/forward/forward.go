@@ -110,7 +110,7 @@ func (forwarder *Forwarder) AddSpan(source *otlp.Source, id model.TraceID, span 
 		return
 	}
 	if count := len(forwarder.batches); count == 0 || forwarder.batches[count-1].Size()+len(span) > batchBytes {
-		if forwarder.queuedBytes > 0 && !forwarder.budget.HasSpareMemory() {
+		if forwarder.queuedBytes > 0 && !forwarder.budget.HasFreeMemory() {
 			forwarder.droppedSpans.Inc()
 			return
 		}

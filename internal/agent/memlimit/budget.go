@@ -21,7 +21,7 @@ import (
 const (
 	largeSpanBytes    = 256 << 10 // Smaller spans are copied into buffers that are reused.
 	minSpanLimitBytes = 1280 << 10
-	// spanCopyCount is the number of copies of a span that sealing, pinning or sending it holds at once. They cannot be
+	// spanCopyCount is the number of copies of a span that compaction, pinning or sending it holds at once. They cannot be
 	// refused. The margin of GetRuntimeLimit covers those of a first span, up to minSpanLimitBytes.
 	spanCopyCount       = 4
 	copyReserveDuration = time.Minute
@@ -93,8 +93,8 @@ func (b *Budget) CanAllocateForClient(byteCount int) bool {
 	return b.grantBytes(byteCount, garbageBytes+spareBytes, math.MaxInt64)
 }
 
-// HasSpareMemory is CanAllocate for a small allocation that may last as long as an outage.
-func (b *Budget) HasSpareMemory() bool {
+// HasFreeMemory is CanAllocate for a small allocation that may last as long as an outage.
+func (b *Budget) HasFreeMemory() bool {
 	return b.grantBytes(0, garbageBytes+spareBytes, copyReserveDuration)
 }
 

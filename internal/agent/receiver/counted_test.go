@@ -12,9 +12,9 @@ import (
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 
 	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
-	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/encoding/bytesize"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/model/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/otlp/counted"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpjson"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"

@@ -82,7 +82,7 @@ func addReadTimeout(streamContext context.Context, _ *tap.Info) (context.Context
 }
 
 // receiveMessage works with a grpc-go whose transport stream is no messageStream, but then exceeds the memory bound.
-// TestTransportStreamReadsInPieces fails for such a version.
+// TestTransportStreamReadsInChunks fails for such a version.
 func (receiver *Receiver) receiveMessage(stream grpc.ServerStream, transport grpc.ServerTransportStream) (exportResponse, error) {
 	if pieces, isMessageStream := transport.(messageStream); isMessageStream {
 		return receiver.receiveInPieces(stream.Context(), pieces)

@@ -41,7 +41,7 @@ func callHandler(t *testing.T, sink Sink, handle func(*Receiver, grpc.ServerStre
 	require.NoError(t, connectToServer(t, server).Invoke(t.Context(), "/test/Call", &request, new(emptypb.Empty), options...))
 }
 
-func TestTransportStreamReadsInPieces(t *testing.T) {
+func TestTransportStreamReadsInChunks(t *testing.T) {
 	callHandler(t, nil, func(_ *Receiver, stream grpc.ServerStream) {
 		assert.Implements(t, (*messageStream)(nil), grpc.ServerTransportStreamFromContext(stream.Context()),
 			"with this version of grpc-go, requests are no longer within the memory bound")

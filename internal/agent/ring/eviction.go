@@ -18,7 +18,7 @@ const (
 	reserveShare    = 16
 	minReserveBytes = 6 * pageBytes
 	maxReserveBytes = 4 << 20
-	// minFreeBytes covers what one chunk of input seals, unless a span or a trace is larger.
+	// minFreeBytes covers what one chunk of input compacts, unless a span or a trace is larger.
 	minFreeBytes = 3 * pageBytes
 )
 

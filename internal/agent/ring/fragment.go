@@ -94,8 +94,8 @@ func (r *Ring) appendFragment(f *fragment) {
 	fingerprint := f.traceID.Fingerprint()
 	chain := r.fragments.getBucket(fingerprint)
 	f.nextInBucket = r.summaries.getDistance(r.summaries.head, chain.getNewest(r.summaries.head))
-	r.sealer.encodedFragment = f.appendTo(r.sealer.encodedFragment[:0])
-	chain.setNewest(r.appendFrame(&r.summaries, frameFragment, f.watch, r.sealer.encodedFragment), fingerprint)
+	r.compactor.encodedFragment = f.appendTo(r.compactor.encodedFragment[:0])
+	chain.setNewest(r.appendFrame(&r.summaries, frameFragment, f.watch, r.compactor.encodedFragment), fingerprint)
 }
 
 // forEachFragment visits the fragments with this fingerprint, newest first, until visit returns false.

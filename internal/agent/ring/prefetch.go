@@ -9,8 +9,8 @@ import (
 // here take one step for each of several traces in turn, so that the misses overlap. They change no state.
 
 const (
-	sealPrefetchTraceCount = 16
-	maxPrefetchBytes       = 256 << 10
+	compactPrefetchTraceCount = 16
+	maxPrefetchBytes          = 256 << 10
 	// maxPayloadPrefetchBytes is enough for the CPU to detect the sequential read of a longer payload.
 	maxPayloadPrefetchBytes = 1024
 	typicalFragmentBytes    = 128
@@ -39,7 +39,7 @@ func (r *Ring) PrefetchWholeTraces(fingerprints []model.Fingerprint) {
 	r.prefetchNewestRecords(fingerprints)
 	r.recent.prefetchRecords(r.prefetchPositions, func(position uint64, record *recordHeader) uint64 {
 		previous := followLink(position, record.previous)
-		if record.sealed || previous < r.recent.tail && record.summary.RecordCount > 1 {
+		if record.compacted || previous < r.recent.tail && record.summary.RecordCount > 1 {
 			r.prefetchFragmentBucket(record.traceID.Fingerprint())
 			return 0
 		}
@@ -106,10 +106,10 @@ func (r *Ring) prefetchOlderFragments(cursors []prefetchCursor) []prefetchCursor
 	return remaining
 }
 
-// prefetchOldestTraces loads the next traces to seal, and their buckets in the fragment index. It returns their number.
+// prefetchOldestTraces loads the next traces to compact, and their buckets in the fragment index. It returns their number.
 func (r *Ring) prefetchOldestTraces() int {
-	var positions [sealPrefetchTraceCount]uint64
-	traceCount := copy(positions[:], r.recent.getUnsealedTraces())
+	var positions [compactPrefetchTraceCount]uint64
+	traceCount := copy(positions[:], r.recent.getUncompactedTraces())
 	r.recent.prefetchRecords(positions[:traceCount], func(position uint64, record *recordHeader) uint64 {
 		if record.successor == 0 {
 			prefetch.LoadValue(r.fragments.getBucket(record.traceID.Fingerprint()))
@@ -137,7 +137,7 @@ func (l *recentLog) prefetchRecords(positions []uint64, getNext func(position ui
 }
 
 // prefetchPayload loads the start of the payload and returns its length. It skips a span that a pin has read, which
-// sealing will probably discard.
+// compaction will probably discard.
 func (h *recordHeader) prefetchPayload() int {
 	if h.pinState != pinNone && h.isSpan() {
 		return 0

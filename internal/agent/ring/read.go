@@ -103,12 +103,12 @@ func (reader *traceReader) releaseLargeBuffers() {
 	}
 }
 
-// collectRecentPositions lists the requested records that are not sealed, newest first.
+// collectRecentPositions lists the requested records that are not compacted, newest first.
 func (r *Ring) collectRecentPositions(position uint64) {
 	r.reader.positions = r.reader.positions[:0]
 	for position >= r.recent.tail {
 		record := r.recent.getRecord(position)
-		if record.sealed || record.summary.RecordCount <= r.reader.recordNumber {
+		if record.compacted || record.summary.RecordCount <= r.reader.recordNumber {
 			return
 		}
 		r.reader.positions = append(r.reader.positions, position)
@@ -202,7 +202,7 @@ func (r *Ring) readEntries(f *fragment) []byte {
 			return nil
 		}
 		reader.decompressed, reader.blockPosition = decompressed, f.blockPosition
-		r.sealer.smallBlockCount = min(r.sealer.smallBlockCount+1, maxSmallBlockCount)
+		r.compactor.smallBlockCount = min(r.compactor.smallBlockCount+1, maxSmallBlockCount)
 	}
 	return reader.decompressed[f.offset:][:f.length]
 }

@@ -47,7 +47,7 @@ type recordHeader struct {
 	nextInBucket uint32 // To an older record. A chain holds only the newest record of each trace.
 	previous     uint32 // To the previous record of this trace.
 	successor    uint32 // To the next record of this trace.
-	sealed       bool   // Fragments hold this record and all earlier ones of the trace, which may lack the flag.
+	compacted    bool   // Fragments hold this record and all earlier ones of the trace, which may lack the flag.
 	pinState     pinState
 
 	watch     Watch
@@ -101,14 +101,14 @@ type recentLog struct {
 	index index
 	// lapStart is the position of data[0] in the lap that contains the head.
 	lapStart uint64
-	// traceStarts[poppedCount:] is a queue of the position of each trace's oldest unsealed record, in ascending order.
+	// traceStarts[poppedCount:] is a queue of the position of each trace's oldest uncompacted record, in ascending order.
 	traceStarts []uint64
 	poppedCount int
 }
 
-func (l *recentLog) getUnsealedTraces() []uint64 { return l.traceStarts[l.poppedCount:] }
+func (l *recentLog) getUncompactedTraces() []uint64 { return l.traceStarts[l.poppedCount:] }
 
-func (l *recentLog) popUnsealedTrace() uint64 {
+func (l *recentLog) popUncompactedTrace() uint64 {
 	position := l.traceStarts[l.poppedCount]
 	if l.poppedCount++; l.poppedCount > len(l.traceStarts)/4 {
 		l.traceStarts, l.poppedCount = slices.Delete(l.traceStarts, 0, l.poppedCount), 0
@@ -186,7 +186,7 @@ func (l *recentLog) linkRecord(position uint64, fingerprint model.Fingerprint, p
 	}
 	record.nextInBucket = uint32(l.getDistance(position, next))
 	chain.setNewest(position, fingerprint)
-	if !record.sealed && (previous == 0 || l.getRecord(previous).sealed) {
+	if !record.compacted && (previous == 0 || l.getRecord(previous).compacted) {
 		l.traceStarts = append(l.traceStarts, position)
 	}
 }

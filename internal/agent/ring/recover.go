@@ -154,10 +154,10 @@ func (l *recentLog) isRecordValid(position uint64) bool {
 // indexRecord rebuilds the derived fields of a record. All older records must be indexed.
 func (r *Ring) indexRecord(position uint64, record *recordHeader) {
 	fingerprint := record.traceID.Fingerprint()
-	record.sealed, record.pinState = false, pinNone
+	record.compacted, record.pinState = false, pinNone
 	if newest := r.findFragment(record.traceID, fingerprint); newest != 0 {
-		sealed := r.readFragment(newest).summary
-		record.sealed = sealed.ID > record.summary.ID || sealed.ID == record.summary.ID && sealed.RecordCount >= record.summary.RecordCount
+		compacted := r.readFragment(newest).summary
+		record.compacted = compacted.ID > record.summary.ID || compacted.ID == record.summary.ID && compacted.RecordCount >= record.summary.RecordCount
 	}
 	previous, referrer := r.recent.findNewest(record.traceID, fingerprint)
 	r.recent.linkRecord(position, fingerprint, previous, referrer)
@@ -166,9 +166,9 @@ func (r *Ring) indexRecord(position uint64, record *recordHeader) {
 
 // GetNewestTrace returns the trace that began last in the recent log, or zero.
 func (r *Ring) GetNewestTrace() model.TraceID {
-	unsealed := r.recent.getUnsealedTraces()
-	if len(unsealed) == 0 {
+	uncompacted := r.recent.getUncompactedTraces()
+	if len(uncompacted) == 0 {
 		return model.TraceID{}
 	}
-	return r.recent.getRecord(unsealed[len(unsealed)-1]).traceID
+	return r.recent.getRecord(uncompacted[len(uncompacted)-1]).traceID
 }

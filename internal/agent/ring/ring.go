@@ -7,13 +7,13 @@
 //   - The summary log holds fragments and sources. A fragment has the counts and breadcrumbs of a run of records of
 //     one trace, and the location of its spans. A source is an interned resource and scope.
 //
-// When the recent log is full, the trace of its oldest record is sealed: all its records move to the other two logs.
+// When the recent log is full, the trace of its oldest record is compacted: all its records move to the other two logs.
 // Those share one pool of pages and are evicted oldest first, blocks before the fragments that refer to them. An evicted
 // fragment leaves an entry in a fingerprint.OverwrittenSet.
 //
 // Invariants: in each log, tail <= head, and the bytes between them are whole records with correct checksums. A
 // record is published by committing the head, and after that only its watch state and derived fields change. The two
-// hash indexes and the links between recent records are derived, and Recover rebuilds them. A crash during sealing
+// hash indexes and the links between recent records are derived, and Recover rebuilds them. A crash during compaction
 // leaves records in both tiers; their record counts tell the copies apart.
 //
 // A Ring is not safe for concurrent use. See docs/formats/buffer.md for the byte layout.
@@ -85,7 +85,7 @@ type Ring struct {
 	summaries pagedLog
 	fragments index // Over the summary log.
 	sources   sourceTable
-	sealer    sealer
+	compactor compactor
 	reader    traceReader
 	// overwritten receives each fragment before it is evicted. It is nil until ReserveTail.
 	overwritten *fingerprint.OverwrittenSet
@@ -120,7 +120,7 @@ func New(memory []byte, compression Compression) *Ring {
 	r.spans = pagedLog{bounds: &r.header.spans, pool: &r.pool, pages: mapped.Cut[uint32](&memory, pageTableLength)}
 	r.summaries = pagedLog{bounds: &r.header.summaries, pool: &r.pool, pages: mapped.Cut[uint32](&memory, pageTableLength)}
 	r.pool.data = memory
-	r.sealer.compressor.mode = compression
+	r.compactor.compressor.mode = compression
 	return r
 }
 
@@ -174,7 +174,7 @@ func (r *Ring) MarkStored(now summary.Time, id model.TraceID) {
 	position, _ := r.recent.findNewest(id, fingerprint)
 	if position != 0 {
 		record := r.recent.getRecord(position)
-		if record.watch = WatchStored; !record.sealed {
+		if record.watch = WatchStored; !record.compacted {
 			return
 		}
 	}
@@ -185,7 +185,7 @@ func (r *Ring) MarkStored(now summary.Time, id model.TraceID) {
 	}
 }
 
-// MarkPinned says that a firm pin holds every span of the trace that has arrived and is not stored. Sealing then discards
+// MarkPinned says that a firm pin holds every span of the trace that has arrived and is not stored. Compaction then discards
 // those spans, because a firm pin is released only after they are stored.
 func (r *Ring) MarkPinned(id model.TraceID) {
 	if position, _ := r.recent.findNewest(id, id.Fingerprint()); position != 0 {
@@ -193,16 +193,16 @@ func (r *Ring) MarkPinned(id model.TraceID) {
 	}
 }
 
-// reserveRecord seals traces until the recent log has contiguous space for a record, and returns its payload.
+// reserveRecord compacts traces until the recent log has contiguous space for a record, and returns its payload.
 func (r *Ring) reserveRecord(maxPayloadBytes int) []byte {
 	size, capacity := getRecordSize(maxPayloadBytes), uint64(len(r.recent.data))
 	offset := r.recent.head - r.recent.lapStart
 	if remainder := capacity - offset; remainder < size {
-		r.sealUntil(capacity - remainder)
+		r.compactUntil(capacity - remainder)
 		r.recent.appendPadding()
 		offset = 0
 	}
-	r.sealUntil(min(capacity-size, r.sealer.compressor.mode.getMaxRecentBytes()))
+	r.compactUntil(min(capacity-size, r.compactor.compressor.mode.getMaxRecentBytes()))
 	if ahead := offset + max(size, writeAheadBytes); ahead+writeAheadBytes <= capacity {
 		prefetch.LoadSlice(r.recent.data[ahead : offset+size+writeAheadBytes])
 	}
@@ -214,7 +214,7 @@ func (r *Ring) reserveRecord(maxPayloadBytes int) []byte {
 func (r *Ring) commitRecord(now summary.Time, id model.TraceID, kind recordKind, payloadBytes int) (late LateRecord) {
 	fingerprint, position := id.Fingerprint(), r.recent.head
 	record := r.recent.getRecord(position)
-	record.payloadBytes, record.sealed, record.pinState, record.kind, record.arrivedAt = uint32(payloadBytes), false, pinNone, kind, now
+	record.payloadBytes, record.compacted, record.pinState, record.kind, record.arrivedAt = uint32(payloadBytes), false, pinNone, kind, now
 	record.traceID = id
 
 	previous, referrer := r.recent.findNewest(id, fingerprint)
@@ -273,8 +273,8 @@ func (r *Ring) GetHistoryStart() summary.Time {
 	if r.skipEvictedFragments(); r.liveFragment < r.summaries.head {
 		return max(r.readFragment(r.liveFragment).firstArrivedAt, r.spansEvictedAt)
 	}
-	if unsealed := r.recent.getUnsealedTraces(); len(unsealed) > 0 {
-		return max(r.recent.getRecord(unsealed[0]).arrivedAt, r.spansEvictedAt)
+	if uncompacted := r.recent.getUncompactedTraces(); len(uncompacted) > 0 {
+		return max(r.recent.getRecord(uncompacted[0]).arrivedAt, r.spansEvictedAt)
 	}
 	return 0
 }

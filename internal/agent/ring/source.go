@@ -48,7 +48,7 @@ func (r *Ring) internSource(source *otlp.Source, isPlugin bool) uint64 {
 	return table.lastPosition
 }
 
-// renewSource returns the position of a recent frame with the source at position, unless that is evicted. Sealing calls it,
+// renewSource returns the position of a recent frame with the source at position, unless that is evicted. Compaction calls it,
 // because the fragments of the whole recent log may lie between a span's source and its own fragment.
 func (r *Ring) renewSource(position uint64) uint64 {
 	table := &r.sources

@@ -48,7 +48,7 @@ func (view *spanView) compileConditions(rule *Rule) (conditions []condition) {
 	}
 	switch {
 	case rule.LatencyPercentile != nil:
-		tracker := newLatencyTracker(*rule.LatencyPercentile, view.hasSpareMemory)
+		tracker := newLatencyTracker(*rule.LatencyPercentile, view.hasFreeMemory)
 		return append(conditions, func() bool {
 			return tracker.addSample(view.getOperationHash(), float64(view.getDurationNanoseconds()))
 		})

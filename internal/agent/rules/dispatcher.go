@@ -36,9 +36,9 @@ type pendingTrigger struct {
 // Dispatcher submits the triggers of an Evaluator outside the ingest path. It is safe for concurrent use.
 type Dispatcher struct {
 	resultCounter
-	isMuted        func(name string) bool
-	wake           wait.Signal
-	hasSpareMemory func() bool
+	isMuted       func(name string) bool
+	wake          wait.Signal
+	hasFreeMemory func() bool
 
 	mutex         sync.Mutex
 	pending       map[uint64]*pendingTrigger // By RequestID. Each is in flight, in unsent or in refused.
@@ -49,16 +49,16 @@ type Dispatcher struct {
 	log           *triggerLog // Nil until OpenLog.
 }
 
-// NewDispatcher returns a Dispatcher that queues triggers until Run. While hasSpareMemory returns false, neither
+// NewDispatcher returns a Dispatcher that queues triggers until Run. While hasFreeMemory returns false, neither
 // its queue nor the statistics of its Evaluator grow past a minimum.
-func NewDispatcher(registry prometheus.Registerer, hasSpareMemory func() bool, isMuted func(name string) bool) *Dispatcher {
+func NewDispatcher(registry prometheus.Registerer, hasFreeMemory func() bool, isMuted func(name string) bool) *Dispatcher {
 	return &Dispatcher{
-		resultCounter:  resultCounter{results: newResultMetric(registry)},
-		isMuted:        isMuted,
-		hasSpareMemory: hasSpareMemory,
-		wake:           wait.NewSignal(),
-		pending:        map[uint64]*pendingTrigger{},
-		countByName:    map[string]int{},
+		resultCounter: resultCounter{results: newResultMetric(registry)},
+		isMuted:       isMuted,
+		hasFreeMemory: hasFreeMemory,
+		wake:          wait.NewSignal(),
+		pending:       map[uint64]*pendingTrigger{},
+		countByName:   map[string]int{},
 	}
 }
 
@@ -138,7 +138,7 @@ func (d *Dispatcher) addTrigger(ruleName string, request model.TriggerRequest, o
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if len(d.pending) == maxPendingTotal || d.countByName[request.Name] == maxPendingPerName ||
-		len(d.pending) >= minPendingTotal && !d.hasSpareMemory() {
+		len(d.pending) >= minPendingTotal && !d.hasFreeMemory() {
 		d.countResult(ruleName, resultQueueFull)
 		return
 	}

@@ -38,7 +38,7 @@ type compiledRule struct {
 
 // NewEvaluator returns an Evaluator with no rules. maxBytes limits the fixed tables of its rules.
 func NewEvaluator(dispatcher *Dispatcher, maxBytes int) *Evaluator {
-	view := spanView{keyIndexes: map[string]int{}, maxCounterBytes: maxBytes / 8, hasSpareMemory: dispatcher.hasSpareMemory}
+	view := spanView{keyIndexes: map[string]int{}, maxCounterBytes: maxBytes / 8, hasFreeMemory: dispatcher.hasFreeMemory}
 	return &Evaluator{dispatcher: dispatcher, maxBytes: maxBytes, view: view}
 }
 

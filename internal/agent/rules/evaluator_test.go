@@ -31,10 +31,10 @@ type fixture struct {
 	now time.Time
 }
 
-func isNoisy(name string) bool { return name == "noisy" }
+func isMutedName(name string) bool { return name == "noisy" }
 
 func newFixture(t *testing.T, rules string) *fixture {
-	f := &fixture{T: t, Evaluator: NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasSpareMemory, isNoisy), 16<<20), now: time.Now()}
+	f := &fixture{T: t, Evaluator: NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasFreeMemory, isMutedName), 16<<20), now: time.Now()}
 	f.loadRules(rules)
 	return f
 }
@@ -160,7 +160,7 @@ func TestLatencyPercentileIsPerOperation(t *testing.T) {
 }
 
 func TestRulesThatExceedTheirMemoryAreRefused(t *testing.T) {
-	evaluator := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasSpareMemory, isNoisy), 1<<20)
+	evaluator := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasFreeMemory, isMutedName), 1<<20)
 	rules := slices.Repeat([]Rule{{Name: "p99", LatencyPercentile: new(99.0)}}, 20)
 	require.NoError(t, evaluator.SetRules(rules[:2]))
 	require.ErrorContains(t, evaluator.SetRules(rules), "--buffer-size")
@@ -294,7 +294,7 @@ func BenchmarkEvaluateSpan(b *testing.B) {
 	}
 	for _, ruleCount := range []int{0, 10} {
 		b.Run(fmt.Sprint(ruleCount, " rules"), func(b *testing.B) {
-			evaluator, now := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasSpareMemory, isNoisy), 16<<20), time.Now()
+			evaluator, now := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasFreeMemory, isMutedName), 16<<20), time.Now()
 			require.NoError(b, evaluator.SetRules(rules[:ruleCount]))
 			b.ReportAllocs()
 			for number := 0; b.Loop(); number++ {

@@ -59,7 +59,7 @@ func FuzzParseRules(f *testing.F) {
 		if err != nil {
 			return
 		}
-		evaluator := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasSpareMemory, isNoisy), 16<<20)
+		evaluator := NewEvaluator(NewDispatcher(prometheus.NewRegistry(), memlimit.NewBudget(0).HasFreeMemory, isMutedName), 16<<20)
 		require.NoError(t, evaluator.SetRules(rules))
 		evaluator.EvaluateSpan(time.Now(), NewSource(otlptest.NewSource("service")), span, &otlp.SpanFields{Kind: otlp.SpanKindClient})
 		if evaluator.GetRuleCount() != len(rules) {

@@ -29,7 +29,7 @@ type latencyTracker struct {
 	indexMapping   mapping.IndexMapping
 	operations     operationTable[operationLatency]
 	sketchCount    int
-	hasSpareMemory func() bool
+	hasFreeMemory  func() bool
 }
 
 type operationLatency struct {
@@ -42,10 +42,10 @@ type operationLatency struct {
 	pending      [64]float32
 }
 
-func newLatencyTracker(percentile float64, hasSpareMemory func() bool) *latencyTracker {
+func newLatencyTracker(percentile float64, hasFreeMemory func() bool) *latencyTracker {
 	indexMapping, _ := mapping.NewLinearlyInterpolatedMapping(latencyAccuracy) // The accuracy is a valid constant.
 	quantile := percentile / 100
-	return &latencyTracker{quantile: quantile, minSampleCount: getMinSampleCount(1 - quantile), indexMapping: indexMapping, hasSpareMemory: hasSpareMemory}
+	return &latencyTracker{quantile: quantile, minSampleCount: getMinSampleCount(1 - quantile), indexMapping: indexMapping, hasFreeMemory: hasFreeMemory}
 }
 
 // addSample reports whether the duration is above the quantile of the operation's earlier durations.
@@ -53,7 +53,7 @@ func (tracker *latencyTracker) addSample(operation uint64, nanoseconds float64) 
 	latency, isNew := tracker.operations.getValue(operation)
 	if isNew || latency.sketch == nil {
 		if latency.sketch == nil {
-			if tracker.sketchCount >= minSketchCount && !tracker.hasSpareMemory() {
+			if tracker.sketchCount >= minSketchCount && !tracker.hasFreeMemory() {
 				return false
 			}
 			tracker.sketchCount++

@@ -53,7 +53,7 @@ type spanView struct {
 	text            []byte
 	calls           callCounter
 	maxCounterBytes int
-	hasSpareMemory  func() bool
+	hasFreeMemory   func() bool
 }
 
 func (view *spanView) setSpan(source *Source, span []byte, fields *otlp.SpanFields) {

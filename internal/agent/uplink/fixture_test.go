@@ -160,7 +160,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		}
 		f.Uplink = New(Options{
 			Host: model.HostInfo{Name: "host"}, Addresses: []string{"alias"}, DialStream: dial,
-			BacklogBytes: 3 << 20, HasSpareMemory: func() bool { return true },
+			BacklogBytes: 3 << 20, HasFreeMemory: func() bool { return true },
 			Buffer: f.fake, Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
 		})
 		f.Start()

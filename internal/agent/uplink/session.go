@@ -23,11 +23,11 @@ type session struct {
 }
 
 // send leaves Paced messages to the next answer of a busy connection, which saves a wake-up.
-func (s session) send(lane wire.Lane, messages []byte) {
-	if lane == wire.Paced && !s.connection.busyAt.IsZero() {
-		lane = wire.Lazy
+func (s session) send(priority wire.Priority, messages []byte) {
+	if priority == wire.Paced && !s.connection.busyAt.IsZero() {
+		priority = wire.Lazy
 	}
-	wire.Channel{Conn: s.connection.conn, ID: s.channel}.Send(lane, messages)
+	wire.Channel{Conn: s.connection.conn, ID: s.channel}.Send(priority, messages)
 }
 
 // gatewayPreference orders the connections as gateways. Lower values are better, and earlier fields decide.

@@ -72,7 +72,7 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 	for index := range requests {
 		u.prefetchIDs = append(u.prefetchIDs, requests[index].TraceID)
 	}
-	isMemoryLow := len(table.pending) >= lowMemoryPendingTriggers && !u.options.HasSpareMemory()
+	isMemoryLow := len(table.pending) >= lowMemoryPendingTriggers && !u.options.HasFreeMemory()
 	for index, request := range requests {
 		u.prefetchLocked(index)
 		t := trigger{request: request, requester: requester, deadline: now.Add(triggerTimeout)}
@@ -130,11 +130,11 @@ func (u *Uplink) sendTriggerLocked(t *trigger, target route) {
 	u.triggers.pending[request.RequestID] = *t
 	if target.hasLeader() {
 		u.message = wire.AppendTriggerRequest(u.message[:0], &request)
-		lane := wire.Paced
+		priority := wire.Paced
 		if u.expectsRefusalLocked(&request) {
-			lane = wire.Lazy
+			priority = wire.Lazy
 		}
-		target.leader.send(lane, u.message)
+		target.leader.send(priority, u.message)
 	}
 }
 

@@ -73,8 +73,8 @@ type Options struct {
 	Buffer         Buffer
 	// BacklogBytes limits the span data in all send queues.
 	BacklogBytes int
-	// HasSpareMemory reports whether the queue of triggers may grow.
-	HasSpareMemory func() bool
+	// HasFreeMemory reports whether the queue of triggers may grow.
+	HasFreeMemory func() bool
 	// IsMuted reports whether the cluster settings mute a trigger name. It may be nil.
 	IsMuted func(name string) bool
 	// Settings is the version of the cluster settings that the agent has. OnSettings receives each later version.

@@ -80,9 +80,9 @@ func TestTriggerOutcome(t *testing.T) {
 }
 
 func TestStormDoesNotDisplaceARareTrigger(t *testing.T) {
-	for hasSpareMemory, limit := range map[bool]int{true: sharedPendingTriggers, false: lowMemoryPendingTriggers} {
+	for hasFreeMemory, limit := range map[bool]int{true: sharedPendingTriggers, false: lowMemoryPendingTriggers} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
-			f.options.HasSpareMemory = func() bool { return hasSpareMemory }
+			f.options.HasFreeMemory = func() bool { return hasFreeMemory }
 			for range limit {
 				f.startTrigger("storm")
 			}

@@ -70,7 +70,7 @@ func TestOverloadSharesCapacityMaxMinFairly(t *testing.T) {
 	}
 }
 
-func TestStormOfOneServiceSparesAnotherWithTheSameName(t *testing.T) {
+func TestStormOfOneServicePreservesAnotherWithTheSameName(t *testing.T) {
 	shard := &shardModel{controller: NewController(0, Throughput{}, 0), capacityPerSecond: 5000}
 	flows := []flow{{"error", "ledger", 50_000}, {"error", "gateway", 100}}
 	shard.run(3*time.Second, flows...)

@@ -28,12 +28,12 @@ type waiter struct {
 	outcome   chan<- model.Outcome
 }
 
-func (w waiter) sendOutcome(lane wire.Lane, outcome model.Outcome) {
+func (w waiter) sendOutcome(priority wire.Priority, outcome model.Outcome) {
 	if w.outcome != nil {
 		w.outcome <- outcome
 	} else if w.session != nil {
 		var buffer [32]byte
-		w.session.Send(lane, wire.AppendTriggerResult(buffer[:0], &model.TriggerResult{RequestID: w.requestID, Outcome: outcome}))
+		w.session.Send(priority, wire.AppendTriggerResult(buffer[:0], &model.TriggerResult{RequestID: w.requestID, Outcome: outcome}))
 	}
 }
 
@@ -236,9 +236,9 @@ func (in *intake) acceptBatch(batch *triggerBatch) {
 	}
 }
 
-func (b *triggerBatch) sendOutcome(lane wire.Lane, outcome model.Outcome) {
+func (b *triggerBatch) sendOutcome(priority wire.Priority, outcome model.Outcome) {
 	for _, recipient := range b.waiters {
-		recipient.sendOutcome(lane, outcome)
+		recipient.sendOutcome(priority, outcome)
 	}
 }
 

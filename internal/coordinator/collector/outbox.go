@@ -26,9 +26,9 @@ func (o *outbox) sendAll() {
 }
 
 // sendMessages returns an empty buffer for the next messages.
-func (host *fleetHost) sendMessages(lane wire.Lane, messages []byte) []byte {
+func (host *fleetHost) sendMessages(priority wire.Priority, messages []byte) []byte {
 	if len(messages) > 0 && host.session != nil {
-		host.session.Send(lane, messages)
+		host.session.Send(priority, messages)
 	}
 	if cap(messages) > maxRetainedOutboxBytes {
 		return nil

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // Trace holds the merged records of one trace. The zero value is empty.

@@ -3,8 +3,8 @@ package evidence
 import (
 	"fmt"
 
-	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // maxSpansPerEntry bounds the dangling spans that are listed for one host and reason.

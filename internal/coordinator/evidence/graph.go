@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // callGraph matches calls with visits by ID. Its counts are updated with each edge, so closure is a constant-time test.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // maxGatewayLag is the lag from which an acceptance does not wait for a gateway.
@@ -38,7 +38,7 @@ func (t *Tracker) OpenSession(now time.Duration, host *Host, incarnation, gatewa
 	host.session, g.hosts[connectionID] = session{gateway: g, connectionID: connectionID}, host
 	host.SessionCount++
 	if host.incarnation != 0 && host.incarnation != incarnation { // The pins of its matches are lost with the buffer.
-		host.position, host.acknowledgedAt, host.drainedUntil, host.isDated = t.firstPosition, never, never, false
+		host.position, host.acknowledgedAt, host.drainedUntil, host.hasMinBufferStart = t.firstPosition, never, never, false
 		t.markChanged(host)
 		t.refreshSummary(now, t.summary.inputDelay)
 	}
@@ -91,11 +91,11 @@ func (t *Tracker) HandleGatewayAck(now time.Duration, gatewayID uint64, ack *mod
 	if g == nil || ack.Term != t.options.Term {
 		return
 	}
-	for _, laggard := range ack.Laggards {
-		if host := g.hosts[laggard.ConnectionID]; host != nil && host.isSynced {
+	for _, straggler := range ack.Stragglers {
+		if host := g.hosts[straggler.ConnectionID]; host != nil && host.isSynced {
 			t.stopFollowing(host)
 			host.listedAt = ack.Time
-			t.advanceHost(host, laggard.Time, laggard.To, laggard.Backlog)
+			t.advanceHost(host, straggler.Time, straggler.To, straggler.Backlog)
 		}
 	}
 	g.lags = ack.Lags

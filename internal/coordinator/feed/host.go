@@ -3,8 +3,8 @@ package feed
 import (
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // never precedes every shard time.
@@ -43,9 +43,9 @@ type Host struct {
 	isInherited bool
 	laggedAt    time.Duration
 
-	incarnation    uint64 // Of the last session, or zero.
-	isDated        bool
-	minBufferStart time.Duration
+	incarnation       uint64 // Of the last session, or zero.
+	hasMinBufferStart bool
+	minBufferStart    time.Duration
 	coverage
 	Registration
 }

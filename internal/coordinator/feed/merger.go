@@ -22,7 +22,7 @@ func GetBatchInterval(receiverCount int) time.Duration {
 
 // Merger is a gateway's side of the feed. It numbers the batches and combines the agents' acks. A batch is settled once
 // every agent that acknowledged the previous settled batch has acknowledged it, or after ackTimeout. The other agents
-// are laggards. Its times are on any monotonic clock.
+// are stragglers. Its times are on any monotonic clock.
 type Merger struct {
 	receivers []*Receiver
 	headers   []model.FeedHeader // Of the next batch.
@@ -126,11 +126,11 @@ func (m *Merger) Settle(now time.Duration, send func(*model.GatewayAck)) time.Du
 func (m *Merger) sendAcks(previous *batch, send func(*model.GatewayAck)) {
 	ack := &m.ack
 	ack.Watermark = model.Watermark{WatchAge: model.UnlimitedAge}
-	var laggards []*Receiver
+	var stragglers []*Receiver
 	for _, receiver := range m.receivers {
 		ack.WatchAge = min(ack.WatchAge, receiver.watermark.WatchAge)
 		if receiver.acknowledged.number < m.settled.number || receiver.watermark.Backlog > ackTimeout {
-			laggards = append(laggards, receiver)
+			stragglers = append(stragglers, receiver)
 		} else {
 			ack.Backlog = max(ack.Backlog, receiver.watermark.Backlog)
 		}
@@ -139,13 +139,13 @@ func (m *Merger) sendAcks(previous *batch, send func(*model.GatewayAck)) {
 		if header == previous.getHeader(shard) {
 			continue
 		}
-		ack.FeedHeader, ack.Laggards = header, ack.Laggards[:0]
-		for _, receiver := range laggards {
-			laggard := model.Laggard{ConnectionID: receiver.connectionID, Backlog: receiver.watermark.Backlog}
+		ack.FeedHeader, ack.Stragglers = header, ack.Stragglers[:0]
+		for _, receiver := range stragglers {
+			straggler := model.Straggler{ConnectionID: receiver.connectionID, Backlog: receiver.watermark.Backlog}
 			if last := receiver.acknowledged.getHeader(shard); last.Term == header.Term {
-				laggard.Time, laggard.To = last.Time, last.To
+				straggler.Time, straggler.To = last.Time, last.To
 			}
-			ack.Laggards = append(ack.Laggards, laggard)
+			ack.Stragglers = append(ack.Stragglers, straggler)
 		}
 		send(ack)
 	}

@@ -18,7 +18,7 @@ func TestMergerWaitsOnceForASilentAgentAndThenListsIt(t *testing.T) {
 		acks = nil
 		return m.Settle(now, func(ack *model.GatewayAck) {
 			acks = append(acks, *ack)
-			acks[len(acks)-1].Laggards = slices.Clone(ack.Laggards)
+			acks[len(acks)-1].Stragglers = slices.Clone(ack.Stragglers)
 		})
 	}
 	sendBatch := func(now time.Duration, position uint64, shards ...uint32) *model.BatchAck {
@@ -33,19 +33,19 @@ func TestMergerWaitsOnceForASilentAgentAndThenListsIt(t *testing.T) {
 	require.True(t, m.HandleAck(0, slow, first))
 	require.Zero(t, settle(time.Second))
 	require.Len(t, acks, 2)
-	require.Empty(t, acks[1].Laggards)
+	require.Empty(t, acks[1].Stragglers)
 
 	m.HandleAck(0, fast, sendBatch(2*time.Second, 2, 1))
 	require.Equal(t, ackTimeout, settle(2*time.Second))
 	require.Empty(t, acks)
 	settle(2*time.Second + ackTimeout)
 	require.Len(t, acks, 1)
-	require.Equal(t, []model.Laggard{{ConnectionID: 2, Time: time.Second, To: 1}}, acks[0].Laggards)
+	require.Equal(t, []model.Straggler{{ConnectionID: 2, Time: time.Second, To: 1}}, acks[0].Stragglers)
 
 	third := sendBatch(3*time.Second, 3, 1)
 	third.Backlog = time.Minute
 	require.True(t, m.HandleAck(0, fast, third))
 	settle(3 * time.Second)
-	require.Equal(t, []model.Laggard{{ConnectionID: 1, Time: 3 * time.Second, To: 3, Backlog: time.Minute}, {ConnectionID: 2, Time: time.Second, To: 1}}, acks[0].Laggards)
+	require.Equal(t, []model.Straggler{{ConnectionID: 1, Time: 3 * time.Second, To: 3, Backlog: time.Minute}, {ConnectionID: 2, Time: time.Second, To: 1}}, acks[0].Stragglers)
 	require.Zero(t, acks[0].Backlog)
 }

@@ -82,9 +82,9 @@ func (t *Tracker) limitHistory(now time.Duration) {
 	}
 }
 
-// dateBuffer returns the earliest start that a host's buffer can prove at its first ack in the term. One that has never had
+// boundBufferStart returns the earliest start that a host's buffer can prove at its first ack in the term. One that has never had
 // the feed may date from an outage that the shard time lacks, so its age does not show that it precedes the last commit.
-func (t *Tracker) dateBuffer(hasHadFeed bool) time.Duration {
+func (t *Tracker) boundBufferStart(hasHadFeed bool) time.Duration {
 	h := &t.history
 	if hasHadFeed || t.firstPosition == 0 {
 		h.oldBufferCount, h.hasChanged = h.oldBufferCount+1, h.hasChanged || h.oldBufferCount == 0 && h.newBufferCount > 0

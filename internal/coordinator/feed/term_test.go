@@ -27,14 +27,14 @@ func TestAnswerToTheReplayOfAnEarlierTermVerifiesNothing(t *testing.T) {
 	f.requireVerdict(t, waitingInterval, "verified")
 }
 
-func TestLaggardHasNoPositionFromAnEarlierTerm(t *testing.T) {
+func TestStragglerHasNoPositionFromAnEarlierTerm(t *testing.T) {
 	m := NewMerger()
 	receiver := m.AddReceiver(1)
 	m.AddSection(model.FeedHeader{Term: 1, Time: time.Hour, To: 5})
 	m.HandleAck(0, receiver, &model.BatchAck{Number: m.CloseBatch(0)})
 	m.AddSection(model.FeedHeader{Term: 2, Time: time.Minute, To: 5})
 	m.CloseBatch(0)
-	var laggards []model.Laggard
-	m.Settle(ackTimeout, func(ack *model.GatewayAck) { laggards = slices.Clone(ack.Laggards) })
-	require.Equal(t, []model.Laggard{{ConnectionID: 1}}, laggards)
+	var stragglers []model.Straggler
+	m.Settle(ackTimeout, func(ack *model.GatewayAck) { stragglers = slices.Clone(ack.Stragglers) })
+	require.Equal(t, []model.Straggler{{ConnectionID: 1}}, stragglers)
 }

@@ -2,7 +2,7 @@
 // It is deterministic, performs no I/O and, apart from Log, is not thread-safe. A Tracker's times are shard times.
 //
 // A leader sends each section once to each gateway. A gateway's Merger turns its agents' acks into one position and a list
-// of laggards. The leader's Tracker therefore keeps one cursor for each gateway, and one for each host that lags, is
+// of stragglers. The leader's Tracker therefore keeps one cursor for each gateway, and one for each host that lags, is
 // silent or has a new session. Its recurring work grows with those, not with the fleet.
 //
 // Invariant: a host's cursor advances only while it is synced: on its current session it has answered a replay up to the
@@ -14,8 +14,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 const (
@@ -206,8 +206,8 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, ack *model.FeedAck) {
 	for _, overwritten := range ack.Overwritten {
 		t.RecordOverwritten(overwritten.Key, host, now-overwritten.Age)
 	}
-	if ack.IsReplay && !host.isDated {
-		host.isDated, host.minBufferStart = true, t.dateBuffer(ack.Position != 0)
+	if ack.IsReplay && !host.hasMinBufferStart {
+		host.hasMinBufferStart, host.minBufferStart = true, t.boundBufferStart(ack.Position != 0)
 	}
 	if t.watchStart = max(t.watchStart, now-ack.WatchAge); ack.HasCoverage {
 		t.summary.areWaitsStale = t.summary.areWaitsStale || ack.ExportWait < host.ExportWait

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // trackerFixture connects a Tracker to one host, which is a candidate of the trace that facts describes.
@@ -153,7 +153,7 @@ func TestOnlyAnAckOfTheTermThatDoesNotListAHostVerifiesIt(t *testing.T) {
 	f.HandleGatewayAck(f.now, 0, &model.GatewayAck{FeedHeader: other})
 	f.requireVerdict(t, waitingInterval, "waiting")
 	require.Less(t, f.GetSettledTime(), header.Time)
-	f.HandleGatewayAck(f.now, 0, &model.GatewayAck{FeedHeader: header, Laggards: []model.Laggard{{ConnectionID: f.sessionCount}}})
+	f.HandleGatewayAck(f.now, 0, &model.GatewayAck{FeedHeader: header, Stragglers: []model.Straggler{{ConnectionID: f.sessionCount}}})
 	f.requireVerdict(t, waitingInterval, "waiting")
 	require.Equal(t, header.Time, f.GetSettledTime())
 	f.isPaused = false

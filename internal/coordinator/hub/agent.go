@@ -60,7 +60,7 @@ func (a *agentStream) handleMessage(message wire.Message) (err error) {
 		var envelope wire.Envelope
 		err = wire.DecodeEnvelope(message.Body, &envelope)
 		if tunnel, found := a.tunnels[envelope.Channel]; found && err == nil {
-			tunnel.send(envelope.Lane, envelope.Messages)
+			tunnel.send(envelope.Priority, envelope.Messages)
 		}
 	case message.Type == wire.TypeBatchAck:
 		var ack model.BatchAck
@@ -80,13 +80,13 @@ func (a *agentStream) handleMessage(message wire.Message) (err error) {
 }
 
 // sendToSessions passes message to every coordinator that the agent has attached, and returns it encoded.
-func (a *agentStream) sendToSessions(lane wire.Lane, message wire.Message) []byte {
+func (a *agentStream) sendToSessions(priority wire.Priority, message wire.Message) []byte {
 	if a.direct != nil {
 		a.direct.receiveMessage(message, &a.batch)
 	}
 	encoded := wire.AppendMessage(nil, message)
 	for _, tunnel := range a.tunnels {
-		tunnel.send(lane, encoded)
+		tunnel.send(priority, encoded)
 	}
 	return encoded
 }

@@ -56,9 +56,9 @@ func (h *Host) mergeInfo(info model.HostInfo, isCurrent bool) {
 func (h *Host) IsReincarnated() bool { return h.GetInfo().Reincarnated }
 
 // Send queues messages for the agent, or discards them if it is not connected.
-func (h *Host) Send(lane wire.Lane, messages []byte) {
+func (h *Host) Send(priority wire.Priority, messages []byte) {
 	if session := h.session.Load(); session != nil {
-		session.Send(lane, messages)
+		session.Send(priority, messages)
 	}
 }
 

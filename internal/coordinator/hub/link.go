@@ -16,7 +16,7 @@ const (
 	// maxLinkQueueBytes exceeds the span data that the shards of one leader request from one gateway's agents.
 	maxLinkQueueBytes = 1 << 30
 	// Above congestedLinkBytes behind a write, pins return at most congestedCredit bytes of spans with their breadcrumbs. The
-	// leader fetches the rest, which then waits in the bulk lane.
+	// leader fetches the rest, which then waits with bulk priority.
 	congestedLinkBytes = 256 << 10
 	congestedCredit    = 512
 	// Requests that were already forwarded can still overfill the queue. Their answers then lose their spans.
@@ -65,11 +65,11 @@ func (l *link) openTunnel(agent *wire.Conn, handshake []byte) tunnel {
 	return opened
 }
 
-func (t tunnel) send(lane wire.Lane, messages []byte) {
-	if lane != wire.Bulk && len(messages) > 2*congestedCredit && t.link.conn.GetQueuedBytes() > overflowingLinkBytes {
+func (t tunnel) send(priority wire.Priority, messages []byte) {
+	if priority != wire.Bulk && len(messages) > 2*congestedCredit && t.link.conn.GetQueuedBytes() > overflowingLinkBytes {
 		messages = wire.RemoveReportData(messages)
 	}
-	t.channel.Send(lane, messages)
+	t.channel.Send(priority, messages)
 }
 
 // close lets a new session of the agent arrive first, so that a change of gateway does not look like an outage.
@@ -111,7 +111,7 @@ func (l *link) forwardFrame(frame []byte) (routing *wire.Routing, err error) {
 				if isCongested {
 					wire.LimitInlineCredit(envelope.Messages, congestedCredit)
 				}
-				wire.Channel{Conn: agent, ID: l.id}.Send(envelope.Lane, envelope.Messages)
+				wire.Channel{Conn: agent, ID: l.id}.Send(envelope.Priority, envelope.Messages)
 			}
 		case wire.TypeFeed:
 			if err = wire.DecodeFeed(body, &l.section); err == nil {

@@ -39,7 +39,7 @@ func (h recordingHandler) HandleShardMessages(_ int, messages []Message) {
 		} else if err := wire.DecodeGatewayAck(message.Body, &ack); err != nil {
 			h.events <- err.Error()
 		} else if h.hasPeerGateway == (message.Session.GatewayID != 0) {
-			h.events <- fmt.Sprintf("ack to=%d laggards=%d", ack.To, len(ack.Laggards))
+			h.events <- fmt.Sprintf("ack to=%d stragglers=%d", ack.To, len(ack.Stragglers))
 		}
 	}
 }
@@ -161,7 +161,7 @@ func (a *scriptedAgent) requireClose(expectedGeneration uint64) {
 	require.Equal(a, expectedGeneration, actual.Generation)
 }
 
-// An ack without a laggard verifies every host of the gateway, so it must not overtake what one of them has sent.
+// An ack without a straggler verifies every host of the gateway, so it must not overtake what one of them has sent.
 func TestGatewayAckFollowsTheMessagesOfTheAgentsThatItVerifies(t *testing.T) {
 	runOnBothPaths(t, func(f *relayFixture) {
 		a := f.connectAgent("a", 1)
@@ -169,8 +169,8 @@ func TestGatewayAckFollowsTheMessagesOfTheAgentsThatItVerifies(t *testing.T) {
 		f.sendSection(1)
 		a.Conn.SendInline(slices.Concat(a.encodeFeedAck(0), a.receiveBatch()))
 		actual := []string{f.receiveEvent(), f.receiveEvent()}
-		if actual[0] != "ack to=1 laggards=1" { // A slow test exceeds the ack timeout, which verifies nothing.
-			require.Equal(f, []string{"message a", "ack to=1 laggards=0"}, actual)
+		if actual[0] != "ack to=1 stragglers=1" { // A slow test exceeds the ack timeout, which verifies nothing.
+			require.Equal(f, []string{"message a", "ack to=1 stragglers=0"}, actual)
 		}
 	})
 }
@@ -180,7 +180,7 @@ func TestGatewayAckListsAnAgentThatDoesNotAnswer(t *testing.T) {
 		f.connectAgent("a", 1)
 		f.requireEvents("session a open=true")
 		f.sendSection(1)
-		f.requireEvents("ack to=1 laggards=1")
+		f.requireEvents("ack to=1 stragglers=1")
 	})
 }
 
@@ -191,7 +191,7 @@ func TestSessionEndsBeforeAGatewayAckOmitsItsAgent(t *testing.T) {
 		f.sendSection(1)
 		a.receiveBatch()
 		require.NoError(f, a.Conn.Close())
-		require.Contains(f, []string{"session a open=false", "ack to=1 laggards=1"}, f.receiveEvent())
+		require.Contains(f, []string{"session a open=false", "ack to=1 stragglers=1"}, f.receiveEvent())
 	})
 }
 

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
-	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // Effects performs the engine's I/O. No method blocks or calls the engine, and pointer arguments are valid only

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
-	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // retryTimeout is long, so that retries add little load to a slow host. A session loses messages only when it ends, and

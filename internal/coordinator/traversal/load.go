@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // loadRevisions starts to load the trace's last manifest unless that was done, and reports whether a load is in flight.

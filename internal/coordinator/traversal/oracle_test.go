@@ -6,8 +6,8 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
-	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // The oracle knows what the requests wrote, which faults happened, and what readers see. It reads none of the engine's facts.

@@ -3,8 +3,8 @@ package traversal
 import (
 	"slices"
 
-	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // restorePeriod continues from the facts of a stored revision. It must precede the restoring of its records.

@@ -155,7 +155,7 @@ func TestRepeatedTriggerIsVerifiedUpToItsOwnTime(t *testing.T) {
 	}
 }
 
-func TestHostThatDiedBeforeTheFirstTriggerStaysListed(t *testing.T) {
+func TestHostThatFailedBeforeTheFirstTriggerStaysListed(t *testing.T) {
 	s := newFixedSchedule(t, model.InputStock)
 	s.callHost(s.b, simulatedCall{})
 	s.d.stop()

@@ -8,13 +8,13 @@ import (
 	"sort"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/block"
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
-	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/otlp/block"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 const (

@@ -105,7 +105,7 @@ func (g *simulatedGateway) settleBatches() time.Duration {
 	}
 	return g.merger.Settle(c.now, func(ack *model.GatewayAck) {
 		copied := *ack
-		copied.Laggards = slices.Clone(ack.Laggards)
+		copied.Stragglers = slices.Clone(ack.Stragglers)
 		g.sendToLeader(anyTerm, 0, func() { c.tracker.HandleGatewayAck(c.now, g.id, &copied) })
 	})
 }

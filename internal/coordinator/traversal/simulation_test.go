@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 var (

@@ -5,7 +5,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/evidence"
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
-	"github.com/dalmora-pay/retrace/internal/manifest"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // These times count from a trace's oldest unfinished trigger.

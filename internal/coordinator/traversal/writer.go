@@ -5,8 +5,8 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/evidence"
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
-	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // writer stores the revisions of traces, and releases the pins that a committed revision holds.

@@ -6,7 +6,7 @@ import (
 	"iter"
 )
 
-// envelopeHeaderBytes is the size of the channel ID and the lane that start the body of a TypeEnvelope message.
+// envelopeHeaderBytes is the size of the channel ID and the priority that start the body of a TypeEnvelope message.
 const envelopeHeaderBytes = 5
 
 // ChannelID identifies one session among those that share a connection. On an agent's connection it stands for a
@@ -23,22 +23,24 @@ type Channel struct {
 }
 
 // Send is Conn.Send on the channel.
-func (c Channel) Send(lane Lane, messages []byte) { c.Conn.sendOnChannel(c.ID, lane, messages) }
+func (c Channel) Send(priority Priority, messages []byte) {
+	c.Conn.sendOnChannel(c.ID, priority, messages)
+}
 
-// Envelope holds whole messages of one channel. A gateway forwards them in Lane.
+// Envelope holds whole messages of one channel. A gateway forwards them with Priority.
 type Envelope struct {
 	Channel  ChannelID
-	Lane     Lane
+	Priority Priority
 	Messages []byte
 }
 
 // AppendOnChannel appends the messages that appendMessages appends, in an envelope unless channel is DirectChannel.
-func AppendOnChannel(dst []byte, channel ChannelID, lane Lane, appendMessages func(dst []byte) []byte) []byte {
+func AppendOnChannel(dst []byte, channel ChannelID, priority Priority, appendMessages func(dst []byte) []byte) []byte {
 	if channel == DirectChannel {
 		return appendMessages(dst)
 	}
 	dst, bodyOffset := beginMessage(dst, TypeEnvelope)
-	dst = append(binary.LittleEndian.AppendUint32(dst, uint32(channel)), byte(lane))
+	dst = append(binary.LittleEndian.AppendUint32(dst, uint32(channel)), byte(priority))
 	return endMessage(appendMessages(dst), bodyOffset)
 }
 
@@ -47,9 +49,9 @@ func DecodeEnvelope(body []byte, envelope *Envelope) error {
 	if len(body) < envelopeHeaderBytes {
 		return fmt.Errorf("envelope has %d bytes, expected at least %d", len(body), envelopeHeaderBytes)
 	}
-	*envelope = Envelope{ChannelID(binary.LittleEndian.Uint32(body)), Lane(body[4]), body[envelopeHeaderBytes:]}
-	if envelope.Channel == DirectChannel || envelope.Lane > Bulk {
-		return fmt.Errorf("envelope has invalid channel %d or lane %d", envelope.Channel, envelope.Lane)
+	*envelope = Envelope{ChannelID(binary.LittleEndian.Uint32(body)), Priority(body[4]), body[envelopeHeaderBytes:]}
+	if envelope.Channel == DirectChannel || envelope.Priority > Bulk {
+		return fmt.Errorf("envelope has invalid channel %d or priority %d", envelope.Channel, envelope.Priority)
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// MaxFrameBytes limits a frame, and the queued messages of all lanes except Bulk.
+	// MaxFrameBytes limits a frame, and the queued messages of all priorities except Bulk.
 	MaxFrameBytes = 64 << 20
 
 	busyMessagesPerSecond = 500
@@ -59,7 +59,7 @@ type Conn struct {
 
 	queueMutex    sync.Mutex
 	control, bulk frameQueue
-	scheduled     Lane // The most urgent lane for which the writer is due to run, or Bulk if there is none.
+	scheduled     Priority // The most urgent priority for which the writer is due to run, or Bulk if there is none.
 	pacer         pacing.Pacer
 }
 
@@ -89,18 +89,20 @@ func (c *Conn) SetPhase(phase time.Duration) {
 }
 
 // Send copies whole encoded messages into the queue. It never blocks.
-func (c *Conn) Send(lane Lane, messages []byte) { c.sendOnChannel(DirectChannel, lane, messages) }
+func (c *Conn) Send(priority Priority, messages []byte) {
+	c.sendOnChannel(DirectChannel, priority, messages)
+}
 
-func (c *Conn) sendOnChannel(channel ChannelID, lane Lane, messages []byte) {
+func (c *Conn) sendOnChannel(channel ChannelID, priority Priority, messages []byte) {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
-	if !c.enqueueLocked(channel, lane, messages) {
+	if !c.enqueueLocked(channel, priority, messages) {
 		return
 	}
-	if lane == Paced {
+	if priority == Paced {
 		c.countPacedLocked(messages)
 	}
-	c.scheduleLocked(lane)
+	c.scheduleLocked(priority)
 }
 
 // SendInline is Send with Immediate, but it writes on the calling goroutine if no write is in progress. That saves a
@@ -142,7 +144,7 @@ func (c *Conn) GetBlockedBytes() int {
 	return c.GetQueuedBytes()
 }
 
-func (c *Conn) enqueueLocked(channel ChannelID, lane Lane, messages []byte) bool {
+func (c *Conn) enqueueLocked(channel ChannelID, priority Priority, messages []byte) bool {
 	maxBytes := messageHeaderBytes + envelopeHeaderBytes + len(messages)
 	switch {
 	case len(messages) == 0:
@@ -150,24 +152,24 @@ func (c *Conn) enqueueLocked(channel ChannelID, lane Lane, messages []byte) bool
 	case c.control.byteCount+maxBytes > MaxFrameBytes || c.control.byteCount+c.bulk.byteCount+maxBytes > c.options.MaxQueuedBytes:
 		c.Abort()
 		return false
-	case lane == Bulk:
-		c.bulk.appendMessages(channel, lane, messages)
+	case priority == Bulk:
+		c.bulk.appendMessages(channel, priority, messages)
 	default:
-		c.control.appendMessages(channel, lane, messages)
+		c.control.appendMessages(channel, priority, messages)
 	}
 	return true
 }
 
-func (c *Conn) scheduleLocked(lane Lane) {
-	if lane == Bulk {
-		lane = Immediate
+func (c *Conn) scheduleLocked(priority Priority) {
+	if priority == Bulk {
+		priority = Immediate
 	}
-	if lane >= c.scheduled {
+	if priority >= c.scheduled {
 		return
 	}
-	c.scheduled = lane
+	c.scheduled = priority
 	var delay time.Duration
-	switch lane {
+	switch priority {
 	case Deferred:
 		delay = DeferredDelay
 	case Lazy:

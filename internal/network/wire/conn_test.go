@@ -36,13 +36,13 @@ func readFrame(t *testing.T, conn *Conn) []byte {
 	return frame
 }
 
-func TestLaneSelectsDelayOnQuietConnection(t *testing.T) {
+func TestPrioritySelectsDelayOnQuietConnection(t *testing.T) {
 	runWithPair(t, func(t *testing.T, sender, receiver *Conn) {
-		for lane, expected := range map[Lane]time.Duration{Immediate: 0, Paced: 0, Bulk: 0, Lazy: LazyDelay, Deferred: DeferredDelay} {
+		for priority, expected := range map[Priority]time.Duration{Immediate: 0, Paced: 0, Bulk: 0, Lazy: LazyDelay, Deferred: DeferredDelay} {
 			start := time.Now()
-			sender.Send(lane, []byte("m"))
+			sender.Send(priority, []byte("m"))
 			if frame := readFrame(t, receiver); string(frame) != "m" || time.Since(start) != expected {
-				t.Errorf("lane %d: frame %q after %v, expected \"m\" after %v", lane, frame, time.Since(start), expected)
+				t.Errorf("priority %d: frame %q after %v, expected \"m\" after %v", priority, frame, time.Since(start), expected)
 			}
 		}
 	})
@@ -128,8 +128,8 @@ func TestBusyNodeBatchesAQuietConnection(t *testing.T) {
 		Channel{sender, 7}.Send(Paced, AppendKeepalive(nil, 0))
 		var envelope Envelope
 		err := DecodeEnvelope(readFrame(t, receiver)[messageHeaderBytes:], &envelope)
-		if err != nil || envelope.Channel != 7 || envelope.Lane != Paced || expected == 0 || time.Since(start) != expected {
-			t.Errorf("envelope %+v with error %v after %v, expected channel 7 and lane %d after %v", envelope, err, time.Since(start), Paced, expected)
+		if err != nil || envelope.Channel != 7 || envelope.Priority != Paced || expected == 0 || time.Since(start) != expected {
+			t.Errorf("envelope %+v with error %v after %v, expected channel 7 and priority %d after %v", envelope, err, time.Since(start), Paced, expected)
 		}
 	})
 }

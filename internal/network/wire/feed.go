@@ -93,9 +93,9 @@ func DecodeBatchAck(body []byte, ack *model.BatchAck) error {
 // AppendGatewayAck appends a TypeGatewayAck message.
 func AppendGatewayAck(dst []byte, ack *model.GatewayAck) []byte {
 	dst, bodyOffset := beginMessage(dst, TypeGatewayAck)
-	dst = binary.AppendUvarint(appendWatermark(appendFeedHeader(dst, &ack.FeedHeader), ack.Watermark), uint64(len(ack.Laggards)))
-	for _, laggard := range ack.Laggards {
-		dst = appendAge(appendUvarints(dst, laggard.ConnectionID, uint64(laggard.Time), laggard.To), laggard.Backlog)
+	dst = binary.AppendUvarint(appendWatermark(appendFeedHeader(dst, &ack.FeedHeader), ack.Watermark), uint64(len(ack.Stragglers)))
+	for _, straggler := range ack.Stragglers {
+		dst = appendAge(appendUvarints(dst, straggler.ConnectionID, uint64(straggler.Time), straggler.To), straggler.Backlog)
 	}
 	lags := ack.Lags[:]
 	if end := slices.Index(lags, 0); end >= 0 {
@@ -111,9 +111,9 @@ func AppendGatewayAck(dst []byte, ack *model.GatewayAck) []byte {
 // DecodeGatewayAck decodes the body of a TypeGatewayAck message.
 func DecodeGatewayAck(body []byte, ack *model.GatewayAck) error {
 	reader := codec.NewReader(body)
-	ack.FeedHeader, ack.Watermark, ack.Laggards = readFeedHeader(&reader), readWatermark(&reader), ack.Laggards[:0]
+	ack.FeedHeader, ack.Watermark, ack.Stragglers = readFeedHeader(&reader), readWatermark(&reader), ack.Stragglers[:0]
 	for range reader.ReadCount(4) {
-		ack.Laggards = append(ack.Laggards, model.Laggard{
+		ack.Stragglers = append(ack.Stragglers, model.Straggler{
 			ConnectionID: reader.ReadUvarint(), Time: reader.ReadDuration(), To: reader.ReadUvarint(), Backlog: readAge(&reader),
 		})
 	}

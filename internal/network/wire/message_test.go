@@ -60,7 +60,7 @@ func newSamples() map[Type]sample {
 		TypeBatchEnd: newSample(uint64(7), func(dst []byte, number *uint64) []byte { return AppendBatchEnd(dst, *number) }, DecodeBatchEnd),
 		TypeBatchAck: newSample(model.BatchAck{Number: 7, Watermark: watermark, HostLoad: model.HostLoad{InputLag: time.Second, PinShare: 0.5}}, AppendBatchAck, DecodeBatchAck),
 		TypeGatewayAck: newSample(model.GatewayAck{
-			FeedHeader: header, Watermark: watermark, Laggards: []model.Laggard{{ConnectionID: 1, Time: time.Minute, To: 2, Backlog: time.Second}},
+			FeedHeader: header, Watermark: watermark, Stragglers: []model.Straggler{{ConnectionID: 1, Time: time.Minute, To: 2, Backlog: time.Second}},
 			Lags: model.LagHistogram{2.5, 0.25},
 		}, AppendGatewayAck, DecodeGatewayAck),
 		TypeFeedAck: newSample(model.FeedAck{

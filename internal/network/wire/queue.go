@@ -17,7 +17,7 @@ type frameQueue struct {
 	byteCount int // Without the headers.
 }
 
-func (q *frameQueue) appendMessages(channel ChannelID, lane Lane, messages []byte) {
+func (q *frameQueue) appendMessages(channel ChannelID, priority Priority, messages []byte) {
 	maxBytes := messageHeaderBytes + envelopeHeaderBytes + len(messages)
 	if len(q.frames) == 0 || len(q.frames[len(q.frames)-1].Bytes)+maxBytes > targetFrameBytes {
 		frame := bufferpool.Get(frameHeaderBytes + maxBytes)
@@ -27,7 +27,7 @@ func (q *frameQueue) appendMessages(channel ChannelID, lane Lane, messages []byt
 	frame := q.frames[len(q.frames)-1]
 	frame.Grow(maxBytes)
 	q.byteCount -= len(frame.Bytes)
-	frame.Bytes = AppendOnChannel(frame.Bytes, channel, lane, func(dst []byte) []byte { return append(dst, messages...) })
+	frame.Bytes = AppendOnChannel(frame.Bytes, channel, priority, func(dst []byte) []byte { return append(dst, messages...) })
 	q.byteCount += len(frame.Bytes)
 }
 

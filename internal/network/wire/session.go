@@ -18,7 +18,7 @@ type Hello struct {
 	Generation uint64 `json:"generation,string"`
 	// AttachSequence is that of the Attach that opened the session. The coordinator that received the Attach sets it.
 	AttachSequence uint64 `json:"attach_sequence,omitempty"`
-	// ConnectionID names the agent's connection in model.Laggard. The same coordinator sets it.
+	// ConnectionID names the agent's connection in model.Straggler. The same coordinator sets it.
 	ConnectionID uint64 `json:"connection_id,omitempty"`
 	// Settings is the version of the cluster settings that the agent has applied.
 	Settings settings.Version `json:"settings,omitzero"`

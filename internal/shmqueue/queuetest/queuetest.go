@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/model/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
 	"github.com/dalmora-pay/retrace/internal/testutil"
@@ -111,7 +111,7 @@ func NewAgent(t testing.TB, hostName string) *Agent {
 		Memory:       Memory{},
 		HostName:     hostName,
 		Logger:       slog.New(slog.DiscardHandler),
-		OnDoorbell:   func() {},
+		OnWakeup:     func() {},
 		OnTriggers:   AnswerTriggers(model.OutcomeAccepted),
 	}}
 	a.Options.OnLostProducer = func() { a.lostProducerCount.Add(1) }

@@ -343,7 +343,7 @@ func TestClientSpansArePartOfAWholeTrace(t *testing.T) {
 	require.EqualValues(t, 1, outcomes.WholeIncompleteReasons["unreachable"].Count)
 }
 
-func TestOnlyAnUnreferencedVisitAfterLongSilenceIsExcused(t *testing.T) {
+func TestOnlyAnUnreferencedVisitAfterLongSilenceIsExplained(t *testing.T) {
 	for _, test := range []struct {
 		override, action string
 		faultStartS      float64

@@ -106,6 +106,6 @@ func (index *faultIndex) classifyRequest(request *workload.Request) (isUnaffecte
 	return true, isUnrelated
 }
 
-func (index *faultIndex) excusesLoss(loss *Loss) bool {
+func (index *faultIndex) explainsLoss(loss *Loss) bool {
 	return !loss.IsReferenced && index.silenceByHost[loss.Host].coversInterval(loss.RequestStart-excusingSilence, loss.RequestStart)
 }

@@ -40,7 +40,7 @@ func (c *Checker) RecordPolling(outcomes *report.Outcomes, polled *PollResult, f
 	outcomes.Violations.Merge(polled.violations)
 	index, isReported := c.newFaultIndex(faults), map[client.TraceID]bool{}
 	for _, loss := range polled.losses {
-		if !isReported[loss.sample.TraceID] && !index.excusesLoss(&loss.Loss) && c.hadReachedAgent(&loss, index) {
+		if !isReported[loss.sample.TraceID] && !index.explainsLoss(&loss.Loss) && c.hadReachedAgent(&loss, index) {
 			isReported[loss.sample.TraceID] = true
 			outcomes.Violations.AddRequest(firstReadPrefix+loss.Kind, func() report.Sample { return loss.sample })
 		}

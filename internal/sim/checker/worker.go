@@ -124,7 +124,7 @@ func (w *worker) verifyTrace(o *outcome, trace *client.Trace) *violation {
 		return found
 	}
 	for _, loss := range w.listLosses(o.request, trace, w.endTime) {
-		if !w.faults.excusesLoss(&loss) {
+		if !w.faults.explainsLoss(&loss) {
 			return &violation{loss.Kind, loss.Detail}
 		}
 		o.ExcusedVisits++

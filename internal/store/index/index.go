@@ -4,10 +4,10 @@
 // Search uses one table (package table) per sealed pack. The pack that is being indexed is in memory, and is indexed
 // again after a restart. A general key-value store was rejected for its cost per trace: see journal/store-index.md.
 //
-// Invariant: the runs cover consecutive positions up to sealedPosition, and memory covers the rest up to position.
+// Invariant: the runs cover consecutive positions up to flushedPosition, and memory covers the rest up to position.
 // A reader that finds a damaged file gets ErrBehind, and the next Reconcile rewinds position to before that file.
 //
-// One goroutine, the writer, calls Reconcile, AddTable, Skip, SealPack and RemoveExpired. Any may read.
+// One goroutine, the writer, calls Reconcile, AddTable, Skip, FlushPack and RemoveExpired. Any may read.
 package index
 
 import (
@@ -51,13 +51,13 @@ type Index struct {
 	removedPosition int64
 
 	// mutex guards runs, and the writer's changes to the fields after it.
-	mutex          sync.RWMutex
-	runs           []*run
-	sealedPosition int64
-	position       int64
-	openPack       catalog.PackID
-	openEntries    memtable
-	openTable      table.Builder
+	mutex           sync.RWMutex
+	runs            []*run
+	flushedPosition int64
+	position        int64
+	openPack        catalog.PackID
+	openEntries     memtable
+	openTable       table.Builder
 }
 
 // Open loads the index in directory, which it creates if necessary. It reads no entries.
@@ -74,7 +74,7 @@ func Open(directory string, logger *slog.Logger) (*Index, error) {
 	// Without a readable start file the position is zero, which is safe: it only causes a rebuild.
 	startText, _ := os.ReadFile(filepath.Join(directory, startFileName))
 	if start, err := strconv.ParseInt(string(startText), 10, 64); err == nil {
-		x.sealedPosition, x.removedPosition = start, start
+		x.flushedPosition, x.removedPosition = start, start
 	}
 	var infos []runInfo
 	for _, file := range files {
@@ -88,7 +88,7 @@ func Open(directory string, logger *slog.Logger) (*Index, error) {
 		}
 	}
 	x.loadRuns(infos)
-	x.position = x.sealedPosition
+	x.position = x.flushedPosition
 	return x, nil
 }
 
@@ -96,11 +96,11 @@ func Open(directory string, logger *slog.Logger) (*Index, error) {
 func (x *Index) loadRuns(infos []runInfo) {
 	slices.SortFunc(infos, func(a, b runInfo) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(b.end, a.end)) })
 	for _, info := range infos {
-		follows := info.start == x.sealedPosition || len(x.runs) == 0 && info.start < x.sealedPosition
-		if follows && info.end > x.sealedPosition {
+		follows := info.start == x.flushedPosition || len(x.runs) == 0 && info.start < x.flushedPosition
+		if follows && info.end > x.flushedPosition {
 			opened, err := openRun(x.directory, info)
 			if err == nil {
-				x.runs, x.sealedPosition = append(x.runs, opened), info.end
+				x.runs, x.flushedPosition = append(x.runs, opened), info.end
 				continue
 			}
 			x.logger.Warn("index run is unreadable and will be rebuilt", "error", err)
@@ -110,10 +110,10 @@ func (x *Index) loadRuns(infos []runInfo) {
 }
 
 // GetPositions returns the position below which the log is indexed, and the one below which that index is in files.
-func (x *Index) GetPositions() (position, sealedPosition int64) {
+func (x *Index) GetPositions() (position, flushedPosition int64) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	return x.position, x.sealedPosition
+	return x.position, x.flushedPosition
 }
 
 // reportCorruption schedules a rebuild of the files that cover position and of all newer ones, and returns ErrBehind.

@@ -57,7 +57,7 @@ func TestFindPagesMatchesMapAcrossMergesAndRestart(t *testing.T) {
 			ids[offset] = makeTraceID(number)
 			expected[number] = append(expected[number], Location{state.EndPosition + int64(offset), 1})
 		}
-		require.NoError(t, x.SealPack(addPack(t, x, &state, term+1, ids...)))
+		require.NoError(t, x.FlushPack(addPack(t, x, &state, term+1, ids...)))
 		require.NoError(t, x.Compact(t.Context(), 0))
 	}
 	x.Close()
@@ -80,7 +80,7 @@ func TestDamagedRunNeverGivesWrongPages(t *testing.T) {
 	for number := range ids {
 		ids[number] = makeTraceID(number)
 	}
-	require.NoError(t, x.SealPack(addPack(t, x, &state, 1, ids...)))
+	require.NoError(t, x.FlushPack(addPack(t, x, &state, 1, ids...)))
 	file, err := os.OpenFile(x.runs[0].path, os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer file.Close()
@@ -104,10 +104,10 @@ func TestCommitsDiscardedByForcedRecoveryAreRemoved(t *testing.T) {
 	for _, isSealed := range []bool{false, true} {
 		x, ids := openTestIndex(t, t.TempDir()), []model.TraceID{{1}, {2}, {3}}
 		var state catalog.Catalog
-		require.NoError(t, x.SealPack(addPack(t, x, &state, 1, ids[0])))
+		require.NoError(t, x.FlushPack(addPack(t, x, &state, 1, ids[0])))
 		recovered := state
 		if discarded := addPack(t, x, &state, 2, ids[1], ids[1]); isSealed {
-			require.NoError(t, x.SealPack(discarded))
+			require.NoError(t, x.FlushPack(discarded))
 		}
 		addPack(t, x, &recovered, 1000, ids[2])
 		actual, err := x.FindPages(&recovered, ids)
@@ -127,7 +127,7 @@ func BenchmarkIndex(b *testing.B) {
 			for offset := range ids {
 				ids[offset] = makeTraceID(pack*packSize + offset)
 			}
-			require.NoError(b, x.SealPack(addPack(b, x, &state, uint64(pack+1), ids...)))
+			require.NoError(b, x.FlushPack(addPack(b, x, &state, uint64(pack+1), ids...)))
 			require.NoError(b, x.Compact(b.Context(), 0))
 		}
 		b.ReportMetric(float64(time.Since(startTime))/(packCount*packSize), "ns/insert")
@@ -148,9 +148,9 @@ func BenchmarkIndex(b *testing.B) {
 func TestSmallPackReleasesTheMemoryOfALargePack(t *testing.T) {
 	x := openTestIndex(t, t.TempDir())
 	var state catalog.Catalog
-	require.NoError(t, x.SealPack(addPack(t, x, &state, 1, make([]model.TraceID, 1000)...)))
+	require.NoError(t, x.FlushPack(addPack(t, x, &state, 1, make([]model.TraceID, 1000)...)))
 	require.GreaterOrEqual(t, cap(x.openEntries.entries), 1000)
-	require.NoError(t, x.SealPack(addPack(t, x, &state, 2, makeTraceID(1))))
+	require.NoError(t, x.FlushPack(addPack(t, x, &state, 2, makeTraceID(1))))
 	require.Zero(t, cap(x.openEntries.entries))
 	require.Zero(t, x.openTable)
 }

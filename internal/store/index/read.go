@@ -68,7 +68,7 @@ func (x *Index) readTableIfOpen(state *catalog.Catalog, pack catalog.Pack, read 
 	if x.position < pack.GetEndPosition() || x.hasDivergedLocked(state) {
 		return false, ErrBehind
 	}
-	if pack.Position < x.sealedPosition {
+	if pack.Position < x.flushedPosition {
 		return true, nil
 	}
 	return false, read(x.openTable.NewReader())

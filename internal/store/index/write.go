@@ -35,8 +35,8 @@ func (x *Index) Skip(pack catalog.Pack, lost catalog.Extent) {
 	x.openPack, x.position = pack.ID, pack.Position+lost.End
 }
 
-// SealPack moves the index of a sealed pack, which ends at the index's position, from memory to files.
-func (x *Index) SealPack(pack catalog.Pack) error {
+// FlushPack moves the index of a sealed pack, which ends at the index's position, from memory to files.
+func (x *Index) FlushPack(pack catalog.Pack) error {
 	// The rename keeps a concurrent reader from seeing a partial file during a rebuild.
 	path := x.GetTablePath(pack.ID)
 	err := os.WriteFile(path+temporarySuffix, x.openTable.AppendTo(nil), 0o600)
@@ -46,19 +46,19 @@ func (x *Index) SealPack(pack catalog.Pack) error {
 	if err != nil {
 		return fmt.Errorf("write table of pack %s: %w", pack.ID, err)
 	}
-	sealed, err := writeRun(x.directory, runInfo{start: pack.Position, end: x.position, lastPack: pack.ID}, x.openEntries.iterateSorted())
+	written, err := writeRun(x.directory, runInfo{start: pack.Position, end: x.position, lastPack: pack.ID}, x.openEntries.iterateSorted())
 	if err != nil {
 		return err
 	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.runs = append(x.runs, sealed)
+	x.runs = append(x.runs, written)
 	x.restartAtLocked(x.position)
 	return nil
 }
 
 func (x *Index) restartAtLocked(position int64) {
-	x.position, x.sealedPosition = position, position
+	x.position, x.flushedPosition = position, position
 	if len(x.openEntries.entries) < cap(x.openEntries.entries)/2 { // The capacity is that of an earlier, larger pack.
 		x.openEntries.entries, x.openEntries.next, x.openTable = nil, nil, table.Builder{}
 	}
@@ -83,18 +83,18 @@ func (x *Index) Reconcile(state *catalog.Catalog) {
 		}
 		x.runs = x.runs[:firstInvalid]
 	}
-	if x.sealedPosition < state.StartPosition || x.hasDivergedLocked(state) {
-		x.restartAtLocked(max(x.sealedPosition, state.StartPosition))
+	if x.flushedPosition < state.StartPosition || x.hasDivergedLocked(state) {
+		x.restartAtLocked(max(x.flushedPosition, state.StartPosition))
 	}
 }
 
 // hasDivergedLocked reports whether the newest part of the index has commits that a forced recovery discarded.
 func (x *Index) hasDivergedLocked(state *catalog.Catalog) bool {
-	if x.position == x.sealedPosition {
+	if x.position == x.flushedPosition {
 		return len(x.runs) > 0 && hasDiverged(x.runs[len(x.runs)-1].runInfo, state)
 	}
 	pack, found := state.FindPack(x.openPack)
-	return state.IsFinal(x.openPack) && (!found || pack.Position != x.sealedPosition || pack.GetEndPosition() < x.position)
+	return state.IsFinal(x.openPack) && (!found || pack.Position != x.flushedPosition || pack.GetEndPosition() < x.position)
 }
 
 // hasDiverged detects a run of commits that a forced recovery discarded. A catalog that has not sealed the run's last

@@ -3,8 +3,8 @@ package segment
 import (
 	"slices"
 
-	"github.com/dalmora-pay/retrace/internal/block"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp/block"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 )
 

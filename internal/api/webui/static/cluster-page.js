@@ -88,8 +88,8 @@ async function refreshUnresolved(table, coordinators) {
     /** @type {{unresolved: Unresolved[], truncated: boolean}} */
     const { unresolved, truncated } = await callAPI('unresolved');
     table.setRows(unresolved, truncated
-      ? { emptyText: 'No gap is known.', caveat: 'This list is partial: there are further names, or a coordinator did not answer.' }
-      : { caveat: describeCountLimit(coordinators, UNRESOLVED_WINDOW_MS) });
+      ? { emptyText: 'No gap is known.', footnote: 'This list is partial: there are further names, or a coordinator did not answer.' }
+      : { footnote: describeCountLimit(coordinators, UNRESOLVED_WINDOW_MS) });
   } catch {
     table.setRows([], { emptyText: 'This list is unavailable now.' });
   }
@@ -109,7 +109,7 @@ export async function showClusterPage(container) {
     updateChildren(overview, createOverview(status));
     triggers.setRows(status.triggers.sort((a, b) =>
       b.accepted_per_s + b.refused_per_s - a.accepted_per_s - a.refused_per_s || b.accepted + b.refused - a.accepted - a.refused),
-    { caveat: describeCountLimit(status.coordinators, Infinity) });
+    { footnote: describeCountLimit(status.coordinators, Infinity) });
     hosts.setRows(sortHostsByRisk(status.hosts));
     coordinators.setRows(status.coordinators.toSorted((a, b) => Number(a.ready) - Number(b.ready) || compareKeys(a.name, b.name)));
     shards.setRows(listShardRows(status));

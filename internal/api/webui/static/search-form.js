@@ -54,7 +54,7 @@ async function loadSuggestions(input, path) {
   const { services, operations, truncated } = await callAPI(path).catch(() => ({}));
   if (input.list) updateChildren(input.list, (services ?? operations)?.map((name) => createElement('option', { value: quoteValue(name) })));
   input.nextElementSibling?.remove();
-  if (truncated) input.after(createElement('span.caveat', {}, 'Suggestions omit older traces'));
+  if (truncated) input.after(createElement('span.footnote', {}, 'Suggestions omit older traces'));
 }
 
 /** Protects the space or the quotes around a value, which the API otherwise removes. @param {string} value */

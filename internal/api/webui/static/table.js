@@ -31,7 +31,7 @@ export class TableCard {
   #order = null;
   #pageIndex = 0;
   #emptyText = '';
-  #caveat = '';
+  #footnote = '';
   #filterInput;
   #content = createElement('div');
 
@@ -45,10 +45,10 @@ export class TableCard {
 
   /**
    * @param {Row[]} rows In the order to show until the user selects a column.
-   * @param {{emptyText?: string, caveat?: string}} texts caveat says what the rows omit.
+   * @param {{emptyText?: string, footnote?: string}} texts footnote says what the rows omit.
    */
-  setRows(rows, { emptyText = this.#options.emptyText, caveat = '' } = {}) {
-    [this.#rows, this.#emptyText, this.#caveat] = [rows, emptyText, caveat];
+  setRows(rows, { emptyText = this.#options.emptyText, footnote = '' } = {}) {
+    [this.#rows, this.#emptyText, this.#footnote] = [rows, emptyText, footnote];
     this.#showPage(this.#pageIndex);
   }
 
@@ -66,7 +66,7 @@ export class TableCard {
       rows.length > 0
         ? createTable(columns, pageRows, (column) => this.#createHeader(column))
         : createElement('p.empty', {}, filterText ? 'Nothing matches the filter.' : this.#emptyText),
-      this.#caveat && createElement('p.caveat', {}, this.#caveat),
+      this.#footnote && createElement('p.footnote', {}, this.#footnote),
       rows.length > pageSize && createElement('footer', {},
         `${formatCount(startIndex + 1)} to ${formatCount(startIndex + pageRows.length)} of ${formatCount(rows.length)}`,
         createElement('button', { onclick: () => this.#showPage(this.#pageIndex - 1) }, 'Previous'),

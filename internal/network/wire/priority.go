@@ -2,12 +2,12 @@ package wire
 
 import "time"
 
-// Lane says how soon a message is written. All lanes except Bulk share one queue and keep their order.
-type Lane uint8
+// Priority says how soon a message is written. All priorities except Bulk share one queue and keep their order.
+type Priority uint8
 
 const (
 	// Immediate messages are written at once.
-	Immediate Lane = iota
+	Immediate Priority = iota
 	// Paced messages are written at once on a quiet node, and at the connection's phase of each tick on a busy one (package pacing).
 	Paced
 	// Lazy messages go with the next frame, or after LazyDelay.

@@ -33,8 +33,8 @@ const (
 	maxShortenedSpanBytes = 4 << 10
 )
 
-// sealer holds the block that is being built. It is empty between calls of Ring methods, so it needs no recovery.
-type sealer struct {
+// compactor holds the block that is being built. It is empty between calls of Ring methods, so it needs no recovery.
+type compactor struct {
 	compressor         compressor
 	block              []byte
 	stagedBytes        int             // The size of block if no span had been discarded.
@@ -43,38 +43,38 @@ type sealer struct {
 	fragments          []fragment
 	breadcrumbs        summary.Breadcrumbs
 	encodedBreadcrumbs []byte // Of all fragments.
-	prefetchedCount    int    // The number of unsealed traces, from the oldest, that prefetchOldestTraces has covered.
+	prefetchedCount    int    // The number of uncompacted traces, from the oldest, that prefetchOldestTraces has covered.
 	encodedFragment    []byte
 }
 
-// sealUntil seals the oldest traces until the recent log holds at most maxBytes.
-func (r *Ring) sealUntil(maxBytes uint64) {
+// compactUntil compacts the oldest traces until the recent log holds at most maxBytes.
+func (r *Ring) compactUntil(maxBytes uint64) {
 	for r.recent.head-r.recent.tail > maxBytes {
-		r.sealBlock()
+		r.compactBlock()
 	}
 }
 
-// sealBlock moves about one block of traces out of the recent log, and then advances its tail.
-func (r *Ring) sealBlock() {
-	log, s := &r.recent, &r.sealer
+// compactBlock moves about one block of traces out of the recent log, and then advances its tail.
+func (r *Ring) compactBlock() {
+	log, s := &r.recent, &r.compactor
 	targetBytes := targetBlockBytes
 	if s.smallBlockCount > 0 {
 		targetBytes = smallBlockBytes
 		s.smallBlockCount--
 	}
-	for len(log.getUnsealedTraces()) > 0 && s.stagedBytes < targetBytes && len(s.fragments) < maxFragmentsPerBlock {
+	for len(log.getUncompactedTraces()) > 0 && s.stagedBytes < targetBytes && len(s.fragments) < maxFragmentsPerBlock {
 		if s.prefetchedCount == 0 {
 			s.prefetchedCount = r.prefetchOldestTraces()
 		}
 		s.prefetchedCount--
-		for rest := r.stageFragment(log.popUnsealedTrace()); rest != 0; rest = r.stageFragment(rest) {
+		for rest := r.stageFragment(log.popUncompactedTrace()); rest != 0; rest = r.stageFragment(rest) {
 			r.flushBlock()
 		}
 	}
 	r.flushBlock()
 	tail := log.head
-	if unsealed := log.getUnsealedTraces(); len(unsealed) > 0 {
-		tail = unsealed[0]
+	if uncompacted := log.getUncompactedTraces(); len(uncompacted) > 0 {
+		tail = uncompacted[0]
 	}
 	mapped.Commit(&log.tail, tail)
 }
@@ -82,7 +82,7 @@ func (r *Ring) sealBlock() {
 // stageFragment adds the record at position and its successors to the block. If the block fills first, it returns the
 // position of the next successor, and otherwise zero.
 func (r *Ring) stageFragment(position uint64) uint64 {
-	s, record := &r.sealer, r.recent.getRecord(position)
+	s, record := &r.compactor, r.recent.getRecord(position)
 	s.fragments = append(s.fragments, fragment{})
 	staged := &s.fragments[len(s.fragments)-1]
 	staged.firstArrivedAt, staged.offset = record.arrivedAt, uint32(len(s.block))
@@ -104,8 +104,8 @@ func (r *Ring) stageFragment(position uint64) uint64 {
 
 // finishFragment copies the staged spans into the block, unless a revision or a firm pin holds them.
 func (r *Ring) finishFragment(staged *fragment, last *recordHeader) {
-	s := &r.sealer
-	last.sealed = true
+	s := &r.compactor
+	last.compacted = true
 	staged.traceID = last.traceID
 	staged.summary = last.summary
 	staged.watch, staged.lastArrivedAt, staged.spanCount = last.watch, last.arrivedAt, uint32(len(s.spanRecords))
@@ -123,7 +123,7 @@ func (r *Ring) finishFragment(staged *fragment, last *recordHeader) {
 	staged.breadcrumbs = s.encodedBreadcrumbs[start:]
 }
 
-func (s *sealer) stageRecord(staged *fragment, record *recordHeader) {
+func (s *compactor) stageRecord(staged *fragment, record *recordHeader) {
 	if record.kind != kindWatch {
 		staged.recordCount++
 	}
@@ -136,7 +136,7 @@ func (s *sealer) stageRecord(staged *fragment, record *recordHeader) {
 }
 
 // appendEntry adds a span to the block. previousSource is the source position of the fragment's last span.
-func (s *sealer) appendEntry(record *recordHeader, source, previousSource uint64) {
+func (s *compactor) appendEntry(record *recordHeader, source, previousSource uint64) {
 	span := record.getPayload()[sourcePositionBytes:]
 	var descriptor uint64
 	if len(span) >= traceIDFieldBytes && len(span) <= maxShortenedSpanBytes &&
@@ -156,7 +156,7 @@ func (s *sealer) appendEntry(record *recordHeader, source, previousSource uint64
 
 // flushBlock commits the block and then its fragments.
 func (r *Ring) flushBlock() {
-	s := &r.sealer
+	s := &r.compactor
 	if len(s.fragments) == 0 {
 		return
 	}

@@ -50,7 +50,7 @@ func generateVisits(t testing.TB, payload string, spanCount, spanBytes int) []vi
 
 // readSample returns the spans of a request from a stock SDK as one visit.
 func readSample(t testing.TB, name string) []visit {
-	request, err := os.ReadFile("../../testdata/otlp-samples/" + name + ".pb")
+	request, err := os.ReadFile("../../../testdata/otlp-samples/" + name + ".pb")
 	require.NoError(t, err)
 	var sample visit
 	require.NoError(t, otlp.ScanRequest(request, func(source *otlp.Source, _ model.TraceID, span []byte) {

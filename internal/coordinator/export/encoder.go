@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/client"
-	"github.com/dalmora-pay/retrace/internal/assembly"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 )
 
 // maxRequestBytes is below the 4 MiB that gRPC servers accept by default.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/client"
-	"github.com/dalmora-pay/retrace/internal/manifest"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 // describeTrace converts the latest manifest of a trace. A finished status holds until a new trigger or new spans, so a
