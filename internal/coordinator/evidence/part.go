@@ -152,7 +152,7 @@ func (t *Trace) CheckSummary(partIndex int, incarnation uint64, report *model.Re
 		return false
 	}
 	flags := part.Flags
-	if flags&manifest.HostUndelivered != 0 && !part.mayRepeatSpans() {
+	if flags&manifest.HostUndelivered != 0 && !part.mayRepeatSpans() && report.SeenSpanCount == 0 { // A restored buffer may hold them.
 		flags |= manifest.HostSpansLost
 	}
 	if hasLoss = flags&(manifest.HostUndelivered|manifest.HostRunning) != 0; hasLoss && isBufferLost {
