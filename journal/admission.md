@@ -61,6 +61,93 @@ The leader still read and answered every refused trigger. A shard that refuses a
 Agents refuse the excess themselves and report the counts in their acks. Its gain by itself was not measured;
 [release-comparison.md](release-comparison.md) compares whole releases.
 
+## Agents that lag
+
+Every collapse had saturated agents. A host that lagged by 0.5 s stopped counting, so more lag admitted more work: with one slow
+agent in most traces, nothing was refused and 44% of the accepted traces lost spans.
+
+| Option | Verdict |
+|---|---|
+| Count each trace that waits for a lagging host | A probe kept traces whole, but goodput fell to 580/s at three times capacity. The leader also no longer knows which hosts a trace waits for. |
+| The mean, over traces, of their slowest host's lag | Rejected on paper. With 20 hosts per trace, two slow hosts in a hundred are in a third of all traces. |
+| Refuse while the lag is above a threshold | Rejected on paper. At ten times capacity, the 250 ms before the lag shows admit 2.5 s of work, in every cycle. |
+| A window of traces, cleared at the lag of the hosts that have half a pin per trace | Built. Agents report their input lag and their share of the feed's keys, and each gateway sends one histogram, so a leader does no work per host. |
+
+The changes in order, one run each. The first runs touched fresh virtual memory, which made capacity fall in mid-run, so they
+exaggerate the oscillation. Changes 2 to 4 were measured only together, and so were the two parts of 5.
+
+| # | Observation | Change | Result |
+|---|---|---|---|
+| 1 | A host that dropped its input matched no key, so its share fell and its lag stopped counting. 16,581 of 45,134 accepted traces were partial. | A share cannot fall while the host lags | None partial in eleven further runs with the slow host |
+| 2 | A stall of 1.5 s halved a grant six times, and the shard then idled for 3 s | Grants follow the mean admitted rate, start after 0.5 s, and have a surplus of 1.5 | At 180,000 to 200,000/s on one coordinator core, goodput rose from 1,151 (an invalid run) to 5,114/s |
+| 3 | The burst allowance returned between two refusals | It returns 2 s after the last one. The target fell from 0.4 to 0.25 s. | See 2 |
+| 4 | A falling limit took the load past 2, and 1,077 rare triggers were refused | Measures of delay stop at 1.5 | 32 refused, and none in the final runs |
+| 5 | Refusals lowered the node's item rate and so its tick. The core stayed full at 3,000 traces/s. The hosts' window also shrank when the event loop ran less often than its target. | A refusal counts as ten items, and the window includes one loop interval | 6,763/s at 55,000/s offered before; 11,925/s at 45,000/s after, with 1% partial when capacity fell on fresh memory |
+| 6 | Each spike of lag took the rate to nearly zero | Average the hosts' rate over 3 s | See the next table |
+
+| Time constant; least lag | Slow host, 4,000/s offered | Agents on 2 cores, 45,000/s offered |
+|---|---|---|
+| 0.5 s; 60 ms | 1,074 | 8,779 |
+| 1.2 s; 170 ms | 1,216 | 12,976 |
+| 3 s; 140 ms | 1,274 | 13,779 |
+| 3 s; 60 ms (chosen) | 1,253 | 14,331 |
+
+The limits on active and parked traces were removed, because the memory limit bounds the same thing. Bounding the burst
+allowance by the hosts' history, and sampling the hosts' status instead of reading it for each report, were not measured alone.
+
+### Results
+
+One run each on a quiet machine of 32 cores, two to four runs side by side on separate cores. Goodput covers the 15 s after a
+ramp of 3 s. The rare name has 100/s (10/s with the slow host), and none of its triggers was refused.
+
+| Short of | Requests/s | Triggers/s | Goodput | Of the peak | Accepted and not whole |
+|---|---|---|---|---|---|
+| Coordinator CPU (1 core) | 90,000 | 20,000 | 20,069, none refused | | 0 |
+| | 90,000 | 30,000 | 22,778 | peak | 0 |
+| | 90,000 | 45,000 | 20,121 | 88% | 0 |
+| | 90,000 | 90,000 | 20,168 | 89% | 2 of 438,151, both of the rare name (99.92%) |
+| | 200,000 | 25,000 | 22,450 | peak | 0 |
+| | 200,000 | 200,000 | 17,383 | 77% | 0 |
+| Agent CPU (2 cores) | 60,000 | 15,000 | 13,385 | | 0 |
+| | 60,000 | 22,000 | 17,307 | peak | 0 |
+| | 60,000 | 45,000 | 16,313 | 94% | 0 |
+| | 60,000 | 60,000 | 11,562 | 67% | 0 |
+| | 75,000 | 7,000 | 5,492 | | 0 |
+| | 75,000 | 11,000 | 9,311 | peak | 0 |
+| | 75,000 | 22,000 | 7,873 | 85% | 0 |
+| | 75,000 | 75,000 | 6,016 | 65% | 0 |
+| `slow-hot-host.yaml`, 25 s | 2,500 | 2,500 | 2,500, none refused | highest that passes | 0 |
+| | 3,000 | 3,000 | 2,902 | | 0 |
+| | 4,000 | 4,000 | 1,993 | 80% | 0 |
+
+In each run of `storm.yaml`, a second storm below capacity began 5 s after the first, and all its requests were complete.
+
+```sh
+# TOTAL and OFFERED are the second and third columns. Short of coordinator CPU, with BUFFER = 1000 * TOTAL + 20000000:
+taskset -c 0-1 retrace-sim run scenarios/storm.yaml --node-cpus 2-5 --coordinator-cpus 6 --set warmup_s=2 --set duration_s=26 \
+  --set drain_s=3 --set fleet.hosts=32 --set fleet.buffer_bytes=$BUFFER --set background.wrap_s=0 --set background.hot_wrap_s=0 \
+  --set classes.0.rate_per_s=$((TOTAL - OFFERED)) --set "triggers=[{name: slow, classes: {payment: 1}, rate_per_s: 100},
+    {name: storm, classes: {payment: 1}, start_s: 1, end_s: 19, rate_per_s: $OFFERED, ramp_s: 3, source: leaf, hot_share: 0.8},
+    {name: storm, classes: {payment: 1}, start_s: 24, rate_per_s: 8000, source: leaf, hot_share: 0.8}]"
+# At 200,000 requests/s the generator has 5 cores and the agents 8.
+# Short of agent CPU: taskset -c 0-2, --node-cpus 4-5 --coordinator-cpus 3,6,7, BUFFER = 64000000, 9 for warmup_s and both
+# wrap times, and a second storm of 2000/s.
+taskset -c 0-2 retrace-sim run scenarios/slow-hot-host.yaml --node-cpus 3-7 --set duration_s=25 --set faults.0.duration_s=24 \
+  --set drain_s=8 --set triggers.1.rate_per_s=$OFFERED
+```
+
+With faults, in shortened runs on all 32 cores:
+
+| Run | Result |
+|---|---|
+| `storm.yaml` at 120,000/s for 20 s, with a leader's restart (before change 6) | None of 2,226,994 refused, all whole |
+| `incident.yaml` at 60,000/s for 35 s, with all its faults (before change 6) | No refusal by a shard. Of the unaffected requests, 99.92% were accepted and 99.86% whole. 131 traces were unfinished after a drain of only 12 s. |
+| `production.yaml` at 120,000/s for 20 s, with upgrades and a leader's restart | Failed. None refused in the ramp or the next 6 s. From the restart on, 33% of all were refused (`bytes`, then `traces`), 977,000 were `spans_dropped` and 138 lost spans after acceptance. The nodes took 23 cores beside the generator; the cause is not known. |
+
+Accepted traces stay whole, but goodput misses 90% of its peak. With coordinators, the ramp admits about 2 s of work ahead, and
+the measured period pays for it: all runs from 25,000 to 200,000/s accepted 383,000 to 436,000 triggers. With agents, the lag still
+oscillates between 0 and 1 s while their cores stay full, and each refusal costs them a socket read, a drain and a write.
+
 ## Operator limits
 
 Each shard had a bucket with its share of the rate and one second of burst. With 24 shards and a limit of 10/s that is one token
