@@ -71,6 +71,27 @@ and `late_answer`. 203 had `blocked_service`, and `unexplained_loss` for a host 
 
 Two 32 MB agents in an OTLP storm of 15,000 pins/s each peaked at 58 MB instead of 75 MB (bound 67.2), with 10.0 CPU-s instead of 9.1 (one run each).
 
+## Concurrent large requests
+
+`TestConcurrentLargeBatchesStayInMemoryBudget` (64 MB buffer, four requests of about 16 MB at once) got 503 with a peak RSS 12 MB
+below the bound. There were two causes:
+
+- A gzip request has no known size, so it grew to 2 MiB in the pool before it waited for the mapping. The waiting requests held
+  4 MiB that the request with the mapping needed. The size is now extrapolated from the compressed length and the ratio so far.
+  A chunked gzip request has no length and still fills the pool first.
+- The runtime counted 5.7 MB of metadata and profiling tables, of which about 2.4 MB were resident. A mapping may now use 1 MiB
+  of the difference. The rest stays as margin, because the 1.4 MB profiling table becomes resident over time.
+
+| Version | Runs that passed | Peak RSS, MB (bound 102.4) |
+|---|---|---|
+| Before | 0 of 3 | 87.6 to 94.9 |
+| Size estimate | 3 of 4; a gRPC request lacked 0.1 MB | 86.4 to 89.0 |
+| Size estimate and 1 MiB | 16 of 16, half with `GOMAXPROCS=2` | 85.0 to 88.6 |
+
+The 1 MiB was not run alone: gzip requests were refused with 3 MB still to map. With both changes, the overload test ended 4.5 MB below
+the bound with 8 MB, and 7.7 MB below it with 64 MB (one run each). The reserve for span copies was a wrong guess: it only delays
+a JSON request by about 200 ms after the previous one.
+
 ## Costs
 
 - A span had 11 heap copies on its way to a coordinator, and still has four at once. Its limit fell from 16 MiB to 10 MB with a

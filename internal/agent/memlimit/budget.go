@@ -29,6 +29,8 @@ const (
 	garbageBytes = 1 << 20
 	// spareBytes is kept free of queued work, for the requests that carry spans.
 	spareBytes = 1 << 20
+	// nonResidentBytes is a lower bound of the runtime's tables that count toward its limit but are not resident.
+	nonResidentBytes = 1 << 20
 	// A refusal follows a collection, unless the last one is this recent or collections would take over a twentieth
 	// of the time.
 	minCollectionInterval    = 100 * time.Millisecond
@@ -99,10 +101,10 @@ func (b *Budget) HasFreeMemory() bool {
 }
 
 // WaitForMappingCapacity reports whether a request that is partly read may map byteCount more bytes. A refusal would waste
-// that work, so it waits briefly for other users to free memory, and keeps less free.
+// that work, so it waits briefly for other users to free memory, keeps none free, and may use nonResidentBytes.
 func (b *Budget) WaitForMappingCapacity(ctx context.Context, byteCount int) bool {
 	const maxAttemptCount = 5
-	for attempt := 1; !b.grantBytes(0, byteCount, 3*minCollectionInterval); attempt++ {
+	for attempt := 1; !b.grantBytes(0, byteCount-nonResidentBytes, 3*minCollectionInterval); attempt++ {
 		if attempt == maxAttemptCount || !wait.Sleep(ctx, minCollectionInterval) {
 			return false
 		}

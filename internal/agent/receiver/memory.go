@@ -75,17 +75,26 @@ type body struct {
 	mapping []byte  // The capacity of data is the part of it that is charged to the budget.
 }
 
+// sizeEstimator is a source of unknown size that extrapolates its total size from the readBytes it has returned.
+type sizeEstimator interface {
+	estimateTotalBytes(readBytes int) int64
+}
+
 // readFrom reads source to its end. After an error, data holds a prefix. expectedBytes is negative if it is unknown.
 // heldBytes is the memory that source holds while it is not read.
 func (b *body) readFrom(ctx context.Context, source io.Reader, expectedBytes int64, heldBytes int) error {
 	limit := b.memory.maxRequestBytes
+	estimator, hasEstimate := source.(sizeEstimator)
 	for {
 		if len(b.data) == cap(b.data) {
 			capacity := max(growthFactor*len(b.data), minBodyBytes)
 			if len(b.data) > 0 && expectedBytes >= int64(len(b.data)) && expectedBytes <= int64(limit) {
 				capacity = int(expectedBytes) + 1 // The last read needs space to return io.EOF.
 			}
-			if b.mapping != nil || !b.growInPool(capacity) {
+			// A body that will exceed the pool must not fill it first: it would hold that memory while it waits for
+			// mappingSlot, and the budget would refuse it to the request that has the slot.
+			exceedsPool := hasEstimate && estimator.estimateTotalBytes(len(b.data)) > int64(b.memory.maxPooledBytes)
+			if b.mapping != nil || exceedsPool || !b.growInPool(capacity) {
 				if expectedBytes > int64(limit) && len(b.data) > 0 {
 					break
 				}

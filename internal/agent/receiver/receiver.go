@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -119,8 +120,16 @@ type payload struct {
 }
 
 type inflater struct {
-	input  *bufio.Reader
-	output gzip.Reader
+	gzip.Reader
+	input           *bufio.Reader
+	source          io.LimitedReader // It only counts: N starts at math.MaxInt64.
+	compressedBytes int64            // Negative if it is unknown.
+}
+
+// estimateTotalBytes applies the compression ratio so far to compressedBytes. It is not positive if that is unknown.
+func (i *inflater) estimateTotalBytes(readBytes int) int64 {
+	consumedBytes := math.MaxInt64 - i.source.N - int64(i.input.Buffered())
+	return min(i.compressedBytes, MaxRequestBytes) * int64(readBytes) / max(consumedBytes, 1)
 }
 
 func (receiver *Receiver) readPayload(ctx context.Context, sent payload, content *body) error {
@@ -137,11 +146,12 @@ func (receiver *Receiver) readPayload(ctx context.Context, sent payload, content
 		pooled = &inflater{input: bufio.NewReaderSize(nil, inflaterInputBytes)}
 	}
 	defer receiver.inflaters.Put(pooled)
-	pooled.input.Reset(sent.reader)
-	defer pooled.input.Reset(nil)
-	err := pooled.output.Reset(pooled.input)
+	pooled.source, pooled.compressedBytes = io.LimitedReader{R: sent.reader, N: math.MaxInt64}, sent.length
+	defer func() { pooled.source.R = nil }()
+	pooled.input.Reset(&pooled.source)
+	err := pooled.Reset(pooled.input)
 	if err == nil {
-		err = content.readFrom(ctx, &pooled.output, -1, sent.bufferedBytes+inflaterBytes)
+		err = content.readFrom(ctx, pooled, -1, sent.bufferedBytes+inflaterBytes)
 	}
 	if err != nil {
 		return fmt.Errorf("decompress gzip body: %w", err)

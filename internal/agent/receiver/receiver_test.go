@@ -219,6 +219,26 @@ func TestStalledLargeRequestDelaysOnlyLargeRequests(t *testing.T) {
 	}
 }
 
+func TestLargeGzipRequestWaitsWithoutFillingThePool(t *testing.T) {
+	receiver := New(new(recordingSink), getTestKey, 64*bytesize.MB, memlimit.NewBudget(0), new(Backlog), prometheus.NewRegistry())
+	receiver.memory.mappingSlot.TryAcquire(1)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	readSpans := func(spanCount int) (int, error) {
+		compressed := compressBody(otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, spanCount)...))
+		content := body{memory: receiver.memory}
+		defer content.release()
+		err := receiver.readPayload(ctx, payload{reader: bytes.NewReader(compressed), length: int64(len(compressed)), isGzip: true}, &content)
+		return cap(content.data), err
+	}
+	if heldBytes, err := readSpans(16_000); !errors.Is(err, errBusy) || heldBytes > 4*minBodyBytes {
+		t.Errorf("large request: expected errBusy and at most %d bytes, actual %v and %d bytes", 4*minBodyBytes, err, heldBytes)
+	}
+	if _, err := readSpans(2048); err != nil {
+		t.Errorf("request of about 1 MB: expected no wait for mappingSlot, actual %v", err)
+	}
+}
+
 func TestExhaustedBudgetRefusesOnlyLargeRequests(t *testing.T) {
 	previousLimit := debug.SetMemoryLimit(0)
 	defer debug.SetMemoryLimit(previousLimit)
