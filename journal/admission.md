@@ -78,7 +78,7 @@ exaggerate the oscillation. Changes 2 to 4 were measured only together, and so w
 
 | # | Observation | Change | Result |
 |---|---|---|---|
-| 1 | A host that dropped its input matched no key, so its share fell and its lag stopped counting. 16,581 of 45,134 accepted traces were partial. | A share cannot fall while the host lags | None partial in eleven further runs with the slow host |
+| 1 | A host that dropped its input matched no key, so its share fell and its lag stopped counting. 16,581 of 45,134 accepted traces were partial. | A share cannot fall while the host lags | None partial in eleven further runs on a quiet machine. One run on an oversubscribed machine still lost spans. |
 | 2 | A stall of 1.5 s halved a grant six times, and the shard then idled for 3 s | Grants follow the mean admitted rate, start after 0.5 s, and have a surplus of 1.5 | At 180,000 to 200,000/s on one coordinator core, goodput rose from 1,151 (an invalid run) to 5,114/s |
 | 3 | The burst allowance returned between two refusals | It returns 2 s after the last one. The target fell from 0.4 to 0.25 s. | See 2 |
 | 4 | A falling limit took the load past 2, and 1,077 rare triggers were refused | Measures of delay stop at 1.5 | 32 refused, and none in the final runs |
@@ -146,7 +146,7 @@ With faults, in shortened runs on all 32 cores:
 
 Accepted traces stay whole, but goodput misses 90% of its peak. With coordinators, the ramp admits about 2 s of work ahead, and
 the measured period pays for it: all runs from 25,000 to 200,000/s accepted 383,000 to 436,000 triggers. With agents, the lag still
-oscillates between 0 and 1 s while their cores stay full, and each refusal costs them a socket read, a drain and a write.
+oscillates between 0 and 1 s while their cores stay full. The cost of a refusal at the agent is the likely cause, and was not isolated.
 
 ## Operator limits
 
