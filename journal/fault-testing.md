@@ -375,3 +375,37 @@ partitions must be declared. Declared faults have not been tried on real machine
 |---|---|---|---|
 | Seeds 1 to 3, 20 to 40 s, 3 and 6 coordinators | 4,470 | 867 | 0 |
 | Seeds 4 and 5, 90 s, agent faults 15 and 25 s apart, a wrapping buffer | 17,541 | 12,425 | 0 |
+
+## Sixth check: the merged feed
+
+Another model that had written none of the product ran `random-faults.yaml` with mixed ingest on a shared machine: 19 valid runs of 10 seeds.
+**Only seed 2007 had no violation.** `test/promises` passed seeds 2101 and 2103. Seed 2102, whose span clock was 1 h behind, had one
+`wrongly_incomplete` trace, which fits the limit for a running root in a new buffer.
+
+| Found by | Result | Cause, from reading the code | Fix |
+|---|---|---|---|
+| Seeds 2003 and 2004, on saturated cores | Running hosts overwrote accepted spans. | After an election or the loss of a gateway, acceptance waited for no host without a session. | 8266e3e |
+| Seed 2001 | 1 `wrongly_confirmed` | An evicted span of a plug-in can be an exporter's copy. | 30e5657 |
+| Seed 2001 again | 1 `wrongly_confirmed` | A buffer from an older copy of the disk delivered spans that had been declared lost. | b05f8f8 |
+
+None of the three recurred, but each had depended on timing.
+
+**Not fixed: a pinned span that is lost with its host before it is stored.** The coordinators fail soon after the acceptance, and the host
+crashes or loses its buffer after the span would have been overwritten, which is too late for the exemption. The traces are `incomplete` and list the
+host. The checker follows the format, so it was not loosened; it counts these apart, as `lost_after_acceptance_in_later_fault`.
+A shorter hold of spans (8266e3e) did not remove them: at 4,000 triggers/s, some are always between acceptance and storage.
+
+| Seed | 7 | 1129 | 2001 | 2002 | 2003 | 2004 | 2009 |
+|---|---|---|---|---|---|---|---|
+| Requests, first run | 14 | 298 | 60 | 1,069 | 572 | 1,566 | |
+| With the shorter hold | 8 | 347 | 376 | 1,438 | 100 | 2,323 | 191 |
+
+In seed 2001 spans stayed unstored for 4 s after a restart of all coordinators, also with the shorter hold. The cause is unknown.
+
+**Changed fault tests.**
+
+| Change | Result |
+|---|---|
+| The takeover during a pause of the coordinator has a server that only answers the handshake. | As strict: it accepts no trigger, and the assertions are the same. |
+| Repair after a silent node has 7 nodes in place of 5. | As strict: it keeps one spare node, and then stops as many nodes as there are parity fragments. |
+| Writes beside a paused and a full node have 8 nodes in place of 6. | As strict: it keeps two spare nodes. With 6, which need a narrower code, it passed 7 of 7 runs. |
