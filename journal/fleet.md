@@ -183,7 +183,7 @@ a congested link, as Retrace does now. In one pair of runs with 5 coordinators, 
 
 ## Mixed fleets
 
-[docs/fleet.md](../docs/fleet.md) has the current runs. These came before them.
+These runs came before those of release `2ede818`.
 
 | Run | Result |
 |---|---|
@@ -193,6 +193,32 @@ a congested link, as Retrace does now. In one pair of runs with 5 coordinators, 
 
 A coordinator's profile in the last run was flat: 43% in the event loops, 15% in system calls, 4% each in restoring parked traces and in
 finding the sender of a message, and 3% in encoding the host registry. Those three were not optimized.
+
+## Figures of release `2ede818`
+
+The code was `eabda88`, or `34742b3` at 120,000/s, with seeds 1301 to 1306, a storm of 60 s and no restart of a leader. Coordinators had 8 cores, and the agents
+ran on the fastest 80 or 90 of 100 machines. In the incident, 40 hosts crashed, 41 were slow for 45 s and 50 were cut off for 48 s.
+
+| Scenario, offered rate | Coordinators | Target | Result | Pin p99 | Met |
+|---|---|---|---|---|---|
+| `fleet.yaml`, 60,000/s; one coordinator at 100 Mbit/s, 2% loss and 20 ms for 25 s | 42 | 99.9% complete | 99.98%; its shards moved within 3 s | 805 ms; 279 ms before the storm | Yes, except 100 ms before the storm |
+| `fleet-production.yaml`, 60,000/s | 42 | 99.9% | 99.31%; 0.66% refused | 821 ms | No |
+| The same, 120,000/s | 42 | 99.9% | 38%, or 46,000/s; invalid | Unbounded | No |
+| `fleet-incident.yaml`, 60,000/s | 42 | 99.9% of unaffected requests whole, and of unrelated ones complete | 99.97%; 99.98% | 3.3 s, broken hosts included | Yes, except 1 s |
+| `fleet-full-size.yaml`, 60,000/s | 28 | 99.9%; per trace 100 KB of network and 40 KB of disk | 91.2%, or 5.4 GB/s; 144 KB; 33 KB | 1.4 s | Only the disk |
+| `true-size-slice.yaml`, 1,464/s | 3 | 99.9% | 100%, with at least 56 s of history | 279 ms | Yes |
+
+The run at 120,000/s had late generators, and 7,544 of its traces finished after the 45 s drain. The others were valid and had no
+violation. In the incident, 2,246 of 3.8 million traces finished more than 40 s after their trigger, the samples after up to 54 s.
+The other scenarios have not been run at 120,000/s on this version.
+
+- **`fleet-production.yaml`: coordinator CPU.** 60,000/s took 95 cores in all, and the overlay's share comes on top. At 120,000/s
+  traces then wait for longer than the 0.8 s that the hottest 64 MB buffer holds, so goodput falls below the 60,000/s run's.
+- **Pin latency behind proxies: the feed.** Its interval is 200 ms at 4,000 hosts.
+- **`fleet-full-size.yaml`: bytes.** Each coordinator received 160 MB/s and sent 120 MB/s, and most refusals were for the backlog of
+  bytes. Every accepted trace was complete. [`--direct-sessions`](../docs/agent.md) saves one of the hops, for more packets.
+
+A 9 KB trace of `fleet-production.yaml` cost the coordinators 1.6 ms of CPU, 53 KB received, 60 KB sent and 21 KB of disk. The advice for a whole storm was 48 coordinators.
 
 ## The independent check on real machines
 
@@ -252,7 +278,7 @@ Several changes went into each run, so none has a figure of its own beyond its s
 
 A second processor for an agent from 0.4 cores was also not shown to help: the profiled hot agent stayed below that.
 
-### What binds now
+### What bound at `66dcd9f`
 
 **Host lag, from the hottest hosts.** In F the coordinators had 3 to 4 idle cores and link delays of about 20 ms, and no leader moved under load. They accepted over
 100,000/s for up to 4 s at a time. Then the lag passed its target, admission refused up to 95% for 2 to 3 s, and the cycle repeated. Seven hosts each have
@@ -266,4 +292,30 @@ coordinator must send about 290 MB/s. The highest seen was 306. From the counter
 
 **CPU** at 526 µs per trace: event loops 30% (folding 10%, scanning spans 7%), system calls 20%, compression of stored spans 5%, collection 3%. The target is 300.
 
-`fleet-incident.yaml` was not run.
+## The last runs on 21 coordinators
+
+[docs/fleet.md](../docs/fleet.md) has the method and the results of these four runs. None was repeated. The figures per coordinator are typical samples during the storm.
+
+| | 60,000/s | 90,000/s | Incident | 1,000 machines |
+|---|---|---|---|---|
+| Commit | `139e441` | `139e441` | `139e441` | `02988d1` |
+| Refused as `overloaded` | 11,093 | 1,513,710 | 1,849,248 | 526,476 |
+| Main causes | `bytes`, `traces`, on one node | `traces` | `host_lag` | `traces`, `bytes` |
+| Accepted but `incomplete` | 123, all whole | 2,314 | 964,349 | 691 |
+| Complete traces/s | 59,837 | 64,726 | 13,476 | 51,270 |
+| Cores of all coordinators | 46.4 | 51.1 | 38.9 | 46.8 |
+| Idle cores of a coordinator | 4.0 | 3.6 | 4.8 | 3.8 |
+| Retransmissions/s, median node | 20 | 50 | | 100 |
+| Trigger to readable, p99 | 10.6 s | 14.0 s | 14.3 s | 31.3 s |
+| Pins left after the drain | 1 | 578 | 0 | 281 |
+
+**Admission by host lag fails the incident.** It was added so that lagging hot hosts lose no spans in overload, and it had not run with broken hosts on a
+fleet. Refusals began at 16 s and came in cycles of up to 55,000/s until the storm ended. The 41 slow hosts, one of them hot, were slow from 15 to 60 s. The partition began at 16 s,
+but silent hosts do not count as lag, so the slow hosts are the probable cause. No run separated the two. The rule sums the pin shares of all lagging hosts, and cannot
+tell hosts that lag because of the load from hosts that would lag at any load. The partition was declared for 0 to 62 s and lasted from 16 to 56 s, so slightly too few requests count as unaffected.
+
+**Host lag no longer binds in overload.** At 90,000/s it caused about 2% of the decisions, and the backlog of traces over 90%. Goodput was below the 75,808/s of
+`66dcd9f` at 120,000/s, on other machines and with a storm twice as long.
+
+**On 1,000 machines** the simulator stayed valid with one core for four or five agents: no span was more than 51 ms late, and the check took 38 s. The coordinators were slower
+to write span data to each other, and two leaderships moved during the storm.
