@@ -369,7 +369,7 @@ of pages. It now waits for both, and still fails at `2ede818`.
 
 `test/promises` now polls after every trigger, and compares each read with the last trigger that it lists. Seed 1 then found a `silently_partial` trace at
 `2ede818`, after a repeated trigger. A probe cannot tell an agent's partition from a failure of the coordinators, and only the first excuses a loss, so
-partitions must be declared. Declared faults have not been tried on real machines.
+partitions must be declared.
 
 | Run with the merged feed, on a shared machine | Stored traces | Complete | Violations |
 |---|---|---|---|
@@ -409,3 +409,41 @@ In seed 2001 spans stayed unstored for 4 s after a restart of all coordinators, 
 | The takeover during a pause of the coordinator has a server that only answers the handshake. | As strict: it accepts no trigger, and the assertions are the same. |
 | Repair after a silent node has 7 nodes in place of 5. | As strict: it keeps one spare node, and then stops as many nodes as there are parity fragments. |
 | Writes beside a paused and a full node have 8 nodes in place of 6. | As strict: it keeps two spare nodes. With 6, which need a narrower code, it passed 7 of 7 runs. |
+
+### Runs at commit 02988d1, on real machines
+
+**The seeds, the schedules and `promises check` each had failures.** None was a silently partial trace. Nothing was fixed or repeated afterwards.
+
+**Random faults.** Each of 20 seeds of `random-faults.yaml` ran on its own 8-core machine, with 6 coordinators for the odd seeds above 7. All runs were valid and left no pin.
+The only kind of violation was `lost_after_acceptance_in_later_fault`, in 16,575 of 4,087,393 accepted requests. Seeds 3002, 3009, 3013, 3016 and 3017 had none.
+
+| Seed | 7 | 1129 | 3001 | 3003 | 3004 | 3005 | 3006 | 3007 | 3008 | 3010 | 3011 | 3012 | 3014 | 3015 | 3018 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Requests | 6 | 301 | 621 | 279 | 3 | 118 | 3,181 | 21 | 981 | 97 | 65 | 7,317 | 1,414 | 1,583 | 588 |
+
+Seeds 3002, 3005, 3007, 3013 and 3018 had no `complete` trace, so they could not reveal a silently partial one.
+
+**Schedules.** Of the 5,000,000 schedules of `TestSimulation` from seed 100,000,000, 28 failed. Whether the engine or the oracle is wrong was not established.
+To reproduce one, run `go test ./internal/coordinator/traversal -run 'TestSimulation$' -seed SEED -schedules 1`.
+
+| Failure | Seeds |
+|---|---|
+| `incomplete` with `unreachable` hosts, although nothing was lost | 100244905, 101161887, 101271502, 101599552, 101607431, 101832037, 101869190, 101927821, 102060458, 102064448, 102184310, 102649709, 102969384, 103897007, 104417702, 104586114 |
+| The same with `history_expired` for forgotten hosts | 103893930 |
+| A host listed as `unreachable` without a cause | 100021218, 100711617, 101274465, 102684539, 103581528 |
+| The same as `buffer_lost` | 102351227, 103261567, 103333302, 104981615 |
+| The same as `spans_dropped` | 103285310 |
+| Finished 40.4 s after its trigger | 103979959 |
+
+**The independent check.** Six coordinators served two machines with four agents and one `promises record` client each, for 240 s, with mutual TLS. The faults were a
+power loss of one coordinator and then of all, four one-way partitions, a disk at 20 operations per second, a replaced machine, a step of one hour in a coordinator's
+clock, and an agent killed every 20 to 25 s from 70 s on, half of them with the buffer. The check received these as declared faults.
+
+| Client | Requests | `complete` | Whole but `incomplete` | `wrongly_incomplete` traces | `invalid_response` | Other violations |
+|---|---|---|---|---|---|---|
+| Correct clock | 18,000 | 5,069 | 10,079 | 1 | 0 | 0 |
+| One hour behind from 60 s | 18,000 | 5,038 | 10,125 | 18 | 2 | 0 |
+
+The sampled `wrongly_incomplete` traces list `buffer_lost` and `spans_dropped`. The 18 may be the limit that P2 states for a wrong clock. The one with a correct clock is
+unexplained. Both invalid responses were the 429 of the read budget, from the coordinator that was partitioned. `retrace-sim` ran against the same
+coordinators with 24 agents, and had no violation in 665,142 accepted requests.
