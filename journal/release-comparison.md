@@ -1,8 +1,103 @@
-# Comparison with `a31326f` and `1ebb676`
+# Comparison of releases
 
-The work for mixed fleets made a healthy Go fleet slower. This file has every run of the comparison;
-[docs/performance.md](../docs/performance.md) has the commands and hardware. Each of the first three sections used its own machine.
-*Stolen* is the time that the virtual CPUs waited for the physical host, over all runs of one side and seed.
+The work for mixed fleets made a healthy Go fleet slower. This file has every run of the comparison with `2ede818`, `a31326f` and `1ebb676`;
+[docs/performance.md](../docs/performance.md) has the commands and hardware. Each section used its own machine, unless it says otherwise.
+*Stolen* is the time that the virtual CPUs waited for the physical host, over all runs of one side and round.
+
+## `f818381` against `a31326f`
+
+Three alternating rounds, each commit with its own simulator. No run had a violation.
+
+| Measure | `a31326f` | `f818381` |
+|---|---|---|
+| Stolen, s | 4; 194; 65 | 133; 33; 10 |
+| Short storm at 200,000/s: goodput | 200,045; 96,553 (invalid); 118,184 | 157,477; 135,955; 142,542 |
+| Its refusals | 0; 1,258,025; 984,612 | 530,880; 773,759; 695,712 |
+| Its incomplete traces | 0 | 0; 2; 3, all `history_expired` |
+| Its pin p99, ms | 183; 1,686; 1,353 | 539; 773; 646 |
+| Its agent + coordinator cores | 10.7 + 10.8; 11.0 + 6.9; 11.6 + 8.5 | 15.2 + 8.8; 14.4 + 7.9; 14.8 + 8.4 |
+| Its coordinator RSS, MB | 1,607; 1,885; 2,170 | 1,821; 1,761; 1,820 |
+| `steady.yaml`: pin p99, ms | 9; 19; 11 | 89; 73; 67 |
+| Its agent + coordinator cores | 6.4 + 5.1; 7.2 + 5.5; 6.3 + 5.0 | 6.8 + 2.5; 5.9 + 2.3; 5.7 + 2.2 |
+| `wide-fanout.yaml`: pin p99, ms | 25; 30; 22 | 144; 89; 76 |
+| Its agent + coordinator cores | 7.7 + 5.7; 8.2 + 6.1; 7.9 + 5.9 | 7.0 + 2.7; 6.4 + 2.7; 5.5 + 2.2 |
+
+The storm's medians favour `f818381` only because two runs of `a31326f` were disturbed.
+
+## `f818381` against `2ede818`
+
+`production.yaml` at 100,000/s for 60 s with a 12 s drain, alternately. All runs were valid, and the rare name was 100% complete.
+
+| Measure | `2ede818` | `f818381` |
+|---|---|---|
+| Stolen, s | 2; 2; 86 | 3; 2; 4 |
+| Goodput | 94,242; 99,081; 76,278 | 99,914; 99,969; 99,968 |
+| Storm name complete, % | 94.283; 99.109; 76.365 | 99.937; 99.993; 99.993 |
+| Refusals | 344,449; 53,674; 1,424,071 | 3,403; 0; 0 |
+| Incomplete traces | 0 | 390; 409; 429, all `unreachable` |
+| Violations | 0 | 0; 0; 4 `unfinished` |
+| Pin p99, ms | 821; 633; 925 | 584; 237; 252 |
+| Agent + coordinator cores | 13.4 + 12.9; 13.8 + 13.1; 12.9 + 10.6 | 11.8 + 9.9; 11.5 + 9.4; 11.4 + 9.4 |
+| Coordinator RSS, MB | 3,097; 2,901; 2,596 | 2,345; 2,219; 2,201 |
+
+`f818381` alone, between those runs:
+
+| Run | Result |
+|---|---|
+| 100 KB traces at 50/s on disk | Stored and readable p99 801; 432; 532 ms. Pin p99 20; 20; 21 ms |
+| Short storm from stock SDKs at 60,000/s | All complete; pin p99 233 ms; 1,520 MB |
+| `hot-host.yaml` for 8 s | None refused; pin p99 24 ms; 0.22 agent core |
+| The same with rules and redaction | None refused; 24 ms; 0.39 core; 56 `altered_span` violations |
+
+## The builds that led to `f818381`
+
+Each storm had a ramp of 3 s and a peak of 12 or 13 s. Percentages are for the storm's name and the rare name.
+
+### `10e43a5` against `2ede818`
+
+`production.yaml` at 60,000/s with a 12 s drain. A late generator made four of the six runs invalid.
+
+| commit | stolen, s | valid | violations | complete % (dependency_error, slow) | goodput/s | pin p99 ms | coordinator µs/trace | cores: agents, coordinators, generator | coordinator RSS MB | refused `overloaded` |
+|-|-|-|-|-|-|-|-|-|-|-|
+| `2ede818` | 353 | no | 9,493 (9,486 lost_after_acceptance, 7 unfinished) | 58.0, 90.7 | 33,068 | inf | 225 | 9.68, 7.43, 3.09 | 1939 | 335,762 |
+| `10e43a5` | 170 | no | 0 | 82.7, 100 | 48,928 | 1249 | 123 | 9.33, 5.99, 3.13 | 1756 | 145,464 |
+| `2ede818` | 97 | yes | 0 | 97.3, 100 | 58,203 | 743 | 142 | 11.43, 8.25, 3.12 | 1777 | 22,677 |
+| `10e43a5` | 381 | no | 0 | 76.0, 98.6 | 44,842 | 2466 | 114 | 8.84, 5.13, 2.91 | 1749 | 201,906 |
+| `2ede818` | 420 | no | 0 | 49.3, 99.5 | 28,327 | 1408 | 153 | 10.00, 4.34, 3.06 | 1746 | 422,884 |
+| `10e43a5` | 197 | yes | 0 | 100, 100 | 59,947 | 550 | 106 | 10.25, 6.37, 3.09 | 1634 | 0 |
+
+### `4d005ea` alone
+
+`storm.yaml` at 200,000/s with `--node-niceness 5`. `a31326f` timed out under this commit's simulator in all three runs.
+
+| stolen, s | valid | violations | complete % (dependency_error, slow) | goodput/s | pin p99 ms | coordinator µs/trace | cores: agents, coordinators, generator | coordinator RSS MB | refused `overloaded` |
+|-|-|-|-|-|-|-|-|-|-|-|
+| `2ede818` | 353 | no | 9,493 (9,486 lost_after_acceptance, 7 unfinished) | 58.0, 90.7 | 33,068 | inf | 225 | 9.68, 7.43, 3.09 | 1939 | 335,762 |
+| `10e43a5` | 170 | no | 0 | 82.7, 100 | 48,928 | 1249 | 123 | 9.33, 5.99, 3.13 | 1756 | 145,464 |
+| `2ede818` | 97 | yes | 0 | 97.3, 100 | 58,203 | 743 | 142 | 11.43, 8.25, 3.12 | 1777 | 22,677 |
+| `10e43a5` | 381 | no | 0 | 76.0, 98.6 | 44,842 | 2466 | 114 | 8.84, 5.13, 2.91 | 1749 | 201,906 |
+| `2ede818` | 420 | no | 0 | 49.3, 99.5 | 28,327 | 1408 | 153 | 10.00, 4.34, 3.06 | 1746 | 422,884 |
+| `10e43a5` | 197 | yes | 0 | 100, 100 | 59,947 | 550 | 106 | 10.25, 6.37, 3.09 | 1634 | 0 |
+
+### `bd82df6` against `a31326f`
+
+All runs were valid and had no violation, with at most 14 s stolen. The `production.yaml` rows are `bd82df6` with `--node-niceness 5`.
+Causes are the overload decisions of one coordinator.
+
+| run | complete % (dependency_error, slow) | goodput/s | pin p99 ms | cores: agents, coordinators, generator | RSS MB | min history s | refused overloaded (unavailable) | causes | incomplete reasons |
+|-|-|-|-|-|-|-|-|-|-|
+| storm 200k `a31326f` | 69.9, 100 | 133,555 | 1466 | 10.7, 12.8, 4.2 | 2213 | 2.4 | 803,945 | not read | evicted 25, history_expired 6, spans_dropped 1 |
+| storm 200k `a31326f` | 100, 100 | 200,045 | 169 | 10.7, 10.7, 4.5 | 1539 | 4.2 | 0 |  |  |
+| storm 200k `a31326f` | 100, 100 | 200,045 | 159 | 10.5, 10.6, 4.5 | 1557 | 4.3 | 0 |  |  |
+| storm 200k `bd82df6` | 60.7, 99.988 | 113,015 | 1023 | 13.3, 9.1, 3.3 | 1996 | 1.3 | 1,049,883 | traces 8316, inbox_delay 1741 | evicted 17, history_expired 120, spans_dropped 27 |
+| storm 200k `bd82df6` | 59.7, 99.982 | 110,739 | 1023 | 13.3, 9.0, 3.2 | 2001 | 1.3 | 1,077,501 | traces 5931, inbox_delay 1943 | 17, 95, 33 |
+| storm 200k `bd82df6` | 58.7, 99.974 | 108,472 | 1043 | 13.3, 9.0, 3.3 | 1959 | 1.3 | 1,103,027 | traces 8428, inbox_delay 3773 | 26, 156, 43 |
+| production 100k | 99.555, 100 | 99,629 | 963 | 11.9, 9.1, 3.3 | 2184 | 2.5 | 5,889 | inbox_delay 5 |  |
+| production 100k | 100, 100 | 99,962 | 508 | 12.1, 8.9, 3.4 | 2139 | 2.7 | 0 |  |  |
+| production 100k | 100, 100 | 99,962 | 478 | 11.8, 8.8, 3.3 | 2166 | 2.7 | 0 |  |  |
+| production 150k | 59.8, 99.794 | 83,828 | 1466 | 13.4, 8.7, 4.2 | 2369 | 1.3 | 802,628 (105) | traces 9977, inbox_delay 3722 | call_unresolved 1, evicted 3, parent_not_found 2 |
+| production 150k | 59.7, 99.528 | 83,740 | 1686 | 13.6, 8.6, 4.3 | 2452 | 1.1 | 804,487 (750) | traces 6058, inbox_delay 5120, host_lag 1438 | 105, 171, 117, history_expired 4 |
+| production 150k | 59.5, 99.844 | 83,010 | 1620 | 13.8, 9.0, 4.0 | 2494 | 1.3 | 808,064 (306) | traces 8585, inbox_delay 2134 | 87, 141, 89, history_expired 1 |
 
 ## `eabda88` against `a31326f`
 
