@@ -99,6 +99,7 @@ It read the feed, the traversal, the collector, the gateway's relay and the agen
 | The event loop took a tick of its own of over 250 ms for a pause of the process. The grace period then moved every trace with a gap to one instant, whose tick was as long. In a model of the loop with the real engine, 30,000 such traces at 50 µs for each review and one pause of 1 s, none finished in 120 s. 8,000 always finished. | A tick fires at most 1,024 timers. In the same model, all of 60,000 finish. |
 | An agent kept its highest estimate of the shard time. By reading: a clock that is fast by 100 ppm would cause a replay for every host of every shard each 100 s. | Only the ack of a replay corrects the shard time, and the estimate follows drift. |
 | A trace that named a host before the leader's registry had it never fetched from that host. Found by reading. | A member follows the host's registration. |
+| The wait of acceptances for hosts that have lost their gateway counted as backlog, so one stopped agent of a small cluster could cause refusals. Found by reading. | It does not count. |
 | No test of `hub` checked that a gateway's ack follows the reports of the hosts that it verifies. | Tests with scripted agents, on a direct connection and through a link |
 | Six small packages stood beside `agent` and `coordinator`. | `otlp/block`, `model/breadcrumb`, `revision/manifest`, `revision/assembly`, `coordinator/export`, `store/backup` |
 | "Sealed" had several meanings, and `Lane`, `Laggard`, doorbell and welcome were metaphors. | Only a pack is sealed: the ring compacts and the index flushes. `Priority`, `Straggler`, wake-up, hello reply |

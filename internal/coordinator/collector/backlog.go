@@ -57,6 +57,9 @@ func (l *eventLoop) reportBacklog() {
 
 // countOverdueTriggers counts the triggers whose acceptance a gateway or its link delays. A few slow hosts cause a shorter wait.
 func (l *eventLoop) countOverdueTriggers() (count int) {
+	if l.tracker.IsResyncing() { // The hosts may be dead, and a silent host causes no refusal.
+		return 0
+	}
 	for _, batch := range l.unaccepted {
 		if l.now-batch.fedAt >= l.tracker.GetSettleTimeout() {
 			count += len(batch.submissions)

@@ -119,11 +119,8 @@ func (t *Tracker) HandleGatewayAck(now time.Duration, gatewayID uint64, ack *mod
 }
 
 // GetSettledTime returns the time up to which each gateway that answers has written the feed to its agents.
-// Running hosts that have lost their sessions together hold it back until they are synced again.
 func (t *Tracker) GetSettledTime() time.Duration {
-	if t.summary.refreshedAt < t.resyncEndsAt && slices.ContainsFunc(t.individuals, func(host *Host) bool {
-		return host.isAwaited && !host.isSynced && host.lag <= maxResyncWait
-	}) {
+	if t.IsResyncing() {
 		return never
 	}
 	settledAt := t.sentAt
@@ -133,4 +130,11 @@ func (t *Tracker) GetSettledTime() time.Duration {
 		}
 	}
 	return settledAt
+}
+
+// IsResyncing reports whether acceptances wait for hosts that have lost their leader or gateway. See maxResyncWait.
+func (t *Tracker) IsResyncing() bool {
+	return t.summary.refreshedAt < t.resyncEndsAt && slices.ContainsFunc(t.individuals, func(host *Host) bool {
+		return host.isAwaited && !host.isSynced && host.lag <= maxResyncWait
+	})
 }
