@@ -72,7 +72,7 @@ func (b *Buffer) SetCluster(clusterID string, shardCount int) {
 func (b *Buffer) HandleFeed(feed *model.Feed, send func(*model.Report), ack *model.FeedAck) {
 	shard := &b.trailer.shards[feed.Shard]
 	ack.FeedHeader, ack.Position, b.feed.shards[feed.Shard].credit = feed.FeedHeader, shard.position, feed.Credit
-	b.feed.share.addKeys(feed.Keys.Len())
+	b.feed.share.addKeys(b.clock.Now, feed.Keys.Len())
 	for keys := range slices.Chunk(feed.Keys, keyBatchSize*model.FeedKeyBytes) {
 		b.matchKeys(keys, ack)
 	}

@@ -1,14 +1,24 @@
 package buffer
 
-// shareKeyCount is the number of recent keys over which pinShare averages.
-const shareKeyCount = 2048
+import (
+	"math"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/agent/summary"
+)
+
+// shareTimeConstant is longer than the lag of a slow agent, which matches the traces of its late input all at once.
+const shareTimeConstant = 3 * time.Second
 
 // pinShare holds exponentially decayed counts of the feed's keys and of the host's matches.
-type pinShare struct{ keyCount, matchCount float32 }
+type pinShare struct {
+	keyCount, matchCount float32
+	decayedAt            summary.Time
+}
 
-func (s *pinShare) addKeys(count int) {
-	factor := shareKeyCount / float32(shareKeyCount+count)
-	s.keyCount, s.matchCount = s.keyCount*factor+float32(count), s.matchCount*factor
+func (s *pinShare) addKeys(now summary.Time, count int) {
+	factor := float32(math.Exp(-time.Duration(now-s.decayedAt).Seconds() / shareTimeConstant.Seconds()))
+	s.keyCount, s.matchCount, s.decayedAt = s.keyCount*factor+float32(count), s.matchCount*factor, now
 }
 
 // GetPinShare returns model.HostLoad.PinShare.

@@ -2,24 +2,21 @@ package buffer
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/agent/summary"
 )
 
-func TestPinShareFollowsTheRecentKeys(t *testing.T) {
-	f := newFixture(t)
-	var ids []model.TraceID
-	for number := range uint64(40) {
-		if ids = append(ids, makeTraceID(number+1)); number%4 == 0 {
-			f.addVisit(ids[number], 1, 1, 10)
+func TestPinShareOfASlowAgentStaysNearItsTrueShare(t *testing.T) {
+	const batchInterval, keysPerBatch, trueShare = 40 * time.Millisecond, 2400, 0.14
+	var buffer Buffer
+	for batch := 1; batch <= 250; batch++ {
+		buffer.feed.share.addKeys(summary.Time(time.Duration(batch)*batchInterval), keysPerBatch)
+		if batch%25 == 0 { // The agent reads a second of input at once.
+			buffer.feed.share.matchCount += 25 * keysPerBatch * trueShare
+			require.InEpsilon(t, trueShare, buffer.GetPinShare(), 0.25)
 		}
 	}
-	f.feedTraces(ids...)
-	require.InDelta(t, 0.25, f.GetPinShare(), 0.001)
-	for range 4 * shareKeyCount / len(ids) {
-		f.feedTraces(ids[1], ids[2], ids[3])
-	}
-	require.Less(t, f.GetPinShare(), float32(0.02))
 }
