@@ -170,3 +170,8 @@ because a stock SDK delivers 5 s of rule matches at once. `TestLimitHoldsForTheW
 
 A limit also answered `overloaded`, which rules retry. A muted name then filled its rule's queue of 4,096, displaced the rule's other
 names, and was stored when the mute was lifted. `muted` and `limited` are now final outcomes, and the queue is bounded by name.
+
+## A new leader's limit on bytes
+
+A new leader inherits the rate of triggers but not that of stored bytes, so it may refuse for `bytes` until it has stored some. We tried the inherited rate
+times the size of a trace for the first 10 s. The only pair of runs was on a machine with a load average of 135, so it showed nothing, and the change was not kept.
