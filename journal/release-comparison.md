@@ -49,6 +49,25 @@ The storm's medians favour `f818381` only because two runs of `a31326f` were dis
 | `hot-host.yaml` for 8 s | None refused; pin p99 24 ms; 0.22 agent core |
 | The same with rules and redaction | None refused; 24 ms; 0.39 core; 56 `altered_span` violations |
 
+## Single runs of `f818381`, `a31326f` and `1ebb676`
+
+All runs were valid and had no violation. At most 1.3 s were stolen, but 26 s over the last two runs of `f818381`.
+
+| Run | Commit | Goodput | Pin p99, ms | Readable p50; p99, ms | Agent + coordinator cores |
+|---|---|---|---|---|---|
+| 100 KB traces at 11,926/s, 10 s | `1ebb676` | 7,027 | 4,965 | 2,566; 5,488 | 7.8 + 3.1 |
+| | `a31326f` | All | 147 | 136; 252 | 5.4 + 3.9 |
+| | `f818381` | All | 302 | 659; 983 | 7.4 + 2.3 |
+| Short storm at 150,000/s | `1ebb676` | 55,471; 3,328 incomplete | 2,836 | | 14.3 + 10.6 |
+| | `f818381` | All | 202 | | 12.6 + 7.3 |
+| 100 KB traces at 50/s on disk | `a31326f` | All | 6 | 9; 18 | 0.3 + 0.5 |
+| The same with a warmup of 6 s | `f818381` | All | 21 | 116; 533 | 0.7 + 1.1 |
+| `incident.yaml` at full length | `f818381` | 41,691 | 773 | | 8.8 + 8.5 |
+
+In `incident.yaml`, 99.858% of the storm's unaffected requests were whole and 99.933% of its unrelated ones complete. The refusals were 50,549
+`overloaded`, 39,127 `unavailable` and 3 `unanswered`. Unaffected traces that lacked a span had the reasons `spans_dropped` (318),
+`unreachable` (315) and `call_unresolved` (203). `2ede818` did not run beside it.
+
 ## The builds that led to `f818381`
 
 Each storm had a ramp of 3 s and a peak of 12 or 13 s. Percentages are for the storm's name and the rare name.
