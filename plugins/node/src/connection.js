@@ -4,10 +4,11 @@ const { connect } = require('node:net');
 const { ROOT_CONTEXT, context, createContextKey } = require('@opentelemetry/api');
 
 const REQUEST_TIMEOUT_MS = 12_000; // The agent answers within 10 s.
+const MAX_RETRY_AFTER_MS = 60_000;
 const SUPPRESS_TRACING_KEY = createContextKey('OpenTelemetry SDK Context Key SUPPRESS_TRACING');
 const UNTRACED_CONTEXT = ROOT_CONTEXT.setValue(SUPPRESS_TRACING_KEY, true);
 
-/** @typedef {{status: number, body: string}} Response */
+/** @typedef {{status: number, body: string, retryAfterMs: number}} Response retryAfterMs is 0 unless Retry-After is in seconds. */
 
 /**
  * One persistent HTTP/1.0 connection, on which no response is chunked. With seven exports per second, node:http
@@ -53,7 +54,8 @@ class Connection {
     const length = /^content-length: *(\d+)/im.exec(head)?.[1];
     if (length ? body.length < Number(length) : !isClosed) return;
     if (!/^connection: *keep-alive/im.test(head)) this.socket.destroy();
-    this.#pending?.resolve({ status: Number(status), body: body && Buffer.from(body, 'latin1').toString() });
+    const retryAfterMs = Math.min(Number(/^retry-after: *(\d{1,9}) *$/im.exec(head)?.[1] ?? 0) * 1000, MAX_RETRY_AFTER_MS);
+    this.#pending?.resolve({ status: Number(status), body: body && Buffer.from(body, 'latin1').toString(), retryAfterMs });
   }
 }
 

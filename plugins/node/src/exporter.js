@@ -206,15 +206,17 @@ class Exporter {
     const body = this.#encodeItems(spans, records);
     if (!body) return false;
     for (;;) {
+      let minDelayMs = 0;
       try {
-        const { status } = await this.agent.postBody('/v1/traces', body);
+        const { status, retryAfterMs } = await this.agent.postBody('/v1/traces', body);
         if (status === 200) return true;
         this.#logWarning(`cannot export to ${this.agent.url.host}: status ${status}`);
         if (spans.length > 0 && (status === 400 || status === 413)) return false;
+        minDelayMs = Math.max(retryAfterMs, status === 401 || status === 403 ? SETTINGS_INTERVAL_MS : 0);
       } catch (error) {
         this.#logWarning(`cannot export to ${this.agent.url.host}: ${error}`);
       }
-      await sleep(this.agent.isForeign ? SETTINGS_INTERVAL_MS : EXPORT_INTERVAL_MS, undefined, { ref: false });
+      await sleep(Math.max(minDelayMs, this.agent.isForeign ? SETTINGS_INTERVAL_MS : EXPORT_INTERVAL_MS), undefined, { ref: false });
     }
   }
 

@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 REQUEST_TIMEOUT_S = 12.0  # The agent answers within 10 s.
 REQUEST_ERRORS = (OSError, http.client.HTTPException)
 FLUSH_TIMEOUT_S = 2.0
+MAX_RETRY_AFTER_S = 60
 
 _LOOPBACK_HOSTS = {"localhost", "127.0.0.1", "::1"}
 
@@ -90,6 +91,7 @@ class AgentConnection:
         self._agent = agent
         self._connection = http.client.HTTPConnection(agent.host, agent.port, timeout=REQUEST_TIMEOUT_S)
         self._headers = {"Authorization": f"Bearer {agent.bearer_token}"} if agent.bearer_token else {}
+        self.retry_after_s: int = 0  # Of the latest response. Zero unless its Retry-After is in seconds.
 
     def fetch_settings(self) -> None:
         try:
@@ -115,6 +117,8 @@ class AgentConnection:
     def _send_request(self, method: str, path: str, body: bytes | None, headers: dict[str, str]) -> tuple[int, bytes]:
         self._connection.request(method, path, body, headers)
         response = self._connection.getresponse()
+        retry_after = response.getheader("Retry-After", "").strip()
+        self.retry_after_s = min(int(retry_after), MAX_RETRY_AFTER_S) if re.fullmatch("[0-9]{1,9}", retry_after) else 0
         return response.status, response.read()
 
     def close(self) -> None:

@@ -174,15 +174,16 @@ class Exporter:
             try:
                 status, _ = self._connection.post_body("/v1/traces", body, "application/x-protobuf")
             except REQUEST_ERRORS as error:
-                status, cause = 0, repr(error)
+                status, cause, retry_after_s = 0, repr(error), 0
             else:
-                cause = f"status {status}"
+                cause, retry_after_s = f"status {status}", self._connection.retry_after_s
             if status == 200:
                 return True
             self._log_warning(f"cannot export to {self._agent.host}:{self._agent.port}: {cause}")
             if spans and status in (400, 413):
                 return False
-            time.sleep(SETTINGS_INTERVAL_S if self._agent.is_foreign else EXPORT_INTERVAL_S)
+            interval_s = SETTINGS_INTERVAL_S if self._agent.is_foreign or status in (401, 403) else EXPORT_INTERVAL_S
+            time.sleep(max(interval_s, retry_after_s))
 
     def _log_warning(self, message: str) -> None:
         if (now := time.monotonic()) >= self._next_warning_time:

@@ -24,11 +24,14 @@ final class AgentConnection implements Closeable {
   static final int REQUEST_TIMEOUT_MILLIS = 12_000; // The agent answers within 10 s.
 
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
+  private static final int MAX_RETRY_AFTER_SECONDS = 60;
   private static final Pattern STATUS = Pattern.compile("http/1\\.\\d (\\d{3})");
   private static final Pattern LENGTH = Pattern.compile("\ncontent-length: *(\\d{1,9})");
+  private static final Pattern RETRY_AFTER = Pattern.compile("\nretry-after: *(\\d{1,9}) *\r");
 
   static final class Response {
     int status;
+    int retryAfterMillis; // Zero unless Retry-After is in seconds.
     String body;
 
     JsonObject parseJson() {
@@ -116,6 +119,9 @@ final class AgentConnection implements Closeable {
     Response response = new Response();
     response.status = Integer.parseInt(status.group(1));
     response.body = body.toString("UTF-8");
+    Matcher retryAfter = RETRY_AFTER.matcher(head);
+    int retryAfterSeconds = retryAfter.find() ? Integer.parseInt(retryAfter.group(1)) : 0;
+    response.retryAfterMillis = Math.min(retryAfterSeconds, MAX_RETRY_AFTER_SECONDS) * 1000;
     return response;
   }
 

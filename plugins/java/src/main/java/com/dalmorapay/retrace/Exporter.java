@@ -223,8 +223,11 @@ final class Exporter {
       return false;
     }
     while (true) {
+      int minDelayMillis = 0;
       try {
-        int status = connection.postBody("/v1/traces", "application/x-protobuf", body).status;
+        AgentConnection.Response response =
+            connection.postBody("/v1/traces", "application/x-protobuf", body);
+        int status = response.status;
         if (status == 200) {
           return true;
         }
@@ -232,10 +235,16 @@ final class Exporter {
         if (!spans.isEmpty() && (status == 400 || status == 413)) {
           return false;
         }
+        int intervalMillis = status == 401 || status == 403 ? SETTINGS_INTERVAL_MILLIS : 0;
+        minDelayMillis = Math.max(intervalMillis, response.retryAfterMillis);
       } catch (IOException | RuntimeException e) {
         logWarning("cannot export to " + agent.url + ": " + e);
       }
+      long earliestRetryMillis = readClockMillis() + minDelayMillis;
       awaitWakeup(agent.isForeign ? SETTINGS_INTERVAL_MILLIS : EXPORT_INTERVAL_MILLIS);
+      while (readClockMillis() < earliestRetryMillis) { // A wake-up must not shorten this delay.
+        awaitWakeup(earliestRetryMillis - readClockMillis());
+      }
     }
   }
 
