@@ -40,7 +40,7 @@ func startReleasedFleet(t *testing.T) releasedFleet {
 		}
 	}))
 	startService := func(agent *localcluster.Node) (address string) {
-		command := exec.Command(serviceBinary, agent.SocketPath, gateURL.Host)
+		command := exec.Command(serviceBinary, agent.SocketPath, gateURL.Host, agent.HTTPURL)
 		output, err := command.StdoutPipe()
 		require.NoError(t, err)
 		startCommand(t, command)
@@ -107,12 +107,11 @@ func TestUpgradeFromTheReleaseKeepsTracesPinsAndServices(t *testing.T) {
 		require.JSONEq(t, string(expected.ResourceSpans), string(actual.ResourceSpans))
 		require.Equal(t, expected.Triggers, actual.Triggers)
 	}
-	// The host with a stock SDK may have missed exports during its restart. A released agent kept no fingerprints of what it overwrote,
-	// and recorded a loss interval whenever the overwriting service had a backlog.
+	// The host with a stock SDK may have missed exports during its restart. A released agent kept no fingerprints of what it overwrote.
 	triggerTrace(t, fleet.Agents[0], bufferedID, "slow")
 	fleet.waitUntilWhole(t, pendingID, 4)
 	fleet.waitUntilWhole(t, bufferedID, 3)
-	requireOnlyUnverified(t, waitForTrace(t, fleet.Coordinators[0], pendingID), "agent-3 spans_dropped", "agent-0 history_expired", "agent-0 spans_dropped")
+	requireOnlyUnverified(t, waitForTrace(t, fleet.Coordinators[0], pendingID), "agent-3 spans_dropped", "agent-0 history_expired")
 	requireOnlyUnverified(t, waitForTrace(t, fleet.Coordinators[0], bufferedID), "agent-3 spans_dropped")
 
 	currentURL := fleet.startLibraryServer(t, 2, http.NotFoundHandler())

@@ -1,5 +1,5 @@
 // Command releasedservice is an HTTP service that tests build with the Go library of an earlier release.
-// Its arguments are the agent's socket and an external destination. It prints its own address.
+// Its arguments are the agent's socket, an external destination and the agent's URL. It prints its own address.
 package main
 
 import (
@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"net"
 	"net/http"
@@ -21,6 +22,7 @@ import (
 type service struct {
 	provider  *sdk.Provider
 	transport http.RoundTripper
+	agentURL  string
 }
 
 func main() {
@@ -30,7 +32,8 @@ func main() {
 		log.Fatal(err)
 	}
 	fmt.Println(listener.Addr())
-	log.Fatal(http.Serve(listener, retracehttp.NewHandler(provider, service{provider, retracehttp.NewTransport(provider, &http.Transport{})}, "serve")))
+	handler := service{provider, retracehttp.NewTransport(provider, &http.Transport{}), os.Args[3]}
+	log.Fatal(http.Serve(listener, retracehttp.NewHandler(provider, handler, "serve")))
 }
 
 // ServeHTTP acts on the query parameters trigger, call and overwrite, in that order, and returns the trace ID.
@@ -44,7 +47,7 @@ func (s service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		err = errors.Join(err, s.callServer(ctx, url))
 	}
 	if query.Has("overwrite") {
-		err = errors.Join(err, s.overwriteRing(ctx))
+		err = errors.Join(err, s.overwriteRing())
 	}
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
@@ -65,13 +68,33 @@ func (s service) callServer(ctx context.Context, url string) error {
 	return response.Body.Close()
 }
 
-// overwriteRing writes 40 MB of other requests.
-func (s service) overwriteRing(ctx context.Context) error {
+// overwriteRing writes 40 MB of other requests. The released agent records any backlog of the library as a loss
+// interval, so each batch fits in the smallest subqueue (40 KiB) and is drained before the next one.
+func (s service) overwriteRing() error {
+	const batchCount, spansPerBatch = 1250, 8
 	name := make([]byte, 2000)
-	for range 10000 {
-		_, _ = rand.Read(name) // It never fails.
-		_, span := s.provider.Tracer("released").Start(context.Background(), fmt.Sprintf("%x", name))
-		span.End()
+	for range batchCount {
+		for range spansPerBatch {
+			_, _ = rand.Read(name) // It never fails.
+			_, span := s.provider.Tracer("released").Start(context.Background(), fmt.Sprintf("%x", name))
+			span.End()
+		}
+		if err := s.drainQueue(); err != nil {
+			return err
+		}
 	}
-	return s.provider.ForceFlush(ctx)
+	return nil
+}
+
+// drainQueue requests the agent's status. The agent drains all queues before it responds.
+func (s service) drainQueue() error {
+	response, err := http.Get(s.agentURL + "/api/v1/status")
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, response.Body)
+	if response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("GET %s returned status %d, expected 200", response.Request.URL, response.StatusCode)
+	}
+	return errors.Join(err, response.Body.Close())
 }
