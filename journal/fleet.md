@@ -294,7 +294,7 @@ coordinator must send about 290 MB/s. The highest seen was 306. From the counter
 
 ## The last runs on 21 coordinators
 
-[docs/fleet.md](../docs/fleet.md) has the method and the results of these four runs. None was repeated. The figures per coordinator are typical samples during the storm.
+[docs/fleet.md](../docs/fleet.md) has the method, and the results of these runs except the incident, which the next section repeats. The figures per coordinator are typical samples during the storm.
 
 | | 60,000/s | 90,000/s | Incident | 1,000 machines |
 |---|---|---|---|---|
@@ -319,3 +319,24 @@ tell hosts that lag because of the load from hosts that would lag at any load. T
 
 **On 1,000 machines** the simulator stayed valid with one core for four or five agents: no span was more than 51 ms late, and the check took 38 s. The coordinators were slower
 to write span data to each other, and two leaderships moved during the storm.
+
+## The incident with a host's share of pins averaged over 3 s
+
+The share was averaged over 2,048 keys, or 34 ms of a storm. A slow agent matches the traces of its late input at once, so its share could reach 1, and one such host
+could make every shard refuse. `afa820a` averages it over 3 s. The second run has the same flags, seed and cluster shape. It is one run, on other machines, and
+includes the other commits since `139e441`.
+
+| | `139e441` | `257e36c` |
+|---|---|---|
+| Unaffected requests whole: storm name; steady name | 51.0%; 99.90% | 89.7%; 99.78% |
+| Unrelated requests complete | 49.0%; 99.95% | 92.2%; 99.92% |
+| Refused as `overloaded` | 1,849,248 | 281,665 |
+| Main cause | `host_lag` | `traces`, 96% of decisions; no `host_lag` |
+| `lost_after_acceptance` | 0 | 690 |
+| Records that did not reach a buffer | 791 | 2,406,906 |
+| Pin p99; trigger to readable, p99 | 1.4 s; 14.3 s | 2.0 s; 47.6 s |
+| Cores of all coordinators; largest resident memory | 38.9; 1.7 GB | 64.5; 3.2 GB |
+
+**The `host_lag` refusals are gone, but the run misses the target and has violations.** Refusals for overload began after the coordinator was killed at 50 s and peaked at
+39,000/s at 64 s. Of the violations, 651 were triggered from 52 to 57 s and 39 from 64 to 66 s. In the four samples a host with 2.5 to 4.2 s of history overwrote a span, and
+the trace lists that host. The first run met the kill with half of the storm refused. The causes of the backlog and of the dropped records were not isolated.
