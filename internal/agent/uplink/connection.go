@@ -48,13 +48,13 @@ type connection struct {
 	deferredFetches      []deferredFetch // While it is not empty, serveDeferredFetches is running.
 
 	// Used only by the reader goroutine.
-	answers            []byte
-	enqueuedBytes      int // Of the answers to the current frame.
-	inputCompleteUntil time.Time
-	feed               model.Feed
-	dataLimit          int // The size up to which answers may grow by span data.
-	pinRequest         model.PinRequest
-	release            model.Release
+	answers       []byte
+	enqueuedBytes int           // Of the answers to the current frame.
+	inputBacklog  time.Duration // The age, when the frame arrived, of the oldest input that is not in the buffer.
+	feed          model.Feed
+	dataLimit     int // The size up to which answers may grow by span data.
+	pinRequest    model.PinRequest
+	release       model.Release
 }
 
 // serveConnection handles frames until the connection fails or ctx ends, and returns the cause.
@@ -115,7 +115,8 @@ func (c *connection) handleFrame(frame []byte) (backlogLimit int, err error) {
 	u := c.uplink
 	for _, message := range wire.ChannelMessages(frame) {
 		if message.Type != wire.TypeKeepalive {
-			c.inputCompleteUntil = u.buffer.DrainInput()
+			receivedAt := time.Now()
+			c.inputBacklog = max(receivedAt.Sub(u.buffer.DrainInput()), 0)
 			break
 		}
 	}
@@ -186,7 +187,7 @@ func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, 
 	case wire.TypeBatchEnd:
 		var number uint64
 		if err = wire.DecodeBatchEnd(body, &number); err == nil {
-			c.handleBatchEndLocked(now, number)
+			c.handleBatchEndLocked(number)
 		}
 	case wire.TypeRouting:
 		routing := new(wire.Routing)

@@ -43,20 +43,20 @@ func (c *connection) handleFeedLocked(now time.Time, channel wire.ChannelID, fee
 	stream.ack.Refusals = stream.grants.appendRefusals(stream.ack.Refusals)
 	if stream.grants.replaceGrants(now, feed.Grants); feed.IsReplay {
 		u.buffer.FlushReports(u.sendUpdate)
-		c.finishAckLocked(now, stream)
+		c.finishAckLocked(stream)
 	}
 	return nil
 }
 
 // handleBatchEndLocked sends what is due for each shard whose feed arrives on c, and then the one ack of the batch.
-func (c *connection) handleBatchEndLocked(now time.Time, number uint64) {
+func (c *connection) handleBatchEndLocked(number uint64) {
 	u, ack := c.uplink, model.BatchAck{Number: number, Watermark: model.Watermark{WatchAge: model.UnlimitedAge}}
 	u.answering = c
 	defer func() { u.answering = nil }()
 	u.buffer.FlushReports(u.sendUpdate)
 	for index := range u.streams {
 		if stream := &u.streams[index]; stream.source.connection == c {
-			c.finishAckLocked(now, stream)
+			c.finishAckLocked(stream)
 			ack.Watermark = stream.ack.Watermark
 		}
 	}
@@ -65,10 +65,10 @@ func (c *connection) handleBatchEndLocked(now time.Time, number uint64) {
 }
 
 // finishAckLocked sends the shard's own ack if it says more than a model.BatchAck.
-func (c *connection) finishAckLocked(now time.Time, stream *shardStream) {
+func (c *connection) finishAckLocked(stream *shardStream) {
 	ack := &stream.ack
 	c.uplink.buffer.FinishAck(c.uplink.sendUpdate, ack)
-	ack.Backlog += now.Sub(c.inputCompleteUntil)
+	ack.Backlog += c.inputBacklog
 	if ack.HasCoverage || len(ack.Matches)+len(ack.Overwritten)+len(ack.Refusals) > 0 {
 		c.answers = wire.AppendOnChannel(c.answers, stream.source.channel, wire.Paced, func(dst []byte) []byte { return wire.AppendFeedAck(dst, ack) })
 	}

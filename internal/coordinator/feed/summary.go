@@ -154,7 +154,8 @@ func (t *Tracker) EstimateWait(now time.Duration, facts *manifest.Facts, fedAt t
 	if dueAt > now {
 		return dueAt - now + 3*t.Tick
 	}
-	t.isSectionDue = t.isSectionDue || t.sentAt < dueAt
+	// An answer with a backlog proves less than the time of its section.
+	t.isSectionDue = t.isSectionDue || t.sentAt < dueAt || t.sentAt <= slowest.AcknowledgedAt
 	return max((now-dueAt)/2, t.Tick, 1) // The wait grows with the lag.
 }
 
