@@ -17,6 +17,8 @@ const (
 	// firstReplyWait is how long a trace waits for responsive hosts that are not candidates. Their reply would show a host's
 	// very first unlinked visit.
 	firstReplyWait = ackTimeout
+	// answerTickCount is the usual time from a section to its acks.
+	answerTickCount = 3
 
 	refreshDelayPerHost = 10 * time.Microsecond
 )
@@ -150,13 +152,21 @@ func (t *Tracker) EstimateWait(now time.Duration, facts *manifest.Facts, fedAt t
 	if slowest.AcknowledgedAt >= fedAt && slowest.VerifiedUntil >= facts.End && (s.firstRepliesAt >= fedAt || now >= fedAt+firstReplyWait) {
 		return 0
 	}
-	dueAt := max(fedAt, facts.End+exportWait)
-	if dueAt > now {
-		return dueAt - now + 3*t.Tick
+	return t.requestAnswers(now, max(fedAt, facts.End+exportWait), slowest.AcknowledgedAt)
+}
+
+// EstimateAnswerWait is EstimateWait for the acks of all responsive hosts, of the feed up to dueAt.
+func (t *Tracker) EstimateAnswerWait(now, dueAt time.Duration) time.Duration {
+	if min(t.summary.firstRepliesAt, t.sentAt) >= dueAt {
+		return 0
 	}
-	// An answer with a backlog proves less than the time of its section.
-	t.isSectionDue = t.isSectionDue || t.sentAt < dueAt || t.sentAt <= slowest.AcknowledgedAt
-	return max((now-dueAt)/2, t.Tick, 1) // The wait grows with the lag.
+	return t.requestAnswers(now, dueAt, t.summary.firstRepliesAt)
+}
+
+// requestAnswers makes a section due unless an unanswered one reaches dueAt. It returns the expected wait.
+func (t *Tracker) requestAnswers(now, dueAt, acknowledgedAt time.Duration) time.Duration {
+	t.isSectionDue = t.isSectionDue || dueAt <= now && (t.sentAt < dueAt || t.sentAt <= acknowledgedAt)
+	return max(dueAt-now+answerTickCount*t.Tick, (now-dueAt)/2, t.Tick, 1) // The wait grows with the lag.
 }
 
 // GetWatchStart returns the time from which every host still watches the triggers.
@@ -169,6 +179,3 @@ func (t *Tracker) GetLateWindow() time.Duration { return t.summary.refreshedAt -
 
 // GetExportWait returns the longest export wait in the fleet.
 func (t *Tracker) GetExportWait() time.Duration { return t.summary.waits.overall }
-
-// GetAnsweredTime returns the time up to which all responsive hosts have acknowledged the feed.
-func (t *Tracker) GetAnsweredTime() time.Duration { return min(t.summary.firstRepliesAt, t.sentAt) }

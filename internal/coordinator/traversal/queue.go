@@ -70,10 +70,7 @@ func (e *Engine) postponeFold(t *trace) {
 
 // getFoldWait returns zero if the queue is due, and otherwise the expected time until then.
 func (e *Engine) getFoldWait(queue *reportQueue) time.Duration {
-	if remaining := queue.quietAt - e.tracker.GetAnsweredTime(); remaining > 0 {
-		return max(min(remaining+e.tracker.Tick, queue.latestAt-e.now), 0)
-	}
-	return 0
+	return max(min(e.tracker.EstimateAnswerWait(e.now, queue.quietAt), queue.latestAt-e.now), 0)
 }
 
 // queueMatch asks a host for a trace that it has listed. The answer usually arrives before the fold.
