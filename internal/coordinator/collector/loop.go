@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	tickInterval     = 10 * time.Millisecond
+	tickInterval     = 5 * time.Millisecond
 	idleTickInterval = 100 * time.Millisecond
 	// A longer step of the clock is a pause of the process.
 	maxClockStep = 250 * time.Millisecond

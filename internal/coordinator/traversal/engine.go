@@ -261,7 +261,7 @@ func (e *Engine) HandlePause(now, duration time.Duration) {
 	e.verifier.graceEndsAt = max(e.verifier.graceEndsAt, now+min(duration, replyGrace))
 }
 
-// Tick runs the timers that are due. The caller invokes it about every 10 ms. inputDelay is the longest time for which a
+// Tick runs the timers that are due. The caller invokes it about every 5 ms. inputDelay is the longest time for which a
 // host's message may have waited in the caller's queue, which no timeout counts. If hasMore is set, another call is due.
 func (e *Engine) Tick(now, inputDelay time.Duration) (hasMore bool) {
 	e.now, e.verifier.inputDelay = now, inputDelay

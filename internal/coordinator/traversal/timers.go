@@ -3,8 +3,8 @@ package traversal
 import "time"
 
 const (
-	timerResolution = 10 * time.Millisecond
-	timerSlotCount  = 512
+	timerResolution = 5 * time.Millisecond
+	timerSlotCount  = 1024
 	// maxFireCount bounds one Tick, which the caller would otherwise take for a pause of the process.
 	maxFireCount = 1024
 )

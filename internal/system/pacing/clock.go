@@ -30,7 +30,7 @@ const (
 var tickLevels = [...]struct {
 	itemsPerSecond float64
 	tick           time.Duration
-}{{0, 0}, {1500, 5 * time.Millisecond}, {6000, 10 * time.Millisecond}, {16_000, 20 * time.Millisecond}, {80_000, 40 * time.Millisecond}}
+}{{0, 0}, {3000, 5 * time.Millisecond}, {6000, 10 * time.Millisecond}, {16_000, 20 * time.Millisecond}, {80_000, 40 * time.Millisecond}}
 
 const (
 	// loadWindow is the shortest time over which a Clock measures its item rate.
