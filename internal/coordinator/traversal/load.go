@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/evidence"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
@@ -120,7 +121,7 @@ func (e *Engine) unparkTrace(t *trace) {
 
 // scanRevisions reads the structure of the stored spans.
 func (e *Engine) scanRevisions(t *trace, revisions []model.Revision) {
-	t.hasStructure, t.parked = true, nil
+	t.evidence.Structure, t.scannedCount, t.hasStructure, t.parked = evidence.Structure{}, 0, true, nil
 	for index := range revisions {
 		stored, _ := decodeLastManifest(revisions[:index+1])
 		for _, data := range revisions[index].Data {

@@ -70,11 +70,9 @@ func (v *verifier) renewTrigger(t *trace) {
 	v.effects.Reopen(t.id, "")
 }
 
-// scanChunks adds the held spans to the trace's structure.
+// scanChunks adds the held spans to the trace's structure, even if that lacks the stored ones: a root must be dated before
+// it is stored, because a revision does not keep the ages in reports.
 func (v *verifier) scanChunks(t *trace) {
-	if !t.hasStructure {
-		return // A load of all revisions will include them.
-	}
 	for ; t.scannedCount < len(t.chunks); t.scannedCount++ {
 		v.scanner.ScanBlocks(&t.evidence, t.chunks[t.scannedCount].memberIndex, t.chunks[t.scannedCount].blocks, true)
 	}
@@ -118,8 +116,11 @@ func (v *verifier) getGapWait(t *trace, members memberState) time.Duration {
 	return max(deadline, t.waitStart+timeout+v.inputDelay, v.graceEndsAt, v.now) - v.now
 }
 
+// getDeadline returns the end of the wait for any host. A trigger that had to wait for an earlier round can take the period
+// beyond its limit, and the deadline moves by as much, so that the hosts' export wait still fits in.
 func (v *verifier) getDeadline(t *trace) time.Duration {
-	return max(t.acceptedAt+finishTimeout, t.fedAt+replyGrace, v.graceEndsAt) + v.inputDelay
+	overrun := max(t.facts.End-v.getPeriodLimit(t), 0)
+	return max(t.acceptedAt+finishTimeout+overrun, t.fedAt+replyGrace, v.graceEndsAt) + v.inputDelay
 }
 
 // checkFeed returns the time for which the trace waits for its candidates. At zero it also returns the exceptions from
