@@ -190,7 +190,9 @@ func (r *simulatedRequest) isCandidate(host *simulatedHost, mayLackRecord func(*
 				return true
 			}
 			call := visit.call
-			isDirect := call == nil || !call.isProxied && !call.isMessage && !call.isUnrecorded && visit.host.input|call.caller.host.input == model.InputLibrary
+			// A breadcrumb that names no registered host links no visit, so it cannot prove that a call was direct.
+			isDirect := call == nil || !call.isProxied && !call.isMessage && !call.isUnrecorded && visit.host.input|call.caller.host.input == model.InputLibrary &&
+				!call.caller.host.wasForgottenSince(r.triggers[0].committedAt)
 			return !isDirect && (visit.host.service == host.service || call.isMessage && host.Roles&model.RoleConsumer != 0)
 		})
 }

@@ -149,15 +149,25 @@ func (h *simulatedHost) addSpan(id model.TraceID, startedAt time.Duration, span 
 	})
 }
 
+// replaceOrAppend keeps the index of an updated breadcrumb, as summary.Breadcrumbs.Merge does.
+func replaceOrAppend[Element any](list []Element, element Element, isMatch func(Element) bool) []Element {
+	index := slices.IndexFunc(list, isMatch)
+	if index < 0 {
+		return append(list, element)
+	}
+	list[index] = element
+	return list
+}
+
 func (h *simulatedHost) addCall(id model.TraceID, call model.Call) {
 	h.record(id, h.cluster.now, func(summary *simulatedSummary) {
-		summary.calls = append(slices.DeleteFunc(summary.calls, func(listed model.Call) bool { return listed.ID == call.ID }), call)
+		summary.calls = replaceOrAppend(summary.calls, call, func(listed model.Call) bool { return listed.ID == call.ID })
 	})
 }
 
 func (h *simulatedHost) addVisit(startedAt time.Duration, event model.Event) {
 	h.record(event.TraceID, startedAt, func(summary *simulatedSummary) {
-		summary.visits = append(slices.DeleteFunc(summary.visits, func(listed model.Event) bool { return listed.VisitID == event.VisitID }), event)
+		summary.visits = replaceOrAppend(summary.visits, event, func(listed model.Event) bool { return listed.VisitID == event.VisitID })
 	})
 }
 
@@ -283,6 +293,13 @@ func (h *simulatedHost) replaceSession(isConnected bool) {
 
 func (h *simulatedHost) wasOutsideFleet(at time.Duration) bool {
 	return h.HasLeft && h.LeftAt < at || slices.ContainsFunc(h.absences, func(absence simulatedLoss) bool { return absence.from < at && at < absence.to })
+}
+
+// wasForgottenSince reports whether the registry has lacked the host at some time from start on.
+func (h *simulatedHost) wasForgottenSince(start time.Duration) bool {
+	return !h.isRegistered() || slices.ContainsFunc(h.absences, func(absence simulatedLoss) bool {
+		return absence.to >= max(start, absence.from+model.LateWindow)
+	})
 }
 
 func (h *simulatedHost) stop() {

@@ -18,11 +18,18 @@ var (
 	scheduleCount = flag.Uint64("schedules", 2000, "count of simulated schedules")
 )
 
+const maxFailureCount = 10
+
 // TestSimulation runs the engine under seeded schedules of requests and faults.
 func TestSimulation(t *testing.T) {
 	outcomes := make(map[string]int)
+	failureCount := 0
 	for offset := range *scheduleCount {
-		for _, trace := range requireNoViolation(t, *firstSeed+offset).traces {
+		schedule := checkSchedule(t, *firstSeed+offset)
+		if failureCount += min(len(schedule.violations), 1); failureCount == maxFailureCount {
+			t.Fatalf("stopped after %d failures in %d schedules", failureCount, offset+1)
+		}
+		for _, trace := range schedule.traces {
 			outcomes[trace.manifest.Status.String()]++
 			for _, missing := range trace.missing {
 				outcomes[string(missing.Reason)]++
@@ -32,11 +39,30 @@ func TestSimulation(t *testing.T) {
 	t.Log(outcomes)
 }
 
-func requireNoViolation(t *testing.T, seed uint64) *randomSchedule {
+// Each seed failed at commit 02988d1. See journal/traversal-simulation.md.
+func TestRegressionSeeds(t *testing.T) {
+	for name, seeds := range map[string][]uint64{
+		"export wait of a late second round": {
+			100244905, 100711617, 101161887, 101271502, 101274465, 101599552, 101607431, 101832037, 101869190, 101927821,
+			102060458, 102064448, 102184310, 102649709, 102969384, 103581528, 103897007, 104417702, 104586114,
+		},
+		"root stored between two elections": {103893930},
+		"order of updated visits":           {100021218, 103261567, 103285310, 103333302, 104981615},
+		"caller that the registry forgot":   {102351227, 102684539},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, seed := range seeds {
+				checkSchedule(t, seed)
+			}
+		})
+	}
+}
+
+func checkSchedule(t *testing.T, seed uint64) *randomSchedule {
 	t.Helper()
 	schedule := runSchedule(seed)
 	if len(schedule.violations) > 0 {
-		t.Fatalf("reproduce with -seed %d -schedules 1\n%s\nviolations:\n%s", seed, strings.Join(schedule.history, "\n"), strings.Join(schedule.violations, "\n"))
+		t.Errorf("reproduce with -seed %d -schedules 1\n%s\nviolations:\n%s", seed, strings.Join(schedule.history, "\n"), strings.Join(schedule.violations, "\n"))
 	}
 	return schedule
 }
