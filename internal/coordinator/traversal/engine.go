@@ -39,7 +39,7 @@ const DataBudgetBytes = 256 << 20
 type Engine struct {
 	environment
 	traces               map[model.TraceID]*trace
-	collections, queues  sync.Pool
+	collections, queues  *sync.Pool // The runtime refers to a pool, so an embedded one would keep an ended engine alive.
 	report, queuedReport model.Report
 	timers               timerWheel
 	peakCount            int // Of traces, since the map was last copied.
@@ -56,7 +56,7 @@ type Engine struct {
 // NewEngine returns an engine with no trace. The caller resumes every pending trace before it passes any message.
 func NewEngine(now time.Duration, options Options, tracker *feed.Tracker, effects Effects) *Engine {
 	e := &Engine{environment: environment{Options: options, effects: effects, tracker: tracker, now: now}, traces: map[model.TraceID]*trace{}}
-	e.collections.New, e.queues.New = func() any { return new(collection) }, func() any { return new(reportQueue) }
+	e.collections, e.queues = &sync.Pool{New: func() any { return new(collection) }}, &sync.Pool{New: func() any { return new(reportQueue) }}
 	e.timers.setStartTime(now)
 	e.fetcher = fetcher{environment: &e.environment, budget: DataBudgetBytes}
 	e.finder = finder{environment: &e.environment, fetcher: &e.fetcher}

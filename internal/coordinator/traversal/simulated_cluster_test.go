@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
@@ -171,8 +170,11 @@ func (c *simulatedCluster) reportViolation(format string, arguments ...any) {
 
 // scheduleAt runs the events of one time in the order of the calls.
 func (c *simulatedCluster) scheduleAt(at time.Duration, run func()) {
-	index := sort.Search(len(c.events), func(index int) bool { return c.events[index].time <= at })
-	c.events = slices.Insert(c.events, index, simulatedEvent{at, run})
+	index := len(c.events)
+	for c.events = append(c.events, simulatedEvent{}); index > 0 && c.events[index-1].time <= at; index-- {
+		c.events[index] = c.events[index-1]
+	}
+	c.events[index] = simulatedEvent{at, run}
 }
 
 func (c *simulatedCluster) runFor(duration time.Duration) {

@@ -87,7 +87,7 @@ func (g *simulatedGateway) sendBatch() {
 	}
 	sections, number := g.sections, g.merger.CloseBatch(g.cluster.now)
 	g.sections = nil
-	for _, session := range slices.Clone(g.sessions) {
+	for _, session := range g.sessions {
 		session.sendToHost(func() { session.host.handleBatch(sections, number) })
 		if slices.ContainsFunc(sections, func(section model.Feed) bool { return len(section.Keys) > 0 }) {
 			session.keysReadAt = session.inboundEndsAt

@@ -498,15 +498,17 @@ func (h *simulatedHost) sendAck() {
 		}
 	}
 	ack.WatchAge, ack.HasCoverage, h.isCoverageSent = h.getAge(h.watchStart), !h.isCoverageSent, true
+	if !ack.HasCoverage && len(ack.Matches)+len(ack.Overwritten) == 0 {
+		return
+	}
 	ack.Backlog = h.getBacklog()
 	ack.ExportWait, ack.Coverage = inputDelays[h.input], model.Coverage{HistoryAge: h.getAge(h.historyStart)}
 	for _, loss := range h.losses {
 		ack.Coverage.Losses = append(ack.Coverage.Losses, model.LossInterval{StartAge: h.getAge(loss.from), EndAge: h.getAge(loss.to) + h.missedShardTime, Reason: loss.reason})
 		h.isCoverageSent = h.isCoverageSent && loss.to <= h.cluster.now // The loss still grows.
 	}
-	if ack.HasCoverage || len(ack.Matches)+len(ack.Overwritten) > 0 {
-		h.sendToLeader(anyTerm, false, func(view *feed.Host) { h.cluster.engine.HandleAck(h.cluster.now, view, &ack) })
-	}
+	sent := ack // Only an ack that is sent escapes to the heap.
+	h.sendToLeader(anyTerm, false, func(view *feed.Host) { h.cluster.engine.HandleAck(h.cluster.now, view, &sent) })
 }
 
 func (h *simulatedHost) matchTrace(id model.TraceID, section *model.Feed) {

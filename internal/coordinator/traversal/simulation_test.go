@@ -3,6 +3,7 @@ package traversal_test
 import (
 	"flag"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +23,7 @@ const maxFailureCount = 10
 
 // TestSimulation runs the engine under seeded schedules of requests and faults.
 func TestSimulation(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	outcomes := make(map[string]int)
 	failureCount := 0
 	for offset := range *scheduleCount {
