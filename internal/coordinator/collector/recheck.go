@@ -16,6 +16,8 @@ const (
 	recheckPageLength   = 1024
 	recheckPageInterval = 100 * time.Millisecond
 	maxRecheckLoad      = 0.5
+	// The scans of a quiet node share one core. Each recheckTickStep of its tick adds the time of a page as idle time.
+	recheckTickStep = 4 * time.Millisecond
 )
 
 // rechecker finds the incomplete traces of the late window that a returned host may complete. It reads them from the
@@ -41,6 +43,7 @@ func (r *rechecker) scanTraces(ctx context.Context) error {
 		Terms: model.AppendTerm(nil, model.TermUnreachable, ""), Limit: recheckPageLength,
 	}
 	for {
+		startedAt := time.Now()
 		headers, err := r.options.Store.Search(ctx, query)
 		if err != nil || len(headers) == 0 {
 			return err
@@ -57,9 +60,11 @@ func (r *rechecker) scanTraces(ctx context.Context) error {
 		for index, revisions := range traces {
 			hostLists[index] = listUnreachableHosts(revisions)
 		}
+		pageDuration := time.Since(startedAt)
 		for isPassed := false; !isPassed && wait.Sleep(ctx, recheckPageInterval); {
 			isPassed = r.passPage(ctx, ids, hostLists)
 		}
+		wait.Sleep(ctx, pageDuration*time.Duration(r.options.LeaderCount.Load())*(1+r.options.Clock.GetTick()/recheckTickStep))
 		query.After = new(headers[len(headers)-1].GetCursor())
 	}
 }
