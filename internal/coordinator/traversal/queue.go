@@ -61,7 +61,7 @@ func (e *Engine) postponeFold(t *trace) {
 	isNew := t.queue == nil
 	if isNew {
 		t.queue = e.queues.Get().(*reportQueue)
-		t.queue.latestAt = e.now + maxFoldDelay
+		t.queue.latestAt = min(e.now+maxFoldDelay, e.verifier.getDeadline(t))
 	}
 	if t.queue.quietAt = e.now + min(e.tracker.GetExportWait(), maxFoldExportWait); isNew {
 		e.timers.scheduleReview(t, e.now+e.getFoldWait(t.queue))

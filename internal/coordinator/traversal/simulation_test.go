@@ -51,6 +51,7 @@ func TestRegressionSeeds(t *testing.T) {
 		"root stored between two elections": {103893930},
 		"order of updated visits":           {100021218, 103261567, 103285310, 103333302, 104981615},
 		"caller that the registry forgot":   {102351227, 102684539},
+		"fold postponed past the deadline":  {103979959},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, seed := range seeds {
