@@ -9,8 +9,8 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
-// maxGatewayLag is the lag from which an acceptance does not wait for a gateway.
-const maxGatewayLag = time.Second
+// maxGatewaySilence is how long an acceptance waits for a gateway that sends no ack. One that only lags is always awaited.
+const maxGatewaySilence = time.Second
 
 // maxResyncWait is how long after an election or the loss of a gateway an acceptance waits for hosts to be synced.
 const maxResyncWait = 2 * time.Second
@@ -20,6 +20,7 @@ type gateway struct {
 	id uint64
 	cursor
 	settledAt     time.Duration    // The gateway has written every section up to this time that it was sent.
+	answeredAt    time.Duration    // When its last ack arrived.
 	hosts         map[uint64]*Host // By connection ID.
 	followerCount int
 	lags          model.LagHistogram
@@ -98,7 +99,7 @@ func (t *Tracker) HandleGatewayAck(now time.Duration, gatewayID uint64, ack *mod
 			t.advanceHost(host, straggler.Time, straggler.To, straggler.Backlog)
 		}
 	}
-	g.lags = ack.Lags
+	g.lags, g.answeredAt = ack.Lags, now
 	g.advance(ack.Time, ack.To, ack.Backlog, t.sentAt)
 	g.drainedUntil = ack.Time - ack.Backlog // An earlier, higher value does not hold for a host that follows from now on.
 	g.settledAt, t.watchStart, t.summary.isStale = max(g.settledAt, ack.Time), max(t.watchStart, now-ack.WatchAge), true
@@ -125,7 +126,7 @@ func (t *Tracker) GetSettledTime() time.Duration {
 	}
 	settledAt := t.sentAt
 	for _, g := range t.gateways {
-		if g.lag < maxGatewayLag {
+		if min(g.lag, t.summary.refreshedAt-t.summary.inputDelay-g.answeredAt) < maxGatewaySilence {
 			settledAt = min(settledAt, g.settledAt)
 		}
 	}
