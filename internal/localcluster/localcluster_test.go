@@ -1,14 +1,18 @@
 package localcluster
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -30,6 +34,31 @@ func TestReservationsAreDisjoint(t *testing.T) {
 	if highest := slices.Max(reserved); len(slices.Compact(reserved)) != 2000 || highest >= 32768 {
 		t.Fatalf("ports repeat, or port %d is ephemeral", highest)
 	}
+}
+
+// A child process holds a copy of each socket of its parent until its exec has finished.
+func TestCheckedPortIsFreeWhileProcessesStart(t *testing.T) {
+	ports, release, err := ReservePorts(1)
+	require.NoError(t, err)
+	defer release()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	var launchers sync.WaitGroup
+	defer launchers.Wait()
+	defer cancel()
+	for range 4 {
+		launchers.Go(func() {
+			for ctx.Err() == nil {
+				_ = exec.Command("true").Run()
+			}
+		})
+	}
+	for ctx.Err() == nil {
+		require.NoError(t, checkPortsFree(ports))
+	}
+	listener, err := net.Listen("tcp", formatAddress(ports[0]))
+	require.NoError(t, err)
+	defer listener.Close()
+	require.ErrorIs(t, checkPortsFree(ports), syscall.EADDRINUSE)
 }
 
 func TestFailedStartShowsTheLogAndReleasesTheDirectory(t *testing.T) {

@@ -77,16 +77,27 @@ func listPorts(first, count int) []int {
 
 func checkPortsFree(ports []int) error {
 	for _, port := range ports {
-		listener, err := net.Listen("tcp", formatAddress(port))
-		if err != nil {
-			return err
+		if err := checkPortFree(port); err != nil {
+			return fmt.Errorf("bind %s: %w", formatAddress(port), err)
 		}
-		listener.Close()
 	}
-	// A concurrent fork holds copies of the listeners until its exec, and holds ForkLock meanwhile.
+	return nil
+}
+
+// checkPortFree excludes forks while its socket is open, because a child's copy of the socket would keep port bound.
+// It cannot use net.Listen, which also takes ForkLock on macOS.
+func checkPortFree(port int) error {
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	return nil
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	defer syscall.Close(socket)
+	if err := syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err != nil {
+		return err
+	}
+	return syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}})
 }
 
 func formatAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
