@@ -84,7 +84,7 @@ func (t *Trace) NeedsStructure() bool {
 // of the root is unknown. CalleeServices is valid until Reset.
 func (t *Trace) GetFacts(facts *manifest.Facts, fleet Fleet) {
 	facts.HasUncountedSpan, facts.HasMessage = t.hasUncounted, t.hasMessage
-	if t.flags&manifest.TraceStartKnown != 0 {
+	if t.IsStartKnown() {
 		facts.Start = t.startedAt
 	}
 	if t.graph.indirectCount+len(t.calleeServices) > 0 && !t.hasUncounted { // Otherwise the hosts of all services are candidates.
@@ -94,10 +94,18 @@ func (t *Trace) GetFacts(facts *manifest.Facts, fleet Fleet) {
 }
 
 func (t *Trace) addCalleeServices(fleet Fleet) {
-	for key := range t.graph.listIndirectCallees {
+	markCallee := func(key model.HostKey) {
 		if index := t.FindPart(key); index >= 0 {
 			t.Parts[index].isIndirectCallee = true
 		}
+	}
+	for index := range t.graph.edges {
+		if edge := &t.graph.edges[index]; edge.isIndirect {
+			markCallee(edge.Visited)
+		}
+	}
+	for visit := range t.graph.repeatedVisits {
+		markCallee(visit.host)
 	}
 	addService := func(service manifest.ServiceKey) {
 		if !slices.Contains(t.calleeServices, service) {

@@ -117,20 +117,6 @@ func (t *Trace) ListExpectedHosts(yield func(model.HostKey) bool) {
 	}
 }
 
-// listIndirectCallees yields the hosts that received an indirect call.
-func (g *callGraph) listIndirectCallees(yield func(model.HostKey) bool) {
-	for index := range g.edges {
-		if edge := &g.edges[index]; edge.isIndirect && !yield(edge.Visited) {
-			return
-		}
-	}
-	for visit := range g.repeatedVisits {
-		if !yield(visit.host) {
-			return
-		}
-	}
-}
-
 func (g *callGraph) describeCalls(progress *manifest.Progress) {
 	progress.OpenCalls, progress.MatchedCalls = progress.OpenCalls[:0], append(progress.MatchedCalls[:0], g.storedMatches...)
 	isOpen := func(edge *edge) bool {

@@ -258,7 +258,7 @@ func (t *Trace) addRoot(part *Part, isPinned bool) {
 		startedAt = min(startedAt, part.pinStartedAt)
 	}
 	t.flags |= manifest.TraceRootFound
-	if startedAt != manifest.MaxTime && (t.flags&manifest.TraceStartKnown == 0 || startedAt < t.startedAt) {
+	if startedAt != manifest.MaxTime && (!t.IsStartKnown() || startedAt < t.startedAt) {
 		t.startedAt, t.flags = startedAt, t.flags|manifest.TraceStartKnown
 	}
 }

@@ -25,6 +25,10 @@ type Registration struct {
 	DepartureID uint64        `json:"departure,omitempty"`
 }
 
+func (r *Registration) isSameDeparture(other *Registration) bool {
+	return r.HasLeft && other.HasLeft && r.DepartureID == other.DepartureID
+}
+
 // Host is the leader's view of one host.
 type Host struct {
 	Key model.HostKey

@@ -43,11 +43,13 @@ type history struct {
 	knownSince  time.Duration
 	formerHosts []*Host // No longer registered. They have left.
 	inherited   record  // The one that this term started from.
-	// These count the first acks of this term from buffers that have had the feed before, and from new ones.
-	oldBufferCount, newBufferCount int
-	recordedAt                     time.Duration
-	hasChanged                     bool
+	// Some first ack of this term came from a buffer that has had the feed before, or from a new one.
+	hasOldBuffer, hasNewBuffer bool
+	recordedAt                 time.Duration
+	hasChanged                 bool
 }
+
+func (h *history) hasOnlyNewBuffers() bool { return h.hasNewBuffer && !h.hasOldBuffer }
 
 // restoreRecord continues from Options.Record. Without a readable one, only the registry's memory is known.
 func (t *Tracker) restoreRecord(now time.Duration) {
@@ -66,7 +68,7 @@ func (t *Tracker) restoreRecord(now time.Duration) {
 			host = newHost(entry.Name)
 			host.Registration = entry.Registration
 			t.addFormerHost(now, host)
-		} else if host.HasLeft && entry.HasLeft && host.DepartureID == entry.DepartureID {
+		} else if host.isSameDeparture(&entry.Registration) {
 			host.LeftAt = entry.LeftAt
 		}
 		host.coverage, host.acknowledgedAt, host.drainedUntil = entry.coverage, entry.AcknowledgedAt, entry.VerifiedUntil+entry.ExportWait
@@ -87,12 +89,13 @@ func (t *Tracker) limitHistory(now time.Duration) {
 func (t *Tracker) boundBufferStart(hasHadFeed bool) time.Duration {
 	h := &t.history
 	if hasHadFeed || t.firstPosition == 0 {
-		h.oldBufferCount, h.hasChanged = h.oldBufferCount+1, h.hasChanged || h.oldBufferCount == 0 && h.newBufferCount > 0
+		h.hasOldBuffer, h.hasChanged = true, h.hasChanged || h.hasOnlyNewBuffers()
 		return h.inherited.MinBufferStart
 	}
-	if h.newBufferCount++; h.oldBufferCount == 0 && h.newBufferCount == 1 {
+	if !h.hasOldBuffer && !h.hasNewBuffer {
 		h.recordedAt = never // The host's next ack would pass for that of an old buffer.
 	}
+	h.hasNewBuffer = true
 	return t.options.CommittedAt
 }
 
@@ -121,7 +124,7 @@ func (t *Tracker) TakeRecord(now time.Duration) []byte {
 	}
 	h.recordedAt, h.hasChanged = now, false
 	next := record{Time: now, KnownSince: h.knownSince, MinBufferStart: h.inherited.MinBufferStart}
-	if h.oldBufferCount == 0 && h.newBufferCount > 0 {
+	if h.hasOnlyNewBuffers() {
 		next.MinBufferStart = t.options.CommittedAt
 	}
 	for _, host := range slices.Concat(h.formerHosts, t.hosts) {

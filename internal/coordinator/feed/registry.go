@@ -25,7 +25,7 @@ func (t *Tracker) SetHost(now time.Duration, registration Registration) *Host {
 		}
 		host.cursor, t.hosts[host.Index], t.byKey[host.Key] = newCursor(t.firstPosition, now), host, host
 	}
-	if host.HasLeft && registration.HasLeft && host.DepartureID == registration.DepartureID {
+	if host.isSameDeparture(&registration) {
 		registration.LeftAt = host.LeftAt // A node that learns of a departure later dates it later.
 	} else if host.HasLeft {
 		host.dueSince = min(host.dueSince, now)

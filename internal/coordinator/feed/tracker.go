@@ -150,22 +150,16 @@ func (t *Tracker) SendDueSections(now time.Duration, hasTraces bool) {
 	}
 	t.prepareSection(now, t.sentPosition, math.MaxInt)
 	t.sentPosition, t.sentAt, t.isSectionDue, t.section.IsReplay = t.position, t.section.Time, false, false
-	for c := range t.listCursors {
-		c.dueSince = min(c.dueSince, now)
-	}
+	t.forEachCursor(func(c *cursor) { c.dueSince = min(c.dueSince, now) })
 	t.sender.SendFeed(&t.section)
 }
 
-func (t *Tracker) listCursors(yield func(*cursor) bool) {
+func (t *Tracker) forEachCursor(update func(*cursor)) {
 	for _, g := range t.gateways {
-		if !yield(&g.cursor) {
-			return
-		}
+		update(&g.cursor)
 	}
 	for _, host := range t.individuals {
-		if !yield(&host.cursor) {
-			return
-		}
+		update(&host.cursor)
 	}
 }
 
@@ -249,9 +243,7 @@ func (t *Tracker) markChanged(host *Host) {
 
 // HandlePause excludes time in which the leader did not run from the hosts' lag.
 func (t *Tracker) HandlePause(duration time.Duration) {
-	for c := range t.listCursors {
-		c.dueSince = min(c.dueSince+duration, manifest.MaxTime)
-	}
+	t.forEachCursor(func(c *cursor) { c.dueSince = min(c.dueSince+duration, manifest.MaxTime) })
 }
 
 // HandleClockJump repeats the conversions to shard time that were made while it lacked an outage of length missed.

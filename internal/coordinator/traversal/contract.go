@@ -55,6 +55,7 @@ type environment struct {
 	Options
 	effects    Effects
 	tracker    *feed.Tracker
+	traces     map[model.TraceID]*trace
 	now        time.Duration
 	exportWait time.Duration
 	stats      Stats

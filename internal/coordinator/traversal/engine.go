@@ -38,7 +38,6 @@ const DataBudgetBytes = 256 << 20
 // Engine runs the traversals of one shard leader.
 type Engine struct {
 	environment
-	traces               map[model.TraceID]*trace
 	collections, queues  *sync.Pool // The runtime refers to a pool, so an embedded one would keep an ended engine alive.
 	report, queuedReport model.Report
 	timers               timerWheel
@@ -55,14 +54,14 @@ type Engine struct {
 
 // NewEngine returns an engine with no trace. The caller resumes every pending trace before it passes any message.
 func NewEngine(now time.Duration, options Options, tracker *feed.Tracker, effects Effects) *Engine {
-	e := &Engine{environment: environment{Options: options, effects: effects, tracker: tracker, now: now}, traces: map[model.TraceID]*trace{}}
+	e := &Engine{environment: environment{Options: options, effects: effects, tracker: tracker, now: now, traces: map[model.TraceID]*trace{}}}
 	e.collections, e.queues = &sync.Pool{New: func() any { return new(collection) }}, &sync.Pool{New: func() any { return new(reportQueue) }}
 	e.timers.setStartTime(now)
 	e.fetcher = fetcher{environment: &e.environment, budget: DataBudgetBytes}
 	e.finder = finder{environment: &e.environment, fetcher: &e.fetcher}
 	e.verifier = verifier{environment: &e.environment}
 	e.writer = writer{environment: &e.environment}
-	e.reopener = reopener{environment: &e.environment, traces: &e.traces, checks: map[model.TraceID]*pendingCheck{}}
+	e.reopener = reopener{environment: &e.environment, checks: map[model.TraceID]*pendingCheck{}}
 	e.SetSettings(settings.NewDefault())
 	tracker.SetCredit(e.fetcher.getMatchCredit())
 	return e

@@ -55,7 +55,6 @@ func (m *member) isMissing() bool { return m.isUnanswered && m.isRequired || m.i
 type finder struct {
 	*environment
 	fetcher *fetcher
-	release model.Release
 }
 
 // addMember returns the index of the host's member, and sends nothing.
@@ -82,10 +81,10 @@ func (f *finder) followBreadcrumb(t *trace, key model.HostKey) {
 	}
 }
 
-// requireHost asks a host that is known to hold something of the trace.
-func (f *finder) requireHost(t *trace, host *feed.Host) {
-	f.askHost(t, host, true)
-	t.members[t.evidence.FindPart(host.Key)].isMatched = true
+// requireMember asks a host that is known to hold something of the trace.
+func (f *finder) requireMember(t *trace, index int) {
+	f.askMember(t, index, true)
+	t.members[index].isMatched = true
 }
 
 // askOrigin asks a host from which a trigger came. A repeated trigger adds no gap to a finished trace.
@@ -95,8 +94,8 @@ func (f *finder) askOrigin(t *trace, source origin) {
 		if index < 0 || t.members[index].pinID == 0 && !t.members[index].isUnanswered {
 			f.expectHost(t, host).awaitsFeed = true
 		}
-	} else if source.hasRecords || !source.isResumed || t.evidence.FindPart(host.Key) < 0 {
-		f.askHost(t, host, source.hasRecords || !t.wasFinished && t.evidence.FindPart(host.Key) < 0)
+	} else if source.hasRecords || !source.isResumed || index < 0 {
+		f.askMember(t, f.addMember(t, host), source.hasRecords || !t.wasFinished && index < 0)
 	}
 }
 
@@ -109,8 +108,7 @@ func (f *finder) expectHost(t *trace, host *feed.Host) *member {
 	return m
 }
 
-func (f *finder) askHost(t *trace, host *feed.Host, isRequired bool) {
-	index := f.addMember(t, host)
+func (f *finder) askMember(t *trace, index int, isRequired bool) {
 	m := &t.members[index]
 	if isRequired && !m.isRequired {
 		m.isRequired, t.parked = true, nil

@@ -20,7 +20,6 @@ const (
 // either releases the host's pin or reopens the trace.
 type reopener struct {
 	*environment
-	traces *map[model.TraceID]*trace
 	checks map[model.TraceID]*pendingCheck
 	queue  []model.TraceID // Checks whose load has not started.
 
@@ -95,7 +94,7 @@ func (r *reopener) startLoads() {
 		id := popFront(&r.queue)
 		switch pending := r.checks[id]; {
 		case pending == nil || pending.loadNumber != 0:
-		case (*r.traces)[id] != nil: // Its finished revision is not committed yet.
+		case r.traces[id] != nil: // Its finished revision is not committed yet.
 			r.queue = append(r.queue, id)
 		default:
 			pending.loadNumber = r.startLoad(id, false)

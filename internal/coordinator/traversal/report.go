@@ -43,15 +43,14 @@ func (f *finder) applyReminder(t *trace, pin *reportedPin) {
 	index := f.addMember(t, host)
 	switch m := &t.members[index]; {
 	case pin.isMatch():
-		f.requireHost(t, host)
+		f.requireMember(t, index)
 	case pin.incarnation == m.incarnation && pin.release.PinID == m.pinID && pin.release.Version <= m.version && !m.isReleased:
 	case !content.IsCoveredBy(&t.evidence.Parts[index].Host):
-		f.requireHost(t, host)
+		f.requireMember(t, index)
 	case t.isModified || t.state == stateStoring || m.isAwaited():
-		f.askHost(t, host, false) // The next revision releases the pin.
+		f.askMember(t, index, false) // The next revision releases the pin.
 	case content.Flags&manifest.HostRunning == 0:
-		f.release = pin.release
-		f.effects.SendRelease(host, &f.release)
+		f.effects.SendRelease(host, new(pin.release))
 	}
 }
 

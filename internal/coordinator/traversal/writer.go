@@ -67,14 +67,17 @@ func (w *writer) saveParked(t *trace) {
 	t.parked.header.Terms = encoded[len(w.records):]
 }
 
-func (w *writer) listGaps(t *trace, gaps []evidence.Gap) []manifest.Missing {
-	var awaitedIndexes []int
-	for index := range t.members {
-		if t.members[index].isMissing() {
-			awaitedIndexes = append(awaitedIndexes, index)
+func (c *collection) listMissingMembers() (indexes []int) {
+	for index := range c.members {
+		if c.members[index].isMissing() {
+			indexes = append(indexes, index)
 		}
 	}
-	missing := t.evidence.ListMissing(gaps, awaitedIndexes, &t.facts, w.tracker)
+	return indexes
+}
+
+func (w *writer) listGaps(t *trace, gaps []evidence.Gap) []manifest.Missing {
+	missing := t.evidence.ListMissing(gaps, t.listMissingMembers(), &t.facts, w.tracker)
 	if len(missing) > 0 {
 		return missing
 	}
@@ -91,10 +94,8 @@ func (w *writer) listGaps(t *trace, gaps []evidence.Gap) []manifest.Missing {
 func (w *writer) describeRecords(t *trace, gaps []manifest.Missing) {
 	described, header := &w.manifest, &w.revision.Header
 	described.Progress.AwaitedHosts, described.Triggers = nil, described.Triggers[:0]
-	for index := range t.members {
-		if t.members[index].isMissing() {
-			described.Progress.AwaitedHosts = append(described.Progress.AwaitedHosts, t.evidence.Parts[index].Name)
-		}
+	for _, index := range t.listMissingMembers() {
+		described.Progress.AwaitedHosts = append(described.Progress.AwaitedHosts, t.evidence.Parts[index].Name)
 	}
 	*header = model.TraceHeader{TraceID: t.id, AcceptedAtUnixMicro: t.acceptedAtUnixMicro, Terms: header.Terms}
 	t.evidence.Describe(described, header)
