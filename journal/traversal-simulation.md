@@ -125,5 +125,26 @@ across the creation of the buffers.
 | Accept before the gateways have written the key; forget a purged host; ignore a host's backlog | `TestSimulation` |
 | Ignore evicted spans, open visits, indirect calls, loss intervals or loaded hosts; release before the commit | `TestSimulation` |
 
-Run long series in several processes with the default `GOGC`. With `GOGC=1000` and `GOMAXPROCS=1` the heap grew with each collection, to 39 GB. With the
-default it stayed at 6 MB or less for 20 s.
+## The 28 failures in five million schedules at `02988d1`
+
+None was a silently partial trace. `TestRegressionSeeds` keeps the seeds. A change of timing makes a seed draw another schedule, as it already
+has for 103979959, so each engine fault also has a scripted test that fails without its fix.
+
+| Seeds | Fault in | Cause | Fix |
+|---|---|---|---|
+| 19 | Engine | A second round's period ends at the commit of the first. If that was late, the round had 4 s for a 6 s export wait, and listed healthy hosts as `unreachable`. | The deadline moves by as much as the period exceeds its limit (2caea23). `TestLateSecondRoundListsNoHealthyHost` |
+| 1 | Engine | After a load, new spans were stored without a scan. The next leader found the root in a revision, which has no ages, so the period began 10 minutes early. | Every collecting revision scans its spans (2caea23). `TestRootThatIsStoredBetweenTwoElectionsKeepsItsStart` |
+| 1 | Engine | Reports that kept arriving postponed a fold by 3 s, past the deadline. | A fold is due at the deadline (b678f43). `TestQueuedReportsDoNotDelayTheDeadline` |
+| 5 | Simulated host | It moved an updated visit to the end of its list, where the engine took it for a repeated call. The agent updates in place. | It keeps the order (151227a). No check changed. |
+| 2 | Oracle | The registry had forgotten a caller, so its callee was unlinked and the hosts of that service became candidates. They stayed so after the caller's return. Forgetting may make a trace `incomplete`. | A call is not direct if the registry lacked its caller at some time since the first trigger (151227a). |
+
+The last row relaxes one check, for callers that were silent for over 11 minutes. The listed host must still have had a fault. A build that treats
+every call as indirect still fails 10 of the first 1,366 schedules. Withdrawing a candidate would need each revision to store why a service is one.
+
+**Cost.** With `GOGC=1000` the heap had grown with each collection, to 39 GB. The runtime refers to each `sync.Pool` for two collections, and the engine
+embedded two, so they kept every recent schedule alive. They are now separate objects, and the test sets `GOGC` to 400. With fewer allocations for acks,
+one core runs about 430 schedules per second, against 300 to 380 before (single runs on a shared machine). Run long series as one process for each core, with `GOMAXPROCS=1`.
+
+**Size.** A search of `traversal`, `evidence` and `feed` found no unused function. Removing repeated lookups and conditions saved 10 of 4,886 lines,
+with identical histories for 6,000 seeds. Under 3,000 lines would take the removal of mechanisms, such as the second revision of a parked trace or the
+choice between queued and immediate reports.

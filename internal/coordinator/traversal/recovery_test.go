@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
@@ -129,4 +130,58 @@ func TestTraceFromAnOlderClusterKeepsItsUnverifiedHost(t *testing.T) {
 	}).Encode()
 	s.trigger("a")
 	s.requireTrace(5*time.Second, "incomplete with 1 spans, (forgotten hosts) history_expired")
+}
+
+// The first round waits for memory until the deadline of the second round's trigger has passed.
+func TestLateSecondRoundListsNoHealthyHost(t *testing.T) {
+	s := newFixedSchedule(t, model.InputStock)
+	s.onCommit = func(trace *committedTrace) { require.Empty(t, trace.missing) }
+	s.engine.SetDataBudget(0)
+	s.triggerAfterRequest()
+	s.runFor(33 * time.Second)
+	s.trigger("a")
+	s.runFor(time.Minute)
+	s.engine.SetDataBudget(1 << 20)
+	s.requireTrace(10*time.Second, "complete with 1 spans")
+	require.Zero(t, s.state.CountPending())
+}
+
+// The second leader stores the root while it awaits d, and fails. Without a start, the period would include c's loss.
+func TestRootThatIsStoredBetweenTwoElectionsKeepsItsStart(t *testing.T) {
+	const start = 10 * time.Second
+	s := newFixedSchedule(t, model.InputStock)
+	s.root.isKilled = true // The test delivers the spans.
+	s.scheduleAt(time.Second, s.c.loseBuffer)
+	s.runUntil(start)
+	s.b.addSpan(s.id, start, simulatedSpan{id: 2, parent: s.root.spanID, kind: otlp.SpanKindServer})
+	s.trigger("b")
+	s.requireTrace(time.Second, "collecting with 1 spans")
+	s.electLeader()
+	s.d.extraDelay = 450 * time.Millisecond
+	s.a.addSpan(s.id, start, simulatedSpan{id: s.root.spanID, kind: otlp.SpanKindServer})
+	s.trigger("d")
+	s.trigger("a")
+	s.requireTrace(420*time.Millisecond, "collecting with 2 spans")
+	s.electLeader()
+	s.requireTrace(10*time.Second, "complete with 2 spans")
+}
+
+// The slow host d keeps the trace waiting until its deadline, just before which a starts to report without a pause.
+func TestQueuedReportsDoNotDelayTheDeadline(t *testing.T) {
+	s := newFixedSchedule(t, model.InputStock)
+	s.tick = 40 * time.Millisecond
+	s.electLeader()
+	s.triggerAfterRequest()
+	triggeredAt := s.now
+	s.d.extraDelay = 9 * time.Second
+	for range 2 {
+		s.runFor(14 * time.Second)
+		s.trigger("a")
+	}
+	s.runUntil(triggeredAt + 37500*time.Millisecond)
+	for id := uint64(2); s.now < triggeredAt+40*time.Second; id++ {
+		s.a.addSpan(s.id, requestStart, simulatedSpan{id: id, parent: s.root.spanID, kind: otlp.SpanKindInternal})
+		s.runFor(100 * time.Millisecond)
+	}
+	require.NotZero(t, s.manifest.Progress.Flags&manifest.TraceFinished, "%q", s.history)
 }
