@@ -42,7 +42,7 @@ type ClusterOptions struct {
 	GetTopology func() Topology
 	// MinParity is the number of nodes whose loss a blob survives, if that exceeds a minority of a shard's replicas.
 	MinParity int
-	// MinSlowDelay is the latency below which no node is slow.
+	// MinSlowDelay is the latency below which no node is slow, and no poll or write times out.
 	MinSlowDelay time.Duration
 	// IsDiskLow reports whether this node should get no new blobs.
 	IsDiskLow func() bool

@@ -97,7 +97,7 @@ func (c *Cluster) Poll(ctx context.Context) {
 }
 
 func (c *Cluster) pollNode(ctx context.Context, node *nodeState, request statusRequest) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(pollTimeout, c.MinSlowDelay))
 	defer cancel()
 	var status nodeStatus
 	var err error

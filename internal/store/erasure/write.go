@@ -76,7 +76,7 @@ func (s *Shard) writePieces(ctx context.Context, allocated *allocation, pieces [
 		index int
 		err   error
 	}
-	transferCtx, cancel := context.WithTimeout(ctx, peer.GetTransferTimeout(allocated.extent.Length()))
+	transferCtx, cancel := context.WithTimeout(ctx, max(peer.GetTransferTimeout(allocated.extent.Length()), s.cluster.MinSlowDelay))
 	defer cancel()
 	startTime, results := time.Now(), make(chan result, len(pieces))
 	for index, body := range pieces {
