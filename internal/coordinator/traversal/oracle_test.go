@@ -138,6 +138,9 @@ func (s *randomSchedule) isDeclared(r *simulatedRequest, visit *simulatedVisit, 
 	if r.isListed(visit.host) || visit.host.wasOutsideFleet(r.visits[0].start) && visit.host.wasOutsideFleet(endedAt) {
 		return true
 	}
+	if visit.killedAt != 0 { // The visit never reached its planned end.
+		endedAt = min(endedAt, visit.killedAt)
+	}
 	if root := r.visits[0]; len(r.missing) > 0 && endedAt < r.triggers[0].committedAt-model.LateWindow && (!r.isWhole(root) || s.faults[root.host].mayHaveLostSpans) {
 		return true // Without a root, the period starts with the late window.
 	}

@@ -39,6 +39,7 @@ type simulatedVisit struct {
 	callCount  uint32
 	call       *simulatedCall // Nil for the root.
 	isKilled   bool           // Its process died before it had exported the end.
+	killedAt   time.Duration  // Zero unless a random fault set isKilled.
 }
 
 type writtenSpan struct {

@@ -41,7 +41,7 @@ func TestSimulation(t *testing.T) {
 	t.Log(outcomes)
 }
 
-// Each seed failed at commit 02988d1. See journal/traversal-simulation.md.
+// Each seed failed at an earlier commit. See journal/traversal-simulation.md.
 func TestRegressionSeeds(t *testing.T) {
 	for name, seeds := range map[string][]uint64{
 		"export wait of a late second round": {
@@ -52,6 +52,7 @@ func TestRegressionSeeds(t *testing.T) {
 		"order of updated visits":           {100021218, 103261567, 103285310, 103333302, 104981615},
 		"caller that the registry forgot":   {102351227, 102684539},
 		"fold postponed past the deadline":  {103979959},
+		"visit killed before the period":    {301918786},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, seed := range seeds {
@@ -298,7 +299,9 @@ func (s *randomSchedule) killProducer(host *simulatedHost) {
 	s.faults[host].mayHaveLostSpans = true
 	for _, r := range s.requests {
 		for _, visit := range r.visits {
-			visit.isKilled = visit.isKilled || visit.host == host && visit.start <= s.now && visit.end+inputDelays[host.input] >= s.now
+			if !visit.isKilled && visit.host == host && visit.start <= s.now && visit.end+inputDelays[host.input] >= s.now {
+				visit.isKilled, visit.killedAt = true, s.now
+			}
 		}
 	}
 	if host.input == model.InputPlugin { // The agent still reads the queue of the Go library.
