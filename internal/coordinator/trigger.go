@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
 )
@@ -29,7 +30,7 @@ func (r *replica) submitTrigger(ctx context.Context, trigger clientTrigger) (mod
 	if leader == nil {
 		return model.OutcomeUnknown, raftgroup.ErrNotLeader
 	}
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout+traversal.MaxAcceptanceDelay)
 	defer cancel()
 	select {
 	case outcome := <-leader.SubmitTrigger(&trigger.Request, trigger.Receiver):

@@ -98,9 +98,10 @@ type triggerBatch struct {
 	submissions []shard.Submission
 	waiters     []waiter
 	fedAt       time.Duration // The shard time of its keys, once the event loop has them.
+	commitCount int           // eventLoop.commitCount when its traces were last checked.
 }
 
-// intake admits triggers, proposes them in batches and answers them. A refusal does not wait for the event loop.
+// intake admits triggers and proposes them in batches. A refusal does not wait for the event loop.
 type intake struct {
 	options *Options
 	inbox   *inbox
@@ -108,7 +109,7 @@ type intake struct {
 	mutex      sync.Mutex
 	controller *admission.Controller
 	closed     bool
-	// batches holds the unanswered batches in order. The first proposedCount of them are proposed.
+	// batches holds the uncommitted batches in order. The first proposedCount of them are proposed.
 	batches       []*triggerBatch
 	proposedCount int
 	// submittedCount counts the triggers that were ever added to a batch.
@@ -215,25 +216,15 @@ func (in *intake) queueBatches() {
 	in.proposedCount = len(in.batches)
 }
 
-// acceptBatch answers a batch that is committed and whose keys the gateways have written, unless the term has ended.
-func (in *intake) acceptBatch(batch *triggerBatch) {
+// removeBatch leaves the answers to a committed batch to the caller. It returns false if close has sent them.
+func (in *intake) removeBatch(batch *triggerBatch) bool {
 	in.mutex.Lock()
-	if in.closed {
-		in.mutex.Unlock()
-		return
+	defer in.mutex.Unlock()
+	if !in.closed {
+		in.batches = slices.DeleteFunc(in.batches, func(other *triggerBatch) bool { return other == batch })
+		in.proposedCount--
 	}
-	in.batches = slices.DeleteFunc(in.batches, func(other *triggerBatch) bool { return other == batch })
-	in.proposedCount--
-	in.mutex.Unlock()
-	batch.sendOutcome(wire.Paced, model.OutcomeAccepted)
-	runLength := 0
-	for i, submission := range batch.submissions {
-		runLength++
-		if i+1 == len(batch.submissions) || batch.submissions[i+1].Trigger.Name != submission.Trigger.Name {
-			in.options.Metrics.countTriggers(submission.Trigger.Name, model.OutcomeAccepted, runLength)
-			runLength = 0
-		}
-	}
+	return !in.closed
 }
 
 func (b *triggerBatch) sendOutcome(priority wire.Priority, outcome model.Outcome) {

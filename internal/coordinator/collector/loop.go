@@ -2,7 +2,6 @@ package collector
 
 import (
 	"context"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -59,7 +58,8 @@ type eventLoop struct {
 	hasReportedBacklog bool // Admission counts a backlog, which only a later tick removes.
 	pinRequestCount    int  // Not yet added to the metric.
 
-	unaccepted []*triggerBatch // Committed, in order.
+	unaccepted  []*triggerBatch // Committed, in order.
+	commitCount int             // Of segments.
 
 	gatewayAck model.GatewayAck
 	ack        model.FeedAck
@@ -93,6 +93,7 @@ func (l *eventLoop) run(pending []shard.PendingTrace) {
 		l.engine.ResumeTrace(trace.TraceID, trace.TriggerIndex, trace.Triggers, trace.TriggeredAt)
 	}
 	defer l.timer.Stop()
+	defer l.abandonTriggers()
 	var events []event
 	for l.ctx.Err() == nil {
 		select {
@@ -128,7 +129,7 @@ func (l *eventLoop) scheduleWakeup() {
 	delay := l.options.Clock.GetDelay(time.Now())
 	switch {
 	case delay > 0:
-	case l.hasTraces() || l.hasReportedBacklog:
+	case l.hasTraces() || l.hasReportedBacklog || len(l.unaccepted) > 0:
 		delay = l.getNextMultiple(tickInterval) - l.now
 	default:
 		delay = l.getNextMultiple(idleTickInterval) - l.now
@@ -166,6 +167,7 @@ func (l *eventLoop) runDueTasks() {
 			l.nextTickAt = l.now
 			l.inbox.wake.Notify()
 		}
+		l.acceptTriggers()
 		l.reportBacklog()
 		l.proposeCoverage()
 		if l.recheckVersion != l.engine.GetRecheckVersion() {
@@ -174,10 +176,6 @@ func (l *eventLoop) runDueTasks() {
 		}
 	}
 	l.tracker.SendDueSections(l.now, l.hasTraces())
-	for settledAt := l.tracker.GetSettledTime(); len(l.unaccepted) > 0 && l.unaccepted[0].fedAt <= settledAt; {
-		l.intake.acceptBatch(l.unaccepted[0])
-		l.unaccepted = slices.Delete(l.unaccepted, 0, 1)
-	}
 	l.outbox.sendAll()
 	l.segments.submitIfDue(l.ctx)
 }
@@ -204,7 +202,9 @@ func (l *eventLoop) startTraversals(index uint64, batch *triggerBatch) {
 	for _, submission := range batch.submissions {
 		l.engine.AddTrigger(l.now, submission.TraceID, index, submission.Trigger)
 	}
-	batch.fedAt, l.unaccepted = l.tracker.GetNextSectionTime(l.now), append(l.unaccepted, batch)
+	if l.intake.removeBatch(batch) {
+		batch.fedAt, l.unaccepted = l.tracker.GetNextSectionTime(l.now), append(l.unaccepted, batch)
+	}
 }
 
 func (l *eventLoop) finishSegment(committed *openSegment) {
@@ -215,4 +215,6 @@ func (l *eventLoop) finishSegment(committed *openSegment) {
 		controller.RecordStored(now, committed.dataCount, committed.byteCount)
 	})
 	l.engine.HandleCommitted(l.now, committed.traceIDs...)
+	l.commitCount++
+	l.acceptTriggers()
 }

@@ -38,3 +38,18 @@ func TestShardTimeIncludesAnOutageOfAllCoordinators(t *testing.T) {
 	elapsed := time.Since(stoppedAt)
 	require.Greater(t, getTriggerTime(1)-before, elapsed-time.Second)
 }
+
+func TestAcceptedSpanSurvivesTheLossOfItsHostDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	cluster := inprocess.StartCluster(t, 1)
+	a, b := cluster.AddHost("a"), cluster.AddHost("b")
+	b.ExportSpan(inprocess.NewSpan(1, "child", 2, 1)) // A trace with a gap holds its spans longest.
+	a.SubmitTrigger(1)
+	cluster.StopNode(0)
+	b.StopAgent()
+	b.DeleteBuffer()
+	b.StartAgent()
+	a.ExportSpan(inprocess.NewSpan(1, "root", 1, 0))
+	cluster.StartNode(0)
+	cluster.WaitForTrace(1, "incomplete [child root] [b buffer_lost]")
+}

@@ -41,7 +41,7 @@ func TestEndOfATermAnswersEachWaitingTriggerOnce(t *testing.T) {
 	in.appendLocked(model.TraceID{2}, model.Trigger{Name: "slow"}, waiter{outcome: unproposed})
 	committed := in.batches[0]
 	in.close()
-	in.acceptBatch(committed)
+	require.False(t, in.removeBatch(committed))
 	in.reopen(model.TraceID{3}, "a")
 
 	require.Equal(t, []int{1, 1, 0}, []int{len(proposed), len(unproposed), len(in.batches)})

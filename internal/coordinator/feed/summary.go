@@ -157,7 +157,7 @@ func (t *Tracker) EstimateWait(now time.Duration, facts *manifest.Facts, fedAt t
 
 // EstimateAnswerWait is EstimateWait for the acks of all responsive hosts, of the feed up to dueAt.
 func (t *Tracker) EstimateAnswerWait(now, dueAt time.Duration) time.Duration {
-	if min(t.summary.firstRepliesAt, t.sentAt) >= dueAt {
+	if t.GetAnsweredTime() >= dueAt {
 		return 0
 	}
 	return t.requestAnswers(now, dueAt, t.summary.firstRepliesAt)
@@ -179,3 +179,6 @@ func (t *Tracker) GetLateWindow() time.Duration { return t.summary.refreshedAt -
 
 // GetExportWait returns the longest export wait in the fleet.
 func (t *Tracker) GetExportWait() time.Duration { return t.summary.waits.overall }
+
+// GetAnsweredTime returns the time up to which all responsive hosts have acknowledged the feed.
+func (t *Tracker) GetAnsweredTime() time.Duration { return min(t.summary.firstRepliesAt, t.sentAt) }

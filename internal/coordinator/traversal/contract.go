@@ -53,13 +53,14 @@ type Stats struct {
 // environment is what all parts of an Engine share.
 type environment struct {
 	Options
-	effects    Effects
-	tracker    *feed.Tracker
-	traces     map[model.TraceID]*trace
-	now        time.Duration
-	exportWait time.Duration
-	stats      Stats
-	loadCount  uint64
+	effects       Effects
+	tracker       *feed.Tracker
+	traces        map[model.TraceID]*trace
+	now           time.Duration
+	exportWait    time.Duration
+	stats         Stats
+	loadCount     uint64
+	reportedUntil time.Duration // See Engine.GetReportedTime.
 }
 
 // breadcrumbHopCount is the depth of a typical request.

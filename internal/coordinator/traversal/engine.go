@@ -265,6 +265,7 @@ func (e *Engine) HandlePause(now, duration time.Duration) {
 func (e *Engine) Tick(now, inputDelay time.Duration) (hasMore bool) {
 	e.now, e.verifier.inputDelay = now, inputDelay
 	e.tracker.Refresh(now, inputDelay)
+	e.reportedUntil = min(e.tracker.GetAnsweredTime(), e.tracker.GetSettledTime())
 	e.tracker.SetCredit(e.fetcher.getMatchCredit())
 	hasMore = e.timers.fireDue(now, e.reviewTrace)
 	e.fetcher.sendFetches()

@@ -46,7 +46,7 @@ func (e *Engine) reviewTrace(t *trace) {
 		return
 	}
 	if t.queue != nil {
-		if wait := e.getFoldWait(t.queue); wait > 0 {
+		if wait := e.getFoldWait(t.queue); wait > 0 && !t.isStoreDue {
 			e.timers.scheduleReview(t, e.now+wait)
 			return
 		}
@@ -131,10 +131,13 @@ func (e *Engine) addOverwrites(t *trace) {
 	}
 }
 
+func (e *Engine) getStatusDelay() time.Duration {
+	return minStatusDelay + min(statusTickCount*e.tracker.Tick+2*e.tracker.GetInterval(), collectingDelay)
+}
+
 // getStatusHoldTime returns the time from t.modifiedAt after which a trace with no gap stores its spans.
 func (e *Engine) getStatusHoldTime(t *trace, wait time.Duration) time.Duration {
-	delay := minStatusDelay + min(statusTickCount*e.tracker.Tick+2*e.tracker.GetInterval(), collectingDelay)
-	if storeAt := t.facts.End + delay; e.now+wait <= storeAt {
+	if storeAt := t.facts.End + e.getStatusDelay(); e.now+wait <= storeAt {
 		return storeAt - t.modifiedAt
 	}
 	return 0
@@ -143,7 +146,9 @@ func (e *Engine) getStatusHoldTime(t *trace, wait time.Duration) time.Duration {
 // waitForReview stores a collecting revision once the trace has been modified for holdTime. isIdle says that no
 // message is expected soon, and that t.facts is current.
 func (e *Engine) waitForReview(t *trace, wait, holdTime time.Duration, isIdle bool) {
-	if e.tracker.Tick < minBusyTick || e.stats.HeldBytes >= e.fetcher.budget/2 && e.fetcher.budget > 0 {
+	if t.isStoreDue && t.responsiveCount == 0 {
+		holdTime = 0
+	} else if e.tracker.Tick < minBusyTick || e.stats.HeldBytes >= e.fetcher.budget/2 && e.fetcher.budget > 0 {
 		holdTime = min(holdTime, minReviewInterval)
 	}
 	// Readers keep seeing a finished status until there are new spans.

@@ -36,6 +36,7 @@ type trace struct {
 	isResumed      bool // An earlier leader accepted the trigger.
 	isNamed        bool // A trigger up to joinedIndex has a name.
 	awaitsOnlyFeed bool // The last review found no gap, or no reason to wait for one.
+	isStoreDue     bool // An acceptance waits for the spans, so they are not held.
 	wasFinished    bool // Some revision is finished.
 	// The trace counts in these fields of Stats and of reopener.
 	isAwaiting, isReopened bool
@@ -54,6 +55,8 @@ type trace struct {
 	fedAt      time.Duration // Awaited candidates must acknowledge the feed up to this time.
 	waitStart  time.Duration // Of the wait for gaps.
 	facts      manifest.Facts
+	// The last revision that was written, and the last that is committed, hold the hosts' answers to the feed up to these times.
+	writtenUntil, storedUntil time.Duration
 
 	acceptedAtUnixMicro int64  // Of the first trigger ever.
 	loadNumber          uint64 // Of the latest load.

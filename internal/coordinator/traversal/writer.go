@@ -119,6 +119,9 @@ func (w *writer) describeRecords(t *trace, gaps []manifest.Missing) {
 // storeWithData stores the described records with the held data, and prepares the releases that follow the commit.
 // The pin of an open visit stays until the trace is finished, because it holds the visit's counts.
 func (w *writer) storeWithData(t *trace, status model.Status, exceptions *manifest.Exceptions) {
+	if !t.awaitsHost() {
+		t.writtenUntil, t.isStoreDue = w.reportedUntil, false
+	}
 	t.releases = make([]pendingRelease, 0, len(t.members))
 	for index := range t.members {
 		if m := &t.members[index]; !m.isReleased && m.pinID != 0 {
@@ -164,5 +167,5 @@ func (w *writer) releasePins(t *trace) {
 	for index := range t.releases {
 		w.effects.SendRelease(t.releases[index].host, &t.releases[index].Release)
 	}
-	t.state, t.releases = stateWaiting, nil
+	t.state, t.releases, t.storedUntil = stateWaiting, nil, t.writtenUntil
 }

@@ -1,0 +1,64 @@
+package traversal_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// triggerUntilAccepted triggers the request on host a, and returns the time until the engine allows the acceptance.
+func (s *fixedSchedule) triggerUntilAccepted() time.Duration {
+	for s.trigger("a"); len(s.unaccepted) == 0; {
+		s.runFor(time.Millisecond)
+	}
+	fedAt := s.unaccepted[0].fedAt
+	for fedAt > s.tracker.GetSettledTime() || !s.engine.PrepareAcceptance(s.now, s.id, fedAt) {
+		s.runFor(time.Millisecond)
+	}
+	return s.now - fedAt
+}
+
+func TestAcceptanceFollowsTheCommitOfTheSpans(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare  func(*fixedSchedule)
+		maxDelay time.Duration
+		expected string
+	}{
+		"quiet node":  {func(*fixedSchedule) {}, 250 * time.Millisecond, "collecting with 2 spans"},
+		"silent host": {func(s *fixedSchedule) { s.d.setConnected(false) }, time.Second, "collecting with 2 spans"},
+		"slow commit": {func(s *fixedSchedule) { s.commitDelay = time.Second }, 2500 * time.Millisecond, "collecting with 2 spans"},
+		"gap on a busy node": {func(s *fixedSchedule) {
+			s.tracker.Tick = 40 * time.Millisecond
+			s.a.loseBuffer()
+		}, time.Second, "collecting with 1 spans"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newFixedSchedule(t, model.InputStock)
+			s.callHost(s.b, simulatedCall{isUnrecorded: true})
+			s.runUntil(10 * time.Second)
+			test.prepare(s)
+			require.Less(t, s.triggerUntilAccepted(), test.maxDelay)
+			s.requireTrace(0, test.expected)
+		})
+	}
+}
+
+func TestRepeatedTriggerOfAParkedTraceIsAcceptedBeforeItsStatus(t *testing.T) {
+	s := newFixedSchedule(t, model.InputStock)
+	s.runUntil(10 * time.Second)
+	s.triggerUntilAccepted()
+	s.runFor(time.Second)
+	require.Less(t, s.triggerUntilAccepted(), 250*time.Millisecond)
+	s.requireTrace(0, "collecting with 1 spans")
+}
+
+func TestAcceptanceStopsWaitingForSpansThatWaitForMemory(t *testing.T) {
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.engine.SetDataBudget(0)
+	s.runUntil(3 * time.Second)
+	require.InDelta(t, traversal.MaxAcceptanceDelay, s.triggerUntilAccepted(), float64(10*time.Millisecond))
+}
