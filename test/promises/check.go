@@ -36,6 +36,8 @@ const (
 
 const (
 	maxAnswerTime = 10 * time.Second
+	// readBudgetTimeout is how long a read waits for memory before it gets 429.
+	readBudgetTimeout = 5 * time.Second
 	// exportWait is the time after a trigger for which a host waits for the exports of stock SDKs.
 	exportWait = 6 * time.Second
 	// exportTimeout is the pause of an agent after which exports fail.

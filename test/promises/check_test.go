@@ -182,6 +182,8 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		}, nil},
 		{"incomplete without a host", func(r *sampleRecord) { r.final.TraceStatus = "incomplete" }, []string{invalidResponse}},
 		{"read status 500", func(r *sampleRecord) { r.early.Status = 500 }, []string{invalidResponse}},
+		{"read status 429 at once", func(r *sampleRecord) { r.early.Status = 429 }, []string{invalidResponse}},
+		{"read status 429 after the wait for memory", func(r *sampleRecord) { r.early.Status, r.early.End = 429, r.early.End+readBudgetTimeout }, nil},
 		{"trigger status 500", func(r *sampleRecord) { r.refused.Status = 500 }, []string{invalidResponse}},
 		{"span twice", func(r *sampleRecord) { r.final.Spans = append(r.final.Spans, r.final.Spans[0]) }, []string{duplicateSpan}},
 		{"span of another request", func(r *sampleRecord) { r.final.Spans = append(r.final.Spans, span{"0c", 3}) }, []string{foreignSpan}},

@@ -83,6 +83,10 @@ func (c *readChecker) checkRead() {
 	}
 	switch read.Status {
 	case 0, http.StatusServiceUnavailable:
+	case http.StatusTooManyRequests:
+		if read.End-read.Start < readBudgetTimeout {
+			c.reportRead(invalidResponse, "status 429 after %s, expected a wait of %s: %s", read.End-read.Start, readBudgetTimeout, read.Error)
+		}
 	case http.StatusOK, http.StatusNotFound:
 		c.checkTriggers()
 		c.checkEarlierReads()
