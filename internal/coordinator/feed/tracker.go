@@ -241,8 +241,11 @@ func (t *Tracker) markChanged(host *Host) {
 	}
 }
 
-// HandlePause excludes time in which the leader did not run from the hosts' lag.
+// HandlePause excludes time in which the leader did not run from the hosts' lag, and from their time to reconnect.
 func (t *Tracker) HandlePause(duration time.Duration) {
+	if t.summary.refreshedAt < t.resyncEndsAt {
+		t.resyncEndsAt += duration
+	}
 	t.forEachCursor(func(c *cursor) { c.dueSince = min(c.dueSince+duration, manifest.MaxTime) })
 }
 

@@ -16,7 +16,7 @@ const MaxAcceptanceDelay = 3 * time.Second
 // PrepareAcceptance reports whether the trigger that entered the feed at fedAt may be accepted. It ends the trace's hold
 // of its spans if that alone delays the acceptance. fedAt must not exceed feed.Tracker.GetSettledTime.
 func (e *Engine) PrepareAcceptance(now time.Duration, id model.TraceID, fedAt time.Duration) bool {
-	if e.now = now; now-fedAt >= MaxAcceptanceDelay {
+	if e.now = now; now >= max(fedAt+MaxAcceptanceDelay, e.verifier.graceEndsAt) {
 		return true
 	}
 	if e.reportedUntil < fedAt {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
@@ -61,4 +62,18 @@ func TestAcceptanceStopsWaitingForSpansThatWaitForMemory(t *testing.T) {
 	s.engine.SetDataBudget(0)
 	s.runUntil(3 * time.Second)
 	require.InDelta(t, traversal.MaxAcceptanceDelay, s.triggerUntilAccepted(), float64(10*time.Millisecond))
+}
+
+// A new leader adds an outage to the shard time when the first host answers.
+func TestClockJumpEndsNoWaitOfAnAcceptance(t *testing.T) {
+	const outage = 8 * time.Second
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.runUntil(3 * time.Second)
+	s.b.setConnected(false)
+	s.electLeader()
+	s.runFor(100 * time.Millisecond)
+	s.engine.HandlePause(s.now+outage, outage)
+	s.engine.Tick(s.now+outage, 0)
+	assert.True(t, s.tracker.IsResyncing())
+	assert.False(t, s.engine.PrepareAcceptance(s.now+outage, s.id, s.now))
 }
