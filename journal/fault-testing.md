@@ -447,3 +447,63 @@ clock, and an agent killed every 20 to 25 s from 70 s on, half of them with the 
 The sampled `wrongly_incomplete` traces list `buffer_lost` and `spans_dropped`. The 18 may be the limit that P2 states for a wrong clock. The one with a correct clock is
 unexplained. Both invalid responses were the 429 of the read budget, from the coordinator that was partitioned. `retrace-sim` ran against the same
 coordinators with 24 agents, and had no violation in 665,142 accepted requests.
+
+## Acceptance after the spans are stored
+
+**Problem.** For each `lost_after_acceptance_in_later_fault` of five seeds, a temporary build of the checker printed the times of the span, its admission and its answer.
+Three causes were possible: a slow product, a checker that departs from the format, or an outage that no recovery can shorten.
+
+| Seed | Requests | Most were admitted at | Majority lost at | The host lost its buffer at |
+|---|---|---|---|---|
+| 3012 | 8,281 | 9.5 to 12.6 s; 41.5 to 44.33 s | 12.64 s; 44.36 s | 15.3 s; 46.8 to 51.0 s |
+| 3006 | 2,601 | 0.3 to 1.07 s; 41.5 to 43.33 s | 1.10 s; 43.42 s | 6.0 s; 51.2 s |
+| 3015 | 582 | 12.0 to 15.04 s | 13.68 s and 15.08 s, in four shards | 18.4 s |
+| 3014 | 445 | 42.75 to 43.25 s, just after an election | 45.77 s | 51.6 and 52.3 s |
+| 1129 | 298 | 31.75 to 32.0 s | 34.41 s | 38.9 s |
+
+I found no departure of the checker from the format. A hot host has under 3 s of history, and every seed stops all coordinators for up to 7 s. Most spans had been
+unstored for 0.5 to 3 s, which fits a busy leader's waits for the fold and for the status. Some were admitted 30 ms before the outage, so no shorter hold and no faster recovery reaches zero.
+
+| Option | Verdict |
+|---|---|
+| Shorter holds, faster elections and reconnection | Not built. Each leaves the last milliseconds. |
+| A coordinator without a majority takes custody of pins | Not built. No coordinator runs in a full restart. |
+| **Answer "accepted" once a committed revision holds the hosts' answers** | Built. The wait ends after 3 s, and leaves out hosts that lag by 0.5 s, because a silent host must cause no refusal. A trace that would hold its spans for longer than the status delay stores them then. |
+
+Each seed ran once per version, two or three at a time on 6 cores. All runs were valid unless marked. **No version has had 20 seeds.**
+
+| Version | Seeds | Requests with a violation |
+|---|---|---|
+| A batch waits for its slowest trace | 3006, 3012, 3014, 3015 | 0 |
+| Triggers are answered after each commit | 1129, 3001, 3003, 3005, 3007, 3008, 3010, 3011, 3018 | 18 in seed 3008 |
+| A correction of the shard time ends no wait | 7, 1129, 3001, 3002, 3008, 3012, 3014 | 0 |
+| The hosts' lag adds to the hold | 1129, 3002, 3006, 3008, 3012, 3014, 3015 | 251 in seed 3014 |
+
+The 18 were admitted in one millisecond, 60 ms after an election that followed 8 s without a leader. A new leader adds such an outage to the shard time when the first host answers.
+A scripted test showed that this step ended the wait for the spans, and also the older wait for reconnecting hosts.
+
+**Cost.** `storm.yaml` with 32 hosts for 18 s on 6 cores, alternately before and after. Acceptance latency is that of shard 0, and is rounded up by at most 26%. No run had a violation.
+
+| Load | Figure | Before | After |
+|---|---|---|---|
+| 40,000/s, nothing refused; third version | Coordinator CPU per trace, µs | 40.1, 43.3, 43.5 | 39.9, 38.8, 42.4 |
+| | Acceptance p50, ms | 162, 202, 257 | 408, 408, 508; 646 in the first version |
+| | Acceptance p99, ms | 321, 321, 508 | 646, 646, 804 |
+| | Stored p50, ms | 369, 376, 469 | 424, 424, 469 |
+| 82,000/s, coordinators on one core; last version | Complete traces of the storm, thousands | 355, 279, 330 | 316, 272, 267 |
+| | Pin p99, ms | 1,720, 1,863, 1,620 | 773, 686, 743 |
+| Seed 3002, probably on saturated cores, one run each | Accepted; refused; violations | 87,270; 93,069; 2,296 | 21,813; 135,115; 0 |
+
+One pair in overload gave 379 and 314 thousand with the third version, so the last change has no proven gain. The cause of the lower goodput is not established. The agents' limit on waiting
+triggers is the first suspect. In seed 3002 leaders change every few seconds, and each change makes the agents submit more unanswered triggers again. The design was kept
+because it ends a loss of data. Limits on concurrent HTTP triggers now allow a lower rate, which was not measured.
+
+## The two reports of `promises check`
+
+**`invalid_response`.** The API documents a 429 for a read that has waited 5 s for memory. Reads on a partitioned coordinator hold their memory while they wait for a shard.
+The checker now allows that answer after 5 s. An earlier one, or one to the final read, is still a violation.
+
+**`wrongly_incomplete` with a correct clock** reproduces on one machine with no fault but nine emptied agent disks: 4 of 13,000 requests in seed 3101, listing `buffer_lost` and `spans_dropped`.
+In the one that I traced, the root started within about a second of the creation of its host's buffer and was triggered while it ran. A running visit has no timestamp, and a new buffer assumes
+that its input has waited for 10 minutes, so every earlier fault counts. P2 states that limit. The record from the real machines was not examined. **Not fixed:** the leader keeps
+the earliest start that any report gave, even once the root's span dates the request.
