@@ -36,6 +36,9 @@ import (
 // maxBacklogBytes limits the span data that waits for the connections to coordinators.
 const maxBacklogBytes = 3 << 20
 
+// bufferBytesPerTrigger reserves about a third of the heap that grows with the buffer for triggers that await an answer.
+const bufferBytesPerTrigger = 8 << 10
+
 // Agent is a running agent.
 type Agent struct {
 	config      Config
@@ -202,6 +205,7 @@ func (a *Agent) createUplink() error {
 		Host:      model.HostInfo{Name: a.config.Host, Addresses: a.addresses, Incarnation: a.pipeline.Incarnation()},
 		Addresses: a.config.Coordinators, DialStream: a.dialCoordinator,
 		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), HasFreeMemory: a.budget.HasFreeMemory, IsMuted: a.isMuted,
+		ReservedTriggerCount: int(a.config.BufferBytes / bufferBytesPerTrigger),
 		Settings: a.settings.cluster.Load().Version, OnSettings: a.receiveSettingsLocked, OnCluster: a.propagation.setCluster,
 		Buffer: &a.pipeline, Release: a.config.Version, DirectSessions: a.config.DirectSessions, Logger: a.logger, Registry: a.registry,
 	})

@@ -18,7 +18,7 @@ const (
 	sharedPendingTriggers = 24576
 	rarePendingTriggers   = 512
 	maxPendingTriggers    = 28672
-	// Without spare memory, the names share lowMemoryPendingTriggers equally.
+	// Without spare memory, the names share Options.ReservedTriggerCount equally, and at least lowMemoryPendingTriggers.
 	lowMemoryPendingTriggers = 2048
 )
 
@@ -72,7 +72,8 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 	for index := range requests {
 		u.prefetchIDs = append(u.prefetchIDs, requests[index].TraceID)
 	}
-	isMemoryLow := len(table.pending) >= lowMemoryPendingTriggers && !u.options.HasFreeMemory()
+	reservedCount := max(u.options.ReservedTriggerCount, lowMemoryPendingTriggers)
+	isMemoryLow := len(table.pending) >= reservedCount && !u.options.HasFreeMemory()
 	for index, request := range requests {
 		u.prefetchLocked(index)
 		t := trigger{request: request, requester: requester, deadline: now.Add(triggerTimeout)}
@@ -86,7 +87,7 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 		case len(u.streams) > 0 && !u.getStreamLocked(request.TraceID).grants.admitTrigger(now, request.Name),
 			pendingCount >= maxPendingTriggers,
 			pendingCount >= sharedPendingTriggers && table.countByName[request.Name] >= rarePendingTriggers,
-			isMemoryLow && (table.countByName[request.Name]+1)*len(table.countByName) > lowMemoryPendingTriggers:
+			isMemoryLow && (table.countByName[request.Name]+1)*len(table.countByName) > reservedCount:
 			u.answerTriggerLocked(&t, model.OutcomeOverloaded)
 		default:
 			table.countByName[request.Name]++

@@ -73,6 +73,8 @@ type Options struct {
 	Buffer         Buffer
 	// BacklogBytes limits the span data in all send queues.
 	BacklogBytes int
+	// ReservedTriggerCount is the count of triggers that may await an answer while HasFreeMemory is false.
+	ReservedTriggerCount int
 	// HasFreeMemory reports whether the queue of triggers may grow.
 	HasFreeMemory func() bool
 	// IsMuted reports whether the cluster settings mute a trigger name. It may be nil.
