@@ -83,14 +83,13 @@ func (t *Trace) NeedsStructure() bool {
 // GetFacts sets the fields of facts that follow from the records, except HasGap. It leaves Start unchanged if the start
 // of the root is unknown. CalleeServices is valid until Reset.
 func (t *Trace) GetFacts(facts *manifest.Facts, fleet Fleet) {
-	facts.HasUncountedSpan, facts.HasMessage = t.hasUncounted, t.hasMessage
 	if t.IsStartKnown() {
 		facts.Start = t.startedAt
 	}
 	if t.graph.indirectCount+len(t.calleeServices) > 0 && !t.hasUncounted { // Otherwise the hosts of all services are candidates.
 		t.addCalleeServices(fleet)
 	}
-	facts.CalleeServices = t.calleeServices
+	facts.HasUncountedSpan, facts.HasMessage, facts.CalleeServices = t.hasUncounted, t.hasMessage, t.calleeServices
 }
 
 func (t *Trace) addCalleeServices(fleet Fleet) {
@@ -119,7 +118,9 @@ func (t *Trace) addCalleeServices(fleet Fleet) {
 	}
 	for index := range t.Parts {
 		if part := &t.Parts[index]; part.isIndirectCallee && !part.hasService { // No span says which service it was.
-			for _, service := range fleet.GetServices(part.Key) {
+			services := fleet.GetServices(part.Key)
+			t.hasUncounted = t.hasUncounted || len(services) == 0 // It may have been any service.
+			for _, service := range services {
 				addService(service)
 			}
 		}

@@ -284,3 +284,14 @@ func TestEvictedSpanIsNoConfirmedLossIfAnExporterMayHaveRepeatedIt(t *testing.T)
 		require.Equal(t, expected, f.formatMissing())
 	}
 }
+
+func TestIndirectCalleeWithAnUnknownServiceMakesEveryServiceACandidate(t *testing.T) {
+	f := newFixture()
+	f.getPartIndex("a")
+	f.deliverReport("b", model.Report{Visits: []model.Visit{{CallID: 1, Caller: keyA}}}, newSpan(2, 1, kindServer))
+	stored, _ := f.storeAndRestore(t)
+	require.Zero(t, stored.Facts.GetCandidateRoles()&model.RoleService)
+	f.deliverReport("a", model.Report{Visits: rootVisits, Calls: []model.Call{{ID: 1}}}, newSpan(1, 0, kindServer))
+	f.GetFacts(&stored.Facts, f)
+	require.NotZero(t, stored.Facts.GetCandidateRoles()&model.RoleService)
+}

@@ -82,9 +82,22 @@ func (t *hostTable) GetHost(name string) *Host {
 	return newHost(name)
 }
 
-// GetServices returns the services of the host with this name key.
-func (t *hostTable) GetServices(key model.HostKey) []manifest.ServiceKey {
+// findKnownHost returns the registered host with this name key, or else a former one, or nil.
+func (t *Tracker) findKnownHost(key model.HostKey) *Host {
 	if host := t.byKey[key]; host != nil {
+		return host
+	}
+	for _, host := range slices.Backward(t.history.formerHosts) {
+		if host.Key == key {
+			return host
+		}
+	}
+	return nil
+}
+
+// GetServices returns the services of the registered or former host with this name key.
+func (t *Tracker) GetServices(key model.HostKey) []manifest.ServiceKey {
+	if host := t.findKnownHost(key); host != nil {
 		return host.Services
 	}
 	return nil

@@ -185,3 +185,19 @@ func TestQueuedReportsDoNotDelayTheDeadline(t *testing.T) {
 	}
 	require.NotZero(t, s.manifest.Progress.Flags&manifest.TraceFinished, "%q", s.history)
 }
+
+// The proxy also tried c, which has lost its buffer. Only the caller's record shows that the call was indirect, and it arrives
+// after the registry has forgotten the other callee, b.
+func TestServiceOfAForgottenCalleeStaysACandidate(t *testing.T) {
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.addVisit(s.c, s.callHost(s.b, simulatedCall{isProxied: true}), requestStart, requestEnd)
+	s.runUntil(3 * time.Second)
+	s.c.loseBuffer()
+	s.a.setConnected(false)
+	s.trigger("b")
+	s.requireTrace(20*time.Second, "incomplete with 1 spans, a unreachable confirmed, c buffer_lost")
+	s.b.leaveFleet(5 * time.Second)
+	s.runFor(model.LateWindow)
+	s.a.setConnected(true)
+	s.requireTrace(15*time.Second, "incomplete with 2 spans, c buffer_lost, b unreachable") // b cannot answer the renewed trigger.
+}

@@ -53,6 +53,7 @@ func TestRegressionSeeds(t *testing.T) {
 		"caller that the registry forgot":   {102351227, 102684539},
 		"fold postponed past the deadline":  {103979959},
 		"visit killed before the period":    {301918786},
+		"callee that the registry forgot":   {304338665},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, seed := range seeds {
