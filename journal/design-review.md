@@ -80,6 +80,8 @@ It covered shard time, the proof rules and the overload changes, and ran the man
 | After `admin replace`, a simulated power loss and `force-recovery` with one node absent, 8 of 12 shards elected no leader in 10 s. A commit index was stored only with the next log record, so an idle replica restarted with the old members and addresses. A plain restart of a majority after a removal failed in the same way. | A replica writes a record when it applies a membership change. If all nodes stop before that fsync ends, the shard still needs a majority of the old members, at their old addresses. |
 | The coordinator fixture checks only what the API shows. | Byte-level tests of manifests, shard commands and snapshots, and tests of the buffer's division at 64 MB and 1 GB |
 | The Jaeger test failed once with `address already in use`: its free port was in the ephemeral range. | Test servers use the reserved ports of `localcluster`. |
+| A relay got the same error on a reserved port: a child that was forked during the check of that port held the socket until its exec. | The check excludes forks. A test that forks meanwhile failed 5 of 5 times before, and 0 of 5 after. |
+| `TestTracesSurviveLossOfAnyNodeOrZone` failed on a loaded machine. 40 busy loops on its core did not reproduce that, but stops of 3.3 s did: polls timed out, and the disk use was 1.505 to 2.0 instead of 1.5. Without that assertion, every trace survived every loss. | `MinSlowDelay`, which the test raises, also bounds the timeouts of polls and writes. The test is unchanged. |
 | Smoke scenarios failed in two of two runs with the race detector on 4 shared cores. Beside other parallel tests, the generator fell up to 60 s behind. No run had a violation. | The tests that require every trace to be complete run one at a time, with the same assertions. |
 | The Helm chart had only been linted. | It was installed and upgraded on a Kubernetes 1.34 API server, whose controllers created the pods and claims. No kubelet ran. |
 
