@@ -22,6 +22,8 @@ const (
 	maxReportDataBytes = 16 << 20
 	// maxDeferredTraceCount limits the finished traces whose late records wait for space in the arena.
 	maxDeferredTraceCount = 1 << 16
+	// prefetchPinCount is the number of queued pins whose cache misses overlap.
+	prefetchPinCount = 64
 )
 
 func (t *Table) markStale(index uint32) { t.enqueueSlot(index, slotStale) }
@@ -45,10 +47,12 @@ func (t *Table) FlushReports(send func(*model.Report)) {
 		t.retryLateTraces()
 	}
 	remaining := t.queue[:0]
-	for _, index := range t.queue {
+	for queueIndex, index := range t.queue {
+		if queueIndex%prefetchPinCount == 0 {
+			t.prefetchQueuedPins(t.queue[queueIndex:min(queueIndex+prefetchPinCount, len(t.queue))])
+		}
 		pinned := t.getSlot(index)
-		if pinned.hasAny(slotStale|slotUnreported) && t.Clock.hasReached(pinned.nextRefreshAt) &&
-			(!pinned.hasAny(slotPartial) || t.getWritableBytes() > 0) {
+		if t.isFlushDue(pinned) && (!pinned.hasAny(slotPartial) || t.getWritableBytes() > 0) {
 			t.flushPin(index, send)
 		}
 		if pinned.hasAny(slotStale | slotUnreported) {
@@ -58,6 +62,10 @@ func (t *Table) FlushReports(send func(*model.Report)) {
 		}
 	}
 	t.queue = remaining
+}
+
+func (t *Table) isFlushDue(pinned *slot) bool {
+	return pinned.hasAny(slotStale|slotUnreported) && t.Clock.hasReached(pinned.nextRefreshAt)
 }
 
 func (t *Table) flushPin(index uint32, send func(*model.Report)) {
