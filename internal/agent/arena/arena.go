@@ -199,7 +199,7 @@ func (a *Arena) ReadPrefix(prefix []byte, reference Reference) {
 func (a *Arena) Prefetch(reference Reference) {
 	if reference != 0 && reference&spillBit == 0 {
 		start := a.memory.data[reference.getUnit()*unitBytes:]
-		prefetch.LoadSlice(start[:min(len(start), 6*unitBytes)])
+		prefetch.LoadSlice(start[:min(len(start), 4*unitBytes)])
 	}
 }
 

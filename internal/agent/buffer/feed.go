@@ -17,10 +17,8 @@ import (
 const (
 	// MaxShardCount is the number of feed positions that a buffer stores.
 	MaxShardCount = 4096
-	// keyBatchSize is the number of keys that are filtered together, and of matches whose cache misses overlap.
+	// keyBatchSize is the number of keys whose cache misses overlap.
 	keyBatchSize = 64
-	// keyPrefetchCount is the number of keys whose cache misses overlap. Each takes five cache lines.
-	keyPrefetchCount = 512
 	// A key is watched for the export wait plus minWatchDuration at any trigger rate.
 	minWatchDuration = 4 * time.Second
 	// maxRecentSetBytes holds most keys of the last second at 120,000 triggers/s.
@@ -39,7 +37,6 @@ type shardPosition struct {
 // feedState is the volatile state of the feed.
 type feedState struct {
 	recentKeys   fingerprint.RecentSet
-	keys         []model.FeedKey
 	matches      []model.TraceID
 	historyStart summary.Time
 	shards       []shardState
@@ -76,10 +73,8 @@ func (b *Buffer) HandleFeed(feed *model.Feed, send func(*model.Report), ack *mod
 	shard := &b.trailer.shards[feed.Shard]
 	ack.FeedHeader, ack.Position, b.feed.shards[feed.Shard].credit = feed.FeedHeader, shard.position, feed.Credit
 	b.feed.share.addKeys(b.clock.Now, feed.Keys.Len())
-	for section := range slices.Chunk(feed.Keys, keyPrefetchCount*model.FeedKeyBytes) {
-		for keys := range slices.Chunk(b.prefetchKeys(section), keyBatchSize) {
-			b.matchKeys(keys, ack)
-		}
+	for keys := range slices.Chunk(feed.Keys, keyBatchSize*model.FeedKeyBytes) {
+		b.matchKeys(keys, ack)
 	}
 	b.pinMatches(&ack.FeedHeader, send)
 	if shard.position >= feed.From {
@@ -134,26 +129,24 @@ func (shard *shardPosition) advanceTime(feedTime time.Duration, now summary.Time
 	return shard.timeOffset + time.Duration(now)
 }
 
-// prefetchKeys decodes keys and loads what matchKeys reads into the CPU cache. The next call reuses the result.
-func (b *Buffer) prefetchKeys(encoded model.FeedKeys) []model.FeedKey {
-	keys, fingerprints := b.feed.keys[:0], b.fingerprints[:0]
-	for index := range encoded.Len() {
-		key := encoded.At(index)
-		keys, fingerprints = append(keys, key), append(fingerprints, key.Fingerprint())
-	}
-	b.feed.keys, b.fingerprints = keys, fingerprints
-	b.ring.PrefetchBuckets(fingerprints)
-	b.overwritten.Prefetch(fingerprints...)
-	b.triggers.Prefetch(fingerprints)
-	b.feed.recentKeys.Prefetch(keys)
-	b.ring.PrefetchMatches(fingerprints)
-	return keys
-}
-
 // matchKeys watches up to keyBatchSize keys, and appends their traces to b.feed.matches and ack.Overwritten.
-func (b *Buffer) matchKeys(keys []model.FeedKey, ack *model.FeedAck) {
+func (b *Buffer) matchKeys(encoded model.FeedKeys, ack *model.FeedAck) {
+	keys := make([]model.FeedKey, keyBatchSize)[:encoded.Len()]
+	b.fingerprints = slices.Grow(b.fingerprints[:0], len(keys))[:len(keys)]
+	for index := range keys {
+		key := encoded.At(index)
+		keys[index], b.fingerprints[index] = key, key.Fingerprint()
+	}
+	b.ring.PrefetchBuckets(b.fingerprints)
+	b.overwritten.Prefetch(b.fingerprints...)
+	b.triggers.Prefetch(b.fingerprints)
 	matches := b.feed.matches
-	liveCandidates, start := b.ring.FilterKeys(keys), len(matches)
+	liveCandidates, start := b.ring.FilterFingerprints(b.fingerprints), len(matches)
+	b.fingerprints = b.fingerprints[:0]
+	for rest := liveCandidates; rest != 0; rest &= rest - 1 {
+		b.fingerprints = append(b.fingerprints, keys[bits.TrailingZeros64(rest)].Fingerprint())
+	}
+	b.ring.Prefetch(b.fingerprints)
 	overwrittenCandidates := b.overwritten.FilterKeys(keys)
 	b.triggers.Add(keys)
 	b.feed.recentKeys.Add(keys)

@@ -27,15 +27,11 @@ func (s RecentSet) getBucket(key model.FeedKey) *[16]model.Fingerprint {
 	return &s[int(key)&(len(s)-1)]
 }
 
-// Prefetch starts to load the buckets of keys into the CPU cache.
-func (s RecentSet) Prefetch(keys []model.FeedKey) {
+// Add adds up to 64 keys.
+func (s RecentSet) Add(keys []model.FeedKey) {
 	for _, key := range keys {
 		prefetch.LoadValue(s.getBucket(key))
 	}
-}
-
-// Add adds keys.
-func (s RecentSet) Add(keys []model.FeedKey) {
 	for _, key := range keys {
 		bucket := s.getBucket(key)
 		kept := [15]model.Fingerprint(bucket[:])

@@ -22,8 +22,6 @@ const (
 	maxReportDataBytes = 16 << 20
 	// maxDeferredTraceCount limits the finished traces whose late records wait for space in the arena.
 	maxDeferredTraceCount = 1 << 16
-	// prefetchPinCount is the number of queued pins whose cache misses overlap.
-	prefetchPinCount = 64
 )
 
 func (t *Table) markStale(index uint32) { t.enqueueSlot(index, slotStale) }
@@ -47,12 +45,10 @@ func (t *Table) FlushReports(send func(*model.Report)) {
 		t.retryLateTraces()
 	}
 	remaining := t.queue[:0]
-	for queueIndex, index := range t.queue {
-		if queueIndex%prefetchPinCount == 0 {
-			t.prefetchQueuedPins(t.queue[queueIndex:min(queueIndex+prefetchPinCount, len(t.queue))])
-		}
+	for _, index := range t.queue {
 		pinned := t.getSlot(index)
-		if t.isFlushDue(pinned) && (!pinned.hasAny(slotPartial) || t.getWritableBytes() > 0) {
+		if pinned.hasAny(slotStale|slotUnreported) && t.Clock.hasReached(pinned.nextRefreshAt) &&
+			(!pinned.hasAny(slotPartial) || t.getWritableBytes() > 0) {
 			t.flushPin(index, send)
 		}
 		if pinned.hasAny(slotStale | slotUnreported) {
@@ -62,10 +58,6 @@ func (t *Table) FlushReports(send func(*model.Report)) {
 		}
 	}
 	t.queue = remaining
-}
-
-func (t *Table) isFlushDue(pinned *slot) bool {
-	return pinned.hasAny(slotStale|slotUnreported) && t.Clock.hasReached(pinned.nextRefreshAt)
 }
 
 func (t *Table) flushPin(index uint32, send func(*model.Report)) {

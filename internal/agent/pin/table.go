@@ -74,9 +74,8 @@ type Table struct {
 	// refreshedAtBytes is Ring.GetWrittenBytes when all stale pins were last refreshed.
 	refreshedAtBytes uint64
 
-	current      transaction
-	fingerprints []model.Fingerprint // Scratch space of prefetchQueuedPins.
-	report       model.Report
+	current transaction
+	report  model.Report
 }
 
 // NewTable returns a table with no pins.
@@ -160,7 +159,7 @@ func (t *Table) PrefetchSlots(fingerprints []model.Fingerprint) {
 }
 
 // PrefetchPins follows PrefetchSlots and loads the state of each pin. It overwrites fingerprints with those that have no
-// pin or a stale one, and returns them.
+// pin, and returns them.
 func (t *Table) PrefetchPins(fingerprints []model.Fingerprint) []model.Fingerprint {
 	for _, fingerprint := range fingerprints {
 		prefetch.LoadValue(&t.Roots[*t.getBucket(fingerprint)])
@@ -168,23 +167,10 @@ func (t *Table) PrefetchPins(fingerprints []model.Fingerprint) []model.Fingerpri
 	return slices.DeleteFunc(fingerprints, func(fingerprint model.Fingerprint) bool {
 		for index := range t.iterateSlots(fingerprint) {
 			t.Arena.Prefetch(arena.Reference(t.Roots[index]))
-			return !t.getSlot(index).hasAny(slotStale)
+			return true
 		}
 		return false
 	})
-}
-
-// prefetchQueuedPins loads what flushPin reads for these slots.
-func (t *Table) prefetchQueuedPins(indexes []uint32) {
-	t.fingerprints = t.fingerprints[:0]
-	for _, index := range indexes {
-		if pinned := t.getSlot(index); t.isFlushDue(pinned) {
-			t.fingerprints = append(t.fingerprints, pinned.fingerprint)
-		}
-	}
-	t.PrefetchBuckets(t.fingerprints)
-	t.Ring.Prefetch(t.fingerprints)
-	t.Ring.PrefetchWholeTraces(t.PrefetchPins(t.fingerprints))
 }
 
 // SetIndexedAttributes sets the attribute keys that yield search terms for spans that are pinned from now on.

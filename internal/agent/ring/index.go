@@ -62,17 +62,17 @@ func followLink[Distance uint32 | uint64](position uint64, distance Distance) ui
 	return position - uint64(distance)
 }
 
-// PrefetchBuckets starts to load what FilterKeys reads into the CPU cache.
+// PrefetchBuckets starts to load what FilterFingerprints reads into the CPU cache.
 func (r *Ring) PrefetchBuckets(fingerprints []model.Fingerprint) {
 	prefetch.LoadBuckets(r.recent.index, fingerprints)
 	prefetch.LoadBuckets(r.fragments, fingerprints)
 }
 
-// FilterKeys takes up to 64 keys, and sets bit i of its result if the ring may have a trace with the one at index i.
-func (r *Ring) FilterKeys(keys []model.FeedKey) (candidates uint64) {
+// FilterFingerprints takes up to 64 fingerprints, and sets bit i of its result if the ring may have a trace with the one
+// at index i.
+func (r *Ring) FilterFingerprints(fingerprints []model.Fingerprint) (candidates uint64) {
 	recent, fragments := r.recent.index, r.fragments
-	for index, key := range keys {
-		fingerprint := key.Fingerprint()
+	for index, fingerprint := range fingerprints {
 		filter := getFilterBits(fingerprint)
 		absentBits := min(filter&^uint16(*recent.getBucket(fingerprint)), filter&^uint16(*fragments.getBucket(fingerprint)))
 		candidates |= (uint64(absentBits) - 1) >> 63 << (index & 63)

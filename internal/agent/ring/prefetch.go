@@ -30,29 +30,14 @@ func (r *Ring) Prefetch(fingerprints []model.Fingerprint) {
 	r.prefetchNewestFragments()
 }
 
-// PrefetchMatches follows PrefetchBuckets, and loads the chains that AppendMatches reads.
-func (r *Ring) PrefetchMatches(fingerprints []model.Fingerprint) {
-	r.prefetchNewestRecords(fingerprints)
-	cursors := r.prefetchNewestFragments()
-	for _, position := range r.prefetchPositions {
-		if next := followLink(position, r.recent.getRecord(position).nextInBucket); next >= r.recent.tail {
-			prefetch.LoadValue(r.recent.getRecord(next))
-		}
-	}
-	r.prefetchOlderFragments(cursors)
-}
-
 // GetPrefetchMisses returns the fingerprints of the latest Prefetch that the recent log does not have.
 func (r *Ring) GetPrefetchMisses() []model.Fingerprint { return r.prefetchMisses }
 
-// PrefetchWholeTraces follows Prefetch, and loads what ReadTrace reads for a new or stale pin.
+// PrefetchWholeTraces follows Prefetch, and loads what ReadTrace reads for a new pin.
 func (r *Ring) PrefetchWholeTraces(fingerprints []model.Fingerprint) {
 	r.overwritten.Prefetch(fingerprints...)
 	r.prefetchNewestRecords(fingerprints)
 	r.recent.prefetchRecords(r.prefetchPositions, func(position uint64, record *recordHeader) uint64 {
-		if record.pinState != pinNone {
-			return 0
-		}
 		previous := followLink(position, record.previous)
 		if record.compacted || previous < r.recent.tail && record.summary.RecordCount > 1 {
 			r.prefetchFragmentBucket(record.traceID.Fingerprint())
@@ -124,11 +109,7 @@ func (r *Ring) prefetchOlderFragments(cursors []prefetchCursor) []prefetchCursor
 // prefetchOldestTraces loads the next traces to compact, and their buckets in the fragment index. It returns their number.
 func (r *Ring) prefetchOldestTraces() int {
 	var positions [compactPrefetchTraceCount]uint64
-	uncompacted := r.recent.getUncompactedTraces()
-	traceCount := copy(positions[:], uncompacted)
-	for _, position := range uncompacted[:min(len(uncompacted), 2*traceCount)] { // The next call starts with the second half.
-		prefetch.LoadValue(r.recent.getRecord(position))
-	}
+	traceCount := copy(positions[:], r.recent.getUncompactedTraces())
 	r.recent.prefetchRecords(positions[:traceCount], func(position uint64, record *recordHeader) uint64 {
 		if record.successor == 0 {
 			prefetch.LoadValue(r.fragments.getBucket(record.traceID.Fingerprint()))

@@ -2,7 +2,6 @@ package summary
 
 import (
 	"encoding/binary"
-	"math/bits"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -28,74 +27,75 @@ type entryKey struct {
 	isCall bool
 }
 
-// entry is the encoded latest state of one visit or one outbound call: a tag, flags, the ID and the fields that the tag
-// selects. It stays encoded, because it is copied several times for each time that a report needs its fields.
+// entry is the latest state of one visit or one outbound call.
 type entry struct {
-	data      [MaxEventBytes]byte
-	sizeBytes uint8
-}
-
-const entryHeaderBytes = 2 + 8
-
-func (e *entry) hasTag(tag byte) bool { return e.data[0]&tag != 0 }
-
-func getEntryKey(encoded []byte) entryKey {
-	return entryKey{binary.LittleEndian.Uint64(encoded[2:]), encoded[0]&tagCall != 0}
+	entryKey
+	inboundCall          model.CallID
+	host                 model.HostKey
+	spanID               [8]byte // model.Call.SpanID or model.Visit.ParentSpanID.
+	spanCount, callCount uint32
+	flags                uint8
+	ended                bool
 }
 
 // AppendEvent appends the encoding of one event. The concatenation of encodings, in arrival order, is valid input
 // for Breadcrumbs.Merge.
 func AppendEvent(dst []byte, event *model.Event) []byte {
+	var e entry
+	if event.Kind == model.EventCall {
+		e.id, e.isCall, e.host, e.flags = uint64(event.Call.ID), true, event.Call.Callee, uint8(event.Call.Flags)
+		e.spanID = event.Call.SpanID
+		return e.appendTo(dst)
+	}
+	e.id, e.inboundCall, e.host = event.VisitID, event.Visit.CallID, event.Visit.Caller
+	e.spanID, e.spanCount, e.callCount = event.Visit.ParentSpanID, event.SpanCount, event.CallCount
+	e.flags, e.ended = uint8(event.Visit.Flags&^model.VisitOpen), event.Kind == model.EventVisitEnd
+	return e.appendTo(dst)
+}
+
+func (e *entry) appendTo(dst []byte) []byte {
 	tagOffset := len(dst)
-	appendField := func(tag byte, value uint64) {
-		if value != 0 {
-			dst[tagOffset] |= tag
-			dst = binary.LittleEndian.AppendUint64(dst, value)
-		}
+	dst = binary.LittleEndian.AppendUint64(append(dst, 0, e.flags), e.id)
+	if e.isCall {
+		dst[tagOffset] |= tagCall
 	}
-	if call := &event.Call; event.Kind == model.EventCall {
-		dst = binary.LittleEndian.AppendUint64(append(dst, tagCall, uint8(call.Flags)), uint64(call.ID))
-		appendField(tagHasHost, uint64(call.Callee))
-		appendField(tagHasSpanID, binary.LittleEndian.Uint64(call.SpanID[:]))
-		return dst
+	if e.inboundCall != 0 {
+		dst[tagOffset] |= tagHasInboundCall
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(e.inboundCall))
 	}
-	visit := &event.Visit
-	dst = binary.LittleEndian.AppendUint64(append(dst, 0, uint8(visit.Flags&^model.VisitOpen)), event.VisitID)
-	appendField(tagHasInboundCall, uint64(visit.CallID))
-	appendField(tagHasHost, uint64(visit.Caller))
-	appendField(tagHasSpanID, binary.LittleEndian.Uint64(visit.ParentSpanID[:]))
-	if event.Kind == model.EventVisitEnd {
+	if e.host != 0 {
+		dst[tagOffset] |= tagHasHost
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(e.host))
+	}
+	if e.spanID != [8]byte{} {
+		dst[tagOffset] |= tagHasSpanID
+		dst = append(dst, e.spanID[:]...)
+	}
+	if e.ended {
 		dst[tagOffset] |= tagEnded
-		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(event.SpanCount)), uint64(event.CallCount))
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(e.spanCount)), uint64(e.callCount))
 	}
 	return dst
 }
 
-// measureEntry returns the size of the first entry of encoded, or zero if there is none or it is malformed.
-func measureEntry(encoded []byte) int {
-	if len(encoded) == 0 {
-		return 0
-	}
-	size := entryHeaderBytes + 8*bits.OnesCount8(encoded[0]&(tagHasInboundCall|tagHasHost|tagHasSpanID))
-	if encoded[0]&tagEnded != 0 {
-		for range 2 {
-			for size < len(encoded) && encoded[size] >= 0x80 {
-				size++
-			}
-			size++
-		}
-	}
-	if size > min(len(encoded), MaxEventBytes) {
-		return 0
-	}
-	return size
-}
-
-func (e *entry) setBytes(encoded []byte) { e.sizeBytes = uint8(copy(e.data[:], encoded)) }
-
-func (b *Breadcrumbs) appendEntry(encoded []byte) {
+// appendEntry decodes one entry in place. Copying a structure right after its fields were written stalls the processor.
+func (b *Breadcrumbs) appendEntry(reader *codec.Reader) *entry {
 	b.entries = append(b.entries, entry{})
-	b.entries[len(b.entries)-1].setBytes(encoded)
+	e, tag := &b.entries[len(b.entries)-1], reader.ReadUint8()
+	e.flags, e.id, e.isCall, e.ended = reader.ReadUint8(), reader.ReadFixed64(), tag&tagCall != 0, tag&tagEnded != 0
+	if tag&tagHasInboundCall != 0 {
+		e.inboundCall = model.CallID(reader.ReadFixed64())
+	}
+	if tag&tagHasHost != 0 {
+		e.host = model.HostKey(reader.ReadFixed64())
+	}
+	if tag&tagHasSpanID != 0 {
+		binary.LittleEndian.PutUint64(e.spanID[:], reader.ReadFixed64())
+	}
+	if e.ended {
+		e.spanCount, e.callCount = reader.ReadUvarint32(), reader.ReadUvarint32()
+	}
+	return e
 }
 
 // Breadcrumbs holds the visits and outbound calls of one trace on one host. The zero value is empty.
@@ -113,7 +113,7 @@ func (b *Breadcrumbs) Truncate(maxCount int) bool {
 		return false
 	}
 	for _, removed := range b.entries[maxCount:] {
-		delete(b.indexes, getEntryKey(removed.data[:]))
+		delete(b.indexes, removed.entryKey)
 	}
 	b.entries = b.entries[:maxCount]
 	return true
@@ -125,21 +125,25 @@ func (b *Breadcrumbs) Len() int { return len(b.entries) }
 // Merge applies the output of AppendEvent or AppendTo. A later entry replaces an earlier one with the same ID, except
 // that an ended visit stays ended. Merging a suffix of the input again therefore changes nothing.
 func (b *Breadcrumbs) Merge(encoded []byte) {
-	for size := measureEntry(encoded); size > 0; size = measureEntry(encoded) {
-		if existing := b.findEntry(getEntryKey(encoded)); existing == nil {
-			b.appendEntry(encoded[:size])
-		} else if encoded[0]&tagEnded != 0 || !existing.hasTag(tagEnded) {
-			existing.setBytes(encoded[:size])
+	reader := codec.NewReader(encoded)
+	for reader.HasMore() {
+		count := len(b.entries)
+		update := b.appendEntry(&reader)
+		if existing := b.findEntry(update.entryKey, count); existing != nil {
+			if update.ended || !existing.ended {
+				existing.inboundCall, existing.host, existing.spanID, existing.flags = update.inboundCall, update.host, update.spanID, update.flags
+				existing.spanCount, existing.callCount, existing.ended = update.spanCount, update.callCount, update.ended
+			}
+			b.entries = b.entries[:count]
 		}
-		encoded = encoded[size:]
 	}
 }
 
-func (b *Breadcrumbs) findEntry(key entryKey) *entry {
-	count := len(b.entries)
+// findEntry searches the first count entries.
+func (b *Breadcrumbs) findEntry(key entryKey, count int) *entry {
 	if count <= maxLinearSearchCount {
-		for index := range b.entries {
-			if getEntryKey(b.entries[index].data[:]) == key {
+		for index := range b.entries[:count] {
+			if b.entries[index].entryKey == key {
 				return &b.entries[index]
 			}
 		}
@@ -149,7 +153,7 @@ func (b *Breadcrumbs) findEntry(key entryKey) *entry {
 		b.indexes = make(map[entryKey]int, len(b.entries))
 	}
 	for index := len(b.indexes); index < count; index++ {
-		b.indexes[getEntryKey(b.entries[index].data[:])] = index
+		b.indexes[b.entries[index].entryKey] = index
 	}
 	if index, found := b.indexes[key]; found {
 		return &b.entries[index]
@@ -160,8 +164,7 @@ func (b *Breadcrumbs) findEntry(key entryKey) *entry {
 // AppendTo appends the encoding of all entries.
 func (b *Breadcrumbs) AppendTo(dst []byte) []byte {
 	for index := range b.entries {
-		e := &b.entries[index]
-		dst = append(dst, e.data[:e.sizeBytes]...)
+		dst = b.entries[index].appendTo(dst)
 	}
 	return dst
 }
@@ -169,9 +172,9 @@ func (b *Breadcrumbs) AppendTo(dst []byte) []byte {
 // Load replaces the entries with the output of one call of AppendTo.
 func (b *Breadcrumbs) Load(encoded []byte) {
 	b.Reset()
-	for size := measureEntry(encoded); size > 0; size = measureEntry(encoded) {
-		b.appendEntry(encoded[:size])
-		encoded = encoded[size:]
+	reader := codec.NewReader(encoded)
+	for reader.HasMore() {
+		b.appendEntry(&reader)
 	}
 }
 
@@ -184,33 +187,19 @@ func (b *Breadcrumbs) FillReport(report *model.Report, exactSpanCount uint32, ma
 	missingSpanCount, missingCallCount := -int64(exactSpanCount), int64(0)
 	for index := range b.entries {
 		e := &b.entries[index]
-		flags, rest := e.data[1], e.data[entryHeaderBytes:]
-		readField := func(tag byte) (value uint64) {
-			if e.hasTag(tag) {
-				value, rest = binary.LittleEndian.Uint64(rest), rest[8:]
-			}
-			return value
-		}
-		inboundCall, host, spanID := model.CallID(readField(tagHasInboundCall)), model.HostKey(readField(tagHasHost)), readField(tagHasSpanID)
-		if e.hasTag(tagCall) {
+		if e.isCall {
 			missingCallCount--
-			report.Calls = append(report.Calls, model.Call{})
-			call := &report.Calls[len(report.Calls)-1]
-			call.ID, call.Callee, call.Flags = model.CallID(getEntryKey(e.data[:]).id), host, model.CallFlags(flags)
-			binary.LittleEndian.PutUint64(call.SpanID[:], spanID)
+			report.Calls = append(report.Calls, model.Call{ID: model.CallID(e.id), Callee: e.host, SpanID: e.spanID, Flags: model.CallFlags(e.flags)})
 			continue
 		}
-		report.Visits = append(report.Visits, model.Visit{})
-		visit := &report.Visits[len(report.Visits)-1]
-		visit.CallID, visit.Caller, visit.Flags = inboundCall, host, model.VisitFlags(flags)
-		if binary.LittleEndian.PutUint64(visit.ParentSpanID[:], spanID); e.hasTag(tagEnded) {
-			counts := codec.NewReader(rest)
-			missingSpanCount += int64(counts.ReadUvarint32())
-			missingCallCount += int64(counts.ReadUvarint32())
-		} else {
+		visit := model.Visit{CallID: e.inboundCall, Caller: e.host, ParentSpanID: e.spanID, Flags: model.VisitFlags(e.flags)}
+		if !e.ended {
 			visit.Flags |= model.VisitOpen
 			allVisitsCounted = false
 		}
+		missingSpanCount += int64(e.spanCount)
+		missingCallCount += int64(e.callCount)
+		report.Visits = append(report.Visits, visit)
 	}
 	if missingSpanCount > 0 {
 		report.Flags |= model.ReportSpansDropped

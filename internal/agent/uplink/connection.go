@@ -129,7 +129,7 @@ func (c *connection) handleFrame(frame []byte) (backlogLimit int, err error) {
 	u.prefetchIDs = u.prefetchIDs[:0]
 	for _, message := range wire.ChannelMessages(frame) {
 		if accessesPin(message.Type) {
-			u.prefetchIDs = append(u.prefetchIDs, u.findTraceLocked(message))
+			u.prefetchIDs = append(u.prefetchIDs, wire.PeekTraceID(message.Body))
 		}
 	}
 	pinIndex := 0
@@ -158,17 +158,7 @@ func (c *connection) enqueueAnswersLocked() {
 }
 
 func accessesPin(messageType wire.Type) bool {
-	return messageType == wire.TypePinRequest || messageType == wire.TypeRelease || messageType == wire.TypeTriggerResult
-}
-
-// findTraceLocked returns the trace of a message that accesses a pin, or zero.
-func (u *Uplink) findTraceLocked(message wire.Message) model.TraceID {
-	if message.Type != wire.TypeTriggerResult {
-		return wire.PeekTraceID(message.Body)
-	}
-	var result model.TriggerResult
-	_ = wire.DecodeTriggerResult(message.Body, &result) // handleMessageLocked reports the error.
-	return u.triggers.pending[result.RequestID].request.TraceID
+	return messageType == wire.TypePinRequest || messageType == wire.TypeRelease
 }
 
 func (c *connection) handleMessageLocked(now time.Time, channel wire.ChannelID, message wire.Message) (err error) {
