@@ -21,6 +21,49 @@ caches each time: for its service's triggers, for the timer that wrote them, for
 | A plug-in's records prefetch their traces, as spans do | Not measured alone. Storing them was 5% of the production profile. |
 | No timer slack for the runtime's monitor thread | That thread's share of the agent rose from 2.5-3.0% to 3.5% in a storm, and from 0.9% to 1.1-1.3% at 50 MB/s over gRPC. It stayed at 1.3-1.5% with the library. That does not pay for guessing a thread's ID. |
 
+## Changes that did not pay
+
+The goal was half the CPU time per trace, and none of these changes was kept. They ran on 6 cores of a shared machine, for 10 s each.
+
+| Scenario | Hosts | Traces/s | Agents, µs per trace |
+|---|---|---|---|
+| `storm.yaml` | 32 | 30,000 | 49 |
+| `production.yaml` without faults | 32 | 20,000 | 71 |
+| `full-size-traces.yaml` | 24 | 3,500 | 450 to 500 |
+
+In that storm, ingest is 39% of the samples (compaction 13%), pinning matches 21%, the kernel 11% and the feed's lookups 6%. No function
+exceeds 6%. The feed's cost per trace grows with the host count, so these runs understate it. With 100 KB traces the field codec is 37%.
+
+In each comparison, half of the agents ran each build, and a second run swapped the halves. The ratio is the geometric mean of the two
+runs. Two copies of one build gave 0.99. Each figure is one such pair, so a difference under about 3% proves little.
+
+| Change | CPU time, as a ratio |
+|---|---|
+| Profile-guided optimization with profiles of real agents | Storm 1.06 and 1.07; 100 KB 1.01 |
+| Compaction prefetches 64 traces instead of 16 | 1.03 |
+| Commit "Prefetch feed keys, queued pins and trigger results in larger batches" | 1.01 |
+| Commit "Keep breadcrumb entries encoded until a report needs them" | 1.00; with the row above, 0.99 on `production.yaml` |
+| No drain before a provisional pin (incorrect; it estimates the gain of deferring triggers to the next frame) | 0.975 |
+| Huge pages for the Go heap, which adds about 5 MB | 0.976 |
+
+The wrong guess was that more prefetching would remove the stalls. On this machine a dependent random read of 512 MB takes 240 ns with
+huge pages and 440 ns without. Prefetched in batches of 16, 64, 256 and 1,024, it takes 23, 11, 13 and 20 ns. A feed key touches five
+cache lines and takes 53 ns in `BenchmarkFeed`, so only a layout with fewer lines can make it cheaper.
+
+## A hot agent's heap
+
+With `production.yaml` on 8 hosts, one of them hot, 2 hosts per trace and no faults, a hot 64 MB agent with plug-in input has costs that
+ordinary agents lack. One run each:
+
+| Offered | Result | Hot agent |
+|---|---|---|
+| 60,000/s for 10 s | 7,235 refusals | 0.71 core, 5% of it in the garbage collector's workers; 162 collections |
+| The same with commit "Hold pending triggers by pointer, and reuse the spill log's index" (reverted) | 10,012 refusals | 0.80 core, 6%; 118 collections |
+| 75,000/s for 20 s | 33,400/s complete; 281,701 traces with `spans_dropped`; 54,813 `unfinished` after a drain of 8 s | 1.2 cores, 25% in those workers and 9% in reads of the spill file; 1,228 collections |
+
+In the last run the map of pending triggers was 8.8 MB of a 23 MB heap profile, and pin slots were 4.2 MB. Frame buffers were half of the
+allocated bytes, probably because each collection near the memory limit empties their pool. The reverted commit was not run at that rate.
+
 ## Not tried
 
 - At 50 MB/s from the library, MinLZ is 35% of the agent, and its faster level costs too much history ([ring-compression.md](ring-compression.md)).
