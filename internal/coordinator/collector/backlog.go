@@ -60,8 +60,9 @@ func (l *eventLoop) countOverdueTriggers() (count int) {
 	if l.tracker.IsResyncing() { // The hosts may be dead, and a silent host causes no refusal.
 		return 0
 	}
+	settledAt := l.tracker.GetSettledTime()
 	for _, batch := range l.unaccepted {
-		if l.now-batch.fedAt >= l.tracker.GetSettleTimeout() {
+		if batch.fedAt > settledAt && l.now-batch.fedAt >= l.tracker.GetSettleTimeout() {
 			count += len(batch.submissions)
 		}
 	}

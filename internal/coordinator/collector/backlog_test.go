@@ -26,6 +26,11 @@ func TestMeasurementsOfTheEventLoopCauseRefusals(t *testing.T) {
 	}{
 		{"", func(l *eventLoop) { batch.fedAt, l.unaccepted = l.now, []*triggerBatch{batch} }},
 		{"traces", func(l *eventLoop) { batch.fedAt, l.unaccepted = l.now-time.Second, []*triggerBatch{batch} }},
+		{"", func(l *eventLoop) { // The batch waits only for storage.
+			batch.fedAt, l.unaccepted = l.now-time.Second, []*triggerBatch{batch}
+			l.options.Hub.Close()
+			l.tracker.SendDueSections(l.now, true)
+		}},
 		{"traces", func(l *eventLoop) { l.intake.submittedCount = len(batch.submissions) }},
 		{"inbox_delay", func(l *eventLoop) { l.handledUntil -= 2 * time.Second }},
 		{"memory", func(l *eventLoop) { l.options.GetMemoryLoad = func() float64 { return 2 } }},
