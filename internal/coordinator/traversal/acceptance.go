@@ -10,27 +10,24 @@ import (
 // A pinned span exists only on its host, which may fail while the shard has no majority. So a trigger is accepted only
 // once a committed revision holds the spans that the hosts had when it entered the feed (journal/fault-testing.md).
 
-// MaxAcceptanceDelay ends that wait for spans that need longer, such as those that wait for memory.
+// MaxAcceptanceDelay ends the wait for hosts. The wait for the commit of what the leader has received has no limit.
 const MaxAcceptanceDelay = 3 * time.Second
 
 // PrepareAcceptance reports whether the trigger that entered the feed at fedAt may be accepted. It ends the trace's hold
 // of its spans if that alone delays the acceptance. fedAt must not exceed feed.Tracker.GetSettledTime.
 func (e *Engine) PrepareAcceptance(now time.Duration, id model.TraceID, fedAt time.Duration) bool {
-	if e.now = now; now >= max(fedAt+MaxAcceptanceDelay, e.verifier.graceEndsAt) {
-		return true
-	}
-	if e.reportedUntil < fedAt {
+	if e.now = now; e.reportedUntil < fedAt {
 		return false
 	}
 	t := e.traces[id]
-	if t != nil && t.storedUntil < fedAt && e.IsAcceptanceDue(now, fedAt) && !t.isStoreDue && t.writtenUntil < fedAt {
+	if t != nil && t.writtenUntil < fedAt && !t.isStoreDue && e.IsAcceptanceDue(now, fedAt) {
 		t.isStoreDue = true
 		e.reviewTrace(t)
 	}
 	if t == nil || t.storedUntil >= fedAt {
 		return true
 	}
-	if t.state != stateWaiting || t.queue != nil || t.collection != nil && (t.heldBytes > 0 || t.awaitsHost()) {
+	if t.state != stateWaiting || t.queue != nil || t.collection != nil && (t.heldBytes > 0 || e.overdueUntil < fedAt && t.awaitsHost()) {
 		return false
 	}
 	t.isStoreDue = false

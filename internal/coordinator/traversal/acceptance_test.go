@@ -29,9 +29,10 @@ func TestAcceptanceFollowsTheCommitOfTheSpans(t *testing.T) {
 		maxDelay time.Duration
 		expected string
 	}{
-		"quiet node":  {func(*fixedSchedule) {}, 250 * time.Millisecond, "collecting with 2 spans"},
-		"silent host": {func(s *fixedSchedule) { s.d.setConnected(false) }, time.Second, "collecting with 2 spans"},
-		"slow commit": {func(s *fixedSchedule) { s.commitDelay = time.Second }, 2500 * time.Millisecond, "collecting with 2 spans"},
+		"quiet node":                      {func(*fixedSchedule) {}, 250 * time.Millisecond, "collecting with 2 spans"},
+		"silent host":                     {func(s *fixedSchedule) { s.d.setConnected(false) }, time.Second, "collecting with 2 spans"},
+		"slow commit":                     {func(s *fixedSchedule) { s.commitDelay = time.Second }, 2500 * time.Millisecond, "collecting with 2 spans"},
+		"commit after MaxAcceptanceDelay": {func(s *fixedSchedule) { s.commitDelay = 4 * time.Second }, 10 * time.Second, "collecting with 2 spans"},
 		"gap on a busy node": {func(s *fixedSchedule) {
 			s.tracker.Tick = 40 * time.Millisecond
 			s.a.loseBuffer()

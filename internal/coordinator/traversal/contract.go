@@ -61,6 +61,7 @@ type environment struct {
 	stats         Stats
 	loadCount     uint64
 	reportedUntil time.Duration // See Engine.GetReportedTime.
+	overdueUntil  time.Duration // The acceptances of the triggers up to this time wait for no host.
 }
 
 // breadcrumbHopCount is the depth of a typical request.

@@ -265,7 +265,10 @@ func (e *Engine) HandlePause(now, duration time.Duration) {
 func (e *Engine) Tick(now, inputDelay time.Duration) (hasMore bool) {
 	e.now, e.verifier.inputDelay = now, inputDelay
 	e.tracker.Refresh(now, inputDelay)
-	e.reportedUntil = min(e.tracker.GetAnsweredTime(), e.tracker.GetSettledTime())
+	if now >= e.verifier.graceEndsAt {
+		e.overdueUntil = now - inputDelay - MaxAcceptanceDelay
+	}
+	e.reportedUntil = min(max(e.tracker.GetAnsweredTime(), e.overdueUntil), e.tracker.GetSettledTime())
 	e.tracker.SetCredit(e.fetcher.getMatchCredit())
 	hasMore = e.timers.fireDue(now, e.reviewTrace)
 	e.fetcher.sendFetches()

@@ -148,7 +148,8 @@ func (e *Engine) getStatusHoldTime(t *trace, wait time.Duration) time.Duration {
 func (e *Engine) waitForReview(t *trace, wait, holdTime time.Duration, isIdle bool) {
 	if t.isStoreDue && t.responsiveCount == 0 {
 		holdTime = 0
-	} else if e.tracker.Tick < minBusyTick || e.stats.HeldBytes >= e.fetcher.budget/2 && e.fetcher.budget > 0 {
+	} else if t.isStoreDue && t.acceptedAt <= e.overdueUntil || e.tracker.Tick < minBusyTick ||
+		e.stats.HeldBytes >= e.fetcher.budget/2 && e.fetcher.budget > 0 {
 		holdTime = min(holdTime, minReviewInterval)
 	}
 	// Readers keep seeing a finished status until there are new spans.

@@ -121,6 +121,8 @@ func (w *writer) describeRecords(t *trace, gaps []manifest.Missing) {
 func (w *writer) storeWithData(t *trace, status model.Status, exceptions *manifest.Exceptions) {
 	if !t.awaitsHost() {
 		t.writtenUntil, t.isStoreDue = w.reportedUntil, false
+	} else {
+		t.writtenUntil = max(t.writtenUntil, min(w.reportedUntil, w.overdueUntil))
 	}
 	t.releases = make([]pendingRelease, 0, len(t.members))
 	for index := range t.members {
