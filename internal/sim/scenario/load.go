@@ -1,20 +1,17 @@
 package scenario
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"os"
 	"slices"
 
-	"go.yaml.in/yaml/v3"
+	"github.com/dalmora-pay/retrace/internal/encoding/yamlfile"
 )
 
 // Limits that FORMAT.md leaves open. They keep every time and count far from integer overflow.
 const (
-	maxFileBytes    = 1 << 20
 	maxSeconds      = 7 * 24 * 3600
 	maxMilliseconds = 3600 * 1000
 	maxHosts        = 1 << 20
@@ -40,17 +37,13 @@ func Load(path string, overrides []string) (*Scenario, error) {
 // Parse parses and validates a scenario. Each override has the form "triggers.1.rate_per_s=118000", with a YAML value.
 // Overrides apply before defaults, so a field whose default is another field follows the override.
 func Parse(content []byte, overrides []string) (*Scenario, error) {
-	if len(content) > maxFileBytes {
-		return nil, fmt.Errorf("file has %d bytes, the limit is %d", len(content), maxFileBytes)
-	}
 	var document any
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	err := decoder.Decode(&document)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+	root, err := yamlfile.Parse(content)
+	if err == nil && root != nil {
+		err = root.Decode(&document)
 	}
-	if extra := any(nil); !errors.Is(decoder.Decode(&extra), io.EOF) && extra != nil {
-		return nil, errors.New("the file has a second YAML document, expected one scenario")
+	if err != nil {
+		return nil, err
 	}
 	for _, override := range overrides {
 		if document, err = applyOverride(document, override); err != nil {

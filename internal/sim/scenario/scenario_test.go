@@ -150,5 +150,7 @@ func TestParseRejectsASecondDocument(t *testing.T) {
 	_, err := Parse([]byte("---"+minimalScenario+"---\n"), nil)
 	require.NoError(t, err)
 	_, err = Parse([]byte(minimalScenario+"---\nseed: 2\n"), nil)
-	require.ErrorContains(t, err, "second YAML document")
+	require.ErrorContains(t, err, "expected one YAML document, found a second")
+	_, err = Parse([]byte("fleet:\n\thosts: 4\n"), nil)
+	require.ErrorContains(t, err, "line 2 has a tab")
 }
