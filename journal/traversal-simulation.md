@@ -141,6 +141,20 @@ has for 103979959, so each engine fault also has a scripted test that fails with
 The last row relaxes one check, for callers that were silent for over 11 minutes. The listed host must still have had a fault. A build that treats
 every call as indirect still fails 10 of the first 1,366 schedules. Withdrawing a candidate would need each revision to store why a service is one.
 
+| Commit | First seed | Schedules | Failing seeds |
+|---|---|---|---|
+| `b279846` | 300,000,000 | 3,400,000 | 301918786 |
+| `6deefa9` | 303,000,000 | 2,000,000 | 304338665 |
+| `fae9bf8` | 400,000,000 | 2,180,000 | None |
+
+**Seed 301918786 was a fault of the oracle.** An `incomplete` trace with no root need not list a span that ended before the late window. The oracle
+used the planned end of a visit whose process had been killed before that window. It now uses the time of the kill (6deefa9).
+
+**Seed 304338665 was a silently partial trace.** A caller returned after 11 minutes with the only record that a call was indirect. The registry had
+forgotten the callee meanwhile, so its service was unknown and added no candidate, and the trace became `complete` without the spans of a retry.
+The service now comes from the shard's record of former hosts. If it is still unknown, every service is a candidate (fae9bf8,
+`TestServiceOfAForgottenCalleeStaysACandidate`). About one schedule in 2.5 million still found something new, so more faults probably remain.
+
 **Cost.** With `GOGC=1000` the heap had grown with each collection, to 39 GB. The runtime refers to each `sync.Pool` for two collections, and the engine
 embedded two, so they kept every recent schedule alive. They are now separate objects, and the test sets `GOGC` to 400. With fewer allocations for acks,
 one core runs about 430 schedules per second, against 300 to 380 before (single runs on a shared machine). Run long series as one process for each core, with `GOMAXPROCS=1`.
