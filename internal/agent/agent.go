@@ -36,8 +36,8 @@ import (
 // maxBacklogBytes limits the span data that waits for the connections to coordinators.
 const maxBacklogBytes = 3 << 20
 
-// bufferBytesPerTrigger reserves about a third of the heap that grows with the buffer for triggers that await an answer.
-const bufferBytesPerTrigger = 8 << 10
+// bufferBytesPerTrigger reserves about half of the heap that grows with the buffer for triggers that await an answer.
+const bufferBytesPerTrigger = 4 << 10
 
 // Agent is a running agent.
 type Agent struct {

@@ -44,7 +44,9 @@ type resultBatch struct {
 
 type triggerTable struct {
 	// pending is keyed by the RequestID on the wire. Each attempt has a new one, so a stale result finds nothing.
-	pending       map[uint64]trigger
+	// A map whose keys never repeat grows to several slots per entry, so the slots hold only pointers (journal/agent-cpu.md).
+	pending       map[uint64]*trigger
+	free          []*trigger // Finished triggers, for reuse.
 	countByName   map[string]int
 	peakCount     int // Of pending, since it was created.
 	lastRequestID uint64
@@ -56,8 +58,19 @@ type triggerTable struct {
 func (table *triggerTable) shrinkMaps() {
 	if table.peakCount > lowMemoryPendingTriggers && len(table.pending) < table.peakCount/8 {
 		table.pending, table.countByName = maps.Collect(maps.All(table.pending)), maps.Collect(maps.All(table.countByName))
-		table.peakCount = 0
+		table.peakCount, table.free = 0, nil
 	}
+}
+
+// allocateTrigger returns a copy of value.
+func (table *triggerTable) allocateTrigger(value *trigger) *trigger {
+	last := len(table.free) - 1
+	if last < 0 {
+		return new(*value)
+	}
+	t := table.free[last]
+	*t, table.free = *value, table.free[:last]
+	return t
 }
 
 // SubmitTriggers pins each trace provisionally and submits its trigger. requester gets one result for each request
@@ -93,7 +106,7 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 			table.countByName[request.Name]++
 			table.peakCount = max(table.peakCount, pendingCount)
 			t.pinned = u.buffer.PinProvisional(request.TraceID)
-			u.sendTriggerLocked(&t, u.getRouteLocked(request.TraceID))
+			u.sendTriggerLocked(table.allocateTrigger(&t), u.getRouteLocked(request.TraceID))
 		}
 	}
 }
@@ -128,7 +141,7 @@ func (u *Uplink) sendTriggerLocked(t *trigger, target route) {
 	u.triggers.lastRequestID++
 	request := t.request
 	request.RequestID, t.sentTo = u.triggers.lastRequestID, target
-	u.triggers.pending[request.RequestID] = *t
+	u.triggers.pending[request.RequestID] = t
 	if target.hasLeader() {
 		u.message = wire.AppendTriggerRequest(u.message[:0], &request)
 		priority := wire.Paced
@@ -148,11 +161,11 @@ func (u *Uplink) handleResultLocked(result *model.TriggerResult) {
 		u.getStreamLocked(t.request.TraceID).refusedName = t.request.Name
 	}
 	if result.Outcome != model.OutcomeNotLeader && result.Outcome != model.OutcomeUnknown {
-		u.finishTriggerLocked(result.RequestID, &t, result.Outcome)
+		u.finishTriggerLocked(result.RequestID, t, result.Outcome)
 		return
 	}
 	t.sentTo, t.uncertain = route{}, t.uncertain || result.Outcome == model.OutcomeUnknown
-	u.triggers.pending[result.RequestID], u.triggers.needsRetry = t, true
+	u.triggers.needsRetry = true
 }
 
 // retryTriggersLocked expires triggers, and sends those that the current leader of their shard does not have.
@@ -160,11 +173,11 @@ func (u *Uplink) retryTriggersLocked(now time.Time) {
 	u.triggers.needsRetry = false
 	for requestID, t := range u.triggers.pending {
 		if !now.Before(t.deadline) {
-			u.finishTriggerLocked(requestID, &t, model.OutcomeUnknown)
+			u.finishTriggerLocked(requestID, t, model.OutcomeUnknown)
 		} else if target := u.getRouteLocked(t.request.TraceID); target != t.sentTo {
 			delete(u.triggers.pending, requestID)
 			t.uncertain = t.uncertain || t.sentTo.hasLeader()
-			u.sendTriggerLocked(&t, target)
+			u.sendTriggerLocked(t, target)
 		}
 	}
 }
@@ -184,6 +197,7 @@ func (u *Uplink) finishTriggerLocked(requestID uint64, t *trigger, outcome model
 		u.buffer.ResolveProvisional(t.request.TraceID, outcome)
 	}
 	u.answerTriggerLocked(t, outcome)
+	*t, table.free = trigger{}, append(table.free, t)
 }
 
 func (u *Uplink) answerTriggerLocked(t *trigger, outcome model.Outcome) {

@@ -134,7 +134,7 @@ func New(options Options) *Uplink {
 		hello:    wire.Hello{HostInfo: options.Host, Generation: uint64(time.Now().UnixNano()), Settings: options.Settings, Build: version.NewBuild(options.Release)},
 		departed: wait.NewSignal(),
 		peers:    map[string]*peer{},
-		triggers: triggerTable{pending: map[uint64]trigger{}, countByName: map[string]int{}},
+		triggers: triggerTable{pending: map[uint64]*trigger{}, countByName: map[string]int{}},
 	}
 	u.sendUpdate = u.sendUpdateLocked
 	u.metrics = newMetrics(options.Registry, u.GetStatus)
