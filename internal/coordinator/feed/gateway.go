@@ -9,11 +9,12 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
-// maxGatewaySilence is how long an acceptance waits for a gateway that sends no ack. One that only lags is always awaited.
+// maxGatewaySilence is the time with no ack after which a gateway counts as lost. One that only lags is always awaited.
 const maxGatewaySilence = time.Second
 
-// maxResyncWait is how long after an election or the loss of a gateway an acceptance waits for hosts to be synced.
-const maxResyncWait = 2 * time.Second
+// maxResyncWait is how long after an election or the loss of a gateway an acceptance waits for hosts to be synced. It covers
+// an agent that has lost all three of its coordinators and dials another.
+const maxResyncWait = 5 * time.Second
 
 // gateway is the leader's view of a gateway through which some host has its session.
 type gateway struct {
@@ -126,7 +127,7 @@ func (t *Tracker) GetSettledTime() time.Duration {
 	}
 	settledAt := t.sentAt
 	for _, g := range t.gateways {
-		if min(g.lag, t.summary.refreshedAt-t.summary.inputDelay-g.answeredAt) < maxGatewaySilence {
+		if !t.isSilent(g) {
 			settledAt = min(settledAt, g.settledAt)
 		}
 	}
@@ -135,7 +136,12 @@ func (t *Tracker) GetSettledTime() time.Duration {
 
 // IsResyncing reports whether acceptances wait for hosts that have lost their leader or gateway. See maxResyncWait.
 func (t *Tracker) IsResyncing() bool {
-	return t.summary.refreshedAt < t.resyncEndsAt && slices.ContainsFunc(t.individuals, func(host *Host) bool {
-		return host.isAwaited && !host.isSynced && host.lag <= maxResyncWait
+	return slices.ContainsFunc(t.individuals, func(host *Host) bool {
+		return host.isAwaited && host.lag <= maxResyncWait &&
+			(!host.isSynced && t.summary.refreshedAt < t.resyncEndsAt || host.gateway != nil && t.isSilent(host.gateway))
 	})
+}
+
+func (t *Tracker) isSilent(g *gateway) bool {
+	return min(g.lag, t.summary.refreshedAt-t.summary.inputDelay-g.answeredAt) >= maxGatewaySilence
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAcceptanceWaitsForLaggingGatewayUntilItIsSilent(t *testing.T) {
+func TestAcceptanceWaitsForLaggingGatewayAndThenForItsHosts(t *testing.T) {
 	f := newTrackerFixture()
 	f.isPaused = true
 	f.runFor(maxGatewaySilence / 2)
@@ -18,6 +18,8 @@ func TestAcceptanceWaitsForLaggingGatewayUntilItIsSilent(t *testing.T) {
 		f.runFor(maxGatewaySilence - 100*time.Millisecond)
 		require.Less(t, f.GetSettledTime(), f.facts.TriggeredAt)
 	}
-	f.runFor(maxGatewaySilence)
+	f.runFor(maxGatewaySilence / 2)
+	require.True(t, f.IsResyncing(), "the gateway's host may still move to another")
+	f.runFor(maxResyncWait)
 	require.GreaterOrEqual(t, f.GetSettledTime(), f.facts.TriggeredAt)
 }
