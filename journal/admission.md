@@ -175,3 +175,11 @@ names, and was stored when the mute was lifted. `muted` and `limited` are now fi
 
 A new leader inherits the rate of triggers but not that of stored bytes, so it may refuse for `bytes` until it has stored some. We tried the inherited rate
 times the size of a trace for the first 10 s. The only pair of runs was on a machine with a load average of 135, so it showed nothing, and the change was not kept.
+
+## Refusals in the incident
+
+`incident.yaml` with 64 hosts at 34,000/s on 10 cores stored 99.3% and 87.6% of the unaffected requests whole. After a paused host returned, the search for traces that it might
+complete took up to 62% of the coordinators' CPU. It now gets a share of one core that falls with the tick. The coordinators' CPU fell from 137 and 135 s to 110 and 112 s, and 99.89% and 99.69% were whole.
+
+The remaining refusals came from the returned agent itself, whose heap was full, so that only 2,048 triggers could await an answer. That reserve now grows with the buffer.
+One run showed no gain from that (99.71%). Doubling it again and holding the triggers by pointer took `production.yaml` at 130,000/s from 98.1% to 99.1% complete, in one pair of 15 s runs.

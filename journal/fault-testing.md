@@ -470,7 +470,7 @@ unstored for 0.5 to 3 s, which fits a busy leader's waits for the fold and for t
 | A coordinator without a majority takes custody of pins | Not built. No coordinator runs in a full restart. |
 | **Answer "accepted" once a committed revision holds the hosts' answers** | Built. The wait ends after 3 s, and leaves out hosts that lag by 0.5 s, because a silent host must cause no refusal. A trace that would hold its spans for longer than the status delay stores them then. |
 
-Each seed ran once per version, two or three at a time on 6 cores. All runs were valid unless marked. **No version has had 20 seeds.**
+Each seed ran once per version, two or three at a time on 6 cores. All runs were valid unless marked.
 
 | Version | Seeds | Requests with a violation |
 |---|---|---|
@@ -507,3 +507,20 @@ The checker now allows that answer after 5 s. An earlier one, or one to the fina
 In the one that I traced, the root started within about a second of the creation of its host's buffer and was triggered while it ran. A running visit has no timestamp, and a new buffer assumes
 that its input has waited for 10 minutes, so every earlier fault counts. P2 states that limit. The record from the real machines was not examined. **Not fixed:** the leader keeps
 the earliest start that any report gave, even once the root's span dates the request.
+
+## Twenty seeds with acceptance after storage
+
+The lower goodput above had a cause in admission: every trigger that had waited for 330 ms counted as a gateway's backlog, although most waited for storage.
+`production.yaml` with 40 hosts at 47,000/s fell from 100% to 60% complete, and returned to 100% with a310358. Each is one run.
+
+| Found by | Fault | Rule now |
+|---|---|---|
+| Reading the code, after losses on hot hosts in fleet runs | An acceptance did not wait for a gateway that lagged by 1 s. | It waits while the gateway answers (b279846). No fleet run has tested that. |
+| Seed 3014, 251 requests | The limit of 3 s probably ended the wait before the commit. | It ends only the wait for hosts (9d14da4). |
+| Seed 3009 at c94767f, 125 requests | Three of six coordinators were down, probably all those of one agent. It overwrote spans that were accepted 1 s after the last went silent. | An acceptance waits 5 s for the hosts of a silent gateway (abae630). |
+
+At c94767f, 18 other seeds were valid with no violation, and seed 3002 was invalid on 6 cores. At abae630, each of the seeds 7, 1129 and 3001 to 3019 ran once on its own
+8-core machine, with 6 coordinators for the odd seeds above 7. **All 21 were valid and had no violation.** Of 5,040,708 requests, 3,544,183 were accepted, 515,692 had no
+stored trace and 742,873 were `complete`. The cost is availability under faults: 70% of the requests got "accepted", against 85% at 02988d1. Most of the others were stored anyway.
+
+All 5,000,000 schedules of `TestSimulation` from seed 500,000,000 passed at abae630. They do not call `PrepareAcceptance`, which only scripted tests and the runs above cover.

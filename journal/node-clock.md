@@ -40,3 +40,15 @@ A tick of 80 ms was not measured either. The top level first began at 50,000 ite
 In a storm on 4,000 agents, connections allocated a large share of all bytes, because a backlog regrew one frame of up to 64 MiB. Links also ended with a timeout in
 the middle of frames of up to 25 MB, because only a whole frame counted as a sign of life. A queue is now a list of pooled frames of at most 256 KiB, and any byte counts.
 Under TLS, the records of a frame take one system call, where each 16 KiB took one. Neither change was timed alone on a fleet.
+
+## A quiet cluster
+
+At 50 triggers/s of `full-size-traces.yaml`, a trace took up to 900 ms to be stored, although it was pinned in 20. Each row adds to the one above. Runs took 5 s on 10 cores.
+
+| Change | Stored, p50 ms | p99 ms |
+|---|---|---|
+| Before | 52, 79 | 432, 725 |
+| An agent's backlog counts from the arrival of the feed. The microseconds of its drain had left each ack just short of its section. | 33, 40 | 389, 892 |
+| A fold asks for a section. It had waited for the age of the last ack, which is up to 1 s on a quiet shard. | 52, 48, 40 | 70, 71, 67 |
+| The tick starts at 3,000 items/s in place of 1,500; on disk from here on | 24, 25, 26 | 44, 42, 96 |
+| Timers of 5 ms in place of 10 | 20, 19, 19 | 29, 28, 28 |
