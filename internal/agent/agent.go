@@ -206,7 +206,7 @@ func (a *Agent) createUplink() error {
 		Addresses: a.config.Coordinators, DialStream: a.dialCoordinator,
 		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), HasFreeMemory: a.budget.HasFreeMemory, IsMuted: a.isMuted,
 		ReservedTriggerCount: int(a.config.BufferBytes / bufferBytesPerTrigger),
-		Settings: a.settings.cluster.Load().Version, OnSettings: a.receiveSettingsLocked, OnCluster: a.propagation.setCluster,
+		Settings:             a.settings.cluster.Load().Version, OnSettings: a.receiveSettingsLocked, OnCluster: a.propagation.setCluster,
 		Buffer: &a.pipeline, Release: a.config.Version, DirectSessions: a.config.DirectSessions, Logger: a.logger, Registry: a.registry,
 	})
 	return nil
