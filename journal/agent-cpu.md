@@ -63,6 +63,7 @@ ordinary agents lack. One run each:
 
 In the last run the map of pending triggers was 8.8 MB of a 23 MB heap profile, and pin slots were 4.2 MB. Frame buffers were half of the
 allocated bytes, probably because each collection near the memory limit empties their pool. The reverted commit was not run at that rate.
+Its pointers returned once triggers had to wait for storage ([admission.md](admission.md#refusals-in-the-incident)), together with a larger reserve. Neither was then timed alone.
 
 ## Not tried
 

@@ -524,3 +524,12 @@ At c94767f, 18 other seeds were valid with no violation, and seed 3002 was inval
 stored trace and 742,873 were `complete`. The cost is availability under faults: 70% of the requests got "accepted", against 85% at 02988d1. Most of the others were stored anyway.
 
 All 5,000,000 schedules of `TestSimulation` from seed 500,000,000 passed at abae630. They do not call `PrepareAcceptance`, which only scripted tests and the runs above cover.
+
+## Real machines with acceptance after storage
+
+`test/promises` ran against dacded8 on 6 coordinators of 2 cores and 2 client machines with 4 agents each, with mutual TLS: seeds 4106 and 4107, 75 requests/s each for 170 s.
+The faults were a power loss of one and of all coordinators, two one-way partitions, a disk limited to 20 IOPS, a coordinator clock 1 h ahead, a replaced machine, and a
+client whose span clock was 1 h behind. No agent was killed.
+
+**There was no violation in 25,500 requests.** The final reads found 11,328 and 11,275 traces `complete` and none `incomplete`. 6,745 reads got 429, and the slowest answer took 8.5 s.
+The coordinators used about 77% of their cores at this low rate, which is not explained.

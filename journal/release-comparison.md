@@ -276,3 +276,17 @@ The short storm at 170,000/s with a 10 s drain, alternately. Other tenants took 
 
 The storm behind proxies with four agents cut off and a hot one paused (seed 5103), of which `a31326f` completed 7%, ran once at `145b81a`. It was valid,
 with no violation and 2.1 GB. Of the unaffected requests, 99.82% were whole and 0.18% refused.
+
+## Before and after acceptance waits for storage
+
+Alternating valid runs on 32 cores, with the commands of [docs/performance.md](../docs/performance.md#repeatability). Both commits were overloaded. A build shared the machine
+with one of the first runs. The ranges overlap, so they show neither a gain nor a loss.
+
+| | `2e7d336` | `abae630` |
+|---|---|---|
+| `production.yaml` at 130,000/s: goodput | 64,454; 89,724; 89,449 | 83,552; 91,525; 97,286 |
+| Coordinator µs per trace | 134, 124, 124 | 132, 129, 126 |
+| `unfinished` after a drain of 12 s | 6, 0, 0 | 3, 0, 2 |
+| `storm.yaml` at 240,000/s: goodput | 135,851; 123,534; 130,842 | 140,637; 120,273; 132,126 |
+| Coordinator µs per trace | 83, 93, 83 | 87, 95, 90 |
+| Rare name complete, % | 99.52, 99.92, 99.87 | 99.85, 99.82, 99.93 |

@@ -6,7 +6,7 @@
 // are released only after the engine has seen the revision's commit. The inbox has no fixed size: admission bounds
 // the active traces, and credit bounds the data that hosts send for them.
 //
-// A trigger is answered once it is committed and the gateways have written its key to their agents.
+// A trigger is answered once it is committed, the gateways have written its key to their agents, and its spans are stored.
 //
 // Nothing here is replicated. When the term ends, the next leader starts again from the pending triggers.
 package collector

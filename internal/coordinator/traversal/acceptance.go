@@ -37,7 +37,7 @@ func (e *Engine) PrepareAcceptance(now time.Duration, id model.TraceID, fedAt ti
 // GetReportedTime returns the time up to which the hosts that an acceptance waits for have answered the feed.
 func (e *Engine) GetReportedTime() time.Duration { return e.reportedUntil }
 
-// IsAcceptanceDue reports whether a trace that awaits only its status has stored its spans by now. The hosts' lag adds to that
+// IsAcceptanceDue reports whether a trigger has waited so long that its trace must stop holding its spans. The hosts' lag adds to that
 // time, because extra revisions would add to an overload.
 func (e *Engine) IsAcceptanceDue(now, fedAt time.Duration) bool {
 	return now-fedAt >= MaxAcceptanceDelay || now-fedAt >= e.getStatusDelay() && e.reportedUntil >= fedAt+statusTickCount*e.tracker.Tick
