@@ -3,54 +3,51 @@ package collector
 import (
 	"slices"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
-// acceptTriggers answers the committed triggers whose keys the gateways have written and whose spans are stored.
-func (l *eventLoop) acceptTriggers() {
-	settledAt := l.tracker.GetSettledTime()
+// This file answers committed triggers.
+
+// acceptanceRun counts consecutive acceptances of one trigger name, which share one update of the metric.
+type acceptanceRun struct {
+	name  string
+	count int
+}
+
+// AcceptTrigger implements traversal.Effects.
+func (l *eventLoop) AcceptTrigger(requester traversal.Requester) {
+	recipient := requester.(*waiter)
+	if recipient.name != l.accepted.name {
+		l.countAccepted()
+		l.accepted.name = recipient.name
+	}
+	l.accepted.count++
+	recipient.sendOutcome(wire.Paced, model.OutcomeAccepted)
+}
+
+func (l *eventLoop) countAccepted() {
+	if l.accepted.name != "" {
+		l.options.Metrics.countTriggers(l.accepted.name, model.OutcomeAccepted, l.accepted.count)
+	}
+	l.accepted = acceptanceRun{}
+}
+
+// removeAnswered removes the batches in which no trigger waits.
+func (l *eventLoop) removeAnswered() {
+	l.countAccepted()
 	l.unaccepted = slices.DeleteFunc(l.unaccepted, func(batch *triggerBatch) bool {
-		mayBeStored := batch.commitCount != l.commitCount && batch.fedAt <= l.engine.GetReportedTime()
-		if batch.fedAt <= settledAt && (mayBeStored || l.engine.IsAcceptanceDue(l.now, batch.fedAt)) {
-			batch.commitCount = l.commitCount
-			l.acceptStored(batch)
+		for len(batch.waiters) > 0 && batch.waiters[0].name == "" {
+			batch.waiters = batch.waiters[1:]
 		}
 		return len(batch.waiters) == 0
 	})
 }
 
-// acceptStored leaves in batch only the triggers that must wait.
-func (l *eventLoop) acceptStored(batch *triggerBatch) {
-	var name string
-	var nameCount, waitingCount int
-	for index, submission := range batch.submissions {
-		switch {
-		case submission.Trigger.Name == "": // It has no waiter.
-		case !l.engine.PrepareAcceptance(l.now, submission.TraceID, batch.fedAt):
-			batch.submissions[waitingCount], batch.waiters[waitingCount] = submission, batch.waiters[index]
-			waitingCount++
-		default:
-			if submission.Trigger.Name != name {
-				l.countAccepted(name, nameCount)
-				name, nameCount = submission.Trigger.Name, 0
-			}
-			nameCount++
-			batch.waiters[index].sendOutcome(wire.Paced, model.OutcomeAccepted)
-		}
-	}
-	batch.submissions, batch.waiters = batch.submissions[:waitingCount], batch.waiters[:waitingCount]
-	l.countAccepted(name, nameCount)
-}
-
-func (l *eventLoop) countAccepted(name string, count int) {
-	if count > 0 {
-		l.options.Metrics.countTriggers(name, model.OutcomeAccepted, count)
-	}
-}
-
 // abandonTriggers answers the committed triggers at the end of the term. The next leader finishes them.
 func (l *eventLoop) abandonTriggers() {
+	l.countAccepted()
 	for _, batch := range l.unaccepted {
 		batch.sendOutcome(wire.Paced, model.OutcomeUnknown)
 	}

@@ -63,7 +63,7 @@ func (l *eventLoop) countOverdueTriggers() (count int) {
 	settledAt := l.tracker.GetSettledTime()
 	for _, batch := range l.unaccepted {
 		if batch.fedAt > settledAt && l.now-batch.fedAt >= l.tracker.GetSettleTimeout() {
-			count += len(batch.submissions)
+			count += len(batch.waiters)
 		}
 	}
 	return count

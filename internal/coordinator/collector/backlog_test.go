@@ -19,7 +19,7 @@ import (
 )
 
 func TestMeasurementsOfTheEventLoopCauseRefusals(t *testing.T) {
-	batch := &triggerBatch{submissions: make([]shard.Submission, 100_000)}
+	batch := &triggerBatch{waiters: make([]waiter, 100_000)}
 	for _, test := range []struct {
 		expectedCause string
 		addBacklog    func(*eventLoop)
@@ -31,7 +31,7 @@ func TestMeasurementsOfTheEventLoopCauseRefusals(t *testing.T) {
 			l.options.Hub.Close()
 			l.tracker.SendDueSections(l.now, true)
 		}},
-		{"traces", func(l *eventLoop) { l.intake.submittedCount = len(batch.submissions) }},
+		{"traces", func(l *eventLoop) { l.intake.submittedCount = len(batch.waiters) }},
 		{"inbox_delay", func(l *eventLoop) { l.handledUntil -= 2 * time.Second }},
 		{"memory", func(l *eventLoop) { l.options.GetMemoryLoad = func() float64 { return 2 } }},
 		{"host_lag", func(l *eventLoop) {

@@ -136,6 +136,7 @@ func (c *Collector) GetLoad() (load float64) {
 func RedirectTriggers(messages []hub.Message) {
 	var request model.TriggerRequest
 	for session := range decodeTriggerRequests(messages, &request) {
-		waiter{session: session, requestID: request.RequestID}.sendOutcome(wire.Paced, model.OutcomeNotLeader)
+		recipient := waiter{session: session, requestID: request.RequestID}
+		recipient.sendOutcome(wire.Paced, model.OutcomeNotLeader)
 	}
 }

@@ -56,7 +56,12 @@ func (l *eventLoop) StoreRevision(revision *model.Revision, triggerIndex uint64)
 	l.segments.addRevision(l.ctx, revision, triggerIndex)
 }
 
-func (l *eventLoop) Reopen(id model.TraceID, host string) { l.intake.reopen(id, host) }
+func (l *eventLoop) Reopen(id model.TraceID, host string) {
+	if host != "" {
+		l.options.Metrics.reopened.Inc()
+	}
+	l.intake.reopen(id, host)
+}
 
 func (l *eventLoop) CountGaps(id model.TraceID, gaps []manifest.Missing) {
 	now := time.Now()

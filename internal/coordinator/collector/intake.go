@@ -23,18 +23,21 @@ const (
 
 // waiter is the recipient of a trigger's outcome: an agent's session, a channel, or nobody.
 type waiter struct {
+	name      string // Of the trigger.
 	session   *hub.Session
 	requestID uint64
 	outcome   chan<- model.Outcome
 }
 
-func (w waiter) sendOutcome(priority wire.Priority, outcome model.Outcome) {
+// sendOutcome empties the waiter, so a second call does nothing.
+func (w *waiter) sendOutcome(priority wire.Priority, outcome model.Outcome) {
 	if w.outcome != nil {
 		w.outcome <- outcome
 	} else if w.session != nil {
 		var buffer [32]byte
 		w.session.Send(priority, wire.AppendTriggerResult(buffer[:0], &model.TriggerResult{RequestID: w.requestID, Outcome: outcome}))
 	}
+	*w = waiter{}
 }
 
 // refusalBatch collects the results of consecutive requests with the same session, name and service, which share one
@@ -98,7 +101,6 @@ type triggerBatch struct {
 	submissions []shard.Submission
 	waiters     []waiter
 	fedAt       time.Duration // The shard time of its keys, once the event loop has them.
-	commitCount int           // eventLoop.commitCount when its traces were last checked.
 }
 
 // intake admits triggers and proposes them in batches. A refusal does not wait for the event loop.
@@ -199,6 +201,7 @@ func (in *intake) appendLocked(id model.TraceID, trigger model.Trigger, recipien
 		in.options.proposer.wake.Notify()
 	}
 	batch := in.batches[len(in.batches)-1]
+	recipient.name = trigger.Name
 	batch.submissions = append(batch.submissions, shard.Submission{TraceID: id, Trigger: trigger})
 	batch.waiters = append(batch.waiters, recipient)
 	in.submittedCount++
@@ -216,20 +219,19 @@ func (in *intake) queueBatches() {
 	in.proposedCount = len(in.batches)
 }
 
-// removeBatch leaves the answers to a committed batch to the caller. It returns false if close has sent them.
-func (in *intake) removeBatch(batch *triggerBatch) bool {
+// removeBatch leaves the answers to a committed batch to the caller, unless close has sent them.
+func (in *intake) removeBatch(batch *triggerBatch) {
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
 	if !in.closed {
 		in.batches = slices.DeleteFunc(in.batches, func(other *triggerBatch) bool { return other == batch })
 		in.proposedCount--
 	}
-	return !in.closed
 }
 
 func (b *triggerBatch) sendOutcome(priority wire.Priority, outcome model.Outcome) {
-	for _, recipient := range b.waiters {
-		recipient.sendOutcome(priority, outcome)
+	for index := range b.waiters {
+		b.waiters[index].sendOutcome(priority, outcome)
 	}
 }
 

@@ -58,8 +58,8 @@ type eventLoop struct {
 	hasReportedBacklog bool // Admission counts a backlog, which only a later tick removes.
 	pinRequestCount    int  // Not yet added to the metric.
 
-	unaccepted  []*triggerBatch // Committed, in order.
-	commitCount int             // Of segments.
+	unaccepted []*triggerBatch // Committed, in order.
+	accepted   acceptanceRun
 
 	gatewayAck model.GatewayAck
 	ack        model.FeedAck
@@ -167,7 +167,7 @@ func (l *eventLoop) runDueTasks() {
 			l.nextTickAt = l.now
 			l.inbox.wake.Notify()
 		}
-		l.acceptTriggers()
+		l.removeAnswered()
 		l.reportBacklog()
 		l.proposeCoverage()
 		if l.recheckVersion != l.engine.GetRecheckVersion() {
@@ -198,13 +198,12 @@ func (l *eventLoop) proposeCoverage() {
 }
 
 func (l *eventLoop) startTraversals(index uint64, batch *triggerBatch) {
+	l.intake.removeBatch(batch)
 	l.startedCount += len(batch.submissions)
-	for _, submission := range batch.submissions {
-		l.engine.AddTrigger(l.now, submission.TraceID, index, submission.Trigger)
+	for i, submission := range batch.submissions {
+		l.engine.AddTrigger(l.now, submission.TraceID, index, submission.Trigger, &batch.waiters[i])
 	}
-	if l.intake.removeBatch(batch) {
-		batch.fedAt, l.unaccepted = l.tracker.GetNextSectionTime(l.now), append(l.unaccepted, batch)
-	}
+	batch.submissions, batch.fedAt, l.unaccepted = nil, l.tracker.GetNextSectionTime(l.now), append(l.unaccepted, batch)
 }
 
 func (l *eventLoop) finishSegment(committed *openSegment) {
@@ -215,6 +214,4 @@ func (l *eventLoop) finishSegment(committed *openSegment) {
 		controller.RecordStored(now, committed.dataCount, committed.byteCount)
 	})
 	l.engine.HandleCommitted(l.now, committed.traceIDs...)
-	l.commitCount++
-	l.acceptTriggers()
 }

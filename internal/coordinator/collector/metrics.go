@@ -77,10 +77,6 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 }
 
 func (m *Metrics) countTriggers(name string, outcome model.Outcome, count int) {
-	if name == "" {
-		m.reopened.Add(float64(count))
-		return
-	}
 	counts, found := m.byName.Load(name)
 	if !found {
 		if m.nameCount.Load() >= maxCountedNames {

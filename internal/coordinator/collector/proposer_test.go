@@ -8,6 +8,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/shard"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
 func newUnstartedIntake() *intake {
@@ -41,7 +42,8 @@ func TestEndOfATermAnswersEachWaitingTriggerOnce(t *testing.T) {
 	in.appendLocked(model.TraceID{2}, model.Trigger{Name: "slow"}, waiter{outcome: unproposed})
 	committed := in.batches[0]
 	in.close()
-	require.False(t, in.removeBatch(committed))
+	in.removeBatch(committed)
+	committed.sendOutcome(wire.Paced, model.OutcomeAccepted)
 	in.reopen(model.TraceID{3}, "a")
 
 	require.Equal(t, []int{1, 1, 0}, []int{len(proposed), len(unproposed), len(in.batches)})

@@ -11,13 +11,13 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// triggerUntilAccepted triggers the request on host a, and returns the time until the engine allows the acceptance.
+// triggerUntilAccepted triggers the request on host a, and returns the time until the engine accepts it.
 func (s *fixedSchedule) triggerUntilAccepted() time.Duration {
-	for s.trigger("a"); len(s.unaccepted) == 0; {
+	for s.trigger("a"); len(s.unanswered) == 0; {
 		s.runFor(time.Millisecond)
 	}
-	fedAt := s.unaccepted[0].fedAt
-	for fedAt > s.tracker.GetSettledTime() || !s.engine.PrepareAcceptance(s.now, s.id, fedAt) {
+	fedAt := s.unanswered[0].fedAt
+	for len(s.unanswered) > 0 {
 		s.runFor(time.Millisecond)
 	}
 	return s.now - fedAt
@@ -72,9 +72,10 @@ func TestClockJumpEndsNoWaitOfAnAcceptance(t *testing.T) {
 	s.runUntil(3 * time.Second)
 	s.b.setConnected(false)
 	s.electLeader()
+	s.trigger("a")
 	s.runFor(100 * time.Millisecond)
 	s.engine.HandlePause(s.now+outage, outage)
 	s.engine.Tick(s.now+outage, 0)
 	assert.True(t, s.tracker.IsResyncing())
-	assert.False(t, s.engine.PrepareAcceptance(s.now+outage, s.id, s.now))
+	assert.Len(t, s.unanswered, 1)
 }

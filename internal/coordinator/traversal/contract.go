@@ -18,11 +18,16 @@ type Effects interface {
 	// StoreRevision is retried until it ends in one call of Engine.HandleCommitted. A finished revision ends the
 	// pending trigger if triggerIndex is still the index of the trace's latest trigger. The Blocks stay valid.
 	StoreRevision(revision *model.Revision, triggerIndex uint64)
+	// AcceptTrigger answers a trigger whose spans are stored. It is called at most once for each requester.
+	AcceptTrigger(requester Requester)
 	// Reopen commits a nameless trigger, unless the term ends. host has new records of the trace, or is empty.
 	Reopen(id model.TraceID, host string)
 	// CountGaps receives the gaps of a trace when it first finishes.
 	CountGaps(id model.TraceID, gaps []manifest.Missing)
 }
+
+// Requester is the caller's record of who awaits the answer to a trigger.
+type Requester any
 
 // Load identifies one read of a trace's revisions.
 type Load struct {
@@ -53,15 +58,14 @@ type Stats struct {
 // environment is what all parts of an Engine share.
 type environment struct {
 	Options
-	effects       Effects
-	tracker       *feed.Tracker
-	traces        map[model.TraceID]*trace
-	now           time.Duration
-	exportWait    time.Duration
-	stats         Stats
-	loadCount     uint64
-	reportedUntil time.Duration // See Engine.GetReportedTime.
-	overdueUntil  time.Duration // The acceptances of the triggers up to this time wait for no host.
+	effects    Effects
+	tracker    *feed.Tracker
+	traces     map[model.TraceID]*trace
+	now        time.Duration
+	exportWait time.Duration
+	stats      Stats
+	loadCount  uint64
+	acceptanceTimes
 }
 
 // breadcrumbHopCount is the depth of a typical request.

@@ -84,7 +84,8 @@ func (e *Engine) GetStats() Stats {
 }
 
 // AddTrigger starts the traversal for a committed trigger, or joins the one in progress. triggerIndex is its Raft index.
-func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex uint64, trigger model.Trigger) {
+// A named trigger has a requester, which is passed to Effects.AcceptTrigger unless the term ends.
+func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex uint64, trigger model.Trigger, requester Requester) {
 	e.now = now
 	fedAt, mayRepeat := e.tracker.AddTrigger(now, id, triggerIndex)
 	t := e.traces[id]
@@ -94,11 +95,18 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 			e.loadRevisions(t)
 		}
 	}
-	t.triggerIndex = triggerIndex
+	if t.triggerIndex = triggerIndex; trigger.Name != "" {
+		t.acceptances = append(t.acceptances, acceptance{requester, fedAt})
+	}
+	e.joinTrigger(t, trigger, fedAt)
+	e.reviewAcceptances(t)
+}
+
+func (e *Engine) joinTrigger(t *trace, trigger model.Trigger, fedAt time.Duration) {
 	t.triggers = model.MergeTrigger(t.triggers, trigger)
 	source, hasOrigin := getOrigin(trigger)
 	if t.state == stateFinishing {
-		if t.deferTrigger(now, trigger.Name != ""); hasOrigin {
+		if t.deferTrigger(e.now, trigger.Name != ""); hasOrigin {
 			t.origins = append(t.origins, source)
 		}
 		return
@@ -225,22 +233,29 @@ func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
 			e.outdatedCount++
 		}
 		wasFinishing := t.state == stateFinishing
-		if e.writer.releasePins(t); !wasFinishing {
-			if t.parked == nil || t.timerTick == 0 {
-				e.reviewTrace(t)
-			}
-			continue
+		if e.writer.confirmRevision(t); wasFinishing {
+			t = e.finishRound(t)
+		} else if t.parked == nil || t.timerTick == 0 {
+			e.reviewTrace(t)
 		}
-		delete(e.traces, id)
-		if t.timerTick = 0; t.triggerIndex > t.joinedIndex { // As if those triggers had arrived after the commit.
-			next := e.createTrace(t.id, t.triggerIndex, t.triggers[0], cmp.Or(t.deferredAt, now))
-			if next.triggers, next.origins, next.isNamed = t.triggers, t.origins, t.deferredAt != 0; next.isNamed {
-				next.namedAt = now
-			}
-			e.loadRevisions(next)
-			e.updateCounts(next)
-		}
+		e.reviewAcceptances(t)
 	}
+}
+
+// finishRound removes a finished trace, and returns the one that has its unanswered triggers.
+func (e *Engine) finishRound(t *trace) *trace {
+	delete(e.traces, t.id)
+	if t.state, t.timerTick = stateFinished, 0; t.triggerIndex <= t.joinedIndex {
+		return t
+	}
+	// As if the later triggers had arrived after the commit.
+	next := e.createTrace(t.id, t.triggerIndex, t.triggers[0], cmp.Or(t.deferredAt, e.now))
+	if next.triggers, next.origins, next.acceptances, next.isNamed = t.triggers, t.origins, t.acceptances, t.deferredAt != 0; next.isNamed {
+		next.namedAt = e.now
+	}
+	e.loadRevisions(next)
+	e.updateCounts(next)
+	return next
 }
 
 // GetRecheckVersion returns a number that increases when the caller must pass the stored incomplete traces to Recheck.
@@ -265,10 +280,7 @@ func (e *Engine) HandlePause(now, duration time.Duration) {
 func (e *Engine) Tick(now, inputDelay time.Duration) (hasMore bool) {
 	e.now, e.verifier.inputDelay = now, inputDelay
 	e.tracker.Refresh(now, inputDelay)
-	if now >= e.verifier.graceEndsAt {
-		e.overdueUntil = now - inputDelay - MaxAcceptanceDelay
-	}
-	e.reportedUntil = min(max(e.tracker.GetAnsweredTime(), e.overdueUntil), e.tracker.GetSettledTime())
+	e.updateAcceptanceTimes()
 	e.tracker.SetCredit(e.fetcher.getMatchCredit())
 	hasMore = e.timers.fireDue(now, e.reviewTrace)
 	e.fetcher.sendFetches()

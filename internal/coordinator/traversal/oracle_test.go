@@ -94,10 +94,36 @@ func (s *randomSchedule) checkAbsentSpans(r *simulatedRequest, isFinal bool) {
 }
 
 // recordAcceptance notes the spans that a connected host holds at the acceptance of a trigger.
-func (h *simulatedHost) recordAcceptance(trigger unacceptedTrigger) {
+func (h *simulatedHost) recordAcceptance(trigger *committedTrigger) {
 	summary, session := h.traces[trigger.id[15]].summary, h.session
 	if summary != nil && session != nil && !session.gateway.isDead && session.openedAt < trigger.fedAt-maxConnectTime {
 		summary.acceptedCount = len(summary.spans)
+	}
+}
+
+func (c *simulatedCluster) listHeldSpans(id model.TraceID) map[*simulatedSession][]uint64 {
+	heldSpans := map[*simulatedSession][]uint64{}
+	for _, host := range c.hosts {
+		if summary := host.traces[id[15]].summary; summary != nil && host.session != nil && host.session.openedAt < c.now-time.Second {
+			for _, span := range summary.spans[summary.evictedCount:] {
+				heldSpans[host.session] = append(heldSpans[host.session], span.id)
+			}
+		}
+	}
+	return heldSpans
+}
+
+// checkAcceptance requires the spans of every host that has had no fault to be stored, unless the wait for hosts has ended.
+func (c *simulatedCluster) checkAcceptance(trigger *committedTrigger) {
+	if c.now-trigger.fedAt >= traversal.MaxAcceptanceDelay {
+		return
+	}
+	for _, host := range c.hosts {
+		for _, id := range trigger.heldSpans[host.session] {
+			if c.traces[trigger.id[15]].spanHosts[id] == "" && !host.session.gateway.isDead && !c.hasHadFault(host) {
+				c.reportViolation("trace %d is accepted before span %d of %s is stored", trigger.id[15], id, host.Name)
+			}
+		}
 	}
 }
 
@@ -220,5 +246,5 @@ func (s *randomSchedule) checkFinalState() {
 }
 
 func (c *simulatedCluster) isIdle() bool {
-	return c.state.CountPending() == 0 && c.engine.GetStats() == traversal.Stats{} && !slices.ContainsFunc(c.hosts, (*simulatedHost).hasPins)
+	return c.state.CountPending() == 0 && len(c.unanswered) == 0 && c.engine.GetStats() == traversal.Stats{} && !slices.ContainsFunc(c.hosts, (*simulatedHost).hasPins)
 }

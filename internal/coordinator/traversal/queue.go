@@ -53,7 +53,7 @@ func (q *reportQueue) awaitsHost(host *feed.Host) bool {
 
 // mayQueue reports whether the trace can wait with its next report.
 func (e *Engine) mayQueue(t *trace) bool {
-	return e.isFeedFaster() && !t.isStoreDue && e.stats.HeldBytes < e.fetcher.budget/2 && (t.queue != nil || t.collection == nil || t.responsiveCount == 0)
+	return e.isFeedFaster() && e.stats.HeldBytes < e.fetcher.budget/2 && (t.queue != nil || t.collection == nil || t.responsiveCount == 0)
 }
 
 // postponeFold gives the trace a queue, and restarts the wait for its reports.

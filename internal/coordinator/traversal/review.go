@@ -40,13 +40,19 @@ func (e *Engine) advanceTrace(t *trace) {
 	e.updateCounts(t)
 }
 
-// reviewTrace finishes the trace, or else stores and parks it if that is due, and sets its timer.
+// reviewTrace takes the steps that are due, and sets the trace's timer.
 func (e *Engine) reviewTrace(t *trace) {
-	if t.state != stateWaiting { // The result reviews the trace.
-		return
+	if t.state == stateWaiting { // Otherwise the result of the load or the commit reviews the trace.
+		e.reviewRecords(t)
+		e.updateCounts(t)
 	}
+	e.reviewAcceptances(t)
+}
+
+// reviewRecords finishes the trace, or else stores and parks it if that is due.
+func (e *Engine) reviewRecords(t *trace) {
 	if t.queue != nil {
-		if wait := e.getFoldWait(t.queue); wait > 0 && !t.isStoreDue {
+		if wait := e.getFoldWait(t.queue); wait > 0 && !t.hasAcceptanceUntil(e.dueUntil) {
 			e.timers.scheduleReview(t, e.now+wait)
 			return
 		}
@@ -55,7 +61,6 @@ func (e *Engine) reviewTrace(t *trace) {
 	}
 	t.awaitsOnlyFeed = false
 	if e.activateTrace(t); t.state == stateLoading {
-		e.updateCounts(t)
 		return
 	}
 	members, age := e.finder.checkMembers(t), e.now-t.acceptedAt
@@ -65,7 +70,6 @@ func (e *Engine) reviewTrace(t *trace) {
 	} else if !members.isRunning || age >= collectingDelay {
 		statusWait := e.tryFinish(t, members)
 		if statusWait == 0 {
-			e.updateCounts(t)
 			return
 		}
 		if !members.isRunning || statusWait < wait {
@@ -76,7 +80,6 @@ func (e *Engine) reviewTrace(t *trace) {
 		}
 	}
 	e.waitForReview(t, wait, holdTime, t.responsiveCount == 0 && !members.isRunning && !members.isFetching)
-	e.updateCounts(t)
 }
 
 // reviewParked takes constant time. It returns false if the status is due and needs the trace's records.
@@ -146,9 +149,9 @@ func (e *Engine) getStatusHoldTime(t *trace, wait time.Duration) time.Duration {
 // waitForReview stores a collecting revision once the trace has been modified for holdTime. isIdle says that no
 // message is expected soon, and that t.facts is current.
 func (e *Engine) waitForReview(t *trace, wait, holdTime time.Duration, isIdle bool) {
-	if t.isStoreDue && t.responsiveCount == 0 {
+	if t.hasAcceptanceUntil(e.dueUntil) && t.responsiveCount == 0 {
 		holdTime = 0
-	} else if t.isStoreDue && t.acceptedAt <= e.overdueUntil || e.tracker.Tick < minBusyTick ||
+	} else if t.hasAcceptanceUntil(e.overdueUntil) || e.tracker.Tick < minBusyTick ||
 		e.stats.HeldBytes >= e.fetcher.budget/2 && e.fetcher.budget > 0 {
 		holdTime = min(holdTime, minReviewInterval)
 	}

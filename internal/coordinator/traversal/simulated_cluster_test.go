@@ -40,26 +40,29 @@ type simulatedCluster struct {
 	maxTraceBytes   uint64
 	budget          int64
 
-	engine         *traversal.Engine
-	tracker        *feed.Tracker
-	term           uint64
-	pausedUntil    time.Duration
-	recheckVersion int
-	unaccepted     []unacceptedTrigger
+	engine                *traversal.Engine
+	tracker               *feed.Tracker
+	term                  uint64
+	pausedUntil           time.Duration
+	recheckVersion        int
+	unsettled, unanswered []*committedTrigger
 
 	state        *shard.State
 	logIndex     uint64
 	traces       []*committedTrace // By the last byte of the ID.
 	onCommit     func(*committedTrace)
 	onAcceptance func()
+	hasHadFault  func(*simulatedHost) bool
 	history      []string
 	violations   []string
 }
 
-// unacceptedTrigger is committed, and waits for the gateways to write the section at fedAt.
-type unacceptedTrigger struct {
+// committedTrigger is a named trigger of the current term.
+type committedTrigger struct {
 	id    model.TraceID
 	fedAt time.Duration
+	// heldSpans lists the spans that the host of each session had at the commit.
+	heldSpans map[*simulatedSession][]uint64
 }
 
 type simulatedEvent struct {
@@ -81,7 +84,7 @@ type committedTrace struct {
 func newSimulatedCluster(seed uint64) *simulatedCluster {
 	c := &simulatedCluster{
 		random: rand.New(rand.NewPCG(seed, 0)), budget: 64 << 20, maxTraceBytes: model.MaxTraceBytes, state: shard.NewState(nil),
-		onCommit: func(*committedTrace) {}, onAcceptance: func() {},
+		onCommit: func(*committedTrace) {}, onAcceptance: func() {}, hasHadFault: func(host *simulatedHost) bool { return host.isArenaFull },
 	}
 	c.addGateway()
 	c.addGateway()
@@ -119,7 +122,7 @@ func (c *simulatedCluster) publishRegistry() {
 
 // electLeader discards the engine and everything that it had in flight.
 func (c *simulatedCluster) electLeader() {
-	c.term, c.unaccepted = c.term+1, nil
+	c.term, c.unsettled, c.unanswered = c.term+1, nil, nil
 	var registrations []feed.Registration
 	for _, host := range c.hosts {
 		if host.isRegistered() {
@@ -197,19 +200,20 @@ func (c *simulatedCluster) tickLeader() {
 	if record := c.tracker.TakeRecord(c.now); record != nil {
 		c.scheduleInTerm(func() { c.applyCommand(shard.Command{Coverage: record}) })
 	}
-	c.acceptTriggers()
+	c.settleTriggers()
 	if c.recheckVersion != c.engine.GetRecheckVersion() {
 		c.recheckVersion = c.engine.GetRecheckVersion()
 		c.scheduleOnLeader(c.now+2*time.Second, c.term, c.recheckTraces)
 	}
 }
 
-// acceptTriggers answers triggers at the moment at which the collector does.
-func (c *simulatedCluster) acceptTriggers() {
-	for len(c.unaccepted) > 0 && c.unaccepted[0].fedAt <= c.tracker.GetSettledTime() {
-		accepted := c.unaccepted[0]
-		c.unaccepted = c.unaccepted[1:]
-		c.logEvent("trace %d: accepted", accepted.id[15])
+// settleTriggers handles the triggers that the gateways have written. From that earliest time of an acceptance on, no host may
+// overwrite their spans.
+func (c *simulatedCluster) settleTriggers() {
+	for len(c.unsettled) > 0 && c.unsettled[0].fedAt <= c.tracker.GetSettledTime() {
+		accepted := c.unsettled[0]
+		c.unsettled = c.unsettled[1:]
+		c.logEvent("trace %d: settled", accepted.id[15])
 		for _, host := range c.hosts {
 			host.recordAcceptance(accepted)
 		}
@@ -258,9 +262,22 @@ func (c *simulatedCluster) applyCommand(command shard.Command) {
 func (c *simulatedCluster) commitTrigger(id model.TraceID, trigger model.Trigger) {
 	trigger.AcceptedAtUnixMicro = c.now.Microseconds()
 	c.applyCommand(shard.Command{Submissions: []shard.Submission{{TraceID: id, Trigger: trigger}}})
-	if c.engine.AddTrigger(c.now, id, c.logIndex, trigger); trigger.Name != "" {
-		c.unaccepted = append(c.unaccepted, unacceptedTrigger{id, c.tracker.GetNextSectionTime(c.now)})
+	committed := &committedTrigger{id, c.tracker.GetNextSectionTime(c.now), c.listHeldSpans(id)}
+	if trigger.Name != "" {
+		c.unsettled, c.unanswered = append(c.unsettled, committed), append(c.unanswered, committed)
 	}
+	c.engine.AddTrigger(c.now, id, c.logIndex, trigger, committed)
+}
+
+func (c *simulatedCluster) AcceptTrigger(requester traversal.Requester) {
+	trigger := requester.(*committedTrigger)
+	c.logEvent("trace %d: accepted", trigger.id[15])
+	if index := slices.Index(c.unanswered, trigger); index >= 0 {
+		c.unanswered = slices.Delete(c.unanswered, index, index+1)
+	} else {
+		c.reportViolation("a trigger of trace %d is accepted twice", trigger.id[15])
+	}
+	c.checkAcceptance(trigger)
 }
 
 func (c *simulatedCluster) commitRevision(revision model.Revision, triggerIndex uint64) {

@@ -121,6 +121,7 @@ func newRandomSchedule(seed uint64) *randomSchedule {
 func runSchedule(seed uint64) *randomSchedule {
 	s := newRandomSchedule(seed)
 	s.onCommit, s.onAcceptance = s.checkRevision, s.overwriteAfterAcceptance
+	s.hasHadFault = func(host *simulatedHost) bool { return s.faults[host].endsAt > 0 }
 	for range 1 + s.random.IntN(3) {
 		s.planTriggers(s.planRequest())
 	}

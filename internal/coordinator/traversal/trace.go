@@ -16,6 +16,7 @@ const (
 	stateLoading                // The read of its revisions.
 	stateStoring                // The commit of a collecting revision.
 	stateFinishing              // The commit of a finished revision. No message changes it.
+	stateFinished               // Its timer. It has left the engine, and only a trigger awaits its answer.
 )
 
 // trace is one unfinished trace. Its records are the fold of its last revision and the reports since, of which those in
@@ -36,7 +37,6 @@ type trace struct {
 	isResumed      bool // An earlier leader accepted the trigger.
 	isNamed        bool // A trigger up to joinedIndex has a name.
 	awaitsOnlyFeed bool // The last review found no gap, or no reason to wait for one.
-	isStoreDue     bool // An acceptance waits for the spans, so they are not held.
 	wasFinished    bool // Some revision is finished.
 	// The trace counts in these fields of Stats and of reopener.
 	isAwaiting, isReopened bool
@@ -48,6 +48,7 @@ type trace struct {
 	origins           []origin      // Those that have not been asked yet.
 	pins              []reportedPin // Those that hosts reported during a load.
 	releases          []pendingRelease
+	acceptances       []acceptance // In the order of the feed.
 
 	acceptedAt time.Duration // Of the oldest unfinished trigger.
 	namedAt    time.Duration // Of the latest named trigger that this round finishes.
@@ -55,8 +56,8 @@ type trace struct {
 	fedAt      time.Duration // Awaited candidates must acknowledge the feed up to this time.
 	waitStart  time.Duration // Of the wait for gaps.
 	facts      manifest.Facts
-	// The last revision that was written, and the last that is committed, hold the hosts' answers to the feed up to these times.
-	writtenUntil, storedUntil time.Duration
+	// writtenUntil is the time up to which the revision in flight holds the hosts' answers to the feed.
+	writtenUntil time.Duration
 
 	acceptedAtUnixMicro int64  // Of the first trigger ever.
 	loadNumber          uint64 // Of the latest load.

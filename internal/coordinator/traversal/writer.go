@@ -119,11 +119,6 @@ func (w *writer) describeRecords(t *trace, gaps []manifest.Missing) {
 // storeWithData stores the described records with the held data, and prepares the releases that follow the commit.
 // The pin of an open visit stays until the trace is finished, because it holds the visit's counts.
 func (w *writer) storeWithData(t *trace, status model.Status, exceptions *manifest.Exceptions) {
-	if !t.awaitsHost() {
-		t.writtenUntil, t.isStoreDue = w.reportedUntil, false
-	} else {
-		t.writtenUntil = max(t.writtenUntil, min(w.reportedUntil, w.overdueUntil))
-	}
 	t.releases = make([]pendingRelease, 0, len(t.members))
 	for index := range t.members {
 		if m := &t.members[index]; !m.isReleased && m.pinID != 0 {
@@ -146,6 +141,7 @@ func (w *writer) storeWithData(t *trace, status model.Status, exceptions *manife
 
 func (w *writer) storeRevision(t *trace, status model.Status, exceptions *manifest.Exceptions, records []byte) {
 	t.revision, t.state, t.isLoaded, t.returnCount = t.revision+1, stateStoring, true, -1
+	t.writtenUntil = w.getReceivedTime(t)
 	described, revision := &w.manifest, &w.revision
 	described.Status, described.Facts = status, t.facts
 	described.StoredAtUnixMicro, described.WatchedUntilUnixMicro = w.GetWallTime().UnixMicro(), 0
@@ -164,10 +160,11 @@ func (w *writer) storeRevision(t *trace, status model.Status, exceptions *manife
 	w.effects.StoreRevision(revision, t.joinedIndex)
 }
 
-// releasePins follows the commit of the trace's revision.
-func (w *writer) releasePins(t *trace) {
+// confirmRevision follows the commit of the trace's revision. It releases the pins and accepts the triggers that it covers.
+func (w *writer) confirmRevision(t *trace) {
 	for index := range t.releases {
 		w.effects.SendRelease(t.releases[index].host, &t.releases[index].Release)
 	}
-	t.state, t.releases, t.storedUntil = stateWaiting, nil, t.writtenUntil
+	w.acceptTriggers(t, t.writtenUntil)
+	t.state, t.releases = stateWaiting, nil
 }
