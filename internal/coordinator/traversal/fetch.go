@@ -20,7 +20,7 @@ const (
 // fetcher sends requests with credit for span data, and holds that data until it is stored. It fetches the oldest first.
 //
 // The budget cannot deadlock: credit returns when a host answers or lags, and a trace stores what it holds after
-// collectingDelay even if it lacks other data.
+// maxHoldTime even if it lacks other data.
 type fetcher struct {
 	*environment
 	budget         int64

@@ -138,7 +138,6 @@ type memberState struct {
 	isFetching bool
 	// hasMissing says that some member isMissing.
 	hasMissing bool
-	longestLag time.Duration // Among the responsive hosts.
 }
 
 // checkMembers repeats the requests that may have been lost.
@@ -150,9 +149,7 @@ func (f *finder) checkMembers(t *trace) (state memberState) {
 			continue
 		}
 		host := m.peer.host
-		if host.IsResponsive() {
-			state.isRunning, state.longestLag = state.isRunning || isRunning, max(state.longestLag, host.GetLag())
-		}
+		state.isRunning = state.isRunning || isRunning && host.IsResponsive()
 		if m.awaitsFeed && m.sessionCount == host.SessionCount && host.GetAcknowledgedTime() >= t.fedAt {
 			m.isUnanswered, m.isRequired, m.awaitsFeed = false, false, false
 		} else if f.isRequestLost(m) {

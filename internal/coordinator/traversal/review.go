@@ -17,18 +17,16 @@ const (
 	maxHeldBytes = 4 << 20
 )
 
-// The times for which a trace holds its spans in the hope that one revision will do.
+// A trace holds its spans in the hope that one revision will do.
 const (
-	// collectingDelay applies while the request runs or has a gap.
-	collectingDelay = 2 * time.Second
-	// backlogDelay applies while responsive hosts have not answered. An extra revision would add to the overload.
-	backlogDelay = 10 * time.Second
-	// While only the status waits, the delay is minStatusDelay, two batches of the feed and statusTickCount ticks.
+	// maxHoldTime applies from a tick of minBusyTick. Below it an extra revision is affordable, and the limit is minReviewInterval.
+	maxHoldTime = MaxAcceptanceDelay
+	minBusyTick = 20 * time.Millisecond
+	// A status usually takes minStatusDelay, two batches of the feed and statusTickCount ticks.
 	minStatusDelay  = 25 * time.Millisecond
 	statusTickCount = 16
-	// Below minBusyTick an extra revision is affordable, and spans that survive only on their host wait at most
-	// minReviewInterval.
-	minBusyTick = 20 * time.Millisecond
+	// A trace with an open visit is not assessed before minRunningAge, because most visits end soon.
+	minRunningAge = 2 * time.Second
 )
 
 // advanceTrace takes the steps that need no timer, in constant time unless the trace may have all its records.
@@ -64,10 +62,8 @@ func (e *Engine) reviewRecords(t *trace) {
 		return
 	}
 	members, age := e.finder.checkMembers(t), e.now-t.acceptedAt
-	wait, holdTime := min(max(age/4, minReviewInterval), maxReviewInterval), collectingDelay+2*members.longestLag
-	if t.responsiveCount > 0 {
-		holdTime = backlogDelay
-	} else if !members.isRunning || age >= collectingDelay {
+	wait, isStatusLate := min(max(age/4, minReviewInterval), maxReviewInterval), false
+	if t.responsiveCount == 0 && (!members.isRunning || age >= minRunningAge) {
 		statusWait := e.tryFinish(t, members)
 		if statusWait == 0 {
 			return
@@ -75,11 +71,9 @@ func (e *Engine) reviewRecords(t *trace) {
 		if !members.isRunning || statusWait < wait {
 			wait = statusWait
 		}
-		if !t.facts.HasGap {
-			holdTime = e.getStatusHoldTime(t, wait)
-		}
+		isStatusLate = !t.facts.HasGap && e.now+wait > t.facts.End+e.getStatusDelay()
 	}
-	e.waitForReview(t, wait, holdTime, t.responsiveCount == 0 && !members.isRunning && !members.isFetching)
+	e.waitForReview(t, wait, e.getStoreTime(t, isStatusLate), t.responsiveCount == 0 && !members.isRunning && !members.isFetching)
 }
 
 // reviewParked takes constant time. It returns false if the status is due and needs the trace's records.
@@ -135,31 +129,29 @@ func (e *Engine) addOverwrites(t *trace) {
 }
 
 func (e *Engine) getStatusDelay() time.Duration {
-	return minStatusDelay + min(statusTickCount*e.tracker.Tick+2*e.tracker.GetInterval(), collectingDelay)
+	return min(minStatusDelay+statusTickCount*e.tracker.Tick+2*e.tracker.GetInterval(), maxHoldTime)
 }
 
-// getStatusHoldTime returns the time from t.modifiedAt after which a trace with no gap stores its spans.
-func (e *Engine) getStatusHoldTime(t *trace, wait time.Duration) time.Duration {
-	if storeAt := t.facts.End + e.getStatusDelay(); e.now+wait <= storeAt {
-		return storeAt - t.modifiedAt
+// getStoreTime returns the time at which a modified trace stores a collecting revision.
+func (e *Engine) getStoreTime(t *trace, isStatusLate bool) time.Duration {
+	isAcceptanceDue := t.hasAcceptanceUntil(e.dueUntil) && (t.responsiveCount == 0 || t.hasAcceptanceUntil(e.overdueUntil))
+	switch {
+	case isAcceptanceDue || isStatusLate || t.heldBytes >= maxHeldBytes:
+		return e.now
+	case e.tracker.Tick < minBusyTick || e.stats.HeldBytes >= e.fetcher.budget/2 && e.fetcher.budget > 0:
+		return t.modifiedAt + minReviewInterval
+	default:
+		return t.modifiedAt + maxHoldTime
 	}
-	return 0
 }
 
-// waitForReview stores a collecting revision once the trace has been modified for holdTime. isIdle says that no
-// message is expected soon, and that t.facts is current.
-func (e *Engine) waitForReview(t *trace, wait, holdTime time.Duration, isIdle bool) {
-	if t.hasAcceptanceUntil(e.dueUntil) && t.responsiveCount == 0 {
-		holdTime = 0
-	} else if t.hasAcceptanceUntil(e.overdueUntil) || e.tracker.Tick < minBusyTick ||
-		e.stats.HeldBytes >= e.fetcher.budget/2 && e.fetcher.budget > 0 {
-		holdTime = min(holdTime, minReviewInterval)
-	}
+// waitForReview stores and parks the trace if that is due. isIdle says that no message is expected soon, and that t.facts
+// is current.
+func (e *Engine) waitForReview(t *trace, wait, storeAt time.Duration, isIdle bool) {
 	// Readers keep seeing a finished status until there are new spans.
 	needsRevision := t.isModified && (t.heldBytes > 0 || isIdle && !t.wasFinished)
-	storeAt := t.modifiedAt + holdTime
 	switch t.timerTick = 0; {
-	case needsRevision && (e.now >= storeAt || t.heldBytes >= maxHeldBytes):
+	case needsRevision && e.now >= storeAt:
 		if (!isIdle || t.facts.HasGap) && e.loadRevisions(t) {
 			return
 		}
