@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/settings"
-	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -25,8 +25,6 @@ const (
 	shardTimeInterval = time.Second
 	// eventsPerClockRead is the number of events between checks of the clock.
 	eventsPerClockRead = 256
-	// The loop loads the first prefetchBytes of the message that is prefetchDistance events ahead.
-	prefetchDistance, prefetchBytes = 4, 256
 )
 
 // eventLoop is the goroutine that owns the engine.
@@ -104,9 +102,8 @@ func (l *eventLoop) run(pending []shard.PendingTrace) {
 		takenAt := l.now
 		events = l.inbox.takeEvents(events)
 		for i := range events {
-			if ahead := i + prefetchDistance; ahead < len(events) {
-				body := events[ahead].message.Body
-				prefetch.LoadSlice(body[:min(len(body), prefetchBytes)])
+			if i%traversal.PrefetchCount == 0 {
+				l.prefetchReports(events[i:min(i+traversal.PrefetchCount, len(events))])
 			}
 			isAction := events[i].action != nil // An action can involve thousands of traces.
 			if l.handleEvent(&events[i]); i%eventsPerClockRead == eventsPerClockRead-1 {
@@ -213,5 +210,8 @@ func (l *eventLoop) finishSegment(committed *openSegment) {
 	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {
 		controller.RecordStored(now, committed.dataCount, committed.byteCount)
 	})
-	l.engine.HandleCommitted(l.now, committed.traceIDs...)
+	for ids := range slices.Chunk(committed.traceIDs, traversal.PrefetchCount) {
+		l.engine.PrefetchTraces(ids)
+		l.engine.HandleCommitted(l.now, ids...)
+	}
 }

@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
+	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
+	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
 // This file decodes the events of the event loop.
@@ -13,7 +16,24 @@ import (
 const (
 	// maxClockError is how far the shard time may be behind a host's lower bound of it.
 	maxClockError = 10 * time.Millisecond
+	// prefetchBytes covers the header of a typical report.
+	prefetchBytes = 256
 )
+
+// prefetchReports loads the reports among events and their traces into the CPU cache.
+func (l *eventLoop) prefetchReports(events []event) {
+	for index := range events {
+		body := events[index].message.Body
+		prefetch.LoadSlice(body[:min(len(body), prefetchBytes)])
+	}
+	ids := make([]model.TraceID, 0, traversal.PrefetchCount)
+	for index := range events {
+		if message := &events[index].message; message.Type == wire.TypeReport {
+			ids = append(ids, wire.PeekTraceID(message.Body))
+		}
+	}
+	l.engine.PrefetchTraces(ids)
+}
 
 func (l *eventLoop) handleEvent(event *event) {
 	message := &event.message

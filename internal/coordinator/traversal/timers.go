@@ -34,6 +34,9 @@ func (w *timerWheel) fireDue(now time.Duration, fire func(*trace)) bool {
 	for fireCount, firstTick := 0, w.tick; ; w.tick = max(w.tick, int64(now/timerResolution)-timerSlotCount) + 1 {
 		slot, isFirstSlot := &w.slots[w.tick%timerSlotCount], w.tick == firstTick
 		for ; w.firedCount < len(*slot); w.firedCount++ {
+			if w.firedCount%PrefetchCount == 0 {
+				prefetchTraces((*slot)[w.firedCount:min(w.firedCount+PrefetchCount, len(*slot))])
+			}
 			if t := (*slot)[w.firedCount]; t.timerTick != 0 && t.timerTick <= w.tick {
 				if fireCount++; fireCount > maxFireCount {
 					return true
