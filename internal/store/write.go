@@ -55,7 +55,7 @@ func (s *Shard) encodeSegment(ctx context.Context, term uint64, builder *segment
 	var layout catalog.Layout
 	compress := !s.node.config.DisableCompression
 	if s.node.bucket == nil && !s.node.config.DisableErasureCoding && builder.CountPayloadBytes() >= minStripeBytes && s.blobs.CanWrite() {
-		stripe, layout = s.blobs.WriteStripe(ctx, term, func(dst []byte) []byte { return builder.AppendPayloads(dst, compress) })
+		stripe, layout = s.blobs.WriteStripe(ctx, term, builder.EncodePayloads(compress))
 	}
 	encoded := builder.EncodeWithStripe(compress, stripe)
 	encoded.Commit.Layout, encoded.Commit.RetainedPack = layout, retainedPack

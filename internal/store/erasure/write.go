@@ -5,13 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/fragment"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
-	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 const (
@@ -23,50 +22,42 @@ const (
 
 var errSlowWrite = errors.New("write is slow")
 
-// stripeBuffers holds the memory of the data and the parity of one stripe.
-type stripeBuffers struct{ data, parity []byte }
-
-var bufferPool = sync.Pool{New: func() any { return new(stripeBuffers) }}
-
-// WriteStripe makes the bytes that appendData appends durable, and returns their location. It returns zero values if
-// ctx ends or too few nodes take the data; the caller then replicates it. The caller commits every stripe that it gets,
-// unless term ends first.
-func (s *Shard) WriteStripe(ctx context.Context, term uint64, appendData func([]byte) []byte) (catalog.Stripe, catalog.Layout) {
-	buffers := bufferPool.Get().(*stripeBuffers)
-	buffers.data = appendData(buffers.data[:0])
-	dataBytes := int64(len(buffers.data))
-	buffers.data = append(buffers.data, make([]byte, catalog.MaxFragmentCount)...) // Pads the last piece of any layout.
+// WriteStripe makes data durable and returns its location. It returns zero values if ctx ends or too few nodes take the
+// data; the caller then replicates it. The caller commits every stripe that it gets, unless term ends first. It must not use
+// data again, which WriteStripe passes to bufferpool.Bytes.
+func (s *Shard) WriteStripe(ctx context.Context, term uint64, data []byte) (catalog.Stripe, catalog.Layout) {
+	dataBytes := int64(len(data))
+	data = append(bufferpool.Bytes.Grow(data, catalog.MaxFragmentCount), make([]byte, catalog.MaxFragmentCount)...) // Pads the last piece of any layout.
 	for attempt := 0; attempt < maxWriteAttempts && ctx.Err() == nil; attempt++ {
 		allocated, isAllocated := s.allocateStripe(term, dataBytes)
 		if !isAllocated {
 			break
 		}
-		err := s.writePieces(ctx, &allocated, buffers.encodePieces(allocated))
+		pieces, parity := encodePieces(allocated, data)
+		err := s.writePieces(ctx, &allocated, pieces)
 		s.allocator.finishStripe(allocated, err == nil)
 		if err == nil {
-			// A transfer of a failed attempt may still read the memory.
-			if attempt == 0 && !segment.IsOversized(buffers.data) {
-				bufferPool.Put(buffers)
+			if bufferpool.Bytes.Put(parity); attempt == 0 { // A transfer of a failed attempt may still read data.
+				bufferpool.Bytes.Put(data)
 			}
 			return catalog.Stripe{Blob: allocated.ID, Extent: allocated.extent}, allocated.Layout
 		}
-		buffers.parity = nil
 		s.RepeatedStripes.Inc()
 	}
 	return catalog.Stripe{}, catalog.Layout{}
 }
 
-// encodePieces returns the body of each piece. Those with data alias b.data.
-func (b *stripeBuffers) encodePieces(allocated allocation) [][]byte {
+// encodePieces returns the body of each piece. They alias data and parity.
+func encodePieces(allocated allocation, data []byte) (pieces [][]byte, parity []byte) {
 	length, dataCount, totalCount := int(allocated.extent.Length()-fragment.HeaderBytes), allocated.DataCount, len(allocated.Fragments)
 	parityBytes := (totalCount - dataCount) * length
-	b.parity = slices.Grow(b.parity[:0], parityBytes)[:parityBytes]
-	pieces := slices.AppendSeq(make([][]byte, 0, totalCount), slices.Chunk(b.data[:dataCount*length], length))
-	pieces = slices.AppendSeq(pieces, slices.Chunk(b.parity, length))
+	parity = bufferpool.Bytes.Get(parityBytes)[:parityBytes]
+	pieces = slices.AppendSeq(make([][]byte, 0, totalCount), slices.Chunk(data[:dataCount*length], length))
+	pieces = slices.AppendSeq(pieces, slices.Chunk(parity, length))
 	if err := getCoder(dataCount, totalCount).Encode(pieces); err != nil {
 		panic(fmt.Sprintf("encode %d pieces of %d bytes: %v", len(pieces), length, err))
 	}
-	return pieces
+	return pieces, parity
 }
 
 // writePieces returns nil once every piece is durable. Before it returns another error than that of ctx, it makes the

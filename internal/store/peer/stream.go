@@ -7,12 +7,11 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/network/transport"
-	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 // On a write stream the sender writes one message, and the receiver answers with one of these bytes. Unlike an HTTP
@@ -28,8 +27,7 @@ const coalescedBytes = 16 << 10
 var (
 	errRejected = errors.New("node could not store the data; its log has the cause")
 
-	writers        = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, coalescedBytes) }}
-	receiveBuffers = sync.Pool{New: func() any { return new([]byte) }}
+	writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, coalescedBytes) }}
 )
 
 // StreamPool holds the idle write streams to one node. Its capacity bounds their count.
@@ -139,12 +137,8 @@ func (s *bufferedStream) Read(buffer []byte) (int, error) { return s.reader.Read
 
 // ReceiveMessage reads the rest of a message of length bytes, passes the whole message to store, and answers.
 func ReceiveMessage(stream net.Conn, header []byte, length int64, store func(message []byte) (isDurable bool)) error {
-	buffer := receiveBuffers.Get().(*[]byte)
-	*buffer = slices.Grow((*buffer)[:0], int(length))
-	message := append(*buffer, header...)[:length]
-	if !segment.IsOversized(message) {
-		defer receiveBuffers.Put(buffer)
-	}
+	message := append(bufferpool.Bytes.Get(int(length)), header...)[:length]
+	defer bufferpool.Bytes.Put(message)
 	err := stream.SetReadDeadline(time.Now().Add(GetTransferTimeout(length)))
 	if err == nil {
 		_, err = io.ReadFull(stream, message[len(header):])

@@ -2,40 +2,44 @@ package segment
 
 import (
 	"math"
-	"slices"
+	"sync"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/table"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 const (
-	// maxSpareCount bounds the earlier segments that a Builder keeps, in case a slow replica still retains one.
-	maxSpareCount = 2
-	// maxSpareBytes is the capacity above which a buffer is not reused.
-	maxSpareBytes = 16 << 20
+	// maxFixedDescriptionBytes bounds a description without its terms and its manifest.
+	maxFixedDescriptionBytes = 80
+	// typicalPageOverheadBytes covers the frame, the trailer, the row and the postings of a page.
+	typicalPageOverheadBytes = 96
 
 	typicalHostDataHeaderBytes = 3
 	// maxInlineSharedBytes is the size up to which a page repeats Revision.Shared, which saves its reader a second read.
 	maxInlineSharedBytes = 64
 )
 
+var (
+	recordPool   = bufferpool.SlicePool[record]{HasPointers: true}
+	hostDataPool = bufferpool.SlicePool[model.HostData]{HasPointers: true}
+	footerPool   = sync.Pool{New: func() any { return new(table.Builder) }}
+)
+
 // Builder packs revisions into one segment. The zero value is empty. It is not safe for concurrent use.
 //
-// Add copies only headers. Span data, compression, checksums and the footer are left to AppendPayloads and Encode, which
-// may run on another goroutine.
+// Add copies only headers. Span data, compression, checksums and the footer are left to EncodePayloads and Encode, which
+// may run on another goroutine. Its memory is from pools, so an empty Builder holds none.
 type Builder struct {
-	frameEncoder
 	descriptions []byte
 	hostData     []model.HostData
 	records      []record
 	earlier      map[int][]model.Revision // Page.Earlier, by the index in records.
 	sizeBytes    int
-	footer       table.Builder
 	encoded      *Segment
-	spares       []*Segment
 }
 
 // record is one page that is not encoded yet.
@@ -44,13 +48,14 @@ type record struct {
 	hostDataStart, hostDataCount     int // In Builder.hostData.
 	dataBytes                        int
 	shared                           []byte
-	payload                          catalog.Extent // From AppendPayloads.
+	payload                          catalog.Extent // From EncodePayloads.
 }
 
 // Add adds a revision to the segment. Its Blocks and Shared must not change until Encode. Revisions whose Shared is the
 // same slice store it once. Add must not be called between Encode and Reset.
 func (b *Builder) Add(revision *model.Revision) {
-	b.records = append(b.records, record{})
+	b.descriptions = bufferpool.Bytes.Grow(b.descriptions, maxFixedDescriptionBytes+len(revision.Header.Terms)+len(revision.Manifest))
+	b.hostData, b.records = hostDataPool.Grow(b.hostData, len(revision.Data)), append(recordPool.Grow(b.records, 1), record{})
 	b.setRecord(&b.records[len(b.records)-1], revision, revision.Data)
 }
 
@@ -86,7 +91,7 @@ func (b *Builder) setRecord(r *record, revision *model.Revision, data []model.Ho
 	b.sizeBytes += r.descriptionEnd - r.descriptionStart + r.dataBytes
 }
 
-// GetRevision sets revision to the one at index. It aliases the Builder, and is valid until Encode.
+// GetRevision sets revision to the one at index. It aliases the Builder, and is valid until Add or Encode.
 func (b *Builder) GetRevision(index int, revision *model.Revision) {
 	r := &b.records[index]
 	reader := codec.NewReader(b.descriptions[r.descriptionStart:r.descriptionEnd])
@@ -100,7 +105,7 @@ func (b *Builder) GetRevision(index int, revision *model.Revision) {
 // GetEncoded returns the result of Encode, or nil if it was not called since Reset.
 func (b *Builder) GetEncoded() *Segment { return b.encoded }
 
-// Count returns the number of revisions.
+// Count returns the number of revisions that are not encoded yet.
 func (b *Builder) Count() int { return len(b.records) }
 
 // Size estimates the size of the revisions before compression, in bytes.
@@ -108,36 +113,17 @@ func (b *Builder) Size() int { return b.sizeBytes }
 
 // Reset empties the Builder. A retained Segment stays valid.
 func (b *Builder) Reset() {
-	if b.sizeBytes > maxSpareBytes || b.encoded != nil && IsOversized(b.encoded.data) {
-		*b = Builder{}
-		return
+	if b.releaseRecords(); b.encoded != nil {
+		b.encoded.Release()
 	}
-	if clear(b.hostData); b.encoded != nil {
-		if len(b.spares) == maxSpareCount {
-			b.spares = slices.Delete(b.spares, 0, 1)
-		}
-		b.spares = append(b.spares, b.encoded)
-	}
-	clear(b.records)
-	b.descriptions, b.hostData, b.records = b.descriptions[:0], b.hostData[:0], b.records[:0]
-	b.earlier, b.sizeBytes, b.encoded = nil, 0, nil
+	*b = Builder{}
 }
 
-// IsOversized reports whether the buffer of an encoded segment is so much larger than the segment that it should not be
-// reused. A pool never drops a buffer that is in constant use, so it would keep the size of the largest burst.
-func IsOversized(data []byte) bool {
-	const maxCapacityRatio, smallCapacity = 32, 64 << 10
-	return cap(data) > max(maxCapacityRatio*len(data), smallCapacity)
-}
-
-func (b *Builder) takeSpareBuffer() []byte {
-	for index, spare := range b.spares {
-		if spare.referenceCount.Load() == 0 {
-			b.spares = slices.Delete(b.spares, index, index+1)
-			return spare.data[:0]
-		}
-	}
-	return nil
+func (b *Builder) releaseRecords() {
+	bufferpool.Bytes.Put(b.descriptions)
+	hostDataPool.Put(b.hostData)
+	recordPool.Put(b.records)
+	b.descriptions, b.hostData, b.records, b.earlier = nil, nil, nil, nil
 }
 
 // Encode completes a segment that holds all its span data, except for its location. Count must be positive.
@@ -152,8 +138,11 @@ func (b *Builder) EncodeWithStripe(compress bool, stripe catalog.Stripe) *Segmen
 	if hasStripe {
 		sizeBytes -= b.CountPayloadBytes()
 	}
-	pages := slices.Grow(b.takeSpareBuffer(), HeaderBytes+sizeBytes)[:HeaderBytes]
-	b.footer.Reset()
+	pages := bufferpool.Bytes.Get(HeaderBytes + sizeBytes + b.Count()*typicalPageOverheadBytes)[:HeaderBytes]
+	footer := footerPool.Get().(*table.Builder)
+	footer.Grow(b.Count())
+	var encoder frameEncoder
+	defer encoder.releaseScratch()
 	var page Page
 	sharedFrames := make(map[sliceIdentity]catalog.Extent)
 	for index := range b.records {
@@ -165,21 +154,24 @@ func (b *Builder) EncodeWithStripe(compress bool, stripe catalog.Stripe) *Segmen
 			page.Payload, inlineCount = Pointer{stripe, r.payload}, 0
 		}
 		if len(page.Shared) > maxInlineSharedBytes {
-			pages = b.referToSharedFrame(pages, &page, sharedFrames, compress)
+			pages = encoder.referToSharedFrame(pages, &page, sharedFrames, compress)
 		}
 		pageStart, compressPage := len(pages), compress && (inlineCount == 0 || b.isCompressible(r))
 		pages = append(startFrame(pages), b.descriptions[r.descriptionStart:r.descriptionEnd]...)
-		pages = b.finishFrame(page.appendTrailer(appendHostData(pages, b.hostData[r.hostDataStart:], inlineCount)), pageStart, compressPage)
+		pages = encoder.finishFrame(page.appendTrailer(appendHostData(pages, b.hostData[r.hostDataStart:], inlineCount)), pageStart, compressPage)
 		s.bodyChecksum = checksum.ComputeWithSeed(s.bodyChecksum, pages[checksumStart:]) // While the page is in the CPU cache.
-		b.footer.Add(&page.Header, pageStart, len(pages)-pageStart)
+		footer.Add(&page.Header, pageStart, len(pages)-pageStart)
 		s.Commit.MinAcceptedAt = min(s.Commit.MinAcceptedAt, page.Header.AcceptedAtUnixMicro)
 		s.Commit.MaxAcceptedAt = max(s.Commit.MaxAcceptedAt, page.Header.AcceptedAtUnixMicro)
 	}
-	s.data = b.footer.AppendTo(pages)
+	s.data = footer.AppendTo(bufferpool.Bytes.Grow(pages, footer.GetMaxEncodedSize()))
 	s.Length, s.FooterLength = int64(len(s.data)), int64(len(s.data)-len(pages))
 	s.bodyChecksum = checksum.ComputeWithSeed(s.bodyChecksum, s.data[len(pages):])
-	clear(b.hostData)
-	b.encoded, b.earlier = s, nil
+	footer.Reset()
+	footerPool.Put(footer)
+	b.releaseRecords()
+	b.encoded = s
+	s.Retain()
 	return s
 }
 
@@ -190,12 +182,12 @@ type sliceIdentity struct {
 
 // referToSharedFrame replaces page.Shared by a reference to a frame, which it appends unless frames has it. The page
 // must follow the result directly.
-func (b *Builder) referToSharedFrame(pages []byte, page *Page, frames map[sliceIdentity]catalog.Extent, compress bool) []byte {
+func (e *frameEncoder) referToSharedFrame(pages []byte, page *Page, frames map[sliceIdentity]catalog.Extent, compress bool) []byte {
 	identity := sliceIdentity{&page.Shared[0], len(page.Shared)}
 	frame, found := frames[identity]
 	if !found {
 		frame.Start = int64(len(pages))
-		pages = b.finishFrame(append(startFrame(pages), page.Shared...), len(pages), compress)
+		pages = e.finishFrame(append(startFrame(pages), page.Shared...), len(pages), compress)
 		frame.End = int64(len(pages))
 		frames[identity] = frame
 	}

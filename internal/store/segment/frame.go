@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
-	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/encoding/compression"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 // A frame is an encoding byte, a record in that encoding, and a checksum.
@@ -17,17 +17,19 @@ const (
 // frameEncoder compresses each record by itself, so a lookup decodes no other trace. See journal/stored-bytes.md.
 type frameEncoder struct{ scratch []byte }
 
+func (e *frameEncoder) releaseScratch() { bufferpool.Bytes.Put(e.scratch) }
+
 // startFrame begins a frame at the end of dst. The caller appends the record and calls finishFrame.
 func startFrame(dst []byte) []byte { return append(dst, encodingPlain) }
 
 // finishFrame completes the frame at dst[start:].
 func (e *frameEncoder) finishFrame(dst []byte, start int, compress bool) []byte {
 	if compress {
-		compressed, isCompressed := compression.Append(e.scratch, dst[start+1:])
-		if isCompressed {
+		const maxExpansionBytes = 8
+		e.scratch = bufferpool.Bytes.Grow(e.scratch, min(len(dst)-start, compression.MaxBytes)+maxExpansionBytes)
+		if compressed, isCompressed := compression.Append(e.scratch, dst[start+1:]); isCompressed {
 			dst = append(append(dst[:start], encodingMinLZ), compressed...)
 		}
-		e.scratch = codec.ResetScratch(compressed)
 	}
 	return checksum.Append(dst, start)
 }

@@ -1,11 +1,10 @@
 package segment
 
 import (
-	"slices"
-
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp/block"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 // minPayloadBytes is the span data from which a revision may use a stripe. Below it, the saved copies are not worth a
@@ -27,7 +26,7 @@ func (b *Builder) isCompressible(r *record) bool {
 	return 2*uncompressedBytes > r.dataBytes
 }
 
-// CountPayloadBytes estimates the size of the result of AppendPayloads before compression.
+// CountPayloadBytes estimates the size of the result of EncodePayloads before compression.
 func (b *Builder) CountPayloadBytes() (count int) {
 	for index := range b.records {
 		if dataBytes := b.records[index].dataBytes; dataBytes >= minPayloadBytes {
@@ -37,10 +36,12 @@ func (b *Builder) CountPayloadBytes() (count int) {
 	return count
 }
 
-// AppendPayloads appends to dst, which must be empty, the data of a stripe: one frame with the span data of each
-// revision that has enough.
-func (b *Builder) AppendPayloads(dst []byte, compress bool) []byte {
-	dst = slices.Grow(dst, b.CountPayloadBytes()+len(b.records)*payloadOverheadBytes)
+// EncodePayloads returns the data of a stripe: one frame with the span data of each revision that has enough. The caller
+// may pass the result to bufferpool.Bytes.
+func (b *Builder) EncodePayloads(compress bool) []byte {
+	dst := bufferpool.Bytes.Get(b.CountPayloadBytes() + len(b.records)*payloadOverheadBytes)
+	var encoder frameEncoder
+	defer encoder.releaseScratch()
 	for index := range b.records {
 		r, start := &b.records[index], len(dst)
 		if r.payload = (catalog.Extent{}); r.dataBytes < minPayloadBytes {
@@ -48,7 +49,7 @@ func (b *Builder) AppendPayloads(dst []byte, compress bool) []byte {
 		}
 		dst = append(startFrame(dst), b.descriptions[r.descriptionStart:][:len(model.TraceID{})]...)
 		dst = appendHostData(dst, b.hostData[r.hostDataStart:], r.hostDataCount)
-		dst = b.finishFrame(dst, start, compress && b.isCompressible(r))
+		dst = encoder.finishFrame(dst, start, compress && b.isCompressible(r))
 		r.payload = catalog.Extent{Start: int64(start), End: int64(len(dst))}
 	}
 	return dst

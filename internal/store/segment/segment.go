@@ -15,6 +15,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 const (
@@ -115,7 +116,7 @@ type Segment struct {
 	Commit catalog.Append
 
 	data           []byte
-	referenceCount atomic.Int32
+	referenceCount atomic.Int32 // The Builder has one reference until Reset.
 }
 
 // SetLocation completes the header. With an unchanged location it writes nothing, so a retry may run while an
@@ -130,11 +131,15 @@ func (s *Segment) SetLocation(location Location) {
 // Bytes returns the encoded segment. It is valid until Builder.Reset, or until Release after a Retain.
 func (s *Segment) Bytes() []byte { return s.data }
 
-// Retain prevents the Builder from reusing the segment's memory.
+// Retain prevents the reuse of the segment's memory.
 func (s *Segment) Retain() { s.referenceCount.Add(1) }
 
 // Release undoes one Retain.
-func (s *Segment) Release() { s.referenceCount.Add(-1) }
+func (s *Segment) Release() {
+	if s.referenceCount.Add(-1) == 0 {
+		bufferpool.Bytes.Put(s.data)
+	}
+}
 
 // PackReader reads committed bytes from a back end. One goroutine uses it for a batch of reads.
 type PackReader interface {

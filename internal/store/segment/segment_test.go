@@ -77,7 +77,7 @@ func TestBuilderReusesOnlyReleasedMemory(t *testing.T) {
 	retained := buildSegment(&builder, 1, getTestLocation(0))
 	retained.Retain()
 	expected := slices.Clone(retained.Bytes())
-	for number := range byte(2 * maxSpareCount) {
+	for number := range byte(4) {
 		buildSegment(&builder, number+2, getTestLocation(0))
 	}
 	if !bytes.Equal(retained.Bytes(), expected) {
@@ -124,16 +124,14 @@ func FuzzFindValidExtents(f *testing.F) {
 	})
 }
 
-func TestSmallSegmentReleasesTheBufferOfALargeSegment(t *testing.T) {
+func TestSmallSegmentDoesNotReuseTheBufferOfALargeSegment(t *testing.T) {
 	const largeBytes = 1 << 20
 	var builder Builder
 	large := makeRevision(1)
 	large.Data[0].Blocks = make([]byte, largeBytes)
 	builder.Add(large)
 	builder.Encode(false)
-	for index, expected := range []bool{true, false} {
-		if capacity := cap(buildSegment(&builder, 1, getTestLocation(0)).data); (capacity >= largeBytes) != expected {
-			t.Errorf("small segment %d has capacity %d, expected reuse of the large buffer: %t", index, capacity, expected)
-		}
+	if capacity := cap(buildSegment(&builder, 1, getTestLocation(0)).data); capacity >= largeBytes {
+		t.Errorf("small segment has capacity %d, expected less than %d", capacity, largeBytes)
 	}
 }

@@ -24,7 +24,7 @@ func (list *postingList) addRow(row int) {
 	}
 }
 
-// Builder accumulates rows. The zero value is empty. After Reset it reuses all its memory.
+// Builder accumulates rows. The zero value is empty.
 type Builder struct {
 	keys, filters []byte
 	names         model.Terms
@@ -38,8 +38,18 @@ func (b *Builder) Count() int { return len(b.keys) / keyBytes }
 // GetRow returns the row at index.
 func (b *Builder) GetRow(index int) Row { return decodeRow(b.keys, index) }
 
-// Reset removes all rows.
+// Grow makes room for rowCount more rows.
+func (b *Builder) Grow(rowCount int) {
+	b.keys, b.filters = slices.Grow(b.keys, rowCount*keyBytes), slices.Grow(b.filters, rowCount*filterBytes)
+}
+
+// Reset removes all rows. It keeps the memory unless that is much larger than the rows, because a Builder in constant use
+// would otherwise keep the size of the largest burst.
 func (b *Builder) Reset() {
+	const maxCapacityRatio, smallCapacity = 32, 16 << 10
+	if cap(b.keys) > max(maxCapacityRatio*len(b.keys), smallCapacity) {
+		*b = Builder{}
+	}
 	b.keys, b.filters, b.names, b.lists = b.keys[:0], b.filters[:0], b.names[:0], b.lists[:0]
 	clear(b.listIndexes)
 }
@@ -103,6 +113,16 @@ func (b *Builder) Merge(source Decoded, baseOffset int64) {
 
 func (b *Builder) listColumns() [firstBucketSection][]byte {
 	return [...][]byte{b.keys, b.filters, b.names}
+}
+
+// GetMaxEncodedSize returns an upper bound of the bytes that AppendTo appends.
+func (b *Builder) GetMaxEncodedSize() int {
+	const maxSectionCount, maxListHeaderBytes = firstBucketSection + maxBucketCount, 8 + binary.MaxVarintLen32
+	size := getDirectorySize(maxSectionCount) + maxSectionCount*checksum.Size + len(b.keys) + len(b.filters) + len(b.names)
+	for index := range b.lists {
+		size += maxListHeaderBytes + len(b.lists[index].deltas)
+	}
+	return size
 }
 
 // AppendTo appends the encoded table to dst. It does not modify the Builder.

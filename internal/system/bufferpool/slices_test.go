@@ -1,0 +1,46 @@
+package bufferpool
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGetReturnsTheSmallestSufficientSlice(t *testing.T) {
+	var pool SlicePool[byte]
+	for _, capacity := range []int{3000, 1000, 2000, 100_000, maxCapacity + 1} {
+		pool.Put(make([]byte, 1, capacity))
+	}
+	for _, expected := range []int{2000, 3000, 1500 + 1500/4} {
+		actual := pool.Get(1500)
+		require.Empty(t, actual)
+		require.Equal(t, expected, cap(actual))
+	}
+	require.Len(t, pool.idle, 2)
+}
+
+func TestGrowKeepsElementsAndClearsPointers(t *testing.T) {
+	pool := SlicePool[*int]{HasPointers: true}
+	original := append(pool.Get(0), new(7))
+	grown := pool.Grow(original, cap(original))
+	require.Equal(t, []*int{new(7)}, grown)
+	require.Greater(t, cap(grown), cap(original))
+	require.Nil(t, original[0])
+}
+
+func TestSmallRequestsDoNotRetainTheSlicesOfABurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pool SlicePool[byte]
+		pool.Put(pool.Get(4 << 20))
+		small := pool.Get(1000)
+		for range 5 {
+			pool.Put(small)
+			time.Sleep(trimInterval / 2)
+			synctest.Wait()
+			require.Same(t, &small[:1][0], &pool.Get(1000)[:1][0])
+		}
+		require.Empty(t, pool.idle)
+	})
+}
