@@ -10,9 +10,7 @@
 package shard
 
 import (
-	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -21,9 +19,6 @@ import (
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
-
-// A map keeps its largest capacity, so one that had minShrinkCount pending traces is copied after that backlog.
-const minShrinkCount = 2048
 
 // Catalog is the store's part of the replicated state.
 type Catalog interface {
@@ -41,29 +36,21 @@ type PendingTrace struct {
 	Triggers    []model.Trigger
 }
 
-// pendingEntry shares its triggers slice with other entries, so the slice is never modified in place.
-type pendingEntry struct {
-	triggerIndex uint64
-	triggeredAt  time.Duration
-	triggers     []model.Trigger
-}
-
 // State is written by one goroutine, in log order, and read by any.
 type State struct {
 	catalog Catalog
 
 	mutex     sync.RWMutex
 	shardTime time.Duration
-	pending   map[model.TraceID]pendingEntry
+	pending   *pendingSet
 	feed      *feed.Log
 	coverage  []byte
 	keys      model.FeedKeys // Reused by Apply.
-	peakCount int            // Of pending, since it was last copied.
 }
 
 // NewState returns the state before the first log entry.
 func NewState(catalog Catalog) *State {
-	return &State{catalog: catalog, pending: map[model.TraceID]pendingEntry{}, feed: new(feed.Log)}
+	return &State{catalog: catalog, pending: newPendingSet(), feed: new(feed.Log)}
 }
 
 // Apply applies the committed command at index.
@@ -76,34 +63,15 @@ func (s *State) Apply(index, term uint64, command *Command) {
 	if s.shardTime = max(s.shardTime, command.Time); len(command.Coverage) > 0 {
 		s.coverage = slices.Clone(command.Coverage)
 	}
-	var shared []model.Trigger
 	s.keys = s.keys[:0]
 	for _, submission := range command.Submissions {
 		s.keys = s.keys.Append(submission.TraceID.FeedKey())
-		if entry, found := s.pending[submission.TraceID]; found {
-			if submission.Trigger.Name != "" {
-				entry.triggeredAt = s.shardTime
-			}
-			s.pending[submission.TraceID] = pendingEntry{index, entry.triggeredAt, model.MergeTrigger(slices.Clip(entry.triggers), submission.Trigger)}
-			continue
-		}
-		if shared == nil || shared[0] != submission.Trigger {
-			shared = []model.Trigger{submission.Trigger}
-		}
-		s.pending[submission.TraceID] = pendingEntry{index, s.shardTime, shared}
+		s.pending.addTrigger(submission.TraceID, index, s.shardTime, submission.Trigger)
 	}
 	if len(s.keys) > 0 {
 		s.feed.Append(index, s.shardTime, s.keys)
 	}
-	s.peakCount = max(s.peakCount, len(s.pending))
-	for _, completion := range command.Completions {
-		if s.pending[completion.TraceID].triggerIndex <= completion.TriggerIndex {
-			delete(s.pending, completion.TraceID)
-		}
-	}
-	if s.peakCount >= minShrinkCount && len(s.pending) < s.peakCount/8 {
-		s.pending, s.peakCount = maps.Collect(maps.All(s.pending)), 0
-	}
+	s.pending.applyCompletions(command.Completions)
 }
 
 // GetTime returns the shard time of the latest command.
@@ -127,26 +95,29 @@ func (s *State) GetCoverage() []byte {
 	return s.coverage
 }
 
-// GetTriggers returns the unfinished triggers of a trace. The caller must not modify them.
+// GetTriggers returns the unfinished triggers of a trace.
 func (s *State) GetTriggers(id model.TraceID) []model.Trigger {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return slices.Clip(s.pending[id].triggers)
+	if entry, found := s.pending.entries[id]; found {
+		return s.pending.appendTriggers(nil, id, entry)
+	}
+	return nil
 }
 
 // CountPending returns the number of traces with unfinished triggers.
 func (s *State) CountPending() int {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return len(s.pending)
+	return len(s.pending.entries)
 }
 
 // ListPending returns every pending trace, oldest submission first.
 func (s *State) ListPending() []PendingTrace {
 	s.mutex.RLock()
-	traces := make([]PendingTrace, 0, len(s.pending))
-	for id, entry := range s.pending {
-		traces = append(traces, PendingTrace{id, entry.triggerIndex, entry.triggeredAt, entry.triggers})
+	traces := make([]PendingTrace, 0, len(s.pending.entries))
+	for id, entry := range s.pending.entries {
+		traces = append(traces, PendingTrace{id, entry.triggerIndex, entry.triggeredAt, s.pending.appendTriggers(nil, id, entry)})
 	}
 	s.mutex.RUnlock()
 	slices.SortFunc(traces, func(a, b PendingTrace) int { return int(a.TriggerIndex - b.TriggerIndex) })
@@ -159,18 +130,13 @@ func (s *State) Snapshot() ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("snapshot segment catalog: %w", err)
 	}
-	traces := s.ListPending()
-	dst := codec.AppendDuration([]byte{snapshotVersion}, s.GetTime())
-	dst = binary.AppendUvarint(codec.AppendBytes(dst, catalog), uint64(len(traces)))
-	var previous model.Trigger
-	for _, trace := range traces {
-		dst = binary.AppendUvarint(append(dst, trace.TraceID[:]...), trace.TriggerIndex)
-		dst = binary.AppendUvarint(codec.AppendDuration(dst, trace.TriggeredAt), uint64(len(trace.Triggers)))
-		for _, trigger := range trace.Triggers {
-			dst = appendTrigger(dst, trigger, &previous)
-		}
-	}
-	return codec.AppendBytes(s.GetFeed().AppendSnapshot(dst), s.GetCoverage()), nil
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	const typicalPendingBytes = 96 // With its share of the feed.
+	dst := make([]byte, 0, len(catalog)+len(s.coverage)+typicalPendingBytes*len(s.pending.entries))
+	dst = codec.AppendBytes(codec.AppendDuration(append(dst, snapshotVersion), s.shardTime), catalog)
+	dst = s.pending.appendSnapshot(dst)
+	return codec.AppendBytes(s.feed.AppendSnapshot(dst), s.coverage), nil
 }
 
 // Restore replaces the state with a result of Snapshot.
@@ -181,15 +147,7 @@ func (s *State) Restore(snapshot []byte) error {
 		return err
 	}
 	shardTime, catalog := reader.ReadDuration(), reader.ReadBytes()
-	pending := map[model.TraceID]pendingEntry{}
-	var previous model.Trigger
-	for range reader.ReadCount(len(model.TraceID{})) {
-		id, entry := reader.ReadTraceID(), pendingEntry{triggerIndex: reader.ReadUvarint(), triggeredAt: reader.ReadDuration()}
-		for range reader.ReadCount(1) {
-			entry.triggers = append(entry.triggers, readTrigger(&reader, &previous))
-		}
-		pending[id] = entry
-	}
+	pending := readPendingSet(&reader)
 	log := new(feed.Log)
 	if version >= 2 {
 		log = feed.ReadLog(&reader)

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"math/rand/v2"
 	"reflect"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -74,6 +76,36 @@ func TestSnapshotRestoresTriggersAndCatalog(t *testing.T) {
 	snapshot[0]++
 	if err := restored.Restore(snapshot); err == nil || !strings.Contains(err.Error(), "version is 4") {
 		t.Errorf("error is %v, expected it to name the version", err)
+	}
+}
+
+// The backlog grows and drains repeatedly, so the set reuses source indexes and shrinks.
+func TestPendingTriggersEqualThoseOfAPlainMap(t *testing.T) {
+	state, expected, random := NewState(&logCatalog{}), map[model.TraceID][]model.Trigger{}, rand.New(rand.NewPCG(1, 2))
+	for index := range uint64(12) {
+		var command Command
+		for range 2 * minShrinkCount {
+			id := model.TraceID{byte(random.IntN(256)), byte(random.IntN(64))}
+			trigger := model.Trigger{Name: strconv.Itoa(random.IntN(2)), Host: strconv.Itoa(random.IntN(500)), AcceptedAtUnixMicro: random.Int64()}
+			command.Submissions, expected[id] = append(command.Submissions, Submission{id, trigger}), model.MergeTrigger(expected[id], trigger)
+		}
+		for id := range expected {
+			if int(id[0]) >= 256>>(index%6) || index == 11 {
+				command.Completions = append(command.Completions, Completion{id, index})
+				delete(expected, id)
+			}
+		}
+		applyEncoded(t, state, index, command)
+		actual := map[model.TraceID][]model.Trigger{}
+		for _, trace := range state.ListPending() {
+			actual[trace.TraceID] = trace.Triggers
+		}
+		if !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("the triggers of %d pending traces differ from the expected %d after index %d", len(actual), len(expected), index)
+		}
+	}
+	if pending := state.pending; len(pending.triggerLists)+len(pending.sources.indexes) > 0 {
+		t.Errorf("%d trigger lists and %d sources remain, expected none", len(pending.triggerLists), len(pending.sources.indexes))
 	}
 }
 
