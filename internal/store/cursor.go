@@ -7,6 +7,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 
 // The limits of one lookup of ReadFinished, unless it has a single trace.
@@ -70,11 +71,10 @@ func (s *Shard) listFinished(ctx context.Context, position int64) (ids []model.T
 	}
 	reader := s.backend.NewReader()
 	defer reader.Close()
-	extent, rows, err := s.readFooter(ctx, reader, pack.ID, position-pack.Position)
-	if err != nil {
-		return nil, 0, err
-	}
-	return rows.ListFinishedTraces(), pack.Position + extent.End, nil
+	err = s.readFooter(ctx, reader, pack.ID, position-pack.Position, func(extent catalog.Extent, rows table.Decoded) {
+		ids, endPosition = rows.ListFinishedTraces(), pack.Position+extent.End
+	})
+	return ids, endPosition, err
 }
 
 // lookupPrefix returns the first traces of ids, at least one, as they were when the log ended at endPosition.

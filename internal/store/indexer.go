@@ -14,6 +14,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 	"github.com/dalmora-pay/retrace/internal/store/table"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -137,11 +138,7 @@ func (s *Shard) indexSegment(reader segment.PackReader, pack catalog.Pack, offse
 		s.index.Skip(pack, absent)
 		return nil
 	}
-	extent, rows, err := s.readFooter(s.ctx, reader, pack.ID, offset)
-	if err == nil {
-		s.index.AddTable(pack, extent, rows)
-	}
-	return err
+	return s.readFooter(s.ctx, reader, pack.ID, offset, func(extent catalog.Extent, rows table.Decoded) { s.index.AddTable(pack, extent, rows) })
 }
 
 func (s *Shard) readSegmentHeader(ctx context.Context, reader segment.PackReader, id catalog.PackID, offset int64) (header segment.Header, err error) {
@@ -155,15 +152,21 @@ func (s *Shard) readSegmentHeader(ctx context.Context, reader segment.PackReader
 	return header, err
 }
 
-// readFooter returns the extent and the footer of the segment that starts at offset.
-func (s *Shard) readFooter(ctx context.Context, reader segment.PackReader, id catalog.PackID, offset int64) (catalog.Extent, table.Decoded, error) {
-	var rows table.Decoded
+// readFooter calls use with the extent and the footer of the segment that starts at offset. The footer is valid during the call.
+func (s *Shard) readFooter(ctx context.Context, reader segment.PackReader, id catalog.PackID, offset int64, use func(catalog.Extent, table.Decoded)) error {
 	header, err := s.readSegmentHeader(ctx, reader, id, offset)
-	if err == nil {
-		err = reader.Read(ctx, id, header.GetExtent().End-header.FooterLength, make([]byte, header.FooterLength), func(data []byte) (err error) {
-			rows, err = table.Decode(data)
-			return err
-		})
+	if err != nil {
+		return err
 	}
-	return header.GetExtent(), rows, err
+	var rows table.Decoded
+	buffer := bufferpool.Bytes.Get(int(header.FooterLength))[:header.FooterLength]
+	defer bufferpool.Bytes.Put(buffer)
+	err = reader.Read(ctx, id, header.GetExtent().End-header.FooterLength, buffer, func(data []byte) (err error) {
+		rows, err = table.Decode(data)
+		return err
+	})
+	if err == nil {
+		use(header.GetExtent(), rows)
+	}
+	return err
 }

@@ -193,13 +193,15 @@ func (s *Shard) findEmptySegments(ctx context.Context, reader segment.PackReader
 		if header, err := segment.DecodeHeader(buffer); err != nil || header.Location != (segment.Location{LogID: s.logID, Pack: id, Offset: offset}) {
 			continue
 		}
-		extent, footer, err := s.readFooter(ctx, reader, id, offset)
-		if err == nil && !slices.ContainsFunc(footer.ListRows(), func(row table.Row) bool {
+		isRetained := func(row table.Row) bool {
 			_, isErased := erased.Find(offset + int64(row.PageOffset))
 			return !isErased
-		}) {
-			segments = append(segments, extent)
 		}
+		_ = s.readFooter(ctx, reader, id, offset, func(extent catalog.Extent, footer table.Decoded) { // An unreadable segment stays.
+			if !slices.ContainsFunc(footer.ListRows(), isRetained) {
+				segments = append(segments, extent)
+			}
+		})
 	}
 	return catalog.NewExtentSet(segments)
 }

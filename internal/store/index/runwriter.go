@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 const (
@@ -39,7 +40,8 @@ func writeRun(directory string, info runInfo, entries iter.Seq2[entry, error]) (
 }
 
 func writeEntries(file *os.File, entries iter.Seq2[entry, error]) (int, error) {
-	buffer := append(make([]byte, 0, writeBufferBytes+blockBytes), runMagic...)
+	buffer := append(bufferpool.Bytes.Get(writeBufferBytes+2*blockBytes), runMagic...)
+	defer bufferpool.Bytes.Put(buffer)
 	count := 0
 	for item, err := range entries {
 		if err != nil {

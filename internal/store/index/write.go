@@ -11,6 +11,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/table"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 // AddTable indexes extent of pack, which starts at the index's position. Page offsets in rows are relative to extent.
@@ -39,8 +40,9 @@ func (x *Index) Skip(pack catalog.Pack, lost catalog.Extent) {
 func (x *Index) FlushPack(pack catalog.Pack) error {
 	// The rename keeps a concurrent reader from seeing a partial file during a rebuild.
 	path := x.GetTablePath(pack.ID)
-	err := os.WriteFile(path+temporarySuffix, x.openTable.AppendTo(nil), 0o600)
-	if err == nil {
+	encoded := x.openTable.AppendTo(bufferpool.Bytes.Get(x.openTable.GetMaxEncodedSize()))
+	err := os.WriteFile(path+temporarySuffix, encoded, 0o600)
+	if bufferpool.Bytes.Put(encoded); err == nil {
 		err = os.Rename(path+temporarySuffix, path)
 	}
 	if err != nil {

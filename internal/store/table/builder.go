@@ -24,6 +24,15 @@ func (list *postingList) addRow(row int) {
 	}
 }
 
+// addPostings adds the encoded rows of another table of rowCount rows, whose first row becomes firstRow.
+func (list *postingList) addPostings(deltas []byte, firstRow, rowCount int) {
+	extended := postingList{list.hash, list.nextRow, slices.Grow(list.deltas, len(deltas))} // On the stack, it needs no write barriers.
+	for row := range iteratePostings(deltas, rowCount) {
+		extended.addRow(firstRow + row)
+	}
+	*list = extended
+}
+
 // Builder accumulates rows. The zero value is empty.
 type Builder struct {
 	keys, filters []byte
@@ -92,6 +101,7 @@ func (b *Builder) Merge(source Decoded, baseOffset int64) {
 	firstRow := b.Count()
 	keys := source.sections[sectionKeys]
 	rowCount := len(keys) / keyBytes
+	b.Grow(rowCount)
 	for index := range rowCount {
 		row := decodeRow(keys, index)
 		row.PageOffset += uint32(baseOffset)
@@ -104,9 +114,7 @@ func (b *Builder) Merge(source Decoded, baseOffset int64) {
 	for _, bucket := range source.sections[firstBucketSection:] {
 		for hash, deltas := range iterateBucket(bucket) {
 			list, _ := b.getPostingList(hash)
-			for row := range iteratePostings(deltas, rowCount) {
-				list.addRow(firstRow + row)
-			}
+			list.addPostings(deltas, firstRow, rowCount)
 		}
 	}
 }

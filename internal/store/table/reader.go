@@ -71,10 +71,6 @@ func (r *Reader) getSectionSize(section int) int {
 	return int(r.offsets[section+1]-r.offsets[section]) - checksum.Size
 }
 
-func (r *Reader) readSection(section int) ([]byte, error) {
-	return r.readSectionInto(nil, section)
-}
-
 // readTransientSection returns bytes that are valid until its next call. The filter column has its own memory.
 func (r *Reader) readTransientSection(section int) (_ []byte, err error) {
 	if r.builder != nil {
@@ -108,7 +104,7 @@ func (r *Reader) ReadNames() (model.Terms, error) { return r.readTransientSectio
 // Decoded is a whole table with verified checksums.
 type Decoded struct{ sections [][]byte }
 
-// Decode verifies and copies all sections of an encoded table.
+// Decode verifies all sections of an encoded table. The result aliases encoded.
 func Decode(encoded []byte) (Decoded, error) {
 	reader, err := NewBytesReader(encoded)
 	if err != nil {
@@ -116,8 +112,8 @@ func Decode(encoded []byte) (Decoded, error) {
 	}
 	sections := make([][]byte, len(reader.offsets)-1)
 	for index := range sections {
-		if sections[index], err = reader.readSection(index); err != nil {
-			return Decoded{}, err
+		if sections[index], err = checksum.Verify(encoded[reader.offsets[index]:reader.offsets[index+1]]); err != nil {
+			return Decoded{}, fmt.Errorf("read table section %d: %w", index, err)
 		}
 	}
 	return Decoded{sections}, nil
