@@ -150,17 +150,90 @@ func TestFalseMatchLeavesTraceAsItWas(t *testing.T) {
 	expected[late] = f.addVisit(late, 1, 2, 100)
 	f.collectReports(2 * time.Second)
 	require.EqualValues(t, 1, f.GetStatus().PinCount, "the pin of an arrival is not counted")
-	f.addVisit(makeTraceID(3), 1, 15, 100_000) // Compacts both traces.
+	f.compactRecentLog()
 	for id := range expected {
 		f.Release(&model.Release{TraceID: id, Final: true})
 		expected[id] = append(expected[id], f.addVisit(id, 2, 1, 100)...)
 	}
-	f.requireNoPins()
+	require.Zero(t, f.GetStatus().PinCount)
 	ack, _ := f.sendFeed(model.FeedHeader{IsReplay: true})
 	require.Empty(t, ack.Matches)
 	for id, spans := range expected {
-		requireSpans(t, spans, f.pinTrace(id).Data)
+		report := f.pinTrace(id)
+		requireSpans(t, spans, report.Data)
+		f.releaseReport(report, true)
 	}
+	f.requireNoPins()
+}
+
+func (f *fixture) compactRecentLog() {
+	f.fillerCount++
+	f.addVisit(makeTraceID(1<<40+f.fillerCount), 1, 15, 100_000)
+}
+
+// dismissMatch sends the two releases with which a leader answers the report of a false match.
+func (f *fixture) dismissMatch(report *model.Report) {
+	f.Release(&model.Release{TraceID: report.TraceID, TriggerIndex: report.TriggerIndex, Final: true})
+	f.releaseReport(report, true)
+}
+
+func TestFalseMatchBeforeCompactionLeavesSpansInTheRing(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	expected := f.addVisit(id, 1, 2, 100)
+	_, reports := f.sendFeed(model.FeedHeader{To: 1}, id)
+	f.dismissMatch(reports[0])
+	f.requireNoPins()
+	f.compactRecentLog()
+	requireSpans(t, expected, f.pinTrace(id).Data)
+}
+
+func TestFalseMatchAfterCompactionKeepsSpansForTheHistoryOfTheRing(t *testing.T) {
+	f, triggered, expired := newFixture(t), makeTraceID(1), makeTraceID(2)
+	expected := f.addVisit(triggered, 1, 2, 100)
+	f.addVisit(expired, 1, 2, 100)
+	_, matches := f.sendFeed(model.FeedHeader{To: 1}, triggered, expired)
+	f.compactRecentLog()
+	require.False(t, f.HoldsSpans(triggered), "compaction discards the spans of a match")
+	f.dismissMatch(matches[0])
+	f.dismissMatch(matches[1])
+	for range 2 {
+		require.True(t, f.PinProvisional(triggered))
+		f.ResolveProvisional(triggered, model.OutcomeOverloaded)
+		require.Empty(t, f.collectReports(time.Hour))
+		require.Zero(t, f.GetStatus().PinCount)
+		f.restartBuffer()
+	}
+
+	expected = append(expected, f.addVisit(triggered, 2, 1, 100)...)
+	_, reports := f.sendFeed(model.FeedHeader{From: 1, To: 2}, triggered)
+	require.Len(t, reports, 1)
+	require.Equal(t, model.ReportAnswer, reports[0].Flags)
+	require.Zero(t, reports[0].EvictedSpanCount)
+	requireSpans(t, expected, reports[0].Data)
+	f.dismissMatch(matches[0]) // A delayed duplicate.
+	require.EqualValues(t, 1, f.GetStatus().PinCount)
+	requireSpans(t, expected, f.pinForTrigger(triggered, 2).Data)
+	f.releaseReport(reports[0], true)
+
+	f.evictEverything()
+	require.Empty(t, f.collectReports(time.Hour))
+	f.requireNoPins()
+}
+
+func TestFalseMatchStaysFirmWhileProvisionalPinsAreAtTheirCap(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	expected := f.addVisit(id, 1, 2, 1000)
+	_, reports := f.sendFeed(model.FeedHeader{To: 1}, id)
+	f.compactRecentLog()
+	for number := uint64(2); f.PinProvisional(makeTraceID(number)); {
+		number++
+	}
+	f.dismissMatch(reports[0])
+	reminder := f.requireOneReport(time.Minute) // The other pins expire.
+	require.Equal(t, model.ReportReminder, reminder.Flags)
+	f.dismissMatch(reminder)
+	require.Zero(t, f.GetStatus().PinCount)
+	requireSpans(t, expected, f.pinTrace(id).Data)
 }
 
 func TestTooManyArrivalsAreALoss(t *testing.T) {

@@ -26,7 +26,7 @@ func (t *Table) dismissMatch(id model.TraceID, triggerIndex uint64) {
 	}
 	if x, index := &t.current, t.findSlot(id); index != 0 {
 		if t.loadPin(index); x.isMatchOnly && x.triggerIndex <= triggerIndex && x.flags&model.ReportPreviouslyStored == 0 {
-			t.deletePin(index)
+			t.discardPin(index)
 		}
 	}
 }

@@ -50,10 +50,11 @@ func (t *Table) ResolveProvisional(id model.TraceID, outcome model.Outcome) {
 		return
 	}
 	if t.loadPin(index); outcome == model.OutcomeAccepted {
+		t.current.isMatchOnly = false
 		t.makeFirm(index)
 		t.refreshAndCommit(index)
 	} else {
-		t.deletePin(index)
+		t.discardPin(index)
 	}
 }
 
@@ -81,6 +82,7 @@ func (t *Table) answerRequest(index uint32, request *model.PinRequest) *model.Re
 		index = 0
 	}
 	pinned := t.getSlot(index)
+	t.setDismissed(pinned, false)
 	pinned.flags = pinned.flags&^slotReminded | slotRequested | slotUnanswered
 	pinned.setFlags(slotFetch, request.Fetch)
 	pinned.deadline, pinned.credit, pinned.sentOffset = t.Clock.getTimeAfter(firstReminderDelay), request.Credit, 0
@@ -97,7 +99,7 @@ func (t *Table) Release(release *model.Release) {
 		return
 	}
 	x, index := &t.current, t.findSlot(release.TraceID)
-	if index == 0 {
+	if index == 0 || t.getSlot(index).hasAny(slotDismissed) { // The release that follows a dismissal stores nothing.
 		return
 	}
 	if t.loadPin(index); x.pinID != release.PinID {
@@ -153,11 +155,10 @@ func (t *Table) pinLateTrace(id model.TraceID, stored *summary.Summary) bool {
 
 // createPin makes a new provisional pin the current one. It returns its slot, or zero if there is no free slot.
 func (t *Table) createPin(id model.TraceID) uint32 {
-	mapped.Commit(t.LastPinID, *t.LastPinID+1)
 	x := &t.current
 	x.reset()
 	x.traceID = id
-	x.pinID, x.version, x.pinnedAtUnixMicro = *t.LastPinID, 1, t.Clock.UnixMicro
+	x.pinID, x.version, x.pinnedAtUnixMicro = t.allocatePinID(), 1, t.Clock.UnixMicro
 	x.begin(0)
 	index := t.allocateSlot(len(t.Roots))
 	if index != 0 {
@@ -165,6 +166,11 @@ func (t *Table) createPin(id model.TraceID) uint32 {
 	}
 	t.getSlot(index).flags |= slotStale
 	return index
+}
+
+func (t *Table) allocatePinID() uint64 {
+	mapped.Commit(t.LastPinID, *t.LastPinID+1)
+	return *t.LastPinID
 }
 
 // loadPin makes a committed pin the current one.
@@ -191,11 +197,21 @@ func (t *Table) makeFirm(index uint32) {
 		t.current.firm, t.current.modified = true, true
 		pinned := t.getSlot(index)
 		pinned.flags, pinned.deadline = pinned.flags|slotFirm, t.Clock.getTimeAfter(firstReminderDelay)
+		t.setDismissed(pinned, false)
 	}
 }
 
-// commitPin commits the current pin and reports whether it still exists. If there is no space, a new or provisional
-// pin is deleted, and a firm pin keeps its committed state and tries again later.
+func (t *Table) setDismissed(pinned *slot, isDismissed bool) {
+	if pinned.hasAny(slotDismissed) {
+		t.dismissedCount--
+	}
+	if pinned.setFlags(slotDismissed, isDismissed); isDismissed {
+		t.dismissedCount++
+	}
+}
+
+// commitPin commits the current pin and reports whether it still exists. If there is no space, a firm or dismissed
+// pin keeps its committed state and tries again later, and a new pin or another provisional one is deleted.
 func (t *Table) commitPin(index uint32) bool {
 	x := &t.current
 	if !x.modified {
@@ -205,14 +221,14 @@ func (t *Table) commitPin(index uint32) bool {
 	isWithinCap := x.firm || x.flags&model.ReportPinCapacity == 0 && int(x.endOffset)-chargedBytes <= t.getProvisionalFreeBytes()
 	if index != 0 && isWithinCap && x.commit(&t.Roots[index]) {
 		t.chargeProvisional(chargedBytes, x.chargedBytes)
-		if x.firm && !x.isMatchOnly && !t.getSlot(index).hasAny(slotStale) && x.flags&(model.ReportPinCapacity|model.ReportSizeLimit) == 0 {
+		if x.firm && !t.getSlot(index).hasAny(slotStale) && x.flags&(model.ReportPinCapacity|model.ReportSizeLimit) == 0 {
 			t.Ring.MarkPinned(x.traceID)
 		}
 		return true
 	}
 	x.abort()
 	t.getSlot(index).flags &^= slotPartial
-	if x.firm && x.root != 0 {
+	if (x.firm || x.isMatchOnly) && x.root != 0 {
 		t.getSlot(index).nextRefreshAt = t.Clock.getTimeAfter(sweepInterval)
 		t.getSlot(index).flags |= slotUncommitted
 		t.markStale(index)
@@ -224,8 +240,26 @@ func (t *Table) commitPin(index uint32) bool {
 	return false
 }
 
+// discardPin deletes the current pin, whose trace was not triggered. If the ring has discarded spans because a false match
+// pinned them, the pin becomes provisional instead, and lasts until the ring would have evicted them.
+func (t *Table) discardPin(index uint32) {
+	x, pinned := &t.current, t.getSlot(index)
+	if !x.isMatchOnly || !t.Ring.UnmarkPinned(x.traceID) {
+		t.deletePin(index)
+		return
+	}
+	t.setDismissed(pinned, true)
+	x.modified, x.firm, x.triggerIndex, x.pinID = x.firm, false, 0, t.allocatePinID()
+	if t.commitPin(index); x.modified {
+		return // There is no space, so the pin stays firm, and the answer to its reminder repeats the dismissal.
+	}
+	pinned.flags &^= slotFirm | slotRequested | slotReminded | slotUnanswered | slotFetch | slotUnreported
+	pinned.triggerCount, pinned.deadline = 0, t.Clock.getTimeAfter(provisionalTimeout)
+}
+
 // deletePin deletes the current pin.
 func (t *Table) deletePin(index uint32) {
+	t.setDismissed(t.getSlot(index), false)
 	mapped.Commit(&t.Roots[index], 0)
 	t.current.freeAll()
 	t.chargeProvisional(t.current.chargedBytes, 0)

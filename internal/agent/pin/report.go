@@ -93,7 +93,7 @@ func (t *Table) sweepDeadlines() {
 		case !pinned.hasAny(slotUsed) || !t.Clock.hasReached(pinned.deadline):
 		case !pinned.hasAny(slotFirm):
 			t.loadPin(index)
-			t.deletePin(index)
+			t.discardPin(index)
 		case reminderCount < max(maxRemindersPerSweep, t.pinCount/int(firstReminderDelay/sweepInterval)):
 			t.markUnreported(index)
 			reminderCount++

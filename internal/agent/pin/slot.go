@@ -31,6 +31,7 @@ const (
 	slotFetch       // That request had PinRequest.Fetch.
 	slotUnreported  // A report is due.
 	slotUncommitted // The pin could not grow for lack of space.
+	slotDismissed   // The match was false, but the pin has the only copy of some spans.
 	slotQueued      // The slot is in Table.queue. This outlives the pin.
 )
 

@@ -70,6 +70,7 @@ type Table struct {
 	deferredTraces   map[model.TraceID]struct{}
 	provisionalBytes int
 	provisionalCount int
+	dismissedCount   int // Of slots with slotDismissed.
 	nextSweepAt      summary.Time
 	// refreshedAtBytes is Ring.GetWrittenBytes when all stale pins were last refreshed.
 	refreshedAtBytes uint64
@@ -115,6 +116,7 @@ func (t *Table) Recover() error {
 			// The outcome of its triggers is unknown.
 			pinned.triggerCount, pinned.deadline = 1, t.Clock.getTimeAfter(provisionalTimeout)
 			t.chargeProvisional(0, t.current.chargedBytes)
+			t.setDismissed(pinned, t.current.isMatchOnly)
 		}
 		pinned.setFlags(slotReminded, t.current.firm)
 		t.enqueueSlot(index, slotStale|slotPartial) // Its unread records may be of any age.
@@ -189,9 +191,9 @@ func (t *Table) ReleaseScratch() {
 }
 
 // FillStatus sets the fields of status that describe pins. PinCount omits the provisional pins of arrivals, because false
-// matches keep creating those for minutes after a storm.
+// matches keep creating those for minutes after a storm, and dismissed pins, which last as long as the ring's history.
 func (t *Table) FillStatus(status *model.HostStatus) {
-	status.PinCount = uint64(t.pinCount - min(t.arrivals.pinnedCount, t.provisionalCount))
+	status.PinCount = uint64(t.pinCount - min(t.arrivals.pinnedCount+t.dismissedCount, t.provisionalCount))
 	status.PinCapacityBytes = uint64(t.Arena.GetCapacityBytes())
 	if firmCount := t.pinCount - t.provisionalCount; firmCount > 0 {
 		status.PinnedBytes = uint64(t.Arena.GetUsedBytes() - t.provisionalBytes)

@@ -186,11 +186,27 @@ func (r *Ring) MarkStored(now summary.Time, id model.TraceID) {
 }
 
 // MarkPinned says that a firm pin holds every span of the trace that has arrived and is not stored. Compaction then discards
-// those spans, because a firm pin is released only after they are stored.
+// those spans. The pin must last until they are stored, or until UnmarkPinned returns false.
 func (r *Ring) MarkPinned(id model.TraceID) {
 	if position, _ := r.recent.findNewest(id, id.Fingerprint()); position != 0 {
 		r.recent.getRecord(position).pinState = pinHeld
 	}
+}
+
+// UnmarkPinned reverts MarkPinned for the records that are not compacted. It reports whether compaction has discarded spans
+// of the trace that would not be evicted yet.
+func (r *Ring) UnmarkPinned(id model.TraceID) (hasDiscardedSpans bool) {
+	position, _ := r.recent.findNewest(id, id.Fingerprint())
+	for position >= r.recent.tail {
+		record := r.recent.getRecord(position)
+		record.pinState, position = pinNone, followLink(position, record.previous)
+	}
+	r.forEachFragment(id.Fingerprint(), func(candidate model.TraceID, position uint64) bool {
+		found := r.readFragment(position)
+		hasDiscardedSpans = candidate == id && found.spanCount > 0 && found.length == 0 && found.blockPosition >= r.spans.tail
+		return !hasDiscardedSpans
+	})
+	return hasDiscardedSpans
 }
 
 // reserveRecord compacts traces until the recent log has contiguous space for a record, and returns its payload.
