@@ -36,8 +36,9 @@ import (
 // maxBacklogBytes limits the span data that waits for the connections to coordinators.
 const maxBacklogBytes = 3 << 20
 
-// bufferBytesPerTrigger reserves about half of the heap that grows with the buffer for triggers that await an answer.
-const bufferBytesPerTrigger = 4 << 10
+// getTriggerBytes returns the memory for triggers that await an answer: about 17,000 of one name with a buffer of 8 MB,
+// 55,000 with 64 MB, and 130,000 from 176 MB.
+func getTriggerBytes(bufferBytes int64) int { return int(min(500_000+bufferBytes/32, 6_000_000)) }
 
 // Agent is a running agent.
 type Agent struct {
@@ -204,9 +205,8 @@ func (a *Agent) createUplink() error {
 	a.uplink = uplink.New(uplink.Options{
 		Host:      model.HostInfo{Name: a.config.Host, Addresses: a.addresses, Incarnation: a.pipeline.Incarnation()},
 		Addresses: a.config.Coordinators, DialStream: a.dialCoordinator,
-		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), HasFreeMemory: a.budget.HasFreeMemory, IsMuted: a.isMuted,
-		ReservedTriggerCount: int(a.config.BufferBytes / bufferBytesPerTrigger),
-		Settings:             a.settings.cluster.Load().Version, OnSettings: a.receiveSettingsLocked, OnCluster: a.propagation.setCluster,
+		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), TriggerBytes: getTriggerBytes(a.config.BufferBytes), IsMuted: a.isMuted,
+		Settings: a.settings.cluster.Load().Version, OnSettings: a.receiveSettingsLocked, OnCluster: a.propagation.setCluster,
 		Buffer: &a.pipeline, Release: a.config.Version, DirectSessions: a.config.DirectSessions, Logger: a.logger, Registry: a.registry,
 	})
 	return nil

@@ -125,7 +125,7 @@ func (c *cluster) startAgent(host string) uint64 {
 	opened, err := buffer.Open(buffer.Options{Directory: c.t.TempDir(), SpillDirectory: c.t.TempDir(), SizeBytes: 8e6})
 	require.NoError(c.t, err)
 	agent := uplink.New(uplink.Options{
-		Host: model.HostInfo{Name: host, Incarnation: opened.Incarnation()}, Addresses: c.names[:2], DialStream: c.newDialer(host),
+		Host: model.HostInfo{Name: host, Incarnation: opened.Incarnation()}, Addresses: c.names[:2], DialStream: c.newDialer(host), TriggerBytes: 1 << 20,
 		DirectSessions: c.usesDirectSessions,
 		Buffer:         hostBuffer{opened}, Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
 	})

@@ -70,7 +70,7 @@ func (b *writeBatch) appendExtent(fileUnit, unitCount int) []byte {
 
 func (b *writeBatch) reset() {
 	mapped.Commit(b.unitCount, 0)
-	b.indexes = map[uint32]uint32{}
+	clear(b.indexes)
 }
 
 // writeTo makes one system call for each run of consecutive units.

@@ -143,7 +143,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{fake: new(fakeBuffer), a: &fakeCoordinator{name: "a"}, b: &fakeCoordinator{name: "b", roundTrip: 80 * time.Millisecond}}
 		for index := range f.a.inbox {
-			f.a.inbox[index], f.b.inbox[index] = make(chan []byte, maxPendingTriggers), make(chan []byte, maxPendingTriggers)
+			f.a.inbox[index], f.b.inbox[index] = make(chan []byte, 1<<15), make(chan []byte, 1<<15)
 		}
 		f.a.term.Store(1)
 		var servers sync.WaitGroup
@@ -160,7 +160,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		}
 		f.Uplink = New(Options{
 			Host: model.HostInfo{Name: "host"}, Addresses: []string{"alias"}, DialStream: dial,
-			BacklogBytes: 3 << 20, HasFreeMemory: func() bool { return true },
+			BacklogBytes: 3 << 20, TriggerBytes: 1 << 20,
 			Buffer: f.fake, Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
 		})
 		f.Start()

@@ -101,7 +101,7 @@ func (u *Uplink) sendUpdateLocked(report *model.Report) {
 	if len(u.streams) == 0 {
 		return
 	}
-	stream, target := u.getStreamLocked(report.TraceID), u.getRouteLocked(report.TraceID)
+	stream, target := u.getStreamLocked(report.TraceID), findRoute(u.routes, report.TraceID)
 	if !target.hasLeader() || target.term < stream.ack.Term {
 		stream.needsResync = true
 		return

@@ -19,11 +19,11 @@ type route struct {
 
 func (r route) hasLeader() bool { return r.leader.connection != nil }
 
-func (u *Uplink) getRouteLocked(id model.TraceID) route {
-	if len(u.routes) == 0 {
+func findRoute(routes []route, id model.TraceID) route {
+	if len(routes) == 0 {
 		return route{}
 	}
-	return u.routes[id.Shard(len(u.routes))]
+	return routes[id.Shard(len(routes))]
 }
 
 func (u *Uplink) findConnectionLocked(nodeName string) *connection {

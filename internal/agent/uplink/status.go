@@ -17,7 +17,7 @@ type Status struct {
 func (u *Uplink) GetStatus() Status {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	status := Status{ConnectionCount: len(u.connections), ShardCount: len(u.routes), PendingTriggerCount: len(u.triggers.pending)}
+	status := Status{ConnectionCount: len(u.connections), ShardCount: len(u.routes), PendingTriggerCount: u.triggers.count}
 	for _, shardRoute := range u.routes {
 		if shardRoute.hasLeader() {
 			status.LedShardCount++

@@ -84,7 +84,7 @@ func (u *Uplink) handleTickLocked(now time.Time) {
 	} else if u.triggers.needsRetry {
 		u.retryTriggersLocked(now)
 	}
-	if status.PinCount > 0 || len(u.triggers.pending) > 0 {
+	if status.PinCount > 0 || u.triggers.count > 0 {
 		u.activeUntil = now.Add(activeDuration)
 	}
 	if u.nextTick = u.nextHeartbeat; now.Before(u.activeUntil) {
@@ -97,7 +97,7 @@ func (u *Uplink) startHeartbeatPeriodLocked() {
 	for index := range u.streams {
 		u.streams[index].refusedName = ""
 	}
-	u.triggers.shrinkMaps()
+	u.triggers.releaseMemory()
 	for _, c := range u.connections {
 		if c.unansweredHeartbeats++; c.unansweredHeartbeats > maxUnansweredHeartbeats {
 			c.cancel(errSilent)

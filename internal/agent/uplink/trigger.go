@@ -2,7 +2,6 @@ package uplink
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,28 +12,15 @@ import (
 const (
 	// triggerTimeout is checked at each heartbeat, so every trigger is answered within 10 s.
 	triggerTimeout = 7500 * time.Millisecond
-	// Past sharedPendingTriggers, only names with under rarePendingTriggers are queued, so that a storm does not
-	// displace a rare trigger before the leader's fair admission sees it.
-	sharedPendingTriggers = 24576
-	rarePendingTriggers   = 512
-	maxPendingTriggers    = 28672
-	// Without spare memory, the names share Options.ReservedTriggerCount equally, and at least lowMemoryPendingTriggers.
-	lowMemoryPendingTriggers = 2048
+	// maxResultBatchSize bounds the results that are collected for one requester.
+	maxResultBatchSize = 1024
+	maxResultBatches   = 16
 )
 
 // Requester receives the outcomes of its triggers. Its dynamic type must be comparable.
 type Requester interface {
-	// SendResults must not block. It is called with no lock held, possibly from several goroutines at once.
+	// SendResults must not block, keep results or call the Uplink.
 	SendResults(results []model.TriggerResult)
-}
-
-type trigger struct {
-	request   model.TriggerRequest // With the requester's RequestID.
-	requester Requester
-	deadline  time.Time
-	sentTo    route // The attempt that awaits its result, if it has a leader.
-	uncertain bool  // An earlier attempt may have been recorded.
-	pinned    bool  // The trigger holds a provisional pin.
 }
 
 type resultBatch struct {
@@ -42,35 +28,9 @@ type resultBatch struct {
 	results   []model.TriggerResult
 }
 
-type triggerTable struct {
-	// pending is keyed by the RequestID on the wire. Each attempt has a new one, so a stale result finds nothing.
-	// A map whose keys never repeat grows to several slots per entry, so the slots hold only pointers (journal/agent-cpu.md).
-	pending       map[uint64]*trigger
-	free          []*trigger // Finished triggers, for reuse.
-	countByName   map[string]int
-	peakCount     int // Of pending, since it was created.
-	lastRequestID uint64
-	needsRetry    bool // A leader returned a trigger undecided.
-	finished      []resultBatch
-}
-
-// shrinkMaps frees the capacity that a past outage needed.
-func (table *triggerTable) shrinkMaps() {
-	if table.peakCount > lowMemoryPendingTriggers && len(table.pending) < table.peakCount/8 {
-		table.pending, table.countByName = maps.Collect(maps.All(table.pending)), maps.Collect(maps.All(table.countByName))
-		table.peakCount, table.free = 0, nil
-	}
-}
-
-// allocateTrigger returns a copy of value.
-func (table *triggerTable) allocateTrigger(value *trigger) *trigger {
-	last := len(table.free) - 1
-	if last < 0 {
-		return new(*value)
-	}
-	t := table.free[last]
-	*t, table.free = *value, table.free[:last]
-	return t
+// getMilliseconds returns a clock that wraps around, so only the difference of two close values has a meaning.
+func (u *Uplink) getMilliseconds(now time.Time) uint32 {
+	return uint32(now.Sub(u.createdAt).Milliseconds())
 }
 
 // SubmitTriggers pins each trace provisionally and submits its trigger. requester gets one result for each request
@@ -80,33 +40,25 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 	now := u.lockAll()
 	defer u.unlockAll()
 	u.activateLocked(now)
-	table := &u.triggers
 	u.prefetchIDs = u.prefetchIDs[:0]
 	for index := range requests {
 		u.prefetchIDs = append(u.prefetchIDs, requests[index].TraceID)
 	}
-	reservedCount := max(u.options.ReservedTriggerCount, lowMemoryPendingTriggers)
-	isMemoryLow := len(table.pending) >= reservedCount && !u.options.HasFreeMemory()
+	deadline := u.getMilliseconds(now.Add(triggerTimeout))
 	for index, request := range requests {
 		u.prefetchLocked(index)
-		t := trigger{request: request, requester: requester, deadline: now.Add(triggerTimeout)}
-		switch pendingCount := len(table.pending); {
+		switch {
 		case request.TraceID == model.TraceID{} || model.ValidateTriggerName(request.Name) != nil:
-			u.answerTriggerLocked(&t, model.OutcomeInvalid)
+			u.answerTriggerLocked(requester, request.RequestID, model.OutcomeInvalid)
 		case u.options.IsMuted != nil && u.options.IsMuted(request.Name):
-			u.answerTriggerLocked(&t, model.OutcomeMuted)
+			u.answerTriggerLocked(requester, request.RequestID, model.OutcomeMuted)
 		case u.ctx.Err() != nil:
-			u.answerTriggerLocked(&t, model.OutcomeUnknown)
-		case len(u.streams) > 0 && !u.getStreamLocked(request.TraceID).grants.admitTrigger(now, request.Name),
-			pendingCount >= maxPendingTriggers,
-			pendingCount >= sharedPendingTriggers && table.countByName[request.Name] >= rarePendingTriggers,
-			isMemoryLow && (table.countByName[request.Name]+1)*len(table.countByName) > reservedCount:
-			u.answerTriggerLocked(&t, model.OutcomeOverloaded)
+			u.answerTriggerLocked(requester, request.RequestID, model.OutcomeUnknown)
+		case len(u.streams) > 0 && !u.getStreamLocked(request.TraceID).grants.admitTrigger(now, request.Name), !u.triggers.hasCapacity(request.Name):
+			u.answerTriggerLocked(requester, request.RequestID, model.OutcomeOverloaded)
 		default:
-			table.countByName[request.Name]++
-			table.peakCount = max(table.peakCount, pendingCount)
-			t.pinned = u.buffer.PinProvisional(request.TraceID)
-			u.sendTriggerLocked(table.allocateTrigger(&t), u.getRouteLocked(request.TraceID))
+			t := trigger{traceID: request.TraceID, requestID: request.RequestID, deadline: deadline, isPinned: u.buffer.PinProvisional(request.TraceID)}
+			u.sendTriggerLocked(u.triggers.addTrigger(t, origin{requester, request.Name, request.Service}))
 		}
 	}
 }
@@ -130,83 +82,84 @@ func (outcomes outcomeChannel) SendResults(results []model.TriggerResult) {
 	outcomes <- results[0].Outcome
 }
 
-// expectsRefusalLocked reports whether the leader will probably refuse request. Such a trigger is still
-// pinned and submitted, but is not worth a frame of its own.
-func (u *Uplink) expectsRefusalLocked(request *model.TriggerRequest) bool {
-	return len(u.streams) > 0 && u.getStreamLocked(request.TraceID).refusedName == request.Name
-}
-
-// sendTriggerLocked adds the trigger to the table, and sends it if the shard has a leader.
-func (u *Uplink) sendTriggerLocked(t *trigger, target route) {
-	u.triggers.lastRequestID++
-	request := t.request
-	request.RequestID, t.sentTo = u.triggers.lastRequestID, target
-	u.triggers.pending[request.RequestID] = t
-	if target.hasLeader() {
-		u.message = wire.AppendTriggerRequest(u.message[:0], &request)
-		priority := wire.Paced
-		if u.expectsRefusalLocked(&request) {
-			priority = wire.Lazy
-		}
-		target.leader.send(priority, u.message)
+// sendTriggerLocked starts an attempt, and sends it if the shard has a leader. A trigger that the leader will probably
+// refuse is not worth a frame of its own.
+func (u *Uplink) sendTriggerLocked(index uint32) {
+	t, source, requestID := u.triggers.getSlot(index), u.triggers.getOrigin(index), u.triggers.startAttempt(index)
+	target := findRoute(u.routes, t.traceID)
+	if t.isSent = target.hasLeader(); !t.isSent {
+		return
 	}
+	u.message = wire.AppendTriggerRequest(u.message[:0], &model.TriggerRequest{TraceID: t.traceID, RequestID: requestID, Name: source.name, Service: source.service})
+	priority := wire.Paced
+	if u.getStreamLocked(t.traceID).refusedName == source.name {
+		priority = wire.Lazy
+	}
+	target.leader.send(priority, u.message)
 }
 
 func (u *Uplink) handleResultLocked(result *model.TriggerResult) {
-	t, found := u.triggers.pending[result.RequestID]
+	index, found := u.triggers.findAttempt(result.RequestID)
 	if !found {
 		return
 	}
-	if result.Outcome == model.OutcomeOverloaded && t.sentTo.hasLeader() {
-		u.getStreamLocked(t.request.TraceID).refusedName = t.request.Name
+	t := u.triggers.getSlot(index)
+	if result.Outcome == model.OutcomeOverloaded && t.isSent {
+		u.getStreamLocked(t.traceID).refusedName = u.triggers.getOrigin(index).name
 	}
 	if result.Outcome != model.OutcomeNotLeader && result.Outcome != model.OutcomeUnknown {
-		u.finishTriggerLocked(result.RequestID, t, result.Outcome)
+		u.finishTriggerLocked(index, result.Outcome)
 		return
 	}
-	t.sentTo, t.uncertain = route{}, t.uncertain || result.Outcome == model.OutcomeUnknown
+	t.isSent, t.isUncertain = false, t.isUncertain || result.Outcome == model.OutcomeUnknown
 	u.triggers.needsRetry = true
 }
 
-// retryTriggersLocked expires triggers, and sends those that the current leader of their shard does not have.
+// retryTriggersLocked expires triggers, and sends those that the current leader of their shard does not have. It must
+// follow each change of the routes.
 func (u *Uplink) retryTriggersLocked(now time.Time) {
-	u.triggers.needsRetry = false
-	for requestID, t := range u.triggers.pending {
-		if !now.Before(t.deadline) {
-			u.finishTriggerLocked(requestID, t, model.OutcomeUnknown)
-		} else if target := u.getRouteLocked(t.request.TraceID); target != t.sentTo {
-			delete(u.triggers.pending, requestID)
-			t.uncertain = t.uncertain || t.sentTo.hasLeader()
-			u.sendTriggerLocked(t, target)
+	table, nowMilliseconds := &u.triggers, u.getMilliseconds(now)
+	for index := range table.countSlots() {
+		switch t := table.getSlot(index); {
+		case !t.isPending:
+		case int32(nowMilliseconds-t.deadline) >= 0:
+			u.finishTriggerLocked(index, model.OutcomeUnknown)
+		case t.isSent && findRoute(u.routes, t.traceID) != findRoute(table.routes, t.traceID), !t.isSent && findRoute(u.routes, t.traceID).hasLeader():
+			t.isUncertain = t.isUncertain || t.isSent
+			u.sendTriggerLocked(index)
 		}
 	}
+	table.routes, table.needsRetry = append(table.routes[:0], u.routes...), false
 }
 
-func (u *Uplink) finishTriggerLocked(requestID uint64, t *trigger, outcome model.Outcome) {
-	table := &u.triggers
-	delete(table.pending, requestID)
-	if count := table.countByName[t.request.Name]; count > 1 {
-		table.countByName[t.request.Name] = count - 1
-	} else {
-		delete(table.countByName, t.request.Name)
-	}
-	if t.uncertain && outcome != model.OutcomeAccepted || outcome >= model.OutcomeCount {
+func (u *Uplink) finishTriggerLocked(index uint32, outcome model.Outcome) {
+	t := u.triggers.getSlot(index)
+	if t.isUncertain && outcome != model.OutcomeAccepted || outcome >= model.OutcomeCount {
 		outcome = model.OutcomeUnknown
 	}
-	if t.pinned {
-		u.buffer.ResolveProvisional(t.request.TraceID, outcome)
+	if t.isPinned {
+		u.buffer.ResolveProvisional(t.traceID, outcome)
 	}
-	u.answerTriggerLocked(t, outcome)
-	*t, table.free = trigger{}, append(table.free, t)
+	u.answerTriggerLocked(u.triggers.getOrigin(index).requester, t.requestID, outcome)
+	u.triggers.removeTrigger(index)
 }
 
-func (u *Uplink) answerTriggerLocked(t *trigger, outcome model.Outcome) {
+// answerTriggerLocked adds a result to the batch of its requester, which is sent by the next unlockAll at the latest.
+func (u *Uplink) answerTriggerLocked(requester Requester, requestID uint64, outcome model.Outcome) {
 	u.CountOutcome(outcome)
-	table := &u.triggers
-	index := slices.IndexFunc(table.finished, func(batch resultBatch) bool { return batch.requester == t.requester })
-	if index < 0 {
-		index, table.finished = len(table.finished), append(table.finished, resultBatch{requester: t.requester})
+	index := slices.IndexFunc(u.resultBatches[:], func(batch resultBatch) bool { return batch.requester == requester || batch.requester == nil })
+	if index < 0 || len(u.resultBatches[index].results) == maxResultBatchSize {
+		u.sendResultsLocked()
+		index = 0
 	}
-	batch := &table.finished[index]
-	batch.results = append(batch.results, model.TriggerResult{RequestID: t.request.RequestID, Outcome: outcome})
+	batch := &u.resultBatches[index]
+	batch.requester, batch.results = requester, append(batch.results, model.TriggerResult{RequestID: requestID, Outcome: outcome})
+}
+
+func (u *Uplink) sendResultsLocked() {
+	for index := 0; index < len(u.resultBatches) && u.resultBatches[index].requester != nil; index++ {
+		batch := &u.resultBatches[index]
+		batch.requester.SendResults(batch.results)
+		batch.requester, batch.results = nil, batch.results[:0]
+	}
 }

@@ -73,10 +73,8 @@ type Options struct {
 	Buffer         Buffer
 	// BacklogBytes limits the span data in all send queues.
 	BacklogBytes int
-	// ReservedTriggerCount is the count of triggers that may await an answer while HasFreeMemory is false.
-	ReservedTriggerCount int
-	// HasFreeMemory reports whether the queue of triggers may grow.
-	HasFreeMemory func() bool
+	// TriggerBytes limits the memory of the triggers that await an answer.
+	TriggerBytes int
 	// IsMuted reports whether the cluster settings mute a trigger name. It may be nil.
 	IsMuted func(name string) bool
 	// Settings is the version of the cluster settings that the agent has. OnSettings receives each later version.
@@ -98,6 +96,7 @@ type Uplink struct {
 	goroutines sync.WaitGroup
 	timer      *time.Timer
 	departed   wait.Signal
+	createdAt  time.Time
 	phase      time.Duration // When busy services and coordinators write to this agent.
 
 	mutex            sync.Mutex
@@ -113,10 +112,11 @@ type Uplink struct {
 	fullyRoutedAt    time.Time          // When every shard last had a leader.
 	attachSequence   uint64
 	triggers         triggerTable
-	answering        *connection         // The connection whose feed is being handled, or nil.
-	sendUpdate       func(*model.Report) // sendUpdateLocked, allocated once.
-	message          []byte              // Scratch space for one message.
-	prefetchIDs      []model.TraceID     // The traces of the current frame or trigger batch.
+	resultBatches    [maxResultBatches]resultBatch // Those in use come first.
+	answering        *connection                   // The connection whose feed is being handled, or nil.
+	sendUpdate       func(*model.Report)           // sendUpdateLocked, allocated once.
+	message          []byte                        // Scratch space for one message.
+	prefetchIDs      []model.TraceID               // The traces of the current frame or trigger batch.
 	nextTick         time.Time
 	tickedAt         time.Time
 	nextHeartbeat    time.Time
@@ -128,13 +128,14 @@ type Uplink struct {
 func New(options Options) *Uplink {
 	options.Addresses = slices.SortedFunc(slices.Values(options.Addresses), func(a, b string) int { return comparePreference(options.Host.Name, a, b) })
 	u := &Uplink{
-		options:  options,
-		phase:    pacing.GetHostPhase(model.HashHostName(options.Host.Name)),
-		buffer:   options.Buffer,
-		hello:    wire.Hello{HostInfo: options.Host, Generation: uint64(time.Now().UnixNano()), Settings: options.Settings, Build: version.NewBuild(options.Release)},
-		departed: wait.NewSignal(),
-		peers:    map[string]*peer{},
-		triggers: triggerTable{pending: map[uint64]*trigger{}, countByName: map[string]int{}},
+		options:   options,
+		phase:     pacing.GetHostPhase(model.HashHostName(options.Host.Name)),
+		buffer:    options.Buffer,
+		hello:     wire.Hello{HostInfo: options.Host, Generation: uint64(time.Now().UnixNano()), Settings: options.Settings, Build: version.NewBuild(options.Release)},
+		departed:  wait.NewSignal(),
+		peers:     map[string]*peer{},
+		triggers:  newTriggerTable(options.TriggerBytes),
+		createdAt: time.Now(),
 	}
 	u.sendUpdate = u.sendUpdateLocked
 	u.metrics = newMetrics(options.Registry, u.GetStatus)
@@ -185,15 +186,11 @@ func (u *Uplink) lockAll() time.Time {
 	return now
 }
 
-// unlockAll releases both locks, then delivers the results of the triggers that were finished under them.
+// unlockAll releases both locks, and delivers the results of the triggers that were finished under them.
 func (u *Uplink) unlockAll() {
 	u.buffer.Unlock()
-	finished := u.triggers.finished
-	u.triggers.finished = nil
+	u.sendResultsLocked()
 	u.mutex.Unlock()
-	for _, batch := range finished {
-		batch.requester.SendResults(batch.results)
-	}
 }
 
 // prefetchLocked is called before the work on prefetchIDs[index]. It overlaps the cache misses of the next traces.

@@ -79,21 +79,68 @@ func TestTriggerOutcome(t *testing.T) {
 	}
 }
 
+// resultLog is a Requester that records all results.
+type resultLog struct{ results []model.TriggerResult }
+
+func (l *resultLog) SendResults(results []model.TriggerResult) {
+	l.results = append(l.results, results...)
+}
+
 func TestStormDoesNotDisplaceARareTrigger(t *testing.T) {
-	for hasFreeMemory, limit := range map[bool]int{true: sharedPendingTriggers, false: lowMemoryPendingTriggers} {
-		runWithFixture(t, func(t *testing.T, f *fixture) {
-			f.options.HasFreeMemory = func() bool { return hasFreeMemory }
-			for range limit {
-				f.startTrigger("storm")
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		storm, requests := new(resultLog), make([]model.TriggerRequest, f.options.TriggerBytes/triggerBytes)
+		for index := range requests {
+			requests[index] = model.TriggerRequest{TraceID: model.TraceID{1}, RequestID: uint64(index), Name: "storm"}
+		}
+		f.SubmitTriggers(storm, requests)
+		if pendingCount := f.GetStatus().PendingTriggerCount; pendingCount < len(requests)*3/4 || pendingCount+len(storm.results) != len(requests) {
+			t.Errorf("%d of %d triggers are pending and %d are answered", pendingCount, len(requests), len(storm.results))
+		}
+		if actual := <-f.startTrigger("storm"); actual != model.OutcomeOverloaded {
+			t.Errorf("expected a refusal, actual %s", actual)
+		}
+		if len(f.startTrigger("rare")) > 0 {
+			t.Error("the rare trigger was not queued")
+		}
+		time.Sleep(11 * time.Second)
+		f.accessBuffer(func(*fakeBuffer) {
+			slices.SortFunc(storm.results, func(a, b model.TriggerResult) int { return int(a.RequestID) - int(b.RequestID) })
+			if !slices.EqualFunc(storm.results, requests, func(a model.TriggerResult, b model.TriggerRequest) bool { return a.RequestID == b.RequestID }) {
+				t.Errorf("expected one result for each of %d requests, actual %d", len(requests), len(storm.results))
 			}
-			if actual := <-f.startTrigger("storm"); actual != model.OutcomeOverloaded {
-				t.Errorf("expected a refusal, actual %s", actual)
-			}
-			if len(f.startTrigger("rare")) > 0 {
-				t.Error("the rare trigger was not queued")
+			if table := &f.triggers; table.usedBytes != 0 || len(table.chunks) != 0 {
+				t.Errorf("an empty table has used_bytes=%d and %d chunks", table.usedBytes, len(table.chunks))
 			}
 		})
-	}
+	})
+}
+
+func TestDistinctNamesCountTowardTriggerBytes(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		maxCount := f.options.TriggerBytes / originBytes
+		for index := range maxCount + 1 {
+			f.startTrigger(fmt.Sprint("name", index))
+		}
+		if actual := f.GetStatus().PendingTriggerCount; actual > maxCount {
+			t.Errorf("expected at most %d pending triggers, actual %d", maxCount, actual)
+		}
+	})
+}
+
+func TestStaleResultDoesNotAnswerTheNextTriggerOfItsSlot(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		first := f.startTrigger("slow")
+		request := receiveMessage(t, f.a, wire.TypeTriggerRequest, wire.DecodeTriggerRequest)
+		acceptance := wire.AppendTriggerResult(nil, &model.TriggerResult{RequestID: request.RequestID, Outcome: model.OutcomeAccepted})
+		f.a.send(acceptance)
+		<-first
+		second := f.startTrigger("slow")
+		f.a.send(wire.AppendTriggerResult(acceptance, &model.TriggerResult{RequestID: chunkTriggers, Outcome: model.OutcomeAccepted}))
+		f.a.answerTrigger(t, model.OutcomeOverloaded)
+		if actual := <-second; actual != model.OutcomeOverloaded {
+			t.Errorf("expected a refusal, actual %s", actual)
+		}
+	})
 }
 
 func TestSilentPartitionHealsWithinASecond(t *testing.T) {

@@ -1,0 +1,151 @@
+package uplink
+
+import (
+	"unsafe"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+const (
+	triggerBytes = int(unsafe.Sizeof(trigger{}))
+	// originBytes estimates an origin with its entries in both maps, without its strings.
+	originBytes = 256
+	// The last eighth of the table is for names with under rarePendingTriggers, so that a storm does not displace a rare
+	// trigger before the leader's fair admission sees it.
+	rarePendingTriggers = 512
+	chunkTriggers       = 512
+	// A RequestID on the wire is the attempt's number, followed by slotIndexBits for the index of the trigger's slot.
+	slotIndexBits = 20
+)
+
+// trigger is one slot of a triggerTable. It has no pointers, so the garbage collector does not read it.
+type trigger struct {
+	traceID     model.TraceID
+	requestID   uint64 // The requester's.
+	attempt     uint32 // Each one has a new number, so a stale result finds nothing.
+	originIndex uint32
+	deadline    uint32 // In Uplink.getMilliseconds.
+	isPending   bool
+	isSent      bool // The leader in triggerTable.routes has the attempt.
+	isUncertain bool // An earlier attempt may have been recorded.
+	isPinned    bool // The trigger holds a provisional pin.
+}
+
+// origin is what the triggers of a storm have in common.
+type origin struct {
+	requester     Requester
+	name, service string
+}
+
+func (o *origin) countBytes() int { return originBytes + len(o.name) + len(o.service) }
+
+type sharedOrigin struct {
+	origin
+	triggerCount int
+}
+
+// triggerTable holds the triggers that await an answer, in at most maxBytes. It allocates only while their count grows.
+type triggerTable struct {
+	maxBytes, usedBytes int
+	count               int
+	chunks              []*[chunkTriggers]trigger
+	freeSlots           []uint32
+	origins             []sharedOrigin
+	freeOrigins         []uint32
+	originIndexes       map[origin]uint32
+	countByName         map[string]int
+
+	lastAttempt uint32
+	routes      []route // Uplink.routes at the last retry.
+	needsRetry  bool    // A leader returned a trigger undecided.
+}
+
+func newTriggerTable(maxBytes int) triggerTable {
+	return triggerTable{maxBytes: min(maxBytes, triggerBytes<<slotIndexBits/2), originIndexes: map[origin]uint32{}, countByName: map[string]int{}}
+}
+
+func (table *triggerTable) hasCapacity(name string) bool {
+	return table.usedBytes < table.maxBytes/8*7 || table.usedBytes < table.maxBytes && table.countByName[name] < rarePendingTriggers
+}
+
+func (table *triggerTable) countSlots() uint32 { return uint32(len(table.chunks) * chunkTriggers) }
+
+func (table *triggerTable) getSlot(index uint32) *trigger {
+	return &table.chunks[index/chunkTriggers][index%chunkTriggers]
+}
+
+func (table *triggerTable) getOrigin(index uint32) *origin {
+	return &table.origins[table.getSlot(index).originIndex].origin
+}
+
+// startAttempt returns the RequestID of a new attempt, and invalidates that of the previous one.
+func (table *triggerTable) startAttempt(index uint32) uint64 {
+	table.lastAttempt++
+	table.getSlot(index).attempt = table.lastAttempt
+	return uint64(table.lastAttempt)<<slotIndexBits | uint64(index)
+}
+
+// findAttempt returns the slot of the trigger whose current attempt has requestID.
+func (table *triggerTable) findAttempt(requestID uint64) (index uint32, found bool) {
+	if index = uint32(requestID % (1 << slotIndexBits)); index >= table.countSlots() {
+		return 0, false
+	}
+	t := table.getSlot(index)
+	return index, t.isPending && uint64(t.attempt) == requestID>>slotIndexBits
+}
+
+func popIndex(indexes *[]uint32) (index uint32) {
+	last := len(*indexes) - 1
+	index, *indexes = (*indexes)[last], (*indexes)[:last]
+	return index
+}
+
+// addTrigger returns the slot of t.
+func (table *triggerTable) addTrigger(t trigger, source origin) uint32 {
+	originIndex, found := table.originIndexes[source]
+	if !found {
+		if len(table.freeOrigins) == 0 {
+			table.freeOrigins, table.origins = append(table.freeOrigins, uint32(len(table.origins))), append(table.origins, sharedOrigin{})
+		}
+		originIndex = popIndex(&table.freeOrigins)
+		table.origins[originIndex].origin, table.originIndexes[source] = source, originIndex
+		table.usedBytes += source.countBytes()
+	}
+	table.origins[originIndex].triggerCount++
+	table.countByName[source.name]++
+	table.count, table.usedBytes = table.count+1, table.usedBytes+triggerBytes
+	if len(table.freeSlots) == 0 {
+		table.chunks = append(table.chunks, new([chunkTriggers]trigger))
+		for offset := range uint32(chunkTriggers) {
+			table.freeSlots = append(table.freeSlots, table.countSlots()-1-offset)
+		}
+	}
+	index := popIndex(&table.freeSlots)
+	t.originIndex, t.isPending = originIndex, true
+	*table.getSlot(index) = t
+	return index
+}
+
+func (table *triggerTable) removeTrigger(index uint32) {
+	t := table.getSlot(index)
+	source := &table.origins[t.originIndex]
+	if table.countByName[source.name]--; table.countByName[source.name] == 0 {
+		delete(table.countByName, source.name)
+	}
+	if source.triggerCount--; source.triggerCount == 0 {
+		delete(table.originIndexes, source.origin)
+		table.usedBytes -= source.countBytes()
+		*source, table.freeOrigins = sharedOrigin{}, append(table.freeOrigins, t.originIndex)
+	}
+	t.isPending, table.freeSlots = false, append(table.freeSlots, index)
+	table.count, table.usedBytes = table.count-1, table.usedBytes-triggerBytes
+}
+
+// releaseMemory frees the capacity that a past storm or outage needed, if the table is empty.
+func (table *triggerTable) releaseMemory() {
+	if table.count == 0 && len(table.chunks) > 1 {
+		empty := newTriggerTable(table.maxBytes)
+		empty.lastAttempt, empty.routes = table.lastAttempt, table.routes
+		*table = empty
+	}
+}
