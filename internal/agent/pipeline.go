@@ -88,10 +88,10 @@ func (p *pipeline) DrainInput() (completeUntil time.Time) {
 	now := time.Now()
 	waitAge := max(p.httpBacklog.GetAge(), p.grpcBacklog.GetAge(), p.requestBacklog.GetAge())
 	p.Lock(now)
-	exportDelay := p.checkExportsLocked(now, waitAge)
+	exportDelay, pluginLag := p.checkExportsLocked(now, waitAge), p.watermarks.measureQueueDelay(now)
 	p.Unlock()
 	queueLag := p.queues.Drain(&p.library)
-	p.inputLag.Store(int64(max(queueLag, waitAge)))
+	p.inputLag.Store(int64(max(queueLag, waitAge, pluginLag)))
 	if queueLag >= buffer.MinStall && p.isFull.Load() {
 		p.runLocked(func() { p.RecordBacklog(min(queueLag, model.LateWindow)) })
 	}

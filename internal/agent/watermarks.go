@@ -14,6 +14,11 @@ const (
 	maxWatermarkCount = 1024
 	// A process's clock may be slower than the agent's by one part in clockDriftDivisor.
 	clockDriftDivisor = 1000
+	// The agent is the bottleneck of an export if it holds each request for one part in bottleneckDivisor of the time between
+	// two. A process that is itself slow takes much longer to encode a span than the agent takes to store it.
+	bottleneckDivisor = 8
+	// queueDelayLifetime is longer than the interval between the requests of a running process.
+	queueDelayLifetime = time.Second
 )
 
 // watermarkTable tracks how far the export of each active plug-in process lags, by process ID.
@@ -24,10 +29,13 @@ type processWatermark struct {
 	clockOrigin               time.Time
 	receivedAt, completeUntil time.Time
 	silentSince               time.Time // receivedAt, or the end of a later stall of the agent.
+	// queueDelay is the time for which the last request waited, also in the process, or zero if the agent was not the cause.
+	queueDelay time.Duration
 }
 
-// recordWatermark follows the last record of a request, and returns the time for which the request waited.
-func (table watermarkTable) recordWatermark(now time.Time, watermark counted.Watermark) time.Duration {
+// recordWatermark follows the last record of a request, and returns the time for which the request waited. serviceTime
+// is the part of it since the agent has read the request.
+func (table watermarkTable) recordWatermark(now time.Time, watermark counted.Watermark, serviceTime time.Duration) time.Duration {
 	previous, isKnown := table[watermark.ProcessID]
 	if watermark.Time == 0 || !isKnown && len(table) >= maxWatermarkCount {
 		delete(table, watermark.ProcessID)
@@ -37,8 +45,24 @@ func (table watermarkTable) recordWatermark(now time.Time, watermark counted.Wat
 	if drifted := previous.clockOrigin.Add(now.Sub(previous.receivedAt) / clockDriftDivisor); isKnown && drifted.Before(origin) {
 		origin = drifted
 	}
-	table[watermark.ProcessID] = processWatermark{clockOrigin: origin, receivedAt: now, silentSince: now, completeUntil: origin.Add(watermark.Time)}
-	return now.Sub(origin) - watermark.Time
+	process := processWatermark{clockOrigin: origin, receivedAt: now, silentSince: now, completeUntil: origin.Add(watermark.Time)}
+	delay := now.Sub(process.completeUntil)
+	if serviceTime >= now.Sub(previous.receivedAt)/bottleneckDivisor {
+		process.queueDelay = delay
+	}
+	table[watermark.ProcessID] = process
+	return delay
+}
+
+// measureQueueDelay returns the age of the oldest input that a process holds because the agent is slow. A process has one
+// request in flight, so its backlog is in no queue of the agent.
+func (table watermarkTable) measureQueueDelay(now time.Time) (delay time.Duration) {
+	for _, process := range table {
+		if now.Sub(process.receivedAt) < queueDelayLifetime {
+			delay = max(delay, process.queueDelay)
+		}
+	}
+	return delay
 }
 
 // restartTimeouts follows a stall of the agent, in which no process could be heard.

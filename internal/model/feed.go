@@ -87,8 +87,8 @@ type BatchAck struct {
 
 // HostLoad is what admission needs to know of a host.
 type HostLoad struct {
-	// InputLag is the age of the oldest input that waits for the agent. Unlike Watermark.Backlog, it excludes the time for
-	// which exporters may be in a backoff.
+	// InputLag is the age of the oldest input that waits for the agent, also in a plug-in. Unlike Watermark.Backlog, it
+	// excludes the time for which exporters may be in a backoff or are slow themselves.
 	InputLag time.Duration
 	// PinShare is the share of the feed's recent keys that the host has matched.
 	PinShare float32
