@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -142,7 +143,7 @@ func (b *Budget) AddMappedBytes(byteCount int) {
 	debug.SetMemoryLimit(max(b.runtimeLimit, 0))
 	// The runtime would apply the lower limit only when it next allocates.
 	if heldBytes, neededBytes := b.measureLocked(); byteCount > 0 && heldBytes > max(b.runtimeLimit, neededBytes+garbageBytes) {
-		debug.FreeOSMemory()
+		freeGarbage()
 	}
 }
 
@@ -159,13 +160,19 @@ func (b *Budget) reclaimForCopies(byteCount int) {
 	defer b.mutex.Unlock()
 	b.copiedAt = time.Now()
 	if heldBytes, _ := b.measureLocked(); heldBytes+int64(spanCopyCount*byteCount) > b.runtimeLimit {
-		debug.FreeOSMemory()
+		freeGarbage()
 	}
 }
 
 func (b *Budget) collectLocked() {
 	start := time.Now()
 	runtime.GC() // A sync.Pool keeps its content for one collection.
-	debug.FreeOSMemory()
+	freeGarbage()
 	b.nextCollectionAt = start.Add(min(max(collectionIntervalFactor*time.Since(start), minCollectionInterval), maxCollectionInterval))
+}
+
+// freeGarbage returns garbage and unused buffers to the system.
+func freeGarbage() {
+	bufferpool.DropBuffers()
+	debug.FreeOSMemory()
 }

@@ -7,13 +7,13 @@ import (
 	"io"
 	"math/bits"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
+	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
 )
 
 const (
@@ -38,6 +38,9 @@ var (
 	errBusy     = errors.New("too many requests are in progress: retry later")
 )
 
+// freeBodies is indexed by the logarithm of the capacity.
+var freeBodies = bufferpool.NewFreeLists(bits.Len(MaxRequestBytes))
+
 // requestMemory bounds the memory of all requests in progress. Bodies of usual size share pooled heap buffers. One body
 // at a time that does not fit there gets an anonymous mapping, which returns to the system with the response. That
 // request never waits again, so requests that hold memory while they wait cannot deadlock.
@@ -48,7 +51,6 @@ type requestMemory struct {
 	// windowBytes is what a gRPC client may send before its request is read. A request below a quarter of it causes
 	// no window update, which would cost a write.
 	windowBytes  int
-	pools        [bits.UintSize]sync.Pool // Of *[]byte, by the logarithm of the capacity.
 	pooledBytes  *semaphore.Weighted
 	waitingBytes *semaphore.Weighted // Held outside the bodies by requests that wait for mappingSlot.
 	mappingSlot  *semaphore.Weighted
@@ -71,8 +73,8 @@ func newRequestMemory(bufferBytes int64, budget *memlimit.Budget) *requestMemory
 type body struct {
 	memory  *requestMemory
 	data    []byte
-	pooled  *[]byte // At most one of pooled and mapping is set.
-	mapping []byte  // The capacity of data is the part of it that is charged to the budget.
+	pooled  *bufferpool.Buffer // At most one of pooled and mapping is set.
+	mapping []byte             // The capacity of data is the part of it that is charged to the budget.
 }
 
 // sizeEstimator is a source of unknown size that extrapolates its total size from the readBytes it has returned.
@@ -120,15 +122,15 @@ func (b *body) growInPool(capacity int) bool {
 	if capacity = 1 << sizeClass; capacity > b.memory.maxPooledBytes || !b.memory.pooledBytes.TryAcquire(int64(capacity)) {
 		return false
 	}
-	pooled, _ := b.memory.pools[sizeClass].Get().(*[]byte)
+	pooled := freeBodies[sizeClass].Get()
 	if pooled == nil {
 		if capacity > minBodyBytes && !b.memory.budget.CanAllocate(capacity) {
 			b.memory.pooledBytes.Release(int64(capacity))
 			return false
 		}
-		pooled = new(make([]byte, 0, capacity))
+		pooled = &bufferpool.Buffer{Bytes: make([]byte, 0, capacity)}
 	}
-	data := append(*pooled, b.data...)
+	data := append(pooled.Bytes, b.data...)
 	b.release()
 	b.data, b.pooled = data, pooled
 	return true
@@ -172,8 +174,8 @@ func (b *body) moveToMapping(ctx context.Context, heldBytes int64) error {
 
 func (b *body) release() {
 	if b.pooled != nil {
-		capacity := cap(*b.pooled)
-		b.memory.pools[bits.Len(uint(capacity-1))].Put(b.pooled)
+		capacity := cap(b.pooled.Bytes)
+		freeBodies[bits.Len(uint(capacity-1))].Put(b.pooled)
 		b.memory.pooledBytes.Release(int64(capacity))
 	} else if b.mapping != nil {
 		_ = unix.Munmap(b.mapping) // It fails only for a range that is not mapped.

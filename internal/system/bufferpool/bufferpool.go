@@ -2,15 +2,12 @@
 // cache, and an idle connection holds none. Unlike gRPC's pool, it does not clear them.
 package bufferpool
 
-import (
-	"math/bits"
-	"sync"
-)
+import "math/bits"
 
 // Capacities are the powers of two from 1<<minClass to 1<<maxClass.
 const minClass, maxClass = 10, 19
 
-var pools [maxClass + 1]sync.Pool
+var pools = NewFreeLists(maxClass)
 
 // Buffer holds Bytes, which its owner may append to.
 type Buffer struct{ Bytes []byte }
@@ -21,7 +18,7 @@ func Get(capacity int) *Buffer {
 	if class > maxClass {
 		return &Buffer{make([]byte, 0, capacity)}
 	}
-	if buffer, found := pools[class].Get().(*Buffer); found {
+	if buffer := pools[class].Get(); buffer != nil {
 		return buffer
 	}
 	return &Buffer{make([]byte, 0, 1<<class)}
@@ -39,7 +36,6 @@ func (b *Buffer) Grow(byteCount int) {
 // Release ends the use of b and its bytes.
 func (b *Buffer) Release() {
 	if cap(b.Bytes) <= 1<<maxClass {
-		b.Bytes = b.Bytes[:0]
 		pools[bits.Len(uint(cap(b.Bytes)))-1].Put(b)
 	}
 }

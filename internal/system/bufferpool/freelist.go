@@ -1,0 +1,90 @@
+package bufferpool
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+)
+
+// minIdleTime is how long a FreeList keeps a buffer that is not needed.
+const minIdleTime = time.Second
+
+// FreeList holds unused buffers of one capacity. It is safe for concurrent use, and is never garbage collected.
+//
+// A sync.Pool drops what was not used between two collections. Near a memory limit, collections are more frequent than
+// the uses of a large buffer, so each use allocates and causes the next collection (journal/agent-memory.md).
+type FreeList struct {
+	mutex     sync.Mutex
+	buffers   []*Buffer
+	idleCount int // The first ones, which have not been used since the last trim.
+}
+
+var (
+	listsMutex sync.Mutex
+	lists      []*FreeList
+)
+
+// NewFreeLists returns one FreeList for each class up to maxClass.
+func NewFreeLists(maxClass int) []FreeList {
+	listsMutex.Lock()
+	defer listsMutex.Unlock()
+	if len(lists) == 0 {
+		trimAfterCollection(time.Now())
+	}
+	created := make([]FreeList, maxClass+1)
+	for index := range created {
+		lists = append(lists, &created[index])
+	}
+	return created
+}
+
+// Get returns the buffer that was added last, or nil.
+func (l *FreeList) Get() *Buffer {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	last := len(l.buffers) - 1
+	if last < 0 {
+		return nil
+	}
+	buffer := l.buffers[last]
+	l.buffers, l.idleCount = slices.Delete(l.buffers, last, last+1), min(l.idleCount, last)
+	return buffer
+}
+
+// Put empties buffer and adds it.
+func (l *FreeList) Put(buffer *Buffer) {
+	buffer.Bytes = buffer.Bytes[:0]
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.buffers = append(l.buffers, buffer)
+}
+
+// dropIdleBuffers leaves to the garbage collector the buffers of all lists that have not been used since its last call.
+func dropIdleBuffers() {
+	listsMutex.Lock()
+	defer listsMutex.Unlock()
+	for _, l := range lists {
+		l.mutex.Lock()
+		l.buffers = slices.Delete(l.buffers, 0, l.idleCount)
+		l.idleCount = len(l.buffers)
+		l.mutex.Unlock()
+	}
+}
+
+// DropBuffers leaves the buffers of all lists to the garbage collector.
+func DropBuffers() {
+	dropIdleBuffers()
+	dropIdleBuffers()
+}
+
+// trimAfterCollection needs no timer, which would wake an idle process.
+func trimAfterCollection(trimmedAt time.Time) {
+	runtime.AddCleanup(new(Buffer), func(trimmedAt time.Time) {
+		if time.Since(trimmedAt) >= minIdleTime {
+			dropIdleBuffers()
+			trimmedAt = time.Now()
+		}
+		trimAfterCollection(trimmedAt)
+	}, trimmedAt)
+}
