@@ -51,7 +51,7 @@ type sharedHeader struct {
 	backlogSubqueueCount atomic.Int32
 	// lossSinceUnixNano is the start of the possible loss that the server has not yet reported, or zero.
 	lossSinceUnixNano atomic.Int64
-	// backlogSinceUnixNano is when backlogSubqueueCount last became positive. Clients of a31326f leave it zero, and mark
+	// backlogSinceUnixNano is at most the time of the backlog's oldest record. Clients of a31326f leave it zero, and mark
 	// each backlog in lossSinceUnixNano.
 	backlogSinceUnixNano atomic.Int64
 	_                    [40]byte

@@ -240,6 +240,24 @@ func TestBacklogIsReportedUntilItEndsAndIsNoLoss(t *testing.T) {
 	require.Empty(t, agent.Drain().Drops)
 }
 
+func TestBacklogAgeIsThatOfItsOldestRecord(t *testing.T) {
+	agent := queuetest.NewAgent(t, "host")
+	agent.Options.BudgetBytes = 64 << 10
+	p := startProducer(t, agent.Start(), 64<<20)
+	p.writeSpans(1, 500, 1000)
+	firstWrittenAt := time.Now()
+	p.writeSpans(1, 500, 1000)
+	hasPassedFirst := false
+	for spanCount := 0; spanCount < 1000; time.Sleep(time.Millisecond) {
+		minAge, records := time.Since(firstWrittenAt), agent.Drain()
+		if spanCount = len(records.Spans); spanCount < 500 {
+			require.GreaterOrEqual(t, records.BacklogAge, minAge, "span_count=%d", spanCount)
+		}
+		hasPassedFirst = hasPassedFirst || records.BacklogAge > 0 && records.BacklogAge < minAge
+	}
+	require.True(t, hasPassedFirst, "the age was always that of a record that had left the backlog")
+}
+
 func TestBacklogOfExitedProducerIsLoss(t *testing.T) {
 	agent := queuetest.NewAgent(t, "host").Start()
 	p := startProducer(t, agent, 64<<20)

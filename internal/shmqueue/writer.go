@@ -140,7 +140,7 @@ func (w *writer) writeRecords(id model.TraceID, prefix, body []byte) {
 	case subqueue.backlog.isEmpty() && subqueue.hasCapacity(byteCount):
 		w.publishLocked(subqueue, prefix, body)
 	case w.backlogBytes.Load()+int64(byteCount) <= w.maxBacklogBytes:
-		w.deferLocked(subqueue, prefix, body)
+		w.deferLocked(subqueue, prefix, body, time.Now().UnixNano())
 	default:
 		w.dropRecordLocked()
 	}
@@ -178,15 +178,15 @@ func (w *writer) requestWakeupLocked() {
 	}
 }
 
-func (w *writer) deferLocked(subqueue *subqueueWriter, prefix, body []byte) {
+func (w *writer) deferLocked(subqueue *subqueueWriter, prefix, body []byte, sinceUnixNano int64) {
 	w.backlogBytes.Add(int64(len(prefix) + len(body)))
 	if subqueue.backlog.isEmpty() {
 		if w.header.backlogSubqueueCount.Add(1) == 1 {
-			w.header.backlogSinceUnixNano.Store(time.Now().UnixNano())
+			w.header.backlogSinceUnixNano.Store(sinceUnixNano)
 		}
 		w.wake.Notify()
 	}
-	subqueue.backlog.push(prefix, body)
+	subqueue.backlog.push(prefix, body, sinceUnixNano)
 }
 
 func (w *writer) dropRecordLocked() {
@@ -215,16 +215,26 @@ func (w *writer) flushSubqueueLocked(subqueue *subqueueWriter) {
 	w.header.backlogSubqueueCount.Add(-1)
 }
 
-// flushBacklog reports whether the backlog is empty afterwards.
+// flushBacklog reports whether the backlog is empty afterwards. Otherwise it publishes the time of its oldest record.
 func (w *writer) flushBacklog() bool {
-	for index := 0; index < maxSubqueueCount && w.backlogBytes.Load() > 0; index++ {
+	if w.backlogBytes.Load() == 0 {
+		return true
+	}
+	w.sourceMutex.Lock() // It excludes replaceQueue.
+	defer w.sourceMutex.Unlock()
+	sinceUnixNano := time.Now().UnixNano()
+	for index := range w.subqueueMask.Load() + 1 {
 		subqueue := &w.subqueues[index]
 		subqueue.mutex.Lock()
 		if !subqueue.backlog.isEmpty() {
 			w.flushSubqueueLocked(subqueue)
 		}
+		if !subqueue.backlog.isEmpty() {
+			sinceUnixNano = min(sinceUnixNano, subqueue.backlog.chunks[0].sinceUnixNano)
+		}
 		subqueue.mutex.Unlock()
 	}
+	w.header.backlogSinceUnixNano.Store(sinceUnixNano)
 	return w.backlogBytes.Load() == 0
 }
 
@@ -257,9 +267,8 @@ func (w *writer) replaceQueue(queue *mapping, unreadSince time.Time) {
 	}
 	w.adoptQueueLocked(lossSince)
 	for index := range backlogs {
-		w.redistributeLocked(&backlogs[index])
+		w.redistributeLocked(&backlogs[index], backlogSince)
 	}
-	w.header.backlogSinceUnixNano.Store(backlogSince)
 }
 
 func (w *writer) adoptQueueLocked(lossSinceUnixNano int64) {
@@ -278,7 +287,7 @@ func (w *writer) adoptQueueLocked(lossSinceUnixNano int64) {
 }
 
 // redistributeLocked moves the records of a previous backlog to the subqueues of the current queue.
-func (w *writer) redistributeLocked(previous *backlog) {
+func (w *writer) redistributeLocked(previous *backlog, sinceUnixNano int64) {
 	subqueue := &w.subqueues[0]
 	for !previous.isEmpty() {
 		record := previous.peekRecord()
@@ -286,7 +295,7 @@ func (w *writer) redistributeLocked(previous *backlog) {
 		if kind, _ := parseRecordHeader(record); kind != recordMiddleFragment && kind != recordLastFragment {
 			subqueue = &w.subqueues[selectSubqueue(model.TraceID(record[recordHeaderBytes:]), w.subqueueMask.Load())]
 		}
-		w.deferLocked(subqueue, record, nil)
+		w.deferLocked(subqueue, record, nil, sinceUnixNano)
 		previous.discard(len(record))
 	}
 }
