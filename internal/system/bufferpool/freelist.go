@@ -2,13 +2,18 @@ package bufferpool
 
 import (
 	"runtime"
+	"runtime/metrics"
 	"slices"
 	"sync"
 	"time"
 )
 
-// minIdleTime is how long a FreeList keeps a buffer that is not needed.
-const minIdleTime = time.Second
+const (
+	// minIdleTime is how long a FreeList keeps a buffer that is not needed.
+	minIdleTime = time.Second
+	// With less than minHeadroomBytes between the live heap and its goal, the garbage collector would run continuously.
+	minHeadroomBytes = 1 << 20
+)
 
 // FreeList holds unused buffers of one capacity. It is safe for concurrent use, and is never garbage collected.
 //
@@ -81,7 +86,8 @@ func DropBuffers() {
 // trimAfterCollection needs no timer, which would wake an idle process.
 func trimAfterCollection(trimmedAt time.Time) {
 	runtime.AddCleanup(new(Buffer), func(trimmedAt time.Time) {
-		if time.Since(trimmedAt) >= minIdleTime {
+		samples := [...]metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}}
+		if metrics.Read(samples[:]); time.Since(trimmedAt) >= minIdleTime || samples[0].Value.Uint64() < samples[1].Value.Uint64()+minHeadroomBytes {
 			dropIdleBuffers()
 			trimmedAt = time.Now()
 		}
