@@ -9,57 +9,46 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// A map keeps its largest capacity, so one that had minShrinkCount pending traces is copied after that backlog.
+// Tables keep their largest capacity, so those that had minShrinkCount pending traces are copied after that backlog.
 const minShrinkCount = 2048
 
 // pendingSet holds the traces with unfinished triggers. A node has millions in a storm, so entries has no pointer for the
 // garbage collector to follow, and adding one allocates nothing.
 type pendingSet struct {
-	entries map[model.TraceID]pendingEntry
+	entries pendingTable
 	// triggerLists has all triggers of the traces that have more than one.
 	triggerLists map[model.TraceID][]model.Trigger
 	sources      sourceTable
-	peakCount    int // Of entries, since they were last copied.
-}
-
-type pendingEntry struct {
-	triggerIndex uint64
-	triggeredAt  time.Duration
-	// The first trigger.
-	acceptedAtUnixMicro int64
-	sourceIndex         uint32
-	hasTriggerList      bool
 }
 
 func newPendingSet() *pendingSet {
-	return &pendingSet{
-		entries: map[model.TraceID]pendingEntry{}, triggerLists: map[model.TraceID][]model.Trigger{},
-		sources: sourceTable{indexes: map[model.Trigger]uint32{}},
-	}
+	return &pendingSet{newPendingTable(), map[model.TraceID][]model.Trigger{}, newSourceTable()}
 }
 
-func (p *pendingSet) addTrigger(id model.TraceID, triggerIndex uint64, now time.Duration, trigger model.Trigger) {
-	entry, found := p.entries[id]
-	if !found {
-		p.entries[id] = pendingEntry{triggerIndex, now, trigger.AcceptedAtUnixMicro, p.sources.addReference(trigger), false}
-		return
-	}
-	if entry.triggerIndex = triggerIndex; trigger.Name != "" {
-		entry.triggeredAt = now
-	}
-	triggers := p.triggerLists[id]
-	if !entry.hasTriggerList {
-		triggers = p.appendTriggers(nil, id, entry)
-	}
-	if triggers = model.MergeTrigger(triggers, trigger); len(triggers) > 1 {
-		p.triggerLists[id], entry.hasTriggerList = triggers, true
-	}
-	p.entries[id] = entry
+func (p *pendingSet) applySubmissions(submissions []Submission, triggerIndex uint64, now time.Duration) {
+	forEachPrefetched(&p.entries, submissions, func(s *Submission) model.TraceID { return s.TraceID }, func(s *Submission, hash uint32) {
+		index, found := p.entries.findSlot(s.TraceID, hash)
+		if !found {
+			p.entries.insertEntry(index, pendingEntry{hash, p.sources.addReference(s.Trigger), s.TraceID, triggerIndex, now, s.Trigger.AcceptedAtUnixMicro})
+			return
+		}
+		entry := &p.entries.slots[index]
+		if entry.triggerIndex = triggerIndex; s.Trigger.Name != "" {
+			entry.triggeredAt = now
+		}
+		triggers := p.triggerLists[s.TraceID]
+		if triggers == nil {
+			triggers = p.appendTriggers(nil, entry)
+		}
+		if triggers = model.MergeTrigger(triggers, s.Trigger); len(triggers) > 1 {
+			p.triggerLists[s.TraceID] = triggers
+		}
+	})
 }
 
-func (p *pendingSet) appendTriggers(dst []model.Trigger, id model.TraceID, entry pendingEntry) []model.Trigger {
-	if entry.hasTriggerList {
-		return append(dst, p.triggerLists[id]...)
+func (p *pendingSet) appendTriggers(dst []model.Trigger, entry *pendingEntry) []model.Trigger {
+	if triggers := p.triggerLists[entry.id]; triggers != nil {
+		return append(dst, triggers...)
 	}
 	trigger := p.sources.sources[entry.sourceIndex].Trigger
 	trigger.AcceptedAtUnixMicro = entry.acceptedAtUnixMicro
@@ -67,23 +56,20 @@ func (p *pendingSet) appendTriggers(dst []model.Trigger, id model.TraceID, entry
 }
 
 func (p *pendingSet) applyCompletions(completions []Completion) {
-	p.peakCount = max(p.peakCount, len(p.entries))
-	for _, completion := range completions {
-		if entry, found := p.entries[completion.TraceID]; found && entry.triggerIndex <= completion.TriggerIndex {
-			delete(p.entries, completion.TraceID)
-			if p.sources.removeReference(entry.sourceIndex); entry.hasTriggerList {
-				delete(p.triggerLists, completion.TraceID)
-			}
+	forEachPrefetched(&p.entries, completions, func(c *Completion) model.TraceID { return c.TraceID }, func(c *Completion, hash uint32) {
+		if index, found := p.entries.findSlot(c.TraceID, hash); found && p.entries.slots[index].triggerIndex <= c.TriggerIndex {
+			p.sources.removeReference(p.entries.slots[index].sourceIndex)
+			p.entries.removeEntry(index)
+			delete(p.triggerLists, c.TraceID)
 		}
-	}
-	if p.peakCount >= minShrinkCount && len(p.entries) < p.peakCount/8 {
-		shrunk := newPendingSet()
-		maps.Copy(shrunk.triggerLists, p.triggerLists)
-		for id, entry := range p.entries {
-			entry.sourceIndex = shrunk.sources.addReference(p.sources.sources[entry.sourceIndex].Trigger)
-			shrunk.entries[id] = entry
+	})
+	if slotCount := len(p.entries.slots); slotCount >= 2*minShrinkCount && p.entries.count < slotCount/16 {
+		p.entries.resizeSlots()
+		sources := newSourceTable()
+		for entry := range p.entries.iterateEntries() {
+			entry.sourceIndex = sources.addReference(p.sources.sources[entry.sourceIndex].Trigger)
 		}
-		*p = *shrunk
+		p.triggerLists, p.sources = maps.Collect(maps.All(p.triggerLists)), sources
 	}
 }
 
@@ -91,10 +77,10 @@ func (p *pendingSet) applyCompletions(completions []Completion) {
 func (p *pendingSet) appendSnapshot(dst []byte) []byte {
 	var previous model.Trigger
 	var triggers []model.Trigger
-	dst = binary.AppendUvarint(dst, uint64(len(p.entries)))
-	for id, entry := range p.entries {
-		triggers = p.appendTriggers(triggers[:0], id, entry)
-		dst = binary.AppendUvarint(append(dst, id[:]...), entry.triggerIndex)
+	dst = binary.AppendUvarint(dst, uint64(p.entries.count))
+	for entry := range p.entries.iterateEntries() {
+		triggers = p.appendTriggers(triggers[:0], entry)
+		dst = binary.AppendUvarint(append(dst, entry.id[:]...), entry.triggerIndex)
 		dst = binary.AppendUvarint(codec.AppendDuration(dst, entry.triggeredAt), uint64(len(triggers)))
 		for _, trigger := range triggers {
 			dst = appendTrigger(dst, trigger, &previous)
@@ -109,7 +95,7 @@ func readPendingSet(reader *codec.Reader) *pendingSet {
 	for range reader.ReadCount(len(model.TraceID{})) {
 		id, triggerIndex, triggeredAt := reader.ReadTraceID(), reader.ReadUvarint(), reader.ReadDuration()
 		for range reader.ReadCount(1) {
-			p.addTrigger(id, triggerIndex, triggeredAt, readTrigger(reader, &previous))
+			p.applySubmissions([]Submission{{id, readTrigger(reader, &previous)}}, triggerIndex, triggeredAt)
 		}
 	}
 	return p
@@ -126,6 +112,8 @@ type source struct {
 	model.Trigger
 	referenceCount int
 }
+
+func newSourceTable() sourceTable { return sourceTable{indexes: map[model.Trigger]uint32{}} }
 
 func (t *sourceTable) addReference(trigger model.Trigger) uint32 {
 	trigger.AcceptedAtUnixMicro = 0

@@ -66,11 +66,11 @@ func (s *State) Apply(index, term uint64, command *Command) {
 	s.keys = s.keys[:0]
 	for _, submission := range command.Submissions {
 		s.keys = s.keys.Append(submission.TraceID.FeedKey())
-		s.pending.addTrigger(submission.TraceID, index, s.shardTime, submission.Trigger)
 	}
 	if len(s.keys) > 0 {
 		s.feed.Append(index, s.shardTime, s.keys)
 	}
+	s.pending.applySubmissions(command.Submissions, index, s.shardTime)
 	s.pending.applyCompletions(command.Completions)
 }
 
@@ -99,8 +99,8 @@ func (s *State) GetCoverage() []byte {
 func (s *State) GetTriggers(id model.TraceID) []model.Trigger {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if entry, found := s.pending.entries[id]; found {
-		return s.pending.appendTriggers(nil, id, entry)
+	if index, found := s.pending.entries.findSlot(id, s.pending.entries.hashID(id)); found {
+		return s.pending.appendTriggers(nil, &s.pending.entries.slots[index])
 	}
 	return nil
 }
@@ -109,15 +109,15 @@ func (s *State) GetTriggers(id model.TraceID) []model.Trigger {
 func (s *State) CountPending() int {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return len(s.pending.entries)
+	return s.pending.entries.count
 }
 
 // ListPending returns every pending trace, oldest submission first.
 func (s *State) ListPending() []PendingTrace {
 	s.mutex.RLock()
-	traces := make([]PendingTrace, 0, len(s.pending.entries))
-	for id, entry := range s.pending.entries {
-		traces = append(traces, PendingTrace{id, entry.triggerIndex, entry.triggeredAt, s.pending.appendTriggers(nil, id, entry)})
+	traces := make([]PendingTrace, 0, s.pending.entries.count)
+	for entry := range s.pending.entries.iterateEntries() {
+		traces = append(traces, PendingTrace{entry.id, entry.triggerIndex, entry.triggeredAt, s.pending.appendTriggers(nil, entry)})
 	}
 	s.mutex.RUnlock()
 	slices.SortFunc(traces, func(a, b PendingTrace) int { return int(a.TriggerIndex - b.TriggerIndex) })
@@ -133,7 +133,7 @@ func (s *State) Snapshot() ([]byte, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	const typicalPendingBytes = 96 // With its share of the feed.
-	dst := make([]byte, 0, len(catalog)+len(s.coverage)+typicalPendingBytes*len(s.pending.entries))
+	dst := make([]byte, 0, len(catalog)+len(s.coverage)+typicalPendingBytes*s.pending.entries.count)
 	dst = codec.AppendBytes(codec.AppendDuration(append(dst, snapshotVersion), s.shardTime), catalog)
 	dst = s.pending.appendSnapshot(dst)
 	return codec.AppendBytes(s.feed.AppendSnapshot(dst), s.coverage), nil
