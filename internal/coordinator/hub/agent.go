@@ -1,7 +1,6 @@
 package hub
 
 import (
-	"bytes"
 	"net/http"
 	"slices"
 
@@ -71,9 +70,7 @@ func (a *agentStream) handleMessage(message wire.Message) (err error) {
 	case message.Type == wire.TypeMalformed:
 		err = errUnexpectedMessage
 	case a.direct != nil:
-		if a.reusesFrame {
-			message.Body = bytes.Clone(message.Body)
-		}
+		message.Body = a.detachBody(message)
 		a.direct.receiveMessage(message, &a.batch)
 	}
 	return err

@@ -1,9 +1,11 @@
 package hub
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/network/transport"
@@ -18,8 +20,9 @@ type stream struct {
 	conn        *wire.Conn
 	isLink      bool
 	id          uint64
-	batch       shardBatch // Used only by the reader, like reusesFrame.
+	batch       shardBatch // Used only by the reader, like reusesFrame and copies.
 	reusesFrame bool
+	copies      []byte // One allocation for the frame's items that this node keeps.
 
 	// Guarded by Hub.mutex.
 	hasRouting      bool
@@ -95,25 +98,48 @@ func (s *stream) readFrames(reader streamReader) error {
 		if s.isLink && isFirst {
 			s.hub.sendFirstRouting(s, settings.Version{})
 		}
+		itemCount, directBytes := countItems(frame)
+		if s.reusesFrame {
+			s.copies = make([]byte, 0, directBytes)
+		}
 		for messageType, body := range wire.Messages(frame) {
 			if err := reader.handleMessage(wire.Message{Type: messageType, Body: body}); err != nil {
 				return fmt.Errorf("message of type %d: %w", messageType, err)
 			}
 		}
-		s.hub.clock.AddItems(countItems(frame))
+		s.hub.clock.AddItems(itemCount)
 		s.batch.deliverMessages(s.hub.handler)
-		if s.reusesFrame {
+		if s.copies = nil; s.reusesFrame {
 			scratch = codec.ResetScratch(frame)
 		}
 	}
 }
 
-// countItems returns the number of triggers and reports in frame, for this node or to be forwarded.
-func countItems(frame []byte) (count int) {
-	for _, message := range wire.ChannelMessages(frame) {
-		if message.Type == wire.TypeTriggerRequest || message.Type == wire.TypeReport {
-			count++
+// detachBody returns a body that outlives the frame.
+func (s *stream) detachBody(message wire.Message) []byte {
+	switch {
+	case !s.reusesFrame:
+		return message.Body
+	case !isItem(message):
+		return bytes.Clone(message.Body)
+	}
+	body := append(s.copies, message.Body...)
+	s.copies = body[len(body):]
+	return slices.Clip(body)
+}
+
+func isItem(message wire.Message) bool {
+	return message.Type == wire.TypeTriggerRequest || message.Type == wire.TypeReport
+}
+
+// countItems returns the number of triggers and reports in frame, and the size of those outside envelopes.
+func countItems(frame []byte) (count, directBytes int) {
+	for channel, message := range wire.ChannelMessages(frame) {
+		if isItem(message) {
+			if count++; channel == wire.DirectChannel {
+				directBytes += len(message.Body)
+			}
 		}
 	}
-	return count
+	return count, directBytes
 }
