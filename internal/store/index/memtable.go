@@ -10,7 +10,7 @@ import (
 
 const memtableBucketBits = 16
 
-var entryPool bufferpool.SlicePool[entry]
+var entryPool = bufferpool.NewSlicePool[entry](false)
 
 // memtable holds the entries of the pack that is being indexed. It is a chained hash table on the leading bits of
 // the hash.

@@ -24,8 +24,8 @@ const (
 )
 
 var (
-	recordPool   = bufferpool.SlicePool[record]{HasPointers: true}
-	hostDataPool = bufferpool.SlicePool[model.HostData]{HasPointers: true}
+	recordPool   = bufferpool.NewSlicePool[record](true)
+	hostDataPool = bufferpool.NewSlicePool[model.HostData](true)
 	footerPool   = sync.Pool{New: func() any { return new(table.Builder) }}
 )
 

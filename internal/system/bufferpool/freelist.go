@@ -25,21 +25,27 @@ type FreeList struct {
 	idleCount int // The first ones, which have not been used since the last trim.
 }
 
+// idleDropper drops the buffers that have not been used since its last call.
+type idleDropper interface{ dropIdle() }
+
 var (
 	listsMutex sync.Mutex
-	lists      []*FreeList
+	lists      []idleDropper
 )
+
+func registerList(list idleDropper) {
+	listsMutex.Lock()
+	defer listsMutex.Unlock()
+	if lists = append(lists, list); len(lists) == 1 {
+		trimAfterCollection(time.Now())
+	}
+}
 
 // NewFreeLists returns one FreeList for each class up to maxClass.
 func NewFreeLists(maxClass int) []FreeList {
-	listsMutex.Lock()
-	defer listsMutex.Unlock()
-	if len(lists) == 0 {
-		trimAfterCollection(time.Now())
-	}
 	created := make([]FreeList, maxClass+1)
 	for index := range created {
-		lists = append(lists, &created[index])
+		registerList(&created[index])
 	}
 	return created
 }
@@ -65,15 +71,19 @@ func (l *FreeList) Put(buffer *Buffer) {
 	l.buffers = append(l.buffers, buffer)
 }
 
+func (l *FreeList) dropIdle() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.buffers = slices.Delete(l.buffers, 0, l.idleCount)
+	l.idleCount = len(l.buffers)
+}
+
 // dropIdleBuffers leaves to the garbage collector the buffers of all lists that have not been used since its last call.
 func dropIdleBuffers() {
 	listsMutex.Lock()
 	defer listsMutex.Unlock()
-	for _, l := range lists {
-		l.mutex.Lock()
-		l.buffers = slices.Delete(l.buffers, 0, l.idleCount)
-		l.idleCount = len(l.buffers)
-		l.mutex.Unlock()
+	for _, list := range lists {
+		list.dropIdle()
 	}
 }
 

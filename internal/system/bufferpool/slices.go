@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"time"
 )
 
 const (
@@ -13,22 +12,24 @@ const (
 	// maxCapacityRatio bounds the capacity of a result, relative to the request. Small requests thus do not keep the slices
 	// of a burst in use.
 	maxCapacityRatio = 4
-	// An idle slice is dropped after one to two times trimInterval.
-	trimInterval = time.Second
 )
 
 // Bytes is the SlicePool for segments, stripes and index files.
-var Bytes SlicePool[byte]
+var Bytes = NewSlicePool[byte](false)
 
-// SlicePool reuses slices that are too large and too varied for sync.Pool, which keeps some for each processor and ignores their
-// size. Every call takes one mutex. The zero value is ready for use. It is safe for concurrent use.
+// SlicePool is a FreeList for large slices of any type and of varying size.
 type SlicePool[Element any] struct {
-	// HasPointers makes Put clear the elements, so that an idle slice keeps nothing else alive.
-	HasPointers bool
+	hasPointers bool
 
-	mutex           sync.Mutex
-	idle            []idleSlice[Element] // By increasing capacity, then the latest first.
-	isTrimScheduled bool
+	mutex sync.Mutex
+	idle  []idleSlice[Element] // By increasing capacity, then the latest first.
+}
+
+// NewSlicePool returns an empty pool. With hasPointers, Put clears the elements, so that an idle slice keeps nothing else alive.
+func NewSlicePool[Element any](hasPointers bool) *SlicePool[Element] {
+	pool := &SlicePool[Element]{hasPointers: hasPointers}
+	registerList(pool)
+	return pool
 }
 
 type idleSlice[Element any] struct {
@@ -77,29 +78,19 @@ func (p *SlicePool[Element]) Put(elements []Element) {
 	if cap(elements) < minCapacity || cap(elements) > maxCapacity {
 		return
 	}
-	if p.HasPointers {
+	if p.hasPointers {
 		clear(elements)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.idle = slices.Insert(p.idle, p.findIndexLocked(cap(elements)), idleSlice[Element]{elements: elements[:0]})
-	p.scheduleTrimLocked()
 }
 
-func (p *SlicePool[Element]) scheduleTrimLocked() {
-	if len(p.idle) > 0 && !p.isTrimScheduled {
-		p.isTrimScheduled = true
-		time.AfterFunc(trimInterval, p.trimIdle)
-	}
-}
-
-func (p *SlicePool[Element]) trimIdle() {
+func (p *SlicePool[Element]) dropIdle() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.idle = slices.DeleteFunc(p.idle, func(idle idleSlice[Element]) bool { return idle.isStale })
 	for index := range p.idle {
 		p.idle[index].isStale = true
 	}
-	p.isTrimScheduled = false
-	p.scheduleTrimLocked()
 }

@@ -2,8 +2,6 @@ package bufferpool
 
 import (
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -22,7 +20,7 @@ func TestGetReturnsTheSmallestSufficientSlice(t *testing.T) {
 }
 
 func TestGrowKeepsElementsAndClearsPointers(t *testing.T) {
-	pool := SlicePool[*int]{HasPointers: true}
+	pool := SlicePool[*int]{hasPointers: true}
 	original := append(pool.Get(0), new(7))
 	grown := pool.Grow(original, cap(original))
 	require.Equal(t, []*int{new(7)}, grown)
@@ -31,16 +29,13 @@ func TestGrowKeepsElementsAndClearsPointers(t *testing.T) {
 }
 
 func TestSmallRequestsDoNotRetainTheSlicesOfABurst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var pool SlicePool[byte]
-		pool.Put(pool.Get(4 << 20))
-		small := pool.Get(1000)
-		for range 5 {
-			pool.Put(small)
-			time.Sleep(trimInterval / 2)
-			synctest.Wait()
-			require.Same(t, &small[:1][0], &pool.Get(1000)[:1][0])
-		}
-		require.Empty(t, pool.idle)
-	})
+	var pool SlicePool[byte]
+	pool.Put(pool.Get(4 << 20))
+	small := pool.Get(1000)
+	for range 2 {
+		pool.Put(small)
+		pool.dropIdle()
+		require.Same(t, &small[:1][0], &pool.Get(1000)[:1][0])
+	}
+	require.Empty(t, pool.idle)
 }
