@@ -111,8 +111,10 @@ type Report struct {
 // another PinID.
 //
 // With Final, the trace is finished. The host then deletes the pin and sets the watch bit of the summary, unless the
-// pin has a higher TriggerIndex (a new traversal needs it) or a higher Version (the host sends a reminder). A final
-// release with PinID zero says that the trace was not triggered up to TriggerIndex.
+// pin has a higher TriggerIndex (a new traversal needs it) or a higher Version (the host sends a reminder).
+//
+// With Discard, the trace has no revision and no pending trigger up to TriggerIndex, so nothing is stored: it shares its key
+// with a trigger, or has expired. PinID is zero for a trace that the host has only listed.
 type Release struct {
 	TraceID      TraceID
 	TriggerIndex uint64
@@ -120,4 +122,5 @@ type Release struct {
 	Version      uint32
 	Offset       uint64
 	Final        bool
+	Discard      bool
 }

@@ -75,8 +75,44 @@ func TestDismissalPreservesAMatchOfALaterTrigger(t *testing.T) {
 	f.sendFeed(model.FeedHeader{To: 1}, id)
 	_, reports := f.sendFeed(model.FeedHeader{From: 1, To: 2}, id)
 	require.Len(t, reports, 1)
-	f.Release(&model.Release{TraceID: id, TriggerIndex: 1, Final: true})
+	f.Release(&model.Release{TraceID: id, TriggerIndex: 1, PinID: reports[0].PinID, Discard: true})
 	require.EqualValues(t, 1, f.GetStatus().PinCount)
+	f.discardReport(reports[0])
+	f.requireNoPins()
+}
+
+func (f *fixture) discardReport(report *model.Report) {
+	f.Release(&model.Release{TraceID: report.TraceID, TriggerIndex: report.TriggerIndex, PinID: report.PinID, Discard: true})
+}
+
+// A request shares its key with an earlier trigger, and then has its own.
+func TestTriggerAfterAFalseMatchReportsEverySpan(t *testing.T) {
+	for _, isOrigin := range []bool{false, true} {
+		for _, isDiscardLate := range []bool{false, true} {
+			f, id := newFixture(t), makeTraceID(1)
+			expected := f.addVisit(id, 1, 2, 100)
+			require.True(t, !isOrigin || f.PinProvisional(id))
+			_, falseReports := f.sendFeed(model.FeedHeader{To: 1}, id)
+			f.compactRecentLog()
+			if !isDiscardLate {
+				f.discardReport(falseReports[0])
+			}
+			_, reports := f.sendFeed(model.FeedHeader{From: 1, To: 2}, id)
+			require.Len(t, reports, 1)
+			f.discardReport(falseReports[0])
+			requireSpans(t, expected, f.pinTrace(id).Data)
+		}
+	}
+}
+
+func TestFalseMatchOfARefusedTriggerLeavesNoPin(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	f.addVisit(id, 1, 2, 100)
+	require.True(t, f.PinProvisional(id))
+	f.sendFeed(model.FeedHeader{To: 1}, id)
+	f.ResolveProvisional(id, model.OutcomeOverloaded)
+	f.discardReport(f.collectReports(time.Minute)[0])
+	f.requireNoPins()
 }
 
 func TestCoverageIsSentAfterAChangeAndOnAReplay(t *testing.T) {
@@ -145,14 +181,15 @@ func TestArrivalIsKeptUntilItIsAnswered(t *testing.T) {
 func TestFalseMatchLeavesTraceAsItWas(t *testing.T) {
 	f, held, late := newFixture(t), makeTraceID(1), makeTraceID(2)
 	expected := map[model.TraceID][][]byte{held: f.addVisit(held, 1, 2, 100)}
-	f.feedTraces(held, late)
+	_, reports := f.sendFeed(model.FeedHeader{}, held, late)
 	clear(f.feed.recentKeys)
 	expected[late] = f.addVisit(late, 1, 2, 100)
 	f.collectReports(2 * time.Second)
 	require.EqualValues(t, 1, f.GetStatus().PinCount, "the pin of an arrival is not counted")
 	f.compactRecentLog()
+	f.discardReport(reports[0])
+	f.Release(&model.Release{TraceID: late, Discard: true})
 	for id := range expected {
-		f.Release(&model.Release{TraceID: id, Final: true})
 		expected[id] = append(expected[id], f.addVisit(id, 2, 1, 100)...)
 	}
 	require.Zero(t, f.GetStatus().PinCount)
@@ -171,17 +208,11 @@ func (f *fixture) compactRecentLog() {
 	f.addVisit(makeTraceID(1<<40+f.fillerCount), 1, 15, 100_000)
 }
 
-// dismissMatch sends the two releases with which a leader answers the report of a false match.
-func (f *fixture) dismissMatch(report *model.Report) {
-	f.Release(&model.Release{TraceID: report.TraceID, TriggerIndex: report.TriggerIndex, Final: true})
-	f.releaseReport(report, true)
-}
-
 func TestFalseMatchBeforeCompactionLeavesSpansInTheRing(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
 	expected := f.addVisit(id, 1, 2, 100)
 	_, reports := f.sendFeed(model.FeedHeader{To: 1}, id)
-	f.dismissMatch(reports[0])
+	f.discardReport(reports[0])
 	f.requireNoPins()
 	f.compactRecentLog()
 	requireSpans(t, expected, f.pinTrace(id).Data)
@@ -194,8 +225,8 @@ func TestFalseMatchAfterCompactionKeepsSpansForTheHistoryOfTheRing(t *testing.T)
 	_, matches := f.sendFeed(model.FeedHeader{To: 1}, triggered, expired)
 	f.compactRecentLog()
 	require.False(t, f.HoldsSpans(triggered), "compaction discards the spans of a match")
-	f.dismissMatch(matches[0])
-	f.dismissMatch(matches[1])
+	f.discardReport(matches[0])
+	f.discardReport(matches[1])
 	for range 2 {
 		require.True(t, f.PinProvisional(triggered))
 		f.ResolveProvisional(triggered, model.OutcomeOverloaded)
@@ -210,7 +241,7 @@ func TestFalseMatchAfterCompactionKeepsSpansForTheHistoryOfTheRing(t *testing.T)
 	require.Equal(t, model.ReportAnswer, reports[0].Flags)
 	require.Zero(t, reports[0].EvictedSpanCount)
 	requireSpans(t, expected, reports[0].Data)
-	f.dismissMatch(matches[0]) // A delayed duplicate.
+	f.discardReport(matches[0]) // A delayed duplicate.
 	require.EqualValues(t, 1, f.GetStatus().PinCount)
 	requireSpans(t, expected, f.pinForTrigger(triggered, 2).Data)
 	f.releaseReport(reports[0], true)
@@ -228,10 +259,10 @@ func TestFalseMatchStaysFirmWhileProvisionalPinsAreAtTheirCap(t *testing.T) {
 	for number := uint64(2); f.PinProvisional(makeTraceID(number)); {
 		number++
 	}
-	f.dismissMatch(reports[0])
+	f.discardReport(reports[0])
 	reminder := f.requireOneReport(time.Minute) // The other pins expire.
 	require.Equal(t, model.ReportReminder, reminder.Flags)
-	f.dismissMatch(reminder)
+	f.discardReport(reminder)
 	require.Zero(t, f.GetStatus().PinCount)
 	requireSpans(t, expected, f.pinTrace(id).Data)
 }

@@ -6,11 +6,11 @@ import "github.com/dalmora-pay/retrace/internal/model"
 // pin's updates for that key.
 func (t *Table) PinMatch(id model.TraceID, header *model.FeedHeader, credit uint32) *model.Report {
 	t.removeArrival(id)
-	x, index := &t.current, t.openFirmPin(id)
+	x, index := &t.current, t.openPin(id)
+	x.isMatchOnly = x.isMatchOnly || !x.firm
+	t.makeFirm(index)
 	request := model.PinRequest{TraceID: id, TriggerIndex: header.To, Credit: credit}
-	if pinned := t.getSlot(index); x.root == 0 {
-		x.isMatchOnly = true
-	} else if pinned.hasAny(slotRequested) {
+	if pinned := t.getSlot(index); x.root != 0 && pinned.hasAny(slotRequested) {
 		if !x.isMatchOnly || x.triggerIndex > header.From {
 			return nil
 		}
@@ -19,13 +19,13 @@ func (t *Table) PinMatch(id model.TraceID, header *model.FeedHeader, credit uint
 	return t.answerRequest(index, &request)
 }
 
-// dismissMatch handles the answer that a trace was not triggered up to triggerIndex.
-func (t *Table) dismissMatch(id model.TraceID, triggerIndex uint64) {
-	if t.removeArrival(id) {
-		t.ResolveProvisional(id, model.OutcomeOverloaded)
+// dismissMatch handles model.Release.Discard.
+func (t *Table) dismissMatch(release *model.Release) {
+	if t.removeArrival(release.TraceID) {
+		t.ResolveProvisional(release.TraceID, model.OutcomeOverloaded)
 	}
-	if x, index := &t.current, t.findSlot(id); index != 0 {
-		if t.loadPin(index); x.isMatchOnly && x.triggerIndex <= triggerIndex && x.flags&model.ReportPreviouslyStored == 0 {
+	if x, index := &t.current, t.findSlot(release.TraceID); index != 0 {
+		if t.loadPin(index); x.pinID == release.PinID && x.triggerIndex <= release.TriggerIndex {
 			t.discardPin(index)
 		}
 	}

@@ -94,12 +94,12 @@ func (t *Table) answerRequest(index uint32, request *model.PinRequest) *model.Re
 
 // Release handles a Release.
 func (t *Table) Release(release *model.Release) {
-	if release.PinID == 0 {
-		t.dismissMatch(release.TraceID, release.TriggerIndex)
+	if release.Discard {
+		t.dismissMatch(release)
 		return
 	}
 	x, index := &t.current, t.findSlot(release.TraceID)
-	if index == 0 || t.getSlot(index).hasAny(slotDismissed) { // The release that follows a dismissal stores nothing.
+	if index == 0 {
 		return
 	}
 	if t.loadPin(index); x.pinID != release.PinID {
@@ -180,14 +180,18 @@ func (t *Table) loadPin(index uint32) {
 	}
 }
 
-// openFirmPin loads or creates the trace's pin, makes it firm and returns its slot as createPin does.
-func (t *Table) openFirmPin(id model.TraceID) uint32 {
+// openPin loads or creates the trace's pin, and returns its slot as createPin does.
+func (t *Table) openPin(id model.TraceID) uint32 {
 	index := t.findSlot(id)
 	if index == 0 {
-		index = t.createPin(id)
-	} else {
-		t.loadPin(index)
+		return t.createPin(id)
 	}
+	t.loadPin(index)
+	return index
+}
+
+func (t *Table) openFirmPin(id model.TraceID) uint32 {
+	index := t.openPin(id)
 	t.makeFirm(index)
 	return index
 }

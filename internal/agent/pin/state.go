@@ -33,7 +33,7 @@ type stateHeader struct {
 	endOffset          uint32
 	flags              model.ReportFlags
 	firm               bool
-	// isMatchOnly says that only a key of the trigger feed created the pin, so it may be discarded as a false match.
+	// isMatchOnly says that only a key of the trigger feed has made the pin firm, so the match may be false.
 	isMatchOnly bool
 }
 

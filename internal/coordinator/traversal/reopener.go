@@ -43,7 +43,7 @@ type reportedPin struct {
 }
 
 func describeMatch(host *feed.Host, id model.TraceID, position uint64) reportedPin {
-	return reportedPin{host: host, release: model.Release{TraceID: id, TriggerIndex: position, Final: true}}
+	return reportedPin{host: host, release: model.Release{TraceID: id, TriggerIndex: position, Discard: true}}
 }
 
 func describePin(host *feed.Host, incarnation uint64, report *model.Report) reportedPin {
@@ -112,8 +112,7 @@ func (r *reopener) handleLoaded(load Load, revisions []model.Revision) {
 	for index := range pending.pins {
 		switch pin := &pending.pins[index]; {
 		case len(revisions) == 0: // The match was false, or the trace has expired.
-			r.effects.SendRelease(pin.host, &model.Release{TraceID: load.TraceID, TriggerIndex: pin.release.TriggerIndex, Final: true})
-			r.effects.SendRelease(pin.host, &pin.release)
+			r.effects.SendRelease(pin.host, &model.Release{TraceID: load.TraceID, TriggerIndex: pin.release.TriggerIndex, PinID: pin.release.PinID, Discard: true})
 		case isValid && pin.isCoveredBy(&stored):
 			r.effects.SendRelease(pin.host, &pin.release)
 		default:

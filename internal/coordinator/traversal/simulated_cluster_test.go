@@ -50,6 +50,7 @@ type simulatedCluster struct {
 	state        *shard.State
 	logIndex     uint64
 	traces       []*committedTrace // By the last byte of the ID.
+	traceIDs     []model.TraceID   // Replace the IDs of the first traces.
 	onCommit     func(*committedTrace)
 	onAcceptance func()
 	hasHadFault  func(*simulatedHost) bool
@@ -93,6 +94,9 @@ func newSimulatedCluster(seed uint64) *simulatedCluster {
 
 func (c *simulatedCluster) addTrace() *committedTrace {
 	trace := &committedTrace{id: model.TraceID{0: 1, 15: byte(len(c.traces))}, spanHosts: map[uint64]string{}}
+	if len(c.traces) < len(c.traceIDs) {
+		trace.id = c.traceIDs[len(c.traces)]
+	}
 	c.traces = append(c.traces, trace)
 	return trace
 }

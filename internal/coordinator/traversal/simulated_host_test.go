@@ -429,6 +429,12 @@ func (h *simulatedHost) handleRelease(release model.Release) {
 	if pin == nil || pin.id != release.PinID {
 		return
 	}
+	if release.Discard {
+		if pin.triggerIndex <= release.TriggerIndex {
+			state.pin, state.isMatchDue = nil, false
+		}
+		return
+	}
 	pin.isMatchOnly = false
 	isFinal := release.Final && pin.triggerIndex <= release.TriggerIndex
 	isDeleted := isFinal && pin.version <= release.Version

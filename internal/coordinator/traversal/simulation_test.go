@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
@@ -22,12 +24,21 @@ var (
 const maxFailureCount = 10
 
 // TestSimulation runs the engine under seeded schedules of requests and faults.
-func TestSimulation(t *testing.T) {
+func TestSimulation(t *testing.T) { checkSchedules(t) }
+
+// The first two requests have the same feed key, so the trigger of one is a false match for the other.
+func TestSimulationWithSharedKey(t *testing.T) {
+	first, second := model.TraceID{0, 0x0f, 0x28, 0xfc}, model.TraceID{0, 0x06, 0x67, 0x07, 15: 1}
+	require.Equal(t, first.FeedKey(), second.FeedKey())
+	checkSchedules(t, first, second)
+}
+
+func checkSchedules(t *testing.T, traceIDs ...model.TraceID) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	outcomes := make(map[string]int)
 	failureCount := 0
 	for offset := range *scheduleCount {
-		schedule := checkSchedule(t, *firstSeed+offset)
+		schedule := checkSchedule(t, *firstSeed+offset, traceIDs...)
 		if failureCount += min(len(schedule.violations), 1); failureCount == maxFailureCount {
 			t.Fatalf("stopped after %d failures in %d schedules", failureCount, offset+1)
 		}
@@ -63,9 +74,9 @@ func TestRegressionSeeds(t *testing.T) {
 	}
 }
 
-func checkSchedule(t *testing.T, seed uint64) *randomSchedule {
+func checkSchedule(t *testing.T, seed uint64, traceIDs ...model.TraceID) *randomSchedule {
 	t.Helper()
-	schedule := runSchedule(seed)
+	schedule := runSchedule(seed, traceIDs...)
 	if len(schedule.violations) > 0 {
 		t.Errorf("reproduce with -seed %d -schedules 1\n%s\nviolations:\n%s", seed, strings.Join(schedule.history, "\n"), strings.Join(schedule.violations, "\n"))
 	}
@@ -118,8 +129,9 @@ func newRandomSchedule(seed uint64) *randomSchedule {
 	return s
 }
 
-func runSchedule(seed uint64) *randomSchedule {
+func runSchedule(seed uint64, traceIDs ...model.TraceID) *randomSchedule {
 	s := newRandomSchedule(seed)
+	s.traceIDs = traceIDs
 	s.onCommit, s.onAcceptance = s.checkRevision, s.overwriteAfterAcceptance
 	s.hasHadFault = func(host *simulatedHost) bool { return s.faults[host].endsAt > 0 }
 	for range 1 + s.random.IntN(3) {

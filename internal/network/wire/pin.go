@@ -84,7 +84,7 @@ func AppendRelease(dst []byte, release *model.Release) []byte {
 	dst = binary.AppendUvarint(dst, release.PinID)
 	dst = binary.AppendUvarint(dst, uint64(release.Version))
 	dst = binary.AppendUvarint(dst, release.Offset)
-	return endMessage(codec.AppendBool(dst, release.Final), bodyOffset)
+	return endMessage(codec.AppendBool(codec.AppendBool(dst, release.Final), release.Discard), bodyOffset)
 }
 
 // DecodeRelease decodes the body of a TypeRelease message.
@@ -95,7 +95,7 @@ func DecodeRelease(body []byte, release *model.Release) error {
 	release.PinID = reader.ReadUvarint()
 	release.Version = reader.ReadUvarint32()
 	release.Offset = reader.ReadUvarint()
-	release.Final = reader.ReadBool()
+	release.Final, release.Discard = reader.ReadBool(), reader.ReadBool()
 	return finishMessage(&reader)
 }
 
