@@ -148,6 +148,40 @@ Accepted traces stay whole, but goodput misses 90% of its peak. With coordinator
 the measured period pays for it: all runs from 25,000 to 200,000/s accepted 383,000 to 436,000 triggers. With agents, the lag still
 oscillates between 0 and 1 s while their cores stay full. The cost of a refusal at the agent is the likely cause, and was not isolated.
 
+## Input that waits in a service
+
+The hot agent of [agent-memory.md](agent-memory.md#a-hot-agent-in-a-storm) still collapsed at 120,000/s. Its pins were 4.5 s late while the
+leaders saw no lag. A plug-in has one request in flight, so its backlog waits in the service, and the agent reported only its own queues.
+
+A plug-in's watermark gives the age of that backlog. It now counts as input lag if the agent holds each request for at least an eighth
+of the time between two. Without that condition, one slow exporter would stop a storm although refusals cannot help it.
+
+| Hot at 120,000/s, 18 s | Accepted | Not whole | Records that the service dropped |
+|---|---|---|---|
+| `58b6a33`, two runs | 804,000; 828,000 | 17%; 4% | 667,000; 129,000 |
+| With the larger table of triggers | 1,273,000 | 28% | 925,000 |
+| With the plug-in's lag too, five runs | 486,000 to 862,000 | 2 of 3,238,000 | 0 |
+
+One of those two was a collision of feed keys, which has nothing to do with load. From 11% to 14% of the whole traces are still `incomplete` with
+`history_expired`: at that rate the hot host's 64 MB hold 0.6 s, and its triggers probably reach the feed later. Goodput is 20,000 to 40,000/s against 66,000
+at 75,000/s offered, but the traffic grows with the triggers in this scenario, and ingest takes half of the agent.
+
+A stock SDK has no watermark, so its backlog remains invisible. Its default queue of 2,048 spans would also overflow long before a lag of 250 ms.
+
+The Go library reported how long it had had a backlog, not the age of its oldest record. The lag therefore stayed at its maximum until the backlog was
+empty, and then fell to zero. It now reports the age. One pair each, side by side:
+
+| Offered | Duration | Age |
+|---|---|---|
+| Agents on 2 cores, 60,000/s | 14,277 | 17,635 |
+| `slow-hot-host.yaml`, 5,000/s | 1,824 | 1,910 |
+
+Two copies of one library differed by as much, so no gain is proved. With the slow host the lag now settles near its target.
+
+The share of the peak could not be measured. The same build and load on 2 agent cores gave 9,501, 41,953 and 47,102/s within minutes, with both cores
+full. Three runs beside the first, at 15,000, 22,000 and 35,000/s offered, gave 12,755, 16,789 and 19,719/s. In all 22 runs on 2 cores or with the slow host,
+every accepted trace and every request of the rare name was complete. Refusals are cheap: submitting triggers, without the drain, is under a tenth of a hot agent.
+
 ## Operator limits
 
 Each shard had a bucket with its share of the rate and one second of burst. With 24 shards and a limit of 10/s that is one token

@@ -108,3 +108,28 @@ a JSON request by about 200 ms after the previous one.
   storm and filled its heap during recovery: 41.5 MB (seed 110, OTLP) and 40.3 MB (seed 108). With a release before the start too, the
   same seeds gave 32.6 and 34.2 MB.
 - That closing an idle connection loses nothing. A client may send before it notices, so the listener watches the socket for 100 ms more.
+
+## A hot agent in a storm
+
+A 64 MB agent has about 19 MB of heap. With 15,000 of its own triggers per second it ran 149 collections in 15 s, and refused triggers
+that the cluster could have stored. "Hot" below is `production.yaml` with no faults, 8 hosts, 4 services, 1 hot host and 2 hosts per trace.
+"Storm" is that scenario with no faults, 48 hosts, 3 hot hosts and 50,000/s. The runs last 18 s. The machine's speed varied severalfold between runs.
+
+| Change | Its own result |
+|---|---|
+| A pending trigger is a slot of 40 bytes with no pointer, instead of about 180 in a map. The table has a fixed budget and no longer asks `memlimit`, which could collect garbage under the buffer's lock. Results and the spill log's index reuse their memory. | Hot at 75,000/s: 41,900 to 66,200/s, in consecutive runs. Side by side, with the rows below and the plug-ins' lag: 46,400 to 65,900/s. Alone it made the collapse at 120,000/s worse, because the old limit had hidden a gap in [admission](admission.md#input-that-waits-in-a-service). |
+| Frames and request bodies wait in free lists that expire after a second, instead of in `sync.Pool` | Storm, one pair side by side, hot agent: 112 to 60 MB allocated, 32 to 15 collections, 5.96 to 5.53 CPU-s. But hot at 120,000/s: 248 to 1,460 collections, and 39,600 to 30,000/s, because the free buffers took the last headroom. |
+| With under 1 MiB of headroom, the lists expire at each collection | Hot at 120,000/s, one pair against `sync.Pool`: 197 to 46 collections, 399 to 63 MB allocated, 19,800 to 20,700/s. The live heap was lower than in the pair above, so this run may not have reached the rule. |
+
+In two pairs of that storm at 55,000/s, side by side, the first two changes took the refusals from 48,540 to 10,396 in one, and neither build refused any in the other.
+
+A circular buffer by request ID was rejected on paper: one shard with no leader would hold the slots of all triggers for 7.5 s.
+
+What remains in that storm is about 2 MB/s, half of it in parsing the addresses of a stock SDK's spans. A hot agent also reads its spill file
+to compare a trace ID, even for the answer to a trigger whose pin is already firm.
+
+### Rules and HTTP
+
+In `production.yaml` with 32 hosts at 20,000/s, an acceptance took 0.52 and 0.61 s. 240 HTTP clients of one 64 MB agent got 479 and 406
+acceptances per second, and no refusal. A rule that matched 20,000 traces/s on another agent got 6,500/s, and the rest were `queue_full`.
+A rule's default `max_per_second` is 100, so both limits stay.
