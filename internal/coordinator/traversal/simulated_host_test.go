@@ -127,7 +127,7 @@ func (h *simulatedHost) record(id model.TraceID, startedAt time.Duration, change
 	summary := state.summary
 	if state.pin == nil && (summary.hasBeenStored || state.isWatched) {
 		h.createPin(id)
-		state.isMatchDue = !summary.hasBeenStored
+		state.isMatchDue, state.pin.isMatchOnly = !summary.hasBeenStored, !summary.hasBeenStored
 	}
 	summary.startedAt, summary.lastRecordAt, summary.isStored = min(summary.startedAt, startedAt), now, false
 	if change(summary); state.pin == nil {
