@@ -27,8 +27,10 @@ const (
 	burstDelay        = time.Second
 	burstHistoryShare = 0.25
 	burstDuration     = 3 * time.Second
-	// A new leader repeats all pending traces at once. For inheritanceDuration they add to the burst allowance.
-	inheritanceDuration = 10 * time.Second
+	// A new leader repeats all pending traces at once, and agents repeat those of their triggers that had no answer. For
+	// inheritanceDuration, both add to the limits.
+	inheritanceDuration      = 10 * time.Second
+	repeatsPerInheritedTrace = 2
 	// A shard that has cleared nothing recently accepts this backlog. The limit grows from there with throughput.
 	initialBacklogTraces = 2048
 	initialBacklogBytes  = 32 << 20
@@ -89,7 +91,7 @@ type Controller struct {
 
 // NewController returns the Controller of a leader that inherits pendingCount traces.
 func NewController(now time.Duration, throughput Throughput, pendingCount int) *Controller {
-	c := &Controller{traceRate: throughput.rate, inheritedTraces: float64(pendingCount), inheritedAt: now, hosts: newHostWindow(now)}
+	c := &Controller{traceRate: throughput.rate, inheritedTraces: float64(repeatsPerInheritedTrace * pendingCount), inheritedAt: now, hosts: newHostWindow(now)}
 	c.updateLimits(now, Backlog{})
 	return c
 }
@@ -148,9 +150,12 @@ func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
 }
 
 func (c *Controller) updateLimits(now time.Duration, backlog Backlog) {
-	c.backlog = backlog
+	if c.backlog = backlog; now-c.inheritedAt >= inheritanceDuration {
+		c.inheritedTraces = 0
+	}
 	c.updateTraceLimit(now)
-	c.byteLimit = initialBacklogBytes*backlog.getFixedShare() + c.byteRate.getPeakPerSecond(now)*targetDelay.Seconds()
+	storableBytes := max(c.byteRate.getPeakPerSecond(now)*targetDelay.Seconds(), c.inheritedTraces*c.bytesPerTrace)
+	c.byteLimit = initialBacklogBytes*backlog.getFixedShare() + storableBytes
 	c.updateGrants(now)
 	c.shares.decayUntil(now)
 }
@@ -165,10 +170,7 @@ func (c *Controller) updateTraceLimit(now time.Duration) {
 	}
 	burstSeconds := min(burstDelay.Seconds(), burstHistoryShare/c.backlog.EvictionRate)
 	burst := max((initialBacklogTraces-minBacklogTraces)*c.backlog.getFixedShare(), c.traceRate.getPeakPerSecond(now)*burstSeconds)
-	if now-c.inheritedAt < inheritanceDuration {
-		burst += c.inheritedTraces
-	}
-	c.traceLimit, c.updatedAt = target+burst*(1-c.usedBurstShare), now
+	c.traceLimit, c.updatedAt = target+(burst+c.inheritedTraces)*(1-c.usedBurstShare), now
 }
 
 // GetLoad returns the highest ratio of a backlog measure to its limit.
