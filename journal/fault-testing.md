@@ -533,3 +533,15 @@ client whose span clock was 1 h behind. No agent was killed.
 
 **There was no violation in 25,500 requests.** The final reads found 11,328 and 11,275 traces `complete` and none `incomplete`. 6,745 reads got 429, and the slowest answer took 8.5 s.
 The coordinators used about 77% of their cores at this low rate, which is not explained.
+
+## A false match released spans that nothing had stored
+
+`production.yaml` at 70,000/s had one `lost_after_acceptance` in 2.2 million triggers, on a hot host with 2.9 s of history. My guesses were an evicted source record, the pin spill and
+the leader's restart in that run. All were wrong. Logs on every path that marks a span as evicted caught a second case in 12 further runs with 18 million triggers.
+
+The request had the 40-bit key of another trace's trigger, and was then triggered itself. The leader had found no revision and had sent a dismissal, and then a final release in case the trace had
+expired. An agent ignored the dismissal if the pin had been provisional or had matched again, and took the release to mean that the spans were stored. One host then reported its span as evicted,
+and **another reported nothing and was not listed.** I estimate one such request in 10 million during a storm. The earlier losses on hot hosts in fleet runs were not examined for this cause.
+
+A trace with no revision now gets one message, `Discard`, which never marks a span as stored. A pin that only the feed has made firm answers every later key.
+No test had two traces with one key. `TestSimulationWithSharedKey` has, and fails within its first 2,000 schedules with the old release.
