@@ -44,9 +44,6 @@ func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Buil
 	var ids []model.TraceID
 	var revision model.Revision
 	cutoff := time.Now().Add(-s.node.config.getExpiryMargin()).UnixMicro()
-	if builder.GetMinAcceptedAt() >= cutoff {
-		return retained, nil
-	}
 	for index := range builder.Count() {
 		builder.GetRevision(index, &revision)
 		if header := &revision.Header; header.Revision > 1 && header.Revision != discardedRevision &&

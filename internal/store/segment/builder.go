@@ -34,13 +34,12 @@ var (
 // Add copies only headers. Span data, compression, checksums and the footer are left to EncodePayloads and Encode, which
 // may run on another goroutine. Its memory is from pools, so an empty Builder holds none.
 type Builder struct {
-	descriptions  []byte
-	hostData      []model.HostData
-	records       []record
-	earlier       map[int][]model.Revision // Page.Earlier, by the index in records.
-	sizeBytes     int
-	minAcceptedAt int64
-	encoded       *Segment
+	descriptions []byte
+	hostData     []model.HostData
+	records      []record
+	earlier      map[int][]model.Revision // Page.Earlier, by the index in records.
+	sizeBytes    int
+	encoded      *Segment
 }
 
 // record is one page that is not encoded yet.
@@ -83,9 +82,6 @@ func (b *Builder) setRecord(r *record, revision *model.Revision, data []model.Ho
 	if b.encoded != nil {
 		panic("segment.Builder was modified between Encode and Reset")
 	}
-	if len(b.descriptions) == 0 || revision.Header.AcceptedAtUnixMicro < b.minAcceptedAt {
-		b.minAcceptedAt = revision.Header.AcceptedAtUnixMicro
-	}
 	r.descriptionStart, r.hostDataStart, r.hostDataCount = len(b.descriptions), len(b.hostData), len(data)
 	b.descriptions, b.hostData = appendDescription(b.descriptions, revision), append(b.hostData, data...)
 	r.descriptionEnd, r.dataBytes, r.shared = len(b.descriptions), 0, revision.Shared
@@ -112,9 +108,6 @@ func (b *Builder) GetEncoded() *Segment { return b.encoded }
 // Count returns the number of revisions that are not encoded yet.
 func (b *Builder) Count() int { return len(b.records) }
 
-// GetMinAcceptedAt returns the earliest acceptance time of the revisions, in Unix microseconds. Count must be positive.
-func (b *Builder) GetMinAcceptedAt() int64 { return b.minAcceptedAt }
-
 // Size estimates the size of the revisions before compression, in bytes.
 func (b *Builder) Size() int { return b.sizeBytes }
 
@@ -140,7 +133,7 @@ func (b *Builder) Encode(compress bool) *Segment {
 
 // EncodeWithStripe is Encode for a segment whose payloads are in stripe, unless that is zero.
 func (b *Builder) EncodeWithStripe(compress bool, stripe catalog.Stripe) *Segment {
-	s := &Segment{RevisionCount: b.Count(), Commit: catalog.Append{MinAcceptedAt: b.minAcceptedAt, MaxAcceptedAt: math.MinInt64, Stripe: stripe}}
+	s := &Segment{RevisionCount: b.Count(), Commit: catalog.Append{MinAcceptedAt: math.MaxInt64, MaxAcceptedAt: math.MinInt64, Stripe: stripe}}
 	hasStripe, sizeBytes := stripe.Extent.End > 0, b.sizeBytes
 	if hasStripe {
 		sizeBytes -= b.CountPayloadBytes()
@@ -168,6 +161,7 @@ func (b *Builder) EncodeWithStripe(compress bool, stripe catalog.Stripe) *Segmen
 		pages = encoder.finishFrame(page.appendTrailer(appendHostData(pages, b.hostData[r.hostDataStart:], inlineCount)), pageStart, compressPage)
 		s.bodyChecksum = checksum.ComputeWithSeed(s.bodyChecksum, pages[checksumStart:]) // While the page is in the CPU cache.
 		footer.Add(&page.Header, pageStart, len(pages)-pageStart)
+		s.Commit.MinAcceptedAt = min(s.Commit.MinAcceptedAt, page.Header.AcceptedAtUnixMicro)
 		s.Commit.MaxAcceptedAt = max(s.Commit.MaxAcceptedAt, page.Header.AcceptedAtUnixMicro)
 	}
 	s.data = footer.AppendTo(bufferpool.Bytes.Grow(pages, footer.GetMaxEncodedSize()))
