@@ -123,6 +123,9 @@ that the cluster could have stored. "Hot" below is `production.yaml` with no fau
 
 In two pairs of that storm at 55,000/s, side by side, the first two changes took the refusals from 48,540 to 10,396 in one, and neither build refused any in the other.
 
+Those runs had a table of 55,000 triggers. In 28 s of `incident.yaml` at 60,000/s, the paused hot agent received 9.5 s of its service's triggers at once when it
+returned, and refused the next ones. With 98,000, the refusals of unaffected requests fell from 3,723 to 130, and 99.987% instead of 99.68% of the storm's were whole (one run each).
+
 A circular buffer by request ID was rejected on paper: one shard with no leader would hold the slots of all triggers for 7.5 s.
 
 What remains in that storm is about 2 MB/s, half of it in parsing the addresses of a stock SDK's spans. A hot agent also reads its spill file

@@ -36,9 +36,9 @@ import (
 // maxBacklogBytes limits the span data that waits for the connections to coordinators.
 const maxBacklogBytes = 3 << 20
 
-// getTriggerBytes returns the memory for triggers that await an answer: about 17,000 of one name with a buffer of 8 MB,
-// 55,000 with 64 MB, and 130,000 from 176 MB.
-func getTriggerBytes(bufferBytes int64) int { return int(min(500_000+bufferBytes/32, 6_000_000)) }
+// getTriggerBytes returns the memory for triggers that await an answer: about 22,000 of one name with a buffer of 8 MB,
+// 98,000 with 64 MB, and 130,000 from 88 MB. After a pause of the agent, a service sends those of its last 9.5 s at once.
+func getTriggerBytes(bufferBytes int64) int { return int(min(500_000+bufferBytes/16, 6_000_000)) }
 
 // Agent is a running agent.
 type Agent struct {
