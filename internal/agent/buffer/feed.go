@@ -36,7 +36,7 @@ type shardPosition struct {
 
 // feedState is the volatile state of the feed.
 type feedState struct {
-	recentKeys   fingerprint.RecentSet
+	recentKeys   *fingerprint.RecentSet
 	matches      []model.TraceID
 	historyStart summary.Time
 	shards       []shardState
