@@ -41,8 +41,8 @@ func (t *Table) PinProvisional(id model.TraceID) bool {
 // ResolveProvisional makes a provisional pin firm if its trigger was accepted, and discards it once all its triggers
 // are refused. After an unknown outcome the pin waits for a PinRequest until provisionalTimeout.
 func (t *Table) ResolveProvisional(id model.TraceID, outcome model.Outcome) {
-	index := t.findSlot(id)
-	if index == 0 || t.getSlot(index).hasAny(slotFirm) || outcome == model.OutcomeUnknown {
+	index := t.findSlotWithout(id, slotFirm)
+	if index == 0 || outcome == model.OutcomeUnknown {
 		return
 	}
 	if outcome != model.OutcomeAccepted && t.getSlot(index).triggerCount > 1 {

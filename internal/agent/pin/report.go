@@ -84,13 +84,19 @@ func (t *Table) flushPin(index uint32, send func(*model.Report)) {
 }
 
 func (t *Table) sweepDeadlines() {
-	if t.pinCount == 0 {
+	if t.pinCount == 0 || t.Clock.Now < t.noDeadlineBefore {
 		return
 	}
-	reminderCount := 0
+	// Each deadline that is set later is at least firstReminderDelay away.
+	reminderCount, now, minDelay := 0, t.Clock.getTimeAfter(0), firstReminderDelay-time.Millisecond
 	for index := uint32(1); index < t.slotCount; index++ {
-		switch pinned := t.getSlot(index); {
-		case !pinned.hasAny(slotUsed) || !t.Clock.hasReached(pinned.deadline):
+		pinned := t.getSlot(index)
+		if !pinned.hasAny(slotUsed) {
+			continue
+		}
+		delay := time.Duration(int32(pinned.deadline-now)) * time.Millisecond
+		switch minDelay = min(minDelay, delay-time.Millisecond); {
+		case delay > 0:
 		case !pinned.hasAny(slotFirm):
 			t.loadPin(index)
 			t.discardPin(index)
@@ -99,6 +105,7 @@ func (t *Table) sweepDeadlines() {
 			reminderCount++
 		}
 	}
+	t.noDeadlineBefore = t.Clock.Now.Add(minDelay)
 }
 
 // deferLateTrace remembers a finished trace whose late record could not be pinned.

@@ -72,6 +72,7 @@ type Table struct {
 	provisionalCount int
 	dismissedCount   int // Of slots with slotDismissed.
 	nextSweepAt      summary.Time
+	noDeadlineBefore summary.Time // Until then sweepDeadlines would find no slot that is due and not queued.
 	// refreshedAtBytes is Ring.GetWrittenBytes when all stale pins were last refreshed.
 	refreshedAtBytes uint64
 
@@ -131,9 +132,12 @@ func (t *Table) getTraceID(index uint32) (id model.TraceID) {
 }
 
 // findSlot returns the index of the trace's slot, or zero.
-func (t *Table) findSlot(id model.TraceID) uint32 {
+func (t *Table) findSlot(id model.TraceID) uint32 { return t.findSlotWithout(id, 0) }
+
+// findSlotWithout ignores the slots with one of the excluded flags, which saves reading their state records.
+func (t *Table) findSlotWithout(id model.TraceID, excluded slotFlags) uint32 {
 	for index := range t.iterateSlots(id.Fingerprint()) {
-		if t.getTraceID(index) == id {
+		if !t.getSlot(index).hasAny(excluded) && t.getTraceID(index) == id {
 			return index
 		}
 	}
