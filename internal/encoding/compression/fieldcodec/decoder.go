@@ -9,8 +9,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 )
 
-// extent is a range of Decoder.data.
+// extent is a range of Decoder.data or Encoder.data.
 type extent struct{ start, end uint32 }
+
+func (e extent) getLength() uint32 { return e.end - e.start }
 
 func (e extent) getSize() int { return int(e.end - e.start) }
 

@@ -16,21 +16,24 @@ const (
 	maxSlotCount = 2048
 	// A literal of at least longLiteralBytes may have repetitions of its own.
 	longLiteralBytes = 96
+	// paddingBytes follow the messages in Encoder.data, so that a load of a word may start at any offset up to their end.
+	paddingBytes = 16
 )
 
+// encoderSlot has no pointers, which keeps it small and its updates free of write barriers.
 type encoderSlot struct {
 	layout
-	next        uint32
-	valueOffset int    // In field.
-	field       []byte // The slot's last field, or nil.
-	key         []byte
+	next       uint32
+	fieldStart uint32 // The slot's last field ends with value. It has none while value.end is zero.
+	value, key extent
 }
 
 // Encoder encodes one sequence at a time. Reset must precede each. It is not safe for concurrent use.
 type Encoder struct {
+	data             []byte // The messages so far. Each extent and offset refers to it.
 	output           []byte
 	slots            []encoderSlot
-	values           [][]byte
+	values           []extent
 	previous         uint32 // The slot of the last field.
 	runLength        byte   // The repeated fields that no operation describes yet.
 	lastTime         uint64
@@ -42,14 +45,13 @@ type Encoder struct {
 	valuesByHash, valuesByHead [256]uint16
 }
 
-// Reset starts a sequence. Its messages must stay unchanged until the next Reset.
+// Reset starts a sequence.
 func (e *Encoder) Reset() {
+	*e = Encoder{data: e.data[:0], slots: slices.Grow(e.slots[:0], len(initialLayouts))[:len(initialLayouts)], values: e.values[:0]}
 	clear(e.slots)
-	clear(e.values)
-	*e = Encoder{slots: slices.Grow(e.slots[:0], len(initialLayouts))[:len(initialLayouts)], values: e.values[:0]}
 	for index, initial := range initialLayouts {
 		e.slots[index].layout, e.slots[index].next = initial, initialSuccessors[index]
-		e.slotsByKey[hashSlot(initial, nil)] = uint16(index)
+		e.slotsByKey[hashSlot(initial, 0)] = uint16(index)
 	}
 }
 
@@ -58,8 +60,9 @@ func (e *Encoder) GetLongLiteralBytes() int { return e.longLiteralBytes }
 
 // AppendMessage appends the encoding of the sequence's next message.
 func (e *Encoder) AppendMessage(dst []byte, kind Kind, message []byte) []byte {
-	e.output = dst
-	if e.encodeMessage(kind, message); e.runLength > 0 {
+	start := uint32(len(e.data))
+	e.data, e.output = append(slices.Grow(e.data, len(message)+paddingBytes), message...), dst
+	if e.encodeMessage(kind, start, uint32(len(e.data))); e.runLength > 0 {
 		e.runLength--
 		e.appendOperation(bodyNone)
 	}
@@ -67,23 +70,27 @@ func (e *Encoder) AppendMessage(dst []byte, kind Kind, message []byte) []byte {
 	return dst
 }
 
-func (e *Encoder) encodeMessage(kind Kind, message []byte) {
-	for len(message) > 0 {
+func (e *Encoder) encodeMessage(kind Kind, start, end uint32) {
+	for data := e.getWords(); start < end; {
 		index := e.slots[e.previous].next
 		slot := &e.slots[index]
-		commonBytes := countCommonPrefix(message, slot.field)
-		switch size := len(slot.field); {
-		case commonBytes == size && size > 0:
-			e.previous, message = index, message[size:]
-			e.extendRun()
-		case commonBytes >= slot.valueOffset && size > 0 && size <= len(message) && slot.shape != shapeRaw:
-			// The bytes before the value are the same, so the field has this slot and the same length.
-			e.previous = index
-			e.encodeValue(e.appendOperation(0), slot, message[:size], slot.valueOffset, commonBytes-slot.valueOffset)
-			message = message[size:]
-		default:
-			message = message[e.encodeUnpredictedField(kind, message):]
+		size, headerBytes := slot.value.end-slot.fieldStart, slot.value.start-slot.fieldStart
+		if size != 0 && size <= end-start {
+			commonBytes := data.countCommonPrefix(start, slot.fieldStart, size)
+			if commonBytes == size {
+				e.previous, start = index, start+size
+				e.extendRun()
+				continue
+			}
+			if commonBytes >= headerBytes && slot.shape != shapeRaw {
+				// The bytes before the value are the same, so the field has this slot and the same length.
+				e.previous, slot.fieldStart = index, start
+				e.encodeValue(e.appendOperation(0), slot, extent{start + headerBytes, start + size}, commonBytes-headerBytes)
+				start += size
+				continue
+			}
 		}
+		start = e.encodeUnpredictedField(kind, start, end)
 	}
 	e.encodeValuelessSlot(uint32(kind))
 }
@@ -119,38 +126,44 @@ func (e *Encoder) selectSlot(index uint32, code int) int {
 	return operation
 }
 
-// encodeUnpredictedField parses and encodes the first field of message, and returns its size.
-func (e *Encoder) encodeUnpredictedField(kind Kind, message []byte) int {
-	parsed := &e.parsed
-	parsed.parse(message)
-	field, valueOffset := message[:parsed.end], parsed.valueOffset
+// encodeUnpredictedField parses and encodes the field at start, and returns its end.
+func (e *Encoder) encodeUnpredictedField(kind Kind, start, end uint32) uint32 {
+	parsed, data := &e.parsed, e.getWords()
+	if !parsed.parseShortAttribute(data, start, end) {
+		parsed.parse(e.data[:end], start)
+	}
+	value := parsed.value
 	if parsed.shape == shapeDelimited && (kind == KindSpan && (parsed.tag == tagEvent || parsed.tag == tagLink) || kind == KindResource && parsed.tag == tagResource) {
 		parsed.shape = shapeNested
 		e.encodeSlot()
-		e.encodeMessage(kindNested, field[valueOffset:])
-		return len(field)
+		e.encodeMessage(kindNested, value.start, value.end)
+		return value.end
 	}
 	if len(e.slots) >= maxSlotCount && parsed.hasKey() {
-		parsed.layout, parsed.key, valueOffset = layout{shapeRaw, parsed.tag, 0}, nil, 1
+		parsed.layout, parsed.key, value.start = layout{shapeRaw, parsed.tag, 0}, extent{}, start+1
 	}
 	operation := e.encodeSlot()
 	slot := &e.slots[e.previous]
-	e.encodeValue(operation, slot, field, valueOffset, countCommonPrefix(field[valueOffset:], slot.field[slot.valueOffset:]))
-	return len(field)
+	slot.fieldStart = start
+	prefixBytes := data.countCommonPrefix(value.start, slot.value.start, min(value.getLength(), slot.value.getLength()))
+	if prefixBytes == value.getLength() && prefixBytes == slot.value.getLength() {
+		slot.value = value
+	} else {
+		e.encodeValue(operation, slot, value, prefixBytes)
+	}
+	return value.end
 }
 
 // encodeSlot makes the slot of e.parsed the previous one, and returns the offset of the operation that it appends.
 func (e *Encoder) encodeSlot() (operation int) {
-	parsed := &e.parsed
-	isSlot := func(index uint32) bool {
-		return e.slots[index].layout == parsed.layout && string(e.slots[index].key) == string(parsed.key)
-	}
-	if predicted := e.slots[e.previous].next; isSlot(predicted) {
+	parsed, data := &e.parsed, e.getWords()
+	if predicted := e.slots[e.previous].next; e.slots[predicted].layout == parsed.layout && data.isEqual(e.slots[predicted].key, parsed.key) {
 		e.previous = predicted
 		return e.appendOperation(0)
 	}
-	known := &e.slotsByKey[hashSlot(parsed.layout, parsed.key)]
-	if isSlot(uint32(*known)) {
+	key := e.data[parsed.key.start:parsed.key.end]
+	known := &e.slotsByKey[hashSlot(parsed.layout, hashBytes(key))]
+	if e.slots[*known].layout == parsed.layout && data.isEqual(e.slots[*known].key, parsed.key) {
 		return e.selectSlot(uint32(*known), firstSlotCode+int(*known))
 	}
 	index := uint32(len(e.slots))
@@ -163,83 +176,91 @@ func (e *Encoder) encodeSlot() (operation int) {
 		e.output = append(e.output, byte(parsed.shape), parsed.tag, parsed.valueTag)
 	}
 	if parsed.hasKey() {
-		e.output = appendKey(e.output, parsed.key)
+		e.output = appendKey(e.output, key)
 	}
 	return operation
 }
 
-// encodeValue completes the operation at that offset. The value shares prefixBytes with the slot's last.
-func (e *Encoder) encodeValue(operation int, slot *encoderSlot, field []byte, valueOffset, prefixBytes int) {
-	value, last := field[valueOffset:], slot.field[slot.valueOffset:]
-	slot.field, slot.valueOffset = field, valueOffset
-	if prefixBytes == len(value) && prefixBytes == len(last) {
-		return
-	}
-	output, baseBytes, suffixBytes, flags := e.output, len(last), 0, byte(0)
+// encodeValue completes the operation at that offset. value differs from the slot's last after prefixBytes.
+func (e *Encoder) encodeValue(operation int, slot *encoderSlot, value extent, prefixBytes uint32) {
+	data, last := e.getWords(), slot.value
+	slot.value = value
+	output, baseBytes, body, flags := e.output, last.getLength(), value, byte(0)
 	if slot.shape == shapeTime {
-		time := binary.LittleEndian.Uint64(value)
+		time := data.loadWord(value.start)
 		output[operation] |= bodySameLength
 		e.output, e.lastTime = binary.AppendVarint(output, int64(time-e.lastTime)), time
 		return
 	}
-	if !slot.isBase(len(value)) {
-		prefixBytes = 0
-	} else {
+	if slot.isBase(value.getSize()) {
 		if index, commonBytes := e.findBase(value); commonBytes > prefixBytes+1 && commonBytes >= minAffixBytes {
 			output, flags = binary.AppendUvarint(output, uint64(len(e.values)-1-index)), opHasBase
-			if prefixBytes, baseBytes = commonBytes, len(e.values[index]); prefixBytes == len(value) && baseBytes == len(value) {
+			if prefixBytes, baseBytes = commonBytes, e.values[index].getLength(); prefixBytes == value.getLength() && baseBytes == prefixBytes {
 				output[operation] |= flags
 				e.output = output
 				return
 			}
 		}
 		e.values = append(e.values, value)
-		if prefixBytes < minAffixBytes {
-			prefixBytes = 0
-		} else {
+		if prefixBytes >= minAffixBytes {
 			output, flags = binary.AppendUvarint(output, uint64(prefixBytes)), flags|opHasPrefix
+			body.start += prefixBytes
 		}
-		if suffixBytes = countCommonSuffix(value[prefixBytes:], last); suffixBytes < minAffixBytes {
-			suffixBytes = 0
-		} else {
+		if suffixBytes := data.countCommonSuffix(value.end, last.end, min(body.getLength(), last.getLength())); suffixBytes >= minAffixBytes {
 			output, flags = binary.AppendUvarint(output, uint64(suffixBytes)), flags|opHasSuffix
+			body.end -= suffixBytes
 		}
 	}
-	body, isPacked := value[prefixBytes:len(value)-suffixBytes], false
-	if len(body) >= minPackedBytes && len(body) <= maxPackedBytes && slot.shape != shapeDelimited {
-		output, isPacked = appendPacked(output, body)
+	size, isPacked := body.getSize(), false
+	if size >= minPackedBytes && size <= maxPackedBytes && slot.shape != shapeDelimited {
+		output, isPacked = appendPacked(output, data, body)
 	}
 	switch {
 	case isPacked:
 		flags |= bodyPacked
-	case len(body) == 0 && len(value) > 0:
-	case len(value) == baseBytes:
-		output, flags = append(output, body...), flags|bodySameLength
+	case size == 0 && value.getLength() > 0:
+	case value.getLength() == baseBytes:
+		output, flags = e.appendBody(output, body), flags|bodySameLength
 	default:
-		output, flags = append(binary.AppendUvarint(output, uint64(len(body))), body...), flags|bodyRaw
+		output, flags = e.appendBody(binary.AppendUvarint(output, uint64(size)), body), flags|bodyRaw
 	}
-	if len(body) >= longLiteralBytes {
-		e.longLiteralBytes += len(body)
+	if size >= longLiteralBytes {
+		e.longLiteralBytes += size
 	}
 	output[operation] |= flags
 	e.output = output
 }
 
-// findBase returns an earlier value that equals value or may share a long prefix with it, and the length of that prefix.
-// Unless it is equal, findBase indexes value under the next number.
-func (e *Encoder) findBase(value []byte) (index, commonBytes int) {
-	byHash := &e.valuesByHash[hashBytes(value)>>56]
-	if index = int(*byHash); index < len(e.values) && string(e.values[index]) == string(value) {
-		return index, len(value)
+// appendBody copies a short body without a call.
+func (e *Encoder) appendBody(output []byte, body extent) []byte {
+	if body.getLength() <= 8 {
+		return binary.LittleEndian.AppendUint64(output, e.getWords().loadWord(body.start))[:len(output)+body.getSize()]
 	}
-	if *byHash = uint16(len(e.values)); len(value) < prefixHashBytes {
+	return append(output, e.data[body.start:body.end]...)
+}
+
+// findBase returns an earlier value that equals value, of at least 4 bytes, or may share a long prefix with it, and the
+// length of that prefix. Unless it is equal, findBase indexes value under the next number.
+func (e *Encoder) findBase(value extent) (index int, commonBytes uint32) {
+	data, length := e.getWords(), value.getLength()
+	first, last := data.loadWord(value.start), uint64(0)
+	if length >= 8 {
+		last = data.loadWord(value.end - 8)
+	} else {
+		first <<= (64 - 8*length) % 64
+	}
+	byHash := &e.valuesByHash[mixWords(last, first+uint64(length))>>56]
+	if index = int(*byHash); index < len(e.values) && data.isEqual(e.values[index], value) {
+		return index, length
+	}
+	if *byHash = uint16(len(e.values)); length < prefixHashBytes {
 		return 0, 0
 	}
-	byHead := &e.valuesByHead[mixWords(binary.LittleEndian.Uint64(value), binary.LittleEndian.Uint64(value[8:]))>>56]
+	byHead := &e.valuesByHead[mixWords(first, data.loadWord(value.start+8))>>56]
 	if index, *byHead = int(*byHead), uint16(len(e.values)); index >= len(e.values) {
 		return 0, 0
 	}
-	return index, countCommonPrefix(value, e.values[index])
+	return index, data.countCommonPrefix(value.start, e.values[index].start, min(length, e.values[index].getLength()))
 }
 
 func mixWords(first, second uint64) uint64 {
@@ -259,39 +280,40 @@ func hashBytes(data []byte) uint64 {
 	return 0
 }
 
-func hashSlot(l layout, key []byte) uint64 {
-	return (hashBytes(key)>>55 + uint64(l.tag) + 131*uint64(l.shape) + 3*uint64(l.valueTag)) % 512
+func hashSlot(l layout, keyHash uint64) uint64 {
+	return (keyHash>>55 + uint64(l.tag) + 131*uint64(l.shape) + 3*uint64(l.valueTag)) % 512
 }
 
-// loadWord returns data[offset:offset+8] without a bounds check, which would double the cost of a comparison.
-func loadWord(data []byte, offset int) uint64 {
-	return binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(data)), offset))[:])
+// words reads Encoder.data and its padding without bounds checks, which would double the cost of a comparison.
+type words struct{ start unsafe.Pointer }
+
+func (e *Encoder) getWords() words { return words{unsafe.Pointer(unsafe.SliceData(e.data))} }
+
+func (w words) loadWord(offset uint32) uint64 {
+	return binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(w.start, offset))[:])
 }
 
-func countCommonPrefix(a, b []byte) (count int) {
-	last := min(len(a), len(b)) - 8
-	if last < 0 {
-		for count < last+8 && a[count] == b[count] {
-			count++
-		}
-		return count
-	}
-	for count < last && loadWord(a, count) == loadWord(b, count) {
-		count += 8
-	}
-	count = min(count, last)
-	return count + bits.TrailingZeros64(loadWord(a, count)^loadWord(b, count))/8
-}
-
-func countCommonSuffix(a, b []byte) (count int) {
-	size := min(len(a), len(b))
-	for ; count+8 <= size; count += 8 {
-		if difference := loadWord(a, len(a)-8-count) ^ loadWord(b, len(b)-8-count); difference != 0 {
-			return count + bits.LeadingZeros64(difference)/8
+// countCommonPrefix compares up to maxCount bytes from two offsets.
+func (w words) countCommonPrefix(a, b, maxCount uint32) (count uint32) {
+	for ; count < maxCount; count += 8 {
+		if difference := w.loadWord(a+count) ^ w.loadWord(b+count); difference != 0 {
+			return min(count+uint32(bits.TrailingZeros64(difference))/8, maxCount)
 		}
 	}
-	for count < size && a[len(a)-1-count] == b[len(b)-1-count] {
-		count++
+	return maxCount
+}
+
+func (w words) isEqual(a, b extent) bool {
+	return a.getLength() == b.getLength() && w.countCommonPrefix(a.start, b.start, a.getLength()) == a.getLength()
+}
+
+// countCommonSuffix compares up to maxCount bytes before two offsets, of which b is the lower. It ignores the first
+// seven bytes of the data.
+func (w words) countCommonSuffix(a, b, maxCount uint32) (count uint32) {
+	for ; count < maxCount && count+8 <= b; count += 8 {
+		if difference := w.loadWord(a-8-count) ^ w.loadWord(b-8-count); difference != 0 {
+			return min(count+uint32(bits.LeadingZeros64(difference))/8, maxCount)
+		}
 	}
-	return count
+	return min(count, maxCount)
 }

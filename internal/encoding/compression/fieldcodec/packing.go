@@ -29,15 +29,15 @@ func formatDigits(values uint64) uint64 {
 func markNonzeroBytes(word uint64) uint64 { return (word&^highBits + 0x7f*eachByte | word) & highBits }
 
 // appendPacked appends nothing and returns false if text, of minPackedBytes to maxPackedBytes, cannot be packed.
-func appendPacked(dst, text []byte) (extended []byte, isPacked bool) {
+func appendPacked(dst []byte, data words, text extent) (extended []byte, isPacked bool) {
 	const maxSize = 1 + maxPackedBytes/2 + 1 + 8
 	dst = slices.Grow(dst, maxSize)
-	packed, length := (*[maxSize]byte)(dst[len(dst):][:maxSize]), uint(len(text))
+	packed, length := (*[maxSize]byte)(dst[len(dst):][:maxSize]), text.getLength()
 	var separators, repeatedSeparator uint64
-	for offset := uint(0); offset < length; offset += 8 {
+	for offset := uint32(0); offset < length; offset += 8 {
 		start := min(offset, length-8)
 		shift := 8 * (offset - start) % 64
-		word := binary.LittleEndian.Uint64(text[start:start+8]) >> shift
+		word := data.loadWord(text.start+start) >> shift
 		values := (word&(0x0f*eachByte) + word>>6&eachByte*9) & (0x0f * eachByte)
 		if others := markNonzeroBytes(formatDigits(values)^word) >> 7 & (eachByte >> shift); others != 0 {
 			if separators == 0 {

@@ -2,11 +2,10 @@ package fieldcodec
 
 import "encoding/binary"
 
-// parsedField is the first field of a message.
+// parsedField is a field of a message in Encoder.data.
 type parsedField struct {
 	layout
-	key              []byte
-	valueOffset, end int
+	key, value extent // The field ends with value.
 }
 
 // readDelimited returns the bounds of the content whose length starts at data[offset]. They are zero unless the content
@@ -35,48 +34,66 @@ func skipVarint(data []byte, offset int) int {
 	return min(offset+1, len(data))
 }
 
-// parse reads the first field of message, which is not empty. A malformed field extends to the end.
-func (f *parsedField) parse(message []byte) {
-	tag, tagEnd := message[0], skipVarint(message, 0)
-	f.layout, f.key, f.valueOffset, f.end = layout{shapeRaw, tag, 0}, nil, 1, len(message)
+// parse reads the field at data[offset], where data ends with the message. A malformed field extends to the end.
+func (f *parsedField) parse(data []byte, offset uint32) {
+	fieldStart := int(offset)
+	tag, tagEnd, fieldEnd := data[fieldStart], skipVarint(data, fieldStart), len(data)
+	f.layout, f.key, f.value.start = layout{shapeRaw, tag, 0}, extent{}, offset+1
 	switch tag & wireTypeMask {
 	case wireVarint:
-		f.end = skipVarint(message, tagEnd)
+		fieldEnd = skipVarint(data, tagEnd)
 	case wireFixed32:
-		f.end = min(tagEnd+4, f.end)
+		fieldEnd = min(tagEnd+4, fieldEnd)
 	case wireFixed64:
-		if f.end = min(tagEnd+8, f.end); f.end == 9 {
+		if fieldEnd = min(tagEnd+8, fieldEnd); fieldEnd == fieldStart+9 {
 			f.shape = shapeTime
 		}
 	case wireDelimited:
-		start, end := readDelimited(message, tagEnd)
-		if end == 0 {
-			return
+		if start, end := readDelimited(data, tagEnd); end != 0 {
+			if fieldEnd = end; tagEnd == fieldStart+1 {
+				f.shape, f.value.start = shapeDelimited, uint32(start)
+				f.parseAttribute(data[:end], start)
+			}
 		}
-		if f.end = end; tagEnd == 1 {
-			f.shape, f.valueOffset = shapeDelimited, start
-			f.parseAttribute(message[:end])
+	}
+	f.value.end = uint32(fieldEnd)
+}
+
+// parseAttribute refines a delimited field that is a KeyValue. Its content is data[offset:].
+func (f *parsedField) parseAttribute(data []byte, offset int) {
+	if offset == len(data) || data[offset] != tagKey {
+		return
+	}
+	keyStart, keyEnd := readDelimited(data, offset+1)
+	if keyEnd == 0 || keyEnd == len(data) || data[keyEnd] != tagValue {
+		return
+	}
+	start, end := readDelimited(data, keyEnd+1)
+	if end != len(data) || start == end {
+		return
+	}
+	f.shape, f.valueTag, f.key, f.value.start = shapeRawAttribute, data[start], extent{uint32(keyStart), uint32(keyEnd)}, uint32(start+1)
+	if f.valueTag&wireTypeMask == wireDelimited {
+		if start, end = readDelimited(data, start+1); end == len(data) {
+			f.shape, f.value.start = shapeDelimitedAttribute, uint32(start)
 		}
 	}
 }
 
-// parseAttribute refines a delimited field that is a KeyValue.
-func (f *parsedField) parseAttribute(field []byte) {
-	if f.valueOffset == len(field) || field[f.valueOffset] != tagKey {
-		return
+// parseShortAttribute is the fast path of parse, for an attribute whose lengths take one byte each. The message ends at end.
+func (f *parsedField) parseShortAttribute(data words, start, end uint32) bool {
+	header := uint32(data.loadWord(start))
+	fieldEnd, keyEnd := start+2+header>>8&0xff, start+4+header>>24
+	if header&0xff8087 != tagKey<<16|wireDelimited || fieldEnd > end || keyEnd+4 > fieldEnd {
+		return false
 	}
-	keyStart, keyEnd := readDelimited(field, f.valueOffset+1)
-	if keyEnd == 0 || keyEnd == len(field) || field[keyEnd] != tagValue {
-		return
+	valueHeader, valueBytes := uint32(data.loadWord(keyEnd)), fieldEnd-keyEnd-2
+	if valueHeader&0xffff != valueBytes<<8|tagValue {
+		return false
 	}
-	start, end := readDelimited(field, keyEnd+1)
-	if end != len(field) || start == end {
-		return
+	f.layout, f.key = layout{shapeRawAttribute, byte(header), byte(valueHeader >> 16)}, extent{start + 4, keyEnd}
+	if f.value = (extent{keyEnd + 3, fieldEnd}); f.valueTag&wireTypeMask == wireDelimited && valueHeader>>24 == valueBytes-2 {
+		f.shape, f.value.start = shapeDelimitedAttribute, keyEnd+4
 	}
-	f.shape, f.valueTag, f.key, f.valueOffset = shapeRawAttribute, field[start], field[keyStart:keyEnd], start+1
-	if f.valueTag&wireTypeMask == wireDelimited {
-		if start, end = readDelimited(field, start+1); end == len(field) {
-			f.shape, f.valueOffset = shapeDelimitedAttribute, start
-		}
-	}
+	return true
 }
