@@ -140,6 +140,7 @@ func (b *Buffer) matchKeys(encoded model.FeedKeys, ack *model.FeedAck) {
 	b.ring.PrefetchBuckets(b.fingerprints)
 	b.overwritten.Prefetch(b.fingerprints...)
 	b.triggers.Prefetch(b.fingerprints)
+	b.feed.recentKeys.Prefetch(keys)
 	matches := b.feed.matches
 	liveCandidates, start := b.ring.FilterFingerprints(b.fingerprints), len(matches)
 	b.fingerprints = b.fingerprints[:0]
