@@ -36,7 +36,7 @@ type shardPosition struct {
 
 // feedState is the volatile state of the feed.
 type feedState struct {
-	recentKeys   *fingerprint.RecentSet
+	recentKeys   fingerprint.RecentSet
 	matches      []model.TraceID
 	historyStart summary.Time
 	shards       []shardState
@@ -140,7 +140,6 @@ func (b *Buffer) matchKeys(encoded model.FeedKeys, ack *model.FeedAck) {
 	b.ring.PrefetchBuckets(b.fingerprints)
 	b.overwritten.Prefetch(b.fingerprints...)
 	b.triggers.Prefetch(b.fingerprints)
-	b.feed.recentKeys.Prefetch(keys)
 	matches := b.feed.matches
 	liveCandidates, start := b.ring.FilterFingerprints(b.fingerprints), len(matches)
 	b.fingerprints = b.fingerprints[:0]

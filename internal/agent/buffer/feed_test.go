@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dalmora-pay/retrace/internal/agent/fingerprint"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -183,7 +182,7 @@ func TestFalseMatchLeavesTraceAsItWas(t *testing.T) {
 	f, held, late := newFixture(t), makeTraceID(1), makeTraceID(2)
 	expected := map[model.TraceID][][]byte{held: f.addVisit(held, 1, 2, 100)}
 	_, reports := f.sendFeed(model.FeedHeader{}, held, late)
-	f.feed.recentKeys = fingerprint.NewRecentSet(0)
+	clear(f.feed.recentKeys)
 	expected[late] = f.addVisit(late, 1, 2, 100)
 	f.collectReports(2 * time.Second)
 	require.EqualValues(t, 1, f.GetStatus().PinCount, "the pin of an arrival is not counted")
@@ -273,7 +272,7 @@ func TestTooManyArrivalsAreALoss(t *testing.T) {
 	count := getMaxArrivalCount(f.options.SizeBytes)
 	for number := range uint64(count + 1) {
 		require.Len(t, f.feedTraces(makeTraceID(number)).Coverage.Losses, 1)
-		f.feed.recentKeys = fingerprint.NewRecentSet(0)
+		clear(f.feed.recentKeys)
 		f.startVisit(makeTraceID(number), 1)
 	}
 	ack, _ := f.sendFeed(model.FeedHeader{IsReplay: true})

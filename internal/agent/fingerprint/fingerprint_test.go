@@ -113,15 +113,3 @@ func TestTriggerSetRetention(t *testing.T) {
 		require.Less(t, float64(countMatches(set, drawKeys(3, 100_000)))/100_000, test.maxFalseMatchRatio, name)
 	}
 }
-
-func TestRecentSetHoldsExactlyTheLatestKeysOfEachQueue(t *testing.T) {
-	const capacity = 16 * recentQueueCount
-	set := NewRecentSet(4 * capacity)
-	makeKey := func(number int) model.FeedKey { return model.FeedKey(1<<30 + number) }
-	for number := range 3 * capacity {
-		set.Add([]model.FeedKey{makeKey(number)})
-	}
-	for number := range 4 * capacity {
-		require.Equal(t, number/capacity == 2, set.Contains(makeKey(number)), "key %d", number)
-	}
-}
