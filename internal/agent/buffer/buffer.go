@@ -99,6 +99,7 @@ func (b *Buffer) SetTime(now time.Time) {
 func (b *Buffer) PrefetchForIngest(ids []model.TraceID) {
 	b.prefetchTraces(ids)
 	b.triggers.Prefetch(b.ring.GetPrefetchMisses())
+	b.feed.keyCache.Prefetch(b.ring.GetPrefetchMisses())
 }
 
 func (b *Buffer) prefetchTraces(ids []model.TraceID) {
@@ -158,8 +159,10 @@ func (b *Buffer) MarkDropped(id model.TraceID) {
 
 func (b *Buffer) handleRecord(id model.TraceID, added ring.LateRecord) {
 	b.trailer.input.lastRecordAt = b.clock.Now
-	if added.IsFirst && !added.IsLate {
-		b.watchNewTrace(id)
+	if added.IsFirst {
+		if b.feed.keyCache.AddTrace(id.FeedKey()); !added.IsLate {
+			b.watchNewTrace(id)
+		}
 	}
 	b.pins.HandleRecord(id, added)
 }

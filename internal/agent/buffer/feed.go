@@ -21,8 +21,12 @@ const (
 	keyBatchSize = 64
 	// A key is watched for the export wait plus minWatchDuration at any trigger rate.
 	minWatchDuration = 4 * time.Second
-	// maxRecentSetBytes holds most keys of the last second at 120,000 triggers/s.
-	maxRecentSetBytes = 1 << 20
+	// keyCacheShare is the inverse of the key cache's size relative to the buffer's. From 64 MB on, the cache holds most keys
+	// of the last second at 120,000 triggers/s.
+	keyCacheShare = 30
+	// The traces of a buffer above maxFilteredBytes would set most bits of the key cache's filter, and make rebuilding it a
+	// long pause (journal/agent-cpu.md).
+	maxFilteredBytes = 128_000_000
 	// The reported start of the history is later than the true one by its age divided by historyMarginDivisor, so that
 	// it is sent again only when the true one has passed it.
 	historyMarginDivisor = 8
@@ -36,7 +40,7 @@ type shardPosition struct {
 
 // feedState is the volatile state of the feed.
 type feedState struct {
-	recentKeys   fingerprint.RecentSet
+	keyCache     *fingerprint.KeyCache
 	matches      []model.TraceID
 	historyStart summary.Time
 	shards       []shardState
@@ -62,7 +66,8 @@ func (b *Buffer) SetCluster(clusterID string, shardCount int) {
 		clear(b.trailer.shards[:])
 		b.trailer.clusterHash = hash
 	}
-	b.feed.shards, b.feed.recentKeys = make([]shardState, shardCount), fingerprint.NewRecentSet(int(min(b.options.SizeBytes/60, maxRecentSetBytes)))
+	b.feed.shards = make([]shardState, shardCount)
+	b.feed.keyCache.Reset()
 	b.pins.SetShardCount(shardCount)
 	b.pins.SetBreadcrumbKey(breadcrumb.NewKey(clusterID))
 }
@@ -73,8 +78,16 @@ func (b *Buffer) HandleFeed(feed *model.Feed, send func(*model.Report), ack *mod
 	shard := &b.trailer.shards[feed.Shard]
 	ack.FeedHeader, ack.Position, b.feed.shards[feed.Shard].credit = feed.FeedHeader, shard.position, feed.Credit
 	b.feed.share.addKeys(b.clock.Now, feed.Keys.Len())
-	for keys := range slices.Chunk(feed.Keys, keyBatchSize*model.FeedKeyBytes) {
-		b.matchKeys(keys, ack)
+	b.prepareFilter()
+	for rest := feed.Keys; len(rest) > 0; {
+		candidates := make([]model.FeedKey, 0, 2*keyBatchSize)
+		for len(rest) > 0 && len(candidates) < keyBatchSize/2 {
+			size := min(len(rest), keyBatchSize*model.FeedKeyBytes)
+			candidates, rest = b.watchKeys(candidates, rest[:size]), rest[size:]
+		}
+		for keys := range slices.Chunk(candidates, keyBatchSize) {
+			b.matchKeys(keys, ack)
+		}
 	}
 	b.pinMatches(&ack.FeedHeader, send)
 	if shard.position >= feed.From {
@@ -91,7 +104,7 @@ func (b *Buffer) Resync(shard int) { b.pins.Resync(shard) }
 func (b *Buffer) FinishAck(send func(*model.Report), ack *model.FeedAck) {
 	state, now := &b.feed, b.clock.Now
 	ack.Matches = slices.DeleteFunc(b.pins.AppendArrivals(ack.Matches[:0], int(ack.Shard)), func(id model.TraceID) bool {
-		isTriggered := state.recentKeys.Contains(id.FeedKey())
+		isTriggered := state.keyCache.ContainsKey(id.FeedKey())
 		if isTriggered {
 			state.matches = append(state.matches, id)
 		}
@@ -129,17 +142,41 @@ func (shard *shardPosition) advanceTime(feedTime time.Duration, now summary.Time
 	return shard.timeOffset + time.Duration(now)
 }
 
-// matchKeys watches up to keyBatchSize keys, and appends their traces to b.feed.matches and ack.Overwritten.
-func (b *Buffer) matchKeys(encoded model.FeedKeys, ack *model.FeedAck) {
-	keys := make([]model.FeedKey, keyBatchSize)[:encoded.Len()]
-	b.fingerprints = slices.Grow(b.fingerprints[:0], len(keys))[:len(keys)]
-	for index := range keys {
-		key := encoded.At(index)
-		keys[index], b.fingerprints[index] = key, key.Fingerprint()
+func (b *Buffer) prepareFilter() {
+	switch cache := b.feed.keyCache; {
+	case !cache.NeedsRebuild():
+	case b.options.SizeBytes > maxFilteredBytes:
+		cache.DisableFilter()
+	default:
+		cache.RebuildFilter(b.overwritten, b.ring.IterateTraces)
 	}
+}
+
+func (b *Buffer) setFingerprints(keys []model.FeedKey) {
+	b.fingerprints = slices.Grow(b.fingerprints[:0], len(keys))[:len(keys)]
+	for index, key := range keys {
+		b.fingerprints[index] = key.Fingerprint()
+	}
+}
+
+// watchKeys watches up to keyBatchSize keys, and appends those of traces that the host may have had to candidates.
+func (b *Buffer) watchKeys(candidates []model.FeedKey, encoded model.FeedKeys) []model.FeedKey {
+	keys := make([]model.FeedKey, keyBatchSize)[:encoded.Len()]
+	for index := range keys {
+		keys[index] = encoded.At(index)
+	}
+	b.setFingerprints(keys)
+	b.triggers.Prefetch(b.fingerprints)
+	b.feed.keyCache.Prefetch(b.fingerprints)
+	b.triggers.Add(keys)
+	return append(candidates, b.feed.keyCache.AddKeys(keys)...)
+}
+
+// matchKeys appends the traces of up to keyBatchSize keys to b.feed.matches and ack.Overwritten.
+func (b *Buffer) matchKeys(keys []model.FeedKey, ack *model.FeedAck) {
+	b.setFingerprints(keys)
 	b.ring.PrefetchBuckets(b.fingerprints)
 	b.overwritten.Prefetch(b.fingerprints...)
-	b.triggers.Prefetch(b.fingerprints)
 	matches := b.feed.matches
 	liveCandidates, start := b.ring.FilterFingerprints(b.fingerprints), len(matches)
 	b.fingerprints = b.fingerprints[:0]
@@ -148,8 +185,6 @@ func (b *Buffer) matchKeys(encoded model.FeedKeys, ack *model.FeedAck) {
 	}
 	b.ring.Prefetch(b.fingerprints)
 	overwrittenCandidates := b.overwritten.FilterKeys(keys)
-	b.triggers.Add(keys)
-	b.feed.recentKeys.Add(keys)
 	for ; liveCandidates != 0; liveCandidates &= liveCandidates - 1 {
 		matches = b.ring.AppendMatches(matches, keys[bits.TrailingZeros64(liveCandidates)])
 	}

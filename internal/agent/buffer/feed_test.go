@@ -182,7 +182,7 @@ func TestFalseMatchLeavesTraceAsItWas(t *testing.T) {
 	f, held, late := newFixture(t), makeTraceID(1), makeTraceID(2)
 	expected := map[model.TraceID][][]byte{held: f.addVisit(held, 1, 2, 100)}
 	_, reports := f.sendFeed(model.FeedHeader{}, held, late)
-	clear(f.feed.recentKeys)
+	f.feed.keyCache.Reset()
 	expected[late] = f.addVisit(late, 1, 2, 100)
 	f.collectReports(2 * time.Second)
 	require.EqualValues(t, 1, f.GetStatus().PinCount, "the pin of an arrival is not counted")
@@ -267,12 +267,32 @@ func TestFalseMatchStaysFirmWhileProvisionalPinsAreAtTheirCap(t *testing.T) {
 	requireSpans(t, expected, f.pinTrace(id).Data)
 }
 
+func TestFeedFindsEveryTraceAcrossRebuildsOfTheFilter(t *testing.T) {
+	for _, sizeBytes := range []int64{MinSizeBytes, maxFilteredBytes + 1<<20} {
+		f := newFixture(t, func(o *Options) { o.SizeBytes = sizeBytes })
+		const stride, count = 1000, 140_000 // The smallest filter is rebuilt after 65,536 traces.
+		for number := range uint64(count) {
+			f.advanceTime(time.Microsecond)
+			if f.addVisit(makeTraceID(number), 1, 1, 10); number%stride != 0 {
+				continue
+			}
+			for _, age := range []uint64{0, 5*stride + 1, 60*stride + 2} { // Recent, compacted, and in a small ring overwritten.
+				if age > number {
+					break
+				}
+				ack, reports := f.sendFeed(model.FeedHeader{To: number}, makeTraceID(number-age))
+				require.Equal(t, 1, len(reports)+len(ack.Overwritten), "size_bytes=%d number=%d age=%d", sizeBytes, number, age)
+			}
+		}
+	}
+}
+
 func TestTooManyArrivalsAreALoss(t *testing.T) {
 	f := newFixture(t)
 	count := getMaxArrivalCount(f.options.SizeBytes)
 	for number := range uint64(count + 1) {
-		require.Len(t, f.feedTraces(makeTraceID(number)).Coverage.Losses, 1)
-		clear(f.feed.recentKeys)
+		f.triggers.Add([]model.FeedKey{makeTraceID(number).FeedKey()}) // Only the set of triggers has the key.
+		require.Len(t, f.feedTraces().Coverage.Losses, 1)
 		f.startVisit(makeTraceID(number), 1)
 	}
 	ack, _ := f.sendFeed(model.FeedHeader{IsReplay: true})

@@ -87,6 +87,7 @@ func Open(options Options) (*Buffer, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	b := &Buffer{options: options, exportWait: settings.DefaultExportWait}
+	b.feed.keyCache = fingerprint.NewKeyCache(int(options.SizeBytes / keyCacheShare))
 	_, err := os.Stat(filepath.Join(options.SpillDirectory, spillFileName))
 	b.hadPredecessor = err == nil
 	if b.file, err = mapped.OpenUnlocked(options.Directory, bufferFileName); err != nil {

@@ -113,3 +113,15 @@ func TestTriggerSetRetention(t *testing.T) {
 		require.Less(t, float64(countMatches(set, drawKeys(3, 100_000)))/100_000, test.maxFalseMatchRatio, name)
 	}
 }
+
+func TestKeyCacheTellsApartKeysThatDifferInOneBit(t *testing.T) {
+	const key = model.FeedKey(0x12_3456_789a)
+	cache := NewKeyCache(0)
+	cache.RebuildFilter(new(OverwrittenSet), func(func(model.TraceID) bool) {})
+	cache.AddTrace(key)
+	require.Equal(t, []model.FeedKey{key}, cache.AddKeys([]model.FeedKey{key ^ 0x03, key, key ^ 0x300}))
+	require.True(t, cache.ContainsKey(key))
+	for bit := range 8 * model.FeedKeyBytes {
+		require.False(t, cache.ContainsKey(key^1<<bit), "bit %d", bit)
+	}
+}

@@ -106,12 +106,29 @@ func (r *Ring) DescribeInput() (kinds model.InputKind, lastArrivedAt summary.Tim
 	for _, found := range r.iterateFragments {
 		addSummary(&found.summary, found.lastArrivedAt)
 	}
-	for position := r.recent.skipPadding(r.recent.tail); position != r.recent.head; {
-		record := r.recent.getRecord(position)
+	for record := range r.recent.iterateRecords {
 		addSummary(&record.summary, record.arrivedAt)
-		position = r.recent.skipPadding(position + getRecordSize(int(record.payloadBytes)))
 	}
 	return kinds, lastArrivedAt
+}
+
+// iterateRecords yields all records, oldest first.
+func (l *recentLog) iterateRecords(yield func(*recordHeader) bool) {
+	for position := l.skipPadding(l.tail); position != l.head && yield(l.getRecord(position)); {
+		position = l.skipPadding(position + getRecordSize(int(l.getRecord(position).payloadBytes)))
+	}
+}
+
+// IterateTraces yields each trace that the ring holds at least once.
+func (r *Ring) IterateTraces(yield func(model.TraceID) bool) {
+	for position := r.summaries.tail; position < r.summaries.head; {
+		r.summaries.prefetchAhead(position)
+		stored := r.summaries.readFrame(position)
+		if position = stored.getEnd(); stored.kind == frameFragment && !yield(model.TraceID(r.readFragmentBody(stored))) {
+			return
+		}
+	}
+	r.recent.iterateRecords(func(record *recordHeader) bool { return yield(record.traceID) })
 }
 
 func (r *Ring) indexRecentLog() (lateTraces []model.TraceID, err error) {
