@@ -50,6 +50,50 @@ The wrong guess was that more prefetching would remove the stalls. On this machi
 huge pages and 440 ns without. Prefetched in batches of 16, 64, 256 and 1,024, it takes 23, 11, 13 and 20 ns. A feed key touches five
 cache lines and takes 53 ns in `BenchmarkFeed`, so only a layout with fewer lines can make it cheaper.
 
+## The feed's lookups
+
+On 32 cores with `storm.yaml` at 190,000/s, agents had 27,100 `perf` samples in 4 s, against 21,300 for `a31326f`. One run each, and this
+build completed only 137,000/s:
+
+| Samples | `a31326f` | `58b6a33` |
+|---|---|---|
+| Lookups of feed keys | 0 | 4,330 |
+| Ingest, with compaction | 7,150 | 7,990 |
+| Pins and their reports | 4,060, and about 1,000 of prefetching | 5,230 with it |
+| Releases | 1,010 | 1,650, of which 500 read a state record, mostly from the spill file |
+| System calls | 3,090 | 2,930 |
+
+So the feed was three quarters of the difference. A key cost about 20 ns for each of its five cache lines, however they were prefetched.
+
+Below, the builds shared the 120 ordinary hosts of one run, and each figure is from 5 s of samples. Every host receives the same keys.
+
+| Change | Samples of the lookups: `storm.yaml` at 150,000/s | `production.yaml` at 80,000/s | Kept |
+|---|---|---|---|
+| Recent keys in 512 circular queues, so that insertions share cache lines | 3,410 to 3,060, but arrivals 20 to 340 | 1,600 to 1,570, and 30 to 100 | No |
+| Those queues and a separate bitmap of the host's traces, not prefetched at ingest | 3,410 to about 1,540, but ingest 520 more | 1,600 to 680, and 230 more | No |
+| **That bitmap in the cache line of the recent keys** (`KeyCache`) | 4,640 to 2,360, of 25,900 | 2,180 to 1,060, of 20,500 | Yes |
+
+Commit "Revert the circular queues of recent keys" removed the first. Loads instead of prefetch instructions were slower in `BenchmarkFeed`
+(80 to 106 ns against 39 to 77 on a loaded machine), and so were batches of 16 keys.
+
+A key now touches two lines, and three more only if its bit is set. The bitmap is indexed by the 23 bits of a key that the set of overwritten
+traces stores, so it can be rebuilt from that set and the ring, and no stored format changes. It is rebuilt after 524,288 new traces, which
+is included above. By calculation it passes 4% of other keys with 300,000 traces, and 15 to 20% when the set is full. The runs were too
+short to fill the set, so an old host gains less. The cache takes 2 MiB of heap instead of 1.
+
+Above 128 MB the bitmap is off. The 5 million traces of 1 GB would set half of its bits, and rebuilding would pause the agent. Such a host
+is alone on its machine, where 120,000 keys/s cost it about 0.01 core.
+
+| Smaller change, in the same runs | Storm | Production |
+|---|---|---|
+| Pin deadlines are not swept until the earliest is due | 72 to 1 | 78 to 2 |
+| A trigger's outcome does not read the state record of a firm pin | 190 to 166; 226 to 98 in another run | 157 to 50 |
+
+All the changes, with those in [full-size-traces.md](full-size-traces.md#matches-were-compressed-twice-again), were then compared with
+`58b6a33` in one pair of runs of 12 s with swapped halves. Ordinary agents took 0.95 times the CPU in that storm (1.02 and 0.88) and 0.96 in
+production (0.92 and 1.01). That is less than the rows above suggest, and the storm runs completed only 84 and 94% of their triggers.
+Agents remain more expensive than those of `a31326f`.
+
 ## A hot agent's heap
 
 With `production.yaml` on 8 hosts, one of them hot, 2 hosts per trace and no faults, a hot 64 MB agent with plug-in input has costs that
@@ -67,6 +111,9 @@ Its pointers returned once triggers had to wait for storage ([admission.md](admi
 
 ## Not tried
 
+- A provisional pin that does not read the ring. The match reads only later records, so it would save one state record, about 2%.
+- Compacting a trace when it is pinned, while its records are cached. Fragments would no longer be in the order of arrival.
+- Skipping the lookup of a record's pin when no pin has read the previous record. That is at most 2.5%.
 - At 50 MB/s from the library, MinLZ is 35% of the agent, and its faster level costs too much history ([ring-compression.md](ring-compression.md)).
 - A service could write its triggers at the phase of the frames, which would save one more wake-up. It does not know the tick.
 - grpc-go clears each pooled buffer, which is 1.5% of a gRPC agent. Only an experimental option replaces the pool.

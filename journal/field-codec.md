@@ -42,6 +42,19 @@ Microseconds per generated visit, the best of 15 short runs on a shared machine:
 The changes in the last row were not measured one by one. The guess had been 2.3 µs, because most fields take one comparison.
 The profile is flat, and MinLZ is in assembly. The extra 42 µs per trace is about what the store saves by not compressing again.
 
+## Offsets instead of slices
+
+The encoder was 35% of the agents with 100 KB traces. It now copies each message into one padded buffer, and its slots hold offsets instead of
+slices. Comparisons then need no bounds checks or separate tails, updates need no write barriers, and a short attribute is parsed from two
+loads. The format is unchanged, and so are the sizes above. Three runs of each build at the same time, on a shared machine:
+
+| µs per block | Before | After |
+|---|---|---|
+| Generated visit of 5 KB | 5.2, 5.3, 5.8 | 4.2, 4.3, 4.7 |
+| Go server sample | 6.1, 6.7, 8.1 | 5.0, 5.0, 7.4 |
+
+The comparison with the predicted field is now the largest part, at 28%. In an agent a visit took twice as long as in the benchmark.
+
 ## Where it is not used
 
 - **Visits under 1 KB.** Two small spans with a random payload shrank from 323 to 259 bytes, for 1.3 µs instead of 0.07. The store gains more for

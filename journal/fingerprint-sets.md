@@ -44,7 +44,8 @@ tables: the two sets and the ring's two indexes.
 The second row was a wrong guess: independent loads in a short loop did not overlap on this machine.
 
 One more filter in the cache line of the trigger set could stand for the other three tables. It would save an estimated
-quarter of a core of 32, and cost another byte or two per trace. It was not built.
+quarter of a core of 32, and cost another byte or two per trace. It was not built. A filter on the heap was
+built later: see [agent-cpu.md](agent-cpu.md#the-feeds-lookups).
 
 ## Migration
 

@@ -62,3 +62,22 @@ p50 of 120 ms against 100. It was not kept, because each level of a deep trace w
 
 Prefetching is 10% of a coordinator in the storm. Prefetching only the last three edges of a trace changed nothing (2.31
 and 2.32 cores).
+
+## Matches were compressed twice again
+
+Compaction discarded the spans of a firm pin only if a leader had requested it, because a false match of the feed is deleted. Once nearly
+every pin was a match, and its release came after the recent log had wrapped, the ring compressed all spans again. With the copy into the
+block and the decoding for late pins, that was 20% of the agents in one profile at 9,000/s and 6% in a quieter one.
+
+Now compaction discards the spans of a match too. If the match is false and its spans are gone, its pin becomes provisional, and lasts
+until the ring would have evicted them. So a false match still costs no history. Writing the spans back was rejected, because the pin's
+copy is redacted. Storing the pin's block in the ring would have changed the format.
+
+| Agents, µs per trace | Before | After |
+|---|---|---|
+| This change, at 9,000/s on 16 cores, both builds at once | 634, 612, 618 | 582, 591, 596 |
+| The [faster encoder](field-codec.md#offsets-instead-of-slices) and the [key cache](agent-cpu.md#the-feeds-lookups), likewise, once | 545 | 519 |
+| All three, at 14,000/s on 11 cores, alternately | 514, 494, 497 | 401, 372, 377 |
+
+In the last row both builds completed every trace, and the whole cluster took 0.68 to 0.70 CPU-s per 1,000 before and 0.55 to 0.60 after.
+The gain grows with the rate, because the recent log then wraps sooner. The target of 0.42 is still missed.
