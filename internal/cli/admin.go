@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -121,6 +122,12 @@ func printRecoveries(output io.Writer, recoveries []client.Recovery) error {
 	}
 	if err := table.Flush(); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(recoveries, func(recovery client.Recovery) bool {
+		return recovery.Action == "rebuilt" || recovery.Action == "recreated"
+	}) {
+		warning += "Deletions and changes of the settings that had not reached SOURCE are undone. " +
+			"Check the redaction in 'retrace admin settings get', and repeat recent deletions.\n"
 	}
 	_, err := io.WriteString(output, warning)
 	return err

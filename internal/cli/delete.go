@@ -60,8 +60,9 @@ func newDeleteCommand() (command *cobra.Command) {
 		return err
 	})
 	command.Args, buildQuery = cobra.ArbitraryArgs, addSearchFlags(command)
+	command.Flag("attribute").Usage = "KEY=VALUE, for any key; repeatable"
 	command.Flags().BoolVar(&result.DryRun, "dry-run", false, "list the traces and delete nothing")
-	command.Flags().BoolVar(&shouldPurge, "purge", false, "also remove their bytes from all disks now, instead of within 24 hours")
+	command.Flags().BoolVar(&shouldPurge, "purge", false, "also remove their bytes from all disks now, instead of after an hour")
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "confirm a deletion of more than 100 traces, or one with no --attribute, --trigger or --service")
 	return extendTimeout(command)
 }
@@ -152,7 +153,7 @@ func (d *deletion) formatText() string {
 	case len(d.TraceIDs) == 0:
 		fmt.Fprintln(&text, "No trace matches.")
 	default:
-		fmt.Fprintf(&text, "Deleted traces: %d. Their bytes leave the disks within 24 hours, or with 'retrace admin purge'.\n", len(d.TraceIDs))
+		fmt.Fprintf(&text, "Deleted traces: %d. Their bytes leave the disks after an hour, or with 'retrace admin purge'.\n", len(d.TraceIDs))
 	}
 	if len(d.PossibleMatches) > 0 {
 		fmt.Fprintf(&text, "Not deleted, but they may match too: %v\n", d.PossibleMatches)

@@ -52,8 +52,12 @@ func newClientCommand(usage, summary string, run func(context.Context, *session)
 	flags.StringVarP(&connection.output, "output", "o", "text", "output format: text or json (RETRACE_OUTPUT)")
 	flags.DurationVar(&connection.timeout, "timeout", time.Minute, "time limit of the command (RETRACE_TIMEOUT)")
 	command := newCommand(usage, summary, func(command *cobra.Command, arguments []string) error {
+		hasOnlyTokenFlag := flags.Changed("token") && !flags.Changed("token-file")
 		if err := config.ApplyEnvironment(flags); err != nil {
 			return err
+		}
+		if hasOnlyTokenFlag {
+			connection.tokenFile = "" // A flag overrides a variable, so --token overrides RETRACE_TOKEN_FILE.
 		}
 		if connection.output != "text" && connection.output != "json" {
 			return fmt.Errorf("--output is %q, expected text or json", connection.output)
