@@ -33,7 +33,8 @@ tmpfs. Each of nine 8-core machines ran one rotation.
 A first attempt on 4 cores of a shared machine was useless: four of nine runs were invalid because the generator was
 late, and p99 varied from 29 to 1,108 ms.
 
-**Three sites.** 400 hosts, 6 coordinators, 200 and then 6,000 triggers/s, three runs each.
+**Three sites.** 400 hosts, 6 coordinators, 200 and then 6,000 triggers/s, three runs each. In the worst 5 ms run of traversal, one
+coordinator's machine lost 2 to 3 of its 6 cores to other tenants.
 
 | Round trip | Strategy | Steady p50; p99 ms | Storm p50; p99 ms | Agent CPU s | Coordinator CPU s | KB per trace |
 |---|---|---|---|---|---|---|

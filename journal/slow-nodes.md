@@ -41,7 +41,7 @@ With `GOMAXPROCS=1` on a machine of 32 cores, one shard and `storm.yaml` at 52,0
 ## Result
 
 `scenarios/slow-coordinator` limits one of six coordinators to 100 Mbit/s. The node called itself slow after 0.90 s in each of three runs, and had given up its
-shards after 1.1 to 1.2 s. No trigger was refused, against 19 to 25% at `a31326f`. That comparison includes the smaller span encoding and the erasure coding;
+shards after 1.1 to 1.2 s. No trigger was refused, against 19 to 25% at `a31326f`, whose pin p99 was 11 to 15 s. That comparison includes the smaller span encoding and the erasure coding;
 we did not run this mechanism alone. The kernel had no `netem`, so loss was not tested, and added delay only on the simulated network of `test/gateway`.
 
 **Wrong threshold.** It was 15 ms at first. With 6 coordinators and 560 agents on real machines, each run then moved shards for a delay of
