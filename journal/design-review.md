@@ -115,3 +115,23 @@ Not changed:
 - The event loop still infers a pause from a step of its clock, so one action of over 250 ms counts as a pause.
 - The inbox of the event loop has no bound of its own. Admission bounds the triggers, but not the reminders of hosts.
 - `Options` in `collector` holds both the dependencies and two objects that `Start` creates.
+
+## The manual, run as a new user
+
+We ran the manual's commands in a fresh clone, with all nodes on loopback and the long simulator runs shortened. That covered the three plug-ins, both
+examples, the export to Jaeger, the S3 store, changes of members, the rotation of tokens and certificates, forced recovery, backup, deletion, and
+a run on two simulator processes. Every flag, test name and link in the manual exists.
+
+| Finding | Change |
+|---|---|
+| A forced recovery from a stale replica made a deleted trace readable, and removed a redaction key from the agents. The cluster was `healthy`, and the metadata group showed 0 lost bytes. | The command warns of both, and the manual has the steps. Agents still apply the weaker redaction. |
+| `RETRACE_TOKEN_FILE` overrode `--token`, so a command that was given a read token ran with the admin token. | The flag overrides the variable. |
+| A slow coordinator keeps its shards for 3.1 s instead of 1.2 s, and triggers are refused meanwhile ([slow-nodes.md](slow-nodes.md#result)). | The manual has the new figures. Not fixed. |
+| The Python steps installed no instrumentation, so the service had no spans. The Java agent logged failed exports of metrics. | Two more steps |
+| `retrace delete` gave 24 hours as the delay of a purge, which is one hour, and its help asked for an indexed key. | Corrected |
+| The Helm upgrades lacked their arguments, and the figures across sites did not say that they predate the feed. | Corrected |
+
+We also wrote two node configurations, a rule file, the cluster settings and a scenario in 132 variants, such as other encodings, line endings and
+indentation. None was misread, and each rejection named its cause.
+
+Not run: the container build, `kubectl`, `helm install`, `systemctl`, Grafana, Amazon S3, the loss of a segment, and the benchmarks at full size.

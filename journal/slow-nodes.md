@@ -44,6 +44,12 @@ With `GOMAXPROCS=1` on a machine of 32 cores, one shard and `storm.yaml` at 52,0
 shards after 1.1 to 1.2 s. No trigger was refused, against 19 to 25% at `a31326f`, whose pin p99 was 11 to 15 s. That comparison includes the smaller span encoding and the erasure coding;
 we did not run this mechanism alone. The kernel had no `netem`, so loss was not tested, and added delay only on the simulated network of `test/gateway`.
 
+Pin p99 was at most 742 ms in the first second, 159 ms in the next, and the usual 90 to 94 ms afterwards.
+
+**That result no longer holds.** At `e1868e3`, in three runs of 36 s, the node called itself slow after 2.6 to 2.8 s and gave up its shards after 3.1 to 3.2 s.
+Of 107,468 triggers, 2,726, 1,737 and 2,744 were refused as `overloaded`, and 718, 539 and 695 as `unavailable`. Beside builds and other runs, the move took
+14 s and 15% were refused. No run had a violation. We did not bisect it; the higher threshold of a busy node is the probable cause.
+
 **Wrong threshold.** It was 15 ms at first. With 6 coordinators and 560 agents on real machines, each run then moved shards for a delay of
 17 to 35 ms that had refused nothing. The lower value now only tells whether the fault of a slow node persists.
 
