@@ -1,6 +1,7 @@
 package buffer
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/model/breadcrumb"
+	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 
 const (
@@ -195,12 +197,21 @@ func (b *Buffer) matchKeys(keys []model.FeedKey, ack *model.FeedAck) {
 			if id != (model.TraceID{}) && !slices.Contains(matches[start:], id) {
 				matches = append(matches, id)
 			}
-			if !isWhole {
+			isStoredRemainder := func(id model.TraceID) bool { return id.FeedKey() == key && b.isStoredRemainder(id) }
+			if !isWhole && (state != fingerprint.StateLost || !slices.ContainsFunc(matches[start:], isStoredRemainder)) {
 				ack.Overwritten = append(ack.Overwritten, model.OverwrittenTrace{Key: key, Age: arrivedBy.GetAge(b.clock.Now)})
 			}
 		}
 	}
 	b.feed.matches = matches
+}
+
+// isStoredRemainder reports whether the ring has evicted only the start of a trace's summary, and a final release has covered it all.
+func (b *Buffer) isStoredRemainder(id model.TraceID) bool {
+	if b.ring.GetWatch(id) != ring.WatchStored {
+		return false
+	}
+	return b.ring.ReadTrace(id, summary.Summary{}, math.MaxInt, spanVisitor(func(*otlp.Source, []byte) {})).Truncated
 }
 
 // pinMatches pins and reports the traces in b.feed.matches.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dalmora-pay/retrace/internal/agent/fingerprint"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -105,6 +106,40 @@ func TestTriggerAfterAFalseMatchReportsEverySpan(t *testing.T) {
 	}
 }
 
+func TestDiscardKeepsThePinOfAPendingTrigger(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	expected := f.addVisit(id, 1, 2, 100)
+	require.True(t, f.PinProvisional(id))
+	_, reports := f.sendFeed(model.FeedHeader{To: 1}, id)
+	f.discardReport(reports[0])
+	f.evictEverything()
+	f.ResolveProvisional(id, model.OutcomeAccepted)
+	requireSpans(t, expected, f.pinForTrigger(id, 2).Data)
+}
+
+func TestDiscardKeepsThePinOfAnAcceptedTrigger(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	expected := f.addVisit(id, 1, 2, 100)
+	require.True(t, f.PinProvisional(id))
+	_, reports := f.sendFeed(model.FeedHeader{To: 1}, id)
+	f.ResolveProvisional(id, model.OutcomeAccepted)
+	f.discardReport(reports[0])
+	f.evictEverything()
+	requireSpans(t, expected, f.pinForTrigger(id, 2).Data)
+}
+
+func TestDiscardOfALatePinLeavesSpansInTheRing(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	f.addVisit(id, 1, 2, 100)
+	f.releaseReport(f.pinTrace(id), true)
+	f.compactRecentLog()
+	expected := f.addVisit(id, 2, 2, 100)
+	f.discardReport(f.requireOneReport(time.Second))
+	f.requireNoPins()
+	f.compactRecentLog()
+	requireSpans(t, expected, f.pinForTrigger(id, 2).Data)
+}
+
 func TestFalseMatchOfARefusedTriggerLeavesNoPin(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
 	f.addVisit(id, 1, 2, 100)
@@ -151,6 +186,20 @@ func TestOverwrittenTraceIsReported(t *testing.T) {
 		return f.fillerCount%100 == 0 && len(f.feedTraces(forgotten, makeTraceID(1<<40+1)).Overwritten) == 0
 	})
 	require.LessOrEqual(t, f.feedTraces().Coverage.HistoryAge, writtenAt.GetAge(f.clock.Now))
+}
+
+// A new leader repeats the key of a trace that waits for its status.
+func TestStoredTraceIsNotReportedAsOverwrittenBetweenTheEvictionsOfItsFragments(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	f.addVisit(id, 1, 1, 100)
+	startedAt := f.clock.Now
+	f.fillUntil(500, func() bool { return f.ring.GetWrittenBytes() > f.ring.GetPoolBytes()/2 })
+	f.addVisit(id, 2, 1, 100)
+	f.releaseReport(f.pinTrace(id), true)
+	f.fillUntil(500, func() bool { return f.ring.GetEvictionTime() > startedAt })
+	state, _ := f.overwritten.Find(id.FeedKey())
+	require.Equal(t, fingerprint.StateLost, state)
+	require.Empty(t, f.feedTraces(id).Overwritten)
 }
 
 func TestArrivalIsKeptUntilItIsAnswered(t *testing.T) {

@@ -31,8 +31,8 @@ func (t *Table) PinProvisional(id model.TraceID) bool {
 			return false
 		}
 	}
-	if pinned := t.getSlot(index); !pinned.hasAny(slotFirm) {
-		pinned.triggerCount = min(pinned.triggerCount, math.MaxUint16-1) + 1
+	pinned := t.getSlot(index)
+	if pinned.triggerCount = min(pinned.triggerCount, math.MaxUint16-1) + 1; !pinned.hasAny(slotFirm) {
 		pinned.deadline = t.Clock.getTimeAfter(provisionalTimeout)
 	}
 	return true
@@ -41,12 +41,16 @@ func (t *Table) PinProvisional(id model.TraceID) bool {
 // ResolveProvisional makes a provisional pin firm if its trigger was accepted, and discards it once all its triggers
 // are refused. After an unknown outcome the pin waits for a PinRequest until provisionalTimeout.
 func (t *Table) ResolveProvisional(id model.TraceID, outcome model.Outcome) {
-	index := t.findSlotWithout(id, slotFirm)
+	var excluded slotFlags
+	if outcome == model.OutcomeAccepted {
+		excluded = slotFirm
+	}
+	index := t.findSlotWithout(id, excluded)
 	if index == 0 || outcome == model.OutcomeUnknown {
 		return
 	}
-	if outcome != model.OutcomeAccepted && t.getSlot(index).triggerCount > 1 {
-		t.getSlot(index).triggerCount--
+	if pinned := t.getSlot(index); outcome != model.OutcomeAccepted && (pinned.triggerCount > 1 || pinned.hasAny(slotFirm)) {
+		pinned.triggerCount -= min(pinned.triggerCount, 1)
 		return
 	}
 	if t.loadPin(index); outcome == model.OutcomeAccepted {
@@ -245,10 +249,13 @@ func (t *Table) commitPin(index uint32) bool {
 }
 
 // discardPin deletes the current pin, whose trace was not triggered. If the ring has discarded spans because a false match
-// pinned them, the pin becomes provisional instead, and lasts until the ring would have evicted them.
+// pinned them, the pin becomes provisional instead, and lasts until the ring would have evicted them. So does the pin of a
+// trigger of this host.
 func (t *Table) discardPin(index uint32) {
 	x, pinned := &t.current, t.getSlot(index)
-	if !x.isMatchOnly || !t.Ring.UnmarkPinned(x.traceID) {
+	hasLocalTrigger := x.firm && pinned.triggerCount > 0
+	hasDiscardedSpans := (x.firm || x.isMatchOnly) && t.Ring.UnmarkPinned(x.traceID)
+	if !x.isMatchOnly || !hasDiscardedSpans && !hasLocalTrigger {
 		t.deletePin(index)
 		return
 	}
@@ -258,7 +265,9 @@ func (t *Table) discardPin(index uint32) {
 		return // There is no space, so the pin stays firm, and the answer to its reminder repeats the dismissal.
 	}
 	pinned.flags &^= slotFirm | slotRequested | slotReminded | slotUnanswered | slotFetch | slotUnreported
-	pinned.triggerCount, pinned.deadline = 0, t.Clock.getTimeAfter(provisionalTimeout)
+	if pinned.deadline = t.Clock.getTimeAfter(provisionalTimeout); !hasLocalTrigger {
+		pinned.triggerCount = 0
+	}
 }
 
 // deletePin deletes the current pin.

@@ -27,8 +27,8 @@ const (
 )
 
 func (u *Uplink) activateLocked(now time.Time) {
-	u.activeUntil = now.Add(activeDuration)
-	if u.nextTick.Sub(now) > busyTimeout {
+	wasIdle := !now.Before(u.activeUntil)
+	if u.activeUntil = now.Add(activeDuration); wasIdle && u.nextTick.Sub(now) > activeInterval {
 		u.nextTick = now.Add(activeInterval)
 		u.timer.Reset(activeInterval)
 	}

@@ -163,9 +163,9 @@ func TestTracesThatSettleAfterAStormCauseNoRefusal(t *testing.T) {
 func TestInheritedTracesDisplaceNoTriggerUntilTheyAreOverdue(t *testing.T) {
 	const pendingCount = 10 * initialBacklogTraces
 	controller := NewController(2*time.Minute, Throughput{}, pendingCount)
-	for _, age := range []time.Duration{10 * time.Millisecond, inheritanceDuration} {
+	for index, age := range []time.Duration{10 * time.Millisecond, inheritanceDuration} {
 		controller.RecordStored(2*time.Minute+age, 1000, 4<<20)
-		controller.SetBacklog(2*time.Minute+age, Backlog{Traces: 2 * pendingCount})
+		controller.SetBacklog(2*time.Minute+age, Backlog{Traces: []int{2 * pendingCount, pendingCount}[index]})
 		if expected, actual := age < inheritanceDuration, controller.GetLoad() < 1; actual != expected {
 			t.Errorf("%v after the election: expected admission %t, actual %t", age, expected, actual)
 		}
