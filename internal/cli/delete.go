@@ -167,7 +167,8 @@ func describePurge(result client.PurgeResult) string {
 	if len(result.PendingCoordinators) > 0 {
 		text = "Copies remain on coordinators that did not answer, until they are back: " + terminal.Escape(strings.Join(result.PendingCoordinators, ", ")) + "."
 	}
-	return text + "\nA backup keeps its copies until the next 'retrace admin backup' into its directory, and an export destination keeps its own."
+	return text + "\nA backup keeps its copies until the next 'retrace admin backup' into its directory, and an export destination keeps its own." +
+		"\nNo filter finds a trace that has expired. Its spans stay on disk until their pack expires."
 }
 
 func newPurgeCommand() *cobra.Command {
