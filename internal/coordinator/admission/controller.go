@@ -91,7 +91,7 @@ type Controller struct {
 
 // NewController returns the Controller of a leader that inherits pendingCount traces.
 func NewController(now time.Duration, throughput Throughput, pendingCount int) *Controller {
-	c := &Controller{traceRate: throughput.rate, storedRate: throughput.rate, inheritedTraces: float64(repeatsPerInheritedTrace * pendingCount), inheritedAt: now, hosts: newHostWindow(now)}
+	c := &Controller{traceRate: throughput.rate, inheritedTraces: float64(repeatsPerInheritedTrace * pendingCount), inheritedAt: now, hosts: newHostWindow(now)}
 	c.updateLimits(now, Backlog{})
 	return c
 }
@@ -169,7 +169,7 @@ func (c *Controller) updateTraceLimit(now time.Duration) {
 		c.usedBurstShare = max(c.usedBurstShare-step, 0)
 	}
 	burstSeconds := min(burstDelay.Seconds(), burstHistoryShare/c.backlog.EvictionRate)
-	burst := max((initialBacklogTraces-minBacklogTraces)*c.backlog.getFixedShare(), c.storedRate.getPeakPerSecond(now)*burstSeconds)
+	burst := max((initialBacklogTraces-minBacklogTraces)*c.backlog.getFixedShare(), c.traceRate.getPeakPerSecond(now)*burstSeconds)
 	c.traceLimit, c.updatedAt = target+(burst+c.inheritedTraces)*(1-c.usedBurstShare), now
 }
 
