@@ -38,3 +38,15 @@ With all three coordinators on two cores and 50,000/s offered, they admit every 
 its fold and its second revision are paid for. In a run at 82 µs per trace, the goodput was 24,300/s and 99.84% of the rare name was complete. In four runs on a slower machine, at
 153 to 196 µs, the admitted work took 10 s to clear, and only 63 to 73% was. With one core for all three and 60,000/s offered, a gateway's ack took up to 3 s.
 Counting all unanswered triggers as backlog would end the overshoot. It was not built, because it would refuse a step in the rate that the cluster can take, and every slow disk would cause refusals.
+
+The rare name was refused because the shard admits in bursts. After a second in which the storm's name was refused entirely, the rare one had over half of its decayed usage.
+With all coordinators on one core and 40,000/s offered for 20 s, the goodput was 7,700 to 9,400/s in every run:
+
+| Build | Rare name complete, % |
+|---|---|
+| Before | 95.4; 97.5 |
+| The burst allowance follows the stored rate (7a3beb2) | 95.8; 99.6; 98.6; 96.9 |
+| That, and usage has a half-life of 4 s instead of 1 s | 99.998; 99.944; 99.984; 99.898 |
+| **The half-life alone** | 99.846; 99.900 |
+
+The smaller allowance was reverted. On a step to 60,000/s near capacity, it completed 96.0% against 98.7% in one pair, and both builds completed all in the other.

@@ -9,7 +9,7 @@ const (
 	// maxChildren bounds the names, and the services of each name. Further keys share one entry.
 	maxChildren   = 1024
 	decayInterval = 250 * time.Millisecond
-	usageHalfLife = time.Second
+	usageHalfLife = 4 * time.Second
 	// minRetainedUsage is the usage below which an entry is removed.
 	minRetainedUsage = 0.1
 )
