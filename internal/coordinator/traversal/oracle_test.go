@@ -120,11 +120,17 @@ func (c *simulatedCluster) checkAcceptance(trigger *committedTrigger) {
 	}
 	for _, host := range c.hosts {
 		for _, id := range trigger.heldSpans[host.session] {
-			if c.traces[trigger.id[15]].spanHosts[id] == "" && !host.session.gateway.isDead && !c.hasHadFault(host) {
+			if c.traces[trigger.id[15]].spanHosts[id] == "" && !host.session.gateway.isDead && !c.hasHadFault(host) && !c.hasLaggedSince(host, trigger.fedAt) {
 				c.reportViolation("trace %d is accepted before span %d of %s is stored", trigger.id[15], id, host.Name)
 			}
 		}
 	}
+}
+
+// hasLaggedSince reports whether the host has been over 0.5 s behind the feed, which no acceptance waits for. The leader's word
+// counts only on a network whose round trip, with the tick that notices it, can take that long.
+func (c *simulatedCluster) hasLaggedSince(host *simulatedHost, start time.Duration) bool {
+	return 2*c.maxDelay+tickInterval >= 500*time.Millisecond && c.tracker.GetHost(host.Name).GetLagTime() >= start
 }
 
 // checkEviction is called before the ring evicts the spans of a trace. Another check covers the release of a pin.
