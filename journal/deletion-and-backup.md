@@ -60,3 +60,8 @@ That was not enough. A pack that had lost spans kept its length, and the next de
 
 A second copy of a lost page beside the others would outlive them, and leave a partial trace after their expiry. So a repair writes one page with
 all revisions, as a late trigger does. A restore first learns which traces are damaged, and reads the backup a second time only if there are any.
+
+## A write that ends after the seal
+
+`PurgeRemovesEveryCopy` failed once in CI, and in none of over 130 repetitions. By reading: a replica cut off a former leader's uncommitted bytes only when it first marked the pack complete, so
+a write that ended later stayed. A unit test shows that fault, and a replica now truncates whenever it holds bytes beyond a sealed pack's length. That it caused the failure is likely, not proved.

@@ -224,8 +224,9 @@ func (d *disk) reconcile(state *catalog.Catalog) error {
 	for _, pack := range state.Sealed {
 		local := d.getState(pack.ID)
 		required := catalog.ExtentSet{{End: pack.Length}}.Subtract(pack.Removed)
+		hasUncommitted := len(local.held.Subtract(catalog.ExtentSet{{End: pack.Length}})) > 0 // A write can end after markComplete.
 		switch holdsAll := len(required.Subtract(local.held)) == 0; {
-		case holdsAll && !local.complete:
+		case holdsAll && (!local.complete || hasUncommitted):
 			err = errors.Join(err, d.markComplete(pack))
 		case !holdsAll && local.complete: // The file was truncated, possibly within a segment.
 			d.markSuspect(pack.ID)
@@ -237,6 +238,8 @@ func (d *disk) reconcile(state *catalog.Catalog) error {
 
 // markComplete also removes the segments that a former leader wrote beyond the committed length.
 func (d *disk) markComplete(pack catalog.Pack) error {
+	// Before the truncation, so that held shows any write that survives it.
+	d.updateState(pack.ID, func(state *packState) { state.held, state.complete = catalog.ExtentSet{{End: pack.Length}}, false })
 	if status, err := os.Stat(d.getPath(pack.ID, packSuffix)); err == nil && status.Size() > pack.Length {
 		if err := os.Truncate(d.getPath(pack.ID, packSuffix), pack.Length); err != nil {
 			return err
@@ -247,6 +250,6 @@ func (d *disk) markComplete(pack catalog.Pack) error {
 	}
 	// Few stored traces are read, and later writes are faster into recycled pages (journal/store-packs.md).
 	filesystem.DropCache(d.getPath(pack.ID, packSuffix))
-	d.updateState(pack.ID, func(state *packState) { state.held, state.complete = catalog.ExtentSet{{End: pack.Length}}, true })
+	d.updateState(pack.ID, func(state *packState) { state.complete = true })
 	return nil
 }
