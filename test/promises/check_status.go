@@ -195,12 +195,12 @@ func (c *readChecker) checkAbsentLateSpan(late *writeEvent) {
 	}
 }
 
-// isLossExplained reports whether the probes show a cause for the loss between the write and the first read that
+// isLossExplained reports whether the probes show a cause for the loss between the write and the first later read that
 // showed the trace as finished.
 func (c *readChecker) isLossExplained(write *writeEvent) bool {
 	finishedAt := c.read.End
 	for _, read := range c.reads {
-		if read.isFinished() && read.End > write.End {
+		if read.isFinished() && read.Start > write.Start {
 			finishedAt = min(finishedAt, read.End)
 		}
 	}
