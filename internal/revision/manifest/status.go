@@ -65,14 +65,25 @@ func (m *Manifest) ListMissing(shared []byte) ([]Missing, error) {
 	for _, gap := range m.Gaps {
 		isListed[gap.Host+" "+string(gap.Reason)] = true
 	}
-	exceptions.findCandidate(m.Facts.GetCandidateRoles(), m.Facts.CalleeServices, func(exception *Exception) bool {
+	addEntry := func(exception *Exception) bool {
 		if key := exception.Host + " " + string(exception.Reason); m.Facts.IsAffectedBy(exception) && !isListed[key] {
 			isListed[key] = true
 			missing = append(missing, Missing{Host: exception.Host, Reason: exception.Reason, Detail: "the host cannot prove that it had no further span"})
 		}
 		return false
-	})
+	}
+	if exceptions.findCandidate(m.Facts.GetCandidateRoles(), m.Facts.CalleeServices, addEntry); len(missing) > 0 {
+		// A listed host may hold the only record that refers to the visit in which a trigger was sent.
+		exceptions.findCandidate(model.RoleService, nil, func(exception *Exception) bool {
+			return m.isOriginWithoutRecords(exception.Host) && addEntry(exception)
+		})
+	}
 	return missing, nil
+}
+
+func (m *Manifest) isOriginWithoutRecords(name string) bool {
+	return slices.ContainsFunc(m.Triggers, func(trigger model.Trigger) bool { return trigger.Host == name && !trigger.FromCoordinator }) &&
+		!slices.ContainsFunc(m.Hosts, func(host Host) bool { return host.Name == name })
 }
 
 // ListUnreachableHosts returns the missing hosts if their return can complete the trace, and otherwise nil.
