@@ -2,7 +2,6 @@ package evidence
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -11,81 +10,96 @@ import (
 
 // gapSearch is the memory for finding the gaps of one trace, in time proportional to its spans and calls.
 type gapSearch struct {
-	trace *Trace
-	links []spanLink
-	// slots is a hash table of the links by ID. Each element is an index plus one.
-	slots []int32
+	trace      *Trace
+	links      []spanLink
+	linkIndex  keyIndex
+	hasSkipped bool
 	// balances is parallel to links: the span's entry children that can stand for a call, less its unmatched calls.
 	balances []int32
 	gaps     []Gap
 }
 
-// FindGaps returns the records that refer to something absent. If t.NeedsStructure, all spans must have been scanned.
-// hasStructure says that they have been. The result is valid until the next call of any method.
-func (s *Scanner) FindGaps(t *Trace, hasStructure bool) []Gap {
-	search := &s.search
-	search.trace, search.links, search.gaps = t, nil, search.gaps[:0]
-	if !t.NeedsStructure() && !t.IsRunning() {
+// FindGaps returns the records that refer to something absent. It requires that t.NeedsStoredSpans is false. The result is
+// valid until the next call of any method.
+//
+// Decoding spans is the leader's highest cost. The spans of a part with no flag are counted and linked by breadcrumbs, so
+// they can close a gap but cannot be one. They are decoded only if the search finds a gap without them.
+func (s *Scanner) FindGaps(t *Trace) []Gap {
+	if t.isClosed() {
 		return nil
 	}
-	if hasStructure {
-		search.indexLinks()
-		search.findAbsentParents()
+	s.search.findGaps(t, s.scanChunks(t, func(part *Part) bool { return part.Flags == 0 && !part.hasContinuation && !t.IsRunning() }))
+	for _, maySkip := range [...]bool{true, false} { // First only the parts with a dangling record are added.
+		if s.search.hasSkipped && len(s.search.gaps) > 0 {
+			for _, gap := range s.search.gaps {
+				t.Parts[gap.PartIndex].isSkipped = false
+			}
+			s.search.findGaps(t, s.scanChunks(t, func(part *Part) bool { return maySkip && part.isSkipped }))
+		}
 	}
-	if t.NeedsStructure() {
-		search.findAbsentCallees()
+	return s.search.gaps
+}
+
+func (s *gapSearch) findGaps(t *Trace, hasSkipped bool) {
+	if s.trace, s.hasSkipped, s.gaps = t, hasSkipped, s.gaps[:0]; !t.structure.isPartial {
+		s.indexLinks()
+		s.findAbsentParents()
 	}
-	if t.flags&manifest.TraceRootFound == 0 && len(search.gaps) == 0 {
+	if t.needsStructure() {
+		s.findAbsentCallees()
+	}
+	if t.flags&manifest.TraceRootFound == 0 && len(s.gaps) == 0 {
 		for index := range t.Parts { // The lowest name makes the entry independent of the order of reports.
-			if part := &t.Parts[index]; part.SummaryTag != 0 && (len(search.gaps) == 0 || part.Name < t.Parts[search.gaps[0].PartIndex].Name) {
-				search.gaps = append(search.gaps[:0], Gap{Kind: GapRoot, PartIndex: index})
+			if part := &t.Parts[index]; part.SummaryTag != 0 && (len(s.gaps) == 0 || part.Name < t.Parts[s.gaps[0].PartIndex].Name) {
+				s.gaps = append(s.gaps[:0], Gap{Kind: GapRoot, PartIndex: index})
 			}
 		}
-	} else if len(search.gaps) == 0 {
+	} else if len(s.gaps) == 0 {
 		t.flags |= manifest.TraceClosed
 	}
 	for index := range t.Parts {
 		if t.Parts[index].Flags&manifest.HostRunning != 0 {
-			search.gaps = append(search.gaps, Gap{Kind: GapVisitEnd, PartIndex: index})
+			s.gaps = append(s.gaps, Gap{Kind: GapVisitEnd, PartIndex: index})
 		}
 	}
-	return search.gaps
 }
 
+// indexLinks also counts the spans that an exporter sent more than once. A call record of a skipped part stands for its span.
 func (s *gapSearch) indexLinks() {
-	s.links = s.trace.Structure.links
-	s.slots = append(s.slots[:0], make([]int32, 2<<bits.Len(uint(len(s.links))))...)
-	s.balances = append(s.balances[:0], make([]int32, len(s.links))...)
-	duplicateCount := -len(s.links)
-	for index := range s.trace.Parts {
-		duplicateCount += int(s.trace.Parts[index].SpanCount)
+	t, duplicateCount := s.trace, 0
+	s.links, s.linkIndex = t.structure.links, s.linkIndex.reuseMemory()
+	for index := range t.Parts {
+		if !t.Parts[index].isSkipped {
+			duplicateCount += int(t.Parts[index].SpanCount)
+		}
 	}
 	for index := range s.links {
 		link := &s.links[index]
 		link.flags &^= linkHasCallee | linkDuplicate
-		if slot := s.findSlot(link.id); *slot == 0 {
-			*slot = int32(index + 1)
-		} else if s.links[*slot-1].digest == link.digest {
+		first := &s.links[s.linkIndex.appendKey(link.id)]
+		if first != link && first.digest == link.digest {
 			link.flags |= linkDuplicate
-			duplicateCount++
-		} else if first := &s.links[*slot-1]; (first.flags^link.flags)&(linkCall|linkEntry) == linkCall|linkEntry {
+		} else if !t.Parts[link.partIndex].isSkipped {
+			duplicateCount--
+		}
+		if (first.flags^link.flags)&(linkCall|linkEntry) == linkCall|linkEntry {
 			first.flags |= linkHasCallee // Zipkin gives both ends of a call one span ID.
 		}
 	}
-	s.trace.search.duplicateCount = uint32(max(duplicateCount, 0))
-}
-
-func (s *gapSearch) findSlot(id uint64) *int32 {
-	const multiplier = 0x9e3779b97f4a7c15
-	for index := id * multiplier >> 32; ; index++ {
-		if slot := &s.slots[index&uint64(len(s.slots)-1)]; *slot == 0 || s.links[*slot-1].id == id {
-			return slot
+	t.search.duplicateCount = uint32(max(duplicateCount, 0))
+	for index := 0; s.hasSkipped && index < len(t.graph.edges); index++ {
+		edge := &t.graph.edges[index]
+		if callerIndex := t.FindPart(edge.Caller); edge.Recorded && callerIndex >= 0 && t.Parts[callerIndex].isSkipped {
+			s.links = append(s.links, spanLink{id: binary.BigEndian.Uint64(edge.SpanID[:]), partIndex: int32(callerIndex)})
+			s.linkIndex.appendKey(s.links[len(s.links)-1].id)
 		}
 	}
+	t.structure.links = s.links[:len(t.structure.links)] // It keeps the capacity.
+	s.balances = append(s.balances[:0], make([]int32, len(s.links))...)
 }
 
 // findLink returns the index of the first span with this ID, or -1.
-func (s *gapSearch) findLink(id uint64) int { return int(*s.findSlot(id)) - 1 }
+func (s *gapSearch) findLink(id uint64) int { return s.linkIndex.findKey(id) }
 
 // findAbsentParents also marks the spans that have a callee.
 func (s *gapSearch) findAbsentParents() {
@@ -99,14 +113,14 @@ func (s *gapSearch) findAbsentParents() {
 		switch parentIndex := s.findLink(link.parent); {
 		case parentIndex >= 0:
 			s.recordChild(link, parentIndex)
-		case link.flags&linkEdgeEntry != 0:
+		case link.flags&linkEdgeEntry != 0 && !s.hasSkipped:
 			if t.addRoot(part, false); link.flags&linkCall == 0 {
-				t.search.addTerm(model.TermRoot, model.ShortenTermValue(slices.Clone(t.Structure.getText(link))))
+				t.search.addTerm(model.TermRoot, model.ShortenTermValue(slices.Clone(t.structure.getText(link))))
 			}
 		case link.flags&linkLocalParent != 0 && part.Flags&manifest.HostRunning != 0: // The open visit is the gap.
 		case part.Flags&unlinkedFlags != 0: // For any other part, a breadcrumb or a count shows the same gap.
 			if gap.isLocal = link.flags&linkLocalParent != 0; link.flags&linkCall == 0 {
-				gap.text = t.Structure.getText(link)
+				gap.text = t.structure.getText(link)
 			}
 			s.gaps = append(s.gaps, gap)
 		}
@@ -157,7 +171,7 @@ func (s *gapSearch) findAbsentCallees() {
 		link := &s.links[index]
 		if link.flags&(linkCall|linkDuplicate) == linkCall && t.Parts[link.partIndex].Flags&manifest.HostUncounted != 0 &&
 			link.flags&linkExempt == 0 && !s.isResolved(&s.links[s.findLink(link.id)]) {
-			s.gaps = append(s.gaps, Gap{Kind: GapCallee, PartIndex: int(link.partIndex), spanID: link.id, text: t.Structure.getText(link)})
+			s.gaps = append(s.gaps, Gap{Kind: GapCallee, PartIndex: int(link.partIndex), spanID: link.id, text: t.structure.getText(link)})
 		}
 	}
 }
@@ -184,7 +198,7 @@ func (s *gapSearch) checkUnmatchedCall(edge *edge) {
 	if linkIndex := s.findLink(gap.spanID); linkIndex >= 0 {
 		link, balance := &s.links[linkIndex], s.balances[linkIndex]
 		if link.flags&linkCall != 0 {
-			if gap.text = t.Structure.getText(link); t.graph.resolvedSpans[link.id] {
+			if gap.text = t.structure.getText(link); t.graph.resolvedSpans[link.id] {
 				balance++
 			}
 		}

@@ -18,8 +18,9 @@ type Trace struct {
 	services  []partService
 	graph     callGraph
 	search    searchFields
-	// Structure describes the spans that were passed to Scanner.ScanBlocks.
-	Structure Structure
+	structure Structure
+	// Chunks holds the spans that are not stored yet.
+	Chunks []Chunk
 
 	flags          manifest.TraceFlags
 	hostFlags      manifest.HostFlags // The union over all parts and times.
@@ -43,14 +44,14 @@ func (t *Trace) Reset() {
 		Parts: t.Parts[:0], partIndex: t.partIndex.reuseMemory(), services: t.services[:0], calleeServices: t.calleeServices[:0],
 		graph:     callGraph{edges: t.graph.edges[:0], index: t.graph.index.reuseMemory()},
 		search:    searchFields{terms: t.search.terms[:0], termIndex: t.search.termIndex.reuseMemory()},
-		Structure: Structure{links: t.Structure.links[:0], text: t.Structure.text[:0]},
+		structure: Structure{links: t.structure.links[:0], text: t.structure.text[:0]}, Chunks: t.Chunks[:0],
 	}
 }
 
 // IsSmall reports whether the memory of the trace is worth reusing.
 func (t *Trace) IsSmall() bool {
 	const maxLength = 512
-	return max(cap(t.Parts), cap(t.graph.edges), cap(t.Structure.links)/8, cap(t.search.terms)/64) <= maxLength
+	return max(cap(t.Parts), cap(t.graph.edges), cap(t.structure.links)/8, cap(t.search.terms)/64) <= maxLength
 }
 
 // FindPart returns the index of the part of the host with this name key, or -1.
@@ -63,9 +64,10 @@ func (t *Trace) AddPart(key model.HostKey, name string) int {
 	return len(t.Parts) - 1
 }
 
-// AddSpanBytes says that the trace has received further spans, of this uncompressed size.
-func (t *Trace) AddSpanBytes(byteCount uint64) {
-	t.SpanBytes, t.flags = t.SpanBytes+byteCount, t.flags&^manifest.TraceClosed
+// AddChunk adds spans of a part, whose uncompressed size is spanBytes.
+func (t *Trace) AddChunk(partIndex int, blocks []byte, spanBytes uint64) {
+	t.Chunks = append(t.Chunks, Chunk{PartIndex: partIndex, Blocks: blocks})
+	t.SpanBytes, t.flags = t.SpanBytes+spanBytes, t.flags&^manifest.TraceClosed
 }
 
 // IsRunning reports whether some visit has not ended.
@@ -74,8 +76,10 @@ func (t *Trace) IsRunning() bool { return t.runningCount > 0 }
 // IsStartKnown reports whether the start of the root is known.
 func (t *Trace) IsStartKnown() bool { return t.flags&manifest.TraceStartKnown != 0 }
 
-// NeedsStructure reports whether the gaps depend on the links between spans, because breadcrumbs do not close the trace.
-func (t *Trace) NeedsStructure() bool {
+func (t *Trace) isClosed() bool { return !t.needsStructure() && !t.IsRunning() }
+
+// needsStructure reports whether the gaps depend on the links between spans, because breadcrumbs do not close the trace.
+func (t *Trace) needsStructure() bool {
 	isClosed := t.flags&manifest.TraceRootFound != 0 && t.hostFlags&unlinkedFlags == 0 && t.graph.unmatchedCount == 0
 	return !isClosed && t.flags&manifest.TraceClosed == 0
 }
@@ -146,8 +150,12 @@ func (t *Trace) Describe(stored *manifest.Manifest, header *model.TraceHeader) {
 	t.graph.describeCalls(&stored.Progress)
 }
 
-// Restore is the inverse of Describe, on a trace that was Reset. The parts have the indexes of stored.Hosts.
-func (t *Trace) Restore(stored *manifest.Manifest, header *model.TraceHeader) {
+// Restore is the inverse of Describe, on a trace that was Reset. The parts have the indexes of stored.Hosts. saved is the
+// result of SaveStructure, or nil.
+func (t *Trace) Restore(stored *manifest.Manifest, header *model.TraceHeader, saved *Structure) {
+	if t.structure.isPartial = saved == nil; saved != nil {
+		t.structure.links, t.structure.text = append(t.structure.links, saved.links...), append(t.structure.text, saved.text...)
+	}
 	t.flags, t.SpanBytes, t.startedAt = stored.Progress.Flags, uint64(stored.Progress.SpanKibibytes)<<10, stored.Facts.Start
 	t.hasMessage, t.hasUncounted = stored.Facts.HasMessage, stored.Facts.HasUncountedSpan
 	t.calleeServices = append(t.calleeServices, stored.Facts.CalleeServices...)

@@ -70,14 +70,14 @@ func (f *fixture) deliverReport(host string, report model.Report, spans ...*trac
 	for _, span := range spans {
 		encoder.AddSpan(otlptest.NewSource(host), otlptest.Marshal(span))
 	}
-	f.scanner.ScanBlocks(f.Trace, index, encoder.AppendBlock(nil), true)
+	f.AddChunk(index, encoder.AppendBlock(nil), 0)
 	f.Parts[index].AccountForSpans(true)
 	return hasChanged
 }
 
 func (f *fixture) formatMissing() string {
 	var entries []string
-	for _, missing := range f.ListMissing(f.scanner.FindGaps(f.Trace, true), nil, new(manifest.Facts), f) {
+	for _, missing := range f.ListMissing(f.scanner.FindGaps(f.Trace), nil, new(manifest.Facts), f) {
 		entry := strings.TrimSpace(fmt.Sprint(missing.Host, " ", missing.Reason, " ", missing.Destination))
 		if missing.SpanID != [8]byte{} {
 			entry += fmt.Sprint(" span=", missing.SpanID[7])
@@ -93,15 +93,15 @@ func (f *fixture) formatMissing() string {
 // storeAndRestore replaces the trace with what its encoded manifest and its saved structure hold.
 func (f *fixture) storeAndRestore(t *testing.T) (stored manifest.Manifest, header model.TraceHeader) {
 	stored.Status = model.StatusCollecting
+	f.scanner.PrepareToStore(f.Trace)
 	f.GetFacts(&stored.Facts, f)
 	f.Describe(&stored, &header)
 	stored, err := manifest.Decode(stored.Append(nil))
 	require.NoError(t, err)
-	structure, isSaved := f.SaveStructure()
-	require.True(t, isSaved)
+	structure := f.SaveStructure()
 	f.Reset()
-	f.Restore(&stored, &header)
-	f.Structure = structure
+	f.Restore(&stored, &header, structure)
+	require.False(t, f.NeedsStoredSpans())
 	return stored, header
 }
 
@@ -218,6 +218,48 @@ func TestRestoredTraceContinuesFromItsOpenCalls(t *testing.T) {
 	}, stored.Facts)
 	require.Equal(t, manifest.EvidenceExact, stored.Evidence)
 	require.EqualValues(t, 4, header.SpanCount)
+}
+
+func TestCountedSpansAreScannedOnlyIfAGapRemainsWithoutThem(t *testing.T) {
+	newEntry := func(parent byte, callID model.CallID) *tracepb.Span {
+		span := newSpan(3, parent, kindServer)
+		if callID != 0 {
+			span.TraceState = "retrace=" + clusterKey.Format(breadcrumb.Exact{ParentSpanID: [8]byte{7: parent}, CallID: callID, Caller: keyA})
+		}
+		return span
+	}
+	calls := []model.Call{{ID: 1, SpanID: [8]byte{7: 2}}}
+	for name, test := range map[string]struct {
+		calls             []model.Call
+		callee            string
+		entry             *tracepb.Span
+		expectedLinkCount int
+		expected          string
+	}{
+		"call ID in tracestate":    {calls, "b", newEntry(2, 1), 1, ""},
+		"no tracestate":            {calls, "b", newEntry(2, 0), 1, ""},
+		"unrecorded call":          {nil, "b", newEntry(2, 0), 3, ""},
+		"call to an edge service":  {nil, "edge", newEntry(2, 0), 3, ""},
+		"parent that made no call": {calls, "b", newEntry(9, 1), 3, "b parent_not_found b span=3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture()
+			f.deliverReport("a", model.Report{Visits: rootVisits, Calls: test.calls}, newSpan(1, 0, kindServer), newHTTPCall("ledger", ""))
+			f.deliverReport(test.callee, model.Report{Flags: model.ReportHintSpans}, test.entry)
+			require.Equal(t, test.expected, f.formatMissing())
+			require.Equal(t, test.expectedLinkCount, f.CountLinks())
+			_, header := f.storeAndRestore(t)
+			require.EqualValues(t, 3, header.SpanCount)
+		})
+	}
+}
+
+// The Go library records a call from the span of another SDK in a continuation.
+func TestCallOfAContinuationDoesNotProveItsSpan(t *testing.T) {
+	f, visits := newFixture(), []model.Visit{{Flags: model.VisitRoot}, {Flags: model.VisitContinuation}}
+	f.deliverReport("a", model.Report{Visits: visits, Calls: []model.Call{{ID: 1, SpanID: [8]byte{7: 2}}}}, newSpan(1, 0, kindServer))
+	f.deliverReport("b", model.Report{Flags: model.ReportHintSpans}, newSpan(3, 2, kindServer))
+	require.Equal(t, "b parent_not_found b span=3, a call_unresolved span=2", f.formatMissing())
 }
 
 func TestHeaderCountsARepeatedSpanOnce(t *testing.T) {

@@ -1,45 +1,54 @@
 package evidence
 
-import "slices"
-
-// keyIndex numbers distinct keys in insertion order. A small one is searched linearly and allocates no map.
+// keyIndex is a list of keys with a hash table. Unlike a map, it is cleared in constant time.
 type keyIndex struct {
-	keys    []uint64
-	indexes map[uint64]int
+	keys []uint64
+	// slots holds the index of the first occurrence of each key, plus one. Its length is zero or a power of two.
+	slots []int32
 }
 
-const maxLinearKeys = 64
+const minSlotCount = 128
 
-// findKey returns the index of key, or -1.
-func (k *keyIndex) findKey(key uint64) int {
-	if k.indexes == nil {
-		return slices.Index(k.keys, key)
-	}
-	if index, exists := k.indexes[key]; exists {
-		return index
-	}
-	return -1
-}
-
-// addKey returns the index of key, and whether this call added it.
-func (k *keyIndex) addKey(key uint64) (index int, isNew bool) {
-	if index = k.findKey(key); index >= 0 {
-		return index, false
-	}
-	if len(k.keys) < maxLinearKeys {
-		k.keys = append(k.keys, key)
-		return len(k.keys) - 1, true
-	}
-	if k.indexes == nil {
-		k.indexes = make(map[uint64]int, 4*maxLinearKeys)
-		for listedIndex, listed := range k.keys {
-			k.indexes[listed] = listedIndex
+// findSlot returns the slot of key, or the empty slot that it would take.
+func (k *keyIndex) findSlot(key uint64) *int32 {
+	for index := key * hashMultiplier >> 32; ; index++ {
+		if slot := &k.slots[index&uint64(len(k.slots)-1)]; *slot == 0 || k.keys[*slot-1] == key {
+			return slot
 		}
 	}
-	index = len(k.indexes)
-	k.indexes[key] = index
-	return index, true
+}
+
+// findKey returns the first index of key, or -1.
+func (k *keyIndex) findKey(key uint64) int {
+	if len(k.keys) == 0 {
+		return -1
+	}
+	return int(*k.findSlot(key)) - 1
+}
+
+// appendKey appends key even if it is listed, and returns its first index.
+func (k *keyIndex) appendKey(key uint64) int {
+	if 2*len(k.keys) >= len(k.slots) {
+		k.slots = append(k.slots[:0], make([]int32, max(4*len(k.slots), minSlotCount))...)
+		for index := len(k.keys); index > 0; index-- {
+			*k.findSlot(k.keys[index-1]) = int32(index)
+		}
+	}
+	slot := k.findSlot(key)
+	if k.keys = append(k.keys, key); *slot == 0 {
+		*slot = int32(len(k.keys))
+	}
+	return int(*slot) - 1
+}
+
+// addKey appends key unless it is listed. It returns its index, and whether this call added it.
+func (k *keyIndex) addKey(key uint64) (index int, isNew bool) {
+	count := len(k.keys)
+	if index = k.appendKey(key); index < count {
+		k.keys = k.keys[:count]
+	}
+	return index, index == count
 }
 
 // reuseMemory returns an empty index that shares the memory of k.
-func (k *keyIndex) reuseMemory() keyIndex { return keyIndex{keys: k.keys[:0]} }
+func (k *keyIndex) reuseMemory() keyIndex { return keyIndex{k.keys[:0], k.slots[:0]} }

@@ -33,6 +33,9 @@ type Part struct {
 	wasWhole         bool
 	hasService       bool
 	isIndirectCallee bool
+	// hasContinuation says that a call may name a span of another SDK, which no visit counts.
+	hasContinuation bool
+	isSkipped       bool // The part has a chunk that is not scanned.
 }
 
 // Content identifies the records in a report.
@@ -64,13 +67,14 @@ func GetContent(incarnation uint64, report *model.Report) Content {
 	return content
 }
 
+const hashMultiplier = 0x9e3779b97f4a7c15 // 2^64 divided by the golden ratio.
+
 // computeSummaryTag hashes the identity of a summary. It is zero only for no summary. Stored data depends on it.
 func computeSummaryTag(incarnation, summaryID uint64) uint32 {
 	if summaryID == 0 {
 		return 0
 	}
-	const multiplier = 0x9e3779b97f4a7c15 // 2^64 divided by the golden ratio.
-	return max(1, uint32((incarnation*multiplier^summaryID)*multiplier>>32))
+	return max(1, uint32((incarnation*hashMultiplier^summaryID)*hashMultiplier>>32))
 }
 
 // IsCoveredBy reports whether a host's part already has every record of c.
@@ -225,6 +229,7 @@ func (t *Trace) addBreadcrumbs(part *Part, report *model.Report) {
 	for index, visit := range report.Visits {
 		t.hasMessage = t.hasMessage || visit.Flags&model.VisitMessage != 0
 		t.hasUncounted = t.hasUncounted || visit.Flags&model.VisitKeepsBreadcrumb != 0 // Any service may have received its headers.
+		part.hasContinuation = part.hasContinuation || visit.Flags&model.VisitContinuation != 0
 		switch {
 		case visit.Flags&model.VisitRoot != 0:
 			t.addRoot(part, true)

@@ -16,30 +16,50 @@ import (
 	"github.com/dalmora-pay/retrace/internal/settings"
 )
 
+// Chunk is a sequence of whole blocks from one part.
+type Chunk struct {
+	PartIndex int
+	Blocks    []byte
+	isScanned bool
+}
+
 // Structure holds the parent links of a trace's spans, in 32 bytes each.
 type Structure struct {
 	links []spanLink
 	text  []byte
+	// isPartial says that some stored span has no link.
+	isPartial bool
 }
 
-// Clone returns a copy with no spare capacity.
-func (s Structure) Clone() Structure { return Structure{slices.Clone(s.links), slices.Clone(s.text)} }
-
-// SaveStructure returns a copy of the Structure that fits the trace which Restore builds from the last Describe. It saves
-// none if client spans show that every call has ended, because a further span is then rare.
-func (t *Trace) SaveStructure() (saved Structure, isSaved bool) {
-	if t.flags&manifest.TraceClosed != 0 && slices.ContainsFunc(t.Structure.links, func(link spanLink) bool { return link.flags&linkCall != 0 }) {
-		return Structure{}, false
+// SaveStructure returns a copy of the structure for a Restore from the last Describe. It returns nil for a closed trace,
+// because a further span is then rare.
+func (t *Trace) SaveStructure() *Structure {
+	if t.isClosed() || t.structure.isPartial {
+		return nil
 	}
-	saved = t.Structure.Clone()
+	saved := &Structure{links: slices.Clone(t.structure.links), text: slices.Clone(t.structure.text)}
 	for index := range saved.links {
 		saved.links[index].partIndex = int32(t.Parts[saved.links[index].partIndex].StoredIndex)
 	}
-	return saved, true
+	return saved
 }
 
-// Len returns the count of spans.
-func (s Structure) Len() int { return len(s.links) }
+// CountLinks returns the count of scanned spans.
+func (t *Trace) CountLinks() int { return len(t.structure.links) }
+
+// NeedsStoredSpans reports whether FindGaps requires ResetStructure, and ScanBlocks for all stored spans.
+func (t *Trace) NeedsStoredSpans() bool { return t.structure.isPartial && t.needsStructure() }
+
+// ResetStructure discards all links.
+func (t *Trace) ResetStructure() {
+	t.structure = Structure{}
+	for index := range t.Chunks {
+		t.Chunks[index].isScanned = false
+	}
+	for index := range t.Parts {
+		t.Parts[index].isSkipped = false
+	}
+}
 
 type spanLink struct {
 	id, parent uint64 // parent is zero for a root.
@@ -79,7 +99,31 @@ type Scanner struct {
 	search  gapSearch
 }
 
-// ScanBlocks adds the spans in blocks to the trace's Structure. isPinned is false for the blocks of a stored revision.
+// PrepareToStore must precede the removal of t.Chunks. It scans them unless the trace is closed, even if the structure is
+// partial: a root must be dated before it is stored, because a revision does not keep the ages in reports.
+func (s *Scanner) PrepareToStore(t *Trace) {
+	isClosed := t.isClosed()
+	if s.scanChunks(t, func(*Part) bool { return isClosed }) {
+		t.structure.isPartial = true
+	}
+}
+
+// scanChunks scans the new chunks of each part for which maySkip is false. It sets Part.isSkipped, and reports whether that
+// is true for any part.
+func (s *Scanner) scanChunks(t *Trace, maySkip func(*Part) bool) (hasSkipped bool) {
+	for index := range t.Chunks {
+		if chunk := &t.Chunks[index]; !chunk.isScanned {
+			part := &t.Parts[chunk.PartIndex]
+			if part.isSkipped = maySkip(part); !part.isSkipped {
+				s.ScanBlocks(t, chunk.PartIndex, chunk.Blocks, true)
+			}
+			chunk.isScanned, hasSkipped = !part.isSkipped, hasSkipped || part.isSkipped
+		}
+	}
+	return hasSkipped
+}
+
+// ScanBlocks adds the spans in blocks to the trace's structure. isPinned is false for the blocks of a stored revision.
 func (s *Scanner) ScanBlocks(t *Trace, partIndex int, blocks []byte, isPinned bool) {
 	err := s.decoder.ForEachSpan(blocks, func(source *otlp.Source, span []byte) error {
 		var fields otlp.SpanFields
@@ -95,7 +139,7 @@ func (s *Scanner) ScanBlocks(t *Trace, partIndex int, blocks []byte, isPinned bo
 }
 
 func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []byte, fields *otlp.SpanFields, isPinned bool) {
-	part, structure := &t.Parts[partIndex], &t.Structure
+	part, structure := &t.Parts[partIndex], &t.structure
 	link := spanLink{id: binary.BigEndian.Uint64(fields.SpanID[:]), partIndex: int32(partIndex), textOffset: uint32(len(structure.text))}
 	link.digest = uint32(xxh3.Hash(span))
 	if fields.IsRoot() {

@@ -302,7 +302,7 @@ func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger mode
 
 func (e *Engine) attachCollection(t *trace) {
 	c := e.collections.Get().(*collection)
-	c.collectionState = collectionState{generation: c.generation, members: c.members[:0], chunks: c.chunks[:0], hasStructure: true}
+	c.collectionState = collectionState{generation: c.generation, members: c.members[:0]}
 	c.evidence.Reset()
 	t.collection = c
 	e.stats.ActiveTraces++

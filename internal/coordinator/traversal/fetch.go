@@ -146,8 +146,9 @@ func (f *fetcher) receiveData(t *trace, index int, report *model.Report) {
 		blocks := report.Data[offset-report.DataOffset:]
 		spanBytes := uint64(len(blocks)) * report.SpanBytes / max(report.EndOffset, dataEnd)
 		if t.isOversized = t.evidence.SpanBytes+spanBytes > f.MaxTraceBytes; !t.isOversized {
-			f.holdChunk(t, chunk{index, blocks})
-			t.evidence.AddSpanBytes(spanBytes)
+			t.evidence.AddChunk(index, blocks, spanBytes)
+			t.heldBytes += int64(len(blocks))
+			f.stats.HeldBytes += int64(len(blocks))
 			offset = dataEnd
 		}
 	}
@@ -166,30 +167,24 @@ func (f *fetcher) receiveData(t *trace, index int, report *model.Report) {
 	f.setStream(t, m, offset, max(offset, endOffset))
 }
 
-func (f *fetcher) holdChunk(t *trace, received chunk) {
-	t.chunks = append(t.chunks, received)
-	t.heldBytes += int64(len(received.blocks))
-	f.stats.HeldBytes += int64(len(received.blocks))
-}
-
 // copyChunks moves the held data of a waiting trace out of network frames, which are much larger than one chunk.
 func (c *collection) copyChunks() {
-	aliased, size := c.chunks[c.copiedCount:], 0
+	aliased, size := c.evidence.Chunks[c.copiedCount:], 0
 	for _, held := range aliased {
-		size += len(held.blocks)
+		size += len(held.Blocks)
 	}
 	copied := make([]byte, 0, size)
 	for index, held := range aliased {
-		copied = append(copied, held.blocks...)
-		aliased[index].blocks = copied[len(copied)-len(held.blocks):]
+		copied = append(copied, held.Blocks...)
+		aliased[index].Blocks = copied[len(copied)-len(held.Blocks):]
 	}
-	c.copiedCount = len(c.chunks)
+	c.copiedCount = len(c.evidence.Chunks)
 }
 
 func (e *environment) dropChunks(t *trace) {
 	e.stats.HeldBytes -= t.heldBytes
-	clear(t.chunks)
-	t.chunks, t.copiedCount, t.scannedCount, t.heldBytes = t.chunks[:0], 0, 0, 0
+	clear(t.evidence.Chunks)
+	t.evidence.Chunks, t.copiedCount, t.heldBytes = t.evidence.Chunks[:0], 0, 0
 }
 
 // cancelTransfers returns the trace's share of the budget and of the backlog.

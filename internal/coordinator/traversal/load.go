@@ -72,8 +72,8 @@ func (e *Engine) restoreTrace(t *trace, stored *manifest.Manifest, revision *mod
 	}
 	e.detachCollection(t)
 	e.verifier.restorePeriod(t, stored, revision.Shared)
-	e.restoreCollection(t, stored, &revision.Header)
-	t.hasStructure, t.parked = false, nil
+	e.restoreCollection(t, stored, &revision.Header, nil)
+	t.parked = nil
 	for index := range t.members {
 		if t.members[index].isUnanswered || t.evidence.Parts[index].Flags&manifest.HostRunning != 0 {
 			e.finder.requestState(t, index)
@@ -87,9 +87,9 @@ func (e *Engine) restoreTrace(t *trace, stored *manifest.Manifest, revision *mod
 }
 
 // restoreCollection gives a trace with no collection one that has the records of stored. It sends nothing.
-func (e *Engine) restoreCollection(t *trace, stored *manifest.Manifest, header *model.TraceHeader) {
+func (e *Engine) restoreCollection(t *trace, stored *manifest.Manifest, header *model.TraceHeader, structure *evidence.Structure) {
 	e.attachCollection(t)
-	t.evidence.Restore(stored, header)
+	t.evidence.Restore(stored, header, structure)
 	for _, host := range stored.Hosts {
 		t.members = append(t.members, member{peer: e.fetcher.getPeer(e.tracker.GetHost(host.Name))})
 	}
@@ -115,13 +115,13 @@ func (e *Engine) unparkTrace(t *trace) {
 	if err != nil {
 		panic(fmt.Sprintf("decode the parked record of trace %s: %v", t.id, err))
 	}
-	e.restoreCollection(t, &stored, &t.parked.header)
-	t.evidence.Structure, t.hasStructure = t.parked.structure.Clone(), t.parked.hasStructure
+	e.restoreCollection(t, &stored, &t.parked.header, t.parked.structure)
 }
 
 // scanRevisions reads the structure of the stored spans.
 func (e *Engine) scanRevisions(t *trace, revisions []model.Revision) {
-	t.evidence.Structure, t.scannedCount, t.hasStructure, t.parked = evidence.Structure{}, 0, true, nil
+	t.evidence.ResetStructure()
+	t.parked = nil
 	for index := range revisions {
 		stored, _ := decodeLastManifest(revisions[:index+1])
 		for _, data := range revisions[index].Data {

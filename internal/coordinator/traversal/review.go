@@ -32,7 +32,7 @@ const (
 // advanceTrace takes the steps that need no timer, in constant time unless the trace may have all its records.
 func (e *Engine) advanceTrace(t *trace) {
 	if t.collection == nil || t.heldBytes >= maxHeldBytes ||
-		t.responsiveCount == 0 && !t.evidence.IsRunning() && t.evidence.Structure.Len() <= maxEagerSpanCount {
+		t.responsiveCount == 0 && !t.evidence.IsRunning() && t.evidence.CountLinks() <= maxEagerSpanCount {
 		e.reviewTrace(t)
 	}
 	e.updateCounts(t)
@@ -91,7 +91,7 @@ func (e *Engine) reviewParked(t *trace) bool {
 
 // tryFinish returns the time for which the trace waits, or zero if it has started a load or its finished revision.
 func (e *Engine) tryFinish(t *trace, members memberState) time.Duration {
-	if t.evidence.NeedsStructure() && !t.hasStructure {
+	if t.evidence.NeedsStoredSpans() {
 		t.state, t.loadNumber = stateLoading, e.startLoad(t.id, true)
 		return 0
 	}
@@ -155,7 +155,7 @@ func (e *Engine) waitForReview(t *trace, wait, storeAt time.Duration, isIdle boo
 		if (!isIdle || t.facts.HasGap) && e.loadRevisions(t) {
 			return
 		}
-		e.verifier.scanChunks(t)                         // The spans leave memory, and a later record may need their structure.
+		e.verifier.scanner.PrepareToStore(&t.evidence)
 		if e.writer.storeCollecting(t, isIdle); isIdle { // The next trace reuses the collection while it is in the CPU cache.
 			e.detachCollection(t)
 		}

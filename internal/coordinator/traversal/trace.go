@@ -89,10 +89,9 @@ func (t *trace) markModified(now time.Duration) {
 
 // parkedRevision is the small record of a trace that only waits.
 type parkedRevision struct {
-	header       model.TraceHeader
-	records      []byte // From manifest.Manifest.AppendRecords.
-	structure    evidence.Structure
-	hasStructure bool
+	header    model.TraceHeader
+	records   []byte // From manifest.Manifest.AppendRecords.
+	structure *evidence.Structure
 }
 
 // collection is the state of a trace that exchanges messages with its hosts.
@@ -107,19 +106,10 @@ type collectionState struct {
 	// responsiveCount counts the members that are awaited and responsive.
 	responsiveCount int
 
-	chunks       []chunk // Received and not stored.
-	copiedCount  int     // Length of the prefix of chunks that does not alias a network frame.
-	scannedCount int     // Length of the prefix of chunks that the structure includes.
-	heldBytes    int64
-	modifiedAt   time.Duration
+	copiedCount int   // Length of the prefix of evidence.Chunks that does not alias a network frame.
+	heldBytes   int64 // Of evidence.Chunks.
+	modifiedAt  time.Duration
 
-	isModified   bool
-	isOversized  bool
-	hasStructure bool // The structure includes all stored spans.
-}
-
-// chunk is a sequence of whole blocks from one member.
-type chunk struct {
-	memberIndex int
-	blocks      []byte
+	isModified  bool
+	isOversized bool
 }

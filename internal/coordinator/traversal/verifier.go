@@ -70,20 +70,9 @@ func (v *verifier) renewTrigger(t *trace) {
 	v.effects.Reopen(t.id, "")
 }
 
-// scanChunks adds the held spans to the trace's structure, even if that lacks the stored ones: a root must be dated before
-// it is stored, because a revision does not keep the ages in reports.
-func (v *verifier) scanChunks(t *trace) {
-	for ; t.scannedCount < len(t.chunks); t.scannedCount++ {
-		v.scanner.ScanBlocks(&t.evidence, t.chunks[t.scannedCount].memberIndex, t.chunks[t.scannedCount].blocks, true)
-	}
-}
-
 // assessTrace sets v.gaps and t.facts. If the gaps depend on the structure, the trace has it.
 func (v *verifier) assessTrace(t *trace, members memberState) {
-	if t.evidence.NeedsStructure() || t.evidence.IsRunning() {
-		v.scanChunks(t)
-	}
-	v.gaps = v.scanner.FindGaps(&t.evidence, t.hasStructure)
+	v.gaps = v.scanner.FindGaps(&t.evidence)
 	t.evidence.GetFacts(&t.facts, v.tracker)
 	t.facts.HasGap = len(v.gaps) > 0 || members.hasMissing || !t.evidence.HasSpans() || t.evidence.HasLoss()
 }

@@ -62,8 +62,7 @@ func (w *writer) describeParked(t *trace) {
 
 func (w *writer) saveParked(t *trace) {
 	encoded := slices.Concat(w.records, w.revision.Header.Terms)
-	structure, isSaved := t.evidence.SaveStructure()
-	t.parked = &parkedRevision{w.revision.Header, encoded[:len(w.records)], structure, t.hasStructure && isSaved}
+	t.parked = &parkedRevision{w.revision.Header, encoded[:len(w.records)], t.evidence.SaveStructure()}
 	t.parked.header.Terms = encoded[len(w.records):]
 }
 
@@ -130,8 +129,8 @@ func (w *writer) storeWithData(t *trace, status model.Status, exceptions *manife
 		}
 	}
 	w.revision.Data = w.revision.Data[:0]
-	for _, held := range t.chunks {
-		w.revision.Data = append(w.revision.Data, model.HostData{HostIndex: t.evidence.Parts[held.memberIndex].StoredIndex, Blocks: held.blocks})
+	for _, held := range t.evidence.Chunks {
+		w.revision.Data = append(w.revision.Data, model.HostData{HostIndex: t.evidence.Parts[held.PartIndex].StoredIndex, Blocks: held.Blocks})
 	}
 	w.storeRevision(t, status, exceptions, w.records)
 	clear(w.revision.Data)
