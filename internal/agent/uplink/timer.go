@@ -16,7 +16,7 @@ const (
 	activeDuration = 2 * time.Second
 	// An answered frame of busyFrameBytes shows that its sender batches, so the next one comes within busyTimeout.
 	busyFrameBytes = 512
-	busyTimeout    = 60 * time.Millisecond
+	busyTimeout    = pacing.MaxTick * 3 / 2
 	// pressureStep is the change of pin pressure that is reported without waiting for the next heartbeat.
 	pressureStep = 0.05
 	// maxUnansweredHeartbeats closes a silent connection. A count, unlike a timeout, does not expire while the agent

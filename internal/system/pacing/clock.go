@@ -30,9 +30,11 @@ const (
 var tickLevels = [...]struct {
 	itemsPerSecond float64
 	tick           time.Duration
-}{{0, 0}, {3000, 5 * time.Millisecond}, {6000, 10 * time.Millisecond}, {16_000, 20 * time.Millisecond}, {80_000, 40 * time.Millisecond}}
+}{{0, 0}, {3000, MaxTick / 16}, {6000, MaxTick / 8}, {16_000, MaxTick / 4}, {80_000, MaxTick / 2}, {160_000, MaxTick}}
 
 const (
+	// MaxTick is the tick of a node in a storm.
+	MaxTick = 80 * time.Millisecond
 	// loadWindow is the shortest time over which a Clock measures its item rate.
 	loadWindow = 100 * time.Millisecond
 	// fallDelay is how long the rate must stay below half of a level's rate before the tick falls.

@@ -27,8 +27,9 @@ const (
 	// confirmationCount intervals let the peers report an overload that began on all nodes at once.
 	confirmationCount = 4
 	// A node is slow once the delays of consecutive intervals sum to delaySumTicks ticks of its clock, because the cost of
-	// moving its work grows with its load. At a tick of 40 ms that is 200 ms for 2 s, or a stall of 1 s.
+	// moving its work grows with its load. The limit maxDelaySum is 200 ms for 2 s, or a stall of 1 s.
 	delaySumTicks = 100
+	maxDelaySum   = 4 * time.Second
 
 	// One node may be slow, or one in nodesPerSlowNode. The work that it sheds then cannot make the others slow in turn.
 	nodesPerSlowNode = 5
@@ -111,7 +112,7 @@ func (m *Monitor) Update(paths []*Path, isSaturated bool, tick time.Duration) {
 	externalDelay := getLowerMedian(paths, (*Path).getExternalDelay)
 	if m.suspectCount, m.delaySum = m.suspectCount+1, m.delaySum+externalDelay; isSaturated || externalDelay < threshold {
 		m.suspectCount, m.delaySum = 0, 0
-	} else if m.suspectCount >= confirmationCount && (m.isSlow || m.delaySum >= delaySumTicks*tick) {
+	} else if m.suspectCount >= confirmationCount && (m.isSlow || m.delaySum >= min(delaySumTicks*tick, maxDelaySum)) {
 		m.healthyTime, m.lastDelayTime = 0, time.Duration(m.suspectCount)*Interval
 	}
 	switch {
