@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
@@ -38,14 +39,14 @@ type PendingTrace struct {
 
 // State is written by one goroutine, in log order, and read by any.
 type State struct {
-	catalog Catalog
+	catalog   Catalog
+	shardTime atomic.Int64 // The event loop reads it on each tick, and must not wait for Apply.
 
-	mutex     sync.RWMutex
-	shardTime time.Duration
-	pending   *pendingSet
-	feed      *feed.Log
-	coverage  []byte
-	keys      model.FeedKeys // Reused by Apply.
+	mutex    sync.RWMutex
+	pending  *pendingSet
+	feed     *feed.Log
+	coverage []byte
+	keys     model.FeedKeys // Reused by Apply.
 }
 
 // NewState returns the state before the first log entry.
@@ -60,7 +61,8 @@ func (s *State) Apply(index, term uint64, command *Command) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.shardTime = max(s.shardTime, command.Time); len(command.Coverage) > 0 {
+	now := max(s.GetTime(), command.Time)
+	if s.shardTime.Store(int64(now)); len(command.Coverage) > 0 {
 		s.coverage = slices.Clone(command.Coverage)
 	}
 	s.keys = s.keys[:0]
@@ -68,18 +70,14 @@ func (s *State) Apply(index, term uint64, command *Command) {
 		s.keys = s.keys.Append(submission.TraceID.FeedKey())
 	}
 	if len(s.keys) > 0 {
-		s.feed.Append(index, s.shardTime, s.keys)
+		s.feed.Append(index, now, s.keys)
 	}
-	s.pending.applySubmissions(command.Submissions, index, s.shardTime)
+	s.pending.applySubmissions(command.Submissions, index, now)
 	s.pending.applyCompletions(command.Completions)
 }
 
 // GetTime returns the shard time of the latest command.
-func (s *State) GetTime() time.Duration {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.shardTime
-}
+func (s *State) GetTime() time.Duration { return time.Duration(s.shardTime.Load()) }
 
 // GetFeed returns the trigger feed, which Restore replaces.
 func (s *State) GetFeed() *feed.Log {
@@ -134,7 +132,7 @@ func (s *State) Snapshot() ([]byte, error) {
 	defer s.mutex.RUnlock()
 	const typicalPendingBytes = 96 // With its share of the feed.
 	dst := make([]byte, 0, len(catalog)+len(s.coverage)+typicalPendingBytes*s.pending.entries.count)
-	dst = codec.AppendBytes(codec.AppendDuration(append(dst, snapshotVersion), s.shardTime), catalog)
+	dst = codec.AppendBytes(codec.AppendDuration(append(dst, snapshotVersion), s.GetTime()), catalog)
 	dst = s.pending.appendSnapshot(dst)
 	return codec.AppendBytes(s.feed.AppendSnapshot(dst), s.coverage), nil
 }
@@ -164,6 +162,7 @@ func (s *State) Restore(snapshot []byte) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.shardTime, s.pending, s.feed, s.coverage = shardTime, pending, log, coverage
+	s.shardTime.Store(int64(shardTime))
+	s.pending, s.feed, s.coverage = pending, log, coverage
 	return nil
 }

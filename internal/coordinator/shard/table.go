@@ -74,6 +74,7 @@ func (t *pendingTable) insertEntry(index int, entry pendingEntry) {
 func (t *pendingTable) resizeSlots() {
 	previous := *t
 	t.slots = make([]pendingEntry, max(2*t.count, minSlotCount))
+	clear(t.slots) // A new page that is read before it is written takes a second fault, which interrupts every thread.
 	for entry := range previous.iterateEntries() {
 		index, _ := t.findSlot(entry.id, entry.hash)
 		t.slots[index] = *entry
