@@ -545,3 +545,15 @@ and **another reported nothing and was not listed.** I estimate one such request
 
 A trace with no revision now gets one message, `Discard`, which never marks a span as stored. A pin that only the feed has made firm answers every later key.
 No test had two traces with one key. `TestSimulationWithSharedKey` has, and fails within its first 2,000 schedules with the old release.
+
+In the same runs, 90 to 460 traces each were wrongly `history_expired`: an agent reported a stored trace as overwritten between the evictions of two of its fragments. A unit test covers the fix.
+
+## Acceptance inside the engine
+
+| Check | Commit | Result |
+|---|---|---|
+| Random faults, seeds 1129 and 4001 to 4020, with 6 coordinators for the odd ones | c64fd4d | 21 valid, no violation. Of 5,041,159 requests, 3,652,128 were accepted and 904,802 `complete`. |
+| 5.04 million schedules, and 0.5 million with a shared key | c64fd4d | 57 failed the new check of an acceptance. Each had a host over 0.5 s behind, which P2 exempts. They pass with that exemption (2fd5526), which an independent review found as strict as P2. It trusts the leader's figure for the lag. |
+| `test/promises` on real machines, seeds 77128 and 77129, with all fault kinds and killed agents | c64fd4d | Of 27,750 requests, none was wrongly incomplete and one was an `unexplained_loss`. Its span was written on a host just after a partition, the host later lost its buffer, and the trace listed it. An independent diagnosis found that the checker ended the window of the loss at a read that began before the write. a05c515 fixes that. |
+| Random faults, seeds 1129 and 5000 to 5010; 960,000 schedules | a05c515 | 12 valid, no violation; all passed |
+| `incident.yaml` for 60 s, overloaded by steal time | 6b8915f | One `unlisted_host`: an incomplete trace listed a partitioned host, but not the paused host that had triggered it. Probably only the partitioned host held a record of that visit. a1f6b9d lists such an origin. The run was not reproduced. |

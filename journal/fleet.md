@@ -340,3 +340,19 @@ includes the other commits since `139e441`.
 **The `host_lag` refusals are gone, but the run misses the target and has violations.** Refusals for overload began after the coordinator was killed at 50 s and peaked at
 39,000/s at 64 s. Of the violations, 651 were triggered from 52 to 57 s and 39 from 64 to 66 s. In the four samples a host with 2.5 to 4.2 s of history overwrote a span, and
 the trace lists that host. The first run met the kill with half of the storm refused. The causes of the backlog and of the dropped records were not isolated.
+
+## A fifth of the fleet
+
+`c64fd4d` ran on 5 coordinators of 8 cores with 20 shards, TLS and disks. It had 800 hosts on 20 machines, 120 services, 8 hot hosts and a storm of 60 s. One valid run each, with no violation.
+
+| | `fleet-incident.yaml` at 14,300/s, with no partition | `fleet-production.yaml` at 21,400/s |
+|---|---|---|
+| The same rate per coordinator as, on 21 | 60,000/s | 90,000/s |
+| Storm name; steady name | 99.971%; 100% of unaffected requests whole | 85.9%; 99.90% complete |
+| Pin p99 | 334 ms | 1.5 s |
+| Coordinator CPU per trace; largest resident memory | 775 µs; 1.2 GB | 679 µs; 2.4 GB |
+
+The shortest history in the incident was 6.4 s, against under 3 s at full size, so this does not show that the losses on hot hosts are gone.
+
+The second run's load on one machine, with 400 hosts, loopback, tmpfs and no TLS, completed every request at 283 µs per trace. So 60% of the fleet's figure
+comes from its cores, network, disks, TLS and twice the connections. No run separated those.

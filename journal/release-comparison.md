@@ -290,3 +290,16 @@ with one of the first runs. The ranges overlap, so they show neither a gain nor 
 | `storm.yaml` at 240,000/s: goodput | 135,851; 123,534; 130,842 | 140,637; 120,273; 132,126 |
 | Coordinator µs per trace | 83, 93, 83 | 87, 95, 90 |
 | Rare name complete, % | 99.52, 99.92, 99.87 | 99.85, 99.82, 99.93 |
+
+## `6b8915f` on a machine with 9 to 20% steal time
+
+Alternating runs on 32 cores. Every build was overloaded.
+
+| | `6b8915f` | Compared with |
+|---|---|---|
+| `production.yaml` at 115,000/s for 60 s: goodput | 68,242; 82,450; 62,592 | `58b6a33`: 51,437; 64,405; 44,948 |
+| Coordinator µs per trace | 136, 130, 132 | 167, 164, 165 |
+| `unfinished` after a drain of 12 s | 0, 8, 1 | 0, 0, 0 |
+| `storm.yaml` at 230,000/s for 10 s: goodput | 123,753; 121,229; 128,677 | `a31326f`: 145,140; 123,292; 123,744. `1ebb676`: 7,903; 7,267; 8,566 |
+| Accepted traces that were whole, % | 99.92, 99.68, 99.997 | |
+| Rare name complete, % | 99.90, 99.51, 99.97 | |
