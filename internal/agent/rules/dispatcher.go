@@ -40,13 +40,16 @@ type Dispatcher struct {
 	wake          wait.Signal
 	hasFreeMemory func() bool
 
+	logMutex sync.Mutex  // Acquired before mutex, which is not held during a write.
+	log      *triggerLog // Nil until OpenLog.
+
 	mutex         sync.Mutex
 	pending       map[uint64]*pendingTrigger // By RequestID. Each is in flight, in unsent or in refused.
 	unsent        []model.TriggerRequest
 	refused       []*pendingTrigger
 	countByName   map[string]int
 	lastRequestID uint64
-	log           *triggerLog // Nil until OpenLog.
+	unlogged      []logRecord // The changes of pending since the last flushLog.
 }
 
 // NewDispatcher returns a Dispatcher that queues triggers until Run. While hasFreeMemory returns false, neither
@@ -84,6 +87,7 @@ func (d *Dispatcher) Run(ctx context.Context, submit func([]model.TriggerRequest
 		if len(requests) > 0 {
 			submit(requests)
 		}
+		d.flushLog()
 	}
 }
 
@@ -94,8 +98,9 @@ func (d *Dispatcher) GetPendingCount() int {
 	return len(d.pending)
 }
 
-// SendResults receives the outcomes of submitted triggers. It does not block.
+// SendResults receives the outcomes of submitted triggers. It does not block: Run writes them to the log.
 func (d *Dispatcher) SendResults(results []model.TriggerResult) {
+	defer d.wake.Notify()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, result := range results {
@@ -107,7 +112,6 @@ func (d *Dispatcher) SendResults(results []model.TriggerResult) {
 		trigger.delay = min(max(2*trigger.delay, minRetryDelay), maxRetryDelay)
 		trigger.retryAt = time.Now().Add(trigger.delay/2 + rand.N(trigger.delay/2))
 		d.refused = append(d.refused, trigger)
-		d.wake.Notify()
 	}
 }
 
@@ -135,6 +139,7 @@ func (d *Dispatcher) requeueRefused(now time.Time, holdsSpans func(model.TraceID
 }
 
 func (d *Dispatcher) addTrigger(ruleName string, request model.TriggerRequest, origin model.TraceID) {
+	defer d.flushLog()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if len(d.pending) == maxPendingTotal || d.countByName[request.Name] == maxPendingPerName ||
@@ -146,7 +151,7 @@ func (d *Dispatcher) addTrigger(ruleName string, request model.TriggerRequest, o
 	request.RequestID = d.lastRequestID
 	trigger := &pendingTrigger{request: request, ruleName: ruleName, origin: origin}
 	d.enqueueLocked(trigger)
-	d.log.appendRecord(trigger.createRecord(), d.pending)
+	d.unlogged = append(d.unlogged, trigger.createRecord())
 }
 
 func (d *Dispatcher) enqueueLocked(trigger *pendingTrigger) {
@@ -172,5 +177,5 @@ func (d *Dispatcher) finishTriggerLocked(trigger *pendingTrigger, result string)
 		delete(d.countByName, trigger.request.Name)
 	}
 	d.countResult(trigger.ruleName, result)
-	d.log.appendRecord(logRecord{RequestID: trigger.request.RequestID}, d.pending)
+	d.unlogged = append(d.unlogged, logRecord{RequestID: trigger.request.RequestID})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -280,6 +281,37 @@ func TestLogKeepsOnlyPendingTriggers(t *testing.T) {
 		f.checkTriggers("r:2", "r:c00")
 		require.NoError(t, f.dispatcher.Close())
 	}
+}
+
+func TestSendResultsDoesNotWaitForABlockedLogWrite(t *testing.T) {
+	f := newFixture(t, "{name: r, error: true}")
+	require.NoError(t, f.dispatcher.OpenLog(t.TempDir(), slog.New(slog.DiscardHandler)))
+	f.addSpans(newFailedSpan(1, "a"), newFailedSpan(2, "a"))
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	require.NoError(t, writer.SetWriteDeadline(time.Now().Add(100*time.Millisecond)))
+	_, err = writer.Write(make([]byte, 4<<20)) // Fills the pipe, so that the next write blocks.
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.NoError(t, errors.Join(writer.SetWriteDeadline(time.Time{}), f.dispatcher.log.file.Close()))
+	f.dispatcher.log.file = writer
+	defer f.dispatcher.Close()
+	defer reader.Close()
+
+	go f.dispatcher.Run(t.Context(), func([]model.TriggerRequest) {}, nil)
+	returned := make(chan struct{})
+	go func() {
+		defer close(returned)
+		for _, requestID := range []uint64{1, 2} {
+			f.dispatcher.SendResults([]model.TriggerResult{{RequestID: requestID, Outcome: model.OutcomeAccepted}})
+			time.Sleep(20 * time.Millisecond) // Run starts to write the first result.
+		}
+	}()
+	select {
+	case <-returned:
+	case <-time.After(5 * time.Second):
+		t.Fatal("SendResults did not return within 5 s")
+	}
+	f.checkCount(resultAccepted, 2)
 }
 
 func BenchmarkEvaluateSpan(b *testing.B) {

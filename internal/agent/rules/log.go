@@ -51,8 +51,8 @@ type triggerLog struct {
 // OpenLog queues the triggers that an earlier process left in directory, and records all later ones there. It must
 // precede the first trigger.
 func (d *Dispatcher) OpenLog(directory string, logger *slog.Logger) error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.logMutex.Lock()
+	defer d.logMutex.Unlock()
 	path := filepath.Join(directory, logFileName)
 	file, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o600)
 	if err != nil {
@@ -69,19 +69,22 @@ func (d *Dispatcher) OpenLog(directory string, logger *slog.Logger) error {
 			delete(records, record.RequestID)
 		}
 	}
+	d.mutex.Lock()
 	for _, d.lastRequestID = range slices.Sorted(maps.Keys(records)) {
 		record := records[d.lastRequestID]
 		request := model.TriggerRequest{RequestID: record.RequestID, TraceID: record.TraceID, Name: record.Name, Service: record.Service}
 		d.enqueueLocked(&pendingTrigger{request: request, ruleName: record.Rule, origin: record.Origin})
 	}
-	d.log.recordResult(d.log.rewriteFile(d.pending))
+	d.mutex.Unlock()
+	d.rewriteLog()
 	return nil
 }
 
 // Close closes the log, which keeps the pending triggers. No trigger or result may follow.
 func (d *Dispatcher) Close() error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.flushLog()
+	d.logMutex.Lock()
+	defer d.logMutex.Unlock()
 	if d.log == nil {
 		return nil
 	}
@@ -89,18 +92,42 @@ func (d *Dispatcher) Close() error {
 	return d.log.file.Close()
 }
 
-// appendRecord records a change that pending already has. It does nothing on a nil log.
-func (l *triggerLog) appendRecord(record logRecord, pending map[uint64]*pendingTrigger) {
-	switch {
-	case l == nil:
+// flushLog writes the unlogged records, or discards them if no log is open. The caller must not hold mutex.
+func (d *Dispatcher) flushLog() {
+	d.logMutex.Lock()
+	defer d.logMutex.Unlock()
+	d.mutex.Lock()
+	records, pendingCount := d.unlogged, len(d.pending)
+	d.unlogged = nil
+	d.mutex.Unlock()
+	switch l := d.log; {
+	case l == nil || len(records) == 0:
 	case l.isDamaged:
-		l.retry.Do(func() { l.recordResult(l.rewriteFile(pending)) })
-	case l.recordCount >= minLogRecordCount+2*len(pending):
-		l.recordResult(l.rewriteFile(pending))
+		l.retry.Do(d.rewriteLog)
+	case l.recordCount >= minLogRecordCount+2*pendingCount:
+		d.rewriteLog()
 	default:
-		l.recordCount++
-		l.recordResult(json.NewEncoder(l.file).Encode(record))
+		l.recordResult(l.appendRecords(records))
 	}
+}
+
+// rewriteLog replaces the log by the pending triggers. The caller holds logMutex.
+func (d *Dispatcher) rewriteLog() {
+	d.mutex.Lock()
+	pending := slices.Collect(maps.Values(d.pending))
+	d.unlogged = nil
+	d.mutex.Unlock()
+	d.log.recordResult(d.log.rewriteFile(pending))
+}
+
+func (l *triggerLog) appendRecords(records []logRecord) error {
+	l.recordCount += len(records)
+	for _, record := range records {
+		if err := json.NewEncoder(l.file).Encode(record); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *triggerLog) recordResult(err error) {
@@ -110,7 +137,7 @@ func (l *triggerLog) recordResult(err error) {
 	l.isDamaged = err != nil
 }
 
-func (l *triggerLog) rewriteFile(pending map[uint64]*pendingTrigger) error {
+func (l *triggerLog) rewriteFile(pending []*pendingTrigger) error {
 	file, err := os.OpenFile(l.path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
