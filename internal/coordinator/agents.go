@@ -63,7 +63,7 @@ func (n *Node) publishRouting(ctx context.Context) {
 		n.pauses.recordActivity()
 		changed := n.cluster.Changed()
 		if topology := n.cluster.GetTopology(); topology != nil {
-			n.hub.SetSettings(n.cluster.GetSettings())
+			n.hub.SetSettings(n.cluster.GetAgentSettings())
 			n.hub.SetRouting(n.buildRouting(topology))
 		}
 		select {

@@ -107,3 +107,44 @@ func TestOnlyOneOfConcurrentEditsOfARevisionIsCommitted(t *testing.T) {
 	require.EqualValues(t, 1, committedCount.Load())
 	waitForSettingsRevision(t, cluster.Coordinators[0], 1)
 }
+
+func TestForcedRecoveryFromOlderCopyKeepsTheRedactionOfAgents(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Shards: 1})
+	survivor, agent, copyDirectory := cluster.Coordinators[0], cluster.Agents[0], t.TempDir()
+	updateSettings := func(document string) error {
+		_, err := survivor.Client.UpdateSettings(t.Context(), []byte(document))
+		return err
+	}
+	storeSecret := func() string {
+		id := sendFailedSpan(t, agent, "sk_live_abc")
+		testutil.WaitForSuccess(t, func() error { return agent.Client.Trigger(t.Context(), id, "manual") })
+		return string(waitForTrace(t, survivor, id).ResourceSpans)
+	}
+	require.NoError(t, updateSettings(`{"export_wait": "0s"}`))
+	survivor.Kill()
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(survivor.DataDirectory)))
+	require.NoError(t, survivor.Start())
+	testutil.WaitForSuccess(t, func() error { return updateSettings(`{"redaction": {"patterns": ["sk_live_[a-z]+"]}}`) })
+	waitForSettingsRevision(t, survivor, 2)
+
+	for _, node := range cluster.Coordinators {
+		node.Kill()
+	}
+	restartWithEmptyDisk(t, cluster.Coordinators[1:]...)
+	require.NoError(t, os.RemoveAll(survivor.MarkDirectory))
+	require.NoError(t, os.RemoveAll(survivor.DataDirectory))
+	require.NoError(t, os.CopyFS(survivor.DataDirectory, os.DirFS(copyDirectory)))
+	require.NoError(t, survivor.Start())
+	for _, node := range cluster.Coordinators {
+		testutil.WaitForSuccess(t, func() error { return checkUnreadyReason(t, node, "shard 0: ") })
+	}
+	requireAdminSuccess(t, survivor, "force-recovery", "--accept-data-loss")
+	require.NotContains(t, storeSecret(), "sk_live_abc")
+
+	require.ErrorContains(t, updateSettings(`{"edge_services": ["web"]}`), "must include the key redaction")
+	require.NoError(t, updateSettings(`{"redaction": {}}`)) // Confirms the recovered value.
+	waitForSettingsRevision(t, survivor, 1001)
+	require.Contains(t, storeSecret(), "sk_live_abc")
+	require.NoError(t, updateSettings(`{"edge_services": ["web"]}`))
+}

@@ -23,7 +23,7 @@ func TestAgentReceivesEachLaterRevisionOnce(t *testing.T) {
 	hub.mutex.Unlock()
 	hub.sendFirstRouting(s, settings.Version{Revision: 2})
 	for _, revision := range []uint64{1, 2, 3, 3, 4} {
-		hub.SetSettings(&settings.Settings{Version: settings.Version{Revision: revision}})
+		hub.SetSettings(&settings.Settings{Version: settings.Version{Revision: revision}}, 0)
 	}
 	var actual []uint64
 	for len(actual) < 2 {

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,6 +100,7 @@ func (c *Cluster) restoreMetadata(ctx context.Context, action raftgroup.Recovery
 		topology.Version += recoveryVersionGap
 		state.Version, state.Topology = state.Version+recoveryVersionGap, &topology
 		recovered := *state.getSettings()
+		state.FirstLostRevision = cmp.Or(state.FirstLostRevision, recovered.Revision+1)
 		recovered.Revision += recoveryRevisionGap
 		state.Settings = &recovered
 	}

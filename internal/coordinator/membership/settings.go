@@ -3,13 +3,23 @@ package membership
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/settings"
 )
 
+const redactionKey, revisionKey = "redaction", "revision"
+
 // GetSettings returns the cached cluster settings, which are immutable and never nil.
 func (c *Cluster) GetSettings() *settings.Settings { return c.cache.current.Load().settings }
+
+// GetAgentSettings is GetSettings with the first revision that a forced recovery may have lost, or zero. An agent
+// that has that revision or a later one may redact more than current.
+func (c *Cluster) GetAgentSettings() (current *settings.Settings, firstLostRevision uint64) {
+	entry := c.cache.current.Load()
+	return entry.settings, entry.state.FirstLostRevision
+}
 
 // getSettings supplies the defaults for a cluster that was never updated.
 func (s *clusterState) getSettings() *settings.Settings {
@@ -49,9 +59,19 @@ func (c *Cluster) UpdateSettings(ctx context.Context, update settings.Update) (*
 	return c.GetSettings(), nil
 }
 
+// setsRedaction reports whether update has the key redaction and applies to revision.
+func setsRedaction(update settings.Update, revision uint64) bool {
+	condition := update[revisionKey]
+	return update[redactionKey] != nil && (condition == nil || string(condition) == strconv.FormatUint(revision, 10))
+}
+
 func (s *clusterState) validateSettingsUpdate(update settings.Update) error {
 	if len(update) == 0 {
 		return nil
+	}
+	if s.FirstLostRevision > 0 && update[redactionKey] == nil {
+		return fmt.Errorf("a forced recovery may have lost the changes after settings revision %d, so this update must include the key %s",
+			s.FirstLostRevision-1, redactionKey)
 	}
 	updated, err := s.getSettings().ApplyUpdate(update)
 	if err == nil && len(updated.Encode()) > settings.MaxBytes {

@@ -24,6 +24,9 @@ type clusterState struct {
 	Hosts          []*HostRecord      `json:"hosts"`              // Sorted by name. States share the records that did not change.
 	Settings       *settings.Settings `json:"settings,omitempty"` // Nil before the first update.
 	ClusterVersion int                `json:"cluster_version,omitempty"`
+	// FirstLostRevision is the first settings revision that a forced recovery may have lost. It is zero again after an
+	// update of the redaction.
+	FirstLostRevision uint64 `json:"first_lost_revision,omitempty"`
 
 	log changeLog
 }
@@ -107,6 +110,9 @@ func (s *clusterState) applyCommand(c *command) (_ *clusterState, err error) {
 	}
 	next.logChanges(next.Version-1, next.applyHostChanges(c))
 	if len(c.UpdateSettings) > 0 {
+		if setsRedaction(c.UpdateSettings, next.getSettings().Revision) {
+			next.FirstLostRevision = 0
+		}
 		if next.Settings, err = next.getSettings().ApplyUpdate(c.UpdateSettings); err != nil {
 			return nil, err
 		}
