@@ -15,7 +15,7 @@ const (
 	// After silentLinkTicks keepalive intervals with no input, agents that use the peer as their gateway leave it. After
 	// deadLinkTicks the link ends. Counts, unlike timeouts, do not expire while this node is paused.
 	silentLinkTicks = 4
-	deadLinkTicks   = 20
+	deadLinkTicks   = int(health.LinkTimeout / keepaliveInterval)
 )
 
 // monitorLinks sends keepalives and detects silent links, until the hub is closed.

@@ -43,6 +43,11 @@ const (
 	minHoldTime   = 2 * time.Minute
 	maxHoldTime   = 16 * time.Minute
 	relapseWindow = 10 * time.Minute
+
+	// LinkTimeout is the time without input after which the caller closes a connection. Until then a partition looks like a delay.
+	LinkTimeout = 2 * time.Second
+	// A node without connections has no work, so its work cannot be what keeps it from reconnecting for partitionTime.
+	partitionTime = time.Second
 )
 
 // Path holds the round trips to one peer. The zero value is ready.
@@ -83,21 +88,32 @@ func (p *Path) getExternalDelay() time.Duration {
 
 // Monitor is one node's verdict on itself. The zero value is healthy.
 type Monitor struct {
-	delay         time.Duration
-	suspectCount  int           // Consecutive intervals in which the node stood out.
-	delaySum      time.Duration // Over those intervals.
-	isSlow        bool
-	stateTime     time.Duration // Since isSlow changed.
-	healthyTime   time.Duration // Since the node last stood out.
-	lastDelayTime time.Duration // For how long it had then stood out without interruption.
-	holdTime      time.Duration
+	verdict
+	previous         verdict       // Before the node became slow.
+	disconnectedTime time.Duration // Since the node last had a path.
+	delay            time.Duration
+	suspectCount     int           // Consecutive intervals in which the node stood out.
+	delaySum         time.Duration // Over those intervals.
+	healthyTime      time.Duration // Since the node last stood out.
+	lastDelayTime    time.Duration // For how long it had then stood out without interruption.
+}
+
+type verdict struct {
+	isSlow    bool
+	stateTime time.Duration // Since isSlow changed.
+	holdTime  time.Duration
 }
 
 // Update ends an Interval. paths are those that have a connection. isSaturated says that the node lacks processor time.
 func (m *Monitor) Update(paths []*Path, isSaturated bool, tick time.Duration) {
 	if len(paths) == 0 {
+		m.disconnectedTime += Interval
 		return
 	}
+	if m.disconnectedTime >= partitionTime {
+		m.discardPartitionDelay(paths)
+	}
+	m.disconnectedTime = 0
 	m.delay, m.stateTime, m.healthyTime = getLowerMedian(paths, (*Path).getDelay), m.stateTime+Interval, m.healthyTime+Interval
 	threshold := slowDelay
 	if m.isSlow {
@@ -119,10 +135,22 @@ func (m *Monitor) Update(paths []*Path, isSaturated bool, tick time.Duration) {
 	case m.isSlow && m.healthyTime >= m.getRequiredHealthyTime():
 		m.isSlow, m.stateTime = false, 0
 	case !m.isSlow && m.healthyTime == 0 && countSlowPeers(paths) < maxSlowCount:
+		m.previous = m.verdict
 		if m.stateTime > relapseWindow {
 			m.holdTime = 0
 		}
 		m.isSlow, m.stateTime, m.holdTime = true, 0, min(max(2*m.holdTime, minHoldTime), maxHoldTime)
+	}
+}
+
+// discardPartitionDelay forgets the probes that a partition left unanswered, and a verdict that they caused.
+func (m *Monitor) discardPartitionDelay(paths []*Path) {
+	for _, path := range paths {
+		clear(path.recent[:])
+		clear(path.external[:])
+	}
+	if m.isSlow && m.stateTime <= LinkTimeout {
+		m.verdict = m.previous
 	}
 }
 

@@ -138,3 +138,34 @@ func TestBusyNodeIsSlowOnlyAfterALongOrPersistentDelay(t *testing.T) {
 		require.Equal(t, []int{0}, c.advanceTime(detectionTime))
 	}
 }
+
+// partitionNode delays the probes of node until its links end after 2 s, and then leaves it without links.
+func (c *testCluster) partitionNode(node int, disconnectedTime time.Duration) {
+	for c.extraDelays[node] < 2*time.Second {
+		c.extraDelays[node] += Interval
+		c.advanceTime(Interval)
+	}
+	for range disconnectedTime / Interval {
+		c.monitors[node].Update(nil, c.isSaturated, c.tick)
+	}
+	c.extraDelays[node] = 0
+}
+
+func TestNodeIsNotSlowAfterAPartition(t *testing.T) {
+	c := newTestCluster(3)
+	for range 3 {
+		c.partitionNode(0, 6*time.Second)
+		require.Empty(t, c.advanceTime(time.Second))
+	}
+	c.partitionNode(0, 500*time.Millisecond) // Congestion can also end links, which then reconnect at once.
+	require.Equal(t, []int{0}, c.advanceTime(minHoldTime-time.Second))
+	require.Empty(t, c.advanceTime(2*time.Second), "the partitions must not count as relapses")
+}
+
+func TestPartitionDoesNotEndAnEarlierVerdict(t *testing.T) {
+	c := newTestCluster(3)
+	c.extraDelays[0] = 200 * time.Millisecond
+	require.Equal(t, []int{0}, c.advanceTime(3*time.Second))
+	c.partitionNode(0, 6*time.Second)
+	require.Equal(t, []int{0}, c.advanceTime(time.Minute))
+}
