@@ -92,6 +92,9 @@ The 1 MiB was not run alone: gzip requests were refused with 3 MB still to map. 
 the bound with 8 MB, and 7.7 MB below it with 64 MB (one run each). The reserve for span copies was a wrong guess: it only delays
 a JSON request by about 200 ms after the previous one.
 
+With 16 gzip requests of 16 MB at once, none was refused if they had a `Content-Length`. Of 16 chunked ones, 13 got 503 with
+`Retry-After: 1`, and all had succeeded by the fifth attempt, at a peak RSS of 91.8 MB (one run each, on 2 cores).
+
 ## Costs
 
 - A span had 11 heap copies on its way to a coordinator, and still has four at once. Its limit fell from 16 MiB to 10 MB with a

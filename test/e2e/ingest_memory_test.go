@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"runtime"
 	"strings"
 	"sync"
@@ -74,6 +75,42 @@ func TestConcurrentLargeBatchesStayInMemoryBudget(t *testing.T) {
 		}
 		senders.Wait()
 	}
+}
+
+// A chunked gzip request has no size estimate, so it holds pooled memory while it waits (journal/agent-memory.md).
+func TestLargeChunkedGzipBatchesSucceedAfterRetryableRefusals(t *testing.T) {
+	const senderCount, maxAttemptCount = 16, 30
+	agent := startMeasuredCluster(t, 64*bytesize.MB).Agents[0]
+	connectLibrary(t, agent)
+	batch := otlptest.NewRequest("checkout", otlptest.GenerateHTTPSpans(1, 32_000)...)
+	var bodies [senderCount][]byte
+	for index := range bodies {
+		bodies[index] = compressWithGzip(copyWithNewTraceIDs(batch, index+1))
+	}
+	var senders sync.WaitGroup
+	for _, body := range bodies {
+		senders.Go(func() {
+			for range maxAttemptCount {
+				request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, agent.HTTPURL+"/v1/traces", bytes.NewReader(body))
+				request.Header = http.Header{"Content-Type": {protobufContentType}, "Content-Encoding": {"gzip"}}
+				request.ContentLength = -1
+				response, err := http.DefaultClient.Do(request)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				if response.Body.Close(); response.StatusCode == http.StatusOK {
+					return
+				}
+				if delay := response.Header.Get("Retry-After"); response.StatusCode != http.StatusServiceUnavailable || delay != "1" {
+					t.Errorf("expected status 503 with Retry-After 1, actual %d with %q", response.StatusCode, delay)
+				}
+				time.Sleep(time.Second)
+			}
+			t.Errorf("a batch was refused %d times", maxAttemptCount)
+		})
+	}
+	senders.Wait()
 }
 
 var memoryBufferMB = flag.Int64("memory-buffer-mb", 8, "buffer size in TestOverloadDuringOutageStaysInMemoryBudget")
