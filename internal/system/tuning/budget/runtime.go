@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"runtime/debug"
@@ -60,6 +61,9 @@ func NewForProcess(limitBytes int64, registry prometheus.Registerer) (*Budget, e
 	b := New(limitBytes)
 	b.pacer.basePercent = debug.SetGCPercent(100)
 	debug.SetGCPercent(b.pacer.basePercent)
+	if b.pacer.basePercent > 0 {
+		go refreshLiveHeap(context.Background())
+	}
 	addGauge := func(name, help string, getBytes func() int64) {
 		options := prometheus.GaugeOpts{Name: "retrace_coordinator_memory_" + name, Help: help}
 		promauto.With(registry).NewGaugeFunc(options, func() float64 { return float64(getBytes()) })
