@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
@@ -67,19 +68,29 @@ func (c *Command) Decode(entry []byte) error {
 		return err
 	}
 	c.Sequence, c.Time = reader.ReadUvarint(), reader.ReadDuration()
-	c.Submissions, c.Completions = c.Submissions[:0], c.Completions[:0]
 	var previous model.Trigger
-	for range reader.ReadCount(len(model.TraceID{})) {
-		c.Submissions = append(c.Submissions, Submission{reader.ReadTraceID(), readTrigger(&reader, &previous)})
+	c.Submissions = resizeList(c.Submissions, reader.ReadCount(len(model.TraceID{})))
+	for index := range c.Submissions {
+		c.Submissions[index] = Submission{reader.ReadTraceID(), readTrigger(&reader, &previous)}
 	}
 	c.StoreCommand = reader.ReadBytes()
-	for range reader.ReadCount(len(model.TraceID{})) {
-		c.Completions = append(c.Completions, Completion{reader.ReadTraceID(), reader.ReadUvarint()})
+	c.Completions = resizeList(c.Completions, reader.ReadCount(len(model.TraceID{})))
+	for index := range c.Completions {
+		c.Completions[index] = Completion{reader.ReadTraceID(), reader.ReadUvarint()}
 	}
 	if c.Coverage = nil; version >= 2 {
 		c.Coverage = reader.ReadBytes()
 	}
 	return reader.Finish()
+}
+
+// resizeList returns count elements of any value. It reuses list, unless its capacity is that of a much larger burst.
+func resizeList[Element any](list []Element, count int) []Element {
+	const maxCapacityRatio, smallCapacity = 128, 1024
+	if count > 0 && cap(list) > max(maxCapacityRatio*count, smallCapacity) {
+		list = nil
+	}
+	return slices.Grow(list[:0], count)[:count]
 }
 
 func readVersion(reader *codec.Reader, newest uint8) (uint8, error) {

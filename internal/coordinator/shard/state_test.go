@@ -119,3 +119,16 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestDecodeDoesNotKeepTheCapacityOfABurst(t *testing.T) {
+	var decoded Command
+	for _, count := range []int{10_000, 1} {
+		command := Command{Submissions: make([]Submission, count), Completions: make([]Completion, count)}
+		if err := decoded.Decode(command.Encode()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if actual := max(cap(decoded.Submissions), cap(decoded.Completions)); actual > 1024 {
+		t.Errorf("expected a capacity of at most 1024, actual %d", actual)
+	}
+}
