@@ -33,7 +33,7 @@ type Requester any
 type Load struct {
 	TraceID  model.TraceID
 	WithData bool
-	Number   uint64
+	check    *pendingCheck // Nil if a trace awaits the result.
 }
 
 // Options configures an Engine.
@@ -64,7 +64,6 @@ type environment struct {
 	now        time.Duration
 	exportWait time.Duration
 	stats      Stats
-	loadCount  uint64
 	acceptanceTimes
 }
 
@@ -74,12 +73,6 @@ const breadcrumbHopCount = 4
 // isFeedFaster reports whether the feed reaches a trace's hosts before requests would, which take a tick for each hop.
 func (e *environment) isFeedFaster() bool {
 	return e.tracker.Tick > 0 && breadcrumbHopCount*e.tracker.Tick >= e.tracker.GetInterval()
-}
-
-func (e *environment) startLoad(id model.TraceID, withData bool) (number uint64) {
-	e.loadCount++
-	e.effects.LoadRevisions(Load{id, withData, e.loadCount})
-	return e.loadCount
 }
 
 // setCounted sets *flag to value and keeps *count equal to the count of set flags.
@@ -97,6 +90,8 @@ func setCounted(flag *bool, value bool, count *int) {
 func popFront[Element any](queue *[]Element) Element {
 	first := (*queue)[0]
 	clear((*queue)[:1])
-	*queue = (*queue)[1:]
+	if *queue = (*queue)[1:]; len(*queue) == 0 {
+		*queue = nil // An empty slice would retain its array.
+	}
 	return first
 }

@@ -90,7 +90,7 @@ func (e *Engine) AddTrigger(now time.Duration, id model.TraceID, triggerIndex ui
 	fedAt, mayRepeat := e.tracker.AddTrigger(now, id, triggerIndex)
 	t := e.traces[id]
 	if t == nil {
-		t = e.createTrace(id, triggerIndex, trigger, now)
+		t = e.createTrace(id, triggerIndex, trigger.AcceptedAtUnixMicro, now)
 		if mayRepeat {
 			e.loadRevisions(t)
 		}
@@ -146,7 +146,7 @@ func getOrigin(trigger model.Trigger) (source origin, hasOrigin bool) {
 
 // ResumeTrace continues a trace that was pending at the election. acceptedAt is the shard time of its trigger.
 func (e *Engine) ResumeTrace(id model.TraceID, triggerIndex uint64, triggers []model.Trigger, acceptedAt time.Duration) {
-	t := e.createTrace(id, triggerIndex, triggers[0], acceptedAt)
+	t := e.createTrace(id, triggerIndex, triggers[0].AcceptedAtUnixMicro, acceptedAt)
 	t.triggers, t.isResumed = slices.Clip(triggers), true
 	for _, trigger := range triggers {
 		if source, hasOrigin := getOrigin(trigger); hasOrigin {
@@ -154,7 +154,7 @@ func (e *Engine) ResumeTrace(id model.TraceID, triggerIndex uint64, triggers []m
 			t.origins = append(t.origins, source)
 		}
 		if trigger.Name != "" {
-			t.isNamed, t.namedAt = true, acceptedAt
+			t.namedAt = max(acceptedAt, 1)
 		}
 	}
 	e.verifier.renewTrigger(t) // The hosts' answers to the feed went to the previous leader.
@@ -249,8 +249,8 @@ func (e *Engine) finishRound(t *trace) *trace {
 		return t
 	}
 	// As if the later triggers had arrived after the commit.
-	next := e.createTrace(t.id, t.triggerIndex, t.triggers[0], cmp.Or(t.deferredAt, e.now))
-	if next.triggers, next.origins, next.acceptances, next.isNamed = t.triggers, t.origins, t.acceptances, t.deferredAt != 0; next.isNamed {
+	next := e.createTrace(t.id, t.triggerIndex, t.acceptedAtUnixMicro, cmp.Or(t.deferredAt, e.now))
+	if next.triggers, next.origins, next.acceptances = t.triggers, t.origins, t.acceptances; t.deferredAt != 0 {
 		next.namedAt = e.now
 	}
 	e.loadRevisions(next)
@@ -291,12 +291,12 @@ func (e *Engine) Tick(now, inputDelay time.Duration) (hasMore bool) {
 	return hasMore
 }
 
-func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, trigger model.Trigger, acceptedAt time.Duration) *trace {
-	t := &trace{id: id, firstTriggerIndex: triggerIndex, triggerIndex: triggerIndex, joinedIndex: triggerIndex, acceptedAtUnixMicro: trigger.AcceptedAtUnixMicro}
+func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, acceptedAtUnixMicro int64, acceptedAt time.Duration) *trace {
+	t := &trace{id: id, firstTriggerIndex: triggerIndex, triggerIndex: triggerIndex, joinedIndex: triggerIndex, acceptedAtUnixMicro: acceptedAtUnixMicro}
 	e.verifier.startPeriod(t, acceptedAt)
 	e.traces[id] = t
 	e.peakCount = max(e.peakCount, len(e.traces))
-	t.pins = e.reopener.removeCheck(id).pins
+	t.pins = e.reopener.removeCheck(id)
 	return t
 }
 
@@ -311,12 +311,7 @@ func (e *Engine) attachCollection(t *trace) {
 
 // detachCollection forgets everything that hosts reported for the trace, and returns its share of the budget.
 func (e *Engine) detachCollection(t *trace) {
-	if t.collection == nil {
-		return
-	}
-	if e.fetcher.cancelTransfers(t); t.parked != nil {
-		t.facts.CalleeServices = slices.Clone(t.facts.CalleeServices) // It aliased the collection.
-	}
+	e.fetcher.cancelTransfers(t)
 	if t.generation++; t.evidence.IsSmall() {
 		e.collections.Put(t.collection)
 	}
@@ -328,6 +323,6 @@ func (e *Engine) detachCollection(t *trace) {
 // updateCounts leaves out the loads of resumed traces. Most of those were only waiting for their status.
 func (e *Engine) updateCounts(t *trace) {
 	isActive := t.collection != nil
-	setCounted(&t.isAwaiting, t.isNamed && (t.state == stateLoading && !t.isResumed || isActive && t.responsiveCount > 0), &e.stats.AwaitingTraces)
-	setCounted(&t.isReopened, !t.isNamed && (t.state == stateLoading || isActive), &e.reopener.activeCount)
+	setCounted(&t.isAwaiting, t.isNamed() && (t.state == stateLoading && !t.isResumed || isActive && t.responsiveCount > 0), &e.stats.AwaitingTraces)
+	setCounted(&t.isReopened, !t.isNamed() && (t.state == stateLoading || isActive), &e.reopener.activeCount)
 }

@@ -1,7 +1,6 @@
 package traversal
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,20 +12,24 @@ import (
 // loadRevisions starts to load the trace's last manifest unless that was done, and reports whether a load is in flight.
 func (e *Engine) loadRevisions(t *trace) bool {
 	if !t.isLoaded && t.state == stateWaiting {
-		t.state, t.loadNumber = stateLoading, e.startLoad(t.id, false)
+		e.startLoad(t, false)
 	}
 	return t.state == stateLoading
+}
+
+func (e *Engine) startLoad(t *trace, withData bool) {
+	t.state = stateLoading
+	e.effects.LoadRevisions(Load{TraceID: t.id, WithData: withData})
 }
 
 // HandleLoaded passes the result of Effects.LoadRevisions: the trace's revisions in commit order. The caller must have
 // been the shard's leader when the result was read.
 func (e *Engine) HandleLoaded(now time.Duration, load Load, revisions []model.Revision) {
-	e.now = now
-	t := e.traces[load.TraceID]
-	if t == nil || t.loadNumber != load.Number {
+	if e.now = now; load.check != nil {
 		e.reopener.handleLoaded(load, revisions)
 		return
 	}
+	t := e.traces[load.TraceID]
 	e.activateTrace(t)
 	t.state, t.isLoaded = stateWaiting, true
 	if load.WithData {
@@ -73,23 +76,22 @@ func (e *Engine) restoreTrace(t *trace, stored *manifest.Manifest, revision *mod
 	e.detachCollection(t)
 	e.verifier.restorePeriod(t, stored, revision.Shared)
 	e.restoreCollection(t, stored, &revision.Header, nil)
-	t.parked = nil
 	for index := range t.members {
 		if t.members[index].isUnanswered || t.evidence.Parts[index].Flags&manifest.HostRunning != 0 {
 			e.finder.requestState(t, index)
 		}
 	}
-	pendingTriggers := t.triggers
-	t.revision, t.acceptedAtUnixMicro, t.triggers = revision.Header.Revision, revision.Header.AcceptedAtUnixMicro, stored.Triggers
-	for _, trigger := range pendingTriggers {
-		t.triggers = model.MergeTrigger(t.triggers, trigger)
-	}
+	t.revision, t.acceptedAtUnixMicro = revision.Header.Revision, revision.Header.AcceptedAtUnixMicro
 }
 
 // restoreCollection gives a trace with no collection one that has the records of stored. It sends nothing.
 func (e *Engine) restoreCollection(t *trace, stored *manifest.Manifest, header *model.TraceHeader, structure *evidence.Structure) {
 	e.attachCollection(t)
 	t.evidence.Restore(stored, header, structure)
+	for _, trigger := range t.triggers {
+		stored.Triggers = model.MergeTrigger(stored.Triggers, trigger)
+	}
+	t.triggers = stored.Triggers
 	for _, host := range stored.Hosts {
 		t.members = append(t.members, member{peer: e.fetcher.getPeer(e.tracker.GetHost(host.Name))})
 	}
@@ -107,15 +109,6 @@ func (e *Engine) activateTrace(t *trace) {
 		e.unparkTrace(t)
 	}
 	e.foldQueue(t)
-}
-
-func (e *Engine) unparkTrace(t *trace) {
-	status := manifest.Manifest{Status: model.StatusCollecting, Facts: t.facts}
-	stored, err := manifest.Decode(append(status.AppendStatus(nil), t.parked.records...))
-	if err != nil {
-		panic(fmt.Sprintf("decode the parked record of trace %s: %v", t.id, err))
-	}
-	e.restoreCollection(t, &stored, &t.parked.header, t.parked.structure)
 }
 
 // scanRevisions reads the structure of the stored spans.

@@ -28,7 +28,7 @@ func prefetchTraces(traces []*trace) {
 		if t != nil && t.queue != nil {
 			prefetch.LoadValue(t.queue)
 		} else if t != nil && t.parked != nil {
-			prefetch.LoadValue(t.parked)
+			prefetch.LoadSlice(t.parked[:min(len(t.parked), maxPrefetchBytes)])
 			prefetch.LoadSlice(t.releases)
 		}
 	}

@@ -31,7 +31,7 @@ type reopener struct {
 type pendingCheck struct {
 	pins         []reportedPin
 	needsRecheck bool
-	loadNumber   uint64
+	isLoading    bool
 }
 
 // reportedPin describes a host's pin. For a feed match, release.PinID is zero and the content is unknown.
@@ -78,36 +78,37 @@ func (r *reopener) addPin(pin reportedPin) {
 	pending.pins = replacePin(pending.pins, pin)
 }
 
-func (r *reopener) removeCheck(id model.TraceID) pendingCheck {
+// removeCheck returns the pins of the removed check.
+func (r *reopener) removeCheck(id model.TraceID) []reportedPin {
 	pending := r.checks[id]
 	if pending == nil {
-		return pendingCheck{}
+		return nil
 	}
-	if delete(r.checks, id); pending.loadNumber != 0 {
-		r.loadingCount--
-	}
-	return *pending
+	delete(r.checks, id)
+	setCounted(&pending.isLoading, false, &r.loadingCount)
+	return pending.pins
 }
 
 func (r *reopener) startLoads() {
 	for count := len(r.queue); count > 0 && r.loadingCount < maxCheckLoads && r.activeCount < maxReopenedTraces; count-- {
 		id := popFront(&r.queue)
 		switch pending := r.checks[id]; {
-		case pending == nil || pending.loadNumber != 0:
+		case pending == nil || pending.isLoading:
 		case r.traces[id] != nil: // Its finished revision is not committed yet.
 			r.queue = append(r.queue, id)
 		default:
-			pending.loadNumber = r.startLoad(id, false)
-			r.loadingCount++
+			setCounted(&pending.isLoading, true, &r.loadingCount)
+			r.effects.LoadRevisions(Load{TraceID: id, check: pending})
 		}
 	}
 }
 
 func (r *reopener) handleLoaded(load Load, revisions []model.Revision) {
-	if pending := r.checks[load.TraceID]; pending == nil || pending.loadNumber != load.Number {
+	pending := load.check
+	if r.checks[load.TraceID] != pending {
 		return
 	}
-	pending := r.removeCheck(load.TraceID)
+	r.removeCheck(load.TraceID)
 	stored, isValid := decodeLastManifest(revisions)
 	for index := range pending.pins {
 		switch pin := &pending.pins[index]; {

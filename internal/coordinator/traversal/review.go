@@ -92,7 +92,7 @@ func (e *Engine) reviewParked(t *trace) bool {
 // tryFinish returns the time for which the trace waits, or zero if it has started a load or its finished revision.
 func (e *Engine) tryFinish(t *trace, members memberState) time.Duration {
 	if t.evidence.NeedsStoredSpans() {
-		t.state, t.loadNumber = stateLoading, e.startLoad(t.id, true)
+		e.startLoad(t, true)
 		return 0
 	}
 	for key := range t.evidence.ListExpectedHosts { // A revision does not keep the members that have no record.
@@ -157,7 +157,7 @@ func (e *Engine) waitForReview(t *trace, wait, storeAt time.Duration, isIdle boo
 		}
 		e.verifier.scanner.PrepareToStore(&t.evidence)
 		if e.writer.storeCollecting(t, isIdle); isIdle { // The next trace reuses the collection while it is in the CPU cache.
-			e.detachCollection(t)
+			e.parkTrace(t)
 		}
 	case needsRevision:
 		if wait = min(wait, storeAt-e.now); e.now+wait-t.modifiedAt > 2*minReviewInterval {
@@ -168,9 +168,10 @@ func (e *Engine) waitForReview(t *trace, wait, storeAt time.Duration, isIdle boo
 			return
 		}
 		if t.parked == nil {
-			e.writer.describeParked(t)
+			e.writer.describeRecords(t, nil)
+			e.writer.saveParked(t)
 		}
-		e.detachCollection(t)
+		e.parkTrace(t)
 	}
 	e.timers.scheduleReview(t, e.now+wait)
 }

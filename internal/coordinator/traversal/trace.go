@@ -24,9 +24,10 @@ const (
 type trace struct {
 	// collection is nil before the first fold, and while the trace is parked.
 	*collection
-	// parked is not nil if it describes the applied records, and a revision holds all their data.
-	parked *parkedRevision
-	queue  *reportQueue
+	// parked is not nil if it describes the applied records, and a revision holds all their data. See parked.go.
+	parked          []byte
+	parkedStructure *evidence.Structure
+	queue           *reportQueue
 
 	id        model.TraceID
 	timerTick int64 // Zero if no timer is set.
@@ -35,7 +36,6 @@ type trace struct {
 	isLoaded       bool // The trace continues from its last revision, or has none that matters.
 	isRenewing     bool // The trace awaits a nameless trigger that enters it in the feed again.
 	isResumed      bool // An earlier leader accepted the trigger.
-	isNamed        bool // A trigger up to joinedIndex has a name.
 	awaitsOnlyFeed bool // The last review found no gap, or no reason to wait for one.
 	wasFinished    bool // Some revision is finished.
 	// The trace counts in these fields of Stats and of reopener.
@@ -44,14 +44,14 @@ type trace struct {
 	firstTriggerIndex uint64
 	joinedIndex       uint64 // Of the latest trigger that this round finishes. A later one starts another round.
 	triggerIndex      uint64
-	triggers          []model.Trigger
-	origins           []origin      // Those that have not been asked yet.
-	pins              []reportedPin // Those that hosts reported during a load.
+	triggers          []model.Trigger // A parked trace has them in its record.
+	origins           []origin        // Those that have not been asked yet.
+	pins              []reportedPin   // Those that hosts reported during a load.
 	releases          []pendingRelease
 	acceptances       []acceptance // In the order of the feed.
 
 	acceptedAt time.Duration // Of the oldest unfinished trigger.
-	namedAt    time.Duration // Of the latest named trigger that this round finishes.
+	namedAt    time.Duration // Of the latest named trigger that this round finishes, or zero.
 	deferredAt time.Duration // Of the first named trigger of the next round, or zero.
 	fedAt      time.Duration // Awaited candidates must acknowledge the feed up to this time.
 	waitStart  time.Duration // Of the wait for gaps.
@@ -59,8 +59,7 @@ type trace struct {
 	// writtenUntil is the time up to which the revision in flight holds the hosts' answers to the feed.
 	writtenUntil time.Duration
 
-	acceptedAtUnixMicro int64  // Of the first trigger ever.
-	loadNumber          uint64 // Of the latest load.
+	acceptedAtUnixMicro int64 // Of the first trigger ever.
 	// returnCount is feed.Tracker.ReturnCount when an incomplete revision in flight was written, and otherwise -1.
 	returnCount int
 	revision    uint32 // The number of the last revision that was loaded or stored.
@@ -74,6 +73,9 @@ type origin struct {
 	awaitsFeed bool // The feed asks the host in place of a request.
 }
 
+// isNamed reports whether a trigger up to joinedIndex has a name.
+func (t *trace) isNamed() bool { return t.namedAt != 0 }
+
 func (t *trace) deferTrigger(now time.Duration, isNamed bool) {
 	if isNamed && t.deferredAt == 0 {
 		t.deferredAt = now
@@ -85,13 +87,6 @@ func (t *trace) markModified(now time.Duration) {
 	if t.parked = nil; !t.isModified {
 		t.isModified, t.modifiedAt = true, now
 	}
-}
-
-// parkedRevision is the small record of a trace that only waits.
-type parkedRevision struct {
-	header    model.TraceHeader
-	records   []byte // From manifest.Manifest.AppendRecords.
-	structure *evidence.Structure
 }
 
 // collection is the state of a trace that exchanges messages with its hosts.

@@ -52,13 +52,13 @@ func (v *verifier) recordTrigger(t *trace, fedAt time.Duration, isNamed bool) {
 		t.joinedIndex = t.triggerIndex
 	}
 	if isNamed && isInPeriod {
-		t.isNamed, t.namedAt = true, fedAt
+		t.namedAt = fedAt
 		v.extendPeriod(t, fedAt)
 	}
 	if !isInPeriod && !t.isRenewing {
 		return
 	}
-	if isNamed || t.facts.TriggeredAt < v.tracker.GetWatchStart() || t.isRenewing && t.isNamed {
+	if isNamed || t.facts.TriggeredAt < v.tracker.GetWatchStart() || t.isRenewing && t.isNamed() {
 		t.facts.TriggeredAt = fedAt
 	}
 	t.fedAt, t.isRenewing = fedAt, false

@@ -48,22 +48,7 @@ func (w *writer) storeFinished(t *trace, gaps []evidence.Gap, exceptions *manife
 
 // storeStatus finishes a parked trace with no gap.
 func (w *writer) storeStatus(t *trace, exceptions *manifest.Exceptions) {
-	terms := append(w.revision.Header.Terms[:0], t.parked.header.Terms...)
-	w.revision.Header, w.revision.Data = t.parked.header, w.revision.Data[:0]
-	w.revision.Header.Terms = terms
-	w.storeRevision(t, t.facts.ComputeStatus(exceptions), exceptions, t.parked.records)
-}
-
-// describeParked sets t.parked for a trace that holds no data.
-func (w *writer) describeParked(t *trace) {
-	w.describeRecords(t, nil)
-	w.saveParked(t)
-}
-
-func (w *writer) saveParked(t *trace) {
-	encoded := slices.Concat(w.records, w.revision.Header.Terms)
-	t.parked = &parkedRevision{w.revision.Header, encoded[:len(w.records)], t.evidence.SaveStructure()}
-	t.parked.header.Terms = encoded[len(w.records):]
+	w.storeRevision(t, t.facts.ComputeStatus(exceptions), exceptions, t.readParked(&w.revision.Header))
 }
 
 func (c *collection) listMissingMembers() (indexes []int) {
@@ -128,14 +113,13 @@ func (w *writer) storeWithData(t *trace, status model.Status, exceptions *manife
 			}})
 		}
 	}
-	w.revision.Data = w.revision.Data[:0]
 	for _, held := range t.evidence.Chunks {
 		w.revision.Data = append(w.revision.Data, model.HostData{HostIndex: t.evidence.Parts[held.PartIndex].StoredIndex, Blocks: held.Blocks})
 	}
 	w.storeRevision(t, status, exceptions, w.records)
 	clear(w.revision.Data)
 	w.dropChunks(t)
-	t.isModified = false
+	t.isModified, w.revision.Data = false, w.revision.Data[:0]
 }
 
 func (w *writer) storeRevision(t *trace, status model.Status, exceptions *manifest.Exceptions, records []byte) {
