@@ -38,8 +38,9 @@ const DataBudgetBytes = 256 << 20
 // Engine runs the traversals of one shard leader.
 type Engine struct {
 	environment
-	collections, queues  *sync.Pool // The runtime refers to a pool, so an embedded one would keep an ended engine alive.
+	collections          *sync.Pool // The runtime refers to a pool, so an embedded one would keep an ended engine alive.
 	report, queuedReport model.Report
+	reportSlab           []queuedReport
 	timers               timerWheel
 	peakCount            int // Of traces, since the map was last copied.
 	// outdatedCount counts the incomplete revisions that were in flight when a host returned.
@@ -55,7 +56,7 @@ type Engine struct {
 // NewEngine returns an engine with no trace. The caller resumes every pending trace before it passes any message.
 func NewEngine(now time.Duration, options Options, tracker *feed.Tracker, effects Effects) *Engine {
 	e := &Engine{environment: environment{Options: options, effects: effects, tracker: tracker, now: now, traces: map[model.TraceID]*trace{}}}
-	e.collections, e.queues = &sync.Pool{New: func() any { return new(collection) }}, &sync.Pool{New: func() any { return new(reportQueue) }}
+	e.collections = &sync.Pool{New: func() any { return new(collection) }}
 	e.timers.setStartTime(now)
 	e.fetcher = fetcher{environment: &e.environment, budget: DataBudgetBytes}
 	e.finder = finder{environment: &e.environment, fetcher: &e.fetcher}
@@ -177,7 +178,7 @@ func (e *Engine) HandleReport(now time.Duration, host *feed.Host, incarnation ui
 		if report.TriggerIndex == 0 && report.Flags&model.ReportReminder == 0 {
 			encoded = nil // The host is still copying the trace, and will answer.
 		}
-		e.queueReport(t, queuedReport{received, encoded})
+		e.queueReport(t, received, encoded)
 	default:
 		e.activateTrace(t)
 		e.applyReport(t, received, report)
@@ -227,8 +228,12 @@ func (e *Engine) HandleAck(now time.Duration, host *feed.Host, ack *model.FeedAc
 // already added every trigger that precedes them in the log.
 func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
 	e.now = now
+	traces := make([]*trace, 0, PrefetchCount)
 	for _, id := range ids {
-		t := e.traces[id]
+		traces = append(traces, e.traces[id])
+	}
+	prefetchRecords(traces)
+	for _, t := range traces {
 		if t.returnCount >= 0 && t.returnCount != e.tracker.ReturnCount {
 			e.outdatedCount++
 		}

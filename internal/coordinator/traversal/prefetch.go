@@ -8,33 +8,38 @@ import (
 // PrefetchCount is the number of traces whose cache misses overlap.
 const PrefetchCount = 32
 
-// PrefetchTraces loads up to PrefetchCount traces into the CPU cache before their events are handled. It changes nothing.
+// PrefetchTraces loads what queuing a report needs of up to PrefetchCount traces into the CPU cache. It changes nothing.
 func (e *Engine) PrefetchTraces(ids []model.TraceID) {
-	var traces [PrefetchCount]*trace
-	for index, id := range ids {
-		traces[index] = e.traces[id]
+	for _, id := range ids {
+		if t := e.traces[id]; t != nil {
+			prefetch.LoadValue(&t.queue)
+		}
 	}
-	prefetchTraces(traces[:len(ids)])
 }
 
-// prefetchTraces follows one level of pointers in each loop. Elements may be nil.
-func prefetchTraces(traces []*trace) {
+// prefetchRecords follows one level of pointers in each loop.
+func prefetchRecords(traces []*trace) {
 	for _, t := range traces {
-		if t != nil {
-			prefetch.LoadValue(t)
-		}
+		prefetch.LoadValue(t)
 	}
+	links := make([]**queuedReport, 0, PrefetchCount)
 	for _, t := range traces {
-		if t != nil && t.queue != nil {
-			prefetch.LoadValue(t.queue)
-		} else if t != nil && t.parked != nil {
+		prefetch.LoadSlice(t.releases)
+		prefetch.LoadSlice(t.acceptances)
+		prefetch.LoadSlice(t.triggers)
+		prefetch.LoadSlice(t.origins)
+		if links = append(links, &t.queue.last); t.state == stateWaiting {
 			prefetch.LoadSlice(t.parked[:min(len(t.parked), maxPrefetchBytes)])
-			prefetch.LoadSlice(t.releases)
 		}
 	}
-	for _, t := range traces {
-		if t != nil && t.queue != nil {
-			prefetch.LoadTail(t.queue.reports, 1)
+	for len(links) > 0 {
+		remaining := links[:0]
+		for _, link := range links {
+			if queued := *link; queued != nil {
+				prefetch.LoadValue(queued)
+				remaining = append(remaining, &queued.previous)
+			}
 		}
+		links = remaining
 	}
 }

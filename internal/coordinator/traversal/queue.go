@@ -32,18 +32,26 @@ type receipt struct {
 
 type queuedReport struct {
 	receipt
-	encoded []byte // Nil if the host has only announced a report.
+	encoded  []byte // Nil if the host has only announced a report.
+	previous *queuedReport
 }
 
+// reportSlabLength is the count of queued reports that are allocated together.
+const reportSlabLength = 127
+
+// reportQueue is a linked list, so that the reports of all traces are written to consecutive memory.
 type reportQueue struct {
-	reports  []queuedReport
+	last     *queuedReport
 	quietAt  time.Duration // No further report is expected from hosts that have answered the feed up to this time.
 	latestAt time.Duration
 }
 
+// isOpen reports whether a fold is pending.
+func (q *reportQueue) isOpen() bool { return q.latestAt != 0 }
+
 // awaitsHost reports whether the host's latest entry announces a report.
 func (q *reportQueue) awaitsHost(host *feed.Host) bool {
-	for _, queued := range slices.Backward(q.reports) {
+	for queued := q.last; queued != nil; queued = queued.previous {
 		if queued.host == host {
 			return queued.encoded == nil
 		}
@@ -53,18 +61,17 @@ func (q *reportQueue) awaitsHost(host *feed.Host) bool {
 
 // mayQueue reports whether the trace can wait with its next report.
 func (e *Engine) mayQueue(t *trace) bool {
-	return e.isFeedFaster() && e.stats.HeldBytes < e.fetcher.budget/2 && (t.queue != nil || t.collection == nil || t.responsiveCount == 0)
+	return e.isFeedFaster() && e.stats.HeldBytes < e.fetcher.budget/2 && (t.queue.isOpen() || t.collection == nil || t.responsiveCount == 0)
 }
 
 // postponeFold gives the trace a queue, and restarts the wait for its reports.
 func (e *Engine) postponeFold(t *trace) {
-	isNew := t.queue == nil
+	isNew := !t.queue.isOpen()
 	if isNew {
-		t.queue = e.queues.Get().(*reportQueue)
 		t.queue.latestAt = min(e.now+maxFoldDelay, e.verifier.getDeadline(t))
 	}
 	if t.queue.quietAt = e.now + min(e.tracker.GetExportWait(), maxFoldExportWait); isNew {
-		e.timers.scheduleReview(t, e.now+e.getFoldWait(t.queue))
+		e.timers.scheduleReview(t, e.now+e.getFoldWait(&t.queue))
 	}
 }
 
@@ -75,43 +82,48 @@ func (e *Engine) getFoldWait(queue *reportQueue) time.Duration {
 
 // queueMatch asks a host for a trace that it has listed. The answer usually arrives before the fold.
 func (e *Engine) queueMatch(t *trace, host *feed.Host) {
-	if t.queue != nil && t.queue.awaitsHost(host) {
+	if t.queue.awaitsHost(host) {
 		return
 	}
 	e.fetcher.request = model.PinRequest{TraceID: t.id, TriggerIndex: t.triggerIndex, Credit: e.fetcher.getMatchCredit()}
 	e.effects.SendPin(host, &e.fetcher.request)
-	e.queueReport(t, queuedReport{receipt: receipt{host: host}})
+	e.queueReport(t, receipt{host: host}, nil)
 }
 
-func (e *Engine) queueReport(t *trace, report queuedReport) {
+func (e *Engine) queueReport(t *trace, received receipt, encoded []byte) {
 	e.postponeFold(t)
-	t.queue.reports = append(t.queue.reports, report)
-	e.stats.HeldBytes += int64(len(report.encoded))
+	if len(e.reportSlab) == cap(e.reportSlab) {
+		e.reportSlab = make([]queuedReport, 0, reportSlabLength)
+	}
+	e.reportSlab = append(e.reportSlab, queuedReport{received, encoded, t.queue.last})
+	t.queue.last = &e.reportSlab[len(e.reportSlab)-1]
+	e.stats.HeldBytes += int64(len(encoded))
 }
 
 // foldQueue applies the queued reports to a trace that has a collection, and then asks the origins that have sent none.
 func (e *Engine) foldQueue(t *trace) {
-	queue := t.queue
-	if t.queue = nil; queue == nil {
+	if !t.queue.isOpen() {
 		return
 	}
-	for _, queued := range queue.reports {
+	reports := make([]*queuedReport, 0, 64)
+	for queued := t.queue.last; queued != nil; queued = queued.previous {
+		reports = append(reports, queued)
 		prefetch.LoadSlice(queued.encoded[:min(len(queued.encoded), maxPrefetchBytes)])
 	}
-	for _, queued := range queue.reports {
-		if queued.encoded == nil {
+	t.queue = reportQueue{}
+	for _, queued := range slices.Backward(reports) {
+		encoded := queued.encoded
+		queued.encoded, queued.previous = nil, nil // The slab must retain no frame and no other slab.
+		if encoded == nil {
 			m := e.finder.expectHost(t, queued.host)
 			m.isMatched, m.awaitsFeed, t.parked = true, false, nil
 			continue
 		}
-		if err := wire.DecodeReport(queued.encoded, &e.queuedReport); err != nil {
+		if err := wire.DecodeReport(encoded, &e.queuedReport); err != nil {
 			panic(fmt.Sprintf("decode a queued report of trace %s again: %v", t.id, err))
 		}
-		e.stats.HeldBytes -= int64(len(queued.encoded))
+		e.stats.HeldBytes -= int64(len(encoded))
 		e.applyReport(t, queued.receipt, &e.queuedReport)
 	}
-	clear(queue.reports)
-	queue.reports = queue.reports[:0]
-	e.queues.Put(queue)
 	e.askOrigins(t)
 }

@@ -49,8 +49,8 @@ func (e *Engine) reviewTrace(t *trace) {
 
 // reviewRecords finishes the trace, or else stores and parks it if that is due.
 func (e *Engine) reviewRecords(t *trace) {
-	if t.queue != nil {
-		if wait := e.getFoldWait(t.queue); wait > 0 && !t.hasAcceptanceUntil(e.dueUntil) {
+	if t.queue.isOpen() {
+		if wait := e.getFoldWait(&t.queue); wait > 0 && !t.hasAcceptanceUntil(e.dueUntil) {
 			e.timers.scheduleReview(t, e.now+wait)
 			return
 		}

@@ -35,7 +35,7 @@ func (w *timerWheel) fireDue(now time.Duration, fire func(*trace)) bool {
 		slot, isFirstSlot := &w.slots[w.tick%timerSlotCount], w.tick == firstTick
 		for ; w.firedCount < len(*slot); w.firedCount++ {
 			if w.firedCount%PrefetchCount == 0 {
-				prefetchTraces((*slot)[w.firedCount:min(w.firedCount+PrefetchCount, len(*slot))])
+				prefetchRecords((*slot)[w.firedCount:min(w.firedCount+PrefetchCount, len(*slot))])
 			}
 			if t := (*slot)[w.firedCount]; t.timerTick != 0 && t.timerTick <= w.tick {
 				if fireCount++; fireCount > maxFireCount {

@@ -24,14 +24,16 @@ const (
 type trace struct {
 	// collection is nil before the first fold, and while the trace is parked.
 	*collection
+	// These share a cache line with it.
+	state state
+	queue reportQueue
+
 	// parked is not nil if it describes the applied records, and a revision holds all their data. See parked.go.
 	parked          []byte
 	parkedStructure *evidence.Structure
-	queue           *reportQueue
 
 	id        model.TraceID
 	timerTick int64 // Zero if no timer is set.
-	state     state
 
 	isLoaded       bool // The trace continues from its last revision, or has none that matters.
 	isRenewing     bool // The trace awaits a nameless trigger that enters it in the feed again.
