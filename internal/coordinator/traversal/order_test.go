@@ -25,7 +25,7 @@ func TestOrderOfReportsNeverChangesTheStatus(t *testing.T) {
 
 // collectInRandomOrder returns the status, the span count and the sorted missing hosts of each trace.
 func collectInRandomOrder(seed, orderSeed uint64) (statuses, history []string) {
-	s := newRandomSchedule(seed)
+	s := newRandomSchedule(seed, getBusyTick(seed))
 	s.budget = max(s.budget, 4<<10)
 	s.electLeader()
 	s.runFor(5 * time.Second) // The delay of a report moves the start of a period, which must not cross that of the buffers.

@@ -38,7 +38,7 @@ func checkSchedules(t *testing.T, traceIDs ...model.TraceID) {
 	outcomes := make(map[string]int)
 	failureCount := 0
 	for offset := range *scheduleCount {
-		schedule := checkSchedule(t, *firstSeed+offset, traceIDs...)
+		schedule := checkSchedule(t, *firstSeed+offset, getBusyTick(*firstSeed+offset), traceIDs...)
 		if failureCount += min(len(schedule.violations), 1); failureCount == maxFailureCount {
 			t.Fatalf("stopped after %d failures in %d schedules", failureCount, offset+1)
 		}
@@ -69,15 +69,15 @@ func TestRegressionSeeds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, seed := range seeds {
-				checkSchedule(t, seed)
+				checkSchedule(t, seed, 40*time.Millisecond)
 			}
 		})
 	}
 }
 
-func checkSchedule(t *testing.T, seed uint64, traceIDs ...model.TraceID) *randomSchedule {
+func checkSchedule(t *testing.T, seed uint64, busyTick time.Duration, traceIDs ...model.TraceID) *randomSchedule {
 	t.Helper()
-	schedule := runSchedule(seed, traceIDs...)
+	schedule := runSchedule(seed, busyTick, traceIDs...)
 	if len(schedule.violations) > 0 {
 		t.Errorf("reproduce with -seed %d -schedules 1\n%s\nviolations:\n%s", seed, strings.Join(schedule.history, "\n"), strings.Join(schedule.violations, "\n"))
 	}
@@ -86,7 +86,7 @@ func checkSchedule(t *testing.T, seed uint64, traceIDs ...model.TraceID) *random
 
 func TestSimulationIsReproducible(t *testing.T) {
 	for seed := range uint64(50) {
-		if expected, actual := runSchedule(seed).history, runSchedule(seed).history; !slices.Equal(expected, actual) {
+		if expected, actual := runSchedule(seed, getBusyTick(seed)).history, runSchedule(seed, getBusyTick(seed)).history; !slices.Equal(expected, actual) {
 			t.Fatalf("seed %d: expected history %q, actual %q", seed, expected, actual)
 		}
 	}
@@ -111,13 +111,16 @@ type hostFaults struct {
 	mayHaveLostSpans bool
 }
 
-// newRandomSchedule returns hosts with no request and no leader.
-func newRandomSchedule(seed uint64) *randomSchedule {
+// getBusyTick returns 40 or 80 ms. It draws no random number, so that the regression seeds keep their schedules.
+func getBusyTick(seed uint64) time.Duration { return 40 * time.Millisecond << (seed % 2) }
+
+// newRandomSchedule returns hosts with no request and no leader. The tick is zero or busyTick.
+func newRandomSchedule(seed uint64, busyTick time.Duration) *randomSchedule {
 	s := &randomSchedule{simulatedCluster: newSimulatedCluster(seed), faults: map[*simulatedHost]*hostFaults{}}
 	s.isLossless = s.drawBool(0.3)
 	s.maxDelay = []time.Duration{time.Millisecond, 30 * time.Millisecond, 200 * time.Millisecond}[s.random.IntN(3)]
 	s.budget = []int64{1, 4 << 10, 64 << 20, 64 << 20}[s.random.IntN(4)]
-	s.tick = []time.Duration{0, 40 * time.Millisecond}[s.random.IntN(2)]
+	s.tick = []time.Duration{0, busyTick}[s.random.IntN(2)]
 	s.mayFinishLate = s.budget < 1<<20
 	s.hasOldTriggers = s.drawBool(0.03)
 	inputKindCount := 1 + s.random.IntN(3)
@@ -130,8 +133,8 @@ func newRandomSchedule(seed uint64) *randomSchedule {
 	return s
 }
 
-func runSchedule(seed uint64, traceIDs ...model.TraceID) *randomSchedule {
-	s := newRandomSchedule(seed)
+func runSchedule(seed uint64, busyTick time.Duration, traceIDs ...model.TraceID) *randomSchedule {
+	s := newRandomSchedule(seed, busyTick)
 	s.traceIDs = traceIDs
 	s.onCommit, s.onAcceptance = s.checkRevision, s.overwriteAfterAcceptance
 	s.hasHadFault = func(host *simulatedHost) bool { return s.faults[host].endsAt > 0 }
