@@ -15,7 +15,7 @@ const (
 	// Above maxLateKeys the log keeps only minLateWindow.
 	maxLateKeys   = 1 << 20
 	minLateWindow = 2 * time.Minute
-	// A chunk is the unit of expiry and of lookup.
+	// A chunk is the unit of expiry.
 	maxChunkKeys     = 1 << 15
 	maxChunkDuration = 20 * time.Second
 )
@@ -30,9 +30,6 @@ type Log struct {
 type chunk struct {
 	keys    model.FeedKeys
 	entries []logEntry // Not empty.
-	// slots is a hash table of the first indexedCount keys, by their indexes plus one. Only a leader's lookups build it.
-	slots        []uint16
-	indexedCount int
 }
 
 // logEntry is one Raft entry with triggers.
@@ -103,36 +100,6 @@ func (l *Log) appendKeys(dst model.FeedKeys, from, to uint64, maxKeyCount int) (
 		}
 	}
 	return dst, to
-}
-
-// Contains reports whether a trigger in the late window has this key.
-func (l *Log) Contains(key model.FeedKey) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, c := range slices.Backward(l.chunks) {
-		if c.indexKeys(); *c.findSlot(key) != 0 {
-			return true
-		}
-	}
-	return false
-}
-
-func (c *chunk) indexKeys() {
-	if keyCount := c.keys.Len(); 3*keyCount >= 2*len(c.slots) {
-		c.slots, c.indexedCount = make([]uint16, min(4*keyCount, 2*maxChunkKeys)+1), 0
-	}
-	for ; c.indexedCount < c.keys.Len(); c.indexedCount++ {
-		*c.findSlot(c.keys.At(c.indexedCount)) = uint16(c.indexedCount + 1)
-	}
-}
-
-// findSlot returns the slot of key, or the empty slot that it would take.
-func (c *chunk) findSlot(key model.FeedKey) *uint16 {
-	for index := int(uint64(key.Fingerprint()) * uint64(len(c.slots)) >> 32); ; index = (index + 1) % len(c.slots) {
-		if slot := &c.slots[index]; *slot == 0 || c.keys.At(int(*slot-1)) == key {
-			return slot
-		}
-	}
 }
 
 // AppendSnapshot appends the encoding of docs/formats/shard.md.

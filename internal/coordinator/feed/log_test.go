@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -27,6 +28,16 @@ func buildLog(duration time.Duration, keysPerSecond int) *Log {
 	return log
 }
 
+func containsKey(log *Log, key model.FeedKey) bool {
+	keys, _ := log.appendKeys(nil, 0, log.GetPosition(), math.MaxInt)
+	for index := range keys.Len() {
+		if keys.At(index) == key {
+			return true
+		}
+	}
+	return false
+}
+
 func TestLogKeepsTheLateWindow(t *testing.T) {
 	const duration = 15 * time.Minute
 	for keysPerSecond, expectedWindow := range map[int]time.Duration{100: model.LateWindow, 10_000: minLateWindow} {
@@ -34,12 +45,12 @@ func TestLogKeepsTheLateWindow(t *testing.T) {
 		log := ReadLog(&reader)
 		require.NoError(t, reader.Finish())
 		getKeyOfAge := func(age time.Duration) model.FeedKey { return getKey(int((duration - age).Seconds()) * keysPerSecond) }
-		require.True(t, log.Contains(getKeyOfAge(time.Second)))
-		require.True(t, log.Contains(getKeyOfAge(expectedWindow)))
-		require.False(t, log.Contains(getKeyOfAge(expectedWindow+time.Minute)))
-		require.False(t, log.Contains(getKeyOfAge(0)))
+		require.True(t, containsKey(log, getKeyOfAge(time.Second)))
+		require.True(t, containsKey(log, getKeyOfAge(expectedWindow)))
+		require.False(t, containsKey(log, getKeyOfAge(expectedWindow+time.Minute)))
+		require.False(t, containsKey(log, getKeyOfAge(0)))
 		log.Append(1000, duration, model.FeedKeys{}.Append(getKeyOfAge(0)))
-		require.True(t, log.Contains(getKeyOfAge(0)))
+		require.True(t, containsKey(log, getKeyOfAge(0)))
 	}
 }
 

@@ -99,9 +99,7 @@ func NewTracker(now time.Duration, options Options, registrations []Registration
 }
 
 // IsTriggered reports whether the trace may have had a trigger in the late window.
-func (t *Tracker) IsTriggered(id model.TraceID) bool {
-	return t.filter.mayContain(id.FeedKey()) && t.options.Log.Contains(id.FeedKey())
-}
+func (t *Tracker) IsTriggered(id model.TraceID) bool { return t.filter.mayContain(id.FeedKey()) }
 
 // AddTrigger makes the triggers up to position due. It returns a time that only the sections with them reach, and whether
 // the trace may have had an earlier trigger in the late window.
