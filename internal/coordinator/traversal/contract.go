@@ -51,7 +51,7 @@ type Stats struct {
 	AwaitingTraces int   // Newly triggered traces that await a load, or an answer or data from a responsive host.
 	QueuedTraces   int   // Finished traces that wait to be reopened.
 	HeldBytes      int64 // Span data in memory that was not passed to StoreRevision yet.
-	RequestedBytes int64 // Credit of unanswered requests.
+	RequestedBytes int64 // Credit of unanswered fetches.
 	UnfetchedBytes int64 // Span data that responsive hosts have pinned and not sent.
 }
 

@@ -64,7 +64,7 @@ func NewEngine(now time.Duration, options Options, tracker *feed.Tracker, effect
 	e.writer = writer{environment: &e.environment}
 	e.reopener = reopener{environment: &e.environment, checks: map[model.TraceID]*pendingCheck{}}
 	e.SetSettings(settings.NewDefault())
-	tracker.SetCredit(e.fetcher.getMatchCredit())
+	tracker.SetCredit(e.fetcher.getInlineCredit())
 	return e
 }
 
@@ -286,7 +286,7 @@ func (e *Engine) Tick(now, inputDelay time.Duration) (hasMore bool) {
 	e.now, e.verifier.inputDelay = now, inputDelay
 	e.tracker.Refresh(now, inputDelay)
 	e.updateAcceptanceTimes()
-	e.tracker.SetCredit(e.fetcher.getMatchCredit())
+	e.tracker.SetCredit(e.fetcher.getInlineCredit())
 	hasMore = e.timers.fireDue(now, e.reviewTrace)
 	e.fetcher.sendFetches()
 	e.reopener.startLoads()

@@ -9,12 +9,11 @@ import (
 )
 
 const (
-	minInlineCredit = 1 << 10
-	maxInlineCredit = 32 << 10
-	maxFetchCredit  = 1 << 20
+	maxInlineCredit  = 32 << 10
+	maxFetchCredit   = 1 << 20
+	fetchMarginBytes = 1 << 10 // For spans that arrive before the fetch.
 	// hostBudgetDivisor bounds the share of the budget that requests to one host may take.
 	hostBudgetDivisor = 8
-	pinAverageWeight  = 64
 )
 
 // fetcher sends requests with credit for span data, and holds that data until it is stored. It fetches the oldest first.
@@ -27,7 +26,6 @@ type fetcher struct {
 	peers          []*peer // By feed.Host.Index.
 	queue          []memberReference
 	unblockedPeers []*peer // Peers that have blocked fetches and returned credit.
-	scaledPinBytes uint64  // pinAverageWeight times the moving average of the size of a pin.
 	request        model.PinRequest
 }
 
@@ -55,29 +53,13 @@ func (f *fetcher) getPeer(host *feed.Host) *peer {
 	return f.peers[host.Index]
 }
 
-func (f *fetcher) recordPinSize(size uint64) {
-	f.scaledPinBytes += min(size, maxInlineCredit) - f.scaledPinBytes/pinAverageWeight
-}
-
 func (f *fetcher) isPeerFull(p *peer) bool { return p.requestedBytes*hostBudgetDivisor >= f.budget }
 
 func (f *fetcher) getUsedBytes() int64 { return f.stats.HeldBytes + f.stats.RequestedBytes }
 
-// getInlineCredit returns the credit for a request to a host whose data size is unknown. The last quarter of the
-// budget is for fetches, so older traces go first under load.
-func (f *fetcher) getInlineCredit(p *peer) uint32 {
-	switch used := f.getUsedBytes(); {
-	case used >= f.budget/4*3 || f.isPeerFull(p):
-		return 0
-	case used+maxInlineCredit <= f.budget/(2*hostBudgetDivisor):
-		return maxInlineCredit
-	default:
-		return uint32(min(max(3*f.scaledPinBytes/pinAverageWeight, minInlineCredit), maxInlineCredit))
-	}
-}
-
-// getMatchCredit returns the credit for each match of the feed. It is not reserved, because the matches are unknown.
-func (f *fetcher) getMatchCredit() uint32 {
+// getInlineCredit returns the credit for a pin of unknown size: a match of the feed, or a request for its state. It is not
+// reserved. The last quarter of the budget is for fetches, so older traces go first under load.
+func (f *fetcher) getInlineCredit() uint32 {
 	if f.getUsedBytes() >= f.budget/4*3 {
 		return 0
 	}
@@ -94,7 +76,9 @@ func (f *fetcher) sendRequest(t *trace, m *member, credit uint32, isFetch bool) 
 		m.sessionCount--
 		return
 	}
-	f.reserveCredit(m, credit)
+	if f.reserveCredit(m, 0); isFetch {
+		f.reserveCredit(m, credit)
+	}
 	f.request = model.PinRequest{TraceID: t.id, TriggerIndex: t.triggerIndex, PinID: m.pinID, Offset: m.offset, Credit: credit, Fetch: isFetch}
 	f.effects.SendPin(host, &f.request)
 }
@@ -225,7 +209,7 @@ func (f *fetcher) sendFetch(reference memberReference) {
 		m.peer.blockedFetches = append(m.peer.blockedFetches, reference)
 	default:
 		m.isQueued = false
-		credit := min(m.endOffset-m.offset+minInlineCredit, maxFetchCredit, uint64(f.budget/hostBudgetDivisor)+1)
+		credit := min(m.endOffset-m.offset+fetchMarginBytes, maxFetchCredit, uint64(f.budget/hostBudgetDivisor)+1)
 		f.sendRequest(reference.trace, m, uint32(credit), true)
 	}
 }

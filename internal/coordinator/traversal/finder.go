@@ -23,7 +23,7 @@ type member struct {
 	endOffset   uint64
 	version     uint32
 
-	credit         uint32 // Included in Stats.RequestedBytes.
+	credit         uint32 // Of a fetch. Included in Stats.RequestedBytes.
 	requestedIndex uint64
 	triggerIndex   uint64        // The highest in a report.
 	awaitedSince   time.Duration // Of the first request that is unanswered.
@@ -121,7 +121,7 @@ func (f *finder) askMember(t *trace, index int, isRequired bool) {
 // requestState asks the member for its state as of the trace's latest trigger.
 func (f *finder) requestState(t *trace, index int) {
 	m := &t.members[index]
-	f.fetcher.sendRequest(t, m, f.fetcher.getInlineCredit(m.peer), false)
+	f.fetcher.sendRequest(t, m, f.fetcher.getInlineCredit(), false)
 	if !m.isUnanswered || m.awaitsFeed {
 		m.isUnanswered, m.awaitsFeed, m.requestedIndex = true, false, t.triggerIndex
 	}

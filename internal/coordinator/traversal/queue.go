@@ -85,7 +85,7 @@ func (e *Engine) queueMatch(t *trace, host *feed.Host) {
 	if t.queue.awaitsHost(host) {
 		return
 	}
-	e.fetcher.request = model.PinRequest{TraceID: t.id, TriggerIndex: t.triggerIndex, Credit: e.fetcher.getMatchCredit()}
+	e.fetcher.request = model.PinRequest{TraceID: t.id, TriggerIndex: t.triggerIndex, Credit: e.fetcher.getInlineCredit()}
 	e.effects.SendPin(host, &e.fetcher.request)
 	e.queueReport(t, receipt{host: host}, nil)
 }

@@ -61,9 +61,7 @@ func (f *finder) replacePin(t *trace, index int, incarnation uint64, report *mod
 		f.tracker.RecordOverwritten(t.id.FeedKey(), m.peer.host, f.now-report.OverwrittenAge)
 	}
 	var offset uint64
-	if part.SummaryTag == 0 {
-		f.fetcher.recordPinSize(report.EndOffset)
-	} else {
+	if part.SummaryTag != 0 {
 		isBufferLost := m.pinID != 0 && incarnation != m.incarnation || f.tracker.ExplainAbsence(part.Name, &t.facts) == model.ReasonBufferLost
 		if t.evidence.CheckSummary(index, incarnation, report, isBufferLost) {
 			f.extendPeriod(t, f.tracker.GetNextSectionTime(f.now))
