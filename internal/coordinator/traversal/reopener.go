@@ -2,6 +2,7 @@ package traversal
 
 import (
 	"slices"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/evidence"
 	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
@@ -14,6 +15,8 @@ import (
 const (
 	maxCheckLoads     = 512
 	maxReopenedTraces = 2048
+	// A busy node divides both by one more for each reopenTickStep of its tick.
+	reopenTickStep = 10 * time.Millisecond
 )
 
 // reopener handles messages about traces that are not being collected. It compares them with the stored revision, and
@@ -90,7 +93,8 @@ func (r *reopener) removeCheck(id model.TraceID) []reportedPin {
 }
 
 func (r *reopener) startLoads() {
-	for count := len(r.queue); count > 0 && r.loadingCount < maxCheckLoads && r.activeCount < maxReopenedTraces; count-- {
+	divisor := 1 + int(r.tracker.Tick/reopenTickStep)
+	for count := len(r.queue); count > 0 && r.loadingCount < maxCheckLoads/divisor && r.activeCount < maxReopenedTraces/divisor; count-- {
 		id := popFront(&r.queue)
 		switch pending := r.checks[id]; {
 		case pending == nil || pending.isLoading:
