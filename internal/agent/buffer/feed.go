@@ -43,6 +43,7 @@ type shardPosition struct {
 // feedState is the volatile state of the feed.
 type feedState struct {
 	keyCache     *fingerprint.KeyCache
+	candidates   [2 * keyBatchSize]model.FeedKey
 	matches      []model.TraceID
 	historyStart summary.Time
 	shards       []shardState
@@ -82,7 +83,7 @@ func (b *Buffer) HandleFeed(feed *model.Feed, send func(*model.Report), ack *mod
 	b.feed.share.addKeys(b.clock.Now, feed.Keys.Len())
 	b.prepareFilter()
 	for rest := feed.Keys; len(rest) > 0; {
-		candidates := make([]model.FeedKey, 0, 2*keyBatchSize)
+		candidates := b.feed.candidates[:0]
 		for len(rest) > 0 && len(candidates) < keyBatchSize/2 {
 			size := min(len(rest), keyBatchSize*model.FeedKeyBytes)
 			candidates, rest = b.watchKeys(candidates, rest[:size]), rest[size:]
