@@ -1,28 +1,38 @@
 package pin
 
 import (
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// arrivalPinDelay is the time for which an arrival waits for the leader's answer before it is pinned provisionally. Most
-// arrivals in a storm are false matches, which are not worth a pin.
-const arrivalPinDelay = time.Second
+const (
+	// arrivalPinDelay is the time for which an arrival waits for the leader's answer before it is pinned provisionally. Most
+	// arrivals in a storm are false matches, which are not worth a pin.
+	arrivalPinDelay    = time.Second
+	arrivalBucketCount = 1 << 15
+)
 
 // arrival is a trace whose first record came after a trigger that may be its own, and that no leader has answered.
 type arrival struct {
-	index    uint32    // In Options.Arrivals.
-	deadline shortTime // Of its provisional pin, and then of its next listing.
-	isQueued bool      // It is in arrivalTable.unlisted.
+	next     arrivalLink // In the hash chain or the free list.
+	deadline shortTime   // Of its provisional pin, and then of its next listing.
+	isQueued bool        // It is in arrivalTable.unlisted.
 	isPinned bool
 }
 
-// arrivalTable indexes Options.Arrivals.
+// arrivalLink is an index of Options.Arrivals plus one, or zero for none.
+type arrivalLink uint32
+
+// arrivalTable indexes Options.Arrivals. A host that catches up with its input fills it, and a map of that size would
+// exhaust the heap of a small agent (journal/agent-memory.md).
 type arrivalTable struct {
-	byID        map[model.TraceID]arrival
-	freeIndexes []uint32
+	entries     []arrival // Parallel to a prefix of Options.Arrivals.
+	buckets     *[arrivalBucketCount]arrivalLink
+	firstFree   arrivalLink
+	count       int
 	pinnedCount int
 	unlisted    [][]model.TraceID // By shard: the arrivals for the next model.FeedAck.
 }
@@ -36,10 +46,30 @@ func (table *arrivalTable) setPinned(entry *arrival, isPinned bool) {
 	}
 }
 
+// findArrival returns the link that refers to the trace's arrival. If there is none, entry is nil and link ends the chain.
+func (t *Table) findArrival(id model.TraceID) (link *arrivalLink, entry *arrival) {
+	for link = &t.arrivals.buckets[id.Fingerprint()%arrivalBucketCount]; *link != 0; link = &entry.next {
+		if entry = &t.arrivals.entries[*link-1]; t.Arrivals[*link-1] == id {
+			return link, entry
+		}
+	}
+	return link, nil
+}
+
+func (t *Table) iterateArrivals() iter.Seq2[model.TraceID, *arrival] {
+	return func(yield func(model.TraceID, *arrival) bool) {
+		for index, id := range t.Arrivals[:len(t.arrivals.entries)] {
+			if id != (model.TraceID{}) && !yield(id, &t.arrivals.entries[index]) {
+				return
+			}
+		}
+	}
+}
+
 // SetShardCount must precede AppendUnreported and Resync. It makes every arrival due to be listed.
 func (t *Table) SetShardCount(shardCount int) {
 	t.arrivals.unlisted = make([][]model.TraceID, shardCount)
-	for id, entry := range t.arrivals.byID {
+	for id, entry := range t.iterateArrivals() {
 		entry.isQueued = false
 		t.queueArrival(id, entry)
 	}
@@ -50,47 +80,58 @@ func (t *Table) getShardCount() int { return len(t.arrivals.unlisted) }
 // AddArrival lists a new trace that the set of triggers may contain. It returns false if too many await an answer.
 func (t *Table) AddArrival(id model.TraceID) bool {
 	table := &t.arrivals
-	if _, found := table.byID[id]; found || t.getSlot(t.findSlot(id)).hasAll(slotUsed|slotRequested) {
+	link, entry := t.findArrival(id)
+	switch {
+	case entry != nil || t.getSlot(t.findSlot(id)).hasAll(slotUsed|slotRequested):
 		return true
-	}
-	index := uint32(len(table.byID))
-	if last := len(table.freeIndexes) - 1; last >= 0 {
-		index, table.freeIndexes = table.freeIndexes[last], table.freeIndexes[:last]
-	} else if int(index) == len(t.Arrivals) {
+	case table.firstFree != 0:
+		*link, table.firstFree = table.firstFree, table.entries[table.firstFree-1].next
+	case len(table.entries) == len(t.Arrivals):
 		return false
+	default:
+		*link = arrivalLink(len(table.entries) + 1) // Before append moves the entry that holds link.
+		table.entries = append(table.entries, arrival{})
 	}
-	t.Arrivals[index] = id
-	t.queueArrival(id, arrival{index: index, deadline: t.Clock.getTimeAfter(arrivalPinDelay)})
+	table.count++
+	t.Arrivals[*link-1], table.entries[*link-1] = id, arrival{deadline: t.Clock.getTimeAfter(arrivalPinDelay)}
+	t.queueArrival(id, &table.entries[*link-1])
 	return true
 }
 
-func (t *Table) queueArrival(id model.TraceID, entry arrival) {
+func (t *Table) queueArrival(id model.TraceID, entry *arrival) {
 	if table := &t.arrivals; !entry.isQueued && t.getShardCount() > 0 {
 		shard := id.Shard(t.getShardCount())
 		table.unlisted[shard], entry.isQueued = append(table.unlisted[shard], id), true
 	}
-	t.arrivals.byID[id] = entry
 }
 
 // removeArrival forgets an arrival, and reports whether it held a provisional pin.
 func (t *Table) removeArrival(id model.TraceID) (wasPinned bool) {
 	table := &t.arrivals
-	entry, found := table.byID[id]
-	if wasPinned = entry.isPinned; found {
-		delete(table.byID, id)
-		t.Arrivals[entry.index], table.freeIndexes = model.TraceID{}, append(table.freeIndexes, entry.index)
+	if table.count == 0 {
+		return false
 	}
-	table.setPinned(&entry, false)
+	link, entry := t.findArrival(id)
+	if entry == nil {
+		return false
+	}
+	wasPinned, removed := entry.isPinned, *link
+	table.setPinned(entry, false)
+	*link, table.count = entry.next, table.count-1
+	t.freeArrival(removed)
 	return wasPinned
+}
+
+func (t *Table) freeArrival(link arrivalLink) {
+	t.Arrivals[link-1], t.arrivals.entries[link-1], t.arrivals.firstFree = model.TraceID{}, arrival{next: t.arrivals.firstFree}, link
 }
 
 // AppendArrivals appends the shard's arrivals that are due to be listed.
 func (t *Table) AppendArrivals(dst []model.TraceID, shard int) []model.TraceID {
 	table := &t.arrivals
 	for _, id := range table.unlisted[shard] {
-		if entry := table.byID[id]; entry.isQueued {
-			entry.isQueued = false
-			table.byID[id], dst = entry, append(dst, id)
+		if _, entry := t.findArrival(id); entry != nil && entry.isQueued {
+			entry.isQueued, dst = false, append(dst, id)
 		}
 	}
 	table.unlisted[shard] = table.unlisted[shard][:0]
@@ -99,10 +140,10 @@ func (t *Table) AppendArrivals(dst []model.TraceID, shard int) []model.TraceID {
 
 // sweepArrivals pins the arrivals whose answer is overdue, and lists them again in case it was lost.
 func (t *Table) sweepArrivals() {
-	for id, entry := range t.arrivals.byID {
+	for id, entry := range t.iterateArrivals() {
 		if t.Clock.hasReached(entry.deadline) {
 			if index := t.findSlot(id); index == 0 || !entry.isPinned {
-				t.arrivals.setPinned(&entry, t.PinProvisional(id))
+				t.arrivals.setPinned(entry, t.PinProvisional(id))
 			} else if pinned := t.getSlot(index); !pinned.hasAny(slotFirm) {
 				pinned.deadline = t.Clock.getTimeAfter(provisionalTimeout)
 			}
@@ -114,28 +155,40 @@ func (t *Table) sweepArrivals() {
 
 // pinArrivals pins the arrivals before their deadline, which a fast ring may not last until.
 func (t *Table) pinArrivals() {
-	for id, entry := range t.arrivals.byID {
+	for id, entry := range t.iterateArrivals() {
 		if !entry.isPinned {
-			t.arrivals.setPinned(&entry, t.PinProvisional(id))
-			t.arrivals.byID[id] = entry
+			t.arrivals.setPinned(entry, t.PinProvisional(id))
 		}
 	}
 }
 
 func (t *Table) recoverArrivals() {
+	table := &t.arrivals
+	table.entries = make([]arrival, len(t.Arrivals))
 	for index, id := range slices.Backward(t.Arrivals) {
-		if _, found := t.arrivals.byID[id]; !found && id != (model.TraceID{}) {
-			t.arrivals.byID[id] = arrival{index: uint32(index), deadline: t.Clock.getTimeAfter(arrivalPinDelay)}
-		} else if len(t.arrivals.byID) > 0 {
-			t.arrivals.freeIndexes = append(t.arrivals.freeIndexes, uint32(index))
+		if link, entry := t.findArrival(id); entry == nil && id != (model.TraceID{}) {
+			*link, table.entries[index].deadline = arrivalLink(index+1), t.Clock.getTimeAfter(arrivalPinDelay)
+			table.count++
+		} else {
+			t.freeArrival(arrivalLink(index + 1))
 		}
 	}
+	t.shrinkArrivals()
 }
 
-// shrinkArrivals frees the capacity that a past outage needed.
+// shrinkArrivals frees the entries after the last one in use. It also sorts the free list, so that a later call frees more.
 func (t *Table) shrinkArrivals() {
-	if len(t.arrivals.byID) == 0 {
-		t.arrivals.byID, t.arrivals.freeIndexes = map[model.TraceID]arrival{}, nil
-		clear(t.arrivals.unlisted)
+	table, length := &t.arrivals, len(t.arrivals.entries)
+	for length > 0 && t.Arrivals[length-1] == (model.TraceID{}) {
+		length--
+	}
+	table.entries, table.firstFree = append([]arrival(nil), table.entries[:length]...), 0
+	for index, id := range slices.Backward(t.Arrivals[:length]) {
+		if id == (model.TraceID{}) {
+			t.freeArrival(arrivalLink(index + 1))
+		}
+	}
+	for shard, ids := range table.unlisted {
+		table.unlisted[shard] = append([]model.TraceID(nil), ids...)
 	}
 }

@@ -51,7 +51,7 @@ func (t *Table) Resync(shard int) {
 			t.markUnreported(index)
 		}
 	}
-	for id, entry := range t.arrivals.byID {
+	for id, entry := range t.iterateArrivals() {
 		if id.Shard(t.getShardCount()) == shard {
 			t.queueArrival(id, entry)
 		}

@@ -83,8 +83,8 @@ type Table struct {
 // NewTable returns a table with no pins.
 func NewTable(options Options) *Table {
 	t := &Table{Options: options, slotTable: newSlotTable(), deferredTraces: map[model.TraceID]struct{}{}}
+	t.arrivals.buckets = new([arrivalBucketCount]arrivalLink)
 	t.resetTransaction()
-	t.shrinkArrivals()
 	return t
 }
 

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"slices"
 	"unsafe"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -141,11 +142,24 @@ func (table *triggerTable) removeTrigger(index uint32) {
 	table.count, table.usedBytes = table.count-1, table.usedBytes-triggerBytes
 }
 
-// releaseMemory frees the capacity that a past storm or outage needed, if the table is empty.
+// releaseMemory frees the capacity that a past storm or outage needed. New triggers then take the lowest slots, so a later
+// call frees more.
 func (table *triggerTable) releaseMemory() {
-	if table.count == 0 && len(table.chunks) > 1 {
-		empty := newTriggerTable(table.maxBytes)
-		empty.lastAttempt, empty.routes = table.lastAttempt, table.routes
-		*table = empty
+	if len(table.freeSlots) <= max(chunkTriggers, table.count) {
+		return
+	}
+	slotCount := table.countSlots()
+	for slotCount > 0 && !table.getSlot(slotCount-1).isPending {
+		slotCount--
+	}
+	table.chunks = slices.Delete(table.chunks, int(slotCount+chunkTriggers-1)/chunkTriggers, len(table.chunks))
+	table.freeSlots = make([]uint32, 0, int(table.countSlots())-table.count)
+	for index := table.countSlots(); index > 0; index-- {
+		if !table.getSlot(index - 1).isPending {
+			table.freeSlots = append(table.freeSlots, index-1)
+		}
+	}
+	if table.count == 0 {
+		table.origins, table.freeOrigins, table.originIndexes, table.countByName = nil, nil, map[origin]uint32{}, map[string]int{}
 	}
 }
