@@ -32,6 +32,9 @@ type trigger struct {
 	isPinned    bool // The trigger holds a provisional pin.
 }
 
+// releasedChunk stands in for a chunk whose memory was freed. It is only read.
+var releasedChunk [chunkTriggers]trigger
+
 // origin is what the triggers of a storm have in common.
 type origin struct {
 	requester     Requester
@@ -116,15 +119,29 @@ func (table *triggerTable) addTrigger(t trigger, source origin) uint32 {
 	table.countByName[source.name]++
 	table.count, table.usedBytes = table.count+1, table.usedBytes+triggerBytes
 	if len(table.freeSlots) == 0 {
-		table.chunks = append(table.chunks, new([chunkTriggers]trigger))
-		for offset := range uint32(chunkTriggers) {
-			table.freeSlots = append(table.freeSlots, table.countSlots()-1-offset)
-		}
+		table.addChunk()
 	}
 	index := popIndex(&table.freeSlots)
 	t.originIndex, t.isPending = originIndex, true
 	*table.getSlot(index) = t
 	return index
+}
+
+func (table *triggerTable) addChunk() {
+	index := slices.Index(table.chunks, &releasedChunk)
+	if index < 0 {
+		index, table.chunks = len(table.chunks), append(table.chunks, nil)
+	}
+	table.chunks[index] = new([chunkTriggers]trigger)
+	table.addFreeSlots(index)
+}
+
+func (table *triggerTable) addFreeSlots(chunkIndex int) {
+	for offset, t := range slices.Backward(table.chunks[chunkIndex][:]) {
+		if !t.isPending {
+			table.freeSlots = append(table.freeSlots, uint32(chunkIndex*chunkTriggers+offset))
+		}
+	}
 }
 
 func (table *triggerTable) removeTrigger(index uint32) {
@@ -148,15 +165,12 @@ func (table *triggerTable) releaseMemory() {
 	if len(table.freeSlots) <= max(chunkTriggers, table.count) {
 		return
 	}
-	slotCount := table.countSlots()
-	for slotCount > 0 && !table.getSlot(slotCount-1).isPending {
-		slotCount--
-	}
-	table.chunks = slices.Delete(table.chunks, int(slotCount+chunkTriggers-1)/chunkTriggers, len(table.chunks))
-	table.freeSlots = make([]uint32, 0, int(table.countSlots())-table.count)
-	for index := table.countSlots(); index > 0; index-- {
-		if !table.getSlot(index - 1).isPending {
-			table.freeSlots = append(table.freeSlots, index-1)
+	table.freeSlots = nil
+	for index, chunk := range slices.Backward(table.chunks) {
+		if slices.ContainsFunc(chunk[:], func(t trigger) bool { return t.isPending }) {
+			table.addFreeSlots(index)
+		} else if table.chunks[index] = &releasedChunk; index == len(table.chunks)-1 {
+			table.chunks = table.chunks[:index]
 		}
 	}
 	if table.count == 0 {
