@@ -139,3 +139,20 @@ to compare a trace ID, even for the answer to a trigger whose pin is already fir
 In `production.yaml` with 32 hosts at 20,000/s, an acceptance took 0.52 and 0.61 s. 240 HTTP clients of one 64 MB agent got 479 and 406
 acceptances per second, and no refusal. A rule that matched 20,000 traces/s on another agent got 6,500/s, and the rest were `queue_full`.
 A rule's default `max_per_second` is 100, so both limits stay.
+
+## A hot agent after a pause
+
+In `incident.yaml` at 120,000/s, the hot plug-in host did not catch up after its pause of 15 s. Its live heap reached the limit, and with 90 collections per second
+its ingest fell below its input. The leaders then refused triggers for its lag. One run each, in the seconds after the heap had filled:
+
+| Change | Live heap, MB | Collections/s | Spans/s, thousands |
+|---|---|---|---|
+| Before | 20 to 22 | 75 to 110 | 45 to 60 |
+| Arrivals in hash chains in place of a map of 3.8 MB; the table of triggers frees its last chunks | 18 to 20; 16 to 20 in a second run | 50 to 100 | 35 to 90 |
+| That table frees any empty chunk, because one late trigger had kept 4.5 MB | 17 to 19 | 35 to 50 | 70 to 95 |
+
+That is not enough: its input is about 100,000 spans/s. A limit raised by the runtime's 3 MB of tables that are not resident would use up the margin for large spans, so it was not tried.
+An agent with a 1 GB buffer has four times the limit.
+
+The host's late pins also made each coordinator reopen 5,000 to 6,000 traces/s. A busy node now reopens about 800/s. In one run each, with the pause at different times,
+the worst second after the return accepted 22,000 triggers before and 57,000 after.

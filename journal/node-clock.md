@@ -33,7 +33,7 @@ The steady run then wrote the Raft log 5,600 times. Each hop of a breadcrumb tra
 48 ms. With the feed as the main path, one run had 26 ms, a p99 of 55 ms and 1.66 cores.
 
 At `steady.yaml`, the tick of 20 ms rules out a pin p99 of 20 ms. We chose the CPU target over that one, and did not measure a shorter tick there.
-A tick of 80 ms was not measured either. The top level first began at 50,000 items/s, which `steady.yaml` can keep once it has reached it. It now begins at 80,000.
+The level of 40 ms first began at 50,000 items/s, which `steady.yaml` can keep once it has reached it. It now begins at 80,000.
 
 ## Frame buffers
 
@@ -52,3 +52,16 @@ At 50 triggers/s of `full-size-traces.yaml`, a trace took up to 900 ms to be sto
 | A fold asks for a section. It had waited for the age of the last ack, which is up to 1 s on a quiet shard. | 52, 48, 40 | 70, 71, 67 |
 | The tick starts at 3,000 items/s in place of 1,500; on disk from here on | 24, 25, 26 | 44, 42, 96 |
 | Timers of 5 ms in place of 10 | 20, 19, 19 | 29, 28, 28 |
+
+## A tick of 80 ms
+
+One pair each on 32 cores, for 16 s. Every run completed at least 99.999%. The generator's cores show how much the machine's speed differed within a pair.
+
+| | Tick | Cores: agents; coordinators; generator | Coordinator µs per trace | Pin p99, ms |
+|---|---|---|---|---|
+| `production.yaml`, 130,000/s | 40 ms | 10.2; 8.6; 3.6 | 66 | 384 |
+| | 80 ms | 9.1; 8.1; 3.4 | 62 | 400 |
+| `fleet-production.yaml` with 400 hosts and 5 coordinators, 21,400/s | 40 ms | 9.0; 6.1; 3.8 | 283 | 252 |
+| | 80 ms | 7.3; 5.3; 3.6 | 247 | 284 |
+
+It applies from 160,000 items/s, which is about a coordinator's share of the user's storm on 21 nodes.
