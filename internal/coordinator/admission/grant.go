@@ -30,6 +30,11 @@ type grantState struct {
 	perSecond                                     float64 // Zero if the name has no grant.
 }
 
+// RecordRepeatedRefusals counts triggers to which the caller applied a refusal without calling Admit.
+func (c *Controller) RecordRepeatedRefusals(name string, count int) {
+	c.shares.getChild(name).grant.refusedCount += float64(count)
+}
+
 // RecordHostRefusals counts triggers that a host refused under a grant.
 func (c *Controller) RecordHostRefusals(name string, count int) {
 	c.shares.getChild(name).grant.hostRefusedCount += float64(count)

@@ -135,13 +135,21 @@ func (in *intake) submitRequests(messages []hub.Message) {
 			in.refusals.addResult(session, &in.request, in.refusals.outcome)
 			continue
 		}
-		in.refusals.sendResults(in.options)
+		in.sendRefusalsLocked()
 		if outcome := in.admitLocked(now, &in.request, session.Host.GetStatus().PinPressure); outcome != model.OutcomeAccepted {
 			in.refusals.addResult(session, &in.request, outcome)
 			continue
 		}
 		trigger := model.Trigger{Name: in.request.Name, Host: session.Host.Name, AcceptedAtUnixMicro: now.UnixMicro()}
 		in.appendLocked(in.request.TraceID, trigger, waiter{session: session, requestID: in.request.RequestID})
+	}
+	in.sendRefusalsLocked()
+}
+
+// sendRefusalsLocked ends the refusalBatch. The controller has counted only its first request.
+func (in *intake) sendRefusalsLocked() {
+	if batch := &in.refusals; batch.count > 1 && batch.outcome == model.OutcomeOverloaded {
+		in.controller.RecordRepeatedRefusals(batch.name, batch.count-1)
 	}
 	in.refusals.sendResults(in.options)
 }
