@@ -1,14 +1,14 @@
 // Package admission decides which triggers a shard leader proposes. It is pure: the caller passes the time and
 // serializes calls.
 //
-// The load of a shard is its backlog divided by the work it recently cleared in a target delay, at the leader and at the
-// hosts, so there is no capacity setting. The trigger name with the highest admitted rate is refused from load 1, and a name
-// with a rate near zero from load 2. Refusing the heaviest name first holds the load near 1, keeps every stage busy,
-// and converges to max-min fair shares. Services within a name are ordered in the same way.
+// There is no capacity setting. A shard's backlog is limited to the work that it recently finished in a target delay, which
+// absorbs bursts. In lasting overload a pacer also limits the rate, and holds the queueing delay at the leader and at the hosts
+// near a target. The load of a shard is the highest ratio of such a measure to its limit. The trigger name with the highest
+// admitted rate is refused from load 1, and a name with a rate near zero from load 2. Refusing the heaviest name first holds
+// the load near 1, keeps every stage busy, and converges to max-min fair shares. Services within a name are ordered in the same way.
 package admission
 
 import (
-	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -17,16 +17,21 @@ import (
 const (
 	// targetDelay is the backlog of bytes, as time to clear it, at which the heaviest name is refused.
 	targetDelay = 1500 * time.Millisecond
-	// Traces race the buffers until they are pinned, so their backlog may take only targetQueueDelay plus twice the
-	// unloaded latency, which covers round trips between sites.
-	targetQueueDelay = 250 * time.Millisecond
-	minBacklogTraces = 256
+	// The latency is the time in the backlog that refusals cannot shorten, such as round trips and fsyncs. Its estimate is the
+	// lowest recent time in the backlog, up to maxLatency, and rises by the elapsed time over latencyRiseDivisor.
+	maxLatency         = 250 * time.Millisecond
+	latencyRiseDivisor = 10
+	// minBacklogTraces is the backlog that never counts as queueing.
+	minBacklogTraces = 64
 	// A burst may add burstDelay at the peak rate, for the triggers that queue up during an election or a stall, but only
-	// burstHistoryShare of the hosts' history. That allowance is used up in burstDuration above the target, and restored in
-	// the same time once refusals have ended.
+	// burstHistoryShare of the hosts' history, because traces race the buffers until they are pinned.
 	burstDelay        = time.Second
 	burstHistoryShare = 0.25
-	burstDuration     = 3 * time.Second
+	// burstBudget is the integral of the queueing delay above targetQueueDelay, in square seconds, from which a backlog is no burst.
+	// A stall of burstDelay and an equally long recovery use 1. It is restored in burstDelay, after refusalTimeout with no refusal.
+	burstBudget    = 1.2
+	maxBurstWeight = 4
+	refusalTimeout = 500 * time.Millisecond
 	// A new leader repeats all pending traces at once, and agents repeat those of their triggers that had no answer. For
 	// inheritanceDuration, both add to the limits.
 	inheritanceDuration      = 10 * time.Second
@@ -67,18 +72,18 @@ func (b *Backlog) getFixedShare() float64 { return 2 / float64(max(b.LeaderCount
 
 // Controller holds the admission state of one shard leader for one term.
 type Controller struct {
-	backlog         Backlog
-	traceRate       rateHistory
-	storedRate      rateHistory // In traces.
-	byteRate        rateHistory
-	traceLimit      float64
-	byteLimit       float64
-	shares          shareTable
-	hosts           hostWindow
-	latency         unloadedLatency
-	usedBurstShare  float64 // As of updatedAt.
-	refusedAt       time.Duration
-	updatedAt       time.Duration
+	backlog   Backlog
+	updatedAt time.Duration
+	shares    shareTable
+
+	clearedRate, storedRate, byteRate rateHistory
+	traceLimit, byteLimit             float64
+	latency                           time.Duration
+	usedBurstShare                    float64
+
+	pacer           pacer
+	pacerCause      string        // The measure whose delay the pacer has.
+	refusingUntil   time.Duration // refusalTimeout after the last refusal.
 	inheritedTraces float64
 	inheritedAt     time.Duration
 	// bytesPerTrace estimates the size of an admitted trace until its hosts have reported.
@@ -91,14 +96,19 @@ type Controller struct {
 
 // NewController returns the Controller of a leader that inherits pendingCount traces.
 func NewController(now time.Duration, throughput Throughput, pendingCount int) *Controller {
-	c := &Controller{traceRate: throughput.rate, inheritedTraces: float64(repeatsPerInheritedTrace * pendingCount), inheritedAt: now, hosts: newHostWindow(now)}
-	c.updateLimits(now, Backlog{})
+	c := &Controller{
+		updatedAt: now, clearedRate: throughput.rate, storedRate: throughput.rate,
+		pacer:           pacer{meanPerSecond: throughput.rate.getPeakPerSecond(now), updatedAt: now},
+		inheritedTraces: float64(repeatsPerInheritedTrace * pendingCount), inheritedAt: now,
+	}
+	c.SetBacklog(now, Backlog{})
 	return c
 }
 
 // Admit reports whether to propose a trigger, and if so adds it to the backlog. originPressure is the pin pressure of
 // the host that submitted it.
 func (c *Controller) Admit(now time.Duration, name, service string, originPressure float64) bool {
+	c.pacer.advanceTime(now)
 	nameShare := c.shares.getChild(name)
 	serviceShare := nameShare.getChild(service)
 	pressure := originPressure
@@ -106,17 +116,15 @@ func (c *Controller) Admit(now time.Duration, name, service string, originPressu
 		pressure = max(pressure, nameShare.pressure)
 	}
 	weight := c.shares.getRelativeUsage(nameShare) * (0.9 + 0.1*nameShare.getRelativeUsage(serviceShare))
-	loads := c.computeLoads(pressure)
-	if load := slices.Max(loads[:]); load >= 2-weight {
-		c.refusedAt = now
-		c.refusalCause = measureNames[slices.Index(loads[:], load)]
+	if load, cause := c.findHighestLoad(pressure); load >= 2-weight {
+		c.refusalCause, c.refusingUntil = cause, now+refusalTimeout
 		nameShare.grant.refusedCount++
 		return false
 	}
 	nameShare.grant.admittedCount++
 	c.shares.chargeChild(nameShare)
 	nameShare.chargeChild(serviceShare)
-	c.hosts.admittedCount++
+	c.pacer.addTrace()
 	c.backlog.Traces++
 	return true
 }
@@ -142,57 +150,88 @@ func (c *Controller) RecordStored(now time.Duration, traceCount int, byteCount i
 
 // SetBacklog replaces the backlog with a measurement. What has left the backlog counts as cleared.
 func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
-	clearedCount := float64(c.backlog.Traces - backlog.Traces)
-	c.traceRate.add(now, clearedCount)
-	c.latency.addSample(now, float64(backlog.Traces), clearedCount, c.GetLoad())
-	c.hosts.setLag(now, backlog.HostLag)
-	c.updateLimits(now, backlog)
-}
-
-func (c *Controller) updateLimits(now time.Duration, backlog Backlog) {
+	c.clearedRate.add(now, float64(c.backlog.Traces-backlog.Traces))
 	if c.backlog = backlog; now-c.inheritedAt >= inheritanceDuration {
 		c.inheritedTraces = 0
 	}
+	// The mean alone is too low while the rate rises, and while the traces of a past storm store late spans.
+	perSecond := max(c.pacer.meanPerSecond, c.clearedRate.getRecentPerSecond(now), c.storedRate.getRecentPerSecond(now), 1)
+	queueDelay := c.measureQueueDelay(now, perSecond)
+	c.chargeBurstBudget(now, queueDelay, perSecond)
 	c.updateTraceLimit(now)
+	c.updatePacer(now, queueDelay)
 	storableBytes := max(c.byteRate.getPeakPerSecond(now)*targetDelay.Seconds(), c.inheritedTraces*c.bytesPerTrace)
 	c.byteLimit = initialBacklogBytes*backlog.getFixedShare() + storableBytes
 	c.updateGrants(now)
 	c.shares.decayUntil(now)
+	c.updatedAt = now
 }
 
-func (c *Controller) updateTraceLimit(now time.Duration) {
-	perSecond := max(c.traceRate.getMeanPerSecond(now), c.storedRate.getMeanPerSecond(now))
-	target := minBacklogTraces*c.backlog.getFixedShare() + perSecond*(targetQueueDelay.Seconds()+2*c.latency.seconds)
-	if step := (now - c.updatedAt).Seconds() / burstDuration.Seconds(); float64(c.backlog.Traces) > target {
-		c.usedBurstShare = min(c.usedBurstShare+step, 1)
-	} else if now-c.refusedAt >= enforcementDuration {
-		c.usedBurstShare = max(c.usedBurstShare-step, 0)
+// measureQueueDelay returns the time in the backlog, by Little's law, without the latency. It updates the estimate of that.
+func (c *Controller) measureQueueDelay(now time.Duration, perSecond float64) time.Duration {
+	traces := max(float64(c.backlog.Traces-minBacklogTraces)-c.inheritedTraces, 0)
+	backlogTime := time.Duration(traces / perSecond * float64(time.Second))
+	c.latency = min(c.latency+(now-c.updatedAt)/latencyRiseDivisor, backlogTime, maxLatency)
+	if c.backlog.InboxDelay >= targetQueueDelay/2 { // The node is short of CPU.
+		c.latency = 0
 	}
-	burstSeconds := min(burstDelay.Seconds(), burstHistoryShare/c.backlog.EvictionRate)
-	burst := max((initialBacklogTraces-minBacklogTraces)*c.backlog.getFixedShare(), c.traceRate.getPeakPerSecond(now)*burstSeconds)
-	c.traceLimit, c.updatedAt = target+(burst+c.inheritedTraces)*(1-c.usedBurstShare), now
+	return backlogTime - c.latency
+}
+
+// chargeBurstBudget charges more at a rate that the shard has not stored yet. Most of a trace's cost comes after it has left
+// the backlog, so that rate may already be a multiple of the capacity.
+func (c *Controller) chargeBurstBudget(now, queueDelay time.Duration, perSecond float64) {
+	if elapsed := (now - c.updatedAt).Seconds(); queueDelay > targetQueueDelay {
+		weight := min(max(perSecond/c.storedRate.getPeakPerSecond(now), 1), maxBurstWeight)
+		c.usedBurstShare = min(c.usedBurstShare+weight*elapsed*queueDelay.Seconds()/burstBudget, 1)
+	} else if now >= c.refusingUntil {
+		c.usedBurstShare = max(c.usedBurstShare-elapsed/burstDelay.Seconds(), 0)
+	}
+}
+
+// updateTraceLimit lowers the limit with burstBudget, to twice the queue that the pacer aims for.
+func (c *Controller) updateTraceLimit(now time.Duration) {
+	perSecond, burstSeconds := c.clearedRate.getPeakPerSecond(now), min(burstDelay.Seconds(), burstHistoryShare/c.backlog.EvictionRate)
+	burstLimit := perSecond*targetQueueDelay.Seconds() + max(initialBacklogTraces*c.backlog.getFixedShare(), perSecond*burstSeconds)
+	lastingLimit := min(2*minBacklogTraces+c.pacer.meanPerSecond*(2*targetQueueDelay+c.latency).Seconds(), burstLimit)
+	c.traceLimit = c.inheritedTraces + burstLimit - (burstLimit-lastingLimit)*c.usedBurstShare
+}
+
+// updatePacer passes the longer of the hosts' lag and the leader's queueing delay to the pacer. The latter counts once
+// burstBudget is used up. The hosts have no such budget, because an agent that lags loses input.
+func (c *Controller) updatePacer(now, delay time.Duration) {
+	if c.pacerCause = "traces"; c.usedBurstShare < 1 || c.backlog.HostLag > delay {
+		delay, c.pacerCause = c.backlog.HostLag, "host_lag"
+	}
+	c.pacer.setDelay(now, delay, now < c.refusingUntil)
 }
 
 // GetLoad returns the highest ratio of a backlog measure to its limit.
 func (c *Controller) GetLoad() float64 {
-	loads := c.computeLoads(0)
-	return slices.Max(loads[:])
+	load, _ := c.findHighestLoad(0)
+	return load
 }
 
 // GetRefusalCause returns the measure that caused the last refusal.
 func (c *Controller) GetRefusalCause() string { return c.refusalCause }
 
-var measureNames = [...]string{"traces", "bytes", "memory", "inbox_delay", "pin_pressure", "host_lag"}
-
-// computeLoads returns the ratio of each of measureNames to its limit.
-func (c *Controller) computeLoads(pressure float64) [len(measureNames)]float64 {
+// findHighestLoad returns the result of GetLoad and the name of that measure.
+func (c *Controller) findHighestLoad(pressure float64) (load float64, cause string) {
 	traces := float64(c.backlog.Traces)
-	return [...]float64{
-		min(traces/c.traceLimit, maxDelayLoad),
-		max(float64(c.backlog.Bytes), traces*c.bytesPerTrace) / c.byteLimit,
-		c.backlog.MemoryLoad,
-		min(c.backlog.InboxDelay.Seconds()/burstDelay.Seconds(), maxDelayLoad),
-		pressure / pressureThreshold,
-		min(c.hosts.getLoad(), maxDelayLoad),
+	for _, measure := range [...]struct {
+		name string
+		load float64
+	}{
+		{"traces", min(traces/c.traceLimit, maxDelayLoad)},
+		{"bytes", max(float64(c.backlog.Bytes), traces*c.bytesPerTrace) / c.byteLimit},
+		{"memory", c.backlog.MemoryLoad},
+		{"inbox_delay", min(c.backlog.InboxDelay.Seconds()/burstDelay.Seconds(), maxDelayLoad)},
+		{"pin_pressure", pressure / pressureThreshold},
+		{c.pacerCause, min(c.pacer.getLoad(), maxDelayLoad)},
+	} {
+		if measure.load > load {
+			load, cause = measure.load, measure.name
+		}
 	}
+	return load, cause
 }

@@ -40,6 +40,7 @@ func (m *shardModel) run(duration time.Duration, flows ...flow) []float64 {
 		}
 		m.maxQueued = max(m.maxQueued, m.queued)
 		if step%10 == 0 {
+			m.controller.RecordStored(m.now, min(m.queued, m.capacityPerSecond/100), 0)
 			m.queued = max(m.queued-m.capacityPerSecond/100, 0)
 			m.controller.SetBacklog(m.now, Backlog{Traces: m.queued, EvictionRate: m.evictionRate})
 		}

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -38,7 +39,7 @@ func (c *Controller) RecordRepeatedRefusals(name string, count int) {
 // RecordHostRefusals counts triggers that a host refused under a grant.
 func (c *Controller) RecordHostRefusals(name string, count int) {
 	c.shares.getChild(name).grant.hostRefusedCount += float64(count)
-	c.refusedAt = c.updatedAt
+	c.refusingUntil = c.updatedAt + refusalTimeout
 }
 
 // GetGrants returns the current grants. The caller must not modify them.
@@ -63,10 +64,8 @@ func (g *grantState) endInterval(elapsed time.Duration) {
 	factor := grantSurplus * (expectedCount + 1) / (g.admittedCount + g.refusedCount + 1)
 	switch {
 	case g.perSecond > 0 && g.refusedCount+g.hostRefusedCount > 0:
-		if g.refusedCount == 0 { // The shard has spare capacity of unknown size.
-			factor = maxGrantStep
-		}
-		g.perSecond = max(g.perSecond*min(max(factor, 1.0/maxGrantStep), maxGrantStep), minGrantRate)
+		// The counts reflect a rate only in the second interval after it was set, so each interval corrects half the error.
+		g.perSecond = max(g.perSecond*min(max(math.Sqrt(factor), 1.0/maxGrantStep), maxGrantStep), minGrantRate)
 	case g.refusedCount < minGrantRefusals || factor >= 1:
 		g.perSecond, g.refusedDuration = 0, 0
 	default:

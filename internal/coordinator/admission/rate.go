@@ -1,29 +1,41 @@
 package admission
 
 import (
-	"slices"
+	"math"
 	"time"
 )
 
 const (
-	rateBucketDuration = 500 * time.Millisecond
-	rateBucketCount    = 10
-	meanBucketCount    = 4
+	recentTimeConstant = 500 * time.Millisecond
+	// peakDuration outlasts an election or a stall, when the backlog grows and a lower limit would refuse work that the shard can do.
+	peakDuration = 5 * time.Second
 )
 
-// rateHistory holds the work that was cleared in each recent bucket of time.
+// rateHistory holds the exponentially weighted rate of some work, and its recent peak.
 type rateHistory struct {
-	buckets      [rateBucketCount]float64
-	newestBucket int64
+	recentPerSecond float64
+	updatedAt       time.Duration
+	// The highest recentPerSecond in the current multiple of peakDuration, and in the previous one.
+	currentPeak, previousPeak float64
 }
 
 func (r *rateHistory) add(now time.Duration, amount float64) {
-	bucket := int64(now / rateBucketDuration)
-	for r.newestBucket = max(r.newestBucket, bucket-rateBucketCount); r.newestBucket < bucket; {
-		r.newestBucket++
-		r.buckets[r.newestBucket%rateBucketCount] = 0
+	for range min(now/peakDuration-r.updatedAt/peakDuration, 2) {
+		r.currentPeak, r.previousPeak = 0, r.currentPeak
 	}
-	r.buckets[r.newestBucket%rateBucketCount] += amount
+	r.recentPerSecond *= math.Exp(-(now - r.updatedAt).Seconds() / recentTimeConstant.Seconds())
+	r.recentPerSecond += amount / recentTimeConstant.Seconds()
+	r.currentPeak, r.updatedAt = max(r.currentPeak, r.recentPerSecond), now
+}
+
+func (r *rateHistory) getPeakPerSecond(now time.Duration) float64 {
+	r.add(now, 0)
+	return max(r.currentPeak, r.previousPeak)
+}
+
+func (r *rateHistory) getRecentPerSecond(now time.Duration) float64 {
+	r.add(now, 0)
+	return r.recentPerSecond
 }
 
 // Throughput is a replica's record of the shard's committed triggers, from which a new leader's Controller starts.
@@ -41,57 +53,4 @@ func (t *Throughput) GetTime(now time.Time) time.Duration { return now.Sub(t.epo
 // AddTriggers counts committed triggers.
 func (t *Throughput) AddTriggers(now time.Time, count int) {
 	t.rate.add(t.GetTime(now), float64(count))
-}
-
-// getPeakPerSecond does not fall during an election or a short stall, when the backlog grows and a lower limit would
-// refuse work that the shard can do.
-func (r *rateHistory) getPeakPerSecond(now time.Duration) float64 {
-	r.add(now, 0)
-	return max(slices.Max(r.buckets[:]), 0) / rateBucketDuration.Seconds()
-}
-
-// getMeanPerSecond covers the last meanBucketCount buckets that have ended.
-func (r *rateHistory) getMeanPerSecond(now time.Duration) (perSecond float64) {
-	r.add(now, 0)
-	for age := range int64(meanBucketCount) {
-		perSecond += r.buckets[(r.newestBucket+rateBucketCount-1-age)%rateBucketCount]
-	}
-	return max(perSecond, 0) / meanBucketCount / rateBucketDuration.Seconds()
-}
-
-const (
-	latencyWindow         = time.Second
-	minLatencySampleCount = 20
-	// latencyRisePerSample lets the estimate follow a lasting change, such as a leader in another site.
-	latencyRisePerSample = 2 * time.Millisecond
-	maxUnloadedLatency   = time.Second
-	// maxUnloadedLoad is the load above which the backlog is taken to be queueing.
-	maxUnloadedLoad = 0.25
-)
-
-// unloadedLatency is the lowest recent mean time that traces spent in the backlog, by Little's law.
-type unloadedLatency struct {
-	seconds     float64
-	hasEstimate bool
-
-	traceSeconds, clearedCount float64
-	windowStart, sampledAt     time.Duration
-}
-
-func (l *unloadedLatency) addSample(now time.Duration, backlogTraces, clearedCount, load float64) {
-	elapsed := now - l.sampledAt
-	l.sampledAt = now
-	l.traceSeconds += backlogTraces * elapsed.Seconds()
-	l.clearedCount += clearedCount
-	if load < maxUnloadedLoad && elapsed < latencyWindow {
-		if now-l.windowStart < latencyWindow || l.clearedCount < minLatencySampleCount {
-			return
-		}
-		mean := min(l.traceSeconds/l.clearedCount, maxUnloadedLatency.Seconds())
-		if l.hasEstimate {
-			mean = min(mean, l.seconds+latencyRisePerSample.Seconds())
-		}
-		l.seconds, l.hasEstimate = mean, true
-	}
-	l.traceSeconds, l.clearedCount, l.windowStart = 0, 0, now
 }

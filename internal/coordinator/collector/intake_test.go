@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/admission"
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
@@ -80,4 +81,21 @@ func TestRefusalsKeepTheNodesTickLong(t *testing.T) {
 			t.Errorf("tick is %v at 10,000 refusals/s, expected at least 20ms", actual)
 		}
 	})
+}
+
+func TestEveryRequestOfARefusalBatchCountsTowardsAGrant(t *testing.T) {
+	leaderSocket, agentSocket := net.Pipe()
+	leader := wire.NewConn(leaderSocket, wire.ConnOptions{})
+	defer leader.Close()
+	defer agentSocket.Close()
+	session := &hub.Session{Channel: wire.Channel{Conn: leader}}
+	in := newIntake(&Options{Metrics: NewMetrics(prometheus.NewRegistry()), Throughput: admission.NewThroughput(time.Now())}, nil, 0)
+	for range 1000 {
+		in.refusals.addResult(session, &model.TriggerRequest{TraceID: model.TraceID{1}, Name: "storm"}, model.OutcomeOverloaded)
+	}
+	in.sendRefusalsLocked()
+	in.controller.SetBacklog(time.Minute, admission.Backlog{})
+	if actual := in.controller.GetGrants(); len(actual) != 1 || actual[0].Name != "storm" {
+		t.Errorf("grants are %+v, expected one for the name storm", actual)
+	}
 }

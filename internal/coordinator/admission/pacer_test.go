@@ -50,7 +50,7 @@ func TestLaggingHostLimitsTheHeaviestNameToItsCapacity(t *testing.T) {
 			require.Less(t, host.maxLag, 900*time.Millisecond, "offered=%d", offered)
 		}
 		checkRates(t, host.run(10*time.Second, rare, flow{"storm", "", offered}), 50, capacity-50)
-		require.Less(t, host.maxLag, 2*targetHostLag, "offered=%d", offered)
+		require.Less(t, host.maxLag, 2*targetQueueDelay, "offered=%d", offered)
 		host.run(enforcementDuration+time.Second, rare)
 		require.InDelta(t, capacity, host.run(time.Second, flow{"storm", "", capacity})[0], 0.5, "offered=%d", offered)
 	}
