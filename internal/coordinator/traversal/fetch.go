@@ -57,6 +57,9 @@ func (f *fetcher) isPeerFull(p *peer) bool { return p.requestedBytes*hostBudgetD
 
 func (f *fetcher) getUsedBytes() int64 { return f.stats.HeldBytes + f.stats.RequestedBytes }
 
+// isMemoryLow reports whether traces should fold and store sooner, at the cost of further revisions.
+func (f *fetcher) isMemoryLow() bool { return f.stats.HeldBytes >= f.budget/2 && f.budget > 0 }
+
 // getInlineCredit returns the credit for a pin of unknown size: a match of the feed, or a request for its state. It is not
 // reserved. The last quarter of the budget is for fetches, so older traces go first under load.
 func (f *fetcher) getInlineCredit() uint32 {

@@ -61,7 +61,7 @@ func (q *reportQueue) awaitsHost(host *feed.Host) bool {
 
 // mayQueue reports whether the trace can wait with its next report.
 func (e *Engine) mayQueue(t *trace) bool {
-	return e.isFeedFaster() && e.stats.HeldBytes < e.fetcher.budget/2 && (t.queue.isOpen() || t.collection == nil || t.responsiveCount == 0)
+	return e.isFeedFaster() && e.fetcher.getInlineCredit() > 0 && (t.queue.isOpen() || t.collection == nil || t.responsiveCount == 0)
 }
 
 // postponeFold gives the trace a queue, and restarts the wait for its reports.
@@ -70,7 +70,10 @@ func (e *Engine) postponeFold(t *trace) {
 	if isNew {
 		t.queue.latestAt = min(e.now+maxFoldDelay, e.verifier.getDeadline(t))
 	}
-	if t.queue.quietAt = e.now + min(e.tracker.GetExportWait(), maxFoldExportWait); isNew {
+	if t.queue.quietAt = e.now; !e.fetcher.isMemoryLow() {
+		t.queue.quietAt += min(e.tracker.GetExportWait(), maxFoldExportWait)
+	}
+	if isNew {
 		e.timers.scheduleReview(t, e.now+e.getFoldWait(&t.queue))
 	}
 }

@@ -138,7 +138,7 @@ func (e *Engine) getStoreTime(t *trace, isStatusLate bool) time.Duration {
 	switch {
 	case isAcceptanceDue || isStatusLate || t.heldBytes >= maxHeldBytes:
 		return e.now
-	case e.tracker.Tick < minBusyTick || e.stats.HeldBytes >= e.fetcher.budget/2 && e.fetcher.budget > 0:
+	case e.tracker.Tick < minBusyTick || e.fetcher.isMemoryLow():
 		return t.modifiedAt + minReviewInterval
 	default:
 		return t.modifiedAt + maxHoldTime
