@@ -307,7 +307,7 @@ func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, acceptedAtUn
 
 func (e *Engine) attachCollection(t *trace) {
 	c := e.collections.Get().(*collection)
-	c.collectionState = collectionState{generation: c.generation, members: c.members[:0]}
+	*c = collection{evidence: c.evidence, members: c.members[:0]}
 	c.evidence.Reset()
 	t.collection = c
 	e.stats.ActiveTraces++

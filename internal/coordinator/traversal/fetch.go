@@ -40,7 +40,6 @@ type peer struct {
 
 type memberReference struct {
 	trace      *trace
-	collection *collection
 	generation uint32
 	index      int32
 }
@@ -149,7 +148,7 @@ func (f *fetcher) receiveData(t *trace, index int, report *model.Report) {
 		t.evidence.Parts[index].AccountForSpans(!isCutOff)
 	} else if !m.isQueued && !m.isFetching {
 		m.isQueued = true
-		f.queue = append(f.queue, memberReference{t, t.collection, t.generation, int32(index)})
+		f.queue = append(f.queue, memberReference{t, t.generation, int32(index)})
 	}
 	f.setStream(t, m, offset, max(offset, endOffset))
 }
@@ -202,10 +201,10 @@ func (f *fetcher) sendFetches() {
 }
 
 func (f *fetcher) sendFetch(reference memberReference) {
-	if reference.generation != reference.collection.generation {
+	if reference.generation != reference.trace.generation {
 		return
 	}
-	switch m := &reference.collection.members[reference.index]; {
+	switch m := &reference.trace.members[reference.index]; {
 	case !m.isUnfetched() || m.isUnanswered: // An answer queues the fetch again.
 		m.isQueued = false
 	case f.isPeerFull(m.peer):

@@ -65,6 +65,7 @@ type trace struct {
 	// returnCount is feed.Tracker.ReturnCount when an incomplete revision in flight was written, and otherwise -1.
 	returnCount int
 	revision    uint32 // The number of the last revision that was loaded or stored.
+	generation  uint32 // Counts detached collections, which invalidates queued references to their members.
 }
 
 // origin is a host from which a trigger came.
@@ -93,13 +94,8 @@ func (t *trace) markModified(now time.Duration) {
 
 // collection is the state of a trace that exchanges messages with its hosts.
 type collection struct {
-	collectionState
 	evidence evidence.Trace
-}
-
-type collectionState struct {
-	generation uint32   // Invalidates queued references to members.
-	members    []member // Parallel to evidence.Parts.
+	members  []member // Parallel to evidence.Parts.
 	// responsiveCount counts the members that are awaited and responsive.
 	responsiveCount int
 
