@@ -38,6 +38,10 @@ delay of a goroutine in the run queue. It still reports the whole delay to its p
 With `GOMAXPROCS=1` on a machine of 32 cores, one shard and `storm.yaml` at 52,000/s, the leader called its loopback network slow, at a delay of
 127 ms. With the change it did not. One run each.
 
+**Wrong fourth version.** For the 2 s until its links ended, a partition looked like a delay that ends with the work, so the node then led
+nothing for 2 minutes ([soak.md](soak.md#mixed-ingest)). A node that then has no link for 1 s now discards that verdict. Nodes that are cut off
+together keep a link, so this does not cover them.
+
 ## Result
 
 `scenarios/slow-coordinator` limits one of six coordinators to 100 Mbit/s. The node called itself slow after 0.90 s in each of three runs, and had given up its

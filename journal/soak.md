@@ -159,3 +159,37 @@ The part outside the heap still rose by 0.9 MB in the last 50 minutes, which I d
 A soak with mixed ingest, proxies, upgrades and scale-in ran at `ca6f36d` on a shared machine. Its 4.0 million requests had no violation and left no pin.
 **The leak check failed** on one coordinator: its live heap grew from 73 to 84 MB, its RSS from 436 to 504 MB and its descriptors from 278 to 310.
 The sums over all coordinators rose by 3 to 5%, so moved leaders may explain it. That is unconfirmed, and the run was not repeated.
+
+Three runs of seed 81 followed. Each checked 3,998,485 requests with no violation and left no pin. The last two had 4 cores of a shared machine,
+and saved each coordinator's metrics and heap profile every 10 s. **The run before the changes below passed, and the run after them failed.**
+
+| Code | Leak check | Median live heap of coordinators 0; 1; 2 in both thirds, MB | Mean heap, MB | Peak RSS, MB |
+|---|---|---|---|---|
+| `c64fd4d` | Failed | Flat; flat; 70, 92 | Flat; flat; 190, 221 | |
+| `a1f6b9d` | Passed | 56, 56; 67, 68; 97, 93 | 153, 143; 193, 191; 245, 236 | 791 |
+| `feeb8e2` with the three changes | Failed on coordinator 2, also with an RSS of 234, 294 MB | 57, 54; 48, 52; 50, 57 | 137, 123; 124, 123; 116, 138 | 600 |
+
+**The profiles show no leak.** In the last run, each coordinator's live heap just before each of the last 12 storms was 37 to 46 MB, with no trend.
+The late window's feed keys, with their index and filter, are about 20 MB of that. A storm adds 18,000 to 28,000 parked traces to a coordinator with four shards.
+
+| What the run at `a1f6b9d` showed | Change | Afterwards |
+|---|---|---|
+| A partition of 8 s counted as a slow network, so the node led no shard for over 2 minutes. Once, one node led all 12. | A node that had no link for 1 s discards a verdict from the 2 s before. | Each node led 4 shards in 108 of 120 samples, against 35. |
+| After a storm, the next garbage collection came up to 40 s later, and a pool drops a buffer only after two. One node reported 175 to 184 MB for 30 s after a storm, and its heap reached 571 MB while it led nothing. Pooled buffers were 60 MB of that. Admission reads the same value. | A coordinator starts a cycle that is overdue. | 43 to 64 MB about 20 s after most storms. The node with the fewest cycles had 394 since its restart, against 91. |
+| Each replica kept the lists of its largest command: 3.4 to 4.6 MB for each node. | They are dropped. | Not measured alone, apart from a unit test. |
+
+The cost of the last two, in coordinator µs per trace at 4,300 traces/s on 2 cores, in three alternating runs: 189, 190 and 170 before;
+191, 177 and 183 with the overdue cycle; 195, 186 and 192 with both. The last is 2 to 5% more in each round, within the spread of the first.
+Higher rates were not measured. Over the soak, the coordinators' CPU time rose by 9%, the agents' by 7% and the generator's by 11%.
+
+**Why the last run failed.** The simulator sends no read to a coordinator whose last call failed, until all the others have failed too. So
+the checker's 4 million reads stay on one or two nodes for minutes, and the timing of the faults decides which. The leak check assumes
+the same load on a node in both thirds. These are the gigabytes that each coordinator allocated to read traces:
+
+| Run | Coordinator 0 | 1 | 2 |
+|---|---|---|---|
+| `a1f6b9d`, passed | 10.0, 8.8 | 5.7, 7.0 | 0.1, 0.1 |
+| With the changes, failed | 10.5, 4.4 | 3.1, 2.9 | 2.4, 9.0 |
+
+The node that failed took over the reads at about 1,000 s, and the node that lost them shrank. The runs at `ca6f36d` and `c64fd4d` have
+no profiles, so for them this cause and the moved leaders are only inferred. No full run with evenly spread reads has been made.
