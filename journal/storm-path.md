@@ -31,7 +31,7 @@ Probes on `2ede818`, in µs per trace on 8 cores with 32 hosts:
 | When does a host send its coverage? | After a change. The start of its history is reported an eighth of its age late, so that it changes rarely. | In every ack, which was most of an ack's bytes |
 | What does a late span cost? | One report, if an exact cache of the last second's keys has its trace | Listing it for the leader, because the Bloom filter of older keys matches 1 to 10% of other traces. Plug-ins export 200 ms late, so that was the common case. In `production.yaml` a coordinator now sends 762 pin requests for 100,000 traces. |
 | Releases | One for each pin, in the next frame of the feed | Cumulative: not built. One waiting trace would hold all later pins of its shard, and a release is 4% of the event loop. |
-| Who reads the links between spans? | The leader | The agent: not built. The scan is 8 to 9% of a coordinator in `production.yaml`. The leader must keep its scanner for stored spans, because a new declaration applies to them, so the logic would run in two places to save about 3% of one machine. |
+| Who reads the links between spans? | The leader | The agent: not built. The scan was 8 to 9% of a coordinator in `production.yaml`, and now [skips most hosts](#the-event-loop). The leader must keep its scanner for stored spans, because a new declaration applies to them, so the logic would run in two places to save about 3% of one machine. |
 | How does a waiting trace get its status? | A second revision | From the committed coverage: not built. The probe above bounds the gain at 8%, and search, export, backup and retention would each need a case for a status that changes with no write. |
 
 ## Coverage
@@ -69,4 +69,44 @@ on 21 coordinators, a new leader of 20,000 traces had restored a parked trace fo
 | Seeds 7, 1129, 2001 and 2002: hosts were wiped seconds after acceptance, during an outage of the coordinators | The leader held fetched spans for 2 to 10 s to save a revision. | A node that is not busy holds them for 250 ms. Only storing before the answer would close the window. |
 | Reading the code | A host's clock that ran fast moved the shard time, and each correction replayed the feed to all hosts. | Only the ack of a replay corrects the clock. |
 
-The target for `traversal`, `evidence` and `feed` was 3,000 lines. They have about 4,700, because `feed` gained the gateway's merger and the coverage record.
+## The event loop
+
+In `production.yaml` at 116,000/s the event loop was 44% of a coordinator. At 150,000/s it fell 1 s behind in each mark phase of the garbage collector.
+
+Two builds ran at the same time on 6 cores each for 20 s with no faults, and then swapped their cores. Each cell has both runs. The builds differ only in
+`traversal`, `evidence` and `feed`, which are those of a1f6b9d and 9a79bbc. The event loop's time is from a profile of one coordinator, of under 300 samples.
+
+| Traffic | Coordinator µs per trace, before | After | Event loop s, before | After |
+|---|---|---|---|---|
+| `production.yaml`, 32 hosts, 28,000/s | 65; 65 | 59; 62 | 2.27; 2.62 | 1.85; 2.18 |
+| `fleet-production.yaml`, 48 hosts, 17 for each trace, 9,500/s | 179; 179 | 171; 166 | 2.16; 1.91 | 1.73; 1.57 |
+| `storm.yaml`, 32 hosts, 32,000/s | 41; 42 | 39; 41 | 1.45; 1.60 | 1.25; 1.53 |
+| `full-size-traces.yaml`, 32 hosts, 2,500/s for 10 s | 436; 384 | 435; 391 | 0.45; 0.25 | 0.35; 0.47 |
+
+Single changes were also measured by a temporary test that replayed one shard's recorded triggers and reports into the engine. Its times vary by up to a half on a shared machine.
+
+| Change | Result |
+|---|---|
+| A call record of a counted host stands for its span, and a closed trace is stored with no scan (2d74ec9) | 261 to 255 µs per trace on the fleet's shape; 85 and 87 to 84 and 86 on `production.yaml`. Replay of the fleet's shape: 43 to 33 µs. The status, facts and span count of all 86,447 replayed traces were unchanged. |
+| First version of that: only for a callee with the call ID in its `tracestate` | The scan fell only from 35 to 30% of the engine, against 22%. The simulator's stock spans have no `tracestate`, so their callers, which have the most spans, were still decoded. |
+| A parked trace is one encoded record (339c66f) | 5.3 to 2.6 heap objects and 1,238 to 1,115 bytes per trace |
+| Queued reports are a linked list in slabs (74b4533) | Within the replay's noise alone. With the previous change and both removals below: 65 and 61 to 62 and 59 µs, and 8% less resident memory. |
+| Reports queue until three quarters of the data budget, and from half of it they only fold sooner (a4ddaaf) | Replay with an 18 MiB budget: 77-81 to 52-60 µs on the fleet's shape, and 23-31 to 19-27 on `production.yaml`. A leader that had fallen behind had applied each report on arrival. No run above reaches that load. |
+| Probe: at such a load, apply each report but review the trace on its timer | About 5% of the engine. Not kept. |
+| Probe: queue a report without decoding it, as an upper bound | 2 to 14% of the engine on the fleet's shape, and none on `production.yaml`. Not built: the report's offsets would have to move to its start. |
+
+Summaries by the agent stay unbuilt. The remaining scan is a fifth of the engine, and a summary would move that work to the hot agents and add about 20 bytes to each span.
+
+## Size
+
+The target for `traversal`, `evidence` and `feed` is 3,000 lines. They have about 5,100, and their tests execute 97% of the statements. Two mechanisms were removed:
+the hash tables of the feed's log, which repeated a Bloom filter and a lookup in the store (88c50e4), and the adaptive credit of pin requests (342610c). The selective scan added more than that.
+These were considered and kept:
+
+| Mechanism | Reason |
+|---|---|
+| The queue of reports, and prefetching | Both pay in [acceptance.md](acceptance.md). |
+| Queued matches | A coordinator at 116,000/s sent 69,535 pin requests for 658,285 traces. |
+| The cap on the fetches from one host | A host with a slow uplink still answers the feed, and could reserve the whole budget. Not measured. |
+| The copy of held spans out of their frames | A late span is held for up to 3 s, and would retain a frame of up to 256 KiB. Not measured. |
+| The span links of a parked trace with a gap | Each late export of a stock SDK would read the trace from the store. Not measured. |
