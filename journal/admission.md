@@ -95,7 +95,7 @@ exaggerate the oscillation. Changes 2 to 4 were measured only together, and so w
 The limits on active and parked traces were removed, because the memory limit bounds the same thing. Bounding the burst
 allowance by the hosts' history, and sampling the hosts' status instead of reading it for each report, were not measured alone.
 
-### Results
+### Results at `292902b`
 
 One run each on a quiet machine of 32 cores, two to four runs side by side on separate cores. Goodput covers the 15 s after a
 ramp of 3 s. The rare name has 100/s (10/s with the slow host), and none of its triggers was refused.
@@ -217,3 +217,89 @@ complete took up to 62% of the coordinators' CPU. It now gets a share of one cor
 
 The remaining refusals came from the returned agent itself, whose heap was full, so that only 2,048 triggers could await an answer. That reserve now grows with the buffer.
 One run showed no gain from that (99.71%). Doubling it again and holding the triggers by pointer took `production.yaml` at 130,000/s from 98.1% to 99.1% complete, in one pair of 15 s runs.
+
+## A pacer in place of the hosts' window
+
+Goodput was 65 to 94% of the peak. A log of one shard's inputs at 10 Hz showed four causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Grants never started at high rates. A batch of refusals counted as one, so each refused trigger took a provisional pin and a round trip. | No grant at 60,000 or 90,000/s offered | `32b0105` counts them all. Alone: 17,016 to 18,477/s short of agents and 17,130 to 17,790/s short of coordinators, one pair each, within noise. |
+| The grant then swung between 14 and 1,385/s, because it corrected its whole error before the last correction had taken effect | The same log | It corrects half the error, and no longer doubles in an interval with no refusal. Not measured alone. |
+| The hosts' window allowed four times the mean rate whenever the lag read zero, and the lag follows about 0.4 s later | Rates of 5 to 5,500/s within 3 s | A leaky bucket with a proportional-integral rate (`9b2f259`) |
+| The leader's limit was 0.25 s of its own throughput, and its latency estimate rose by 2 ms/s at low load only. A longer latency lowered the rate, and so the limit. | The model below | The estimate rises by 0.1 s/s at any load, up to 0.25 s. An event loop that is 125 ms late resets it. |
+
+`feedback_test.go` models a leader and one host, with a tick and feedback delays. Rates are multiples of the capacity or of the offered rate.
+
+| Model | Before | After |
+|---|---|---|
+| Three times a host's capacity, 0.32 s of feedback delay: range of the rate per second; highest lag | 0.90 to 1.20; 0.34 s | 1.00; 0.26 s |
+| With 0.56 s | 0.28 to 1.78; 0.92 s | 0.98 to 1.03; 0.28 s |
+| With 0.32 s, and pins that take 65% of the host | 0.57 to 1.17; 0.99 s | 0.99 to 1.01; 0.27 s |
+| Half the capacity, and the commit latency rises to 0.32; 0.4; 0.48; 0.6 s: share admitted in 30 s | 1.00; 0.50; 0.35; 0.25 | 1.00; 1.00; 1.00; 0.79 |
+| A ramp from zero at a latency of 0.2; 0.32; 0.4; 0.6 s | 0.997; 0.36; 0.21; 0.09 | 0.999; 0.72; 0.48; 0.10 |
+
+The last row is still wrong: a latency above 0.25 s during a ramp is taken for queueing. No real slow disk or link was measured.
+
+### What failed
+
+All three coordinators shared one core, with 90,000/s of `storm.yaml` or 40,000/s of `production.yaml`. These variants were not kept as commits.
+
+| Variant | Result |
+|---|---|
+| The mean follows the admitted rate while a queue drains | It fell to a fifth of the capacity, and took 5 s to return. Its fall is now bounded. |
+| Enforcement ends after 2 s of low lag | In the queue model, the return to ten times capacity took the lag to 1.5 s. The factor now grows with the cube of the time. |
+| The latency is the lowest mean of 0.5 s in 5 s, up to 1 s | It absorbed 0.83 s of queueing |
+| The first refusal starts the pacer | In the model, a steep ramp met the initial limit, and the rate took 7 s to reach the capacity |
+| The burst allowance follows the accepted rate | 0.3% of the accepted traces of `production.yaml` were not whole in one run, and 2.5% of the rare name incomplete in another. With a tick of 80 ms that rate is also 2 s late in a ramp. |
+| The burst allowance lasts 2 s, or an integral of the delay with no weight | Accepted traces were lost in 3 of 6 runs. With the weight for a rate that was not stored yet: none in 4 runs, and 11 traces in the 6 final ones. |
+| A quarter of the initial allowance | 0.3% were not whole in one run of two |
+| A target of 0.15 s | Pin p99 fell from 1.13 to 0.71 s short of agents, with the same goodput. It tolerates 0.1 s less latency, and lost 9% in one pair on `production.yaml`. |
+| Less gain (zero rate at 1.75 s); a grant surplus of 1.2 | 39,232 against 46,397/s; no visible change |
+
+### Current results
+
+Single runs at `9b2f259`, two at a time on seven cores each. One build and load gave 22,000 and 46,000/s within two minutes, so the reference
+is the simultaneous run near capacity. It is a lower bound of the peak. Goodput covers the 25 s after a ramp of 3 s, or 20 s with the slow host.
+
+| Short of | Requests/s | Triggers/s | Goodput | Reference: goodput (triggers/s) | Ratio | Accepted and not whole |
+|---|---|---|---|---|---|---|
+| Coordinator CPU (1 core) | 90,000 | 42,000 | 25,989 | 27,387 (28,000) | 95% | 0 |
+| | 90,000 | 84,000 | 22,728 | 25,810 (28,000) | 88% | 1 of 714,620 |
+| | 90,000 | 84,000 | 24,134 | The first row's, at another time | 88% | 10 of 747,384 |
+| | 250,000 | 250,000 | 23,776 | The first row's, at another time | 87% | 0 |
+| Agent CPU (2 cores) | 60,000 | 36,000 | 26,706 | 23,728 (25,000) | 113% | 0 |
+| | 60,000 | 60,000 | 22,198 | 22,853 (25,000) | 97% | 0 |
+| One slow host (`slow-hot-host.yaml`) | 5,000 | 5,000 | 2,971 | 3,098 (3,500) | 96% | 0 |
+
+No trigger of the rare name was refused. The one trace of the second row was of that name (99.97%). A smaller storm 5 s later was complete in each run.
+
+| Side by side, one pair each | `bae49de` | `9b2f259` |
+|---|---|---|
+| Short of coordinators, 84,000/s: goodput; rare name complete | 22,107; 99.64% | 24,134; 100% |
+| Short of agents, 60,000/s | 22,760; 100% | 28,193; 100% |
+| `production.yaml` at 22,000/s on two coordinator cores, with a leader's restart: refused | 0 | 0 |
+
+What remains:
+
+- Once paced, a coordinator loses nothing: an intermediate build accepted 314,598 traces in 13 s at 90,000/s offered, against 297,831 at 26,000/s. The loss is in the
+  first 5 s. Folds and second revisions come 1.5 s or more after a trace has left the backlog, so a shard admits twice its capacity for 2 s with a short backlog.
+  The node then stalls for over a second, and hosts lose their sessions.
+- Short of agents, the rate still varies from second to second. With 32 agents on two cores, a hot agent's lag rises by a second per second even after the rate has halved.
+  The cores stay 93 to 98% busy.
+- Ten times the agents' capacity was not measured, nor three times that of the slow host.
+
+```sh
+# TOTAL and OFFERED are the second and third columns. Short of coordinator CPU, with BUFFER = 1000 * TOTAL + 20000000:
+taskset -c 0-1 retrace-sim run scenarios/storm.yaml --node-cpus 2-5 --coordinator-cpus 6 --set warmup_s=2 --set duration_s=37 \
+  --set drain_s=4 --set fleet.hosts=32 --set fleet.buffer_bytes=$BUFFER --set background.wrap_s=0 --set background.hot_wrap_s=0 \
+  --set classes.0.rate_per_s=$((TOTAL - OFFERED)) --set "triggers=[{name: slow, classes: {payment: 1}, rate_per_s: 100},
+    {name: storm, classes: {payment: 1}, start_s: 1, end_s: 29, rate_per_s: $OFFERED, ramp_s: 3, source: leaf, hot_share: 0.8},
+    {name: storm, classes: {payment: 1}, start_s: 34, rate_per_s: 8000, source: leaf, hot_share: 0.8}]"
+# At 250,000 requests/s the generator has 5 cores and the agents 8.
+# Short of agent CPU: --node-cpus 2-3 --coordinator-cpus 4-6, BUFFER = 64000000, and 9 for warmup_s and both wrap times.
+taskset -c 0-1 retrace-sim run scenarios/slow-hot-host.yaml --node-cpus 2-6 --set warmup_s=3 --set duration_s=32 --set drain_s=4 \
+  --set faults.0.duration_s=31 --set classes.0.rate_per_s=$((TOTAL - OFFERED)) --set "triggers=[{name: slow, classes: {payment: 1}, rate_per_s: 10},
+    {name: storm, classes: {payment: 1}, start_s: 1, end_s: 24, rate_per_s: $OFFERED, ramp_s: 3},
+    {name: storm, classes: {payment: 1}, start_s: 29, rate_per_s: 1500}]"
+```
