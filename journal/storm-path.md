@@ -87,7 +87,7 @@ Single changes were also measured by a temporary test that replayed one shard's 
 
 | Change | Result |
 |---|---|
-| A call record of a counted host stands for its span, and a closed trace is stored with no scan (2d74ec9) | 261 to 255 µs per trace on the fleet's shape; 85 and 87 to 84 and 86 on `production.yaml`. Replay of the fleet's shape: 43 to 33 µs. The status, facts and span count of all 86,447 replayed traces were unchanged. |
+| A call record of a counted host stands for its span, and a closed trace is stored with no scan (2d74ec9) | 261 to 255 µs per trace on the fleet's shape; 85 and 87 to 84 and 86 on `production.yaml`. Replay of the fleet's shape: 43 to 33 µs. The status, facts and span count of all 86,447 replayed traces were unchanged. It hid one gap: a host that injects its inbound context names its caller's span, which may be absent. Such a host is now scanned; the replay was not repeated. |
 | First version of that: only for a callee with the call ID in its `tracestate` | The scan fell only from 35 to 30% of the engine, against 22%. The simulator's stock spans have no `tracestate`, so their callers, which have the most spans, were still decoded. |
 | A parked trace is one encoded record (339c66f) | 5.3 to 2.6 heap objects and 1,238 to 1,115 bytes per trace |
 | Queued reports are a linked list in slabs (74b4533) | Within the replay's noise alone. With the previous change and both removals below: 65 and 61 to 62 and 59 µs, and 8% less resident memory. |

@@ -28,7 +28,7 @@ func (s *Scanner) FindGaps(t *Trace) []Gap {
 	if t.isClosed() {
 		return nil
 	}
-	s.search.findGaps(t, s.scanChunks(t, func(part *Part) bool { return part.Flags == 0 && !part.hasContinuation && !t.IsRunning() }))
+	s.search.findGaps(t, s.scanChunks(t, func(part *Part) bool { return part.Flags == 0 && !part.mayNameAbsentSpan && !t.IsRunning() }))
 	for _, maySkip := range [...]bool{true, false} { // First only the parts with a dangling record are added.
 		if s.search.hasSkipped && len(s.search.gaps) > 0 {
 			for _, gap := range s.search.gaps {
@@ -156,7 +156,12 @@ func (s *gapSearch) findAbsentCallees() {
 		if linkIndex < 0 {
 			continue
 		}
-		if link := &s.links[linkIndex]; edge.isUnmatched {
+		link := &s.links[linkIndex]
+		if isCallRecord := linkIndex >= len(t.structure.links); isCallRecord && edge.Recorded && t.Parts[link.partIndex].Key != edge.Caller {
+			// Two hosts name the span, so one has forwarded its inbound context. This gap makes FindGaps scan the part.
+			s.gaps = append(s.gaps, Gap{Kind: GapParent, PartIndex: int(link.partIndex)})
+		}
+		if edge.isUnmatched {
 			s.balances[linkIndex]--
 		} else if link.flags&linkCall != 0 && t.Parts[link.partIndex].Flags&manifest.HostUncounted != 0 {
 			graph.resolveSpan(edge.SpanID) // A counted span on a host that also has stock SDKs.

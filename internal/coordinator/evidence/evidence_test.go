@@ -262,6 +262,26 @@ func TestCallOfAContinuationDoesNotProveItsSpan(t *testing.T) {
 	require.Equal(t, "b parent_not_found b span=3, a call_unresolved span=2", f.formatMissing())
 }
 
+// Host b injects the context that it extracted, so its call names span 2, which host a never exported.
+func TestCallWithAForwardedContextDoesNotProveItsSpan(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRestored=", isRestored), func(t *testing.T) {
+			f, visits, spanID := newFixture(), []model.Visit{{Flags: model.VisitRoot}, {Flags: model.VisitContinuation}}, [8]byte{7: 2}
+			f.deliverReport("a", model.Report{Visits: visits, Calls: []model.Call{{ID: 1, SpanID: spanID}}}, newSpan(1, 0, kindServer))
+			inbound := model.Visit{CallID: 1, Caller: keyA}
+			if isRestored {
+				f.deliverReport("b", model.Report{Visits: []model.Visit{inbound}, Calls: []model.Call{{ID: 2, SpanID: spanID}}})
+				f.storeAndRestore(t)
+			}
+			f.deliverReport("b", model.Report{Visits: []model.Visit{inbound, inbound}, Calls: []model.Call{{ID: 2, SpanID: spanID}}}, newSpan(3, 2, kindServer))
+			entry := newSpan(4, 2, kindServer)
+			entry.TraceState = "retrace=" + clusterKey.Format(breadcrumb.Exact{ParentSpanID: spanID, CallID: 2, Caller: keyB})
+			f.deliverReport("c", model.Report{Flags: model.ReportHintSpans}, entry)
+			require.Equal(t, "c parent_not_found c span=4", f.formatMissing())
+		})
+	}
+}
+
 func TestHeaderCountsARepeatedSpanOnce(t *testing.T) {
 	f, root := newFixture(), newSpan(1, 0, kindServer)
 	f.deliverReport("a", model.Report{Flags: model.ReportHintSpans}, root, root, newSpan(1, 0, kindInternal))

@@ -33,9 +33,10 @@ type Part struct {
 	wasWhole         bool
 	hasService       bool
 	isIndirectCallee bool
-	// hasContinuation says that a call may name a span of another SDK, which no visit counts.
-	hasContinuation bool
-	isSkipped       bool // The part has a chunk that is not scanned.
+	// mayNameAbsentSpan says that a call may name a span that no visit counts: one of another SDK in a continuation, or
+	// that of an inbound call whose span ID a revision has not kept.
+	mayNameAbsentSpan bool
+	isSkipped         bool // The part has a chunk that is not scanned.
 }
 
 // Content identifies the records in a report.
@@ -229,7 +230,7 @@ func (t *Trace) addBreadcrumbs(part *Part, report *model.Report) {
 	for index, visit := range report.Visits {
 		t.hasMessage = t.hasMessage || visit.Flags&model.VisitMessage != 0
 		t.hasUncounted = t.hasUncounted || visit.Flags&model.VisitKeepsBreadcrumb != 0 // Any service may have received its headers.
-		part.hasContinuation = part.hasContinuation || visit.Flags&model.VisitContinuation != 0
+		part.mayNameAbsentSpan = part.mayNameAbsentSpan || visit.Flags&model.VisitContinuation != 0
 		switch {
 		case visit.Flags&model.VisitRoot != 0:
 			t.addRoot(part, true)
@@ -240,6 +241,7 @@ func (t *Trace) addBreadcrumbs(part *Part, report *model.Report) {
 			}
 			edge := t.graph.getEdge(visit.CallID, areCallsUnlisted && index < int(part.VisitCount))
 			t.graph.recordVisit(edge, visit.Caller, part.Key)
+			part.mayNameAbsentSpan = part.mayNameAbsentSpan || edge.wasMatched
 			// A revision does not say which of its matched calls were indirect, but only such a call has a further visit.
 			part.isIndirectCallee = part.isIndirectCallee || edge.wasMatched && index >= int(part.VisitCount)
 		case visit.Flags&model.VisitMessage != 0:
