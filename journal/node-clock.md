@@ -65,3 +65,10 @@ One pair each on 32 cores, for 16 s. Every run completed at least 99.999%. The g
 | | 80 ms | 7.3; 5.3; 3.6 | 247 | 284 |
 
 It applies from 160,000 items/s, which is about a coordinator's share of the user's storm on 21 nodes.
+
+It does not pay on a fleet of Go services, so it applies only if some host has an export wait. Two pairs of `storm.yaml` at 205,000/s for 10 s:
+
+| Tick | Cores of agents | Cores of coordinators | Pin p99, ms |
+|---|---|---|---|
+| 40 ms | 10.2; 10.5 | 7.2; 7.3 | 207; 233 |
+| 80 ms | 11.5; 10.5 | 8.0; 7.0 | 758; 321 |

@@ -157,6 +157,7 @@ func (l *eventLoop) advanceClock() {
 func (l *eventLoop) runDueTasks() {
 	if l.now >= l.nextTickAt {
 		l.nextTickAt = l.getNextMultiple(tickInterval)
+		l.options.Clock.SetExportWait(l.tracker.GetExportWait())
 		l.tracker.Tick = l.options.Clock.GetTick()
 		l.fleet.refreshIfDue(l.now)
 		l.applySettings()

@@ -33,7 +33,7 @@ var tickLevels = [...]struct {
 }{{0, 0}, {3000, MaxTick / 16}, {6000, MaxTick / 8}, {16_000, MaxTick / 4}, {80_000, MaxTick / 2}, {160_000, MaxTick}}
 
 const (
-	// MaxTick is the tick of a node in a storm.
+	// MaxTick is the tick of a node in a storm, unless it exceeds the fleet's export wait.
 	MaxTick = 80 * time.Millisecond
 	// loadWindow is the shortest time over which a Clock measures its item rate.
 	loadWindow = 100 * time.Millisecond
@@ -44,9 +44,10 @@ const (
 // Clock is the tick on which all stages of a node batch their work. The tick is zero on a quiet node and grows with the
 // node's load. A Clock is thread-safe. The zero value is ready for use, and a nil Clock is always quiet.
 type Clock struct {
-	itemCount atomic.Int64 // Since windowStart.
-	level     atomic.Int32 // Index of tickLevels.
-	windowEnd atomic.Pointer[time.Time]
+	itemCount    atomic.Int64 // Since windowStart.
+	level        atomic.Int32 // Index of tickLevels.
+	windowEnd    atomic.Pointer[time.Time]
+	skipsMaxTick atomic.Bool
 
 	mutex       sync.Mutex
 	windowStart time.Time
@@ -58,6 +59,14 @@ type Clock struct {
 func (c *Clock) AddItems(count int) {
 	if c != nil && count > 0 {
 		c.itemCount.Add(int64(count))
+	}
+}
+
+// SetExportWait sets the longest time for which the fleet's exporters hold a span. Where nothing else delays a trace, MaxTick
+// costs hot hosts more in longer pins than it saves (journal/node-clock.md).
+func (c *Clock) SetExportWait(exportWait time.Duration) {
+	if c != nil {
+		c.skipsMaxTick.Store(exportWait < MaxTick)
 	}
 }
 
@@ -84,7 +93,11 @@ func (c *Clock) getTickAt(now time.Time) time.Duration {
 		c.updateLevelLocked(now)
 		c.mutex.Unlock()
 	}
-	return tickLevels[c.level.Load()].tick
+	tick := tickLevels[c.level.Load()].tick
+	if c.skipsMaxTick.Load() {
+		return min(tick, MaxTick/2)
+	}
+	return tick
 }
 
 func (c *Clock) updateLevelLocked(now time.Time) {

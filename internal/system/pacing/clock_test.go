@@ -34,6 +34,16 @@ func TestTickRisesAtOnceAndFallsOnlyAfterALastingDrop(t *testing.T) {
 	})
 }
 
+func TestMaxTickRequiresALongerExportWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clock := new(Clock)
+		clock.SetExportWait(0)
+		require.Equal(t, MaxTick/2, applyLoad(clock, 1e6, loadWindow))
+		clock.SetExportWait(300 * time.Millisecond)
+		require.Equal(t, MaxTick, clock.GetTick())
+	})
+}
+
 func TestAllPhasesPassWithinOneTick(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		clock := new(Clock)
