@@ -100,6 +100,13 @@ func (api *coordinatorAPI) resetFailures() {
 	}
 }
 
+// resetFailure puts the coordinator with this URL, if there is one, back into the rotation.
+func (api *coordinatorAPI) resetFailure(url string) {
+	if index := slices.Index(api.urls, url); index >= 0 {
+		api.hasFailed[index].Store(false)
+	}
+}
+
 func (api *coordinatorAPI) getStatus(ctx context.Context) (status client.ClusterStatus, err error) {
 	err = api.callAnyCoordinator(ctx, nil, statusTimeout, func(ctx context.Context, node *client.Client) (err error) {
 		status, err = node.GetStatus(ctx)

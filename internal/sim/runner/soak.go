@@ -38,6 +38,7 @@ func (r *run) sampleNode(ctx context.Context, node *localcluster.Node) (samples 
 	endTime := r.scenario.GetEndTime()
 	for next := endTime % resourceSampleInterval; next <= endTime && r.clock.WaitUntil(ctx, next); next += resourceSampleInterval {
 		if metrics, err := r.api.download(ctx, cmp.Or(node.APIURL, node.HTTPURL)+"/metrics", pollTimeout); err == nil {
+			r.api.resetFailure(node.APIURL) // The leak check needs the same share of the reads on each coordinator in both thirds.
 			values := soak.MeasureResources(string(metrics), node.DataDirectory, node.MarkDirectory, node.BufferDirectory)
 			samples = append(samples, soak.Sample{TimeS: next.Seconds(), Node: node.Name, Values: values})
 		}
