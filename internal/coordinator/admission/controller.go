@@ -143,14 +143,14 @@ func IsChargeable(pressure float64) bool { return pressure >= pressureThreshold 
 // RecordStored counts a committed segment, of which traceCount revisions have span data.
 func (c *Controller) RecordStored(now time.Duration, traceCount int, byteCount int64) {
 	const averagedTraceCount = 1000
-	c.storedRate.add(now, float64(traceCount))
-	c.byteRate.add(now, float64(byteCount))
+	c.storedRate.addAmount(now, float64(traceCount))
+	c.byteRate.addAmount(now, float64(byteCount))
 	c.bytesPerTrace = (c.bytesPerTrace*averagedTraceCount + float64(byteCount)) / float64(averagedTraceCount+traceCount)
 }
 
 // SetBacklog replaces the backlog with a measurement. What has left the backlog counts as cleared.
 func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
-	c.clearedRate.add(now, float64(c.backlog.Traces-backlog.Traces))
+	c.clearedRate.addAmount(now, float64(c.backlog.Traces-backlog.Traces))
 	if c.backlog = backlog; now-c.inheritedAt >= inheritanceDuration {
 		c.inheritedTraces = 0
 	}

@@ -19,7 +19,7 @@ type rateHistory struct {
 	currentPeak, previousPeak float64
 }
 
-func (r *rateHistory) add(now time.Duration, amount float64) {
+func (r *rateHistory) addAmount(now time.Duration, amount float64) {
 	for range min(now/peakDuration-r.updatedAt/peakDuration, 2) {
 		r.currentPeak, r.previousPeak = 0, r.currentPeak
 	}
@@ -29,12 +29,12 @@ func (r *rateHistory) add(now time.Duration, amount float64) {
 }
 
 func (r *rateHistory) getPeakPerSecond(now time.Duration) float64 {
-	r.add(now, 0)
+	r.addAmount(now, 0)
 	return max(r.currentPeak, r.previousPeak)
 }
 
 func (r *rateHistory) getRecentPerSecond(now time.Duration) float64 {
-	r.add(now, 0)
+	r.addAmount(now, 0)
 	return r.recentPerSecond
 }
 
@@ -52,5 +52,5 @@ func (t *Throughput) GetTime(now time.Time) time.Duration { return now.Sub(t.epo
 
 // AddTriggers counts committed triggers.
 func (t *Throughput) AddTriggers(now time.Time, count int) {
-	t.rate.add(t.GetTime(now), float64(count))
+	t.rate.addAmount(t.GetTime(now), float64(count))
 }
