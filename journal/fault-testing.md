@@ -557,3 +557,58 @@ In the same runs, 90 to 460 traces each were wrongly `history_expired`: an agent
 | `test/promises` on real machines, seeds 77128 and 77129, with all fault kinds and killed agents | c64fd4d | Of 27,750 requests, none was wrongly incomplete and one was an `unexplained_loss`. Its span was written on a host just after a partition, the host later lost its buffer, and the trace listed it. An independent diagnosis found that the checker ended the window of the loss at a read that began before the write. a05c515 fixes that. |
 | Random faults, seeds 1129 and 5000 to 5010; 960,000 schedules | a05c515 | 12 valid, no violation; all passed |
 | `incident.yaml` for 60 s, overloaded by steal time | 6b8915f | One `unlisted_host`: an incomplete trace listed a partitioned host, but not the paused host that had triggered it. Probably only the partitioned host held a record of that visit. a1f6b9d lists such an origin. The run was not reproduced. |
+
+## The independent check at 5892bb7
+
+A model that had written none of the code ran each seed once. **No run at this commit had a violation or a wrongly incomplete trace.**
+A status count is that of the first finished read, then that of the final read.
+
+| Seed | Coordinators | Requests | `complete` | `incomplete` | Whole but `incomplete` | Slowest answer |
+|---|---|---|---|---|---|---|
+| 92001 | 3 | 6,000 | 531, 397 | 4,374, 4,508 | 2,612, 3,734 | 8.5 s |
+| 92002 | 6 | 4,800 | 555, 367 | 3,609, 3,797 | 2,434, 3,545 | 7.9 s |
+| 92003, Go library only | 6 | 5,000 | 1,827, 1,391 | 1,750, 2,186 | 1,349, 1,992 | 8.5 s |
+| 92004 | 3 | 6,000 | 1,237, 831 | 3,896, 4,302 | 2,788, 4,192 | 5.5 s |
+| 93005, real machines | 5 | 16,000 | 13,854, 13,874 | 84, 64 | 14, 1 | 8.6 s |
+| 93006, the same run, clock 1 h behind | 5 | 16,000 | 13,759, 13,970 | 240, 29 | 151, 3 | 8.7 s |
+
+In these records no trace was still `collecting` for the first time 40 s after its first 202. Seeds 91001 to 91003 had no violation in 18,300 requests at bee5ecb.
+A rehearsal at bee5ecb had 13 `unfinished` traces in `retrace-sim`, because I had set a drain of 20 s, below the 40 s of P1. With 60 s it had none, and two of them finished after 35 s.
+
+**The real machines** had 2 cores each and mutual TLS: 5 coordinators with `--retention 30m`, 2 clients with 4 agents each, and `retrace-sim` with 8 agents at 1,500 requests/s.
+The simulator's run was valid, with no violation in 493,874 requests and no remaining pin. The clients sent requests for 320 s.
+
+| Time, s | Fault | Declared as |
+|---|---|---|
+| 20 to 28 | Power loss of c1, with its marks deleted | `power_loss` |
+| 40 to 52 | All that c0 sends is lost. | `partition` |
+| 62 to 74 | All that coordinators send to c2 is lost. | `partition` |
+| 80 to 157; from 86 | The clock of c3 is 1 h ahead; that of the second client is 1 h behind. | Not declared |
+| 92 to 114 | The disk of c4 has 20 IOPS. | Not declared |
+| 127 to 133 | Power loss of all coordinators, with their marks deleted | `power_loss` |
+| 170 to 231 | An empty machine replaces c2. | `power_loss` |
+| 300 to 310 | All that the first client's machine sends to coordinators is lost. | `partition` of its agents |
+| 323 to 353 | Two agent upgrades, one restart and one emptied buffer. The replacement delayed them until after the clients' load. | `upgrade`, `outage`, `power_loss` |
+
+**Findings that break no promise.** None was fixed.
+
+- From 311 to 322 s, c0 lost its peers with no injected fault of its own, and about 1,050 reads got 503. It had no spare CPU throughout the run, and the first client had just
+  reconnected. TLS handshakes timed out in that period and may have prolonged it. In one earlier profile of c0, serving HTTP took 49% of the CPU, largely for the check's reads.
+- In that period c0 logged `no reachable replica holds` for five shards, with the advice to run `force-recovery --accept-data-loss`. No read lacked a stored span afterwards.
+  The repair gives that advice also when no peer has answered.
+- During the slow disk, about 1 trigger in 4 got 503 for 10 s. During the partition of c2, about 1 in 3 did. The cause of either share is not established.
+- The simulator counted 5,794 `slow_finishes`. It subtracts `accepted_at` from `first_finished_at` without the clock correction, and the four sampled `complete` traces had finished in 8 s.
+  The four sampled `incomplete` ones took 36 to 46 s, each across a fault or the stall of c0. The run therefore does not test the 40 s for the simulator's requests.
+
+**What `test/promises` does not check.**
+
+| Promise | Not checked |
+|---|---|
+| P1 | The 40 s: a trace only has to finish by the end of the drain. Local faults keep the page cache, so only real machines test `fsync`. |
+| P2 | `wrongly_incomplete` covers only whole traces, and accepts any reason of a host that had a fault. A declared fault of coordinators excuses every listed host, and a loss that is listed as `unreachable`, unless `lost_after_acceptance` applies. |
+| P2 | `lost_after_acceptance` covers only final reads, and exempts a host with any fault before the overwrite. It therefore does not test that a 202 follows the storage of the spans. |
+| P2 | The first finished read is polled at up to 1 s, and only after a 202. With frequent agent faults, only 8 to 39% of the final statuses were `complete` and could be silently partial. |
+| P4 | Sustained overload and fairness. A trigger whose connection fails within 10 s counts as answered. |
+| P5 | Writes to disk or to the network. Only the API is checked. |
+| P6 | Two lost disks, a zone of several nodes, forced recovery, expiry, deletion and S3 |
+| P7 | The coordinators' memory, `--spill-size`, the library's 64 MiB, and a library call that blocks for under 2 s |
