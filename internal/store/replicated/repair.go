@@ -72,13 +72,17 @@ func (b *Backend) repair(ctx context.Context, state *catalog.Catalog) error {
 	var failures error
 	// A batch without a source must not hide the packs after it.
 	for packs := range slices.Chunk(b.listIncompletePacks(state), maxRepairedPacksPerRound) {
-		sources := b.querySources(ctx, b.Peers.ListPeers(), packs)
+		peers := b.Peers.ListPeers()
+		sources := b.querySources(ctx, peers, packs)
 		unavailable := b.listUnavailable(packs, sources)
 		if failures = errors.Join(failures, b.fetchPacks(ctx, packs, sources)); len(unavailable) == 0 {
 			break
 		}
-		failures = errors.Join(failures, fmt.Errorf("no reachable replica holds offset %d of pack %s: restore a copy, or run `retrace admin force-recovery --accept-data-loss`",
-			unavailable[0].Extent.Start, unavailable[0].Pack))
+		advice := "restore a copy, or run `retrace admin force-recovery --accept-data-loss`"
+		if len(sources) < len(peers) {
+			advice = "start or reconnect the replicas that do not answer"
+		}
+		failures = errors.Join(failures, fmt.Errorf("no reachable replica holds offset %d of pack %s: %s", unavailable[0].Extent.Start, unavailable[0].Pack, advice))
 		if len(sources) == 0 {
 			break
 		}
