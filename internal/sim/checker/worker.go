@@ -138,7 +138,7 @@ func (w *worker) verifyTrace(o *outcome, trace *client.Trace) *violation {
 func (w *worker) recordSlowFinish(o *outcome, trace *client.Trace) {
 	const maxFinishTime = 40 * time.Second
 	if !slices.ContainsFunc(trace.Triggers, func(trigger client.Trigger) bool {
-		return trace.FirstFinishedAt.Sub(trigger.AcceptedAt) <= maxFinishTime
+		return w.clock.ConvertTimestamp(trace.FirstFinishedAt)-w.clock.ConvertTimestamp(trigger.AcceptedAt) <= maxFinishTime
 	}) {
 		o.addFinding(w.outcomes.SlowFinishes, trace.Status, func() string {
 			return fmt.Sprintf("finished at %.1f s", w.clock.ConvertTimestamp(trace.FirstFinishedAt).Seconds())
