@@ -95,6 +95,10 @@ a JSON request by about 200 ms after the previous one.
 With 16 gzip requests of 16 MB at once, none was refused if they had a `Content-Length`. Of 16 chunked ones, 13 got 503 with
 `Retry-After: 1`, and all had succeeded by the fifth attempt, at a peak RSS of 91.8 MB (one run each, on 2 cores).
 
+A test with 30 attempts per batch then failed under the race detector, where a batch takes over 4 s. I took that for a livelock, and let the request with the mapping
+refuse the waiting ones that hold memory (`ae8cfca`, reverted). Sending all remaining batches at once then took 8 to 10 rounds, against 3 or 4 before, in four runs each.
+The test now requires progress in every round, which does not depend on speed.
+
 ## Costs
 
 - A span had 11 heap copies on its way to a coordinator, and still has four at once. Its limit fell from 16 MiB to 10 MB with a

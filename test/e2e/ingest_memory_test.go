@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -79,18 +80,18 @@ func TestConcurrentLargeBatchesStayInMemoryBudget(t *testing.T) {
 
 // A chunked gzip request has no size estimate, so it holds pooled memory while it waits (journal/agent-memory.md).
 func TestLargeChunkedGzipBatchesSucceedAfterRetryableRefusals(t *testing.T) {
-	const senderCount, maxAttemptCount = 16, 30
+	const senderCount = 16
 	agent := startMeasuredCluster(t, 64*bytesize.MB).Agents[0]
 	connectLibrary(t, agent)
 	batch := otlptest.NewRequest("checkout", otlptest.GenerateHTTPSpans(1, 32_000)...)
-	var bodies [senderCount][]byte
+	bodies := make([][]byte, senderCount)
 	for index := range bodies {
 		bodies[index] = compressWithGzip(copyWithNewTraceIDs(batch, index+1))
 	}
-	var senders sync.WaitGroup
-	for _, body := range bodies {
-		senders.Go(func() {
-			for range maxAttemptCount {
+	for len(bodies) > 0 {
+		var senders sync.WaitGroup
+		for index, body := range bodies {
+			senders.Go(func() {
 				request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, agent.HTTPURL+"/v1/traces", bytes.NewReader(body))
 				request.Header = http.Header{"Content-Type": {protobufContentType}, "Content-Encoding": {"gzip"}}
 				request.ContentLength = -1
@@ -100,17 +101,20 @@ func TestLargeChunkedGzipBatchesSucceedAfterRetryableRefusals(t *testing.T) {
 					return
 				}
 				if response.Body.Close(); response.StatusCode == http.StatusOK {
-					return
-				}
-				if delay := response.Header.Get("Retry-After"); response.StatusCode != http.StatusServiceUnavailable || delay != "1" {
+					bodies[index] = nil
+				} else if delay := response.Header.Get("Retry-After"); response.StatusCode != http.StatusServiceUnavailable || delay != "1" {
 					t.Errorf("expected status 503 with Retry-After 1, actual %d with %q", response.StatusCode, delay)
 				}
-				time.Sleep(time.Second)
-			}
-			t.Errorf("a batch was refused %d times", maxAttemptCount)
-		})
+			})
+		}
+		senders.Wait()
+		sentCount := len(bodies)
+		if bodies = slices.DeleteFunc(bodies, func(body []byte) bool { return body == nil }); len(bodies) == sentCount {
+			t.Fatalf("all %d concurrent batches were refused", sentCount)
+		}
+		t.Logf("%d of %d batches were refused", len(bodies), sentCount)
+		time.Sleep(time.Second)
 	}
-	senders.Wait()
 }
 
 var memoryBufferMB = flag.Int64("memory-buffer-mb", 8, "buffer size in TestOverloadDuringOutageStaysInMemoryBudget")
