@@ -78,43 +78,77 @@ func TestConcurrentLargeBatchesStayInMemoryBudget(t *testing.T) {
 	}
 }
 
+// startChunkedBatchSender returns a function that posts one of batchCount large batches and reports whether it was accepted.
 // A chunked gzip request has no size estimate, so it holds pooled memory while it waits (journal/agent-memory.md).
-func TestLargeChunkedGzipBatchesSucceedAfterRetryableRefusals(t *testing.T) {
-	const senderCount = 16
+func startChunkedBatchSender(t *testing.T, batchCount int) func(index int) bool {
 	agent := startMeasuredCluster(t, 64*bytesize.MB).Agents[0]
 	connectLibrary(t, agent)
 	batch := otlptest.NewRequest("checkout", otlptest.GenerateHTTPSpans(1, 32_000)...)
-	bodies := make([][]byte, senderCount)
+	bodies := make([][]byte, batchCount)
 	for index := range bodies {
 		bodies[index] = compressWithGzip(copyWithNewTraceIDs(batch, index+1))
 	}
-	for len(bodies) > 0 {
+	return func(index int) bool {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, agent.HTTPURL+"/v1/traces", bytes.NewReader(bodies[index]))
+		request.Header = http.Header{"Content-Type": {protobufContentType}, "Content-Encoding": {"gzip"}}
+		request.ContentLength = -1
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Error(err)
+			return false
+		}
+		if response.Body.Close(); response.StatusCode == http.StatusOK {
+			return true
+		}
+		if delay := response.Header.Get("Retry-After"); response.StatusCode != http.StatusServiceUnavailable || delay != "1" {
+			t.Errorf("expected status 503 with Retry-After 1, actual %d with %q", response.StatusCode, delay)
+		}
+		return false
+	}
+}
+
+func TestEachRoundOfLargeChunkedGzipBatchesMakesProgress(t *testing.T) {
+	var isAccepted [16]bool
+	postBatch := startChunkedBatchSender(t, len(isAccepted))
+	for slices.Contains(isAccepted[:], false) {
 		var senders sync.WaitGroup
-		for index, body := range bodies {
-			senders.Go(func() {
-				request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, agent.HTTPURL+"/v1/traces", bytes.NewReader(body))
-				request.Header = http.Header{"Content-Type": {protobufContentType}, "Content-Encoding": {"gzip"}}
-				request.ContentLength = -1
-				response, err := http.DefaultClient.Do(request)
-				if err != nil {
-					t.Error(err)
-					return
-				}
-				if response.Body.Close(); response.StatusCode == http.StatusOK {
-					bodies[index] = nil
-				} else if delay := response.Header.Get("Retry-After"); response.StatusCode != http.StatusServiceUnavailable || delay != "1" {
-					t.Errorf("expected status 503 with Retry-After 1, actual %d with %q", response.StatusCode, delay)
-				}
-			})
+		previous := isAccepted
+		for index := range previous {
+			senders.Go(func() { isAccepted[index] = previous[index] || postBatch(index) })
 		}
-		senders.Wait()
-		sentCount := len(bodies)
-		if bodies = slices.DeleteFunc(bodies, func(body []byte) bool { return body == nil }); len(bodies) == sentCount {
-			t.Fatalf("all %d concurrent batches were refused", sentCount)
+		if senders.Wait(); isAccepted == previous {
+			t.Fatalf("every batch of a round was refused: accepted=%v", isAccepted)
 		}
-		t.Logf("%d of %d batches were refused", len(bodies), sentCount)
 		time.Sleep(time.Second)
 	}
+}
+
+func TestLargeChunkedGzipBatchesSucceedAfterRetryableRefusals(t *testing.T) {
+	const senderCount = 16
+	postBatch := startChunkedBatchSender(t, senderCount+1)
+	startedAt := time.Now()
+	if !postBatch(senderCount) {
+		t.Fatal("a single batch was refused")
+	}
+	batchDuration := time.Since(startedAt)
+	progressTimeout := 30*time.Second + 5*batchDuration
+	var progressAt atomic.Pointer[time.Time]
+	progressAt.Store(new(time.Now()))
+	var senders sync.WaitGroup
+	for index := range senderCount {
+		senders.Go(func() {
+			for !postBatch(index) {
+				if time.Since(*progressAt.Load()) > progressTimeout {
+					t.Errorf("no batch was accepted for %v", progressTimeout)
+					return
+				}
+				time.Sleep(time.Second)
+			}
+			progressAt.Store(new(time.Now()))
+		})
+	}
+	senders.Wait()
+	t.Logf("one batch took %v, and %d concurrent ones %v", batchDuration, senderCount, time.Since(startedAt)-batchDuration)
 }
 
 var memoryBufferMB = flag.Int64("memory-buffer-mb", 8, "buffer size in TestOverloadDuringOutageStaysInMemoryBudget")
