@@ -35,8 +35,9 @@ const (
 	// A refusal follows a collection, unless the last one is this recent or collections would take over a twentieth
 	// of the time.
 	minCollectionInterval    = 100 * time.Millisecond
-	maxCollectionInterval    = 2 * time.Second
 	collectionIntervalFactor = 20
+	// MaxCollectionInterval is the longest time until a Budget notices that memory was freed.
+	MaxCollectionInterval = 2 * time.Second
 )
 
 // GetRuntimeLimit returns the Go memory limit of an agent whose queues are all in use. The rest of the 32 MB is for
@@ -168,7 +169,7 @@ func (b *Budget) collectLocked() {
 	start := time.Now()
 	runtime.GC() // A sync.Pool keeps its content for one collection.
 	freeGarbage()
-	b.nextCollectionAt = start.Add(min(max(collectionIntervalFactor*time.Since(start), minCollectionInterval), maxCollectionInterval))
+	b.nextCollectionAt = start.Add(min(max(collectionIntervalFactor*time.Since(start), minCollectionInterval), MaxCollectionInterval))
 }
 
 // freeGarbage returns garbage and unused buffers to the system.
