@@ -95,9 +95,17 @@ a JSON request by about 200 ms after the previous one.
 With 16 gzip requests of 16 MB at once, none was refused if they had a `Content-Length`. Of 16 chunked ones, 13 got 503 with
 `Retry-After: 1`, and all had succeeded by the fifth attempt, at a peak RSS of 91.8 MB (one run each, on 2 cores).
 
-A test with 30 attempts per batch then failed under the race detector, where a batch takes over 4 s. I took that for a livelock, and let the request with the mapping
-refuse the waiting ones that hold memory (`ae8cfca`, reverted). Sending all remaining batches at once then took 8 to 10 rounds, against 3 or 4 before, in four runs each.
-The test now requires progress in every round, which does not depend on speed.
+Under load, chunked senders that retry independently then starved each other. The probable cause is that the request with the mapping waited 0.4 s for memory, while a
+busy budget collects garbage only every 2 s. It now refuses the waiting requests that hold memory, and waits for that collection. Three runs each, on 2 cores with 24 busy loops:
+
+| Version | Time for 16 batches, s |
+|---|---|
+| Before | No batch was accepted for 30 s, in each run |
+| A wait of 2.4 s alone | 36, 30, 32 |
+| Refusing the waiting requests (chosen) | 28, 17, 18 |
+
+I first reverted that change, and wrongly blamed the test: I took its setup time under the race detector for the time of its batches. An independent review rejected the weaker test.
+The cost is that sending all remaining batches at once takes 8 to 10 rounds on idle cores, against 3 or 4 before.
 
 ## Costs
 
