@@ -590,7 +590,7 @@ The simulator's run was valid, with no violation in 493,874 requests and no rema
 | 300 to 310 | All that the first client's machine sends to coordinators is lost. | `partition` of its agents |
 | 323 to 353 | Two agent upgrades, one restart and one emptied buffer. The replacement delayed them until after the clients' load. | `upgrade`, `outage`, `power_loss` |
 
-**Findings that break no promise.** None was fixed.
+**Findings that break no promise.** The advice and the clock correction have since been fixed.
 
 - From 311 to 322 s, c0 lost its peers with no injected fault of its own, and about 1,050 reads got 503. It had no spare CPU throughout the run, and the first client had just
   reconnected. TLS handshakes timed out in that period and may have prolonged it. In one earlier profile of c0, serving HTTP took 49% of the CPU, largely for the check's reads.
@@ -612,3 +612,7 @@ The simulator's run was valid, with no violation in 493,874 requests and no rema
 | P5 | Writes to disk or to the network. Only the API is checked. |
 | P6 | Two lost disks, a zone of several nodes, forced recovery, expiry, deletion and S3 |
 | P7 | The coordinators' memory, `--spill-size`, the library's 64 MiB, and a library call that blocks for under 2 s |
+
+At 5892bb7, the random-fault seeds 1129, 6001 to 6008 and 6010 were valid with no violation, with 6 coordinators for the odd ones. Of 2,398,827 requests, 1,611,076 were accepted and 363,117 `complete`.
+
+In `production.yaml`, about 1 in 100,000 whole traces lists a host that had retired 10 to 20 s before it. A period that is estimated too long is the suspected cause.

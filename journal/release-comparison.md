@@ -303,3 +303,14 @@ Alternating runs on 32 cores. Every build was overloaded.
 | `storm.yaml` at 230,000/s for 10 s: goodput | 123,753; 121,229; 128,677 | `a31326f`: 145,140; 123,292; 123,744. `1ebb676`: 7,903; 7,267; 8,566 |
 | Accepted traces that were whole, % | 99.92, 99.68, 99.997 | |
 | Rare name complete, % | 99.90, 99.51, 99.97 | |
+
+## `fe73527` against the releases
+
+Alternating valid runs with no violation, and the commands of [docs/performance.md](../docs/performance.md). The storms ran at `f7694eb`, which differs only in the handling of large OTLP requests.
+
+| Goodput | This version | `a31326f` | `1ebb676` |
+|---|---|---|---|
+| `storm.yaml` at 260,000/s | 194,509; 222,563; 225,555 | 254,004; 238,124; 260,026 | 22,445; 17,234; 16,793 |
+| `full-size-traces.yaml` at 17,000/s | 9,673; 8,714; 8,962 | 7,706; 8,247; 8,180 | 2,893 |
+
+In an earlier run of that storm nearly all refusals were for `host_lag`. A hot agent took 0.6 to 0.7 core: matches of the feed 26%, ingest 25%, releases 16%. Reads of its spill file were 8%.

@@ -192,4 +192,7 @@ the same load on a node in both thirds. These are the gigabytes that each coordi
 | With the changes, failed | 10.5, 4.4 | 3.1, 2.9 | 2.4, 9.0 |
 
 The node that failed took over the reads at about 1,000 s, and the node that lost them shrank. The runs at `ca6f36d` and `c64fd4d` have
-no profiles, so for them this cause and the moved leaders are only inferred. No full run with evenly spread reads has been made.
+no profiles, so for them this cause and the moved leaders are only inferred.
+
+af894b5 reads from a coordinator again once it answers, and changes no tolerance. An independent review accepted it, and noted that it dilutes a leak per read by up to the coordinator count.
+**Seed 81 then passed at `5892bb7`,** with 3,998,485 requests, no violation and no pin left. The live heaps were 46, 48; 49, 52; and 49, 49 MB, and the peak RSS was 583 MB.
