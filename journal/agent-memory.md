@@ -96,16 +96,19 @@ With 16 gzip requests of 16 MB at once, none was refused if they had a `Content-
 `Retry-After: 1`, and all had succeeded by the fifth attempt, at a peak RSS of 91.8 MB (one run each, on 2 cores).
 
 Under load, chunked senders that retry independently then starved each other. The probable cause is that the request with the mapping waited 0.4 s for memory, while a
-busy budget collects garbage only every 2 s. It now refuses the waiting requests that hold memory, and waits for that collection. Three runs each, on 2 cores with 24 busy loops:
+busy budget collects garbage only every 2 s. It now waits for that collection. Three runs each, on 2 cores with 24 busy loops:
 
 | Version | Time for 16 batches, s |
 |---|---|
 | Before | No batch was accepted for 30 s, in each run |
-| A wait of 2.4 s alone | 36, 30, 32 |
-| Refusing the waiting requests (chosen) | 28, 17, 18 |
+| A wait of 2.4 s (chosen) | 36, 30, 32 |
+| Also refusing the waiting requests that hold memory (`5dd2ed2`) | 28, 17, 18 |
 
-I first reverted that change, and wrongly blamed the test: I took its setup time under the race detector for the time of its batches. An independent review rejected the weaker test.
-The cost is that sending all remaining batches at once takes 8 to 10 rounds on idle cores, against 3 or 4 before.
+**The chosen version is only a mitigation.** With a cold agent, the 16 batches took about 35 s on idle cores, against 8 s before, and three loaded runs were stopped unfinished after 85 s.
+The waiting requests still hold the memory.
+
+The last version also refused gRPC requests that had succeeded before, and refused some batches 30 times. I first wrongly blamed the test, because I took its setup time
+under the race detector for the time of its batches. Independent reviews rejected two weaker versions of it.
 
 ## Costs
 

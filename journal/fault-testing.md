@@ -616,3 +616,7 @@ The simulator's run was valid, with no violation in 493,874 requests and no rema
 At 5892bb7, the random-fault seeds 1129, 6001 to 6008 and 6010 were valid with no violation, with 6 coordinators for the odd ones. Of 2,398,827 requests, 1,611,076 were accepted and 363,117 `complete`.
 
 In `production.yaml`, about 1 in 100,000 whole traces lists a host that had retired 10 to 20 s before it. A period that is estimated too long is the suspected cause.
+
+`test/promises` ran once more after each later fix. Seed 738291 passed at f7694eb. **Seed 730419 failed at fe73527** (`-rate 100 -duration 40s`, at a load average of 46): one of 5,000 requests
+was `wrongly_incomplete` in 12 reads. It had all 9 spans, was triggered while it ran, and listed two hosts whose last faults were 24 and 41 s before the read. That resembles
+the unfixed case in [The two reports of `promises check`](#the-two-reports-of-promises-check), but it was not diagnosed.

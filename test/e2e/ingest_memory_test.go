@@ -124,31 +124,21 @@ func TestEachRoundOfLargeChunkedGzipBatchesMakesProgress(t *testing.T) {
 }
 
 func TestLargeChunkedGzipBatchesSucceedAfterRetryableRefusals(t *testing.T) {
-	const senderCount = 16
-	postBatch := startChunkedBatchSender(t, senderCount+1)
-	startedAt := time.Now()
-	if !postBatch(senderCount) {
-		t.Fatal("a single batch was refused")
-	}
-	batchDuration := time.Since(startedAt)
-	progressTimeout := 30*time.Second + 5*batchDuration
-	var progressAt atomic.Pointer[time.Time]
-	progressAt.Store(new(time.Now()))
+	const senderCount, maxAttemptCount = 16, 30
+	postBatch := startChunkedBatchSender(t, senderCount)
 	var senders sync.WaitGroup
 	for index := range senderCount {
 		senders.Go(func() {
-			for !postBatch(index) {
-				if time.Since(*progressAt.Load()) > progressTimeout {
-					t.Errorf("no batch was accepted for %v", progressTimeout)
+			for range maxAttemptCount {
+				if postBatch(index) {
 					return
 				}
 				time.Sleep(time.Second)
 			}
-			progressAt.Store(new(time.Now()))
+			t.Errorf("a batch was refused %d times", maxAttemptCount)
 		})
 	}
 	senders.Wait()
-	t.Logf("one batch took %v, and %d concurrent ones %v", batchDuration, senderCount, time.Since(startedAt)-batchDuration)
 }
 
 var memoryBufferMB = flag.Int64("memory-buffer-mb", 8, "buffer size in TestOverloadDuringOutageStaysInMemoryBudget")

@@ -35,9 +35,8 @@ const (
 	// A refusal follows a collection, unless the last one is this recent or collections would take over a twentieth
 	// of the time.
 	minCollectionInterval    = 100 * time.Millisecond
+	maxCollectionInterval    = 2 * time.Second
 	collectionIntervalFactor = 20
-	// MaxCollectionInterval is the longest time until a Budget notices that memory was freed.
-	MaxCollectionInterval = 2 * time.Second
 )
 
 // GetRuntimeLimit returns the Go memory limit of an agent whose queues are all in use. The rest of the 32 MB is for
@@ -105,7 +104,7 @@ func (b *Budget) HasFreeMemory() bool {
 // WaitForMappingCapacity reports whether a request that is partly read may map byteCount more bytes. A refusal would waste
 // that work, so it waits briefly for other users to free memory, keeps none free, and may use nonResidentBytes.
 func (b *Budget) WaitForMappingCapacity(ctx context.Context, byteCount int) bool {
-	const maxAttemptCount = 5
+	const maxAttemptCount = 5 + int(maxCollectionInterval/minCollectionInterval) // Only a collection finds freed memory.
 	for attempt := 1; !b.grantBytes(0, byteCount-nonResidentBytes, 3*minCollectionInterval); attempt++ {
 		if attempt == maxAttemptCount || !wait.Sleep(ctx, minCollectionInterval) {
 			return false
@@ -169,7 +168,7 @@ func (b *Budget) collectLocked() {
 	start := time.Now()
 	runtime.GC() // A sync.Pool keeps its content for one collection.
 	freeGarbage()
-	b.nextCollectionAt = start.Add(min(max(collectionIntervalFactor*time.Since(start), minCollectionInterval), MaxCollectionInterval))
+	b.nextCollectionAt = start.Add(min(max(collectionIntervalFactor*time.Since(start), minCollectionInterval), maxCollectionInterval))
 }
 
 // freeGarbage returns garbage and unused buffers to the system.

@@ -43,7 +43,7 @@ var freeBodies = bufferpool.NewFreeLists(bits.Len(MaxRequestBytes))
 
 // requestMemory bounds the memory of all requests in progress. Bodies of usual size share pooled heap buffers. One body
 // at a time that does not fit there gets an anonymous mapping, which returns to the system with the response. That
-// request displaces those that hold memory while they wait, so one of them always makes progress.
+// request never waits again, so requests that hold memory while they wait cannot deadlock.
 type requestMemory struct {
 	budget          *memlimit.Budget
 	maxRequestBytes int
@@ -53,8 +53,7 @@ type requestMemory struct {
 	windowBytes  int
 	pooledBytes  *semaphore.Weighted
 	waitingBytes *semaphore.Weighted // Held outside the bodies by requests that wait for mappingSlot.
-	mappingSlot  chan struct{}
-	displaced    chan struct{} // A request that waits for mappingSlot with over minBodyBytes is refused if it receives from this.
+	mappingSlot  *semaphore.Weighted
 }
 
 func newRequestMemory(bufferBytes int64, budget *memlimit.Budget) *requestMemory {
@@ -66,8 +65,7 @@ func newRequestMemory(bufferBytes int64, budget *memlimit.Budget) *requestMemory
 		windowBytes:     int(min(max(bufferBytes/768, 64<<10), 2<<20)),
 		pooledBytes:     semaphore.NewWeighted(pooledBytes),
 		waitingBytes:    semaphore.NewWeighted(max(bufferBytes/24, 4<<20)),
-		mappingSlot:     make(chan struct{}, 1),
-		displaced:       make(chan struct{}),
+		mappingSlot:     semaphore.NewWeighted(1),
 	}
 }
 
@@ -143,34 +141,13 @@ func (b *body) growInMapping(ctx context.Context, heldBytes int64) error {
 		if err := b.moveToMapping(ctx, heldBytes); err != nil {
 			return err
 		}
-	} else if !b.memory.waitForMappingStep(ctx) {
+	} else if !b.memory.budget.WaitForMappingCapacity(ctx, mappingStepBytes) {
 		return errBusy
 	}
 	capacity := min(cap(b.data)+mappingStepBytes, len(b.mapping))
 	b.memory.budget.AddMappedBytes(capacity - cap(b.data))
 	b.data = b.mapping[:len(b.data):capacity]
 	return nil
-}
-
-func (m *requestMemory) waitForMappingStep(ctx context.Context) bool {
-	for deadline := time.Now(); !m.budget.WaitForMappingCapacity(ctx, mappingStepBytes); {
-		for m.displaceWaiter() {
-			deadline = time.Now().Add(memlimit.MaxCollectionInterval)
-		}
-		if ctx.Err() != nil || time.Now().After(deadline) {
-			return false
-		}
-	}
-	return true
-}
-
-func (m *requestMemory) displaceWaiter() bool {
-	select {
-	case m.displaced <- struct{}{}:
-		return true
-	default:
-		return false
-	}
 }
 
 func (b *body) moveToMapping(ctx context.Context, heldBytes int64) error {
@@ -180,20 +157,12 @@ func (b *body) moveToMapping(ctx context.Context, heldBytes int64) error {
 	defer b.memory.waitingBytes.Release(heldBytes)
 	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
-	var displaced <-chan struct{}
-	if cap(b.data) > minBodyBytes {
-		displaced = b.memory.displaced
-	}
-	select {
-	case b.memory.mappingSlot <- struct{}{}:
-	case <-displaced:
-		return errBusy
-	case <-ctx.Done():
+	if b.memory.mappingSlot.Acquire(ctx, 1) != nil {
 		return errBusy
 	}
 	mapping, err := unix.Mmap(-1, 0, b.memory.maxRequestBytes+1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
-		<-b.memory.mappingSlot
+		b.memory.mappingSlot.Release(1)
 		return fmt.Errorf("%w: map memory: %w", errBusy, err)
 	}
 	b.memory.budget.AddMappedBytes(len(b.data))
@@ -211,7 +180,7 @@ func (b *body) release() {
 	} else if b.mapping != nil {
 		_ = unix.Munmap(b.mapping) // It fails only for a range that is not mapped.
 		b.memory.budget.AddMappedBytes(-cap(b.data))
-		<-b.memory.mappingSlot
+		b.memory.mappingSlot.Release(1)
 	}
 	*b = body{memory: b.memory}
 }

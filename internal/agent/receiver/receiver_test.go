@@ -221,7 +221,7 @@ func TestStalledLargeRequestDelaysOnlyLargeRequests(t *testing.T) {
 
 func TestLargeGzipRequestWaitsWithoutFillingThePool(t *testing.T) {
 	receiver := New(new(recordingSink), getTestKey, 64*bytesize.MB, memlimit.NewBudget(0), new(Backlog), prometheus.NewRegistry())
-	receiver.memory.mappingSlot <- struct{}{}
+	receiver.memory.mappingSlot.TryAcquire(1)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	readSpans := func(spanCount int) (int, error) {
