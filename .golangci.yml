@@ -4,7 +4,11 @@ run:
   allow-parallel-runners: true
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused
-  enable: [bodyclose, copyloopvar, errorlint, misspell, nolintlint, revive, unconvert, usestdlibvars]
+  enable: [bodyclose, copyloopvar, errorlint, forbidigo, misspell, nolintlint, revive, unconvert, usestdlibvars]
+  settings:
+    forbidigo:
+      forbid:
+        - { pattern: '^synctest\.Test$', msg: "it can crash the race detector: use testutil.RunWithFakeClock" }
   exclusions:
     presets: [std-error-handling]
 formatters:

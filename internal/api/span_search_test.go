@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +11,7 @@ import (
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/assembly"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // slowBackend takes 6 s for each batch of traces.
@@ -23,7 +23,7 @@ func (b slowBackend) ForEachTrace(ctx context.Context, ids []model.TraceID, visi
 }
 
 func TestSpanSearchThatTimesOutOmitsNothingSilently(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		backend := newFakeBackend() // Only its second trace has an error.
 		for number := 10; number < 50; number++ {
 			backend.addTrace(number, nil, newSpan("checkout", 1, 0))

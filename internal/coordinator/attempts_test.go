@@ -3,16 +3,16 @@ package coordinator
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestUnavailableTargetGetsOneProbeAtATime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		var limiter attemptLimiter
 		target := attemptTarget{address: "peer"}
 		require.NoError(t, limiter.startAttempt(target))

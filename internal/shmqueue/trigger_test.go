@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +14,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
 	"github.com/dalmora-pay/retrace/internal/shmqueue/queuetest"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func submitTrigger(p *producer, name string) <-chan error {
@@ -69,7 +69,7 @@ func TestUnansweredTriggerIsResentAfterRestart(t *testing.T) {
 
 func TestTriggersWithoutAgentAreBoundedAndTimeOut(t *testing.T) {
 	socketPath := queuetest.NewAgent(t, "host").Options.SocketPath
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		p := newProducer(socketPath, 0)
 		const triggerCount = 300_000
 		var refusedCount, unavailableCount atomic.Int32

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -25,6 +24,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/model/version"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 const (
@@ -50,7 +50,7 @@ type cluster struct {
 
 // runWithCluster runs test once the coordinators have had time to open their links.
 func runWithCluster(t *testing.T, coordinatorCount int, test func(*testing.T, *cluster)) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		c := &cluster{
 			network: newNetwork(), t: t, coordinators: map[string]*coordinator{}, agents: map[string]*uplink.Uplink{},
 			isKilled: map[string]bool{},

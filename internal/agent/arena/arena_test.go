@@ -7,10 +7,11 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 const testMemoryBytes = 256 << 10
@@ -150,7 +151,7 @@ func TestUnwritableSpillFileLowersCapacityUntilItRecovers(t *testing.T) {
 }
 
 func TestSlowDiskDelaysNoAnnouncedWriteOrRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		file := &fakeFile{delay: time.Minute}
 		a, start := newTestArena(file, 3<<20), time.Now()
 		stored := fillArena(a, func() bool { return a.GetWritableBytes() >= 1000 })

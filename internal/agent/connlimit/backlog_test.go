@@ -4,14 +4,15 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestResponseClosesConnectionOnlyDuringBacklog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		var backlog Backlog
 		getConnectionHeader := func() string {
 			response := httptest.NewRecorder()

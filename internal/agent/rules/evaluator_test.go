@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +23,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 type fixture struct {
@@ -198,7 +198,7 @@ func TestRelatedTraces(t *testing.T) {
 }
 
 func TestRefusedTriggerIsRetriedWhileSpansAreBuffered(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		f := newFixture(t, "{name: r, error: true}")
 		var isRecovered, isEvicted atomic.Bool
 		submit := func(requests []model.TriggerRequest) {
@@ -246,7 +246,7 @@ func TestMutedNameDisplacesNoOtherNameOfItsRule(t *testing.T) {
 }
 
 func TestRefusedNameDoesNotFillTheQueueOfAnother(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		f := newFixture(t, "{name: r, trigger_attribute: true, max_per_second: 10000}")
 		for number := 1; number <= maxPendingPerName+1; number++ {
 			f.addSpans(newRequestingSpan(number, "storm"))

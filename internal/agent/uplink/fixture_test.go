@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,6 +14,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 const inputDelay = 3 * time.Second
@@ -140,7 +140,7 @@ type fixture struct {
 
 // runWithFixture runs test on a simulated clock.
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		f := &fixture{fake: new(fakeBuffer), a: &fakeCoordinator{name: "a"}, b: &fakeCoordinator{name: "b", roundTrip: 80 * time.Millisecond}}
 		for index := range f.a.inbox {
 			f.a.inbox[index], f.b.inbox[index] = make(chan []byte, 1<<15), make(chan []byte, 1<<15)

@@ -7,17 +7,17 @@ import (
 	"net"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestFewAddressesAreDialedAtFirstAndAllLater(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		var dialed sync.Map
 		options := Options{Buffer: new(fakeBuffer), Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry()}
 		options.DialStream = func(_ context.Context, address, _ string) (net.Conn, error) {

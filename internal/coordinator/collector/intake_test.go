@@ -4,7 +4,6 @@ import (
 	"net"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,6 +13,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 	"github.com/dalmora-pay/retrace/internal/system/pacing"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestRefusalAppliesOnlyToValidRequestsOfTheSameSessionNameAndService(t *testing.T) {
@@ -42,7 +42,7 @@ func TestRefusalAppliesOnlyToValidRequestsOfTheSameSessionNameAndService(t *test
 }
 
 func TestRefusalBatchAnswersAndCountsEachRequestAndThenEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		leaderSocket, agentSocket := net.Pipe()
 		leader, agent := wire.NewConn(leaderSocket, wire.ConnOptions{}), wire.NewConn(agentSocket, wire.ConnOptions{})
 		defer leader.Close()
@@ -70,7 +70,7 @@ func TestRefusalBatchAnswersAndCountsEachRequestAndThenEnds(t *testing.T) {
 }
 
 func TestRefusalsKeepTheNodesTickLong(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		options := &Options{Metrics: NewMetrics(prometheus.NewRegistry()), Clock: new(pacing.Clock)}
 		for range 10 {
 			options.Clock.GetTick()

@@ -3,7 +3,6 @@ package hub
 import (
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -11,11 +10,12 @@ import (
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestDepartureKeepsItsTimeUntilTheHostIsHeardAgain(t *testing.T) {
 	for _, departure := range []membership.Departure{{Cause: membership.CauseDrained, IdleTime: 15 * time.Second}, {Cause: membership.CauseExpired}} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunWithFakeClock(t, func(t *testing.T) {
 			hub, info := New(discardingHandler{}, nil, nil, slog.New(slog.DiscardHandler)), model.HostInfo{Name: "host"}
 			defer hub.Close()
 			expected := time.Now().Add(-departure.IdleTime)

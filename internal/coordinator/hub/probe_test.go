@@ -2,13 +2,13 @@ package hub
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/hub/health"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestLateAnswersMakeANodeSlowOnlyIfItWasWaitingForThem(t *testing.T) {
@@ -21,7 +21,7 @@ func TestLateAnswersMakeANodeSlowOnlyIfItWasWaitingForThem(t *testing.T) {
 		"backlog of frames": {true, time.Millisecond, false},
 		"long run queue":    {false, 60 * time.Millisecond, false},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunWithFakeClock(t, func(t *testing.T) {
 			var p prober
 			var monitor health.Monitor
 			path := new(health.Path)

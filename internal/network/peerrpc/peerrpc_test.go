@@ -10,12 +10,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/system/wait"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestCallKeepsInvalidRequestsDistinct(t *testing.T) {
@@ -37,7 +37,7 @@ func TestCallKeepsInvalidRequestsDistinct(t *testing.T) {
 }
 
 func TestCallEachYieldsInArrivalOrderAndCancelsTheRest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		results := CallEach(t.Context(), time.Minute, []time.Duration{time.Hour, time.Second}, func(ctx context.Context, delay time.Duration) (bool, error) {
 			return wait.Sleep(ctx, delay), ctx.Err()
 		})
@@ -97,7 +97,7 @@ func (transport delayedTransport) RoundTrip(request *http.Request) (*http.Respon
 }
 
 func TestAcknowledgementStopsTheTimer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		for headerDelay, expected := range map[time.Duration]error{time.Second: nil, 2 * time.Minute: context.DeadlineExceeded} {
 			_, err := CallAcknowledged[int](t.Context(), time.Minute, &http.Client{Transport: delayedTransport{headerDelay}}, "peer", "/", "")
 			require.ErrorIs(t, err, expected)

@@ -14,11 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/system/pacing"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // runWithPair runs test on a simulated clock with both ends of an unbuffered connection.
 func runWithPair(t *testing.T, test func(t *testing.T, sender, receiver *Conn)) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		left, right := net.Pipe()
 		sender, receiver := NewConn(left, ConnOptions{}), NewConn(right, ConnOptions{})
 		defer sender.Close()

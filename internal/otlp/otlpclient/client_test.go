@@ -8,7 +8,6 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -19,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // destination answers with the status in the request's "result" header, and rejects one span on success.
@@ -83,7 +83,7 @@ func TestInvalidEndpointIsAnError(t *testing.T) {
 }
 
 func TestPauseGrowsWhileTheCredentialsAreRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		var (
 			client Client
 			actual []float64

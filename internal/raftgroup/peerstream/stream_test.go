@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // startSender connects a Sender to a receiver in memory. wrap changes the receiving end of the first connection.
@@ -34,7 +36,7 @@ func startSender(t *testing.T, wrap func(net.Conn) net.Conn) (*Sender, <-chan *r
 }
 
 func TestSenderRedialsAfterSilentPartition(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		sender, received, _ := startSender(t, func(net.Conn) net.Conn {
 			unconnected, _ := net.Pipe()
 			return unconnected
@@ -59,7 +61,7 @@ func (c slowConn) Read(buffer []byte) (int, error) {
 }
 
 func TestLargeEntryOnSlowLinkDelaysNoHeartbeat(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		sender, received, dialCount := startSender(t, func(conn net.Conn) net.Conn { return slowConn{conn} })
 		sender.Send("peer", &raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: []*raftpb.Entry{{Data: make([]byte, 1<<20)}}})
 		synctest.Wait()

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -24,6 +23,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/sim/report"
 	"github.com/dalmora-pay/retrace/internal/sim/scenario"
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // Each request is a chain of 4 visits with 2 spans each, triggered at its root.
@@ -283,7 +283,7 @@ func TestMachinesReadEqualSharesOfAStormFromOneHost(t *testing.T) {
 }
 
 func TestContinuousCheckReadsAfterTheDrainAndBeforeExpiry(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		store := newFakeStore(t, "duration_s=30")
 		offered := int64(len(store.traces))
 		store.isLive, store.retention, store.traces = true, 4*time.Second, store.traces[1:]
@@ -299,7 +299,7 @@ func TestContinuousCheckReadsAfterTheDrainAndBeforeExpiry(t *testing.T) {
 }
 
 func TestReadableLatencyIsMeasuredByPolling(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		store := newFakeStore(t)
 		store.isLive, store.traces = true, store.traces[1:]
 		actual := store.pollSamples(t).Triggers["slow"].ReadableLatency.GetPercentiles()
@@ -324,7 +324,7 @@ func (s *fakeStore) pollSamples(t *testing.T) *report.Outcomes {
 
 func TestFirstReadNeedsOnlySpansThatHadReachedAnAgent(t *testing.T) {
 	for deliveryTime, expected := range map[time.Duration]int64{0: 1, time.Second: 0} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunWithFakeClock(t, func(t *testing.T) {
 			store := newFakeStore(t)
 			store.isLive, store.traces[0].spans = true, store.traces[0].spans[:7]
 			store.delayDelivery(deliveryTime)

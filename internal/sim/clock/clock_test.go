@@ -2,14 +2,15 @@ package clock
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestClockCorrectsOnlyTimestampsThatHaveTheOffset(t *testing.T) {
 	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
 		for _, localOffset := range []time.Duration{0, offset} {
-			synctest.Test(t, func(t *testing.T) {
+			testutil.RunWithFakeClock(t, func(t *testing.T) {
 				start := time.Now()
 				c := New(start.Add(time.Minute-localOffset), offset)
 				c.WaitUntil(t.Context(), time.Second)

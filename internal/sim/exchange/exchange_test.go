@@ -4,12 +4,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/sim/workload"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // directTransport calls the handler with no socket, so that a test can use synthetic time.
@@ -32,7 +32,7 @@ func startMachine(t *testing.T, server http.Handler, options Options) *Exchange 
 }
 
 func TestReaderWaitsForASlowMachineButNotForALostOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		const slowDelay = time.Hour
 		server, startTime := newHandler(getOptions(0)), time.Now()
 		first, slow, crashed := startMachine(t, server, getOptions(0)), startMachine(t, server, getOptions(1)), startMachine(t, server, getOptions(2))
@@ -58,7 +58,7 @@ func TestServerRejectsAMachineOfAnotherRun(t *testing.T) {
 		"machine index below 4": func(options *Options) { options.Machine.Index = 4 },
 		"--start-time":          func(options *Options) { options.RunID = "other" },
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunWithFakeClock(t, func(t *testing.T) {
 			options := getOptions(1)
 			modify(&options)
 			require.ErrorContains(t, startMachine(t, newHandler(getOptions(0)), options).WriteValue(t.Context(), "result", nil), expected)

@@ -3,10 +3,12 @@ package generator
 import (
 	"testing"
 	"testing/synctest"
+
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestBarrierWaitsForTheSlowestWorker(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		barrier, commonCounts := newTickBarrier(2, func() {}), make(chan int, 1)
 		go func() { commonCounts <- barrier.publishAndWait(0, 12, 2) }()
 		barrier.publishAndWait(1, 1, 1)

@@ -2,10 +2,11 @@ package pacing
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 // applyLoad returns the tick after duration at itemsPerSecond.
@@ -20,7 +21,7 @@ func applyLoad(clock *Clock, itemsPerSecond int, duration time.Duration) time.Du
 }
 
 func TestTickRisesAtOnceAndFallsOnlyAfterALastingDrop(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		clock, top := new(Clock), tickLevels[len(tickLevels)-1]
 		threshold := int(top.itemsPerSecond)
 		require.Zero(t, applyLoad(clock, 200, time.Minute))
@@ -35,7 +36,7 @@ func TestTickRisesAtOnceAndFallsOnlyAfterALastingDrop(t *testing.T) {
 }
 
 func TestMaxTickRequiresALongerExportWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		clock := new(Clock)
 		clock.SetExportWait(0)
 		require.Equal(t, MaxTick/2, applyLoad(clock, 1e6, loadWindow))
@@ -45,7 +46,7 @@ func TestMaxTickRequiresALongerExportWait(t *testing.T) {
 }
 
 func TestAllPhasesPassWithinOneTick(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		clock := new(Clock)
 		tick := applyLoad(clock, 1e6, loadWindow)
 		time.Sleep(clock.GetPhaseDelay(time.Now(), PhaseToLeaders))

@@ -3,14 +3,15 @@ package wait
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestSleepEndsWithContext(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		start := time.Now()
@@ -21,7 +22,7 @@ func TestSleepEndsWithContext(t *testing.T) {
 }
 
 func TestNotificationsCoalesce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		signal, start := NewSignal(), time.Now()
 		signal.Notify()
 		signal.Notify()
@@ -33,7 +34,7 @@ func TestNotificationsCoalesce(t *testing.T) {
 }
 
 func TestAlignedDelayEndsAtTheNextMultiple(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		time.Sleep(30 * time.Millisecond)
 		for _, expected := range []time.Duration{70 * time.Millisecond, 100 * time.Millisecond} {
 			actual := GetAlignedDelay(100 * time.Millisecond)

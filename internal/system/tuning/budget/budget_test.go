@@ -3,10 +3,11 @@ package budget
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func newTestBudget(liveBytes *int64) *Budget {
@@ -22,7 +23,7 @@ func reserveWithTimeout(t *testing.T, b *Budget, byteCount int64) (func(), error
 }
 
 func TestReservationWaitsForARelease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		b := newTestBudget(new(int64))
 		release, err := reserveWithTimeout(t, b, 700)
 		require.NoError(t, err)
@@ -38,7 +39,7 @@ func TestReservationWaitsForARelease(t *testing.T) {
 }
 
 func TestCollectionComesFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		liveBytes := int64(640)
 		b := newTestBudget(&liveBytes)
 		require.InDelta(t, 1, b.GetCollectionLoad(), 0.001)
@@ -52,7 +53,7 @@ func TestCollectionComesFirst(t *testing.T) {
 }
 
 func TestTaskWaitsForASlotUntilItsContextEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
 		b := New(1)
 		b.taskSlots = make(chan struct{}, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
