@@ -85,6 +85,11 @@ type Report struct {
 	// TraceAge is the time from the earliest activity of the trace on this host to this report. For a span that arrived
 	// over OTLP it includes the span's duration. It is zero if the host has seen nothing.
 	TraceAge time.Duration
+	// StallDuration is the time by which a visit may be older than TraceAge. Its start record has no timestamp, and may
+	// have waited for the agent. It is zero once the host has a span and no open visit.
+	StallDuration time.Duration
+	// ShardTime is like FeedAck.ShardTime, for the moment from which the ages count. The wire keeps whole milliseconds.
+	ShardTime time.Duration
 	// OverwrittenAge is OverwrittenTrace.Age for ReportOverwritten, and otherwise zero.
 	OverwrittenAge time.Duration
 	// PinnedAtUnixMicro is the host's wall clock when the pin was created. It is for display and measurement only.

@@ -136,13 +136,27 @@ const maxDriftStep = 2 * time.Millisecond
 
 // advanceTime takes a Feed.Time and returns model.FeedAck.ShardTime.
 func (shard *shardPosition) advanceTime(feedTime time.Duration, now summary.Time) time.Duration {
-	if offset := feedTime - time.Duration(now); feedTime != 0 && (shard.timeOffset == 0 || offset > shard.timeOffset-maxDriftStep) {
-		shard.timeOffset = offset
+	if feedTime == 0 {
+		return shard.getTime(now)
 	}
+	estimate := max(shard.getTime(now), feedTime)
+	shard.timeOffset = max(estimate-maxDriftStep, feedTime) - time.Duration(now)
+	return estimate
+}
+
+func (shard *shardPosition) getTime(now summary.Time) time.Duration {
 	if shard.timeOffset == 0 {
 		return 0
 	}
-	return shard.timeOffset + time.Duration(now)
+	return max(shard.timeOffset+time.Duration(now), 0)
+}
+
+// GetShardTime implements pin.InputInfo.
+func (b *Buffer) GetShardTime(id model.TraceID) time.Duration {
+	if len(b.feed.shards) == 0 {
+		return 0
+	}
+	return b.trailer.shards[id.Shard(len(b.feed.shards))].getTime(b.clock.Now)
 }
 
 func (b *Buffer) prepareFilter() {

@@ -360,7 +360,8 @@ func TestRecordWithNoReliableTimestampIsDatedFromTheStartOfAStall(t *testing.T) 
 		f.startVisit(makeTraceID(firstNumber+2), 1)
 		f.advanceTime(time.Second)
 		for index := range ages {
-			ages[index] = f.pinTrace(makeTraceID(firstNumber + uint64(index))).TraceAge.Round(time.Microsecond)
+			report := f.pinTrace(makeTraceID(firstNumber + uint64(index)))
+			ages[index] = (report.TraceAge + report.StallDuration).Round(time.Microsecond)
 		}
 		return ages
 	}
@@ -373,6 +374,61 @@ func TestRecordWithNoReliableTimestampIsDatedFromTheStartOfAStall(t *testing.T) 
 	f.RecordBacklog(2 * time.Second)
 	continued := 4*time.Second + stall
 	requireEqual(t, names+", in the stall's backlog", [3]time.Duration{time.Second, continued, continued}, measureAges(7))
+}
+
+// addTimedSpan adds a span that ends now.
+func (f *fixture) addTimedSpan(id model.TraceID, duration time.Duration, kind model.InputKind) {
+	end := uint64(f.now.UnixMicro() * 1000)
+	f.AddSpan(f.source, id, marshalMessage(&tracepb.Span{
+		TraceId: id[:], SpanId: []byte("12345678"), StartTimeUnixNano: end - uint64(duration), EndTimeUnixNano: end,
+	}), kind)
+}
+
+func TestStallCountsOnlyUntilASpanDatesTheVisit(t *testing.T) {
+	const stall = 5 * time.Second
+	f, id := newRunningFixture(t), makeTraceID(1)
+	f.advanceTime(stall)
+	f.RecordBacklog(stall)
+	f.startVisit(id, 1)
+	f.advanceTime(time.Second)
+	running := f.pinTrace(id)
+	requireEqual(t, "ages of the open visit", []time.Duration{time.Second, stall}, []time.Duration{running.TraceAge, running.StallDuration})
+	f.addTimedSpan(id, time.Second, model.InputLibrary)
+	f.endVisit(id, 1, 1, 0)
+	ended := f.pinTrace(id)
+	requireEqual(t, "ages of the ended visit", []time.Duration{time.Second, 0}, []time.Duration{ended.TraceAge, ended.StallDuration})
+	f.releaseReport(ended, true)
+	f.endVisit(id, 2, 0, 0)
+	late := f.requireOneReport(time.Second)
+	requireEqual(t, "ages in a later pin with no span", []time.Duration{2 * time.Second, 0}, []time.Duration{late.TraceAge, late.StallDuration})
+}
+
+func TestCompactionDoesNotAddToTheAgeOfALongSpan(t *testing.T) {
+	const duration = 30 * time.Second
+	for kind, expected := range map[model.InputKind]time.Duration{model.InputLibrary: duration, model.InputStock: duration + 6*time.Second} {
+		f, id := newRunningFixture(t), makeTraceID(1)
+		if kind == model.InputLibrary {
+			f.startVisit(id, 1)
+		}
+		f.addTimedSpan(id, 0, kind)
+		f.advanceTime(duration)
+		f.addTimedSpan(id, duration, kind)
+		f.compactRecentLog()
+		requireEqual(t, "trace age", expected, f.pinTrace(id).TraceAge.Truncate(time.Second))
+	}
+}
+
+func TestShardTimeOfAReportFollowsTheFeed(t *testing.T) {
+	f, id := newRunningFixture(t), makeTraceID(1)
+	f.sendFeed(model.FeedHeader{Time: time.Hour})
+	f.advanceTime(time.Minute)
+	requireEqual(t, "shard time after a partition", time.Hour+time.Minute, f.pinTrace(id).ShardTime)
+	const sectionCount = 5
+	slowerTime := time.Hour + time.Minute - sectionCount*maxDriftStep
+	for range sectionCount {
+		f.sendFeed(model.FeedHeader{Time: slowerTime})
+	}
+	requireEqual(t, "shard time after the host's clock ran fast", slowerTime, f.pinTrace(id).ShardTime)
 }
 
 func TestEndlessTraceHasBoundedReportVolume(t *testing.T) {

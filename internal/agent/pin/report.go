@@ -152,14 +152,14 @@ func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 		Visits: report.Visits[:0], Calls: report.Calls[:0], Hints: x.hints,
 		StartUnixNano: x.interval.StartUnixNano, EndUnixNano: x.interval.EndUnixNano, Terms: x.terms,
 		ReleasedOffset: uint64(x.releasedOffset), EndOffset: uint64(x.endOffset), DataOffset: uint64(x.releasedOffset),
-		Data: codec.ResetScratch(report.Data),
+		Data: codec.ResetScratch(report.Data), ShardTime: t.Input.GetShardTime(x.traceID),
 	}
 	x.breadcrumbs.FillReport(report, x.exactSpanCount, t.Input.HasReceivedPluginSpans())
 	if startedAt := x.earliestActivityAt; startedAt != 0 {
-		if x.interval.StartUnixNano == 0 || slices.ContainsFunc(report.Visits, isVisitOpen) { // Breadcrumbs have no timestamp that shows how long they waited.
-			startedAt = t.Stalls.GetEarliestWriteTime(startedAt)
-		}
 		report.TraceAge = max(startedAt.GetAge(t.Clock.Now), time.Microsecond)
+		if x.seenSpanCount == 0 || slices.ContainsFunc(report.Visits, isVisitOpen) {
+			report.StallDuration = t.Stalls.GetEarliestWriteTime(startedAt).GetAge(startedAt)
+		}
 	}
 	if x.evictedSpanCount > 0 && t.Input.HasReceivedPluginSpans() {
 		report.Flags |= model.ReportEvictedMayRepeat

@@ -42,6 +42,8 @@ type InputInfo interface {
 	GetStockExportWait() time.Duration
 	// HasReceivedPluginSpans reports whether counted spans may have been sent twice.
 	HasReceivedPluginSpans() bool
+	// GetShardTime returns model.Report.ShardTime.
+	GetShardTime(id model.TraceID) time.Duration
 }
 
 // Options holds the dependencies of a Table.

@@ -264,10 +264,15 @@ func (x *transaction) estimateStartTime(span *ring.Span, interval otlp.Interval)
 	if span.IsHint {
 		minWait = x.input.GetStockExportWait()
 	}
-	if end >= arrivedAt-uint64(model.LateWindow) && end <= toUnixNano(span.ArrivedBy)+uint64(maxClockLead) {
+	arrivedBy := toUnixNano(span.ArrivedBy)
+	switch {
+	case end < arrivedAt-uint64(model.LateWindow) || end > arrivedBy+uint64(maxClockLead):
+		return x.stalls.GetEarliestWriteTime(span.ArrivedAt).Add(-duration - minWait)
+	case span.IsHint:
 		return span.ArrivedAt.Add(-duration - max(time.Duration(arrivedAt-min(end, arrivedAt)), minWait))
+	default: // ArrivedAt may be that of the visit's start record, which also limits the error of a clock that is ahead.
+		return span.ArrivedBy.Add(-duration - time.Duration(arrivedBy-min(end, arrivedBy)))
 	}
-	return x.stalls.GetEarliestWriteTime(span.ArrivedAt).Add(-duration - minWait)
 }
 
 // rememberSpan records the span's content and reports whether it is new to the pin.

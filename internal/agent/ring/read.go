@@ -180,7 +180,9 @@ func (r *Ring) deliverFragment(position uint64) *summary.Summary {
 			reader.span.Data = reader.spanScratch
 		}
 		reader.span.ArrivedAt, reader.span.ArrivedBy, reader.span.IsHint = found.firstArrivedAt, found.lastArrivedAt, descriptor&entryIsHint != 0
-		number++
+		if number++; number == found.summary.SpanCount && found.spanCount == found.recordCount {
+			reader.span.ArrivedAt = found.lastArrivedAt
+		}
 		r.deliverSpan(number, sourcePosition)
 	}
 	return &found.summary

@@ -114,7 +114,7 @@ func (s *gapSearch) findAbsentParents() {
 		case parentIndex >= 0:
 			s.recordChild(link, parentIndex)
 		case link.flags&linkEdgeEntry != 0 && !s.hasSkipped:
-			if t.addRoot(part, false); link.flags&linkCall == 0 {
+			if t.addRoot(part); link.flags&linkCall == 0 {
 				t.search.addTerm(model.TermRoot, model.ShortenTermValue(slices.Clone(t.structure.getText(link))))
 			}
 		case link.flags&linkLocalParent != 0 && part.Flags&manifest.HostRunning != 0: // The open visit is the gap.

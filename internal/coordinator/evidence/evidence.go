@@ -10,7 +10,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
-// Trace holds the merged records of one trace. The zero value is empty.
+// Trace holds the merged records of one trace. It requires Reset before its first use.
 type Trace struct {
 	// Parts only grows, so an index stays valid.
 	Parts     []Part
@@ -28,7 +28,7 @@ type Trace struct {
 	hasMessage     bool
 	hasUncounted   bool
 	calleeServices []manifest.ServiceKey // As of the last call of GetFacts.
-	startedAt      time.Duration         // Valid with manifest.TraceStartKnown.
+	startedAt      time.Duration         // See manifest.Progress.RootStart.
 	// SpanBytes estimates the uncompressed size of all accepted spans.
 	SpanBytes uint64
 }
@@ -44,7 +44,7 @@ func (t *Trace) Reset() {
 		Parts: t.Parts[:0], partIndex: t.partIndex.reuseMemory(), services: t.services[:0], calleeServices: t.calleeServices[:0],
 		graph:     callGraph{edges: t.graph.edges[:0], index: t.graph.index.reuseMemory()},
 		search:    searchFields{terms: t.search.terms[:0], termIndex: t.search.termIndex.reuseMemory()},
-		structure: Structure{links: t.structure.links[:0], text: t.structure.text[:0]}, Chunks: t.Chunks[:0],
+		structure: Structure{links: t.structure.links[:0], text: t.structure.text[:0]}, Chunks: t.Chunks[:0], startedAt: manifest.MaxTime,
 	}
 }
 
@@ -60,7 +60,7 @@ func (t *Trace) FindPart(key model.HostKey) int { return t.partIndex.findKey(uin
 // AddPart appends an empty part for a host that has none.
 func (t *Trace) AddPart(key model.HostKey, name string) int {
 	t.partIndex.addKey(uint64(key))
-	t.Parts = append(t.Parts, Part{Host: manifest.Host{Name: name}, Key: key, startedAt: manifest.MaxTime, pinStartedAt: manifest.MaxTime})
+	t.Parts = append(t.Parts, Part{Host: manifest.Host{Name: name}, Key: key, HostStart: manifest.HostStart{StartedAt: manifest.MaxTime, StalledAt: manifest.MaxTime}})
 	return len(t.Parts) - 1
 }
 
@@ -88,7 +88,7 @@ func (t *Trace) needsStructure() bool {
 // of the root is unknown. CalleeServices is valid until Reset.
 func (t *Trace) GetFacts(facts *manifest.Facts, fleet Fleet) {
 	if t.IsStartKnown() {
-		facts.Start = t.startedAt
+		facts.Start = t.getStart()
 	}
 	if t.graph.indirectCount+len(t.calleeServices) > 0 && !t.hasUncounted { // Otherwise the hosts of all services are candidates.
 		t.addCalleeServices(fleet)
@@ -133,11 +133,14 @@ func (t *Trace) addCalleeServices(fleet Fleet) {
 
 // Describe sets the fields of stored and header that follow from the records. It sets Part.StoredIndex.
 func (t *Trace) Describe(stored *manifest.Manifest, header *model.TraceHeader) {
-	stored.Hosts, header.SpanCount = stored.Hosts[:0], 0
+	progress, isStartFinal := &stored.Progress, t.IsStartKnown() && t.getStart() == t.startedAt
+	stored.Hosts, header.SpanCount, progress.HostStarts, progress.RootStart = stored.Hosts[:0], 0, progress.HostStarts[:0], t.startedAt
 	for index := range t.Parts {
 		if part := &t.Parts[index]; part.SummaryTag != 0 || part.Flags != 0 {
 			part.StoredIndex, stored.Hosts = uint32(len(stored.Hosts)), append(stored.Hosts, part.Host)
-			header.SpanCount += part.SpanCount
+			if header.SpanCount += part.SpanCount; !isStartFinal {
+				progress.HostStarts = append(progress.HostStarts, part.HostStart)
+			}
 		}
 	}
 	header.SpanCount -= min(t.search.duplicateCount, header.SpanCount)
@@ -146,8 +149,8 @@ func (t *Trace) Describe(stored *manifest.Manifest, header *model.TraceHeader) {
 	if stored.Evidence = manifest.EvidenceExact; t.hostFlags&manifest.HostUncounted != 0 || len(stored.Hosts) == 0 {
 		stored.Evidence = manifest.EvidenceInferred
 	}
-	stored.Progress.Flags, stored.Progress.SpanKibibytes = t.flags, uint32(t.SpanBytes>>10)
-	t.graph.describeCalls(&stored.Progress)
+	progress.Flags, progress.SpanKibibytes = t.flags, uint32(t.SpanBytes>>10)
+	t.graph.describeCalls(progress)
 }
 
 // Restore is the inverse of Describe, on a trace that was Reset. The parts have the indexes of stored.Hosts. saved is the
@@ -156,14 +159,22 @@ func (t *Trace) Restore(stored *manifest.Manifest, header *model.TraceHeader, sa
 	if t.structure.isPartial = saved == nil; saved != nil {
 		t.structure.links, t.structure.text = append(t.structure.links, saved.links...), append(t.structure.text, saved.text...)
 	}
-	t.flags, t.SpanBytes, t.startedAt = stored.Progress.Flags, uint64(stored.Progress.SpanKibibytes)<<10, stored.Facts.Start
+	t.flags, t.SpanBytes = stored.Progress.Flags, uint64(stored.Progress.SpanKibibytes)<<10
+	if len(stored.Progress.HostStarts) > 0 {
+		t.startedAt = stored.Progress.RootStart
+	} else if t.IsStartKnown() {
+		t.startedAt = stored.Facts.Start
+	}
 	t.hasMessage, t.hasUncounted = stored.Facts.HasMessage, stored.Facts.HasUncountedSpan
 	t.calleeServices = append(t.calleeServices, stored.Facts.CalleeServices...)
 	var spanCount uint32
 	for _, host := range stored.Hosts {
 		part := &t.Parts[t.AddPart(model.HashHostName(host.Name), host.Name)]
 		t.setFlags(part, host.Flags)
-		part.Host, spanCount = host, spanCount+host.SpanCount
+		part.Host, part.StartedAt, spanCount = host, t.startedAt, spanCount+host.SpanCount // So a later pin can show an earlier root.
+	}
+	for index, start := range stored.Progress.HostStarts {
+		t.Parts[index].HostStart = start
 	}
 	t.search.duplicateCount = spanCount - min(header.SpanCount, spanCount)
 	t.search.addInterval(header.StartUnixNano, header.EndUnixNano)

@@ -339,6 +339,25 @@ func TestRootInALaterPinDatesTheRequest(t *testing.T) {
 	}
 }
 
+// The first revision precedes the search for gaps, which alone finds that the entry span is a root.
+func TestStoredEntryOfAnEdgeServiceDatesTheRequest(t *testing.T) {
+	f := newFixture()
+	f.deliverReport("edge", model.Report{Flags: model.ReportHintSpans, TraceAge: time.Second}, newSpan(1, 9, kindServer))
+	f.storeAndRestore(t)
+	require.Empty(t, f.formatMissing())
+	stored, _ := f.storeAndRestore(t)
+	require.Equal(t, reportTime-time.Second, stored.Facts.Start)
+}
+
+func TestEarlierRootInALaterPinExtendsThePeriod(t *testing.T) {
+	f := newFixture()
+	f.deliverReport("a", model.Report{Flags: model.ReportHintSpans, TraceAge: time.Second}, newSpan(1, 0, kindServer))
+	f.storeAndRestore(t)
+	f.deliverReport("a", model.Report{Flags: model.ReportHintSpans, TraceAge: 7 * time.Second, SeenSpanCount: 1, EvictedSpanCount: 1}, newSpan(2, 0, kindServer))
+	stored, _ := f.storeAndRestore(t)
+	require.Equal(t, reportTime-7*time.Second, stored.Facts.Start)
+}
+
 func TestEvictedSpanIsNoConfirmedLossIfAnExporterMayHaveRepeatedIt(t *testing.T) {
 	for flags, expected := range map[model.ReportFlags]string{0: "a evicted confirmed", model.ReportEvictedMayRepeat: "a evicted"} {
 		f := newFixture()

@@ -25,9 +25,7 @@ type Part struct {
 	StoredIndex uint32
 	// seenSpanCount is the count of spans in the host's last report. AccountedSpanCount reaches it with the last data.
 	seenSpanCount uint32
-	startedAt     time.Duration // No later than the host's earliest activity, or manifest.MaxTime.
-	// pinStartedAt is like startedAt, but may ignore the spans of earlier revisions, which a later pin omits.
-	pinStartedAt time.Duration
+	manifest.HostStart
 
 	// wasWhole says that a report of the current summary had every record up to then.
 	wasWhole         bool
@@ -134,15 +132,7 @@ func (t *Trace) AddReport(partIndex int, incarnation uint64, report *model.Repor
 	if part.SummaryTag, part.seenSpanCount = content.SummaryTag, report.SeenSpanCount; part.seenSpanCount > part.AccountedSpanCount {
 		part.Flags |= manifest.HostUndelivered
 	}
-	// A lost span may have been the only record that showed how long the input waited for the agent.
-	// Such a report dates no part, but it can show that a dated one started earlier.
-	updateStart := func(startedAt *time.Duration, lostSpanCount uint32) {
-		if *startedAt != manifest.MaxTime || lostSpanCount == 0 && report.Flags&model.ReportSpansDropped == 0 {
-			*startedAt = min(*startedAt, readAt-report.TraceAge)
-		}
-	}
-	updateStart(&part.startedAt, report.EvictedSpanCount)
-	updateStart(&part.pinStartedAt, part.EvictedSpanCount)
+	part.addStart(report, readAt-report.TraceAge)
 	t.flags &^= manifest.TraceClosed
 	t.hasMessage = t.hasMessage || report.Flags&model.ReportProducerSpan != 0
 	t.addSearchFields(partIndex, report)
@@ -233,7 +223,7 @@ func (t *Trace) addBreadcrumbs(part *Part, report *model.Report) {
 		part.mayNameAbsentSpan = part.mayNameAbsentSpan || visit.Flags&model.VisitContinuation != 0
 		switch {
 		case visit.Flags&model.VisitRoot != 0:
-			t.addRoot(part, true)
+			t.addRoot(part)
 		case visit.CallID != 0:
 			if visit.Flags&model.VisitRemoteParent != 0 || t.FindPart(visit.Caller) < 0 { // The caller may be outside the fleet.
 				visit.Caller = 0
@@ -255,17 +245,36 @@ func (t *Trace) addBreadcrumbs(part *Part, report *model.Report) {
 	part.VisitCount, part.CallCount = uint32(len(report.Visits)), uint32(len(report.Calls))
 }
 
-// addRoot dates the request. isPinned says that the root's record came from a pin, not from a stored revision.
-func (t *Trace) addRoot(part *Part, isPinned bool) {
-	startedAt := part.startedAt
-	if part.Flags&manifest.HostSummaryReplaced != 0 && (!isPinned || t.flags&manifest.TraceRootFound != 0) {
-		startedAt = manifest.MaxTime // The current summary may be younger than the root.
+// addStart dates a part from its latest report. A lost span may have been the only record that showed how long the input
+// waited. So a report that omits one dates no part, although it can show that a dated one started earlier.
+func (p *Part) addStart(report *model.Report, startedAt time.Duration) {
+	const forgottenFlags = manifest.HostSpansLost | manifest.HostSummaryReplaced
+	if p.StartedAt != manifest.MaxTime || report.EvictedSpanCount == 0 && p.Flags&forgottenFlags == 0 {
+		p.StartedAt = min(p.StartedAt, startedAt)
 	}
-	if isPinned && t.flags&manifest.TraceRootFound == 0 {
-		startedAt = min(startedAt, part.pinStartedAt)
+	if p.EvictedSpanCount == 0 && p.Flags&(lossFlags|forgottenFlags) == 0 && report.Flags&model.ReportSummaryTruncated == 0 {
+		p.StalledAt = manifest.MaxTime // The report has every visit of the earlier ones.
 	}
-	t.flags |= manifest.TraceRootFound
-	if startedAt != manifest.MaxTime && (!t.IsStartKnown() || startedAt < t.startedAt) {
-		t.startedAt, t.flags = startedAt, t.flags|manifest.TraceStartKnown
+	if report.StallDuration > 0 {
+		p.StalledAt = min(p.StalledAt, startedAt-report.StallDuration)
 	}
+}
+
+// addRoot dates the request, unless the root may be older than all that the host still had.
+func (t *Trace) addRoot(part *Part) {
+	part.HasRoot, t.flags = true, t.flags|manifest.TraceRootFound
+	if part.StartedAt < t.startedAt && (part.EvictedSpanCount == 0 || t.IsStartKnown()) {
+		t.startedAt, t.flags = part.StartedAt, t.flags|manifest.TraceStartKnown
+	}
+}
+
+// getStart returns the earliest time at which a root may have started.
+func (t *Trace) getStart() time.Duration {
+	start := t.startedAt
+	for index := range t.Parts {
+		if part := &t.Parts[index]; part.HasRoot {
+			start = min(start, part.StalledAt)
+		}
+	}
+	return start
 }

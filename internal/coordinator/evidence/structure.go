@@ -99,8 +99,7 @@ type Scanner struct {
 	search  gapSearch
 }
 
-// PrepareToStore must precede the removal of t.Chunks. It scans them unless the trace is closed, even if the structure is
-// partial: a root must be dated before it is stored, because a revision does not keep the ages in reports.
+// PrepareToStore must precede the removal of t.Chunks. It scans them unless the trace is closed.
 func (s *Scanner) PrepareToStore(t *Trace) {
 	isClosed := t.isClosed()
 	if s.scanChunks(t, func(*Part) bool { return isClosed }) {
@@ -115,7 +114,7 @@ func (s *Scanner) scanChunks(t *Trace, maySkip func(*Part) bool) (hasSkipped boo
 		if chunk := &t.Chunks[index]; !chunk.isScanned {
 			part := &t.Parts[chunk.PartIndex]
 			if part.isSkipped = maySkip(part); !part.isSkipped {
-				s.ScanBlocks(t, chunk.PartIndex, chunk.Blocks, true)
+				s.ScanBlocks(t, chunk.PartIndex, chunk.Blocks)
 			}
 			chunk.isScanned, hasSkipped = !part.isSkipped, hasSkipped || part.isSkipped
 		}
@@ -123,13 +122,13 @@ func (s *Scanner) scanChunks(t *Trace, maySkip func(*Part) bool) (hasSkipped boo
 	return hasSkipped
 }
 
-// ScanBlocks adds the spans in blocks to the trace's structure. isPinned is false for the blocks of a stored revision.
-func (s *Scanner) ScanBlocks(t *Trace, partIndex int, blocks []byte, isPinned bool) {
+// ScanBlocks adds the spans in blocks to the trace's structure.
+func (s *Scanner) ScanBlocks(t *Trace, partIndex int, blocks []byte) {
 	err := s.decoder.ForEachSpan(blocks, func(source *otlp.Source, span []byte) error {
 		var fields otlp.SpanFields
 		err := otlp.ScanSpan(span, &fields)
 		if err == nil {
-			s.addLink(t, partIndex, source, span, &fields, isPinned)
+			s.addLink(t, partIndex, source, span, &fields)
 		}
 		return err
 	})
@@ -138,12 +137,12 @@ func (s *Scanner) ScanBlocks(t *Trace, partIndex int, blocks []byte, isPinned bo
 	}
 }
 
-func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []byte, fields *otlp.SpanFields, isPinned bool) {
+func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []byte, fields *otlp.SpanFields) {
 	part, structure := &t.Parts[partIndex], &t.structure
 	link := spanLink{id: binary.BigEndian.Uint64(fields.SpanID[:]), partIndex: int32(partIndex), textOffset: uint32(len(structure.text))}
 	link.digest = uint32(xxh3.Hash(span))
 	if fields.IsRoot() {
-		t.addRoot(part, isPinned)
+		t.addRoot(part)
 	} else {
 		link.parent = binary.BigEndian.Uint64(fields.ParentSpanID[:])
 		link.flags = s.classifyParent(t, part, source, fields)

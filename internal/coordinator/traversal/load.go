@@ -123,7 +123,7 @@ func (e *Engine) scanRevisions(t *trace, revisions []model.Revision) {
 				if t.evidence.Parts[partIndex].SummaryTag == 0 { // Only an independent earlier traversal met the host.
 					t.evidence.AddFlags(partIndex, stored.Hosts[data.HostIndex].Flags&manifest.HostUncounted|manifest.HostUnlinked)
 				}
-				e.verifier.scanner.ScanBlocks(&t.evidence, partIndex, data.Blocks, false)
+				e.verifier.scanner.ScanBlocks(&t.evidence, partIndex, data.Blocks)
 			}
 		}
 	}

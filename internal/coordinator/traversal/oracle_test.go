@@ -209,8 +209,9 @@ func (s *randomSchedule) checkListedHost(r *simulatedRequest, missing manifest.M
 		return visit.call != nil && (visit.host == host && mayLackRecord(visit.call.caller) || visit.call.caller.host == host && mayLackRecord(visit))
 	})
 	isDangling := missing.Reason == model.ReasonCallUnresolved || missing.Reason == model.ReasonParentNotFound
-	// The period starts early by up to the time for which a report was delayed.
-	isFaulty := s.faults[host].endsAt > 0 && (s.faults[host].endsAt >= r.visits[0].start-20*time.Second || mayLackRecord(r.visits[0]) || s.mayFinishLate)
+	mayBeUndated := !r.isWhole(r.visits[0]) || s.faults[r.visits[0].host].mayHaveLostSpans
+	// The period starts early, and a loss ends late, by up to the delay of a message.
+	isFaulty := s.faults[host].endsAt > 0 && (s.faults[host].endsAt >= r.visits[0].start-time.Second || mayBeUndated)
 	hasCause := lacksSpan || isDangling && (hasAbsentNeighbor || mayLackRecord(r.visits[0])) || isFaulty && r.isCandidate(host, mayLackRecord)
 	if !hasCause {
 		s.reportViolation("trace %d lists %s as %s without a cause", r.id[15], host.Name, missing.Reason)

@@ -17,9 +17,10 @@ func (v *verifier) restorePeriod(t *trace, stored *manifest.Manifest, shared []b
 	// Version 1 stored no period, and one in the future is on the clock of the cluster that a backup came from.
 	if facts.TriggeredAt == 0 || facts.TriggeredAt > v.now+finishTimeout {
 		facts.Start, facts.End, facts.TriggeredAt = t.facts.Start, t.facts.End, t.facts.TriggeredAt
+		stored.Progress.HostStarts = nil
 	}
 	if isUnknown {
-		facts.Start, stored.Progress.Flags = -manifest.MaxTime, stored.Progress.Flags|manifest.TraceStartKnown
+		facts.Start, stored.Progress.HostStarts, stored.Progress.Flags = -manifest.MaxTime, nil, stored.Progress.Flags|manifest.TraceStartKnown
 	}
 	if t.facts.Start, t.facts.End = facts.Start, max(facts.End, t.namedAt); !t.isNamed() && facts.TriggeredAt >= v.tracker.GetWatchStart() {
 		t.facts.TriggeredAt = facts.TriggeredAt

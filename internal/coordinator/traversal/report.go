@@ -88,7 +88,8 @@ func (f *finder) applyRecords(t *trace, index int, received receipt, report *mod
 		f.followBreadcrumb(t, key)
 	}
 	// The host read the report after the trigger, and after each ack that arrived before it. Only a fetch is overtaken.
-	m, readAt := &t.members[index], t.acceptedAt
+	// Both are long ago if the host has lagged or was cut off, which its own measure of the shard time covers.
+	m, readAt := &t.members[index], max(t.acceptedAt, min(report.ShardTime, received.sectionTime))
 	if !m.isFetching {
 		readAt = max(readAt, received.acknowledgedAt)
 	}

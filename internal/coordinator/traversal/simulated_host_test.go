@@ -19,6 +19,8 @@ import (
 const (
 	reminderInterval = 8 * time.Second
 	watermarkTimeout = 5 * time.Second
+	// The records that reach a buffer within catchUpDuration of its creation may have waited for the late window.
+	catchUpDuration = time.Second
 )
 
 var inputDelays = map[model.InputKind]time.Duration{model.InputPlugin: 300 * time.Millisecond, model.InputStock: settings.DefaultExportWait}
@@ -49,6 +51,8 @@ type simulatedHost struct {
 type simulatedBuffer struct {
 	traces                   [8]hostTrace // By the last byte of the ID.
 	lastID                   uint64
+	createdAt                time.Duration
+	minFeedDelay             time.Duration // By which model.Report.ShardTime is early.
 	historyStart, watchStart time.Duration
 	losses                   []simulatedLoss
 	killTimes                []time.Duration // Of the plug-ins that have not timed out yet.
@@ -246,6 +250,7 @@ func (h *simulatedHost) createBuffer() {
 	h.IsFirstIncarnation = h.incarnation == 1
 	h.simulatedBuffer = simulatedBuffer{
 		lastID: h.cluster.random.Uint64() >> 1, historyStart: -model.UnlimitedAge, watchStart: -model.UnlimitedAge,
+		createdAt: h.cluster.now, minFeedDelay: model.UnlimitedAge,
 		losses: []simulatedLoss{{-model.UnlimitedAge, h.cluster.now, model.ReasonBufferLost}},
 	}
 }
@@ -365,8 +370,8 @@ func (h *simulatedHost) getAge(at time.Duration) time.Duration {
 	return min(max(h.cluster.now-at, 0), model.UnlimitedAge)
 }
 
-func (s *simulatedSummary) describeBreadcrumbs(report *model.Report) {
-	missingSpanCount, missingCallCount, isRunning := -len(s.spans), -len(s.calls), false
+func (s *simulatedSummary) describeBreadcrumbs(report *model.Report) (isRunning bool) {
+	missingSpanCount, missingCallCount := -len(s.spans), -len(s.calls)
 	for _, event := range s.visits {
 		if event.Kind == model.EventVisitStart {
 			event.Visit.Flags, isRunning = event.Visit.Flags|model.VisitOpen, true
@@ -379,6 +384,7 @@ func (s *simulatedSummary) describeBreadcrumbs(report *model.Report) {
 	} else if missingCallCount > 0 || !isRunning && s.flags&model.ReportHintSpans == 0 && missingSpanCount+missingCallCount < 0 {
 		report.Flags |= model.ReportRecordsDropped
 	}
+	return isRunning
 }
 
 func (h *simulatedHost) sendReport(id model.TraceID, term uint64, kind model.ReportFlags, isFetch bool) {
@@ -387,7 +393,7 @@ func (h *simulatedHost) sendReport(id model.TraceID, term uint64, kind model.Rep
 	pin.sentOffset = max(pin.sentOffset, pin.releasedOffset)
 	report := model.Report{
 		TraceID: id, TriggerIndex: pin.triggerIndex, PinID: pin.id, Version: pin.version, Flags: kind,
-		ReleasedOffset: pin.releasedOffset, DataOffset: pin.sentOffset,
+		ReleasedOffset: pin.releasedOffset, DataOffset: pin.sentOffset, ShardTime: max(h.cluster.now-h.minFeedDelay, 0),
 	}
 	if state.overwrittenAt != 0 {
 		report.Flags, report.OverwrittenAge = report.Flags|model.ReportOverwritten, h.getAge(state.overwrittenAt)
@@ -396,7 +402,9 @@ func (h *simulatedHost) sendReport(id model.TraceID, term uint64, kind model.Rep
 		report.Flags |= summary.flags
 		report.SummaryID, report.TraceAge = summary.id, h.getAge(summary.startedAt)
 		report.SeenSpanCount, report.EvictedSpanCount = uint32(len(summary.spans)), uint32(pin.evictedCount)
-		summary.describeBreadcrumbs(&report)
+		if isRunning := summary.describeBreadcrumbs(&report); isRunning && summary.startedAt <= h.createdAt+catchUpDuration {
+			report.StallDuration = model.LateWindow
+		}
 		for _, span := range summary.spans[pin.evictedCount:] {
 			fits := len(span.block) <= pin.credit || isFetch && report.Data == nil
 			if kind != model.ReportReminder && report.EndOffset == pin.sentOffset && fits {
@@ -477,6 +485,9 @@ func (h *simulatedHost) handleFeed(section *model.Feed) {
 		return
 	}
 	h.ack.FeedHeader, h.ack.Position, h.credit = section.FeedHeader, h.position, section.Credit
+	if section.Time != 0 {
+		h.minFeedDelay = min(h.minFeedDelay, h.cluster.now-section.Time)
+	}
 	if h.position >= section.From {
 		h.position = section.To
 	}

@@ -30,6 +30,7 @@ func newSampleReport() model.Report {
 	return model.Report{
 		TraceID: model.TraceID{1, 15: 2}, TriggerIndex: 300, PinID: 1 << 60, Version: 4, Flags: model.ReportAnswer | model.ReportReminder,
 		SummaryID: 5, SeenSpanCount: 6, EvictedSpanCount: 3, SpanBytes: 7000, TraceAge: time.Second, OverwrittenAge: model.UnlimitedAge,
+		StallDuration: time.Minute, ShardTime: time.Hour,
 		PinnedAtUnixMicro: 8, Visits: []model.Visit{{CallID: 9, Caller: 10, Flags: model.VisitOpen}},
 		Calls: []model.Call{{ID: 11, Callee: 12, Flags: model.CallDirect}}, Hints: []model.HostKey{13},
 		StartUnixNano: 14, EndUnixNano: 15, Terms: model.AppendTerm(nil, model.TermService, "ledger"),

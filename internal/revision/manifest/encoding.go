@@ -3,6 +3,7 @@ package manifest
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -23,6 +24,7 @@ const (
 	inferredBit  = 1 << 2
 	broadcastBit = 1 << 3
 	listsBit     = 1 << 4
+	startsBit    = 1 << 5
 )
 
 // Append appends the encoding of the manifest to dst.
@@ -42,7 +44,8 @@ func (m *Manifest) AppendStatus(dst []byte) []byte {
 func (m *Manifest) AppendRecords(dst []byte) []byte {
 	progress := &m.Progress
 	hasLists := len(m.Gaps)+len(m.Warnings)+len(progress.AwaitedHosts)+len(progress.OpenCalls)+len(progress.ResolvedSpans) > 0
-	header := selectBit(m.Evidence == EvidenceInferred, inferredBit) | selectBit(m.Broadcast, broadcastBit) | selectBit(hasLists, listsBit)
+	header := selectBit(m.Evidence == EvidenceInferred, inferredBit) | selectBit(m.Broadcast, broadcastBit) | selectBit(hasLists, listsBit) |
+		selectBit(len(progress.HostStarts) > 0, startsBit)
 	dst = binary.AppendUvarint(append(dst, byte(header), byte(progress.Flags)), uint64(progress.SpanKibibytes))
 	dst = appendHashes(appendTimes(dst, progress.WaitStart), progress.MatchedCalls)
 	var baseUnixMicro int64
@@ -56,6 +59,12 @@ func (m *Manifest) AppendRecords(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(m.Triggers)))
 	for index := range m.Triggers {
 		dst = m.appendTrigger(dst, &m.Triggers[index], baseUnixMicro)
+	}
+	if len(progress.HostStarts) > 0 {
+		dst = appendTimes(dst, progress.RootStart)
+		for _, start := range progress.HostStarts {
+			dst = codec.AppendBool(appendTimes(appendTimes(dst, start.StartedAt), MaxTime-start.StalledAt), start.HasRoot)
+		}
 	}
 	if hasLists {
 		dst = m.appendLists(dst)
@@ -129,6 +138,12 @@ func (m *Manifest) readRecords(reader *codec.Reader) {
 	readTimes(reader, &progress.WaitStart)
 	progress.MatchedCalls = readHashes[uint32](reader)
 	m.readHostsAndTriggers(reader, int64(reader.ReadFixed64()))
+	if header&startsBit != 0 && len(m.Hosts) > 0 {
+		progress.RootStart, progress.HostStarts = time.Duration(readVarint(reader)), make([]HostStart, len(m.Hosts))
+		for index := range progress.HostStarts {
+			progress.HostStarts[index] = HostStart{time.Duration(readVarint(reader)), MaxTime - time.Duration(readVarint(reader)), reader.ReadBool()}
+		}
+	}
 	if header&listsBit == 0 {
 		return
 	}

@@ -19,6 +19,7 @@ var (
 		Warnings: []Warning{{"host_unverified", "b", [8]byte{2}}},
 		Progress: Progress{
 			Flags: TraceFinished, SpanKibibytes: 8, WaitStart: 9, AwaitedHosts: []string{"d"}, MatchedCalls: []uint32{10}, ResolvedSpans: [][8]byte{{3}},
+			HostStarts: []HostStart{{15, MaxTime, true}}, RootStart: -16,
 			OpenCalls: []OpenCall{{model.Call{ID: 11, Callee: 12, SpanID: [8]byte{4}, Flags: model.CallMessage}, 13, true, 14}},
 		},
 	}

@@ -137,6 +137,18 @@ type Progress struct {
 	MatchedCalls []uint32
 	// ResolvedSpans lists the spans whose call has a callee with no span in this trace, or expects none.
 	ResolvedSpans [][8]byte
+	// HostStarts is parallel to Manifest.Hosts. It is empty once spans have dated the root, and RootStart is then Facts.Start.
+	HostStarts []HostStart
+	RootStart  time.Duration // The least HostStart.StartedAt of a host with a root.
+}
+
+// HostStart dates one host's part of a trace. A time that is unknown or does not apply is MaxTime.
+type HostStart struct {
+	// StartedAt is no later than the start of any span, or the arrival of any record.
+	StartedAt time.Duration
+	// StalledAt is the earlier time at which a visit that no span dates may have started.
+	StalledAt time.Duration
+	HasRoot   bool
 }
 
 // OpenCall is a call that is not matched by ID at both ends, or whose result is not known yet.
