@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -24,6 +25,8 @@ const (
 	growthFactor = 2
 	// minPoolBytes keeps batches of about 1 MB out of mappings, whatever the buffer size.
 	minPoolBytes = 4 << 20
+	// minUnsizedBytes lets one batch of usual size and unknown length use the pool, whatever the buffer size.
+	minUnsizedBytes = 512 << 10
 	// mappingStepBytes is the unit in which a mapping is charged to the budget. The first step is never refused, so
 	// batches of usual size are accepted whatever else holds the memory.
 	mappingStepBytes = 512 << 10
@@ -42,31 +45,48 @@ var (
 var freeBodies = bufferpool.NewFreeLists(bits.Len(MaxRequestBytes))
 
 // requestMemory bounds the memory of all requests in progress. Bodies of usual size share pooled heap buffers. One body
-// at a time that does not fit there gets an anonymous mapping, which returns to the system with the response. That
-// request never waits again, so requests that hold memory while they wait cannot deadlock.
+// at a time that does not fit there gets an anonymous mapping, which returns to the system with the response.
+//
+// The requests that wait for the mapping must not hold the memory that it needs. A request with a length learns from its
+// first minBodyBytes that it must wait. One without may learn that at any time, so its growth counts as waiting memory.
 type requestMemory struct {
 	budget          *memlimit.Budget
 	maxRequestBytes int
 	maxPooledBytes  int
 	// windowBytes is what a gRPC client may send before its request is read. A request below a quarter of it causes
 	// no window update, which would cost a write.
-	windowBytes  int
-	pooledBytes  *semaphore.Weighted
-	waitingBytes *semaphore.Weighted // Held outside the bodies by requests that wait for mappingSlot.
-	mappingSlot  *semaphore.Weighted
+	windowBytes int
+	pooledBytes *semaphore.Weighted
+	mappingSlot *semaphore.Weighted
+	// waitingBytes is the memory of the transports that wait for mappingSlot, plus the growth of the unfinished pooled
+	// bodies of unknown length. A request may wait up to maxWaitingBytes, but grow only up to maxUnsizedBytes.
+	waitingBytes                     atomic.Int64
+	maxWaitingBytes, maxUnsizedBytes int64
 }
 
 func newRequestMemory(bufferBytes int64, budget *memlimit.Budget) *requestMemory {
 	pooledBytes := min(max(bufferBytes/60, minPoolBytes), 16<<20)
+	maxRequestBytes := min(bufferBytes/4+2_200_000, bufferBytes/10+11_000_000, MaxRequestBytes)
+	maxWaitingBytes := max(bufferBytes/24, 4<<20)
 	return &requestMemory{
 		budget:          budget,
-		maxRequestBytes: int(min(bufferBytes/4+2_200_000, bufferBytes/10+11_000_000, MaxRequestBytes)),
+		maxRequestBytes: int(maxRequestBytes),
 		maxPooledBytes:  int(max(pooledBytes/4, minPoolBytes/2)),
 		windowBytes:     int(min(max(bufferBytes/768, 64<<10), 2<<20)),
 		pooledBytes:     semaphore.NewWeighted(pooledBytes),
-		waitingBytes:    semaphore.NewWeighted(max(bufferBytes/24, 4<<20)),
 		mappingSlot:     semaphore.NewWeighted(1),
+		maxWaitingBytes: maxWaitingBytes,
+		maxUnsizedBytes: max(int64(memlimit.GetWorkingBytes(bufferBytes))-maxRequestBytes-maxWaitingBytes, minUnsizedBytes),
 	}
+}
+
+// addWaitingBytes adds byteCount to waitingBytes, unless the sum would exceed limit.
+func (m *requestMemory) addWaitingBytes(byteCount, limit int64) bool {
+	if m.waitingBytes.Add(byteCount) > limit {
+		m.waitingBytes.Add(-byteCount)
+		return false
+	}
+	return true
 }
 
 // body is the decompressed content of one request. It must be released.
@@ -75,6 +95,9 @@ type body struct {
 	data    []byte
 	pooled  *bufferpool.Buffer // At most one of pooled and mapping is set.
 	mapping []byte             // The capacity of data is the part of it that is charged to the budget.
+
+	isUnsized    bool  // The request has no length.
+	unsizedBytes int64 // The part of pooled that counts in waitingBytes.
 }
 
 // sizeEstimator is a source of unknown size that extrapolates its total size from the readBytes it has returned.
@@ -85,6 +108,7 @@ type sizeEstimator interface {
 // readFrom reads source to its end. After an error, data holds a prefix. expectedBytes is negative if it is unknown.
 // heldBytes is the memory that source holds while it is not read.
 func (b *body) readFrom(ctx context.Context, source io.Reader, expectedBytes int64, heldBytes int) error {
+	defer b.releaseUnsizedBytes()
 	limit := b.memory.maxRequestBytes
 	estimator, hasEstimate := source.(sizeEstimator)
 	for {
@@ -96,7 +120,7 @@ func (b *body) readFrom(ctx context.Context, source io.Reader, expectedBytes int
 			// A body that will exceed the pool must not fill it first: it would hold that memory while it waits for
 			// mappingSlot, and the budget would refuse it to the request that has the slot.
 			exceedsPool := hasEstimate && estimator.estimateTotalBytes(len(b.data)) > int64(b.memory.maxPooledBytes)
-			if b.mapping != nil || exceedsPool || !b.growInPool(capacity) {
+			if b.mapping != nil || exceedsPool || !b.reserveUnsizedBytes(capacity) || !b.growInPool(capacity) {
 				if expectedBytes > int64(limit) && len(b.data) > 0 {
 					break
 				}
@@ -115,6 +139,24 @@ func (b *body) readFrom(ctx context.Context, source io.Reader, expectedBytes int
 		}
 	}
 	return fmt.Errorf("%w: it exceeds %d bytes after decompression: send smaller batches", errTooLarge, limit)
+}
+
+// reserveUnsizedBytes reports whether maxUnsizedBytes allows the body to grow to capacity.
+func (b *body) reserveUnsizedBytes(capacity int) bool {
+	if !b.isUnsized || capacity == minBodyBytes {
+		return true
+	}
+	growth := int64(capacity - cap(b.data))
+	if !b.memory.addWaitingBytes(growth, b.memory.maxUnsizedBytes) {
+		return false
+	}
+	b.unsizedBytes += growth
+	return true
+}
+
+func (b *body) releaseUnsizedBytes() {
+	b.memory.waitingBytes.Add(-b.unsizedBytes)
+	b.unsizedBytes = 0
 }
 
 func (b *body) growInPool(capacity int) bool {
@@ -151,10 +193,10 @@ func (b *body) growInMapping(ctx context.Context, heldBytes int64) error {
 }
 
 func (b *body) moveToMapping(ctx context.Context, heldBytes int64) error {
-	if !b.memory.waitingBytes.TryAcquire(heldBytes) {
+	if !b.memory.addWaitingBytes(heldBytes, b.memory.maxWaitingBytes) {
 		return errBusy
 	}
-	defer b.memory.waitingBytes.Release(heldBytes)
+	defer b.memory.waitingBytes.Add(-heldBytes)
 	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
 	if b.memory.mappingSlot.Acquire(ctx, 1) != nil {
@@ -168,6 +210,7 @@ func (b *body) moveToMapping(ctx context.Context, heldBytes int64) error {
 	b.memory.budget.AddMappedBytes(len(b.data))
 	data := slices.Clip(append(mapping[:0], b.data...))
 	b.release()
+	b.releaseUnsizedBytes()
 	b.data, b.mapping = data, mapping
 	return nil
 }
@@ -182,5 +225,5 @@ func (b *body) release() {
 		b.memory.budget.AddMappedBytes(-cap(b.data))
 		b.memory.mappingSlot.Release(1)
 	}
-	*b = body{memory: b.memory}
+	b.data, b.pooled, b.mapping = nil, nil, nil
 }

@@ -177,7 +177,7 @@ func (response exportResponse) toMessage() *collectorpb.ExportTraceServiceRespon
 // ingestRequest reads a request, stores its valid spans and reports the others to the sink.
 func (receiver *Receiver) ingestRequest(ctx context.Context, sent payload) (exportResponse, error) {
 	defer receiver.sink.FinishRequest()
-	content := body{memory: receiver.memory}
+	content := body{memory: receiver.memory, isUnsized: sent.length < 0}
 	defer content.release()
 	err := receiver.readPayload(ctx, sent, &content)
 	defer receiver.backlog.removeRequest(receiver.backlog.addRequest())

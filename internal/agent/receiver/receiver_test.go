@@ -13,11 +13,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/prometheus/client_golang/prometheus"
 	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
+	"golang.org/x/sync/errgroup"
 	statuspb "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -32,6 +34,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 const exportMethod = "/opentelemetry.proto.collector.trace.v1.TraceService/Export"
@@ -237,6 +240,32 @@ func TestLargeGzipRequestWaitsWithoutFillingThePool(t *testing.T) {
 	if _, err := readSpans(2048); err != nil {
 		t.Errorf("request of about 1 MB: expected no wait for mappingSlot, actual %v", err)
 	}
+}
+
+func TestWaitingRequestsOfUnknownLengthDoNotFillThePool(t *testing.T) {
+	const requestCount, spanCount = 8, 6000
+	large := compressBody(otlptest.NewRequest("service", otlptest.GenerateHTTPSpans(1, spanCount)...))
+	testutil.RunWithFakeClock(t, func(t *testing.T) {
+		sink := new(recordingSink)
+		receiver := New(sink, getTestKey, 64*bytesize.MB, memlimit.NewBudget(0), new(Backlog), prometheus.NewRegistry())
+		memory := receiver.memory
+		memory.mappingSlot.TryAcquire(1)
+		var senders errgroup.Group
+		for range requestCount {
+			senders.Go(func() error {
+				_, err := receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(large), length: -1, isGzip: true})
+				return err
+			})
+		}
+		synctest.Wait()
+		if maxBytes := int64(minUnsizedBytes + requestCount*minBodyBytes); !memory.pooledBytes.TryAcquire(minPoolBytes - maxBytes) {
+			t.Errorf("the waiting requests hold more than %d pooled bytes", maxBytes)
+		}
+		memory.mappingSlot.Release(1)
+		if err := senders.Wait(); err != nil || sink.SpanCount != requestCount*spanCount || memory.waitingBytes.Load() != 0 {
+			t.Errorf("expected %d spans and waitingBytes=0, actual %d, %d and error %v", requestCount*spanCount, sink.SpanCount, memory.waitingBytes.Load(), err)
+		}
+	})
 }
 
 func TestExhaustedBudgetRefusesOnlyLargeRequests(t *testing.T) {
