@@ -8,7 +8,9 @@ package memlimit
 
 import (
 	"context"
+	"fmt"
 	"math"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -30,8 +32,11 @@ const (
 	garbageBytes = 1 << 20
 	// spareBytes is kept free of queued work, for the requests that carry spans.
 	spareBytes = 1 << 20
-	// nonResidentBytes is a lower bound of the runtime's tables that count toward its limit but are not resident.
-	nonResidentBytes = 1 << 20
+	// The runtime's tables count toward its limit, but a part of them is not resident. That part grows with the processors
+	// that the process has used. A measurement above the maximum includes new buffers, which will become resident.
+	minNonResidentBytes, maxNonResidentBytes = 1 << 20, 4 << 20
+	// nonResidentMarginBytes of that part belong to the margin of GetRuntimeLimit.
+	nonResidentMarginBytes = 1536 << 10
 	// A refusal follows a collection, unless the last one is this recent or collections would take over a twentieth
 	// of the time.
 	minCollectionInterval    = 100 * time.Millisecond
@@ -101,16 +106,31 @@ func (b *Budget) HasFreeMemory() bool {
 	return b.grantBytes(0, garbageBytes+spareBytes, copyReserveDuration)
 }
 
-// WaitForMappingCapacity reports whether a request that is partly read may map byteCount more bytes. A refusal would waste
-// that work, so it waits briefly for other users to free memory, keeps none free, and may use nonResidentBytes.
-func (b *Budget) WaitForMappingCapacity(ctx context.Context, byteCount int) bool {
+// WaitForMappingCapacity reports whether a request that has filled mappedBytes may map byteCount more. A refusal would waste
+// that work, so it waits briefly for other users to free memory, keeps none free, and may use the runtime's non-resident bytes.
+func (b *Budget) WaitForMappingCapacity(ctx context.Context, mappedBytes, byteCount int) bool {
 	const maxAttemptCount = 5 + int(maxCollectionInterval/minCollectionInterval) // Only a collection finds freed memory.
-	for attempt := 1; !b.grantBytes(0, byteCount-nonResidentBytes, 3*minCollectionInterval); attempt++ {
+	for attempt := 1; !b.grantBytes(0, byteCount-b.measureNonResidentBytes(mappedBytes), 3*minCollectionInterval); attempt++ {
 		if attempt == maxAttemptCount || !wait.Sleep(ctx, minCollectionInterval) {
 			return false
 		}
 	}
 	return true
+}
+
+// measureNonResidentBytes returns the memory that the runtime holds but that is not resident, less a margin. mappedBytes
+// is the resident anonymous memory outside the runtime.
+func (b *Budget) measureNonResidentBytes(mappedBytes int) int {
+	b.mutex.Lock()
+	heldBytes, _ := b.measureLocked()
+	b.mutex.Unlock()
+	var totalPages, residentPages, sharedPages int
+	content, _ := os.ReadFile("/proc/self/statm") // Only Linux has it. Sscan then fails.
+	if _, err := fmt.Sscan(string(content), &totalPages, &residentPages, &sharedPages); err != nil {
+		return minNonResidentBytes
+	}
+	residentBytes := (residentPages-sharedPages)*os.Getpagesize() - mappedBytes
+	return min(max(int(heldBytes)-residentBytes-nonResidentMarginBytes, minNonResidentBytes), maxNonResidentBytes)
 }
 
 // grantBytes counts heapBytes as allocated if freeBytes remain after that. It also reserves memory for copies if a large span

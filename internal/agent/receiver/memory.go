@@ -183,7 +183,7 @@ func (b *body) growInMapping(ctx context.Context, heldBytes int64) error {
 		if err := b.moveToMapping(ctx, heldBytes); err != nil {
 			return err
 		}
-	} else if !b.memory.budget.WaitForMappingCapacity(ctx, mappingStepBytes) {
+	} else if !b.memory.budget.WaitForMappingCapacity(ctx, len(b.data), mappingStepBytes) {
 		return errBusy
 	}
 	capacity := min(cap(b.data)+mappingStepBytes, len(b.mapping))
