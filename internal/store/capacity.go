@@ -64,7 +64,7 @@ func (s *Shard) checkLocalDisk() error {
 func (s *Shard) checkVoterDisks() error {
 	anyLow := false
 	if s.group.IsLeading() {
-		for replica, isLow := range peer.QueryAll[bool](s.ctx, s.peers, s.peers.ListPeers(), "/disk-low", struct{}{}) {
+		for replica, isLow := range peer.QueryAll[bool](s.ctx, peer.PollTimeout, s.peers, s.peers.ListPeers(), "/disk-low", struct{}{}) {
 			anyLow = anyLow || isLow && replica.Voter
 		}
 	}

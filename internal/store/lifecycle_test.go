@@ -19,6 +19,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/peer"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
@@ -165,6 +166,16 @@ func testPurgeRemovesEveryCopy(t *testing.T, fixture lifecycleFixture) {
 	cluster.waitForConnections()
 	cluster.requireLookup(slices.Concat(kept, deleted), kept)
 	requireSearch(t, cluster.replicas[1].shard, kept, model.Query{})
+}
+
+func TestPurgeWaitsForABrieflyPausedReplica(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, Config{}, useSmallBlobs)
+	cluster.replicas[1].pause.Lock()
+	time.AfterFunc(2*peer.PollTimeout, cluster.replicas[1].pause.Unlock)
+	silentNodes, err := cluster.getLeaderShard().Purge(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, silentNodes)
 }
 
 // measureAllocatedBytes returns the disk space of the packs and fragments, and the size of the objects.

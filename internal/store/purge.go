@@ -22,6 +22,8 @@ const (
 	// purgeDelay collects deletions, so that a pack or a blob is rewritten once for all of them.
 	purgeDelay         = time.Hour
 	purgeCheckInterval = time.Minute
+	// silentNodeTimeout is how long a purge waits for a replica's answer before it finishes without that replica.
+	silentNodeTimeout = 10 * time.Second
 	// tombstoneLifetime is how long a deleted trace stays deleted despite new triggers and spans.
 	tombstoneLifetime = 24 * time.Hour
 )
@@ -221,7 +223,7 @@ func (s *Shard) waitForErasure(ctx context.Context, term uint64) (silentNodes []
 			return false
 		}
 		peers := s.peers.ListPeers()
-		counts := peer.QueryAll[int64](ctx, s.peers, peers, "/rewrite-count", struct{}{})
+		counts := peer.QueryAll[int64](ctx, silentNodeTimeout, s.peers, peers, "/rewrite-count", struct{}{})
 		silentNodes = nil
 		for _, replica := range peers {
 			if count, hasAnswered := counts[replica]; !hasAnswered {

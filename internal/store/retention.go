@@ -59,7 +59,7 @@ func (s *Shard) sealPack(ctx context.Context, term uint64, open catalog.Pack) er
 // if no majority answers. now is the clock of this node, which must be a voter.
 func (s *Shard) fetchMajorityTime(now time.Time) time.Time {
 	voters := slices.DeleteFunc(s.peers.ListPeers(), func(replica Replica) bool { return !replica.Voter })
-	times := slices.AppendSeq([]time.Time{now}, maps.Values(peer.QueryAll[time.Time](s.ctx, s.peers, voters, "/time", struct{}{})))
+	times := slices.AppendSeq([]time.Time{now}, maps.Values(peer.QueryAll[time.Time](s.ctx, peer.PollTimeout, s.peers, voters, "/time", struct{}{})))
 	majority := (len(voters)+1)/2 + 1
 	if len(times) < majority {
 		return time.Time{}

@@ -20,8 +20,9 @@ import (
 
 const (
 	// hedgeDelay is how long FetchFromAny waits for one replica before it also asks the next.
-	hedgeDelay   = 100 * time.Millisecond
-	queryTimeout = time.Second
+	hedgeDelay = 100 * time.Millisecond
+	// PollTimeout is for a query that is repeated, so that a missed answer costs only time.
+	PollTimeout = time.Second
 )
 
 // GetTransferTimeout returns the time allowed for moving size bytes to or from the disk of another node.
@@ -138,13 +139,13 @@ func (c *Client) FetchFromAny(ctx context.Context, path string, timeout time.Dur
 	return failure
 }
 
-// QueryAll sends a peerrpc request to each of replicas, and returns the answers that arrive within queryTimeout.
-func QueryAll[Answer any](ctx context.Context, c *Client, replicas []Replica, path string, request any) map[Replica]Answer {
+// QueryAll sends a peerrpc request to each of replicas, and returns the answers that arrive within timeout.
+func QueryAll[Answer any](ctx context.Context, timeout time.Duration, c *Client, replicas []Replica, path string, request any) map[Replica]Answer {
 	query := func(ctx context.Context, replica Replica) (Answer, error) {
 		return peerrpc.Call[Answer](ctx, c.Network.Client(), replica.Address, c.PathPrefix+path, request)
 	}
 	answers := make(map[Replica]Answer)
-	for index, result := range peerrpc.CallEach(ctx, queryTimeout, replicas, query) {
+	for index, result := range peerrpc.CallEach(ctx, timeout, replicas, query) {
 		if result.Err == nil {
 			answers[replicas[index]] = result.Response
 		}

@@ -63,7 +63,7 @@ func (b *Backend) querySources(ctx context.Context, peers []peer.Replica, packs 
 	for index, pack := range packs {
 		ids[index] = pack.ID
 	}
-	return peer.QueryAll[heldExtents](ctx, b.Peers, peers, "/extents", ids)
+	return peer.QueryAll[heldExtents](ctx, peer.PollTimeout, b.Peers, peers, "/extents", ids)
 }
 
 // repair fetches missing segments from the peers that hold them. It never gives up on a segment, because a disk that
