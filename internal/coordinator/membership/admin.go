@@ -79,7 +79,7 @@ func (c *Cluster) Initialize(ctx context.Context, shardCount, replicaCount int) 
 // listUninitializedNodes also returns the highest version that all of them support.
 func (c *Cluster) listUninitializedNodes(ctx context.Context) ([]Node, int, error) {
 	addresses := append([]string{c.config.AdvertiseAddress}, c.config.Peers...)
-	identities, err := callNodes[nodeIdentity](ctx, c, addresses, identityPath, struct{}{})
+	identities, err := callNodes[nodeIdentity](ctx, singleAttemptTimeout, c, addresses, identityPath, struct{}{})
 	var nodes []Node
 	for _, identity := range identities {
 		if identity.ClusterID != "" {
@@ -98,7 +98,7 @@ func (c *Cluster) listUninitializedNodes(ctx context.Context) ([]Node, int, erro
 // installFirstState repeats a call that fails or waits for a disk until ctx ends, because giving up leaves half a cluster.
 func (c *Cluster) installFirstState(ctx context.Context, addresses []string, state *clusterState) error {
 	for {
-		_, err := callNodes[struct{}](ctx, c, addresses, installPath, state)
+		_, err := callNodes[struct{}](ctx, requestTimeout, c, addresses, installPath, state)
 		if err == nil || errors.Is(err, ErrInvalidRequest) || !wait.Sleep(ctx, retryInterval) {
 			return err
 		}
@@ -180,10 +180,10 @@ func (c *Cluster) admitNode(ctx context.Context, address, replacedName string) e
 	if state.Topology == nil {
 		return errNotInitialized
 	}
-	identity, err := callNode[nodeIdentity](ctx, c, address, identityPath, struct{}{})
+	identity, err := callNode[nodeIdentity](ctx, singleAttemptTimeout, c, address, identityPath, struct{}{})
 	if err == nil {
 		// This also shows that the advertised address works.
-		_, err = callNode[struct{}](ctx, c, identity.Node.Address, installPath, state)
+		_, err = callNode[struct{}](ctx, singleAttemptTimeout, c, identity.Node.Address, installPath, state)
 	}
 	if errors.Is(err, ErrInvalidRequest) {
 		return err

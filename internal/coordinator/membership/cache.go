@@ -186,7 +186,7 @@ func (c *Cluster) choosePollAddress(topology *Topology) string {
 // refreshState adopts the newest state among the nodes that answer.
 func (c *Cluster) refreshState(ctx context.Context, addresses []string) {
 	known := c.cache.getState()
-	deltas, err := callNodes[stateDelta](ctx, c, addresses, deltaPath, known.Version)
+	deltas, err := callNodes[stateDelta](ctx, requestTimeout, c, addresses, deltaPath, known.Version)
 	if err != nil {
 		c.logger.Debug("poll cluster state", "error", err)
 	}

@@ -34,7 +34,7 @@ func (c *Cluster) submitChange(ctx context.Context, request changeRequest) (stri
 		var err error
 		for _, peer := range topology.getPlacement(metadataGroup).Peers {
 			address := c.resolveAddress(topology, peer.Address)
-			if _, err = callNode[struct{}](ctx, c, address, changePath, request); err == nil || errors.Is(err, ErrInvalidRequest) {
+			if _, err = callNode[struct{}](ctx, requestTimeout, c, address, changePath, request); err == nil || errors.Is(err, ErrInvalidRequest) {
 				return address, err
 			}
 		}
@@ -61,7 +61,7 @@ func (c *Cluster) commitChange(ctx context.Context, request changeRequest) error
 	}
 	c.refreshState(ctx, []string{leaderAddress})
 	state := c.cache.getState()
-	if _, err := callNodes[struct{}](ctx, c, state.Topology.listAddresses(), installPath, state); err != nil {
+	if _, err := callNodes[struct{}](ctx, requestTimeout, c, state.Topology.listAddresses(), installPath, state); err != nil {
 		c.logger.Info("some coordinators will get the new cluster state by polling", "error", err)
 	}
 	return nil

@@ -39,8 +39,11 @@ const (
 	responsiveHostsPath = pathPrefix + "responsive-hosts"
 	assessmentPath      = pathPrefix + "assessment"
 
-	requestTimeout = 3 * time.Second
-	retryInterval  = 100 * time.Millisecond
+	// requestTimeout limits a call that is repeated or optional. singleAttemptTimeout limits one whose failure ends an
+	// operator's command.
+	requestTimeout       = 3 * time.Second
+	singleAttemptTimeout = 15 * time.Second
+	retryInterval        = 100 * time.Millisecond
 )
 
 var (
@@ -188,18 +191,20 @@ func (c *Cluster) getLedMetadataGroup() *raftgroup.Group {
 	return nil
 }
 
-func callNode[Response any](ctx context.Context, c *Cluster, address, path string, request any) (Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+func callNode[Response any](ctx context.Context, timeout time.Duration, c *Cluster, address, path string, request any) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return peerrpc.Call[Response](ctx, c.client, address, path, request)
 }
 
 // callNodes calls all addresses in parallel. It returns the responses that arrived, and the errors of the other calls.
-func callNodes[Response any](ctx context.Context, c *Cluster, addresses []string, path string, request any) (responses []Response, err error) {
+func callNodes[Response any](
+	ctx context.Context, timeout time.Duration, c *Cluster, addresses []string, path string, request any,
+) (responses []Response, err error) {
 	call := func(ctx context.Context, address string) (Response, error) {
 		return peerrpc.Call[Response](ctx, c.client, address, path, request)
 	}
-	for _, result := range peerrpc.CallEach(ctx, requestTimeout, addresses, call) {
+	for _, result := range peerrpc.CallEach(ctx, timeout, addresses, call) {
 		if err = errors.Join(err, result.Err); result.Err == nil {
 			responses = append(responses, result.Response)
 		}

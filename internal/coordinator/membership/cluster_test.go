@@ -3,6 +3,7 @@ package membership
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -192,4 +193,15 @@ func TestInitializeWaitsForAStalledDisk(t *testing.T) {
 	time.AfterFunc(requestTimeout+time.Second, fileMutex.Unlock)
 	require.NoError(t, f.nodes[0].Initialize(t.Context(), 1, 0))
 	f.waitUntil("the node with the stalled disk is ready", func() bool { return f.nodes[1].CheckReady() == nil })
+}
+
+func TestInitializeWaitsForABrieflyPausedPeer(t *testing.T) {
+	f := startFleet(t, 3, 3, 0)
+	original, paused, resumeAt := f.nodes[1].mux.Load(), http.NewServeMux(), time.Now().Add(requestTimeout+time.Second)
+	paused.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(time.Until(resumeAt))
+		original.ServeHTTP(w, r)
+	})
+	f.nodes[1].mux.Store(paused)
+	require.NoError(t, f.nodes[0].Initialize(t.Context(), 1, 0))
 }

@@ -82,7 +82,7 @@ func (c *Cluster) pollHosts(state *clusterState) map[string]bool {
 	if len(silent) == 0 {
 		return isResponsive
 	}
-	heard, err := callNodes[[]string](c.ctx, c, state.Topology.listAddresses(), responsiveHostsPath, silent)
+	heard, err := callNodes[[]string](c.ctx, requestTimeout, c, state.Topology.listAddresses(), responsiveHostsPath, silent)
 	if err != nil {
 		c.logger.Debug("list responsive hosts", "error", err)
 	}

@@ -166,7 +166,7 @@ func (c *Cluster) DecommissionHost(ctx context.Context, name string) error {
 	if topology == nil {
 		return errNotInitialized
 	}
-	wasAnnounced, err := callNodes[bool](ctx, c, topology.listAddresses(), forgetHostPath, name)
+	wasAnnounced, err := callNodes[bool](ctx, requestTimeout, c, topology.listAddresses(), forgetHostPath, name)
 	if errors.Is(err, ErrInvalidRequest) {
 		return fmt.Errorf("%w: the agent of host %q is connected: stop it first", ErrInvalidRequest, name)
 	}

@@ -37,7 +37,7 @@ func (c *Cluster) raiseClusterVersion() {
 
 // commitCommonVersion needs an answer from every member.
 func (c *Cluster) commitCommonVersion(ctx context.Context, state *clusterState) error {
-	identities, err := callNodes[nodeIdentity](ctx, c, state.Topology.listAddresses(), identityPath, struct{}{})
+	identities, err := callNodes[nodeIdentity](ctx, requestTimeout, c, state.Topology.listAddresses(), identityPath, struct{}{})
 	if err != nil {
 		return err
 	}
