@@ -79,7 +79,7 @@ func TestConcurrentLargeBatchesStayInMemoryBudget(t *testing.T) {
 }
 
 // startChunkedBatchSender returns a function that posts one of batchCount large batches and reports whether it was accepted.
-// A chunked gzip request has no size estimate, so it holds pooled memory while it waits (journal/agent-memory.md).
+// A chunked gzip request has no size estimate, so it learns late that it must wait for memory (journal/agent-memory.md).
 func startChunkedBatchSender(t *testing.T, batchCount int) func(index int) bool {
 	agent := startMeasuredCluster(t, 64*bytesize.MB).Agents[0]
 	connectLibrary(t, agent)

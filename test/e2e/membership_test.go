@@ -98,6 +98,29 @@ func restartWithEmptyDisk(t *testing.T, coordinators ...*localcluster.Node) {
 	}
 }
 
+// copyFirstDisk copies the data directory of the first coordinator while it is down. restartFromCopy leaves that copy as the
+// only data of the cluster, and waits until shard 0 needs forced recovery.
+func copyFirstDisk(t *testing.T, coordinators []*localcluster.Node) (copiedAt time.Time, restartFromCopy func()) {
+	survivor, copyDirectory := coordinators[0], t.TempDir()
+	survivor.Kill()
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(survivor.DataDirectory)))
+	copiedAt = time.Now()
+	require.NoError(t, survivor.Start())
+	return copiedAt, func() {
+		for _, node := range coordinators {
+			node.Kill()
+		}
+		restartWithEmptyDisk(t, coordinators[1:]...)
+		require.NoError(t, os.RemoveAll(survivor.MarkDirectory))
+		require.NoError(t, os.RemoveAll(survivor.DataDirectory))
+		require.NoError(t, os.CopyFS(survivor.DataDirectory, os.DirFS(copyDirectory)))
+		require.NoError(t, survivor.Start())
+		for _, node := range coordinators {
+			testutil.WaitForSuccess(t, func() error { return checkUnreadyReason(t, node, "shard 0: ") })
+		}
+	}
+}
+
 func TestRemoveAddAndReplaceCoordinatorsUnderLoad(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Options{Coordinators: 4, Shards: 4})

@@ -63,22 +63,11 @@ func TestOnlyAnOperatorGivesUpLostSegments(t *testing.T) {
 func TestForcedRecoveryFromOlderCopyReportsUnknownLoss(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Options{Shards: 1})
-	survivor, copyDirectory := cluster.Coordinators[0], t.TempDir()
+	survivor := cluster.Coordinators[0]
 	storeOneSpanTraces(t, cluster, 1)
-	survivor.Kill()
-	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(survivor.DataDirectory)))
-	copiedAt := time.Now()
-	require.NoError(t, survivor.Start())
+	copiedAt, restartFromCopy := copyFirstDisk(t, cluster.Coordinators)
 	lostID := storeOneSpanTraces(t, cluster, 1)[0]
-	survivor.Kill()
-	restartWithEmptyDisk(t, cluster.Coordinators[1:]...)
-	require.NoError(t, os.RemoveAll(survivor.MarkDirectory))
-	require.NoError(t, os.RemoveAll(survivor.DataDirectory))
-	require.NoError(t, os.CopyFS(survivor.DataDirectory, os.DirFS(copyDirectory)))
-	require.NoError(t, survivor.Start())
-	for _, node := range cluster.Coordinators {
-		testutil.WaitForSuccess(t, func() error { return checkUnreadyReason(t, node, "shard 0: ") })
-	}
+	restartFromCopy()
 
 	groups := runAdminForJSON[struct{ Groups []client.Recovery }](t, survivor, "force-recovery", "--accept-data-loss").Groups
 	shard := groups[len(groups)-1]

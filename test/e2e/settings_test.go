@@ -111,7 +111,7 @@ func TestOnlyOneOfConcurrentEditsOfARevisionIsCommitted(t *testing.T) {
 func TestForcedRecoveryFromOlderCopyKeepsTheRedactionOfAgents(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Options{Shards: 1})
-	survivor, agent, copyDirectory := cluster.Coordinators[0], cluster.Agents[0], t.TempDir()
+	survivor, agent := cluster.Coordinators[0], cluster.Agents[0]
 	updateSettings := func(document string) error {
 		_, err := survivor.Client.UpdateSettings(t.Context(), []byte(document))
 		return err
@@ -122,23 +122,11 @@ func TestForcedRecoveryFromOlderCopyKeepsTheRedactionOfAgents(t *testing.T) {
 		return string(waitForTrace(t, survivor, id).ResourceSpans)
 	}
 	require.NoError(t, updateSettings(`{"export_wait": "0s"}`))
-	survivor.Kill()
-	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(survivor.DataDirectory)))
-	require.NoError(t, survivor.Start())
+	_, restartFromCopy := copyFirstDisk(t, cluster.Coordinators)
 	testutil.WaitForSuccess(t, func() error { return updateSettings(`{"redaction": {"patterns": ["sk_live_[a-z]+"]}}`) })
 	waitForSettingsRevision(t, survivor, 2)
 
-	for _, node := range cluster.Coordinators {
-		node.Kill()
-	}
-	restartWithEmptyDisk(t, cluster.Coordinators[1:]...)
-	require.NoError(t, os.RemoveAll(survivor.MarkDirectory))
-	require.NoError(t, os.RemoveAll(survivor.DataDirectory))
-	require.NoError(t, os.CopyFS(survivor.DataDirectory, os.DirFS(copyDirectory)))
-	require.NoError(t, survivor.Start())
-	for _, node := range cluster.Coordinators {
-		testutil.WaitForSuccess(t, func() error { return checkUnreadyReason(t, node, "shard 0: ") })
-	}
+	restartFromCopy()
 	requireAdminSuccess(t, survivor, "force-recovery", "--accept-data-loss")
 	require.NotContains(t, storeSecret(), "sk_live_abc")
 
