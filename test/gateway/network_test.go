@@ -116,10 +116,12 @@ func (s *socket) SetDeadline(time.Time) error { return s.Close() }
 // upgradeWriter gives a socket to transport.AcceptStream, and discards its HTTP response.
 type upgradeWriter struct {
 	http.ResponseWriter
-	socket *socket
+	socket   *socket
+	onHijack func()
 }
 
 func (w upgradeWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	w.socket.discardsWrite = true
+	w.onHijack()
 	return w.socket, nil, nil
 }
