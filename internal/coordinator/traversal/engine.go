@@ -170,7 +170,7 @@ func (e *Engine) HandleReport(now time.Duration, host *feed.Host, incarnation ui
 		return err
 	}
 	e.now = now
-	received := receipt{host, incarnation, host.GetAcknowledgedTime(), e.tracker.GetNextSectionTime(now)}
+	received := receipt{host, incarnation, host.SessionCount, host.GetAcknowledgedTime(), e.tracker.GetNextSectionTime(now)}
 	switch t := e.traces[report.TraceID]; {
 	case t == nil || t.state == stateFinishing:
 		e.reopener.addPin(describePin(host, incarnation, report))

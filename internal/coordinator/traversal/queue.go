@@ -24,8 +24,9 @@ const maxPrefetchBytes = 512
 
 // receipt is what the leader knew when a report arrived.
 type receipt struct {
-	host        *feed.Host
-	incarnation uint64
+	host         *feed.Host
+	incarnation  uint64
+	sessionCount uint32
 	// The host sent the report after its ack of acknowledgedAt, and before any section from sectionTime on.
 	acknowledgedAt, sectionTime time.Duration
 }
@@ -37,7 +38,7 @@ type queuedReport struct {
 }
 
 // reportSlabLength is the count of queued reports that are allocated together.
-const reportSlabLength = 127
+const reportSlabLength = 113
 
 // reportQueue is a linked list, so that the reports of all traces are written to consecutive memory.
 type reportQueue struct {
@@ -90,7 +91,7 @@ func (e *Engine) queueMatch(t *trace, host *feed.Host) {
 	}
 	e.fetcher.request = model.PinRequest{TraceID: t.id, TriggerIndex: t.triggerIndex, Credit: e.fetcher.getInlineCredit()}
 	e.effects.SendPin(host, &e.fetcher.request)
-	e.queueReport(t, receipt{host: host}, nil)
+	e.queueReport(t, receipt{host: host, sessionCount: host.SessionCount}, nil)
 }
 
 func (e *Engine) queueReport(t *trace, received receipt, encoded []byte) {
@@ -119,7 +120,7 @@ func (e *Engine) foldQueue(t *trace) {
 		queued.encoded, queued.previous = nil, nil // The slab must retain no frame and no other slab.
 		if encoded == nil {
 			m := e.finder.expectHost(t, queued.host)
-			m.isMatched, m.awaitsFeed, t.parked = true, false, nil
+			m.isMatched, m.awaitsFeed, m.sessionCount, t.parked = true, false, queued.sessionCount, nil
 			continue
 		}
 		if err := wire.DecodeReport(encoded, &e.queuedReport); err != nil {

@@ -201,3 +201,18 @@ func TestServiceOfAForgottenCalleeStaysACandidate(t *testing.T) {
 	s.a.setConnected(true)
 	s.requireTrace(15*time.Second, "incomplete with 2 spans, c buffer_lost, b unreachable") // b cannot answer the renewed trigger.
 }
+
+// The agent of b is replaced between the request for a trace that it has listed and the fold of that trace's queue.
+func TestRequestForAQueuedMatchIsRepeatedOnANewSession(t *testing.T) {
+	s := newFixedSchedule(t, model.InputStock)
+	s.tick = 40 * time.Millisecond
+	s.electLeader()
+	s.triggerAfterRequest()
+	s.requireTrace(3*time.Second, "collecting with 1 spans")
+	s.b.addSpan(s.id, requestStart, simulatedSpan{id: 2, parent: s.root.spanID, kind: otlp.SpanKindServer})
+	s.b.traces[s.id[15]].isMatchDue = false
+	s.engine.HandleAck(s.now, s.tracker.GetHost("b"), &model.FeedAck{Matches: []model.TraceID{s.id}})
+	s.b.replaceSession(true)
+	s.requireTrace(3*time.Second, "collecting with 2 spans")
+	s.requireTrace(5*time.Second, "complete with 2 spans")
+}
