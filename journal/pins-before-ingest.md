@@ -19,6 +19,11 @@ connections, and one `ppoll` call and a flag for each reader tell whether a conn
 same moment, so that steady traffic on many connections cannot starve ingest. An HTTP connection stops counting once its request
 turns out to be no trigger, because an export waits at the gate itself.
 
+The first flag said that the reader was inside `Read`. It stayed set between the system call and the return, when the socket was already empty, and
+the gate polled just then, because `Read` wakes it. With 18 test processes on 6 cores, a waiting trigger lost its span in 29 of 370 runs. Package `rawsocket` now
+counts its system calls, and a reader is idle only after one that found no input: 0 of 274. A connection is also clear once its reader has emptied the socket and come
+back, so a saturated reader, which never finds the socket empty, does not starve ingest.
+
 Eviction also waits for a pin that has not copied its trace yet, as while the spill file lags. Before, it waited for 250 ms.
 
 With the gate, the same run evicted nothing of an accepted trace. But 20,162 of 58,804 had `spans_dropped`: the slow agent spent its CPU on

@@ -1,9 +1,13 @@
 package agent
 
 import (
+	"bufio"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"sync"
 	"testing"
@@ -61,6 +65,27 @@ func fillRing(t *testing.T, a *Agent, process *libraryProcess) (oldestNumber int
 	return oldestNumber
 }
 
+// exportRandomSpans sends count requests. It reconnects after a network error, because an agent at its connection limit closes
+// connections that are silent, also those that wait for it.
+func exportRandomSpans(t *testing.T, conn httpConnection, traceNumber, count int) {
+	const maxReconnectCount = 10
+	for sentCount, reconnectCount := 0, 0; sentCount < count; {
+		err := conn.finishRequest(encodeHTTPExport(otlptest.NewRequest("stock", encodeRandomSpan(traceNumber))))
+		_, isNetworkError := errors.AsType[*net.OpError](err)
+		if !isNetworkError && !errors.Is(err, io.ErrUnexpectedEOF) || reconnectCount == maxReconnectCount {
+			assert.NoError(t, err)
+			sentCount++
+			continue
+		}
+		socket, err := net.Dial("tcp", conn.RemoteAddr().String())
+		if !assert.NoError(t, err) {
+			return
+		}
+		t.Cleanup(func() { socket.Close() })
+		conn, reconnectCount = httpConnection{socket, bufio.NewReader(socket)}, reconnectCount+1
+	}
+}
+
 func TestTriggersThatWaitedInAPausePrecedeTheInput(t *testing.T) {
 	config := newConfig(t)
 	a := startAgent(t, config)
@@ -73,11 +98,7 @@ func TestTriggersThatWaitedInAPausePrecedeTheInput(t *testing.T) {
 	var exports sync.WaitGroup
 	for number := range 100 {
 		if conn := dialHTTP(t, a); number%10 == 0 {
-			exports.Go(func() {
-				for range 10 {
-					assert.NoError(t, conn.finishRequest(encodeHTTPExport(otlptest.NewRequest("stock", encodeRandomSpan(20_000+number)))))
-				}
-			})
+			exports.Go(func() { exportRandomSpans(t, conn, 20_000+number, 10) })
 		}
 	}
 	const earlierTriggerCount = 2000
@@ -100,7 +121,7 @@ func TestTriggersThatWaitedInAPausePrecedeTheInput(t *testing.T) {
 	for _, number := range []int{oldestNumber, oldestNumber + 1} {
 		var report model.Report
 		a.pipeline.runLocked(func() { report = *a.pipeline.Pin(&model.PinRequest{TraceID: otlptest.NewTraceID(number)}) })
-		require.Equal(t, []uint32{1, 0}, []uint32{report.SeenSpanCount, report.EvictedSpanCount}, "seen and evicted spans of trace %d", number)
+		require.Equal(t, []uint32{1, 0}, []uint32{report.SeenSpanCount, report.EvictedSpanCount}, "seen and evicted spans of trace %d; the oldest was %d", number, oldestNumber)
 	}
 }
 

@@ -1,14 +1,12 @@
 // Package gate lets eviction wait for the triggers that an agent was sent and has not pinned yet.
 //
-// A trigger waits in a socket, or in the goroutine that has read it. So a connection is clear at a moment when its
-// reader is blocked in Read and its socket is empty. See journal/pins-before-ingest.md.
+// A trigger waits in a socket, or in the goroutine that has read it. So a connection is clear once its reader has emptied
+// the socket and has returned to Read. See journal/pins-before-ingest.md.
 package gate
 
 import (
 	"context"
-	"maps"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -16,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/dalmora-pay/retrace/internal/system/rawsocket"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -26,9 +25,9 @@ const pollInterval = time.Millisecond
 type Mode int32
 
 const (
-	// ModeBusy says that the reader may hold a trigger.
+	// ModeBusy says that the source holds a trigger.
 	ModeBusy Mode = iota
-	// ModeReading says that only the socket may hold one.
+	// ModeReading says that only the socket and its reader may hold one.
 	ModeReading
 	// ModeExempt says that the source holds none.
 	ModeExempt
@@ -43,8 +42,15 @@ type Gate struct {
 }
 
 type source struct {
-	descriptor int32 // Negative if there is no socket, which poll(2) skips.
+	descriptor int32                   // Negative if there is no socket, which poll(2) skips.
+	reader     *rawsocket.ReadProgress // Nil if the socket is no connection.
 	getMode    func() Mode
+}
+
+// awaitedSource is a source with the mark of its reader at the start of a Wait.
+type awaitedSource struct {
+	*source
+	mark uint64
 }
 
 // New returns a Gate with no sources.
@@ -52,7 +58,8 @@ func New() *Gate { return &Gate{progress: wait.NewSignal(), sources: map[*source
 
 // AddSource makes Wait consider a socket until the caller calls the result. getMode must not block.
 func (g *Gate) AddSource(socket any, getMode func() Mode) (remove func()) {
-	added := &source{descriptor: findDescriptor(socket), getMode: getMode}
+	added := &source{descriptor: -1, getMode: getMode}
+	added.findSocket(socket)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.sources[added] = struct{}{}
@@ -66,18 +73,21 @@ func (g *Gate) AddSource(socket any, getMode func() Mode) (remove func()) {
 // Hold blocks Wait until the caller calls the result.
 func (g *Gate) Hold() (release func()) { return g.AddSource(nil, func() Mode { return ModeBusy }) }
 
-// findDescriptor looks through wrappers such as tls.Conn.
-func findDescriptor(socket any) (descriptor int32) {
-	descriptor = -1
+// findSocket looks through wrappers such as tls.Conn.
+func (s *source) findSocket(socket any) {
+	if conn, isRaw := socket.(interface {
+		GetReadProgress() *rawsocket.ReadProgress
+	}); isRaw {
+		s.reader = conn.GetReadProgress()
+	}
 	switch typed := socket.(type) {
 	case syscall.Conn:
 		if raw, err := typed.SyscallConn(); err == nil {
-			_ = raw.Control(func(value uintptr) { descriptor = int32(value) }) // It fails only for a closed socket.
+			_ = raw.Control(func(value uintptr) { s.descriptor = int32(value) }) // It fails only for a closed socket.
 		}
 	case interface{ NetConn() net.Conn }:
-		return findDescriptor(typed.NetConn())
+		s.findSocket(typed.NetConn())
 	}
-	return descriptor
 }
 
 // Wait returns true once each source has been clear at some moment since the call, and false if ctx ends first.
@@ -90,14 +100,32 @@ func (g *Gate) Wait(ctx context.Context) bool {
 	return true
 }
 
-func (g *Gate) listSources() []*source {
+func (g *Gate) listSources() []awaitedSource {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return slices.Collect(maps.Keys(g.sources))
+	sources := make([]awaitedSource, 0, len(g.sources))
+	for listed := range g.sources {
+		awaited := awaitedSource{source: listed}
+		if listed.reader != nil {
+			awaited.mark = listed.reader.GetMark()
+		}
+		sources = append(sources, awaited)
+	}
+	return sources
+}
+
+func (s awaitedSource) isClear(hasInput bool) bool {
+	if mode := s.getMode(); mode != ModeReading {
+		return mode == ModeExempt
+	}
+	if s.reader == nil {
+		return !hasInput
+	}
+	return !hasInput && s.reader.IsWaiting() || s.reader.HasHandled(s.mark)
 }
 
 // removeClearSources polls the sockets before it reads the modes, because a trigger moves from a socket to its reader.
-func (g *Gate) removeClearSources(sources []*source) []*source {
+func (g *Gate) removeClearSources(sources []awaitedSource) []awaitedSource {
 	sockets := make([]unix.PollFd, len(sources))
 	for index, candidate := range sources {
 		sockets[index] = unix.PollFd{Fd: candidate.descriptor, Events: unix.POLLIN}
@@ -109,10 +137,8 @@ func (g *Gate) removeClearSources(sources []*source) []*source {
 	defer g.mutex.Unlock()
 	waiting := sources[:0]
 	for index, candidate := range sources {
-		if _, isOpen := g.sources[candidate]; isOpen {
-			if mode := candidate.getMode(); mode == ModeBusy || mode == ModeReading && sockets[index].Revents&unix.POLLIN != 0 {
-				waiting = append(waiting, candidate)
-			}
+		if _, isOpen := g.sources[candidate.source]; isOpen && !candidate.isClear(sockets[index].Revents&unix.POLLIN != 0) {
+			waiting = append(waiting, candidate)
 		}
 	}
 	return waiting
@@ -121,12 +147,12 @@ func (g *Gate) removeClearSources(sources []*source) []*source {
 // Conn is a connection whose one reader pins all the triggers that it has read before it reads again.
 type Conn struct {
 	net.Conn
-	gate                *Gate
-	remove              func()
-	isReading, isExempt atomic.Bool
+	gate     *Gate
+	remove   func()
+	isExempt atomic.Bool
 }
 
-// WatchConn makes conn a source until the result is closed.
+// WatchConn makes conn, which uses package rawsocket, a source until the result is closed.
 func (g *Gate) WatchConn(conn net.Conn) *Conn {
 	c := &Conn{Conn: conn, gate: g}
 	c.remove = g.AddSource(conn, c.getMode)
@@ -134,13 +160,10 @@ func (g *Gate) WatchConn(conn net.Conn) *Conn {
 }
 
 func (c *Conn) getMode() Mode {
-	switch {
-	case c.isExempt.Load():
+	if c.isExempt.Load() {
 		return ModeExempt
-	case c.isReading.Load():
-		return ModeReading
 	}
-	return ModeBusy
+	return ModeReading
 }
 
 // SetExempt says whether the connection is known to hold no trigger, whatever its reader does.
@@ -148,8 +171,6 @@ func (c *Conn) SetExempt(isExempt bool) { c.isExempt.Store(isExempt) }
 
 // Read implements net.Conn.
 func (c *Conn) Read(buffer []byte) (int, error) {
-	c.isReading.Store(true)
-	defer c.isReading.Store(false)
 	c.gate.progress.Notify()
 	return c.Conn.Read(buffer)
 }

@@ -1,12 +1,12 @@
 package rawsocket
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
 	"sync"
 	"syscall"
-	"unsafe"
 )
 
 // maxCallBytes bounds the time for which one call holds its processor.
@@ -23,13 +23,19 @@ func Wrap(connection net.Conn) net.Conn {
 	if err != nil {
 		return connection
 	}
-	return &conn{Conn: connection, reader: newDirection("read", syscall.SYS_READ, raw.Read), writer: newDirection("write", syscall.SYS_WRITE, raw.Write)}
+	c := &conn{Conn: connection, writer: newDirection("write", writeSocket, raw.Write)}
+	c.reader = newDirection("read", c.progress.readSocket, raw.Read)
+	return c
 }
 
 type conn struct {
 	net.Conn
 	reader, writer *direction
+	progress       ReadProgress
 }
+
+// GetReadProgress returns the progress of Read.
+func (c *conn) GetReadProgress() *ReadProgress { return &c.progress }
 
 // NetConn returns the wrapped socket, as tls.Conn does.
 func (c *conn) NetConn() net.Conn { return c.Conn }
@@ -65,17 +71,17 @@ type direction struct {
 
 	mutex  sync.Mutex
 	buffer []byte
-	count  uintptr
-	errno  syscall.Errno
+	count  int
+	err    error
 }
 
-func newDirection(name string, trap uintptr, poll func(func(uintptr) bool) error) *direction {
+func newDirection(name string, transfer func(int, []byte) (int, error), poll func(func(uintptr) bool) error) *direction {
 	d := &direction{name: name, poll: poll}
 	d.attempt = func(descriptor uintptr) bool {
-		for d.errno = syscall.EINTR; d.errno == syscall.EINTR; {
-			d.count, _, d.errno = syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&d.buffer[0])), uintptr(len(d.buffer)))
+		for d.err = syscall.EINTR; errors.Is(d.err, syscall.EINTR); {
+			d.count, d.err = transfer(int(descriptor), d.buffer)
 		}
-		return d.errno != syscall.EAGAIN
+		return !errors.Is(d.err, syscall.EAGAIN)
 	}
 	return d
 }
@@ -87,8 +93,8 @@ func (d *direction) transferBytes(buffer []byte) (int, error) {
 	switch d.buffer = nil; {
 	case err != nil:
 		return 0, err
-	case d.errno != 0:
-		return 0, &net.OpError{Op: d.name, Err: os.NewSyscallError(d.name, d.errno)}
+	case d.err != nil:
+		return 0, &net.OpError{Op: d.name, Err: os.NewSyscallError(d.name, d.err)}
 	}
-	return int(d.count), nil
+	return d.count, nil
 }
