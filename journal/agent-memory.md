@@ -78,7 +78,7 @@ below the bound. There were two causes:
 
 - A gzip request has no known size, so it grew to 2 MiB in the pool before it waited for the mapping. The waiting requests held
   4 MiB that the request with the mapping needed. The size is now extrapolated from the compressed length and the ratio so far.
-  A chunked gzip request has no length and still fills the pool first.
+  A chunked gzip request has no length, and still filled the pool first.
 - The runtime counted 5.7 MB of metadata and profiling tables, of which about 2.4 MB were resident. A mapping may now use 1 MiB
   of the difference. The rest stays as margin, because the 1.4 MB profiling table becomes resident over time.
 
@@ -101,14 +101,36 @@ busy budget collects garbage only every 2 s. It now waits for that collection. T
 | Version | Time for 16 batches, s |
 |---|---|
 | Before | No batch was accepted for 30 s, in each run |
-| A wait of 2.4 s (chosen) | 36, 30, 32 |
+| A wait of 2.4 s (`b95b940`) | 36, 30, 32 |
 | Also refusing the waiting requests that hold memory (`5dd2ed2`) | 28, 17, 18 |
 
-**The chosen version is only a mitigation.** With a cold agent, the 16 batches took about 35 s on idle cores, against 8 s before, and three loaded runs were stopped unfinished after 85 s.
-The waiting requests still hold the memory.
+The longer wait was only a mitigation. With a cold agent, the 16 batches took about 35 s on idle cores, against 8 s before, and three loaded runs were stopped unfinished after 85 s.
+The waiting requests still held the memory.
 
 The last version also refused gRPC requests that had succeeded before, and refused some batches 30 times. I first wrongly blamed the test, because I took its setup time
 under the race detector for the time of its batches. Independent reviews rejected two weaker versions of it.
+
+### No hold-and-wait
+
+A log of each step of the mapping gave the *slack*: what the budget had left at a request's last step. The test's request maps 14.7 MB. Alone it had 0.5 to 1.3 MB of slack,
+and each waiting gzip request takes 0.1 MB besides its body. So there were two causes:
+
+- The bodies of waiting requests took up to 4 MiB. A body of unknown length may have to wait at any time, so its growth now counts as waiting memory, and
+  it grows only while all waiting memory fits beside the largest request, or in 512 KiB. Behind a long queue it waits with 16 KiB.
+- The non-resident part of the runtime's tables was 3.4 to 4.6 MB, of which a mapping could use a fixed 1 MiB. It is now measured, and 1.5 MiB of it stays as margin.
+  `TestConcurrentLargeBatchesStayInMemoryBudget` had passed with as little as 65 KB of slack.
+
+| Version | Time for 16 chunked batches, s | Requests refused after they had the mapping | Least slack, MB |
+|---|---|---|---|
+| `b95b940` | 29 | 9 | -0.7 |
+| Limit on growth | 13 | 4 | -0.4 |
+| Also the measurement, with a margin of 0.5 MiB | 1.5 | 0 | 1.7 |
+
+Those are one run each, and the measurement was not run alone. The margin was then raised to 1.5 MiB, so that an agent whose profiling table has become resident gets about
+the same 1 MiB as before. With the agent on 2 cores beside 24 busy loops, that version took 15, 28 and 25 s, no batch needed more than 3 attempts, and the peak RSS was 90.9 MB.
+
+Refusing waiters when the mapping is short of memory was rejected: a request that can never fit would displace batches of usual size. What remains is that the
+transports of waiting requests may hold 4 MiB, so far more than 16 concurrent senders of such batches can still get one another refused.
 
 ## Costs
 

@@ -1,0 +1,28 @@
+# Flaky tests
+
+## Problem
+
+CI runs all tests once with the race detector, and one failure blocks a release. Each entry below failed with no change to its code.
+
+## The race detector crashed in `test/gateway`
+
+The process ended with a SIGSEGV or `ThreadSanitizer: CHECK failed`. In Go 1.26, `timer.unlockAndRun` runs every timer of a `synctest` bubble in one
+race detector context, and a goroutine runs an expired timer itself, on any processor (https://go.dev/issue/78156). `testutil.RunWithFakeClock` runs
+a bubble with `GOMAXPROCS=1`, and the linter forbids `synctest.Test`. The detector still finds races, because it follows happens-before order.
+
+| Test, on 8 cores | Crashes with several processors | With one |
+|---|---|---|
+| Eight goroutines that each receive from `time.After(0)` 20,000 times | 10 of 10 | 0 of 10 |
+| `test/gateway` | 3 of 8 | 0 of 18 |
+
+A wrong guess was that a timer spins in `TestSessionsLeaveASlowGatewayWithinTwoSeconds`. It simulates 208 s of 30 links with their probes and keepalives.
+It took 4.2 s with one processor, 10.5 s with 8, and 16 s with 32 on 8 shared cores.
+
+## Other causes
+
+| Test | Cause | Change |
+|---|---|---|
+| `test/gateway`, any exchange | An agent returns to its preferred gateway at a random heartbeat, which loses the messages in flight. The mock leader does not replay them. | A cluster may repeat one exchange during which a session left a gateway with no fault. |
+| `TestLargeChunkedGzipBatchesSucceedAfterRetryableRefusals` | [Starvation in the receiver](agent-memory.md#no-hold-and-wait) | In the product |
+| `PurgeRemovesEveryCopy` | A purge gave a replica the 1 s of a periodic poll, and then finished without it. | It waits 10 s. |
+| Any test of `membership` | `init` asked each node once, with the 3 s of a call that is repeated. | It waits 15 s. |
