@@ -142,13 +142,13 @@ func (b *Budget) grantBytes(heapBytes, freeBytes int, reserveDuration time.Durat
 	if now.Sub(b.copiedAt) > reserveDuration {
 		spanBytes -= minSpanLimitBytes
 	}
-	maxNeededBytes := b.runtimeLimit - int64(heapBytes+freeBytes+spanCopyCount*spanBytes)
+	extraBytes := int64(heapBytes + freeBytes + spanCopyCount*spanBytes) // It may be negative, and runtimeLimit may be math.MaxInt64.
 	_, neededBytes := b.measureLocked()
-	if neededBytes > maxNeededBytes && now.After(b.nextCollectionAt) {
+	if neededBytes+extraBytes > b.runtimeLimit && now.After(b.nextCollectionAt) {
 		b.collectLocked()
 		_, neededBytes = b.measureLocked()
 	}
-	if neededBytes > maxNeededBytes {
+	if neededBytes+extraBytes > b.runtimeLimit {
 		return false
 	}
 	b.grantedBytes += int64(heapBytes)

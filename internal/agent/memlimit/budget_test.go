@@ -1,6 +1,7 @@
 package memlimit
 
 import (
+	"math"
 	"runtime"
 	"runtime/debug"
 	"testing"
@@ -27,4 +28,9 @@ func TestHeapAndMappingsShareTheLimit(t *testing.T) {
 	require.False(t, budget.CanAllocate(largeBytes))
 	runtime.KeepAlive(live)
 	testutil.WaitUntil(t, "the garbage no longer counts", func() bool { return budget.CanAllocate(largeBytes) })
+}
+
+func TestBudgetWithoutALimitGrantsNonResidentBytes(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
+	require.True(t, NewBudget(0).grantBytes(0, -maxNonResidentBytes, 0))
 }
