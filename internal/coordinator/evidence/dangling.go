@@ -28,16 +28,22 @@ func (s *Scanner) FindGaps(t *Trace) []Gap {
 	if t.isClosed() {
 		return nil
 	}
-	s.search.findGaps(t, s.scanChunks(t, func(part *Part) bool { return part.Flags == 0 && !part.mayNameAbsentSpan && !t.IsRunning() }))
-	for _, maySkip := range [...]bool{true, false} { // First only the parts with a dangling record are added.
-		if s.search.hasSkipped && len(s.search.gaps) > 0 {
-			for _, gap := range s.search.gaps {
-				t.Parts[gap.PartIndex].isSkipped = false
-			}
-			s.search.findGaps(t, s.scanChunks(t, func(part *Part) bool { return maySkip && part.isSkipped }))
-		}
+	if s.searchWithout(t, func(part *Part) bool { return part.Flags == 0 && !part.mayNameAbsentSpan && !t.IsRunning() }) {
+		return s.search.gaps
+	}
+	for _, gap := range s.search.gaps { // The spans beside a dangling record usually resolve it.
+		t.Parts[gap.PartIndex].isSkipped = false
+	}
+	if !s.searchWithout(t, func(part *Part) bool { return part.isSkipped }) {
+		s.searchWithout(t, func(*Part) bool { return false })
 	}
 	return s.search.gaps
+}
+
+// searchWithout sets s.search.gaps, and reports whether the spans of the skipped parts cannot change them.
+func (s *Scanner) searchWithout(t *Trace, maySkip func(*Part) bool) (isFinal bool) {
+	s.search.findGaps(t, s.scanChunks(t, maySkip))
+	return !s.search.hasSkipped || len(s.search.gaps) == 0
 }
 
 func (s *gapSearch) findGaps(t *Trace, hasSkipped bool) {

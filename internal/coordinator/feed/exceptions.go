@@ -44,7 +44,7 @@ func (t *Tracker) GetExceptions(start time.Duration, includeAwaited bool) *manif
 		key.since = start.Truncate(exceptionStep)
 	}
 	if includeAwaited {
-		t.timedOutAt = t.summary.refreshedAt
+		t.hasTimedOut, t.timedOutAt = true, t.summary.refreshedAt
 	}
 	if exceptions, exists := t.exceptions[key]; exists {
 		return exceptions

@@ -112,8 +112,8 @@ func (t *Tracker) refreshSummary(now, inputDelay time.Duration) {
 			}
 		}
 	}
-	if t.timedOutAt != 0 && min(s.followers.VerifiedUntil-s.waits.overall, manifest.MaxTime-s.unverified.overall) >= t.timedOutAt {
-		t.timedOutAt = 0
+	if t.hasTimedOut && min(s.followers.VerifiedUntil-s.waits.overall, manifest.MaxTime-s.unverified.overall) >= t.timedOutAt {
+		t.hasTimedOut = false
 		t.ReturnCount++
 	}
 }

@@ -75,7 +75,9 @@ type Tracker struct {
 	history     history
 	overwritten overwrittenSet
 	watchStart  time.Duration // Every host watches the triggers from then on.
-	timedOutAt  time.Duration // When a trace last finished without an awaited host that has not caught up since, or zero.
+	// hasTimedOut says that a trace finished at timedOutAt without an awaited host that has not caught up since.
+	hasTimedOut bool
+	timedOutAt  time.Duration
 	// ReturnCount increases when a host that some trace had stopped waiting for answers again.
 	ReturnCount int
 }

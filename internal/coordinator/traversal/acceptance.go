@@ -59,7 +59,7 @@ func (e *Engine) reviewAcceptances(t *trace) {
 	if len(t.acceptances) == 0 || t.state != stateWaiting && t.state != stateFinished { // A load or a commit reviews them.
 		return
 	}
-	if !t.queue.isOpen() && (t.collection == nil || t.heldBytes == 0) {
+	if !t.queue.isOpen && (t.collection == nil || t.heldBytes == 0) {
 		e.acceptTriggers(t, e.getReceivedTime(t))
 	}
 	if len(t.acceptances) > 0 {

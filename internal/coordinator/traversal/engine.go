@@ -19,7 +19,6 @@
 package traversal
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -155,7 +154,7 @@ func (e *Engine) ResumeTrace(id model.TraceID, triggerIndex uint64, triggers []m
 			t.origins = append(t.origins, source)
 		}
 		if trigger.Name != "" {
-			t.namedAt = max(acceptedAt, 1)
+			t.isNamed, t.namedAt = true, acceptedAt
 		}
 	}
 	e.verifier.renewTrigger(t) // The hosts' answers to the feed went to the previous leader.
@@ -254,10 +253,12 @@ func (e *Engine) finishRound(t *trace) *trace {
 		return t
 	}
 	// As if the later triggers had arrived after the commit.
-	next := e.createTrace(t.id, t.triggerIndex, t.acceptedAtUnixMicro, cmp.Or(t.deferredAt, e.now))
-	if next.triggers, next.origins, next.acceptances = t.triggers, t.origins, t.acceptances; t.deferredAt != 0 {
-		next.namedAt = e.now
+	acceptedAt := e.now
+	if t.hasNextRound {
+		acceptedAt = t.deferredAt
 	}
+	next := e.createTrace(t.id, t.triggerIndex, t.acceptedAtUnixMicro, acceptedAt)
+	next.triggers, next.origins, next.acceptances, next.isNamed, next.namedAt = t.triggers, t.origins, t.acceptances, t.hasNextRound, e.now
 	e.loadRevisions(next)
 	e.updateCounts(next)
 	return next
@@ -328,6 +329,6 @@ func (e *Engine) detachCollection(t *trace) {
 // updateCounts leaves out the loads of resumed traces. Most of those were only waiting for their status.
 func (e *Engine) updateCounts(t *trace) {
 	isActive := t.collection != nil
-	setCounted(&t.isAwaiting, t.isNamed() && (t.state == stateLoading && !t.isResumed || isActive && t.responsiveCount > 0), &e.stats.AwaitingTraces)
-	setCounted(&t.isReopened, !t.isNamed() && (t.state == stateLoading || isActive), &e.reopener.activeCount)
+	setCounted(&t.isAwaiting, t.isNamed && (t.state == stateLoading && !t.isResumed || isActive && t.responsiveCount > 0), &e.stats.AwaitingTraces)
+	setCounted(&t.isReopened, !t.isNamed && (t.state == stateLoading || isActive), &e.reopener.activeCount)
 }

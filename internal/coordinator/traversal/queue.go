@@ -45,10 +45,8 @@ type reportQueue struct {
 	last     *queuedReport
 	quietAt  time.Duration // No further report is expected from hosts that have answered the feed up to this time.
 	latestAt time.Duration
+	isOpen   bool // A fold is pending.
 }
-
-// isOpen reports whether a fold is pending.
-func (q *reportQueue) isOpen() bool { return q.latestAt != 0 }
 
 // awaitsHost reports whether the host's latest entry announces a report.
 func (q *reportQueue) awaitsHost(host *feed.Host) bool {
@@ -62,19 +60,16 @@ func (q *reportQueue) awaitsHost(host *feed.Host) bool {
 
 // mayQueue reports whether the trace can wait with its next report.
 func (e *Engine) mayQueue(t *trace) bool {
-	return e.isFeedFaster() && e.fetcher.getInlineCredit() > 0 && (t.queue.isOpen() || t.collection == nil || t.responsiveCount == 0)
+	return e.isFeedFaster() && e.fetcher.getInlineCredit() > 0 && (t.queue.isOpen || t.collection == nil || t.responsiveCount == 0)
 }
 
 // postponeFold gives the trace a queue, and restarts the wait for its reports.
 func (e *Engine) postponeFold(t *trace) {
-	isNew := !t.queue.isOpen()
-	if isNew {
-		t.queue.latestAt = min(e.now+maxFoldDelay, e.verifier.getDeadline(t))
-	}
 	if t.queue.quietAt = e.now; !e.fetcher.isMemoryLow() {
 		t.queue.quietAt += min(e.tracker.GetExportWait(), maxFoldExportWait)
 	}
-	if isNew {
+	if !t.queue.isOpen {
+		t.queue.isOpen, t.queue.latestAt = true, min(e.now+maxFoldDelay, e.verifier.getDeadline(t))
 		e.timers.scheduleReview(t, e.now+e.getFoldWait(&t.queue))
 	}
 }
@@ -106,7 +101,7 @@ func (e *Engine) queueReport(t *trace, received receipt, encoded []byte) {
 
 // foldQueue applies the queued reports to a trace that has a collection, and then asks the origins that have sent none.
 func (e *Engine) foldQueue(t *trace) {
-	if !t.queue.isOpen() {
+	if !t.queue.isOpen {
 		return
 	}
 	reports := make([]*queuedReport, 0, 64)

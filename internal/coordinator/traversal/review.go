@@ -49,7 +49,7 @@ func (e *Engine) reviewTrace(t *trace) {
 
 // reviewRecords finishes the trace, or else stores and parks it if that is due.
 func (e *Engine) reviewRecords(t *trace) {
-	if t.queue.isOpen() {
+	if t.queue.isOpen {
 		if wait := e.getFoldWait(&t.queue); wait > 0 && !t.hasAcceptanceUntil(e.dueUntil) {
 			e.timers.scheduleReview(t, e.now+wait)
 			return

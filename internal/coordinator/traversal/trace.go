@@ -36,6 +36,8 @@ type trace struct {
 	timerTick int64 // Zero if no timer is set.
 
 	isLoaded       bool // The trace continues from its last revision, or has none that matters.
+	isNamed        bool // A trigger up to joinedIndex has a name.
+	hasNextRound   bool // A later one has.
 	isRenewing     bool // The trace awaits a nameless trigger that enters it in the feed again.
 	isResumed      bool // An earlier leader accepted the trigger.
 	awaitsOnlyFeed bool // The last review found no gap, or no reason to wait for one.
@@ -53,8 +55,8 @@ type trace struct {
 	acceptances       []acceptance // In the order of the feed.
 
 	acceptedAt time.Duration // Of the oldest unfinished trigger.
-	namedAt    time.Duration // Of the latest named trigger that this round finishes, or zero.
-	deferredAt time.Duration // Of the first named trigger of the next round, or zero.
+	namedAt    time.Duration // Of the latest named trigger that this round finishes.
+	deferredAt time.Duration // Of the first named trigger of the next round.
 	fedAt      time.Duration // Awaited candidates must acknowledge the feed up to this time.
 	waitStart  time.Duration // Of the wait for gaps.
 	facts      manifest.Facts
@@ -76,12 +78,9 @@ type origin struct {
 	awaitsFeed bool // The feed asks the host in place of a request.
 }
 
-// isNamed reports whether a trigger up to joinedIndex has a name.
-func (t *trace) isNamed() bool { return t.namedAt != 0 }
-
 func (t *trace) deferTrigger(now time.Duration, isNamed bool) {
-	if isNamed && t.deferredAt == 0 {
-		t.deferredAt = now
+	if isNamed && !t.hasNextRound {
+		t.hasNextRound, t.deferredAt = true, now
 	}
 }
 

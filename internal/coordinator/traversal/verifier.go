@@ -48,17 +48,17 @@ func (v *verifier) startPeriod(t *trace, acceptedAt time.Duration) {
 // that follows the limit of the period starts another round. A nameless one only renews the hosts' watch.
 func (v *verifier) recordTrigger(t *trace, fedAt time.Duration, isNamed bool) {
 	isInPeriod := fedAt <= v.getPeriodLimit(t)
-	if t.deferTrigger(fedAt, isNamed && !isInPeriod); t.deferredAt == 0 {
+	if t.deferTrigger(fedAt, isNamed && !isInPeriod); !t.hasNextRound {
 		t.joinedIndex = t.triggerIndex
 	}
 	if isNamed && isInPeriod {
-		t.namedAt = fedAt
+		t.isNamed, t.namedAt = true, fedAt
 		v.extendPeriod(t, fedAt)
 	}
 	if !isInPeriod && !t.isRenewing {
 		return
 	}
-	if isNamed || t.facts.TriggeredAt < v.tracker.GetWatchStart() || t.isRenewing && t.isNamed() {
+	if isNamed || t.facts.TriggeredAt < v.tracker.GetWatchStart() || t.isRenewing && t.isNamed {
 		t.facts.TriggeredAt = fedAt
 	}
 	t.fedAt, t.isRenewing = fedAt, false
