@@ -1,6 +1,10 @@
 package feed
 
-import "github.com/dalmora-pay/retrace/internal/model"
+import (
+	"math"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
 
 const (
 	// A full filter has keysPerWord keys in each word, and then matches about 0.5% of other keys.
@@ -34,20 +38,10 @@ func (f *keyFilter) isFull() bool { return f.keyCount >= keysPerWord*len(f.words
 
 // buildFilter returns a half-full filter of the keys up to position.
 func (l *Log) buildFilter(position uint64) keyFilter {
-	l.mutex.Lock()
-	var lists []model.FeedKeys // Appending to the log does not change them.
-	keyCount := 0
-	for _, c := range l.chunks {
-		for index := 0; index < len(c.entries) && c.entries[index].position <= position; index++ {
-			lists, keyCount = append(lists, c.getKeys(index)), keyCount+c.getKeys(index).Len()
-		}
-	}
-	l.mutex.Unlock()
-	filter := keyFilter{words: make([]uint64, max(2*keyCount/keysPerWord, minFilterWords))}
-	for _, keys := range lists {
-		for index := range keys.Len() {
-			filter.addKey(keys.At(index))
-		}
+	keys, _ := l.getKeys(0, position, math.MaxInt)
+	filter := keyFilter{words: make([]uint64, max(2*keys.Len()/keysPerWord, minFilterWords))}
+	for index := range keys.Len() {
+		filter.addKey(keys.At(index))
 	}
 	return filter
 }

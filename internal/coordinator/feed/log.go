@@ -15,62 +15,49 @@ const (
 	// Above maxLateKeys the log keeps only minLateWindow.
 	maxLateKeys   = 1 << 20
 	minLateWindow = 2 * time.Minute
-	// A chunk is the unit of expiry.
-	maxChunkKeys     = 1 << 15
-	maxChunkDuration = 20 * time.Second
+	// expiryInterval is the least time between two removals of expired entries, each of which copies the log.
+	expiryInterval = 20 * time.Second
 )
 
 // Log holds the keys of a shard's triggers in the late window. It is part of the replicated state. The zero value is
 // empty, and its methods are thread-safe.
 type Log struct {
-	mutex  sync.Mutex
-	chunks []*chunk
-}
-
-type chunk struct {
-	keys    model.FeedKeys
-	entries []logEntry // Not empty.
+	mutex     sync.Mutex
+	keys      model.FeedKeys // No key is overwritten, so a slice of them stays valid.
+	entries   []logEntry
+	expiredAt time.Duration
 }
 
 // logEntry is one Raft entry with triggers.
 type logEntry struct {
-	position uint64
-	time     time.Duration
-	endIndex int // Of its keys in the chunk.
+	position  uint64
+	time      time.Duration
+	endOffset int // In Log.keys.
 }
 
-func (c *chunk) getLastEntry() *logEntry { return &c.entries[len(c.entries)-1] }
-
-// getKeys returns the keys of the entry at index.
-func (c *chunk) getKeys(index int) model.FeedKeys {
-	startIndex := 0
-	if index > 0 {
-		startIndex = c.entries[index-1].endIndex
+// getOffsetLocked returns the offset of the keys of the entry at index.
+func (l *Log) getOffsetLocked(index int) int {
+	if index == 0 {
+		return 0
 	}
-	return c.keys[startIndex*model.FeedKeyBytes : c.entries[index].endIndex*model.FeedKeyBytes]
+	return l.entries[index-1].endOffset
 }
 
-// Append adds the keys of the Raft entry at position, which has at most maxChunkKeys, and discards expired chunks.
+// Append adds the keys of the Raft entry at position, and discards expired entries.
 func (l *Log) Append(position uint64, now time.Duration, keys model.FeedKeys) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if last := len(l.chunks) - 1; last < 0 || l.chunks[last].keys.Len()+keys.Len() > maxChunkKeys || now-l.chunks[last].entries[0].time > maxChunkDuration {
-		l.discardExpiredLocked(now)
-		l.chunks = append(l.chunks, new(chunk))
+	l.keys = append(l.keys, keys...)
+	if l.entries = append(l.entries, logEntry{position, now, len(l.keys)}); now-l.expiredAt < expiryInterval {
+		return
 	}
-	c := l.chunks[len(l.chunks)-1]
-	c.keys = append(c.keys, keys...)
-	c.entries = append(c.entries, logEntry{position, now, c.keys.Len()})
-}
-
-func (l *Log) discardExpiredLocked(now time.Duration) {
-	keyCount := 0
-	for index, c := range slices.Backward(l.chunks) {
-		if age := now - c.getLastEntry().time; age > model.LateWindow || age > minLateWindow && keyCount >= maxLateKeys {
-			l.chunks = slices.Delete(l.chunks, 0, index+1)
-			return
-		}
-		keyCount += c.keys.Len()
+	expiredCount := slices.IndexFunc(l.entries, func(entry logEntry) bool {
+		return now-entry.time <= minLateWindow || now-entry.time <= model.LateWindow && l.keys[entry.endOffset:].Len() < maxLateKeys
+	})
+	offset := l.getOffsetLocked(expiredCount)
+	l.keys, l.entries, l.expiredAt = slices.Clone(l.keys[offset:]), slices.Clone(l.entries[expiredCount:]), now
+	for index := range l.entries {
+		l.entries[index].endOffset -= offset
 	}
 }
 
@@ -78,43 +65,35 @@ func (l *Log) discardExpiredLocked(now time.Duration) {
 func (l *Log) GetPosition() uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.chunks) == 0 {
+	if len(l.entries) == 0 {
 		return 0
 	}
-	return l.chunks[len(l.chunks)-1].getLastEntry().position
+	return l.entries[len(l.entries)-1].position
 }
 
-// appendKeys appends the keys after position from, up to position to or until dst has maxKeyCount. It returns the
-// position that it reached.
-func (l *Log) appendKeys(dst model.FeedKeys, from, to uint64, maxKeyCount int) (model.FeedKeys, uint64) {
+// getKeys returns the keys after position from, up to position to or until there are maxKeyCount, and the position that it
+// reached. The caller must not modify them.
+func (l *Log) getKeys(from, to uint64, maxKeyCount int) (keys model.FeedKeys, position uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	firstChunk, _ := slices.BinarySearchFunc(l.chunks, from+1, func(c *chunk, position uint64) int { return cmp.Compare(c.getLastEntry().position, position) })
-	for _, c := range l.chunks[firstChunk:] {
-		index, _ := slices.BinarySearchFunc(c.entries, from+1, func(entry logEntry, position uint64) int { return cmp.Compare(entry.position, position) })
-		for ; index < len(c.entries) && c.entries[index].position <= to; index++ {
-			if dst.Len() >= maxKeyCount {
-				return dst, from
-			}
-			dst, from = append(dst, c.getKeys(index)...), c.entries[index].position
+	index, _ := slices.BinarySearchFunc(l.entries, from+1, func(entry logEntry, position uint64) int { return cmp.Compare(entry.position, position) })
+	for offset := l.getOffsetLocked(index); index < len(l.entries) && l.entries[index].position <= to; index++ {
+		if keys.Len() >= maxKeyCount {
+			return keys, from
 		}
+		keys, from = l.keys[offset:l.entries[index].endOffset], l.entries[index].position
 	}
-	return dst, to
+	return keys, to
 }
 
 // AppendSnapshot appends the encoding of docs/formats/shard.md.
 func (l *Log) AppendSnapshot(dst []byte) []byte {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	entryCount := 0
-	for _, c := range l.chunks {
-		entryCount += len(c.entries)
-	}
-	dst = binary.AppendUvarint(dst, uint64(entryCount))
-	for _, c := range l.chunks {
-		for index, entry := range c.entries {
-			dst = codec.AppendBytes(codec.AppendDuration(binary.AppendUvarint(dst, entry.position), entry.time), c.getKeys(index))
-		}
+	dst = binary.AppendUvarint(dst, uint64(len(l.entries)))
+	for index, entry := range l.entries {
+		dst = codec.AppendDuration(binary.AppendUvarint(dst, entry.position), entry.time)
+		dst = codec.AppendBytes(dst, l.keys[l.getOffsetLocked(index):entry.endOffset])
 	}
 	return dst
 }
@@ -124,7 +103,7 @@ func ReadLog(reader *codec.Reader) *Log {
 	log := new(Log)
 	for range reader.ReadCount(3) {
 		position, now, keys := reader.ReadUvarint(), reader.ReadDuration(), model.FeedKeys(reader.ReadBytes())
-		if len(keys)%model.FeedKeyBytes != 0 || keys.Len() > maxChunkKeys {
+		if len(keys)%model.FeedKeyBytes != 0 {
 			reader.Fail()
 			break
 		}

@@ -29,7 +29,7 @@ func buildLog(duration time.Duration, keysPerSecond int) *Log {
 }
 
 func containsKey(log *Log, key model.FeedKey) bool {
-	keys, _ := log.appendKeys(nil, 0, log.GetPosition(), math.MaxInt)
+	keys, _ := log.getKeys(0, log.GetPosition(), math.MaxInt)
 	for index := range keys.Len() {
 		if keys.At(index) == key {
 			return true
@@ -59,7 +59,7 @@ func TestReplayReturnsEachKeyOfARangeOnce(t *testing.T) {
 	log, keyCount := buildLog(time.Minute, keysPerSecond), 0
 	for position := uint64(from); position < to; {
 		var keys model.FeedKeys
-		keys, position = log.appendKeys(nil, position, to, maxReplayKeys)
+		keys, position = log.getKeys(position, to, maxReplayKeys)
 		require.Less(t, keys.Len(), maxReplayKeys+keysPerSecond)
 		require.Equal(t, getKey(from*keysPerSecond+keyCount), keys.At(0))
 		keyCount += keys.Len()

@@ -166,7 +166,7 @@ func (t *Tracker) forEachCursor(update func(*cursor)) {
 func (t *Tracker) prepareSection(now time.Duration, from uint64, maxKeyCount int) {
 	section := &t.section
 	section.From, section.Time = from, 0
-	if section.Keys, section.To = t.options.Log.appendKeys(section.Keys[:0], from, t.position, maxKeyCount); section.To == t.position {
+	if section.Keys, section.To = t.options.Log.getKeys(from, t.position, maxKeyCount); section.To == t.position {
 		t.lastSectionTime = t.GetNextSectionTime(now)
 		section.Time = t.lastSectionTime
 	}
