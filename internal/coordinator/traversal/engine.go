@@ -41,7 +41,6 @@ type Engine struct {
 	report, queuedReport model.Report
 	reportSlab           []queuedReport
 	timers               timerWheel
-	recentTraces         [recentTraceCount]*trace
 	peakCount            int // Of traces, since the map was last copied.
 	// outdatedCount counts the incomplete revisions that were in flight when a host returned.
 	outdatedCount int
@@ -171,7 +170,7 @@ func (e *Engine) HandleReport(now time.Duration, host *feed.Host, incarnation ui
 	}
 	e.now = now
 	received := receipt{host, incarnation, host.SessionCount, host.GetAcknowledgedTime(), e.tracker.GetNextSectionTime(now)}
-	switch t := e.findTrace(report.TraceID); {
+	switch t := e.traces[report.TraceID]; {
 	case t == nil || t.state == stateFinishing:
 		e.reopener.addPin(describePin(host, incarnation, report))
 	case e.mayQueue(t) && report.EndOffset-report.DataOffset <= uint64(len(report.Data))+maxInlineCredit: // A larger fetch starts now.
@@ -230,7 +229,7 @@ func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
 	e.now = now
 	traces := make([]*trace, 0, PrefetchCount)
 	for _, id := range ids {
-		traces = append(traces, e.findTrace(id))
+		traces = append(traces, e.traces[id])
 	}
 	prefetchRecords(traces)
 	for _, t := range traces {
@@ -249,9 +248,7 @@ func (e *Engine) HandleCommitted(now time.Duration, ids ...model.TraceID) {
 
 // finishRound removes a finished trace, and returns the one that has its unanswered triggers.
 func (e *Engine) finishRound(t *trace) *trace {
-	if delete(e.traces, t.id); *e.getRecentSlot(t.id) == t {
-		*e.getRecentSlot(t.id) = nil
-	}
+	delete(e.traces, t.id)
 	if t.state, t.timerTick = stateFinished, 0; t.triggerIndex <= t.joinedIndex {
 		return t
 	}
@@ -303,7 +300,7 @@ func (e *Engine) Tick(now, inputDelay time.Duration) (hasMore bool) {
 func (e *Engine) createTrace(id model.TraceID, triggerIndex uint64, acceptedAtUnixMicro int64, acceptedAt time.Duration) *trace {
 	t := &trace{id: id, firstTriggerIndex: triggerIndex, triggerIndex: triggerIndex, joinedIndex: triggerIndex, acceptedAtUnixMicro: acceptedAtUnixMicro}
 	e.verifier.startPeriod(t, acceptedAt)
-	e.traces[id], *e.getRecentSlot(id) = t, t
+	e.traces[id] = t
 	e.peakCount = max(e.peakCount, len(e.traces))
 	t.pins = e.reopener.removeCheck(id)
 	return t

@@ -11,24 +11,10 @@ const PrefetchCount = 32
 // PrefetchTraces loads what queuing a report needs of up to PrefetchCount traces into the CPU cache. It changes nothing.
 func (e *Engine) PrefetchTraces(ids []model.TraceID) {
 	for _, id := range ids {
-		if t := *e.getRecentSlot(id); t != nil {
+		if t := e.traces[id]; t != nil {
 			prefetch.LoadValue(&t.queue)
 		}
 	}
-}
-
-// recentTraceCount is the size of a direct-mapped cache in front of Engine.traces, whose lookups cannot be prefetched.
-const recentTraceCount = 1 << 16
-
-func (e *Engine) getRecentSlot(id model.TraceID) **trace {
-	return &e.recentTraces[id.Fingerprint()%recentTraceCount]
-}
-
-func (e *Engine) findTrace(id model.TraceID) *trace {
-	if t := *e.getRecentSlot(id); t != nil && t.id == id {
-		return t
-	}
-	return e.traces[id]
 }
 
 // prefetchRecords follows one level of pointers in each loop.

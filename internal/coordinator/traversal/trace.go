@@ -25,7 +25,6 @@ type trace struct {
 	// collection is nil before the first fold, and while the trace is parked.
 	*collection
 	// These share a cache line with it.
-	id    model.TraceID
 	state state
 	queue reportQueue
 
@@ -33,6 +32,7 @@ type trace struct {
 	parked          []byte
 	parkedStructure *evidence.Structure
 
+	id        model.TraceID
 	timerTick int64 // Zero if no timer is set.
 
 	isLoaded       bool // The trace continues from its last revision, or has none that matters.
