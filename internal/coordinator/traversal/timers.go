@@ -4,7 +4,7 @@ import "time"
 
 const (
 	timerResolution = 5 * time.Millisecond
-	timerSlotCount  = 2048 // The range exceeds the default export wait.
+	timerSlotCount  = 1024
 	// maxFireCount bounds one Tick, which the caller would otherwise take for a pause of the process.
 	maxFireCount = 1024
 )
