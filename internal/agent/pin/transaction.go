@@ -270,9 +270,13 @@ func (x *transaction) estimateStartTime(span *ring.Span, interval otlp.Interval)
 		return x.stalls.GetEarliestWriteTime(span.ArrivedAt).Add(-duration - minWait)
 	case span.IsHint:
 		return span.ArrivedAt.Add(-duration - max(time.Duration(arrivedAt-min(end, arrivedAt)), minWait))
-	default: // ArrivedAt may be that of the visit's start record, which also limits the error of a clock that is ahead.
-		return span.ArrivedBy.Add(-duration - time.Duration(arrivedBy-min(end, arrivedBy)))
 	}
+	// ArrivedAt may be that of the visit's start record, which limits the error of a clock that is ahead.
+	startedAt := span.ArrivedBy.Add(-duration - time.Duration(arrivedBy-min(end, arrivedBy)))
+	if span.ArrivedAt < span.ArrivedBy {
+		startedAt = min(startedAt, max(span.ArrivedAt.Add(-duration), x.stalls.GetEarliestWriteTime(span.ArrivedAt)))
+	}
+	return startedAt
 }
 
 // rememberSpan records the span's content and reports whether it is new to the pin.
