@@ -97,8 +97,6 @@ type Scanner struct {
 
 	decoder block.Decoder
 	search  gapSearch
-
-	resource, service []byte
 }
 
 // PrepareToStore must precede the removal of t.Chunks. It scans them unless the trace is closed.
@@ -167,7 +165,7 @@ func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []b
 		link.flags |= linkCall
 	}
 	if link.flags&(linkEntry|linkCall) == linkEntry && part.Flags&unlinkedFlags != 0 {
-		if structure.text = append(structure.text, s.getService(source)...); link.flags&linkEdgeEntry != 0 {
+		if structure.text = append(structure.text, otlp.GetServiceName(source)...); link.flags&linkEdgeEntry != 0 {
 			structure.text = append(append(structure.text, model.TermSeparator...), fields.Name...)
 		}
 	}
@@ -191,16 +189,8 @@ func (s *Scanner) classifyParent(t *Trace, part *Part, source *otlp.Source, fiel
 		t.graph.recordVisit(t.graph.getEdge(exact.CallID, false), 0, part.Key)
 		flags |= linkHasCallID
 	}
-	if !isVerified && s.Declarations.IsEdgeService(s.getService(source)) {
+	if !isVerified && s.Declarations.IsEdgeService(otlp.GetServiceName(source)) {
 		flags |= linkEdgeEntry
 	}
 	return flags
-}
-
-// getService returns the service of source, which consecutive spans usually share.
-func (s *Scanner) getService(source *otlp.Source) []byte {
-	if !bytes.Equal(source.Resource, s.resource) {
-		s.resource, s.service = append(s.resource[:0], source.Resource...), append(s.service[:0], otlp.GetServiceName(source)...)
-	}
-	return s.service
 }
