@@ -3,6 +3,8 @@ package admission
 import (
 	"math"
 	"time"
+
+	"github.com/dalmora-pay/retrace/internal/system/pacing"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 	enforcementDuration = 2 * time.Second
 	minPacedPerSecond   = 16
 	// bucketDuration covers two of the node's longest ticks, because triggers arrive in batches.
-	bucketDuration = 160 * time.Millisecond
+	bucketDuration = 2 * pacing.MaxTick
 )
 
 // pacer is a leaky bucket whose rate holds a queueing delay at targetQueueDelay. That rate is the mean admitted rate times a
