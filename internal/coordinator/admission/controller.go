@@ -122,6 +122,7 @@ func (c *Controller) Admit(now time.Duration, name, service string, originPressu
 		return false
 	}
 	nameShare.grant.admittedCount++
+	c.shares.usage++
 	c.shares.chargeChild(nameShare)
 	nameShare.chargeChild(serviceShare)
 	c.pacer.addTrace()

@@ -14,8 +14,6 @@ const (
 	grantInterval = 250 * time.Millisecond
 	grantDelay    = 500 * time.Millisecond
 	grantSurplus  = 1.5
-	// A shard admits in bursts, so the count that it admits is averaged over grantAverageCount intervals.
-	grantAverageCount = 8
 	// minGrantRefusals in one interval count as bulk.
 	minGrantRefusals = 32
 	// maxGrantStep bounds the factor by which a rate changes in one interval.
@@ -26,7 +24,6 @@ const (
 // grantState is the part of a name's share that sets its grant. The counts are those of the current interval.
 type grantState struct {
 	admittedCount, refusedCount, hostRefusedCount float64
-	meanAdmittedCount                             float64
 	refusedDuration                               time.Duration
 	perSecond                                     float64 // Zero if the name has no grant.
 }
@@ -52,15 +49,17 @@ func (c *Controller) updateGrants(now time.Duration) {
 	}
 	c.grants, c.grantsUpdatedAt = nil, now
 	for name, nameShare := range c.shares.children {
-		if nameShare.grant.endInterval(elapsed); nameShare.grant.perSecond > 0 && name != "" {
+		meanPerSecond := c.pacer.meanPerSecond * nameShare.usage / max(c.shares.usage, 1)
+		if nameShare.grant.endInterval(elapsed, meanPerSecond); nameShare.grant.perSecond > 0 && name != "" {
 			c.grants = append(c.grants, model.Grant{Name: name, PerSecond: nameShare.grant.perSecond})
 		}
 	}
 }
 
-func (g *grantState) endInterval(elapsed time.Duration) {
-	g.meanAdmittedCount += (g.admittedCount - g.meanAdmittedCount) / grantAverageCount
-	expectedCount := max(g.admittedCount, g.meanAdmittedCount)
+// endInterval updates the grant. meanPerSecond is the name's part of the pacer's mean, which falls slowly while a queue drains,
+// so the hosts still submit enough when the shard admits again.
+func (g *grantState) endInterval(elapsed time.Duration, meanPerSecond float64) {
+	expectedCount := max(g.admittedCount, meanPerSecond*elapsed.Seconds())
 	factor := grantSurplus * (expectedCount + 1) / (g.admittedCount + g.refusedCount + 1)
 	switch {
 	case g.perSecond > 0 && g.refusedCount+g.hostRefusedCount > 0:

@@ -15,7 +15,7 @@ func TestGrantConvergesToTheCapacityAndEndsWithTheOverload(t *testing.T) {
 		}
 		state.admittedCount = min(submittedCount, capacity)
 		state.refusedCount, state.hostRefusedCount = submittedCount-state.admittedCount, offeredCount-submittedCount
-		state.endInterval(grantInterval)
+		state.endInterval(grantInterval, capacity/grantInterval.Seconds())
 		return submittedCount
 	}
 	for range grantDelay / grantInterval {
@@ -27,4 +27,15 @@ func TestGrantConvergesToTheCapacityAndEndsWithTheOverload(t *testing.T) {
 	require.InEpsilon(t, grantSurplus*capacity, runInterval(10*capacity), 0.05)
 	runInterval(capacity / 2)
 	require.Zero(t, state.perSecond)
+}
+
+func TestGrantKeepsTheMeanRateWhileNothingIsAdmitted(t *testing.T) {
+	const hostCount, meanPerSecond = 100, 4000
+	const expected = grantSurplus * meanPerSecond / hostCount
+	state := grantState{perSecond: expected}
+	for range 12 {
+		state.refusedCount = state.perSecond * grantInterval.Seconds() * hostCount
+		state.endInterval(grantInterval, meanPerSecond)
+	}
+	require.InEpsilon(t, expected, state.perSecond, 0.01)
 }
