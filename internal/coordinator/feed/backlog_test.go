@@ -51,9 +51,10 @@ func (f *lagFixture) measureMaxLag(duration time.Duration) (maxLag time.Duration
 func TestLagCountsByTheShareOfPins(t *testing.T) {
 	const lag = 600 * time.Millisecond
 	f := newLagFixture(100, 0.2)
-	f.agents[0].delay, f.agents[1].load.InputLag = answerAllowance+lag, lag
+	f.agents[0].delay, f.agents[1].load.InputLag = maxLatency+lag, lag
 	require.Zero(t, f.measureMaxLag(3*time.Second), "two slow hosts in a hundred")
-	f.agents[2].delay = answerAllowance + lag/2
+	f.agents[2].delay = maxLatency + lag/2
+	require.Greater(t, f.measureMaxLag(latencyRiseDivisor*maxLatency), lag/2, "before the estimate of the latency has risen")
 	require.Equal(t, lag/2, f.measureMaxLag(3*time.Second), "three slow hosts")
 	f.agents[1].load.PinShare = 0.8
 	require.Equal(t, lag, f.measureMaxLag(3*time.Second), "a slow host in most traces")
@@ -86,4 +87,13 @@ func TestBriefDelayOfAWholeGatewayIsNoLag(t *testing.T) {
 		agent.delay = 350 * time.Millisecond
 	}
 	require.Zero(t, f.measureMaxLag(3*time.Second))
+}
+
+func TestDelayOfOneHostIsLagUntilItProvesToBeLatency(t *testing.T) {
+	const delay = 350 * time.Millisecond
+	f := newLagFixture(10, 0.6)
+	f.agents[0].delay = delay
+	require.InDelta(t, delay, f.measureMaxLag(time.Second), float64(model.LagStep))
+	f.measureMaxLag(latencyRiseDivisor * delay)
+	require.Zero(t, f.measureMaxLag(time.Second))
 }
