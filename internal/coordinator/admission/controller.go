@@ -21,6 +21,7 @@ const (
 	// lowest recent time in the backlog, up to maxLatency, and rises by the elapsed time over latencyRiseDivisor.
 	maxLatency         = 250 * time.Millisecond
 	latencyRiseDivisor = 10
+	wakeupsPerTrace    = 8
 	// minBacklogTraces is the backlog that never counts as queueing.
 	minBacklogTraces = 64
 	// A burst may add burstDelay at the peak rate, for the triggers that queue up during an election or a stall, but only
@@ -57,6 +58,8 @@ type Backlog struct {
 	Bytes int64
 	// InboxDelay is the time for which the oldest unhandled message may have waited.
 	InboxDelay time.Duration
+	// SchedulingDelay is the time for which the node's goroutines wait for a processor.
+	SchedulingDelay time.Duration
 	// MemoryLoad is the heap that collection uses, relative to its share of the memory limit.
 	MemoryLoad float64
 	// HostLag is the time by which the hosts of most traces are behind the feed or their input.
@@ -203,6 +206,9 @@ func (c *Controller) updateTraceLimit(now time.Duration) {
 func (c *Controller) updatePacer(now, delay time.Duration) {
 	if c.pacerCause = "traces"; c.usedBurstShare < 1 || c.backlog.HostLag > delay {
 		delay, c.pacerCause = c.backlog.HostLag, "host_lag"
+	}
+	if cpuDelay := wakeupsPerTrace * c.backlog.SchedulingDelay; cpuDelay > delay {
+		delay, c.pacerCause = cpuDelay, "cpu"
 	}
 	c.pacer.setDelay(now, delay, now < c.refusingUntil)
 }

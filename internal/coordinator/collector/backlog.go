@@ -33,13 +33,14 @@ func (l *eventLoop) reportBacklog() {
 	l.engine.SetDataBudget(max(budget-l.segments.countBytes(), 0))
 	stats := l.engine.GetStats()
 	backlog := admission.Backlog{
-		Traces:       stats.AwaitingTraces + l.countOverdueTriggers(),
-		Bytes:        stats.UnfetchedBytes + l.segments.countBytes(),
-		InboxDelay:   l.now - l.handledUntil,
-		HostLag:      l.tracker.GetHostLag(),
-		MemoryLoad:   l.options.GetMemoryLoad(),
-		EvictionRate: l.samples.evictionRate,
-		LeaderCount:  int(l.options.LeaderCount.Load()),
+		Traces:          stats.AwaitingTraces + l.countOverdueTriggers(),
+		Bytes:           stats.UnfetchedBytes + l.segments.countBytes(),
+		InboxDelay:      l.now - l.handledUntil,
+		SchedulingDelay: l.options.Hub.GetSchedulingDelay(),
+		HostLag:         l.tracker.GetHostLag(),
+		MemoryLoad:      l.options.GetMemoryLoad(),
+		EvictionRate:    l.samples.evictionRate,
+		LeaderCount:     int(l.options.LeaderCount.Load()),
 	}
 	l.hasReportedBacklog = backlog.Traces+stats.ActiveTraces+stats.ParkedTraces > 0
 	l.intake.updateAdmission(func(controller *admission.Controller, now time.Duration) {

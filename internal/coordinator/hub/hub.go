@@ -32,12 +32,13 @@ type Hub struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	fleetVersion  atomic.Uint64
-	lastStreamID  atomic.Uint64
-	linksChanged  wait.Signal
-	networkDelay  atomic.Int64
-	healthChanged wait.Signal
-	isSaturated   atomic.Bool
+	fleetVersion    atomic.Uint64
+	lastStreamID    atomic.Uint64
+	linksChanged    wait.Signal
+	schedulingDelay atomic.Int64
+	networkDelay    atomic.Int64
+	healthChanged   wait.Signal
+	isSaturated     atomic.Bool
 
 	mutex      sync.RWMutex
 	hosts      map[model.HostKey]*Host
