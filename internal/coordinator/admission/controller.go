@@ -21,7 +21,8 @@ const (
 	// lowest recent time in the backlog, up to maxLatency, and rises by the elapsed time over latencyRiseDivisor.
 	maxLatency         = 250 * time.Millisecond
 	latencyRiseDivisor = 10
-	wakeupsPerTrace    = 8
+	// wakeupsPerTrace converts the scheduling delay to a queueing delay: a trace waits for a processor at each stage.
+	wakeupsPerTrace = 8
 	// minBacklogTraces is the backlog that never counts as queueing.
 	minBacklogTraces = 64
 	// A burst may add burstDelay at the peak rate, for the triggers that queue up during an election or a stall, but only
@@ -72,6 +73,9 @@ type Backlog struct {
 
 // getFixedShare scales the fixed allowances, so that a node has those of at most two shards.
 func (b *Backlog) getFixedShare() float64 { return 2 / float64(max(b.LeaderCount, 2)) }
+
+// getProcessorWait covers the stages after the backlog too, which take most of the CPU time of a trace.
+func (b *Backlog) getProcessorWait() time.Duration { return wakeupsPerTrace * b.SchedulingDelay }
 
 // Controller holds the admission state of one shard leader for one term.
 type Controller struct {
@@ -171,7 +175,8 @@ func (c *Controller) SetBacklog(now time.Duration, backlog Backlog) {
 	c.updatedAt = now
 }
 
-// measureQueueDelay returns the time in the backlog, by Little's law, without the latency. It updates the estimate of that.
+// measureQueueDelay returns the time in the backlog, by Little's law, without the latency, or the wait for processors if that is
+// longer. It updates the estimate of the latency.
 func (c *Controller) measureQueueDelay(now time.Duration, perSecond float64) time.Duration {
 	traces := max(float64(c.backlog.Traces-minBacklogTraces)-c.inheritedTraces, 0)
 	backlogTime := time.Duration(traces / perSecond * float64(time.Second))
@@ -179,26 +184,26 @@ func (c *Controller) measureQueueDelay(now time.Duration, perSecond float64) tim
 	if c.backlog.InboxDelay >= targetQueueDelay/2 { // The node is short of CPU.
 		c.latency = 0
 	}
-	return backlogTime - c.latency
+	return max(backlogTime-c.latency, c.backlog.getProcessorWait())
 }
 
 // chargeBurstBudget charges more at a rate that the shard has not stored yet. Most of a trace's cost comes after it has left
-// the backlog, so that rate may already be a multiple of the capacity.
+// the backlog, so that rate may already be a multiple of the capacity. A node that is short of CPU at twice the stored rate has no burst.
 func (c *Controller) chargeBurstBudget(now, queueDelay time.Duration, perSecond float64) {
 	if elapsed := (now - c.updatedAt).Seconds(); queueDelay > targetQueueDelay {
 		weight := min(max(perSecond/c.storedRate.getPeakPerSecond(now), 1), maxBurstWeight)
 		c.usedBurstShare = min(c.usedBurstShare+weight*elapsed*queueDelay.Seconds()/burstBudget, 1)
+		if weight >= 2 && c.backlog.getProcessorWait() >= 2*targetQueueDelay {
+			c.usedBurstShare = 1
+		}
 	} else if now >= c.refusingUntil {
 		c.usedBurstShare = max(c.usedBurstShare-elapsed/burstDelay.Seconds(), 0)
 	}
 }
 
-// updateTraceLimit lowers the limit with burstBudget, to twice the queue that the pacer aims for.
 func (c *Controller) updateTraceLimit(now time.Duration) {
 	perSecond, burstSeconds := c.clearedRate.getPeakPerSecond(now), min(burstDelay.Seconds(), burstHistoryShare/c.backlog.EvictionRate)
-	burstLimit := perSecond*targetQueueDelay.Seconds() + max(initialBacklogTraces*c.backlog.getFixedShare(), perSecond*burstSeconds)
-	lastingLimit := min(2*minBacklogTraces+c.pacer.meanPerSecond*(2*targetQueueDelay+c.latency).Seconds(), burstLimit)
-	c.traceLimit = c.inheritedTraces + burstLimit - (burstLimit-lastingLimit)*c.usedBurstShare
+	c.traceLimit = c.inheritedTraces + perSecond*targetQueueDelay.Seconds() + max(initialBacklogTraces*c.backlog.getFixedShare(), perSecond*burstSeconds)
 }
 
 // updatePacer passes the longer of the hosts' lag and the leader's queueing delay to the pacer. The latter counts once
@@ -206,9 +211,6 @@ func (c *Controller) updateTraceLimit(now time.Duration) {
 func (c *Controller) updatePacer(now, delay time.Duration) {
 	if c.pacerCause = "traces"; c.usedBurstShare < 1 || c.backlog.HostLag > delay {
 		delay, c.pacerCause = c.backlog.HostLag, "host_lag"
-	}
-	if cpuDelay := wakeupsPerTrace * c.backlog.SchedulingDelay; cpuDelay > delay {
-		delay, c.pacerCause = cpuDelay, "cpu"
 	}
 	c.pacer.setDelay(now, delay, now < c.refusingUntil)
 }

@@ -135,3 +135,36 @@ func TestRecurringStallsBelowTheCapacityCauseNoRefusal(t *testing.T) {
 		require.EqualValues(t, offeredCount, admittedCount, "now=%v", m.now)
 	}
 }
+
+func TestSchedulingDelayRefusesAtOnceOnlyAtARateThatIsNotStored(t *testing.T) {
+	const offeredCount, schedulingDelay = 200, 100 * time.Millisecond
+	for _, test := range []struct {
+		storedCount      int
+		minTime, maxTime time.Duration // Until the first refusal.
+	}{
+		{offeredCount / 3, 0, 400 * time.Millisecond},
+		{offeredCount, 1500 * time.Millisecond, 2 * time.Second},
+	} {
+		controller, now := NewController(0, Throughput{}, 0), time.Duration(0)
+		runTick := func(backlog Backlog) (isAllAdmitted bool) {
+			now += modelTick
+			for range offeredCount {
+				if !controller.Admit(now, "storm", "", 0) {
+					return false
+				}
+			}
+			controller.RecordStored(now, test.storedCount, 0)
+			controller.SetBacklog(now, backlog)
+			return true
+		}
+		const startTime = 10 * time.Second
+		for now < startTime {
+			require.True(t, runTick(Backlog{}))
+		}
+		for runTick(Backlog{SchedulingDelay: schedulingDelay}) {
+			require.Less(t, now-startTime, test.maxTime, "storedCount=%d", test.storedCount)
+		}
+		require.Greater(t, now-startTime, test.minTime, "storedCount=%d", test.storedCount)
+		require.True(t, controller.Admit(now, "rare", "", 0))
+	}
+}
