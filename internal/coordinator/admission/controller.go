@@ -34,6 +34,8 @@ const (
 	burstBudget    = 1.2
 	maxBurstWeight = 4
 	refusalTimeout = 500 * time.Millisecond
+	// A node that is short of CPU at minOverloadWeight times the stored rate has no burst allowance.
+	minOverloadWeight = 1.5
 	// A new leader repeats all pending traces at once, and agents repeat those of their triggers that had no answer. For
 	// inheritanceDuration, both add to the limits.
 	inheritanceDuration      = 10 * time.Second
@@ -188,12 +190,12 @@ func (c *Controller) measureQueueDelay(now time.Duration, perSecond float64) tim
 }
 
 // chargeBurstBudget charges more at a rate that the shard has not stored yet. Most of a trace's cost comes after it has left
-// the backlog, so that rate may already be a multiple of the capacity. A node that is short of CPU at twice the stored rate has no burst.
+// the backlog, so that rate may already be a multiple of the capacity.
 func (c *Controller) chargeBurstBudget(now, queueDelay time.Duration, perSecond float64) {
 	if elapsed := (now - c.updatedAt).Seconds(); queueDelay > targetQueueDelay {
 		weight := min(max(perSecond/c.storedRate.getPeakPerSecond(now), 1), maxBurstWeight)
 		c.usedBurstShare = min(c.usedBurstShare+weight*elapsed*queueDelay.Seconds()/burstBudget, 1)
-		if weight >= 2 && c.backlog.getProcessorWait() >= 2*targetQueueDelay {
+		if weight >= minOverloadWeight && c.backlog.getProcessorWait() > targetQueueDelay {
 			c.usedBurstShare = 1
 		}
 	} else if now >= c.refusingUntil {
