@@ -188,8 +188,9 @@ its ingest fell below its input. The leaders then refused triggers for its lag. 
 | Arrivals in hash chains in place of a map of 3.8 MB; the table of triggers frees its last chunks | 18 to 20; 16 to 20 in a second run | 50 to 100 | 35 to 90 |
 | That table frees any empty chunk, because one late trigger had kept 4.5 MB | 17 to 19 | 35 to 50 | 70 to 95 |
 
-That is not enough: its input is about 100,000 spans/s. A limit raised by the runtime's 3 MB of tables that are not resident would use up the margin for large spans, so it was not tried.
-An agent with a 1 GB buffer has four times the limit.
+That was not enough: its input is about 100,000 spans/s. The Budget kept 1 MiB free for garbage, but the runtime keeps the same 1 MiB below its limit unused, so
+the heap goal equalled the live heap. Garbage may now use 3 MiB of the margin for large spans, except within a minute of copying one. In one run each, collections fell from
+120 to 260 per second to 6 to 10, and the agent's CPU from 1.3 cores to 0.5. The highest RSS of an agent rose from 93 MB to 94 and 96 in two runs, of 102 allowed.
 
 The host's late pins also made each coordinator reopen 5,000 to 6,000 traces/s. A busy node now reopens about 800/s. In one run each, with the pause at different times,
 the worst second after the return accepted 22,000 triggers before and 57,000 after.

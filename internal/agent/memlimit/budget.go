@@ -30,6 +30,9 @@ const (
 	copyReserveDuration = time.Minute
 	// garbageBytes is kept free for garbage, so that the collector does not run continuously.
 	garbageBytes = 1 << 20
+	// Garbage may also fill borrowedGarbageBytes of the margin for copies while no large span is copied. The runtime itself keeps
+	// 1 MiB of its limit free, so garbageBytes alone would leave a full heap no room.
+	borrowedGarbageBytes = 3 << 20
 	// spareBytes is kept free of queued work, for the requests that carry spans.
 	spareBytes = 1 << 20
 	// The runtime's tables count toward its limit, but a part of them is not resident. That part grows with the processors
@@ -61,6 +64,7 @@ type Budget struct {
 
 	mutex            sync.Mutex
 	runtimeLimit     int64 // The initial limit minus the mapped bytes.
+	collectorLimit   int64 // The current Go memory limit.
 	nextCollectionAt time.Time
 	copiedAt         time.Time // The last copy of a large span.
 	cycleCount       int64
@@ -139,6 +143,7 @@ func (b *Budget) grantBytes(heapBytes, freeBytes int, reserveDuration time.Durat
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now, spanBytes := time.Now(), b.maxSpanBytes
+	b.updateCollectorLimitLocked(now)
 	if now.Sub(b.copiedAt) > reserveDuration {
 		spanBytes -= minSpanLimitBytes
 	}
@@ -160,10 +165,21 @@ func (b *Budget) AddMappedBytes(byteCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.runtimeLimit -= int64(byteCount)
-	debug.SetMemoryLimit(max(b.runtimeLimit, 0))
+	b.updateCollectorLimitLocked(time.Now())
 	// The runtime would apply the lower limit only when it next allocates.
 	if heldBytes, neededBytes := b.measureLocked(); byteCount > 0 && heldBytes > max(b.runtimeLimit, neededBytes+garbageBytes) {
 		freeGarbage()
+	}
+}
+
+func (b *Budget) updateCollectorLimitLocked(now time.Time) {
+	limit := max(b.runtimeLimit, 0)
+	if now.Sub(b.copiedAt) > copyReserveDuration {
+		limit += min(borrowedGarbageBytes, math.MaxInt64-limit)
+	}
+	if limit != b.collectorLimit { // Setting it stops the world.
+		b.collectorLimit = limit
+		debug.SetMemoryLimit(limit)
 	}
 }
 
@@ -179,6 +195,7 @@ func (b *Budget) reclaimForCopies(byteCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.copiedAt = time.Now()
+	b.updateCollectorLimitLocked(b.copiedAt)
 	if heldBytes, _ := b.measureLocked(); heldBytes+int64(spanCopyCount*byteCount) > b.runtimeLimit {
 		freeGarbage()
 	}

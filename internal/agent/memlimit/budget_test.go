@@ -19,7 +19,9 @@ func TestHeapAndMappingsShareTheLimit(t *testing.T) {
 
 	budget.AddMappedBytes(largeBytes)
 	require.False(t, budget.CanAllocate(largeBytes))
-	require.EqualValues(t, limitBytes-largeBytes, debug.SetMemoryLimit(-1))
+	require.EqualValues(t, limitBytes-largeBytes+borrowedGarbageBytes, debug.SetMemoryLimit(-1))
+	budget.PrepareToCopy(largeSpanBytes)
+	require.EqualValues(t, limitBytes-largeBytes, debug.SetMemoryLimit(-1), "the copies of a large span need the margin")
 	budget.AddMappedBytes(-largeBytes)
 	require.True(t, budget.CanAllocate(largeBytes))
 
