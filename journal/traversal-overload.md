@@ -22,3 +22,16 @@ With `ingest: otlp` and one of 24 agents dead, 25 of 400 traces were complete wi
 checker counts as violations. The simulator writes no client spans, so a request whose only visit to a service is a leaf
 on the dead host looks like one that never used that service, and the host is only a `host_unverified` warning. The
 alternative is to make every inferred trace incomplete while any host is down.
+
+## Statuses that become final together
+
+In `incident.yaml` at 120,000/s, parked traces accumulated for 20 s after the hot host's pause, to 445,000 per node. They then all finished within 4 s,
+a coordinator rose from 3 to 5 cores, and the leaders refused triggers. Their spans were stored already. So in a storm, overdue statuses may now lower a shard's count of traces by only 5,000/s.
+A limit on the count's fall, unlike one on the rate of statuses, does not affect a host that lags constantly. A status is not postponed to its deadline, or past the hosts' watch, which would need another trigger.
+
+| One run each, storms of about 50 s | Lowest rate of accepted triggers after the pause | Unaffected requests refused | Unaffected requests whole |
+|---|---|---|---|
+| Before, with the pause at 5 s | 68,000/s | 120,920 | 97.0% |
+| After, with the pause at 2 s | 119,000/s | 8,690 | 99.3% |
+
+The remaining partial traces, 25,000, have records that the paused host's plug-in dropped while its queue was still full.

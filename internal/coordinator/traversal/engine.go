@@ -41,6 +41,7 @@ type Engine struct {
 	report, queuedReport model.Report
 	reportSlab           []queuedReport
 	timers               timerWheel
+	statusPacer          statusPacer
 	peakCount            int // Of traces, since the map was last copied.
 	// outdatedCount counts the incomplete revisions that were in flight when a host returned.
 	outdatedCount int
@@ -288,6 +289,7 @@ func (e *Engine) Tick(now, inputDelay time.Duration) (hasMore bool) {
 	e.tracker.Refresh(now, inputDelay)
 	e.updateAcceptanceTimes()
 	e.tracker.SetCredit(e.fetcher.getInlineCredit())
+	e.statusPacer.updateLimit(now, len(e.traces))
 	hasMore = e.timers.fireDue(now, e.reviewTrace)
 	e.fetcher.sendFetches()
 	e.reopener.startLoads()

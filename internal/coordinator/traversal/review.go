@@ -81,6 +81,8 @@ func (e *Engine) reviewParked(t *trace) bool {
 	switch wait, exceptions := e.verifier.checkFeed(t); {
 	case wait > 0:
 		e.timers.scheduleReview(t, e.now+wait)
+	case e.shouldPostponeStatus(t):
+		e.timers.scheduleReview(t, e.now+maxReviewInterval)
 	case t.facts.HasGap || len(e.tracker.ListOverwrites(t.id, t.facts.Start)) > 0:
 		return false
 	default:
