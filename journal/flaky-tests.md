@@ -13,7 +13,7 @@ a bubble with `GOMAXPROCS=1`, and the linter forbids `synctest.Test`. The detect
 | Test, on 8 cores | Crashes with several processors | With one |
 |---|---|---|
 | Eight goroutines that each receive from `time.After(0)` 20,000 times | 10 of 10 | 0 of 10 |
-| `test/gateway` | 3 of 8 | 0 of 18 |
+| `test/gateway` | 3 of 8 | 0 of 25 |
 
 A wrong guess was that a timer spins in `TestSessionsLeaveASlowGatewayWithinTwoSeconds`. It simulates 208 s of 30 links with their probes and keepalives.
 It took 4.2 s with one processor, 10.5 s with 8, and 16 s with 32 on 8 shared cores.
@@ -26,3 +26,11 @@ It took 4.2 s with one processor, 10.5 s with 8, and 16 s with 32 on 8 shared co
 | `TestLargeChunkedGzipBatchesSucceedAfterRetryableRefusals` | [Starvation in the receiver](agent-memory.md#no-hold-and-wait) | In the product |
 | `PurgeRemovesEveryCopy` | A purge gave a replica the 1 s of a periodic poll, and then finished without it. | It waits 10 s. |
 | Any test of `membership` | `init` asked each node once, with the 3 s of a call that is repeated. | It waits 15 s. |
+
+## Searching for more
+
+| Method, on 8 oversubscribed cores | Found |
+|---|---|
+| Every package at least once with the race detector, most twice or more | `TestSimulatorChecksAndSamplesDuringASoak` had 25 of 400 triggers refused with under 2 cores to itself. That is correct under overload, so the smoke scenarios still need their 2 cores. |
+| 30 packages that use real time, paused at random for up to 1.1 s | Nothing |
+| 88 packages without the race detector, repeated for 10 s each | An integer overflow in a new change to `memlimit`. The detector's own memory had hidden it. |
