@@ -505,8 +505,8 @@ The checker now allows that answer after 5 s. An earlier one, or one to the fina
 
 **`wrongly_incomplete` with a correct clock** reproduces on one machine with no fault but nine emptied agent disks: 4 of 13,000 requests in seed 3101, listing `buffer_lost` and `spans_dropped`.
 In the one that I traced, the root started within about a second of the creation of its host's buffer and was triggered while it ran. A running visit has no timestamp, and a new buffer assumes
-that its input has waited for 10 minutes, so every earlier fault counts. P2 states that limit. The record from the real machines was not examined. **Not fixed:** the leader keeps
-the earliest start that any report gave, even once the root's span dates the request.
+that its input has waited for 10 minutes, so every earlier fault counts. P2 states that limit. The record from the real machines was not examined. The leader kept
+the earliest start that any report gave, even once the root's span dated the request. That was [fixed later](#periods-that-started-too-early).
 
 ## Twenty seeds with acceptance after storage
 
@@ -619,4 +619,45 @@ In `production.yaml`, about 1 in 100,000 whole traces lists a host that had reti
 
 `test/promises` ran once more after each later fix. Seed 738291 passed at f7694eb. **Seed 730419 failed at fe73527** (`-rate 100 -duration 40s`, at a load average of 46): one of 5,000 requests
 was `wrongly_incomplete` in 12 reads. It had all 9 spans, was triggered while it ran, and listed two hosts whose last faults were 24 and 41 s before the read. That resembles
-the unfixed case in [The two reports of `promises check`](#the-two-reports-of-promises-check), but it was not diagnosed.
+the case in [The two reports of `promises check`](#the-two-reports-of-promises-check), but it was not diagnosed.
+
+## Periods that started too early
+
+I read every step from a record's arrival to `Facts.Start`, and found five causes. The record of seed 730419 was not examined, so its own cause is not proved. It fits the first row.
+
+| Cause | Too early by up to | Rule since 3395a2d | Test |
+|---|---|---|---|
+| The leader kept the start of a running root, which includes any stall of its agent. | 10 minutes | A report gives the stall separately. The host's next report replaces it, unless the host has lost records. | `TestSpanOfTheRootReplacesTheStartOfItsOpenVisit` |
+| A later pin with no span of its own added that stall again. | 10 minutes | Stored spans count as spans. | `TestStallCountsOnlyUntilASpanDatesTheVisit` |
+| An age counted from the trigger or the host's last ack, however much later the host had read it. | The host's lag | A report carries the host's lower bound of the shard time. | `TestLagOfTheRootHostDoesNotMoveTheStart` |
+| A compacted span counted as having arrived with the first record of its fragment, which is often its own start. | Its duration | The timestamps date a counted span, and the fragment's last arrival dates its last stock span. | `TestCompactionDoesNotAddToTheAgeOfALongSpan` |
+| The entry span of an edge service was stored before it was known as a root, and a revision had no ages. | 10 minutes | A revision keeps each host's start until spans date the root. | `TestStoredEntryOfAnEdgeServiceDatesTheRequest` |
+
+One start was too late, which could have hidden a loss: a second, older root in a later pin did not extend the period (`TestEarlierRootInALaterPinExtendsThePeriod`).
+
+My first design took the latest of the starts that reports gave, because each is a lower bound. That fails when two requests share a trace ID and the older one is exported last.
+So a start from spans remains a minimum, and only the stall is replaced.
+
+The host's estimate of the shard time stopped following the feed once it was over 2 ms ahead, so a fast clock could have made a start late. Each section now lowers it by up to 2 ms.
+
+A period still starts early if the root's host lost spans, if a span with a wrong clock arrives during a stall, and by `export_wait` for a stock root. A compacted root still counts its
+duration twice if it began in a stall, or if it is a stock span that another record follows. In each case no record proves a later start.
+
+The oracle of `TestSimulation` had allowed a period to start 20 s early, and without limit after an election or any fault of the root's host. It now allows 1 s, and more only if the root's host may have lost spans.
+Simulated hosts now report the stall of a new buffer.
+
+| Check | Commit | Result |
+|---|---|---|
+| 224,000 schedules; `test/promises`, seed 730419 | 3395a2d | Passed |
+| 224,000 further schedules, and 32,000 with a shared key; `test/promises`, seeds 8201 and 8202 | a8c040f | Passed |
+| Random faults, seeds 8101 and 8102 | a8c040f | Valid, no violation. Only 0.03% and 2.8% of the requests were `complete`, so they test mostly the listed hosts. |
+| Seed 8101 before and after | b95b940, a8c040f | 56,807 and 43,787 whole traces listed `buffer_lost`. |
+| `production.yaml` on 32 hosts at 35,000/s for 60 s, with upgrades and retirements | 3395a2d | All 2,158,004 traces were `complete`, and no period started over 12 s before its trigger. The retired hosts had been listed at 150,000/s, which was not repeated. |
+
+## Traces that took 14 to 30 s in a storm
+
+Runs of `production.yaml` at 150,000/s had 2 to 5 `unfinished` traces after a drain of 10 s. Most in a run were triggered within 0.4 s of each other, and finished either 30 s later or 12 s after the storm.
+Those are the two timeouts of a lost request, 20 s while its host answers others and otherwise 5 s, plus the export wait and the lag.
+
+The scenario upgrades an agent every 2 s. If a session ended between the request for a queued match and the fold of its queue, the fold recorded the new session as the request's, so nothing repeated it.
+The queue now keeps the session (80d9084). `TestRequestForAQueuedMatchIsRepeatedOnANewSession` failed before. The delay did not occur at 35,000/s, and the fix has not run at the higher rate.

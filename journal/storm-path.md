@@ -97,10 +97,40 @@ Single changes were also measured by a temporary test that replayed one shard's 
 
 Summaries by the agent stay unbuilt. The remaining scan is a fifth of the engine, and a summary would move that work to the hot agents and add about 20 bytes to each span.
 
+## A second search for CPU
+
+No step paid. In `production.yaml` at 40,000/s the event loop is 38% of a coordinator, system calls are 23% and the store's compression 11%. The simulator's own reads are 5%, and 13% on the
+fleet's shape at 9,500/s. Counters showed no repeated work: a trace takes 1.02 folds, 1.00 assessments and 2.00 revisions.
+
+The builds replayed one shard's recorded input ten times while they shared one core, so that they met the same noise. Each cell is the range of the change in the engine's time, over four cores.
+The engine is about a third of a coordinator.
+
+| Change | `production.yaml` | Fleet's shape | Outcome |
+|---|---|---|---|
+| A timer wheel of 10 s, which saves a review (dcd69b4) | -2 to +2% | -1 to 0% | Reverted |
+| A direct-mapped cache before the map of traces (089524c) | -3 to -1% | -1 to 0% | Reverted |
+| The service name is read once for each resource (1c0cf33) | -3 to -1% | 0% | Reverted |
+| Probe: only the first fields of a report are decoded before it is queued | -3 to 0% | -6 to -3% | Not built. The fold would have to handle a malformed report. |
+| Probe: no prefetching of the queues | 0 to +5% | +2 to +4% | It stays. |
+| Probe: no prefetching for timers and commits at all | +5 to +11% | +4 to +8% | It stays. |
+| Probe: after a gap, all spans are scanned at once | +1 to +4% | +10 to +12% | The intermediate step stays. |
+
+Two clusters then ran at the same time on the same 8 cores, with 18,000/s of `production.yaml` each, or 5,000/s of the fleet's shape. The cells are coordinator µs per trace.
+
+| Comparison | `production.yaml` | Fleet's shape |
+|---|---|---|
+| b95b940 | 66; 62; 64 | 219; 215; 229 |
+| a8c040f, with the [corrected period](fault-testing.md#periods-that-started-too-early) | 68; 67; 64 | 225; 221; 218 |
+| Probe: from two revisions to one, with no wait for the status (one pair) | 72 to 61 | 233 to 191 |
+
+The probe overstates what a status from the committed coverage would gain. It also ends the simulator's polling 6 s sooner, and keeps no waiting trace. From the profile I estimate
+about 7% for the second revision itself. That is still the largest step that is left, and it needs changes to search, export, backup and retention.
+
 ## Size
 
 The target for `traversal`, `evidence` and `feed` is 3,000 lines. They have about 5,100, and their tests execute 97% of the statements. Two mechanisms were removed:
 the hash tables of the feed's log, which repeated a Bloom filter and a lookup in the store (88c50e4), and the adaptive credit of pin requests (342610c). The selective scan added more than that.
+The chunks of the feed's log were removed later (1f9e9f7), and the corrected period added as many lines.
 These were considered and kept:
 
 | Mechanism | Reason |
