@@ -36,6 +36,9 @@ const (
 
 const (
 	maxAnswerTime = 10 * time.Second
+	maxFinishTime = 40 * time.Second
+	// maxPollLatency is the latency above which a read may have waited for an election.
+	maxPollLatency = 250 * time.Millisecond
 	// readBudgetTimeout is how long a read waits for memory before it gets 429.
 	readBudgetTimeout = 5 * time.Second
 	// exportWait is the time after a trigger for which a host waits for the exports of stock SDKs.
@@ -66,10 +69,11 @@ type violation struct {
 
 // verdict is the result of a check. Counts shows what the record exercised.
 type verdict struct {
-	Violations       map[string]*violation `json:"violations"`
-	Counts           map[string]int        `json:"counts"`
-	MaxAnswerSeconds float64               `json:"max_answer_s"`
-	MaxAgentRSSBytes float64               `json:"max_agent_rss_bytes"`
+	Violations           map[string]*violation `json:"violations"`
+	Counts               map[string]int        `json:"counts"`
+	MaxAnswerSeconds     float64               `json:"max_answer_s"`
+	MaxCollectingSeconds float64               `json:"max_collecting_s"`
+	MaxAgentRSSBytes     float64               `json:"max_agent_rss_bytes"`
 }
 
 // history holds the events of one trace.

@@ -55,7 +55,7 @@ func (h *history) listAbsentWrites(read *readEvent) []*writeEvent {
 // checkCompleteness applies to every finished read, including the first.
 func (c *readChecker) checkCompleteness() {
 	read := c.read
-	if read.Status == http.StatusOK && !read.isFinished() && read.TraceStatus != "collecting" ||
+	if read.Status == http.StatusOK && !read.isFinished() && !read.isCollecting() ||
 		(read.TraceStatus == "incomplete") != (len(read.Missing) > 0) {
 		c.reportRead(invalidResponse, "%s %s", describeRead(read), read.Error)
 	}

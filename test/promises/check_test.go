@@ -93,6 +93,16 @@ func (r *sampleRecord) omitUnreferencedExport(second int) {
 	r.final.Spans, r.writeB.exchange, r.writeB.Input, r.writeB.Unreferenced = r.final.Spans[:1], newExchange("b", second, 200), inputStock, true
 }
 
+// pollWhileCollecting repeats the early read in each second from firstSecond to lastSecond.
+func (r *sampleRecord) pollWhileCollecting(firstSecond, lastSecond int) {
+	for second := firstSecond; second <= lastSecond; second++ {
+		read := r.early
+		read.exchange = newExchange("c", second, 200)
+		r.extraEvents = append(r.extraEvents, event{Read: &read})
+	}
+	r.final.exchange = newExchange("c", lastSecond+1, 200)
+}
+
 func TestCheckerDetectsEachViolation(t *testing.T) {
 	for _, test := range []struct {
 		name     string
@@ -104,6 +114,9 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		{"404 concurrent with 202", func(r *sampleRecord) { r.early = readEvent{exchange: newExchange("c", 2, 404)} }, nil},
 		{"second accepted trigger is absent", func(r *sampleRecord) { r.refused.Status = 202 }, []string{lostTrigger}},
 		{"collecting after the drain", func(r *sampleRecord) { r.final.TraceStatus = "collecting" }, []string{unfinishedTrace}},
+		{"collecting for 40 s", func(r *sampleRecord) { r.pollWhileCollecting(3, 43) }, nil},
+		{"collecting for 41 s", func(r *sampleRecord) { r.pollWhileCollecting(3, 44) }, []string{unfinishedTrace}},
+		{"collecting for 41 s, of which 2 s have no answer", func(r *sampleRecord) { r.pollWhileCollecting(3, 20); r.pollWhileCollecting(22, 44) }, nil},
 		{"503 after the drain", func(r *sampleRecord) { r.final = readEvent{exchange: newExchange("c", 30, 503), Final: true} }, []string{unfinishedTrace}},
 		{"complete without a span", func(r *sampleRecord) { r.final.Spans = r.final.Spans[:1] }, []string{lostAfterAcceptance, silentlyPartial}},
 		{"complete without a refused span", func(r *sampleRecord) { r.final.Spans, r.writeB.Status = r.final.Spans[:1], 503 }, []string{unreportedDrop}},

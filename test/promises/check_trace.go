@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 )
 
 func (c *checker) checkHistory(h *history) {
@@ -17,6 +18,7 @@ func (c *checker) checkHistory(h *history) {
 	for _, trigger := range h.triggers {
 		c.checkTriggerAnswer(h, trigger)
 	}
+	c.checkFinishTime(h)
 	for _, read := range h.reads {
 		c.Counts[fmt.Sprint("read_", read.Status)]++
 		(&readChecker{c, h, read}).checkRead()
@@ -61,6 +63,24 @@ func (c *checker) checkTriggerAnswer(h *history, trigger *triggerEvent) {
 	c.MaxAnswerSeconds = max(c.MaxAnswerSeconds, latency.Seconds())
 	if latency > maxAnswerTime {
 		c.reportViolation(lateAnswer, "trace %s: the trigger sent to %s at %s took %s", h.traceID, trigger.Node, trigger.Start, latency)
+	}
+}
+
+// checkFinishTime limits the time for which a trace is collecting with no new trigger. Only the intervals between
+// consecutive successful polls count, because the shard may have had no leader in the others.
+func (c *checker) checkFinishTime(h *history) {
+	var elapsed, longest time.Duration
+	previous, triggerCount := new(readEvent), 0
+	for _, read := range h.reads {
+		if read.isFinished() || len(read.TriggerNames) > triggerCount {
+			elapsed, triggerCount = 0, max(triggerCount, len(read.TriggerNames))
+		} else if interval := read.End - previous.End; read.isCollecting() && previous.isCollecting() && interval <= maxPollInterval+maxPollLatency {
+			elapsed += interval
+		}
+		previous, longest = read, max(longest, elapsed)
+	}
+	if c.MaxCollectingSeconds = max(c.MaxCollectingSeconds, longest.Seconds()); longest > maxFinishTime {
+		c.reportViolation(unfinishedTrace, "trace %s: collecting for %s while its shard answered, expected at most %s", h.traceID, longest, maxFinishTime)
 	}
 }
 

@@ -80,6 +80,8 @@ func (read *readEvent) isFinished() bool {
 	return read.TraceStatus == "complete" || read.TraceStatus == "incomplete"
 }
 
+func (read *readEvent) isCollecting() bool { return read.TraceStatus == "collecting" }
+
 type missingHost struct {
 	Host      string `json:"host"`
 	Reason    string `json:"reason"`
