@@ -132,6 +132,21 @@ the same 1 MiB as before. With the agent on 2 cores beside 24 busy loops, that v
 Refusing waiters when the mapping is short of memory was rejected: a request that can never fit would displace batches of usual size. What remains is that the
 transports of waiting requests may hold 4 MiB, so far more than 16 concurrent senders of such batches can still get one another refused.
 
+### The bound at 64 MB
+
+`TestOverloadDuringOutageStaysInMemoryBudget` runs with 8 MB by default. With `-memory-buffer-mb 64`, its two cases with large input exceeded the bound of 102.4 MB.
+A mapping kept the reserve for span copies free for only 0.3 s after a copy. It now does so for a minute, unless the copy was only a JSON conversion.
+
+| Version | Cases above the bound | Highest RSS, MB |
+|---|---|---|
+| `b95b940` | 2 of 6 | 105.3 |
+| With the measured non-resident memory (`e77823e`) | 4 of 6 | 107.8 |
+| Also garbage in the margin (`01eef2c`) | 4 of 6 | 106.8 |
+| That without the measurement | 1 of 6 | 102.5 |
+| `01eef2c` with the reserve of a minute (chosen) | 0 of 12 | 101.9 |
+
+The margin is thin. The cost is that the largest request is 5 MB smaller for a minute after a span of 256 KiB or more.
+
 ## Costs
 
 - A span had 11 heap copies on its way to a coordinator, and still has four at once. Its limit fell from 16 MiB to 10 MB with a

@@ -66,7 +66,8 @@ type Budget struct {
 	runtimeLimit     int64 // The initial limit minus the mapped bytes.
 	collectorLimit   int64 // The current Go memory limit.
 	nextCollectionAt time.Time
-	copiedAt         time.Time // The last copy of a large span.
+	copiedAt         time.Time // The last copy of a large span, or conversion of a request that may have one.
+	spanCopiedAt     time.Time // The same without conversions.
 	cycleCount       int64
 	grantedBytes     int64 // By CanAllocate since collection number cycleCount, which cannot have counted them.
 	samples          []metrics.Sample
@@ -114,12 +115,22 @@ func (b *Budget) HasFreeMemory() bool {
 // that work, so it waits briefly for other users to free memory, keeps none free, and may use the runtime's non-resident bytes.
 func (b *Budget) WaitForMappingCapacity(ctx context.Context, mappedBytes, byteCount int) bool {
 	const maxAttemptCount = 5 + int(maxCollectionInterval/minCollectionInterval) // Only a collection finds freed memory.
-	for attempt := 1; !b.grantBytes(0, byteCount-b.measureNonResidentBytes(mappedBytes), 3*minCollectionInterval); attempt++ {
+	for attempt := 1; !b.grantBytes(0, byteCount-b.measureNonResidentBytes(mappedBytes), b.getMappingReserveDuration()); attempt++ {
 		if attempt == maxAttemptCount || !wait.Sleep(ctx, minCollectionInterval) {
 			return false
 		}
 	}
 	return true
+}
+
+// getMappingReserveDuration is short unless the buffer may hold a large span, which can be copied again at any time.
+func (b *Budget) getMappingReserveDuration() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if time.Since(b.spanCopiedAt) <= copyReserveDuration {
+		return copyReserveDuration
+	}
+	return 3 * minCollectionInterval
 }
 
 // measureNonResidentBytes returns the memory that the runtime holds but that is not resident, less a margin. mappedBytes
@@ -186,6 +197,16 @@ func (b *Budget) updateCollectorLimitLocked(now time.Time) {
 // PrepareToCopy frees garbage if the copies of a large span would otherwise exceed the limit. The concurrent collector
 // falls behind a series of large allocations, and counts those made during a cycle as live.
 func (b *Budget) PrepareToCopy(byteCount int) {
+	if byteCount >= largeSpanBytes {
+		b.mutex.Lock()
+		b.spanCopiedAt = time.Now()
+		b.mutex.Unlock()
+		b.reclaimForCopies(byteCount)
+	}
+}
+
+// PrepareToConvert is PrepareToCopy for the conversion of a request whose spans have at most byteCount bytes.
+func (b *Budget) PrepareToConvert(byteCount int) {
 	if byteCount >= largeSpanBytes {
 		b.reclaimForCopies(byteCount)
 	}

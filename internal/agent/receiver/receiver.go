@@ -204,7 +204,7 @@ func (receiver *Receiver) ingestRequest(ctx context.Context, sent payload) (expo
 
 func (receiver *Receiver) storeSpans(request []byte, isJSON bool) (err error) {
 	if isJSON {
-		receiver.memory.budget.PrepareToCopy(min(len(request), receiver.maxJSONSpanBytes) / 2)
+		receiver.memory.budget.PrepareToConvert(min(len(request), receiver.maxJSONSpanBytes) / 2)
 		if request, err = otlpjson.ConvertInPlace(request, receiver.maxJSONSpanBytes, receiver.batcher.RejectSpan); err != nil {
 			return err
 		}
