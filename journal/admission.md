@@ -257,7 +257,7 @@ All three coordinators shared one core, with 90,000/s of `storm.yaml` or 40,000/
 | A target of 0.15 s | Pin p99 fell from 1.13 to 0.71 s short of agents, with the same goodput. It tolerates 0.1 s less latency, and lost 9% in one pair on `production.yaml`. |
 | Less gain (zero rate at 1.75 s); a grant surplus of 1.2 | 39,232 against 46,397/s; no visible change |
 
-### Current results
+### Results at `9b2f259`
 
 Single runs at `9b2f259`, two at a time on seven cores each. One build and load gave 22,000 and 46,000/s within two minutes, so the reference
 is the simultaneous run near capacity. It is a lower bound of the peak. Goodput covers the 25 s after a ramp of 3 s, or 20 s with the slow host.
@@ -303,3 +303,36 @@ taskset -c 0-1 retrace-sim run scenarios/slow-hot-host.yaml --node-cpus 2-6 --se
     {name: storm, classes: {payment: 1}, start_s: 1, end_s: 24, rate_per_s: $OFFERED, ramp_s: 3},
     {name: storm, classes: {payment: 1}, start_s: 29, rate_per_s: 1500}]"
 ```
+
+## Earlier signals
+
+Both roles reported an overload about a second late. A ramp then put 2 s of work ahead, and that work cost more than usual: pins were requested
+again, traces took a second revision, and the heap doubled. In one such run a shard stored 50 to 600 traces/s for 4 s on a full core, against 1,300 later.
+The profile of a paced coordinator is flat, and no function of the refusal path reaches 2%. Logs of one shard and of each ack showed the signals:
+
+| Signal | When it rose, in a ramp to about four times capacity |
+|---|---|
+| The node's scheduling delay, which the hub already sampled for link health | 36 ms at 1.6 s, 182 ms at 1.9 s. In a passing run at 76% of the machine, 34 of 35 samples were at most 13 ms. |
+| The backlog of traces | At its limit at 2.5 s |
+| The lateness of the timers that fold reports | 115 ms at 2.6 s. A fold's timer backs off with the lag, so overdue folds are no earlier signal. |
+| Short of agents: the delay of the hottest host's acks | 260 ms, a second before its input lag left zero. The fixed allowance of 400 ms hid it. Cold hosts answered in under 10 ms. |
+
+### What was tried
+
+One pair each, side by side on a shared machine, with storms of 12 to 25 s. Compare figures only within a row. Two cores differed by about 18% in the first pairs,
+so from the rows marked * on, the two runs exchanged their scarce core every 0.5 s.
+
+| Change | Short of, triggers/s | Goodput before; after | Pin p99, s | Verdict |
+|---|---|---|---|---|
+| `579aafb`: a grant follows the pacer's mean, not its own average. It had held the rate down for 3 s after a queue had drained. | Coordinators, 90,000 | 10,887; 11,153 | 1.2; 2.1 | Kept as simpler. No gain is proved. |
+| | Agents, 40,000 | 12,211; 13,984 | 1.9; 2.2 | |
+| `cf86fc4`: a host's lag starts at its own latency or its gateway's median | Agents, 50,000 | 10,591; 12,087 | 1.6; 1.0 | Kept for the pin latency. Not measured on a fleet. |
+| | Agents, 40,000 | 20,898; 16,932 | 1.5; 1.2 | |
+| | Agents, 45,000* | 7,234; 8,385 | 2.8; 1.2 | |
+| `cd39b75`: eight times the scheduling delay goes to the pacer at once | Coordinators, 90,000* | 21,477; 24,098 | 1.5; 0.8 | Replaced: it refuses at a rate that passes |
+| The three, against none | Coordinators, 25,000* | 25,063; 24,121 | 0.6; 0.6 | |
+| | Coordinators, 30,000* | 15,521; 15,884 | 1.8; 0.9 | |
+| `5849289`: that delay uses the burst allowance, and ends it at 62 ms and twice the stored rate. The falling backlog limit is removed. | Coordinators, 90,000* | 23,593; 21,498 | 1.0; 1.0 | Too late in a ramp |
+| The four, against none | Coordinators, 90,000* | 24,366; 22,421 | 1.4; 1.4 | |
+| `e77823e`: it ends at 31 ms and 1.5 times the stored rate. All five, against none. | Coordinators, 90,000* | 22,312; 24,805 | 1.3; 0.8 | Kept. The lowest second rose from 4,200 to 20,100. |
+| | Coordinators, 27,000* | 27,029; 27,029 | 0.5; 0.6 | Nothing refused on a full core |
