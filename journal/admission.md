@@ -308,7 +308,7 @@ taskset -c 0-1 retrace-sim run scenarios/slow-hot-host.yaml --node-cpus 2-6 --se
 
 Both roles reported an overload about a second late. A ramp then put 2 s of work ahead, and that work cost more than usual: pins were requested
 again, traces took a second revision, and the heap doubled. In one such run a shard stored 50 to 600 traces/s for 4 s on a full core, against 1,300 later.
-The profile of a paced coordinator is flat, and no function of the refusal path reaches 2%. Logs of one shard and of each ack showed the signals:
+The profile of a paced coordinator is flat, and the refusal path is not among its large costs. Logs of one shard and of each ack showed the signals:
 
 | Signal | When it rose, in a ramp to about four times capacity |
 |---|---|
@@ -320,7 +320,7 @@ The profile of a paced coordinator is flat, and no function of the refusal path 
 ### What was tried
 
 One pair each, side by side on a shared machine, with storms of 12 to 25 s. Compare figures only within a row. Two cores differed by about 18% in the first pairs,
-so from the rows marked * on, the two runs exchanged their scarce core every 0.5 s.
+so in the rows marked *, the two runs exchanged their scarce core every 0.5 s.
 
 | Change | Short of, triggers/s | Goodput before; after | Pin p99, s | Verdict |
 |---|---|---|---|---|
@@ -336,3 +336,30 @@ so from the rows marked * on, the two runs exchanged their scarce core every 0.5
 | The four, against none | Coordinators, 90,000* | 24,366; 22,421 | 1.4; 1.4 | |
 | `e77823e`: it ends at 31 ms and 1.5 times the stored rate. All five, against none. | Coordinators, 90,000* | 22,312; 24,805 | 1.3; 0.8 | Kept. The lowest second rose from 4,200 to 20,100. |
 | | Coordinators, 27,000* | 27,029; 27,029 | 0.5; 0.6 | Nothing refused on a full core |
+
+### Current results
+
+[docs/performance.md](../docs/performance.md#overload) has the runs of 60 s at `e77823e`. One more was invalid, because the generator was late: the reference at
+270,000 requests/s, with 23,952 of 30,000 triggers/s.
+
+What remains is on the hosts, whose rate still swings by ten times within seconds:
+
+- An agent stops evicting while its feed has a queue, and reports input lag only once the ring's reserve is used up. The time for which an eviction has been due would show that earlier. It was not tried.
+- Triggers cannot exceed requests, so a high multiple of the capacity needs agents that ingest nearly saturates. The capacity is then a small difference, which multiplies each change of the machine's speed.
+  At 60,000 requests/s it was near zero for 10 s at a time in both runs of the pair.
+- The slow host passed 4,000/s in one run of 20 s before these changes. At 6,000/s it stored 1,023/s and lost spans of 11 accepted traces, so it was not run at three times its capacity.
+
+```sh
+# TOTAL and OFFERED are requests/s and triggers/s. Short of coordinator CPU, with BUFFER = 1000 * TOTAL + 20000000:
+taskset -c 0-2 retrace-sim run scenarios/storm.yaml --node-cpus 3-8 --coordinator-cpus 9 --set warmup_s=2 --set duration_s=72 \
+  --set drain_s=4 --set fleet.hosts=32 --set fleet.buffer_bytes=$BUFFER --set background.wrap_s=0 --set background.hot_wrap_s=0 \
+  --set classes.0.rate_per_s=$((TOTAL - OFFERED)) --set "triggers=[{name: slow, classes: {payment: 1}, rate_per_s: 100},
+    {name: storm, classes: {payment: 1}, start_s: 1, end_s: 64, rate_per_s: $OFFERED, ramp_s: 3, source: leaf, hot_share: 0.8},
+    {name: storm, classes: {payment: 1}, start_s: 69, rate_per_s: 8000, source: leaf, hot_share: 0.8}]"
+# Short of agent CPU: --node-cpus 9 --coordinator-cpus 3-7, 20 hosts, BUFFER = 64000000, and a second storm of 2000/s.
+# The runs of a pair share cores 0-7, and exchange cores 8 and 9 every 0.5 s.
+taskset -c 0-3 retrace-sim run scenarios/slow-hot-host.yaml --node-cpus 5-9 --set warmup_s=3 --set duration_s=72 --set drain_s=4 \
+  --set faults.0.duration_s=71 --set classes.0.rate_per_s=$((TOTAL - OFFERED)) --set "triggers=[{name: slow, classes: {payment: 1}, rate_per_s: 10},
+    {name: storm, classes: {payment: 1}, start_s: 1, end_s: 64, rate_per_s: $OFFERED, ramp_s: 3},
+    {name: storm, classes: {payment: 1}, start_s: 69, rate_per_s: 1000}]"
+```
