@@ -22,7 +22,7 @@ It took 4.2 s with one processor, 10.5 s with 8, and 16 s with 32 on 8 shared co
 
 | Test | Cause | Change |
 |---|---|---|
-| `test/gateway`, any exchange | An agent returns to its preferred gateway at a random heartbeat, which loses the messages in flight. The mock leader does not replay them. | A cluster may repeat one exchange during which a session left a gateway with no fault. |
+| `test/gateway`, any exchange | An agent returns to its preferred gateway at a random heartbeat, which loses the messages in flight. The mock leader does not replay them. | That heartbeat follows from the host's name, so the test is deterministic. A first change, which repeated the exchange, could hide a duplicate ack and was reverted. |
 | `TestLargeChunkedGzipBatchesSucceedAfterRetryableRefusals` | [Starvation in the receiver](agent-memory.md#no-hold-and-wait) | In the product |
 | `PurgeRemovesEveryCopy` | A purge gave a replica the 1 s of a periodic poll, and then finished without it. | It waits 10 s. |
 | Any test of `membership` | `init` asked each node once, with the 3 s of a call that is repeated. | It waits 15 s. |

@@ -42,8 +42,6 @@ type cluster struct {
 	coordinators       map[string]*coordinator
 	agents             map[string]*uplink.Uplink
 	usesDirectSessions bool
-	faultTarget        string
-	hasRebalanced      bool // During an exchange.
 	handlers           sync.WaitGroup
 
 	mutex    sync.Mutex
@@ -60,10 +58,7 @@ func runWithCluster(t *testing.T, coordinatorCount int, test func(*testing.T, *c
 		t.Cleanup(c.handlers.Wait)
 		var members []wire.Coordinator
 		for index := range coordinatorCount {
-			name := fmt.Sprint("coordinator-", index)
-			node := &coordinator{
-				messageCounts: map[messageKey]int{}, sessions: map[string]*hub.Session{}, gateways: map[string]string{}, streamPeers: []string{name},
-			}
+			name, node := fmt.Sprint("coordinator-", index), &coordinator{messageCounts: map[messageKey]int{}}
 			node.Hub = hub.New(node, c.newDialer(name), nil, slog.New(slog.DiscardHandler))
 			t.Cleanup(node.Close)
 			c.names, c.coordinators[name], members = append(c.names, name), node, append(members, wire.Coordinator{Name: name, Address: name})
@@ -97,7 +92,7 @@ func (c *cluster) newDialer(from string) wire.Dialer {
 		request.Header.Set("Upgrade", fmt.Sprint("retrace-stream/", version.Newest))
 		c.handlers.Go(func() {
 			defer server.Close()
-			serve(upgradeWriter{httptest.NewRecorder(), server, func() { c.coordinators[to].addStream(from) }}, request)
+			serve(upgradeWriter{httptest.NewRecorder(), server}, request)
 		})
 		return client, nil
 	}
@@ -145,27 +140,8 @@ func (c *cluster) startAgent(host string) uint64 {
 
 // requireExchange checks that each of coordinators gets one answer from host to a pin and to a broadcast, and that it
 // answers a trigger of host.
-//
-// An agent returns to its preferred gateway at a random heartbeat. That loses the messages in flight, which a real leader
-// would repeat. So a cluster may repeat one exchange during which a session left a gateway other than faultTarget.
 func (c *cluster) requireExchange(host string, coordinators ...string) {
 	c.t.Helper()
-	previousGateways := map[string]string{}
-	for _, name := range coordinators {
-		previousGateways[name] = c.coordinators[name].getGateway(host)
-	}
-	hasLeftWorkingGateway := func(name string) bool {
-		return !slices.Contains([]string{"", c.faultTarget, c.coordinators[name].getGateway(host)}, previousGateways[name])
-	}
-	err := c.checkExchange(host, coordinators)
-	if err != nil && !c.hasRebalanced && slices.ContainsFunc(coordinators, hasLeftWorkingGateway) {
-		c.t.Logf("repeating an exchange after a move from %v: %v", previousGateways, err)
-		c.hasRebalanced, err = true, c.checkExchange(host, coordinators)
-	}
-	require.NoError(c.t, err)
-}
-
-func (c *cluster) checkExchange(host string, coordinators []string) error {
 	ctx, cancel := context.WithTimeout(c.t.Context(), answerTime)
 	defer cancel()
 	var triggers sync.WaitGroup
@@ -179,14 +155,10 @@ func (c *cluster) checkExchange(host string, coordinators []string) error {
 	<-ctx.Done()
 	triggers.Wait()
 	for index, name := range coordinators {
-		node := c.coordinators[name]
-		ackCount, reportCount := node.countMessages(host, wire.TypeGatewayAck), node.countMessages(host, wire.TypeReport)
-		if outcomes[index] != model.OutcomeAccepted || ackCount != 1 || reportCount == 0 {
-			return fmt.Errorf("%s and %s: expected an accepted trigger, 1 ack of the feed and a report, actual outcome=%v ack_count=%d report_count=%d",
-				host, name, outcomes[index], ackCount, reportCount)
-		}
+		require.Equal(c.t, model.OutcomeAccepted, outcomes[index], "trigger from %s to %s", host, name)
+		require.Equal(c.t, 1, c.coordinators[name].countMessages(host, wire.TypeGatewayAck), "feed from %s to %s", name, host)
+		require.NotZero(c.t, c.coordinators[name].countMessages(host, wire.TypeReport), "pin from %s to %s", name, host)
 	}
-	return nil
 }
 
 func findTraceID(shard, shardCount int) model.TraceID {
@@ -208,21 +180,7 @@ type coordinator struct {
 	mutex         sync.Mutex
 	messageCounts map[messageKey]int // Since sendRequests.
 	sessions      map[string]*hub.Session
-	gateways      map[string]string // Of each host's latest session.
-	streamPeers   []string          // By Session.GatewayID: this node, then the peer of each stream in the order of acceptance.
 	position      uint64
-}
-
-func (n *coordinator) addStream(peer string) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.streamPeers = append(n.streamPeers, peer)
-}
-
-func (n *coordinator) getGateway(host string) string {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.gateways[host]
 }
 
 func (*coordinator) HandleHello(*hub.Host) {}
@@ -230,8 +188,11 @@ func (*coordinator) HandleHello(*hub.Host) {}
 func (n *coordinator) HandleSession(session *hub.Session, isOpen bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if n.sessions == nil {
+		n.sessions = map[string]*hub.Session{}
+	}
 	if isOpen {
-		n.sessions[session.Host.Name], n.gateways[session.Host.Name] = session, n.streamPeers[session.GatewayID]
+		n.sessions[session.Host.Name] = session
 	} else if n.sessions[session.Host.Name] == session {
 		delete(n.sessions, session.Host.Name)
 	}

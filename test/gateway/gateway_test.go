@@ -39,8 +39,7 @@ func runForEachCoordinator(t *testing.T, test func(t *testing.T, c *cluster, tar
 				c.startAgent(host)
 				time.Sleep(settleTime)
 				c.requireExchange(host, c.names...) // The pins keep the agent active.
-				c.faultTarget = c.names[index]
-				test(t, c, c.faultTarget)
+				test(t, c, c.names[index])
 			})
 		})
 	}
@@ -50,7 +49,6 @@ func runForEachCoordinator(t *testing.T, test func(t *testing.T, c *cluster, tar
 func requireRecovery(t *testing.T, c *cluster) {
 	t.Helper()
 	c.resumeTraffic()
-	c.faultTarget = ""
 	time.Sleep(settleTime)
 	c.requireExchange(host, c.names...)
 	require.Equal(t, wire.AgentConnectionCount, c.agents[host].GetStatus().ConnectionCount)

@@ -116,12 +116,10 @@ func (s *socket) SetDeadline(time.Time) error { return s.Close() }
 // upgradeWriter gives a socket to transport.AcceptStream, and discards its HTTP response.
 type upgradeWriter struct {
 	http.ResponseWriter
-	socket   *socket
-	onHijack func()
+	socket *socket
 }
 
 func (w upgradeWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	w.socket.discardsWrite = true
-	w.onHijack()
 	return w.socket, nil, nil
 }

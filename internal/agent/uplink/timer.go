@@ -2,7 +2,6 @@ package uplink
 
 import (
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/network/wire"
@@ -22,8 +21,8 @@ const (
 	// maxUnansweredHeartbeats closes a silent connection. A count, unlike a timeout, does not expire while the agent
 	// itself is paused.
 	maxUnansweredHeartbeats = 3
-	// An active agent returns to its preferred gateway after meanRebalanceHeartbeats on average, so that few move at once.
-	meanRebalanceHeartbeats = 60
+	// An active agent returns to its preferred gateway once in rebalanceHeartbeats, at a phase of its own, so that few move at once.
+	rebalanceHeartbeats = 120
 )
 
 func (u *Uplink) activateLocked(now time.Time) {
@@ -80,7 +79,8 @@ func (u *Uplink) handleTickLocked(now time.Time) {
 		}
 	}
 	if isHeartbeatDue {
-		u.updateRoutesLocked(now, rand.N(meanRebalanceHeartbeats) == 0)
+		u.rebalancePhase = (u.rebalancePhase + 1) % rebalanceHeartbeats
+		u.updateRoutesLocked(now, u.rebalancePhase == 0)
 	} else if u.triggers.needsRetry {
 		u.retryTriggersLocked(now)
 	}

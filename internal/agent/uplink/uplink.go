@@ -120,6 +120,7 @@ type Uplink struct {
 	nextTick         time.Time
 	tickedAt         time.Time
 	nextHeartbeat    time.Time
+	rebalancePhase   int // In heartbeats.
 	activeUntil      time.Time
 	reportedPressure float64
 }
@@ -142,7 +143,7 @@ func New(options Options) *Uplink {
 	u.ctx, u.cancel = context.WithCancel(context.Background())
 	// A random phase spreads the heartbeats of agents that start together.
 	u.nextHeartbeat = time.Now().Add(rand.N(wire.HeartbeatInterval))
-	u.nextTick = u.nextHeartbeat
+	u.nextTick, u.rebalancePhase = u.nextHeartbeat, int(model.HashHostName(options.Host.Name)>>1%rebalanceHeartbeats)
 	u.timer = time.NewTimer(time.Until(u.nextTick))
 	return u
 }
