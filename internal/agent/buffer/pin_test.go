@@ -420,18 +420,21 @@ func TestCompactionDoesNotAddToTheAgeOfALongSpan(t *testing.T) {
 
 // A later record of the fragment makes the timestamps of the first span plausible.
 func TestCompactedSpanWithAClockThatIsAheadKeepsItsDuration(t *testing.T) {
-	const duration, clockLead = 3 * time.Second, 5 * time.Second
-	f, id := newRunningFixture(t), makeTraceID(1)
-	f.advanceTime(duration)
-	f.RecordBacklog(duration)
-	end := uint64(f.now.Add(clockLead).UnixMicro() * 1000)
-	f.addVisitSpans(id, 1, [][]byte{marshalMessage(&tracepb.Span{
-		TraceId: id[:], SpanId: []byte("12345678"), StartTimeUnixNano: end - uint64(duration), EndTimeUnixNano: end,
-	})})
-	f.advanceTime(clockLead)
-	f.endVisit(id, 2, 0, 0)
-	f.compactRecentLog()
-	requireEqual(t, "trace age", duration+clockLead, f.pinTrace(id).TraceAge.Truncate(time.Second))
+	const clockLead = 5 * time.Second
+	for _, duration := range []time.Duration{3 * time.Second, MinStall - 100*time.Millisecond} {
+		f, id := newRunningFixture(t), makeTraceID(1)
+		if f.advanceTime(duration); duration >= MinStall {
+			f.RecordBacklog(duration)
+		}
+		end := uint64(f.now.Add(clockLead).UnixMicro() * 1000)
+		f.addVisitSpans(id, 1, [][]byte{marshalMessage(&tracepb.Span{
+			TraceId: id[:], SpanId: []byte("12345678"), StartTimeUnixNano: end - uint64(duration), EndTimeUnixNano: end,
+		})})
+		f.advanceTime(clockLead)
+		f.endVisit(id, 2, 0, 0)
+		f.compactRecentLog()
+		requireEqual(t, "trace age", duration+clockLead, f.pinTrace(id).TraceAge.Round(time.Millisecond))
+	}
 }
 
 func TestShardTimeOfAReportFollowsTheFeed(t *testing.T) {

@@ -12,7 +12,7 @@ const (
 	CheckInterval = 500 * time.Millisecond
 	// MinStall is below the second by which the default export wait exceeds the batch delay of stock SDKs, so the export
 	// wait covers any shorter delay.
-	MinStall = 900 * time.Millisecond
+	MinStall = summary.MinStall
 	// ExportTimeout is the default timeout of OTLP exporters, after which an export has failed.
 	ExportTimeout = 10 * time.Second
 

@@ -274,7 +274,7 @@ func (x *transaction) estimateStartTime(span *ring.Span, interval otlp.Interval)
 	// ArrivedAt may be that of the visit's start record, which limits the error of a clock that is ahead.
 	startedAt := span.ArrivedBy.Add(-duration - time.Duration(arrivedBy-min(end, arrivedBy)))
 	if span.ArrivedAt < span.ArrivedBy {
-		startedAt = min(startedAt, max(span.ArrivedAt.Add(-duration), x.stalls.GetEarliestWriteTime(span.ArrivedAt)))
+		startedAt = min(startedAt, max(span.ArrivedAt.Add(-duration), x.stalls.GetEarliestWriteTime(span.ArrivedAt).Add(-summary.MinStall)))
 	}
 	return startedAt
 }

@@ -29,3 +29,6 @@ func (l *StallLog) GetEarliestWriteTime(arrivedAt Time) Time {
 	}
 	return arrivedAt
 }
+
+// MinStall is the shortest wait of input that a StallLog is told of.
+const MinStall = 900 * time.Millisecond
