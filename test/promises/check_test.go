@@ -88,6 +88,12 @@ func (r *sampleRecord) listHostB() {
 	r.final.TraceStatus, r.final.Missing = "incomplete", []missingHost{{Host: "b", Reason: "unreachable"}}
 }
 
+// revokeCompleteStatus makes the early read complete, and lists the disconnected host b in the final read.
+func (r *sampleRecord) revokeCompleteStatus() {
+	r.early.Spans, r.early.TraceStatus, r.probeB.Ready = r.final.Spans, "complete", false
+	r.listHostB()
+}
+
 // omitUnreferencedExport makes host b export at this second, and removes its span from the complete trace.
 func (r *sampleRecord) omitUnreferencedExport(second int) {
 	r.final.Spans, r.writeB.exchange, r.writeB.Input, r.writeB.Unreferenced = r.final.Spans[:1], newExchange("b", second, 200), inputStock, true
@@ -213,11 +219,13 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 			r.early.Spans, r.probeB.Wrapped = r.final.Spans, true
 			r.removeSpansOfB("b", "evicted")
 		}, []string{readRegression}},
-		{"complete becomes incomplete", func(r *sampleRecord) {
-			r.early.Spans, r.early.TraceStatus = r.final.Spans, "complete"
-			r.listHostB()
-			r.probeB.Ready = false
-		}, []string{readRegression}},
+		{"complete becomes incomplete", (*sampleRecord).revokeCompleteStatus, []string{readRegression}},
+		{"complete becomes incomplete during a trigger", func(r *sampleRecord) { r.revokeCompleteStatus(); r.accepted.End = r.early.End }, []string{readRegression}},
+		{"complete becomes incomplete with a renewed watch", func(r *sampleRecord) { r.revokeCompleteStatus(); r.final.LateWindow++ }, []string{readRegression}},
+		{"complete becomes incomplete after a resubmission", func(r *sampleRecord) {
+			r.revokeCompleteStatus()
+			r.accepted.End, r.final.LateWindow = r.early.End, time.Second
+		}, nil},
 		{"library write waits", func(r *sampleRecord) { r.writeA.End += maxLibraryWriteTime }, []string{blockedService}},
 		{"memory over budget", func(r *sampleRecord) { r.probeA.RSSBytes = 44e6 }, []string{memoryExceeded}},
 		{"pin after the drain", func(r *sampleRecord) { r.probeB.PinCount = 1 }, []string{leakedPin}},

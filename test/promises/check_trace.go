@@ -141,7 +141,7 @@ func (c *readChecker) checkEarlierReads() {
 			continue
 		}
 		// Only a late span or a further trigger extends the period that the hosts must verify.
-		isPeriodExtended := len(read.TriggerNames) > len(earlier.TriggerNames) ||
+		isPeriodExtended := len(read.TriggerNames) > len(earlier.TriggerNames) || c.wasResubmittedAfter(earlier) ||
 			slices.ContainsFunc(c.writes, func(write *writeEvent) bool { return c.isLate(write, earlier) && write.Start < read.End })
 		if read.Status == http.StatusNotFound || read.Revision < earlier.Revision ||
 			!containsAll(read.Spans, earlier.Spans) || !containsAll(read.TriggerNames, earlier.TriggerNames) ||
@@ -150,6 +150,14 @@ func (c *readChecker) checkEarlierReads() {
 			return
 		}
 	}
+}
+
+// wasResubmittedAfter reports whether a trigger had no answer at the earlier read, and a later watched_until shows that
+// the shard has committed it again.
+func (c *readChecker) wasResubmittedAfter(earlier *readEvent) bool {
+	return c.read.LateWindow > earlier.LateWindow && slices.ContainsFunc(c.triggers, func(trigger *triggerEvent) bool {
+		return trigger.End > earlier.Start && slices.Contains(earlier.TriggerNames, trigger.Name)
+	})
 }
 
 func describeRead(read *readEvent) string {
