@@ -49,6 +49,7 @@ func TestAcceptedSpanSurvivesTheLossOfItsHostDuringAnOutage(t *testing.T) {
 	b.StopAgent()
 	b.DeleteBuffer()
 	b.StartAgent()
+	time.Sleep(2 * time.Second) // The root has a wrong clock and exceeds the export wait, so only the trigger dates the request.
 	a.ExportSpan(inprocess.NewSpan(1, "root", 1, 0))
 	cluster.StartNode(0)
 	cluster.WaitForTrace(1, "incomplete [child root] [b buffer_lost]")

@@ -7,6 +7,12 @@ import (
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
+// updateFacts sets the facts that follow from the trace's records.
+func (e *environment) updateFacts(t *trace) {
+	t.evidence.GetFacts(&t.facts, e.tracker)
+	t.facts.Start = min(t.facts.Start, t.acceptedAt) // A late root with a wrong clock seems younger than its trigger.
+}
+
 // restorePeriod continues from the facts of a stored revision. It must precede the restoring of its records.
 func (v *verifier) restorePeriod(t *trace, stored *manifest.Manifest, shared []byte) {
 	t.wasFinished = stored.Status != model.StatusCollecting || stored.Progress.Flags&manifest.TraceFinished != 0

@@ -73,7 +73,7 @@ func (v *verifier) renewTrigger(t *trace) {
 // assessTrace sets v.gaps and t.facts. If the gaps depend on the structure, the trace has it.
 func (v *verifier) assessTrace(t *trace, members memberState) {
 	v.gaps = v.scanner.FindGaps(&t.evidence)
-	t.evidence.GetFacts(&t.facts, v.tracker)
+	v.updateFacts(t)
 	t.facts.HasGap = len(v.gaps) > 0 || members.hasMissing || !t.evidence.HasSpans() || t.evidence.HasLoss()
 }
 

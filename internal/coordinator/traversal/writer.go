@@ -26,7 +26,7 @@ type pendingRelease struct {
 
 // storeCollecting stores the held spans. With isIdle, it also prepares the record that replaces the collection.
 func (w *writer) storeCollecting(t *trace, isIdle bool) {
-	t.evidence.GetFacts(&t.facts, w.tracker)
+	w.updateFacts(t)
 	if w.describeRecords(t, nil); isIdle {
 		w.saveParked(t)
 	}
