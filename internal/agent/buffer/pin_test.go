@@ -31,7 +31,7 @@ func TestPinOfRunningVisitReportsLaterRecords(t *testing.T) {
 	answer := f.pinTrace(id)
 	requireEqual(t, "flags", model.ReportAnswer, answer.Flags)
 	requireEqual(t, "visits", []model.Visit{{Flags: model.VisitRoot | model.VisitOpen}}, answer.Visits)
-	requireEqual(t, "trace age", time.Second, answer.TraceAge)
+	requireEqual(t, "trace age", time.Second+MinStall, answer.TraceAge)
 	requireSpans(t, [][]byte{first}, answer.Data)
 	requireEqual(t, "repeated answer", answer, f.pinTrace(id))
 	requireEqual(t, "reports without a change", 0, len(f.collectReports(flushInterval)))
@@ -368,12 +368,12 @@ func TestRecordWithNoReliableTimestampIsDatedFromTheStartOfAStall(t *testing.T) 
 	const names = "ages with a correct clock, a wrong clock and no span"
 	f.advanceTime(stall)
 	f.RecordBacklog(stall)
-	requireEqual(t, names+", after a stall", [3]time.Duration{time.Second, time.Second + stall, time.Second + stall}, measureAges(1))
+	requireEqual(t, names+", after a stall", [3]time.Duration{time.Second, time.Second + stall + MinStall, time.Second + stall}, measureAges(1))
 	f.advanceTime(time.Second)
-	requireEqual(t, names+", 2 s later", [3]time.Duration{time.Second, time.Second, time.Second}, measureAges(4))
+	requireEqual(t, names+", 2 s later", [3]time.Duration{time.Second, time.Second + MinStall, time.Second}, measureAges(4))
 	f.RecordBacklog(2 * time.Second)
 	continued := 4*time.Second + stall
-	requireEqual(t, names+", in the stall's backlog", [3]time.Duration{time.Second, continued, continued}, measureAges(7))
+	requireEqual(t, names+", in the stall's backlog", [3]time.Duration{time.Second, continued + MinStall, continued}, measureAges(7))
 }
 
 // addTimedSpan adds a span that ends now.

@@ -255,8 +255,8 @@ func (x *transaction) VisitSpan(span *ring.Span) {
 
 // estimateStartTime returns when a span started. It may have waited in an exporter or a producer queue, so its
 // timestamps are trusted if it ended at most model.LateWindow before it arrived. Otherwise its clock is taken to be wrong,
-// and it is assumed to have waited for all of a stall that preceded its arrival. A stock span counts as having waited
-// for at least the export wait.
+// and it is assumed to have waited for all of a stall that preceded its arrival, and for one too short to be recorded. A
+// stock span counts as having waited for at least the export wait.
 func (x *transaction) estimateStartTime(span *ring.Span, interval otlp.Interval) summary.Time {
 	toUnixNano := func(at summary.Time) uint64 { return uint64(x.clock.UnixMicro*1000 - int64(at.GetAge(x.clock.Now))) }
 	arrivedAt, end := toUnixNano(span.ArrivedAt), interval.EndUnixNano
@@ -267,7 +267,7 @@ func (x *transaction) estimateStartTime(span *ring.Span, interval otlp.Interval)
 	arrivedBy := toUnixNano(span.ArrivedBy)
 	switch {
 	case end < arrivedAt-uint64(model.LateWindow) || end > arrivedBy+uint64(maxClockLead):
-		return x.stalls.GetEarliestWriteTime(span.ArrivedAt).Add(-duration - minWait)
+		return x.stalls.GetEarliestWriteTime(span.ArrivedAt).Add(-duration - max(minWait, summary.MinStall))
 	case span.IsHint:
 		return span.ArrivedAt.Add(-duration - max(time.Duration(arrivedAt-min(end, arrivedAt)), minWait))
 	}
