@@ -29,3 +29,13 @@ I first assumed that only an election restarted a wait, and only the 35 s. The i
 Replicating each host's silence would remove the remaining 4 s, but a new leader cannot tell a dead host from one that is
 still reconnecting. A new leader also resumes last broadcasts only for traces whose first trigger is under 44 s old, because the
 index orders traces by that time.
+
+## Periods that started too late
+
+Dating a request more exactly ([fault-testing.md](fault-testing.md)) removed slack that had hidden three errors in the other direction. Each needs a span with a wrong clock.
+
+| Found by | Error | Rule now |
+|---|---|---|
+| A review | A compacted span whose clock is ahead ignored a wait below the 0.9 s from which stalls are recorded. | It counts as having waited that long, up to its duration. |
+| The external check, seed 840006; a directed schedule then gave a partial `complete` trace in 2 of 2 runs | So did any counted span with a wrong clock. | It counts as having waited for 0.9 s. |
+| `TestAcceptedSpanSurvivesTheLossOfItsHostDuringAnOutage`, short of CPU: a whole trace was `complete` although a host had lost its buffer after the trigger | A root that arrived after the export wait moved the start past the trigger. | A period starts no later than its trigger. With the root 2 s late, 9 of 50 runs had not passed after 75 s before, and 0 of 50 after. |
