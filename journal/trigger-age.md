@@ -39,3 +39,6 @@ Dating a request more exactly ([fault-testing.md](fault-testing.md)) removed sla
 | A review | A compacted span whose clock is ahead ignored a wait below the 0.9 s from which stalls are recorded. | It counts as having waited that long, up to its duration. |
 | The external check, seed 840006; a directed schedule then gave a partial `complete` trace in 2 of 2 runs | So did any counted span with a wrong clock. | It counts as having waited for 0.9 s. |
 | `TestAcceptedSpanSurvivesTheLossOfItsHostDuringAnOutage`, short of CPU: a whole trace was `complete` although a host had lost its buffer after the trigger | A root that arrived after the export wait moved the start past the trigger. | A period starts no later than its trigger. With the root 2 s late, 9 of 50 runs had not passed after 75 s before, and 0 of 50 after. |
+
+The same schedule, with agents paused for 0.5 s, then failed with a lead of 0.8 s (seed 840013), as `b95b940` does: a span could end 1 s after its arrival and pass as correct.
+That tolerance is now 0.1 s. A lead below the span's wait cannot be detected. Assuming a wait for every span would list faults that precede requests with correct clocks.

@@ -487,3 +487,12 @@ func newRunningFixture(t *testing.T) *fixture {
 	f.advanceTime(2 * time.Second)
 	return f
 }
+
+func TestSpanThatEndsShortlyAfterItsArrivalHasAWrongClock(t *testing.T) {
+	f, id := newRunningFixture(t), makeTraceID(1)
+	end := uint64(f.now.Add(300*time.Millisecond).UnixMicro() * 1000)
+	f.AddSpan(f.source, id, marshalMessage(&tracepb.Span{
+		TraceId: id[:], SpanId: []byte("12345678"), StartTimeUnixNano: end, EndTimeUnixNano: end,
+	}), model.InputLibrary)
+	requireEqual(t, "trace age", MinStall, f.pinTrace(id).TraceAge.Round(time.Millisecond))
+}

@@ -20,7 +20,7 @@ import (
 
 const (
 	targetBlockBytes = 60 << 10
-	maxClockLead     = time.Second
+	maxClockLead     = 100 * time.Millisecond
 	// maxBreadcrumbCount limits the visits and calls of one pin. A pin with more has model.ReportSizeLimit.
 	maxBreadcrumbCount = 1 << 16
 	// maxStreamBytes limits a pin's stream, which repeats sources that model.MaxTraceBytes does not count.
