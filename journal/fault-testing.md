@@ -661,3 +661,95 @@ Those are the two timeouts of a lost request, 20 s while its host answers others
 
 The scenario upgrades an agent every 2 s. If a session ended between the request for a queued match and the fold of its queue, the fold recorded the new session as the request's, so nothing repeated it.
 The queue now keeps the session (80d9084). `TestRequestForAQueuedMatchIsRepeatedOnANewSession` failed before. The delay did not occur at 35,000/s, and the fix has not run at the higher rate.
+
+## The independent check at 3f6e44f and 56809b7
+
+A model that had written none of the product reviewed the changes since b95b940, and ran each seed once for each commit. **It found partial `complete` traces when a service's clock is
+ahead of its agent's.** At 56809b7 they remain only within the limit that P2 now states. [trigger-age.md](trigger-age.md#periods-that-started-too-late) has the fixes.
+
+### Changes to the check
+
+- A trace that is `collecting` for 40 s with no new trigger is an `unfinished_trace`. Only the time between consecutive successful polls counts. The longest so far is 34.9 s.
+- A trigger whose answer was lost is submitted again, and verifies the hosts again. The check called the resulting `incomplete` a `read_regression` (seed 840007), although P2 allows it.
+  It now allows that if the trigger had no answer at the earlier read and `watched_until` has moved. A second reviewer accepted the change.
+
+To test its sensitivity, I dated every root 5 s late. Seeds 840003 and 840004 both reported `silently_partial`.
+
+### Random faults on one machine
+
+Each run has `-rate 100 -duration 40s`, which is 5,000 requests. Three or four ran at once, on a 32-core machine with a load average of 9 to 180.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| b49b50f | 730419, 840001 (span clock +4 s), 840002, 840005 (span clock -1 h) | No violation. 152,000 new schedules of `TestSimulation` passed too. |
+| b49b50f | 840006 | One trace had an `unlisted_host`. Its root had a wrong clock, and started within milliseconds of the end of that host's loss. |
+| b49b50f | 840007 | One trace had the false `read_regression`. |
+| 045f7e1 | 730419, 840006, 840007, 850001 | No violation |
+| 3f6e44f, 56809b7 | The 16 below | **No violation and no wrongly incomplete trace in 80,000 requests each.** The slowest answer took 8.5 s. |
+
+A cell has the count at the first finished read, then at the final read.
+
+| Seed | Further flags | 3f6e44f: `complete` | Whole but `incomplete` | 56809b7: `complete` | Whole but `incomplete` |
+|---|---|---|---|---|---|
+| 730419 | | 398; 336 | 2,544; 3,572 | 392; 322 | 2,607; 3,638 |
+| 840006 | `-otlp-share 0 -span-clock-offset 3s -background-rate 1500000` | 1,187; 860 | 1,979; 2,817 | 1,579; 1,131 | 1,756; 2,620 |
+| 840007 | `-otlp-share 0 -max-fault-time 12s` | 3,598; 3,510 | 387; 494 | 3,624; 3,539 | 381; 488 |
+| 860000 | | 968; 665 | 2,329; 3,232 | 970; 661 | 2,434; 3,249 |
+| 860001 | | 341; 210 | 2,545; 3,578 | 340; 209 | 2,487; 3,498 |
+| 860002 | | 758; 475 | 2,509; 3,455 | 764; 477 | 2,466; 3,433 |
+| 860003 | | 936; 608 | 2,314; 3,373 | 926; 602 | 2,317; 3,383 |
+| 860004 | | 252; 154 | 2,706; 3,677 | 265; 160 | 2,701; 3,717 |
+| 860005 | `-otlp-share 0` | 3,468; 3,101 | 305; 717 | 2,755; 2,246 | 950; 1,506 |
+| 860006 | `-otlp-share 0 -coordinators 6` | 3,486; 3,123 | 396; 859 | 3,621; 3,275 | 300; 741 |
+| 860007 | `-coordinators 6` | 763; 499 | 2,272; 3,168 | 774; 510 | 2,324; 3,125 |
+| 860008 | `-background-rate 1500000` | 658; 417 | 2,334; 3,315 | 610; 380 | 2,321; 3,272 |
+| 860009 | `-span-clock-offset -1h -fault-gap 3s` | 1,193; 865 | 2,080; 3,130 | 1,196; 871 | 2,092; 3,132 |
+| 860010 | `-fault-gap 4s` | 701; 425 | 2,602; 3,888 | 726; 442 | 2,576; 3,869 |
+| 860011 | `-otlp-share 0 -background-rate 1500000` | 2,535; 2,084 | 906; 1,755 | 2,490; 2,036 | 955; 1,828 |
+| 860012 | `-max-fault-time 12s` | 270; 176 | 2,789; 3,718 | 262; 166 | 2,765; 3,698 |
+
+The further incomplete traces of seed 860005 list a buffer that was lost after their request, so no earlier start explains them. The cause is not established.
+
+### A schedule for late starts
+
+Seed 840006 depends on milliseconds, so I replaced the list of faults, in a copy of the test that is not committed. About every 2 s an agent is killed and its buffer deleted. The other agents are
+then paused for 0.75 s, which is too short to be recorded as a stall, and it starts 0.4 s into that pause. The flags are `-otlp-share 0 -rate 120 -duration 25s -max-fault-time 300ms -fault-gap 1500ms`.
+Seeds 840010 and 840011 had a pause of 0.5 s and 3,000 requests. **Bold** seeds had `silently_partial` traces.
+
+| Commit | Correct span clock | +0.4 s | +0.8 s | +3 s |
+|---|---|---|---|---|
+| b95b940 | | | **840013** | 840010, 840012, **840015** |
+| b49b50f | 840011, 840014 | | | **840010**, **840012** |
+| b49b50f, with a wait of 1 s for a wrong clock | | | 840013 | 840010, 840012 |
+| 045f7e1 | | | | **840012**, **840015**, **840016** |
+| 3f6e44f | | | **840013** | 840012, 840015, 840016 |
+| 56809b7 | 840014 | **840017** | 840013 | 840015 |
+
+After b95b940 had passed twice, I wrongly blamed the new dating. One pass proves little: on a busy machine the pause probably exceeds 0.9 s and is recorded.
+The runs of 840010 and 840011 also had the false `read_regression`.
+
+**Not fixed,** and measured only as an age in a unit test: a compacted span of 3 s, whose clock is 5 s ahead and whose start record arrives with it outside any recorded stall, was dated 3 s late at b49b50f
+and correctly at b95b940. 984435e takes 0.9 s off that error. P2's limit does not cover the rest, because the lead is compared with the fragment's last arrival.
+
+### Real machines
+
+Seed 870002 ran against 56809b7 at 40 requests/s for 190 s, with mutual TLS. Three coordinators and a machine with two agents had one core each. The client had two cores and three agents.
+
+| Time, s | Fault |
+|---|---|
+| 12 to 17 | Power loss of c1, with its marks deleted |
+| 25 to 33 | All that c0 sends is lost. |
+| 39 to 47 | All that coordinators send to c2 is lost. |
+| 50 to 98; from 52 | The clock of c1 is 1 h ahead; that of the agents' machine is 2 h ahead. |
+| 55 to 70 | The disk of c0 has 20 IOPS. |
+| 77 to 81 | Power loss of all coordinators, with their marks deleted |
+| 89 to 96 | All that the agents' machine sends to coordinators is lost. |
+| 102 to 106 | Power loss of the agents' machine |
+| 110 to 166 | An empty machine replaces c2. |
+
+**There was no violation in 7,600 requests,** also when only the agents' partition was declared. The first finished reads had 5,328 `complete` and 1,176 `incomplete` traces, of which 707 were whole.
+The final reads had 4,919 and 1,585, of which 1,548 were whole. Nearly all listed `buffer_lost` or `spans_dropped`. The slowest answer took 8.5 s, and the longest collection 22 s.
+
+Seed 870001 ran against 3f6e44f for 330 s with the same kinds of fault, and ended healthy with no pin. **It has no verdict,** because I released the machines before the record was copied.
+
+[The list of what the check omits](#the-independent-check-at-5892bb7) still holds, except for the 40 s. It also allows a period to start 7 s early, and allows the retries of stock SDKs on hosts that have none.
