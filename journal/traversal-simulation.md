@@ -162,3 +162,13 @@ one core runs about 430 schedules per second, against 300 to 380 before (single 
 **Size.** A search of `traversal`, `evidence` and `feed` found no unused function. Removing repeated lookups and conditions saved 10 of 4,886 lines,
 with identical histories for 6,000 seeds. Under 3,000 lines would take the removal of mechanisms, such as the second revision of a parked trace or the
 choice between queued and immediate reports.
+
+## The oracle with a margin of 1 s
+
+At `56809b7`, 3 of 918,000 schedules failed. In each an `incomplete` trace lists a host without a cause, and none is a partial `complete` trace. They are not fixed.
+
+| Seed | Entry |
+|---|---|
+| 93207509 | A loss that ended 1.01 s before the request |
+| 94248305 | The forgotten hosts, for a request in the cluster's first 0.1 s that was `incomplete` anyway. A later revision is `complete`. |
+| 94512448 | A host that had been slow for 68 s, until 4 s before the request. A revision 5 s later is `complete`. |

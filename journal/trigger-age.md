@@ -32,7 +32,7 @@ index orders traces by that time.
 
 ## Periods that started too late
 
-Dating a request more exactly ([fault-testing.md](fault-testing.md)) removed slack that had hidden three errors in the other direction. Each needs a span with a wrong clock.
+Each of these errors needs a span with a wrong clock. The first came with the more exact dates of [fault-testing.md](fault-testing.md), and `b95b940` has the second too.
 
 | Found by | Error | Rule now |
 |---|---|---|
