@@ -314,3 +314,37 @@ Alternating valid runs with no violation, and the commands of [docs/performance.
 | `full-size-traces.yaml` at 17,000/s | 9,673; 8,714; 8,962 | 7,706; 8,247; 8,180 | 2,893 |
 
 In an earlier run of that storm nearly all refusals were for `host_lag`. A hot agent took 0.6 to 0.7 core: matches of the feed 26%, ingest 25%, releases 16%. Reads of its spill file were 8%.
+
+## `56809b7` against the releases
+
+Alternating valid runs of `storm.yaml` at 260,000/s for 10 s, with no violation. Each cell is the goodput in thousands, and the share of CPU time that other tenants took.
+
+| `56809b7` | `a31326f` | `b95b940` | `1ebb676` |
+|---|---|---|---|
+| 205, 6% | 260, 2% | 222, 3% | 16, 2% |
+| 210, 6% | 260, 1% | 260, 2% | 16, 7% |
+| 196, 5% | 231, 3% | 214, 5% | 15, 5% |
+
+That looked like a loss from the earlier overload signals, so each was removed. With a drain of 3 s, four of these runs had violations; the one examined had only `unfinished`.
+
+| `56809b7` | Without cf86fc4 | Without the scheduling delay | `b95b940` |
+|---|---|---|---|
+| 192, 5% | 194, 8% | 150, 14% | 231, 2% |
+| 212, 5% | 226, 5% | 208, 5% | 183, 9% |
+
+Goodput follows the stolen time more than the build. A loss of about 5% against `b95b940` is neither shown nor excluded.
+
+At 280,000/s a hot agent ran for 0.64 of each second and its threads waited for a core for 0.55 when refusals began. With the hot agents at nice -15 they began 2 s later,
+in a run whose generator fell behind. No function has over 4% of the machine's samples. So a finer lock in the agent would not reach the target on this machine.
+
+`production.yaml` at 150,000/s had failed after 30 s, and the cause was the method. With the prepared memory freed during the run in place of before it,
+four runs of 60 s were all complete. The code had changed too, but not its CPU time per trace.
+
+Single runs of other measures at this commit:
+
+| Measure | Result |
+|---|---|
+| Agent cores at 50 MB/s: library; gRPC | 0.097; 0.180 |
+| History of 1 GB: `attributes`; `random` | 61.3 s; 15.7 s |
+| CPU of the stock SDK over the library's: no exporter; OTLP | 4.0 to 5.6; 14 to 24 |
+| `steady.yaml` with 18% stolen: coordinator cores; pin p99 | 1.99; 103 ms |

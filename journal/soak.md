@@ -196,3 +196,5 @@ no profiles, so for them this cause and the moved leaders are only inferred.
 
 af894b5 reads from a coordinator again once it answers, and changes no tolerance. An independent review accepted it, and noted that it dilutes a leak per read by up to the coordinator count.
 **Seed 81 then passed at `5892bb7`,** with 3,998,485 requests, no violation and no pin left. The live heaps were 46, 48; 49, 52; and 49, 49 MB, and the peak RSS was 583 MB.
+
+Seed 91 passed at `3f6e44f`, on a machine with other load: 3,995,231 requests, no violation, no pin left and a peak RSS of 563 MB.

@@ -35,3 +35,6 @@ A limit on the count's fall, unlike one on the rate of statuses, does not affect
 | After, with the pause at 2 s | 119,000/s | 8,690 | 99.3% |
 
 The remaining partial traces, 25,000, have records that the paused host's plug-in dropped while its queue was still full.
+
+That result did not hold in a storm of 60 s with the pause at 11 s: 89.8% of the unaffected requests were whole. The plug-in dropped spans of 151,000, and 463,000 were refused,
+mostly from 39 to 58 s. The cause of those refusals is not established.
