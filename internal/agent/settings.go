@@ -69,7 +69,7 @@ func (a *Agent) loadSettings() error {
 
 // receiveSettingsLocked runs under the buffer's lock, so the redaction applies from the next pin on.
 func (a *Agent) receiveSettingsLocked(received *settings.Settings) {
-	a.pipeline.hasClusterSettings = true
+	a.pipeline.hasClusterSettings = !received.IsUnconfirmed
 	a.applyClusterRedactionLocked(received)
 	a.settings.cluster.Store(received)
 	a.settings.changed.Notify()
@@ -83,6 +83,9 @@ func (a *Agent) followSettings(ctx context.Context, saved *settings.Settings) {
 			saved = current
 			a.applyClusterRules(current)
 			a.propagation.setSettings(current)
+			if current.IsUnconfirmed {
+				continue // A restart would take saved settings as confirmed.
+			}
 			if err := durable.WriteFile(a.getSettingsPath(), current.Encode()); err != nil {
 				a.logger.Error("cluster settings are applied but not saved", "revision", current.Revision, "error", err)
 			}

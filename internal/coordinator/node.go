@@ -96,6 +96,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	ctx, cancel := context.WithCancel(context.Background())
 	node.cancel = cancel
 	node.goroutines.Go(func() { node.publishRouting(ctx) })
+	node.goroutines.Go(func() { node.confirmAgentSettings(ctx) })
 	node.goroutines.Go(func() { node.followLimits(ctx) })
 	node.goroutines.Go(func() { node.reportAdmissions(ctx) })
 	node.goroutines.Go(func() { node.followCondition(ctx) })

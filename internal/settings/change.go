@@ -51,6 +51,17 @@ func (s *Settings) PrepareUpdate(update Update, allowWeakerRedaction bool) (cond
 	return conditional, next, nil
 }
 
+// Covers reports whether r redacts all that other does.
+func (r Redaction) Covers(other Redaction) bool { return len(other.listRemoved(r)) == 0 }
+
+// MergeWith returns r with the keys, patterns and card numbers of other added.
+func (r Redaction) MergeWith(other Redaction) Redaction {
+	appendAbsent := func(values, added []string) []string {
+		return append(slices.Clip(values), slices.DeleteFunc(slices.Clone(added), func(value string) bool { return slices.Contains(values, value) })...)
+	}
+	return Redaction{appendAbsent(r.Keys, other.Keys), appendAbsent(r.Patterns, other.Patterns), r.CardNumbers || other.CardNumbers}
+}
+
 // listRemoved describes what r redacts and next may not.
 func (r Redaction) listRemoved(next Redaction) (removed []string) {
 	if r.CardNumbers && !next.CardNumbers {

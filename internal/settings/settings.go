@@ -27,6 +27,8 @@ type Settings struct {
 	IndexedAttributes []string        `json:"indexed_attributes"`
 	// TriggerLimits caps the accepted triggers per second of a name, summed over all shards. 0 mutes the name.
 	TriggerLimits map[string]float64 `json:"trigger_limits"`
+	// IsUnconfirmed is set only in a message to an agent. It marks a coordinator's cached copy, which may lack committed updates.
+	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // Version identifies the content of Settings.

@@ -131,8 +131,16 @@ func TestForcedRecoveryFromOlderCopyKeepsTheRedactionOfAgents(t *testing.T) {
 	require.NotContains(t, storeSecret(), "sk_live_abc")
 
 	require.ErrorContains(t, updateSettings(`{"edge_services": ["web"]}`), "must include the key redaction")
-	require.NoError(t, updateSettings(`{"redaction": {}}`)) // Confirms the recovered value.
-	waitForSettingsRevision(t, survivor, 1001)
+	testutil.WaitUntil(t, "the settings have the agents' redaction", func() bool {
+		return strings.Contains(requireAdminSuccess(t, survivor, "settings", "get"), "sk_live_")
+	})
+	require.ErrorContains(t, updateSettings(`{"redaction": {}}`), "would stop redacting the pattern")
+	restartWithoutSettings(t, agent)
+	require.NotContains(t, storeSecret(), "sk_live_abc")
+
+	_, err := survivor.Client.UpdateSettingsAllowingWeakerRedaction(t.Context(), []byte(`{"redaction": {}}`))
+	require.NoError(t, err)
+	waitForSettingsRevision(t, survivor, 1003)
 	require.Contains(t, storeSecret(), "sk_live_abc")
 	require.NoError(t, updateSettings(`{"edge_services": ["web"]}`))
 }

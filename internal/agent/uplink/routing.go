@@ -81,17 +81,25 @@ func (u *Uplink) applyRoutingLocked(now time.Time, sender *connection, routing *
 	return nil
 }
 
-// applySettingsLocked adopts encoded cluster settings if they are newer, and announces their version.
+// applySettingsLocked adopts encoded cluster settings if they are newer, and announces their version. After unconfirmed
+// settings it announces none, so that any coordinator sends confirmed ones.
 func (u *Uplink) applySettingsLocked(encoded []byte) error {
 	received, err := settings.Decode(encoded)
 	if err != nil || !received.Supersedes(u.hello.Settings) {
 		return err
 	}
+	isInOtherCluster := func(c *connection) bool { return c.routing != nil && c.routing.ClusterID != received.ClusterID }
+	if slices.ContainsFunc(u.connections, isInOtherCluster) || received.IsUnconfirmed && received.ClusterID == u.hello.Settings.ClusterID {
+		return nil
+	}
 	u.buffer.SetExportWait(time.Duration(received.ExportWait))
 	if u.options.OnSettings != nil {
 		u.options.OnSettings(received)
 	}
-	u.hello.Settings = received.Version
+	u.hello.Settings, u.hello.Redaction = received.Version, &received.Redaction
+	if u.hasUnconfirmedSettings = received.IsUnconfirmed; received.IsUnconfirmed {
+		u.hello.Settings, u.hello.Redaction = settings.Version{}, nil
+	}
 	u.sendToAllLocked(wire.AppendHello(nil, &u.hello))
 	return nil
 }

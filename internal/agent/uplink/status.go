@@ -11,6 +11,8 @@ type Status struct {
 	ShardCount          int `json:"shard_count"`
 	LedShardCount       int `json:"led_shard_count"`
 	PendingTriggerCount int `json:"pending_trigger_count"`
+
+	hasUnconfirmedSettings bool
 }
 
 // GetStatus returns the current Status.
@@ -18,6 +20,7 @@ func (u *Uplink) GetStatus() Status {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	status := Status{ConnectionCount: len(u.connections), ShardCount: len(u.routes), PendingTriggerCount: u.triggers.count}
+	status.hasUnconfirmedSettings = u.hasUnconfirmedSettings
 	for _, shardRoute := range u.routes {
 		if shardRoute.hasLeader() {
 			status.LedShardCount++
@@ -35,6 +38,8 @@ func (u *Uplink) CheckReady() error {
 		return errors.New("no coordinator has sent a shard map: the cluster is starting, or needs 'retrace admin init'")
 	case status.LedShardCount < status.ShardCount:
 		return fmt.Errorf("%d of %d shards have a connected leader", status.LedShardCount, status.ShardCount)
+	case status.hasUnconfirmedSettings:
+		return errors.New("no quorum of the metadata group has confirmed the cluster settings")
 	}
 	return nil
 }

@@ -77,9 +77,10 @@ type Options struct {
 	TriggerBytes int
 	// IsMuted reports whether the cluster settings mute a trigger name. It may be nil.
 	IsMuted func(name string) bool
-	// Settings is the version of the cluster settings that the agent has. OnSettings receives each later version.
+	// Settings and Redaction describe the cluster settings that the agent has. OnSettings receives each later version.
 	// OnCluster receives the cluster ID whenever it changes. Both run under the Buffer's lock and must not block.
 	Settings   settings.Version
+	Redaction  *settings.Redaction
 	OnSettings func(*settings.Settings)
 	OnCluster  func(clusterID string)
 	Logger     *slog.Logger
@@ -123,6 +124,8 @@ type Uplink struct {
 	rebalancePhase   int // In heartbeats.
 	activeUntil      time.Time
 	reportedPressure float64
+
+	hasUnconfirmedSettings bool
 }
 
 // New returns an Uplink that queues triggers and uses no connection until Start.
@@ -132,7 +135,7 @@ func New(options Options) *Uplink {
 		options:   options,
 		phase:     pacing.GetHostPhase(model.HashHostName(options.Host.Name)),
 		buffer:    options.Buffer,
-		hello:     wire.Hello{HostInfo: options.Host, Generation: uint64(time.Now().UnixNano()), Settings: options.Settings, Build: version.NewBuild(options.Release)},
+		hello:     wire.Hello{HostInfo: options.Host, Generation: uint64(time.Now().UnixNano()), Settings: options.Settings, Redaction: options.Redaction, Build: version.NewBuild(options.Release)},
 		departed:  wait.NewSignal(),
 		peers:     map[string]*peer{},
 		triggers:  newTriggerTable(options.TriggerBytes),

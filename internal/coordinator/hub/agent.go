@@ -40,6 +40,7 @@ func (a *agentStream) handleMessage(message wire.Message) (err error) {
 			if isFirst {
 				a.hub.sendFirstRouting(&a.stream, a.hello.Settings)
 			}
+			a.hub.recordAppliedSettings(&a.stream, a.hello)
 			a.sendToSessions(wire.Paced, message)
 		}
 	case message.Type == wire.TypeHeartbeat:

@@ -32,13 +32,14 @@ type Hub struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	fleetVersion    atomic.Uint64
-	lastStreamID    atomic.Uint64
-	linksChanged    wait.Signal
-	schedulingDelay atomic.Int64
-	networkDelay    atomic.Int64
-	healthChanged   wait.Signal
-	isSaturated     atomic.Bool
+	fleetVersion     atomic.Uint64
+	lastStreamID     atomic.Uint64
+	linksChanged     wait.Signal
+	schedulingDelay  atomic.Int64
+	networkDelay     atomic.Int64
+	healthChanged    wait.Signal
+	settingsReported wait.Signal
+	isSaturated      atomic.Bool
 
 	mutex      sync.RWMutex
 	hosts      map[model.HostKey]*Host
@@ -61,7 +62,7 @@ func New(handler Handler, dial wire.Dialer, clock *pacing.Clock, logger *slog.Lo
 		hosts: map[model.HostKey]*Host{}, streams: map[*stream]bool{}, gateways: map[*stream]bool{},
 		dialers: map[wire.Coordinator]context.CancelFunc{}, links: map[wire.ChannelID]*link{},
 	}
-	hub.relay = newRelay(hub)
+	hub.relay, hub.settingsReported = newRelay(hub), wait.NewSignal()
 	hub.ctx, hub.cancel = context.WithCancel(context.Background())
 	hub.goroutines.Go(hub.closeSilentStreams)
 	hub.goroutines.Go(hub.publishLinkChanges)

@@ -41,7 +41,7 @@ func (h *Hub) sendFirstRouting(s *stream, applied settings.Version) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	s.hasRouting, s.settingsVersion = true, applied
-	h.sendSettingsLocked(s)
+	h.sendFirstSettingsLocked(s)
 	s.conn.Send(wire.Immediate, h.published.getMessage(s))
 }
 

@@ -25,8 +25,10 @@ type stream struct {
 	copies      []byte // One allocation for the frame's items that this node keeps.
 
 	// Guarded by Hub.mutex.
-	hasRouting      bool
-	settingsVersion settings.Version // The newest that the agent has, or was sent.
+	hasRouting        bool
+	settingsVersion   settings.Version // The newest that the agent has, or was sent.
+	applied           appliedSettings
+	needsConfirmation bool // The agent has no confirmed settings of this cluster.
 }
 
 // streamReader interprets the messages of a stream, on one goroutine.

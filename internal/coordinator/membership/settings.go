@@ -2,10 +2,13 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
+	"github.com/dalmora-pay/retrace/internal/raftgroup"
 	"github.com/dalmora-pay/retrace/internal/settings"
 )
 
@@ -57,6 +60,51 @@ func (c *Cluster) UpdateSettings(ctx context.Context, update settings.Update) (*
 		return nil, err
 	}
 	return c.GetSettings(), nil
+}
+
+// RefreshFromQuorum returns nil once the cached state includes every change that was committed before the call.
+func (c *Cluster) RefreshFromQuorum(ctx context.Context) (err error) {
+	known := c.cache.getState()
+	if known.Topology == nil {
+		return errNotInitialized
+	}
+	fetchDelta := func(ctx context.Context, peer raftgroup.Peer) (stateDelta, error) {
+		address := c.resolveAddress(known.Topology, peer.Address)
+		// Only the leader accepts an empty change, and only after a round trip to a quorum.
+		if _, err := peerrpc.Call[struct{}](ctx, c.client, address, changePath, changeRequest{ClusterID: known.Topology.ClusterID}); err != nil {
+			return stateDelta{}, err
+		}
+		return peerrpc.Call[stateDelta](ctx, c.client, address, deltaPath, known.Version)
+	}
+	for _, result := range peerrpc.CallEach(ctx, requestTimeout, known.Topology.getPlacement(metadataGroup).Peers, fetchDelta) {
+		if result.Err == nil {
+			c.cache.publish(known.applyDelta(&result.Response))
+			if unsupported := c.cache.unsupported.Load(); unsupported != nil {
+				return *unsupported
+			}
+			return nil
+		}
+		err = errors.Join(err, result.Err)
+	}
+	return fmt.Errorf("%w: the metadata group has no reachable leader: %w", ErrUnavailable, err)
+}
+
+// RestoreRedaction adds the redactions that agents still apply to the settings of a forced recovery. It does nothing once
+// an operator has set the redaction again. A concurrent change of the state cancels it, so call it after each change.
+func (c *Cluster) RestoreRedaction(ctx context.Context, reported []settings.Redaction) error {
+	state := *c.cache.getState()
+	current := state.getSettings()
+	restored := *current
+	for _, redaction := range reported {
+		if !restored.Redaction.Covers(redaction) {
+			restored.Redaction, restored.Revision = restored.Redaction.MergeWith(redaction), current.Revision+1
+		}
+	}
+	if state.FirstLostRevision == 0 || restored.Revision == current.Revision {
+		return nil
+	}
+	state.Version, state.Settings = state.Version+1, &restored // So the Reset applies only to the state that it copies.
+	return c.commitChange(ctx, changeRequest{Command: command{Reset: &state}})
 }
 
 // setsRedaction reports whether update has the key redaction and applies to revision.

@@ -22,7 +22,9 @@ type Hello struct {
 	ConnectionID uint64 `json:"connection_id,omitempty"`
 	// Settings is the version of the cluster settings that the agent has applied.
 	Settings settings.Version `json:"settings,omitzero"`
-	Build    version.Build    `json:"build,omitzero"`
+	// Redaction is that of those settings, so that the cluster can restore it after a forced recovery. It may be nil.
+	Redaction *settings.Redaction `json:"redaction,omitempty"`
+	Build     version.Build       `json:"build,omitzero"`
 	// IsLeaving asks that the host leave the fleet as of IdleTime ago. It is final for this Generation.
 	IsLeaving bool          `json:"leaving,omitempty"`
 	IdleTime  time.Duration `json:"idle_ns,omitempty"`

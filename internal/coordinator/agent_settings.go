@@ -1,0 +1,70 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+const (
+	settingsRetryInterval = 100 * time.Millisecond
+	// redactionRestoreDelay is the time that all nodes get after a forced recovery to commit the redaction of their agents.
+	redactionRestoreDelay = 3 * time.Second
+)
+
+// settingsConfirmer keeps a new agent from copying spans under a weaker redaction than the last committed one.
+type settingsConfirmer struct {
+	node        *Node
+	recoveredAt time.Time // When the node first saw that a forced recovery may have lost settings, or zero.
+}
+
+// confirmAgentSettings runs until ctx ends.
+func (n *Node) confirmAgentSettings(ctx context.Context) {
+	confirmer := settingsConfirmer{node: n}
+	for ctx.Err() == nil {
+		changed := n.cluster.Changed()
+		err := confirmer.restoreRedaction(ctx)
+		if err == nil {
+			err = n.hub.ConfirmSettings(func() error { return confirmer.refreshSettings(ctx) })
+		}
+		var retry <-chan time.Time
+		if err != nil {
+			n.logger.Debug("confirm the settings for new agents", "error", err)
+			retry = time.After(settingsRetryInterval)
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-n.hub.SettingsReported():
+		case <-retry:
+		}
+	}
+}
+
+// publishSettings passes the cached settings to the hub, and reports whether a forced recovery may have lost later ones.
+func (c *settingsConfirmer) publishSettings() (mayBeLost bool) {
+	current, firstLostRevision := c.node.cluster.GetAgentSettings()
+	if c.node.hub.SetSettings(current, firstLostRevision); firstLostRevision == 0 {
+		c.recoveredAt = time.Time{}
+	} else if c.recoveredAt.IsZero() {
+		c.recoveredAt = time.Now()
+	}
+	return firstLostRevision > 0
+}
+
+func (c *settingsConfirmer) restoreRedaction(ctx context.Context) error {
+	if !c.publishSettings() {
+		return nil
+	}
+	return c.node.cluster.RestoreRedaction(ctx, c.node.hub.ListLostRedactions())
+}
+
+func (c *settingsConfirmer) refreshSettings(ctx context.Context) error {
+	if err := c.node.cluster.RefreshFromQuorum(ctx); err != nil {
+		return err
+	}
+	if c.publishSettings() && time.Since(c.recoveredAt) < redactionRestoreDelay {
+		return errors.New("agents may still report a redaction that the forced recovery lost")
+	}
+	return nil
+}
