@@ -108,9 +108,20 @@ func (config *Config) complete() (err error) {
 		}
 	}
 	if config.BufferDirectory == "" {
-		config.BufferDirectory, err = filesystem.CreateTmpfsDirectory(url.PathEscape(config.Host), 0)
+		if config.BufferDirectory, err = filesystem.CreateTmpfsDirectory(url.PathEscape(config.Host), 0); err != nil {
+			return err
+		}
 	}
-	return err
+	for _, directory := range []string{config.BufferDirectory, config.getQueueDirectory()} {
+		if err := filesystem.CreatePrivateDirectory(directory); err != nil {
+			return fmt.Errorf("open --buffer-dir=%s: %w", config.BufferDirectory, err)
+		}
+	}
+	return nil
+}
+
+func (config *Config) getQueueDirectory() string {
+	return filepath.Join(config.BufferDirectory, "queues")
 }
 
 func (config *Config) getHostAddresses() ([]netip.Addr, error) {

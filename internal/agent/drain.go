@@ -21,7 +21,8 @@ const (
 	pollInterval = 50 * time.Millisecond
 )
 
-// StartDrain makes the agent serve until all triggers are answered, all pins are stored, no process with the Go library
+// StartDrain makes the agent serve until all triggers are answered, all pins are stored, every shard has answered
+// for the host's traces, no process with the Go library
 // or a plug-in is attached and no span has arrived for quietDuration, and then leave the fleet.
 // The channel is closed after that, or after maxDrainDuration without leaving.
 // If a successor takes over first, it stays open.
@@ -55,20 +56,26 @@ func (a *Agent) StartDrain() <-chan struct{} {
 
 // checkQuiet returns an error while the host may still hold or receive spans that a trigger needs.
 func (a *Agent) checkQuiet() error {
+	if err := a.uplink.CheckFeeds(); err != nil {
+		return err
+	}
 	current, _ := a.getStatus()
 	triggerCount := current.PendingTriggerCount + a.dispatcher.GetPendingCount()
-	var processCount int
+	var processCount, unansweredCount int
 	a.runAsOwner(func() {
-		a.pipeline.runLocked(func() { processCount = current.ProducerCount + len(a.pipeline.watermarks) })
+		a.pipeline.runLocked(func() {
+			processCount, unansweredCount = current.ProducerCount+len(a.pipeline.watermarks), a.pipeline.GetUnansweredCount()
+			current.PinCount = a.pipeline.GetStatus().PinCount // An answer may have turned an arrival into a pin.
+		})
 	})
 	if processCount == 0 && time.Since(a.propagation.getPolledAt()) < pluginPollTimeout {
 		processCount = 1 // An idle plug-in of an earlier release exports nothing.
 	}
-	if current.PinCount == 0 && triggerCount == 0 && processCount == 0 && current.lastRecordAge >= quietDuration && current.inputDelay < buffer.MinStall {
+	if current.PinCount == 0 && unansweredCount == 0 && triggerCount == 0 && processCount == 0 && current.lastRecordAge >= quietDuration && current.inputDelay < buffer.MinStall {
 		return nil
 	}
-	return fmt.Errorf("the drain ended with pin_count=%d, pending_trigger_count=%d, attached_process_count=%d and last_span_age=%s",
-		current.PinCount, triggerCount, processCount, current.lastRecordAge.Round(time.Millisecond))
+	return fmt.Errorf("the drain ended with pin_count=%d, unanswered_trace_count=%d, pending_trigger_count=%d, attached_process_count=%d and last_span_age=%s",
+		current.PinCount, unansweredCount, triggerCount, processCount, current.lastRecordAge.Round(time.Millisecond))
 }
 
 // leaveFleet first stops the servers, so that the agent acknowledges no span that the fleet would not know of.

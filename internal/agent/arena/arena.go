@@ -10,6 +10,7 @@
 package arena
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -28,7 +29,12 @@ const (
 	MaxRegionBytes = 64_000_000_000
 	linkedBit      = 1 << 30
 	spillBit       = 1 << 31
+	// maxExtentBytes exceeds the size of any block or state record. It bounds the memory that a corrupt length allocates.
+	maxExtentBytes = 32 << 20
 )
+
+// ErrSpillDamaged says that the spill file has lost a part of a string.
+var ErrSpillDamaged = errors.New("the spill file is unreadable or corrupt")
 
 // Reference identifies a stored string: its first unit plus one, with spillBit if it is spilled and linkedBit if it has
 // more than one extent. Zero means none.
@@ -69,14 +75,21 @@ func New(memory, logMemory []byte, file File, maxSpillBytes int) *Arena {
 	return a
 }
 
-// Recover precedes the calls of Claim. The spill file has fileBytes.
-func (a *Arena) Recover(fileBytes int) {
+// Recover precedes the calls of Claim. The spill file has fileBytes. If it lacks the last write, it is an older copy, whose
+// extents have valid checksums but belong to other strings. Recover then truncates it.
+func (a *Arena) Recover(fileBytes int) error {
 	s := &a.spill
 	unitCount := min(max(s.recoverIndexes(), fileBytes/unitBytes), MaxRegionBytes/unitBytes)
 	s.addUnits((unitCount + spillGrowthUnits - 1) / spillGrowthUnits * spillGrowthUnits)
+	if !s.hasLastWrite() {
+		if err := s.file.Truncate(0); err != nil {
+			return fmt.Errorf("truncate outdated spill file: %w", err)
+		}
+	}
 	if *s.getClosedBatch().unitCount > 0 {
 		s.writeClosedBatch()
 	}
+	return nil
 }
 
 // getReserveCount returns the number of free units of memory below which a write prefers the spill file.
@@ -151,10 +164,12 @@ func (a *Arena) getRegion(reference Reference) *region {
 }
 
 // readHead returns the header of an extent, and the bytes after it that need no further read of the file. They are valid
-// until the next read or write.
+// until the next read or write. The header is zero if reference is out of range.
 func (a *Arena) readHead(reference Reference) (extentHeader, []byte) {
 	var head []byte
-	if reference&spillBit != 0 {
+	if unit := reference.getUnit(); unit < 0 || unit >= a.getRegion(reference).getUnitCount() {
+		return extentHeader{}, nil
+	} else if reference&spillBit != 0 {
 		head = a.spill.readHead(reference.getUnit())
 	} else {
 		head = a.memory.data[reference.getUnit()*unitBytes:]
@@ -162,29 +177,42 @@ func (a *Arena) readHead(reference Reference) (extentHeader, []byte) {
 	return *mapped.View[extentHeader](head), head[extentHeaderBytes:]
 }
 
-// appendExtent appends the content of one extent.
-func (a *Arena) appendExtent(dst []byte, reference Reference) ([]byte, extentHeader) {
+// appendExtent appends the content of one extent. It verifies an extent in memory only with verifiesMemory.
+func (a *Arena) appendExtent(dst []byte, reference Reference, verifiesMemory bool) ([]byte, extentHeader, error) {
 	header, head := a.readHead(reference)
-	size := int(header.contentBytes)
+	extended, size, isSpilled := dst, int(header.contentBytes), reference&spillBit != 0
 	if size <= len(head) {
-		return append(dst, head[:size]...), header
+		extended = append(dst, head[:size]...)
+	} else if isSpilled && size <= maxExtentBytes {
+		extended = slices.Grow(dst, size)[:len(dst)+size]
+		a.spill.readFile(extended[len(dst):], reference.getUnit()*unitBytes+extentHeaderBytes)
 	}
-	extended := slices.Grow(dst, size)[:len(dst)+size]
-	a.spill.readFile(extended[len(dst):], reference.getUnit()*unitBytes+extentHeaderBytes)
-	return extended, header
+	switch content := extended[len(dst):]; {
+	case len(content) > 0 && (!isSpilled && !verifiesMemory || header.checksum == header.computeChecksum(reference, content)):
+		return extended, header, nil
+	case isSpilled:
+		return dst, header, fmt.Errorf("read extent %#x: %w", reference, ErrSpillDamaged)
+	}
+	return dst, header, fmt.Errorf("extent %#x of the arena is corrupt", reference)
 }
 
-// AppendContent appends a stored string to dst. It panics if the spill file has lost it. The next process then reports
-// the loss of the buffer.
-func (a *Arena) AppendContent(dst []byte, reference Reference) []byte {
-	for reference != 0 {
-		extended, header := a.appendExtent(dst, reference)
-		if reference&spillBit != 0 && header.checksum != header.computeChecksum(reference, extended[len(dst):]) {
-			panic(fmt.Sprintf("extent %#x of the spill file is unreadable or corrupt", reference))
+// verifyExtent returns the header of an extent that has a correct checksum.
+func (a *Arena) verifyExtent(reference Reference) (extentHeader, error) {
+	content, header, err := a.appendExtent(a.scratch, reference, true)
+	a.scratch = codec.ResetScratch(content)
+	return header, err
+}
+
+// AppendContent appends a stored string to dst. With ErrSpillDamaged it appends nothing.
+func (a *Arena) AppendContent(dst []byte, reference Reference) ([]byte, error) {
+	for start := len(dst); reference != 0; {
+		extended, header, err := a.appendExtent(dst, reference, false)
+		if err != nil {
+			return dst[:start], err
 		}
 		dst, reference = extended, header.next
 	}
-	return dst
+	return dst, nil
 }
 
 // ReadPrefix fills prefix, of at most 52 bytes, with the start of a stored string.
@@ -204,10 +232,15 @@ func (a *Arena) Prefetch(reference Reference) {
 }
 
 // Free releases a stored string of contentBytes. It ignores the zero Reference. It does not read the last extent, which
-// would be a cache miss or a page fault.
+// would be a cache miss or a page fault. The units from a damaged extent on stay in use until FreeAll.
 func (a *Arena) Free(reference Reference, contentBytes int) {
 	for reference&linkedBit != 0 {
 		header, _ := a.readHead(reference)
+		if reference&spillBit != 0 {
+			if _, err := a.verifyExtent(reference); err != nil {
+				return
+			}
+		}
 		a.getRegion(reference).freeRun(reference.getUnit(), countUnits(int(header.contentBytes)))
 		reference, contentBytes = header.next, contentBytes-int(header.contentBytes)
 	}
@@ -216,20 +249,25 @@ func (a *Arena) Free(reference Reference, contentBytes int) {
 	}
 }
 
+// FreeAll frees the units of damaged strings. The owner must refer to no string.
+func (a *Arena) FreeAll() {
+	for _, freed := range []*region{&a.memory, &a.spill.region} {
+		if freed.usedCount > 0 {
+			freed.freeRun(0, freed.getUnitCount())
+			freed.usedCount = 0
+		}
+	}
+}
+
 // Claim verifies a string that an earlier process stored, and marks its units as used.
 func (a *Arena) Claim(reference Reference) error {
 	for reference != 0 {
-		owner, unit := a.getRegion(reference), reference.getUnit()
-		if unit < 0 || unit >= owner.getUnitCount() {
-			return fmt.Errorf("extent %#x is outside the arena and the spill file", reference)
+		header, err := a.verifyExtent(reference)
+		if err != nil {
+			return err
 		}
-		header, _ := a.readHead(reference)
-		if (header.next != 0) != (reference&linkedBit != 0) || !owner.claimRun(unit, countUnits(int(header.contentBytes))) {
-			return fmt.Errorf("extent %#x has a corrupt header", reference)
-		}
-		content, _ := a.appendExtent(a.scratch, reference)
-		if a.scratch = codec.ResetScratch(content); header.checksum != header.computeChecksum(reference, content) {
-			return fmt.Errorf("extent %#x has a wrong checksum", reference)
+		if !a.getRegion(reference).claimRun(reference.getUnit(), countUnits(int(header.contentBytes))) {
+			return fmt.Errorf("extent %#x overlaps another string", reference)
 		}
 		reference = header.next
 	}

@@ -86,12 +86,11 @@ func TestStringsSurviveFragmentationAndRestart(t *testing.T) {
 		require.NoError(t, <-a.spill.result) // As after a crash, the closed batch remains in the log.
 	}
 	recovered := New(a.memory.data, logMemory, a.spill.file, 0)
-	recovered.Recover(1 << 20)
+	require.NoError(t, recovered.Recover(1<<20))
 	for _, expected := range stored {
-		if err := recovered.Claim(expected.reference); err != nil || !bytes.Equal(expected.content, recovered.AppendContent(nil, expected.reference)) {
-			t.Fatalf("string %#x has other content, or error %v", expected.reference, err)
-		}
+		require.NoError(t, recovered.Claim(expected.reference))
 	}
+	requireContents(t, recovered, stored)
 	if expected, actual := a.GetUsedBytes(), recovered.GetUsedBytes(); expected != actual {
 		t.Errorf("expected %d bytes in use, actual %d", expected, actual)
 	}
@@ -132,7 +131,9 @@ func fillArena(a *Arena, condition func() bool) (stored []storedString) {
 
 func requireContents(t *testing.T, a *Arena, stored []storedString) {
 	for _, expected := range stored {
-		require.Equal(t, expected.content, a.AppendContent(nil, expected.reference))
+		actual, err := a.AppendContent(nil, expected.reference)
+		require.NoError(t, err)
+		require.Equal(t, expected.content, actual)
 	}
 }
 

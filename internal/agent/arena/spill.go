@@ -72,6 +72,7 @@ func (s *spillFile) finishOperation(timeout time.Duration) bool {
 // applyResult relies on this: while the closed batch is not empty, the only operation is to write it.
 func (s *spillFile) applyResult(err error) {
 	if s.result, s.writeErr = nil, err; err == nil {
+		s.recordLastWrite()
 		s.getClosedBatch().reset()
 	}
 }

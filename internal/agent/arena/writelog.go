@@ -12,20 +12,33 @@ type writeBatch struct {
 	fileUnits []uint32 // The destination of each unit of data.
 	data      []byte
 	indexes   map[uint32]uint32 // The inverse of fileUnits, at least for the first unit of each extent.
+	// lastIndex is the first unit of the newest extent, or after a restart its last unit.
+	lastIndex int
 }
 
 // writeLog is two batches. One is filled while the other is written.
 type writeLog struct {
 	generation *uint64 // Its lowest bit selects the batch that is filled.
 	batches    [2]writeBatch
+	lastWrite  *writeMarker
+}
+
+// writeLogHeader is the start of a writeLog's memory. It fits in mapped.Alignment bytes.
+type writeLogHeader struct {
+	unitCounts [2]uint64
+	generation uint64
+	lastWrite  writeMarker
 }
 
 // newWriteLog returns the log that memory holds. Zeroed memory is an empty log.
 func newWriteLog(memory []byte) writeLog {
-	words := mapped.Cut[uint64](&memory, 3)
-	log, capacity := writeLog{generation: &words[2]}, (len(memory)/2-mapped.Alignment)/(unitBytes+4)
+	header := &mapped.Cut[writeLogHeader](&memory, 1)[0]
+	log, capacity := writeLog{generation: &header.generation, lastWrite: &header.lastWrite}, (len(memory)/2-mapped.Alignment)/(unitBytes+4)
 	for index := range log.batches {
-		log.batches[index] = writeBatch{&words[index], mapped.Cut[uint32](&memory, capacity), mapped.Cut[byte](&memory, capacity*unitBytes), map[uint32]uint32{}}
+		log.batches[index] = writeBatch{
+			unitCount: &header.unitCounts[index], fileUnits: mapped.Cut[uint32](&memory, capacity),
+			data: mapped.Cut[byte](&memory, capacity*unitBytes), indexes: map[uint32]uint32{},
+		}
 	}
 	return log
 }
@@ -48,6 +61,7 @@ func (l *writeLog) findExtent(fileUnit int) []byte {
 func (l *writeLog) recoverIndexes() (fileUnitCount int) {
 	for _, batch := range l.batches {
 		*batch.unitCount = min(*batch.unitCount, uint64(len(batch.fileUnits)))
+		batch.lastIndex = int(*batch.unitCount) - 1
 		for index, fileUnit := range batch.fileUnits[:*batch.unitCount] {
 			batch.indexes[fileUnit], fileUnitCount = uint32(index), max(fileUnitCount, int(fileUnit)+1)
 		}
@@ -63,7 +77,7 @@ func (b *writeBatch) appendExtent(fileUnit, unitCount int) []byte {
 	for offset := range unitCount {
 		b.fileUnits[start+offset] = uint32(fileUnit + offset)
 	}
-	b.indexes[uint32(fileUnit)] = uint32(start)
+	b.indexes[uint32(fileUnit)], b.lastIndex = uint32(start), start
 	mapped.Commit(b.unitCount, uint64(start+unitCount)) // Nothing refers to the extent before it is filled.
 	return b.data[start*unitBytes:][:unitCount*unitBytes]
 }

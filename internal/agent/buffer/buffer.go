@@ -41,6 +41,8 @@ type Options struct {
 	WaitForRelease func() error
 	// Redact, if not nil, rewrites each span as it is pinned.
 	Redact pin.RedactFunc
+	// CanRedact, if not nil, suspends all copying of spans into pins while it returns false.
+	CanRedact func() bool
 	// PrepareToCopy, if not nil, is called before a pin copies that many bytes to the heap.
 	PrepareToCopy func(byteCount int)
 	Logger        *slog.Logger
@@ -52,6 +54,8 @@ type Buffer struct {
 	file      *mapped.File
 	spillFile *mapped.File
 	header    *header
+	useFile   *mapped.File
+	lastUse   *useRecord
 	ring      *ring.Ring
 	arena     *arena.Arena
 	pins      *pin.Table
@@ -83,7 +87,9 @@ func (b *Buffer) Close() error {
 	return b.closeFiles()
 }
 
-func (b *Buffer) closeFiles() error { return errors.Join(b.spillFile.Close(), b.file.Close()) }
+func (b *Buffer) closeFiles() error {
+	return errors.Join(b.useFile.Close(), b.spillFile.Close(), b.file.Close())
+}
 
 // Incarnation returns a random number that changes whenever the content of the buffer is lost.
 func (b *Buffer) Incarnation() uint64 { return b.header.incarnation }
@@ -92,6 +98,7 @@ func (b *Buffer) Incarnation() uint64 { return b.header.incarnation }
 func (b *Buffer) SetTime(now time.Time) {
 	b.clock = pin.Clock{Now: max(b.clock.Now, b.openedAtClock.Add(now.Sub(b.openedAt))), UnixMicro: now.UnixMicro()}
 	b.header.usedAt, b.header.usedAtUnixMicro = b.clock.Now, max(b.header.usedAtUnixMicro, b.clock.UnixMicro)
+	mapped.Commit(&b.lastUse.usedAt, uint64(b.clock.Now))
 }
 
 // PrefetchForIngest prepares the CPU cache for records of these traces. It is optional, and pays for a batch of
@@ -198,6 +205,9 @@ func (b *Buffer) FlushReports(send func(*model.Report)) {
 
 // SetIndexedAttributes sets the attribute keys that yield search terms for spans that are pinned from now on.
 func (b *Buffer) SetIndexedAttributes(keys []string) { b.pins.SetIndexedAttributes(keys) }
+
+// GetUnansweredCount returns the number of traces, besides the pins that GetStatus counts, that a leader may still need.
+func (b *Buffer) GetUnansweredCount() int { return b.pins.GetUnansweredCount() }
 
 // GetStatus returns the content of a heartbeat.
 func (b *Buffer) GetStatus() model.HostStatus {

@@ -107,7 +107,7 @@ func (b *Buffer) Resync(shard int) { b.pins.Resync(shard) }
 func (b *Buffer) FinishAck(send func(*model.Report), ack *model.FeedAck) {
 	state, now := &b.feed, b.clock.Now
 	ack.Matches = slices.DeleteFunc(b.pins.AppendArrivals(ack.Matches[:0], int(ack.Shard)), func(id model.TraceID) bool {
-		isTriggered := state.keyCache.ContainsKey(id.FeedKey())
+		isTriggered := b.HasRecentKey(id)
 		if isTriggered {
 			state.matches = append(state.matches, id)
 		}
@@ -236,10 +236,14 @@ func (b *Buffer) pinMatches(header *model.FeedHeader, send func(*model.Report)) 
 	for batch := range slices.Chunk(state.matches, keyBatchSize) {
 		b.PrefetchForPins(batch)
 		for _, id := range batch {
-			if id.Shard(len(state.shards)) != int(header.Shard) || b.ring.GetWatch(id) == ring.WatchStored {
+			if id.Shard(len(state.shards)) != int(header.Shard) {
 				continue
 			}
-			if report := b.pins.PinMatch(id, header, state.shards[header.Shard].credit); report != nil {
+			credit := state.shards[header.Shard].credit
+			if b.ring.GetWatch(id) == ring.WatchStored {
+				credit = 0 // The leader fetches the spans if the store no longer has them.
+			}
+			if report := b.pins.PinMatch(id, header, credit); report != nil {
 				send(report)
 			}
 		}
@@ -247,9 +251,17 @@ func (b *Buffer) pinMatches(header *model.FeedHeader, send func(*model.Report)) 
 	state.matches = state.matches[:0]
 }
 
+// MayBeTriggered implements pin.InputInfo.
+func (b *Buffer) MayBeTriggered(id model.TraceID) bool { return b.triggers.MayContain(id.FeedKey()) }
+
+// HasRecentKey implements pin.InputInfo.
+func (b *Buffer) HasRecentKey(id model.TraceID) bool {
+	return b.feed.keyCache.ContainsKey(id.FeedKey())
+}
+
 // watchNewTrace follows the first record of a summary.
 func (b *Buffer) watchNewTrace(id model.TraceID) {
-	if b.triggers.MayContain(id.FeedKey()) && !b.pins.AddArrival(id) {
+	if b.MayBeTriggered(id) && !b.pins.AddArrival(id) {
 		b.RecordLoss(b.getInputDelay(), false)
 	}
 }

@@ -36,21 +36,19 @@ func (f *fixture) feedTraces(ids ...model.TraceID) model.FeedAck {
 
 func TestMatchIsReportedOnceWithItsSpans(t *testing.T) {
 	f := newFixture(t)
-	held, requested, stored, absent := makeTraceID(1), makeTraceID(2), makeTraceID(3), makeTraceID(4)
+	held, requested, absent := makeTraceID(1), makeTraceID(2), makeTraceID(4)
 	expected := f.addVisit(held, 1, 2, 100)
 	f.pinTrace(requested)
 	f.addVisit(requested, 1, 1, 100)
-	f.addVisit(stored, 1, 1, 100)
-	f.releaseReport(f.pinTrace(stored), true)
 
-	ack, reports := f.sendFeed(model.FeedHeader{To: 1}, held, requested, stored, absent)
+	ack, reports := f.sendFeed(model.FeedHeader{To: 1}, held, requested, absent)
 	require.Empty(t, ack.Matches)
 	require.Len(t, reports, 2)
 	require.Equal(t, model.ReportAnswer, reports[0].Flags)
 	requireSpans(t, expected, reports[0].Data)
 	require.Equal(t, requested, reports[1].TraceID)
 	f.evictEverything()
-	ack, repeated := f.sendFeed(model.FeedHeader{To: 1}, held, requested, stored, absent)
+	ack, repeated := f.sendFeed(model.FeedHeader{To: 1}, held, requested, absent)
 	require.Empty(t, repeated)
 	require.Empty(t, ack.Overwritten)
 	requireSpans(t, expected, f.pinTrace(held).Data)
@@ -334,19 +332,6 @@ func TestFeedFindsEveryTraceAcrossRebuildsOfTheFilter(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestTooManyArrivalsAreALoss(t *testing.T) {
-	f := newFixture(t)
-	count := getMaxArrivalCount(f.options.SizeBytes)
-	for number := range uint64(count + 1) {
-		f.triggers.Add([]model.FeedKey{makeTraceID(number).FeedKey()}) // Only the set of triggers has the key.
-		require.Len(t, f.feedTraces().Coverage.Losses, 1)
-		f.startVisit(makeTraceID(number), 1)
-	}
-	ack, _ := f.sendFeed(model.FeedHeader{IsReplay: true})
-	require.Len(t, ack.Matches, count)
-	require.Len(t, ack.Coverage.Losses, 2)
 }
 
 func TestResyncRemindsOnlyItsShard(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -49,11 +48,12 @@ type header struct {
 	isClosed         uint32 // Set by Close, and cleared by the next Open.
 	usedAt           summary.Time
 	usedAtUnixMicro  int64
-	spillInode       uint64
+	_                uint64 // Earlier releases store the inode of the spill file.
 	lastPinID        uint64
 	losses           summary.LossLog
 	stalls           summary.StallLog
 	exportDelay      time.Duration // See SetExportDelay. Earlier releases leave it zero.
+	overflowRoot     uint32        // See pin.Options. Earlier releases leave it zero.
 }
 
 // trailer is the state that format version 2 added. It follows the ring. The spill log, the arrivals and the
@@ -96,9 +96,13 @@ func Open(options Options) (*Buffer, error) {
 	if b.spillFile, err = mapped.OpenUnlocked(options.SpillDirectory, spillFileName); err != nil {
 		return nil, errors.Join(fmt.Errorf("open pin spill file: %w", err), b.file.Close())
 	}
+	if err := b.openUseFile(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open buffer: %w", err), b.spillFile.Close(), b.file.Close())
+	}
 	if err := b.recoverOrCreate(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open buffer in %s: %w", options.Directory, err), b.closeFiles())
 	}
+	mapped.Commit(&b.lastUse.incarnation, b.header.incarnation)
 	return b, nil
 }
 
@@ -140,7 +144,7 @@ func (b *Buffer) recoverOrCreate() error {
 		}
 		b.options.Logger.Warn("buffer cannot be recovered; starting a new incarnation", "directory", b.options.Directory, "error", err)
 	}
-	return b.createContent(bufferMetadata, spillMetadata)
+	return b.createContent(bufferMetadata)
 }
 
 // startClock relates time.Time to the machine's monotonic clock. The offset makes space for times before the boot.
@@ -170,6 +174,7 @@ func (b *Buffer) assembleParts() {
 	b.pins = pin.NewTable(pin.Options{
 		Ring: b.ring, Arena: b.arena, Clock: &b.clock, Roots: roots, LastPinID: &b.header.lastPinID, Redact: b.options.Redact,
 		PrepareToCopy: b.options.PrepareToCopy, Stalls: &b.header.stalls, Arrivals: arrivals, Input: b,
+		OverflowRoot: &b.header.overflowRoot, Logger: b.options.Logger, CanRedact: b.options.CanRedact,
 	})
 }
 
@@ -195,7 +200,7 @@ func (b *Buffer) attachTrailer() {
 	}
 }
 
-func (b *Buffer) createContent(bufferMetadata, spillMetadata mapped.Metadata) error {
+func (b *Buffer) createContent(bufferMetadata mapped.Metadata) error {
 	if err := errors.Join(b.file.Truncate(0), b.spillFile.Truncate(0), b.checkFreeSpace()); err != nil {
 		return err
 	}
@@ -210,19 +215,15 @@ func (b *Buffer) createContent(bufferMetadata, spillMetadata mapped.Metadata) er
 	b.attachTrailer()
 	b.header.stalls.Initialize()
 	b.SetTime(time.Now())
-	b.header.losses.Add(summary.LossBuffer, 0, b.clock.Now)
 	b.RecordBacklog(model.LateWindow) // The records that producers hold have waited for an unknown time.
 	if b.stall.checkedAt = b.clock.Now; b.hadPredecessor {
 		b.expectRetries(maxRetryDelay)
 	}
 	b.header.identity = identity{
 		magic: formatMagic, version: formatVersion, sizeBytes: b.options.SizeBytes, bootIDHash: xxhash.Sum64String(mapped.GetBootID()),
-		bufferInode: bufferMetadata.Inode, incarnation: rand.Uint64() | 1,
+		bufferInode: bufferMetadata.Inode,
 	}
-	b.header.spillInode = spillMetadata.Inode
-	// A delayed release for a pin of an earlier incarnation must not match a new pin of the same trace.
-	b.header.lastPinID = rand.Uint64N(1 << 34)
-	mapped.Commit(&b.header.identityChecksum, b.header.computeChecksum())
+	b.startIncarnation()
 	return nil
 }
 
@@ -251,8 +252,8 @@ func (b *Buffer) verifyHeader(metadata mapped.Metadata) error {
 		return fmt.Errorf("buffer size changed from %d to %d bytes", stored.sizeBytes, b.options.SizeBytes)
 	case stored.bootIDHash != xxhash.Sum64String(mapped.GetBootID()):
 		return errors.New("machine has restarted")
-	case metadata.MayBeRestored(stored.bufferInode, time.UnixMicro(stored.usedAtUnixMicro)):
-		return errors.New("file was replaced or changed after its last use")
+	case metadata.Inode != stored.bufferInode || b.isRolledBack():
+		return errors.New("file was replaced by a copy")
 	}
 	return nil
 }
@@ -261,12 +262,12 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata mapped.Metadata) e
 	if err := b.verifyHeader(bufferMetadata); err != nil {
 		return err
 	}
-	if spillMetadata.MayBeRestored(b.header.spillInode, time.UnixMicro(b.header.usedAtUnixMicro)) {
-		// Recovery then fails only if a pin was spilled.
-		if err := b.spillFile.Truncate(0); err != nil {
-			return err
-		}
-		spillMetadata.SizeBytes, b.header.spillInode = 0, spillMetadata.Inode
+	b.openedAtClock = max(b.openedAtClock, b.header.usedAt)
+	b.clock.Now = b.openedAtClock
+	// A restore of the whole directory looks like chown or chmod. The content is valid in both cases, but may be outdated.
+	if bufferMetadata.HasChangedSince(time.UnixMicro(b.header.usedAtUnixMicro)) {
+		b.options.Logger.Warn("buffer file changed after its last use; keeping its content in a new incarnation", "directory", b.options.Directory)
+		b.startIncarnation()
 	}
 	b.assembleParts()
 	// Recovery writes to the file. If it is interrupted, the next process must not take that for a restored copy.
@@ -283,9 +284,9 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata mapped.Metadata) e
 		return err
 	}
 	b.attachTrailer()
-	b.openedAtClock = max(b.openedAtClock, b.header.usedAt)
-	b.clock.Now = b.openedAtClock
-	b.arena.Recover(int(spillMetadata.SizeBytes))
+	if err := b.arena.Recover(int(spillMetadata.SizeBytes)); err != nil {
+		return err
+	}
 	if err := b.pins.Recover(); err != nil {
 		b.arena.WaitForDisk(model.UnlimitedAge)
 		return err

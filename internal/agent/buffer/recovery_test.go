@@ -66,10 +66,6 @@ func TestDamagedBufferStartsNewIncarnation(t *testing.T) {
 	flipBit := func(memory, content []byte) { memory[bytes.LastIndex(memory, content)] ^= 1 }
 	pinnedID := makeTraceID(3)
 	for name, damage := range map[string]func(f *fixture, spans [3][][]byte){
-		"spilled block": func(f *fixture, spans [3][][]byte) {
-			require.NoError(f.t, f.spillFile.Map(int(f.getSpillFileBytes())))
-			flipBit(f.spillFile.Data, spans[0][0][999_000:999_020])
-		},
 		"compacted block": func(f *fixture, spans [3][][]byte) { flipBit(f.file.Data, spans[1][0][100:120]) },
 		"recent record":   func(f *fixture, spans [3][][]byte) { flipBit(f.file.Data, spans[2][199][100:120]) },
 		"pin state":       func(f *fixture, _ [3][][]byte) { flipBit(f.file.Data, pinnedID[:]) },
@@ -98,7 +94,6 @@ func TestLostOrRestoredFilesStartNewIncarnation(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(options Options, path string, backup []byte) error{
 		"buffer removed":     func(o Options, _ string, _ []byte) error { return os.RemoveAll(o.Directory) },
-		"spill file removed": func(o Options, _ string, _ []byte) error { return os.RemoveAll(o.SpillDirectory) },
 		"buffer truncated":   func(_ Options, path string, _ []byte) error { return os.Truncate(path, 10) },
 		"replaced by a copy": func(_ Options, path string, _ []byte) error { return os.Rename(path+".copy", path) },
 		"overwritten by a copy": func(_ Options, path string, backup []byte) error {

@@ -13,6 +13,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/dalmora-pay/retrace/internal/system/filesystem"
 )
 
 // File is a file that one process has locked and may map.
@@ -39,10 +41,7 @@ func Open(directory, name string) (*File, error) {
 // OpenUnlocked is Open for a file that another process still uses. The caller may map it, but must call Lock before it
 // reads or writes the content.
 func OpenUnlocked(directory, name string) (*File, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	file, err := os.OpenFile(filepath.Join(directory, name), os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	file, err := filesystem.OpenPrivateFile(filepath.Join(directory, name))
 	if err != nil {
 		return nil, err
 	}
@@ -112,10 +111,9 @@ func (f *File) GetMetadata() (Metadata, error) {
 // ChangeTolerance is how long after recording the time a process may still write to the file.
 const ChangeTolerance = 250 * time.Millisecond
 
-// MayBeRestored reports whether the file may be a restored copy, given the inode and the time that its last user
-// recorded. A copy has another inode, or else it was written over the original after that time.
-func (m Metadata) MayBeRestored(inode uint64, lastUse time.Time) bool {
-	return m.Inode != inode || changeTimeIsSynchronous && m.changedAt.After(lastUse.Add(ChangeTolerance))
+// HasChangedSince reports whether the content or the metadata of the file changed after the time that its last user recorded.
+func (m Metadata) HasChangedSince(lastUse time.Time) bool {
+	return changeTimeIsSynchronous && m.changedAt.After(lastUse.Add(ChangeTolerance))
 }
 
 // Commit stores value after all earlier stores of this goroutine. The call keeps the compiler from reordering them.

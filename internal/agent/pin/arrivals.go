@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -17,10 +18,11 @@ const (
 
 // arrival is a trace whose first record came after a trigger that may be its own, and that no leader has answered.
 type arrival struct {
-	next     arrivalLink // In the hash chain or the free list.
-	deadline shortTime   // Of its provisional pin, and then of its next listing.
-	isQueued bool        // It is in arrivalTable.unlisted.
-	isPinned bool
+	next      arrivalLink // In the hash chain or the free list.
+	deadline  shortTime   // Of its provisional pin, and then of its next listing.
+	isQueued  bool        // It is in arrivalTable.unlisted.
+	isPinned  bool
+	isOverdue bool // It has had no answer within arrivalPinDelay.
 }
 
 // arrivalLink is an index of Options.Arrivals plus one, or zero for none.
@@ -35,6 +37,9 @@ type arrivalTable struct {
 	count       int
 	pinnedCount int
 	unlisted    [][]model.TraceID // By shard: the arrivals for the next model.FeedAck.
+	hasListed   bool              // A shard has listed its arrivals since the last restoreArrivals.
+	// emptyAt precedes the first record of each arrival. It is zero if that time is unknown.
+	emptyAt summary.Time
 }
 
 func (table *arrivalTable) setPinned(entry *arrival, isPinned bool) {
@@ -77,8 +82,19 @@ func (t *Table) SetShardCount(shardCount int) {
 
 func (t *Table) getShardCount() int { return len(t.arrivals.unlisted) }
 
-// AddArrival lists a new trace that the set of triggers may contain. It returns false if too many await an answer.
+// AddArrival lists a trace that the set of triggers may contain, until a leader answers. It may replace the current pin. It
+// returns false if the table, the arena and the spill file are all full.
 func (t *Table) AddArrival(id model.TraceID) bool {
+	return t.insertArrival(id) || t.spillArrivals(false) && t.insertArrival(id)
+}
+
+// GetUnansweredCount returns the number of traces, besides the pins that FillStatus counts, that a leader may still need.
+func (t *Table) GetUnansweredCount() int {
+	return t.arrivals.count + len(t.overflow)*overflowBatchSize + len(t.deferredTraces)
+}
+
+// insertArrival returns false if the table is full.
+func (t *Table) insertArrival(id model.TraceID) bool {
 	table := &t.arrivals
 	link, entry := t.findArrival(id)
 	switch {
@@ -101,8 +117,21 @@ func (t *Table) AddArrival(id model.TraceID) bool {
 func (t *Table) queueArrival(id model.TraceID, entry *arrival) {
 	if table := &t.arrivals; !entry.isQueued && t.getShardCount() > 0 {
 		shard := id.Shard(t.getShardCount())
+		if ids := table.unlisted[shard]; len(ids) == cap(ids) && len(ids) >= overflowBatchSize {
+			t.compactUnlisted(shard)
+		}
 		table.unlisted[shard], entry.isQueued = append(table.unlisted[shard], id), true
 	}
+}
+
+// compactUnlisted drops the IDs that have left the table, which accumulate while the shard has no leader.
+func (t *Table) compactUnlisted(shard int) {
+	ids := t.dequeueArrivals(t.arrivals.unlisted[shard][:0], shard)
+	for _, id := range ids {
+		_, entry := t.findArrival(id)
+		entry.isQueued = true
+	}
+	t.arrivals.unlisted[shard] = slices.Grow(ids, len(ids)/8)
 }
 
 // removeArrival forgets an arrival, and reports whether it held a provisional pin.
@@ -128,6 +157,11 @@ func (t *Table) freeArrival(link arrivalLink) {
 
 // AppendArrivals appends the shard's arrivals that are due to be listed.
 func (t *Table) AppendArrivals(dst []model.TraceID, shard int) []model.TraceID {
+	t.arrivals.hasListed = true
+	return t.dequeueArrivals(dst, shard)
+}
+
+func (t *Table) dequeueArrivals(dst []model.TraceID, shard int) []model.TraceID {
 	table := &t.arrivals
 	for _, id := range table.unlisted[shard] {
 		if _, entry := t.findArrival(id); entry != nil && entry.isQueued {
@@ -140,14 +174,17 @@ func (t *Table) AppendArrivals(dst []model.TraceID, shard int) []model.TraceID {
 
 // sweepArrivals pins the arrivals whose answer is overdue, and lists them again in case it was lost.
 func (t *Table) sweepArrivals() {
+	if t.GetUnansweredCount() == 0 {
+		t.arrivals.emptyAt = t.Clock.Now
+	}
 	for id, entry := range t.iterateArrivals() {
-		if t.Clock.hasReached(entry.deadline) {
+		if t.Clock.hasReached(entry.deadline) && !t.pinExactMatch(id) {
 			if index := t.findSlot(id); index == 0 || !entry.isPinned {
 				t.arrivals.setPinned(entry, t.PinProvisional(id))
 			} else if pinned := t.getSlot(index); !pinned.hasAny(slotFirm) {
 				pinned.deadline = t.Clock.getTimeAfter(provisionalTimeout)
 			}
-			entry.deadline = t.Clock.getTimeAfter(repeatedReminderDelay)
+			entry.deadline, entry.isOverdue = t.Clock.getTimeAfter(repeatedReminderDelay), true
 			t.queueArrival(id, entry)
 		}
 	}
@@ -156,9 +193,39 @@ func (t *Table) sweepArrivals() {
 // pinArrivals pins the arrivals before their deadline, which a fast ring may not last until.
 func (t *Table) pinArrivals() {
 	for id, entry := range t.iterateArrivals() {
-		if !entry.isPinned {
+		if !t.pinExactMatch(id) && !entry.isPinned {
 			t.arrivals.setPinned(entry, t.PinProvisional(id))
 		}
+	}
+}
+
+// pinExactMatch replaces an arrival with a firm pin if the feed had its key, and reports whether it did. Unlike provisional
+// pins, firm ones can spill.
+func (t *Table) pinExactMatch(id model.TraceID) bool {
+	if !t.Input.HasRecentKey(id) {
+		return false
+	}
+	index := t.openMatch(id)
+	if !t.refreshAndCommit(index) || t.current.modified {
+		return false
+	}
+	t.markUnreported(index)
+	if pinned := t.getSlot(index); t.removeArrival(id) {
+		pinned.triggerCount -= min(pinned.triggerCount, 1)
+	}
+	return true
+}
+
+// checkForgottenArrival reports a loss if the current pin answers an arrival and has found no record. The set of overwritten
+// traces may have expired the entry during a long outage.
+func (t *Table) checkForgottenArrival(index uint32) {
+	x := &t.current
+	if x.summaryID != 0 || x.flags&(model.ReportOverwritten|model.ReportPreviouslyStored) != 0 || t.getSlot(index).hasAny(slotStale) {
+		return
+	}
+	forgottenAt := t.Ring.GetOverwrittenSet().GetForgottenTime()
+	if _, entry := t.findArrival(x.traceID); entry != nil && forgottenAt != 0 && forgottenAt >= t.arrivals.emptyAt {
+		x.flags, x.overwrittenAt, x.version, x.modified = x.flags|model.ReportOverwritten, forgottenAt, x.version+1, true
 	}
 }
 

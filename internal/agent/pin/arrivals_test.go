@@ -37,7 +37,7 @@ func TestArrivalsMatchASetAcrossShrinkingAndRecovery(t *testing.T) {
 			if len(expected) < capacity {
 				expected[id] = true
 			}
-			require.Equal(t, expected[id], table.AddArrival(id))
+			require.Equal(t, expected[id], table.insertArrival(id))
 		}
 		table.SetShardCount(1)
 		require.ElementsMatch(t, slices.Collect(maps.Keys(expected)), table.AppendArrivals(nil, 0))

@@ -5,18 +5,24 @@ import "github.com/dalmora-pay/retrace/internal/model"
 // PinMatch is Pin for a trace that has a key of the feed with this header. It returns nil if a leader already expects the
 // pin's updates for that key.
 func (t *Table) PinMatch(id model.TraceID, header *model.FeedHeader, credit uint32) *model.Report {
-	t.removeArrival(id)
-	x, index := &t.current, t.openPin(id)
-	x.isMatchOnly = x.isMatchOnly || !x.firm
-	t.makeFirm(index)
+	x, index := &t.current, t.openMatch(id)
 	request := model.PinRequest{TraceID: id, TriggerIndex: header.To, Credit: credit}
 	if pinned := t.getSlot(index); x.root != 0 && pinned.hasAny(slotRequested) {
 		if !x.isMatchOnly || x.triggerIndex > header.From {
+			t.removeArrival(id)
 			return nil
 		}
 		request.PinID, request.Offset = x.pinID, uint64(pinned.sentOffset)
 	}
 	return t.answerRequest(index, &request)
+}
+
+// openMatch is openFirmPin for a trace that has a key of the feed.
+func (t *Table) openMatch(id model.TraceID) uint32 {
+	x, index := &t.current, t.openPin(id)
+	x.isMatchOnly = x.isMatchOnly || !x.firm
+	t.makeFirm(index)
+	return index
 }
 
 // dismissMatch handles model.Release.Discard.
@@ -25,7 +31,7 @@ func (t *Table) dismissMatch(release *model.Release) {
 		t.ResolveProvisional(release.TraceID, model.OutcomeOverloaded)
 	}
 	if x, index := &t.current, t.findSlot(release.TraceID); index != 0 {
-		if t.loadPin(index); x.pinID == release.PinID && x.triggerIndex <= release.TriggerIndex {
+		if t.loadPin(index) && x.pinID == release.PinID && x.triggerIndex <= release.TriggerIndex {
 			t.discardPin(index)
 		}
 	}
@@ -35,7 +41,10 @@ func (t *Table) dismissMatch(release *model.Release) {
 // trace was lost.
 func (t *Table) FindPin(key model.FeedKey) (id model.TraceID, isWhole bool) {
 	for index := range t.iterateSlots(key.Fingerprint()) {
-		if t.loadPin(index); t.current.traceID.FeedKey() == key {
+		if !t.loadPin(index) {
+			return t.FindPin(key) // The hash chain has changed.
+		}
+		if t.current.traceID.FeedKey() == key {
 			return t.current.traceID, t.current.flags&model.ReportOverwritten == 0
 		}
 	}

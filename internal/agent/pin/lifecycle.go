@@ -21,6 +21,9 @@ const (
 // PinProvisional pins a trace whose trigger is not yet accepted. It returns false if provisional pins are at their
 // cap. Otherwise the caller must call ResolveProvisional once.
 func (t *Table) PinProvisional(id model.TraceID) bool {
+	if t.isCopySuspended() {
+		return false
+	}
 	index := t.findSlot(id)
 	if index == 0 {
 		if t.getProvisionalFreeBytes() <= 0 {
@@ -53,7 +56,10 @@ func (t *Table) ResolveProvisional(id model.TraceID, outcome model.Outcome) {
 		pinned.triggerCount -= min(pinned.triggerCount, 1)
 		return
 	}
-	if t.loadPin(index); outcome == model.OutcomeAccepted {
+	if !t.loadPin(index) {
+		return
+	}
+	if outcome == model.OutcomeAccepted {
 		t.current.isMatchOnly = false
 		t.makeFirm(index)
 		t.refreshAndCommit(index)
@@ -65,7 +71,6 @@ func (t *Table) ResolveProvisional(id model.TraceID, outcome model.Outcome) {
 // Pin handles a PinRequest. The report is valid until the next call of any method. If the trace is too large to copy
 // in one call, the report has TriggerIndex zero, so it proves nothing, and FlushReports later sends the answer.
 func (t *Table) Pin(request *model.PinRequest) *model.Report {
-	t.removeArrival(request.TraceID)
 	x, index := &t.current, t.openFirmPin(request.TraceID)
 	if x.isMatchOnly {
 		x.isMatchOnly, x.modified = false, true
@@ -82,7 +87,11 @@ func (t *Table) answerRequest(index uint32, request *model.PinRequest) *model.Re
 		}
 		x.triggerIndex, x.modified = request.TriggerIndex, true
 	}
-	if !t.refreshAndCommit(index) {
+	t.refreshPin(index)
+	t.checkForgottenArrival(index)
+	if t.commitPin(index) {
+		t.removeArrival(request.TraceID) // Without a pin, only the arrival repeats a report that is lost.
+	} else {
 		index = 0
 	}
 	pinned := t.getSlot(index)
@@ -103,10 +112,7 @@ func (t *Table) Release(release *model.Release) {
 		return
 	}
 	x, index := &t.current, t.findSlot(release.TraceID)
-	if index == 0 {
-		return
-	}
-	if t.loadPin(index); x.pinID != release.PinID {
+	if index == 0 || !t.loadPin(index) || x.pinID != release.PinID {
 		return
 	}
 	t.refreshPin(index)
@@ -177,20 +183,21 @@ func (t *Table) allocatePinID() uint64 {
 	return *t.LastPinID
 }
 
-// loadPin makes a committed pin the current one.
-func (t *Table) loadPin(index uint32) {
-	if err := t.current.load(arena.Reference(t.Roots[index])); err != nil {
-		panic(err) // This process wrote or verified the record.
+// loadPin makes a committed pin the current one. It returns false if it has removed the pin because it is unreadable.
+func (t *Table) loadPin(index uint32) bool {
+	err := t.current.load(arena.Reference(t.Roots[index]))
+	if err != nil {
+		t.removeUnreadablePin(index, err)
 	}
+	return err == nil
 }
 
 // openPin loads or creates the trace's pin, and returns its slot as createPin does.
 func (t *Table) openPin(id model.TraceID) uint32 {
 	index := t.findSlot(id)
-	if index == 0 {
+	if index == 0 || !t.loadPin(index) {
 		return t.createPin(id)
 	}
-	t.loadPin(index)
 	return index
 }
 

@@ -29,8 +29,7 @@ func (t *Table) PrepareForEviction() (isReady bool) {
 	isReady = true
 	for _, index := range t.queue {
 		if pinned := t.getSlot(index); pinned.hasAny(reasons) {
-			if !pinned.hasAny(slotPartial) || t.getWritableBytes() > 0 {
-				t.loadPin(index)
+			if (!pinned.hasAny(slotPartial) || t.getWritableBytes() > 0) && t.loadPin(index) {
 				t.refreshAndCommit(index)
 			}
 			isReady = isReady && !pinned.hasAny(slotPartial)
@@ -51,7 +50,7 @@ func (t *Table) refreshPin(index uint32) {
 	isPartial, deadline := true, time.Time{}
 	for remainingBytes := maxReadBytes; isPartial && remainingBytes > 0; {
 		stepBytes, startBytes := min(remainingBytes, max(maxReadBytes-remainingBytes, firstStepBytes)), x.spanBytes
-		if x.firm {
+		if x.firm || t.isCopySuspended() {
 			stepBytes = min(stepBytes, t.getWritableBytes())
 		}
 		if stepBytes <= 0 { // The records wait in the ring until the disk has caught up.
@@ -79,9 +78,14 @@ func (t *Table) refreshPin(index uint32) {
 	}
 }
 
+func (t *Table) isCopySuspended() bool { return t.CanRedact != nil && !t.CanRedact() }
+
 // getWritableBytes returns how much a firm pin can read without waiting for a slow disk. A short wait costs less than a
 // deferred report. A read may exceed its limit by one fragment of the ring.
 func (t *Table) getWritableBytes() int {
+	if t.isCopySuspended() {
+		return 0
+	}
 	if writableBytes := t.Arena.GetWritableBytes() - targetBlockBytes; writableBytes > 0 || !t.Arena.WaitForFastDisk() {
 		return writableBytes
 	}

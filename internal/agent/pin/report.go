@@ -40,7 +40,9 @@ func (t *Table) enqueueSlot(index uint32, reason slotFlags) {
 func (t *Table) FlushReports(send func(*model.Report)) {
 	if t.Clock.Now >= t.nextSweepAt {
 		t.nextSweepAt = t.Clock.Now.Add(sweepInterval)
+		t.scanRing()
 		t.sweepArrivals()
+		t.restoreArrivals()
 		t.sweepDeadlines()
 		t.retryLateTraces()
 	}
@@ -62,7 +64,9 @@ func (t *Table) FlushReports(send func(*model.Report)) {
 
 func (t *Table) flushPin(index uint32, send func(*model.Report)) {
 	pinned := t.getSlot(index)
-	t.loadPin(index)
+	if !t.loadPin(index) {
+		return
+	}
 	pinned.nextRefreshAt = t.Clock.getTimeAfter(time.Duration(len(t.current.encoded)) * refreshDelayPerByte)
 	switch exists := t.refreshAndCommit(index); {
 	case !exists || !pinned.hasAny(slotUnreported) || pinned.hasAny(slotPartial):
@@ -98,8 +102,9 @@ func (t *Table) sweepDeadlines() {
 		switch minDelay = min(minDelay, delay-time.Millisecond); {
 		case delay > 0:
 		case !pinned.hasAny(slotFirm):
-			t.loadPin(index)
-			t.discardPin(index)
+			if t.loadPin(index) {
+				t.discardPin(index)
+			}
 		case reminderCount < max(maxRemindersPerSweep, t.pinCount/int(firstReminderDelay/sweepInterval)):
 			t.markUnreported(index)
 			reminderCount++
@@ -129,7 +134,9 @@ func (t *Table) retryLateTraces() {
 func (t *Table) buildReport(index uint32) *model.Report {
 	report, pinned := t.describePin(0), t.getSlot(index)
 	if pinned.flags &^= slotUnreported; pinned.hasAny(slotPartial) || !t.attachData(index, pinned.hasAny(slotFetch)) {
-		t.markUnreported(index)
+		if pinned.hasAny(slotUsed) {
+			t.markUnreported(index)
+		}
 		report.TriggerIndex = 0
 		return report
 	}
@@ -171,7 +178,7 @@ func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 }
 
 // attachData adds to t.report the unsent blocks that the pin's credit covers, and with fetch at least one. It returns
-// false if the first is still being read from the disk.
+// false if the first is still being read from the disk, or if one is damaged.
 func (t *Table) attachData(index uint32, fetch bool) bool {
 	report, pinned := &t.report, t.getSlot(index)
 	blocks, offset := t.current.blocks, t.current.releasedOffset
@@ -190,7 +197,15 @@ func (t *Table) attachData(index uint32, fetch bool) bool {
 			break
 		}
 		t.PrepareToCopy(int(stored.sizeBytes))
-		report.Data = t.Arena.AppendContent(report.Data, stored.reference)
+		var isValid bool
+		if report.Data, isValid = t.appendBlock(report.Data, stored); !isValid {
+			report.Data = report.Data[:0]
+			if t.loadPin(index) { // The current state may be that of an aborted transaction.
+				t.removeDamagedBlocks(index, t.findDamagedBlocks())
+			}
+			t.describePin(0)
+			return false
+		}
 		pinned.credit -= min(stored.sizeBytes, pinned.credit)
 	}
 	report.DataOffset, pinned.sentOffset = uint64(offset), offset+uint32(len(report.Data))

@@ -13,11 +13,14 @@
 package pin
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/agent/arena"
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -44,6 +47,12 @@ type InputInfo interface {
 	HasReceivedPluginSpans() bool
 	// GetShardTime returns model.Report.ShardTime.
 	GetShardTime(id model.TraceID) time.Duration
+	// MayBeTriggered is true for each trace that the host watches, and for some others.
+	MayBeTriggered(id model.TraceID) bool
+	// HasRecentKey reports whether the feed is known to have had the trace's key.
+	HasRecentKey(id model.TraceID) bool
+	// RecordBufferLoss records that records of unknown traces and of any age are lost.
+	RecordBufferLoss()
 }
 
 // Options holds the dependencies of a Table.
@@ -51,15 +60,19 @@ type Options struct {
 	Ring  *ring.Ring
 	Arena *arena.Arena
 	Clock *Clock
-	// Roots, Arrivals, LastPinID and Stalls are in mapped memory. The lengths limit the numbers of pins and arrivals.
-	Arrivals  []model.TraceID
-	Roots     []uint32
-	LastPinID *uint64
-	Stalls    *summary.StallLog
-	Input     InputInfo
-	Redact    RedactFunc // May be nil.
+	// The fields from OverflowRoot to Stalls are in mapped memory. The length of Roots limits the number of pins.
+	OverflowRoot *uint32
+	Arrivals     []model.TraceID
+	Roots        []uint32
+	LastPinID    *uint64
+	Stalls       *summary.StallLog
+	Input        InputInfo
+	Redact       RedactFunc // May be nil.
+	// CanRedact, if not nil, suspends all copying of spans into pins while it returns false.
+	CanRedact func() bool
 	// PrepareToCopy is called before a span or a block of that size is copied to the heap.
 	PrepareToCopy func(byteCount int)
+	Logger        *slog.Logger
 }
 
 // Table holds the pins of one host.
@@ -69,6 +82,8 @@ type Table struct {
 	queue []uint32 // Slots that may be stale or unreported.
 
 	arrivals         arrivalTable
+	overflow         []arena.Reference // Batches of arrivals, oldest first.
+	needsRingScan    bool
 	deferredTraces   map[model.TraceID]struct{}
 	provisionalBytes int
 	provisionalCount int
@@ -104,14 +119,23 @@ func (t *Table) Recover() error {
 	for slotCount > 1 && t.Roots[slotCount-1] == 0 {
 		slotCount--
 	}
+	damagedBlocks := map[uint32][]storedBlock{}
 	for range slotCount - 1 {
 		index := t.appendSlot()
 		if t.Roots[index] == 0 {
 			t.freeSlot(index)
 			continue
 		}
-		if err := t.current.claim(arena.Reference(t.Roots[index])); err != nil {
+		switch damaged, err := t.claimPin(arena.Reference(t.Roots[index])); {
+		case errors.Is(err, arena.ErrSpillDamaged):
+			t.recordUnknownPinLoss()
+			mapped.Commit(&t.Roots[index], 0)
+			t.freeSlot(index)
+			continue
+		case err != nil:
 			return fmt.Errorf("recover pin in slot %d: %w", index, err)
+		case len(damaged) > 0:
+			damagedBlocks[index] = damaged
 		}
 		t.linkSlot(index, t.current.traceID, t.Clock.getTimeAfter(0))
 		pinned := t.getSlot(index)
@@ -123,6 +147,12 @@ func (t *Table) Recover() error {
 		}
 		pinned.setFlags(slotReminded, t.current.firm)
 		t.enqueueSlot(index, slotStale|slotPartial) // Its unread records may be of any age.
+	}
+	t.recoverOverflow()
+	for index, damaged := range damagedBlocks { // Nothing may be written before all strings are claimed.
+		if t.loadPin(index) {
+			t.removeDamagedBlocks(index, damaged)
+		}
 	}
 	return nil
 }
@@ -194,6 +224,9 @@ func (t *Table) ReleaseScratch() {
 	t.queue = append([]uint32(nil), t.queue...)
 	t.shrinkIfSparse()
 	t.shrinkArrivals()
+	if t.pinCount == 0 && len(t.overflow) == 0 {
+		t.Arena.FreeAll()
+	}
 }
 
 // FillStatus sets the fields of status that describe pins. PinCount omits the provisional pins of arrivals, because false

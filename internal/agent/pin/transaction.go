@@ -65,28 +65,14 @@ func (x *transaction) begin(root arena.Reference) {
 	}
 }
 
-func (x *transaction) load(root arena.Reference) error {
-	x.encoded = x.arena.AppendContent(x.encoded[:0], root)
+func (x *transaction) load(root arena.Reference) (err error) {
+	if x.encoded, err = x.arena.AppendContent(x.encoded[:0], root); err != nil {
+		return err
+	}
 	if err := x.decode(x.encoded); err != nil {
 		return fmt.Errorf("decode pin state %#x: %w", root, err)
 	}
 	x.begin(root)
-	return nil
-}
-
-// claim loads a pin of an earlier process and claims its space in the arena.
-func (x *transaction) claim(root arena.Reference) error {
-	if err := x.arena.Claim(root); err != nil {
-		return err
-	}
-	if err := x.load(root); err != nil {
-		return err
-	}
-	for _, stored := range x.blocks {
-		if err := x.arena.Claim(stored.reference); err != nil {
-			return err
-		}
-	}
 	return nil
 }
 

@@ -8,10 +8,14 @@ import (
 	"github.com/dalmora-pay/retrace/internal/network/wire"
 )
 
+// maxFeedAge exceeds the interval between the sections of an idle shard.
+const maxFeedAge = 3 * time.Second
+
 // shardStream is the volatile state of the host's exchange with one shard.
 type shardStream struct {
 	source      session       // Of the latest model.Feed.
 	ack         model.FeedAck // For that feed.
+	fedAt       time.Time     // When that feed arrived.
 	needsResync bool          // A report was discarded for lack of a route.
 	grants      grantTable
 	refusedName string // The trigger name that the shard refused last, since the previous heartbeat.
@@ -20,6 +24,21 @@ type shardStream struct {
 // getStreamLocked requires that a Routing has arrived.
 func (u *Uplink) getStreamLocked(id model.TraceID) *shardStream {
 	return &u.streams[id.Shard(len(u.streams))]
+}
+
+// CheckFeeds returns an error if a shard may have accepted a trigger whose key the host has not received.
+func (u *Uplink) CheckFeeds() error {
+	if err := u.CheckReady(); err != nil {
+		return err
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for shard := range u.streams {
+		if stream := &u.streams[shard]; time.Since(stream.fedAt) > maxFeedAge || stream.ack.Position < stream.ack.From {
+			return fmt.Errorf("the host is behind the feed of shard %d", shard)
+		}
+	}
+	return nil
 }
 
 // handleFeedLocked reports the matches of a feed. It ignores a leader that another one has replaced.
@@ -38,7 +57,7 @@ func (c *connection) handleFeedLocked(now time.Time, channel wire.ChannelID, fee
 	if stream.needsResync || feed.IsReplay && feed.Time != 0 {
 		u.buffer.Resync(int(feed.Shard))
 	}
-	stream.source, stream.needsResync = session{c, channel}, false
+	stream.source, stream.needsResync, stream.fedAt = session{c, channel}, false, now
 	u.buffer.HandleFeed(feed, u.sendUpdate, &stream.ack)
 	stream.ack.Refusals = stream.grants.appendRefusals(stream.ack.Refusals)
 	if stream.grants.replaceGrants(now, feed.Grants); feed.IsReplay {

@@ -1,0 +1,109 @@
+package pin
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/agent/arena"
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+	"github.com/dalmora-pay/retrace/internal/agent/ring"
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// claimPin loads a pin of an earlier process and claims its space in the arena. It returns the blocks that the spill file
+// has lost.
+func (t *Table) claimPin(root arena.Reference) (damaged []storedBlock, err error) {
+	if err := t.Arena.Claim(root); err != nil {
+		return nil, err
+	}
+	if err := t.current.load(root); err != nil {
+		return nil, err
+	}
+	for _, stored := range t.current.blocks {
+		if err := t.Arena.Claim(stored.reference); errors.Is(err, arena.ErrSpillDamaged) {
+			damaged = append(damaged, stored)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return damaged, nil
+}
+
+// removeDamagedBlocks makes the current pin report the loss of these blocks. That changes the offsets of its stream, so it
+// gets a new ID.
+func (t *Table) removeDamagedBlocks(index uint32, damaged []storedBlock) {
+	if len(damaged) == 0 {
+		return
+	}
+	x := &t.current
+	t.Logger.Warn("the pin spill file has lost spans", "trace_id", x.traceID, "block_count", len(damaged))
+	x.blocks = slices.DeleteFunc(x.blocks, func(stored storedBlock) bool { return slices.Contains(damaged, stored) })
+	for _, stored := range damaged {
+		x.endOffset -= stored.sizeBytes
+	}
+	x.flags, x.pinID, x.version, x.modified = x.flags|model.ReportPinCapacity, t.allocatePinID(), x.version+1, true
+	if !t.commitPin(index) {
+		return
+	}
+	if x.modified { // The arena has no space for the new state.
+		t.deferLateTrace(x.traceID)
+		t.deletePin(index)
+		t.Ring.UnmarkPinned(x.traceID)
+		return
+	}
+	pinned := t.getSlot(index)
+	pinned.flags, pinned.sentOffset = pinned.flags|slotUnanswered, 0
+	t.markUnreported(index)
+}
+
+// findDamagedBlocks reads all blocks of the current pin, so that its stream restarts only once.
+func (t *Table) findDamagedBlocks() (damaged []storedBlock) {
+	var content []byte
+	for _, stored := range t.current.blocks {
+		t.PrepareToCopy(int(stored.sizeBytes))
+		var isValid bool
+		if content, isValid = t.appendBlock(content[:0], stored); !isValid {
+			damaged = append(damaged, stored)
+		}
+	}
+	return damaged
+}
+
+func (t *Table) appendBlock(dst []byte, stored storedBlock) (extended []byte, isValid bool) {
+	extended, err := t.Arena.AppendContent(dst, stored.reference)
+	return extended, err == nil && len(extended)-len(dst) == int(stored.sizeBytes)
+}
+
+// removeUnreadablePin frees the slot of a pin whose state record is damaged. If the trace ID is intact, a new pin reports what
+// the ring still has and what it has evicted.
+func (t *Table) removeUnreadablePin(index uint32, cause error) {
+	t.Logger.Warn("the pin spill file has lost a pin", "error", cause)
+	if id, pinned := t.getTraceID(index), t.getSlot(index); id.Fingerprint() == pinned.fingerprint && uint32(id.Hash()) == pinned.shardHash {
+		t.Ring.UnmarkPinned(id)
+		t.deferLateTrace(id)
+	} else {
+		t.recordUnknownPinLoss()
+	}
+	mapped.Commit(&t.Roots[index], 0)
+	t.unlinkSlot(index)
+}
+
+// recordUnknownPinLoss handles the loss of pins or arrivals whose trace IDs are unreadable.
+func (t *Table) recordUnknownPinLoss() {
+	t.Input.RecordBufferLoss()
+	t.needsRingScan = true
+}
+
+// scanRing lists each watched trace of the ring that has unstored records and no pin, after recordUnknownPinLoss.
+func (t *Table) scanRing() {
+	if !t.needsRingScan {
+		return
+	}
+	t.needsRingScan = false
+	for id := range t.Ring.IterateTraces {
+		if t.Input.MayBeTriggered(id) && t.Ring.GetWatch(id) != ring.WatchStored && t.findSlot(id) == 0 {
+			t.Ring.UnmarkPinned(id)
+			t.AddArrival(id)
+		}
+	}
+}
