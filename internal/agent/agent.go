@@ -177,6 +177,7 @@ func (a *Agent) openBuffer() (err error) {
 		Directory: a.config.BufferDirectory, SizeBytes: a.config.BufferBytes, Compression: a.config.Compression,
 		SpillDirectory: filepath.Join(a.config.DataDirectory, "spill"), SpillBytes: a.config.SpillBytes, Logger: a.logger,
 		PrepareToCopy: a.budget.PrepareToCopy,
+		CanRedact:     func() bool { return p.hasClusterSettings && a.settings.redactionErr == nil },
 		Redact:        func(source *otlp.Source, span []byte) (*otlp.Source, []byte) { return p.redactor.Redact(source, span) },
 	}
 	if a.predecessor == nil {
@@ -206,7 +207,8 @@ func (a *Agent) createUplink() error {
 		Host:      model.HostInfo{Name: a.config.Host, Addresses: a.addresses, Incarnation: a.pipeline.Incarnation()},
 		Addresses: a.config.Coordinators, DialStream: a.dialCoordinator,
 		BacklogBytes: int(min(a.config.BufferBytes/20, maxBacklogBytes)), TriggerBytes: getTriggerBytes(a.config.BufferBytes), IsMuted: a.isMuted,
-		Settings: a.settings.cluster.Load().Version, OnSettings: a.receiveSettingsLocked, OnCluster: a.propagation.setCluster,
+		Settings: a.settings.cluster.Load().Version, Redaction: &a.settings.cluster.Load().Redaction,
+		OnSettings: a.receiveSettingsLocked, OnCluster: a.propagation.setCluster,
 		Buffer: &a.pipeline, Release: a.config.Version, DirectSessions: a.config.DirectSessions, Logger: a.logger, Registry: a.registry,
 	})
 	return nil

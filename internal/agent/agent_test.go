@@ -107,6 +107,7 @@ func TestRestartKeepsSpansOfBothInputs(t *testing.T) {
 	a.pipeline.DrainInput()
 	for number, expectedCount := range map[int]uint32{1: 2, 2: 0, 3: 0} {
 		a.pipeline.runLocked(func() {
+			a.receiveSettingsLocked(settings.NewDefault())
 			report := a.pipeline.Pin(&model.PinRequest{TraceID: otlptest.NewTraceID(number)})
 			if report.SeenSpanCount != expectedCount || expectedCount == 0 && report.Flags&model.ReportRecordsDropped == 0 {
 				t.Errorf("trace %d: expected %d spans, actual report %+v", number, expectedCount, report)

@@ -117,11 +117,6 @@ func (p *pipeline) recordLostProducer() {
 	p.runLocked(func() { p.RecordLoss(shmqueue.MaxUnreadAge+p.CheckStall(0), false) })
 }
 
-// PinProvisional pins nothing before the agent knows the cluster's redaction, because a pin redacts its spans only once.
-func (p *pipeline) PinProvisional(id model.TraceID) bool {
-	return p.hasClusterSettings && p.Buffer.PinProvisional(id)
-}
-
 func (p *pipeline) GetLoad() model.HostLoad {
 	return model.HostLoad{InputLag: time.Duration(p.inputLag.Load()), PinShare: p.GetPinShare()}
 }

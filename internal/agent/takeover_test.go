@@ -22,6 +22,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpclient"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
@@ -148,6 +149,7 @@ func TestRequestInProgressOutlastsTwoTakeovers(t *testing.T) {
 	otlpSink{first}.AddEvents([]model.Event{{TraceID: id, Kind: model.EventCall, Call: model.Call{ID: 1<<63 + 1}}})
 	otlpSink{first}.MarkDropped(id)
 	third.pipeline.runLocked(func() {
+		third.receiveSettingsLocked(settings.NewDefault())
 		report := third.pipeline.Pin(&model.PinRequest{TraceID: id})
 		require.Equal(t, model.CallID(1<<63+1), report.Calls[0].ID)
 		require.NotZero(t, report.Flags&model.ReportRecordsDropped)
