@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -51,7 +52,7 @@ func (s *Shard) Purge(ctx context.Context) (silentNodes []string, err error) {
 	startTime, term, tombstones := time.Now(), s.group.GetLeadingTerm(), s.getCatalog().Tombstones
 	if len(tombstones) > 0 {
 		if err = s.sealEarlierWrites(ctx, term); err == nil {
-			err = s.eraseTraces(ctx, tombstones)
+			err = errors.Join(s.eraseTraces(ctx, tombstones), s.eraseStripesOfLostSegments(ctx))
 		}
 	}
 	if err == nil {
@@ -138,6 +139,23 @@ func (s *Shard) eraseTraces(ctx context.Context, tombstones []catalog.Tombstone)
 		}
 	}
 	return failure
+}
+
+// eraseStripesOfLostSegments removes the span data that no read can reach, because any of it may belong to a deleted trace.
+func (s *Shard) eraseStripesOfLostSegments(ctx context.Context) (failures error) {
+	state := s.getCatalog()
+	packs := slices.DeleteFunc(state.ListPacks(), func(pack catalog.Pack) bool { return len(pack.Losses) == 0 })
+	for _, blob := range state.ClosedBlobs {
+		if !slices.ContainsFunc(packs, func(pack catalog.Pack) bool { return mayReferToBlob(pack, &blob) }) {
+			continue
+		}
+		references, err := s.findBlobReferences(ctx, &blob)
+		if err == nil {
+			err = s.blobs.EraseLostStripes(ctx, blob.ID, references.unreferenced)
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
 }
 
 // erasePages erases the payloads before the pages, which alone say where they are.

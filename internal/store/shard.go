@@ -147,6 +147,7 @@ func (s *Shard) openBlobs() *erasure.Shard {
 	node := s.node
 	return node.holders.OpenShard(erasure.Options{
 		Number: s.number, LogID: s.logID, GetCatalog: s.getCatalog, GetLeadingTerm: s.group.GetLeadingTerm, Propose: s.propose,
+		ListPayloads: s.listBlobPayloads, VerifiedMarkerPath: filepath.Join(s.directory, "fragments-verified"),
 		BlobBytes: node.packBytes, ScrubInterval: node.config.ScrubInterval, RepairDelay: node.config.RepairDelay,
 		RepairedBytes: node.metrics.repairedBytes, RepeatedStripes: node.metrics.repeatedStripes, DegradedReads: node.metrics.degradedReads,
 	})

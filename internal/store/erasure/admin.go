@@ -40,16 +40,36 @@ func (s *Shard) ErasePayloads(ctx context.Context, payloads []segment.Pointer) e
 	}
 	for id, extents := range extentsByBlob {
 		blob, _ := state.FindBlob(id)
-		placement, writable := s.cluster.listWritable()
-		nodes := placement.completeLayout(make([]string, blob.DataCount), blob.DataCount, writable)
-		if nodes == nil {
-			return fmt.Errorf("rewrite blob %s: only %d of %d coordinators can take fragments", id, len(writable), len(placement.ring))
-		}
-		if err := s.rebuildBlob(ctx, blob, nodes, nil, catalog.NewExtentSet(extents)); err != nil {
+		if err := s.eraseData(ctx, blob, catalog.NewExtentSet(extents)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// EraseLostStripes is ErasePayloads for whole stripes whose segments are lost. It records them as lost too, in case such a segment returns.
+func (s *Shard) EraseLostStripes(ctx context.Context, id catalog.BlobID, stripes catalog.ExtentSet) error {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	blob, _ := s.GetCatalog().FindBlob(id)
+	var erased catalog.ExtentSet
+	for _, stripe := range stripes.Intersect(blob.Extents) {
+		data := getStripeData(&blob, stripe)
+		erased, blob.Lost = erased.Add(data), blob.Lost.Add(data)
+	}
+	if len(erased) == 0 {
+		return nil
+	}
+	return s.eraseData(ctx, blob, erased)
+}
+
+func (s *Shard) eraseData(ctx context.Context, blob catalog.Blob, erased catalog.ExtentSet) error {
+	placement, writable := s.cluster.listWritable()
+	nodes := placement.completeLayout(make([]string, blob.DataCount), blob.DataCount, writable)
+	if nodes == nil {
+		return fmt.Errorf("rewrite blob %s: only %d of %d coordinators can take fragments", blob.ID, len(writable), len(placement.ring))
+	}
+	return s.rebuildBlob(ctx, blob, nodes, nil, erased)
 }
 
 // RemoveUncommitted deletes, on every node that answers, the bytes that the catalog does not refer to. It returns the
@@ -75,7 +95,8 @@ func (s *Shard) AcceptDataLoss(ctx context.Context) (lostBytes int64, err error)
 		if err != nil {
 			return 0, err
 		}
-		if count > 0 && !blob.IsLossAccepted {
+		result, _ := s.verifier.findResult(&blob)
+		if count += result.corruptBytes; count > 0 && !blob.IsLossAccepted {
 			ids, lostBytes = append(ids, blob.ID), lostBytes+count
 		}
 	}

@@ -105,7 +105,8 @@ func (s *Shard) Audit(ctx context.Context) error {
 	*schedule = auditSchedule{inputs, startTime.Add(min(auditPauseFactor*time.Since(startTime), maxAuditPause)), startTime.Add(min(maxAuditInterval, s.RepairDelay))}
 	err := s.removeUncommitted(ctx, taken)
 	damagedNodes, repairErr := s.repairBlobs(ctx, taken)
-	isFinished := err == nil && repairErr == nil
+	s.verifier.removeExpiredResults(taken.state)
+	isFinished := err == nil && repairErr == nil && s.verifier.isFirstPassFinished.Load()
 	for name, node := range taken.nodes {
 		if taken.hasAnswered(name) && !damagedNodes[name] {
 			s.verifiedIncarnations.Store(name, node.status.Incarnation)
@@ -159,7 +160,7 @@ func (s *Shard) repairBlobs(ctx context.Context, taken *inventory) (damagedNodes
 			}
 		}
 		kept, needsRepair := s.selectKeptFragments(taken, &blob)
-		if needsRepair && !slices.Contains(kept, "") { // The blob lacks parity.
+		if needsRepair && !slices.Contains(kept, "") || s.verifier.awaitsFirstPass(&blob) { // The blob lacks parity, or may have wrong bytes.
 			degradedBytes += blob.Extents.CountBytes()
 		}
 		if needsRepair && taken.state.IsBlobClosed(blob.ID) {
@@ -192,7 +193,8 @@ func (s *Shard) selectKeptFragments(taken *inventory, blob *catalog.Blob) (kept 
 			countByDomain[domain]++
 		}
 	}
-	return kept, slices.Contains(kept, "") || !taken.isSafe(kept, blob.DataCount)
+	result, _ := s.verifier.findResult(blob)
+	return kept, slices.Contains(kept, "") || result.hasDamage() || !taken.isSafe(kept, blob.DataCount)
 }
 
 // repairBlob waits for absent nodes rather than add parity, which would take more space until the blob expires.
@@ -206,8 +208,9 @@ func (s *Shard) repairBlob(ctx context.Context, placement *placement, blob catal
 }
 
 // Scrub makes the holders verify the blobs in which a read failed and, on the leader, one further blob if it is due.
-// Calls must not overlap.
+// The leader also verifies the payloads of rebuilt blobs. Calls must not overlap.
 func (s *Shard) Scrub(ctx context.Context) (failures error) {
+	failures = s.verifyRebuiltBlobs(ctx)
 	state := s.GetCatalog()
 	if index, isDue := s.scrubSchedule.SelectFile(time.Now(), len(state.ClosedBlobs)+len(state.OpenBlobs)); isDue && s.GetLeadingTerm() != 0 {
 		s.suspects.Store(state.ListBlobs()[index].ID, true)
@@ -221,6 +224,7 @@ func (s *Shard) Scrub(ctx context.Context) (failures error) {
 				failures = errors.Join(failures, err)
 			}
 		}
+		failures = errors.Join(failures, s.verifyBlob(ctx, blob.ID))
 	}
 	return failures
 }

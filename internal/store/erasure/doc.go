@@ -8,5 +8,6 @@
 // Invariants:
 //   - A committed layout survives the loss of any one zone, and of as many nodes as its shard may lose.
 //   - The committed bytes of a fragment file never change. A repair or an erasure writes new files and then commits them.
+//   - A rebuild commits only data that matches the checksums of its payloads, which no rebuild computes anew.
 //   - A file is deleted only if catalog.IsFragmentGarbage, which is safe for a former leader too.
 package erasure

@@ -14,6 +14,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/fragment"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
 // blobContent holds the fragment files of a blob in memory.
@@ -24,6 +25,10 @@ type blobContent struct {
 	stripes map[catalog.Extent]fragmentSet
 	// failures holds the errors of members, which may have valid pieces.
 	failures error
+
+	// decodeFiles sets the fields below, which have the meaning of those of decodedStripe, in the offsets of Blob.GetDataExtent.
+	absent, corrupt catalog.ExtentSet
+	inconsistent    fragmentSet
 }
 
 // listUnrecoverable returns the committed extents that have too few valid pieces.
@@ -38,6 +43,7 @@ func (c *blobContent) listUnrecoverable() catalog.ExtentSet {
 }
 
 // fetchBlob reads as many fragments outside unverified as the blob has of data, and the others only if those do not suffice.
+// It reads all fragments of a blob that was rebuilt before.
 func (s *Shard) fetchBlob(ctx context.Context, blob *catalog.Blob, unverified fragmentSet) *blobContent {
 	content := &blobContent{blob: blob, files: make([][]byte, len(blob.Fragments)), stripes: make(map[catalog.Extent]fragmentSet)}
 	view := s.cluster.getView()
@@ -69,7 +75,7 @@ func (s *Shard) fetchBlob(ctx context.Context, blob *catalog.Blob, unverified fr
 				fetches.Go(func() { fetchFragment(index) })
 			}
 		}
-		if fetches.Wait(); len(content.listUnrecoverable()) == 0 {
+		if fetches.Wait(); len(content.listUnrecoverable()) == 0 && !hasRebuiltFragment(blob) {
 			break
 		}
 	}
@@ -90,22 +96,63 @@ func (c *blobContent) countLostBytes() int64 {
 	return count
 }
 
-// encodeFiles turns c.files into the files of rebuilt, with zeros in place of erased. It adds the data that it cannot
-// recover to rebuilt.Lost, and takes the stripes that become empty out of rebuilt.Extents.
-func (c *blobContent) encodeFiles(logID uint64, rebuilt *catalog.Blob, erased catalog.ExtentSet) error {
-	c.files = append(c.files, make([][]byte, max(0, len(rebuilt.Fragments)-len(c.files)))...)
-	for index, file := range c.files {
-		if file == nil {
-			c.files[index] = make([]byte, c.blob.Extents.GetEnd())
-		}
-	}
+// decodeFiles makes the data files hold the data that was first written, as far as the checksums of payloads confirm it.
+func (c *blobContent) decodeFiles(payloads []segment.Pointer) {
+	c.allocateFiles(c.blob.DataCount)
 	// Consecutive stripes of which no piece is left become one stripe of zeros, so that the new files pass the scrub.
 	for _, lost := range c.blob.Extents.Subtract(catalog.NewExtentSet(slices.Collect(maps.Keys(c.stripes)))) {
 		c.stripes[lost] = 0
 	}
-	var emptied []catalog.Extent
+	rangesByStripe := make(map[catalog.Extent][]catalog.Extent)
+	for _, payload := range payloads {
+		if stripe := payload.Stripe.Extent; !c.blob.IsLost(stripe, payload.Range) {
+			rangesByStripe[stripe] = append(rangesByStripe[stripe], payload.Range)
+		}
+	}
 	for stripe, valid := range c.stripes {
-		if err := c.encodeStripe(logID, rebuilt, stripe, valid, erased); err != nil {
+		decoder := stripeDecoder{c.blob.Layout, make([][]byte, len(c.blob.Fragments)), int(stripe.Length() - fragment.HeaderBytes)}
+		for index := range decoder.pieces {
+			if valid.contains(index) {
+				decoder.pieces[index] = c.getPiece(index, stripe)
+			}
+		}
+		decoded := decoder.decodeStripe(rangesByStripe[stripe])
+		for index := range c.blob.DataCount {
+			copy(c.getPiece(index, stripe), decoded.data[index*decoder.pieceBytes:])
+		}
+		for _, extent := range decoded.absent {
+			c.absent = c.absent.Add(c.blob.GetDataExtent(stripe, extent))
+		}
+		for _, extent := range decoded.corrupt {
+			c.corrupt = c.corrupt.Add(c.blob.GetDataExtent(stripe, extent))
+		}
+		c.inconsistent |= decoded.inconsistent
+	}
+}
+
+// allocateFiles gives each of the first count fragments a file, of zeros if it was not fetched.
+func (c *blobContent) allocateFiles(count int) {
+	c.files = append(c.files, make([][]byte, max(0, count-len(c.files)))...)
+	for index, file := range c.files[:count] {
+		if file == nil {
+			c.files[index] = make([]byte, c.blob.Extents.GetEnd())
+		}
+	}
+}
+
+// getPiece returns the body of a piece, which aliases its file.
+func (c *blobContent) getPiece(index int, stripe catalog.Extent) []byte {
+	return c.files[index][stripe.Start+fragment.HeaderBytes : stripe.End]
+}
+
+// encodeFiles turns the decoded files into those of rebuilt, with zeros in place of erased. It takes the stripes that become
+// empty out of rebuilt.Extents.
+func (c *blobContent) encodeFiles(logID uint64, rebuilt *catalog.Blob, erased catalog.ExtentSet) error {
+	c.allocateFiles(len(rebuilt.Fragments))
+	c.files = c.files[:len(rebuilt.Fragments)]
+	var emptied []catalog.Extent
+	for stripe := range c.stripes {
+		if err := c.encodeStripe(logID, rebuilt, stripe, erased); err != nil {
 			return err
 		}
 		if c.isEmptied(stripe, erased) {
@@ -123,35 +170,28 @@ func (c *blobContent) encodeFiles(logID uint64, rebuilt *catalog.Blob, erased ca
 	return nil
 }
 
+// getStripeData returns an extent that covers the data of consecutive stripes, in the offsets of Blob.GetDataExtent.
+func getStripeData(blob *catalog.Blob, stripes catalog.Extent) catalog.Extent {
+	return blob.GetDataExtent(stripes, catalog.Extent{End: stripes.Length() * int64(blob.DataCount)})
+}
+
 // isEmptied reports whether erased took the last payload of an encoded stripe. A payload has a checksum and a trace ID, so it is not
 // all zeros. One that is lost is, but no read asks for it.
 func (c *blobContent) isEmptied(stripe catalog.Extent, erased catalog.ExtentSet) bool {
-	data := c.blob.GetDataExtent(stripe, catalog.Extent{End: stripe.Length() * int64(c.blob.DataCount)})
+	data := getStripeData(c.blob, stripe)
 	return len(catalog.ExtentSet{data}.Intersect(erased)) > 0 && !slices.ContainsFunc(c.files[:c.blob.DataCount], func(file []byte) bool {
 		return slices.Max(file[stripe.Start+fragment.HeaderBytes:stripe.End]) != 0
 	})
 }
 
-func (c *blobContent) encodeStripe(logID uint64, rebuilt *catalog.Blob, stripe catalog.Extent, valid fragmentSet, erased catalog.ExtentSet) error {
+func (c *blobContent) encodeStripe(logID uint64, rebuilt *catalog.Blob, stripe catalog.Extent, erased catalog.ExtentSet) error {
 	dataCount, bodyBytes := rebuilt.DataCount, stripe.Length()-fragment.HeaderBytes
-	isRecoverable := len(listSources(c.blob, ^valid)) == dataCount
 	coder, pieces := getCoder(dataCount, len(c.files)), make([][]byte, len(c.files))
-	for index, file := range c.files {
-		if pieces[index] = file[stripe.End-bodyBytes : stripe.End]; isRecoverable && index < dataCount && !valid.contains(index) {
-			pieces[index] = pieces[index][:0]
-		}
-	}
-	if isRecoverable {
-		if err := coder.ReconstructData(pieces); err != nil {
-			return err
-		}
+	for index := range pieces {
+		pieces[index] = c.getPiece(index, stripe)
 	}
 	for index, body := range pieces[:dataCount] {
 		extent := rebuilt.GetDataExtent(stripe, catalog.Extent{Start: int64(index) * bodyBytes, End: int64(index+1) * bodyBytes})
-		if !isRecoverable && !valid.contains(index) {
-			clear(body)
-			rebuilt.Lost = rebuilt.Lost.Add(extent)
-		}
 		for _, part := range (catalog.ExtentSet{extent}).Intersect(erased) {
 			clear(body[part.Start-extent.Start : part.End-extent.Start])
 		}
@@ -165,8 +205,9 @@ func (c *blobContent) encodeStripe(logID uint64, rebuilt *catalog.Blob, stripe c
 	return nil
 }
 
-// rebuildBlob moves a closed blob to nodes. It writes every fragment that kept does not name, and commits them. erased
-// is in the offsets of Blob.GetDataExtent. If it is not empty, or the blob's loss is accepted, kept must name none.
+// rebuildBlob moves a closed blob to nodes, once it has verified every payload. It writes each fragment that kept does not name
+// or that has wrong bytes, and commits them. erased is in the offsets of Blob.GetDataExtent. If it is not empty, or the blob's loss is
+// accepted, kept must name none.
 func (s *Shard) rebuildBlob(ctx context.Context, blob catalog.Blob, nodes, kept []string, erased catalog.ExtentSet) error {
 	if err := s.cluster.rebuilds.Acquire(ctx, 1); err != nil {
 		return err
@@ -175,21 +216,27 @@ func (s *Shard) rebuildBlob(ctx context.Context, blob catalog.Blob, nodes, kept 
 	rebuilt, version := blob, catalog.Version{Generation: blob.Generation + 1, Nonce: rand.Uint32()}
 	rebuilt.Generation, rebuilt.IsLossAccepted, rebuilt.Fragments = version.Generation, false, make([]catalog.Fragment, len(nodes))
 	var unverified fragmentSet
-	for index, name := range nodes {
-		rebuilt.Fragments[index] = catalog.Fragment{Node: name, Version: version}
-	}
 	for index, name := range kept {
 		if name == "" {
 			unverified |= 1 << index
-		} else {
-			rebuilt.Fragments[index] = blob.Fragments[index]
 		}
 	}
-	content := s.fetchBlob(ctx, &blob, unverified)
-	if unrecoverable := content.listUnrecoverable(); len(unrecoverable) > 0 && (!blob.IsLossAccepted || content.failures != nil) {
+	content, err := s.loadBlob(ctx, &blob, unverified)
+	if err != nil {
+		return err
+	}
+	lost := catalog.NewExtentSet(slices.Concat(content.absent, content.corrupt))
+	if len(lost) > 0 && (!blob.IsLossAccepted || content.failures != nil) {
 		return errors.Join(content.failures, fmt.Errorf(
 			"too few reachable coordinators hold offset %d of blob %s: restore a fragment, or run `retrace admin force-recovery --accept-data-loss`",
-			unrecoverable[0].Start, blob.ID))
+			lost[0].Start/int64(blob.DataCount), blob.ID))
+	}
+	rebuilt.Lost = catalog.NewExtentSet(slices.Concat(blob.Lost, lost))
+	for index, name := range nodes {
+		rebuilt.Fragments[index] = catalog.Fragment{Node: name, Version: version}
+		if index < len(kept) && !(unverified | content.inconsistent).contains(index) {
+			rebuilt.Fragments[index] = blob.Fragments[index]
+		}
 	}
 	if err := content.encodeFiles(s.LogID, &rebuilt, erased); err != nil {
 		return fmt.Errorf("rebuild blob %s: %w", blob.ID, err)

@@ -3,6 +3,7 @@ package erasure
 import (
 	"context"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/fragment"
 	"github.com/dalmora-pay/retrace/internal/store/scrub"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
 // Options configures a Shard. Its functions are called concurrently.
@@ -24,6 +26,10 @@ type Options struct {
 	GetLeadingTerm func() uint64
 	// Propose commits and applies a catalog command.
 	Propose func(ctx context.Context, command []byte) error
+	// ListPayloads returns the payloads of a closed blob that a read can ask for.
+	ListPayloads func(ctx context.Context, blob *catalog.Blob) ([]segment.Pointer, error)
+	// VerifiedMarkerPath names the file that records the end of verifyRebuiltBlobs on this replica.
+	VerifiedMarkerPath string
 	// BlobBytes is the data size at which the leader starts a new blob.
 	BlobBytes int64
 	// ScrubInterval is the longest time in which every fragment is verified once.
@@ -44,6 +50,7 @@ type Shard struct {
 	// verifiedIncarnations maps the name of a node to the incarnation in which all its fragments were intact.
 	verifiedIncarnations sync.Map
 	degradedBytes        atomic.Int64
+	verifier             verifier
 
 	// maintenanceMutex serializes audits and rebuilds, and guards the fields after it.
 	maintenanceMutex sync.Mutex
@@ -53,9 +60,12 @@ type Shard struct {
 	scrubSchedule *scrub.Schedule // Only Scrub uses it.
 }
 
-// OpenShard performs no I/O.
+// OpenShard sends no request.
 func (c *Cluster) OpenShard(options Options) *Shard {
 	s := &Shard{Options: options, cluster: c, trimmed: make(map[fragment.Key]bool), scrubSchedule: scrub.NewSchedule(options.ScrubInterval, time.Now())}
+	s.verifier.results = make(map[catalog.BlobID]verification)
+	_, err := os.Stat(options.VerifiedMarkerPath)
+	s.verifier.isFirstPassFinished.Store(err == nil)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.shards[s] = true

@@ -52,12 +52,17 @@ func encodePieces(allocated allocation, data []byte) (pieces [][]byte, parity []
 	length, dataCount, totalCount := int(allocated.extent.Length()-fragment.HeaderBytes), allocated.DataCount, len(allocated.Fragments)
 	parityBytes := (totalCount - dataCount) * length
 	parity = bufferpool.Bytes.Get(parityBytes)[:parityBytes]
-	pieces = slices.AppendSeq(make([][]byte, 0, totalCount), slices.Chunk(data[:dataCount*length], length))
-	pieces = slices.AppendSeq(pieces, slices.Chunk(parity, length))
-	if err := getCoder(dataCount, totalCount).Encode(pieces); err != nil {
-		panic(fmt.Sprintf("encode %d pieces of %d bytes: %v", len(pieces), length, err))
+	return encodeParity(data[:dataCount*length], parity, length), parity
+}
+
+// encodeParity fills parity, and returns the pieces of data followed by those of parity.
+func encodeParity(data, parity []byte, pieceBytes int) [][]byte {
+	pieces := slices.AppendSeq(make([][]byte, 0, (len(data)+len(parity))/pieceBytes), slices.Chunk(data, pieceBytes))
+	pieces = slices.AppendSeq(pieces, slices.Chunk(parity, pieceBytes))
+	if err := getCoder(len(data)/pieceBytes, len(pieces)).Encode(pieces); err != nil {
+		panic(fmt.Sprintf("encode %d pieces of %d bytes: %v", len(pieces), pieceBytes, err))
 	}
-	return pieces, parity
+	return pieces
 }
 
 // writePieces returns nil once every piece is durable. Before it returns another error than that of ctx, it makes the

@@ -1,0 +1,87 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/store/table"
+)
+
+// referenceScanTimeout bounds the wait for an index that does not advance.
+const referenceScanTimeout = 5 * time.Minute
+
+// blobReferences is what the pages of a shard say about one closed blob.
+type blobReferences struct {
+	// payloads leaves out those of deleted traces, which a purge may have erased already.
+	payloads []segment.Pointer
+	// unreferenced holds the committed stripes whose pages are all lost, expired or erased.
+	unreferenced catalog.ExtentSet
+}
+
+// findBlobReferences reads the pages of the packs before the end of a closed blob, from the newest, until it has met every stripe.
+func (s *Shard) findBlobReferences(ctx context.Context, blob *catalog.Blob) (references blobReferences, err error) {
+	ctx, cancel := context.WithTimeout(ctx, referenceScanTimeout)
+	defer cancel()
+	err = s.readIndexed(ctx, func(state *catalog.Catalog) error {
+		references = blobReferences{unreferenced: blob.Extents}
+		for _, pack := range slices.Backward(state.ListPacks()) {
+			if !mayReferToBlob(pack, blob) {
+				continue
+			}
+			payloads, err := s.listPackPayloads(ctx, state, pack, blob.ID)
+			if err != nil {
+				return err
+			}
+			var stripes []catalog.Extent
+			for payload, id := range payloads {
+				if stripes = append(stripes, payload.Stripe.Extent); !state.IsDeleted(id) {
+					references.payloads = append(references.payloads, payload)
+				}
+			}
+			if references.unreferenced = references.unreferenced.Subtract(catalog.NewExtentSet(stripes)); len(references.unreferenced) == 0 {
+				break
+			}
+		}
+		return nil
+	})
+	return references, err
+}
+
+func mayReferToBlob(pack catalog.Pack, blob *catalog.Blob) bool {
+	return pack.ID.Term >= blob.ID.Term && pack.Position < blob.EndPosition
+}
+
+// listPackPayloads returns the trace of each payload that the pages of a pack have in one blob.
+func (s *Shard) listPackPayloads(ctx context.Context, state *catalog.Catalog, pack catalog.Pack, blobID catalog.BlobID) (map[segment.Pointer]model.TraceID, error) {
+	var rows []table.Row
+	err := s.index.ReadTable(state, pack, func(reader *table.Reader) (err error) {
+		rows, err = reader.Match(&model.Query{})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	reader := traceReader{packs: s.backend.NewReader(), state: state}
+	defer reader.packs.Close()
+	payloads := make(map[segment.Pointer]model.TraceID)
+	for _, row := range rows {
+		page, found, err := reader.readPage(ctx, row.TraceID, index.Location{Position: pack.Position + int64(row.PageOffset), Length: row.PageLength})
+		if err != nil {
+			return nil, err
+		}
+		if found && page.HasPayload() && page.Payload.Stripe.Blob == blobID {
+			payloads[page.Payload] = row.TraceID
+		}
+	}
+	return payloads, ctx.Err() // In a lost extent, a canceled read looks like an absent page.
+}
+
+func (s *Shard) listBlobPayloads(ctx context.Context, blob *catalog.Blob) ([]segment.Pointer, error) {
+	references, err := s.findBlobReferences(ctx, blob)
+	return references.payloads, err
+}
