@@ -24,6 +24,8 @@ const (
 	scanConcurrency = 4
 	// scanBatchSpanCount bounds the memory of one request, unless it has a single trace.
 	scanBatchSpanCount = 20_000
+	// maxPossibleMatches is the length at which the API truncates client.Page.PossibleMatches.
+	maxPossibleMatches = 10
 )
 
 // matchLevel says how well a trace matches. A higher level is more certain.
@@ -66,12 +68,15 @@ func parseAttributeFilter(attributes []string) (filter attributeFilter, err erro
 		if !found || strings.TrimSpace(key) == "" {
 			return nil, fmt.Errorf("--attribute is %q, expected KEY=VALUE", attribute)
 		}
+		if strings.TrimSpace(value) == "" { // As from an unset shell variable.
+			return nil, fmt.Errorf(`--attribute %q has no value: write KEY="" to select an empty one`, attribute)
+		}
 		filter = append(filter, [2]string{parseSearchValue(key), parseSearchValue(value)})
 	}
 	return filter, nil
 }
 
-// matchTrace takes a TracesData message. The filter must not be empty.
+// matchTrace takes a TracesData message.
 func (filter attributeFilter) matchTrace(protobuf []byte) (matchLevel, error) {
 	levels := make([]matchLevel, len(filter))
 	err := otlp.ScanRequest(protobuf, func(source *otlp.Source, _ model.TraceID, span []byte) {
@@ -83,7 +88,18 @@ func (filter attributeFilter) matchTrace(protobuf []byte) (matchLevel, error) {
 			}
 		}
 	})
-	return slices.Min(levels), err
+	return slices.Min(append(levels, matchCertain)), err
+}
+
+// hasOperation reports whether a TracesData message has an entry span with the Service and the Operation of query.
+func hasOperation(protobuf []byte, query client.Query) (found bool, err error) {
+	service, operation := parseSearchValue(query.Service), parseSearchValue(query.Operation)
+	err = otlp.ScanRequest(protobuf, func(source *otlp.Source, _ model.TraceID, span []byte) {
+		var fields otlp.SpanFields
+		found = found || otlp.ScanSpan(span, &fields) == nil && fields.IsEntry() &&
+			string(fields.Name) == operation && string(otlp.GetServiceName(source)) == service
+	})
+	return found, err
 }
 
 func compareScalars(value otlp.Value, expected string) (level matchLevel) {
@@ -113,6 +129,8 @@ func forEachPage(ctx context.Context, apiClient *client.Client, query client.Que
 type traceSelector struct {
 	client *client.Client
 	filter attributeFilter
+	// hasTruncatedList says that more traces may have the operation than the pages have listed.
+	hasTruncatedList bool
 
 	mutex  sync.Mutex
 	levels map[client.TraceID]matchLevel // Without matchNone.
@@ -131,18 +149,21 @@ func selectByQuery(ctx context.Context, apiClient *client.Client, query client.Q
 		for _, trace := range page.Traces {
 			s.levels[trace.TraceID] = matchCertain
 		}
+		if len(s.filter) > 0 { // The scan decides.
+			return
+		}
+		s.hasTruncatedList = s.hasTruncatedList || len(page.PossibleMatches) >= maxPossibleMatches
 		for _, id := range page.PossibleMatches {
-			if len(s.filter) == 0 { // Otherwise the scan decides.
-				s.levels[id] = max(s.levels[id], matchPossible)
-			}
+			s.levels[id] = max(s.levels[id], matchPossible)
 		}
 	})
 	// Status 400 may mean that a key is not indexed. The scan reports any other invalid filter again.
 	if len(s.filter) > 0 && (err == nil || client.HasStatus(err, http.StatusBadRequest)) {
 		query.Attributes = nil
-		stop := printProgress(ctx, progressOutput, s.describeProgress)
-		err = s.scanTraces(ctx, query)
-		stop()
+		err = s.scanTraces(ctx, query, progressOutput, s.filter.matchTrace)
+	}
+	if err == nil && s.hasTruncatedList {
+		err = s.scanForOperation(ctx, query, progressOutput)
 	}
 	for id, level := range s.levels {
 		if level == matchCertain {
@@ -164,12 +185,30 @@ func (s *traceSelector) describeProgress() string {
 	return fmt.Sprintf("Read the spans of %d traces, back to %s", s.scannedCount.Load(), time.UnixMicro(s.reachedUnixMicro.Load()).UTC().Format(time.RFC3339))
 }
 
-func (s *traceSelector) scanTraces(ctx context.Context, query client.Query) error {
+// scanForOperation adds each trace whose spans have the operation of query as a possible match.
+func (s *traceSelector) scanForOperation(ctx context.Context, query client.Query, progressOutput io.Writer) error {
+	candidates := query
+	candidates.Operation, candidates.MaxDuration = "", 0 // Another span of the service may exceed MaxDuration.
+	return s.scanTraces(ctx, candidates, progressOutput, func(protobuf []byte) (matchLevel, error) {
+		if found, err := hasOperation(protobuf, query); !found {
+			return matchNone, err
+		}
+		level, err := s.filter.matchTrace(protobuf)
+		return min(level, matchPossible), err
+	})
+}
+
+// traceMatcher takes a TracesData message.
+type traceMatcher func(protobuf []byte) (matchLevel, error)
+
+func (s *traceSelector) scanTraces(ctx context.Context, query client.Query, progressOutput io.Writer, matchTrace traceMatcher) error {
+	defer printProgress(ctx, progressOutput, s.describeProgress)()
 	batches, batchCtx := errgroup.WithContext(ctx)
 	batches.SetLimit(scanConcurrency)
 	err := forEachPage(batchCtx, s.client, query, func(page client.Page) {
+		s.hasTruncatedList = s.hasTruncatedList || len(page.PossibleMatches) >= maxPossibleMatches
 		if len(page.PossibleMatches) > 0 { // The index does not say whether they have the operation.
-			batches.Go(func() error { return s.scanBatch(batchCtx, page.PossibleMatches, matchPossible) })
+			batches.Go(func() error { return s.scanBatch(batchCtx, page.PossibleMatches, matchTrace, matchPossible) })
 		}
 		for traces := page.Traces; len(traces) > 0; {
 			var ids []client.TraceID
@@ -177,7 +216,7 @@ func (s *traceSelector) scanTraces(ctx context.Context, query client.Query) erro
 				ids, spanCount = append(ids, traces[0].TraceID), spanCount+traces[0].SpanCount
 				s.reachedUnixMicro.Store(traces[0].AcceptedAt.UnixMicro())
 			}
-			batches.Go(func() error { return s.scanBatch(batchCtx, ids, matchCertain) })
+			batches.Go(func() error { return s.scanBatch(batchCtx, ids, matchTrace, matchCertain) })
 		}
 	})
 	if err = cmp.Or(batches.Wait(), err); err != nil {
@@ -186,13 +225,13 @@ func (s *traceSelector) scanTraces(ctx context.Context, query client.Query) erro
 	return nil
 }
 
-func (s *traceSelector) scanBatch(ctx context.Context, ids []client.TraceID, maxLevel matchLevel) error {
+func (s *traceSelector) scanBatch(ctx context.Context, ids []client.TraceID, matchTrace traceMatcher, maxLevel matchLevel) error {
 	traces, err := s.client.GetTraces(ctx, ids)
 	for _, trace := range traces {
 		if trace == nil { // It has expired since the search.
 			continue
 		}
-		level, err := s.filter.matchTrace(trace.Protobuf)
+		level, err := matchTrace(trace.Protobuf)
 		if err != nil {
 			return fmt.Errorf("trace %s: %w", trace.TraceID, err)
 		}

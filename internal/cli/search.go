@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/cli/terminal"
@@ -53,13 +54,43 @@ func addSearchFlags(command *cobra.Command) (buildQuery func() (client.Query, er
 	flags.Var((*durationValue)(&query.MinDuration), "min-duration", "shortest duration of the trace, or of the longest span of --service or --operation")
 	flags.Var((*durationValue)(&query.MaxDuration), "max-duration", "longest such duration")
 	flags.StringArrayVar(&query.Attributes, "attribute", nil, "KEY=VALUE, for an indexed key; repeatable")
+	for _, name := range []string{"from", "to", "trigger", "service", "operation", "status", "confirmed-loss", "has-error", "min-duration", "max-duration"} {
+		flag := flags.Lookup(name)
+		flag.Value = &singleValue{Value: flag.Value}
+	}
 	return func() (client.Query, error) {
 		if flags.Changed("confirmed-loss") {
 			query.ConfirmedLoss = &onlyConfirmedLoss
 		}
 		err := errors.Join(parseTimeFlag("from", from, &query.From), parseTimeFlag("to", to, &query.To))
+		if err != nil {
+			return query, err
+		}
+		// client.Query omits a zero value, which would silently widen the search.
+		switch {
+		case flags.Changed("has-error") && !query.HasError:
+			err = errors.New("--has-error=false is not supported: no filter selects the traces without an error")
+		case flags.Changed("max-duration") && query.MaxDuration == 0:
+			err = errors.New("--max-duration is 0, expected a positive duration")
+		case to != "" && query.To.IsZero():
+			err = fmt.Errorf("--to is %q, expected a later time", to)
+		}
 		return query, err
 	}
+}
+
+// singleValue is a pflag.Value that refuses a second value, which would otherwise replace the first.
+type singleValue struct {
+	pflag.Value
+	isSet bool
+}
+
+func (value *singleValue) Set(text string) error {
+	if value.isSet {
+		return errors.New("the flag is repeated, expected one value")
+	}
+	value.isSet = true
+	return value.Value.Set(text)
 }
 
 // durationValue is a pflag.Value with the syntax of client.ParseDuration.
