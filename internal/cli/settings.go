@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dalmora-pay/retrace/internal/api"
+	"github.com/dalmora-pay/retrace/internal/cli/terminal"
 	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/system/filesystem"
 )
@@ -56,6 +57,9 @@ func printSettingsChanges(output io.Writer, updated json.RawMessage) error {
 	}
 	if err := json.Unmarshal(updated, &result); err != nil {
 		return err
+	}
+	for index, change := range result.Changes {
+		result.Changes[index] = terminal.Escape(change)
 	}
 	if len(result.Changes) == 0 {
 		result.Changes = []string{"No value has changed."}

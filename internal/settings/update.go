@@ -46,7 +46,7 @@ func ParseUpdate(text []byte, validators Validators) (Update, error) {
 		"export_wait":           parseExportWait,
 		"rules":                 validators.parseRules,
 		"redaction":             validators.parseRedaction,
-		"indexed_attributes":    func(node *yaml.Node) (any, error) { return parseStrings(node, keySeparators) },
+		"indexed_attributes":    parseIndexedAttributes,
 		"trigger_limits":        parseTriggerLimits,
 	} {
 		parsers[key] = func(node *yaml.Node) error {
@@ -66,6 +66,14 @@ func parseRevision(node *yaml.Node) (any, error) {
 		return nil, newNodeError(node, "%q is not a whole number", node.Value)
 	}
 	return revision, nil
+}
+
+// parseIndexedAttributes splits at spaces only a single string, because an element of a list may be a key with a space.
+func parseIndexedAttributes(node *yaml.Node) (any, error) {
+	if node.Kind == yaml.SequenceNode {
+		return parseStrings(node, nameSeparators)
+	}
+	return parseStrings(node, keySeparators)
 }
 
 func parseDestinations(node *yaml.Node) (any, error) {
@@ -130,7 +138,7 @@ func (v Validators) parseRedaction(node *yaml.Node) (any, error) {
 	redaction := NewDefault().Redaction
 	err := fieldParsers{
 		"keys": func(value *yaml.Node) (err error) {
-			redaction.Keys, err = parseStrings(value, keySeparators)
+			redaction.Keys, err = parseStrings(value, nameSeparators) // ValidateRedaction refuses a key with a space.
 			return err
 		},
 		"patterns": func(value *yaml.Node) (err error) {

@@ -59,12 +59,29 @@ func TestFormsOfOneDocumentGiveTheSameSettings(t *testing.T) {
 		"hyphens":           strings.Replace(fullDocument, "edge_services", "edge-services", 1),
 		"comma in element":  strings.Replace(fullDocument, "[password, card.cvv]", "\n    - password, card.cvv", 1),
 		"block of keys":     strings.Replace(fullDocument, "[password, card.cvv]", "|\n    password\n    card.cvv", 1),
-		"folded keys":       strings.Replace(fullDocument, "[password, card.cvv]", ">\n    password\n    card.cvv", 1),
+		"folded keys":       strings.Replace(fullDocument, "[password, card.cvv]", ">\n    password,\n    card.cvv", 1),
 		"block of patterns": strings.Replace(fullDocument, `['\d{1,3} x']`, "|\n    \\d{1,3} x", 1),
 		"scalar list":       strings.Replace(fullDocument, "[web, mobile]", "web, mobile,", 1),
 	} {
 		require.JSONEq(t, expected, string(applyDocument(t, NewDefault(), document).Encode()), name)
 	}
+}
+
+func TestKeyWithASpaceIsNotSplit(t *testing.T) {
+	applied := applyDocument(t, NewDefault(), "redaction: {keys: [card number]}\nindexed_attributes: [order id]")
+	require.Equal(t, []string{"card number"}, applied.Redaction.Keys)
+	require.Equal(t, []string{"order id"}, applied.IndexedAttributes)
+}
+
+func TestControlCharactersSurviveTheRoundTripThroughYAML(t *testing.T) {
+	current := NewDefault()
+	for _, character := range "\x1b\x7f\u0085\u009b\u2028\u2029\ufeff\ufffe\uffff" {
+		current.TriggerLimits["a "+string(character)+" b"] = 1
+	}
+	var printed strings.Builder
+	require.NoError(t, WriteYAML(&printed, current.Encode()))
+	require.False(t, strings.ContainsAny(printed.String(), "\x1b\x7f\u0085\u009b"), "%q", printed.String())
+	require.Equal(t, current.TriggerLimits, applyDocument(t, NewDefault(), printed.String()).TriggerLimits)
 }
 
 func TestUpdateReplacesOnlyTheKeysThatItNames(t *testing.T) {

@@ -24,6 +24,9 @@ const (
 // jsonEscape matches a surrogate pair, or else any escape, so that a match never starts at an escaped backslash.
 var jsonEscape = regexp.MustCompile(`(?i)\\ud[89ab][0-9a-f]{2}\\ud[c-f][0-9a-f]{2}|\\.`)
 
+// jsonOnlyCharacter matches what a JSON string may hold unescaped, but YAML forbids or reads as a line break.
+var jsonOnlyCharacter = regexp.MustCompile(`[\x{7f}-\x{9f}\x{2028}\x{2029}\x{feff}\x{fffe}\x{ffff}]`)
+
 // NewDecoder returns a decoder for YAML or JSON. Decode only text that Parse has accepted.
 func NewDecoder(text []byte) *yaml.Decoder {
 	if json.Valid(text) { // The library lacks two escapes of JSON: \/ and surrogate pairs.
@@ -33,6 +36,7 @@ func NewDecoder(text []byte) *yaml.Decoder {
 			}
 			return escape
 		})
+		text = jsonOnlyCharacter.ReplaceAllFunc(text, func(character []byte) []byte { return fmt.Appendf(nil, `\u%04x`, bytes.Runes(character)[0]) })
 	}
 	return yaml.NewDecoder(bytes.NewReader(text))
 }
