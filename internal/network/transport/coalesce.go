@@ -22,6 +22,14 @@ type recordSocket struct {
 	mutex   sync.Mutex
 	records *bufferpool.Buffer // Nil unless records are being collected.
 	err     error              // Of a write of collected records, which TLS takes to be sent.
+
+	connections *connectionSet
+	isClosed    bool // Guarded by the mutex of connections.
+}
+
+func (s *recordSocket) Close() error {
+	s.connections.removeSocket(s)
+	return s.Conn.Close()
 }
 
 // NetConn returns the wrapped socket, as tls.Conn does.
@@ -58,14 +66,17 @@ func (s *recordSocket) writeRecords(secure *tls.Conn, data []byte) error {
 }
 
 // recordListener wraps each connection in a recordSocket.
-type recordListener struct{ net.Listener }
+type recordListener struct {
+	net.Listener
+	connections *connectionSet
+}
 
 func (l recordListener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return &recordSocket{Conn: socket}, nil
+	return &recordSocket{Conn: socket, connections: l.connections}, nil
 }
 
 // coalescingConn is a TLS connection whose large writes take few system calls and packets.

@@ -90,7 +90,7 @@ func (c *credentials) checkReplaces(previous *credentials) error {
 }
 
 // watchCredentials returns the last valid content of directory.
-func watchCredentials(directory string, role Role) (*reload.Value[*credentials], error) {
+func watchCredentials(directory string, role Role, connections *connectionSet) (*reload.Value[*credentials], error) {
 	var current *credentials
 	parse := func(contents [][]byte) (*credentials, error) {
 		parsed, err := parseCredentials(contents[0], contents[1], contents[2], role)
@@ -99,6 +99,7 @@ func watchCredentials(directory string, role Role) (*reload.Value[*credentials],
 		}
 		if err == nil {
 			current = parsed
+			connections.setAuthorities(parsed.tlsConfig.RootCAs)
 		}
 		return current, err
 	}
@@ -110,8 +111,8 @@ func watchCredentials(directory string, role Role) (*reload.Value[*credentials],
 	return watched, nil
 }
 
-// ReloadCredentials reads the credentials directory at once, as a new connection otherwise does within a second.
-// Open connections are not affected. If the files are invalid, it logs that and the previous ones stay in force.
+// ReloadCredentials reads the credentials directory at once, which otherwise happens within a second.
+// If the files are invalid, it logs that and the previous ones stay in force.
 func (network *Network) ReloadCredentials() {
 	if network.credentials != nil {
 		network.credentials.Reload()

@@ -57,6 +57,7 @@ type Network struct {
 	insecure    bool
 	dialer      net.Dialer
 	credentials *reload.Value[*credentials] // Nil without credentials.
+	connections *connectionSet
 	client      *http.Client
 }
 
@@ -72,7 +73,8 @@ func New(config Config, role Role) (*Network, error) {
 	}
 	if config.CredentialsDirectory != "" {
 		var err error
-		if network.credentials, err = watchCredentials(config.CredentialsDirectory, role); err != nil {
+		network.connections = &connectionSet{peers: map[*recordSocket]peerIdentity{}}
+		if network.credentials, err = watchCredentials(config.CredentialsDirectory, role, network.connections); err != nil {
 			return nil, err
 		}
 	}
@@ -111,10 +113,10 @@ func (network *Network) Listen(address string) (net.Listener, error) {
 	if listener = (rawsocket.Listener{Listener: listener}); network.credentials == nil {
 		return listener, nil
 	}
-	getConfig := func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		return network.credentials.Get().tlsConfig, nil
+	getConfig := func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return network.connections.newTrackingConfig(network.credentials.Get().tlsConfig, hello.Conn.(*recordSocket)), nil
 	}
-	return tls.NewListener(recordListener{listener}, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: getConfig}), nil
+	return tls.NewListener(recordListener{listener, network.connections}, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: getConfig}), nil
 }
 
 // Dial connects to the cluster listener of a coordinator.
@@ -128,9 +130,10 @@ func (network *Network) Dial(ctx context.Context, address string) (net.Conn, err
 	if socket = rawsocket.Wrap(socket); network.credentials == nil {
 		return socket, nil
 	}
-	connection := tls.Client(&recordSocket{Conn: socket}, network.credentials.Get().tlsConfig)
+	tracked := &recordSocket{Conn: socket, connections: network.connections}
+	connection := tls.Client(tracked, network.connections.newTrackingConfig(network.credentials.Get().tlsConfig, tracked))
 	if err := connection.HandshakeContext(ctx); err != nil {
-		socket.Close()
+		tracked.Close()
 		return nil, err
 	}
 	return connection, nil

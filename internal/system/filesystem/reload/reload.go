@@ -1,7 +1,7 @@
 // Package reload keeps a value that is parsed from small files, such as tokens or a certificate, up to date.
 //
-// The files are checked when the value is used, so there is no goroutine to stop, and a Kubernetes secret, which
-// changes through a symbolic link, needs no special case.
+// The files are polled, so a Kubernetes secret, which changes through a symbolic link, needs no special case. Polling does
+// not depend on use, because an invalid edit must not hide the revocation before it. It ends when the Value is unreachable.
 package reload
 
 import (
@@ -12,11 +12,13 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+	"weak"
 )
 
 const (
-	checkInterval = time.Second
+	checkInterval = 500 * time.Millisecond
 	// settleInterval is how long changed files must stay the same, so that a partly written file is not used.
 	settleInterval = 50 * time.Millisecond
 )
@@ -27,10 +29,10 @@ type Value[Parsed any] struct {
 	parse  func(contents [][]byte) (Parsed, error)
 	logger *slog.Logger
 
-	mutex     sync.Mutex
-	checkedAt time.Time
-	seen      snapshot // The last state of the files that was parsed or reported.
-	parsed    Parsed
+	parsed atomic.Pointer[Parsed]
+
+	mutex sync.Mutex
+	seen  snapshot // The last state of the files that was parsed or reported.
 }
 
 type snapshot struct {
@@ -55,8 +57,21 @@ func (s snapshot) equals(other snapshot) bool {
 
 // Load parses the files. parse receives their contents in the order of paths, with nil for a file that does not exist.
 func Load[Parsed any](logger *slog.Logger, parse func(contents [][]byte) (Parsed, error), paths ...string) (*Value[Parsed], error) {
-	value := &Value[Parsed]{paths: paths, parse: parse, logger: logger, checkedAt: time.Now()}
-	return value, value.applySnapshot(readSnapshot(paths))
+	value := &Value[Parsed]{paths: paths, parse: parse, logger: logger}
+	if err := value.applySnapshot(readSnapshot(paths)); err != nil {
+		return nil, err
+	}
+	scheduleCheck(weak.Make(value))
+	return value, nil
+}
+
+func scheduleCheck[Parsed any](reference weak.Pointer[Value[Parsed]]) {
+	time.AfterFunc(checkInterval, func() {
+		if value := reference.Value(); value != nil {
+			value.Reload()
+			scheduleCheck(reference)
+		}
+	})
 }
 
 func (v *Value[Parsed]) applySnapshot(current snapshot) error {
@@ -65,30 +80,18 @@ func (v *Value[Parsed]) applySnapshot(current snapshot) error {
 	}
 	parsed, err := v.parse(current.contents)
 	if err == nil {
-		v.parsed = parsed
+		v.parsed.Store(&parsed)
 	}
 	return err
 }
 
 // Get returns the value of the last valid files, as of at most a second ago.
-func (v *Value[Parsed]) Get() Parsed {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if time.Since(v.checkedAt) >= checkInterval {
-		v.checkFilesLocked()
-	}
-	return v.parsed
-}
+func (v *Value[Parsed]) Get() Parsed { return *v.parsed.Load() }
 
-// Reload checks the files now. Like Get, it logs a change or a failure.
+// Reload checks the files now. It logs a change or a failure.
 func (v *Value[Parsed]) Reload() {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.checkFilesLocked()
-}
-
-func (v *Value[Parsed]) checkFilesLocked() {
-	v.checkedAt = time.Now()
 	current := readSnapshot(v.paths)
 	if current.equals(v.seen) {
 		return
