@@ -26,7 +26,7 @@ type Export interface {
 }
 
 func (e endpoints) registerExport(mux *http.ServeMux, guard *httpapi.Guard) {
-	mux.Handle("GET /api/v1/export/refused", guard.Require(httpapi.ScopeRead, endpoint(e.listRefusedTraces)))
+	mux.Handle("GET /api/v1/export/refused", guard.RequireAndAudit(httpapi.ScopeRead, endpoint(e.listRefusedTraces)))
 	mux.Handle("POST /api/v1/export/resend", guard.RequireAndAudit(httpapi.ScopeAdmin, e.newRefusalEndpoint(false)))
 	mux.Handle("POST /api/v1/export/discard", guard.RequireAndAudit(httpapi.ScopeAdmin, e.newRefusalEndpoint(true)))
 }
@@ -59,6 +59,11 @@ func (e endpoints) newRefusalEndpoint(isDiscard bool) endpoint {
 		}
 		if selection.All == (len(selection.TraceIDs) > 0) {
 			return newInvalidError(`expected either "trace_ids" or "all": true`)
+		}
+		if selection.All {
+			httpapi.SetAuditObject(request, "all")
+		} else {
+			auditTraces(request, "", selection.TraceIDs)
 		}
 		count, err := e.Export.ApplyRefusalCommand(request.Context(), export.RefusalCommand{TraceIDs: selection.TraceIDs, IsDiscard: isDiscard})
 		if err == nil {

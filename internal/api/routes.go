@@ -75,9 +75,9 @@ func newHandler(dependencies Dependencies, guard *httpapi.Guard) http.Handler {
 	} {
 		mux.Handle(pattern, guard.RequireAndAudit(httpapi.ScopeRead, handler))
 	}
-	// These two are polled and return no spans, so they are not audited.
+	// The status is polled and names no trace, so it is not audited.
 	mux.Handle("GET /api/v1/status", guard.Require(httpapi.ScopeRead, endpoint(e.getStatus)))
-	mux.Handle("GET /api/v1/unresolved", guard.Require(httpapi.ScopeRead, endpoint(e.listUnresolved)))
+	mux.Handle("GET /api/v1/unresolved", guard.RequireAndAudit(httpapi.ScopeRead, endpoint(e.listUnresolved)))
 	mux.Handle("POST /api/v1/admin/{operation}", guard.RequireAndAudit(httpapi.ScopeAdmin, endpoint(e.runAdminOperation)))
 	mux.Handle("GET /api/v1/settings", guard.RequireAndAudit(httpapi.ScopeRead, endpoint(e.getSettings)))
 	mux.Handle("PUT /api/v1/settings", guard.RequireAndAudit(httpapi.ScopeAdmin, endpoint(e.putSettings)))

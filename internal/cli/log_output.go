@@ -33,7 +33,7 @@ func newNodeLogHandler[Handler slog.Handler](
 }
 
 func (h nodeLogHandler) Handle(ctx context.Context, record slog.Record) error {
-	if record.Message == httpapi.AuditMessage {
+	if record.Message == httpapi.AuditMessage || record.Message == httpapi.AuditStartMessage {
 		return h.audit.Handle(ctx, record)
 	}
 	return h.Handler.Handle(ctx, record)

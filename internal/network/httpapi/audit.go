@@ -1,22 +1,26 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
 	"time"
 )
 
-// AuditMessage is the message of each audit line.
-const AuditMessage = "audit"
+const (
+	// AuditMessage is the message of the line that has the status of an audited request. It precedes the response.
+	AuditMessage = "audit"
+	// AuditStartMessage is the message of a line that precedes the effects of a request.
+	AuditStartMessage = "audit start"
+)
 
 const maxForwardedForBytes = 256
 
 // auditRecord is one line of the audit log (docs/security.md).
 type auditRecord struct {
 	endpoint, tokenName, client, forwardedFor, object string
-	status                                            int
+	status                                            int          // Zero until the response starts.
+	startLogger                                       *slog.Logger // Nil unless the request may change something.
 }
 
 type auditRecordKey struct{}
@@ -31,16 +35,24 @@ func newAuditRecord(request *http.Request) *auditRecord {
 }
 
 // SetAuditObject names what a request reads or changes, such as a trace ID. object must hold no span content.
+// Call it before the change, and before the response starts.
 func SetAuditObject(request *http.Request, object string) {
 	if record, found := request.Context().Value(auditRecordKey{}).(*auditRecord); found {
-		record.object = object
+		if record.object = object; record.startLogger != nil {
+			record.writeLine(record.startLogger)
+		}
 	}
 }
 
 // writeLine calls the handler directly, so that --log-level cannot suppress the line.
 func (r *auditRecord) writeLine(logger *slog.Logger) {
 	line := slog.NewRecord(time.Now(), slog.LevelInfo, AuditMessage, 0)
-	line.Add("endpoint", r.endpoint, "name", r.tokenName, "client", r.client, "status", r.status)
+	line.Add("endpoint", r.endpoint, "name", r.tokenName, "client", r.client)
+	if r.status == 0 {
+		line.Message = AuditStartMessage
+	} else {
+		line.Add("status", r.status)
+	}
 	if r.forwardedFor != "" {
 		line.Add("forwarded_for", r.forwardedFor)
 	}
@@ -48,25 +60,39 @@ func (r *auditRecord) writeLine(logger *slog.Logger) {
 	_ = logger.Handler().Handle(context.Background(), line) // There is no other log in which to report a failure.
 }
 
-// statusRecorder keeps the status of a response.
+// statusRecorder writes the audit line before the first byte of a response.
 type statusRecorder struct {
 	http.ResponseWriter
-	status int
+	record *auditRecord
+	logger *slog.Logger
+}
+
+func (r *statusRecorder) recordStatus(status int) {
+	if r.record.status == 0 {
+		r.record.status = status
+		r.record.writeLine(r.logger)
+	}
 }
 
 func (r *statusRecorder) WriteHeader(status int) {
-	r.status = status
+	r.recordStatus(status)
 	r.ResponseWriter.WriteHeader(status)
+}
+
+func (r *statusRecorder) Write(data []byte) (int, error) {
+	r.recordStatus(http.StatusOK)
+	return r.ResponseWriter.Write(data)
 }
 
 // Unwrap serves http.ResponseController.
 func (r *statusRecorder) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
-func (guard *Guard) serveAudited(handler http.Handler, writer http.ResponseWriter, request *http.Request, record *auditRecord) {
-	recorder := &statusRecorder{ResponseWriter: writer}
-	defer func() { // An aborted response panics.
-		record.status = cmp.Or(recorder.status, http.StatusOK)
-		record.writeLine(guard.getLogger())
-	}()
+func (guard *Guard) serveAudited(scope Scope, handler http.Handler, writer http.ResponseWriter, request *http.Request, record *auditRecord) {
+	if scope == ScopeAdmin && request.Method != http.MethodGet && request.Method != http.MethodHead {
+		record.startLogger = guard.getLogger()
+		record.writeLine(record.startLogger)
+	}
+	recorder := &statusRecorder{writer, record, guard.getLogger()}
+	defer recorder.recordStatus(http.StatusOK) // For an empty response, and for an aborted one, which panics.
 	handler.ServeHTTP(recorder, request.WithContext(context.WithValue(request.Context(), auditRecordKey{}, record)))
 }

@@ -131,7 +131,7 @@ func (guard *Guard) Require(scope Scope, handler http.Handler) http.Handler {
 func (guard *Guard) RequireAndAudit(scope Scope, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if record := guard.admitRequest(scope, writer, request); record != nil {
-			guard.serveAudited(handler, writer, request, record)
+			guard.serveAudited(scope, handler, writer, request, record)
 		}
 	})
 }
