@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmora-pay/retrace/client"
@@ -59,7 +60,7 @@ type Options struct {
 type Cluster struct {
 	Coordinators []*Node `json:"coordinators"`
 	Agents       []*Node `json:"agents"` // In the order of Options.HostNames.
-	// AdminToken is empty without Options.CredentialsDirectory.
+	// AdminToken is empty if the coordinators have no credentials.
 	AdminToken string `json:"-"`
 
 	options          Options
@@ -106,6 +107,9 @@ func (c *Cluster) prepare() (err error) {
 		if err != nil {
 			return err
 		}
+	} else if directory := findCredentialsFlag(c.options.CoordinatorFlags); directory != "" {
+		// Only the first start needs the token, and initialize reports its absence.
+		c.AdminToken, _ = httpapi.ReadToken(httpapi.GetTokenPath(directory, httpapi.ScopeAdmin))
 	}
 	if err := c.acquireDataDirectory(); err != nil {
 		return err
@@ -114,6 +118,15 @@ func (c *Cluster) prepare() (err error) {
 		return fmt.Errorf("create the directory for buffers: %w", err)
 	}
 	return c.defineNodes()
+}
+
+// findCredentialsFlag returns the --credentials-dir of a node that has these arguments and inherits the environment.
+func findCredentialsFlag(arguments []string) string {
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	directory := flags.String("credentials-dir", os.Getenv("RETRACE_CREDENTIALS_DIR"), "")
+	_ = flags.Parse(arguments) // The node reports an invalid argument.
+	return *directory
 }
 
 func (c *Cluster) launch(ctx context.Context) error {
@@ -164,7 +177,9 @@ func (c *Cluster) initialize(ctx context.Context) error {
 		}
 		return err
 	})
-	if err != nil {
+	if client.HasStatus(err, http.StatusUnauthorized) {
+		return fmt.Errorf("initialize the cluster, which needs admin.token in --coordinator-flag=--credentials-dir=DIRECTORY: %w", err)
+	} else if err != nil {
 		return fmt.Errorf("initialize the cluster: %w", err)
 	}
 	return durable.WriteFile(markerPath, nil)

@@ -30,13 +30,13 @@ func WaitUntilReady(ctx context.Context, nodes ...*Node) error {
 	return nil
 }
 
-// pollWhileRunning repeats attempt until it succeeds or is rejected as invalid, one of nodes exits, or ctx ends.
+// pollWhileRunning repeats attempt until it succeeds or is rejected as invalid or unauthorized, one of nodes exits, or ctx ends.
 func pollWhileRunning(ctx context.Context, nodes []*Node, attempt func(context.Context) error) error {
 	for {
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		err := attempt(attemptContext)
 		cancel()
-		if err == nil || client.HasStatus(err, http.StatusBadRequest) {
+		if err == nil || client.HasStatus(err, http.StatusBadRequest) || client.HasStatus(err, http.StatusUnauthorized) {
 			return err
 		}
 		for _, node := range nodes {
