@@ -99,3 +99,25 @@ func TestPauseGrowsWhileTheCredentialsAreRefused(t *testing.T) {
 		require.Equal(t, []float64{2, 2, 4, 8, 120, 60, 0, 2}, actual)
 	})
 }
+
+func TestWebPageIsNoDelivery(t *testing.T) {
+	for _, testCase := range []struct {
+		contentType, body string
+		isDelivered       bool
+	}{
+		{"text/html; charset=utf-8", "\ufeff<!doctype html>", false}, {"application/octet-stream", "\n<html><body>Sign in", false},
+		{"text/html", "", true}, {"application/json", "{}", true},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Type", testCase.contentType)
+			_, _ = writer.Write([]byte(testCase.body))
+		}))
+		client, err := New(server.URL, nil)
+		require.NoError(t, err)
+		_, err = client.Send(t.Context(), nil)
+		require.Equal(t, testCase.isDelivered, err == nil, "%+v: %v", testCase, err)
+		require.False(t, ConcernsRequest(err), "a wrong endpoint must be retried without limit")
+		require.NoError(t, client.Close())
+		server.Close()
+	}
+}
