@@ -76,7 +76,29 @@ func TestNewAgentDoesNotTrustTheCachedSettingsOfACoordinator(t *testing.T) {
 	for _, node := range others {
 		require.NoError(t, node.Start())
 	}
-	<-answered
+	t.Logf("result of the first attempt, which may time out: %v", <-answered)
 	testutil.WaitForSuccess(t, func() error { return agent.Client.Trigger(t.Context(), id, "manual") })
 	requireRedactedSpanCount(t, stale, id, 1)
+}
+
+func TestLateSpanWaitsForTheClusterRedaction(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Coordinators: 1, Shards: 1, HostNames: localcluster.GetHostNames(1)})
+	coordinator, agent := cluster.Coordinators[0], cluster.Agents[0]
+	_, err := coordinator.Client.UpdateSettings(t.Context(), []byte(secretRedactionSettings))
+	require.NoError(t, err)
+	waitForSettingsRevision(t, coordinator, 1)
+	id := sendFailedSpan(t, agent, "sk_live_first")
+	triggerTrace(t, agent, id, "manual")
+	requireRedactedSpanCount(t, coordinator, id, 1)
+	testutil.WaitUntil(t, "the pin is released", func() bool {
+		_, body := sendRequest(t, http.MethodGet, agent.HTTPURL+"/api/v1/status", nil)
+		return strings.Contains(string(body), `"pin_count":0`)
+	})
+
+	coordinator.Pause()
+	restartWithoutSettings(t, agent)
+	sendTraces(t, agent, buildTraces(id, "shop", testSpan{name: "sk_live_late", id: 2, parentID: 1}))
+	coordinator.Resume()
+	requireRedactedSpanCount(t, coordinator, id, 2)
 }
