@@ -65,10 +65,19 @@ func (c *configuration) findMemberByName(name string) (Member, bool) {
 
 // extendPeers returns a copy of peers, followed by the members that it does not name.
 func (c *configuration) extendPeers(peers []Peer) []Peer {
+	members := make([]Peer, len(c.Members))
+	for index, member := range c.Members {
+		members[index] = Peer{member.Name, member.Address}
+	}
+	return mergePeers(peers, members)
+}
+
+// mergePeers returns a copy of peers, followed by those of added that it does not name.
+func mergePeers(peers, added []Peer) []Peer {
 	all := Placement{Peers: slices.Clone(peers)}
-	for _, member := range c.Members {
-		if !all.contains(member.Name) {
-			all.Peers = append(all.Peers, Peer{member.Name, member.Address})
+	for _, peer := range added {
+		if !all.contains(peer.Name) {
+			all.Peers = append(all.Peers, peer)
 		}
 	}
 	return all.Peers

@@ -61,17 +61,18 @@ type GroupKey struct {
 
 // Group is this node's replica of one Raft group. Its methods are safe for concurrent use.
 type Group struct {
-	host         *Host
-	key          GroupKey
-	logger       *slog.Logger
-	holdsAllData func() bool
-	machine      StateMachine
-	placement    atomic.Pointer[Placement]
-	removed      atomic.Bool
-	haltReason   atomic.Pointer[string]
-	ctx          context.Context
-	cancel       context.CancelFunc
-	supervisor   sync.WaitGroup
+	host          *Host
+	key           GroupKey
+	logger        *slog.Logger
+	holdsAllData  func() bool
+	machine       StateMachine
+	placement     atomic.Pointer[Placement]
+	removed       atomic.Bool
+	unplacedPeers sync.Map // Node name to Peer.
+	haltReason    atomic.Pointer[string]
+	ctx           context.Context
+	cancel        context.CancelFunc
+	supervisor    sync.WaitGroup
 
 	// restartMutex serializes replacements of replica, each of which gives the group a new Raft ID on this node.
 	restartMutex sync.Mutex
@@ -147,7 +148,7 @@ func (g *Group) GetClusterID() string { return g.key.ClusterID }
 // SetPlacement sets the nodes that the group's members converge to.
 func (g *Group) SetPlacement(placement Placement) { g.placement.Store(&placement) }
 
-// IsRemoved reports whether this node is outside the placement, and a leader has confirmed that it is not a member.
+// IsRemoved reports whether this node is outside the placement, a leader has confirmed that it is not a member, and the placed nodes hold all data.
 func (g *Group) IsRemoved() bool {
 	return g.removed.Load() && !g.placement.Load().contains(g.host.options.NodeName)
 }

@@ -141,6 +141,9 @@ func (h *Host) findReplica(key GroupKey) (*replica, error) {
 	if g, found := h.groups.Load(key); found {
 		return g.(*Group).replica.Load(), nil
 	}
+	if h.HasLog(key.Name) {
+		return nil, errReplicaLoading
+	}
 	return nil, fmt.Errorf("node %s has no replica of group %q in cluster %q", h.options.NodeName, key.Name, key.ClusterID)
 }
 

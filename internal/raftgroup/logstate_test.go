@@ -151,7 +151,7 @@ func (c *testCluster) forceRecovery(node *testNode, acceptDataLoss bool, expecte
 			return false
 		})
 	})
-	if result, err = process.host.ForceRecovery(c.t.Context(), process.group.key, c.placement.Peers, acceptDataLoss); result.Action != expected {
+	if result, err = process.host.ForceRecovery(c.t.Context(), process.group.key, c.placement.Peers, nil, acceptDataLoss); result.Action != expected {
 		c.t.Fatalf("expected action %q, actual %q with error %v", expected, result.Action, err)
 	}
 	return err

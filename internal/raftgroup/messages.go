@@ -133,9 +133,12 @@ func (r *replica) sendLocked(message *raftpb.Message) {
 		self, _ := r.config.findMemberByID(r.id)
 		message.LogTerm, message.Entries = &commitTerm, []*raftpb.Entry{{Data: []byte(self.Address)}}
 	}
-	if member, found := r.config.findMemberByID(message.GetTo()); found {
+	member, found := r.config.findMemberByID(message.GetTo())
+	if found {
 		r.host.sender.Send(member.Address, message)
-	} else if message.GetTo() == r.leaderID && r.leaderAddress != "" {
+	}
+	// Either this replica's configuration or the leader's may have the older address.
+	if message.GetTo() == r.leaderID && r.leaderAddress != "" && r.leaderAddress != member.Address {
 		r.host.sender.Send(r.leaderAddress, message)
 	}
 }

@@ -59,6 +59,9 @@ type memberChange struct {
 
 // listUnsettledPeers returns the nodes whose reports planChange needs.
 func (v *leaderView) listUnsettledPeers() []Peer {
+	if _, hasSilent := v.findSilentOutgoing(); hasSilent && len(v.config.Members) == len(v.placement.Peers) {
+		return v.config.extendPeers(v.placement.Peers)
+	}
 	if _, hasOutgoing := v.config.findMember(func(m Member) bool { return !v.placement.contains(m.Name) }); hasOutgoing {
 		return v.placement.Peers
 	}
@@ -85,10 +88,31 @@ func (v *leaderView) planChange(reports reportSet) *memberChange {
 	for _, peer := range v.placement.Peers {
 		_, isMember := v.config.findMemberByName(peer.Name)
 		if peerReport := reports[peer.Name]; !isMember && v.canJoin(peerReport) {
+			if change := v.planEarlyRemoval(reports); change != nil {
+				return change
+			}
 			return &memberChange{raftpb.ConfChangeAddLearnerNode, Member{ID: peerReport.ID, Name: peer.Name, Address: peer.Address}}
 		}
 	}
 	return nil
+}
+
+func (v *leaderView) findSilentOutgoing() (Member, bool) {
+	return v.config.findMember(func(m Member) bool { return !v.placement.contains(m.Name) && !v.responsive[m.ID] })
+}
+
+// planEarlyRemoval removes a dead voter outside the placement before its successor joins, if all other members hold all data. As a
+// fourth member it would prevent a pairing, and so keep a replica that reboots from verifying its log.
+func (v *leaderView) planEarlyRemoval(reports reportSet) *memberChange {
+	const minRemainingCount = 2
+	outgoing, found := v.findSilentOutgoing()
+	_, hasUnhealthy := v.config.findMember(func(m Member) bool {
+		return m != outgoing && (!m.Voter || !v.responsive[m.ID] || !reports.isHealthy(m.Name))
+	})
+	if !found || reports[outgoing.Name] != nil || hasUnhealthy || len(v.config.Members) <= minRemainingCount {
+		return nil
+	}
+	return &memberChange{raftpb.ConfChangeRemoveNode, outgoing}
 }
 
 func (v *leaderView) canJoin(peerReport *report) bool {

@@ -19,6 +19,10 @@ var ErrDataLossNotAccepted = errors.New("recovery may lose acknowledged data")
 // agents' routing rely on terms that never repeat.
 const recoveryTermGap = 1 << 16
 
+// termsPerEpoch converts an epoch, in Unix milliseconds, to a term. It lets the clock pass recoveryTermGap between two recoveries, and keeps
+// terms exact in JSON numbers.
+const termsPerEpoch = 1 << 10
+
 // RecoveryAction is what a forced recovery did to a group.
 type RecoveryAction string
 
@@ -52,12 +56,12 @@ type recoveryRequest struct {
 	Address string `json:"address"`
 }
 
-// ForceRecovery restores a leaderless group from those of peers that answer. The operator asserts that the other
-// nodes will not return with their logs, and that no log without a mark was rolled back.
-func (h *Host) ForceRecovery(ctx context.Context, key GroupKey, peers []Peer, acceptDataLoss bool) (Recovery, error) {
-	reports := h.fetchReports(ctx, reportRequest{Group: key, Confirm: true}, peers)
-	if extended := reports.findNewest().Config.extendPeers(peers); len(extended) > len(peers) { // A move was in progress.
-		peers, reports = extended, h.fetchReports(ctx, reportRequest{Group: key, Confirm: true}, extended)
+// ForceRecovery restores a leaderless group from the replicas on placed and running, which is the result of ListRunningNodes. The
+// operator asserts that the other nodes will not return with their logs, and that no log without a mark was rolled back.
+func (h *Host) ForceRecovery(ctx context.Context, key GroupKey, placed, running []Peer, acceptDataLoss bool) (Recovery, error) {
+	peers, reports, err := h.surveyReplicas(ctx, key, placed, running)
+	if err != nil {
+		return Recovery{}, fmt.Errorf("recover %s: %w", key.Name, err)
 	}
 	if reports.findConfirmedLeader() != nil {
 		return Recovery{Group: key.Name, Action: RecoveryNone}, nil
@@ -144,6 +148,7 @@ func (r *replica) rewriteAsOnlyVoter(request recoveryRequest) error {
 			entries[i] = &raftpb.Entry{Term: entry.Term, Index: entry.Index}
 		}
 	}
-	state := &raftpb.HardState{Term: new(request.Floor.Term + recoveryTermGap), Commit: new(r.applied.Index + uint64(len(entries)))}
+	// The epoch follows the clock, so the term also exceeds those of an earlier recovery of which no log is left.
+	state := &raftpb.HardState{Term: new(max(request.Floor.Term+recoveryTermGap, request.Epoch*termsPerEpoch)), Commit: new(r.applied.Index + uint64(len(entries)))}
 	return r.log.Replace(self.ID, snapshot, state, entries)
 }

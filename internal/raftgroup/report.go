@@ -3,7 +3,6 @@ package raftgroup
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -21,6 +20,8 @@ type reportRequest struct {
 	NodeName       string   `json:"node_name"` // The node that the caller expects at this address.
 	Confirm        bool     `json:"confirm"`   // Asks a leader to commit an entry before it answers.
 	DiscardWitness bool     `json:"discard_witness"`
+	// UnplacedSender names a sender that has a log but is outside the placement, so that a forced recovery can find it.
+	UnplacedSender Peer `json:"unplaced_sender,omitzero"`
 }
 
 // report is the state of one replica. It is the input of every decision that raft itself cannot make.
@@ -37,8 +38,9 @@ type report struct {
 	Healthy      bool          `json:"healthy"`
 	WriteLatency time.Duration `json:"write_latency_ns"`
 	Condition
-	PartnerID uint64  `json:"partner_id,string"`
-	Witness   witness `json:"witness"`
+	PartnerID     uint64  `json:"partner_id,string"`
+	Witness       witness `json:"witness"`
+	UnplacedPeers []Peer  `json:"unplaced_peers,omitempty"`
 }
 
 func (h *Host) serveReport(ctx context.Context, request reportRequest) (*report, error) {
@@ -48,6 +50,9 @@ func (h *Host) serveReport(ctx context.Context, request reportRequest) (*report,
 	r, err := h.findReplica(request.Group)
 	if err != nil {
 		return nil, err
+	}
+	if sender := request.UnplacedSender; sender.Name != "" {
+		r.group.unplacedPeers.Store(sender.Name, sender)
 	}
 	if request.DiscardWitness {
 		r.mutex.Lock()
@@ -64,7 +69,7 @@ func (h *Host) serveReport(ctx context.Context, request reportRequest) (*report,
 	if err != nil {
 		return nil, err
 	}
-	result.ConfirmedLeader = isConfirmed
+	result.ConfirmedLeader, result.UnplacedPeers = isConfirmed, r.group.listUnplacedPeers()
 	result.Healthy = result.Healthy && r.group.holdsAllData()
 	return result, nil
 }
@@ -73,7 +78,7 @@ func (r *replica) buildReport() (*report, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.ctx.Err() != nil || r.applied.Index < r.snapshotIndex || !r.logState.participates() && r.applied.Index < r.commitIndex {
-		return nil, errors.New("replica is loading its log") // r.config may be older than the log.
+		return nil, errReplicaLoading // r.config may be older than the log.
 	}
 	return &report{
 		ID: r.id, Name: r.host.options.NodeName, LogState: r.logState, Term: r.term, Last: r.last, Config: *r.config,
@@ -114,6 +119,8 @@ func (s reportSet) listMissingNames(peers []Peer) (names []string) {
 	}
 	return names
 }
+
+func (s reportSet) isHealthy(name string) bool { return s[name] != nil && s[name].Healthy }
 
 func (s reportSet) findConfirmedLeader() *report {
 	for _, candidate := range s {

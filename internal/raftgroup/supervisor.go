@@ -60,7 +60,8 @@ func (r *replica) superviseFollower(peers []Peer) {
 	if err != nil {
 		return
 	}
-	needsLeader := !own.LogState.participates() || !r.group.placement.Load().contains(own.Name)
+	isPlaced := r.group.placement.Load().contains(own.Name)
+	needsLeader := !own.LogState.participates() || !isPlaced
 	r.mutex.Lock()
 	hasLeader := r.leaderID != raft.None
 	r.mutex.Unlock()
@@ -68,11 +69,15 @@ func (r *replica) superviseFollower(peers []Peer) {
 		r.group.removed.Store(false)
 		return
 	}
-	reports := r.host.fetchReports(r.ctx, reportRequest{Group: r.group.key, Confirm: needsLeader}, peers)
+	request := reportRequest{Group: r.group.key, Confirm: needsLeader}
+	if self, isMember := own.Config.findMemberByName(own.Name); isMember && !isPlaced {
+		request.UnplacedSender = Peer{self.Name, self.Address}
+	}
+	reports := r.host.fetchReports(r.ctx, request, peers)
 	leader := reports.findConfirmedLeader()
 	if leader != nil {
 		_, isMember := leader.Config.findMemberByName(own.Name)
-		r.group.removed.Store(!isMember)
+		r.group.removed.Store(!isMember && !isPlaced && (r.group.removed.Load() || r.areSuccessorsHealthy()))
 	}
 	reports[own.Name] = own
 	switch {
@@ -88,6 +93,13 @@ func (r *replica) superviseFollower(peers []Peer) {
 	if !hasLeader && reports.isMajorityLost() {
 		r.adviseRecovery("a majority of the replicas has lost its log")
 	}
+}
+
+// areSuccessorsHealthy reports whether every node of the placement holds all data, so that this node may delete its copy.
+func (r *replica) areSuccessorsHealthy() bool {
+	peers := r.group.placement.Load().Peers
+	reports := r.host.fetchReports(r.ctx, reportRequest{Group: r.group.key}, peers)
+	return !slices.ContainsFunc(peers, func(peer Peer) bool { return !reports.isHealthy(peer.Name) })
 }
 
 // discardLog replaces r with an empty replica under a new ID, which the leader then adds as a learner.

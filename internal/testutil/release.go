@@ -16,6 +16,9 @@ const ReleaseCommit = "a31326ff66da7c5c60fb700775f2b796ea5cefaf"
 // SecondReleaseCommit is the release that added erasure coding, deletion and backups.
 const SecondReleaseCommit = "2ede81872a91f58b767dd0263ed52c596abf0b96"
 
+// ThirdReleaseCommit is the release with version 3 of the agent protocol and the shard snapshot.
+const ThirdReleaseCommit = "f6c4e165735e53966c78d0bb7401c80013f267cd"
+
 // Release is the source tree and the executable of a commit. All tests share them and must not modify them.
 type Release struct {
 	SourceDirectory string

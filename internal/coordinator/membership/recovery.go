@@ -30,9 +30,14 @@ func (c *Cluster) ForceRecovery(ctx context.Context, acceptDataLoss bool) ([]raf
 	}
 	c.refreshState(ctx, topology.listAddresses())
 	topology = c.GetTopology()
+	nodes := make([]raftgroup.Peer, len(topology.Nodes))
+	for index, node := range topology.Nodes {
+		nodes[index] = raftgroup.Peer{Name: node.Name, Address: node.Address}
+	}
+	running := c.raftHost.ListRunningNodes(ctx, nodes)
 	results := make([]raftgroup.Recovery, len(topology.Shards)+1)
 	err := topology.forEachGroup(func(index int) error {
-		result, err := c.raftHost.ForceRecovery(ctx, topology.getGroupKey(index), topology.getPlacement(index).Peers, acceptDataLoss)
+		result, err := c.raftHost.ForceRecovery(ctx, topology.getGroupKey(index), topology.getPlacement(index).Peers, running, acceptDataLoss)
 		if err == nil && index == metadataGroup {
 			err = c.restoreMetadata(ctx, result.Action)
 		} else if err == nil {

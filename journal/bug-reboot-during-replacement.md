@@ -1,0 +1,16 @@
+# H7: a reboot during the replacement of a dead node stopped the shard
+
+**Found by** a model that tested storage and wrote none of the code.
+
+**Symptom.** Three of four voters ran on intact disks, and triggers got 503 for over 60 s.
+
+**Cause.** The fourth member ended the pairing. The rebooted replica could then verify its log only against all members, including the dead one.
+
+**Fix.** The leader removes an unreachable outgoing voter before it adds the successor, if the successor runs and all other members hold all data. A removed node deletes its files only once every
+placed replica holds all data. The shard can still stop if the reboot falls between the end of the pairing and that removal.
+
+**Test.** `TestReplicaRebootsWhileADeadNodeIsReplaced`.
+
+**Cost.** A node that returns during its replacement no longer votes or serves segments. `holds 0 replicas` waits while a placed replica is down.
+
+**Rejected.** Verifying the log against three of four voters. Raft applies a change of members after its commit, so the silent node may have committed later entries with the rebooted one alone.
