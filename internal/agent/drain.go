@@ -56,9 +56,7 @@ func (a *Agent) StartDrain() <-chan struct{} {
 
 // checkQuiet returns an error while the host may still hold or receive spans that a trigger needs.
 func (a *Agent) checkQuiet() error {
-	if err := a.uplink.CheckFeeds(); err != nil {
-		return err
-	}
+	feedErr := a.uplink.CheckFeeds() // First, so that the counts include the matches of those feeds.
 	current, _ := a.getStatus()
 	triggerCount := current.PendingTriggerCount + a.dispatcher.GetPendingCount()
 	var processCount, unansweredCount int
@@ -72,7 +70,7 @@ func (a *Agent) checkQuiet() error {
 		processCount = 1 // An idle plug-in of an earlier release exports nothing.
 	}
 	if current.PinCount == 0 && unansweredCount == 0 && triggerCount == 0 && processCount == 0 && current.lastRecordAge >= quietDuration && current.inputDelay < buffer.MinStall {
-		return nil
+		return feedErr
 	}
 	return fmt.Errorf("the drain ended with pin_count=%d, unanswered_trace_count=%d, pending_trigger_count=%d, attached_process_count=%d and last_span_age=%s",
 		current.PinCount, unansweredCount, triggerCount, processCount, current.lastRecordAge.Round(time.Millisecond))

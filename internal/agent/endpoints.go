@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"encoding/json"
+	"io"
 	"net/http"
 
 	"github.com/dalmora-pay/retrace/internal/network/httpapi"
@@ -20,10 +22,27 @@ func (a *Agent) newMux(guard *httpapi.Guard, otlpReceiver http.Handler) *http.Se
 
 func (a *Agent) handleStatus(writer http.ResponseWriter, _ *http.Request) {
 	if current, isOwner := a.getStatus(); isOwner {
-		httpapi.WriteJSON(writer, http.StatusOK, current)
+		writeStatus(writer, &current)
 	} else {
 		httpapi.WriteError(writer, http.StatusServiceUnavailable, httpapi.CodeUnavailable, "a new agent is taking over: repeat the request")
 	}
+}
+
+// writeStatus encodes one service name at a time. Together they can exceed 1 MB, which a slow client must not hold in the heap.
+// The values always encode, and a write error cannot be reported.
+func writeStatus(writer http.ResponseWriter, current *status) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	fields, _ := json.Marshal(current)
+	_, _ = writer.Write(append(fields[:len(fields)-1], `,"services":[`...))
+	for index, service := range current.Services {
+		if index > 0 {
+			_, _ = io.WriteString(writer, ",")
+		}
+		name, _ := json.Marshal(service)
+		_, _ = writer.Write(name)
+	}
+	_, _ = io.WriteString(writer, "]}\n")
 }
 
 func (a *Agent) handleReload(writer http.ResponseWriter, _ *http.Request) {

@@ -19,15 +19,16 @@ func (sink otlpSink) CanHold(source *otlp.Source, span []byte) bool {
 	return sink.agent.pipeline.CanHold(source, span)
 }
 
-func (sink otlpSink) AddSpans(source *otlp.Source, spans []receiver.Span) {
+func (sink otlpSink) AddSpans(source *otlp.Source, spans []receiver.Span) (err error) {
 	sink.agent.waitForFreePages()
 	if a := sink.agent; !a.runAsOwner(func() { a.pipeline.ingestSpans(rules.NewSource(source), spans) }) {
 		call := takeover.Call{Source: source}
 		for _, span := range spans {
 			call.Spans = append(call.Spans, takeover.Span{Data: span.Data, Input: span.Input})
 		}
-		a.relayCall(&call)
+		_, err = a.relayCall(a.closing, &call)
 	}
+	return err
 }
 
 func (p *pipeline) ingestSpans(source *rules.Source, spans []receiver.Span) {
@@ -51,30 +52,33 @@ func (p *pipeline) ingestSpans(source *rules.Source, spans []receiver.Span) {
 	}
 }
 
-func (sink otlpSink) AddEvents(events []model.Event) {
+func (sink otlpSink) AddEvents(events []model.Event) error {
 	sink.agent.waitForFreePages()
-	sink.addRecords(takeover.Records{Events: events})
+	return sink.addRecords(takeover.Records{Events: events})
 }
 
-func (sink otlpSink) MarkDropped(id model.TraceID) {
+func (sink otlpSink) MarkDropped(id model.TraceID) error {
 	sink.agent.waitForFreePages()
-	sink.addRecords(takeover.Records{DroppedIDs: []model.TraceID{id}})
+	return sink.addRecords(takeover.Records{DroppedIDs: []model.TraceID{id}})
 }
 
-func (sink otlpSink) RecordDrop(since time.Duration) {
-	sink.addRecords(takeover.Records{LossAge: &since})
+func (sink otlpSink) RecordDrop(since time.Duration) error {
+	return sink.addRecords(takeover.Records{LossAge: &since})
 }
 
 func (sink otlpSink) RecordWatermark(watermark counted.Watermark) {
-	sink.addRecords(takeover.Records{Watermark: &watermark})
+	_ = sink.addRecords(takeover.Records{Watermark: &watermark}) // Without it the host stays unverified for longer.
 }
 
-func (sink otlpSink) RecordLoss() { sink.RecordDrop(buffer.ExportTimeout) }
+func (sink otlpSink) RecordLoss() {
+	_ = sink.RecordDrop(buffer.ExportTimeout) // If the successor has died, the next process records the downtime.
+}
 
-func (sink otlpSink) addRecords(records takeover.Records) {
+func (sink otlpSink) addRecords(records takeover.Records) (err error) {
 	if a := sink.agent; !a.runAsOwner(func() { a.pipeline.ingestRecords(records) }) {
-		a.relayCall(&takeover.Call{Records: &records})
+		_, err = a.relayCall(a.closing, &takeover.Call{Records: &records})
 	}
+	return err
 }
 
 func (p *pipeline) ingestRecords(records takeover.Records) {

@@ -56,8 +56,8 @@ func (p *propagationPublisher) setQueues(queues *shmqueue.Server) {
 }
 
 func (p *propagationPublisher) setSettings(current *settings.Settings) {
-	addresses := current.CompileExternalAddresses()
-	p.update(func() { p.current.ExternalAddresses = addresses })
+	addresses := current.FormatExternalAddresses()
+	p.update(func() { p.current.ExternalAddressText = addresses })
 }
 
 func (p *propagationPublisher) setCluster(clusterID string) {
@@ -78,6 +78,12 @@ func (p *propagationPublisher) getCurrent() breadcrumb.Propagation {
 	return p.current
 }
 
+func (p *propagationPublisher) getClusterID() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.clusterID
+}
+
 // getPolledAt returns when a plug-in last asked.
 func (p *propagationPublisher) getPolledAt() time.Time {
 	p.mutex.Lock()
@@ -94,10 +100,7 @@ func (p *propagationPublisher) ServeHTTP(writer http.ResponseWriter, _ *http.Req
 	current := p.current
 	p.polledAt = time.Now()
 	p.mutex.Unlock()
-	response := map[string]string{"token": string(current.Key.AppendToken(nil, p.host)), "external_addresses": "", "grpc_port": p.grpcPort}
-	if current.ExternalAddresses != nil {
-		response["external_addresses"] = current.ExternalAddresses.String()
-	}
+	response := map[string]string{"token": string(current.Key.AppendToken(nil, p.host)), "external_addresses": current.ExternalAddressText, "grpc_port": p.grpcPort}
 	body, _ := json.Marshal(response) // A map of strings always encodes.
 	writer.Header().Del("Connection")
 	writer.Header().Set("Content-Type", "application/json")

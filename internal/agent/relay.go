@@ -17,17 +17,18 @@ const acceptRetryDelay = 100 * time.Millisecond
 
 // relayCall executes call in the process that has the buffer now. If that process has died, its own successor records the
 // downtime as a loss.
-func (a *Agent) relayCall(call *takeover.Call, sockets ...syscall.Conn) (result takeover.Result) {
+func (a *Agent) relayCall(ctx context.Context, call *takeover.Call, sockets ...syscall.Conn) (result takeover.Result, err error) {
 	conn, err := takeover.Dial(a.config.BufferDirectory)
 	if err == nil {
 		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 		_ = conn.SetDeadline(time.Now().Add(takeoverTimeout)) // It fails only for a closed socket.
 		_, err = conn.Exchange(call, &result, sockets...)
 	}
 	if err != nil {
 		a.logger.Error("relaying a request to the new agent failed", "error", err)
 	}
-	return result
+	return result, err
 }
 
 // serveTakeoverSocket accepts the calls of a successor and of a predecessor until the listener is closed.
@@ -81,9 +82,9 @@ func (a *Agent) executeCall(call *takeover.Call, sockets []*os.File) (result tak
 				return result, err
 			}
 		}
-		sink.AddSpans(call.Source, spans)
+		err = sink.AddSpans(call.Source, spans)
 	case call.Records != nil:
-		sink.addRecords(*call.Records)
+		err = sink.addRecords(*call.Records)
 	case trigger != nil && trigger.Related != nil:
 		result.RelatedIDs = a.submitRelated(trigger.TraceID, trigger.Name, *trigger.Related)
 	case trigger != nil:

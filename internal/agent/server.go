@@ -59,10 +59,10 @@ func (a *Agent) startServers() error {
 		return s.grpcGuard.Authorize(httpapi.ScopeTrigger, authorization, "OTLP/gRPC", clientAddress)
 	})
 	s.grpcListener = a.startServer(s.grpc.Serve, a.listeners.grpc.Listener, "grpc", connlimit.ListenerOptions{
-		Backlog: &a.pipeline.grpcBacklog, ConnectionBytes: grpcConnectionBytes,
+		Backlog: &a.pipeline.grpcBacklog, ConnectionBytes: grpcConnectionBytes, IsHTTP2: true,
 	})
 	handler := httpapi.WithAdvice(a.newMux(s.httpGuard, otlpReceiver), a.uplink.GetRecoveryAdvice)
-	s.http = s.httpGuard.NewServer(a.pipeline.httpBacklog.LimitKeepAlive(exemptOtherRequests(handler)))
+	s.http = s.httpGuard.NewServer(a.pipeline.httpBacklog.LimitKeepAlive(connlimit.LimitHeaderCount(exemptOtherRequests(handler))))
 	s.http.MaxHeaderBytes, s.http.ConnContext, s.http.ConnState = receiver.MaxHeaderBytes, connlimit.AddConnectionToContext, connlimit.TrackState
 	s.httpListener = a.startServer(s.http.Serve, a.listeners.http.Listener, "http", connlimit.ListenerOptions{
 		Backlog: &a.pipeline.httpBacklog, ConnectionBytes: httpConnectionBytes, Refusal: httpRefusal, Gate: a.pipeline.gate,
@@ -108,7 +108,9 @@ func (a *Agent) finishConnections() {
 	s := &a.servers
 	ctx, cancel := context.WithTimeout(a.closing, takeoverTimeout)
 	defer cancel()
-	s.httpListener.TransferConnections(func(socket *net.TCPConn) { a.relayCall(&takeover.Call{HasConnection: true}, socket) })
+	s.httpListener.TransferConnections(func(socket *net.TCPConn) {
+		_, _ = a.relayCall(a.closing, &takeover.Call{HasConnection: true}, socket) // After an error the connection closes.
+	})
 	s.acceptors.Wait()
 	a.goroutines.Go(s.grpc.GracefulStop)
 	for s.httpListener.GetConnectionCount()+s.grpcListener.GetConnectionCount() > 0 {
@@ -126,6 +128,11 @@ func (a *Agent) adoptConnection(socket *os.File) error {
 	tcpConn, isTCP := conn.(*net.TCPConn)
 	if !isTCP {
 		return errors.Join(fmt.Errorf("connection has type %T, expected TCP", conn), conn.Close())
+	}
+	// The guard is that of this process's listener, and may need no token because of that listener's address.
+	localIP, listenerIP := conn.LocalAddr().(*net.TCPAddr).IP, a.listeners.http.Addr().(*net.TCPAddr).IP
+	if !listenerIP.IsUnspecified() && !localIP.Equal(listenerIP) {
+		return errors.Join(fmt.Errorf("connection has the local address %s, which --http-address=%s excludes", localIP, a.config.HTTPAddress), conn.Close())
 	}
 	_ = a.servers.http.Serve(a.servers.httpListener.AdoptConnection(tcpConn)) // It returns once the connection has a goroutine.
 	return nil

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,7 +19,7 @@ type status struct {
 	SettingsRevision uint64          `json:"settings_revision"`
 	SettingsError    string          `json:"settings_error,omitempty"`
 	Incarnation      uint64          `json:"incarnation,string"`
-	Services         []string        `json:"services"`
+	Services         []string        `json:"-"` // handleStatus encodes them.
 	BufferBytes      int64           `json:"buffer_bytes"`
 	HistorySeconds   float64         `json:"history_s"`
 	Wrapped          bool            `json:"wrapped"`
@@ -64,7 +65,7 @@ func (a *Agent) getStatus() (result status, isOwner bool) {
 		defer mutex.Unlock()
 	}
 	queues := p.queues.GetStats()
-	result.Services, result.omittedServiceCount = append([]string{}, p.services...), p.omittedServiceCount
+	result.Services, result.omittedServiceCount = slices.Clip(p.services), p.omittedServiceCount // The list only grows.
 	result.ProducerCount, result.invalidRecordCount = queues.QueueCount, queues.InvalidRecordCount+p.library.invalidCount
 	result.librarySpans, result.otlpSpans = p.librarySpans, p.otlpSpans
 	result.RuleCount, result.SettingsRevision = p.evaluator.GetRuleCount(), a.settings.cluster.Load().Revision

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -34,32 +35,48 @@ func (a *Agent) contactPredecessor() error {
 	if !a.config.Takeover {
 		return nil
 	}
-	conn, err := takeover.Dial(a.config.BufferDirectory)
-	if err == nil {
-		if err = a.requestOffer(conn); err == nil {
-			a.predecessor = &conn
-			if err := a.checkCoordinators(); err != nil {
-				return fmt.Errorf("the running agent keeps this host, because this one reaches none of --coordinators within %s: %w", probeTimeout, err)
-			}
-			return a.listeners.openMissing()
-		}
-		_ = conn.Close()
-	}
+	conn, err := a.dialPredecessor()
 	if takeover.IsPeerAbsent(err) {
 		return nil
+	} else if err != nil {
+		return fmt.Errorf("take over from the agent in --buffer-dir=%s: %w", a.config.BufferDirectory, err)
 	}
-	return fmt.Errorf("take over from the agent in --buffer-dir=%s: %w", a.config.BufferDirectory, err)
+	a.predecessor = &conn
+	if err := a.checkCoordinators(); err != nil {
+		return fmt.Errorf("the running agent keeps this host, because this one reaches none of --coordinators within %s: %w", probeTimeout, err)
+	}
+	return a.listeners.openMissing()
 }
 
-// checkCoordinators returns nil once a coordinator has accepted this agent's credentials and protocol version. It sends no
-// hello, which would end the predecessor's sessions. A host that has never reached a cluster has nothing to lose.
+// dialPredecessor obtains an offer. An agent that another process has replaced meanwhile closes the connection without one,
+// so only a failure to connect shows that no agent runs.
+func (a *Agent) dialPredecessor() (takeover.Conn, error) {
+	for deadline := time.Now().Add(takeoverTimeout); ; time.Sleep(pollInterval) {
+		conn, err := takeover.Dial(a.config.BufferDirectory)
+		if err != nil {
+			return conn, err
+		}
+		if err = a.requestOffer(conn); err != nil {
+			_ = conn.Close()
+		}
+		if !takeover.IsPeerAbsent(err) {
+			return conn, err
+		} else if time.Now().After(deadline) {
+			return conn, fmt.Errorf("it has made no offer within %s", takeoverTimeout)
+		}
+	}
+}
+
+// checkCoordinators returns nil once a coordinator has accepted this agent's credentials, protocol version and
+// cluster ID. It sends no hello, which would end the predecessor's sessions. A host that has never reached a cluster has nothing to lose.
 func (a *Agent) checkCoordinators() error {
 	if !a.pipeline.hasClusterSettings {
 		return nil
 	}
+	path := wire.Path + "?" + url.Values{wire.ClusterParameter: {a.propagation.getClusterID()}}.Encode()
 	probe := func(ctx context.Context, address string) (_ struct{}, firstErr error) {
 		for isActive := true; isActive; isActive = wait.Sleep(ctx, probeInterval) {
-			socket, err := a.network.DialStream(ctx, address, wire.Path)
+			socket, err := a.network.DialStream(ctx, address, path)
 			if err == nil {
 				_ = socket.Close()
 				return struct{}{}, nil

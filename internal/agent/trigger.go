@@ -36,11 +36,11 @@ func (a *Agent) submitTrigger(ctx context.Context, id model.TraceID, name string
 			return model.OutcomeUnknown
 		}
 	}
-	outcome := a.relayCall(&takeover.Call{Trigger: &takeover.Trigger{TraceID: id, Name: name}}).Outcome
-	if isSubmitted && outcome != model.OutcomeAccepted {
-		return model.OutcomeUnknown // The first attempt may have been recorded.
+	result, err := a.relayCall(ctx, &takeover.Call{Trigger: &takeover.Trigger{TraceID: id, Name: name}})
+	if err != nil || isSubmitted && result.Outcome != model.OutcomeAccepted {
+		return model.OutcomeUnknown // An attempt may have been recorded.
 	}
-	return outcome
+	return result.Outcome
 }
 
 // outcomeChannel is the uplink.Requester of a single trigger.
@@ -59,5 +59,6 @@ func (a *Agent) submitRelated(id model.TraceID, name string, related model.Relat
 	}) {
 		return ids
 	}
-	return a.relayCall(&takeover.Call{Trigger: &takeover.Trigger{TraceID: id, Name: name, Related: &related}}).RelatedIDs
+	result, _ := a.relayCall(a.closing, &takeover.Call{Trigger: &takeover.Trigger{TraceID: id, Name: name, Related: &related}}) // After an error it lists no trace.
+	return result.RelatedIDs
 }

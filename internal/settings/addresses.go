@@ -7,10 +7,10 @@ import (
 	"strings"
 )
 
-// CompileExternalAddresses returns an expression that matches the lower-case "host" and "host:port" of the destinations
-// that are declared by address alone, or nil if there are none. Go, Java, Python and JavaScript read it alike. It omits
+// FormatExternalAddresses returns a regular expression that matches the lower-case "host" and "host:port" of the destinations
+// that are declared by address alone, or "" if there are none. Go, Java, Python and JavaScript read it alike. It omits
 // IPv6 prefixes, whose addresses have many spellings.
-func (s *Settings) CompileExternalAddresses() *regexp.Regexp {
+func (s *Settings) FormatExternalAddresses() string {
 	var alternatives []string
 	for _, declared := range s.ExternalDestinations {
 		if d := compileDestination(declared); declared == (Destination{Address: declared.Address}) && !d.prefix.Addr().Is6() {
@@ -18,10 +18,9 @@ func (s *Settings) CompileExternalAddresses() *regexp.Regexp {
 		}
 	}
 	if alternatives == nil {
-		return nil
+		return ""
 	}
-	expression, _ := regexp.Compile("^(?:" + strings.Join(alternatives, "|") + ")$") // Literal text is quoted.
-	return expression
+	return "^(?:" + strings.Join(alternatives, "|") + ")$"
 }
 
 func (d *compiledDestination) formatAddressExpression() string {

@@ -7,23 +7,34 @@ import (
 )
 
 const (
-	unitsPerWord = 64
+	unitsPerWord  = 64
+	wordsPerChunk = 1024
 	// writeAheadBytes is how far past the cursor memory is prefetched.
 	writeAheadBytes = 2048
 )
 
 // region allocates runs of units by next fit, so consecutive writes are close to each other.
 type region struct {
-	data      []byte   // Nil for the spill file.
-	used      []uint64 // One bit per unit.
+	data      []byte                   // Nil for the spill file.
+	used      []*[wordsPerChunk]uint64 // One bit per unit, in chunks so that growth copies none.
+	wordCount int
 	usedCount int
 	cursor    int // The unit at which the next search starts.
 }
 
 // addUnits adds up to count free units: a multiple of unitsPerWord.
-func (r *region) addUnits(count int) { r.used = append(r.used, make([]uint64, count/unitsPerWord)...) }
+func (r *region) addUnits(count int) {
+	for r.wordCount += count / unitsPerWord; len(r.used)*wordsPerChunk < r.wordCount; {
+		r.used = append(r.used, new([wordsPerChunk]uint64))
+	}
+}
 
-func (r *region) getUnitCount() int { return len(r.used) * unitsPerWord }
+// getWord returns the word with the bit of unit.
+func (r *region) getWord(unit uint) *uint64 {
+	return &r.used[unit/unitsPerWord/wordsPerChunk][unit/unitsPerWord%wordsPerChunk]
+}
+
+func (r *region) getUnitCount() int { return r.wordCount * unitsPerWord }
 
 func (r *region) getFreeCount() int { return r.getUnitCount() - r.usedCount }
 
@@ -36,7 +47,7 @@ func (r *region) allocateRun(maxCount int) (first, count int) {
 		if first == r.getUnitCount() {
 			first = 0
 		}
-		if free := ^r.used[first/unitsPerWord] >> (first % unitsPerWord); free != 0 {
+		if free := ^*r.getWord(uint(first)) >> (first % unitsPerWord); free != 0 {
 			first += bits.TrailingZeros64(free)
 			break
 		}
@@ -50,7 +61,7 @@ func (r *region) allocateRun(maxCount int) (first, count int) {
 func (r *region) markFreeRun(first, maxCount int) int {
 	unit, end := uint(first), uint(min(first+maxCount, r.getUnitCount()))
 	for unit < end {
-		word, shift := &r.used[unit/unitsPerWord], unit%unitsPerWord
+		word, shift := r.getWord(unit), unit%unitsPerWord
 		count := min(uint(bits.TrailingZeros64(*word>>shift)), unitsPerWord-shift, end-unit)
 		if count == 0 {
 			break
@@ -67,7 +78,7 @@ func (r *region) claimRun(first, count int) bool { return r.markFreeRun(first, c
 
 func (r *region) freeRun(first, count int) {
 	for unit, end := uint(first), uint(first+count); unit < end; unit += unitsPerWord - unit%unitsPerWord {
-		r.used[unit/unitsPerWord] &^= (1<<(end-unit) - 1) << (unit % unitsPerWord)
+		*r.getWord(unit) &^= (1<<(end-unit) - 1) << (unit % unitsPerWord)
 	}
 	r.usedCount -= count
 }

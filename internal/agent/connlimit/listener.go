@@ -28,7 +28,7 @@ const (
 	admissionPollInterval = time.Millisecond
 )
 
-// ListenerOptions configures a Listener. All fields except Refusal and Gate are required.
+// ListenerOptions configures a Listener. All fields except Refusal, Gate and IsHTTP2 are required.
 type ListenerOptions struct {
 	Budget  *memlimit.Budget
 	Backlog *Backlog
@@ -36,6 +36,8 @@ type ListenerOptions struct {
 	MaxBytes, ConnectionBytes int
 	// Gate, if not nil, waits for each HTTP request until it gets a response or ExemptConnection is called.
 	Gate *gate.Gate
+	// IsHTTP2 says that clients also send control frames, which are no requests.
+	IsHTTP2 bool
 	// Refusal is written to a refused connection.
 	Refusal string
 	// OnRefusal precedes the refusal of a connection. OnIdleClose follows the replacement of an idle one.
@@ -162,19 +164,20 @@ func (l *Listener) watchForLateInput(socket *net.TCPConn) {
 	_ = socket.CloseWrite() // It fails only if the client has gone.
 	l.watchers.Go(func() {
 		defer duplicate.Close()
-		if time.Sleep(closeNoticeDelay); hasUnreadInput(duplicate) {
+		time.Sleep(closeNoticeDelay)
+		if input := peekInput(duplicate, maxControlFrameBytes); len(input) > 0 && (!l.options.IsHTTP2 || !hasOnlyControlFrames(input)) {
 			l.options.OnRefusal()
 		}
 	})
 }
 
-// findIdleConnection returns nil if every connection was active within minIdleTime.
+// findIdleConnection returns nil if every connection is held or was active within minIdleTime.
 func (l *Listener) findIdleConnection() (idle *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	earliest := int64(time.Since(l.epoch) - minIdleTime)
 	for c := range l.connections {
-		if activeAt := c.activeAt.Load(); activeAt < earliest {
+		if activeAt := c.activeAt.Load(); activeAt < earliest && c.holdCount.Load() == 0 {
 			idle, earliest = c, activeAt
 		}
 	}
@@ -202,12 +205,13 @@ func (l *Listener) addConnection(c *connection) {
 
 type connection struct {
 	net.Conn
-	socket   *net.TCPConn
-	listener *Listener
-	watched  *gate.Conn   // Nil without ListenerOptions.Gate.
-	activeAt atomic.Int64 // A time.Duration since listener.epoch.
-	boundary requestBoundary
-	isClosed bool // Guarded by listener.mutex.
+	socket    *net.TCPConn
+	listener  *Listener
+	watched   *gate.Conn   // Nil without ListenerOptions.Gate.
+	activeAt  atomic.Int64 // A time.Duration since listener.epoch.
+	holdCount atomic.Int32 // Of the requests that wait for the agent.
+	boundary  requestBoundary
+	isClosed  bool // Guarded by listener.mutex.
 }
 
 func (c *connection) markActive() { c.activeAt.Store(int64(time.Since(c.listener.epoch))) }
@@ -229,12 +233,15 @@ func (c *connection) Close() error {
 	return c.Conn.Close()
 }
 
-func hasUnreadInput(socket syscall.Conn) (hasInput bool) {
+func hasUnreadInput(socket syscall.Conn) bool { return len(peekInput(socket, 1)) > 0 }
+
+func peekInput(socket syscall.Conn, maxBytes int) (input []byte) {
 	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) { // It fails only for a closed socket.
-			count, _, _ := unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
-			hasInput = count > 0
+			input = make([]byte, maxBytes)
+			count, _, _ := unix.Recvfrom(int(descriptor), input, unix.MSG_PEEK|unix.MSG_DONTWAIT)
+			input = input[:max(count, 0)]
 		})
 	}
-	return hasInput
+	return input
 }

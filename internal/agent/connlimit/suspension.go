@@ -23,6 +23,19 @@ func ExemptConnection(requestContext context.Context) {
 	}
 }
 
+// HoldConnection keeps the connection of a request, if requestContext has one, from being closed as idle until release is called.
+func HoldConnection(requestContext context.Context) (release func()) {
+	c, isRequest := requestContext.Value(connectionKey{}).(*connection)
+	if !isRequest {
+		return func() {}
+	}
+	c.holdCount.Add(1)
+	return func() {
+		c.markActive()
+		c.holdCount.Add(-1)
+	}
+}
+
 // SuspendConnection runs wait, during which the connection of a request is not closed as idle. Suspended connections
 // have a limit of their own, so they displace no others. At that limit it returns false at once. name is the trigger name.
 func SuspendConnection(requestContext context.Context, name string, wait func()) bool {

@@ -1,6 +1,7 @@
 package connlimit
 
 import (
+	"bytes"
 	"io"
 	"maps"
 	"net"
@@ -17,6 +18,7 @@ type requestBoundary struct {
 	hasInput      bool // Bytes were read after the last write began, so the server may have buffered part of a request.
 	isReading     bool // A Read that began between two requests has not returned.
 	isInterrupted bool
+	lineCount     int // Of the input since the connection became idle.
 }
 
 // TrackState is the http.Server.ConnState of a server whose Listener may call TransferConnections.
@@ -28,7 +30,7 @@ func TrackState(accepted net.Conn, state http.ConnState) {
 	boundary := &c.boundary
 	boundary.mutex.Lock()
 	defer boundary.mutex.Unlock()
-	boundary.isIdle = state == http.StateNew || state == http.StateIdle
+	boundary.isIdle, boundary.lineCount = state == http.StateNew || state == http.StateIdle, 0
 }
 
 // TransferConnections passes each HTTP connection to transfer as soon as it is between two requests, and then closes this
@@ -69,11 +71,20 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 	defer c.markActive()
 	boundary := &c.boundary
 	boundary.mutex.Lock()
+	if boundary.lineCount > maxHeaderCount+1 { // The server reads on, so all but the request line are headers.
+		boundary.lineCount = 0
+		boundary.mutex.Unlock()
+		c.refuseHeaders()
+		return 0, io.EOF
+	}
 	boundary.isReading = boundary.isIdle && !boundary.hasInput
 	if boundary.isInterrupted = boundary.isReading && c.listener.transfer.Load() != nil; !boundary.isInterrupted {
 		boundary.mutex.Unlock()
 		count, err = c.Conn.Read(buffer)
 		boundary.mutex.Lock()
+	}
+	if boundary.isIdle {
+		boundary.lineCount += bytes.Count(buffer[:count], []byte("\n"))
 	}
 	isInterrupted := boundary.isInterrupted
 	boundary.isReading, boundary.hasInput = false, boundary.hasInput || count > 0

@@ -44,7 +44,7 @@ func (t *Table) refreshPin(index uint32) {
 	if pinned.hasAny(slotFirm) && index != 0 {
 		t.makeFirm(index) // The commit that made the pin firm may have failed.
 	}
-	if !pinned.hasAny(slotStale) {
+	if t.addOmittedTerms(); !pinned.hasAny(slotStale) {
 		return
 	}
 	isPartial, deadline := true, time.Time{}
@@ -60,6 +60,9 @@ func (t *Table) refreshPin(index uint32) {
 		// The ring may have evicted a summary before the pin existed, or while the pin could not grow.
 		isPartial = x.readRing(t.Ring, stepBytes, x.root == 0 || x.cursor.ID == 0 || pinned.hasAny(slotUncommitted))
 		pinned.flags &^= slotUncommitted
+		if !t.hasIndexedKeys && x.spanBytes != startBytes {
+			x.flags |= flagUnindexed
+		}
 		remainingBytes -= max(stepBytes, int(x.spanBytes-startBytes))
 		if isPartial && deadline.IsZero() {
 			deadline = time.Now().Add(maxReadDuration)

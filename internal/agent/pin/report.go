@@ -153,7 +153,7 @@ func isVisitOpen(visit model.Visit) bool { return visit.Flags&model.VisitOpen !=
 func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 	x, report := &t.current, &t.report
 	*report = model.Report{
-		TraceID: x.traceID, TriggerIndex: x.triggerIndex, PinID: x.pinID, Version: x.version, Flags: x.flags | kind,
+		TraceID: x.traceID, TriggerIndex: x.triggerIndex, PinID: x.pinID, Version: x.version, Flags: x.flags&^flagUnindexed | kind,
 		SummaryID: uint64(x.summaryID), SeenSpanCount: x.seenSpanCount, EvictedSpanCount: x.evictedSpanCount,
 		SpanBytes: uint64(x.spanBytes), PinnedAtUnixMicro: x.pinnedAtUnixMicro,
 		Visits: report.Visits[:0], Calls: report.Calls[:0], Hints: x.hints,

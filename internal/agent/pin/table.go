@@ -84,6 +84,7 @@ type Table struct {
 	arrivals         arrivalTable
 	overflow         []arena.Reference // Batches of arrivals, oldest first.
 	needsRingScan    bool
+	hasIndexedKeys   bool
 	deferredTraces   map[model.TraceID]struct{}
 	provisionalBytes int
 	provisionalCount int
@@ -211,8 +212,12 @@ func (t *Table) PrefetchPins(fingerprints []model.Fingerprint) []model.Fingerpri
 	})
 }
 
-// SetIndexedAttributes sets the attribute keys that yield search terms for spans that are pinned from now on.
-func (t *Table) SetIndexedAttributes(keys []string) { t.current.extractor.setIndexedKeys(keys) }
+// SetIndexedAttributes sets the attribute keys that yield search terms for spans that are pinned from now on. The first call
+// also applies to those that were pinned before it.
+func (t *Table) SetIndexedAttributes(keys []string) {
+	t.current.extractor.setIndexedKeys(keys)
+	t.hasIndexedKeys = true
+}
 
 // SetBreadcrumbKey sets the key that decrypts the hosts in the tracestate of stock spans.
 func (t *Table) SetBreadcrumbKey(key *breadcrumb.Key) { t.current.extractor.key = key }

@@ -1,12 +1,15 @@
 package receiver
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/dalmora-pay/retrace/internal/agent/connlimit"
 )
 
-// Backlog tracks the requests that have been read and are not stored yet. It is safe for concurrent use.
+// Backlog tracks the requests that wait for the agent: for memory, or to be stored. It is safe for concurrent use.
 type Backlog struct {
 	mutex   sync.Mutex
 	readAts []time.Time // In ascending order.
@@ -20,6 +23,15 @@ func (b *Backlog) GetAge() time.Duration {
 		return 0
 	}
 	return time.Since(b.readAts[0])
+}
+
+// startWait holds back the host's watermark and keeps the request's connection from counting as idle, until endWait is called.
+func (b *Backlog) startWait(requestContext context.Context) (endWait func()) {
+	readAt, release := b.addRequest(), connlimit.HoldConnection(requestContext)
+	return func() {
+		release()
+		b.removeRequest(readAt)
+	}
 }
 
 func (b *Backlog) addRequest() (readAt time.Time) {

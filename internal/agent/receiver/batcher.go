@@ -27,6 +27,7 @@ type batcher struct {
 	spanBytes      int
 	exportResponse
 	lastDroppedID model.TraceID
+	sinkErr       error // After it, the rest of the request is not passed on.
 }
 
 func (b *batcher) VisitSource(source *otlp.Source) {
@@ -61,25 +62,27 @@ func (b *batcher) RejectSpan(id model.TraceID, cause error) {
 }
 
 func (b *batcher) markDropped(id model.TraceID) {
-	if id != (model.TraceID{}) && id != b.lastDroppedID {
+	if id != (model.TraceID{}) && id != b.lastDroppedID && b.sinkErr == nil {
 		b.lastDroppedID = id
-		b.sink.MarkDropped(id)
+		b.sinkErr = b.sink.MarkDropped(id)
 	}
 }
 
 func (b *batcher) flush() {
 	if len(b.spans) > 0 {
-		b.sink.AddSpans(&b.source, b.spans)
+		if b.sinkErr == nil {
+			b.sinkErr = b.sink.AddSpans(&b.source, b.spans)
+		}
 		clear(b.spans) // Drops the references to the request.
 		b.spans, b.spanBytes = b.spans[:0], 0
 	}
 }
 
-// finishRequest returns the response and resets the batcher.
-func (b *batcher) finishRequest() exportResponse {
-	response := b.exportResponse
-	b.exportResponse, b.lastDroppedID = exportResponse{}, model.TraceID{}
-	return response
+// finishRequest returns the response and the sink's error, and resets the batcher.
+func (b *batcher) finishRequest() (exportResponse, error) {
+	response, err := b.exportResponse, b.sinkErr
+	b.exportResponse, b.lastDroppedID, b.sinkErr = exportResponse{}, model.TraceID{}, nil
+	return response, err
 }
 
 // traceVisitor is the otlp.Visitor that receives the trace ID of each span, valid or not.

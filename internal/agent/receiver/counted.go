@@ -31,21 +31,26 @@ func (b *batcher) addRecords(records iter.Seq[counted.Record]) {
 			lossAge = max(lossAge, record.LossAge, malformedRecordAge)
 		}
 	}
-	if b.flushEvents(); lossAge > 0 {
-		b.sink.RecordDrop(lossAge)
+	if b.flushEvents(); lossAge > 0 && b.sinkErr == nil {
+		b.sinkErr = b.sink.RecordDrop(lossAge)
 	}
 }
 
 func (b *batcher) flushEvents() {
-	if len(b.events) > 0 {
-		b.sink.AddEvents(b.events)
-		b.events = b.events[:0]
+	if len(b.events) > 0 && b.sinkErr == nil {
+		b.sinkErr = b.sink.AddEvents(b.events)
 	}
+	b.events = b.events[:0]
 }
 
 // sequenceTable holds the latest sequence number of each recent plug-in process, by process ID. A request that was
 // stored twice would make the counts of its visits disagree, or hide a dropped span.
 type sequenceTable struct{ current, previous map[uint64]uint64 }
+
+// removeMarker reverts addMarker, so that the retry of a failed request is stored.
+func (table *sequenceTable) removeMarker(marker counted.Marker) {
+	delete(table.current, marker.ProcessID)
+}
 
 // addMarker reports whether the request of marker is new.
 func (table *sequenceTable) addMarker(marker counted.Marker) bool {

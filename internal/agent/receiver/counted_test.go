@@ -22,14 +22,16 @@ import (
 
 func getTestKey() *breadcrumb.Key { return breadcrumb.NewKey("test-cluster") }
 
-func (sink *recordingSink) AddEvents(events []model.Event) {
+func (sink *recordingSink) AddEvents(events []model.Event) error {
 	for _, event := range events {
 		sink.calls = append(sink.calls, []string{"start", "call", "end"}[event.Kind-1])
 	}
+	return nil
 }
 
-func (sink *recordingSink) RecordDrop(since time.Duration) {
+func (sink *recordingSink) RecordDrop(since time.Duration) error {
 	sink.calls = append(sink.calls, fmt.Sprint("drop ", since))
+	return nil
 }
 
 func (sink *recordingSink) RecordWatermark(watermark counted.Watermark) {

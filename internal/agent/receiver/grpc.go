@@ -19,6 +19,8 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
+
+	"github.com/dalmora-pay/retrace/internal/agent/connlimit"
 )
 
 const (
@@ -74,11 +76,12 @@ func (receiver *Receiver) NewGRPCServer(authorize func(authorization, clientAddr
 	return server
 }
 
-// addReadTimeout sets the context that ends a blocked read of the stream.
+// addReadTimeout sets the context that ends a blocked read of the stream, and that identifies its connection.
 func addReadTimeout(streamContext context.Context, _ *tap.Info) (context.Context, error) {
 	ctx, cancel := context.WithTimeout(streamContext, readTimeout)
 	_ = cancel // grpc-go cancels streamContext when the stream ends.
-	return ctx, nil
+	client, _ := peer.FromContext(ctx)
+	return connlimit.AddAddressToContext(ctx, client.LocalAddr), nil
 }
 
 // receiveMessage works with a grpc-go whose transport stream is no messageStream, but then exceeds the memory bound.
@@ -152,7 +155,7 @@ func convertError(err error) *status.Status {
 	code := codes.InvalidArgument
 	if errors.Is(err, errTooLarge) {
 		code = codes.ResourceExhausted
-	} else if errors.Is(err, errBusy) {
+	} else if isRetryable(err) {
 		code = codes.Unavailable
 	}
 	return status.New(code, formatError(err))

@@ -31,7 +31,7 @@ func (receiver *Receiver) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	switch response, err := receiver.ingestRequest(request.Context(), body); {
 	case errors.Is(err, errTooLarge):
 		writeMessage(writer, http.StatusRequestEntityTooLarge, body.isJSON, convertError(err).Proto())
-	case errors.Is(err, errBusy):
+	case isRetryable(err):
 		writer.Header().Set("Retry-After", "1")
 		writeMessage(writer, http.StatusServiceUnavailable, body.isJSON, convertError(err).Proto())
 	case err != nil:

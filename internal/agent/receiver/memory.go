@@ -37,9 +37,12 @@ const (
 )
 
 var (
-	errTooLarge = errors.New("request is too large")
-	errBusy     = errors.New("too many requests are in progress: retry later")
+	errTooLarge  = errors.New("request is too large")
+	errBusy      = errors.New("too many requests are in progress: retry later")
+	errNotStored = errors.New("the spans did not reach the buffer: retry later")
 )
+
+func isRetryable(err error) bool { return errors.Is(err, errBusy) || errors.Is(err, errNotStored) }
 
 // freeBodies is indexed by the logarithm of the capacity.
 var freeBodies = bufferpool.NewFreeLists(bits.Len(MaxRequestBytes))
@@ -51,6 +54,7 @@ var freeBodies = bufferpool.NewFreeLists(bits.Len(MaxRequestBytes))
 // first minBodyBytes that it must wait. One without may learn that at any time, so its growth counts as waiting memory.
 type requestMemory struct {
 	budget          *memlimit.Budget
+	backlog         *Backlog
 	maxRequestBytes int
 	maxPooledBytes  int
 	// windowBytes is what a gRPC client may send before its request is read. A request below a quarter of it causes
@@ -64,12 +68,13 @@ type requestMemory struct {
 	maxWaitingBytes, maxUnsizedBytes int64
 }
 
-func newRequestMemory(bufferBytes int64, budget *memlimit.Budget) *requestMemory {
+func newRequestMemory(bufferBytes int64, budget *memlimit.Budget, backlog *Backlog) *requestMemory {
 	pooledBytes := min(max(bufferBytes/60, minPoolBytes), 16<<20)
 	maxRequestBytes := min(bufferBytes/4+2_200_000, bufferBytes/10+11_000_000, MaxRequestBytes)
 	maxWaitingBytes := max(bufferBytes/24, 4<<20)
 	return &requestMemory{
 		budget:          budget,
+		backlog:         backlog,
 		maxRequestBytes: int(maxRequestBytes),
 		maxPooledBytes:  int(max(pooledBytes/4, minPoolBytes/2)),
 		windowBytes:     int(min(max(bufferBytes/768, 64<<10), 2<<20)),
@@ -179,6 +184,7 @@ func (b *body) growInPool(capacity int) bool {
 }
 
 func (b *body) growInMapping(ctx context.Context, heldBytes int64) error {
+	defer b.memory.backlog.startWait(ctx)()
 	if b.mapping == nil {
 		if err := b.moveToMapping(ctx, heldBytes); err != nil {
 			return err

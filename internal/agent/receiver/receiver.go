@@ -9,6 +9,7 @@ package receiver
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -52,20 +53,21 @@ type Span struct {
 	Input  model.InputKind // InputPlugin or InputStock.
 }
 
-// Sink stores spans. Its methods must be safe for concurrent use and must not keep their arguments.
+// Sink stores spans. Its methods must be safe for concurrent use and must not keep their arguments. An error says that the
+// buffer may lack the input.
 type Sink interface {
 	// CanHold reports whether a span is small enough to be stored.
 	CanHold(source *otlp.Source, span []byte) bool
 	// AddSpans stores spans that have one source.
-	AddSpans(source *otlp.Source, spans []Span)
+	AddSpans(source *otlp.Source, spans []Span) error
 	// AddEvents stores breadcrumbs of an SDK plug-in.
-	AddEvents(events []model.Event)
+	AddEvents(events []model.Event) error
 	// RecordDrop records that an SDK plug-in lost records between `since` ago and now.
-	RecordDrop(since time.Duration)
+	RecordDrop(since time.Duration) error
 	// RecordWatermark follows the spans and records of an SDK plug-in's request.
 	RecordWatermark(watermark counted.Watermark)
 	// MarkDropped records that the trace may lack a span.
-	MarkDropped(id model.TraceID)
+	MarkDropped(id model.TraceID) error
 	// RecordLoss records that spans of unknown traces were refused just now.
 	RecordLoss()
 	// FinishRequest follows the last span of a request.
@@ -102,7 +104,7 @@ func New(sink Sink, getKey func() *breadcrumb.Key, bufferBytes int64, budget *me
 		rejectedSpans: factory.NewCounter(prometheus.CounterOpts{
 			Name: "retrace_agent_otlp_rejected_spans_total", Help: "Malformed spans in OTLP requests.",
 		}),
-		memory:           newRequestMemory(bufferBytes, budget),
+		memory:           newRequestMemory(bufferBytes, budget, backlog),
 		maxJSONSpanBytes: memlimit.GetMaxSpanBytes(bufferBytes) * 3 / 2,
 		scanner:          otlp.Scanner{MaxSourceBytes: maxSourceBytes},
 		batcher:          batcher{sink: sink},
@@ -180,16 +182,21 @@ func (receiver *Receiver) ingestRequest(ctx context.Context, sent payload) (expo
 	content := body{memory: receiver.memory, isUnsized: sent.length < 0}
 	defer content.release()
 	err := receiver.readPayload(ctx, sent, &content)
-	defer receiver.backlog.removeRequest(receiver.backlog.addRequest())
+	defer receiver.backlog.startWait(ctx)()
 	receiver.decodeMutex.Lock()
 	defer receiver.decodeMutex.Unlock()
 	if err == nil {
 		err = receiver.storeSpans(content.data, sent.isJSON)
-	} else if errors.Is(err, errBusy) || receiver.containsSpan(content.data, sent.isJSON) {
+	} else if errors.Is(err, errBusy) || errors.Is(err, errTooLarge) && startsAsOTLP(content.data, sent.isJSON) ||
+		receiver.containsSpan(content.data, sent.isJSON) {
 		// Input without any span is not a loss, so that stray requests do not make the host's traces incomplete.
 		receiver.sink.RecordLoss()
 	}
-	response := receiver.batcher.finishRequest()
+	response, sinkErr := receiver.batcher.finishRequest()
+	if sinkErr != nil {
+		receiver.sink.RecordLoss()
+		err = fmt.Errorf("%w: %w", errNotStored, sinkErr)
+	}
 	receiver.rejectedSpans.Add(float64(response.rejectedCount))
 	switch {
 	case err != nil:
@@ -221,6 +228,10 @@ func (receiver *Receiver) storeSpans(request []byte, isJSON bool) (err error) {
 		receiver.batcher.addRecords(marker.RecordsBeforeSpans(key))
 		err = receiver.scanSpans(request, model.InputPlugin)
 		receiver.batcher.addRecords(marker.RecordsAfterSpans(key))
+		if receiver.batcher.sinkErr != nil {
+			receiver.sequences.removeMarker(marker)
+			return err
+		}
 		receiver.sink.RecordWatermark(marker.GetWatermark())
 	}
 	return err
@@ -248,11 +259,20 @@ func (receiver *Receiver) containsSpan(prefix []byte, isJSON bool) (found bool) 
 	return false
 }
 
+// startsAsOTLP reports whether the prefix of a request has the field resource_spans. Its first trace ID may follow the prefix.
+func startsAsOTLP(prefix []byte, isJSON bool) bool {
+	if isJSON {
+		return bytes.Contains(prefix, []byte(`"resourceSpans"`)) || bytes.Contains(prefix, []byte(`"resource_spans"`))
+	}
+	const resourceSpansTag = 0x0a
+	return len(prefix) > 0 && prefix[0] == resourceSpansTag
+}
+
 func (receiver *Receiver) countFailure(err error) {
 	result := "invalid"
 	if errors.Is(err, errTooLarge) {
 		result = "too_large"
-	} else if errors.Is(err, errBusy) {
+	} else if isRetryable(err) {
 		result = "busy"
 	}
 	receiver.requests.WithLabelValues(result).Inc()

@@ -62,19 +62,21 @@ func (sink *recordingSink) update(change func()) effects {
 	return sink.effects
 }
 
-func (sink *recordingSink) AddSpans(_ *otlp.Source, spans []Span) {
+func (sink *recordingSink) AddSpans(_ *otlp.Source, spans []Span) error {
 	sink.update(func() {
 		sink.SpanCount += len(spans)
 		sink.recordCountedSpans(spans)
 	})
+	return nil
 }
 
-func (sink *recordingSink) MarkDropped(id model.TraceID) {
+func (sink *recordingSink) MarkDropped(id model.TraceID) error {
 	sink.update(func() {
 		if !slices.Contains(sink.Dropped, id) {
 			sink.Dropped = append(sink.Dropped, id)
 		}
 	})
+	return nil
 }
 
 func (sink *recordingSink) RecordLoss() { sink.update(func() { sink.HostLoss = true }) }

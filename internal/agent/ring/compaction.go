@@ -37,7 +37,7 @@ const (
 type compactor struct {
 	compressor         compressor
 	block              []byte
-	stagedBytes        int             // The size of block if no span had been discarded.
+	stagedBytes        int             // The size of block if no span had been discarded, plus that of renewed sources.
 	smallBlockCount    int             // The number of next blocks with the target smallBlockBytes.
 	spanRecords        []*recordHeader // Of the fragment that is being staged.
 	fragments          []fragment
@@ -110,12 +110,15 @@ func (r *Ring) finishFragment(staged *fragment, last *recordHeader) {
 	staged.summary = last.summary
 	staged.watch, staged.lastArrivedAt, staged.spanCount = last.watch, last.arrivedAt, uint32(len(s.spanRecords))
 	if last.watch != WatchStored && last.pinState != pinHeld {
-		var previousSource uint64
+		previousSource, startPosition := uint64(0), r.summaries.head
 		for _, record := range s.spanRecords {
 			source := r.renewSource(binary.LittleEndian.Uint64(record.getPayload()))
 			s.appendEntry(record, source, previousSource)
-			previousSource = source
+			if previousSource = source; source >= r.summaries.tail && (staged.oldestSource == 0 || source < staged.oldestSource) {
+				staged.oldestSource = source
+			}
 		}
+		s.stagedBytes += int(r.summaries.head - startPosition) // Renewed sources precede all fragments of the block.
 	}
 	staged.length = uint32(len(s.block)) - staged.offset
 	start := len(s.encodedBreadcrumbs)

@@ -65,7 +65,7 @@ func (r *Ring) evictUntilFree(sizeBytes int) {
 
 // hasExcessSummaries reports whether the fragments whose spans are evicted exceed their share of the pool.
 func (r *Ring) hasExcessSummaries() bool {
-	return r.liveFragment-r.summaries.tail > r.GetPoolBytes()/retainedSummaryShare
+	return r.liveFragment-r.summaries.tail > r.getRetainedSummaryBytes()
 }
 
 func (r *Ring) evictSummaryFrame() {
@@ -79,6 +79,8 @@ func (r *Ring) evictSummaryFrame() {
 			})
 			r.prefetchNextEvictions()
 		}
+	} else {
+		r.recordSourceEviction()
 	}
 	r.summaries.evictOldest()
 	r.liveFragment, r.spansEvictedAt = max(r.liveFragment, r.summaries.tail), max(r.spansEvictedAt, r.GetEvictionTime())

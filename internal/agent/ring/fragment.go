@@ -21,6 +21,8 @@ type fragment struct {
 	blockPosition  uint64
 	offset, length uint32
 	breadcrumbs    []byte
+	// oldestSource is the lowest source position of the span entries, or zero. It is not stored.
+	oldestSource uint64
 }
 
 // appendTo starts with the fields that lookups and eviction read.
@@ -91,6 +93,9 @@ func (r *Ring) readFragment(position uint64) *fragment {
 }
 
 func (r *Ring) appendFragment(f *fragment) {
+	if f.oldestSource != 0 {
+		r.recordSourceDistance(f.oldestSource)
+	}
 	fingerprint := f.traceID.Fingerprint()
 	chain := r.fragments.getBucket(fingerprint)
 	f.nextInBucket = r.summaries.getDistance(r.summaries.head, chain.getNewest(r.summaries.head))

@@ -74,6 +74,8 @@ type header struct {
 	recent, spans, summaries bounds
 	// evictedAt is the summary.Time of the newest record whose fragment was evicted.
 	evictedAt uint64
+	// sourceDistances bounds the distance from a fragment that has spans back to their sources. Earlier releases leave it zero.
+	sourceDistances struct{ current, previous uint32 }
 }
 
 // Ring is the span buffer.
@@ -93,11 +95,13 @@ type Ring struct {
 	// liveFragment is the position in the summary log below which no fragment has spans left.
 	liveFragment uint64
 	// spansEvictedAt is the latest arrival time among the fragments below liveFragment.
-	spansEvictedAt  summary.Time
-	lastSummaryID   summary.Time
-	storedSummary   summary.Summary // The target of LateRecord.Stored.
-	fragment        fragment        // The result of readFragment.
-	fragmentScratch []byte
+	spansEvictedAt     summary.Time
+	distancesRotatedAt uint64         // The head of the summary log when header.sourceDistances.current began.
+	sourceUseTimes     []summary.Time // Parallel to the page table of the summary log.
+	lastSummaryID      summary.Time
+	storedSummary      summary.Summary // The target of LateRecord.Stored.
+	fragment           fragment        // The result of readFragment.
+	fragmentScratch    []byte
 
 	evictionLookahead uint64 // The position in the summary log that prefetchNextEvictions has reached.
 	prefetchPositions []uint64
@@ -119,7 +123,8 @@ func New(memory []byte, compression Compression) *Ring {
 	pageTableLength := 1 << bits.Len(uint(len(memory)/pageBytes))
 	r.spans = pagedLog{bounds: &r.header.spans, pool: &r.pool, pages: mapped.Cut[uint32](&memory, pageTableLength)}
 	r.summaries = pagedLog{bounds: &r.header.summaries, pool: &r.pool, pages: mapped.Cut[uint32](&memory, pageTableLength)}
-	r.pool.data = memory
+	r.pool.data, r.sourceUseTimes = memory, make([]summary.Time, pageTableLength)
+	r.distancesRotatedAt = r.summaries.head
 	r.compactor.compressor.mode = compression
 	return r
 }
@@ -150,8 +155,9 @@ func (r *Ring) AddSpan(now summary.Time, id model.TraceID, source *otlp.Source, 
 	if input != model.InputStock {
 		kind = kindExactSpan
 	}
-	sourcePosition := r.internSource(source, input == model.InputPlugin)
 	payload := r.reserveRecord(sourcePositionBytes + len(span))
+	sourcePosition := r.internSource(source, input == model.InputPlugin) // After the compaction, which could evict it.
+	*r.getSourceUseTime(sourcePosition) = now
 	binary.LittleEndian.PutUint64(payload, sourcePosition)
 	copy(payload[sourcePositionBytes:], span)
 	return r.commitRecord(now, id, kind, len(payload))
@@ -268,7 +274,7 @@ func (r *Ring) readState(id model.TraceID, fingerprint model.Fingerprint, newest
 
 // ReleaseScratch drops the heap buffers that grow with the largest source or the longest trace.
 func (r *Ring) ReleaseScratch() {
-	r.reader, r.sources = traceReader{}, sourceTable{positions: r.sources.positions}
+	r.reader, r.sources = traceReader{}, sourceTable{positions: r.sources.positions, appendedBytes: r.sources.appendedBytes}
 }
 
 // GetWrittenBytes returns a counter of the bytes appended to the span and summary logs.
@@ -281,7 +287,7 @@ func (r *Ring) GetPoolBytes() uint64 { return uint64(len(r.pool.data)) }
 func (r *Ring) GetEvictionTime() summary.Time { return summary.Time(r.header.evictedAt) }
 
 // HasWrapped reports whether spans have been evicted.
-func (r *Ring) HasWrapped() bool { return r.spans.tail > firstPagedPosition }
+func (r *Ring) HasWrapped() bool { return max(r.spans.tail, r.summaries.tail) > firstPagedPosition }
 
 // GetHistoryStart returns the arrival time after which all spans are still held, or zero for an empty ring. A span is
 // evicted with the older ones of its fragment, so the ring may also hold some earlier spans.

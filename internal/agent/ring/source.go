@@ -11,22 +11,30 @@ import (
 
 const (
 	maxInternedSourceCount = 4096
-	// A source is appended again once the summary log has grown by the pool size divided by sourceRenewalShare. That
-	// is well below the share of fragments that outlive their spans, so a source outlives the spans that refer to it.
-	sourceRenewalShare = 3 * retainedSummaryShare
+	// A source is appended again once the fragments after it exceed both the pool size divided by sourceRenewalShare and the
+	// sources after it. So sources that alternate take about half of the summary log at most, if together they fit in the pool
+	// size divided by maxSourceDistanceShare.
+	sourceRenewalShare     = 3 * retainedSummaryShare
+	maxSourceDistanceShare = 4
 )
 
 // sourceTable remembers where in the summary log the recently used sources are.
 type sourceTable struct {
-	positions    map[uint64]uint64 // By hash of the content.
-	lastPosition uint64
-	last         otlp.Source // It aliases encoded.
-	isLastPlugin bool
-	encoded      []byte
-	scratch      []byte
+	positions     map[uint64]sourceLocation // By hash of the content.
+	appendedBytes uint64                    // Of all sources.
+	lastPosition  uint64
+	last          otlp.Source // It aliases encoded.
+	isLastPlugin  bool
+	encoded       []byte
+	scratch       []byte
 
 	renewedFrom, renewedTo uint64 // The last argument and result of renewSource.
 	renewed                []byte
+}
+
+type sourceLocation struct {
+	position      uint64
+	appendedBytes uint64 // sourceTable.appendedBytes before this source.
 }
 
 // decodeSource reads a source frame. One of format version 1 ends before isPlugin.
@@ -65,17 +73,25 @@ func (r *Ring) renewSource(position uint64) uint64 {
 
 func (r *Ring) findOrAppendSource(encoded []byte) uint64 {
 	table, hash := &r.sources, xxhash.Sum64(encoded)
-	position := table.positions[hash]
-	if !r.isSourceRecent(position, len(encoded)) || !bytes.Equal(r.summaries.readBody(r.summaries.readFrame(position), &table.scratch), encoded) {
+	location := table.positions[hash]
+	if !r.canReuseSource(location) || !bytes.Equal(r.summaries.readBody(r.summaries.readFrame(location.position), &table.scratch), encoded) {
 		if table.positions == nil || len(table.positions) >= maxInternedSourceCount {
-			table.positions = map[uint64]uint64{}
+			table.positions = map[uint64]sourceLocation{}
 		}
-		position = r.appendFrame(&r.summaries, frameSource, WatchNone, encoded)
-		table.positions[hash] = position
+		location = sourceLocation{r.appendFrame(&r.summaries, frameSource, WatchNone, encoded), table.appendedBytes}
+		table.positions[hash] = location
+		table.appendedBytes += uint64(frameHeaderBytes + len(encoded))
 	}
-	return position
+	return location.position
 }
 
+func (r *Ring) canReuseSource(location sourceLocation) bool {
+	distance, sourceBytes := r.summaries.head-location.position, r.sources.appendedBytes-location.appendedBytes
+	return location.position >= r.summaries.tail && distance <= r.GetPoolBytes()/maxSourceDistanceShare &&
+		distance-sourceBytes <= max(r.GetPoolBytes()/sourceRenewalShare, sourceBytes)
+}
+
+// isSourceRecent is a shortcut for the sources that canReuseSource accepts by their position alone.
 func (r *Ring) isSourceRecent(position uint64, sourceBytes int) bool {
 	return position >= r.summaries.tail && r.summaries.head-position <= r.GetPoolBytes()/sourceRenewalShare+uint64(sourceBytes)
 }

@@ -1,0 +1,8 @@
+# H15: one flipped bit in the spill file crashed the agent
+
+- **Found by:** A model that tested the agent and wrote none of the code.
+- **Symptom:** A panic, after which the next process discarded the ring.
+- **Cause:** The arena panicked on a wrong checksum, and recovery failed as a whole.
+- **Fix:** A pin drops only its damaged blocks and reports `pin_capacity`. A damaged state record costs that pin, and its trace is reported again from the ring.
+- **Test:** `TestDamagedSpilledBlockCostsOnlyItsSpans`, `TestTraceWithDamagedPinStateIsReportedAgain`.
+- **Cost:** Freeing a spilled string of several extents verifies them. Not measured. If the trace of a damaged state record is unknown, earlier requests list `buffer_lost`.

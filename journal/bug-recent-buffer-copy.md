@@ -1,0 +1,10 @@
+# W25: a rollback to a recent copy passed as intact
+
+- **Found by:** It was a known limit. A model that tested the agent reproduced it.
+- **Symptom:** A copy that was written back within 250 ms gave no `buffer_lost`.
+- **Cause:** Only the change time showed a rollback, with that tolerance.
+- **Fix:** The mapped file `last-use` repeats the time of last use.
+- **Test:** `TestRollbackToARecentCopyStartsNewIncarnation`.
+- **Cost:** One page, and one store for each acquisition of the buffer. Not measured.
+
+A rollback of both files within 250 ms is still not detected. A mapped file on disk was rejected, because a store to it may wait for the disk.

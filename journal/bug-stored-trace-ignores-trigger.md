@@ -1,0 +1,12 @@
+# D19: a host ignored the trigger of a trace that it had delivered
+
+- **Found by:** A model that tested statuses and wrote none of the code.
+- **Symptom:** A trace that had expired and was triggered again was `complete` without that host.
+- **Cause:** The agent skipped the feed key of a trace that was marked as stored.
+- **Fix:** It pins the trace and reports it without data. The leader fetches what no revision covers.
+- **Test:** `TestKeyOfAStoredTraceIsAnsweredWithoutData`.
+- **Cost:** One pin and one report on each host of a trace for each repeated trigger or reopening. Not measured.
+
+Listing only the ID was rejected: a lagging host would reopen the trace with each key that the reopening sends.
+
+One case remains. A host that has also evicted the stored summary keeps no fingerprint of it, so it does not report that loss after an expiry.
