@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,9 +28,17 @@ type settingsState struct {
 
 	rulesMutex              sync.Mutex // Acquired before the pipeline's ingestMutex.
 	fileRules, clusterRules []rules.Rule
+	appliedRules            json.RawMessage // The settings.Settings.Rules that clusterRules come from.
 	// The errors say which parts of the cluster settings are not in force.
 	redactionErr error // Guarded by the pipeline's mutex.
 	rulesErr     error
+}
+
+// savedSettings is the content of settingsFileName.
+type savedSettings struct {
+	*settings.Settings
+	// RetainedRules are the earlier rules that stay in force, because the agent could not apply those of Settings.
+	RetainedRules json.RawMessage `json:"retained_rules,omitempty"`
 }
 
 func (a *Agent) isMuted(name string) bool { return a.settings.cluster.Load().IsMuted(name) }
@@ -49,9 +58,10 @@ func (a *Agent) loadSettings() error {
 		return err
 	}
 	saved := settings.NewDefault()
+	file := savedSettings{Settings: saved}
 	data, err := os.ReadFile(a.getSettingsPath())
 	if err == nil {
-		saved, err = settings.Decode(data)
+		err = json.Unmarshal(data, &file)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("read %s, which the agent restores from a coordinator if it is deleted: %w", a.getSettingsPath(), err)
@@ -62,6 +72,9 @@ func (a *Agent) loadSettings() error {
 		return err
 	}
 	a.applyClusterRedactionLocked(saved)
+	if file.RetainedRules != nil {
+		a.applyClusterRules(&settings.Settings{Version: saved.Version, Rules: file.RetainedRules})
+	}
 	a.applyClusterRules(saved)
 	a.propagation.setSettings(saved)
 	return nil
@@ -81,12 +94,13 @@ func (a *Agent) followSettings(ctx context.Context, saved *settings.Settings) {
 		isActive = wait.ForChannel(ctx, a.settings.changed)
 		if current := a.settings.cluster.Load(); current != saved {
 			saved = current
-			a.applyClusterRules(current)
+			retainedRules := a.applyClusterRules(current)
 			a.propagation.setSettings(current)
 			if current.IsUnconfirmed {
 				continue // A restart would take saved settings as confirmed.
 			}
-			if err := durable.WriteFile(a.getSettingsPath(), current.Encode()); err != nil {
+			encoded, _ := json.Marshal(savedSettings{current, retainedRules}) // Both were decoded from JSON.
+			if err := durable.WriteFile(a.getSettingsPath(), encoded); err != nil {
 				a.logger.Error("cluster settings are applied but not saved", "revision", current.Revision, "error", err)
 			}
 			a.logger.Info("cluster settings received", "revision", current.Revision)
@@ -115,17 +129,29 @@ func (a *Agent) setRedactionLocked(config redaction.Config) error {
 	return err
 }
 
-func (a *Agent) applyClusterRules(cluster *settings.Settings) {
+// applyClusterRules keeps the earlier cluster rules if those of cluster do not all apply, and then returns them. If there
+// are no earlier ones, it applies each rule that fits.
+func (a *Agent) applyClusterRules(cluster *settings.Settings) (retainedRules json.RawMessage) {
 	state := &a.settings
 	state.rulesMutex.Lock()
 	defer state.rulesMutex.Unlock()
-	definitions, err := rules.Parse(cluster.GetRuleFile())
+	definitions, err := rules.ParseStored(cluster.GetRuleFile())
 	if err == nil {
 		err = a.setRulesLocked(state.fileRules, definitions)
+		if err == nil || len(state.clusterRules) == 0 {
+			state.appliedRules = cluster.Rules
+		}
+		if err != nil && len(state.clusterRules) == 0 {
+			for _, definition := range definitions {
+				_ = a.setRulesLocked(state.fileRules, append(slices.Clip(state.clusterRules), definition)) // err covers those that do not fit.
+			}
+		}
 	}
 	if state.rulesErr = err; err != nil {
-		a.logger.Error("rules of the cluster settings are not applied", "revision", cluster.Revision, "error", err)
+		a.logger.Error("rules of the cluster settings are not all applied", "revision", cluster.Revision, "error", err)
+		return state.appliedRules
 	}
+	return nil
 }
 
 func (a *Agent) loadRuleFile() error {

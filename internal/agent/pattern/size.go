@@ -1,6 +1,7 @@
 package pattern
 
 import (
+	"errors"
 	"fmt"
 	"regexp/syntax"
 	"slices"
@@ -16,11 +17,14 @@ const (
 	runesPerSize       = 12
 )
 
+// ErrTooLarge says that an expression exceeds a limit of MeasureSize.
+var ErrTooLarge = errors.New("the expression is too large")
+
 // MeasureSize returns about the number of instructions of an expression, without compiling it. A repetition such as {8}
-// multiplies its operand, and a class with many ranges, such as \pL, counts as several.
+// multiplies its operand, and a class with many ranges, such as \pL, counts as several. With ErrTooLarge, the size is still an estimate.
 func MeasureSize(expression string) (int, error) {
 	if len(expression) > maxExpressionBytes {
-		return 0, fmt.Errorf("it has %d bytes, expected at most %d", len(expression), maxExpressionBytes)
+		return len(expression), fmt.Errorf("it has %d bytes, expected at most %d: %w", len(expression), maxExpressionBytes, ErrTooLarge)
 	}
 	parsed, err := syntax.Parse(expression, syntax.Perl)
 	if err != nil {
@@ -28,7 +32,7 @@ func MeasureSize(expression string) (int, error) {
 	}
 	size := measureNode(parsed, 1, containsBeginText(parsed))
 	if size > MaxSize {
-		return 0, fmt.Errorf("it has %d elements with its repetitions expanded, expected at most %d", size, MaxSize)
+		return size, fmt.Errorf("it has %d elements with its repetitions expanded, expected at most %d: %w", size, MaxSize, ErrTooLarge)
 	}
 	return size, nil
 }

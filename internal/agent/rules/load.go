@@ -37,7 +37,12 @@ func Load(path string) ([]Rule, error) {
 }
 
 // Parse checks the text of a rule file. An error names the line.
-func Parse(text []byte) ([]Rule, error) {
+func Parse(text []byte) ([]Rule, error) { return parseRules(text, false) }
+
+// ParseStored is Parse without the limit on the size of an expression, which the release that stored the rules may not have had.
+func ParseStored(text []byte) ([]Rule, error) { return parseRules(text, true) }
+
+func parseRules(text []byte, isStored bool) ([]Rule, error) {
 	root, err := yamlfile.Parse(text)
 	if err != nil {
 		return nil, err
@@ -55,12 +60,12 @@ func Parse(text []byte) ([]Rule, error) {
 	if null := findNull(root); null != nil {
 		return nil, fmt.Errorf("line %d: value is missing", null.Line)
 	}
-	return file.Rules, validateRules(file.Rules, findNode(root, "rules"))
+	return file.Rules, validateRules(file.Rules, findNode(root, "rules"), isStored)
 }
 
-func validateRules(rules []Rule, list *yaml.Node) error {
+func validateRules(rules []Rule, list *yaml.Node, isStored bool) error {
 	for index, rule := range rules {
-		path, problem := rule.validate()
+		path, problem := rule.validate(isStored)
 		if slices.ContainsFunc(rules[:index], func(earlier Rule) bool { return earlier.Name == rule.Name }) {
 			path, problem = "name", "is used by an earlier rule"
 		} else if index == maxRuleCount {

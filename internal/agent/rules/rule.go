@@ -5,6 +5,7 @@
 package rules
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -68,13 +69,13 @@ var spanKinds = map[string]otlp.SpanKind{
 
 // validate returns the first invalid field, as a dotted path, and what is wrong with it. The path is empty for a
 // problem of the whole rule, and problem is empty for a valid rule.
-func (rule *Rule) validate() (path, problem string) {
+func (rule *Rule) validate(isStored bool) (path, problem string) {
 	if err := model.ValidateTriggerName(rule.Name); err != nil {
 		return "name", fmt.Sprintf("must have 1 to %d bytes", model.MaxTriggerNameBytes)
 	}
 	attribute, rare := rule.Attribute, rule.RareAttribute
 	if attribute != nil {
-		if _, err := pattern.MeasureSize(attribute.Matches); err != nil {
+		if _, err := pattern.MeasureSize(attribute.Matches); err != nil && (!isStored || !errors.Is(err, pattern.ErrTooLarge)) {
 			return "attribute.matches", "is invalid: " + err.Error()
 		}
 	}
