@@ -1,7 +1,7 @@
 // Package assembly turns the stored revisions and pending triggers of a trace into the trace that users read.
 //
-// Revisions may repeat spans. Two spans are duplicates if their content, resource and scope are equal; the first is
-// kept and counted for its host. Spans that only share a span ID are both kept.
+// Revisions may repeat spans. Two spans are duplicates if their content, resource and scope are equal apart from
+// redacted values; the first is kept and counted for its host. Spans that only share a span ID are both kept.
 package assembly
 
 import (
