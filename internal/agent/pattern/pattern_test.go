@@ -17,7 +17,9 @@ func requireSameAsRegexp(t *testing.T, p *Pattern, text string) {
 		}
 	}
 	require.Equal(t, p.expression.MatchString(text), p.Match([]byte(text)), "%s in %q", p.expression, text)
-	require.Equal(t, expected, p.AppendMatches(nil, []byte(text)), "%s in %q", p.expression, text)
+	actual, isComplete := p.AppendMatches(nil, []byte(text), new(1<<60))
+	require.True(t, isComplete)
+	require.Equal(t, expected, actual, "%s in %q", p.expression, text)
 }
 
 func generateExpression(random *rand.Rand, depth int) (expression string) {

@@ -20,9 +20,15 @@ const (
 )
 
 // separators may stand between the groups of a card number, in either case.
-var separators = []string{
-	" ", "-", ".", "+", "_", "\t", "\u00a0", "\u2009", "\u2010", "\u2011", "\u2013", "\u202f", "&nbsp;",
-	"%20", "%2b", "%2d", "%2e", "%c2%a0", "%2520", "%252d", `\u0020`, `\u002b`, `\u002d`, `\u00a0`, `\t`,
+var separators = append(listEscapedForms(" -.+_\t\u00a0\u2009\u2010\u2011\u2013\u202f"), "&nbsp;", `\t`)
+
+// listEscapedForms returns each character as it is, URL-encoded once and twice, and as a JSON escape.
+func listEscapedForms(characters string) (forms []string) {
+	for _, character := range characters {
+		encoded := "%" + strings.ReplaceAll(fmt.Sprintf("% x", string(character)), " ", "%")
+		forms = append(forms, string(character), encoded, strings.ReplaceAll(encoded, "%", "%25"), fmt.Sprintf(`\u%04x`, character))
+	}
+	return forms
 }
 
 var (
@@ -113,8 +119,8 @@ func isInOtherToken(text []byte, start, end int) bool {
 	case !consistsOf(integer, isDigit) || !consistsOf(fraction, isDigit):
 		return isInUUID(text, start, end)
 	case hasPoint:
-		return len(integer)+len(fraction) <= maxDoubleDigits
-	case followsDecimalPoint(text, start):
+		return len(integer)+len(fraction) <= maxDoubleDigits && !isInDottedName(text, start, end)
+	case followsDecimalPoint(text, start) && !isInDottedName(text, findTokenStart(text, start-1), end):
 		return true
 	case tokenStart == start && trackSuffixPattern.Match(text[end:tokenEnd]):
 		return false
@@ -138,6 +144,11 @@ func followsDecimalPoint(text []byte, offset int) bool {
 	}
 	integer := text[findTokenStart(text, offset-1) : offset-1]
 	return len(integer) > 0 && len(integer) <= maxDoubleDigits-minCardDigits && consistsOf(integer, isDigit)
+}
+
+// isInDottedName reports whether a dot joins a range of text to a further letter or digit, as it never does a decimal number.
+func isInDottedName(text []byte, start, end int) bool {
+	return start >= 2 && text[start-1] == '.' && isAlphanumeric(text[start-2]) || end+1 < len(text) && text[end] == '.' && isAlphanumeric(text[end+1])
 }
 
 func isInUUID(text []byte, start, end int) bool {

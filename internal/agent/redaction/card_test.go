@@ -77,6 +77,21 @@ func TestCardFalseNegativeRate(t *testing.T) {
 	t.Logf("%d of %d card numbers missed", missedCount, *cardSampleCount)
 }
 
+func TestEveryPromisedFormOfACardNumberIsRedacted(t *testing.T) {
+	redactText, random := newCardRedactor(t), rand.New(rand.NewPCG(5, 6))
+	for _, character := range " -.+_" {
+		for _, format := range []string{"%c", "%%%02X", "%%%02x", "%%25%02X", `\u%04X`, `\u%04x`} {
+			card := strings.ReplaceAll(generateCard(random, "4### #### #### ####"), " ", fmt.Sprintf(format, character))
+			require.Equal(t, Placeholder, redactText(card))
+		}
+	}
+	for _, format := range []string{"merchant.1042.%s.declined", "merchant.1042.%s", "1042.%s.declined"} {
+		require.Equal(t, fmt.Sprintf(format, Placeholder), redactText(fmt.Sprintf(format, "4111111111111111")))
+	}
+	require.Equal(t, Placeholder, redactText(generateCard(random, "4#################")))
+	require.Equal(t, "It is 0.4111111111111111.", redactText("It is 0.4111111111111111."))
+}
+
 func TestCardFalsePositiveRate(t *testing.T) {
 	redactText, random := newCardRedactor(t), rand.New(rand.NewPCG(3, 4))
 	generateTime := func() time.Time { return time.Unix(1.6e9+random.Int64N(4e8), random.Int64N(1e9)).UTC() }
@@ -103,7 +118,10 @@ func TestCardFalsePositiveRate(t *testing.T) {
 		{"decimal ID of 15 digits", 0.7, generateID(15)},
 		{"decimal ID of 16 digits", 5.5, generateID(16)},
 		{"decimal ID of 17 digits", 0.6, generateID(17)},
-		{"decimal ID of 18 digits", 0.6, generateID(18)},
+		{"decimal ID of 18 digits outside the range of Visa", 0.6, func() any {
+			id := generateID(18)().(string)
+			return strings.Replace(id[:1], "4", "1", 1) + id[1:]
+		}},
 		{"decimal ID of 19 digits", 4, generateID(19)},
 		{"decimal ID of 20 digits", 0, generateID(20)},
 	} {

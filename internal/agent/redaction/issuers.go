@@ -26,7 +26,7 @@ var issuerRanges = []issuerRange{
 	{3600, 3699, []int{14, 16, 19}},             // Diners Club.
 	{3700, 3799, []int{15}},                     // American Express.
 	{3800, 3999, []int{14, 16, 19}},             // Diners Club, Hipercard.
-	{4000, 4999, []int{13, 16, 19}},             // Visa.
+	{4000, 4999, []int{13, 16, 18, 19}},         // Visa.
 	{5000, 6999, []int{16}},                     // Mastercard, Maestro, Discover, RuPay, Elo and national networks.
 	{5000, 5099, []int{18, 19}},                 // Maestro, Verve.
 	{5018, 5020, anyLength},                     // Maestro.

@@ -16,7 +16,7 @@ import (
 )
 
 // Placeholder replaces redacted content.
-const Placeholder = "[REDACTED]"
+const Placeholder = otlp.RedactionPlaceholder
 
 const (
 	// Keys of at most maxCachedKeyBytes have their match result cached.
@@ -26,6 +26,9 @@ const (
 	maxFilterBytes       = 512 << 10
 	// maxPatternFilterBytes is shared by the DFAs of the single patterns.
 	maxPatternFilterBytes = 512 << 10
+	// maxSpanSteps limits pattern.Pattern.AppendMatches for one span or source, and so the time under the buffer's lock and
+	// the growth by placeholders.
+	maxSpanSteps = 1 << 29
 )
 
 // Redactor applies a Config. It is not thread-safe.
@@ -42,6 +45,7 @@ type Redactor struct {
 	sources     []redactedSource
 	sourceBytes int
 	span, text  []byte
+	usedSteps   int // Of maxSpanSteps.
 }
 
 type redactedSource struct{ original, redacted otlp.Source }
@@ -92,7 +96,7 @@ func (redactor *Redactor) Redact(source *otlp.Source, span []byte) (*otlp.Source
 }
 
 func (redactor *Redactor) redactSpan(span []byte) []byte {
-	redactor.span = codec.ResetScratch(redactor.span)
+	redactor.span, redactor.usedSteps = codec.ResetScratch(redactor.span), 0
 	for rest := span; len(rest) > 0; {
 		start, end := redactor.matcher.FindField(rest)
 		if start == len(span) {
@@ -114,7 +118,18 @@ func (redactor *Redactor) redactSource(source *otlp.Source) *otlp.Source {
 		redactor.sources, redactor.sourceBytes = nil, 0
 	}
 	added := redactedSource{original: otlp.Source{Resource: bytes.Clone(source.Resource), Scope: bytes.Clone(source.Scope)}}
-	redactor.rewriter.RewriteSource(&added.redacted, source)
+	// The host registry, edge_services and the search terms must agree on the name of the service.
+	rewriter, service := redactor.rewriter, otlp.GetServiceName(source)
+	rewriter.ReplaceValue = func(key []byte, value otlp.Value) otlp.Value {
+		if string(key) == "service.name" {
+			if text, _ := value.AppendText(nil); bytes.Equal(text, service) {
+				return value
+			}
+		}
+		return redactor.redactValue(key, value)
+	}
+	redactor.usedSteps = 0
+	rewriter.RewriteSource(&added.redacted, source)
 	redactor.sources = append(redactor.sources, added)
 	redactor.sourceBytes += entryBytes + len(source.Resource) + len(source.Scope)
 	return &added.redacted
@@ -146,7 +161,7 @@ func (redactor *Redactor) redactValue(key []byte, value otlp.Value) otlp.Value {
 func (redactor *Redactor) hasPatternMatch(value otlp.Value) bool {
 	for element := range value.Scalars() {
 		text, _ := element.GetString()
-		if slices.ContainsFunc(redactor.patterns, func(compiled *pattern.Pattern) bool { return len(compiled.AppendMatches(nil, text)) > 0 }) {
+		if slices.ContainsFunc(redactor.patterns, func(compiled *pattern.Pattern) bool { return compiled.Match(text) }) {
 			return true
 		}
 	}
@@ -166,7 +181,8 @@ func (redactor *Redactor) matchKey(key []byte) bool {
 	return matches
 }
 
-// redactText finds all matches in the original text, so that one replacement cannot hide an overlapping match.
+// redactText finds all matches in the original text, so that one replacement cannot hide an overlapping match. It
+// replaces the whole text if that needs more than half of the span's remaining steps.
 func (redactor *Redactor) redactText(text []byte) []byte {
 	if !redactor.filter.MayMatch(text) {
 		return text
@@ -175,8 +191,13 @@ func (redactor *Redactor) redactText(text []byte) []byte {
 	if redactor.cardPrefix != nil && redactor.cardPrefix.MayMatch(text) {
 		matches = findCardNumbers(text)
 	}
-	for _, compiled := range redactor.patterns {
-		matches = compiled.AppendMatches(matches, text)
+	maxSteps := (maxSpanSteps - redactor.usedSteps) / 2
+	remainingSteps, isComplete := maxSteps, true
+	for index := 0; index < len(redactor.patterns) && isComplete; index++ {
+		matches, isComplete = redactor.patterns[index].AppendMatches(matches, text, &remainingSteps)
+	}
+	if redactor.usedSteps += maxSteps - remainingSteps; !isComplete {
+		return []byte(Placeholder)
 	}
 	if len(matches) == 0 {
 		return text
