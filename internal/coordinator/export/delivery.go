@@ -18,6 +18,8 @@ const (
 	// A request that cannot be split is refused after this many attempts.
 	refusalAttemptCount    = 3
 	exhaustionAttemptCount = 10
+	// A span of largeSpanBytes that gets otlpclient.ErrExhausted has probably met a size limit, not an overload.
+	largeSpanBytes = 64 << 10
 	// maxRefusedRequestCount bounds the requests that are spent on finding the refused spans of one trace.
 	maxRefusedRequestCount = 8
 )
@@ -27,6 +29,7 @@ type delivery struct {
 	*shardExport
 	onOverload func() // Called after a failure that more concurrent requests would not help.
 	onFailure  func(error)
+	isResend   bool // Its attempts delay no trace that is not refused.
 
 	refusals        catalog.Refusals
 	refusedCounts   map[model.TraceID]int // Of requests.
@@ -69,7 +72,7 @@ func (d *delivery) deliverRequest(ctx context.Context, r request) error {
 		}
 		if refusalCount++; !isRefusal {
 			refusalCount = 0
-		} else if refusalCount >= d.getAttemptLimit(r.parts[0].id, err) {
+		} else if refusalCount >= d.getAttemptLimit(r, err) {
 			d.recordRefusal(r.parts[0], err)
 			break
 		}
@@ -86,10 +89,12 @@ func (d *delivery) canSplit(r request, cause error) bool {
 		r.parts[0].spanCount > 1 && !errors.Is(cause, otlpclient.ErrFailed) && d.refusedCounts[r.parts[0].id] < maxRefusedRequestCount
 }
 
-func (d *delivery) getAttemptLimit(id model.TraceID, cause error) int {
+func (d *delivery) getAttemptLimit(r request, cause error) int {
 	switch {
-	case d.refusedCounts[id] > 0:
+	case d.refusedCounts[r.parts[0].id] > 0:
 		return 1
+	case errors.Is(cause, otlpclient.ErrExhausted) && len(r.data) >= largeSpanBytes && !d.isResend:
+		return 1 // The trace is queued, and its resend makes the further attempts.
 	case errors.Is(cause, otlpclient.ErrExhausted):
 		return exhaustionAttemptCount
 	}

@@ -198,3 +198,19 @@ func TestTraceDeletedDuringOutageIsNotSent(t *testing.T) {
 	source.exportAll(t, destination.url)
 	requireEqual(t, destination.describeSpans(), []string{"before", "after"})
 }
+
+func TestOversizedSpanIsQueuedWithoutRetriesThatDelayOtherTraces(t *testing.T) {
+	t.Parallel()
+	var attemptCount atomic.Int32
+	source := newTestSource()
+	destination := startGRPCDestination(t, func(spans []receivedSpan) error {
+		if len(source.ListRefusals()) == 0 {
+			attemptCount.Add(1)
+		}
+		return status.Errorf(codes.ResourceExhausted, "a span has %d bytes", len(spans[0].name))
+	})
+	source.addRevision(model.TraceID{1}, model.StatusComplete, strings.Repeat("x", 1<<20))
+	source.exportAll(t, destination.url)
+	require.EqualValues(t, 1, attemptCount.Load())
+	require.True(t, source.ListRefusals()[0].IsQueued)
+}

@@ -119,7 +119,7 @@ func (s *shardExport) resendTrace(ctx context.Context, refusal catalog.Refusal) 
 	if err != nil {
 		return err
 	}
-	d := delivery{shardExport: s, onOverload: func() {}, onFailure: func(error) {}}
+	d := delivery{shardExport: s, onOverload: func() {}, onFailure: func(error) {}, isResend: true}
 	encoder := traceEncoder{exporter: s.Exporter, submit: func(r request) error { return d.deliverRequest(ctx, r) }}
 	if revisions := cutAtLastFinished(traces[0]); len(revisions) > 0 {
 		if err := errors.Join(encoder.addTrace(ctx, revisions, nil, refusal.Position), encoder.flushRequest()); err != nil {

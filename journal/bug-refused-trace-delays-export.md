@@ -1,0 +1,14 @@
+# H26: each refused trace delays the export of others
+
+**Found by** a model that tested the connectors and wrote none of the code.
+
+**Symptom.** Six traces with a span above gRPC's size limit delayed a small trace by 45 s.
+
+**Cause.** `ResourceExhausted` may mean overload, so each such span got 10 attempts inside one of two request slots.
+
+**Fix.** A span of 64 KiB or more is queued after one attempt, and its resend makes the others outside those slots. A smaller span keeps its
+attempts, because otherwise a short overload would list every trace as refused.
+
+**Test.** `TestOversizedSpanIsQueuedWithoutRetriesThatDelayOtherTraces`.
+
+**Cost.** In an overload, a trace with such a span is listed for at least 5 s, and its other spans are sent twice.
