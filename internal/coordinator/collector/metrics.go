@@ -17,6 +17,8 @@ const (
 	// maxCountedNames bounds the label values of the trigger counter. Further names count as overflowName.
 	maxCountedNames = 10_000
 	overflowName    = "(other)"
+	// Above maxNamesWithZeroSeries, the trigger counter omits the series that are zero, which bounds the memory of a scrape.
+	maxNamesWithZeroSeries = 1000
 )
 
 // outcomeCounts is indexed by model.Outcome.
@@ -112,6 +114,9 @@ func (m *Metrics) Collect(samples chan<- prometheus.Metric) {
 	for name, value := range m.byName.Range {
 		for _, outcome := range countedOutcomes {
 			count := float64(value.(*outcomeCounts)[outcome].Load())
+			if count == 0 && m.nameCount.Load() > maxNamesWithZeroSeries {
+				continue
+			}
 			samples <- prometheus.MustNewConstMetric(m.triggers, prometheus.CounterValue, count, name.(string), outcome.String())
 		}
 	}
