@@ -13,3 +13,6 @@ Pins then wait as they do for a slow disk.
 **Test.** `TestLateSpanWaitsForTheClusterRedaction`.
 
 **Cost.** While such a pin waits, a full ring drops new input instead of overwriting it. One call per read of the ring, not measured.
+
+**The same mistake elsewhere.** An agent that could not save a stronger redaction, as on a full disk, would restart with the weaker one. It
+now removes the old file (`TestFailedSaveLeavesNoWeakerRedactionForARestart`).

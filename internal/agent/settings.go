@@ -93,6 +93,7 @@ func (a *Agent) followSettings(ctx context.Context, saved *settings.Settings) {
 	for isActive := true; isActive; {
 		isActive = wait.ForChannel(ctx, a.settings.changed)
 		if current := a.settings.cluster.Load(); current != saved {
+			redactsMore := saved.IsUnconfirmed || !saved.Redaction.Covers(current.Redaction)
 			saved = current
 			retainedRules := a.applyClusterRules(current)
 			a.propagation.setSettings(current)
@@ -101,6 +102,9 @@ func (a *Agent) followSettings(ctx context.Context, saved *settings.Settings) {
 			}
 			encoded, _ := json.Marshal(savedSettings{current, retainedRules}) // Both were decoded from JSON.
 			if err := durable.WriteFile(a.getSettingsPath(), encoded); err != nil {
+				if redactsMore { // A restart must wait for a coordinator, and not use the weaker redaction of the old file.
+					err = errors.Join(err, os.RemoveAll(a.getSettingsPath()))
+				}
 				a.logger.Error("cluster settings are applied but not saved", "revision", current.Revision, "error", err)
 			}
 			a.logger.Info("cluster settings received", "revision", current.Revision)

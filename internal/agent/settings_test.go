@@ -59,3 +59,15 @@ func TestAgentWithoutEarlierRulesAppliesThoseThatFit(t *testing.T) {
 	require.Positive(t, current.RuleCount)
 	require.Contains(t, current.SettingsError, "--buffer-size")
 }
+
+func TestFailedSaveLeavesNoWeakerRedactionForARestart(t *testing.T) {
+	config := newConfig(t)
+	path := filepath.Join(config.DataDirectory, settingsFileName)
+	require.NoError(t, os.WriteFile(path, settings.NewDefault().Encode(), 0o600))
+	require.NoError(t, os.Mkdir(path+".tmp", 0o700)) // It makes durable.WriteFile fail.
+	a, received := startAgent(t, config), settings.NewDefault()
+	received.Redaction.CardNumbers = true
+	a.pipeline.runLocked(func() { a.receiveSettingsLocked(received) })
+	require.NoError(t, a.Close())
+	require.NoFileExists(t, path)
+}

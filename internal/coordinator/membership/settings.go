@@ -96,8 +96,12 @@ func (c *Cluster) RestoreRedaction(ctx context.Context, reported []settings.Reda
 	current := state.getSettings()
 	restored := *current
 	for _, redaction := range reported {
-		if !restored.Redaction.Covers(redaction) {
-			restored.Redaction, restored.Revision = restored.Redaction.MergeWith(redaction), current.Revision+1
+		if restored.Redaction.Covers(redaction) {
+			continue
+		}
+		merged := restored
+		if merged.Redaction, merged.Revision = restored.Redaction.MergeWith(redaction), current.Revision+1; len(merged.Encode()) <= settings.MaxBytes {
+			restored = merged
 		}
 	}
 	if state.FirstLostRevision == 0 || restored.Revision == current.Revision {
