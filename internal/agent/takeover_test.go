@@ -146,8 +146,8 @@ func TestRequestInProgressOutlastsTwoTakeovers(t *testing.T) {
 	requireNoLossSinceFirstStart(t, third)
 
 	id := otlptest.NewTraceID(1)
-	otlpSink{first}.AddEvents([]model.Event{{TraceID: id, Kind: model.EventCall, Call: model.Call{ID: 1<<63 + 1}}})
-	otlpSink{first}.MarkDropped(id)
+	require.NoError(t, otlpSink{first}.AddEvents([]model.Event{{TraceID: id, Kind: model.EventCall, Call: model.Call{ID: 1<<63 + 1}}}))
+	require.NoError(t, otlpSink{first}.MarkDropped(id))
 	third.pipeline.runLocked(func() {
 		third.receiveSettingsLocked(settings.NewDefault())
 		report := third.pipeline.Pin(&model.PinRequest{TraceID: id})

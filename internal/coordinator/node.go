@@ -91,7 +91,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 
 	mux := http.NewServeMux()
 	mux.Handle("/", transport.RequireRole(transport.RoleCoordinator, peerMux))
-	mux.Handle(wire.Path, transport.RequireRole(transport.RoleAgent, http.HandlerFunc(node.hub.ServeAgent)))
+	mux.Handle(wire.Path, transport.RequireRole(transport.RoleAgent, http.HandlerFunc(node.serveAgent)))
 	node.server = network.NewServer(mux)
 	ctx, cancel := context.WithCancel(context.Background())
 	node.cancel = cancel

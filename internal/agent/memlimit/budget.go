@@ -115,12 +115,17 @@ func (b *Budget) HasFreeMemory() bool {
 // that work, so it waits briefly for other users to free memory, keeps none free, and may use the runtime's non-resident bytes.
 func (b *Budget) WaitForMappingCapacity(ctx context.Context, mappedBytes, byteCount int) bool {
 	const maxAttemptCount = 5 + int(maxCollectionInterval/minCollectionInterval) // Only a collection finds freed memory.
-	for attempt := 1; !b.grantBytes(0, byteCount-b.measureNonResidentBytes(mappedBytes), b.getMappingReserveDuration()); attempt++ {
+	for attempt := 1; !b.HasMappingCapacity(mappedBytes, byteCount); attempt++ {
 		if attempt == maxAttemptCount || !wait.Sleep(ctx, minCollectionInterval) {
 			return false
 		}
 	}
 	return true
+}
+
+// HasMappingCapacity is WaitForMappingCapacity without the wait.
+func (b *Budget) HasMappingCapacity(mappedBytes, byteCount int) bool {
+	return b.grantBytes(0, byteCount-b.measureNonResidentBytes(mappedBytes), b.getMappingReserveDuration())
 }
 
 // getMappingReserveDuration is short unless the buffer may hold a large span, which can be copied again at any time.

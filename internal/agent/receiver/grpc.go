@@ -73,6 +73,7 @@ func (receiver *Receiver) NewGRPCServer(authorize func(authorization, clientAddr
 		ServiceName: "opentelemetry.proto.collector.trace.v1.TraceService",
 		Streams:     []grpc.StreamDesc{{StreamName: "Export", Handler: handleExport}},
 	}, nil)
+	RegisterIdentityService(server)
 	return server
 }
 

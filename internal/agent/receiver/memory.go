@@ -66,6 +66,7 @@ type requestMemory struct {
 	// bodies of unknown length. A request may wait up to maxWaitingBytes, but grow only up to maxUnsizedBytes.
 	waitingBytes                     atomic.Int64
 	maxWaitingBytes, maxUnsizedBytes int64
+	waiters                          waiterList
 }
 
 func newRequestMemory(bufferBytes int64, budget *memlimit.Budget, backlog *Backlog) *requestMemory {
@@ -189,7 +190,7 @@ func (b *body) growInMapping(ctx context.Context, heldBytes int64) error {
 		if err := b.moveToMapping(ctx, heldBytes); err != nil {
 			return err
 		}
-	} else if !b.memory.budget.WaitForMappingCapacity(ctx, len(b.data), mappingStepBytes) {
+	} else if !b.memory.waitForMappingStep(ctx, len(b.data)) {
 		return errBusy
 	}
 	capacity := min(cap(b.data)+mappingStepBytes, len(b.mapping))
@@ -205,7 +206,7 @@ func (b *body) moveToMapping(ctx context.Context, heldBytes int64) error {
 	defer b.memory.waitingBytes.Add(-heldBytes)
 	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
-	if b.memory.mappingSlot.Acquire(ctx, 1) != nil {
+	if !b.memory.acquireMappingSlot(ctx) {
 		return errBusy
 	}
 	mapping, err := unix.Mmap(-1, 0, b.memory.maxRequestBytes+1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
