@@ -26,6 +26,8 @@ type Log struct {
 	keys      model.FeedKeys // No key is overwritten, so a slice of them stays valid.
 	entries   []logEntry
 	expiredAt time.Duration
+	// shortenedUntil follows the time of each entry that was discarded within the late window, or zero.
+	shortenedUntil time.Duration
 }
 
 // logEntry is one Raft entry with triggers.
@@ -54,6 +56,9 @@ func (l *Log) Append(position uint64, now time.Duration, keys model.FeedKeys) {
 	expiredCount := slices.IndexFunc(l.entries, func(entry logEntry) bool {
 		return now-entry.time <= minLateWindow || now-entry.time <= model.LateWindow && l.keys[entry.endOffset:].Len() < maxLateKeys
 	})
+	if expiredCount > 0 && now-l.entries[expiredCount-1].time <= model.LateWindow {
+		l.shortenedUntil = l.entries[expiredCount].time
+	}
 	offset := l.getOffsetLocked(expiredCount)
 	l.keys, l.entries, l.expiredAt = slices.Clone(l.keys[offset:]), slices.Clone(l.entries[expiredCount:]), now
 	for index := range l.entries {

@@ -27,6 +27,7 @@ type record struct {
 	KnownSince time.Duration `json:"known_since"`
 	// MinBufferStart is the time of the last outage that the shard time may lack, because no buffer has outlived it.
 	MinBufferStart time.Duration `json:"min_buffer_start"`
+	watchRecord
 	// Hosts lists those that have left or are silent.
 	Hosts []recordedHost `json:"hosts,omitempty"`
 }
@@ -47,6 +48,7 @@ type history struct {
 	hasOldBuffer, hasNewBuffer bool
 	recordedAt                 time.Duration
 	hasChanged                 bool
+	watch                      watchRecord
 }
 
 func (h *history) hasOnlyNewBuffers() bool { return h.hasNewBuffer && !h.hasOldBuffer }
@@ -57,7 +59,7 @@ func (t *Tracker) restoreRecord(now time.Duration) {
 	if json.Unmarshal(t.options.Record, &last) != nil {
 		last = record{Time: never, KnownSince: never, MinBufferStart: never}
 	}
-	t.history = history{knownSince: last.KnownSince, inherited: last, recordedAt: last.Time, hasChanged: true}
+	t.history = history{knownSince: last.KnownSince, inherited: last, recordedAt: last.Time, watch: last.watchRecord, hasChanged: true}
 	if t.options.CommittedAt == 0 && last.Time == never { // A new shard has forgotten nothing.
 		t.history.inherited.Time = now
 	}
@@ -118,11 +120,12 @@ func (t *Tracker) IsKnown(name string) bool {
 // TakeRecord returns the record to commit if one is due, and otherwise nil.
 func (t *Tracker) TakeRecord(now time.Duration) []byte {
 	h := &t.history
+	t.updateWatchRecord(now)
 	if age := now - h.recordedAt; age < minRecordInterval || age < maxRecordInterval && !h.hasChanged {
 		return nil
 	}
 	h.recordedAt, h.hasChanged = now, false
-	next := record{Time: now, KnownSince: h.knownSince, MinBufferStart: h.inherited.MinBufferStart}
+	next := record{Time: now, watchRecord: h.watch, KnownSince: h.knownSince, MinBufferStart: h.inherited.MinBufferStart}
 	if h.hasOnlyNewBuffers() {
 		next.MinBufferStart = t.options.CommittedAt
 	}

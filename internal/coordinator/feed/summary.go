@@ -171,7 +171,7 @@ func (t *Tracker) requestAnswers(now, dueAt, acknowledgedAt time.Duration) time.
 
 // GetWatchStart returns the time from which every host still watches the triggers.
 func (t *Tracker) GetWatchStart() time.Duration {
-	return max(t.watchStart, t.summary.refreshedAt-model.LateWindow)
+	return max(t.watchStart, t.history.watch.UnwatchedUntil, t.summary.refreshedAt-model.LateWindow)
 }
 
 // GetLateWindow returns the time for which all hosts currently watch a trigger.
