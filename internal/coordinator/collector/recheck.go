@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
@@ -20,12 +21,13 @@ const (
 	recheckTickStep = 4 * time.Millisecond
 )
 
-// rechecker finds the incomplete traces of the late window that a returned host may complete. It reads them from the
+// rechecker finds the traces of the late window whose status a returned host may change. It reads them from the
 // store, so they cost no memory while the host is away, and a new leader finds them too.
 type rechecker struct {
-	options *Options
-	inbox   *inbox
-	wake    wait.Signal
+	options    *Options
+	inbox      *inbox
+	wake       wait.Signal
+	overwrites traversal.Overwrites // Kept until a scan for them has succeeded.
 }
 
 func (r *rechecker) run(ctx context.Context) {
@@ -38,11 +40,69 @@ func (r *rechecker) run(ctx context.Context) {
 }
 
 func (r *rechecker) scanTraces(ctx context.Context) error {
-	query := model.Query{
-		From: time.Now().Add(-model.LateWindow), Status: model.StatusIncomplete,
-		Terms: model.AppendTerm(nil, model.TermUnreachable, ""), Limit: recheckPageLength,
+	windowStart := time.Now().Add(-model.LateWindow)
+	from := windowStart.Add(-traversal.MaxRecentTraceAge)
+	if err := r.scanOverwritten(ctx, from); err != nil {
+		return err
 	}
-	for {
+	for _, query := range []model.Query{
+		{Status: model.StatusIncomplete, Terms: model.AppendTerm(nil, model.TermUnreachable, ""), From: from},
+		{Status: model.StatusIncomplete, Terms: model.AppendTerm(nil, model.TermUnreachable, traversal.OldTraceTermValue), To: from},
+	} {
+		if err := r.scanUnreachable(ctx, query, windowStart); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *rechecker) scanOverwritten(ctx context.Context, from time.Time) error {
+	if r.overwrites != nil {
+		r.wake.Notify() // The engine may have further ones.
+	} else {
+		taken := make(chan traversal.Overwrites, 1)
+		r.inbox.addAction(func(loop *eventLoop) { taken <- loop.engine.TakeOverwrites() })
+		select {
+		case r.overwrites = <-taken:
+		case <-ctx.Done():
+		}
+	}
+	overwrites := r.overwrites
+	if overwrites == nil {
+		return nil
+	}
+	err := r.forEachPage(ctx, model.Query{From: from}, func(ids []model.TraceID) (func(*traversal.Engine), error) {
+		return func(engine *traversal.Engine) {
+			for _, id := range ids {
+				engine.RecheckOverwritten(id, overwrites)
+			}
+		}, nil
+	})
+	if err == nil {
+		r.overwrites = nil
+	}
+	return err
+}
+
+// scanUnreachable rechecks the results of query whose last revision was stored from windowStart on.
+func (r *rechecker) scanUnreachable(ctx context.Context, query model.Query, windowStart time.Time) error {
+	return r.forEachPage(ctx, query, func(ids []model.TraceID) (func(*traversal.Engine), error) {
+		traces, err := r.options.Store.Lookup(ctx, ids, false)
+		hostLists := make([][]string, len(ids))
+		for index, revisions := range traces {
+			hostLists[index] = listUnreachableHosts(revisions, windowStart)
+		}
+		return func(engine *traversal.Engine) {
+			for index, id := range ids {
+				engine.Recheck(id, hostLists[index])
+			}
+		}, err
+	})
+}
+
+// forEachPage calls prepare for each page of the results of query, and runs the action that it returns in the event loop.
+func (r *rechecker) forEachPage(ctx context.Context, query model.Query, prepare func([]model.TraceID) (func(*traversal.Engine), error)) error {
+	for query.Limit = recheckPageLength; ; {
 		startedAt := time.Now()
 		headers, err := r.options.Store.Search(ctx, query)
 		if err != nil || len(headers) == 0 {
@@ -52,43 +112,40 @@ func (r *rechecker) scanTraces(ctx context.Context) error {
 		for index := range headers {
 			ids[index] = headers[index].TraceID
 		}
-		traces, err := r.options.Store.Lookup(ctx, ids, false)
+		action, err := prepare(ids)
 		if err != nil {
 			return err
 		}
-		hostLists := make([][]string, len(ids))
-		for index, revisions := range traces {
-			hostLists[index] = listUnreachableHosts(revisions)
-		}
 		pageDuration := time.Since(startedAt)
 		for isPassed := false; !isPassed && wait.Sleep(ctx, recheckPageInterval); {
-			isPassed = r.passPage(ctx, ids, hostLists)
+			isPassed = r.passPage(ctx, action)
 		}
 		wait.Sleep(ctx, pageDuration*time.Duration(r.options.LeaderCount.Load())*(1+r.options.Clock.GetTick()/recheckTickStep))
 		query.After = new(headers[len(headers)-1].GetCursor())
 	}
 }
 
-// passPage reports whether the event loop had capacity for the traces.
-func (r *rechecker) passPage(ctx context.Context, ids []model.TraceID, hostLists [][]string) bool {
+// passPage reports whether the event loop had the capacity to run action.
+func (r *rechecker) passPage(ctx context.Context, action func(*traversal.Engine)) bool {
 	var hasCapacity bool
 	handled := make(chan struct{})
 	r.inbox.addAction(func(loop *eventLoop) {
 		defer close(handled)
 		if hasCapacity = loop.load < maxRecheckLoad && loop.engine.GetStats().QueuedTraces < recheckPageLength; hasCapacity {
-			for index, id := range ids {
-				loop.engine.Recheck(id, hostLists[index])
-			}
+			action(loop.engine)
 		}
 	})
 	return wait.ForChannel(ctx, handled) && hasCapacity
 }
 
-func listUnreachableHosts(revisions []model.Revision) (names []string) {
+func listUnreachableHosts(revisions []model.Revision, windowStart time.Time) (names []string) {
 	if len(revisions) == 0 {
 		return nil
 	}
 	last := &revisions[len(revisions)-1]
 	stored, _ := manifest.Decode(last.Manifest) // A read of the trace reports the error.
+	if stored.StoredAtUnixMicro < windowStart.UnixMicro() {
+		return nil
+	}
 	return stored.ListUnreachableHosts(last.Shared)
 }

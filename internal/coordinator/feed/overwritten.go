@@ -7,18 +7,12 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// OverwriteRetention is the least time for which the tracker keeps an Overwrite.
+// OverwriteRetention is the least time for which the tracker keeps an overwrite.
 const OverwriteRetention = time.Minute
-
-// Overwrite says that a host has discarded unstored records of a trace, the last of which arrived no later than Time.
-type Overwrite struct {
-	Host *Host
-	Time time.Duration
-}
 
 // overwrittenSet holds two generations of overwrites.
 type overwrittenSet struct {
-	current, previous map[model.FeedKey][]Overwrite
+	current, previous map[model.FeedKey][]*Host
 	rotatedAt         time.Duration
 }
 
@@ -28,26 +22,22 @@ func (s *overwrittenSet) discardExpired(now time.Duration) {
 	}
 }
 
-// RecordOverwritten adds an Overwrite.
-func (t *Tracker) RecordOverwritten(key model.FeedKey, host *Host, lastRecordAt time.Duration) {
+// RecordOverwritten says that host has discarded unstored records of the trace with this key.
+func (t *Tracker) RecordOverwritten(key model.FeedKey, host *Host) {
 	s := &t.overwritten
 	if s.current == nil {
-		s.current = map[model.FeedKey][]Overwrite{}
+		s.current = map[model.FeedKey][]*Host{}
 	}
-	overwrites := s.current[key]
-	if index := slices.IndexFunc(overwrites, func(overwrite Overwrite) bool { return overwrite.Host == host }); index >= 0 {
-		overwrites[index].Time = max(overwrites[index].Time, lastRecordAt)
-	} else {
-		s.current[key] = append(overwrites, Overwrite{host, lastRecordAt})
+	if !slices.Contains(s.current[key], host) {
+		s.current[key] = append(s.current[key], host)
 	}
 }
 
-// ListOverwrites returns the overwrites of a trace from start on.
-func (t *Tracker) ListOverwrites(id model.TraceID, start time.Duration) []Overwrite {
+// ListOverwrites returns the hosts that have overwritten records of a trace, however old those were.
+func (t *Tracker) ListOverwrites(id model.TraceID) []*Host {
 	s := &t.overwritten
 	if len(s.current)+len(s.previous) == 0 {
 		return nil
 	}
-	overwrites := slices.Concat(s.current[id.FeedKey()], s.previous[id.FeedKey()])
-	return slices.DeleteFunc(overwrites, func(overwrite Overwrite) bool { return overwrite.Time < start })
+	return slices.Concat(s.current[id.FeedKey()], s.previous[id.FeedKey()])
 }

@@ -14,7 +14,7 @@ const (
 	// A record is committed within minRecordInterval of a change, and at least once in maxRecordInterval.
 	minRecordInterval = time.Second
 	maxRecordInterval = time.Minute
-	// A record has up to maxRecordedHosts. One with more than maxRecordedServices is a candidate of every trace instead.
+	// A record has up to maxRecordedHosts. It omits the services of one with more than maxRecordedServices.
 	maxRecordedHosts    = 1024
 	maxRecordedServices = 16
 )
@@ -133,7 +133,7 @@ func (t *Tracker) TakeRecord(now time.Duration) []byte {
 		if host != nil && !host.isAwaited {
 			entry := recordedHost{host.Registration, host.getProgress(), host.coverage, host.Index == 0}
 			if len(entry.Services) > maxRecordedServices {
-				entry.Services, entry.Roles = nil, entry.Roles|model.RoleUnlinked
+				entry.Services = nil
 			}
 			next.Hosts = append(next.Hosts, entry)
 		}

@@ -39,7 +39,7 @@ func (t *Tracker) SetHost(now time.Duration, registration Registration) *Host {
 		}
 	}
 	t.stopFollowing(host)
-	t.summary.waits.include(host, host.ExportWait)
+	t.summary.maxExportWait = max(t.summary.maxExportWait, host.ExportWait)
 	t.exceptions.discardUntil(manifest.MaxTime)
 	t.markChanged(host)
 	t.summary.isStale = true

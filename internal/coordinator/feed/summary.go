@@ -14,9 +14,6 @@ const (
 	MaxLag = 10 * time.Second
 	// A host is responsive up to a lag of maxResponsiveLag.
 	maxResponsiveLag = 500 * time.Millisecond
-	// firstReplyWait is how long a trace waits for responsive hosts that are not candidates. Their reply would show a host's
-	// very first unlinked visit.
-	firstReplyWait = ackTimeout
 	// answerTickCount is the usual time from a section to its acks.
 	answerTickCount = 3
 
@@ -30,51 +27,12 @@ type summary struct {
 
 	// followers is the progress of the slowest gateway, without the export wait of its hosts.
 	followers progress
-	// waits holds the longest export wait.
-	waits maximums
-	// These hold how far the slowest awaited individual is behind manifest.MaxTime.
-	unacknowledged, unverified maximums
+	// maxExportWait is the longest export wait.
+	maxExportWait time.Duration
+	// individuals is the progress of the slowest awaited host that follows no gateway.
+	individuals progress
 	// firstRepliesAt is the time up to which all responsive hosts have acknowledged the feed.
 	firstRepliesAt time.Duration
-}
-
-// maximums holds the highest value among all hosts, and among those of each role and service. Without a host it is zero.
-type maximums struct {
-	overall   time.Duration
-	byRole    [manifest.RoleCount]time.Duration
-	byService map[manifest.ServiceKey]time.Duration
-}
-
-func (m *maximums) reset() {
-	clear(m.byService)
-	*m = maximums{byService: m.byService}
-}
-
-func (m *maximums) include(host *Host, value time.Duration) {
-	if m.overall = max(m.overall, value); m.byService == nil {
-		m.byService = map[manifest.ServiceKey]time.Duration{}
-	}
-	for bit, roles := 0, host.getRoles(); bit < manifest.RoleCount; bit++ {
-		if roles&(1<<bit) != 0 {
-			m.byRole[bit] = max(m.byRole[bit], value)
-		}
-	}
-	for _, service := range host.Services {
-		m.byService[service] = max(m.byService[service], value)
-	}
-}
-
-// getForCandidates returns the highest value among the candidates of a trace.
-func (m *maximums) getForCandidates(facts *manifest.Facts) (value time.Duration) {
-	for bit, roles := 0, facts.GetCandidateRoles(); bit < manifest.RoleCount; bit++ {
-		if roles&(1<<bit) != 0 {
-			value = max(value, m.byRole[bit])
-		}
-	}
-	for index := 0; index < len(facts.CalleeServices) && value < m.overall; index++ {
-		value = max(value, m.byService[facts.CalleeServices[index]])
-	}
-	return value
 }
 
 // Refresh updates the state from which waits and exceptions are computed, if that is due. inputDelay is the time for
@@ -105,14 +63,14 @@ func (t *Tracker) refreshSummary(now, inputDelay time.Duration) {
 	})
 	t.classifyIndividuals(now, responsiveLag)
 	if s.areWaitsStale {
-		s.waits.reset()
+		s.maxExportWait = 0
 		for _, host := range t.hosts {
 			if s.areWaitsStale = false; host != nil && !host.HasLeft {
-				s.waits.include(host, host.ExportWait)
+				s.maxExportWait = max(s.maxExportWait, host.ExportWait)
 			}
 		}
 	}
-	if t.hasTimedOut && min(s.followers.VerifiedUntil-s.waits.overall, manifest.MaxTime-s.unverified.overall) >= t.timedOutAt {
+	if t.hasTimedOut && min(s.followers.VerifiedUntil-s.maxExportWait, s.individuals.VerifiedUntil) >= t.timedOutAt {
 		t.hasTimedOut = false
 		t.ReturnCount++
 	}
@@ -120,9 +78,7 @@ func (t *Tracker) refreshSummary(now, inputDelay time.Duration) {
 
 func (t *Tracker) classifyIndividuals(now, responsiveLag time.Duration) {
 	s := &t.summary
-	s.unacknowledged.reset()
-	s.unverified.reset()
-	s.firstRepliesAt = s.followers.AcknowledgedAt
+	s.individuals, s.firstRepliesAt = unlimitedProgress, s.followers.AcknowledgedAt
 	for _, host := range t.individuals {
 		host.lag = max(now-s.inputDelay-host.dueSince, 0)
 		if isAwaited := host.lag < MaxLag; isAwaited != host.isAwaited {
@@ -136,23 +92,21 @@ func (t *Tracker) classifyIndividuals(now, responsiveLag time.Duration) {
 		} else {
 			host.laggedAt = now
 		}
-		if verified := host.getProgress(); host.isAwaited {
-			s.unacknowledged.include(host, manifest.MaxTime-verified.AcknowledgedAt)
-			s.unverified.include(host, manifest.MaxTime-verified.VerifiedUntil)
+		if host.isAwaited {
+			s.individuals.include(host.getProgress())
 		}
 	}
 }
 
-// EstimateWait returns zero if every awaited candidate of a trace has verified its period and has acknowledged the
+// EstimateWait returns zero if every awaited host has verified the period of a trace and has acknowledged the
 // trigger at fedAt. Otherwise it returns the time after which to ask again.
 func (t *Tracker) EstimateWait(now time.Duration, facts *manifest.Facts, fedAt time.Duration) time.Duration {
-	s, exportWait := &t.summary, t.summary.waits.getForCandidates(facts)
-	slowest := progress{s.followers.AcknowledgedAt, s.followers.VerifiedUntil - exportWait}
-	slowest.include(progress{manifest.MaxTime - s.unacknowledged.getForCandidates(facts), manifest.MaxTime - s.unverified.getForCandidates(facts)})
-	if slowest.AcknowledgedAt >= fedAt && slowest.VerifiedUntil >= facts.End && (s.firstRepliesAt >= fedAt || now >= fedAt+firstReplyWait) {
+	s := &t.summary
+	slowest := progress{s.followers.AcknowledgedAt, s.followers.VerifiedUntil - s.maxExportWait}
+	if slowest.include(s.individuals); slowest.AcknowledgedAt >= fedAt && slowest.VerifiedUntil >= facts.End {
 		return 0
 	}
-	return t.requestAnswers(now, max(fedAt, facts.End+exportWait), slowest.AcknowledgedAt)
+	return t.requestAnswers(now, max(fedAt, facts.End+s.maxExportWait), slowest.AcknowledgedAt)
 }
 
 // EstimateAnswerWait is EstimateWait for the acks of all responsive hosts, of the feed up to dueAt.
@@ -178,7 +132,7 @@ func (t *Tracker) GetWatchStart() time.Duration {
 func (t *Tracker) GetLateWindow() time.Duration { return t.summary.refreshedAt - t.GetWatchStart() }
 
 // GetExportWait returns the longest export wait in the fleet.
-func (t *Tracker) GetExportWait() time.Duration { return t.summary.waits.overall }
+func (t *Tracker) GetExportWait() time.Duration { return t.summary.maxExportWait }
 
 // GetAnsweredTime returns the time up to which all responsive hosts have acknowledged the feed.
 func (t *Tracker) GetAnsweredTime() time.Duration { return min(t.summary.firstRepliesAt, t.sentAt) }

@@ -198,7 +198,7 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, ack *model.FeedAck) {
 		return
 	}
 	for _, overwritten := range ack.Overwritten {
-		t.RecordOverwritten(overwritten.Key, host, now-overwritten.Age)
+		t.RecordOverwritten(overwritten.Key, host)
 	}
 	if ack.IsReplay && !host.hasMinBufferStart {
 		host.hasMinBufferStart, host.minBufferStart = true, t.boundBufferStart(ack.Position != 0)
@@ -206,7 +206,7 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, ack *model.FeedAck) {
 	if t.watchStart = max(t.watchStart, now-ack.WatchAge); ack.HasCoverage {
 		t.summary.areWaitsStale = t.summary.areWaitsStale || ack.ExportWait < host.ExportWait
 		t.exceptions.discardUntil(host.recordCoverage(now, ack))
-		t.summary.waits.include(host, host.ExportWait)
+		t.summary.maxExportWait = max(t.summary.maxExportWait, host.ExportWait)
 		t.markChanged(host)
 	}
 	if !ack.IsReplay || host.isSynced {

@@ -90,7 +90,7 @@ func (f *trackerFixture) commitTrigger() model.TraceID {
 	id := model.TraceID{15: byte(position)}
 	f.options.Log.Append(position, f.now, model.FeedKeys{}.Append(id.FeedKey()))
 	fedAt, _ := f.AddTrigger(f.now, id, position)
-	f.facts = manifest.Facts{CalleeServices: f.registration.Services, Start: f.now - time.Second, End: fedAt, TriggeredAt: fedAt}
+	f.facts = manifest.Facts{Start: f.now - time.Second, End: fedAt, TriggeredAt: fedAt}
 	return id
 }
 
@@ -187,7 +187,6 @@ func TestSilentCandidateIsAwaitedUntilMaxLag(t *testing.T) {
 	f.isPaused = true
 	missedID := f.commitTrigger()
 	f.requireVerdict(t, MaxLag-time.Second, "waiting")
-	require.Zero(t, f.EstimateWait(f.now, &manifest.Facts{End: f.facts.End}, f.facts.TriggeredAt), "the host is no candidate of this trace")
 	f.now += time.Minute
 	f.HandlePause(time.Minute)
 	f.requireVerdict(t, time.Second/2, "waiting")
@@ -264,14 +263,13 @@ func TestSharedAddressResolvesToNoHost(t *testing.T) {
 
 func TestOverwriteIsKeptForItsRetention(t *testing.T) {
 	f := newTrackerFixture()
-	id, lastRecordAt := f.commitTrigger(), f.now
-	f.RecordOverwritten(id.FeedKey(), f.GetHost("a"), lastRecordAt)
-	f.RecordOverwritten(id.FeedKey(), f.GetHost("a"), lastRecordAt-1)
+	id := f.commitTrigger()
+	f.RecordOverwritten(id.FeedKey(), f.GetHost("a"))
+	f.RecordOverwritten(id.FeedKey(), f.GetHost("a"))
 	f.runFor(OverwriteRetention)
-	require.Len(t, f.ListOverwrites(id, lastRecordAt), 1)
-	require.Empty(t, f.ListOverwrites(id, lastRecordAt+1))
+	require.Len(t, f.ListOverwrites(id), 1)
 	f.runFor(OverwriteRetention)
-	require.Empty(t, f.ListOverwrites(id, 0))
+	require.Empty(t, f.ListOverwrites(id))
 }
 
 func TestAcceptanceWaitsForHostsThatLostTheirLeaderOrGateway(t *testing.T) {

@@ -37,8 +37,8 @@ func (v *verifier) restorePeriod(t *trace, stored *manifest.Manifest, shared []b
 
 // listsUnknownHost reports whether a revision shows that its period precedes the shard's knowledge of the fleet.
 func (v *verifier) listsUnknownHost(stored *manifest.Manifest, shared []byte) bool {
-	missing, _ := stored.ListMissing(shared) // The segment's checksum has covered these bytes.
-	return slices.ContainsFunc(missing[len(stored.Gaps):], func(entry manifest.Missing) bool { return !v.tracker.IsKnown(entry.Host) }) ||
+	unverified, _ := stored.ListUnverified(shared) // The segment's checksum has covered these bytes.
+	return slices.ContainsFunc(unverified, func(entry *manifest.Exception) bool { return !v.tracker.IsKnown(entry.Host) }) ||
 		slices.ContainsFunc(stored.Gaps, func(gap manifest.Missing) bool {
 			return gap.Detail == manifest.Version1UnverifiedDetail && (gap.Reason != model.ReasonUnreachable || !v.tracker.IsKnown(gap.Host))
 		})

@@ -9,11 +9,11 @@ import (
 
 const laterRootStart = 30 * time.Second
 
-// newScheduleAfterLoss returns a request from laterRootStart to rootEnd. Host c, a candidate of every trace, has lost its
+// newScheduleAfterLoss returns a request from laterRootStart to rootEnd. Host c has lost its
 // buffer 5 s before it.
 func newScheduleAfterLoss(t *testing.T, rootEnd time.Duration) *fixedSchedule {
 	s := newFixedSchedule(t, model.InputLibrary)
-	s.root.isKilled, s.c.Roles = true, model.RoleUnlinked
+	s.root.isKilled = true
 	s.root = s.addVisit(s.a, nil, laterRootStart, rootEnd)
 	s.scheduleAt(laterRootStart-5*time.Second, s.c.loseBuffer)
 	return s

@@ -44,7 +44,7 @@ func TestPowerLossOfAllNodesLeavesHostsUnverified(t *testing.T) {
 		host.missedShardTime, host.dropsInputUntil = time.Minute, time.Hour
 	}
 	s.electLeader()
-	const expected = "incomplete with 1 spans, b buffer_lost, a buffer_lost, c buffer_lost, d buffer_lost"
+	const expected = "incomplete with 1 spans, a buffer_lost, b buffer_lost, c buffer_lost, d buffer_lost"
 	s.requireTrace(15*time.Second, expected)
 	s.electLeader()
 	s.runFor(2 * time.Second)
@@ -129,7 +129,7 @@ func TestTraceFromAnOlderClusterKeepsItsUnverifiedHost(t *testing.T) {
 		{Host: "former", Reason: model.ReasonUnreachable, Roles: model.RoleUnlinked, From: facts.Start, To: facts.End, AcknowledgedAt: facts.Start},
 	}).Encode()
 	s.trigger("a")
-	s.requireTrace(5*time.Second, "incomplete with 1 spans, (forgotten hosts) history_expired")
+	s.requireTrace(5*time.Second, "incomplete with 1 spans, former unreachable, (forgotten hosts) history_expired")
 }
 
 // The first round waits for memory until the deadline of the second round's trigger has passed.

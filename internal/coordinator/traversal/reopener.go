@@ -39,10 +39,11 @@ type pendingCheck struct {
 
 // reportedPin describes a host's pin. For a feed match, release.PinID is zero and the content is unknown.
 type reportedPin struct {
-	host        *feed.Host
-	incarnation uint64
-	content     evidence.Content
-	release     model.Release
+	host          *feed.Host
+	incarnation   uint64
+	content       evidence.Content
+	release       model.Release
+	isOverwritten bool // The report has model.ReportOverwritten.
 }
 
 func describeMatch(host *feed.Host, id model.TraceID, position uint64) reportedPin {
@@ -53,10 +54,15 @@ func describePin(host *feed.Host, incarnation uint64, report *model.Report) repo
 	return reportedPin{host, incarnation, evidence.GetContent(incarnation, report), model.Release{
 		TraceID: report.TraceID, TriggerIndex: report.TriggerIndex, PinID: report.PinID, Version: report.Version,
 		Offset: report.EndOffset, Final: true,
-	}}
+	}, report.Flags&model.ReportOverwritten != 0}
 }
 
 func (p *reportedPin) isMatch() bool { return p.release.PinID == 0 }
+
+// hasNewLoss reports whether the pin shows an overwrite that the flags of the host's part lack.
+func (p *reportedPin) hasNewLoss(flags manifest.HostFlags) bool {
+	return p.isOverwritten && flags&manifest.HostHistoryExpired == 0
+}
 
 // replacePin returns pins with pin as the only one of its host.
 func replacePin(pins []reportedPin, pin reportedPin) []reportedPin {
@@ -136,5 +142,9 @@ func (p *reportedPin) isCoveredBy(stored *manifest.Manifest) bool {
 		return false
 	}
 	index := slices.IndexFunc(stored.Hosts, func(host manifest.Host) bool { return host.Name == p.host.Name })
-	return p.content.SummaryTag == 0 || index >= 0 && p.content.IsCoveredBy(&stored.Hosts[index])
+	part := new(manifest.Host)
+	if index >= 0 {
+		part = &stored.Hosts[index]
+	}
+	return !p.hasNewLoss(part.Flags) && p.content.IsCoveredBy(part)
 }

@@ -24,6 +24,10 @@ func (f *finder) applyReport(t *trace, received receipt, report *model.Report) (
 		f.applyRecords(t, index, received, report)
 		m = &t.members[index] // The list may have grown.
 	}
+	if report.Flags&model.ReportOverwritten != 0 {
+		f.tracker.RecordOverwritten(t.id.FeedKey(), m.peer.host)
+		t.evidence.AddFlags(index, manifest.HostHistoryExpired)
+	}
 	m.triggerIndex = max(m.triggerIndex, report.TriggerIndex)
 	if m.isUnanswered && report.TriggerIndex >= m.requestedIndex {
 		m.isUnanswered, m.isRequired, m.awaitsFeed = false, false, false
@@ -42,7 +46,7 @@ func (f *finder) applyReminder(t *trace, pin *reportedPin) {
 	host, content := pin.host, &pin.content
 	index := f.addMember(t, host)
 	switch m := &t.members[index]; {
-	case pin.isMatch():
+	case pin.isMatch() || pin.hasNewLoss(t.evidence.Parts[index].Flags):
 		f.requireMember(t, index)
 	case pin.incarnation == m.incarnation && pin.release.PinID == m.pinID && pin.release.Version <= m.version && !m.isReleased:
 	case !content.IsCoveredBy(&t.evidence.Parts[index].Host):
@@ -57,9 +61,6 @@ func (f *finder) applyReminder(t *trace, pin *reportedPin) {
 // replacePin starts to read the stream of another pin.
 func (f *finder) replacePin(t *trace, index int, incarnation uint64, report *model.Report) {
 	m, part := &t.members[index], &t.evidence.Parts[index]
-	if report.Flags&model.ReportOverwritten != 0 {
-		f.tracker.RecordOverwritten(t.id.FeedKey(), m.peer.host, f.now-report.OverwrittenAge)
-	}
 	var offset uint64
 	if part.SummaryTag != 0 {
 		isBufferLost := m.pinID != 0 && incarnation != m.incarnation || f.tracker.ExplainAbsence(part.Name, &t.facts) == model.ReasonBufferLost

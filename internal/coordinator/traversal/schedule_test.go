@@ -62,28 +62,25 @@ func (s *fixedSchedule) triggerAfterRequest() {
 	s.trigger("a")
 }
 
-func TestDeadHostIsListedOnlyIfItIsACandidate(t *testing.T) {
+func TestDeadHostIsListedWhateverItHasAnnounced(t *testing.T) {
 	for name, test := range map[string]struct {
-		input     model.InputKind
-		call      simulatedCall
-		deadRoles model.HostRoles
-		expected  string
+		input model.InputKind
+		call  simulatedCall
 	}{
-		"direct call":    {model.InputLibrary, simulatedCall{}, model.RoleConsumer, "complete with 2 spans"},
-		"unlinked role":  {model.InputLibrary, simulatedCall{}, model.RoleUnlinked, "incomplete with 2 spans, d unreachable"},
-		"proxied call":   {model.InputLibrary, simulatedCall{isProxied: true}, model.RoleConsumer, "incomplete with 2 spans, c unreachable"},
-		"plug-in":        {model.InputPlugin, simulatedCall{}, 0, "incomplete with 2 spans, c unreachable"},
-		"message":        {model.InputLibrary, simulatedCall{isMessage: true}, model.RoleConsumer, "incomplete with 2 spans, d unreachable, c unreachable"},
-		"uncounted span": {model.InputStock, simulatedCall{}, 0, "incomplete with 2 spans, c unreachable, d unreachable"},
+		"direct call":    {model.InputLibrary, simulatedCall{}},
+		"proxied call":   {model.InputLibrary, simulatedCall{isProxied: true}},
+		"plug-in":        {model.InputPlugin, simulatedCall{}},
+		"message":        {model.InputLibrary, simulatedCall{isMessage: true}},
+		"uncounted span": {model.InputStock, simulatedCall{}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newFixedSchedule(t, test.input)
-			s.d.Roles = test.deadRoles
+			s.d.Services = nil
 			s.callHost(s.b, test.call)
 			s.c.stop()
 			s.d.stop()
 			s.triggerAfterRequest()
-			s.requireTrace(12*time.Second, test.expected)
+			s.requireTrace(12*time.Second, "incomplete with 2 spans, c unreachable, d unreachable")
 		})
 	}
 }

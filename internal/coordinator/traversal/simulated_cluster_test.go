@@ -226,7 +226,11 @@ func (c *simulatedCluster) settleTriggers() {
 }
 
 func (c *simulatedCluster) recheckTraces() {
+	overwrites := c.engine.TakeOverwrites()
 	for _, trace := range c.traces {
+		if len(trace.revisions) > 0 {
+			c.engine.RecheckOverwritten(trace.id, overwrites)
+		}
 		if last := len(trace.revisions) - 1; last >= 0 && trace.revisions[last].Header.Terms.Contains(model.TermUnreachable, nil) {
 			c.engine.Recheck(trace.id, trace.manifest.ListUnreachableHosts(trace.revisions[last].Shared))
 		}

@@ -34,7 +34,8 @@ func (f *Facts) HasUnverifiedHost(exceptions *Exceptions) bool {
 }
 
 // GetCandidateRoles returns the roles of the hosts that may hold a span that no record refers to. The hosts of
-// CalleeServices are candidates too.
+// CalleeServices are candidates too. A leader gives every host of the fleet model.RoleUnlinked, but stored exceptions may
+// have narrower roles.
 func (f *Facts) GetCandidateRoles() model.HostRoles {
 	roles := model.RoleUnlinked
 	if f.HasMessage {
@@ -55,30 +56,48 @@ func (f *Facts) IsAffectedBy(exception *Exception) bool {
 	return exception.To >= f.Start && (exception.From < f.End || exception.AcknowledgedAt < f.TriggeredAt)
 }
 
-// ListMissing returns the gaps and then the unverified hosts. shared is the revision's encoded Exceptions.
+// ListMissing returns the gaps and then the unverified hosts. shared is the revision's encoded Exceptions. It omits an
+// unverified host or a permanent gap that adds nothing to an earlier entry.
 func (m *Manifest) ListMissing(shared []byte) ([]Missing, error) {
-	exceptions, err := DecodeExceptions(shared)
-	if exceptions == nil {
-		return m.Gaps, err
+	var missing []Missing
+	isListed := map[Missing]bool{}
+	addEntry := func(entry Missing, mayRepeat bool) {
+		key := Missing{Host: entry.Host, Reason: entry.Reason, Confirmed: entry.Confirmed, SpanID: entry.SpanID}
+		if !mayRepeat || !isListed[key] {
+			isListed[key], isListed[Missing{Host: entry.Host, Reason: entry.Reason}], missing = true, true, append(missing, entry)
+		}
 	}
-	missing, isListed := slices.Clip(m.Gaps), map[string]bool{}
 	for _, gap := range m.Gaps {
-		isListed[gap.Host+" "+string(gap.Reason)] = true
+		addEntry(gap, gap.IsPermanent())
 	}
-	addEntry := func(exception *Exception) bool {
-		if key := exception.Host + " " + string(exception.Reason); m.Facts.IsAffectedBy(exception) && !isListed[key] {
-			isListed[key] = true
-			missing = append(missing, Missing{Host: exception.Host, Reason: exception.Reason, Detail: "the host cannot prove that it had no further span"})
+	unverified, err := m.ListUnverified(shared)
+	for _, exception := range unverified {
+		addEntry(exception.DescribeMissing(), true)
+	}
+	return missing, err
+}
+
+// ListUnverified returns the exceptions in shared that apply to the trace. It may repeat one.
+func (m *Manifest) ListUnverified(shared []byte) (unverified []*Exception, err error) {
+	exceptions, err := DecodeExceptions(shared)
+	addException := func(exception *Exception) bool {
+		if m.Facts.IsAffectedBy(exception) {
+			unverified = append(unverified, exception)
 		}
 		return false
 	}
-	if exceptions.findCandidate(m.Facts.GetCandidateRoles(), m.Facts.CalleeServices, addEntry); len(missing) > 0 {
+	if exceptions.findCandidate(m.Facts.GetCandidateRoles(), m.Facts.CalleeServices, addException); len(m.Gaps)+len(unverified) > 0 {
 		// A listed host may hold the only record that refers to the visit in which a trigger was sent.
 		exceptions.findCandidate(model.RoleService, nil, func(exception *Exception) bool {
-			return m.isOriginWithoutRecords(exception.Host) && addEntry(exception)
+			return m.isOriginWithoutRecords(exception.Host) && addException(exception)
 		})
 	}
-	return missing, nil
+	return unverified, err
+}
+
+// DescribeMissing returns the entry of a trace to which the exception applies.
+func (e *Exception) DescribeMissing() Missing {
+	return Missing{Host: e.Host, Reason: e.Reason, Detail: "the host cannot prove that it had no further span"}
 }
 
 func (m *Manifest) isOriginWithoutRecords(name string) bool {
