@@ -101,7 +101,7 @@ func printRestoreResult(output io.Writer, result *backup.RestoreResult, isDryRun
 	}
 	outcome := fmt.Sprintf("Restored %d traces", result.AddedTraces)
 	if result.RepairedTraces > 0 {
-		outcome += fmt.Sprintf(", and repaired %d that had lost spans", result.RepairedTraces)
+		outcome += fmt.Sprintf(", and repaired %d that lacked a part of the backup", result.RepairedTraces)
 	}
 	switch {
 	case isDryRun:

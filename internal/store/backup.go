@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/history"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
@@ -22,7 +23,7 @@ type BackupPack struct {
 	Position int64
 	Length   int64
 	Size     int64 // Includes the span data in blobs.
-	// Version changes if a deletion makes an earlier copy of the pack obsolete.
+	// Version changes if a deletion, or the loss of a later segment, makes an earlier copy of the pack obsolete.
 	Version int64
 	// LossVersion changes if a forced recovery gives up data that an earlier copy of the pack may have.
 	LossVersion int64
@@ -54,12 +55,17 @@ func (s *Shard) ListBackupPacks(ctx context.Context) (log BackupLog, err error) 
 		deletedPages, err := s.findDeletedPages(state, state.Tombstones)
 		log = BackupLog{StartPosition: state.StartPosition}
 		damagedBlobs := slices.DeleteFunc(state.ListBlobs(), func(blob catalog.Blob) bool { return !blob.IsLossAccepted && len(blob.Lost) == 0 })
+		var laterLostBytes int64
 		for _, pack := range state.ListPacks() {
+			laterLostBytes += pack.GetLostExtents().CountBytes()
+		}
+		for _, pack := range state.ListPacks() {
+			laterLostBytes -= pack.GetLostExtents().CountBytes()
 			deletedBytes := pack.Erased.CountBytes()
 			for _, page := range deletedPages[pack.ID] {
 				deletedBytes += int64(page.location.Length)
 			}
-			log.Packs = append(log.Packs, BackupPack{pack.ID, pack.Position, pack.Length, pack.GetSize(), deletedBytes, getLossVersion(pack, damagedBlobs)})
+			log.Packs = append(log.Packs, BackupPack{pack.ID, pack.Position, pack.Length, pack.GetSize(), deletedBytes + laterLostBytes, getLossVersion(pack, damagedBlobs)})
 		}
 		return err
 	})
@@ -132,10 +138,10 @@ func (s *Shard) readSegments(ctx context.Context, state *catalog.Catalog, pack c
 			if id := pages[index].Header.TraceID; !state.IsDeleted(id) && pages[index].Header.Revision != discardedRevision {
 				var trace tracePages
 				if hasLoss {
-					trace, err = s.findLosses(ctx, &reader, id)
+					trace.segmentLoss, err = s.findLosses(ctx, &reader, id)
 				}
 				trace.pages, size = pages[index:index+1], size+pages[index].Payload.Range.Length()
-				trace.dropLostPayloads(state)
+				trace.dropLostPayloads(state, true)
 				traces = append(traces, trace)
 			}
 		}
@@ -147,19 +153,20 @@ func (s *Shard) readSegments(ctx context.Context, state *catalog.Catalog, pack c
 	return traces, offset, nil
 }
 
-// findLosses returns the whole trace, whose other pages may have lost data.
-func (s *Shard) findLosses(ctx context.Context, reader *traceReader, id model.TraceID) (tracePages, error) {
+// findLosses reports whether a lost segment may have held another page of the trace.
+func (s *Shard) findLosses(ctx context.Context, reader *traceReader, id model.TraceID) (history.Loss, error) {
 	locations, err := s.index.FindPages(reader.state, []model.TraceID{id})
 	if err != nil {
-		return tracePages{}, err
+		return history.NoLoss, err
 	}
-	return reader.readTrace(ctx, id, locations[0])
+	trace, err := reader.readTrace(ctx, id, locations[0])
+	return trace.segmentLoss, err
 }
 
 func encodeBackupSegment(traces []tracePages) ([]byte, error) {
 	pages := make([]segment.Page, len(traces))
 	for index := range traces {
-		revisions, err := traces[index].listRevisions()
+		revisions, err := traces[index].listStoredRevisions()
 		if err != nil {
 			return nil, err
 		}

@@ -3,9 +3,11 @@ package store
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/history"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
@@ -20,21 +22,21 @@ const (
 	carryTimeout = 5 * time.Second
 )
 
-// getLatestTriggerTime returns the acceptance time of the latest named trigger of a trace that is not finished, in Unix
-// microseconds, or zero.
-func (s *Shard) getLatestTriggerTime(id model.TraceID) (latest int64) {
-	for _, trigger := range s.node.coordinator.GetPendingTriggers(s.number, id) {
-		if trigger.Name != "" {
-			latest = max(latest, trigger.AcceptedAtUnixMicro)
-		}
-	}
-	return latest
+// hasTriggerSince reports whether the trace has a pending named trigger that was first accepted after unixMicro.
+func (s *Shard) hasTriggerSince(id model.TraceID, unixMicro int64) bool {
+	return slices.ContainsFunc(s.node.coordinator.GetPendingTriggers(s.number, id), func(trigger model.Trigger) bool {
+		return trigger.Name != "" && trigger.AcceptedAtUnixMicro > unixMicro
+	})
 }
 
 // outlivesPack reports whether a pending trigger requires the trace for longer than a pack that was last written at
 // writtenAtUnixMicro is kept.
 func (s *Shard) outlivesPack(id model.TraceID, writtenAtUnixMicro int64) bool {
-	return s.getLatestTriggerTime(id) > writtenAtUnixMicro+s.node.config.getExpiryMargin().Microseconds()
+	coveredUntil := writtenAtUnixMicro + s.node.config.getExpiryMargin().Microseconds()
+	if s.clock.getTime().UnixMicro() > coveredUntil { // A pending trigger may have been repeated until now.
+		coveredUntil = math.MinInt64
+	}
+	return s.hasTriggerSince(id, coveredUntil)
 }
 
 // carryEarlierRevisions adds copies to the pages that need them. Where it cannot, it returns the oldest pack that must be
@@ -43,7 +45,7 @@ func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Buil
 	var indexes []int
 	var ids []model.TraceID
 	var revision model.Revision
-	cutoff := time.Now().Add(-s.node.config.getExpiryMargin()).UnixMicro()
+	cutoff := s.clock.getTime().Add(-s.node.config.getExpiryMargin()).UnixMicro()
 	for index := range builder.Count() {
 		builder.GetRevision(index, &revision)
 		if header := &revision.Header; header.Revision > 1 && header.Revision != discardedRevision &&
@@ -54,15 +56,7 @@ func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Buil
 	if len(ids) == 0 {
 		return retained, nil
 	}
-	var state *catalog.Catalog
-	var traces []tracePages
-	err = s.readIndexed(ctx, func(current *catalog.Catalog) error {
-		locations, err := s.index.FindPages(current, ids)
-		if state = current; err == nil {
-			traces, err = s.readPages(ctx, state, ids, locations, false)
-		}
-		return err
-	})
+	traces, state, err := s.readCurrentTraces(ctx, ids, nil)
 	if err != nil {
 		return retained, err
 	}
@@ -73,8 +67,8 @@ func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Buil
 		builder.GetRevision(indexes[rank], &revision)
 		pack, _ := state.FindPackAt(trace.firstPosition)
 		switch {
-		case len(trace.pages) == 0: // The trigger was accepted while the pack expired.
-			if revision.Header.Revision = 1; MarkStorageLoss(&revision, true, "earlier spans of this trace have expired") == nil {
+		case len(trace.pages) == 0: // An expiry committed after its proposal had timed out, or while the index was behind.
+			if revision.Header.Revision = 1; history.MarkStorageLoss(&revision, history.ConfirmedLoss, "earlier spans of this trace have expired") == nil {
 				builder.Replace(indexes[rank], &revision, nil)
 			}
 		case !s.outlivesPack(ids[rank], pack.WrittenAtUnixMicro):
@@ -87,14 +81,18 @@ func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Buil
 }
 
 func (s *Shard) copyEarlierRevisions(ctx context.Context, builder *segment.Builder, index int, revision *model.Revision) (isCopied bool) {
-	earlier, err := s.Lookup(ctx, []model.TraceID{revision.Header.TraceID}, true)
-	if isCopied = err == nil && len(earlier[0]) > 0; isCopied {
-		builder.Replace(index, revision, earlier[0])
+	traces, _, err := s.readCurrentTraces(ctx, []model.TraceID{revision.Header.TraceID}, reserveWithoutLimit)
+	if err != nil {
+		return false
+	}
+	earlier, err := traces[0].listStoredRevisions()
+	if isCopied = err == nil && len(earlier) > 0; isCopied {
+		builder.Replace(index, revision, earlier)
 	}
 	return isCopied
 }
 
-// limitExpiry lowers startPosition to the first pack whose revisions a pending trigger has yet to carry.
+// limitExpiry lowers startPosition to the first pack with revisions that a collection continues from.
 func (s *Shard) limitExpiry(state *catalog.Catalog, startPosition int64) int64 {
 	expiring := *state
 	indexedPosition, _ := s.index.GetPositions()
@@ -103,11 +101,25 @@ func (s *Shard) limitExpiry(state *catalog.Catalog, startPosition int64) int64 {
 	// An index that is being rebuilt must not stop the expiry, which may be what removes the damage.
 	locations, _ := s.index.FindPages(&expiring, ids)
 	for index, pages := range locations {
-		if len(pages) > 0 {
-			if pack, _ := state.FindPackAt(pages[0].Position); s.outlivesPack(ids[index], pack.WrittenAtUnixMicro) {
-				startPosition = min(startPosition, pack.Position)
-			}
+		if len(pages) > 0 && pages[0].Position < startPosition {
+			startPosition = min(startPosition, s.findRequiredPosition(state, ids[index], pages[0].Position))
 		}
 	}
 	return startPosition
+}
+
+// findRequiredPosition returns the position of the oldest pack that a pending trace needs. Its oldest page is at pagePosition.
+func (s *Shard) findRequiredPosition(state *catalog.Catalog, id model.TraceID, pagePosition int64) int64 {
+	ctx, cancel := context.WithTimeout(s.ctx, carryTimeout)
+	defer cancel()
+	traces, current, err := s.readCurrentTraces(ctx, []model.TraceID{id}, nil)
+	if err == nil && len(traces[0].pages) > 0 {
+		pack, _ := current.FindPackAt(traces[0].firstPosition)
+		return pack.Position
+	}
+	// An unreadable trace stays pending, so it delays the expiry only for the retention of its trigger.
+	if pack, _ := state.FindPackAt(pagePosition); err != nil && s.hasTriggerSince(id, s.clock.getTime().Add(-s.node.config.Retention).UnixMicro()) {
+		return pack.Position
+	}
+	return math.MaxInt64
 }

@@ -41,6 +41,8 @@ type testCluster struct {
 	sequence  uint64
 	sentBytes atomic.Int64 // Between nodes, in both directions.
 
+	beforeProposal atomic.Pointer[func()] // Optional.
+
 	mutex           sync.Mutex // Guards the fields below, and each replica's address, isRemoved and shard.
 	term            uint64
 	log             [][]byte
@@ -207,6 +209,9 @@ func (r *testReplica) IsLeading() bool { return r.cluster.leader.Load() == r }
 func (r *testReplica) ProposeAndWait(_ context.Context, command []byte) error {
 	if !r.IsLeading() {
 		return errors.New("not the leader")
+	}
+	if hook := r.cluster.beforeProposal.Swap(nil); hook != nil {
+		(*hook)()
 	}
 	r.cluster.commit(command)
 	return nil

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/history"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 
@@ -40,16 +43,29 @@ func (s *Shard) ChangeRefusals(ctx context.Context, change catalog.RefusalChange
 	return s.propose(ctx, catalog.EncodeRefusalChange(change))
 }
 
-// ReadFinished calls visit for each finished revision in the segment at position, with all revisions of its trace up to
-// that one and the end of the segment. It returns that end, or position if the log ends there.
-func (s *Shard) ReadFinished(ctx context.Context, position int64, visit func(revisions []model.Revision, endPosition int64) error) (int64, error) {
+// FinishedTrace is a trace as of a segment that holds a finished revision of it.
+type FinishedTrace struct {
+	Revisions []model.Revision
+	// ExportedCount is the length of the prefix of Revisions that an earlier FinishedTrace held.
+	ExportedCount int
+	EndPosition   int64 // Of the segment.
+}
+
+// ReadFinished calls visit for each trace with a finished revision in the segment at position. It returns the end of the
+// segment, or position if the log ends there.
+func (s *Shard) ReadFinished(ctx context.Context, position int64, visit func(FinishedTrace) error) (int64, error) {
 	ids, endPosition, err := s.listFinished(ctx, position)
+	isListed := make(map[model.TraceID]bool, len(ids))
+	ids = slices.DeleteFunc(ids, func(id model.TraceID) (isRepeated bool) {
+		isRepeated, isListed[id] = isListed[id], true
+		return isRepeated
+	})
 	for err == nil && len(ids) > 0 {
-		var traces [][]model.Revision
-		traces, err = s.lookupPrefix(ctx, ids[:min(len(ids), exportLookupTraceCount)], endPosition)
-		for _, revisions := range traces {
-			if err == nil && len(revisions) > 0 {
-				err = visit(revisions, endPosition)
+		var traces []FinishedTrace
+		traces, err = s.lookupPrefix(ctx, ids[:min(len(ids), exportLookupTraceCount)], catalog.Extent{Start: position, End: endPosition})
+		for _, trace := range traces {
+			if err == nil && len(trace.Revisions) > 0 {
+				err = visit(trace)
 			}
 		}
 		ids = ids[len(traces):]
@@ -77,16 +93,17 @@ func (s *Shard) listFinished(ctx context.Context, position int64) (ids []model.T
 	return ids, endPosition, err
 }
 
-// lookupPrefix returns the first traces of ids, at least one, as they were when the log ended at endPosition.
-func (s *Shard) lookupPrefix(ctx context.Context, ids []model.TraceID, endPosition int64) (traces [][]model.Revision, err error) {
+// lookupPrefix returns the first traces of ids, at least one, as they were when the log ended with the segment at positions.
+func (s *Shard) lookupPrefix(ctx context.Context, ids []model.TraceID, positions catalog.Extent) (finished []FinishedTrace, err error) {
 	err = s.readIndexed(ctx, func(state *catalog.Catalog) error {
 		earlier := *state
-		earlier.EndPosition = endPosition
+		earlier.EndPosition = positions.End
 		pages, err := s.index.FindPages(&earlier, ids)
 		if err != nil {
 			return err
 		}
-		for count := len(ids); ; count /= 2 {
+		var traces []tracePages
+		for count := len(ids); count == len(ids) || errors.Is(err, errLookupTooLarge); count /= 2 {
 			var totalBytes int64
 			traces, err = s.readTracesWithin(ctx, state, ids[:count], pages[:count], func(byteCount int64) error {
 				if totalBytes += byteCount; totalBytes > exportLookupBytes && count > 1 {
@@ -94,10 +111,57 @@ func (s *Shard) lookupPrefix(ctx context.Context, ids []model.TraceID, endPositi
 				}
 				return nil
 			})
-			if !errors.Is(err, errLookupTooLarge) {
-				return err
+		}
+		finished = make([]FinishedTrace, len(traces))
+		for rank := 0; rank < len(traces) && err == nil; rank++ {
+			trace := &finished[rank]
+			if trace.Revisions, err = traces[rank].listRevisions(); err == nil && len(trace.Revisions) > 1 {
+				trace.ExportedCount, err = s.countExportedRevisions(ctx, state, &traces[rank], pages[rank], positions.Start)
+			}
+			if trace.EndPosition = positions.End; len(trace.Revisions) != traces[rank].countRevisions(len(traces[rank].pages)) {
+				trace.ExportedCount = 0 // It counts a revision that history.Summarize has removed.
 			}
 		}
+		return err
 	})
-	return traces, err
+	return finished, err
+}
+
+// countRevisions counts the revisions of the first pageCount pages.
+func (t *tracePages) countRevisions(pageCount int) int {
+	if pageCount == 0 {
+		return 0
+	}
+	return len(t.pages[0].Earlier) + pageCount
+}
+
+// countFinishedPages returns the count of pages up to the last finished one before position.
+func (t *tracePages) countFinishedPages(position int64) int {
+	count := len(t.pages)
+	for count > 0 && (t.positions[count-1] >= position || t.pages[count-1].Header.Status == model.StatusCollecting) {
+		count--
+	}
+	return count
+}
+
+// countExportedRevisions returns FinishedTrace.ExportedCount for the segment at position. The copies in Page.Earlier count
+// only if their originals prove a delivery: they may come from a backup, have been refused, or precede the first export.
+func (s *Shard) countExportedRevisions(ctx context.Context, state *catalog.Catalog, trace *tracePages, locations []index.Location, position int64) (int, error) {
+	id, pageCount := trace.pages[0].Header.TraceID, trace.countFinishedPages(position)
+	if pageCount > 0 || len(trace.pages[0].Earlier) == 0 || slices.ContainsFunc(state.Refusals, func(refusal catalog.Refusal) bool { return refusal.TraceID == id }) {
+		return trace.countRevisions(pageCount), nil
+	}
+	reader := traceReader{packs: s.backend.NewReader(), state: state}
+	defer reader.packs.Close()
+	isReplacing := func(location index.Location) bool { return location.Position == trace.positions[0] }
+	original, err := reader.readTrace(ctx, id, locations[:slices.IndexFunc(locations, isReplacing)])
+	if err != nil {
+		return 0, err
+	}
+	original.pages = original.pages[:original.countFinishedPages(state.ExportPosition)]
+	exported, err := original.listStoredRevisions()
+	if err != nil || history.HasStorageLoss(exported...) || !history.HasPrefix(trace.pages[0].Earlier, exported) {
+		return 0, err
+	}
+	return len(exported), nil
 }

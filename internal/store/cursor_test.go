@@ -33,8 +33,8 @@ func testExportResumesAfterFailover(t *testing.T, fixture backendFixture) {
 	for segmentIndex := 0; cluster.getLeaderShard().GetExportPosition() < cluster.getLeaderShard().getCatalog().EndPosition; segmentIndex++ {
 		cluster.electLeader((segmentIndex + 1) % 3)
 		leader := cluster.getLeaderShard()
-		position, err := leader.ReadFinished(t.Context(), leader.GetExportPosition(), func(revisions []model.Revision, _ int64) error {
-			actual = append(actual, revisions)
+		position, err := leader.ReadFinished(t.Context(), leader.GetExportPosition(), func(trace FinishedTrace) error {
+			actual = append(actual, trace.Revisions)
 			return nil
 		})
 		require.NoError(t, err)

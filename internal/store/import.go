@@ -12,7 +12,7 @@ import (
 
 // ImportOptions says what the pages of an Import are.
 type ImportOptions struct {
-	// IsRepair means that each page holds all revisions that the backup has of a trace in ImportResult.DamagedIDs.
+	// IsRepair means that CoveredPosition is known, which the traces in ImportResult.DamagedIDs require.
 	IsRepair bool
 	// CoveredPosition is the end of the part of this shard's log that the backup holds, or zero.
 	CoveredPosition int64
@@ -21,12 +21,13 @@ type ImportOptions struct {
 // ImportResult is the outcome of an Import.
 type ImportResult struct {
 	AddedCount, RepairedCount int
-	// DamagedIDs lists the traces that were skipped because they have lost data, and so need a repair. It may repeat an ID.
+	// DamagedIDs lists the traces that were skipped, and need another Import with IsRepair: they have lost data, or are
+	// being collected.
 	DamagedIDs []model.TraceID
 }
 
-// Import stores and commits pages from a backup, in their order. It skips a revision that the shard already has, or
-// that is older than the shard's trace with its ID, so it is idempotent. It fails unless this node leads.
+// Import merges the revisions of pages from a backup into the histories of their traces, and commits the result. It is
+// idempotent. It fails unless this node leads.
 func (s *Shard) Import(ctx context.Context, pages []segment.Page, options ImportOptions) (result ImportResult, err error) {
 	if len(pages) == 0 {
 		return result, nil
@@ -40,50 +41,45 @@ func (s *Shard) Import(ctx context.Context, pages []segment.Page, options Import
 	if !s.HasCapacity() {
 		return result, errors.Join(fmt.Errorf("shard %s has no space: see --min-free-disk and --max-shard-size", s.label), s.CheckBackend())
 	}
-	if options.IsRepair {
-		result.RepairedCount, err = s.repairTraces(ctx, term, pages, options.CoveredPosition)
-		return result, err
+	ids, histories := groupRevisions(pages)
+	s.historyGuard.setImportedIDs(ids)
+	defer s.historyGuard.setImportedIDs(nil)
+	// A trace that finishes after this check has its last revision in the lookup.
+	isPending := make([]bool, len(ids))
+	for index, id := range ids {
+		isPending[index] = len(s.node.coordinator.GetPendingTriggers(s.number, id)) > 0
 	}
-	return s.addRevisions(ctx, term, pages)
-}
-
-func (s *Shard) addRevisions(ctx context.Context, term uint64, pages []segment.Page) (result ImportResult, err error) {
-	ids := make([]model.TraceID, len(pages))
-	for index := range pages {
-		ids[index] = pages[index].Header.TraceID
-	}
-	traces, err := s.Lookup(ctx, ids, false)
-	if err != nil {
-		return result, err
-	}
-	var builder segment.Builder
-	isAdded := make(map[model.TraceID]bool)
-	for index, stored := range traces {
-		switch page := &pages[index]; {
-		case s.IsDeleted(ids[index]):
-		case len(stored) > 0 && hasStorageLoss(&stored[len(stored)-1]) && !hasStorageLoss(&page.Revision):
-			result.DamagedIDs = append(result.DamagedIDs, ids[index])
-		case !slices.ContainsFunc(stored, func(revision model.Revision) bool { return supersedes(&revision, &page.Revision) }):
-			if builder.AddPage(page); len(stored) == 0 && (page.Header.Revision == 1 || len(page.Earlier) > 0) {
-				isAdded[ids[index]] = true
-			}
+	traces, state, err := s.readCurrentTraces(ctx, ids, nil)
+	merger := historyMerger{shard: s, state: state, options: options}
+	for index := 0; index < len(ids) && err == nil; index++ {
+		if !state.IsDeleted(ids[index]) {
+			err = merger.mergeTrace(ctx, &traces[index], histories[ids[index]], isPending[index])
+		}
+		if err == nil && (index == len(ids)-1 || merger.builder.Size() >= maxChunkBytes) {
+			err = s.commitImport(term, &merger.builder)
+			merger.builder.Reset()
 		}
 	}
-	if err := s.commitImport(term, &builder); err != nil {
+	if err != nil {
 		return ImportResult{}, err
 	}
-	result.AddedCount = len(isAdded)
-	return result, nil
+	return merger.result, nil
 }
 
-func supersedes(stored, imported *model.Revision) bool {
-	return stored.Header.AcceptedAtUnixMicro > imported.Header.AcceptedAtUnixMicro || isSameRevision(stored, imported)
-}
-
-// isSameRevision reports whether a and b are copies of one revision of a trace. MarkStorageLoss may have changed either.
-func isSameRevision(a, b *model.Revision) bool {
-	return a.Header.AcceptedAtUnixMicro == b.Header.AcceptedAtUnixMicro && a.Header.Revision == b.Header.Revision &&
-		(slices.Equal(a.Manifest, b.Manifest) || hasStorageLoss(a) || hasStorageLoss(b))
+// groupRevisions returns the distinct IDs of pages, and the revisions of each. A page with Page.Earlier replaces those before it.
+func groupRevisions(pages []segment.Page) (ids []model.TraceID, histories map[model.TraceID][]model.Revision) {
+	histories = make(map[model.TraceID][]model.Revision)
+	for index := range pages {
+		page, id := &pages[index], pages[index].Header.TraceID
+		if histories[id] == nil {
+			ids = append(ids, id)
+		}
+		if len(page.Earlier) > 0 {
+			histories[id] = slices.Clip(page.Earlier)
+		}
+		histories[id] = append(histories[id], page.Revision)
+	}
+	return ids, histories
 }
 
 // commitImport ignores the caller's context: once a segment has a location, no later one can commit without it.

@@ -10,6 +10,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
 	"github.com/dalmora-pay/retrace/internal/encoding/compression"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/history"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
@@ -22,26 +23,27 @@ const (
 	maxUnreservedPageBytes = 4 << 20
 )
 
-// Lookup returns, for each ID, the revisions that were applied before the call, in commit order. Each list is empty
-// or starts with a revision numbered 1. Without withData, Revision.Data is nil, and an intact replica asks no other
-// node. Bytes that are missing or corrupt are read from another node or reconstructed.
+// Lookup returns, for each ID, the revisions that were applied before the call, in commit order. The last one
+// describes the whole trace. Without withData, Revision.Data is nil, and an intact replica asks no other node. Bytes that
+// are missing or corrupt are read from another node or reconstructed. It waits for an import or an expiry of the traces.
 func (s *Shard) Lookup(ctx context.Context, ids []model.TraceID, withData bool) ([][]model.Revision, error) {
+	if err := s.waitForHistoryChanges(ctx, ids); err != nil {
+		return nil, err
+	}
 	if !withData {
 		return s.LookupWithin(ctx, ids, nil)
 	}
-	return s.LookupWithin(ctx, ids, func(int64) error { return nil })
+	return s.LookupWithin(ctx, ids, reserveWithoutLimit)
 }
 
 // LookupWithin is Lookup with data, unless reserve is nil. It calls reserve, usually once, before it allocates that
 // many bytes, and returns its error.
 func (s *Shard) LookupWithin(ctx context.Context, ids []model.TraceID, reserve func(byteCount int64) error) (traces [][]model.Revision, err error) {
-	err = s.readIndexed(ctx, func(state *catalog.Catalog) error {
-		locations, err := s.index.FindPages(state, ids)
-		if err == nil {
-			traces, err = s.readTracesWithin(ctx, state, ids, locations, reserve)
-		}
-		return err
-	})
+	pages, _, err := s.readCurrentTraces(ctx, ids, reserve)
+	traces = make([][]model.Revision, len(ids))
+	for index := 0; index < len(pages) && err == nil; index++ {
+		traces[index], err = pages[index].listRevisions()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("look up %d traces in shard %s: %w", len(ids), s.label, err)
 	}
@@ -50,7 +52,7 @@ func (s *Shard) LookupWithin(ctx context.Context, ids []model.TraceID, reserve f
 
 func (s *Shard) readTracesWithin(
 	ctx context.Context, state *catalog.Catalog, ids []model.TraceID, locations [][]index.Location, reserve func(int64) error,
-) ([][]model.Revision, error) {
+) ([]tracePages, error) {
 	budget := lookupBudget{reserve: reserve, isLimited: len(ids) > 1}
 	for _, pages := range locations {
 		for _, page := range pages {
@@ -64,11 +66,21 @@ func (s *Shard) readTracesWithin(
 	if err == nil && reserve != nil {
 		err = s.readPayloads(ctx, state, traces, &budget)
 	}
-	revisions := make([][]model.Revision, len(ids))
-	for index := 0; index < len(traces) && err == nil; index++ {
-		revisions[index], err = traces[index].listRevisions()
-	}
-	return revisions, err
+	return traces, err
+}
+
+func reserveWithoutLimit(int64) error { return nil }
+
+// readCurrentTraces returns the pages of each trace, and the catalog that they belong to. See LookupWithin for reserve.
+func (s *Shard) readCurrentTraces(ctx context.Context, ids []model.TraceID, reserve func(int64) error) (traces []tracePages, state *catalog.Catalog, err error) {
+	err = s.readIndexed(ctx, func(current *catalog.Catalog) error {
+		locations, err := s.index.FindPages(current, ids)
+		if state = current; err == nil {
+			traces, err = s.readTracesWithin(ctx, state, ids, locations, reserve)
+		}
+		return err
+	})
+	return traces, state, err
 }
 
 // lookupBudget accounts for the memory of one lookup. With a nil reserve it permits everything.
@@ -122,13 +134,14 @@ func (s *Shard) readPages(ctx context.Context, state *catalog.Catalog, ids []mod
 // readPayloads completes the pages of traces whose span data is in a blob.
 func (s *Shard) readPayloads(ctx context.Context, state *catalog.Catalog, traces []tracePages, budget *lookupBudget) error {
 	var required []*segment.Page
-	optional := make(map[*segment.Page]*tracePages) // In blobs whose loss is accepted, but not determined yet.
+	type pageReference struct{ traceIndex, pageIndex int }
+	optional := make(map[*segment.Page]pageReference) // In blobs whose loss is accepted, but not determined yet.
 	for traceIndex := range traces {
 		for pageIndex := range traces[traceIndex].pages {
 			if page := &traces[traceIndex].pages[pageIndex]; page.HasPayload() {
 				budget.addFrame(page.Payload.Range.Length())
 				if blob, _ := state.FindBlob(page.Payload.Stripe.Blob); blob.IsLossAccepted {
-					optional[page] = &traces[traceIndex]
+					optional[page] = pageReference{traceIndex, pageIndex}
 				} else {
 					required = append(required, page)
 				}
@@ -138,12 +151,12 @@ func (s *Shard) readPayloads(ctx context.Context, state *catalog.Catalog, traces
 	if err := budget.reserveAbove(0); err != nil {
 		return err
 	}
-	for page, trace := range optional {
+	for page, reference := range optional {
 		if err := s.blobs.ReadPayloads(ctx, state, []*segment.Page{page}); err != nil {
 			if s.getCatalog().RewriteCount != state.RewriteCount {
 				return err // The repair may have replaced the files, so readIndexed repeats the read.
 			}
-			trace.hasLoss, trace.isLossConfirmed = true, trace.isLossConfirmed || errors.Is(err, checksum.ErrCorrupt)
+			traces[reference.traceIndex].addPayloadLoss(reference.pageIndex, history.NewLoss(true, errors.Is(err, checksum.ErrCorrupt)))
 		}
 	}
 	if len(required) == 0 || ctx.Err() != nil {

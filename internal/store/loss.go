@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
@@ -67,28 +66,4 @@ func (s *Shard) listLostTraces(state *catalog.Catalog, loss catalog.Loss) (finge
 	}
 	slices.Sort(fingerprints)
 	return slices.Compact(fingerprints)
-}
-
-// MarkStorageLoss makes the last readable revision of a trace say that stored spans are, or may be, lost.
-func MarkStorageLoss(revision *model.Revision, confirmed bool, detail string) error {
-	stored, err := manifest.Decode(revision.Manifest)
-	if err != nil {
-		return fmt.Errorf("read trace %s: %w", revision.Header.TraceID, err)
-	}
-	stored.Status = model.StatusIncomplete
-	stored.Gaps = append(stored.Gaps, manifest.Missing{
-		Host: "store", Reason: model.ReasonStorageLost, Confirmed: confirmed, Detail: detail,
-	})
-	revision.Manifest = stored.Append(nil)
-	revision.Header.Status, revision.Header.ConfirmedLoss = stored.Status, stored.HasConfirmedLoss()
-	return nil
-}
-
-// hasStorageLoss reports whether MarkStorageLoss has changed the revision.
-func hasStorageLoss(revision *model.Revision) bool {
-	if revision.Header.Status != model.StatusIncomplete {
-		return false
-	}
-	stored, err := manifest.Decode(revision.Manifest)
-	return err == nil && slices.ContainsFunc(stored.Gaps, func(gap manifest.Missing) bool { return gap.Reason == model.ReasonStorageLost })
 }

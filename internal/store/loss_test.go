@@ -72,7 +72,7 @@ func TestAcceptedLossLeavesNoSilentlyPartialTrace(t *testing.T) {
 				return err == nil && lostBytes > 0
 			})
 
-			expected, expectedCompleteCount := "complete [] incomplete [storage_lost true] absent complete [] ", 2
+			expected, expectedCompleteCount := "complete [] incomplete [storage_lost true] incomplete [storage_lost true] complete [] ", 2
 			if !keepsIndex {
 				expected, expectedCompleteCount = "incomplete [storage_lost false] incomplete [storage_lost false] absent complete [] ", 1
 			}

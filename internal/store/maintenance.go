@@ -24,6 +24,7 @@ func (s *Shard) startMaintenance() {
 	s.startTask("compact index", nil, s.compactIndex)
 	s.startTask("check local disk", nil, s.checkLocalDisk)
 	s.startTask("check voter disks", nil, s.checkVoterDisks)
+	s.startTask("compare clocks", nil, s.compareClocksIfDue)
 	s.startTask("enforce retention", nil, func() error { return retention.enforce(time.Now()) })
 	s.startTask("sample catalog", nil, func() error {
 		s.delayedCatalog.Store(samples[0])

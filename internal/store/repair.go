@@ -2,101 +2,94 @@ package store
 
 import (
 	"context"
-	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/history"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
-	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
-// revisionSet holds the best copy of each revision of one trace, in order.
-type revisionSet []model.Revision
+// historyMerger builds the pages of one Import.
+type historyMerger struct {
+	shard   *Shard
+	state   *catalog.Catalog
+	options ImportOptions
+	builder segment.Builder
+	result  ImportResult
+}
 
-func countDataBytes(revision *model.Revision) (count int) {
-	for _, data := range revision.Data {
-		count += len(data.Blocks)
+// mergeTrace adds the pages that give a trace the union of its revisions and imported. trace has no span data.
+func (m *historyMerger) mergeTrace(ctx context.Context, trace *tracePages, imported []model.Revision, isPending bool) error {
+	id := imported[0].Header.TraceID
+	stored, err := trace.listStoredRevisions()
+	if err != nil {
+		return err
 	}
-	return count
-}
-
-// add prefers a copy with no loss, and then one with more span data.
-func (set *revisionSet) add(revisions ...model.Revision) {
-	for _, added := range revisions {
-		rank := slices.IndexFunc(*set, func(known model.Revision) bool { return isSameRevision(&known, &added) })
-		if rank < 0 {
-			*set = append(*set, added)
-		} else if known := &(*set)[rank]; hasStorageLoss(known) && (!hasStorageLoss(&added) || countDataBytes(&added) > countDataBytes(known)) {
-			*known = added
-		}
+	hasStoredLoss, hasImportedLoss := history.HasStorageLoss(stored...), history.HasStorageLoss(imported...)
+	hasLostSegment, _ := m.state.FindLostRevision(id, 0)
+	isOwnBackup := m.options.CoveredPosition > 0
+	switch {
+	case len(stored) == 0 && imported[0].Header.Revision > 1 && !hasImportedLoss: // It had expired in the source.
+		return nil
+	case !hasStoredLoss && (isOwnBackup || !hasImportedLoss) && history.ContainsAll(stored, imported):
+		return nil
+	case isPending, !m.options.IsRepair && (hasStoredLoss || hasLostSegment || hasImportedLoss && len(stored) > 0):
+		m.result.DamagedIDs = append(m.result.DamagedIDs, id)
+		return nil
 	}
-}
-
-func (set revisionSet) hasLoss() bool {
-	return slices.ContainsFunc(set, func(revision model.Revision) bool { return hasStorageLoss(&revision) })
-}
-
-func (set revisionSet) countDataBytes() (count int) {
-	for index := range set {
-		count += countDataBytes(&set[index])
-	}
-	return count
-}
-
-// traceRepair is the state of the repair of one trace.
-type traceRepair struct {
-	backup    revisionSet
-	pageCount int  // Of the trace in the index, when it was read.
-	isWritten bool // By an earlier round.
-}
-
-// repairTraces gives each trace one new page with the union of its stored revisions and those of a backup, if that
-// restores spans or ends its loss. Such a page hides all earlier ones. So a trace that gets another revision between the
-// read and the commit is written again.
-func (s *Shard) repairTraces(ctx context.Context, term uint64, pages []segment.Page, coveredPosition int64) (repairedCount int, err error) {
-	var ids []model.TraceID
-	repairs := make(map[model.TraceID]*traceRepair)
-	for index := range pages {
-		id, repair := pages[index].Header.TraceID, new(traceRepair)
-		if repair.backup.add(append(slices.Clip(pages[index].Earlier), pages[index].Revision)...); repairs[id] == nil {
-			ids, repairs[id] = append(ids, id), repair
-		}
-	}
-	for len(ids) > 0 {
-		var builder segment.Builder
-		var writtenIDs []model.TraceID
-		pageCounts := make(map[model.TraceID]int)
-		err := s.readIndexed(ctx, func(state *catalog.Catalog) error {
-			builder.Reset()
-			writtenIDs = nil
-			locations, err := s.index.FindPages(state, ids)
-			for rank := 0; rank < len(locations) && err == nil; rank++ {
-				var merged revisionSet
-				id := ids[rank]
-				if repair := repairs[id]; !repair.isWritten || len(locations[rank]) > repair.pageCount+1 {
-					merged, err = s.mergeRevisions(ctx, state, locations[rank], repair, coveredPosition)
-				}
-				if len(merged) > 0 {
-					builder.AddPage(newReplacingPage(merged))
-					writtenIDs, pageCounts[id] = append(writtenIDs, id), len(locations[rank])
-				}
-			}
+	if !hasStoredLoss && !hasImportedLoss && !hasLostSegment {
+		merged, err := history.Merge(ctx, stored, imported)
+		if err != nil {
 			return err
-		})
-		if err == nil {
-			err = s.commitImport(term, &builder)
 		}
-		if ids = writtenIDs; err != nil {
-			return repairedCount, err
-		}
-		for _, id := range ids {
-			if !repairs[id].isWritten {
-				repairedCount++
+		if history.IsLinear(merged) && history.HasPrefix(merged, stored) {
+			for index := len(stored); index < len(merged); index++ {
+				m.builder.Add(&merged[index])
 			}
-			repairs[id].isWritten, repairs[id].pageCount = true, pageCounts[id]
+			m.countTrace(trace)
+			return nil
 		}
 	}
-	return repairedCount, nil
+	return m.replaceTrace(ctx, imported)
+}
+
+func (m *historyMerger) countTrace(previous *tracePages) {
+	if len(previous.pages) == 0 {
+		m.result.AddedCount++
+	} else {
+		m.result.RepairedCount++
+	}
+}
+
+// replaceTrace adds one page with the merged history, unless imported changes nothing.
+func (m *historyMerger) replaceTrace(ctx context.Context, imported []model.Revision) error {
+	id := imported[0].Header.TraceID
+	traces, state, err := m.shard.readCurrentTraces(ctx, []model.TraceID{id}, reserveWithoutLimit)
+	if err != nil {
+		return err
+	}
+	stored, err := traces[0].listStoredRevisions()
+	retained := stored
+	coveredPosition := m.options.CoveredPosition
+	lostPosition, isUncovered, isListed := state.LocateLostRevision(id, catalog.Extent{Start: coveredPosition, End: state.EndPosition})
+	// A loss that starts within the backup may list the trace only for a revision that the backup has.
+	uncoveredLoss := history.NewLoss(isUncovered, isListed && lostPosition >= coveredPosition)
+	if hasLostSegment, _ := state.FindLostRevision(id, 0); hasLostSegment && coveredPosition > 0 && err == nil {
+		retained, _, err = history.ExtractSegmentLoss(stored)
+	}
+	if err != nil {
+		return err
+	}
+	merged, err := history.Merge(ctx, retained, imported)
+	// A segment with unknown traces concerns a trace from another cluster only if stored says so.
+	if err == nil && (uncoveredLoss == history.ConfirmedLoss || coveredPosition > 0) {
+		err = history.MarkStorageLoss(&merged[len(merged)-1], uncoveredLoss, history.LostSegmentDetail)
+	}
+	if err == nil && !history.IsEquivalent(stored, merged) {
+		m.builder.AddPage(newReplacingPage(merged))
+		m.countTrace(&traces[0])
+	}
+	return err
 }
 
 // newReplacingPage returns a page that hides the earlier pages of its trace, which only one with Page.Earlier does.
@@ -108,57 +101,4 @@ func newReplacingPage(revisions []model.Revision) *segment.Page {
 		return &segment.Page{Revision: repeated, Earlier: revisions}
 	}
 	return &segment.Page{Revision: revisions[last], Earlier: revisions[:last]}
-}
-
-// mergeRevisions returns nil if the backup adds nothing to the trace.
-func (s *Shard) mergeRevisions(ctx context.Context, state *catalog.Catalog, locations []index.Location, repair *traceRepair, coveredPosition int64) (revisionSet, error) {
-	id := repair.backup[0].Header.TraceID
-	reader := traceReader{packs: s.backend.NewReader(), state: state, withData: true}
-	defer reader.packs.Close()
-	current, err := reader.readTrace(ctx, id, locations)
-	if err != nil || len(current.pages) == 0 {
-		return nil, err
-	}
-	stored, err := s.readEveryRevision(ctx, &reader, id, locations)
-	if err != nil {
-		return nil, err
-	}
-	merged := slices.Clone(repair.backup)
-	merged.add(stored...)
-	isLossUncovered, isConfirmed := state.FindLostRevision(id, max(current.firstPosition, coveredPosition))
-	hasLoss := isLossUncovered || merged.hasLoss()
-	latest := &current.pages[len(current.pages)-1].Revision
-	if endsLoss := !hasLoss && (current.hasLoss || hasStorageLoss(latest)); !endsLoss && !repair.isWritten && merged.countDataBytes() <= stored.countDataBytes() {
-		return nil, nil
-	}
-	if last := &merged[len(merged)-1]; hasLoss && !hasStorageLoss(last) {
-		return merged, MarkStorageLoss(last, isConfirmed || merged.hasLoss(), "the backup lacks lost spans of this trace")
-	}
-	return merged, nil
-}
-
-// readEveryRevision also returns those that a reader skips. It marks exactly the revisions whose span data is lost.
-func (s *Shard) readEveryRevision(ctx context.Context, reader *traceReader, id model.TraceID, locations []index.Location) (stored revisionSet, err error) {
-	var pages []tracePages
-	for _, location := range locations {
-		page, found, err := reader.readPage(ctx, id, location)
-		if err != nil {
-			return nil, err
-		}
-		if found && page.Header.Revision != discardedRevision {
-			pages = append(pages, tracePages{pages: []segment.Page{page}})
-			pages[len(pages)-1].dropLostPayloads(reader.state)
-		}
-	}
-	err = s.readPayloads(ctx, reader.state, pages, &lookupBudget{})
-	for rank := 0; rank < len(pages) && err == nil; rank++ {
-		page := &pages[rank].pages[0]
-		for _, revision := range append(slices.Clip(page.Earlier), page.Revision) {
-			if pages[rank].hasLoss && err == nil {
-				err = MarkStorageLoss(&revision, pages[rank].isLossConfirmed, lossDetail)
-			}
-			stored.add(revision)
-		}
-	}
-	return stored, err
 }

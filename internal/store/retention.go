@@ -27,7 +27,6 @@ func (r *retentionEnforcer) enforce(now time.Time) error {
 	if isLeading && startPosition > state.StartPosition {
 		// Deletion is irreversible, so this node's clock alone does not decide it.
 		startPosition, size = planExpiry(state, config, s.fetchMajorityTime(now))
-		startPosition = s.limitExpiry(state, startPosition)
 	}
 	overSizeCap := config.exceedsSizeCap(size)
 	s.capacity.overSizeCap.Store(overSizeCap)
@@ -38,13 +37,25 @@ func (r *retentionEnforcer) enforce(now time.Time) error {
 		return nil
 	}
 	if startPosition > state.StartPosition {
-		return s.propose(s.ctx, catalog.EncodeExpire(startPosition))
+		if isExpired, err := s.expirePacks(state, startPosition); isExpired {
+			return err
+		}
 	}
 	mustSeal := now.Sub(r.openSince) >= config.getPackDuration() || overSizeCap && len(state.Sealed) == 0
 	if state.Open.Length > 0 && mustSeal {
 		return s.sealPack(s.ctx, term, state.Open)
 	}
 	return nil
+}
+
+// expirePacks expires the packs below startPosition that no collection needs. It reports whether it proposed that.
+func (s *Shard) expirePacks(state *catalog.Catalog, startPosition int64) (isProposed bool, err error) {
+	s.historyGuard.setExpiringPosition(startPosition)
+	defer s.historyGuard.setExpiringPosition(0)
+	if startPosition = s.limitExpiry(state, startPosition); startPosition <= state.StartPosition {
+		return false, nil
+	}
+	return true, s.propose(s.ctx, catalog.EncodeExpire(startPosition))
 }
 
 // sealPack directs later writes to a new pack and a new blob. It seals the open pack unless a write to it is in flight.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
 )
@@ -43,7 +44,7 @@ func (s *Shard) SearchWithin(ctx context.Context, query model.Query, limits *bud
 		search.maxAcceptedAt = min(search.maxAcceptedAt, query.After.AcceptedAtUnixMicro)
 	}
 	err := s.readIndexed(ctx, func(state *catalog.Catalog) error {
-		search.results, search.reader = nil, traceReader{packs: s.backend.NewReader(), state: state}
+		search.results, search.hasLoss, search.reader = nil, state.HasLoss(), traceReader{packs: s.backend.NewReader(), state: state}
 		defer search.reader.packs.Close()
 		return search.searchPacks(ctx, state.ListPacks())
 	})
@@ -59,6 +60,7 @@ type searcher struct {
 	query                        *model.Query
 	limits                       *budget.Budget
 	minAcceptedAt, maxAcceptedAt int64 // Both are inclusive.
+	hasLoss                      bool  // See catalog.Catalog.HasLoss.
 	reader                       traceReader
 	scratch                      table.Scratch
 	results                      []model.TraceHeader // The best so far, sorted.
@@ -130,6 +132,14 @@ func (s *searcher) selectCandidates(reader *table.Reader, pack catalog.Pack, aft
 	if query.SlowestFirst && len(s.results) == query.Limit {
 		query.MinDuration = s.results[query.Limit-1].GetDuration()
 	}
+	if s.hasLoss { // A lost segment or fragment changes the status of a trace, but not its row.
+		if query.Status == model.StatusIncomplete {
+			query.Status = 0
+		}
+		if query.ConfirmedLoss != nil && *query.ConfirmedLoss {
+			query.ConfirmedLoss = nil
+		}
+	}
 	reader.Scratch = s.scratch
 	err = reader.ForEachMatch(&query, func(row table.Row, cursor model.Cursor) {
 		if isFull && cursor.Compare(best[maxCount-1].cursor) > 0 || after != nil && cursor.Compare(*after) <= 0 {
@@ -158,7 +168,7 @@ func (s *searcher) addCandidates(ctx context.Context, candidates []candidate) er
 	}
 	var largestBytes int64
 	for index, match := range candidates {
-		if count := len(pages[index]); count > 0 && pages[index][count-1].Position != match.position {
+		if count := len(pages[index]); count > 0 && pages[index][count-1].Position != match.position && !s.isLost(pages[index][count-1]) && !s.matchesEarlierHeads() {
 			pages[index] = nil
 		}
 		largestBytes = max(largestBytes, sumPageLengths(pages[index:index+1]))
@@ -179,28 +189,71 @@ func (s *searcher) addCandidates(ctx context.Context, candidates []candidate) er
 	}
 	return limits.RunTask(ctx, func() (err error) {
 		for index := 0; err == nil && index < len(candidates) && s.fitsPage(candidates[index].cursor); index++ {
-			var revisions []model.Revision
-			if revisions, err = s.reader.readRevisions(ctx, ids[index], pages[index]); len(revisions) > 0 {
-				s.addIfMatching(&revisions[len(revisions)-1].Header)
+			if len(pages[index]) > 0 {
+				err = s.addCandidate(ctx, candidates[index], pages[index])
 			}
 		}
 		return err
 	})
 }
 
-// addIfMatching checks what the table cannot: a lost segment changes the status, and two terms may share a hash.
-func (s *searcher) addIfMatching(header *model.TraceHeader) {
-	if !table.MatchesHeader(header, s.query) {
-		return
+func (s *searcher) isLost(location index.Location) bool {
+	if !s.hasLoss {
+		return false
 	}
+	pack, _ := s.reader.state.FindPackAt(location.Position)
+	_, isLost := pack.GetLostExtents().Find(location.Position - pack.Position)
+	return isLost
+}
+
+// matchesEarlierHeads reports whether the query has only conditions that a revision inherits from its predecessor. The last
+// row of a trace can then fail them only if it was written independently of the others. See package history.
+func (s *searcher) matchesEarlierHeads() bool {
+	query := s.query
+	return len(query.Terms) > 0 && !query.Terms.Contains(model.TermUnreachable, nil) &&
+		query.Status != model.StatusCollecting && query.MaxDuration == 0 && !query.SlowestFirst
+}
+
+// addCandidate adds a trace if match has the sort key of its last readable page with the terms of the query.
+func (s *searcher) addCandidate(ctx context.Context, match candidate, locations []index.Location) error {
+	trace, err := s.reader.readTrace(ctx, match.cursor.TraceID, locations)
+	last := len(trace.pages) - 1
+	for last >= 0 && !s.hasAllTerms(&trace.pages[last].Header) {
+		last--
+	}
+	if last < 0 || s.query.GetCursor(&trace.pages[last].Header) != match.cursor {
+		return err
+	}
+	revisions, err := trace.listRevisions()
+	if err == nil {
+		// Paging requires the sort key of the row, which differs for a history with several heads.
+		header, row := &revisions[len(revisions)-1].Header, &trace.pages[last].Header
+		header.AcceptedAtUnixMicro, header.StartUnixNano, header.EndUnixNano = row.AcceptedAtUnixMicro, row.StartUnixNano, row.EndUnixNano
+		s.addIfMatching(header)
+	}
+	return err
+}
+
+func (s *searcher) hasAllTerms(header *model.TraceHeader) bool {
 	for kind, value := range s.query.Terms.All() {
 		if !header.Terms.Contains(kind, value) {
-			return
+			return false
 		}
 	}
-	rank, _ := slices.BinarySearchFunc(s.results, s.query.GetCursor(header), func(result model.TraceHeader, cursor model.Cursor) int {
+	return true
+}
+
+// addIfMatching checks what the table cannot: a lost segment changes the status, and two terms may share a hash.
+func (s *searcher) addIfMatching(header *model.TraceHeader) {
+	if !table.MatchesHeader(header, s.query) || !s.hasAllTerms(header) {
+		return
+	}
+	rank, isListed := slices.BinarySearchFunc(s.results, s.query.GetCursor(header), func(result model.TraceHeader, cursor model.Cursor) int {
 		return s.query.GetCursor(&result).Compare(cursor)
 	})
+	if isListed {
+		return
+	}
 	s.results = slices.Insert(s.results, rank, *header)
 	s.results = s.results[:min(len(s.results), s.query.Limit)]
 }

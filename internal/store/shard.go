@@ -79,6 +79,9 @@ type Shard struct {
 	purger      purger
 	importMutex sync.Mutex
 
+	historyGuard historyGuard
+	clock        retentionClock
+
 	catalogMutex sync.Mutex
 	catalog      catalog.Catalog
 	// delayedCatalog is the catalog as of about a second ago.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/history"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
@@ -24,7 +26,7 @@ func (s *Shard) Write(ctx context.Context, term, sequence uint64, builder *segme
 	s.allocator.startSequence(term, sequence)
 	encoded := builder.GetEncoded()
 	if encoded == nil {
-		encoded, err = s.encodeSegment(ctx, term, builder)
+		encoded, err = s.encodeSegment(ctx, term, sequence, builder)
 	}
 	if err == nil {
 		err = s.allocator.assignLocation(ctx, term, sequence, encoded)
@@ -40,16 +42,19 @@ func (s *Shard) Write(ctx context.Context, term, sequence uint64, builder *segme
 	s.node.metrics.writtenBytes.Add(float64(encoded.Length + encoded.Commit.GetStripeBytes()))
 	s.node.metrics.stripeBytes.Add(float64(encoded.Commit.GetStripeBytes()))
 	s.node.metrics.writeSeconds.Observe(time.Since(startTime).Seconds())
-	encoded.Commit.Pack, encoded.Commit.Extent, encoded.Commit.WrittenAtUnixMicro = encoded.Pack, encoded.GetExtent(), time.Now().UnixMicro()
+	encoded.Commit.Pack, encoded.Commit.Extent, encoded.Commit.WrittenAtUnixMicro = encoded.Pack, encoded.GetExtent(), s.clock.getTime().UnixMicro()
 	return catalog.EncodeAppend(encoded.Commit), nil
 }
 
 // encodeSegment first makes the segment's stripe durable, if it gets one. Otherwise the span data stays in the segment.
-func (s *Shard) encodeSegment(ctx context.Context, term uint64, builder *segment.Builder) (*segment.Segment, error) {
+func (s *Shard) encodeSegment(ctx context.Context, term, sequence uint64, builder *segment.Builder) (_ *segment.Segment, err error) {
 	s.discardDeletedTraces(builder)
-	retainedPack, err := s.carryEarlierRevisions(ctx, builder)
-	if err != nil {
-		return nil, err
+	var retainedPack catalog.PackID
+	if sequence != importSequence {
+		markInheritedLosses(builder)
+		if retainedPack, err = s.carryEarlierRevisions(ctx, builder); err != nil {
+			return nil, err
+		}
 	}
 	var stripe catalog.Stripe
 	var layout catalog.Layout
@@ -60,4 +65,14 @@ func (s *Shard) encodeSegment(ctx context.Context, term uint64, builder *segment
 	encoded := builder.EncodeWithStripe(compress, stripe)
 	encoded.Commit.Layout, encoded.Commit.RetainedPack = layout, retainedPack
 	return encoded, nil
+}
+
+// markInheritedLosses applies to the revisions of a leader, which detects no storage loss itself.
+func markInheritedLosses(builder *segment.Builder) {
+	var revision model.Revision
+	for index := range builder.Count() {
+		if builder.GetRevision(index, &revision); history.MarkInheritedLoss(&revision) {
+			builder.Replace(index, &revision, nil)
+		}
+	}
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpclient"
+	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
@@ -49,7 +50,7 @@ type Source interface {
 	IsDeleted(id model.TraceID) bool
 	GetExportPosition() int64
 	CommitExportPosition(ctx context.Context, position int64) error
-	ReadFinished(ctx context.Context, position int64, visit func(revisions []model.Revision, endPosition int64) error) (int64, error)
+	ReadFinished(ctx context.Context, position int64, visit func(store.FinishedTrace) error) (int64, error)
 	Lookup(ctx context.Context, ids []model.TraceID, withData bool) ([][]model.Revision, error)
 	ListRefusals() catalog.Refusals
 	ChangeRefusals(ctx context.Context, change catalog.RefusalChange) error

@@ -20,6 +20,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/block"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
@@ -81,11 +82,13 @@ func (s *testSource) CommitExportPosition(_ context.Context, position int64) err
 	return nil
 }
 
-func (s *testSource) ReadFinished(_ context.Context, position int64, visit func([]model.Revision, int64) error) (int64, error) {
+func (s *testSource) ReadFinished(_ context.Context, position int64, visit func(store.FinishedTrace) error) (int64, error) {
 	if position == int64(len(s.finished)) {
 		return position, nil
 	}
-	return position + 1, visit(s.finished[position], position+1)
+	revisions := s.finished[position]
+	exportedCount := len(cutAtLastFinished(revisions[:len(revisions)-1]))
+	return position + 1, visit(store.FinishedTrace{Revisions: revisions, ExportedCount: exportedCount, EndPosition: position + 1})
 }
 
 func (s *testSource) Lookup(_ context.Context, ids []model.TraceID, _ bool) ([][]model.Revision, error) {

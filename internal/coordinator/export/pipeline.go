@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
@@ -70,8 +70,12 @@ func (s *shardExport) runPipeline(ctx context.Context) error {
 func (p *pipeline) readSegments(ctx context.Context) error {
 	position := p.source.GetExportPosition()
 	encoder := traceEncoder{exporter: p.Exporter, submit: func(r request) error { return p.startRequest(ctx, r, position) }}
-	addTrace := func(revisions []model.Revision, endPosition int64) error {
-		return encoder.addTrace(ctx, revisions, cutAtLastFinished(revisions[:len(revisions)-1]), endPosition)
+	addTrace := func(trace store.FinishedTrace) error {
+		revisions := cutAtLastFinished(trace.Revisions)
+		if len(revisions) <= trace.ExportedCount {
+			return nil
+		}
+		return encoder.addTrace(ctx, revisions, revisions[:trace.ExportedCount], trace.EndPosition)
 	}
 	for flushedPosition := position; ctx.Err() == nil; {
 		next, err := p.source.ReadFinished(ctx, position, addTrace)

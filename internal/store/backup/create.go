@@ -181,6 +181,11 @@ func (c *shardCopier) listReusable(previous []file) (map[string][]file, error) {
 	return filesByPack, err
 }
 
+// isIntact verifies every checksum of a file.
+func (c *shardCopier) isIntact(ctx context.Context, found file) bool {
+	return errors.Join(readFile(filepath.Join(c.directory, found.getName()), found.Bytes, func(int64, []byte, []segment.Page) error { return ctx.Err() })) == nil
+}
+
 func (c *shardCopier) copyPacks(ctx context.Context, packs []client.BackupPack, previous []file) (files []file, err error) {
 	reusable, err := c.listReusable(previous)
 	for index := 0; index < len(packs) && err == nil; index++ {
@@ -188,7 +193,7 @@ func (c *shardCopier) copyPacks(ctx context.Context, packs []client.BackupPack, 
 		for offset := int64(0); offset < pack.Length && err == nil; {
 			next := file{Pack: pack.ID, Version: pack.Version, Position: pack.Position, Start: offset, LossVersion: pack.LossVersion}
 			for _, found := range reusable[pack.ID] {
-				if found.Version == pack.Version && found.Start == offset && found.End > max(offset, next.End) && found.End <= pack.Length {
+				if found.Version == pack.Version && found.Start == offset && found.End > max(offset, next.End) && found.End <= pack.Length && c.isIntact(ctx, found) {
 					next.End, next.Bytes = found.End, found.Bytes
 				}
 			}

@@ -4,10 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -16,8 +12,16 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
-	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
+)
+
+const (
+	// maxBatchBytes is the size from which the traces of a shard are sent.
+	maxBatchBytes = 4 << 20
+	// collectionTimeout bounds the wait for a trace that the cluster is collecting. It exceeds the 40 s of one trigger.
+	collectionTimeout      = 2 * time.Minute
+	collectionPollInterval = 500 * time.Millisecond
 )
 
 // Destination is the part of *client.Client that Restore uses.
@@ -36,7 +40,7 @@ type RestoreResult struct {
 	UnfinishedTraces int `json:"unfinished_traces"`
 	// AddedTraces leaves out those that the cluster already had, or has deleted.
 	AddedTraces int `json:"added_traces"`
-	// RepairedTraces were in the cluster, but had lost spans.
+	// RepairedTraces were in the cluster, but lacked revisions or spans of the backup.
 	RepairedTraces  int       `json:"repaired_traces"`
 	FirstAcceptedAt time.Time `json:"first_accepted_at,omitzero"`
 	LastAcceptedAt  time.Time `json:"last_accepted_at,omitzero"`
@@ -62,7 +66,7 @@ func Restore(ctx context.Context, destination Destination, directory string, pro
 	r := restorer{destination: destination, progress: progress}
 	r.result = RestoreResult{ClusterID: listed.ClusterID, TakenAt: listed.TakenAt, TotalBytes: listed.countBytes()}
 	progress.TotalBytes.Store(r.result.TotalBytes)
-	// A damaged file ends only its own shard, so that as much as possible is restored.
+	// A damaged file ends no shard, so that as much as possible is restored.
 	damages := make([]error, len(listed.Shards))
 	shards, ctx := errgroup.WithContext(ctx)
 	shards.SetLimit(shardConcurrency)
@@ -76,126 +80,49 @@ func Restore(ctx context.Context, destination Destination, directory string, pro
 	return r.result, errors.Join(append(damages, err)...)
 }
 
-// shardState follows the traces of one shard of the backup.
-type shardState struct {
-	directory  string
-	files      []file
-	pageCounts map[uint64]int32 // By the hash of the trace ID.
-	unfinished map[model.TraceID]segment.Page
-	isDamaged  map[model.TraceID]bool // In the cluster.
-}
-
-// forEachSegment returns the first error of a file as damage, and that of visit as err.
-func (state *shardState) forEachSegment(visit func(data []byte, pages []segment.Page) error) (damage, err error) {
-	for index := 0; index < len(state.files) && damage == nil && err == nil; index++ {
-		damage, err = readFile(filepath.Join(state.directory, state.files[index].getName()), state.files[index].Bytes, visit)
-	}
-	return damage, err
-}
-
-func readFile(path string, size int64, visit func(data []byte, pages []segment.Page) error) (damage, err error) {
-	input, err := os.Open(path)
-	if err != nil {
-		return err, nil
-	}
-	defer input.Close()
-	for offset := int64(0); offset < size && err == nil; {
-		data, pages, readErr := segment.ReadSegment(input)
-		if errors.Is(readErr, io.EOF) {
-			readErr = io.ErrUnexpectedEOF
-		}
-		if readErr != nil {
-			return fmt.Errorf("read offset %d of %s: %w", offset, path, readErr), nil
-		}
-		offset, err = offset+int64(len(data)), visit(data, pages)
-	}
-	return nil, err
-}
-
+// restoreShard sends each trace as one page, so that the cluster never stores a part of it.
 func (r *restorer) restoreShard(ctx context.Context, directory string, files []file) (damage, err error) {
-	state := shardState{directory, files, make(map[uint64]int32), make(map[model.TraceID]segment.Page), make(map[model.TraceID]bool)}
-	damage, err = state.forEachSegment(func(data []byte, pages []segment.Page) error {
-		defer r.progress.DoneBytes.Add(int64(len(data)))
-		r.countPages(&state, pages)
-		return r.sendSegment(ctx, &state, data)
-	})
-	r.mutex.Lock()
-	r.result.UnfinishedTraces += len(state.unfinished)
-	r.mutex.Unlock()
-	// After a damage, a repeated restore from an intact copy would still repair and finish these traces.
-	if damage == nil && err == nil && len(state.isDamaged) > 0 {
-		damage, err = r.repairTraces(ctx, &state)
+	reader := newShardReader(directory, files, r.progress)
+	if damage, err = reader.countPages(ctx); err != nil || len(files) == 0 {
+		return damage, err
 	}
-	if damage == nil && err == nil {
-		err = r.finishTraces(ctx, &state)
+	var coveredPosition int64
+	if damage == nil {
+		coveredPosition = files[len(files)-1].Position + files[len(files)-1].End
+	}
+	var batch []segment.Page
+	var batchBytes int
+	err = reader.forEachTrace(ctx, func(revisions []model.Revision, isUnfinished bool) (err error) {
+		last := len(revisions) - 1
+		r.countTrace(&revisions[0].Header, isUnfinished)
+		batch = append(batch, segment.Page{Revision: revisions[last], Earlier: revisions[:last]})
+		if batchBytes += countRevisionBytes(revisions...); batchBytes >= maxBatchBytes {
+			err = r.sendPages(ctx, batch, coveredPosition)
+			batch, batchBytes = nil, 0
+		}
+		return err
+	})
+	if err == nil {
+		err = r.sendPages(ctx, batch, coveredPosition)
 	}
 	return damage, err
 }
 
-// repairTraces reads the shard again, and sends each damaged trace as one page once it has read its last revision.
-func (r *restorer) repairTraces(ctx context.Context, state *shardState) (damage, err error) {
-	lastFile, earlier := state.files[len(state.files)-1], make(map[model.TraceID][]model.Revision)
-	return state.forEachSegment(func(_ []byte, pages []segment.Page) error {
-		var whole []segment.Page
-		for _, page := range pages {
-			id := page.Header.TraceID
-			if !state.isDamaged[id] || len(earlier[id]) == 0 && isOrphan(&page) {
-				continue
-			}
-			page.Earlier = append(earlier[id], page.Earlier...)
-			if state.pageCounts[id.Hash()]--; state.pageCounts[id.Hash()] > 0 {
-				earlier[id] = append(page.Earlier, page.Revision)
-			} else {
-				whole = append(whole, page)
-				delete(earlier, id)
-			}
-		}
-		if len(whole) == 0 {
-			return nil
-		}
-		data := segment.EncodePages(whole, true)
-		return r.sendRequest(ctx, state, func() (client.RestoreResult, error) {
-			return r.destination.RepairTraces(ctx, data, r.result.ClusterID, lastFile.Position+lastFile.End)
-		})
-	})
-}
-
-// finishTraces adds an incomplete revision to each trace that was being collected.
-func (r *restorer) finishTraces(ctx context.Context, state *shardState) error {
-	const pagesPerSegment = 1000
-	for pages := range slices.Chunk(slices.Collect(maps.Values(state.unfinished)), pagesPerSegment) {
-		for index := range pages {
-			pages[index].Header.Revision++
-			if err := store.MarkStorageLoss(&pages[index].Revision, false, "the backup was taken while this trace was being collected"); err != nil {
-				return err
-			}
-		}
-		if err := r.sendSegment(ctx, state, segment.EncodePages(pages, true)); err != nil {
-			return err
+func countRevisionBytes(revisions ...model.Revision) (count int) {
+	for _, revision := range revisions {
+		count += len(revision.Header.Terms) + len(revision.Manifest) + len(revision.Shared)
+		for _, data := range revision.Data {
+			count += len(data.Blocks)
 		}
 	}
-	return nil
+	return count
 }
 
-// isOrphan reports whether the page is unreadable without an earlier page of its trace, which may have expired.
-func isOrphan(page *segment.Page) bool { return page.Header.Revision > 1 && len(page.Earlier) == 0 }
-
-func (r *restorer) countPages(state *shardState, pages []segment.Page) {
+func (r *restorer) countTrace(header *model.TraceHeader, isUnfinished bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, page := range pages {
-		header := page.Header
-		if state.pageCounts[header.TraceID.Hash()] == 0 {
-			if isOrphan(&page) {
-				continue
-			}
-			r.result.addTrace(time.UnixMicro(header.AcceptedAtUnixMicro).UTC())
-		}
-		state.pageCounts[header.TraceID.Hash()]++
-		if delete(state.unfinished, header.TraceID); header.Status == model.StatusCollecting {
-			header.Terms = slices.Clone(header.Terms)
-			state.unfinished[header.TraceID] = segment.Page{Revision: model.Revision{Header: header, Manifest: slices.Clone(page.Manifest), Shared: page.Shared}}
-		}
+	if r.result.addTrace(time.UnixMicro(header.AcceptedAtUnixMicro).UTC()); isUnfinished {
+		r.result.UnfinishedTraces++
 	}
 }
 
@@ -208,18 +135,30 @@ func (result *RestoreResult) addTrace(acceptedAt time.Time) {
 	}
 }
 
-func (r *restorer) sendSegment(ctx context.Context, state *shardState, data []byte) error {
-	if r.destination == nil {
+// sendPages returns once the cluster has merged every page. It sends the traces that the cluster has skipped again, as a repair.
+func (r *restorer) sendPages(ctx context.Context, pages []segment.Page, coveredPosition int64) error {
+	if r.destination == nil || len(pages) == 0 {
 		return ctx.Err()
 	}
-	return r.sendRequest(ctx, state, func() (client.RestoreResult, error) { return r.destination.RestoreSegment(ctx, data) })
+	pages, err := r.sendRequest(ctx, pages, r.destination.RestoreSegment)
+	for deadline := time.Now().Add(collectionTimeout); err == nil && len(pages) > 0; {
+		pages, err = r.sendRequest(ctx, pages, func(ctx context.Context, data []byte) (client.RestoreResult, error) {
+			return r.destination.RepairTraces(ctx, data, r.result.ClusterID, coveredPosition)
+		})
+		if err == nil && len(pages) > 0 && (time.Now().After(deadline) || !wait.Sleep(ctx, collectionPollInterval)) {
+			return errors.Join(fmt.Errorf("the cluster is still collecting trace %s: repeat the restore once its triggers have ended", pages[0].Header.TraceID), ctx.Err())
+		}
+	}
+	return err
 }
 
-func (r *restorer) sendRequest(ctx context.Context, state *shardState, send func() (client.RestoreResult, error)) error {
-	return retryRequest(ctx, func() error {
-		response, err := send()
+// sendRequest returns the pages that the cluster has skipped.
+func (r *restorer) sendRequest(ctx context.Context, pages []segment.Page, send func(context.Context, []byte) (client.RestoreResult, error)) ([]segment.Page, error) {
+	data, isSkipped := segment.EncodePages(pages, true), make(map[model.TraceID]bool)
+	err := retryRequest(ctx, func() error {
+		response, err := send(ctx, data)
 		for _, id := range response.DamagedTraceIDs {
-			state.isDamaged[id] = true
+			isSkipped[id] = true
 		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -227,4 +166,5 @@ func (r *restorer) sendRequest(ctx context.Context, state *shardState, send func
 		r.result.RepairedTraces += response.RepairedTraces
 		return err
 	})
+	return slices.DeleteFunc(pages, func(page segment.Page) bool { return !isSkipped[page.Header.TraceID] }), err
 }

@@ -56,20 +56,29 @@ func (pack Pack) FindAbsentSegments(offset int64) (Extent, bool) {
 // FindLostRevision reports whether a lost segment that ends after position may hold a revision of the trace.
 // confirmed says that the segment lists the trace.
 func (c *Catalog) FindLostRevision(id model.TraceID, position int64) (found, confirmed bool) {
-	for position < c.lossEndPosition {
+	_, found, confirmed = c.LocateLostRevision(id, Extent{position, c.lossEndPosition})
+	return found, confirmed
+}
+
+// LocateLostRevision is FindLostRevision for the segments that overlap positions. It also returns the position of one.
+func (c *Catalog) LocateLostRevision(id model.TraceID, positions Extent) (lostPosition int64, found, confirmed bool) {
+	for position := max(positions.Start, c.StartPosition); position < min(positions.End, c.lossEndPosition); {
 		pack, _ := c.FindPackAt(position)
 		for _, loss := range pack.Losses {
-			if pack.Position+loss.Extent.End <= position {
+			start := pack.Position + loss.Extent.Start
+			if pack.Position+loss.Extent.End <= position || start >= positions.End {
 				continue
 			}
 			if _, isListed := slices.BinarySearch(loss.Fingerprints, id.Fingerprint()); isListed {
-				return true, true
+				return start, true, true
 			}
-			found = found || len(loss.Fingerprints) == 0
+			if len(loss.Fingerprints) == 0 {
+				lostPosition, found = start, true
+			}
 		}
 		position = pack.GetEndPosition()
 	}
-	return found, false
+	return lostPosition, found, false
 }
 
 // HasLoss reports whether an operator has given up any segment or part of a blob that has not expired.

@@ -1,0 +1,98 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+)
+
+func findHost(hosts []manifest.Host, name string) int {
+	return slices.IndexFunc(hosts, func(host manifest.Host) bool { return host.Name == name })
+}
+
+// combineHeads adds the hosts, triggers, missing entries and search fields of others to base. The host indexes of
+// base.Data stay valid. After an error, base is unchanged.
+func combineHeads(base *model.Revision, others []model.Revision) error {
+	result := *base
+	combined, err := manifest.Decode(base.Manifest)
+	for index := 0; index < len(others) && err == nil; index++ {
+		err = addManifest(&combined, &others[index])
+		addHeader(&result.Header, &others[index].Header)
+	}
+	if err != nil {
+		return err
+	}
+	if result.Header.HostCount = uint32(len(combined.Hosts)); result.Header.SpanCount > 0 {
+		combined.Gaps = slices.DeleteFunc(combined.Gaps, func(gap manifest.Missing) bool { return gap.Reason == model.ReasonNotFound && !gap.Confirmed })
+	}
+	if err = encodeManifest(&result, &combined); err == nil {
+		*base = result
+	}
+	return err
+}
+
+type term struct {
+	kind  model.TermKind
+	value string
+}
+
+// containsTerms reports whether terms has all that a successor inherits from a revision with inherited.
+func containsTerms(terms, inherited model.Terms) bool {
+	isListed := make(map[term]bool)
+	for kind, value := range terms.All() {
+		isListed[term{kind, string(value)}] = true
+	}
+	for kind, value := range inherited.All() {
+		if kind != model.TermUnreachable && !isListed[term{kind, string(value)}] {
+			return false
+		}
+	}
+	return true
+}
+
+func addHeader(combined, added *model.TraceHeader) {
+	interval := otlp.NewInterval(combined.StartUnixNano, combined.EndUnixNano).Union(otlp.NewInterval(added.StartUnixNano, added.EndUnixNano))
+	combined.StartUnixNano, combined.EndUnixNano = interval.StartUnixNano, interval.EndUnixNano
+	combined.SpanCount += added.SpanCount
+	isListed, terms := make(map[term]bool), slices.Concat(combined.Terms, added.Terms)
+	combined.Terms = nil
+	for kind, value := range terms.All() {
+		if key := (term{kind, string(value)}); !isListed[key] {
+			isListed[key], combined.Terms = true, model.AppendTerm(combined.Terms, kind, value)
+		}
+	}
+}
+
+func addManifest(combined *manifest.Manifest, revision *model.Revision) error {
+	added, err := manifest.Decode(revision.Manifest)
+	if err != nil {
+		return err
+	}
+	entries, err := added.ListMissing(revision.Shared)
+	for _, entry := range entries {
+		// A storage loss stays with its own revision. The unverified hosts of added are on another clock than combined.Facts.
+		if !isStorageGap(entry) && !slices.Contains(combined.Gaps, entry) {
+			combined.Gaps = append(combined.Gaps, entry)
+		}
+	}
+	for _, trigger := range added.Triggers {
+		combined.Triggers = model.MergeTrigger(combined.Triggers, trigger)
+	}
+	if len(combined.Hosts) == 0 || len(added.Hosts) > 0 && added.Evidence == manifest.EvidenceInferred {
+		combined.Evidence = added.Evidence
+	}
+	progress := &combined.Progress
+	for _, host := range added.Hosts {
+		progress.Flags &^= manifest.TraceClosed
+		if index := findHost(combined.Hosts, host.Name); index >= 0 {
+			known := &combined.Hosts[index]
+			known.Flags, known.EvictedSpanCount = known.Flags|host.Flags, max(known.EvictedSpanCount, host.EvictedSpanCount)
+		} else if combined.Hosts = append(combined.Hosts, host); len(progress.HostStarts) > 0 {
+			progress.HostStarts = append(progress.HostStarts, manifest.HostStart{StartedAt: manifest.MaxTime, StalledAt: manifest.MaxTime})
+		}
+	}
+	combined.Broadcast, combined.Warnings = combined.Broadcast || added.Broadcast, append(combined.Warnings, added.Warnings...)
+	return err
+}
