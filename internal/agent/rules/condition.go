@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"math/rand/v2"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/dalmora-pay/retrace/internal/agent/pattern"
@@ -99,25 +101,29 @@ func (view *spanView) compileRareAttribute(rare *RareAttribute) condition {
 	}
 }
 
-// compileRepeatedCalls uses one counter for all rules, and counts each span in it at most once.
+// compileRepeatedCalls uses one table for all rules, in which each rule has its own counts. A resent span does not count.
 func (view *spanView) compileRepeatedCalls(minCount int) condition {
 	if view.calls == nil {
-		view.calls = newCallCounter(view.maxCounterBytes)
+		view.calls, view.callSpans = newCallCounter(view.maxCounterBytes), newCallCounter(view.maxCounterBytes)
 	}
 	var targetIndexes []int
 	for _, key := range callTargetKeys {
 		targetIndexes = append(targetIndexes, view.addKey(key))
 	}
+	ruleSeed := rand.Uint64()
 	return func() bool {
-		if kind := view.fields.Kind; view.callCount == 0 && (kind == otlp.SpanKindClient || kind == otlp.SpanKindProducer) {
-			hash := extendHash(view.getOperationHash(), view.fields.TraceID[:])
+		if kind := view.fields.Kind; kind != otlp.SpanKindClient && kind != otlp.SpanKindProducer {
+			return false
+		}
+		if view.callHash == 0 {
+			view.callHash = extendHash(view.getOperationHash(), view.fields.TraceID[:])
 			for _, index := range targetIndexes {
 				if value := view.getSpanAttribute(index); value != nil {
-					hash = extendHash(hash, value)
+					view.callHash = extendHash(view.callHash, value)
 				}
 			}
-			view.callCount = view.calls.addCall(hash)
+			view.isResent = view.callSpans.addCall(extendHash(view.callHash, view.fields.SpanID[:])) > 1
 		}
-		return view.callCount >= minCount
+		return !view.isResent && view.calls.addCall(view.callHash^ruleSeed) >= minCount
 	}
 }

@@ -19,27 +19,25 @@ import (
 type Evaluator struct {
 	dispatcher *Dispatcher
 	maxBytes   int
+	createdAt  time.Time
 	view       spanView
 	rules      []compiledRule
 	histories  historyTable
 }
 
-const matchedTraceCount = 2048
-
 var nameSeed = maphash.MakeSeed()
 
 type compiledRule struct {
-	conditions []condition
-	definition Rule
-	limiter    *rate.Limiter
-	// matchedTraces is a direct-mapped set of hashes of a trace ID and a trigger name, so that further spans of a trace do not match again.
-	matchedTraces *[matchedTraceCount]uint64
+	conditions    []condition
+	definition    Rule
+	limiter       *rate.Limiter
+	matchedTraces *matchSet
 }
 
 // NewEvaluator returns an Evaluator with no rules. maxBytes limits the fixed tables of its rules.
 func NewEvaluator(dispatcher *Dispatcher, maxBytes int) *Evaluator {
 	view := spanView{keyIndexes: map[string]int{}, maxCounterBytes: maxBytes / 8, hasFreeMemory: dispatcher.hasFreeMemory}
-	return &Evaluator{dispatcher: dispatcher, maxBytes: maxBytes, view: view}
+	return &Evaluator{dispatcher: dispatcher, maxBytes: maxBytes, createdAt: time.Now(), view: view}
 }
 
 // SetRules replaces the rules by the result of Load. An unchanged rule keeps its statistics and its rate cap's state.
@@ -92,7 +90,7 @@ func (evaluator *Evaluator) compileRule(definition Rule) compiledRule {
 		maxPerSecond = *definition.MaxPerSecond
 	}
 	return compiledRule{
-		matchedTraces: new([matchedTraceCount]uint64),
+		matchedTraces: new(matchSet),
 		conditions:    append(conditions, evaluator.view.compileConditions(&definition)...),
 		definition:    definition,
 		// Stock SDKs export every 5 s, so the burst holds the matches of one such batch.
@@ -134,11 +132,10 @@ func (evaluator *Evaluator) handleMatch(now time.Time, rule *compiledRule) {
 	view, definition := &evaluator.view, &rule.definition
 	name := evaluator.getTriggerName(definition)
 	hash := view.fields.TraceID.Hash() ^ maphash.String(nameSeed, name)
-	slot := &rule.matchedTraces[hash%uint64(len(rule.matchedTraces))]
-	if *slot == hash {
+	if !rule.matchedTraces.addMatch(hash, now.Sub(evaluator.createdAt)) {
 		return
 	}
-	switch *slot = hash; {
+	switch {
 	case definition.DryRun && rule.limiter.AllowN(now, 1):
 		evaluator.dispatcher.countResult(definition.Name, resultDryRun)
 	case definition.DryRun:

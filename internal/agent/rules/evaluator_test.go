@@ -2,6 +2,7 @@ package rules
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -91,9 +92,11 @@ func newFailedSpan(traceNumber int, name string) *tracepb.Span {
 	return span
 }
 
+var lastSpanNumber atomic.Uint64
+
 func newCall(traceNumber int, url string) *tracepb.Span {
 	span := otlptest.NewSpan(traceNumber, "GET", otlptest.NewAttribute("url.full", url))
-	span.Kind = tracepb.Span_SPAN_KIND_CLIENT
+	span.Kind, span.SpanId = tracepb.Span_SPAN_KIND_CLIENT, binary.BigEndian.AppendUint64(nil, lastSpanNumber.Add(1))
 	return span
 }
 

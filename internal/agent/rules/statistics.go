@@ -3,14 +3,14 @@ package rules
 import (
 	"math"
 
-	"github.com/DataDog/sketches-go/ddsketch"
 	"github.com/DataDog/sketches-go/ddsketch/mapping"
-	"github.com/DataDog/sketches-go/ddsketch/store"
 )
 
 const (
 	latencyAccuracy = 0.02
-	latencyBinCount = 256
+	// The bins cover minLatencyNanoseconds to about three days. Other durations count in the first or the last bin.
+	latencyBinCount       = 768
+	minLatencyNanoseconds = 16
 	// minSketchCount operations of each rule get a sketch without spare memory.
 	minSketchCount = 32
 	// minSampleCount is the least count of spans that a statistic needs before it matches.
@@ -27,13 +27,28 @@ type latencyTracker struct {
 	quantile       float64
 	minSampleCount uint32
 	indexMapping   mapping.IndexMapping
+	firstBinIndex  int // The index of minLatencyNanoseconds in indexMapping.
 	operations     operationTable[operationLatency]
 	sketchCount    int
 	hasFreeMemory  func() bool
 }
 
+// latencySketch holds the weight of each bin. Its range is fixed, so an outlier changes neither its accuracy nor its size.
+type latencySketch [latencyBinCount]float32
+
+// findQuantileBin returns the bin of a quantile. totalWeight is the sum of all bins.
+func (sketch *latencySketch) findQuantileBin(quantile, totalWeight float64) int {
+	remainingWeight := totalWeight - quantile*(totalWeight-1)
+	for bin := len(sketch) - 1; bin > 0; bin-- {
+		if remainingWeight -= float64(sketch[bin]); remainingWeight <= 0 {
+			return bin
+		}
+	}
+	return 0
+}
+
 type operationLatency struct {
-	sketch      *ddsketch.DDSketch
+	sketch      *latencySketch
 	sampleCount uint32
 	nextUpdate  uint32 // The sampleCount at which threshold is computed again.
 	threshold   float64
@@ -43,9 +58,12 @@ type operationLatency struct {
 }
 
 func newLatencyTracker(percentile float64, hasFreeMemory func() bool) *latencyTracker {
-	indexMapping, _ := mapping.NewLinearlyInterpolatedMapping(latencyAccuracy) // The accuracy is a valid constant.
+	indexMapping, _ := mapping.NewCubicallyInterpolatedMapping(latencyAccuracy) // The accuracy is a valid constant.
 	quantile := percentile / 100
-	return &latencyTracker{quantile: quantile, minSampleCount: getMinSampleCount(1 - quantile), indexMapping: indexMapping, hasFreeMemory: hasFreeMemory}
+	return &latencyTracker{
+		quantile: quantile, minSampleCount: getMinSampleCount(1 - quantile), hasFreeMemory: hasFreeMemory,
+		indexMapping: indexMapping, firstBinIndex: indexMapping.Index(minLatencyNanoseconds),
+	}
 }
 
 // addSample reports whether the duration is above the quantile of the operation's earlier durations.
@@ -57,27 +75,29 @@ func (tracker *latencyTracker) addSample(operation uint64, nanoseconds float64) 
 				return false
 			}
 			tracker.sketchCount++
-			latency.sketch = ddsketch.NewDDSketch(tracker.indexMapping, store.NewCollapsingLowestDenseStore(latencyBinCount), store.NewDenseStore())
+			latency.sketch = new(latencySketch)
 		}
-		latency.sketch.Clear()
+		clear(latency.sketch[:])
 		*latency = operationLatency{sketch: latency.sketch, nextUpdate: tracker.minSampleCount, threshold: math.Inf(1)}
 	}
 	isSlow := nanoseconds > latency.threshold
-	// The sketch fails only for a value that is not finite, an empty sketch or a weight that is not positive.
 	latency.pending[latency.pendingCount] = float32(nanoseconds)
 	latency.pendingCount++
 	if latency.sampleCount++; latency.pendingCount == len(latency.pending) || latency.sampleCount == latency.nextUpdate {
 		for _, sample := range latency.pending[:latency.pendingCount] {
-			_ = latency.sketch.Add(float64(sample))
+			bin := tracker.indexMapping.Index(max(float64(sample), minLatencyNanoseconds)) - tracker.firstBinIndex
+			latency.sketch[min(bin, latencyBinCount-1)]++
 		}
 		latency.pendingCount = 0
 	}
 	if latency.sampleCount == latency.nextUpdate {
-		estimate, _ := latency.sketch.GetValueAtQuantile(tracker.quantile)
+		estimate := tracker.indexMapping.Value(tracker.firstBinIndex + latency.sketch.findQuantileBin(tracker.quantile, float64(latency.sampleCount)))
 		// The upper bound of the estimate keeps an operation with constant latency from matching.
 		latency.threshold = estimate / (1 - latencyAccuracy)
 		if latency.sampleCount >= windowFactor*tracker.minSampleCount {
-			_ = latency.sketch.Reweight(0.5)
+			for bin := range latency.sketch {
+				latency.sketch[bin] /= 2
+			}
 			latency.sampleCount /= 2
 		}
 		latency.nextUpdate = latency.sampleCount + latency.sampleCount/32

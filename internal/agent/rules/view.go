@@ -43,7 +43,8 @@ type spanView struct {
 	fields *otlp.SpanFields
 
 	operationHash uint64 // Zero until it is computed.
-	callCount     int    // Zero until it is computed.
+	callHash      uint64 // Zero until it is computed.
+	isResent      bool   // Valid once callHash is computed.
 	hasAttributes bool
 	isInHistory   bool
 
@@ -52,13 +53,14 @@ type spanView struct {
 	otherAttributes []selectedAttribute // Those of the span's events, scope and resource.
 	text            []byte
 	calls           callCounter
+	callSpans       callCounter // Counts the copies of each span.
 	maxCounterBytes int
 	hasFreeMemory   func() bool
 }
 
 func (view *spanView) setSpan(source *Source, span []byte, fields *otlp.SpanFields) {
 	view.source, view.span, view.fields, view.isInHistory = source, span, fields, false
-	view.operationHash, view.callCount, view.hasAttributes = 0, 0, false
+	view.operationHash, view.callHash, view.hasAttributes = 0, 0, false
 }
 
 // addKey returns the index by which the other methods find the attributes with key.
