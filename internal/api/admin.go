@@ -55,7 +55,9 @@ func (e endpoints) runAdminOperation(writer http.ResponseWriter, request *http.R
 	case "decommission":
 		err = e.Membership.DecommissionHost(ctx, body.Name)
 	case "force-recovery":
-		result["groups"], err = e.Membership.ForceRecovery(ctx, body.AcceptDataLoss)
+		if result["groups"], err = e.Membership.ForceRecovery(ctx, body.AcceptDataLoss); err == nil && body.AcceptDataLoss {
+			err = e.Storage.RepeatDeletions(ctx)
+		}
 	default:
 		err = newNotFoundError("unknown admin operation %q", operation)
 	}

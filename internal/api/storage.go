@@ -22,9 +22,11 @@ const purgeTimeout = 24 * time.Hour
 // Storage is the part of the coordinator that deletes, backs up and restores traces.
 type Storage interface {
 	DeleteTraces(ctx context.Context, ids []model.TraceID) error
+	RepeatDeletions(ctx context.Context) error
 	PurgeDeletedTraces(ctx context.Context) (silentNodes []string, err error)
 	ListBackupPacks(ctx context.Context) (clusterID string, logs []store.BackupLog, err error)
 	ReadBackupChunk(ctx context.Context, shard int, selected store.BackupRange) (store.BackupChunk, error)
+	ReserveImport(ctx context.Context, segmentBytes int64) (release func(), err error)
 	ImportPages(ctx context.Context, pages []segment.Page, sourceClusterID string, options store.ImportOptions) (store.ImportResult, error)
 }
 
@@ -156,6 +158,11 @@ func (e endpoints) repairTraces(writer http.ResponseWriter, request *http.Reques
 }
 
 func (e endpoints) importSegment(writer http.ResponseWriter, request *http.Request, sourceClusterID string, options store.ImportOptions) error {
+	release, err := e.Storage.ReserveImport(request.Context(), request.ContentLength)
+	if err != nil {
+		return err
+	}
+	defer release()
 	_, pages, err := segment.ReadSegment(request.Body)
 	if err != nil {
 		return newInvalidError("request body is not a segment of a backup: %v", err)

@@ -65,6 +65,17 @@ func (n *Node) ReadBackupChunk(ctx context.Context, shard int, selected store.Ba
 	return chunks[0], nil
 }
 
+// ReserveImport reserves the memory to import a segment of segmentBytes, which is negative if it is unknown.
+func (n *Node) ReserveImport(ctx context.Context, segmentBytes int64) (release func(), err error) {
+	// The copies are the request, its decompressed pages, a forwarded request, a stripe with its parity, and a segment.
+	const copyCount, minSegmentBytes = 5, 2 << 20
+	if n.config.Budget == nil {
+		return func() {}, nil
+	}
+	// A larger reservation might never succeed, and the trace could then not be restored.
+	return n.reserveMemory(ctx, min(copyCount*max(segmentBytes, minSegmentBytes), n.config.Budget.GetUsage().LimitBytes/3))
+}
+
 // ImportPages stores pages from a backup of a cluster with any shard count. options.CoveredPosition counts only if
 // sourceClusterID is this cluster's.
 func (n *Node) ImportPages(ctx context.Context, pages []segment.Page, sourceClusterID string, options store.ImportOptions) (total store.ImportResult, err error) {
@@ -111,7 +122,12 @@ func (n *Node) serveImport(writer http.ResponseWriter, request *http.Request) {
 	var result store.ImportResult
 	options := &forwarded.Request.options
 	_, err := fmt.Sscanf(request.PathValue("arguments"), importArgumentsFormat, &forwarded.Shard, &options.IsRepair, &options.CoveredPosition)
+	var release func()
 	if err == nil {
+		release, err = n.ReserveImport(request.Context(), request.ContentLength)
+	}
+	if err == nil {
+		defer release()
 		_, forwarded.Request.pages, err = segment.ReadSegment(request.Body)
 	}
 	if err == nil {

@@ -30,7 +30,9 @@ func (r *replica) deleteTraces(ctx context.Context, ids []model.TraceID) (struct
 }
 
 func (r *replica) purgeDeletedTraces(ctx context.Context, _ struct{}) ([]string, error) {
-	return r.store.Purge(ctx)
+	expiredErr := r.store.EraseExpiredTraces(ctx)
+	silentNodes, err := r.store.Purge(ctx)
+	return silentNodes, errors.Join(expiredErr, err)
 }
 
 // forEachShardOf calls process concurrently for each shard that has elements, with those elements in their order.
@@ -54,10 +56,14 @@ func forEachShardOf[Element any](
 // DeleteTraces returns nil once the deletion is committed in every shard that it concerns.
 func (n *Node) DeleteTraces(ctx context.Context, ids []model.TraceID) error {
 	getID := func(id *model.TraceID) model.TraceID { return *id }
-	return forEachShardOf(ctx, n, ids, getID, func(ctx context.Context, shard int, ids []model.TraceID) error {
+	err := forEachShardOf(ctx, n, ids, getID, func(ctx context.Context, shard int, ids []model.TraceID) error {
 		_, err := runOnLeader(ctx, n, deleteOperation, shard, ids)
 		return err
 	})
+	if err == nil {
+		n.logDeletion(ctx, ids)
+	}
+	return err
 }
 
 // PurgeDeletedTraces purges every shard, also if another fails. It returns the sorted names of the nodes that did not answer.

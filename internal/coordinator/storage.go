@@ -25,6 +25,7 @@ func (n *Node) startStore() {
 func (n *Node) registerStorageHandlers(mux *http.ServeMux) {
 	deleteOperation.register(n, mux)
 	purgeOperation.register(n, mux)
+	n.registerDeletionLogHandlers(mux)
 	backupListOperation.register(n, mux)
 	backupReadOperation.register(n, mux)
 	importOperation.register(n, mux)

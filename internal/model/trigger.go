@@ -33,7 +33,7 @@ const (
 	OutcomeOverloaded
 	// OutcomeStorageFull says that the trigger was refused for lack of disk space and not recorded (HTTP 429).
 	OutcomeStorageFull
-	// OutcomeInvalid says that the trace ID or the name is invalid (HTTP 400).
+	// OutcomeInvalid says that the trace ID or the name is invalid, or that the trace is deleted (HTTP 400).
 	OutcomeInvalid
 	// OutcomeNotLeader says that the node does not lead the shard and recorded nothing. Users never see it.
 	OutcomeNotLeader

@@ -27,8 +27,41 @@ func (s *Shard) Delete(ctx context.Context, ids []model.TraceID) error {
 	return s.propose(ctx, catalog.EncodeDelete(ids, time.Now().UnixMicro()))
 }
 
+// RepeatDeletions commits those of tombstones that the shard may have lost in a forced recovery. It keeps a trace that was
+// stored after its tombstone had expired. It fails unless this node leads.
+func (s *Shard) RepeatDeletions(ctx context.Context, tombstones []catalog.Tombstone) error {
+	ids := make([]model.TraceID, len(tombstones))
+	for index, tombstone := range tombstones {
+		ids[index] = tombstone.TraceID
+	}
+	var lostIDs []model.TraceID
+	err := s.readIndexed(ctx, func(state *catalog.Catalog) error {
+		locations, err := s.index.FindPages(state, ids)
+		lostIDs = nil
+		for index, pages := range locations {
+			writtenAt := s.clock.getTime().UnixMicro()
+			if len(pages) > 0 {
+				pack, _ := state.FindPackAt(pages[len(pages)-1].Position)
+				writtenAt = pack.WrittenAtUnixMicro
+			}
+			if !state.IsDeleted(ids[index]) && writtenAt < tombstones[index].DeletedAtUnixMicro+tombstoneLifetime.Microseconds() {
+				lostIDs = append(lostIDs, ids[index])
+			}
+		}
+		return err
+	})
+	if err != nil || len(lostIDs) == 0 {
+		return err
+	}
+	return s.Delete(ctx, lostIDs)
+}
+
 // IsDeleted reports whether an operator has deleted the trace.
-func (s *Shard) IsDeleted(id model.TraceID) bool { return s.getCatalog().IsDeleted(id) }
+func (s *Shard) IsDeleted(id model.TraceID) bool {
+	s.catalogMutex.Lock()
+	defer s.catalogMutex.Unlock()
+	return s.catalog.IsDeleted(id)
+}
 
 // discardDeletedTraces leaves an empty page for each, because the caller commits the segment even if nothing else remains.
 func (s *Shard) discardDeletedTraces(builder *segment.Builder) {

@@ -54,9 +54,9 @@ func (s *Shard) readTracesWithin(
 	ctx context.Context, state *catalog.Catalog, ids []model.TraceID, locations [][]index.Location, reserve func(int64) error,
 ) ([]tracePages, error) {
 	budget := lookupBudget{reserve: reserve, isLimited: len(ids) > 1}
-	for _, pages := range locations {
-		for _, page := range pages {
-			budget.addFrame(int64(page.Length))
+	for rank, pages := range locations {
+		if err := s.addPages(ctx, &budget, state, ids[rank], pages); err != nil {
+			return nil, err
 		}
 	}
 	if err := budget.reserveAbove(maxUnreservedPageBytes); err != nil {
@@ -163,13 +163,4 @@ func (s *Shard) readPayloads(ctx context.Context, state *catalog.Catalog, traces
 		return ctx.Err()
 	}
 	return s.blobs.ReadPayloads(ctx, state, required)
-}
-
-func sumPageLengths(traces [][]index.Location) (size int64) {
-	for _, pages := range traces {
-		for _, page := range pages {
-			size += int64(page.Length)
-		}
-	}
-	return size
 }

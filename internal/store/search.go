@@ -18,8 +18,8 @@ import (
 const (
 	// MaxSearchLimit is the largest page of Search, and the page size of a query without a limit.
 	MaxSearchLimit = 10_000
-	// maxUnreservedBytes is the size of a trace's pages from which a search reserves memory to read them.
-	maxUnreservedBytes = 256 << 10
+	// maxUnreservedBytes is the memory that a search may use for the pages of a trace without a reservation.
+	maxUnreservedBytes = 1 << 20
 	candidatesPerTask  = 64
 )
 
@@ -171,10 +171,10 @@ func (s *searcher) addCandidates(ctx context.Context, candidates []candidate) er
 		if count := len(pages[index]); count > 0 && pages[index][count-1].Position != match.position && !s.isLost(pages[index][count-1]) && !s.matchesEarlierHeads() {
 			pages[index] = nil
 		}
-		largestBytes = max(largestBytes, sumPageLengths(pages[index:index+1]))
+		largestBytes = max(largestBytes, countWorkingBytes(pages[index]))
 	}
 	if largestBytes > maxUnreservedBytes {
-		release, err := s.limits.Reserve(ctx, 2*largestBytes)
+		release, err := s.limits.Reserve(ctx, largestBytes)
 		if err != nil {
 			return err
 		}

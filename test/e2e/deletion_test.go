@@ -80,7 +80,13 @@ func TestDeletedTracesLeaveReadsExportAndDisksUnderLoad(t *testing.T) {
 	requireAbsent(nodes[1])
 
 	running.End()
-	triggerTrace(t, cluster.Agents[0], deleted[0].id, "by_id")
+	for _, node := range []*localcluster.Node{cluster.Agents[0], nodes[1]} {
+		testutil.WaitUntil(t, "the trigger of a deleted trace is refused", func() bool {
+			err := node.Client.Trigger(t.Context(), deleted[0].id, "by_id")
+			require.Error(t, err)
+			return client.HasStatus(err, http.StatusBadRequest)
+		})
+	}
 	kept := load.waitForMore(20)
 	isDestinationUp.Store(true)
 	for _, trace := range kept {

@@ -183,7 +183,7 @@ func (in *intake) admitLocked(now time.Time, request *model.TriggerRequest, orig
 	switch {
 	case in.closed:
 		return model.OutcomeNotLeader
-	case request.TraceID == model.TraceID{} || model.ValidateTriggerName(request.Name) != nil:
+	case request.TraceID == model.TraceID{} || model.ValidateTriggerName(request.Name) != nil || in.options.Store.IsDeleted(request.TraceID):
 		return model.OutcomeInvalid
 	}
 	return in.options.Limiter.Admit(now, request.Name, func() model.Outcome { return in.checkCapacityLocked(now, request, originPressure) })

@@ -87,7 +87,7 @@ func writeFailure(writer http.ResponseWriter, request *http.Request, outcome mod
 	case model.OutcomeMuted:
 		WriteError(writer, http.StatusTooManyRequests, outcome.String(), "trigger refused and not recorded: the setting trigger_limits mutes its name")
 	case model.OutcomeInvalid:
-		WriteError(writer, http.StatusBadRequest, CodeInvalid, "trace_id or name is invalid")
+		WriteError(writer, http.StatusBadRequest, CodeInvalid, "trigger refused and not recorded: the trace was deleted in the last 24 hours, or trace_id or name is invalid")
 	default:
 		WriteError(writer, http.StatusServiceUnavailable, CodeUnavailable,
 			AppendAdvice(request, "no shard leader confirmed the trigger: the outcome is unknown and a retry is safe"))

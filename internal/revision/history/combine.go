@@ -65,6 +65,14 @@ func addHeader(combined, added *model.TraceHeader) {
 	}
 }
 
+// isDerivedFromSpans reports whether a leader finds the entry again in the stored spans, for as long as it applies.
+func isDerivedFromSpans(stored *manifest.Manifest, entry manifest.Missing) bool {
+	index := findHost(stored.Hosts, entry.Host)
+	isStructural := entry.Reason == model.ReasonParentNotFound || entry.Reason == model.ReasonCallUnresolved
+	return !entry.Confirmed && (entry.Reason == model.ReasonNotFound ||
+		isStructural && len(stored.Progress.OpenCalls) == 0 && index >= 0 && stored.Hosts[index].Flags&manifest.HostUncounted != 0)
+}
+
 func addManifest(combined *manifest.Manifest, revision *model.Revision) error {
 	added, err := manifest.Decode(revision.Manifest)
 	if err != nil {
@@ -72,8 +80,11 @@ func addManifest(combined *manifest.Manifest, revision *model.Revision) error {
 	}
 	entries, err := added.ListMissing(revision.Shared)
 	for _, entry := range entries {
-		// A storage loss stays with its own revision. The unverified hosts of added are on another clock than combined.Facts.
-		if !isStorageGap(entry) && !slices.Contains(combined.Gaps, entry) {
+		if !isDerivedFromSpans(&added, entry) {
+			entry = entry.MarkPermanent() // A leader continues with the calls and the period of combined only.
+		}
+		// A storage loss stays with its own revision.
+		if !isStorageGap(entry) && !slices.ContainsFunc(combined.Gaps, func(gap manifest.Missing) bool { return gap.MarkPermanent() == entry.MarkPermanent() }) {
 			combined.Gaps = append(combined.Gaps, entry)
 		}
 	}

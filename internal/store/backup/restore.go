@@ -12,13 +12,16 @@ import (
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/history"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (
 	// maxBatchBytes is the size from which the traces of a shard are sent.
-	maxBatchBytes = 4 << 20
+	maxBatchBytes = 2 << 20
+	// maxAtomicTraceBytes is the size above which a trace is sent in parts, to bound the memory of the coordinators.
+	maxAtomicTraceBytes = 8 << 20
 	// collectionTimeout bounds the wait for a trace that the cluster is collecting. It exceeds the 40 s of one trigger.
 	collectionTimeout      = 2 * time.Minute
 	collectionPollInterval = 500 * time.Millisecond
@@ -80,7 +83,7 @@ func Restore(ctx context.Context, destination Destination, directory string, pro
 	return r.result, errors.Join(append(damages, err)...)
 }
 
-// restoreShard sends each trace as one page, so that the cluster never stores a part of it.
+// restoreShard sends each trace up to maxAtomicTraceBytes as one page, so that the cluster never stores a part of it.
 func (r *restorer) restoreShard(ctx context.Context, directory string, files []file) (damage, err error) {
 	reader := newShardReader(directory, files, r.progress)
 	if damage, err = reader.countPages(ctx); err != nil || len(files) == 0 {
@@ -91,12 +94,15 @@ func (r *restorer) restoreShard(ctx context.Context, directory string, files []f
 		coveredPosition = files[len(files)-1].Position + files[len(files)-1].End
 	}
 	var batch []segment.Page
-	var batchBytes int
+	var batchBytes int64
 	err = reader.forEachTrace(ctx, func(revisions []model.Revision, isUnfinished bool) (err error) {
-		last := len(revisions) - 1
 		r.countTrace(&revisions[0].Header, isUnfinished)
-		batch = append(batch, segment.Page{Revision: revisions[last], Earlier: revisions[:last]})
-		if batchBytes += countRevisionBytes(revisions...); batchBytes >= maxBatchBytes {
+		page := createPage(revisions)
+		if page.CountDecodedBytes() > maxAtomicTraceBytes && r.destination != nil && history.IsLinear(revisions) && !history.HasStorageLoss(revisions...) {
+			return r.sendInParts(ctx, revisions, coveredPosition)
+		}
+		batch = append(batch, page)
+		if batchBytes += page.CountDecodedBytes(); batchBytes >= maxBatchBytes {
 			err = r.sendPages(ctx, batch, coveredPosition)
 			batch, batchBytes = nil, 0
 		}
@@ -108,14 +114,34 @@ func (r *restorer) restoreShard(ctx context.Context, directory string, files []f
 	return damage, err
 }
 
-func countRevisionBytes(revisions ...model.Revision) (count int) {
-	for _, revision := range revisions {
-		count += len(revision.Header.Terms) + len(revision.Manifest) + len(revision.Shared)
-		for _, data := range revision.Data {
-			count += len(data.Blocks)
+func createPage(revisions []model.Revision) segment.Page {
+	last := len(revisions) - 1
+	return segment.Page{Revision: revisions[last], Earlier: revisions[:last]}
+}
+
+// sendInParts sends consecutive revisions of one trace, and the whole trace if the cluster skips a part.
+func (r *restorer) sendInParts(ctx context.Context, revisions []model.Revision, coveredPosition int64) (err error) {
+	parts := restorer{destination: r.destination, result: RestoreResult{ClusterID: r.result.ClusterID}}
+	var part, skipped []segment.Page
+	var partBytes int64
+	for index := 0; index < len(revisions) && err == nil && len(skipped) == 0; index++ {
+		part = append(part, segment.Page{Revision: revisions[index]})
+		if partBytes += part[len(part)-1].CountDecodedBytes(); partBytes >= maxBatchBytes || index == len(revisions)-1 {
+			skipped, err = parts.sendRequest(ctx, part, r.destination.RestoreSegment)
+			part, partBytes = nil, 0
 		}
 	}
-	return count
+	if err == nil && len(skipped) > 0 {
+		err = parts.sendPages(ctx, []segment.Page{createPage(revisions)}, coveredPosition)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if parts.result.AddedTraces > 0 {
+		r.result.AddedTraces++
+	} else if parts.result.RepairedTraces > 0 {
+		r.result.RepairedTraces++
+	}
+	return err
 }
 
 func (r *restorer) countTrace(header *model.TraceHeader, isUnfinished bool) {

@@ -34,3 +34,18 @@ func ReadPageAt(input io.ReaderAt, extent catalog.Extent) (page Page, err error)
 	}
 	return page, err
 }
+
+// CountDecodedBytes returns the size of the search terms, manifests, shared bytes and span data of the page's revisions.
+func (page *Page) CountDecodedBytes() (count int64) {
+	for index := range len(page.Earlier) + 1 {
+		revision := &page.Revision
+		if index < len(page.Earlier) {
+			revision = &page.Earlier[index]
+		}
+		count += int64(len(revision.Header.Terms) + len(revision.Manifest) + len(revision.Shared))
+		for _, data := range revision.Data {
+			count += int64(len(data.Blocks))
+		}
+	}
+	return count
+}

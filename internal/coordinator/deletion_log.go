@@ -1,0 +1,108 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/deletionlog"
+)
+
+const (
+	appendDeletionPath = "/deletions/v1/append"
+	readDeletionsPath  = "/deletions/v1/read"
+	// A coordinator that does not answer within these times is skipped.
+	appendDeletionTimeout = time.Second
+	readDeletionsTimeout  = 5 * time.Second
+	// deletionLogMargin is how long a deletion stays in the log beyond --retention.
+	deletionLogMargin    = 48 * time.Hour
+	tombstonesPerRequest = 1000
+)
+
+var repeatDeletionsOperation = shardOperation[[]catalog.Tombstone, struct{}]{"/shard/v1/repeat-deletions", (*replica).confirmLeadership, (*replica).repeatDeletions}
+
+func (r *replica) repeatDeletions(ctx context.Context, tombstones []catalog.Tombstone) (struct{}, error) {
+	return struct{}{}, r.store.RepeatDeletions(ctx, tombstones)
+}
+
+func (n *Node) registerDeletionLogHandlers(mux *http.ServeMux) {
+	directory := filepath.Join(n.config.Membership.DataDirectory, "deletions")
+	repeatDeletionsOperation.register(n, mux)
+	mux.Handle("POST "+appendDeletionPath, peerrpc.NewHandler(func(_ context.Context, entry deletionlog.Entry) (struct{}, error) {
+		return struct{}{}, deletionlog.AppendEntry(directory, entry, n.config.Store.Retention+deletionLogMargin)
+	}))
+	mux.HandleFunc("POST "+readDeletionsPath, func(writer http.ResponseWriter, _ *http.Request) {
+		content, err := deletionlog.ReadFiles(directory)
+		if err != nil {
+			n.logger.Error("a part of the deletion log is unreadable", "error", err)
+		}
+		_, _ = writer.Write(content) // The client detects a short body.
+	})
+}
+
+// logDeletion copies a committed deletion to every coordinator that answers.
+func (n *Node) logDeletion(ctx context.Context, ids []model.TraceID) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), appendDeletionTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	entry := deletionlog.Entry{DeletedAt: time.Now().UTC(), TraceIDs: ids}
+	for _, node := range n.cluster.GetTopology().Nodes {
+		calls.Go(func() {
+			if _, err := peerrpc.Call[struct{}](ctx, n.network.Client(), node.Address, appendDeletionPath, entry); err != nil {
+				n.logger.Debug("coordinator did not log a deletion", "coordinator", node.Name, "error", err)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+// fetchDeletions returns the latest deletion of each trace in the logs of the coordinators that answer.
+func (n *Node) fetchDeletions(ctx context.Context) (tombstones []catalog.Tombstone) {
+	ctx, cancel := context.WithTimeout(ctx, readDeletionsTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	deletionTimes := make(map[model.TraceID]int64)
+	for _, node := range n.cluster.GetTopology().Nodes {
+		calls.Go(func() {
+			content, err := peerrpc.Post(ctx, n.network.Client(), node.Address, readDeletionsPath, nil)
+			if err != nil {
+				n.logger.Warn("coordinator did not send its deletion log", "coordinator", node.Name, "error", err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, tombstone := range deletionlog.ParseTombstones(content) {
+				deletionTimes[tombstone.TraceID] = max(deletionTimes[tombstone.TraceID], tombstone.DeletedAtUnixMicro)
+			}
+		})
+	}
+	calls.Wait()
+	for id, deletedAt := range deletionTimes {
+		tombstones = append(tombstones, catalog.Tombstone{TraceID: id, DeletedAtUnixMicro: deletedAt})
+	}
+	return tombstones
+}
+
+// RepeatDeletions deletes the traces that a forced recovery has made readable again. It is idempotent.
+func (n *Node) RepeatDeletions(ctx context.Context) error {
+	getID := func(tombstone *catalog.Tombstone) model.TraceID { return tombstone.TraceID }
+	err := forEachShardOf(ctx, n, n.fetchDeletions(ctx), getID, func(ctx context.Context, shard int, tombstones []catalog.Tombstone) error {
+		for batch := range slices.Chunk(tombstones, tombstonesPerRequest) {
+			if _, err := runOnLeader(ctx, n, repeatDeletionsOperation, shard, batch); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("the groups are recovered, but deleted traces may be readable until the command is repeated: %w", err)
+	}
+	return nil
+}

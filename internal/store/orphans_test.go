@@ -1,0 +1,54 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+func TestPurgeRemovesWhatExpiredTracesHaveLeft(t *testing.T) {
+	t.Parallel()
+	for _, isWholeCopy := range []bool{true, false} {
+		t.Run(fmt.Sprint("whole_copy=", isWholeCopy), func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, Config{DisableCompression: true, DisableErasureCoding: isWholeCopy}, useSmallBlobs)
+			shard, generator := cluster.getLeaderShard(), newTraceGenerator(largeBlockBytes)
+			first := generateOldTraces(generator, 2)
+			expired := []model.Revision{first[0], generator.generateNextRevision(first[0].Header)}
+			kept := []model.Revision{first[1], generator.generateNextRevision(first[1].Header)}
+			cluster.storeSegments(1, expired[0])
+			expiredPosition := shard.getCatalog().EndPosition
+			shard.allocator.closePack(cluster.term, shard.getCatalog().Open) // The blob continues in the next pack.
+			cluster.storeSegments(2, kept[0], expired[1], kept[1])
+			cluster.commit(catalog.EncodeExpire(expiredPosition))
+
+			require.NoError(t, shard.EraseExpiredTraces(t.Context()))
+			_, err := shard.Purge(t.Context())
+			require.NoError(t, err)
+			testutil.WaitUntil(t, "no file holds the expired spans", func() bool {
+				content := lifecycleFixture{}.readStoredBytes(cluster)
+				return !slices.ContainsFunc(expired, func(revision model.Revision) bool { return bytes.Contains(content, revision.Data[0].Blocks[:16]) })
+			})
+			cluster.requireLookup(first, kept)
+		})
+	}
+}
+
+func TestRepeatedDeletionKeepsTraceThatWasStoredAgain(t *testing.T) {
+	t.Parallel()
+	cluster, revisions := startCluster(t, Config{}, useSmallBlobs), newTraceGenerator(10).generateTraces(2)
+	cluster.storeSegments(2, revisions...)
+	require.NoError(t, cluster.getLeaderShard().RepeatDeletions(t.Context(), []catalog.Tombstone{
+		{TraceID: revisions[0].Header.TraceID, DeletedAtUnixMicro: time.Now().UnixMicro()},
+		{TraceID: revisions[1].Header.TraceID, DeletedAtUnixMicro: time.Now().Add(-2 * tombstoneLifetime).UnixMicro()},
+	}))
+	cluster.requireLookup(revisions, revisions[1:])
+}

@@ -1,0 +1,52 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/client"
+	"github.com/dalmora-pay/retrace/internal/localcluster"
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+func TestForcedRecoveryRepeatsDeletionsThatAnyCoordinatorKnows(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Coordinators: 4, Shards: 1, HostNames: localcluster.GetHostNames(1)})
+	provider := connectLibrary(t, cluster.Agents[0])
+	ctx, span := provider.Tracer("test").Start(t.Context(), "deleted")
+	span.End()
+	require.NoError(t, provider.Trigger(ctx, "manual"))
+	id := client.TraceID(span.SpanContext().TraceID())
+	waitForTrace(t, cluster.Coordinators[0], id)
+	cluster.Agents[0].Kill()
+
+	var replicas []*localcluster.Node
+	var other *localcluster.Node
+	for _, node := range cluster.Coordinators {
+		if _, err := os.Stat(filepath.Join(node.DataDirectory, "shards", "0")); err == nil {
+			replicas = append(replicas, node)
+		} else {
+			other = node
+		}
+	}
+	require.Len(t, replicas, 3)
+	waitForTrace(t, replicas[0], id)
+	require.NoError(t, localcluster.WaitUntilReady(newWaitContext(t), replicas[0]))
+	replicas[0].Stop()
+	testutil.WaitForSuccess(t, func() error { return other.Client.DeleteTrace(t.Context(), id) })
+	for _, node := range replicas[1:] {
+		node.Kill()
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+	}
+	for _, node := range replicas {
+		require.NoError(t, node.Start())
+	}
+	testutil.WaitForSuccess(t, func() error {
+		_, err := replicas[0].Client.ForceRecovery(t.Context(), true)
+		return err
+	})
+	require.NoError(t, checkTraceIsAbsent(t, replicas[0], id))
+}
