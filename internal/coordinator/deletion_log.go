@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -38,12 +39,10 @@ func (n *Node) registerDeletionLogHandlers(mux *http.ServeMux) {
 	mux.Handle("POST "+appendDeletionPath, peerrpc.NewHandler(func(_ context.Context, entry deletionlog.Entry) (struct{}, error) {
 		return struct{}{}, deletionlog.AppendEntry(directory, entry, n.config.Store.Retention+deletionLogMargin)
 	}))
-	mux.HandleFunc("POST "+readDeletionsPath, func(writer http.ResponseWriter, _ *http.Request) {
-		content, err := deletionlog.ReadFiles(directory)
-		if err != nil {
-			n.logger.Error("a part of the deletion log is unreadable", "error", err)
+	mux.HandleFunc("GET "+readDeletionsPath, func(writer http.ResponseWriter, _ *http.Request) {
+		if err := deletionlog.CopyFiles(writer, directory); err != nil {
+			n.logger.Error("a part of the deletion log was not sent", "error", err)
 		}
-		_, _ = writer.Write(content) // The client detects a short body.
 	})
 }
 
@@ -63,6 +62,23 @@ func (n *Node) logDeletion(ctx context.Context, ids []model.TraceID) {
 	calls.Wait()
 }
 
+// fetchDeletionLog does not use package peerrpc, which limits the size of a response. With an error it may return a prefix.
+func (n *Node) fetchDeletionLog(ctx context.Context, address string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+readDeletionsPath, http.NoBody)
+	if err != nil {
+		return nil, err
+	}
+	response, err := n.network.Client().Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("status is %d, expected 200", response.StatusCode)
+	}
+	return io.ReadAll(response.Body)
+}
+
 // fetchDeletions returns the latest deletion of each trace in the logs of the coordinators that answer.
 func (n *Node) fetchDeletions(ctx context.Context) (tombstones []catalog.Tombstone) {
 	ctx, cancel := context.WithTimeout(ctx, readDeletionsTimeout)
@@ -72,7 +88,7 @@ func (n *Node) fetchDeletions(ctx context.Context) (tombstones []catalog.Tombsto
 	deletionTimes := make(map[model.TraceID]int64)
 	for _, node := range n.cluster.GetTopology().Nodes {
 		calls.Go(func() {
-			content, err := peerrpc.Post(ctx, n.network.Client(), node.Address, readDeletionsPath, nil)
+			content, err := n.fetchDeletionLog(ctx, node.Address)
 			if err != nil {
 				n.logger.Warn("coordinator did not send its deletion log", "coordinator", node.Name, "error", err)
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -202,4 +203,38 @@ func TestExportCountsOnlyDeliveredRevisions(t *testing.T) {
 	source.storeSpan(historyTraceID, "d", "", true)
 	source.commit(catalog.EncodeExpire(expiredPosition))
 	require.Equal(t, []string{"a", "b", "c", "d"}, source.exportSpans(), "in a first export")
+}
+
+// measuringCluster records the size of the largest request of a restore, before compression.
+type measuringCluster struct {
+	*historyCluster
+	maxRequestBytes int
+}
+
+func (c *measuringCluster) RestoreSegment(ctx context.Context, data []byte) (client.RestoreResult, error) {
+	pages, err := segment.DecodePages(data)
+	if err != nil {
+		return client.RestoreResult{}, err
+	}
+	c.maxRequestBytes = max(c.maxRequestBytes, len(segment.EncodePages(pages, false)))
+	return c.historyCluster.RestoreSegment(ctx, data)
+}
+
+func TestLargeTraceIsRestoredInParts(t *testing.T) {
+	t.Parallel()
+	const revisionBytes, revisionCount = 3 << 20, 3
+	source, target := startHistoryClusters(t)
+	var revisions []model.Revision
+	for range revisionCount {
+		revision := source.buildRevision(historyTraceID, revisions, "a", "", true)
+		revision.Data[0].Blocks = []byte(strings.Repeat("a", revisionBytes))
+		revisions = append(revisions, revision)
+	}
+	source.storeSegments(1, revisions...)
+	destination := &measuringCluster{historyCluster: target}
+	result, err := backup.Restore(t.Context(), destination, source.createBackup(), new(backup.Progress))
+	require.NoError(t, err)
+	require.Equal(t, []int{1, 0}, []int{result.AddedTraces, result.RepairedTraces})
+	require.Less(t, destination.maxRequestBytes, 2*revisionBytes)
+	target.requireStored(revisions)
 }

@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -46,17 +47,18 @@ func AppendEntry(directory string, entry Entry, maxAge time.Duration) error {
 	return errors.Join(writeErr, err, file.Sync(), file.Close(), durable.SyncDirectory(directory))
 }
 
-// ReadFiles returns the content of all files, for ParseTombstones.
-func ReadFiles(directory string) (content []byte, err error) {
+// CopyFiles writes the content of all files to output, for ParseTombstones. It continues after an unreadable file.
+func CopyFiles(output io.Writer, directory string) error {
 	files, err := os.ReadDir(directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil
 	}
 	for _, listed := range files {
 		data, readErr := os.ReadFile(filepath.Join(directory, listed.Name()))
-		content, err = append(content, data...), errors.Join(err, readErr)
+		_, writeErr := output.Write(data)
+		err = errors.Join(err, readErr, writeErr)
 	}
-	return content, err
+	return err
 }
 
 // ParseTombstones skips truncated lines.
