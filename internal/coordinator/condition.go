@@ -2,12 +2,14 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"time"
 
 	"github.com/prometheus/procfs"
 
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
+	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -29,6 +31,7 @@ func (n *Node) followCondition(ctx context.Context) {
 		n.cluster.SetCondition(raftgroup.Condition{
 			SlowNetwork: n.hub.IsNodeSlow(n.cluster.GetSelf().Name),
 			Loaded:      utilization >= loadedUtilization || n.getMeanShardLoad() >= loadedShardLoad,
+			FailedStore: errors.Is(n.store.CheckIndexes(), store.ErrIndexWrite),
 		})
 	}
 }

@@ -9,13 +9,15 @@ const transferDelay = 2 * time.Second
 // slowWriteLatency is the mean log write latency from which a node yields leadership to one with a faster disk.
 const slowWriteLatency = 100 * time.Millisecond
 
-// Condition is what a node knows about itself, apart from its disk.
+// Condition is what a node knows about itself, apart from its logs.
 type Condition struct {
 	// SlowNetwork makes the node give its leaderships to others, and take none back.
 	SlowNetwork bool `json:"slow_network"`
 	// Loaded keeps it from taking those of a node with a slow network. A change of leader repeats work, and so would
 	// deepen an overload.
 	Loaded bool `json:"loaded"`
+	// FailedStore says that the state machines cannot write their files. It counts as a failed write of the log.
+	FailedStore bool `json:"-"`
 }
 
 // SetCondition replaces the node's Condition.

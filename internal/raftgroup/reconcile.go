@@ -38,7 +38,7 @@ func (r *replica) getLeaderView() *leaderView {
 	}
 	view := &leaderView{
 		selfID: r.id, term: r.term, config: r.config, placement: r.group.placement.Load(),
-		diskDegraded: r.tickCount < r.disk.degradedUntilTick, writeLatency: r.disk.writeLatency,
+		diskDegraded: r.isDiskDegradedLocked(), writeLatency: r.disk.writeLatency,
 		slowNetwork:    r.host.condition.Load().SlowNetwork,
 		configIsRecent: r.tickCount < r.configTick+removalDelayTicks,
 		responsive:     map[uint64]bool{}, replicating: map[uint64]bool{},

@@ -82,7 +82,7 @@ func (r *replica) buildReport() (*report, error) {
 	}
 	return &report{
 		ID: r.id, Name: r.host.options.NodeName, LogState: r.logState, Term: r.term, Last: r.last, Config: *r.config,
-		Healthy: r.getUnreadyReasonLocked() == "" && r.tickCount >= r.disk.degradedUntilTick, WriteLatency: r.disk.writeLatency,
+		Healthy: r.getUnreadyReasonLocked() == "" && !r.isDiskDegradedLocked(), WriteLatency: r.disk.writeLatency,
 		Condition: *r.host.condition.Load(), PartnerID: r.pairing.partner.ID, Witness: r.pairing.getWitness(),
 	}, nil
 }

@@ -35,6 +35,10 @@ func (d *diskHealth) update(tick uint64) {
 	}
 }
 
+func (r *replica) isDiskDegradedLocked() bool {
+	return r.tickCount < r.disk.degradedUntilTick || r.host.condition.Load().FailedStore
+}
+
 // writeTask is either raft's MsgStorageAppend, or another operation on the log that is ordered with those.
 type writeTask struct {
 	message     *raftpb.Message

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/system/filesystem"
 	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
@@ -85,18 +85,10 @@ func (q *queueReader) getMaxUnreadAge() time.Duration {
 }
 
 // guardAccess runs access and turns a memory fault inside the mapping into an error. Other panics continue.
-func (q *queueReader) guardAccess(access func()) (err error) {
-	previous := debug.SetPanicOnFault(true)
-	defer func() {
-		debug.SetPanicOnFault(previous)
-		if cause := recover(); cause != nil {
-			if fault, ok := cause.(interface{ Addr() uintptr }); !ok || !q.containsAddress(fault.Addr()) {
-				panic(cause)
-			}
-			err = errMemoryFault
-		}
-	}()
-	access()
+func (q *queueReader) guardAccess(access func()) error {
+	if filesystem.CatchMappingFault(q.containsAddress, access) {
+		return errMemoryFault
+	}
 	return nil
 }
 

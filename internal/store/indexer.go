@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
@@ -25,6 +26,7 @@ const tableFetchTimeout = 2 * time.Second
 type indexer struct {
 	demand   wait.Signal
 	advanced notifier
+	failure  atomic.Pointer[indexFailure]
 	// erasedBytes holds the size of each Pack.Erased that is known to be applied to the pack's table.
 	erasedBytes map[catalog.PackID]int64
 }
@@ -44,6 +46,9 @@ func (s *Shard) readIndexed(ctx context.Context, read func(*catalog.Catalog) err
 			return err
 		}
 		s.indexer.demand.Notify()
+		if err := s.checkIndexProgress(); err != nil {
+			return err
+		}
 		select {
 		case <-advanced:
 		case <-ctx.Done():
@@ -70,18 +75,19 @@ func (s *Shard) advanceIndex() error {
 				delete(s.indexer.erasedBytes, pack.ID)
 				s.purger.tableRewriteCount.Store(0)
 			}
-			err = s.index.FlushPack(pack)
+			if err = s.index.FlushPack(pack); err != nil {
+				err = fmt.Errorf("%w: %w", ErrIndexWrite, err)
+			}
 		case position >= state.EndPosition:
-			s.indexer.advanced.notifyAll()
+			s.recordIndexResult(position, nil)
 			return errors.Join(s.index.RemoveExpired(state), s.eraseRows(state))
 		case isSealed && position == pack.Position && s.indexWholePack(pack) == nil:
 		default:
 			err = s.indexSegment(reader, pack, position-pack.Position)
 		}
-		if err != nil {
+		if s.recordIndexResult(position, err); err != nil {
 			return err
 		}
-		s.indexer.advanced.notifyAll()
 	}
 	return nil
 }

@@ -127,9 +127,9 @@ func (node *Node) Start(directory string, coordinator Coordinator) {
 // readiness of its replicas, is nil. Otherwise it returns the reason that an operator should address first.
 func (node *Node) CheckReady(replicaErr error) error {
 	if node.bucket != nil {
-		return cmp.Or(node.CheckBackend(), replicaErr)
+		return cmp.Or(node.CheckBackend(), replicaErr, node.CheckIndexes())
 	}
-	return cmp.Or(node.holders.CheckRemoved(), replicaErr, node.holders.CheckReady())
+	return cmp.Or(node.holders.CheckRemoved(), replicaErr, node.CheckIndexes(), node.holders.CheckReady())
 }
 
 // Close stops the work of Start and waits for it. All shards must be closed.

@@ -235,6 +235,9 @@ func (s *Shard) waitForErasure(ctx context.Context, term uint64) (silentNodes []
 	ctx, cancel := context.WithTimeout(ctx, purgeDelay) // A replica that cannot write must not hold up the next purge.
 	defer cancel()
 	expected := s.getCatalog().RewriteCount
+	if bucket, isS3 := s.backend.(*s3.Backend); isS3 {
+		bucket.RequestRecheck()
+	}
 	s.purger.packRewriteCount.Store(0) // As a follower, this replica was not responsible for the bucket.
 	err = s.waitInTerm(ctx, term, func() bool {
 		if local, _ := s.serveRewriteCount(ctx, struct{}{}); local < expected {

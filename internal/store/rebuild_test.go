@@ -151,3 +151,17 @@ func TestPurgeErasesTheSpanDataOfLostSegments(t *testing.T) {
 	require.False(t, isStored())
 	cluster.requireStored([]model.Revision{revisions[0], revisions[2]})
 }
+
+func TestFileOfAnUncommittedRebuildIsDeleted(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, oneParity, useSmallBlobs)
+	revisions := newTraceGenerator(largeBlockBytes).generateTraces(1)
+	cluster.storeSegments(1, revisions...)
+	blob := cluster.getLeaderShard().getCatalog().ListBlobs()[0]
+	blob.Fragments = slices.Clone(blob.Fragments)
+	blob.Fragments[0].Version.Generation = 2
+	require.NoError(t, os.WriteFile(cluster.getFragmentPath(blob, 0), nil, 0o600))
+	cluster.electLeader(1)
+	cluster.waitForIntactFragments()
+	cluster.requireStored(revisions)
+}

@@ -94,6 +94,7 @@ func (node *Node) OpenShard(shard int, directory, clusterID string, group Group)
 	s.taskGroup = newTaskGroup(node.logger.With("shard", shard))
 	s.logID = xxhash.Sum64String(clusterID + "/" + s.label)
 	s.peers = &peer.Client{LocalName: node.name, Network: node.network, PathPrefix: pathPrefix + s.formatLogID(), GetReplicas: group.GetReplicas}
+	s.peers.ListRunningNodes = node.holders.ListRunningNodes
 	s.allocator.logID, s.allocator.packBytes = s.logID, node.packBytes
 	s.indexer.demand, s.indexer.erasedBytes = wait.NewSignal(), make(map[catalog.PackID]int64)
 	var err error

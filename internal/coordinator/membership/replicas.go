@@ -134,7 +134,13 @@ func (s *replicaSet) checkReady(topology *Topology) error {
 	self := s.cluster.GetSelf()
 	switch node, isMember := topology.FindNode(self.Name); {
 	case !isMember:
-		return fmt.Errorf("coordinator %s is not a cluster member and holds %d replicas", self.Name, len(groups))
+		replicaCount := 0
+		for index := metadataGroup; index < len(topology.Shards); index++ {
+			if groups[index] != nil || s.hasFiles(index) { // A node that is starting has not opened its replicas yet.
+				replicaCount++
+			}
+		}
+		return fmt.Errorf("coordinator %s is not a cluster member and holds %d replicas", self.Name, replicaCount)
 	case node.Address != self.Address:
 		return fmt.Errorf("the cluster has coordinator %s at %s, not %s: run `retrace admin replace`", self.Name, node.Address, self.Address)
 	case lastError != nil:

@@ -69,7 +69,7 @@ func (s *Shard) eraseData(ctx context.Context, blob catalog.Blob, erased catalog
 	if nodes == nil {
 		return fmt.Errorf("rewrite blob %s: only %d of %d coordinators can take fragments", blob.ID, len(writable), len(placement.ring))
 	}
-	return s.rebuildBlob(ctx, blob, nodes, nil, erased)
+	return s.rebuildBlob(ctx, blob, blob, nodes, nil, erased)
 }
 
 // RemoveUncommitted deletes, on every node that answers, the bytes that the catalog does not refer to. It returns the
@@ -95,8 +95,15 @@ func (s *Shard) AcceptDataLoss(ctx context.Context) (lostBytes int64, err error)
 		if err != nil {
 			return 0, err
 		}
-		result, _ := s.verifier.findResult(&blob)
-		if count += result.corruptBytes; count > 0 && !blob.IsLossAccepted {
+		// Successors may lack the traces of a purge that a forced recovery has undone.
+		hasTooFewFragments, sources := count > 0, taken.selectSources(blob)
+		if !slices.Equal(sources.Fragments, blob.Fragments) {
+			if count, err = s.countLostBytes(ctx, taken, &sources); err != nil {
+				return 0, err
+			}
+		}
+		result, _ := s.verifier.findResult(&sources)
+		if count += result.corruptBytes; (hasTooFewFragments || count > 0) && !blob.IsLossAccepted {
 			ids, lostBytes = append(ids, blob.ID), lostBytes+count
 		}
 	}

@@ -41,13 +41,14 @@ type auditSchedule struct {
 // inventory holds the files of one shard on every node that answered, and a catalog from before the answers.
 type inventory struct {
 	clusterView
-	logID uint64
-	state *catalog.Catalog
-	files map[string]map[fragment.Key]fragment.File // By node name.
+	logID      uint64
+	state      *catalog.Catalog
+	files      map[string]map[fragment.Key]fragment.File // By node name.
+	successors map[catalog.BlobID][]successor
 }
 
 func (s *Shard) takeInventory(ctx context.Context) *inventory {
-	taken := &inventory{s.cluster.getView(), s.LogID, s.GetCatalog(), make(map[string]map[fragment.Key]fragment.File)}
+	taken := &inventory{s.cluster.getView(), s.LogID, s.GetCatalog(), make(map[string]map[fragment.Key]fragment.File), nil}
 	nodes := slices.DeleteFunc(slices.Collect(maps.Values(taken.nodes)), func(node nodeState) bool { return !node.isUp })
 	listFiles := func(ctx context.Context, node nodeState) ([]fragment.File, error) {
 		return node.holder.ListFiles(ctx, s.LogID)
@@ -61,6 +62,7 @@ func (s *Shard) takeInventory(ctx context.Context) *inventory {
 			taken.files[nodes[index].holder.Name] = files
 		}
 	}
+	taken.successors = taken.listSuccessors()
 	return taken
 }
 
@@ -154,6 +156,7 @@ func (s *Shard) repairBlobs(ctx context.Context, taken *inventory) (damagedNodes
 	var degradedBytes int64
 	damagedNodes = make(map[string]bool)
 	for _, blob := range taken.state.ListBlobs() {
+		previousDegradedBytes := degradedBytes
 		for index, stored := range blob.Fragments {
 			if !taken.isIntact(&blob, index) {
 				damagedNodes[stored.Node], degradedBytes = taken.hasAnswered(stored.Node), degradedBytes+blob.Extents.CountBytes()
@@ -164,9 +167,11 @@ func (s *Shard) repairBlobs(ctx context.Context, taken *inventory) (damagedNodes
 			degradedBytes += blob.Extents.CountBytes()
 		}
 		if needsRepair && taken.state.IsBlobClosed(blob.ID) {
-			repairs = append(repairs, func() error { return s.repairBlob(ctx, taken.placement, blob, kept) })
+			repairs = append(repairs, func() error { return s.repairBlob(ctx, taken, blob, kept) })
 		} else if needsRepair {
 			s.StartNewBlob()
+		} else if isIntact := degradedBytes == previousDegradedBytes; isIntact && len(taken.successors[blob.ID]) > 0 {
+			repairs = append(repairs, func() error { return s.advanceGeneration(ctx, blob) })
 		}
 	}
 	s.degradedBytes.Store(degradedBytes)
@@ -198,13 +203,14 @@ func (s *Shard) selectKeptFragments(taken *inventory, blob *catalog.Blob) (kept 
 }
 
 // repairBlob waits for absent nodes rather than add parity, which would take more space until the blob expires.
-func (s *Shard) repairBlob(ctx context.Context, placement *placement, blob catalog.Blob, kept []string) error {
+func (s *Shard) repairBlob(ctx context.Context, taken *inventory, blob catalog.Blob, kept []string) error {
+	placement := taken.placement
 	_, writable := s.cluster.listWritable()
 	nodes := placement.completeLayout(kept, blob.DataCount, writable)
 	if nodes == nil || len(nodes) > len(placement.completeLayout(kept, blob.DataCount, placement.ring)) {
 		return fmt.Errorf("repair blob %s: only %d of %d coordinators can take fragments", blob.ID, len(writable), len(placement.ring))
 	}
-	return s.rebuildBlob(ctx, blob, nodes, kept, nil)
+	return s.rebuildBlob(ctx, blob, taken.selectSources(blob), nodes, kept, nil)
 }
 
 // Scrub makes the holders verify the blobs in which a read failed and, on the leader, one further blob if it is due.

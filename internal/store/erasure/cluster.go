@@ -221,6 +221,16 @@ func (c *Cluster) getVersion() uint64 {
 	return c.version
 }
 
+// ListRunningNodes returns the other nodes that answer, including former members.
+func (c *Cluster) ListRunningNodes() (running []peer.Replica) {
+	for name, node := range c.getView().nodes {
+		if node.isUp && name != c.LocalName {
+			running = append(running, peer.Replica{Name: name, Address: node.holder.Address})
+		}
+	}
+	return running
+}
+
 // CountWritable returns the number of members that get new fragments.
 func (c *Cluster) CountWritable() int {
 	_, writable := c.listWritable()

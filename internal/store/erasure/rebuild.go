@@ -205,10 +205,10 @@ func (c *blobContent) encodeStripe(logID uint64, rebuilt *catalog.Blob, stripe c
 	return nil
 }
 
-// rebuildBlob moves a closed blob to nodes, once it has verified every payload. It writes each fragment that kept does not name
+// rebuildBlob moves a closed blob to nodes, once it has verified every payload in sources. It writes each fragment that kept does not name
 // or that has wrong bytes, and commits them. erased is in the offsets of Blob.GetDataExtent. If it is not empty, or the blob's loss is
 // accepted, kept must name none.
-func (s *Shard) rebuildBlob(ctx context.Context, blob catalog.Blob, nodes, kept []string, erased catalog.ExtentSet) error {
+func (s *Shard) rebuildBlob(ctx context.Context, blob, sources catalog.Blob, nodes, kept []string, erased catalog.ExtentSet) error {
 	if err := s.cluster.rebuilds.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -221,7 +221,7 @@ func (s *Shard) rebuildBlob(ctx context.Context, blob catalog.Blob, nodes, kept 
 			unverified |= 1 << index
 		}
 	}
-	content, err := s.loadBlob(ctx, &blob, unverified)
+	content, err := s.loadBlob(ctx, &sources, unverified)
 	if err != nil {
 		return err
 	}
@@ -248,9 +248,10 @@ func (s *Shard) rebuildBlob(ctx context.Context, blob catalog.Blob, nodes, kept 
 		}
 	}
 	if err := writes.Wait(); err != nil {
-		// A new generation with the same fragments makes the files of this attempt garbage.
-		blob.Generation++
-		return errors.Join(err, s.Propose(ctx, catalog.EncodeReplaceBlob(blob)))
+		if !slices.Equal(sources.Fragments, blob.Fragments) {
+			return err // A new generation could make sources garbage.
+		}
+		return errors.Join(err, s.advanceGeneration(ctx, blob))
 	}
 	if err := s.Propose(ctx, catalog.EncodeReplaceBlob(rebuilt)); err != nil {
 		return err

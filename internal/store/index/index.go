@@ -47,12 +47,11 @@ type Index struct {
 	logger    *slog.Logger
 	// damagedPosition is a position in the oldest damaged file that expires together with that file, or noDamage.
 	damagedPosition atomic.Int64
-	// removedPosition is the catalog's start at the last RemoveExpired. Only the writer uses it.
-	removedPosition int64
 
 	// mutex guards runs, and the writer's changes to the fields after it.
 	mutex           sync.RWMutex
 	runs            []*run
+	removedPosition int64 // The catalog's start at the last RemoveExpired.
 	flushedPosition int64
 	position        int64
 	openPack        catalog.PackID

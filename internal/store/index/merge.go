@@ -28,6 +28,10 @@ func (x *Index) Compact(ctx context.Context, startPosition int64) error {
 	if err != nil || len(inputs) == 0 {
 		return err
 	}
+	return x.readRuns(inputs, func() error { return x.mergeRuns(ctx, inputs, startPosition) })
+}
+
+func (x *Index) mergeRuns(ctx context.Context, inputs []*run, startPosition int64) error {
 	for _, input := range inputs {
 		if err := input.verifyEntries(0, input.entryCount); err != nil {
 			return x.reportCorruption(input.end-1, err)

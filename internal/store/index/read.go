@@ -13,12 +13,40 @@ import (
 
 // FindPages returns, for each ID, the pages in state that may hold its revisions, in commit order. Two IDs with the
 // same 64-bit hash share their pages.
-func (x *Index) FindPages(state *catalog.Catalog, ids []model.TraceID) ([][]Location, error) {
+func (x *Index) FindPages(state *catalog.Catalog, ids []model.TraceID) (pages [][]Location, err error) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	if x.position < state.EndPosition || x.hasDivergedLocked(state) {
-		return nil, ErrBehind
+	if err := x.checkCoverageLocked(state, state.EndPosition); err != nil {
+		return nil, err
 	}
+	err = x.readRuns(x.runs, func() (err error) {
+		pages, err = x.findPagesLocked(state, ids)
+		return err
+	})
+	return pages, err
+}
+
+// checkCoverageLocked returns ErrBehind unless the index describes state up to endPosition.
+func (x *Index) checkCoverageLocked(state *catalog.Catalog, endPosition int64) error {
+	// Raft may still be replaying its log when Reconcile runs, so only the catalog of a reader shows a wrong start.
+	if start := x.getStartLocked(); start > state.StartPosition && state.EndPosition > state.StartPosition {
+		return x.reportCorruption(state.StartPosition, fmt.Errorf("index starts at position %d, expected at most %d", start, state.StartPosition))
+	}
+	if x.position < endPosition || x.hasDivergedLocked(state) {
+		return ErrBehind
+	}
+	return nil
+}
+
+// getStartLocked returns the position below which entries may have been dropped.
+func (x *Index) getStartLocked() int64 {
+	if len(x.runs) > 0 {
+		return max(x.removedPosition, x.runs[0].start)
+	}
+	return x.flushedPosition
+}
+
+func (x *Index) findPagesLocked(state *catalog.Catalog, ids []model.TraceID) ([][]Location, error) {
 	isOutside := func(page Location) bool {
 		return page.Position < state.StartPosition || page.Position >= state.EndPosition
 	}
@@ -65,8 +93,8 @@ func (x *Index) ReadTable(state *catalog.Catalog, pack catalog.Pack, read func(*
 func (x *Index) readTableIfOpen(state *catalog.Catalog, pack catalog.Pack, read func(*table.Reader) error) (isSealed bool, err error) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	if x.position < pack.GetEndPosition() || x.hasDivergedLocked(state) {
-		return false, ErrBehind
+	if err := x.checkCoverageLocked(state, pack.GetEndPosition()); err != nil {
+		return false, err
 	}
 	if pack.Position < x.flushedPosition {
 		return true, nil

@@ -38,6 +38,9 @@ func (x *Index) Skip(pack catalog.Pack, lost catalog.Extent) {
 
 // FlushPack moves the index of a sealed pack, which ends at the index's position, from memory to files.
 func (x *Index) FlushPack(pack catalog.Pack) error {
+	if err := os.MkdirAll(x.directory, 0o700); err != nil {
+		return err
+	}
 	// The rename keeps a concurrent reader from seeing a partial file during a rebuild.
 	path := x.GetTablePath(pack.ID)
 	encoded := x.openTable.AppendTo(bufferpool.Bytes.Get(x.openTable.GetMaxEncodedSize()))
@@ -77,17 +80,32 @@ func (x *Index) Reconcile(state *catalog.Catalog) {
 	if damaged < state.StartPosition {
 		damaged = noDamage
 	}
+	if damaged < x.getStartLocked() || len(x.runs) == 0 && isInsidePack(state, x.flushedPosition) {
+		x.removeRunsLocked(0)
+		x.removedPosition = 0
+		x.restartAtLocked(state.StartPosition)
+		os.Remove(filepath.Join(x.directory, startFileName)) // If the file remains, the next start repeats the rebuild.
+	}
 	firstInvalid := slices.IndexFunc(x.runs, func(r *run) bool { return r.end > damaged || hasDiverged(r.runInfo, state) })
 	if firstInvalid >= 0 {
 		x.restartAtLocked(x.runs[firstInvalid].start)
-		for _, invalid := range x.runs[firstInvalid:] {
-			invalid.remove()
-		}
-		x.runs = x.runs[:firstInvalid]
+		x.removeRunsLocked(firstInvalid)
 	}
 	if x.flushedPosition < state.StartPosition || x.hasDivergedLocked(state) {
 		x.restartAtLocked(max(x.flushedPosition, state.StartPosition))
 	}
+}
+
+func (x *Index) removeRunsLocked(firstIndex int) {
+	for _, invalid := range x.runs[firstIndex:] {
+		invalid.remove()
+	}
+	x.runs = x.runs[:firstIndex]
+}
+
+func isInsidePack(state *catalog.Catalog, position int64) bool {
+	pack, _ := state.FindPackAt(position)
+	return pack.Position < position && position < pack.GetEndPosition()
 }
 
 // hasDivergedLocked reports whether the newest part of the index has commits that a forced recovery discarded.
@@ -125,9 +143,9 @@ func (x *Index) RemoveExpired(state *catalog.Catalog) error {
 	if err := errors.Join(err, os.WriteFile(filepath.Join(x.directory, startFileName), start, 0o600)); err != nil {
 		return fmt.Errorf("remove index files below position %d: %w", state.StartPosition, err)
 	}
-	x.removedPosition = state.StartPosition
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	x.removedPosition = state.StartPosition
 	for len(x.runs) > 0 && x.runs[0].end <= state.StartPosition {
 		x.runs[0].remove()
 		x.runs = x.runs[1:]

@@ -44,6 +44,8 @@ type Client struct {
 	Network     *transport.Network
 	PathPrefix  string // Selects the shard on the other node.
 	GetReplicas func() []Replica
+	// ListRunningNodes returns all other coordinators that answer. It is optional.
+	ListRunningNodes func() []Replica
 
 	// preferredName is the replica that served the last FetchFromAny, so a paused replica delays only one read.
 	preferredName atomic.Pointer[string]

@@ -59,7 +59,8 @@ func (d *disk) erasePages(pack catalog.Pack) error {
 		return err
 	}
 	data = data[:min(int64(len(data)), pack.Length)]
-	if err := segment.ErasePages(data, segment.Location{LogID: d.logID, Pack: pack.ID}, pack.Erased); err != nil {
+	if err := segment.ErasePack(data, segment.Location{LogID: d.logID, Pack: pack.ID}, pack); err != nil {
+		d.markSuspect(pack.ID)
 		return err
 	}
 	defer filesystem.DropCache(path)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -63,7 +64,15 @@ func (b *Backend) querySources(ctx context.Context, peers []peer.Replica, packs 
 	for index, pack := range packs {
 		ids[index] = pack.ID
 	}
-	return peer.QueryAll[heldExtents](ctx, peer.PollTimeout, b.Peers, peers, "/extents", ids)
+	sources := peer.QueryAll[heldExtents](ctx, peer.PollTimeout, b.Peers, peers, "/extents", ids)
+	// A replica that a forced recovery or a move has left outside the group keeps its files, which may be the only copy.
+	if b.Peers.ListRunningNodes != nil && len(b.listUnavailable(packs, sources)) > 0 {
+		others := slices.DeleteFunc(b.Peers.ListRunningNodes(), func(node peer.Replica) bool {
+			return slices.ContainsFunc(peers, func(replica peer.Replica) bool { return replica.Name == node.Name })
+		})
+		maps.Copy(sources, peer.QueryAll[heldExtents](ctx, peer.PollTimeout, b.Peers, others, "/extents", ids))
+	}
+	return sources
 }
 
 // repair fetches missing segments from the peers that hold them. It never gives up on a segment, because a disk that

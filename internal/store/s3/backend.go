@@ -12,6 +12,7 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -38,6 +39,9 @@ type Backend struct {
 	mutex sync.Mutex
 	// listings caches the extents of each pack's objects, in key order. A listing may be incomplete or stale.
 	listings map[catalog.PackID][]catalog.Extent
+
+	isRecheckDue atomic.Bool
+	suspects     sync.Map // Has the catalog.PackID of each pack in which a read found invalid bytes.
 
 	// Only Maintain and ErasePages use these fields.
 	sweptAt    time.Time
@@ -106,6 +110,14 @@ func (b *Backend) listObjects(ctx context.Context, prefix, startAfter string, vi
 		}
 	}
 	return ctx.Err()
+}
+
+func (b *Backend) listPackObjects(ctx context.Context, id catalog.PackID) (objects []object, err error) {
+	err = b.listObjects(ctx, b.formatPackPrefix(id), "", func(item object) bool {
+		objects = append(objects, item)
+		return true
+	})
+	return objects, err
 }
 
 // CountMissingBytes returns zero, because a replica needs no local copy.

@@ -17,6 +17,9 @@ import (
 // ErasePages applies Pack.Erased to the objects, if leading is set, and reports whether none is left. Calls must not
 // overlap with each other or with Maintain.
 func (b *Backend) ErasePages(ctx context.Context, state *catalog.Catalog, leading bool) (isFinished bool, failures error) {
+	if b.isRecheckDue.Swap(false) {
+		clear(b.erasedBytes)
+	}
 	maps.DeleteFunc(b.erasedBytes, func(id catalog.PackID, _ int64) bool { return !leading || state.IsGarbage(id) })
 	for _, pack := range state.Sealed {
 		if erasedBytes := pack.Erased.CountBytes(); leading && erasedBytes != b.erasedBytes[pack.ID] {
@@ -27,18 +30,17 @@ func (b *Backend) ErasePages(ctx context.Context, state *catalog.Catalog, leadin
 		}
 	}
 	isSwept := !leading || b.sweptState.LatestID == state.LatestID // The sweep deletes the uncommitted copies.
-	return failures == nil && isSwept, failures
+	return failures == nil && isSwept && !b.isRecheckDue.Load(), failures
 }
+
+// RequestRecheck makes the next ErasePages inspect every erased page again, because a former leader may have uploaded an older copy.
+func (b *Backend) RequestRecheck() { b.isRecheckDue.Store(true) }
 
 // erasePack replaces each object under its own key, because an erasure changes no offset, or deletes it if nothing in it remains.
 func (b *Backend) erasePack(ctx context.Context, pack catalog.Pack) error {
 	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
 	defer cancel()
-	var objects []object
-	err := b.listObjects(ctx, b.formatPackPrefix(pack.ID), "", func(item object) bool {
-		objects = append(objects, item)
-		return true
-	})
+	objects, err := b.listPackObjects(ctx, pack.ID)
 	if err != nil {
 		return err
 	}
@@ -54,7 +56,7 @@ func (b *Backend) erasePack(ctx context.Context, pack catalog.Pack) error {
 		if err := readAt(item.extent.Start, data); err != nil {
 			return err
 		}
-		if err := segment.ErasePages(data, segment.Location{LogID: b.logID, Pack: pack.ID, Offset: item.extent.Start}, pack.Erased); err != nil {
+		if err := segment.ErasePack(data, segment.Location{LogID: b.logID, Pack: pack.ID, Offset: item.extent.Start}, pack); err != nil {
 			return err
 		}
 		return b.putObject(ctx, item, data)

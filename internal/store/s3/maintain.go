@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -50,11 +51,6 @@ func (b *Backend) Maintain(ctx context.Context, state *catalog.Catalog, leading 
 	return err
 }
 
-// FindLosses returns nothing. The service is responsible for its copies, and a read of a missing object fails.
-func (*Backend) FindLosses(context.Context, *catalog.Catalog) ([]catalog.Loss, error) {
-	return nil, nil
-}
-
 // dropLargeListings bounds the cache: the listing of a sealed pack of small objects is obsolete after its merge.
 func (b *Backend) dropLargeListings(state *catalog.Catalog) {
 	const maxSealedObjectCount = 128
@@ -96,31 +92,59 @@ func (b *Backend) cleanPack(ctx context.Context, state *catalog.Catalog, objects
 	merged := object{pack.ID, catalog.Extent{End: pack.Length}}
 	if !slices.Contains(objects, merged) {
 		committedCount := len(objects)
-		for committedCount > 0 && objects[committedCount-1].extent.End > pack.Length {
+		for committedCount > 0 && objects[committedCount-1].extent.Start >= pack.Length {
 			committedCount--
 		}
-		if pack.Length >= int64(committedCount)*minMeanObjectBytes || len(pack.Removed) > 0 {
+		// A forced recovery can leave a pack shorter than its merged object.
+		hasUncommittedEnd := slices.ContainsFunc(objects[:committedCount], func(item object) bool { return item.extent.End > pack.Length })
+		if !hasUncommittedEnd && (pack.Length >= int64(committedCount)*minMeanObjectBytes || len(pack.Removed) > 0) {
 			return b.deleteObjects(ctx, objects[committedCount:])
 		}
-		if err := b.mergeObjects(ctx, objects[:committedCount], merged); err != nil {
+		if err := b.mergeObjects(ctx, pack, objects); err != nil {
 			return err
 		}
 	}
 	return b.deleteObjects(ctx, slices.DeleteFunc(objects, func(item object) bool { return item == merged }))
 }
 
-func (b *Backend) mergeObjects(ctx context.Context, objects []object, merged object) error {
-	data := make([]byte, merged.extent.Length())
-	err := forEachObject(ctx, objects, func(ctx context.Context, item object) error {
-		return b.getObjectRange(ctx, item, item.extent.Start, data[item.extent.Start:item.extent.End])
-	})
+func (b *Backend) mergeObjects(ctx context.Context, pack catalog.Pack, objects []object) error {
+	data, invalid, err := b.readPack(ctx, pack, objects)
 	if err != nil {
 		return err
 	}
-	if !segment.FindValidExtents(data, segment.Location{LogID: b.logID, Pack: merged.pack}).Contains(merged.extent) {
-		return fmt.Errorf("merge %d objects of pack %s: %w", len(objects), merged.pack, checksum.ErrCorrupt)
+	if len(invalid) > 0 {
+		return fmt.Errorf("merge %d objects of pack %s: %w", len(objects), pack.ID, checksum.ErrCorrupt)
 	}
-	return b.putObject(ctx, merged, data)
+	// A successor may have merged and purged the pack while this node was paused.
+	if current, err := b.listPackObjects(ctx, pack.ID); err != nil || !slices.Equal(current, objects) {
+		return errors.Join(err, fmt.Errorf("the objects of pack %s may have changed during their merge", pack.ID))
+	}
+	return b.putObject(ctx, object{pack.ID, catalog.Extent{End: pack.Length}}, data)
+}
+
+// readPack returns the committed bytes of a pack, and the required segments that are absent from objects or corrupt.
+func (b *Backend) readPack(ctx context.Context, pack catalog.Pack, objects []object) (data []byte, invalid catalog.ExtentSet, err error) {
+	data, invalid = make([]byte, pack.Length), catalog.ExtentSet{{End: pack.Length}}
+	var mutex sync.Mutex
+	err = forEachObject(ctx, objects, func(ctx context.Context, item object) error {
+		extent := catalog.Extent{Start: item.extent.Start, End: min(item.extent.End, pack.Length)}
+		if extent.Length() <= 0 {
+			return nil
+		}
+		content := make([]byte, extent.Length())
+		if err := b.getObjectRange(ctx, item, extent.Start, content); err != nil {
+			return err
+		}
+		valid := segment.FindValidExtents(content, segment.Location{LogID: b.logID, Pack: pack.ID, Offset: extent.Start})
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, part := range invalid.Intersect(catalog.ExtentSet{extent}) { // Objects overlap during a merge.
+			copy(data[part.Start:part.End], content[part.Start-extent.Start:])
+		}
+		invalid = invalid.Subtract(valid)
+		return nil
+	})
+	return data, invalid.Intersect(pack.GetExtents()), err
 }
 
 func (b *Backend) deleteObjects(ctx context.Context, objects []object) error {

@@ -2,13 +2,16 @@ package s3
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"sort"
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
@@ -26,7 +29,12 @@ func (b *Backend) NewReader() segment.PackReader { return b }
 func (*Backend) GetReadConcurrency() int { return requestConcurrency }
 
 // Read implements segment.PackReader. A second attempt uses a new listing, in case the pack was merged.
-func (b *Backend) Read(ctx context.Context, id catalog.PackID, offset int64, buffer []byte, decode func([]byte) error) error {
+func (b *Backend) Read(ctx context.Context, id catalog.PackID, offset int64, buffer []byte, decode func([]byte) error) (err error) {
+	defer func() {
+		if errors.Is(err, checksum.ErrCorrupt) {
+			b.suspects.Store(id, true)
+		}
+	}()
 	ctx, cancel := context.WithTimeout(ctx, peer.GetTransferTimeout(int64(len(buffer))))
 	defer cancel()
 	if b.readRange(ctx, id, b.getListing(id), offset, buffer) != nil {
@@ -45,7 +53,7 @@ func (b *Backend) readRange(ctx context.Context, id catalog.PackID, listing []ca
 			return err
 		}
 		if extent, found = findExtent(listing, offset); !found {
-			return fmt.Errorf("none of the %d objects under %s has this offset", len(listing), b.formatPackPrefix(id))
+			return fmt.Errorf("%w: none of the %d objects under %s has this offset", checksum.ErrCorrupt, len(listing), b.formatPackPrefix(id))
 		}
 	}
 	return b.getObjectRange(ctx, object{id, extent}, offset, buffer)
@@ -93,7 +101,7 @@ func (b *Backend) extendListing(ctx context.Context, id catalog.PackID, listing 
 	return listing, nil
 }
 
-// getObjectRange fills buffer from offset, which is relative to the pack.
+// getObjectRange fills buffer from offset, which is relative to the pack. Bytes that a truncated object lacks are zeros, which fail their checksum.
 func (b *Backend) getObjectRange(ctx context.Context, item object, offset int64, buffer []byte) error {
 	var options minio.GetObjectOptions
 	start := offset - item.extent.Start
@@ -101,10 +109,17 @@ func (b *Backend) getObjectRange(ctx context.Context, item object, offset int64,
 		return err
 	}
 	key := b.formatKey(item)
-	body, _, _, err := b.bucket.client.GetObject(ctx, b.bucket.name, key, options)
+	body, info, _, err := b.bucket.client.GetObject(ctx, b.bucket.name, key, options)
 	if err == nil {
 		defer body.Close()
+		if info.Size >= 0 && info.Size < int64(len(buffer)) {
+			clear(buffer[info.Size:])
+			buffer = buffer[:info.Size]
+		}
 		_, err = io.ReadFull(body, buffer)
+	} else if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		clear(buffer)
+		return nil
 	}
 	if err != nil {
 		return fmt.Errorf("get object %s: %w", key, err)

@@ -128,6 +128,22 @@ func ErasePages(data []byte, start Location, erased catalog.ExtentSet) error {
 	return nil
 }
 
+// ErasePack is ErasePages for pack.Erased. It cannot remove the terms from a corrupt segment. So if one has an erased page, it zeroes
+// that segment once it is lost, and until then fails with checksum.ErrCorrupt.
+func ErasePack(data []byte, start Location, pack catalog.Pack) error {
+	committed := catalog.ExtentSet{{Start: start.Offset, End: start.Offset + int64(len(data))}}.Intersect(catalog.ExtentSet{{End: pack.Length}})
+	for _, invalid := range committed.Subtract(FindValidExtents(data, start)).Subtract(pack.Removed) {
+		if len(pack.Erased.Intersect(catalog.ExtentSet{invalid})) == 0 {
+			continue
+		}
+		if !pack.GetLostExtents().Contains(invalid) {
+			return fmt.Errorf("%w: segment at offset %d of pack %s", checksum.ErrCorrupt, invalid.Start, pack.ID)
+		}
+		clear(data[invalid.Start-start.Offset : invalid.End-start.Offset])
+	}
+	return ErasePages(data, start, pack.Erased)
+}
+
 // ArePagesErased reports whether readAt returns only zeros for pages.
 func ArePagesErased(pages catalog.ExtentSet, readAt func(offset int64, buffer []byte) error) bool {
 	for _, page := range pages {

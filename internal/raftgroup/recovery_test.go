@@ -114,3 +114,9 @@ func TestReplicaRebootsWhileADeadNodeIsReplaced(t *testing.T) {
 	successor.lacksData.Store(false)
 	c.waitUntil("the copy is no longer needed", dead.getGroup().IsRemoved)
 }
+
+func TestNodeWithAFailedStoreYieldsLeadership(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	c.nodes[0].process.Load().host.SetCondition(Condition{FailedStore: true})
+	c.waitForLeader(c.nodes[1:]...)
+}

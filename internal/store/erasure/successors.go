@@ -1,0 +1,55 @@
+package erasure
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/fragment"
+)
+
+// successor is a file of a later generation than its blob has in the catalog. Either its rebuild never committed, or a forced
+// recovery discarded that commit. In the second case the files of the catalog are gone, and successors hold the only copy.
+type successor struct {
+	fragment.File
+	node string
+}
+
+// listSuccessors returns the successors of each blob, with the newest last.
+func (i *inventory) listSuccessors() map[catalog.BlobID][]successor {
+	successors := make(map[catalog.BlobID][]successor)
+	for name, files := range i.files {
+		for key, file := range files {
+			if blob, found := i.state.FindBlob(key.Blob); found && key.Version.Generation > blob.Generation && key.Index < catalog.MaxFragmentCount {
+				successors[key.Blob] = append(successors[key.Blob], successor{file, name})
+			}
+		}
+	}
+	for _, files := range successors {
+		slices.SortFunc(files, func(a, b successor) int {
+			return cmp.Or(cmp.Compare(a.Key.Version.Generation, b.Key.Version.Generation), cmp.Compare(a.Size, b.Size))
+		})
+	}
+	return successors
+}
+
+// selectSources returns blob with a successor in place of each fragment that is not intact. The result is only for reading.
+func (i *inventory) selectSources(blob catalog.Blob) catalog.Blob {
+	sources := blob
+	sources.Fragments = slices.Clone(blob.Fragments)
+	for _, file := range i.successors[blob.ID] {
+		index := file.Key.Index
+		if index >= len(blob.Fragments) || !i.isIntact(&blob, index) {
+			sources.Fragments = append(sources.Fragments, make([]catalog.Fragment, max(0, index+1-len(sources.Fragments)))...)
+			sources.Fragments[index] = catalog.Fragment{Node: file.node, Version: file.Key.Version}
+		}
+	}
+	return sources
+}
+
+// advanceGeneration keeps the fragments of a blob, and makes the other files of its next generation garbage.
+func (s *Shard) advanceGeneration(ctx context.Context, blob catalog.Blob) error {
+	blob.Generation++
+	return s.Propose(ctx, catalog.EncodeReplaceBlob(blob))
+}

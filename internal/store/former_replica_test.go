@@ -1,0 +1,29 @@
+package store
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSegmentsOnAReplicaOutsideTheGroupAreNotLost(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterInZones(t, Config{}, useSmallLimits, make([]string, 4)...)
+	revisions, former := newTraceGenerator(500).generateTraces(6), cluster.nodes[3]
+	cluster.storeSegments(3, revisions...)
+	cluster.waitForEqualPackFiles()
+	for _, replica := range cluster.replicas {
+		replica.stop()
+	}
+	require.NoError(t, os.Rename(cluster.replicas[0].directory+"/packs", former.directory+"/packs"))
+	shard, err := former.node.OpenShard(0, former.directory, cluster.replicas[0].directory, former)
+	require.NoError(t, err)
+	defer shard.Close()
+	for _, replica := range cluster.replicas {
+		replica.restartEmpty()
+	}
+	cluster.waitForConnections()
+	cluster.waitForEqualPackFiles()
+	cluster.requireStored(revisions)
+}

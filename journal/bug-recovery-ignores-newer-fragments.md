@@ -1,0 +1,15 @@
+# D39: a recovery from a replica that missed a purge destroyed the other traces of the blob
+
+**Found by** a model that tested storage and the operator's tools and wrote none of the code.
+
+**Symptom.** 16 to 18 of 20 traces had no span, although enough intact fragments existed.
+
+**Cause.** The older catalog named files that the purge had replaced. The repair ignored the newer files, and then deleted them.
+
+**Fix.** A repair reads a file of a later generation in place of each fragment that is not intact. The checksums of the payloads decide what is kept.
+
+**Test.** `TestRecoveryFromAReplicaThatMissedAPurgeKeepsTheOtherTraces`.
+
+**Cost.** None measured. `LOST BYTES` does not count the traces that the undone purge had erased.
+
+No attempt failed.
