@@ -74,6 +74,8 @@ type HostData struct {
 	// HostIndex is an index into the manifest's host list of the same revision.
 	HostIndex uint32
 	Blocks    []byte
+	// LoadBlocks, if not nil, replaces Blocks in a trace that is too large to hold in memory. It is not thread-safe.
+	LoadBlocks func() ([]byte, error)
 }
 
 // Revision is the unit that the store writes. Header and Manifest describe the whole trace. Data holds only what

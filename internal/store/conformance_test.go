@@ -29,6 +29,7 @@ func runConformanceSuite(t *testing.T, fixture backendFixture) {
 	for name, test := range map[string]func(*testing.T, backendFixture){
 		"LookupAcrossTermsAndRestarts":      testLookupAcrossTermsAndRestarts,
 		"ExportResumesAfterFailover":        testExportResumesAfterFailover,
+		"LargeTraceIsExportedPageByPage":    testLargeTraceIsExportedPageByPage,
 		"ConcurrentWrites":                  testConcurrentWrites,
 		"UncommittedSegmentsAreDeleted":     testUncommittedSegmentsAreDeleted,
 		"SlowLogReplayDeletesNothing":       testSlowLogReplayDeletesNothing,

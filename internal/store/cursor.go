@@ -13,7 +13,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 
-// The limits of one lookup of ReadFinished, unless it has a single trace.
+// The limits of one lookup of ReadFinished. A larger trace is read page by page.
 const (
 	exportLookupBytes      = 8 << 20
 	exportLookupTraceCount = 128
@@ -102,16 +102,7 @@ func (s *Shard) lookupPrefix(ctx context.Context, ids []model.TraceID, positions
 		if err != nil {
 			return err
 		}
-		var traces []tracePages
-		for count := len(ids); count == len(ids) || errors.Is(err, errLookupTooLarge); count /= 2 {
-			var totalBytes int64
-			traces, err = s.readTracesWithin(ctx, state, ids[:count], pages[:count], func(byteCount int64) error {
-				if totalBytes += byteCount; totalBytes > exportLookupBytes && count > 1 {
-					return errLookupTooLarge
-				}
-				return nil
-			})
-		}
+		traces, err := s.readFirstTraces(ctx, state, ids, pages)
 		finished = make([]FinishedTrace, len(traces))
 		for rank := 0; rank < len(traces) && err == nil; rank++ {
 			trace := &finished[rank]

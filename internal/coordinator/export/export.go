@@ -51,7 +51,7 @@ type Source interface {
 	GetExportPosition() int64
 	CommitExportPosition(ctx context.Context, position int64) error
 	ReadFinished(ctx context.Context, position int64, visit func(store.FinishedTrace) error) (int64, error)
-	Lookup(ctx context.Context, ids []model.TraceID, withData bool) ([][]model.Revision, error)
+	LookupLazily(ctx context.Context, id model.TraceID) ([]model.Revision, error)
 	ListRefusals() catalog.Refusals
 	ChangeRefusals(ctx context.Context, change catalog.RefusalChange) error
 }

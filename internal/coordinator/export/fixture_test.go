@@ -91,8 +91,8 @@ func (s *testSource) ReadFinished(_ context.Context, position int64, visit func(
 	return position + 1, visit(store.FinishedTrace{Revisions: revisions, ExportedCount: exportedCount, EndPosition: position + 1})
 }
 
-func (s *testSource) Lookup(_ context.Context, ids []model.TraceID, _ bool) ([][]model.Revision, error) {
-	return [][]model.Revision{s.histories[ids[0]]}, nil
+func (s *testSource) LookupLazily(_ context.Context, id model.TraceID) ([]model.Revision, error) {
+	return s.histories[id], nil
 }
 
 func (s *testSource) ListRefusals() catalog.Refusals {

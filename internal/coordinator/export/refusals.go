@@ -115,13 +115,13 @@ func (s *shardExport) resendTrace(ctx context.Context, refusal catalog.Refusal) 
 	if ctx.Err() != nil || !slices.Contains(s.source.ListRefusals(), refusal) {
 		return ctx.Err()
 	}
-	traces, err := s.source.Lookup(ctx, []model.TraceID{refusal.TraceID}, true)
+	stored, err := s.source.LookupLazily(ctx, refusal.TraceID)
 	if err != nil {
 		return err
 	}
 	d := delivery{shardExport: s, onOverload: func() {}, onFailure: func(error) {}, isResend: true}
 	encoder := traceEncoder{exporter: s.Exporter, submit: func(r request) error { return d.deliverRequest(ctx, r) }}
-	if revisions := cutAtLastFinished(traces[0]); len(revisions) > 0 {
+	if revisions := cutAtLastFinished(stored); len(revisions) > 0 {
 		if err := errors.Join(encoder.addTrace(ctx, revisions, nil, refusal.Position), encoder.flushRequest()); err != nil {
 			return err
 		}

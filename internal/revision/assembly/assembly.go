@@ -140,7 +140,7 @@ func (a *Assembler) addParts(manifestHosts []manifest.Host, data []model.HostDat
 		if int(added.HostIndex) >= len(manifestHosts) {
 			return fmt.Errorf("host index is %d, but the manifest has %d hosts", added.HostIndex, len(manifestHosts))
 		}
-		a.parts = append(a.parts, part{int(added.HostIndex), added.Blocks})
+		a.parts = append(a.parts, part{int(added.HostIndex), added.Blocks, added.LoadBlocks})
 	}
 	return nil
 }

@@ -17,8 +17,9 @@ const (
 
 // part is the blocks of one host in one revision.
 type part struct {
-	hostIndex int // In client.Trace.Hosts.
-	blocks    []byte
+	hostIndex  int // In client.Trace.Hosts.
+	blocks     []byte
+	loadBlocks func() ([]byte, error) // model.HostData.LoadBlocks.
 }
 
 // GetProtobufSize returns the sum of the lengths that ForEachChunk yields.
@@ -91,11 +92,16 @@ func (a *Assembler) buildChunks(ctx context.Context, visitSpan func(hostIndex in
 	return flushChunk()
 }
 
-// forEachStoredSpan numbers the spans from 0, including duplicates. It wraps ErrDamaged unless visit or ctx ended it.
+// forEachStoredSpan numbers the spans from 0, including duplicates. It wraps ErrDamaged unless visit, ctx or a read ended it.
 func (a *Assembler) forEachStoredSpan(ctx context.Context, visit func(spanIndex, hostIndex int, source *otlp.Source, span []byte) error) error {
 	var spanIndex int
 	var stopErr error
 	for _, part := range a.parts {
+		if part.loadBlocks != nil {
+			if part.blocks, stopErr = part.loadBlocks(); stopErr != nil {
+				return stopErr
+			}
+		}
 		err := a.decoder.ForEachSpan(part.blocks, func(source *otlp.Source, span []byte) error {
 			if stopErr = ctx.Err(); stopErr == nil {
 				stopErr = visit(spanIndex, part.hostIndex, source, span)
