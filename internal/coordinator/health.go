@@ -50,6 +50,8 @@ func listFailures(status *model.ClusterStatus) []model.Problem {
 
 // listDegradations is like listFailures.
 func listDegradations(status *model.ClusterStatus) []model.Problem {
+	// A drained or decommissioned host is not part of any total.
+	hosts := slices.DeleteFunc(slices.Clone(status.Hosts), func(host model.AgentStatus) bool { return host.Left && !host.Expired })
 	isEveryNodeReachable := !slices.ContainsFunc(status.Coordinators, func(node model.CoordinatorStatus) bool { return !node.Reachable })
 	return []model.Problem{{
 		Severity: model.HealthDegraded, Code: "coordinator_unreachable",
@@ -81,7 +83,7 @@ func listDegradations(status *model.ClusterStatus) []model.Problem {
 		Remedy: "Unless storage is the cause, limit the busiest name in the setting trigger_limits, or add coordinators.",
 	}, {
 		Severity: model.HealthDegraded, Code: "rule_triggers_dropped",
-		Cause: describeMatches("Hosts on which a rule dropped triggers in the last minute", status.Hosts,
+		Cause: describeMatches("Hosts on which a rule dropped triggers in the last minute", hosts,
 			func(host model.AgentStatus) (any, bool) {
 				return fmt.Sprintf("%s: rule %q", host.Host, host.RuleDrops.RecentRule), host.Connected && host.RuleDrops.RecentRule != ""
 			}),
@@ -89,19 +91,19 @@ func listDegradations(status *model.ClusterStatus) []model.Problem {
 		Remedy: "For rate_limited, narrow the rule or raise its max_per_second. For expired and queue_full, find out why the cluster accepted no triggers.",
 	}, {
 		Severity: model.HealthDegraded, Code: "host_disconnected",
-		Cause: describeMatches("Hosts whose agent is silent", status.Hosts,
+		Cause: describeMatches("Hosts whose agent is silent", hosts,
 			func(host model.AgentStatus) (any, bool) { return host.Host, !host.Connected && !host.Left }),
 		Impact: "Their spans cannot be collected, and traces that they may have served are incomplete.",
 		Remedy: "Start their agents or repair the network. A host that is gone leaves the fleet after --host-expiry.",
 	}, {
 		Severity: model.HealthDegraded, Code: "host_expired",
-		Cause: describeMatches("Hosts that expired without a drain", status.Hosts,
+		Cause: describeMatches("Hosts that expired without a drain", hosts,
 			func(host model.AgentStatus) (any, bool) { return host.Host, host.Expired }),
 		Impact: "They are outside the fleet. If they still serve requests, those spans are not collected, and a trace may not list them as missing.",
 		Remedy: "Start their agents or repair the network. For a host that is gone, run `retrace admin decommission`.",
 	}, {
 		Severity: model.HealthDegraded, Code: "history_short",
-		Cause: describeMatches(fmt.Sprintf("Hosts with under %d s of history", minHistorySeconds), status.Hosts,
+		Cause: describeMatches(fmt.Sprintf("Hosts with under %d s of history", minHistorySeconds), hosts,
 			func(host model.AgentStatus) (any, bool) {
 				return host.Host, host.Connected && host.Wrapped && host.HistorySeconds < minHistorySeconds
 			}),
