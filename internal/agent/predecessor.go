@@ -1,12 +1,14 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/agent/takeover"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 // Replaced delivers one value after a successor has taken over and this agent's requests have finished: nil, or the reason
@@ -50,6 +52,10 @@ func (a *Agent) handOver(conn takeover.Conn, requested takeover.Identity) {
 		return
 	}
 	_ = conn.SetDeadline(time.Now().Add(takeoverTimeout)) // It fails only for a closed socket.
+	if !a.waitForSpillFile() {
+		_ = conn.Send(takeover.Offer{Refusal: fmt.Sprintf("the disk of --data-dir has been busy for %s: retry later", spillWaitTimeout)})
+		return
+	}
 	offer, sockets := a.listeners.createOffer()
 	if _, err := conn.Exchange(offer, &takeover.Proceed{}, sockets...); err != nil {
 		a.logger.Warn("a new agent abandoned its takeover; this one keeps running", "error", err)
@@ -60,14 +66,43 @@ func (a *Agent) handOver(conn takeover.Conn, requested takeover.Identity) {
 	a.listeners.producers.Listener.(*net.UnixListener).SetUnlinkOnClose(false)
 	a.listeners.closeAll()
 	a.pipeline.DrainInput() // Empty queues have the most space for the input of the pause.
-	err := errors.Join(a.stopBufferUsers(), conn.Send(a.pipeline.exportState()), a.closeBuffer())
+	err := a.stopBufferUsers()
+	a.pipeline.FinishDiskWrites()
+	err = errors.Join(err, conn.Send(a.pipeline.exportState()), a.closeBuffer())
 	if _, receiveErr := conn.Receive(&takeover.Proceed{}); receiveErr != nil {
 		a.replaced <- fmt.Errorf("the new agent took the buffer and then failed: %w", errors.Join(err, receiveErr))
 		return
 	}
 	a.logger.Info("a new agent has taken over; finishing the requests in progress")
 	a.finishConnections()
+	a.transferForwardingQueue()
 	a.replaced <- err
+}
+
+// spillWaitTimeout is below takeoverTimeout, after which the successor stops waiting for an offer.
+const spillWaitTimeout = 10 * time.Second
+
+// waitForSpillFile returns false if the disk is stalled. Neither process would serve while this one waits for it to close the buffer.
+func (a *Agent) waitForSpillFile() (isIdle bool) {
+	const maxLockDuration = 3 * time.Millisecond
+	ctx, cancel := context.WithTimeout(a.closing, spillWaitTimeout)
+	defer cancel()
+	for {
+		a.pipeline.runLocked(func() { isIdle = a.pipeline.WaitForDisk(maxLockDuration) })
+		if isIdle || !wait.Sleep(ctx, pollInterval) {
+			return isIdle
+		}
+	}
+}
+
+// transferForwardingQueue passes the spans that the destination has not accepted to the successor.
+func (a *Agent) transferForwardingQueue() {
+	if forwarder := a.pipeline.forwarder; forwarder != nil {
+		forwarder.TransferQueue(func(request []byte) error {
+			_, err := a.relayCall(a.closing, &takeover.Call{ForwardRequest: request})
+			return err
+		})
+	}
 }
 
 // exportState follows stopBufferUsers.

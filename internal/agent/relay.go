@@ -89,6 +89,10 @@ func (a *Agent) executeCall(call *takeover.Call, sockets []*os.File) (result tak
 		result.RelatedIDs = a.submitRelated(trigger.TraceID, trigger.Name, *trigger.Related)
 	case trigger != nil:
 		result.Outcome = a.submitTrigger(context.Background(), trigger.TraceID, trigger.Name)
+	case call.ForwardRequest != nil && a.pipeline.forwarder == nil:
+		err = errors.New("--forward-endpoint is not set")
+	case call.ForwardRequest != nil:
+		err = otlp.ScanRequest(call.ForwardRequest, a.pipeline.forwarder.AddSpan)
 	case call.HasConnection && len(sockets) == 1:
 		err = a.adoptConnection(sockets[0])
 	default:

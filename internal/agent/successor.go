@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/dalmora-pay/retrace/internal/agent/buffer"
 	"github.com/dalmora-pay/retrace/internal/agent/takeover"
 	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
 	"github.com/dalmora-pay/retrace/internal/network/wire"
@@ -125,8 +126,10 @@ func (a *Agent) waitForRelease() error {
 	if takeover.IsPeerAbsent(err) {
 		a.logger.Warn("the previous agent exited during the takeover; recovering its buffer", "error", err)
 		return nil
+	} else if err != nil {
+		return err
 	}
-	return err
+	return buffer.WaitUntilClosed(a.config.BufferDirectory)
 }
 
 // announceReady tells the supervisor that this process serves, and only then lets the predecessor exit.

@@ -44,16 +44,16 @@ type identity struct {
 // header is the start of the buffer file.
 type header struct {
 	identity
-	identityChecksum uint32 // Committed last when a buffer is created.
-	isClosed         uint32 // Set by Close, and cleared by the next Open.
-	usedAt           summary.Time
-	usedAtUnixMicro  int64
-	_                uint64 // Earlier releases store the inode of the spill file.
-	lastPinID        uint64
-	losses           summary.LossLog
-	stalls           summary.StallLog
-	exportDelay      time.Duration // See SetExportDelay. Earlier releases leave it zero.
-	overflowRoot     uint32        // See pin.Options. Earlier releases leave it zero.
+	identityChecksum            uint32 // Committed last when a buffer is created.
+	isClosed                    uint32 // Set by Close, and cleared by the next Open.
+	usedAt                      summary.Time
+	usedAtUnixMicro             int64
+	_                           uint64 // Earlier releases store the inode of the spill file.
+	lastPinID                   uint64
+	losses                      summary.LossLog
+	stalls                      summary.StallLog
+	exportDelay                 time.Duration // See SetExportDelay. Earlier releases leave it zero.
+	overflowRoot, needsRingScan uint32        // See pin.Options. Earlier releases leave them zero.
 }
 
 // trailer is the state that format version 2 added. It follows the ring. The spill log, the arrivals and the
@@ -174,7 +174,7 @@ func (b *Buffer) assembleParts() {
 	b.pins = pin.NewTable(pin.Options{
 		Ring: b.ring, Arena: b.arena, Clock: &b.clock, Roots: roots, LastPinID: &b.header.lastPinID, Redact: b.options.Redact,
 		PrepareToCopy: b.options.PrepareToCopy, Stalls: &b.header.stalls, Arrivals: arrivals, Input: b,
-		OverflowRoot: &b.header.overflowRoot, Logger: b.options.Logger, CanRedact: b.options.CanRedact,
+		OverflowRoot: &b.header.overflowRoot, NeedsRingScan: &b.header.needsRingScan, Logger: b.options.Logger, CanRedact: b.options.CanRedact,
 	})
 }
 
@@ -201,7 +201,10 @@ func (b *Buffer) attachTrailer() {
 }
 
 func (b *Buffer) createContent(bufferMetadata mapped.Metadata) error {
-	if err := errors.Join(b.file.Truncate(0), b.spillFile.Truncate(0), b.checkFreeSpace()); err != nil {
+	if err := b.checkFreeSpace(bufferMetadata.AllocatedBytes); err != nil {
+		return err
+	}
+	if err := errors.Join(b.file.Truncate(0), b.spillFile.Truncate(0)); err != nil {
 		return err
 	}
 	if err := b.file.Truncate(b.getFileBytes()); err != nil {
@@ -227,14 +230,15 @@ func (b *Buffer) createContent(bufferMetadata mapped.Metadata) error {
 	return nil
 }
 
-// checkFreeSpace refuses a file system that is too small. Allocation would fill it before it fails.
-func (b *Buffer) checkFreeSpace() error {
+// checkFreeSpace refuses a file system that is too small. Allocation would fill it before it fails. reusedBytes is the
+// space of the file that is replaced.
+func (b *Buffer) checkFreeSpace(reusedBytes int64) error {
 	var stat unix.Statfs_t
 	if err := unix.Fstatfs(int(b.file.Fd()), &stat); err != nil {
 		return fmt.Errorf("read free space: %w", err)
 	}
 	// A tmpfs without a size limit reports no blocks.
-	if freeBytes := stat.Bavail * uint64(stat.Bsize); stat.Blocks > 0 && freeBytes < uint64(b.getFileBytes()) {
+	if freeBytes := stat.Bavail*uint64(stat.Bsize) + uint64(reusedBytes); stat.Blocks > 0 && freeBytes < uint64(b.getFileBytes()) {
 		return fmt.Errorf("file system has %d free bytes and the buffer needs %d: enlarge it or lower --buffer-size", freeBytes, b.getFileBytes())
 	}
 	return nil

@@ -127,11 +127,34 @@ func (forwarder *Forwarder) AddSpan(source *otlp.Source, id model.TraceID, span 
 
 // Close sends the queued spans for a short time and stops.
 func (forwarder *Forwarder) Close() error {
+	forwarder.TransferQueue(func([]byte) error { return errors.New("the agent is exiting") })
+	return forwarder.client.Close()
+}
+
+// TransferQueue sends the queued spans for a short time, stops, and passes the rest to transfer as unredacted OTLP requests.
+func (forwarder *Forwarder) TransferQueue(transfer func(request []byte) error) {
+	forwarder.stopSender()
+	forwarder.mutex.Lock()
+	batches := forwarder.batches
+	forwarder.batches, forwarder.queuedBytes = nil, 0
+	forwarder.mutex.Unlock()
+	var err error
+	for _, batch := range batches {
+		if err == nil {
+			err = transfer(batch.AppendRequest(nil))
+		}
+		if err != nil {
+			forwarder.droppedSpans.Add(float64(batch.Count()))
+			forwarder.logger.Warn("queued spans are not forwarded", "span_count", batch.Count(), "error", err)
+		}
+	}
+}
+
+func (forwarder *Forwarder) stopSender() {
 	defer forwarder.cancel()
 	defer time.AfterFunc(shutdownDuration, forwarder.cancel).Stop()
 	forwarder.closing.Notify()
 	forwarder.sender.Wait()
-	return forwarder.client.Close()
 }
 
 func (forwarder *Forwarder) runSender(ctx context.Context) {
@@ -153,22 +176,26 @@ func (forwarder *Forwarder) sendQueuedBatches(ctx context.Context) {
 	forwarder.mutex.Unlock()
 	for range batchCount {
 		redactor := forwarder.redactor.Load()
-		if redactor == nil {
+		if redactor == nil || ctx.Err() != nil {
 			return
 		}
 		forwarder.mutex.Lock()
 		batch := forwarder.batches[0]
 		forwarder.batches = slices.Delete(forwarder.batches, 0, 1)
 		forwarder.mutex.Unlock()
-		forwarder.sendBatch(ctx, batch, redactor)
+		isAnswered := forwarder.sendBatch(ctx, batch, redactor)
 		forwarder.mutex.Lock()
-		forwarder.queuedBytes -= batch.Size()
+		if isAnswered {
+			forwarder.queuedBytes -= batch.Size()
+		} else {
+			forwarder.batches = slices.Insert(forwarder.batches, 0, batch)
+		}
 		forwarder.mutex.Unlock()
 	}
 }
 
-// sendBatch retries until the destination accepts or rejects the batch, or ctx ends.
-func (forwarder *Forwarder) sendBatch(ctx context.Context, batch *otlp.Builder, redactor *redaction.Redactor) {
+// sendBatch retries until the destination accepts or rejects the batch. It returns false if ctx ends first.
+func (forwarder *Forwarder) sendBatch(ctx context.Context, batch *otlp.Builder, redactor *redaction.Redactor) bool {
 	request, spanCount := encodeBatch(batch, redactor), int64(batch.Count())
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
@@ -184,10 +211,11 @@ func (forwarder *Forwarder) sendBatch(ctx context.Context, batch *otlp.Builder, 
 			rejectedCount = min(max(rejectedCount, 0), spanCount)
 			forwarder.rejectedSpans.Add(float64(rejectedCount))
 			forwarder.sentSpans.Add(float64(spanCount - rejectedCount))
-			return
+			return true
 		}
 		wait.Sleep(ctx, otlpclient.GetRetryDelay(err, attempt))
 	}
+	return false
 }
 
 // encodeBatch redacts the spans and repairs their UTF-8, outside the ingest path. Neither scan can fail, because

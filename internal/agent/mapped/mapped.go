@@ -94,9 +94,10 @@ func (f *File) Close() error {
 
 // Metadata is what the file system knows about a File.
 type Metadata struct {
-	Inode     uint64
-	SizeBytes int64
-	changedAt time.Time
+	Inode          uint64
+	SizeBytes      int64
+	AllocatedBytes int64
+	changedAt      time.Time
 }
 
 // GetMetadata returns the current metadata of the file.
@@ -105,7 +106,7 @@ func (f *File) GetMetadata() (Metadata, error) {
 	if err := unix.Fstat(int(f.Fd()), &stat); err != nil {
 		return Metadata{}, fmt.Errorf("stat %s: %w", f.Name(), err)
 	}
-	return Metadata{Inode: stat.Ino, SizeBytes: stat.Size, changedAt: time.Unix(stat.Ctim.Unix())}, nil
+	return Metadata{Inode: stat.Ino, SizeBytes: stat.Size, AllocatedBytes: stat.Blocks * 512, changedAt: time.Unix(stat.Ctim.Unix())}, nil
 }
 
 // ChangeTolerance is how long after recording the time a process may still write to the file.

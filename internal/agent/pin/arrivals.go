@@ -83,14 +83,22 @@ func (t *Table) SetShardCount(shardCount int) {
 func (t *Table) getShardCount() int { return len(t.arrivals.unlisted) }
 
 // AddArrival lists a trace that the set of triggers may contain, until a leader answers. It may replace the current pin. It
-// returns false if the table, the arena and the spill file are all full.
+// returns false if the table, the arena and the spill file are all full. A scan of the ring then lists the trace later.
 func (t *Table) AddArrival(id model.TraceID) bool {
+	if t.storeArrival(id) {
+		return true
+	}
+	t.requestRingScan()
+	return false
+}
+
+func (t *Table) storeArrival(id model.TraceID) bool {
 	return t.insertArrival(id) || t.spillArrivals(false) && t.insertArrival(id)
 }
 
 // GetUnansweredCount returns the number of traces, besides the pins that FillStatus counts, that a leader may still need.
 func (t *Table) GetUnansweredCount() int {
-	return t.arrivals.count + len(t.overflow)*overflowBatchSize + len(t.deferredTraces)
+	return t.arrivals.count + len(t.overflow)*overflowBatchSize + len(t.deferredTraces) + int(*t.NeedsRingScan)
 }
 
 // insertArrival returns false if the table is full.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/agent/arena"
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
-	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -91,19 +90,5 @@ func (t *Table) removeUnreadablePin(index uint32, cause error) {
 // recordUnknownPinLoss handles the loss of pins or arrivals whose trace IDs are unreadable.
 func (t *Table) recordUnknownPinLoss() {
 	t.Input.RecordBufferLoss()
-	t.needsRingScan = true
-}
-
-// scanRing lists each watched trace of the ring that has unstored records and no pin, after recordUnknownPinLoss.
-func (t *Table) scanRing() {
-	if !t.needsRingScan {
-		return
-	}
-	t.needsRingScan = false
-	for id := range t.Ring.IterateTraces {
-		if t.Input.MayBeTriggered(id) && t.Ring.GetWatch(id) != ring.WatchStored && t.findSlot(id) == 0 {
-			t.Ring.UnmarkPinned(id)
-			t.AddArrival(id)
-		}
-	}
+	t.requestRingScan()
 }

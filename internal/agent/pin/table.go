@@ -61,13 +61,14 @@ type Options struct {
 	Arena *arena.Arena
 	Clock *Clock
 	// The fields from OverflowRoot to Stalls are in mapped memory. The length of Roots limits the number of pins.
-	OverflowRoot *uint32
-	Arrivals     []model.TraceID
-	Roots        []uint32
-	LastPinID    *uint64
-	Stalls       *summary.StallLog
-	Input        InputInfo
-	Redact       RedactFunc // May be nil.
+	OverflowRoot  *uint32
+	NeedsRingScan *uint32
+	Arrivals      []model.TraceID
+	Roots         []uint32
+	LastPinID     *uint64
+	Stalls        *summary.StallLog
+	Input         InputInfo
+	Redact        RedactFunc // May be nil.
 	// CanRedact, if not nil, suspends all copying of spans into pins while it returns false.
 	CanRedact func() bool
 	// PrepareToCopy is called before a span or a block of that size is copied to the heap.
@@ -83,7 +84,7 @@ type Table struct {
 
 	arrivals         arrivalTable
 	overflow         []arena.Reference // Batches of arrivals, oldest first.
-	needsRingScan    bool
+	scan             ringScan
 	hasIndexedKeys   bool
 	deferredTraces   map[model.TraceID]struct{}
 	provisionalBytes int

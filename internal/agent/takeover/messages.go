@@ -20,6 +20,8 @@ type Call struct {
 	Spans   []Span       `json:"spans,omitempty"`
 	Records *Records     `json:"records,omitempty"`
 	Trigger *Trigger     `json:"trigger,omitempty"`
+	// ForwardRequest is an OTLP request with unredacted spans that are in the buffer, and still have to be forwarded.
+	ForwardRequest []byte `json:"forward_request,omitempty"`
 	// HasConnection says that the call carries an HTTP connection that is between two requests.
 	HasConnection bool `json:"has_connection,omitempty"`
 }

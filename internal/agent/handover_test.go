@@ -1,0 +1,84 @@
+package agent
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/agent/buffer"
+	"github.com/dalmora-pay/retrace/internal/agent/redaction"
+	"github.com/dalmora-pay/retrace/internal/agent/takeover"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+// The predecessor acts like an earlier release, which sends its state and then waits for the disk.
+func TestSuccessorWaitsForAPredecessorThatClosesTheBufferLate(t *testing.T) {
+	t.Parallel()
+	config := newConfig(t, "--takeover")
+	held, err := buffer.Open(buffer.Options{
+		Directory: config.BufferDirectory, SpillDirectory: filepath.Join(config.DataDirectory, "spill"), SizeBytes: config.BufferBytes,
+	})
+	require.NoError(t, err)
+	incarnation := held.Incarnation()
+	listener, err := takeover.Listen(config.BufferDirectory)
+	require.NoError(t, err)
+	defer listener.Close()
+	go func() {
+		defer held.Close()
+		accepted, err := listener.Accept()
+		if !assert.NoError(t, err) {
+			return
+		}
+		defer accepted.Close()
+		conn := takeover.Conn{UnixConn: accepted.(*net.UnixConn)}
+		for _, answer := range []any{takeover.Offer{}, takeover.State{}} {
+			_, err := conn.Receive(new(takeover.Proceed))
+			assert.NoError(t, err)
+			assert.NoError(t, conn.Send(answer))
+		}
+		time.Sleep(4 * time.Second) // It exceeds the timeout of mapped.File.Lock.
+	}()
+	require.Equal(t, incarnation, startAgent(t, config).pipeline.Incarnation())
+}
+
+func TestTakeoverKeepsTheForwardingQueue(t *testing.T) {
+	t.Parallel()
+	var (
+		isAvailable   atomic.Bool
+		receivedCount atomic.Int32
+	)
+	destination := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if body, _ := io.ReadAll(request.Body); isAvailable.Load() {
+			assert.NoError(t, otlp.ScanRequest(body, func(*otlp.Source, model.TraceID, []byte) { receivedCount.Add(1) }))
+		} else {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	defer destination.Close()
+	config := newConfig(t, "--takeover", "--forward-ratio=1", "--forward-endpoint", destination.URL)
+	enableForwarding := func(a *Agent) {
+		redactor, err := redaction.New(redaction.Config{})
+		require.NoError(t, err)
+		a.pipeline.forwarder.SetRedactor(redactor)
+	}
+	first := startAgent(t, config)
+	enableForwarding(first)
+	require.NoError(t, dialHTTP(t, first).finishRequest(encodeHTTPExport(encodeExport(1))))
+	second := startAgent(t, config)
+	require.NoError(t, <-first.Replaced())
+	require.NoError(t, first.Close())
+	isAvailable.Store(true)
+	enableForwarding(second)
+	require.NoError(t, dialHTTP(t, second).finishRequest(encodeHTTPExport(encodeExport(2))))
+	testutil.WaitUntil(t, "both spans are forwarded", func() bool { return receivedCount.Load() == 2 })
+}
