@@ -198,7 +198,7 @@ func (a *Agent) openBuffer() (err error) {
 	for _, service := range a.inherited.Services {
 		p.registerServiceLocked(service)
 	}
-	return a.dispatcher.OpenLog(a.config.BufferDirectory, a.logger)
+	return a.dispatcher.OpenLog(a.config.BufferDirectory, a.config.DataDirectory, a.logger)
 }
 
 // createUplink precedes all input. The uplink holds triggers until it is started.
@@ -245,7 +245,7 @@ func (a *Agent) openQueues() (err error) {
 func (a *Agent) startWorkers() error {
 	submit := func(requests []model.TriggerRequest) { a.uplink.SubmitTriggers(a.dispatcher, requests) }
 	holdsSpans := func(id model.TraceID) (holds bool) {
-		a.pipeline.runLocked(func() { holds = a.pipeline.HoldsSpans(id) })
+		a.pipeline.runLocked(func() { holds = a.pipeline.RetainsSpans(id) })
 		return holds
 	}
 	a.workers.Go(func() { a.dispatcher.Run(a.releasing, submit, holdsSpans) })

@@ -28,7 +28,7 @@ var finalResults = map[model.Outcome]string{model.OutcomeAccepted: resultAccepte
 type pendingTrigger struct {
 	request  model.TriggerRequest
 	ruleName string
-	origin   model.TraceID // The trace that matched. The trigger is retried while the buffer has spans of it.
+	origin   model.TraceID // The trace that matched. The trigger is retried while the buffer has spans of it or of its own trace.
 	delay    time.Duration
 	retryAt  time.Time
 }
@@ -79,15 +79,15 @@ func (d *Dispatcher) Run(ctx context.Context, submit func([]model.TriggerRequest
 			d.requeueRefused(now, holdsSpans)
 		}
 		d.mutex.Lock()
-		requests := d.unsent
-		if d.unsent = nil; retryTimer == nil && len(d.refused) > 0 {
-			retryTimer = time.After(minRetryDelay)
-		}
+		requests, hasRefused := d.unsent, len(d.refused) > 0
+		d.unsent = nil
 		d.mutex.Unlock()
 		if len(requests) > 0 {
 			submit(requests)
 		}
-		d.flushLog()
+		if needsRetry := d.flushLog() || hasRefused; needsRetry && retryTimer == nil {
+			retryTimer = time.After(minRetryDelay)
+		}
 	}
 }
 
@@ -127,7 +127,7 @@ func (d *Dispatcher) requeueRefused(now time.Time, holdsSpans func(model.TraceID
 	})
 	d.mutex.Unlock()
 	for _, trigger := range due {
-		isBuffered := holdsSpans(trigger.origin) // Takes the buffer's lock, under which addTrigger is called.
+		isBuffered := holdsSpans(trigger.origin) || holdsSpans(trigger.request.TraceID) // Takes the buffer's lock, under which addTrigger is called.
 		d.mutex.Lock()
 		if isBuffered {
 			d.unsent = append(d.unsent, trigger.request)
@@ -147,18 +147,18 @@ func (d *Dispatcher) addTrigger(ruleName string, request model.TriggerRequest, o
 		d.countResult(ruleName, resultQueueFull)
 		return
 	}
+	d.unlogged = append(d.unlogged, d.enqueueLocked(ruleName, request, origin).createRecord())
+}
+
+func (d *Dispatcher) enqueueLocked(ruleName string, request model.TriggerRequest, origin model.TraceID) *pendingTrigger {
 	d.lastRequestID++
 	request.RequestID = d.lastRequestID
 	trigger := &pendingTrigger{request: request, ruleName: ruleName, origin: origin}
-	d.enqueueLocked(trigger)
-	d.unlogged = append(d.unlogged, trigger.createRecord())
-}
-
-func (d *Dispatcher) enqueueLocked(trigger *pendingTrigger) {
 	d.pending[trigger.request.RequestID] = trigger
 	d.countByName[trigger.request.Name]++
 	d.unsent = append(d.unsent, trigger.request)
 	d.wake.Notify()
+	return trigger
 }
 
 func (d *Dispatcher) addRelated(ruleName string, origin model.TriggerRequest, ids []model.TraceID) {

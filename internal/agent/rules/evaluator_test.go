@@ -269,7 +269,7 @@ func TestLogKeepsOnlyPendingTriggers(t *testing.T) {
 	const triggerCount = 3 * minLogRecordCount
 	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	f := newFixture(t, "{name: r, error: true, max_per_second: 10000}")
-	require.NoError(t, f.dispatcher.OpenLog(directory, logger))
+	require.NoError(t, f.dispatcher.OpenLog(directory, directory, logger))
 	for number := 1; number <= triggerCount; number++ {
 		if f.addSpans(newFailedSpan(number, "a")); number != 2 && number != triggerCount {
 			f.dispatcher.SendResults([]model.TriggerResult{{RequestID: uint64(number), Outcome: model.OutcomeAccepted}})
@@ -280,7 +280,7 @@ func TestLogKeepsOnlyPendingTriggers(t *testing.T) {
 	require.NoError(t, errors.Join(err, f.dispatcher.Close()))
 	for range 2 {
 		f = newFixture(t, "")
-		require.NoError(t, f.dispatcher.OpenLog(directory, logger))
+		require.NoError(t, f.dispatcher.OpenLog(directory, directory, logger))
 		f.checkTriggers("r:2", "r:c00")
 		require.NoError(t, f.dispatcher.Close())
 	}
@@ -288,7 +288,7 @@ func TestLogKeepsOnlyPendingTriggers(t *testing.T) {
 
 func TestSendResultsDoesNotWaitForABlockedLogWrite(t *testing.T) {
 	f := newFixture(t, "{name: r, error: true}")
-	require.NoError(t, f.dispatcher.OpenLog(t.TempDir(), slog.New(slog.DiscardHandler)))
+	require.NoError(t, f.dispatcher.OpenLog(t.TempDir(), t.TempDir(), slog.New(slog.DiscardHandler)))
 	f.addSpans(newFailedSpan(1, "a"), newFailedSpan(2, "a"))
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"os"
@@ -18,7 +19,8 @@ import (
 )
 
 const (
-	logFileName = "rule-triggers.jsonl"
+	logFileName         = "rule-triggers.jsonl"
+	fallbackLogFileName = "rule-triggers-fallback.jsonl"
 	// The log is rewritten when it has minLogRecordCount records more than twice the pending triggers.
 	minLogRecordCount = 1024
 )
@@ -40,44 +42,55 @@ func (trigger *pendingTrigger) createRecord() logRecord {
 
 // triggerLog keeps the pending triggers in a file that is as durable as the buffer, which holds their spans.
 type triggerLog struct {
-	path        string
-	file        *os.File
+	paths       []string // In order of preference. The log is at one of them.
+	file        *os.File // Nil until a rewrite succeeds.
 	recordCount int
 	isDamaged   bool // A write failed, so the next one rewrites the file.
 	logger      *slog.Logger
 	retry       rate.Sometimes
 }
 
-// OpenLog queues the triggers that an earlier process left in directory, and records all later ones there. It must
-// precede the first trigger.
-func (d *Dispatcher) OpenLog(directory string, logger *slog.Logger) error {
+// OpenLog queues the triggers that an earlier process left, and records all later ones in directory, or in
+// fallbackDirectory if a write there fails. It must precede the first trigger.
+func (d *Dispatcher) OpenLog(directory, fallbackDirectory string, logger *slog.Logger) error {
 	d.logMutex.Lock()
 	defer d.logMutex.Unlock()
-	path := filepath.Join(directory, logFileName)
-	file, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return fmt.Errorf("open the log of rule triggers: %w", err)
+	paths := []string{filepath.Join(directory, logFileName), filepath.Join(fallbackDirectory, fallbackLogFileName)}
+	for _, path := range paths {
+		records, err := readPendingRecords(path)
+		if err != nil {
+			return fmt.Errorf("open the log of rule triggers: %w", err)
+		}
+		d.mutex.Lock()
+		for _, requestID := range slices.Sorted(maps.Keys(records)) {
+			record := records[requestID]
+			d.enqueueLocked(record.Rule, model.TriggerRequest{TraceID: record.TraceID, Name: record.Name, Service: record.Service}, record.Origin)
+		}
+		d.mutex.Unlock()
 	}
-	d.log = &triggerLog{path: path, file: file, logger: logger, retry: rate.Sometimes{Interval: time.Second}}
+	d.log = &triggerLog{paths: paths, logger: logger, retry: rate.Sometimes{Interval: time.Second}}
+	d.rewriteLog()
+	return nil
+}
+
+// readPendingRecords returns the triggers that have not ended, by RequestID.
+func readPendingRecords(path string) (map[uint64]logRecord, error) {
 	records := map[uint64]logRecord{}
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return records, nil
+	} else if err != nil {
+		return nil, err
+	}
 	for decoder := json.NewDecoder(file); ; {
 		var record logRecord
 		if decoder.Decode(&record) != nil { // A crash may have cut off the last record.
-			break
+			return records, file.Close()
 		}
 		if records[record.RequestID] = record; record.Name == "" {
 			delete(records, record.RequestID)
 		}
 	}
-	d.mutex.Lock()
-	for _, d.lastRequestID = range slices.Sorted(maps.Keys(records)) {
-		record := records[d.lastRequestID]
-		request := model.TriggerRequest{RequestID: record.RequestID, TraceID: record.TraceID, Name: record.Name, Service: record.Service}
-		d.enqueueLocked(&pendingTrigger{request: request, ruleName: record.Rule, origin: record.Origin})
-	}
-	d.mutex.Unlock()
-	d.rewriteLog()
-	return nil
 }
 
 // Close closes the log, which keeps the pending triggers. No trigger or result may follow.
@@ -89,11 +102,17 @@ func (d *Dispatcher) Close() error {
 		return nil
 	}
 	defer func() { d.log = nil }()
-	return d.log.file.Close()
+	if d.log.isDamaged {
+		d.rewriteLog()
+	}
+	if d.log.isDamaged {
+		d.log.logger.Error("waiting rule triggers may be lost: no directory has space for their log", "trigger_count", d.GetPendingCount())
+	}
+	return d.log.replaceFile(nil)
 }
 
 // flushLog writes the unlogged records, or discards them if no log is open. The caller must not hold mutex.
-func (d *Dispatcher) flushLog() {
+func (d *Dispatcher) flushLog() (needsRetry bool) {
 	d.logMutex.Lock()
 	defer d.logMutex.Unlock()
 	d.mutex.Lock()
@@ -101,14 +120,15 @@ func (d *Dispatcher) flushLog() {
 	d.unlogged = nil
 	d.mutex.Unlock()
 	switch l := d.log; {
-	case l == nil || len(records) == 0:
+	case l == nil:
+		return false
 	case l.isDamaged:
 		l.retry.Do(d.rewriteLog)
-	case l.recordCount >= minLogRecordCount+2*pendingCount:
+	case len(records) == 0:
+	case l.recordCount >= minLogRecordCount+2*pendingCount || l.appendRecords(records) != nil:
 		d.rewriteLog()
-	default:
-		l.recordResult(l.appendRecords(records))
 	}
+	return d.log.isDamaged
 }
 
 // rewriteLog replaces the log by the pending triggers. The caller holds logMutex.
@@ -117,7 +137,7 @@ func (d *Dispatcher) rewriteLog() {
 	pending := slices.Collect(maps.Values(d.pending))
 	d.unlogged = nil
 	d.mutex.Unlock()
-	d.log.recordResult(d.log.rewriteFile(pending))
+	d.log.recordResult(d.log.rewriteAtAnyPath(pending))
 }
 
 func (l *triggerLog) appendRecords(records []logRecord) error {
@@ -137,8 +157,25 @@ func (l *triggerLog) recordResult(err error) {
 	l.isDamaged = err != nil
 }
 
-func (l *triggerLog) rewriteFile(pending []*pendingTrigger) error {
-	file, err := os.OpenFile(l.path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+// rewriteAtAnyPath writes the log at the first path that has space, and then removes the other copies.
+func (l *triggerLog) rewriteAtAnyPath(pending []*pendingTrigger) (failures error) {
+	for _, path := range l.paths {
+		if err := l.rewriteFile(path, pending); err != nil {
+			failures = errors.Join(failures, err)
+			continue
+		}
+		for _, other := range l.paths {
+			if other != path {
+				_ = os.Remove(other) // A copy that remains only repeats its triggers.
+			}
+		}
+		return nil
+	}
+	return failures
+}
+
+func (l *triggerLog) rewriteFile(path string, pending []*pendingTrigger) error {
+	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
@@ -148,10 +185,21 @@ func (l *triggerLog) rewriteFile(pending []*pendingTrigger) error {
 		_ = encoder.Encode(trigger.createRecord()) // Flush returns the error.
 	}
 	if err = writer.Flush(); err == nil {
-		err = os.Rename(file.Name(), l.path)
+		err = os.Rename(file.Name(), path)
 	}
-	if err == nil {
-		file, l.file, l.recordCount = l.file, file, len(pending)
+	if err != nil {
+		return errors.Join(err, file.Close(), os.Remove(file.Name()))
 	}
-	return errors.Join(err, file.Close())
+	l.recordCount = len(pending)
+	_ = l.replaceFile(file) // The content of the previous file is obsolete.
+	return nil
+}
+
+// replaceFile closes the current file, if there is one.
+func (l *triggerLog) replaceFile(file *os.File) (err error) {
+	if l.file != nil {
+		err = l.file.Close()
+	}
+	l.file = file
+	return err
 }
