@@ -14,7 +14,7 @@ func (a *Agent) newMux(guard *httpapi.Guard, otlpReceiver http.Handler) *http.Se
 	mux.Handle("GET /api/v1/propagation", guard.Require(httpapi.ScopeTrigger, a.propagation))
 	mux.Handle("GET /api/v1/status", guard.Require(httpapi.ScopeMetrics, http.HandlerFunc(a.handleStatus)))
 	mux.Handle("POST /api/v1/rules/reload", guard.Require(httpapi.ScopeTrigger, http.HandlerFunc(a.handleReload)))
-	httpapi.RegisterTriggers(mux, guard, a.submitHTTPTrigger, a.submitRelated)
+	httpapi.RegisterTriggers(mux, guard, a.submitHTTPTrigger, a.prepareRelated)
 	httpapi.RegisterMonitoring(mux, guard, a.registry, a.uplink.CheckReady)
 	httpapi.RegisterFallback(mux)
 	return mux

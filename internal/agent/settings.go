@@ -25,6 +25,8 @@ const settingsFileName = "cluster-settings.json"
 type settingsState struct {
 	cluster atomic.Pointer[settings.Settings]
 	changed wait.Signal
+	// needsReplay says that the buffered spans have met no cluster rules. After Start, only followSettings uses it.
+	needsReplay bool
 
 	rulesMutex              sync.Mutex // Acquired before the pipeline's ingestMutex.
 	fileRules, clusterRules []rules.Rule
@@ -66,7 +68,7 @@ func (a *Agent) loadSettings() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("read %s, which the agent restores from a coordinator if it is deleted: %w", a.getSettingsPath(), err)
 	}
-	a.pipeline.hasClusterSettings = err == nil
+	a.pipeline.hasClusterSettings, a.settings.needsReplay = err == nil, err != nil
 	a.settings.cluster.Store(saved)
 	if err := a.setRedactionLocked(a.config.Redaction); err != nil {
 		return err
@@ -97,6 +99,9 @@ func (a *Agent) followSettings(ctx context.Context, saved *settings.Settings) {
 			saved = current
 			retainedRules := a.applyClusterRules(current)
 			a.propagation.setSettings(current)
+			if a.settings.needsReplay && !a.replayClusterRules(ctx, current) {
+				return // Without saved settings, the next process repeats the replay.
+			}
 			if current.IsUnconfirmed {
 				continue // A restart would take saved settings as confirmed.
 			}

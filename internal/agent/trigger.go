@@ -49,16 +49,3 @@ type outcomeChannel chan model.Outcome
 func (outcomes outcomeChannel) SendResults(results []model.TriggerResult) {
 	outcomes <- results[0].Outcome
 }
-
-func (a *Agent) submitRelated(id model.TraceID, name string, related model.Related) (ids []model.TraceID) {
-	if p := &a.pipeline; a.runAsOwner(func() {
-		p.DrainInput()
-		p.ingestMutex.Lock()
-		defer p.ingestMutex.Unlock()
-		p.runLocked(func() { ids = p.evaluator.TriggerRelated(id, name, related, p.ForEachSpan) })
-	}) {
-		return ids
-	}
-	result, _ := a.relayCall(a.closing, &takeover.Call{Trigger: &takeover.Trigger{TraceID: id, Name: name, Related: &related}}) // After an error it lists no trace.
-	return result.RelatedIDs
-}

@@ -1,10 +1,13 @@
 package buffer
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -30,4 +33,24 @@ func TestRetainsSpansCountsPinsAndStoredTraces(t *testing.T) {
 	require.Equal(t, []model.TraceID{firm, provisional, stored, unpinned}, listRetained())
 	f.evictEverything()
 	require.Equal(t, []model.TraceID{firm, provisional}, listRetained())
+}
+
+func TestScanTracesVisitsEachTraceOnceInOrder(t *testing.T) {
+	f, random := newFixture(t, func(o *Options) { o.SizeBytes = 32 << 20 }), rand.New(rand.NewPCG(1, 2))
+	var expected, actual []model.TraceID
+	addTraces := func(count int) {
+		for range count {
+			expected = append(expected, makeTraceID(uint64(len(expected)+1)))
+			f.addVisit(expected[len(expected)-1], 1, 1, 10)
+			f.addVisit(expected[random.IntN(len(expected))], uint64(len(expected)+1), 1, 10)
+		}
+	}
+	addTraces(20_000)
+	stepCount := 0
+	for position, isDone := ring.ScanAll, false; !isDone; stepCount++ {
+		addTraces(200)
+		position, isDone = f.ScanTraces(position, func(id model.TraceID) { actual = append(actual, id) })
+	}
+	require.Greater(t, stepCount, 2)
+	require.True(t, slices.Equal(expected, actual), "expected %d traces, actual %d", len(expected), len(actual))
 }

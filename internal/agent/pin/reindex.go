@@ -5,7 +5,6 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
-	"github.com/dalmora-pay/retrace/internal/otlp/block"
 )
 
 // flagUnindexed is a stored flag that no report has. The pin copied spans before the agent knew the indexed attributes.
@@ -20,25 +19,16 @@ func (t *Table) addOmittedTerms() {
 	if x.flags, x.modified = x.flags&^flagUnindexed, true; len(x.extractor.indexedKeys) == 0 {
 		return
 	}
-	var (
-		decoder block.Decoder
-		encoded []byte
-	)
 	x.version++
-	for _, stored := range x.blocks {
-		t.PrepareToCopy(int(stored.sizeBytes))
-		encoded, _ = t.appendBlock(encoded[:0], stored) // The report of the data handles a damaged block.
-		_ = decoder.ForEachSpan(encoded, func(source *otlp.Source, span []byte) error {
-			var fields otlp.SpanFields
-			_ = otlp.ScanSpan(span, &fields) // The agent has validated the span.
-			for _, attributes := range []iter.Seq2[[]byte, otlp.Value]{
-				otlp.SourceAttributes(source), otlp.EventAttributes(span), otlp.SpanAttributes(fields.Attributes),
-			} {
-				for key, value := range attributes {
-					x.extractor.addAttributeTerms(&x.state, key, value)
-				}
+	t.forEachCurrentSpan(func(source *otlp.Source, span []byte) {
+		var fields otlp.SpanFields
+		_ = otlp.ScanSpan(span, &fields) // The agent has validated the span.
+		for _, attributes := range []iter.Seq2[[]byte, otlp.Value]{
+			otlp.SourceAttributes(source), otlp.EventAttributes(span), otlp.SpanAttributes(fields.Attributes),
+		} {
+			for key, value := range attributes {
+				x.extractor.addAttributeTerms(&x.state, key, value)
 			}
-			return nil
-		})
-	}
+		}
+	})
 }

@@ -59,6 +59,16 @@ func (evaluator *Evaluator) SetRules(definitions []Rule) error {
 	return nil
 }
 
+// CloneWithRules returns an Evaluator with empty statistics for some of the rules that SetRules has accepted. It is safe
+// for concurrent use.
+func (evaluator *Evaluator) CloneWithRules(definitions []Rule) *Evaluator {
+	clone := NewEvaluator(evaluator.dispatcher, evaluator.maxBytes)
+	for _, definition := range definitions {
+		clone.rules = append(clone.rules, clone.compileRule(definition))
+	}
+	return clone
+}
+
 func estimateTableBytes(definitions []Rule) (byteCount int) {
 	const ruleBytes, statisticBytes = 18 << 10, 96 << 10
 	for _, definition := range definitions {

@@ -194,9 +194,11 @@ func TestRelatedTraces(t *testing.T) {
 	f.addSpans(otlptest.NewSpan(1, "pay"), otlptest.NewSpan(2, "pay"), otlptest.NewSpan(3, "pay"), otlptest.NewSpan(4, "other"), failed, otlptest.NewSpan(6, "pay"))
 	f.checkTriggers("r:5", "r.related:a", "r.related:b", "r.related:3", "r.related:2")
 
-	f.TriggerRelated(otlptest.NewTraceID(5), "api", model.Related{Links: 1, LastRequests: 9}, func(_ model.TraceID, visit func(*otlp.Source, []byte)) {
+	search := NewRelatedSearch(otlptest.NewTraceID(5), model.Related{Links: 1, LastRequests: 9})
+	f.ExtendSearch(search, func(_ model.TraceID, visit func(*otlp.Source, []byte)) {
 		visit(otlptest.NewSource("shop"), otlptest.Marshal(failed))
 	})
+	f.dispatcher.TriggerRelated(search, "api")
 	f.checkTriggers("api.related:a", "api.related:3", "api.related:2", "api.related:1")
 }
 

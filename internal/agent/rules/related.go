@@ -28,28 +28,83 @@ func (set *relatedSet) addTraces(candidates iter.Seq[model.TraceID], remaining *
 }
 
 // collectRelated adds the links of the current span and, with includeHistory, the earlier requests of its operation.
-func (evaluator *Evaluator) collectRelated(set *relatedSet, includeHistory bool) {
+// It returns false if the history has lost some of those.
+func (evaluator *Evaluator) collectRelated(set *relatedSet, includeHistory bool) bool {
 	set.addTraces(otlp.LinkedTraceIDs(evaluator.view.span), &set.remaining.Links)
-	if includeHistory && set.remaining.LastRequests > 0 {
-		evaluator.histories.applyPending()
-		history := evaluator.histories.getHistory(evaluator.view.getOperationHash())
-		set.addTraces(slices.Values(history.listPredecessors(set.origin)), &set.remaining.LastRequests)
+	if !includeHistory || set.remaining.LastRequests == 0 {
+		return true
 	}
+	evaluator.histories.applyPending()
+	ids, isComplete := evaluator.histories.getHistory(evaluator.view.getOperationHash()).listPredecessors(set.origin)
+	set.addTraces(slices.Values(ids), &set.remaining.LastRequests)
+	return isComplete
 }
 
-// TriggerRelated triggers the traces that are related to the trace id, whose spans forEachSpan reads, and
-// returns their IDs. The operations are those of the trace's root, server and consumer spans.
-func (evaluator *Evaluator) TriggerRelated(
-	id model.TraceID, name string, limits model.Related, forEachSpan func(model.TraceID, func(*otlp.Source, []byte)),
-) []model.TraceID {
-	related := relatedSet{origin: id, remaining: limits}
+// SpanReader visits the spans that the agent holds of a trace.
+type SpanReader func(id model.TraceID, visit func(source *otlp.Source, span []byte))
+
+// RelatedSearch collects the traces that are related to a trigger of the API.
+type RelatedSearch struct {
+	relatedSet
+	// isHistoryComplete has the operations of the trace's entry spans. It is true once the history had all earlier requests.
+	isHistoryComplete map[uint64]bool
+}
+
+// NewRelatedSearch returns an empty search for the trace id.
+func NewRelatedSearch(id model.TraceID, limits model.Related) *RelatedSearch {
+	return &RelatedSearch{relatedSet{origin: id, remaining: limits}, map[uint64]bool{}}
+}
+
+// visitTrace makes each span of a trace the current one, and calls visit.
+func (view *spanView) visitTrace(id model.TraceID, forEachSpan SpanReader, visit func()) {
 	var fields otlp.SpanFields
 	forEachSpan(id, func(source *otlp.Source, span []byte) {
 		if otlp.ScanSpan(span, &fields) == nil {
-			evaluator.view.setSpan(NewSource(source), span, &fields)
-			evaluator.collectRelated(&related, fields.IsEntry())
+			view.setSpan(NewSource(source), span, &fields)
+			visit()
 		}
 	})
-	evaluator.dispatcher.addRelated("", model.TriggerRequest{TraceID: id, Name: name}, related.ids)
-	return related.ids
+}
+
+// ExtendSearch adds the links of the search's trace, and the earlier requests that the histories of its operations have.
+func (evaluator *Evaluator) ExtendSearch(search *RelatedSearch, forEachSpan SpanReader) {
+	view := &evaluator.view
+	view.visitTrace(search.origin, forEachSpan, func() {
+		if isComplete := evaluator.collectRelated(&search.relatedSet, view.fields.IsEntry()); view.fields.IsEntry() {
+			search.isHistoryComplete[view.getOperationHash()] = isComplete || search.isHistoryComplete[view.getOperationHash()]
+		}
+	})
+}
+
+// NeedsCandidates reports whether earlier requests may be missing that only AddCandidate can add.
+func (search *RelatedSearch) NeedsCandidates() bool {
+	for _, isComplete := range search.isHistoryComplete {
+		if !isComplete {
+			return search.remaining.LastRequests > 0
+		}
+	}
+	return false
+}
+
+// AddCandidate adds the trace id, which began before the search's trace, if their entry spans share an operation.
+func (search *RelatedSearch) AddCandidate(id model.TraceID, forEachSpan SpanReader) {
+	var view spanView
+	view.visitTrace(id, forEachSpan, func() {
+		if _, found := search.isHistoryComplete[view.getOperationHash()]; found && view.fields.IsEntry() {
+			search.addTraces(slices.Values([]model.TraceID{id}), &search.remaining.LastRequests)
+		}
+	})
+}
+
+// TriggerRelated queues triggers for the traces that search has found, and returns their IDs.
+func (d *Dispatcher) TriggerRelated(search *RelatedSearch, name string) []model.TraceID {
+	d.addRelated("", model.TriggerRequest{TraceID: search.origin, Name: name}, search.ids)
+	return search.ids
+}
+
+// CountUnfinishedSearch counts the earlier requests that search still lacks as expired.
+func (d *Dispatcher) CountUnfinishedSearch(search *RelatedSearch) {
+	for range search.remaining.LastRequests {
+		d.countResult("", resultExpired)
+	}
 }

@@ -96,12 +96,15 @@ func (table *historyTable) getHistory(operation uint64) *requestHistory {
 	return history
 }
 
-// listPredecessors returns the traces before id, newest first, or all traces if id has left the ring.
-func (history *requestHistory) listPredecessors(id model.TraceID) []model.TraceID {
+// listPredecessors returns the traces before id, newest first. isComplete is false if id or an earlier trace has left the ring.
+func (history *requestHistory) listPredecessors(id model.TraceID) (ids []model.TraceID, isComplete bool) {
 	const capacity = uint64(len(history.ids))
-	var ids []model.TraceID
 	for age := range min(history.count, capacity) {
 		ids = append(ids, history.ids[(history.count-1-age)%capacity])
 	}
-	return ids[slices.Index(ids, id)+1:]
+	index := slices.Index(ids, id)
+	if index < 0 {
+		return nil, false
+	}
+	return ids[index+1:], history.count <= capacity
 }

@@ -20,8 +20,9 @@ const (
 // SubmitFunc submits a valid trigger. It returns model.OutcomeUnknown if ctx ends first.
 type SubmitFunc func(ctx context.Context, id model.TraceID, name string) model.Outcome
 
-// SubmitRelatedFunc submits the traces that are related to an accepted trigger, without waiting, and returns their IDs.
-type SubmitRelatedFunc func(id model.TraceID, name string, related model.Related) []model.TraceID
+// PrepareRelatedFunc precedes the submission of a trigger. Its result is called once the trigger is accepted. That submits the
+// related traces, without waiting for their outcomes, and returns their IDs.
+type PrepareRelatedFunc func(id model.TraceID, name string, related model.Related) (submit func() []model.TraceID)
 
 type triggerBody struct {
 	TraceID string        `json:"trace_id"`
@@ -30,13 +31,13 @@ type triggerBody struct {
 }
 
 type triggerHandler struct {
-	submit        SubmitFunc
-	submitRelated SubmitRelatedFunc
+	submit         SubmitFunc
+	prepareRelated PrepareRelatedFunc
 }
 
-// RegisterTriggers adds POST /api/v1/triggers to mux. submitRelated is nil on a node that holds no spans.
-func RegisterTriggers(mux *http.ServeMux, guard *Guard, submit SubmitFunc, submitRelated SubmitRelatedFunc) {
-	mux.Handle("POST /api/v1/triggers", guard.Require(ScopeTrigger, triggerHandler{submit, submitRelated}))
+// RegisterTriggers adds POST /api/v1/triggers to mux. prepareRelated is nil on a node that holds no spans.
+func RegisterTriggers(mux *http.ServeMux, guard *Guard, submit SubmitFunc, prepareRelated PrepareRelatedFunc) {
+	mux.Handle("POST /api/v1/triggers", guard.Require(ScopeTrigger, triggerHandler{submit, prepareRelated}))
 }
 
 func (handler triggerHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -51,20 +52,24 @@ func (handler triggerHandler) ServeHTTP(writer http.ResponseWriter, request *htt
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), triggerTimeout)
 	defer cancel()
+	var submitRelated func() []model.TraceID
+	if body.Related != (model.Related{}) {
+		submitRelated = handler.prepareRelated(id, body.Name, body.Related)
+	}
 	outcome := handler.submit(ctx, id, body.Name)
 	if outcome != model.OutcomeAccepted {
 		writeFailure(writer, request, outcome)
 		return
 	}
 	response := map[string]any{"trace_id": id, "status": outcome.String()}
-	if body.Related != (model.Related{}) {
-		response["related_trace_ids"] = append([]model.TraceID{}, handler.submitRelated(id, body.Name, body.Related)...)
+	if submitRelated != nil {
+		response["related_trace_ids"] = append([]model.TraceID{}, submitRelated()...)
 	}
 	WriteJSON(writer, http.StatusAccepted, response)
 }
 
 func (handler triggerHandler) validateRelated(related model.Related) error {
-	if related != (model.Related{}) && handler.submitRelated == nil {
+	if related != (model.Related{}) && handler.prepareRelated == nil {
 		return errors.New(`"related" needs the spans of the trace: send the trigger to the agent that holds them`)
 	}
 	if min(related.Links, related.LastRequests) < 0 || max(related.Links, related.LastRequests) > model.MaxRelatedTraces {

@@ -1,0 +1,73 @@
+package agent
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+
+	"github.com/dalmora-pay/retrace/internal/agent/receiver"
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+	"github.com/dalmora-pay/retrace/internal/settings"
+)
+
+func ingestStockSpan(t *testing.T, a *Agent, span *tracepb.Span) {
+	spans := []receiver.Span{{Data: otlptest.Marshal(span), Input: model.InputStock}}
+	require.NoError(t, otlp.ValidateSpan(spans[0].Data, &spans[0].Fields))
+	require.NoError(t, otlpSink{a}.AddSpans(otlptest.NewSource("stock"), spans))
+}
+
+// compactRecentLog moves all earlier spans of the agent of newConfig out of the recent log.
+func compactRecentLog(t *testing.T, a *Agent) {
+	for number := range 100 {
+		ingestStockSpan(t, a, otlptest.NewSpan(1_000_000+number, "filler", otlptest.NewAttribute("payload", strings.Repeat("x", 20_000))))
+	}
+}
+
+func TestRelatedLinksOfAPinnedOrStoredTrace(t *testing.T) {
+	a, id, linkedID := startAgent(t, newConfig(t)), otlptest.NewTraceID(1), otlptest.NewTraceID(2)
+	p, span := &a.pipeline, otlptest.NewSpan(1, "batch")
+	span.Links = []*tracepb.Span_Link{{TraceId: linkedID[:]}}
+	ingestStockSpan(t, a, span)
+	submitAfterRelease := a.prepareRelated(id, "slow", model.Related{Links: 5})
+	var report model.Report
+	p.runLocked(func() {
+		a.receiveSettingsLocked(settings.NewDefault())
+		report = *p.Pin(&model.PinRequest{TraceID: id, TriggerIndex: 1})
+	})
+	compactRecentLog(t, a)
+	require.Zero(t, countSpans(a, 1), "only the pin has the span")
+	require.Equal(t, []model.TraceID{linkedID}, a.submitRelated(id, "slow", model.Related{Links: 5}))
+
+	p.runLocked(func() {
+		p.Release(&model.Release{TraceID: id, TriggerIndex: 1, PinID: report.PinID, Version: report.Version, Offset: report.EndOffset, Final: true})
+	})
+	require.Equal(t, []model.TraceID{linkedID}, submitAfterRelease())
+}
+
+func TestLastRequestsAreEarlierRequests(t *testing.T) {
+	const requestCount, operationCount, lastRequests = 600, 2, 3
+	config := newConfig(t)
+	a := startAgent(t, config)
+	for number := 1; number <= requestCount; number++ {
+		if ingestStockSpan(t, a, otlptest.NewSpan(number, fmt.Sprint("operation ", number%operationCount))); number == 200 {
+			compactRecentLog(t, a)
+		}
+	}
+	for restartCount := range 2 {
+		for _, number := range []int{1, 4, 21, 203, 300, 345, 348, 500, requestCount} {
+			var expected []model.TraceID
+			for earlier := number - operationCount; earlier > 0 && len(expected) < lastRequests; earlier -= operationCount {
+				expected = append(expected, otlptest.NewTraceID(earlier))
+			}
+			actual := a.submitRelated(otlptest.NewTraceID(number), "slow", model.Related{LastRequests: lastRequests})
+			require.Equal(t, expected, actual, "number=%d restart_count=%d", number, restartCount)
+		}
+		require.NoError(t, a.Close())
+		a = startAgent(t, config)
+	}
+}
