@@ -3,6 +3,7 @@ package agent
 import (
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -14,13 +15,14 @@ const (
 	maxCachedSourceBytes = 512 << 10
 )
 
-// librarySink implements shmqueue.Sink. It runs under the pipeline's ingestMutex. It holds the buffer's lock from the first
-// record of a chunk until Flush, and evaluates the rules after that.
+// librarySink implements shmqueue.Sink and shmqueue.SpanInspector. It runs under the pipeline's ingestMutex. It first evaluates
+// the rules for a chunk, so that a crash skips none for a stored span, and then holds the buffer's lock until Flush.
 type librarySink struct {
 	pipeline     *pipeline
 	isLocked     bool
-	lockedAt     time.Time
-	spans        []storedSpan // Since the last Flush.
+	inspectedAt  time.Time    // Of spans[0].
+	spans        []storedSpan // Inspected since the last Flush.
+	nextIndex    int          // Of the first of spans that AddSpan has not received.
 	invalidCount uint64
 	// Sources of the queues are immutable, so they are validated once.
 	sources     map[*otlp.Source]checkedSource
@@ -29,7 +31,7 @@ type librarySink struct {
 }
 
 type storedSpan struct {
-	source *rules.Source
+	source *rules.Source // Nil if the span is invalid.
 	data   []byte
 	fields otlp.SpanFields
 }
@@ -41,30 +43,62 @@ type checkedSource struct {
 
 func (sink *librarySink) lockPipeline() *pipeline {
 	if !sink.isLocked {
-		sink.isLocked, sink.lockedAt = true, time.Now()
-		sink.pipeline.Lock(sink.lockedAt)
+		sink.isLocked = true
+		sink.pipeline.Lock(time.Now())
 	}
 	return sink.pipeline
 }
 
+func (sink *librarySink) unlockPipeline() {
+	if sink.isLocked {
+		sink.isLocked = false
+		sink.pipeline.Unlock()
+	}
+}
+
 func (sink *librarySink) IsFull() bool { return sink.pipeline.isFull.Load() }
 
-func (sink *librarySink) AddSpan(source *otlp.Source, id model.TraceID, span []byte) {
-	p := sink.lockPipeline()
+func (sink *librarySink) InspectSpan(source *otlp.Source, id model.TraceID, span []byte) {
+	sink.unlockPipeline()
 	if source != sink.lastSource.source {
 		sink.lastSource = sink.checkSource(source)
 	}
 	index := len(sink.spans)
+	if index == 0 {
+		sink.inspectedAt = time.Now()
+	}
 	sink.spans = slices.Grow(sink.spans, 1)[:index+1]
 	stored := &sink.spans[index]
 	stored.source, stored.data = sink.lastSource.prepared, span
 	if stored.source == nil || otlp.ValidateSpan(span, &stored.fields) != nil || stored.fields.TraceID != id {
-		*stored, sink.spans = storedSpan{}, sink.spans[:index]
-		sink.invalidCount++
-		p.MarkDropped(id)
+		stored.source = nil
 		return
 	}
-	p.storeSpanLocked(source, span, &stored.fields, model.InputLibrary)
+	sink.pipeline.inspectSpan(sink.inspectedAt, stored.source, span, &stored.fields)
+}
+
+// takeInspected returns the result of InspectSpan, which it calls first for a span that the queue has not announced.
+func (sink *librarySink) takeInspected(source *otlp.Source, id model.TraceID, span []byte) *storedSpan {
+	index := sink.nextIndex
+	if index < len(sink.spans) && unsafe.SliceData(sink.spans[index].data) == unsafe.SliceData(span) {
+		sink.nextIndex++
+		return &sink.spans[index]
+	}
+	index = len(sink.spans)
+	sink.InspectSpan(source, id, span)
+	inspected := sink.spans[index]
+	sink.spans = slices.Delete(sink.spans, index, index+1)
+	return &inspected
+}
+
+func (sink *librarySink) AddSpan(source *otlp.Source, id model.TraceID, span []byte) {
+	stored := sink.takeInspected(source, id, span)
+	if stored.source == nil {
+		sink.invalidCount++
+		sink.MarkDropped(id)
+		return
+	}
+	sink.lockPipeline().storeSpanLocked(source, span, &stored.fields, model.InputLibrary)
 }
 
 func (sink *librarySink) checkSource(source *otlp.Source) checkedSource {
@@ -77,7 +111,7 @@ func (sink *librarySink) checkSource(source *otlp.Source) checkedSource {
 		sink.sourceBytes += len(source.Resource) + len(source.Scope)
 		if checked.source = source; otlp.ValidateSource(source) == nil {
 			checked.prepared = rules.NewSource(source)
-			sink.pipeline.registerServiceLocked(checked.prepared.GetService())
+			sink.pipeline.runLocked(func() { sink.pipeline.registerServiceLocked(checked.prepared.GetService()) })
 		}
 		sink.sources[source] = checked
 	}
@@ -97,15 +131,7 @@ func (sink *librarySink) RecordDrop(since time.Duration) {
 }
 
 func (sink *librarySink) Flush() {
-	if !sink.isLocked {
-		return
-	}
-	sink.isLocked = false
-	sink.pipeline.Unlock()
-	for index := range sink.spans {
-		span := &sink.spans[index]
-		sink.pipeline.inspectSpan(sink.lockedAt, span.source, span.data, &span.fields)
-	}
+	sink.unlockPipeline()
 	clear(sink.spans) // Drops the references to a large span.
-	sink.spans = sink.spans[:0]
+	sink.spans, sink.nextIndex = sink.spans[:0], 0
 }

@@ -42,6 +42,13 @@ type Sink interface {
 	Flush()
 }
 
+// SpanInspector is a Sink with work that a crash must not skip.
+type SpanInspector interface {
+	// InspectSpan receives the arguments of each AddSpan of a chunk, in order, while the queue still holds the chunk. After a
+	// crash it receives them again. It does not receive fragmented spans.
+	InspectSpan(source *otlp.Source, id model.TraceID, span []byte)
+}
+
 // queueReader is the server's view of one queue. It trusts nothing in the mapping.
 type queueReader struct {
 	*mapping
@@ -196,6 +203,10 @@ func (d *drainer) drainChunk(q *queueReader, subqueueIndex int, head uint64, sin
 	if chunk = d.scanChunk(chunk); len(chunk) == 0 {
 		return fmt.Errorf("record at position=%d exceeds head=%d or the size limit", subqueue.position, head)
 	}
+	defer sink.Flush() // Also after a memory fault, because the next chunk overwrites the spans.
+	if inspector, ok := sink.(SpanInspector); ok {
+		inspectChunk(q, chunk, inspector)
+	}
 	sink.PrefetchForIngest(d.traceIDs)
 	prefetchRange := q.findPrefetchRange(subqueueIndex, subqueue.position+uint64(len(chunk)), head)
 	subqueue.tail.Add(0) // A barrier between the copy and storeTail.
@@ -212,8 +223,19 @@ func (d *drainer) drainChunk(q *queueReader, subqueueIndex int, head uint64, sin
 		}
 		chunk = chunk[recordBytes:]
 	}
-	sink.Flush()
 	return nil
+}
+
+func inspectChunk(q *queueReader, chunk []byte, inspector SpanInspector) {
+	for len(chunk) > 0 {
+		kind, recordBytes := parseRecordHeader(chunk)
+		if kind == recordSpan {
+			if source, id, span := parseSpan(q, chunk[recordHeaderBytes:recordBytes]); source != nil {
+				inspector.InspectSpan(source, id, span)
+			}
+		}
+		chunk = chunk[recordBytes:]
+	}
 }
 
 // storeTail publishes position without the wait for earlier stores that an atomic store has on x86. The call keeps the
@@ -236,11 +258,12 @@ func (q *queueReader) findPrefetchRange(subqueueIndex int, position, head uint64
 	return data[:min(head-position, uint64(len(data)))]
 }
 
-// scanChunk returns the whole records at the start of chunk, and sets traceIDs without consecutive repeats.
+// scanChunk returns the whole records at the start of chunk, and sets traceIDs without consecutive repeats. It stops after
+// a fragmented span, whose Flush would end the validity of later inspected spans.
 func (d *drainer) scanChunk(chunk []byte) []byte {
 	ids, offset := d.traceIDs[:0], 0
 	for offset+recordHeaderBytes <= len(chunk) {
-		_, recordBytes := parseRecordHeader(chunk[offset:])
+		kind, recordBytes := parseRecordHeader(chunk[offset:])
 		if offset+recordBytes > len(chunk) {
 			break
 		}
@@ -250,7 +273,9 @@ func (d *drainer) scanChunk(chunk []byte) []byte {
 				ids = append(ids, id)
 			}
 		}
-		offset += recordBytes
+		if offset += recordBytes; kind == recordLastFragment {
+			break
+		}
 	}
 	d.traceIDs = ids
 	return chunk[:offset]
@@ -275,21 +300,25 @@ func (d *drainer) deliverRecord(q *queueReader, subqueue *subqueueReader, kind r
 }
 
 func deliverSpan(q *queueReader, payload []byte, sink Sink) bool {
-	if len(payload) < spanPrefixBytes {
-		return false
+	source, id, span := parseSpan(q, payload)
+	if source != nil {
+		sink.AddSpan(source, id, span)
 	}
-	id, span := model.TraceID(payload), payload[spanPrefixBytes:]
-	var source *otlp.Source
+	return source != nil
+}
+
+// parseSpan returns a nil source for an invalid payload.
+func parseSpan(q *queueReader, payload []byte) (source *otlp.Source, id model.TraceID, span []byte) {
+	if len(payload) < spanPrefixBytes || model.TraceID(payload) == (model.TraceID{}) {
+		return nil, id, nil
+	}
+	id, span = model.TraceID(payload), payload[spanPrefixBytes:]
 	if offset := uint16(payload[traceIDBytes]) | uint16(payload[traceIDBytes+1])<<8; offset == inlineSourceOffset {
 		source, span = splitInlineSource(span)
 	} else {
 		source = q.resolveSource(offset)
 	}
-	if source == nil || id == (model.TraceID{}) {
-		return false
-	}
-	sink.AddSpan(source, id, span)
-	return true
+	return source, id, span
 }
 
 func splitInlineSource(body []byte) (source *otlp.Source, span []byte) {
