@@ -53,7 +53,7 @@ func newHTTPAttributes() []attribute.KeyValue {
 	}
 }
 
-func TestSpanMakesOneAllocation(t *testing.T) {
+func TestSpanAllocatesOnlyItselfAndItsContext(t *testing.T) {
 	provider := connectDiscardingProvider(t)
 	tracer := provider.Tracer("test")
 	options := []trace.SpanStartOption{trace.WithSpanKind(trace.SpanKindServer), trace.WithAttributes(newHTTPAttributes()...)}
@@ -62,8 +62,8 @@ func TestSpanMakesOneAllocation(t *testing.T) {
 		_, child := tracer.Start(ctx, "child", options...)
 		child.End()
 		root.End()
-	}); actual > 2 {
-		t.Errorf("expected 2 allocations for 2 spans, actual %v", actual)
+	}); actual > 4 {
+		t.Errorf("expected 4 allocations for 2 spans, actual %v", actual)
 	}
 	if actual := testing.AllocsPerRun(200, func() {
 		visit := provider.StartRootVisit(sdk.TraceID{1})

@@ -63,6 +63,7 @@ type spanBuilder struct {
 	links                 messageList
 
 	scope           *shmqueue.Scope
+	localParent     *span
 	parentID        trace.SpanID
 	hasRemoteParent bool
 	isCovered       bool // The span or a descendant was injected, or a descendant is not an internal span.

@@ -20,35 +20,10 @@ import (
 // CalleeHeader is the response header, or gRPC trailer, that carries the result of ReceiveCall.
 const CalleeHeader = "Retrace-Callee"
 
-const (
-	calleePrefix = "2:" // The header is "2:TOKEN:HASH", where HASH covers the call ID and the client's socket address.
-
-	directConnectionSlotCount = 1024
-)
+// The header is "2:TOKEN:HASH:CALL", where HASH covers the call ID and the client's socket address, and CALL is the call ID.
+const calleePrefix = "2:"
 
 type trackedCallKey struct{}
-
-// directConnection is a connection on which a response has proved that no intermediary is present.
-type directConnection struct {
-	hash   uint64 // Of both socket addresses.
-	callee HostKey
-}
-
-// connectionCache is a direct-mapped cache. A miss only makes a call without a response indirect.
-type connectionCache [directConnectionSlotCount]atomic.Pointer[directConnection]
-
-func (cache *connectionCache) getCallee(hash uint64) HostKey {
-	if entry := cache[hash%directConnectionSlotCount].Load(); entry != nil && entry.hash == hash {
-		return entry.callee
-	}
-	return 0
-}
-
-func (cache *connectionCache) setCallee(hash uint64, callee HostKey) {
-	if cache.getCallee(hash) != callee {
-		cache[hash%directConnectionSlotCount].Store(&directConnection{hash: hash, callee: callee})
-	}
-}
 
 // Call collects what a transport sees of one outbound request. From that the library decides whether the call was
 // direct, which lets Retrace collect the trace from its own hosts alone. It is safe for concurrent use.
@@ -62,7 +37,6 @@ type Call struct {
 	id              CallID
 	spanID          [8]byte
 	connectionCount int
-	connectionHash  uint64
 	localAddress    string
 	peer            HostKey
 }
@@ -118,15 +92,9 @@ func (c *Call) RecordConnection(local, remote net.Addr) {
 	if c.visit == nil || local == nil || remote == nil {
 		return
 	}
-	remoteAddress := remote.String()
-	c.localAddress = local.String()
-	c.connectionHash = xxhash.Sum64String(c.localAddress + " " + remoteAddress)
-	if c.peer = c.provider.connections.getCallee(c.connectionHash); c.peer == 0 {
-		if peer, err := netip.ParseAddrPort(remoteAddress); err == nil && !peer.Addr().IsLoopback() {
-			c.peer = HashHostAddress(peer.Addr())
-		}
-	}
-	if c.peer != 0 {
+	c.localAddress, c.peer = local.String(), 0
+	if peer, err := netip.ParseAddrPort(remote.String()); err == nil && !peer.Addr().IsLoopback() {
+		c.peer = HashHostAddress(peer.Addr())
 		c.visit.ReplaceCall(c.describeLocked(c.peer, RoutePending))
 	}
 }
@@ -134,8 +102,8 @@ func (c *Call) RecordConnection(local, remote net.Addr) {
 // Finish ends a call that may have been sent. calleeHeaders holds the response's values of CalleeHeader, and is empty
 // if there was no response.
 //
-// The call is direct if it had one attempt and the callee saw the caller's own socket address, in this response or in
-// an earlier one on the same connection.
+// The call names its callee only if the response proves that the callee received it. It is direct if it also had one
+// attempt, and the callee saw the caller's own socket address.
 func (c *Call) Finish(calleeHeaders []string) {
 	c.claim() // If nothing was injected, a later injection must not start this call.
 	c.mutex.Lock()
@@ -143,17 +111,12 @@ func (c *Call) Finish(calleeHeaders []string) {
 	if c.visit == nil {
 		return
 	}
-	callee, direct := c.peer, c.peer != 0 && !c.peer.IsAddress()
+	callee, direct := c.peer, false
 	if len(calleeHeaders) > 0 {
-		direct = false
-		if named, proof := c.provider.parseCalleeHeader(calleeHeaders[0]); named != 0 {
-			callee = named
-			direct = len(calleeHeaders) == 1 && proof != 0 && proof == hashClientAddress(c.id, c.localAddress)
-		}
-		if direct {
-			c.provider.connections.setCallee(c.connectionHash, callee)
-		} else {
-			c.provider.connections.setCallee(c.connectionHash, 0)
+		named, addressHash, id := c.provider.parseCalleeHeader(calleeHeaders[0])
+		isSameAddress := addressHash != 0 && addressHash == hashClientAddress(c.id, c.localAddress)
+		if named != 0 && (isSameAddress || id == c.id) { // A cache returns the header of an earlier call.
+			callee, direct = named, isSameAddress && len(calleeHeaders) == 1
 		}
 	}
 	if direct && c.connectionCount == 1 {
@@ -191,18 +154,21 @@ func (p *Provider) ReceiveCall(request propagation.TextMapCarrier, clientAddress
 		return "", func() {}
 	}
 	if inbound.Flags&model.VisitRemoteParent == 0 {
-		header := p.getKey().AppendToken(append(make([]byte, 0, 64), calleePrefix...), p.GetHost())
-		calleeHeader = string(strconv.AppendUint(append(header, ':'), hashClientAddress(inbound.CallID, clientAddress), 16))
+		header := p.getKey().AppendToken(append(make([]byte, 0, 80), calleePrefix...), p.GetHost())
+		header = strconv.AppendUint(append(header, ':'), hashClientAddress(inbound.CallID, clientAddress), 16)
+		calleeHeader = string(strconv.AppendUint(append(header, ':'), uint64(inbound.CallID), 16))
 	}
 	visit := p.startVisit(TraceID(remote.TraceID()), inbound)
 	return calleeHeader, visit.End
 }
 
-// parseCalleeHeader returns zero for a part that is invalid.
-func (p *Provider) parseCalleeHeader(header string) (callee HostKey, addressHash uint64) {
+// parseCalleeHeader returns zero for a part that is absent or invalid.
+func (p *Provider) parseCalleeHeader(header string) (callee HostKey, addressHash uint64, id CallID) {
 	token, digits, _ := strings.Cut(strings.TrimPrefix(header, calleePrefix), ":")
-	addressHash, _ = strconv.ParseUint(digits, 16, 64)
-	return p.getKey().DecryptToken([]byte(token)), addressHash
+	hashDigits, idDigits, _ := strings.Cut(digits, ":")
+	addressHash, _ = strconv.ParseUint(hashDigits, 16, 64)
+	parsedID, _ := strconv.ParseUint(idDigits, 16, 64)
+	return p.getKey().DecryptToken([]byte(token)), addressHash, CallID(parsedID)
 }
 
 // hashClientAddress returns zero for an address that does not identify a connection, such as a Unix socket's.

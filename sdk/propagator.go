@@ -3,6 +3,7 @@ package sdk
 import (
 	"context"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -21,8 +22,27 @@ type propagator struct {
 	provider *Provider
 	// mayLoseTraceState says that another format may replace the span context that W3C Trace Context extracted.
 	mayLoseTraceState bool
-	// carrierMutex lets several goroutines extract from one message, although Extract writes to it.
-	carrierMutex sync.Mutex
+}
+
+const (
+	// A receiver may drop members of a tracestate above these limits of W3C Trace Context.
+	maxTraceStateMembers = 32
+	maxTraceStateLength  = 512
+
+	maxOverwrittenCalls = 1024 // Remembered for one span.
+)
+
+// These let several goroutines extract from one message, although Extract writes to it.
+var (
+	headerMutexes     [251]sync.Mutex // By the address of the map. The length is prime, because addresses are aligned.
+	otherCarrierMutex sync.Mutex
+)
+
+func getCarrierMutex(carrier propagation.TextMapCarrier) *sync.Mutex {
+	if headers, isHTTP := carrier.(propagation.HeaderCarrier); isHTTP {
+		return &headerMutexes[reflect.ValueOf(headers).Pointer()%uintptr(len(headerMutexes))]
+	}
+	return &otherCarrierMutex
 }
 
 func newPropagator(provider *Provider) *propagator {
@@ -45,10 +65,9 @@ func newPropagator(provider *Provider) *propagator {
 func (p *Provider) Propagator() propagation.TextMapPropagator { return p.propagator }
 
 func (p *propagator) Extract(ctx context.Context, carrier propagation.TextMapCarrier) context.Context {
-	if _, isHTTP := carrier.(propagation.HeaderCarrier); !isHTTP {
-		p.carrierMutex.Lock()
-		defer p.carrierMutex.Unlock()
-	}
+	mutex := getCarrierMutex(carrier)
+	mutex.Lock()
+	defer mutex.Unlock()
 	ctx = p.TextMapPropagator.Extract(ctx, carrier)
 	remote := trace.SpanContextFromContext(ctx)
 	if p.mayLoseTraceState && remote.IsRemote() && remote.TraceState().Len() == 0 {
@@ -89,14 +108,23 @@ func (p *propagator) Inject(ctx context.Context, carrier propagation.TextMapCarr
 	if outbound := current.SpanContext(); outbound.IsValid() {
 		outbound = outbound.WithTraceState(removeBreadcrumb(outbound.TraceState()))
 		if !p.provider.config.isDisabled {
-			if value := p.recordInjection(ctx, current, carrier); value != "" {
-				state, _ := outbound.TraceState().Insert(breadcrumb.TraceStateKey, value) // The key and the value are valid.
-				outbound = outbound.WithTraceState(state)
-			}
+			outbound = outbound.WithTraceState(addBreadcrumb(outbound.TraceState(), p.recordInjection(ctx, current, carrier)))
+		}
+		if outbound.TraceState().Len() == 0 { // An empty tracestate does not overwrite that of an earlier injection.
+			removeFromCarrier(carrier)
 		}
 		ctx = trace.ContextWithSpanContext(ctx, outbound)
 	}
 	p.TextMapPropagator.Inject(ctx, carrier)
+}
+
+// addBreadcrumb returns state unchanged if value is empty or would displace another member. Such a call is matched by its span.
+func addBreadcrumb(state trace.TraceState, value string) trace.TraceState {
+	if value == "" || state.Len() >= maxTraceStateMembers || len(breadcrumb.TraceStateKey+"=,")+len(value)+len(state.String()) > maxTraceStateLength {
+		return state
+	}
+	state, _ = state.Insert(breadcrumb.TraceStateKey, value) // The key and the value are valid.
+	return state
 }
 
 // recordInjection records the call and returns its breadcrumb, which is empty for an external destination or an
@@ -114,7 +142,7 @@ func (p *propagator) recordInjection(ctx context.Context, current trace.Span, ca
 	tracked, _ := ctx.Value(trackedCallKey{}).(*Call)
 	call := OutboundCall{SpanID: current.SpanContext().SpanID(), Route: RouteMessage}
 	if local, isLocal := current.(*span); isLocal {
-		call.ID, call.Route = p.findInjectedCall(local, carrier), local.markInjected(tracked == nil)
+		call.ID, call.Route = p.claimInjectedCall(local, carrier), local.markInjected(tracked == nil)
 	}
 	if tracked != nil && tracked.external && tracked.claim() {
 		call.Route = RouteExternal
@@ -150,14 +178,25 @@ func (s *span) markInjected(readsAddress bool) Route {
 	return route
 }
 
-// findInjectedCall returns the call that local or its parent has already injected into carrier, or zero. Two layers of
-// instrumentation, or a retry loop, overwrite that breadcrumb; a new ID would leave its call unmatched.
-func (p *propagator) findInjectedCall(local *span, carrier propagation.TextMapCarrier) CallID {
+// claimInjectedCall returns the call that the parent of local has injected into carrier, or zero. A second layer of
+// instrumentation overwrites that breadcrumb, and a new ID would leave its call unmatched. Only the first such injection
+// gets the ID: a further one is another request with the same headers.
+func (p *propagator) claimInjectedCall(local *span, carrier propagation.TextMapCarrier) CallID {
 	injected, parent := extractSpanContext(carrier), local.getLocalParent()
-	if injected.SpanID() == local.id || parent != nil && injected.SpanID() == parent.id {
-		return p.provider.readVisit(injected).CallID
+	if parent == nil || injected.SpanID() != parent.id {
+		return 0
 	}
-	return 0
+	id := p.provider.readVisit(injected).CallID
+	parent.mutex.Lock()
+	defer parent.mutex.Unlock()
+	if parent.overwrittenCalls[id] {
+		return 0
+	}
+	if parent.overwrittenCalls == nil || len(parent.overwrittenCalls) == maxOverwrittenCalls {
+		parent.overwrittenCalls = map[CallID]bool{}
+	}
+	parent.overwrittenCalls[id] = true
+	return id
 }
 
 func extractSpanContext(carrier propagation.TextMapCarrier) trace.SpanContext {

@@ -12,6 +12,7 @@ import (
 	"context"
 	"reflect"
 	"sync"
+	"time"
 
 	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/attribute"
@@ -21,7 +22,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/shmqueue"
 )
 
-const serviceNameKey = attribute.Key("service.name")
+const (
+	serviceNameKey = attribute.Key("service.name")
+	flushTimeout   = 10 * time.Second
+)
 
 // Provider is a process's connection to its agent, and a trace.TracerProvider. It is safe for concurrent use.
 type Provider struct {
@@ -32,16 +36,14 @@ type Provider struct {
 	defaultScope shmqueue.Scope
 	tracers      sync.Map // From instrumentation.Scope to func() *tracer.
 	builders     sync.Pool
-	connections  connectionCache
 
-	currentSpanKey      any
 	attributeOptionType reflect.Type
 }
 
 // NewProvider returns at once. It connects to the agent in the background, and again whenever the agent restarts.
 // With OTEL_SDK_DISABLED=true it never connects and records nothing, and its propagator only passes contexts on.
 func NewProvider(options ...Option) *Provider {
-	p := &Provider{config: newConfig(options), currentSpanKey: findCurrentSpanKey(), attributeOptionType: findAttributeOptionType()}
+	p := &Provider{config: newConfig(options), attributeOptionType: findAttributeOptionType()}
 	if p.propagator = newPropagator(p); p.config.isDisabled {
 		p.client = shmqueue.NewClosedClient()
 		return p
@@ -97,8 +99,15 @@ func (p *Provider) GetStats() Stats {
 }
 
 // ForceFlush waits until every ended span is in shared memory, where it outlives the process. That is already the
-// case unless there is a backlog.
-func (p *Provider) ForceFlush(ctx context.Context) error { return p.client.Flush(ctx) }
+// case unless there is a backlog. It waits until ctx ends, or for 10 s if ctx has no deadline.
+func (p *Provider) ForceFlush(ctx context.Context) error {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, flushTimeout)
+		defer cancel()
+	}
+	return p.client.Flush(ctx)
+}
 
 // Shutdown waits for the backlog and for pending triggers until ctx ends, at most 10 s, and then stops the provider's
 // goroutines. Later spans are dropped.

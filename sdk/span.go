@@ -1,7 +1,6 @@
 package sdk
 
 import (
-	"context"
 	"fmt"
 	"reflect"
 	"runtime"
@@ -20,15 +19,17 @@ const (
 )
 
 // span implements trace.Span. It is never pooled, because a context may refer to it after its end.
-// It fills one 64-byte size class: anything that is not needed after End belongs in spanBuilder.
+// It fills one 64-byte size class: anything that is not needed after End belongs in spanBuilder. After End it refers to
+// neither its parent nor a context, which a chain of jobs would keep alive without limit.
 type span struct {
 	embedded.Span
-	parentContext context.Context
-	visit         *sharedVisit
-	id            trace.SpanID
+	visit *sharedVisit
+	id    trace.SpanID
 
-	mutex   sync.Mutex
-	builder *spanBuilder // Nil after End.
+	mutex            sync.Mutex
+	builder          *spanBuilder    // Nil after End.
+	overwrittenCalls map[CallID]bool // The calls of this span whose ID a child has reused.
+	expectsConsumer  bool            // It is a producer span that recorded a call at its end, with no injection.
 }
 
 func (s *span) SpanContext() trace.SpanContext {
@@ -42,10 +43,25 @@ func (s *span) SpanContext() trace.SpanContext {
 
 func (s *span) TracerProvider() trace.TracerProvider { return s.visit.provider }
 
-// getLocalParent returns the span of this library that was current when s started, or nil.
-func (s *span) getLocalParent() *span {
-	parent, _ := trace.SpanFromContext(s.parentContext).(*span)
+// getLocalParent returns the span of this library that was current when s started, or nil if there is none or s has ended.
+func (s *span) getLocalParent() (parent *span) {
+	s.updateBuilder(func(b *spanBuilder) { parent = b.localParent })
 	return parent
+}
+
+// acknowledgeLocalProducer makes s the callee of its parent, if that is a producer whose context never left the process.
+func (s *span) acknowledgeLocalProducer() {
+	parent := s.getLocalParent()
+	if parent == nil {
+		return
+	}
+	parent.mutex.Lock()
+	expectsConsumer := parent.expectsConsumer
+	parent.expectsConsumer = false
+	parent.mutex.Unlock()
+	if expectsConsumer {
+		s.visit.provider.acknowledgeCall(parent.SpanContext(), trace.SpanKindConsumer)
+	}
 }
 
 // coverAncestors sets isCovered on the open local ancestors, up to the first that is not an internal span.
@@ -142,16 +158,18 @@ func (s *span) End(options ...trace.SpanEndOption) {
 func (s *span) writeSpan(endTime time.Time) {
 	s.mutex.Lock()
 	builder := s.builder
-	s.builder = nil
-	s.mutex.Unlock()
 	if builder == nil {
+		s.mutex.Unlock()
 		return
 	}
+	expectsCallee := builder.expectsCallee()
+	s.builder, builder.localParent, s.expectsConsumer = nil, nil, expectsCallee && builder.kind == trace.SpanKindProducer
+	s.mutex.Unlock()
 	endUnixNano := builder.clock.getEndUnixNano()
 	if !endTime.IsZero() {
 		endUnixNano = endTime.UnixNano()
 	}
-	if builder.expectsCallee() {
+	if expectsCallee {
 		// Another propagator may have sent the context.
 		call := OutboundCall{ID: NewCallID(), SpanID: s.id}
 		if builder.kind == trace.SpanKindProducer {
@@ -165,41 +183,4 @@ func (s *span) writeSpan(endTime time.Time) {
 	if cap(encoded) <= maxPooledBuilderBytes {
 		s.visit.provider.builders.Put(builder)
 	}
-}
-
-// contextWithSpan is a span viewed as the context that carries it, which saves the allocation of context.WithValue.
-type contextWithSpan span
-
-func (c *contextWithSpan) Deadline() (time.Time, bool) { return c.parentContext.Deadline() }
-func (c *contextWithSpan) Done() <-chan struct{}       { return c.parentContext.Done() }
-func (c *contextWithSpan) Err() error                  { return c.parentContext.Err() }
-
-// String keeps fmt from reading the span's fields without the lock.
-func (c *contextWithSpan) String() string {
-	return fmt.Sprintf("%v.WithSpan(%s)", c.parentContext, c.id)
-}
-
-func (c *contextWithSpan) Value(key any) any {
-	if key == c.visit.provider.currentSpanKey {
-		return (*span)(c)
-	}
-	return c.parentContext.Value(key)
-}
-
-// keyRecorder is a context that records the key of the last lookup.
-type keyRecorder struct {
-	context.Context
-	key any
-}
-
-func (r *keyRecorder) Value(key any) any {
-	r.key = key
-	return nil
-}
-
-// findCurrentSpanKey returns the unexported context key under which OpenTelemetry looks for the current span.
-func findCurrentSpanKey() any {
-	recorder := &keyRecorder{Context: context.Background()}
-	trace.SpanFromContext(recorder)
-	return recorder.key
 }

@@ -86,7 +86,7 @@ func (p *Provider) acknowledgeCall(remote trace.SpanContext, kind trace.SpanKind
 	if !remote.IsValid() {
 		return
 	}
-	if inbound := p.readVisit(remote); inbound.CallID != 0 || kind == trace.SpanKindConsumer && remote.IsRemote() {
+	if inbound := p.readVisit(remote); inbound.CallID != 0 || kind == trace.SpanKindConsumer {
 		visit := p.startVisit(TraceID(remote.TraceID()), markConsumer(inbound, kind))
 		visit.End()
 	}
@@ -122,7 +122,7 @@ func (p *Provider) createTracer(scope instrumentation.Scope) *tracer {
 	return &tracer{provider: p, scope: p.client.RegisterScope(encodeScope(scope))}
 }
 
-// Start makes one allocation, which holds the span, its context and, for the first span of a visit, the visit.
+// Start makes two allocations: the context, and the span with, for the first span of a visit, the visit.
 func (t *tracer) Start(ctx context.Context, name string, options ...trace.SpanStartOption) (context.Context, trace.Span) {
 	if ctx == nil {
 		ctx = context.Background()
@@ -133,10 +133,10 @@ func (t *tracer) Start(ctx context.Context, name string, options ...trace.SpanSt
 	}
 	kind := trace.ValidateSpanKind(config.SpanKind())
 	s, parentID, hasRemoteParent := t.provider.allocateSpan(ctx, name, options, config.NewRoot(), kind)
-	s.parentContext = ctx
 	binary.LittleEndian.PutUint64(s.id[:], generateID())
 	s.builder = t.provider.builders.Get().(*spanBuilder)
 	s.builder.scope, s.builder.parentID, s.builder.hasRemoteParent = &t.scope, parentID, hasRemoteParent
+	s.builder.localParent, _ = trace.SpanFromContext(ctx).(*span)
 	startUnixNano := s.builder.clock.getStartUnixNano()
 	if timestamp := config.Timestamp(); !timestamp.IsZero() {
 		startUnixNano = timestamp.UnixNano()
@@ -144,6 +144,7 @@ func (t *tracer) Start(ctx context.Context, name string, options ...trace.SpanSt
 	s.builder.beginSpan(s, name, kind, startUnixNano)
 	if kind != trace.SpanKindInternal {
 		s.coverAncestors()
+		s.acknowledgeLocalProducer()
 	}
 	for _, option := range options {
 		if attributes, ok := t.provider.viewAttributes(option); ok {
@@ -154,7 +155,7 @@ func (t *tracer) Start(ctx context.Context, name string, options ...trace.SpanSt
 	for _, link := range config.Links() {
 		s.AddLink(link)
 	}
-	return (*contextWithSpan)(s), s
+	return trace.ContextWithSpan(ctx, s), s
 }
 
 func (p *Provider) allocateSpan(ctx context.Context, name string, options []trace.SpanStartOption, newRoot bool, kind trace.SpanKind) (
@@ -162,7 +163,9 @@ func (p *Provider) allocateSpan(ctx context.Context, name string, options []trac
 ) {
 	current := trace.SpanFromContext(ctx)
 	if newRoot {
-		p.acknowledgeCall(current.SpanContext(), kind)
+		if parent := current.SpanContext(); parent.IsRemote() {
+			p.acknowledgeCall(parent, kind)
+		}
 		current = trace.SpanFromContext(context.Background())
 	} else if local := p.retainVisit(current); local != nil {
 		return &span{visit: local.visit}, local.id, false

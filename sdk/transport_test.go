@@ -109,7 +109,7 @@ func TestHTTPInstrumentedProxyMakesTwoDirectCalls(t *testing.T) {
 	checkMatchedCall(t, gateway, callee, newDirectCall(callee))
 }
 
-func TestHTTPCallWithoutResponseIsDirectOnlyOnProvenConnection(t *testing.T) {
+func TestHTTPCallWithoutResponseNamesNoCallee(t *testing.T) {
 	caller, callee := startHost(t, "caller"), startHost(t, "callee")
 	cancellations := make(chan context.CancelFunc, 1)
 	server := callee.serveHTTP(t, func(_ http.ResponseWriter, request *http.Request) {
@@ -128,7 +128,7 @@ func TestHTTPCallWithoutResponseIsDirectOnlyOnProvenConnection(t *testing.T) {
 		}
 		cancel()
 	}
-	caller.checkCalls(t, model.Call{}, newDirectCall(callee), newDirectCall(callee))
+	caller.checkCalls(t, model.Call{}, newDirectCall(callee), model.Call{})
 }
 
 func TestHTTPTransportRetryIsIndirect(t *testing.T) {

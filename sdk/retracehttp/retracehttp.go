@@ -3,6 +3,8 @@
 package retracehttp
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -40,11 +42,17 @@ func NewHandler(provider *sdk.Provider, handler http.Handler, operation string, 
 type transport struct {
 	provider *sdk.Provider
 	traced   http.RoundTripper
+	// isStandard says that the base is an http.Transport, which reports every connection.
+	isStandard bool
 }
 
 // NewTransport replaces otelhttp.NewTransport. A nil base means http.DefaultTransport.
 func NewTransport(provider *sdk.Provider, base http.RoundTripper, options ...otelhttp.Option) http.RoundTripper {
-	return &transport{provider: provider, traced: otelhttp.NewTransport(base, addProviderOptions(provider, options)...)}
+	if base == nil {
+		base = http.DefaultTransport
+	}
+	_, isStandard := base.(*http.Transport)
+	return &transport{provider: provider, isStandard: isStandard, traced: otelhttp.NewTransport(base, addProviderOptions(provider, options)...)}
 }
 
 func (t *transport) RoundTrip(request *http.Request) (response *http.Response, err error) {
@@ -54,13 +62,14 @@ func (t *transport) RoundTrip(request *http.Request) (response *http.Response, e
 		GetConn: func(string) { reportsConnections.Store(true) },
 		GotConn: func(info httptrace.GotConnInfo) { call.RecordConnection(info.Conn.LocalAddr(), info.Conn.RemoteAddr()) },
 	})
+	wasExpired := ctx.Err() != nil
 	defer func() {
 		switch {
 		case response != nil:
 			call.Finish(response.Header.Values(sdk.CalleeHeader))
 			// A reverse proxy would copy the header into its own response, where it describes another call.
 			response.Header.Del(sdk.CalleeHeader)
-		case reportsConnections.Load():
+		case t.isStandard || reportsConnections.Load() || wasExpired && errors.Is(err, context.Cause(ctx)):
 			call.FinishFailed()
 		default:
 			call.Finish(nil)
