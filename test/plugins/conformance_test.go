@@ -79,6 +79,8 @@ func TestEdgeCases(t *testing.T) {
 		}
 		t.Run("full trace state", func(t *testing.T) { checkFullTraceState(t, driver, agent) })
 		t.Run("repeated injection", func(t *testing.T) { checkRepeatedInjection(t, driver, agent) })
+		t.Run("external call with a used carrier", func(t *testing.T) { checkExternalCallWithUsedCarrier(t, driver, agent) })
+		t.Run("link to a local producer", func(t *testing.T) { checkLinkToLocalProducer(t, driver, agent) })
 		t.Run("outage", func(t *testing.T) { checkOutage(t, driver, agent) })
 	})
 }
@@ -99,11 +101,36 @@ func checkFullTraceState(t *testing.T, driver *driver, agent *mockAgent) {
 	for index := range 32 {
 		members = append(members, fmt.Sprintf("k%d=v", index))
 	}
-	driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindClient, Headers: buildInboundHeaders(strings.Join(members, ","))})
-	actual := strings.Split(driver.runCommand(t, command{Op: "inject", Span: "a"})["tracestate"], ",")
-	require.Contains(t, actual[0], "retrace=")
-	require.Equal(t, members[:31], actual[1:])
+	const memberLength = len("retrace=,") + len(inboundBreadcrumb)
+	buildState := func(length int) string {
+		return "a=" + strings.Repeat("x", 250) + ",b=" + strings.Repeat("x", length-255)
+	}
+	for state, hasRoom := range map[string]bool{
+		buildState(512 - memberLength): true, buildState(513 - memberLength): false,
+		strings.Join(members[:31], ","): true, strings.Join(members, ","): false,
+	} {
+		driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindClient, Headers: buildInboundHeaders(state)})
+		added, keepsMembers := strings.CutSuffix(driver.runCommand(t, command{Op: "inject", Span: "a"})["tracestate"], state)
+		agent.takeRecords(t, 2)
+		require.True(t, keepsMembers, state)
+		require.Equal(t, hasRoom, strings.HasPrefix(added, "retrace="), state)
+	}
+}
+
+func checkExternalCallWithUsedCarrier(t *testing.T, driver *driver, agent *mockAgent) {
+	driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindClient, Attributes: map[string]string{"server.address": "api.partner.example"}})
+	actual := driver.runCommand(t, command{Op: "inject", Span: "a", Headers: buildInboundHeaders("retrace=" + inboundBreadcrumb)})
 	agent.takeRecords(t, 2)
+	require.Empty(t, actual["tracestate"])
+}
+
+func checkLinkToLocalProducer(t *testing.T, driver *driver, agent *mockAgent) {
+	producer := driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindProducer})
+	driver.runCommand(t, command{Op: "end", Span: "a"})
+	consumer := driver.runCommand(t, command{Op: "start", Span: "b", Kind: kindConsumer, Link: &command{Parent: "a"}})
+	driver.runCommand(t, command{Op: "end", Span: "b"})
+	actual := agent.takeExports(t, func(e exports) bool { return len(e.filterRecords("E "+consumer["trace_id"])) > 0 })
+	require.Regexp(t, "^E "+producer["trace_id"]+" [0-9a-f]{16} "+producer["span_id"]+" 5 0 0$", actual.records[4])
 }
 
 func checkRepeatedInjection(t *testing.T, driver *driver, agent *mockAgent) {
@@ -194,7 +221,7 @@ func TestInvalidSettingDisablesOnlyThePlugin(t *testing.T) {
 }
 
 func TestEncoderMatchesStockExporter(t *testing.T) {
-	runForEachLoader(t, func(t *testing.T, l loader) {
+	runForLoaders(t, append(slices.Clone(loaders), newestNodeLoader), func(t *testing.T, l loader) {
 		agent, backend := startMockAgent(t), startMockAgent(t)
 		driver := l.startDriver(t, agent, "OTEL_EXPORTER_OTLP_ENDPOINT="+backend.URL, "OTEL_SPAN_ATTRIBUTE_COUNT_LIMIT=6")
 		inbound := buildInboundHeaders("vendor=1")
@@ -225,7 +252,8 @@ func TestPythonForkStartsItsOwnVisits(t *testing.T) {
 	driver.waitForExit(t)
 	actual := agent.takeRecords(t, 0)
 	require.Len(t, actual.spans, 4)
-	require.Len(t, actual.records, 5)
+	require.Len(t, actual.records, 6)
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(actual.records))), 5, "the parent repeats the S record of its child")
 	require.Regexp(t, " local 2 3 1,E .* root 2 1 0$", strings.Join(actual.filterRecords("E"), ","))
 	require.Len(t, slices.Compact(slices.Sorted(slices.Values(actual.headers))), len(actual.headers), "distinct H records")
 }
@@ -281,7 +309,7 @@ func TestInboundBreadcrumbIsRemovedOrReportedAsKept(t *testing.T) {
 	carriers := map[string]map[string]bool{ // Whether the plug-in can write to the carrier.
 		"java_agent": {"map": true, "read_only": false, "tomcat": true, "netty": true},
 		"java_sdk":   {"map": true, "read_only": false},
-		"python":     {"map": true, "read_only": false, "wsgi": true, "asgi": true},
+		"python":     {"map": true, "read_only": false, "read_only_dict": false, "wsgi": true, "asgi": true},
 		"node":       {"map": true, "read_only": false, "buffers": true, "metadata": true},
 	}
 	runForEachLoader(t, func(t *testing.T, l loader) {

@@ -25,6 +25,7 @@ const (
 	kindServer   = 2
 	kindClient   = 3
 	kindProducer = 4
+	kindConsumer = 5
 )
 
 // loader is one way to load a plug-in.
@@ -61,7 +62,7 @@ func runForLoaders(t *testing.T, loaders []loader, test func(*testing.T, loader)
 
 // command is one line of a driver's input. The driver answers it with a JSON object of strings.
 type command struct {
-	// Op is start, set_all_fields, inject, end, trigger, or serve, which makes Count visits of three spans and one call.
+	// Op is start, set_all_fields, inject, end, flush, trigger, or serve, which makes Count visits of three spans and one call.
 	Op         string            `json:"op"`
 	Span       string            `json:"span,omitempty"`
 	Kind       int               `json:"kind,omitempty"`

@@ -51,7 +51,13 @@ type mockAgent struct {
 }
 
 func startMockAgent(t testing.TB) *mockAgent {
-	agent, mux := &mockAgent{}, newPropagationMux(t)
+	agent := newMockAgent(t, newPropagationMux(t))
+	agent.Start()
+	return agent
+}
+
+func newMockAgent(t testing.TB, mux *http.ServeMux) *mockAgent {
+	agent := &mockAgent{}
 	mux.HandleFunc("POST /", func(writer http.ResponseWriter, request *http.Request) {
 		body, err := io.ReadAll(request.Body)
 		agent.mutex.Lock()
@@ -77,7 +83,7 @@ func startMockAgent(t testing.TB) *mockAgent {
 			}
 		}
 	})
-	agent.Server = httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	agent.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if agent.isCollector.Load() && request.Method == http.MethodGet {
 			http.NotFound(writer, request)
 		} else {
@@ -88,10 +94,12 @@ func startMockAgent(t testing.TB) *mockAgent {
 	return agent
 }
 
-func newPropagationMux(t testing.TB) *http.ServeMux {
+func newPropagationMux(t testing.TB) *http.ServeMux { return newPropagationMuxWithPort(t, "4317") }
+
+func newPropagationMuxWithPort(t testing.TB, grpcPort string) *http.ServeMux {
 	mux, file := http.NewServeMux(), readVectors(t)
 	mux.HandleFunc("GET /api/v1/propagation", func(writer http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(writer).Encode(map[string]string{"token": file.Token, "external_addresses": file.ExternalAddresses, "grpc_port": "4317"})
+		_ = json.NewEncoder(writer).Encode(map[string]string{"token": file.Token, "external_addresses": file.ExternalAddresses, "grpc_port": grpcPort})
 	})
 	return mux
 }

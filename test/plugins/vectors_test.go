@@ -12,8 +12,9 @@ import (
 
 type vectorStep struct {
 	command
-	Address  string
-	Expected map[string]string
+	Address    string
+	Overwrites bool
+	Expected   map[string]string
 }
 
 type vectorScenario struct {
@@ -67,14 +68,19 @@ func TestVectors(t *testing.T) {
 
 func checkScenario(t *testing.T, driver *driver, agent *mockAgent, scenario vectorScenario) {
 	ids, endedCount := bindings{}, 0
+	var carrier map[string]string
 	for _, step := range scenario.Steps {
 		if index := slices.IndexFunc(scenario.Steps, func(other vectorStep) bool { return other.Span == step.Span && other.Address != "" }); index >= 0 {
 			step.Attributes = map[string]string{"server.address": scenario.Steps[index].Address}
+		}
+		if step.Overwrites {
+			step.Headers = carrier
 		}
 		switch result := driver.runCommand(t, step.command); step.Op {
 		case "start":
 			ids["trace"], ids[step.Span] = result["trace_id"], result["span_id"]
 		case "inject":
+			carrier = result
 			// Some SDKs also set the flag for a random trace ID.
 			ids.requireMatch(t, step.Expected["traceparent"], regexp.MustCompile("-03$").ReplaceAllString(result["traceparent"], "-01"))
 			ids.requireMatch(t, step.Expected["tracestate"], result["tracestate"])

@@ -33,6 +33,8 @@ func selectNode(sdkVersion, autoInstrumentationVersion, runtime string) loader {
 	return l
 }
 
+var newestNodeLoader = selectNode("0.303.0", "0.85.0", "node24")
+
 // The other tests cover Java agent 2.34, Java SDK 1.68, Python SDK 1.46 and sdk-node 0.223.
 func TestSupportedVersions(t *testing.T) {
 	runForLoaders(t, []loader{
@@ -41,7 +43,7 @@ func TestSupportedVersions(t *testing.T) {
 		selectJava("", "1.34.1"),
 		selectPython("1.27.0"),
 		selectNode("0.200.0", "0.57.1", ""),
-		selectNode("0.303.0", "0.85.0", "node24"),
+		newestNodeLoader,
 	}, func(t *testing.T, l loader) {
 		checkExistingPipeline(t, l)
 		checkExitFlushesEachSpanOnce(t, l)

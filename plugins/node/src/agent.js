@@ -4,8 +4,6 @@
 const { urlToHttpOptions } = require('node:url');
 const { Connection } = require('./connection');
 
-const LOOPBACK_HOSTS = ['localhost', '127.0.0.1', '[::1]'];
-
 /** @typedef {{url: URL, bearerToken: string, maxQueueSize: number}} Config */
 
 /**
@@ -34,14 +32,13 @@ class AgentClient {
   /** @type {RegExp | undefined} */
   externalAddresses;
   isForeign = false; // The latest peer did not prove that it is an agent.
-  /** @type {number[]} */
-  #otlpPorts = [];
+  /** @type {number | undefined} Undefined unless the latest peer was an agent. */
+  grpcPort;
 
   /** @type {Connection[]} */
   #idleConnections = [];
   #options;
   #headers;
-  #firstAttempt;
 
   /** @param {Config} config */
   constructor({ url, bearerToken }) {
@@ -50,25 +47,14 @@ class AgentClient {
     this.#options = { host: String(hostname), port: Number(port ?? 80) };
     this.#headers = `Host: ${url.host}\r\nConnection: keep-alive\r\n`;
     if (bearerToken) this.#headers += `Authorization: Bearer ${bearerToken}\r\n`;
-    this.#firstAttempt = this.fetchSettings();
+    void this.fetchSettings();
   }
 
-  /**
-   * Reports whether `endpoint`, a URL or "host:port", is an OTLP listener of a verified agent.
-   * @param {string} endpoint
-   */
-  async hasEndpoint(endpoint) {
-    const url = endpoint.includes('//') ? endpoint : `http://${endpoint}`;
-    if (!URL.canParse(url)) return false;
-    const { hostname, port, protocol } = new URL(url);
-    if (hostname !== this.url.hostname && ![hostname, this.url.hostname].every((name) => LOOPBACK_HOSTS.includes(name))) return false;
-    await this.#firstAttempt;
-    return this.#otlpPorts.includes(Number(port || (protocol === 'https:' ? 443 : 80)));
-  }
-
-  async fetchSettings() {
+  async fetchSettings(keepsProcessAlive = false) {
     try {
-      this.#idleConnections.push(await this.#verifyPeer(this.#takeIdleConnection() ?? new Connection(this.#options), false));
+      const connection = await this.#verifyPeer(this.#takeIdleConnection() ?? new Connection(this.#options), keepsProcessAlive);
+      connection.socket.unref();
+      this.#idleConnections.push(connection);
     } catch {
       // The next export reports the cause.
     }
@@ -109,18 +95,18 @@ class AgentClient {
    * @param {boolean} keepsProcessAlive
    */
   async #verifyPeer(connection, keepsProcessAlive) {
-    if (!keepsProcessAlive) connection.socket.unref();
+    connection.socket[keepsProcessAlive ? 'ref' : 'unref']();
     const { status, body } = await connection.sendRequest(this.#formatRequest('GET /api/v1/propagation', ''));
     try {
       const { token, external_addresses: pattern, grpc_port: grpcPort } = JSON.parse(body);
       if (typeof token !== 'string' || typeof pattern !== 'string') throw new TypeError('token or external_addresses is absent');
       this.externalAddresses = pattern ? new RegExp(pattern) : undefined;
-      [this.token, this.#otlpPorts, this.isForeign] = [token, [this.#options.port, Number(grpcPort)], false];
+      [this.token, this.grpcPort, this.isForeign] = [token, Number(grpcPort), false];
       return connection;
     } catch (cause) {
       connection.socket.destroy();
       if (status >= 500) throw new Error(`status ${status}`, { cause });
-      [this.token, this.#otlpPorts, this.isForeign] = ['', [], true];
+      [this.token, this.grpcPort, this.isForeign] = ['', undefined, true];
       throw new Error(`the peer is not a Retrace agent, or refuses RETRACE_AGENT_TOKEN: GET /api/v1/propagation has status ${status}`, { cause });
     }
   }

@@ -8,6 +8,9 @@ const MAX_RETRY_AFTER_MS = 60_000;
 const SUPPRESS_TRACING_KEY = createContextKey('OpenTelemetry SDK Context Key SUPPRESS_TRACING');
 const UNTRACED_CONTEXT = ROOT_CONTEXT.setValue(SUPPRESS_TRACING_KEY, true);
 
+/** @param {import('node:net').TcpNetConnectOpts} options */
+const connectUntraced = (options) => context.with(UNTRACED_CONTEXT, () => connect(options));
+
 /** @typedef {{status: number, body: string, retryAfterMs: number}} Response retryAfterMs is 0 unless Retry-After is in seconds. */
 
 /**
@@ -21,7 +24,7 @@ class Connection {
 
   /** @param {import('node:net').TcpNetConnectOpts} options */
   constructor(options) {
-    this.socket = context.with(UNTRACED_CONTEXT, () => connect(options));
+    this.socket = connectUntraced(options);
     this.socket.setEncoding('latin1').setNoDelay().setTimeout(REQUEST_TIMEOUT_MS);
     this.socket.on('data', (chunk) => this.#readResponse(String(chunk), false));
     this.socket.on('end', () => this.#readResponse('', true));
@@ -60,4 +63,5 @@ class Connection {
 }
 
 exports.Connection = Connection;
+exports.connectUntraced = connectUntraced;
 exports.SUPPRESS_TRACING_KEY = SUPPRESS_TRACING_KEY;

@@ -29,6 +29,12 @@ function writeValue(writer, field, value) {
     const arrayStart = writer.startMessage(5);
     for (const element of value) writeValue(writer, 1, element);
     writer.endMessage(arrayStart);
+  } else if (value instanceof Uint8Array) {
+    writer.writeBytes(7, value);
+  } else if (typeof value === 'object' && value !== null) {
+    const listStart = writer.startMessage(6);
+    writeAttributes(writer, 1, /** @type {Attributes} */ (value));
+    writer.endMessage(listStart);
   }
   writer.endMessage(start);
 }
@@ -117,6 +123,7 @@ function encodeRequest(spans) {
       const scopeStart = writer.startMessage(1);
       writer.writeString(1, scope.name);
       if (scope.version) writer.writeString(2, scope.version);
+      writeAttributes(writer, 3, Reflect.get(scope, 'attributes'), Reflect.get(scope, 'droppedAttributesCount')); // Older SDKs have neither.
       writer.endMessage(scopeStart);
       for (const span of scopeSpans) writeSpan(writer, span);
       if (scope.schemaUrl) writer.writeString(3, scope.schemaUrl);

@@ -2,11 +2,14 @@
 'use strict';
 
 const { setTimeout: sleep } = require('node:timers/promises');
+const { getHeapStatistics } = require('node:v8');
 const { encodeRequest } = require('./encoder');
 const { generateId } = require('./ids');
+const { estimateSpanBytes } = require('./size');
 
 /** @import { tracing } from '@opentelemetry/sdk-node' */
-/** @typedef {tracing.ReadableSpan | string | (() => void)} Item A function is called once earlier items are delivered. */
+/** @typedef {{span: tracing.ReadableSpan, byteCount: number}} QueuedSpan */
+/** @typedef {QueuedSpan | string | (() => void)} Item A function is called once earlier items are delivered. */
 
 const EXPORT_INTERVAL_MS = 150;
 const SETTINGS_INTERVAL_MS = 5000;
@@ -19,6 +22,9 @@ const BATCH_ITEM_COUNT = 1024;
 const MAX_REQUEST_BYTES = 4_000_000;
 // Queue capacity beyond maxQueueSize that only records may use, so that they can count the dropped spans.
 const RECORD_RESERVE = 65_536;
+const MIN_QUEUE_BYTES = 64 << 20;
+const QUEUE_BYTES_PER_ITEM = 4096;
+const MAX_HEAP_RATIO = 1 / 8;
 
 const MARKER_CONTEXT = { traceId: '1'.padStart(32, '0'), spanId: '1'.padStart(16, '0'), traceFlags: 0 };
 /** @type {Omit<tracing.ReadableSpan, 'attributes' | 'resource'>} */
@@ -40,16 +46,22 @@ const MARKER = {
 };
 
 const readWatermark = () => Math.max(Math.floor(performance.now()), 1);
-/** @type {(item: Item) => item is tracing.ReadableSpan} */
+/** @type {(item: Item) => item is QueuedSpan} */
 const isSpan = (item) => typeof item === 'object';
 /** @type {(item: Item) => item is string} */
 const isRecord = (item) => typeof item === 'string';
+/** @param {Item[]} items */
+const getSpans = (items) => items.filter(isSpan).map(({ span }) => span);
+/** @param {Item[]} items */
+const countSpanBytes = (items) => items.reduce((sum, item) => sum + (isSpan(item) ? item.byteCount : 0), 0);
 
 class Exporter {
   resource = /** @type {tracing.ReadableSpan['resource']} */ ({ attributes: {} });
   /** @type {Item[]} */
   #queue = [];
   #maxQueueSize;
+  #maxQueueBytes;
+  #spanBytes = 0; // Of the spans that are queued or in flight.
   #processId = generateId();
   #sequence = 0;
   #watermark = readWatermark(); // Of the previous round.
@@ -68,6 +80,7 @@ class Exporter {
   constructor(agent, maxQueueSize) {
     this.agent = agent;
     this.#maxQueueSize = maxQueueSize;
+    this.#maxQueueBytes = Math.min(Math.max(MIN_QUEUE_BYTES, maxQueueSize * QUEUE_BYTES_PER_ITEM), getHeapStatistics().heap_size_limit * MAX_HEAP_RATIO);
     void this.#pollSettings();
     void this.#exportQueue();
     setInterval(() => void this.#exportQueue(), EXPORT_INTERVAL_MS).unref();
@@ -77,9 +90,16 @@ class Exporter {
   addSpan(span) {
     if (this.#queue.length >= this.#maxQueueSize) {
       this.#logWarning(`dropped spans: the queue holds RETRACE_MAX_QUEUE_SIZE=${this.#maxQueueSize}`);
-    } else if (this.#queue.push(span) >= BATCH_ITEM_COUNT && !this.#isExportRequested) {
-      void this.#exportQueue();
+      return;
     }
+    const byteCount = estimateSpanBytes(span);
+    if (this.#spanBytes + byteCount > this.#maxQueueBytes) {
+      this.#logWarning(`dropped spans: the queue would hold more than ${this.#maxQueueBytes} bytes`);
+      return;
+    }
+    this.#spanBytes += byteCount;
+    const hasFullBatch = this.#queue.push({ span, byteCount }) >= BATCH_ITEM_COUNT || this.#spanBytes > MAX_REQUEST_BYTES;
+    if (hasFullBatch && !this.#isExportRequested) void this.#exportQueue();
   }
 
   /** @param {string} line */
@@ -114,7 +134,7 @@ class Exporter {
   /** Sends the queue as the final export during process.exit(), unless the agent could then lack earlier items. */
   flushAtExit() {
     if (this.#hasItemsInFlight || this.#lossTime < Infinity || (this.#hasSentFinalExport && this.#queue.length === 0)) return;
-    const body = this.#encodeItems(this.#queue.filter(isSpan), this.#queue.filter(isRecord));
+    const body = this.#encodeItems(getSpans(this.#queue), this.#queue.filter(isRecord));
     if (body) this.agent.postBodyAtExit('/v1/traces', body);
   }
 
@@ -132,7 +152,13 @@ class Exporter {
     await undefined; // Encoding must not run inside the caller's span.end().
     while (this.#isExportRequested) {
       this.#isExportRequested = false;
-      await this.#exportRound();
+      try {
+        await this.#exportRound();
+      } catch (error) {
+        // Such as a failed allocation. An unhandled rejection would end the service.
+        this.#lossTime = Math.min(this.#lossTime, this.#watermark);
+        this.#logWarning(`dropped a batch: ${error}`);
+      }
     }
     this.#isExporting = false;
   }
@@ -143,11 +169,34 @@ class Exporter {
     let itemCount = this.#queue.length;
     this.#hasItemsInFlight = itemCount > 0 || this.#lossTime < Infinity;
     for (; itemCount > BATCH_ITEM_COUNT; itemCount -= BATCH_ITEM_COUNT) {
-      await this.#exportBatch(this.#queue.splice(0, BATCH_ITEM_COUNT));
+      await this.#exportItems(BATCH_ITEM_COUNT);
     }
-    await this.#exportBatch(this.#queue.splice(0, itemCount), watermark);
+    await this.#exportItems(itemCount, watermark);
     this.#watermark = watermark;
     this.#hasItemsInFlight = false;
+  }
+
+  /**
+   * @param {number} itemCount
+   * @param {number} [watermark]
+   */
+  async #exportItems(itemCount, watermark) {
+    const batch = this.#queue.splice(0, itemCount);
+    try {
+      await this.#exportBatch(batch, watermark);
+    } finally {
+      this.#spanBytes -= countSpanBytes(batch);
+    }
+  }
+
+  /**
+   * @param {Item[]} batch
+   * @param {number} [watermark]
+   * @returns {Promise<void>}
+   */
+  async #exportHalves(batch, watermark) {
+    await this.#exportBatch(batch.slice(0, batch.length >> 1));
+    await this.#exportBatch(batch.slice(batch.length >> 1), watermark);
   }
 
   /**
@@ -156,7 +205,8 @@ class Exporter {
    * @param {number} [watermark] Undefined unless `batch` ends its round.
    */
   async #exportBatch(batch, watermark) {
-    const spans = batch.filter(isSpan);
+    if (batch.length > 1 && countSpanBytes(batch) > MAX_REQUEST_BYTES) return this.#exportHalves(batch, watermark);
+    const spans = getSpans(batch);
     const records = batch.filter(isRecord);
     const startTime = performance.now();
     const lossTime = this.#lossTime;
@@ -176,8 +226,7 @@ class Exporter {
     if (isDelivered) {
       for (const item of batch) if (typeof item === 'function') item();
     } else if (batch.length > 1) {
-      await this.#exportBatch(batch.slice(0, batch.length >> 1));
-      await this.#exportBatch(batch.slice(batch.length >> 1), watermark);
+      await this.#exportHalves(batch, watermark);
     }
   }
 

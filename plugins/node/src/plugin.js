@@ -3,14 +3,13 @@
 'use strict';
 
 const { AgentClient } = require('./agent');
+const { wrapExporter } = require('./duplicates');
 const { Exporter } = require('./exporter');
 const { BreadcrumbPropagator } = require('./propagator');
 const { createRecordingSampler } = require('./sampler');
 const { VisitProcessor } = require('./visits');
 
 /** @import { NodeSDK, tracing } from '@opentelemetry/sdk-node' */
-
-const EXPORT_SUCCESS = { code: 0 };
 
 /** @param {string} name */
 const readVariable = (name) => process.env[name]?.trim() || undefined;
@@ -41,13 +40,8 @@ function ensureProvider(sdk) {
  */
 function filterDuplicates(exporter, agent) {
   const readOption = (/** @type {string} */ name) => readVariable(`OTEL_EXPORTER_OTLP_TRACES_${name}`) ?? readVariable(`OTEL_EXPORTER_OTLP_${name}`);
-  const endpoint = readOption('ENDPOINT') ?? (readOption('PROTOCOL') === 'grpc' ? 'localhost:4317' : 'localhost:4318');
-  const exportSpans = exporter.export.bind(exporter);
-  exporter.export = (spans, callback) =>
-    void agent
-      .hasEndpoint(endpoint)
-      .then((isDuplicate) => (isDuplicate ? callback(EXPORT_SUCCESS) : exportSpans(spans, callback)))
-      .catch((error) => callback({ code: 1, error }));
+  const isGrpc = readOption('PROTOCOL') === 'grpc';
+  wrapExporter(exporter, readOption('ENDPOINT') ?? (isGrpc ? 'localhost:4317' : 'localhost:4318'), isGrpc, agent);
 }
 
 /**

@@ -7,7 +7,9 @@ const { BREADCRUMB, CLIENT, TRACE_STATE_KEY } = require('./visits');
 
 /** @import { Attributes, Context, Span, TextMapGetter, TextMapPropagator, TextMapSetter } from '@opentelemetry/api' */
 
+// A receiver may drop members of a header above these limits of W3C Trace Context.
 const MAX_MEMBER_COUNT = 32;
+const MAX_HEADER_LENGTH = 512;
 const UNSAMPLED_SUFFIX = ':u';
 const KEPT_SUFFIX = ':k';
 const MEMBER_PATTERN = new RegExp(`(?:^|,)\\s*${TRACE_STATE_KEY}=[^,]*`, 'g');
@@ -30,6 +32,21 @@ function replaceTraceState(carrier, header) {
     else if (typeof carrier?.set === 'function') carrier.set('tracestate', header);
   } catch {
     // The carrier is read-only.
+  }
+}
+
+/**
+ * Returns a header of plain headers or gRPC metadata, or undefined for a carrier that only its setter knows.
+ * @param {Record<string, unknown> | undefined} carrier
+ * @param {string} name
+ */
+function readOutboundHeader(carrier, name) {
+  try {
+    if (carrier?.[name] !== undefined) return String(carrier[name]);
+    if (typeof carrier?.get === 'function' && typeof carrier.set === 'function') return String(carrier.get(name) ?? '');
+    return [Object.prototype, null].includes(Object.getPrototypeOf(carrier)) ? '' : undefined;
+  } catch {
+    return undefined;
   }
 }
 
@@ -69,7 +86,8 @@ class BreadcrumbPropagator {
    * @param {TextMapSetter} setter
    */
   inject(context, carrier, setter) {
-    const previousHeaders = `${carrier?.traceparent} ${carrier?.tracestate}`;
+    const [previousParent, previousState] = [readOutboundHeader(carrier, 'traceparent'), readOutboundHeader(carrier, 'tracestate')];
+    const previousHeaders = previousParent === undefined ? previousState : `${previousParent} ${previousState}`;
     let header = ''; // Some setters append, so each header is set only once.
     this.#delegate.inject(context, carrier, {
       set(_, key, value) {
@@ -80,14 +98,16 @@ class BreadcrumbPropagator {
     const span = trace.getSpan(context);
     if (span && !context.getValue(SUPPRESS_TRACING_KEY) && isSpanContextValid(span.spanContext())) {
       const { spanId } = span.spanContext();
-      const { callId, kind } = this.#processor.recordCall(span, previousHeaders.includes(spanId));
+      const { callId, kind } = this.#processor.recordCall(span, previousHeaders);
       const { token, externalAddresses } = this.#agent;
       if (token && !(externalAddresses && matchAddress(externalAddresses, span))) {
         const member = `${TRACE_STATE_KEY}=2:${spanId}:${callId}:${token}${kind === CLIENT ? '' : ':m'}`;
-        header = header ? [member, ...header.split(',', MAX_MEMBER_COUNT - 1)].join(',') : member;
+        if (!header) header = member;
+        else if (member.length + header.length < MAX_HEADER_LENGTH && header.split(',').length < MAX_MEMBER_COUNT) header = `${member},${header}`;
       }
     }
     if (header) setter.set(carrier, 'tracestate', header);
+    else if (previousState && VALUE_PATTERN.test(previousState)) replaceTraceState(carrier, removeMember(previousState));
   }
 
   /**

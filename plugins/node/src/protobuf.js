@@ -61,6 +61,17 @@ class ProtobufWriter {
 
   /**
    * @param {number} field
+   * @param {Uint8Array} bytes
+   */
+  writeBytes(field, bytes) {
+    this.#writeTag(field, LENGTH_DELIMITED, bytes.length);
+    this.#writeVarint(bytes.length);
+    this.#buffer.set(bytes, this.#offset);
+    this.#offset += bytes.length;
+  }
+
+  /**
+   * @param {number} field
    * @param {string} digits
    */
   writeHex(field, digits) {

@@ -23,6 +23,7 @@ const { generateId } = require('./ids');
  * @property {number} kind
  * @property {SpanState | undefined} ancestor The nearest one in the visit that is not internal.
  * @property {string} callId Of the latest injection.
+ * @property {string} spanId
  * @property {boolean} isOpen
  * @property {boolean} isCovered
  * @property {boolean} isOverwritten A descendant has reused callId.
@@ -42,6 +43,15 @@ function getBreadcrumb(context) {
   return value ? ` ${value}` : '';
 }
 
+/**
+ * Reports whether an injection replaces the latest one of `state`, and so is the same request.
+ * @param {string | undefined} previousHeaders
+ * @param {SpanState} state
+ */
+function overwritesCall(previousHeaders, { callId, kind, spanId }) {
+  return callId !== '' && (kind === CLIENT || kind === PRODUCER) && (previousHeaders?.includes(spanId) ?? kind === CLIENT);
+}
+
 class VisitProcessor {
   #exporter;
 
@@ -59,18 +69,22 @@ class VisitProcessor {
     /** @type {TrackedSpan | undefined} */
     const parent = span.parentSpanContext && trace.getSpan(parentContext);
     const parentState = parent?.[STATE];
+    const { traceId, spanId } = span.spanContext();
     let visit, ancestor;
     if (parentState?.visit.openCount) {
       visit = parentState.visit;
       ancestor = parentState.kind === INTERNAL ? parentState.ancestor : parentState;
-      if (ancestor && kind !== INTERNAL) ancestor.isCovered = true;
+      if (ancestor?.isOpen && kind !== INTERNAL) ancestor.isCovered = true;
     } else {
-      const { traceId, spanId } = span.spanContext();
       this.#exporter.resource = span.resource;
       visit = this.#startVisit(traceId, spanId, parent, kind);
     }
     visit.openCount++;
-    span[STATE] = { visit, kind, ancestor, callId: '', isOpen: true, isCovered: false, isOverwritten: false };
+    if (kind !== INTERNAL && parentState?.kind === PRODUCER && !parentState.isOpen && !parentState.isCovered) {
+      parentState.isCovered = true; // Its context never left the process, so this span is its callee.
+      this.#acknowledgeCall(traceId, parentState.spanId, '');
+    }
+    span[STATE] = { visit, kind, ancestor, spanId, callId: '', isOpen: true, isCovered: false, isOverwritten: false };
   }
 
   /** @param {sdk.ReadableSpan & TrackedSpan} span */
@@ -78,9 +92,10 @@ class VisitProcessor {
     const state = span[STATE];
     if (!state) return; // It started before the plug-in.
     const { visit, kind } = state;
-    for (const link of span.links) this.#recordLink(link.context, state);
+    for (const link of span.links) this.#recordLink(link.context, kind);
     this.#exporter.addSpan(span);
     state.isOpen = false;
+    if (kind !== INTERNAL) state.ancestor = undefined; // A chain of jobs would keep every earlier state alive.
     if (!state.isCovered && (kind === CLIENT || kind === PRODUCER)) {
       visit.callCount++;
       this.#writeCall(visit, generateId(), span.spanContext().spanId, kind);
@@ -92,16 +107,15 @@ class VisitProcessor {
   /**
    * Records that `span` is injected.
    * @param {TrackedSpan} span
-   * @param {boolean} isRepeated The carrier already has the context of `span`.
+   * @param {string | undefined} previousHeaders The trace context in the carrier, or undefined if it cannot be read.
    * @returns {{callId: string, kind: number}}
    */
-  recordCall(span, isRepeated) {
+  recordCall(span, previousHeaders) {
     const state = span[STATE];
     const kind = state?.kind ?? INTERNAL;
     const { traceId, spanId } = span.spanContext();
     if (state?.visit.openCount) {
-      if (kind !== CLIENT && !isRepeated) state.callId = '';
-      const callId = this.#assignCallId(state);
+      const callId = this.#assignCallId(state, previousHeaders);
       this.#writeCall(state.visit, callId, spanId, kind);
       return { callId, kind };
     }
@@ -122,15 +136,18 @@ class VisitProcessor {
     return this.#exporter.flushBeforeExit();
   }
 
-  /** @param {SpanState} state */
-  #assignCallId(state) {
+  /**
+   * @param {SpanState} state
+   * @param {string | undefined} previousHeaders
+   */
+  #assignCallId(state, previousHeaders) {
     const { ancestor } = state;
-    let { callId } = state;
+    let callId = overwritesCall(previousHeaders, state) ? state.callId : '';
     state.isCovered = true;
     if (ancestor) {
       ancestor.isCovered = true;
-      const canReuse = ancestor.callId && ancestor.isOpen && !ancestor.isOverwritten;
-      if (canReuse && !callId && state.kind === CLIENT && ancestor.kind === CLIENT) {
+      const canReuse = !state.callId && ancestor.isOpen && !ancestor.isOverwritten;
+      if (canReuse && state.kind === CLIENT && ancestor.kind === CLIENT && overwritesCall(previousHeaders, ancestor)) {
         callId = ancestor.callId;
         ancestor.isOverwritten = true;
       }
@@ -144,14 +161,22 @@ class VisitProcessor {
   }
 
   /**
-   * @param {SpanContext} link
-   * @param {SpanState} state
+   * @param {SpanContext | undefined} link
+   * @param {number} kind
    */
-  #recordLink(link, { visit, kind }) {
+  #recordLink(link, kind) {
+    if (!link || !isSpanContextValid(link)) return;
     const breadcrumb = getBreadcrumb(link);
-    if (link.isRemote && link.traceId !== visit.traceId && (breadcrumb || kind === CONSUMER) && isSpanContextValid(link)) {
-      this.#exporter.addRecord(`E ${link.traceId} ${generateId()} ${link.spanId} ${CONSUMER} 0 0${breadcrumb}\n`);
-    }
+    if (breadcrumb || kind === CONSUMER) this.#acknowledgeCall(link.traceId, link.spanId, breadcrumb);
+  }
+
+  /**
+   * @param {string} traceId
+   * @param {string} spanId
+   * @param {string} breadcrumb
+   */
+  #acknowledgeCall(traceId, spanId, breadcrumb) {
+    this.#exporter.addRecord(`E ${traceId} ${generateId()} ${spanId} ${CONSUMER} 0 0${breadcrumb}\n`);
   }
 
   /**

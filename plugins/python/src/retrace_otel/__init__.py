@@ -20,7 +20,7 @@ _submit_trigger: Callable[[str, str | None], Future[TriggerResult]] | None = Non
 
 
 def install() -> None:
-    """Attach the plug-in once, after the global tracer provider is set and before any tracer is created."""
+    """Attach the plug-in once, after the global tracer provider is set."""
     global _submit_trigger
     if _submit_trigger or _is_disabled():
         return

@@ -3,7 +3,6 @@
 import http.client
 import json
 import re
-import time
 from collections.abc import Mapping
 from dataclasses import dataclass
 from urllib.parse import urlsplit
@@ -12,8 +11,6 @@ REQUEST_TIMEOUT_S = 12.0  # The agent answers within 10 s.
 REQUEST_ERRORS = (OSError, http.client.HTTPException)
 FLUSH_TIMEOUT_S = 2.0
 MAX_RETRY_AFTER_S = 60
-
-_LOOPBACK_HOSTS = {"localhost", "127.0.0.1", "::1"}
 
 
 @dataclass
@@ -26,9 +23,8 @@ class Agent:
     max_queue_size: int
     token: str = ""
     external_addresses: re.Pattern[str] | None = None
-    otlp_ports: tuple[int, ...] = ()
+    grpc_port: int | None = None  # None unless the latest peer was an agent.
     is_foreign: bool = False  # The latest peer did not prove that it is an agent.
-    has_first_attempt: bool = False
 
     def load_settings(self, status: int, body: bytes) -> None:
         """Raise ConnectionError unless the response is that of an agent."""
@@ -37,24 +33,14 @@ class Agent:
         try:
             fields = json.loads(body)
             self.external_addresses = re.compile(fields["external_addresses"]) if fields["external_addresses"] else None
-            self.token, self.otlp_ports = str(fields["token"]), (self.port, int(fields.get("grpc_port", 0)))
+            self.token, self.grpc_port = str(fields["token"]), int(fields.get("grpc_port", 0))
             self.is_foreign = False
         except (KeyError, TypeError, ValueError, re.error):
-            self.token, self.otlp_ports, self.is_foreign = "", (), True
+            self.token, self.grpc_port, self.is_foreign = "", None, True
             raise ConnectionError(
                 "the peer is not a Retrace agent, or refuses RETRACE_AGENT_TOKEN: "
                 f"GET /api/v1/propagation has status {status}"
             ) from None
-
-    def has_endpoint(self, endpoint: str) -> bool:
-        """Report whether `endpoint`, a URL or "host:port", is an OTLP listener of a verified agent."""
-        host, port = parse_address(endpoint if "//" in endpoint else f"//{endpoint}")
-        if host != self.host and not {host, self.host} <= _LOOPBACK_HOSTS:
-            return False
-        deadline = time.monotonic() + FLUSH_TIMEOUT_S
-        while not self.has_first_attempt and time.monotonic() < deadline:  # An Event is not safe across a fork.
-            time.sleep(0.01)
-        return port in self.otlp_ports
 
 
 def parse_address(url: str) -> tuple[str, int]:
@@ -99,8 +85,6 @@ class AgentConnection:
         except REQUEST_ERRORS:
             self.close()
             raise
-        finally:
-            self._agent.has_first_attempt = True
 
     def post_body(self, path: str, body: bytes, content_type: str) -> tuple[int, bytes]:
         """Return the status and the body of the response."""

@@ -14,6 +14,8 @@ from opentelemetry.trace import SpanContext
 from retrace_otel._agent import FLUSH_TIMEOUT_S, REQUEST_ERRORS, Agent, AgentConnection
 from retrace_otel._encoder import Encoder
 from retrace_otel._fork import has_unhandled_fork, is_uwsgi_parent, register_fork_handler
+from retrace_otel._inherited import InheritedVisits
+from retrace_otel._size import estimate_span_bytes
 
 EXPORT_INTERVAL_S = 0.15
 SETTINGS_INTERVAL_S = 5.0
@@ -25,23 +27,33 @@ BATCH_ITEM_COUNT = 1024
 MAX_REQUEST_BYTES = 4_000_000
 # Queue capacity beyond max_queue_size that only records may use, so that they can count the dropped spans.
 RECORD_RESERVE = 65536
+MIN_QUEUE_BYTES = 64 << 20
+QUEUE_BYTES_PER_ITEM = 4096
+# A forked child waits for its exports for at most this time plus this share of its lifetime.
+CHILD_WAIT_S = 0.5
+CHILD_WAIT_RATIO = 0.02
 
 _MARKER_SCOPE = InstrumentationScope("retrace.visits")
 _MARKER_CONTEXT = SpanContext(trace_id=1, span_id=1, is_remote=False)
 _logger = logging.getLogger(__package__)
 
-# An event is set once all earlier items have been delivered.
-_Item = ReadableSpan | str | threading.Event
+# A span has its estimated bytes. An event is set once all earlier items have been delivered.
+_Item = tuple[ReadableSpan, int] | str | threading.Event
 
 
 def _read_watermark() -> int:
     return max(time.monotonic_ns() // 1_000_000, 1)
 
 
+def _count_span_bytes(batch: list[_Item]) -> int:
+    return sum(item[1] for item in batch if isinstance(item, tuple))
+
+
 class Exporter:
     def __init__(self, agent: Agent, provider: TracerProvider) -> None:
         self._agent = agent
         self._provider = provider
+        self._max_queue_bytes = max(MIN_QUEUE_BYTES, agent.max_queue_size * QUEUE_BYTES_PER_ITEM)
         self._next_warning_time = 0.0
         self._start_thread(is_attached=True)
         # Many children end with exec or os._exit, so a child attaches to the agent only with its first record.
@@ -53,6 +65,10 @@ class Exporter:
 
     def _start_thread(self, *, is_attached: bool) -> None:
         self._queue: deque[_Item] = deque()
+        self._span_bytes = 0  # Of the spans that are queued or in flight.
+        self._span_bytes_lock = threading.RLock()
+        self.inherited_visits = InheritedVisits()
+        self._start_time, self._waited_s = time.monotonic(), 0.0
         self._wakeup = threading.Event()
         self._loss_time: float | None = None
         self._process_id = os.urandom(8).hex()
@@ -60,6 +76,7 @@ class Exporter:
         self._watermark = _read_watermark()  # Of the previous round.
         self._is_attached = is_attached  # The agent expects a further request.
         self._is_exiting = False
+        self._is_detaching = False
         self._encoder = Encoder()
         self._connection = AgentConnection(self._agent)
         if not is_uwsgi_parent():
@@ -70,8 +87,14 @@ class Exporter:
         if item_count >= self._agent.max_queue_size:
             self._log_warning(f"dropped spans: the queue holds RETRACE_MAX_QUEUE_SIZE={self._agent.max_queue_size}")
             return
-        self._queue.append(span)
-        if item_count >= BATCH_ITEM_COUNT and not self._wakeup.is_set():
+        byte_count = estimate_span_bytes(span)
+        if self._span_bytes + byte_count > self._max_queue_bytes:
+            self._log_warning(f"dropped spans: the queue would hold more than {self._max_queue_bytes} bytes")
+            return
+        with self._span_bytes_lock:
+            self._span_bytes += byte_count
+        self._queue.append((span, byte_count))
+        if (item_count >= BATCH_ITEM_COUNT or self._span_bytes > MAX_REQUEST_BYTES) and not self._wakeup.is_set():
             self._wakeup.set()
 
     def add_record(self, line: str) -> None:
@@ -99,25 +122,55 @@ class Exporter:
         if self.flush():
             self.flush()
 
+    def flush_inherited_visit(self, parent_visits: InheritedVisits) -> None:
+        """Deliver a visit that continues one of the parent process, because a pool ends its workers with a signal.
+
+        It also sends a final export, if the parent can report the next visit.
+        """
+        start_time = time.monotonic()
+        timeout_s = CHILD_WAIT_S + min(CHILD_WAIT_RATIO * (start_time - self._start_time) - self._waited_s, 0)
+        if timeout_s > 0:
+            self._is_detaching = parent_visits.find_free_slot() >= 0
+            if self.flush(timeout_s):
+                self.flush(start_time + timeout_s - time.monotonic())
+            self._is_detaching = False
+            self._waited_s += time.monotonic() - start_time
+
     def _run_loop(self) -> None:
         next_settings_time = 0.0
         while True:
             start_time = time.monotonic()
             self._wakeup.clear()
-            if start_time >= next_settings_time and self._fetch_settings():
-                next_settings_time = start_time + SETTINGS_INTERVAL_S
-            self._export_round()
+            try:
+                if start_time >= next_settings_time and self._fetch_settings():
+                    next_settings_time = start_time + SETTINGS_INTERVAL_S
+                self._export_round()
+            except Exception as error:  # Such as MemoryError. The end of this thread would lose every later span.
+                self._loss_time = min(self._loss_time or start_time, self._watermark / 1000)
+                self._connection.close()
+                self._log_warning(f"dropped a batch: {error!r}")
             self._wakeup.wait(start_time + EXPORT_INTERVAL_S - time.monotonic())
 
     def _export_round(self) -> None:
         """Deliver the items that are queued now. Only the last request advances the watermark."""
         watermark = _read_watermark()
+        for line in self.inherited_visits.take_records():
+            self.add_record(line)
         item_count = len(self._queue)
         while item_count > BATCH_ITEM_COUNT:
-            self._export_batch([self._queue.popleft() for _ in range(BATCH_ITEM_COUNT)], None)
+            self._export_items(BATCH_ITEM_COUNT, None)
             item_count -= BATCH_ITEM_COUNT
-        self._export_batch([self._queue.popleft() for _ in range(item_count)], watermark)
+        self._export_items(item_count, watermark)
         self._watermark = watermark
+
+    def _export_items(self, item_count: int, watermark: int | None) -> None:
+        batch = [self._queue.popleft() for _ in range(item_count)]
+        try:
+            self._export_batch(batch, watermark)
+        finally:
+            byte_count = _count_span_bytes(batch)
+            with self._span_bytes_lock:
+                self._span_bytes -= byte_count
 
     def _fetch_settings(self) -> bool:
         try:
@@ -131,14 +184,17 @@ class Exporter:
 
         `watermark` is None unless `batch` ends its round.
         """
-        spans = [item for item in batch if isinstance(item, ReadableSpan)]
+        if len(batch) > 1 and _count_span_bytes(batch) > MAX_REQUEST_BYTES:
+            self._export_halves(batch, watermark)
+            return
+        spans = [item[0] for item in batch if isinstance(item, tuple)]
         records = [item for item in batch if isinstance(item, str)]
         start_time, loss_time = time.monotonic(), self._loss_time
         if loss_time is not None:
             self._loss_time = None
             records.append(f"L {int((start_time - loss_time + LOSS_MARGIN_S) * 1000)}\n")
         is_delivered = True
-        if spans or records or (watermark and self._is_attached and not self._is_exiting):
+        if spans or records or (watermark and self._is_attached and not self._is_exiting and not self._is_detaching):
             self._is_attached = True
             is_delivered = self._deliver_request(spans, [*records, f"W {watermark or self._watermark}\n"])
         elif watermark and self._is_attached:
@@ -150,8 +206,11 @@ class Exporter:
                 if isinstance(item, threading.Event):
                     item.set()
         elif len(batch) > 1:
-            self._export_batch(batch[: len(batch) // 2], None)
-            self._export_batch(batch[len(batch) // 2 :], watermark)
+            self._export_halves(batch, watermark)
+
+    def _export_halves(self, batch: list[_Item], watermark: int | None) -> None:
+        self._export_batch(batch[: len(batch) // 2], None)
+        self._export_batch(batch[len(batch) // 2 :], watermark)
 
     def _deliver_request(self, spans: list[ReadableSpan], records: list[str]) -> bool:
         """Repeat one request until the agent accepts it. Return False if one of `spans` prevents that."""

@@ -1,13 +1,13 @@
 """Attaches the plug-in to the global tracer provider and propagator."""
 
+import gc
 import os
-from typing import Any
 
 from opentelemetry import propagate, trace
-from opentelemetry.sdk.trace import TracerProvider
-from opentelemetry.sdk.trace.export import BatchSpanProcessor, SpanExportResult
+from opentelemetry.sdk.trace import SpanProcessor, Tracer, TracerProvider
 
 from retrace_otel._agent import Agent, read_config
+from retrace_otel._duplicates import filter_duplicates
 from retrace_otel._exporter import Exporter
 from retrace_otel._propagator import BreadcrumbPropagator
 from retrace_otel._sampler import RecordingSampler
@@ -20,22 +20,31 @@ def attach_plugin() -> TriggerClient:
     if not isinstance(provider, TracerProvider):
         raise ValueError("no SDK tracer provider is set; install opentelemetry-distro")
     agent = read_config(os.environ)
-    # The SDK has no public way to list processors, or to read an exporter's endpoint.
-    for stock in provider._active_span_processor._span_processors:
-        if isinstance(stock, BatchSpanProcessor):
-            _filter_duplicates(getattr(stock, "span_exporter", None), agent)
+    _wrap_exporters(provider, agent)
     exporter = Exporter(agent, provider)
     processor = VisitProcessor(exporter)
-    provider.sampler = RecordingSampler(provider.sampler)
+    _wrap_samplers(provider)
     provider.add_span_processor(processor)
     propagate.set_global_textmap(BreadcrumbPropagator(propagate.get_global_textmap(), processor, agent))
     return TriggerClient(agent, exporter)
 
 
-def _filter_duplicates(stock_exporter: Any, agent: Agent) -> None:
-    """Make a stock OTLP exporter discard its spans while it would send the agent uncounted copies."""
-    if isinstance(endpoint := getattr(stock_exporter, "_endpoint", None), str):
-        export = stock_exporter.export
-        stock_exporter.export = lambda *args, **kwargs: (
-            SpanExportResult.SUCCESS if agent.has_endpoint(endpoint) else export(*args, **kwargs)
-        )
+def _wrap_exporters(provider: TracerProvider, agent: Agent) -> None:
+    """Apply `filter_duplicates` to the present and future processors of `provider`."""
+    add_span_processor = provider.add_span_processor
+
+    def add_filtered_processor(span_processor: SpanProcessor) -> None:
+        filter_duplicates(span_processor, agent)
+        add_span_processor(span_processor)
+
+    for stock in provider._active_span_processor._span_processors:  # The SDK has no public way to list them.
+        filter_duplicates(stock, agent)
+    provider.add_span_processor = add_filtered_processor  # type: ignore[method-assign]
+
+
+def _wrap_samplers(provider: TracerProvider) -> None:
+    """Each tracer has its own reference to the sampler, and not every version of the SDK lists its tracers."""
+    provider.sampler = RecordingSampler(provider.sampler)
+    for candidate in gc.get_objects():
+        if type(candidate) is Tracer and candidate.span_processor is provider._active_span_processor:
+            candidate.sampler = provider.sampler

@@ -1,7 +1,8 @@
 """Sends the breadcrumb in the tracestate header, beside the headers of the service's own propagators."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, MutableMapping
+from contextlib import suppress
 from typing import Any
 
 from opentelemetry import trace
@@ -12,7 +13,9 @@ from opentelemetry.trace import NonRecordingSpan, SpanContext, TraceFlags
 from retrace_otel._agent import Agent, parse_address
 from retrace_otel._visits import BREADCRUMB_KEY, CLIENT, TRACE_STATE_KEY, VisitProcessor
 
+# A receiver may drop members of a header above these limits of W3C Trace Context.
 _MAX_MEMBER_COUNT = 32
+_MAX_HEADER_LENGTH = 512
 _UNSAMPLED_SUFFIX = ":u"
 _KEPT_SUFFIX = ":k"
 _MEMBER_PATTERN = re.compile(rf"(?:^|,)\s*{TRACE_STATE_KEY}=([!-+\--~]{{0,256}})[^,]*")
@@ -48,13 +51,16 @@ class BreadcrumbPropagator(TextMapPropagator):
         other_members = headers["tracestate"] = _remove_member(headers.get("tracestate", ""))
         if span_context.is_valid:
             span_id = f"{span_context.span_id:016x}"
-            is_repeated = (
-                isinstance(carrier, dict) and span_id in f"{carrier.get('traceparent')} {carrier.get('tracestate')}"
-            )
-            call_id, kind = self._processor.record_call(span_context, span_id, is_repeated)
+            call_id, kind = self._processor.record_call(span_context, span_id, carrier)
             if (token := self._agent.token) and not self._is_external(span):
                 member = f"{TRACE_STATE_KEY}=2:{span_id}:{call_id}:{token}{'' if kind == CLIENT else ':m'}"
-                headers["tracestate"] = ",".join([member, *filter(None, other_members.split(","))][:_MAX_MEMBER_COUNT])
+                header = f"{member},{other_members}" if other_members else member
+                if len(header) <= _MAX_HEADER_LENGTH and header.count(",") < _MAX_MEMBER_COUNT:
+                    headers["tracestate"] = header
+        if not headers["tracestate"] and isinstance(carrier, MutableMapping):
+            earlier = carrier.get("tracestate")  # Nothing overwrites that of an earlier injection.
+            if isinstance(earlier, str) and _MEMBER_PATTERN.search(earlier):
+                carrier["tracestate"] = _remove_member(earlier)
         for key, value in headers.items():
             if value:
                 setter.set(carrier, key, value)
@@ -71,7 +77,8 @@ class BreadcrumbPropagator(TextMapPropagator):
                 flags = TraceFlags(parent.trace_flags & ~TraceFlags.SAMPLED)
                 parent = SpanContext(parent.trace_id, parent.span_id, True, flags, parent.trace_state)
                 context = trace.set_span_in_context(NonRecordingSpan(parent), context)
-            _replace_trace_state(carrier, other_members)
+            with suppress(Exception):  # A read-only subclass of dict may raise any type.
+                _replace_trace_state(carrier, other_members)
             is_kept = _find_member(carrier, getter) is not None
             parent.__dict__[BREADCRUMB_KEY] = member[1] + _KEPT_SUFFIX if is_kept else member[1]
         return context

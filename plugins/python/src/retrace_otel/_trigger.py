@@ -3,12 +3,13 @@
 import json
 import threading
 import time
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections import deque
+from concurrent.futures import Future
 from contextlib import closing
 
 from opentelemetry import trace
 
-from retrace_otel._agent import REQUEST_ERRORS, REQUEST_TIMEOUT_S, Agent, AgentConnection
+from retrace_otel._agent import REQUEST_TIMEOUT_S, Agent, AgentConnection
 from retrace_otel._exporter import Exporter
 from retrace_otel._fork import detect_fork, register_fork_handler
 from retrace_otel._result import TriggerResult, create_failure
@@ -25,9 +26,9 @@ class TriggerClient:
         register_fork_handler(self._reset_pool)
 
     def _reset_pool(self) -> None:
-        # The pool is created on first use: a pool from before gevent's monkey patching would block the process.
-        self._pool: ThreadPoolExecutor | None = None
-        self._slots = threading.Semaphore(MAX_PENDING_TRIGGERS)
+        self._lock = threading.RLock()  # A signal handler can trigger while the lock is held.
+        self._queue: deque[tuple[Future[TriggerResult], bytes, float]] = deque()
+        self._thread_count = 0
 
     def submit_trigger(self, name: str, trace_id: str | None) -> Future[TriggerResult]:
         if trace_id is None:
@@ -37,15 +38,36 @@ class TriggerClient:
             trace_id = trace.format_trace_id(context.trace_id)
         detect_fork()
         body = json.dumps({"trace_id": trace_id, "name": name}).encode()
-        if not self._slots.acquire(blocking=False):
-            return create_failure("overloaded", f"{MAX_PENDING_TRIGGERS} triggers of this process are pending")
-        self._pool = self._pool or ThreadPoolExecutor(THREAD_COUNT, "retrace-trigger")
+        future: Future[TriggerResult] = Future()
+        item = future, body, time.monotonic() + REQUEST_TIMEOUT_S
+        with self._lock:
+            if len(self._queue) + self._thread_count >= MAX_PENDING_TRIGGERS:
+                return create_failure("overloaded", f"{MAX_PENDING_TRIGGERS} triggers of this process are pending")
+            if self._thread_count >= THREAD_COUNT:
+                self._queue.append(item)
+                return future
+            self._thread_count += 1
         try:
-            future = self._pool.submit(self._send_trigger, body, time.monotonic() + REQUEST_TIMEOUT_S)
+            threading.Thread(target=self._send_triggers, args=item, name="retrace-trigger", daemon=False).start()
         except RuntimeError as error:  # The interpreter is exiting, or cannot start a thread.
-            future = create_failure("unavailable", str(error))
-        future.add_done_callback(lambda _: self._slots.release())
+            self._send_triggers(*item, failure=TriggerResult("unavailable", str(error)))
         return future
+
+    def _send_triggers(
+        self, future: Future[TriggerResult], body: bytes, start_deadline: float, failure: TriggerResult | None = None
+    ) -> None:
+        """Send one trigger and then the queued ones, or end them with `failure`.
+
+        The exit of the process waits for this thread. A ThreadPoolExecutor refuses work once the main thread has ended.
+        """
+        while True:
+            if future.set_running_or_notify_cancel():
+                future.set_result(failure or self._send_trigger(body, start_deadline))
+            with self._lock:
+                if not self._queue:
+                    self._thread_count -= 1
+                    return
+                future, body, start_deadline = self._queue.popleft()
 
     def _send_trigger(self, body: bytes, start_deadline: float) -> TriggerResult:
         if time.monotonic() > start_deadline:
@@ -58,5 +80,5 @@ class TriggerClient:
                 return TriggerResult("accepted")
             fields = json.loads(response)["error"]
             return TriggerResult(fields["code"], fields["message"])
-        except (*REQUEST_ERRORS, KeyError, TypeError, ValueError) as error:
+        except Exception as error:  # The future must get a result.
             return TriggerResult("unavailable", f"agent at {self._agent.host}:{self._agent.port}: {error!r}")

@@ -2,13 +2,16 @@
 
 import random
 import threading
+from collections.abc import Mapping
 
 from opentelemetry.context import Context
 from opentelemetry.sdk.trace import ReadableSpan, Span, SpanProcessor
 from opentelemetry.trace import SpanContext, SpanKind
 
+from retrace_otel._agent import FLUSH_TIMEOUT_S
 from retrace_otel._exporter import Exporter
 from retrace_otel._fork import detect_fork, register_fork_handler
+from retrace_otel._inherited import InheritedVisits
 
 TRACE_STATE_KEY = "retrace"
 INTERNAL, SERVER, CLIENT, PRODUCER, CONSUMER = range(1, 6)  # OTLP span kinds.
@@ -21,24 +24,38 @@ BREADCRUMB_KEY = "_retrace_breadcrumb"  # Likewise, in an extracted SpanContext.
 
 
 class _Visit:
-    __slots__ = ("breadcrumb", "call_count", "fields", "lock", "open_count", "span_count", "trace_id")
+    __slots__ = (
+        "breadcrumb",
+        "call_count",
+        "child_visits",
+        "fields",
+        "lock",
+        "open_count",
+        "parent_visits",
+        "span_count",
+        "trace_id",
+    )
 
-    def __init__(self, trace_id: str, fields: str, breadcrumb: str, lock: object) -> None:
+    def __init__(
+        self, trace_id: str, fields: str, breadcrumb: str, lock: object, child_visits: InheritedVisits
+    ) -> None:
         self.trace_id = trace_id
         self.fields = fields  # TRACE VISIT PARENT KIND
         self.breadcrumb = breadcrumb  # With a leading space, or empty.
         self.lock = lock  # Differs from the processor's lock if the visit started before a fork.
+        self.child_visits = child_visits  # Of the process that started this visit.
+        self.parent_visits: InheritedVisits | None = None  # Set if it continues a visit from before a fork.
         self.open_count = self.span_count = self.call_count = 0
 
 
 class _SpanState:
-    __slots__ = ("ancestor", "call_id", "is_covered", "is_open", "is_overwritten", "kind", "visit")
+    __slots__ = ("ancestor", "call_id", "is_covered", "is_open", "is_overwritten", "kind", "span_id", "visit")
 
     def __init__(self, visit: _Visit, kind: int, ancestor: "_SpanState | None") -> None:
         self.visit = visit
         self.kind = kind
         self.ancestor = ancestor  # The nearest one in the visit that is not internal.
-        self.call_id = ""  # Of the latest injection.
+        self.call_id = self.span_id = ""  # Of the latest injection.
         self.is_open = True
         self.is_covered = False
         self.is_overwritten = False  # A descendant has reused call_id.
@@ -50,6 +67,15 @@ class _SpanState:
 def _get_breadcrumb(context: SpanContext) -> str:
     value = context.__dict__.get(BREADCRUMB_KEY) or context.trace_state.get(TRACE_STATE_KEY)
     return f" {value}" if value else ""
+
+
+def _overwrites_call(carrier: object, state: _SpanState) -> bool:
+    """Report whether an injection into `carrier` replaces the latest one of `state`, and so is the same request."""
+    if not state.call_id or state.kind not in (CLIENT, PRODUCER):
+        return False
+    if not isinstance(carrier, Mapping):
+        return state.kind == CLIENT
+    return any(state.span_id in str(value) for value in list(carrier.values()))
 
 
 class VisitProcessor(SpanProcessor):
@@ -73,11 +99,16 @@ class VisitProcessor(SpanProcessor):
             if parent_state and parent_state.visit.open_count and parent_state.visit.lock is self._lock:
                 visit = parent_state.visit
                 ancestor = parent_state.ancestor if parent_state.kind == INTERNAL else parent_state
-                if ancestor and kind != INTERNAL:
+                if ancestor and ancestor.is_open and kind != INTERNAL:
                     ancestor.is_covered = True
             else:
                 visit, ancestor = self._start_visit(context, f"{context.span_id:016x}", parent, kind), None
+                if parent_state and parent_state.visit.lock is not self._lock:
+                    visit.parent_visits = parent_state.visit.child_visits
+                    visit.parent_visits.put_record(f"S {visit.fields}\n")
             visit.open_count += 1
+            if parent and parent_state and kind != INTERNAL:
+                self._acknowledge_local_producer(parent, parent_state)
         context.__dict__[_STATE_KEY] = _SpanState(visit, kind, ancestor)
 
     def on_end(self, span: ReadableSpan) -> None:
@@ -87,31 +118,34 @@ class VisitProcessor(SpanProcessor):
             return
         visit = state.visit
         for link in span.links:
-            self._record_link(link.context, context, state.kind)
+            self._record_link(link.context, state.kind)
         self._exporter.add_span(span)
         with self._lock:
             state.is_open = False
+            if state.kind != INTERNAL:
+                state.ancestor = None  # A chain of jobs would keep every earlier state alive.
             if not state.is_covered and state.kind in (CLIENT, PRODUCER):
                 visit.call_count += 1
                 self._write_call(visit, self._generate_id(), f"{context.span_id:016x}", state.kind)
             visit.span_count += 1
             visit.open_count -= 1
-            if not visit.open_count:
-                self._end_visit(visit)
+            if visit.open_count:
+                return
+            self._end_visit(visit)
+        if visit.parent_visits:
+            self._exporter.flush_inherited_visit(visit.parent_visits)
 
-    def record_call(self, context: SpanContext, span_id: str, is_repeated: bool) -> tuple[str, int]:
-        """Record that the span with `context` and `span_id` is injected. Return the call ID and the span kind.
+    def record_call(self, context: SpanContext, span_id: str, carrier: object) -> tuple[str, int]:
+        """Record that the span with `context` and `span_id` will be injected into `carrier`.
 
-        `is_repeated` says that the carrier already has `context`.
+        Return the call ID and the span kind.
         """
         detect_fork()
         state: _SpanState | None = context.__dict__.get(_STATE_KEY)
         kind = state.kind if state else INTERNAL
         with self._lock:
             if state and state.visit.open_count and state.visit.lock is self._lock:
-                if kind != CLIENT and not is_repeated:
-                    state.call_id = ""
-                call_id = self._assign_call_id(state)
+                call_id, state.span_id = self._assign_call_id(state, carrier), span_id
                 self._write_call(state.visit, call_id, span_id, kind)
             else:
                 visit, call_id = self._start_visit(context, self._generate_id(), context, kind), self._generate_id()
@@ -120,13 +154,13 @@ class VisitProcessor(SpanProcessor):
                 self._end_visit(visit)
         return call_id, kind
 
-    def _assign_call_id(self, state: _SpanState) -> str:
+    def _assign_call_id(self, state: _SpanState, carrier: object) -> str:
         state.is_covered = True
-        call_id = state.call_id
+        call_id = state.call_id if _overwrites_call(carrier, state) else ""
         if ancestor := state.ancestor:
             ancestor.is_covered = True
-            can_overwrite = ancestor.call_id and ancestor.is_open and not ancestor.is_overwritten
-            if can_overwrite and not call_id and state.kind == ancestor.kind == CLIENT:
+            can_overwrite = not state.call_id and ancestor.is_open and not ancestor.is_overwritten
+            if can_overwrite and state.kind == ancestor.kind == CLIENT and _overwrites_call(carrier, ancestor):
                 call_id, ancestor.is_overwritten = ancestor.call_id, True
         if not call_id:
             call_id = self._generate_id()
@@ -134,12 +168,20 @@ class VisitProcessor(SpanProcessor):
         state.call_id = call_id
         return call_id
 
-    def _record_link(self, link: SpanContext, context: SpanContext, kind: int) -> None:
-        breadcrumb = _get_breadcrumb(link)
-        if link.is_valid and link.is_remote and link.trace_id != context.trace_id and (breadcrumb or kind == CONSUMER):
-            self._exporter.add_record(
-                f"E {link.trace_id:032x} {self._generate_id()} {link.span_id:016x} {CONSUMER} 0 0{breadcrumb}\n"
-            )
+    def _acknowledge_local_producer(self, context: SpanContext, state: _SpanState) -> None:
+        """Write the callee of a producer span that has ended with no injection, and whose child starts now."""
+        if state.kind == PRODUCER and not state.is_open and not state.is_covered:
+            state.is_covered = True
+            self._acknowledge_call(context, "")
+
+    def _record_link(self, link: SpanContext | None, kind: int) -> None:
+        if link and link.is_valid and ((breadcrumb := _get_breadcrumb(link)) or kind == CONSUMER):
+            self._acknowledge_call(link, breadcrumb)
+
+    def _acknowledge_call(self, caller: SpanContext, breadcrumb: str) -> None:
+        self._exporter.add_record(
+            f"E {caller.trace_id:032x} {self._generate_id()} {caller.span_id:016x} {CONSUMER} 0 0{breadcrumb}\n"
+        )
 
     def _start_visit(self, context: SpanContext, visit_id: str, parent: SpanContext | None, kind: int) -> _Visit:
         if parent is None:
@@ -149,7 +191,13 @@ class VisitProcessor(SpanProcessor):
         else:
             parent_id, breadcrumb = f"{parent.span_id:016x}", _get_breadcrumb(parent)
         trace_id = f"{context.trace_id:032x}"
-        visit = _Visit(trace_id, f"{trace_id} {visit_id} {parent_id} {kind}", breadcrumb, self._lock)
+        visit = _Visit(
+            trace_id,
+            f"{trace_id} {visit_id} {parent_id} {kind}",
+            breadcrumb,
+            self._lock,
+            self._exporter.inherited_visits,
+        )
         self._exporter.add_record(f"S {visit.fields}{breadcrumb}\n")
         return visit
 
@@ -160,7 +208,9 @@ class VisitProcessor(SpanProcessor):
         self._exporter.add_record(f"E {visit.fields} {visit.span_count} {visit.call_count}{visit.breadcrumb}\n")
 
     def force_flush(self, timeout_millis: int = 30000) -> bool:
-        return self._exporter.flush(timeout_millis / 1000)
+        """Return True also after a timeout: the SDK would skip the service's later processors."""
+        self._exporter.flush(min(timeout_millis / 1000, FLUSH_TIMEOUT_S))
+        return True
 
     def shutdown(self) -> None:
         """Flush only: requests that are still running must be able to end their visits."""

@@ -9,6 +9,7 @@ const tracer = trace.getTracer('driver');
 const spans = {};
 
 const getContext = (span) => (span ? trace.setSpan(ROOT_CONTEXT, span) : ROOT_CONTEXT);
+const getParent = ({ parent, headers }) => (headers ? propagation.extract(ROOT_CONTEXT, headers) : getContext(spans[parent]));
 
 function runInSpan(name, options, parent, body) {
   tracer.startActiveSpan(name, options, parent, (span) => {
@@ -26,8 +27,8 @@ const carriers = {
 
 const operations = {
   start({ span, kind, parent, headers, link, attributes }) {
-    const parentContext = headers ? propagation.extract(ROOT_CONTEXT, headers) : getContext(spans[parent]);
-    const links = link ? [{ context: trace.getSpanContext(propagation.extract(ROOT_CONTEXT, link.headers)) }] : [];
+    const parentContext = getParent({ parent, headers });
+    const links = link ? [{ context: trace.getSpanContext(getParent(link)) }] : [];
     spans[span] = tracer.startSpan(span, { kind: kind - 1, attributes, links }, parentContext);
     const { traceId, spanId } = spans[span].spanContext();
     return { trace_id: traceId, span_id: spanId };
@@ -37,11 +38,13 @@ const operations = {
     return headers;
   },
   end: ({ span }) => spans[span].end(),
+  flush: () => trace.getTracerProvider().getDelegate().forceFlush(),
   async set_all_fields({ span }) {
     await spans[span].resource.waitForAsyncAttributes(); // The stock exporter waits for them, and the plug-in does not.
     const numbers = [0, 128, -5, 2 ** 32, 2 ** 53, 2 ** 63, 0.5];
     const texts = ['', 'é', '😀', ...[48, 49, 127, 128, 16_383, 16_384].map((length) => 'x'.repeat(length)), null];
     spans[span].setAttributes({ numbers, texts, flag: false }).addEvent('event', { numbers });
+    spans[span].setAttributes({ order: { items: [{ sku: 'A-17' }], empty: {} }, digest: new Uint8Array([1, 2, 3]) }); // Older SDKs ignore them.
     spans[span].setStatus({ code: 2, message: 'declined' });
   },
   serve({ count, headers, attributes }) {

@@ -2,7 +2,10 @@
 
 import json
 import multiprocessing
+import os
+import signal
 import sys
+import threading
 from importlib import import_module
 from types import MappingProxyType
 
@@ -21,12 +24,21 @@ def get_context(name):
     return trace.set_span_in_context(spans[name]) if name else Context()
 
 
-def start_span(command):
+def get_parent(command):
     headers = command.get("headers")
-    parent = propagate.extract(headers) if headers else get_context(command.get("parent"))
+    return propagate.extract(headers) if headers else get_context(command.get("parent"))
+
+
+class ReadOnlyDict(dict):
+    def __setitem__(self, key, value):
+        raise TypeError("read-only")
+
+
+def start_span(command):
+    parent = get_parent(command)
     links = []
     if link := command.get("link"):
-        links.append(Link(trace.get_current_span(propagate.extract(link["headers"])).get_span_context()))
+        links.append(Link(trace.get_current_span(get_parent(link)).get_span_context()))
     name = command["span"]
     spans[name] = tracer.start_span(name, parent, SpanKind(command["kind"] - 1), command.get("attributes"), links)
     context = spans[name].get_span_context()
@@ -45,6 +57,17 @@ def serve_requests(command):
             propagate.inject({})
 
 
+def kill_after_span(command):
+    with tracer.start_as_current_span("task", get_parent(command)):
+        tracer.start_span("step").end()
+        os.kill(os.getpid(), signal.SIGKILL)
+
+
+def trigger_after_main_thread(name):
+    threading.main_thread().join()
+    retrace_otel.trigger(name, "1" * 32)
+
+
 def set_all_fields(span):
     span.set_attributes({"text": "é" * 200, "empty": "", "zero": 0, "negative": -5, "ratio": 0.5, "flag": False})
     span.set_status(trace.StatusCode.ERROR, "declined")
@@ -60,6 +83,8 @@ def receive_request(name, headers):
     match name:
         case "read_only":
             carrier = MappingProxyType(headers)
+        case "read_only_dict":
+            carrier = ReadOnlyDict(headers)
         case "wsgi":
             carrier = {f"HTTP_{key.upper()}": value for key, value in headers.items()}
             getter = import_module("opentelemetry.instrumentation.wsgi").wsgi_getter
@@ -84,8 +109,17 @@ def run_command(command):
             set_all_fields(spans[command["span"]])
         case "serve":
             serve_requests(command)
-        case "serve_in_fork":
-            child = multiprocessing.get_context("fork").Process(target=serve_requests, args=[command])
+        case "flush":
+            result = {"is_flushed": str(trace.get_tracer_provider().force_flush(3_600_000))}
+        case "trigger_after_main_thread":
+            threading.Thread(target=trigger_after_main_thread, args=[command["name"]]).start()
+        case "serve_in_pool":
+            import_module("retrace_otel._exporter").CHILD_WAIT_S = 60  # The result must not depend on the load.
+            with multiprocessing.get_context("fork").Pool(2) as pool:
+                pool.map(serve_requests, [command] * 4)
+        case "serve_in_fork" | "kill_in_fork":
+            target = serve_requests if command["op"] == "serve_in_fork" else kill_after_span
+            child = multiprocessing.get_context("fork").Process(target=target, args=[command])
             child.start()
             child.join()
         case "patch_with_gevent":

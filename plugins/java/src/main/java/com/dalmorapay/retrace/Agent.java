@@ -6,8 +6,6 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /** The address of the local agent, and its latest answer to GET /api/v1/propagation. */
@@ -17,12 +15,11 @@ final class Agent {
 
   final URI url;
   final String headers; // Of every request.
-  final CountDownLatch firstAttempt = new CountDownLatch(1);
 
   volatile String token = "";
   volatile Pattern externalAddresses;
   volatile boolean isForeign; // The latest peer did not prove that it is an agent.
-  private volatile List<Integer> otlpPorts = Arrays.asList();
+  volatile Integer grpcPort; // Null unless the latest peer was an agent.
 
   Agent(String url, String bearerToken) {
     this.url = parseUrl(url);
@@ -40,7 +37,7 @@ final class Agent {
   }
 
   /** Returns null unless {@code url} is a URL with a host. */
-  private static URI parseUrl(String url) {
+  static URI parseUrl(String url) {
     try {
       URI parsed = new URI(url);
       return parsed.getHost() == null || parsed.getPort() > 65_535 ? null : parsed;
@@ -63,12 +60,11 @@ final class Agent {
       String pattern = fields.get("external_addresses").getAsString();
       externalAddresses = pattern.isEmpty() ? null : Pattern.compile(pattern);
       token = fields.get("token").getAsString();
-      int grpcPort = fields.has("grpc_port") ? fields.get("grpc_port").getAsInt() : 0;
-      otlpPorts = Arrays.asList(getPort(url), grpcPort);
+      grpcPort = fields.has("grpc_port") ? fields.get("grpc_port").getAsInt() : 0;
       isForeign = false;
     } catch (RuntimeException e) {
       token = "";
-      otlpPorts = Arrays.asList();
+      grpcPort = null;
       isForeign = true;
       throw new IOException(
           "the peer is not a Retrace agent, or refuses RETRACE_AGENT_TOKEN: GET"
@@ -77,21 +73,7 @@ final class Agent {
     }
   }
 
-  /** Reports whether {@code endpoint} is the URL of an OTLP listener of a verified agent. */
-  boolean hasEndpoint(String endpoint) {
-    URI other = parseUrl(endpoint);
-    if (other == null || !isSameHost(other.getHost(), url.getHost())) {
-      return false;
-    }
-    try {
-      firstAttempt.await(Exporter.FLUSH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    return otlpPorts.contains(getPort(other));
-  }
-
-  private static boolean isSameHost(String first, String second) {
+  static boolean isSameHost(String first, String second) {
     return first.equals(second) || LOOPBACK_HOSTS.containsAll(Arrays.asList(first, second));
   }
 }

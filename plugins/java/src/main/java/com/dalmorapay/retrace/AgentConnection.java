@@ -54,11 +54,9 @@ final class AgentConnection implements Closeable {
         openSocket();
       }
       agent.loadSettings(sendRequest("GET /api/v1/propagation", "", new ByteArrayOutputStream()));
-    } catch (IOException e) {
+    } catch (IOException | Error e) {
       close();
       throw e;
-    } finally {
-      agent.firstAttempt.countDown();
     }
   }
 
@@ -69,7 +67,7 @@ final class AgentConnection implements Closeable {
     }
     try {
       return sendRequest("POST " + path, "Content-Type: " + contentType + "\r\n", body);
-    } catch (IOException e) {
+    } catch (IOException | Error e) {
       close();
       throw e;
     }

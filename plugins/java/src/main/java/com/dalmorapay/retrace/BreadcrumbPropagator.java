@@ -10,14 +10,11 @@ import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.context.propagation.TextMapPropagator;
 import io.opentelemetry.context.propagation.TextMapSetter;
 import io.opentelemetry.sdk.trace.ReadableSpan;
-import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,7 +24,9 @@ final class BreadcrumbPropagator implements TextMapPropagator {
   static final String TRACE_STATE_KEY = "retrace";
 
   private static final String HEADER_NAME = "tracestate";
+  // A receiver may drop members of a header above these limits of W3C Trace Context.
   private static final int MAX_MEMBER_COUNT = 32;
+  private static final int MAX_HEADER_LENGTH = 512;
   private static final int SAMPLED_FLAG = 1;
   private static final String UNSAMPLED_SUFFIX = ":u";
   private static final String KEPT_SUFFIX = ":k";
@@ -82,6 +81,11 @@ final class BreadcrumbPropagator implements TextMapPropagator {
     String header = breadcrumb == null ? otherMembers[0] : addMember(breadcrumb, otherMembers[0]);
     if (!header.isEmpty()) {
       setter.set(carrier, HEADER_NAME, header);
+    } else if (carrier instanceof Map) { // Nothing has overwritten that of an earlier injection.
+      String earlier = String.valueOf(((Map<?, ?>) carrier).get(HEADER_NAME));
+      if (MEMBER.matcher(earlier).find()) {
+        setter.set(carrier, HEADER_NAME, removeMember(earlier));
+      }
     }
   }
 
@@ -91,10 +95,11 @@ final class BreadcrumbPropagator implements TextMapPropagator {
     SpanState state = SpanState.find(context);
     SpanKind kind = state == null ? SpanKind.INTERNAL : state.kind;
     // The RabbitMQ instrumentation, for one, injects twice into each message.
-    Map<?, ?> headers = carrier instanceof Map ? (Map<?, ?>) carrier : Collections.emptyMap();
-    boolean isRepeated =
-        (headers.get("traceparent") + " " + headers.get(HEADER_NAME)).contains(context.getSpanId());
-    String callId = state == null ? null : state.visit.injectSpan(state, isRepeated);
+    Map<?, ?> headers = carrier instanceof Map ? (Map<?, ?>) carrier : null;
+    String previous =
+        headers == null ? null : headers.get("traceparent") + " " + headers.get(HEADER_NAME);
+    String callId =
+        state == null ? null : state.visit.injectSpan(state, previous, getDestination(span));
     if (callId == null) {
       callId = recordCallInNewVisit(context, kind);
     }
@@ -107,11 +112,20 @@ final class BreadcrumbPropagator implements TextMapPropagator {
   }
 
   private static String addMember(String breadcrumb, String header) {
-    StringJoiner members = new StringJoiner(",").add(TRACE_STATE_KEY + "=" + breadcrumb);
-    if (!header.isEmpty()) {
-      Arrays.stream(header.split(",")).limit(MAX_MEMBER_COUNT - 1).forEach(members::add);
+    String joined = TRACE_STATE_KEY + "=" + breadcrumb + (header.isEmpty() ? "" : "," + header);
+    boolean hasRoom =
+        joined.length() <= MAX_HEADER_LENGTH && header.split(",").length < MAX_MEMBER_COUNT;
+    return hasRoom ? joined : header;
+  }
+
+  /** Returns "host:port", or null unless the attributes of {@code span} have both. */
+  private static String getDestination(Span span) {
+    if (!(span instanceof ReadableSpan)) {
+      return null;
     }
-    return members.toString();
+    String address = ((ReadableSpan) span).getAttribute(ADDRESS);
+    Long port = address == null ? null : ((ReadableSpan) span).getAttribute(PORT);
+    return port == null ? null : address + ":" + port;
   }
 
   private static String removeMember(String header) {

@@ -3,23 +3,134 @@ package com.dalmorapay.retrace;
 import io.opentelemetry.sdk.common.CompletableResultCode;
 import io.opentelemetry.sdk.trace.data.SpanData;
 import io.opentelemetry.sdk.trace.export.SpanExporter;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 
 /** Discards the spans of a stock OTLP exporter while it would send the agent uncounted copies. */
 final class DuplicateFilter implements SpanExporter {
-  private final SpanExporter delegate;
-  private final String endpoint;
-  private final Agent agent;
+  private static final int CONNECT_TIMEOUT_MILLIS = 8000; // About as long as the exporter retries.
+  // HTTP/2: the preface, SETTINGS, and HEADERS that end the stream.
+  private static final String IDENTIFY_REQUEST =
+      "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+          + "\0\0\0\4\0\0\0\0\0"
+          + "\0\0\71\1\5\0\0\0\1\203\206\4\27/retrace.Agent/Identify\1\tlocalhost"
+          + "\17\20\20application/grpc";
+  private static final int DATA_FRAME = 0;
 
-  DuplicateFilter(SpanExporter delegate, String endpoint, Agent agent) {
+  private final SpanExporter delegate;
+  private final URI endpoint;
+  private final boolean isGrpc;
+  private final Agent agent;
+  private Boolean isAgent; // Null until the endpoint has accepted a connection.
+  private long nextProbeMillis;
+
+  private DuplicateFilter(SpanExporter delegate, URI endpoint, boolean isGrpc, Agent agent) {
     this.delegate = delegate;
     this.endpoint = endpoint;
+    this.isGrpc = isGrpc;
     this.agent = agent;
   }
 
+  /** Returns {@code stock} itself unless the URL {@code endpoint} may be {@code agent}. */
+  static SpanExporter wrapExporter(
+      SpanExporter stock, String endpoint, boolean isGrpc, Agent agent) {
+    URI url = Agent.parseUrl(endpoint);
+    boolean isSameHost = url != null && Agent.isSameHost(url.getHost(), agent.url.getHost());
+    return isSameHost && (isGrpc || Agent.getPort(url) == Agent.getPort(agent.url))
+        ? new DuplicateFilter(stock, url, isGrpc, agent)
+        : stock;
+  }
+
+  /**
+   * A batch waits for the first connection here, because the stock exporter's retry could reach a
+   * starting agent.
+   */
   @Override
-  public CompletableResultCode export(Collection<SpanData> spans) {
-    return agent.hasEndpoint(endpoint) ? CompletableResultCode.ofSuccess() : delegate.export(spans);
+  public synchronized CompletableResultCode export(Collection<SpanData> spans) {
+    Integer grpcPort = agent.grpcPort;
+    if (agent.isForeign || isGrpc && grpcPort != null && grpcPort != Agent.getPort(endpoint)) {
+      return delegate.export(spans);
+    }
+    if (!isGrpc && grpcPort != null) {
+      return CompletableResultCode.ofSuccess();
+    }
+    long deadlineMillis = Exporter.readClockMillis() + CONNECT_TIMEOUT_MILLIS;
+    while (Exporter.readClockMillis() >= nextProbeMillis && !probePeer() && isAgent == null) {
+      if (Exporter.readClockMillis() > deadlineMillis) {
+        return CompletableResultCode.ofFailure();
+      }
+      try {
+        Thread.sleep(Exporter.EXPORT_INTERVAL_MILLIS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return CompletableResultCode.ofFailure();
+      }
+    }
+    return isAgent && agent.grpcPort != null
+        ? CompletableResultCode.ofSuccess()
+        : delegate.export(spans);
+  }
+
+  /** Reports whether the endpoint answered. If it did not, isAgent keeps its previous value. */
+  private boolean probePeer() {
+    try (Socket socket = openSocket();
+        AgentConnection connection = new AgentConnection(agent)) {
+      isAgent = Boolean.TRUE.equals(isAgent);
+      nextProbeMillis = Exporter.readClockMillis() + Exporter.SETTINGS_INTERVAL_MILLIS;
+      isAgent = !isGrpc || identifyAgent(socket);
+      if (isAgent && agent.grpcPort == null) {
+        connection.fetchSettings();
+      }
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Tries each address of the host, as the stock exporter does. */
+  private Socket openSocket() throws IOException {
+    IOException failure = null;
+    for (InetAddress address : InetAddress.getAllByName(endpoint.getHost())) {
+      Socket socket = new Socket(Proxy.NO_PROXY);
+      try {
+        socket.setSoTimeout(Exporter.FLUSH_TIMEOUT_MILLIS);
+        socket.connect(
+            new InetSocketAddress(address, Agent.getPort(endpoint)), Exporter.FLUSH_TIMEOUT_MILLIS);
+        return socket;
+      } catch (IOException e) {
+        socket.close();
+        failure = e;
+      }
+    }
+    throw failure;
+  }
+
+  private static boolean identifyAgent(Socket socket) throws IOException {
+    socket.getOutputStream().write(IDENTIFY_REQUEST.getBytes(StandardCharsets.ISO_8859_1));
+    DataInputStream frames = new DataInputStream(socket.getInputStream());
+    try {
+      while (frames.read() == 0) { // The first byte of a frame's length.
+        byte[] payload = new byte[frames.readUnsignedShort()];
+        int type = frames.readByte();
+        int flags = frames.readByte();
+        boolean endsStream = frames.readInt() != 0 && (flags & 1) != 0;
+        frames.readFully(payload);
+        if (type == DATA_FRAME || endsStream) {
+          return new String(payload, StandardCharsets.ISO_8859_1).endsWith("retrace-agent");
+        }
+      }
+      return false;
+    } catch (EOFException e) {
+      return false;
+    }
   }
 
   @Override

@@ -9,18 +9,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.logging.Logger;
 
 /** A bounded queue of spans and records, and the thread that sends them to the agent in order. */
 final class Exporter {
   static final int FLUSH_TIMEOUT_MILLIS = 2000;
+  static final int EXPORT_INTERVAL_MILLIS = 150;
+  static final int SETTINGS_INTERVAL_MILLIS = 5000;
 
-  private static final int EXPORT_INTERVAL_MILLIS = 150;
-  private static final int SETTINGS_INTERVAL_MILLIS = 5000;
   private static final int WARNING_INTERVAL_MILLIS = 60_000;
   // Added to the age in an L record. The record is repeated if its delivery takes longer.
   private static final int LOSS_MARGIN_MILLIS = 1000;
@@ -30,13 +33,23 @@ final class Exporter {
   private static final int MAX_REQUEST_BYTES = 4_000_000;
   // Capacity beyond maxQueueSize that only records may use, so that they can count dropped spans.
   private static final int RECORD_RESERVE = 65_536;
+  private static final long MIN_QUEUE_BYTES = 64 << 20;
+  private static final long QUEUE_BYTES_PER_ITEM = 4096;
+  private static final int HEAP_DIVISOR = 8;
   private static final long NO_LOSS = Long.MAX_VALUE;
   private static final long NO_WATERMARK = 0; // Of a batch that does not end its round.
   private static final long CLOCK_ORIGIN_NANOS = System.nanoTime();
 
+  final LongAdder openVisitCount = new LongAdder();
+  volatile boolean isSdkStopped; // The SDK starts no further span.
+
   private final Agent agent;
   private final int maxQueueSize;
-  // SpanData, String records, and CompletableResultCodes that succeed after all earlier items.
+  private final long maxQueueBytes;
+  private final AtomicLong spanBytes = new AtomicLong(); // Of those that are queued or in flight.
+  private final ScheduledThreadPoolExecutor flushTimer =
+      new ScheduledThreadPoolExecutor(1, task -> createDaemonThread("retrace-flush", task));
+  // QueuedSpans, String records, and CompletableResultCodes that succeed after all earlier items.
   private final Queue<Object> queue = new ConcurrentLinkedQueue<>();
   private final AtomicInteger itemCount = new AtomicInteger();
   private final AtomicLong lossMillis = new AtomicLong(NO_LOSS);
@@ -56,6 +69,10 @@ final class Exporter {
   Exporter(Agent agent, int maxQueueSize) {
     this.agent = agent;
     this.maxQueueSize = maxQueueSize;
+    maxQueueBytes =
+        Math.min(
+            Math.max(MIN_QUEUE_BYTES, maxQueueSize * QUEUE_BYTES_PER_ITEM),
+            Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
     connection = new AgentConnection(agent);
   }
 
@@ -72,8 +89,17 @@ final class Exporter {
   }
 
   void addSpan(SpanData span) {
-    if (!offerItem(span, maxQueueSize)) {
-      logWarning("dropped spans: the queue holds RETRACE_MAX_QUEUE_SIZE=" + maxQueueSize);
+    QueuedSpan item = new QueuedSpan(span);
+    long previousBytes = spanBytes.getAndAdd(item.byteCount);
+    long newBytes = previousBytes + item.byteCount;
+    if (newBytes > maxQueueBytes || !offerItem(item, maxQueueSize)) {
+      spanBytes.addAndGet(-item.byteCount);
+      logWarning(
+          newBytes > maxQueueBytes
+              ? "dropped spans: the queue would hold more than " + maxQueueBytes + " bytes"
+              : "dropped spans: the queue holds RETRACE_MAX_QUEUE_SIZE=" + maxQueueSize);
+    } else if (previousBytes <= MAX_REQUEST_BYTES && newBytes > MAX_REQUEST_BYTES) {
+      wakeups.release();
     }
   }
 
@@ -93,6 +119,13 @@ final class Exporter {
       return result.fail();
     }
     wakeups.release();
+    return result;
+  }
+
+  /** Is {@link #flush} for the service, which must not wait long for an absent agent. */
+  CompletableResultCode flushWithTimeout() {
+    CompletableResultCode result = flush();
+    flushTimer.schedule(() -> result.fail(), FLUSH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     return result;
   }
 
@@ -128,13 +161,23 @@ final class Exporter {
 
   private void runLoop() {
     long nextSettingsMillis = Long.MIN_VALUE;
+    Throwable failure = null;
     while (true) {
       long startMillis = readClockMillis();
-      if (startMillis >= nextSettingsMillis && fetchSettings()) {
-        nextSettingsMillis = startMillis + SETTINGS_INTERVAL_MILLIS;
+      try {
+        if (startMillis >= nextSettingsMillis && fetchSettings()) {
+          nextSettingsMillis = startMillis + SETTINGS_INTERVAL_MILLIS;
+        }
+        exportRound();
+        if (failure != null) { // Logging needs memory, which may have been the cause.
+          logWarning("dropped a batch: " + failure);
+          failure = null;
+        }
+      } catch (RuntimeException | Error e) { // The end of this thread would lose every later span.
+        lossMillis.set(Math.min(lossMillis.get(), previousWatermark));
+        failure = e;
       }
-      exportRound();
-      if (itemCount.get() < WAKEUP_ITEM_COUNT) {
+      if (itemCount.get() < WAKEUP_ITEM_COUNT && spanBytes.get() <= MAX_REQUEST_BYTES) {
         awaitWakeup(startMillis + EXPORT_INTERVAL_MILLIS - readClockMillis());
       }
     }
@@ -147,7 +190,12 @@ final class Exporter {
     do {
       int batchSize = Math.min(remainingCount, BATCH_ITEM_COUNT);
       remainingCount -= batchSize;
-      exportBatch(takeItems(batchSize), remainingCount == 0 ? watermark : NO_WATERMARK);
+      List<Object> batch = takeItems(batchSize);
+      try {
+        exportBatch(batch, remainingCount == 0 ? watermark : NO_WATERMARK);
+      } finally {
+        spanBytes.addAndGet(-countSpanBytes(batch));
+      }
     } while (remainingCount > 0);
     previousWatermark = watermark;
   }
@@ -161,6 +209,16 @@ final class Exporter {
     return items;
   }
 
+  private static long countSpanBytes(List<Object> batch) {
+    long byteCount = 0;
+    for (int index = 0; index < batch.size(); index++) { // An iterator would need memory.
+      if (batch.get(index) instanceof QueuedSpan) {
+        byteCount += ((QueuedSpan) batch.get(index)).byteCount;
+      }
+    }
+    return byteCount;
+  }
+
   private boolean fetchSettings() {
     try {
       connection.fetchSettings();
@@ -172,6 +230,10 @@ final class Exporter {
 
   /** Delivers {@code batch}, except for each span that cannot be encoded or that is rejected. */
   private void exportBatch(List<Object> batch, long watermark) {
+    if (batch.size() > 1 && countSpanBytes(batch) > MAX_REQUEST_BYTES) {
+      exportHalves(batch, watermark);
+      return;
+    }
     List<SpanData> spans = new ArrayList<>(batch.size() + 1);
     List<CompletableResultCode> flushes = new ArrayList<>();
     StringBuilder records = new StringBuilder();
@@ -181,7 +243,7 @@ final class Exporter {
       } else if (item instanceof CompletableResultCode) {
         flushes.add((CompletableResultCode) item);
       } else {
-        spans.add((SpanData) item);
+        spans.add(((QueuedSpan) item).data);
       }
     }
     long reportedLossMillis = lossMillis.getAndSet(NO_LOSS);
@@ -203,9 +265,13 @@ final class Exporter {
     if (isDelivered) {
       flushes.forEach(CompletableResultCode::succeed);
     } else if (batch.size() > 1) {
-      exportBatch(batch.subList(0, batch.size() / 2), NO_WATERMARK);
-      exportBatch(batch.subList(batch.size() / 2, batch.size()), watermark);
+      exportHalves(batch, watermark);
     }
+  }
+
+  private void exportHalves(List<Object> batch, long watermark) {
+    exportBatch(batch.subList(0, batch.size() / 2), NO_WATERMARK);
+    exportBatch(batch.subList(batch.size() / 2, batch.size()), watermark);
   }
 
   /** Repeats one request until it is accepted. Returns false if one of the spans prevents that. */
@@ -255,10 +321,12 @@ final class Exporter {
       }
     } catch (InterruptedException e) {
       logWarning("ignored an interrupt of its export thread");
+    } catch (OutOfMemoryError e) { // A semaphore allocates in order to wait.
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
     }
   }
 
-  private static long readClockMillis() {
+  static long readClockMillis() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - CLOCK_ORIGIN_NANOS) + 1;
   }
 }

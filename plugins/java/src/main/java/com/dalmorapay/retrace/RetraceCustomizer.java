@@ -95,7 +95,7 @@ public final class RetraceCustomizer implements AutoConfigurationCustomizerProvi
     String endpoint = isGrpc ? "http://localhost:4317" : "http://localhost:4318";
     endpoint = getString(config, "otel.exporter.otlp.endpoint", endpoint);
     endpoint = getString(config, "otel.exporter.otlp.traces.endpoint", endpoint);
-    return new DuplicateFilter(stock, endpoint, agent);
+    return DuplicateFilter.wrapExporter(stock, endpoint, isGrpc, agent);
   }
 
   private SdkTracerProviderBuilder addProcessor(SdkTracerProviderBuilder builder) {

@@ -18,6 +18,7 @@ final class SpanState implements TraceState {
   Visit visit;
   SpanState ancestor; // The nearest one in the visit that is not internal, or null.
   String callId; // Of the latest injection, or null.
+  String destination; // At the latest injection, or null if it is unknown.
   boolean hasEnded;
   boolean isCovered;
   boolean isOverwritten; // A descendant has reused callId.
@@ -43,6 +44,23 @@ final class SpanState implements TraceState {
     return state instanceof SpanState && context.getSpanId().equals(((SpanState) state).spanId)
         ? (SpanState) state
         : null;
+  }
+
+  /**
+   * Reports whether an injection replaces the latest one of this span, and so is the same request.
+   *
+   * @param previousHeaders the trace context in the carrier, or null if it cannot be read
+   * @param nextDestination that of the injected span, or null if it is unknown
+   */
+  boolean isOverwrittenBy(String previousHeaders, String nextDestination) {
+    if (callId == null || kind != SpanKind.CLIENT && kind != SpanKind.PRODUCER) {
+      return false;
+    }
+    if (previousHeaders != null) {
+      return previousHeaders.contains(spanId);
+    }
+    boolean areBothKnown = destination != null && nextDestination != null;
+    return kind == SpanKind.CLIENT && (!areBothKnown || destination.equals(nextDestination));
   }
 
   @Override

@@ -41,6 +41,13 @@ final class Visit {
     exporter.addRecord("S " + fields + breadcrumb);
   }
 
+  /** Reports, once, whether {@code span} is a producer that has ended with no injection. */
+  synchronized boolean claimLocalMessage(SpanState span) {
+    boolean isUnclaimed = span.kind == SpanKind.PRODUCER && span.hasEnded && !span.isCovered;
+    span.isCovered |= isUnclaimed;
+    return isUnclaimed;
+  }
+
   void writeEnd() {
     exporter.addRecord("E " + fields + " " + spanCount + " " + callCount + breadcrumb);
   }
@@ -53,7 +60,7 @@ final class Visit {
     openCount++;
     span.visit = this;
     span.ancestor = parent.kind == SpanKind.INTERNAL ? parent.ancestor : parent;
-    if (span.ancestor != null && span.kind != SpanKind.INTERNAL) {
+    if (span.ancestor != null && !span.ancestor.hasEnded && span.kind != SpanKind.INTERNAL) {
       span.ancestor.isCovered = true;
     }
     return true;
@@ -61,35 +68,44 @@ final class Visit {
 
   synchronized void endSpan(SpanState span) {
     span.hasEnded = true;
+    if (span.kind != SpanKind.INTERNAL) {
+      span.ancestor = null; // A chain of jobs would keep every earlier state alive.
+    }
     if (!span.isCovered && (span.kind == SpanKind.CLIENT || span.kind == SpanKind.PRODUCER)) {
       writeCall(null, span.spanId, span.kind);
     }
     spanCount++;
     if (--openCount == 0) {
-      writeEnd();
+      // The SDK may have skipped spans of a visit that outlasts it, so the counts prove nothing.
+      if (!exporter.isSdkStopped) {
+        writeEnd();
+      }
+      exporter.openVisitCount.decrement();
     }
   }
 
   /**
-   * Records that {@code span} is injected, into a carrier that already has its context if {@code
-   * isRepeated}. Returns the call ID, or null if the visit has ended.
+   * Records that {@code span} is injected, with the arguments of {@link SpanState#isOverwrittenBy}.
+   * Returns the call ID, or null if the visit has ended.
    */
-  synchronized String injectSpan(SpanState span, boolean isRepeated) {
+  synchronized String injectSpan(SpanState span, String previousHeaders, String destination) {
     if (openCount == 0) {
       return null;
     }
     span.isCovered = true;
-    boolean isClient = span.kind == SpanKind.CLIENT;
+    String reusedId = span.isOverwrittenBy(previousHeaders, destination) ? span.callId : null;
     SpanState ancestor = span.ancestor;
     if (ancestor != null) {
       ancestor.isCovered = true;
-      boolean canReuse = ancestor.callId != null && !ancestor.hasEnded && !ancestor.isOverwritten;
-      if (canReuse && span.callId == null && isClient && ancestor.kind == SpanKind.CLIENT) {
-        span.callId = ancestor.callId;
+      boolean canReuse = span.callId == null && !ancestor.hasEnded && !ancestor.isOverwritten;
+      boolean areClients = span.kind == SpanKind.CLIENT && ancestor.kind == SpanKind.CLIENT;
+      if (canReuse && areClients && ancestor.isOverwrittenBy(previousHeaders, destination)) {
+        reusedId = ancestor.callId;
         ancestor.isOverwritten = true;
       }
     }
-    span.callId = writeCall(isClient || isRepeated ? span.callId : null, span.spanId, span.kind);
+    span.destination = destination;
+    span.callId = writeCall(reusedId, span.spanId, span.kind);
     return span.callId;
   }
 

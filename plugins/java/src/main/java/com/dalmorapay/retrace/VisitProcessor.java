@@ -9,9 +9,12 @@ import io.opentelemetry.sdk.trace.ReadableSpan;
 import io.opentelemetry.sdk.trace.SpanProcessor;
 import io.opentelemetry.sdk.trace.data.LinkData;
 import io.opentelemetry.sdk.trace.data.SpanData;
+import java.util.concurrent.locks.LockSupport;
 
 /** Groups spans into visits, and queues them for export. */
 final class VisitProcessor implements SpanProcessor {
+  private static final long POLL_INTERVAL_NANOS = 10_000_000;
+
   private final Exporter exporter;
 
   VisitProcessor(Exporter exporter) {
@@ -43,6 +46,11 @@ final class VisitProcessor implements SpanProcessor {
     if (parentState == null || !parentState.visit.addSpan(state, parentState)) {
       state.visit = new Visit(exporter, context.getTraceId(), state.spanId, parent, state.kind);
       state.visit.writeStart();
+      exporter.openVisitCount.increment();
+    }
+    boolean isCallee = parentState != null && state.kind != SpanKind.INTERNAL;
+    if (isCallee && parentState.visit.claimLocalMessage(parentState)) {
+      acknowledgeCall(parent);
     }
   }
 
@@ -64,21 +72,31 @@ final class VisitProcessor implements SpanProcessor {
     boolean isConsumed =
         span.getKind() == SpanKind.CONSUMER
             || link.getTraceState().get(BreadcrumbPropagator.TRACE_STATE_KEY) != null;
-    boolean isOtherTrace = link.isValid() && !link.getTraceId().equals(span.getTraceId());
-    if (isConsumed && isOtherTrace && link.isRemote()) {
-      new Visit(exporter, link.getTraceId(), Visit.generateId(), link, SpanKind.CONSUMER)
-          .writeEnd();
+    if (isConsumed && link.isValid()) {
+      acknowledgeCall(link);
     }
+  }
+
+  private void acknowledgeCall(SpanContext caller) {
+    String breadcrumb = caller.getTraceState().get(BreadcrumbPropagator.TRACE_STATE_KEY);
+    exporter.addRecord(
+        String.join(" ", "E", caller.getTraceId(), Visit.generateId(), caller.getSpanId(), "5 0 0")
+            + (breadcrumb == null ? "" : " " + breadcrumb));
   }
 
   @Override
   public CompletableResultCode forceFlush() {
-    return exporter.flush();
+    return exporter.flushWithTimeout();
   }
 
-  /** Flushes only: requests that are still running must be able to end their visits. */
+  /** The SDK starts no span after this has returned, so it first waits for running requests. */
   @Override
   public CompletableResultCode shutdown() {
+    long deadlineMillis = Exporter.readClockMillis() + Exporter.FLUSH_TIMEOUT_MILLIS;
+    while (exporter.openVisitCount.sum() > 0 && Exporter.readClockMillis() < deadlineMillis) {
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+    }
+    exporter.isSdkStopped = true;
     return exporter.flushBeforeExit()
         ? CompletableResultCode.ofSuccess()
         : CompletableResultCode.ofFailure();

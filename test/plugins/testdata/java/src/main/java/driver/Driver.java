@@ -14,10 +14,14 @@ import io.opentelemetry.api.trace.Tracer;
 import io.opentelemetry.context.Context;
 import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.context.propagation.TextMapPropagator;
+import io.opentelemetry.sdk.trace.SdkTracerProvider;
+import java.lang.reflect.Method;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** Runs the commands of driver_test.go. */
 public final class Driver implements TextMapGetter<Map<String, String>> {
@@ -37,6 +41,16 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
     static void setOn(Span span) {
       Value<?> array = Value.of(Value.of(""), Value.of(false), Value.of(new byte[] {1}));
       span.setAttribute(AttributeKey.valueKey("map"), Value.of(Map.of("array", array)));
+    }
+  }
+
+  /** A class of its own, because an application under the Java agent has no SDK. */
+  private static final class SdkFlush {
+    static void flushProvider() throws ReflectiveOperationException {
+      Object wrapper = GlobalOpenTelemetry.getTracerProvider();
+      Method getProvider = wrapper.getClass().getDeclaredMethod("unobfuscate");
+      getProvider.setAccessible(true);
+      ((SdkTracerProvider) getProvider.invoke(wrapper)).forceFlush().join(1, TimeUnit.HOURS);
     }
   }
 
@@ -70,6 +84,9 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
       case "end" -> spans.get(command.span).end();
       case "set_all_fields" -> setAllFields(spans.get(command.span));
       case "serve" -> serveRequests(command);
+      case "flush" -> SdkFlush.flushProvider();
+      case "end_after_shutdown" ->
+          Runtime.getRuntime().addShutdownHook(new Thread(() -> endAfterShutdown(command.span)));
       case "receive" -> result = Map.of("tracestate", receiveRequest(command));
       case "trigger" -> {
         TriggerResult outcome =
@@ -79,6 +96,22 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
       default -> throw new IllegalArgumentException("unknown op " + command.op);
     }
     return result;
+  }
+
+  /** Ends a span once the SDK has skipped one of its children, and flushes with a trigger. */
+  private void endAfterShutdown(String spanName) {
+    Context parent = getContext(spanName);
+    String parentId = spans.get(spanName).getSpanContext().getSpanId();
+    while (true) {
+      Span step = tracer.spanBuilder("step").setParent(parent).startSpan();
+      if (step.getSpanContext().getSpanId().equals(parentId) || !step.isRecording()) {
+        break;
+      }
+      step.end();
+      LockSupport.parkNanos(10_000_000);
+    }
+    spans.get(spanName).end();
+    parent.wrapSupplier(() -> Retrace.trigger("flush")).get().join();
   }
 
   private static void setAllFields(Span span) {

@@ -1,0 +1,85 @@
+"""Discards the spans of a stock OTLP exporter while it would send the agent uncounted copies."""
+
+import socket
+import time
+from contextlib import closing, suppress
+from typing import Any
+
+from opentelemetry.sdk.trace.export import SpanExportResult
+
+from retrace_otel._agent import FLUSH_TIMEOUT_S, REQUEST_ERRORS, Agent, AgentConnection, parse_address
+from retrace_otel._exporter import EXPORT_INTERVAL_S, SETTINGS_INTERVAL_S
+
+_CONNECT_TIMEOUT_S = 8.0  # About as long as a stock exporter retries.
+_LOOPBACK_HOSTS = {"localhost", "127.0.0.1", "::1"}
+_IDENTIFY_REQUEST = (  # HTTP/2: the preface, SETTINGS, and HEADERS that end the stream.
+    b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+    b"\0\0\0\4\0\0\0\0\0"
+    b"\0\0\x39\1\5\0\0\0\1\x83\x86\4\x17/retrace.Agent/Identify\1\x09localhost\x0f\x10\x10application/grpc"
+)
+_FRAME_HEADER_BYTES = 9
+_DATA_FRAME = 0
+
+
+def filter_duplicates(processor: object, agent: Agent) -> None:
+    """Wrap the exporter of `processor` if its endpoint may be `agent`. The SDK has no public way to read either."""
+    exporter: Any = getattr(processor, "span_exporter", None)
+    endpoint = getattr(exporter, "_endpoint", None)
+    if not isinstance(endpoint, str):
+        return
+    host, port = parse_address(endpoint if "//" in endpoint else f"//{endpoint}")
+    is_grpc = any(".proto.grpc." in base.__module__ for base in type(exporter).__mro__)
+    if (host == agent.host or {host, agent.host} <= _LOOPBACK_HOSTS) and (is_grpc or port == agent.port):
+        export, peer = exporter.export, _Endpoint(agent, (host, port), is_grpc)
+        exporter.export = lambda *args, **kwargs: peer.intercept_export() or export(*args, **kwargs)
+
+
+class _Endpoint:
+    def __init__(self, agent: Agent, address: tuple[str, int], is_grpc: bool) -> None:
+        self._agent = agent
+        self._address = address
+        self._is_grpc = is_grpc
+        self._is_agent: bool | None = None  # None until the endpoint has accepted a connection.
+        self._next_probe_time = 0.0
+
+    def intercept_export(self) -> SpanExportResult | None:
+        """Return the result of a batch, or None if the stock exporter must send it.
+
+        A batch waits for the first connection here, because the stock exporter's retry could reach a starting agent.
+        """
+        agent = self._agent
+        if agent.is_foreign or (self._is_grpc and agent.grpc_port not in (None, self._address[1])):
+            return None
+        if not self._is_grpc and agent.grpc_port is not None:
+            return SpanExportResult.SUCCESS
+        deadline = time.monotonic() + _CONNECT_TIMEOUT_S
+        while time.monotonic() >= self._next_probe_time and not self._probe_peer() and self._is_agent is None:
+            if time.monotonic() > deadline:
+                return SpanExportResult.FAILURE
+            time.sleep(EXPORT_INTERVAL_S)
+        return SpanExportResult.SUCCESS if self._is_agent and agent.grpc_port is not None else None
+
+    def _probe_peer(self) -> bool:
+        """Report whether the endpoint accepts a connection. A peer that does not answer keeps the previous result."""
+        try:
+            connection = socket.create_connection(self._address, FLUSH_TIMEOUT_S)
+        except OSError:
+            return False
+        with connection, suppress(OSError):
+            self._is_agent = bool(self._is_agent)
+            self._is_agent = not self._is_grpc or _identify_agent(connection)
+        if self._is_agent and self._agent.grpc_port is None:
+            with closing(AgentConnection(self._agent)) as settings_connection, suppress(*REQUEST_ERRORS):
+                settings_connection.fetch_settings()
+        self._next_probe_time = time.monotonic() + SETTINGS_INTERVAL_S
+        return True
+
+
+def _identify_agent(connection: socket.socket) -> bool:
+    connection.sendall(_IDENTIFY_REQUEST)
+    with connection.makefile("rb") as response:
+        while len(header := response.read(_FRAME_HEADER_BYTES)) == _FRAME_HEADER_BYTES and not header[0]:
+            payload = response.read(int.from_bytes(header[:3], "big"))
+            if header[3] == _DATA_FRAME or (header[8] and header[4] & 1):  # The message, or the end of the stream.
+                return payload.endswith(b"retrace-agent")
+    return False
