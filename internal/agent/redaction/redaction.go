@@ -102,7 +102,7 @@ func (redactor *Redactor) redactSpan(span []byte) []byte {
 		if start == len(span) {
 			return span
 		}
-		redactor.span, rest = redactor.rewriter.AppendSpan(append(redactor.span, rest[:start]...), rest[start:end]), rest[end:]
+		redactor.span, rest = redactor.appendSpanField(append(redactor.span, rest[:start]...), rest[start:end]), rest[end:]
 	}
 	return redactor.span
 }

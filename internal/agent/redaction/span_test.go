@@ -8,6 +8,7 @@ import (
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dalmora-pay/retrace/internal/model/breadcrumb"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
 )
@@ -18,6 +19,23 @@ func TestServiceNameIsNotRedacted(t *testing.T) {
 		require.NoError(t, err)
 		source, _ := redactor.Redact(otlptest.NewSource("payments"), otlptest.Marshal(otlptest.NewSpan(1, "span")))
 		require.Equal(t, "payments", string(otlp.GetServiceName(source)))
+	}
+}
+
+func TestBreadcrumbInTheTraceStateIsNotRedacted(t *testing.T) {
+	redactor, err := New(Config{Patterns: []string{`[0-9a-f]{32}`}})
+	require.NoError(t, err)
+	secret := strings.Repeat("ab", 16)
+	for _, isMessage := range []bool{false, true} {
+		member := "retrace=" + breadcrumb.NewKey("cluster").Format(breadcrumb.Exact{CallID: 1, Caller: 2, IsMessage: isMessage})
+		for _, traceState := range []string{member, "a=" + secret + ", " + member + ",b=" + secret, "retrace=" + secret} {
+			span := otlptest.NewSpan(1, secret)
+			span.TraceState = traceState
+			_, redacted := redactor.Redact(otlptest.NewSource("shop"), otlptest.Marshal(span))
+			require.NoError(t, proto.Unmarshal(redacted, span))
+			require.Equal(t, strings.ReplaceAll(traceState, secret, Placeholder), span.TraceState)
+			require.Equal(t, Placeholder, span.Name)
+		}
 	}
 }
 
