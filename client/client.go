@@ -127,11 +127,26 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body any)
 	if err != nil {
 		return nil, err
 	}
-	if response.StatusCode/100 != 2 {
-		defer response.Body.Close()
-		return nil, readError(response)
+	if err := checkResponse(method, path, response); err != nil {
+		_ = response.Body.Close() // The rest of the body is not needed.
+		return nil, err
 	}
 	return response.Body, nil
+}
+
+// checkResponse also refuses a success that Retrace cannot have sent for this request, such as a proxy's login page.
+func checkResponse(method, path string, response *http.Response) error {
+	// These answer 202 or 204, with no result whose decoding would fail.
+	neverAnswersOK := method == http.MethodDelete || path == "/api/v1/admin/delete" || path == "/api/v1/triggers"
+	switch contentType, last := response.Header.Get("Content-Type"), response.Request; {
+	case last != nil && last.Method != method:
+		return fmt.Errorf("a redirect changed %s %s to %s, so it had no effect: use the URL of %s://%s", method, path, last.Method, last.URL.Scheme, last.URL.Host)
+	case response.StatusCode/100 != 2:
+		return readError(response)
+	case strings.HasPrefix(contentType, "text/html") || neverAnswersOK && response.StatusCode == http.StatusOK:
+		return fmt.Errorf("%s %s got status %d with Content-Type %q, which is no response of Retrace: check the URL", method, path, response.StatusCode, contentType)
+	}
+	return nil
 }
 
 // readError also accepts a body that is not error JSON, such as a proxy's.
