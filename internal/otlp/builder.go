@@ -93,8 +93,29 @@ func ResourceGroups(request []byte) iter.Seq2[[]byte, int] {
 	}
 }
 
-// AppendResourceGroup appends to request a ResourceSpans message with the fields of resourceSpans and extraFields.
+// AppendResourceGroup appends to request a ResourceSpans message with the fields of resourceSpans and extraFields,
+// which must be valid. It merges their resource fields, because some decoders keep only the last one.
 func AppendResourceGroup(request, resourceSpans, extraFields []byte) []byte {
+	resources, others := make([][]byte, 0, 4), make([][]byte, 0, 8)
+	var resourceBytes, otherBytes int
+	var f field
+	for _, data := range [...][]byte{resourceSpans, extraFields} {
+		for size := f.read(data); size > 0; size = f.read(data) {
+			if f.number == groupHeader {
+				resources, resourceBytes = append(resources, f.bytes), resourceBytes+len(f.bytes)
+			} else {
+				others, otherBytes = append(others, data[:size]), otherBytes+size
+			}
+			data = data[size:]
+		}
+	}
 	request = protowire.AppendTag(request, requestResourceSpans, protowire.BytesType)
-	return append(append(protowire.AppendVarint(request, uint64(len(resourceSpans)+len(extraFields))), resourceSpans...), extraFields...)
+	request = protowire.AppendVarint(request, uint64(protowire.SizeTag(groupHeader)+protowire.SizeBytes(resourceBytes)+otherBytes))
+	request = protowire.AppendVarint(protowire.AppendTag(request, groupHeader, protowire.BytesType), uint64(resourceBytes))
+	for _, parts := range [...][][]byte{resources, others} {
+		for _, part := range parts {
+			request = append(request, part...)
+		}
+	}
+	return request
 }
