@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
 	"github.com/dalmora-pay/retrace/internal/raftgroup"
@@ -54,12 +57,49 @@ func (c *Cluster) FetchSettings(ctx context.Context) (*settings.Settings, error)
 	return c.GetSettings(), nil
 }
 
-// UpdateSettings commits the result of settings.ParseUpdate, and returns the settings afterwards.
+// UpdateSettings commits the result of settings.ParseUpdate, and returns the settings afterwards. If update names a
+// revision and took effect, it returns the settings that update gave, although later ones may have replaced them.
 func (c *Cluster) UpdateSettings(ctx context.Context, update settings.Update) (*settings.Settings, error) {
+	base := c.GetSettings()
 	if err := c.commitChange(ctx, changeRequest{Command: command{UpdateSettings: update}}); err != nil {
 		return nil, err
 	}
-	return c.GetSettings(), nil
+	return c.cache.getState().findUpdateResult(base, update)
+}
+
+// maxSettingsDigestCount bounds the updates that may overtake one whose outcome can still be read.
+const maxSettingsDigestCount = 32
+
+type settingsDigest struct {
+	Revision uint64 `json:"revision"`
+	Hash     uint64 `json:"hash,string"`
+}
+
+func newSettingsDigest(content *settings.Settings) settingsDigest {
+	return settingsDigest{content.Revision, xxhash.Sum64(content.Encode())}
+}
+
+func (s *clusterState) recordSettingsDigest() {
+	if digest := newSettingsDigest(s.Settings); !slices.Contains(s.SettingsDigests, digest) {
+		s.SettingsDigests = append(slices.Clone(s.SettingsDigests[max(0, len(s.SettingsDigests)+1-maxSettingsDigestCount):]), digest)
+	}
+}
+
+// findUpdateResult returns the result of Cluster.UpdateSettings. base precedes the commit of update, and s follows it.
+func (s *clusterState) findUpdateResult(base *settings.Settings, update settings.Update) (*settings.Settings, error) {
+	current := s.getSettings()
+	expected, err := base.ApplyUpdate(update)
+	if err != nil || update[revisionKey] == nil || expected == base || current.Revision <= expected.Revision {
+		return current, err
+	}
+	index := slices.IndexFunc(s.SettingsDigests, func(digest settingsDigest) bool { return digest.Revision == expected.Revision })
+	if index < 0 {
+		return nil, fmt.Errorf("%w: the outcome of the update is unknown: check it with 'retrace admin settings get'", ErrUnavailable)
+	}
+	if s.SettingsDigests[index] == newSettingsDigest(expected) {
+		return expected, nil
+	}
+	return current, nil
 }
 
 // RefreshFromQuorum returns nil once the cached state includes every change that was committed before the call.

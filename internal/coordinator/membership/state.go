@@ -27,6 +27,8 @@ type clusterState struct {
 	// FirstLostRevision is the first settings revision that a forced recovery may have lost. It is zero again after an
 	// update of the redaction.
 	FirstLostRevision uint64 `json:"first_lost_revision,omitempty"`
+	// SettingsDigests identifies the results of the latest updates, oldest first.
+	SettingsDigests []settingsDigest `json:"settings_digests,omitempty"`
 
 	log changeLog
 }
@@ -116,6 +118,7 @@ func (s *clusterState) applyCommand(c *command) (_ *clusterState, err error) {
 		if next.Settings, err = next.getSettings().ApplyUpdate(c.UpdateSettings); err != nil {
 			return nil, err
 		}
+		next.recordSettingsDigest()
 	}
 	if c.RaiseVersion != nil && c.RaiseVersion.TopologyVersion == next.Topology.Version {
 		next.ClusterVersion = max(next.ClusterVersion, c.RaiseVersion.ClusterVersion)
