@@ -10,12 +10,14 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -29,6 +31,9 @@ import (
 const (
 	pollInterval     = 250 * time.Millisecond
 	failureLogPeriod = 10 * time.Second
+	// limitBytesPerReadSlot of the memory limit allow one shard to read. It holds about 12 MiB, also while its requests wait.
+	limitBytesPerReadSlot = 64 << 20
+	minReadSlotCount      = 2
 )
 
 // Config configures the export. An empty Endpoint turns it off.
@@ -58,10 +63,11 @@ type Source interface {
 
 // Exporter holds what the shards of one coordinator share.
 type Exporter struct {
-	client  *otlpclient.Client // Nil if the export is off.
-	logger  *slog.Logger
-	budget  *budget.Budget
-	buffers sync.Pool // Of *[]byte.
+	client    *otlpclient.Client // Nil if the export is off.
+	logger    *slog.Logger
+	budget    *budget.Budget
+	buffers   sync.Pool // Of *[]byte.
+	readSlots *semaphore.Weighted
 
 	failureLog, refusalLog rate.Sometimes
 
@@ -95,8 +101,13 @@ func New(config Config, logger *slog.Logger, registry prometheus.Registerer) (*E
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: "retrace_export_" + name, Help: help})
 	}
+	readSlotCount := int64(math.MaxInt64)
+	if config.Budget != nil {
+		readSlotCount = max(config.Budget.GetUsage().LimitBytes/limitBytesPerReadSlot, minReadSlotCount)
+	}
 	e := &Exporter{
-		client: client, logger: logger, budget: config.Budget, shards: map[Source]*shardExport{},
+		readSlots: semaphore.NewWeighted(readSlotCount),
+		client:    client, logger: logger, budget: config.Budget, shards: map[Source]*shardExport{},
 		failureLog: rate.Sometimes{Interval: failureLogPeriod}, refusalLog: rate.Sometimes{Interval: failureLogPeriod},
 		sentSpans:      newCounter("sent_spans_total", "Spans that the destination accepted."),
 		rejectedSpans:  newCounter("rejected_spans_total", "Spans that the destination refused, or discarded in a partial success."),

@@ -78,7 +78,11 @@ func (p *pipeline) readSegments(ctx context.Context) error {
 		return encoder.addTrace(ctx, revisions, revisions[:trace.ExportedCount], trace.EndPosition)
 	}
 	for flushedPosition := position; ctx.Err() == nil; {
+		if err := p.readSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
 		next, err := p.source.ReadFinished(ctx, position, addTrace)
+		p.readSlots.Release(1)
 		if err == nil {
 			p.readStall.Store(nil)
 		}
@@ -115,7 +119,7 @@ func (p *pipeline) startRequest(ctx context.Context, r request, position int64) 
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	release, err := p.budget.Reserve(ctx, int64(cap(r.data)))
+	release, err := p.budget.ReserveForExport(ctx, int64(cap(r.data)))
 	if err != nil {
 		return err
 	}

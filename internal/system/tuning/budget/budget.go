@@ -34,6 +34,7 @@ type Budget struct {
 	mutex           sync.Mutex
 	released        chan struct{} // Closed at the next release. Nil while nothing waits.
 	reservedBytes   int64
+	exportBytes     int64 // The part of reservedBytes from ReserveForExport.
 	peakBytes       int64 // The highest reservedBytes since liveBytes changed.
 	liveBytes       int64 // The live heap at the last garbage collection.
 	collectionBytes int64
@@ -57,6 +58,17 @@ func New(limitBytes int64) *Budget {
 // release, which is idempotent. The error wraps ErrExhausted if ctx ends first, or if byteCount can never fit.
 // A small reservation does not wait behind a large one.
 func (b *Budget) Reserve(ctx context.Context, byteCount int64) (release func(), err error) {
+	return b.reserveBytes(ctx, byteCount, 0)
+}
+
+// ReserveForExport is Reserve for memory that stays in use throughout an outage of the destination. Such reservations
+// share a quarter of the limit, and never take the sixteenth that remains for reads.
+func (b *Budget) ReserveForExport(ctx context.Context, byteCount int64) (release func(), err error) {
+	return b.reserveBytes(ctx, byteCount, byteCount)
+}
+
+// reserveBytes takes an exportBytes that is byteCount or zero.
+func (b *Budget) reserveBytes(ctx context.Context, byteCount, exportBytes int64) (release func(), err error) {
 	if b == nil {
 		return func() {}, nil
 	}
@@ -64,9 +76,9 @@ func (b *Budget) Reserve(ctx context.Context, byteCount int64) (release func(), 
 		return nil, fmt.Errorf("%w: it needs %d bytes, which --memory-limit=%s never allows", ErrExhausted, byteCount, formatBytes(b.limitBytes))
 	}
 	for {
-		released := b.tryReserve(byteCount)
+		released := b.tryReserve(byteCount, exportBytes)
 		if released == nil {
-			return sync.OnceFunc(func() { b.releaseBytes(byteCount) }), nil
+			return sync.OnceFunc(func() { b.releaseBytes(byteCount, exportBytes) }), nil
 		}
 		select {
 		case <-released:
@@ -82,7 +94,7 @@ func (b *Budget) Reserve(ctx context.Context, byteCount int64) (release func(), 
 func (b *Budget) getHeapLimit() int64 { return b.limitBytes / 4 * 3 }
 
 // tryReserve returns nil on success, and otherwise a channel that the next release closes.
-func (b *Budget) tryReserve(byteCount int64) <-chan struct{} {
+func (b *Budget) tryReserve(byteCount, exportBytes int64) <-chan struct{} {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.measureLocked()
@@ -91,13 +103,17 @@ func (b *Budget) tryReserve(byteCount int64) <-chan struct{} {
 	if b.pacer.largeBytes > 0 || byteCount < largeBytes {
 		capacity = min(capacity, max(b.limitBytes/2, b.pacer.largeBytes+b.limitBytes/16))
 	}
-	if b.reservedBytes+byteCount > capacity {
+	if exportBytes == 0 {
+		capacity = max(capacity, b.exportBytes+b.limitBytes/16)
+	}
+	if b.reservedBytes+byteCount > capacity || exportBytes > 0 && b.exportBytes > 0 && b.exportBytes+exportBytes > b.limitBytes/4 {
 		if b.released == nil {
 			b.released = make(chan struct{})
 		}
 		return b.released
 	}
 	b.reservedBytes += byteCount
+	b.exportBytes += exportBytes
 	b.peakBytes = max(b.peakBytes, b.reservedBytes)
 	if byteCount >= largeBytes {
 		b.pacer.addLargeBytes(byteCount, b.collectionBytes)
@@ -105,7 +121,7 @@ func (b *Budget) tryReserve(byteCount int64) <-chan struct{} {
 	return nil
 }
 
-func (b *Budget) releaseBytes(byteCount int64) {
+func (b *Budget) releaseBytes(byteCount, exportBytes int64) {
 	// The next reader would otherwise allocate beside this one's garbage. A cycle costs time in the heap of collection.
 	if byteCount >= largeBytes && byteCount >= b.GetUsage().CollectionBytes/2 {
 		runtime.GC()
@@ -114,6 +130,7 @@ func (b *Budget) releaseBytes(byteCount int64) {
 	defer b.mutex.Unlock()
 	b.measureLocked()
 	b.reservedBytes -= byteCount
+	b.exportBytes -= exportBytes
 	if byteCount >= largeBytes {
 		b.pacer.addLargeBytes(-byteCount, b.collectionBytes)
 	}
