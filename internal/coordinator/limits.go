@@ -39,6 +39,7 @@ func (n *Node) followLimits(ctx context.Context) {
 	for isRunning := true; isRunning; {
 		changed := n.cluster.Changed()
 		if topology := n.cluster.GetTopology(); topology != nil {
+			n.limits.SetShards(len(topology.Shards), &n.leaderCount)
 			n.limits.SetLimits(time.Now(), n.cluster.GetSettings().TriggerLimits, len(topology.Nodes))
 		}
 		isRunning = wait.ForChannel(ctx, changed)

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -15,9 +16,11 @@ const limitBurstDuration = 5 * time.Second
 type Limiter struct {
 	onAdmission func()
 
-	mutex     sync.Mutex
-	buckets   map[string]*limitBucket
-	peerCount int
+	mutex       sync.Mutex
+	buckets     map[string]*limitBucket
+	peerCount   int
+	shardCount  int
+	leaderCount *atomic.Int64 // Nil until SetShards.
 }
 
 type limitBucket struct {
@@ -55,6 +58,22 @@ func (l *Limiter) SetLimits(now time.Time, perSecondByName map[string]float64, n
 	l.buckets, l.peerCount = buckets, max(nodeCount-1, 0)
 }
 
+// SetShards sets the cluster's count of shards, and the live count of those that this node leads.
+func (l *Limiter) SetShards(shardCount int, leaderCount *atomic.Int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.shardCount, l.leaderCount = shardCount, leaderCount
+}
+
+// getPeerRatioLocked returns how many triggers the peers receive for each one of this node. Trace IDs are random, so each
+// shard receives about as many as any other.
+func (l *Limiter) getPeerRatioLocked() float64 {
+	if l.leaderCount == nil {
+		return float64(l.peerCount)
+	}
+	return max(float64(l.shardCount)/float64(max(l.leaderCount.Load(), 1))-1, 0)
+}
+
 // Admit returns model.OutcomeMuted or model.OutcomeLimited, or else the result of decide, which must not call the Limiter.
 // Only model.OutcomeAccepted uses a token.
 func (l *Limiter) Admit(now time.Time, name string, decide func() model.Outcome) model.Outcome {
@@ -68,8 +87,7 @@ func (l *Limiter) Admit(now time.Time, name string, decide func() model.Outcome)
 	if bucket.perSecond == 0 {
 		return model.OutcomeMuted
 	}
-	// Trace IDs are random, so each peer has about as many unreported admissions as this node.
-	if bucket.refillTokens(now); bucket.tokenCount < float64(1+bucket.unreportedCount*l.peerCount) {
+	if bucket.refillTokens(now); bucket.tokenCount < 1+float64(bucket.unreportedCount)*l.getPeerRatioLocked() {
 		return model.OutcomeLimited
 	}
 	outcome := decide()

@@ -3,6 +3,7 @@ package admission
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,4 +69,23 @@ func TestOnlyAnAcceptedTriggerUsesAToken(t *testing.T) {
 	limiter.SetLimits(now, limits, 1)
 	require.Equal(t, model.OutcomeLimited, limiter.Admit(now, "capped", acceptTrigger))
 	require.Equal(t, model.OutcomeAccepted, limiter.Admit(now, "other", acceptTrigger))
+}
+
+func TestBurstIsWholeForAnyDistributionOfLeaders(t *testing.T) {
+	const nodeCount, perSecond, burstCount = 3, 24, 120
+	for _, leaders := range [][]int{{0}, {0, 1}, {0, 0, 0, 1}, {0, 1, 2}, {0, 0, 0, 0, 1, 2}} {
+		now, limiters, leaderCounts := time.Now(), make([]*Limiter, nodeCount), make([]atomic.Int64, nodeCount)
+		for index := range limiters {
+			limiters[index] = NewLimiter(func() {})
+			limiters[index].SetShards(len(leaders), &leaderCounts[index])
+			limiters[index].SetLimits(now, map[string]float64{"capped": perSecond}, nodeCount)
+		}
+		for _, leader := range leaders {
+			leaderCounts[leader].Add(1)
+		}
+		for number := range 2 * burstCount {
+			outcome := limiters[leaders[number%len(leaders)]].Admit(now, "capped", acceptTrigger)
+			require.Equal(t, number < burstCount, outcome == model.OutcomeAccepted, "leaders=%v number=%d", leaders, number)
+		}
+	}
 }
