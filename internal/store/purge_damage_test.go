@@ -36,6 +36,7 @@ func TestRecoveryFromAReplicaThatMissedAPurgeKeepsTheOtherTraces(t *testing.T) {
 	cluster.waitForEqualPackFiles()
 	cluster.discardCommitsOf(func() {
 		cluster.replicas[2].stop()
+		cluster.waitForConnections()
 		require.NoError(t, cluster.getLeaderShard().Delete(t.Context(), listTraceIDs(revisions[:1])))
 		_, err := cluster.getLeaderShard().Purge(t.Context())
 		require.NoError(t, err)
