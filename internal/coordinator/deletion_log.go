@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/deletionlog"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (
@@ -23,8 +25,10 @@ const (
 	appendDeletionTimeout = time.Second
 	readDeletionsTimeout  = 5 * time.Second
 	// deletionLogMargin is how long a deletion stays in the log beyond --retention.
-	deletionLogMargin    = 48 * time.Hour
-	tombstonesPerRequest = 1000
+	deletionLogMargin      = 48 * time.Hour
+	tombstonesPerRequest   = 1000
+	deletionRetryInterval  = time.Second
+	deletionRepeatInterval = 10 * time.Minute
 )
 
 var repeatDeletionsOperation = shardOperation[[]catalog.Tombstone, struct{}]{"/shard/v1/repeat-deletions", (*replica).confirmLeadership, (*replica).repeatDeletions}
@@ -34,7 +38,7 @@ func (r *replica) repeatDeletions(ctx context.Context, tombstones []catalog.Tomb
 }
 
 func (n *Node) registerDeletionLogHandlers(mux *http.ServeMux) {
-	directory := filepath.Join(n.config.Membership.DataDirectory, "deletions")
+	directory := n.getDeletionLogDirectory()
 	repeatDeletionsOperation.register(n, mux)
 	mux.Handle("POST "+appendDeletionPath, peerrpc.NewHandler(func(_ context.Context, entry deletionlog.Entry) (struct{}, error) {
 		return struct{}{}, deletionlog.AppendEntry(directory, entry, n.config.Store.Retention+deletionLogMargin)
@@ -108,8 +112,15 @@ func (n *Node) fetchDeletions(ctx context.Context) (tombstones []catalog.Tombsto
 
 // RepeatDeletions deletes the traces that a forced recovery has made readable again. It is idempotent.
 func (n *Node) RepeatDeletions(ctx context.Context) error {
+	if err := n.repeatTombstones(ctx, n.fetchDeletions(ctx)); err != nil {
+		return fmt.Errorf("the groups are recovered, but deleted traces may be readable until the command is repeated: %w", err)
+	}
+	return nil
+}
+
+func (n *Node) repeatTombstones(ctx context.Context, tombstones []catalog.Tombstone) error {
 	getID := func(tombstone *catalog.Tombstone) model.TraceID { return tombstone.TraceID }
-	err := forEachShardOf(ctx, n, n.fetchDeletions(ctx), getID, func(ctx context.Context, shard int, tombstones []catalog.Tombstone) error {
+	return forEachShardOf(ctx, n, tombstones, getID, func(ctx context.Context, shard int, tombstones []catalog.Tombstone) error {
 		for batch := range slices.Chunk(tombstones, tombstonesPerRequest) {
 			if _, err := runOnLeader(ctx, n, repeatDeletionsOperation, shard, batch); err != nil {
 				return err
@@ -117,8 +128,23 @@ func (n *Node) RepeatDeletions(ctx context.Context) error {
 		}
 		return nil
 	})
-	if err != nil {
-		return fmt.Errorf("the groups are recovered, but deleted traces may be readable until the command is repeated: %w", err)
+}
+
+// repeatOwnDeletions repeats this node's log until ctx ends, because the node may have been down or cut off during a forced recovery.
+func (n *Node) repeatOwnDeletions(ctx context.Context) {
+	for delay := deletionRetryInterval; wait.Sleep(ctx, delay); {
+		var content bytes.Buffer
+		if err := deletionlog.CopyFiles(&content, n.getDeletionLogDirectory()); err != nil {
+			n.logger.Error("a part of the deletion log is unreadable", "error", err)
+		}
+		if n.repeatTombstones(ctx, deletionlog.ParseTombstones(content.Bytes())) == nil {
+			delay = deletionRepeatInterval
+		} else {
+			delay = min(delay+delay/4, deletionRepeatInterval)
+		}
 	}
-	return nil
+}
+
+func (n *Node) getDeletionLogDirectory() string {
+	return filepath.Join(n.config.Membership.DataDirectory, "deletions")
 }

@@ -40,11 +40,12 @@ func (s *Shard) RepeatDeletions(ctx context.Context, tombstones []catalog.Tombst
 		lostIDs = nil
 		for index, pages := range locations {
 			writtenAt := s.clock.getTime().UnixMicro()
-			if len(pages) > 0 {
-				pack, _ := state.FindPackAt(pages[len(pages)-1].Position)
-				writtenAt = pack.WrittenAtUnixMicro
+			for _, page := range pages {
+				if pack, _ := state.FindPackAt(page.Position); !pack.IsErased(page.Position - pack.Position) {
+					writtenAt = pack.WrittenAtUnixMicro
+				}
 			}
-			if !state.IsDeleted(ids[index]) && writtenAt < tombstones[index].DeletedAtUnixMicro+tombstoneLifetime.Microseconds() {
+			if !state.IsDeleted(ids[index]) && writtenAt < tombstones[index].DeletedAtUnixMicro+(tombstoneLifetime-maxLeaderClockSkew).Microseconds() {
 				lostIDs = append(lostIDs, ids[index])
 			}
 		}

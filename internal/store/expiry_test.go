@@ -74,3 +74,22 @@ func TestLeaderWithSlowClockWritesTheTimeOfTheMajority(t *testing.T) {
 		return shard.GetLastWriteTime().After(expected)
 	})
 }
+
+func TestExpiryWaitsForTheExportOfTheOpenPack(t *testing.T) {
+	t.Parallel()
+	cluster := &historyCluster{startCluster(t, Config{RetainUnexported: true}, useSmallBlobs), new(int64), map[string]bool{}}
+	shard := cluster.getLeaderShard()
+	for _, id := range []model.TraceID{{2}, historyTraceID} {
+		cluster.storeSpan(id, "a", "", true)
+		cluster.electLeader(0)
+	}
+	cluster.exportSpans()
+	cluster.storeSpan(historyTraceID, "late", "", true)
+	sealed := shard.getCatalog().Sealed
+	for _, lastExpired := range sealed {
+		_, err := shard.expirePacks(shard.getCatalog(), sealed[1].GetEndPosition())
+		require.NoError(t, err)
+		require.Equal(t, lastExpired.GetEndPosition(), shard.getCatalog().StartPosition)
+		cluster.exportSpans()
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"testing"
 
@@ -44,6 +45,9 @@ func (c *historyCluster) GetBackupListing(ctx context.Context) (client.BackupLis
 func (c *historyCluster) GetBackupSegment(ctx context.Context, _ int, packID string, start, end int64) ([]byte, int64, error) {
 	id, _ := catalog.ParsePackID(packID)
 	chunk, err := c.getLeaderShard().ReadBackupChunk(ctx, BackupRange{id, catalog.Extent{Start: start, End: end}})
+	if err == nil && chunk.End == 0 {
+		err = &client.Error{StatusCode: http.StatusGone}
+	}
 	return chunk.Segment, chunk.End, err
 }
 

@@ -86,19 +86,20 @@ func (m *historyMerger) replaceTrace(ctx context.Context, imported []model.Revis
 		err = history.MarkStorageLoss(&merged[len(merged)-1], uncoveredLoss, history.LostSegmentDetail)
 	}
 	if err == nil && !history.IsEquivalent(stored, merged) {
-		m.builder.AddPage(newReplacingPage(merged))
+		m.builder.AddPage(newReplacingPage(merged, len(stored)))
 		m.countTrace(&traces[0])
 	}
 	return err
 }
 
-// newReplacingPage returns a page that hides the earlier pages of its trace, which only one with Page.Earlier does.
-func newReplacingPage(revisions []model.Revision) *segment.Page {
-	last := len(revisions) - 1
-	if last == 0 {
-		repeated := revisions[0]
+// newReplacingPage returns a page that hides the earlier pages of its trace, which only one with Page.Earlier does. It repeats
+// the last revision until it has more than replacedCount, because users take that count as the version of the trace.
+func newReplacingPage(revisions []model.Revision, replacedCount int) *segment.Page {
+	for len(revisions) <= max(replacedCount, 1) {
+		repeated := revisions[len(revisions)-1]
 		repeated.Data = nil
-		return &segment.Page{Revision: repeated, Earlier: revisions}
+		revisions = append(revisions, repeated)
 	}
+	last := len(revisions) - 1
 	return &segment.Page{Revision: revisions[last], Earlier: revisions[:last]}
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,8 +41,11 @@ func TestBackupOfRepairedTraceRestoresItsSpans(t *testing.T) {
 	source, target := startHistoryClusters(t)
 	first := source.buildRevision(historyTraceID, nil, "a", "", false)
 	second := source.buildRevision(historyTraceID, []model.Revision{first}, "b", "", true)
-	for _, page := range []segment.Page{{Revision: source.addGap(first, releasedLossGap)}, {Revision: second}, {Revision: second, Earlier: []model.Revision{first}}} {
-		data := segment.EncodePages([]segment.Page{page}, false)
+	for _, pages := range [][]segment.Page{
+		{{Revision: source.addGap(first, releasedLossGap)}, {Revision: second}},
+		{{Revision: second, Earlier: []model.Revision{first}}},
+	} {
+		data := segment.EncodePages(pages, false)
 		result, err := target.RestoreSegment(t.Context(), data)
 		if require.NoError(t, err); len(result.DamagedTraceIDs) > 0 {
 			_, err = target.RepairTraces(t.Context(), data, "", 0)
@@ -237,4 +241,46 @@ func TestLargeTraceIsRestoredInParts(t *testing.T) {
 	require.Equal(t, []int{1, 0}, []int{result.AddedTraces, result.RepairedTraces})
 	require.Less(t, destination.maxRequestBytes, 2*revisionBytes)
 	target.requireStored(revisions)
+}
+
+func TestRepairedSpansAreExportedUnderAHigherRevision(t *testing.T) {
+	t.Parallel()
+	source, target := startHistoryClusters(t)
+	source.storeSpan(historyTraceID, "a", "", true)
+	source.storeSpan(historyTraceID, "b", "", true)
+	whole := source.readRevisions(historyTraceID)
+	_, err := target.RestoreSegment(t.Context(), segment.EncodePages([]segment.Page{{Revision: source.addGap(whole[0], releasedLossGap)}, {Revision: source.addGap(whole[1], releasedLossGap)}}, false))
+	require.NoError(t, err)
+	require.Empty(t, target.exportSpans())
+	target.restoreBackup(source.createBackup())
+	require.Equal(t, []string{"a", "b"}, target.exportSpans())
+	require.Greater(t, len(target.readRevisions(historyTraceID)), len(whole))
+}
+
+// expiringCluster moves its trace to a new pack, and expires the old one, before the first read of a backup.
+type expiringCluster struct {
+	*historyCluster
+	once sync.Once
+}
+
+func (c *expiringCluster) GetBackupSegment(ctx context.Context, shard int, packID string, start, end int64) ([]byte, int64, error) {
+	c.once.Do(func() {
+		expiredPosition := c.getLeaderShard().getCatalog().EndPosition
+		c.electLeader(0)
+		c.addPendingTrigger(c.readRevisions(historyTraceID))
+		c.storeSpan(historyTraceID, "b", "", true)
+		c.commit(catalog.EncodeExpire(expiredPosition))
+	})
+	return c.historyCluster.GetBackupSegment(ctx, shard, packID, start, end)
+}
+
+func TestBackupFollowsTraceThatOutlivesItsPack(t *testing.T) {
+	t.Parallel()
+	source, target := startHistoryClusters(t)
+	source.storeSpan(historyTraceID, "a", "", true)
+	directory := t.TempDir()
+	_, err := backup.Create(t.Context(), &expiringCluster{historyCluster: source}, directory, new(backup.Progress))
+	require.NoError(t, err)
+	target.restoreBackup(directory)
+	require.Equal(t, "complete [a b] []", target.describeHistory(historyTraceID))
 }

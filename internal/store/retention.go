@@ -7,8 +7,10 @@ import (
 	"sort"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
+	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 
 // retentionEnforcer proposes the commands that seal and expire packs.
@@ -52,10 +54,50 @@ func (r *retentionEnforcer) enforce(now time.Time) error {
 func (s *Shard) expirePacks(state *catalog.Catalog, startPosition int64) (isProposed bool, err error) {
 	s.historyGuard.setExpiringPosition(startPosition)
 	defer s.historyGuard.setExpiringPosition(0)
-	if startPosition = s.limitExpiry(state, startPosition); startPosition <= state.StartPosition {
+	// In this order, a trace that finishes in between is seen by both.
+	if startPosition = s.limitExpiryForExport(s.limitExpiry(state, startPosition)); startPosition <= state.StartPosition {
 		return false, nil
 	}
 	return true, s.propose(s.ctx, catalog.EncodeExpire(startPosition))
+}
+
+// limitExpiryForExport lowers startPosition to the first pack with a page of a trace that has an unexported page in the open
+// pack, or in one that was just sealed. listExpirablePacks covers a longer backlog.
+func (s *Shard) limitExpiryForExport(startPosition int64) int64 {
+	if !s.node.config.RetainUnexported {
+		return startPosition
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, carryTimeout)
+	defer cancel()
+	// An index that is being rebuilt must not stop the expiry, which may be what removes the damage.
+	_ = s.readIndexed(ctx, func(state *catalog.Catalog) error {
+		var ids []model.TraceID
+		packs := state.ListPacks()
+		for _, pack := range packs[max(len(packs)-2, 0):] {
+			if pack.GetEndPosition() <= state.ExportPosition {
+				continue
+			}
+			err := s.index.ReadTable(state, pack, func(reader *table.Reader) error {
+				return reader.ForEachMatch(&model.Query{}, func(row table.Row, _ model.Cursor) {
+					if pack.Position+int64(row.PageOffset) >= state.ExportPosition {
+						ids = append(ids, row.TraceID)
+					}
+				})
+			})
+			if err != nil {
+				return err
+			}
+		}
+		locations, err := s.index.FindPages(state, ids)
+		for _, pages := range locations {
+			if len(pages) > 0 {
+				pack, _ := state.FindPackAt(pages[0].Position)
+				startPosition = min(startPosition, pack.Position)
+			}
+		}
+		return err
+	})
+	return startPosition
 }
 
 // sealPack directs later writes to a new pack and a new blob. It seals the open pack unless a write to it is in flight.

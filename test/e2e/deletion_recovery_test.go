@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,6 +15,16 @@ import (
 
 func TestForcedRecoveryRepeatsDeletionsThatAnyCoordinatorKnows(t *testing.T) {
 	t.Parallel()
+	for _, isDownInRecovery := range []bool{false} {
+		t.Run(fmt.Sprint("down_in_recovery=", isDownInRecovery), func(t *testing.T) {
+			t.Parallel()
+			testDeletionAfterForcedRecovery(t, isDownInRecovery)
+		})
+	}
+}
+
+// testDeletionAfterForcedRecovery leaves the only record of a deletion on the coordinator that has no replica of the shard.
+func testDeletionAfterForcedRecovery(t *testing.T, isDownInRecovery bool) {
 	cluster := startCluster(t, localcluster.Options{Coordinators: 4, Shards: 1, HostNames: localcluster.GetHostNames(1)})
 	provider := connectLibrary(t, cluster.Agents[0])
 	ctx, span := provider.Tracer("test").Start(t.Context(), "deleted")
@@ -37,6 +48,9 @@ func TestForcedRecoveryRepeatsDeletionsThatAnyCoordinatorKnows(t *testing.T) {
 	require.NoError(t, localcluster.WaitUntilReady(newWaitContext(t), replicas[0]))
 	replicas[0].Stop()
 	testutil.WaitForSuccess(t, func() error { return other.Client.DeleteTrace(t.Context(), id) })
+	if isDownInRecovery {
+		other.Kill()
+	}
 	for _, node := range replicas[1:] {
 		node.Kill()
 		require.NoError(t, os.RemoveAll(node.DataDirectory))
@@ -48,5 +62,9 @@ func TestForcedRecoveryRepeatsDeletionsThatAnyCoordinatorKnows(t *testing.T) {
 		_, err := replicas[0].Client.ForceRecovery(t.Context(), true)
 		return err
 	})
+	if isDownInRecovery {
+		require.NoError(t, other.Start())
+		testutil.WaitForSuccess(t, func() error { return checkTraceIsAbsent(t, replicas[0], id) })
+	}
 	require.NoError(t, checkTraceIsAbsent(t, replicas[0], id))
 }

@@ -24,6 +24,9 @@ const maxListedMissingCount = 32
 
 const revisionKey = "retrace.revision"
 
+// sortableTimeLayout is RFC 3339 with a fixed width.
+const sortableTimeLayout = "2006-01-02T15:04:05.000000Z07:00"
+
 // isAnnotated detects spans that a destination passed back to an agent. Exporting them again would never end.
 func isAnnotated(source *otlp.Source) bool {
 	for key := range otlp.ResourceAttributes(source) {
@@ -65,6 +68,7 @@ func EncodeAnnotation(trace *client.Trace) []byte {
 		newAttribute("retrace.status", trace.Status),
 		newAttribute("retrace.evidence", trace.Evidence),
 		newAttribute(revisionKey, strconv.Itoa(trace.Revision)),
+		newAttribute("retrace.finished_at", trace.FinishedAt.UTC().Format(sortableTimeLayout)),
 		newAttribute("retrace.triggers", strings.Join(triggerNames, ",")),
 	}
 	if len(trace.Missing) > 0 {

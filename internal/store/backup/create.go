@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -205,10 +206,33 @@ func (c *shardCopier) copyPacks(ctx context.Context, packs []client.BackupPack, 
 		}
 		// The pack has expired, and so have those before it. Their traces would lack the revisions that it held.
 		if c.progress.DoneBytes.Add(pack.Size); client.HasStatus(err, http.StatusGone) {
-			files, err = nil, nil
+			files = nil
+			packs, err = c.updatePacks(ctx, packs, index)
 		}
 	}
 	return files, err
+}
+
+// updatePacks replaces the packs after expiredIndex by the current ones. A trigger may have copied a trace of an expired pack to them.
+func (c *shardCopier) updatePacks(ctx context.Context, packs []client.BackupPack, expiredIndex int) ([]client.BackupPack, error) {
+	listing, err := c.source.GetBackupListing(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if c.shard >= len(listing.Shards) {
+		return nil, fmt.Errorf("the cluster lists %d shards, expected more than %d", len(listing.Shards), c.shard)
+	}
+	for _, pack := range packs[expiredIndex+1:] {
+		c.progress.TotalBytes.Add(-pack.Size)
+	}
+	packs = slices.Clone(packs[:expiredIndex+1])
+	for _, pack := range listing.Shards[c.shard].Packs {
+		if pack.Position > packs[expiredIndex].Position {
+			c.progress.TotalBytes.Add(pack.Size)
+			packs = append(packs, pack)
+		}
+	}
+	return packs, nil
 }
 
 func (c *shardCopier) copyRange(ctx context.Context, target *file, output io.Writer) error {
