@@ -3,6 +3,8 @@
 type Child = Node | string | number | false | null | undefined | Child[];
 type Severity = 'ok' | 'warning' | 'error' | 'neutral';
 
+interface JSON { rawJSON(text: string): unknown }
+
 interface Column<Row> {
   title: string;
   render: (row: Row) => Child;
@@ -40,6 +42,7 @@ interface Trace {
   evidence: string;
   revision: number;
   watched_until?: string;
+  root_service?: string;
   root_name?: string;
   triggers: { name: string; host: string; accepted_at: string }[];
   triggers_truncated?: boolean;
@@ -120,7 +123,9 @@ interface TreeNode extends Interval {
   children: TreeNode[];
   depth: number;
   hue: number;
-  /** The part of duration that no child covers. */
+  /** The descendants that the span may have waited for directly. */
+  dependencies: TreeNode[];
+  /** The part of duration that no child or dependency covers. */
   selfDuration: number;
   criticalIntervals: Interval[];
   searchText?: string;

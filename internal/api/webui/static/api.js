@@ -7,6 +7,10 @@ import { getToken, promptForToken } from './token.js';
 
 const SLOW_RESPONSE_MS = 1500;
 const RETRY_INTERVAL_MS = 3000;
+// A request is aborted once it has received nothing for its idle timeout. A search or a large trace may need long for its first byte.
+const STATUS_IDLE_TIMEOUT_MS = 10_000;
+const DEFAULT_IDLE_TIMEOUT_MS = 60_000;
+const OVERDUE_REFRESH_MS = 15_000;
 // A refresh that takes long, as that of a large trace or of a wide search does, is repeated less often.
 const IDLE_TO_BUSY_RATIO = 2;
 const MAX_REFRESH_INTERVAL_MS = 10_000;
@@ -66,7 +70,8 @@ async function probeCoordinator() {
   isProbing = true;
   const startTime = Date.now();
   const timer = setTimeout(setSilenceStart, SLOW_RESPONSE_MS, silenceStartTime || startTime);
-  await fetch('/healthz', { cache: 'no-store' }).catch(() => null); // The slow request reports its own failure.
+  // The slow request reports its own failure.
+  await fetch('/healthz', { cache: 'no-store', signal: AbortSignal.timeout(STATUS_IDLE_TIMEOUT_MS) }).catch(() => null);
   clearTimeout(timer);
   isProbing = false;
   if (pendingCount === 0 || Date.now() - startTime < SLOW_RESPONSE_MS) setSilenceStart(0);
@@ -75,15 +80,28 @@ async function probeCoordinator() {
 /** @param {string} path @param {RequestInit} options @returns {Promise<{ok: boolean, status: number, content: any}>} */
 async function fetchJSON(path, options) {
   const timer = setInterval(probeCoordinator, SLOW_RESPONSE_MS);
+  const idleTimeout = path === 'status' || path === 'unresolved' ? STATUS_IDLE_TIMEOUT_MS : DEFAULT_IDLE_TIMEOUT_MS;
+  const controller = new AbortController();
+  const startIdleTimer = () => setTimeout(() => controller.abort(), idleTimeout);
+  let idleTimer = startIdleTimer();
+  const progressMonitor = new TransformStream({
+    transform(chunk, output) {
+      clearTimeout(idleTimer);
+      idleTimer = startIdleTimer();
+      output.enqueue(chunk);
+    },
+  });
   pendingCount++;
   try {
-    const response = await fetch(`/api/v1/${path}`, options);
-    const content = response.json();
+    const response = await fetch(`/api/v1/${path}`, { ...options, signal: controller.signal });
+    const content = new Response(response.body?.pipeThrough(progressMonitor)).json();
     return { ok: response.ok, status: response.status, content: await (response.ok ? content : content.catch(() => null)) };
   } catch {
+    if (controller.signal.aborted) throw new APIError(`The coordinator has not answered for ${idleTimeout / 1000} s. If this lasts, open another coordinator.`, 504);
     throw new APIError('The coordinator that serves this page cannot be reached. Start it, or open another coordinator.', 503);
   } finally {
     clearInterval(timer);
+    clearTimeout(idleTimer);
     pendingCount--;
     setSilenceStart(0);
   }
@@ -126,6 +144,12 @@ export async function retryWhileUnavailable(showContent, showError) {
   }
 }
 
+/** Keeps the cause of an earlier failure. @param {number} refreshTime The time of the last successful refresh. */
+function reportOverdueRefresh(refreshTime) {
+  refreshFailure ??= { error: 'The update is still waiting for a response.', refreshTime };
+  showConnectionState();
+}
+
 /**
  * Calls refreshPage while the tab is visible, and shows a failure until the next success.
  * @param {() => number} getInterval Returns the least delay before the next call, in milliseconds.
@@ -140,12 +164,14 @@ export async function repeatRefresh(getInterval, refreshPage) {
     });
     if (document.hidden) continue;
     const startTime = Date.now();
+    const overdueTimer = setTimeout(reportOverdueRefresh, OVERDUE_REFRESH_MS, refreshTime);
     try {
       await refreshPage();
       [refreshTime, busyMilliseconds, refreshFailure] = [Date.now(), Date.now() - startTime, null];
     } catch (error) {
       [busyMilliseconds, refreshFailure] = [0, { error, refreshTime }];
     }
+    clearTimeout(overdueTimer);
     showConnectionState();
   }
 }

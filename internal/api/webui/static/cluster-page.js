@@ -23,11 +23,23 @@ function isRetired(host) {
   return host.left && !host.expired;
 }
 
-/** The risk of a connected host is its pin pressure, or the share of the median history that it lacks. @param {AgentStatus[]} hosts */
+/** @param {AgentStatus[]} hosts */
+function getMedianHistory(hosts) {
+  return hosts.map((host) => host.history_s).sort(compareKeys)[hosts.length >> 1] || 1;
+}
+
+/**
+ * The risk of a connected host is its pin pressure, or the share that its full buffer lacks of the median history of full buffers.
+ * The share that it lacks of the median of all buffers counts half, so that idle hosts do not hide high pin pressure.
+ * @param {AgentStatus[]} hosts
+ */
 function sortHostsByRisk(hosts) {
-  const medianLimit = hosts.map(getHistoryLimit).sort(compareKeys)[hosts.length >> 1] || 1;
+  const connectedHosts = hosts.filter((host) => host.connected);
+  const [fullMedian, fleetMedian] = [connectedHosts.filter((host) => host.wrapped), connectedHosts].map(getMedianHistory);
+  /** @param {AgentStatus} host */
+  const getHistoryRisk = (host) => (host.wrapped ? Math.max(1 - host.history_s / fullMedian, (1 - host.history_s / fleetMedian) / 2) : 0);
   /** Rounding keeps rows from moving at every refresh. @param {AgentStatus} host */
-  const getRisk = (host) => Math.round(10 * (host.connected ? Math.max(host.pin_pressure, 1 - getHistoryLimit(host) / medianLimit) : 2)) * (isRetired(host) ? -1 : 1);
+  const getRisk = (host) => Math.round(10 * (host.connected ? Math.max(host.pin_pressure, getHistoryRisk(host)) : 2)) * (isRetired(host) ? -1 : 1);
   return hosts.toSorted((a, b) => getRisk(b) - getRisk(a) || (getRisk(a) && getHistoryLimit(a) - getHistoryLimit(b)) || compareKeys(a.host, b.host));
 }
 
@@ -54,6 +66,7 @@ function createOverview({ health, problems, reported_by: reporter, cluster_versi
   /** @param {'accepted_per_s' | 'refused_per_s'} field */
   const formatRate = (field) => `${formatCount(triggers.reduce((sum, counts) => sum + counts[field], 0))}/s`;
   const shortestHistory = Math.min(...hosts.map(getHistoryLimit));
+  const noLimitText = hosts.every((host) => host.connected || isRetired(host)) ? 'no buffer is full' : 'no connected host has a full buffer';
   return [
     createNotice(SEVERITY_BY_HEALTH[health], `The cluster is ${health}`,
       problems.length === 0 && 'It accepts triggers, and every coordinator and host answers.',
@@ -62,7 +75,7 @@ function createOverview({ health, problems, reported_by: reporter, cluster_versi
       ['Coordinators ready', formatRatio(coordinators, (node) => node.ready)],
       ['Shards with a leader', formatRatio(shards, (shard) => shard.leader)],
       ['Hosts connected', formatRatio(hosts.filter((host) => !isRetired(host)), (host) => host.connected)],
-      ['Shortest history', shortestHistory < NO_LIMIT ? formatDuration(1000 * shortestHistory) : 'no buffer is full'],
+      ['Shortest history', shortestHistory < NO_LIMIT ? formatDuration(1000 * shortestHistory) : noLimitText],
       ['Triggers accepted', formatRate('accepted_per_s')],
       ['Triggers refused', formatRate('refused_per_s')],
       ['Cluster version', version],

@@ -61,7 +61,9 @@ export function createUnresolvedTable() {
     createNumberColumn('Gaps in 10 min', (entry) => entry.count),
   ];
   const emptyText = 'No recent trace has a call without a callee or a span without its parent.';
-  return new TableCard({ title: 'Unresolved', columns, pageSize: 10, emptyText, getFilterText: ({ name }) => name });
+  return new TableCard({
+    title: 'Unresolved', columns, pageSize: 10, emptyText, getFilterText: ({ name }) => name, getKey: ({ name, setting }) => `${setting} ${name}`,
+  });
 }
 
 /** Returns the counts of triggers that the host's rules dropped, by reason. @param {AgentStatus} host @returns {[string, number][]} */

@@ -42,7 +42,13 @@ export function formatList(names, maxCount) {
 export function formatValue(value = {}) {
   if (value.arrayValue) return `[${(value.arrayValue.values ?? []).map(formatValue).join(', ')}]`;
   if (value.kvlistValue) return `{${(value.kvlistValue.values ?? []).map((entry) => `${entry.key}: ${formatValue(entry.value)}`).join(', ')}}`;
-  return String(Object.values(value)[0] ?? '');
+  const [scalar] = Object.values(value);
+  return Object.is(scalar, -0) ? '-0' : String(scalar ?? '');
+}
+
+/** Returns an empty string if the trace has no root span. @param {Summary | Trace} trace */
+export function formatRootName({ root_name: name, root_service: service }) {
+  return name || (service ? `Unnamed span of ${service}` : '');
 }
 
 /** Returns the text of an attribute, or an empty string. @param {Attributed} owner @param {string} key */

@@ -11,7 +11,7 @@ const TRACE_ID_PATTERNS = [
 ];
 
 /** @param {string} text */
-function findTraceIDs(text) {
+export function findTraceIDs(text) {
   const idsByPattern = TRACE_ID_PATTERNS.map((pattern) => [...text.toLowerCase().matchAll(pattern)]
     .map((match) => match[1].padStart(32, '0')).filter((id) => /[^0]/.test(id)));
   return [...new Set(idsByPattern.find((ids) => ids.length > 0))];

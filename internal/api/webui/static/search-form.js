@@ -13,21 +13,43 @@ const STATUS_LABELS = {
   '': 'Any status', complete: 'Complete', incomplete: 'Incomplete', confirmed_loss: 'Incomplete: confirmed loss',
   unverified: 'Incomplete: unverified', collecting: 'Collecting',
 };
-const DIRECT_PARAMETERS = ['service', 'operation', 'trigger', 'status', 'min_duration', 'max_duration', 'attribute', 'has_error', 'order', 'limit', 'page_token'];
 const TIME_BOUNDS = ['from', 'to'];
+/** @type {Record<string, number>} */
+const MILLISECONDS_BY_UNIT = { s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000 };
 
-/** Returns the API's parameters for the fields in the page's URL. @param {URLSearchParams} fields */
+/** @param {URLSearchParams} fields */
+function hasTimeBound(fields) {
+  return TIME_BOUNDS.some((name) => fields.get(name));
+}
+
+/** @param {URLSearchParams} fields */
+function getRange(fields) {
+  return fields.getAll('range').join().trim() || (hasTimeBound(fields) ? 'custom' : '');
+}
+
+/**
+ * Returns the API's parameters for the fields in the page's URL. It throws a RangeError for an invalid range, and leaves the
+ * validation of all other fields to the API.
+ * @param {URLSearchParams} fields
+ */
 export function buildQuery(fields) {
-  const range = fields.get('range');
-  const query = new URLSearchParams([...fields].filter(([name]) => DIRECT_PARAMETERS.includes(name) || (range === 'custom' && TIME_BOUNDS.includes(name))));
-  const status = fields.get('status');
-  if (status === 'confirmed_loss' || status === 'unverified') {
-    query.set('status', 'incomplete');
-    query.set('confirmed_loss', String(status === 'confirmed_loss'));
-  }
-  const minutes = parseInt(range ?? '', 10);
-  if (minutes > 0) query.set('from', new Date(Date.now() - minutes * 60_000).toISOString());
+  const query = new URLSearchParams([...fields].filter(([name]) => name !== 'range').flatMap(([name, value]) =>
+    (name === 'status' && (value === 'confirmed_loss' || value === 'unverified')
+      ? [[name, 'incomplete'], ['confirmed_loss', String(value === 'confirmed_loss')]] : [[name, value]])));
+  const range = getRange(fields);
+  if (range === '' || range === 'custom') return query;
+  const [, count, unit] = /^([1-9]\d{0,4})([smhd])$/.exec(range) ?? [];
+  if (!unit) throw new RangeError(`range=${range}: expected custom, or 1 to 99999 with the unit s, m, h or d, such as 15m`);
+  if (hasTimeBound(fields)) throw new RangeError(`range=${range} cannot be combined with from or to`);
+  query.set('from', new Date(Math.max(0, Date.now() - Number(count) * MILLISECONDS_BY_UNIT[unit])).toISOString());
   return query;
+}
+
+/** Returns the repeated values and confirmed_loss, which have no permanent control. @param {URLSearchParams} fields */
+function listExtraFields(fields) {
+  const names = [...fields.keys()];
+  return [...fields].filter(([name], index) =>
+    name === 'confirmed_loss' || (['trigger', 'service', 'attribute'].includes(name) && names.indexOf(name) < index));
 }
 
 /** Returns the value of a datetime-local input. @param {string | null} text */
@@ -42,7 +64,7 @@ function submitSearch(form) {
   const fields = new URLSearchParams();
   for (const [name, value] of values) {
     const text = String(value).trim();
-    if (text && !TIME_BOUNDS.includes(name)) fields.set(name, text);
+    if (text && !TIME_BOUNDS.includes(name)) fields.append(name, text);
     else if (text && values.get('range') === 'custom') fields.set(name, new Date(text).toISOString());
   }
   location.assign(`/?${fields}`);
@@ -71,8 +93,9 @@ export function showSearchForm(container, fields) {
   /** @param {string} name @param {Record<string, string>} labels */
   const createChoice = (name, labels) => createSelect({ name }, labels, fields.get(name));
   const [service, operation] = [createInput('service', 'Any service'), createInput('operation', 'Any operation')];
+  const range = getRange(fields);
   const controlByLabel = {
-    Triggered: createChoice('range', RANGE_LABELS),
+    Triggered: createSelect({ name: 'range' }, Object.hasOwn(RANGE_LABELS, range) ? RANGE_LABELS : { ...RANGE_LABELS, [range]: `Last ${range}` }, range),
     [`From (${TIME_ZONE})`]: createTimeInput('from'),
     [`To (${TIME_ZONE})`]: createTimeInput('to'),
     Service: service,
@@ -87,7 +110,9 @@ export function showSearchForm(container, fields) {
     Results: createElement('input', { name: 'limit', type: 'number', min: 1, max: 1000, placeholder: 50, defaultValue: fields.get('limit') ?? '' }),
   };
   const form = createElement('form', { className: 'card filters', autocomplete: 'off' },
-    Object.entries(controlByLabel).map(([label, control]) => createElement('label', {}, label, control)), createElement('button.primary', {}, 'Search'));
+    Object.entries(controlByLabel).map(([label, control]) => createElement('label', {}, label, control)),
+    listExtraFields(fields).map(([name, defaultValue]) => createElement('label', {}, `And ${name}`, createElement('input', { name, defaultValue }))),
+    createElement('button.primary', {}, 'Search'));
   for (const input of [service, operation]) {
     input.setAttribute('list', `${input.name}-names`);
     form.append(createElement('datalist', { id: `${input.name}-names` }));

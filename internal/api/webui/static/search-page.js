@@ -4,11 +4,13 @@ import { callAPI, createErrorNotice, hasStatus, repeatRefresh, retryWhileUnavail
 import { createBadge, createNotice, createStatusBadge } from './components.js';
 import { createElement, updateChildren } from './dom.js';
 import { createDurationPlot } from './duration-plot.js';
-import { formatCount, formatDuration, formatList, formatTime } from './format.js';
+import { formatCount, formatDuration, formatList, formatRootName, formatTime } from './format.js';
 import { buildQuery, showSearchForm } from './search-form.js';
 import { createTable } from './table.js';
 
 const REFRESH_INTERVAL_MS = 5000;
+const OPERATION_HINT = ' A search by operation covers only entry spans: root, server and consumer spans, and those with a remote parent.'
+  + ' For another span, search by its service and filter the trace.';
 
 /** @type {Column<Summary>} */
 const SPAN_DURATION_COLUMN = { title: 'Span duration', isNumber: true, render: (trace) => formatDuration(trace.span_duration_ms ?? 0) };
@@ -27,7 +29,7 @@ const RESULT_COLUMNS = [
 /** @param {Summary} trace */
 function createTraceLink(trace) {
   return [
-    createElement('a.trace-link', { href: `/traces/${trace.trace_id}` }, trace.root_name || 'No root span'),
+    createElement('a.trace-link', { href: `/traces/${trace.trace_id}` }, formatRootName(trace) || 'No root span'),
     trace.has_error && createBadge('error', 'error'),
     createElement('div.identifier', {}, trace.trace_id),
   ];
@@ -44,7 +46,7 @@ function createResults({ traces, next_page_token: nextToken, possible_matches: p
       possibleIDs.map((id) => createElement('div', {}, createElement('a', { href: `/traces/${id}` }, id)))),
     traces.length > 0
       ? [createDurationPlot(traces), createElement('section.card', {}, createTable(columns, traces))]
-      : createElement('p.card.empty', {}, emptyText),
+      : createElement('p.card.empty', {}, emptyText, fields.get('operation') && OPERATION_HINT),
     nextToken && createElement('a.next-page', { href: `/?${nextFields}` }, 'Next page →'),
   ];
 }
@@ -54,13 +56,17 @@ export async function showSearchPage(container) {
   const fields = new URLSearchParams(location.search);
   showSearchForm(container, fields);
   const results = container.appendChild(createElement('div.stack', {}, createElement('p.empty', {}, 'Searching…')));
+  const pauseNotice = container.appendChild(createElement('div.pause-notice', { role: 'status' }));
   /** A link must not change its target while the user is about to follow it. */
   const refreshResults = async () => {
     const content = createResults(await callAPI(`traces?${buildQuery(fields)}`), fields);
-    if (!results.querySelector('a:hover, a:focus-visible')) updateChildren(results, content);
+    const isPaused = results.querySelector('a:hover, a:focus-visible') !== null;
+    updateChildren(pauseNotice, isPaused && createNotice('warning', 'Updates are paused while the pointer or the focus is on a result'));
+    if (!isPaused) updateChildren(results, content);
   };
   await retryWhileUnavailable(async () => {
     await refreshResults();
     repeatRefresh(() => REFRESH_INTERVAL_MS, refreshResults);
-  }, (error) => updateChildren(results, createErrorNotice(hasStatus(error, 400) ? 'The search is not valid' : 'The search failed', error)));
+  }, (error) => updateChildren(results,
+    createErrorNotice(error instanceof RangeError || hasStatus(error, 400) ? 'The search is not valid' : 'The search failed', error)));
 }

@@ -1,11 +1,9 @@
 // Converts a trace into the depth-first list that the waterfall shows. It does not use the DOM. The rules for unusual
 // times, parents and service names are those of package otlp.
 
-import { addTimings } from './critical-path.js';
+import { addTimings, KIND_CLIENT, KIND_SERVER } from './critical-path.js';
 import { formatAttribute } from './format.js';
 
-const KIND_SERVER = 2;
-const KIND_CLIENT = 3;
 const STATUS_ERROR = 2;
 const GOLDEN_ANGLE_DEGREES = 137.5;
 
@@ -18,8 +16,18 @@ export function getStartUnixNano(span) {
 function createNode(fields) {
   return {
     key: '', name: '', service: '', host: '', hasError: false, scope: {}, resource: {}, parent: null, children: [], depth: 0, hue: 0,
-    start: 0, duration: 0, selfDuration: 0, criticalIntervals: [], ...fields,
+    start: 0, duration: 0, selfDuration: 0, dependencies: [], criticalIntervals: [], ...fields,
   };
+}
+
+/** Omits each span with no end time whose final version is in nodes too. @param {SpanNode[]} nodes */
+function omitSupersededSpans(nodes) {
+  /** @param {SpanNode} node */
+  const hasEnd = ({ span }) => Number(span.endTimeUnixNano ?? 0) > 0;
+  /** @param {SpanNode} node */
+  const getIdentity = ({ span, host, service }) => JSON.stringify([span.spanId, span.kind, span.startTimeUnixNano, host, service]);
+  const endedIdentities = new Set(nodes.filter(hasEnd).map(getIdentity));
+  return nodes.filter((node) => hasEnd(node) || !endedIdentities.has(getIdentity(node)));
 }
 
 /** Returns the nodes in order of their start. @param {Trace} trace @returns {SpanNode[]} */
@@ -38,7 +46,7 @@ function createSpanNodes(trace) {
     node.start = Number(node.startUnixNano - timedNodes[0].startUnixNano) / 1e6;
     node.duration = Math.max(0, Number(BigInt(node.span.endTimeUnixNano ?? 0) - node.startUnixNano) / 1e6);
   }
-  return nodes;
+  return omitSupersededSpans(nodes);
 }
 
 /**

@@ -35,7 +35,10 @@ export class TableCard {
   #filterInput;
   #content = createElement('div');
 
-  /** @param {{title: string, columns: Column<Row>[], pageSize: number, emptyText: string, getFilterText: (row: Row) => string}} options */
+  /**
+   * @param {{title: string, columns: Column<Row>[], pageSize: number, emptyText: string, getFilterText: (row: Row) => string,
+   *   getKey?: (row: Row) => string}} options getKey identifies a row across updates, and defaults to getFilterText.
+   */
   constructor(options) {
     this.#options = options;
     this.#filterInput = createElement('input', { type: 'search', placeholder: 'Filter', ariaLabel: `Filter: ${options.title}`, oninput: () => this.#showPage(0) });
@@ -44,28 +47,43 @@ export class TableCard {
   }
 
   /**
+   * If the link of a row has the focus, the focus and the page follow that row.
    * @param {Row[]} rows In the order to show until the user selects a column.
    * @param {{emptyText?: string, footnote?: string}} texts footnote says what the rows omit.
    */
   setRows(rows, { emptyText = this.#options.emptyText, footnote = '' } = {}) {
+    const { pageSize, getFilterText, getKey = getFilterText } = this.#options;
+    const focusedLink = [...this.#content.querySelectorAll('a')].find((link) => link === document.activeElement);
+    const rowElement = focusedLink?.closest('tr');
+    const focusedRow = rowElement && this.#listMatchingRows()[this.#pageIndex * pageSize + rowElement.sectionRowIndex];
     [this.#rows, this.#emptyText, this.#footnote] = [rows, emptyText, footnote];
-    this.#showPage(this.#pageIndex);
+    const rowIndex = focusedRow ? this.#listMatchingRows().findIndex((row) => getKey(row) === getKey(focusedRow)) : -1;
+    this.#showPage(rowIndex < 0 ? this.#pageIndex : Math.floor(rowIndex / pageSize));
+    if (rowIndex < 0) focusedLink?.blur();
+    else this.#content.querySelector('tbody')?.rows[rowIndex % pageSize].querySelector('a')?.focus({ preventScroll: true });
   }
 
-  /** @param {number} pageIndex */
-  #showPage(pageIndex) {
-    const { columns, pageSize, getFilterText } = this.#options;
+  /** Returns the rows of all pages, filtered and sorted. */
+  #listMatchingRows() {
+    const { getFilterText } = this.#options;
     const filterText = this.#filterInput.value.trim().toLowerCase();
     const rows = this.#rows.filter((row) => getFilterText(row).toLowerCase().includes(filterText));
     const getSortKey = this.#order?.column.getSortKey;
     if (getSortKey) rows.sort((a, b) => (this.#order?.sign ?? 1) * compareKeys(getSortKey(a), getSortKey(b)));
+    return rows;
+  }
+
+  /** @param {number} pageIndex */
+  #showPage(pageIndex) {
+    const { columns, pageSize } = this.#options;
+    const rows = this.#listMatchingRows();
     this.#pageIndex = Math.max(0, Math.min(pageIndex, Math.ceil(rows.length / pageSize) - 1));
     const startIndex = this.#pageIndex * pageSize;
     const pageRows = rows.slice(startIndex, startIndex + pageSize);
     updateChildren(this.#content,
       rows.length > 0
         ? createTable(columns, pageRows, (column) => this.#createHeader(column))
-        : createElement('p.empty', {}, filterText ? 'Nothing matches the filter.' : this.#emptyText),
+        : createElement('p.empty', {}, this.#filterInput.value.trim() ? 'Nothing matches the filter.' : this.#emptyText),
       this.#footnote && createElement('p.footnote', {}, this.#footnote),
       rows.length > pageSize && createElement('footer', {},
         `${formatCount(startIndex + 1)} to ${formatCount(startIndex + pageRows.length)} of ${formatCount(rows.length)}`,

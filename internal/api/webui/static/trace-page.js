@@ -1,14 +1,16 @@
-// One trace. The page waits until it is stored, and follows its revisions for as long as they can change.
+// One trace. The page waits until it is stored, and follows its revisions. A trigger or a deletion can change it at any time.
 
 import { callAPI, createErrorNotice, hasStatus, repeatRefresh } from './api.js';
 import { createNotice } from './components.js';
 import { createElement, updateChildren } from './dom.js';
+import { findTraceIDs } from './lookup.js';
 import { buildSpanTree } from './span-tree.js';
 import { createMissingNotices, createSummary } from './trace-summary.js';
 import { Waterfall } from './waterfall.js';
 
 const COLLECTING_INTERVAL_MS = 1000;
 const WATCHED_INTERVAL_MS = 5000;
+const UNWATCHED_INTERVAL_MS = 10_000;
 
 /** Returns null if the trace is not stored. @param {string} path @returns {Promise<Trace | null>} */
 async function loadTrace(path) {
@@ -22,12 +24,18 @@ async function loadTrace(path) {
 
 /** @param {Trace | null} trace */
 function formatVersion(trace) {
-  return JSON.stringify([trace?.revision, trace?.status, trace?.triggers, trace?.missing]);
+  return JSON.stringify([trace?.revision, trace?.status, trace?.triggers, trace?.missing, trace?.watched_until]);
 }
 
 /** @param {Trace | null} trace */
 function isWatched(trace) {
   return Date.now() < Date.parse(trace?.watched_until ?? '');
+}
+
+/** @param {Trace | null} trace */
+function getRefreshInterval(trace) {
+  if (trace?.status === 'collecting') return COLLECTING_INTERVAL_MS;
+  return !trace || isWatched(trace) ? WATCHED_INTERVAL_MS : UNWATCHED_INTERVAL_MS;
 }
 
 /** @param {string} traceID @param {() => void} onTrigger */
@@ -39,10 +47,11 @@ function createTriggerPrompt(traceID, onTrigger) {
     createElement('button.primary', { onclick: onTrigger }, 'Trigger it now'));
 }
 
-/** @param {HTMLElement} container @param {string} traceID */
-export async function showTracePage(container, traceID) {
+/** @param {HTMLElement} container @param {string} pathSegment A trace ID or a traceparent. The API rejects other text. */
+export async function showTracePage(container, pathSegment) {
+  const ids = findTraceIDs(decodeURIComponent(pathSegment));
+  const traceID = ids.length === 1 ? ids[0] : pathSegment;
   let trace = await loadTrace(`traces/${traceID}`);
-  let isRefreshRequired = isWatched(trace);
   const [triggerFailure, overview, waterfall] = [createElement('div.stack', { role: 'alert' }), createElement('div.stack'), new Waterfall(triggerTrace)];
 
   function renderTrace() {
@@ -61,12 +70,9 @@ export async function showTracePage(container, traceID) {
   }
 
   async function refreshTrace() {
-    if (trace && !isRefreshRequired && trace.status !== 'collecting' && !isWatched(trace)) return;
-    const hasChanged = formatVersion(await loadTrace(`traces/${traceID}?spans=false`)) !== formatVersion(trace);
-    if (hasChanged) trace = await loadTrace(`traces/${traceID}`);
-    // One refresh follows the end of the watch, also if the tab is hidden until then.
-    isRefreshRequired = isWatched(trace);
-    if (hasChanged) renderTrace();
+    if (formatVersion(await loadTrace(`traces/${traceID}?spans=false`)) === formatVersion(trace)) return;
+    trace = await loadTrace(`traces/${traceID}`);
+    renderTrace();
   }
 
   async function triggerTrace() {
@@ -76,12 +82,11 @@ export async function showTracePage(container, traceID) {
       trace = await loadTrace(`traces/${traceID}`);
       renderTrace();
     } catch (error) {
-      isRefreshRequired = true; // The trigger may have been accepted.
       updateChildren(triggerFailure, createErrorNotice('The trigger, or the read after it, failed', error));
     }
   }
 
   container.replaceChildren(triggerFailure, overview, waterfall.element);
   renderTrace();
-  repeatRefresh(() => (trace?.status === 'collecting' ? COLLECTING_INTERVAL_MS : WATCHED_INTERVAL_MS), refreshTrace);
+  repeatRefresh(() => getRefreshInterval(trace), refreshTrace);
 }

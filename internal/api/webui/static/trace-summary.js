@@ -2,7 +2,7 @@
 
 import { createDisclosure, createFigures, createNotice, createStatusBadge, createTextWithCode } from './components.js';
 import { createElement } from './dom.js';
-import { formatCount, formatDuration, formatList, formatTime } from './format.js';
+import { formatCount, formatDuration, formatList, formatRootName, formatTime } from './format.js';
 import { explainReason } from './reasons.js';
 import { getGapKey, isGap } from './span-tree.js';
 import { createTable } from './table.js';
@@ -29,14 +29,15 @@ const TRIGGER_COLUMNS = [
 
 /** @param {Trace} trace */
 function downloadTrace({ trace_id: traceID, resourceSpans }) {
-  const href = URL.createObjectURL(new Blob([JSON.stringify({ resourceSpans })], { type: 'application/json' }));
+  const text = JSON.stringify({ resourceSpans }, (_, value) => (Object.is(value, -0) ? JSON.rawJSON('-0.0') : value));
+  const href = URL.createObjectURL(new Blob([text], { type: 'application/json' }));
   createElement('a', { href, download: `${traceID}.otlp.json` }).click();
   URL.revokeObjectURL(href);
 }
 
 /** @param {Trace} trace @param {SpanTree} tree @param {() => void} onTrigger */
 export function createSummary(trace, tree, onTrigger) {
-  const title = trace.root_name ?? (tree.spanCount > 0 ? 'No root span' : 'No spans');
+  const title = formatRootName(trace) || (tree.spanCount > 0 ? 'No root span' : 'No spans');
   return createElement('section.card', {},
     createElement('div.summary', {},
       createElement('div.title', {},

@@ -105,7 +105,7 @@ export class Waterfall {
     this.#viewport.scrollTop = 0;
     this.#updateRows();
     this.#setParameters({ view: this.#viewSelect.value, filter: this.#filterInput.value, errors: this.#errorsCheckbox.checked ? 'true' : '' });
-    this.#revealSelection();
+    if (this.#isTreeView) this.#revealSelection();
   }
 
   #updateRows() {
