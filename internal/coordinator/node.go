@@ -100,6 +100,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	node.goroutines.Go(func() { node.followLimits(ctx) })
 	node.goroutines.Go(func() { node.reportAdmissions(ctx) })
 	node.goroutines.Go(func() { node.followCondition(ctx) })
+	node.goroutines.Go(func() { node.repeatOwnDeletions(ctx) })
 	node.goroutines.Go(func() { node.triggerHistory.sampleCounts(ctx, node.metrics.ListTriggerCounts) })
 	node.goroutines.Go(func() {
 		if err := node.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

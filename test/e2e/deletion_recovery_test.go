@@ -15,7 +15,7 @@ import (
 
 func TestForcedRecoveryRepeatsDeletionsThatAnyCoordinatorKnows(t *testing.T) {
 	t.Parallel()
-	for _, isDownInRecovery := range []bool{false} {
+	for _, isDownInRecovery := range []bool{false, true} {
 		t.Run(fmt.Sprint("down_in_recovery=", isDownInRecovery), func(t *testing.T) {
 			t.Parallel()
 			testDeletionAfterForcedRecovery(t, isDownInRecovery)
