@@ -36,6 +36,8 @@ type pipeline struct {
 	isFull, needsEviction    atomic.Bool  // The buffer's state at the last Unlock.
 	inputLag                 atomic.Int64 // model.HostLoad.InputLag after the last drain.
 
+	hasRulesError, hasRedactionError atomic.Bool // Whether the errors of settingsState are set.
+
 	// ingestMutex guards the work on input that needs no access to the buffer. It is acquired before mutex.
 	ingestMutex sync.Mutex
 	queues      *shmqueue.Server

@@ -125,6 +125,7 @@ func (a *Agent) applyClusterRedactionLocked(cluster *settings.Settings) {
 	} else if a.pipeline.forwarder != nil && a.pipeline.hasClusterSettings {
 		forwarderRedactor = a.pipeline.redactor.Clone()
 	}
+	a.pipeline.hasRedactionError.Store(a.settings.redactionErr != nil)
 	if a.pipeline.forwarder != nil {
 		a.pipeline.forwarder.SetRedactor(forwarderRedactor)
 	}
@@ -156,6 +157,7 @@ func (a *Agent) applyClusterRules(cluster *settings.Settings) (retainedRules jso
 			}
 		}
 	}
+	a.pipeline.hasRulesError.Store(err != nil)
 	if state.rulesErr = err; err != nil {
 		a.logger.Error("rules of the cluster settings are not all applied", "revision", cluster.Revision, "error", err)
 		return state.appliedRules

@@ -60,6 +60,14 @@ func TestAgentWithoutEarlierRulesAppliesThoseThatFit(t *testing.T) {
 	require.Contains(t, current.SettingsError, "--buffer-size")
 }
 
+func TestHeartbeatReportsRulesThatAreNotInForce(t *testing.T) {
+	a := startAgent(t, newConfig(t))
+	for _, list := range []string{formatOversizedRules(), errorRule} {
+		a.applyClusterRules(&settings.Settings{Rules: []byte("[" + list + "]")})
+		a.pipeline.runLocked(func() { require.Equal(t, list != errorRule, a.pipeline.GetStatus().HasSettingsError) })
+	}
+}
+
 func TestFailedSaveLeavesNoWeakerRedactionForARestart(t *testing.T) {
 	config := newConfig(t)
 	path := filepath.Join(config.DataDirectory, settingsFileName)

@@ -42,6 +42,7 @@ type status struct {
 func (p *pipeline) GetStatus() model.HostStatus {
 	host := p.Buffer.GetStatus()
 	host.RuleDrops = p.evaluator.GetDrops()
+	host.HasSettingsError = p.hasRulesError.Load() || p.hasRedactionError.Load()
 	return host
 }
 

@@ -62,6 +62,8 @@ type HostStatus struct {
 	// PinPressure is the used share of the pin bytes, or the square of that of the pin slots if it is higher.
 	PinPressure float64
 	RuleDrops   RuleDrops
+	// HasSettingsError says that a part of the cluster settings is not in force.
+	HasSettingsError bool
 }
 
 // LossInterval is a period in which a host may have lost input. StartAge >= EndAge.

@@ -20,7 +20,10 @@ func AppendHeartbeat(dst []byte, status *model.HostStatus) []byte {
 	for _, count := range listDropCounts(&status.RuleDrops) {
 		dst = binary.AppendUvarint(dst, *count)
 	}
-	return endMessage(codec.AppendBytes(dst, status.RuleDrops.RecentRule), bodyOffset)
+	if dst = codec.AppendBytes(dst, status.RuleDrops.RecentRule); status.HasSettingsError {
+		dst = codec.AppendBytes(dst, "\x01") // An optional field.
+	}
+	return endMessage(dst, bodyOffset)
 }
 
 func listDropCounts(drops *model.RuleDrops) [5]*uint64 {
@@ -43,6 +46,7 @@ func DecodeHeartbeat(body []byte, status *model.HostStatus) error {
 		*count = reader.ReadUvarint()
 	}
 	status.RuleDrops.RecentRule = reader.ReadString()
+	status.HasSettingsError = reader.HasMore() && string(reader.ReadBytes()) == "\x01"
 	return finishMessage(&reader)
 }
 
