@@ -30,7 +30,7 @@ func (r *replica) submitTrigger(ctx context.Context, trigger clientTrigger) (mod
 	if leader == nil {
 		return model.OutcomeUnknown, raftgroup.ErrNotLeader
 	}
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout+traversal.MaxAcceptanceDelay)
+	ctx, cancel := context.WithTimeout(ctx, traversal.MaxAcceptanceDelay)
 	defer cancel()
 	select {
 	case outcome := <-leader.SubmitTrigger(&trigger.Request, trigger.Receiver):

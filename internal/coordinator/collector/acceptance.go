@@ -27,6 +27,11 @@ func (l *eventLoop) AcceptTrigger(requester traversal.Requester) {
 	recipient.sendOutcome(wire.Paced, model.OutcomeAccepted)
 }
 
+// AbandonTrigger implements traversal.Effects.
+func (*eventLoop) AbandonTrigger(requester traversal.Requester) {
+	requester.(*waiter).sendOutcome(wire.Paced, model.OutcomeUnknown)
+}
+
 func (l *eventLoop) countAccepted() {
 	if l.accepted.name != "" {
 		l.options.Metrics.countTriggers(l.accepted.name, model.OutcomeAccepted, l.accepted.count)

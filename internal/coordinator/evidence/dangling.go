@@ -120,7 +120,8 @@ func (s *gapSearch) findAbsentParents() {
 		case parentIndex >= 0:
 			s.recordChild(link, parentIndex)
 		case link.flags&linkEdgeEntry != 0 && !s.hasSkipped:
-			if t.addRoot(part); link.flags&linkCall == 0 {
+			// The entry does not date the request, because its caller may have made an earlier attempt.
+			if t.flags |= manifest.TraceRootFound; link.flags&linkCall == 0 {
 				t.search.addTerm(model.TermRoot, model.ShortenTermValue(slices.Clone(t.structure.getText(link))))
 			}
 		case link.flags&linkLocalParent != 0 && part.Flags&manifest.HostRunning != 0: // The open visit is the gap.

@@ -84,11 +84,14 @@ func (t *Trace) needsStructure() bool {
 	return !isClosed && t.flags&manifest.TraceClosed == 0
 }
 
-// GetFacts sets the fields of facts that follow from the records, except HasGap. It leaves Start unchanged if the start
-// of the root is unknown. CalleeServices is valid until Reset.
+// GetFacts sets the fields of facts that follow from the records, except HasGap. If the start of the root is
+// unknown, it only lowers Start, to the late window before the oldest record. CalleeServices is valid until Reset.
 func (t *Trace) GetFacts(facts *manifest.Facts, fleet Fleet) {
-	if t.IsStartKnown() {
+	if recordedAt := t.getEarliestRecordTime(); t.IsStartKnown() {
+		t.startedAt = min(t.startedAt, recordedAt)
 		facts.Start = t.getStart()
+	} else {
+		facts.Start = min(facts.Start, recordedAt-model.LateWindow)
 	}
 	if t.graph.indirectCount+len(t.calleeServices) > 0 && !t.hasUncounted { // Otherwise the hosts of all services are candidates.
 		t.addCalleeServices(fleet)

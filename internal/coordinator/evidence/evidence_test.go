@@ -172,7 +172,7 @@ func TestGapsOfACountedVisit(t *testing.T) {
 		"unsent call":        {model.Report{Calls: []model.Call{{ID: 1, Flags: model.CallNoCallee}}}, nil, ""},
 		"unknown callee":     {model.Report{Calls: []model.Call{{ID: 1, SpanID: [8]byte{7: 1}}}}, nil, "a call_unresolved span=1"},
 		"known callee":       {model.Report{Calls: []model.Call{{ID: 1, Callee: keyB}}}, nil, "b call_unresolved"},
-		"unreachable callee": {model.Report{Calls: []model.Call{{ID: 1, Callee: keyB}}}, map[string]model.Reason{"b": model.ReasonUnreachable}, "b unreachable confirmed"},
+		"unreachable callee": {model.Report{Calls: []model.Call{{ID: 1, Callee: keyB}}}, map[string]model.Reason{"b": model.ReasonUnreachable}, "b unreachable"},
 		"absent call":        {model.Report{Visits: []model.Visit{{CallID: 1, Caller: keyB}}}, nil, "b spans_dropped"},
 		"open visit":         {model.Report{Visits: []model.Visit{{Flags: model.VisitContinuation | model.VisitOpen}}}, nil, "a still_running"},
 		"dropped breadcrumb": {model.Report{Flags: model.ReportRecordsDropped}, nil, "a spans_dropped"},

@@ -127,8 +127,8 @@ func (t *Trace) describeGap(gap Gap, explanation model.Reason) manifest.Missing 
 	part, description := &t.Parts[gap.PartIndex], gapDescriptions[gap.Kind]
 	missing := manifest.Missing{Host: part.Name, Reason: description.reason, Detail: description.detail}
 	if explanation != "" {
-		// A host with some spans may have lost only a breadcrumb, and a visit with no end may still be running.
-		missing.Reason, missing.Confirmed = explanation, gap.Kind != GapVisitEnd && part.SpanCount == 0
+		// A call does not prove that its callee has ended a span. A visit proves the call, but the caller's span may still be running.
+		missing.Reason = explanation
 		return missing
 	}
 	if missing.SpanID, missing.Destination = encodeSpanID(gap.spanID), string(gap.text); gap.isLocal {

@@ -12,8 +12,8 @@ import (
 // maxGatewaySilence is the time with no ack after which a gateway counts as lost. One that only lags is always awaited.
 const maxGatewaySilence = time.Second
 
-// maxResyncWait is how long after an election or the loss of a gateway an acceptance waits for hosts to be synced. It covers
-// an agent that has lost all three of its coordinators and dials another.
+// maxResyncWait is how long after an election or the loss of a gateway an acceptance waits for hosts to be synced, and how long
+// it waits for a host that answers nothing. It covers an agent that has lost all three of its coordinators and dials another.
 const maxResyncWait = 5 * time.Second
 
 // gateway is the leader's view of a gateway through which some host has its session.

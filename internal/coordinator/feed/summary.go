@@ -33,6 +33,8 @@ type summary struct {
 	individuals progress
 	// firstRepliesAt is the time up to which all responsive hosts have acknowledged the feed.
 	firstRepliesAt time.Duration
+	// reportedUntil is the result of GetReportedTime.
+	reportedUntil time.Duration
 }
 
 // Refresh updates the state from which waits and exceptions are computed, if that is due. inputDelay is the time for
@@ -78,7 +80,7 @@ func (t *Tracker) refreshSummary(now, inputDelay time.Duration) {
 
 func (t *Tracker) classifyIndividuals(now, responsiveLag time.Duration) {
 	s := &t.summary
-	s.individuals, s.firstRepliesAt = unlimitedProgress, s.followers.AcknowledgedAt
+	s.individuals, s.firstRepliesAt, s.reportedUntil = unlimitedProgress, s.followers.AcknowledgedAt, s.followers.VerifiedUntil
 	for _, host := range t.individuals {
 		host.lag = max(now-s.inputDelay-host.dueSince, 0)
 		if isAwaited := host.lag < MaxLag; isAwaited != host.isAwaited {
@@ -94,6 +96,13 @@ func (t *Tracker) classifyIndividuals(now, responsiveLag time.Duration) {
 		}
 		if host.isAwaited {
 			s.individuals.include(host.getProgress())
+		}
+		switch host.isSilent = min(host.lag, now-s.inputDelay-host.answeredAt) >= maxResyncWait; {
+		case !host.DelaysAcceptance():
+		case host.acknowledgedAt-host.drainedUntil >= maxResyncWait: // One of its services is silent.
+			s.reportedUntil = min(s.reportedUntil, host.acknowledgedAt-maxResyncWait)
+		default:
+			s.reportedUntil = min(s.reportedUntil, host.drainedUntil)
 		}
 	}
 }
@@ -136,3 +145,8 @@ func (t *Tracker) GetExportWait() time.Duration { return t.summary.maxExportWait
 
 // GetAnsweredTime returns the time up to which all responsive hosts have acknowledged the feed.
 func (t *Tracker) GetAnsweredTime() time.Duration { return min(t.summary.firstRepliesAt, t.sentAt) }
+
+// GetReportedTime returns the time up to which each host that delays acceptances has reported the input that had reached it.
+func (t *Tracker) GetReportedTime() time.Duration {
+	return min(t.summary.reportedUntil, t.GetSettledTime())
+}

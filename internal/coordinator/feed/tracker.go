@@ -229,6 +229,7 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, ack *model.FeedAck) {
 func (t *Tracker) advanceHost(host *Host, at time.Duration, position uint64, backlog time.Duration) {
 	if at > max(host.acknowledgedAt, 0) {
 		host.advance(at, position, backlog, t.sentAt)
+		host.answeredAt = t.summary.refreshedAt
 		t.markChanged(host)
 		t.summary.isStale = true
 	}
@@ -247,6 +248,9 @@ func (t *Tracker) HandlePause(duration time.Duration) {
 		t.resyncEndsAt += duration
 	}
 	t.forEachCursor(func(c *cursor) { c.dueSince = min(c.dueSince+duration, manifest.MaxTime) })
+	for _, host := range t.individuals {
+		host.answeredAt += duration
+	}
 }
 
 // HandleClockJump repeats the conversions to shard time that were made while it lacked an outage of length missed.

@@ -29,7 +29,7 @@ func (p *pendingSet) applySubmissions(submissions []Submission, triggerIndex uin
 	forEachPrefetched(&p.entries, submissions, func(s *Submission) model.TraceID { return s.TraceID }, func(s *Submission, hash uint32) {
 		index, found := p.entries.findSlot(s.TraceID, hash)
 		if !found {
-			p.entries.insertEntry(index, pendingEntry{hash, p.sources.addReference(s.Trigger), s.TraceID, triggerIndex, now, s.Trigger.AcceptedAtUnixMicro})
+			p.entries.insertEntry(index, pendingEntry{hash, p.sources.addReference(s.Trigger), s.TraceID, triggerIndex, now, s.Trigger.AcceptedAtUnixMicro, now})
 			return
 		}
 		entry := &p.entries.slots[index]
@@ -61,6 +61,8 @@ func (p *pendingSet) applyCompletions(completions []Completion) {
 			p.sources.removeReference(p.entries.slots[index].sourceIndex)
 			p.entries.removeEntry(index)
 			delete(p.triggerLists, c.TraceID)
+		} else if found {
+			p.entries.slots[index].pendingSince = p.entries.slots[index].triggeredAt
 		}
 	})
 	if slotCount := len(p.entries.slots); slotCount >= 2*minShrinkCount && p.entries.count < slotCount/16 {

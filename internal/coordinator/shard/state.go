@@ -35,6 +35,9 @@ type PendingTrace struct {
 	// TriggeredAt is the shard time of the latest named submission, or of the first submission if none has a name.
 	TriggeredAt time.Duration
 	Triggers    []model.Trigger
+	// PendingSince is the shard time of the oldest unfinished submission. A snapshot, or a completion of only some
+	// submissions, raises it to TriggeredAt.
+	PendingSince time.Duration
 }
 
 // State is written by one goroutine, in log order, and read by any.
@@ -115,7 +118,7 @@ func (s *State) ListPending() []PendingTrace {
 	s.mutex.RLock()
 	traces := make([]PendingTrace, 0, s.pending.entries.count)
 	for entry := range s.pending.entries.iterateEntries() {
-		traces = append(traces, PendingTrace{entry.id, entry.triggerIndex, entry.triggeredAt, s.pending.appendTriggers(nil, entry)})
+		traces = append(traces, PendingTrace{entry.id, entry.triggerIndex, entry.triggeredAt, s.pending.appendTriggers(nil, entry), entry.pendingSince})
 	}
 	s.mutex.RUnlock()
 	slices.SortFunc(traces, func(a, b PendingTrace) int { return int(a.TriggerIndex - b.TriggerIndex) })

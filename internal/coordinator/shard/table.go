@@ -24,6 +24,7 @@ type pendingEntry struct {
 	triggerIndex        uint64
 	triggeredAt         time.Duration
 	acceptedAtUnixMicro int64
+	pendingSince        time.Duration
 }
 
 // pendingTable is a hash table with linear probing. Unlike with a map, its lookups can be prefetched.

@@ -20,6 +20,8 @@ type Effects interface {
 	StoreRevision(revision *model.Revision, triggerIndex uint64)
 	// AcceptTrigger answers a trigger whose spans are stored. It is called at most once for each requester.
 	AcceptTrigger(requester Requester)
+	// AbandonTrigger replaces AcceptTrigger if a host has not delivered its spans within MaxAcceptanceDelay.
+	AbandonTrigger(requester Requester)
 	// Reopen commits a nameless trigger, unless the term ends. host has new records of the trace, or is empty.
 	Reopen(id model.TraceID, host string)
 	// CountGaps receives the gaps of a trace when it first finishes.

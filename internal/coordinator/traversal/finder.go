@@ -22,6 +22,7 @@ type member struct {
 	offset      uint64
 	endOffset   uint64
 	version     uint32
+	delivery
 
 	credit         uint32 // Of a fetch. Included in Stats.RequestedBytes.
 	requestedIndex uint64

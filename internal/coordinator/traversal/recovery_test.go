@@ -195,7 +195,7 @@ func TestServiceOfAForgottenCalleeStaysACandidate(t *testing.T) {
 	s.c.loseBuffer()
 	s.a.setConnected(false)
 	s.trigger("b")
-	s.requireTrace(20*time.Second, "incomplete with 1 spans, a unreachable confirmed, c buffer_lost")
+	s.requireTrace(20*time.Second, "incomplete with 1 spans, a unreachable, c buffer_lost")
 	s.b.leaveFleet(5 * time.Second)
 	s.runFor(model.LateWindow)
 	s.a.setConnected(true)

@@ -71,7 +71,7 @@ func (f *finder) replacePin(t *trace, index int, incarnation uint64, report *mod
 			offset = report.EndOffset // The pin repeats spans that were received.
 		}
 	}
-	m.incarnation, m.pinID, m.isFetching = incarnation, report.PinID, false
+	m.incarnation, m.pinID, m.isFetching, m.delivery = incarnation, report.PinID, false, delivery{}
 	f.fetcher.setStream(t, m, offset, report.EndOffset)
 }
 
@@ -99,12 +99,10 @@ func (f *finder) applyRecords(t *trace, index int, received receipt, report *mod
 	}
 }
 
-// extendPeriod says that the request may have been active until end. The period ends early enough that the exporters'
-// wait fits in before the deadline. Anything later adds a revision.
-func (e *environment) extendPeriod(t *trace, end time.Duration) {
-	t.facts.End = max(t.facts.End, min(end, e.getPeriodLimit(t)))
-}
+// extendPeriod says that the request may have been active until end.
+func (e *environment) extendPeriod(t *trace, end time.Duration) { t.facts.End = max(t.facts.End, end) }
 
+// getPeriodLimit returns the latest end of the period for which the exporters' wait fits in before the deadline.
 func (e *environment) getPeriodLimit(t *trace) time.Duration {
 	return t.acceptedAt + maxVerifiedAge - e.exportWait
 }

@@ -120,7 +120,7 @@ func TestReturningHostCompletesTraceAfterAFailover(t *testing.T) {
 				s.callHost(s.b, simulatedCall{isProxied: true})
 				host, expected := s.c, "incomplete with 2 spans, c unreachable"
 				if returning == "member" {
-					host, expected = s.b, "incomplete with 1 spans, b unreachable confirmed"
+					host, expected = s.b, "incomplete with 1 spans, b unreachable"
 				}
 				host.setConnected(false)
 				s.triggerAfterRequest()

@@ -64,6 +64,7 @@ type committedTrigger struct {
 	fedAt time.Duration
 	// heldSpans lists the spans that the host of each session had at the commit.
 	heldSpans map[*simulatedSession][]uint64
+	outcome   model.Outcome
 }
 
 type simulatedEvent struct {
@@ -146,7 +147,7 @@ func (c *simulatedCluster) electLeader() {
 	c.engine.SetDataBudget(c.budget)
 	pending := c.state.ListPending()
 	for _, trace := range pending {
-		c.engine.ResumeTrace(trace.TraceID, trace.TriggerIndex, trace.Triggers, trace.TriggeredAt)
+		c.engine.ResumeTrace(trace.TraceID, trace.TriggerIndex, trace.Triggers, trace.PendingSince, trace.TriggeredAt)
 	}
 }
 
@@ -270,7 +271,7 @@ func (c *simulatedCluster) applyCommand(command shard.Command) {
 func (c *simulatedCluster) commitTrigger(id model.TraceID, trigger model.Trigger) {
 	trigger.AcceptedAtUnixMicro = c.now.Microseconds()
 	c.applyCommand(shard.Command{Submissions: []shard.Submission{{TraceID: id, Trigger: trigger}}})
-	committed := &committedTrigger{id, c.tracker.GetNextSectionTime(c.now), c.listHeldSpans(id)}
+	committed := &committedTrigger{id, c.tracker.GetNextSectionTime(c.now), c.listHeldSpans(id), model.OutcomeUnknown}
 	if trigger.Name != "" {
 		c.unsettled, c.unanswered = append(c.unsettled, committed), append(c.unanswered, committed)
 	}
@@ -278,14 +279,25 @@ func (c *simulatedCluster) commitTrigger(id model.TraceID, trigger model.Trigger
 }
 
 func (c *simulatedCluster) AcceptTrigger(requester traversal.Requester) {
+	c.checkAcceptance(c.answerTrigger(requester, model.OutcomeAccepted))
+}
+
+func (c *simulatedCluster) AbandonTrigger(requester traversal.Requester) {
+	if trigger := c.answerTrigger(requester, model.OutcomeUnknown); c.now-trigger.fedAt < 10*time.Second {
+		c.reportViolation("a trigger of trace %d is abandoned after %v", trigger.id[15], c.now-trigger.fedAt)
+	}
+}
+
+func (c *simulatedCluster) answerTrigger(requester traversal.Requester, outcome model.Outcome) *committedTrigger {
 	trigger := requester.(*committedTrigger)
-	c.logEvent("trace %d: accepted", trigger.id[15])
+	trigger.outcome = outcome
+	c.logEvent("trace %d: %v", trigger.id[15], outcome)
 	if index := slices.Index(c.unanswered, trigger); index >= 0 {
 		c.unanswered = slices.Delete(c.unanswered, index, index+1)
 	} else {
-		c.reportViolation("a trigger of trace %d is accepted twice", trigger.id[15])
+		c.reportViolation("a trigger of trace %d is answered twice", trigger.id[15])
 	}
-	c.checkAcceptance(trigger)
+	return trigger
 }
 
 func (c *simulatedCluster) commitRevision(revision model.Revision, triggerIndex uint64) {
