@@ -100,6 +100,7 @@ func (p *pipeline) ingestRecords(records takeover.Records) {
 		p.RecordLoss(*records.LossAge+p.watermarks.measureLag(now), true) // The report of the loss has waited too.
 	}
 	if records.Watermark != nil {
+		p.RecordPluginProcess()
 		if delay := p.watermarks.recordWatermark(now, *records.Watermark, p.requestBacklog.GetAge()); delay >= buffer.MinStall {
 			p.RecordBacklog(delay)
 		}

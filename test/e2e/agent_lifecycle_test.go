@@ -118,6 +118,7 @@ func TestOnlyAFinishedDrainLeavesTheFleet(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Options{Coordinators: 1, HostNames: []string{"busy", "idle", "upgraded", "interrupted"}})
 	coordinator, busy, idle, upgraded, interrupted := cluster.Coordinators[0], cluster.Agents[0], cluster.Agents[1], cluster.Agents[2], cluster.Agents[3]
+	waitForExportWait()
 	id, sentAt := newTraceID(), time.Now()
 	for index, agent := range []*localcluster.Node{busy, upgraded} {
 		sendTraces(t, agent, buildTraces(id, "shop", testSpan{name: agent.Name, id: uint64(index + 1), parentID: uint64(index)}))

@@ -170,8 +170,11 @@ func TestRepeatedTriggerKeepsTraceComplete(t *testing.T) {
 	cluster.writeChain(t, id, "front", "middle", "back")
 	requireTrace(t, cluster.collectTrace(t, id), client.StatusComplete, "front", "middle", "back")
 	cluster.overwriteSpans(t, 1)
-	cluster.Agents[2].Kill()
 	requireTrace(t, cluster.collectTrace(t, id), client.StatusComplete, "front", "middle", "back")
+	cluster.Agents[2].Kill()
+	trace := cluster.collectTrace(t, id)
+	requireTrace(t, trace, client.StatusIncomplete, "front", "middle", "back")
+	requireOnlyUnverified(t, trace, "agent-2 unreachable")
 }
 
 func TestRunningRequestGetsItsLaterSpans(t *testing.T) {

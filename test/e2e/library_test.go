@@ -155,7 +155,12 @@ func TestLibraryLosesNothingWhileAgentIsDown(t *testing.T) {
 	ctx, id := recordLargeTrace(t, provider, 3)
 	require.NoError(t, agent.Start())
 	testutil.WaitForSuccess(t, func() error { return provider.Trigger(ctx, "slow") })
-	requireCompleteOnHosts(t, waitForTrace(t, cluster.Coordinators[0], id), "exact", map[string]int{"agent-0": 4})
+	trace := waitForTrace(t, cluster.Coordinators[0], id)
+	require.Equal(t, "exact", trace.Evidence)
+	require.Equal(t, map[string]int{"agent-0": 4}, getSpanCounts(trace))
+	// A stock SDK may have sent its first span while the OTLP ports were closed.
+	require.Equal(t, client.StatusIncomplete, trace.Status)
+	requireOnlyUnverified(t, trace, "agent-0 spans_dropped")
 }
 
 func TestLibraryDropMakesTraceIncomplete(t *testing.T) {

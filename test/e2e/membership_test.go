@@ -251,6 +251,7 @@ func TestDecommissionedHostLeavesRegistry(t *testing.T) {
 		_, err := runAdminCommand(t, admin, "decommission", retired.Name)
 		return err
 	})
+	waitForExportWait()
 	workload := &membershipWorkload{t: t, agent: cluster.Agents[0]}
 	workload.triggerTraces(1)
 	if trace := waitForTrace(t, admin, workload.acceptedIDs[0]); len(trace.Warnings)+len(trace.Missing) > 0 {

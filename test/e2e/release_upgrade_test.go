@@ -107,13 +107,15 @@ func TestUpgradeFromTheReleaseKeepsTracesPinsAndServices(t *testing.T) {
 		require.JSONEq(t, string(expected.ResourceSpans), string(actual.ResourceSpans))
 		require.Equal(t, expected.Triggers, actual.Triggers)
 	}
-	// The host with a stock SDK may have missed exports during its restart. A released agent kept no fingerprints of what it overwrote.
+	// Each host may have missed exports during its restart. A released agent kept no fingerprints of what it overwrote.
 	triggerTrace(t, fleet.Agents[0], bufferedID, "slow")
 	fleet.waitUntilWhole(t, pendingID, 4)
 	fleet.waitUntilWhole(t, bufferedID, 3)
-	requireOnlyUnverified(t, waitForTrace(t, fleet.Coordinators[0], pendingID), "agent-3 spans_dropped", "agent-0 history_expired")
-	requireOnlyUnverified(t, waitForTrace(t, fleet.Coordinators[0], bufferedID), "agent-3 spans_dropped")
+	restarted := []string{"agent-0 spans_dropped", "agent-1 spans_dropped", "agent-2 spans_dropped", "agent-3 spans_dropped"}
+	requireOnlyUnverified(t, waitForTrace(t, fleet.Coordinators[0], pendingID), append(restarted, "agent-0 history_expired")...)
+	requireOnlyUnverified(t, waitForTrace(t, fleet.Coordinators[0], bufferedID), restarted...)
 
+	waitForMinStall()
 	currentURL := fleet.startLibraryServer(t, 2, http.NotFoundHandler())
 	fromReleased := waitForTrace(t, fleet.Coordinators[0], fleet.callFront(t, "trigger&call="+fleet.backURL+"&call="+currentURL.String()))
 	require.NoError(t, checkComplete(fromReleased, 3, 1, 1))

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"flag"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -76,8 +77,18 @@ func testRollingRestartWithLibrary(t *testing.T) {
 		return sendTracedRequest(t, caller, retracehttp.NewTransport(caller, &http.Transport{}), callee)
 	}
 	for _, id := range fleet.replaceAgentsInTurn(t, stopAndStartNode, callServer) {
-		fleet.waitUntilComplete(t, id, 2, 1)
+		// A stock SDK may have sent its first span to a host while the agent was down.
+		testutil.WaitForSuccess(t, func() error {
+			trace := waitForTrace(t, fleet.Coordinators[0], id)
+			isUnexpected := func(missing client.Missing) bool { return missing.Confirmed || missing.Reason != "spans_dropped" }
+			if counts := getSpanCounts(trace); counts["agent-0"] != 2 || counts["agent-1"] != 1 || slices.ContainsFunc(trace.Missing, isUnexpected) {
+				return fmt.Errorf("span counts are %v and missing is %+v, expected 2 and 1 spans and only unconfirmed spans_dropped", counts, trace.Missing)
+			}
+			return nil
+		})
 	}
+	waitForMinStall()
+	require.NoError(t, checkComplete(fleet.readFirstStatus(t, 0, callServer(t)), 2, 1))
 }
 
 // An agent that was down may have missed an export, so it can be unverified. No record proves a loss.

@@ -117,7 +117,7 @@ func (b *Buffer) FinishAck(send func(*model.Report), ack *model.FeedAck) {
 	ack.Matches = b.pins.AppendUnreported(ack.Matches, int(ack.Shard))
 
 	b.triggers.Expire(now, b.exportWait+minWatchDuration, model.LateWindow)
-	ack.ExportWait = b.getExportWait(model.LateWindow)
+	ack.ExportWait = b.getExportWait()
 	ack.Watermark = model.Watermark{Backlog: b.getInputDelay() - ack.ExportWait, WatchAge: b.triggers.GetForgottenTime().GetAge(now)}
 	if forgottenAt := b.overwritten.GetForgottenTime(); forgottenAt > state.historyStart {
 		state.historyStart = forgottenAt.Add(forgottenAt.GetAge(now) / historyMarginDivisor)

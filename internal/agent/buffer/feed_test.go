@@ -391,6 +391,8 @@ func TestInputDelayAndRolesFollowInput(t *testing.T) {
 	}
 	f.addVisit(id, 1, 1, 10)
 	requireState(0, 0)
+	f.RecordPluginProcess()
+	requireState(300*time.Millisecond, 0)
 	f.AddSpan(f.source, id, makeSpan(id, 1, 10, false), model.InputPlugin)
 	requireState(300*time.Millisecond, 0)
 	f.AddSpan(f.source, id, makeSpan(id, 2, 10, false), model.InputStock)
@@ -400,9 +402,9 @@ func TestInputDelayAndRolesFollowInput(t *testing.T) {
 	f.advanceTime(7 * time.Second)
 	require.GreaterOrEqual(t, f.feedTraces().Backlog, time.Second, "exporters may still be in their backoff")
 	f.advanceTime(model.LateWindow)
-	requireState(0, 0)
+	requireState(6*time.Second, 0)
 	f.AddEvent(&model.Event{TraceID: id, Kind: model.EventVisitStart, Visit: model.Visit{Flags: model.VisitRemoteParent | model.VisitMessage}})
-	requireState(0, model.RoleUnlinked|model.RoleConsumer)
+	requireState(6*time.Second, model.RoleUnlinked|model.RoleConsumer)
 }
 
 func TestResentPluginSpanIsCountedOnce(t *testing.T) {

@@ -45,6 +45,9 @@ func (b *Buffer) GetStockExportWait() time.Duration { return b.exportWait }
 // HasReceivedPluginSpans implements pin.InputInfo.
 func (b *Buffer) HasReceivedPluginSpans() bool { return b.trailer.input.lastPluginSpanAt != 0 }
 
+// RecordPluginProcess gives the host the export wait of plug-ins, because the process may already hold its first span.
+func (b *Buffer) RecordPluginProcess() { b.trailer.input.recordSpan(b.clock.Now, model.InputPlugin) }
+
 // RecordConsumerSpan gives the host model.RoleConsumer.
 func (b *Buffer) RecordConsumerSpan() { b.trailer.input.lastMessageAt = b.clock.Now }
 
@@ -86,12 +89,12 @@ func (b *Buffer) GetIdleTime() time.Duration {
 	return idleTime
 }
 
-// getExportWait returns the longest export wait among the kinds of input that have arrived within maxAge.
-func (b *Buffer) getExportWait(maxAge time.Duration) (wait time.Duration) {
-	if b.trailer.input.lastPluginSpanAt.GetAge(b.clock.Now) < maxAge {
+// getExportWait returns the longest export wait among the kinds of input in this incarnation. A service may be idle for any time.
+func (b *Buffer) getExportWait() (wait time.Duration) {
+	if b.HasReceivedPluginSpans() {
 		wait = PluginExportWait
 	}
-	if b.trailer.input.lastStockSpanAt.GetAge(b.clock.Now) < maxAge {
+	if b.trailer.input.lastStockSpanAt != 0 {
 		wait = max(wait, b.exportWait)
 	}
 	return wait
@@ -100,14 +103,14 @@ func (b *Buffer) getExportWait(maxAge time.Duration) (wait time.Duration) {
 // getMaxExportWait returns the export wait of any OTLP input that the host has had, or may have for the first time.
 func (b *Buffer) getMaxExportWait() time.Duration {
 	if b.HasReceivedOTLP() {
-		return b.getExportWait(model.UnlimitedAge)
+		return b.getExportWait()
 	}
 	return b.exportWait
 }
 
 // getInputDelay returns model.FeedAck.InputDelay, apart from the input that waits in the agent's sockets and queues.
 func (b *Buffer) getInputDelay() time.Duration {
-	return max(b.getExportWait(model.LateWindow), b.getRetryDelay())
+	return max(b.getExportWait(), b.getRetryDelay())
 }
 
 // RecordLoss records that input of unknown traces may have been lost during the last period of length since.

@@ -311,6 +311,7 @@ func TestPinRedactsAndDescribesSpans(t *testing.T) {
 		}
 	}), makeTraceID(1)
 	f.SetIndexedAttributes([]string{"payment.id", "token"})
+	f.advanceTime(2 * time.Second) // Input in the first second of a buffer may have waited for it.
 	start, end := uint64(f.now.Add(-8*time.Second).UnixMicro()*1000), uint64(f.now.Add(-5*time.Second).UnixMicro()*1000)
 	f.AddSpan(f.source, id, marshalMessage(&tracepb.Span{
 		TraceId: id[:], SpanId: []byte("12345678"), Name: "publish", Kind: tracepb.Span_SPAN_KIND_PRODUCER, TraceState: "retrace=host-a",
@@ -347,7 +348,7 @@ func TestStockSpanCountsAtLeastTheExportWait(t *testing.T) {
 	}
 }
 
-func TestRecordWithNoReliableTimestampIsDatedFromTheStartOfAStall(t *testing.T) {
+func TestRecordWithAnyTimestampIsDatedFromTheStartOfAStall(t *testing.T) {
 	const stall = 5 * time.Second
 	f := newRunningFixture(t)
 	measureAges := func(firstNumber uint64) (ages [3]time.Duration) {
@@ -368,12 +369,12 @@ func TestRecordWithNoReliableTimestampIsDatedFromTheStartOfAStall(t *testing.T) 
 	const names = "ages with a correct clock, a wrong clock and no span"
 	f.advanceTime(stall)
 	f.RecordBacklog(stall)
-	requireEqual(t, names+", after a stall", [3]time.Duration{time.Second, time.Second + stall + MinStall, time.Second + stall}, measureAges(1))
+	requireEqual(t, names+", after a stall", [3]time.Duration{time.Second + stall + MinStall, time.Second + stall + MinStall, time.Second + stall}, measureAges(1))
 	f.advanceTime(time.Second)
-	requireEqual(t, names+", 2 s later", [3]time.Duration{time.Second, time.Second + MinStall, time.Second}, measureAges(4))
+	requireEqual(t, names+", 2 s later", [3]time.Duration{time.Second + MinStall, time.Second + MinStall, time.Second}, measureAges(4))
 	f.RecordBacklog(2 * time.Second)
 	continued := 4*time.Second + stall
-	requireEqual(t, names+", in the stall's backlog", [3]time.Duration{time.Second, continued + MinStall, continued}, measureAges(7))
+	requireEqual(t, names+", in the stall's backlog", [3]time.Duration{continued + MinStall, continued + MinStall, continued}, measureAges(7))
 }
 
 // addTimedSpan adds a span that ends now.
@@ -384,7 +385,7 @@ func (f *fixture) addTimedSpan(id model.TraceID, duration time.Duration, kind mo
 	}), kind)
 }
 
-func TestStallCountsOnlyUntilASpanDatesTheVisit(t *testing.T) {
+func TestSpanOfAVisitDoesNotRemoveItsStall(t *testing.T) {
 	const stall = 5 * time.Second
 	f, id := newRunningFixture(t), makeTraceID(1)
 	f.advanceTime(stall)
@@ -396,16 +397,16 @@ func TestStallCountsOnlyUntilASpanDatesTheVisit(t *testing.T) {
 	f.addTimedSpan(id, time.Second, model.InputLibrary)
 	f.endVisit(id, 1, 1, 0)
 	ended := f.pinTrace(id)
-	requireEqual(t, "ages of the ended visit", []time.Duration{time.Second, 0}, []time.Duration{ended.TraceAge, ended.StallDuration})
+	requireEqual(t, "ages of the ended visit", []time.Duration{2*time.Second + stall + MinStall, 0}, []time.Duration{ended.TraceAge, ended.StallDuration})
 	f.releaseReport(ended, true)
 	f.endVisit(id, 2, 0, 0)
 	late := f.requireOneReport(time.Second)
 	requireEqual(t, "ages in a later pin with no span", []time.Duration{2 * time.Second, 0}, []time.Duration{late.TraceAge, late.StallDuration})
 }
 
-func TestCompactionDoesNotAddToTheAgeOfALongSpan(t *testing.T) {
+func TestCompactionAddsOnlyToTheAgeOfALongSpanWithNoVisit(t *testing.T) {
 	const duration = 30 * time.Second
-	for kind, expected := range map[model.InputKind]time.Duration{model.InputLibrary: duration, model.InputStock: duration + 6*time.Second} {
+	for kind, expected := range map[model.InputKind]time.Duration{model.InputLibrary: duration, model.InputStock: 2*duration + 6*time.Second} {
 		f, id := newRunningFixture(t), makeTraceID(1)
 		if kind == model.InputLibrary {
 			f.startVisit(id, 1)
@@ -423,8 +424,10 @@ func TestCompactedSpanWithAClockThatIsAheadKeepsItsDuration(t *testing.T) {
 	const clockLead = 5 * time.Second
 	for _, duration := range []time.Duration{3 * time.Second, MinStall - 100*time.Millisecond} {
 		f, id := newRunningFixture(t), makeTraceID(1)
+		expected := clockLead + MinStall
 		if f.advanceTime(duration); duration >= MinStall {
 			f.RecordBacklog(duration)
+			expected += duration
 		}
 		end := uint64(f.now.Add(clockLead).UnixMicro() * 1000)
 		f.addVisitSpans(id, 1, [][]byte{marshalMessage(&tracepb.Span{
@@ -433,7 +436,7 @@ func TestCompactedSpanWithAClockThatIsAheadKeepsItsDuration(t *testing.T) {
 		f.advanceTime(clockLead)
 		f.endVisit(id, 2, 0, 0)
 		f.compactRecentLog()
-		requireEqual(t, "trace age", duration+clockLead, f.pinTrace(id).TraceAge.Round(time.Millisecond))
+		requireEqual(t, "trace age", expected, f.pinTrace(id).TraceAge.Round(time.Millisecond))
 	}
 }
 

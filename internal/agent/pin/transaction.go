@@ -20,7 +20,6 @@ import (
 
 const (
 	targetBlockBytes = 60 << 10
-	maxClockLead     = 100 * time.Millisecond
 	// maxBreadcrumbCount limits the visits and calls of one pin. A pin with more has model.ReportSizeLimit.
 	maxBreadcrumbCount = 1 << 16
 	// maxStreamBytes limits a pin's stream, which repeats sources that model.MaxTraceBytes does not count.
@@ -234,35 +233,28 @@ func (x *transaction) VisitSpan(span *ring.Span) {
 		x.recordActivity(x.estimateStartTime(span, fields.GetInterval()))
 	}
 	x.spanBytes += uint32(len(data))
-	if x.encoder.AddSpan(source, data); x.encoder.Len() >= targetBlockBytes {
+	// Each block repeats its source, which must not become most of the stream.
+	if x.encoder.AddSpan(source, data); x.encoder.Len() >= max(targetBlockBytes, 2*(len(source.Resource)+len(source.Scope))) {
 		x.flushBlock()
 	}
 }
 
-// estimateStartTime returns when a span started. It may have waited in an exporter or a producer queue, so its
-// timestamps are trusted if it ended at most model.LateWindow before it arrived. Otherwise its clock is taken to be wrong,
-// and it is assumed to have waited for all of a stall that preceded its arrival, and for one too short to be recorded. A
-// stock span counts as having waited for at least the export wait.
+// estimateStartTime returns a time at which a span had not started yet. Its clock may be wrong, so it counts as having waited
+// for all of a stall that preceded its arrival, and for one too short to be recorded. A stock span counts as having waited
+// for at least the export wait. Its timestamps can only show a longer wait, of up to model.LateWindow.
 func (x *transaction) estimateStartTime(span *ring.Span, interval otlp.Interval) summary.Time {
 	toUnixNano := func(at summary.Time) uint64 { return uint64(x.clock.UnixMicro*1000 - int64(at.GetAge(x.clock.Now))) }
-	arrivedAt, end := toUnixNano(span.ArrivedAt), interval.EndUnixNano
-	duration, minWait := time.Duration(min(interval.GetNanoseconds(), uint64(model.UnlimitedAge))), time.Duration(0)
+	arrival, minWait, startedAt := span.ArrivedAt, summary.MinStall, span.ArrivedAt
 	if span.IsHint {
-		minWait = x.input.GetStockExportWait()
+		minWait = max(minWait, x.input.GetStockExportWait())
+	} else if !span.IsPlugin { // The library writes the start record of a visit before its spans start.
+		arrival, startedAt = span.ArrivedBy, x.stalls.GetEarliestWriteTime(span.ArrivedAt).Add(-minWait)
 	}
-	arrivedBy := toUnixNano(span.ArrivedBy)
-	switch {
-	case end < arrivedAt-uint64(model.LateWindow) || end > arrivedBy+uint64(maxClockLead):
-		return x.stalls.GetEarliestWriteTime(span.ArrivedAt).Add(-duration - max(minWait, summary.MinStall))
-	case span.IsHint:
-		return span.ArrivedAt.Add(-duration - max(time.Duration(arrivedAt-min(end, arrivedAt)), minWait))
+	endedAt := x.stalls.GetEarliestWriteTime(arrival).Add(-minWait)
+	if arrivedAt, end := toUnixNano(arrival), interval.EndUnixNano; end < arrivedAt && end >= toUnixNano(span.ArrivedAt)-uint64(model.LateWindow) {
+		endedAt = min(endedAt, arrival.Add(-time.Duration(arrivedAt-end)))
 	}
-	// ArrivedAt may be that of the visit's start record, which limits the error of a clock that is ahead.
-	startedAt := span.ArrivedBy.Add(-duration - time.Duration(arrivedBy-min(end, arrivedBy)))
-	if span.ArrivedAt < span.ArrivedBy {
-		startedAt = min(startedAt, max(span.ArrivedAt.Add(-duration), x.stalls.GetEarliestWriteTime(span.ArrivedAt).Add(-summary.MinStall)))
-	}
-	return startedAt
+	return min(startedAt, endedAt.Add(-time.Duration(min(interval.GetNanoseconds(), uint64(model.UnlimitedAge)))))
 }
 
 // rememberSpan records the span's content and reports whether it is new to the pin.

@@ -2,11 +2,16 @@ package evidence
 
 import (
 	"encoding/binary"
+	"net/url"
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+	"github.com/dalmora-pay/retrace/internal/settings"
 )
+
+// maxInternalDepth limits the internal spans between a call and its nested client span, whose parents may form a cycle.
+const maxInternalDepth = 16
 
 // gapSearch is the memory for finding the gaps of one trace, in time proportional to its spans and calls.
 type gapSearch struct {
@@ -15,8 +20,16 @@ type gapSearch struct {
 	linkIndex  keyIndex
 	hasSkipped bool
 	// balances is parallel to links: the span's entry children that can stand for a call, less its unmatched calls.
-	balances []int32
-	gaps     []Gap
+	balances     []int32
+	gaps         []Gap
+	matchedLinks []int // Indexes of links.
+	// credits counts the children in balances by parent and part.
+	credits map[creditKey]int
+}
+
+type creditKey struct {
+	parentID  uint64
+	partIndex int
 }
 
 // FindGaps returns the records that refer to something absent. It requires that t.NeedsStoredSpans is false. The result is
@@ -81,7 +94,7 @@ func (s *gapSearch) indexLinks() {
 	}
 	for index := range s.links {
 		link := &s.links[index]
-		link.flags &^= linkHasCallee | linkDuplicate
+		link.flags &^= linkHasCallee | linkDuplicate | linkHasUnmatchedCall
 		first := &s.links[s.linkIndex.appendKey(link.id)]
 		if first != link && first.digest == link.digest {
 			link.flags |= linkDuplicate
@@ -101,7 +114,7 @@ func (s *gapSearch) indexLinks() {
 		}
 	}
 	t.structure.links = s.links[:len(t.structure.links)] // It keeps the capacity.
-	s.balances = append(s.balances[:0], make([]int32, len(s.links))...)
+	s.balances, s.credits = append(s.balances[:0], make([]int32, len(s.links))...), nil
 }
 
 // findLink returns the index of the first span with this ID, or -1.
@@ -139,19 +152,51 @@ func (s *gapSearch) recordChild(child *spanLink, parentIndex int) {
 	isEntry := child.flags&linkEntry != 0 || child.partIndex != parent.partIndex
 	if isEntry && part.Flags&unlinkedFlags != 0 && child.flags&linkHasCallID == 0 {
 		part.isIndirectCallee = true
-		// Any span may be the parent of unrecorded calls. Only with an uncounted child is every host a candidate, so that
-		// mistaking one of those for a recorded call hides no failed host.
+		// Any span may be the parent of unrecorded calls, whose counted callees must not stand for a recorded call.
 		if parent.flags&linkCall != 0 || part.Flags&manifest.HostUncounted != 0 {
-			s.balances[parentIndex]++
+			s.addCredit(child, parentIndex)
 		}
 	}
-	for child.flags&linkInternal == 0 && parent.flags&linkHasCallee == 0 {
-		parent.flags |= linkHasCallee
+	for depth := 0; child.flags&linkInternal == 0 && parent.flags&linkHasCallee == 0; {
+		if !isEntry && s.isOtherCall(child, parent) {
+			return
+		}
+		if parent.flags&linkInternal == 0 || isEntry || child.flags&linkCall == 0 {
+			parent.flags |= linkHasCallee
+		} else if depth++; depth > maxInternalDepth {
+			return
+		}
 		if parentIndex = s.findLink(parent.parent); parent.flags&linkInternal == 0 || parentIndex < 0 {
 			return
 		}
 		parent = &s.links[parentIndex]
 	}
+}
+
+// isOtherCall reports whether child, in the process of the call parent, is a call to another destination. Otherwise it may be
+// a lower layer of the same call, such as the HTTP request of an RPC.
+func (s *gapSearch) isOtherCall(child, parent *spanLink) bool {
+	if child.flags&parent.flags&linkCall == 0 {
+		return false
+	}
+	parentHost, childHost := s.getDestinationHost(parent), s.getDestinationHost(child)
+	return parentHost != "" && (child.flags&linkExempt != 0 || childHost != "" && childHost != parentHost)
+}
+
+// getDestinationHost returns the host in the address of a call that expects a callee, or the empty string.
+func (s *gapSearch) getDestinationHost(call *spanLink) string {
+	address := url.URL{Host: settings.ParseDestination(string(s.trace.structure.getText(call))).Address}
+	return address.Hostname()
+}
+
+func (s *gapSearch) addCredit(child *spanLink, parentIndex int) {
+	if s.balances[parentIndex]++; s.trace.graph.unmatchedCount == 0 {
+		return
+	}
+	if s.credits == nil {
+		s.credits = map[creditKey]int{}
+	}
+	s.credits[creditKey{s.links[parentIndex].id, int(child.partIndex)}]++
 }
 
 // findAbsentCallees checks the calls that no visit matches, and then the client spans that have no call record.
@@ -168,12 +213,23 @@ func (s *gapSearch) findAbsentCallees() {
 			// Two hosts name the span, so one has forwarded its inbound context. This gap makes FindGaps scan the part.
 			s.gaps = append(s.gaps, Gap{Kind: GapParent, PartIndex: int(link.partIndex)})
 		}
-		if edge.isUnmatched {
+		if edge.isUnmatched || s.takeVisitCredit(edge) {
 			s.balances[linkIndex]--
-		} else if link.flags&linkCall != 0 && t.Parts[link.partIndex].Flags&manifest.HostUncounted != 0 {
-			graph.resolveSpan(edge.SpanID) // A counted span on a host that also has stock SDKs.
+		}
+		if !edge.isUnmatched && link.flags&linkCall != 0 && t.Parts[link.partIndex].Flags&manifest.HostUncounted != 0 {
+			s.matchedLinks = append(s.matchedLinks, linkIndex) // A counted span on a host that also has stock SDKs.
+		} else if edge.isUnmatched {
+			link.flags |= linkHasUnmatchedCall
 		}
 	}
+	for _, index := range s.matchedLinks {
+		if link := &s.links[index]; link.flags&linkHasUnmatchedCall == 0 {
+			graph.resolveSpan(encodeSpanID(link.id))
+		} else { // A resolved span would stand for the callee of its other call.
+			link.flags |= linkHasCallee
+		}
+	}
+	s.matchedLinks = s.matchedLinks[:0]
 	for index := range graph.edges {
 		if graph.edges[index].isUnmatched {
 			s.checkUnmatchedCall(&graph.edges[index])
@@ -186,6 +242,17 @@ func (s *gapSearch) findAbsentCallees() {
 			s.gaps = append(s.gaps, Gap{Kind: GapCallee, PartIndex: int(link.partIndex), spanID: link.id, text: t.structure.getText(link)})
 		}
 	}
+}
+
+// takeVisitCredit removes the entry span of the visit that matches a call from credits, and reports whether it was
+// there. A counted span does not name its call, so on a host with unlinked spans it would also stand for another call.
+func (s *gapSearch) takeVisitCredit(edge *edge) bool {
+	key := creditKey{binary.BigEndian.Uint64(edge.SpanID[:]), s.trace.FindPart(edge.Visited)}
+	if s.credits[key] == 0 {
+		return false
+	}
+	s.credits[key]--
+	return true
 }
 
 // isResolved reports whether a client or producer span has a callee or expects none.

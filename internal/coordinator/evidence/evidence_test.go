@@ -121,6 +121,10 @@ func newHTTPCall(address, errorMessage string) *tracepb.Span {
 	return span
 }
 
+func newNestedCall(address string) *tracepb.Span {
+	return newSpan(3, 2, kindClient, otlptest.NewAttribute("server.address", address))
+}
+
 func TestGapsOfUncountedSpans(t *testing.T) {
 	type hostSpans = map[string][]*tracepb.Span
 	const unresolved = "a call_unresolved ledger span=2"
@@ -139,6 +143,9 @@ func TestGapsOfUncountedSpans(t *testing.T) {
 		"only a name lookup":             {hostSpans{"a": {root, call, lookup}}, unresolved},
 		"callee below an internal span":  {hostSpans{"a": {root, call, newSpan(3, 2, kindInternal)}, "b": {newSpan(4, 3, kindServer)}}, ""},
 		"span ID shared with the callee": {hostSpans{"a": {root, call}, "b": {newSpan(2, 1, kindServer)}}, ""},
+		"only a local database call":     {hostSpans{"a": {root, call, newSpan(3, 2, kindClient, otlptest.NewAttribute("db.system", "redis"))}}, unresolved},
+		"only a call to another host":    {hostSpans{"a": {root, call, newNestedCall("auth")}, "b": {newSpan(4, 3, kindServer)}}, unresolved},
+		"lower layer of the same call":   {hostSpans{"a": {root, call, newNestedCall("ledger")}, "b": {newSpan(4, 3, kindServer)}}, ""},
 		"external destination":           {hostSpans{"a": {root, newHTTPCall("api.partner.example", "")}}, ""},
 		"database":                       {hostSpans{"a": {root, newSpan(2, 1, kindClient, otlptest.NewAttribute("db.system", "redis"))}}, ""},
 		"refused last attempt":           {hostSpans{"a": {root, newHTTPCall("ledger", "connect: connection refused")}}, unresolved},
@@ -325,7 +332,7 @@ func TestRootInALaterPinDatesTheRequest(t *testing.T) {
 		expectedStart    time.Duration
 	}{
 		"only the stored span is omitted": {1, reportTime - 7*time.Second},
-		"another span is lost":            {2, 0},
+		"another span is lost":            {2, reportTime - 7*time.Second - model.LateWindow},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture()
@@ -340,13 +347,13 @@ func TestRootInALaterPinDatesTheRequest(t *testing.T) {
 }
 
 // The first revision precedes the search for gaps, which alone finds that the entry span is a root.
-func TestStoredEntryOfAnEdgeServiceDatesTheRequest(t *testing.T) {
+func TestEntryOfAnEdgeServiceDoesNotBoundTheStart(t *testing.T) {
 	f := newFixture()
 	f.deliverReport("edge", model.Report{Flags: model.ReportHintSpans, TraceAge: time.Second}, newSpan(1, 9, kindServer))
 	f.storeAndRestore(t)
 	require.Empty(t, f.formatMissing())
 	stored, _ := f.storeAndRestore(t)
-	require.Equal(t, reportTime-time.Second, stored.Facts.Start)
+	require.Equal(t, reportTime-time.Second-model.LateWindow, stored.Facts.Start)
 }
 
 func TestEarlierRootInALaterPinExtendsThePeriod(t *testing.T) {
@@ -375,4 +382,40 @@ func TestIndirectCalleeWithAnUnknownServiceMakesEveryServiceACandidate(t *testin
 	f.deliverReport("a", model.Report{Visits: rootVisits, Calls: []model.Call{{ID: 1}}}, newSpan(1, 0, kindServer))
 	f.GetFacts(&stored.Facts, f)
 	require.NotZero(t, stored.Facts.GetCandidateRoles()&model.RoleService)
+}
+
+func TestOneCalleeResolvesOnlyOneCallOfASpan(t *testing.T) {
+	for name, test := range map[string]struct{ producerFlags, consumerFlags model.ReportFlags }{
+		"stock span on the producer's host": {model.ReportHintSpans, 0},
+		"stock span on the consumer's host": {0, model.ReportHintSpans},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, calls := newFixture(), []model.Call{{ID: 1, SpanID: [8]byte{7: 2}}, {ID: 2, SpanID: [8]byte{7: 2}}}
+			f.deliverReport("a", model.Report{Flags: test.producerFlags, Visits: rootVisits, Calls: calls}, newSpan(1, 0, kindServer), newSpan(2, 1, kindProducer))
+			f.deliverReport("b", model.Report{Flags: test.consumerFlags, Visits: []model.Visit{{CallID: 1, Caller: keyA}}}, newSpan(3, 2, kindServer))
+			for range 2 {
+				require.Regexp(t, `^a call_unresolved.* span=2$`, f.formatMissing())
+				f.storeAndRestore(t)
+			}
+			f.deliverReport("c", model.Report{Visits: []model.Visit{{CallID: 2, Caller: keyA}}}, newSpan(4, 2, kindServer))
+			require.Empty(t, f.formatMissing())
+		})
+	}
+}
+
+func TestTruncatedSummaryDoesNotClearADroppedSpan(t *testing.T) {
+	f := newFixture()
+	f.deliverReport("a", model.Report{Flags: model.ReportHintSpans | model.ReportSpansDropped}, newSpan(1, 0, kindServer))
+	f.storeAndRestore(t)
+	f.deliverReport("a", model.Report{Flags: model.ReportHintSpans | model.ReportSummaryTruncated, SeenSpanCount: 1}, newSpan(2, 1, kindInternal))
+	require.Equal(t, "a spans_dropped confirmed", f.formatMissing())
+}
+
+func TestSpanThatPrecedesTheRootWidensThePeriod(t *testing.T) {
+	f := newFixture()
+	f.deliverReport("a", model.Report{Flags: model.ReportHintSpans, TraceAge: time.Second}, newSpan(1, 0, kindServer))
+	f.storeAndRestore(t)
+	f.deliverReport("b", model.Report{Flags: model.ReportHintSpans, TraceAge: 20 * time.Second}, newSpan(2, 1, kindServer))
+	stored, _ := f.storeAndRestore(t)
+	require.Equal(t, reportTime-20*time.Second, stored.Facts.Start)
 }

@@ -119,8 +119,14 @@ func (t *Trace) ListExpectedHosts(yield func(model.HostKey) bool) {
 
 func (g *callGraph) describeCalls(progress *manifest.Progress) {
 	progress.OpenCalls, progress.MatchedCalls = progress.OpenCalls[:0], append(progress.MatchedCalls[:0], g.storedMatches...)
+	openSpans := map[[8]byte]bool{} // Their matched calls stay open too, so that no callee stands for two calls.
+	for index := 0; g.unmatchedCount > 0 && index < len(g.edges); index++ {
+		if edge := &g.edges[index]; edge.isUnmatched && edge.SpanID != [8]byte{} {
+			openSpans[edge.SpanID] = true
+		}
+	}
 	isOpen := func(edge *edge) bool {
-		return !edge.wasMatched && (edge.isUnmatched || edge.isAwaiting || !edge.Recorded)
+		return !edge.wasMatched && (edge.isUnmatched || edge.isAwaiting || !edge.Recorded || openSpans[edge.SpanID])
 	}
 	for index := range g.edges {
 		if edge := &g.edges[index]; isOpen(edge) {

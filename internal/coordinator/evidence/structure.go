@@ -85,6 +85,7 @@ const (
 	// Each search for gaps derives these flags again.
 	linkHasCallee
 	linkDuplicate
+	linkHasUnmatchedCall
 )
 
 func (s *Structure) getText(link *spanLink) []byte { return s.text[link.textOffset:][:link.textLength] }

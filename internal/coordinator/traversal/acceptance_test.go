@@ -11,16 +11,21 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// triggerUntilAccepted triggers the request on host a, and returns the time until the engine accepts it.
-func (s *fixedSchedule) triggerUntilAccepted() time.Duration {
+// triggerUntilAnswered triggers the request on host a, and returns the time until the engine answers it with expected.
+func (s *fixedSchedule) triggerUntilAnswered(expected model.Outcome) time.Duration {
 	for s.trigger("a"); len(s.unanswered) == 0; {
 		s.runFor(time.Millisecond)
 	}
-	fedAt := s.unanswered[0].fedAt
+	trigger := s.unanswered[0]
 	for len(s.unanswered) > 0 {
 		s.runFor(time.Millisecond)
 	}
-	return s.now - fedAt
+	require.Equal(s.t, expected, trigger.outcome)
+	return s.now - trigger.fedAt
+}
+
+func (s *fixedSchedule) triggerUntilAccepted() time.Duration {
+	return s.triggerUntilAnswered(model.OutcomeAccepted)
 }
 
 func TestAcceptanceFollowsTheCommitOfTheSpans(t *testing.T) {
@@ -29,8 +34,17 @@ func TestAcceptanceFollowsTheCommitOfTheSpans(t *testing.T) {
 		maxDelay time.Duration
 		expected string
 	}{
-		"quiet node":                      {func(*fixedSchedule) {}, 250 * time.Millisecond, "collecting with 2 spans"},
-		"silent host":                     {func(s *fixedSchedule) { s.d.setConnected(false) }, time.Second, "collecting with 2 spans"},
+		"quiet node":  {func(*fixedSchedule) {}, 250 * time.Millisecond, "collecting with 2 spans"},
+		"silent host": {func(s *fixedSchedule) { s.d.setConnected(false) }, 5200 * time.Millisecond, "collecting with 2 spans"},
+		"host that has been silent for 5 s": {func(s *fixedSchedule) {
+			s.d.setConnected(false)
+			s.runFor(6 * time.Second)
+		}, time.Second, "collecting with 2 spans"},
+		"lagging host": {func(s *fixedSchedule) { s.b.extraDelay = 4 * time.Second }, 5 * time.Second, "collecting with 2 spans"},
+		"host that changes its gateway": {func(s *fixedSchedule) {
+			s.b.setConnected(false)
+			s.scheduleAt(s.now+2*time.Second, func() { s.b.setConnected(true) })
+		}, 3 * time.Second, "collecting with 2 spans"},
 		"slow commit":                     {func(s *fixedSchedule) { s.commitDelay = time.Second }, 2500 * time.Millisecond, "collecting with 2 spans"},
 		"commit after MaxAcceptanceDelay": {func(s *fixedSchedule) { s.commitDelay = 4 * time.Second }, 10 * time.Second, "collecting with 2 spans"},
 		"gap on a busy node": {func(s *fixedSchedule) {
@@ -58,11 +72,11 @@ func TestRepeatedTriggerOfAParkedTraceIsAcceptedBeforeItsStatus(t *testing.T) {
 	s.requireTrace(0, "collecting with 1 spans")
 }
 
-func TestAcceptanceStopsWaitingForSpansThatWaitForMemory(t *testing.T) {
+func TestOutcomeIsUnknownWhileSpansWaitForMemory(t *testing.T) {
 	s := newFixedSchedule(t, model.InputLibrary)
 	s.engine.SetDataBudget(0)
 	s.runUntil(3 * time.Second)
-	require.InDelta(t, traversal.MaxAcceptanceDelay, s.triggerUntilAccepted(), float64(10*time.Millisecond))
+	require.InDelta(t, traversal.MaxAcceptanceDelay, s.triggerUntilAnswered(model.OutcomeUnknown), float64(tickInterval))
 }
 
 // A new leader adds an outage to the shard time when the first host answers.

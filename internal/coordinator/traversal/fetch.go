@@ -130,7 +130,7 @@ func (f *fetcher) receiveData(t *trace, index int, report *model.Report) {
 	}
 	if hasCapacity && report.DataOffset <= offset && offset < dataEnd && !t.isOversized {
 		blocks := report.Data[offset-report.DataOffset:]
-		spanBytes := uint64(len(blocks)) * report.SpanBytes / max(report.EndOffset, dataEnd)
+		spanBytes := m.estimateSpanBytes(report, uint64(len(blocks)), dataEnd)
 		if t.isOversized = t.evidence.SpanBytes+spanBytes > f.MaxTraceBytes; !t.isOversized {
 			t.evidence.AddChunk(index, blocks, spanBytes)
 			t.heldBytes += int64(len(blocks))
@@ -151,6 +151,16 @@ func (f *fetcher) receiveData(t *trace, index int, report *model.Report) {
 		f.queue = append(f.queue, memberReference{t, t.generation, int32(index)})
 	}
 	f.setStream(t, m, offset, max(offset, endOffset))
+}
+
+// estimateSpanBytes returns the uncompressed size of the byteCount bytes of the stream before dataEnd. It divides only what
+// earlier calls have not counted, so the sum for a pin never exceeds report.SpanBytes, however its compression ratio varies.
+func (m *member) estimateSpanBytes(report *model.Report, byteCount, dataEnd uint64) uint64 {
+	remainingSpanBytes := report.SpanBytes - min(m.countedSpanBytes, report.SpanBytes)
+	remainingStreamBytes := max(report.EndOffset, dataEnd) - m.countedOffset
+	m.countedSpanBytes += (dataEnd - m.countedOffset) * remainingSpanBytes / remainingStreamBytes
+	m.countedOffset = dataEnd
+	return byteCount * remainingSpanBytes / remainingStreamBytes
 }
 
 // copyChunks moves the held data of a waiting trace out of network frames, which are much larger than one chunk.

@@ -23,6 +23,8 @@ type member struct {
 	endOffset   uint64
 	version     uint32
 	delivery
+	// The stream below countedOffset has about countedSpanBytes of uncompressed spans.
+	countedOffset, countedSpanBytes uint64
 
 	credit         uint32 // Of a fetch. Included in Stats.RequestedBytes.
 	requestedIndex uint64

@@ -72,6 +72,7 @@ func (f *finder) replacePin(t *trace, index int, incarnation uint64, report *mod
 		}
 	}
 	m.incarnation, m.pinID, m.isFetching, m.delivery = incarnation, report.PinID, false, delivery{}
+	m.countedOffset, m.countedSpanBytes = 0, 0
 	f.fetcher.setStream(t, m, offset, report.EndOffset)
 }
 

@@ -151,7 +151,7 @@ type HostStart struct {
 	HasRoot   bool
 }
 
-// OpenCall is a call that is not matched by ID at both ends, or whose result is not known yet.
+// OpenCall is a call that is not matched by ID at both ends, shares its span with such a call, or has no result yet.
 type OpenCall struct {
 	model.Call
 	Caller   model.HostKey // Zero unless a record proves the caller.
