@@ -404,9 +404,9 @@ func TestSpanOfAVisitDoesNotRemoveItsStall(t *testing.T) {
 	requireEqual(t, "ages in a later pin with no span", []time.Duration{2 * time.Second, 0}, []time.Duration{late.TraceAge, late.StallDuration})
 }
 
-func TestCompactionAddsOnlyToTheAgeOfALongSpanWithNoVisit(t *testing.T) {
+func TestCompactionDoesNotAddToTheAgeOfALongSpan(t *testing.T) {
 	const duration = 30 * time.Second
-	for kind, expected := range map[model.InputKind]time.Duration{model.InputLibrary: duration, model.InputStock: 2*duration + 6*time.Second} {
+	for kind, expected := range map[model.InputKind]time.Duration{model.InputLibrary: duration, model.InputStock: duration + 6*time.Second} {
 		f, id := newRunningFixture(t), makeTraceID(1)
 		if kind == model.InputLibrary {
 			f.startVisit(id, 1)

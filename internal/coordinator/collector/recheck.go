@@ -40,8 +40,7 @@ func (r *rechecker) run(ctx context.Context) {
 }
 
 func (r *rechecker) scanTraces(ctx context.Context) error {
-	windowStart := time.Now().Add(-model.LateWindow)
-	from := windowStart.Add(-traversal.MaxRecentTraceAge)
+	from := time.Now().Add(-model.LateWindow - traversal.MaxRecentTraceAge)
 	if err := r.scanOverwritten(ctx, from); err != nil {
 		return err
 	}
@@ -49,7 +48,7 @@ func (r *rechecker) scanTraces(ctx context.Context) error {
 		{Status: model.StatusIncomplete, Terms: model.AppendTerm(nil, model.TermUnreachable, ""), From: from},
 		{Status: model.StatusIncomplete, Terms: model.AppendTerm(nil, model.TermUnreachable, traversal.OldTraceTermValue), To: from},
 	} {
-		if err := r.scanUnreachable(ctx, query, windowStart); err != nil {
+		if err := r.scanUnreachable(ctx, query); err != nil {
 			return err
 		}
 	}
@@ -84,17 +83,25 @@ func (r *rechecker) scanOverwritten(ctx context.Context, from time.Time) error {
 	return err
 }
 
-// scanUnreachable rechecks the results of query whose last revision was stored from windowStart on.
-func (r *rechecker) scanUnreachable(ctx context.Context, query model.Query, windowStart time.Time) error {
+// scanUnreachable rechecks the results of query whose period has ended within the late window.
+func (r *rechecker) scanUnreachable(ctx context.Context, query model.Query) error {
+	windowStart := r.options.State.GetTime() - model.LateWindow
 	return r.forEachPage(ctx, query, func(ids []model.TraceID) (func(*traversal.Engine), error) {
 		traces, err := r.options.Store.Lookup(ctx, ids, false)
-		hostLists := make([][]string, len(ids))
+		manifests, hostLists := make([]manifest.Manifest, len(ids)), make([][]string, len(ids))
 		for index, revisions := range traces {
-			hostLists[index] = listUnreachableHosts(revisions, windowStart)
+			if len(revisions) == 0 {
+				continue
+			}
+			last := &revisions[len(revisions)-1]
+			// A read of the trace reports the error. Version 1 stored no period.
+			if stored, _ := manifest.Decode(last.Manifest); stored.Facts.End >= windowStart || stored.Facts.End == 0 {
+				manifests[index], hostLists[index] = stored, stored.ListUnreachableHosts(last.Shared)
+			}
 		}
 		return func(engine *traversal.Engine) {
 			for index, id := range ids {
-				engine.Recheck(id, hostLists[index])
+				engine.Recheck(id, &manifests[index], hostLists[index])
 			}
 		}, err
 	})
@@ -136,16 +143,4 @@ func (r *rechecker) passPage(ctx context.Context, action func(*traversal.Engine)
 		}
 	})
 	return wait.ForChannel(ctx, handled) && hasCapacity
-}
-
-func listUnreachableHosts(revisions []model.Revision, windowStart time.Time) (names []string) {
-	if len(revisions) == 0 {
-		return nil
-	}
-	last := &revisions[len(revisions)-1]
-	stored, _ := manifest.Decode(last.Manifest) // A read of the trace reports the error.
-	if stored.StoredAtUnixMicro < windowStart.UnixMicro() {
-		return nil
-	}
-	return stored.ListUnreachableHosts(last.Shared)
 }

@@ -131,6 +131,8 @@ func TestGapsOfUncountedSpans(t *testing.T) {
 	root, call := newSpan(1, 0, kindServer), newHTTPCall("ledger", "")
 	lookup, localChild, linkedEntry := newSpan(3, 2, kindClient), newSpan(3, 9, kindInternal), newSpan(1, 9, kindServer)
 	lookup.Name, localChild.Flags = "dns.lookup", uint32(tracepb.SpanFlags_SPAN_FLAGS_CONTEXT_HAS_IS_REMOTE_MASK)
+	resolverCall := newHTTPCall("ledger", "")
+	resolverCall.Name = "dns.Resolver/Lookup"
 	linkedEntry.TraceState = "retrace=" + clusterKey.Format(breadcrumb.Exact{ParentSpanID: [8]byte{7: 9}, CallID: 1, Caller: keyB})
 	for name, test := range map[string]struct {
 		spans    hostSpans
@@ -138,6 +140,7 @@ func TestGapsOfUncountedSpans(t *testing.T) {
 	}{
 		"callee":                         {hostSpans{"a": {root, call}, "b": {newSpan(3, 2, kindServer)}}, ""},
 		"no callee":                      {hostSpans{"a": {root, call}}, unresolved},
+		"RPC in the package dns":         {hostSpans{"a": {root, resolverCall}}, unresolved},
 		"repeated export":                {hostSpans{"a": {root, call, call}}, unresolved},
 		"only an internal child":         {hostSpans{"a": {root, call, newSpan(3, 2, kindInternal)}}, unresolved},
 		"only a name lookup":             {hostSpans{"a": {root, call, lookup}}, unresolved},

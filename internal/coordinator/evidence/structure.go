@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -150,7 +149,7 @@ func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []b
 	}
 	switch {
 	// A name lookup below a client span is not the callee of that span.
-	case fields.Kind == otlp.SpanKindInternal || fields.Kind == otlp.SpanKindClient && bytes.HasPrefix(fields.Name, []byte("dns.")):
+	case fields.Kind == otlp.SpanKindInternal || fields.Kind == otlp.SpanKindClient && string(fields.Name) == "dns.lookup":
 		link.flags |= linkInternal
 		if fields.Kind == otlp.SpanKindClient {
 			link.flags |= linkExempt

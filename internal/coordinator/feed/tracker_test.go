@@ -223,6 +223,7 @@ func TestCoverageAppliesOnlyToTheOverlappingPeriod(t *testing.T) {
 		{model.Coverage{HistoryAge: 2 * time.Second}, true, "verified"},
 		{newLoss(3*time.Second, time.Second, model.ReasonSpansDropped), true, "spans_dropped"},
 		{newLoss(3*time.Second, 2*time.Second, model.ReasonSpansDropped), true, "verified"},
+		{model.Coverage{Losses: []model.LossInterval{{StartAge: time.Minute, Reason: model.ReasonSpansDropped, IsGapOnly: true}}}, true, "spans_dropped"},
 		{newLoss(time.Millisecond, 0, model.ReasonSpansDropped), true, "verified"},
 		{newLoss(model.UnlimitedAge, time.Second, model.ReasonBufferLost), true, "verified"},
 		{newLoss(model.UnlimitedAge, time.Second, model.ReasonBufferLost), false, "buffer_lost"},

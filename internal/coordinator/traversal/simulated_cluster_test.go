@@ -233,7 +233,7 @@ func (c *simulatedCluster) recheckTraces() {
 			c.engine.RecheckOverwritten(trace.id, overwrites)
 		}
 		if last := len(trace.revisions) - 1; last >= 0 && trace.revisions[last].Header.Terms.Contains(model.TermUnreachable, nil) {
-			c.engine.Recheck(trace.id, trace.manifest.ListUnreachableHosts(trace.revisions[last].Shared))
+			c.engine.Recheck(trace.id, &trace.manifest, trace.manifest.ListUnreachableHosts(trace.revisions[last].Shared))
 		}
 	}
 }
