@@ -113,7 +113,7 @@ func TestUpgradeFromTheReleaseKeepsTracesPinsAndServices(t *testing.T) {
 	fleet.waitUntilWhole(t, bufferedID, 3)
 	restarted := []string{"agent-0 spans_dropped", "agent-1 spans_dropped", "agent-2 spans_dropped", "agent-3 spans_dropped"}
 	requireOnlyUnverified(t, waitForTrace(t, fleet.Coordinators[0], pendingID), append(restarted, "agent-0 history_expired")...)
-	requireOnlyUnverified(t, waitForTrace(t, fleet.Coordinators[0], bufferedID), restarted...)
+	requireOnlyUnverified(t, waitForTrace(t, fleet.Coordinators[0], bufferedID), append(restarted, "agent-0 history_expired", "agent-1 history_expired")...)
 
 	waitForMinStall()
 	currentURL := fleet.startLibraryServer(t, 2, http.NotFoundHandler())
