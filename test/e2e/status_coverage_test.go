@@ -125,7 +125,7 @@ func testForwardedCarrierWithPausedAgent(t *testing.T) {
 	id := forwardRequest()
 	requireListed(t, fleet.readFirstStatus(t, 0, id), "agent-2")
 	fleet.Agents[2].Resume()
-	fleet.waitUntilComplete(t, id, 1, 1, 1)
+	fleet.waitUntilOnlyOutageIsListed(t, id, 3, "agent-2")
 }
 
 // The export of the callee fails, so its host has never had a service.

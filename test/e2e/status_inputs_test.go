@@ -267,7 +267,7 @@ func testTerminationWithLibraryAttached(t *testing.T) {
 	requireListed(t, fleet.readFirstStatus(t, 0, laterID), agent.Name)
 	require.NoError(t, agent.Start())
 	fleet.waitUntilComplete(t, soonID, 1, 1, 1)
-	fleet.waitUntilComplete(t, laterID, 1, 1, 1)
+	fleet.waitUntilOnlyOutageIsListed(t, laterID, 3, agent.Name)
 }
 
 func testTerminationWithPluginAttached(t *testing.T) {

@@ -114,7 +114,7 @@ func (t *Tracker) addFormerHost(now time.Duration, host *Host) {
 
 // IsKnown reports whether the host with this name is registered, or remembered as a former one.
 func (t *Tracker) IsKnown(name string) bool {
-	return name == ForgottenHosts || t.findKnownHost(model.HashHostName(name)) != nil
+	return name == ForgottenHosts || t.FindKnownHost(model.HashHostName(name)) != nil
 }
 
 // TakeRecord returns the record to commit if one is due, and otherwise nil.

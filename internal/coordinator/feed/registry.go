@@ -82,8 +82,8 @@ func (t *hostTable) GetHost(name string) *Host {
 	return newHost(name)
 }
 
-// findKnownHost returns the registered host with this name key, or else a former one, or nil.
-func (t *Tracker) findKnownHost(key model.HostKey) *Host {
+// FindKnownHost returns the registered host with this name key, or else a former one, or nil.
+func (t *Tracker) FindKnownHost(key model.HostKey) *Host {
 	if host := t.byKey[key]; host != nil {
 		return host
 	}
@@ -97,7 +97,7 @@ func (t *Tracker) findKnownHost(key model.HostKey) *Host {
 
 // GetServices returns the services of the registered or former host with this name key.
 func (t *Tracker) GetServices(key model.HostKey) []manifest.ServiceKey {
-	if host := t.findKnownHost(key); host != nil {
+	if host := t.FindKnownHost(key); host != nil {
 		return host.Services
 	}
 	return nil

@@ -134,7 +134,11 @@ func (t *Tracker) requestAnswers(now, dueAt, acknowledgedAt time.Duration) time.
 
 // GetWatchStart returns the time from which every host still watches the triggers.
 func (t *Tracker) GetWatchStart() time.Duration {
-	return max(t.watchStart, t.history.watch.UnwatchedUntil, t.summary.refreshedAt-model.LateWindow)
+	start := max(t.watchStart, t.summary.refreshedAt-model.LateWindow)
+	if until := t.history.watch.UnwatchedUntil; until != 0 {
+		return max(start, until)
+	}
+	return start
 }
 
 // GetLateWindow returns the time for which all hosts currently watch a trigger.

@@ -345,3 +345,9 @@ func (s *randomSchedule) drainHost(host *simulatedHost) {
 		}
 	})
 }
+
+func TestHostThatTheRegistryForgotStaysListed(t *testing.T) {
+	for _, seed := range []uint64{1819, 36688, 42730} {
+		checkSchedule(t, seed, getBusyTick(seed))
+	}
+}
