@@ -1,0 +1,10 @@
+# W29, W32: a host with no recent OTLP span has no export wait
+
+A model that tested the real programs and wrote none of the code found it.
+
+- **Symptom:** A trace was `complete` without the span of a killed plug-in process, or while a stock exporter held it.
+- **Cause:** The agent subtracted the plug-ins' export wait from their lag, but announced that wait only after a first span. It also dropped the wait after 10 idle minutes.
+- **Fix:** A plug-in's watermark counts as its input, and the wait lasts for the life of the buffer.
+- **Test:** The test of roles and export waits in agent/buffer/feed_test.go.
+- **Cost:** One stock span delays every status by `export_wait` until its host has a new buffer.
+- **Remains:** A host's very first stock span. Nothing announces it, so only a wait of 6 s for every trace of every fleet would cover it. Its export adds a revision.
