@@ -2,16 +2,22 @@ package sdk_test
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/propagation"
 	"go.opentelemetry.io/otel/trace"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/sdk"
+	"github.com/dalmora-pay/retrace/sdk/retracegrpc"
 	"github.com/dalmora-pay/retrace/sdk/retracehttp"
 )
 
@@ -52,6 +58,16 @@ func TestExternalDestinationGetsNoEarlierBreadcrumb(t *testing.T) {
 	}
 }
 
+func TestCallOfInternalSpanCanBeExternal(t *testing.T) {
+	h := startHost(t, "host", sdk.WithExternalDestinations("bank.example"))
+	for _, kind := range []trace.SpanKind{trace.SpanKindInternal, trace.SpanKindServer} {
+		ctx, span := h.tracer.Start(t.Context(), "pay", trace.WithSpanKind(kind), trace.WithAttributes(attribute.String("server.address", "bank.example")))
+		h.injectContext(ctx)
+		span.End()
+	}
+	h.checkCalls(t, model.Call{Flags: model.CallNoCallee}, messageCall)
+}
+
 func TestConsumerInTheSameProcessIsTheCallee(t *testing.T) {
 	for _, isLinked := range []bool{false, true} {
 		h, consumerKind := startHost(t, "host"), trace.WithSpanKind(trace.SpanKindConsumer)
@@ -76,6 +92,20 @@ func TestExpiredContextExpectsNoCallee(t *testing.T) {
 		require.ErrorIs(t, sendRequest(ctx, retracehttp.NewTransport(caller.Provider, base), server), context.Canceled)
 	}
 	caller.checkCalls(t, model.Call{Flags: model.CallNoCallee}, model.Call{Flags: model.CallNoCallee})
+}
+
+func TestUnknownGRPCMethodEndsItsVisit(t *testing.T) {
+	h := startHost(t, "host")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer(append(retracegrpc.NewServerOptions(h.Provider), grpc.WaitForHandlers(true))...)
+	go func() { _ = server.Serve(listener) }()
+	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	require.ErrorContains(t, conn.Invoke(t.Context(), "/shop.Orders/List", &emptypb.Empty{}, &emptypb.Empty{}), "Unimplemented")
+	require.NoError(t, conn.Close())
+	server.Stop()
+	require.Len(t, h.agent.Drain().FilterEvents(model.EventVisitEnd), 1)
 }
 
 func TestCachedResponseNamesNoCallee(t *testing.T) {

@@ -169,9 +169,11 @@ func (s *span) markInjected(readsAddress bool) Route {
 	route := RouteMessage
 	s.updateBuilder(func(b *spanBuilder) {
 		if b.isCovered = true; b.kind == trace.SpanKindClient {
-			if route = RouteIndirect; readsAddress && s.visit.provider.callsExternal(b) {
-				route = RouteExternal
-			}
+			route = RouteIndirect
+		}
+		namesDestination := b.kind == trace.SpanKindClient || b.kind == trace.SpanKindInternal // A server span has its own address.
+		if readsAddress && namesDestination && s.visit.provider.callsExternal(b) {
+			route = RouteExternal
 		}
 	})
 	s.coverAncestors()

@@ -21,7 +21,8 @@ var (
 	ErrStorageFull = shmqueue.ErrStorageFull
 	// ErrUnavailable says that the trigger may or may not be recorded. A retry is safe.
 	ErrUnavailable = shmqueue.ErrUnavailable
-	// ErrInvalidTrigger says that there is no trace ID, or that the name is not 1 to 128 bytes of UTF-8.
+	// ErrInvalidTrigger says that there is no trace ID, that the name is not 1 to 128 bytes of UTF-8, or that the trace
+	// was deleted in the last 24 hours.
 	ErrInvalidTrigger = shmqueue.ErrInvalidTrigger
 	// ErrClosed says that the trigger was submitted after Shutdown.
 	ErrClosed = shmqueue.ErrClosed

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -36,6 +37,7 @@ type serverSet struct {
 	grpc                       *grpc.Server
 	httpListener, grpcListener *connlimit.Listener
 	acceptors                  sync.WaitGroup
+	sequenceLog                io.Closer
 }
 
 func (a *Agent) loadTokens() error {
@@ -55,6 +57,10 @@ func (a *Agent) newGuard(address string, insecure bool, insecureFlag string) (*h
 func (a *Agent) startServers() error {
 	s := &a.servers
 	otlpReceiver := receiver.New(otlpSink{a}, a.propagation.getKey, a.config.BufferBytes, a.budget, &a.pipeline.requestBacklog, a.registry)
+	var err error
+	if s.sequenceLog, err = otlpReceiver.OpenSequenceLog(a.config.BufferDirectory); err != nil { // A full disk must not prevent the start.
+		a.logger.Warn("opening the log of plug-in sequence numbers failed", "error", err)
+	}
 	s.grpc = otlpReceiver.NewGRPCServer(func(authorization, clientAddress string) error {
 		return s.grpcGuard.Authorize(httpapi.ScopeTrigger, authorization, "OTLP/gRPC", clientAddress)
 	})

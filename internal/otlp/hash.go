@@ -9,7 +9,8 @@ import (
 )
 
 // HashContent returns a hash of a span and its source that is the same for every encoder. Encoders differ in the order
-// of fields, and in whether they write a field that has its default value.
+// of fields, and in whether they write a field that has its default value. The plug-ins also omit the entity references
+// of a resource, which only group its attributes.
 func HashContent(source *Source, span []byte) uint64 {
 	return hashWords(hashMessage(source.Resource, schema.ResourceSpans, 0), hashMessage(source.Scope, schema.ScopeSpans, 0), hashMessage(span, schema.Span, 0))
 }
@@ -30,9 +31,12 @@ func hashMessage(data []byte, message schema.Type, depth int) (sum uint64) {
 			return sum + xxhash.Sum64(data)
 		}
 		value, valueType := f.integer, message.GetFieldType(f.number)
-		if valueType.IsMessage() {
+		switch {
+		case valueType == schema.EntityRef:
+			value = 0
+		case valueType.IsMessage():
 			value = hashMessage(f.bytes, valueType, depth+1)
-		} else if len(f.bytes) > 0 {
+		case len(f.bytes) > 0:
 			value = xxhash.Sum64(f.bytes)
 		}
 		if count := &counts[min(f.number, schema.MaxFieldNumber+1)]; value != 0 || isPresenceSignificant(message, valueType) {
@@ -47,5 +51,5 @@ func hashMessage(data []byte, message schema.Type, depth int) (sum uint64) {
 // isPresenceSignificant reports whether a field is an alternative of a oneof or an element of a list of messages.
 func isPresenceSignificant(message, valueType schema.Type) bool {
 	return message == schema.AnyValue || message == schema.ArrayValue ||
-		valueType == schema.KeyValue || valueType == schema.Event || valueType == schema.Link || valueType == schema.EntityRef
+		valueType == schema.KeyValue || valueType == schema.Event || valueType == schema.Link
 }

@@ -7,13 +7,17 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"go.opentelemetry.io/contrib/instrumentation/google.golang.org/grpc/otelgrpc"
 	"go.opentelemetry.io/otel/propagation"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/stats"
+	"google.golang.org/grpc/status"
 
 	"github.com/dalmora-pay/retrace/internal/model/breadcrumb"
 	"github.com/dalmora-pay/retrace/sdk"
@@ -47,12 +51,38 @@ func NewServerOptions(provider *sdk.Provider, options ...otelgrpc.Option) []grpc
 // serverHandler saves the inbound headers for receiveCall, and removes their breadcrumb also from a filtered request.
 type serverHandler struct{ stats.Handler }
 
+type inboundRequest struct {
+	headers  propagation.MapCarrier
+	hasBegun atomic.Bool
+}
+
 func (h serverHandler) TagRPC(ctx context.Context, info *stats.RPCTagInfo) context.Context {
-	request := propagation.MapCarrier{}
+	request := &inboundRequest{headers: propagation.MapCarrier{}}
 	for _, key := range (propagation.TraceContext{}).Fields() {
-		request[key] = strings.Join(metadata.ValueFromIncomingContext(ctx, key), ",")
+		request.headers[key] = strings.Join(metadata.ValueFromIncomingContext(ctx, key), ",")
 	}
 	return breadcrumb.RemoveFromIncomingMetadata(h.Handler.TagRPC(context.WithValue(ctx, requestKey{}, request), info))
+}
+
+// HandleRPC also ends the span of an unknown method, for which grpc-go reports a trailer but neither Begin nor End.
+func (h serverHandler) HandleRPC(ctx context.Context, event stats.RPCStats) {
+	h.Handler.HandleRPC(ctx, event)
+	switch event.(type) {
+	case *stats.Begin:
+		getRequest(ctx).hasBegun.Store(true)
+	case *stats.OutTrailer:
+		if !getRequest(ctx).hasBegun.Swap(true) {
+			now := time.Now()
+			h.Handler.HandleRPC(ctx, &stats.End{BeginTime: now, EndTime: now, Error: status.Error(codes.Unimplemented, "unknown method")})
+		}
+	}
+}
+
+func getRequest(ctx context.Context) *inboundRequest {
+	if request, found := ctx.Value(requestKey{}).(*inboundRequest); found {
+		return request
+	}
+	return new(inboundRequest)
 }
 
 // receiveCall names the callee in a trailer. A header would commit the RPC and so disable the client's retry policy.
@@ -61,8 +91,7 @@ func receiveCall(ctx context.Context, provider *sdk.Provider) (finish func()) {
 	if client, ok := peer.FromContext(ctx); ok && client.Addr != nil {
 		clientAddress = client.Addr.String()
 	}
-	request, _ := ctx.Value(requestKey{}).(propagation.MapCarrier)
-	callee, finish := provider.ReceiveCall(request, clientAddress)
+	callee, finish := provider.ReceiveCall(getRequest(ctx).headers, clientAddress)
 	if callee != "" {
 		_ = grpc.SetTrailer(ctx, metadata.Pairs(sdk.CalleeHeader, callee)) // It fails only if the RPC has ended.
 	}

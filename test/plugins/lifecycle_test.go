@@ -69,6 +69,32 @@ func TestJavaVisitThatOutlastsTheSDKHasNoEnd(t *testing.T) {
 	})
 }
 
+func TestNodeReportsLossOfTerminatedWorker(t *testing.T) {
+	t.Parallel()
+	agent := startMockAgent(t)
+	driver := nodeLoader.startDriver(t, agent)
+	driver.runCommand(t, command{Op: "terminate_worker"})
+	driver.runCommand(t, command{Op: "serve", Count: 1})
+	require.NotEmpty(t, agent.takeRecords(t, 3).filterRecords("L"))
+}
+
+func TestNodeLinkWithoutContextDoesNotThrow(t *testing.T) {
+	t.Parallel()
+	agent := startMockAgent(t)
+	nodeLoader.startDriver(t, agent, "OTEL_TRACES_EXPORTER=none").runCommand(t, command{Op: "link_without_context"})
+	require.Len(t, agent.takeRecords(t, 2).spans, 1)
+}
+
+func TestNodeExportsAsynchronousResourceAttributes(t *testing.T) {
+	runForLoaders(t, []loader{nodeLoader, newestNodeLoader}, func(t *testing.T, l loader) {
+		agent := startMockAgent(t)
+		arguments := l.buildCommand(t, stack.Untraced, agent.URL)
+		arguments[len(arguments)-1] = "testdata/node/own_setup.js"
+		startDriverProcess(t, arguments)
+		require.Contains(t, agent.takeRecords(t, 2).spanDocuments[0], "rack-7")
+	})
+}
+
 func TestPythonPoolWorkersExportBeforeTheirResult(t *testing.T) {
 	t.Parallel()
 	const poolCount, spansPerPool = 10, 12

@@ -38,10 +38,11 @@ func TestPaymentExample(t *testing.T) {
 	t.Run("late consumer", func(t *testing.T) {
 		require.Greater(t, d.waitForCompleteTrace(t, lateID, "exact", paymentSpanCounts).Revision, earlyTrace.Revision)
 	})
+	// It precedes the restarts, because the period of a trace with no root covers every earlier loss interval.
+	t.Run("killed services", d.checkKilledServices)
 	for _, name := range pluginServiceNames {
 		t.Run("queue overflow in "+name, func(t *testing.T) { d.checkQueueOverflow(t, name) })
 	}
-	t.Run("killed services", d.checkKilledServices)
 	t.Run("rolling agent upgrade", d.checkRollingUpgrade)
 	for _, name := range pluginServiceNames {
 		t.Run("no plug-in in "+name, func(t *testing.T) {
@@ -127,11 +128,6 @@ func (d *deployment) checkKilledServices(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			d.waitForTrace(t, id, func(trace *client.Trace) error {
 				require.Equal(t, client.StatusIncomplete, trace.Status)
-				if name == "checkout" { // With no root, the period also covers the earlier restarts of the Node.js service.
-					trace.Missing = slices.DeleteFunc(trace.Missing, func(entry client.Missing) bool {
-						return entry.Host == "authorizer" && entry.Reason == "spans_dropped" && !entry.Confirmed
-					})
-				}
 				return expectMissing(expectedEntries...)(trace)
 			})
 		})

@@ -90,6 +90,7 @@ type Receiver struct {
 	scanner     otlp.Scanner
 	batcher     batcher
 	sequences   sequenceTable
+	sequenceLog sequenceLog
 }
 
 // New returns a Receiver that writes to sink. Its memory limits follow bufferBytes, the size of the agent's buffer.
@@ -223,7 +224,16 @@ func (receiver *Receiver) storeSpans(request []byte, isJSON bool) (err error) {
 	if !isCounted {
 		return receiver.scanSpans(request, model.InputStock)
 	}
-	if receiver.sequences.addMarker(marker) {
+	wasStarted, wasStored := receiver.sequenceLog.findMarker(marker)
+	switch {
+	case !receiver.sequences.addMarker(marker):
+	case wasStored:
+		receiver.sink.RecordWatermark(marker.GetWatermark())
+	default:
+		receiver.sequenceLog.recordStart(marker)
+		if wasStarted { // Second copies can make up for a dropped span in the counts.
+			receiver.batcher.sinkErr = receiver.sink.RecordDrop(malformedRecordAge)
+		}
 		key := receiver.getKey()
 		receiver.batcher.addRecords(marker.RecordsBeforeSpans(key))
 		err = receiver.scanSpans(request, model.InputPlugin)
@@ -232,6 +242,7 @@ func (receiver *Receiver) storeSpans(request []byte, isJSON bool) (err error) {
 			receiver.sequences.removeMarker(marker)
 			return err
 		}
+		receiver.sequenceLog.recordStored(marker)
 		receiver.sink.RecordWatermark(marker.GetWatermark())
 	}
 	return err

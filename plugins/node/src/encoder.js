@@ -81,6 +81,7 @@ function writeSpan(writer, span) {
   }
   if (span.droppedEventsCount) writer.writeInteger(12, span.droppedEventsCount);
   for (const link of span.links) {
+    if (!link.context) continue;
     const start = writer.startMessage(13);
     writeContext(writer, link.context);
     writeAttributes(writer, 4, link.attributes, link.droppedAttributesCount);

@@ -6,6 +6,7 @@ const { getHeapStatistics } = require('node:v8');
 const { encodeRequest } = require('./encoder');
 const { generateId } = require('./ids');
 const { estimateSpanBytes } = require('./size');
+const { setUnreported, watchWorkers } = require('./workers');
 
 /** @import { tracing } from '@opentelemetry/sdk-node' */
 /** @typedef {{span: tracing.ReadableSpan, byteCount: number}} QueuedSpan */
@@ -14,6 +15,7 @@ const { estimateSpanBytes } = require('./size');
 const EXPORT_INTERVAL_MS = 150;
 const SETTINGS_INTERVAL_MS = 5000;
 const FLUSH_TIMEOUT_MS = 2000;
+const RESOURCE_TIMEOUT_MS = 1000;
 const WARNING_INTERVAL_MS = 60_000;
 // Added to the age in an L record. The record is repeated if its delivery takes longer.
 const LOSS_MARGIN_MS = 1000;
@@ -65,6 +67,9 @@ class Exporter {
   #processId = generateId();
   #sequence = 0;
   #watermark = readWatermark(); // Of the previous round.
+  #isAttached = false; // The agent has accepted a request.
+  /** @type {Promise<unknown> | undefined} */
+  #resourceDetection;
   #isExiting = false;
   #hasSentFinalExport = false;
   #lossTime = Infinity;
@@ -81,9 +86,21 @@ class Exporter {
     this.agent = agent;
     this.#maxQueueSize = maxQueueSize;
     this.#maxQueueBytes = Math.min(Math.max(MIN_QUEUE_BYTES, maxQueueSize * QUEUE_BYTES_PER_ITEM), getHeapStatistics().heap_size_limit * MAX_HEAP_RATIO);
+    watchWorkers((lossTime) => {
+      this.#lossTime = Math.min(this.#lossTime, lossTime);
+    });
     void this.#pollSettings();
     void this.#exportQueue();
     setInterval(() => void this.#exportQueue(), EXPORT_INTERVAL_MS).unref();
+  }
+
+  /**
+   * The SDK resolves asynchronous attributes only on request, which a stock exporter makes with its first sampled span.
+   * @param {tracing.ReadableSpan['resource']} resource
+   */
+  detectResource(resource) {
+    const detection = resource.waitForAsyncAttributes?.().catch(() => {}); // The SDK logs the error.
+    this.#resourceDetection = Promise.race([detection, sleep(RESOURCE_TIMEOUT_MS, undefined, { ref: false })]);
   }
 
   /** @param {tracing.ReadableSpan} span */
@@ -104,6 +121,7 @@ class Exporter {
 
   /** @param {string} line */
   addRecord(line) {
+    if (!this.#isAttached) setUnreported(true);
     if (this.#queue.length < this.#maxQueueSize + RECORD_RESERVE) this.#queue.push(line);
     else this.#lossTime = Math.min(this.#lossTime, performance.now());
   }
@@ -151,6 +169,7 @@ class Exporter {
     this.#isExporting = true;
     await undefined; // Encoding must not run inside the caller's span.end().
     while (this.#isExportRequested) {
+      if (this.#spanBytes > 0) await this.#resourceDetection;
       this.#isExportRequested = false;
       try {
         await this.#exportRound();
@@ -258,7 +277,11 @@ class Exporter {
       let minDelayMs = 0;
       try {
         const { status, retryAfterMs } = await this.agent.postBody('/v1/traces', body);
-        if (status === 200) return true;
+        if (status === 200) {
+          this.#isAttached = true;
+          setUnreported(false);
+          return true;
+        }
         this.#logWarning(`cannot export to ${this.agent.url.host}: status ${status}`);
         if (spans.length > 0 && (status === 400 || status === 413)) return false;
         minDelayMs = Math.max(retryAfterMs, status === 401 || status === 403 ? SETTINGS_INTERVAL_MS : 0);

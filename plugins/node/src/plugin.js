@@ -57,6 +57,7 @@ function attachPlugin(sdk, config) {
 
   const agent = new AgentClient(config);
   const exporter = new Exporter(agent, config.maxQueueSize);
+  exporter.detectResource(provider._resource ?? tracerOptions.resource ?? sdk['_resource']);
   const processor = new VisitProcessor(exporter);
   for (const { _exporter: stockExporter } of hasConfiguredProcessors(sdk) ? [] : stockProcessors) {
     if (stockExporter?.constructor.name === 'OTLPTraceExporter') filterDuplicates(stockExporter, agent);

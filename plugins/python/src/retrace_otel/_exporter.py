@@ -54,6 +54,7 @@ class Exporter:
         self._agent = agent
         self._provider = provider
         self._max_queue_bytes = max(MIN_QUEUE_BYTES, agent.max_queue_size * QUEUE_BYTES_PER_ITEM)
+        self._is_failing = False  # The latest attempt to export failed. A child inherits this.
         self._next_warning_time = 0.0
         self._start_thread(is_attached=True)
         # Many children end with exec or os._exit, so a child attaches to the agent only with its first record.
@@ -129,7 +130,7 @@ class Exporter:
         """
         start_time = time.monotonic()
         timeout_s = CHILD_WAIT_S + min(CHILD_WAIT_RATIO * (start_time - self._start_time) - self._waited_s, 0)
-        if timeout_s > 0:
+        if timeout_s > 0 and not self._is_failing:
             self._is_detaching = parent_visits.find_free_slot() >= 0
             if self.flush(timeout_s):
                 self.flush(start_time + timeout_s - time.monotonic())
@@ -236,6 +237,7 @@ class Exporter:
                 status, cause, retry_after_s = 0, repr(error), 0
             else:
                 cause, retry_after_s = f"status {status}", self._connection.retry_after_s
+            self._is_failing = status != 200
             if status == 200:
                 return True
             self._log_warning(f"cannot export to {self._agent.host}:{self._agent.port}: {cause}")

@@ -1,7 +1,9 @@
 // Runs the commands of driver_test.go.
 'use strict';
 
+const { once } = require('node:events');
 const readline = require('node:readline');
+const { Worker } = require('node:worker_threads');
 const { trigger } = require('@dalmora-pay/retrace-otel');
 const { ROOT_CONTEXT, SpanKind, context, propagation, trace } = require('@opentelemetry/api');
 
@@ -39,8 +41,13 @@ const operations = {
   },
   end: ({ span }) => spans[span].end(),
   flush: () => trace.getTracerProvider().getDelegate().forceFlush(),
-  async set_all_fields({ span }) {
-    await spans[span].resource.waitForAsyncAttributes(); // The stock exporter waits for them, and the plug-in does not.
+  link_without_context: () => tracer.startSpan('a', { links: [{ context: undefined }] }).end(),
+  async terminate_worker() {
+    const worker = new Worker(require.resolve('./worker.js'));
+    await once(worker, 'message');
+    await worker.terminate();
+  },
+  set_all_fields({ span }) {
     const numbers = [0, 128, -5, 2 ** 32, 2 ** 53, 2 ** 63, 0.5];
     const texts = ['', 'é', '😀', ...[48, 49, 127, 128, 16_383, 16_384].map((length) => 'x'.repeat(length)), null];
     spans[span].setAttributes({ numbers, texts, flag: false }).addEvent('event', { numbers });

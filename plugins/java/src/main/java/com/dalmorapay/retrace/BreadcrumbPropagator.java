@@ -10,6 +10,7 @@ import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.context.propagation.TextMapPropagator;
 import io.opentelemetry.context.propagation.TextMapSetter;
 import io.opentelemetry.sdk.trace.ReadableSpan;
+import java.net.URLConnection;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Locale;
@@ -94,10 +95,7 @@ final class BreadcrumbPropagator implements TextMapPropagator {
     SpanContext context = span.getSpanContext();
     SpanState state = SpanState.find(context);
     SpanKind kind = state == null ? SpanKind.INTERNAL : state.kind;
-    // The RabbitMQ instrumentation, for one, injects twice into each message.
-    Map<?, ?> headers = carrier instanceof Map ? (Map<?, ?>) carrier : null;
-    String previous =
-        headers == null ? null : headers.get("traceparent") + " " + headers.get(HEADER_NAME);
+    String previous = readTraceContext(carrier);
     String callId =
         state == null ? null : state.visit.injectSpan(state, previous, getDestination(span));
     if (callId == null) {
@@ -116,6 +114,26 @@ final class BreadcrumbPropagator implements TextMapPropagator {
     boolean hasRoom =
         joined.length() <= MAX_HEADER_LENGTH && header.split(",").length < MAX_MEMBER_COUNT;
     return hasRoom ? joined : header;
+  }
+
+  /**
+   * Returns the headers of an earlier injection, or null for a carrier that only its setter knows.
+   * The RabbitMQ instrumentation, for one, injects twice into each message.
+   */
+  private static String readTraceContext(Object carrier) {
+    if (carrier instanceof Map) {
+      Map<?, ?> headers = (Map<?, ?>) carrier;
+      return headers.get("traceparent") + " " + headers.get(HEADER_NAME);
+    }
+    if (!(carrier instanceof URLConnection)) {
+      return null;
+    }
+    try {
+      URLConnection request = (URLConnection) carrier;
+      return request.getRequestProperty("traceparent") + request.getRequestProperty(HEADER_NAME);
+    } catch (IllegalStateException e) { // It is connected.
+      return null;
+    }
   }
 
   /** Returns "host:port", or null unless the attributes of {@code span} have both. */
