@@ -151,4 +151,7 @@ func (s *serverSet) closeAll() {
 		s.grpc.Stop()
 		s.acceptors.Wait()
 	}
+	if s.sequenceLog != nil {
+		_ = s.sequenceLog.Close()
+	}
 }

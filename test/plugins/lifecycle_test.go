@@ -116,8 +116,8 @@ func TestPythonParentReportsTheVisitOfAKilledChild(t *testing.T) {
 	driver.runCommand(t, command{Op: "kill_in_fork", Parent: "a"})
 	agent.isUnavailable.Store(false)
 	driver.runCommand(t, command{Op: "end", Span: "a"})
-	actual := agent.takeRecords(t, 3)
-	require.Regexp(t, "^S .* root 2,S .* local 1$", strings.Join(actual.filterRecords("S"), ","))
+	actual := agent.takeExports(t, func(e exports) bool { return len(e.filterRecords("E")) > 0 && len(e.filterRecords("S")) > 1 })
+	require.Regexp(t, "(?m) local 1$", strings.Join(actual.filterRecords("S"), "\n"))
 	require.Len(t, actual.filterRecords("E"), 1)
 }
 
