@@ -467,7 +467,7 @@ func TestEndlessTraceHasBoundedReportVolume(t *testing.T) {
 	if reportedCallCount > 10*callCount {
 		t.Fatalf("updates for %d calls listed %d calls, expected at most 10 times as many", callCount, reportedCallCount)
 	}
-	requireEqual(t, "flags", model.ReportAnswer|model.ReportSizeLimit, f.pinTrace(id).Flags)
+	requireEqual(t, "flags", model.ReportAnswer|model.ReportRecordsDropped, f.pinTrace(id).Flags)
 }
 
 func TestPinStopsAtTraceSizeLimit(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 
 const (
 	targetBlockBytes = 60 << 10
-	// maxBreadcrumbCount limits the visits and calls of one pin. A pin with more has model.ReportSizeLimit.
+	// maxBreadcrumbCount limits the visits and calls of one pin. A pin with more has model.ReportRecordsDropped, which proves no lost span.
 	maxBreadcrumbCount = 1 << 16
 	// maxStreamBytes limits a pin's stream, which repeats sources that model.MaxTraceBytes does not count.
 	maxStreamBytes = 2 * model.MaxTraceBytes
@@ -203,7 +203,7 @@ func (x *transaction) recordActivity(at summary.Time) {
 // VisitBreadcrumbs implements ring.Visitor.
 func (x *transaction) VisitBreadcrumbs(encoded []byte) {
 	if x.breadcrumbs.Merge(encoded); x.breadcrumbs.Truncate(maxBreadcrumbCount) {
-		x.flags |= model.ReportSizeLimit
+		x.flags |= model.ReportRecordsDropped
 	}
 }
 

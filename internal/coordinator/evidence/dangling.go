@@ -179,14 +179,15 @@ func (s *gapSearch) isOtherCall(child, parent *spanLink) bool {
 	if child.flags&parent.flags&linkCall == 0 {
 		return false
 	}
-	parentHost, childHost := s.getDestinationHost(parent), s.getDestinationHost(child)
-	return parentHost != "" && (child.flags&linkExempt != 0 || childHost != "" && childHost != parentHost)
+	parentAddress, childAddress := s.getAddress(parent), s.getAddress(child)
+	isDifferent := func(a, b string) bool { return a != "" && b != "" && a != b }
+	return parentAddress.Host != "" && child.flags&linkExempt != 0 ||
+		isDifferent(parentAddress.Hostname(), childAddress.Hostname()) || isDifferent(parentAddress.Port(), childAddress.Port())
 }
 
-// getDestinationHost returns the host in the address of a call that expects a callee, or the empty string.
-func (s *gapSearch) getDestinationHost(call *spanLink) string {
-	address := url.URL{Host: settings.ParseDestination(string(s.trace.structure.getText(call))).Address}
-	return address.Hostname()
+// getAddress returns the address of a call that expects a callee. Its host is empty for any other span.
+func (s *gapSearch) getAddress(call *spanLink) url.URL {
+	return url.URL{Host: settings.ParseDestination(string(s.trace.structure.getText(call))).Address}
 }
 
 func (s *gapSearch) addCredit(child *spanLink, parentIndex int) {

@@ -346,8 +346,8 @@ func (s *randomSchedule) drainHost(host *simulatedHost) {
 	})
 }
 
-func TestHostThatTheRegistryForgotStaysListed(t *testing.T) {
-	for _, seed := range []uint64{1819, 36688, 42730} {
+func TestHostStaysListedAfterTheLateWindow(t *testing.T) {
+	for _, seed := range []uint64{1819, 17732, 36688, 42730} {
 		checkSchedule(t, seed, getBusyTick(seed))
 	}
 }

@@ -3,11 +3,26 @@ package assembly
 import (
 	"encoding/hex"
 	"slices"
+	"time"
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
+
+// maxStatusDelay is just below the 40 s within which a trigger has a status.
+const maxStatusDelay = 39500 * time.Millisecond
+
+// maxLeaderClockError allows for a trigger and a revision that different leaders have dated.
+const maxLeaderClockError = time.Second
+
+// isStatusDue reports whether latest has finished the oldest pending trigger, which only later triggers keep pending, and whether
+// that trigger can wait no longer for them.
+func isStatusDue(latest *manifest.Manifest, oldest model.Trigger) bool {
+	return latest.StoredAtUnixMicro > oldest.AcceptedAtUnixMicro+maxLeaderClockError.Microseconds() &&
+		time.Since(time.UnixMicro(oldest.AcceptedAtUnixMicro)) >= maxStatusDelay &&
+		slices.ContainsFunc(latest.Triggers, func(listed model.Trigger) bool { return listed.Name == oldest.Name })
+}
 
 // describeTrace converts the latest manifest of a trace. A finished status holds until a new trigger or new spans, so a
 // pending trigger with no name does not change it.
@@ -19,8 +34,8 @@ func describeTrace(latest *manifest.Manifest, stored *model.StoredTrace) (*clien
 		Missing:   []client.Missing{},
 		Warnings:  []client.Warning{},
 	}
-	isNamed := func(trigger model.Trigger) bool { return trigger.Name != "" }
-	if len(stored.Revisions) == 0 || latest.Status == model.StatusCollecting || slices.ContainsFunc(stored.Pending, isNamed) {
+	pendingIndex := slices.IndexFunc(stored.Pending, func(trigger model.Trigger) bool { return trigger.Name != "" })
+	if len(stored.Revisions) == 0 || latest.Status == model.StatusCollecting || pendingIndex >= 0 && !isStatusDue(latest, stored.Pending[pendingIndex]) {
 		return trace, nil
 	}
 	trace.Status, trace.FinishedAt = latest.Status.String(), convertTime(latest.StoredAtUnixMicro)
@@ -31,6 +46,12 @@ func describeTrace(latest *manifest.Manifest, stored *model.StoredTrace) (*clien
 		}
 	}
 	entries, err := latest.ListMissing(stored.Revisions[len(stored.Revisions)-1].Shared)
+	if pendingIndex >= 0 {
+		trace.Status = client.StatusIncomplete
+		entries = append(entries, manifest.Missing{
+			Host: stored.Pending[pendingIndex].Host, Reason: model.ReasonStillRunning, Detail: "the hosts have not verified a later trigger yet",
+		})
+	}
 	for _, missing := range entries {
 		trace.Missing = append(trace.Missing, client.Missing{
 			Host: missing.Host, Reason: string(missing.Reason), Confirmed: missing.Confirmed, Detail: missing.Detail,
