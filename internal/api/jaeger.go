@@ -2,9 +2,11 @@ package api
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,6 +19,8 @@ import (
 	"github.com/dalmora-pay/retrace/internal/network/httpapi"
 	"github.com/dalmora-pay/retrace/internal/revision/assembly"
 )
+
+const possibleMatchWarning = "Possible match: this trace has more distinct values than are indexed, so it may lack the operation or a tag of the search."
 
 // newJaegerHandler wraps the elements that writeData appends, or its error, in the response envelope of Jaeger's query API.
 func (e endpoints) newJaegerHandler(writeData func(*http.Request, *jsonList) error) http.Handler {
@@ -40,8 +44,21 @@ func (e endpoints) listJaegerServices(request *http.Request, data *jsonList) err
 	return e.writeJaegerNames(request, data, model.TermService, "")
 }
 
+// escapeJaegerService makes the service in a request for operations one path segment. Grafana does not escape it, and
+// http.ServeMux would remove its empty and dot segments.
+func escapeJaegerService(next http.Handler) http.Handler {
+	const prefix, suffix = "/jaeger/api/services/", "/operations"
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		rest, hasPrefix := strings.CutPrefix(request.URL.Path, prefix)
+		if service, hasSuffix := strings.CutSuffix(rest, suffix); hasPrefix && hasSuffix {
+			request = request.Clone(request.Context())
+			request.URL.RawPath = prefix + strings.ReplaceAll(url.PathEscape(service), ".", "%2E") + suffix
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
 func (e endpoints) listJaegerOperations(request *http.Request, data *jsonList) error {
-	// Grafana does not escape a slash in a service name, so the name may span several path segments.
 	service, found := strings.CutSuffix(request.PathValue("path"), "/operations")
 	if !found {
 		return newNotFoundError("expected the path /jaeger/api/services/SERVICE/operations")
@@ -58,11 +75,13 @@ func (e endpoints) writeJaegerNames(request *http.Request, data *jsonList, kind 
 }
 
 func (e endpoints) getJaegerTrace(request *http.Request, data *jsonList) error {
-	return e.visitTrace(request, data.startElement().writeJaegerTrace)
+	return e.visitTrace(request, func(trace *client.Trace, spans *assembly.Assembler) error {
+		return data.startElement().writeJaegerTrace(trace, spans, describeIncompleteness(trace))
+	})
 }
 
 func (e endpoints) searchJaegerTraces(request *http.Request, data *jsonList) error {
-	parameters, err := convertJaegerParameters(request.URL.Query())
+	parameters, err := convertJaegerParameters(request.URL.RawQuery)
 	if err != nil {
 		return err
 	}
@@ -70,13 +89,22 @@ func (e endpoints) searchJaegerTraces(request *http.Request, data *jsonList) err
 	if err != nil {
 		return err
 	}
-	result, err := e.findMatches(request.Context(), query, buildSpanFilter(query, parameters))
+	filter := buildSpanFilter(query, parameters)
+	result, err := e.findMatches(request.Context(), query, filter)
 	if result.resumeAfter != nil { // The protocol has no page token.
 		err = newSearchTimeoutError(*result.resumeAfter)
 	}
 	ids := make([]model.TraceID, len(result.matches))
 	for index, match := range result.matches {
 		ids[index] = match.header.TraceID
+	}
+	var possibleIDs []model.TraceID
+	if err == nil && len(ids) < query.Limit {
+		if filter != nil {
+			query = buildCandidateQuery(query)
+		}
+		possibleIDs, err = e.findPossibleMatches(request.Context(), query, result.matches)
+		ids = append(ids, possibleIDs[:min(len(possibleIDs), query.Limit-len(ids))]...)
 	}
 	if auditTraces(request, describeSearch(parameters), ids); err != nil {
 		return err
@@ -85,16 +113,20 @@ func (e endpoints) searchJaegerTraces(request *http.Request, data *jsonList) err
 		if trace == nil { // It was deleted or expired after the search.
 			return nil
 		}
-		return data.startElement().writeJaegerTrace(trace, spans)
+		warnings := describeIncompleteness(trace)
+		if slices.Contains(possibleIDs, trace.TraceID) {
+			warnings = slices.Insert(warnings, 0, possibleMatchWarning)
+		}
+		return data.startElement().writeJaegerTrace(trace, spans, warnings)
 	})
 }
 
 // writeJaegerTrace repeats the warnings on the root spans, or else on the last span, because Grafana shows only the
 // warnings of spans.
-func (s *responseStream) writeJaegerTrace(trace *client.Trace, spans *assembly.Assembler) error {
+func (s *responseStream) writeJaegerTrace(trace *client.Trace, spans *assembly.Assembler, warnings []string) error {
 	s.writeJSON(`{"traceID":`, trace.TraceID)
 	s.WriteString(`,"spans":[`)
-	converter, list, warnings := jaegerjson.NewConverter(), jsonList{stream: s}, describeIncompleteness(trace)
+	converter, list := jaegerjson.NewConverter(), jsonList{stream: s}
 	remainingCount, hasRoot := 0, false
 	for _, host := range trace.Hosts {
 		remainingCount += host.SpanCount
@@ -114,44 +146,69 @@ func (s *responseStream) writeJaegerTrace(trace *client.Trace, spans *assembly.A
 	return err
 }
 
-// convertJaegerParameters maps Jaeger's search parameters to those of GET /api/v1/traces.
-func convertJaegerParameters(jaeger url.Values) (url.Values, error) {
-	parameters := url.Values{
-		"service": jaeger["service"], "operation": jaeger["operation"], "min_duration": jaeger["minDuration"], "max_duration": jaeger["maxDuration"],
+// convertJaegerParameters maps Jaeger's search parameters to those of GET /api/v1/traces. Jaeger's names and values are literal.
+func convertJaegerParameters(rawQuery string) (url.Values, error) {
+	jaeger, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return nil, newInvalidError("parse query string: %v", err)
 	}
-	if limit := jaeger.Get("limit"); limit != "0" {
-		parameters.Set("limit", limit)
-	}
-	for jaegerName, name := range map[string]string{"start": "from", "end": "to"} {
-		if text := jaeger.Get(jaegerName); text != "" {
-			microseconds, err := strconv.ParseInt(text, 10, 64)
-			if err != nil {
-				return nil, newInvalidError("parameter %s=%q: expected Unix microseconds", jaegerName, text)
+	parameters := url.Values{}
+	for name, values := range jaeger {
+		for _, value := range values {
+			if value == "" {
+				continue
 			}
-			parameters.Set(name, time.UnixMicro(microseconds).UTC().Format(time.RFC3339Nano))
+			if err := addJaegerParameter(parameters, name, value); err != nil {
+				return nil, newInvalidError("parameter %s=%q: %v", name, value, err)
+			}
 		}
 	}
-	var tags map[string]string
-	if text := jaeger.Get("tags"); text != "" && json.Unmarshal([]byte(text), &tags) != nil {
-		return nil, newInvalidError("parameter tags=%q: expected a JSON object of strings", text)
-	}
-	for key, value := range tags {
-		addJaegerTag(parameters, key, value)
-	}
-	for _, tag := range jaeger["tag"] {
-		key, value, _ := strings.Cut(tag, ":")
-		addJaegerTag(parameters, key, value)
-	}
 	return parameters, nil
+}
+
+func addJaegerParameter(parameters url.Values, name, value string) error {
+	switch name {
+	case "service", "operation":
+		parameters.Add(name, quoteValue(value))
+	case "minDuration", "maxDuration":
+		parameters.Add(strings.TrimSuffix(name, "Duration")+"_duration", value)
+	case "limit":
+		if value != "0" {
+			parameters.Add(name, value)
+		}
+	case "start", "end":
+		microseconds, err := strconv.ParseInt(value, 10, 64)
+		if err != nil {
+			return errors.New("expected Unix microseconds")
+		}
+		parameters.Add(map[string]string{"start": "from", "end": "to"}[name], time.UnixMicro(microseconds).UTC().Format(time.RFC3339Nano))
+	case "tags":
+		var tags map[string]string
+		if json.Unmarshal([]byte(value), &tags) != nil {
+			return errors.New("expected a JSON object of strings")
+		}
+		for key, text := range tags {
+			addJaegerTag(parameters, key, text)
+		}
+	case "tag":
+		key, text, _ := strings.Cut(value, ":")
+		addJaegerTag(parameters, key, text)
+	case "lookback", "prettyPrint", "raw": // They select no traces in Jaeger either.
+	default:
+		return errors.New("unknown parameter")
+	}
+	return nil
 }
 
 func addJaegerTag(parameters url.Values, key, value string) {
 	switch key {
 	case "error":
 		parameters.Add("has_error", value)
-	case "retrace.trigger", "retrace.status", "retrace.confirmed_loss":
+	case "retrace.trigger":
+		parameters.Add("trigger", quoteValue(value))
+	case "retrace.status", "retrace.confirmed_loss":
 		parameters.Add(strings.TrimPrefix(key, "retrace."), value)
 	default:
-		parameters.Add("attribute", key+"="+value)
+		parameters.Add("attribute", quoteValue(key)+"="+quoteValue(value))
 	}
 }

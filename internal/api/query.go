@@ -18,6 +18,8 @@ const (
 	maxRepeatedValues = 16
 )
 
+var errInvalidPageToken = errors.New("expected the next_page_token of an earlier response")
+
 // buildQuery ignores empty values and space around a value. It rejects an unknown or repeated parameter, which would otherwise change the search
 // silently.
 func buildQuery(parameters url.Values) (model.Query, error) {
@@ -34,12 +36,22 @@ func buildQuery(parameters url.Values) (model.Query, error) {
 			if value = strings.TrimSpace(value); value == "" {
 				continue
 			}
-			if err := applyParameter(&query, name, value, strings.TrimSpace(parameters.Get("service"))); err != nil {
+			if err := applyParameter(&query, name, value, getFirstService(parameters)); err != nil {
 				return query, newInvalidError("parameter %s=%q: %v", name, value, err)
 			}
 		}
 	}
 	return query, checkRanges(&query)
+}
+
+// getFirstService returns the first value of the parameter service that is not empty, or "".
+func getFirstService(parameters url.Values) string {
+	for _, value := range parameters["service"] {
+		if value = strings.TrimSpace(value); value != "" {
+			return value
+		}
+	}
+	return ""
 }
 
 func checkRanges(query *model.Query) error {
@@ -68,7 +80,7 @@ func applyParameter(query *model.Query, name, value, service string) (err error)
 	case "status":
 		query.Status, err = parseStatus(value)
 	case "page_token":
-		query.After, err = parsePageToken(value)
+		query.After, query.EndPositions, err = parsePageToken(value)
 	case "confirmed_loss":
 		if query.ConfirmedLoss = new(value == "true"); value != "true" && value != "false" {
 			return errors.New("expected true or false")
@@ -131,6 +143,14 @@ func unquoteValue(value string) string {
 	return value
 }
 
+// quoteValue adds double quotes to a value that buildTermValue would otherwise alter.
+func quoteValue(value string) string {
+	if unquoteValue(strings.TrimSpace(value)) == value {
+		return value
+	}
+	return `"` + value + `"`
+}
+
 func parseTime(text string) (time.Time, error) {
 	value, err := time.Parse(time.RFC3339, text)
 	if err != nil {
@@ -148,18 +168,32 @@ func parseStatus(text string) (model.Status, error) {
 	return 0, errors.New("expected collecting, complete or incomplete")
 }
 
-func formatPageToken(last model.Cursor) string {
-	return fmt.Sprintf("%d_%s_%d", last.AcceptedAtUnixMicro, last.TraceID, last.Duration)
+// formatPageToken encodes model.Query.After and model.Query.EndPositions.
+func formatPageToken(last model.Cursor, endPositions []int64) string {
+	token := fmt.Appendf(nil, "%d_%s_%d", last.AcceptedAtUnixMicro, last.TraceID, last.Duration)
+	for _, position := range endPositions {
+		token = fmt.Appendf(token, "_%x", position)
+	}
+	return string(token)
 }
 
-func parsePageToken(token string) (*model.Cursor, error) {
-	timeText, rest, _ := strings.Cut(token, "_")
-	idText, durationText, _ := strings.Cut(rest, "_")
-	acceptedAt, timeError := strconv.ParseInt(timeText, 10, 64)
-	duration, durationError := strconv.ParseUint(durationText, 10, 63)
-	id, idError := model.ParseTraceID(idText)
-	if errors.Join(timeError, durationError, idError) != nil {
-		return nil, errors.New("expected the next_page_token of an earlier response")
+func parsePageToken(token string) (after *model.Cursor, endPositions []int64, err error) {
+	fields := strings.Split(token, "_")
+	if len(fields) < 3 {
+		return nil, nil, errInvalidPageToken
 	}
-	return &model.Cursor{Duration: time.Duration(duration), AcceptedAtUnixMicro: acceptedAt, TraceID: id}, nil
+	acceptedAt, timeError := strconv.ParseInt(fields[0], 10, 64)
+	id, idError := model.ParseTraceID(fields[1])
+	duration, durationError := strconv.ParseUint(fields[2], 10, 63)
+	if errors.Join(timeError, durationError, idError) != nil {
+		return nil, nil, errInvalidPageToken
+	}
+	for _, field := range fields[3:] {
+		position, err := strconv.ParseUint(field, 16, 63)
+		if err != nil {
+			return nil, nil, errInvalidPageToken
+		}
+		endPositions = append(endPositions, int64(position))
+	}
+	return &model.Cursor{Duration: time.Duration(duration), AcceptedAtUnixMicro: acceptedAt, TraceID: id}, endPositions, nil
 }

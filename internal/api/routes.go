@@ -29,6 +29,8 @@ type Backend interface {
 	// ForEachTrace calls visit in the order of ids, and returns its first error.
 	ForEachTrace(ctx context.Context, ids []model.TraceID, visit func(model.TraceID, model.StoredTrace) error) error
 	Search(ctx context.Context, query model.Query) ([]model.TraceHeader, error)
+	// ListEndPositions returns the current value for model.Query.EndPositions.
+	ListEndPositions(ctx context.Context) ([]int64, error)
 	// ListTerms returns the values of a kind of term that start with prefix.
 	ListTerms(ctx context.Context, kind model.TermKind, prefix string) (model.TermList, error)
 	// GetIndexedAttributes returns the attribute keys that a search may name.
@@ -87,7 +89,7 @@ func newHandler(dependencies Dependencies, guard *httpapi.Guard) http.Handler {
 	httpapi.RegisterMonitoring(mux, guard, e.Metrics, e.Backend.CheckReady)
 	httpapi.RegisterFallback(mux)
 	webui.Register(mux)
-	return httpapi.WithAdvice(mux, e.Backend.GetRecoveryAdvice)
+	return httpapi.WithAdvice(escapeJaegerService(mux), e.Backend.GetRecoveryAdvice)
 }
 
 // endpoint is a handler that returns an error instead of writing it. It returns nil once it has started a response.

@@ -27,6 +27,11 @@ func (e endpoints) listTraces(writer http.ResponseWriter, request *http.Request)
 		return err
 	}
 	httpapi.SetAuditObject(request, describeSearch(parameters))
+	if query.SlowestFirst && query.EndPositions == nil { // A later revision may change the sort key of a trace.
+		if query.EndPositions, err = e.Backend.ListEndPositions(request.Context()); err != nil {
+			return err
+		}
+	}
 	pageSize, filter := query.Limit, buildSpanFilter(query, parameters)
 	query.Limit++ // One more result shows whether another page exists.
 	result, err := e.findMatches(request.Context(), query, filter)
@@ -42,7 +47,7 @@ func (e endpoints) listTraces(writer http.ResponseWriter, request *http.Request)
 	}
 	page := client.Page{Traces: make([]client.Summary, len(matches))}
 	if last != nil {
-		if page.NextPageToken = formatPageToken(*last); query.SlowestFirst {
+		if page.NextPageToken = formatPageToken(*last, query.EndPositions); query.SlowestFirst {
 			query.MinDuration = last.Duration
 		} else {
 			query.From = time.UnixMicro(last.AcceptedAtUnixMicro)

@@ -36,7 +36,7 @@ type searchResult struct {
 
 // buildSpanFilter returns nil if the index alone can answer query, which buildQuery has made from parameters.
 func buildSpanFilter(query model.Query, parameters url.Values) *assembly.SpanFilter {
-	service := strings.TrimSpace(parameters.Get("service"))
+	service := getFirstService(parameters)
 	hasError := query.Terms.Contains(model.TermError, nil)
 	if service == "" || !hasError && !query.SlowestFirst && query.MinDuration == 0 && query.MaxDuration == 0 {
 		return nil
@@ -117,6 +117,9 @@ func (s *spanSearch) addMatches(ctx context.Context, headers []model.TraceHeader
 	return s.Backend.ForEachTrace(ctx, ids, func(id model.TraceID, stored model.StoredTrace) error {
 		header := &headers[0]
 		headers = headers[1:]
+		for s.query.EndPositions != nil && len(stored.Revisions) > 1 && stored.Revisions[len(stored.Revisions)-1].Header.Revision > header.Revision {
+			stored.Revisions = stored.Revisions[:len(stored.Revisions)-1]
+		}
 		return s.Budget.RunTask(ctx, func() error {
 			duration, found, err := s.assembler.FindLongestSpan(ctx, id, stored, s.filter)
 			if found && duration >= s.query.MinDuration && (s.query.MaxDuration == 0 || duration <= s.query.MaxDuration) {

@@ -44,6 +44,7 @@ func (n *Node) registerPeerHandlers(mux *http.ServeMux) {
 	lookupOperation.register(n, mux)
 	searchOperation.register(n, mux)
 	termsOperation.register(n, mux)
+	endPositionOperation.register(n, mux)
 	n.registerStorageHandlers(mux)
 	refusalListOperation.register(n, mux)
 	refusalCommandOperation.register(n, mux)

@@ -14,6 +14,9 @@ import (
 // readTimeout bounds one request to a shard, including the transfer of a large trace.
 const readTimeout = time.Minute
 
+// bytesPerSearchResult covers a typical header, its copies, and the further ones that the shards return for it.
+const bytesPerSearchResult = 2 << 10
+
 type termsRequest struct {
 	Kind   model.TermKind
 	Prefix string
@@ -22,12 +25,18 @@ type termsRequest struct {
 var (
 	searchOperation = shardOperation[model.Query, []model.TraceHeader]{"/shard/v1/search", (*replica).waitForReadIndex, (*replica).searchTraces}
 	termsOperation  = shardOperation[termsRequest, model.TermList]{"/shard/v2/terms", (*replica).waitForReadIndex, (*replica).listTerms}
+
+	endPositionOperation = shardOperation[struct{}, int64]{"/shard/v1/end-position", (*replica).waitForReadIndex, (*replica).getEndPosition}
 )
 
 func (r *replica) waitForReadIndex(ctx context.Context) error { return r.group.WaitForReadIndex(ctx) }
 
 func (r *replica) searchTraces(ctx context.Context, query model.Query) ([]model.TraceHeader, error) {
 	return r.store.SearchWithin(ctx, query, r.node.config.Budget)
+}
+
+func (r *replica) getEndPosition(context.Context, struct{}) (int64, error) {
+	return r.store.GetEndPosition(), nil
 }
 
 func (r *replica) listTerms(ctx context.Context, request termsRequest) (model.TermList, error) {
@@ -56,12 +65,30 @@ func (n *Node) listShardIndexes() (shards []int, err error) {
 	return shards, nil
 }
 
+// ListEndPositions returns the current value for model.Query.EndPositions.
+func (n *Node) ListEndPositions(ctx context.Context) ([]int64, error) {
+	shards, err := n.listShardIndexes()
+	if err != nil {
+		return nil, err
+	}
+	positions := make([]int64, len(shards))
+	return positions, readShards(ctx, shards, func(ctx context.Context, shard int) (err error) {
+		positions[shard], _, err = endPositionOperation.run(ctx, n, shard, struct{}{})
+		return err
+	})
+}
+
 // Search returns one page of query.Limit results. It fails if any shard cannot answer, so a page is never silently short.
 func (n *Node) Search(ctx context.Context, query model.Query) ([]model.TraceHeader, error) {
 	shards, err := n.listShardIndexes()
 	if err != nil {
 		return nil, err
 	}
+	release, err := n.reserveMemory(ctx, int64(query.Limit)*bytesPerSearchResult)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	return searchShards(ctx, query, shards, func(ctx context.Context, shard int, query model.Query) ([]model.TraceHeader, error) {
 		page, _, err := searchOperation.run(ctx, n, shard, query)
 		return page, err

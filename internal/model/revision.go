@@ -109,7 +109,9 @@ type Query struct {
 	SlowestFirst  bool // Otherwise results are newest first.
 	// After continues a search. Results are in the order of Cursor.Compare.
 	After *Cursor
-	Limit int
+	// EndPositions holds a log position for each shard, or is nil. The search ignores the revisions from that position on.
+	EndPositions []int64 `json:",omitempty"`
+	Limit        int
 }
 
 // GetCursor returns the sort key of a trace in the results of query.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
@@ -23,17 +24,37 @@ const (
 	candidatesPerTask  = 64
 )
 
+// scratchPool lets only the searches that have a processor hold the columns of a table.
+var scratchPool = sync.Pool{New: func() any { return new(table.Scratch) }}
+
 // Search returns the latest header of each trace whose latest revision matches, in the order of model.Query.After.
 func (s *Shard) Search(ctx context.Context, query model.Query) ([]model.TraceHeader, error) {
-	return s.SearchWithin(ctx, query, nil)
+	return s.runSearch(ctx, query, nil, slices.Clip)
 }
 
-// SearchWithin is Search with the processors and the memory of limits.
+// SearchWithin is Search with the processors and the memory of limits. Its headers have only the terms of selectSummaryTerms.
 func (s *Shard) SearchWithin(ctx context.Context, query model.Query, limits *budget.Budget) ([]model.TraceHeader, error) {
+	return s.runSearch(ctx, query, limits, selectSummaryTerms)
+}
+
+// selectSummaryTerms returns a copy without attributes and operations, of which one trace may have megabytes.
+func selectSummaryTerms(terms model.Terms) (selected model.Terms) {
+	for kind, value := range terms.All() {
+		if kind != model.TermAttribute && kind != model.TermOperation {
+			selected = model.AppendTerm(selected, kind, value)
+		}
+	}
+	return selected
+}
+
+// GetEndPosition returns this shard's element of model.Query.EndPositions.
+func (s *Shard) GetEndPosition() int64 { return s.getCatalog().EndPosition }
+
+func (s *Shard) runSearch(ctx context.Context, query model.Query, limits *budget.Budget, selectTerms func(model.Terms) model.Terms) ([]model.TraceHeader, error) {
 	if query.Limit <= 0 || query.Limit > MaxSearchLimit {
 		query.Limit = MaxSearchLimit
 	}
-	search := searcher{shard: s, query: &query, limits: limits, minAcceptedAt: math.MinInt64, maxAcceptedAt: math.MaxInt64}
+	search := searcher{shard: s, query: &query, limits: limits, selectTerms: selectTerms, minAcceptedAt: math.MinInt64, maxAcceptedAt: math.MaxInt64}
 	if !query.From.IsZero() {
 		search.minAcceptedAt = query.From.UnixMicro()
 	}
@@ -46,6 +67,9 @@ func (s *Shard) SearchWithin(ctx context.Context, query model.Query, limits *bud
 	err := s.readIndexed(ctx, func(state *catalog.Catalog) error {
 		search.results, search.hasLoss, search.reader = nil, state.HasLoss(), traceReader{packs: s.backend.NewReader(), state: state}
 		defer search.reader.packs.Close()
+		if search.endPosition = state.EndPosition; s.number < len(query.EndPositions) {
+			search.endPosition = query.EndPositions[s.number]
+		}
 		return search.searchPacks(ctx, state.ListPacks())
 	})
 	if err != nil {
@@ -62,7 +86,8 @@ type searcher struct {
 	minAcceptedAt, maxAcceptedAt int64 // Both are inclusive.
 	hasLoss                      bool  // See catalog.Catalog.HasLoss.
 	reader                       traceReader
-	scratch                      table.Scratch
+	selectTerms                  func(model.Terms) model.Terms
+	endPosition                  int64               // See model.Query.EndPositions.
 	results                      []model.TraceHeader // The best so far, sorted.
 }
 
@@ -140,18 +165,20 @@ func (s *searcher) selectCandidates(reader *table.Reader, pack catalog.Pack, aft
 			query.ConfirmedLoss = nil
 		}
 	}
-	reader.Scratch = s.scratch
+	scratch := scratchPool.Get().(*table.Scratch)
+	defer scratchPool.Put(scratch)
+	reader.Scratch = *scratch
 	err = reader.ForEachMatch(&query, func(row table.Row, cursor model.Cursor) {
 		if isFull && cursor.Compare(best[maxCount-1].cursor) > 0 || after != nil && cursor.Compare(*after) <= 0 {
 			return
 		}
-		if int64(row.PageOffset) < pack.Length && row.AcceptedAtUnixMicro >= s.minAcceptedAt && row.AcceptedAtUnixMicro <= s.maxAcceptedAt {
+		if int64(row.PageOffset) < min(pack.Length, s.endPosition-pack.Position) && row.AcceptedAtUnixMicro >= s.minAcceptedAt && row.AcceptedAtUnixMicro <= s.maxAcceptedAt {
 			if best = append(best, candidate{cursor, pack.Position + int64(row.PageOffset)}); len(best) == 2*maxCount {
 				keepBest()
 			}
 		}
 	})
-	s.scratch = reader.Scratch
+	*scratch = reader.Scratch
 	keepBest()
 	return best, err
 }
@@ -168,6 +195,7 @@ func (s *searcher) addCandidates(ctx context.Context, candidates []candidate) er
 	}
 	var largestBytes int64
 	for index, match := range candidates {
+		pages[index] = slices.DeleteFunc(pages[index], s.isBeyondEnd)
 		if count := len(pages[index]); count > 0 && pages[index][count-1].Position != match.position && !s.isLost(pages[index][count-1]) && !s.matchesEarlierHeads() {
 			pages[index] = nil
 		}
@@ -195,6 +223,10 @@ func (s *searcher) addCandidates(ctx context.Context, candidates []candidate) er
 		}
 		return err
 	})
+}
+
+func (s *searcher) isBeyondEnd(location index.Location) bool {
+	return location.Position >= s.endPosition
 }
 
 func (s *searcher) isLost(location index.Location) bool {
@@ -254,6 +286,7 @@ func (s *searcher) addIfMatching(header *model.TraceHeader) {
 	if isListed {
 		return
 	}
+	header.Terms = s.selectTerms(header.Terms)
 	s.results = slices.Insert(s.results, rank, *header)
 	s.results = s.results[:min(len(s.results), s.query.Limit)]
 }
