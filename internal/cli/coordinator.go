@@ -42,6 +42,7 @@ func (config *coordinatorConfig) runCoordinator(ctx context.Context, logger *slo
 	if config.node.Budget, err = budget.NewForProcess(config.memoryLimitBytes, registry); err != nil {
 		return err
 	}
+	config.node.Store.MemoryLimitBytes = config.node.Budget.GetUsage().LimitBytes
 	server, err := api.Listen(config.api, config.node.Transport.CredentialsDirectory)
 	if err != nil {
 		return err

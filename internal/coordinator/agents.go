@@ -132,7 +132,7 @@ func (n *Node) describeHosts() []model.AgentStatus {
 		heartbeat := host.GetStatus()
 		leftAt, isExpired := host.GetDeparture()
 		agents = append(agents, model.AgentStatus{
-			Host: host.Name, Services: append([]string{}, host.GetInfo().Services...), Connected: host.IsResponsive(),
+			Host: host.Name, Services: append([]string{}, host.GetInfo().Services...), Connected: host.IsResponsive() || n.hub.IsChangingGateway(host),
 			Left: !leftAt.IsZero(), Expired: isExpired, LastHeardAt: host.GetLastHeardAt().UTC().Truncate(time.Millisecond),
 			Version: host.GetHello().Build.Release, SettingsRevision: host.GetHello().Settings.Revision,
 			HistorySeconds: heartbeat.SpanHistory.Seconds(), Wrapped: heartbeat.Wrapped,

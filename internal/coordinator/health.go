@@ -76,11 +76,17 @@ func listDegradations(status *model.ClusterStatus) []model.Problem {
 		Impact: "Their shards stop if that peer is cut off.",
 		Remedy: "Wait before you stop another coordinator. If this lasts, repair the network between the coordinators.",
 	}, {
+		Severity: model.HealthDegraded, Code: "fragments_degraded",
+		Cause: describeMatches("Shards with absent, damaged or unverified fragments", status.Shards,
+			func(s model.ShardStatus) (any, bool) { return s.Shard, s.DegradedBytes > 0 }),
+		Impact: "Their traces survive fewer faults, and one with too few intact fragments cannot be read.",
+		Remedy: "Start all coordinators and wait for the repair. If this lasts, read the leader's log. For fragments that are gone, see `retrace admin force-recovery`.",
+	}, {
 		Severity: model.HealthDegraded, Code: "triggers_refused",
 		Cause: describeMatches("Trigger names with refusals in the last 10 s", status.Triggers,
 			func(counts model.TriggerCounts) (any, bool) { return counts.Name, counts.RefusedPerSecond > 0 }),
 		Impact: "Some triggers are refused, so their requests are not stored.",
-		Remedy: "Unless storage is the cause, limit the busiest name in the setting trigger_limits, or add coordinators.",
+		Remedy: "Unless storage is the cause, limit the busiest name in the setting trigger_limits, or add coordinators. If no shard has load 1, an agent has too many waiting triggers: raise its --buffer-size.",
 	}, {
 		Severity: model.HealthDegraded, Code: "rule_triggers_dropped",
 		Cause: describeMatches("Hosts on which a rule dropped triggers in the last minute", hosts,

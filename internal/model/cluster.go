@@ -70,13 +70,15 @@ type ShardStatus struct {
 	Load float64 `json:"load"`
 	// StorageFull says that the shard refuses all triggers for lack of space.
 	StorageFull bool `json:"storage_full"`
+	// DegradedBytes is the size of the fragments that are unreachable, damaged or yet to be added.
+	DegradedBytes int64 `json:"degraded_bytes,omitempty"`
 }
 
 // AgentStatus describes one registered or connected host, from its last heartbeat.
 type AgentStatus struct {
 	Host             string    `json:"host"`
 	Services         []string  `json:"services"`
-	Connected        bool      `json:"connected"` // It is false 3 s after the last heartbeat.
+	Connected        bool      `json:"connected"` // It is false 3 s after the last heartbeat, or 10 s if its gateway fell silent too.
 	Left             bool      `json:"left"`      // The host has drained or expired, so it no longer belongs to the fleet.
 	Expired          bool      `json:"expired"`   // The host has left without a drain, and is not decommissioned.
 	HistorySeconds   float64   `json:"history_s"`
@@ -96,7 +98,7 @@ type TriggerCounts struct {
 	Name     string `json:"name"`
 	Accepted uint64 `json:"accepted"`
 	Refused  uint64 `json:"refused"`
-	// Limited counts those that the setting trigger_limits refused. Agents refuse a muted name themselves.
+	// Limited counts those that the setting trigger_limits refused.
 	Limited uint64 `json:"limited"`
 	// The rates are averages of about the last 10 s.
 	AcceptedPerSecond float64 `json:"accepted_per_s"`

@@ -52,6 +52,8 @@ type Config struct {
 	S3                 s3.Config
 	// RetainUnexported suspends expiry at the export position. It must be set exactly if an exporter runs.
 	RetainUnexported bool
+	// MemoryLimitBytes is the memory of the process, of which the indexes of the open packs get a share. Zero means no limit.
+	MemoryLimitBytes int64
 }
 
 // RegisterFlags binds the fields to flags.

@@ -21,6 +21,7 @@ func (s *Shard) startMaintenance() {
 	samples := []*catalog.Catalog{previousState, previousState, previousState}
 	s.delayedCatalog.Store(previousState)
 	s.startTask("advance index", s.indexer.demand, s.advanceIndex)
+	s.startTask("limit index memory", nil, s.limitIndexMemory)
 	s.startTask("compact index", nil, s.compactIndex)
 	s.startTask("check local disk", nil, s.checkLocalDisk)
 	s.startTask("check voter disks", nil, s.checkVoterDisks)
@@ -59,6 +60,24 @@ func (s *Shard) maintainBackend(state *catalog.Catalog) error {
 func (s *Shard) startTask(name string, demand <-chan struct{}, run func() error) {
 	s.startPeriodicTask(name, s.node.maintenanceInterval, demand, run)
 }
+
+// limitIndexMemory seals the open pack once its index, which every replica holds in the heap, exceeds this shard's share of
+// a tenth of the memory limit. Admission counts that heap as load, and refusing triggers frees none of it.
+func (s *Shard) limitIndexMemory() error {
+	term, open := s.group.GetLeadingTerm(), s.getCatalog().Open
+	if term == 0 || open.Length == 0 || s.node.config.MemoryLimitBytes == 0 {
+		return nil
+	}
+	shardCount := max(s.node.coordinator.GetStorageTopology().ShardCount, 1)
+	if s.index.EstimateOpenBytes(open.ID) <= s.node.config.MemoryLimitBytes/10/int64(shardCount) {
+		return nil
+	}
+	return s.sealPack(s.ctx, term, open)
+}
+
+// CountDegradedBytes returns the size of the fragments that are unreachable, damaged or yet to be added. It is zero unless this
+// replica leads.
+func (s *Shard) CountDegradedBytes() int64 { return s.blobs.CountDegradedBytes() }
 
 // compactIndex pauses on a full disk, because a merge needs space for a second copy of its runs.
 func (s *Shard) compactIndex() error {

@@ -59,7 +59,7 @@ func (c *connection) handleFeedLocked(now time.Time, channel wire.ChannelID, fee
 	}
 	stream.source, stream.needsResync, stream.fedAt = session{c, channel}, false, now
 	u.buffer.HandleFeed(feed, u.sendUpdate, &stream.ack)
-	stream.ack.Refusals = stream.grants.appendRefusals(stream.ack.Refusals)
+	stream.ack.Refusals, u.refusals = append(stream.grants.appendRefusals(stream.ack.Refusals), u.refusals...), nil
 	if stream.grants.replaceGrants(now, feed.Grants); feed.IsReplay {
 		u.buffer.FlushReports(u.sendUpdate)
 		c.finishAckLocked(stream)

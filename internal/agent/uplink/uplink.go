@@ -113,6 +113,7 @@ type Uplink struct {
 	fullyRoutedAt    time.Time          // When every shard last had a leader.
 	attachSequence   uint64
 	triggers         triggerTable
+	refusals         []model.RefusalCount          // Not under a grant, and not yet reported.
 	resultBatches    [maxResultBatches]resultBatch // Those in use come first.
 	answering        *connection                   // The connection whose feed is being handled, or nil.
 	sendUpdate       func(*model.Report)           // sendUpdateLocked, allocated once.

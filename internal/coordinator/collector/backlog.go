@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -95,9 +96,16 @@ func (l *eventLoop) samplePin(host *fleetHost, id model.TraceID) {
 
 func (l *eventLoop) countRefusals(refusals []model.RefusalCount) {
 	for _, refusal := range refusals {
+		if l.options.GetSettings().IsMuted(refusal.Name) {
+			countRefusals(l.options, refusal.Name, model.OutcomeMuted, int(refusal.Count))
+			continue
+		}
 		countRefusals(l.options, refusal.Name, model.OutcomeOverloaded, int(refusal.Count))
 		l.intake.updateAdmission(func(controller *admission.Controller, _ time.Duration) {
-			controller.RecordHostRefusals(refusal.Name, int(refusal.Count))
+			// A refusal without a grant says nothing about the load of this shard.
+			if slices.ContainsFunc(controller.GetGrants(), func(grant model.Grant) bool { return grant.Name == refusal.Name }) {
+				controller.RecordHostRefusals(refusal.Name, int(refusal.Count))
+			}
 		})
 	}
 }

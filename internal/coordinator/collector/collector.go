@@ -14,6 +14,7 @@ package collector
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,12 +62,13 @@ type Options struct {
 	proposer *proposer
 }
 
-// Collector is the leader of a shard. Its methods are thread-safe and do not block.
+// Collector is the leader of a shard. Its methods are thread-safe, and only HandleMessages may block.
 type Collector struct {
 	cancel   context.CancelFunc
 	proposer *proposer
 	intake   *intake
 	inbox    *inbox
+	stopped  <-chan struct{}
 }
 
 // Start resumes every pending trigger. The caller must not apply a log entry during the call. publish must make the hub's
@@ -75,7 +77,7 @@ func Start(options Options, publish func(*Collector), goroutines *sync.WaitGroup
 	ctx, cancel := context.WithCancel(context.Background())
 	options.clock = &shardClock{epoch: options.ShardEpoch}
 	options.proposer = newProposer(&options)
-	collector := &Collector{cancel: cancel, proposer: options.proposer, inbox: &inbox{clock: options.Clock, wake: wait.NewSignal()}}
+	collector := &Collector{cancel: cancel, stopped: ctx.Done(), proposer: options.proposer, inbox: &inbox{clock: options.Clock, wake: wait.NewSignal()}}
 	pending := options.State.ListPending()
 	collector.intake = newIntake(&options, collector.inbox, len(pending))
 	publish(collector)
@@ -93,10 +95,14 @@ func (c *Collector) Stop() {
 	c.intake.close()
 }
 
-// HandleMessages handles agents' trigger requests, reports and feed acks.
+// HandleMessages handles agents' trigger requests, reports and feed acks. After reports it may wait for the event loop, which
+// stops the caller from reading more of them.
 func (c *Collector) HandleMessages(messages []hub.Message) {
 	if c.inbox.addMessages(messages) < len(messages) {
 		c.intake.submitRequests(messages)
+	}
+	if slices.ContainsFunc(messages, func(message hub.Message) bool { return message.Type == wire.TypeReport }) {
+		c.inbox.waitForCapacity(c.stopped, c.intake.options.GetMemoryLoad)
 	}
 }
 

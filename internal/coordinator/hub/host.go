@@ -24,6 +24,7 @@ type Host struct {
 	status       atomic.Pointer[model.HostStatus]
 	messageCount atomic.Uint64
 	lastHeardAt  atomic.Pointer[time.Time]
+	gatewayID    atomic.Uint64 // Of the newest session.
 	departure    atomic.Pointer[departure]
 
 	// Those of the newest session. They change under Hub.mutex.

@@ -53,6 +53,8 @@ type Hub struct {
 	links      map[wire.ChannelID]*link
 	lastLinkID wire.ChannelID
 	health     health.Monitor
+
+	gatewayInputs map[uint64]gatewayInput // By Session.GatewayID.
 }
 
 // New returns a Hub that refuses connections until SetRouting is called.

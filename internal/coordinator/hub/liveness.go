@@ -42,8 +42,10 @@ func (h *Hub) monitorLinks() {
 		for s := range h.streams {
 			if s.isLink {
 				s.conn.Send(wire.Paced, keepalive)
+				h.recordGatewayInputLocked(s.id, s.conn.CountReceivedBytes())
 			}
 		}
+		h.removeClosedGatewaysLocked()
 		h.mutex.Unlock()
 	}
 }

@@ -85,6 +85,7 @@ func (h *Hub) openSession(channel wire.Channel, gatewayID uint64, hello *wire.He
 	} else if generationOrder > 0 || hello.AttachSequence >= host.attachSequence {
 		host.generation.Store(hello.Generation)
 		host.attachSequence = hello.AttachSequence
+		host.gatewayID.Store(gatewayID)
 		h.recordHelloLocked(host, hello)
 		h.handler.HandleSession(session, true)
 		if previous := host.session.Swap(session); previous != nil && generationOrder > 0 {

@@ -29,6 +29,17 @@ func (x *Index) AddTable(pack catalog.Pack, extent catalog.Extent, rows table.De
 	x.openPack, x.position = pack.ID, pack.Position+extent.End
 }
 
+// EstimateOpenBytes returns the heap that the index of a pack needs until FlushPack.
+func (x *Index) EstimateOpenBytes(id catalog.PackID) int64 {
+	const bytesPerEntry = 28 // An element of memtable.entries and one of memtable.next.
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if id != x.openPack {
+		return 0
+	}
+	return int64(x.openTable.EstimateMergedBytes() + len(x.openEntries.entries)*bytesPerEntry)
+}
+
 // Skip advances the position over lost or removed segments of the pack that is being indexed.
 func (x *Index) Skip(pack catalog.Pack, lost catalog.Extent) {
 	x.mutex.Lock()
@@ -68,7 +79,7 @@ func (x *Index) restartAtLocked(position int64) {
 		x.openEntries.entries, x.openEntries.next, x.openTable = nil, nil, table.Builder{}
 	}
 	x.openEntries.reset()
-	x.openTable.Reset()
+	x.openTable.ResetAndFreeTerms()
 }
 
 // Reconcile moves the position back before files that are damaged or disagree with state, and forward over packs

@@ -35,10 +35,11 @@ func (list *postingList) addPostings(deltas []byte, firstRow, rowCount int) {
 
 // Builder accumulates rows. The zero value is empty.
 type Builder struct {
-	keys, filters []byte
-	names         model.Terms
-	lists         []postingList
-	listIndexes   map[uint64]int32
+	keys, filters      []byte
+	names              model.Terms
+	lists              []postingList
+	listIndexes        map[uint64]int32
+	mergedPostingBytes int
 }
 
 // Count returns the number of rows.
@@ -61,6 +62,19 @@ func (b *Builder) Reset() {
 	}
 	b.keys, b.filters, b.names, b.lists = b.keys[:0], b.filters[:0], b.names[:0], b.lists[:0]
 	clear(b.listIndexes)
+	b.mergedPostingBytes = 0
+}
+
+// ResetAndFreeTerms is Reset, but keeps no memory for terms.
+func (b *Builder) ResetAndFreeTerms() {
+	*b = Builder{keys: b.keys, filters: b.filters}
+	b.Reset()
+}
+
+// EstimateMergedBytes returns the heap that the rows and terms need, if Merge has added all of them.
+func (b *Builder) EstimateMergedBytes() int {
+	const bytesPerList = 96 // A postingList, its entry in listIndexes and its smallest allocation, with spare capacity.
+	return len(b.keys) + len(b.filters) + len(b.names) + len(b.lists)*bytesPerList + b.mergedPostingBytes
 }
 
 // Add appends the row of one revision.
@@ -114,7 +128,9 @@ func (b *Builder) Merge(source Decoded, baseOffset int64) {
 	for _, bucket := range source.sections[firstBucketSection:] {
 		for hash, deltas := range iterateBucket(bucket) {
 			list, _ := b.getPostingList(hash)
+			previousLength := len(list.deltas)
 			list.addPostings(deltas, firstRow, rowCount)
+			b.mergedPostingBytes += len(list.deltas) - previousLength
 		}
 	}
 }
