@@ -12,7 +12,7 @@ import (
 func (a *Agent) submitHTTPTrigger(ctx context.Context, id model.TraceID, name string) model.Outcome {
 	outcome := model.OutcomeOverloaded
 	if !connlimit.SuspendConnection(ctx, name, func() { outcome = a.submitTrigger(ctx, id, name) }) {
-		a.uplink.CountOutcome(outcome)
+		a.uplink.CountRefusal(name)
 	}
 	return outcome
 }

@@ -128,7 +128,7 @@ func TestSearchIgnoresSpaceUnlessItIsQuoted(t *testing.T) {
 	backend := newFakeBackend()
 	parameters := url.Values{"service": {" web\u00a0"}, "trigger": {`"slow "`}, "attribute": {"payment.id = 7 "}, "min_duration": {"300 ms"}, "order": {"slowest"}}
 	checkResponse(t, startServer(t, backend, "")+"/api/v1/traces?"+parameters.Encode(), 200, "traces")
-	checkQuery(t, *backend.lastQuery.Load(), model.Query{MinDuration: 300 * time.Millisecond, SlowestFirst: true, Limit: defaultPageSize + 1},
+	checkQuery(t, *backend.lastQuery.Load(), model.Query{MinDuration: 300 * time.Millisecond, SlowestFirst: true, EndPositions: []int64{0, 300}, Limit: defaultPageSize + 1},
 		map[model.TermKind]string{model.TermService: "web", model.TermTrigger: "slow ", model.TermAttribute: "payment.id\x007"})
 }
 

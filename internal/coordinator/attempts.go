@@ -26,6 +26,8 @@ type attemptTarget struct {
 type attemptLimiter struct {
 	mutex   sync.Mutex
 	targets map[attemptTarget]targetState // Omits those that are available and idle.
+
+	unavailableShards sync.Map // The shards of which no replica answered the latest request.
 }
 
 type targetState struct {

@@ -68,14 +68,34 @@ func (o shardOperation[Request, Response]) run(
 	for deadline := time.Now().Add(shardTimeout - attemptTimeout); ; time.Sleep(retryInterval) {
 		for _, node := range n.listReplicaNodes(shard) {
 			if response, err = o.makeAttempt(ctx, n, node, forwarded); err == nil {
+				n.attempts.unavailableShards.Delete(shard)
 				return response, repeated, nil
 			}
 			repeated = repeated || !errors.Is(err, peerrpc.ErrNotStarted) && !errors.Is(err, syscall.ECONNREFUSED)
-			if ctx.Err() != nil || time.Now().After(deadline) {
+			if isExpired := time.Now().After(deadline); isExpired || ctx.Err() != nil {
+				if isExpired {
+					n.attempts.unavailableShards.Store(shard, true)
+				}
 				return response, repeated, fmt.Errorf("shard %d cannot answer: coordinator %s: %w", shard, node.Name, err)
 			}
 		}
+		n.attempts.unavailableShards.Store(shard, true)
 	}
+}
+
+// waitForUnavailableShards waits for the needed shards that did not answer the latest request. A read calls it before it reserves
+// memory, which it would otherwise withhold from the reads of other shards for shardTimeout.
+func (n *Node) waitForUnavailableShards(ctx context.Context, isNeeded func(shard int) bool) error {
+	var shards []int
+	for shard := range n.attempts.unavailableShards.Range {
+		if isNeeded(shard.(int)) {
+			shards = append(shards, shard.(int))
+		}
+	}
+	return readShards(ctx, shards, func(ctx context.Context, shard int) error {
+		_, err := n.lookUpInShard(ctx, shard, nil, 0)
+		return err
+	})
 }
 
 func (o shardOperation[Request, Response]) makeAttempt(

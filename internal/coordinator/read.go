@@ -84,6 +84,9 @@ func (n *Node) Search(ctx context.Context, query model.Query) ([]model.TraceHead
 	if err != nil {
 		return nil, err
 	}
+	if err := n.waitForUnavailableShards(ctx, func(int) bool { return true }); err != nil {
+		return nil, err
+	}
 	release, err := n.reserveMemory(ctx, int64(query.Limit)*bytesPerSearchResult)
 	if err != nil {
 		return nil, err

@@ -38,5 +38,5 @@ func newMetrics(registry prometheus.Registerer, getStatus func() Status) metrics
 	return result
 }
 
-// CountOutcome counts the answer to a trigger. Other packages call it for one that they refuse without submitting it.
+// CountOutcome counts the answer to a trigger.
 func (u *Uplink) CountOutcome(outcome model.Outcome) { u.metrics.triggers[outcome].Inc() }
