@@ -103,6 +103,9 @@ func (n *Node) ForEachTrace(ctx context.Context, ids []model.TraceID, visit func
 		queue := &queues[id.Shard(len(queues))]
 		queue.unreadIDs = append(queue.unreadIDs, id)
 	}
+	if err := n.waitForUnavailableShards(ctx, func(shard int) bool { return len(queues[shard].unreadIDs) > 0 }); err != nil {
+		return err
+	}
 	windowBytes := min(int64(len(ids))*windowBytesPerTrace, maxWindowBytes)
 	release, err := n.reserveMemory(ctx, windowBytes)
 	if err != nil {

@@ -145,7 +145,8 @@ type FeedAck struct {
 	Matches []TraceID
 	// Overwritten lists the keys for which the host has discarded records that no pin or revision holds.
 	Overwritten []OverwrittenTrace
-	// Refusals counts the triggers that the host has refused under a Grant since the previous ack.
+	// Refusals counts the triggers that the host has refused itself and not yet reported: under a Grant of this
+	// shard, or for another cause in any shard.
 	Refusals []RefusalCount
 
 	// HasCoverage says that the next two fields are set. They are in the answer to a replay, and after each change.
@@ -163,6 +164,7 @@ type OverwrittenTrace struct {
 
 // RefusalCount counts the refused triggers of one name.
 type RefusalCount struct {
-	Name  string
-	Count uint32
+	Name    string
+	Count   uint32
+	IsMuted bool // The outcome was OutcomeMuted, not OutcomeOverloaded.
 }

@@ -24,7 +24,7 @@ func TestLeaderLearnsOnceOfEachRefusalWithoutAGrant(t *testing.T) {
 		}
 		require.Equal(t, model.OutcomeOverloaded, <-outcomes)
 		f.CountRefusal("storm")
-		require.Equal(t, []model.RefusalCount{{Name: "noisy", Count: 1}, {Name: "storm", Count: 2}}, receiveRefusals())
+		require.Equal(t, []model.RefusalCount{{Name: "noisy", Count: 1, IsMuted: true}, {Name: "storm", Count: 2}}, receiveRefusals())
 
 		for number := range 100 {
 			f.CountRefusal(fmt.Sprint(number))

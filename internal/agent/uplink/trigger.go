@@ -50,15 +50,15 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 		switch {
 		case request.TraceID == model.TraceID{} || model.ValidateTriggerName(request.Name) != nil:
 			u.answerTriggerLocked(requester, request.RequestID, model.OutcomeInvalid)
-		case u.isMuted(request.Name):
-			u.addRefusalLocked(request.Name)
+		case u.options.IsMuted != nil && u.options.IsMuted(request.Name):
+			u.addRefusalLocked(request.Name, true)
 			u.answerTriggerLocked(requester, request.RequestID, model.OutcomeMuted)
 		case u.ctx.Err() != nil:
 			u.answerTriggerLocked(requester, request.RequestID, model.OutcomeUnknown)
 		case len(u.streams) > 0 && !u.getStreamLocked(request.TraceID).grants.admitTrigger(now, request.Name):
 			u.answerTriggerLocked(requester, request.RequestID, model.OutcomeOverloaded)
 		case !u.triggers.hasCapacity(request.Name):
-			u.addRefusalLocked(request.Name)
+			u.addRefusalLocked(request.Name, false)
 			u.answerTriggerLocked(requester, request.RequestID, model.OutcomeOverloaded)
 		default:
 			t := trigger{traceID: request.TraceID, requestID: request.RequestID, deadline: deadline, isPinned: u.buffer.PinProvisional(request.TraceID)}

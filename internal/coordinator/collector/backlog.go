@@ -96,7 +96,7 @@ func (l *eventLoop) samplePin(host *fleetHost, id model.TraceID) {
 
 func (l *eventLoop) countRefusals(refusals []model.RefusalCount) {
 	for _, refusal := range refusals {
-		if l.options.GetSettings().IsMuted(refusal.Name) {
+		if refusal.IsMuted {
 			countRefusals(l.options, refusal.Name, model.OutcomeMuted, int(refusal.Count))
 			continue
 		}

@@ -147,6 +147,12 @@ func AppendFeedAck(dst []byte, ack *model.FeedAck) []byte {
 			dst = codec.AppendBool(codec.AppendBool(dst, loss.Reason == model.ReasonBufferLost), loss.IsGapOnly)
 		}
 	}
+	if slices.ContainsFunc(ack.Refusals, func(refusal model.RefusalCount) bool { return refusal.IsMuted }) {
+		dst = binary.AppendUvarint(dst, uint64(len(ack.Refusals)))
+		for _, refusal := range ack.Refusals {
+			dst = codec.AppendBool(dst, refusal.IsMuted)
+		}
+	}
 	return endMessage(dst, bodyOffset)
 }
 
@@ -175,6 +181,12 @@ func DecodeFeedAck(body []byte, ack *model.FeedAck) error {
 			}
 			loss.IsGapOnly = reader.ReadBool()
 			ack.Coverage.Losses = append(ack.Coverage.Losses, loss)
+		}
+	}
+	if reader.HasMore() {
+		flags := reader.ReadBytes()
+		for index := range min(len(flags), len(ack.Refusals)) {
+			ack.Refusals[index].IsMuted = flags[index] == 1
 		}
 	}
 	return finishMessage(&reader)
