@@ -27,7 +27,7 @@ func (u *Uplink) addRefusalLocked(name string, isMuted bool) {
 	case index >= 0:
 		u.refusals[index].Count++
 	case len(u.refusals) < maxRefusedNames || name == overflowName || isMuted:
-		u.refusals = append(u.refusals, model.RefusalCount{Name: strings.Clone(name), Count: 1})
+		u.refusals = append(u.refusals, model.RefusalCount{Name: strings.Clone(name), Count: 1, IsMuted: isMuted})
 	default:
 		u.addRefusalLocked(overflowName, false)
 	}
