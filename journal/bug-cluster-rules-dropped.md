@@ -14,4 +14,7 @@ applies each rule that fits.
 **Test.** `TestStoredRuleAboveTheSizeLimitStillApplies`, `TestRetainedClusterRulesSurviveARestart`,
 `TestAgentWithoutEarlierRulesAppliesThoseThatFit`.
 
+**A further case.** A second tester's 31 rules from 2ede818 exceeded the memory estimate together. Those that fit now apply, and an optional
+field of the heartbeat makes the cluster `degraded` with `settings_not_applied` (`TestRulesThatAnAgentCannotApplyMakeTheClusterDegraded`).
+
 **Cost.** One optional key in `cluster-settings.json`.

@@ -134,7 +134,7 @@ func (n *Node) describeHosts() []model.AgentStatus {
 		agents = append(agents, model.AgentStatus{
 			Host: host.Name, Services: append([]string{}, host.GetInfo().Services...), Connected: host.IsResponsive() || n.hub.IsChangingGateway(host),
 			Left: !leftAt.IsZero(), Expired: isExpired, LastHeardAt: host.GetLastHeardAt().UTC().Truncate(time.Millisecond),
-			Version: host.GetHello().Build.Release, SettingsRevision: host.GetHello().Settings.Revision,
+			Version: host.GetHello().Build.Release, SettingsRevision: host.GetHello().Settings.Revision, HasSettingsError: heartbeat.HasSettingsError,
 			HistorySeconds: heartbeat.SpanHistory.Seconds(), Wrapped: heartbeat.Wrapped,
 			PinCount: heartbeat.PinCount, PinnedBytes: heartbeat.PinnedBytes, PinPressure: heartbeat.PinPressure, RuleDrops: heartbeat.RuleDrops,
 		})

@@ -88,6 +88,12 @@ func listDegradations(status *model.ClusterStatus) []model.Problem {
 		Impact: "Some triggers are refused, so their requests are not stored.",
 		Remedy: "Unless storage is the cause, limit the busiest name in the setting trigger_limits, or add coordinators. If no shard has load 1, an agent has too many waiting triggers: raise its --buffer-size.",
 	}, {
+		Severity: model.HealthDegraded, Code: "settings_not_applied",
+		Cause: describeMatches("Hosts that cannot apply all cluster settings", hosts,
+			func(host model.AgentStatus) (any, bool) { return host.Host, host.Connected && host.HasSettingsError }),
+		Impact: "Requests that match a rule may not be stored.",
+		Remedy: "Read settings_error in the status of their agents. Remove some rules, or raise --buffer-size.",
+	}, {
 		Severity: model.HealthDegraded, Code: "rule_triggers_dropped",
 		Cause: describeMatches("Hosts on which a rule dropped triggers in the last minute", hosts,
 			func(host model.AgentStatus) (any, bool) {

@@ -89,6 +89,7 @@ type AgentStatus struct {
 	Version          string    `json:"version"`
 	SettingsRevision uint64    `json:"settings_revision"`
 	RuleDrops        RuleDrops `json:"rule_drops"`
+	HasSettingsError bool      `json:"has_settings_error,omitempty"`
 	// LastHeardAt is on the clock of ClusterStatus.ReportedBy. It is zero if that node has never heard from the agent.
 	LastHeardAt time.Time `json:"last_heard_at,omitzero"`
 }
