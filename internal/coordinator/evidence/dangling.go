@@ -2,7 +2,6 @@ package evidence
 
 import (
 	"encoding/binary"
-	"net/url"
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -179,15 +178,11 @@ func (s *gapSearch) isOtherCall(child, parent *spanLink) bool {
 	if child.flags&parent.flags&linkCall == 0 {
 		return false
 	}
-	parentAddress, childAddress := s.getAddress(parent), s.getAddress(child)
-	isDifferent := func(a, b string) bool { return a != "" && b != "" && a != b }
-	return parentAddress.Host != "" && child.flags&linkExempt != 0 ||
-		isDifferent(parentAddress.Hostname(), childAddress.Hostname()) || isDifferent(parentAddress.Port(), childAddress.Port())
-}
-
-// getAddress returns the address of a call that expects a callee. Its host is empty for any other span.
-func (s *gapSearch) getAddress(call *spanLink) url.URL {
-	return url.URL{Host: settings.ParseDestination(string(s.trace.structure.getText(call))).Address}
+	structure := &s.trace.structure
+	getHost := func(call *spanLink) string { return settings.ParseDestination(string(structure.getText(call))).Address }
+	parentHost, childHost, parentPort, childPort := getHost(parent), getHost(child), structure.getPort(parent), structure.getPort(child)
+	return parentHost != "" && (child.flags&linkExempt != 0 || childHost != "" && childHost != parentHost) ||
+		parentPort != 0 && childPort != 0 && childPort != parentPort
 }
 
 func (s *gapSearch) addCredit(child *spanLink, parentIndex int) {

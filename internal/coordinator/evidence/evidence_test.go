@@ -148,6 +148,7 @@ func TestGapsOfUncountedSpans(t *testing.T) {
 		"span ID shared with the callee": {hostSpans{"a": {root, call}, "b": {newSpan(2, 1, kindServer)}}, ""},
 		"only a local database call":     {hostSpans{"a": {root, call, newSpan(3, 2, kindClient, otlptest.NewAttribute("db.system", "redis"))}}, unresolved},
 		"only a call to another host":    {hostSpans{"a": {root, call, newNestedCall("auth")}, "b": {newSpan(4, 3, kindServer)}}, unresolved},
+		"only a call to another port":    {hostSpans{"a": {root, newHTTPCall("ledger:1", ""), newNestedCall("ledger:2")}, "b": {newSpan(4, 3, kindServer)}}, unresolved},
 		"lower layer of the same call":   {hostSpans{"a": {root, call, newNestedCall("ledger")}, "b": {newSpan(4, 3, kindServer)}}, ""},
 		"external destination":           {hostSpans{"a": {root, newHTTPCall("api.partner.example", "")}}, ""},
 		"database":                       {hostSpans{"a": {root, newSpan(2, 1, kindClient, otlptest.NewAttribute("db.system", "redis"))}}, ""},

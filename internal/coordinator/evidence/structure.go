@@ -80,6 +80,7 @@ const (
 	linkLocalParent           // The parent is in the same process.
 	linkEdgeEntry             // An entry span of an edge service, with no breadcrumb of this cluster.
 	linkHasCallID             // The span's tracestate names the call that it received.
+	linkHasPort               // The port of the call follows its text, in two bytes.
 
 	// Each search for gaps derives these flags again.
 	linkHasCallee
@@ -88,6 +89,14 @@ const (
 )
 
 func (s *Structure) getText(link *spanLink) []byte { return s.text[link.textOffset:][:link.textLength] }
+
+// getPort returns the port of a call, or zero.
+func (s *Structure) getPort(link *spanLink) uint16 {
+	if link.flags&linkHasPort == 0 {
+		return 0
+	}
+	return binary.BigEndian.Uint16(s.text[link.textOffset:][link.textLength:])
+}
 
 // Scanner reads the structure of spans and finds gaps. One Scanner serves many traces.
 type Scanner struct {
@@ -161,6 +170,8 @@ func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []b
 		var isExternal bool
 		if structure.text, isExternal = s.Declarations.ClassifyCall(structure.text, source, span); isExternal {
 			link.flags |= linkExempt
+		} else if part.Flags&manifest.HostUncounted != 0 {
+			link.flags |= linkHasPort
 		}
 		link.flags |= linkCall
 	}
@@ -171,6 +182,9 @@ func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []b
 	}
 	link.textLength = uint16(min(len(structure.text)-int(link.textOffset), math.MaxUint16))
 	structure.text, structure.links = structure.text[:link.textOffset+uint32(link.textLength)], append(structure.links, link)
+	if link.flags&linkHasPort != 0 {
+		structure.text = binary.BigEndian.AppendUint16(structure.text, settings.GetCallPort(source, span))
+	}
 }
 
 // classifyParent also matches the call that a span without a linked visit carries in its tracestate.
