@@ -7,4 +7,4 @@ A model that tested the real programs and wrote none of the code found it.
 - **Fix:** At the deadline the leader awaits only the data that hosts had at the trigger. Replicas keep the time of the oldest unfinished trigger. From 40 s on, a read says `incomplete` while later triggers are pending.
 - **Test:** deadline_test.go in `traversal`.
 - **Cost:** 8 bytes for each pending trace.
-- **Remains:** Snapshots lack that time. A second trigger with `export_wait: 30s` was not addressed. A request that keeps streaming reads `collecting` again right after each status.
+- **Remains:** Snapshots lack that time. A request that keeps streaming reads `collecting` again right after each status.

@@ -89,9 +89,9 @@ func TestShardStateOfVersion1Opens(t *testing.T) {
 
 	triggers := []model.Trigger{{Name: "slow", Host: "c1", FromCoordinator: true, AcceptedAtUnixMicro: 1000}}
 	require.ElementsMatch(t, []shard.PendingTrace{
-		{TraceID: restoredID, TriggerIndex: 5, TriggeredAt: 30, Triggers: triggers},
-		{TraceID: firstID, TriggerIndex: 7, TriggeredAt: 60, Triggers: triggers},
-		{TraceID: secondID, TriggerIndex: 7, TriggeredAt: 60, Triggers: triggers},
+		{TraceID: restoredID, TriggerIndex: 5, TriggeredAt: 30, PendingSince: 30, Triggers: triggers},
+		{TraceID: firstID, TriggerIndex: 7, TriggeredAt: 60, PendingSince: 60, Triggers: triggers},
+		{TraceID: secondID, TriggerIndex: 7, TriggeredAt: 60, PendingSince: 60, Triggers: triggers},
 	}, state.ListPending())
 	require.Equal(t, []string{"snapshot", "command"}, catalog.inputs)
 }

@@ -128,6 +128,10 @@ func (d *deployment) checkKilledServices(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			d.waitForTrace(t, id, func(trace *client.Trace) error {
 				require.Equal(t, client.StatusIncomplete, trace.Status)
+				// The entry of an edge service does not bound the period, which thus covers the earlier kills of other plug-ins.
+				trace.Missing = slices.DeleteFunc(trace.Missing, func(entry client.Missing) bool {
+					return entry.Host != name && slices.Contains(pluginServiceNames, entry.Host) && entry.Reason == "spans_dropped" && !entry.Confirmed
+				})
 				return expectMissing(expectedEntries...)(trace)
 			})
 		})
