@@ -13,4 +13,4 @@ makes the node unready, as with the replicated back end.
 
 **Cost.** A forced recovery lists all objects of each shard; not timed.
 
-No attempt failed.
+**Failed attempt,** found by a model that tested the fix and wrote none of it. A corrupt object that was given up kept the spans of a purged trace. A purge now removes lost segments whose traces are unknown (`TestS3Damage/PurgeOfSegmentWithALostHeader`).

@@ -6,10 +6,10 @@
 
 **Cause.** The footer of an invalid segment cannot be rewritten, and the purge skipped it silently.
 
-**Fix.** `ErasePack` fails for such a segment, which makes the replica fetch it again first. It zeroes the segment if an operator has given it up.
+**Fix.** The purge rewrites a valid footer even if a page is corrupt. `ErasePack` fails for a corrupt header or footer, which makes the replica fetch it again first. It zeroes the segment if an operator has given it up.
 
 **Test.** `TestPurgeRemovesTheTermsOfACorruptSegment`.
 
 **Cost.** A purge waits for the repair. It also removes the still readable pages of a lost, corrupt segment that holds a deleted trace.
 
-No attempt failed.
+**Failed attempt,** found by a model that tested the fix and wrote none of it. Failing for any corrupt byte made every purge of a shard on S3 hang, because S3 has no second copy (`TestS3Damage/PurgeOfSegmentWithACorruptPage`).

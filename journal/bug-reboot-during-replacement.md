@@ -6,11 +6,14 @@
 
 **Cause.** The fourth member ended the pairing. The rebooted replica could then verify its log only against all members, including the dead one.
 
-**Fix.** The leader removes an unreachable outgoing voter before it adds the successor, if the successor runs and all other members hold all data. A removed node deletes its files only once every
-placed replica holds all data. The shard can still stop if the reboot falls between the end of the pairing and that removal.
+**Fix.** The leader removes an unreachable outgoing voter before it adds the successor, if the successor runs and all other members hold all data. A removed node deletes its files only once a majority of
+the placed replicas answers and each of those holds all data. The shard can still stop if the reboot falls between the end of the pairing and that removal.
 
 **Test.** `TestReplicaRebootsWhileADeadNodeIsReplaced`.
 
-**Cost.** A node that returns during its replacement no longer votes or serves segments. `holds 0 replicas` waits while a placed replica is down.
+**Cost.** A node that returns during its replacement no longer votes or serves segments.
 
 **Rejected.** Verifying the log against three of four voters. Raft applies a change of members after its commit, so the silent node may have committed later entries with the rebooted one alone.
+
+**Failed attempt,** found by a model that tested the fix and wrote none of it. A former replica first waited for *every* placed one. While one was down it kept purged spans, and the purge did not say so
+(`TestFormerReplicaIsRemovedWhileAPlacedOneIsDown`). A purge now also names each running former replica.

@@ -6,10 +6,10 @@
 
 **Cause.** The older catalog named files that the purge had replaced. The repair ignored the newer files, and then deleted them.
 
-**Fix.** A repair reads a file of a later generation in place of each fragment that is not intact. The checksums of the payloads decide what is kept.
+**Fix.** If too few fragments are intact, a repair prefers the files of a later generation. The checksums of the payloads decide what is kept.
 
 **Test.** `TestRecoveryFromAReplicaThatMissedAPurgeKeepsTheOtherTraces`.
 
 **Cost.** None measured. `LOST BYTES` does not count the traces that the undone purge had erased.
 
-No attempt failed.
+**Failed attempt,** found by a model that tested the fix and wrote none of it. Replacing only the fragments that were not intact still lost 6 to 12 of 50 traces on five nodes, because files from before and after a purge do not decode together.

@@ -20,3 +20,6 @@ It waits while one of those packs is unreadable. Each replica reads every rebuil
 
 **Rejected.** Finding the payloads by parsing the stripe: a frame has no length, and erased or lost ranges hide the next boundary. Recording the
 result in the catalog: f6c4e16 halts at an unknown command, which rules out a rolling upgrade.
+
+**Failed attempt,** found by a model that tested the fix and wrote none of it. The first version blocked every repair of a blob in two cases. It read the rows of commits that a forced recovery had discarded
+(`TestRebuildIgnoresTheRowsOfDiscardedCommits`). It also took the erased payload of an expired trace for corruption after an interrupted purge (`TestRebuildIgnoresAnErasedPayloadOfAnExpiredTrace`).

@@ -120,3 +120,15 @@ func TestNodeWithAFailedStoreYieldsLeadership(t *testing.T) {
 	c.nodes[0].process.Load().host.SetCondition(Condition{FailedStore: true})
 	c.waitForLeader(c.nodes[1:]...)
 }
+
+func TestFormerReplicaIsRemovedWhileAPlacedOneIsDown(t *testing.T) {
+	c := startCluster(t, 4, 3)
+	former := c.nodes[2]
+	stopNodes(former)
+	c.setPlacement(c.nodes[0], c.nodes[1], c.nodes[3])
+	c.waitForReady(c.nodes[3])
+	c.waitUntil("the move has ended", func() bool { return len(c.nodes[3].getStatus().Members) == 3 })
+	stopNodes(c.nodes[1])
+	startNodes(former)
+	c.waitUntil("the former replica is removed", former.getGroup().IsRemoved)
+}

@@ -95,11 +95,11 @@ func (r *replica) superviseFollower(peers []Peer) {
 	}
 }
 
-// areSuccessorsHealthy reports whether every node of the placement holds all data, so that this node may delete its copy.
+// areSuccessorsHealthy reports whether a majority of the placement answers, and each of those nodes holds all data, so that this node may delete its copy.
 func (r *replica) areSuccessorsHealthy() bool {
 	peers := r.group.placement.Load().Peers
 	reports := r.host.fetchReports(r.ctx, reportRequest{Group: r.group.key}, peers)
-	return !slices.ContainsFunc(peers, func(peer Peer) bool { return !reports.isHealthy(peer.Name) })
+	return len(reports) > len(peers)/2 && !slices.ContainsFunc(peers, func(peer Peer) bool { return reports[peer.Name] != nil && !reports.isHealthy(peer.Name) })
 }
 
 // discardLog replaces r with an empty replica under a new ID, which the leader then adds as a learner.

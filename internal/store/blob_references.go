@@ -17,7 +17,7 @@ const referenceScanTimeout = 5 * time.Minute
 
 // blobReferences is what the pages of a shard say about one closed blob.
 type blobReferences struct {
-	// payloads leaves out those of deleted traces, which a purge may have erased already.
+	// payloads leaves out those of deleted and expired traces, which a purge may have erased already.
 	payloads []segment.Pointer
 	// unreferenced holds the committed stripes whose pages are all lost, expired or erased.
 	unreferenced catalog.ExtentSet
@@ -38,8 +38,8 @@ func (s *Shard) findBlobReferences(ctx context.Context, blob *catalog.Blob) (ref
 				return err
 			}
 			var stripes []catalog.Extent
-			for payload, id := range payloads {
-				if stripes = append(stripes, payload.Stripe.Extent); !state.IsDeleted(id) {
+			for payload, isLive := range payloads {
+				if stripes = append(stripes, payload.Stripe.Extent); isLive {
 					references.payloads = append(references.payloads, payload)
 				}
 			}
@@ -56,26 +56,31 @@ func mayReferToBlob(pack catalog.Pack, blob *catalog.Blob) bool {
 	return pack.ID.Term >= blob.ID.Term && pack.Position < blob.EndPosition
 }
 
-// listPackPayloads returns the trace of each payload that the pages of a pack have in one blob.
-func (s *Shard) listPackPayloads(ctx context.Context, state *catalog.Catalog, pack catalog.Pack, blobID catalog.BlobID) (map[segment.Pointer]model.TraceID, error) {
-	var rows []table.Row
-	err := s.index.ReadTable(state, pack, func(reader *table.Reader) (err error) {
-		rows, err = reader.Match(&model.Query{})
-		return err
-	})
+// listPackPayloads returns each payload that the pages of a pack have in one blob, and whether a read can ask for it.
+func (s *Shard) listPackPayloads(ctx context.Context, state *catalog.Catalog, pack catalog.Pack, blobID catalog.BlobID) (map[segment.Pointer]bool, error) {
+	rows, err := s.listPackRows(state, pack)
 	if err != nil {
 		return nil, err
 	}
+	expired, err := s.findExpiredPages(ctx, state, pack)
+	if err != nil {
+		return nil, err
+	}
+	isExpired := make(map[index.Location]bool, len(expired))
+	for _, page := range expired {
+		isExpired[page.location] = true
+	}
 	reader := traceReader{packs: s.backend.NewReader(), state: state}
 	defer reader.packs.Close()
-	payloads := make(map[segment.Pointer]model.TraceID)
+	payloads := make(map[segment.Pointer]bool)
 	for _, row := range rows {
-		page, found, err := reader.readPage(ctx, row.TraceID, index.Location{Position: pack.Position + int64(row.PageOffset), Length: row.PageLength})
+		location := index.Location{Position: pack.Position + int64(row.PageOffset), Length: row.PageLength}
+		page, found, err := reader.readPage(ctx, row.TraceID, location)
 		if err != nil {
 			return nil, err
 		}
 		if found && page.HasPayload() && page.Payload.Stripe.Blob == blobID {
-			payloads[page.Payload] = row.TraceID
+			payloads[page.Payload] = !state.IsDeleted(row.TraceID) && !isExpired[location]
 		}
 	}
 	return payloads, ctx.Err() // In a lost extent, a canceled read looks like an absent page.
@@ -84,4 +89,13 @@ func (s *Shard) listPackPayloads(ctx context.Context, state *catalog.Catalog, pa
 func (s *Shard) listBlobPayloads(ctx context.Context, blob *catalog.Blob) ([]segment.Pointer, error) {
 	references, err := s.findBlobReferences(ctx, blob)
 	return references.payloads, err
+}
+
+// listPackRows leaves out the rows beyond pack.Length, which belong to later commits or to those that a forced recovery discarded.
+func (s *Shard) listPackRows(state *catalog.Catalog, pack catalog.Pack) (rows []table.Row, err error) {
+	err = s.index.ReadTable(state, pack, func(reader *table.Reader) (err error) {
+		rows, err = reader.Match(&model.Query{})
+		return err
+	})
+	return slices.DeleteFunc(rows, func(row table.Row) bool { return int64(row.PageOffset) >= pack.Length }), err
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestSegmentsOnAReplicaOutsideTheGroupAreNotLost(t *testing.T) {
@@ -23,7 +25,9 @@ func TestSegmentsOnAReplicaOutsideTheGroupAreNotLost(t *testing.T) {
 	for _, replica := range cluster.replicas {
 		replica.restartEmpty()
 	}
-	cluster.waitForConnections()
-	cluster.waitForEqualPackFiles()
+	for _, replica := range cluster.replicas {
+		testutil.WaitUntil(t, replica.name+" holds all segments", replica.shard.HoldsAllSegments)
+		testutil.WaitForSuccess(t, replica.shard.checkIndexProgress)
+	}
 	cluster.requireStored(revisions)
 }

@@ -46,11 +46,11 @@ func (s *Shard) readIndexed(ctx context.Context, read func(*catalog.Catalog) err
 			return err
 		}
 		s.indexer.demand.Notify()
-		if err := s.checkIndexProgress(); err != nil {
-			return err
-		}
 		select {
 		case <-advanced:
+			if err := s.checkIndexProgress(); err != nil {
+				return err
+			}
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", err, ctx.Err())
 		case <-s.ctx.Done():

@@ -36,16 +36,10 @@ func (s *Shard) EraseExpiredTraces(ctx context.Context) error {
 
 // eraseExpiredPages continues after a pack that fails.
 func (s *Shard) eraseExpiredPages(ctx context.Context) (failure error) {
-	packs := s.getCatalog().Sealed
-	for _, pack := range packs {
-		// The first page of an expired trace was written before the oldest pack.
-		maxAcceptedAt := packs[0].WrittenAtUnixMicro + maxLeaderClockSkew.Microseconds()
-		if pack.MinAcceptedAt > maxAcceptedAt {
-			continue
-		}
+	for _, pack := range s.getCatalog().Sealed {
 		var pages []deletedPage
 		err := s.readIndexed(ctx, func(state *catalog.Catalog) (err error) {
-			pages, err = s.findExpiredPages(ctx, state, pack, maxAcceptedAt)
+			pages, err = s.findExpiredPages(ctx, state, pack)
 			return err
 		})
 		if err == nil && len(pages) > 0 {
@@ -59,12 +53,14 @@ func (s *Shard) eraseExpiredPages(ctx context.Context) (failure error) {
 }
 
 // findExpiredPages returns the pages of pack whose predecessors have expired.
-func (s *Shard) findExpiredPages(ctx context.Context, state *catalog.Catalog, pack catalog.Pack, maxAcceptedAt int64) (pages []deletedPage, err error) {
-	var rows []table.Row
-	err = s.index.ReadTable(state, pack, func(reader *table.Reader) (err error) {
-		rows, err = reader.Match(&model.Query{})
-		return err
-	})
+func (s *Shard) findExpiredPages(ctx context.Context, state *catalog.Catalog, pack catalog.Pack) (pages []deletedPage, err error) {
+	// The first page of an expired trace was written before the oldest pack.
+	oldest, _ := state.FindPackAt(state.StartPosition)
+	maxAcceptedAt := oldest.WrittenAtUnixMicro + maxLeaderClockSkew.Microseconds()
+	if state.StartPosition == 0 || pack.MinAcceptedAt > maxAcceptedAt {
+		return nil, nil
+	}
+	rows, err := s.listPackRows(state, pack)
 	rows = slices.DeleteFunc(rows, func(row table.Row) bool {
 		return row.AcceptedAtUnixMicro > maxAcceptedAt || pack.IsErased(int64(row.PageOffset))
 	})

@@ -52,7 +52,7 @@ func (s *Shard) Purge(ctx context.Context) (silentNodes []string, err error) {
 	startTime, term, tombstones := time.Now(), s.group.GetLeadingTerm(), s.getCatalog().Tombstones
 	if len(tombstones) > 0 {
 		if err = s.sealEarlierWrites(ctx, term); err == nil {
-			err = errors.Join(s.eraseTraces(ctx, tombstones), s.eraseStripesOfLostSegments(ctx))
+			err = errors.Join(s.eraseTraces(ctx, tombstones), s.eraseUnindexedSegments(ctx), s.eraseStripesOfLostSegments(ctx))
 		}
 	}
 	if err == nil {
@@ -139,6 +139,18 @@ func (s *Shard) eraseTraces(ctx context.Context, tombstones []catalog.Tombstone)
 		}
 	}
 	return failure
+}
+
+// eraseUnindexedSegments removes the remains of the lost segments whose traces are unknown.
+func (s *Shard) eraseUnindexedSegments(ctx context.Context) (failures error) {
+	for _, pack := range s.getCatalog().Sealed {
+		for _, loss := range pack.Losses {
+			if len(loss.Fingerprints) == 0 && !pack.Removed.Contains(loss.Extent) {
+				failures = errors.Join(failures, s.propose(ctx, catalog.EncodeErasure(catalog.Erasure{Pack: pack.ID, Segments: catalog.ExtentSet{loss.Extent}})))
+			}
+		}
+	}
+	return failures
 }
 
 // eraseStripesOfLostSegments removes the span data that no read can reach, because any of it may belong to a deleted trace.
@@ -257,6 +269,10 @@ func (s *Shard) waitForErasure(ctx context.Context, term uint64) (silentNodes []
 	})
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, fmt.Errorf("wait for the replicas to rewrite their files: %w", err)
+	}
+	// A former replica applies no erasure. It deletes its files once its successors hold all data.
+	for former := range peer.QueryAll[int64](ctx, peer.PollTimeout, s.peers, s.peers.ListNonMembers(), "/rewrite-count", struct{}{}) {
+		silentNodes = append(silentNodes, former.Name)
 	}
 	return silentNodes, nil
 }

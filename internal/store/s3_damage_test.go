@@ -79,8 +79,41 @@ func TestS3Damage(t *testing.T) {
 				lostBytes, err := cluster.getLeaderShard().AcceptDataLoss(t.Context())
 				return err == nil && lostBytes > 0
 			})
-			testutil.WaitForSuccess(t, func() error { return cluster.replicas[1].node.CheckReady(nil) })
+			for _, replica := range cluster.replicas {
+				testutil.WaitForSuccess(t, func() error { return replica.node.CheckReady(nil) })
+			}
 			cluster.requireStored(revisions[1:])
+		})
+	}
+	for name, isLost := range map[string]bool{"PurgeOfSegmentWithACorruptPage": false, "PurgeOfSegmentWithALostHeader": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster, revisions := startBucketCluster(t), newTraceGenerator(500).generateTraces(3)
+			cluster.replicas[1].stop()
+			cluster.storeSegments(3, revisions...)
+			key := cluster.listKeys()[0]
+			content, offset := cluster.readObject(key), 0
+			if !isLost {
+				offset = bytes.Index(content, revisions[1].Data[0].Blocks[:16])
+			}
+			content[offset] ^= 1
+			cluster.writeObject(key, content)
+			cluster.replicas[1].start()
+			cluster.electLeader(1)
+			shard := cluster.getLeaderShard()
+			testutil.WaitUntil(t, "a loss is recorded", func() bool {
+				lostBytes, err := shard.AcceptDataLoss(t.Context())
+				return err == nil && isLost == (lostBytes > 0)
+			})
+			require.NoError(t, shard.Delete(t.Context(), listTraceIDs(revisions[:1])))
+			testutil.WaitForSuccess(t, shard.checkIndexProgress)
+			_, err := shard.Purge(t.Context())
+			require.NoError(t, err)
+			for _, key := range cluster.listKeys() {
+				require.False(t, bytes.Contains(cluster.readObject(key), revisions[0].Data[0].Blocks[:16]))
+			}
+			if !isLost {
+				cluster.requireStored(revisions[2:])
+			}
 		})
 	}
 	t.Run("PackIsShorterThanItsMergedObject", func(t *testing.T) {

@@ -234,7 +234,7 @@ func (s *Shard) rebuildBlob(ctx context.Context, blob, sources catalog.Blob, nod
 	rebuilt.Lost = catalog.NewExtentSet(slices.Concat(blob.Lost, lost))
 	for index, name := range nodes {
 		rebuilt.Fragments[index] = catalog.Fragment{Node: name, Version: version}
-		if index < len(kept) && !(unverified | content.inconsistent).contains(index) {
+		if index < len(kept) && !(unverified | content.inconsistent).contains(index) && sources.Fragments[index] == blob.Fragments[index] {
 			rebuilt.Fragments[index] = blob.Fragments[index]
 		}
 	}

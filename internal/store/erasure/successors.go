@@ -34,18 +34,24 @@ func (i *inventory) listSuccessors() map[catalog.BlobID][]successor {
 	return successors
 }
 
-// selectSources returns blob with a successor in place of each fragment that is not intact. The result is only for reading.
+// selectSources returns blob, with successors in place of its fragments if too few of those are intact. It then prefers a successor to an
+// intact fragment, because files from before and after a purge do not decode together. The result is only for reading.
 func (i *inventory) selectSources(blob catalog.Blob) catalog.Blob {
-	sources := blob
-	sources.Fragments = slices.Clone(blob.Fragments)
-	for _, file := range i.successors[blob.ID] {
-		index := file.Key.Index
-		if index >= len(blob.Fragments) || !i.isIntact(&blob, index) {
-			sources.Fragments = append(sources.Fragments, make([]catalog.Fragment, max(0, index+1-len(sources.Fragments)))...)
-			sources.Fragments[index] = catalog.Fragment{Node: file.node, Version: file.Key.Version}
+	intactCount := 0
+	for index := range blob.Fragments {
+		if i.isIntact(&blob, index) {
+			intactCount++
 		}
 	}
-	return sources
+	if intactCount >= blob.DataCount {
+		return blob
+	}
+	blob.Fragments = slices.Clone(blob.Fragments)
+	for _, file := range i.successors[blob.ID] {
+		blob.Fragments = append(blob.Fragments, make([]catalog.Fragment, max(0, file.Key.Index+1-len(blob.Fragments)))...)
+		blob.Fragments[file.Key.Index] = catalog.Fragment{Node: file.node, Version: file.Key.Version}
+	}
+	return blob
 }
 
 // advanceGeneration keeps the fragments of a blob, and makes the other files of its next generation garbage.

@@ -69,6 +69,17 @@ func (c *Client) ListPeers() []Replica {
 	return slices.DeleteFunc(c.ListNodes(), func(node Replica) bool { return node.Name == c.LocalName })
 }
 
+// ListNonMembers returns the running coordinators outside the shard's group.
+func (c *Client) ListNonMembers() []Replica {
+	if c.ListRunningNodes == nil {
+		return nil
+	}
+	members := c.GetReplicas()
+	return slices.DeleteFunc(c.ListRunningNodes(), func(node Replica) bool {
+		return slices.ContainsFunc(members, func(member Replica) bool { return member.Name == node.Name })
+	})
+}
+
 // DialStream opens a byte stream to a handler of the replica.
 func (c *Client) DialStream(ctx context.Context, replica Replica, path string) (net.Conn, error) {
 	return c.Network.DialStream(ctx, replica.Address, c.PathPrefix+path)

@@ -66,11 +66,8 @@ func (b *Backend) querySources(ctx context.Context, peers []peer.Replica, packs 
 	}
 	sources := peer.QueryAll[heldExtents](ctx, peer.PollTimeout, b.Peers, peers, "/extents", ids)
 	// A replica that a forced recovery or a move has left outside the group keeps its files, which may be the only copy.
-	if b.Peers.ListRunningNodes != nil && len(b.listUnavailable(packs, sources)) > 0 {
-		others := slices.DeleteFunc(b.Peers.ListRunningNodes(), func(node peer.Replica) bool {
-			return slices.ContainsFunc(peers, func(replica peer.Replica) bool { return replica.Name == node.Name })
-		})
-		maps.Copy(sources, peer.QueryAll[heldExtents](ctx, peer.PollTimeout, b.Peers, others, "/extents", ids))
+	if len(b.listUnavailable(packs, sources)) > 0 {
+		maps.Copy(sources, peer.QueryAll[heldExtents](ctx, peer.PollTimeout, b.Peers, b.Peers.ListNonMembers(), "/extents", ids))
 	}
 	return sources
 }

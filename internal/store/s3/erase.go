@@ -57,6 +57,7 @@ func (b *Backend) erasePack(ctx context.Context, pack catalog.Pack) error {
 			return err
 		}
 		if err := segment.ErasePack(data, segment.Location{LogID: b.logID, Pack: pack.ID, Offset: item.extent.Start}, pack); err != nil {
+			b.suspects.Store(pack.ID, true)
 			return err
 		}
 		return b.putObject(ctx, item, data)

@@ -19,8 +19,23 @@ func decodeSegment(data []byte) (Header, table.Decoded, error) {
 	if err != nil {
 		return Header{}, table.Decoded{}, err
 	}
-	footer, err := table.Decode(data[header.Length-header.FooterLength : header.Length])
+	footer, err := header.decodeFooter(data)
 	return header, footer, err
+}
+
+func (header *Header) decodeFooter(data []byte) (table.Decoded, error) {
+	if int64(len(data)) < header.Length {
+		return table.Decoded{}, io.ErrUnexpectedEOF
+	}
+	return table.Decode(data[header.Length-header.FooterLength : header.Length])
+}
+
+// findErasableExtents returns the segments whose header and footer are valid, even if a page is corrupt.
+func findErasableExtents(data []byte, start Location) catalog.ExtentSet {
+	return findExtents(data, start, func(header *Header, data []byte) error {
+		_, err := header.decodeFooter(data)
+		return err
+	})
 }
 
 // EncodePages returns a segment that has no location and holds all its span data, or nil if there are no pages.
@@ -89,17 +104,21 @@ func ReadSegment(input io.Reader) (data []byte, pages []Page, err error) {
 }
 
 // ErasePages zeroes the pages at erased in data, which holds the bytes of a pack from start on, and removes their rows
-// and terms from the footers. Every segment keeps its extent, and stays valid unless erased holds all of it. In bytes that belong to no valid
-// segment, it zeroes only the pages.
+// and terms from the footers. Every segment keeps its extent, and its validity unless erased holds all of it. Where a header or footer is
+// invalid, it zeroes only the pages.
 func ErasePages(data []byte, start Location, erased catalog.ExtentSet) error {
 	erased = erased.Intersect(catalog.ExtentSet{{Start: start.Offset, End: start.Offset + int64(len(data))}})
 	if len(erased) == 0 {
 		return nil
 	}
 	var headers []Header
-	for _, valid := range FindValidExtents(data, start) {
+	for _, valid := range findErasableExtents(data, start) {
 		for offset := valid.Start; offset < valid.End; {
-			header, footer, err := decodeSegment(data[offset-start.Offset:])
+			var footer table.Decoded
+			header, err := DecodeHeader(data[offset-start.Offset:])
+			if err == nil {
+				footer, err = header.decodeFooter(data[offset-start.Offset:])
+			}
 			if err != nil {
 				return fmt.Errorf("erase pages at offset %d of pack %s: %w", offset, start.Pack, err)
 			}
@@ -112,6 +131,7 @@ func ErasePages(data []byte, start Location, erased catalog.ExtentSet) error {
 				if len(filtered) > len(encoded) {
 					return fmt.Errorf("footer without erased rows has %d bytes, expected at most %d", len(filtered), len(encoded))
 				}
+				header.bodyChecksum ^= checksum.Compute(data[header.Offset-start.Offset:][HeaderBytes:header.Length]) // Zero unless the body is corrupt.
 				clear(encoded[copy(encoded, filtered):])
 				headers = append(headers, header)
 			}
@@ -122,17 +142,17 @@ func ErasePages(data []byte, start Location, erased catalog.ExtentSet) error {
 	}
 	for _, header := range headers {
 		encoded := data[header.Offset-start.Offset:][:header.Length]
-		header.bodyChecksum = checksum.Compute(encoded[HeaderBytes:])
+		header.bodyChecksum ^= checksum.Compute(encoded[HeaderBytes:])
 		header.encode(encoded)
 	}
 	return nil
 }
 
-// ErasePack is ErasePages for pack.Erased. It cannot remove the terms from a corrupt segment. So if one has an erased page, it zeroes
+// ErasePack is ErasePages for pack.Erased. It cannot remove the terms from a segment with a corrupt header or footer. So if one has an erased page, it zeroes
 // that segment once it is lost, and until then fails with checksum.ErrCorrupt.
 func ErasePack(data []byte, start Location, pack catalog.Pack) error {
 	committed := catalog.ExtentSet{{Start: start.Offset, End: start.Offset + int64(len(data))}}.Intersect(catalog.ExtentSet{{End: pack.Length}})
-	for _, invalid := range committed.Subtract(FindValidExtents(data, start)).Subtract(pack.Removed) {
+	for _, invalid := range committed.Subtract(findErasableExtents(data, start)).Subtract(pack.Removed) {
 		if len(pack.Erased.Intersect(catalog.ExtentSet{invalid})) == 0 {
 			continue
 		}

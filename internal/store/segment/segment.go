@@ -90,6 +90,11 @@ func (header *Header) VerifyBody(data []byte) error {
 
 // FindValidExtents returns the undamaged segments in data, which holds the bytes of a pack from start on.
 func FindValidExtents(data []byte, start Location) catalog.ExtentSet {
+	return findExtents(data, start, (*Header).VerifyBody)
+}
+
+// findExtents returns the segments in data that have a valid header and pass verify.
+func findExtents(data []byte, start Location, verify func(*Header, []byte) error) catalog.ExtentSet {
 	var valid catalog.ExtentSet
 	for index := 0; ; {
 		distance := bytes.Index(data[index:], []byte(magic))
@@ -99,7 +104,7 @@ func FindValidExtents(data []byte, start Location) catalog.ExtentSet {
 		index += distance
 		expected := Location{start.LogID, start.Pack, start.Offset + int64(index)}
 		header, err := DecodeHeader(data[index:])
-		if err != nil || header.Location != expected || header.VerifyBody(data[index:]) != nil {
+		if err != nil || header.Location != expected || verify(&header, data[index:]) != nil {
 			index += len(magic)
 			continue
 		}
