@@ -12,3 +12,6 @@ still count as success, because some destinations answer with JSON or text.
 **Test.** `TestWebPageIsNoDelivery`.
 
 **Cost.** None known.
+
+**Failed attempt,** found by a model that tested the fix and wrote none of it. Trusting `Content-Type` refused a receiver that answers `{}` as text/html, and took the text `healthy` for a delivery. A response must now be protobuf or JSON,
+so a receiver that answers other text counts as a wrong endpoint.

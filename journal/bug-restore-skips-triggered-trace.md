@@ -11,3 +11,6 @@
 **Test.** `TestRestoreMergesWithEmptyTrigger`, which fails without the fix.
 
 **Cost.** None known.
+
+**Failed attempt,** found by a model that tested the fix and wrote none of it. The first part of a trace over 8 MiB was merged as a trace that had lost its end, which left a false `storage_lost`. The cluster now skips
+such a part, and the command sends the whole trace (`TestPartOfAnotherHistoryIsSkipped`).

@@ -50,6 +50,11 @@ func (m *historyMerger) mergeTrace(ctx context.Context, trace *tracePages, impor
 			return nil
 		}
 	}
+	// The start of a trace that is sent in parts would be merged as one that has lost its end.
+	if !m.options.IsRepair && imported[len(imported)-1].Header.Status == model.StatusCollecting {
+		m.result.DamagedIDs = append(m.result.DamagedIDs, id)
+		return nil
+	}
 	return m.replaceTrace(ctx, imported)
 }
 

@@ -4,6 +4,7 @@ package otlpclient
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -105,15 +106,15 @@ func (client *Client) sendHTTP(ctx context.Context, body []byte) ([]byte, error)
 	if response.StatusCode/100 != 2 {
 		return nil, classifyHTTPFailure(response, content)
 	}
-	if isWebPage(response.Header.Get("Content-Type"), content) {
-		return nil, fmt.Errorf("HTTP status %d with a web page, expected an OTLP response: check the port and the path of the endpoint", response.StatusCode)
+	if !isExportResponse(content) {
+		return nil, fmt.Errorf("HTTP status %d with a web page or other text, expected an OTLP response: check the port and the path of the endpoint", response.StatusCode)
 	}
 	return content, err
 }
 
-// isWebPage recognizes what a web UI or a login page answers to any request. An empty body is a valid OTLP response.
-func isWebPage(contentType string, body []byte) bool {
-	return len(body) > 0 && (strings.Contains(strings.ToLower(contentType), "html") || strings.HasPrefix(http.DetectContentType(body), "text/html"))
+// isExportResponse rules out what a web UI, a login page or a health check answers to any request. An empty body is valid protobuf.
+func isExportResponse(body []byte) bool {
+	return json.Valid(body) || ptraceotlp.NewExportResponse().UnmarshalProto(body) == nil && !strings.HasPrefix(http.DetectContentType(body), "text/html")
 }
 
 // Close releases the client's connections.

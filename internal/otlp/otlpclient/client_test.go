@@ -106,7 +106,7 @@ func TestWebPageIsNoDelivery(t *testing.T) {
 		isDelivered       bool
 	}{
 		{"text/html; charset=utf-8", "\ufeff<!doctype html>", false}, {"application/octet-stream", "\n<html><body>Sign in", false},
-		{"text/html", "", true}, {"application/json", "{}", true},
+		{"text/html", "", true}, {"application/json", "{}", true}, {"text/html", "{}", true}, {"text/plain", "healthy", false},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			writer.Header().Set("Content-Type", testCase.contentType)
