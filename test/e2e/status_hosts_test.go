@@ -150,6 +150,14 @@ func testRepeatedTrigger(t *testing.T) {
 			!slices.ContainsFunc(page.Traces, func(summary client.Summary) bool { return summary.Status != expected[summary.TraceID] })
 	})
 	for id, expectedStatus := range expected {
-		require.Equal(t, expectedStatus, waitForTrace(t, fleet.Coordinators[0], id).Status)
+		// From 40 s after the first trigger, a read lists still_running while the last trigger is pending.
+		var trace *client.Trace
+		testutil.WaitUntil(t, "the last trigger is verified", func() bool {
+			trace = waitForTrace(t, fleet.Coordinators[0], id)
+			return !slices.ContainsFunc(trace.Missing, func(missing client.Missing) bool {
+				return missing.Detail == "the hosts have not verified a later trigger yet"
+			})
+		})
+		require.Equal(t, expectedStatus, trace.Status, "missing: %+v", trace.Missing)
 	}
 }
