@@ -8,3 +8,5 @@
 - **Cost:** One store for each span and one comparison for each fragment, not measured. 8 bytes of the ring header that were padding.
 
 Two cases remain. A restart forgets that lowering of `history_s`. The compaction of a span that exceeds the reserve of free pages evicts without waiting for unread triggers.
+
+**A failed attempt,** found by a model that tested the fixes and wrote none of the code. The first fix protected a reused source only from compaction on, so a span of a few milliseconds could lose it. The distance is now recorded at each reuse (`TestReusedSourceOutlastsItsNewestSpan`).

@@ -6,3 +6,5 @@
 - **Fix:** A pin drops only its damaged blocks and reports `pin_capacity`. A damaged state record costs that pin, and its trace is reported again from the ring.
 - **Test:** `TestDamagedSpilledBlockCostsOnlyItsSpans`, `TestTraceWithDamagedPinStateIsReportedAgain`.
 - **Cost:** Freeing a spilled string of several extents verifies them. Not measured. If the trace of a damaged state record is unknown, earlier requests list `buffer_lost`.
+
+**A failed attempt,** found by a model that tested the fixes and wrote none of the code. A pin dropped damaged blocks whose spans the ring still held. It is now rebuilt if the ring has all its spans (`TestDamagedPinIsRebuiltFromTheRing`). If the ring has only some, `pin_capacity` can outlast a second trigger that stores the rest.

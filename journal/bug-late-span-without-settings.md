@@ -12,7 +12,9 @@ Pins then wait as they do for a slow disk.
 
 **Test.** `TestLateSpanWaitsForTheClusterRedaction`.
 
-**Cost.** While such a pin waits, a full ring drops new input instead of overwriting it. One call per read of the ring, not measured.
+**Cost.** Such a pin delays input to a full ring for up to 5 s. One call per read of the ring, not measured.
 
 **The same mistake elsewhere.** An agent that could not save a stronger redaction, as on a full disk, would restart with the weaker one. It
 now removes the old file (`TestFailedSaveLeavesNoWeakerRedactionForARestart`).
+
+**A failed attempt,** found by a model that tested the fixes and wrote none of the code. A suspended pin blocked eviction for ever, so exports hung and held every connection. It now does so for 5 s and then reports what was evicted (`TestSuspendedPinDelaysEvictionOnlyUntilItsTimeout`). Exports wait for free pages for at most 10 s together, and then get 503 (`TestExportsAreRefusedOnceTheRingHasBeenFullForTheTimeout`).

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/agent/buffer"
@@ -10,6 +11,8 @@ import (
 
 // diskPollInterval is the period at which eviction checks pins that wait for the spill file.
 const diskPollInterval = time.Millisecond
+
+var errRingFull = errors.New("the ring buffer has no free pages, because pins or triggers need its oldest records")
 
 // runIngest drains the producer queues and keeps the ring's reserve of free pages until ctx ends. The readers of
 // triggers drain too, but only into that reserve, so they never overwrite anything.
@@ -47,9 +50,22 @@ func (a *Agent) evictAhead() (isDone bool) {
 	return isDone
 }
 
-// waitForFreePages delays OTLP input while the ring has no free pages.
-func (a *Agent) waitForFreePages() {
-	for a.pipeline.isFull.Load() && a.releasing.Err() == nil {
+// waitForFreePages delays OTLP input while the ring has no free pages. Once input has waited for buffer.ExportTimeout, it
+// records a loss and returns errRingFull, so that abandoned requests release their connections. Requests are decoded one at
+// a time, so they share the deadline.
+func (a *Agent) waitForFreePages() error {
+	p := &a.pipeline
+	for p.isFull.Load() && a.releasing.Err() == nil {
+		now := time.Now()
+		if deadline := p.freePagesDeadline.Load(); deadline == nil {
+			p.freePagesDeadline.Store(new(now.Add(buffer.ExportTimeout)))
+		} else if now.After(*deadline) {
+			return errors.Join(errRingFull, otlpSink{a}.RecordDrop(buffer.ExportTimeout+p.requestBacklog.GetAge()))
+		}
 		a.evictAhead()
 	}
+	if p.freePagesDeadline.Load() != nil {
+		p.freePagesDeadline.Store(nil)
+	}
+	return nil
 }

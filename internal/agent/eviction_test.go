@@ -149,3 +149,34 @@ func TestInputThatWaitsForATriggerIsReportedAsIncomplete(t *testing.T) {
 	testutil.WaitUntil(t, "the input is complete", func() bool { return a.pipeline.DrainInput().After(writtenAt) })
 	requireNoLossSinceFirstStart(t, a)
 }
+
+func TestExportsAreRefusedOnceTheRingHasBeenFullForTheTimeout(t *testing.T) {
+	config := newConfig(t)
+	a := startAgent(t, config)
+	p, process := &a.pipeline, startLibraryProcess(t, config)
+	fillRing(t, a, process)
+	releaseGate := p.gate.Hold()
+	process.writeTraces(10_000, 1000)
+	testutil.WaitUntil(t, "the ring is full", p.isFull.Load)
+
+	var exports sync.WaitGroup
+	for number := range 3 {
+		conn := dialHTTP(t, a)
+		exports.Go(func() {
+			assert.ErrorContains(t, conn.finishRequest(encodeHTTPExport(encodeExport(20_000+number))), "503")
+		})
+	}
+	testutil.WaitUntil(t, "an export waits", func() bool { return p.freePagesDeadline.Load() != nil })
+	require.LessOrEqual(t, time.Until(*p.freePagesDeadline.Load()), 10*time.Second)
+	p.freePagesDeadline.Store(new(time.Now()))
+	exports.Wait()
+	p.runLocked(func() {
+		losses := p.GetCoverage().Losses
+		assert.Equal(t, model.ReasonSpansDropped, losses[len(losses)-1].Reason)
+	})
+
+	releaseGate()
+	testutil.WaitUntil(t, "the ring has had free pages", func() bool { return p.freePagesDeadline.Load() == nil })
+	require.NoError(t, dialHTTP(t, a).finishRequest(encodeHTTPExport(encodeExport(20_000))))
+	require.EqualValues(t, 1, countSpans(a, 20_000))
+}

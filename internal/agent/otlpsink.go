@@ -20,7 +20,9 @@ func (sink otlpSink) CanHold(source *otlp.Source, span []byte) bool {
 }
 
 func (sink otlpSink) AddSpans(source *otlp.Source, spans []receiver.Span) (err error) {
-	sink.agent.waitForFreePages()
+	if err := sink.agent.waitForFreePages(); err != nil {
+		return err
+	}
 	if a := sink.agent; !a.runAsOwner(func() { a.pipeline.ingestSpans(rules.NewSource(source), spans) }) {
 		call := takeover.Call{Source: source}
 		for _, span := range spans {
@@ -53,12 +55,16 @@ func (p *pipeline) ingestSpans(source *rules.Source, spans []receiver.Span) {
 }
 
 func (sink otlpSink) AddEvents(events []model.Event) error {
-	sink.agent.waitForFreePages()
+	if err := sink.agent.waitForFreePages(); err != nil {
+		return err
+	}
 	return sink.addRecords(takeover.Records{Events: events})
 }
 
 func (sink otlpSink) MarkDropped(id model.TraceID) error {
-	sink.agent.waitForFreePages()
+	if err := sink.agent.waitForFreePages(); err != nil {
+		return err
+	}
 	return sink.addRecords(takeover.Records{DroppedIDs: []model.TraceID{id}})
 }
 

@@ -35,6 +35,8 @@ type pipeline struct {
 	ingestDue                wait.Signal
 	isFull, needsEviction    atomic.Bool  // The buffer's state at the last Unlock.
 	inputLag                 atomic.Int64 // model.HostLoad.InputLag after the last drain.
+	// freePagesDeadline is when waitForFreePages starts to refuse. It is nil if no input has waited since isFull was set.
+	freePagesDeadline atomic.Pointer[time.Time]
 
 	hasRulesError, hasRedactionError atomic.Bool // Whether the errors of settingsState are set.
 
@@ -67,7 +69,10 @@ func (p *pipeline) Lock(now time.Time) {
 
 func (p *pipeline) Unlock() {
 	if needsEviction := p.NeedsEviction(); needsEviction || p.needsEviction.Load() {
-		p.isFull.Store(p.IsFull())
+		isFull := p.IsFull()
+		if p.isFull.Store(isFull); !isFull {
+			p.freePagesDeadline.Store(nil)
+		}
 		if !p.needsEviction.Swap(needsEviction) {
 			p.ingestDue.Notify()
 		}

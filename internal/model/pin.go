@@ -59,6 +59,8 @@ const (
 	ReportOverwritten
 	// ReportEvictedMayRepeat says that an evicted span may have been a copy from the retry of a plug-in's exporter.
 	ReportEvictedMayRepeat
+	// ReportEvictedStored says that the final release of an earlier pin covered all EvictedSpanCount spans.
+	ReportEvictedStored
 )
 
 // Report is the whole state of one pin, so a report with a higher Version replaces an earlier one and reports may be

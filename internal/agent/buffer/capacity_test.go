@@ -15,7 +15,17 @@ func TestArrivalsWithoutAnySpaceAreFoundInTheRing(t *testing.T) {
 	for number := uint64(1 << 32); f.pinTrace(makeTraceID(number)).Flags&model.ReportPinCapacity == 0; {
 		number++
 	}
-	unanswered := f.addArrivals(3 * getMaxArrivalCount(f.options.SizeBytes))
+	capacity, unanswered := getMaxArrivalCount(f.options.SizeBytes), map[model.TraceID]bool{}
+	for number := range 3 * capacity {
+		id := makeTraceID(uint64(number))
+		f.triggers.Add([]model.FeedKey{id.FeedKey()})
+		f.startVisit(id, 1)
+		unanswered[id] = true
+		require.Len(t, f.GetCoverage().Losses, 1+min(number/capacity, 1), "number=%d", number)
+	}
+	ack, _ := f.sendFeed(model.FeedHeader{IsReplay: true})
+	require.Len(t, ack.Matches, capacity)
+	require.Len(t, ack.Coverage.Losses, 2)
 	require.False(t, f.GetStatus().Wrapped)
 	f.restartBuffer()
 	for range 30 {

@@ -167,7 +167,7 @@ func TestStoredSpansTakeNoHistoryFromOtherTraces(t *testing.T) {
 	}
 	requireSpans(t, expected, f.pinTrace(untriggered).Data)
 	report := f.pinTrace(makeTraceID(2))
-	requireEqual(t, "flags", model.ReportAnswer|model.ReportPreviouslyStored, report.Flags)
+	requireEqual(t, "flags", model.ReportAnswer|model.ReportPreviouslyStored|model.ReportEvictedStored, report.Flags)
 	requireEqual(t, "evicted spans", 1, report.EvictedSpanCount)
 }
 

@@ -241,6 +241,10 @@ func (b *Buffer) pinMatches(header *model.FeedHeader, send func(*model.Report)) 
 			}
 			credit := state.shards[header.Shard].credit
 			if b.ring.GetWatch(id) == ring.WatchStored {
+				// A revision may have this summary under another incarnation, so a report would reopen the finished trace.
+				if header.IsReplay && b.header.losses.IsInBufferLoss(b.ring.GetSummary(id).ID) {
+					continue
+				}
 				credit = 0 // The leader fetches the spans if the store no longer has them.
 			}
 			if report := b.pins.PinMatch(id, header, credit); report != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/settings"
+	"github.com/dalmora-pay/retrace/internal/system/filesystem"
 )
 
 const (
@@ -133,7 +134,9 @@ func (b *Buffer) recoverOrCreate() error {
 	}
 	bufferMetadata, bufferErr := b.file.GetMetadata()
 	spillMetadata, spillErr := b.spillFile.GetMetadata()
-	if err := errors.Join(bufferErr, spillErr, b.startClock()); err != nil {
+	// This follows GetMetadata, because it updates the change time.
+	modeErr := errors.Join(filesystem.RestrictMode(b.file.File), filesystem.RestrictMode(b.spillFile.File), filesystem.RestrictMode(b.useFile.File))
+	if err := errors.Join(bufferErr, spillErr, modeErr, b.startClock()); err != nil {
 		return err
 	}
 	b.header = mapped.View[header](b.file.Data)
@@ -303,7 +306,7 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata mapped.Metadata) e
 	b.checkStall(0, !isHandoff)
 	b.header.usedAtUnixMicro = max(usedAtUnixMicro, now.UnixMicro())
 	b.SetTime(now)
-	if id := b.ring.GetNewestTrace(); !wasClosed && id != (model.TraceID{}) {
+	if id := b.ring.GetNewestTrace(); !wasClosed && id != (model.TraceID{}) && b.ring.GetWatch(id) != ring.WatchStored {
 		b.watchNewTrace(id) // The crash may have come right after its first record.
 	}
 	for _, id := range lateTraces {

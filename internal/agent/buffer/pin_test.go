@@ -144,7 +144,11 @@ func TestLateSpanReopensFinishedTrace(t *testing.T) {
 				}
 			}
 			expected := f.addVisit(id, 2, 1, 100)
-			requireEqual(t, "flags", model.ReportReminder|model.ReportPreviouslyStored, f.requireOneReport(flushInterval).Flags)
+			var storedFlag model.ReportFlags
+			if test.earlySpanCount > 0 {
+				storedFlag = model.ReportEvictedStored
+			}
+			requireEqual(t, "flags", model.ReportReminder|model.ReportPreviouslyStored|storedFlag, f.requireOneReport(flushInterval).Flags)
 			f.evictEverything()
 			second := f.pinTrace(id)
 			requireEqual(t, "pin ID is higher", true, second.PinID > first.PinID)

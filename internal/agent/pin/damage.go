@@ -2,10 +2,13 @@ package pin
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/agent/arena"
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+	"github.com/dalmora-pay/retrace/internal/agent/ring"
+	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
@@ -28,8 +31,8 @@ func (t *Table) claimPin(root arena.Reference) (damaged []storedBlock, err error
 	return damaged, nil
 }
 
-// removeDamagedBlocks makes the current pin report the loss of these blocks. That changes the offsets of its stream, so it
-// gets a new ID.
+// removeDamagedBlocks makes the current pin read the ring again if that has all its spans, and otherwise report the loss of
+// these blocks. Both change the offsets of its stream, so it gets a new ID.
 func (t *Table) removeDamagedBlocks(index uint32, damaged []storedBlock) {
 	if len(damaged) == 0 {
 		return
@@ -41,6 +44,11 @@ func (t *Table) removeDamagedBlocks(index uint32, damaged []storedBlock) {
 		x.endOffset -= stored.sizeBytes
 	}
 	x.flags, x.pinID, x.version, x.modified = x.flags|model.ReportPinCapacity, t.allocatePinID(), x.version+1, true
+	if t.Ring.UnmarkPinned(x.traceID); t.canRebuildPin() {
+		x.clearContent()
+		t.enqueueSlot(index, slotStale|slotPartial)
+		t.refreshPin(index)
+	}
 	if !t.commitPin(index) {
 		return
 	}
@@ -53,6 +61,29 @@ func (t *Table) removeDamagedBlocks(index uint32, damaged []storedBlock) {
 	pinned := t.getSlot(index)
 	pinned.flags, pinned.sentOffset = pinned.flags|slotUnanswered, 0
 	t.markUnreported(index)
+}
+
+// discardingVisitor is a ring.Visitor for a read that needs only the ring.ReadResult.
+type discardingVisitor struct{}
+
+func (discardingVisitor) VisitBreadcrumbs([]byte) {}
+
+func (discardingVisitor) VisitSpan(*ring.Span) {}
+
+// canRebuildPin reports whether the ring has every span and breadcrumb that the current pin has read.
+func (t *Table) canRebuildPin() bool {
+	x := &t.current
+	result := t.Ring.ReadTrace(x.traceID, summary.Summary{}, math.MaxInt, discardingVisitor{})
+	return result.Summary.ID == x.summaryID && !result.Truncated && result.LastEvictedSpan <= x.evictedSpanCount
+}
+
+// clearContent removes what the pin has read from the ring, so that the next read starts at the first record.
+func (x *transaction) clearContent() {
+	x.releasedBlocks = append(x.releasedBlocks, x.blocks...)
+	x.blocks, x.spanHashes, x.cursor = x.blocks[:0], x.spanHashes[:0], summary.Summary{}
+	x.seenSpanCount, x.exactSpanCount, x.evictedSpanCount, x.spanBytes, x.releasedOffset, x.endOffset = 0, 0, 0, 0, 0, 0
+	x.flags &^= model.ReportPinCapacity | model.ReportEvictedStored
+	x.breadcrumbs.Reset()
 }
 
 // findDamagedBlocks reads all blocks of the current pin, so that its stream restarts only once.

@@ -9,6 +9,8 @@ const (
 	maxReadBytes    = 8 << 20
 	firstStepBytes  = 256 << 10
 	maxReadDuration = 20 * time.Millisecond
+	// suspensionTimeout is how long pins delay eviction while Options.CanRedact returns false. They then report what is evicted.
+	suspensionTimeout = 5 * time.Second
 )
 
 // IsRefreshOverdue reports whether input must wait for PrepareForEviction. Large spans lead to that, because each evicts
@@ -18,7 +20,7 @@ func (t *Table) IsRefreshOverdue() bool {
 }
 
 // PrepareForEviction copies into their pins the records that the ring may evict next. It returns false if some wait for
-// the disk, or exceed what one call copies.
+// the disk, exceed what one call copies, or have waited for Options.CanRedact for less than suspensionTimeout.
 func (t *Table) PrepareForEviction() (isReady bool) {
 	// A pin that has read its whole trace lacks only new records, which last until the ring has been written once.
 	reasons, writtenBytes := slotPartial, t.Ring.GetWrittenBytes()
@@ -32,10 +34,18 @@ func (t *Table) PrepareForEviction() (isReady bool) {
 			if (!pinned.hasAny(slotPartial) || t.getWritableBytes() > 0) && t.loadPin(index) {
 				t.refreshAndCommit(index)
 			}
+			if t.isCopySuspended() {
+				pinned.flags |= slotUncommitted // Its next read must check for an evicted summary.
+			}
 			isReady = isReady && !pinned.hasAny(slotPartial)
 		}
 	}
-	return isReady
+	if !t.isCopySuspended() {
+		t.suspensionDeadline = 0
+	} else if !isReady && t.suspensionDeadline == 0 {
+		t.suspensionDeadline = t.Clock.Now.Add(suspensionTimeout)
+	}
+	return isReady || t.suspensionDeadline != 0 && t.Clock.Now >= t.suspensionDeadline
 }
 
 // refreshPin reads the ring if the current pin is stale.

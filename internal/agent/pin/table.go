@@ -94,6 +94,8 @@ type Table struct {
 	noDeadlineBefore summary.Time // Until then sweepDeadlines would find no slot that is due and not queued.
 	// refreshedAtBytes is Ring.GetWrittenBytes when all stale pins were last refreshed.
 	refreshedAtBytes uint64
+	// suspensionDeadline is the end of suspensionTimeout, or zero if no suspended pin has delayed eviction.
+	suspensionDeadline summary.Time
 
 	current transaction
 	report  model.Report

@@ -163,7 +163,7 @@ func (x *transaction) readRing(source *ring.Ring, maxBytes int, mayMissSummary b
 // stored many times. The pin reports them as evicted, which is no loss because a revision holds them.
 func (x *transaction) skipStoredSpans(stored summary.Summary) {
 	stored.RecordCount = 0 // The breadcrumbs are still read from the start.
-	x.advanceCursor(&ring.ReadResult{Summary: stored, LastEvictedSpan: stored.SpanCount})
+	x.advanceCursor(&ring.ReadResult{Summary: stored, Watch: ring.WatchStored, LastEvictedSpan: stored.SpanCount})
 }
 
 // advanceCursor updates counts and flags. If the ring evicted the summary and began another while the pin existed,
@@ -179,6 +179,9 @@ func (x *transaction) advanceCursor(result *ring.ReadResult) {
 	}
 	if result.LastEvictedSpan != 0 {
 		x.evictedSpanCount = x.seenSpanCount - previous.SpanCount + result.LastEvictedSpan
+		if x.flags &^= model.ReportEvictedStored; result.Watch == ring.WatchStored {
+			x.flags |= model.ReportEvictedStored
+		}
 	}
 	x.cursor = current
 	x.seenSpanCount += current.SpanCount - previous.SpanCount

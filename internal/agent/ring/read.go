@@ -246,6 +246,13 @@ func (r *Ring) AppendMatches(dst []model.TraceID, key model.FeedKey) []model.Tra
 	return dst
 }
 
+// GetSummary returns the current summary of a trace.
+func (r *Ring) GetSummary(id model.TraceID) (latest summary.Summary) {
+	newest, _ := r.recent.findNewest(id, id.Fingerprint())
+	r.readState(id, id.Fingerprint(), newest, &latest)
+	return latest
+}
+
 // GetWatch returns the watch state of a trace.
 func (r *Ring) GetWatch(id model.TraceID) Watch {
 	newest, _ := r.recent.findNewest(id, id.Fingerprint())

@@ -17,7 +17,7 @@ func (r *Ring) getRetainedSummaryBytes() uint64 {
 	return max(r.GetPoolBytes()/retainedSummaryShare, uint64(max(distances.current, distances.previous))*sourceDistanceUnit)
 }
 
-// recordSourceDistance precedes the commit of a fragment that refers to the source at position.
+// recordSourceDistance precedes the commit of a span or a fragment that refers to the source at position.
 func (r *Ring) recordSourceDistance(position uint64) {
 	distances := &r.header.sourceDistances
 	if r.liveFragment > r.distancesRotatedAt { // No fragment that previous covers has spans any more.

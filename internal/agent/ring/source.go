@@ -82,6 +82,7 @@ func (r *Ring) findOrAppendSource(encoded []byte) uint64 {
 		table.positions[hash] = location
 		table.appendedBytes += uint64(frameHeaderBytes + len(encoded))
 	}
+	r.recordSourceDistance(location.position)
 	return location.position
 }
 

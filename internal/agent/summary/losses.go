@@ -110,5 +110,12 @@ func (l *LossLog) AppendIntervals(dst []model.LossInterval, now Time, hasOTLP bo
 	return dst
 }
 
+// IsInBufferLoss reports whether an interval of kind LossBuffer contains the time at.
+func (l *LossLog) IsInBufferLoss(at Time) bool {
+	return slices.ContainsFunc(l.getIntervals(), func(interval lossInterval) bool {
+		return interval.kind == LossBuffer && interval.start <= at && at <= interval.end
+	})
+}
+
 // GetVersion returns a number that changes with each Add.
 func (l *LossLog) GetVersion() uint64 { return l.generation }

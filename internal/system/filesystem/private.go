@@ -35,7 +35,16 @@ func CreatePrivateDirectory(path string) error {
 	return nil
 }
 
-// OpenPrivateFile opens or creates a file and its directory. It refuses those of another user, and sets the file's mode to 0600.
+// RestrictMode sets the mode of file to 0600 if other users have access. That updates its change time.
+func RestrictMode(file *os.File) error {
+	info, err := file.Stat()
+	if err != nil || info.Mode().Perm()&0o077 == 0 {
+		return err
+	}
+	return file.Chmod(0o600)
+}
+
+// OpenPrivateFile opens or creates a file and its directory. It refuses those of another user. Call RestrictMode before writing.
 func OpenPrivateFile(path string) (*os.File, error) {
 	if err := CreatePrivateDirectory(filepath.Dir(path)); err != nil {
 		return nil, err
@@ -47,9 +56,6 @@ func OpenPrivateFile(path string) (*os.File, error) {
 	info, err := file.Stat()
 	if err == nil {
 		err = checkOwner(path, info)
-	}
-	if err == nil && info.Mode().Perm()&0o077 != 0 {
-		err = file.Chmod(0o600)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
