@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -87,17 +89,22 @@ func TestRefusedRetryDoesNotHideTheFirstCallee(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Options{HostNames: localcluster.GetHostNames(1)})
 	var requestCount atomic.Int32
-	callee := httptest.NewUnstartedServer(nil)
-	callee.Config.Handler = http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+	callee := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		if requestCount.Add(1) == 2 { // The process dies before it has exported the span of this request.
-			_ = callee.Listener.Close()
 			panic(http.ErrAbortHandler)
 		}
-	})
-	callee.Start()
+	}))
 	defer callee.Close()
+	// Closing the listener would not refuse reliably: a child of a parallel test holds a copy of the socket between fork and exec.
+	refusingAddress, _ := testutil.BindWithoutListening(t)
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if requestCount.Load() >= 2 {
+			address = refusingAddress
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
 	caller := connectLibrary(t, cluster.Agents[0])
-	transport := retracehttp.NewTransport(caller, &http.Transport{})
+	transport := retracehttp.NewTransport(caller, &http.Transport{DialContext: dial})
 	sendTracedRequest(t, caller, transport, &url.URL{Scheme: "http", Host: callee.Listener.Addr().String()})
 
 	ctx, root := caller.Tracer("test").Start(t.Context(), "root")

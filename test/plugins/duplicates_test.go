@@ -2,12 +2,9 @@ package plugins
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"net/http/httptest"
-	"os"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -16,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dalmora-pay/retrace/internal/agent/receiver"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 type grpcSpanCounter struct {
@@ -67,27 +65,10 @@ func TestHTTPCollectorOnTheAgentsGRPCPortGetsTheStockExport(t *testing.T) {
 	})
 }
 
-// bindWithoutListening returns a loopback address that refuses connections until the function is called.
-func bindWithoutListening(t *testing.T) (address string, startListener func() net.Listener) {
-	descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
-	require.NoError(t, err)
-	file := os.NewFile(uintptr(descriptor), "socket")
-	t.Cleanup(func() { _ = file.Close() })
-	require.NoError(t, syscall.Bind(descriptor, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
-	name, err := syscall.Getsockname(descriptor)
-	require.NoError(t, err)
-	return fmt.Sprintf("127.0.0.1:%d", name.(*syscall.SockaddrInet4).Port), func() net.Listener {
-		require.NoError(t, syscall.Listen(descriptor, syscall.SOMAXCONN))
-		listener, err := net.FileListener(file)
-		require.NoError(t, err)
-		return listener
-	}
-}
-
 func TestStockExportBeforeThePeerStartsReachesOnlyACollector(t *testing.T) {
 	runForEachLoader(t, func(t *testing.T, l loader) {
 		for isCollector, expectedCount := range map[bool]int{false: 0, true: 3} {
-			address, startListener := bindWithoutListening(t)
+			address, startListener := testutil.BindWithoutListening(t)
 			driver := l.startDriver(t, &mockAgent{Server: &httptest.Server{URL: "http://" + address}}, "OTEL_BSP_SCHEDULE_DELAY=10")
 			driver.runCommand(t, command{Op: "serve", Count: 1})
 			time.Sleep(500 * time.Millisecond) // A refused connection cannot be observed. A later export also passes.
