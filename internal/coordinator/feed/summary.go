@@ -12,6 +12,9 @@ import (
 const (
 	// MaxLag is the lag at which traces stop waiting for a host.
 	MaxLag = 10 * time.Second
+	// maxUnrelatedWait is the longest wait of an acceptance for a host to which no record of the trace refers. It leaves time for
+	// a commit before the requester's timeout, so that one lagging host cannot fail the triggers of all others.
+	maxUnrelatedWait = 6 * time.Second
 	// A host is responsive up to a lag of maxResponsiveLag.
 	maxResponsiveLag = 500 * time.Millisecond
 	// answerTickCount is the usual time from a section to its acks.
@@ -97,12 +100,12 @@ func (t *Tracker) classifyIndividuals(now, responsiveLag time.Duration) {
 		if host.isAwaited {
 			s.individuals.include(host.getProgress())
 		}
-		switch host.isSilent = min(host.lag, now-s.inputDelay-host.answeredAt) >= maxResyncWait; {
-		case !host.DelaysAcceptance():
-		case host.acknowledgedAt-host.drainedUntil >= maxResyncWait: // One of its services is silent.
-			s.reportedUntil = min(s.reportedUntil, host.acknowledgedAt-maxResyncWait)
-		default:
-			s.reportedUntil = min(s.reportedUntil, host.drainedUntil)
+		if host.isSilent = min(host.lag, now-s.inputDelay-host.answeredAt) >= maxResyncWait; host.DelaysAcceptance() {
+			reportedUntil := host.GetReportedTime()
+			if host.lag+host.acknowledgedAt-reportedUntil >= maxUnrelatedWait { // Unlike now, the lag excludes pauses of the leader.
+				reportedUntil = max(reportedUntil, now-s.inputDelay-maxUnrelatedWait)
+			}
+			s.reportedUntil = min(s.reportedUntil, reportedUntil)
 		}
 	}
 }
@@ -150,7 +153,8 @@ func (t *Tracker) GetExportWait() time.Duration { return t.summary.maxExportWait
 // GetAnsweredTime returns the time up to which all responsive hosts have acknowledged the feed.
 func (t *Tracker) GetAnsweredTime() time.Duration { return min(t.summary.firstRepliesAt, t.sentAt) }
 
-// GetReportedTime returns the time up to which each host that delays acceptances has reported the input that had reached it.
+// GetReportedTime returns the time up to which each host that delays acceptances has reported the input that had reached it,
+// or has had maxUnrelatedWait to do so.
 func (t *Tracker) GetReportedTime() time.Duration {
 	return min(t.summary.reportedUntil, t.GetSettledTime())
 }

@@ -40,11 +40,22 @@ func (e *Engine) updateAcceptanceTimes() {
 func (e *environment) getReceivedTime(t *trace) time.Duration {
 	receivedUntil := e.reportedUntil
 	for index := 0; t.collection != nil && index < len(t.members); index++ {
-		if m := &t.members[index]; m.isAwaited() && m.peer.host.DelaysAcceptance() {
-			receivedUntil = min(receivedUntil, m.advanceDelivery(e.reportedUntil))
+		if m := &t.members[index]; m.peer.host.DelaysAcceptance() {
+			reportedUntil := min(e.reportedUntil, m.peer.host.GetReportedTime())
+			if receivedUntil = min(receivedUntil, reportedUntil); m.isAwaited() {
+				receivedUntil = min(receivedUntil, m.advanceDelivery(reportedUntil))
+			}
 		}
 	}
-	if t.collection == nil && slices.ContainsFunc(t.undeliveredHosts, (*feed.Host).DelaysAcceptance) {
+	if t.collection != nil {
+		return receivedUntil
+	}
+	for _, host := range t.unreportedHosts {
+		if host.DelaysAcceptance() {
+			receivedUntil = min(receivedUntil, host.GetReportedTime())
+		}
+	}
+	if slices.ContainsFunc(t.undeliveredHosts, (*feed.Host).DelaysAcceptance) {
 		return min(receivedUntil, t.writtenUntil)
 	}
 	return receivedUntil
@@ -99,6 +110,16 @@ func (c *collection) listUndeliveredHosts() (hosts []*feed.Host) {
 	for index := range c.members {
 		if m := &c.members[index]; m.isMissing() && m.peer.host.DelaysAcceptance() {
 			hosts = append(hosts, m.peer.host)
+		}
+	}
+	return hosts
+}
+
+// listUnreportedHosts returns the hosts of the members that have not answered the feed for every waiting trigger.
+func (t *trace) listUnreportedHosts() (hosts []*feed.Host) {
+	for index := 0; len(t.acceptances) > 0 && index < len(t.members); index++ {
+		if host := t.members[index].peer.host; host.GetReportedTime() < t.acceptances[len(t.acceptances)-1].fedAt {
+			hosts = append(hosts, host)
 		}
 	}
 	return hosts

@@ -1,6 +1,7 @@
 package traversal_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -60,6 +61,30 @@ func TestAcceptanceFollowsTheCommitOfTheSpans(t *testing.T) {
 			require.Less(t, s.triggerUntilAccepted(), test.maxDelay)
 			s.requireTrace(0, test.expected)
 		})
+	}
+}
+
+// Agents and coordinators answer 503 from 7.5 s on.
+func TestLaggingHostPreventsOnlyTheAcceptanceOfItsOwnTraces(t *testing.T) {
+	const requesterTimeout, lag = 7500 * time.Millisecond, 8500 * time.Millisecond
+	for _, tick := range []time.Duration{0, 40 * time.Millisecond} {
+		for _, isCallee := range []bool{false, true} {
+			t.Run(fmt.Sprintf("tick=%v is_callee=%v", tick, isCallee), func(t *testing.T) {
+				s := newFixedSchedule(t, model.InputLibrary)
+				s.callHost(s.b, simulatedCall{})
+				laggingHost := s.d
+				if s.tracker.Tick = tick; isCallee {
+					laggingHost = s.b
+				}
+				for s.runUntil(3 * time.Second); laggingHost.extraDelay < lag; s.runFor(time.Second) {
+					laggingHost.extraDelay += 500 * time.Millisecond
+				}
+				s.runFor(lag)
+				require.Equal(t, isCallee, s.triggerUntilAccepted() > requesterTimeout-time.Second)
+				require.Contains(t, s.String(), "with 2 spans")
+				require.Empty(t, s.violations)
+			})
+		}
 	}
 }
 
