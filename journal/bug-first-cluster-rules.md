@@ -9,4 +9,6 @@
 - **Test:** `TestFirstClusterRulesApplyToBufferedSpans`.
 - **Cost:** One scan of the ring and a temporary second copy of the rule tables. A trace with matching spans before and after the settings may be
   triggered twice. Not measured.
-- **Failed attempts:** None.
+- **Failed attempts:** The first replay had its own call counts, so two calls before the settings and one after them did not match `repeated_calls: 3`.
+  A model that tested the fix and wrote none of the code found that. The two evaluators now share the counts, and each rule recognizes the spans that it has
+  counted (`TestRepeatedCallsCountsCallsBeforeAndAfterTheFirstSettings`).

@@ -13,3 +13,8 @@ charge limits the matches, and so the growth. The budget counts steps because pa
 
 **Cost.** With patterns whose DFA exceeds its memory, a value of some tens of KB may be replaced although it has no match. One division for
 each candidate region, not measured.
+
+**A failed attempt,** found by a model that tested the fixes and wrote none of the code. The worst case of a search is the rest of its region, and a
+lazy pattern such as `"email":".*?"` makes the whole value one region. So 100 KB of JSON with 200 matches was replaced whole. After the first three
+matches of a region, and in a large region, each search now reads from an `io.RuneReader` that counts its bytes and ends at the budget
+(`TestLargeValueWithManyCheapMatchesKeepsItsOtherText`). Such a search cannot use the backtracker of package `regexp`. Its speed was not measured.

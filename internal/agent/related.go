@@ -48,7 +48,11 @@ func (p *pipeline) collectRelated(search *rules.RelatedSearch) {
 	p.DrainInput()
 	p.ingestMutex.Lock()
 	defer p.ingestMutex.Unlock()
-	p.runLocked(func() { p.evaluator.ExtendSearch(search, p.ForEachHeldSpan) })
+	p.runLocked(func() {
+		if p.evaluator.ExtendSearch(search, p.ForEachHeldSpan); p.HasInheritedSpans() {
+			search.MarkHistoriesIncomplete()
+		}
+	})
 }
 
 // searchPredecessors offers search the buffered traces that began before id, newest first. It returns false after a timeout.

@@ -71,3 +71,31 @@ func TestLastRequestsAreEarlierRequests(t *testing.T) {
 		a = startAgent(t, config)
 	}
 }
+
+func TestLastRequestsAfterARestartOrAResentBatch(t *testing.T) {
+	for _, test := range []struct {
+		name        string
+		restarts    bool
+		batchRanges [][2]int
+	}{
+		{"restart", true, [][2]int{{1, 10}, {11, 20}}},
+		{"resent batch", false, [][2]int{{1, 10}, {11, 20}, {11, 20}}},
+		{"resent batch that wraps the history", false, [][2]int{{1, 10}, {11, 110}, {111, 210}, {11, 110}}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			config := newConfig(t)
+			a := startAgent(t, config)
+			for index, batch := range test.batchRanges {
+				if test.restarts && index > 0 {
+					require.NoError(t, a.Close())
+					a = startAgent(t, config)
+				}
+				for number := batch[0]; number <= batch[1]; number++ {
+					ingestStockSpan(t, a, otlptest.NewSpan(number, "operation"))
+				}
+			}
+			expected := []model.TraceID{otlptest.NewTraceID(11), otlptest.NewTraceID(10), otlptest.NewTraceID(9)}
+			require.Equal(t, expected, a.submitRelated(otlptest.NewTraceID(12), "slow", model.Related{LastRequests: 3}))
+		})
+	}
+}

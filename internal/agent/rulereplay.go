@@ -27,7 +27,9 @@ func (a *Agent) replayClusterRules(ctx context.Context, cluster *settings.Settin
 	a.settings.rulesMutex.Unlock()
 	a.settings.needsReplay = cluster.IsUnconfirmed && len(definitions) == 0
 	p := &a.pipeline
+	p.ingestMutex.Lock()
 	replay := ruleReplay{pipeline: p, evaluator: p.evaluator.CloneWithRules(definitions), endAt: time.Now()}
+	p.ingestMutex.Unlock()
 	for position, isDone := ring.ScanAll, len(definitions) == 0; !isDone; {
 		if ctx.Err() != nil || !a.runAsOwner(func() { position, isDone = replay.evaluateTraces(ctx, position) }) {
 			return false
@@ -59,6 +61,7 @@ func (replay *ruleReplay) evaluateTrace(id model.TraceID) {
 		fields otlp.SpanFields
 	)
 	for p, isFirst, hasMore := replay.pipeline, true, true; hasMore; {
+		p.ingestMutex.Lock() // It guards the counts that the two evaluators share.
 		now := time.Now()
 		p.Lock(now)
 		hasMore = p.ReadUnstoredSpans(id, &cursor, func(source *otlp.Source, span []byte, age time.Duration) {
@@ -71,5 +74,6 @@ func (replay *ruleReplay) evaluateTrace(id model.TraceID) {
 			}
 		})
 		p.Unlock()
+		p.ingestMutex.Unlock()
 	}
 }

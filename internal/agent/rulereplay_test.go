@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,10 +20,14 @@ func newFailedSpan(traceNumber int) *tracepb.Span {
 	return span
 }
 
-// applyErrorRule returns once the agent has saved cluster settings with the rule.
 func applyErrorRule(t *testing.T, a *Agent, ruleName string) {
+	applyRule(t, a, ruleName, `"error": true`)
+}
+
+// applyRule returns once the agent has saved cluster settings with the rule.
+func applyRule(t *testing.T, a *Agent, ruleName, condition string) {
 	received := settings.NewDefault()
-	received.Rules = []byte(`[{"name": "` + ruleName + `", "error": true}]`)
+	received.Rules = []byte(`[{"name": "` + ruleName + `", ` + condition + `}]`)
 	a.pipeline.runLocked(func() { a.receiveSettingsLocked(received) })
 	testutil.WaitUntil(t, "the settings are saved", func() bool {
 		saved, _ := os.ReadFile(a.getSettingsPath())
@@ -46,4 +51,23 @@ func TestFirstClusterRulesApplyToBufferedSpans(t *testing.T) {
 	a = startAgent(t, config)
 	applyErrorRule(t, a, "third-rule")
 	require.Equal(t, 2, a.dispatcher.GetPendingCount(), "later rules apply only to later spans")
+}
+
+func TestRepeatedCallsCountsCallsBeforeAndAfterTheFirstSettings(t *testing.T) {
+	config := newConfig(t)
+	config.RulesPath = filepath.Join(t.TempDir(), "rules.yaml")
+	require.NoError(t, os.WriteFile(config.RulesPath, []byte("rules: [{name: local, repeated_calls: 9}]"), 0o600))
+	a := startAgent(t, config)
+	ingestCall := func(callNumber byte) {
+		span := otlptest.NewSpan(1, "call")
+		span.Kind, span.SpanId = tracepb.Span_SPAN_KIND_CLIENT, []byte{7: callNumber}
+		ingestStockSpan(t, a, span)
+	}
+	ingestCall(1)
+	ingestCall(2)
+	applyRule(t, a, "retries", `"repeated_calls": 3`)
+	ingestCall(2)
+	require.Zero(t, a.dispatcher.GetPendingCount(), "a resent call does not count")
+	ingestCall(3)
+	require.Equal(t, 1, a.dispatcher.GetPendingCount())
 }

@@ -49,3 +49,9 @@ type ringSpanVisitor func(*ring.Span)
 func (ringSpanVisitor) VisitBreadcrumbs([]byte) {}
 
 func (visit ringSpanVisitor) VisitSpan(span *ring.Span) { visit(span) }
+
+// HasInheritedSpans reports whether the ring may have spans that an earlier process added.
+func (b *Buffer) HasInheritedSpans() bool {
+	start := b.ring.GetHistoryStart()
+	return start != 0 && start <= b.openedAtClock
+}

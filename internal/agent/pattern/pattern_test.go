@@ -20,6 +20,9 @@ func requireSameAsRegexp(t *testing.T, p *Pattern, text string) {
 	actual, isComplete := p.AppendMatches(nil, []byte(text), new(1<<60))
 	require.True(t, isComplete)
 	require.Equal(t, expected, actual, "%s in %q", p.expression, text)
+	actual, isComplete = p.appendMeteredMatches(nil, []byte(text), Range{0, len(text)}, 0, new(1<<60))
+	require.True(t, isComplete)
+	require.Equal(t, expected, actual, "metered search for %s in %q", p.expression, text)
 }
 
 func generateExpression(random *rand.Rand, depth int) (expression string) {

@@ -58,3 +58,17 @@ func TestValueThatIsTooCostlyToSearchIsReplacedWhole(t *testing.T) {
 		require.Equal(t, "key [REDACTED] is invalid", span.Status.Message, testCase.pattern)
 	}
 }
+
+func TestLargeValueWithManyCheapMatchesKeepsItsOtherText(t *testing.T) {
+	note := `,"note":"` + strings.Repeat("x", 460) + `"},`
+	for _, expression := range []string{`"email":".*?"`, `\B"email":".*?"`} {
+		for _, recordCount := range []int{200, 2000} {
+			redactor, err := New(Config{Patterns: []string{expression}})
+			require.NoError(t, err)
+			span := otlptest.NewSpan(1, strings.Repeat(`{"email":"user@example.com"`+note, recordCount))
+			_, redacted := redactor.Redact(otlptest.NewSource("shop"), otlptest.Marshal(span))
+			require.NoError(t, proto.Unmarshal(redacted, span))
+			require.True(t, span.Name == strings.Repeat("{"+Placeholder+note, recordCount), "%s, record_count=%d: %.50s", expression, recordCount, span.Name)
+		}
+	}
+}

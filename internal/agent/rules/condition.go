@@ -1,9 +1,8 @@
 package rules
 
 import (
-	"math/rand/v2"
-
 	"github.com/zeebo/xxh3"
+	"go.yaml.in/yaml/v3"
 
 	"github.com/dalmora-pay/retrace/internal/agent/pattern"
 	"github.com/dalmora-pay/retrace/internal/otlp"
@@ -57,7 +56,7 @@ func (view *spanView) compileConditions(rule *Rule) (conditions []condition) {
 	case rule.RareAttribute != nil:
 		return append(conditions, view.compileRareAttribute(rule.RareAttribute))
 	case rule.RepeatedCalls != nil:
-		return append(conditions, view.compileRepeatedCalls(*rule.RepeatedCalls))
+		return append(conditions, view.compileRepeatedCalls(rule))
 	}
 	return conditions
 }
@@ -102,7 +101,7 @@ func (view *spanView) compileRareAttribute(rare *RareAttribute) condition {
 }
 
 // compileRepeatedCalls uses one table for all rules, in which each rule has its own counts. A resent span does not count.
-func (view *spanView) compileRepeatedCalls(minCount int) condition {
+func (view *spanView) compileRepeatedCalls(rule *Rule) condition {
 	if view.calls == nil {
 		view.calls, view.callSpans = newCallCounter(view.maxCounterBytes), newCallCounter(view.maxCounterBytes)
 	}
@@ -110,7 +109,8 @@ func (view *spanView) compileRepeatedCalls(minCount int) condition {
 	for _, key := range callTargetKeys {
 		targetIndexes = append(targetIndexes, view.addKey(key))
 	}
-	ruleSeed := rand.Uint64()
+	encoded, _ := yaml.Marshal(rule) // It was decoded from YAML.
+	minCount, ruleSeed := *rule.RepeatedCalls, xxh3.Hash(encoded)
 	return func() bool {
 		if kind := view.fields.Kind; kind != otlp.SpanKindClient && kind != otlp.SpanKindProducer {
 			return false
@@ -122,8 +122,9 @@ func (view *spanView) compileRepeatedCalls(minCount int) condition {
 					view.callHash = extendHash(view.callHash, value)
 				}
 			}
-			view.isResent = view.callSpans.addCall(extendHash(view.callHash, view.fields.SpanID[:])) > 1
 		}
-		return !view.isResent && view.calls.addCall(view.callHash^ruleSeed) >= minCount
+		hash := view.callHash ^ ruleSeed
+		isResent := view.callSpans.addCall(extendHash(hash, view.fields.SpanID[:])) > 1
+		return !isResent && view.calls.addCall(hash) >= minCount
 	}
 }

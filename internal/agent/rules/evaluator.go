@@ -37,7 +37,9 @@ type compiledRule struct {
 // NewEvaluator returns an Evaluator with no rules. maxBytes limits the fixed tables of its rules.
 func NewEvaluator(dispatcher *Dispatcher, maxBytes int) *Evaluator {
 	view := spanView{keyIndexes: map[string]int{}, maxCounterBytes: maxBytes / 8, hasFreeMemory: dispatcher.hasFreeMemory}
-	return &Evaluator{dispatcher: dispatcher, maxBytes: maxBytes, createdAt: time.Now(), view: view}
+	evaluator := &Evaluator{dispatcher: dispatcher, maxBytes: maxBytes, createdAt: time.Now(), view: view}
+	evaluator.histories.spans = newCallCounter(maxSpanCounterBytes)
+	return evaluator
 }
 
 // SetRules replaces the rules by the result of Load. An unchanged rule keeps its statistics and its rate cap's state.
@@ -59,10 +61,11 @@ func (evaluator *Evaluator) SetRules(definitions []Rule) error {
 	return nil
 }
 
-// CloneWithRules returns an Evaluator with empty statistics for some of the rules that SetRules has accepted. It is safe
-// for concurrent use.
+// CloneWithRules returns an Evaluator with empty statistics for some of the rules that SetRules has accepted. The two
+// share the counts of repeated_calls, so they must not be used concurrently.
 func (evaluator *Evaluator) CloneWithRules(definitions []Rule) *Evaluator {
 	clone := NewEvaluator(evaluator.dispatcher, evaluator.maxBytes)
+	clone.view.calls, clone.view.callSpans = evaluator.view.calls, evaluator.view.callSpans
 	for _, definition := range definitions {
 		clone.rules = append(clone.rules, clone.compileRule(definition))
 	}
@@ -134,7 +137,7 @@ func (rule *compiledRule) matchSpan() bool {
 func (evaluator *Evaluator) addToHistory() {
 	if view := &evaluator.view; !view.isInHistory {
 		view.isInHistory = true
-		evaluator.histories.addTrace(view.getOperationHash(), view.fields.TraceID)
+		evaluator.histories.addTrace(view.getOperationHash(), view.fields.TraceID, view.fields.SpanID)
 	}
 }
 

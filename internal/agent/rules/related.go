@@ -12,7 +12,9 @@ import (
 type relatedSet struct {
 	origin    model.TraceID
 	remaining model.Related
-	ids       []model.TraceID
+	// isWholeTrace says that earlier requests precede the first span of origin, and not the current one.
+	isWholeTrace bool
+	ids          []model.TraceID
 }
 
 func (set *relatedSet) addTraces(candidates iter.Seq[model.TraceID], remaining *int) {
@@ -35,7 +37,7 @@ func (evaluator *Evaluator) collectRelated(set *relatedSet, includeHistory bool)
 		return true
 	}
 	evaluator.histories.applyPending()
-	ids, isComplete := evaluator.histories.getHistory(evaluator.view.getOperationHash()).listPredecessors(set.origin)
+	ids, isComplete := evaluator.histories.getHistory(evaluator.view.getOperationHash()).listPredecessors(set.origin, set.isWholeTrace)
 	set.addTraces(slices.Values(ids), &set.remaining.LastRequests)
 	return isComplete
 }
@@ -52,7 +54,7 @@ type RelatedSearch struct {
 
 // NewRelatedSearch returns an empty search for the trace id.
 func NewRelatedSearch(id model.TraceID, limits model.Related) *RelatedSearch {
-	return &RelatedSearch{relatedSet{origin: id, remaining: limits}, map[uint64]bool{}}
+	return &RelatedSearch{relatedSet{origin: id, remaining: limits, isWholeTrace: true}, map[uint64]bool{}}
 }
 
 // visitTrace makes each span of a trace the current one, and calls visit.
@@ -74,6 +76,13 @@ func (evaluator *Evaluator) ExtendSearch(search *RelatedSearch, forEachSpan Span
 			search.isHistoryComplete[view.getOperationHash()] = isComplete || search.isHistoryComplete[view.getOperationHash()]
 		}
 	})
+}
+
+// MarkHistoriesIncomplete says that the buffer has requests that the Evaluator has not seen.
+func (search *RelatedSearch) MarkHistoriesIncomplete() {
+	for operation := range search.isHistoryComplete {
+		search.isHistoryComplete[operation] = false
+	}
 }
 
 // NeedsCandidates reports whether earlier requests may be missing that only AddCandidate can add.

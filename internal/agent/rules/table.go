@@ -51,7 +51,9 @@ func (table *operationTable[Value]) getValue(key uint64) (value *Value, isNew bo
 type requestHistory struct {
 	count  uint64
 	newest model.TraceID // A copy beside count, so that an addition reads one cache line.
-	ids    [128]model.TraceID
+	// isUsed is false in a new value. isReused says that the table has evicted an operation, so it may have evicted this one before.
+	isUsed, isReused bool
+	ids              [128]model.TraceID
 }
 
 func (history *requestHistory) addTrace(id model.TraceID) {
@@ -66,23 +68,30 @@ func (history *requestHistory) addTrace(id model.TraceID) {
 type historyTable struct {
 	operations operationTable[requestHistory]
 	pending    []pendingRequest
+	spans      callCounter // Counts the copies of each span, so that a resent one is not added again.
 }
+
+// maxSpanCounterBytes lets historyTable.spans recognize a copy after about 5,000 other requests.
+const maxSpanCounterBytes = 128 << 10
 
 type pendingRequest struct {
 	operation uint64
 	id        model.TraceID
+	spanID    [8]byte
 }
 
-func (table *historyTable) addTrace(operation uint64, id model.TraceID) {
+func (table *historyTable) addTrace(operation uint64, id model.TraceID, spanID [8]byte) {
 	const batchSize = 1024
-	if table.pending = append(table.pending, pendingRequest{operation, id}); len(table.pending) == batchSize {
+	if table.pending = append(table.pending, pendingRequest{operation, id, spanID}); len(table.pending) == batchSize {
 		table.applyPending()
 	}
 }
 
 func (table *historyTable) applyPending() {
 	for _, request := range table.pending {
-		table.getHistory(request.operation).addTrace(request.id)
+		if table.spans.addCall(extendHash(request.operation^request.id.Hash(), request.spanID[:])) == 1 {
+			table.getHistory(request.operation).addTrace(request.id)
+		}
 	}
 	table.pending = table.pending[:0]
 }
@@ -91,13 +100,14 @@ func (table *historyTable) applyPending() {
 func (table *historyTable) getHistory(operation uint64) *requestHistory {
 	history, isNew := table.operations.getValue(operation)
 	if isNew {
-		history.count = 0
+		history.count, history.isUsed, history.isReused = 0, true, history.isUsed
 	}
 	return history
 }
 
-// listPredecessors returns the traces before id, newest first. isComplete is false if id or an earlier trace has left the ring.
-func (history *requestHistory) listPredecessors(id model.TraceID) (ids []model.TraceID, isComplete bool) {
+// listPredecessors returns the traces before id, newest first. If the ring has id repeatedly, usesFirstOccurrence selects the
+// oldest. isComplete is false if id or an earlier trace may have left the ring.
+func (history *requestHistory) listPredecessors(id model.TraceID, usesFirstOccurrence bool) (ids []model.TraceID, isComplete bool) {
 	const capacity = uint64(len(history.ids))
 	for age := range min(history.count, capacity) {
 		ids = append(ids, history.ids[(history.count-1-age)%capacity])
@@ -106,5 +116,10 @@ func (history *requestHistory) listPredecessors(id model.TraceID) (ids []model.T
 	if index < 0 {
 		return nil, false
 	}
-	return ids[index+1:], history.count <= capacity
+	for older := index + 1; usesFirstOccurrence && older < len(ids); older++ {
+		if ids[older] == id {
+			index = older
+		}
+	}
+	return ids[index+1:], history.count <= capacity && !history.isReused
 }

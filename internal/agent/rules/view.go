@@ -44,7 +44,6 @@ type spanView struct {
 
 	operationHash uint64 // Zero until it is computed.
 	callHash      uint64 // Zero until it is computed.
-	isResent      bool   // Valid once callHash is computed.
 	hasAttributes bool
 	isInHistory   bool
 
@@ -53,7 +52,7 @@ type spanView struct {
 	otherAttributes []selectedAttribute // Those of the span's events, scope and resource.
 	text            []byte
 	calls           callCounter
-	callSpans       callCounter // Counts the copies of each span.
+	callSpans       callCounter // Counts the copies of each span that each rule has seen.
 	maxCounterBytes int
 	hasFreeMemory   func() bool
 }
