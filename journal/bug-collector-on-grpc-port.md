@@ -9,3 +9,6 @@
 - **Cost:** One call every 5 s while a gRPC exporter has spans. An earlier agent lacks the method, so it gets the copies and its traces are
   `inferred`.
 - **Remains:** A released plug-in has the bug until it is replaced.
+- **Failed attempt:** Found by a model that tested the fix and wrote none of the code.
+  A timeout of the first probe counted as a collector, so a paused agent got copies. It now leaves the peer unknown
+  (`TestProbeTimeoutSendsNoStockCopy`). A closed connection still counts as a collector, because a TLS server closes it.

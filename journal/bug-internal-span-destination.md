@@ -3,8 +3,8 @@
 - **Found by:** a model that tested the clients and wrote none of the code.
 - **Symptom:** `call_unresolved` despite a declaration.
 - **Cause:** Only client and producer spans were matched with the declarations.
-- **Fix:** The Go library also matches the address of an internal span.
-- **Test:** `TestCallOfInternalSpanCanBeExternal`.
-- **Cost:** One scan of the attributes for each such injection; not measured.
-- **Remains:** Declarations by scope or attribute, and the calls of plug-ins, are matched by the coordinator, which must classify internal spans for
-  that.
+- **Fix:** The Go library also matches the address of an internal span. While a trace has an unmatched call, the coordinator matches its internal spans
+  with every kind of declaration, which covers all four clients. Built-in destinations do not apply, because an internal span with a `db.*` attribute may
+  send a message through that database.
+- **Test:** `TestCallOfInternalSpanCanBeExternal`, `TestDeclarationCoversTheCallOfAnInternalSpan`.
+- **Cost:** One scan of the attributes for each such injection or span; not measured.

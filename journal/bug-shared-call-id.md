@@ -10,3 +10,6 @@
 - **Remains:** No client sees whether a carrier was sent. So a sent carrier that a child span reuses, or in a plug-in the same client or producer
   span, still has one ID. So has a carrier that a plug-in cannot read, in Java unless the destinations differ. A failed host is listed all the same,
   because every host is a candidate.
+- **Failed attempt:** Found by a model that tested the fix and wrote none of the code. A new ID for every Go injection gave `call_unresolved` if the
+  base of `retracehttp` injected again. Until it is finished, a tracked call now keeps its ID, or stays external, in the carrier that has it
+  (`TestTrackedCallKeepsItsIDUntilItIsFinished`, `TestExternalTrackedCallStaysExternalUntilItIsFinished`).

@@ -5,10 +5,13 @@
   injection before the first connection.
 - **Cause:** No client acknowledged a local producer, and the plug-ins skipped links within one trace. `retracehttp` took a call with no `GetConn` for
   one that may have been sent.
-- **Fix:** A consumer acknowledges every link, and a child an ended producer that was not injected. `retracehttp` expects no callee if an
-  `http.Transport` had no connection, or if the context had expired beforehand.
-- **Test:** Two shared vectors, a case of `TestEdgeCases`, `TestConsumerInTheSameProcessIsTheCallee` and `TestExpiredContextExpectsNoCallee`.
-- **Cost:** One more record for each such link.
-- **Remains:** A call with no breadcrumb from a server or internal span. Matching it by a counted child was tried, and `TestSimulation` then gave
-  partial `complete` traces for the seeds 363, 789 and 992: the child of an unrecorded call stood for a recorded one. A flag on the call would narrow
-  that, but released agents reject an unknown flag. Waiting for the connection would block the service. A job can call `WaitUntilConnected`.
+- **Fix:** A consumer acknowledges every link, and a child an ended producer that was not injected. Such a producer's call has its span ID as the call ID,
+  and a link that is not remote matches only that ID. `retracehttp` expects no callee if an `http.Transport` had no connection, or if the context had
+  expired beforehand. With no cluster key, all four clients send a version 1 breadcrumb with a zero host, which every release matches by its call ID.
+- **Test:** Two shared vectors, a case of `TestEdgeCases`, `TestConsumerInTheSameProcessIsTheCallee`, `TestExpiredContextExpectsNoCallee`,
+  `TestCallBeforeTheFirstConnectionIsMatchedByID` and `TestCallWithoutTokenSendsItsID`.
+- **Cost:** One more record for each such link. Before the first connection the cluster's declarations are unknown, so an external destination can
+  receive the two IDs.
+- **Remains:** A call from a server or internal span whose `tracestate` has no room for the breadcrumb.
+- **Failed attempts:** Matching a call with no breadcrumb by a counted child gave partial `complete` traces in `TestSimulation`, for the seeds 363, 789
+  and 992: the child of an unrecorded call stood for a recorded one. Matching a local link by its span caused bug-local-link-hides-callee.md.

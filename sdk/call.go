@@ -80,6 +80,28 @@ func (c *Call) startInVisit(visit *sharedVisit, spanID [8]byte) OutboundCall {
 	return call
 }
 
+// claimExternal reports whether an injection of spanID is the request to an external destination: the first one, or one
+// that overwrites it in carrier.
+func (c *Call) claimExternal(spanID [8]byte, carrier propagation.TextMapCarrier) bool {
+	injectedID := extractSpanContext(carrier).SpanID()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.claim() && (!injectedID.IsValid() || injectedID != c.spanID) {
+		return false
+	}
+	c.spanID = spanID
+	return true
+}
+
+// isPendingIn reports whether the call is unfinished and carrier holds its breadcrumb for spanID, as when the transport's
+// base injects again.
+func (c *Call) isPendingIn(carrier propagation.TextMapCarrier, spanID [8]byte) bool {
+	injectedID := c.provider.readVisit(extractSpanContext(carrier)).CallID
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.visit != nil && c.spanID == spanID && c.id == injectedID
+}
+
 func (c *Call) describeLocked(callee HostKey, route Route) OutboundCall {
 	return OutboundCall{ID: c.id, Callee: callee, SpanID: c.spanID, Route: route}
 }
@@ -109,6 +131,7 @@ func (c *Call) Finish(calleeHeaders []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.visit == nil {
+		c.spanID = [8]byte{} // A later injection into the same carrier is another request.
 		return
 	}
 	callee, direct := c.peer, false

@@ -79,8 +79,9 @@ func TestConsumerInTheSameProcessIsTheCallee(t *testing.T) {
 		} else {
 			h.recordSpan(ctx, consumerKind)
 		}
+		call := h.checkCalls(t, messageCall)[0]
 		h.checkVisits(t, model.Visit{Flags: model.VisitRoot}, consumer,
-			model.Visit{ParentSpanID: h.checkCalls(t, messageCall)[0].SpanID, Flags: model.VisitRemoteParent | model.VisitMessage})
+			model.Visit{CallID: call.ID, ParentSpanID: call.SpanID, Flags: model.VisitRemoteParent | model.VisitMessage})
 	}
 }
 

@@ -127,8 +127,8 @@ func addBreadcrumb(state trace.TraceState, value string) trace.TraceState {
 	return state
 }
 
-// recordInjection records the call and returns its breadcrumb, which is empty for an external destination or an
-// unknown cluster.
+// recordInjection records the call and returns its breadcrumb, which is empty for an external destination, and
+// for a client span while the cluster is unknown.
 func (p *propagator) recordInjection(ctx context.Context, current trace.Span, carrier propagation.TextMapCarrier) string {
 	var visit *sharedVisit
 	if local := p.provider.retainVisit(current); local != nil {
@@ -144,7 +144,7 @@ func (p *propagator) recordInjection(ctx context.Context, current trace.Span, ca
 	if local, isLocal := current.(*span); isLocal {
 		call.ID, call.Route = p.claimInjectedCall(local, carrier), local.markInjected(tracked == nil)
 	}
-	if tracked != nil && tracked.external && tracked.claim() {
+	if tracked != nil && tracked.external && tracked.claimExternal(call.SpanID, carrier) {
 		call.Route = RouteExternal
 	}
 	switch {
@@ -152,6 +152,8 @@ func (p *propagator) recordInjection(ctx context.Context, current trace.Span, ca
 		visit.ReplaceCall(call)
 	case tracked != nil && tracked.claim():
 		call = tracked.startInVisit(visit, call.SpanID)
+	case tracked != nil && tracked.isPendingIn(carrier, call.SpanID):
+		call.ID, call.Route = tracked.id, RoutePending
 	default:
 		call.ID = NewCallID()
 		visit.RecordCall(call)
@@ -159,7 +161,11 @@ func (p *propagator) recordInjection(ctx context.Context, current trace.Span, ca
 	if call.Route == RouteExternal {
 		return ""
 	}
-	return p.provider.getKey().Format(breadcrumb.Exact{
+	key := p.provider.getKey()
+	if key == nil && call.Route == RouteMessage { // Only the call of a client span can be matched by its span alone.
+		return breadcrumb.FormatWithoutHost(call.SpanID, call.ID)
+	}
+	return key.Format(breadcrumb.Exact{
 		ParentSpanID: call.SpanID, CallID: call.ID, Caller: p.provider.GetHost(), IsMessage: call.Route == RouteMessage,
 	})
 }

@@ -173,7 +173,7 @@ func (s *span) writeSpan(endTime time.Time) {
 		// Another propagator may have sent the context.
 		call := OutboundCall{ID: NewCallID(), SpanID: s.id}
 		if builder.kind == trace.SpanKindProducer {
-			call.Route = RouteMessage
+			call.ID, call.Route = getLocalCallID(s.id), RouteMessage
 		}
 		s.visit.RecordCall(call)
 	}

@@ -82,15 +82,20 @@ func markConsumer(inbound model.Visit, kind trace.SpanKind) model.Visit {
 
 // acknowledgeCall records an empty visit for a call whose trace a span of this kind does not continue, as when a
 // consumer links to a message from a new trace. Otherwise the caller's trace would lack a callee.
-func (p *Provider) acknowledgeCall(remote trace.SpanContext, kind trace.SpanKind) {
-	if !remote.IsValid() {
+func (p *Provider) acknowledgeCall(caller trace.SpanContext, kind trace.SpanKind) {
+	inbound := p.readVisit(caller)
+	if !caller.IsValid() || inbound.CallID == 0 && kind != trace.SpanKindConsumer {
 		return
 	}
-	if inbound := p.readVisit(remote); inbound.CallID != 0 || kind == trace.SpanKindConsumer {
-		visit := p.startVisit(TraceID(remote.TraceID()), markConsumer(inbound, kind))
-		visit.End()
+	if inbound.CallID == 0 && !caller.IsRemote() { // A context that no propagator extracted is not the callee of an injection.
+		inbound.CallID = getLocalCallID(caller.SpanID())
 	}
+	visit := p.startVisit(TraceID(caller.TraceID()), markConsumer(inbound, kind))
+	visit.End()
 }
+
+// getLocalCallID returns the ID of the call that a producer span records if it ends with no injection.
+func getLocalCallID(producer trace.SpanID) CallID { return CallID(binary.BigEndian.Uint64(producer[:])) }
 
 type tracer struct {
 	embedded.Tracer

@@ -130,7 +130,8 @@ func checkLinkToLocalProducer(t *testing.T, driver *driver, agent *mockAgent) {
 	consumer := driver.runCommand(t, command{Op: "start", Span: "b", Kind: kindConsumer, Link: &command{Parent: "a"}})
 	driver.runCommand(t, command{Op: "end", Span: "b"})
 	actual := agent.takeExports(t, func(e exports) bool { return len(e.filterRecords("E "+consumer["trace_id"])) > 0 })
-	require.Regexp(t, "^E "+producer["trace_id"]+" [0-9a-f]{16} "+producer["span_id"]+" 5 0 0$", actual.records[4])
+	callID := strings.Fields(actual.filterRecords("C")[0])[2]
+	require.Regexp(t, "^E "+producer["trace_id"]+" [0-9a-f]{16} "+producer["span_id"]+" 5 0 0 1:"+producer["span_id"]+":"+callID+":0{16}$", actual.records[4])
 }
 
 func checkRepeatedInjection(t *testing.T, driver *driver, agent *mockAgent) {

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"strings"
 
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -56,6 +57,12 @@ func (key *Key) AppendFormat(text []byte, exact Exact) []byte {
 		text = append(text, messageSuffix...)
 	}
 	return text
+}
+
+// FormatWithoutHost returns a version 1 value with a zero host, which needs no Key. Its visit is unlinked, and is the
+// callee of the call with this ID if there is one.
+func FormatWithoutHost(parentSpanID [8]byte, call model.CallID) string {
+	return fmt.Sprintf("1:%x:%016x:%016x", parentSpanID, uint64(call), 0)
 }
 
 // Parse reads the value of the tracestate member. It returns the zero Exact for a hint, a malformed value or a

@@ -44,7 +44,7 @@ class Endpoint {
   #agent;
   #address;
   #isGrpc;
-  /** @type {boolean | undefined} Undefined until the endpoint has accepted a connection. */
+  /** @type {boolean | undefined} Undefined until the endpoint has answered or closed a probe. */
   #isAgent;
   #nextProbeTime = 0;
 
@@ -82,12 +82,16 @@ class Endpoint {
     socket.on('error', () => {}).setTimeout(PROBE_TIMEOUT_MS, () => socket.destroy(new Error(`no response in ${PROBE_TIMEOUT_MS} ms`)));
     await once(socket, 'connect');
     let isAgent = Boolean(this.#isAgent);
+    let hasTimedOut = false; // The peer may be a paused agent.
+    socket.once('timeout', () => (hasTimedOut = true));
     try {
       isAgent = !this.#isGrpc || (await identifyAgent(socket));
       if (isAgent && this.#agent.grpcPort === undefined) await this.#agent.fetchSettings(true);
     } finally {
       socket.destroy();
-      [this.#isAgent, this.#nextProbeTime] = [isAgent, performance.now() + PROBE_INTERVAL_MS];
+      if (!hasTimedOut || this.#isAgent !== undefined) {
+        [this.#isAgent, this.#nextProbeTime] = [isAgent, performance.now() + PROBE_INTERVAL_MS];
+      }
     }
   }
 }

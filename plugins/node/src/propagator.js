@@ -3,7 +3,7 @@
 
 const { TraceFlags, isSpanContextValid, trace } = require('@opentelemetry/api');
 const { SUPPRESS_TRACING_KEY } = require('./connection');
-const { BREADCRUMB, CLIENT, TRACE_STATE_KEY } = require('./visits');
+const { BREADCRUMB, CLIENT, TRACE_STATE_KEY, formatBreadcrumbWithoutHost } = require('./visits');
 
 /** @import { Attributes, Context, Span, TextMapGetter, TextMapPropagator, TextMapSetter } from '@opentelemetry/api' */
 
@@ -100,8 +100,10 @@ class BreadcrumbPropagator {
       const { spanId } = span.spanContext();
       const { callId, kind } = this.#processor.recordCall(span, previousHeaders);
       const { token, externalAddresses } = this.#agent;
-      if (token && !(externalAddresses && matchAddress(externalAddresses, span))) {
-        const member = `${TRACE_STATE_KEY}=2:${spanId}:${callId}:${token}${kind === CLIENT ? '' : ':m'}`;
+      // With no token, the call of a client span is matched by its span alone.
+      if ((token || kind !== CLIENT) && !(externalAddresses && matchAddress(externalAddresses, span))) {
+        const breadcrumb = token ? `2:${spanId}:${callId}:${token}${kind === CLIENT ? '' : ':m'}` : formatBreadcrumbWithoutHost(spanId, callId);
+        const member = `${TRACE_STATE_KEY}=${breadcrumb}`;
         if (!header) header = member;
         else if (member.length + header.length < MAX_HEADER_LENGTH && header.split(',').length < MAX_MEMBER_COUNT) header = `${member},${header}`;
       }

@@ -37,6 +37,15 @@ const STATE = Symbol('retrace.state');
 /** @typedef {{spanContext(): SpanContext, [STATE]?: SpanState}} TrackedSpan */
 /** @typedef {SpanContext & {[BREADCRUMB]?: string}} RemoteContext */
 
+/**
+ * Returns a breadcrumb that needs no token. Its visit is unlinked, and is the callee of the call `callId`.
+ * @param {string} spanId
+ * @param {string} callId
+ */
+function formatBreadcrumbWithoutHost(spanId, callId) {
+  return `1:${spanId}:${callId}:0000000000000000`;
+}
+
 /** @param {RemoteContext} context */
 function getBreadcrumb(context) {
   const value = context[BREADCRUMB] ?? context.traceState?.get(TRACE_STATE_KEY);
@@ -82,7 +91,7 @@ class VisitProcessor {
     visit.openCount++;
     if (kind !== INTERNAL && parentState?.kind === PRODUCER && !parentState.isOpen && !parentState.isCovered) {
       parentState.isCovered = true; // Its context never left the process, so this span is its callee.
-      this.#acknowledgeCall(traceId, parentState.spanId, '');
+      this.#acknowledgeCall({ traceId, spanId: parentState.spanId }, '');
     }
     span[STATE] = { visit, kind, ancestor, spanId, callId: '', isOpen: true, isCovered: false, isOverwritten: false };
   }
@@ -98,7 +107,7 @@ class VisitProcessor {
     if (kind !== INTERNAL) state.ancestor = undefined; // A chain of jobs would keep every earlier state alive.
     if (!state.isCovered && (kind === CLIENT || kind === PRODUCER)) {
       visit.callCount++;
-      this.#writeCall(visit, generateId(), span.spanContext().spanId, kind);
+      this.#writeCall(visit, kind === PRODUCER ? state.spanId : generateId(), state.spanId, kind);
     }
     visit.spanCount++;
     if (--visit.openCount === 0) this.#endVisit(visit);
@@ -167,15 +176,16 @@ class VisitProcessor {
   #recordLink(link, kind) {
     if (!link || !isSpanContextValid(link)) return;
     const breadcrumb = getBreadcrumb(link);
-    if (breadcrumb || kind === CONSUMER) this.#acknowledgeCall(link.traceId, link.spanId, breadcrumb);
+    if (breadcrumb || kind === CONSUMER) this.#acknowledgeCall(link, breadcrumb);
   }
 
   /**
-   * @param {string} traceId
-   * @param {string} spanId
+   * @param {Omit<SpanContext, 'traceFlags'>} caller
    * @param {string} breadcrumb
    */
-  #acknowledgeCall(traceId, spanId, breadcrumb) {
+  #acknowledgeCall({ traceId, spanId, isRemote }, breadcrumb) {
+    // A context that no propagator extracted is the callee of no injection.
+    if (!breadcrumb && !isRemote) breadcrumb = ` ${formatBreadcrumbWithoutHost(spanId, spanId)}`;
     this.#exporter.addRecord(`E ${traceId} ${generateId()} ${spanId} ${CONSUMER} 0 0${breadcrumb}\n`);
   }
 
@@ -218,3 +228,4 @@ exports.BREADCRUMB = BREADCRUMB;
 exports.CLIENT = CLIENT;
 exports.TRACE_STATE_KEY = TRACE_STATE_KEY;
 exports.VisitProcessor = VisitProcessor;
+exports.formatBreadcrumbWithoutHost = formatBreadcrumbWithoutHost;

@@ -39,7 +39,7 @@ class _Endpoint:
         self._agent = agent
         self._address = address
         self._is_grpc = is_grpc
-        self._is_agent: bool | None = None  # None until the endpoint has accepted a connection.
+        self._is_agent: bool | None = None  # None until the endpoint has answered or closed a probe.
         self._next_probe_time = 0.0
 
     def intercept_export(self) -> SpanExportResult | None:
@@ -60,14 +60,19 @@ class _Endpoint:
         return SpanExportResult.SUCCESS if self._is_agent and agent.grpc_port is not None else None
 
     def _probe_peer(self) -> bool:
-        """Report whether the endpoint accepts a connection. A peer that does not answer keeps the previous result."""
+        """Report whether the endpoint is reachable and known. A peer that does not answer keeps the previous result."""
         try:
             connection = socket.create_connection(self._address, FLUSH_TIMEOUT_S)
         except OSError:
             return False
-        with connection, suppress(OSError):
+        try:
+            with connection:
+                self._is_agent = not self._is_grpc or _identify_agent(connection)
+        except ConnectionError:  # A TLS server resets the connection.
             self._is_agent = bool(self._is_agent)
-            self._is_agent = not self._is_grpc or _identify_agent(connection)
+        except OSError:  # A timeout: the peer may be a paused agent.
+            if self._is_agent is None:
+                return False
         if self._is_agent and self._agent.grpc_port is None:
             with closing(AgentConnection(self._agent)) as settings_connection, suppress(*REQUEST_ERRORS):
                 settings_connection.fetch_settings()

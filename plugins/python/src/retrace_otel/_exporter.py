@@ -56,9 +56,10 @@ class Exporter:
         self._max_queue_bytes = max(MIN_QUEUE_BYTES, agent.max_queue_size * QUEUE_BYTES_PER_ITEM)
         self._is_failing = False  # The latest attempt to export failed. A child inherits this.
         self._next_warning_time = 0.0
+        self.parent_visits: InheritedVisits | None = None  # Set in a forked child.
         self._start_thread(is_attached=True)
         # Many children end with exec or os._exit, so a child attaches to the agent only with its first record.
-        register_fork_handler(lambda: self._start_thread(is_attached=False))
+        register_fork_handler(self._restart_in_child)
         # A multiprocessing child runs these finalizers instead of the atexit handlers.
         multiprocessing.util.register_after_fork(
             self, lambda _: multiprocessing.util.Finalize(None, self.flush_before_exit, exitpriority=0)
@@ -76,12 +77,17 @@ class Exporter:
         self._sequence = 0
         self._watermark = _read_watermark()  # Of the previous round.
         self._is_attached = is_attached  # The agent expects a further request.
+        self.is_attachment_confirmed = False  # The agent would report the silent exit of this process.
         self._is_exiting = False
         self._is_detaching = False
         self._encoder = Encoder()
         self._connection = AgentConnection(self._agent)
         if not is_uwsgi_parent():
             threading.Thread(target=self._run_loop, name="retrace-export", daemon=True).start()
+
+    def _restart_in_child(self) -> None:
+        self.parent_visits = self.inherited_visits
+        self._start_thread(is_attached=False)
 
     def add_span(self, span: ReadableSpan) -> None:
         item_count = len(self._queue)
@@ -198,7 +204,9 @@ class Exporter:
         if spans or records or (watermark and self._is_attached and not self._is_exiting and not self._is_detaching):
             self._is_attached = True
             is_delivered = self._deliver_request(spans, [*records, f"W {watermark or self._watermark}\n"])
+            self.is_attachment_confirmed |= is_delivered
         elif watermark and self._is_attached:
+            self.is_attachment_confirmed = False
             self._is_attached = not self._deliver_request([], [])
         if loss_time is not None and (not is_delivered or time.monotonic() - start_time > LOSS_MARGIN_S):
             self._loss_time = loss_time

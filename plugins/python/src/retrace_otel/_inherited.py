@@ -5,7 +5,7 @@ import os
 
 _SLOT_COUNT = 4096
 _SLOTS_PER_PROCESS = 16
-_SLOT_BYTES = 64  # An S record with the parent "local" has 60.
+_SLOT_BYTES = 160  # An S record with a breadcrumb has at most 144.
 
 
 class InheritedVisits:
@@ -14,11 +14,14 @@ class InheritedVisits:
     def __init__(self) -> None:
         self._memory = mmap.mmap(-1, _SLOT_COUNT * (1 + _SLOT_BYTES))
 
-    def put_record(self, line: str) -> None:
+    def put_record(self, fields: str, breadcrumb: str) -> None:
         """Store the S record of a child. A slot is not overwritten while the parent may read it."""
         if (index := self.find_free_slot()) >= 0:
+            line = f"S {fields}{breadcrumb}\n".encode()
+            if len(line) > _SLOT_BYTES:  # The breadcrumb is invalid.
+                line = f"S {fields}\n".encode()
             offset = _SLOT_COUNT + index * _SLOT_BYTES
-            self._memory[offset : offset + _SLOT_BYTES] = line.encode().ljust(_SLOT_BYTES)
+            self._memory[offset : offset + _SLOT_BYTES] = line.ljust(_SLOT_BYTES)
             self._memory[index] = 1
 
     def find_free_slot(self) -> int:

@@ -1,10 +1,10 @@
 """Attaches the plug-in to the global tracer provider and propagator."""
 
-import gc
 import os
 
 from opentelemetry import propagate, trace
 from opentelemetry.sdk.trace import SpanProcessor, Tracer, TracerProvider
+from opentelemetry.sdk.trace.sampling import Sampler
 
 from retrace_otel._agent import Agent, read_config
 from retrace_otel._duplicates import filter_duplicates
@@ -43,8 +43,19 @@ def _wrap_exporters(provider: TracerProvider, agent: Agent) -> None:
 
 
 def _wrap_samplers(provider: TracerProvider) -> None:
-    """Each tracer has its own reference to the sampler, and not every version of the SDK lists its tracers."""
-    provider.sampler = RecordingSampler(provider.sampler)
-    for candidate in gc.get_objects():
-        if type(candidate) is Tracer and candidate.span_processor is provider._active_span_processor:
-            candidate.sampler = provider.sampler
+    """Each tracer has its own reference to the sampler, and not every version of the SDK lists its tracers.
+
+    A property of the class takes precedence over that attribute, and wraps it at its first use.
+    """
+    processor = provider._active_span_processor
+
+    def get_sampler(tracer: Tracer) -> Sampler:
+        sampler: Sampler = vars(tracer)["sampler"]
+        if type(sampler) is not RecordingSampler and tracer.span_processor is processor:
+            sampler = tracer.sampler = RecordingSampler(sampler)
+        return sampler
+
+    def set_sampler(tracer: Tracer, sampler: Sampler) -> None:
+        vars(tracer)["sampler"] = sampler
+
+    Tracer.sampler = property(get_sampler, set_sampler)  # type: ignore[assignment]

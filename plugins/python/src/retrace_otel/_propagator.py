@@ -11,7 +11,7 @@ from opentelemetry.propagators.textmap import Getter, Setter, TextMapPropagator,
 from opentelemetry.trace import NonRecordingSpan, SpanContext, TraceFlags
 
 from retrace_otel._agent import Agent, parse_address
-from retrace_otel._visits import BREADCRUMB_KEY, CLIENT, TRACE_STATE_KEY, VisitProcessor
+from retrace_otel._visits import BREADCRUMB_KEY, CLIENT, TRACE_STATE_KEY, VisitProcessor, format_breadcrumb_without_host
 
 # A receiver may drop members of a header above these limits of W3C Trace Context.
 _MAX_MEMBER_COUNT = 32
@@ -52,8 +52,8 @@ class BreadcrumbPropagator(TextMapPropagator):
         if span_context.is_valid:
             span_id = f"{span_context.span_id:016x}"
             call_id, kind = self._processor.record_call(span_context, span_id, carrier)
-            if (token := self._agent.token) and not self._is_external(span):
-                member = f"{TRACE_STATE_KEY}=2:{span_id}:{call_id}:{token}{'' if kind == CLIENT else ':m'}"
+            if (breadcrumb := self._format_breadcrumb(span_id, call_id, kind)) and not self._is_external(span):
+                member = f"{TRACE_STATE_KEY}={breadcrumb}"
                 header = f"{member},{other_members}" if other_members else member
                 if len(header) <= _MAX_HEADER_LENGTH and header.count(",") < _MAX_MEMBER_COUNT:
                     headers["tracestate"] = header
@@ -82,6 +82,12 @@ class BreadcrumbPropagator(TextMapPropagator):
             is_kept = _find_member(carrier, getter) is not None
             parent.__dict__[BREADCRUMB_KEY] = member[1] + _KEPT_SUFFIX if is_kept else member[1]
         return context
+
+    def _format_breadcrumb(self, span_id: str, call_id: str, kind: int) -> str:
+        """Return an empty string for a client span while there is no token: its span alone matches its call."""
+        if token := self._agent.token:
+            return f"2:{span_id}:{call_id}:{token}{'' if kind == CLIENT else ':m'}"
+        return "" if kind == CLIENT else format_breadcrumb_without_host(span_id, call_id)
 
     def _is_external(self, span: trace.Span) -> bool:
         pattern = self._agent.external_addresses

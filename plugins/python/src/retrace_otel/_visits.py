@@ -64,6 +64,11 @@ class _SpanState:
         return type(None), ()  # A pickled SpanContext is a remote one.
 
 
+def format_breadcrumb_without_host(span_id: str, call_id: str) -> str:
+    """Return a breadcrumb that needs no token. Its visit is unlinked, and is the callee of the call `call_id`."""
+    return f"1:{span_id}:{call_id}:0000000000000000"
+
+
 def _get_breadcrumb(context: SpanContext) -> str:
     value = context.__dict__.get(BREADCRUMB_KEY) or context.trace_state.get(TRACE_STATE_KEY)
     return f" {value}" if value else ""
@@ -105,7 +110,9 @@ class VisitProcessor(SpanProcessor):
                 visit, ancestor = self._start_visit(context, f"{context.span_id:016x}", parent, kind), None
                 if parent_state and parent_state.visit.lock is not self._lock:
                     visit.parent_visits = parent_state.visit.child_visits
-                    visit.parent_visits.put_record(f"S {visit.fields}\n")
+                    visit.parent_visits.put_record(visit.fields, visit.breadcrumb)
+                elif self._exporter.parent_visits and not self._exporter.is_attachment_confirmed:
+                    self._exporter.parent_visits.put_record(visit.fields, visit.breadcrumb)
             visit.open_count += 1
             if parent and parent_state and kind != INTERNAL:
                 self._acknowledge_local_producer(parent, parent_state)
@@ -126,7 +133,8 @@ class VisitProcessor(SpanProcessor):
                 state.ancestor = None  # A chain of jobs would keep every earlier state alive.
             if not state.is_covered and state.kind in (CLIENT, PRODUCER):
                 visit.call_count += 1
-                self._write_call(visit, self._generate_id(), f"{context.span_id:016x}", state.kind)
+                span_id = f"{context.span_id:016x}"
+                self._write_call(visit, span_id if state.kind == PRODUCER else self._generate_id(), span_id, state.kind)
             visit.span_count += 1
             visit.open_count -= 1
             if visit.open_count:
@@ -179,8 +187,11 @@ class VisitProcessor(SpanProcessor):
             self._acknowledge_call(link, breadcrumb)
 
     def _acknowledge_call(self, caller: SpanContext, breadcrumb: str) -> None:
+        span_id = f"{caller.span_id:016x}"
+        if not breadcrumb and not caller.is_remote:  # No propagator extracted it, so it is the callee of no injection.
+            breadcrumb = f" {format_breadcrumb_without_host(span_id, span_id)}"
         self._exporter.add_record(
-            f"E {caller.trace_id:032x} {self._generate_id()} {caller.span_id:016x} {CONSUMER} 0 0{breadcrumb}\n"
+            f"E {caller.trace_id:032x} {self._generate_id()} {span_id} {CONSUMER} 0 0{breadcrumb}\n"
         )
 
     def _start_visit(self, context: SpanContext, visit_id: str, parent: SpanContext | None, kind: int) -> _Visit:

@@ -102,11 +102,19 @@ final class BreadcrumbPropagator implements TextMapPropagator {
       callId = recordCallInNewVisit(context, kind);
     }
     String token = agent.token;
-    if (token.isEmpty() || isExternal(span)) {
+    if (isExternal(span)) {
       return null;
+    }
+    if (token.isEmpty()) { // The call of a client span is matched by its span alone.
+      return kind == SpanKind.CLIENT ? null : formatWithoutHost(context.getSpanId(), callId);
     }
     return String.join(":", "2", context.getSpanId(), callId, token)
         .concat(kind == SpanKind.CLIENT ? "" : ":m");
+  }
+
+  /** Returns a breadcrumb whose visit is unlinked, and is the callee of the call {@code callId}. */
+  static String formatWithoutHost(String spanId, String callId) {
+    return String.join(":", "1", spanId, callId, "0000000000000000");
   }
 
   private static String addMember(String breadcrumb, String header) {

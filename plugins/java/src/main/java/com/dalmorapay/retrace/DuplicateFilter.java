@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
@@ -29,7 +30,7 @@ final class DuplicateFilter implements SpanExporter {
   private final URI endpoint;
   private final boolean isGrpc;
   private final Agent agent;
-  private Boolean isAgent; // Null until the endpoint has accepted a connection.
+  private Boolean isAgent; // Null until the endpoint has answered or closed a probe.
   private long nextProbeMillis;
 
   private DuplicateFilter(SpanExporter delegate, URI endpoint, boolean isGrpc, Agent agent) {
@@ -81,6 +82,7 @@ final class DuplicateFilter implements SpanExporter {
 
   /** Reports whether the endpoint answered. If it did not, isAgent keeps its previous value. */
   private boolean probePeer() {
+    boolean wasUnknown = isAgent == null;
     try (Socket socket = openSocket();
         AgentConnection connection = new AgentConnection(agent)) {
       isAgent = Boolean.TRUE.equals(isAgent);
@@ -90,6 +92,12 @@ final class DuplicateFilter implements SpanExporter {
         connection.fetchSettings();
       }
       return true;
+    } catch (SocketTimeoutException e) {
+      if (wasUnknown) { // The peer may be a paused agent.
+        isAgent = null;
+        nextProbeMillis = 0;
+      }
+      return false;
     } catch (IOException e) {
       return false;
     }

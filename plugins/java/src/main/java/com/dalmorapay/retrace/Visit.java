@@ -72,7 +72,8 @@ final class Visit {
       span.ancestor = null; // A chain of jobs would keep every earlier state alive.
     }
     if (!span.isCovered && (span.kind == SpanKind.CLIENT || span.kind == SpanKind.PRODUCER)) {
-      writeCall(null, span.spanId, span.kind);
+      callCount++;
+      writeCall(span.kind == SpanKind.PRODUCER ? span.spanId : generateId(), span.spanId, span.kind);
     }
     spanCount++;
     if (--openCount == 0) {

@@ -79,6 +79,10 @@ final class VisitProcessor implements SpanProcessor {
 
   private void acknowledgeCall(SpanContext caller) {
     String breadcrumb = caller.getTraceState().get(BreadcrumbPropagator.TRACE_STATE_KEY);
+    // A context that no propagator extracted is the callee of no injection.
+    if (breadcrumb == null && !caller.isRemote()) {
+      breadcrumb = BreadcrumbPropagator.formatWithoutHost(caller.getSpanId(), caller.getSpanId());
+    }
     exporter.addRecord(
         String.join(" ", "E", caller.getTraceId(), Visit.generateId(), caller.getSpanId(), "5 0 0")
             + (breadcrumb == null ? "" : " " + breadcrumb));

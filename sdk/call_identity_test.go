@@ -1,0 +1,74 @@
+package sdk_test
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/otel/propagation"
+	"go.opentelemetry.io/otel/trace"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/shmqueue/queuetest"
+	"github.com/dalmora-pay/retrace/sdk"
+)
+
+func TestLocalLinkMatchesOnlyAnUninjectedProducer(t *testing.T) {
+	for _, isInjected := range []bool{false, true} {
+		h := startHost(t, "host")
+		ctx, producer := h.tracer.Start(t.Context(), "send", trace.WithSpanKind(trace.SpanKindProducer))
+		if isInjected {
+			h.injectContext(ctx)
+		}
+		h.recordSpan(t.Context(), trace.WithSpanKind(trace.SpanKindConsumer), trace.WithLinks(trace.LinkFromContext(ctx)))
+		producer.End()
+		call, starts := h.checkCalls(t, messageCall)[0], h.agent.WaitForVisits().FilterEvents(model.EventVisitStart)
+		linkVisit := starts[slices.IndexFunc(starts, func(start model.Event) bool { return start.Visit.ParentSpanID == call.SpanID })].Visit
+		require.NotZero(t, linkVisit.CallID, "a visit with no call ID matches any call of its parent span")
+		require.Equal(t, !isInjected, linkVisit.CallID == call.ID)
+	}
+}
+
+func TestTrackedCallKeepsItsIDUntilItIsFinished(t *testing.T) {
+	h := startHost(t, "host")
+	ctx, call := h.TrackCall(h.recordSpan(t.Context()), "ledger:80")
+	carrier := h.injectContext(ctx)
+	expected := maps.Clone(carrier)
+	for range 2 {
+		h.Propagator().Inject(ctx, carrier)
+		require.Equal(t, expected, carrier)
+	}
+	require.NotEqual(t, expected, h.injectContext(ctx), "another carrier is another request")
+	call.Finish(nil)
+	h.Propagator().Inject(ctx, carrier)
+	require.NotEqual(t, expected, carrier)
+	h.checkCalls(t, model.Call{}, messageCall, messageCall)
+}
+
+func TestExternalTrackedCallStaysExternalUntilItIsFinished(t *testing.T) {
+	h := startHost(t, "host", sdk.WithExternalDestinations("partner"))
+	ctx, call := h.TrackCall(h.recordSpan(t.Context()), "partner:443")
+	carrier := h.injectContext(ctx)
+	h.Propagator().Inject(ctx, carrier)
+	require.Empty(t, carrier["tracestate"])
+	require.NotEmpty(t, h.injectContext(ctx)["tracestate"], "another carrier is another request")
+	call.Finish(nil)
+	h.Propagator().Inject(ctx, carrier)
+	externalCall := model.Call{Flags: model.CallNoCallee}
+	h.checkCalls(t, externalCall, externalCall, messageCall, messageCall)
+}
+
+func TestCallBeforeTheFirstConnectionIsMatchedByID(t *testing.T) {
+	agent, callee, carrier := queuetest.NewAgent(t, "caller"), startHost(t, "callee"), propagation.MapCarrier{}
+	caller := host{Provider: sdk.NewProvider(sdk.WithSocketPath(agent.Options.SocketPath)), agent: agent}
+	defer func() { require.NoError(t, caller.Shutdown(context.Background())) }()
+	ctx, span := caller.Tracer("test").Start(t.Context(), "job")
+	caller.Propagator().Inject(ctx, carrier)
+	span.End()
+	agent.Start().WaitForSpans(1)
+	callee.recordSpan(callee.Propagator().Extract(t.Context(), carrier))
+	call := caller.checkCalls(t, messageCall)[0]
+	callee.checkVisits(t, model.Visit{CallID: call.ID, ParentSpanID: call.SpanID, Flags: model.VisitRemoteParent})
+}
