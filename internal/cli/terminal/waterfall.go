@@ -57,27 +57,7 @@ func parseSpans(trace *client.Trace) (spans []*spanNode, whole otlp.Interval, er
 		span.interval = cmp.Or(span.interval, otlp.NewInterval(whole.StartUnixNano, 0))
 	}
 	slices.SortStableFunc(spans, func(a, b *spanNode) int { return cmp.Compare(a.interval.StartUnixNano, b.interval.StartUnixNano) })
-	return omitSupersededSpans(spans), whole, nil
-}
-
-// omitSupersededSpans removes each span with no end time whose final version is in spans too.
-func omitSupersededSpans(spans []*spanNode) []*spanNode {
-	type spanIdentity struct {
-		id            pcommon.SpanID
-		kind          ptrace.SpanKind
-		start         pcommon.Timestamp
-		host, service string
-	}
-	getIdentity := func(span *spanNode) spanIdentity {
-		return spanIdentity{span.SpanID(), span.Kind(), span.StartTimestamp(), span.host, span.service}
-	}
-	hasEnded := map[spanIdentity]bool{}
-	for _, span := range spans {
-		if span.EndTimestamp() != 0 {
-			hasEnded[getIdentity(span)] = true
-		}
-	}
-	return slices.DeleteFunc(spans, func(span *spanNode) bool { return span.EndTimestamp() == 0 && hasEnded[getIdentity(span)] })
+	return spans, whole, nil
 }
 
 // linkSpans fills children and returns the spans with no parent in the trace. If a client and a server span share

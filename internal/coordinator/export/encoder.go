@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/revision/assembly"
@@ -47,14 +46,9 @@ func (e *traceEncoder) addTrace(ctx context.Context, revisions, exported []model
 func (e *traceEncoder) addDifference(ctx context.Context, revisions, exported []model.Revision, position int64) error {
 	header := &revisions[len(revisions)-1].Header
 	if !slices.ContainsFunc(revisions[len(exported):], func(added model.Revision) bool { return len(added.Data) > 0 }) {
-		// Only the status can differ, so no span needs decoding.
-		revisions = slices.Clone(revisions)
-		for index := range revisions {
-			revisions[index].Data = nil
-		}
-		exported = revisions[:len(exported)]
+		revisions = removeData(revisions) // Only the status can differ, so no span needs decoding.
 	}
-	previous, err := e.assembler.Describe(ctx, header.TraceID, model.StoredTrace{Revisions: exported})
+	previous, err := e.assembler.Describe(ctx, header.TraceID, model.StoredTrace{Revisions: removeData(exported)})
 	if err != nil {
 		return err
 	}
@@ -63,8 +57,7 @@ func (e *traceEncoder) addDifference(ctx context.Context, revisions, exported []
 		return err
 	}
 	part, annotation := tracePart{id: header.TraceID, position: position}, EncodeAnnotation(trace)
-	// An assembled trace starts with the spans of its earlier revisions.
-	if skipCount := countSpans(previous); countSpans(trace) > skipCount {
+	if skipCount := e.assembler.CountSpans(len(exported)); e.assembler.CountSpans(len(revisions)) > skipCount {
 		return e.assembler.ForEachChunk(ctx, func(chunk []byte) error {
 			return e.addChunk(part, e.skipSpans(chunk, &skipCount), annotation)
 		})
@@ -77,13 +70,12 @@ func (e *traceEncoder) addDifference(ctx context.Context, revisions, exported []
 	return e.addChunk(part, e.builder.AppendRequest(nil), annotation)
 }
 
-func countSpans(trace *client.Trace) (count int) {
-	if trace != nil {
-		for _, host := range trace.Hosts {
-			count += host.SpanCount
-		}
+func removeData(revisions []model.Revision) []model.Revision {
+	revisions = slices.Clone(revisions)
+	for index := range revisions {
+		revisions[index].Data = nil
 	}
-	return count
+	return revisions
 }
 
 // skipSpans returns chunk without its first *skipCount spans, and subtracts its spans from *skipCount.

@@ -1,7 +1,8 @@
 // Package assembly turns the stored revisions and pending triggers of a trace into the trace that users read.
 //
 // Revisions may repeat spans. Two spans are duplicates if their content, resource and scope are equal apart from
-// redacted values; the first is kept and counted for its host. Spans that only share a span ID are both kept.
+// redacted values; the first is kept and counted for its host. Spans that only share a span ID are both kept, except that
+// a span with no end time is omitted in favor of its final version.
 package assembly
 
 import (
@@ -33,6 +34,7 @@ type Assembler struct {
 	parts            []part
 	interval         otlp.Interval
 	spanIDs          []uint64
+	spanCounts       []int // By revision.
 	duplicateIndexes []int // Ascending, as numbered by forEachStoredSpan.
 	protobufBytes    int
 	protobuf         []byte // The cached chunks.
@@ -96,6 +98,7 @@ func (a *Assembler) mergeRevisions(stored model.StoredTrace) (*client.Trace, err
 	// A traversal that meets no host of an earlier one starts again at revision 1 and lists only its own triggers.
 	var triggers []model.Trigger
 	var firstFinishedAt time.Time
+	a.spanCounts = a.spanCounts[:0]
 	for _, revision := range stored.Revisions {
 		var err error
 		if latest, err = manifest.Decode(revision.Manifest); err == nil {
@@ -140,8 +143,9 @@ func (a *Assembler) addParts(manifestHosts []manifest.Host, data []model.HostDat
 		if int(added.HostIndex) >= len(manifestHosts) {
 			return fmt.Errorf("host index is %d, but the manifest has %d hosts", added.HostIndex, len(manifestHosts))
 		}
-		a.parts = append(a.parts, part{int(added.HostIndex), added.Blocks, added.LoadBlocks})
+		a.parts = append(a.parts, part{len(a.spanCounts), int(added.HostIndex), added.Blocks, added.LoadBlocks})
 	}
+	a.spanCounts = append(a.spanCounts, 0)
 	return nil
 }
 

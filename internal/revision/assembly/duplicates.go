@@ -18,6 +18,7 @@ const maxReuseWarnings = 1000
 type idUse struct {
 	spanCount            int32
 	hasClient, hasServer bool
+	hasUnfinished        bool // One of them has no end time.
 }
 
 // isReused excepts the two halves of a call, which share an ID in Zipkin.
@@ -50,6 +51,9 @@ func (a *Assembler) findDuplicates(ctx context.Context) (warnings []client.Warni
 	if err == nil && hasPlaceholder && slices.ContainsFunc(slices.Collect(maps.Values(uses)), idUse.isReused) {
 		_, err = a.compareSpans(ctx, uses, redactedSpanSet{})
 	}
+	if err == nil && slices.ContainsFunc(slices.Collect(maps.Values(uses)), idUse.mayBeSuperseded) {
+		err = a.findSupersededSpans(ctx, uses)
+	}
 	return listReuseWarnings(uses), err
 }
 
@@ -79,7 +83,7 @@ func (a *Assembler) compareSpans(ctx context.Context, uses map[uint64]idUse, red
 	}
 	a.duplicateIndexes = nil
 	isSeen := map[[2]uint64]bool{}
-	err = a.forEachStoredSpan(ctx, func(spanIndex, _ int, source *otlp.Source, span []byte) error {
+	err = a.forEachStoredSpan(ctx, func(spanIndex int, _ *part, source *otlp.Source, span []byte) error {
 		id := a.scanSpanID(span)
 		use, isRepeated := uses[id]
 		if !isRepeated {
@@ -91,7 +95,10 @@ func (a *Assembler) compareSpans(ctx context.Context, uses map[uint64]idUse, red
 			a.duplicateIndexes = append(a.duplicateIndexes, spanIndex)
 		} else {
 			isSeen[key] = true
-			uses[id] = idUse{use.spanCount + 1, use.hasClient || a.fields.Kind == otlp.SpanKindClient, use.hasServer || a.fields.Kind == otlp.SpanKindServer}
+			uses[id] = idUse{
+				use.spanCount + 1, use.hasClient || a.fields.Kind == otlp.SpanKindClient, use.hasServer || a.fields.Kind == otlp.SpanKindServer,
+				use.hasUnfinished || a.fields.EndUnixNano == 0,
+			}
 		}
 		return nil
 	})

@@ -17,19 +17,29 @@ const (
 
 // part is the blocks of one host in one revision.
 type part struct {
-	hostIndex  int // In client.Trace.Hosts.
-	blocks     []byte
-	loadBlocks func() ([]byte, error) // model.HostData.LoadBlocks.
+	revisionIndex int
+	hostIndex     int // In client.Trace.Hosts.
+	blocks        []byte
+	loadBlocks    func() ([]byte, error) // model.HostData.LoadBlocks.
 }
 
 // GetProtobufSize returns the sum of the lengths that ForEachChunk yields.
 func (a *Assembler) GetProtobufSize() int { return a.protobufBytes }
 
+// CountSpans returns how many spans of the last described trace are from its first revisionCount revisions. ForEachChunk
+// yields those first.
+func (a *Assembler) CountSpans(revisionCount int) (count int) {
+	for _, spanCount := range a.spanCounts[:revisionCount] {
+		count += spanCount
+	}
+	return count
+}
+
 // ForEachChunk calls visit with the spans of the last described trace, as OTLP TracesData messages of about 128 KiB.
 // Their concatenation is a TracesData message too. protobuf is valid until visit returns.
 func (a *Assembler) ForEachChunk(ctx context.Context, visit func(protobuf []byte) error) error {
 	if a.protobufBytes > len(a.protobuf) {
-		return a.buildChunks(ctx, func(int, []byte) {}, visit)
+		return a.buildChunks(ctx, func(*part, []byte) {}, visit)
 	}
 	startOffset := 0
 	for _, endOffset := range a.chunkEndOffsets {
@@ -49,12 +59,15 @@ func (a *Assembler) measureSpans(ctx context.Context, maxBytes int) error {
 		a.hosts[index].SpanCount = 0
 	}
 	runHostIndex := -1
-	countSpan := func(hostIndex int, span []byte) {
+	clear(a.spanCounts)
+	countSpan := func(origin *part, span []byte) {
+		hostIndex := origin.hostIndex
 		if hostIndex != runHostIndex {
 			a.spanHosts, runHostIndex = append(a.spanHosts, client.SpanRun{Host: a.hosts[hostIndex].Host}), hostIndex
 		}
 		a.spanHosts[len(a.spanHosts)-1].SpanCount++
 		a.hosts[hostIndex].SpanCount++
+		a.spanCounts[origin.revisionIndex]++
 		a.spanIDs = append(a.spanIDs, a.scanSpanID(span))
 		a.interval = a.interval.Union(a.fields.GetInterval())
 	}
@@ -67,7 +80,7 @@ func (a *Assembler) measureSpans(ctx context.Context, maxBytes int) error {
 }
 
 // buildChunks decodes the spans that are not known to be duplicates.
-func (a *Assembler) buildChunks(ctx context.Context, visitSpan func(hostIndex int, span []byte), visitChunk func(chunk []byte) error) error {
+func (a *Assembler) buildChunks(ctx context.Context, visitSpan func(origin *part, span []byte), visitChunk func(chunk []byte) error) error {
 	duplicates := a.duplicateIndexes
 	flushChunk := func() error {
 		a.chunk = a.builder.AppendRequest(a.chunk[:0])
@@ -75,12 +88,12 @@ func (a *Assembler) buildChunks(ctx context.Context, visitSpan func(hostIndex in
 		return visitChunk(a.chunk)
 	}
 	a.builder.Reset()
-	err := a.forEachStoredSpan(ctx, func(spanIndex, hostIndex int, source *otlp.Source, span []byte) error {
+	err := a.forEachStoredSpan(ctx, func(spanIndex int, origin *part, source *otlp.Source, span []byte) error {
 		if len(duplicates) > 0 && duplicates[0] == spanIndex {
 			duplicates = duplicates[1:]
 			return nil
 		}
-		visitSpan(hostIndex, span)
+		visitSpan(origin, span)
 		if a.builder.Add(source, span); a.builder.Size() >= chunkBytes {
 			return flushChunk()
 		}
@@ -93,18 +106,19 @@ func (a *Assembler) buildChunks(ctx context.Context, visitSpan func(hostIndex in
 }
 
 // forEachStoredSpan numbers the spans from 0, including duplicates. It wraps ErrDamaged unless visit, ctx or a read ended it.
-func (a *Assembler) forEachStoredSpan(ctx context.Context, visit func(spanIndex, hostIndex int, source *otlp.Source, span []byte) error) error {
+func (a *Assembler) forEachStoredSpan(ctx context.Context, visit func(spanIndex int, origin *part, source *otlp.Source, span []byte) error) error {
 	var spanIndex int
 	var stopErr error
-	for _, part := range a.parts {
+	for index := range a.parts {
+		part, blocks := &a.parts[index], a.parts[index].blocks
 		if part.loadBlocks != nil {
-			if part.blocks, stopErr = part.loadBlocks(); stopErr != nil {
+			if blocks, stopErr = part.loadBlocks(); stopErr != nil {
 				return stopErr
 			}
 		}
-		err := a.decoder.ForEachSpan(part.blocks, func(source *otlp.Source, span []byte) error {
+		err := a.decoder.ForEachSpan(blocks, func(source *otlp.Source, span []byte) error {
 			if stopErr = ctx.Err(); stopErr == nil {
-				stopErr = visit(spanIndex, part.hostIndex, source, span)
+				stopErr = visit(spanIndex, part, source, span)
 			}
 			spanIndex++
 			return stopErr

@@ -20,16 +20,6 @@ function createNode(fields) {
   };
 }
 
-/** Omits each span with no end time whose final version is in nodes too. @param {SpanNode[]} nodes */
-function omitSupersededSpans(nodes) {
-  /** @param {SpanNode} node */
-  const hasEnd = ({ span }) => Number(span.endTimeUnixNano ?? 0) > 0;
-  /** @param {SpanNode} node */
-  const getIdentity = ({ span, host, service }) => JSON.stringify([span.spanId, span.kind, span.startTimeUnixNano, host, service]);
-  const endedIdentities = new Set(nodes.filter(hasEnd).map(getIdentity));
-  return nodes.filter((node) => hasEnd(node) || !endedIdentities.has(getIdentity(node)));
-}
-
 /** Returns the nodes in order of their start. @param {Trace} trace @returns {SpanNode[]} */
 function createSpanNodes(trace) {
   const hosts = trace.span_hosts.flatMap(({ host, span_count: length }) => Array.from({ length }, () => host));
@@ -46,7 +36,7 @@ function createSpanNodes(trace) {
     node.start = Number(node.startUnixNano - timedNodes[0].startUnixNano) / 1e6;
     node.duration = Math.max(0, Number(BigInt(node.span.endTimeUnixNano ?? 0) - node.startUnixNano) / 1e6);
   }
-  return omitSupersededSpans(nodes);
+  return nodes;
 }
 
 /**
