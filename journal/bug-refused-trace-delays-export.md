@@ -7,8 +7,10 @@
 **Cause.** `ResourceExhausted` may mean overload, so each such span got 10 attempts inside one of two request slots.
 
 **Fix.** A span of 64 KiB or more is queued after one attempt, and its resend makes the others outside those slots. A smaller span keeps its
-attempts, because otherwise a short overload would list every trace as refused.
+attempts, because otherwise a short overload would list every trace as refused. They follow the rest of its request, outside the slots, for up to
+16 traces of a shard, and end after the third if the destination accepts other spans.
 
-**Test.** `TestOversizedSpanIsQueuedWithoutRetriesThatDelayOtherTraces`.
+**Test.** `TestOversizedSpanIsQueuedWithoutRetriesThatDelayOtherTraces`, `TestSmallSpanThatIsAlwaysRefusedDelaysNoOtherTrace`.
 
-**Cost.** In an overload, a trace with such a span is listed for at least 5 s, and its other spans are sent twice.
+**Cost.** In an overload, a trace with such a span is listed for at least 5 s, and its other spans are sent twice. An overloaded destination
+gets the retries of up to 16 more requests from each shard.

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlpclient"
@@ -22,6 +25,8 @@ const (
 	largeSpanBytes = 64 << 10
 	// maxRefusedRequestCount bounds the requests that are spent on finding the refused spans of one trace.
 	maxRefusedRequestCount = 8
+	// maxPostponedTraceCount bounds the traces that one shard retries outside its limit on requests in flight.
+	maxPostponedTraceCount = 16
 )
 
 // delivery sends requests one at a time and collects the traces that the destination refuses.
@@ -31,13 +36,20 @@ type delivery struct {
 	onFailure  func(error)
 	isResend   bool // Its attempts delay no trace that is not refused.
 
+	// postponedSlots is nil unless deliverRequest may leave requests to deliverPostponed. Each of postponedIDs holds one slot.
+	postponedSlots *semaphore.Weighted
+	postponed      []request
+	postponedIDs   []model.TraceID
+	// acceptedCountAtPostponement is Exporter.acceptedRequestCount at the first postponement.
+	acceptedCountAtPostponement uint64
+
 	refusals        catalog.Refusals
 	refusedCounts   map[model.TraceID]int // Of requests.
 	hasAcceptedSpan bool
 	hasFailed       bool
 }
 
-// deliverRequest returns nil once each span is accepted or its trace is in refusals, and otherwise the error of ctx.
+// deliverRequest returns nil once each span is accepted, postponed or of a trace in refusals, and otherwise the error of ctx.
 // A failure of the destination as a whole is retried without limit. So is any failure while the destination also fails an
 // empty request. Otherwise the request is split, so that one bad trace or span costs no other.
 func (d *delivery) deliverRequest(ctx context.Context, r request) error {
@@ -63,6 +75,9 @@ func (d *delivery) deliverRequest(ctx context.Context, r request) error {
 		if !isRefusal || errors.Is(err, otlpclient.ErrExhausted) {
 			d.onOverload()
 		}
+		if isRefusal && errors.Is(err, otlpclient.ErrExhausted) && d.postponeRequest(r) {
+			break
+		}
 		if isRefusal && d.canSplit(r, err) {
 			halves := r.splitInHalves()
 			if err := d.deliverRequest(ctx, halves[0]); err != nil {
@@ -83,6 +98,36 @@ func (d *delivery) deliverRequest(ctx context.Context, r request) error {
 	return nil
 }
 
+// postponeRequest reports whether it has left r to deliverPostponed. It does so for a small request of one trace, whose many
+// attempts would delay other traces, and then for the further requests of that trace.
+func (d *delivery) postponeRequest(r request) bool {
+	if d.postponedSlots == nil || len(r.parts) > 1 {
+		return false
+	}
+	if id := r.parts[0].id; !slices.Contains(d.postponedIDs, id) {
+		if len(r.data) >= largeSpanBytes || !d.postponedSlots.TryAcquire(1) {
+			return false
+		}
+		d.postponedIDs = append(d.postponedIDs, id)
+	}
+	if d.postponed = append(d.postponed, r); len(d.postponed) == 1 {
+		d.acceptedCountAtPostponement = d.acceptedRequestCount.Load()
+	}
+	return true
+}
+
+// deliverPostponed is deliverRequest for the postponed requests. It releases their slots, also if ctx has ended.
+func (d *delivery) deliverPostponed(ctx context.Context) error {
+	defer d.postponedSlots.Release(int64(len(d.postponedIDs)))
+	d.postponedSlots = nil
+	for _, r := range d.postponed {
+		if err := d.deliverRequest(ctx, r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // canSplit divides a trace only after an error that a single span or the size may cause.
 func (d *delivery) canSplit(r request, cause error) bool {
 	return len(r.parts) > 1 ||
@@ -95,6 +140,8 @@ func (d *delivery) getAttemptLimit(r request, cause error) int {
 		return 1
 	case errors.Is(cause, otlpclient.ErrExhausted) && len(r.data) >= largeSpanBytes && !d.isResend:
 		return 1 // The trace is queued, and its resend makes the further attempts.
+	case len(d.postponed) > 0 && d.acceptedRequestCount.Load() > d.acceptedCountAtPostponement:
+		return refusalAttemptCount // The destination accepts other spans, so it is not overloaded.
 	case errors.Is(cause, otlpclient.ErrExhausted):
 		return exhaustionAttemptCount
 	}
@@ -133,6 +180,9 @@ func (e *Exporter) sendRequest(ctx context.Context, r request) error {
 		return err
 	}
 	spanCount := int64(r.countSpans())
+	if spanCount > 0 {
+		e.acceptedRequestCount.Add(1)
+	}
 	if rejectedCount = min(max(rejectedCount, 0), spanCount); rejectedCount > 0 {
 		e.logFailure("export request succeeded in part", fmt.Errorf("destination discarded %d of %d spans", rejectedCount, spanCount))
 	}

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -68,6 +69,8 @@ type Exporter struct {
 	budget    *budget.Budget
 	buffers   sync.Pool // Of *[]byte.
 	readSlots *semaphore.Weighted
+
+	acceptedRequestCount atomic.Uint64 // Of requests with spans.
 
 	failureLog, refusalLog rate.Sometimes
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
@@ -35,11 +36,12 @@ type checkpoint struct {
 // pipeline exports one shard for one period of leadership.
 type pipeline struct {
 	*shardExport
-	checkpoints   chan checkpoint
-	requests      sync.WaitGroup
-	inFlightCount atomic.Int32
-	successCount  atomic.Int64 // Since the last overload.
-	requestEnded  wait.Signal
+	checkpoints    chan checkpoint
+	requests       sync.WaitGroup
+	inFlightCount  atomic.Int32
+	successCount   atomic.Int64 // Since the last overload.
+	requestEnded   wait.Signal
+	postponedSlots *semaphore.Weighted
 
 	deliveredPosition atomic.Int64
 	positionAdvanced  wait.Signal
@@ -49,6 +51,7 @@ type pipeline struct {
 func (s *shardExport) runPipeline(ctx context.Context) error {
 	p := &pipeline{
 		shardExport: s, checkpoints: make(chan checkpoint, maxUncommittedCount), requestEnded: wait.NewSignal(), positionAdvanced: wait.NewSignal(),
+		postponedSlots: semaphore.NewWeighted(maxPostponedTraceCount),
 	}
 	defer p.requests.Wait()
 	group, ctx := errgroup.WithContext(ctx)
@@ -125,16 +128,20 @@ func (p *pipeline) startRequest(ctx context.Context, r request, position int64) 
 	}
 	p.inFlightCount.Add(1)
 	p.requests.Go(func() {
-		defer p.requestEnded.Notify()
-		defer p.inFlightCount.Add(-1)
 		defer release()
-		d := delivery{shardExport: p.shardExport, onOverload: func() { p.successCount.Store(0) }, onFailure: p.deliveryStall.recordFailure}
-		if d.deliverRequest(ctx, r) == nil {
-			refusals <- d.refusals
+		d := delivery{
+			shardExport: p.shardExport, postponedSlots: p.postponedSlots,
+			onOverload: func() { p.successCount.Store(0) }, onFailure: p.deliveryStall.recordFailure,
 		}
+		err := d.deliverRequest(ctx, r)
 		if d.hasAcceptedSpan && !d.hasFailed { // After a failure, the transport may still read the buffer.
 			p.successCount.Add(1)
 			p.buffers.Put(&r.data)
+		}
+		p.inFlightCount.Add(-1)
+		p.requestEnded.Notify()
+		if errors.Join(err, d.deliverPostponed(ctx)) == nil {
+			refusals <- d.refusals
 		}
 	})
 	return nil
