@@ -1,4 +1,4 @@
-# A8, regression: a link to a local producer hides its absent callee
+# W46: a link to a local producer hides its absent callee
 
 - **Found by:** a model that tested the fix of A8 and wrote none of the code.
 - **Symptom:** The consumer of a reply linked to the injected producer span of the request. The trace was `complete` without the request's killed

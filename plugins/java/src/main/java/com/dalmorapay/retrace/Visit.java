@@ -73,7 +73,8 @@ final class Visit {
     }
     if (!span.isCovered && (span.kind == SpanKind.CLIENT || span.kind == SpanKind.PRODUCER)) {
       callCount++;
-      writeCall(span.kind == SpanKind.PRODUCER ? span.spanId : generateId(), span.spanId, span.kind);
+      String callId = span.kind == SpanKind.PRODUCER ? span.spanId : generateId();
+      writeCall(callId, span.spanId, span.kind);
     }
     spanCount++;
     if (--openCount == 0) {
