@@ -106,6 +106,9 @@ func (client *Client) sendHTTP(ctx context.Context, body []byte) ([]byte, error)
 	if response.StatusCode/100 != 2 {
 		return nil, classifyHTTPFailure(response, content)
 	}
+	if len(content) == maxResponseBytes {
+		content = removeErrorMessage(content)
+	}
 	if !isExportResponse(content) {
 		return nil, fmt.Errorf("HTTP status %d with a web page or other text, expected an OTLP response: check the port and the path of the endpoint", response.StatusCode)
 	}

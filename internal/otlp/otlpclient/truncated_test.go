@@ -1,0 +1,38 @@
+package otlpclient
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+)
+
+func TestLongResponseIsADeliveryOnlyIfItIsAPartialSuccess(t *testing.T) {
+	sendRequest := func(response string) (int64, error) {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, response) }))
+		defer server.Close()
+		client, err := New(server.URL, nil)
+		require.NoError(t, err)
+		defer client.Close()
+		return client.Send(t.Context(), nil)
+	}
+	text := strings.Repeat("invalid ", 20_000)
+	for _, expected := range []int{0, 1000} {
+		response := newPartialSuccess(expected)
+		response.PartialSuccess.ErrorMessage = text
+		actual, err := sendRequest(string(otlptest.Marshal(response)))
+		require.NoError(t, err)
+		require.EqualValues(t, expected, actual)
+	}
+	_, err := sendRequest(`{"partialSuccess": {"errorMessage": "` + text + `"}}`)
+	require.NoError(t, err)
+	for _, start := range []string{"", "<!DOCTYPE html>", "\n<!DOCTYPE html>", "\n\n"} {
+		_, err = sendRequest(start + text)
+		require.ErrorContains(t, err, "web page", "%q", start)
+	}
+}
