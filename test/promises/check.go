@@ -11,27 +11,28 @@ import (
 
 // The kinds of violation. docs/guarantees.md maps them to the promises.
 const (
-	lostTrigger         = "lost_trigger"
-	unfinishedTrace     = "unfinished_trace"
-	silentlyPartial     = "silently_partial"
-	unlistedHost        = "unlisted_host"
-	unreportedDrop      = "unreported_drop"
-	unexplainedLoss     = "unexplained_loss"
-	lostAfterAcceptance = "lost_after_acceptance"
-	wronglyConfirmed    = "wrongly_confirmed"
-	wronglyIncomplete   = "wrongly_incomplete"
-	invalidResponse     = "invalid_response"
-	duplicateSpan       = "duplicate_span"
-	foreignSpan         = "foreign_span"
-	alteredSpan         = "altered_span"
-	refusalRecorded     = "refusal_recorded"
-	lateAnswer          = "late_answer"
-	untriggeredTrace    = "untriggered_trace"
-	readRegression      = "read_regression"
-	blockedService      = "blocked_service"
-	memoryExceeded      = "memory_exceeded"
-	leakedPin           = "leaked_pin"
-	unusableRecord      = "unusable_record"
+	lostTrigger          = "lost_trigger"
+	unfinishedTrace      = "unfinished_trace"
+	silentlyPartial      = "silently_partial"
+	unlistedHost         = "unlisted_host"
+	unreportedDrop       = "unreported_drop"
+	unexplainedLoss      = "unexplained_loss"
+	lostAfterAcceptance  = "lost_after_acceptance"
+	acceptedBeforeStored = "accepted_before_stored"
+	wronglyConfirmed     = "wrongly_confirmed"
+	wronglyIncomplete    = "wrongly_incomplete"
+	invalidResponse      = "invalid_response"
+	duplicateSpan        = "duplicate_span"
+	foreignSpan          = "foreign_span"
+	alteredSpan          = "altered_span"
+	refusalRecorded      = "refusal_recorded"
+	lateAnswer           = "late_answer"
+	untriggeredTrace     = "untriggered_trace"
+	readRegression       = "read_regression"
+	blockedService       = "blocked_service"
+	memoryExceeded       = "memory_exceeded"
+	leakedPin            = "leaked_pin"
+	unusableRecord       = "unusable_record"
 )
 
 const (
@@ -43,6 +44,8 @@ const (
 	readBudgetTimeout = 5 * time.Second
 	// exportWait is the time after a trigger for which a host waits for the exports of stock SDKs.
 	exportWait = 6 * time.Second
+	// libraryMargin is how long the period of a request without stock SDKs may precede its start: 0.9 s, and 1 s in which a stall counts.
+	libraryMargin = 2 * time.Second
 	// exportTimeout is the pause of an agent after which exports fail.
 	exportTimeout = 10 * time.Second
 	// After failed exports, stock SDKs retry for firstRetryDelay plus the outage, or newBufferRetryDelay if its length is unknown.
@@ -88,9 +91,10 @@ type history struct {
 
 type checker struct {
 	verdict
-	probes    map[string][]*probeEvent // By node, in time order.
-	faults    []*declaredFault
-	startedAt time.Time
+	probes     map[string][]*probeEvent // By node, in time order.
+	faults     []*declaredFault
+	stockHosts map[string]bool // The hosts to which a stock SDK sent spans.
+	startedAt  time.Time
 }
 
 func (c *checker) reportViolation(kind, format string, arguments ...any) {
@@ -105,7 +109,7 @@ func (c *checker) reportViolation(kind, format string, arguments ...any) {
 
 // checkRecord is a pure function of the record.
 func checkRecord(events []event) verdict {
-	c := checker{verdict: verdict{Violations: map[string]*violation{}, Counts: map[string]int{}}, probes: map[string][]*probeEvent{}}
+	c := checker{verdict: verdict{Violations: map[string]*violation{}, Counts: map[string]int{}}, probes: map[string][]*probeEvent{}, stockHosts: map[string]bool{}}
 	histories := map[string]*history{}
 	for _, e := range events {
 		if e.TraceID != "" && histories[e.TraceID] == nil {
@@ -122,6 +126,7 @@ func checkRecord(events []event) verdict {
 			c.reportViolation(unusableRecord, "an event has no trace_id")
 		case e.Write != nil:
 			h.writes = append(h.writes, e.Write)
+			c.stockHosts[e.Write.Node] = c.stockHosts[e.Write.Node] || e.Write.Input == inputStock
 		case e.Trigger != nil:
 			h.triggers = append(h.triggers, e.Trigger)
 		case e.Read != nil:

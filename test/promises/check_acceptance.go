@@ -57,3 +57,22 @@ func (c *readChecker) hasFaultBeforeOverwrite(write *writeEvent, trigger *trigge
 	}
 	return c.wasInterrupted(write.Node, start, end)
 }
+
+// checkStorageBeforeAcceptance requires a read that follows a 202 to have the spans that a connected host held before that trigger.
+// checkCompleteness requires the same of a finished read.
+func (c *readChecker) checkStorageBeforeAcceptance() {
+	if !c.read.isCollecting() {
+		return
+	}
+	for _, write := range c.listAbsentWrites(c.read) {
+		for _, trigger := range c.triggers {
+			if write.Status != http.StatusOK || trigger.Status != http.StatusAccepted || write.End >= trigger.Start || trigger.End >= c.read.Start {
+				continue
+			}
+			if start := write.Start - maxReconnectTime; !c.wasUnreachable(write.Node, start, trigger.End) && !c.hasLostBuffer(write.Node, start, trigger.End) {
+				c.reportRead(acceptedBeforeStored, "%s lacks %s, although trigger %q was accepted at %s", describeRead(c.read), describeWrite(write), trigger.Name, trigger.End)
+				return
+			}
+		}
+	}
+}

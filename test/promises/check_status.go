@@ -122,8 +122,12 @@ func (c *readChecker) isDoubtExplained(host string) bool {
 			end = min(end, read.End)
 		}
 	}
-	start -= exportWait + maxDeliveryTime
-	return c.wasUnreachable(host, start, end) || c.hasLostBuffer(host, start, end) || c.getRetriesEnd(host, start) >= start
+	// A host of another client may have stock SDKs.
+	hasStockSDK := c.stockHosts[host] || len(c.probes[host]) == 0
+	if start -= libraryMargin; hasStockSDK || slices.ContainsFunc(c.writes, func(write *writeEvent) bool { return write.Input == inputStock }) {
+		start -= exportWait + maxDeliveryTime - libraryMargin
+	}
+	return c.wasUnreachable(host, start, end) || c.hasLostBuffer(host, start, end) || hasStockSDK && c.getRetriesEnd(host, start) >= start
 }
 
 // getRetriesEnd returns the time until which stock SDKs may drop spans because of the host's outages before a time.

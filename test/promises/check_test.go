@@ -28,7 +28,7 @@ func newSampleRecord() *sampleRecord {
 		writeB:   writeEvent{exchange: newExchange("b", 1, 200), Input: inputLibrary, Spans: []span{spanB}},
 		accepted: triggerEvent{newExchange("a", 2, 202), "first"},
 		refused:  triggerEvent{newExchange("a", 2, 429), "second"},
-		early:    readEvent{exchange: newExchange("c", 3, 200), TraceStatus: "collecting", TriggerNames: []string{"first"}},
+		early:    readEvent{exchange: newExchange("c", 2, 200), TraceStatus: "collecting", TriggerNames: []string{"first"}},
 		final: readEvent{
 			exchange: newExchange("c", 30, 200), Final: true, TraceStatus: "complete", Revision: 1,
 			TriggerNames: []string{"first"}, Spans: []span{spanA, spanB},
@@ -88,8 +88,14 @@ func (r *sampleRecord) listHostB() {
 	r.final.TraceStatus, r.final.Missing = "incomplete", []missingHost{{Host: "b", Reason: "unreachable"}}
 }
 
+func (r *sampleRecord) listStockHostB() {
+	r.listHostB()
+	r.writeB.Input = inputStock
+}
+
 // revokeCompleteStatus makes the early read complete, and lists the disconnected host b in the final read.
 func (r *sampleRecord) revokeCompleteStatus() {
+	r.early.exchange = newExchange("c", 3, 200)
 	r.early.Spans, r.early.TraceStatus, r.probeB.Ready = r.final.Spans, "complete", false
 	r.listHostB()
 }
@@ -103,7 +109,7 @@ func (r *sampleRecord) omitUnreferencedExport(second int) {
 func (r *sampleRecord) pollWhileCollecting(firstSecond, lastSecond int) {
 	for second := firstSecond; second <= lastSecond; second++ {
 		read := r.early
-		read.exchange = newExchange("c", second, 200)
+		read.exchange, read.Spans = newExchange("c", second, 200), r.final.Spans
 		r.extraEvents = append(r.extraEvents, event{Read: &read})
 	}
 	r.final.exchange = newExchange("c", lastSecond+1, 200)
@@ -123,6 +129,18 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		{"collecting for 40 s", func(r *sampleRecord) { r.pollWhileCollecting(3, 43) }, nil},
 		{"collecting for 41 s", func(r *sampleRecord) { r.pollWhileCollecting(3, 44) }, []string{unfinishedTrace}},
 		{"collecting for 41 s, of which 2 s have no answer", func(r *sampleRecord) { r.pollWhileCollecting(3, 20); r.pollWhileCollecting(22, 44) }, nil},
+		{"collecting for 41 s with a second trigger", func(r *sampleRecord) {
+			r.pollWhileCollecting(3, 44)
+			r.acceptSecondTrigger(20)
+			for _, e := range r.extraEvents[18:] {
+				e.Read.TriggerNames = r.final.TriggerNames
+			}
+		}, []string{unfinishedTrace}},
+		{"202 before the spans are stored", func(r *sampleRecord) { r.early.exchange = newExchange("c", 3, 200) }, []string{acceptedBeforeStored}},
+		{"202 without the spans of a partitioned host", func(r *sampleRecord) {
+			r.early.exchange, r.early.Spans = newExchange("c", 3, 200), r.final.Spans[:1]
+			r.declareFault("partition,1001,1005,b")
+		}, nil},
 		{"503 after the drain", func(r *sampleRecord) { r.final = readEvent{exchange: newExchange("c", 30, 503), Final: true} }, []string{unfinishedTrace}},
 		{"complete without a span", func(r *sampleRecord) { r.final.Spans = r.final.Spans[:1] }, []string{lostAfterAcceptance, silentlyPartial}},
 		{"complete without a refused span", func(r *sampleRecord) { r.final.Spans, r.writeB.Status = r.final.Spans[:1], 503 }, []string{unreportedDrop}},
@@ -193,8 +211,9 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 			r.declareFault("power_loss,1002,1003,web-*")
 		}, nil},
 		{"whole trace lists a host that failed later", func(r *sampleRecord) { r.listHostB(); r.declareFault("partition,1031,1032,b") }, []string{wronglyIncomplete}},
-		{"whole trace lists a host during the retries after its outage", func(r *sampleRecord) { r.listHostB(); r.restartHostB(-20, -15) }, nil},
-		{"whole trace lists a host after those retries", func(r *sampleRecord) { r.listHostB(); r.restartHostB(-25, -21) }, []string{wronglyIncomplete}},
+		{"whole trace lists a host during the retries after its outage", func(r *sampleRecord) { r.listStockHostB(); r.restartHostB(-20, -15) }, nil},
+		{"whole trace lists a host after those retries", func(r *sampleRecord) { r.listStockHostB(); r.restartHostB(-25, -21) }, []string{wronglyIncomplete}},
+		{"whole trace lists a library host 4 s after its outage", func(r *sampleRecord) { r.listHostB(); r.restartHostB(-8, -4) }, []string{wronglyIncomplete}},
 		{"late answer of a coordinator without power", func(r *sampleRecord) {
 			r.refused.Node, r.refused.End = "http://c", r.refused.End+maxAnswerTime
 			r.declareFault("power_loss,1002,1003")

@@ -66,14 +66,14 @@ func (c *checker) checkTriggerAnswer(h *history, trigger *triggerEvent) {
 	}
 }
 
-// checkFinishTime limits the time for which a trace is collecting with no new trigger. Only the intervals between
+// checkFinishTime limits the time for which a trace is collecting, whatever triggers join it. Only the intervals between
 // consecutive successful polls count, because the shard may have had no leader in the others.
 func (c *checker) checkFinishTime(h *history) {
 	var elapsed, longest time.Duration
-	previous, triggerCount := new(readEvent), 0
+	previous := new(readEvent)
 	for _, read := range h.reads {
-		if read.isFinished() || len(read.TriggerNames) > triggerCount {
-			elapsed, triggerCount = 0, max(triggerCount, len(read.TriggerNames))
+		if read.isFinished() {
+			elapsed = 0
 		} else if interval := read.End - previous.End; read.isCollecting() && previous.isCollecting() && interval <= maxPollInterval+maxPollLatency {
 			elapsed += interval
 		}
@@ -111,6 +111,7 @@ func (c *readChecker) checkRead() {
 		c.checkTriggers()
 		c.checkEarlierReads()
 		c.checkSpans()
+		c.checkStorageBeforeAcceptance()
 		c.checkCompleteness()
 	default:
 		c.reportRead(invalidResponse, "status %d: %s", read.Status, read.Error)

@@ -82,7 +82,7 @@ func newFakeStore(t testing.TB, overrides ...string) *fakeStore {
 		triggeredAt := epoch.Add(request.Sources[0].Time)
 		trace := &storedTrace{Trace: client.Trace{TraceID: request.TraceID, Status: client.StatusComplete, FinishedAt: triggeredAt.Add(finishDelay)}}
 		for _, source := range request.Sources {
-			trace.Triggers = append(trace.Triggers, client.Trigger{Name: "slow", Host: w.HostNames[source.Host]})
+			trace.Triggers = append(trace.Triggers, client.Trigger{Name: "slow", Host: w.HostNames[source.Host], AcceptedAt: triggeredAt})
 		}
 		for _, visit := range request.Visits {
 			trace.Hosts = append(trace.Hosts, client.Host{Host: w.HostNames[visit.Host], PinnedAt: triggeredAt.Add(pinDelay)})

@@ -50,13 +50,22 @@ func (set intervalSet) coversInterval(start, end time.Duration) bool {
 	return slices.ContainsFunc(set, func(member interval) bool { return member.start <= start && member.end >= end })
 }
 
-// faultIndex holds the times of the agent faults of a run.
+func (set intervalSet) measureOverlap(start, end time.Duration) (total time.Duration) {
+	for _, member := range set {
+		total += max(0, min(member.end, end)-max(member.start, start))
+	}
+	return total
+}
+
+// faultIndex holds the times of the faults of a run.
 type faultIndex struct {
 	hosts           []workload.Host
 	faultsByHost    []intervalSet
 	faultsByService []intervalSet
 	silenceByHost   []intervalSet // The agent sends nothing to the coordinators.
 	stopsByHost     []intervalSet // The agent may read nothing from its services.
+
+	coordinatorFaults intervalSet // Some shard may be unable to commit.
 }
 
 func (c *Checker) newFaultIndex(faults []report.Fault) *faultIndex {
@@ -66,9 +75,17 @@ func (c *Checker) newFaultIndex(faults []report.Fault) *faultIndex {
 		silenceByHost: make([]intervalSet, len(hosts)), stopsByHost: make([]intervalSet, len(hosts)),
 	}
 	for _, fault := range slices.SortedFunc(slices.Values(faults), func(a, b report.Fault) int { return cmp.Compare(a.StartS, b.StartS) }) {
+		period := interval{scenario.ToDuration(fault.StartS), scenario.ToDuration(fault.EndS)}
+		if !fault.Agent {
+			if fault.Action == scenario.ActionKill { // A shard that needs this node never finishes the trace.
+				period.end = period.start
+			}
+			index.coordinatorFaults.addInterval(interval{period.start, period.end + maxElectionTime})
+			continue
+		}
 		for _, name := range fault.Nodes {
-			if host, found := c.hostIndexes[name]; found && fault.Agent && fault.IsFailure() {
-				index.addFault(host, fault.Action, interval{scenario.ToDuration(fault.StartS), scenario.ToDuration(fault.EndS)})
+			if host, found := c.hostIndexes[name]; found && fault.IsFailure() {
+				index.addFault(host, fault.Action, period)
 			}
 		}
 	}

@@ -18,6 +18,7 @@ const (
 	violationLostTrigger         = "lost_trigger"
 	violationUnreadable          = "unreadable"
 	violationUnfinished          = "unfinished"
+	violationLateFinish          = "late_finish"
 	violationDuplicateSpan       = "duplicate_span"
 	violationAlteredSpan         = "altered_span"
 	violationForeignSpan         = "foreign_span"

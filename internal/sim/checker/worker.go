@@ -129,14 +129,15 @@ func (w *worker) verifyTrace(o *outcome, trace *client.Trace) *violation {
 		}
 		o.ExcusedVisits++
 	}
-	if o.Whole > 0 {
-		return nil
+	if o.Whole == 0 {
+		if found := w.findLossAfterAcceptance(o.request, trace); found != nil {
+			return found
+		}
 	}
-	return w.findLossAfterAcceptance(o.request, trace)
+	return w.findLateFinish(o, trace)
 }
 
 func (w *worker) recordSlowFinish(o *outcome, trace *client.Trace) {
-	const maxFinishTime = 40 * time.Second
 	if !slices.ContainsFunc(trace.Triggers, func(trigger client.Trigger) bool {
 		return w.clock.ConvertTimestamp(trace.FirstFinishedAt)-w.clock.ConvertTimestamp(trigger.AcceptedAt) <= maxFinishTime
 	}) {
