@@ -13,4 +13,14 @@ new one. Every replica compares its clock with the majority's every 10 s, and a 
 
 **Cost.** One request between each pair of a shard's replicas per 10 s. Any pending trace delays the expiry of its pack.
 
-**What remains.** An expiry that commits after its proposal has timed out can still give `storage_lost`. With one of three voters down, the majority's time is the slower clock.
+**Further cases,** found by a model that read the fix, each with a test in expiry_race_test.go that fails without its fix:
+
+| Case | Fix |
+|---|---|
+| The expiry committed after its proposal had timed out, and a lookup had gone ahead. | The lookups wait until it is applied or the term ends. |
+| A commit extended a pack's retention between the plan and the proposal. | The plan is compared with the catalog after the check for pending traces. |
+| The index was being rebuilt, so it listed no page of a pending trace. | The expiry waits, unless the index has stalled. |
+| The export retained the oldest page of a trace that is triggered again and again, although later pages replace it. | It retains only the pages that it reads. |
+| While a collection or the export delayed the expiry, the shard grew past `--max-shard-size` without limit. | Triggers get 429 from two packs above the cap. |
+
+**What remains.** If the index stalls on damaged data, an expiry goes ahead, and a trace that is being collected then says `storage_lost`. With one of three voters down, the majority's time is the slower clock.

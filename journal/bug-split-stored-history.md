@@ -12,5 +12,10 @@
 
 **Cost.** A search by terms also reads a match whose last page is in a later pack. Not measured.
 
-**What remains.** The index rows of such an old trace are not rewritten. Until its next revision, a search misses it if no single row satisfies the whole query,
-and its first spans expire with their own pack.
+**Migration.** That left two faults: a search missed the trace if no single row satisfied the whole query, and its first spans expired with their own pack. A leader now checks the index
+of each pack that an earlier term wrote, oldest first, and replaces a split trace by one page. The expiry waits for the check. The test is `TestNewLeaderMergesASplitHistory`, which fails without it.
+
+**Cost of the migration.** One pass over the index after the upgrade, with pauses, and one over the last packs after each election. Not timed. A merged trace is kept for another `--retention`.
+
+**What remains.** The check does not notice a split history that a third trigger had copied into one page before the upgrade, if its original packs have expired too. It is whole, but only
+the terms of its later history find it.

@@ -67,7 +67,7 @@ func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Buil
 		builder.GetRevision(indexes[rank], &revision)
 		pack, _ := state.FindPackAt(trace.firstPosition)
 		switch {
-		case len(trace.pages) == 0: // An expiry committed after its proposal had timed out, or while the index was behind.
+		case len(trace.pages) == 0: // An expiry committed while the index was unreadable.
 			if revision.Header.Revision = 1; history.MarkStorageLoss(&revision, history.ConfirmedLoss, "earlier spans of this trace have expired") == nil {
 				builder.Replace(indexes[rank], &revision, nil)
 			}
@@ -94,12 +94,21 @@ func (s *Shard) copyEarlierRevisions(ctx context.Context, builder *segment.Build
 
 // limitExpiry lowers startPosition to the first pack with revisions that a collection continues from.
 func (s *Shard) limitExpiry(state *catalog.Catalog, startPosition int64) int64 {
-	expiring := *state
-	indexedPosition, _ := s.index.GetPositions()
-	expiring.EndPosition = min(startPosition, indexedPosition)
 	ids := s.node.coordinator.ListPendingTraces(s.number)
-	// An index that is being rebuilt must not stop the expiry, which may be what removes the damage.
-	locations, _ := s.index.FindPages(&expiring, ids)
+	if len(ids) == 0 {
+		return startPosition
+	}
+	expiring := *state
+	expiring.EndPosition = startPosition
+	locations, err := s.index.FindPages(&expiring, ids)
+	if err != nil && s.checkIndexProgress() == nil {
+		return state.StartPosition // The index is being rebuilt, and a collection may have loaded its trace before that.
+	}
+	if err != nil { // An index that cannot advance must not stop the expiry, which may be what removes the damage.
+		indexedPosition, _ := s.index.GetPositions()
+		expiring.EndPosition = min(startPosition, indexedPosition)
+		locations, _ = s.index.FindPages(&expiring, ids)
+	}
 	for index, pages := range locations {
 		if len(pages) > 0 && pages[0].Position < startPosition {
 			startPosition = min(startPosition, s.findRequiredPosition(state, ids[index], pages[0].Position))

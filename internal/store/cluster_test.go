@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/transport"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 	"github.com/dalmora-pay/retrace/internal/system/filesystem"
 	"github.com/dalmora-pay/retrace/internal/testutil"
@@ -42,6 +44,8 @@ type testCluster struct {
 	sentBytes atomic.Int64 // Between nodes, in both directions.
 
 	beforeProposal atomic.Pointer[func()] // Optional.
+	// deferredExpiries is optional. It receives the expiry commands, which then stay uncommitted beyond the timeout of their proposal.
+	deferredExpiries atomic.Pointer[chan []byte]
 
 	mutex           sync.Mutex // Guards the fields below, and each replica's address, isRemoved and shard.
 	term            uint64
@@ -210,11 +214,26 @@ func (r *testReplica) ProposeAndWait(_ context.Context, command []byte) error {
 	if !r.IsLeading() {
 		return errors.New("not the leader")
 	}
-	if hook := r.cluster.beforeProposal.Swap(nil); hook != nil {
+	if r.cluster.deferExpiry(command) {
+		return context.DeadlineExceeded
+	}
+	r.cluster.commitProposal(command)
+	return nil
+}
+
+func (c *testCluster) deferExpiry(command []byte) (isDeferred bool) {
+	deferred := c.deferredExpiries.Load()
+	if isDeferred = deferred != nil && bytes.HasPrefix(command, catalog.EncodeExpire(0)[:2]); isDeferred {
+		*deferred <- command
+	}
+	return isDeferred
+}
+
+func (c *testCluster) commitProposal(command []byte) {
+	if hook := c.beforeProposal.Swap(nil); hook != nil {
 		(*hook)()
 	}
-	r.cluster.commit(command)
-	return nil
+	c.commit(command)
 }
 
 func (r *testReplica) GetLeadingTerm() uint64 {
@@ -230,7 +249,9 @@ func (r *testReplica) ProposeInTerm(term uint64, command []byte) error {
 	if term != r.GetLeadingTerm() {
 		return errors.New("not the leader of this term")
 	}
-	r.cluster.commit(command)
+	if !r.cluster.deferExpiry(command) {
+		r.cluster.commitProposal(command)
+	}
 	return nil
 }
 

@@ -79,7 +79,6 @@ func (c *testCluster) restartWithWrongFragments(indexes ...int) {
 	}
 	for _, replica := range c.replicas {
 		replica.stop()
-		require.NoError(c.t, os.RemoveAll(replica.directory+"/fragments-verified"))
 	}
 	c.commit(catalog.EncodeReplaceBlob(blob))
 	for _, replica := range c.replicas {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -9,9 +10,13 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/index"
 	"github.com/dalmora-pay/retrace/internal/store/peer"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
+
+// retainedPackTolerance is the count of packs by which a shard may exceed its size cap while its expiry is delayed.
+const retainedPackTolerance = 2
 
 // retentionEnforcer proposes the commands that seal and expire packs.
 type retentionEnforcer struct {
@@ -31,7 +36,9 @@ func (r *retentionEnforcer) enforce(now time.Time) error {
 		startPosition, size = planExpiry(state, config, s.fetchMajorityTime(now))
 	}
 	overSizeCap := config.exceedsSizeCap(size)
-	s.capacity.overSizeCap.Store(overSizeCap)
+	if !isLeading || startPosition <= state.StartPosition {
+		s.capacity.overSizeCap.Store(overSizeCap)
+	}
 	if r.openPack != state.Open.ID {
 		r.openPack, r.openSince = state.Open.ID, time.UnixMicro(min(now.UnixMicro(), state.Open.WrittenAtUnixMicro))
 	}
@@ -39,7 +46,15 @@ func (r *retentionEnforcer) enforce(now time.Time) error {
 		return nil
 	}
 	if startPosition > state.StartPosition {
-		if isExpired, err := s.expirePacks(state, startPosition); isExpired {
+		var isExpired bool
+		var err error
+		if startPosition = s.limitExpiryForSplitHistories(state, term, startPosition); startPosition > state.StartPosition {
+			isExpired, err = s.expirePacks(state, startPosition)
+		}
+		// A collection or the export may retain packs that are due. The tolerance keeps a short delay from refusing triggers.
+		tolerance := retainedPackTolerance * config.getPackBytes()
+		s.capacity.overSizeCap.Store(overSizeCap || !isExpired && config.exceedsSizeCap(state.GetSize()-tolerance))
+		if isExpired {
 			return err
 		}
 	}
@@ -52,16 +67,32 @@ func (r *retentionEnforcer) enforce(now time.Time) error {
 
 // expirePacks expires the packs below startPosition that no collection needs. It reports whether it proposed that.
 func (s *Shard) expirePacks(state *catalog.Catalog, startPosition int64) (isProposed bool, err error) {
+	term := s.group.GetLeadingTerm()
 	s.historyGuard.setExpiringPosition(startPosition)
 	defer s.historyGuard.setExpiringPosition(0)
-	// In this order, a trace that finishes in between is seen by both.
-	if startPosition = s.limitExpiryForExport(s.limitExpiry(state, startPosition)); startPosition <= state.StartPosition {
+	// In this order, a trace that finishes in between is seen by all three.
+	startPosition = s.limitExpiryForExport(s.limitExpiry(state, startPosition))
+	if startPosition = limitExpiryForRetainedPacks(state, s.getCatalog(), startPosition); startPosition <= state.StartPosition {
 		return false, nil
 	}
-	return true, s.propose(s.ctx, catalog.EncodeExpire(startPosition))
+	if err := s.group.ProposeInTerm(term, catalog.EncodeExpire(startPosition)); err != nil {
+		return true, err
+	}
+	// The wait has no timeout, because the command can commit for as long as the term lasts. A later leader applies it before its first lookup.
+	return true, s.waitInTerm(s.ctx, term, func() bool { return s.getCatalog().StartPosition >= startPosition })
 }
 
-// limitExpiryForExport lowers startPosition to the first pack with a page of a trace that has an unexported page in the open
+// limitExpiryForRetainedPacks lowers startPosition, which was planned from planned, to the first pack whose retention a later commit has extended.
+func limitExpiryForRetainedPacks(planned, current *catalog.Catalog, startPosition int64) int64 {
+	for _, pack := range current.Sealed {
+		if previous, _ := planned.FindPack(pack.ID); pack.Position >= startPosition || pack.WrittenAtUnixMicro != previous.WrittenAtUnixMicro {
+			return min(startPosition, pack.Position)
+		}
+	}
+	return startPosition
+}
+
+// limitExpiryForExport lowers startPosition to the first pack that the export needs for a trace that has an unexported page in the open
 // pack, or in one that was just sealed. listExpirablePacks covers a longer backlog.
 func (s *Shard) limitExpiryForExport(startPosition int64) int64 {
 	if !s.node.config.RetainUnexported {
@@ -88,16 +119,33 @@ func (s *Shard) limitExpiryForExport(startPosition int64) int64 {
 				return err
 			}
 		}
+		slices.SortFunc(ids, func(a, b model.TraceID) int { return bytes.Compare(a[:], b[:]) })
+		ids = slices.Compact(ids)
 		locations, err := s.index.FindPages(state, ids)
-		for _, pages := range locations {
-			if len(pages) > 0 {
-				pack, _ := state.FindPackAt(pages[0].Position)
-				startPosition = min(startPosition, pack.Position)
+		for rank, pages := range locations {
+			if len(pages) > 0 && pages[0].Position < startPosition {
+				startPosition = min(startPosition, s.findExportPosition(ctx, state, ids[rank], pages))
 			}
 		}
 		return err
 	})
 	return startPosition
+}
+
+// findExportPosition returns the position of the oldest pack that the export of a trace reads. It leaves out the pages that an
+// exported page replaces, and those of an expired history.
+func (s *Shard) findExportPosition(ctx context.Context, state *catalog.Catalog, id model.TraceID, pages []index.Location) int64 {
+	exportedCount := sort.Search(len(pages), func(index int) bool { return pages[index].Position >= state.ExportPosition })
+	reader := traceReader{packs: s.backend.NewReader(), state: state}
+	defer reader.packs.Close()
+	position := pages[0].Position
+	if trace, err := reader.readTrace(ctx, id, pages[:exportedCount]); err == nil && len(trace.pages) > 0 {
+		position = trace.firstPosition
+	} else if err == nil && exportedCount < len(pages) {
+		position = pages[exportedCount].Position
+	}
+	pack, _ := state.FindPackAt(position)
+	return pack.Position
 }
 
 // sealPack directs later writes to a new pack and a new blob. It seals the open pack unless a write to it is in flight.

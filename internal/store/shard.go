@@ -79,8 +79,9 @@ type Shard struct {
 	purger      purger
 	importMutex sync.Mutex
 
-	historyGuard historyGuard
-	clock        retentionClock
+	historyGuard   historyGuard
+	historyChecker historyChecker
+	clock          retentionClock
 
 	catalogMutex sync.Mutex
 	catalog      catalog.Catalog
@@ -107,6 +108,8 @@ func (node *Node) OpenShard(shard int, directory, clusterID string, group Group)
 	}
 	s.mux.HandleFunc("GET /tables/{pack}", s.serveTable)
 	s.mux.Handle("POST /disk-low", peerrpc.NewHandler(s.serveDiskLow))
+	s.loadCheckedPack()
+	s.mux.Handle("POST /checked-pack", peerrpc.NewHandler(s.serveCheckedPack))
 	s.mux.Handle("POST /time", peerrpc.NewHandler(serveTime))
 	s.mux.Handle("POST /rewrite-count", peerrpc.NewHandler(s.serveRewriteCount))
 	s.blobs = s.openBlobs()
@@ -151,7 +154,7 @@ func (s *Shard) openBlobs() *erasure.Shard {
 	node := s.node
 	return node.holders.OpenShard(erasure.Options{
 		Number: s.number, LogID: s.logID, GetCatalog: s.getCatalog, GetLeadingTerm: s.group.GetLeadingTerm, Propose: s.propose,
-		ListPayloads: s.listBlobPayloads, VerifiedMarkerPath: filepath.Join(s.directory, "fragments-verified"),
+		ListPayloads: s.listBlobPayloads, VerifiedListPath: filepath.Join(s.directory, "fragments-verified"),
 		BlobBytes: node.packBytes, ScrubInterval: node.config.ScrubInterval, RepairDelay: node.config.RepairDelay,
 		RepairedBytes: node.metrics.repairedBytes, RepeatedStripes: node.metrics.repeatedStripes, DegradedReads: node.metrics.degradedReads,
 	})

@@ -98,6 +98,12 @@ func Summarize(revisions []model.Revision) ([]model.Revision, error) {
 	return revisions, propagateLoss(revisions)
 }
 
+// HasSeveralHeads reports whether the last revision describes only a part of the history.
+func HasSeveralHeads(revisions []model.Revision) bool {
+	heads, _ := findHeads(revisions)
+	return len(heads) > 1
+}
+
 // IsLinear reports whether each revision directly follows the one before it.
 func IsLinear(revisions []model.Revision) bool {
 	for index := 1; index < len(revisions); index++ {

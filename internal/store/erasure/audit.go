@@ -104,11 +104,12 @@ func (s *Shard) Audit(ctx context.Context) error {
 		return nil
 	}
 	taken := s.takeInventory(ctx)
+	isVerified := !slices.ContainsFunc(taken.state.ClosedBlobs, func(blob catalog.Blob) bool { return s.verifier.awaitsFirstPass(&blob) })
 	*schedule = auditSchedule{inputs, startTime.Add(min(auditPauseFactor*time.Since(startTime), maxAuditPause)), startTime.Add(min(maxAuditInterval, s.RepairDelay))}
 	err := s.removeUncommitted(ctx, taken)
 	damagedNodes, repairErr := s.repairBlobs(ctx, taken)
 	s.verifier.removeExpiredResults(taken.state)
-	isFinished := err == nil && repairErr == nil && s.verifier.isFirstPassFinished.Load()
+	isFinished := err == nil && repairErr == nil && isVerified
 	for name, node := range taken.nodes {
 		if taken.hasAnswered(name) && !damagedNodes[name] {
 			s.verifiedIncarnations.Store(name, node.status.Incarnation)

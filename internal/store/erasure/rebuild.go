@@ -259,6 +259,9 @@ func (s *Shard) rebuildBlob(ctx context.Context, blob, sources catalog.Blob, nod
 	if current, found := s.GetCatalog().FindBlob(blob.ID); found && !slices.Equal(current.Fragments, rebuilt.Fragments) {
 		return fmt.Errorf("blob %s changed during its rebuild", blob.ID)
 	}
+	if content.failures == nil || !hasRebuiltFragment(&blob) { // Otherwise a kept fragment may not have been compared.
+		s.verifier.markVerified(&rebuilt)
+	}
 	return nil
 }
 

@@ -3,7 +3,6 @@ package erasure
 import (
 	"context"
 	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,8 +27,8 @@ type Options struct {
 	Propose func(ctx context.Context, command []byte) error
 	// ListPayloads returns the payloads of a closed blob that a read can ask for.
 	ListPayloads func(ctx context.Context, blob *catalog.Blob) ([]segment.Pointer, error)
-	// VerifiedMarkerPath names the file that records the end of verifyRebuiltBlobs on this replica.
-	VerifiedMarkerPath string
+	// VerifiedListPath names the file that lists the rebuilt blobs which this replica has verified.
+	VerifiedListPath string
 	// BlobBytes is the data size at which the leader starts a new blob.
 	BlobBytes int64
 	// ScrubInterval is the longest time in which every fragment is verified once.
@@ -57,15 +56,15 @@ type Shard struct {
 	auditSchedule    auditSchedule
 	trimmed          map[fragment.Key]bool
 
-	scrubSchedule *scrub.Schedule // Only Scrub uses it.
+	// Only Scrub uses these.
+	scrubSchedule  *scrub.Schedule
+	verifiedInputs auditInputs // Of the last verifyRebuiltBlobs that left no blob unverified.
 }
 
 // OpenShard sends no request.
 func (c *Cluster) OpenShard(options Options) *Shard {
 	s := &Shard{Options: options, cluster: c, trimmed: make(map[fragment.Key]bool), scrubSchedule: scrub.NewSchedule(options.ScrubInterval, time.Now())}
-	s.verifier.results = make(map[catalog.BlobID]verification)
-	_, err := os.Stat(options.VerifiedMarkerPath)
-	s.verifier.isFirstPassFinished.Store(err == nil)
+	s.verifier.loadVerified(options.VerifiedListPath)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.shards[s] = true

@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
@@ -25,12 +26,59 @@ type verification struct {
 func (v verification) hasDamage() bool { return v.inconsistent != 0 || v.corruptBytes > 0 }
 
 // verifier holds what this replica has learned as a leader. Releases up to f6c4e16 could rebuild a fragment with wrong
-// bytes under valid piece checksums, so each replica verifies all rebuilt blobs once, without waiting for the scrub.
+// bytes under valid piece checksums, and may lead again during an upgrade. So a leader verifies every rebuild that it has not
+// made or verified itself, without waiting for the scrub.
 type verifier struct {
-	isFirstPassFinished atomic.Bool
-
 	mutex   sync.Mutex
 	results map[catalog.BlobID]verification
+	// verified holds the result of formatFragments for each blob that was found intact. Options.VerifiedListPath has a copy.
+	verified   map[string]bool
+	isModified bool
+}
+
+// formatFragments identifies the files of a blob.
+func formatFragments(blob *catalog.Blob) string {
+	text := []byte(blob.ID.String())
+	for _, stored := range blob.Fragments {
+		text = fmt.Appendf(text, ",%x-%x", stored.Version.Generation, stored.Version.Nonce)
+	}
+	return string(text)
+}
+
+// loadVerified ignores an unreadable file, which only repeats the verification.
+func (v *verifier) loadVerified(path string) {
+	content, _ := os.ReadFile(path)
+	v.results, v.verified = make(map[catalog.BlobID]verification), make(map[string]bool)
+	for line := range strings.FieldsSeq(string(content)) {
+		v.verified[line] = true
+	}
+}
+
+func (v *verifier) markVerified(blob *catalog.Blob) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if text := formatFragments(blob); !v.verified[text] {
+		v.verified[text], v.isModified = true, true
+	}
+}
+
+// saveVerified writes the entries for the blobs of a current catalog, if one was added.
+func (v *verifier) saveVerified(path string, getCatalog func() *catalog.Catalog) error {
+	v.mutex.Lock()
+	if !v.isModified {
+		v.mutex.Unlock()
+		return nil
+	}
+	var content []byte
+	current := make(map[string]bool)
+	for _, blob := range getCatalog().ClosedBlobs {
+		if text := formatFragments(&blob); v.verified[text] {
+			current[text], content = true, fmt.Appendln(content, text)
+		}
+	}
+	v.verified, v.isModified = current, false
+	v.mutex.Unlock()
+	return durable.WriteFile(path, content)
 }
 
 func (v *verifier) findResult(blob *catalog.Blob) (verification, bool) {
@@ -44,8 +92,12 @@ func (v *verifier) findResult(blob *catalog.Blob) (verification, bool) {
 
 // awaitsFirstPass reports whether nothing is known yet about the rebuilt fragments of a blob.
 func (v *verifier) awaitsFirstPass(blob *catalog.Blob) bool {
-	_, isVerified := v.findResult(blob)
-	return !isVerified && !v.isFirstPassFinished.Load() && hasRebuiltFragment(blob)
+	if _, hasResult := v.findResult(blob); hasResult || !hasRebuiltFragment(blob) {
+		return false
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return !v.verified[formatFragments(blob)]
 }
 
 func (v *verifier) removeExpiredResults(state *catalog.Catalog) {
@@ -76,6 +128,9 @@ func (s *Shard) loadBlob(ctx context.Context, blob *catalog.Blob, unverified fra
 		s.cluster.Logger.Error("fragments do not match the checksums of their traces", "shard", s.Number, "blob", blob.ID, "unrecoverable_bytes", result.corruptBytes)
 		s.auditSchedule.latest = time.Time{}
 	}
+	if !result.hasDamage() && hasRebuiltFragment(blob) {
+		s.verifier.markVerified(blob)
+	}
 	s.verifier.mutex.Lock()
 	defer s.verifier.mutex.Unlock()
 	s.verifier.results[blob.ID] = result
@@ -103,24 +158,23 @@ func (s *Shard) verifyBlob(ctx context.Context, id catalog.BlobID) error {
 	return content.failures
 }
 
-// verifyRebuiltBlobs continues the first pass for at most maxRepairRoundTime, if this node leads. The pass ends once every rebuilt
-// blob is verified or repaired.
+// verifyRebuiltBlobs verifies the blobs that await it for at most maxRepairRoundTime, if this node leads. Calls must not overlap.
 func (s *Shard) verifyRebuiltBlobs(ctx context.Context) (firstFailure error) {
-	if s.verifier.isFirstPassFinished.Load() || s.GetLeadingTerm() == 0 {
+	if s.GetLeadingTerm() == 0 {
 		return nil
 	}
-	blobs, startTime, isFinished := s.GetCatalog().ClosedBlobs, time.Now(), true
-	for _, index := range rand.Perm(len(blobs)) {
-		blob := &blobs[index]
-		if s.verifier.awaitsFirstPass(blob) && time.Since(startTime) < maxRepairRoundTime {
-			firstFailure = cmp.Or(firstFailure, s.verifyBlob(ctx, blob.ID))
+	if inputs := (auditInputs{term: s.GetLeadingTerm(), rewriteCount: s.GetCatalog().RewriteCount}); inputs != s.verifiedInputs {
+		blobs, startTime, isFinished := s.GetCatalog().ClosedBlobs, time.Now(), true
+		for _, index := range rand.Perm(len(blobs)) {
+			blob := &blobs[index]
+			if s.verifier.awaitsFirstPass(blob) && time.Since(startTime) < maxRepairRoundTime {
+				firstFailure = cmp.Or(firstFailure, s.verifyBlob(ctx, blob.ID))
+			}
+			isFinished = isFinished && !s.verifier.awaitsFirstPass(blob)
 		}
-		result, _ := s.verifier.findResult(blob)
-		isFinished = isFinished && !s.verifier.awaitsFirstPass(blob) && !result.hasDamage()
+		if isFinished {
+			s.verifiedInputs = inputs
+		}
 	}
-	if !isFinished {
-		return firstFailure
-	}
-	s.verifier.isFirstPassFinished.Store(true)
-	return durable.WriteFile(s.VerifiedMarkerPath, nil)
+	return cmp.Or(firstFailure, s.verifier.saveVerified(s.VerifiedListPath, s.GetCatalog))
 }

@@ -1,0 +1,244 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/history"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/index"
+	"github.com/dalmora-pay/retrace/internal/store/peer"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/system/durable"
+)
+
+// Releases up to f6c4e16 could start a stored trace again at revision 1. No index row then describes the whole trace, and each
+// history expires with its own pack. A leader replaces such a trace by one page.
+const (
+	checkedPackFileName = "histories-checked"
+	// historyCheckPauseFactor bounds the share of time that a leader spends on the check.
+	historyCheckPauseFactor = 10
+	maxHistoryCheckPause    = time.Second
+	historyPollInterval     = time.Minute
+	historyRetryDelay       = 10 * time.Second
+	historyCheckTimeout     = 30 * time.Second
+)
+
+var errTracePending = errors.New("the trace is being collected")
+
+// historyChecker records how far the log is known to have no split history.
+type historyChecker struct {
+	mutex sync.Mutex
+	// checkedPack is the last pack of the checked prefix. attemptedPack is also past the packs whose check has failed.
+	checkedPack, attemptedPack catalog.PackID
+
+	// Only mergeSplitHistories uses these.
+	savedPack        catalog.PackID
+	nextPollAt       time.Time
+	nextCheckAt      time.Time
+	nextRepetitionAt time.Time
+}
+
+func (c *historyChecker) getPacks() (checkedPack, attemptedPack catalog.PackID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.checkedPack, c.attemptedPack
+}
+
+func (c *historyChecker) advancePacks(id catalog.PackID, isChecked bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isChecked && id.Compare(c.checkedPack) > 0 {
+		c.checkedPack = id
+	}
+	if id.Compare(c.attemptedPack) > 0 {
+		c.attemptedPack = id
+	}
+}
+
+// loadCheckedPack ignores an unreadable file, which only repeats the check.
+func (s *Shard) loadCheckedPack() {
+	text, _ := os.ReadFile(filepath.Join(s.directory, checkedPackFileName))
+	s.historyChecker.savedPack, _ = catalog.ParsePackID(string(text))
+	s.historyChecker.advancePacks(s.historyChecker.savedPack, true)
+}
+
+func (s *Shard) serveCheckedPack(context.Context, struct{}) (catalog.PackID, error) {
+	checkedPack, _ := s.historyChecker.getPacks()
+	return checkedPack, nil
+}
+
+// limitExpiryForSplitHistories lowers startPosition to the first pack of a term before term whose check was not attempted.
+func (s *Shard) limitExpiryForSplitHistories(state *catalog.Catalog, term uint64, startPosition int64) int64 {
+	_, attemptedPack := s.historyChecker.getPacks()
+	if unchecked := listPacksAfter(state, attemptedPack); len(unchecked) > 0 && unchecked[0].ID.Term < term {
+		return min(startPosition, unchecked[0].Position)
+	}
+	return startPosition
+}
+
+func listPacksAfter(state *catalog.Catalog, id catalog.PackID) []catalog.Pack {
+	if state.LatestID.Compare(id) <= 0 {
+		return nil
+	}
+	return slices.DeleteFunc(state.ListPacks(), func(pack catalog.Pack) bool { return pack.ID.Compare(id) <= 0 })
+}
+
+// mergeSplitHistories continues the check on a leader. A follower learns its progress, so that a new leader does not repeat it.
+func (s *Shard) mergeSplitHistories() (err error) {
+	checker, term := &s.historyChecker, s.group.GetLeadingTerm()
+	checkedPack, _ := checker.getPacks()
+	switch now := time.Now(); {
+	case s.getCatalog().LatestID.Compare(checkedPack) <= 0:
+	case term != 0 && !now.Before(checker.nextCheckAt):
+		err = s.checkNextPacks(term)
+		checker.nextCheckAt = time.Now().Add(min(historyCheckPauseFactor*time.Since(now), maxHistoryCheckPause))
+	case term == 0 && !now.Before(checker.nextPollAt):
+		checker.nextPollAt = now.Add(historyPollInterval)
+		for _, id := range peer.QueryAll[catalog.PackID](s.ctx, peer.PollTimeout, s.peers, s.peers.ListPeers(), "/checked-pack", struct{}{}) {
+			checker.advancePacks(id, true)
+		}
+	}
+	if checkedPack, _ = checker.getPacks(); checkedPack == checker.savedPack {
+		return err
+	}
+	checker.savedPack = checkedPack
+	return errors.Join(err, durable.WriteFile(filepath.Join(s.directory, checkedPackFileName), []byte(checkedPack.String())))
+}
+
+// checkNextPacks checks packs for about one maintenance interval. The packs of term need no check, because this release wrote them.
+func (s *Shard) checkNextPacks(term uint64) error {
+	checker, state, startTime := &s.historyChecker, s.getCatalog(), time.Now()
+	checkedPack, attemptedPack := checker.getPacks()
+	packs := listPacksAfter(state, attemptedPack)
+	isContiguous := len(listPacksAfter(state, checkedPack)) == len(packs)
+	if !isContiguous && (len(packs) == 0 || packs[0].ID.Term >= term) && !startTime.Before(checker.nextRepetitionAt) {
+		packs, isContiguous = listPacksAfter(state, checkedPack), true
+	}
+	for _, pack := range packs {
+		if pack.ID.Term > term || time.Since(startTime) > s.node.maintenanceInterval {
+			break
+		}
+		if pack.ID.Term < term {
+			if err := s.mergeHistoriesOfPack(term, pack); err != nil {
+				// A failure must not stop the expiry, which may be what removes the damage.
+				if s.group.GetLeadingTerm() == term {
+					checker.advancePacks(pack.ID, false)
+				}
+				checker.nextRepetitionAt = time.Now().Add(historyRetryDelay)
+				return fmt.Errorf("merge the histories of the traces in pack %s: %w", pack.ID, err)
+			}
+		}
+		checker.advancePacks(pack.ID, isContiguous)
+	}
+	return nil
+}
+
+// mergeHistoriesOfPack continues after a trace that fails.
+func (s *Shard) mergeHistoriesOfPack(term uint64, pack catalog.Pack) (failure error) {
+	ctx, cancel := context.WithTimeout(s.ctx, referenceScanTimeout)
+	defer cancel()
+	var ids []model.TraceID
+	failure = s.readIndexed(ctx, func(state *catalog.Catalog) (err error) {
+		if ids = nil; !state.IsGarbage(pack.ID) {
+			ids, err = s.listSplitCandidates(state, pack)
+		}
+		return err
+	})
+	for _, id := range ids {
+		if err := s.mergeIfSplit(term, id); err != nil {
+			failure = fmt.Errorf("trace %s: %w", id, err)
+		}
+		if s.group.GetLeadingTerm() != term || s.ctx.Err() != nil {
+			return errNotLeading
+		}
+	}
+	return failure
+}
+
+// listSplitCandidates returns the traces of pack that have rows with different acceptance times, or a page in another pack.
+func (s *Shard) listSplitCandidates(state *catalog.Catalog, pack catalog.Pack) (candidates []model.TraceID, err error) {
+	const lookupBatchSize = 1024
+	rows, err := s.listPackRows(state, pack)
+	if err != nil {
+		return nil, err
+	}
+	var ids []model.TraceID
+	acceptanceTimes, hasSeveralTimes := make(map[model.TraceID]int64), make(map[model.TraceID]bool)
+	for _, row := range rows {
+		if acceptedAt, isListed := acceptanceTimes[row.TraceID]; !isListed {
+			acceptanceTimes[row.TraceID], ids = row.AcceptedAtUnixMicro, append(ids, row.TraceID)
+		} else if acceptedAt != row.AcceptedAtUnixMicro {
+			hasSeveralTimes[row.TraceID] = true
+		}
+	}
+	isOutside := func(page index.Location) bool {
+		return page.Position < pack.Position || page.Position >= pack.GetEndPosition()
+	}
+	for batch := range slices.Chunk(ids, lookupBatchSize) {
+		locations, err := s.index.FindPages(state, batch)
+		if err != nil {
+			return nil, err
+		}
+		for rank, id := range batch {
+			if hasSeveralTimes[id] || slices.ContainsFunc(locations[rank], isOutside) {
+				candidates = append(candidates, id)
+			}
+		}
+	}
+	return candidates, nil
+}
+
+// isSplit reports whether a later page starts the trace again, or the last page describes only a part of it.
+func (t *tracePages) isSplit() (bool, error) {
+	if len(t.pages) > 1 && slices.ContainsFunc(t.pages[1:], func(page segment.Page) bool { return page.Header.Revision == 1 }) {
+		return true, nil
+	}
+	revisions, err := t.listStoredRevisions()
+	return history.HasSeveralHeads(revisions), err
+}
+
+// mergeIfSplit commits a page with all revisions of a split trace, and a last one that combines them.
+func (s *Shard) mergeIfSplit(term uint64, id model.TraceID) error {
+	ctx, cancel := context.WithTimeout(s.ctx, historyCheckTimeout)
+	defer cancel()
+	ids := []model.TraceID{id}
+	traces, _, err := s.readCurrentTraces(ctx, ids, nil)
+	if err != nil {
+		return err
+	}
+	if isSplit, err := traces[0].isSplit(); !isSplit || err != nil {
+		return err
+	}
+	if s.capacity.disk.isLow.Load() {
+		return errors.New("free disk space is below --min-free-disk")
+	}
+	s.importMutex.Lock()
+	defer s.importMutex.Unlock()
+	s.historyGuard.setImportedIDs(ids)
+	defer s.historyGuard.setImportedIDs(nil)
+	if len(s.node.coordinator.GetPendingTriggers(s.number, id)) > 0 {
+		return errTracePending
+	}
+	if traces, _, err = s.readCurrentTraces(ctx, ids, reserveWithoutLimit); err != nil {
+		return err
+	}
+	stored, err := traces[0].listStoredRevisions()
+	if err != nil || len(stored) == 0 {
+		return err
+	}
+	merged, err := history.Merge(ctx, nil, stored)
+	if err != nil {
+		return err
+	}
+	var builder segment.Builder
+	builder.AddPage(newReplacingPage(merged, len(stored)))
+	return s.commitImport(term, &builder)
+}
