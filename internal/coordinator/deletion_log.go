@@ -29,6 +29,8 @@ const (
 	tombstonesPerRequest   = 1000
 	deletionRetryInterval  = time.Second
 	deletionRepeatInterval = 10 * time.Minute
+	// deletionPauseFactor bounds the share of time that a node spends on repeating its log.
+	deletionPauseFactor = 10
 )
 
 var repeatDeletionsOperation = shardOperation[[]catalog.Tombstone, struct{}]{"/shard/v1/repeat-deletions", (*replica).confirmLeadership, (*replica).repeatDeletions}
@@ -41,13 +43,31 @@ func (n *Node) registerDeletionLogHandlers(mux *http.ServeMux) {
 	directory := n.getDeletionLogDirectory()
 	repeatDeletionsOperation.register(n, mux)
 	mux.Handle("POST "+appendDeletionPath, peerrpc.NewHandler(func(_ context.Context, entry deletionlog.Entry) (struct{}, error) {
-		return struct{}{}, deletionlog.AppendEntry(directory, entry, n.config.Store.Retention+deletionLogMargin)
+		return struct{}{}, n.appendDeletions(entry)
 	}))
 	mux.HandleFunc("GET "+readDeletionsPath, func(writer http.ResponseWriter, _ *http.Request) {
 		if err := deletionlog.CopyFiles(writer, directory); err != nil {
 			n.logger.Error("a part of the deletion log was not sent", "error", err)
 		}
 	})
+}
+
+func (n *Node) appendDeletions(entries ...deletionlog.Entry) error {
+	return deletionlog.AppendEntries(n.getDeletionLogDirectory(), n.config.Store.Retention+deletionLogMargin, entries...)
+}
+
+// LogTombstones implements store.Coordinator. It covers the deletions of earlier releases, and those that logDeletion did not bring here.
+func (h replicaHost) LogTombstones(tombstones []catalog.Tombstone) error {
+	idsByTime := make(map[int64][]model.TraceID)
+	for _, tombstone := range tombstones {
+		idsByTime[tombstone.DeletedAtUnixMicro] = append(idsByTime[tombstone.DeletedAtUnixMicro], tombstone.TraceID)
+	}
+	var entries []deletionlog.Entry
+	for deletedAt, ids := range idsByTime {
+		entries = append(entries, deletionlog.Entry{DeletedAt: time.UnixMicro(deletedAt).UTC(), TraceIDs: ids})
+	}
+	defer h.node.tombstonesLogged.Notify()
+	return h.node.appendDeletions(entries...)
 }
 
 // logDeletion copies a committed deletion to every coordinator that answers.
@@ -132,15 +152,17 @@ func (n *Node) repeatTombstones(ctx context.Context, tombstones []catalog.Tombst
 
 // repeatOwnDeletions repeats this node's log until ctx ends, because the node may have been down or cut off during a forced recovery.
 func (n *Node) repeatOwnDeletions(ctx context.Context) {
-	for delay := deletionRetryInterval; wait.Sleep(ctx, delay); {
+	for delay, retryDelay := deletionRetryInterval, deletionRetryInterval; wait.ForChannelOrTimeout(ctx, n.tombstonesLogged, delay); {
+		startTime := time.Now()
 		var content bytes.Buffer
 		if err := deletionlog.CopyFiles(&content, n.getDeletionLogDirectory()); err != nil {
 			n.logger.Error("a part of the deletion log is unreadable", "error", err)
 		}
 		if n.repeatTombstones(ctx, deletionlog.ParseTombstones(content.Bytes())) == nil {
-			delay = deletionRepeatInterval
+			delay, retryDelay = deletionRepeatInterval, deletionRetryInterval
+			wait.Sleep(ctx, min(deletionPauseFactor*time.Since(startTime), deletionRepeatInterval))
 		} else {
-			delay = min(delay+delay/4, deletionRepeatInterval)
+			delay, retryDelay = retryDelay, min(retryDelay+retryDelay/4, deletionRepeatInterval)
 		}
 	}
 }

@@ -46,6 +46,7 @@ type Node struct {
 	triggerHistory    triggerHistory
 	pauses            pauseDetector
 	leadershipChanged wait.Signal
+	tombstonesLogged  wait.Signal
 	cancel            context.CancelFunc
 	goroutines        sync.WaitGroup
 }
@@ -64,7 +65,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 	config.BroadcastBytesPerSecond = cmp.Or(config.BroadcastBytesPerSecond, defaultBroadcastBytesPerSecond)
 	node := &Node{
 		config: config, logger: logger, network: network,
-		metrics: collector.NewMetrics(registry), leadershipChanged: wait.NewSignal(),
+		metrics: collector.NewMetrics(registry), leadershipChanged: wait.NewSignal(), tombstonesLogged: wait.NewSignal(),
 	}
 	node.hub = hub.New(agentRouter{node}, network.DialStream, &node.clock, logger)
 	peerMux := http.NewServeMux()

@@ -229,23 +229,40 @@ func TestReplicaMoveWaitsForData(t *testing.T) {
 }
 
 func TestMajorityResumesWhenLastEntryIsMembershipChange(t *testing.T) {
-	c := startCluster(t, 4, 3)
-	removed, remaining := c.nodes[2], c.nodes[:2]
-	stopNodes(removed)
-	c.setPlacement(c.nodes[0], c.nodes[1], c.nodes[3])
-	for _, node := range remaining {
-		r := node.getGroup().replica.Load()
-		c.waitUntil("the removal is applied and no write is pending", func() bool {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			_, isMember := r.config.findMemberByName(removed.peer.Name)
-			return !isMember && r.disk.pendingCount == 0
+	// A running node is removed from four voters, of which the two that restart are no majority. A stopped one may be removed from three.
+	for _, isRemovedRunning := range []bool{false, true} {
+		t.Run(fmt.Sprint("removed_is_running=", isRemovedRunning), func(t *testing.T) {
+			c := startCluster(t, 4, 3)
+			removed, remaining := c.nodes[2], c.nodes[:2]
+			if !isRemovedRunning {
+				stopNodes(removed)
+			}
+			c.setPlacement(c.nodes[0], c.nodes[1], c.nodes[3])
+			for _, node := range remaining {
+				r := node.getGroup().replica.Load()
+				c.waitUntil("the removal is applied and no write is pending", func() bool {
+					r.mutex.Lock()
+					defer r.mutex.Unlock()
+					_, isMember := r.config.findMemberByName(removed.peer.Name)
+					return !isMember && r.disk.pendingCount == 0
+				})
+			}
+			stopNodesTogether(c.nodes...)
+			startNodes(remaining...)
+			c.verifyReplicas(remaining...)
 		})
 	}
-	stopNodes(c.nodes[3]) // If it stopped last, it could become the partner that a remaining node waits for.
-	stopNodes(remaining...)
-	startNodes(remaining...)
-	c.verifyReplicas(remaining...)
+}
+
+// stopNodesTogether ends all replicas before it closes a connection, so that none reacts to the stop of another.
+func stopNodesTogether(nodes ...*testNode) {
+	for _, node := range nodes {
+		if process := node.process.Load(); process != nil {
+			process.group.cancel()
+			process.group.supervisor.Wait()
+		}
+	}
+	stopNodes(nodes...)
 }
 
 func TestLeadershipLeavesASlowNetworkOnlyForANodeWithCapacity(t *testing.T) {

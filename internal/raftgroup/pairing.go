@@ -98,12 +98,17 @@ func (r *replica) setPartner(partner Member) error {
 
 // supervisePairing starts or ends the replica's pairing, and obtains a witness of its partner.
 func (r *replica) supervisePairing(peers []Peer) {
-	connected := slices.DeleteFunc(slices.Clone(peers), func(peer Peer) bool { return !r.host.sender.IsConnected(peer.Address) })
 	r.mutex.Lock()
 	partner, config, tick := r.pairing.partner, r.config, r.tickCount
 	isReady, hasWitness := r.getUnreadyReasonLocked() == "", r.pairing.getWitness().ReplicaID == partner.ID
 	r.mutex.Unlock()
-	hasThreeMembers := len(peers) == 2 && len(config.Members) == 3
+	// A placed node that is no member yet takes part in no commit, so a replacement ends the pairing only when it changes the members.
+	members := slices.DeleteFunc(slices.Clone(peers), func(peer Peer) bool {
+		_, isMember := config.findMemberByName(peer.Name)
+		return !isMember
+	})
+	hasThreeMembers := len(members) == 2 && len(config.Members) == 3
+	connected := slices.DeleteFunc(members, func(peer Peer) bool { return !r.host.sender.IsConnected(peer.Address) })
 	switch {
 	case partner.ID == 0:
 		if hasThreeMembers && len(connected) == 1 && isReady {

@@ -279,6 +279,8 @@ func (r *testReplica) ListPendingTraces(int) []model.TraceID {
 	return slices.Collect(maps.Keys(r.cluster.pendingTriggers))
 }
 
+func (*testReplica) LogTombstones([]catalog.Tombstone) error { return nil }
+
 func (r *testReplica) GetReplicas() (replicas []Replica) {
 	r.cluster.mutex.Lock()
 	defer r.cluster.mutex.Unlock()

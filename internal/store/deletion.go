@@ -57,6 +57,33 @@ func (s *Shard) RepeatDeletions(ctx context.Context, tombstones []catalog.Tombst
 	return s.Delete(ctx, lostIDs)
 }
 
+// queueDroppedTombstonesLocked queues those of previous that the catalog no longer has. After a forced recovery from another replica,
+// they may be the only record of their deletions.
+func (s *Shard) queueDroppedTombstonesLocked(previous []catalog.Tombstone) {
+	for _, tombstone := range previous {
+		if !s.catalog.IsDeleted(tombstone.TraceID) {
+			s.droppedTombstones = append(s.droppedTombstones, tombstone)
+		}
+	}
+}
+
+// logDroppedTombstones passes the queued tombstones to the coordinator. Calls must not overlap.
+func (s *Shard) logDroppedTombstones() error {
+	s.catalogMutex.Lock()
+	dropped := s.droppedTombstones
+	s.catalogMutex.Unlock()
+	if len(dropped) == 0 {
+		return nil
+	}
+	if err := s.node.coordinator.LogTombstones(dropped); err != nil {
+		return err
+	}
+	s.catalogMutex.Lock()
+	defer s.catalogMutex.Unlock()
+	s.droppedTombstones = append([]catalog.Tombstone(nil), s.droppedTombstones[len(dropped):]...)
+	return nil
+}
+
 // IsDeleted reports whether an operator has deleted the trace.
 func (s *Shard) IsDeleted(id model.TraceID) bool {
 	s.catalogMutex.Lock()

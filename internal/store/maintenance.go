@@ -28,6 +28,7 @@ func (s *Shard) startMaintenance() {
 	s.startTask("compare clocks", nil, s.compareClocksIfDue)
 	s.startTask("enforce retention", nil, func() error { return retention.enforce(time.Now()) })
 	s.startTask("merge split histories", nil, s.mergeSplitHistories)
+	s.startTask("log dropped tombstones", nil, s.logDroppedTombstones)
 	s.startTask("sample catalog", nil, func() error {
 		s.delayedCatalog.Store(samples[0])
 		samples = append(samples[1:], s.getCatalog())

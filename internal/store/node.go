@@ -22,6 +22,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/transport"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/erasure"
 	"github.com/dalmora-pay/retrace/internal/store/fragment"
 	"github.com/dalmora-pay/retrace/internal/store/s3"
@@ -44,6 +45,8 @@ type Coordinator interface {
 	GetPendingTriggers(shard int, id model.TraceID) []model.Trigger
 	// ListPendingTraces returns the traces that have such triggers.
 	ListPendingTraces(shard int) []model.TraceID
+	// LogTombstones makes tombstones durable outside the shard, for Shard.RepeatDeletions.
+	LogTombstones(tombstones []catalog.Tombstone) error
 }
 
 // Node holds what the shards of one coordinator share.

@@ -247,14 +247,8 @@ func (s *Shard) waitForErasure(ctx context.Context, term uint64) (silentNodes []
 	ctx, cancel := context.WithTimeout(ctx, purgeDelay) // A replica that cannot write must not hold up the next purge.
 	defer cancel()
 	expected := s.getCatalog().RewriteCount
-	if bucket, isS3 := s.backend.(*s3.Backend); isS3 {
-		bucket.RequestRecheck()
-	}
-	s.purger.packRewriteCount.Store(0) // As a follower, this replica was not responsible for the bucket.
+	// A former leader reports expected only after its last upload, so the bucket is inspected after the peers.
 	err = s.waitInTerm(ctx, term, func() bool {
-		if local, _ := s.serveRewriteCount(ctx, struct{}{}); local < expected {
-			return false
-		}
 		peers := s.peers.ListPeers()
 		counts := peer.QueryAll[int64](ctx, silentNodeTimeout, s.peers, peers, "/rewrite-count", struct{}{})
 		silentNodes = nil
@@ -267,6 +261,16 @@ func (s *Shard) waitForErasure(ctx context.Context, term uint64) (silentNodes []
 		}
 		return true
 	})
+	if bucket, isS3 := s.backend.(*s3.Backend); isS3 {
+		bucket.RequestRecheck()
+	}
+	s.purger.packRewriteCount.Store(0) // As a follower, this replica was not responsible for the bucket.
+	if err == nil {
+		err = s.waitInTerm(ctx, term, func() bool {
+			local, _ := s.serveRewriteCount(ctx, struct{}{})
+			return local >= expected
+		})
+	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, fmt.Errorf("wait for the replicas to rewrite their files: %w", err)
 	}

@@ -85,6 +85,8 @@ type Shard struct {
 
 	catalogMutex sync.Mutex
 	catalog      catalog.Catalog
+	// droppedTombstones have left catalog, and await logDroppedTombstones.
+	droppedTombstones []catalog.Tombstone
 	// delayedCatalog is the catalog as of about a second ago.
 	delayedCatalog atomic.Pointer[catalog.Catalog]
 }
@@ -171,8 +173,12 @@ func (s *Shard) getCatalog() *catalog.Catalog {
 func (s *Shard) Apply(logIndex, term uint64, command []byte) {
 	s.catalogMutex.Lock()
 	defer s.catalogMutex.Unlock()
+	tombstones := s.catalog.Tombstones
 	if err := s.catalog.Apply(command); err != nil {
 		panic(fmt.Sprintf("shard %s: apply store command at index %d of term %d: %v", s.label, logIndex, term, err))
+	}
+	if len(s.catalog.Tombstones) < len(tombstones) {
+		s.queueDroppedTombstonesLocked(tombstones)
 	}
 }
 
@@ -187,7 +193,9 @@ func (s *Shard) Restore(snapshot []byte) error {
 	}
 	s.catalogMutex.Lock()
 	defer s.catalogMutex.Unlock()
+	tombstones := s.catalog.Tombstones
 	s.catalog = restored
+	s.queueDroppedTombstonesLocked(tombstones)
 	return nil
 }
 
@@ -210,6 +218,9 @@ func (s *Shard) Close() {
 	delete(s.node.shards, s.formatLogID())
 	s.node.mutex.Unlock()
 	s.stopTasks()
+	if err := s.logDroppedTombstones(); err != nil {
+		s.logger.Error("deletions were not logged", "error", err)
+	}
 	s.blobs.Close()
 	s.backend.Close()
 	s.index.Close()

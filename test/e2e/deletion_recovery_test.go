@@ -68,3 +68,37 @@ func testDeletionAfterForcedRecovery(t *testing.T, isDownInRecovery bool) {
 	}
 	require.NoError(t, checkTraceIsAbsent(t, replicas[0], id))
 }
+
+// An earlier release writes no deletion log, so only the catalogs of the two returning replicas have the deletion.
+func TestReturningReplicaRepeatsADeletionThatNoCoordinatorLogged(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Shards: 1, HostNames: localcluster.GetHostNames(1)})
+	survivor, returning := cluster.Coordinators[0], cluster.Coordinators[1:]
+	provider := connectLibrary(t, cluster.Agents[0])
+	ctx, span := provider.Tracer("test").Start(t.Context(), "deleted")
+	span.End()
+	require.NoError(t, provider.Trigger(ctx, "manual"))
+	id := client.TraceID(span.SpanContext().TraceID())
+	waitForTrace(t, survivor, id)
+	cluster.Agents[0].Kill()
+	require.NoError(t, localcluster.WaitUntilReady(newWaitContext(t), survivor))
+	survivor.Stop()
+	testutil.WaitForSuccess(t, func() error { return returning[0].Client.DeleteTrace(t.Context(), id) })
+	testutil.WaitForSuccess(t, func() error {
+		_, err := returning[0].Client.Purge(t.Context())
+		return err
+	})
+	for _, node := range returning {
+		node.Kill()
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "deletions")))
+	}
+	require.NoError(t, survivor.Start())
+	testutil.WaitForSuccess(t, func() error {
+		_, err := survivor.Client.ForceRecovery(t.Context(), true)
+		return err
+	})
+	for _, node := range returning {
+		require.NoError(t, node.Start())
+	}
+	testutil.WaitForSuccess(t, func() error { return checkTraceIsAbsent(t, survivor, id) })
+}

@@ -27,17 +27,24 @@ type Entry struct {
 
 func formatFileName(day time.Time) string { return day.UTC().Format(time.DateOnly) + ".jsonl" }
 
-// AppendEntry makes entry durable, and removes the files that are older than maxAge. Calls may overlap.
-func AppendEntry(directory string, entry Entry, maxAge time.Duration) error {
-	line, err := json.Marshal(entry)
-	if err = errors.Join(err, durable.CreateDirectory(directory)); err != nil {
+// AppendEntries makes entries durable, and removes the files that are older than maxAge. Calls may overlap.
+func AppendEntries(directory string, maxAge time.Duration, entries ...Entry) error {
+	var lines []byte
+	for _, entry := range entries {
+		line, err := json.Marshal(entry)
+		if err != nil {
+			return err
+		}
+		lines = append(append(lines, '\n'), line...) // The leading newline ends a line that a crash has truncated.
+	}
+	if err := durable.CreateDirectory(directory); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(filepath.Join(directory, formatFileName(time.Now())), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
-	_, writeErr := file.Write(append([]byte{'\n'}, line...)) // The leading newline ends a line that a crash has truncated.
+	_, writeErr := file.Write(lines)
 	files, err := os.ReadDir(directory)
 	for _, listed := range files {
 		if listed.Name() < formatFileName(time.Now().Add(-maxAge)) {

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"path"
 	"strings"
 	"sync"
@@ -48,12 +49,21 @@ type Backend struct {
 	sweptState catalog.Catalog
 	// erasedBytes holds the size of each Pack.Erased that is known to be applied to the objects.
 	erasedBytes map[catalog.PackID]int64
+	// recheckTimes holds the time after which no upload with bytes from before the last erasure of a pack can arrive.
+	recheckTimes map[catalog.PackID]time.Time
+	// hasStaleVersions says that such an upload was replaced, so that a versioned bucket still holds it.
+	hasStaleVersions bool
+	// rewriteTimeout replaces the result of getRewriteTimeout in tests, unless it is zero.
+	rewriteTimeout time.Duration
 }
 
 // NewBackend returns the back end of the shard with this log ID.
 func NewBackend(bucket *Bucket, logID uint64) *Backend {
 	prefix := path.Join(strings.Trim(bucket.prefix, "/"), fmt.Sprintf("%016x", logID)) + "/"
-	return &Backend{bucket: bucket, logID: logID, prefix: prefix, listings: make(map[catalog.PackID][]catalog.Extent), erasedBytes: make(map[catalog.PackID]int64)}
+	return &Backend{
+		bucket: bucket, logID: logID, prefix: prefix, listings: make(map[catalog.PackID][]catalog.Extent),
+		erasedBytes: make(map[catalog.PackID]int64), recheckTimes: make(map[catalog.PackID]time.Time),
+	}
 }
 
 func (b *Backend) formatPackPrefix(id catalog.PackID) string { return b.prefix + id.String() + "/" }
@@ -87,7 +97,9 @@ func (b *Backend) putObject(ctx context.Context, item object, data []byte) error
 	defer cancel()
 	key := b.formatKey(item)
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
-	info, err := b.bucket.client.Client.PutObject(ctx, b.bucket.name, key, bytes.NewReader(data), int64(len(data)), options)
+	deadline, _ := ctx.Deadline()
+	body := io.NewSectionReader(expiringReader{bytes.NewReader(data), deadline}, 0, int64(len(data)))
+	info, err := b.bucket.client.Client.PutObject(ctx, b.bucket.name, key, body, body.Size(), options)
 	if err != nil {
 		return fmt.Errorf("put object %s: %w", key, err)
 	}

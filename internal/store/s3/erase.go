@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"sync/atomic"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 
@@ -21,13 +23,27 @@ func (b *Backend) ErasePages(ctx context.Context, state *catalog.Catalog, leadin
 		clear(b.erasedBytes)
 	}
 	maps.DeleteFunc(b.erasedBytes, func(id catalog.PackID, _ int64) bool { return !leading || state.IsGarbage(id) })
+	maps.DeleteFunc(b.recheckTimes, func(id catalog.PackID, _ time.Time) bool { return !leading || state.IsGarbage(id) })
 	for _, pack := range state.Sealed {
-		if erasedBytes := pack.Erased.CountBytes(); leading && erasedBytes != b.erasedBytes[pack.ID] {
-			err := b.erasePack(ctx, pack)
-			if failures = errors.Join(failures, err); err == nil {
-				b.erasedBytes[pack.ID] = erasedBytes
-			}
+		erasedBytes := pack.Erased.CountBytes()
+		recheckTime, isScheduled := b.recheckTimes[pack.ID]
+		isChanged := erasedBytes != b.erasedBytes[pack.ID]
+		if !leading || !isChanged && (!isScheduled || time.Now().Before(recheckTime)) {
+			continue
 		}
+		isRewritten, err := b.erasePack(ctx, pack)
+		b.hasStaleVersions = b.hasStaleVersions || isRewritten && !isChanged
+		if failures = errors.Join(failures, err); err != nil {
+			continue
+		}
+		if delete(b.recheckTimes, pack.ID); isChanged || isRewritten {
+			timeout := b.getRewriteTimeout(pack)
+			b.recheckTimes[pack.ID] = time.Now().Add(timeout + timeout/4) // The service needs time to commit an upload.
+		}
+		b.erasedBytes[pack.ID] = erasedBytes
+	}
+	if b.hasStaleVersions && failures == nil {
+		b.hasStaleVersions, failures = false, b.RemoveOldVersions(ctx) // After a failure, the next purge repeats it.
 	}
 	isSwept := !leading || b.sweptState.LatestID == state.LatestID // The sweep deletes the uncommitted copies.
 	return failures == nil && isSwept && !b.isRecheckDue.Load(), failures
@@ -37,23 +53,28 @@ func (b *Backend) ErasePages(ctx context.Context, state *catalog.Catalog, leadin
 func (b *Backend) RequestRecheck() { b.isRecheckDue.Store(true) }
 
 // erasePack replaces each object under its own key, because an erasure changes no offset, or deletes it if nothing in it remains.
-func (b *Backend) erasePack(ctx context.Context, pack catalog.Pack) error {
+func (b *Backend) erasePack(ctx context.Context, pack catalog.Pack) (isRewritten bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
 	defer cancel()
 	objects, err := b.listPackObjects(ctx, pack.ID)
 	if err != nil {
-		return err
+		return false, err
 	}
-	return forEachObject(ctx, objects, func(ctx context.Context, item object) error {
+	var hasChange atomic.Bool
+	err = forEachObject(ctx, objects, func(ctx context.Context, item object) error {
 		if pack.Removed.Contains(item.extent) {
+			hasChange.Store(true)
 			return b.deleteObjects(ctx, []object{item})
 		}
 		readAt := func(offset int64, buffer []byte) error { return b.getObjectRange(ctx, item, offset, buffer) }
 		if segment.ArePagesErased(catalog.ExtentSet{item.extent}.Intersect(pack.Erased), readAt) {
 			return nil
 		}
+		hasChange.Store(true)
+		ctx, cancel := context.WithTimeout(ctx, b.getRewriteTimeout(pack))
+		defer cancel()
 		data := make([]byte, item.extent.Length())
-		if err := readAt(item.extent.Start, data); err != nil {
+		if err := b.getObjectRange(ctx, item, item.extent.Start, data); err != nil {
 			return err
 		}
 		if err := segment.ErasePack(data, segment.Location{LogID: b.logID, Pack: pack.ID, Offset: item.extent.Start}, pack); err != nil {
@@ -62,6 +83,7 @@ func (b *Backend) erasePack(ctx context.Context, pack catalog.Pack) error {
 		}
 		return b.putObject(ctx, item, data)
 	})
+	return hasChange.Load(), err
 }
 
 // RemoveOldVersions deletes what a versioned bucket has kept of the shard's replaced and deleted objects.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -108,6 +109,10 @@ func (b *Backend) cleanPack(ctx context.Context, state *catalog.Catalog, objects
 }
 
 func (b *Backend) mergeObjects(ctx context.Context, pack catalog.Pack, objects []object) error {
+	tags, err := b.listEntityTags(ctx, pack.ID)
+	if err != nil {
+		return fmt.Errorf("list the objects of pack %s: %w", pack.ID, err)
+	}
 	data, invalid, err := b.readPack(ctx, pack, objects)
 	if err != nil {
 		return err
@@ -116,7 +121,9 @@ func (b *Backend) mergeObjects(ctx context.Context, pack catalog.Pack, objects [
 		return fmt.Errorf("merge %d objects of pack %s: %w", len(objects), pack.ID, checksum.ErrCorrupt)
 	}
 	// A successor may have merged and purged the pack while this node was paused.
-	if current, err := b.listPackObjects(ctx, pack.ID); err != nil || !slices.Equal(current, objects) {
+	ctx, cancel := context.WithTimeout(ctx, b.getRewriteTimeout(pack))
+	defer cancel()
+	if current, err := b.listEntityTags(ctx, pack.ID); err != nil || len(current) != len(objects) || !maps.Equal(current, tags) {
 		return errors.Join(err, fmt.Errorf("the objects of pack %s may have changed during their merge", pack.ID))
 	}
 	return b.putObject(ctx, object{pack.ID, catalog.Extent{End: pack.Length}}, data)
