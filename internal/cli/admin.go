@@ -127,7 +127,8 @@ func printRecoveries(output io.Writer, recoveries []client.Recovery) error {
 		return recovery.Action == "rebuilt" || recovery.Action == "recreated"
 	}) {
 		warning += "Deletions and changes of the settings that had not reached SOURCE are undone. " +
-			"Check the redaction in 'retrace admin settings get', and repeat recent deletions.\n"
+			"Check the redaction in 'retrace admin settings get', and repeat recent deletions.\n" +
+			"If the metadata group is among them, new agents collect nothing until 'retrace admin settings set' includes the key redaction.\n"
 	}
 	_, err := io.WriteString(output, warning)
 	return err

@@ -6,17 +6,12 @@ import (
 	"time"
 )
 
-const (
-	settingsRetryInterval = 100 * time.Millisecond
-	// redactionRestoreDelay is the time that all nodes get after a forced recovery to commit the redaction of their agents.
-	redactionRestoreDelay = 3 * time.Second
-)
+const settingsRetryInterval = 100 * time.Millisecond
+
+var errRedactionUnknown = errors.New("a forced recovery may have lost a redaction, and no operator has set it again")
 
 // settingsConfirmer keeps a new agent from copying spans under a weaker redaction than the last committed one.
-type settingsConfirmer struct {
-	node        *Node
-	recoveredAt time.Time // When the node first saw that a forced recovery may have lost settings, or zero.
-}
+type settingsConfirmer struct{ node *Node }
 
 // confirmAgentSettings runs until ctx ends.
 func (n *Node) confirmAgentSettings(ctx context.Context) {
@@ -28,7 +23,7 @@ func (n *Node) confirmAgentSettings(ctx context.Context) {
 			err = n.hub.ConfirmSettings(func() error { return confirmer.refreshSettings(ctx) })
 		}
 		var retry <-chan time.Time
-		if err != nil {
+		if err != nil && !errors.Is(err, errRedactionUnknown) { // Only a change of the settings ends that error.
 			n.logger.Debug("confirm the settings for new agents", "error", err)
 			retry = time.After(settingsRetryInterval)
 		}
@@ -44,11 +39,7 @@ func (n *Node) confirmAgentSettings(ctx context.Context) {
 // publishSettings passes the cached settings to the hub, and reports whether a forced recovery may have lost later ones.
 func (c *settingsConfirmer) publishSettings() (mayBeLost bool) {
 	current, firstLostRevision := c.node.cluster.GetAgentSettings()
-	if c.node.hub.SetSettings(current, firstLostRevision); firstLostRevision == 0 {
-		c.recoveredAt = time.Time{}
-	} else if c.recoveredAt.IsZero() {
-		c.recoveredAt = time.Now()
-	}
+	c.node.hub.SetSettings(current, firstLostRevision)
 	return firstLostRevision > 0
 }
 
@@ -63,8 +54,8 @@ func (c *settingsConfirmer) refreshSettings(ctx context.Context) error {
 	if err := c.node.cluster.RefreshFromQuorum(ctx); err != nil {
 		return err
 	}
-	if c.publishSettings() && time.Since(c.recoveredAt) < redactionRestoreDelay {
-		return errors.New("agents may still report a redaction that the forced recovery lost")
+	if c.publishSettings() { // The only copy may have been on the lost disks, or be on an agent that is down.
+		return errRedactionUnknown
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/peer"
 	"github.com/dalmora-pay/retrace/internal/store/table"
 )
 
@@ -29,7 +30,7 @@ func (s *Shard) AcceptDataLoss(ctx context.Context) (lostBytes int64, err error)
 		return 0, fmt.Errorf("find lost span data of shard %s: %w", s.label, err)
 	}
 	for _, loss := range losses {
-		loss.Fingerprints = s.listLostTraces(state, loss)
+		loss.Fingerprints = s.fetchLostTraces(ctx, loss)
 		if err := s.propose(ctx, catalog.EncodeLoss(loss)); err != nil {
 			return lostBytes, fmt.Errorf("record loss in pack %s of shard %s: %w", loss.Pack, s.label, err)
 		}
@@ -49,9 +50,34 @@ func (s *Shard) GetLastWriteTime() time.Time {
 	return time.UnixMicro(packs[len(packs)-1].WrittenAtUnixMicro)
 }
 
-// listLostTraces returns the value of loss.Fingerprints, which is known if the segments were indexed before the loss.
-func (s *Shard) listLostTraces(state *catalog.Catalog, loss catalog.Loss) (fingerprints []model.Fingerprint) {
-	pack, _ := state.FindPack(loss.Pack)
+// fetchLostTraces returns the value of loss.Fingerprints, which is known if any replica indexed the segments before the loss.
+func (s *Shard) fetchLostTraces(ctx context.Context, loss catalog.Loss) []model.Fingerprint {
+	fingerprints := s.listLostTraces(loss)
+	if len(fingerprints) == 0 {
+		for _, listed := range peer.QueryAll[lostTraces](ctx, silentNodeTimeout, s.peers, s.peers.ListPeers(), "/lost-traces", loss) {
+			if len(listed.Fingerprints) > len(fingerprints) {
+				fingerprints = listed.Fingerprints
+			}
+		}
+	}
+	return fingerprints
+}
+
+type lostTraces struct {
+	Fingerprints []model.Fingerprint `json:"fingerprints"`
+}
+
+func (s *Shard) serveLostTraces(_ context.Context, loss catalog.Loss) (lostTraces, error) {
+	return lostTraces{s.listLostTraces(loss)}, nil
+}
+
+// listLostTraces returns the value of loss.Fingerprints from this replica's index.
+func (s *Shard) listLostTraces(loss catalog.Loss) (fingerprints []model.Fingerprint) {
+	state := s.getCatalog()
+	pack, found := state.FindPack(loss.Pack)
+	if !found || pack.Length < loss.Extent.End {
+		return nil
+	}
 	err := s.index.ReadTable(state, pack, func(reader *table.Reader) error {
 		rows, err := reader.Match(&model.Query{})
 		for _, row := range rows {

@@ -249,6 +249,10 @@ func (s *searcher) matchesEarlierHeads() bool {
 // addCandidate adds a trace if match has the sort key of its last readable page with the terms of the query.
 func (s *searcher) addCandidate(ctx context.Context, match candidate, locations []index.Location) error {
 	trace, err := s.reader.readTrace(ctx, match.cursor.TraceID, locations)
+	if trace.lostRevision != nil && err == nil {
+		s.addLostTrace(match, trace.lostRevision.Header)
+		return nil
+	}
 	last := len(trace.pages) - 1
 	for last >= 0 && !s.hasAllTerms(&trace.pages[last].Header) {
 		last--
@@ -264,6 +268,15 @@ func (s *searcher) addCandidate(ctx context.Context, match candidate, locations 
 		s.addIfMatching(header)
 	}
 	return err
+}
+
+// addLostTrace adds a trace of which only the row of match is left. That row has the hashes of the query's terms.
+func (s *searcher) addLostTrace(match candidate, header model.TraceHeader) {
+	header.AcceptedAtUnixMicro, header.Terms = match.cursor.AcceptedAtUnixMicro, slices.Clone(s.query.Terms)
+	// Such a trace awaits no host.
+	if s.query.GetCursor(&header) == match.cursor && !header.Terms.Contains(model.TermUnreachable, nil) {
+		s.addIfMatching(&header)
+	}
 }
 
 func (s *searcher) hasAllTerms(header *model.TraceHeader) bool {

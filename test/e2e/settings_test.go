@@ -136,6 +136,7 @@ func TestForcedRecoveryFromOlderCopyKeepsTheRedactionOfAgents(t *testing.T) {
 	})
 	require.ErrorContains(t, updateSettings(`{"redaction": {}}`), "would stop redacting the pattern")
 	restartWithoutSettings(t, agent)
+	require.NoError(t, updateSettings(`{"redaction": {"patterns": ["sk_live_[a-z]+"]}}`))
 	require.NotContains(t, storeSecret(), "sk_live_abc")
 
 	_, err := survivor.Client.UpdateSettingsAllowingWeakerRedaction(t.Context(), []byte(`{"redaction": {}}`))

@@ -39,7 +39,8 @@ func (u *Uplink) CheckReady() error {
 	case status.LedShardCount < status.ShardCount:
 		return fmt.Errorf("%d of %d shards have a connected leader", status.LedShardCount, status.ShardCount)
 	case status.hasUnconfirmedSettings:
-		return errors.New("no quorum of the metadata group has confirmed the cluster settings")
+		return errors.New("no quorum of the metadata group has confirmed the cluster settings, " +
+			"or they need 'retrace admin settings set' with the key redaction after a forced recovery")
 	}
 	return nil
 }

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/testutil"
+)
+
+// storeAndLoseOpenPack stores one span, lets every replica index it, and then destroys all copies of its segment.
+func (c *historyCluster) storeAndLoseOpenPack() catalog.Loss {
+	loss := c.storeSpan(historyTraceID, "a", "", true)
+	c.waitForEqualPackFiles()
+	for _, replica := range c.replicas {
+		_, err := replica.shard.Lookup(c.t.Context(), []model.TraceID{historyTraceID}, false)
+		require.NoError(c.t, err)
+		replica.shard.stopTasks() // No repair may copy the segment between the following writes.
+	}
+	for _, replica := range c.replicas {
+		require.NoError(c.t, os.WriteFile(replica.listFiles("packs/*.pack")[0], make([]byte, loss.Extent.End), 0o600))
+	}
+	return loss
+}
+
+func TestLostTraceThatOnlyTheIndexListsIsReadAndFound(t *testing.T) {
+	t.Parallel()
+	cluster := startHistoryCluster(t, new(int64))
+	loss := cluster.storeAndLoseOpenPack()
+	loss.Fingerprints = nil // As for more than maxLossFingerprints traces.
+	cluster.commit(catalog.EncodeLoss(loss))
+	require.Equal(t, "incomplete [] [store]", cluster.describeHistory(historyTraceID))
+	require.Equal(t, "absent", cluster.describeHistory(model.TraceID{0xff}))
+	for _, test := range []struct {
+		query         model.Query
+		expectedCount int
+	}{
+		{model.Query{Status: model.StatusIncomplete}, 1},
+		{model.Query{Terms: model.AppendTerm(nil, model.TermService, "a"), ConfirmedLoss: new(true)}, 1},
+		{model.Query{Terms: model.AppendTerm(nil, model.TermService, "b")}, 0},
+		{model.Query{Status: model.StatusComplete}, 0},
+	} {
+		headers, err := cluster.getLeaderShard().Search(t.Context(), test.query)
+		require.NoError(t, err)
+		require.Len(t, headers, test.expectedCount, test.query)
+	}
+}
+
+func TestLossListsTheTracesThatOnlyAFollowerHasIndexed(t *testing.T) {
+	t.Parallel()
+	cluster := &historyCluster{startCluster(t, Config{ScrubInterval: 50 * time.Millisecond}, useSmallBlobs), new(int64), map[string]bool{}}
+	cluster.storeSpan(historyTraceID, "a", "", true)
+	cluster.waitForEqualPackFiles()
+	leader, follower := cluster.replicas[0], cluster.replicas[1]
+	_, err := follower.shard.Lookup(t.Context(), []model.TraceID{historyTraceID}, false)
+	require.NoError(t, err)
+	leader.stop()
+	cluster.replicas[2].stop()
+	require.NoError(t, os.Remove(follower.listFiles("packs/*.pack")[0]))
+	testutil.WaitUntil(t, "the follower notices the loss", func() bool { return !follower.shard.HoldsAllSegments() })
+	leader.restartEmpty()
+	cluster.replicas[2].restartEmpty()
+	testutil.WaitUntil(t, "the loss is recorded", func() bool {
+		lostBytes, err := leader.shard.AcceptDataLoss(t.Context())
+		return err == nil && lostBytes > 0
+	})
+	testutil.WaitForSuccess(t, leader.shard.checkIndexProgress)
+	require.Equal(t, "incomplete [] [store]", cluster.describeHistory(historyTraceID))
+}
