@@ -13,5 +13,8 @@ While a shard has a loss, a search for `incomplete` or for a confirmed loss test
 
 **Cost.** Those searches read every trace that the other filters select, until the loss expires. Not measured. A loss lists 32-bit fingerprints, so it also marks up to 4 in a million other IDs.
 
-**What remains.** A trace with no page left has no search terms, so no search lists it. It is still 404 if the IDs of the lost range are unknown, or in a `rebuilt`
-shard whose survivor never had it: no record of it is left.
+**Further copies.** Only the leader's index supplied the IDs of a lost range, and only up to 16,384. The leader now asks every replica, and a reader also accepts its own index as proof.
+A search lists a trace that has no page left from its index row. The tests in lost_trace_test.go fail without that.
+
+**What remains.** The trace is still 404 if every index of the lost range is gone, or in a `rebuilt` shard whose survivor never had it. The surviving disks are then byte for byte those of a cluster that
+never accepted the trigger, and 404 is the only correct answer there. Answering `storage_lost` for every unknown ID would be wrong for nearly all of them. Agents forget a trace once it is stored and its late window ends.

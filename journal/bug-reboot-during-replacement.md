@@ -7,9 +7,9 @@
 **Cause.** The fourth member ended the pairing. The rebooted replica could then verify its log only against all members, including the dead one.
 
 **Fix.** The leader removes an unreachable outgoing voter before it adds the successor, if the successor runs and all other members hold all data. A removed node deletes its files only once a majority of
-the placed replicas answers and each of those holds all data. The shard can still stop if the reboot falls between the end of the pairing and that removal.
+the placed replicas answers and each of those holds all data. The pairing counts members only, so it lasts until that removal. It used to end as soon as the successor was placed, even before that node ran.
 
-**Test.** `TestReplicaRebootsWhileADeadNodeIsReplaced`.
+**Test.** `TestReplicaRebootsWhileADeadNodeIsReplaced` and `TestReplicaRebootsBeforeTheSuccessorOfADeadNodeJoins`.
 
 **Cost.** A node that returns during its replacement no longer votes or serves segments.
 

@@ -13,5 +13,13 @@ again after its 24 hours.
 
 **Cost.** Each request syncs a file on every coordinator, and waits up to 1 s for a silent one. Trace IDs stay in the new directory `deletions`.
 
-**What remains.** If every coordinator that ran during the deletion has lost its disk, the survivors' state equals that of a cluster in which it never happened.
-No recovery can tell the two apart. With three coordinators, that is the case in which two disks are lost and the third node was down.
+A replica that has applied a deletion counts too, even if its coordinator did not log it (bug-repeated-deletion-finds-nothing.md).
+
+**Why the rest has no fix.** Take three coordinators, of which C is down. In one execution A and B commit a deletion, and in another nobody asks for one. Then A and B lose their disks.
+C received no message in either, so every recovery gives the same result for both. It must keep the trace in the second, and therefore keeps it in the first.
+
+| Way out | Why not |
+|---|---|
+| Refuse a deletion while a coordinator is down | One failed node would stop every erasure request. The purge already names that node, so the operator knows that a copy remains. |
+| Send deletions to the agents | An agent has no durable disk, and would give every host the power to delete traces. |
+| Hide every trace after a recovery | It loses what the recovery is for. |

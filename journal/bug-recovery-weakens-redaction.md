@@ -8,9 +8,11 @@ agent got the older redaction.
 **Cause.** The only surviving copy of the lost redaction was on the agents, and no coordinator knew it.
 
 **Fix.** An agent's hello has its redaction. Until an operator sets the redaction again, each coordinator adds that of its agents to the
-recovered settings, so `get` shows it, a weaker update gets 409, and new agents get it. A new agent's settings are confirmed no earlier than
-3 s after the recovery. A redaction that only disconnected agents hold cannot be known until one of them connects.
+recovered settings, so `get` shows it, and a weaker update gets 409. A new agent gets no confirmed settings until that operator's update.
 
-**Test.** `TestForcedRecoveryFromOlderCopyKeepsTheRedactionOfAgents`, which used to expect that the weaker update succeeds.
+**Failed attempt.** The first fix confirmed a new agent 3 s after the recovery. If the only agents with the lost redaction were down, the new one stored card numbers.
+No set of agents proves that nothing was lost, because those that are left may have been cut off together with the surviving coordinator.
 
-**Cost.** One optional field in the Hello message. Not measured.
+**Test.** `TestForcedRecoveryFromOlderCopyKeepsTheRedactionOfAgents`, which used to expect that the weaker update succeeds, and `TestNewAgentWaitsForTheRedactionThatOnlyLostDisksHad`.
+
+**Cost.** One optional field in the Hello message. After the metadata group is rebuilt, a new agent collects nothing until `settings set`, also in a cluster that never had a redaction. Not measured.

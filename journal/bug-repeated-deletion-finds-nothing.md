@@ -12,4 +12,8 @@
 
 **Cost.** One index lookup per logged ID and coordinator every 10 minutes. Not measured.
 
-**What remains.** The tables are not rebuilt. A deletion by an earlier release, or one that no surviving node logged, must be repeated by ID.
+**Deletions that no coordinator logged,** such as those of an earlier release. A replica now logs each tombstone that leaves its catalog, by expiry or because the recovered group
+replaces its state, and repeats its log at once. `TestReturningReplicaRepeatsADeletionThatNoCoordinatorLogged` fails without that. The log has most IDs twice.
+
+**What remains.** The tables are not rebuilt, because the repeated deletion makes them right again. A deletion that an earlier release made over 25 hours before the upgrade has left no ID on any disk.
+If a recovery starts from a disk that is older than such a deletion, it must be repeated by ID.

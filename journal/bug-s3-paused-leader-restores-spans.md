@@ -6,11 +6,14 @@
 
 **Cause.** The former leader finished a merge with bytes that it had read before the purge. The new leader trusted its memory of what it had erased.
 
-**Fix.** A merge lists the objects again just before its upload, and stops if they changed. Every purge inspects all erased pages in the bucket again. A pause between that listing and the upload
-can still bring the bytes back, until the next purge, change of leader or daily sweep.
+**Fix.** A merge compares the objects' ETags before its read and before its upload. An upload that rewrites old bytes has a deadline of 20 to 84 s from the last request that showed them to be current, and each
+read of its body checks the clock. The leader inspects each erased pack again after that time, and removes the old versions if it finds something. A purge inspects the bucket after the replicas have answered.
 
-**Test.** `TestS3Damage/PurgeErasesAnUploadOfAFormerLeader`.
+**Test.** `TestS3Damage/PurgeErasesAnUploadOfAFormerLeader` and `TestUploadOfAFormerLeaderDoesNotKeepErasedSpans`.
 
-**Cost.** One listing per merge, and in each purge one read per erased range; not timed.
+**Cost.** Two listings per merge, and in each purge two reads per erased range; not timed.
 
-**Rejected.** A conditional upload was not tried: it would add a requirement on the service.
+**Failed attempt.** The first fix only listed the keys before the upload. A pause after that listing brought the bytes back until the next purge, and an erasure under the same key went unnoticed.
+
+**What remains.** A request that the network or a suspended virtual machine holds for longer than the deadline is erased by the next purge, change of leader or daily sweep. A conditional upload does not close
+that: the successor may never create the key that the condition would test.

@@ -48,7 +48,7 @@ func (s *Shard) readIndexed(ctx context.Context, read func(*catalog.Catalog) err
 		s.indexer.demand.Notify()
 		select {
 		case <-advanced:
-			if err := s.checkIndexProgress(); err != nil {
+			if err := s.checkIndexProgress(); err != nil && !s.isIndexFailureObsolete(state) {
 				return err
 			}
 		case <-ctx.Done():
@@ -57,6 +57,17 @@ func (s *Shard) readIndexed(ctx context.Context, read func(*catalog.Catalog) err
 			return fmt.Errorf("store of shard %s is closed", s.label)
 		}
 	}
+}
+
+// isIndexFailureObsolete reports whether the next attempt skips the position of the last failure, because state no longer has its segment.
+func (s *Shard) isIndexFailureObsolete(state *catalog.Catalog) bool {
+	failure := s.indexer.failure.Load()
+	if failure == nil {
+		return true
+	}
+	pack, _ := state.FindPackAt(failure.position)
+	_, isAbsent := pack.FindAbsentSegments(failure.position - pack.Position)
+	return isAbsent && !errors.Is(failure.cause, ErrIndexWrite)
 }
 
 // advanceIndex indexes the log up to the end of the current catalog.
