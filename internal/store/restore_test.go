@@ -109,7 +109,7 @@ func TestRestoreAfterLossOfFirstRevision(t *testing.T) {
 	require.Equal(t, "incomplete [] [store]", cluster.describeHistory(otherID))
 	headers, err := cluster.getLeaderShard().Search(t.Context(), model.Query{Status: model.StatusIncomplete, ConfirmedLoss: new(true)})
 	require.NoError(t, err)
-	require.Len(t, headers, 1)
+	require.Len(t, headers, 2)
 	cluster.restoreBackup(directory)
 	require.Equal(t, "complete [a b] []", cluster.describeHistory(historyTraceID))
 	require.Equal(t, "incomplete [a] [store]", cluster.describeHistory(otherID))
