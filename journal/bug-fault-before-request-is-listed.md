@@ -4,4 +4,15 @@ It was a known limit, which a model that wrote none of the code reproduced on th
 
 - **Symptom:** A whole trace lists a host whose fault ended some seconds before the request.
 - **Cause:** A span that arrives at once looks like one that waited and has a clock that is ahead.
-- **Fix:** None. Trusting the timestamp gives partial `complete` traces (W12), which is worse. `TestSimulation` still fails with seeds 93207509 and 94248305.
+- **Fix:** None. Trusting the timestamp gives partial `complete` traces (W12), which is worse.
+
+## The seeds
+
+They had other causes than the dating of spans, and `TestHostWithNoFaultIsNotListed` now runs them. The two scripts still show the bug: a span that arrives 3 s after a fault
+may have waited 6 s in its exporter, and one that reaches a new buffer may have been retried for minutes. Only its own clock says otherwise.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 93207509 | An ack waited 7 s for a paused leader, which dated the end of a loss 7 s late for good. | After a pause of over 0.5 s, a host whose coverage answers an earlier section gets a replay, which brings the coverage again. |
+| 94248305 | The first leader failed before its first record, so the next one assumed that the registry had forgotten hosts. | A shard younger than the late window has forgotten none. |
+| 710014357 | The oracle ended a slow host's fault before its last delayed message had arrived. | The fault includes that delay. |

@@ -7,4 +7,3 @@ A model that tested the real programs and wrote none of the code found it.
 - **Fix:** Every first write follows a load. `inheritMissing` turns listed hosts into awaited hosts or permanent gaps. An overwrite in a report is stored at once. For one in the ack of a replay, the leader searches the late window for the key and reopens the trace.
 - **Test:** known_loss_test.go in `traversal`.
 - **Cost:** One index lookup for every trace, and a scan of the headers of the late window after such an ack. Not measured.
-- **Remains:** A failover in the seconds between the ack of an expired host and that scan loses the correction. The scan omits traces that were first triggered over 11 minutes ago.

@@ -7,4 +7,12 @@ A model that tested the real programs and wrote none of the code found it.
 - **Fix:** A plug-in's watermark counts as its input, and the wait lasts for the life of the buffer.
 - **Test:** The test of roles and export waits in agent/buffer/feed_test.go.
 - **Cost:** One stock span delays every status by `export_wait` until its host has a new buffer.
-- **Remains:** A host's very first stock span. Nothing announces it, so only a wait of 6 s for every trace of every fleet would cover it. Its export adds a revision.
+
+## The very first stock span
+
+- **Fix:** A trace with a message waits for `export_wait` while some host has announced no service, or has lost a buffer that may have had stock spans. No record counts
+  a message's consumers, whereas the absent callee of any other recorded call is a gap.
+- **Test:** `TestMessageAwaitsTheFirstExportToANewHost`.
+- **Cost:** In such a fleet the status of a trace with a message takes 6 s instead of about 0.5 s.
+- **Remains:** The first stock span of a host that already has counted services, or of an unrecorded call. An exporter first connects when it exports, so only a wait of 6 s
+  for every trace of every fleet would cover it. Its export adds a revision.

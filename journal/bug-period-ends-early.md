@@ -6,4 +6,4 @@ A model that tested the real programs and wrote none of the code found it.
 - **Cause:** The period ended there, but later records still closed gaps.
 - **Fix:** Every record extends the period. Hosts that have not verified it by the deadline are listed, and another round follows.
 - **Test:** `TestHostThatFailsBeforeALateRecordIsListed`.
-- **Cost:** With stock SDKs, a request that ends 32 to 38 s after its trigger lists healthy hosts for some seconds. The oracle allows that, but not in the last revision.
+- **Cost:** See bug-late-record-lists-healthy-hosts.md.

@@ -29,7 +29,7 @@ const (
 	TermTrigger
 	// TermError has an empty value. Some span has status ERROR.
 	TermError
-	// TermUnreachable has an empty value. A leader finds by it the incomplete traces that a returning host may complete.
+	// TermUnreachable marks the traces whose status a returning host may change. Package traversal defines its values.
 	TermUnreachable
 	// TermOverflow has an empty value. The trace has more distinct terms than are indexed, so a search may miss it.
 	TermOverflow

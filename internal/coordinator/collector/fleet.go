@@ -110,7 +110,7 @@ func (f *fleet) refreshIfDue(now time.Duration) {
 
 func readRegistration(now time.Duration, agent *hub.Host) feed.Registration {
 	info := agent.GetInfo()
-	registration := feed.Registration{Name: info.Name, Roles: info.Roles, IsFirstIncarnation: !info.Reincarnated}
+	registration := feed.Registration{Name: info.Name, ServiceNames: info.Services, Roles: info.Roles, IsFirstIncarnation: !info.Reincarnated}
 	for _, address := range info.Addresses {
 		registration.Addresses = append(registration.Addresses, model.HashHostAddress(address))
 	}

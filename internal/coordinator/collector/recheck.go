@@ -1,9 +1,11 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
@@ -24,10 +26,17 @@ const (
 // rechecker finds the traces of the late window whose status a returned host may change. It reads them from the
 // store, so they cost no memory while the host is away, and a new leader finds them too.
 type rechecker struct {
-	options    *Options
-	inbox      *inbox
-	wake       wait.Signal
-	overwrites traversal.Overwrites // Kept until a scan for them has succeeded.
+	options *Options
+	inbox   *inbox
+	wake    wait.Signal
+	returns *hostReturns // Kept until a scan for them has succeeded.
+}
+
+// hostReturns holds the results of Engine.TakeOverwrites and Engine.ListAbsences.
+type hostReturns struct {
+	overwrites traversal.Overwrites
+	absences   []feed.Absence
+	hasLoss    bool
 }
 
 func (r *rechecker) run(ctx context.Context) {
@@ -41,7 +50,7 @@ func (r *rechecker) run(ctx context.Context) {
 
 func (r *rechecker) scanTraces(ctx context.Context) error {
 	from := time.Now().Add(-model.LateWindow - traversal.MaxRecentTraceAge)
-	if err := r.scanOverwritten(ctx, from); err != nil {
+	if err := r.scanReturns(ctx, from); err != nil {
 		return err
 	}
 	for _, query := range []model.Query{
@@ -55,32 +64,64 @@ func (r *rechecker) scanTraces(ctx context.Context) error {
 	return nil
 }
 
-func (r *rechecker) scanOverwritten(ctx context.Context, from time.Time) error {
-	if r.overwrites != nil {
+// scanReturns rechecks the traces that finished without a host that has returned since.
+func (r *rechecker) scanReturns(ctx context.Context, from time.Time) error {
+	if r.returns != nil {
 		r.wake.Notify() // The engine may have further ones.
 	} else {
-		taken := make(chan traversal.Overwrites, 1)
-		r.inbox.addAction(func(loop *eventLoop) { taken <- loop.engine.TakeOverwrites() })
+		taken := make(chan *hostReturns, 1)
+		r.inbox.addAction(func(loop *eventLoop) {
+			absences, hasLoss := loop.engine.ListAbsences()
+			taken <- &hostReturns{loop.engine.TakeOverwrites(), absences, hasLoss}
+		})
 		select {
-		case r.overwrites = <-taken:
+		case r.returns = <-taken:
 		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
-	overwrites := r.overwrites
-	if overwrites == nil {
-		return nil
+	returns := r.returns
+	for _, query := range []model.Query{{From: from}, {Terms: model.AppendTerm(nil, model.TermUnreachable, traversal.RevisedTraceTermValue), To: from}} {
+		if returns.overwrites == nil && !returns.hasLoss {
+			break
+		}
+		err := r.forEachPage(ctx, query, func(ids []model.TraceID) (func(*traversal.Engine), error) {
+			return r.prepareReturns(ctx, ids, returns)
+		})
+		if err != nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		}
 	}
-	err := r.forEachPage(ctx, model.Query{From: from}, func(ids []model.TraceID) (func(*traversal.Engine), error) {
-		return func(engine *traversal.Engine) {
-			for _, id := range ids {
-				engine.RecheckOverwritten(id, overwrites)
+	if r.returns = nil; len(returns.absences) > 0 {
+		r.inbox.addAction(func(loop *eventLoop) { loop.engine.FinishAbsences(returns.absences) })
+	}
+	return nil
+}
+
+func (r *rechecker) prepareReturns(ctx context.Context, ids []model.TraceID, returns *hostReturns) (action func(*traversal.Engine), err error) {
+	var traces [][]model.Revision
+	windowStart := r.options.State.GetTime() - model.LateWindow
+	if returns.hasLoss {
+		traces, err = r.options.Store.Lookup(ctx, ids, false)
+	}
+	facts, missing := make([]*manifest.Facts, len(ids)), make([][]manifest.Missing, len(ids))
+	for index, revisions := range traces {
+		if len(revisions) == 0 {
+			continue
+		}
+		last := &revisions[len(revisions)-1]
+		if stored, err := manifest.Decode(last.Manifest); err == nil && stored.Facts.End >= windowStart { // A read of the trace reports the errors.
+			facts[index] = &stored.Facts
+			missing[index], _ = stored.ListMissing(last.Shared)
+		}
+	}
+	return func(engine *traversal.Engine) {
+		for index, id := range ids {
+			if engine.RecheckOverwritten(id, returns.overwrites); facts[index] != nil {
+				engine.RecheckAbsences(id, facts[index], missing[index], returns.absences)
 			}
-		}, nil
-	})
-	if err == nil {
-		r.overwrites = nil
-	}
-	return err
+		}
+	}, err
 }
 
 // scanUnreachable rechecks the results of query whose period has ended within the late window.

@@ -3,6 +3,7 @@ package evidence
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
@@ -181,8 +182,14 @@ func (s *gapSearch) isOtherCall(child, parent *spanLink) bool {
 	structure := &s.trace.structure
 	getHost := func(call *spanLink) string { return settings.ParseDestination(string(structure.getText(call))).Address }
 	parentHost, childHost, parentPort, childPort := getHost(parent), getHost(child), structure.getPort(parent), structure.getPort(child)
-	return parentHost != "" && (child.flags&linkExempt != 0 || childHost != "" && childHost != parentHost) ||
+	return child.flags&linkExempt != 0 || parentHost != "" && childHost != "" && !maySelectSameHost(parentHost, childHost) ||
 		parentPort != 0 && childPort != 0 && childPort != parentPort
+}
+
+// maySelectSameHost reports whether two host names are equal, or one is the other with a DNS search domain.
+func maySelectSameHost(first, second string) bool {
+	first, second = strings.TrimSuffix(first, ".")+".", strings.TrimSuffix(second, ".")+"."
+	return strings.HasPrefix(first, second) || strings.HasPrefix(second, first)
 }
 
 func (s *gapSearch) addCredit(child *spanLink, parentIndex int) {

@@ -99,6 +99,17 @@ func (t *Trace) GetFacts(facts *manifest.Facts, fleet Fleet) {
 	facts.HasUncountedSpan, facts.HasMessage, facts.CalleeServices = t.hasUncounted, t.hasMessage, t.calleeServices
 }
 
+// IsDatedEdgeRequest reports whether the trace has a root, and the start from GetFacts precedes the oldest record of every host
+// by at least the late window. With no gap, that root is the entry span of an edge service.
+func (t *Trace) IsDatedEdgeRequest() bool {
+	for index := range t.Parts {
+		if part := &t.Parts[index]; part.HasRoot || part.SummaryTag != 0 && part.StartedAt == manifest.MaxTime {
+			return false
+		}
+	}
+	return t.flags&manifest.TraceRootFound != 0 && !t.IsStartKnown()
+}
+
 func (t *Trace) addCalleeServices(fleet Fleet) {
 	markCallee := func(key model.HostKey) {
 		if index := t.FindPart(key); index >= 0 {

@@ -7,12 +7,15 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+	"github.com/dalmora-pay/retrace/internal/settings"
 )
 
 const (
 	// Traces whose periods start within one exceptionStep share a list of exceptions.
 	exceptionStep  = 30 * time.Second
 	maxCachedLists = 64
+	// maxCurrentLag is the most by which the reported input of a host with no fault is behind.
+	maxCurrentLag = 1500 * time.Millisecond
 	// ForgottenHosts stands for the hosts that left the fleet before the shard's knowledge of it begins.
 	ForgottenHosts = "(forgotten hosts)"
 )
@@ -23,6 +26,7 @@ type exceptionCache map[exceptionsKey]*manifest.Exceptions
 type exceptionsKey struct {
 	since          time.Duration
 	includeAwaited bool
+	declarations   *settings.Matcher
 }
 
 // discardUntil discards the lists to which an exception that ends at until belongs.
@@ -36,10 +40,22 @@ func (t *Tracker) discardExceptions() {
 	t.history.hasChanged = true
 }
 
-// GetExceptions returns the exceptions that can apply to a period from start on. They include the awaited hosts only
-// if includeAwaited is set, so a caller that does not set it has had zero from EstimateWait.
+// GetExceptions returns the exceptions that can apply to a period from start on. They include an awaited host only
+// if includeAwaited is set and the host has not reached GetCurrentTime. A caller that does not set it has had zero from EstimateWait.
 func (t *Tracker) GetExceptions(start time.Duration, includeAwaited bool) *manifest.Exceptions {
-	key := exceptionsKey{(start - exceptionStep).Truncate(exceptionStep), includeAwaited}
+	return t.GetEdgeExceptions(start, includeAwaited, nil)
+}
+
+// GetCurrentTime returns a time up to which each host with no fault has answered the feed and reported its input.
+func (t *Tracker) GetCurrentTime() time.Duration {
+	return t.summary.refreshedAt - t.summary.inputDelay - maxCurrentLag - t.GetInterval()
+}
+
+// GetEdgeExceptions is GetExceptions if declarations is nil. Otherwise the first model.LateWindow of the period only stands for
+// earlier attempts of an outside caller. Each of those entered through an edge service, so the hosts of those services prove that there
+// was none, and the history of any other host need only cover the rest of the period.
+func (t *Tracker) GetEdgeExceptions(start time.Duration, includeAwaited bool, declarations *settings.Matcher) *manifest.Exceptions {
+	key := exceptionsKey{(start - exceptionStep).Truncate(exceptionStep), includeAwaited, declarations}
 	if start > 0 {
 		key.since = start.Truncate(exceptionStep)
 	}
@@ -56,10 +72,15 @@ func (t *Tracker) GetExceptions(start time.Duration, includeAwaited bool) *manif
 		})
 	}
 	for _, host := range slices.Concat(t.hosts, t.history.formerHosts) {
-		if host != nil {
-			list = host.appendExceptions(list, key.since, includeAwaited)
+		if host == nil {
+			continue
+		}
+		list = host.appendExceptions(list, key.since, includeAwaited && host.getCursor().drainedUntil < t.GetCurrentTime())
+		if declarations != nil && host.HistoryStart >= key.since && host.HistoryStart != never && !host.mayHaveEdgeService(declarations) {
+			list[len(list)-1].To -= model.LateWindow // The exception for the history is the last one.
 		}
 	}
+	list = t.history.appendConflicts(list, key.since)
 	if t.exceptions == nil || len(t.exceptions) == maxCachedLists {
 		t.exceptions = exceptionCache{}
 	}

@@ -40,6 +40,7 @@ func (t *Tracker) OpenSession(now time.Duration, host *Host, incarnation, gatewa
 	host.session, g.hosts[connectionID] = session{gateway: g, connectionID: connectionID}, host
 	host.SessionCount++
 	if host.incarnation != 0 && host.incarnation != incarnation { // The pins of its matches are lost with the buffer.
+		t.detectConflict(now, host, incarnation)
 		host.replacedAt, host.previousAcknowledgedAt = now, max(host.previousAcknowledgedAt, host.acknowledgedAt)
 		t.ReturnCount++
 		host.position, host.acknowledgedAt, host.drainedUntil, host.hasMinBufferStart = t.firstPosition, never, never, false

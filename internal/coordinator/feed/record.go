@@ -29,7 +29,9 @@ type record struct {
 	MinBufferStart time.Duration `json:"min_buffer_start"`
 	watchRecord
 	// Hosts lists those that have left or are silent.
-	Hosts []recordedHost `json:"hosts,omitempty"`
+	Hosts     []recordedHost `json:"hosts,omitempty"`
+	Absences  []Absence      `json:"absences,omitempty"`
+	Conflicts []nameConflict `json:"conflicts,omitempty"`
 }
 
 type recordedHost struct {
@@ -37,13 +39,17 @@ type recordedHost struct {
 	progress
 	coverage
 	IsFormer bool `json:"former,omitempty"`
+	// Position is Absence.Position.
+	Position uint64 `json:"position,omitempty"`
 }
 
 // history is what the tracker knows beyond the registered hosts.
 type history struct {
 	knownSince  time.Duration
 	formerHosts []*Host // No longer registered. They have left.
-	inherited   record  // The one that this term started from.
+	absences    []Absence
+	conflicts   []nameConflict // In order of their ends.
+	inherited   record         // The one that this term started from.
 	// Some first ack of this term came from a buffer that has had the feed before, or from a new one.
 	hasOldBuffer, hasNewBuffer bool
 	recordedAt                 time.Duration
@@ -59,7 +65,7 @@ func (t *Tracker) restoreRecord(now time.Duration) {
 	if json.Unmarshal(t.options.Record, &last) != nil {
 		last = record{Time: never, KnownSince: never, MinBufferStart: never}
 	}
-	t.history = history{knownSince: last.KnownSince, inherited: last, recordedAt: last.Time, watch: last.watchRecord, hasChanged: true}
+	t.history = history{knownSince: last.KnownSince, inherited: last, recordedAt: last.Time, watch: last.watchRecord, conflicts: last.Conflicts, hasChanged: true}
 	if t.options.CommittedAt == 0 && last.Time == never { // A new shard has forgotten nothing.
 		t.history.inherited.Time = now
 	}
@@ -72,15 +78,22 @@ func (t *Tracker) restoreRecord(now time.Duration) {
 			t.addFormerHost(now, host)
 		} else if host.isSameDeparture(&entry.Registration) {
 			host.LeftAt = entry.LeftAt
+		} else if entry.IsExpired {
+			t.addAbsence(Absence{entry.Name, entry.LeftAt, now, entry.Position})
+		}
+		if entry.IsExpired {
+			host.position = entry.Position
 		}
 		host.coverage, host.acknowledgedAt, host.drainedUntil = entry.coverage, entry.AcknowledgedAt, entry.VerifiedUntil+entry.ExportWait
 		host.dueSince, host.isAwaited, host.isResponsive = now-MaxLag, false, false
 	}
+	t.restoreAbsences(last.Absences)
 }
 
-// limitHistory handles a shard that had no leader for so long that the registry may have forgotten a host meanwhile.
+// limitHistory handles a shard that had no leader for so long that the registry may have forgotten a host meanwhile. A shard that
+// is younger than the late window cannot be one, even if its first leader committed no record.
 func (t *Tracker) limitHistory(now time.Duration) {
-	if now-t.history.inherited.Time > model.LateWindow {
+	if now-max(t.history.inherited.Time, 0) > model.LateWindow {
 		t.history.knownSince = max(t.history.knownSince, now-model.LateWindow)
 		t.discardExceptions()
 	}
@@ -126,12 +139,13 @@ func (t *Tracker) TakeRecord(now time.Duration) []byte {
 	}
 	h.recordedAt, h.hasChanged = now, false
 	next := record{Time: now, watchRecord: h.watch, KnownSince: h.knownSince, MinBufferStart: h.inherited.MinBufferStart}
-	if h.hasOnlyNewBuffers() {
+	h.expireAbsences(now)
+	if next.Absences, next.Conflicts = h.absences, h.conflicts; h.hasOnlyNewBuffers() {
 		next.MinBufferStart = t.options.CommittedAt
 	}
 	for _, host := range slices.Concat(h.formerHosts, t.hosts) {
 		if host != nil && !host.isAwaited {
-			entry := recordedHost{host.Registration, host.getProgress(), host.coverage, host.Index == 0}
+			entry := recordedHost{host.Registration, host.getProgress(), host.coverage, host.Index == 0, host.position}
 			if len(entry.Services) > maxRecordedServices {
 				entry.Services = nil
 			}

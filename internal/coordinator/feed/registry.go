@@ -13,12 +13,19 @@ type hostTable struct {
 	hosts     []*Host // By Host.Index. An unused element is nil.
 	byKey     map[model.HostKey]*Host
 	byAddress map[model.HostKey][]*Host // Without the hosts that have left.
+	// unknownInputCount is the sum of countUnknownInput over the hosts.
+	unknownInputCount int
 }
 
 // SetHost adds a host or replaces its registration.
 func (t *Tracker) SetHost(now time.Duration, registration Registration) *Host {
 	host := t.byKey[model.HashHostName(registration.Name)]
-	if host == nil {
+	if known := t.FindKnownHost(model.HashHostName(registration.Name)); known != nil && known.IsExpired && !registration.HasLeft {
+		t.addAbsence(Absence{known.Name, known.LeftAt, now, known.position})
+	}
+	if t.unknownInputCount += registration.countUnknownInput(); host != nil {
+		t.unknownInputCount -= host.countUnknownInput()
+	} else {
 		host = newHost(registration.Name)
 		if host.Index = 1 + slices.Index(t.hosts[1:], nil); host.Index == 0 {
 			host.Index, t.hosts = len(t.hosts), append(t.hosts, nil)
@@ -51,6 +58,7 @@ func (t *Tracker) RemoveHost(now time.Duration, host *Host) {
 	t.CloseSession(host)
 	t.removeAddresses(host)
 	delete(t.byKey, host.Key)
+	t.unknownInputCount -= host.countUnknownInput()
 	t.hosts[host.Index], host.Index = nil, 0
 	t.addFormerHost(now, host)
 }

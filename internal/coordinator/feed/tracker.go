@@ -54,6 +54,7 @@ type Tracker struct {
 	firstPosition, sentPosition, position uint64
 	sentAt, keysSentAt                    time.Duration // Of the last section for all hosts, and the last with keys.
 	lastSectionTime                       time.Duration // Including replays.
+	pausedSectionTime                     time.Duration // The lastSectionTime at the leader's last long pause.
 	isSectionDue                          bool          // A trace waits for a later section than the last.
 	// Periodic sections go out when the shard time plus Phase is a multiple of the interval, so that those of all shards
 	// share a batch.
@@ -207,7 +208,11 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, ack *model.FeedAck) {
 		t.summary.areWaitsStale = t.summary.areWaitsStale || ack.ExportWait < host.ExportWait
 		t.exceptions.discardUntil(host.recordCoverage(now, ack))
 		t.summary.maxExportWait = max(t.summary.maxExportWait, host.ExportWait)
-		t.markChanged(host)
+		if t.markChanged(host); ack.Time != 0 && ack.Time <= t.pausedSectionTime {
+			// The ack has waited for the leader, so its ages date each loss late by the pause. A replay brings them again.
+			defer t.queueReplay(host)
+			defer t.stopFollowing(host)
+		}
 	}
 	if !ack.IsReplay || host.isSynced {
 		return
@@ -244,6 +249,9 @@ func (t *Tracker) markChanged(host *Host) {
 
 // HandlePause excludes time in which the leader did not run from the hosts' lag, and from their time to reconnect.
 func (t *Tracker) HandlePause(duration time.Duration) {
+	if duration > maxResponsiveLag {
+		t.pausedSectionTime = t.lastSectionTime
+	}
 	if t.summary.refreshedAt < t.resyncEndsAt {
 		t.resyncEndsAt += duration
 	}

@@ -206,8 +206,18 @@ func TestStatusWaitsForTheHostsInputDelay(t *testing.T) {
 	f.runFor(time.Second)
 	f.commitTrigger()
 	f.requireVerdict(t, 5900*time.Millisecond, "waiting")
-	require.True(t, f.facts.HasUnverifiedHost(f.GetExceptions(f.facts.Start, true)))
 	f.requireVerdict(t, 200*time.Millisecond, "verified")
+}
+
+func TestTimeoutListsAnAwaitedHostOnlyIfItLags(t *testing.T) {
+	for lag, expected := range map[time.Duration]bool{0: false, 2 * time.Second: true} {
+		f := newTrackerFixture()
+		f.nextAck.ExportWait, f.nextAck.Backlog = 6*time.Second, lag
+		f.runFor(3 * time.Second)
+		f.commitTrigger()
+		f.requireVerdict(t, 5900*time.Millisecond, "waiting")
+		require.Equal(t, expected, f.facts.HasUnverifiedHost(f.GetExceptions(f.facts.Start, true)), "lag=%v", lag)
+	}
 }
 
 func TestCoverageAppliesOnlyToTheOverlappingPeriod(t *testing.T) {

@@ -14,6 +14,9 @@ import (
 type Overwrites map[model.FeedKey][]string
 
 func (e *Engine) recordReplayedOverwrites(host *feed.Host, ack *model.FeedAck) {
+	if ack.IsReplay && e.tracker.HasAbsence(host) {
+		e.outdatedCount++
+	}
 	if len(ack.Overwritten) == 0 || !ack.IsReplay && host.IsAwaited() {
 		return
 	}

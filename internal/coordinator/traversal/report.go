@@ -97,6 +97,7 @@ func (f *finder) applyRecords(t *trace, index int, received receipt, report *mod
 	}
 	if t.evidence.AddReport(index, received.incarnation, report, readAt) {
 		f.extendPeriod(t, received.sectionTime)
+		t.lastRecordHost = received.host
 	}
 }
 

@@ -100,8 +100,8 @@ type randomSchedule struct {
 	endsAt   time.Duration // Of the last record, trigger or temporary fault.
 	// isLossless says that no fault destroys data, so every trace must end complete.
 	isLossless bool
-	// mayFinishLate says that the leader loses time, to an election, a pause, lost messages or a tiny budget.
-	mayFinishLate bool
+	// leaderFaultEndsAt is the end of the last election, pause, loss of messages or downtime of a coordinator.
+	leaderFaultEndsAt time.Duration
 	// hasOldTriggers says that some triggers follow their request by more than the registry remembers a dead host.
 	hasOldTriggers bool
 }
@@ -121,7 +121,6 @@ func newRandomSchedule(seed uint64, busyTick time.Duration) *randomSchedule {
 	s.maxDelay = []time.Duration{time.Millisecond, 30 * time.Millisecond, 200 * time.Millisecond}[s.random.IntN(3)]
 	s.budget = []int64{1, 4 << 10, 64 << 20, 64 << 20}[s.random.IntN(4)]
 	s.tick = []time.Duration{0, busyTick}[s.random.IntN(2)]
-	s.mayFinishLate = s.budget < 1<<20
 	s.hasOldTriggers = s.drawBool(0.03)
 	inputKindCount := 1 + s.random.IntN(3)
 	for service := range 1 + s.random.IntN(4) {
@@ -227,10 +226,11 @@ func (s *randomSchedule) injectFault() {
 		name   string
 		inject func()
 	}{
-		{"failover", func() { s.mayFinishLate = true; s.electLeader() }},
-		{"leader pause", func() { s.mayFinishLate = true; s.pauseLeader(duration / 4) }},
+		{"failover", func() { s.recordLeaderFault(0); s.electLeader() }},
+		{"leader pause", func() { s.recordLeaderFault(duration / 4); s.pauseLeader(duration / 4) }},
 		{"message loss", func() {
-			s.mayFinishLate, s.lossProbability = true, 0.2*s.random.Float64()
+			s.recordLeaderFault(duration)
+			s.lossProbability = 0.2 * s.random.Float64()
 			s.scheduleAt(s.now+duration, func() { s.lossProbability = 0 })
 			for _, host := range s.hosts {
 				s.recordFault(host, duration)
@@ -238,7 +238,11 @@ func (s *randomSchedule) injectFault() {
 		}},
 		{"gateway kill", func() { s.killCoordinator(duration / 8) }},
 		{"partition", func() { host.setConnected(false); s.scheduleAt(s.now+duration, func() { host.setConnected(true) }) }},
-		{"slow host", func() { host.extraDelay = duration / 8; s.scheduleAt(s.now+duration, func() { host.extraDelay = 0 }) }},
+		{"slow host", func() {
+			host.extraDelay = duration / 8
+			s.faults[host].endsAt = max(s.faults[host].endsAt, s.now+duration+host.extraDelay) // The last delayed message arrives.
+			s.scheduleAt(s.now+duration, func() { host.extraDelay = 0 })
+		}},
 		{"span eviction", func() { host.evictAfterReading(host.evictSpans) }},
 		{"summary eviction", func() { host.evictAfterReading(host.evictSummaries) }},
 		{"fingerprint eviction", func() { host.evictAfterReading(host.evictFingerprints) }},
@@ -272,7 +276,7 @@ func (s *randomSchedule) killCoordinator(downtime time.Duration) {
 	if s.killGateway(index, downtime); s.drawBool(0.5) {
 		s.electLeader()
 	}
-	s.mayFinishLate = true
+	s.recordLeaderFault(downtime)
 }
 
 // overwriteAfterAcceptance sometimes kills all coordinators right after an acceptance, and wraps every ring.
@@ -286,11 +290,16 @@ func (s *randomSchedule) overwriteAfterAcceptance() {
 		s.killGateway(index, downtime)
 	}
 	s.electLeader()
+	s.recordLeaderFault(downtime)
 	for _, host := range s.hosts {
 		s.recordFault(host, downtime)
-		s.mayFinishLate, s.faults[host].mayHaveLostSpans = true, true
+		s.faults[host].mayHaveLostSpans = true
 		host.evictAfterReading(host.evictSpans)
 	}
+}
+
+func (s *randomSchedule) recordLeaderFault(duration time.Duration) {
+	s.leaderFaultEndsAt = max(s.leaderFaultEndsAt, s.now+duration)
 }
 
 func (s *randomSchedule) recordFault(host *simulatedHost, duration time.Duration) {
@@ -344,6 +353,23 @@ func (s *randomSchedule) drainHost(host *simulatedHost) {
 			host.leaveFleet(lastSpanAt)
 		}
 	})
+}
+
+// Each seed listed a host that had no fault during the request.
+func TestHostWithNoFaultIsNotListed(t *testing.T) {
+	for name, seeds := range map[string][]uint64{
+		"record shortly before the timeout":     {33559, 35022, 710006972, 710016851, 720006409, 730022127},
+		"loss reported to a paused leader":      {93207509},
+		"election before the first record":      {94248305},
+		"message that a slow host still awaits": {710014357},
+		"fault before the request":              {94512448},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, seed := range seeds {
+				checkSchedule(t, seed, getBusyTick(seed))
+			}
+		})
+	}
 }
 
 func TestHostStaysListedAfterTheLateWindow(t *testing.T) {

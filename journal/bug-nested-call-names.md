@@ -1,0 +1,12 @@
+# W31: a database child hides an absent callee, and a search domain makes a nested call look like another one
+
+A model that tested the first fix on the real programs, and wrote none of the code, found both.
+
+- **Symptom:** A Redis span below a producer or RPC span with no address resolved that span, so a partial trace was `complete`. An RPC span to `ledger`
+  with an HTTP child to `ledger.payments.svc` was `call_unresolved` in a whole trace.
+- **Cause:** A child that expects no callee counted as another call only if its parent had an address. Host names were compared exactly.
+- **Fix:** A child that expects no callee never resolves its parent. A name equals the same name with further DNS labels.
+- **Test:** Three cases of `TestGapsOfUncountedSpans`.
+- **Cost:** A client span with no address, whose only child calls a declared destination, now needs a declaration of its own, by scope or attribute.
+- **Remains:** A nested call with no address, or with its parent's, passes for a lower layer: both forms have the same spans. An alias that
+  shares no prefix, such as an IP address, gives `call_unresolved`, which is the lesser fault.

@@ -1,0 +1,11 @@
+# V1, V2: the oracle of `TestSimulation` excused what the system did
+
+Models that reviewed the tests, and wrote none of the code, found it.
+
+- **Symptom:** Any healthy host could be `unreachable` after a late record, one election lifted the 40 s for the whole run, an expired host needed no entry even after its return,
+  and the failing seeds were in no test.
+- **Fix:** An `unreachable` entry always needs a fault. The 40 s are extended only to 14 s after the end of a fault of the leader, as the schedule injected it. A host that
+  returns in the late window must be listed if its span is absent. `TestHostWithNoFaultIsNotListed` runs the seeds.
+- **Allowances, all from the workload:** From 38 s on, within 8 s of a record, a host of the request may be `still_running`, and that revision need not list a span that
+  ended after the trigger and within its host's export wait. Neither holds for the last revision. A `complete` trace may become `incomplete` by listing a host that lost data and was outside the fleet.
+- **Remains:** A budget under 1 MiB still lifts the 40 s, as documented, and a trace with no dated record need not list a loss that precedes the late window (W24).
