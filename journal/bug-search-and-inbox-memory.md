@@ -6,8 +6,10 @@
 
 **Cause.** Each result kept all search terms of its trace, and each search kept table columns for every shard, with no reservation. Readers added reports to the inbox however far the event loop was behind.
 
-**Fix.** Results drop attribute and operation terms, a search reserves 2 KiB per result, and only running tasks hold columns. The same searches now take 69 MiB. From memory load 1, a reader that has added reports to an inbox of over 1 MiB waits until the loop takes them.
+**Fix.** Results drop attribute and operation terms, a search reserves 2 KiB per result, and only running tasks hold columns. The same searches now take 69 MiB. From memory load 1, an inbox of over 1 MiB takes reports without their inline data, which the engine then fetches within its budget. A reader waits only once the messages without span data exceed a further 1 MiB.
 
-**Test.** `TestSearchResultsHoldNoAttributeTerms`, `TestInboxIsBoundedWhileMemoryIsShort`.
+**Test.** `TestSearchResultsHoldNoAttributeTerms`, `TestInboxBoundsInlineDataWithoutDelayingItsReader`, `TestInboxIsBoundedWhileMemoryIsShort`.
 
-**Cost.** A search can get 429. While a reader waits, the other messages of its connection wait too. Speed was not measured. The reservation is an estimate, which a trace with hundreds of services or trigger names exceeds.
+**Cost.** A search can get 429. Removed data is sent twice. Speed was not measured. The reservation is an estimate, which a trace with hundreds of services or trigger names exceeds.
+
+**A failed attempt.** The first bound made a reader wait after any report, so triggers and acks on its connection waited behind span data.

@@ -53,6 +53,8 @@ type Options struct {
 	ReplayBytesPerSecond int64
 	// GetMemoryLoad returns admission.Backlog.MemoryLoad.
 	GetMemoryLoad func() float64
+	// MemoryLimitBytes is the value of --memory-limit, or zero for no limit.
+	MemoryLimitBytes int64
 	// LeaderCount counts the node's running collectors, which share its budget for span data.
 	LeaderCount *atomic.Int64
 	Metrics     *Metrics
@@ -95,14 +97,14 @@ func (c *Collector) Stop() {
 	c.intake.close()
 }
 
-// HandleMessages handles agents' trigger requests, reports and feed acks. After reports it may wait for the event loop, which
-// stops the caller from reading more of them.
+// HandleMessages handles agents' trigger requests, reports and feed acks. It waits for the event loop only if that is far
+// behind with messages that have no span data.
 func (c *Collector) HandleMessages(messages []hub.Message) {
-	if c.inbox.addMessages(messages) < len(messages) {
+	if c.inbox.addMessages(messages, c.intake.options.GetMemoryLoad) < len(messages) {
 		c.intake.submitRequests(messages)
 	}
 	if slices.ContainsFunc(messages, func(message hub.Message) bool { return message.Type == wire.TypeReport }) {
-		c.inbox.waitForCapacity(c.stopped, c.intake.options.GetMemoryLoad)
+		c.inbox.waitForCapacity(c.stopped)
 	}
 }
 
