@@ -16,6 +16,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/backup"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 var historyTraceID = model.TraceID{1}
@@ -107,9 +108,13 @@ func TestRestoreAfterLossOfFirstRevision(t *testing.T) {
 	}
 	require.Equal(t, "incomplete [b] [store]", cluster.describeHistory(historyTraceID))
 	require.Equal(t, "incomplete [] [store]", cluster.describeHistory(otherID))
+	shard := cluster.getLeaderShard()
+	testutil.WaitUntil(t, "the index has no row of the erased segments", func() bool {
+		return shard.purger.tableRewriteCount.Load() == shard.getCatalog().RewriteCount
+	})
 	headers, err := cluster.getLeaderShard().Search(t.Context(), model.Query{Status: model.StatusIncomplete, ConfirmedLoss: new(true)})
 	require.NoError(t, err)
-	require.Len(t, headers, 2)
+	require.Len(t, headers, 1)
 	cluster.restoreBackup(directory)
 	require.Equal(t, "complete [a b] []", cluster.describeHistory(historyTraceID))
 	require.Equal(t, "incomplete [a] [store]", cluster.describeHistory(otherID))
