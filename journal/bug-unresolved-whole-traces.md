@@ -6,7 +6,7 @@
 - **Cause:** No client acknowledged a local producer, and the plug-ins skipped links within one trace. `retracehttp` took a call with no `GetConn` for
   one that may have been sent.
 - **Fix:** A consumer acknowledges every link, and a child an ended producer that was not injected. Such a producer's call has its span ID as the call ID,
-  and a link that is not remote matches only that ID. `retracehttp` expects no callee if an `http.Transport` had no connection, or if the context had
+  and a link that is not remote matches only that ID. `retracehttp` expects no callee if the request was invalid, or if the context had
   expired beforehand. With no cluster key, all four clients send a version 1 breadcrumb with a zero host, which every release matches by its call ID.
 - **Test:** Two shared vectors, a case of `TestEdgeCases`, `TestConsumerInTheSameProcessIsTheCallee`, `TestExpiredContextExpectsNoCallee`,
   `TestCallBeforeTheFirstConnectionIsMatchedByID` and `TestCallWithoutTokenSendsItsID`.

@@ -31,6 +31,8 @@ type Call struct {
 	provider *Provider
 	external bool
 	claimed  atomic.Bool
+	// isOverwritten says that a child span has reused id.
+	isOverwritten atomic.Bool
 
 	mutex           sync.Mutex
 	visit           *sharedVisit // Set from the injection until the call is finished.

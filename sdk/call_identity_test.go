@@ -2,17 +2,21 @@ package sdk_test
 
 import (
 	"context"
+	"io"
 	"maps"
+	"net/http"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/contrib/instrumentation/net/http/otelhttp"
 	"go.opentelemetry.io/otel/propagation"
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/shmqueue/queuetest"
 	"github.com/dalmora-pay/retrace/sdk"
+	"github.com/dalmora-pay/retrace/sdk/retracehttp"
 )
 
 func TestLocalLinkMatchesOnlyAnUninjectedProducer(t *testing.T) {
@@ -71,4 +75,41 @@ func TestCallBeforeTheFirstConnectionIsMatchedByID(t *testing.T) {
 	callee.recordSpan(callee.Propagator().Extract(t.Context(), carrier))
 	call := caller.checkCalls(t, messageCall)[0]
 	callee.checkVisits(t, model.Visit{CallID: call.ID, ParentSpanID: call.SpanID, Flags: model.VisitRemoteParent})
+}
+
+type failingTransport struct{}
+
+func (failingTransport) RoundTrip(*http.Request) (*http.Response, error) {
+	return nil, io.ErrUnexpectedEOF
+}
+
+func TestFailedCallExpectsACalleeUnlessItIsInvalid(t *testing.T) {
+	base := new(http.Transport)
+	base.RegisterProtocol("socket", failingTransport{})
+	for _, test := range []struct {
+		method, url, header string
+		expected            model.CallFlags
+	}{
+		{"GET", "socket://127.0.0.1:1", "", 0},
+		{"GET", "unknown://127.0.0.1:1", "", model.CallNoCallee},
+		{"GET", "http:///path", "", model.CallNoCallee},
+		{"GET", "http://127.0.0.1:1", "\n", model.CallNoCallee},
+		{"G T", "http://127.0.0.1:1", "", model.CallNoCallee},
+	} {
+		h := startHost(t, "host")
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, test.url, nil)
+		require.NoError(t, err)
+		request.Method, request.Header["Name"] = test.method, []string{test.header}
+		_, err = retracehttp.NewTransport(h.Provider, base).RoundTrip(request) //nolint:bodyclose // There is no response.
+		require.Error(t, err)
+		h.checkCalls(t, model.Call{Flags: test.expected})
+	}
+}
+
+func TestSecondLayerBelowATrackedCallKeepsItDirect(t *testing.T) {
+	caller, callee := startHost(t, "caller"), startHost(t, "callee")
+	server := callee.serveHTTP(t, respondEmpty)
+	base := otelhttp.NewTransport(server.Client().Transport, caller.getStockOptions()...)
+	require.NoError(t, sendRequest(t.Context(), retracehttp.NewTransport(caller.Provider, base), server))
+	checkMatchedCall(t, caller, callee, newDirectCall(callee))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -41,8 +42,9 @@ func TestInjectedRequestThatIsSentTwiceMakesTwoCalls(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 	}
-	calls := caller.checkCalls(t, model.Call{}, newDirectCall(callee))
-	callee.checkVisits(t, model.Visit{CallID: calls[0].ID, Caller: caller.GetHost()}, model.Visit{CallID: calls[1].ID, Caller: caller.GetHost()})
+	calls := caller.checkCalls(t, messageCall, newDirectCall(callee), newDirectCall(callee))
+	callee.checkVisits(t, model.Visit{CallID: calls[1].ID, Caller: caller.GetHost()}, model.Visit{CallID: calls[2].ID, Caller: caller.GetHost()})
+	require.True(t, slices.ContainsFunc(caller.agent.WaitForVisits().Events, func(event model.Event) bool { return event.Visit.CallID == calls[0].ID }))
 }
 
 func TestExternalDestinationGetsNoEarlierBreadcrumb(t *testing.T) {

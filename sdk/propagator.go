@@ -28,8 +28,6 @@ const (
 	// A receiver may drop members of a tracestate above these limits of W3C Trace Context.
 	maxTraceStateMembers = 32
 	maxTraceStateLength  = 512
-
-	maxOverwrittenCalls = 1024 // Remembered for one span.
 )
 
 // These let several goroutines extract from one message, although Extract writes to it.
@@ -142,7 +140,7 @@ func (p *propagator) recordInjection(ctx context.Context, current trace.Span, ca
 	tracked, _ := ctx.Value(trackedCallKey{}).(*Call)
 	call := OutboundCall{SpanID: current.SpanContext().SpanID(), Route: RouteMessage}
 	if local, isLocal := current.(*span); isLocal {
-		call.ID, call.Route = p.claimInjectedCall(local, carrier), local.markInjected(tracked == nil)
+		call.ID, call.Route = p.resolveOverwrittenCall(local, tracked, carrier), local.markInjected(tracked == nil)
 	}
 	if tracked != nil && tracked.external && tracked.claimExternal(call.SpanID, carrier) {
 		call.Route = RouteExternal
@@ -186,25 +184,27 @@ func (s *span) markInjected(readsAddress bool) Route {
 	return route
 }
 
-// claimInjectedCall returns the call that the parent of local has injected into carrier, or zero. A second layer of
-// instrumentation overwrites that breadcrumb, and a new ID would leave its call unmatched. Only the first such injection
-// gets the ID: a further one is another request with the same headers.
-func (p *propagator) claimInjectedCall(local *span, carrier propagation.TextMapCarrier) CallID {
+// resolveOverwrittenCall handles a second layer of instrumentation, which overwrites the breadcrumb that the parent of
+// local has injected into carrier. If that is the breadcrumb of tracked, it returns its ID once, because Finish describes the
+// request. Otherwise it returns zero, and records an empty visit for the earlier call, which was probably never sent. The new
+// call has its own ID, so a callee of the earlier one does not stand for it.
+func (p *propagator) resolveOverwrittenCall(local *span, tracked *Call, carrier propagation.TextMapCarrier) CallID {
 	injected, parent := extractSpanContext(carrier), local.getLocalParent()
 	if parent == nil || injected.SpanID() != parent.id {
 		return 0
 	}
-	id := p.provider.readVisit(injected).CallID
-	parent.mutex.Lock()
-	defer parent.mutex.Unlock()
-	if parent.overwrittenCalls[id] {
-		return 0
+	inbound := p.provider.readVisit(injected)
+	switch {
+	case inbound.CallID == 0:
+	case tracked != nil && tracked.isPendingIn(carrier, parent.id):
+		if !tracked.isOverwritten.Swap(true) { // A further injection is another request with the same headers.
+			return inbound.CallID
+		}
+	default:
+		visit := p.provider.startVisit(local.visit.traceID, inbound)
+		visit.End()
 	}
-	if parent.overwrittenCalls == nil || len(parent.overwrittenCalls) == maxOverwrittenCalls {
-		parent.overwrittenCalls = map[CallID]bool{}
-	}
-	parent.overwrittenCalls[id] = true
-	return id
+	return 0
 }
 
 func extractSpanContext(carrier propagation.TextMapCarrier) trace.SpanContext {

@@ -19,17 +19,16 @@ const (
 )
 
 // span implements trace.Span. It is never pooled, because a context may refer to it after its end.
-// It fills one 64-byte size class: anything that is not needed after End belongs in spanBuilder. After End it refers to
+// It fits one 64-byte size class: anything that is not needed after End belongs in spanBuilder. After End it refers to
 // neither its parent nor a context, which a chain of jobs would keep alive without limit.
 type span struct {
 	embedded.Span
 	visit *sharedVisit
 	id    trace.SpanID
 
-	mutex            sync.Mutex
-	builder          *spanBuilder    // Nil after End.
-	overwrittenCalls map[CallID]bool // The calls of this span whose ID a child has reused.
-	expectsConsumer  bool            // It is a producer span that recorded a call at its end, with no injection.
+	mutex           sync.Mutex
+	builder         *spanBuilder // Nil after End.
+	expectsConsumer bool         // It is a producer span that recorded a call at its end, with no injection.
 }
 
 func (s *span) SpanContext() trace.SpanContext {

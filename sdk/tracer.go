@@ -95,7 +95,9 @@ func (p *Provider) acknowledgeCall(caller trace.SpanContext, kind trace.SpanKind
 }
 
 // getLocalCallID returns the ID of the call that a producer span records if it ends with no injection.
-func getLocalCallID(producer trace.SpanID) CallID { return CallID(binary.BigEndian.Uint64(producer[:])) }
+func getLocalCallID(producer trace.SpanID) CallID {
+	return CallID(binary.BigEndian.Uint64(producer[:]))
+}
 
 type tracer struct {
 	embedded.Tracer

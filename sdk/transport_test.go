@@ -171,12 +171,14 @@ func TestHTTPExternalDestinationGetsNoBreadcrumb(t *testing.T) {
 	caller.checkVisits(t, model.Visit{Flags: model.VisitRoot})
 }
 
-func TestStockOtelHTTPInTwoLayersMakesOneCall(t *testing.T) {
+func TestStockOtelHTTPInTwoLayersLeavesNoUnmatchedCall(t *testing.T) {
 	caller, callee := startHost(t, "caller"), startHost(t, "callee")
 	server := startHTTPServer(t, otelhttp.NewHandler(http.HandlerFunc(respondEmpty), "serve", callee.getStockOptions()...))
 	transport := otelhttp.NewTransport(otelhttp.NewTransport(server.Client().Transport, caller.getStockOptions()...), caller.getStockOptions()...)
 	require.NoError(t, sendRequest(t.Context(), transport, server))
-	checkMatchedCall(t, caller, callee, model.Call{})
+	calls := caller.checkCalls(t, model.Call{}, model.Call{})
+	caller.checkVisits(t, model.Visit{Flags: model.VisitRoot}, model.Visit{CallID: calls[0].ID, Caller: caller.GetHost()})
+	callee.checkVisits(t, model.Visit{CallID: calls[1].ID, Caller: caller.GetHost()})
 }
 
 func TestCallWithoutResponseNamesSocketPeer(t *testing.T) {

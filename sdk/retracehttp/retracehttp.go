@@ -9,6 +9,7 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"go.opentelemetry.io/contrib/instrumentation/net/http/otelhttp"
@@ -42,8 +43,6 @@ func NewHandler(provider *sdk.Provider, handler http.Handler, operation string, 
 type transport struct {
 	provider *sdk.Provider
 	traced   http.RoundTripper
-	// isStandard says that the base is an http.Transport, which reports every connection.
-	isStandard bool
 }
 
 // NewTransport replaces otelhttp.NewTransport. A nil base means http.DefaultTransport.
@@ -51,8 +50,7 @@ func NewTransport(provider *sdk.Provider, base http.RoundTripper, options ...ote
 	if base == nil {
 		base = http.DefaultTransport
 	}
-	_, isStandard := base.(*http.Transport)
-	return &transport{provider: provider, isStandard: isStandard, traced: otelhttp.NewTransport(base, addProviderOptions(provider, options)...)}
+	return &transport{provider: provider, traced: otelhttp.NewTransport(base, addProviderOptions(provider, options)...)}
 }
 
 func (t *transport) RoundTrip(request *http.Request) (response *http.Response, err error) {
@@ -69,13 +67,20 @@ func (t *transport) RoundTrip(request *http.Request) (response *http.Response, e
 			call.Finish(response.Header.Values(sdk.CalleeHeader))
 			// A reverse proxy would copy the header into its own response, where it describes another call.
 			response.Header.Del(sdk.CalleeHeader)
-		case t.isStandard || reportsConnections.Load() || wasExpired && errors.Is(err, context.Cause(ctx)):
+		case reportsConnections.Load() || wasExpired && errors.Is(err, context.Cause(ctx)) || isInvalidRequest(err):
 			call.FinishFailed()
 		default:
 			call.Finish(nil)
 		}
 	}()
 	return t.traced.RoundTrip(request.WithContext(ctx))
+}
+
+// isInvalidRequest recognizes the errors with which http.Transport refuses a request before it asks for a connection. They
+// have no type. Any other error may come from a transport of RegisterProtocol, which need not report its connections.
+func isInvalidRequest(err error) bool {
+	prefixes := []string{"net/http: invalid header ", "net/http: invalid trailer ", "net/http: invalid method ", "unsupported protocol scheme ", "http: no Host "}
+	return err != nil && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(err.Error(), prefix) })
 }
 
 // getDestination returns "host:port".

@@ -110,7 +110,7 @@ func (d *deployment) restartService(t *testing.T, name string, edit func(*stack.
 	original := *service
 	restart := func(edit func(*stack.Service)) {
 		service.Process.Stop()
-		if service.Tracing == stack.Plugin { // SIGINT may end the service without its exit handlers.
+		if service.Language == stack.Node && service.Tracing == stack.Plugin { // SIGINT ends Node.js without its exit handlers.
 			time.Sleep(killedProcessLossDuration)
 		}
 		edit(service)

@@ -82,3 +82,32 @@ func TestProbeTimeoutSendsNoStockCopy(t *testing.T) {
 		require.Zero(t, counter.spanCount.Load())
 	})
 }
+
+func TestJavaRequestAfterTheSDKHasAVisitWithNoEnd(t *testing.T) {
+	runForLoaders(t, []loader{javaAgentLoader, javaSDKLoader}, func(t *testing.T, l loader) {
+		agent := startMockAgent(t)
+		driver := l.startDriver(t, agent)
+		driver.runCommand(t, command{Op: "serve_after_shutdown", Headers: buildInboundHeaders("retrace=" + inboundBreadcrumb)})
+		driver.waitForExit(t)
+		actual := agent.takeExports(t, func(e exports) bool { return len(e.filterRecords("C "+inboundTraceID)) > 0 })
+		require.Len(t, actual.filterRecords("S "+inboundTraceID), 2, "the extraction and the injection")
+		require.Empty(t, actual.filterRecords("E "+inboundTraceID))
+	})
+}
+
+func TestReplacedGlobalPropagatorRecordsEachCallOnce(t *testing.T) {
+	runForLoaders(t, []loader{pythonLoader, nodeLoader}, func(t *testing.T, l loader) {
+		agent := startMockAgent(t)
+		driver := l.startDriver(t, agent)
+		driver.waitForToken(t, agent)
+		for _, name := range []string{"extend", "replace"} { // Only Python can extend the global propagator.
+			driver.runCommand(t, command{Op: "replace_propagator", Name: name})
+			driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindServer})
+			actual := driver.runCommand(t, command{Op: "inject", Span: "a"})["tracestate"]
+			driver.runCommand(t, command{Op: "end", Span: "a"})
+			records := agent.takeExports(t, func(e exports) bool { return len(e.filterRecords("E")) > 0 }).records
+			require.Regexp(t, "^E .* root 2 1 1$", records[len(records)-1], name)
+			require.Contains(t, actual, strings.Fields(records[1])[2], name)
+		}
+	})
+}

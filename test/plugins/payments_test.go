@@ -100,8 +100,12 @@ func (d *deployment) waitForLog(t *testing.T, service, text string) {
 }
 
 func (d *deployment) checkKilledServices(t *testing.T) {
-	ids := map[string]client.TraceID{}
+	var earlierEntries []string // The entry of an edge service does not bound the period, which thus covers the earlier kills.
+	lateID := d.requirePayment(t, "card=declined&broker_delay_ms=60000", http.StatusPaymentRequired)
 	for _, name := range stack.ServiceNames {
+		if name == "receipts" { // Its kill could lose the spans of that consumer.
+			t.Run("late consumer", func(t *testing.T) { d.checkConsumerAfterKills(t, lateID) })
+		}
 		id, traceParent := generateTraceParent()
 		var request sync.WaitGroup
 		request.Go(func() { _, _, _ = d.SendPayment(t.Context(), name+"_delay_ms=600000", traceParent) }) // The kill fails it.
@@ -115,9 +119,6 @@ func (d *deployment) checkKilledServices(t *testing.T) {
 		d.triggerTrace(t, id)
 		require.NoError(t, d.StartService(t.Context(), service))
 		<-lossEnded
-		ids[name] = id
-	}
-	for name, id := range ids {
 		expectedEntries := []string{name + " still_running"}
 		if name != "ledger" { // A plug-in that sends no final export leaves a loss interval.
 			expectedEntries = []string{name + " spans_dropped"}
@@ -125,17 +126,46 @@ func (d *deployment) checkKilledServices(t *testing.T) {
 		if name == "checkout" { // The span that would count as the root is absent.
 			expectedEntries = slices.Insert(expectedEntries, 0, "checkout parent_not_found")
 		}
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) { // It precedes the next kill, which the period of an unfinished trace would cover too.
 			d.waitForTrace(t, id, func(trace *client.Trace) error {
 				require.Equal(t, client.StatusIncomplete, trace.Status)
-				// The entry of an edge service does not bound the period, which thus covers the earlier kills of other plug-ins.
-				trace.Missing = slices.DeleteFunc(trace.Missing, func(entry client.Missing) bool {
-					return entry.Host != name && slices.Contains(pluginServiceNames, entry.Host) && entry.Reason == "spans_dropped" && !entry.Confirmed
-				})
+				if actual := removeEntriesOfOtherHosts(trace, name); !slices.Equal(slices.Sorted(slices.Values(earlierEntries)), actual) {
+					return fmt.Errorf("expected the entries %q for other hosts, actual %q", earlierEntries, actual)
+				}
 				return expectMissing(expectedEntries...)(trace)
 			})
 		})
+		if name != "ledger" {
+			earlierEntries = append(earlierEntries, name+" spans_dropped confirmed=false")
+		}
 	}
+}
+
+// removeEntriesOfOtherHosts returns the removed entries of trace.Missing, sorted.
+func removeEntriesOfOtherHosts(trace *client.Trace, host string) (removed []string) {
+	trace.Missing = slices.DeleteFunc(trace.Missing, func(entry client.Missing) bool {
+		if entry.Host != host {
+			removed = append(removed, fmt.Sprintf("%s %s confirmed=%t", entry.Host, entry.Reason, entry.Confirmed))
+		}
+		return entry.Host != host
+	})
+	slices.Sort(removed)
+	return removed
+}
+
+// checkConsumerAfterKills expects every span of a payment whose period has the kill of checkout, and possibly later kills.
+func (d *deployment) checkConsumerAfterKills(t *testing.T, id client.TraceID) {
+	trace := d.waitForTrace(t, id, func(trace *client.Trace) error {
+		for name, expected := range paymentSpanCounts {
+			if !slices.ContainsFunc(trace.Hosts, func(host client.Host) bool { return host.Host == name && host.SpanCount >= expected }) {
+				return fmt.Errorf("expected %d spans of %s, actual %+v", expected, name, trace.Hosts)
+			}
+		}
+		return nil
+	})
+	require.Subset(t, []string{"risk spans_dropped confirmed=false", "authorizer spans_dropped confirmed=false"}, removeEntriesOfOtherHosts(trace, "checkout"))
+	require.NoError(t, expectMissing("checkout spans_dropped")(trace))
+	require.False(t, trace.Missing[0].Confirmed)
 }
 
 func (d *deployment) checkQueueOverflow(t *testing.T, name string) {

@@ -11,6 +11,8 @@ const { VisitProcessor } = require('./visits');
 
 /** @import { NodeSDK, tracing } from '@opentelemetry/sdk-node' */
 
+const IDLE_PROCESSOR = { onStart() {}, onEnd() {}, async forceFlush() {}, async shutdown() {} };
+
 /** @param {string} name */
 const readVariable = (name) => process.env[name]?.trim() || undefined;
 
@@ -28,7 +30,7 @@ function ensureProvider(sdk) {
   const options = sdk['_configuration'];
   const isEmpty = hasConfiguredProcessors(sdk) ? options.spanProcessors?.length === 0 : /^none\s*(,|$)/.test(readVariable('OTEL_TRACES_EXPORTER') ?? '');
   if (!isEmpty) return;
-  const spanProcessors = [{ onStart() {}, onEnd() {}, async forceFlush() {}, async shutdown() {} }];
+  const spanProcessors = [IDLE_PROCESSOR];
   sdk['_configuration'] = { ...options, spanProcessors };
   Reflect.set(sdk, '_tracerProviderConfig', { ...options, spanProcessors }); // Older versions read this copy.
 }
@@ -64,8 +66,12 @@ function attachPlugin(sdk, config) {
   }
   tracerOptions.sampler = createRecordingSampler(tracerOptions.sampler);
   for (const tracer of provider._tracers.values()) tracer._sampler = tracerOptions.sampler;
-  provider._activeSpanProcessor._spanProcessors = [...stockProcessors, processor];
-  globals.propagation &&= new BreadcrumbPropagator(globals.propagation, processor, agent);
+  const wrapPropagator = () => {
+    if (!(globals.propagation instanceof BreadcrumbPropagator)) globals.propagation &&= new BreadcrumbPropagator(globals.propagation, processor, agent);
+  };
+  wrapPropagator();
+  // The API has no hook for a service that replaces the global propagator.
+  provider._activeSpanProcessor._spanProcessors = [...stockProcessors, processor, { ...IDLE_PROCESSOR, onStart: wrapPropagator }];
   Reflect.set(globalThis, Symbol.for('retrace.exporter'), exporter);
   process.once('beforeExit', () => void exporter.flushBeforeExit());
   process.once('exit', () => exporter.flushAtExit());

@@ -98,8 +98,8 @@ class BreadcrumbPropagator {
     const span = trace.getSpan(context);
     if (span && !context.getValue(SUPPRESS_TRACING_KEY) && isSpanContextValid(span.spanContext())) {
       const { spanId } = span.spanContext();
-      const { callId, kind } = this.#processor.recordCall(span, previousHeaders);
       const { token, externalAddresses } = this.#agent;
+      const { callId, kind } = this.#processor.recordCall(span, previousHeaders, token);
       // With no token, the call of a client span is matched by its span alone.
       if ((token || kind !== CLIENT) && !(externalAddresses && matchAddress(externalAddresses, span))) {
         const breadcrumb = token ? `2:${spanId}:${callId}:${token}${kind === CLIENT ? '' : ':m'}` : formatBreadcrumbWithoutHost(spanId, callId);

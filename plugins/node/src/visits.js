@@ -26,11 +26,11 @@ const { generateId } = require('./ids');
  * @property {string} spanId
  * @property {boolean} isOpen
  * @property {boolean} isCovered
- * @property {boolean} isOverwritten A descendant has reused callId.
+ * @property {boolean} isOverwritten A descendant has overwritten the injection of callId.
  */
 
 const TRACE_STATE_KEY = 'retrace';
-const [INTERNAL, CLIENT, PRODUCER, CONSUMER] = [1, 3, 4, 5]; // OTLP span kinds, which are the API's plus 1.
+const [INTERNAL, SERVER, CLIENT, PRODUCER, CONSUMER] = [1, 2, 3, 4, 5]; // OTLP span kinds, which are the API's plus 1.
 const BREADCRUMB = Symbol('retrace.breadcrumb');
 const STATE = Symbol('retrace.state');
 
@@ -117,14 +117,15 @@ class VisitProcessor {
    * Records that `span` is injected.
    * @param {TrackedSpan} span
    * @param {string | undefined} previousHeaders The trace context in the carrier, or undefined if it cannot be read.
+   * @param {string} token Empty if the agent has none.
    * @returns {{callId: string, kind: number}}
    */
-  recordCall(span, previousHeaders) {
+  recordCall(span, previousHeaders, token) {
     const state = span[STATE];
     const kind = state?.kind ?? INTERNAL;
     const { traceId, spanId } = span.spanContext();
     if (state?.visit.openCount) {
-      const callId = this.#assignCallId(state, previousHeaders);
+      const callId = this.#assignCallId(state, previousHeaders, token);
       this.#writeCall(state.visit, callId, spanId, kind);
       return { callId, kind };
     }
@@ -148,8 +149,9 @@ class VisitProcessor {
   /**
    * @param {SpanState} state
    * @param {string | undefined} previousHeaders
+   * @param {string} token
    */
-  #assignCallId(state, previousHeaders) {
+  #assignCallId(state, previousHeaders, token) {
     const { ancestor } = state;
     let callId = overwritesCall(previousHeaders, state) ? state.callId : '';
     state.isCovered = true;
@@ -157,8 +159,11 @@ class VisitProcessor {
       ancestor.isCovered = true;
       const canReuse = !state.callId && ancestor.isOpen && !ancestor.isOverwritten;
       if (canReuse && state.kind === CLIENT && ancestor.kind === CLIENT && overwritesCall(previousHeaders, ancestor)) {
-        callId = ancestor.callId;
         ancestor.isOverwritten = true;
+        // A callee of the earlier call must not stand for this one.
+        const breadcrumb = ` 2:${ancestor.spanId}:${ancestor.callId}:${token}`;
+        if (token && previousHeaders !== undefined) this.#writeEmptyVisit(state.visit.traceId, ancestor.spanId, SERVER, breadcrumb);
+        else callId = ancestor.callId;
       }
     }
     if (!callId) {
@@ -186,7 +191,17 @@ class VisitProcessor {
   #acknowledgeCall({ traceId, spanId, isRemote }, breadcrumb) {
     // A context that no propagator extracted is the callee of no injection.
     if (!breadcrumb && !isRemote) breadcrumb = ` ${formatBreadcrumbWithoutHost(spanId, spanId)}`;
-    this.#exporter.addRecord(`E ${traceId} ${generateId()} ${spanId} ${CONSUMER} 0 0${breadcrumb}\n`);
+    this.#writeEmptyVisit(traceId, spanId, CONSUMER, breadcrumb);
+  }
+
+  /**
+   * @param {string} traceId
+   * @param {string} parentId
+   * @param {number} kind
+   * @param {string} breadcrumb
+   */
+  #writeEmptyVisit(traceId, parentId, kind, breadcrumb) {
+    this.#exporter.addRecord(`E ${traceId} ${generateId()} ${parentId} ${kind} 0 0${breadcrumb}\n`);
   }
 
   /**

@@ -3,6 +3,7 @@
 import os
 
 from opentelemetry import propagate, trace
+from opentelemetry.propagators.textmap import TextMapPropagator
 from opentelemetry.sdk.trace import SpanProcessor, Tracer, TracerProvider
 from opentelemetry.sdk.trace.sampling import Sampler
 
@@ -25,8 +26,21 @@ def attach_plugin() -> TriggerClient:
     processor = VisitProcessor(exporter)
     _wrap_samplers(provider)
     provider.add_span_processor(processor)
-    propagate.set_global_textmap(BreadcrumbPropagator(propagate.get_global_textmap(), processor, agent))
+    _wrap_propagators(processor, agent)
     return TriggerClient(agent, exporter)
+
+
+def _wrap_propagators(processor: VisitProcessor, agent: Agent) -> None:
+    """Wrap the present and future global propagators. A service may have imported `set_global_textmap` already."""
+    get_global_textmap = propagate.get_global_textmap
+
+    def get_wrapped_textmap() -> TextMapPropagator:
+        if type(current := get_global_textmap()) is not BreadcrumbPropagator:
+            propagate.set_global_textmap(current := BreadcrumbPropagator(current, processor, agent))
+        return current
+
+    get_wrapped_textmap()
+    propagate.get_global_textmap = get_wrapped_textmap
 
 
 def _wrap_exporters(provider: TracerProvider, agent: Agent) -> None:

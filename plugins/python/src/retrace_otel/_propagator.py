@@ -21,6 +21,10 @@ _KEPT_SUFFIX = ":k"
 _MEMBER_PATTERN = re.compile(rf"(?:^|,)\s*{TRACE_STATE_KEY}=([!-+\--~]{{0,256}})[^,]*")
 
 
+class _DelegateHeaders(dict[str, Any]):
+    """The carrier of an injection that a BreadcrumbPropagator records."""
+
+
 class _TraceStateOverride(Getter[Any]):
     def __init__(self, delegate: Getter[Any], trace_state: str) -> None:
         self._delegate = delegate
@@ -44,14 +48,17 @@ class BreadcrumbPropagator(TextMapPropagator):
         return self._delegate.fields | {"tracestate"}
 
     def inject(self, carrier: Any, context: Context | None = None, setter: Setter[Any] = default_setter) -> None:
-        headers: dict[str, Any] = {}  # Some setters append, so each header is set only once.
+        if type(carrier) is _DelegateHeaders:  # The service has made this propagator a part of its global one.
+            self._delegate.inject(carrier, context, setter)
+            return
+        headers = _DelegateHeaders()  # Some setters append, so each header is set only once.
         self._delegate.inject(headers, context)
         span = trace.get_current_span(context)
         span_context = span.get_span_context()
         other_members = headers["tracestate"] = _remove_member(headers.get("tracestate", ""))
         if span_context.is_valid:
             span_id = f"{span_context.span_id:016x}"
-            call_id, kind = self._processor.record_call(span_context, span_id, carrier)
+            call_id, kind = self._processor.record_call(span_context, span_id, carrier, self._agent.token)
             if (breadcrumb := self._format_breadcrumb(span_id, call_id, kind)) and not self._is_external(span):
                 member = f"{TRACE_STATE_KEY}={breadcrumb}"
                 header = f"{member},{other_members}" if other_members else member

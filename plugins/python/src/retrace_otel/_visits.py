@@ -58,7 +58,7 @@ class _SpanState:
         self.call_id = self.span_id = ""  # Of the latest injection.
         self.is_open = True
         self.is_covered = False
-        self.is_overwritten = False  # A descendant has reused call_id.
+        self.is_overwritten = False  # A descendant has overwritten the injection of call_id.
 
     def __reduce__(self) -> tuple[type[None], tuple[()]]:
         return type(None), ()  # A pickled SpanContext is a remote one.
@@ -143,7 +143,7 @@ class VisitProcessor(SpanProcessor):
         if visit.parent_visits:
             self._exporter.flush_inherited_visit(visit.parent_visits)
 
-    def record_call(self, context: SpanContext, span_id: str, carrier: object) -> tuple[str, int]:
+    def record_call(self, context: SpanContext, span_id: str, carrier: object, token: str) -> tuple[str, int]:
         """Record that the span with `context` and `span_id` will be injected into `carrier`.
 
         Return the call ID and the span kind.
@@ -153,7 +153,7 @@ class VisitProcessor(SpanProcessor):
         kind = state.kind if state else INTERNAL
         with self._lock:
             if state and state.visit.open_count and state.visit.lock is self._lock:
-                call_id, state.span_id = self._assign_call_id(state, carrier), span_id
+                call_id, state.span_id = self._assign_call_id(state, carrier, token), span_id
                 self._write_call(state.visit, call_id, span_id, kind)
             else:
                 visit, call_id = self._start_visit(context, self._generate_id(), context, kind), self._generate_id()
@@ -162,14 +162,19 @@ class VisitProcessor(SpanProcessor):
                 self._end_visit(visit)
         return call_id, kind
 
-    def _assign_call_id(self, state: _SpanState, carrier: object) -> str:
+    def _assign_call_id(self, state: _SpanState, carrier: object, token: str) -> str:
         state.is_covered = True
         call_id = state.call_id if _overwrites_call(carrier, state) else ""
         if ancestor := state.ancestor:
             ancestor.is_covered = True
             can_overwrite = not state.call_id and ancestor.is_open and not ancestor.is_overwritten
             if can_overwrite and state.kind == ancestor.kind == CLIENT and _overwrites_call(carrier, ancestor):
-                call_id, ancestor.is_overwritten = ancestor.call_id, True
+                ancestor.is_overwritten = True
+                if token and isinstance(carrier, Mapping):  # A callee of the earlier call must not stand for this one.
+                    breadcrumb = f" 2:{ancestor.span_id}:{ancestor.call_id}:{token}"
+                    self._write_empty_visit(state.visit.trace_id, ancestor.span_id, SERVER, breadcrumb)
+                else:
+                    call_id = ancestor.call_id
         if not call_id:
             call_id = self._generate_id()
             state.visit.call_count += 1
@@ -190,9 +195,10 @@ class VisitProcessor(SpanProcessor):
         span_id = f"{caller.span_id:016x}"
         if not breadcrumb and not caller.is_remote:  # No propagator extracted it, so it is the callee of no injection.
             breadcrumb = f" {format_breadcrumb_without_host(span_id, span_id)}"
-        self._exporter.add_record(
-            f"E {caller.trace_id:032x} {self._generate_id()} {span_id} {CONSUMER} 0 0{breadcrumb}\n"
-        )
+        self._write_empty_visit(f"{caller.trace_id:032x}", span_id, CONSUMER, breadcrumb)
+
+    def _write_empty_visit(self, trace_id: str, parent_id: str, kind: int, breadcrumb: str) -> None:
+        self._exporter.add_record(f"E {trace_id} {self._generate_id()} {parent_id} {kind} 0 0{breadcrumb}\n")
 
     def _start_visit(self, context: SpanContext, visit_id: str, parent: SpanContext | None, kind: int) -> _Visit:
         if parent is None:

@@ -42,6 +42,10 @@ const operations = {
   end: ({ span }) => spans[span].end(),
   flush: () => trace.getTracerProvider().getDelegate().forceFlush(),
   link_without_context: () => tracer.startSpan('a', { links: [{ context: undefined }] }).end(),
+  replace_propagator() {
+    propagation.disable();
+    propagation.setGlobalPropagator(new (require('@opentelemetry/sdk-node').core.W3CTraceContextPropagator)());
+  },
   async terminate_worker() {
     const worker = new Worker(require.resolve('./worker.js'));
     await once(worker, 'message');

@@ -11,8 +11,10 @@ from types import MappingProxyType
 
 from opentelemetry import propagate, trace
 from opentelemetry.context import Context
+from opentelemetry.propagators.composite import CompositePropagator
 from opentelemetry.propagators.textmap import default_getter
 from opentelemetry.trace import Link, SpanKind
+from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
 
 import retrace_otel
 
@@ -122,6 +124,9 @@ def run_command(command):
             child = multiprocessing.get_context("fork").Process(target=target, args=[command])
             child.start()
             child.join()
+        case "replace_propagator":
+            parts = [propagate.get_global_textmap() if command["name"] == "extend" else TraceContextTextMapPropagator()]
+            propagate.set_global_textmap(CompositePropagator(parts))
         case "patch_with_gevent":
             import_module("gevent.monkey").patch_all(ssl=False)
         case "receive":

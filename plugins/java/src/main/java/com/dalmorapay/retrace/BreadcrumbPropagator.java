@@ -96,12 +96,12 @@ final class BreadcrumbPropagator implements TextMapPropagator {
     SpanState state = SpanState.find(context);
     SpanKind kind = state == null ? SpanKind.INTERNAL : state.kind;
     String previous = readTraceContext(carrier);
+    String token = agent.token;
     String callId =
-        state == null ? null : state.visit.injectSpan(state, previous, getDestination(span));
+        state == null ? null : state.visit.injectSpan(state, previous, getDestination(span), token);
     if (callId == null) {
       callId = recordCallInNewVisit(context, kind);
     }
-    String token = agent.token;
     if (isExternal(span)) {
       return null;
     }
@@ -183,6 +183,18 @@ final class BreadcrumbPropagator implements TextMapPropagator {
 
   @Override
   public <C> Context extract(Context parentContext, C carrier, TextMapGetter<C> getter) {
+    Context context = extractBreadcrumb(parentContext, carrier, getter);
+    if (exporter.isSdkStopped) { // A visit with no end stands for the spans that the SDK skips.
+      SpanContext parent = Span.fromContext(context).getSpanContext();
+      if (parent.isValid() && parent.isRemote()) {
+        new Visit(exporter, parent.getTraceId(), Visit.generateId(), parent, SpanKind.SERVER)
+            .writeStart();
+      }
+    }
+    return context;
+  }
+
+  private <C> Context extractBreadcrumb(Context parentContext, C carrier, TextMapGetter<C> getter) {
     Context context = delegate.extract(parentContext, carrier, getter);
     SpanContext parent = Span.fromContext(context).getSpanContext();
     String header = parent.isRemote() ? getter.get(carrier, HEADER_NAME) : null;

@@ -21,7 +21,7 @@ final class SpanState implements TraceState {
   String destination; // At the latest injection, or null if it is unknown.
   boolean hasEnded;
   boolean isCovered;
-  boolean isOverwritten; // A descendant has reused callId.
+  boolean isOverwritten; // A descendant has overwritten the injection of callId.
 
   private final TraceState members;
 

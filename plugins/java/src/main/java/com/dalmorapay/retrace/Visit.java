@@ -48,8 +48,11 @@ final class Visit {
     return isUnclaimed;
   }
 
+  /** Writes nothing once the SDK may have skipped spans, because the counts then prove nothing. */
   void writeEnd() {
-    exporter.addRecord("E " + fields + " " + spanCount + " " + callCount + breadcrumb);
+    if (!exporter.isSdkStopped) {
+      exporter.addRecord("E " + fields + " " + spanCount + " " + callCount + breadcrumb);
+    }
   }
 
   /** Adds {@code span}, a child of {@code parent}. Returns false if the visit has ended. */
@@ -78,19 +81,17 @@ final class Visit {
     }
     spanCount++;
     if (--openCount == 0) {
-      // The SDK may have skipped spans of a visit that outlasts it, so the counts prove nothing.
-      if (!exporter.isSdkStopped) {
-        writeEnd();
-      }
+      writeEnd();
       exporter.openVisitCount.decrement();
     }
   }
 
   /**
    * Records that {@code span} is injected, with the arguments of {@link SpanState#isOverwrittenBy}.
-   * Returns the call ID, or null if the visit has ended.
+   * Returns the call ID, or null if the visit has ended. {@code token} may be empty.
    */
-  synchronized String injectSpan(SpanState span, String previousHeaders, String destination) {
+  synchronized String injectSpan(
+      SpanState span, String previousHeaders, String destination, String token) {
     if (openCount == 0) {
       return null;
     }
@@ -102,8 +103,14 @@ final class Visit {
       boolean canReuse = span.callId == null && !ancestor.hasEnded && !ancestor.isOverwritten;
       boolean areClients = span.kind == SpanKind.CLIENT && ancestor.kind == SpanKind.CLIENT;
       if (canReuse && areClients && ancestor.isOverwrittenBy(previousHeaders, destination)) {
-        reusedId = ancestor.callId;
         ancestor.isOverwritten = true;
+        if (token.isEmpty() || previousHeaders == null) {
+          reusedId = ancestor.callId;
+        } else { // A callee of the earlier call must not stand for this one.
+          String earlier = String.join(":", "2", ancestor.spanId, ancestor.callId, token);
+          exporter.addRecord(
+              String.join(" ", "E", traceId, generateId(), ancestor.spanId, "2 0 0", earlier));
+        }
       }
     }
     span.destination = destination;

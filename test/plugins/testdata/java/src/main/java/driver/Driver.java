@@ -87,6 +87,8 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
       case "flush" -> SdkFlush.flushProvider();
       case "end_after_shutdown" ->
           Runtime.getRuntime().addShutdownHook(new Thread(() -> endAfterShutdown(command.span)));
+      case "serve_after_shutdown" ->
+          Runtime.getRuntime().addShutdownHook(new Thread(() -> serveAfterShutdown(command)));
       case "receive" -> result = Map.of("tracestate", receiveRequest(command));
       case "trigger" -> {
         TriggerResult outcome =
@@ -111,6 +113,20 @@ public final class Driver implements TextMapGetter<Map<String, String>> {
       LockSupport.parkNanos(10_000_000);
     }
     spans.get(spanName).end();
+    parent.wrapSupplier(() -> Retrace.trigger("flush")).get().join();
+  }
+
+  /** Serves a request with one call once the SDK records nothing, and flushes with a trigger. */
+  private void serveAfterShutdown(Command command) {
+    for (boolean isRecording = true; isRecording; LockSupport.parkNanos(10_000_000)) {
+      Span probe = tracer.spanBuilder("probe").setNoParent().startSpan();
+      isRecording = probe.isRecording();
+      probe.end();
+    }
+    Context parent = getParent(command);
+    Span span = startSpan("server", SpanKind.SERVER, parent, command);
+    propagator.inject(parent.with(span), new HashMap<String, String>(), Map::put);
+    span.end();
     parent.wrapSupplier(() -> Retrace.trigger("flush")).get().join();
   }
 

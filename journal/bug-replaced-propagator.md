@@ -1,0 +1,10 @@
+# W45: a service that sets the global propagator removes the plug-in's
+
+- **Found by:** a model that tested the clients and wrote none of the code.
+- **Symptom:** After `set_global_textmap`, a Python server span's injections were not recorded. A trace was `complete` and `exact` without a killed callee.
+- **Cause:** The plug-in wrapped the global propagator only at its start.
+- **Fix:** Python wraps a new global propagator at its first use, and a wrapper inside another one records nothing. Node.js, where a service can call
+  `propagation.disable()` and set another, wraps it when the next span starts. Java's global propagator cannot be replaced.
+- **Test:** `TestReplacedGlobalPropagatorRecordsEachCallOnce`.
+- **Cost:** One type check for each Python injection or extraction, and for each Node.js span; not measured.
+- **Remains:** No client sees an injection by a propagator that is not the global one, unless its span is of kind client or producer.
