@@ -7,3 +7,6 @@
   too.
 - **Test:** `TestEndedSpanReleasesItsParentContext`. The change to the plug-ins has no test of its own.
 - **Cost:** Two allocations for each span instead of one, so the test of allocations has that limit. The time is not measured.
+- **Why one allocation is impossible:** The context must keep its parent after the span's end, for its values and its cancellation. A pointer to the span
+  keeps its whole allocation alive, so the two cannot share one. Allocating spans in arrays would pass the old limit on average, but a span that never ends
+  would then keep its parent's array alive, and that one the next, without limit.
