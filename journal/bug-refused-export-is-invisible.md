@@ -7,4 +7,4 @@
 - **Test:** `TestRequestThatWaitsForMemoryIsBacklogAndNotIdle`, `TestOversizedRequestIsALossEvenIfItsPrefixHasNoTraceID`.
 - **Cost:** Statuses wait for such a request. Speed was not measured.
 
-A refused request with a late span does not reopen a trace that had already finished, because its trace IDs are not read.
+[A later fix](bug-refused-late-span.md) covers the late spans of finished traces.

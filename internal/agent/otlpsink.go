@@ -68,6 +68,13 @@ func (sink otlpSink) MarkDropped(id model.TraceID) error {
 	return sink.addRecords(takeover.Records{DroppedIDs: []model.TraceID{id}})
 }
 
+func (sink otlpSink) MarkRefused(ids []model.TraceID) error {
+	if err := sink.agent.waitForFreePages(); err != nil {
+		return err
+	}
+	return sink.addRecords(takeover.Records{RefusedIDs: ids})
+}
+
 func (sink otlpSink) RecordDrop(since time.Duration) error {
 	return sink.addRecords(takeover.Records{LossAge: &since})
 }
@@ -101,6 +108,9 @@ func (p *pipeline) ingestRecords(records takeover.Records) {
 	}
 	for _, id := range records.DroppedIDs {
 		p.MarkDropped(id)
+	}
+	for _, id := range records.RefusedIDs {
+		p.MarkRefused(id)
 	}
 	if records.LossAge != nil {
 		p.RecordLoss(*records.LossAge+p.watermarks.measureLag(now), true) // The report of the loss has waited too.

@@ -164,6 +164,13 @@ func (b *Buffer) MarkDropped(id model.TraceID) {
 	b.handleRecord(id, b.ring.AddRejection(b.clock.Now, id))
 }
 
+// MarkRefused records that the trace may lack a span, if it is watched. The caller's RecordLoss covers the other traces.
+func (b *Buffer) MarkRefused(id model.TraceID) {
+	if b.MayBeTriggered(id) || b.ring.GetWatch(id) != ring.WatchNone {
+		b.handleRecord(id, b.ring.AddRefusal(b.clock.Now, id))
+	}
+}
+
 func (b *Buffer) handleRecord(id model.TraceID, added ring.LateRecord) {
 	b.trailer.input.lastRecordAt = b.clock.Now
 	if added.IsFirst {

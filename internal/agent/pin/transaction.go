@@ -190,7 +190,10 @@ func (x *transaction) advanceCursor(result *ring.ReadResult) {
 		x.flags |= model.ReportHintSpans
 	}
 	if current.RejectedSpanCount > 0 {
-		x.flags |= model.ReportRecordsDropped | model.ReportSpansDropped
+		x.flags |= model.ReportRecordsDropped
+	}
+	if current.RejectedSpanCount&^summary.RefusalBit > 0 {
+		x.flags |= model.ReportSpansDropped
 	}
 	if result.Truncated {
 		x.flags |= model.ReportSummaryTruncated

@@ -26,7 +26,8 @@ func (receiver *Receiver) ServeHTTP(writer http.ResponseWriter, request *http.Re
 		return
 	}
 	// The deadline is best effort: not every ResponseWriter supports one.
-	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(readTimeout))
+	body.setReadDeadline = func(deadline time.Time) { _ = http.NewResponseController(writer).SetReadDeadline(deadline) }
+	body.setReadDeadline(time.Now().Add(readTimeout))
 	body.reader, body.length = request.Body, request.ContentLength
 	switch response, err := receiver.ingestRequest(request.Context(), body); {
 	case errors.Is(err, errTooLarge):

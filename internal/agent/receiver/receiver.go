@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/dalmora-pay/retrace/internal/agent/memlimit"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -68,6 +69,8 @@ type Sink interface {
 	RecordWatermark(watermark counted.Watermark)
 	// MarkDropped records that the trace may lack a span.
 	MarkDropped(id model.TraceID) error
+	// MarkRefused records that a request with spans of these traces was refused. Its sender may repeat it.
+	MarkRefused(ids []model.TraceID) error
 	// RecordLoss records that spans of unknown traces were refused just now.
 	RecordLoss()
 	// FinishRequest follows the last span of a request.
@@ -85,6 +88,8 @@ type Receiver struct {
 	maxJSONSpanBytes int          // It allows for the expansion of base64.
 	inflaters        sync.Pool    // Of *inflater.
 	inflaterCount    atomic.Int32 // In use.
+	searchSlots      *semaphore.Weighted
+	searchTimeout    time.Duration
 
 	decodeMutex sync.Mutex
 	scanner     otlp.Scanner
@@ -107,6 +112,8 @@ func New(sink Sink, getKey func() *breadcrumb.Key, bufferBytes int64, budget *me
 		}),
 		memory:           newRequestMemory(bufferBytes, budget, backlog),
 		maxJSONSpanBytes: memlimit.GetMaxSpanBytes(bufferBytes) * 3 / 2,
+		searchSlots:      semaphore.NewWeighted(maxSearchCount),
+		searchTimeout:    searchTimeout,
 		scanner:          otlp.Scanner{MaxSourceBytes: maxSourceBytes},
 		batcher:          batcher{sink: sink},
 	}
@@ -120,6 +127,8 @@ type payload struct {
 	bufferedBytes int
 	isGzip        bool
 	isJSON        bool
+	// setReadDeadline ends a blocked read of reader. It is nil if the transport cannot do that.
+	setReadDeadline func(time.Time)
 }
 
 type inflater struct {
@@ -136,8 +145,15 @@ func (i *inflater) estimateTotalBytes(readBytes int) int64 {
 }
 
 func (receiver *Receiver) readPayload(ctx context.Context, sent payload, content *body) error {
+	readContent := func(source io.Reader, expectedBytes int64, heldBytes int) error {
+		err := content.readFrom(ctx, source, expectedBytes, heldBytes)
+		if err != nil {
+			receiver.markRefusedTraces(ctx, sent, content.data, source, err)
+		}
+		return err
+	}
 	if !sent.isGzip {
-		return content.readFrom(ctx, sent.reader, sent.length, sent.bufferedBytes)
+		return readContent(sent.reader, sent.length, sent.bufferedBytes)
 	}
 	activeCount := receiver.inflaterCount.Add(1)
 	defer receiver.inflaterCount.Add(-1)
@@ -154,7 +170,7 @@ func (receiver *Receiver) readPayload(ctx context.Context, sent payload, content
 	pooled.input.Reset(&pooled.source)
 	err := pooled.Reset(pooled.input)
 	if err == nil {
-		err = content.readFrom(ctx, pooled, -1, sent.bufferedBytes+inflaterBytes)
+		err = readContent(pooled, -1, sent.bufferedBytes+inflaterBytes)
 	}
 	if err != nil {
 		return fmt.Errorf("decompress gzip body: %w", err)

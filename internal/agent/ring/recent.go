@@ -19,6 +19,7 @@ const (
 	kindEvent                           // The payload is the output of summary.AppendEvent.
 	kindRejection                       // No payload.
 	kindWatch                           // No payload. It carries the watch state of a trace that has no other record.
+	kindRefusal                         // No payload.
 )
 
 const (
@@ -87,6 +88,8 @@ func (h *recordHeader) applyKind() {
 		h.summary.HintSpanCount++
 	case kindRejection:
 		h.summary.RejectedSpanCount++
+	case kindRefusal:
+		h.summary.RejectedSpanCount |= summary.RefusalBit
 	}
 	h.summary.RecordCount++
 	if h.watch != WatchNone {

@@ -174,6 +174,11 @@ func (r *Ring) AddRejection(now summary.Time, id model.TraceID) LateRecord {
 	return r.commitRecord(now, id, kindRejection, len(r.reserveRecord(0)))
 }
 
+// AddRefusal records that the agent refused a request with a span of the trace, which the sender may repeat.
+func (r *Ring) AddRefusal(now summary.Time, id model.TraceID) LateRecord {
+	return r.commitRecord(now, id, kindRefusal, len(r.reserveRecord(0)))
+}
+
 // MarkStored sets the trace's watch state to WatchStored, even if nothing has arrived for it.
 func (r *Ring) MarkStored(now summary.Time, id model.TraceID) {
 	fingerprint := id.Fingerprint()

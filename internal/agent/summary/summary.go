@@ -33,6 +33,9 @@ type Summary struct {
 	SpanCount   uint32
 	// HintSpanCount counts the spans that arrived over OTLP. SpanCount includes them.
 	HintSpanCount uint32
-	// RejectedSpanCount counts the spans that the agent refused. SpanCount excludes them.
+	// RejectedSpanCount counts the spans that the agent refused. SpanCount excludes them. It may also have RefusalBit.
 	RejectedSpanCount uint32
 }
+
+// RefusalBit says that the agent refused a whole request with a span of the trace. That proves no loss, because the sender may retry.
+const RefusalBit = 1 << 31

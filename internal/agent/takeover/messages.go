@@ -43,6 +43,7 @@ type Span struct {
 type Records struct {
 	Events     []model.Event   `json:"events,omitempty"`
 	DroppedIDs []model.TraceID `json:"dropped_ids,omitempty"`
+	RefusedIDs []model.TraceID `json:"refused_ids,omitempty"`
 	// LossAge is the start of a period in which spans of unknown traces were lost.
 	LossAge   *time.Duration     `json:"loss_age_ns,omitempty"`
 	Watermark *counted.Watermark `json:"watermark,omitempty"`
