@@ -145,7 +145,20 @@ A mapping kept the reserve for span copies free for only 0.3 s after a copy. It 
 | That without the measurement | 1 of 6 | 102.5 |
 | `01eef2c` with the reserve of a minute (chosen) | 0 of 12 | 101.9 |
 
-The margin is thin. The cost is that the largest request is 5 MB smaller for a minute after a span of 256 KiB or more.
+That margin was no real one. The test reads `VmHWM`, which the kernel updates from approximate counters. `VmRSS`, sampled every 2 ms, was 2 to 6 MB higher, and above
+the bound in 2 of 8 runs. A peak had 60.5 MB of buffer and queues, 10.5 MB of the executable, and up to 33 MB of heap and request mapping. Heap profiles showed two causes:
+
+- A large span had up to eight copies where the budget reserves four: two reassemblies, the ring's scratch buffer, the data of the previous report, three in the pin's
+  encoder, and frames in the send queue. A request mapping had taken the non-resident bytes that the other copies needed.
+- The table of waiting triggers, which does not ask the budget, grew by 3.4 MB after connections had been granted the rest.
+
+| Version | Runs of the two cases | `VmHWM`, MB | Sampled `VmRSS`, MB |
+|---|---|---|---|
+| Before | 8 | 94.9 to 100.5 | 99.1 to 104.3 |
+| A mapping leaves non-resident bytes for three more copies; a pin drops the previous report's data before it reads | 16 | 91.8 to 98.0 | 96.8 to 102.3 |
+| Also the executable's pages are released again if a collection leaves no space for the copies (chosen) | 16 | 88.4 to 95.4 | 92.5 to 99.4 |
+
+The cost is that the largest request is 6 to 9 MB smaller for a minute after a span of 256 KiB or more, and up to two series of page faults per second in such a shortage.
 
 ## Costs
 

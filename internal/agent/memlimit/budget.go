@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/system/bufferpool"
+	"github.com/dalmora-pay/retrace/internal/system/tuning"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
@@ -28,6 +29,9 @@ const (
 	// refused. The margin of GetRuntimeLimit covers those of a first span, up to minSpanLimitBytes.
 	spanCopyCount       = 4
 	copyReserveDuration = time.Minute
+	// queuedCopyCount further copies wait in the reassembly of producer queues and in send queues. They use the runtime's
+	// non-resident bytes.
+	queuedCopyCount = 3
 	// garbageBytes is kept free for garbage, so that the collector does not run continuously.
 	garbageBytes = 1 << 20
 	// Garbage may also fill borrowedGarbageBytes of the margin for copies while no large span is copied. The runtime itself keeps
@@ -45,6 +49,8 @@ const (
 	minCollectionInterval    = 100 * time.Millisecond
 	maxCollectionInterval    = 2 * time.Second
 	collectionIntervalFactor = 20
+	// pageReleaseInterval limits the page faults that follow a release of the executable's pages.
+	pageReleaseInterval = 500 * time.Millisecond
 )
 
 // GetRuntimeLimit returns the Go memory limit of an agent whose queues are all in use. The rest of the 32 MB is for
@@ -62,15 +68,17 @@ func GetMaxSpanBytes(bufferBytes int64) int { return max(int(bufferBytes/100), m
 type Budget struct {
 	maxSpanBytes int
 
-	mutex            sync.Mutex
-	runtimeLimit     int64 // The initial limit minus the mapped bytes.
-	collectorLimit   int64 // The current Go memory limit.
-	nextCollectionAt time.Time
-	copiedAt         time.Time // The last copy of a large span, or conversion of a request that may have one.
-	spanCopiedAt     time.Time // The same without conversions.
-	cycleCount       int64
-	grantedBytes     int64 // By CanAllocate since collection number cycleCount, which cannot have counted them.
-	samples          []metrics.Sample
+	mutex             sync.Mutex
+	runtimeLimit      int64 // The initial limit minus the mapped bytes.
+	collectorLimit    int64 // The current Go memory limit.
+	nextCollectionAt  time.Time
+	nextPageReleaseAt time.Time
+	copiedAt          time.Time // The last copy of a large span, or conversion of a request that may have one.
+	spanCopiedAt      time.Time // The same without conversions.
+	largestSpanBytes  int       // Of the spans that were copied since the last pause of copyReserveDuration.
+	cycleCount        int64
+	grantedBytes      int64 // By CanAllocate since collection number cycleCount, which cannot have counted them.
+	samples           []metrics.Sample
 }
 
 // NewBudget returns the Budget of the current Go memory limit.
@@ -125,17 +133,19 @@ func (b *Budget) WaitForMappingCapacity(ctx context.Context, mappedBytes, byteCo
 
 // HasMappingCapacity is WaitForMappingCapacity without the wait.
 func (b *Budget) HasMappingCapacity(mappedBytes, byteCount int) bool {
-	return b.grantBytes(0, byteCount-b.measureNonResidentBytes(mappedBytes), b.getMappingReserveDuration())
+	reserveDuration, queuedBytes := b.getMappingReserve()
+	return b.grantBytes(0, byteCount-max(b.measureNonResidentBytes(mappedBytes)-queuedBytes, 0), reserveDuration)
 }
 
-// getMappingReserveDuration is short unless the buffer may hold a large span, which can be copied again at any time.
-func (b *Budget) getMappingReserveDuration() time.Duration {
+// getMappingReserve returns a short duration and no queued copies unless the buffer may hold a large span, which can be
+// copied again at any time.
+func (b *Budget) getMappingReserve() (duration time.Duration, queuedBytes int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if time.Since(b.spanCopiedAt) <= copyReserveDuration {
-		return copyReserveDuration
+		return copyReserveDuration, queuedCopyCount * b.largestSpanBytes
 	}
-	return 3 * minCollectionInterval
+	return 3 * minCollectionInterval, 0
 }
 
 // measureNonResidentBytes returns the memory that the runtime holds but that is not resident, less a margin. mappedBytes
@@ -204,7 +214,10 @@ func (b *Budget) updateCollectorLimitLocked(now time.Time) {
 func (b *Budget) PrepareToCopy(byteCount int) {
 	if byteCount >= largeSpanBytes {
 		b.mutex.Lock()
-		b.spanCopiedAt = time.Now()
+		if time.Since(b.spanCopiedAt) > copyReserveDuration {
+			b.largestSpanBytes = 0
+		}
+		b.spanCopiedAt, b.largestSpanBytes = time.Now(), max(b.largestSpanBytes, byteCount)
 		b.mutex.Unlock()
 		b.reclaimForCopies(byteCount)
 	}
@@ -222,8 +235,14 @@ func (b *Budget) reclaimForCopies(byteCount int) {
 	defer b.mutex.Unlock()
 	b.copiedAt = time.Now()
 	b.updateCollectorLimitLocked(b.copiedAt)
-	if heldBytes, _ := b.measureLocked(); heldBytes+int64(spanCopyCount*byteCount) > b.runtimeLimit {
-		freeGarbage()
+	if heldBytes, _ := b.measureLocked(); heldBytes+int64(spanCopyCount*byteCount) <= b.runtimeLimit {
+		return
+	}
+	freeGarbage()
+	// Memory that cannot be refused, such as that of waiting triggers, may have taken the reserve for the copies.
+	if heldBytes, _ := b.measureLocked(); heldBytes+int64(spanCopyCount*byteCount) > b.runtimeLimit && b.copiedAt.After(b.nextPageReleaseAt) {
+		b.nextPageReleaseAt = b.copiedAt.Add(pageReleaseInterval)
+		tuning.ReleaseExecutablePagesAgain()
 	}
 }
 

@@ -36,3 +36,16 @@ func TestBudgetWithoutALimitGrantsNonResidentBytes(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
 	require.True(t, NewBudget(0).grantBytes(0, -maxNonResidentBytes, 0))
 }
+
+func TestMappingLeavesNonResidentBytesToTheCopiesOfALargeSpan(t *testing.T) {
+	const limitBytes = 100 << 20
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limitBytes))
+	budget := NewBudget(0)
+	budget.PrepareToCopy(minSpanLimitBytes)
+	budget.PrepareToCopy(largeSpanBytes)
+	budget.collectLocked()
+	_, neededBytes := budget.measureLocked()
+	freeBytes := limitBytes - int(neededBytes) - spanCopyCount*minSpanLimitBytes
+	require.False(t, budget.HasMappingCapacity(0, freeBytes+minNonResidentBytes*3/4))
+	require.True(t, budget.HasMappingCapacity(0, freeBytes-minNonResidentBytes))
+}

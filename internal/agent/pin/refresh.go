@@ -1,6 +1,10 @@
 package pin
 
-import "time"
+import (
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/encoding/codec"
+)
 
 const (
 	// One call copies at most maxReadBytes into a pin, and stops after maxReadDuration, so that neither a huge trace nor a
@@ -57,6 +61,7 @@ func (t *Table) refreshPin(index uint32) {
 	if t.addOmittedTerms(); !pinned.hasAny(slotStale) {
 		return
 	}
+	t.report.Data = codec.ResetScratch(t.report.Data) // The read may need the memory of a large span.
 	isPartial, deadline := true, time.Time{}
 	for remainingBytes := maxReadBytes; isPartial && remainingBytes > 0; {
 		stepBytes, startBytes := min(remainingBytes, max(maxReadBytes-remainingBytes, firstStepBytes)), x.spanBytes

@@ -88,7 +88,7 @@ func (l *pagedLog) readBytes(position uint64, length int, scratch *[]byte) []byt
 		return data[:length]
 	}
 	if cap(*scratch) < length {
-		*scratch = make([]byte, length+length/4)
+		*scratch = make([]byte, length+min(length/4, pageBytes))
 	}
 	l.copyBytes((*scratch)[:length], position)
 	return (*scratch)[:length]

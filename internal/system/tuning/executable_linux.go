@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,6 +13,20 @@ import (
 // segmentBytes is the most that one page fault maps after ReleaseExecutablePages. Linux otherwise maps 64 KiB or more
 // around the address. Each segment costs about 250 bytes of kernel memory.
 const segmentBytes = 8 << 10
+
+type addressRange struct{ start, end uintptr }
+
+// releasedRanges has the addresses of the last ReleaseExecutablePages.
+var releasedRanges atomic.Pointer[[]addressRange]
+
+// ReleaseExecutablePagesAgain repeats the last ReleaseExecutablePages, if any. It allocates nothing, and is safe for concurrent use.
+func ReleaseExecutablePagesAgain() {
+	if ranges := releasedRanges.Load(); ranges != nil {
+		for _, released := range *ranges {
+			_ = adviseRange(released.start, released.end-released.start, unix.MADV_DONTNEED) // It has succeeded before.
+		}
+	}
+}
 
 // ReleaseExecutablePages unmaps the unmodified read-only pages of the executable and its libraries, which package
 // initializers have touched nearly everywhere. Those that the process uses again return from the page cache.
@@ -22,38 +37,46 @@ func ReleaseExecutablePages() error {
 		return fmt.Errorf("list mappings: %w", err)
 	}
 	defer mappings.Close()
-	var addressRange string // Of the current mapping, if it is a read-only part of a file.
+	var ranges []addressRange
+	var rangeText string // Of the current mapping, if it is a read-only part of a file.
 	lines := bufio.NewScanner(mappings)
 	for lines.Scan() {
 		switch fields := strings.Fields(lines.Text()); {
 		case len(fields) > 5 && (fields[1] == "r--p" || fields[1] == "r-xp") && fields[5][0] == '/':
-			addressRange = fields[0]
+			rangeText = fields[0]
 		case len(fields) > 1 && fields[0] == "Anonymous:":
 			// Anonymous pages hold relocations or breakpoints, which the file does not have.
-			if addressRange != "" && fields[1] == "0" {
-				if err := releaseRange(addressRange); err != nil {
-					return fmt.Errorf("release mapping %s: %w", addressRange, err)
+			if rangeText != "" && fields[1] == "0" {
+				released, err := releaseRange(rangeText)
+				if err != nil {
+					return fmt.Errorf("release mapping %s: %w", rangeText, err)
+				}
+				if last := len(ranges) - 1; last >= 0 && ranges[last].end == released.start {
+					ranges[last].end = released.end
+				} else {
+					ranges = append(ranges, released)
 				}
 			}
-			addressRange = ""
+			rangeText = ""
 		}
 	}
+	releasedRanges.Store(&ranges)
 	return lines.Err()
 }
 
 // releaseRange gives neighboring segments different advice. That splits the mapping, and a fault stays in its part.
-func releaseRange(addressRange string) error {
+func releaseRange(rangeText string) (addressRange, error) {
 	var start, end uintptr
-	if _, err := fmt.Sscanf(addressRange, "%x-%x", &start, &end); err != nil {
-		return err
+	if _, err := fmt.Sscanf(rangeText, "%x-%x", &start, &end); err != nil {
+		return addressRange{}, err
 	}
 	stepBytes := uintptr(max(segmentBytes, os.Getpagesize()))
 	for address := start; address+stepBytes < end; address += 2 * stepBytes {
 		if err := adviseRange(address, stepBytes, unix.MADV_RANDOM); err != nil {
-			return err
+			return addressRange{}, err
 		}
 	}
-	return adviseRange(start, end-start, unix.MADV_DONTNEED)
+	return addressRange{start, end}, adviseRange(start, end-start, unix.MADV_DONTNEED)
 }
 
 func adviseRange(address, byteCount, advice uintptr) error {

@@ -6,3 +6,6 @@ import "errors"
 
 // ReleaseExecutablePages needs Linux.
 func ReleaseExecutablePages() error { return errors.ErrUnsupported }
+
+// ReleaseExecutablePagesAgain needs Linux.
+func ReleaseExecutablePagesAgain() {}
