@@ -7,4 +7,6 @@
 - **Test:** `TestStatusIsNotBufferedWithAllItsServices`, `TestRequestWithTooManyHeadersIsRefused`, `TestBitmapGrowsWithoutCopies`, `TestExternalAddressesArePassedOnUncompiled`.
 - **Cost:** A request with over 100 headers gets 431. Speed was not measured.
 
-The bitmap still takes 1/512 of the used spill file, so a `--spill-size` far above the default can exceed the bound of a small buffer.
+The bitmap then still took 1/512 of the used spill file, so a `--spill-size` far above the default exceeded the bound of a small buffer. Only 2 MiB of it is now
+expanded, and the other chunks are compressed (`TestBitmapOfALargeSpillFileIsSmall`: under 3 MiB for 16 GB, where it took 31 MB). Their size follows the number of free runs, and so of
+stored strings. Above 1 GiB of spilled pins, an access to another chunk compresses and decompresses 8 KiB. Its time was not measured.

@@ -1,37 +1,74 @@
 package arena
 
 import (
+	"bytes"
+	"fmt"
 	"math/bits"
 
+	"github.com/dalmora-pay/retrace/internal/agent/mapped"
+	"github.com/dalmora-pay/retrace/internal/encoding/compression"
 	"github.com/dalmora-pay/retrace/internal/system/prefetch"
 )
 
 const (
 	unitsPerWord  = 64
 	wordsPerChunk = 1024
+	// maxExpandedChunkCount chunks take 2 MiB, and describe 1 GiB of the spill file.
+	maxExpandedChunkCount = 256
 	// writeAheadBytes is how far past the cursor memory is prefetched.
 	writeAheadBytes = 2048
 )
 
 // region allocates runs of units by next fit, so consecutive writes are close to each other.
 type region struct {
-	data      []byte                   // Nil for the spill file.
-	used      []*[wordsPerChunk]uint64 // One bit per unit, in chunks so that growth copies none.
-	wordCount int
-	usedCount int
-	cursor    int // The unit at which the next search starts.
+	data []byte                   // Nil for the spill file.
+	used []*[wordsPerChunk]uint64 // One bit per unit, in chunks so that growth copies none. Nil unless expanded.
+	// compressed is parallel to used. A chunk that is in neither has only free units. An incompressible one is stored as it is.
+	compressed      [][]byte
+	expandedIndexes []int // In the order of expansion.
+	scratch         []byte
+	wordCount       int
+	usedCount       int
+	cursor          int // The unit at which the next search starts.
 }
 
 // addUnits adds up to count free units: a multiple of unitsPerWord.
 func (r *region) addUnits(count int) {
 	for r.wordCount += count / unitsPerWord; len(r.used)*wordsPerChunk < r.wordCount; {
-		r.used = append(r.used, new([wordsPerChunk]uint64))
+		r.used, r.compressed = append(r.used, nil), append(r.compressed, nil)
 	}
 }
 
-// getWord returns the word with the bit of unit.
+// getWord returns the word with the bit of unit. It is valid until the next call.
 func (r *region) getWord(unit uint) *uint64 {
-	return &r.used[unit/unitsPerWord/wordsPerChunk][unit/unitsPerWord%wordsPerChunk]
+	index := unit / unitsPerWord / wordsPerChunk
+	if r.used[index] == nil {
+		r.expandChunk(int(index))
+	}
+	return &r.used[index][unit/unitsPerWord%wordsPerChunk]
+}
+
+// expandChunk sets r.used[index]. If a spill file has maxExpandedChunkCount such chunks, it compresses the earliest of them.
+func (r *region) expandChunk(index int) {
+	var chunk *[wordsPerChunk]uint64
+	if r.data == nil && len(r.expandedIndexes) == maxExpandedChunkCount {
+		earliest := r.expandedIndexes[0]
+		chunk, r.used[earliest], r.expandedIndexes = r.used[earliest], nil, r.expandedIndexes[1:]
+		var isCompressed bool
+		if r.scratch, isCompressed = compression.Append(r.scratch[:0], mapped.ViewBytes(chunk)); !isCompressed {
+			r.scratch = append(r.scratch, mapped.ViewBytes(chunk)...)
+		}
+		r.compressed[earliest] = bytes.Clone(r.scratch)
+		clear(chunk[:])
+	} else {
+		chunk = new([wordsPerChunk]uint64)
+	}
+	if stored, content := r.compressed[index], mapped.ViewBytes(chunk); len(stored) == 0 || len(stored) == len(content) {
+		copy(content, stored)
+	} else if _, err := compression.Decode(content, stored); err != nil {
+		panic(fmt.Sprintf("decompress chunk %d of the spill file's bitmap: %v", index, err))
+	}
+	r.used[index], r.compressed[index], r.expandedIndexes = chunk, nil, append(r.expandedIndexes, index)
 }
 
 func (r *region) getUnitCount() int { return r.wordCount * unitsPerWord }
