@@ -12,3 +12,5 @@
 - **Failed attempts:** The first replay had its own call counts, so two calls before the settings and one after them did not match `repeated_calls: 3`.
   A model that tested the fix and wrote none of the code found that. The two evaluators now share the counts, and each rule recognizes the spans that it has
   counted (`TestRepeatedCallsCountsCallsBeforeAndAfterTheFirstSettings`).
+  Another such model found that stale rules from unconfirmed settings ended the replay. It now runs for each changed rule until the settings are confirmed
+  (`TestConfirmedRulesApplyToSpansThatMetOnlyStaleRules`).

@@ -2,6 +2,8 @@ package agent
 
 import (
 	"context"
+	"reflect"
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/agent/buffer"
@@ -20,12 +22,15 @@ type ruleReplay struct {
 	endAt     time.Time
 }
 
-// replayClusterRules applies the agent's first cluster rules to the buffered spans. It returns false if ctx ends first.
+// replayClusterRules applies the agent's first cluster rules to the buffered spans, and after unconfirmed settings those that have
+// changed. It returns false if ctx ends first.
 func (a *Agent) replayClusterRules(ctx context.Context, cluster *settings.Settings) bool {
 	a.settings.rulesMutex.Lock()
-	definitions := a.settings.clusterRules
+	definitions := slices.DeleteFunc(slices.Clone(a.settings.clusterRules), func(definition rules.Rule) bool {
+		return slices.ContainsFunc(a.settings.replayedRules, func(replayed rules.Rule) bool { return reflect.DeepEqual(replayed, definition) })
+	})
+	a.settings.needsReplay, a.settings.replayedRules = cluster.IsUnconfirmed, a.settings.clusterRules
 	a.settings.rulesMutex.Unlock()
-	a.settings.needsReplay = cluster.IsUnconfirmed && len(definitions) == 0
 	p := &a.pipeline
 	p.ingestMutex.Lock()
 	replay := ruleReplay{pipeline: p, evaluator: p.evaluator.CloneWithRules(definitions), endAt: time.Now()}

@@ -71,3 +71,14 @@ func TestRepeatedCallsCountsCallsBeforeAndAfterTheFirstSettings(t *testing.T) {
 	ingestCall(3)
 	require.Equal(t, 1, a.dispatcher.GetPendingCount())
 }
+
+func TestConfirmedRulesApplyToSpansThatMetOnlyStaleRules(t *testing.T) {
+	a := startAgent(t, newConfig(t))
+	ingestStockSpan(t, a, newFailedSpan(1))
+	stale := settings.NewDefault()
+	stale.IsUnconfirmed, stale.Rules = true, []byte(`[{"name": "unchanged", "error": true}]`)
+	a.pipeline.runLocked(func() { a.receiveSettingsLocked(stale) })
+	testutil.WaitUntil(t, "the stale rule has matched", func() bool { return a.dispatcher.GetPendingCount() == 1 })
+	applyRule(t, a, "added", `"error": true}, {"name": "unchanged", "error": true`)
+	require.Equal(t, 2, a.dispatcher.GetPendingCount())
+}

@@ -25,8 +25,10 @@ const settingsFileName = "cluster-settings.json"
 type settingsState struct {
 	cluster atomic.Pointer[settings.Settings]
 	changed wait.Signal
-	// needsReplay says that the buffered spans have met no cluster rules. After Start, only followSettings uses it.
-	needsReplay bool
+	// needsReplay says that the buffered spans have met no confirmed cluster rules. After Start, only followSettings uses it
+	// and replayedRules, which they have met.
+	needsReplay   bool
+	replayedRules []rules.Rule
 
 	rulesMutex              sync.Mutex // Acquired before the pipeline's ingestMutex.
 	fileRules, clusterRules []rules.Rule
