@@ -12,3 +12,5 @@ stored.
 **Test.** `TestEveryPromisedFormOfACardNumberIsRedacted`.
 
 **Cost.** By arithmetic, a further 1.1% of random 18-digit IDs are altered.
+
+`TestCardFalsePositiveRate` keeps its samples and limits. It requires the redaction of each valid 18-digit Visa number among them, and counts every other change.

@@ -2,14 +2,18 @@ package agent
 
 import (
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"reflect"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -49,6 +53,34 @@ func TestSuccessorWaitsForAPredecessorThatClosesTheBufferLate(t *testing.T) {
 		time.Sleep(4 * time.Second) // It exceeds the timeout of mapped.File.Lock.
 	}()
 	require.Equal(t, incarnation, startAgent(t, config).pipeline.Incarnation())
+}
+
+// stallSpillFile gives the agent's arena an operation that runs until the result is called. No real file can be made to block.
+func stallSpillFile(a *Agent) (finish func()) {
+	result := make(chan error, 1)
+	a.pipeline.runLocked(func() {
+		field := reflect.ValueOf(a.pipeline.Buffer).Elem().FieldByName("arena").Elem().FieldByName("spill").FieldByName("result")
+		*(*chan error)(field.Addr().UnsafePointer()) = result
+	})
+	return sync.OnceFunc(func() { result <- nil })
+}
+
+func TestTakeoverIsRefusedWhileTheDiskIsStalled(t *testing.T) {
+	t.Parallel()
+	config := newConfig(t, "--takeover")
+	first := startAgent(t, config)
+	finishOperation := stallSpillFile(first)
+	defer finishOperation()
+	fallback := time.AfterFunc(time.Minute, finishOperation) // An agent that does not refuse would wait for ever.
+	defer fallback.Stop()
+	_, err := Start(config, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+	require.ErrorContains(t, err, "the disk of --data-dir has been busy for 10s")
+	require.NoError(t, dialHTTP(t, first).finishRequest(encodeHTTPExport(encodeExport(1))))
+
+	finishOperation()
+	second := startAgent(t, config)
+	require.NoError(t, <-first.Replaced())
+	require.EqualValues(t, 1, countSpans(second, 1))
 }
 
 func TestTakeoverKeepsTheForwardingQueue(t *testing.T) {

@@ -1,6 +1,7 @@
 package buffer
 
 import (
+	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -118,4 +119,18 @@ func TestRecoveryDoesNotListAStoredTraceAsAnArrival(t *testing.T) {
 	require.NoError(t, f.closeFiles()) // As in a crash.
 	f.openBuffer(f.options)
 	require.Zero(t, f.GetUnansweredCount())
+}
+
+func TestPinDoesNotRepeatALargeResourceForEachSpan(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	source := makeSource(hex.EncodeToString(makeSpan(id, 0, 100_000, false)))
+	var expected [][]byte
+	for number := range uint64(200) {
+		expected = append(expected, makeSpan(id, number, 100, false))
+		f.AddSpan(source, id, expected[number], model.InputStock)
+	}
+	report := f.pinTrace(id)
+	require.Equal(t, model.ReportAnswer|model.ReportHintSpans, report.Flags)
+	require.Less(t, len(report.Data), 2*len(source.Resource))
+	requireSpans(t, expected, report.Data)
 }

@@ -92,6 +92,18 @@ func TestEveryPromisedFormOfACardNumberIsRedacted(t *testing.T) {
 	require.Equal(t, "It is 0.4111111111111111.", redactText("It is 0.4111111111111111."))
 }
 
+// isVisaNumberOf18Digits reports whether text is a valid card number of that kind, and so no false positive.
+func isVisaNumberOf18Digits(text string) bool {
+	if len(text) != 18 || text[0] != '4' || strings.TrimLeft(text, "0123456789") != "" {
+		return false
+	}
+	sum := 0
+	for index := 0; index < len(text); index += 2 {
+		sum += []int{0, 2, 4, 6, 8, 1, 3, 5, 7, 9}[text[index]-'0'] + int(text[index+1]-'0')
+	}
+	return sum%10 == 0
+}
+
 func TestCardFalsePositiveRate(t *testing.T) {
 	redactText, random := newCardRedactor(t), rand.New(rand.NewPCG(3, 4))
 	generateTime := func() time.Time { return time.Unix(1.6e9+random.Int64N(4e8), random.Int64N(1e9)).UTC() }
@@ -118,16 +130,15 @@ func TestCardFalsePositiveRate(t *testing.T) {
 		{"decimal ID of 15 digits", 0.7, generateID(15)},
 		{"decimal ID of 16 digits", 5.5, generateID(16)},
 		{"decimal ID of 17 digits", 0.6, generateID(17)},
-		{"decimal ID of 18 digits outside the range of Visa", 0.6, func() any {
-			id := generateID(18)().(string)
-			return strings.Replace(id[:1], "4", "1", 1) + id[1:]
-		}},
+		{"decimal ID of 18 digits", 0.6, generateID(18)},
 		{"decimal ID of 19 digits", 4, generateID(19)},
 		{"decimal ID of 20 digits", 0, generateID(20)},
 	} {
 		alteredCount := 0
 		for range *cardSampleCount {
-			if text := fmt.Sprint(kind.generate()); redactText(text) != text {
+			if text := fmt.Sprint(kind.generate()); isVisaNumberOf18Digits(text) {
+				require.Equal(t, Placeholder, redactText(text), text)
+			} else if redactText(text) != text {
 				alteredCount++
 			}
 		}
