@@ -9,3 +9,9 @@ Models that reviewed the tests, and wrote none of the code, found it.
 - **Allowances, all from the workload:** From 38 s on, within 8 s of a record, a host of the request may be `still_running`, and that revision need not list a span that
   ended after the trigger and within its host's export wait. Neither holds for the last revision. A `complete` trace may become `incomplete` by listing a host that lost data and was outside the fleet.
 - **Remains:** A budget under 1 MiB still lifts the 40 s, as documented, and a trace with no dated record need not list a loss that precedes the late window (W24).
+
+The schedule of seed 840017 is the flag `-paused-restarts` of test/promises. It depends on timing, so the seed does not repeat a run:
+
+```sh
+go test ./test/promises -run TestPromisesHold -paused-restarts -seed 840017 -span-clock-offset 400ms -otlp-share 0 -rate 120 -duration 25s -max-fault-time 300ms -fault-gap 1500ms
+```

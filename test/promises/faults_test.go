@@ -17,18 +17,19 @@ import (
 )
 
 var (
-	faultSeed        = flag.Uint64("seed", 1, "selects the requests and the faults")
-	faultRate        = flag.Uint("rate", 40, "requests per second")
-	faultDuration    = flag.Duration("duration", 20*time.Second, "time in which requests and faults start, after 10 s in which only coordinators fail")
-	maxFaultTime     = flag.Duration("max-fault-time", 4*time.Second, "longest duration of one fault")
-	faultGap         = flag.Duration("fault-gap", time.Second, "time between two faults of one role")
-	otlpShare        = flag.Float64("otlp-share", defaultOTLPShare, "share of the requests that have stock SDKs or plug-ins")
-	backgroundRate   = flag.Uint("background-rate", 0, "bytes per second of untriggered spans for the first agent")
-	coordinatorCount = flag.Int("coordinators", 3, "coordinator count; with more than 3, agents use gateways")
-	bufferBytes      = flag.Int64("buffer-bytes", 8e6, "buffer size of each agent")
-	spanClockOffset  = flag.Duration("span-clock-offset", 0, "error of the spans' timestamps")
-	binaryPath       = flag.String("binary", "", "test this retrace executable instead of building one")
-	outputDirectory  = flag.String("output-directory", "", "keep the record and the nodes' logs in this directory")
+	faultSeed         = flag.Uint64("seed", 1, "selects the requests and the faults")
+	faultRate         = flag.Uint("rate", 40, "requests per second")
+	faultDuration     = flag.Duration("duration", 20*time.Second, "time in which requests and faults start, after 10 s in which only coordinators fail")
+	maxFaultTime      = flag.Duration("max-fault-time", 4*time.Second, "longest duration of one fault")
+	faultGap          = flag.Duration("fault-gap", time.Second, "time between two faults of one role")
+	otlpShare         = flag.Float64("otlp-share", defaultOTLPShare, "share of the requests that have stock SDKs or plug-ins")
+	backgroundRate    = flag.Uint("background-rate", 0, "bytes per second of untriggered spans for the first agent")
+	coordinatorCount  = flag.Int("coordinators", 3, "coordinator count; with more than 3, agents use gateways")
+	bufferBytes       = flag.Int64("buffer-bytes", 8e6, "buffer size of each agent")
+	spanClockOffset   = flag.Duration("span-clock-offset", 0, "error of the spans' timestamps")
+	hasPausedRestarts = flag.Bool("paused-restarts", false, "replace the agents' faults by restarts with an empty disk during a short pause of the other agents")
+	binaryPath        = flag.String("binary", "", "test this retrace executable instead of building one")
+	outputDirectory   = flag.String("output-directory", "", "keep the record and the nodes' logs in this directory")
 )
 
 // agentFaultDelay is the time in which only coordinators fail. Once agents fail every few seconds, some host is always
@@ -107,7 +108,35 @@ func listFaults(t *testing.T, cluster *localcluster.Cluster) (agentFaults, coord
 			reportError(node.Start())
 		}
 	}}
-	return append(slices.Clone(agentFaults), upgrade, drain), append(agentFaults, restartAll, splitSites)
+	coordinatorFaults = slices.Concat(agentFaults, []fault{restartAll, splitSites})
+	if *hasPausedRestarts {
+		return []fault{addPauseToRestart(agentFaults[len(agentFaults)-1], cluster.Agents)}, coordinatorFaults
+	}
+	return append(agentFaults, upgrade, drain), coordinatorFaults
+}
+
+// addPauseToRestart starts the node of restart while the other agents are paused for less than a recorded stall. Their spans from
+// before its start then arrive after it, and a span clock that is ahead would hide that.
+func addPauseToRestart(restart fault, agents []*localcluster.Node) fault {
+	const startDelay, pauseDuration = 400 * time.Millisecond, 750 * time.Millisecond
+	return fault{restart.name + " and pause of the other agents", restart.kind, func(node *localcluster.Node) func() {
+		startNode := restart.start(node)
+		return func() {
+			var pauses sync.WaitGroup
+			for _, other := range agents {
+				if other != node {
+					pauses.Go(func() {
+						other.Pause()
+						time.Sleep(pauseDuration)
+						other.Resume()
+					})
+				}
+			}
+			time.Sleep(startDelay)
+			startNode()
+			pauses.Wait()
+		}
+	}}
 }
 
 // injectFaults applies one fault at a time to random nodes, and uses each kind before it repeats any. It returns the

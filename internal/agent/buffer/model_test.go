@@ -166,6 +166,8 @@ func FuzzNoSilentLoss(f *testing.F) {
 			run.pinAndCheck(trace)
 			run.releaseReport(trace.latest, true)
 		}
+		requireEqual(t, "pin count", 0, run.GetStatus().PinCount)
+		run.collectReports(model.LateWindow + time.Second) // The retained pins of long visits expire.
 		run.requireNoPins()
 	})
 }

@@ -24,7 +24,7 @@ func (t *Table) PinProvisional(id model.TraceID) bool {
 	if t.isCopySuspended() {
 		return false
 	}
-	index := t.findSlot(id)
+	index := t.findNeededSlot(id)
 	if index == 0 {
 		if t.getProvisionalFreeBytes() <= 0 {
 			return false
@@ -122,7 +122,7 @@ func (t *Table) Release(release *model.Release) {
 			if x.summaryID <= t.Ring.GetEvictionTime() && x.flags&model.ReportOverwritten == 0 {
 				t.Ring.GetOverwrittenSet().Remove(x.traceID.FeedKey())
 			}
-			t.deletePin(index)
+			t.retainOrDeletePin(index)
 			return
 		}
 		t.getSlot(index).flags &^= slotRequested
@@ -194,7 +194,7 @@ func (t *Table) loadPin(index uint32) bool {
 
 // openPin loads or creates the trace's pin, and returns its slot as createPin does.
 func (t *Table) openPin(id model.TraceID) uint32 {
-	index := t.findSlot(id)
+	index := t.findNeededSlot(id)
 	if index == 0 || !t.loadPin(index) {
 		return t.createPin(id)
 	}

@@ -31,7 +31,7 @@ const (
 	slotFetch       // That request had PinRequest.Fetch.
 	slotUnreported  // A report is due.
 	slotUncommitted // The pin could not grow for lack of space.
-	slotDismissed   // The match was false, but the pin has the only copy of some spans.
+	slotDismissed   // The match was false, but the pin has the only copy of some spans. Or the pin is retained (retained.go).
 	slotQueued      // The slot is in Table.queue. This outlives the pin.
 )
 

@@ -111,6 +111,7 @@ func (f *fleet) refreshIfDue(now time.Duration) {
 func readRegistration(now time.Duration, agent *hub.Host) feed.Registration {
 	info := agent.GetInfo()
 	registration := feed.Registration{Name: info.Name, ServiceNames: info.Services, Roles: info.Roles, IsFirstIncarnation: !info.Reincarnated}
+	registration.IsUnregistered = !agent.IsRegistered()
 	for _, address := range info.Addresses {
 		registration.Addresses = append(registration.Addresses, model.HashHostAddress(address))
 	}

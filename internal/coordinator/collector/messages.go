@@ -84,6 +84,6 @@ func (l *eventLoop) correctClock(lowerBound time.Duration) {
 		l.tracker.Phase -= missed
 	}
 	if l.advanceClock(); missed > maxClockError {
-		l.tracker.HandleClockJump(l.now, missed)
+		l.engine.HandleClockJump(l.now, missed)
 	}
 }

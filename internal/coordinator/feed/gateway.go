@@ -48,6 +48,7 @@ func (t *Tracker) OpenSession(now time.Duration, host *Host, incarnation, gatewa
 		t.refreshSummary(now, t.summary.inputDelay)
 	}
 	host.incarnation = incarnation
+	t.removeUnregisteredHost(host)
 	t.queueReplay(host)
 }
 

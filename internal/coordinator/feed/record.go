@@ -28,7 +28,7 @@ type record struct {
 	// MinBufferStart is the time of the last outage that the shard time may lack, because no buffer has outlived it.
 	MinBufferStart time.Duration `json:"min_buffer_start"`
 	watchRecord
-	// Hosts lists those that have left or are silent.
+	// Hosts lists those that have left, are silent or are not in the registry.
 	Hosts     []recordedHost `json:"hosts,omitempty"`
 	Absences  []Absence      `json:"absences,omitempty"`
 	Conflicts []nameConflict `json:"conflicts,omitempty"`
@@ -39,6 +39,10 @@ type recordedHost struct {
 	progress
 	coverage
 	IsFormer bool `json:"former,omitempty"`
+	// IsAwaited says that the host is listed only because the registry lacked it.
+	IsAwaited bool `json:"awaited,omitempty"`
+	// UnregisteredIncarnation is the incarnation of a host that the registry lacked, and otherwise zero.
+	UnregisteredIncarnation uint64 `json:"unregistered,string,omitempty"`
 	// Position is Absence.Position.
 	Position uint64 `json:"position,omitempty"`
 }
@@ -72,9 +76,16 @@ func (t *Tracker) restoreRecord(now time.Duration) {
 	t.limitHistory(now)
 	for _, entry := range last.Hosts {
 		host := t.byKey[model.HashHostName(entry.Name)]
+		if host != nil && entry.IsAwaited {
+			continue
+		}
 		if host == nil || entry.IsFormer {
 			host = newHost(entry.Name)
-			host.Registration = entry.Registration
+			host.Registration, host.incarnation = entry.Registration, entry.UnregisteredIncarnation
+			if host.IsUnregistered = host.incarnation != 0; host.IsUnregistered && !host.HasLeft {
+				// No registry will expire it. The shard time may also lack all the time since the last record.
+				host.HasLeft, host.LeftAt = true, now+maxRecordInterval
+			}
 			t.addFormerHost(now, host)
 		} else if host.isSameDeparture(&entry.Registration) {
 			host.LeftAt = entry.LeftAt
@@ -125,6 +136,17 @@ func (t *Tracker) addFormerHost(now time.Duration, host *Host) {
 	t.discardExceptions()
 }
 
+// removeUnregisteredHost forgets a former host that the registry lacked, if host is that one and has kept its buffer.
+func (t *Tracker) removeUnregisteredHost(host *Host) {
+	isSame := func(former *Host) bool {
+		return former.IsUnregistered && former.Key == host.Key && former.incarnation == host.incarnation
+	}
+	if index := slices.IndexFunc(t.history.formerHosts, isSame); index >= 0 {
+		t.history.formerHosts = slices.Delete(t.history.formerHosts, index, index+1)
+		t.discardExceptions()
+	}
+}
+
 // IsKnown reports whether the host with this name is registered, or remembered as a former one.
 func (t *Tracker) IsKnown(name string) bool {
 	return name == ForgottenHosts || t.FindKnownHost(model.HashHostName(name)) != nil
@@ -144,8 +166,11 @@ func (t *Tracker) TakeRecord(now time.Duration) []byte {
 		next.MinBufferStart = t.options.CommittedAt
 	}
 	for _, host := range slices.Concat(h.formerHosts, t.hosts) {
-		if host != nil && !host.isAwaited {
-			entry := recordedHost{host.Registration, host.getProgress(), host.coverage, host.Index == 0, host.position}
+		if host != nil && (!host.isAwaited || host.IsUnregistered) {
+			entry := recordedHost{host.Registration, host.getProgress(), host.coverage, host.Index == 0, host.isAwaited, 0, host.position}
+			if host.IsUnregistered {
+				entry.UnregisteredIncarnation = host.incarnation
+			}
 			if len(entry.Services) > maxRecordedServices {
 				entry.Services = nil
 			}

@@ -38,6 +38,7 @@ func (t *Tracker) SetHost(now time.Duration, registration Registration) *Host {
 		host.dueSince = min(host.dueSince, now)
 	}
 	t.removeAddresses(host)
+	t.history.hasChanged = t.history.hasChanged || registration.IsUnregistered && !host.IsUnregistered
 	if host.Registration = registration; registration.HasLeft {
 		host.isAwaited, host.isResponsive, t.summary.areWaitsStale = false, false, true
 	} else {

@@ -25,6 +25,7 @@ type Host struct {
 	messageCount atomic.Uint64
 	lastHeardAt  atomic.Pointer[time.Time]
 	gatewayID    atomic.Uint64 // Of the newest session.
+	isRegistered atomic.Bool
 	departure    atomic.Pointer[departure]
 
 	// Those of the newest session. They change under Hub.mutex.
@@ -52,6 +53,9 @@ func (h *Host) mergeInfo(info model.HostInfo, isCurrent bool) {
 		h.info.Store(new(membership.MergeHostInfo(info, *known)))
 	}
 }
+
+// IsRegistered reports whether the registry has had the host. GetInfo changes after it does.
+func (h *Host) IsRegistered() bool { return h.isRegistered.Load() }
 
 // IsReincarnated reports whether the host is known to have had another buffer than its current one.
 func (h *Host) IsReincarnated() bool { return h.GetInfo().Reincarnated }

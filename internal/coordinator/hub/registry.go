@@ -28,6 +28,7 @@ func (h *Hub) SetRegistry(records []*membership.HostRecord, isAnnounced func(nam
 		registered[host.Key] = true
 		if merged := (mergedRecord{record, host.IsConnected()}); merged != host.merged {
 			host.merged = merged
+			host.isRegistered.Store(true)
 			host.mergeInfo(record.HostInfo, !merged.wasConnected)
 			host.setDeparture(record)
 		}

@@ -1,0 +1,34 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNewLeaderKnowsAHostThatTheRegistryLacks(t *testing.T) {
+	for _, isRegisteredSince := range []bool{false, true} {
+		f := newTrackerFixture()
+		require.NotNil(t, f.TakeRecord(f.now))
+		f.registration.IsUnregistered = true
+		f.publishRegistration()
+		f.runFor(minRecordInterval)
+		f.options.Record = f.TakeRecord(f.now)
+		f.runFor(time.Second)
+		var registrations []Registration
+		if f.registration.IsUnregistered = false; isRegisteredSince {
+			registrations = append(registrations, f.registration)
+		}
+		f.Tracker = NewTracker(f.now, f.options, registrations, f)
+		f.now += 20 * time.Second
+		f.HandleClockJump(f.now, 20*time.Second)
+		f.commitTrigger()
+		require.Equal(t, isRegisteredSince, f.GetHost("a").IsAwaited())
+		require.Equal(t, !isRegisteredSince, f.facts.HasUnverifiedHost(f.GetExceptions(f.facts.Start, false)))
+
+		f.publishRegistration()
+		f.openSession(1)
+		f.requireVerdict(t, time.Second, "verified")
+	}
+}

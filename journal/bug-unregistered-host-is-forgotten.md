@@ -1,0 +1,11 @@
+# W55: a new leader forgets a host that the registry lacks
+
+A model that tested the real programs and wrote none of the code found it.
+
+- **Symptom:** A host joined while the metadata group had no quorum, and died. After a restart of the shard's replicas, a trace was `complete` without its span.
+- **Cause:** Only the coordinators' memory had the host. The shard's record listed it only after 10 s of silence.
+- **Fix:** The record also lists each host that the registry lacks. A leader that does not know such a host counts it as unreachable for a minute, or until it connects with the same buffer.
+- **Test:** `TestNewLeaderKnowsAHostThatTheRegistryLacks`.
+- **Cost:** A join can add a record to each shard, at most one a second. The record has the new fields `awaited` and `unregistered`.
+- **Failed attempt:** Dating the departure at the election was too early, because the shard time then still lacks the time since the last commit.
+- **Remains:** The leader fails within a second of the host's first connection, before the record.
