@@ -15,3 +15,5 @@ The schedule of seed 840017 is the flag `-paused-restarts` of test/promises. It 
 ```sh
 go test ./test/promises -run TestPromisesHold -paused-restarts -seed 840017 -span-clock-offset 400ms -otlp-share 0 -rate 120 -duration 25s -max-fault-time 300ms -fault-gap 1500ms
 ```
+
+One run had no `silently_partial` trace. It still fails with `wrongly_incomplete`, for 134 of 4,200 requests (149 at 7e7535c). The one example that was read lists earlier faults, as in A17.

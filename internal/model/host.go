@@ -71,8 +71,8 @@ type LossInterval struct {
 	StartAge time.Duration // UnlimitedAge if the start is unknown.
 	EndAge   time.Duration
 	Reason   Reason // ReasonSpansDropped or ReasonBufferLost.
-	// IsGapOnly says that only OTLP input can have been lost, and that the host has had none. The interval then counts only
-	// for a trace with a gap.
+	// IsGapOnly says that only OTLP input can have been lost, and that the host has had none. A leader counts the interval
+	// all the same, because the host's first export may have failed.
 	IsGapOnly bool
 }
 

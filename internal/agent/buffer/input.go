@@ -82,9 +82,7 @@ func (b *Buffer) GetLastRecordAge() time.Duration {
 func (b *Buffer) GetIdleTime() time.Duration {
 	idleTime := b.GetLastRecordAge()
 	for _, loss := range b.GetCoverage().Losses {
-		if !loss.IsGapOnly {
-			idleTime = min(idleTime, loss.EndAge)
-		}
+		idleTime = min(idleTime, loss.EndAge)
 	}
 	return idleTime
 }
