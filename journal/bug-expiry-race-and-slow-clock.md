@@ -1,4 +1,4 @@
-# D29: a trigger at the moment of expiry is `storage_lost`, and a slow clock expires traces early
+# D29, D48: a trigger at the moment of expiry is `storage_lost`, and a slow clock expires traces early
 
 **Found by.** The project's own journal and manual listed it as a limit. The clock was found by reading.
 
@@ -13,7 +13,7 @@ new one. Every replica compares its clock with the majority's every 10 s, and a 
 
 **Cost.** One request between each pair of a shard's replicas per 10 s. Any pending trace delays the expiry of its pack.
 
-**Further cases,** found by a model that read the fix, each with a test in expiry_race_test.go that fails without its fix:
+**Further cases,** found by models that read or tested the fix, each with a test in expiry_race_test.go that fails without its fix:
 
 | Case | Fix |
 |---|---|

@@ -70,7 +70,7 @@ func (r *replica) SetLeadership(term uint64, leading bool) {
 			ShardEpoch: r.timeAppliedAt.Add(-r.GetTime()),
 			Throughput: r.throughput, Limiter: r.node.limits.Limiter, GetSettings: r.node.cluster.GetSettings,
 			GetMemoryLoad: r.node.config.Budget.GetCollectionLoad, LeaderCount: &r.node.leaderCount, ReplayBytesPerSecond: r.node.config.BroadcastBytesPerSecond,
-			Metrics: r.node.metrics, Logger: r.node.logger.With("shard", r.shardIndex, "term", term),
+			MemoryLimitBytes: r.node.config.Store.MemoryLimitBytes, Metrics: r.node.metrics, Logger: r.node.logger.With("shard", r.shardIndex, "term", term),
 		}, func(started *collector.Collector) { r.leadership.Store(&leadership{started, term}) }, &r.collectors)
 	}
 	r.node.leadershipChanged.Notify()

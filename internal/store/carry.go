@@ -16,8 +16,10 @@ import (
 // retention by Config.getExpiryMargin, which covers triggers in quick succession. The page of a later trigger carries
 // copies of all earlier revisions, and so becomes the first page. See journal/store-retention.md.
 const (
-	// maxCarriedBytes bounds the copies in one segment.
-	maxCarriedBytes = 256 << 20
+	// maxCarriedBytes bounds the memory for the copies in one segment, in which a compressed frame counts twice.
+	maxCarriedBytes = 512 << 20
+	// carryLimitDivisor divides --memory-limit into a second bound.
+	carryLimitDivisor = 8
 	// carryTimeout bounds the delay that reading the span data for those copies causes.
 	carryTimeout = 5 * time.Second
 )
@@ -62,7 +64,7 @@ func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Buil
 	}
 	ctx, cancel := context.WithTimeout(ctx, carryTimeout)
 	defer cancel()
-	retainedPosition, sizeLimit := int64(math.MaxInt64), builder.Size()+maxCarriedBytes
+	retainedPosition, remainingBytes := int64(math.MaxInt64), s.node.config.getCarryLimit()
 	for rank, trace := range traces {
 		builder.GetRevision(indexes[rank], &revision)
 		pack, _ := state.FindPackAt(trace.firstPosition)
@@ -72,7 +74,7 @@ func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Buil
 				builder.Replace(indexes[rank], &revision, nil)
 			}
 		case !s.outlivesPack(ids[rank], pack.WrittenAtUnixMicro):
-		case builder.Size() < sizeLimit && s.copyEarlierRevisions(ctx, builder, indexes[rank], &revision):
+		case s.copyEarlierRevisions(ctx, builder, indexes[rank], &revision, &remainingBytes):
 		case pack.Position < retainedPosition:
 			retained, retainedPosition = pack.ID, pack.Position
 		}
@@ -80,11 +82,22 @@ func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Buil
 	return retained, nil
 }
 
-func (s *Shard) copyEarlierRevisions(ctx context.Context, builder *segment.Builder, index int, revision *model.Revision) (isCopied bool) {
-	traces, _, err := s.readCurrentTraces(ctx, []model.TraceID{revision.Header.TraceID}, reserveWithoutLimit)
+// getCarryLimit returns the memory for reading the copies of one segment. Encoding and writing them takes as much again.
+func (config *Config) getCarryLimit() int64 {
+	if config.MemoryLimitBytes == 0 {
+		return maxCarriedBytes
+	}
+	return min(maxCarriedBytes, config.MemoryLimitBytes/carryLimitDivisor)
+}
+
+// copyEarlierRevisions subtracts the memory of the copies from remainingBytes, and makes none that exceed it.
+func (s *Shard) copyEarlierRevisions(ctx context.Context, builder *segment.Builder, index int, revision *model.Revision, remainingBytes *int64) (isCopied bool) {
+	availableBytes := *remainingBytes
+	traces, _, err := s.readCurrentTraces(ctx, []model.TraceID{revision.Header.TraceID}, reserveUpTo(&availableBytes))
 	if err != nil {
 		return false
 	}
+	*remainingBytes = availableBytes
 	earlier, err := traces[0].listStoredRevisions()
 	if isCopied = err == nil && len(earlier) > 0; isCopied {
 		builder.Replace(index, revision, earlier)
@@ -92,9 +105,9 @@ func (s *Shard) copyEarlierRevisions(ctx context.Context, builder *segment.Build
 	return isCopied
 }
 
-// limitExpiry lowers startPosition to the first pack with revisions that a collection continues from.
+// limitExpiry lowers startPosition to the first pack with revisions that a collection or an import continues from.
 func (s *Shard) limitExpiry(state *catalog.Catalog, startPosition int64) int64 {
-	ids := s.node.coordinator.ListPendingTraces(s.number)
+	ids := append(s.node.coordinator.ListPendingTraces(s.number), s.historyGuard.listImportedIDs()...)
 	if len(ids) == 0 {
 		return startPosition
 	}

@@ -19,7 +19,8 @@ const (
 	exportLookupTraceCount = 128
 )
 
-var errLookupTooLarge = errors.New("the traces are too large for one lookup")
+// ErrLookupTooLarge says that traces need more memory than the limit of their lookup.
+var ErrLookupTooLarge = errors.New("the traces are too large for one lookup")
 
 // IsLeading reports whether this replica leads the shard.
 func (s *Shard) IsLeading() bool { return s.group.IsLeading() }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -33,6 +34,12 @@ func (g *historyGuard) setImportedIDs(ids []model.TraceID) {
 	g.released.notifyAll()
 }
 
+func (g *historyGuard) listImportedIDs() []model.TraceID {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.Collect(maps.Keys(g.importedIDs))
+}
+
 func (g *historyGuard) setExpiringPosition(position int64) {
 	g.mutex.Lock()
 	g.expiringPosition = position
@@ -41,13 +48,22 @@ func (g *historyGuard) setExpiringPosition(position int64) {
 }
 
 // waitForHistoryChanges returns once no registered change concerns any of ids.
-func (s *Shard) waitForHistoryChanges(ctx context.Context, ids []model.TraceID) (err error) {
+func (s *Shard) waitForHistoryChanges(ctx context.Context, ids []model.TraceID) error {
+	return s.waitForGuard(ctx, ids, true)
+}
+
+// waitForExpiry is waitForHistoryChanges for the import that has registered ids. Later expiries leave those out.
+func (s *Shard) waitForExpiry(ctx context.Context, ids []model.TraceID) error {
+	return s.waitForGuard(ctx, ids, false)
+}
+
+func (s *Shard) waitForGuard(ctx context.Context, ids []model.TraceID, waitsForImport bool) (err error) {
 	for guard := &s.historyGuard; ; {
 		released := guard.released.getChannel()
 		guard.mutex.Lock()
 		isImported, expiringPosition := guard.importedIDs, guard.expiringPosition
 		guard.mutex.Unlock()
-		isChanging := slices.ContainsFunc(ids, func(id model.TraceID) bool { return isImported[id] })
+		isChanging := waitsForImport && slices.ContainsFunc(ids, func(id model.TraceID) bool { return isImported[id] })
 		if !isChanging && expiringPosition > 0 {
 			err = s.readIndexed(ctx, func(state *catalog.Catalog) error {
 				locations, err := s.index.FindPages(state, ids)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
@@ -49,15 +50,19 @@ func (s *Shard) Import(ctx context.Context, pages []segment.Page, options Import
 	for index, id := range ids {
 		isPending[index] = len(s.node.coordinator.GetPendingTriggers(s.number, id)) > 0
 	}
+	if err := s.waitForExpiry(ctx, ids); err != nil {
+		return result, err
+	}
 	traces, state, err := s.readCurrentTraces(ctx, ids, nil)
 	merger := historyMerger{shard: s, state: state, options: options}
+	merger.startSegment()
 	for index := 0; index < len(ids) && err == nil; index++ {
 		if !state.IsDeleted(ids[index]) {
 			err = merger.mergeTrace(ctx, &traces[index], histories[ids[index]], isPending[index])
 		}
 		if err == nil && (index == len(ids)-1 || merger.builder.Size() >= maxChunkBytes) {
-			err = s.commitImport(term, &merger.builder)
-			merger.builder.Reset()
+			err = s.commitImport(term, &merger.builder, merger.retainedPack.ID)
+			merger.startSegment()
 		}
 	}
 	if err != nil {
@@ -83,7 +88,7 @@ func groupRevisions(pages []segment.Page) (ids []model.TraceID, histories map[mo
 }
 
 // commitImport ignores the caller's context: once a segment has a location, no later one can commit without it.
-func (s *Shard) commitImport(term uint64, builder *segment.Builder) error {
+func (s *Shard) commitImport(term uint64, builder *segment.Builder, retainedPack catalog.PackID) error {
 	if builder.Count() == 0 {
 		return nil
 	}
@@ -95,7 +100,9 @@ func (s *Shard) commitImport(term uint64, builder *segment.Builder) error {
 		return command != nil && s.allocator.getState(term).importPredecessor.isCommitted(s.getCatalog())
 	})
 	if err == nil {
-		err = s.group.ProposeInTerm(term, command)
+		appended := builder.GetEncoded().Commit
+		appended.RetainedPack = retainedPack
+		err = s.group.ProposeInTerm(term, catalog.EncodeAppend(appended))
 	}
 	if err != nil {
 		return err

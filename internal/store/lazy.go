@@ -38,14 +38,8 @@ func (s *Shard) LookupLazily(ctx context.Context, id model.TraceID) (revisions [
 // readFirstTraces reads a prefix of ids that fits in exportLookupBytes, or else the first trace lazily.
 func (s *Shard) readFirstTraces(ctx context.Context, state *catalog.Catalog, ids []model.TraceID, locations [][]index.Location) ([]tracePages, error) {
 	for count := len(ids); count > 0; count /= 2 {
-		var totalBytes int64
-		traces, err := s.readTracesWithin(ctx, state, ids[:count], locations[:count], func(byteCount int64) error {
-			if totalBytes += byteCount; totalBytes > exportLookupBytes {
-				return errLookupTooLarge
-			}
-			return nil
-		})
-		if !errors.Is(err, errLookupTooLarge) {
+		traces, err := s.readTracesWithin(ctx, state, ids[:count], locations[:count], reserveUpTo(new(int64(exportLookupBytes))))
+		if !errors.Is(err, ErrLookupTooLarge) {
 			return traces, err
 		}
 	}

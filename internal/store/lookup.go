@@ -36,6 +36,24 @@ func (s *Shard) Lookup(ctx context.Context, ids []model.TraceID, withData bool) 
 	return s.LookupWithin(ctx, ids, reserveWithoutLimit)
 }
 
+// LookupUpTo is Lookup with data, if that needs at most maxBytes of memory.
+func (s *Shard) LookupUpTo(ctx context.Context, ids []model.TraceID, maxBytes int64) ([][]model.Revision, error) {
+	if err := s.waitForHistoryChanges(ctx, ids); err != nil {
+		return nil, err
+	}
+	return s.LookupWithin(ctx, ids, reserveUpTo(&maxBytes))
+}
+
+// reserveUpTo returns a reserve function that subtracts from remainingBytes, and fails once that is negative.
+func reserveUpTo(remainingBytes *int64) func(int64) error {
+	return func(byteCount int64) error {
+		if *remainingBytes -= byteCount; *remainingBytes < 0 {
+			return ErrLookupTooLarge
+		}
+		return nil
+	}
+}
+
 // LookupWithin is Lookup with data, unless reserve is nil. It calls reserve, usually once, before it allocates that
 // many bytes, and returns its error.
 func (s *Shard) LookupWithin(ctx context.Context, ids []model.TraceID, reserve func(byteCount int64) error) (traces [][]model.Revision, err error) {
@@ -104,7 +122,7 @@ func (b *lookupBudget) reserveAbove(threshold int64) error {
 		return nil
 	}
 	if b.isLimited && b.totalBytes > MaxLookupBytes {
-		return fmt.Errorf("%w: they need %d bytes of memory, expected at most %d", errLookupTooLarge, b.totalBytes, int64(MaxLookupBytes))
+		return fmt.Errorf("%w: they need %d bytes of memory, expected at most %d", ErrLookupTooLarge, b.totalBytes, int64(MaxLookupBytes))
 	}
 	b.reservedBytes = b.totalBytes
 	return b.reserve(addedBytes)

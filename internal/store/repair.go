@@ -16,6 +16,30 @@ type historyMerger struct {
 	options ImportOptions
 	builder segment.Builder
 	result  ImportResult
+	// These belong to the segment in builder.
+	remainingCarryBytes int64
+	retainedPack        catalog.Pack // See catalog.Append.RetainedPack.
+}
+
+func (m *historyMerger) startSegment() {
+	m.builder.Reset()
+	m.remainingCarryBytes, m.retainedPack = m.shard.node.config.getCarryLimit(), catalog.Pack{}
+}
+
+// appendRevisions adds the successors of a trace's revisions, and makes its retention count from now.
+func (m *historyMerger) appendRevisions(ctx context.Context, trace *tracePages, added []model.Revision) {
+	firstIndex := m.builder.Count()
+	for index := range added {
+		m.builder.Add(&added[index])
+	}
+	pack, _ := m.state.FindPackAt(trace.firstPosition)
+	cutoff := m.shard.clock.getTime().Add(-m.shard.node.config.getExpiryMargin()).UnixMicro()
+	switch {
+	case len(added) == 0 || len(trace.pages) == 0 || pack.WrittenAtUnixMicro >= cutoff:
+	case m.shard.copyEarlierRevisions(ctx, &m.builder, firstIndex, &added[0], &m.remainingCarryBytes):
+	case m.retainedPack.Length == 0 || pack.Position < m.retainedPack.Position:
+		m.retainedPack = pack
+	}
 }
 
 // mergeTrace adds the pages that give a trace the union of its revisions and imported. trace has no span data.
@@ -43,9 +67,7 @@ func (m *historyMerger) mergeTrace(ctx context.Context, trace *tracePages, impor
 			return err
 		}
 		if history.IsLinear(merged) && history.HasPrefix(merged, stored) {
-			for index := len(stored); index < len(merged); index++ {
-				m.builder.Add(&merged[index])
-			}
+			m.appendRevisions(ctx, trace, merged[len(stored):])
 			m.countTrace(trace)
 			return nil
 		}

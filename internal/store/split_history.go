@@ -240,5 +240,5 @@ func (s *Shard) mergeIfSplit(term uint64, id model.TraceID) error {
 	}
 	var builder segment.Builder
 	builder.AddPage(newReplacingPage(merged, len(stored)))
-	return s.commitImport(term, &builder)
+	return s.commitImport(term, &builder, catalog.PackID{})
 }

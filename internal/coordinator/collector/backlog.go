@@ -16,6 +16,8 @@ const (
 	// The shards that a node leads share nodeDataBudgetBytes for span data in traversals and unwritten segments.
 	nodeDataBudgetBytes = 2 * traversal.DataBudgetBytes
 	minDataBudgetBytes  = 32 << 20
+	// These divide --memory-limit into upper bounds of the two. Storing span data takes about four times its size.
+	nodeBudgetDivisor, minBudgetDivisor = 12, 24
 	// recoveryDuration is the time after a host has lagged in which its pin pressure refuses no other host's triggers.
 	recoveryDuration = 30 * time.Second
 	// minHistory bounds the weight of one host in the mean of averagedSampleCount samples.
@@ -29,8 +31,17 @@ type pinSamples struct {
 	evictionRate float64 // admission.Backlog.EvictionRate.
 }
 
+// getDataBudget returns the span data that one of leaderCount shards may hold. A memoryLimitBytes of zero means no limit.
+func getDataBudget(memoryLimitBytes, leaderCount int64) int64 {
+	nodeBytes, minBytes := int64(nodeDataBudgetBytes), int64(minDataBudgetBytes)
+	if memoryLimitBytes > 0 {
+		nodeBytes, minBytes = min(nodeBytes, memoryLimitBytes/nodeBudgetDivisor), min(minBytes, memoryLimitBytes/minBudgetDivisor)
+	}
+	return min(max(nodeBytes/leaderCount, minBytes), traversal.DataBudgetBytes)
+}
+
 func (l *eventLoop) reportBacklog() {
-	budget := min(max(nodeDataBudgetBytes/l.options.LeaderCount.Load(), minDataBudgetBytes), traversal.DataBudgetBytes)
+	budget := getDataBudget(l.options.MemoryLimitBytes, l.options.LeaderCount.Load())
 	l.engine.SetDataBudget(max(budget-l.segments.countBytes(), 0))
 	stats := l.engine.GetStats()
 	backlog := admission.Backlog{

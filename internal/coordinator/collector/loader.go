@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -10,13 +11,16 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/store"
 	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (
 	maxManifestsPerLookup = 256
 	maxTracesPerLookup    = 16 // With their spans.
-	lookupTimeout         = 30 * time.Second
+	// maxLoadedBytes is the memory from which the engine gets the spans of a trace one revision at a time.
+	maxLoadedBytes = 16 << 20
+	lookupTimeout  = 30 * time.Second
 )
 
 // loader reads stored revisions for the engine. Its reads are linearizable, because the engine releases the pins of
@@ -88,7 +92,16 @@ func (l *loader) loadChunk(ctx context.Context, loads []traversal.Load) error {
 	for index, load := range loads {
 		ids[index] = load.TraceID
 	}
-	revisions, err := l.options.Store.Lookup(ctx, ids, l.withData)
+	var revisions [][]model.Revision
+	var err error
+	if l.withData {
+		revisions, err = l.options.Store.LookupUpTo(ctx, ids, maxLoadedBytes)
+	} else {
+		revisions, err = l.options.Store.Lookup(ctx, ids, false)
+	}
+	if errors.Is(err, store.ErrLookupTooLarge) && len(loads) == 1 {
+		return l.loadByRevision(ctx, loads[0])
+	}
 	if err != nil {
 		return err
 	}
@@ -101,4 +114,38 @@ func (l *loader) loadChunk(ctx context.Context, loads []traversal.Load) error {
 		}
 	})
 	return nil
+}
+
+// loadByRevision waits for the event loop after each revision, so that it holds only one.
+func (l *loader) loadByRevision(ctx context.Context, load traversal.Load) error {
+	revisions, err := l.options.Store.LookupLazily(ctx, load.TraceID)
+	if err != nil {
+		return err
+	}
+	for index, revision := range revisions {
+		revision.Data = slices.Clone(revision.Data)
+		for rank, data := range revision.Data {
+			if data.LoadBlocks != nil {
+				if revision.Data[rank].Blocks, err = data.LoadBlocks(); err != nil {
+					return err
+				}
+			}
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		scanned := make(chan struct{})
+		l.inbox.addAction(func(loop *eventLoop) {
+			loop.engine.HandleLoadedRevision(loop.now, load, revision, index == 0)
+			close(scanned)
+		})
+		if !wait.ForChannel(ctx, scanned) {
+			return ctx.Err()
+		}
+	}
+	load.IsScanned = len(revisions) > 0
+	if ctx.Err() == nil {
+		l.inbox.addAction(func(loop *eventLoop) { loop.engine.HandleLoaded(loop.now, load, nil) })
+	}
+	return ctx.Err()
 }

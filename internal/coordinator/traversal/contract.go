@@ -33,9 +33,10 @@ type Requester any
 
 // Load identifies one read of a trace's revisions.
 type Load struct {
-	TraceID  model.TraceID
-	WithData bool
-	check    *pendingCheck // Nil if a trace awaits the result.
+	TraceID   model.TraceID
+	WithData  bool
+	IsScanned bool          // HandleLoadedRevision has passed all revisions.
+	check     *pendingCheck // Nil if a trace awaits the result.
 }
 
 // Options configures an Engine.
