@@ -62,6 +62,7 @@ func Start(config Config, logger *slog.Logger, registry prometheus.Registerer) (
 		return nil, err
 	}
 	config.Membership.AdvertiseAddress = cmp.Or(config.Membership.AdvertiseAddress, listener.Addr().String())
+	config.Membership.StoreLocation = config.Store.FormatLocation()
 	config.BroadcastBytesPerSecond = cmp.Or(config.BroadcastBytesPerSecond, defaultBroadcastBytesPerSecond)
 	node := &Node{
 		config: config, logger: logger, network: network,

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -98,7 +99,7 @@ func (s *Shard) ReadBackupChunk(ctx context.Context, selected BackupRange) (chun
 		}
 		traces, end, err := s.readSegments(ctx, state, pack, selected.Extent)
 		if err == nil {
-			err = s.readPayloads(ctx, state, traces, &lookupBudget{})
+			traces, err = s.readLivePayloads(ctx, state, traces)
 		}
 		if chunk.End = end; err == nil {
 			chunk.Segment, err = encodeBackupSegment(traces)
@@ -111,7 +112,29 @@ func (s *Shard) ReadBackupChunk(ctx context.Context, selected BackupRange) (chun
 	return chunk, nil
 }
 
-// readSegments returns each live page of the first segments in extent as a trace of its own, and their end.
+// readLivePayloads completes the result of readSegments. An interrupted purge may have erased the payload of an expired trace and left
+// its page, so after a failure it leaves out such pages.
+func (s *Shard) readLivePayloads(ctx context.Context, state *catalog.Catalog, traces []tracePages) ([]tracePages, error) {
+	failure := s.readPayloads(ctx, state, traces, &lookupBudget{})
+	var live []tracePages
+	for _, trace := range traces {
+		if page := &trace.pages[0]; page.Header.Revision > 1 && len(page.Earlier) == 0 && (failure != nil || len(trace.payloadLosses) > 0) {
+			if position, err := s.findFirstLivePosition(ctx, page.Header.TraceID); err != nil {
+				return nil, cmp.Or(failure, err)
+			} else if position > trace.firstPosition {
+				continue
+			}
+		}
+		live = append(live, trace)
+	}
+	if failure != nil && len(live) < len(traces) {
+		failure = s.readPayloads(ctx, state, live, &lookupBudget{})
+	}
+	return live, failure
+}
+
+// readSegments returns each live page of the first segments in extent as a trace of its own, and their end. The firstPosition
+// of each is the last byte of its segment.
 func (s *Shard) readSegments(ctx context.Context, state *catalog.Catalog, pack catalog.Pack, extent catalog.Extent) (traces []tracePages, offset int64, err error) {
 	reader := traceReader{packs: s.backend.NewReader(), state: state}
 	defer reader.packs.Close()
@@ -136,7 +159,7 @@ func (s *Shard) readSegments(ctx context.Context, state *catalog.Catalog, pack c
 		}
 		for index := 0; index < len(pages) && err == nil; index++ {
 			if id := pages[index].Header.TraceID; !state.IsDeleted(id) && pages[index].Header.Revision != discardedRevision {
-				var trace tracePages
+				trace := tracePages{firstPosition: pack.Position + offset + header.Length - 1}
 				if hasLoss {
 					trace.segmentLoss, err = s.findLosses(ctx, &reader, id)
 				}

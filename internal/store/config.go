@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -69,6 +70,14 @@ func (config *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&config.DisableErasureCoding, "no-erasure-coding", false, "store a whole copy of new traces on each replica of their shard")
 	flags.BoolVar(&config.DisableCompression, "no-store-compression", false, "store traces as the agents sent them, without a second compression")
 	config.S3.RegisterFlags(flags)
+}
+
+// FormatLocation returns the flags that say where segments are, and so must be equal on all coordinators.
+func (config *Config) FormatLocation() string {
+	if config.Backend == BackendS3 {
+		return fmt.Sprintf("--store=s3 --s3-bucket=%s --s3-prefix=%s", config.S3.Bucket, strings.Trim(config.S3.Prefix, "/"))
+	}
+	return "--store=" + cmp.Or(config.Backend, BackendReplicated)
 }
 
 func (config *Config) setDefaults() {

@@ -54,7 +54,13 @@ func (s *Shard) RepeatDeletions(ctx context.Context, tombstones []catalog.Tombst
 	if err != nil || len(lostIDs) == 0 {
 		return err
 	}
-	return s.Delete(ctx, lostIDs)
+	if err := s.Delete(ctx, lostIDs); err != nil {
+		return err
+	}
+	// The recovery may have undone a purge too, whose erased bytes count as damage until the catalog lists them.
+	s.purger.isRequested.Store(true)
+	s.purger.demand.Notify()
+	return nil
 }
 
 // queueDroppedTombstonesLocked queues those of previous that the catalog no longer has. After a forced recovery from another replica,

@@ -44,7 +44,7 @@ func (s *Shard) startMaintenance() {
 	s.startTask("close blobs", nil, func() error { return s.blobs.CloseBlobs(s.ctx) })
 	s.startTask("audit blobs", nil, func() error { return s.blobs.Audit(s.ctx) })
 	s.startTask("scrub blobs", nil, func() error { return s.blobs.Scrub(s.ctx) })
-	s.startPeriodicTask("purge deleted traces", purgeCheckInterval, nil, func() error { return s.purgeIfDue(time.Now()) })
+	s.startPeriodicTask("purge deleted traces", purgeCheckInterval, s.purger.demand, func() error { return s.purgeIfDue(time.Now()) })
 }
 
 func (s *Shard) maintainBackend(state *catalog.Catalog) error {

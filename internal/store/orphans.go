@@ -100,7 +100,7 @@ func (s *Shard) findFirstLivePosition(ctx context.Context, id model.TraceID) (in
 // eraseExpiredStripes erases the start of the oldest blob, if the segments that refer to it have expired.
 func (s *Shard) eraseExpiredStripes(ctx context.Context) error {
 	state := s.getCatalog()
-	if err := s.eraseStripesOfLostSegments(ctx); err != nil { // Those stripes are unreferenced too, and must be recorded as lost.
+	if err := s.eraseStripesOfLostSegments(ctx); err != nil {
 		return err
 	}
 	var payloads []segment.Pointer

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/encoding/checksum"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
 	"github.com/dalmora-pay/retrace/internal/store/index"
@@ -17,6 +18,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/s3"
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 	"github.com/dalmora-pay/retrace/internal/store/table"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (
@@ -36,6 +38,9 @@ type purger struct {
 	packRewriteCount, tableRewriteCount atomic.Int64
 	// startedAtUnixMicro is the start of this replica's last successful purge.
 	startedAtUnixMicro atomic.Int64
+	// isRequested makes a purge due at once, and demand wakes its task.
+	isRequested atomic.Bool
+	demand      wait.Signal
 }
 
 // deletedPage is a page that the index lists for a trace with a tombstone.
@@ -182,8 +187,14 @@ func (s *Shard) erasePages(ctx context.Context, id catalog.PackID, pages []delet
 	var bodyOffsets []int64 // Where the first frame of a segment may be.
 	erasure := catalog.Erasure{Pack: id}
 	var payloads []segment.Pointer
+	var hasCorruptPage bool
+	bucket, isS3 := s.backend.(*s3.Backend)
 	for _, deleted := range pages {
 		page, isOwnPage, err := reader.readPage(ctx, deleted.traceID, deleted.location)
+		// A purge that a forced recovery has undone may have erased the page. A page in a bucket refers to no blob.
+		if isS3 && errors.Is(err, checksum.ErrCorrupt) {
+			page, isOwnPage, err, hasCorruptPage = segment.Page{}, true, nil, true
+		}
 		if err != nil {
 			return err
 		}
@@ -208,7 +219,33 @@ func (s *Shard) erasePages(ctx context.Context, id catalog.PackID, pages []delet
 		bodyOffsets = append(bodyOffsets, enclosing.Start)
 	}
 	erasure.Segments = s.findEmptySegments(ctx, reader.packs, id, bodyOffsets, erased)
+	if hasCorruptPage {
+		removed, err := s.findRemovedSegments(ctx, bucket, pack, erased)
+		if err != nil {
+			return err
+		}
+		erasure.Segments = catalog.NewExtentSet(slices.Concat(erasure.Segments, removed))
+	}
 	return s.propose(ctx, catalog.EncodeErasure(erasure))
+}
+
+// findRemovedSegments returns the ranges of a pack that the bucket lacks, and in which the index lists only pages of erased.
+func (s *Shard) findRemovedSegments(ctx context.Context, bucket *s3.Backend, pack catalog.Pack, erased catalog.ExtentSet) (catalog.ExtentSet, error) {
+	invalid, err := bucket.FindInvalidSegments(ctx, pack, pack.GetExtents())
+	if err != nil {
+		return nil, err
+	}
+	var rows []table.Row
+	err = s.readIndexed(ctx, func(state *catalog.Catalog) (err error) {
+		rows, err = s.listPackRows(state, pack)
+		return err
+	})
+	return slices.DeleteFunc(invalid, func(extent catalog.Extent) bool {
+		return len(erased.Intersect(catalog.ExtentSet{extent})) == 0 || slices.ContainsFunc(rows, func(row table.Row) bool {
+			_, isErased := erased.Find(int64(row.PageOffset))
+			return !isErased && int64(row.PageOffset) >= extent.Start && int64(row.PageOffset) < extent.End
+		})
+	}), err
 }
 
 // findEmptySegments returns the segments whose header ends at one of bodyOffsets and whose pages are all in erased. It leaves
@@ -293,10 +330,12 @@ func (s *Shard) purgeIfDue(now time.Time) error {
 		return deletedAt+purgeDelay.Microseconds() < expiredBefore ||
 			deletedAt+proposalTimeout.Microseconds() >= purgedBefore && deletedAt+purgeDelay.Microseconds() < now.UnixMicro()
 	}
-	if !slices.ContainsFunc(s.getCatalog().Tombstones, isDue) {
+	isRequested := s.purger.isRequested.Swap(false)
+	if !isRequested && !slices.ContainsFunc(s.getCatalog().Tombstones, isDue) {
 		return nil
 	}
 	if _, err := s.Purge(s.ctx); err != nil {
+		s.purger.isRequested.CompareAndSwap(false, isRequested)
 		return err
 	}
 	return s.propose(s.ctx, catalog.EncodeExpireTombstones(expiredBefore))

@@ -99,6 +99,7 @@ func (node *Node) OpenShard(shard int, directory, clusterID string, group Group)
 	s.peers = &peer.Client{LocalName: node.name, Network: node.network, PathPrefix: pathPrefix + s.formatLogID(), GetReplicas: group.GetReplicas}
 	s.peers.ListRunningNodes = node.holders.ListRunningNodes
 	s.allocator.logID, s.allocator.packBytes = s.logID, node.packBytes
+	s.purger.demand = wait.NewSignal()
 	s.indexer.demand, s.indexer.erasedBytes = wait.NewSignal(), make(map[catalog.PackID]int64)
 	var err error
 	if s.index, err = index.Open(filepath.Join(directory, "index"), s.logger); err != nil {

@@ -20,13 +20,23 @@ const (
 )
 
 type nodeIdentity struct {
-	Node      Node          `json:"node"`
-	ClusterID string        `json:"cluster_id"` // Empty if the node knows no cluster.
-	Build     version.Build `json:"build"`
+	Node          Node          `json:"node"`
+	ClusterID     string        `json:"cluster_id"` // Empty if the node knows no cluster.
+	Build         version.Build `json:"build"`
+	StoreLocation string        `json:"store_location,omitempty"` // Empty for an earlier release.
+}
+
+// checkStoreLocation fails for a node that could not read what this one stores.
+func (c *Cluster) checkStoreLocation(identity *nodeIdentity) error {
+	if identity.StoreLocation != "" && identity.StoreLocation != c.config.StoreLocation {
+		return fmt.Errorf("%w: coordinator %s has %s, expected %s as on %s",
+			ErrInvalidRequest, identity.Node.Name, identity.StoreLocation, c.config.StoreLocation, c.config.Name)
+	}
+	return nil
 }
 
 func (c *Cluster) serveIdentity(context.Context, struct{}) (nodeIdentity, error) {
-	identity := nodeIdentity{Node: c.GetSelf(), Build: c.GetBuild()}
+	identity := nodeIdentity{Node: c.GetSelf(), Build: c.GetBuild(), StoreLocation: c.config.StoreLocation}
 	if topology := c.GetTopology(); topology != nil {
 		identity.ClusterID = topology.ClusterID
 	}
@@ -84,6 +94,9 @@ func (c *Cluster) listUninitializedNodes(ctx context.Context) ([]Node, int, erro
 	for _, identity := range identities {
 		if identity.ClusterID != "" {
 			return nil, 0, fmt.Errorf("%w: coordinator %s belongs to cluster %s", ErrAlreadyInitialized, identity.Node.Name, identity.ClusterID)
+		}
+		if err := c.checkStoreLocation(&identity); err != nil {
+			return nil, 0, err
 		}
 		if !slices.Contains(nodes, identity.Node) {
 			nodes = append(nodes, identity.Node)
@@ -181,6 +194,9 @@ func (c *Cluster) admitNode(ctx context.Context, address, replacedName string) e
 		return errNotInitialized
 	}
 	identity, err := callNode[nodeIdentity](ctx, singleAttemptTimeout, c, address, identityPath, struct{}{})
+	if err == nil {
+		err = c.checkStoreLocation(&identity)
+	}
 	if err == nil {
 		// This also shows that the advertised address works.
 		_, err = callNode[struct{}](ctx, singleAttemptTimeout, c, identity.Node.Address, installPath, state)

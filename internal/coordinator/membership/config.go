@@ -25,6 +25,7 @@ type Config struct {
 	Name             string
 	Zone             string
 	Release          string // Of the binary.
+	StoreLocation    string // Flags that a new coordinator must share with the others.
 	Peers            []string
 	DataDirectory    string
 	MarkDirectory    string // Empty selects a directory on tmpfs that is derived from DataDirectory.

@@ -61,8 +61,11 @@ func (blob Blob) GetDataExtent(stripe, dataRange Extent) Extent {
 	return Extent{base + dataRange.Start, base + dataRange.End}
 }
 
-// IsLost reports whether a part of a range of the data of a stripe is lost.
+// IsLost reports whether a part of a range of the data of a stripe is lost, or a purge has removed the whole stripe.
 func (blob Blob) IsLost(stripe, dataRange Extent) bool {
+	if blob.DataCount > 0 && !blob.Extents.Contains(stripe) {
+		return true
+	}
 	return len(blob.Lost) > 0 && len(ExtentSet{blob.GetDataExtent(stripe, dataRange)}.Intersect(blob.Lost)) > 0
 }
 

@@ -47,15 +47,14 @@ func (s *Shard) ErasePayloads(ctx context.Context, payloads []segment.Pointer) e
 	return nil
 }
 
-// EraseLostStripes is ErasePayloads for whole stripes whose segments are lost. It records them as lost too, in case such a segment returns.
+// EraseLostStripes is ErasePayloads for whole stripes whose segments are lost. They leave Blob.Extents, so Blob.IsLost covers them if such a segment returns.
 func (s *Shard) EraseLostStripes(ctx context.Context, id catalog.BlobID, stripes catalog.ExtentSet) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	blob, _ := s.GetCatalog().FindBlob(id)
 	var erased catalog.ExtentSet
 	for _, stripe := range stripes.Intersect(blob.Extents) {
-		data := getStripeData(&blob, stripe)
-		erased, blob.Lost = erased.Add(data), blob.Lost.Add(data)
+		erased = erased.Add(getStripeData(&blob, stripe))
 	}
 	if len(erased) == 0 {
 		return nil
@@ -65,7 +64,7 @@ func (s *Shard) EraseLostStripes(ctx context.Context, id catalog.BlobID, stripes
 
 func (s *Shard) eraseData(ctx context.Context, blob catalog.Blob, erased catalog.ExtentSet) error {
 	placement, writable := s.cluster.listWritable()
-	nodes := placement.completeLayout(make([]string, blob.DataCount), blob.DataCount, writable)
+	nodes := placement.withParityOf(blob.Layout).completeLayout(make([]string, blob.DataCount), blob.DataCount, writable)
 	if nodes == nil {
 		return fmt.Errorf("rewrite blob %s: only %d of %d coordinators can take fragments", blob.ID, len(writable), len(placement.ring))
 	}

@@ -73,6 +73,26 @@ func (p *placement) isSafe(nodes []string, dataCount int) bool {
 	return len(nodes)-lostCount >= dataCount
 }
 
+// withParityOf returns a placement for a rewrite of layout, whose result survives the loss of as many nodes as layout does.
+func (p *placement) withParityOf(layout catalog.Layout) *placement {
+	const maxParity = 3
+	var nodes []string
+	for _, stored := range layout.Fragments {
+		nodes = append(nodes, stored.Node)
+	}
+	raised := placement{ring: p.ring, domains: make(map[string]string), copyCount: p.copyCount}
+	for _, name := range nodes { // Only the count of nodes matters here, and some may have left the cluster.
+		raised.domains[name] = name
+	}
+	for raised.parity = min(maxParity, len(p.ring)-1); raised.parity > p.parity; raised.parity-- {
+		if raised.isSafe(nodes, layout.DataCount) {
+			raised.domains = p.domains
+			return &raised
+		}
+	}
+	return p
+}
+
 // completeLayout replaces the empty names in nodes by candidates, and adds parity fragments until the result is safe.
 // A node gets several fragments if there are too few. It returns nil if no safe layout exists.
 func (p *placement) completeLayout(nodes []string, dataCount int, candidates []string) []string {

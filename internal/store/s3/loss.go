@@ -21,21 +21,29 @@ func (b *Backend) FindLosses(ctx context.Context, state *catalog.Catalog) (losse
 		if _, isSuspect := b.suspects.Load(pack.ID); !isSuspect {
 			lost = lost.Subtract(listed[pack.ID])
 		}
-		// A listing that overlaps the merge of a pack may miss both the old objects and the new one. A pack is merged once.
-		for attempt := 0; attempt < 2 && len(lost) > 0; attempt++ {
-			objects, err := b.listPackObjects(ctx, pack.ID)
-			if err != nil {
-				return nil, err
-			}
-			_, invalid, err := b.readPack(ctx, pack, objects)
-			if err != nil {
-				return nil, err
-			}
-			lost = lost.Intersect(invalid)
+		if lost, err = b.FindInvalidSegments(ctx, pack, lost); err != nil {
+			return nil, err
 		}
 		for _, extent := range lost {
 			losses = append(losses, catalog.Loss{Pack: pack.ID, Extent: extent})
 		}
 	}
 	return losses, nil
+}
+
+// FindInvalidSegments returns the part of candidates for which no object has valid bytes. It reads the whole pack unless candidates is empty.
+func (b *Backend) FindInvalidSegments(ctx context.Context, pack catalog.Pack, candidates catalog.ExtentSet) (catalog.ExtentSet, error) {
+	// A listing that overlaps the merge of a pack may miss both the old objects and the new one. A pack is merged once.
+	for attempt := 0; attempt < 2 && len(candidates) > 0; attempt++ {
+		objects, err := b.listPackObjects(ctx, pack.ID)
+		if err != nil {
+			return nil, err
+		}
+		_, invalid, err := b.readPack(ctx, pack, objects)
+		if err != nil {
+			return nil, err
+		}
+		candidates = candidates.Intersect(invalid)
+	}
+	return candidates, nil
 }
