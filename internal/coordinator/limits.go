@@ -14,8 +14,8 @@ import (
 
 const (
 	admissionsPath = "/node/v1/admissions"
-	// admissionsInterval is the least time between two reports of a node, and the timeout of one.
-	admissionsInterval = 250 * time.Millisecond
+	// admissionsInterval is also the timeout of one report.
+	admissionsInterval = admission.ReportInterval
 )
 
 // triggerLimits connects the node's admission.Limiter to the settings and to the other nodes.

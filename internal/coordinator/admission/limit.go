@@ -11,6 +11,13 @@ import (
 // limitBurstDuration is the time for which a name can save its unused rate. Stock SDKs export that much at once.
 const limitBurstDuration = 5 * time.Second
 
+const (
+	// ReportInterval is the least time between two reports of a node's admissions.
+	ReportInterval = 250 * time.Millisecond
+	// maxDeferredCount bounds the triggers of one name that wait on a node for the reports of its peers.
+	maxDeferredCount = 1024
+)
+
 // Limiter enforces the setting trigger_limits on one node. Every node has a copy of each name's whole token bucket, and
 // subtracts its own admissions and those that its peers report. It is safe for concurrent use. See journal/admission.md.
 type Limiter struct {
@@ -28,6 +35,7 @@ type limitBucket struct {
 	tokenCount      float64 // Negative after the nodes together have admitted too many.
 	updatedAt       time.Time
 	unreportedCount int
+	deferredCount   int
 }
 
 func (b *limitBucket) getCapacity() float64 { return max(b.perSecond*limitBurstDuration.Seconds(), 1) }
@@ -97,6 +105,23 @@ func (l *Limiter) Admit(now time.Time, name string, decide func() model.Outcome)
 		l.onAdmission()
 	}
 	return outcome
+}
+
+// DeferDecision follows model.OutcomeLimited. If a token is left unless the peers have used it, the caller should repeat
+// Admit after their next reports, and must first call release. Otherwise release is nil.
+func (l *Limiter) DeferDecision(name string) (release func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	bucket := l.buckets[name]
+	if bucket == nil || float64(bucket.deferredCount+1) > min(bucket.tokenCount, maxDeferredCount) {
+		return nil
+	}
+	bucket.deferredCount++
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		bucket.deferredCount--
+	}
 }
 
 // TakeAdmissions returns the counts by name since the previous call. The caller passes them to every peer's AddPeerAdmissions.

@@ -136,12 +136,13 @@ func (in *intake) submitRequests(messages []hub.Message) {
 			continue
 		}
 		in.sendRefusalsLocked()
-		if outcome := in.admitLocked(now, &in.request, session.Host.GetStatus().PinPressure); outcome != model.OutcomeAccepted {
-			in.refusals.addResult(session, &in.request, outcome)
-			continue
+		next := candidate{
+			request: in.request, trigger: model.Trigger{Name: in.request.Name, Host: session.Host.Name},
+			recipient: waiter{session: session, requestID: in.request.RequestID}, originPressure: session.Host.GetStatus().PinPressure,
 		}
-		trigger := model.Trigger{Name: in.request.Name, Host: session.Host.Name, AcceptedAtUnixMicro: now.UnixMicro()}
-		in.appendLocked(in.request.TraceID, trigger, waiter{session: session, requestID: in.request.RequestID})
+		if outcome, isRefused := in.considerLocked(now, &next); isRefused {
+			in.refusals.addResult(session, &in.request, outcome)
+		}
 	}
 	in.sendRefusalsLocked()
 }
@@ -156,16 +157,10 @@ func (in *intake) sendRefusalsLocked() {
 
 // submit handles a trigger that the coordinator named receiver got over HTTP.
 func (in *intake) submit(request *model.TriggerRequest, receiver string) <-chan model.Outcome {
-	now, result := time.Now(), make(chan model.Outcome, 1)
-	in.mutex.Lock()
-	defer in.mutex.Unlock()
-	if outcome := in.admitLocked(now, request, 0); outcome != model.OutcomeAccepted {
-		countRefusals(in.options, request.Name, outcome, 1)
-		result <- outcome
-		return result
-	}
-	trigger := model.Trigger{Name: request.Name, Host: receiver, FromCoordinator: true, AcceptedAtUnixMicro: now.UnixMicro()}
-	in.appendLocked(request.TraceID, trigger, waiter{outcome: result})
+	result := make(chan model.Outcome, 1)
+	in.submitCandidate(candidate{
+		request: *request, trigger: model.Trigger{Name: request.Name, Host: receiver, FromCoordinator: true}, recipient: waiter{outcome: result},
+	})
 	return result
 }
 
