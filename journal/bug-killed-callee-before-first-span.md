@@ -10,7 +10,7 @@ A model that tested the real programs and wrote none of the code found it.
 
 ## The very first stock span
 
-- **Fix:** A trace with a message waits for `export_wait` while some host has announced no service, or has lost a buffer that may have had stock spans. No record counts
+- **Fix:** A trace with a message waits for `export_wait` while some host has announced no service, or for 10 minutes after one has lost a buffer that may have had stock spans. No record counts
   a message's consumers, whereas the absent callee of any other recorded call is a gap.
 - **Test:** `TestMessageAwaitsTheFirstExportToANewHost`.
 - **Cost:** In such a fleet the status of a trace with a message takes 6 s instead of about 0.5 s.

@@ -34,9 +34,8 @@ type rechecker struct {
 
 // hostReturns holds the results of Engine.TakeOverwrites and Engine.ListAbsences.
 type hostReturns struct {
-	overwrites traversal.Overwrites
-	absences   []feed.Absence
-	hasLoss    bool
+	overwrites         traversal.Overwrites
+	absences, withLoss []feed.Absence
 }
 
 func (r *rechecker) run(ctx context.Context) {
@@ -71,8 +70,8 @@ func (r *rechecker) scanReturns(ctx context.Context, from time.Time) error {
 	} else {
 		taken := make(chan *hostReturns, 1)
 		r.inbox.addAction(func(loop *eventLoop) {
-			absences, hasLoss := loop.engine.ListAbsences()
-			taken <- &hostReturns{loop.engine.TakeOverwrites(), absences, hasLoss}
+			absences, withLoss := loop.engine.ListAbsences()
+			taken <- &hostReturns{loop.engine.TakeOverwrites(), absences, withLoss}
 		})
 		select {
 		case r.returns = <-taken:
@@ -82,7 +81,7 @@ func (r *rechecker) scanReturns(ctx context.Context, from time.Time) error {
 	}
 	returns := r.returns
 	for _, query := range []model.Query{{From: from}, {Terms: model.AppendTerm(nil, model.TermUnreachable, traversal.RevisedTraceTermValue), To: from}} {
-		if returns.overwrites == nil && !returns.hasLoss {
+		if returns.overwrites == nil && len(returns.withLoss) == 0 {
 			break
 		}
 		err := r.forEachPage(ctx, query, func(ids []model.TraceID) (func(*traversal.Engine), error) {
@@ -101,7 +100,7 @@ func (r *rechecker) scanReturns(ctx context.Context, from time.Time) error {
 func (r *rechecker) prepareReturns(ctx context.Context, ids []model.TraceID, returns *hostReturns) (action func(*traversal.Engine), err error) {
 	var traces [][]model.Revision
 	windowStart := r.options.State.GetTime() - model.LateWindow
-	if returns.hasLoss {
+	if len(returns.withLoss) > 0 {
 		traces, err = r.options.Store.Lookup(ctx, ids, false)
 	}
 	facts, missing := make([]*manifest.Facts, len(ids)), make([][]manifest.Missing, len(ids))
@@ -118,7 +117,7 @@ func (r *rechecker) prepareReturns(ctx context.Context, ids []model.TraceID, ret
 	return func(engine *traversal.Engine) {
 		for index, id := range ids {
 			if engine.RecheckOverwritten(id, returns.overwrites); facts[index] != nil {
-				engine.RecheckAbsences(id, facts[index], missing[index], returns.absences)
+				engine.RecheckAbsences(id, facts[index], missing[index], returns.withLoss)
 			}
 		}
 	}, err

@@ -10,11 +10,10 @@ import (
 
 // hostTable holds the registered hosts.
 type hostTable struct {
-	hosts     []*Host // By Host.Index. An unused element is nil.
-	byKey     map[model.HostKey]*Host
-	byAddress map[model.HostKey][]*Host // Without the hosts that have left.
-	// unknownInputCount is the sum of countUnknownInput over the hosts.
-	unknownInputCount int
+	hosts        []*Host // By Host.Index. An unused element is nil.
+	byKey        map[model.HostKey]*Host
+	byAddress    map[model.HostKey][]*Host // Without the hosts that have left.
+	unknownInput unknownInputCache
 }
 
 // SetHost adds a host or replaces its registration.
@@ -23,9 +22,7 @@ func (t *Tracker) SetHost(now time.Duration, registration Registration) *Host {
 	if known := t.FindKnownHost(model.HashHostName(registration.Name)); known != nil && known.IsExpired && !registration.HasLeft {
 		t.addAbsence(Absence{known.Name, known.LeftAt, now, known.position})
 	}
-	if t.unknownInputCount += registration.countUnknownInput(); host != nil {
-		t.unknownInputCount -= host.countUnknownInput()
-	} else {
+	if t.unknownInput.expiresAt = never; host == nil {
 		host = newHost(registration.Name)
 		if host.Index = 1 + slices.Index(t.hosts[1:], nil); host.Index == 0 {
 			host.Index, t.hosts = len(t.hosts), append(t.hosts, nil)
@@ -59,7 +56,6 @@ func (t *Tracker) RemoveHost(now time.Duration, host *Host) {
 	t.CloseSession(host)
 	t.removeAddresses(host)
 	delete(t.byKey, host.Key)
-	t.unknownInputCount -= host.countUnknownInput()
 	t.hosts[host.Index], host.Index = nil, 0
 	t.addFormerHost(now, host)
 }

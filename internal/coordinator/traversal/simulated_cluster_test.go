@@ -227,15 +227,13 @@ func (c *simulatedCluster) settleTriggers() {
 }
 
 func (c *simulatedCluster) recheckTraces() {
-	absences, hasLoss := c.engine.ListAbsences()
+	absences, withLoss := c.engine.ListAbsences()
 	defer c.engine.FinishAbsences(absences)
 	overwrites := c.engine.TakeOverwrites()
 	for _, trace := range c.traces {
 		if len(trace.revisions) > 0 {
 			c.engine.RecheckOverwritten(trace.id, overwrites)
-		}
-		if len(trace.revisions) > 0 && hasLoss {
-			c.engine.RecheckAbsences(trace.id, &trace.manifest.Facts, trace.missing, absences)
+			c.engine.RecheckAbsences(trace.id, &trace.manifest.Facts, trace.missing, withLoss)
 		}
 		if last := len(trace.revisions) - 1; last >= 0 && trace.revisions[last].Header.Terms.Contains(model.TermUnreachable, nil) {
 			c.engine.Recheck(trace.id, &trace.manifest, trace.manifest.ListUnreachableHosts(trace.revisions[last].Shared))

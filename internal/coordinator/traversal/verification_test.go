@@ -59,6 +59,20 @@ func TestRecordShortlyBeforeTheTimeoutListsOnlyItsHost(t *testing.T) {
 	}
 }
 
+func TestMessageAwaitsTheFirstExportToANewBufferForTheLateWindow(t *testing.T) {
+	for start, expected := range map[time.Duration]string{time.Minute: "collecting with 2 spans", 11 * time.Minute: "complete with 2 spans"} {
+		s := newFixedSchedule(t, model.InputLibrary)
+		s.d.Roles, s.root.isKilled = model.RoleUnlinked, true
+		s.d.loseBuffer()
+		root := s.addVisit(s.a, nil, start, start+time.Second)
+		s.addVisit(s.b, s.addCall(simulatedCall{caller: root, sentAt: start, isMessage: true}, s.b), start, start+time.Second)
+		s.runUntil(start + 2*time.Second)
+		s.trigger("a")
+		s.requireTrace(5*time.Second, expected)
+		s.requireTrace(2*time.Second, "complete with 2 spans")
+	}
+}
+
 func TestMessageAwaitsTheFirstExportToANewHost(t *testing.T) {
 	for isNew, expected := range map[bool]string{true: "collecting with 2 spans", false: "complete with 2 spans"} {
 		s := newFixedSchedule(t, model.InputLibrary)
