@@ -7,6 +7,12 @@
 - **Test:** `TestRingHoldsEverySpanOfItsHistoryWhileLargeResourcesAlternate`.
 - **Cost:** One store for each span and one comparison for each fragment, not measured. 8 bytes of the ring header that were padding.
 
-Two cases remain. A restart forgets that lowering of `history_s`. The compaction of a span that exceeds the reserve of free pages evicts without waiting for unread triggers.
+A restart still forgets that lowering of `history_s`.
+
+**Large spans and traces.** Input is let in while three pages are free, but one span could compact megabytes: it was large, it displaced a large one, or the oldest
+traces had many later records. That evicted spans while their trigger waited unread. The ring now demands more free pages for a large span that is announced or next to be
+compacted, and leaves the later records of a trace in the recent log if they do not fit (`TestLargeInputEvictsNothingWhileATriggerWaits`). The demand assumes no compression,
+so a compressible large span shortens the history by up to its size. It costs one comparison for each record at ingest and at compaction, not measured. Two large spans that
+arrive at once, one from the library and one over OTLP, share one demand, and a large resource of the library is not announced.
 
 **A failed attempt,** found by a model that tested the fixes and wrote none of the code. The first fix protected a reused source only from compaction on, so a span of a few milliseconds could lose it. The distance is now recorded at each reuse (`TestReusedSourceOutlastsItsNewestSpan`).

@@ -18,3 +18,6 @@ Pins then wait as they do for a slow disk.
 now removes the old file (`TestFailedSaveLeavesNoWeakerRedactionForARestart`).
 
 **A failed attempt,** found by a model that tested the fixes and wrote none of the code. A suspended pin blocked eviction for ever, so exports hung and held every connection. It now does so for 5 s and then reports what was evicted (`TestSuspendedPinDelaysEvictionOnlyUntilItsTimeout`). Exports wait for free pages for at most 10 s together, and then get 503 (`TestExportsAreRefusedOnceTheRingHasBeenFullForTheTimeout`).
+
+**The same mistake in a takeover,** found by reading. The new process reads the saved settings before the handover, so it lacked a revision that arrived in between. The old
+process now sends its revision, and the new one copies no span until it has caught up (`TestSuccessorCopiesNoSpanUnderOlderSettingsThanItsPredecessor`).

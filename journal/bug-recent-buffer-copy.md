@@ -7,4 +7,5 @@
 - **Test:** `TestRollbackToARecentCopyStartsNewIncarnation`.
 - **Cost:** One page, and one store for each acquisition of the buffer. Not measured.
 
-A rollback of both files within 250 ms is still not detected. A mapped file on disk was rejected, because a store to it may wait for the disk.
+A rollback of both files is shown by the change time of `last-use`, which needs no tolerance (`TestRollbackOfBothFilesToARecentCopyStartsNewIncarnation`). Its resolution is
+the kernel's tick, so the copy, the agent's exit and the restore would all have to fit in a few milliseconds. A mapped file on disk was rejected, because a store to it may wait for the disk.

@@ -180,3 +180,58 @@ func TestExportsAreRefusedOnceTheRingHasBeenFullForTheTimeout(t *testing.T) {
 	require.NoError(t, dialHTTP(t, a).finishRequest(encodeHTTPExport(encodeExport(20_000))))
 	require.EqualValues(t, 1, countSpans(a, 20_000))
 }
+
+func TestLargeInputEvictsNothingWhileATriggerWaits(t *testing.T) {
+	encodeSpan := func(traceNumber, payloadBytes int) []byte {
+		payload := make([]byte, payloadBytes)
+		_, _ = rand.Read(payload)
+		return otlptest.Marshal(otlptest.NewSpan(traceNumber, "name", otlptest.NewAttribute("payload", payload)))
+	}
+	const largeBytes, firstNumber = 1_200_000, 10_000
+	var interleaved [][2]int
+	for index := range 1000 {
+		interleaved = append(interleaved, [2]int{firstNumber + index%20, 1000})
+	}
+	// Each element is a trace number and a size. The earlier spans are stored before the trigger waits.
+	for name, test := range map[string]struct{ earlier, later [][2]int }{
+		"new large span":          {later: [][2]int{{firstNumber, largeBytes}}},
+		"large span at the tail":  {earlier: [][2]int{{firstNumber, largeBytes}}},
+		"long traces at the tail": {earlier: interleaved},
+	} {
+		for _, usesLibrary := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, library=%t", name, usesLibrary), func(t *testing.T) {
+				config := newConfig(t)
+				a := startAgent(t, config)
+				p, process, conn := &a.pipeline, startLibraryProcess(t, config), dialHTTP(t, a)
+				oldestNumber := fillRing(t, a, process)
+				sendSpans := func(spans [][2]int) {
+					for _, span := range spans {
+						if encoded := encodeSpan(span[0], span[1]); usesLibrary {
+							process.WriteSpan(&process.scope, otlptest.NewTraceID(span[0]), encoded)
+						} else {
+							assert.NoError(t, conn.finishRequest(encodeHTTPExport(otlptest.NewRequest("stock", encoded))))
+						}
+					}
+				}
+				sendSpans(append(test.earlier, [2]int{firstNumber - 1, 1}))
+				testutil.WaitUntil(t, "the earlier spans are stored", func() bool { return countSpans(a, firstNumber-1) == 1 && !p.needsEviction.Load() })
+				releaseGate := p.gate.Hold()
+				for countSpans(a, oldestNumber) == 0 {
+					oldestNumber++
+				}
+
+				var sender sync.WaitGroup
+				later := test.later
+				for number := range 200 {
+					later = append(later, [2]int{20_000 + number, 8000})
+				}
+				sender.Go(func() { sendSpans(later) })
+				testutil.WaitUntil(t, "the ring is full", p.isFull.Load)
+				assert.EqualValues(t, 1, countSpans(a, oldestNumber))
+				releaseGate()
+				sender.Wait()
+				testutil.WaitUntil(t, "the later spans are stored", func() bool { return countSpans(a, 20_199) == 1 })
+			})
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"reflect"
 	"sync"
@@ -21,7 +22,10 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/redaction"
 	"github.com/dalmora-pay/retrace/internal/agent/takeover"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/network/transport"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
+	"github.com/dalmora-pay/retrace/internal/settings"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
@@ -113,4 +117,30 @@ func TestTakeoverKeepsTheForwardingQueue(t *testing.T) {
 	enableForwarding(second)
 	require.NoError(t, dialHTTP(t, second).finishRequest(encodeHTTPExport(encodeExport(2))))
 	testutil.WaitUntil(t, "both spans are forwarded", func() bool { return receivedCount.Load() == 2 })
+}
+
+func TestSuccessorCopiesNoSpanUnderOlderSettingsThanItsPredecessor(t *testing.T) {
+	for runningRevision, expectsPin := range map[uint64]bool{1: true, 2: false} {
+		config, saved := newConfig(t, "--takeover"), settings.NewDefault()
+		coordinator := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if socket, err := transport.AcceptStream(writer, request); assert.NoError(t, err) {
+				_ = socket.Close()
+			}
+		}))
+		t.Cleanup(coordinator.Close)
+		config.Coordinators, saved.Revision = []string{coordinator.Listener.Addr().String()}, 1
+		require.NoError(t, os.WriteFile(filepath.Join(config.DataDirectory, settingsFileName), saved.Encode(), 0o600))
+		first := startAgent(t, config)
+		ingestStockSpan(t, first, otlptest.NewSpan(1, "name"))
+		running := *saved
+		running.Revision = runningRevision
+		first.settings.cluster.Store(&running) // As if it arrived after the successor has read the file.
+
+		second := startAgent(t, config)
+		second.pipeline.runLocked(func() {
+			assert.Equal(t, expectsPin, second.pipeline.PinProvisional(otlptest.NewTraceID(1)))
+			second.receiveSettingsLocked(&running)
+			assert.True(t, second.pipeline.PinProvisional(otlptest.NewTraceID(1)))
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
@@ -57,6 +58,13 @@ func (sink *librarySink) unlockPipeline() {
 }
 
 func (sink *librarySink) IsFull() bool { return sink.pipeline.isFull.Load() }
+
+// ExpectSpan implements shmqueue.SpanPlanner.
+func (sink *librarySink) ExpectSpan(sizeBytes int) {
+	if sizeBytes >= ring.LargeSpanBytes {
+		sink.lockPipeline().ExpectSpans(sizeBytes)
+	}
+}
 
 func (sink *librarySink) InspectSpan(source *otlp.Source, id model.TraceID, span []byte) {
 	sink.unlockPipeline()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/agent/buffer"
 	"github.com/dalmora-pay/retrace/internal/agent/receiver"
+	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
 	"github.com/dalmora-pay/retrace/internal/agent/takeover"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -20,6 +21,7 @@ func (sink otlpSink) CanHold(source *otlp.Source, span []byte) bool {
 }
 
 func (sink otlpSink) AddSpans(source *otlp.Source, spans []receiver.Span) (err error) {
+	sink.expectLargeSpans(source, spans)
 	if err := sink.agent.waitForFreePages(); err != nil {
 		return err
 	}
@@ -31,6 +33,17 @@ func (sink otlpSink) AddSpans(source *otlp.Source, spans []receiver.Span) (err e
 		_, err = a.relayCall(a.closing, &call)
 	}
 	return err
+}
+
+// expectLargeSpans makes waitForFreePages cover a batch that has a large span.
+func (sink otlpSink) expectLargeSpans(source *otlp.Source, spans []receiver.Span) {
+	sourceBytes, spanBytes, maxSpanBytes := len(source.Resource)+len(source.Scope), 0, 0
+	for index := range spans {
+		spanBytes, maxSpanBytes = spanBytes+len(spans[index].Data), max(maxSpanBytes, len(spans[index].Data))
+	}
+	if p := &sink.agent.pipeline; sourceBytes+maxSpanBytes >= ring.LargeSpanBytes {
+		sink.agent.runAsOwner(func() { p.runLocked(func() { p.ExpectSpans(sourceBytes + spanBytes) }) })
+	}
 }
 
 func (p *pipeline) ingestSpans(source *rules.Source, spans []receiver.Span) {

@@ -68,7 +68,9 @@ func (a *Agent) handOver(conn takeover.Conn, requested takeover.Identity) {
 	a.pipeline.DrainInput() // Empty queues have the most space for the input of the pause.
 	err := a.stopBufferUsers()
 	a.pipeline.FinishDiskWrites()
-	err = errors.Join(err, conn.Send(a.pipeline.exportState()), a.closeBuffer())
+	state := a.pipeline.exportState()
+	state.SettingsRevision = a.settings.cluster.Load().Revision
+	err = errors.Join(err, conn.Send(state), a.closeBuffer())
 	if _, receiveErr := conn.Receive(&takeover.Proceed{}); receiveErr != nil {
 		a.replaced <- fmt.Errorf("the new agent took the buffer and then failed: %w", errors.Join(err, receiveErr))
 		return

@@ -129,6 +129,10 @@ func (a *Agent) waitForRelease() error {
 	} else if err != nil {
 		return err
 	}
+	if loaded := a.settings.cluster.Load(); a.inherited.SettingsRevision > loaded.Revision {
+		a.pipeline.hasClusterSettings = false // That revision may redact more, so no span is copied until a coordinator has sent it.
+		a.applyClusterRedactionLocked(loaded)
+	}
 	return buffer.WaitUntilClosed(a.config.BufferDirectory)
 }
 

@@ -49,6 +49,12 @@ type SpanInspector interface {
 	InspectSpan(source *otlp.Source, id model.TraceID, span []byte)
 }
 
+// SpanPlanner is a Sink whose IsFull depends on the size of the next span.
+type SpanPlanner interface {
+	// ExpectSpan receives the bytes so far of an incomplete span.
+	ExpectSpan(sizeBytes int)
+}
+
 // queueReader is the server's view of one queue. It trusts nothing in the mapping.
 type queueReader struct {
 	*mapping

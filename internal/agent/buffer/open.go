@@ -134,14 +134,15 @@ func (b *Buffer) recoverOrCreate() error {
 	}
 	bufferMetadata, bufferErr := b.file.GetMetadata()
 	spillMetadata, spillErr := b.spillFile.GetMetadata()
+	useMetadata, useErr := b.useFile.GetMetadata()
 	// This follows GetMetadata, because it updates the change time.
 	modeErr := errors.Join(filesystem.RestrictMode(b.file.File), filesystem.RestrictMode(b.spillFile.File), filesystem.RestrictMode(b.useFile.File))
-	if err := errors.Join(bufferErr, spillErr, modeErr, b.startClock()); err != nil {
+	if err := errors.Join(bufferErr, spillErr, useErr, modeErr, b.startClock()); err != nil {
 		return err
 	}
 	b.header = mapped.View[header](b.file.Data)
 	if bufferMetadata.SizeBytes > 0 {
-		err := b.recoverContent(bufferMetadata, spillMetadata)
+		err := b.recoverContent(bufferMetadata, spillMetadata, useMetadata)
 		if err == nil {
 			return nil
 		}
@@ -265,14 +266,14 @@ func (b *Buffer) verifyHeader(metadata mapped.Metadata) error {
 	return nil
 }
 
-func (b *Buffer) recoverContent(bufferMetadata, spillMetadata mapped.Metadata) error {
+func (b *Buffer) recoverContent(bufferMetadata, spillMetadata, useMetadata mapped.Metadata) error {
 	if err := b.verifyHeader(bufferMetadata); err != nil {
 		return err
 	}
 	b.openedAtClock = max(b.openedAtClock, b.header.usedAt)
 	b.clock.Now = b.openedAtClock
 	// A restore of the whole directory looks like chown or chmod. The content is valid in both cases, but may be outdated.
-	if bufferMetadata.HasChangedSince(time.UnixMicro(b.header.usedAtUnixMicro)) {
+	if bufferMetadata.HasChangedSince(time.UnixMicro(b.header.usedAtUnixMicro)) || b.isUseFileRestored(useMetadata) {
 		b.options.Logger.Warn("buffer file changed after its last use; keeping its content in a new incarnation", "directory", b.options.Directory)
 		b.startIncarnation()
 	}

@@ -1,11 +1,13 @@
 package buffer
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -133,4 +135,22 @@ func TestPinDoesNotRepeatALargeResourceForEachSpan(t *testing.T) {
 	require.Equal(t, model.ReportAnswer|model.ReportHintSpans, report.Flags)
 	require.Less(t, len(report.Data), 2*len(source.Resource))
 	requireSpans(t, expected, report.Data)
+}
+
+func TestRollbackOfBothFilesToARecentCopyStartsNewIncarnation(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("other systems update the change time of a mapped file late")
+	}
+	f := newFixture(t)
+	f.SetTime(time.Now())
+	incarnation, copiedAt := f.Incarnation(), time.UnixMicro(f.header.usedAtUnixMicro+1)
+	copies := map[string][]byte{bufferFileName: bytes.Clone(f.file.Data), useFileName: bytes.Clone(f.useFile.Data)}
+	f.addVisit(makeTraceID(1), 1, 1, 100)
+	f.restartBuffer(func() {
+		time.Sleep(time.Until(copiedAt.Add(20 * time.Millisecond))) // The change time has the resolution of the kernel's tick.
+		for name, content := range copies {
+			require.NoError(t, os.WriteFile(filepath.Join(f.options.Directory, name), content, 0o600))
+		}
+	})
+	require.NotEqual(t, incarnation, f.Incarnation())
 }

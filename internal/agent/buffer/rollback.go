@@ -3,6 +3,7 @@ package buffer
 import (
 	"errors"
 	"math/rand/v2"
+	"time"
 	"unsafe"
 
 	"github.com/dalmora-pay/retrace/internal/agent/mapped"
@@ -24,7 +25,12 @@ func (b *Buffer) openUseFile() (err error) {
 		return err
 	}
 	const sizeBytes = unsafe.Sizeof(useRecord{})
-	if err := errors.Join(b.useFile.Truncate(int64(sizeBytes)), b.useFile.Map(int(sizeBytes)), b.useFile.AllocatePages()); err != nil {
+	metadata, err := b.useFile.GetMetadata()
+	// An existing file keeps its change time, for isUseFileRestored.
+	if err = errors.Join(err, b.useFile.Map(int(sizeBytes))); err == nil && (metadata.SizeBytes != int64(sizeBytes) || metadata.AllocatedBytes == 0) {
+		err = errors.Join(b.useFile.Truncate(int64(sizeBytes)), b.useFile.AllocatePages())
+	}
+	if err != nil {
 		return errors.Join(err, b.useFile.Close())
 	}
 	b.lastUse = mapped.View[useRecord](b.useFile.Data)
@@ -33,6 +39,12 @@ func (b *Buffer) openUseFile() (err error) {
 
 func (b *Buffer) isRolledBack() bool {
 	return b.lastUse.incarnation == b.header.incarnation && summary.Time(b.lastUse.usedAt) > b.header.usedAt
+}
+
+// isUseFileRestored reports whether the useRecord was written after the last use, as by a copy of both files. Each use stores to
+// its only page right after it has read the clock, so its change time needs no tolerance.
+func (b *Buffer) isUseFileRestored(metadata mapped.Metadata) bool {
+	return b.lastUse.incarnation == b.header.incarnation && metadata.HasChangedAfter(time.UnixMicro(b.header.usedAtUnixMicro+1))
 }
 
 // RecordBufferLoss implements pin.InputInfo.

@@ -55,3 +55,6 @@ func (b *Buffer) HasInheritedSpans() bool {
 	start := b.ring.GetHistoryStart()
 	return start != 0 && start <= b.openedAtClock
 }
+
+// ExpectSpans is ring.Ring.ExpectSpans.
+func (b *Buffer) ExpectSpans(sizeBytes int) { b.ring.ExpectSpans(sizeBytes) }

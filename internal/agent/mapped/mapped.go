@@ -114,7 +114,12 @@ const ChangeTolerance = 250 * time.Millisecond
 
 // HasChangedSince reports whether the content or the metadata of the file changed after the time that its last user recorded.
 func (m Metadata) HasChangedSince(lastUse time.Time) bool {
-	return changeTimeIsSynchronous && m.changedAt.After(lastUse.Add(ChangeTolerance))
+	return m.HasChangedAfter(lastUse.Add(ChangeTolerance))
+}
+
+// HasChangedAfter is HasChangedSince without ChangeTolerance.
+func (m Metadata) HasChangedAfter(at time.Time) bool {
+	return changeTimeIsSynchronous && m.changedAt.After(at)
 }
 
 // Commit stores value after all earlier stores of this goroutine. The call keeps the compiler from reordering them.

@@ -50,24 +50,29 @@ type compactor struct {
 // compactUntil compacts the oldest traces until the recent log holds at most maxBytes.
 func (r *Ring) compactUntil(maxBytes uint64) {
 	for r.recent.head-r.recent.tail > maxBytes {
-		r.compactBlock()
+		r.compactBlock(r.recent.head - maxBytes)
 	}
 }
 
-// compactBlock moves about one block of traces out of the recent log, and then advances its tail.
-func (r *Ring) compactBlock() {
+// compactBlock moves about one block of traces out of the recent log, and then advances its tail toward requiredTail.
+func (r *Ring) compactBlock(requiredTail uint64) {
 	log, s := &r.recent, &r.compactor
 	targetBytes := targetBlockBytes
 	if s.smallBlockCount > 0 {
 		targetBytes = smallBlockBytes
 		s.smallBlockCount--
 	}
-	for len(log.getUncompactedTraces()) > 0 && s.stagedBytes < targetBytes && len(s.fragments) < maxFragmentsPerBlock {
+	for len(log.getUncompactedTraces()) > 0 && s.stagedBytes < targetBytes && len(s.fragments) < maxFragmentsPerBlock &&
+		r.canStage(log.getUncompactedTraces()[0], requiredTail) {
 		if s.prefetchedCount == 0 {
 			s.prefetchedCount = r.prefetchOldestTraces()
 		}
 		s.prefetchedCount--
-		for rest := r.stageFragment(log.popUncompactedTrace()); rest != 0; rest = r.stageFragment(rest) {
+		for rest := r.stageFragment(log.popUncompactedTrace(), requiredTail); rest != 0; rest = r.stageFragment(rest, requiredTail) {
+			if !r.canStage(rest, requiredTail) {
+				log.postponeTrace(rest)
+				break
+			}
 			r.flushBlock()
 		}
 	}
@@ -77,11 +82,12 @@ func (r *Ring) compactBlock() {
 		tail = uncompacted[0]
 	}
 	mapped.Commit(&log.tail, tail)
+	log.dropCompactedLargeRecords()
 }
 
-// stageFragment adds the record at position and its successors to the block. If the block fills first, it returns the
-// position of the next successor, and otherwise zero.
-func (r *Ring) stageFragment(position uint64) uint64 {
+// stageFragment adds the record at position and its successors to the block. If the block fills first or canStage refuses
+// one, it returns the position of the next successor, and otherwise zero.
+func (r *Ring) stageFragment(position, requiredTail uint64) uint64 {
 	s, record := &r.compactor, r.recent.getRecord(position)
 	s.fragments = append(s.fragments, fragment{})
 	staged := &s.fragments[len(s.fragments)-1]
@@ -94,7 +100,7 @@ func (r *Ring) stageFragment(position uint64) uint64 {
 			break
 		}
 		position += uint64(record.successor)
-		if s.stagedBytes >= maxBlockBytes || s.breadcrumbs.Len() >= maxBreadcrumbsPerFragment {
+		if s.stagedBytes >= maxBlockBytes || s.breadcrumbs.Len() >= maxBreadcrumbsPerFragment || !r.canStage(position, requiredTail) {
 			break
 		}
 	}

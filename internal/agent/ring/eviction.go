@@ -18,7 +18,7 @@ const (
 	reserveShare    = 16
 	minReserveBytes = 6 * pageBytes
 	maxReserveBytes = 4 << 20
-	// minFreeBytes covers what one chunk of input compacts, unless a span or a trace is larger.
+	// minFreeBytes covers what one chunk of input compacts, apart from getExtraDemandBytes.
 	minFreeBytes = 3 * pageBytes
 )
 
@@ -35,7 +35,10 @@ func (r *Ring) ReserveTail(sizeBytes int, overwritten *fingerprint.OverwrittenSe
 
 // appendFrame evicts until the pool has space, then appends a frame to log and returns its position.
 func (r *Ring) appendFrame(log *pagedLog, kind frameKind, watch Watch, body []byte) uint64 {
-	r.evictUntilFree(frameHeaderBytes + len(body))
+	if sizeBytes := frameHeaderBytes + len(body); !r.pool.hasCapacity(sizeBytes) {
+		r.demand.hasOverrun = true
+		r.evictUntilFree(sizeBytes)
+	}
 	return log.appendFrame(kind, watch, body)
 }
 
@@ -44,13 +47,18 @@ func (r *Ring) getReserveBytes() int {
 }
 
 // IsFull reports whether the next chunk of input may evict something.
-func (r *Ring) IsFull() bool { return !r.pool.hasCapacity(minFreeBytes) }
+func (r *Ring) IsFull() bool { return !r.pool.hasCapacity(minFreeBytes + r.getExtraDemandBytes()) }
 
 // NeedsEviction reports whether input has used a quarter of the reserve.
-func (r *Ring) NeedsEviction() bool { return !r.pool.hasCapacity(r.getReserveBytes() * 3 / 4) }
+func (r *Ring) NeedsEviction() bool {
+	return !r.pool.hasCapacity(r.getReserveBytes()*3/4 + r.getExtraDemandBytes())
+}
 
 // EvictAhead restores the reserve. It lets the owner choose the moments at which the ring loses records.
-func (r *Ring) EvictAhead() { r.evictUntilFree(r.getReserveBytes()) }
+func (r *Ring) EvictAhead() {
+	r.demand.hasOverrun = false
+	r.evictUntilFree(r.getReserveBytes() + r.getExtraDemandBytes())
+}
 
 func (r *Ring) evictUntilFree(sizeBytes int) {
 	for !r.pool.hasCapacity(sizeBytes) {

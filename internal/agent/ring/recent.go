@@ -105,8 +105,9 @@ type recentLog struct {
 	// lapStart is the position of data[0] in the lap that contains the head.
 	lapStart uint64
 	// traceStarts[poppedCount:] is a queue of the position of each trace's oldest uncompacted record, in ascending order.
-	traceStarts []uint64
-	poppedCount int
+	traceStarts  []uint64
+	poppedCount  int
+	largeRecords []uint64 // The positions of the records with LargeSpanBytes or more, in ascending order.
 }
 
 func (l *recentLog) getUncompactedTraces() []uint64 { return l.traceStarts[l.poppedCount:] }
@@ -189,6 +190,9 @@ func (l *recentLog) linkRecord(position uint64, fingerprint model.Fingerprint, p
 	}
 	record.nextInBucket = uint32(l.getDistance(position, next))
 	chain.setNewest(position, fingerprint)
+	if record.payloadBytes >= LargeSpanBytes {
+		l.largeRecords = append(l.largeRecords, position)
+	}
 	if !record.compacted && (previous == 0 || l.getRecord(previous).compacted) {
 		l.traceStarts = append(l.traceStarts, position)
 	}

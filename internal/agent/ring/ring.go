@@ -88,6 +88,7 @@ type Ring struct {
 	fragments index // Over the summary log.
 	sources   sourceTable
 	compactor compactor
+	demand    demandState
 	reader    traceReader
 	// overwritten receives each fragment before it is evicted. It is nil until ReserveTail.
 	overwritten *fingerprint.OverwrittenSet
@@ -154,6 +155,9 @@ func (r *Ring) AddSpan(now summary.Time, id model.TraceID, source *otlp.Source, 
 	kind := kindHintSpan
 	if input != model.InputStock {
 		kind = kindExactSpan
+	}
+	if len(span)+len(source.Resource)+len(source.Scope) >= LargeSpanBytes {
+		r.demand.expectedBytes = 0
 	}
 	payload := r.reserveRecord(sourcePositionBytes + len(span))
 	sourcePosition := r.internSource(source, input == model.InputPlugin) // After the compaction, which could evict it.
@@ -277,8 +281,10 @@ func (r *Ring) readState(id model.TraceID, fingerprint model.Fingerprint, newest
 	return WatchNone
 }
 
-// ReleaseScratch drops the heap buffers that grow with the largest source or the longest trace.
+// ReleaseScratch drops the heap buffers that grow with the largest source or the longest trace. It also forgets
+// ExpectSpans, whose span may have been dropped.
 func (r *Ring) ReleaseScratch() {
+	r.demand.expectedBytes = 0
 	r.reader, r.sources = traceReader{}, sourceTable{positions: r.sources.positions, appendedBytes: r.sources.appendedBytes}
 }
 

@@ -82,6 +82,8 @@ type State struct {
 	Services  []string           `json:"services"`
 	Queues    *shmqueue.Handover `json:"queues"`
 	Processes []Process          `json:"processes,omitempty"`
+	// SettingsRevision is that of the last cluster settings, which may have arrived after the successor read the saved ones.
+	SettingsRevision uint64 `json:"settings_revision,omitempty"`
 }
 
 // Process is a plug-in process that has not made its final export.
