@@ -13,4 +13,9 @@ same restore peaked at 101 MB.
 
 **Cost.** Fewer imports run at once. Not measured.
 
-**What remains.** One page, and a trace that must be merged or repaired, is held whole. If it is very large, it can exceed the limit. A refusal would make it unrestorable.
+**A large trace that must be merged** was still sent whole: one of 100 MB took 359 MB under a limit of 128 MB. A coordinator now answers 413 to a segment above a fifth of its limit.
+The command restores the other traces, and names the limit that this one needs. The tests are `TestRestoreContinuesAfterATraceThatIsTooLarge` and `TestImportAboveTheMemoryLimitIsRefused`.
+
+**Rejected.** Merging in parts. The first part must hide the stored pages, so an interruption would lose the spans that only the cluster had. An atomic switch needs a new page format.
+
+**What remains.** Such a trace needs a higher limit to be restored. A small trace that is merged into a very large stored one still reads that one whole.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -159,6 +160,10 @@ func (e endpoints) repairTraces(writer http.ResponseWriter, request *http.Reques
 
 func (e endpoints) importSegment(writer http.ResponseWriter, request *http.Request, sourceClusterID string, options store.ImportOptions) error {
 	release, err := e.Storage.ReserveImport(request.Context(), request.ContentLength)
+	if errors.Is(err, store.ErrImportTooLarge) {
+		_, _ = io.Copy(io.Discard, request.Body) // A client that is still sending might not read the response.
+		return &client.Error{StatusCode: http.StatusRequestEntityTooLarge, Code: httpapi.CodeInvalid, Message: err.Error()}
+	}
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
+	"github.com/dalmora-pay/retrace/internal/encoding/bytesize"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/network/peerrpc"
 	"github.com/dalmora-pay/retrace/internal/store"
@@ -72,8 +73,12 @@ func (n *Node) ReserveImport(ctx context.Context, segmentBytes int64) (release f
 	if n.config.Budget == nil {
 		return func() {}, nil
 	}
+	limitBytes := n.config.Budget.GetUsage().LimitBytes
+	if copyCount*segmentBytes > limitBytes {
+		return nil, fmt.Errorf("%w: its %d bytes need --memory-limit=%dMB or more on every coordinator", store.ErrImportTooLarge, segmentBytes, copyCount*segmentBytes/bytesize.MB+1)
+	}
 	// A larger reservation might never succeed, and the trace could then not be restored.
-	return n.reserveMemory(ctx, min(copyCount*max(segmentBytes, minSegmentBytes), n.config.Budget.GetUsage().LimitBytes/3))
+	return n.reserveMemory(ctx, min(copyCount*max(segmentBytes, minSegmentBytes), limitBytes/3))
 }
 
 // ImportPages stores pages from a backup of a cluster with any shard count. options.CoveredPosition counts only if

@@ -11,6 +11,9 @@ import (
 	"github.com/dalmora-pay/retrace/internal/store/segment"
 )
 
+// ErrImportTooLarge says that the pages of an Import do not fit in the memory limit.
+var ErrImportTooLarge = errors.New("the request is too large for the memory limit")
+
 // ImportOptions says what the pages of an Import are.
 type ImportOptions struct {
 	// IsRepair means that CoveredPosition is known, which the traces in ImportResult.DamagedIDs require.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -69,7 +70,7 @@ func Restore(ctx context.Context, destination Destination, directory string, pro
 	r := restorer{destination: destination, progress: progress}
 	r.result = RestoreResult{ClusterID: listed.ClusterID, TakenAt: listed.TakenAt, TotalBytes: listed.countBytes()}
 	progress.TotalBytes.Store(r.result.TotalBytes)
-	// A damaged file ends no shard, so that as much as possible is restored.
+	// A damaged file or a refused trace ends no shard, so that as much as possible is restored.
 	damages := make([]error, len(listed.Shards))
 	shards, ctx := errgroup.WithContext(ctx)
 	shards.SetLimit(shardConcurrency)
@@ -98,8 +99,16 @@ func (r *restorer) restoreShard(ctx context.Context, directory string, files []f
 	err = reader.forEachTrace(ctx, func(revisions []model.Revision, isUnfinished bool) (err error) {
 		r.countTrace(&revisions[0].Header, isUnfinished)
 		page := createPage(revisions)
-		if page.CountDecodedBytes() > maxAtomicTraceBytes && r.destination != nil && history.IsLinear(revisions) && !history.HasStorageLoss(revisions...) {
-			return r.sendInParts(ctx, revisions, coveredPosition)
+		if page.CountDecodedBytes() > maxAtomicTraceBytes && r.destination != nil {
+			if history.IsLinear(revisions) && !history.HasStorageLoss(revisions...) {
+				err = r.sendInParts(ctx, revisions, coveredPosition)
+			} else {
+				err = r.sendPages(ctx, []segment.Page{page}, coveredPosition)
+			}
+			if client.HasStatus(err, http.StatusRequestEntityTooLarge) {
+				damage, err = errors.Join(damage, fmt.Errorf("trace %s was not restored: %w", page.Header.TraceID, err)), nil
+			}
+			return err
 		}
 		batch = append(batch, page)
 		if batchBytes += page.CountDecodedBytes(); batchBytes >= maxBatchBytes {
