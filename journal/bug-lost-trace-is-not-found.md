@@ -16,5 +16,8 @@ While a shard has a loss, a search for `incomplete` or for a confirmed loss test
 **Further copies.** Only the leader's index supplied the IDs of a lost range, and only up to 16,384. The leader now asks every replica, and a reader also accepts its own index as proof.
 A search lists a trace that has no page left from its index row. The tests in lost_trace_test.go fail without that.
 
+**Failed attempt.** A purge took a listed loss for one that its own index locates, and so left a deleted trace's bytes in it. `TestS3Damage` caught that now and then, and
+`TestPurgeRemovesALostSegmentThatTheLeaderHasNotIndexed` always does. The purge now removes such a range whole.
+
 **What remains.** The trace is still 404 if every index of the lost range is gone, or in a `rebuilt` shard whose survivor never had it. The surviving disks are then byte for byte those of a cluster that
 never accepted the trigger, and 404 is the only correct answer there. Answering `storage_lost` for every unknown ID would be wrong for nearly all of them. Agents forget a trace once it is stored and its late window ends.

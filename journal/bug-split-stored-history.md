@@ -13,7 +13,7 @@
 **Cost.** A search by terms also reads a match whose last page is in a later pack. Not measured.
 
 **Migration.** That left two faults: a search missed the trace if no single row satisfied the whole query, and its first spans expired with their own pack. A leader now checks the index
-of each pack that an earlier term wrote, oldest first, and replaces a split trace by one page. The expiry waits for the check. The test is `TestNewLeaderMergesASplitHistory`, which fails without it.
+of each pack that an earlier term wrote, oldest first, and replaces a split trace by one page. One that is too large to copy gets a combining revision, and its first pack is retained. The expiry waits for the check. The test is `TestNewLeaderMergesASplitHistory`, which fails without it.
 
 **Cost of the migration.** One pass over the index after the upgrade, with pauses, and one over the last packs after each election. Not timed. A merged trace is kept for another `--retention`.
 

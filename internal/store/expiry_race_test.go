@@ -98,10 +98,14 @@ func TestShardWhoseExpiryIsDelayedRefusesTriggersPastItsSizeCap(t *testing.T) {
 
 func TestNewLeaderMergesASplitHistory(t *testing.T) {
 	t.Parallel()
-	for _, isInOnePack := range []bool{true, false} {
-		t.Run(fmt.Sprint("one_pack=", isInOnePack), func(t *testing.T) {
+	for _, test := range []struct {
+		isInOnePack      bool
+		memoryLimitBytes int64
+	}{{true, 0}, {false, 0}, {false, 100}} {
+		isInOnePack := test.isInOnePack
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
-			cluster := &historyCluster{startCluster(t, Config{RetainUnexported: true}, useSmallBlobs), new(int64), map[string]bool{}}
+			cluster := &historyCluster{startCluster(t, Config{RetainUnexported: true, MemoryLimitBytes: test.memoryLimitBytes}, useSmallBlobs), new(int64), map[string]bool{}}
 			cluster.replicas[1].stop()
 			cluster.storeSegments(1, cluster.buildRevision(historyTraceID, nil, "a", "lossy", true))
 			if !isInOnePack {
@@ -109,6 +113,7 @@ func TestNewLeaderMergesASplitHistory(t *testing.T) {
 			}
 			cluster.storeSegments(1, cluster.buildRevision(historyTraceID, nil, "b", "", true))
 			require.Equal(t, []string{"a", "b"}, cluster.exportSpans())
+			cutoff := time.Now()
 			cluster.replicas[0].stop()
 			cluster.replicas[2].stop()
 			cluster.electLeader(1)
@@ -123,7 +128,11 @@ func TestNewLeaderMergesASplitHistory(t *testing.T) {
 				return err == nil && len(headers) == 1
 			})
 			require.Empty(t, cluster.exportSpans())
-			cluster.commit(catalog.EncodeExpire(shard.getCatalog().Sealed[0].GetEndPosition()))
+			if first := shard.getCatalog().Sealed[0]; test.memoryLimitBytes == 0 {
+				cluster.commit(catalog.EncodeExpire(first.GetEndPosition()))
+			} else {
+				require.Greater(t, first.WrittenAtUnixMicro, cutoff.UnixMicro(), "the first pack is retained")
+			}
 			require.Equal(t, "incomplete [a b] [lossy]", cluster.describeHistory(historyTraceID))
 		})
 	}

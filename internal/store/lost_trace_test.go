@@ -9,6 +9,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
+	"github.com/dalmora-pay/retrace/internal/store/segment"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
@@ -70,4 +71,28 @@ func TestLossListsTheTracesThatOnlyAFollowerHasIndexed(t *testing.T) {
 	})
 	testutil.WaitForSuccess(t, leader.shard.checkIndexProgress)
 	require.Equal(t, "incomplete [] [store]", cluster.describeHistory(historyTraceID))
+}
+
+func TestPurgeRemovesALostSegmentThatTheLeaderHasNotIndexed(t *testing.T) {
+	t.Parallel()
+	cluster := startHistoryCluster(t, new(int64))
+	loss := cluster.storeSpan(historyTraceID, "a", "", true)
+	cluster.storeSpan(model.TraceID{2}, "b", "", true)
+	cluster.waitForEqualPackFiles()
+	for _, replica := range cluster.replicas {
+		replica.stop()
+		require.NoError(t, os.RemoveAll(replica.directory+"/index"))
+	}
+	cluster.commit(catalog.EncodeLoss(loss))
+	leader := cluster.replicas[0]
+	content, err := os.ReadFile(leader.listFiles("packs/*.pack")[0])
+	require.NoError(t, err)
+	clear(content[:segment.HeaderBytes]) // It must not be indexed during the replay of the log.
+	require.NoError(t, os.WriteFile(leader.listFiles("packs/*.pack")[0], content, 0o600))
+	leader.start()
+	cluster.electLeader(0)
+	require.NoError(t, leader.shard.Delete(t.Context(), []model.TraceID{historyTraceID}))
+	_, err = leader.shard.Purge(t.Context())
+	require.NoError(t, err)
+	require.True(t, leader.shard.getCatalog().Sealed[0].Removed.Contains(loss.Extent))
 }

@@ -57,7 +57,7 @@ func (s *Shard) Purge(ctx context.Context) (silentNodes []string, err error) {
 	startTime, term, tombstones := time.Now(), s.group.GetLeadingTerm(), s.getCatalog().Tombstones
 	if len(tombstones) > 0 {
 		if err = s.sealEarlierWrites(ctx, term); err == nil {
-			err = errors.Join(s.eraseTraces(ctx, tombstones), s.eraseUnindexedSegments(ctx), s.eraseStripesOfLostSegments(ctx))
+			err = errors.Join(s.eraseTraces(ctx, tombstones), s.eraseUnindexedSegments(ctx, tombstones), s.eraseStripesOfLostSegments(ctx))
 		}
 	}
 	if err == nil {
@@ -146,16 +146,44 @@ func (s *Shard) eraseTraces(ctx context.Context, tombstones []catalog.Tombstone)
 	return failure
 }
 
-// eraseUnindexedSegments removes the remains of the lost segments whose traces are unknown.
-func (s *Shard) eraseUnindexedSegments(ctx context.Context) (failures error) {
+// eraseUnindexedSegments removes the remains of the lost segments in which this replica's index cannot locate the deleted traces.
+func (s *Shard) eraseUnindexedSegments(ctx context.Context, tombstones []catalog.Tombstone) (failures error) {
 	for _, pack := range s.getCatalog().Sealed {
 		for _, loss := range pack.Losses {
-			if len(loss.Fingerprints) == 0 && !pack.Removed.Contains(loss.Extent) {
-				failures = errors.Join(failures, s.propose(ctx, catalog.EncodeErasure(catalog.Erasure{Pack: pack.ID, Segments: catalog.ExtentSet{loss.Extent}})))
+			if pack.Removed.Contains(loss.Extent) {
+				continue
 			}
+			isLocated, err := s.locatesDeletedTraces(ctx, pack, loss, tombstones)
+			if err == nil && !isLocated {
+				err = s.propose(ctx, catalog.EncodeErasure(catalog.Erasure{Pack: pack.ID, Segments: catalog.ExtentSet{loss.Extent}}))
+			}
+			failures = errors.Join(failures, err)
 		}
 	}
 	return failures
+}
+
+// locatesDeletedTraces reports whether the traces of a loss are known, and the index has a page in it for each deleted one. The list may
+// come from the index of another replica.
+func (s *Shard) locatesDeletedTraces(ctx context.Context, pack catalog.Pack, loss catalog.Loss, tombstones []catalog.Tombstone) (isLocated bool, err error) {
+	var ids []model.TraceID
+	for _, tombstone := range tombstones {
+		if _, isListed := slices.BinarySearch(loss.Fingerprints, tombstone.TraceID.Fingerprint()); isListed {
+			ids = append(ids, tombstone.TraceID)
+		}
+	}
+	if len(ids) == 0 {
+		return len(loss.Fingerprints) > 0, nil
+	}
+	isInLoss := func(page index.Location) bool {
+		return page.Position >= pack.Position+loss.Extent.Start && page.Position < pack.Position+loss.Extent.End
+	}
+	err = s.readIndexed(ctx, func(state *catalog.Catalog) error {
+		locations, err := s.index.FindPages(state, ids)
+		isLocated = !slices.ContainsFunc(locations, func(pages []index.Location) bool { return !slices.ContainsFunc(pages, isInLoss) })
+		return err
+	})
+	return isLocated, err
 }
 
 // eraseStripesOfLostSegments removes the span data that no read can reach, because any of it may belong to a deleted trace.

@@ -227,7 +227,12 @@ func (s *Shard) mergeIfSplit(term uint64, id model.TraceID) error {
 	if len(s.node.coordinator.GetPendingTriggers(s.number, id)) > 0 {
 		return errTracePending
 	}
-	if traces, _, err = s.readCurrentTraces(ctx, ids, reserveWithoutLimit); err != nil {
+	if err := s.waitForExpiry(ctx, ids); err != nil {
+		return err
+	}
+	if traces, _, err = s.readCurrentTraces(ctx, ids, reserveUpTo(new(s.node.config.getCarryLimit()))); errors.Is(err, ErrLookupTooLarge) {
+		return s.appendMergedHead(ctx, term, id)
+	} else if err != nil {
 		return err
 	}
 	stored, err := traces[0].listStoredRevisions()
@@ -241,4 +246,23 @@ func (s *Shard) mergeIfSplit(term uint64, id model.TraceID) error {
 	var builder segment.Builder
 	builder.AddPage(newReplacingPage(merged, len(stored)))
 	return s.commitImport(term, &builder, catalog.PackID{})
+}
+
+// appendMergedHead is mergeIfSplit for a trace that is too large to copy. It commits only the last revision, and retains the first pack.
+func (s *Shard) appendMergedHead(ctx context.Context, term uint64, id model.TraceID) error {
+	traces, state, err := s.readCurrentTraces(ctx, []model.TraceID{id}, nil)
+	if err != nil || len(traces[0].pages) == 0 {
+		return err
+	}
+	revisions, err := traces[0].listRevisions()
+	if err != nil {
+		return err
+	}
+	head := revisions[len(revisions)-1]
+	head.Header.Revision++
+	history.MarkInheritedLoss(&head)
+	var builder segment.Builder
+	builder.Add(&head)
+	firstPack, _ := state.FindPackAt(traces[0].firstPosition)
+	return s.commitImport(term, &builder, firstPack.ID)
 }
