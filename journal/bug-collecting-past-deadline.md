@@ -7,4 +7,15 @@ A model that tested the real programs and wrote none of the code found it.
 - **Fix:** At the deadline the leader awaits only the data that hosts had at the trigger. Replicas keep the time of the oldest unfinished trigger. From 40 s on, a read says `incomplete` while later triggers are pending.
 - **Test:** deadline_test.go in `traversal`.
 - **Cost:** 8 bytes for each pending trace.
-- **Remains:** Snapshots lack that time. A request that keeps streaming reads `collecting` again right after each status.
+
+## Remainder
+
+A model that tested the fix and wrote none of the code found the first case. The other two were known.
+
+| Case | Fix | Test |
+|---|---|---|
+| A whole trace read `still_running` at 40 s although its last trigger was over an export wait old | A deferred trigger is verified up to its own time, not up to the end of the previous round. | `TestDeferredTriggerIsVerifiedUpToItsOwnTime` |
+| Snapshots lacked the time of the oldest trigger | A snapshot lists such a trace twice, which earlier releases read correctly. | `TestSnapshotRestoresTriggersAndCatalog` |
+
+No answer is right in every respect for a trace whose triggers follow each other within the export wait for over 33 s. At 40 s its last trigger
+cannot be verified yet: `collecting` breaks the deadline, and `complete` may lack a span that ended before that trigger. It reads `incomplete` with `confirmed: false`, the lesser fault.

@@ -75,18 +75,30 @@ func (p *pendingSet) applyCompletions(completions []Completion) {
 	}
 }
 
-// appendSnapshot appends the traces in any order.
+// appendSnapshot appends the traces in any order. One with a later named trigger is preceded by an element for its oldest
+// trigger, from which readPendingSet takes pendingSince.
 func (p *pendingSet) appendSnapshot(dst []byte) []byte {
 	var previous model.Trigger
 	var triggers []model.Trigger
-	dst = binary.AppendUvarint(dst, uint64(p.entries.count))
+	elementCount := p.entries.count
 	for entry := range p.entries.iterateEntries() {
-		triggers = p.appendTriggers(triggers[:0], entry)
+		if entry.pendingSince < entry.triggeredAt {
+			elementCount++
+		}
+	}
+	dst = binary.AppendUvarint(dst, uint64(elementCount))
+	appendElement := func(entry *pendingEntry, at time.Duration, triggers []model.Trigger) {
 		dst = binary.AppendUvarint(append(dst, entry.id[:]...), entry.triggerIndex)
-		dst = binary.AppendUvarint(codec.AppendDuration(dst, entry.triggeredAt), uint64(len(triggers)))
+		dst = binary.AppendUvarint(codec.AppendDuration(dst, at), uint64(len(triggers)))
 		for _, trigger := range triggers {
 			dst = appendTrigger(dst, trigger, &previous)
 		}
+	}
+	for entry := range p.entries.iterateEntries() {
+		if triggers = p.appendTriggers(triggers[:0], entry); entry.pendingSince < entry.triggeredAt {
+			appendElement(entry, entry.pendingSince, triggers[:1])
+		}
+		appendElement(entry, entry.triggeredAt, triggers)
 	}
 	return dst
 }

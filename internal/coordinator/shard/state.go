@@ -35,8 +35,8 @@ type PendingTrace struct {
 	// TriggeredAt is the shard time of the latest named submission, or of the first submission if none has a name.
 	TriggeredAt time.Duration
 	Triggers    []model.Trigger
-	// PendingSince is the shard time of the oldest unfinished submission. A snapshot, or a completion of only some
-	// submissions, raises it to TriggeredAt.
+	// PendingSince is the shard time of the oldest unfinished submission. A completion of only some submissions
+	// raises it to TriggeredAt.
 	PendingSince time.Duration
 }
 

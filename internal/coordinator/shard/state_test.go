@@ -64,7 +64,7 @@ func TestSnapshotRestoresTriggersAndCatalog(t *testing.T) {
 		t.Fatal(err)
 	}
 	expected := []PendingTrace{
-		{second.TraceID, 2, 2 * time.Second, []model.Trigger{second.Trigger, added.Trigger}, 2 * time.Second},
+		{second.TraceID, 2, 2 * time.Second, []model.Trigger{second.Trigger, added.Trigger}, time.Second},
 		{first.TraceID, 3, time.Second, []model.Trigger{first.Trigger, reopening.Trigger}, time.Second},
 	}
 	if actual := restored.ListPending(); !reflect.DeepEqual(actual, expected) || catalog.commands != "segment" {
