@@ -7,4 +7,7 @@
 - **Test:** `TestArrivalsWithoutAnySpaceAreFoundInTheRing`.
 - **Cost:** 4 bytes of the header that were padding. Each pass reads all summaries under the buffer's lock; not measured.
 
-If the ring evicts the summary before the scan, the host has no space left for the trace ID, and a finished trace is not reopened.
+If the ring has evicted a summary before the scan ends, the host knows only its fingerprint. It then moves its feed position back, the leaders replay
+the late window, and the overwrites in the acks reopen their traces. `TestReplayReportsAnOverwrittenArrivalThatHadNoSpace` and
+`TestHostThatRewindsItsPositionGetsOneReplay` show the two sides. That replay reports each stored trace that the host still holds again, without data.
+A trace whose fingerprint has expired too stays unreported.

@@ -133,7 +133,8 @@ type FeedAck struct {
 	FeedHeader // Of the shard's latest Feed.
 	Watermark
 
-	// Position is the host's position before that Feed. It is zero for a new buffer or another cluster.
+	// Position is the host's position before that Feed. It is zero for a new buffer or another cluster. A value below From
+	// asks for a replay.
 	Position uint64
 	// ShardTime is a lower bound of the current shard time: the highest sum of a Feed.Time and the time since the host
 	// received it. It lets a new leader account for the time in which the shard had none.
@@ -148,6 +149,9 @@ type FeedAck struct {
 	// Refusals counts the triggers that the host has refused itself and not yet reported: under a Grant of this
 	// shard, or for another cause in any shard.
 	Refusals []RefusalCount
+
+	// RetryDelay is the part of Backlog that covers the backoff of exporters after an outage. The host does not hold those spans.
+	RetryDelay time.Duration
 
 	// HasCoverage says that the next two fields are set. They are in the answer to a replay, and after each change.
 	HasCoverage bool

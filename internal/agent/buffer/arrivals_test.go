@@ -14,7 +14,7 @@ func (f *fixture) addArrivals(count int) map[model.TraceID]bool {
 	ids := map[model.TraceID]bool{}
 	for number := range uint64(count) {
 		id := makeTraceID(number)
-		f.triggers.Add([]model.FeedKey{id.FeedKey()})
+		f.addUnreliableKey(id)
 		f.startVisit(id, 1)
 		ids[id] = true
 	}
@@ -89,7 +89,7 @@ func TestKeyOfAStoredTraceIsAnsweredWithoutData(t *testing.T) {
 
 func TestArrivalReportsItsLossAfterTheOverwrittenSetHasExpiredIt(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
-	f.triggers.Add([]model.FeedKey{id.FeedKey()})
+	f.addUnreliableKey(id)
 	for number := uint64(2); f.PinProvisional(makeTraceID(number)); {
 		number++
 	}

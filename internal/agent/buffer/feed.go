@@ -107,7 +107,7 @@ func (b *Buffer) Resync(shard int) { b.pins.Resync(shard) }
 func (b *Buffer) FinishAck(send func(*model.Report), ack *model.FeedAck) {
 	state, now := &b.feed, b.clock.Now
 	ack.Matches = slices.DeleteFunc(b.pins.AppendArrivals(ack.Matches[:0], int(ack.Shard)), func(id model.TraceID) bool {
-		isTriggered := b.HasRecentKey(id)
+		isTriggered := state.keyCache.ContainsKey(id.FeedKey())
 		if isTriggered {
 			state.matches = append(state.matches, id)
 		}
@@ -116,9 +116,13 @@ func (b *Buffer) FinishAck(send func(*model.Report), ack *model.FeedAck) {
 	b.pinMatches(&model.FeedHeader{Shard: ack.Shard, From: ack.To, To: ack.To}, send)
 	ack.Matches = b.pins.AppendUnreported(ack.Matches, int(ack.Shard))
 
+	if b.pins.TakeReplayRequest() {
+		b.rewindFeed()
+	}
 	b.triggers.Expire(now, b.exportWait+minWatchDuration, model.LateWindow)
 	ack.ExportWait = b.getExportWait()
-	ack.Watermark = model.Watermark{Backlog: b.getInputDelay() - ack.ExportWait, WatchAge: b.triggers.GetForgottenTime().GetAge(now)}
+	ack.RetryDelay = b.getInputDelay() - ack.ExportWait
+	ack.Watermark = model.Watermark{Backlog: ack.RetryDelay, WatchAge: b.triggers.GetForgottenTime().GetAge(now)}
 	if forgottenAt := b.overwritten.GetForgottenTime(); forgottenAt > state.historyStart {
 		state.historyStart = forgottenAt.Add(forgottenAt.GetAge(now) / historyMarginDivisor)
 	}
@@ -127,6 +131,13 @@ func (b *Buffer) FinishAck(send func(*model.Report), ack *model.FeedAck) {
 	if ack.HasCoverage = ack.IsReplay || version != *sent; ack.HasCoverage {
 		*sent, ack.Coverage = version, b.GetCoverage()
 		ack.Coverage.HistoryAge = state.historyStart.GetAge(now)
+	}
+}
+
+// rewindFeed makes each leader replay its late window. It avoids position zero, which stands for a new buffer.
+func (b *Buffer) rewindFeed() {
+	for index := range b.feed.shards {
+		b.trailer.shards[index].position = min(b.trailer.shards[index].position, 1)
 	}
 }
 
@@ -258,9 +269,9 @@ func (b *Buffer) pinMatches(header *model.FeedHeader, send func(*model.Report)) 
 // MayBeTriggered implements pin.InputInfo.
 func (b *Buffer) MayBeTriggered(id model.TraceID) bool { return b.triggers.MayContain(id.FeedKey()) }
 
-// HasRecentKey implements pin.InputInfo.
+// HasRecentKey implements pin.InputInfo. The key cache is empty after a restart, and shorter than the late window.
 func (b *Buffer) HasRecentKey(id model.TraceID) bool {
-	return b.feed.keyCache.ContainsKey(id.FeedKey())
+	return b.feed.keyCache.ContainsKey(id.FeedKey()) || b.triggers.HasReliableMatch(id.FeedKey())
 }
 
 // watchNewTrace follows the first record of a summary.

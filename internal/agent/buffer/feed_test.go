@@ -202,6 +202,7 @@ func TestStoredTraceIsNotReportedAsOverwrittenBetweenTheEvictionsOfItsFragments(
 
 func TestArrivalIsKeptUntilItIsAnswered(t *testing.T) {
 	f, id := newFixture(t), makeTraceID(1)
+	f.addUnreliableKey(id)
 	f.feedTraces(id)
 	f.restartBuffer()
 	f.addVisit(makeTraceID(2), 1, 1, 100)
@@ -228,6 +229,7 @@ func TestArrivalIsKeptUntilItIsAnswered(t *testing.T) {
 func TestFalseMatchLeavesTraceAsItWas(t *testing.T) {
 	f, held, late := newFixture(t), makeTraceID(1), makeTraceID(2)
 	expected := map[model.TraceID][][]byte{held: f.addVisit(held, 1, 2, 100)}
+	f.addUnreliableKey(late)
 	_, reports := f.sendFeed(model.FeedHeader{}, held, late)
 	f.feed.keyCache.Reset()
 	expected[late] = f.addVisit(late, 1, 2, 100)

@@ -1,6 +1,7 @@
 package fingerprint
 
 import (
+	"math/bits"
 	"time"
 	"unsafe"
 
@@ -73,6 +74,18 @@ func (s *TriggerSet) MayContain(key model.FeedKey) bool {
 	first, second := computeMasks(key)
 	for _, words := range s.getCell(key.Fingerprint()) {
 		if first&^words[0]|second&^words[1] == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// HasReliableMatch is MayContain for the filters that are so sparse that each matches under 1 in 100,000 other keys.
+func (s *TriggerSet) HasReliableMatch(key model.FeedKey) bool {
+	const maxBitCountProduct = 88 // The probability of a false match is the cube of the product divided by 64².
+	first, second := computeMasks(key)
+	for _, words := range s.getCell(key.Fingerprint()) {
+		if first&^words[0]|second&^words[1] == 0 && bits.OnesCount64(words[0])*bits.OnesCount64(words[1]) <= maxBitCountProduct {
 			return true
 		}
 	}

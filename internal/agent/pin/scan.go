@@ -14,6 +14,7 @@ type ringScan struct {
 	next         model.Fingerprint
 	scannedCount uint64 // Of fingerprints, since the last request.
 	rangeShift   int    // A pass covers fingerprintCount >> rangeShift.
+	needsReplay  bool   // See TakeReplayRequest.
 }
 
 func (t *Table) requestRingScan() {
@@ -40,7 +41,15 @@ func (t *Table) scanRing() {
 	}
 	scan.next += model.Fingerprint(rangeLength)
 	if scan.scannedCount += rangeLength; scan.scannedCount >= fingerprintCount {
-		*scan = ringScan{}
+		evictedAt := t.Ring.GetEvictionTime()
+		*scan = ringScan{needsReplay: scan.needsReplay || evictedAt != 0 && evictedAt >= t.arrivals.emptyAt}
 		mapped.Commit(t.NeedsRingScan, 0)
 	}
+}
+
+// TakeReplayRequest reports whether the ring may have evicted a watched trace before a scan found it. Only a replay of the
+// feed can match the fingerprint of such a trace.
+func (t *Table) TakeReplayRequest() (needsReplay bool) {
+	needsReplay, t.scan.needsReplay = t.scan.needsReplay, false
+	return needsReplay
 }

@@ -88,7 +88,7 @@ func (c *connection) finishAckLocked(stream *shardStream) {
 	ack := &stream.ack
 	c.uplink.buffer.FinishAck(c.uplink.sendUpdate, ack)
 	ack.Backlog += c.inputBacklog
-	if ack.HasCoverage || len(ack.Matches)+len(ack.Overwritten)+len(ack.Refusals) > 0 {
+	if ack.HasCoverage || ack.RetryDelay > 0 || ack.Position < ack.From || len(ack.Matches)+len(ack.Overwritten)+len(ack.Refusals) > 0 {
 		c.answers = wire.AppendOnChannel(c.answers, stream.source.channel, wire.Paced, func(dst []byte) []byte { return wire.AppendFeedAck(dst, ack) })
 	}
 	ack.IsReplay, ack.Overwritten, ack.Refusals = false, ack.Overwritten[:0], ack.Refusals[:0]

@@ -214,7 +214,8 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, ack *model.FeedAck) {
 			defer t.stopFollowing(host)
 		}
 	}
-	if !ack.IsReplay || host.isSynced {
+	t.recordRetryDelay(host, ack)
+	if t.handleRewind(host, ack); !ack.IsReplay || host.isSynced {
 		return
 	}
 	if host.position = min(host.position, ack.Position); ack.From <= host.position {

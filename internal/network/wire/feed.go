@@ -147,11 +147,14 @@ func AppendFeedAck(dst []byte, ack *model.FeedAck) []byte {
 			dst = codec.AppendBool(codec.AppendBool(dst, loss.Reason == model.ReasonBufferLost), loss.IsGapOnly)
 		}
 	}
-	if slices.ContainsFunc(ack.Refusals, func(refusal model.RefusalCount) bool { return refusal.IsMuted }) {
+	if ack.RetryDelay > 0 || slices.ContainsFunc(ack.Refusals, func(refusal model.RefusalCount) bool { return refusal.IsMuted }) {
 		dst = binary.AppendUvarint(dst, uint64(len(ack.Refusals)))
 		for _, refusal := range ack.Refusals {
 			dst = codec.AppendBool(dst, refusal.IsMuted)
 		}
+	}
+	if ack.RetryDelay > 0 {
+		dst = codec.AppendBytes(dst, appendAge(nil, ack.RetryDelay))
 	}
 	return endMessage(dst, bodyOffset)
 }
@@ -188,6 +191,10 @@ func DecodeFeedAck(body []byte, ack *model.FeedAck) error {
 		for index := range min(len(flags), len(ack.Refusals)) {
 			ack.Refusals[index].IsMuted = flags[index] == 1
 		}
+	}
+	if reader.HasMore() {
+		field := codec.NewReader(reader.ReadBytes())
+		ack.RetryDelay = readAge(&field)
 	}
 	return finishMessage(&reader)
 }
