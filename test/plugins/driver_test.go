@@ -94,7 +94,7 @@ func (l loader) installDriver(t testing.TB) (directory string) {
 // buildCommand installs the driver and returns its arguments for env(1).
 func (l loader) buildCommand(t testing.TB, tracing stack.Tracing, agentURL string) []string {
 	directory := l.installDriver(t)
-	arguments := []string{"driver.Driver"}
+	arguments := []string{"-Xlog:disable", "-Xlog:all=warning:stderr", "driver.Driver"} // The JVM's default is stdout, which carries the responses.
 	switch {
 	case l.language == stack.Python:
 		arguments = []string{"testdata/python/driver.py"}
