@@ -7,4 +7,4 @@
 - **Test:** `TestDamagedSpilledBlockCostsOnlyItsSpans`, `TestTraceWithDamagedPinStateIsReportedAgain`.
 - **Cost:** Freeing a spilled string of several extents verifies them. Not measured. If the trace of a damaged state record is unknown, earlier requests list `buffer_lost`.
 
-**A failed attempt,** found by a model that tested the fixes and wrote none of the code. A pin dropped damaged blocks whose spans the ring still held. It is now rebuilt if the ring has all its spans (`TestDamagedPinIsRebuiltFromTheRing`). If the ring has only some, `pin_capacity` can outlast a second trigger that stores the rest.
+**A failed attempt,** found by a model that tested the fixes and wrote none of the code. A pin dropped damaged blocks whose spans the ring still held. It is now rebuilt if the ring has all its spans (`TestDamagedPinIsRebuiltFromTheRing`). If the ring has only some, the pin copies those again (`TestDamagedPinCopiesTheSpansThatTheRingStillHas`). It does not know which spans the damaged blocks had, so it lists `pin_capacity` even if the two sets together are whole.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -153,4 +154,31 @@ func TestRollbackOfBothFilesToARecentCopyStartsNewIncarnation(t *testing.T) {
 		}
 	})
 	require.NotEqual(t, incarnation, f.Incarnation())
+}
+
+func TestDamagedPinCopiesTheSpansThatTheRingStillHas(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		f, id := newFixture(t), makeTraceID(2)
+		f.addVisit(id, 1, 20, 100_000)
+		before := f.pinTrace(id)
+		f.compactRecentLog() // It discards the newest spans, which the pin holds.
+		var held [][]byte
+		f.ForEachSpan(id, func(_ *otlp.Source, span []byte) { held = append(held, bytes.Clone(span)) })
+		require.Less(t, len(held), 20)
+		f.arena.WaitForDisk(time.Minute)
+		require.NoError(t, os.Truncate(f.getSpillPath(), 0))
+		if restarts {
+			f.restartBuffer()
+		}
+		report := f.pinTrace(id)
+		require.Equal(t, model.ReportAnswer|model.ReportPinCapacity, report.Flags)
+		require.Equal(t, []any{before.SeenSpanCount, before.SpanBytes, before.Visits}, []any{report.SeenSpanCount, report.SpanBytes, report.Visits})
+		delivered := decodeSpans(t, report.Data)
+		for index, span := range held {
+			require.True(t, slices.ContainsFunc(delivered, func(other []byte) bool { return bytes.Equal(span, other) }), "index=%d", index)
+		}
+		f.releaseReport(report, true)
+		require.Empty(t, f.collectReports(time.Minute))
+		f.requireNoPins()
+	}
 }

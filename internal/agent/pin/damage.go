@@ -31,8 +31,8 @@ func (t *Table) claimPin(root arena.Reference) (damaged []storedBlock, err error
 	return damaged, nil
 }
 
-// removeDamagedBlocks makes the current pin read the ring again if that has all its spans, and otherwise report the loss of
-// these blocks. Both change the offsets of its stream, so it gets a new ID.
+// removeDamagedBlocks makes the current pin read the ring again if that has all its spans, and otherwise copy those that it
+// has and report the loss of these blocks. Both change the offsets of its stream, so it gets a new ID.
 func (t *Table) removeDamagedBlocks(index uint32, damaged []storedBlock) {
 	if len(damaged) == 0 {
 		return
@@ -48,6 +48,9 @@ func (t *Table) removeDamagedBlocks(index uint32, damaged []storedBlock) {
 		x.clearContent()
 		t.enqueueSlot(index, slotStale|slotPartial)
 		t.refreshPin(index)
+	} else {
+		t.recopyCursors[x.pinID] = summary.Summary{}
+		t.enqueueSlot(index, slotStale|slotPartial)
 	}
 	if !t.commitPin(index) {
 		return
@@ -69,6 +72,35 @@ type discardingVisitor struct{}
 func (discardingVisitor) VisitBreadcrumbs([]byte) {}
 
 func (discardingVisitor) VisitSpan(*ring.Span) {}
+
+// recopyingVisitor is a ring.Visitor for spans that the pin has already counted.
+type recopyingVisitor struct{ *transaction }
+
+func (recopyingVisitor) VisitBreadcrumbs([]byte) {}
+
+func (visitor recopyingVisitor) VisitSpan(span *ring.Span) {
+	spanBytes := visitor.spanBytes
+	visitor.spanBytes = 0
+	visitor.copySpan(span)
+	visitor.spanBytes = spanBytes
+}
+
+// recopySpans copies about maxBytes more of the ring's spans into the current pin, if removeDamagedBlocks has asked for that.
+// The pin does not know which spans its damaged blocks had. Readers of the stored trace remove the duplicates.
+func (t *Table) recopySpans(maxBytes int) (hasCopied bool) {
+	x := &t.current
+	cursor, found := t.recopyCursors[x.pinID]
+	if !found {
+		return false
+	}
+	result := t.Ring.ReadTrace(x.traceID, cursor, maxBytes, recopyingVisitor{x})
+	if t.recopyCursors[x.pinID] = result.Summary; !result.Partial {
+		delete(t.recopyCursors, x.pinID)
+	}
+	x.flushBlock()
+	x.version, x.modified = x.version+1, true
+	return true
+}
 
 // canRebuildPin reports whether the ring has every span and breadcrumb that the current pin has read.
 func (t *Table) canRebuildPin() bool {

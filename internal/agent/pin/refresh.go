@@ -72,9 +72,11 @@ func (t *Table) refreshPin(index uint32) {
 			pinned.flags |= slotUncommitted
 			break
 		}
-		// The ring may have evicted a summary before the pin existed, or while the pin could not grow.
-		isPartial = x.readRing(t.Ring, stepBytes, x.root == 0 || x.cursor.ID == 0 || pinned.hasAny(slotUncommitted))
-		pinned.flags &^= slotUncommitted
+		if !t.recopySpans(stepBytes) {
+			// The ring may have evicted a summary before the pin existed, or while the pin could not grow.
+			isPartial = x.readRing(t.Ring, stepBytes, x.root == 0 || x.cursor.ID == 0 || pinned.hasAny(slotUncommitted))
+			pinned.flags &^= slotUncommitted
+		}
 		if !t.hasIndexedKeys && x.spanBytes != startBytes {
 			x.flags |= flagUnindexed
 		}

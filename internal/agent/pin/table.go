@@ -96,6 +96,7 @@ type Table struct {
 	refreshedAtBytes uint64
 	// suspensionDeadline is the end of suspensionTimeout, or zero if no suspended pin has delayed eviction.
 	suspensionDeadline summary.Time
+	recopyCursors      map[uint64]summary.Summary // By pin ID. See recopySpans.
 
 	current transaction
 	report  model.Report
@@ -105,6 +106,7 @@ type Table struct {
 func NewTable(options Options) *Table {
 	t := &Table{Options: options, slotTable: newSlotTable(), deferredTraces: map[model.TraceID]struct{}{}}
 	t.arrivals.buckets = new([arrivalBucketCount]arrivalLink)
+	t.recopyCursors = map[uint64]summary.Summary{}
 	t.resetTransaction()
 	return t
 }
@@ -234,6 +236,7 @@ func (t *Table) ReleaseScratch() {
 	t.shrinkArrivals()
 	if t.pinCount == 0 && len(t.overflow) == 0 {
 		t.Arena.FreeAll()
+		clear(t.recopyCursors)
 	}
 }
 

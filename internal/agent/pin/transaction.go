@@ -221,6 +221,11 @@ func (x *transaction) VisitSpan(span *ring.Span) {
 		}
 		return
 	}
+	x.copySpan(span)
+}
+
+// copySpan adds a span to the current block.
+func (x *transaction) copySpan(span *ring.Span) {
 	if int(x.spanBytes)+len(span.Data) > model.MaxTraceBytes || x.endOffset > maxStreamBytes {
 		x.flags |= model.ReportSizeLimit
 		return
