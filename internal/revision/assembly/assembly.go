@@ -98,8 +98,9 @@ func (a *Assembler) mergeRevisions(stored model.StoredTrace) (*client.Trace, err
 	// A traversal that meets no host of an earlier one starts again at revision 1 and lists only its own triggers.
 	var triggers []model.Trigger
 	var firstFinishedAt time.Time
+	var finished finishedRevision
 	a.spanCounts = a.spanCounts[:0]
-	for _, revision := range stored.Revisions {
+	for index, revision := range stored.Revisions {
 		var err error
 		if latest, err = manifest.Decode(revision.Manifest); err == nil {
 			err = a.addParts(latest.Hosts, revision.Data)
@@ -114,6 +115,14 @@ func (a *Assembler) mergeRevisions(stored model.StoredTrace) (*client.Trace, err
 		} else if firstFinishedAt.IsZero() || len(triggers) > earlierTriggerCount {
 			firstFinishedAt = convertTime(latest.StoredAtUnixMicro)
 		}
+		if latest.Status != model.StatusCollecting {
+			finished = finishedRevision{latest, index, firstFinishedAt}
+		}
+	}
+	revisionCount := len(stored.Revisions)
+	if latest.Status == model.StatusCollecting && len(stored.Pending) > 0 && wasStillActive(&finished.Manifest) {
+		finished.Evidence, finished.Warnings = latest.Evidence, latest.Warnings
+		latest, stored.Revisions, firstFinishedAt = finished.Manifest, stored.Revisions[:finished.index+1], finished.firstFinishedAt
 	}
 	trace, err := describeTrace(&latest, &stored)
 	if err != nil {
@@ -125,7 +134,7 @@ func (a *Assembler) mergeRevisions(stored model.StoredTrace) (*client.Trace, err
 	trace.Triggers = convertTriggers(mergeTriggers(triggers, stored.Pending))
 	trace.TriggersTruncated = model.MayOmitTriggers(len(trace.Triggers))
 	trace.RootService, trace.RootName = header.GetRoot()
-	trace.Revision, trace.Hosts, trace.DurationMS = len(stored.Revisions), a.hosts, getMilliseconds(&header)
+	trace.Revision, trace.Hosts, trace.DurationMS = revisionCount, a.hosts, getMilliseconds(&header)
 	return trace, nil
 }
 

@@ -24,3 +24,21 @@ func TestRepeatedTriggersKeepATraceCollectingForAtMost40Seconds(t *testing.T) {
 		}
 	})
 }
+
+func TestStreamingRequestKeepsItsStatusUntilTheNextOne(t *testing.T) {
+	for activeDuration, expected := range map[time.Duration]string{time.Second: client.StatusCollecting, 38 * time.Second: client.StatusIncomplete} {
+		facts := manifest.Facts{TriggeredAt: time.Hour, End: time.Hour + activeDuration, HasGap: true}
+		stored := model.StoredTrace{Pending: []model.Trigger{{Host: "a"}}}
+		for _, revision := range []manifest.Manifest{
+			{Status: model.StatusIncomplete, Facts: facts, StoredAtUnixMicro: 1, Gaps: []manifest.Missing{{Host: "a", Reason: model.ReasonStillRunning}}},
+			{Status: model.StatusCollecting, Facts: facts, StoredAtUnixMicro: 2},
+		} {
+			stored.Revisions = append(stored.Revisions, model.Revision{Manifest: revision.AppendRecords(revision.AppendStatus(nil))})
+		}
+		trace, err := new(Assembler).mergeRevisions(stored)
+		require.NoError(t, err)
+		require.Equal(t, expected, trace.Status)
+		require.Equal(t, 2, trace.Revision)
+		require.Equal(t, expected == client.StatusIncomplete, len(trace.Missing) == 1 && !trace.FirstFinishedAt.IsZero())
+	}
+}

@@ -24,6 +24,23 @@ func isStatusDue(latest *manifest.Manifest, oldest model.Trigger) bool {
 		slices.ContainsFunc(latest.Triggers, func(listed model.Trigger) bool { return listed.Name == oldest.Name })
 }
 
+// minActiveDuration is the time from a trigger beyond which a record cannot be verified before the status is due.
+const minActiveDuration = 30 * time.Second
+
+// finishedRevision is the last revision of a trace that has a status.
+type finishedRevision struct {
+	manifest.Manifest
+	index           int
+	firstFinishedAt time.Time
+}
+
+// wasStillActive reports whether a finished revision shows a running request that kept sending records until its status was due.
+// That status holds until the next one, because further spans would otherwise replace each status at once.
+func wasStillActive(finished *manifest.Manifest) bool {
+	return finished.Facts.End-finished.Facts.TriggeredAt > minActiveDuration &&
+		slices.ContainsFunc(finished.Gaps, func(gap manifest.Missing) bool { return gap.Reason == model.ReasonStillRunning })
+}
+
 // describeTrace converts the latest manifest of a trace. A finished status holds until a new trigger or new spans, so a
 // pending trigger with no name does not change it.
 func describeTrace(latest *manifest.Manifest, stored *model.StoredTrace) (*client.Trace, error) {
