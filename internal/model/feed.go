@@ -160,6 +160,10 @@ type FeedAck struct {
 	Coverage   Coverage
 }
 
+// MaxWrappedHistoryAge is the highest Coverage.HistoryAge of a host that has evicted a summary. A stored trace leaves no
+// fingerprint, so such a host cannot account for a trace that the store has lost since. Only such a trace's period reaches that age.
+const MaxWrappedHistoryAge = UnlimitedAge / 2
+
 // OverwrittenTrace is a match in a host's set of overwritten traces.
 type OverwrittenTrace struct {
 	Key FeedKey

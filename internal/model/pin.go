@@ -74,6 +74,8 @@ type Report struct {
 	PinID   uint64
 	Version uint32 // Increases when a span or a breadcrumb is added to the pin, or a loss flag is set.
 	Flags   ReportFlags
+	// WasStored is the part of ReportPreviouslyStored that is certain: the host has had a final release for the trace.
+	WasStored bool
 
 	// SummaryID identifies the trace summary that the span counts refer to. It is zero if the host has seen nothing
 	// of the trace, and it changes if the summary is evicted and the trace appears again.

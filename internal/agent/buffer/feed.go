@@ -61,6 +61,7 @@ type coverageVersion struct {
 	historyStart   summary.Time
 	exportWait     time.Duration
 	mayReceiveOTLP bool
+	hasEvicted     bool
 }
 
 // SetCluster must precede HandleFeed. It discards the feed positions of another cluster.
@@ -127,10 +128,13 @@ func (b *Buffer) FinishAck(send func(*model.Report), ack *model.FeedAck) {
 		state.historyStart = forgottenAt.Add(forgottenAt.GetAge(now) / historyMarginDivisor)
 	}
 	b.recordRetries()
-	version, sent := coverageVersion{b.header.losses.GetVersion(), state.historyStart, ack.ExportWait, b.mayReceiveOTLP()}, &state.shards[ack.Shard].sentCoverage
+	version := coverageVersion{b.header.losses.GetVersion(), state.historyStart, ack.ExportWait, b.mayReceiveOTLP(), b.ring.GetEvictionTime() != 0}
+	sent := &state.shards[ack.Shard].sentCoverage
 	if ack.HasCoverage = ack.IsReplay || version != *sent; ack.HasCoverage {
 		*sent, ack.Coverage = version, b.GetCoverage()
-		ack.Coverage.HistoryAge = state.historyStart.GetAge(now)
+		if ack.Coverage.HistoryAge = state.historyStart.GetAge(now); version.hasEvicted {
+			ack.Coverage.HistoryAge = min(ack.Coverage.HistoryAge, model.MaxWrappedHistoryAge)
+		}
 	}
 }
 

@@ -169,7 +169,7 @@ func TestOverwrittenTraceIsReported(t *testing.T) {
 	f.advanceTime(time.Hour)
 
 	ack := f.feedTraces(forgotten, makeTraceID(3), revisited)
-	require.Equal(t, model.UnlimitedAge, ack.Coverage.HistoryAge)
+	require.Equal(t, model.MaxWrappedHistoryAge, ack.Coverage.HistoryAge)
 	require.EqualValues(t, 1, f.GetStatus().PinCount)
 	require.Len(t, ack.Overwritten, 2)
 	for index, id := range []model.TraceID{forgotten, revisited} {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/encoding/codec"
 	"github.com/dalmora-pay/retrace/internal/model"
 )
@@ -171,6 +172,7 @@ func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 	if x.evictedSpanCount > 0 && t.Input.HasReceivedPluginSpans() {
 		report.Flags |= model.ReportEvictedMayRepeat
 	}
+	report.WasStored = x.flags&model.ReportPreviouslyStored != 0 && t.Ring.GetWatch(x.traceID) != ring.WatchNone
 	if x.flags&model.ReportOverwritten != 0 {
 		report.OverwrittenAge = x.overwrittenAt.GetAge(t.Clock.Now)
 	}

@@ -28,6 +28,9 @@ func (f *finder) applyReport(t *trace, received receipt, report *model.Report) (
 		f.tracker.RecordOverwritten(t.id.FeedKey(), m.peer.host)
 		t.evidence.AddFlags(index, manifest.HostHistoryExpired)
 	}
+	if report.WasStored && t.revision == 0 { // If the load finds a revision, that replaces these records.
+		t.evidence.MarkExpired()
+	}
 	m.triggerIndex = max(m.triggerIndex, report.TriggerIndex)
 	if m.isUnanswered && report.TriggerIndex >= m.requestedIndex {
 		m.isUnanswered, m.isRequired, m.awaitsFeed = false, false, false

@@ -99,6 +99,9 @@ func DecodeRelease(body []byte, release *model.Release) error {
 	return finishMessage(&reader)
 }
 
+// reportWasStored encodes model.Report.WasStored above the bits of model.ReportFlags.
+const reportWasStored = 1 << 16
+
 // AppendReport appends a TypeReport message.
 func AppendReport(dst []byte, report *model.Report) []byte {
 	dst, bodyOffset := beginMessage(dst, TypeReport)
@@ -106,7 +109,11 @@ func AppendReport(dst []byte, report *model.Report) []byte {
 	dst = binary.AppendUvarint(dst, report.TriggerIndex)
 	dst = binary.LittleEndian.AppendUint64(dst, report.PinID)
 	dst = binary.AppendUvarint(dst, uint64(report.Version))
-	dst = binary.AppendUvarint(dst, uint64(report.Flags))
+	flags := uint64(report.Flags)
+	if report.WasStored {
+		flags |= reportWasStored
+	}
+	dst = binary.AppendUvarint(dst, flags)
 	dst = binary.LittleEndian.AppendUint64(dst, report.SummaryID)
 	dst = binary.AppendUvarint(dst, uint64(report.SeenSpanCount))
 	dst = binary.AppendUvarint(dst, uint64(report.EvictedSpanCount))
@@ -132,7 +139,8 @@ func DecodeReport(body []byte, report *model.Report) error {
 	report.TriggerIndex = reader.ReadUvarint()
 	report.PinID = reader.ReadFixed64()
 	report.Version = reader.ReadUvarint32()
-	report.Flags = model.ReportFlags(reader.ReadUvarint())
+	flags := reader.ReadUvarint()
+	report.Flags, report.WasStored = model.ReportFlags(flags), flags&reportWasStored != 0
 	report.SummaryID = reader.ReadFixed64()
 	report.SeenSpanCount = reader.ReadUvarint32()
 	report.EvictedSpanCount = reader.ReadUvarint32()
