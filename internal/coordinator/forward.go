@@ -34,6 +34,9 @@ type shardOperation[Request, Response any] struct {
 	serve   func(*replica, context.Context, Request) (Response, error)
 }
 
+// agedRequest gets the time since its first attempt before each attempt after one that may have taken effect.
+type agedRequest interface{ setAge(time.Duration) }
+
 type forwardedRequest[Request any] struct {
 	Shard   int
 	Request Request
@@ -64,9 +67,12 @@ func (o shardOperation[Request, Response]) register(n *Node, mux *http.ServeMux)
 func (o shardOperation[Request, Response]) run(
 	ctx context.Context, n *Node, shard int, request Request,
 ) (response Response, repeated bool, err error) {
-	forwarded := forwardedRequest[Request]{shard, request}
-	for deadline := time.Now().Add(shardTimeout - attemptTimeout); ; time.Sleep(retryInterval) {
+	forwarded, startedAt := forwardedRequest[Request]{shard, request}, time.Now()
+	for deadline := startedAt.Add(shardTimeout - attemptTimeout); ; time.Sleep(retryInterval) {
 		for _, node := range n.listReplicaNodes(shard) {
+			if request, hasAge := any(&forwarded.Request).(agedRequest); repeated && hasAge {
+				request.setAge(time.Since(startedAt))
+			}
 			if response, err = o.makeAttempt(ctx, n, node, forwarded); err == nil {
 				n.attempts.unavailableShards.Delete(shard)
 				return response, repeated, nil

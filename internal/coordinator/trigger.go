@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/traversal"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -13,6 +14,8 @@ type clientTrigger struct {
 	Request  model.TriggerRequest
 	Receiver string
 }
+
+func (trigger *clientTrigger) setAge(age time.Duration) { trigger.Request.Age = age }
 
 var triggerOperation = shardOperation[clientTrigger, model.Outcome]{
 	path: "/shard/v1/trigger",

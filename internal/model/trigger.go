@@ -60,6 +60,8 @@ type TriggerRequest struct {
 	TraceID   TraceID
 	Name      string
 	Service   string // The triggering service, for fair admission. May be empty.
+	// Age is zero, unless an earlier attempt may have been recorded. It is then at most the time since the first attempt.
+	Age time.Duration
 }
 
 // TriggerResult answers a TriggerRequest.

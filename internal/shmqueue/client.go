@@ -58,6 +58,7 @@ type Client struct {
 	group       sync.WaitGroup
 
 	// Only the goroutine of maintainConnection uses these.
+	agentVersion   uint8
 	queueID        uint64
 	queueInfo      os.FileInfo
 	disconnectedAt time.Time
@@ -218,6 +219,7 @@ func (c *Client) performHandshake(conn *net.UnixConn) error {
 		return err
 	}
 	c.host.Store(uint64(answer.host))
+	c.agentVersion = answer.version
 	info, err := answer.file.Stat()
 	// A restored copy of the directory has the same queue ID but is another file.
 	if err != nil || os.SameFile(info, c.queueInfo) {
@@ -252,7 +254,7 @@ func (c *Client) sendMessages(ctx context.Context, conn *net.UnixConn) error {
 			backlogSince = time.Now()
 		}
 		if backlogSince.IsZero() || time.Since(backlogSince) > maxTriggerDeferral {
-			if batch = c.triggers.appendUnsent(batch); len(batch) > 0 {
+			if batch = c.triggers.appendUnsent(batch, c.agentVersion >= minAgeVersion); len(batch) > 0 {
 				pacer.AddItems(1)
 				pause = pacer.GetDelay(time.Now())
 			}

@@ -113,6 +113,11 @@ func (s *Server) readMessages(reader *bufio.Reader, producer *Producer, service 
 		switch {
 		case err == nil && messageType == messageWakeup:
 			s.options.OnWakeup()
+		case err == nil && messageType == messageAge:
+			if request.Age, err = readAge(reader); err != nil {
+				return
+			}
+			continue
 		case err != nil || messageType != messageTrigger || readTrigger(reader, &request) != nil:
 			return
 		case validateTrigger(request.TraceID, request.Name) != nil:
@@ -120,7 +125,7 @@ func (s *Server) readMessages(reader *bufio.Reader, producer *Producer, service 
 		default:
 			batch = append(batch, request)
 		}
-		if len(batch) >= maxTriggerBatchSize || len(batch) > 0 && reader.Buffered() == 0 {
+		if request.Age = 0; len(batch) >= maxTriggerBatchSize || len(batch) > 0 && reader.Buffered() == 0 {
 			s.options.OnTriggers(producer, batch)
 			batch = batch[:0]
 		}

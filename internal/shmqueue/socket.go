@@ -17,7 +17,9 @@ import (
 
 const (
 	// socketVersion is the version of this client. The server also answers version 1, which gets no propagation message.
-	socketVersion = 3
+	socketVersion = 4
+	// minAgeVersion is the lowest version that has messageAge.
+	minAgeVersion = 4
 	// minServerVersion is the lowest version that this client accepts. It has no model.OutcomeMuted or model.OutcomeLimited.
 	minServerVersion = 2
 
@@ -35,6 +37,7 @@ const (
 const (
 	messageWakeup = iota + 1
 	messageTrigger
+	messageAge // It sets model.TriggerRequest.Age of the next trigger.
 )
 
 // hello is the first message of a client.
@@ -103,6 +106,7 @@ func receiveHelloReply(conn *net.UnixConn) (helloReply, error) {
 		return helloReply{}, fmt.Errorf("hello reply has %d bytes and version=%d, expected %d and %d to %d", byteCount, encoded[0], helloReplyBytes, minServerVersion, socketVersion)
 	}
 	return helloReply{
+		version: encoded[0],
 		queueID: binary.LittleEndian.Uint64(encoded[1:]),
 		host:    model.HostKey(binary.LittleEndian.Uint64(encoded[9:])),
 		file:    file,
@@ -112,6 +116,17 @@ func receiveHelloReply(conn *net.UnixConn) (helloReply, error) {
 func appendTrigger(destination []byte, requestID uint64, id model.TraceID, name string) []byte {
 	destination = binary.LittleEndian.AppendUint64(append(destination, messageTrigger), requestID)
 	return append(append(append(destination, id[:]...), byte(len(name))), name...)
+}
+
+func appendAge(destination []byte, age time.Duration) []byte {
+	return binary.LittleEndian.AppendUint32(append(destination, messageAge), uint32(max(age.Microseconds(), 1)))
+}
+
+// readAge reads an age after its type byte.
+func readAge(reader io.Reader) (time.Duration, error) {
+	var microseconds uint32
+	err := binary.Read(reader, binary.LittleEndian, &microseconds)
+	return time.Duration(microseconds) * time.Microsecond, err
 }
 
 // readTrigger reads a trigger after its type byte. It allocates only if the name differs from request.Name.

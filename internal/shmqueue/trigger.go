@@ -116,13 +116,15 @@ func (t *triggerTable) add(trigger pendingTrigger) error {
 	return nil
 }
 
-// appendUnsent encodes the triggers that the current connection has not carried.
-func (t *triggerTable) appendUnsent(destination []byte) []byte {
+// appendUnsent encodes the triggers that the current connection has not carried. withAges says that the agent reads messageAge.
+func (t *triggerTable) appendUnsent(destination []byte, withAges bool) []byte {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for id := max(t.unsentID, t.oldestID); id < t.nextID; id++ {
 		if trigger := t.getEntryLocked(id); trigger.callback != nil {
-			trigger.sendCount++
+			if trigger.sendCount++; trigger.sendCount > 1 && withAges {
+				destination = appendAge(destination, time.Since(t.epoch)+triggerTimeout-trigger.deadline)
+			}
 			destination = appendTrigger(destination, id, trigger.traceID, trigger.name)
 		}
 	}

@@ -26,11 +26,13 @@ const (
 var finalResults = map[model.Outcome]string{model.OutcomeAccepted: resultAccepted, model.OutcomeMuted: resultMuted, model.OutcomeLimited: resultLimited}
 
 type pendingTrigger struct {
-	request  model.TriggerRequest
-	ruleName string
-	origin   model.TraceID // The trace that matched. The trigger is retried while the buffer has spans of it or of its own trace.
-	delay    time.Duration
-	retryAt  time.Time
+	request     model.TriggerRequest
+	ruleName    string
+	origin      model.TraceID // The trace that matched. The trigger is retried while the buffer has spans of it or of its own trace.
+	delay       time.Duration
+	retryAt     time.Time
+	queuedAt    time.Time
+	isUncertain bool // An attempt may have been recorded.
 }
 
 // Dispatcher submits the triggers of an Evaluator outside the ingest path. It is safe for concurrent use.
@@ -109,6 +111,7 @@ func (d *Dispatcher) SendResults(results []model.TriggerResult) {
 			d.finishTriggerLocked(trigger, final)
 			continue
 		}
+		trigger.isUncertain = trigger.isUncertain || result.Outcome == model.OutcomeUnknown
 		trigger.delay = min(max(2*trigger.delay, minRetryDelay), maxRetryDelay)
 		trigger.retryAt = time.Now().Add(trigger.delay/2 + rand.N(trigger.delay/2))
 		d.refused = append(d.refused, trigger)
@@ -129,6 +132,9 @@ func (d *Dispatcher) requeueRefused(now time.Time, holdsSpans func(model.TraceID
 	for _, trigger := range due {
 		isBuffered := holdsSpans(trigger.origin) || holdsSpans(trigger.request.TraceID) // Takes the buffer's lock, under which addTrigger is called.
 		d.mutex.Lock()
+		if trigger.isUncertain {
+			trigger.request.Age = now.Sub(trigger.queuedAt)
+		}
 		if isBuffered {
 			d.unsent = append(d.unsent, trigger.request)
 		} else {
@@ -153,7 +159,7 @@ func (d *Dispatcher) addTrigger(ruleName string, request model.TriggerRequest, o
 func (d *Dispatcher) enqueueLocked(ruleName string, request model.TriggerRequest, origin model.TraceID) *pendingTrigger {
 	d.lastRequestID++
 	request.RequestID = d.lastRequestID
-	trigger := &pendingTrigger{request: request, ruleName: ruleName, origin: origin}
+	trigger := &pendingTrigger{request: request, ruleName: ruleName, origin: origin, queuedAt: time.Now()}
 	d.pending[trigger.request.RequestID] = trigger
 	d.countByName[trigger.request.Name]++
 	d.unsent = append(d.unsent, trigger.request)

@@ -62,7 +62,7 @@ func (u *Uplink) SubmitTriggers(requester Requester, requests []model.TriggerReq
 			u.answerTriggerLocked(requester, request.RequestID, model.OutcomeOverloaded)
 		default:
 			t := trigger{traceID: request.TraceID, requestID: request.RequestID, deadline: deadline, isPinned: u.buffer.PinProvisional(request.TraceID)}
-			u.sendTriggerLocked(u.triggers.addTrigger(t, origin{requester, request.Name, request.Service}))
+			u.sendTriggerLocked(u.triggers.addTrigger(t, newOrigin(requester, &request)))
 		}
 	}
 }
@@ -94,7 +94,12 @@ func (u *Uplink) sendTriggerLocked(index uint32) {
 	if t.isSent = target.hasLeader(); !t.isSent {
 		return
 	}
-	u.message = wire.AppendTriggerRequest(u.message[:0], &model.TriggerRequest{TraceID: t.traceID, RequestID: requestID, Name: source.name, Service: source.service})
+	request := model.TriggerRequest{TraceID: t.traceID, RequestID: requestID, Name: source.name, Service: source.service, Age: source.priorAge}
+	if t.isUncertain || request.Age > 0 {
+		remaining := time.Duration(int32(t.deadline-u.getMilliseconds(time.Now()))+1) * time.Millisecond
+		request.Age += max(triggerTimeout-remaining, time.Microsecond)
+	}
+	u.message = wire.AppendTriggerRequest(u.message[:0], &request)
 	priority := wire.Paced
 	if u.getStreamLocked(t.traceID).refusedName == source.name {
 		priority = wire.Lazy

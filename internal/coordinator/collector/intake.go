@@ -26,6 +26,7 @@ type waiter struct {
 	name      string // Of the trigger.
 	session   *hub.Session
 	requestID uint64
+	age       time.Duration // model.TriggerRequest.Age.
 	outcome   chan<- model.Outcome
 }
 
@@ -138,7 +139,7 @@ func (in *intake) submitRequests(messages []hub.Message) {
 		in.sendRefusalsLocked()
 		next := candidate{
 			request: in.request, trigger: model.Trigger{Name: in.request.Name, Host: session.Host.Name},
-			recipient: waiter{session: session, requestID: in.request.RequestID}, originPressure: session.Host.GetStatus().PinPressure,
+			recipient: waiter{session: session, requestID: in.request.RequestID, age: in.request.Age}, originPressure: session.Host.GetStatus().PinPressure,
 		}
 		if outcome, isRefused := in.considerLocked(now, &next); isRefused {
 			in.refusals.addResult(session, &in.request, outcome)
@@ -159,7 +160,7 @@ func (in *intake) sendRefusalsLocked() {
 func (in *intake) submit(request *model.TriggerRequest, receiver string) <-chan model.Outcome {
 	result := make(chan model.Outcome, 1)
 	in.submitCandidate(candidate{
-		request: *request, trigger: model.Trigger{Name: request.Name, Host: receiver, FromCoordinator: true}, recipient: waiter{outcome: result},
+		request: *request, trigger: model.Trigger{Name: request.Name, Host: receiver, FromCoordinator: true}, recipient: waiter{outcome: result, age: request.Age},
 	})
 	return result
 }

@@ -199,7 +199,7 @@ func (l *eventLoop) startTraversals(index uint64, batch *triggerBatch) {
 	l.intake.removeBatch(batch)
 	l.startedCount += len(batch.submissions)
 	for i, submission := range batch.submissions {
-		l.engine.AddTrigger(l.now, submission.TraceID, index, submission.Trigger, &batch.waiters[i])
+		l.engine.AddTriggerWithAge(l.now, submission.TraceID, index, submission.Trigger, &batch.waiters[i], batch.waiters[i].age)
 	}
 	batch.submissions, batch.fedAt, l.unaccepted = nil, l.tracker.GetNextSectionTime(l.now), append(l.unaccepted, batch)
 }

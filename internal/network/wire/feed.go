@@ -153,10 +153,7 @@ func AppendFeedAck(dst []byte, ack *model.FeedAck) []byte {
 			dst = codec.AppendBool(dst, refusal.IsMuted)
 		}
 	}
-	if ack.RetryDelay > 0 {
-		dst = codec.AppendBytes(dst, appendAge(nil, ack.RetryDelay))
-	}
-	return endMessage(dst, bodyOffset)
+	return endMessage(appendOptionalAge(dst, ack.RetryDelay), bodyOffset)
 }
 
 // DecodeFeedAck decodes the body of a TypeFeedAck message.
@@ -192,9 +189,6 @@ func DecodeFeedAck(body []byte, ack *model.FeedAck) error {
 			ack.Refusals[index].IsMuted = flags[index] == 1
 		}
 	}
-	if reader.HasMore() {
-		field := codec.NewReader(reader.ReadBytes())
-		ack.RetryDelay = readAge(&field)
-	}
+	ack.RetryDelay = readOptionalAge(&reader)
 	return finishMessage(&reader)
 }

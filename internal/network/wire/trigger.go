@@ -13,7 +13,7 @@ func AppendTriggerRequest(dst []byte, request *model.TriggerRequest) []byte {
 	dst = append(dst, request.TraceID[:]...)
 	dst = binary.AppendUvarint(dst, request.RequestID)
 	dst = codec.AppendBytes(dst, request.Name)
-	return endMessage(codec.AppendBytes(dst, request.Service), bodyOffset)
+	return endMessage(appendOptionalAge(codec.AppendBytes(dst, request.Service), request.Age), bodyOffset)
 }
 
 // DecodeTriggerRequest decodes the body of a TypeTriggerRequest message.
@@ -23,6 +23,7 @@ func DecodeTriggerRequest(body []byte, request *model.TriggerRequest) error {
 	request.RequestID = reader.ReadUvarint()
 	reader.ReadStringInto(&request.Name)
 	reader.ReadStringInto(&request.Service)
+	request.Age = readOptionalAge(&reader)
 	return finishMessage(&reader)
 }
 
