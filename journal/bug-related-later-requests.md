@@ -12,4 +12,5 @@
   complete, so the ring was not searched. A resent batch entered the history twice, so later requests preceded the second copy. The ring is now searched
   while it has spans of an earlier process, or if the table may have evicted the operation. The history omits a span that it has seen within about 5,000
   requests, and the API counts from a trace's first occurrence (`TestLastRequestsAfterARestartOrAResentBatch`). That costs 128 KiB and one table lookup
-  for each entry span. A rule's `last_requests` still uses only the history, which starts empty.
+  for each entry span. After a restart a rule queues the same search, which takes at most a tenth of a core
+  (`TestLastRequestsOfARuleIncludeRequestsBeforeARestart`).

@@ -249,6 +249,7 @@ func (a *Agent) startWorkers() error {
 		return holds
 	}
 	a.workers.Go(func() { a.dispatcher.Run(a.releasing, submit, holdsSpans) })
+	a.startRuleSearches()
 	a.workers.Go(func() { a.runIngest(a.releasing) })
 	saved := a.settings.cluster.Load()
 	a.goroutines.Go(func() { a.followSettings(a.releasing, saved) })

@@ -9,6 +9,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/rules"
 	"github.com/dalmora-pay/retrace/internal/agent/takeover"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/system/wait"
 )
 
 const (
@@ -16,6 +17,9 @@ const (
 	maxPredecessorDistance = 16384
 	// predecessorSearchTimeout keeps a slow acceptance and the search within the 10 s in which the endpoint answers.
 	predecessorSearchTimeout = 1500 * time.Millisecond
+	// The searches of rules wait in a queue of maxRuleSearchCount. Each is followed by a pause of ruleSearchPauseFactor times its duration.
+	maxRuleSearchCount    = 64
+	ruleSearchPauseFactor = 9
 )
 
 // predecessorSearchSemaphore limits the process to the CPU time and the memory of one search.
@@ -51,6 +55,37 @@ func (p *pipeline) collectRelated(search *rules.RelatedSearch) {
 	p.runLocked(func() {
 		if p.evaluator.ExtendSearch(search, p.ForEachHeldSpan); p.HasInheritedSpans() {
 			search.MarkHistoriesIncomplete()
+		}
+	})
+}
+
+// startRuleSearches lets rules find the earlier requests that a previous process has received, while the ring has any.
+func (a *Agent) startRuleSearches() {
+	p, searches := &a.pipeline, make(chan *rules.RelatedSearch, maxRuleSearchCount)
+	updateQueue := func() {
+		p.ingestMutex.Lock() // It also waits for a span of the library, which is stored after its evaluation.
+		defer p.ingestMutex.Unlock()
+		p.runLocked(func() {
+			if p.evaluator.SetSearchQueue(nil); p.HasInheritedSpans() {
+				p.evaluator.SetSearchQueue(searches)
+			}
+		})
+	}
+	updateQueue()
+	a.workers.Go(func() {
+		for {
+			select {
+			case <-a.releasing.Done():
+				return
+			case search := <-searches:
+				updateQueue()
+				start := time.Now()
+				if !p.searchPredecessors(a.releasing, search.GetTraceID(), search) {
+					a.dispatcher.CountUnfinishedSearch(search)
+				}
+				a.dispatcher.TriggerFoundRequests(search)
+				wait.Sleep(a.releasing, ruleSearchPauseFactor*time.Since(start))
+			}
 		}
 	})
 }

@@ -2,6 +2,8 @@ package agent
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/otlp"
 	"github.com/dalmora-pay/retrace/internal/otlp/otlptest"
 	"github.com/dalmora-pay/retrace/internal/settings"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func ingestStockSpan(t *testing.T, a *Agent, span *tracepb.Span) {
@@ -97,5 +100,27 @@ func TestLastRequestsAfterARestartOrAResentBatch(t *testing.T) {
 			expected := []model.TraceID{otlptest.NewTraceID(11), otlptest.NewTraceID(10), otlptest.NewTraceID(9)}
 			require.Equal(t, expected, a.submitRelated(otlptest.NewTraceID(12), "slow", model.Related{LastRequests: 3}))
 		})
+	}
+}
+
+func TestLastRequestsOfARuleIncludeRequestsBeforeARestart(t *testing.T) {
+	config := newConfig(t)
+	config.RulesPath = filepath.Join(t.TempDir(), "rules.yaml")
+	require.NoError(t, os.WriteFile(config.RulesPath, []byte("rules: [{name: r, error: true, related: {last_requests: 3}}]"), 0o600))
+	a := startAgent(t, config)
+	for number, name := range []string{"name", "name", "other", "name", "name"} {
+		if number == 4 {
+			require.NoError(t, a.Close())
+			a = startAgent(t, config)
+		}
+		ingestStockSpan(t, a, otlptest.NewSpan(1+number, name))
+	}
+	ingestStockSpan(t, a, newFailedSpan(6))
+	testutil.WaitUntil(t, "the earlier requests are triggered", func() bool { return a.dispatcher.GetPendingCount() == 4 })
+	require.NoError(t, a.Close())
+	logged, err := os.ReadFile(filepath.Join(config.BufferDirectory, "rule-triggers.jsonl"))
+	require.NoError(t, err)
+	for number, isExpected := range map[int]bool{1: false, 2: true, 3: false, 4: true, 5: true} {
+		require.Equal(t, isExpected, strings.Contains(string(logged), otlptest.NewTraceID(number).String()), "number=%d", number)
 	}
 }

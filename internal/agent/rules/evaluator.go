@@ -23,6 +23,7 @@ type Evaluator struct {
 	view       spanView
 	rules      []compiledRule
 	histories  historyTable
+	searches   chan<- *RelatedSearch // See SetSearchQueue.
 }
 
 var nameSeed = maphash.MakeSeed()
@@ -163,6 +164,7 @@ func (evaluator *Evaluator) handleMatch(now time.Time, rule *compiledRule) {
 		related := relatedSet{origin: origin.TraceID, remaining: definition.Related}
 		evaluator.collectRelated(&related, true)
 		evaluator.dispatcher.addRelated(definition.Name, origin, related.ids)
+		evaluator.queueSearch(definition.Name, origin, &related)
 	}
 }
 

@@ -45,16 +45,50 @@ func (evaluator *Evaluator) collectRelated(set *relatedSet, includeHistory bool)
 // SpanReader visits the spans that the agent holds of a trace.
 type SpanReader func(id model.TraceID, visit func(source *otlp.Source, span []byte))
 
-// RelatedSearch collects the traces that are related to a trigger of the API.
+// RelatedSearch collects the traces that are related to a trigger.
 type RelatedSearch struct {
 	relatedSet
 	// isHistoryComplete has the operations of the trace's entry spans. It is true once the history had all earlier requests.
 	isHistoryComplete map[uint64]bool
+	// The other fields are set for the match of a rule.
+	rule           string
+	request        model.TriggerRequest
+	triggeredCount int // The ids that the match itself has triggered.
+	acceptsAnySpan bool
+}
+
+// GetTraceID returns the trace whose related traces search collects.
+func (search *RelatedSearch) GetTraceID() model.TraceID { return search.origin }
+
+// SetSearchQueue makes each match whose history has too few earlier requests send a search to searches, unless that is nil.
+// The receiver passes it to Dispatcher.TriggerFoundRequests.
+func (evaluator *Evaluator) SetSearchQueue(searches chan<- *RelatedSearch) {
+	evaluator.searches = searches
+}
+
+func (evaluator *Evaluator) queueSearch(rule string, request model.TriggerRequest, found *relatedSet) {
+	if evaluator.searches == nil || found.remaining.LastRequests == 0 {
+		return
+	}
+	search := &RelatedSearch{
+		relatedSet: *found, isHistoryComplete: map[uint64]bool{evaluator.view.getOperationHash(): false},
+		rule: rule, request: request, triggeredCount: len(found.ids), acceptsAnySpan: !evaluator.view.fields.IsEntry(),
+	}
+	select {
+	case evaluator.searches <- search:
+	default:
+		evaluator.dispatcher.CountUnfinishedSearch(search)
+	}
+}
+
+// TriggerFoundRequests queues triggers for the traces that a search of SetSearchQueue has found since its match.
+func (d *Dispatcher) TriggerFoundRequests(search *RelatedSearch) {
+	d.addRelated(search.rule, search.request, search.ids[search.triggeredCount:])
 }
 
 // NewRelatedSearch returns an empty search for the trace id.
 func NewRelatedSearch(id model.TraceID, limits model.Related) *RelatedSearch {
-	return &RelatedSearch{relatedSet{origin: id, remaining: limits, isWholeTrace: true}, map[uint64]bool{}}
+	return &RelatedSearch{relatedSet: relatedSet{origin: id, remaining: limits, isWholeTrace: true}, isHistoryComplete: map[uint64]bool{}}
 }
 
 // visitTrace makes each span of a trace the current one, and calls visit.
@@ -99,7 +133,7 @@ func (search *RelatedSearch) NeedsCandidates() bool {
 func (search *RelatedSearch) AddCandidate(id model.TraceID, forEachSpan SpanReader) {
 	var view spanView
 	view.visitTrace(id, forEachSpan, func() {
-		if _, found := search.isHistoryComplete[view.getOperationHash()]; found && view.fields.IsEntry() {
+		if _, found := search.isHistoryComplete[view.getOperationHash()]; found && (search.acceptsAnySpan || view.fields.IsEntry()) {
 			search.addTraces(slices.Values([]model.TraceID{id}), &search.remaining.LastRequests)
 		}
 	})
@@ -114,6 +148,6 @@ func (d *Dispatcher) TriggerRelated(search *RelatedSearch, name string) []model.
 // CountUnfinishedSearch counts the earlier requests that search still lacks as expired.
 func (d *Dispatcher) CountUnfinishedSearch(search *RelatedSearch) {
 	for range search.remaining.LastRequests {
-		d.countResult("", resultExpired)
+		d.countResult(search.rule, resultExpired)
 	}
 }
