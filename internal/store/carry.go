@@ -93,8 +93,8 @@ func (config *Config) getCarryLimit() int64 {
 // copyEarlierRevisions subtracts the memory of the copies from remainingBytes, and makes none that exceed it.
 func (s *Shard) copyEarlierRevisions(ctx context.Context, builder *segment.Builder, index int, revision *model.Revision, remainingBytes *int64) (isCopied bool) {
 	availableBytes := *remainingBytes
-	traces, _, err := s.readCurrentTraces(ctx, []model.TraceID{revision.Header.TraceID}, reserveUpTo(&availableBytes))
-	if err != nil {
+	traces, state, err := s.readCurrentTraces(ctx, []model.TraceID{revision.Header.TraceID}, reserveUpTo(&availableBytes))
+	if err != nil || traces[0].awaitsRepair(state) {
 		return false
 	}
 	*remainingBytes = availableBytes

@@ -130,3 +130,52 @@ func TestRepeatedDeletionRecordsAnUndonePurgeOfTheBucket(t *testing.T) {
 		cluster.requireStored(revisions[2:])
 	}
 }
+
+func TestBackupFromBeforeARecoveryDoesNotCoverALaterLoss(t *testing.T) {
+	t.Parallel()
+	cluster := startHistoryCluster(t, new(int64))
+	cluster.storeSpan(historyTraceID, "a", "", true)
+	var directory string
+	cluster.discardCommitsOf(func() {
+		for range 3 {
+			cluster.storeSpan(model.TraceID{2}, "discarded", "", true)
+		}
+		directory = cluster.createBackup()
+	})
+	cluster.electLeader(0)
+	cluster.loseSegment(cluster.storeSpan(historyTraceID, "lost", "", true))
+	cluster.restoreBackup(directory)
+	require.Equal(t, "incomplete [a] [store]", cluster.describeHistory(historyTraceID))
+}
+
+func TestPurgeBeforeTheRepairOfAnUndonePurgeKeepsTheOtherTraces(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterInZones(t, Config{}, useSmallBlobs, make([]string, 5)...)
+	revisions := newTraceGenerator(largeBlockBytes).generateTraces(4)
+	deletedIDs := listTraceIDs(revisions[:1])
+	cluster.storeSegments(2, revisions...)
+	cluster.waitForEqualPackFiles()
+	cluster.discardCommitsOf(func() {
+		require.NoError(t, cluster.getLeaderShard().Delete(t.Context(), deletedIDs))
+		cluster.replicas[2].stop()
+		cluster.waitForConnections()
+		_, err := cluster.getLeaderShard().Purge(t.Context())
+		require.NoError(t, err)
+		cluster.leader.Store(nil)
+	})
+	shard := cluster.replicas[2].shard
+	traces, _, err := shard.readCurrentTraces(t.Context(), deletedIDs, nil)
+	require.NoError(t, err)
+	shard.stopTasks() // No audit repairs the blob.
+	cluster.electLeader(2)
+	require.NoError(t, shard.blobs.CloseAllBlobs(t.Context()))
+	cluster.commit(catalog.EncodeBlobLoss([]catalog.BlobID{shard.getCatalog().ClosedBlobs[0].ID}))
+	require.NoError(t, shard.Delete(t.Context(), deletedIDs))
+	require.NoError(t, shard.blobs.ErasePayloads(t.Context(), []segment.Pointer{traces[0].pages[0].Payload}))
+	require.Empty(t, shard.getCatalog().ClosedBlobs[0].Lost)
+	stored, err := shard.Lookup(t.Context(), listTraceIDs(revisions[1:]), true)
+	require.NoError(t, err)
+	for index, trace := range stored {
+		require.Equal(t, revisions[index+1].Data, trace[0].Data)
+	}
+}

@@ -230,10 +230,14 @@ func (s *Shard) mergeIfSplit(term uint64, id model.TraceID) error {
 	if err := s.waitForExpiry(ctx, ids); err != nil {
 		return err
 	}
-	if traces, _, err = s.readCurrentTraces(ctx, ids, reserveUpTo(new(s.node.config.getCarryLimit()))); errors.Is(err, ErrLookupTooLarge) {
+	traces, state, err := s.readCurrentTraces(ctx, ids, reserveUpTo(new(s.node.config.getCarryLimit())))
+	switch {
+	case errors.Is(err, ErrLookupTooLarge):
 		return s.appendMergedHead(ctx, term, id)
-	} else if err != nil {
+	case err != nil:
 		return err
+	case traces[0].awaitsRepair(state):
+		return errors.New("a blob with its spans is being repaired")
 	}
 	stored, err := traces[0].listStoredRevisions()
 	if err != nil || len(stored) == 0 {

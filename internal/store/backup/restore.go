@@ -30,6 +30,7 @@ const (
 
 // Destination is the part of *client.Client that Restore uses.
 type Destination interface {
+	GetBackupListing(ctx context.Context) (client.BackupListing, error)
 	RestoreSegment(ctx context.Context, segment []byte) (client.RestoreResult, error)
 	RepairTraces(ctx context.Context, segment []byte, clusterID string, position int64) (client.RestoreResult, error)
 }
@@ -70,13 +71,27 @@ func Restore(ctx context.Context, destination Destination, directory string, pro
 	r := restorer{destination: destination, progress: progress}
 	r.result = RestoreResult{ClusterID: listed.ClusterID, TakenAt: listed.TakenAt, TotalBytes: listed.countBytes()}
 	progress.TotalBytes.Store(r.result.TotalBytes)
+	var listing client.BackupListing
+	if destination != nil {
+		err := retryRequest(ctx, func() (err error) {
+			listing, err = destination.GetBackupListing(ctx)
+			return err
+		})
+		if err != nil {
+			return r.result, err
+		}
+	}
 	// A damaged file or a refused trace ends no shard, so that as much as possible is restored.
 	damages := make([]error, len(listed.Shards))
 	shards, ctx := errgroup.WithContext(ctx)
 	shards.SetLimit(shardConcurrency)
 	for index, files := range listed.Shards {
 		shards.Go(func() (err error) {
-			damages[index], err = r.restoreShard(ctx, getShardDirectory(directory, index), files)
+			var coveredPosition int64
+			if listing.ClusterID == listed.ClusterID && index < len(listing.Shards) {
+				coveredPosition = findCoveredPosition(files, &listing.Shards[index])
+			}
+			damages[index], err = r.restoreShard(ctx, getShardDirectory(directory, index), files, coveredPosition)
 			return err
 		})
 	}
@@ -84,15 +99,30 @@ func Restore(ctx context.Context, destination Destination, directory string, pro
 	return r.result, errors.Join(append(damages, err)...)
 }
 
+// findCoveredPosition returns the end of the part of the shard's log that files hold. After a forced recovery, the log reuses the
+// positions of discarded commits.
+func findCoveredPosition(files []file, shard *client.BackupShard) (position int64) {
+	lengths := make(map[string]int64, len(shard.Packs))
+	for _, pack := range shard.Packs {
+		lengths[pack.ID] = pack.Length
+	}
+	for _, listed := range files {
+		if length := lengths[listed.Pack]; listed.Position+listed.End > shard.StartPosition && listed.End > length {
+			return listed.Position + length
+		}
+		position = listed.Position + listed.End
+	}
+	return position
+}
+
 // restoreShard sends each trace up to maxAtomicTraceBytes as one page, so that the cluster never stores a part of it.
-func (r *restorer) restoreShard(ctx context.Context, directory string, files []file) (damage, err error) {
+func (r *restorer) restoreShard(ctx context.Context, directory string, files []file, coveredPosition int64) (damage, err error) {
 	reader := newShardReader(directory, files, r.progress)
 	if damage, err = reader.countPages(ctx); err != nil || len(files) == 0 {
 		return damage, err
 	}
-	var coveredPosition int64
-	if damage == nil {
-		coveredPosition = files[len(files)-1].Position + files[len(files)-1].End
+	if damage != nil {
+		coveredPosition = 0
 	}
 	var batch []segment.Page
 	var batchBytes int64

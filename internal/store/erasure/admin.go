@@ -68,7 +68,11 @@ func (s *Shard) eraseData(ctx context.Context, blob catalog.Blob, erased catalog
 	if nodes == nil {
 		return fmt.Errorf("rewrite blob %s: only %d of %d coordinators can take fragments", blob.ID, len(writable), len(placement.ring))
 	}
-	return s.rebuildBlob(ctx, blob, blob, nodes, nil, erased)
+	sources := blob
+	if blob.IsLossAccepted { // The rewrite gives up what its sources lack, and successors may hold the only copy.
+		sources = s.takeInventory(ctx).selectSources(blob)
+	}
+	return s.rebuildBlob(ctx, blob, sources, nodes, nil, erased)
 }
 
 // RemoveUncommitted deletes, on every node that answers, the bytes that the catalog does not refer to. It returns the
