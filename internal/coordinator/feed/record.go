@@ -147,6 +147,9 @@ func (t *Tracker) removeUnregisteredHost(host *Host) {
 	}
 }
 
+// IsClockCorrected reports whether a host that can measure the time without a leader has answered in this term.
+func (t *Tracker) IsClockCorrected() bool { return t.history.hasOldBuffer }
+
 // IsKnown reports whether the host with this name is registered, or remembered as a former one.
 func (t *Tracker) IsKnown(name string) bool {
 	return name == ForgottenHosts || t.FindKnownHost(model.HashHostName(name)) != nil

@@ -20,6 +20,9 @@ func (v *verifier) restorePeriod(t *trace, stored *manifest.Manifest, shared []b
 		t.waitStart = min(t.waitStart, stored.Progress.WaitStart) // A late span does not repeat a wait that has failed.
 	}
 	facts, isUnknown := &stored.Facts, v.listsUnknownHost(stored, shared)
+	if start, end, isRestored := v.findRestoredPeriod(stored); isRestored {
+		facts.Start, facts.End, facts.TriggeredAt, stored.Progress.HostStarts = start, end, t.facts.TriggeredAt, nil
+	}
 	// Version 1 stored no period, and one in the future is on the clock of the cluster that a backup came from.
 	if facts.TriggeredAt == 0 || facts.TriggeredAt > v.now+finishTimeout {
 		facts.Start, facts.End, facts.TriggeredAt = t.facts.Start, t.facts.End, t.facts.TriggeredAt

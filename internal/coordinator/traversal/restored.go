@@ -1,0 +1,33 @@
+package traversal
+
+import (
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
+)
+
+// maxWallClockError is the difference between wall times and shard times from which a revision counts as restored.
+const maxWallClockError = 5 * time.Second
+
+// toShardTime converts a wall time of a revision. The result may only widen a period or keep an entry.
+func (e *environment) toShardTime(unixMicro int64) time.Duration {
+	return e.now - e.GetWallTime().Sub(time.UnixMicro(unixMicro))
+}
+
+// findRestoredPeriod returns bounds of the period on this shard's clock if stored came from a backup of another cluster and may
+// lack a host's spans. That host must then cover the true period, which the other cluster's shard times do not give.
+func (e *environment) findRestoredPeriod(stored *manifest.Manifest) (start, end time.Duration, isRestored bool) {
+	facts := &stored.Facts
+	if stored.Status == model.StatusComplete || facts.TriggeredAt == 0 || !e.tracker.IsClockCorrected() {
+		return 0, 0, false
+	}
+	storedAt := e.toShardTime(stored.StoredAtUnixMicro)
+	triggeredAt := storedAt
+	for _, trigger := range stored.Triggers {
+		triggeredAt = min(triggeredAt, e.toShardTime(trigger.AcceptedAtUnixMicro))
+	}
+	// On one clock, a period ends between the first trigger and the revision.
+	isRestored = facts.End > storedAt+maxWallClockError || len(stored.Triggers) > 0 && facts.End < triggeredAt-maxWallClockError
+	return max(triggeredAt-(facts.End-facts.Start), -manifest.MaxTime), min(storedAt, e.now), isRestored
+}
