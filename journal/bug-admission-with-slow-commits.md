@@ -6,5 +6,8 @@
 
 **Cause.** By reading: `measureQueueDelay` subtracts at most `maxLatency`, 0.25 s, from the time in the backlog. The rest counts as queueing, and the pacer lowers the rate, which cannot shorten it.
 
-**Why it remains.** The refusals are explicit, nothing accepted is lost, and docs/architecture.md states the 0.25 s, so no promise is broken. No new attempt was made. An earlier
-one with a bound of 1 s hid 0.83 s of real queueing, in which busy hosts overwrite accepted traces. A fix needs a measurement of the commit latency that excludes queueing.
+In the model, raising `maxLatency` to 1 s lifted the share admitted in the 30 s after a ramp from 73% to 97% at 0.4 s, and from 13% to 87% at 0.6 s. That confirms the cause
+of the lasting refusals. Most of those during the ramp remained, and four tests of overload and fairness failed.
+
+**Why it remains.** The refusals are explicit, nothing accepted is lost, and docs/architecture.md states the 0.25 s, so no promise is broken. An earlier
+attempt with a bound of 1 s hid 0.83 s of real queueing, in which busy hosts overwrite accepted traces. A fix needs a measurement of the commit latency that excludes queueing.

@@ -3,5 +3,5 @@
 - **Found by:** The project's own fault runs.
 - **Symptom:** 1 and 21 traces in fleet runs, and 1 in incident.yaml.
 - **Cause:** Unknown.
-- **Fix:** None. No new attempt was made.
-- **Test:** A `long` case in test/knownissues, which has not been run.
+- **Fix:** None of its own. Every registered host is now a candidate of every trace.
+- **Not reproduced** in the [scaled-down runs](incident-runs-after-fixes.md) on 24 hosts. The `long` case in test/knownissues, at full size, has not been run.

@@ -3,5 +3,5 @@
 - **Found by:** The project's own fault runs.
 - **Symptom:** Up to 690 traces in a run, in overload or after the kill of a coordinator. It did not recur in four runs at f6c4e16.
 - **Cause:** Not established.
-- **Fix:** None. No new attempt was made.
-- **Test:** A `long` case in test/knownissues, which has not been run.
+- **Fix:** None of its own. Since the fix of D7, a 202 follows the storage of the spans.
+- **Not reproduced** in seven [scaled-down runs](incident-runs-after-fixes.md) with 0.3 to 2.6 s of history, five of them with a leader killed in the storm. One was the command of the `long` case in test/knownissues. No large fleet was run.

@@ -8,7 +8,7 @@
 
 **Fix.** Once no replica of a shard has answered a request, later reads and searches wait for that shard before they reserve. Those that start in the seconds before that still hold memory.
 
-The triggers' 503s and the time for which a slow coordinator keeps its shards are unchanged: 503 is the documented answer of a shard that cannot answer. A cut-off coordinator of five receives a fifth of the requests and, until an election, leads a fifth of the rest, which is 36%. That agrees with the share, but was not confirmed by a run.
+The triggers' 503s and the time for which a slow coordinator keeps its shards are unchanged: 503 is the documented answer of a shard that cannot answer. In one run with one coordinator of five cut off for 20 s, all 60 triggers that were sent to it got 503, and all 420 that were sent to other coordinators or to agents got 202. With that coordinator paused, those 420 got 202 too. So the share is that of the requests that clients send to the failed node. A slow disk was not run again.
 
 **Test.** `TestReadsOfAnUnavailableShardHoldNoMemory`.
 

@@ -8,3 +8,6 @@
 - **Cost:** An optional field in the coverage record, which each lookup decodes. Not measured.
 
 A value that was read before the storm can still be too late, and the record follows the hosts by a second or two. Keeping every key for 10 minutes needs unbounded memory, or a saturated filter that lists every new trace of the fleet.
+
+Two further designs were rejected on paper. Keeping the generations from before the storm in a slot of their own still loses the storm's first keys, which also get 10 minutes. Replaying
+the discarded keys at the end of their window needs millions of keys that the log has dropped, and makes hosts report their stored traces again during the overload.
