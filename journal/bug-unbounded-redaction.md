@@ -18,3 +18,6 @@ each candidate region, not measured.
 lazy pattern such as `"email":".*?"` makes the whole value one region. So 100 KB of JSON with 200 matches was replaced whole. After the first three
 matches of a region, and in a large region, each search now reads from an `io.RuneReader` that counts its bytes and ends at the budget
 (`TestLargeValueWithManyCheapMatchesKeepsItsOtherText`). Such a search cannot use the backtracker of package `regexp`. Its speed was not measured.
+
+**A second one,** found in the same way. That search compiled a variant of an expression with `\b` for each value, which took 2.5 ms, so one trace of
+3,000 SQL spans blocked the agent for 8 s. The variant is now compiled once, on first use (`TestSearchAfterAnAssertionCompilesOnlyOnce`).

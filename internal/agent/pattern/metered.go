@@ -8,9 +8,6 @@ import (
 	"unicode/utf8"
 )
 
-// compileStepsPerInstruction is the charge for compiling an expression.
-const compileStepsPerInstruction = 64
-
 // meteredReader is an io.RuneReader that shows how far a search has read.
 type meteredReader struct {
 	text        []byte
@@ -62,10 +59,9 @@ func (p *Pattern) appendMeteredMatches(matches []Range, text []byte, region Rang
 		}
 		if hasContext && expression == p.expression {
 			var err error
-			if expression, err = p.compileWithContext(); err != nil {
+			if expression, err = p.getContextExpression(); err != nil {
 				return matches, false // The expression is at a limit of package regexp.
 			}
-			*remainingSteps -= min(compileStepsPerInstruction*stepsPerByte, *remainingSteps)
 		}
 		if *remainingSteps < minSearchSteps {
 			return matches, false

@@ -1,6 +1,9 @@
 package pattern
 
-import "regexp"
+import (
+	"regexp"
+	"sync"
+)
 
 // MaxBytes limits the DFA of one Pattern.
 const MaxBytes = 32 << 10
@@ -19,6 +22,8 @@ type Pattern struct {
 	expression    *regexp.Regexp
 	filter        *Filter
 	mayMatchEmpty bool
+	// getContextExpression calls compileWithContext once, which can take milliseconds.
+	getContextExpression func() (*regexp.Regexp, error)
 }
 
 // Range is the bytes of a text from Start up to End.
@@ -38,7 +43,9 @@ func CompileWithLimit(expression string, maxBytes int) (*Pattern, error) {
 		return nil, err
 	}
 	_, mayMatchEmpty := filter.findClosure([]uint32{uint32(filter.program.Start)})
-	return &Pattern{compiled, filter, mayMatchEmpty}, nil
+	p := &Pattern{expression: compiled, filter: filter, mayMatchEmpty: mayMatchEmpty}
+	p.getContextExpression = sync.OnceValues(p.compileWithContext)
+	return p, nil
 }
 
 // Match is like regexp.Regexp.Match.

@@ -75,3 +75,18 @@ func FuzzResultsEqualThoseOfRegexp(f *testing.F) {
 		}
 	})
 }
+
+func TestSearchAfterAnAssertionCompilesOnlyOnce(t *testing.T) {
+	compiled, err := Compile(`'[^']*'|\b\d+\b`)
+	require.NoError(t, err)
+	text := []byte("INSERT INTO t VALUES (1, 'a', 2, 'b', 3, 'c')")
+	search := func() {
+		remainingSteps := 1 << 30
+		matches, isComplete := compiled.AppendMatches(nil, text, &remainingSteps)
+		require.True(t, isComplete)
+		require.Len(t, matches, 6)
+	}
+	search()
+	compileAllocationCount := testing.AllocsPerRun(1, func() { _, _ = compiled.compileWithContext() })
+	require.Less(t, testing.AllocsPerRun(100, search), compileAllocationCount)
+}
