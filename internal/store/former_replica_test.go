@@ -29,5 +29,6 @@ func TestSegmentsOnAReplicaOutsideTheGroupAreNotLost(t *testing.T) {
 		testutil.WaitUntil(t, replica.name+" holds all segments", replica.shard.HoldsAllSegments)
 		testutil.WaitForSuccess(t, replica.shard.checkIndexProgress)
 	}
+	cluster.waitForEqualPackFiles()
 	cluster.requireStored(revisions)
 }
