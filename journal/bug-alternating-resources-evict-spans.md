@@ -12,7 +12,18 @@ A restart still forgets that lowering of `history_s`.
 **Large spans and traces.** Input is let in while three pages are free, but one span could compact megabytes: it was large, it displaced a large one, or the oldest
 traces had many later records. That evicted spans while their trigger waited unread. The ring now demands more free pages for a large span that is announced or next to be
 compacted, and leaves the later records of a trace in the recent log if they do not fit (`TestLargeInputEvictsNothingWhileATriggerWaits`). The demand assumes no compression,
-so a compressible large span shortens the history by up to its size. It costs one comparison for each record at ingest and at compaction, not measured. Two large spans that
-arrive at once, one from the library and one over OTLP, share one demand, and a large resource of the library is not announced.
+so a compressible large span shortens the history by up to its size. It costs one comparison for each record at ingest and at compaction, not measured.
+
+**Combined input,** found by reading, by the model that made that fix. Three more cases evicted past a waiting trigger:
+
+| Case | Fix |
+|---|---|
+| Any large span cleared the demand of another that still waited. | Each input repeats its demand just before it checks for free pages. A large OTLP batch excludes the library from that check to its last span. |
+| One chunk of the library had many scopes, and each stored the resource again. | A chunk ends once its changes of the scope could store 64 KiB of resources. |
+| Compaction renewed large or many sources. | The ring counts the sources in use as demand, up to an eighth of the pool. |
+
+`TestCombinedInputEvictsNothingWhileATriggerWaits` and `TestRenewalOfLargeSourcesEvictsNothingUnlessTheRingIsFull` show them. The cost is one comparison for each span of the library
+and a few for each release of the buffer's lock, not measured. Sources that exceed about half of the reserve shorten the history by the excess. The first version added them to the reserve,
+which took a small buffer below the history that `TestRingHoldsEverySpanOfItsHistoryWhileLargeResourcesAlternate` requires. Sources in use beyond that eighth can still evict at once.
 
 **A failed attempt,** found by a model that tested the fixes and wrote none of the code. The first fix protected a reused source only from compaction on, so a span of a few milliseconds could lose it. The distance is now recorded at each reuse (`TestReusedSourceOutlastsItsNewestSpan`).

@@ -7,4 +7,4 @@
 - **Test:** `TestDamagedSpilledBlockCostsOnlyItsSpans`, `TestTraceWithDamagedPinStateIsReportedAgain`.
 - **Cost:** Freeing a spilled string of several extents verifies them. Not measured. If the trace of a damaged state record is unknown, earlier requests list `buffer_lost`.
 
-**A failed attempt,** found by a model that tested the fixes and wrote none of the code. A pin dropped damaged blocks whose spans the ring still held. It is now rebuilt if the ring has all its spans (`TestDamagedPinIsRebuiltFromTheRing`). If the ring has only some, the pin copies those again (`TestDamagedPinCopiesTheSpansThatTheRingStillHas`). It does not know which spans the damaged blocks had, so it lists `pin_capacity` even if the two sets together are whole.
+**A failed attempt,** found by a model that tested the fixes and wrote none of the code. A pin dropped damaged blocks whose spans the ring still held. It is now rebuilt if the ring has all its spans (`TestDamagedPinIsRebuiltFromTheRing`). If the ring has only some, the pin copies those again (`TestDamagedPinCopiesTheSpansThatTheRingStillHas`). It does not know which spans the damaged blocks had, so it then counts its distinct span IDs, and lists `pin_capacity` unless they equal the spans that arrived (`TestDamagedPinReportsALossOnlyIfItLacksASpan`). That decodes the pin once. The count proves nothing if a span was resent, if released spans have left the ring, or above 131,072 spans, so such a pin keeps the entry.

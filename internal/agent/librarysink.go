@@ -63,6 +63,7 @@ func (sink *librarySink) IsFull() bool { return sink.pipeline.isFull.Load() }
 func (sink *librarySink) ExpectSpan(sizeBytes int) {
 	if sizeBytes >= ring.LargeSpanBytes {
 		sink.lockPipeline().ExpectSpans(sizeBytes)
+		sink.unlockPipeline() // Updates the result of IsFull.
 	}
 }
 

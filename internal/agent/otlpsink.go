@@ -21,34 +21,51 @@ func (sink otlpSink) CanHold(source *otlp.Source, span []byte) bool {
 }
 
 func (sink otlpSink) AddSpans(source *otlp.Source, spans []receiver.Span) (err error) {
-	sink.expectLargeSpans(source, spans)
-	if err := sink.agent.waitForFreePages(); err != nil {
-		return err
-	}
-	if a := sink.agent; !a.runAsOwner(func() { a.pipeline.ingestSpans(rules.NewSource(source), spans) }) {
-		call := takeover.Call{Source: source}
-		for _, span := range spans {
-			call.Spans = append(call.Spans, takeover.Span{Data: span.Data, Input: span.Input})
+	a, prepared := sink.agent, rules.NewSource(source)
+	for isStored := false; !isStored; {
+		if err := a.waitForFreePages(); err != nil {
+			return err
 		}
-		_, err = a.relayCall(a.closing, &call)
+		if !a.runAsOwner(func() { isStored = a.pipeline.ingestSpans(prepared, spans, a.releasing.Err() == nil) }) {
+			call := takeover.Call{Source: source}
+			for _, span := range spans {
+				call.Spans = append(call.Spans, takeover.Span{Data: span.Data, Input: span.Input})
+			}
+			_, err = a.relayCall(a.closing, &call)
+			break
+		}
 	}
 	return err
 }
 
-// expectLargeSpans makes waitForFreePages cover a batch that has a large span.
-func (sink otlpSink) expectLargeSpans(source *otlp.Source, spans []receiver.Span) {
-	sourceBytes, spanBytes, maxSpanBytes := len(source.Resource)+len(source.Scope), 0, 0
+// measureLargeBatch returns the size of a batch that has a large span, and otherwise zero.
+func measureLargeBatch(source *otlp.Source, spans []receiver.Span) (sizeBytes int) {
+	sourceBytes, maxSpanBytes := len(source.Resource)+len(source.Scope), 0
 	for index := range spans {
-		spanBytes, maxSpanBytes = spanBytes+len(spans[index].Data), max(maxSpanBytes, len(spans[index].Data))
+		sizeBytes, maxSpanBytes = sizeBytes+len(spans[index].Data), max(maxSpanBytes, len(spans[index].Data))
 	}
-	if p := &sink.agent.pipeline; sourceBytes+maxSpanBytes >= ring.LargeSpanBytes {
-		sink.agent.runAsOwner(func() { p.runLocked(func() { p.ExpectSpans(sourceBytes + spanBytes) }) })
+	if sourceBytes+maxSpanBytes < ring.LargeSpanBytes {
+		return 0
 	}
+	return sourceBytes + sizeBytes
 }
 
-func (p *pipeline) ingestSpans(source *rules.Source, spans []receiver.Span) {
+// ingestSpans returns false if canWait is set and a batch with a large span lacks free pages. Such a batch holds ingestMutex, so
+// that it and a chunk of the library never rely on the same free pages.
+func (p *pipeline) ingestSpans(source *rules.Source, spans []receiver.Span, canWait bool) (isStored bool) {
+	largeBatchBytes := measureLargeBatch(source.Source, spans)
+	if largeBatchBytes > 0 {
+		p.ingestMutex.Lock()
+		defer p.ingestMutex.Unlock()
+	}
 	now := time.Now()
 	p.Lock(now)
+	if largeBatchBytes > 0 && canWait {
+		if p.ExpectSpans(largeBatchBytes); p.IsFull() {
+			p.Unlock()
+			return false
+		}
+	}
 	p.prefetchIDs = p.prefetchIDs[:0]
 	for index := range spans {
 		p.prefetchIDs = append(p.prefetchIDs, spans[index].Fields.TraceID)
@@ -60,11 +77,14 @@ func (p *pipeline) ingestSpans(source *rules.Source, spans []receiver.Span) {
 	}
 	p.Unlock()
 
-	p.ingestMutex.Lock()
-	defer p.ingestMutex.Unlock()
+	if largeBatchBytes == 0 {
+		p.ingestMutex.Lock()
+		defer p.ingestMutex.Unlock()
+	}
 	for index := range spans {
 		p.inspectSpan(now, source, spans[index].Data, &spans[index].Fields)
 	}
+	return true
 }
 
 func (sink otlpSink) AddEvents(events []model.Event) error {

@@ -43,9 +43,6 @@ func (a *assembler) deliverFragment(q *queueReader, current *assembly, kind reco
 		current.isDropped = true
 	}
 	if !isOpen || kind == recordMiddleFragment {
-		if planner, ok := sink.(SpanPlanner); ok {
-			planner.ExpectSpan(len(current.data))
-		}
 		return isOpen
 	}
 	defer a.discardAssembly(current)

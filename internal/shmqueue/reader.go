@@ -2,6 +2,7 @@ package shmqueue
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -51,7 +52,7 @@ type SpanInspector interface {
 
 // SpanPlanner is a Sink whose IsFull depends on the size of the next span.
 type SpanPlanner interface {
-	// ExpectSpan receives the bytes so far of an incomplete span.
+	// ExpectSpan precedes IsFull if the next chunk continues a span, and receives the span's bytes so far.
 	ExpectSpan(sizeBytes int)
 }
 
@@ -153,6 +154,11 @@ func (d *drainer) drainQueue(q *queueReader, sink Sink) error {
 	}
 	for index := range q.subqueues {
 		for subqueue := &q.subqueues[index]; subqueue.position != subqueue.passHead; {
+			if subqueue.assembly.data != nil {
+				if planner, ok := sink.(SpanPlanner); ok {
+					planner.ExpectSpan(len(subqueue.assembly.data))
+				}
+			}
 			if sink.IsFull() {
 				return errSinkFull
 			}
@@ -206,7 +212,7 @@ func (d *drainer) drainChunk(q *queueReader, subqueueIndex int, head uint64, sin
 	subqueue := &q.subqueues[subqueueIndex]
 	chunk := d.chunk[:min(head-subqueue.position, chunkBytes)]
 	subqueue.copyOut(chunk, subqueue.position)
-	if chunk = d.scanChunk(chunk); len(chunk) == 0 {
+	if chunk = d.scanChunk(chunk, q.getMaxSourceChangeCount()); len(chunk) == 0 {
 		return fmt.Errorf("record at position=%d exceeds head=%d or the size limit", subqueue.position, head)
 	}
 	defer sink.Flush() // Also after a memory fault, because the next chunk overwrites the spans.
@@ -264,10 +270,18 @@ func (q *queueReader) findPrefetchRange(subqueueIndex int, position, head uint64
 	return data[:min(head-position, uint64(len(data)))]
 }
 
+// getMaxSourceChangeCount bounds the copies of the resource that one chunk can make the sink store: one for each scope.
+func (q *queueReader) getMaxSourceChangeCount() int {
+	if q.resource == nil {
+		return 2 * chunkBytes / sourceTableBytes
+	}
+	return 2 * chunkBytes / max(len(q.resource), 1)
+}
+
 // scanChunk returns the whole records at the start of chunk, and sets traceIDs without consecutive repeats. It stops after
-// a fragmented span, whose Flush would end the validity of later inspected spans.
-func (d *drainer) scanChunk(chunk []byte) []byte {
-	ids, offset := d.traceIDs[:0], 0
+// a fragmented span, whose Flush would end the validity of later inspected spans, and after maxChangeCount changes of the source.
+func (d *drainer) scanChunk(chunk []byte, maxChangeCount int) []byte {
+	ids, offset, lastSourceOffset := d.traceIDs[:0], 0, -1
 	for offset+recordHeaderBytes <= len(chunk) {
 		kind, recordBytes := parseRecordHeader(chunk[offset:])
 		if offset+recordBytes > len(chunk) {
@@ -279,7 +293,12 @@ func (d *drainer) scanChunk(chunk []byte) []byte {
 				ids = append(ids, id)
 			}
 		}
-		if offset += recordBytes; kind == recordLastFragment {
+		if kind == recordSpan && recordBytes >= recordHeaderBytes+spanPrefixBytes {
+			if sourceOffset := int(binary.LittleEndian.Uint16(chunk[offset+recordHeaderBytes+traceIDBytes:])); sourceOffset != lastSourceOffset {
+				lastSourceOffset, maxChangeCount = sourceOffset, maxChangeCount-1
+			}
+		}
+		if offset += recordBytes; kind == recordLastFragment || maxChangeCount == 0 {
 			break
 		}
 	}

@@ -159,7 +159,7 @@ func TestRollbackOfBothFilesToARecentCopyStartsNewIncarnation(t *testing.T) {
 func TestDamagedPinCopiesTheSpansThatTheRingStillHas(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		f, id := newFixture(t), makeTraceID(2)
-		f.addVisit(id, 1, 20, 100_000)
+		spans := f.addVisit(id, 1, 20, 100_000)
 		before := f.pinTrace(id)
 		f.compactRecentLog() // It discards the newest spans, which the pin holds.
 		var held [][]byte
@@ -171,9 +171,13 @@ func TestDamagedPinCopiesTheSpansThatTheRingStillHas(t *testing.T) {
 			f.restartBuffer()
 		}
 		report := f.pinTrace(id)
-		require.Equal(t, model.ReportAnswer|model.ReportPinCapacity, report.Flags)
 		require.Equal(t, []any{before.SeenSpanCount, before.SpanBytes, before.Visits}, []any{report.SeenSpanCount, report.SpanBytes, report.Visits})
 		delivered := decodeSpans(t, report.Data)
+		expectedFlags := model.ReportAnswer
+		if slices.ContainsFunc(spans, func(span []byte) bool { return !containsSpan(delivered, span) }) {
+			expectedFlags |= model.ReportPinCapacity
+		}
+		require.Equal(t, expectedFlags, report.Flags)
 		for index, span := range held {
 			require.True(t, slices.ContainsFunc(delivered, func(other []byte) bool { return bytes.Equal(span, other) }), "index=%d", index)
 		}

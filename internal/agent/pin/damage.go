@@ -10,6 +10,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/ring"
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 
 // claimPin loads a pin of an earlier process and claims its space in the arena. It returns the blocks that the spill file
@@ -32,7 +33,7 @@ func (t *Table) claimPin(root arena.Reference) (damaged []storedBlock, err error
 }
 
 // removeDamagedBlocks makes the current pin read the ring again if that has all its spans, and otherwise copy those that it
-// has and report the loss of these blocks. Both change the offsets of its stream, so it gets a new ID.
+// has and report a loss unless they replace these blocks. Both change the offsets of its stream, so it gets a new ID.
 func (t *Table) removeDamagedBlocks(index uint32, damaged []storedBlock) {
 	if len(damaged) == 0 {
 		return
@@ -94,12 +95,35 @@ func (t *Table) recopySpans(maxBytes int) (hasCopied bool) {
 		return false
 	}
 	result := t.Ring.ReadTrace(x.traceID, cursor, maxBytes, recopyingVisitor{x})
+	x.flushBlock()
 	if t.recopyCursors[x.pinID] = result.Summary; !result.Partial {
 		delete(t.recopyCursors, x.pinID)
+		if t.holdsAllSpans(result.Summary) {
+			x.flags &^= model.ReportPinCapacity
+		}
 	}
-	x.flushBlock()
 	x.version, x.modified = x.version+1, true
 	return true
+}
+
+// holdsAllSpans reports whether the current pin has as many distinct span IDs as spans have arrived up to latest.
+func (t *Table) holdsAllSpans(latest summary.Summary) bool {
+	x := &t.current
+	expectedCount := x.seenSpanCount + latest.SpanCount
+	if latest.ID == x.cursor.ID {
+		expectedCount -= x.cursor.SpanCount
+	}
+	if expectedCount > maxHashSetCount || x.flags&(model.ReportOverwritten|model.ReportSummaryTruncated) != 0 {
+		return false
+	}
+	spanIDs := map[otlp.SpanID]struct{}{}
+	t.forEachCurrentSpan(func(_ *otlp.Source, span []byte) {
+		var fields otlp.SpanFields
+		if otlp.ScanSpan(span, &fields) == nil {
+			spanIDs[fields.SpanID] = struct{}{}
+		}
+	})
+	return len(spanIDs) == int(expectedCount)
 }
 
 // canRebuildPin reports whether the ring has every span and breadcrumb that the current pin has read.
