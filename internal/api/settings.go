@@ -28,17 +28,29 @@ type updatedSettings struct {
 	Changes []string `json:"changes"`
 }
 
-// ParseSettings is settings.ParseUpdate with the checks that every agent will make.
-func ParseSettings(document []byte) (settings.Update, error) {
+// ParseSettings is settings.ParseUpdate with the checks that every agent will make. A forced recovery can merge redactions
+// beyond the limits, so it accepts any subset of the redaction that fetchCurrent returns.
+func ParseSettings(document []byte, fetchCurrent func() (*settings.Settings, error)) (settings.Update, error) {
 	return settings.ParseUpdate(document, settings.Validators{
 		ValidateRuleFile: func(content []byte) error {
 			_, err := rules.Parse(content)
 			return err
 		},
 		ValidateRedaction: func(r settings.Redaction) error {
-			return new(redaction.Config(r)).Validate()
+			err := new(redaction.Config(r)).Validate()
+			if err == nil {
+				return nil
+			}
+			if current, fetchErr := fetchCurrent(); fetchErr == nil && isSubset(r.Keys, current.Redaction.Keys) && isSubset(r.Patterns, current.Redaction.Patterns) {
+				return nil
+			}
+			return err
 		},
 	})
+}
+
+func isSubset(values, superset []string) bool {
+	return len(values) <= len(superset) && !slices.ContainsFunc(values, func(value string) bool { return !slices.Contains(superset, value) })
 }
 
 func (e endpoints) getSettings(writer http.ResponseWriter, request *http.Request) error {
@@ -54,7 +66,7 @@ func (e endpoints) putSettings(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return newInvalidError("read body of at most %d bytes: %v", settings.MaxBytes, err)
 	}
-	update, err := ParseSettings(document)
+	update, err := ParseSettings(document, func() (*settings.Settings, error) { return e.Membership.FetchSettings(request.Context()) })
 	if err != nil {
 		return newInvalidError("%v", err)
 	}

@@ -32,7 +32,7 @@ func newSetSettingsCommand() (command *cobra.Command) {
 	const summary = "Replace the settings that a YAML or JSON file names (- reads standard input)"
 	var allowWeakerRedaction bool
 	command = newClientCommand("set FILE", summary, func(ctx context.Context, s *session) error {
-		update, err := readSettingsUpdate(s.arguments[0], command.InOrStdin())
+		update, err := readSettingsUpdate(s.arguments[0], command.InOrStdin(), func() (json.RawMessage, error) { return s.client.GetSettings(ctx) })
 		if err != nil {
 			return err
 		}
@@ -69,7 +69,7 @@ func printSettingsChanges(output io.Writer, updated json.RawMessage) error {
 	return err
 }
 
-func readSettingsUpdate(path string, standardInput io.Reader) (_ json.RawMessage, err error) {
+func readSettingsUpdate(path string, standardInput io.Reader, fetchCurrent func() (json.RawMessage, error)) (_ json.RawMessage, err error) {
 	var document []byte
 	if path == "-" {
 		document, err = io.ReadAll(io.LimitReader(standardInput, settings.MaxBytes+1))
@@ -79,7 +79,14 @@ func readSettingsUpdate(path string, standardInput io.Reader) (_ json.RawMessage
 	if err != nil {
 		return nil, fmt.Errorf("read settings: %w", err)
 	}
-	update, err := api.ParseSettings(document)
+	update, err := api.ParseSettings(document, func() (current *settings.Settings, err error) {
+		encoded, err := fetchCurrent()
+		if err == nil {
+			current = new(settings.Settings)
+			err = json.Unmarshal(encoded, current)
+		}
+		return current, err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
