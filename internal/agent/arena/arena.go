@@ -205,8 +205,17 @@ func (a *Arena) verifyExtent(reference Reference) (extentHeader, error) {
 
 // AppendContent appends a stored string to dst. With ErrSpillDamaged it appends nothing.
 func (a *Arena) AppendContent(dst []byte, reference Reference) ([]byte, error) {
+	return a.appendString(dst, reference, false)
+}
+
+// AppendVerifiedContent is AppendContent for a reference that may be wrong. It also verifies the extents in memory.
+func (a *Arena) AppendVerifiedContent(dst []byte, reference Reference) ([]byte, error) {
+	return a.appendString(dst, reference, true)
+}
+
+func (a *Arena) appendString(dst []byte, reference Reference, verifiesMemory bool) ([]byte, error) {
 	for start := len(dst); reference != 0; {
-		extended, header, err := a.appendExtent(dst, reference, false)
+		extended, header, err := a.appendExtent(dst, reference, verifiesMemory)
 		if err != nil {
 			return dst[:start], err
 		}

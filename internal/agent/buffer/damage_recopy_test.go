@@ -22,9 +22,9 @@ func TestDamagedPinReportsALossOnlyIfItLacksASpan(t *testing.T) {
 		for _, isInRing := range []bool{false, true} {
 			f, id := newFixture(t), makeTraceID(2)
 			var spans [][]byte
-			for visitID := range uint64(30) {
+			for visitID := range uint64(40) {
 				spans = append(spans, f.addVisit(id, visitID+1, 1, 100_000)...)
-				f.pinTrace(id) // Compaction discards the spans that the pin holds.
+				f.pinTrace(id) // The ring evicts the oldest spans after the pin has copied them.
 				f.arena.WaitForDisk(time.Minute)
 			}
 			var held [][]byte
@@ -37,7 +37,7 @@ func TestDamagedPinReportsALossOnlyIfItLacksASpan(t *testing.T) {
 				return bytes.Contains(spilled, span[500:520]) && containsSpan(held, span) == isInRing
 			})
 			f.corruptSpillFile(spans[index][500:520], 0)
-			spans = append(spans, f.addVisit(id, 31, 2, 100)...) // These must not count as replacements.
+			spans = append(spans, f.addVisit(id, 41, 2, 100)...) // These must not count as replacements.
 			if restarts {
 				f.restartBuffer()
 			}

@@ -272,11 +272,14 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata, useMetadata mappe
 	}
 	b.openedAtClock = max(b.openedAtClock, b.header.usedAt)
 	b.clock.Now = b.openedAtClock
+	storedIncarnation := b.header.incarnation
 	// A restore of the whole directory looks like chown or chmod. The content is valid in both cases, but may be outdated.
 	if bufferMetadata.HasChangedSince(time.UnixMicro(b.header.usedAtUnixMicro)) || b.isUseFileRestored(useMetadata) {
 		b.options.Logger.Warn("buffer file changed after its last use; keeping its content in a new incarnation", "directory", b.options.Directory)
 		b.startIncarnation()
 	}
+	// Open commits lastUse.incarnation last, so this also holds after an interrupted recovery. Earlier releases leave it zero.
+	mayBeRestored := b.header.incarnation != storedIncarnation || b.lastUse.incarnation != 0 && b.lastUse.incarnation != storedIncarnation
 	b.assembleParts()
 	// Recovery writes to the file. If it is interrupted, the next process must not take that for a restored copy.
 	usedAtUnixMicro := b.header.usedAtUnixMicro // It is in the future if the wall clock was set back.
@@ -295,7 +298,7 @@ func (b *Buffer) recoverContent(bufferMetadata, spillMetadata, useMetadata mappe
 	if err := b.arena.Recover(int(spillMetadata.SizeBytes)); err != nil {
 		return err
 	}
-	if err := b.pins.Recover(); err != nil {
+	if err := b.pins.Recover(mayBeRestored); err != nil {
 		b.arena.WaitForDisk(model.UnlimitedAge)
 		return err
 	}

@@ -11,19 +11,28 @@ import (
 	"github.com/dalmora-pay/retrace/internal/agent/summary"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/otlp"
+	"github.com/dalmora-pay/retrace/internal/otlp/block"
 )
 
 // claimPin loads a pin of an earlier process and claims its space in the arena. It returns the blocks that the spill file
 // has lost.
-func (t *Table) claimPin(root arena.Reference) (damaged []storedBlock, err error) {
+func (t *Table) claimPin(root arena.Reference, mayBeRestored bool) (damaged []storedBlock, err error) {
+	if mayBeRestored {
+		if err := t.verifyStateOwner(root); err != nil {
+			return nil, err
+		}
+	}
 	if err := t.Arena.Claim(root); err != nil {
 		return nil, err
 	}
 	if err := t.current.load(root); err != nil {
 		return nil, err
 	}
+	var decoder block.Decoder
 	for _, stored := range t.current.blocks {
-		if err := t.Arena.Claim(stored.reference); errors.Is(err, arena.ErrSpillDamaged) {
+		if mayBeRestored && !t.ownsBlock(stored, &decoder) {
+			damaged = append(damaged, stored)
+		} else if err := t.Arena.Claim(stored.reference); errors.Is(err, arena.ErrSpillDamaged) {
 			damaged = append(damaged, stored)
 		} else if err != nil {
 			return nil, err

@@ -118,8 +118,9 @@ func (t *Table) resetTransaction() {
 	}
 }
 
-// Recover verifies and adopts the pins of an earlier process. Each firm pin sends a reminder soon.
-func (t *Table) Recover() error {
+// Recover verifies and adopts the pins of an earlier process. Each firm pin sends a reminder soon. mayBeRestored says that
+// the spill file may be newer than the buffer.
+func (t *Table) Recover(mayBeRestored bool) error {
 	t.recoverArrivals()
 	slotCount := len(t.Roots)
 	for slotCount > 1 && t.Roots[slotCount-1] == 0 {
@@ -132,7 +133,7 @@ func (t *Table) Recover() error {
 			t.freeSlot(index)
 			continue
 		}
-		switch damaged, err := t.claimPin(arena.Reference(t.Roots[index])); {
+		switch damaged, err := t.claimPin(arena.Reference(t.Roots[index]), mayBeRestored); {
 		case errors.Is(err, arena.ErrSpillDamaged):
 			t.recordUnknownPinLoss()
 			mapped.Commit(&t.Roots[index], 0)
