@@ -22,14 +22,17 @@ func TestDamagedPinReportsALossOnlyIfItLacksASpan(t *testing.T) {
 		for _, isInRing := range []bool{false, true} {
 			f, id := newFixture(t), makeTraceID(2)
 			var spans [][]byte
-			for visitID := range uint64(40) {
+			for visitID := range uint64(30) {
 				spans = append(spans, f.addVisit(id, visitID+1, 1, 100_000)...)
-				f.pinTrace(id) // The ring evicts the oldest spans after the pin has copied them.
+				f.pinTrace(id)
 				f.arena.WaitForDisk(time.Minute)
 			}
 			var held [][]byte
-			f.ForEachSpan(id, func(_ *otlp.Source, span []byte) { held = append(held, bytes.Clone(span)) })
-			require.Less(t, len(held), len(spans))
+			f.fillUntil(100_000, func() bool {
+				held = nil
+				f.ForEachSpan(id, func(_ *otlp.Source, span []byte) { held = append(held, bytes.Clone(span)) })
+				return len(held) <= len(spans)/2
+			})
 			f.arena.WaitForDisk(time.Minute)
 			spilled, err := os.ReadFile(f.getSpillPath())
 			require.NoError(t, err)
@@ -37,7 +40,7 @@ func TestDamagedPinReportsALossOnlyIfItLacksASpan(t *testing.T) {
 				return bytes.Contains(spilled, span[500:520]) && containsSpan(held, span) == isInRing
 			})
 			f.corruptSpillFile(spans[index][500:520], 0)
-			spans = append(spans, f.addVisit(id, 41, 2, 100)...) // These must not count as replacements.
+			spans = append(spans, f.addVisit(id, 31, 2, 100)...) // These must not count as replacements.
 			if restarts {
 				f.restartBuffer()
 			}
