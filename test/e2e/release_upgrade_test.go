@@ -113,7 +113,9 @@ func TestUpgradeFromTheReleaseKeepsTracesPinsAndServices(t *testing.T) {
 	fleet.waitUntilWhole(t, bufferedID, 3)
 	restarted := []string{"agent-0 spans_dropped", "agent-1 spans_dropped", "agent-2 spans_dropped", "agent-3 spans_dropped"}
 	requireOnlyUnverified(t, waitForTrace(t, fleet.Coordinators[0], pendingID), append(restarted, "agent-0 history_expired")...)
-	requireOnlyUnverified(t, waitForTrace(t, fleet.Coordinators[0], bufferedID), append(restarted, "agent-0 history_expired", "agent-1 history_expired")...)
+	buffered := waitForTrace(t, fleet.Coordinators[0], bufferedID)
+	requireOnlyUnverified(t, buffered, append(restarted, "agent-0 history_expired")...)
+	require.Equal(t, []string{"agent-0", "agent-1", "agent-2", "agent-3"}, slices.Compact(slices.Sorted(slices.Values(listMissingHosts(buffered)))), "the period includes every restart")
 
 	waitForMinStall()
 	currentURL := fleet.startLibraryServer(t, 2, http.NotFoundHandler())

@@ -76,16 +76,28 @@ func testRollingRestartWithLibrary(t *testing.T) {
 	callServer := func(t *testing.T) client.TraceID {
 		return sendTracedRequest(t, caller, retracehttp.NewTransport(caller, &http.Transport{}), callee)
 	}
-	for _, id := range fleet.replaceAgentsInTurn(t, stopAndStartNode, callServer) {
-		// A stock SDK may have sent its first span to a host while the agent was down.
+	stopTimes := map[string]time.Time{}
+	restartAgent := func(agent *localcluster.Node) error {
+		stopTimes[agent.Name] = time.Now()
+		return stopAndStartNode(agent)
+	}
+	for index, id := range fleet.replaceAgentsInTurn(t, restartAgent, callServer) {
+		var trace *client.Trace
 		testutil.WaitForSuccess(t, func() error {
-			trace := waitForTrace(t, fleet.Coordinators[0], id)
+			trace = waitForTrace(t, fleet.Coordinators[0], id)
 			isUnexpected := func(missing client.Missing) bool { return missing.Confirmed || missing.Reason != "spans_dropped" }
 			if counts := getSpanCounts(trace); counts["agent-0"] != 2 || counts["agent-1"] != 1 || slices.ContainsFunc(trace.Missing, isUnexpected) {
 				return fmt.Errorf("span counts are %v and missing is %+v, expected 2 and 1 spans and only unconfirmed spans_dropped", counts, trace.Missing)
 			}
 			return nil
 		})
+		// A stock SDK may have sent its first span to a host while the agent was down.
+		if isTriggeredAfterRestart := index%3 == 1; isTriggeredAfterRestart {
+			require.Contains(t, listMissingHosts(trace), fleet.Agents[index/3].Name, "index=%d", index)
+		}
+		for _, host := range listMissingHosts(trace) {
+			require.True(t, stopTimes[host].Before(trace.FinishedAt), "trace %d lists %s, which stopped after the trace had finished", index, host)
+		}
 	}
 	waitForMinStall()
 	require.NoError(t, checkComplete(fleet.readFirstStatus(t, 0, callServer(t)), 2, 1))
