@@ -12,6 +12,8 @@
   `TestCallBeforeTheFirstConnectionIsMatchedByID` and `TestCallWithoutTokenSendsItsID`.
 - **Cost:** One more record for each such link. Before the first connection the cluster's declarations are unknown, so an external destination can
   receive the two IDs.
-- **Remains:** A call from a server or internal span whose `tracestate` has no room for the breadcrumb.
+- **Remains:** A call from a server or internal span whose `tracestate` has no room for the breadcrumb. The entry is unconfirmed. The callee then
+  receives only the span ID, which all calls of that span share, recorded or not, so no rule of the coordinator can match it (see below). Displacing a member was
+  A14. A fix needs a second header that all four clients write, read and remove, which was not built.
 - **Failed attempts:** Matching a call with no breadcrumb by a counted child gave partial `complete` traces in `TestSimulation`, for the seeds 363, 789
   and 992: the child of an unrecorded call stood for a recorded one. Matching a local link by its span caused bug-local-link-hides-callee.md.
