@@ -20,10 +20,10 @@ so a compressible large span shortens the history by up to its size. It costs on
 |---|---|
 | Any large span cleared the demand of another that still waited. | Each input repeats its demand just before it checks for free pages. A large OTLP batch excludes the library from that check to its last span. |
 | One chunk of the library had many scopes, and each stored the resource again. | A chunk ends once its changes of the scope could store 64 KiB of resources. |
-| Compaction renewed large or many sources. | The ring counts the sources in use as demand, up to an eighth of the pool. |
+| Compaction renewed large or many sources. | Without spare pages a span keeps its old source, and the summary log retains that distance. |
 
-`TestCombinedInputEvictsNothingWhileATriggerWaits` and `TestRenewalOfLargeSourcesEvictsNothingUnlessTheRingIsFull` show them. The cost is one comparison for each span of the library
-and a few for each release of the buffer's lock, not measured. Sources that exceed about half of the reserve shorten the history by the excess. The first version added them to the reserve,
-which took a small buffer below the history that `TestRingHoldsEverySpanOfItsHistoryWhileLargeResourcesAlternate` requires. Sources in use beyond that eighth can still evict at once.
+`TestCombinedInputEvictsNothingWhileATriggerWaits` and `TestRenewalOfLargeSourcesEvictsNothingUnlessTheRingIsFull` show them. The cost is one comparison for each span of the library,
+not measured. A first version kept pages free for all sources in use. That took a small buffer below the history that
+`TestRingHoldsEverySpanOfItsHistoryWhileLargeResourcesAlternate` requires.
 
 **A failed attempt,** found by a model that tested the fixes and wrote none of the code. The first fix protected a reused source only from compaction on, so a span of a few milliseconds could lose it. The distance is now recorded at each reuse (`TestReusedSourceOutlastsItsNewestSpan`).

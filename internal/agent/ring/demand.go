@@ -3,16 +3,14 @@ package ring
 import "slices"
 
 // The owner evicts only when no trigger waits, so one chunk of input must not compact more than the free pages hold. Three things
-// could: a large record and the renewal of sources, for which the ring demands more free pages, and the later records of the oldest
-// traces, which then wait.
+// could: a large record, for which the ring demands more free pages, the later records of the oldest traces, which then wait, and
+// the renewal of sources, which is then omitted.
 
 const (
 	// LargeSpanBytes is the size, including the source, from which ExpectSpans must precede AddSpan.
 	LargeSpanBytes = targetBlockBytes
 	// minSpareBytes is what optional compaction leaves for the records that the rest of a chunk displaces.
 	minSpareBytes = minFreeBytes - pageBytes
-	// maxSourceDemandShare is the inverse of the share of the pool that is kept free for sources at most.
-	maxSourceDemandShare = 8
 )
 
 // demandState is volatile.
@@ -20,28 +18,6 @@ type demandState struct {
 	expectedBytes int
 	// hasOverrun says that input has evicted records since the last EvictAhead, so the owner is not waiting for free pages.
 	hasOverrun bool
-
-	// A period lasts until the recent log has been written once, so its spans use only the sources of this period and the last.
-	period          uint64
-	periodStart     uint64 // The head of the recent log.
-	usedSourceBytes int    // Of the distinct sources of this period.
-	idleSourceBytes int    // Of the other sources of the last period.
-}
-
-// recordSourceUse counts a source of sizeBytes, and updates its location.
-func (d *demandState) recordSourceUse(location *sourceLocation, sizeBytes int) {
-	if location.isUsed && location.usedInPeriod+1 == d.period {
-		d.idleSourceBytes -= sizeBytes
-	}
-	location.isUsed, location.usedInPeriod = true, d.period
-	d.usedSourceBytes += sizeBytes
-}
-
-func (r *Ring) rotateSourcePeriod() {
-	if d := &r.demand; r.recent.head-d.periodStart >= uint64(len(r.recent.data)) {
-		d.period, d.periodStart, d.usedSourceBytes, d.idleSourceBytes = d.period+1, r.recent.head, 0, d.usedSourceBytes
-		r.sources.lastPosition = 0 // The next span counts its source.
-	}
 }
 
 // ExpectSpans makes IsFull cover input of sizeBytes, until any large span is added or ReleaseScratch is called. So a caller repeats
@@ -50,12 +26,7 @@ func (r *Ring) ExpectSpans(sizeBytes int) {
 	r.demand.expectedBytes = max(r.demand.expectedBytes, sizeBytes)
 }
 
-// getMinFreeBytes adds to minFreeBytes the sources in use, all of which one chunk of input may renew.
-func (r *Ring) getMinFreeBytes() int {
-	return minFreeBytes + min(max(r.demand.usedSourceBytes+r.demand.idleSourceBytes-LargeSpanBytes, 0), len(r.pool.data)/maxSourceDemandShare)
-}
-
-// getExtraDemandBytes returns what the next chunk of input may add to the pool beyond getMinFreeBytes.
+// getExtraDemandBytes returns what the next chunk of input may add to the pool beyond minFreeBytes.
 func (r *Ring) getExtraDemandBytes() int {
 	// Expected input may be all source, which enters the pool at once.
 	return max(r.getCompactionDemandBytes(), min(r.demand.expectedBytes, len(r.recent.data))-minSpareBytes)
@@ -85,8 +56,12 @@ func (r *Ring) getCompactionDemandBytes() int {
 
 // canStage reports whether compaction may add the record at position to its block. The records before requiredTail must go.
 func (r *Ring) canStage(position, requiredTail uint64) bool {
-	return position < requiredTail || r.demand.hasOverrun ||
-		r.pool.hasCapacity(minSpareBytes+r.compactor.stagedBytes+int(r.recent.getRecord(position).payloadBytes))
+	return position < requiredTail || r.hasSpareCapacity(int(r.recent.getRecord(position).payloadBytes))
+}
+
+// hasSpareCapacity reports whether compaction may spend sizeBytes on optional work.
+func (r *Ring) hasSpareCapacity(sizeBytes int) bool {
+	return r.demand.hasOverrun || r.pool.hasCapacity(minSpareBytes+r.compactor.stagedBytes+sizeBytes)
 }
 
 // postponeTrace makes the record at position the oldest uncompacted one of its trace.

@@ -3,6 +3,7 @@ package ring
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -13,12 +14,19 @@ import (
 	"github.com/dalmora-pay/retrace/internal/otlp"
 )
 
+type discardingVisitor struct{}
+
+func (discardingVisitor) VisitBreadcrumbs([]byte) {}
+
+func (discardingVisitor) VisitSpan(*Span) {}
+
 // Small spans displace the spans of large sources, which compaction then appends again.
 func TestRenewalOfLargeSourcesEvictsNothingUnlessTheRingIsFull(t *testing.T) {
 	for _, test := range []struct{ sourceCount, sourceBytes int }{{2, 240_000}, {150, 3000}} {
 		r, random := New(make([]byte, 8<<20), CompressionDelayed), rand.NewChaCha8([32]byte{})
 		r.Initialize()
 		var now summary.Time
+		var ids []model.TraceID // By arrival time, from 1.
 		span := make([]byte, 40)
 		addSpan := func(source *otlp.Source) {
 			if len(source.Resource) >= LargeSpanBytes {
@@ -31,7 +39,7 @@ func TestRenewalOfLargeSourcesEvictsNothingUnlessTheRingIsFull(t *testing.T) {
 			_, _ = random.Read(id[:])
 			_, _ = random.Read(span)
 			spansTail, summariesTail := r.spans.tail, r.summaries.tail
-			now++
+			now, ids = now+1, append(ids, id)
 			if r.AddSpan(now, id, source, span, model.InputLibrary); r.spans.tail != spansTail || r.summaries.tail != summariesTail {
 				require.Failf(t, "AddSpan has evicted records", "span %d, %+v", now, test)
 			}
@@ -42,6 +50,11 @@ func TestRenewalOfLargeSourcesEvictsNothingUnlessTheRingIsFull(t *testing.T) {
 			}
 			for range 20_000 + 1000*round {
 				addSpan(&otlp.Source{Resource: []byte("small")})
+			}
+			for _, id := range ids[r.GetHistoryStart():] {
+				if r.ReadTrace(id, summary.Summary{}, math.MaxInt, discardingVisitor{}).LastEvictedSpan != 0 {
+					require.Failf(t, "a span of the history has lost its source", "round %d, %+v", round, test)
+				}
 			}
 		}
 		require.True(t, r.HasWrapped())

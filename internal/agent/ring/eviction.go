@@ -47,22 +47,17 @@ func (r *Ring) getReserveBytes() int {
 }
 
 // IsFull reports whether the next chunk of input may evict something.
-func (r *Ring) IsFull() bool {
-	return !r.pool.hasCapacity(r.getMinFreeBytes() + r.getExtraDemandBytes())
-}
+func (r *Ring) IsFull() bool { return !r.pool.hasCapacity(minFreeBytes + r.getExtraDemandBytes()) }
 
 // NeedsEviction reports whether input has used a quarter of the reserve.
-func (r *Ring) NeedsEviction() bool { return !r.pool.hasCapacity(r.getEvictionThresholdBytes()) }
-
-func (r *Ring) getEvictionThresholdBytes() int {
-	return max(r.getReserveBytes()*3/4, r.getMinFreeBytes()) + r.getExtraDemandBytes()
+func (r *Ring) NeedsEviction() bool {
+	return !r.pool.hasCapacity(r.getReserveBytes()*3/4 + r.getExtraDemandBytes())
 }
 
 // EvictAhead restores the reserve. It lets the owner choose the moments at which the ring loses records.
 func (r *Ring) EvictAhead() {
 	r.demand.hasOverrun = false
-	r.rotateSourcePeriod()
-	r.evictUntilFree(r.getEvictionThresholdBytes() + r.getReserveBytes()/4)
+	r.evictUntilFree(r.getReserveBytes() + r.getExtraDemandBytes())
 }
 
 func (r *Ring) evictUntilFree(sizeBytes int) {

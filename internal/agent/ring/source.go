@@ -35,8 +35,6 @@ type sourceTable struct {
 type sourceLocation struct {
 	position      uint64
 	appendedBytes uint64 // sourceTable.appendedBytes before this source.
-	isUsed        bool
-	usedInPeriod  uint64 // See demandState.
 }
 
 // decodeSource reads a source frame. One of format version 1 ends before isPlugin.
@@ -53,13 +51,13 @@ func (r *Ring) internSource(source *otlp.Source, isPlugin bool) uint64 {
 		return table.lastPosition
 	}
 	table.encoded = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(table.encoded[:0], source.Resource), source.Scope), isPlugin)
-	table.lastPosition = r.findOrAppendSource(table.encoded, true)
+	table.lastPosition = r.findOrAppendSource(table.encoded)
 	table.last, table.isLastPlugin = decodeSource(table.encoded)
 	return table.lastPosition
 }
 
-// renewSource returns the position of a recent frame with the source at position, unless that is evicted. Compaction calls it,
-// because the fragments of the whole recent log may lie between a span's source and its own fragment.
+// renewSource returns the position of a recent frame with the source at position, unless that is evicted or the free pages are
+// too few. Compaction calls it, because the fragments of the whole recent log may lie between a span's source and its own fragment.
 func (r *Ring) renewSource(position uint64) uint64 {
 	table := &r.sources
 	if r.isSourceRecent(position, 0) || position < r.summaries.tail {
@@ -67,26 +65,26 @@ func (r *Ring) renewSource(position uint64) uint64 {
 	}
 	stored := r.summaries.readFrame(position)
 	if position != table.renewedFrom || !r.isSourceRecent(table.renewedTo, stored.bodyBytes) {
+		if !r.hasSpareCapacity(stored.bodyBytes) {
+			r.recordSourceDistance(position)
+			return position
+		}
 		table.renewed = append(table.renewed[:0], r.summaries.readBody(stored, &table.scratch)...)
-		table.renewedFrom, table.renewedTo = position, r.findOrAppendSource(table.renewed, false)
+		table.renewedFrom, table.renewedTo = position, r.findOrAppendSource(table.renewed)
 	}
 	return table.renewedTo
 }
 
-func (r *Ring) findOrAppendSource(encoded []byte, isForNewSpan bool) uint64 {
+func (r *Ring) findOrAppendSource(encoded []byte) uint64 {
 	table, hash := &r.sources, xxhash.Sum64(encoded)
 	location := table.positions[hash]
 	if !r.canReuseSource(location) || !bytes.Equal(r.summaries.readBody(r.summaries.readFrame(location.position), &table.scratch), encoded) {
 		if table.positions == nil || len(table.positions) >= maxInternedSourceCount {
 			table.positions = map[uint64]sourceLocation{}
 		}
-		location.position, location.appendedBytes = r.appendFrame(&r.summaries, frameSource, WatchNone, encoded), table.appendedBytes
+		location = sourceLocation{r.appendFrame(&r.summaries, frameSource, WatchNone, encoded), table.appendedBytes}
 		table.positions[hash] = location
 		table.appendedBytes += uint64(frameHeaderBytes + len(encoded))
-	}
-	if isForNewSpan && (!location.isUsed || location.usedInPeriod != r.demand.period) {
-		r.demand.recordSourceUse(&location, frameHeaderBytes+len(encoded))
-		table.positions[hash] = location
 	}
 	r.recordSourceDistance(location.position)
 	return location.position
