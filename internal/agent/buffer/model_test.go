@@ -29,7 +29,11 @@ type modelTrace struct {
 	id       model.TraceID
 	spans    []modelSpan
 	received map[uint64]bool
-	latest   *model.Report // Nil unless the trace has a firm pin that was requested.
+	// visitTimes has the time of each visit that has written a record.
+	visitTimes []summary.Time
+	// evictedUntil is the ring's eviction time after the latest of those visits.
+	evictedUntil summary.Time
+	latest       *model.Report // Nil unless the trace has a firm pin that was requested.
 	// admittedCount is the number of leading spans that a report has either delivered or admitted to be lost.
 	admittedCount int
 }
@@ -67,6 +71,9 @@ func (run *modelRun) writeVisit(trace *modelTrace) {
 	}
 	if exact {
 		run.endVisit(trace.id, run.visitID, spanCount, 0)
+	}
+	if exact || spanCount > 0 {
+		trace.visitTimes, trace.evictedUntil = append(trace.visitTimes, run.clock.Now), run.ring.GetEvictionTime()
 	}
 }
 
@@ -148,6 +155,18 @@ func (run *modelRun) applyOperation() {
 	}
 }
 
+// requireOnlyLongTracesPinned follows the final release of every trace. The workload leaves no visit open, so it justifies a
+// retained pin only for a trace that had another visit after the ring could have evicted its first.
+func (run *modelRun) requireOnlyLongTracesPinned() {
+	for _, trace := range run.traces {
+		if id, _ := run.pins.FindPin(trace.id.FeedKey()); id == trace.id {
+			require.Greater(run.t, len(trace.visitTimes), 1, "trace %v has a retained pin", id)
+			require.LessOrEqual(run.t, trace.visitTimes[0], trace.evictedUntil, "trace %v has a retained pin", id)
+			require.False(run.t, run.pins.HoldsSpans(id), "the retained pin of trace %v has spans", id)
+		}
+	}
+}
+
 func FuzzNoSilentLoss(f *testing.F) {
 	for seed := range uint64(3) {
 		f.Add(seed)
@@ -167,6 +186,7 @@ func FuzzNoSilentLoss(f *testing.F) {
 			run.releaseReport(trace.latest, true)
 		}
 		requireEqual(t, "pin count", 0, run.GetStatus().PinCount)
+		run.requireOnlyLongTracesPinned()
 		run.collectReports(model.LateWindow + time.Second) // The retained pins of long visits expire.
 		run.requireNoPins()
 	})
