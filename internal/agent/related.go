@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,10 +16,13 @@ import (
 const (
 	// maxPredecessorDistance is how many traces before a trigger's own are searched for related.last_requests.
 	maxPredecessorDistance = 16384
+	// maxListedTraceCount bounds the traces between the first and the last of the searches that share a scan.
+	maxListedTraceCount = 8 * maxPredecessorDistance
 	// predecessorSearchTimeout keeps a slow acceptance and the search within the 10 s in which the endpoint answers.
 	predecessorSearchTimeout = 1500 * time.Millisecond
-	// The searches of rules wait in a queue of maxRuleSearchCount. Each is followed by a pause of ruleSearchPauseFactor times its duration.
-	maxRuleSearchCount    = 64
+	// The searches of rules wait in a queue of maxRuleSearchCount. One scan serves all that wait, and is followed by a pause of
+	// ruleSearchPauseFactor times its duration.
+	maxRuleSearchCount    = 4096
 	ruleSearchPauseFactor = 9
 )
 
@@ -32,7 +36,7 @@ func (a *Agent) prepareRelated(id model.TraceID, name string, related model.Rela
 	return func() (ids []model.TraceID) {
 		if a.runAsOwner(func() {
 			p.collectRelated(search) // Further spans may have arrived.
-			if search.NeedsCandidates() && !p.searchPredecessors(a.releasing, id, search) {
+			if search.NeedsCandidates() && len(p.searchPredecessors(a.releasing, search)) > 0 {
 				a.dispatcher.CountUnfinishedSearch(search)
 			}
 			ids = a.dispatcher.TriggerRelated(search, name)
@@ -79,55 +83,79 @@ func (a *Agent) startRuleSearches() {
 				return
 			case search := <-searches:
 				updateQueue()
-				start := time.Now()
-				if !p.searchPredecessors(a.releasing, search.GetTraceID(), search) {
-					a.dispatcher.CountUnfinishedSearch(search)
+				start, batch := time.Now(), []*rules.RelatedSearch{search}
+				for range len(searches) {
+					batch = append(batch, <-searches)
 				}
-				a.dispatcher.TriggerFoundRequests(search)
+				for _, unfinished := range p.searchPredecessors(a.releasing, batch...) {
+					a.dispatcher.CountUnfinishedSearch(unfinished)
+				}
+				for _, search := range batch {
+					a.dispatcher.TriggerFoundRequests(search)
+				}
 				wait.Sleep(a.releasing, ruleSearchPauseFactor*time.Since(start))
 			}
 		}
 	})
 }
 
-// searchPredecessors offers search the buffered traces that began before id, newest first. It returns false after a timeout.
-func (p *pipeline) searchPredecessors(ctx context.Context, id model.TraceID, search *rules.RelatedSearch) bool {
+// searchPredecessors offers each search the buffered traces that began before its own, newest first. It returns those that a
+// timeout or maxListedTraceCount has left unfinished.
+func (p *pipeline) searchPredecessors(ctx context.Context, searches ...*rules.RelatedSearch) (unfinished []*rules.RelatedSearch) {
 	ctx, cancel := context.WithTimeout(ctx, predecessorSearchTimeout)
 	defer cancel()
 	select {
 	case predecessorSearchSemaphore <- struct{}{}:
 		defer func() { <-predecessorSearchSemaphore }()
 	case <-ctx.Done():
-		return false
+		return searches
 	}
 	for _, start := range []ring.ScanPosition{ring.ScanRecent, ring.ScanAll} {
-		for _, candidate := range slices.Backward(p.listEarlierTraces(ctx, start, id)) {
-			if p.runLocked(func() { search.AddCandidate(candidate, p.ForEachHeldSpan) }); !search.NeedsCandidates() {
-				return true
-			} else if ctx.Err() != nil {
-				return false
+		waiting, group := map[model.TraceID][]*rules.RelatedSearch{}, rules.SearchGroup{}
+		for _, search := range searches {
+			if search.NeedsCandidates() {
+				waiting[search.GetTraceID()] = append(waiting[search.GetTraceID()], search)
 			}
 		}
+		ids, isTruncated := p.listEarlierTraces(ctx, start, slices.Collect(maps.Keys(waiting)))
+		for index := len(ids) - 1; index >= 0 && ctx.Err() == nil; index-- {
+			if len(group) > 0 {
+				p.runLocked(func() { group.AddCandidate(ids[index], p.ForEachHeldSpan) })
+			}
+			for _, search := range waiting[ids[index]] {
+				group.AddSearch(search)
+			}
+			delete(waiting, ids[index])
+		}
+		unfinished = slices.DeleteFunc(slices.Clone(searches), func(search *rules.RelatedSearch) bool {
+			return !search.NeedsCandidates() || ctx.Err() == nil && (!isTruncated || waiting[search.GetTraceID()] == nil)
+		})
 	}
-	return ctx.Err() == nil
+	return unfinished
 }
 
-// listEarlierTraces returns the latest traces between position and id, oldest first, or none if it does not reach id.
-func (p *pipeline) listEarlierTraces(ctx context.Context, position ring.ScanPosition, id model.TraceID) (ids []model.TraceID) {
-	var isFound, isDone bool
-	addTrace := func(candidate model.TraceID) {
-		if isFound = isFound || candidate == id; isFound {
+// listEarlierTraces returns the traces from position up to the last of origins that it reaches, oldest first. At most
+// maxPredecessorDistance precede the first one. isTruncated says that the scan has ended before the other origins.
+func (p *pipeline) listEarlierTraces(ctx context.Context, position ring.ScanPosition, origins []model.TraceID) (ids []model.TraceID, isTruncated bool) {
+	unreached := map[model.TraceID]bool{}
+	for _, id := range origins {
+		unreached[id] = true
+	}
+	reachedLength := 0
+	addTrace := func(id model.TraceID) {
+		if reachedLength == 0 && (unreached[id] || len(ids) == 2*maxPredecessorDistance) {
+			ids = slices.Delete(ids, 0, max(len(ids)-maxPredecessorDistance, 0))
+		}
+		if len(ids) == maxListedTraceCount {
 			return
 		}
-		if ids = append(ids, candidate); len(ids) == 2*maxPredecessorDistance {
-			ids = slices.Delete(ids, 0, maxPredecessorDistance)
+		if ids = append(ids, id); unreached[id] {
+			delete(unreached, id)
+			reachedLength = len(ids)
 		}
 	}
-	for !isFound {
-		if isDone || ctx.Err() != nil {
-			return nil
-		}
+	for isDone := false; !isDone && len(unreached) > 0 && len(ids) < maxListedTraceCount && ctx.Err() == nil; {
 		p.runLocked(func() { position, isDone = p.ScanTraces(position, addTrace) })
 	}
-	return ids[max(len(ids)-maxPredecessorDistance, 0):]
+	return ids[:reachedLength], len(ids) == maxListedTraceCount
 }

@@ -124,3 +124,27 @@ func TestLastRequestsOfARuleIncludeRequestsBeforeARestart(t *testing.T) {
 		require.Equal(t, isExpected, strings.Contains(string(logged), otlptest.NewTraceID(number).String()), "number=%d", number)
 	}
 }
+
+func TestBurstOfRuleMatchesAfterARestartFindsEveryEarlierRequest(t *testing.T) {
+	const operationCount = 200
+	config := newConfig(t)
+	config.RulesPath = filepath.Join(t.TempDir(), "rules.yaml")
+	require.NoError(t, os.WriteFile(config.RulesPath, []byte("rules: [{name: r, error: true, related: {last_requests: 2}}]"), 0o600))
+	a := startAgent(t, config)
+	for number := 0; number < operationCount; number += 2 { // Every other operation has one earlier request.
+		ingestStockSpan(t, a, otlptest.NewSpan(1+number, fmt.Sprint("operation-", number)))
+	}
+	require.NoError(t, a.Close())
+	a = startAgent(t, config)
+	spans := make([]receiver.Span, operationCount)
+	for number := range spans {
+		span := newFailedSpan(1000 + number)
+		span.Name = fmt.Sprint("operation-", number)
+		spans[number] = receiver.Span{Data: otlptest.Marshal(span), Input: model.InputStock}
+		require.NoError(t, otlp.ValidateSpan(spans[number].Data, &spans[number].Fields))
+	}
+	require.NoError(t, otlpSink{a}.AddSpans(otlptest.NewSource("stock"), spans))
+	require.Zero(t, a.pipeline.evaluator.GetDrops())
+	testutil.WaitUntil(t, "the earlier requests are triggered", func() bool { return a.dispatcher.GetPendingCount() == operationCount*3/2 })
+	require.Zero(t, a.pipeline.evaluator.GetDrops())
+}

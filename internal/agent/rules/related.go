@@ -119,7 +119,7 @@ func (search *RelatedSearch) MarkHistoriesIncomplete() {
 	}
 }
 
-// NeedsCandidates reports whether earlier requests may be missing that only AddCandidate can add.
+// NeedsCandidates reports whether earlier requests may be missing that only SearchGroup.AddCandidate can add.
 func (search *RelatedSearch) NeedsCandidates() bool {
 	for _, isComplete := range search.isHistoryComplete {
 		if !isComplete {
@@ -129,12 +129,29 @@ func (search *RelatedSearch) NeedsCandidates() bool {
 	return false
 }
 
-// AddCandidate adds the trace id, which began before the search's trace, if their entry spans share an operation.
-func (search *RelatedSearch) AddCandidate(id model.TraceID, forEachSpan SpanReader) {
+// SearchGroup holds searches by operation, so that one read of a candidate serves them all.
+type SearchGroup map[uint64][]*RelatedSearch
+
+// AddSearch makes search receive the next candidates, until it needs no more.
+func (group SearchGroup) AddSearch(search *RelatedSearch) {
+	for operation := range search.isHistoryComplete {
+		group[operation] = append(group[operation], search)
+	}
+}
+
+// AddCandidate adds the trace id, which began before the traces of the searches, to each whose entry spans share an operation with it.
+func (group SearchGroup) AddCandidate(id model.TraceID, forEachSpan SpanReader) {
 	var view spanView
 	view.visitTrace(id, forEachSpan, func() {
-		if _, found := search.isHistoryComplete[view.getOperationHash()]; found && (search.acceptsAnySpan || view.fields.IsEntry()) {
-			search.addTraces(slices.Values([]model.TraceID{id}), &search.remaining.LastRequests)
+		operation := view.getOperationHash()
+		group[operation] = slices.DeleteFunc(group[operation], func(search *RelatedSearch) bool {
+			if search.acceptsAnySpan || view.fields.IsEntry() {
+				search.addTraces(slices.Values([]model.TraceID{id}), &search.remaining.LastRequests)
+			}
+			return !search.NeedsCandidates()
+		})
+		if len(group[operation]) == 0 {
+			delete(group, operation)
 		}
 	})
 }
