@@ -11,4 +11,4 @@
 - **Remains:** A released plug-in has the bug until it is replaced.
 - **Failed attempt:** Found by a model that tested the fix and wrote none of the code.
   A timeout of the first probe counted as a collector, so a paused agent got copies. It now leaves the peer unknown
-  (`TestProbeTimeoutSendsNoStockCopy`). A closed connection still counts as a collector, because a TLS server closes it.
+  (`TestProbeTimeoutSendsNoStockCopy`).

@@ -8,3 +8,6 @@
 - **Test:** `TestReplacedGlobalPropagatorRecordsEachCallOnce`.
 - **Cost:** One type check for each Python injection or extraction, and for each Node.js span; not measured.
 - **Remains:** No client sees an injection by a propagator that is not the global one, unless its span is of kind client or producer.
+- **Failed attempt (A34):** Found by a model that tested the clients' fixes and wrote none of the code. Python's inner wrapper recognized the outer one by its carrier, so a
+  propagator between them that copied the headers gave two calls and `call_unresolved`. A context variable now marks the outer injection, and the test
+  has that case.

@@ -100,7 +100,7 @@ func TestReplacedGlobalPropagatorRecordsEachCallOnce(t *testing.T) {
 		agent := startMockAgent(t)
 		driver := l.startDriver(t, agent)
 		driver.waitForToken(t, agent)
-		for _, name := range []string{"extend", "replace"} { // Only Python can extend the global propagator.
+		for _, name := range []string{"extend", "copy", "replace"} { // Only Python can extend the global propagator.
 			driver.runCommand(t, command{Op: "replace_propagator", Name: name})
 			driver.runCommand(t, command{Op: "start", Span: "a", Kind: kindServer})
 			actual := driver.runCommand(t, command{Op: "inject", Span: "a"})["tracestate"]

@@ -13,13 +13,15 @@ const CONNECT_TIMEOUT_MS = 8000; // About as long as a stock exporter retries.
 const CONNECT_INTERVAL_MS = 150;
 const PROBE_TIMEOUT_MS = 2000;
 const PROBE_INTERVAL_MS = 5000;
+// A paused or killed agent leaves a probe unanswered, but so does a TLS server, each time.
+const MAX_UNANSWERED_PROBES = 4;
 // HTTP/2: the preface, SETTINGS, and HEADERS that end the stream.
 const IDENTIFY_REQUEST =
   'PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n' +
   '\0\0\0\x04\0\0\0\0\0' +
   '\0\0\x39\x01\x05\0\0\0\x01\x83\x86\x04\x17/retrace.Agent/Identify\x01\x09localhost\x0f\x10\x10application/grpc';
 const FRAME_HEADER_BYTES = 9;
-const DATA_FRAME = 0;
+const [DATA_FRAME, RST_STREAM_FRAME] = [0, 3];
 const [EXPORT_SUCCESS, EXPORT_FAILURE] = [0, 1];
 
 /** @param {import('node:net').Socket} socket */
@@ -29,7 +31,7 @@ async function identifyAgent(socket) {
   for await (const chunk of socket) {
     frames = Buffer.concat([frames, chunk]);
     while (frames.length >= FRAME_HEADER_BYTES) {
-      if (frames[0] !== 0) return false; // It is no HTTP/2.
+      if (frames[0] !== 0 || frames[3] === RST_STREAM_FRAME) return false; // It is no HTTP/2, or refuses the request.
       const frameBytes = FRAME_HEADER_BYTES + frames.readUInt16BE(1);
       if (frames.length < frameBytes) break;
       const endsStream = frames[8] !== 0 && (frames.readUInt8(4) & 1) !== 0;
@@ -37,15 +39,16 @@ async function identifyAgent(socket) {
       frames = frames.subarray(frameBytes);
     }
   }
-  return false;
+  throw new Error('the peer closed the connection');
 }
 
 class Endpoint {
   #agent;
   #address;
   #isGrpc;
-  /** @type {boolean | undefined} Undefined until the endpoint has answered or closed a probe. */
+  /** @type {boolean | undefined} Undefined until an answer, or MAX_UNANSWERED_PROBES. */
   #isAgent;
+  #unansweredCount = 0;
   #nextProbeTime = 0;
 
   /**
@@ -82,14 +85,14 @@ class Endpoint {
     socket.on('error', () => {}).setTimeout(PROBE_TIMEOUT_MS, () => socket.destroy(new Error(`no response in ${PROBE_TIMEOUT_MS} ms`)));
     await once(socket, 'connect');
     let isAgent = Boolean(this.#isAgent);
-    let hasTimedOut = false; // The peer may be a paused agent.
-    socket.once('timeout', () => (hasTimedOut = true));
+    let isAnswered = false;
     try {
       isAgent = !this.#isGrpc || (await identifyAgent(socket));
+      isAnswered = true;
       if (isAgent && this.#agent.grpcPort === undefined) await this.#agent.fetchSettings(true);
     } finally {
       socket.destroy();
-      if (!hasTimedOut || this.#isAgent !== undefined) {
+      if (isAnswered || this.#isAgent !== undefined || ++this.#unansweredCount >= MAX_UNANSWERED_PROBES) {
         [this.#isAgent, this.#nextProbeTime] = [isAgent, performance.now() + PROBE_INTERVAL_MS];
       }
     }

@@ -11,6 +11,8 @@ const { VisitProcessor } = require('./visits');
 
 /** @import { NodeSDK, tracing } from '@opentelemetry/sdk-node' */
 
+// Marks a provider or propagator for every copy of this package in the process.
+const ATTACHED_KEY = Symbol.for('retrace.attached');
 const IDLE_PROCESSOR = { onStart() {}, onEnd() {}, async forceFlush() {}, async shutdown() {} };
 
 /** @param {string} name */
@@ -56,6 +58,8 @@ function attachPlugin(sdk, config) {
   const stockProcessors = provider?._activeSpanProcessor?._spanProcessors;
   const globals = Reflect.get(globalThis, Symbol.for('opentelemetry.js.api.1'));
   if (!tracerOptions?.sampler || !stockProcessors || !globals) throw new Error('the SDK has registered no known tracer provider');
+  if (provider[ATTACHED_KEY]) return;
+  provider[ATTACHED_KEY] = true;
 
   const agent = new AgentClient(config);
   const exporter = new Exporter(agent, config.maxQueueSize);
@@ -67,7 +71,9 @@ function attachPlugin(sdk, config) {
   tracerOptions.sampler = createRecordingSampler(tracerOptions.sampler);
   for (const tracer of provider._tracers.values()) tracer._sampler = tracerOptions.sampler;
   const wrapPropagator = () => {
-    if (!(globals.propagation instanceof BreadcrumbPropagator)) globals.propagation &&= new BreadcrumbPropagator(globals.propagation, processor, agent);
+    if (!globals.propagation || globals.propagation[ATTACHED_KEY]) return;
+    globals.propagation = new BreadcrumbPropagator(globals.propagation, processor, agent);
+    globals.propagation[ATTACHED_KEY] = true;
   };
   wrapPropagator();
   // The API has no hook for a service that replaces the global propagator.

@@ -11,6 +11,8 @@ from retrace_otel._agent import FLUSH_TIMEOUT_S, REQUEST_ERRORS, Agent, AgentCon
 from retrace_otel._exporter import EXPORT_INTERVAL_S, SETTINGS_INTERVAL_S
 
 _CONNECT_TIMEOUT_S = 8.0  # About as long as a stock exporter retries.
+# A paused or killed agent leaves a probe unanswered, but so does a TLS server, each time.
+_MAX_UNANSWERED_PROBES = 4
 _LOOPBACK_HOSTS = {"localhost", "127.0.0.1", "::1"}
 _IDENTIFY_REQUEST = (  # HTTP/2: the preface, SETTINGS, and HEADERS that end the stream.
     b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
@@ -18,7 +20,7 @@ _IDENTIFY_REQUEST = (  # HTTP/2: the preface, SETTINGS, and HEADERS that end the
     b"\0\0\x39\1\5\0\0\0\1\x83\x86\4\x17/retrace.Agent/Identify\1\x09localhost\x0f\x10\x10application/grpc"
 )
 _FRAME_HEADER_BYTES = 9
-_DATA_FRAME = 0
+_DATA_FRAME, _RST_STREAM_FRAME = 0, 3
 
 
 def filter_duplicates(processor: object, agent: Agent) -> None:
@@ -39,7 +41,8 @@ class _Endpoint:
         self._agent = agent
         self._address = address
         self._is_grpc = is_grpc
-        self._is_agent: bool | None = None  # None until the endpoint has answered or closed a probe.
+        self._is_agent: bool | None = None  # None until an answer, or _MAX_UNANSWERED_PROBES.
+        self._unanswered_count = 0
         self._next_probe_time = 0.0
 
     def intercept_export(self) -> SpanExportResult | None:
@@ -68,11 +71,11 @@ class _Endpoint:
         try:
             with connection:
                 self._is_agent = not self._is_grpc or _identify_agent(connection)
-        except ConnectionError:  # A TLS server resets the connection.
-            self._is_agent = bool(self._is_agent)
-        except OSError:  # A timeout: the peer may be a paused agent.
-            if self._is_agent is None:
+        except OSError:
+            self._unanswered_count += 1
+            if self._is_agent is None and self._unanswered_count < _MAX_UNANSWERED_PROBES:
                 return False
+            self._is_agent = bool(self._is_agent)
         if self._is_agent and self._agent.grpc_port is None:
             with closing(AgentConnection(self._agent)) as settings_connection, suppress(*REQUEST_ERRORS):
                 settings_connection.fetch_settings()
@@ -83,8 +86,10 @@ class _Endpoint:
 def _identify_agent(connection: socket.socket) -> bool:
     connection.sendall(_IDENTIFY_REQUEST)
     with connection.makefile("rb") as response:
-        while len(header := response.read(_FRAME_HEADER_BYTES)) == _FRAME_HEADER_BYTES and not header[0]:
+        while len(header := response.read(_FRAME_HEADER_BYTES)) == _FRAME_HEADER_BYTES:
+            if header[0] or header[3] == _RST_STREAM_FRAME:  # It is no HTTP/2, or refuses the request.
+                return False
             payload = response.read(int.from_bytes(header[:3], "big"))
             if header[3] == _DATA_FRAME or (header[8] and header[4] & 1):  # The message, or the end of the stream.
                 return payload.endswith(b"retrace-agent")
-    return False
+    raise ConnectionError("the peer closed the connection")

@@ -3,6 +3,7 @@
 import re
 from collections.abc import Mapping, MutableMapping
 from contextlib import suppress
+from contextvars import ContextVar
 from typing import Any
 
 from opentelemetry import trace
@@ -19,10 +20,8 @@ _MAX_HEADER_LENGTH = 512
 _UNSAMPLED_SUFFIX = ":u"
 _KEPT_SUFFIX = ":k"
 _MEMBER_PATTERN = re.compile(rf"(?:^|,)\s*{TRACE_STATE_KEY}=([!-+\--~]{{0,256}})[^,]*")
-
-
-class _DelegateHeaders(dict[str, Any]):
-    """The carrier of an injection that a BreadcrumbPropagator records."""
+# True while the delegate of a BreadcrumbPropagator injects.
+_is_delegating = ContextVar("retrace_is_delegating", default=False)
 
 
 class _TraceStateOverride(Getter[Any]):
@@ -48,11 +47,15 @@ class BreadcrumbPropagator(TextMapPropagator):
         return self._delegate.fields | {"tracestate"}
 
     def inject(self, carrier: Any, context: Context | None = None, setter: Setter[Any] = default_setter) -> None:
-        if type(carrier) is _DelegateHeaders:  # The service has made this propagator a part of its global one.
+        if _is_delegating.get():  # The service has made this propagator a part of its global one.
             self._delegate.inject(carrier, context, setter)
             return
-        headers = _DelegateHeaders()  # Some setters append, so each header is set only once.
-        self._delegate.inject(headers, context)
+        headers: dict[str, Any] = {}  # Some setters append, so each header is set only once.
+        reset_token = _is_delegating.set(True)
+        try:
+            self._delegate.inject(headers, context)
+        finally:
+            _is_delegating.reset(reset_token)
         span = trace.get_current_span(context)
         span_context = span.get_span_context()
         other_members = headers["tracestate"] = _remove_member(headers.get("tracestate", ""))

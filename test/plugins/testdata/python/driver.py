@@ -12,7 +12,7 @@ from types import MappingProxyType
 from opentelemetry import propagate, trace
 from opentelemetry.context import Context
 from opentelemetry.propagators.composite import CompositePropagator
-from opentelemetry.propagators.textmap import default_getter
+from opentelemetry.propagators.textmap import default_getter, default_setter
 from opentelemetry.trace import Link, SpanKind
 from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
 
@@ -34,6 +34,13 @@ def get_parent(command):
 class ReadOnlyDict(dict):
     def __setitem__(self, key, value):
         raise TypeError("read-only")
+
+
+class CopyingPropagator(CompositePropagator):
+    def inject(self, carrier, context=None, setter=default_setter):
+        super().inject(headers := {}, context)
+        for key, value in headers.items():
+            setter.set(carrier, key, value)
 
 
 def start_span(command):
@@ -125,8 +132,9 @@ def run_command(command):
             child.start()
             child.join()
         case "replace_propagator":
-            parts = [propagate.get_global_textmap() if command["name"] == "extend" else TraceContextTextMapPropagator()]
-            propagate.set_global_textmap(CompositePropagator(parts))
+            part = TraceContextTextMapPropagator() if command["name"] == "replace" else propagate.get_global_textmap()
+            propagator_type = CopyingPropagator if command["name"] == "copy" else CompositePropagator
+            propagate.set_global_textmap(propagator_type([part]))
         case "patch_with_gevent":
             import_module("gevent.monkey").patch_all(ssl=False)
         case "receive":

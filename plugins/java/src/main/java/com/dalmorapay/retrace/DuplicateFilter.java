@@ -4,13 +4,11 @@ import io.opentelemetry.sdk.common.CompletableResultCode;
 import io.opentelemetry.sdk.trace.data.SpanData;
 import io.opentelemetry.sdk.trace.export.SpanExporter;
 import java.io.DataInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
-import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
@@ -18,6 +16,8 @@ import java.util.Collection;
 /** Discards the spans of a stock OTLP exporter while it would send the agent uncounted copies. */
 final class DuplicateFilter implements SpanExporter {
   private static final int CONNECT_TIMEOUT_MILLIS = 8000; // About as long as the exporter retries.
+  // A paused or killed agent leaves a probe unanswered, but so does a TLS server, each time.
+  private static final int MAX_UNANSWERED_PROBES = 4;
   // HTTP/2: the preface, SETTINGS, and HEADERS that end the stream.
   private static final String IDENTIFY_REQUEST =
       "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
@@ -25,12 +25,14 @@ final class DuplicateFilter implements SpanExporter {
           + "\0\0\71\1\5\0\0\0\1\203\206\4\27/retrace.Agent/Identify\1\tlocalhost"
           + "\17\20\20application/grpc";
   private static final int DATA_FRAME = 0;
+  private static final int RST_STREAM_FRAME = 3;
 
   private final SpanExporter delegate;
   private final URI endpoint;
   private final boolean isGrpc;
   private final Agent agent;
-  private Boolean isAgent; // Null until the endpoint has answered or closed a probe.
+  private Boolean isAgent; // Null until an answer, or MAX_UNANSWERED_PROBES.
+  private int unansweredCount;
   private long nextProbeMillis;
 
   private DuplicateFilter(SpanExporter delegate, URI endpoint, boolean isGrpc, Agent agent) {
@@ -80,24 +82,23 @@ final class DuplicateFilter implements SpanExporter {
         : delegate.export(spans);
   }
 
-  /** Reports whether the endpoint answered. If it did not, isAgent keeps its previous value. */
+  /** Reports whether the endpoint is reachable and known. With no answer, isAgent is kept. */
   private boolean probePeer() {
-    boolean wasUnknown = isAgent == null;
     try (Socket socket = openSocket();
         AgentConnection connection = new AgentConnection(agent)) {
-      isAgent = Boolean.TRUE.equals(isAgent);
+      try {
+        isAgent = !isGrpc || identifyAgent(socket);
+      } catch (IOException e) {
+        if (isAgent == null && ++unansweredCount < MAX_UNANSWERED_PROBES) {
+          return false;
+        }
+        isAgent = Boolean.TRUE.equals(isAgent);
+      }
       nextProbeMillis = Exporter.readClockMillis() + Exporter.SETTINGS_INTERVAL_MILLIS;
-      isAgent = !isGrpc || identifyAgent(socket);
       if (isAgent && agent.grpcPort == null) {
         connection.fetchSettings();
       }
       return true;
-    } catch (SocketTimeoutException e) {
-      if (wasUnknown) { // The peer may be a paused agent.
-        isAgent = null;
-        nextProbeMillis = 0;
-      }
-      return false;
     } catch (IOException e) {
       return false;
     }
@@ -124,21 +125,17 @@ final class DuplicateFilter implements SpanExporter {
   private static boolean identifyAgent(Socket socket) throws IOException {
     socket.getOutputStream().write(IDENTIFY_REQUEST.getBytes(StandardCharsets.ISO_8859_1));
     DataInputStream frames = new DataInputStream(socket.getInputStream());
-    try {
-      while (frames.read() == 0) { // The first byte of a frame's length.
-        byte[] payload = new byte[frames.readUnsignedShort()];
-        int type = frames.readByte();
-        int flags = frames.readByte();
-        boolean endsStream = frames.readInt() != 0 && (flags & 1) != 0;
-        frames.readFully(payload);
-        if (type == DATA_FRAME || endsStream) {
-          return new String(payload, StandardCharsets.ISO_8859_1).endsWith("retrace-agent");
-        }
+    while (frames.readByte() == 0) { // The first byte of a frame's length.
+      byte[] payload = new byte[frames.readUnsignedShort()];
+      int type = frames.readByte();
+      int flags = frames.readByte();
+      boolean endsStream = frames.readInt() != 0 && (flags & 1) != 0;
+      frames.readFully(payload);
+      if (type == DATA_FRAME || type == RST_STREAM_FRAME || endsStream) {
+        return new String(payload, StandardCharsets.ISO_8859_1).endsWith("retrace-agent");
       }
-      return false;
-    } catch (EOFException e) {
-      return false;
     }
+    return false;
   }
 
   @Override
