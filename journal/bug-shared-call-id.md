@@ -15,3 +15,6 @@
 - **Failed attempt:** Found by a model that tested the fix and wrote none of the code. A new ID for every Go injection gave `call_unresolved` if the
   base of `retracehttp` injected again. Until it is finished, a tracked call now keeps its ID, or stays external, in the carrier that has it
   (`TestTrackedCallKeepsItsIDUntilItIsFinished`, `TestExternalTrackedCallStaysExternalUntilItIsFinished`).
+  The same base below stock `otelhttp` (A35) still gave `call_unresolved`. An open client span of that instrumentation is one request, so it now keeps
+  its ID in the carrier that has it (`TestInjectionBelowStockOtelHTTPKeepsTheCall`). A base that sends such a request twice makes one call, whether or
+  not it injects again.

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dalmora-pay/retrace/internal/otlp"
-	"github.com/dalmora-pay/retrace/internal/shmqueue"
 )
 
 // Protobuf tags of opentelemetry-proto 1.x, trace/v1/trace.proto. A link shares the first three with a span.
@@ -62,7 +61,7 @@ type spanBuilder struct {
 	events                messageList
 	links                 messageList
 
-	scope           *shmqueue.Scope
+	tracer          *tracer
 	localParent     *span
 	parentID        trace.SpanID
 	hasRemoteParent bool

@@ -113,3 +113,21 @@ func TestSecondLayerBelowATrackedCallKeepsItDirect(t *testing.T) {
 	require.NoError(t, sendRequest(t.Context(), retracehttp.NewTransport(caller.Provider, base), server))
 	checkMatchedCall(t, caller, callee, newDirectCall(callee))
 }
+
+type injectingTransport struct {
+	http.RoundTripper
+	propagator propagation.TextMapPropagator
+}
+
+func (t injectingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	t.propagator.Inject(request.Context(), propagation.HeaderCarrier(request.Header))
+	return t.RoundTripper.RoundTrip(request)
+}
+
+func TestInjectionBelowStockOtelHTTPKeepsTheCall(t *testing.T) {
+	caller, callee := startHost(t, "caller"), startHost(t, "callee")
+	server := callee.serveHTTP(t, respondEmpty)
+	base := injectingTransport{server.Client().Transport, caller.Propagator()}
+	require.NoError(t, sendRequest(t.Context(), otelhttp.NewTransport(base, caller.getStockOptions()...), server))
+	callee.checkVisits(t, model.Visit{CallID: caller.checkCalls(t, model.Call{})[0].ID, Caller: caller.GetHost()})
+}

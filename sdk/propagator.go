@@ -187,9 +187,13 @@ func (s *span) markInjected(readsAddress bool) Route {
 // resolveOverwrittenCall handles a second layer of instrumentation, which overwrites the breadcrumb that the parent of
 // local has injected into carrier. If that is the breadcrumb of tracked, it returns its ID once, because Finish describes the
 // request. Otherwise it returns zero, and records an empty visit for the earlier call, which was probably never sent. The new
-// call has its own ID, so a callee of the earlier one does not stand for it.
+// call has its own ID, so a callee of the earlier one does not stand for it. If the base of a stock otelhttp transport
+// injects local again, it returns the ID in carrier.
 func (p *propagator) resolveOverwrittenCall(local *span, tracked *Call, carrier propagation.TextMapCarrier) CallID {
 	injected, parent := extractSpanContext(carrier), local.getLocalParent()
+	if tracked == nil && injected.SpanID() == local.id && local.isOpenHTTPRequest() {
+		return p.provider.readVisit(injected).CallID
+	}
 	if parent == nil || injected.SpanID() != parent.id {
 		return 0
 	}
@@ -205,6 +209,12 @@ func (p *propagator) resolveOverwrittenCall(local *span, tracked *Call, carrier 
 		visit.End()
 	}
 	return 0
+}
+
+// isOpenHTTPRequest reports whether s is a client span of otelhttp that has not ended.
+func (s *span) isOpenHTTPRequest() (isRequest bool) {
+	s.updateBuilder(func(b *spanBuilder) { isRequest = b.kind == trace.SpanKindClient && b.tracer.isOtelHTTP })
+	return isRequest
 }
 
 func extractSpanContext(carrier propagation.TextMapCarrier) trace.SpanContext {

@@ -177,7 +177,7 @@ func (s *span) writeSpan(endTime time.Time) {
 		s.visit.RecordCall(call)
 	}
 	encoded := builder.finishSpan(endUnixNano)
-	s.visit.writeScopedSpan(builder.scope, encoded)
+	s.visit.writeScopedSpan(&builder.tracer.scope, encoded)
 	s.visit.release()
 	if cap(encoded) <= maxPooledBuilderBytes {
 		s.visit.provider.builders.Put(builder)

@@ -22,6 +22,8 @@ import (
 // defaultScopeName is what the OpenTelemetry SDK uses for an empty tracer name.
 const defaultScopeName = "go.opentelemetry.io/otel/sdk/tracer"
 
+const otelHTTPScopeName = "go.opentelemetry.io/contrib/instrumentation/net/http/otelhttp"
+
 // sharedVisit is the visit of a span and its local descendants. It ends with the last of them.
 type sharedVisit struct {
 	Visit
@@ -103,6 +105,8 @@ type tracer struct {
 	embedded.Tracer
 	provider *Provider
 	scope    shmqueue.Scope
+	// isOtelHTTP says that each of its client spans is one request.
+	isOtelHTTP bool
 }
 
 // Tracer implements trace.TracerProvider.
@@ -126,7 +130,7 @@ func (p *Provider) Tracer(name string, options ...trace.TracerOption) trace.Trac
 
 func (p *Provider) createTracer(scope instrumentation.Scope) *tracer {
 	scope.Attributes = attribute.NewSet(limitValues(scope.Attributes.ToSlice(), p.config.limits.AttributeValueDepthLimit, unlimited)...)
-	return &tracer{provider: p, scope: p.client.RegisterScope(encodeScope(scope))}
+	return &tracer{provider: p, scope: p.client.RegisterScope(encodeScope(scope)), isOtelHTTP: scope.Name == otelHTTPScopeName}
 }
 
 // Start makes two allocations: the context, and the span with, for the first span of a visit, the visit.
@@ -142,7 +146,7 @@ func (t *tracer) Start(ctx context.Context, name string, options ...trace.SpanSt
 	s, parentID, hasRemoteParent := t.provider.allocateSpan(ctx, name, options, config.NewRoot(), kind)
 	binary.LittleEndian.PutUint64(s.id[:], generateID())
 	s.builder = t.provider.builders.Get().(*spanBuilder)
-	s.builder.scope, s.builder.parentID, s.builder.hasRemoteParent = &t.scope, parentID, hasRemoteParent
+	s.builder.tracer, s.builder.parentID, s.builder.hasRemoteParent = t, parentID, hasRemoteParent
 	s.builder.localParent, _ = trace.SpanFromContext(ctx).(*span)
 	startUnixNano := s.builder.clock.getStartUnixNano()
 	if timestamp := config.Timestamp(); !timestamp.IsZero() {
