@@ -8,9 +8,12 @@
 
 **Fix.** A span of 64 KiB or more is queued after one attempt, and its resend makes the others outside those slots. A smaller span keeps its
 attempts, because otherwise a short overload would list every trace as refused. They follow the rest of its request, outside the slots, for up to
-16 traces of a shard, and end after the third if the destination accepts other spans.
+16 traces of a shard, and end after the third if the destination accepts other spans, all at their first attempt.
 
 **Test.** `TestOversizedSpanIsQueuedWithoutRetriesThatDelayOtherTraces`, `TestSmallSpanThatIsAlwaysRefusedDelaysNoOtherTrace`.
 
 **Cost.** In an overload, a trace with such a span is listed for at least 5 s, and its other spans are sent twice. An overloaded destination
 gets the retries of up to 16 more requests from each shard.
+
+**Further cases,** found by a model that tested this fix and wrote none of the code. A trace with HTTP 400 held a slot through two backoffs (A36). Its
+three attempts now have none (`TestInvalidTracesGetNoBackoff`). A trace with HTTP 500 keeps them, about 0.2 s, because that error may be temporary.

@@ -40,8 +40,8 @@ type delivery struct {
 	postponedSlots *semaphore.Weighted
 	postponed      []request
 	postponedIDs   []model.TraceID
-	// acceptedCountAtPostponement is Exporter.acceptedRequestCount at the first postponement.
-	acceptedCountAtPostponement uint64
+	// Exporter.acceptedRequestCount and recoveredRequestCount at the first postponement.
+	acceptedCountAtPostponement, recoveredCountAtPostponement uint64
 
 	refusals        catalog.Refusals
 	refusedCounts   map[model.TraceID]int // Of requests.
@@ -62,7 +62,9 @@ func (d *delivery) deliverRequest(ctx context.Context, r request) error {
 		}
 		err := d.sendRequest(ctx, r)
 		if err == nil {
-			d.hasAcceptedSpan = true
+			if d.hasAcceptedSpan = true; attemptIndex > 0 {
+				d.recoveredRequestCount.Add(1)
+			}
 			break
 		}
 		if d.hasFailed = true; ctx.Err() != nil {
@@ -91,6 +93,9 @@ func (d *delivery) deliverRequest(ctx context.Context, r request) error {
 			d.recordRefusal(r.parts[0], err)
 			break
 		}
+		if isRefusal && errors.Is(err, otlpclient.ErrRejected) {
+			continue // A backoff cannot make the request valid, and would delay other traces.
+		}
 		if !wait.Sleep(ctx, otlpclient.GetRetryDelay(err, attemptIndex)) {
 			return ctx.Err()
 		}
@@ -111,7 +116,7 @@ func (d *delivery) postponeRequest(r request) bool {
 		d.postponedIDs = append(d.postponedIDs, id)
 	}
 	if d.postponed = append(d.postponed, r); len(d.postponed) == 1 {
-		d.acceptedCountAtPostponement = d.acceptedRequestCount.Load()
+		d.acceptedCountAtPostponement, d.recoveredCountAtPostponement = d.acceptedRequestCount.Load(), d.recoveredRequestCount.Load()
 	}
 	return true
 }
@@ -140,8 +145,8 @@ func (d *delivery) getAttemptLimit(r request, cause error) int {
 		return 1
 	case errors.Is(cause, otlpclient.ErrExhausted) && len(r.data) >= largeSpanBytes && !d.isResend:
 		return 1 // The trace is queued, and its resend makes the further attempts.
-	case len(d.postponed) > 0 && d.acceptedRequestCount.Load() > d.acceptedCountAtPostponement:
-		return refusalAttemptCount // The destination accepts other spans, so it is not overloaded.
+	case len(d.postponed) > 0 && d.acceptedRequestCount.Load() > d.acceptedCountAtPostponement && d.recoveredRequestCount.Load() == d.recoveredCountAtPostponement:
+		return refusalAttemptCount // The destination accepts other spans at their first attempt, so it is not overloaded.
 	case errors.Is(cause, otlpclient.ErrExhausted):
 		return exhaustionAttemptCount
 	}

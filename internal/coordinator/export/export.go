@@ -71,6 +71,8 @@ type Exporter struct {
 	readSlots *semaphore.Weighted
 
 	acceptedRequestCount atomic.Uint64 // Of requests with spans.
+	// recoveredRequestCount counts the requests that failed and were then accepted unchanged. It rises under a rate limit.
+	recoveredRequestCount atomic.Uint64
 
 	failureLog, refusalLog rate.Sometimes
 

@@ -21,8 +21,10 @@ const (
 	maxConcurrency = 16
 	// maxUncommittedCount bounds the requests after an undelivered one, and so what a failover repeats.
 	maxUncommittedCount = 64
-	minCommitInterval   = 100 * time.Millisecond
-	readRetryDelay      = 2 * time.Second
+	// spareCheckpointCount further requests let a shard finish the segment that it reads, and release its read slot.
+	spareCheckpointCount = 16
+	minCommitInterval    = 100 * time.Millisecond
+	readRetryDelay       = 2 * time.Second
 )
 
 var errNotLeading = errors.New("this replica does not lead the shard")
@@ -50,8 +52,8 @@ type pipeline struct {
 // runPipeline returns when the replica no longer leads, ctx ends or the store fails.
 func (s *shardExport) runPipeline(ctx context.Context) error {
 	p := &pipeline{
-		shardExport: s, checkpoints: make(chan checkpoint, maxUncommittedCount), requestEnded: wait.NewSignal(), positionAdvanced: wait.NewSignal(),
-		postponedSlots: semaphore.NewWeighted(maxPostponedTraceCount),
+		shardExport: s, checkpoints: make(chan checkpoint, maxUncommittedCount+spareCheckpointCount),
+		requestEnded: wait.NewSignal(), positionAdvanced: wait.NewSignal(), postponedSlots: semaphore.NewWeighted(maxPostponedTraceCount),
 	}
 	defer p.requests.Wait()
 	group, ctx := errgroup.WithContext(ctx)
@@ -81,6 +83,10 @@ func (p *pipeline) readSegments(ctx context.Context) error {
 		return encoder.addTrace(ctx, revisions, revisions[:trace.ExportedCount], trace.EndPosition)
 	}
 	for flushedPosition := position; ctx.Err() == nil; {
+		if len(p.checkpoints) >= maxUncommittedCount { // A full list of refusals can last, so wait without a read slot.
+			wait.Sleep(ctx, pollInterval)
+			continue
+		}
 		if err := p.readSlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
