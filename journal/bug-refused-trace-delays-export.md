@@ -8,7 +8,7 @@
 
 **Fix.** A span of 64 KiB or more is queued after one attempt, and its resend makes the others outside those slots. A smaller span keeps its
 attempts, because otherwise a short overload would list every trace as refused. They follow the rest of its request, outside the slots, for up to
-16 traces of a shard, and end after the third if the destination accepts other spans, all at their first attempt.
+16 traces of a shard, and end after the third if the destination accepts other spans. Under a rate limit they stay in the slots (D45).
 
 **Test.** `TestOversizedSpanIsQueuedWithoutRetriesThatDelayOtherTraces`, `TestSmallSpanThatIsAlwaysRefusedDelaysNoOtherTrace`.
 

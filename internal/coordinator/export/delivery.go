@@ -27,6 +27,8 @@ const (
 	maxRefusedRequestCount = 8
 	// maxPostponedTraceCount bounds the traces that one shard retries outside its limit on requests in flight.
 	maxPostponedTraceCount = 16
+	// rateLimitPeriod is longer than exhaustionAttemptCount attempts take.
+	rateLimitPeriod = time.Minute
 )
 
 // delivery sends requests one at a time and collects the traces that the destination refuses.
@@ -40,8 +42,8 @@ type delivery struct {
 	postponedSlots *semaphore.Weighted
 	postponed      []request
 	postponedIDs   []model.TraceID
-	// Exporter.acceptedRequestCount and recoveredRequestCount at the first postponement.
-	acceptedCountAtPostponement, recoveredCountAtPostponement uint64
+	// acceptedCountAtPostponement is Exporter.acceptedRequestCount at the first postponement.
+	acceptedCountAtPostponement uint64
 
 	refusals        catalog.Refusals
 	refusedCounts   map[model.TraceID]int // Of requests.
@@ -53,6 +55,7 @@ type delivery struct {
 // A failure of the destination as a whole is retried without limit. So is any failure while the destination also fails an
 // empty request. Otherwise the request is split, so that one bad trace or span costs no other.
 func (d *delivery) deliverRequest(ctx context.Context, r request) error {
+	wasExhausted := false
 	for attemptIndex, refusalCount := 0, 0; ; attemptIndex++ {
 		if !d.waitWhilePaused(ctx) {
 			return ctx.Err()
@@ -62,8 +65,8 @@ func (d *delivery) deliverRequest(ctx context.Context, r request) error {
 		}
 		err := d.sendRequest(ctx, r)
 		if err == nil {
-			if d.hasAcceptedSpan = true; attemptIndex > 0 {
-				d.recoveredRequestCount.Add(1)
+			if d.hasAcceptedSpan = true; wasExhausted {
+				d.rateLimitedAt.Store(new(time.Now()))
 			}
 			break
 		}
@@ -74,10 +77,10 @@ func (d *delivery) deliverRequest(ctx context.Context, r request) error {
 		d.onFailure(err)
 		d.logFailure("export request failed", err)
 		isRefusal := otlpclient.ConcernsRequest(err) && d.waitWhilePaused(ctx) && d.sendRequest(ctx, request{}) == nil
-		if !isRefusal || errors.Is(err, otlpclient.ErrExhausted) {
+		if wasExhausted = errors.Is(err, otlpclient.ErrExhausted); !isRefusal || wasExhausted {
 			d.onOverload()
 		}
-		if isRefusal && errors.Is(err, otlpclient.ErrExhausted) && d.postponeRequest(r) {
+		if isRefusal && wasExhausted && d.postponeRequest(r) {
 			break
 		}
 		if isRefusal && d.canSplit(r, err) {
@@ -104,19 +107,20 @@ func (d *delivery) deliverRequest(ctx context.Context, r request) error {
 }
 
 // postponeRequest reports whether it has left r to deliverPostponed. It does so for a small request of one trace, whose many
-// attempts would delay other traces, and then for the further requests of that trace.
+// attempts would delay other traces, and then for the further requests of that trace. Under a rate limit it postpones no
+// further trace, because more concurrent retries would use up their attempts.
 func (d *delivery) postponeRequest(r request) bool {
 	if d.postponedSlots == nil || len(r.parts) > 1 {
 		return false
 	}
 	if id := r.parts[0].id; !slices.Contains(d.postponedIDs, id) {
-		if len(r.data) >= largeSpanBytes || !d.postponedSlots.TryAcquire(1) {
+		if len(r.data) >= largeSpanBytes || d.isRateLimited() || !d.postponedSlots.TryAcquire(1) {
 			return false
 		}
 		d.postponedIDs = append(d.postponedIDs, id)
 	}
 	if d.postponed = append(d.postponed, r); len(d.postponed) == 1 {
-		d.acceptedCountAtPostponement, d.recoveredCountAtPostponement = d.acceptedRequestCount.Load(), d.recoveredRequestCount.Load()
+		d.acceptedCountAtPostponement = d.acceptedRequestCount.Load()
 	}
 	return true
 }
@@ -145,8 +149,8 @@ func (d *delivery) getAttemptLimit(r request, cause error) int {
 		return 1
 	case errors.Is(cause, otlpclient.ErrExhausted) && len(r.data) >= largeSpanBytes && !d.isResend:
 		return 1 // The trace is queued, and its resend makes the further attempts.
-	case len(d.postponed) > 0 && d.acceptedRequestCount.Load() > d.acceptedCountAtPostponement && d.recoveredRequestCount.Load() == d.recoveredCountAtPostponement:
-		return refusalAttemptCount // The destination accepts other spans at their first attempt, so it is not overloaded.
+	case len(d.postponed) > 0 && d.acceptedRequestCount.Load() > d.acceptedCountAtPostponement && !d.isRateLimited():
+		return refusalAttemptCount // The destination accepts other spans, so it is not overloaded.
 	case errors.Is(cause, otlpclient.ErrExhausted):
 		return exhaustionAttemptCount
 	}
@@ -163,6 +167,12 @@ func (d *delivery) recordRefusal(part tracePart, cause error) {
 		TraceID: part.id, Position: part.position, RefusedAtUnixMicro: time.Now().UnixMicro(),
 		Reason: strings.ToValidUTF8(fmt.Sprintf("%.250s", cause), "?"), IsQueued: !errors.Is(cause, otlpclient.ErrRejected),
 	}}})
+}
+
+// isRateLimited reports whether a retry after otlpclient.ErrExhausted has succeeded recently, which no size limit explains.
+func (e *Exporter) isRateLimited() bool {
+	limitedAt := e.rateLimitedAt.Load()
+	return limitedAt != nil && time.Since(*limitedAt) < rateLimitPeriod
 }
 
 // waitWhilePaused returns false if ctx ends during a pause that the destination has asked this coordinator for.

@@ -71,8 +71,8 @@ type Exporter struct {
 	readSlots *semaphore.Weighted
 
 	acceptedRequestCount atomic.Uint64 // Of requests with spans.
-	// recoveredRequestCount counts the requests that failed and were then accepted unchanged. It rises under a rate limit.
-	recoveredRequestCount atomic.Uint64
+	// rateLimitedAt is when the destination last accepted a request that had got otlpclient.ErrExhausted, or nil.
+	rateLimitedAt atomic.Pointer[time.Time]
 
 	failureLog, refusalLog rate.Sometimes
 

@@ -74,6 +74,8 @@ func TestRateLimitedSpanKeepsItsAttempts(t *testing.T) {
 	require.NoError(t, d.deliverPostponed(t.Context()))
 	require.Empty(t, d.refusals)
 	requireEqual(t, destination.describeSpans(), []string{"other", "limited"})
+	d = delivery{shardExport: s, postponedSlots: semaphore.NewWeighted(1)}
+	require.False(t, d.postponeRequest(request{parts: make([]tracePart, 1)}), "a further trace")
 }
 
 func TestPartlyResentTraceStaysQueuedOnlyUnderARateLimit(t *testing.T) {

@@ -110,7 +110,7 @@ func (s *shardExport) takeDueRefusals(now time.Time) (due catalog.Refusals) {
 }
 
 // resendTrace sends all finished revisions of a trace. If the destination accepts only a part, the trace leaves the
-// queue, because each further attempt would repeat that part. It stays if other failures were temporary meanwhile.
+// queue, because each further attempt would repeat that part. It stays under a rate limit.
 func (s *shardExport) resendTrace(ctx context.Context, refusal catalog.Refusal) error {
 	if ctx.Err() != nil || !slices.Contains(s.source.ListRefusals(), refusal) {
 		return ctx.Err()
@@ -119,7 +119,6 @@ func (s *shardExport) resendTrace(ctx context.Context, refusal catalog.Refusal) 
 	if err != nil {
 		return err
 	}
-	recoveredCount := s.recoveredRequestCount.Load()
 	d := delivery{shardExport: s, onOverload: func() {}, onFailure: func(error) {}, isResend: true}
 	encoder := traceEncoder{exporter: s.Exporter, submit: func(r request) error { return d.deliverRequest(ctx, r) }}
 	if revisions := cutAtLastFinished(stored); len(revisions) > 0 {
@@ -128,7 +127,7 @@ func (s *shardExport) resendTrace(ctx context.Context, refusal catalog.Refusal) 
 		}
 	}
 	if len(d.refusals) > 0 {
-		if d.refusals[0].IsQueued && (!d.hasAcceptedSpan || s.recoveredRequestCount.Load() > recoveredCount) {
+		if d.refusals[0].IsQueued && (!d.hasAcceptedSpan || s.isRateLimited()) {
 			return nil
 		}
 		d.refusals[0].IsQueued = false
