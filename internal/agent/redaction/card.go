@@ -37,9 +37,11 @@ var (
 	trackSuffixPattern = regexp.MustCompile(`^[Dd]\d\d(?:0[1-9]|1[0-2])\d{3}`)
 )
 
-// getCardPrefixExpression returns a regular expression that matches the start of every card number.
+// getCardPrefixExpression returns a regular expression that matches the start of every card number. It sorts the separators,
+// because package regexp merges the common prefixes only of adjacent alternatives, and a pattern.Filter visits each of the others
+// for every new transition.
 func getCardPrefixExpression() string {
-	quoted := strings.ReplaceAll(regexp.QuoteMeta(strings.Join(separators, "\n")), "\n", "|")
+	quoted := strings.ReplaceAll(regexp.QuoteMeta(strings.Join(slices.Sorted(slices.Values(separators)), "\n")), "\n", "|")
 	return fmt.Sprintf(`[2-9]\d{%d}(?:(?i:%s){0,%d}\d){%d}`, prefixDigits-1, quoted, maxSeparatorCount, minCardDigits-prefixDigits)
 }
 
