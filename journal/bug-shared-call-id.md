@@ -18,3 +18,5 @@
   The same base below stock `otelhttp` (A35) still gave `call_unresolved`. An open client span of that instrumentation is one request, so it now keeps
   its ID in the carrier that has it (`TestInjectionBelowStockOtelHTTPKeepsTheCall`). A base that sends such a request twice makes one call, whether or
   not it injects again.
+  Below `retracehttp`, a retry over `otelhttp`, or a second layer of it, made a further call that stayed unmatched after a refused connection (A38). If
+  the request got no connection at all, up to 64 such calls now expect no callee either (`TestAttemptsExpectNoCalleeOnlyWithNoConnection`).

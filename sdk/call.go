@@ -23,6 +23,9 @@ const CalleeHeader = "Retrace-Callee"
 // The header is "2:TOKEN:HASH:CALL", where HASH covers the call ID and the client's socket address, and CALL is the call ID.
 const calleePrefix = "2:"
 
+// maxAttemptCount bounds Call.attempts.
+const maxAttemptCount = 64
+
 type trackedCallKey struct{}
 
 // Call collects what a transport sees of one outbound request. From that the library decides whether the call was
@@ -41,6 +44,7 @@ type Call struct {
 	connectionCount int
 	localAddress    string
 	peer            HostKey
+	attempts        []OutboundCall // The further calls that otelhttp has made of this request in the transport's base.
 }
 
 // TrackCall prepares one request to destination, a "host" or "host:port". The first injection of the returned
@@ -104,6 +108,15 @@ func (c *Call) isPendingIn(carrier propagation.TextMapCarrier, spanID [8]byte) b
 	return c.visit != nil && c.spanID == spanID && c.id == injectedID
 }
 
+// addAttempt makes FinishFailed apply to call too, if that was recorded in the same visit.
+func (c *Call) addAttempt(visit *sharedVisit, call OutboundCall) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.visit == visit && len(c.attempts) < maxAttemptCount {
+		c.attempts = append(c.attempts, call)
+	}
+}
+
 func (c *Call) describeLocked(callee HostKey, route Route) OutboundCall {
 	return OutboundCall{ID: c.id, Callee: callee, SpanID: c.spanID, Route: route}
 }
@@ -156,6 +169,10 @@ func (c *Call) Finish(calleeHeaders []string) {
 func (c *Call) FinishFailed() {
 	c.mutex.Lock()
 	if c.visit != nil && c.connectionCount == 0 {
+		for _, attempt := range c.attempts {
+			attempt.Route = RouteExternal
+			c.visit.ReplaceCall(attempt)
+		}
 		c.finishLocked(0, RouteExternal)
 	}
 	c.mutex.Unlock()

@@ -131,3 +131,25 @@ func TestInjectionBelowStockOtelHTTPKeepsTheCall(t *testing.T) {
 	require.NoError(t, sendRequest(t.Context(), otelhttp.NewTransport(base, caller.getStockOptions()...), server))
 	callee.checkVisits(t, model.Visit{CallID: caller.checkCalls(t, model.Call{})[0].ID, Caller: caller.GetHost()})
 }
+
+func TestAttemptsExpectNoCalleeOnlyWithNoConnection(t *testing.T) {
+	for hasConnection, expected := range map[bool]model.Call{false: {Flags: model.CallNoCallee}, true: {}} {
+		h := startHost(t, "host")
+		ctx, root := h.tracer.Start(t.Context(), "request", trace.WithSpanKind(trace.SpanKindClient))
+		ctx, call := h.TrackCall(ctx, "ledger:80")
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://ledger", nil)
+		require.NoError(t, err)
+		otherRequest := request.Clone(ctx)
+		h.Propagator().Inject(ctx, propagation.HeaderCarrier(request.Header))
+		for _, attempt := range []*http.Request{request, request, otherRequest} {
+			_, err = otelhttp.NewTransport(failingTransport{}, h.getStockOptions()...).RoundTrip(attempt) //nolint:bodyclose // There is no response.
+			require.Error(t, err)
+		}
+		if hasConnection {
+			call.RecordConnection(nil, nil)
+		}
+		call.FinishFailed()
+		root.End()
+		h.checkCalls(t, expected, expected, model.Call{})
+	}
+}

@@ -139,7 +139,8 @@ func (p *propagator) recordInjection(ctx context.Context, current trace.Span, ca
 
 	tracked, _ := ctx.Value(trackedCallKey{}).(*Call)
 	call := OutboundCall{SpanID: current.SpanContext().SpanID(), Route: RouteMessage}
-	if local, isLocal := current.(*span); isLocal {
+	local, isLocal := current.(*span)
+	if isLocal {
 		call.ID, call.Route = p.resolveOverwrittenCall(local, tracked, carrier), local.markInjected(tracked == nil)
 	}
 	if tracked != nil && tracked.external && tracked.claimExternal(call.SpanID, carrier) {
@@ -155,6 +156,9 @@ func (p *propagator) recordInjection(ctx context.Context, current trace.Span, ca
 	default:
 		call.ID = NewCallID()
 		visit.RecordCall(call)
+		if tracked != nil && isLocal && local.isOpenHTTPRequest() && extractSpanContext(carrier).IsValid() {
+			tracked.addAttempt(visit, call)
+		}
 	}
 	if call.Route == RouteExternal {
 		return ""
