@@ -8,3 +8,12 @@
 - **Cost:** Version 4 of the queue's socket, which both ends negotiate, and an optional field of TriggerRequest. 8 bytes for each waiting trigger on the leader. Speed was not measured.
 - **Failed attempt:** The age alone. The restart of the origin's agent, which caused the resubmission, is a loss interval that starts an export wait earlier and so overlapped the period.
 - **Remains:** The trace reads `collecting` while the resubmission is pending. After an election it is verified up to the start of the term. A trigger that a takeover relays, a rule trigger that outlives its agent, and a client's own retry over HTTP count as new.
+
+## Regression: an unrecorded first attempt
+
+- **Found by:** A model that tested this fix on the real programs and wrote none of the code.
+- **Symptom:** A trace was `complete` without a host that died between a trigger's first attempt, which no leader had recorded, and its acceptance.
+- **Cause:** Every resubmission of a known trace was verified only up to its first attempt.
+- **Fix:** That holds only if the stored revision lists the trigger and its period includes the attempt. Any other resubmission is verified like a new trigger.
+- **Test:** The case "unrecorded attempt before the failure" of `TestResubmissionIsVerifiedUpToItsFirstAttempt`.
+- **Cost:** A resubmission that joins a trace with no status yet extends its period.

@@ -16,9 +16,6 @@ func (e *environment) updateFacts(t *trace) {
 // restorePeriod continues from the facts of a stored revision. It must precede the restoring of its records.
 func (v *verifier) restorePeriod(t *trace, stored *manifest.Manifest, shared []byte) {
 	t.wasFinished = stored.Status != model.StatusCollecting || stored.Progress.Flags&manifest.TraceFinished != 0
-	if stored.Status != model.StatusComplete && (!t.isNamed || t.isResubmitted) {
-		t.waitStart = min(t.waitStart, stored.Progress.WaitStart) // A late span does not repeat a wait that has failed.
-	}
 	facts, isUnknown := &stored.Facts, v.listsUnknownHost(stored, shared)
 	if start, end, isRestored := v.findRestoredPeriod(stored); isRestored {
 		facts.Start, facts.End, facts.TriggeredAt, stored.Progress.HostStarts = start, end, t.facts.TriggeredAt, nil
@@ -32,6 +29,9 @@ func (v *verifier) restorePeriod(t *trace, stored *manifest.Manifest, shared []b
 		facts.Start, stored.Progress.HostStarts, stored.Progress.Flags = -manifest.MaxTime, nil, stored.Progress.Flags|manifest.TraceStartKnown
 	}
 	v.matchResubmission(t, stored)
+	if stored.Status != model.StatusComplete && (!t.isNamed || t.isResubmitted) {
+		t.waitStart = min(t.waitStart, stored.Progress.WaitStart) // A late span does not repeat a wait that has failed.
+	}
 	if t.facts.Start, t.facts.End = facts.Start, facts.End; t.isNamed {
 		t.facts.End = max(facts.End, t.namedAt)
 	}

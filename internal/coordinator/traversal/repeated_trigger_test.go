@@ -40,9 +40,10 @@ func TestResubmissionIsVerifiedUpToItsFirstAttempt(t *testing.T) {
 		firstAttemptAt    time.Duration
 		expected          string
 	}{
-		"recorded attempt":                     {true, 3 * time.Second, "complete with 1 spans"},
-		"unrecorded attempt after the failure": {true, 7 * time.Second, "incomplete with 1 spans, d unreachable"},
-		"unrecorded first trigger":             {false, 3 * time.Second, "incomplete with 1 spans, d unreachable"},
+		"recorded attempt":                      {true, 3 * time.Second, "complete with 1 spans"},
+		"unrecorded attempt after the failure":  {true, 7 * time.Second, "incomplete with 1 spans, d unreachable"},
+		"unrecorded attempt before the failure": {true, 3500 * time.Millisecond, "incomplete with 1 spans, d unreachable"},
+		"unrecorded first trigger":              {false, 3 * time.Second, "incomplete with 1 spans, d unreachable"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newFixedSchedule(t, model.InputLibrary)

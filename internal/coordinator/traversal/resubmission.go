@@ -11,13 +11,16 @@ import (
 // maxAgeError is the time by which the age of a resubmission may fall short, through rounding, transit and its commit.
 const maxAgeError = 250 * time.Millisecond
 
-// matchResubmission recognizes a round whose triggers a complete revision has already finished.
+// matchResubmission recognizes a round whose triggers a stored revision has already recorded. Any other resubmission is
+// accepted only now, so it is verified up to now.
 func (v *verifier) matchResubmission(t *trace, stored *manifest.Manifest) {
 	isNew := func(trigger model.Trigger) bool {
 		return !slices.ContainsFunc(stored.Triggers, func(listed model.Trigger) bool { return listed.Name == trigger.Name && listed.Host == trigger.Host })
 	}
-	if t.isResubmitted && stored.Status == model.StatusComplete && t.namedAt <= stored.Facts.End+maxAgeError && !slices.ContainsFunc(t.triggers, isNew) {
-		t.namedAt, t.isRepetition, t.matchedReturnCount = stored.Facts.End, len(v.tracker.ListAbsences()) == 0, v.tracker.ReturnCount
+	t.isResubmitted = t.isResubmitted && t.attemptedAt <= stored.Facts.End+maxAgeError && !slices.ContainsFunc(t.triggers, isNew)
+	if t.isResubmitted {
+		t.namedAt, t.matchedReturnCount = stored.Facts.End, v.tracker.ReturnCount
+		t.isRepetition = stored.Status == model.StatusComplete && len(v.tracker.ListAbsences()) == 0
 	}
 }
 
