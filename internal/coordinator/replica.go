@@ -67,7 +67,7 @@ func (r *replica) SetLeadership(term uint64, leading bool) {
 	if leading {
 		collector.Start(collector.Options{
 			Shard: r.shardIndex, Term: term, Group: r.group, State: r.State, Store: r.store, Hub: r.node.hub, Clock: &r.node.clock,
-			ShardEpoch: r.timeAppliedAt.Add(-r.GetTime()),
+			ShardCount: replicaHost{r.node}.GetStorageTopology().ShardCount, ShardEpoch: r.timeAppliedAt.Add(-r.GetTime()),
 			Throughput: r.throughput, Limiter: r.node.limits.Limiter, GetSettings: r.node.cluster.GetSettings,
 			GetMemoryLoad: r.node.config.Budget.GetCollectionLoad, LeaderCount: &r.node.leaderCount, ReplayBytesPerSecond: r.node.config.BroadcastBytesPerSecond,
 			MemoryLimitBytes: r.node.config.Store.MemoryLimitBytes, Metrics: r.node.metrics, Logger: r.node.logger.With("shard", r.shardIndex, "term", term),

@@ -8,6 +8,8 @@ import (
 const (
 	// LateWindow is the longest time after a trigger in which a span on any host adds a revision.
 	LateWindow = 10 * time.Minute
+	// A host watches a key for the export wait plus MinWatchDuration at any trigger rate.
+	MinWatchDuration = 4 * time.Second
 	// FeedKeyBytes is the encoded size of a FeedKey.
 	FeedKeyBytes = 5
 )
@@ -52,6 +54,9 @@ type Feed struct {
 	// Credit is PinRequest.Credit for each match.
 	Credit uint32
 }
+
+// IsRenewal reports whether the section adds no position, so that its keys are earlier ones that a host may have discarded.
+func (feed *Feed) IsRenewal() bool { return feed.From == feed.To && feed.To != 0 }
 
 // FeedHeader identifies a Feed.
 type FeedHeader struct {

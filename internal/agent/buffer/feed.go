@@ -21,8 +21,6 @@ const (
 	MaxShardCount = 4096
 	// keyBatchSize is the number of keys whose cache misses overlap.
 	keyBatchSize = 64
-	// A key is watched for the export wait plus minWatchDuration at any trigger rate.
-	minWatchDuration = 4 * time.Second
 	// keyCacheShare is the inverse of the key cache's size relative to the buffer's. From 64 MB on, the cache holds most keys
 	// of the last second at 120,000 triggers/s.
 	keyCacheShare = 30
@@ -93,6 +91,9 @@ func (b *Buffer) HandleFeed(feed *model.Feed, send func(*model.Report), ack *mod
 			b.matchKeys(keys, ack)
 		}
 	}
+	if feed.IsRenewal() { // A stored summary reports its next record without a key.
+		b.feed.matches = slices.DeleteFunc(b.feed.matches, func(id model.TraceID) bool { return b.ring.GetWatch(id) == ring.WatchStored })
+	}
 	b.pinMatches(&ack.FeedHeader, send)
 	if shard.position >= feed.From {
 		shard.position = feed.To
@@ -120,7 +121,7 @@ func (b *Buffer) FinishAck(send func(*model.Report), ack *model.FeedAck) {
 	if b.pins.TakeReplayRequest() {
 		b.rewindFeed()
 	}
-	b.triggers.Expire(now, b.exportWait+minWatchDuration, model.LateWindow)
+	b.triggers.Expire(now, b.exportWait+model.MinWatchDuration, model.LateWindow)
 	ack.ExportWait = b.getExportWait()
 	ack.RetryDelay = b.getInputDelay() - ack.ExportWait
 	ack.Watermark = model.Watermark{Backlog: ack.RetryDelay, WatchAge: b.triggers.GetForgottenTime().GetAge(now)}

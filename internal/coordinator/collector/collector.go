@@ -38,13 +38,13 @@ const (
 
 // Options holds the dependencies of a Collector.
 type Options struct {
-	Shard int
-	Term  uint64
-	Group *raftgroup.Group
-	State *shard.State
-	Store *store.Shard
-	Hub   *hub.Hub
-	Clock *pacing.Clock
+	Shard, ShardCount int
+	Term              uint64
+	Group             *raftgroup.Group
+	State             *shard.State
+	Store             *store.Shard
+	Hub               *hub.Hub
+	Clock             *pacing.Clock
 	// ShardEpoch is the local time from which shard time counts in this term.
 	ShardEpoch           time.Time
 	Throughput           admission.Throughput

@@ -73,7 +73,7 @@ func newEventLoop(ctx context.Context, options *Options, collector *Collector, g
 	}
 	loop.fleet = newFleet(loop.now, options.Hub, feed.Options{
 		Shard: uint32(options.Shard), Term: options.Term, Log: options.State.GetFeed(), Record: options.State.GetCoverage(),
-		CommittedAt: options.State.GetTime(), ReplayBytesPerSecond: options.ReplayBytesPerSecond,
+		ShardCount: options.ShardCount, CommittedAt: options.State.GetTime(), ReplayBytesPerSecond: options.ReplayBytesPerSecond,
 	}, loop)
 	loop.tracker = loop.fleet.tracker
 	loop.tracker.Phase = time.Duration(time.Now().UnixNano())%time.Hour - loop.now

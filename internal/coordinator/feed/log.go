@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// Above maxLateKeys the log keeps only minLateWindow.
+	// Above maxLateKeys the log keeps only minLateWindow and the reserved keys.
 	maxLateKeys   = 1 << 20
 	minLateWindow = 2 * time.Minute
 	// expiryInterval is the least time between two removals of expired entries, each of which copies the log.
@@ -59,10 +59,20 @@ func (l *Log) Append(position uint64, now time.Duration, keys model.FeedKeys) {
 	if expiredCount > 0 && now-l.entries[expiredCount-1].time <= model.LateWindow {
 		l.shortenedUntil = l.entries[expiredCount].time
 	}
-	offset := l.getOffsetLocked(expiredCount)
-	l.keys, l.entries, l.expiredAt = slices.Clone(l.keys[offset:]), slices.Clone(l.entries[expiredCount:]), now
-	for index := range l.entries {
-		l.entries[index].endOffset -= offset
+	start, end := l.findReservedLocked(now, maxReservedKeys)
+	kept := new(Log)
+	kept.copyEntries(l, min(start, expiredCount), min(end, expiredCount))
+	kept.copyEntries(l, expiredCount, len(l.entries))
+	l.keys, l.entries, l.expiredAt = kept.keys, kept.entries, now
+}
+
+// copyEntries appends the entries of source from index start up to end. The caller holds the mutex of source.
+func (l *Log) copyEntries(source *Log, start, end int) {
+	firstIndex, shift := len(l.entries), len(l.keys)-source.getOffsetLocked(start)
+	l.keys = append(l.keys, source.keys[source.getOffsetLocked(start):source.getOffsetLocked(end)]...)
+	l.entries = append(l.entries, source.entries[start:end]...)
+	for index := firstIndex; index < len(l.entries); index++ {
+		l.entries[index].endOffset += shift
 	}
 }
 

@@ -27,6 +27,7 @@ const (
 type summary struct {
 	refreshedAt, inputDelay time.Duration
 	isStale, areWaitsStale  bool
+	areAllKeysReserved      bool
 
 	// followers is the progress of the slowest gateway, without the export wait of its hosts.
 	followers progress
@@ -54,6 +55,7 @@ func (t *Tracker) refreshSummary(now, inputDelay time.Duration) {
 	s := &t.summary
 	s.refreshedAt, s.inputDelay, s.isStale, s.followers = now, inputDelay, false, unlimitedProgress
 	t.exceptions.discardUntil(math.MinInt64) // Those that include awaited hosts.
+	s.areAllKeysReserved = t.options.Log.countWindowKeys(now) <= t.getReservedKeyLimit()
 	responsiveLag := maxResponsiveLag + t.GetInterval()
 	for _, g := range t.gateways {
 		if g.lag = max(now-inputDelay-g.dueSince, 0); g.followerCount > 0 && g.lag > responsiveLag {

@@ -38,6 +38,8 @@ type Options struct {
 	Shard uint32
 	Term  uint64
 	Log   *Log
+	// ShardCount divides maxReservedKeys.
+	ShardCount int
 	// Record is the last committed result of TakeRecord, or nil. CommittedAt is the time of the last committed command.
 	Record               []byte
 	CommittedAt          time.Duration
@@ -75,6 +77,7 @@ type Tracker struct {
 	exceptions  exceptionCache
 	history     history
 	overwritten overwrittenSet
+	renewal     renewal
 	watchStart  time.Duration // Every host watches the triggers from then on.
 	// hasTimedOut says that a trace finished at timedOutAt without an awaited host that has not caught up since.
 	hasTimedOut bool
@@ -90,8 +93,8 @@ func NewTracker(now time.Duration, options Options, registrations []Registration
 		options: options, filter: options.Log.buildFilter(position), sender: sender,
 		section:       model.Feed{FeedHeader: model.FeedHeader{Shard: options.Shard, Term: options.Term}},
 		firstPosition: position, sentPosition: position, position: position, sentAt: never, keysSentAt: never, watchStart: never,
-		resyncEndsAt: now + maxResyncWait,
-		hostTable:    hostTable{hosts: make([]*Host, 1), byKey: map[model.HostKey]*Host{}, byAddress: map[model.HostKey][]*Host{}},
+		resyncEndsAt: now + maxResyncWait, renewal: renewal{startedAt: never, sentAt: never},
+		hostTable: hostTable{hosts: make([]*Host, 1), byKey: map[model.HostKey]*Host{}, byAddress: map[model.HostKey][]*Host{}},
 	}
 	for _, registration := range registrations {
 		t.SetHost(now, registration).isInherited = true
@@ -150,6 +153,11 @@ func (t *Tracker) SendDueSections(now time.Duration, hasTraces bool) {
 		return
 	}
 	t.prepareSection(now, t.sentPosition, math.MaxInt)
+	t.broadcastSection(now)
+	t.renewReservedKeys(now)
+}
+
+func (t *Tracker) broadcastSection(now time.Duration) {
 	t.sentPosition, t.sentAt, t.isSectionDue, t.section.IsReplay = t.position, t.section.Time, false, false
 	t.forEachCursor(func(c *cursor) { c.dueSince = min(c.dueSince, now) })
 	t.sender.SendFeed(&t.section)
@@ -228,6 +236,7 @@ func (t *Tracker) HandleAck(now time.Duration, host *Host, ack *model.FeedAck) {
 	if host.isInherited && host.isAwaited {
 		t.ReturnCount++
 	}
+	t.repeatMissedRenewal(now, host, ack)
 	host.isSynced, host.isInherited, host.gateway.candidates = true, false, append(host.gateway.candidates, host)
 	t.advanceHost(host, ack.Time, ack.To, ack.Backlog)
 }

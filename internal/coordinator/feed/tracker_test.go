@@ -133,7 +133,9 @@ func TestNewSessionIsUnverifiedUntilAReplay(t *testing.T) {
 			id := f.commitTrigger()
 			f.runFor(time.Second)
 			f.openSession(incarnation)
-			f.HandleGatewayAck(f.now, 0, &model.GatewayAck{FeedHeader: model.FeedHeader{Term: 1, Time: f.now, To: 1}})
+			f.HandleGatewayAck(f.now, 0, &model.GatewayAck{
+				FeedHeader: model.FeedHeader{Term: 1, Time: f.now, To: 1}, Watermark: model.Watermark{WatchAge: model.UnlimitedAge},
+			})
 			f.Refresh(f.now+waitingInterval, 0)
 			require.Equal(t, "waiting", f.getVerdict())
 			f.requireVerdict(t, 2*waitingInterval, "verified")

@@ -16,13 +16,18 @@ type watchRecord struct {
 // updateWatchRecord notes that a host or the log has discarded keys before the end of their late window.
 func (t *Tracker) updateWatchRecord(now time.Duration) {
 	until := t.options.Log.getShortenedUntil()
-	// A host that discards keys on time reports that with some delay.
-	if t.watchStart > now-model.LateWindow+MaxLag {
+	if isDiscardEarly(now, t.watchStart) {
 		until = max(until, t.watchStart)
 	}
 	if h := &t.history; until > h.watch.UnwatchedUntil {
 		h.watch.UnwatchedUntil, h.hasChanged = until, true
 	}
+}
+
+// isDiscardEarly reports whether the keys up to discardedUntil include some of the late window. A host that discards keys on
+// time reports that with some delay.
+func isDiscardEarly(now, discardedUntil time.Duration) bool {
+	return discardedUntil > now-model.LateWindow+MaxLag
 }
 
 func (l *Log) getShortenedUntil() time.Duration {

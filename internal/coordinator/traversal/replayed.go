@@ -8,7 +8,7 @@ import (
 )
 
 // A host that was cut off answers a replay of the feed, possibly after its traces have finished without it. For a trace that it
-// has overwritten it knows only the key, so the caller searches the store for the IDs.
+// has overwritten it knows only the key, so the caller searches the store for the IDs. The same holds for the renewal of a reserved key.
 
 // Overwrites lists the names of the hosts that have overwritten records of the trace with each key.
 type Overwrites map[model.FeedKey][]string
@@ -17,13 +17,22 @@ func (e *Engine) recordReplayedOverwrites(host *feed.Host, ack *model.FeedAck) {
 	if ack.IsReplay && e.tracker.HasAbsence(host) {
 		e.outdatedCount++
 	}
-	if len(ack.Overwritten) == 0 || !ack.IsReplay && host.IsAwaited() {
+	overwrittenTraces := ack.Overwritten
+	if !ack.IsReplay && host.IsAwaited() {
+		overwrittenTraces = nil
+		for _, overwritten := range ack.Overwritten {
+			if e.tracker.MayHaveMissed(overwritten) {
+				overwrittenTraces = append(overwrittenTraces, overwritten)
+			}
+		}
+	}
+	if len(overwrittenTraces) == 0 {
 		return
 	}
 	if e.replayedOverwrites == nil {
 		e.replayedOverwrites = Overwrites{}
 	}
-	for _, overwritten := range ack.Overwritten {
+	for _, overwritten := range overwrittenTraces {
 		if names := e.replayedOverwrites[overwritten.Key]; !slices.Contains(names, host.Name) {
 			e.replayedOverwrites[overwritten.Key] = append(names, host.Name)
 		}

@@ -1,0 +1,65 @@
+package traversal_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// newScheduleWithLateSpan returns a complete trace, of which b gets an unreferenced span at lateSpanAt.
+func newScheduleWithLateSpan(t *testing.T, lateSpanAt time.Duration) *fixedSchedule {
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.addVisit(s.b, s.addCall(simulatedCall{caller: s.root, isUnrecorded: true}, s.b), lateSpanAt, lateSpanAt)
+	s.triggerAfterRequest()
+	s.requireTrace(5*time.Second, "complete with 1 spans")
+	return s
+}
+
+func TestLateSpanIsStoredAfterItsHostHasDiscardedTheKey(t *testing.T) {
+	const lateSpanAt = 100 * time.Second
+	for name, planFaults := range map[string]func(*fixedSchedule){
+		"one discard": func(s *fixedSchedule) { s.scheduleAt(50*time.Second, s.b.endWatches) },
+		"two discards": func(s *fixedSchedule) {
+			s.scheduleAt(50*time.Second, s.b.endWatches)
+			s.scheduleAt(70*time.Second, s.b.endWatches)
+		},
+		"span precedes the renewal": func(s *fixedSchedule) { s.scheduleAt(lateSpanAt-time.Millisecond, s.b.endWatches) },
+		"election": func(s *fixedSchedule) {
+			s.scheduleAt(50*time.Second, s.b.endWatches)
+			s.scheduleAt(50*time.Second, s.electLeader)
+		},
+		"host misses the renewal": func(s *fixedSchedule) {
+			s.scheduleAt(50*time.Second, s.b.endWatches)
+			s.scheduleAt(50*time.Second, func() { s.b.setConnected(false) })
+			s.scheduleAt(51*time.Second, s.c.endWatches)
+			s.scheduleAt(60*time.Second, func() { s.b.setConnected(true) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScheduleWithLateSpan(t, lateSpanAt)
+			planFaults(s)
+			s.runUntil(lateSpanAt)
+			s.requireTrace(10*time.Second, "complete with 2 spans")
+		})
+	}
+}
+
+func TestLateSpanThatIsOverwrittenBeforeTheRenewalIsListed(t *testing.T) {
+	const lateSpanAt = 100 * time.Second
+	s := newScheduleWithLateSpan(t, lateSpanAt)
+	s.scheduleAt(lateSpanAt-time.Millisecond, s.b.endWatches)
+	s.runUntil(lateSpanAt + 50*time.Millisecond)
+	s.b.evictSummaries()
+	s.requireTrace(10*time.Second, "incomplete with 1 spans, b history_expired")
+}
+
+func TestRenewalAddsNoRevision(t *testing.T) {
+	s := newScheduleWithLateSpan(t, time.Hour)
+	revisionCount := len(s.revisions)
+	s.a.endWatches()
+	s.requireTrace(time.Minute, "complete with 1 spans")
+	require.Len(t, s.revisions, revisionCount)
+}
