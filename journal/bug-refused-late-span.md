@@ -8,3 +8,9 @@
 - **Cost:** A refusal takes up to 1.5 s longer. The entry stays if a retry succeeds, and in JSON a link counts like a span. The buffer has a new record kind, with no new version. Accepted requests are unaffected.
 - **Rejected:** Reopening every watched trace after any loss, because one refusal would mark 10 minutes of the fleet's traces. A confirmed rejection, because the sender may retry.
 - **Remains:** The agent reads no ID from a refused connection, beyond 1.5 s, beyond four concurrent refusals, or while its ring has no free page.
+
+## Regression: a link counted as a span
+
+A model that tested this fix on the real programs, and wrote none of the code, found that a refused OTLP/JSON request made a trace `incomplete` to which it only linked.
+The search took every `traceId`. It now skips the text that is nested in a span's members. `TestSinkGetsEveryTraceIDOfARefusedRequest` has a link in each span and
+fails without that. The cost is one more pass over a refused request, which was not measured. An invalid JSON document that was read whole still counts its links.

@@ -29,6 +29,8 @@ const (
 	// jsonOverlapBytes exceeds the length of a member traceId, which may cross the end of the buffer.
 	jsonOverlapBytes = 256
 	refusedBatchSize = 128
+	// jsonSpanDepth counts the objects and arrays around the members of a span.
+	jsonSpanDepth = 7
 )
 
 // traceIDPath has the numbers of the fields resource_spans, scope_spans, spans and trace_id.
@@ -64,9 +66,10 @@ func (receiver *Receiver) markRefusedTraces(ctx context.Context, sent payload, p
 			flushIDs()
 		}
 	}
-	if input := bufio.NewReaderSize(source, searchBufferBytes); sent.isJSON {
-		searchJSON(input, addID)
+	if sent.isJSON {
+		searchJSON(bufio.NewReaderSize(&linkFilter{source: source}, searchBufferBytes), addID)
 	} else {
+		input := bufio.NewReaderSize(source, searchBufferBytes)
 		_ = (&fieldReader{input: input}).searchMessage(math.MaxInt64, traceIDPath, addID) // Every search ends with an error.
 	}
 	flushIDs()
@@ -83,6 +86,35 @@ func (r deadlineReader) Read(destination []byte) (int, error) {
 		return 0, os.ErrDeadlineExceeded
 	}
 	return r.source.Read(destination)
+}
+
+// linkFilter replaces the JSON text that is nested in the members of a span with spaces, because a link also has a traceId.
+type linkFilter struct {
+	source                io.Reader
+	depth                 int
+	isInString, isEscaped bool
+}
+
+func (f *linkFilter) Read(destination []byte) (int, error) {
+	length, err := f.source.Read(destination)
+	for index, character := range destination[:length] {
+		switch {
+		case f.isEscaped:
+			f.isEscaped = false
+		case character == '"':
+			f.isInString = !f.isInString
+		case f.isInString:
+			f.isEscaped = character == '\\'
+		case character == '{' || character == '[':
+			f.depth++
+		case character == '}' || character == ']':
+			f.depth--
+		}
+		if f.depth > jsonSpanDepth {
+			destination[index] = ' '
+		}
+	}
+	return length, err
 }
 
 func searchJSON(input *bufio.Reader, visit func(model.TraceID)) {

@@ -52,6 +52,8 @@ func encodeTraces(t *testing.T, paddingBytes int, isJSON bool) (request []byte, 
 		span.SetTraceID(pcommon.TraceID(id))
 		span.SetKind(ptrace.SpanKindServer)
 		span.SetFlags(1)
+		span.Links().AppendEmpty().SetTraceID(pcommon.TraceID{2})
+		span.Attributes().PutStr(`"[{\`, `\"]`)
 		span.SetStartTimestamp(1)
 		if ids = append(ids, id); index == 500 {
 			span.SetName(strings.Repeat("x", paddingBytes))
