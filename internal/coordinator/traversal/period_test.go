@@ -73,3 +73,13 @@ func TestUpdateFromALaggingHostDoesNotMoveTheStart(t *testing.T) {
 	s.a.extraDelay = 8 * time.Second
 	s.requireTrace(time.Minute, "complete with 1 spans")
 }
+
+func TestShortWatchDoesNotShortenThePeriodOfATraceWithNoRecord(t *testing.T) {
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.scheduleAt(5*time.Second, s.a.loseBuffer)
+	s.scheduleAt(190*time.Second, s.d.endWatches)
+	s.runUntil(200 * time.Second)
+	s.trigger("b")
+	s.runFor(15 * time.Second)
+	s.requireListed("a", model.ReasonBufferLost)
+}
