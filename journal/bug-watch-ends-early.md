@@ -16,12 +16,12 @@ the discarded keys at the end of their window needs millions of keys that the lo
 
 - **Fix:** The oldest 131,072 keys of the late window, divided among the shards, are reserved. The log keeps them in a storm, and the leader sends them again, in ten sections,
   after each early discard by a host. A host then reports the unstored spans or the overwrite that it has had meanwhile. `watched_until` promises the whole window only if
-  the trace's key is reserved, and otherwise the export wait plus 4 s, which a host keeps at any rate.
+  the trace's key is reserved, and otherwise the export wait plus 4 s, which a host keeps at any rate. A read no longer replaces it with `finished_at`, so
+  `TestTraceIsNotWatchedOnceAHostHasDiscardedItsKey` is gone.
 - **Test:** `TestLateSpanIsStoredAfterItsHostHasDiscardedTheKey` and `TestLateSpanThatIsOverwrittenBeforeTheRenewalIsListed` fail without the renewal. Also
   `TestOnlyReservedKeysArePromisedTheLateWindowAndRenewed`, `TestLogKeepsTheReservedKeysInAStorm`, `TestRenewalReportsOnlyUnstoredTraces`.
 - **Cost:** Above about 218 triggers/s for 10 minutes, and for 10 minutes after a storm, `watched_until` is 10 s after the trigger, although hosts watch as long as before.
   In a storm each host gets up to 655 KB of keys again per turnover of its set. No message or stored format changes. An older agent also reports its stored traces
   at a renewal, and the leader releases them. Speed was not measured.
 - **Rejected:** A reserved set on each host needs a new buffer layout and a field in the feed.
-- **Remains:** A discard in the last 10 s of a key's window starts no renewal, because a late report of a punctual discard looks the same. A read still gives
-  `finished_at` after an early discard, which covers the traces of an earlier release.
+- **Remains:** A discard in the last 10 s of a key's window starts no renewal, because a late report of a punctual discard looks the same.

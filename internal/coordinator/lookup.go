@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dalmora-pay/retrace/internal/coordinator/feed"
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/system/tuning/budget"
 )
@@ -75,9 +74,7 @@ func (r *replica) getTraces(ctx context.Context, ids []model.TraceID, reserve fu
 	if err != nil {
 		return nil, err
 	}
-	unwatchedUntil := feed.ReadUnwatchedUntil(r.GetCoverage())
 	for i := range traces {
-		traces[i].UnwatchedUntil = unwatchedUntil
 		traces[i].Revisions = revisions[i]
 	}
 	return traces, nil

@@ -8,7 +8,7 @@ import (
 const (
 	// LateWindow is the longest time after a trigger in which a span on any host adds a revision.
 	LateWindow = 10 * time.Minute
-	// A host watches a key for the export wait plus MinWatchDuration at any trigger rate.
+	// MinWatchDuration plus the export wait is the time for which a host watches a key at any trigger rate.
 	MinWatchDuration = 4 * time.Second
 	// FeedKeyBytes is the encoded size of a FeedKey.
 	FeedKeyBytes = 5

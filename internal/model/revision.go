@@ -94,8 +94,6 @@ type StoredTrace struct {
 	Pending []Trigger
 	// Revisions is in commit order and starts with a revision numbered 1.
 	Revisions []Revision
-	// UnwatchedUntil is the shard time up to which a storm has made some host discard the keys of triggers early, or zero.
-	UnwatchedUntil time.Duration
 }
 
 // Query selects traces. A zero field matches every trace.

@@ -1,15 +1,14 @@
 package feed
 
 import (
-	"encoding/json"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// watchRecord is the part of a record that readers use.
+// watchRecord is the part of a record from which a new leader learns the length of the late window.
 type watchRecord struct {
-	// UnwatchedUntil is model.StoredTrace.UnwatchedUntil.
+	// UnwatchedUntil is the shard time up to which keys were discarded early, or zero.
 	UnwatchedUntil time.Duration `json:"unwatched_until,omitempty"`
 }
 
@@ -34,11 +33,4 @@ func (l *Log) getShortenedUntil() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.shortenedUntil
-}
-
-// ReadUnwatchedUntil returns model.StoredTrace.UnwatchedUntil from a result of TakeRecord.
-func ReadUnwatchedUntil(encoded []byte) time.Duration {
-	var decoded watchRecord
-	_ = json.Unmarshal(encoded, &decoded) // A new shard has no record.
-	return decoded.UnwatchedUntil
 }

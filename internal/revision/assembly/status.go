@@ -58,9 +58,6 @@ func describeTrace(latest *manifest.Manifest, stored *model.StoredTrace) (*clien
 	trace.Status, trace.FinishedAt = latest.Status.String(), convertTime(latest.StoredAtUnixMicro)
 	if latest.WatchedUntilUnixMicro != 0 {
 		trace.WatchedUntil = convertTime(latest.WatchedUntilUnixMicro)
-		if stored.UnwatchedUntil != 0 && latest.Facts.TriggeredAt <= stored.UnwatchedUntil {
-			trace.WatchedUntil = trace.FinishedAt
-		}
 	}
 	entries, err := latest.ListMissing(stored.Revisions[len(stored.Revisions)-1].Shared)
 	if pendingIndex >= 0 {
