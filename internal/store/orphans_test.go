@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -51,4 +52,23 @@ func TestRepeatedDeletionKeepsTraceThatWasStoredAgain(t *testing.T) {
 		{TraceID: revisions[1].Header.TraceID, DeletedAtUnixMicro: time.Now().Add(-2 * tombstoneLifetime).UnixMicro()},
 	}))
 	cluster.requireLookup(revisions, revisions[1:])
+}
+
+// A purge lists the packs once, so one of them can expire before the purge reaches it.
+func TestPurgeFindsNoPagesInAPackThatHasExpired(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startClusterWithOldRevision(t, Config{})
+	shard := cluster.getLeaderShard()
+	pack := shard.getCatalog().Sealed[0]
+	hasTable := func() bool {
+		_, err := os.Stat(shard.index.GetTablePath(pack.ID))
+		return err == nil
+	}
+	testutil.WaitUntil(t, "the pack has a table", hasTable)
+	cluster.storeSpan(model.TraceID{2}, "b", "", true)
+	cluster.expireOldPacks()
+	testutil.WaitUntil(t, "the table is removed", func() bool { return !hasTable() })
+	pages, err := shard.findExpiredPages(t.Context(), shard.getCatalog(), pack)
+	require.NoError(t, err)
+	require.Empty(t, pages)
 }

@@ -79,8 +79,11 @@ func (x *Index) GetTablePath(id catalog.PackID) string {
 }
 
 // ReadTable calls read with the table of a pack of state. The table may have rows beyond pack.Length. read may hold up
-// the writer, so it must not block or use the Index.
+// the writer, so it must not block or use the Index. It is not called for a pack that has expired in state.
 func (x *Index) ReadTable(state *catalog.Catalog, pack catalog.Pack, read func(*table.Reader) error) error {
+	if pack.Position < state.StartPosition { // Its missing table is no damage, and no rebuild would restore it.
+		return nil
+	}
 	if isSealed, err := x.readTableIfOpen(state, pack, read); !isSealed {
 		return err
 	}
