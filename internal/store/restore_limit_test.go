@@ -37,3 +37,30 @@ func TestRestoreContinuesAfterATraceThatIsTooLarge(t *testing.T) {
 	require.Equal(t, 2, result.AddedTraces)
 	require.Equal(t, "complete [after] []", target.describeHistory(model.TraceID{3}))
 }
+
+func TestRestoreStoresNoPartOfATraceWithARefusedRevision(t *testing.T) {
+	t.Parallel()
+	source, target := startHistoryClusters(t)
+	var revisions []model.Revision
+	for index, dataBytes := range []int{3 << 20, 9 << 20, 1} {
+		revision := source.buildRevision(historyTraceID, revisions, "large", "", index == 2)
+		revision.Data[0].Blocks = make([]byte, dataBytes)
+		source.storeSegments(1, revision)
+		revisions = append(revisions, revision)
+	}
+	directory := source.createBackup()
+	result, err := backup.Restore(t.Context(), limitedCluster{target}, directory, new(backup.Progress))
+	require.ErrorContains(t, err, "trace "+historyTraceID.String()+" was not restored")
+	require.Zero(t, result.AddedTraces)
+	require.Zero(t, target.getLeaderShard().getCatalog().EndPosition)
+
+	result, err = backup.Restore(t.Context(), target, directory, new(backup.Progress))
+	require.NoError(t, err)
+	require.Equal(t, 1, result.AddedTraces)
+	require.Len(t, target.readRevisions(historyTraceID), len(revisions))
+	found, err := target.getLeaderShard().listPackRows(target.getLeaderShard().getCatalog(), target.getLeaderShard().getCatalog().Open)
+	require.NoError(t, err)
+	for _, row := range found {
+		require.Equal(t, historyTraceID, row.TraceID, "the size probe is not stored")
+	}
+}

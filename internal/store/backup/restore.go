@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -161,14 +162,11 @@ func createPage(revisions []model.Revision) segment.Page {
 // sendInParts sends consecutive revisions of one trace, and the whole trace if the cluster skips a part.
 func (r *restorer) sendInParts(ctx context.Context, revisions []model.Revision, coveredPosition int64) (err error) {
 	parts := restorer{destination: r.destination, result: RestoreResult{ClusterID: r.result.ClusterID}}
-	var part, skipped []segment.Page
-	var partBytes int64
-	for index := 0; index < len(revisions) && err == nil && len(skipped) == 0; index++ {
-		part = append(part, segment.Page{Revision: revisions[index]})
-		if partBytes += part[len(part)-1].CountDecodedBytes(); partBytes >= maxBatchBytes || index == len(revisions)-1 {
-			skipped, err = parts.sendRequest(ctx, part, r.destination.RestoreSegment)
-			part, partBytes = nil, 0
-		}
+	var skipped []segment.Page
+	requests := splitRevisions(revisions)
+	err = r.probeSizeLimit(ctx, requests[1:])
+	for index := 0; index < len(requests) && err == nil && len(skipped) == 0; index++ {
+		skipped, err = parts.sendRequest(ctx, requests[index], r.destination.RestoreSegment)
 	}
 	if err == nil && len(skipped) > 0 {
 		err = parts.sendPages(ctx, []segment.Page{createPage(revisions)}, coveredPosition)
@@ -181,6 +179,48 @@ func (r *restorer) sendInParts(ctx context.Context, revisions []model.Revision, 
 		r.result.RepairedTraces++
 	}
 	return err
+}
+
+// splitRevisions returns the pages of each request for one trace.
+func splitRevisions(revisions []model.Revision) (requests [][]segment.Page) {
+	var pages []segment.Page
+	for index := range revisions {
+		if pages = append(pages, segment.Page{Revision: revisions[index]}); countPageBytes(pages) >= maxBatchBytes || index == len(revisions)-1 {
+			requests, pages = append(requests, pages), nil
+		}
+	}
+	return requests
+}
+
+func countPageBytes(pages []segment.Page) (byteCount int64) {
+	for index := range pages {
+		byteCount += pages[index].CountDecodedBytes()
+	}
+	return byteCount
+}
+
+// probeSizeLimit fails if the cluster refuses the size of one of requests, none of which has a first revision. It sends the largest one
+// with a random trace ID, for which the cluster stores nothing. The probe is uncompressed, like a request that is forwarded to a leader.
+func (r *restorer) probeSizeLimit(ctx context.Context, requests [][]segment.Page) error {
+	var largest []segment.Page
+	for _, pages := range requests {
+		if countPageBytes(pages) > max(countPageBytes(largest), maxAtomicTraceBytes) {
+			largest = slices.Clone(pages)
+		}
+	}
+	if largest == nil {
+		return nil
+	}
+	var id model.TraceID
+	_, _ = rand.Read(id[:]) // It never fails.
+	for index := range largest {
+		largest[index].Header.TraceID = id
+	}
+	data := segment.EncodePages(largest, false)
+	return retryRequest(ctx, func() error {
+		_, err := r.destination.RestoreSegment(ctx, data)
+		return err
+	})
 }
 
 func (r *restorer) countTrace(header *model.TraceHeader, isUnfinished bool) {
