@@ -17,7 +17,7 @@ the discarded keys at the end of their window needs millions of keys that the lo
 - **Fix:** The oldest 131,072 keys of the late window, divided among the shards, are reserved. The log keeps them in a storm, and the leader sends them again, in ten sections,
   after each early discard by a host. A host then reports the unstored spans or the overwrite that it has had meanwhile. `watched_until` promises the whole window only if
   the trace's key is reserved, and otherwise the export wait plus 4 s, which a host keeps at any rate. A read no longer replaces it with `finished_at`, so
-  `TestTraceIsNotWatchedOnceAHostHasDiscardedItsKey` is gone.
+  `TestTraceIsNotWatchedOnceAHostHasDiscardedItsKey` is gone. It gives the latest value of any revision (`TestLaterRevisionDoesNotShortenTheWatch`).
 - **Test:** `TestLateSpanIsStoredAfterItsHostHasDiscardedTheKey` and `TestLateSpanThatIsOverwrittenBeforeTheRenewalIsListed` fail without the renewal. Also
   `TestOnlyReservedKeysArePromisedTheLateWindowAndRenewed`, `TestLogKeepsTheReservedKeysInAStorm`, `TestRenewalReportsOnlyUnstoredTraces`.
 - **Cost:** Above about 218 triggers/s for 10 minutes, and for 10 minutes after a storm, `watched_until` is 10 s after the trigger, although hosts watch as long as before.

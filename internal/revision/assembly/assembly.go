@@ -116,6 +116,8 @@ func (a *Assembler) mergeRevisions(stored model.StoredTrace) (*client.Trace, err
 			firstFinishedAt = convertTime(latest.StoredAtUnixMicro)
 		}
 		if latest.Status != model.StatusCollecting {
+			// A revision in a storm promises less than an earlier one, whose key stays reserved.
+			latest.WatchedUntilUnixMicro = max(latest.WatchedUntilUnixMicro, finished.WatchedUntilUnixMicro)
 			finished = finishedRevision{latest, index, firstFinishedAt}
 		}
 	}
