@@ -11,3 +11,5 @@ of the lasting refusals. Most of those during the ramp remained, and four tests 
 
 **Why it remains.** The refusals are explicit, nothing accepted is lost, and docs/architecture.md states the 0.25 s, so no promise is broken. An earlier
 attempt with a bound of 1 s hid 0.83 s of real queueing, in which busy hosts overwrite accepted traces. A fix needs a measurement of the commit latency that excludes queueing.
+
+**Open.** The case uses the queue model. test/knownissues has an expected failure.

@@ -7,3 +7,5 @@
 - **Test:** `TestContentHashIgnoresEntityReferences`.
 - **Cost:** None.
 - **Remains:** A Collector that edits spans or resources still gives two distinct spans.
+
+**Open.** No fix of that was attempted. The trace has the warning `span_id_reused`. test/knownissues has an expected failure.

@@ -9,3 +9,5 @@ A model that tested the first fix on the real programs, and wrote none of the co
 - **Test:** `TestEdgeRequestNeedsEarlierHistoryOnlyOfEdgeHosts`.
 - **Cost:** One more cached list of exceptions. Not measured.
 - **Remains:** The host of an edge service with under 10 minutes of history is still listed. It cannot prove that it has not forgotten an attempt.
+
+**Open.** No fix of that was attempted. test/knownissues has an expected failure.

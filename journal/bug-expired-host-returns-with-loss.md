@@ -11,3 +11,5 @@ A model that tested the first fix on the real programs, and wrote none of the co
 - **Cost:** A host that is down for longer than `--host-expiry` and returns with a loss, as after a slow reboot, makes up to 10 minutes of traces `incomplete`, with one more
   revision each. Not measured. The record has the new fields `absences` and `position`, which earlier releases ignore.
 - **Remains:** A host that returns with a new buffer over 10 minutes after its expiry is a new host to the registry.
+
+**Open.** No fix of that was attempted. test/knownissues has an expected failure.

@@ -12,3 +12,5 @@ It was a known limit, which a model that wrote none of the code reproduced on th
 - **Not fixable:** While the host is cut off, the coordinators receive exactly the same messages as after its destruction, and no stored record need refer
   to it: a broker does not name its subscribers. Any rule therefore gives both cases one status. `incomplete` for both is `--host-expiry` set to infinity, under
   which one destroyed host marks every trace until an operator decommissions it. An operator can already choose that.
+
+**Open.** test/knownissues has an expected failure.

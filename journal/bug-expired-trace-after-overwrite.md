@@ -8,3 +8,5 @@
 - **Cost:** Such a trace lists every wrapped host and every remembered fault, with `confirmed: false`. One flag bit on the wire, and one ring lookup for each report of a previously stored trace. Not measured.
 - **Rejected:** Fingerprints of stored traces, which would take history from other traces in a storm.
 - **Remains:** If every host has evicted its stored part, nothing shows that the trace existed. It is then `not_found`, or judged by its newer spans alone.
+
+**Open.** No fix of that was built. test/knownissues has an expected failure.

@@ -24,3 +24,5 @@ new one. Every replica compares its clock with the majority's every 10 s, and a 
 | While a collection or the export delayed the expiry, the shard grew past `--max-shard-size` without limit. | Triggers get 429 from two packs above the cap. |
 
 **What remains.** If the index stalls on damaged data, an expiry goes ahead, and a trace that is being collected then says `storage_lost`. With one of three voters down, the majority's time is the slower clock.
+
+**Open.** Neither was attempted. Each has a case in one process, which checks the decision of the store and not the later read. test/knownissues has an expected failure.

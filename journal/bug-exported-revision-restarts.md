@@ -21,3 +21,5 @@ and deletion. The hosts' memory, which [marks an expired trace](bug-expired-trac
 **A failed attempt.** The export sent the revision's time in microseconds as `retrace.revision`. The tester's script then passed. It was not kept: the value no longer
 equals `revision` in the API, so `TestEachSpanIsSentOnceWithItsCompleteness` fails, as would users' filters, and within one history the order would depend on the clocks
 of successive leaders, where the counter is exact. `retrace.finished_at` already has that value.
+
+**Open.** test/knownissues has an expected failure.

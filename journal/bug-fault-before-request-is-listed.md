@@ -16,3 +16,5 @@ may have waited 6 s in its exporter, and one that reaches a new buffer may have 
 | 93207509 | An ack waited 7 s for a paused leader, which dated the end of a loss 7 s late for good. | After a pause of over 0.5 s, a host whose coverage answers an earlier section gets a replay, which brings the coverage again. |
 | 94248305 | The first leader failed before its first record, so the next one assumed that the registry had forgotten hosts. | A shard younger than the late window has forgotten none. |
 | 710014357 | The oracle ended a slow host's fault before its last delayed message had arrived. | The fault includes that delay. |
+
+**Open.** No fix of the dating was built. test/knownissues has an expected failure.

@@ -4,4 +4,4 @@
 - **Symptom:** Up to 690 traces in a run, in overload or after the kill of a coordinator. It did not recur in four runs at f6c4e16.
 - **Cause:** Not established.
 - **Fix:** None of its own. Since the fix of D7, a 202 follows the storage of the spans.
-- **Not reproduced** in seven [scaled-down runs](incident-runs-after-fixes.md) with 0.3 to 2.6 s of history, five of them with a leader killed in the storm. One was the command of the `long` case in test/knownissues. No large fleet was run.
+- **Not reproduced** in seven [scaled-down runs](incident-runs-after-fixes.md) with 0.3 to 2.6 s of history, five of them with a leader killed in the storm. One was `retrace-sim run scenarios/slow-hot-host.yaml --node-cpus 0-4 --set triggers.1.rate_per_s=6000`, which once reported it as `lost_after_acceptance`. No large fleet was run. It has no expected failure.

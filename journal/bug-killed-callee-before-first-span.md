@@ -16,3 +16,5 @@ A model that tested the real programs and wrote none of the code found it.
 - **Cost:** In such a fleet the status of a trace with a message takes 6 s instead of about 0.5 s.
 - **Remains:** The first stock span of a host that already has counted services, or of an unrecorded call. An exporter first connects when it exports, so only a wait of 6 s
   for every trace of every fleet would cover it. Its export adds a revision.
+
+**Open.** No fix of that was built, because of its cost. test/knownissues has an expected failure.

@@ -8,3 +8,6 @@ A model that tested the real programs and wrote none of the code found it.
 - **Test:** `TestTruncatedSummaryDoesNotClearADroppedSpan`.
 - **Cost:** None expected.
 - **Remains:** A drop that first occurs after the truncation shows only if a record refers to the span.
+
+**The remainder did not show** on the real programs. In two runs the Go library dropped a late span for its size after the ring had wrapped, once with the
+fingerprints overwritten too. Both traces became `incomplete`, with an unconfirmed `spans_dropped`. It has no expected failure.

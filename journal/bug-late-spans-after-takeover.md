@@ -9,3 +9,5 @@ A model that tested the real programs and wrote none of the code found it.
 - **Cost:** Such a false match can reach the spill file while no leader answers. Speed was not measured.
 - **Rejected:** A replay of the late window after each start, which would pin and report every stored trace of the host again.
 - **Remains:** Above that trigger rate, late traces that the cache has lost still share the provisional cap, and their loss is listed.
+
+**Open.** No fix of that was attempted. With an 8 MB buffer and 100,000 triggers, 496 of 600 late spans were lost, and all were listed. test/knownissues has an expected failure.

@@ -9,3 +9,5 @@
 - **Cost:** Such pins use up to half of the provisional bytes and an eighth of the slots. Not measured. No format changes.
 - **Rejected:** Keeping the pin firm would block a drain after a killed service. Ignoring the counts of a replaced summary would hide real drops.
 - **Remains:** The false entry returns past those limits, if the visit runs on for over 10 minutes after its status, or 30 s after a restart of the agent.
+
+**Open.** No fix of that was attempted. The case uses a takeover; the other limits were not tried. test/knownissues has an expected failure.

@@ -21,3 +21,5 @@ A search lists a trace that has no page left from its index row. The tests in lo
 
 **What remains.** The trace is still 404 if every index of the lost range is gone, or in a `rebuilt` shard whose survivor never had it. The surviving disks are then byte for byte those of a cluster that
 never accepted the trigger, and 404 is the only correct answer there. Answering `storage_lost` for every unknown ID would be wrong for nearly all of them. Agents forget a trace once it is stored and its late window ends.
+
+**Open.** No fix of the rest was built. test/knownissues has an expected failure.

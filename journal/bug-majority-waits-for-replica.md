@@ -22,3 +22,5 @@ Only storage that cannot be rolled back, such as a hardware counter, or an opera
 virtual machine is both silent and stopped. It would also stop every shard whose reboot, with one node down, outlasts the lease.
 
 **Test.** An expected failure in test/knownissues.
+
+The expected failure shows the power loss. The wait for a partner is what `TestPairedReplicaCommitsNothingWithoutPartnerThatMayBeRunning` requires.

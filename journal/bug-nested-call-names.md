@@ -10,3 +10,5 @@ A model that tested the first fix on the real programs, and wrote none of the co
 - **Cost:** A client span with no address, whose only child calls a declared destination, now needs a declaration of its own, by scope or attribute.
 - **Remains:** A nested call with no address, or with its parent's, passes for a lower layer: both forms have the same spans. An alias that
   shares no prefix, such as an IP address, gives `call_unresolved`, which is the lesser fault.
+
+**Open.** Neither has a further attempt. test/knownissues has an expected failure for each.

@@ -1,6 +1,8 @@
-# Open faults in and near the fixes of the status
+# Faults in and near the fixes of the status
 
-**Found by** a model that tested the fixes and wrote none of them. None is fixed, and none has a test in the project.
+**Found by** a model that tested the fixes and wrote none of them. Each has a fix and a test, in this order:
+[1](bug-lagging-host-fails-all-triggers.md), [2](bug-nested-call-names.md), [3](bug-expired-host-returns-with-loss.md), [4](bug-edge-trace-lists-wrapped-host.md),
+[5](bug-nested-call-names.md), [6](bug-late-record-lists-healthy-hosts.md).
 
 | Symptom | Cause, from reading | Origin |
 |---|---|---|

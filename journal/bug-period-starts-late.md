@@ -10,3 +10,5 @@ A model that tested the real programs and wrote none of the code found it.
 - **Remains:** A loss over 10 minutes before the oldest dated record. An unlimited period would list every host whose history has wrapped.
   Listing only real losses without a limit is no better: after one rolling restart every host has one, so each trace with no root would name the whole fleet.
   Such a trace is `incomplete` either way, and a breadcrumb or a reported overwrite names its host however old the loss is.
+
+**Open.** The old loss (W24) has no fix, and none was built. test/knownissues has an expected failure.

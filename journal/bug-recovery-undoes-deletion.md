@@ -23,3 +23,5 @@ C received no message in either, so every recovery gives the same result for bot
 | Refuse a deletion while a coordinator is down | One failed node would stop every erasure request. The purge already names that node, so the operator knows that a copy remains. |
 | Send deletions to the agents | An agent has no durable disk, and would give every host the power to delete traces. |
 | Hide every trace after a recovery | It loses what the recovery is for. |
+
+**Open.** No fix of the rest was built. test/knownissues has an expected failure.

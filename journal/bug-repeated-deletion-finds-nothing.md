@@ -17,3 +17,6 @@ replaces its state, and repeats its log at once. `TestReturningReplicaRepeatsADe
 
 **What remains.** The tables are not rebuilt, because the repeated deletion makes them right again. A deletion that an earlier release made over 25 hours before the upgrade has left no ID on any disk.
 If a recovery starts from a disk that is older than such a deletion, it must be repeated by ID.
+
+No fix of that was attempted. No surviving disk records such a deletion, which is the state that the expected failure of [X14](bug-recovery-undoes-deletion.md) shows.
+It was not run with an earlier release.

@@ -8,3 +8,5 @@
 - **Test:** `TestRestoredBufferTakesNoBlocksOfOtherTracesFromANewerSpillFile`. The checks of state records have no test of their own.
 - **Remains:** The pin cannot tell a reused block, whose spans were stored, from a damaged one. So a whole trace can list `pin_capacity` as confirmed.
 - **Cost:** That recovery reads all pinned data twice and decodes it once. Not measured. An ordinary restart or takeover does not.
+
+**Open.** No fix of that was attempted. test/knownissues has an expected failure.

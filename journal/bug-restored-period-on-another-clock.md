@@ -8,3 +8,5 @@ A model that tested the operator's tools and wrote none of the code found it.
 - **Test:** `TestUnreachableHostOfARestoredTraceMustCoverTheTruePeriod`.
 - **Cost:** Such a period starts earlier, by up to its length. Not measured.
 - **Remains:** A leader skips the check until a host has corrected its clock, in the first moments of its term.
+
+**Open.** No fix of that was attempted. The case uses the simulated cluster of `traversal`, where the trace becomes `complete`. test/knownissues has an expected failure.

@@ -7,3 +7,5 @@
 - **Test:** `TestTraceThatIsLargeForTheMemoryLimitRetainsItsPackInsteadOfACopy`.
 - **Cost:** That shard's expiry waits for the later trigger's retention, which can double its disk use. With a limit of 4 GB, no trace is that large.
 - **Remains:** A large page that an earlier release, a repair or a merging restore has written is still read whole. Reading it in parts needs a checksum for each part.
+
+**Open.** No fix of that was attempted. The case gets such a page by lowering the limit from 4 GB: the export of 150 MB peaked at 199 MB under 128 MB. test/knownissues has an expected failure.

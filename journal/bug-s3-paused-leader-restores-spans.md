@@ -17,3 +17,5 @@ read of its body checks the clock. The leader inspects each erased pack again af
 
 **What remains.** A request that the network or a suspended virtual machine holds for longer than the deadline is erased by the next purge, change of leader or daily sweep. A conditional upload does not close
 that: the successor may never create the key that the condition would test.
+
+**Open.** No fix of that was built. The case repeats the upload in one process, after the last inspection. test/knownissues has an expected failure.

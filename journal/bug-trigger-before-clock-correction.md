@@ -8,3 +8,5 @@ A model that tested the real programs and wrote none of the code found it.
 - **Test:** `TestClockJumpMovesTheEndOfAPeriod`.
 - **Cost:** One pass over the active traces for each correction. Not measured.
 - **Remains:** A revision from a leader that itself failed before any host had corrected its clock keeps the early end.
+
+**Open.** No fix of that was attempted. The case uses the simulated cluster of `traversal`, where the trace becomes `complete`. test/knownissues has an expected failure.

@@ -7,3 +7,5 @@
 - **Test:** `TestUnknownGRPCMethodEndsItsVisit`.
 - **Cost:** One allocation for each RPC; not measured.
 - **Remains:** Unwrapped `otelgrpc` still does not end the span.
+
+**Open.** No fix of that was attempted: the fault is in `otelgrpc`. test/knownissues has an expected failure.

@@ -9,3 +9,5 @@ A model that tested the real programs and wrote none of the code found it.
 - **Cost:** A join can add a record to each shard, at most one a second. The record has the new fields `awaited` and `unregistered`.
 - **Failed attempt:** Dating the departure at the election was too early, because the shard time then still lacks the time since the last commit.
 - **Remains:** The leader fails within a second of the host's first connection, before the record.
+
+**Open.** No fix of that was attempted. test/knownissues has an expected failure.

@@ -17,3 +17,5 @@
   A14. A fix needs a second header that all four clients write, read and remove, which was not built.
 - **Failed attempts:** Matching a call with no breadcrumb by a counted child gave partial `complete` traces in `TestSimulation`, for the seeds 363, 789
   and 992: the child of an unrecorded call stood for a recorded one. Matching a local link by its span caused bug-local-link-hides-callee.md.
+
+**Open.** The full `tracestate` has no fix. test/knownissues has an expected failure.

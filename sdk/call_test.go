@@ -99,16 +99,20 @@ func TestExpiredContextExpectsNoCallee(t *testing.T) {
 
 func TestUnknownGRPCMethodEndsItsVisit(t *testing.T) {
 	h := startHost(t, "host")
+	callUnknownGRPCMethod(t, retracegrpc.NewServerOptions(h.Provider))
+	require.Len(t, h.agent.Drain().FilterEvents(model.EventVisitEnd), 1)
+}
+
+func callUnknownGRPCMethod(t *testing.T, options []grpc.ServerOption) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := grpc.NewServer(append(retracegrpc.NewServerOptions(h.Provider), grpc.WaitForHandlers(true))...)
+	server := grpc.NewServer(append(options, grpc.WaitForHandlers(true))...)
 	go func() { _ = server.Serve(listener) }()
 	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
 	require.ErrorContains(t, conn.Invoke(t.Context(), "/shop.Orders/List", &emptypb.Empty{}, &emptypb.Empty{}), "Unimplemented")
 	require.NoError(t, conn.Close())
 	server.Stop()
-	require.Len(t, h.agent.Drain().FilterEvents(model.EventVisitEnd), 1)
 }
 
 func TestCachedResponseNamesNoCallee(t *testing.T) {

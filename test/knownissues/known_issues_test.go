@@ -1,14 +1,14 @@
 // Package knownissues holds an expected failure for each open bug.
 //
-// Each line of testdata/cases.txt has a bug ID, "short" or "long", and a script with its flags. A script drives the real programs. It exits with
-// status 1 if the bug appears, with 0 if the behavior is correct, and otherwise if its setup fails. When you fix a bug, replace its case by a regular test.
+// Each line of testdata/cases.txt has a bug ID, "short" or "long", and a script with its flags. A script drives the real programs or runs a Go test.
+// It exits with status 1 if the bug appears, with 0 if the behavior is correct, and with 2 if its setup fails. With --control it omits the
+// cause of the bug. Without -strict no exit status fails the test. When you fix a bug, replace its case by a regular test.
 package knownissues
 
 import (
 	"context"
 	"flag"
 	"fmt"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -27,14 +27,16 @@ const (
 	rootPath      = "../.."
 	bugExitStatus = 1
 	firstPort     = 6000 // The other tests use 10000 to 32767.
-	portsPerCase  = 100
-	maxJobCount   = 10
+	portsPerCase  = 50
+	maxJobCount   = 16
 )
 
 var (
 	selectedLength = flag.String("reproduce", "", `run the "short" or the "long" cases, which need root, iproute2 and nftables`)
 	isStrict       = flag.Bool("strict", false, "fail if a bug does not appear, which can happen by chance")
+	isControl      = flag.Bool("control", false, "omit the cause of each bug, and expect correct behavior")
 
+	bugIDPattern    = regexp.MustCompile(`\b[ADHUVWX]\d+\b`)
 	timeoutByLength = map[string]time.Duration{"short": 4 * time.Minute, "long": 20 * time.Minute}
 )
 
@@ -62,15 +64,35 @@ func loadCases(t *testing.T) (cases []knownCase) {
 	return cases
 }
 
-func TestREADMEListsExactlyTheBugsThatHaveACase(t *testing.T) {
+func listBugIDs(text string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(bugIDPattern.FindAllString(text, -1))))
+}
+
+func readKnownIssuesSection(t *testing.T) string {
 	_, section, found := strings.Cut(readText(t, rootPath+"/README.md"), "\n## Known issues\n")
 	require.True(t, found)
 	section, _, _ = strings.Cut(section, "\n## ")
-	expected := map[string]bool{}
+	return section
+}
+
+func TestREADMEListsExactlyTheBugsThatHaveACase(t *testing.T) {
+	var caseIDs []string
 	for _, known := range loadCases(t) {
-		expected[known.bugID] = true
+		caseIDs = append(caseIDs, known.bugID)
 	}
-	require.ElementsMatch(t, slices.Collect(maps.Keys(expected)), regexp.MustCompile(`\b[ADHUVWX]\d+\b`).FindAllString(section, -1))
+	rows := regexp.MustCompile(`(?m)^\|.*`).FindAllString(readKnownIssuesSection(t), -1)
+	require.Equal(t, listBugIDs(strings.Join(caseIDs, " ")), listBugIDs(strings.Join(rows, " ")))
+}
+
+func TestEachKnownIssueHasAJournalEntry(t *testing.T) {
+	paths, err := filepath.Glob(rootPath + "/journal/bug-*.md")
+	require.NoError(t, err)
+	var journalIDs []string
+	for _, path := range paths {
+		title, _, _ := strings.Cut(readText(t, path), "\n")
+		journalIDs = append(journalIDs, listBugIDs(title)...)
+	}
+	require.Subset(t, journalIDs, listBugIDs(readKnownIssuesSection(t)))
 }
 
 func TestExpectedFailures(t *testing.T) {
@@ -86,7 +108,7 @@ func TestExpectedFailures(t *testing.T) {
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 
-	basePorts := make(chan int, max(1, min(runtime.NumCPU()/3, maxJobCount)))
+	basePorts := make(chan int, max(1, min(runtime.NumCPU()/2, maxJobCount)))
 	for index := range cap(basePorts) {
 		basePorts <- firstPort + index*portsPerCase
 	}
@@ -98,15 +120,19 @@ func TestExpectedFailures(t *testing.T) {
 			t.Parallel()
 			basePort := <-basePorts
 			defer func() { basePorts <- basePort }()
+			expectedStatus := bugExitStatus
+			if *isControl {
+				expectedStatus, known.flags = 0, append(known.flags, "--control")
+			}
 			exitStatus, lastLine := runScript(t, known, root, "BINARY_DIRECTORY="+binaryDirectory, "RETRACE_SRC="+root,
 				"PATH="+binaryDirectory+":"+os.Getenv("PATH"), fmt.Sprint("BASE_PORT=", basePort))
 			report := t.Skipf
-			if exitStatus == bugExitStatus {
+			if exitStatus == expectedStatus {
 				report = t.Logf
 			} else if *isStrict {
 				report = t.Errorf
 			}
-			report("%s exited with status %d, expected %d: %s", filepath.Base(known.script), exitStatus, bugExitStatus, lastLine)
+			report("%s exited with status %d, expected %d: %s", filepath.Base(known.script), exitStatus, expectedStatus, lastLine)
 		})
 	}
 }

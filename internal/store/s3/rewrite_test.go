@@ -73,4 +73,15 @@ func TestUploadOfAFormerLeaderDoesNotKeepErasedSpans(t *testing.T) {
 	require.NoError(t, former.Write(t.Context(), encoded))
 	require.True(t, hasSecret())
 	testutil.WaitUntil(t, "the leader erases an upload that met its deadline", func() bool { return erasePages() == nil && !hasSecret() })
+
+	t.Run("delayed_upload", func(t *testing.T) {
+		isControl := testutil.StartKnownIssue(t)
+		if !isControl { // The network holds the upload until the leader has inspected the pack for the last time.
+			testutil.WaitUntil(t, "the last inspection", func() bool { return erasePages() == nil && len(leader.recheckTimes) == 0 })
+		}
+		require.NoError(t, former.Write(t.Context(), encoded))
+		time.Sleep(2 * leader.rewriteTimeout)
+		require.NoError(t, erasePages())
+		require.False(t, hasSecret(), testutil.KnownIssue)
+	})
 }

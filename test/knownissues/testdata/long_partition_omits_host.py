@@ -1,11 +1,10 @@
 """A host that is cut off for over --host-expiry and still serves is absent from a `complete` trace.
 
 Steps: cut agent-2 off from the coordinators for 70 s. A request on agent-0 then publishes a message that agent-1 and
-agent-2 consume. Trigger it. The ring of agent-2 wraps before the partition ends, and the trace is read again 20 s after
-that.
+agent-2 consume. Trigger it. --control sends the request 15 s into the partition.
 
-Expected: `incomplete`, listing agent-2. Got: `complete` without its span until agent-2 returns. --control sends the
-request 15 s into the partition. --after-return checks only the second read.
+With --late-return, the request follows 12 minutes of partition (90 s with --control). agent-2 then returns without its
+buffer, and the trace is read 20 s later.
 """
 
 import sys
@@ -15,33 +14,29 @@ from harness import (
     IS_CONTROL,
     check_span_is_stored_or_listed,
     export_message_trace,
-    is_ready,
     run_script,
     start_cluster,
-    wait_until,
+    trigger_and_wait,
 )
+
+IS_LATE_RETURN = "--late-return" in sys.argv
 
 
 def run_scenario():
-    with start_cluster(agent_count=3, buffer_size="8MB") as cluster:
+    partition_s, control_partition_s = (720, 90) if IS_LATE_RETURN else (70, 15)
+    with start_cluster(agent_count=3) as cluster:
         export_message_trace(cluster, 0, [1, 2])
         time.sleep(3)
-        with cluster.isolate_agent(cluster.agents[2]):
-            time.sleep(15 if IS_CONTROL else 70)
+        with cluster.isolate_agent(agent := cluster.agents[2]):
+            time.sleep(control_partition_s if IS_CONTROL else partition_s)
             trace_id, spans = export_message_trace(cluster, 0, [1, 2])
-            assert cluster.trigger_trace(cluster.agents[0], trace_id) == 202
-            first_status, first_message = check_span_is_stored_or_listed(
-                cluster.wait_for_finished_trace(trace_id), spans[2]["spanId"], "agent-2"
-            )
-            cluster.wrap_buffer(2, 60_000_000)
-        wait_until(lambda: is_ready(cluster.agents[2]), 60, "agent-2 reconnected")
-        time.sleep(20)
-        status, message = check_span_is_stored_or_listed(
-            cluster.wait_for_finished_trace(trace_id), spans[2]["spanId"], "agent-2"
-        )
-        return status if "--after-return" in sys.argv else max(
-            first_status, status
-        ), f"in the partition, {first_message}; after it, {message}"
+            trace = trigger_and_wait(cluster, cluster.agents[0], trace_id)
+            cluster.kill_node(agent)
+        if IS_LATE_RETURN:
+            cluster.restart_agent(agent, erase_disk=True)
+            time.sleep(20)
+            trace = cluster.wait_for_finished_trace(trace_id)
+        return check_span_is_stored_or_listed(trace, spans[2]["spanId"], "agent-2")
 
 
 run_script(run_scenario, needs_namespace=True)

@@ -1,30 +1,36 @@
-"""Usage: scenarios.py NAME [--control]. Runs check_NAME. --control omits the cause of the bug."""
+"""Bugs of storage, recovery and export. Usage: scenarios.py NAME [--control]. --control omits the cause of the bug."""
 
+import contextlib
+import gzip
+import http.server
 import os
+import re
 import shutil
-import sys
+import tempfile
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import is_ready, send_request, wait_until
+from cluster import send_request, wait_until
 from harness import (
     BUG,
     CORRECT,
+    INTERNAL,
     IS_CONTROL,
-    check_span_is_stored_or_listed,
+    add_attribute,
+    add_payload,
     create_span,
-    describe_trace,
-    export_message_trace,
-    run_script,
+    create_trace_id,
+    is_host_listed,
+    list_span_ids,
+    run_named_scenario,
     start_cluster,
+    store_trace,
     trigger_and_wait,
 )
 
-
-def store_trace(cluster):
-    trace_id, spans = export_message_trace(cluster, 0, list(range(len(cluster.agents))))
-    trace = trigger_and_wait(cluster, cluster.agents[0], trace_id)
-    return trace_id, spans, trace
+MEMORY_BOUND_MB = 128 * 1.1
 
 
 def recover_from_last_coordinator(cluster):
@@ -37,42 +43,6 @@ def recover_from_last_coordinator(cluster):
     arguments = ("admin", "force-recovery", "--accept-data-loss")
     wait_until(lambda: cluster.run_command(*arguments, node_index=2).returncode == 0, 90, "forced recovery")
     cluster.wait_until_ready()
-
-
-def check_trigger_after_expiry_and_overwrite():
-    flags = ("--retention=10s", "--min-retention=10s")
-    with start_cluster(2, buffer_size="8MB", coordinator_flags=flags) as cluster:
-        trace_id, spans, _ = store_trace(cluster)
-        wait_until(lambda: cluster.get_trace(trace_id)[0] == 404, 150, "trace expired")
-        cluster.wrap_buffer(1, 0 if IS_CONTROL else 60_000_000)
-        trace = trigger_and_wait(cluster, cluster.agents[0], trace_id)
-        return check_span_is_stored_or_listed(trace, spans[1]["spanId"], "agent-1")
-
-
-def check_refused_late_span():
-    with start_cluster(1, buffer_size="8MB") as cluster:
-        trace_id, spans, _ = store_trace(cluster)
-        late_span = create_span(trace_id, "late", spans[0], kind=1)
-        other_span = create_span(os.urandom(16).hex(), "x" * (1 if IS_CONTROL else 20_000_000))
-        body = {"resourceSpans": [{"scopeSpans": [{"spans": [other_span, late_span]}]}]}
-        status_code = send_request(cluster.agents[0]["http_url"] + "/v1/traces", body, compress=True)[0]
-        assert status_code == (200 if IS_CONTROL else 413), status_code
-        time.sleep(15)
-        return check_span_is_stored_or_listed(cluster.wait_for_finished_trace(trace_id), late_span["spanId"], "agent-0")
-
-
-def check_span_lost_in_stock_exporter():
-    with start_cluster(2) as cluster:
-        library, stock = cluster.start_client_service(0), cluster.start_client_service(1, "otlp")
-        cluster.run_request(stock, {})
-        time.sleep(5.5)
-        trace_id = cluster.run_request(library, {"consumers": [{"url": library["url"]}, {"url": stock["url"]}]})
-        time.sleep(6 if IS_CONTROL else 0.5)
-        span = next(span for span in cluster.list_recorded_spans(trace_id) if span["host"] == "agent-1")
-        cluster.kill_node(stock)
-        return check_span_is_stored_or_listed(
-            trigger_and_wait(cluster, cluster.agents[0], trace_id), span["span"], "agent-1"
-        )
 
 
 def check_deletion_after_recovery():
@@ -101,24 +71,6 @@ def check_accepted_trace_after_recovery():
         return BUG if status_code == 404 else CORRECT, f"a read of the accepted trace got {status_code}"
 
 
-def check_redaction_after_recovery():
-    card_number = "4111111111111111"
-    with start_cluster(1, shard_count=1) as cluster:
-        cluster.kill_node(cluster.coordinators[2])
-        time.sleep(3)
-        cluster.apply_settings("redaction: {card_numbers: true}")
-        time.sleep(5)
-        if not IS_CONTROL:
-            cluster.kill_node(cluster.agents[0])
-        recover_from_last_coordinator(cluster)
-        agent, trace_id = cluster.add_agent("16MB"), os.urandom(16).hex()
-        wait_until(lambda: is_ready(agent), 30, "agent-1 ready")
-        attributes = [{"key": "card", "value": {"stringValue": card_number}}]
-        cluster.export_spans(1, [dict(create_span(trace_id, "root"), attributes=attributes)])
-        is_stored = card_number in str(trigger_and_wait(cluster, agent, trace_id))
-        return BUG if is_stored else CORRECT, f"the new agent stored the card number: {is_stored}"
-
-
 def check_majority_after_power_loss():
     with start_cluster(1, shard_count=1) as cluster:
         for node in cluster.coordinators:
@@ -131,60 +83,138 @@ def check_majority_after_power_loss():
         return CORRECT if status_code == 202 else BUG, f"30 s after the restart, a trigger got {status_code}"
 
 
-def check_memory_of_large_trace():
-    with start_cluster(8, buffer_size="64MB", coordinator_flags=("--memory-limit", "128MB"), shard_count=12) as cluster:
-        trace_id, spans = export_message_trace(cluster, 0, [0])
-        for index in range(8 if IS_CONTROL else 160):
-            attributes = [{"key": "payload", "value": {"stringValue": os.urandom(600_000).hex()}}]
-            cluster.export_spans(
-                index % 8, [dict(create_span(trace_id, "step", spans[0], kind=1), attributes=attributes)]
-            )
-        cluster.trigger_trace(cluster.agents[0], trace_id)
-        time.sleep(10)
-        texts = [Path(f"/proc/{node['pid']}/status").read_text() for node in cluster.coordinators]
-        peak_mb = max(int(text.split("VmHWM:")[1].split()[0]) * 1024 // 10**6 for text in texts)
-        return BUG if peak_mb > 128 * 1.1 else CORRECT, f"peak of {peak_mb} MB with --memory-limit=128MB"
+def get_peak_memory_mb(cluster):
+    texts = [Path(f"/proc/{node['pid']}/status").read_text() for node in cluster.coordinators]
+    return max(int(text.split("VmHWM:")[1].split()[0]) * 1024 // 10**6 for text in texts)
 
 
-def check_superseded_span():
+def run_admin_command(cluster, *arguments):
+    result = cluster.run_command("admin", *arguments)
+    assert result.returncode == 0, result.stderr
+
+
+def store_large_trace(cluster, trace_id, size_mb):
+    cluster.export_spans(0, [root := create_span(trace_id, "root")])
+    for _ in range(size_mb):
+        cluster.export_spans(0, [add_payload(create_span(trace_id, "step", root, INTERNAL), 10**6)])
+    cluster.wait_for_acceptance(cluster.agents[0], trace_id)
+    url = cluster.coordinators[0]["api_url"] + "/api/v1/traces?status=complete"  # A read would exceed the limit.
+    wait_until(lambda: (send_request(url)[1] or {}).get("traces"), 90, "large trace complete")
+
+
+def check_restore_into_large_trace():
+    """A backup has one span of a trace of which the cluster has 100 other MB. The control restores another trace."""
+    trace_id = create_trace_id()
+    with tempfile.TemporaryDirectory() as directory:
+        with start_cluster(1, shard_count=1) as cluster:
+            store_large_trace(cluster, create_trace_id() if IS_CONTROL else trace_id, 0)
+            run_admin_command(cluster, "backup", directory + "/backup")
+        flags = ("--memory-limit=128MB",)
+        with start_cluster(1, buffer_size="1GB", coordinator_flags=flags, shard_count=1) as cluster:
+            store_large_trace(cluster, trace_id, 100)
+            assert get_peak_memory_mb(cluster) <= MEMORY_BOUND_MB, "the collection exceeded the memory bound"
+            result = cluster.run_command("admin", "restore", directory + "/backup")
+            peak_mb = get_peak_memory_mb(cluster)
+            message = f"peak of {peak_mb} MB with {flags[0]}; restore: {result.returncode} {result.stderr.strip()!r}"
+            return BUG if peak_mb > MEMORY_BOUND_MB else CORRECT, message
+
+
+@contextlib.contextmanager
+def start_destination():
+    """Yield the URL of an OTLP/HTTP server, and the list of the request bodies that it has received."""
+    bodies = []
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            bodies.append(gzip.decompress(body) if self.headers["Content-Encoding"] == "gzip" else body)
+            self.send_response(200)
+            self.send_header("Content-Type", "application/x-protobuf")
+            self.end_headers()
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}", bodies
+
+
+def check_export_of_large_page():
+    """A trace of 150 MB is copied into one page under --memory-limit=4GB, and exported under 128 MB.
+
+    The copy follows a second trigger after the expiry margin. The control always has 128 MB.
+    """
+    trace_id, flags = create_trace_id(), ("--memory-limit", "128MB" if IS_CONTROL else "4GB")
+    with (
+        start_destination() as (url, bodies),
+        start_cluster(1, buffer_size="1GB", coordinator_flags=flags, shard_count=1) as cluster,
+    ):
+        store_large_trace(cluster, trace_id, 150)
+        time.sleep(80)
+        cluster.wait_for_acceptance(cluster.agents[0], trace_id, "again")
+        time.sleep(25)
+        with cluster.stop_nodes(cluster.coordinators):
+            for node in cluster.coordinators:
+                node["command"] += ["--memory-limit=128MB", f"--export-endpoint={url}"]
+        wait_until(lambda: sum(map(len, bodies)) > 150 * 10**6, 120, "trace exported")
+        peak_mb = get_peak_memory_mb(cluster)
+        return BUG if peak_mb > MEMORY_BOUND_MB else CORRECT, f"peak of {peak_mb} MB with --memory-limit=128MB"
+
+
+def check_span_edited_by_collector():
+    """A span arrives directly, and again with an attribute that a Collector has added. The control adds none."""
     with start_cluster(1) as cluster:
-        span = create_span(os.urandom(16).hex(), "root")
-        cluster.export_spans(0, [span if IS_CONTROL else dict(span, endTimeUnixNano="0")])
-        cluster.export_spans(0, [span])
+        span = create_span(create_trace_id(), "root")
+        for copy in span, span if IS_CONTROL else add_attribute(span, "region", "west"):
+            cluster.export_spans(0, [copy])
         trace = trigger_and_wait(cluster, cluster.agents[0], span["traceId"])
         span_count = sum(len(scope["spans"]) for group in trace["resourceSpans"] for scope in group["scopeSpans"])
         return BUG if span_count > 1 else CORRECT, f"the API returns the span {span_count} times"
 
 
-def check_call_before_connection():
-    with start_cluster(2) as cluster:
-        callee = cluster.start_client_service(1)
-        socket_path = Path(cluster.agents[0]["socket"])
-        link_path = socket_path.with_suffix(".link")
-        if not IS_CONTROL:
-            cluster.agents[0]["socket"] = str(link_path)
-        caller = cluster.start_client_service(0, wait_for_agent=IS_CONTROL)
+def check_revision_after_expiry():
+    """An exported trace expires, gets a span and is triggered again. The control has a retention of 10 minutes."""
+    retention = "10m" if IS_CONTROL else "20s"
+    with start_destination() as (url, bodies):
+        flags = (f"--retention={retention}", "--min-retention=10s", f"--export-endpoint={url}")
+        with start_cluster(1, coordinator_flags=flags, shard_count=1) as cluster:
+
+            def wait_for_exported_revision(span):
+                span_id = bytes.fromhex(span["spanId"])
+                body = wait_until(lambda: next((body for body in bodies if span_id in body), None), 60, "export")
+                # The key is followed by an AnyValue whose string_value has one digit.
+                return max(map(int, re.findall(rb"retrace\.revision\x12\x03\x0a\x01(\d)", body)))
+
+            trace_id, spans, _ = store_trace(cluster)
+            first_revision = wait_for_exported_revision(spans[0])
+            wait_until(lambda: IS_CONTROL or cluster.get_trace(trace_id)[0] == 404, 150, "trace expired")
+            cluster.export_spans(0, [span := create_span(trace_id, "late", spans[0], INTERNAL)])
+            trigger_and_wait(cluster, cluster.agents[0], trace_id)
+            revision = wait_for_exported_revision(span)
+            return CORRECT if revision > first_revision else BUG, f"revision {revision} followed {first_revision}"
+
+
+def check_late_spans_in_outage_after_storm():
+    """After a storm and a takeover, late spans arrive in an outage and the ring wraps. The control has no storm."""
+    with start_cluster(2, buffer_size="8MB") as cluster, ThreadPoolExecutor(32) as pool:
+        cluster.submit_storm(cluster.start_client_service(0), 0 if IS_CONTROL else 100_000)
+        roots = [create_span(create_trace_id(), "root") for _ in range(600)]
+        cluster.export_spans(0, roots)
+        trace_ids = [root["traceId"] for root in roots]
+        list(pool.map(lambda trace_id: cluster.wait_for_acceptance(cluster.agents[0], trace_id), trace_ids))
+        list(pool.map(cluster.wait_for_finished_trace, trace_ids))
+        cluster.take_over_agent(cluster.agents[1])
         time.sleep(2)
-        trace_id = send_request(caller["url"] + "/inject", {"url": callee["url"]})[1]
-        link_path.symlink_to(socket_path)
-        wait_until(lambda: send_request(caller["url"] + "/health")[1]["connected"], 20, "caller connected")
-        trace = trigger_and_wait(cluster, cluster.agents[0], trace_id)
-        assert len(trace["hosts"]) == 2, describe_trace(trace)
-        is_unresolved = any(entry["reason"] == "call_unresolved" for entry in trace["missing"])
-        return BUG if is_unresolved else CORRECT, describe_trace(trace)
+        late_spans = [add_payload(create_span(root["traceId"], "late", root), 2000) for root in roots]
+        with cluster.stop_nodes(cluster.coordinators):
+            for offset in range(0, len(late_spans), 100):
+                cluster.export_spans(1, late_spans[offset : offset + 100])
+            time.sleep(2)
+            cluster.wrap_buffer(1, 16_000_000)
+        cluster.wait_until_ready()
+        time.sleep(45)
+        traces = list(pool.map(cluster.wait_for_finished_trace, trace_ids))
+        partial = [trace for trace in traces if len(list_span_ids(trace)) < 2]
+        listed_count = sum(is_host_listed(trace, "agent-1") for trace in partial)
+        return BUG if partial else CORRECT, f"{len(partial)} of 600 late spans are lost, {listed_count} of them listed"
 
 
-def check_duplicate_host_after_failover():
-    with start_cluster(2, shard_count=1) as cluster:
-        agent = cluster.add_agent("16MB", *([] if IS_CONTROL else ["--host", "agent-1"]))
-        time.sleep(12)
-        trace_id, spans = export_message_trace(cluster, 0, [0, 2])
-        for node in (agent, *cluster.coordinators):
-            cluster.kill_node(node)
-        for node in cluster.coordinators:
-            cluster.start_node(node)
-        trace = trigger_and_wait(cluster, cluster.agents[0], trace_id)
-        return check_span_is_stored_or_listed(trace, spans[2]["spanId"], "agent-2" if IS_CONTROL else "agent-1")
-
-
-run_script(globals()["check_" + sys.argv[1]], needs_client=True)
+run_named_scenario(globals())
