@@ -17,5 +17,9 @@ of each pack that an earlier term wrote, oldest first, and replaces a split trac
 
 **Cost of the migration.** One pass over the index after the upgrade, with pauses, and one over the last packs after each election. Not timed. A merged trace is kept for another `--retention`.
 
+**W52.** A model that tested the migration found that the size cap can expire the retained pack alone. The later history then read `complete` with 2 of 28 spans. A reader that meets the
+combining revision without the earlier history now reports `storage_lost`. The test is `TestSplitTraceIsIncompleteAfterItsFirstHistoryHasExpired`, which fails without that.
+Hiding the later history was rejected, because its own trigger may still be within the retention.
+
 **What remains.** The check does not notice a split history that a third trigger had copied into one page before the upgrade, if its original packs have expired too. It is whole, but only
 the terms of its later history find it.

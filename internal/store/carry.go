@@ -15,14 +15,9 @@ import (
 // A trace expires with the pack of its first page, but its retention counts from its latest trigger. Packs outlive the
 // retention by Config.getExpiryMargin, which covers triggers in quick succession. The page of a later trigger carries
 // copies of all earlier revisions, and so becomes the first page. See journal/store-retention.md.
-const (
-	// maxCarriedBytes bounds the memory for the copies in one segment, in which a compressed frame counts twice.
-	maxCarriedBytes = 512 << 20
-	// carryLimitDivisor divides --memory-limit into a second bound.
-	carryLimitDivisor = 8
-	// carryTimeout bounds the delay that reading the span data for those copies causes.
-	carryTimeout = 5 * time.Second
-)
+//
+// carryTimeout bounds the delay that reading the span data for those copies causes.
+const carryTimeout = 5 * time.Second
 
 // hasTriggerSince reports whether the trace has a pending named trigger that was first accepted after unixMicro.
 func (s *Shard) hasTriggerSince(id model.TraceID, unixMicro int64) bool {
@@ -43,7 +38,7 @@ func (s *Shard) outlivesPack(id model.TraceID, writtenAtUnixMicro int64) bool {
 
 // carryEarlierRevisions adds copies to the pages that need them. Where it cannot, it returns the oldest pack that must be
 // retained instead, which delays the expiry of all later packs too.
-func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Builder) (retained catalog.PackID, err error) {
+func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Builder, budget *carryBudget) (retained catalog.PackID, err error) {
 	var indexes []int
 	var ids []model.TraceID
 	var revision model.Revision
@@ -64,17 +59,17 @@ func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Buil
 	}
 	ctx, cancel := context.WithTimeout(ctx, carryTimeout)
 	defer cancel()
-	retainedPosition, remainingBytes := int64(math.MaxInt64), s.node.config.getCarryLimit()
+	retainedPosition := int64(math.MaxInt64)
 	for rank, trace := range traces {
 		builder.GetRevision(indexes[rank], &revision)
 		pack, _ := state.FindPackAt(trace.firstPosition)
 		switch {
 		case len(trace.pages) == 0: // An expiry committed while the index was unreadable.
-			if revision.Header.Revision = 1; history.MarkStorageLoss(&revision, history.ConfirmedLoss, "earlier spans of this trace have expired") == nil {
+			if revision.Header.Revision = 1; history.MarkStorageLoss(&revision, history.ConfirmedLoss, expiredSpansDetail) == nil {
 				builder.Replace(indexes[rank], &revision, nil)
 			}
 		case !s.outlivesPack(ids[rank], pack.WrittenAtUnixMicro):
-		case s.copyEarlierRevisions(ctx, builder, indexes[rank], &revision, &remainingBytes):
+		case s.copyEarlierRevisions(ctx, builder, indexes[rank], &revision, budget):
 		case pack.Position < retainedPosition:
 			retained, retainedPosition = pack.ID, pack.Position
 		}
@@ -82,23 +77,13 @@ func (s *Shard) carryEarlierRevisions(ctx context.Context, builder *segment.Buil
 	return retained, nil
 }
 
-// getCarryLimit returns the memory for reading the copies of one segment. Encoding and writing them takes as much again.
-func (config *Config) getCarryLimit() int64 {
-	if config.MemoryLimitBytes == 0 {
-		return maxCarriedBytes
-	}
-	return min(maxCarriedBytes, config.MemoryLimitBytes/carryLimitDivisor)
-}
-
-// copyEarlierRevisions subtracts the memory of the copies from remainingBytes, and makes none that exceed it.
-func (s *Shard) copyEarlierRevisions(ctx context.Context, builder *segment.Builder, index int, revision *model.Revision, remainingBytes *int64) (isCopied bool) {
-	availableBytes := *remainingBytes
-	traces, state, err := s.readCurrentTraces(ctx, []model.TraceID{revision.Header.TraceID}, reserveUpTo(&availableBytes))
-	if err != nil || traces[0].awaitsRepair(state) {
+// copyEarlierRevisions makes no copies that exceed budget.
+func (s *Shard) copyEarlierRevisions(ctx context.Context, builder *segment.Builder, index int, revision *model.Revision, budget *carryBudget) (isCopied bool) {
+	trace, state, err := s.readForCopy(ctx, revision.Header.TraceID, budget)
+	if err != nil || trace.awaitsRepair(state) {
 		return false
 	}
-	*remainingBytes = availableBytes
-	earlier, err := traces[0].listStoredRevisions()
+	earlier, err := trace.listStoredRevisions()
 	if isCopied = err == nil && len(earlier) > 0; isCopied {
 		builder.Replace(index, revision, earlier)
 	}

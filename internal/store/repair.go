@@ -17,13 +17,14 @@ type historyMerger struct {
 	builder segment.Builder
 	result  ImportResult
 	// These belong to the segment in builder.
-	remainingCarryBytes int64
-	retainedPack        catalog.Pack // See catalog.Append.RetainedPack.
+	carryBudget  carryBudget
+	retainedPack catalog.Pack // See catalog.Append.RetainedPack.
 }
 
 func (m *historyMerger) startSegment() {
 	m.builder.Reset()
-	m.remainingCarryBytes, m.retainedPack = m.shard.node.config.getCarryLimit(), catalog.Pack{}
+	m.shard.resetCarryBudget(&m.carryBudget)
+	m.retainedPack = catalog.Pack{}
 }
 
 // appendRevisions adds the successors of a trace's revisions, and makes its retention count from now.
@@ -36,7 +37,7 @@ func (m *historyMerger) appendRevisions(ctx context.Context, trace *tracePages, 
 	cutoff := m.shard.clock.getTime().Add(-m.shard.node.config.getExpiryMargin()).UnixMicro()
 	switch {
 	case len(added) == 0 || len(trace.pages) == 0 || pack.WrittenAtUnixMicro >= cutoff:
-	case m.shard.copyEarlierRevisions(ctx, &m.builder, firstIndex, &added[0], &m.remainingCarryBytes):
+	case m.shard.copyEarlierRevisions(ctx, &m.builder, firstIndex, &added[0], &m.carryBudget):
 	case m.retainedPack.Length == 0 || pack.Position < m.retainedPack.Position:
 		m.retainedPack = pack
 	}

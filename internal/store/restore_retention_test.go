@@ -16,14 +16,19 @@ import (
 func startClusterWithOldRevision(t *testing.T, config Config) (*historyCluster, model.Revision) {
 	cluster := &historyCluster{startCluster(t, config, useSmallBlobs), new(int64), map[string]bool{}}
 	first := cluster.buildRevision(historyTraceID, nil, "a", "", true)
-	_, err := cluster.write(first)
-	require.NoError(t, err)
-	appended := cluster.builder.GetEncoded().Commit
-	appended.WrittenAtUnixMicro = time.Now().Add(-time.Hour).UnixMicro()
-	cluster.commit(catalog.EncodeAppend(appended))
-	require.NoError(t, cluster.getLeaderShard().sealEarlierWrites(t.Context(), cluster.term))
-	cluster.readRevisions(historyTraceID)
+	cluster.storeOldRevision(first)
 	return cluster, first
+}
+
+// storeOldRevision seals a pack with revision that is an hour old.
+func (c *historyCluster) storeOldRevision(revision model.Revision) {
+	_, err := c.write(revision)
+	require.NoError(c.t, err)
+	appended := c.builder.GetEncoded().Commit
+	appended.WrittenAtUnixMicro = time.Now().Add(-time.Hour).UnixMicro()
+	c.commit(catalog.EncodeAppend(appended))
+	require.NoError(c.t, c.getLeaderShard().sealEarlierWrites(c.t.Context(), c.term))
+	c.readRevisions(historyTraceID)
 }
 
 // expireOldPacks applies a retention of half an hour.

@@ -230,16 +230,18 @@ func (s *Shard) mergeIfSplit(term uint64, id model.TraceID) error {
 	if err := s.waitForExpiry(ctx, ids); err != nil {
 		return err
 	}
-	traces, state, err := s.readCurrentTraces(ctx, ids, reserveUpTo(new(s.node.config.getCarryLimit())))
+	var budget carryBudget
+	defer s.resetCarryBudget(&budget)
+	trace, state, err := s.readForCopy(ctx, id, &budget)
 	switch {
 	case errors.Is(err, ErrLookupTooLarge):
 		return s.appendMergedHead(ctx, term, id)
 	case err != nil:
 		return err
-	case traces[0].awaitsRepair(state):
+	case trace.awaitsRepair(state):
 		return errors.New("a blob with its spans is being repaired")
 	}
-	stored, err := traces[0].listStoredRevisions()
+	stored, err := trace.listStoredRevisions()
 	if err != nil || len(stored) == 0 {
 		return err
 	}

@@ -50,9 +50,11 @@ func (s *Shard) Write(ctx context.Context, term, sequence uint64, builder *segme
 func (s *Shard) encodeSegment(ctx context.Context, term, sequence uint64, builder *segment.Builder) (_ *segment.Segment, err error) {
 	s.discardDeletedTraces(builder)
 	var retainedPack catalog.PackID
+	var budget carryBudget
+	defer s.resetCarryBudget(&budget)
 	if sequence != importSequence {
 		markInheritedLosses(builder)
-		if retainedPack, err = s.carryEarlierRevisions(ctx, builder); err != nil {
+		if retainedPack, err = s.carryEarlierRevisions(ctx, builder, &budget); err != nil {
 			return nil, err
 		}
 	}
