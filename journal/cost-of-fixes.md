@@ -1,7 +1,7 @@
 # Cost of the correctness fixes
 
-`f6c4e16` (before) and `9371548` (after) ran alternately, three times each, each under its own simulator. Cells list the runs in order.
-[Performance](../docs/performance.md#cost-of-correctness) has the commands. All 18 runs were valid, with no violation.
+In each comparison, release `f6c4e16` and a later commit ran alternately, three times each, each under its own simulator. Cells list the runs in order.
+[Performance](../docs/performance.md#cost-of-correctness) has the commands. Runs were valid and had no violation, unless stated.
 
 ## Mixed fleet at 60,000/s
 
@@ -62,6 +62,86 @@ The worst run waited longest for CPUs, but the run with 876 waited less than two
 
 In the first run of `9371548`, all 268 incomplete traces had the reason `spans_dropped`, and 267 of them were from the hot agent's restart at 13 s or later.
 
+## Go storm and cost on a host, at `b216528`
+
+This comparison and all below it each had a fresh, dedicated 32-core AMD EPYC virtual machine with 128 GiB. Before the first run, 48,000 MiB were written to `/dev/shm` and deleted.
+Each run here had two storms, two runs of `hot-host.yaml`, and `benchmarks` with `-duration 3s`, as `-only library` and as `-only agent -rows 'library|gRPC'`.
+
+| Benchmark | Measure | `f6c4e16` | `b216528` |
+|---|---|---|---|
+| All | Wait for the hypervisor's CPUs, s | 2; 22; 8 | 27; 14; 18 |
+| Storm, 260,000/s | Goodput | 173,601; 139,339; 172,456 | 107,833; 114,512; 109,949 |
+| | Refused as `overloaded` | 871,920; 1,210,624; 878,990 | 1,514,106; 1,456,286; 1,500,693 |
+| | Accepted storm traces that are whole, % | 100; 99.999; 99.997 | 98.885; 99.574; 99.320 |
+| | Rare name complete, % | 99.990; 99.987; 99.983 | 98.538; 99.139; 99.376 |
+| | Coordinator CPU per trace, µs | 52; 55; 50 | 78; 75; 78 |
+| | Agent cores | 14.9; 14.3; 14.8 | 14.1; 14.1; 14.0 |
+| | Coordinator RSS, MB | 1,818; 1,671; 1,747 | 2,316; 2,043; 2,096 |
+| | Pin p99, ms | 1,023; 1,130; 907 | Over 1% lost a span; 1,466; 1,588 |
+| Storm, 120,000/s | Complete | All; all; all | All; all; all |
+| | Coordinator CPU per trace, µs | 41; 41; 43 | 54; 49; 54 |
+| | Agent cores | 8.55; 8.72; 8.87 | 9.48; 8.86; 9.42 |
+| | Coordinator RSS, MB | 984; 977; 1,002 | 1,274; 1,254; 1,285 |
+| | Pin p99, ms | 176; 176; 176 | 179; 176; 183 |
+| Hot host | Agent cores | 0.23; 0.25; 0.22 | 0.26; 0.23; 0.25 |
+| | Pin p99, ms | 24; 24; 23 | 24; 24; 24 |
+| With rules and redaction | Agent cores | 0.36; 0.35; 0.38 | 0.49; 0.46; 0.47 |
+| | Pin p99, ms | 24; 24; 24 | 327; 268; 354 |
+| Agent cores at 50 MB/s | Go library | 0.117; 0.130; 0.127 | 0.160; 0.123; 0.143 |
+| | With ten rules | 0.153; 0.150; 0.180 | 0.200; 0.177; 0.197 |
+| | OTLP/gRPC | 0.187; 0.190; 0.237 | 0.213; 0.213; 0.240 |
+| | With ten rules | 0.233; 0.273; 0.313 | 0.240; 0.267; 0.257 |
+| Highest MB/s | Go library | 529; 542; 538 | 460; 541; 449 |
+| | With ten rules | 430; 413; 410 | 427; 395; 325 |
+| | OTLP/gRPC | 457; 404; 368 | 429; 384; 323 |
+| | With ten rules | 382; 360; 331 | 323; 325; 274 |
+| Go library, CPU ns per span | `Start`, 1 goroutine | 1,012; 939; 931 | 1,311; 1,120; 1,163 |
+| | `SetAttributes`, 1 goroutine | 1,039; 919; 829 | 1,183; 998; 1,345 |
+| | `Start`, 32 goroutines | 1,162; 1,167; 1,064 | 1,317; 1,235; 1,459 |
+| | `SetAttributes`, 32 goroutines | 1,172; 1,105; 1,164 | 1,350; 1,237; 1,196 |
+| | Allocations, rounded | 1; 1; 1 | 2; 2; 2 |
+
+Every run with redaction, of either commit and in the profiled comparison too, had 56 `altered_span` violations: [IDs that are valid card numbers](redaction.md#cost-on-a-hot-host).
+
+## Broken hosts at 60,000/s, at `3081620`
+
+| Measure | `f6c4e16` | `3081620` |
+|---|---|---|
+| Wait for the hypervisor's CPUs, s | 9; 1; 6 | 4; 7; 5 |
+| Refused as `unavailable`; each run also had 9 `unanswered` | 502; 502; 483 | 322; 411; 506 |
+| Unaffected traces that lack a span | 104; 108; 76 | 923; 113; 104 |
+| Records that never reached an agent | 53,919 in each | 58,715; 53,919; 53,919 |
+| Storm requests: complete, % | 62.204; 62.231; 62.142 | 0.011; 0.011; 0 |
+| Whole, % | 94.268; 94.324; 94.269 | 94.066; 94.206; 94.251 |
+| Unaffected and whole, % | 99.981; 99.981; 99.986 | 99.839; 99.980; 99.981 |
+| Pin p99, ms | 1,588; 1,437; 1,557 | 1,588; 1,863; 1,588 |
+| Readable p50, ms | 1,408; 1,380; 1,380 | 8,024; 8,187; 7,866 |
+| Coordinator cores | 4.71; 4.42; 4.60 | 5.97; 5.88; 6.10 |
+| Agent cores | 7.08; 6.65; 6.89 | 7.58; 7.38; 7.63 |
+| Coordinator RSS, MB | 1,755; 1,797; 1,745 | 2,151; 2,047; 2,080 |
+| Pins at the end | 0; 0; 0 | 334; 316; 0 |
+
+In all six runs, only one hot plug-in host lost earlier spans of unaffected requests, and the first sample is from just after the pause.
+The run with 923 is the only one in which more records were dropped before an agent.
+
+## Profiled Go storm and hot host, at `d05a2ea`
+
+The storm ran at 260,000/s with `--profile-dir`. The first storm of `d05a2ea` was invalid; its reason was not printed.
+
+| Measure | `f6c4e16` | `d05a2ea` |
+|---|---|---|
+| Wait for the hypervisor's CPUs, s | 5; 20; 37 | 10; 46; 15 |
+| Goodput | 155,609; 122,153; 118,144 | 120,952; 95,834; 99,281 |
+| Accepted storm traces that are whole, % | 100; 99.462; 99.958 | 99.904; 99.963; 99.072 |
+| Rare name complete, % | 99.993; 99.346; 99.763 | 99.883; 99.943; 97.964 |
+| Traces that lack a span, with `evicted` | 2; 3,538; 511 | 1,524; 495; 9,180 |
+| Coordinator CPU per trace, µs | 55; 60; 57 | 73; 76; 82 |
+| Hot host: agent cores | 0.22; 0.22; 0.24 | 0.25; 0.30; 0.28 |
+| With rules and redaction: agent cores | 0.34; 0.39; 0.37 | 0.38; 0.43; 0.47 |
+| With rules and redaction: pin p99, ms | 24; 24; 24 | 25; 24; 25 |
+
+Here the release also overwrote spans of accepted traces on hot hosts. The pin latency with redaction is back at the release's; `16d09ae` changed the card number filter in between.
+
 ## Not measured
 
-`storm.yaml` at 260,000/s, the mixed fleet at 150,000/s, storms of 60 s, ingest and the Go library.
+The mixed fleet at 150,000/s, storms of 60 s, OTLP over HTTP, the history of a buffer, export, reads and a fleet of machines.
