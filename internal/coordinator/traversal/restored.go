@@ -29,5 +29,10 @@ func (e *environment) findRestoredPeriod(stored *manifest.Manifest) (start, end 
 	}
 	// On one clock, a period ends between the first trigger and the revision.
 	isRestored = facts.End > storedAt+maxWallClockError || len(stored.Triggers) > 0 && facts.End < triggeredAt-maxWallClockError
-	return max(triggeredAt-(facts.End-facts.Start), -manifest.MaxTime), min(storedAt, e.now), isRestored
+	// A leader with a wrong wall clock looks like another cluster, so the bounds also include the stored period.
+	start = min(triggeredAt-(facts.End-facts.Start), facts.Start)
+	if end = storedAt; facts.End <= e.now {
+		end = max(end, facts.End)
+	}
+	return max(start, -manifest.MaxTime), min(end, e.now), isRestored
 }

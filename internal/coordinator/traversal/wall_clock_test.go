@@ -1,0 +1,37 @@
+package traversal_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// The leader that stored the revision had another wall clock, but the same shard time.
+func TestWallClockErrorDoesNotNarrowThePeriod(t *testing.T) {
+	for name, test := range map[string]struct{ clockError, lossAt time.Duration }{
+		"later start": {20 * time.Second, 60500 * time.Millisecond}, "earlier end": {-40 * time.Second, 62 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newFixedSchedule(t, model.InputLibrary)
+			s.root.isKilled = true
+			s.root = s.addVisit(s.a, nil, 60*time.Second, 61*time.Second)
+			s.scheduleAt(59*time.Second, func() { s.b.setConnected(false) })
+			s.scheduleAt(test.lossAt, func() { s.b.dropInput(100 * time.Millisecond) })
+			s.runUntil(63 * time.Second)
+			s.trigger("a")
+			s.requireTrace(15*time.Second, "incomplete with 1 spans, b unreachable")
+
+			stored := s.manifest
+			stored.Triggers = slices.Clone(stored.Triggers)
+			stored.StoredAtUnixMicro += test.clockError.Microseconds()
+			stored.Triggers[0].AcceptedAtUnixMicro += test.clockError.Microseconds()
+			s.revisions[len(s.revisions)-1].Manifest = stored.AppendRecords(stored.AppendStatus(nil))
+			s.runFor(20 * time.Second)
+			s.b.setConnected(true)
+			s.runFor(10 * time.Second)
+			s.requireListed("b", model.ReasonSpansDropped)
+		})
+	}
+}
