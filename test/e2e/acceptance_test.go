@@ -129,20 +129,13 @@ func (c *collectionCluster) submitTriggers(t *testing.T, ids []client.TraceID) (
 	return acceptedIDs
 }
 
-// requireSpanCounts waits until each trace is finished, and expects spanCount spans whatever its status. A host that was silent for
-// 10 s is listed as unreachable until a later revision has its answer.
+// requireSpanCounts waits until each trace is finished, and expects spanCount spans whatever its status.
 func (c *collectionCluster) requireSpanCounts(t *testing.T, ids []client.TraceID, spanCount int) {
 	t.Helper()
 	require.NotEmpty(t, ids)
 	var partial []*client.Trace
 	for _, id := range ids {
-		var trace *client.Trace
-		testutil.WaitUntil(t, "the trace has all its spans, or the answer of every host", func() bool {
-			trace = waitForTrace(t, c.Coordinators[0], id)
-			return decodeSpans(t, trace).SpanCount() == spanCount ||
-				!slices.ContainsFunc(trace.Missing, func(missing client.Missing) bool { return missing.Reason == "unreachable" })
-		})
-		if decodeSpans(t, trace).SpanCount() != spanCount {
+		if trace := waitForTrace(t, c.Coordinators[0], id); decodeSpans(t, trace).SpanCount() != spanCount {
 			partial = append(partial, trace)
 		}
 	}
@@ -251,6 +244,13 @@ func testFullQueues(t *testing.T, resumeAgent func(*localcluster.Node)) {
 		writeFiller(service, acceptanceBufferBytes)
 	}
 	resumeAgent(callee)
+	for _, id := range acceptedIDs { // A host that was silent for 10 s is listed as unreachable until a later revision has its answer.
+		testutil.WaitUntil(t, "the trace has all its spans, or the answer of every host", func() bool {
+			trace := waitForTrace(t, cluster.Coordinators[0], id)
+			return decodeSpans(t, trace).SpanCount() == 3 ||
+				!slices.ContainsFunc(trace.Missing, func(missing client.Missing) bool { return missing.Reason == "unreachable" })
+		})
+	}
 	cluster.requireSpanCounts(t, acceptedIDs, 3)
 }
 

@@ -150,8 +150,9 @@ func testRepeatedTrigger(t *testing.T) {
 	fleet := startStockFleet(t)
 	expected := map[client.TraceID]string{fleet.exportRequest(t): client.StatusComplete, fleet.exportCaller(t): client.StatusIncomplete}
 	var triggerTime time.Time
+	triggersEndAt := time.Now().Add(32500 * time.Millisecond) // The export wait of a later trigger outlasts the 40 s of the first.
 	testutil.WaitUntil(t, "a search shows the status of each trace", func() bool {
-		if time.Since(triggerTime) >= 4*time.Second {
+		if time.Since(triggerTime) >= 4*time.Second && time.Now().Before(triggersEndAt) {
 			for id := range expected {
 				triggerTrace(t, fleet.Agents[0], id, "slow")
 			}
@@ -162,14 +163,7 @@ func testRepeatedTrigger(t *testing.T) {
 			!slices.ContainsFunc(page.Traces, func(summary client.Summary) bool { return summary.Status != expected[summary.TraceID] })
 	})
 	for id, expectedStatus := range expected {
-		// From 40 s after the first trigger, a read lists still_running while the last trigger is pending.
-		var trace *client.Trace
-		testutil.WaitUntil(t, "the last trigger is verified", func() bool {
-			trace = waitForTrace(t, fleet.Coordinators[0], id)
-			return !slices.ContainsFunc(trace.Missing, func(missing client.Missing) bool {
-				return missing.Detail == "the hosts have not verified a later trigger yet"
-			})
-		})
+		trace := waitForTrace(t, fleet.Coordinators[0], id)
 		require.Equal(t, expectedStatus, trace.Status, "missing: %+v", trace.Missing)
 	}
 }
