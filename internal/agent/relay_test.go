@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
@@ -35,11 +36,31 @@ func TestRelayedTriggerEndsWithItsContext(t *testing.T) {
 	second := startAgent(t, config)
 	ctx, cancel := context.WithCancel(t.Context())
 	outcomes := make(chan model.Outcome, 1)
-	go func() { outcomes <- first.submitTrigger(ctx, otlptest.NewTraceID(1), "slow") }()
+	go func() { outcomes <- first.submitTrigger(ctx, otlptest.NewTraceID(1), "slow", 0) }()
 	testutil.WaitUntil(t, "the successor has the trigger", func() bool { return second.uplink.GetStatus().PendingTriggerCount == 1 })
 	cancel()
 	require.Equal(t, model.OutcomeUnknown, <-outcomes)
 	require.Equal(t, 1, second.uplink.GetStatus().PendingTriggerCount, "the answer must not wait for the successor's timeout")
+}
+
+func TestRelayedTriggerHasTheAgeOfItsInterruptedAttempt(t *testing.T) {
+	config, relayDirectory := newConfig(t, "--takeover"), t.TempDir()
+	listener, err := takeover.Listen(relayDirectory)
+	require.NoError(t, err)
+	defer listener.Close()
+	first, startedAt := startAgent(t, config), time.Now()
+	first.config.BufferDirectory = relayDirectory // The test receives the call in place of the successor.
+	go first.submitTrigger(t.Context(), otlptest.NewTraceID(1), "slow", 0)
+	testutil.WaitUntil(t, "the trigger is pending", func() bool { return first.uplink.GetStatus().PendingTriggerCount == 1 })
+	startAgent(t, config)
+	conn, err := listener.AcceptUnix()
+	require.NoError(t, err)
+	defer conn.Close()
+	var call takeover.Call
+	_, err = takeover.Conn{UnixConn: conn}.Receive(&call)
+	require.NoError(t, err)
+	require.Positive(t, call.Trigger.Age)
+	require.LessOrEqual(t, call.Trigger.Age, time.Since(startedAt))
 }
 
 func TestTakeoverClosesConnectionsToAnAddressThatItGivesUp(t *testing.T) {

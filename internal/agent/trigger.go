@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"time"
 
 	"github.com/dalmora-pay/retrace/internal/agent/connlimit"
 	"github.com/dalmora-pay/retrace/internal/agent/takeover"
@@ -11,20 +12,20 @@ import (
 // submitHTTPTrigger refuses a trigger if too many HTTP requests already wait for their outcome.
 func (a *Agent) submitHTTPTrigger(ctx context.Context, id model.TraceID, name string) model.Outcome {
 	outcome := model.OutcomeOverloaded
-	if !connlimit.SuspendConnection(ctx, name, func() { outcome = a.submitTrigger(ctx, id, name) }) {
+	if !connlimit.SuspendConnection(ctx, name, func() { outcome = a.submitTrigger(ctx, id, name, 0) }) {
 		a.uplink.CountRefusal(name)
 	}
 	return outcome
 }
 
 // submitTrigger waits for the outcome of a trigger, which is model.OutcomeUnknown if ctx ends first. A successor repeats a
-// trigger that the takeover interrupted.
-func (a *Agent) submitTrigger(ctx context.Context, id model.TraceID, name string) model.Outcome {
-	outcomes := make(outcomeChannel, 1)
+// trigger that the takeover interrupted. age is model.TriggerRequest.Age.
+func (a *Agent) submitTrigger(ctx context.Context, id model.TraceID, name string, age time.Duration) model.Outcome {
+	outcomes, startedAt := make(outcomeChannel, 1), time.Now()
 	// An HTTP server reads the connection while its handler runs, so the connection does not show that the trigger waits.
 	releaseGate := a.pipeline.gate.Hold()
 	connlimit.ExemptConnection(ctx)
-	isSubmitted := a.runAsOwner(func() { a.uplink.SubmitTriggers(outcomes, []model.TriggerRequest{{TraceID: id, Name: name}}) })
+	isSubmitted := a.runAsOwner(func() { a.uplink.SubmitTriggers(outcomes, []model.TriggerRequest{{TraceID: id, Name: name, Age: age}}) })
 	releaseGate()
 	if isSubmitted {
 		select {
@@ -36,7 +37,10 @@ func (a *Agent) submitTrigger(ctx context.Context, id model.TraceID, name string
 			return model.OutcomeUnknown
 		}
 	}
-	result, err := a.relayCall(ctx, &takeover.Call{Trigger: &takeover.Trigger{TraceID: id, Name: name}})
+	if isSubmitted || age > 0 {
+		age += time.Since(startedAt)
+	}
+	result, err := a.relayCall(ctx, &takeover.Call{Trigger: &takeover.Trigger{TraceID: id, Name: name, Age: age}})
 	if err != nil || isSubmitted && result.Outcome != model.OutcomeAccepted {
 		return model.OutcomeUnknown // An attempt may have been recorded.
 	}
