@@ -16,7 +16,7 @@ func (e *Engine) HandleClockJump(now, missed time.Duration) {
 	e.verifier.clockJumps = append(e.verifier.clockJumps, jump)
 	for _, t := range e.traces {
 		t.facts.End, t.namedAt = e.verifier.applyJump(t.facts.End, jump), e.verifier.applyJump(t.namedAt, jump)
-		t.attemptedAt = e.verifier.applyJump(t.attemptedAt, jump)
+		t.attemptedAt += missed // It is an age before a time on the old clock.
 	}
 }
 

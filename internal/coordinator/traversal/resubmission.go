@@ -17,7 +17,8 @@ func (v *verifier) matchResubmission(t *trace, stored *manifest.Manifest) {
 	isNew := func(trigger model.Trigger) bool {
 		return !slices.ContainsFunc(stored.Triggers, func(listed model.Trigger) bool { return listed.Name == trigger.Name && listed.Host == trigger.Host })
 	}
-	t.isResubmitted = t.isResubmitted && t.attemptedAt <= stored.Facts.End+maxAgeError && !slices.ContainsFunc(t.triggers, isNew)
+	isComparable := stored.Facts.End >= v.termStart || v.tracker.IsClockCorrected() // The shard time may still lack an outage.
+	t.isResubmitted = t.isResubmitted && isComparable && t.attemptedAt <= stored.Facts.End+maxAgeError && !slices.ContainsFunc(t.triggers, isNew)
 	if t.isResubmitted {
 		t.namedAt, t.matchedReturnCount = stored.Facts.End, v.tracker.ReturnCount
 		t.isRepetition = stored.Status == model.StatusComplete && len(v.tracker.ListAbsences()) == 0
