@@ -1,0 +1,21 @@
+# Status bugs with no fix
+
+In each case two different histories give the coordinators the same input, so no rule can be right for both. A whole trace that is `incomplete` is the lesser fault.
+Nothing was built for these. Each has its own `bug-*.md`.
+
+| Bug | The two histories | What would tell them apart |
+|---|---|---|
+| A17 | A span arrives 3 s after a fault. It is new, or it has waited 6 s in its exporter and has a clock that is 6 s ahead. | An age from the exporter's monotonic clock, which OTLP lacks |
+| A46 | A span arrives after an overwritten one on its host. It is new, or a retry of that span. Counts do not help, because the overwritten spans may all be copies. | The IDs of the overwritten spans, or a Bloom filter of them in each summary |
+| W24 | A trace with no root is 11 minutes older than its oldest record, or it is new. An old loss matters only to the first. | Nothing. Listing every old loss names the whole fleet after one rolling restart. The trace is `incomplete` either way. |
+| W26 | A silent host is cut off and serves, or it is destroyed. | Nothing before its return. `--host-expiry` selects which of the two is wrong. |
+| W31 | A client span has a child with the same address or none. The child is its transport, or a second call. | An attribute that instrumentations do not set. Treating it as a second call makes every RPC over instrumented HTTP `incomplete`. |
+| A48 | A client span with no address has only a database call below it. It is a wrapper, or a call whose callee is absent. | A declaration by scope or attribute |
+
+## Evidence
+
+- **A17:** `test/promises` with seed 840017 and paused restarts had 148 wrongly incomplete traces. In its record, each of the 264 whole traces that listed a host with no restart
+  from 3 s before the request on had a write within about 1 s of a new buffer on one of its own hosts. Such a record may have waited for any time, so its period is 10 minutes.
+  For the Go library, the age of its oldest held record would bound that. It needs a new message in the queue's protocol.
+- **W24:** `TestSimulation` fails with seed 930044140, one of 200,000. A trace with no span is triggered over 10 minutes after its request. A cut-off host returns and proves those
+  10 minutes, which clears its entry although it had overwritten the request before.
