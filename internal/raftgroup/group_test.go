@@ -230,11 +230,11 @@ func TestReplicaMoveWaitsForData(t *testing.T) {
 
 func TestMajorityResumesWhenLastEntryIsMembershipChange(t *testing.T) {
 	// A running node is removed from four voters, of which the two that restart are no majority. A stopped one may be removed from three.
-	for _, isRemovedRunning := range []bool{false, true} {
-		t.Run(fmt.Sprint("removed_is_running=", isRemovedRunning), func(t *testing.T) {
+	for _, test := range []struct{ isRemovedRunning, isStaggered bool }{{false, false}, {true, false}, {false, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			c := startCluster(t, 4, 3)
 			removed, remaining := c.nodes[2], c.nodes[:2]
-			if !isRemovedRunning {
+			if !test.isRemovedRunning {
 				stopNodes(removed)
 			}
 			c.setPlacement(c.nodes[0], c.nodes[1], c.nodes[3])
@@ -247,7 +247,12 @@ func TestMajorityResumesWhenLastEntryIsMembershipChange(t *testing.T) {
 					return !isMember && r.disk.pendingCount == 0
 				})
 			}
-			stopNodesTogether(c.nodes...)
+			if test.isStaggered {
+				stopNodes(c.nodes[3]) // If it stopped last, it could become the partner that a remaining node waits for.
+				stopNodes(remaining...)
+			} else {
+				stopNodesTogether(c.nodes...)
+			}
 			startNodes(remaining...)
 			c.verifyReplicas(remaining...)
 		})

@@ -103,18 +103,28 @@ func TestRestoreAfterLossOfFirstRevision(t *testing.T) {
 	losses := []catalog.Loss{cluster.storeSpan(historyTraceID, "a", "", true), cluster.storeSpan(otherID, "a", "", true)}
 	directory := cluster.createBackup()
 	cluster.storeSpan(historyTraceID, "b", "", true)
-	for _, loss := range append(losses, cluster.storeSpan(otherID, "b", "", true)) {
+	losses = append(losses, cluster.storeSpan(otherID, "b", "", true))
+	shard := cluster.getLeaderShard()
+	searchLostTraces := func() (ids []model.TraceID) {
+		headers, err := shard.Search(t.Context(), model.Query{Status: model.StatusIncomplete, ConfirmedLoss: new(true)})
+		require.NoError(t, err)
+		for _, header := range headers {
+			ids = append(ids, header.TraceID)
+		}
+		return ids
+	}
+	for _, loss := range losses[:2] {
 		cluster.loseSegment(loss)
 	}
+	require.ElementsMatch(t, []model.TraceID{historyTraceID, otherID}, searchLostTraces())
+	cluster.loseSegment(losses[2])
+	require.Contains(t, searchLostTraces(), historyTraceID)
 	require.Equal(t, "incomplete [b] [store]", cluster.describeHistory(historyTraceID))
 	require.Equal(t, "incomplete [] [store]", cluster.describeHistory(otherID))
-	shard := cluster.getLeaderShard()
 	testutil.WaitUntil(t, "the index has no row of the erased segments", func() bool {
 		return shard.purger.tableRewriteCount.Load() == shard.getCatalog().RewriteCount
 	})
-	headers, err := cluster.getLeaderShard().Search(t.Context(), model.Query{Status: model.StatusIncomplete, ConfirmedLoss: new(true)})
-	require.NoError(t, err)
-	require.Len(t, headers, 1)
+	require.Equal(t, []model.TraceID{historyTraceID}, searchLostTraces())
 	cluster.restoreBackup(directory)
 	require.Equal(t, "complete [a b] []", cluster.describeHistory(historyTraceID))
 	require.Equal(t, "incomplete [a] [store]", cluster.describeHistory(otherID))

@@ -136,7 +136,10 @@ func TestForcedRecoveryFromOlderCopyKeepsTheRedactionOfAgents(t *testing.T) {
 	})
 	require.ErrorContains(t, updateSettings(`{"redaction": {}}`), "would stop redacting the pattern")
 	restartWithoutSettings(t, agent)
-	require.NoError(t, updateSettings(`{"redaction": {"patterns": ["sk_live_[a-z]+"]}}`))
+	// The agent waits for this update, whose only source of the pattern is the recovered settings.
+	recoveredPath := filepath.Join(t.TempDir(), "settings")
+	require.NoError(t, os.WriteFile(recoveredPath, []byte(requireAdminSuccess(t, survivor, "settings", "get")), 0o600))
+	requireAdminSuccess(t, survivor, "settings", "set", recoveredPath)
 	require.NotContains(t, storeSecret(), "sk_live_abc")
 
 	_, err := survivor.Client.UpdateSettingsAllowingWeakerRedaction(t.Context(), []byte(`{"redaction": {}}`))
