@@ -14,3 +14,5 @@
 A model that tested this fix on the real programs, and wrote none of the code, found that a refused OTLP/JSON request made a trace `incomplete` to which it only linked.
 The search took every `traceId`. It now skips the text that is nested in a span's members. `TestSinkGetsEveryTraceIDOfARefusedRequest` has a link in each span and
 fails without that. The cost is one more pass over a refused request, which was not measured. An invalid JSON document that was read whole still counts its links.
+
+**Open.** No fix of that was built. The case uses a refused connection; the other three conditions were not tried. test/knownissues has an expected failure.

@@ -17,3 +17,5 @@
 - **Fix:** That holds only if the stored revision lists the trigger and its period includes the attempt. Any other resubmission is verified like a new trigger.
 - **Test:** The case "unrecorded attempt before the failure" of `TestResubmissionIsVerifiedUpToItsFirstAttempt`.
 - **Cost:** A resubmission that joins a trace with no status yet extends its period.
+
+**Open.** No fix of that was attempted. The case uses an election; the other conditions were not tried. test/knownissues has an expected failure.
