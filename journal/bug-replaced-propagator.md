@@ -11,3 +11,5 @@
 - **Failed attempt (A34):** Found by a model that tested the clients' fixes and wrote none of the code. Python's inner wrapper recognized the outer one by its carrier, so a
   propagator between them that copied the headers gave two calls and `call_unresolved`. A context variable now marks the outer injection, and the test
   has that case.
+
+**Open.** No fix of that was attempted. The case uses the Go library. test/knownissues has an expected failure.

@@ -20,3 +20,5 @@
   not it injects again.
   Below `retracehttp`, a retry over `otelhttp`, or a second layer of it, made a further call that stayed unmatched after a refused connection (A38). If
   the request got no connection at all, up to 64 such calls now expect no callee either (`TestAttemptsExpectNoCalleeOnlyWithNoConnection`).
+
+**Open.** The reused carrier has no fix, as argued above, and none was built. test/knownissues has an expected failure.

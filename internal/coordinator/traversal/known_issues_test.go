@@ -38,3 +38,14 @@ func TestRestoredTraceThatIsTriggeredAtTheStartOfATermKeepsItsHost(t *testing.T)
 	s.runFor(15 * time.Second)
 	require.Contains(t, s.String(), "incomplete with 1 spans, b ", testutil.KnownIssue)
 }
+
+func TestLateSpanIsStoredAfterADiscardAtTheEndOfTheWindow(t *testing.T) {
+	discardAt := model.LateWindow - 5*time.Second
+	if testutil.StartKnownIssue(t) {
+		discardAt -= time.Minute
+	}
+	s := newScheduleWithLateSpan(t, discardAt+time.Second)
+	s.scheduleAt(discardAt, s.b.endWatches)
+	s.runUntil(discardAt + 30*time.Second)
+	require.NotEqual(t, "complete with 1 spans", s.String(), testutil.KnownIssue)
+}

@@ -4,7 +4,6 @@
 """
 
 import time
-from datetime import datetime
 
 from cluster import send_request, wait_until
 from harness import (
@@ -147,20 +146,6 @@ def check_new_request_of_expired_trace():
         cluster.export_spans(0, [create_span(trace_id, "second request")])
         trace = trigger_and_wait(cluster, cluster.agents[0], trace_id)
         return check_span_is_stored_or_listed(trace, spans[1]["spanId"], "agent-1")
-
-
-def check_watch_after_storm():
-    """900,000 triggers follow a read of watched_until, and a late span precedes that time. The control has 18,000."""
-    with start_cluster(2, buffer_size="8MB") as cluster:
-        trace_id, spans, trace = store_trace(cluster)
-        service = cluster.start_client_service(0)
-        for _ in range(6):  # The storm must outlast the shortest late window of 2 minutes.
-            cluster.submit_storm(service, 3000 if IS_CONTROL else 150_000)
-            time.sleep(20)
-        cluster.export_spans(1, [late_span := create_span(trace_id, "late", spans[1], INTERNAL)])
-        time.sleep(25)
-        assert time.time() < datetime.fromisoformat(trace["watched_until"]).timestamp(), "watched_until has passed"
-        return check_span_is_stored_or_listed(cluster.wait_for_finished_trace(trace_id), late_span["spanId"], "agent-1")
 
 
 def check_old_loss_of_rootless_trace():

@@ -120,15 +120,17 @@ def check_restore_into_large_trace():
 
 
 @contextlib.contextmanager
-def start_destination():
-    """Yield the URL of an OTLP/HTTP server, and the list of the request bodies that it has received."""
+def start_destination(get_status_code=lambda body: 200):
+    """Yield the URL of an OTLP/HTTP server, and the list of the request bodies that it has accepted."""
     bodies = []
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
             body = self.rfile.read(int(self.headers["Content-Length"]))
-            bodies.append(gzip.decompress(body) if self.headers["Content-Encoding"] == "gzip" else body)
-            self.send_response(200)
+            body = gzip.decompress(body) if self.headers["Content-Encoding"] == "gzip" else body
+            if (status_code := get_status_code(body)) == 200:
+                bodies.append(body)
+            self.send_response(status_code)
             self.send_header("Content-Type", "application/x-protobuf")
             self.end_headers()
 
@@ -157,6 +159,56 @@ def check_export_of_large_page():
         wait_until(lambda: sum(map(len, bodies)) > 150 * 10**6, 120, "trace exported")
         peak_mb = get_peak_memory_mb(cluster)
         return BUG if peak_mb > MEMORY_BOUND_MB else CORRECT, f"peak of {peak_mb} MB with --memory-limit=128MB"
+
+
+def check_export_behind_failing_traces():
+    """180 traces get HTTP 500 from the destination, and a valid one follows. In the control they get 200."""
+    with (
+        start_destination(lambda body: 500 if b"invalid" in body and not IS_CONTROL else 200) as (url, bodies),
+        start_cluster(1, coordinator_flags=("--export-endpoint", url), shard_count=1) as cluster,
+        ThreadPoolExecutor(16) as pool,
+    ):
+        for name, trace_count in [("invalid", 60)] * 3 + [("valid", 1)]:
+            cluster.export_spans(0, spans := [create_span(create_trace_id(), name) for _ in range(trace_count)])
+            list(pool.map(lambda span: cluster.wait_for_acceptance(cluster.agents[0], span["traceId"]), spans))
+            time.sleep(0.5)
+        cluster.wait_for_finished_trace(spans[0]["traceId"])
+        finish_time, span_id = time.monotonic(), bytes.fromhex(spans[0]["spanId"])
+        wait_until(lambda: any(span_id in body for body in bodies), 150, "valid trace exported")
+        delay_s = time.monotonic() - finish_time
+        return BUG if delay_s > 10 else CORRECT, f"the valid trace was exported {delay_s:.0f} s after its finish"
+
+
+def check_restore_with_unequal_memory_limits():
+    """Traces with a late revision of 30 MB are restored while one coordinator has 128 MB. In the control all have."""
+    roots = [add_payload(create_span(create_trace_id(), "root"), 3 * 10**6 // 2) for _ in range(16)]
+    with tempfile.TemporaryDirectory() as directory:
+        with start_cluster(6, buffer_size="512MB") as cluster:
+            for root in roots:
+                cluster.export_spans(0, [root, add_payload(create_span(root["traceId"], "step", root), 10**6)])
+                cluster.wait_for_acceptance(cluster.agents[0], root["traceId"])
+            for root in roots:
+                cluster.wait_for_finished_trace(root["traceId"])
+                with contextlib.ExitStack() as pauses:
+                    for node in cluster.coordinators:
+                        pauses.enter_context(cluster.pause_node(node))
+                    for index in range(90):
+                        cluster.export_spans(
+                            index % 6, [add_payload(create_span(root["traceId"], "late", root), 10**6)]
+                        )
+            time.sleep(15)
+            run_admin_command(cluster, "backup", directory + "/backup")
+        with start_cluster(1) as cluster:
+            with cluster.stop_nodes(nodes := cluster.coordinators[0 if IS_CONTROL else 2 :]):
+                for node in nodes:
+                    node["command"].append("--memory-limit=128MB")
+            cluster.wait_until_ready()
+            time.sleep(30)
+            print([shard["leader"] for shard in cluster.get_status()["shards"]])
+            print(cluster.run_command("admin", "restore", directory + "/backup"))
+            results = send_request(cluster.coordinators[0]["api_url"] + "/api/v1/traces")[1]["traces"]
+            span_counts = [result["span_count"] for result in results]
+            return BUG if set(span_counts) - {92} else CORRECT, f"the restored traces have {span_counts} of 92 spans"
 
 
 def check_span_edited_by_collector():
