@@ -23,3 +23,5 @@ Hiding the later history was rejected, because its own trigger may still be with
 
 **What remains.** The check does not notice a split history that a third trigger had copied into one page before the upgrade, if its original packs have expired too. It is whole, but only
 the terms of its later history find it.
+
+**Open.** No fix of that was attempted. The case writes such a page itself, without an earlier release. test/knownissues has an expected failure.

@@ -40,12 +40,15 @@ func TestRestoredTraceThatIsTriggeredAtTheStartOfATermKeepsItsHost(t *testing.T)
 }
 
 func TestLateSpanIsStoredAfterADiscardAtTheEndOfTheWindow(t *testing.T) {
-	discardAt := model.LateWindow - 5*time.Second
+	discardAt := model.LateWindow - 2*time.Second
 	if testutil.StartKnownIssue(t) {
 		discardAt -= time.Minute
 	}
 	s := newScheduleWithLateSpan(t, discardAt+time.Second)
-	s.scheduleAt(discardAt, s.b.endWatches)
+	s.scheduleAt(discardAt, func() {
+		s.b.endWatches()
+		s.b.watchStart = 4 * time.Second // The host keeps all keys after that of the trigger at 3 s.
+	})
 	s.runUntil(discardAt + 30*time.Second)
 	require.NotEqual(t, "complete with 1 spans", s.String(), testutil.KnownIssue)
 }

@@ -211,6 +211,29 @@ def check_restore_with_unequal_memory_limits():
             return BUG if set(span_counts) - {92} else CORRECT, f"the restored traces have {span_counts} of 92 spans"
 
 
+def check_large_trace_triggered_at_size_cap():
+    """A trace above a sixth of --memory-limit is triggered again at the size cap. The control omits that trigger."""
+    flags = ("--memory-limit=128MB", "--max-shard-size=64MB", "--min-retention=40s")
+    with start_cluster(1, buffer_size="256MB", coordinator_flags=flags, shard_count=1) as cluster:
+
+        def trigger_new_trace(byte_count):
+            cluster.export_spans(0, [span := add_payload(create_span(create_trace_id(), "root"), byte_count)])
+            return cluster.trigger_trace(cluster.agents[0], span["traceId"])
+
+        store_large_trace(cluster, trace_id := create_trace_id(), 30)
+        for _ in range(8):
+            trigger_new_trace(10**6)
+        time.sleep(45)
+        assert cluster.get_trace(trace_id)[0] != 404, "the large trace has expired"
+        if not IS_CONTROL:
+            cluster.wait_for_acceptance(cluster.agents[0], trace_id, "again")
+        status_codes = []
+        for _ in range(130):
+            status_codes.append(trigger_new_trace(400_000))
+            time.sleep(0.4)
+        return BUG if 429 in status_codes else CORRECT, f"{status_codes.count(429)} of 130 triggers got 429"
+
+
 def check_span_edited_by_collector():
     """A span arrives directly, and again with an attribute that a Collector has added. The control adds none."""
     with start_cluster(1) as cluster:
