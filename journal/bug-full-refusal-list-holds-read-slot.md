@@ -7,3 +7,5 @@
 - **Test:** `TestShardWithUncommittedRequestsHoldsNoReadSlot`.
 - **Cost:** A failover can repeat up to 16 more requests.
 - **Remains:** A segment that needs more than those 16 requests (48 MiB) can still hold the slot.
+
+**Open.** No fix of that was attempted. The case runs the pipeline with uncommitted requests in place of 10,000 refusals. test/knownissues has an expected failure.

@@ -1,4 +1,4 @@
-# D44: a plug-in drops every batch for a collector on gRPC's C core
+# D44, A33: a plug-in drops every batch for a collector on gRPC's C core
 
 - **Found by:** a model that tested the clients' fixes and wrote none of the code.
 - **Symptom:** While the agent was down, a local `grpcio` collector got no span. Also (A33), an agent that was killed during the first probe got stock copies.
@@ -8,3 +8,5 @@
 - **Test:** `TestStockExportAfterProbesWithNoIdentity`.
 - **Cost:** The first batch for a local TLS collector waits 0.45 s longer. An agent that is paused for over 8 s from the first probe gets copies, so
   those traces are `inferred`: a plug-in cannot tell it from a collector that ignores the probe, and must not drop that one's spans.
+
+**Open.** No fix for the paused agent was attempted. test/knownissues has an expected failure.

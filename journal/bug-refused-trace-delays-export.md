@@ -17,3 +17,5 @@ gets the retries of up to 16 more requests from each shard.
 
 **Further cases,** found by a model that tested this fix and wrote none of the code. A trace with HTTP 400 held a slot through two backoffs (A36). Its
 three attempts now have none (`TestInvalidTracesGetNoBackoff`). A trace with HTTP 500 keeps them, about 0.2 s, because that error may be temporary.
+
+**Open.** No fix for HTTP 500 was attempted. In one run each, 180 such traces delayed a valid one by 25 s, and 600 by 117 s. test/knownissues has an expected failure.

@@ -25,3 +25,5 @@ the discarded keys at the end of their window needs millions of keys that the lo
   at a renewal, and the leader releases them. Speed was not measured.
 - **Rejected:** A reserved set on each host needs a new buffer layout and a field in the feed.
 - **Remains:** A discard in the last 10 s of a key's window starts no renewal, because a late report of a punctual discard looks the same.
+
+**Open.** No fix of that was attempted. The case uses the simulated cluster of `traversal`. test/knownissues has an expected failure.

@@ -57,30 +57,44 @@ func TestStockExportAfterProbesWithNoIdentity(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runForEachLoader(t, func(t *testing.T, l loader) {
-				socket, err := net.Listen("tcp", "127.0.0.1:0")
-				require.NoError(t, err)
-				listener := &probeListener{Listener: socket, handleProbe: test.handleProbe}
-				listener.probeCount.Store(test.probeCount)
-				server, counter := grpc.NewServer(), new(grpcSpanCounter)
-				ptraceotlp.RegisterGRPCServer(server, counter)
-				receiver.RegisterIdentityService(server)
-				go func() { _ = server.Serve(listener) }()
-				t.Cleanup(server.Stop)
-				_, port, _ := net.SplitHostPort(listener.Addr().String())
-				agent := newMockAgent(t, newPropagationMuxWithPort(t, port))
-				agent.Start()
-
-				// The long delay leaves one batch, which the exit exports.
-				driver := l.startDriver(t, agent, "OTEL_BSP_SCHEDULE_DELAY=600000", "OTEL_EXPORTER_OTLP_PROTOCOL=grpc",
-					"OTEL_EXPORTER_OTLP_ENDPOINT=http://"+listener.Addr().String())
-				driver.runCommand(t, command{Op: "serve", Count: 1})
-				require.Len(t, agent.takeRecords(t, 3).spans, 3)
-				driver.waitForExit(t)
-				testutil.WaitUntil(t, "the plug-in connects after the probes", func() bool { return listener.probeCount.Load() < 0 })
-				require.Equal(t, test.expectedCount, counter.spanCount.Load())
+				require.Equal(t, test.expectedCount, countStockSpansAfterProbes(t, l, test.probeCount, test.handleProbe))
 			})
 		})
 	}
+}
+
+// countStockSpansAfterProbes returns how many spans the stock exporter sends to an agent whose first probeCount connections go to handleProbe.
+func countStockSpansAfterProbes(t *testing.T, l loader, probeCount int64, handleProbe func(net.Conn)) int64 {
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	listener := &probeListener{Listener: socket, handleProbe: handleProbe}
+	listener.probeCount.Store(probeCount)
+	server, counter := grpc.NewServer(), new(grpcSpanCounter)
+	ptraceotlp.RegisterGRPCServer(server, counter)
+	receiver.RegisterIdentityService(server)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	_, port, _ := net.SplitHostPort(listener.Addr().String())
+	agent := newMockAgent(t, newPropagationMuxWithPort(t, port))
+	agent.Start()
+
+	// The long delay leaves one batch, which the exit exports.
+	driver := l.startDriver(t, agent, "OTEL_BSP_SCHEDULE_DELAY=600000", "OTEL_EXPORTER_OTLP_PROTOCOL=grpc",
+		"OTEL_EXPORTER_OTLP_ENDPOINT=http://"+listener.Addr().String())
+	driver.runCommand(t, command{Op: "serve", Count: 1})
+	require.Len(t, agent.takeRecords(t, 3).spans, 3)
+	driver.waitForExit(t)
+	testutil.WaitUntil(t, "the plug-in connects after the probes", func() bool { return listener.probeCount.Load() < 0 })
+	return counter.spanCount.Load()
+}
+
+func TestAgentThatIsPausedForFourProbesGetsNoStockCopy(t *testing.T) {
+	probeCount := int64(4)
+	if testutil.StartKnownIssue(t) {
+		probeCount = 1
+	}
+	waitForTimeout := func(probe net.Conn) { _, _ = io.Copy(io.Discard, probe) }
+	require.Zero(t, countStockSpansAfterProbes(t, pythonLoader, probeCount, waitForTimeout), testutil.KnownIssue)
 }
 
 func TestSecondCopyOfTheNodePluginRecordsNothing(t *testing.T) {
