@@ -6,6 +6,7 @@ import http.server
 import os
 import re
 import shutil
+import sys
 import tempfile
 import threading
 import time
@@ -179,8 +180,12 @@ def check_export_behind_failing_traces():
         return BUG if delay_s > 10 else CORRECT, f"the valid trace was exported {delay_s:.0f} s after its finish"
 
 
-def check_restore_with_unequal_memory_limits():
-    """Traces with a late revision of 30 MB are restored while one coordinator has 128 MB. In the control all have."""
+def check_restore_with_small_memory_limit():
+    """Traces with a late revision of 30 MB are restored while one coordinator has 128 MB, or all with --all.
+
+    In the control all have 1 GB.
+    """
+    small_count = 0 if IS_CONTROL else 3 if "--all" in sys.argv else 1
     roots = [add_payload(create_span(create_trace_id(), "root"), 3 * 10**6 // 2) for _ in range(16)]
     with tempfile.TemporaryDirectory() as directory:
         with start_cluster(6, buffer_size="512MB") as cluster:
@@ -199,12 +204,11 @@ def check_restore_with_unequal_memory_limits():
             time.sleep(15)
             run_admin_command(cluster, "backup", directory + "/backup")
         with start_cluster(1) as cluster:
-            with cluster.stop_nodes(nodes := cluster.coordinators[0 if IS_CONTROL else 2 :]):
+            with cluster.stop_nodes(nodes := cluster.coordinators[3 - small_count :]):
                 for node in nodes:
                     node["command"].append("--memory-limit=128MB")
             cluster.wait_until_ready()
             time.sleep(30)
-            print([shard["leader"] for shard in cluster.get_status()["shards"]])
             print(cluster.run_command("admin", "restore", directory + "/backup"))
             results = send_request(cluster.coordinators[0]["api_url"] + "/api/v1/traces")[1]["traces"]
             span_counts = [result["span_count"] for result in results]

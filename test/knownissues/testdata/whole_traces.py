@@ -13,6 +13,7 @@ from harness import (
     BUG,
     CLIENT,
     CORRECT,
+    INTERNAL,
     IS_CONTROL,
     PRODUCER,
     add_attribute,
@@ -53,6 +54,16 @@ def check_nested_call_with_alias():
         cluster.export_spans(0, [root, outer, inner])
         cluster.export_spans(1, [create_span(trace_id, "charge", inner)])
         return check_whole_trace_is_complete(trigger_and_wait(cluster, cluster.agents[0], trace_id), 4)
+
+
+def check_wrapper_of_database_call():
+    """A client span with no address has only a database call below it. In the control it is an internal span."""
+    with start_cluster(1) as cluster:
+        root = create_span(trace_id := create_trace_id(), "root")
+        wrapper = create_span(trace_id, "load", root, INTERNAL if IS_CONTROL else CLIENT)
+        query = add_attribute(create_span(trace_id, "GET", wrapper, CLIENT), "db.system.name", "redis")
+        cluster.export_spans(0, [root, wrapper, query])
+        return check_whole_trace_is_complete(trigger_and_wait(cluster, cluster.agents[0], trace_id), 3)
 
 
 def check_edge_host_with_short_history():
