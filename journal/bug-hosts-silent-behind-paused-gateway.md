@@ -11,3 +11,7 @@
 **Test.** `TestHostsStayConnectedWhileTheirGatewaysArePaused`, `TestOnlyASilentGatewayExplainsMissingHeartbeats`.
 
 **Cost.** A host that dies with its gateway shows as silent up to 7 s later. The status of traces and the metrics do not use this rule.
+
+**Two further cases** made that test fail on a busy machine. An agent has no session for a moment while it moves, and one that leaves this
+coordinator as its gateway may move to a paused one. A host now counts as connected for 3 s after its last heartbeat even without a session,
+and any silent gateway explains the silence of a host that has closed its direct session. So a killed agent shows as silent up to 3 s later.

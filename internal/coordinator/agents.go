@@ -131,8 +131,10 @@ func (n *Node) describeHosts() []model.AgentStatus {
 		isListed[host.Name] = true
 		heartbeat := host.GetStatus()
 		leftAt, isExpired := host.GetDeparture()
+		// An agent that moves to another gateway has no session for a moment.
+		isMoving := leftAt.IsZero() && host.WasHeardRecently() || n.hub.IsChangingGateway(host)
 		agents = append(agents, model.AgentStatus{
-			Host: host.Name, Services: append([]string{}, host.GetInfo().Services...), Connected: host.IsResponsive() || n.hub.IsChangingGateway(host),
+			Host: host.Name, Services: append([]string{}, host.GetInfo().Services...), Connected: host.IsResponsive() || isMoving,
 			Left: !leftAt.IsZero(), Expired: isExpired, LastHeardAt: host.GetLastHeardAt().UTC().Truncate(time.Millisecond),
 			Version: host.GetHello().Build.Release, SettingsRevision: host.GetHello().Settings.Revision, HasSettingsError: heartbeat.HasSettingsError,
 			HistorySeconds: heartbeat.SpanHistory.Seconds(), Wrapped: heartbeat.Wrapped,

@@ -50,7 +50,7 @@ func TestHostsStayConnectedWhileTheirGatewaysArePaused(t *testing.T) {
 	silentAt := time.Now().Add(time.Second)
 	waitForClusterStatus(t, cluster.Coordinators[0], "every host is heard again", func(status model.ClusterStatus) bool {
 		for _, host := range status.Hosts {
-			require.True(t, host.Connected, host.Host)
+			require.True(t, host.Connected, "%s was last heard %s ago", host.Host, time.Since(host.LastHeardAt))
 		}
 		return !slices.ContainsFunc(status.Hosts, func(host model.AgentStatus) bool { return host.LastHeardAt.Before(silentAt) })
 	})

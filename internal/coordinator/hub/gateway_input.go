@@ -2,6 +2,7 @@ package hub
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/dalmora-pay/retrace/internal/network/wire"
@@ -32,12 +33,17 @@ func (h *Hub) removeClosedGatewaysLocked() {
 }
 
 // IsChangingGateway reports whether the host's heartbeats have recently ended together with all input from its gateway.
-// Their absence then says nothing about the host.
+// Their absence then says nothing about the host. A host that has closed its direct session may have chosen any gateway.
 func (h *Hub) IsChangingGateway(host *Host) bool {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	input, found := h.gatewayInputs[host.gatewayID.Load()]
-	silence := time.Since(input.receivedAt)
-	return found && silence >= silentLinkTicks*keepaliveInterval && silence < gatewayChangeTimeout &&
-		input.receivedAt.Sub(host.GetLastHeardAt()) < 2*wire.HeartbeatInterval
+	isExplainedBy := func(input gatewayInput) bool {
+		silence := time.Since(input.receivedAt)
+		return silence >= silentLinkTicks*keepaliveInterval && silence < gatewayChangeTimeout &&
+			input.receivedAt.Sub(host.GetLastHeardAt()) < 2*wire.HeartbeatInterval
+	}
+	if gatewayID := host.gatewayID.Load(); gatewayID != 0 || host.IsConnected() {
+		return isExplainedBy(h.gatewayInputs[gatewayID])
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(h.gatewayInputs)), isExplainedBy)
 }

@@ -21,12 +21,15 @@ func TestOnlyASilentGatewayExplainsMissingHeartbeats(t *testing.T) {
 			return hub.openSession(wire.Channel{}, gatewayID, &wire.Hello{HostInfo: model.HostInfo{Name: name}}).Host
 		}
 		relayed, crashed, direct := connectHost("relayed", pausedGatewayID), connectHost("crashed", runningGatewayID), connectHost("direct", 0)
+		moved := connectHost("moved", 0)
+		moved.session.Store(nil)
 		for seconds := range uint64(15) {
 			hub.mutex.Lock()
 			hub.recordGatewayInputLocked(pausedGatewayID, 1)
 			hub.recordGatewayInputLocked(runningGatewayID, 1+seconds)
 			hub.mutex.Unlock()
 			require.Equal(t, seconds < 10, relayed.IsResponsive() || hub.IsChangingGateway(relayed), "after %d s", seconds)
+			require.Equal(t, seconds < 10, moved.WasHeardRecently() || hub.IsChangingGateway(moved), "after %d s", seconds)
 			require.False(t, hub.IsChangingGateway(crashed) || hub.IsChangingGateway(direct), "after %d s", seconds)
 			time.Sleep(time.Second)
 		}

@@ -77,9 +77,10 @@ func (h *Host) IsConnected() bool { return h.session.Load() != nil }
 func (h *Host) GetLastHeardAt() time.Time { return *h.lastHeardAt.Load() }
 
 // IsResponsive is IsConnected, but false for an agent that is paused or cut off and whose session has not timed out yet.
-func (h *Host) IsResponsive() bool {
-	return h.IsConnected() && time.Since(h.GetLastHeardAt()) < responsiveTimeout
-}
+func (h *Host) IsResponsive() bool { return h.IsConnected() && h.WasHeardRecently() }
+
+// WasHeardRecently reports whether the agent's last hello or heartbeat is younger than responsiveTimeout.
+func (h *Host) WasHeardRecently() bool { return time.Since(h.GetLastHeardAt()) < responsiveTimeout }
 
 // GetInfo returns the agent's last announcement, or its registry entry if it is not connected.
 func (h *Host) GetInfo() *model.HostInfo { return h.info.Load() }
