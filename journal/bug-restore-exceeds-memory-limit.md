@@ -18,4 +18,4 @@ The command restores the other traces, and names the limit that this one needs. 
 
 **Rejected.** Merging in parts. The first part must hide the stored pages, so an interruption would lose the spans that only the cluster had. An atomic switch needs a new page format.
 
-**What remains.** Such a trace needs a higher limit to be restored. A small trace that is merged into a very large stored one still reads that one whole.
+**What remains.** Such a trace needs a higher limit to be restored.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -173,6 +174,11 @@ func (e endpoints) importSegment(writer http.ResponseWriter, request *http.Reque
 		return newInvalidError("request body is not a segment of a backup: %v", err)
 	}
 	result, err := e.Storage.ImportPages(request.Context(), pages, sourceClusterID, options)
+	// While other traces are skipped too, the client must repeat the request for those.
+	if count := len(result.TooLargeIDs); err == nil && options.IsRepair && count > 0 && count == len(result.DamagedIDs) {
+		message := fmt.Sprintf("the stored traces %v were not merged with the backup: each needs a --memory-limit of %d times its size", result.TooLargeIDs, store.ImportLimitDivisor)
+		return &client.Error{StatusCode: http.StatusRequestEntityTooLarge, Code: httpapi.CodeInvalid, Message: message}
+	}
 	if err == nil {
 		httpapi.WriteJSON(writer, http.StatusOK, client.RestoreResult{
 			AddedTraces: result.AddedCount, RepairedTraces: result.RepairedCount, DamagedTraceIDs: result.DamagedIDs,

@@ -69,7 +69,7 @@ func (n *Node) ReadBackupChunk(ctx context.Context, shard int, selected store.Ba
 // ReserveImport reserves the memory to import a segment of segmentBytes, which is negative if it is unknown.
 func (n *Node) ReserveImport(ctx context.Context, segmentBytes int64) (release func(), err error) {
 	// The copies are the request, its decompressed pages, a forwarded request, a stripe with its parity, and a segment.
-	const copyCount, minSegmentBytes = 5, 2 << 20
+	const copyCount, minSegmentBytes = store.ImportLimitDivisor, 2 << 20
 	if n.config.Budget == nil {
 		return func() {}, nil
 	}
@@ -97,6 +97,7 @@ func (n *Node) ImportPages(ctx context.Context, pages []segment.Page, sourceClus
 			total.AddedCount += result.AddedCount
 			total.RepairedCount += result.RepairedCount
 			total.DamagedIDs = append(total.DamagedIDs, result.DamagedIDs...)
+			total.TooLargeIDs = append(total.TooLargeIDs, result.TooLargeIDs...)
 			return err
 		})
 	})

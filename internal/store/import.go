@@ -14,6 +14,9 @@ import (
 // ErrImportTooLarge says that the pages of an Import do not fit in the memory limit.
 var ErrImportTooLarge = errors.New("the request is too large for the memory limit")
 
+// ImportLimitDivisor divides --memory-limit into the size of the largest request, and of the largest stored trace that one rewrites.
+const ImportLimitDivisor = 5
+
 // ImportOptions says what the pages of an Import are.
 type ImportOptions struct {
 	// IsRepair means that CoveredPosition is known, which the traces in ImportResult.DamagedIDs require.
@@ -28,6 +31,8 @@ type ImportResult struct {
 	// DamagedIDs lists the traces that were skipped, and need another Import with IsRepair: they have lost data, or are
 	// being collected.
 	DamagedIDs []model.TraceID
+	// TooLargeIDs lists those of DamagedIDs whose stored revisions are too large to merge within the memory limit.
+	TooLargeIDs []model.TraceID
 }
 
 // Import merges the revisions of pages from a backup into the histories of their traces, and commits the result. It is

@@ -1,7 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"math"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/revision/history"
@@ -92,11 +95,16 @@ func (m *historyMerger) countTrace(previous *tracePages) {
 // replaceTrace adds one page with the merged history, unless imported changes nothing.
 func (m *historyMerger) replaceTrace(ctx context.Context, imported []model.Revision) error {
 	id := imported[0].Header.TraceID
-	traces, state, err := m.shard.readCurrentTraces(ctx, []model.TraceID{id}, reserveWithoutLimit)
+	limitBytes := cmp.Or(2*m.shard.node.config.MemoryLimitBytes/ImportLimitDivisor, math.MaxInt64) // It counts span data twice.
+	trace, state, err := m.shard.readWithinLimit(ctx, id, new(carryBudget), limitBytes)
+	if errors.Is(err, ErrLookupTooLarge) {
+		m.result.DamagedIDs, m.result.TooLargeIDs = append(m.result.DamagedIDs, id), append(m.result.TooLargeIDs, id)
+		return nil
+	}
 	if err != nil {
 		return err
 	}
-	stored, err := traces[0].listStoredRevisions()
+	stored, err := trace.listStoredRevisions()
 	retained := stored
 	coveredPosition := m.options.CoveredPosition
 	lostPosition, isUncovered, isListed := state.LocateLostRevision(id, catalog.Extent{Start: coveredPosition, End: state.EndPosition})
@@ -115,7 +123,7 @@ func (m *historyMerger) replaceTrace(ctx context.Context, imported []model.Revis
 	}
 	if err == nil && !history.IsEquivalent(stored, merged) {
 		m.builder.AddPage(newReplacingPage(merged, len(stored)))
-		m.countTrace(&traces[0])
+		m.countTrace(trace)
 	}
 	return err
 }

@@ -127,6 +127,13 @@ func (r *restorer) restoreShard(ctx context.Context, directory string, files []f
 	}
 	var batch []segment.Page
 	var batchBytes int64
+	sendBatch := func() error {
+		err := r.sendPages(ctx, batch, coveredPosition)
+		if batch, batchBytes = nil, 0; client.HasStatus(err, http.StatusRequestEntityTooLarge) { // The cluster took the traces that err does not name.
+			damage, err = errors.Join(damage, err), nil
+		}
+		return err
+	}
 	err = reader.forEachTrace(ctx, func(revisions []model.Revision, isUnfinished bool) (err error) {
 		r.countTrace(&revisions[0].Header, isUnfinished)
 		page := createPage(revisions)
@@ -143,13 +150,12 @@ func (r *restorer) restoreShard(ctx context.Context, directory string, files []f
 		}
 		batch = append(batch, page)
 		if batchBytes += page.CountDecodedBytes(); batchBytes >= maxBatchBytes {
-			err = r.sendPages(ctx, batch, coveredPosition)
-			batch, batchBytes = nil, 0
+			err = sendBatch()
 		}
 		return err
 	})
 	if err == nil {
-		err = r.sendPages(ctx, batch, coveredPosition)
+		err = sendBatch()
 	}
 	return damage, err
 }
