@@ -7,6 +7,9 @@ A model that tested the operator's tools and wrote none of the code found it.
 - **Fix:** If a revision that is not `complete` has a period that contradicts its wall times by over 5 s, the period is rebuilt from the wall times of its first trigger and of the revision.
 - **Test:** `TestUnreachableHostOfARestoredTraceMustCoverTheTruePeriod`.
 - **Cost:** Such a period starts earlier, by up to its length. Not measured.
-- **Remains:** A leader skips the check until a host has corrected its clock, in the first moments of its term.
 
-**Open.** No fix of that was attempted. The case uses the simulated cluster of `traversal`, where the trace becomes `complete`. test/knownissues has an expected failure.
+## Second fix: the start of a term
+
+A leader skipped the check until a host had corrected its clock. It now checks an `incomplete` revision at once, and ends its period at the current time.
+`TestRestoredTraceKeepsItsHostAtTheStartOfATerm` fails without that. The cost: after an outage of over 5 s, an `incomplete` trace that is loaded before any host has answered
+gets a period that is longer by that outage. A restored `collecting` revision still waits for the correction, because every pending trace would otherwise be widened too.

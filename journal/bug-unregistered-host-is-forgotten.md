@@ -8,6 +8,10 @@ A model that tested the real programs and wrote none of the code found it.
 - **Test:** `TestNewLeaderKnowsAHostThatTheRegistryLacks`.
 - **Cost:** A join can add a record to each shard, at most one a second. The record has the new fields `awaited` and `unregistered`.
 - **Failed attempt:** Dating the departure at the election was too early, because the shard time then still lacks the time since the last commit.
-- **Remains:** The leader fails within a second of the host's first connection, before the record.
 
-**Open.** No fix of that was attempted. test/knownissues has an expected failure.
+## Second fix: the record's interval
+
+The record waited for up to a second after the previous one. After a join it now waits only 2 ms for each host that the previous one listed, up to that second.
+`TestJoinOfAnUnregisteredHostDoesNotWaitForTheRecordInterval` fails without that. The cost is one small record per join and shard, which was not measured.
+
+- **Remains:** A host that dies with its shard's leader before that commit has never belonged to the fleet, like one that has not connected yet.

@@ -17,5 +17,5 @@ Nothing was built for these. Each has its own `bug-*.md`.
 - **A17:** `test/promises` with seed 840017 and paused restarts had 148 wrongly incomplete traces. In its record, each of the 264 whole traces that listed a host with no restart
   from 3 s before the request on had a write within about 1 s of a new buffer on one of its own hosts. Such a record may have waited for any time, so its period is 10 minutes.
   For the Go library, the age of its oldest held record would bound that. It needs a new message in the queue's protocol.
-- **W24:** `TestSimulation` fails with seed 930044140, one of 200,000. A trace with no span is triggered over 10 minutes after its request. A cut-off host returns and proves those
+- **W24:** `TestSimulation` fails with the seeds 930044140 and 960023728, two of 300,000. A trace with no span is triggered over 10 minutes after its request. A cut-off host returns and proves those
   10 minutes, which clears its entry although it had overwritten the request before.

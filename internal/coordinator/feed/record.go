@@ -14,6 +14,8 @@ const (
 	// A record is committed within minRecordInterval of a change, and at least once in maxRecordInterval.
 	minRecordInterval = time.Second
 	maxRecordInterval = time.Minute
+	// A join waits only joinDelayPerHost for each host of the last record, which bounds the cost of many joins.
+	joinDelayPerHost = 2 * time.Millisecond
 	// A record has up to maxRecordedHosts. It omits the services of one with more than maxRecordedServices.
 	maxRecordedHosts    = 1024
 	maxRecordedServices = 16
@@ -28,6 +30,7 @@ type record struct {
 	// MinBufferStart is the time of the last outage that the shard time may lack, because no buffer has outlived it.
 	MinBufferStart time.Duration `json:"min_buffer_start"`
 	watchRecord
+	clockRecord
 	// Hosts lists those that have left, are silent or are not in the registry.
 	Hosts     []recordedHost `json:"hosts,omitempty"`
 	Absences  []Absence      `json:"absences,omitempty"`
@@ -59,6 +62,11 @@ type history struct {
 	recordedAt                 time.Duration
 	hasChanged                 bool
 	watch                      watchRecord
+	clock                      clockRecord
+	termStart                  time.Duration
+	// hasJoin says that a host that the registry lacks has joined since the last record, which listed recordedCount hosts.
+	hasJoin       bool
+	recordedCount int
 }
 
 func (h *history) hasOnlyNewBuffers() bool { return h.hasNewBuffer && !h.hasOldBuffer }
@@ -73,6 +81,7 @@ func (t *Tracker) restoreRecord(now time.Duration) {
 	if t.options.CommittedAt == 0 && last.Time == never { // A new shard has forgotten nothing.
 		t.history.inherited.Time = now
 	}
+	t.history.clock, t.history.termStart = last.clockRecord, now
 	t.limitHistory(now)
 	for _, entry := range last.Hosts {
 		host := t.byKey[model.HashHostName(entry.Name)]
@@ -115,7 +124,7 @@ func (t *Tracker) limitHistory(now time.Duration) {
 func (t *Tracker) boundBufferStart(hasHadFeed bool) time.Duration {
 	h := &t.history
 	if hasHadFeed || t.firstPosition == 0 {
-		h.hasOldBuffer, h.hasChanged = true, h.hasChanged || h.hasOnlyNewBuffers()
+		h.hasOldBuffer, h.hasChanged = true, h.hasChanged || h.hasOnlyNewBuffers() || !h.hasOldBuffer && h.clock.UncorrectedSince != nil
 		return h.inherited.MinBufferStart
 	}
 	if !h.hasOldBuffer && !h.hasNewBuffer {
@@ -159,11 +168,15 @@ func (t *Tracker) IsKnown(name string) bool {
 func (t *Tracker) TakeRecord(now time.Duration) []byte {
 	h := &t.history
 	t.updateWatchRecord(now)
-	if age := now - h.recordedAt; age < minRecordInterval || age < maxRecordInterval && !h.hasChanged {
+	minInterval := minRecordInterval
+	if h.hasJoin {
+		minInterval = min(minInterval, joinDelayPerHost*time.Duration(h.recordedCount))
+	}
+	if age := now - h.recordedAt; age < minInterval || age < maxRecordInterval && !h.hasChanged {
 		return nil
 	}
-	h.recordedAt, h.hasChanged = now, false
-	next := record{Time: now, watchRecord: h.watch, KnownSince: h.knownSince, MinBufferStart: h.inherited.MinBufferStart}
+	h.recordedAt, h.hasChanged, h.hasJoin = now, false, false
+	next := record{Time: now, watchRecord: h.watch, clockRecord: t.getClockRecord(now), KnownSince: h.knownSince, MinBufferStart: h.inherited.MinBufferStart}
 	h.expireAbsences(now)
 	if next.Absences, next.Conflicts = h.absences, h.conflicts; h.hasOnlyNewBuffers() {
 		next.MinBufferStart = t.options.CommittedAt
@@ -185,6 +198,7 @@ func (t *Tracker) TakeRecord(now time.Duration) []byte {
 	if omittedCount := len(next.Hosts) - maxRecordedHosts; omittedCount > 0 {
 		next.KnownSince, next.Hosts = max(next.KnownSince, getDepartureTime(&next.Hosts[omittedCount-1])), next.Hosts[omittedCount:]
 	}
+	h.recordedCount = len(next.Hosts)
 	encoded, err := json.Marshal(next)
 	if err != nil {
 		panic(fmt.Sprintf("encode the coverage record of %d hosts: %v", len(next.Hosts), err))

@@ -35,7 +35,9 @@ func (t *Tracker) SetHost(now time.Duration, registration Registration) *Host {
 		host.dueSince = min(host.dueSince, now)
 	}
 	t.removeAddresses(host)
-	t.history.hasChanged = t.history.hasChanged || registration.IsUnregistered && !host.IsUnregistered
+	if registration.IsUnregistered && !host.IsUnregistered {
+		t.history.hasChanged, t.history.hasJoin = true, true
+	}
 	if host.Registration = registration; registration.HasLeft {
 		host.isAwaited, host.isResponsive, t.summary.areWaitsStale = false, false, true
 	} else {

@@ -115,6 +115,7 @@ func (t *Tracker) AddTrigger(now time.Duration, id model.TraceID, position uint6
 	}
 	t.position, mayRepeat = max(t.position, position), t.filter.mayContain(id.FeedKey())
 	t.filter.addKey(id.FeedKey())
+	t.recordUncorrectedTrigger()
 	return t.GetNextSectionTime(now), mayRepeat
 }
 
@@ -272,7 +273,7 @@ func (t *Tracker) HandlePause(duration time.Duration) {
 }
 
 // HandleClockJump repeats the conversions to shard time that were made while it lacked an outage of length missed.
-func (t *Tracker) HandleClockJump(now, missed time.Duration) {
+func (t *Tracker) HandleClockJump(now, missed time.Duration) ClockJump {
 	t.limitHistory(now)
 	for _, host := range t.hosts {
 		if host == nil {
@@ -287,4 +288,5 @@ func (t *Tracker) HandleClockJump(now, missed time.Duration) {
 		}
 	}
 	t.discardExceptions()
+	return t.addClockJump(now, missed)
 }

@@ -32,3 +32,14 @@ func TestNewLeaderKnowsAHostThatTheRegistryLacks(t *testing.T) {
 		f.requireVerdict(t, time.Second, "verified")
 	}
 }
+
+func TestJoinOfAnUnregisteredHostDoesNotWaitForTheRecordInterval(t *testing.T) {
+	f := newTrackerFixture()
+	require.NotNil(t, f.TakeRecord(f.now))
+	for _, name := range []string{"b", "c"} {
+		f.SetHost(f.now, Registration{Name: name, IsUnregistered: true})
+		f.runFor(10 * time.Millisecond)
+		require.Contains(t, string(f.TakeRecord(f.now)), `"name":"`+name+`"`)
+		require.Nil(t, f.TakeRecord(f.now))
+	}
+}

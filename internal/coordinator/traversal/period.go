@@ -25,7 +25,7 @@ func (v *verifier) restorePeriod(t *trace, stored *manifest.Manifest, shared []b
 		facts.Start, facts.End, facts.TriggeredAt = t.facts.Start, t.facts.End, t.facts.TriggeredAt
 		stored.Progress.HostStarts = nil
 	}
-	if facts.End = v.correctEnd(facts.End); isUnknown {
+	if facts.End = v.tracker.CorrectTime(facts.End); isUnknown {
 		facts.Start, stored.Progress.HostStarts, stored.Progress.Flags = -manifest.MaxTime, nil, stored.Progress.Flags|manifest.TraceStartKnown
 	}
 	v.matchResubmission(t, stored)

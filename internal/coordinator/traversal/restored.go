@@ -19,7 +19,9 @@ func (e *environment) toShardTime(unixMicro int64) time.Duration {
 // lack a host's spans. That host must then cover the true period, which the other cluster's shard times do not give.
 func (e *environment) findRestoredPeriod(stored *manifest.Manifest) (start, end time.Duration, isRestored bool) {
 	facts := &stored.Facts
-	if stored.Status == model.StatusComplete || facts.TriggeredAt == 0 || !e.tracker.IsClockCorrected() {
+	// While the shard time lacks an outage, every earlier revision looks restored. That must not widen the period of pending traces.
+	isCorrected := e.tracker.IsClockCorrected()
+	if stored.Status == model.StatusComplete || facts.TriggeredAt == 0 || !isCorrected && stored.Status == model.StatusCollecting {
 		return 0, 0, false
 	}
 	storedAt := e.toShardTime(stored.StoredAtUnixMicro)
@@ -31,7 +33,9 @@ func (e *environment) findRestoredPeriod(stored *manifest.Manifest) (start, end 
 	isRestored = facts.End > storedAt+maxWallClockError || len(stored.Triggers) > 0 && facts.End < triggeredAt-maxWallClockError
 	// A leader with a wrong wall clock looks like another cluster, so the bounds also include the stored period.
 	start = min(triggeredAt-(facts.End-facts.Start), facts.Start)
-	if end = storedAt; facts.End <= e.now {
+	if end = storedAt; !isCorrected {
+		end = e.now
+	} else if facts.End <= e.now {
 		end = max(end, facts.End)
 	}
 	return max(start, -manifest.MaxTime), min(end, e.now), isRestored

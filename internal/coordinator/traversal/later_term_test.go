@@ -1,0 +1,58 @@
+package traversal_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/model"
+)
+
+// No host answers the leader that accepts the trigger. On the corrected clock, b drops input shortly before that trigger.
+func TestClockJumpMovesTheEndOfAPeriodAcrossElections(t *testing.T) {
+	const missed = 20 * time.Second
+	for name, test := range map[string]struct {
+		termDuration       time.Duration
+		isElectedAfterJump bool
+	}{
+		"pending, election before the jump":  {300 * time.Millisecond, false},
+		"pending, election after the jump":   {300 * time.Millisecond, true},
+		"finished, election before the jump": {15 * time.Second, false},
+		"finished, election after the jump":  {15 * time.Second, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newFixedSchedule(t, model.InputLibrary)
+			s.triggerAfterRequest()
+			s.requireTrace(2*time.Second, "complete with 1 spans")
+			for _, host := range s.hosts {
+				host.setConnected(false)
+			}
+			s.electLeader()
+			s.trigger("a")
+			if s.runFor(test.termDuration); !test.isElectedAfterJump {
+				s.electLeader()
+			}
+			s.b.losses = append(s.b.losses, simulatedLoss{requestStart + missed, requestEnd + missed, model.ReasonSpansDropped})
+			s.now += missed
+			s.engine.HandlePause(s.now, missed)
+			s.engine.HandleClockJump(s.now, missed)
+			if s.runFor(300 * time.Millisecond); test.isElectedAfterJump {
+				s.electLeader()
+			}
+			for _, host := range s.hosts {
+				host.setConnected(true)
+			}
+			s.runFor(15 * time.Second)
+			s.requireListed("b", model.ReasonSpansDropped)
+		})
+	}
+}
+
+func TestRestoredTraceKeepsItsHostAtTheStartOfATerm(t *testing.T) {
+	s := restoreTraceWithUnreachableHost(t, time.Minute)
+	s.electLeader()
+	s.trigger("a")
+	s.runFor(15 * time.Second)
+	require.Contains(t, s.String(), "incomplete with 1 spans, b ")
+}
