@@ -8,3 +8,5 @@
 - **Cost:** A second large copy waits for the first, for up to 5 s. In one run under a limit of 128 MB, a copy of about 20 MB peaked at 100 MB.
 - **Remains:** A larger trace still retains its pack. With no bound, a trace with 26 MB of payload peaked at 142 MB and one with 34 MB at 176 MB, so each leader in turn could be killed.
   A copy in parts needs a new page format, because its first page hides the stored ones.
+
+**Open.** Only the unbounded copy was tried. test/knownissues has an expected failure: 50 of 130 triggers got 429 after a second trigger of a trace of 30 MB.

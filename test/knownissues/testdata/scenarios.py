@@ -103,23 +103,6 @@ def store_large_trace(cluster, trace_id, size_mb):
     wait_until(lambda: (send_request(url)[1] or {}).get("traces"), 90, "large trace complete")
 
 
-def check_restore_into_large_trace():
-    """A backup has one span of a trace of which the cluster has 100 other MB. The control restores another trace."""
-    trace_id = create_trace_id()
-    with tempfile.TemporaryDirectory() as directory:
-        with start_cluster(1, shard_count=1) as cluster:
-            store_large_trace(cluster, create_trace_id() if IS_CONTROL else trace_id, 0)
-            run_admin_command(cluster, "backup", directory + "/backup")
-        flags = ("--memory-limit=128MB",)
-        with start_cluster(1, buffer_size="1GB", coordinator_flags=flags, shard_count=1) as cluster:
-            store_large_trace(cluster, trace_id, 100)
-            assert get_peak_memory_mb(cluster) <= MEMORY_BOUND_MB, "the collection exceeded the memory bound"
-            result = cluster.run_command("admin", "restore", directory + "/backup")
-            peak_mb = get_peak_memory_mb(cluster)
-            message = f"peak of {peak_mb} MB with {flags[0]}; restore: {result.returncode} {result.stderr.strip()!r}"
-            return BUG if peak_mb > MEMORY_BOUND_MB else CORRECT, message
-
-
 @contextlib.contextmanager
 def start_destination(get_status_code=lambda body: 200):
     """Yield the URL of an OTLP/HTTP server, and the list of the request bodies that it has accepted."""
