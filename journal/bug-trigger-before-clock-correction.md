@@ -17,3 +17,5 @@ The cost is up to three more records per election, which was not measured.
 - **Failed attempt:** Recording every term as uncorrected added records to elections with no trigger. That also shifted the schedule of seed 96 of `TestSimulationWithSharedKey`
   onto an older fault: of two traces with one feed key, an overwrite of one can make the other `incomplete`. Its seed 11274 shows that.
 - **Remains:** The record follows the trigger by one tick and commit. A leader that fails between the two, before any host has answered, leaves the early end.
+
+**Open.** A fix of that remainder was not attempted. Its expected failure in test/knownissues uses the simulated cluster of `traversal`, where the trace becomes `complete`.

@@ -15,3 +15,6 @@ The record waited for up to a second after the previous one. After a join it now
 `TestJoinOfAnUnregisteredHostDoesNotWaitForTheRecordInterval` fails without that. The cost is one small record per join and shard, which was not measured.
 
 - **Remains:** A host that dies with its shard's leader before that commit has never belonged to the fleet, like one that has not connected yet.
+
+That is the limit of [W26](bug-expired-host-still-serves.md), and no fix was attempted. A script on the real programs that killed the host and the leader right after the join
+showed the bug before this fix and not after it, so it has no expected failure of its own.

@@ -9,9 +9,7 @@ import (
 	"github.com/dalmora-pay/retrace/internal/model"
 )
 
-// No host answers the leader that accepts the trigger. On the corrected clock, b drops input shortly before that trigger.
 func TestClockJumpMovesTheEndOfAPeriodAcrossElections(t *testing.T) {
-	const missed = 20 * time.Second
 	for name, test := range map[string]struct {
 		termDuration       time.Duration
 		isElectedAfterJump bool
@@ -22,28 +20,7 @@ func TestClockJumpMovesTheEndOfAPeriodAcrossElections(t *testing.T) {
 		"finished, election after the jump":  {15 * time.Second, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newFixedSchedule(t, model.InputLibrary)
-			s.triggerAfterRequest()
-			s.requireTrace(2*time.Second, "complete with 1 spans")
-			for _, host := range s.hosts {
-				host.setConnected(false)
-			}
-			s.electLeader()
-			s.trigger("a")
-			if s.runFor(test.termDuration); !test.isElectedAfterJump {
-				s.electLeader()
-			}
-			s.b.losses = append(s.b.losses, simulatedLoss{requestStart + missed, requestEnd + missed, model.ReasonSpansDropped})
-			s.now += missed
-			s.engine.HandlePause(s.now, missed)
-			s.engine.HandleClockJump(s.now, missed)
-			if s.runFor(300 * time.Millisecond); test.isElectedAfterJump {
-				s.electLeader()
-			}
-			for _, host := range s.hosts {
-				host.setConnected(true)
-			}
-			s.runFor(15 * time.Second)
+			s := triggerBeforeClockJump(t, test.termDuration, test.isElectedAfterJump)
 			s.requireListed("b", model.ReasonSpansDropped)
 		})
 	}
@@ -55,4 +32,32 @@ func TestRestoredTraceKeepsItsHostAtTheStartOfATerm(t *testing.T) {
 	s.trigger("a")
 	s.runFor(15 * time.Second)
 	require.Contains(t, s.String(), "incomplete with 1 spans, b ")
+}
+
+// No host answers the leader that accepts the trigger. On the corrected clock, b drops input shortly before that trigger.
+func triggerBeforeClockJump(t *testing.T, termDuration time.Duration, isElectedAfterJump bool) *fixedSchedule {
+	const missed = 20 * time.Second
+	s := newFixedSchedule(t, model.InputLibrary)
+	s.triggerAfterRequest()
+	s.requireTrace(2*time.Second, "complete with 1 spans")
+	for _, host := range s.hosts {
+		host.setConnected(false)
+	}
+	s.electLeader()
+	s.trigger("a")
+	if s.runFor(termDuration); !isElectedAfterJump {
+		s.electLeader()
+	}
+	s.b.losses = append(s.b.losses, simulatedLoss{requestStart + missed, requestEnd + missed, model.ReasonSpansDropped})
+	s.now += missed
+	s.engine.HandlePause(s.now, missed)
+	s.engine.HandleClockJump(s.now, missed)
+	if s.runFor(300 * time.Millisecond); isElectedAfterJump {
+		s.electLeader()
+	}
+	for _, host := range s.hosts {
+		host.setConnected(true)
+	}
+	s.runFor(15 * time.Second)
+	return s
 }

@@ -160,31 +160,6 @@ def check_old_loss_of_rootless_trace():
         return check_span_is_stored_or_listed(trace, root["spanId"], "agent-0")
 
 
-def check_host_that_dies_as_it_joins():
-    """A host joins without a metadata quorum, takes a span and dies, and the shard's replicas restart at once.
-
-    The control waits 3 s after the join.
-    """
-    with start_cluster(1, 5, shard_count=1) as cluster:
-        shard = cluster.get_status()["shards"][0]
-        replicas = [node for node in cluster.coordinators if node["name"] in shard["replicas"]]
-        survivors = sorted(replicas, key=lambda node: node["name"] != shard["leader"])[:2]
-        for node in cluster.coordinators:
-            if node not in survivors:
-                cluster.kill_node(node)
-        cluster.coordinators = survivors
-        time.sleep(8)
-        for _ in range(2):  # The shard records the first join at once, and the second a second later.
-            agent = cluster.add_agent("16MB")
-            wait_until(lambda agent=agent: cluster.get_status(agent).get("led_shard_count"), 60, "agent connected")
-        time.sleep(3 if IS_CONTROL else 0)
-        trace_id, spans = export_message_trace(cluster, 0, [0, 2])
-        with cluster.stop_nodes(survivors):
-            cluster.kill_node(agent)
-        trace = trigger_and_wait(cluster, cluster.agents[0], trace_id)
-        return check_span_is_stored_or_listed(trace, spans[2]["spanId"], "agent-2")
-
-
 def check_eviction_after_late_span():
     """A stock SDK host with a confirmed eviction gets a late span. In the control another host gets it."""
     with start_cluster(2, buffer_size="8MB", shard_count=1) as cluster:
