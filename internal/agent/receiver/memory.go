@@ -144,7 +144,11 @@ func (b *body) readFrom(ctx context.Context, source io.Reader, expectedBytes int
 			return err
 		}
 	}
-	return fmt.Errorf("%w: it exceeds %d bytes after decompression: send smaller batches", errTooLarge, limit)
+	return b.memory.newTooLargeError()
+}
+
+func (m *requestMemory) newTooLargeError() error {
+	return fmt.Errorf("%w: it exceeds %d bytes after decompression: send smaller batches", errTooLarge, m.maxRequestBytes)
 }
 
 // reserveUnsizedBytes reports whether maxUnsizedBytes allows the body to grow to capacity.

@@ -148,7 +148,7 @@ func (receiver *Receiver) readPayload(ctx context.Context, sent payload, content
 	readContent := func(source io.Reader, expectedBytes int64, heldBytes int) error {
 		err := content.readFrom(ctx, source, expectedBytes, heldBytes)
 		if err != nil {
-			receiver.markRefusedTraces(ctx, sent, content.data, source, err)
+			err = receiver.markRefusedTraces(ctx, sent, content.data, source, err)
 		}
 		return err
 	}

@@ -39,8 +39,8 @@ var traceIDPath = []protowire.Number{1, 2, 2, 1}
 var errMalformedField = errors.New("malformed protobuf field")
 
 // markRefusedTraces passes the trace IDs of a request whose read has failed with readErr to the sink. prefix is the part that
-// was read, and rest is the decompressed remainder.
-func (receiver *Receiver) markRefusedTraces(ctx context.Context, sent payload, prefix []byte, rest io.Reader, readErr error) {
+// was read, and rest is the decompressed remainder. It returns readErr, or errTooLarge in place of errBusy if no retry can succeed.
+func (receiver *Receiver) markRefusedTraces(ctx context.Context, sent payload, prefix []byte, rest io.Reader, readErr error) error {
 	defer receiver.backlog.startWait(ctx)() // The loss is not recorded yet.
 	var source io.Reader = bytes.NewReader(prefix)
 	if (errors.Is(readErr, errTooLarge) || errors.Is(readErr, errBusy)) && receiver.searchSlots.TryAcquire(1) {
@@ -66,13 +66,21 @@ func (receiver *Receiver) markRefusedTraces(ctx context.Context, sent payload, p
 			flushIDs()
 		}
 	}
+	counter := &io.LimitedReader{R: source, N: math.MaxInt64}
 	if sent.isJSON {
-		searchJSON(bufio.NewReaderSize(&linkFilter{source: source}, searchBufferBytes), addID)
+		searchJSON(bufio.NewReaderSize(&linkFilter{source: counter}, searchBufferBytes), addID)
 	} else {
-		input := bufio.NewReaderSize(source, searchBufferBytes)
+		input := bufio.NewReaderSize(counter, searchBufferBytes)
 		_ = (&fieldReader{input: input}).searchMessage(math.MaxInt64, traceIDPath, addID) // Every search ends with an error.
 	}
 	flushIDs()
+	if errors.Is(readErr, errBusy) {
+		unreadBytes := int64(receiver.memory.maxRequestBytes) + 1 - (math.MaxInt64 - counter.N)
+		if _, err := io.CopyN(io.Discard, source, max(unreadBytes, 0)); err == nil {
+			return receiver.memory.newTooLargeError()
+		}
+	}
+	return readErr
 }
 
 // deadlineReader fails the reads that start after its deadline.

@@ -110,3 +110,13 @@ func TestStalledSenderOfAnOversizedRequestGetsItsRefusal(t *testing.T) {
 	defer response.Body.Close()
 	require.Equal(t, http.StatusRequestEntityTooLarge, response.StatusCode)
 }
+
+func TestOversizedRequestIsNotRetryableWhileMemoryIsShort(t *testing.T) {
+	for expected, excessBytes := range map[error]int{errBusy: 0, errTooLarge: 1} {
+		receiver := newSmallReceiver(new(refusalSink))
+		receiver.searchTimeout, receiver.memory.maxWaitingBytes = readTimeout, 0
+		request := compressBody(make([]byte, receiver.memory.maxRequestBytes+excessBytes))
+		_, err := receiver.ingestRequest(t.Context(), payload{reader: bytes.NewReader(request), length: int64(len(request)), isGzip: true})
+		require.ErrorIs(t, err, expected)
+	}
+}
