@@ -2,9 +2,9 @@
 
 - **Found by:** a model that tested the clients and wrote none of the code.
 - **Symptom:** `call_unresolved` despite a declaration.
-- **Cause:** Only client and producer spans were matched with the declarations.
-- **Fix:** The Go library also matches the address of an internal span. While a trace has an unmatched call, the coordinator matches its internal spans
-  with every kind of declaration, which covers all four clients. Built-in destinations do not apply, because an internal span with a `db.*` attribute may
-  send a message through that database.
-- **Test:** `TestCallOfInternalSpanCanBeExternal`, `TestDeclarationCoversTheCallOfAnInternalSpan`.
-- **Cost:** One scan of the attributes for each such injection or span; not measured.
+- **Cause:** Only client and producer spans are matched with the declarations.
+- **Failed attempt:** The Go library and the coordinator matched internal spans too. Their attributes need not describe the destination of an
+  injection, so a trace was `complete` without a consumer (W49, bug-declaration-hides-consumer.md). The attempt is reverted.
+
+**Open.** The two cases have the same records, so no narrower condition is safe. A span of the kind client, or a wrapped client, avoids the bug.
+`TestDeclarationCoversTheCallOfAnInternalSpan` is the expected failure.

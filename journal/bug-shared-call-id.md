@@ -1,4 +1,4 @@
-# W14: two calls get one ID
+# W14, A35: two calls get one ID
 
 - **Found by:** a model that tested the clients and wrote none of the code.
 - **Symptom:** One callee stood for both, so a trace was `complete` without a host.
@@ -15,10 +15,12 @@
 - **Failed attempt:** Found by a model that tested the fix and wrote none of the code. A new ID for every Go injection gave `call_unresolved` if the
   base of `retracehttp` injected again. Until it is finished, a tracked call now keeps its ID, or stays external, in the carrier that has it
   (`TestTrackedCallKeepsItsIDUntilItIsFinished`, `TestExternalTrackedCallStaysExternalUntilItIsFinished`).
-  The same base below stock `otelhttp` (A35) still gave `call_unresolved`. An open client span of that instrumentation is one request, so it now keeps
-  its ID in the carrier that has it (`TestInjectionBelowStockOtelHTTPKeepsTheCall`). A base that sends such a request twice makes one call, whether or
-  not it injects again.
+  The same base below stock `otelhttp` (A35) gives `call_unresolved`. Keeping the ID of its open client span fixed that, but a base that injected for
+  each of two servers then made one call, and a trace was `complete` without the first server (W48). That change is reverted
+  (`TestEachAttemptThatABaseTransportInjectsHasItsOwnCallID`).
   Below `retracehttp`, a retry over `otelhttp`, or a second layer of it, made a further call that stayed unmatched after a refused connection (A38). If
   the request got no connection at all, up to 64 such calls now expect no callee either (`TestAttemptsExpectNoCalleeOnlyWithNoConnection`).
 
 **Open.** The reused carrier has no fix, as argued above, and none was built. test/knownissues has an expected failure.
+A35 is open too: below stock `otelhttp`, the library cannot see whether an overwritten breadcrumb was sent. Its expected failure is
+`TestInjectionBelowStockOtelHTTPKeepsTheCall`.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/shmqueue/queuetest"
+	"github.com/dalmora-pay/retrace/internal/testutil"
 	"github.com/dalmora-pay/retrace/sdk"
 	"github.com/dalmora-pay/retrace/sdk/retracehttp"
 )
@@ -125,11 +126,41 @@ func (t injectingTransport) RoundTrip(request *http.Request) (*http.Response, er
 }
 
 func TestInjectionBelowStockOtelHTTPKeepsTheCall(t *testing.T) {
+	isControl := testutil.StartKnownIssue(t)
 	caller, callee := startHost(t, "caller"), startHost(t, "callee")
 	server := callee.serveHTTP(t, respondEmpty)
-	base := injectingTransport{server.Client().Transport, caller.Propagator()}
+	base := server.Client().Transport
+	if !isControl {
+		base = injectingTransport{base, caller.Propagator()}
+	}
 	require.NoError(t, sendRequest(t.Context(), otelhttp.NewTransport(base, caller.getStockOptions()...), server))
-	callee.checkVisits(t, model.Visit{CallID: caller.checkCalls(t, model.Call{})[0].ID, Caller: caller.GetHost()})
+	require.Len(t, caller.agent.WaitForVisits().GetCalls(), 1, testutil.KnownIssue)
+}
+
+// repeatingTransport injects into two copies of a request and sends both, as a failover does.
+type repeatingTransport struct {
+	injectingTransport
+	traceStates *[]string
+}
+
+func (t repeatingTransport) RoundTrip(request *http.Request) (response *http.Response, err error) {
+	for range 2 {
+		attempt := request.Clone(request.Context())
+		if response, err = t.injectingTransport.RoundTrip(attempt); err != nil {
+			return nil, err
+		}
+		*t.traceStates = append(*t.traceStates, attempt.Header.Get("Tracestate"))
+		_ = response.Body.Close()
+	}
+	return response, nil
+}
+
+func TestEachAttemptThatABaseTransportInjectsHasItsOwnCallID(t *testing.T) {
+	caller, server := startHost(t, "caller"), startHost(t, "callee").serveHTTP(t, respondEmpty)
+	var traceStates []string
+	base := repeatingTransport{injectingTransport{server.Client().Transport, caller.Propagator()}, &traceStates}
+	require.NoError(t, sendRequest(t.Context(), otelhttp.NewTransport(base, caller.getStockOptions()...), server))
+	require.NotEqual(t, traceStates[0], traceStates[1])
 }
 
 func TestAttemptsExpectNoCalleeOnlyWithNoConnection(t *testing.T) {

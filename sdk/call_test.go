@@ -60,14 +60,14 @@ func TestExternalDestinationGetsNoEarlierBreadcrumb(t *testing.T) {
 	}
 }
 
-func TestCallOfInternalSpanCanBeExternal(t *testing.T) {
+func TestOnlyTheAddressOfAClientSpanMakesItsCallExternal(t *testing.T) {
 	h := startHost(t, "host", sdk.WithExternalDestinations("bank.example"))
-	for _, kind := range []trace.SpanKind{trace.SpanKindInternal, trace.SpanKindServer} {
+	for _, kind := range []trace.SpanKind{trace.SpanKindClient, trace.SpanKindInternal, trace.SpanKindServer} {
 		ctx, span := h.tracer.Start(t.Context(), "pay", trace.WithSpanKind(kind), trace.WithAttributes(attribute.String("server.address", "bank.example")))
 		h.injectContext(ctx)
 		span.End()
 	}
-	h.checkCalls(t, model.Call{Flags: model.CallNoCallee}, messageCall)
+	h.checkCalls(t, model.Call{Flags: model.CallNoCallee}, messageCall, messageCall)
 }
 
 func TestConsumerInTheSameProcessIsTheCallee(t *testing.T) {

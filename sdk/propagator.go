@@ -177,11 +177,9 @@ func (s *span) markInjected(readsAddress bool) Route {
 	route := RouteMessage
 	s.updateBuilder(func(b *spanBuilder) {
 		if b.isCovered = true; b.kind == trace.SpanKindClient {
-			route = RouteIndirect
-		}
-		namesDestination := b.kind == trace.SpanKindClient || b.kind == trace.SpanKindInternal // A server span has its own address.
-		if readsAddress && namesDestination && s.visit.provider.callsExternal(b) {
-			route = RouteExternal
+			if route = RouteIndirect; readsAddress && s.visit.provider.callsExternal(b) {
+				route = RouteExternal
+			}
 		}
 	})
 	s.coverAncestors()
@@ -191,13 +189,9 @@ func (s *span) markInjected(readsAddress bool) Route {
 // resolveOverwrittenCall handles a second layer of instrumentation, which overwrites the breadcrumb that the parent of
 // local has injected into carrier. If that is the breadcrumb of tracked, it returns its ID once, because Finish describes the
 // request. Otherwise it returns zero, and records an empty visit for the earlier call, which was probably never sent. The new
-// call has its own ID, so a callee of the earlier one does not stand for it. If the base of a stock otelhttp transport
-// injects local again, it returns the ID in carrier.
+// call has its own ID, so a callee of the earlier one does not stand for it.
 func (p *propagator) resolveOverwrittenCall(local *span, tracked *Call, carrier propagation.TextMapCarrier) CallID {
 	injected, parent := extractSpanContext(carrier), local.getLocalParent()
-	if tracked == nil && injected.SpanID() == local.id && local.isOpenHTTPRequest() {
-		return p.provider.readVisit(injected).CallID
-	}
 	if parent == nil || injected.SpanID() != parent.id {
 		return 0
 	}

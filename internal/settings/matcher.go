@@ -63,15 +63,6 @@ func (m *Matcher) ClassifyCall(dst []byte, source *otlp.Source, span []byte) (ap
 	return c.appendDestination(dst), false
 }
 
-// IsDeclaredCall reports whether an encoded span of any kind names a declared external destination.
-func (m *Matcher) IsDeclaredCall(source *otlp.Source, span []byte) bool {
-	if len(m.hosts)+len(m.destinations) == 0 {
-		return false
-	}
-	c := readCall(source, span)
-	return m.isDeclared(&c)
-}
-
 // IsExternalDestination is ClassifyCall for a call of which only a string is known: HOST, HOST:PORT or a result of
 // ClassifyCall.
 func (m *Matcher) IsExternalDestination(text string) bool {

@@ -160,8 +160,7 @@ func (s *Scanner) addLink(t *Trace, partIndex int, source *otlp.Source, span []b
 	// A name lookup below a client span is not the callee of that span.
 	case fields.Kind == otlp.SpanKindInternal || fields.Kind == otlp.SpanKindClient && string(fields.Name) == "dns.lookup":
 		link.flags |= linkInternal
-		// An internal span has a call only if it was injected. A host reports that call before it delivers the span.
-		if fields.Kind == otlp.SpanKindClient || t.graph.unmatchedCount > 0 && s.Declarations.IsDeclaredCall(source, span) {
+		if fields.Kind == otlp.SpanKindClient {
 			link.flags |= linkExempt
 		}
 	case fields.Kind != otlp.SpanKindClient && fields.Kind != otlp.SpanKindProducer:
