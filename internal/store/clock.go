@@ -7,7 +7,7 @@ import (
 
 const (
 	clockComparisonInterval = 10 * time.Second
-	// minClockLag is the smallest difference that the delay of a request does not explain.
+	// minClockLag is the smallest difference that counts, beyond the delay of the request.
 	minClockLag = time.Second
 )
 
@@ -32,12 +32,13 @@ func (s *Shard) compareClocksIfDue() error {
 
 // compareClocks keeps the last lag if no majority answers.
 func (s *Shard) compareClocks(now time.Time) {
+	startTime := time.Now()
 	majorityTime := s.fetchMajorityTime(now)
 	if majorityTime.IsZero() || len(s.group.GetReplicas()) == 0 {
 		return
 	}
 	lag := majorityTime.Sub(now)
-	if lag < minClockLag {
+	if lag < minClockLag+time.Since(startTime) { // A peer reads its clock when the request arrives.
 		lag = 0
 	}
 	s.clock.lag.Store(int64(lag))
