@@ -108,6 +108,13 @@ func (c *Call) isPendingIn(carrier propagation.TextMapCarrier, spanID [8]byte) b
 	return c.visit != nil && c.spanID == spanID && c.id == injectedID
 }
 
+// hasConnection reports whether the transport has reported a connection, on which a callee may have received the call's ID.
+func (c *Call) hasConnection() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.connectionCount > 0
+}
+
 // addAttempt makes FinishFailed apply to call too, if that was recorded in the same visit.
 func (c *Call) addAttempt(visit *sharedVisit, call OutboundCall) {
 	c.mutex.Lock()

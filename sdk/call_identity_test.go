@@ -159,8 +159,11 @@ func TestEachAttemptThatABaseTransportInjectsHasItsOwnCallID(t *testing.T) {
 	caller, server := startHost(t, "caller"), startHost(t, "callee").serveHTTP(t, respondEmpty)
 	var traceStates []string
 	base := repeatingTransport{injectingTransport{server.Client().Transport, caller.Propagator()}, &traceStates}
-	require.NoError(t, sendRequest(t.Context(), otelhttp.NewTransport(base, caller.getStockOptions()...), server))
-	require.NotEqual(t, traceStates[0], traceStates[1])
+	for _, transport := range []http.RoundTripper{otelhttp.NewTransport(base, caller.getStockOptions()...), retracehttp.NewTransport(caller.Provider, base)} {
+		traceStates = nil
+		require.NoError(t, sendRequest(t.Context(), transport, server))
+		require.NotEqual(t, traceStates[0], traceStates[1], "%T", transport)
+	}
 }
 
 func TestAttemptsExpectNoCalleeOnlyWithNoConnection(t *testing.T) {

@@ -151,7 +151,7 @@ func (p *propagator) recordInjection(ctx context.Context, current trace.Span, ca
 		visit.ReplaceCall(call)
 	case tracked != nil && tracked.claim():
 		call = tracked.startInVisit(visit, call.SpanID)
-	case tracked != nil && tracked.isPendingIn(carrier, call.SpanID):
+	case tracked != nil && tracked.isPendingIn(carrier, call.SpanID) && !tracked.hasConnection():
 		call.ID, call.Route = tracked.id, RoutePending
 	default:
 		call.ID = NewCallID()
