@@ -44,7 +44,13 @@ type Call struct {
 	connectionCount int
 	localAddress    string
 	peer            HostKey
-	attempts        []OutboundCall // The further calls that otelhttp has made of this request in the transport's base.
+	attempts        []callAttempt
+}
+
+// callAttempt is a further call that otelhttp has made of a tracked request in the transport's base.
+type callAttempt struct {
+	call OutboundCall
+	span *span
 }
 
 // TrackCall prepares one request to destination, a "host" or "host:port". The first injection of the returned
@@ -115,12 +121,12 @@ func (c *Call) hasConnection() bool {
 	return c.connectionCount > 0
 }
 
-// addAttempt makes FinishFailed apply to call too, if that was recorded in the same visit.
-func (c *Call) addAttempt(visit *sharedVisit, call OutboundCall) {
+// addAttempt makes FinishFailed apply to attempt too, if that was recorded in the same visit and its span has ended by then.
+func (c *Call) addAttempt(visit *sharedVisit, attempt callAttempt) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.visit == visit && len(c.attempts) < maxAttemptCount {
-		c.attempts = append(c.attempts, call)
+		c.attempts = append(c.attempts, attempt)
 	}
 }
 
@@ -177,8 +183,10 @@ func (c *Call) FinishFailed() {
 	c.mutex.Lock()
 	if c.visit != nil && c.connectionCount == 0 {
 		for _, attempt := range c.attempts {
-			attempt.Route = RouteExternal
-			c.visit.ReplaceCall(attempt)
+			if !attempt.span.IsRecording() { // An attempt in progress may still get a connection.
+				attempt.call.Route = RouteExternal
+				c.visit.ReplaceCall(attempt.call)
+			}
 		}
 		c.finishLocked(0, RouteExternal)
 	}

@@ -187,3 +187,19 @@ func TestAttemptsExpectNoCalleeOnlyWithNoConnection(t *testing.T) {
 		h.checkCalls(t, expected, expected, model.Call{})
 	}
 }
+
+func TestAttemptInProgressExpectsACalleeAfterTheRequestFails(t *testing.T) {
+	h := startHost(t, "host")
+	ctx, root := h.tracer.Start(t.Context(), "request", trace.WithSpanKind(trace.SpanKindClient))
+	ctx, call := h.TrackCall(ctx, "ledger:80")
+	carrier, tracer := h.injectContext(ctx), h.Tracer(otelhttp.ScopeName)
+	primaryCtx, primary := tracer.Start(ctx, "primary", trace.WithSpanKind(trace.SpanKindClient))
+	h.Propagator().Inject(primaryCtx, maps.Clone(carrier))
+	mirrorCtx, mirror := tracer.Start(ctx, "mirror", trace.WithSpanKind(trace.SpanKindClient))
+	h.Propagator().Inject(mirrorCtx, maps.Clone(carrier))
+	primary.End()
+	call.FinishFailed()
+	mirror.End()
+	root.End()
+	h.checkCalls(t, model.Call{Flags: model.CallNoCallee}, model.Call{})
+}

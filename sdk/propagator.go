@@ -157,7 +157,7 @@ func (p *propagator) recordInjection(ctx context.Context, current trace.Span, ca
 		call.ID = NewCallID()
 		visit.RecordCall(call)
 		if tracked != nil && isLocal && local.isOpenHTTPRequest() && extractSpanContext(carrier).IsValid() {
-			tracked.addAttempt(visit, call)
+			tracked.addAttempt(visit, callAttempt{call, local})
 		}
 	}
 	if call.Route == RouteExternal {
