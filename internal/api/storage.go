@@ -159,11 +159,15 @@ func (e endpoints) repairTraces(writer http.ResponseWriter, request *http.Reques
 	return e.importSegment(writer, request, parameters.Get("cluster_id"), store.ImportOptions{IsRepair: true, CoveredPosition: int64(position)})
 }
 
+func newTooLargeError(message string) error {
+	return &client.Error{StatusCode: http.StatusRequestEntityTooLarge, Code: httpapi.CodeInvalid, Message: message}
+}
+
 func (e endpoints) importSegment(writer http.ResponseWriter, request *http.Request, sourceClusterID string, options store.ImportOptions) error {
 	release, err := e.Storage.ReserveImport(request.Context(), request.ContentLength)
 	if errors.Is(err, store.ErrImportTooLarge) {
 		_, _ = io.Copy(io.Discard, request.Body) // A client that is still sending might not read the response.
-		return &client.Error{StatusCode: http.StatusRequestEntityTooLarge, Code: httpapi.CodeInvalid, Message: err.Error()}
+		return newTooLargeError(err.Error())
 	}
 	if err != nil {
 		return err
@@ -174,10 +178,13 @@ func (e endpoints) importSegment(writer http.ResponseWriter, request *http.Reque
 		return newInvalidError("request body is not a segment of a backup: %v", err)
 	}
 	result, err := e.Storage.ImportPages(request.Context(), pages, sourceClusterID, options)
+	if errors.Is(err, store.ErrImportTooLarge) { // The leader has a lower limit.
+		return newTooLargeError(err.Error())
+	}
 	// While other traces are skipped too, the client must repeat the request for those.
 	if count := len(result.TooLargeIDs); err == nil && options.IsRepair && count > 0 && count == len(result.DamagedIDs) {
 		message := fmt.Sprintf("the stored traces %v were not merged with the backup: each needs a --memory-limit of %d times its size", result.TooLargeIDs, store.ImportLimitDivisor)
-		return &client.Error{StatusCode: http.StatusRequestEntityTooLarge, Code: httpapi.CodeInvalid, Message: message}
+		return newTooLargeError(message)
 	}
 	if err == nil {
 		httpapi.WriteJSON(writer, http.StatusOK, client.RestoreResult{

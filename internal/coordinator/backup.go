@@ -1,10 +1,14 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"strings"
 	"sync"
 
 	"github.com/dalmora-pay/retrace/internal/coordinator/membership"
@@ -90,8 +94,12 @@ func (n *Node) ImportPages(ctx context.Context, pages []segment.Page, sourceClus
 	var mutex sync.Mutex
 	getID := func(page *segment.Page) model.TraceID { return page.Header.TraceID }
 	err = forEachShardOf(ctx, n, pages, getID, func(ctx context.Context, shard int, pages []segment.Page) error {
-		return n.callLeader(ctx, shard, func(node membership.Node) error {
+		var refusal error
+		err := n.callLeader(ctx, shard, func(node membership.Node) error {
 			result, err := n.importOnNode(ctx, node, shard, importRequest{pages, options})
+			if errors.Is(err, store.ErrImportTooLarge) { // A retry cannot succeed.
+				refusal, err = fmt.Errorf("coordinator %s: %w", node.Name, err), nil
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			total.AddedCount += result.AddedCount
@@ -100,6 +108,7 @@ func (n *Node) ImportPages(ctx context.Context, pages []segment.Page, sourceClus
 			total.TooLargeIDs = append(total.TooLargeIDs, result.TooLargeIDs...)
 			return err
 		})
+		return cmp.Or(err, refusal)
 	})
 	return total, err
 }
@@ -113,9 +122,16 @@ func (n *Node) importOnNode(ctx context.Context, node membership.Node, shard int
 		return result, err
 	}
 	path := fmt.Sprintf("%s/"+importArgumentsFormat, importOperation.path, shard, request.options.IsRepair, request.options.CoveredPosition)
-	response, err := peerrpc.Post(ctx, n.network.Client(), node.Address, path, segment.EncodePages(request.pages, false))
+	return postImport(ctx, n.network.Client(), node.Address, path, segment.EncodePages(request.pages, false))
+}
+
+// postImport calls serveImport, and restores store.ErrImportTooLarge from the message of its error.
+func postImport(ctx context.Context, client *http.Client, address, path string, body []byte) (result store.ImportResult, err error) {
+	response, err := peerrpc.Post(ctx, client, address, path, body)
 	if err == nil {
 		err = json.Unmarshal(response, &result)
+	} else if _, detail, isRefused := strings.Cut(err.Error(), store.ErrImportTooLarge.Error()); isRefused {
+		err = fmt.Errorf("%w%s", store.ErrImportTooLarge, detail)
 	}
 	return result, err
 }
@@ -140,6 +156,7 @@ func (n *Node) serveImport(writer http.ResponseWriter, request *http.Request) {
 		result, err = importOperation.runLocally(request.Context(), n, forwarded, func() {})
 	}
 	if err != nil {
+		_, _ = io.Copy(io.Discard, request.Body) // A client that is still sending might not read the response.
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,4 +20,14 @@ func TestImportAboveTheMemoryLimitIsRefused(t *testing.T) {
 	_, err = node.ReserveImport(t.Context(), 3*bytesize.GB)
 	require.ErrorIs(t, err, store.ErrImportTooLarge)
 	require.ErrorContains(t, err, "--memory-limit=15001MB")
+}
+
+func TestRefusalOfAForwardedImportKeepsItsKind(t *testing.T) {
+	leader, mux := &Node{config: Config{Budget: budget.New(10 * bytesize.MB)}}, http.NewServeMux()
+	mux.HandleFunc("/{arguments}", leader.serveImport)
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	_, err := postImport(t.Context(), server.Client(), server.Listener.Addr().String(), "/0,false,0", make([]byte, 20*bytesize.MB))
+	require.ErrorIs(t, err, store.ErrImportTooLarge)
+	require.ErrorContains(t, err, "--memory-limit=101MB")
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/model"
@@ -54,10 +55,12 @@ type RestoreResult struct {
 
 // restorer is the state that the shards of one Restore share.
 type restorer struct {
-	destination Destination
-	progress    *Progress
-	mutex       sync.Mutex
-	result      RestoreResult
+	destination  Destination
+	progress     *Progress
+	shardCount   int                 // Of destination.
+	requestSlots *semaphore.Weighted // See retryExclusively.
+	mutex        sync.Mutex
+	result       RestoreResult
 }
 
 // Restore adds the traces in directory to a cluster. It is idempotent. With a nil destination it only verifies the backup.
@@ -69,7 +72,7 @@ func Restore(ctx context.Context, destination Destination, directory string, pro
 	if listed.TakenAt.IsZero() {
 		return RestoreResult{}, fmt.Errorf("the first backup to %s has not finished: repeat it", directory)
 	}
-	r := restorer{destination: destination, progress: progress}
+	r := restorer{destination: destination, progress: progress, requestSlots: semaphore.NewWeighted(shardConcurrency)}
 	r.result = RestoreResult{ClusterID: listed.ClusterID, TakenAt: listed.TakenAt, TotalBytes: listed.countBytes()}
 	progress.TotalBytes.Store(r.result.TotalBytes)
 	var listing client.BackupListing
@@ -81,6 +84,7 @@ func Restore(ctx context.Context, destination Destination, directory string, pro
 		if err != nil {
 			return r.result, err
 		}
+		r.shardCount = len(listing.Shards)
 	}
 	// A damaged file or a refused trace ends no shard, so that as much as possible is restored.
 	damages := make([]error, len(listed.Shards))
@@ -167,7 +171,7 @@ func createPage(revisions []model.Revision) segment.Page {
 
 // sendInParts sends consecutive revisions of one trace, and the whole trace if the cluster skips a part.
 func (r *restorer) sendInParts(ctx context.Context, revisions []model.Revision, coveredPosition int64) (err error) {
-	parts := restorer{destination: r.destination, result: RestoreResult{ClusterID: r.result.ClusterID}}
+	parts := restorer{destination: r.destination, requestSlots: r.requestSlots, result: RestoreResult{ClusterID: r.result.ClusterID}}
 	var skipped []segment.Page
 	requests := splitRevisions(revisions)
 	err = r.probeSizeLimit(ctx, requests[1:])
@@ -206,7 +210,7 @@ func countPageBytes(pages []segment.Page) (byteCount int64) {
 }
 
 // probeSizeLimit fails if the cluster refuses the size of one of requests, none of which has a first revision. It sends the largest one
-// with a random trace ID, for which the cluster stores nothing. The probe is uncompressed, like a request that is forwarded to a leader.
+// with a random trace ID of the same shard, for which the cluster stores nothing. The probe is uncompressed, like a request that is forwarded to a leader.
 func (r *restorer) probeSizeLimit(ctx context.Context, requests [][]segment.Page) error {
 	var largest []segment.Page
 	for _, pages := range requests {
@@ -218,12 +222,14 @@ func (r *restorer) probeSizeLimit(ctx context.Context, requests [][]segment.Page
 		return nil
 	}
 	var id model.TraceID
-	_, _ = rand.Read(id[:]) // It never fails.
+	for shardCount := max(r.shardCount, 1); id == (model.TraceID{}) || id.Shard(shardCount) != largest[0].Header.TraceID.Shard(shardCount); {
+		_, _ = rand.Read(id[:]) // It never fails.
+	}
 	for index := range largest {
 		largest[index].Header.TraceID = id
 	}
 	data := segment.EncodePages(largest, false)
-	return retryRequest(ctx, func() error {
+	return r.retryExclusively(ctx, len(data), func() error {
 		_, err := r.destination.RestoreSegment(ctx, data)
 		return err
 	})
@@ -263,10 +269,26 @@ func (r *restorer) sendPages(ctx context.Context, pages []segment.Page, coveredP
 	return err
 }
 
+// retryExclusively is retryRequest. No other request is in flight during a retry or a large request, because it may hold the memory that this one needs.
+func (r *restorer) retryExclusively(ctx context.Context, requestBytes int, send func() error) error {
+	slotCount := int64(1)
+	if requestBytes > maxAtomicTraceBytes {
+		slotCount = shardConcurrency
+	}
+	return retryRequest(ctx, func() error {
+		if err := r.requestSlots.Acquire(ctx, slotCount); err != nil {
+			return err
+		}
+		defer r.requestSlots.Release(slotCount)
+		slotCount = shardConcurrency
+		return send()
+	})
+}
+
 // sendRequest returns the pages that the cluster has skipped.
 func (r *restorer) sendRequest(ctx context.Context, pages []segment.Page, send func(context.Context, []byte) (client.RestoreResult, error)) ([]segment.Page, error) {
 	data, isSkipped := segment.EncodePages(pages, true), make(map[model.TraceID]bool)
-	err := retryRequest(ctx, func() error {
+	err := r.retryExclusively(ctx, len(data), func() error {
 		response, err := send(ctx, data)
 		for _, id := range response.DamagedTraceIDs {
 			isSkipped[id] = true
