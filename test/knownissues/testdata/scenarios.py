@@ -166,7 +166,7 @@ def check_export_behind_failing_traces():
 def check_restore_with_small_memory_limit():
     """Traces with a late revision of 30 MB are restored while one coordinator has 128 MB, or all with --all.
 
-    In the control all have 1 GB.
+    In the control all have 1 GB. A run needs several GB of disk.
     """
     small_count = 0 if IS_CONTROL else 3 if "--all" in sys.argv else 1
     roots = [add_payload(create_span(create_trace_id(), "root"), 3 * 10**6 // 2) for _ in range(16)]
