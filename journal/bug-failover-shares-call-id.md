@@ -8,5 +8,7 @@
 - **Test:** `TestEachAttemptThatABaseTransportInjectsHasItsOwnCallID`.
 - **Cost:** A35 is open again (bug-shared-call-id.md): a base of stock `otelhttp` that injects again gives `call_unresolved`.
   So does a base of `retracehttp` that first makes another request with the same context.
-- **Remains, by reading:** Below `retracehttp`, two attempts share an ID if both are injected before the first connection, or if the base reports no
+- **Remains:** Below `retracehttp`, two attempts share an ID if both are injected before the first connection, or if the base reports no
   connections. So do attempts that are not injected again.
+
+**Open.** No fix of that was attempted. The expected failure in test/knownissues shows the shared ID for the first condition, in the library alone. The others are known from reading.
