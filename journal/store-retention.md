@@ -16,7 +16,7 @@ with the new revision, so the index, search and export see one row, and no revis
 The trigger time comes from the shard's pending triggers, not from the manifest, which keeps only the first of two
 triggers with one name and host. Expiry waits for such a trigger. If one is accepted in the moment of expiry, its revision
 is stored alone and marked `storage_lost`. The fallback applies if the earlier spans are unreadable for 5 s, or the copies in
-one segment exceed 256 MiB or a sixth of `--memory-limit`.
+one segment exceed 256 MiB or a sixteenth of `--memory-limit`.
 
 **Failure.** The first version subtracted the margin from a pack's age. Without a majority of clocks the age is the lowest
 `time.Duration`, so the subtraction overflowed and everything expired. The test for a leader with a wrong clock caught it.

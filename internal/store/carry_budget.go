@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 
 	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/store/catalog"
@@ -12,39 +11,20 @@ import (
 const (
 	// maxCarriedBytes bounds the memory for the copies in one segment.
 	maxCarriedBytes = 512 << 20
-	// carryLimitDivisor divides --memory-limit into a second bound. The segment that holds Node.largeCarrySlot has largeCarryLimitDivisor.
-	carryLimitDivisor, largeCarryLimitDivisor = 8, 3
+	// carryLimitDivisor divides --memory-limit into a second bound.
+	carryLimitDivisor = 8
 )
 
-func (config *Config) getCarryLimit(divisor int64) int64 {
-	if config.MemoryLimitBytes == 0 {
-		return maxCarriedBytes
-	}
-	return min(maxCarriedBytes, config.MemoryLimitBytes/divisor)
-}
+// carryBudget accounts for the memory of the copies in one segment.
+type carryBudget struct{ usedBytes int64 }
 
-// carryBudget accounts for the memory of the copies in one segment. The zero value is ready for use, and needs resetCarryBudget afterwards.
-type carryBudget struct {
-	usedBytes int64
-	hasSlot   bool
-}
-
-// readForCopy returns a trace with its span data, or ErrLookupTooLarge if that exceeds budget. It may wait for Node.largeCarrySlot.
+// readForCopy returns a trace with its span data, or ErrLookupTooLarge if that exceeds budget.
 func (s *Shard) readForCopy(ctx context.Context, id model.TraceID, budget *carryBudget) (*tracePages, *catalog.Catalog, error) {
-	smallLimit, largeLimit := s.node.config.getCarryLimit(carryLimitDivisor), s.node.config.getCarryLimit(largeCarryLimitDivisor)
-	if !budget.hasSlot {
-		trace, state, err := s.readWithinLimit(ctx, id, budget, smallLimit)
-		if !errors.Is(err, ErrLookupTooLarge) || smallLimit == largeLimit {
-			return trace, state, err
-		}
-		select {
-		case s.node.largeCarrySlot <- struct{}{}:
-			budget.hasSlot = true
-		case <-ctx.Done():
-			return nil, nil, ctx.Err()
-		}
+	limitBytes := int64(maxCarriedBytes)
+	if memoryLimitBytes := s.node.config.MemoryLimitBytes; memoryLimitBytes > 0 {
+		limitBytes = min(limitBytes, memoryLimitBytes/carryLimitDivisor)
 	}
-	return s.readWithinLimit(ctx, id, budget, largeLimit)
+	return s.readWithinLimit(ctx, id, budget, limitBytes)
 }
 
 func (s *Shard) readWithinLimit(ctx context.Context, id model.TraceID, budget *carryBudget, limitBytes int64) (*tracePages, *catalog.Catalog, error) {
@@ -61,11 +41,4 @@ func (s *Shard) readWithinLimit(ctx context.Context, id model.TraceID, budget *c
 	}
 	budget.usedBytes = usedBytes
 	return &traces[0], state, nil
-}
-
-func (s *Shard) resetCarryBudget(budget *carryBudget) {
-	if budget.hasSlot {
-		<-s.node.largeCarrySlot
-	}
-	*budget = carryBudget{}
 }

@@ -1,11 +1,9 @@
 package store
 
 import (
-	"context"
 	"crypto/rand"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,9 +23,9 @@ func startClusterWithLargeTrace(t *testing.T, memoryLimitBytes int64) (*historyC
 	return cluster, first
 }
 
-func TestRepeatedTriggerCopiesATraceUpToASixthOfTheMemoryLimit(t *testing.T) {
+func TestRepeatedTriggerCopiesATraceUpToASixteenthOfTheMemoryLimit(t *testing.T) {
 	t.Parallel()
-	for factor, isCopied := range map[int64]bool{7: true, 5: false} {
+	for factor, isCopied := range map[int64]bool{17: true, 15: false} {
 		t.Run(fmt.Sprint("factor=", factor), func(t *testing.T) {
 			t.Parallel()
 			cluster, first := startClusterWithLargeTrace(t, factor*carriedDataBytes)
@@ -36,27 +34,8 @@ func TestRepeatedTriggerCopiesATraceUpToASixthOfTheMemoryLimit(t *testing.T) {
 			cluster.expireOldPacks()
 			require.Equal(t, isCopied, cluster.getLeaderShard().getCatalog().StartPosition > 0, "the first pack has expired")
 			require.ElementsMatch(t, []string{string(first.Data[0].Blocks), "b"}, listSpanNames(cluster.readRevisions(historyTraceID)))
-			require.Empty(t, cluster.getLeaderShard().node.largeCarrySlot)
 		})
 	}
-}
-
-func TestNodeMakesOneLargeCopyAtATime(t *testing.T) {
-	t.Parallel()
-	cluster, _ := startClusterWithLargeTrace(t, 7*carriedDataBytes)
-	shard := cluster.getLeaderShard()
-	var first, second carryBudget
-	_, _, err := shard.readForCopy(t.Context(), historyTraceID, &first)
-	require.NoError(t, err)
-	_, _, err = shard.readForCopy(t.Context(), historyTraceID, &first)
-	require.ErrorIs(t, err, ErrLookupTooLarge)
-	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-	defer cancel()
-	_, _, err = shard.readForCopy(ctx, historyTraceID, &second)
-	require.Error(t, err)
-	shard.resetCarryBudget(&first)
-	_, _, err = shard.readForCopy(t.Context(), historyTraceID, &second)
-	require.NoError(t, err)
 }
 
 // The size cap can expire the retained pack of a split trace that was too large to copy, and keep that of its second history.

@@ -13,7 +13,7 @@ import (
 
 func TestTraceThatIsLargeForTheMemoryLimitRetainsItsPackInsteadOfACopy(t *testing.T) {
 	t.Parallel()
-	for memoryLimitBytes, isCopied := range map[int64]bool{1 << 30: true, 64 << 20: true, 48 << 20: false} {
+	for memoryLimitBytes, isCopied := range map[int64]bool{1 << 30: true, 64 << 20: false} {
 		cluster := &historyCluster{startCluster(t, Config{MemoryLimitBytes: memoryLimitBytes}, useSmallBlobs), new(int64), map[string]bool{}}
 		first := cluster.buildRevision(historyTraceID, nil, "a", "", false)
 		first.Data[0].Blocks = []byte(strings.Repeat("a", 9<<20))

@@ -60,8 +60,6 @@ type Node struct {
 	access      bucketAccess
 	scrubReader scrub.Reader
 	mux         *http.ServeMux
-	// largeCarrySlot has an element while a segment may use the higher limit of carryBudget.
-	largeCarrySlot chan struct{}
 
 	// Start sets these.
 	coordinator Coordinator
@@ -87,7 +85,7 @@ func NewNode(config Config, nodeName string, network *transport.Network, mux *ht
 	node := &Node{
 		config: config, name: nodeName, network: network, mux: mux, scrubReader: scrub.NewReader(), taskGroup: newTaskGroup(logger), metrics: newMetrics(registry),
 		packBytes: config.getPackBytes(), maintenanceInterval: 300 * time.Millisecond, minSlowDelay: 250 * time.Millisecond,
-		measureDisk: filesystem.GetUsage, shards: make(map[string]*Shard), largeCarrySlot: make(chan struct{}, 1),
+		measureDisk: filesystem.GetUsage, shards: make(map[string]*Shard),
 	}
 	if config.Backend == BackendS3 {
 		var err error

@@ -26,7 +26,7 @@ type historyMerger struct {
 
 func (m *historyMerger) startSegment() {
 	m.builder.Reset()
-	m.shard.resetCarryBudget(&m.carryBudget)
+	m.carryBudget = carryBudget{}
 	m.retainedPack = catalog.Pack{}
 }
 

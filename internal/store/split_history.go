@@ -231,7 +231,6 @@ func (s *Shard) mergeIfSplit(term uint64, id model.TraceID) error {
 		return err
 	}
 	var budget carryBudget
-	defer s.resetCarryBudget(&budget)
 	trace, state, err := s.readForCopy(ctx, id, &budget)
 	switch {
 	case errors.Is(err, ErrLookupTooLarge):

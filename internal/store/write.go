@@ -51,7 +51,6 @@ func (s *Shard) encodeSegment(ctx context.Context, term, sequence uint64, builde
 	s.discardDeletedTraces(builder)
 	var retainedPack catalog.PackID
 	var budget carryBudget
-	defer s.resetCarryBudget(&budget)
 	if sequence != importSequence {
 		markInheritedLosses(builder)
 		if retainedPack, err = s.carryEarlierRevisions(ctx, builder, &budget); err != nil {
