@@ -7,3 +7,4 @@
   `resendTrace` dequeues a trace that is accepted in part.
 
 **Open.** No fix was attempted. Keeping every such trace queued would repeat its accepted spans until it expires, if one small span is always refused.
+test/knownissues has an expected failure, which runs one resend against a quota.

@@ -6,7 +6,4 @@
 - **Fix:** If a later part is above 8 MiB, the command first sends the largest one with a random trace ID. A cluster checks its size, and stores no trace that lacks its first revision.
 - **Test:** `TestRestoreStoresNoPartOfATraceWithARefusedRevision`, which fails without the fix.
 - **Cost:** That part is sent twice. Not timed. No change of the protocol.
-- **Remains:** The probe may reach another coordinator than the parts, so it assumes that all have the same `--memory-limit`.
-
-**Open.** No fix of that was attempted. With one of three coordinators at 128 MB, 3 of 16 traces were stored with 2 of 92 spans. With all three at 128 MB,
-the command ended with a 503 for lack of memory, and left 8 partial traces. test/knownissues has an expected failure for each.
+- **Further case:** With unequal limits, the probe could reach another coordinator than the parts, and 3 of 16 traces were stored with 2 of 92 spans. [A41](bug-restore-fails-on-memory-contention.md) has that fix.

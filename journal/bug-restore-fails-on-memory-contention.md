@@ -7,3 +7,5 @@
 - **Test:** `TestConcurrentShardsDoNotExhaustTheRetriesOfARequest` and `TestRefusalOfAForwardedImportKeepsItsKind`. Each fails without its fix.
 - **Cost:** Large revisions are restored one at a time. On a loaded machine, that case took 127 s, and restored all but one refused trace.
 - **Remains:** A restore that `--timeout` or a failure interrupts leaves parts of traces above 8 MiB, until it is repeated.
+
+**Open.** No fix of that was attempted. test/knownissues has an expected failure.

@@ -6,14 +6,14 @@ import http.server
 import os
 import re
 import shutil
-import sys
+import subprocess
 import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import send_request, wait_until
+from cluster import RETRACE_BINARY, send_request, wait_until
 from harness import (
     BUG,
     CORRECT,
@@ -163,39 +163,37 @@ def check_export_behind_failing_traces():
         return BUG if delay_s > 10 else CORRECT, f"the valid trace was exported {delay_s:.0f} s after its finish"
 
 
-def check_restore_with_small_memory_limit():
-    """Traces with a late revision of 30 MB are restored while one coordinator has 128 MB, or all with --all.
+def back_up_trace_with_late_spans(path):
+    """The trace has 2 early spans, and 90 late ones of 1 MB in later revisions."""
+    with start_cluster(6, buffer_size="512MB") as cluster:
+        root = add_payload(create_span(trace_id := create_trace_id(), "root"), 1_500_000)
+        cluster.export_spans(0, [root, add_payload(create_span(trace_id, "step", root), 10**6)])
+        trigger_and_wait(cluster, cluster.agents[0], trace_id)
+        for index in range(90):
+            cluster.export_spans(index % 6, [add_payload(create_span(trace_id, "late", root), 10**6)])
+        wait_until(lambda: list_span_counts(cluster) == [92], 60, "late spans stored")
+        time.sleep(10)
+        run_admin_command(cluster, "backup", path)
 
-    In the control all have 1 GB. A run needs several GB of disk.
-    """
-    small_count = 0 if IS_CONTROL else 3 if "--all" in sys.argv else 1
-    roots = [add_payload(create_span(create_trace_id(), "root"), 3 * 10**6 // 2) for _ in range(16)]
+
+def list_span_counts(cluster):
+    results = send_request(cluster.coordinators[0]["api_url"] + "/api/v1/traces")[1]["traces"]
+    return [result["span_count"] for result in results]
+
+
+def check_interrupted_restore():
+    """The restore is killed once the cluster has a part of the trace. In the control it finishes."""
     with tempfile.TemporaryDirectory() as directory:
-        with start_cluster(6, buffer_size="512MB") as cluster:
-            for root in roots:
-                cluster.export_spans(0, [root, add_payload(create_span(root["traceId"], "step", root), 10**6)])
-                cluster.wait_for_acceptance(cluster.agents[0], root["traceId"])
-            for root in roots:
-                cluster.wait_for_finished_trace(root["traceId"])
-                with contextlib.ExitStack() as pauses:
-                    for node in cluster.coordinators:
-                        pauses.enter_context(cluster.pause_node(node))
-                    for index in range(90):
-                        cluster.export_spans(
-                            index % 6, [add_payload(create_span(root["traceId"], "late", root), 10**6)]
-                        )
-            time.sleep(15)
-            run_admin_command(cluster, "backup", directory + "/backup")
+        back_up_trace_with_late_spans(path := directory + "/backup")
         with start_cluster(1) as cluster:
-            with cluster.stop_nodes(nodes := cluster.coordinators[3 - small_count :]):
-                for node in nodes:
-                    node["command"].append("--memory-limit=128MB")
-            cluster.wait_until_ready()
-            time.sleep(30)
-            print(cluster.run_command("admin", "restore", directory + "/backup"))
-            results = send_request(cluster.coordinators[0]["api_url"] + "/api/v1/traces")[1]["traces"]
-            span_counts = [result["span_count"] for result in results]
-            return BUG if set(span_counts) - {92} else CORRECT, f"the restored traces have {span_counts} of 92 spans"
+            command = [RETRACE_BINARY, "admin", "restore", path, "--url", cluster.coordinators[0]["api_url"]]
+            with subprocess.Popen(command) as restore:
+                wait_until(lambda: list_span_counts(cluster), 60, "first part restored")
+                if not IS_CONTROL:
+                    restore.kill()
+            time.sleep(5)
+            span_count = list_span_counts(cluster)[0]
+            return BUG if span_count < 92 else CORRECT, f"the restored trace has {span_count} of 92 spans"
 
 
 def check_large_trace_triggered_at_size_cap():
