@@ -34,9 +34,13 @@ func TestLeaderWithSlowClockWritesTheTimeOfTheMajorityWhileAVoterIsDown(t *testi
 	if !isControl {
 		cluster.replicas[2].stop()
 	}
-	shard.compareClocks(time.Now().Add(-time.Hour)) // The other clocks are an hour ahead of this one.
-	cluster.storeSpan(historyTraceID, "a", "", true)
-	require.WithinDuration(t, time.Now().Add(time.Hour), shard.GetLastWriteTime(), time.Minute, testutil.KnownIssue)
+	isAhead := false
+	for attempt := 0; attempt < 5 && !isAhead; attempt++ { // The shard's own periodic comparison can replace this one.
+		shard.compareClocks(time.Now().Add(-time.Hour)) // The other clocks are an hour ahead of this one.
+		cluster.storeSpan(historyTraceID, "a", "", true)
+		isAhead = time.Until(shard.GetLastWriteTime()) > time.Hour-time.Minute
+	}
+	require.True(t, isAhead, testutil.KnownIssue)
 }
 
 func TestSearchFindsASplitHistoryThatWasCopiedIntoOnePage(t *testing.T) {

@@ -113,7 +113,8 @@ func TestExpectedFailures(t *testing.T) {
 		basePorts <- firstPort + index*portsPerCase
 	}
 	for _, known := range loadCases(t) {
-		if known.length != *selectedLength {
+		hasControl := filepath.Base(known.script) != "command_fails.py"
+		if known.length != *selectedLength || *isControl && !hasControl {
 			continue
 		}
 		t.Run(known.bugID, func(t *testing.T) {

@@ -197,7 +197,7 @@ def check_interrupted_restore():
 
 
 def check_large_trace_triggered_at_size_cap():
-    """A trace above a sixteenth of --memory-limit is triggered again at the size cap. The control omits that trigger."""
+    """A trace above a sixteenth of --memory-limit is triggered again at the size cap. The control omits that."""
     flags = ("--memory-limit=128MB", "--max-shard-size=64MB", "--min-retention=40s")
     with start_cluster(1, buffer_size="256MB", coordinator_flags=flags, shard_count=1) as cluster:
 
