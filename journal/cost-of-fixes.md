@@ -142,6 +142,60 @@ The storm ran at 260,000/s with `--profile-dir`. The first storm of `d05a2ea` wa
 
 Here the release also overwrote spans of accepted traces on hot hosts. The pin latency with redaction is back at the release's; `16d09ae` changed the card number filter in between.
 
+## Broken hosts with a drain of 90 s, at `edc2b2a`
+
+| Measure | `f6c4e16` | `edc2b2a` |
+|---|---|---|
+| Wait for the hypervisor's CPUs, s | 9; 12; 4 | 8; 20; 27 |
+| Pins at the end | 0; 0; 0 | 0; 0; 0 |
+| Unaffected traces that lack a span | 108; 107; 100 | 929; 923; 932 |
+| Records that never reached an agent | 53,919 in each | 58,715 in each |
+| Storm requests: complete, % | 62.021; 62.028; 62.416 | 0.120; 0.141; 0.137 |
+| Unaffected and whole, % | 99.981; 99.981; 99.982 | 99.838; 99.839; 99.837 |
+| Coordinator cores | 4.85; 4.93; 4.44 | 5.78; 6.49; 6.27 |
+
+## Two variants of admission at 260,000/s
+
+An experiment scaled the admission controller's delay by up to 2 (on `603900f`) or 4 (on `6bf3eb6`) when hosts evict quickly. They alternated four times, with no unmodified commit.
+Only the last run was valid, so this shows little.
+
+| Measure | Up to 2 | Up to 4 |
+|---|---|---|
+| Wait for the hypervisor's CPUs, s | 73; 235; 157; 114 | 205; 138; 150; 81 |
+| Goodput | 63,101; 37,072; 34,704; 45,909 | 17,852; 26,692; 48,178; 69,401 |
+| Accepted storm traces that are whole, % | 97.324; 98.991; 99.711; 98.353 | 99.883; 98.869; 99.919; 99.914 |
+
+## Three storms at `1a5d3fa`
+
+At 260,000/s, the third run of `f6c4e16` and the first of `1a5d3fa` were invalid: 1.6% and 1.3% of spans were over 100 ms late.
+
+| Scenario | Measure | `f6c4e16` | `1a5d3fa` |
+|---|---|---|---|
+| All | Wait for the hypervisor's CPUs, s | 12; 11; 23 | 25; 13; 4 |
+| `production.yaml` | Complete, of 755,847 requests | All; all; all | All; all; all |
+| | Coordinator CPU per trace, µs | 66.5; 63.8; 63.0 | 75.5; 77.0; 76.6 |
+| | Agent cores | 6.42; 6.30; 6.26 | 6.57; 6.84; 6.74 |
+| | Coordinator RSS, MB | 1,308; 1,301; 1,312 | 1,461; 1,442; 1,420 |
+| | Pin p99, ms | 262; 262; 268 | 262; 262; 268 |
+| | Pins at the end | 1; 1; 1 | 1; 1; 1 |
+| `incident.yaml` | Refused, as `unavailable` or `unanswered` | 462; 476; 471 | 470; 454; 512 |
+| | Unaffected traces that lack a span | 105; 113; 104 | 108; 915; 888 |
+| | Records that never reached an agent | 53,919 in each | 53,919; 58,715; 58,715 |
+| | Storm requests: complete, % | 62.300; 62.137; 62.295 | 0.017; 0; 0 |
+| | Unaffected and whole, % | 99.981; 99.980; 99.981 | 99.981; 99.840; 99.845 |
+| | Readable p50, ms | 1,408; 1,353; 1,326 | 8,187; 8,024; 8,352 |
+| | Coordinator cores | 4.72; 4.73; 4.29 | 5.82; 5.93; 5.86 |
+| | Coordinator RSS, MB | 1,725; 1,765; 1,771 | 1,972; 2,150; 2,065 |
+| | Pins at the end | 0; 0; 0 | 378; 0; 326 |
+| `storm.yaml`, 260,000/s | Goodput | 157,256; 156,807; 127,757 | 109,136; 118,471; 136,361 |
+| | Accepted storm traces that are whole, % | 99.940; 99.862; 99.440 | 99.261; 99.711; 99.890 |
+| | Rare name complete, % | 99.897; 99.897; 99.419 | 99.369; 99.403; 99.696 |
+| | Coordinator CPU per trace, µs | 53.6; 53.9; 60.1 | 76.4; 71.6; 68.6 |
+| | Coordinator RSS, MB | 1,797; 1,783; 1,732 | 2,059; 2,111; 2,168 |
+
+In the last three comparisons of `incident.yaml`, either 53,919 or 58,715 records never reached an agent. The higher count occurred in six of nine runs with the fixes and in none of
+nine of the release, and each time about 900 unaffected traces lacked a span instead of about 100. One more dropped export batch of the paused host would explain it; that is not confirmed.
+
 ## Not measured
 
 The mixed fleet at 150,000/s, storms of 60 s, OTLP over HTTP, the history of a buffer, export, reads and a fleet of machines.
