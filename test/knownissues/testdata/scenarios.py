@@ -84,9 +84,10 @@ def check_majority_after_power_loss():
         return CORRECT if status_code == 202 else BUG, f"30 s after the restart, a trigger got {status_code}"
 
 
-def get_peak_memory_mb(cluster):
+def check_memory_bound(cluster):
     texts = [Path(f"/proc/{node['pid']}/status").read_text() for node in cluster.coordinators]
-    return max(int(text.split("VmHWM:")[1].split()[0]) * 1024 // 10**6 for text in texts)
+    peak_mb = max(int(text.split("VmHWM:")[1].split()[0]) * 1024 // 10**6 for text in texts)
+    return BUG if peak_mb > MEMORY_BOUND_MB else CORRECT, f"peak of {peak_mb} MB with --memory-limit=128MB"
 
 
 def run_admin_command(cluster, *arguments):
@@ -141,8 +142,7 @@ def check_export_of_large_page():
             for node in cluster.coordinators:
                 node["command"] += ["--memory-limit=128MB", f"--export-endpoint={url}"]
         wait_until(lambda: sum(map(len, bodies)) > 150 * 10**6, 120, "trace exported")
-        peak_mb = get_peak_memory_mb(cluster)
-        return BUG if peak_mb > MEMORY_BOUND_MB else CORRECT, f"peak of {peak_mb} MB with --memory-limit=128MB"
+        return check_memory_bound(cluster)
 
 
 def check_export_behind_failing_traces():
@@ -194,6 +194,26 @@ def check_interrupted_restore():
             time.sleep(5)
             span_count = list_span_counts(cluster)[0]
             return BUG if span_count < 92 else CORRECT, f"the restored trace has {span_count} of 92 spans"
+
+
+def check_concurrent_copies():
+    """36 traces of 7 MB in 12 shards are triggered again at once. The control triggers one every 2 s."""
+    flags, trace_ids = ("--memory-limit=128MB", "--retention=4m"), [create_trace_id() for _ in range(36)]
+    with start_cluster(1, buffer_size="512MB", coordinator_flags=flags, shard_count=12) as cluster:
+        for trace_id in trace_ids:
+            store_large_trace(cluster, trace_id, 7)
+        time.sleep(35)
+        for node in cluster.coordinators:
+            Path(f"/proc/{node['pid']}/clear_refs").write_text("5")  # This resets the peak.
+
+        def trigger_again(trace_id):
+            cluster.trigger_trace(cluster.agents[0], trace_id, "again")
+            time.sleep(2)
+
+        with ThreadPoolExecutor(1 if IS_CONTROL else len(trace_ids)) as pool:
+            list(pool.map(trigger_again, trace_ids))
+        time.sleep(15)
+        return check_memory_bound(cluster)
 
 
 def check_large_trace_triggered_at_size_cap():
