@@ -19,6 +19,7 @@ import (
 	"github.com/dalmora-pay/retrace/client"
 	"github.com/dalmora-pay/retrace/internal/localcluster"
 	"github.com/dalmora-pay/retrace/internal/localcluster/testserver/browser"
+	"github.com/dalmora-pay/retrace/internal/model"
 	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
@@ -114,6 +115,10 @@ func TestStatusDoesNotListHostsAsSilentAfterTheCoordinatorsPause(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{Coordinators: 1, HostNames: localcluster.GetHostNames(6)})
 	coordinator := cluster.Coordinators[0]
 	cluster.Agents[0].Kill()
+	// This also gives the registry time to store the hosts, which a restart needs.
+	waitForClusterStatus(t, coordinator, "the killed agent is silent", func(status model.ClusterStatus) bool {
+		return len(status.Hosts) == len(cluster.Agents) && !status.Hosts[0].Connected
+	})
 	for name, interruptCoordinator := range map[string]func(){
 		"pause": func() {
 			coordinator.Pause()
