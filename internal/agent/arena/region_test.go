@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func TestBitmapGrowsWithoutCopies(t *testing.T) {
@@ -22,16 +24,9 @@ func TestBitmapGrowsWithoutCopies(t *testing.T) {
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(unitCount/8*11/10))
 }
 
-func measureHeapBytes() int64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc)
-}
-
 func TestBitmapOfALargeSpillFileIsSmall(t *testing.T) {
 	const unitCount, blockUnitCount = 16_000_000_000 / unitBytes, 1000
-	startBytes := measureHeapBytes()
+	startBytes := testutil.MeasureLiveHeapBytes()
 	var spill region
 	spill.addUnits(unitCount)
 	for blockCount := 0; spill.cursor < unitCount; blockCount++ {
@@ -39,7 +34,7 @@ func TestBitmapOfALargeSpillFileIsSmall(t *testing.T) {
 			spill.freeRun(first+count/2, 3)
 		}
 	}
-	require.Less(t, measureHeapBytes()-startBytes, int64(3<<20))
+	require.Less(t, testutil.MeasureLiveHeapBytes()-startBytes, int64(3<<20))
 	runtime.KeepAlive(&spill)
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dalmora-pay/retrace/internal/testutil"
 )
 
 func formatEach(count int, format string) (texts []string) {
@@ -14,13 +16,6 @@ func formatEach(count int, format string) (texts []string) {
 		texts = append(texts, fmt.Sprintf(format, index))
 	}
 	return texts
-}
-
-func getLiveHeapBytes() int64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc)
 }
 
 func TestLargestValidConfigFitsTheSmallestAgent(t *testing.T) {
@@ -36,7 +31,7 @@ func TestLargestValidConfigFitsTheSmallestAgent(t *testing.T) {
 		for new(createConfig(count)).Validate() != nil {
 			count -= 1 + count/64
 		}
-		before := getLiveHeapBytes()
+		before := testutil.MeasureLiveHeapBytes()
 		redactor, err := New(createConfig(count))
 		require.NoError(t, err)
 		random, text := rand.New(rand.NewPCG(1, 2)), make([]byte, 100)
@@ -48,7 +43,7 @@ func TestLargestValidConfigFitsTheSmallestAgent(t *testing.T) {
 				redactor.matchKey(text)
 			}
 		}
-		usedBytes := getLiveHeapBytes() - before
+		usedBytes := testutil.MeasureLiveHeapBytes() - before
 		runtime.KeepAlive(redactor)
 		t.Logf("%s: count %d takes %d bytes", name, count, usedBytes)
 		require.Less(t, usedBytes, int64(3_000_000), name)

@@ -28,15 +28,7 @@ func TestOverwriteOfAHostThatHasLeftStaysListed(t *testing.T) {
 }
 
 func TestOverwriteOfAnExpiredHostReopensACompleteTrace(t *testing.T) {
-	s := newFixedSchedule(t, model.InputLibrary)
-	s.root.isKilled = true
-	s.root = s.addVisit(s.a, nil, 70*time.Second, 71*time.Second)
-	s.addVisit(s.b, s.addCall(simulatedCall{caller: s.root, isUnrecorded: true}, s.b), 70*time.Second, 71*time.Second)
-	s.runFor(time.Second)
-	s.b.setConnected(false)
-	s.runUntil(72 * time.Second)
-	s.trigger("a")
-	s.requireTrace(5*time.Second, "complete with 1 spans")
+	s := newScheduleWithExpiredHost(t)
 	s.b.evictSummaries()
 	s.b.setConnected(true)
 	s.requireTrace(5*time.Second, "incomplete with 1 spans, b history_expired")
