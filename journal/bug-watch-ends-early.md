@@ -24,6 +24,11 @@ the discarded keys at the end of their window needs millions of keys that the lo
   In a storm each host gets up to 655 KB of keys again per turnover of its set. No message or stored format changes. An older agent also reports its stored traces
   at a renewal, and the leader releases them. Speed was not measured.
 - **Rejected:** A reserved set on each host needs a new buffer layout and a field in the feed.
-- **Remains:** A discard in the last 10 s of a key's window starts no renewal, because a late report of a punctual discard looks the same.
 
-**Open.** No fix of that was attempted. The case uses the simulated cluster of `traversal`. test/knownissues has an expected failure.
+## Third fix: the end of the window
+
+- **Symptom:** A discard in the last 10 s of a key's window started no renewal, because a late report of a punctual discard looked the same.
+- **Fix:** Hosts watch a key for 10 minutes and 40 s, and keys are reserved for 10 minutes and 30 s. Every discard within the promised window is thus early by at least 30 s,
+  in which a leader can hear of it and renew the key, also after an election.
+- **Test:** `TestLateSpanIsStoredAfterADiscardAtTheEndOfTheWindow` fails without it. It uses the simulated cluster of `traversal`.
+- **Cost:** The whole window is promised up to 208 triggers/s instead of 218. The punctual discards of an older agent cause a renewal, at most once in 10 minutes. Speed was not measured.

@@ -8,6 +8,9 @@ import (
 const (
 	// LateWindow is the longest time after a trigger in which a span on any host adds a revision.
 	LateWindow = 10 * time.Minute
+	// WatchDuration is the time for which a host with enough capacity watches a key. It exceeds LateWindow, so that a leader can tell
+	// a discard at the end of that window from the delayed report of one that was due.
+	WatchDuration = LateWindow + 40*time.Second
 	// MinWatchDuration plus the export wait is the time for which a host watches a key at any trigger rate.
 	MinWatchDuration = 4 * time.Second
 	// FeedKeyBytes is the encoded size of a FeedKey.

@@ -121,7 +121,7 @@ func (b *Buffer) FinishAck(send func(*model.Report), ack *model.FeedAck) {
 	if b.pins.TakeReplayRequest() {
 		b.rewindFeed()
 	}
-	b.triggers.Expire(now, b.exportWait+model.MinWatchDuration, model.LateWindow)
+	b.triggers.Expire(now, b.exportWait+model.MinWatchDuration, model.WatchDuration)
 	ack.ExportWait = b.getExportWait()
 	ack.RetryDelay = b.getInputDelay() - ack.ExportWait
 	ack.Watermark = model.Watermark{Backlog: ack.RetryDelay, WatchAge: b.triggers.GetForgottenTime().GetAge(now)}

@@ -18,6 +18,8 @@ const (
 	renewalStepInterval = 200 * time.Millisecond
 	// maxUnwatchedTime bounds the time from a host's discard of a reserved key to its answer to the renewal.
 	maxUnwatchedTime = 2*renewalStepCount*idleInterval + MaxLag
+	// reservationWindow lets the renewal follow a discard in the last moment of a key's late window.
+	reservationWindow = model.LateWindow + maxUnwatchedTime
 )
 
 // renewal is the state of the latest round.
@@ -28,12 +30,12 @@ type renewal struct {
 	sentAt    time.Duration // Of the last section.
 }
 
-// findWindowLocked returns the index of the first entry of the late window.
+// findWindowLocked returns the index of the first entry of the reservationWindow.
 func (l *Log) findWindowLocked(now time.Duration) int {
-	return sort.Search(len(l.entries), func(index int) bool { return now-l.entries[index].time <= model.LateWindow })
+	return sort.Search(len(l.entries), func(index int) bool { return now-l.entries[index].time <= reservationWindow })
 }
 
-// findReservedLocked returns the range of the entries with the oldest keyCount keys of the late window.
+// findReservedLocked returns the range of the entries with the oldest keyCount keys of the reservationWindow.
 func (l *Log) findReservedLocked(now time.Duration, keyCount int) (start, end int) {
 	start = l.findWindowLocked(now)
 	endOffset := l.getOffsetLocked(start) + keyCount*model.FeedKeyBytes
@@ -73,9 +75,15 @@ func (t *Tracker) MayHaveMissed(overwritten model.OverwrittenTrace) bool {
 	return isRenewed && overwritten.Age <= maxUnwatchedTime
 }
 
+// needsRenewal reports whether the keys up to discardedUntil include some of the reservationWindow. A host that discards keys after
+// model.WatchDuration may report that up to MaxLag late.
+func needsRenewal(now, discardedUntil time.Duration) bool {
+	return discardedUntil > now-reservationWindow
+}
+
 // repeatMissedRenewal starts another round if a host that has discarded keys early may have lost a section with its session.
 func (t *Tracker) repeatMissedRenewal(now time.Duration, host *Host, ack *model.FeedAck) {
-	if host.acknowledgedAt < t.renewal.sentAt && isDiscardEarly(now, now-ack.WatchAge) {
+	if host.acknowledgedAt < t.renewal.sentAt && needsRenewal(now, now-ack.WatchAge) {
 		t.renewal.startedAt = never
 	}
 }
@@ -98,7 +106,7 @@ func (t *Tracker) renewReservedKeys(now time.Duration) {
 
 func (t *Tracker) startRenewal(now time.Duration) {
 	r := &t.renewal
-	if !isDiscardEarly(now, t.watchStart) {
+	if !needsRenewal(now, t.watchStart) {
 		r.keys, r.unsent = nil, nil
 		return
 	}

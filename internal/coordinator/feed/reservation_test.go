@@ -60,9 +60,10 @@ func TestOnlyReservedKeysArePromisedTheLateWindowAndRenewed(t *testing.T) {
 	require.Empty(t, collectRenewedKeys(25*time.Second))
 	require.Equal(t, buildKeys(0, limit), collectRenewedKeys(time.Second))
 
-	f.runFor(model.LateWindow)
+	f.runFor(reservationWindow)
 	require.Equal(t, model.LateWindow, f.GetPromisedWindow(exportWait))
 	f.commitKeys(buildKeys(0, 1))
 	f.runFor(model.LateWindow - 2*time.Second)
-	require.Empty(t, collectRenewedKeys(model.LateWindow-time.Second))
+	require.Empty(t, collectRenewedKeys(model.WatchDuration-MaxLag))
+	require.Equal(t, buildKeys(0, 1), collectRenewedKeys(model.LateWindow+15*time.Second))
 }

@@ -63,3 +63,23 @@ func TestRenewalAddsNoRevision(t *testing.T) {
 	s.requireTrace(time.Minute, "complete with 1 spans")
 	require.Len(t, s.revisions, revisionCount)
 }
+
+// The late window of the trigger at 3 s ends at 603 s.
+func TestLateSpanIsStoredAfterADiscardAtTheEndOfTheWindow(t *testing.T) {
+	const lateSpanAt = model.LateWindow + 2990*time.Millisecond
+	for _, discardAt := range []time.Duration{lateSpanAt - 5*time.Second, lateSpanAt - time.Millisecond} {
+		for _, disconnectionDuration := range []time.Duration{0, 15 * time.Second} {
+			s := newScheduleWithLateSpan(t, lateSpanAt)
+			s.runUntil(discardAt)
+			s.b.endWatches()
+			s.b.watchStart = 4 * time.Second // The host keeps all later keys.
+			if disconnectionDuration > 0 {
+				s.b.setConnected(false)
+				s.runFor(disconnectionDuration)
+				s.electLeader()
+				s.b.setConnected(true)
+			}
+			s.requireTrace(30*time.Second, "complete with 2 spans")
+		}
+	}
+}
