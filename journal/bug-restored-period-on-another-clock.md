@@ -12,6 +12,10 @@ A model that tested the operator's tools and wrote none of the code found it.
 
 A leader skipped the check until a host had corrected its clock. It now checks an `incomplete` revision at once, and ends its period at the current time.
 `TestRestoredTraceKeepsItsHostAtTheStartOfATerm` fails without that. The cost: after an outage of over 5 s, an `incomplete` trace that is loaded before any host has answered
-gets a period that is longer by that outage. A restored `collecting` revision still waits for the correction, because every pending trace would otherwise be widened too.
+gets a period that is longer by that outage.
 
-**Open.** A fix for the `collecting` revision was not attempted. Its expected failure in test/knownissues uses the simulated cluster of `traversal`, where the trace becomes `complete`.
+## Third fix: a `collecting` revision
+
+A restored `collecting` revision still waited for the correction, because every pending trace looks restored after an outage. A shard finishes each trace that it starts, so only
+the revision of a resumed trace that follows its pending trigger is now exempt. `TestRestoredUnfinishedTraceKeepsItsHostAtTheStartOfATerm` fails without that, and
+`TestOutageDoesNotWidenThePeriodOfAPendingTrace` guards the exemption. No cost is known.

@@ -1,7 +1,12 @@
 # A49: a trace that shares its feed key with an overwritten one becomes `incomplete`
 
 - **Found by:** The model that made the [second fix of W54](bug-trigger-before-clock-correction.md), with new seeds of `TestSimulationWithSharedKey`. It was not run on the real programs.
-- **Symptom:** A trace was `complete` with every span, and then became `incomplete`. At least 10 of 15,000 new seeds fail. That test forces two trace IDs to have one key.
-- **Cause:** A host's overwrite of one trace also counts for the other.
-- **Fix:** None was attempted.
-- **Test:** An expected failure in test/knownissues, with seed 11274.
+- **Symptom:** A whole trace lists a host as `history_expired`, with `confirmed: false`. That test forces two trace IDs to have one key, and 7 of 10,000 seeds showed it.
+- **Cause:** A host keeps only the 40-bit key of an overwritten trace, and the arrival time of its last record.
+- **No fix with that state:** A host that has overwritten only the other trace has the same state, and sends the same messages, as one that has also overwritten an older span of this
+  trace. Its age does not help, because an overwrite counts however old it is (W4), and a recent one may be a late span (W9). Any rule gives both cases one status, and `complete` would be partial
+  in the second. Only whole IDs tell them apart. They have over three times the bits, so hosts would lose history, which gives far more entries of the same kind.
+- **Test:** `TestOverwriteOfATraceWithTheSameKeyIsNotListed`, an expected failure in test/knownissues. The simulation's oracle accepts exactly this entry (`isKeyCollision`).
+  Its 2,000 default seeds had passed by chance, and each change of the schedules made some fail.
+
+**Open.**

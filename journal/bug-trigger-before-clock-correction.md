@@ -14,8 +14,12 @@ Only the leader's memory had the correction, and the time from which it applied.
 correction, and the `clock_jumps` of the late window. `TestClockJumpMovesTheEndOfAPeriodAcrossElections` fails without that in all four cases. It was shown in the simulation only.
 The cost is up to three more records per election, which was not measured.
 
-- **Failed attempt:** Recording every term as uncorrected added records to elections with no trigger. That also shifted the schedule of seed 96 of `TestSimulationWithSharedKey`
-  onto an older fault: of two traces with one feed key, an overwrite of one can make the other `incomplete`. Its seed 11274 shows that.
-- **Remains:** The record follows the trigger by one tick and commit. A leader that fails between the two, before any host has answered, leaves the early end.
+## Third fix: the order of the log
 
-**Open.** A fix of that remainder was not attempted. Its expected failure in test/knownissues uses the simulated cluster of `traversal`, where the trace becomes `complete`.
+That record followed the trigger by a tick and a commit, and a leader could fail between the two. The record of a correction likewise followed the first commands with the corrected time.
+
+- **Fix:** Each term starts with a record that has `uncorrected_since`, and the record of a correction precedes every command with the corrected time. A log is a prefix, so a later
+  leader that has the trigger or the corrected time also has the record.
+- **Test:** The case "election before a tick" of `TestClockJumpMovesTheEndOfAPeriodAcrossElections`, and `TestRecordOfAClockJumpPrecedesEveryCommandWithTheCorrectedTime`.
+- **Cost:** Up to two more records per election. If a leader fails within a second of its election, the next correction also lengthens the periods of that second. Not measured.
+- **Failed attempt:** The second fix tried and dropped such a record, because the changed schedules of `TestSimulationWithSharedKey` met [another bug](bug-shared-feed-key.md).

@@ -84,6 +84,7 @@ func Start(options Options, publish func(*Collector), goroutines *sync.WaitGroup
 	collector.intake = newIntake(&options, collector.inbox, len(pending))
 	publish(collector)
 	loop := newEventLoop(ctx, &options, collector, goroutines)
+	options.proposer.prependRecord(loop.tracker.TakeRecord(loop.now))
 	goroutines.Go(func() { loop.run(pending) })
 	goroutines.Go(func() { loop.manifestLoader.run(ctx) })
 	goroutines.Go(func() { loop.dataLoader.run(ctx) })

@@ -79,11 +79,14 @@ func (l *eventLoop) correctClock(lowerBound time.Duration) {
 		return
 	}
 	missed := lowerBound - l.options.clock.getTime()
-	if missed > maxClockError {
-		l.options.clock.addTime(missed)
+	if missed <= maxClockError {
+		l.advanceClock()
+		return
+	}
+	l.options.proposer.correctClock(missed, func() []byte {
 		l.tracker.Phase -= missed
-	}
-	if l.advanceClock(); missed > maxClockError {
+		l.advanceClock()
 		l.engine.HandleClockJump(l.now, missed)
-	}
+		return l.tracker.TakeRecord(l.now)
+	})
 }

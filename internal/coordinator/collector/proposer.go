@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 type proposer struct {
 	options *Options
 	wake    wait.Signal
+
+	clockMutex sync.Mutex // Held while commands get their shard time, and acquired before mutex.
 
 	mutex     sync.Mutex
 	queued    []*shard.Command
@@ -41,6 +44,26 @@ func (p *proposer) queueCommand(command *shard.Command, onApplied func(index uin
 	p.wake.Notify()
 }
 
+// correctClock adds missed to the shard time. The result of takeRecord precedes every command with the corrected time in the
+// log, so that a later leader that continues from that time knows of the correction.
+func (p *proposer) correctClock(missed time.Duration, takeRecord func() []byte) {
+	p.clockMutex.Lock()
+	defer p.clockMutex.Unlock()
+	p.options.clock.addTime(missed)
+	p.prependRecord(takeRecord())
+}
+
+// prependRecord queues a coverage record before all other commands. It replaces the records in those.
+func (p *proposer) prependRecord(record []byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, command := range p.queued {
+		command.Coverage = nil
+	}
+	p.queued = slices.Insert(p.queued, 0, &shard.Command{Coverage: record})
+	p.wake.Notify()
+}
+
 // run proposes until the term ends. It calls queueTriggers before each proposal, so that a batch of triggers stays open
 // until then.
 func (p *proposer) run(ctx context.Context, queueTriggers func()) {
@@ -57,11 +80,12 @@ func (p *proposer) run(ctx context.Context, queueTriggers func()) {
 }
 
 func (p *proposer) takeEntries() (entries [][]byte) {
+	p.clockMutex.Lock()
 	p.mutex.Lock()
-	commands := p.queued
+	commands, now := p.queued, p.options.clock.getTime()
 	p.queued = nil
 	p.mutex.Unlock()
-	now := p.options.clock.getTime()
+	p.clockMutex.Unlock()
 	for _, command := range commands {
 		command.Time = now
 		entries = append(entries, command.Encode())

@@ -51,3 +51,24 @@ func TestEndOfATermAnswersEachWaitingTriggerOnce(t *testing.T) {
 	require.Equal(t, model.OutcomeNotLeader, <-unproposed)
 	require.Equal(t, model.OutcomeNotLeader, <-in.submit(&model.TriggerRequest{TraceID: model.TraceID{4}, Name: "slow"}, "node"))
 }
+
+func TestRecordOfAClockJumpPrecedesEveryCommandWithTheCorrectedTime(t *testing.T) {
+	in := newUnstartedIntake()
+	p := in.options.proposer
+	p.queueCommand(&shard.Command{Coverage: []byte("earlier")}, nil)
+	in.appendLocked(model.TraceID{1}, model.Trigger{Name: "slow"}, waiter{})
+	in.queueBatches()
+	taken := make(chan [][]byte)
+	p.correctClock(time.Hour, func() []byte {
+		go func() { taken <- p.takeEntries() }()
+		return []byte("jump")
+	})
+	var records []string
+	for _, entry := range <-taken {
+		var command shard.Command
+		require.NoError(t, command.Decode(entry))
+		require.GreaterOrEqual(t, command.Time, time.Hour)
+		records = append(records, string(command.Coverage))
+	}
+	require.Equal(t, []string{"jump", "", ""}, records)
+}

@@ -27,15 +27,17 @@ func (jump ClockJump) Apply(at time.Duration) time.Duration {
 
 // clockRecord is the part of a record from which a new leader corrects the times of earlier terms.
 type clockRecord struct {
-	// UncorrectedSince is the start of the first term that had a trigger before a host had corrected the shard time, or nil.
+	// UncorrectedSince is the start of the oldest term since which no host has corrected the shard time, or nil.
 	UncorrectedSince *time.Duration `json:"uncorrected_since,omitempty"`
 	ClockJumps       []ClockJump    `json:"clock_jumps,omitempty"` // Those of the late window.
 }
 
-// recordUncorrectedTrigger makes a record due at the first trigger that precedes the correction.
-func (t *Tracker) recordUncorrectedTrigger() {
-	if h := &t.history; !t.IsClockCorrected() && h.clock.UncorrectedSince == nil {
-		h.clock.UncorrectedSince, h.recordedAt = new(h.termStart), never
+// startClockRecord makes a record due, which must precede the triggers of the term in the log. A new shard has had no outage.
+func (t *Tracker) startClockRecord(now time.Duration, inherited clockRecord) {
+	h := &t.history
+	h.clock, h.termStart, h.recordedAt = inherited, now, never
+	if h.clock.UncorrectedSince == nil && t.options.CommittedAt > 0 {
+		h.clock.UncorrectedSince = new(now)
 	}
 }
 
@@ -52,9 +54,9 @@ func (t *Tracker) addClockJump(now, missed time.Duration) ClockJump {
 	h := &t.history
 	jump := ClockJump{h.termStart, now - missed, missed}
 	if h.clock.UncorrectedSince != nil {
-		jump.From, h.recordedAt = *h.clock.UncorrectedSince, never
+		jump.From = *h.clock.UncorrectedSince
 	}
-	h.clock.ClockJumps, h.hasChanged = append(h.clock.ClockJumps, jump), true
+	h.clock.ClockJumps, h.recordedAt = append(h.clock.ClockJumps, jump), never
 	return jump
 }
 

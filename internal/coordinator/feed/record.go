@@ -77,11 +77,11 @@ func (t *Tracker) restoreRecord(now time.Duration) {
 	if json.Unmarshal(t.options.Record, &last) != nil {
 		last = record{Time: never, KnownSince: never, MinBufferStart: never}
 	}
-	t.history = history{knownSince: last.KnownSince, inherited: last, recordedAt: last.Time, watch: last.watchRecord, conflicts: last.Conflicts, hasChanged: true}
+	t.history = history{knownSince: last.KnownSince, inherited: last, watch: last.watchRecord, conflicts: last.Conflicts, hasChanged: true}
 	if t.options.CommittedAt == 0 && last.Time == never { // A new shard has forgotten nothing.
 		t.history.inherited.Time = now
 	}
-	t.history.clock, t.history.termStart = last.clockRecord, now
+	t.startClockRecord(now, last.clockRecord)
 	t.limitHistory(now)
 	for _, entry := range last.Hosts {
 		host := t.byKey[model.HashHostName(entry.Name)]
@@ -164,7 +164,8 @@ func (t *Tracker) IsKnown(name string) bool {
 	return name == ForgottenHosts || t.FindKnownHost(model.HashHostName(name)) != nil
 }
 
-// TakeRecord returns the record to commit if one is due, and otherwise nil.
+// TakeRecord returns the record to commit if one is due, and otherwise nil. One is due after NewTracker and after HandleClockJump,
+// and the caller must commit it before any command with a later shard time.
 func (t *Tracker) TakeRecord(now time.Duration) []byte {
 	h := &t.history
 	t.updateWatchRecord(now)

@@ -115,7 +115,6 @@ func (t *Tracker) AddTrigger(now time.Duration, id model.TraceID, position uint6
 	}
 	t.position, mayRepeat = max(t.position, position), t.filter.mayContain(id.FeedKey())
 	t.filter.addKey(id.FeedKey())
-	t.recordUncorrectedTrigger()
 	return t.GetNextSectionTime(now), mayRepeat
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dalmora-pay/retrace/internal/model"
+	"github.com/dalmora-pay/retrace/internal/revision/manifest"
 )
 
 func TestClockJumpMovesTheEndOfAPeriodAcrossElections(t *testing.T) {
@@ -14,6 +15,7 @@ func TestClockJumpMovesTheEndOfAPeriodAcrossElections(t *testing.T) {
 		termDuration       time.Duration
 		isElectedAfterJump bool
 	}{
+		"pending, election before a tick":    {10 * time.Millisecond, false},
 		"pending, election before the jump":  {300 * time.Millisecond, false},
 		"pending, election after the jump":   {300 * time.Millisecond, true},
 		"finished, election before the jump": {15 * time.Second, false},
@@ -60,4 +62,34 @@ func triggerBeforeClockJump(t *testing.T, termDuration time.Duration, isElectedA
 	}
 	s.runFor(15 * time.Second)
 	return s
+}
+
+func TestRestoredUnfinishedTraceKeepsItsHostAtTheStartOfATerm(t *testing.T) {
+	for _, isResumed := range []bool{false, true} {
+		s := restoreTraceWithUnreachableHost(t, time.Minute)
+		revision := &s.revisions[len(s.revisions)-1]
+		restored, err := manifest.Decode(revision.Manifest)
+		require.NoError(t, err)
+		restored.Status, revision.Header.Status = model.StatusCollecting, model.StatusCollecting
+		revision.Manifest = restored.AppendRecords(restored.AppendStatus(nil))
+		s.electLeader()
+		if s.trigger("a"); isResumed {
+			s.electLeader()
+		}
+		s.runFor(15 * time.Second)
+		require.Contains(t, s.String(), "incomplete with 1 spans, b ")
+	}
+}
+
+// The wall clock has advanced by an outage that the shard time lacks, so the pending trace's revision looks restored.
+func TestOutageDoesNotWidenThePeriodOfAPendingTrace(t *testing.T) {
+	s := newFixedSchedule(t, model.InputStock)
+	s.runUntil(8 * time.Second)
+	s.trigger("a")
+	s.requireTrace(2*time.Second, "collecting with 1 spans")
+	expectedStart := s.manifest.Facts.Start
+	s.wallClockOffset = time.Minute
+	s.electLeader()
+	s.requireTrace(15*time.Second, "complete with 1 spans")
+	require.Equal(t, expectedStart, s.manifest.Facts.Start)
 }

@@ -17,7 +17,7 @@ func (e *environment) updateFacts(t *trace) {
 func (v *verifier) restorePeriod(t *trace, stored *manifest.Manifest, shared []byte) {
 	t.wasFinished = stored.Status != model.StatusCollecting || stored.Progress.Flags&manifest.TraceFinished != 0
 	facts, isUnknown := &stored.Facts, v.listsUnknownHost(stored, shared)
-	if start, end, isRestored := v.findRestoredPeriod(stored); isRestored {
+	if start, end, isRestored := v.findRestoredPeriod(t, stored); isRestored {
 		facts.Start, facts.End, facts.TriggeredAt, stored.Progress.HostStarts = start, end, t.facts.TriggeredAt, nil
 	}
 	// Version 1 stored no period, and one in the future is on the clock of the cluster that a backup came from.

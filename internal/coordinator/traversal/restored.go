@@ -17,11 +17,11 @@ func (e *environment) toShardTime(unixMicro int64) time.Duration {
 
 // findRestoredPeriod returns bounds of the period on this shard's clock if stored came from a backup of another cluster and may
 // lack a host's spans. That host must then cover the true period, which the other cluster's shard times do not give.
-func (e *environment) findRestoredPeriod(stored *manifest.Manifest) (start, end time.Duration, isRestored bool) {
+func (e *environment) findRestoredPeriod(t *trace, stored *manifest.Manifest) (start, end time.Duration, isRestored bool) {
 	facts := &stored.Facts
 	// While the shard time lacks an outage, every earlier revision looks restored. That must not widen the period of pending traces.
 	isCorrected := e.tracker.IsClockCorrected()
-	if stored.Status == model.StatusComplete || facts.TriggeredAt == 0 || !isCorrected && stored.Status == model.StatusCollecting {
+	if stored.Status == model.StatusComplete || facts.TriggeredAt == 0 || !isCorrected && t.isPendingRevision(stored) {
 		return 0, 0, false
 	}
 	storedAt := e.toShardTime(stored.StoredAtUnixMicro)
@@ -39,4 +39,10 @@ func (e *environment) findRestoredPeriod(stored *manifest.Manifest) (start, end 
 		end = max(end, facts.End)
 	}
 	return max(start, -manifest.MaxTime), min(end, e.now), isRestored
+}
+
+// isPendingRevision reports whether an earlier leader stored a collecting revision for the triggers that t resumes. This shard
+// finishes each trace that it has started, so any other collecting revision came from a backup.
+func (t *trace) isPendingRevision(stored *manifest.Manifest) bool {
+	return stored.Status == model.StatusCollecting && t.isResumed && stored.StoredAtUnixMicro >= t.acceptedAtUnixMicro-maxWallClockError.Microseconds()
 }

@@ -39,12 +39,14 @@ type simulatedCluster struct {
 	lossProbability float64
 	maxTraceBytes   uint64
 	budget          int64
+	wallClockOffset time.Duration // Of the leader.
 
 	engine                *traversal.Engine
 	tracker               *feed.Tracker
 	term                  uint64
 	pausedUntil           time.Duration
 	recheckVersion        int
+	firstRecord           []byte // Of the term, until it is committed. It precedes every other command.
 	unsettled, unanswered []*committedTrigger
 
 	state        *shard.State
@@ -137,12 +139,14 @@ func (c *simulatedCluster) electLeader() {
 	c.tracker = feed.NewTracker(c.now, feed.Options{
 		Term: c.term, Log: c.state.GetFeed(), Record: c.state.GetCoverage(), CommittedAt: c.state.GetTime(), ReplayBytesPerSecond: 1 << 30,
 	}, registrations, c)
+	c.firstRecord = c.tracker.TakeRecord(c.now)
+	c.scheduleInTerm(c.commitFirstRecord)
 	c.tracker.Tick, c.pausedUntil, c.recheckVersion = c.tick, 0, -1
 	for _, host := range c.hosts {
 		c.announceSession(host)
 	}
 	defer c.resumeLeader()
-	options := traversal.Options{MaxTraceBytes: c.maxTraceBytes, GetWallTime: func() time.Time { return time.Unix(0, int64(c.now)) }}
+	options := traversal.Options{MaxTraceBytes: c.maxTraceBytes, GetWallTime: func() time.Time { return time.Unix(0, int64(c.now+c.wallClockOffset)) }}
 	c.engine = traversal.NewEngine(c.now, options, c.tracker, c)
 	c.engine.SetDataBudget(c.budget)
 	pending := c.state.ListPending()
@@ -265,7 +269,15 @@ func (c *simulatedCluster) scheduleInTerm(run func()) {
 	c.scheduleOnLeader(c.now+c.drawDuration(c.maxDelay), c.term, run)
 }
 
+func (c *simulatedCluster) commitFirstRecord() {
+	if record := c.firstRecord; record != nil {
+		c.firstRecord = nil
+		c.state.Apply(c.logIndex, c.term, &shard.Command{Time: c.now, Coverage: record})
+	}
+}
+
 func (c *simulatedCluster) applyCommand(command shard.Command) {
+	c.commitFirstRecord()
 	c.logIndex++
 	command.Time = c.now
 	c.state.Apply(c.logIndex, c.term, &command)
