@@ -22,8 +22,40 @@ type ProcessorScaling struct {
 	Demand <-chan int
 }
 
-// usageHalfLife is how quickly a past peak of CPU use stops counting.
-const usageHalfLife = 3 * time.Second
+const (
+	// usageHalfLife is how quickly a past peak of CPU use stops counting.
+	usageHalfLife = 3 * time.Second
+	// A sample that is minPauseDuration late follows a pause of the process, in which its input has accumulated. With one
+	// processor, the readers of that backlog would delay every other goroutine, so the process gets at least resumeCount.
+	minPauseDuration = 500 * time.Millisecond
+	resumeCount      = 4
+)
+
+// processorScaler holds the state of ScaleProcessors. Usage is in processors.
+type processorScaler struct {
+	ProcessorScaling
+	count            int
+	usage, peakUsage float64
+}
+
+func (s *processorScaler) addSample(elapsed, cpuTime time.Duration) {
+	s.usage = cpuTime.Seconds() / elapsed.Seconds()
+	if elapsed >= s.SampleInterval+minPauseDuration {
+		s.peakUsage = max(s.usage, s.peakUsage, resumeCount*s.Utilization)
+	} else {
+		s.peakUsage = max(s.usage, s.peakUsage*math.Exp2(-elapsed.Seconds()/usageHalfLife.Seconds()))
+	}
+}
+
+// updateCount reports whether it has set count. A change stops the world, so the count falls only when it is well above the need.
+func (s *processorScaler) updateCount() bool {
+	needed := s.peakUsage / s.Utilization
+	isDue := needed > float64(s.count) || needed < 0.75*float64(s.count-1)
+	if isDue {
+		s.count = min(max(int(math.Ceil(needed)), s.MinCount), s.MaxCount)
+	}
+	return isDue
+}
 
 // ScaleProcessors keeps GOMAXPROCS near what the process uses, unless the variable GOMAXPROCS is set. With an idle
 // processor, each goroutine that becomes runnable costs a futex call and a spinning thread.
@@ -31,28 +63,25 @@ func ScaleProcessors(scaling ProcessorScaling) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
-	maxCount := min(runtime.GOMAXPROCS(0), scaling.MaxCount)
-	count := min(scaling.MinCount, maxCount)
+	scaling.MaxCount = min(runtime.GOMAXPROCS(0), scaling.MaxCount)
+	scaler := processorScaler{ProcessorScaling: scaling, count: min(scaling.MinCount, scaling.MaxCount)}
 	if scaling.StartsBusy {
-		count = maxCount
+		scaler.count = scaling.MaxCount
 	}
-	runtime.GOMAXPROCS(count)
+	runtime.GOMAXPROCS(scaler.count)
 	go func() {
-		lastSample, lastCPU, peakUsage := time.Now(), getCPUTime(), 0.0
-		for ticks, usage := time.Tick(scaling.SampleInterval), 0.0; ; {
+		lastSample, lastCPU := time.Now(), getCPUTime()
+		for ticks := time.Tick(scaling.SampleInterval); ; {
 			select {
 			case demand := <-scaling.Demand:
-				peakUsage = max(peakUsage, usage+float64(demand))
+				scaler.peakUsage = max(scaler.peakUsage, scaler.usage+float64(demand))
 			case <-ticks:
 				now, cpu := time.Now(), getCPUTime()
-				elapsed := now.Sub(lastSample).Seconds()
-				usage, lastSample, lastCPU = (cpu-lastCPU).Seconds()/elapsed, now, cpu
-				peakUsage = max(usage, peakUsage*math.Exp2(-elapsed/usageHalfLife.Seconds()))
+				scaler.addSample(now.Sub(lastSample), cpu-lastCPU)
+				lastSample, lastCPU = now, cpu
 			}
-			// A change stops the world, so the count falls only when it is well above the need.
-			if needed := peakUsage / scaling.Utilization; needed > float64(count) || needed < 0.75*float64(count-1) {
-				count = min(max(int(math.Ceil(needed)), scaling.MinCount), maxCount)
-				runtime.GOMAXPROCS(count)
+			if scaler.updateCount() {
+				runtime.GOMAXPROCS(scaler.count)
 			}
 		}
 	}()
