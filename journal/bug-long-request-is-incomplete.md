@@ -8,6 +8,11 @@
 - **Test:** retained_pin_test.go in `agent/buffer`.
 - **Cost:** Such pins use up to half of the provisional bytes and an eighth of the slots. Not measured. No format changes.
 - **Rejected:** Keeping the pin firm would block a drain after a killed service. Ignoring the counts of a replaced summary would hide real drops.
-- **Remains:** The false entry returns past those limits, if the visit runs on for over 10 minutes after its status, or 30 s after a restart of the agent.
+- **Limit:** Past those caps, or 10 minutes after the last release, the host has no proof, and the trace is `incomplete`. A killed service never ends its visits, so bounded memory needs both.
 
-**Open.** No fix of that was attempted. The case uses a takeover; the other limits were not tried. test/knownissues has an expected failure.
+## After a restart of the agent
+
+- **Symptom:** The false entry returned 30 s after a restart or a takeover.
+- **Cause:** Only the heap said that the pin was retained. The next process took it for the pin of an unanswered trigger, which expires after 30 s.
+- **Fix:** Bit 14 of the pin's stored flags marks it, and recovery restores it with a new late window. The buffer's version is unchanged.
+- **Test:** `TestCountsOfAReleasedVisitOutlastARestart`, `TestReleasedVisitIsDeliveredAgainAfterARestart`.

@@ -6,7 +6,10 @@
   checksum does not name its owner, and the write marker detects only an older spill file.
 - **Fix:** Such a recovery decodes each block before it claims it. A block of another size or trace counts as damaged. So does a state record that does not decode, repeats a trace, or is ahead of the ring.
 - **Test:** `TestRestoredBufferTakesNoBlocksOfOtherTracesFromANewerSpillFile`. The checks of state records have no test of their own.
-- **Remains:** The pin cannot tell a reused block, whose spans were stored, from a damaged one. So a whole trace can list `pin_capacity` as confirmed.
 - **Cost:** That recovery reads all pinned data twice and decodes it once. Not measured. An ordinary restart or takeover does not.
 
-**Open.** No fix of that was attempted. test/knownissues has an expected failure.
+## A whole trace had a confirmed loss
+
+- **Cause:** The pin reported such a block as `pin_capacity`, which is always confirmed. But it cannot tell a damaged block from a reused one, whose spans were stored.
+- **Fix:** That recovery reports the block as overwritten, which is an unconfirmed `history_expired`. The same test checks the flag.
+- **Cost:** True damage that coincides with a restore or a `chmod` is unconfirmed too.

@@ -43,6 +43,6 @@ func TestRestoredBufferTakesNoBlocksOfOtherTracesFromANewerSpillFile(t *testing.
 	for index, span := range decodeSpans(t, report.Data) {
 		require.True(t, containsSpan(releasedSpans, span), "span %d belongs to another trace", index)
 	}
-	require.NotZero(t, report.Flags&model.ReportPinCapacity)
+	require.Equal(t, model.ReportOverwritten, report.Flags&(model.ReportOverwritten|model.ReportPinCapacity), "the absent spans may be stored")
 	requireSpans(t, keptSpans, f.pinTrace(keptID).Data)
 }

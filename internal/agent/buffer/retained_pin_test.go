@@ -63,3 +63,30 @@ func TestReleasedVisitIsDeliveredAgainWhileTheRingHasIt(t *testing.T) {
 	f.releaseReport(first, true)
 	requireSpans(t, [][]byte{span}, f.pinForTrigger(id, 2).Data)
 }
+
+func TestCountsOfAReleasedVisitOutlastARestart(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	_, first := f.pinRunningVisit(id)
+	f.releaseReport(first, true)
+	f.evictEverything()
+	f.restartBuffer()
+	require.Zero(t, f.GetStatus().PinCount, "the pin would delay a drain")
+	require.Empty(t, f.collectReports(model.LateWindow-time.Minute))
+	f.endVisit(id, 1, 1, 0)
+
+	second := f.pinForTrigger(id, 2)
+	require.Zero(t, second.Flags&countLossFlags)
+	require.Equal(t, first.SummaryID, second.SummaryID)
+	f.releaseReport(second, true)
+	f.restartBuffer()
+	require.Empty(t, f.collectReports(model.LateWindow+time.Second))
+	f.requireNoPins()
+}
+
+func TestReleasedVisitIsDeliveredAgainAfterARestart(t *testing.T) {
+	f, id := newFixture(t), makeTraceID(1)
+	span, first := f.pinRunningVisit(id)
+	f.releaseReport(first, true)
+	f.restartBuffer()
+	requireSpans(t, [][]byte{span}, f.pinForTrigger(id, 2).Data)
+}

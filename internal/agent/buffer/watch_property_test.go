@@ -90,6 +90,8 @@ func TestEveryLateSpanIsDeliveredOrReportedLost(t *testing.T) {
 				require.True(t, len(spans) == 0 || o.hasLoss[id], "trace %v lacks %d spans", id, len(spans))
 			}
 			require.Zero(t, o.GetUnansweredCount())
+			require.Zero(t, o.GetStatus().PinCount)
+			require.Empty(t, o.collectReports(model.LateWindow)) // A pin that outlived its summary keeps its counts until then.
 			o.requireNoPins()
 		})
 	}

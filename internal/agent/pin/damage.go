@@ -42,8 +42,8 @@ func (t *Table) claimPin(root arena.Reference, mayBeRestored bool) (damaged []st
 }
 
 // removeDamagedBlocks makes the current pin read the ring again if that has all its spans, and otherwise copy those that it
-// has and report a loss unless they replace these blocks. Both change the offsets of its stream, so it gets a new ID.
-func (t *Table) removeDamagedBlocks(index uint32, damaged []storedBlock) {
+// has and set the flag loss. Both change the offsets of its stream, so it gets a new ID.
+func (t *Table) removeDamagedBlocks(index uint32, damaged []storedBlock, loss model.ReportFlags) {
 	if len(damaged) == 0 {
 		return
 	}
@@ -53,12 +53,15 @@ func (t *Table) removeDamagedBlocks(index uint32, damaged []storedBlock) {
 	for _, stored := range damaged {
 		x.endOffset -= stored.sizeBytes
 	}
-	x.flags, x.pinID, x.version, x.modified = x.flags|model.ReportPinCapacity, t.allocatePinID(), x.version+1, true
+	x.pinID, x.version, x.modified = t.allocatePinID(), x.version+1, true
 	if t.Ring.UnmarkPinned(x.traceID); t.canRebuildPin() {
 		x.clearContent()
 		t.enqueueSlot(index, slotStale|slotPartial)
 		t.refreshPin(index)
 	} else {
+		if x.flags |= loss; loss == model.ReportOverwritten {
+			x.overwrittenAt = t.Clock.Now
+		}
 		t.recopyCursors[x.pinID] = summary.Summary{}
 		t.enqueueSlot(index, slotStale|slotPartial)
 	}

@@ -209,7 +209,7 @@ func (t *Table) openFirmPin(id model.TraceID) uint32 {
 
 func (t *Table) makeFirm(index uint32) {
 	if !t.current.firm {
-		t.current.firm, t.current.modified = true, true
+		t.current.firm, t.current.modified, t.current.flags = true, true, t.current.flags&^flagRetained
 		pinned := t.getSlot(index)
 		pinned.flags, pinned.deadline = pinned.flags|slotFirm, t.Clock.getTimeAfter(firstReminderDelay)
 		t.setDismissed(pinned, false)

@@ -154,7 +154,7 @@ func isVisitOpen(visit model.Visit) bool { return visit.Flags&model.VisitOpen !=
 func (t *Table) describePin(kind model.ReportFlags) *model.Report {
 	x, report := &t.current, &t.report
 	*report = model.Report{
-		TraceID: x.traceID, TriggerIndex: x.triggerIndex, PinID: x.pinID, Version: x.version, Flags: x.flags&^flagUnindexed | kind,
+		TraceID: x.traceID, TriggerIndex: x.triggerIndex, PinID: x.pinID, Version: x.version, Flags: x.flags&^(flagUnindexed|flagRetained) | kind,
 		SummaryID: uint64(x.summaryID), SeenSpanCount: x.seenSpanCount, EvictedSpanCount: x.evictedSpanCount,
 		SpanBytes: uint64(x.spanBytes), PinnedAtUnixMicro: x.pinnedAtUnixMicro,
 		Visits: report.Visits[:0], Calls: report.Calls[:0], Hints: x.hints,
@@ -203,7 +203,7 @@ func (t *Table) attachData(index uint32, fetch bool) bool {
 		if report.Data, isValid = t.appendBlock(report.Data, stored); !isValid {
 			report.Data = report.Data[:0]
 			if t.loadPin(index) { // The current state may be that of an aborted transaction.
-				t.removeDamagedBlocks(index, t.findDamagedBlocks())
+				t.removeDamagedBlocks(index, t.findDamagedBlocks(), model.ReportPinCapacity)
 			}
 			t.describePin(0)
 			return false

@@ -13,6 +13,9 @@ import (
 // Retained pins leave half of the provisional bytes, and use up to one in retainedSlotShare slots.
 const retainedSlotShare = 8
 
+// flagRetained is a stored flag that no report has. It marks a retained pin for the next process.
+const flagRetained model.ReportFlags = 1 << 14
+
 // retainOrDeletePin ends the current pin, all of which is stored.
 func (t *Table) retainOrDeletePin(index uint32) {
 	x, pinned := &t.current, t.getSlot(index)
@@ -25,11 +28,15 @@ func (t *Table) retainOrDeletePin(index uint32) {
 	x.releaseBlocks(uint64(x.endOffset))
 	x.pinID, x.triggerIndex, x.firm, x.isMatchOnly, x.modified = t.allocatePinID(), 0, false, false, true
 	x.releasedOffset, x.endOffset, x.spanBytes, x.evictedSpanCount = 0, 0, 0, x.seenSpanCount
-	if x.flags |= model.ReportPreviouslyStored | model.ReportEvictedStored; t.commitPin(index) {
-		t.setDismissed(pinned, true)
-		pinned.flags &^= slotFirm | slotRequested | slotReminded | slotUnanswered | slotFetch | slotUnreported
-		pinned.triggerCount, pinned.deadline = 0, t.Clock.getTimeAfter(model.LateWindow)
+	if x.flags |= model.ReportPreviouslyStored | model.ReportEvictedStored | flagRetained; t.commitPin(index) {
+		t.markRetained(pinned)
 	}
+}
+
+func (t *Table) markRetained(pinned *slot) {
+	t.setDismissed(pinned, true)
+	pinned.flags &^= slotFirm | slotRequested | slotReminded | slotUnanswered | slotFetch | slotUnreported
+	pinned.triggerCount, pinned.deadline = 0, t.Clock.getTimeAfter(model.LateWindow)
 }
 
 // findNeededSlot is findSlot, but deletes a retained pin while the ring has all records of its trace, because a new pin can

@@ -150,15 +150,21 @@ func (t *Table) Recover(mayBeRestored bool) error {
 			// The outcome of its triggers is unknown.
 			pinned.triggerCount, pinned.deadline = 1, t.Clock.getTimeAfter(provisionalTimeout)
 			t.chargeProvisional(0, t.current.chargedBytes)
-			t.setDismissed(pinned, t.current.isMatchOnly)
+			if t.setDismissed(pinned, t.current.isMatchOnly); t.current.flags&flagRetained != 0 {
+				t.markRetained(pinned)
+			}
 		}
 		pinned.setFlags(slotReminded, t.current.firm)
 		t.enqueueSlot(index, slotStale|slotPartial) // Its unread records may be of any age.
 	}
 	t.recoverOverflow()
+	loss := model.ReportPinCapacity
+	if mayBeRestored {
+		loss = model.ReportOverwritten // It proves no loss. A release after the copy may have freed the blocks.
+	}
 	for index, damaged := range damagedBlocks { // Nothing may be written before all strings are claimed.
 		if t.loadPin(index) {
-			t.removeDamagedBlocks(index, damaged)
+			t.removeDamagedBlocks(index, damaged, loss)
 		}
 	}
 	return nil
